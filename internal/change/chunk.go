@@ -1,0 +1,57 @@
+package change
+
+// Row is a row or its tombstone.
+type Row struct {
+	Shard      int
+	Key, Value []byte
+	Version    Version
+	Deleted    bool
+}
+
+// RowPage is a list of rows in one message.
+type RowPage struct{ Rows []Row }
+
+// Snapshot says which of a shard's changes a read saw: all through Low, and none above High.
+// The two are equal for a store whose log and reads are in step.
+type Snapshot struct {
+	Shard     int
+	Low, High Version
+}
+
+// Scan asks for the live rows of some shards in a range, from one snapshot.
+type Scan struct {
+	Range KeyRange
+	// Shards is sorted. Empty means all of the store's shards.
+	Shards []int
+	// MaxBytes, unless 0, ends the scan early once it has returned that many bytes.
+	MaxBytes int
+}
+
+// ScanResult describes a finished Scan.
+type ScanResult struct {
+	// Range is what was scanned. It ends before Scan.Range if MaxBytes was reached.
+	Range     KeyRange
+	Snapshots []Snapshot
+}
+
+// Chunk describes copied rows: all the live rows in Range of the shards in Snapshots.
+type Chunk struct {
+	Range     KeyRange
+	Snapshots []Snapshot
+}
+
+// Patch corrects individual rows to what the owner had at Snapshots. It repairs a gap (R8) or corruption.
+type Patch struct {
+	Snapshots []Snapshot
+	// Rows has a tombstone with the version Snapshot.Low for each key that the owner lacks.
+	Rows []Row
+	// Completed is marked as copied for every shard in Snapshots. Their Low must then be
+	// no higher than that of the comparison that found the differences.
+	Completed []KeyRange
+}
+
+// Reset makes a sink copy the shards that it does not own again. Its streams continue.
+type Reset struct {
+	// Discard deletes the rows first, so that chunks refill the sink. Otherwise they stay, and patches correct them.
+	Discard bool
+}

@@ -1,0 +1,73 @@
+package change
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+// ReceiptWindow is the least time for which a store remembers a request's result (R10).
+const ReceiptWindow = 5 * time.Minute
+
+// keyedSequence marks a Sequence that is the fingerprint of a request with an idempotency key.
+const keyedSequence = 1 << 63
+
+// RequestID makes a write idempotent. A session has one write in flight at a time and numbers its
+// writes from 1, so a store keeps one Receipt per session and shard.
+type RequestID struct {
+	Session  [16]byte
+	Sequence uint64
+}
+
+// IsZero reports whether there is no request id.
+func (id RequestID) IsZero() bool { return id.Sequence == 0 }
+
+// NewKeyedRequestID returns the id of a write with an application's idempotency key.
+// The key is scoped to the row, and the id differs in Sequence if the rest of the request differs.
+func NewKeyedRequestID(idempotencyKey string, write Write) RequestID {
+	var scope wire.Writer
+	scope.String(idempotencyKey)
+	scope.Bytes(write.Key)
+	session := sha256.Sum256(scope.Buffer)
+	write.Request = RequestID{}
+	return RequestID{Session: [16]byte(session[:16]), Sequence: xxh3.Hash(wire.Marshal(&write)) | keyedSequence}
+}
+
+// Receipt is the result of a session's latest write to a shard. Receipts travel in the stream, so they survive a handoff.
+type Receipt struct {
+	Shard   int
+	Request RequestID
+	Result  WriteResult
+}
+
+// CheckRetry compares a request with the stored receipt of its session. It returns true if the request
+// is a retry, to be answered with Result; an error if it must not be applied; and neither if it is new.
+func (r *Receipt) CheckRetry(request RequestID) (bool, error) {
+	switch {
+	case request.Sequence == r.Request.Sequence:
+		return true, nil
+	case request.Sequence&keyedSequence != 0:
+		return false, failure.New(failure.Invalid, "the idempotency key was already used for a different request to this row")
+	case request.Sequence < r.Request.Sequence:
+		return false, failure.New(failure.OutcomeUnknown, "request %d of the session was superseded by request %d", request.Sequence, r.Request.Sequence)
+	default:
+		return false, nil
+	}
+}
+
+// Supersedes reports whether r replaces the stored receipt of the same session and shard.
+func (r *Receipt) Supersedes(stored *Receipt) bool {
+	return stored.Result.Version.Less(r.Result.Version)
+}
+
+// ReceiptPage is part of the receipts that an owner held at Snapshots.
+type ReceiptPage struct {
+	Snapshots []Snapshot
+	Receipts  []Receipt
+	// IsLast completes the copy of the receipts for the shards in Snapshots.
+	IsLast bool
+}

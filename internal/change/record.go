@@ -1,0 +1,99 @@
+package change
+
+// RecordKind says what a log record means.
+type RecordKind uint8
+
+// The record kinds.
+const (
+	// RecordPut carries a whole row.
+	RecordPut RecordKind = iota + 1
+	// RecordDelete is a tombstone.
+	RecordDelete
+	// RecordReceipt carries only a request's result: that of a write that changed no row,
+	// or of a change that coalescing replaced with a later one.
+	RecordReceipt
+	// RecordFence stops the shard's writes (R9).
+	RecordFence
+	// RecordRelease ends Version.Epoch. The other side owns the next epoch.
+	RecordRelease
+	// RecordAbort lifts the fence, and the epoch continues.
+	RecordAbort
+)
+
+// Record is one entry of a change log.
+type Record struct {
+	// Position rises strictly within a log, from 1. It need not be dense.
+	Position uint64
+	Kind     RecordKind
+	// Origin is the store where the change was first written (R6).
+	Origin LogID
+	Shard  int
+	// Version is the shard's epoch and the record's position at its origin.
+	Version    Version
+	Key, Value []byte
+	// Request is zero for a change without a request id. Otherwise the request's result is Outcome and Version.
+	Request RequestID
+	Outcome Outcome
+}
+
+// IsRow reports whether the record changes a row.
+func (r *Record) IsRow() bool { return r.Kind == RecordPut || r.Kind == RecordDelete }
+
+// IsHandoff reports whether the record is a step of a handoff.
+func (r *Record) IsHandoff() bool { return r.Kind >= RecordFence }
+
+// GetReceipt returns the request's result, if the record has one.
+func (r *Record) GetReceipt() (Receipt, bool) {
+	result := WriteResult{Outcome: r.Outcome, Version: r.Version}
+	return Receipt{Shard: r.Shard, Request: r.Request, Result: result}, !r.Request.IsZero()
+}
+
+// Page is all of a log's records with positions in (After, Through].
+type Page struct {
+	After, Through uint64
+	Records        []Record
+}
+
+// Batch is a Page reduced to one sink's shards. Coalescing may have dropped a row's earlier changes,
+// but never across a handoff record.
+type Batch struct {
+	Log LogID
+	// ReaderTerm is the reader's lease term. A sink rejects a term below the highest that it has seen.
+	ReaderTerm uint64
+	Page
+}
+
+// BatchResult is a sink's answer to a Batch or a Join.
+type BatchResult struct {
+	// Cursor is the sink's durable position in the batch's log. It is below Batch.Through if the sink
+	// stopped at a record of an epoch whose Release it has yet to get from another log. Send the rest again later.
+	Cursor uint64
+}
+
+// Join attaches a sink to a log at Position, the first time or after a gap (R3, R8).
+type Join struct {
+	Log        LogID
+	ReaderTerm uint64
+	// Previous is the sink's cursor as the reader last saw it, or 0 if it had none.
+	Previous uint64
+	Position uint64
+	// Owners is the ownership that the log's store had at exactly Position.
+	Owners []Ownership
+}
+
+// Ownership is a store's view of who may write a shard.
+type Ownership struct {
+	Shard int
+	// Epoch determines the owner: OwnerLog(Shard, Epoch).
+	Epoch uint32
+	// Fence is the position in the owner's log of a RecordFence that is not yet released or aborted, or 0.
+	Fence uint64
+}
+
+// Handoff is one step of R9 on one shard, for the old owner to commit.
+type Handoff struct {
+	// Kind is RecordFence, RecordRelease or RecordAbort.
+	Kind RecordKind
+	// Ownership is what the caller expects. The step does nothing if the store's differs.
+	Ownership
+}

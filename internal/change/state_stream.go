@@ -1,0 +1,153 @@
+package change
+
+import (
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/mutation"
+)
+
+// ApplyBatch advances the state over a batch, and calls accept for each row change and receipt that passes the guard (R2).
+// An accepted version is above the shard's checkpoint and so above the stored row's: accept needs no read.
+func (s *State) ApplyBatch(batch *Batch, accept func(*Record)) (BatchResult, error) {
+	cursor := s.FindCursor(batch.Log)
+	if cursor == nil {
+		return BatchResult{}, failure.New(failure.Gap, "the sink has not joined log %s", batch.Log)
+	}
+	if err := cursor.checkTerm(batch.ReaderTerm); err != nil {
+		return BatchResult{}, err
+	}
+	if cursor.Position < batch.After {
+		return BatchResult{}, failure.New(failure.Gap, "the batch of log %s starts after %d, but the cursor is %d", batch.Log, batch.After, cursor.Position)
+	}
+	cursor.ReaderTerm = batch.ReaderTerm
+	through := batch.Through
+	for i := range batch.Records {
+		record := &batch.Records[i]
+		shard := s.FindShard(record.Shard)
+		if record.Position <= cursor.Position || shard == nil {
+			continue
+		}
+		if record.Origin != batch.Log {
+			// The origin's own stream delivers the change in order, or this store is the origin.
+			if record.IsRow() {
+				s.EchoedChangeCount++
+			}
+			continue
+		}
+		if record.Version.Epoch > shard.Epoch {
+			// The end of the previous epoch is still on its way through the other side's log.
+			through = record.Position - 1
+			break
+		}
+		if s.GetCheckpoint(shard).Less(record.Version) {
+			shard.applyRecord(record, accept)
+		}
+	}
+	cursor.Position = max(cursor.Position, through)
+	return BatchResult{Cursor: cursor.Position}, nil
+}
+
+func (s *ShardState) applyRecord(record *Record, accept func(*Record)) {
+	if record.IsHandoff() {
+		s.applyHandoff(record.Kind, record.Position)
+		return
+	}
+	s.HasRows = s.HasRows || record.IsRow()
+	accept(record)
+}
+
+func (c *Cursor) checkTerm(term uint64) error {
+	if term < c.ReaderTerm {
+		return failure.New(failure.Superseded, "reader term %d of log %s was superseded by term %d", term, c.Log, c.ReaderTerm)
+	}
+	return nil
+}
+
+// ApplyJoin moves the cursor to join.Position without the records before it. Each shard that may have
+// had changes among them becomes incomplete until it is copied or repaired.
+func (s *State) ApplyJoin(join *Join) (BatchResult, error) {
+	if join.Log == s.Self || join.Log == NoLog {
+		return BatchResult{}, failure.New(failure.Invalid, "store %s cannot join log %s", s.Self, join.Log)
+	}
+	i, isJoined := s.searchCursor(join.Log)
+	if isJoined {
+		cursor := s.Cursors[i]
+		if err := cursor.checkTerm(join.ReaderTerm); err != nil {
+			return BatchResult{}, err
+		}
+		if cursor.Position != join.Previous || cursor.Position >= join.Position {
+			return BatchResult{Cursor: cursor.Position}, nil
+		}
+	} else {
+		s.Cursors = slices.Insert(s.Cursors, i, Cursor{})
+	}
+	s.Cursors[i] = Cursor{Log: join.Log, Position: join.Position, ReaderTerm: join.ReaderTerm}
+	for _, owner := range join.Owners {
+		if shard := s.FindShard(owner.Shard); shard != nil {
+			s.joinShard(shard, owner, join.Log)
+		}
+	}
+	return BatchResult{Cursor: join.Position}, nil
+}
+
+func (s *State) joinShard(shard *ShardState, owner Ownership, log LogID) {
+	logIsOwner := OwnerLog(owner.Shard, owner.Epoch) == log
+	switch {
+	case owner.Epoch < shard.Epoch, owner.Epoch == shard.Epoch && !logIsOwner:
+		// The sink had the log's last Release of this shard.
+	case owner == shard.Ownership && owner.Fence != 0:
+		// The sink had the fence, and no write passed it.
+	case OwnerLog(owner.Shard, owner.Epoch) == s.Self:
+		// The log released the shard to this store, which it does only after the store had the fence.
+		shard.applyHandoff(RecordRelease, 0)
+	default:
+		shard.Epoch, shard.Fence = owner.Epoch, 0
+		if logIsOwner {
+			shard.Fence = owner.Fence
+		}
+		s.invalidate(shard)
+		shard.NeedsReceipts = s.Self != NoLog
+	}
+}
+
+// invalidate forgets what is copied, and rejects whatever was read before now.
+func (s *State) invalidate(shard *ShardState) {
+	shard.Copied, shard.Stale = nil, shard.HasRows
+	if checkpoint := s.GetCheckpoint(shard); shard.Floor.Less(checkpoint) {
+		shard.Floor = checkpoint
+	}
+}
+
+// ApplyReset makes the shards that the store does not own incomplete. With reset.Discard,
+// the store must delete all its rows and tombstones in the same commit. It keeps its receipts.
+func (s *State) ApplyReset(reset *Reset) error {
+	for i := range s.Shards {
+		shard := &s.Shards[i]
+		if shard.Fence != 0 {
+			return failure.New(failure.Refused, "shard %d is in a handoff", shard.Shard)
+		}
+		if reset.Discard && s.Owns(shard) {
+			return failure.New(failure.Refused, "store %s is the write side of shard %d", s.Self, shard.Shard)
+		}
+	}
+	for i := range s.Shards {
+		if shard := &s.Shards[i]; !s.Owns(shard) {
+			shard.HasRows = shard.HasRows && !reset.Discard
+			s.invalidate(shard)
+		}
+	}
+	return nil
+}
+
+// RaiseFloor allows the shard's tombstones with versions through the result to be deleted, in this commit or a later one (R4).
+// The result is the lower of limit and the checkpoint, so no stream can still deliver an older change.
+func (s *State) RaiseFloor(shard *ShardState, limit Version) Version {
+	if checkpoint := s.GetCheckpoint(shard); checkpoint.Less(limit) {
+		limit = checkpoint
+	}
+	if shard.Floor.Less(limit) && !mutation.Enabled(mutation.Floor) {
+		shard.Floor = limit
+	}
+	return limit
+}

@@ -1,0 +1,119 @@
+package change
+
+import (
+	"context"
+	"time"
+)
+
+// Sink is a copy of some shards that follows their owners' logs. Implementations are safe for concurrent use.
+// Every method is idempotent, and one that returns nil has made its effect durable and visible.
+// A method may block while the store is unreachable, until its context ends.
+type Sink interface {
+	// GetState returns a State that is at least as new as the call. The caller must not modify it.
+	GetState(ctx context.Context) (*State, error)
+	// WaitState is GetState once State.HasPassed(targets) holds.
+	WaitState(ctx context.Context, targets []ShardVersion) (*State, error)
+	// GetStatistics returns estimates for display and pacing.
+	GetStatistics(ctx context.Context) (Statistics, error)
+
+	// Join commits State.ApplyJoin.
+	Join(ctx context.Context, join *Join) (BatchResult, error)
+	// Apply commits State.ApplyBatch and the accepted records. Records carry whole rows; an index projects them.
+	Apply(ctx context.Context, batch *Batch) (BatchResult, error)
+	// NewChunkWriter starts a chunk in the sink's own bulk format.
+	NewChunkWriter() ChunkWriter
+	// Repair waits until the sink has passed the patch's snapshots, and commits State.ApplyPatch and its rows.
+	Repair(ctx context.Context, patch *Patch) error
+	// Reset commits State.ApplyReset.
+	Reset(ctx context.Context, reset *Reset) error
+
+	// ListReplicas returns every replica of the store.
+	ListReplicas() []Replica
+}
+
+// ChunkWriter builds one chunk for one sink. It is not safe for concurrent use.
+type ChunkWriter interface {
+	// Add appends a live row, in key order. It does not retain the row.
+	Add(row *Row) error
+	// Commit waits until the sink has passed the chunk's snapshots, and commits State.ApplyChunk and the rows.
+	// It can be called again after an error.
+	Commit(ctx context.Context, chunk *Chunk) error
+	// Close frees the writer.
+	Close()
+}
+
+// Replica reads back what one replica of a store holds.
+type Replica interface {
+	// Name identifies the replica within its store.
+	Name() string
+	// Compare waits for comparison.After, and runs a Differ over the replica's own storage.
+	Compare(ctx context.Context, comparison *Comparison, emit func([]Fingerprint) error) (ComparisonResult, error)
+}
+
+// Log is a store's change log.
+type Log interface {
+	// Tail calls receive with consecutive pages after the given position, without delay, until it or ctx returns an error.
+	// receive may retain the page. Tail returns Truncated if the log no longer has the next record.
+	Tail(ctx context.Context, after uint64, receive func(Page) error) error
+	// Retain asks the log to keep the records after position, up to its byte limit. The last call stands.
+	Retain(ctx context.Context, position uint64) error
+	// ReleaseLog ends the hold of Retain.
+	ReleaseLog(ctx context.Context) error
+}
+
+// Source reads the rows of shards that the store owns, and returns WrongOwner for others.
+// Each read is from one snapshot that is at least as new as the call. Callbacks must not retain their arguments.
+type Source interface {
+	// SplitRanges returns consecutive ranges that cover every key, each with about targetBytes of uncompressed rows.
+	// It works whoever owns the shards.
+	SplitRanges(ctx context.Context, targetBytes int) ([]KeyRange, error)
+	// Scan passes live rows to receive in key order. If it fails, the rows already passed must be discarded.
+	Scan(ctx context.Context, scan *Scan, receive func([]Row) error) (ScanResult, error)
+	// ReadRows returns a Patch with the current state of keys, which are sorted.
+	ReadRows(ctx context.Context, keys [][]byte) (*Patch, error)
+	// ScanReceipts passes the receipts of shards to receive, in one or more pages of which the last has IsLast.
+	ScanReceipts(ctx context.Context, shards []int, receive func(*ReceiptPage) error) error
+	// HasRowVersions reports whether scanned rows carry the versions of their log records.
+	// If not, they carry a version no higher than Snapshot.Low, and only their contents can be compared.
+	HasRowVersions() bool
+}
+
+// Store can be a write side: the total table or a shard.
+type Store interface {
+	Sink
+	Log
+	Source
+	// AddReceipts waits until the store has passed the page's snapshots, and commits State.ApplyReceipts and the receipts.
+	AddReceipts(ctx context.Context, page *ReceiptPage) error
+	// Handoff commits State.ApplyHandoff for each step, and returns each shard's Ownership afterwards.
+	// The store aborts a fence by itself after FenceTimeout.
+	Handoff(ctx context.Context, steps []Handoff) ([]Ownership, error)
+	// DeliverRelease commits State.ApplyRelease for each shard.
+	DeliverRelease(ctx context.Context, released []Ownership) error
+}
+
+// Statistics is a store's estimates of its size and load. A field that does not apply is zero.
+type Statistics struct {
+	RowCount       int64 `json:"row_count"`
+	RowBytes       int64 `json:"row_bytes"`
+	DiskBytes      int64 `json:"disk_bytes"`
+	FreeDiskBytes  int64 `json:"free_disk_bytes"`
+	TombstoneCount int64 `json:"tombstone_count"`
+	ReceiptCount   int64 `json:"receipt_count"`
+	// LogStart is the position after which the log has every record.
+	LogStart     uint64        `json:"log_start"`
+	LogBytes     int64         `json:"log_bytes"`
+	LogByteLimit int64         `json:"log_byte_limit"`
+	LogRetention time.Duration `json:"log_retention"`
+	// The remaining fields describe the application's writes in about the last second.
+	WritesPerSecond   float64       `json:"writes_per_second"`
+	LogBytesPerSecond float64       `json:"log_bytes_per_second"`
+	WriteLatencyP99   time.Duration `json:"write_latency_p99"`
+	HotShardKeys      []HotShardKey `json:"hot_shard_keys,omitempty"`
+}
+
+// HotShardKey is a shard key value, as text, with its share of the recent writes.
+type HotShardKey struct {
+	Value string  `json:"value"`
+	Share float64 `json:"share"`
+}

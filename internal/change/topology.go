@@ -1,0 +1,73 @@
+package change
+
+import (
+	"slices"
+	"strconv"
+)
+
+// Target is a sink with its role in the topology.
+type Target struct {
+	// Name is "total", "shard/N", "search/N" or "copy/NAME".
+	Name string
+	Sink Sink
+	// Log is the sink's own log, or NoLog.
+	Log LogID
+	// Shards is the sorted shards that the sink holds.
+	Shards []int
+	// IsProjected means that the sink stores only the search projection of each row.
+	IsProjected bool
+}
+
+// Topology is all the stores of one split.
+type Topology struct {
+	Total  Store
+	Shards []Store
+	// Targets has every sink, including Total and Shards.
+	Targets []Target
+}
+
+// NewTopology returns the topology of a total table, its shards and the partitions of the search index.
+func NewTopology(total Store, shards []Store, searchPartitions []Sink) *Topology {
+	topology := &Topology{Total: total, Shards: shards}
+	topology.Targets = []Target{{Name: TotalLog.String(), Sink: total, Log: TotalLog, Shards: ListShards(len(shards), 0, 1)}}
+	for shard, store := range shards {
+		topology.Targets = append(topology.Targets, Target{Name: LogID(shard).String(), Sink: store, Log: LogID(shard), Shards: []int{shard}})
+	}
+	for partition, sink := range searchPartitions {
+		topology.Targets = append(topology.Targets, Target{
+			Name: "search/" + strconv.Itoa(partition), Sink: sink, Log: NoLog, IsProjected: true,
+			Shards: ListShards(len(shards), partition, len(searchPartitions)),
+		})
+	}
+	return topology
+}
+
+// AddCombinedCopy attaches one more sink of whole rows of every shard.
+func (t *Topology) AddCombinedCopy(name string, sink Sink) {
+	t.Targets = append(t.Targets, Target{Name: "copy/" + name, Sink: sink, Log: NoLog, Shards: ListShards(len(t.Shards), 0, 1)})
+}
+
+// GetStore returns the store with the given log.
+func (t *Topology) GetStore(log LogID) Store {
+	if log == TotalLog {
+		return t.Total
+	}
+	return t.Shards[log]
+}
+
+// ListFollowers returns the sinks that the reader of log feeds.
+func (t *Topology) ListFollowers(log LogID) []Target {
+	var followers []Target
+	for _, target := range t.Targets {
+		if target.Log != log && (log == TotalLog || target.Holds(int(log))) {
+			followers = append(followers, target)
+		}
+	}
+	return followers
+}
+
+// Holds reports whether the sink holds shard.
+func (t *Target) Holds(shard int) bool {
+	_, found := slices.BinarySearch(t.Shards, shard)
+	return found
+}

@@ -1,0 +1,6 @@
+//go:build !mutation
+
+package mutation
+
+// Enabled reports whether the named mechanism is broken, which it never is in this build.
+func Enabled(Name) bool { return false }
