@@ -1,0 +1,160 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/failure"
+)
+
+// PoolOptions configures a Pool.
+type PoolOptions struct {
+	// Caller names the process in the preamble.
+	Caller string
+	Token  string
+	// TLS is nil for clear text.
+	TLS *tls.Config
+}
+
+// Pool makes calls to any number of servers. It is safe for concurrent use.
+//
+// An error is Unavailable if the request was not sent, and OutcomeUnknown if it was sent but not answered.
+// A call may take any time while its server answers pings, and fails within a second once the server does not.
+type Pool struct {
+	options PoolOptions
+	ctx     context.Context
+	cancel  context.CancelFunc
+	peers   sync.Map // address to *peer
+}
+
+// NewPool returns a Pool, which connects on first use.
+func NewPool(options PoolOptions) *Pool {
+	pool := &Pool{options: options}
+	pool.ctx, pool.cancel = context.WithCancel(context.Background())
+	go pool.monitorPeers()
+	return pool
+}
+
+// Close ends all connections and calls.
+func (p *Pool) Close() { p.cancel() }
+
+// Done is closed by Close.
+func (p *Pool) Done() <-chan struct{} { return p.ctx.Done() }
+
+// Call sends a request and returns its result. It does not retain body.
+func (p *Pool) Call(ctx context.Context, address string, group uint32, method string, body []byte) ([]byte, error) {
+	if len(body) >= largeBodyBytes {
+		return p.Stream(ctx, address, group, method, body, nil)
+	}
+	connection, err := p.getPeer(address).getShared(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return connection.call(ctx, group, method, body)
+}
+
+// Stream is Call for a method that sends items first. An item is valid until receive returns, and an error from receive ends the call.
+func (p *Pool) Stream(ctx context.Context, address string, group uint32, method string, body []byte, receive func([]byte) error) ([]byte, error) {
+	return p.getPeer(address).stream(ctx, group, method, body, receive)
+}
+
+// Send writes a one-way message, the concatenation of parts. Messages with one address and method arrive in order, or are lost.
+func (p *Pool) Send(ctx context.Context, address, method string, parts ...[]byte) error {
+	return p.getPeer(address).send(ctx, method, parts)
+}
+
+func (p *Pool) getPeer(address string) *peer {
+	found, ok := p.peers.Load(address)
+	if !ok {
+		found, _ = p.peers.LoadOrStore(address, newPeer(p, address))
+	}
+	return found.(*peer)
+}
+
+func (p *Pool) monitorPeers() {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-p.ctx.Done():
+			return
+		case <-ticker.C:
+			for _, value := range p.peers.Range {
+				value.(*peer).checkLiveness()
+			}
+		}
+	}
+}
+
+// clientSocket is an authenticated outgoing connection.
+type clientSocket struct {
+	reader *bufio.Reader
+	writer frameWriter
+	// close ends the connection, as does the end of the lifetime that it was dialed with.
+	close context.CancelFunc
+}
+
+// dial connects for as long as lifetime lasts. ctx limits only the handshake.
+func (p *Pool) dial(ctx, lifetime context.Context, address string) (*clientSocket, error) {
+	lifetime, closeSocket := context.WithCancel(lifetime)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stop := context.AfterFunc(ctx, closeSocket)
+	socket := &clientSocket{close: closeSocket}
+	err := p.connect(lifetime, address, socket)
+	if stop() && err == nil {
+		return socket, nil
+	}
+	closeSocket()
+	if failure.Is(err, failure.Unauthenticated) {
+		return nil, err
+	}
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		return nil, failure.New(failure.Unauthenticated, "connect to %s: %v", address, err)
+	}
+	if ctx.Err() != nil {
+		err = ctx.Err()
+	}
+	return nil, failure.New(failure.Unavailable, "connect to %s: %v", address, err)
+}
+
+func (p *Pool) connect(lifetime context.Context, address string, socket *clientSocket) error {
+	raw, err := new(net.Dialer).DialContext(lifetime, "tcp", address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(lifetime, func() { closeNow(raw) })
+	if _, err := raw.Write(appendPreamble(nil, p.options.Caller)); err != nil {
+		return err
+	}
+	conn := raw
+	if p.options.TLS != nil {
+		settings := p.options.TLS.Clone()
+		if settings.ServerName == "" {
+			settings.ServerName, _, _ = net.SplitHostPort(address)
+		}
+		conn = tls.Client(raw, settings)
+	}
+	socket.reader, socket.writer.conn = bufio.NewReaderSize(conn, readBufferBytes), conn
+	if err := socket.writer.write(kindHello, 0, 0, "", []byte(p.options.Token)); err != nil {
+		return err
+	}
+	answer, err := readHeader(socket.reader)
+	if err != nil {
+		return err
+	}
+	body, err := readBody(socket.reader, answer, maxTokenBytes, nil)
+	if err == nil && answer.kind != kindResult {
+		return decodeError(body)
+	}
+	return err
+}
+
+func newUnansweredError(address, method string, cause error) error {
+	return failure.New(failure.OutcomeUnknown, "no answer to %s from %s: %v", method, address, cause)
+}

@@ -1,0 +1,159 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tablesplit/tablesplit/internal/failure"
+)
+
+const (
+	handshakeTimeout = 5 * time.Second
+	// clientBodyBudgetBytes limits the large request bodies that clients are sending at one time.
+	clientBodyBudgetBytes = 256 << 20
+)
+
+// ServerOptions configures a Server.
+type ServerOptions struct {
+	// Authenticate returns the holder of a token.
+	Authenticate func(token string) (Identity, bool)
+	// TLS is nil for clear text. With TLS, RightNode also needs a verified client certificate.
+	TLS *tls.Config
+}
+
+// Server serves registered methods on listeners.
+type Server struct {
+	Registrar
+	options          ServerOptions
+	handlers         atomic.Pointer[map[string][]handler]
+	clientBodyBudget *semaphore.Weighted
+	ctx              context.Context
+	cancel           context.CancelFunc
+	// running counts connection and handler goroutines.
+	running sync.WaitGroup
+
+	mutex       sync.Mutex
+	connections map[*serverConnection]struct{}
+}
+
+// NewServer returns a Server without handlers.
+func NewServer(options ServerOptions) *Server {
+	server := &Server{
+		options:          options,
+		clientBodyBudget: semaphore.NewWeighted(clientBodyBudgetBytes),
+		connections:      map[*serverConnection]struct{}{},
+	}
+	server.server = server
+	server.handlers.Store(&map[string][]handler{})
+	server.ctx, server.cancel = context.WithCancel(context.Background())
+	return server
+}
+
+// Serve accepts connections until Close, which also closes listener.
+func (s *Server) Serve(listener net.Listener) error {
+	defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
+	for {
+		conn, err := listener.Accept()
+		s.mutex.Lock()
+		isClosed := s.ctx.Err() != nil
+		if err == nil && !isClosed {
+			s.running.Go(func() { s.serveConnection(conn) })
+		}
+		s.mutex.Unlock()
+		switch {
+		case isClosed:
+			if err == nil {
+				closeNow(conn)
+			}
+			_ = listener.Close()
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		case err != nil:
+			// The process is out of file descriptors, or the peer gave up before the accept.
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+}
+
+// Close ends all connections and waits for their handlers.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.running.Wait()
+}
+
+// Reauthenticate closes the connections whose tokens were revoked or changed.
+func (s *Server) Reauthenticate() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for connection := range s.connections {
+		if identity, ok := s.options.Authenticate(connection.token); !ok || identity != connection.identity {
+			closeNow(connection.writer.conn)
+		}
+	}
+}
+
+func (s *Server) serveConnection(conn net.Conn) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { closeNow(conn) })
+	connection, err := s.acceptHandshake(conn)
+	if err != nil {
+		return
+	}
+	s.mutex.Lock()
+	s.connections[connection] = struct{}{}
+	s.mutex.Unlock()
+	connection.readRequests(ctx)
+	s.mutex.Lock()
+	delete(s.connections, connection)
+	s.mutex.Unlock()
+}
+
+func (s *Server) acceptHandshake(conn net.Conn) (*serverConnection, error) {
+	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	if _, _, err := ReadPreamble(conn); err != nil {
+		return nil, err
+	}
+	if s.options.TLS != nil {
+		conn = tls.Server(conn, s.options.TLS)
+	}
+	connection := &serverConnection{
+		server: s, reader: bufio.NewReaderSize(conn, readBufferBytes), writer: frameWriter{conn: conn},
+		cancels: map[uint32]context.CancelFunc{},
+	}
+	hello, err := readHeader(connection.reader)
+	if err != nil {
+		return nil, err
+	}
+	token, err := readBody(connection.reader, hello, maxTokenBytes, nil)
+	if err != nil {
+		return nil, err
+	}
+	connection.token = string(token)
+	if connection.identity, err = s.authenticate(conn, hello, connection.token); err != nil {
+		return nil, errors.Join(err, connection.writer.write(kindError, 0, 0, "", encodeError(err)))
+	}
+	return connection, errors.Join(connection.writer.write(kindResult, 0, 0, ""), conn.SetDeadline(time.Time{}))
+}
+
+func (s *Server) authenticate(conn net.Conn, hello header, token string) (Identity, error) {
+	identity, ok := s.options.Authenticate(token)
+	if !ok || hello.kind != kindHello {
+		return Identity{}, failure.New(failure.Unauthenticated, "the token is missing or unknown")
+	}
+	if secure, ok := conn.(*tls.Conn); ok && identity.Right == RightNode && len(secure.ConnectionState().VerifiedChains) == 0 {
+		return Identity{}, failure.New(failure.Unauthenticated, "a node token needs a client certificate")
+	}
+	return identity, nil
+}
