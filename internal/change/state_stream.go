@@ -14,7 +14,7 @@ func (s *State) ApplyBatch(batch *Batch, accept func(*Record)) (BatchResult, err
 	if cursor == nil {
 		return BatchResult{}, failure.New(failure.Gap, "the sink has not joined log %s", batch.Log)
 	}
-	if err := cursor.checkTerm(batch.ReaderTerm); err != nil {
+	if err := cursor.CheckTerm(batch.ReaderTerm); err != nil {
 		return BatchResult{}, err
 	}
 	if cursor.Position < batch.After {
@@ -57,7 +57,8 @@ func (s *ShardState) applyRecord(record *Record, accept func(*Record)) {
 	accept(record)
 }
 
-func (c *Cursor) checkTerm(term uint64) error {
+// CheckTerm returns Superseded if the sink has seen a reader with a term above term.
+func (c *Cursor) CheckTerm(term uint64) error {
 	if term < c.ReaderTerm {
 		return failure.New(failure.Superseded, "reader term %d of log %s was superseded by term %d", term, c.Log, c.ReaderTerm)
 	}
@@ -73,7 +74,7 @@ func (s *State) ApplyJoin(join *Join) (BatchResult, error) {
 	i, isJoined := s.searchCursor(join.Log)
 	if isJoined {
 		cursor := s.Cursors[i]
-		if err := cursor.checkTerm(join.ReaderTerm); err != nil {
+		if err := cursor.CheckTerm(join.ReaderTerm); err != nil {
 			return BatchResult{}, err
 		}
 		if cursor.Position != join.Previous || cursor.Position >= join.Position {

@@ -19,6 +19,7 @@ type Sink interface {
 	// Join commits State.ApplyJoin.
 	Join(ctx context.Context, join *Join) (BatchResult, error)
 	// Apply commits State.ApplyBatch and the accepted records. Records carry whole rows; an index projects them.
+	// It neither modifies nor retains the batch.
 	Apply(ctx context.Context, batch *Batch) (BatchResult, error)
 	// NewChunkWriter starts a chunk in the sink's own bulk format.
 	NewChunkWriter() ChunkWriter
@@ -56,9 +57,18 @@ type Log interface {
 	// receive may retain the page. Tail returns Truncated if the log no longer has the next record.
 	Tail(ctx context.Context, after uint64, receive func(Page) error) error
 	// Retain asks the log to keep the records after position, up to its byte limit. The last call stands.
+	// A reader starts with position 0, which holds whatever the log has, and every record after the call.
 	Retain(ctx context.Context, position uint64) error
 	// ReleaseLog ends the hold of Retain.
 	ReleaseLog(ctx context.Context) error
+}
+
+// ExclusiveLog is a Log that serves one Tail at a time, such as a replication slot. For other logs,
+// a reader opens a second Tail while a sink needs records that the first has already passed.
+type ExclusiveLog interface {
+	Log
+	// HasExclusiveTail is a marker, and does nothing.
+	HasExclusiveTail()
 }
 
 // Source reads the rows of shards that the store owns, and returns WrongOwner for others.
