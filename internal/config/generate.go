@@ -1,0 +1,142 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/schema"
+)
+
+// ReplicaCount is the number of replicas of each group.
+const ReplicaCount = 3
+
+// GenerateOptions describes a new cluster. Zero fields take their defaults.
+type GenerateOptions struct {
+	Directory        string
+	Shards           int
+	SearchPartitions int
+	Schema           schema.Definition
+	Limits           Limits
+	// Nodes comes from LayOutLocalNodes or LayOutHostNodes.
+	Nodes []Node
+	// TLS creates a certificate authority and a certificate for each node.
+	TLS bool
+}
+
+// Generate writes a new cluster's configuration and credentials. It refuses a directory that has a configuration.
+func Generate(options GenerateOptions) (*Config, error) {
+	path, err := filepath.Abs(filepath.Join(options.Directory, FileName))
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(path); err == nil {
+		return nil, fmt.Errorf("%s exists already", path)
+	}
+	c := &Config{
+		FormatVersion: FormatVersion, Path: path, Shards: cmp.Or(options.Shards, DefaultShardCount), SearchPartitions: options.SearchPartitions,
+		Limits: options.Limits, Schema: options.Schema, Nodes: slices.Clone(options.Nodes),
+		Credentials: Credentials{TokensFile: "tokens.yaml", NodeTokenFile: "node.token", AdminTokenFile: "admin.token"},
+	}
+	c.applyDefaults()
+	if err := cmp.Or(c.validateSettings(), validateSchema("schema.", c.Schema)); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(c.assignGroups(), os.MkdirAll(filepath.Dir(path), 0o700)); err != nil {
+		return nil, err
+	}
+	if err := c.createCredentials(options.TLS); err != nil {
+		return nil, err
+	}
+	if err := c.validate(); err != nil {
+		return nil, err
+	}
+	return c, c.Save()
+}
+
+// AddNodes adds nodes, which start without replicas, and saves the configuration.
+func (c *Config) AddNodes(nodes []Node) error {
+	for _, node := range nodes {
+		if _, err := c.FindNode(node.Name); err == nil {
+			return fmt.Errorf("%s has a node named %q already", c.Path, node.Name)
+		}
+		if c.Credentials.CAFile != "" {
+			if err := c.issueCertificate(&node); err != nil {
+				return err
+			}
+		}
+		c.Nodes = append(c.Nodes, node)
+	}
+	if err := c.validate(); err != nil {
+		return err
+	}
+	return c.Save()
+}
+
+func (c *Config) createCredentials(withTLS bool) error {
+	tokens := &Tokens{FormatVersion: FormatVersion}
+	for _, right := range []rpc.Right{rpc.RightAdmin, rpc.RightNode} {
+		secret, err := tokens.Create(right.String(), right)
+		if err == nil {
+			err = WriteFile(c.ResolvePath(right.String()+".token"), []byte(secret+"\n"), 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	err := c.SaveTokens(tokens)
+	if err == nil && withTLS {
+		err = c.createAuthority()
+		for i := 0; i < len(c.Nodes) && err == nil; i++ {
+			err = c.issueCertificate(&c.Nodes[i])
+		}
+	}
+	return err
+}
+
+// assignGroups gives each group the least loaded nodes in distinct zones and hosts, and spreads the preferred leaders.
+func (c *Config) assignGroups() error {
+	c.InitialGroups = map[string]NameList{}
+	replicaCounts, leaderCounts := map[string]int{}, map[string]int{}
+	for _, group := range c.ListGroups() {
+		candidates := c.ListNodes(GetGroupRole(group))
+		if len(candidates) < ReplicaCount {
+			return fmt.Errorf("the role %s needs %d nodes, and has %d", GetGroupRole(group), ReplicaCount, len(candidates))
+		}
+		var members []Node
+		for range ReplicaCount {
+			best := slices.MinFunc(candidates, func(a, b Node) int {
+				return cmp.Or(countSharedDomains(a, members)-countSharedDomains(b, members), replicaCounts[a.Name]-replicaCounts[b.Name])
+			})
+			members = append(members, best)
+			replicaCounts[best.Name]++
+			candidates = slices.DeleteFunc(candidates, func(node Node) bool { return node.Name == best.Name })
+		}
+		slices.SortStableFunc(members, func(a, b Node) int { return leaderCounts[a.Name] - leaderCounts[b.Name] })
+		leaderCounts[members[0].Name]++
+		for _, member := range members {
+			name := routing.FormatGroup(group)
+			c.InitialGroups[name] = append(c.InitialGroups[name], member.Name)
+		}
+	}
+	return nil
+}
+
+// countSharedDomains scores how much node has in common with members. A shared host outweighs any shared zones.
+func countSharedDomains(node Node, members []Node) int {
+	score := 0
+	for _, member := range members {
+		if node.Host != "" && node.Host == member.Host {
+			score += ReplicaCount
+		}
+		if node.Zone != "" && node.Zone == member.Zone {
+			score++
+		}
+	}
+	return score
+}
