@@ -1,0 +1,178 @@
+// Package backfill copies the existing rows to every sink that lacks them, beside the stream.
+// The Coordinator handles no rows and keeps nothing durable: it derives all work from the sinks' change.State.
+// RunTask transfers one key range on any node.
+package backfill
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/rangejob"
+)
+
+// CopyName is the name with which Options.IsPaused is asked about the copy as a whole.
+const CopyName = "copy"
+
+const (
+	defaultRangeBytes = 64 << 20
+	maxRangeRowCount  = 256 << 10
+	// The sinks' states are polled at idleInterval while all are complete, and otherwise at busyInterval or
+	// while they are joining at joinInterval.
+	idleInterval = time.Second
+	busyInterval = 500 * time.Millisecond
+	joinInterval = 25 * time.Millisecond
+	// joinTimeout is how long a pass waits for the sinks that are not ready, so that one scan can feed all.
+	joinTimeout = 2 * time.Second
+)
+
+// Options configures a Coordinator. Only Topology is required.
+type Options struct {
+	Topology *change.Topology
+	// Execute runs RunTask on some node, and may fail at any point. Nil runs it in this process.
+	Execute func(ctx context.Context, task Task) (Result, error)
+	// GetParallelism bounds the concurrent tasks. A task uses one core and up to twice RangeBytes of memory.
+	GetParallelism func() int
+	// IsPaused is called with CopyName and with each Target.Name.
+	IsPaused func(name string) bool
+	// GetRowLimit returns the most rows to read per second, or 0 for no limit.
+	GetRowLimit func() int
+	// GetLag returns the largest lag of the sinks that are not paused.
+	GetLag func() time.Duration
+	// RangeBytes is the largest size of a range's rows. The default is 64 MiB.
+	RangeBytes int
+	Logger     *slog.Logger
+}
+
+// Coordinator keeps every sink of a topology complete.
+type Coordinator struct {
+	options  Options
+	pacer    *rangejob.Pacer
+	throttle throttle
+	sinks    *sinkTable
+	progress progressTracker
+	wake     chan struct{}
+	// timeoutCount is the number of tasks that timed out since the last one that finished.
+	timeoutCount atomic.Int64
+}
+
+// NewCoordinator returns a Coordinator that does nothing until Run.
+func NewCoordinator(options Options) *Coordinator {
+	options.RangeBytes, options.Logger = cmp.Or(options.RangeBytes, defaultRangeBytes), cmp.Or(options.Logger, slog.Default())
+	if options.Execute == nil {
+		options.Execute = func(ctx context.Context, task Task) (Result, error) { return RunTask(ctx, options.Topology, task) }
+	}
+	if options.IsPaused == nil {
+		options.IsPaused = func(string) bool { return false }
+	}
+	if options.GetRowLimit == nil {
+		options.GetRowLimit = func() int { return 0 }
+	}
+	return &Coordinator{
+		options:  options,
+		pacer:    rangejob.NewPacer(options.Topology, options.GetParallelism, options.GetLag),
+		throttle: throttle{getLimit: options.GetRowLimit},
+		sinks:    newSinkTable(options.Topology, options.IsPaused),
+		progress: progressTracker{scanned: make([]change.RangeSet, len(options.Topology.Shards))},
+		wake:     make(chan struct{}, 1),
+	}
+}
+
+// GetPacer returns the copy's Pacer, for a verify that follows it.
+func (c *Coordinator) GetPacer() *rangejob.Pacer { return c.pacer }
+
+// GetProgress returns the progress as of the last poll of the sinks. It does not block.
+func (c *Coordinator) GetProgress() Progress { return c.progress.getProgress() }
+
+// Refresh polls the sinks and has Run look for work now. After it, GetProgress reflects any earlier Reset.
+func (c *Coordinator) Refresh(ctx context.Context) {
+	c.poll(ctx)
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Coordinator) poll(ctx context.Context) {
+	c.sinks.poll(ctx)
+	c.progress.observeStates(c.sinks)
+}
+
+// Run fills the sinks until ctx ends, and returns its error. It retries every failure. Call it once.
+func (c *Coordinator) Run(ctx context.Context) error {
+	var firstReady time.Time
+	lastProgress := time.Now()
+	for {
+		c.poll(ctx)
+		readyCount, waitingCount := c.sinks.countIncomplete()
+		delay := idleInterval
+		if readyCount == 0 {
+			firstReady = time.Time{}
+		} else if firstReady.IsZero() {
+			firstReady = time.Now()
+		}
+		switch {
+		case readyCount+waitingCount == 0:
+		case c.options.IsPaused(CopyName):
+			delay = busyInterval
+		case readyCount == 0:
+			delay = min(max(joinInterval, time.Since(lastProgress)/10), busyInterval)
+		case waitingCount > 0 && time.Since(firstReady) < joinTimeout:
+			delay = joinInterval
+		default:
+			delay = 0
+			if err := c.runPass(ctx); err != nil && ctx.Err() == nil {
+				c.recordError(err)
+				delay = busyInterval
+			}
+			lastProgress = time.Now()
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.wake:
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (c *Coordinator) recordError(err error) {
+	if c.progress.recordError(err) {
+		c.options.Logger.Warn("copy step failed and will be retried", "error", err)
+	}
+}
+
+// runPass visits each range once. What a sink fails to take is left for the next pass.
+func (c *Coordinator) runPass(ctx context.Context) error {
+	splitContext, cancel := context.WithTimeout(ctx, taskTimeout)
+	defer cancel()
+	limits := rangejob.RangeLimits{MaxBytes: c.options.RangeBytes, MaxRowCount: maxRangeRowCount, Parallelism: c.pacer.GetParallelism()}
+	owners := c.sinks.listNeededOwners()
+	if len(owners) == 0 {
+		return nil
+	}
+	layout, err := rangejob.SplitTable(splitContext, c.options.Topology, owners, limits)
+	if err != nil {
+		return err
+	}
+	c.progress.setRanges(layout.Ranges)
+
+	var background, receipts sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel = context.WithCancel(ctx)
+	defer cancel()
+	background.Go(func() {
+		for rangejob.Sleep(ctx, busyInterval) == nil {
+			c.poll(ctx)
+		}
+	})
+	pass := &pass{Coordinator: c, layout: layout}
+	receipts.Go(func() { pass.copyReceipts(ctx) })
+	err = c.pacer.ProcessRanges(ctx, layout.Ranges, pass.processRange)
+	receipts.Wait()
+	return err
+}

@@ -1,0 +1,137 @@
+package backfill
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rangejob"
+)
+
+const commitRetryDelay = 100 * time.Millisecond
+
+// copyRange scans the task's range once, and commits one chunk to each destination.
+func copyRange(ctx context.Context, topology *change.Topology, task Task, destinations []*destination) (Result, error) {
+	writers := make([]change.ChunkWriter, len(destinations))
+	indexesByShard := make([][]int, len(task.Owners))
+	for i, d := range destinations {
+		writers[i] = d.target.Sink.NewChunkWriter()
+		for _, shard := range d.shards {
+			indexesByShard[shard] = append(indexesByShard[shard], i)
+		}
+	}
+	defer func() {
+		for _, writer := range writers {
+			if writer != nil {
+				writer.Close()
+			}
+		}
+	}()
+	result := Result{ShardRowCounts: make([]int64, len(task.Owners))}
+	scanned, err := scanOwners(ctx, topology, task, func(rows []change.Row) error {
+		for i := range rows {
+			row := &rows[i]
+			result.RowCount++
+			result.ShardRowCounts[row.Shard]++
+			result.ByteCount += int64(len(row.Key) + len(row.Value))
+			for _, index := range indexesByShard[row.Shard] {
+				if d := destinations[index]; d.err == nil {
+					d.err = writers[index].Add(row)
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	forEachDestination(destinations, func(i int, d *destination) error {
+		// A slow target holds only its own chunk in memory.
+		defer func() { writers[i].Close(); writers[i] = nil }()
+		return commitChunk(ctx, writers[i], &change.Chunk{Range: scanned.Range, Snapshots: rangejob.FilterSnapshots(scanned.Snapshots, d.shards)})
+	})
+	result.Remaining = change.RangeSet{scanned.Range}.FindMissing(task.Range)
+	return result, nil
+}
+
+func commitChunk(ctx context.Context, writer change.ChunkWriter, chunk *change.Chunk) error {
+	ctx, cancel := context.WithTimeout(ctx, rangejob.CallTimeout)
+	defer cancel()
+	for {
+		err := writer.Commit(ctx, chunk)
+		isRetryable := failure.IsTransient(err) || failure.Is(err, failure.Behind)
+		if !isRetryable || rangejob.Sleep(ctx, commitRetryDelay) != nil {
+			return err
+		}
+	}
+}
+
+// scanOwners passes the rows of the task's shards to receive in key order, whichever stores own them.
+func scanOwners(ctx context.Context, topology *change.Topology, task Task, receive func([]change.Row) error) (change.ScanResult, error) {
+	shardsByOwner := rangejob.GroupByOwner(task.listShards(), task.Owners)
+	scanOwner := func(ctx context.Context, owner change.LogID, receive func([]change.Row) error) (change.ScanResult, error) {
+		scan := &change.Scan{Range: task.Range, Shards: shardsByOwner[owner], MaxBytes: task.MaxBytes[owner]}
+		result, err := topology.GetStore(owner).Scan(ctx, scan, receive)
+		if err != nil {
+			return result, fmt.Errorf("scan %s: %w", owner, err)
+		}
+		return result, nil
+	}
+	if len(shardsByOwner) == 1 {
+		for owner := range shardsByOwner {
+			return scanOwner(ctx, owner, receive)
+		}
+	}
+
+	// The rows are buffered, not merged as streams, so no scan waits for another: the owners may share a connection pool.
+	merged := change.ScanResult{Range: task.Range}
+	var rows []change.Row
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for owner := range shardsByOwner {
+		group.Go(func() error {
+			var owned []change.Row
+			result, err := scanOwner(ctx, owner, func(page []change.Row) error {
+				owned = appendClonedRows(owned, page)
+				return nil
+			})
+			mutex.Lock()
+			defer mutex.Unlock()
+			rows = append(rows, owned...)
+			merged.Range, _ = merged.Range.Intersect(result.Range)
+			merged.Snapshots = append(merged.Snapshots, result.Snapshots...)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return change.ScanResult{}, err
+	}
+	rows = slices.DeleteFunc(rows, func(row change.Row) bool { return !merged.Range.EndsAfter(row.Key) })
+	slices.SortFunc(rows, func(a, b change.Row) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(merged.Snapshots, func(a, b change.Snapshot) int { return a.Shard - b.Shard })
+	return merged, receive(rows)
+}
+
+func appendClonedRows(rows, page []change.Row) []change.Row {
+	byteCount := 0
+	for i := range page {
+		byteCount += len(page[i].Key) + len(page[i].Value)
+	}
+	buffer := make([]byte, 0, byteCount)
+	clone := func(data []byte) []byte {
+		buffer = append(buffer, data...)
+		return buffer[len(buffer)-len(data) : len(buffer) : len(buffer)]
+	}
+	for _, row := range page {
+		row.Key, row.Value = clone(row.Key), clone(row.Value)
+		rows = append(rows, row)
+	}
+	return rows
+}

@@ -1,0 +1,39 @@
+package backfill
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/rangejob"
+)
+
+// copyReceipts scans each owner's receipts once, and adds each page to the stores that need its shards.
+func copyReceipts(ctx context.Context, topology *change.Topology, task Task, destinations []*destination) error {
+	for owner, shards := range rangejob.GroupByOwner(task.listShards(), task.Owners) {
+		err := topology.GetStore(owner).ScanReceipts(ctx, shards, func(page *change.ReceiptPage) error {
+			forEachDestination(destinations, func(_ int, d *destination) error { return addReceipts(ctx, topology, d, page) })
+			return ctx.Err()
+		})
+		if err != nil {
+			return fmt.Errorf("scan the receipts of %s: %w", owner, err)
+		}
+	}
+	return nil
+}
+
+func addReceipts(ctx context.Context, topology *change.Topology, d *destination, page *change.ReceiptPage) error {
+	own := &change.ReceiptPage{Snapshots: rangejob.FilterSnapshots(page.Snapshots, d.shards), IsLast: page.IsLast}
+	for _, receipt := range page.Receipts {
+		if _, found := slices.BinarySearch(d.shards, receipt.Shard); found {
+			own.Receipts = append(own.Receipts, receipt)
+		}
+	}
+	if len(own.Snapshots) == 0 || len(own.Receipts) == 0 && !own.IsLast {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, rangejob.CallTimeout)
+	defer cancel()
+	return topology.GetStore(d.target.Log).AddReceipts(ctx, own)
+}

@@ -1,0 +1,155 @@
+package rangejob
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+)
+
+const (
+	sampleInterval = 250 * time.Millisecond
+	sampleTimeout  = time.Second
+	// settleTime is how long a lower limit takes to show in Statistics.WriteLatencyP99.
+	settleTime = time.Second
+	// idleTime is how long no job must have run for the write latency to count as the baseline.
+	idleTime = 3 * time.Second
+
+	// The latency guard: p99 may double or rise by allowedLatencyRise, whichever is more, up to maxLatency.
+	allowedLatencyRise = 10 * time.Millisecond
+	maxLatency         = 50 * time.Millisecond
+	// highLag is the sink lag that counts as full load. A lag above outageLag is an outage, which a slower job does not end.
+	highLag   = 1500 * time.Millisecond
+	outageLag = 10 * time.Second
+
+	// The limit rises below lowLoad and falls above highLoad. A load of 1 is at the latency guard or at highLag.
+	lowLoad, highLoad              = 0.5, 0.8
+	increaseFactor, decreaseFactor = 1.15, 0.7
+)
+
+// Pacer limits the number of concurrent tasks by the owners' write latency and the sinks' lag.
+// The limit is never below 1, so a job always progresses. Jobs that follow each other share a Pacer,
+// so that the second does not take the latency under the first as its baseline.
+type Pacer struct {
+	topology       *change.Topology
+	getParallelism func() int
+	getLag         func() time.Duration
+
+	mutex        sync.Mutex
+	baseline     time.Duration
+	limit        float64
+	lastActive   time.Time
+	lastDecrease time.Time
+}
+
+// NewPacer returns a Pacer whose limit is at most getParallelism(), or 1 if that is nil.
+// getLag, which may be nil, returns the largest lag of the sinks that are not paused.
+func NewPacer(topology *change.Topology, getParallelism func() int, getLag func() time.Duration) *Pacer {
+	if getParallelism == nil {
+		getParallelism = func() int { return 1 }
+	}
+	if getLag == nil {
+		getLag = func() time.Duration { return 0 }
+	}
+	return &Pacer{topology: topology, getParallelism: getParallelism, getLag: getLag}
+}
+
+// GetParallelism returns the upper bound of the limit.
+func (p *Pacer) GetParallelism() int { return max(1, p.getParallelism()) }
+
+// GetLimit returns the number of tasks that may run now.
+func (p *Pacer) GetLimit() int {
+	parallelism := p.GetParallelism()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return min(max(1, int(p.limit)), parallelism)
+}
+
+// measureLatency returns the owners' write p99, weighted by their write rates. It is 0 without writes.
+func (p *Pacer) measureLatency(ctx context.Context) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+	defer cancel()
+	owners, err := FindOwners(ctx, p.topology)
+	if err != nil {
+		return 0, err
+	}
+	_, statistics, err := getStatistics(ctx, p.topology, owners)
+	var weightedLatency, writeRate float64
+	for _, store := range statistics {
+		weightedLatency += store.WritesPerSecond * float64(store.WriteLatencyP99)
+		writeRate += store.WritesPerSecond
+	}
+	if writeRate == 0 {
+		return 0, err
+	}
+	return time.Duration(weightedLatency / writeRate), err
+}
+
+// beginJob measures the baseline and resets the limit, unless another job ran within idleTime.
+func (p *Pacer) beginJob(ctx context.Context) {
+	p.mutex.Lock()
+	isIdle := time.Since(p.lastActive) > idleTime
+	p.mutex.Unlock()
+	if !isIdle {
+		return
+	}
+	latency, err := p.measureLatency(ctx)
+	parallelism := float64(p.GetParallelism())
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lastActive, p.limit = time.Now(), max(1, parallelism/3)
+	if err == nil {
+		p.baseline = latency
+		if latency == 0 {
+			p.limit = parallelism
+		}
+	}
+}
+
+// adjustContinuously samples the load and adjusts the limit until ctx ends.
+func (p *Pacer) adjustContinuously(ctx context.Context, isSaturated func() bool) {
+	for Sleep(ctx, sampleInterval) == nil {
+		if latency, err := p.measureLatency(ctx); err == nil {
+			p.adjust(time.Now(), latency, p.getLag(), isSaturated())
+		}
+	}
+}
+
+// adjust applies one sample. The limit rises only while isSaturated, when the job uses all of it.
+func (p *Pacer) adjust(now time.Time, latency, lag time.Duration, isSaturated bool) {
+	parallelism := float64(p.GetParallelism())
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lastActive = now
+	load := computeLoad(p.baseline, latency, lag)
+	switch {
+	case load > highLoad && now.Sub(p.lastDecrease) >= settleTime:
+		p.limit, p.lastDecrease = p.limit*decreaseFactor, now
+	case load < lowLoad && isSaturated:
+		p.limit *= increaseFactor
+	}
+	p.limit = min(max(p.limit, 1), parallelism)
+}
+
+// computeLoad returns the used fraction of the allowed latency rise or of the allowed lag, whichever is larger.
+func computeLoad(baseline, latency, lag time.Duration) float64 {
+	allowedRise := max(min(baseline, maxLatency-baseline), allowedLatencyRise)
+	load := float64(latency-baseline) / float64(allowedRise)
+	if lag < outageLag {
+		load = max(load, float64(lag)/float64(highLag))
+	}
+	return load
+}
+
+// Sleep waits for duration, or returns ctx's error if it ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-timer.C:
+		return nil
+	}
+}

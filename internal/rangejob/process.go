@@ -1,0 +1,67 @@
+package rangejob
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+)
+
+// dispatchInterval is how soon a raised limit starts another task.
+const dispatchInterval = 50 * time.Millisecond
+
+// ProcessFunc handles a key range, and returns the parts of it that are left for later calls.
+type ProcessFunc func(ctx context.Context, keyRange change.KeyRange) (remaining []change.KeyRange, err error)
+
+// ProcessRanges calls process for each range in order, with up to GetLimit calls at a time.
+// The first error cancels the other calls and is the result. No call outlives ProcessRanges.
+func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, process ProcessFunc) error {
+	p.beginJob(ctx)
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var runningCount atomic.Int64
+	isSaturated := func() bool { return int(runningCount.Load()) >= p.GetLimit() }
+	goroutines.Go(func() { p.adjustContinuously(ctx, isSaturated) })
+
+	stack := slices.Clone(ranges)
+	slices.Reverse(stack)
+	finished := make(chan []change.KeyRange)
+	ticker := time.NewTicker(dispatchInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil && (len(stack) > 0 || runningCount.Load() > 0) {
+		for len(stack) > 0 && !isSaturated() {
+			keyRange := stack[len(stack)-1]
+			stack = stack[:len(stack)-1]
+			runningCount.Add(1)
+			goroutines.Go(func() {
+				remaining, err := process(ctx, keyRange)
+				if err != nil {
+					cancel(err)
+				}
+				select {
+				case finished <- remaining:
+				case <-ctx.Done():
+				}
+			})
+		}
+		select {
+		case remaining := <-finished:
+			runningCount.Add(-1)
+			for _, keyRange := range slices.Backward(remaining) {
+				stack = append(stack, keyRange)
+			}
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// CallTimeout is how long a task waits for one sink before it continues without it. It exceeds a leader failover
+// plus the highest healthy lag, because a sink that is given up has its range read again.
+const CallTimeout = 10 * time.Second

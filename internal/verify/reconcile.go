@@ -1,0 +1,148 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rangejob"
+)
+
+// StaleTarget is a target with the sorted shards whose rows may have missed changes.
+type StaleTarget struct {
+	Target *change.Target
+	Shards []int
+}
+
+// Reconciliation is the outcome of Reconcile.
+type Reconciliation struct {
+	// RowCount and ByteCount are the rows that differed, which were fetched from the owners.
+	RowCount, ByteCount int64
+	// Failures has the error of each target whose range is not completed.
+	Failures map[*change.Target]error
+	// Remaining, if not empty, is the range in parts, because it did not fit in memory. Nothing was patched.
+	Remaining []change.KeyRange
+}
+
+// Reconcile completes keyRange in targets that missed changes (R8). It compares digests with owners, the write side
+// of each shard, and patches only the rows that differ. It needs one reachable replica of each store.
+func Reconcile(ctx context.Context, topology *change.Topology, owners []change.LogID, keyRange change.KeyRange, targets []StaleTarget) (Reconciliation, error) {
+	p := &patcher{comparer: &comparer{topology: topology, keyRange: keyRange, owners: owners}}
+	err := p.reconcile(ctx, targets)
+	if overflow, ok := errors.AsType[*overflowError](err); ok {
+		return Reconciliation{Remaining: overflow.split(keyRange)}, nil
+	}
+	return Reconciliation{RowCount: p.rowCount, ByteCount: p.byteCount, Failures: p.failures}, err
+}
+
+func (p *patcher) reconcile(ctx context.Context, targets []StaleTarget) error {
+	var shards []int
+	for _, stale := range targets {
+		shards = append(shards, stale.Shards...)
+	}
+	slices.Sort(shards)
+	expected, err := p.readAnyOwnerReplica(ctx, slices.Compact(shards))
+	if err != nil {
+		return err
+	}
+	suspects, err := p.findStaleRows(ctx, targets, expected)
+	if err != nil {
+		return err
+	}
+	if err := p.patchSuspects(ctx, suspects); err != nil {
+		return err
+	}
+	// These snapshots are the comparison's, so the sink refuses them if it has had another gap since.
+	var completions sync.WaitGroup
+	for _, stale := range targets {
+		patch := &change.Patch{Completed: []change.KeyRange{p.keyRange}}
+		for _, shard := range stale.Shards {
+			patch.Snapshots = append(patch.Snapshots, expected[shard].snapshot)
+		}
+		completions.Go(func() { p.applyPatch(ctx, stale.Target, patch) })
+	}
+	completions.Wait()
+	return nil
+}
+
+// readAnyOwnerReplica is readOwnerRange with failover among each owner's replicas.
+func (p *patcher) readAnyOwnerReplica(ctx context.Context, shards []int) (reading, error) {
+	merged := make(reading, len(p.owners))
+	budget := newFingerprintBudget(maxOwnerFingerprints)
+	var reads sync.WaitGroup
+	var errs []error
+	for owner, owned := range rangejob.GroupByOwner(shards, p.owners) {
+		reads.Go(func() {
+			err := tryReplicas(ctx, p.topology.GetStore(owner), func(ctx context.Context, index int) error {
+				c := *p.comparer
+				c.referenceIndex = index
+				expected, err := c.readOwnerRange(ctx, owned, budget)
+				if err == nil {
+					for _, shard := range owned {
+						merged[shard] = expected[shard]
+					}
+				}
+				return err
+			})
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			errs = append(errs, err)
+		})
+	}
+	reads.Wait()
+	return merged, errors.Join(errs...)
+}
+
+// findStaleRows compares one replica of each target, which stands for all because they apply the same commands.
+func (p *patcher) findStaleRows(ctx context.Context, targets []StaleTarget, expected reading) ([]suspect, error) {
+	found, errs := make([][]suspect, len(targets)), make([]error, len(targets))
+	budget := newFingerprintBudget(maxReplicaFingerprints)
+	var reads sync.WaitGroup
+	for i, stale := range targets {
+		reads.Go(func() {
+			replicas := stale.Target.Sink.ListReplicas()
+			errs[i] = tryReplicas(ctx, stale.Target.Sink, func(ctx context.Context, index int) (err error) {
+				view := p.newReplicaView(stale.Target, replicas[index%len(replicas)], stale.Shards)
+				found[i], _, err = p.compareReplica(ctx, view, expected, budget)
+				return err
+			})
+		})
+	}
+	reads.Wait()
+	for i, err := range errs {
+		if isOverflow(err) {
+			return nil, err
+		}
+		if err != nil {
+			p.recordFailure(targets[i].Target, err)
+		}
+	}
+	// A row above the owner's snapshot came from the stream after the gap, and is current.
+	return slices.DeleteFunc(slices.Concat(found...), func(s suspect) bool {
+		return s.actual.row != nil && s.view.hasVersions && s.isVersionInWindow()
+	}), nil
+}
+
+func isOverflow(err error) bool {
+	_, ok := errors.AsType[*overflowError](err)
+	return ok
+}
+
+// tryReplicas calls read with the index of each replica of sink, from a random one, until one succeeds.
+func tryReplicas(ctx context.Context, sink change.Sink, read func(ctx context.Context, index int) error) error {
+	replicaCount := len(sink.ListReplicas())
+	var err error = failure.New(failure.Unavailable, "the store has no replica to read")
+	for i, first := 0, rand.IntN(1<<16); i < replicaCount; i++ {
+		readContext, cancel := context.WithTimeout(ctx, rangejob.CallTimeout)
+		err = read(readContext, first+i)
+		cancel()
+		if err == nil || isOverflow(err) || failure.Is(err, failure.WrongOwner) || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}

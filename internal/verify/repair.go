@@ -1,0 +1,134 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/rangejob"
+)
+
+const (
+	// maxRepairCount is how often a key is patched. A patch does not replace a row that claims a version between
+	// the patch's snapshot and the sink's checkpoint, but the next patch has a newer snapshot.
+	maxRepairCount = 3
+	// A patch has about patchBytes of rows. The first one, whose rows are of unknown size, has firstPatchKeyCount.
+	patchBytes         = 2 << 20
+	firstPatchKeyCount = 32
+	maxPatchKeyCount   = 8192
+)
+
+// repair patches the confirmed suspects, and returns those that still differ when they are read back.
+// It skips keys on which the owner's replicas disagree, because the patch might come from the wrong one.
+func (c *comparer) repair(ctx context.Context, confirmed []suspect) ([]suspect, error) {
+	var skipped, pending []suspect
+	for _, same := range groupSuspects(confirmed, func(s *suspect) string { return string(s.key) }) {
+		if slices.ContainsFunc(same, func(s suspect) bool { return c.isWriteSide(&s) }) {
+			skipped = append(skipped, same...)
+		} else {
+			pending = append(pending, same...)
+		}
+	}
+	for attempt := 0; attempt < maxRepairCount && len(pending) > 0; attempt++ {
+		patcher := &patcher{comparer: c}
+		if err := patcher.patchSuspects(ctx, pending); err != nil {
+			return nil, err
+		}
+		for _, err := range patcher.failures {
+			return nil, err
+		}
+		var err error
+		if pending, err = c.recheck(ctx, pending); err != nil {
+			return nil, err
+		}
+	}
+	return append(skipped, pending...), nil
+}
+
+// patcher copies rows by key from their owners to targets. A target that fails is skipped from then on.
+type patcher struct {
+	*comparer
+	mutex    sync.Mutex
+	failures map[*change.Target]error
+	// rowCount and byteCount are what was read from the owners.
+	rowCount, byteCount int64
+}
+
+func (p *patcher) recordFailure(target *change.Target, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.failures == nil {
+		p.failures = map[*change.Target]error{}
+	}
+	p.failures[target] = err
+}
+
+func (p *patcher) hasFailed(target *change.Target) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.failures[target] != nil
+}
+
+// patchSuspects reads each key once and patches the targets that have it wrong. It returns only the owners' errors.
+func (p *patcher) patchSuspects(ctx context.Context, suspects []suspect) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReads)
+	for owner, owned := range groupSuspects(suspects, func(s *suspect) change.LogID { return p.owners[s.shard] }) {
+		group.Go(func() error { return p.patchFromOwner(ctx, owner, owned) })
+	}
+	return group.Wait()
+}
+
+func (p *patcher) patchFromOwner(ctx context.Context, owner change.LogID, suspects []suspect) error {
+	targetsByKey := map[string][]*change.Target{}
+	for i := range suspects {
+		key, target := string(suspects[i].key), suspects[i].view.target
+		if !slices.Contains(targetsByKey[key], target) {
+			targetsByKey[key] = append(targetsByKey[key], target)
+		}
+	}
+	keys, _ := listKeys(suspects)
+	for keyCount := firstPatchKeyCount; len(keys) > 0; {
+		keyCount = min(keyCount, len(keys))
+		patch, err := p.topology.GetStore(owner).ReadRows(ctx, keys[:keyCount])
+		if err != nil {
+			return fmt.Errorf("read rows from %s: %w", owner, err)
+		}
+		byteCount := 0
+		rowsByTarget := map[*change.Target][]change.Row{}
+		for _, row := range patch.Rows {
+			byteCount += len(row.Key) + len(row.Value)
+			for _, target := range targetsByKey[string(row.Key)] {
+				rowsByTarget[target] = append(rowsByTarget[target], row)
+			}
+		}
+		p.mutex.Lock()
+		p.rowCount, p.byteCount = p.rowCount+int64(len(patch.Rows)), p.byteCount+int64(byteCount)
+		p.mutex.Unlock()
+		var patches sync.WaitGroup
+		for target, rows := range rowsByTarget {
+			patches.Go(func() {
+				p.applyPatch(ctx, target, &change.Patch{Snapshots: rangejob.FilterSnapshots(patch.Snapshots, target.Shards), Rows: rows})
+			})
+		}
+		patches.Wait()
+		keys = keys[keyCount:]
+		keyCount = max(1, min(patchBytes*keyCount/max(1, byteCount), 8*keyCount, maxPatchKeyCount))
+	}
+	return nil
+}
+
+func (p *patcher) applyPatch(ctx context.Context, target *change.Target, patch *change.Patch) {
+	if p.hasFailed(target) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, rangejob.CallTimeout)
+	defer cancel()
+	if err := target.Sink.Repair(ctx, patch); err != nil {
+		p.recordFailure(target, fmt.Errorf("patch %s: %w", target.Name, err))
+	}
+}

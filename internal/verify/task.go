@@ -1,0 +1,145 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rangejob"
+)
+
+// maxConcurrentReads bounds the replicas that one task reads at a time.
+const maxConcurrentReads = 16
+
+// Task compares one range on every replica.
+type Task struct {
+	Range  change.KeyRange `json:"range"`
+	Repair bool            `json:"repair"`
+	// Timeout, unless 0, bounds the task.
+	Timeout time.Duration `json:"timeout"`
+}
+
+// Result is the outcome of a Task.
+type Result struct {
+	Findings
+	// Remaining, if not empty, is the task's range in parts, because it did not fit in memory.
+	Remaining []change.KeyRange `json:"remaining,omitempty"`
+}
+
+// RunTask runs a Task. It is idempotent.
+func RunTask(ctx context.Context, topology *change.Topology, task Task) (Result, error) {
+	if task.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, task.Timeout)
+		defer cancel()
+	}
+	findings, err := compareRange(ctx, topology, task)
+	if overflow, ok := errors.AsType[*overflowError](err); ok {
+		return Result{Remaining: overflow.split(task.Range)}, nil
+	}
+	return Result{Findings: findings}, err
+}
+
+func compareRange(ctx context.Context, topology *change.Topology, task Task) (Findings, error) {
+	// All replicas of an owner are read, but the reference also returns fingerprints, so that role rotates.
+	c := &comparer{topology: topology, keyRange: task.Range, referenceIndex: rand.IntN(1 << 16)}
+	expected, err := c.readCurrentOwners(ctx)
+	if err != nil {
+		return Findings{}, err
+	}
+	findings := Findings{RowCount: expected.countRows(), ReplicaRowCount: expected.countRows()}
+	var suspects []suspect
+	var mutex sync.Mutex
+	budget := newFingerprintBudget(maxReplicaFingerprints)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReads)
+	for _, replica := range c.listReplicas() {
+		group.Go(func() error {
+			found, rowCount, err := c.compareReplica(groupContext, replica, expected, budget)
+			mutex.Lock()
+			defer mutex.Unlock()
+			suspects = append(suspects, found...)
+			findings.ReplicaRowCount += int64(rowCount)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return Findings{}, err
+	}
+	confirmed, err := c.confirm(ctx, suspects)
+	if err != nil {
+		return Findings{}, err
+	}
+	if confirmed, err = c.blameReference(ctx, confirmed); err != nil {
+		return Findings{}, err
+	}
+	unrepaired := confirmed
+	if task.Repair {
+		if unrepaired, err = c.repair(ctx, confirmed); err != nil {
+			return Findings{}, err
+		}
+	}
+	findings.add(c.describeDifferences(confirmed, unrepaired))
+	return findings, nil
+}
+
+// readCurrentOwners finds the owners and reads their fingerprints, again if a handoff intervenes.
+func (c *comparer) readCurrentOwners(ctx context.Context) (reading, error) {
+	for {
+		var err error
+		if c.owners, err = rangejob.FindOwners(ctx, c.topology); err != nil {
+			return nil, err
+		}
+		expected, err := c.readOwnerRange(ctx, change.ListShards(len(c.owners), 0, 1), newFingerprintBudget(maxOwnerFingerprints))
+		if !failure.Is(err, failure.WrongOwner) || rangejob.Sleep(ctx, recheckDelay) != nil {
+			return expected, err
+		}
+	}
+}
+
+// listReplicas returns every replica of every target, without the shards for which it is the reference.
+func (c *comparer) listReplicas() []*replicaView {
+	var views []*replicaView
+	for i := range c.topology.Targets {
+		target := &c.topology.Targets[i]
+		replicas := target.Sink.ListReplicas()
+		for index, replica := range replicas {
+			shards := target.Shards
+			if index == c.referenceIndex%len(replicas) {
+				shards = slices.DeleteFunc(slices.Clone(shards), func(shard int) bool { return c.owners[shard] == target.Log })
+			}
+			if len(shards) > 0 {
+				views = append(views, c.newReplicaView(target, replica, shards))
+			}
+		}
+	}
+	// The longest reads start first, and the random order spreads the others over the nodes.
+	rand.Shuffle(len(views), func(i, j int) { views[i], views[j] = views[j], views[i] })
+	slices.SortStableFunc(views, func(a, b *replicaView) int { return len(b.shards) - len(a.shards) })
+	return views
+}
+
+// checkCopied returns NotReady unless the target has copied keyRange for all its shards.
+func checkCopied(ctx context.Context, target *change.Target, keyRange change.KeyRange) error {
+	state, err := target.Sink.GetState(ctx)
+	if err != nil {
+		return fmt.Errorf("read the state of %s: %w", target.Name, err)
+	}
+	if len(target.Sink.ListReplicas()) == 0 {
+		return failure.New(failure.NotReady, "%s has no replica to read", target.Name)
+	}
+	for i := range state.Shards {
+		if shard := &state.Shards[i]; !shard.Copied.Covers(keyRange) {
+			return failure.New(failure.NotReady, "%s has not finished copying shard %d", target.Name, shard.Shard)
+		}
+	}
+	return nil
+}

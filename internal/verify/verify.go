@@ -1,0 +1,207 @@
+// Package verify reads back what every replica of every sink stores, and compares it with the write side
+// while writes continue. Run coordinates and handles no rows; RunTask compares one key range on any node.
+package verify
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/rangejob"
+)
+
+const (
+	// MaxListedDifferences is the most differences that a Report or a Result lists. All are counted.
+	MaxListedDifferences = 1000
+
+	defaultTimeout    = 90 * time.Second
+	defaultRangeBytes = 128 << 20
+	rangeRowCount     = 128 << 10
+	// firstAttemptTimeout doubles with each attempt at a range.
+	firstAttemptTimeout = 10 * time.Second
+	// executeMargin lets a task that timed out return its own error, which names the replica.
+	executeMargin = 2 * time.Second
+	retryDelay    = 250 * time.Millisecond
+)
+
+// Options configures Run. Only Topology is required.
+type Options struct {
+	Topology *change.Topology
+	// Repair patches the rows that differ, and reads them back again.
+	Repair bool
+	// Execute runs RunTask on some node, and may fail at any point. Nil runs it in this process.
+	Execute func(ctx context.Context, task Task) (Result, error)
+	// GetParallelism bounds the concurrent tasks. GetLag returns the largest lag of the sinks that are not paused.
+	GetParallelism func() int
+	GetLag         func() time.Duration
+	// Pacer, if set, replaces GetParallelism and GetLag. Pass the copy's, which knows the write latency before the copy.
+	Pacer *rangejob.Pacer
+	// OnProgress is called after each range, by one goroutine at a time.
+	OnProgress func(Progress)
+	// Timeout is how long a replica may be unreachable, or a sink incomplete, before Run fails. The default is 90 s.
+	Timeout time.Duration
+	// RangeBytes is the largest size of a range's rows. The default is 128 MiB.
+	RangeBytes int
+}
+
+// Progress describes a running verify.
+type Progress struct {
+	Fraction        float64 `json:"fraction"`
+	RowCount        int64   `json:"row_count"`
+	DifferenceCount int64   `json:"difference_count"`
+}
+
+// Findings is what the comparison of some ranges found.
+type Findings struct {
+	// RowCount is the write side's rows. ReplicaRowCount is the rows read back from all replicas together.
+	RowCount        int64 `json:"row_count"`
+	ReplicaRowCount int64 `json:"replica_row_count"`
+	// DifferenceCount counts each key once per replica that differs. RepairedCount of them were repaired.
+	DifferenceCount int64 `json:"difference_count"`
+	RepairedCount   int64 `json:"repaired_count"`
+	// Differences has at most MaxListedDifferences entries: the unrepaired ones first, and then in key order.
+	Differences []Difference `json:"differences"`
+}
+
+func (f *Findings) add(other Findings) {
+	f.RowCount += other.RowCount
+	f.ReplicaRowCount += other.ReplicaRowCount
+	f.DifferenceCount += other.DifferenceCount
+	f.RepairedCount += other.RepairedCount
+	f.Differences = append(f.Differences, other.Differences...)
+	slices.SortFunc(f.Differences, func(a, b Difference) int {
+		if a.IsRepaired != b.IsRepaired {
+			if b.IsRepaired {
+				return -1
+			}
+			return 1
+		}
+		return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(a.Target, b.Target), cmp.Compare(a.Replica, b.Replica))
+	})
+	f.Differences = slices.Clone(f.Differences[:min(len(f.Differences), MaxListedDifferences)])
+}
+
+// Report is the result of a verify that read every replica.
+type Report struct {
+	Findings
+	Duration time.Duration `json:"duration"`
+}
+
+// HasPassed reports whether every replica now matches the write side.
+func (r *Report) HasPassed() bool { return r.DifferenceCount == r.RepairedCount }
+
+type coordinator struct {
+	Options
+	mutex  sync.Mutex
+	report Report
+	// pendingCount of rangeCount ranges are not compared yet.
+	rangeCount, pendingCount int
+}
+
+// Run compares every replica of every target with the write side. Differences are in the Report, and are no error.
+// An error means that something could not be read, and the Report is then partial.
+func Run(ctx context.Context, options Options) (Report, error) {
+	start := time.Now()
+	c := &coordinator{Options: options}
+	c.Timeout, c.RangeBytes = cmp.Or(c.Timeout, defaultTimeout), cmp.Or(c.RangeBytes, defaultRangeBytes)
+	if c.Pacer == nil {
+		c.Pacer = rangejob.NewPacer(c.Topology, c.GetParallelism, c.GetLag)
+	}
+	if c.Execute == nil {
+		c.Execute = func(ctx context.Context, task Task) (Result, error) { return RunTask(ctx, c.Topology, task) }
+	}
+	err := c.run(ctx)
+	c.report.Duration = time.Since(start)
+	return c.report, err
+}
+
+func (c *coordinator) run(ctx context.Context) error {
+	var layout *rangejob.Layout
+	err := c.retry(ctx, func(ctx context.Context, _ time.Duration) error {
+		if err := c.checkComplete(ctx); err != nil {
+			return err
+		}
+		owners, err := rangejob.FindOwners(ctx, c.Topology)
+		if err != nil {
+			return err
+		}
+		limits := rangejob.RangeLimits{MaxBytes: c.RangeBytes, MaxRowCount: rangeRowCount, Parallelism: c.Pacer.GetParallelism()}
+		layout, err = rangejob.SplitTable(ctx, c.Topology, owners, limits)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	c.rangeCount, c.pendingCount = len(layout.Ranges), len(layout.Ranges)
+	if err := c.Pacer.ProcessRanges(ctx, layout.Ranges, c.verifyRange); err != nil {
+		return err
+	}
+	// A sink that lost its rows after their range was compared must not pass.
+	return c.checkCompleteOnce(ctx)
+}
+
+func (c *coordinator) checkCompleteOnce(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	return c.checkComplete(ctx)
+}
+
+func (c *coordinator) checkComplete(ctx context.Context) error {
+	var group errgroup.Group
+	for i := range c.Topology.Targets {
+		group.Go(func() error { return checkCopied(ctx, &c.Topology.Targets[i], change.KeyRange{}) })
+	}
+	return group.Wait()
+}
+
+func (c *coordinator) verifyRange(ctx context.Context, keyRange change.KeyRange) ([]change.KeyRange, error) {
+	var result Result
+	err := c.retry(ctx, func(ctx context.Context, timeout time.Duration) (err error) {
+		result, err = c.Execute(ctx, Task{Range: keyRange, Repair: c.Repair, Timeout: timeout})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.report.add(result.Findings)
+	c.rangeCount += len(result.Remaining)
+	c.pendingCount += len(result.Remaining) - 1
+	if c.OnProgress != nil {
+		fraction := 1 - float64(c.pendingCount)/float64(c.rangeCount)
+		c.OnProgress(Progress{Fraction: fraction, RowCount: c.report.RowCount, DifferenceCount: c.report.DifferenceCount})
+	}
+	return result.Remaining, nil
+}
+
+// retry calls attempt until it succeeds or has failed for c.Timeout.
+func (c *coordinator) retry(ctx context.Context, attempt func(ctx context.Context, timeout time.Duration) error) error {
+	deadline := time.Now().Add(c.Timeout)
+	for timeout, delay := min(firstAttemptTimeout, c.Timeout), retryDelay; ; delay = min(2*delay, 4*retryDelay) {
+		start := time.Now()
+		attemptContext, cancel := context.WithTimeout(ctx, timeout+executeMargin)
+		err := attempt(attemptContext, timeout)
+		cancel()
+		switch {
+		case err == nil:
+			return nil
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case time.Now().After(deadline):
+			return fmt.Errorf("verify did not finish, after retrying for %s: %w", c.Timeout, err)
+		case time.Since(start) >= timeout:
+			timeout = min(2*timeout, max(time.Until(deadline), timeout))
+		}
+		if err := rangejob.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+}
