@@ -75,19 +75,18 @@ func commitChunk(ctx context.Context, writer change.ChunkWriter, chunk *change.C
 
 // scanOwners passes the rows of the task's shards to receive in key order, whichever stores own them.
 func scanOwners(ctx context.Context, topology *change.Topology, task Task, receive func([]change.Row) error) (change.ScanResult, error) {
-	shardsByOwner := rangejob.GroupByOwner(task.listShards(), task.Owners)
-	scanOwner := func(ctx context.Context, owner change.LogID, receive func([]change.Row) error) (change.ScanResult, error) {
-		scan := &change.Scan{Range: task.Range, Shards: shardsByOwner[owner], MaxBytes: task.MaxBytes[owner]}
+	shards := task.listShards()
+	scanOwner := func(ctx context.Context, shards []int, receive func([]change.Row) error) (change.ScanResult, error) {
+		owner := task.Owners[shards[0]]
+		scan := &change.Scan{Range: task.Range, Shards: shards, MaxBytes: task.MaxBytes[owner]}
 		result, err := topology.GetStore(owner).Scan(ctx, scan, receive)
 		if err != nil {
 			return result, fmt.Errorf("scan %s: %w", owner, err)
 		}
 		return result, nil
 	}
-	if len(shardsByOwner) == 1 {
-		for owner := range shardsByOwner {
-			return scanOwner(ctx, owner, receive)
-		}
+	if !slices.ContainsFunc(shards, func(shard int) bool { return task.Owners[shard] != task.Owners[shards[0]] }) {
+		return scanOwner(ctx, shards, receive)
 	}
 
 	// The rows are buffered, not merged as streams, so no scan waits for another: the owners may share a connection pool.
@@ -95,10 +94,10 @@ func scanOwners(ctx context.Context, topology *change.Topology, task Task, recei
 	var rows []change.Row
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
-	for owner := range shardsByOwner {
+	for _, ownedShards := range rangejob.GroupByOwner(shards, task.Owners) {
 		group.Go(func() error {
 			var owned []change.Row
-			result, err := scanOwner(ctx, owner, func(page []change.Row) error {
+			result, err := scanOwner(ctx, ownedShards, func(page []change.Row) error {
 				owned = appendClonedRows(owned, page)
 				return nil
 			})

@@ -3,6 +3,8 @@ package backfill
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -126,7 +128,7 @@ func (p *pass) execute(ctx context.Context, task Task) (Result, error) {
 	}
 	p.timeoutCount.Store(0)
 	p.progress.recordResult(task, result)
-	for name := range task.Targets {
+	for _, name := range slices.Sorted(maps.Keys(task.Targets)) {
 		if targetErr := result.Failures[name]; targetErr != nil {
 			p.sinks.recordFailure(name, targetErr)
 			p.recordError(fmt.Errorf("%s to %s: %w", task.Kind, name, targetErr))

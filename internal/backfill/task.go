@@ -91,11 +91,11 @@ func resolveTargets(topology *change.Topology, task Task) ([]*destination, error
 	for i := range topology.Targets {
 		target := &topology.Targets[i]
 		shards, isListed := task.Targets[target.Name]
-		if isListed && !slices.ContainsFunc(shards, func(shard int) bool { return !target.Holds(shard) }) {
+		if isListed && len(shards) > 0 && !slices.ContainsFunc(shards, func(shard int) bool { return !target.Holds(shard) }) {
 			destinations = append(destinations, &destination{target: target, shards: shards})
 		}
 	}
-	if len(destinations) != len(task.Targets) {
+	if len(destinations) == 0 || len(destinations) != len(task.Targets) {
 		return nil, failure.New(failure.Invalid, "the task's targets %v do not match the topology", task.Targets)
 	}
 	return destinations, nil

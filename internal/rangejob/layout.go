@@ -102,22 +102,3 @@ func SplitTable(ctx context.Context, topology *change.Topology, owners []change.
 	return layout, nil
 }
 
-// GroupByOwner returns shards, in their order, under the write side that owners gives for each.
-func GroupByOwner(shards []int, owners []change.LogID) map[change.LogID][]int {
-	groups := map[change.LogID][]int{}
-	for _, shard := range shards {
-		groups[owners[shard]] = append(groups[owners[shard]], shard)
-	}
-	return groups
-}
-
-// FilterSnapshots returns the snapshots of shards, which is sorted.
-func FilterSnapshots(snapshots []change.Snapshot, shards []int) []change.Snapshot {
-	var filtered []change.Snapshot
-	for _, snapshot := range snapshots {
-		if _, found := slices.BinarySearch(shards, snapshot.Shard); found {
-			filtered = append(filtered, snapshot)
-		}
-	}
-	return filtered
-}

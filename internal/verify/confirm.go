@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -76,7 +77,7 @@ func (c *comparer) readOwnerKeys(ctx context.Context, suspects []suspect) (readi
 		}
 	}
 	_, shards := listKeys(suspects)
-	byOwner := groupSuspects(suspects, func(s *suspect) change.LogID { return c.owners[s.shard] })
+	byOwner := maps.Collect(rangejob.GroupBy(suspects, c.getOwner))
 	for {
 		later, err := c.readOwners(ctx, shards, nil, func(_ context.Context, owner change.LogID, comparison *change.Comparison) error {
 			comparison.Keys, _ = listKeys(byOwner[owner])
@@ -98,7 +99,7 @@ func (c *comparer) readOwnerKeys(ctx context.Context, suspects []suspect) (readi
 // rereadReplicas reads each suspect's key from its replica, once that has passed the suspect's expected snapshot.
 // It returns the suspects that still differ.
 func (c *comparer) rereadReplicas(ctx context.Context, suspects []suspect) ([]suspect, error) {
-	byView := groupSuspects(suspects, func(s *suspect) *replicaView { return s.view })
+	byView := rangejob.GroupBy(suspects, func(s *suspect) *replicaView { return s.view })
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
 	for view, own := range byView {
@@ -154,7 +155,7 @@ func (c *comparer) blameReference(ctx context.Context, confirmed []suspect) ([]s
 	next.referenceIndex++
 	views := next.listReplicas()
 	var kept, disputed []suspect
-	for _, same := range groupSuspects(confirmed, func(s *suspect) string { return string(s.key) }) {
+	for _, same := range rangejob.GroupBy(confirmed, getKeyString) {
 		dissentCount := 0
 		for i := range same {
 			if c.isWriteSide(&same[i]) {

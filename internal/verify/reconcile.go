@@ -3,7 +3,6 @@ package verify
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -77,7 +76,7 @@ func (p *patcher) readAnyOwnerReplica(ctx context.Context, shards []int) (readin
 	var errs []error
 	for owner, owned := range rangejob.GroupByOwner(shards, p.owners) {
 		reads.Go(func() {
-			err := tryReplicas(ctx, p.topology.GetStore(owner), func(ctx context.Context, index int) error {
+			err := p.tryReplicas(ctx, p.topology.GetStore(owner), func(ctx context.Context, index int) error {
 				c := *p.comparer
 				c.referenceIndex = index
 				expected, err := c.readOwnerRange(ctx, owned, budget)
@@ -105,7 +104,7 @@ func (p *patcher) findStaleRows(ctx context.Context, targets []StaleTarget, expe
 	for i, stale := range targets {
 		reads.Go(func() {
 			replicas := stale.Target.Sink.ListReplicas()
-			errs[i] = tryReplicas(ctx, stale.Target.Sink, func(ctx context.Context, index int) (err error) {
+			errs[i] = p.tryReplicas(ctx, stale.Target.Sink, func(ctx context.Context, index int) (err error) {
 				view := p.newReplicaView(stale.Target, replicas[index%len(replicas)], stale.Shards)
 				found[i], _, err = p.compareReplica(ctx, view, expected, budget)
 				return err
@@ -132,13 +131,13 @@ func isOverflow(err error) bool {
 	return ok
 }
 
-// tryReplicas calls read with the index of each replica of sink, from a random one, until one succeeds.
-func tryReplicas(ctx context.Context, sink change.Sink, read func(ctx context.Context, index int) error) error {
+// tryReplicas calls read with the index of each replica of sink until one succeeds.
+func (c *comparer) tryReplicas(ctx context.Context, sink change.Sink, read func(ctx context.Context, index int) error) error {
 	replicaCount := len(sink.ListReplicas())
 	var err error = failure.New(failure.Unavailable, "the store has no replica to read")
-	for i, first := 0, rand.IntN(1<<16); i < replicaCount; i++ {
+	for i := range replicaCount {
 		readContext, cancel := context.WithTimeout(ctx, rangejob.CallTimeout)
-		err = read(readContext, first+i)
+		err = read(readContext, chooseReplicaIndex(c.keyRange)+i)
 		cancel()
 		if err == nil || isOverflow(err) || failure.Is(err, failure.WrongOwner) || ctx.Err() != nil {
 			break

@@ -26,7 +26,7 @@ const (
 // It skips keys on which the owner's replicas disagree, because the patch might come from the wrong one.
 func (c *comparer) repair(ctx context.Context, confirmed []suspect) ([]suspect, error) {
 	var skipped, pending []suspect
-	for _, same := range groupSuspects(confirmed, func(s *suspect) string { return string(s.key) }) {
+	for _, same := range rangejob.GroupBy(confirmed, getKeyString) {
 		if slices.ContainsFunc(same, func(s suspect) bool { return c.isWriteSide(&s) }) {
 			skipped = append(skipped, same...)
 		} else {
@@ -38,8 +38,10 @@ func (c *comparer) repair(ctx context.Context, confirmed []suspect) ([]suspect, 
 		if err := patcher.patchSuspects(ctx, pending); err != nil {
 			return nil, err
 		}
-		for _, err := range patcher.failures {
-			return nil, err
+		for i := range pending {
+			if err := patcher.failures[pending[i].view.target]; err != nil {
+				return nil, err
+			}
 		}
 		var err error
 		if pending, err = c.recheck(ctx, pending); err != nil {
@@ -77,7 +79,7 @@ func (p *patcher) hasFailed(target *change.Target) bool {
 func (p *patcher) patchSuspects(ctx context.Context, suspects []suspect) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
-	for owner, owned := range groupSuspects(suspects, func(s *suspect) change.LogID { return p.owners[s.shard] }) {
+	for owner, owned := range rangejob.GroupBy(suspects, p.getOwner) {
 		group.Go(func() error { return p.patchFromOwner(ctx, owner, owned) })
 	}
 	return group.Wait()
@@ -110,10 +112,11 @@ func (p *patcher) patchFromOwner(ctx context.Context, owner change.LogID, suspec
 		p.rowCount, p.byteCount = p.rowCount+int64(len(patch.Rows)), p.byteCount+int64(byteCount)
 		p.mutex.Unlock()
 		var patches sync.WaitGroup
-		for target, rows := range rowsByTarget {
-			patches.Go(func() {
-				p.applyPatch(ctx, target, &change.Patch{Snapshots: rangejob.FilterSnapshots(patch.Snapshots, target.Shards), Rows: rows})
-			})
+		for i := range p.topology.Targets {
+			if target := &p.topology.Targets[i]; len(rowsByTarget[target]) > 0 {
+				own := &change.Patch{Snapshots: rangejob.FilterSnapshots(patch.Snapshots, target.Shards), Rows: rowsByTarget[target]}
+				patches.Go(func() { p.applyPatch(ctx, target, own) })
+			}
 		}
 		patches.Wait()
 		keys = keys[keyCount:]

@@ -77,14 +77,9 @@ func listKeys(suspects []suspect) (keys [][]byte, shards []int) {
 	return slices.CompactFunc(keys, bytes.Equal), slices.Compact(shards)
 }
 
-func groupSuspects[K comparable](suspects []suspect, getGroup func(*suspect) K) map[K][]suspect {
-	groups := map[K][]suspect{}
-	for i := range suspects {
-		group := getGroup(&suspects[i])
-		groups[group] = append(groups[group], suspects[i])
-	}
-	return groups
-}
+func getKeyString(s *suspect) string { return string(s.key) }
+
+func (c *comparer) getOwner(s *suspect) change.LogID { return c.owners[s.shard] }
 
 // Kind says how a replica differs from the write side.
 type Kind string

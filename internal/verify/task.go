@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -50,7 +50,7 @@ func RunTask(ctx context.Context, topology *change.Topology, task Task) (Result,
 
 func compareRange(ctx context.Context, topology *change.Topology, task Task) (Findings, error) {
 	// All replicas of an owner are read, but the reference also returns fingerprints, so that role rotates.
-	c := &comparer{topology: topology, keyRange: task.Range, referenceIndex: rand.IntN(1 << 16)}
+	c := &comparer{topology: topology, keyRange: task.Range, referenceIndex: chooseReplicaIndex(task.Range)}
 	expected, err := c.readCurrentOwners(ctx)
 	if err != nil {
 		return Findings{}, err
@@ -121,11 +121,13 @@ func (c *comparer) listReplicas() []*replicaView {
 			}
 		}
 	}
-	// The longest reads start first, and the random order spreads the others over the nodes.
-	rand.Shuffle(len(views), func(i, j int) { views[i], views[j] = views[j], views[i] })
+	// The longest reads start first.
 	slices.SortStableFunc(views, func(a, b *replicaView) int { return len(b.shards) - len(a.shards) })
 	return views
 }
+
+// chooseReplicaIndex returns an index that differs from range to range, to be used modulo a replica count.
+func chooseReplicaIndex(keyRange change.KeyRange) int { return int(xxh3.Hash(keyRange.Start) >> 48) }
 
 // checkCopied returns NotReady unless the target has copied keyRange for all its shards.
 func checkCopied(ctx context.Context, target *change.Target, keyRange change.KeyRange) error {
