@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+)
+
+func (a *application) newVerifyCommand() *cobra.Command {
+	var request admin.VerifyRequest
+	command := &cobra.Command{
+		Use: "verify", Short: "Compare every replica of every copy with the write side, under load", Args: cobra.NoArgs,
+		RunE: a.withAdmin(func(ctx context.Context, client *admin.Client, _ []string) error {
+			line := a.newProgressLine()
+			result, err := client.Verify(ctx, request, func(progress admin.VerifyProgress) {
+				line.update(sprintf("%s %d rows verified", formatBar(progress.Fraction), progress.RowCount))
+			})
+			line.clear()
+			if err != nil {
+				return err
+			}
+			if err := a.printResult(result, formatVerifyResult(&result)); err != nil || result.HasPassed {
+				return err
+			}
+			if request.Repair {
+				return errors.New("the copies still differ: run `tablesplit rebuild` on the sink, or replace the replica's node")
+			}
+			return errors.New("the copies differ: run `tablesplit verify --repair`")
+		}),
+	}
+	command.Flags().BoolVar(&request.Repair, "repair", false, "correct the rows that differ")
+	return command
+}
+
+func formatVerifyResult(result *admin.VerifyResult) string {
+	var lines []string
+	for _, difference := range result.Differences {
+		lines = append(lines, sprintf("%-12s key %s in %s on %s", difference.Kind, difference.Key, difference.Target, difference.Replica))
+	}
+	if omitted := result.DifferenceCount - int64(len(result.Differences)); omitted > 0 {
+		lines = append(lines, sprintf("... and %d more", omitted))
+	}
+	return strings.Join(append(lines, "Verify "+formatVerifySummary(&result.VerifySummary)+"."), "\n")
+}
+
+func formatVerifySummary(summary *admin.VerifySummary) string {
+	outcome := "failed"
+	if summary.HasPassed {
+		outcome = "passed"
+	}
+	text := sprintf("%s: %d rows in %s, %d differences", outcome, summary.RowCount, formatSeconds(summary.Seconds), summary.DifferenceCount)
+	if summary.RepairedCount > 0 {
+		text += sprintf(", %d repaired", summary.RepairedCount)
+	}
+	return text
+}
