@@ -101,4 +101,3 @@ func SplitTable(ctx context.Context, topology *change.Topology, owners []change.
 	}
 	return layout, nil
 }
-

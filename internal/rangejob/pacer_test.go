@@ -1,0 +1,83 @@
+package rangejob_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/rangejob/jobtest"
+)
+
+const parallelism = 32
+
+// measureConcurrency runs a job whose write latency is getLatency of its running tasks,
+// and returns the mean number of running tasks in its second half.
+func measureConcurrency(cluster *jobtest.Cluster, pacer *rangejob.Pacer, getLatency func(runningCount int64) time.Duration) float64 {
+	const taskCount, taskDuration = 1000, 200 * time.Millisecond
+	var runningCount, startedCount atomic.Int64
+	var halfTime time.Time
+	cluster.Require(pacer.ProcessRanges(cluster.Context, make([]change.KeyRange, taskCount), func(context.Context, change.KeyRange) ([]change.KeyRange, error) {
+		if startedCount.Add(1) == taskCount/2 {
+			halfTime = time.Now()
+		}
+		cluster.Links["total"].WriteLatency.Store(int64(getLatency(runningCount.Add(1))))
+		time.Sleep(taskDuration)
+		runningCount.Add(-1)
+		return nil, nil
+	}))
+	return float64(taskCount/2*taskDuration) / float64(time.Since(halfTime))
+}
+
+func TestPacerFindsTheConcurrencyWithinTheGuard(t *testing.T) {
+	const baseline = 2 * time.Millisecond
+	for name, test := range map[string]struct {
+		latencyPerTask, lag time.Duration
+		low, high           float64
+	}{
+		"no effect on writes":   {0, 0, parallelism - 3, parallelism},
+		"guard at ten tasks":    {time.Millisecond, 0, 4, 9},
+		"guard below one task":  {time.Second, 0, 0.9, 1.1},
+		"high lag":              {0, 3 * time.Second, 0.9, 1.1},
+		"lag of a dead sink":    {0, time.Minute, parallelism - 3, parallelism},
+		"guard at twenty tasks": {time.Millisecond / 2, 0, 9, 18},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := jobtest.NewCluster(t, 0)
+				cluster.Links["total"].WriteLatency.Store(int64(baseline))
+				pacer := rangejob.NewPacer(cluster.Topology, func() int { return parallelism }, func() time.Duration { return test.lag })
+				// The second job must not take the latency under the first as its baseline.
+				for job := range 2 {
+					concurrency := measureConcurrency(cluster, pacer, func(runningCount int64) time.Duration {
+						return baseline + time.Duration(runningCount)*test.latencyPerTask
+					})
+					if concurrency < test.low || concurrency > test.high {
+						t.Fatalf("job %d ran %.1f tasks at a time, expected %v to %v", job, concurrency, test.low, test.high)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestProcessRangesEndsAtTheFirstError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := jobtest.NewCluster(t, 0)
+		expected, callCount := errors.New("injected"), atomic.Int64{}
+		err := rangejob.NewPacer(cluster.Topology, func() int { return 2 }, nil).ProcessRanges(cluster.Context, make([]change.KeyRange, 10),
+			func(ctx context.Context, _ change.KeyRange) ([]change.KeyRange, error) {
+				if callCount.Add(1) == 2 {
+					return nil, expected
+				}
+				return nil, jobtest.Hang(ctx, "")
+			})
+		if !errors.Is(err, expected) || callCount.Load() != 2 {
+			t.Fatalf("got error %v after %d calls", err, callCount.Load())
+		}
+	})
+}

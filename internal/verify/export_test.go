@@ -1,0 +1,10 @@
+package verify
+
+import "testing"
+
+// LimitFingerprints lowers the fingerprints that a task holds in memory, until the test ends.
+func LimitFingerprints(t *testing.T, count int) {
+	ownerCount, replicaCount := maxOwnerFingerprints, maxReplicaFingerprints
+	maxOwnerFingerprints, maxReplicaFingerprints = count, count
+	t.Cleanup(func() { maxOwnerFingerprints, maxReplicaFingerprints = ownerCount, replicaCount })
+}
