@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"time"
@@ -126,14 +127,19 @@ func (c *Client) command(ctx context.Context, method string, request any) error 
 func call[Result any](ctx context.Context, c *Client, method string, request any, receive func([]byte) error) (Result, error) {
 	return rpc.CallJSON[Result](request, func(body []byte) ([]byte, error) {
 		var deadline time.Time
+		var redirect string
 		for attempt := 0; ; attempt++ {
 			splitters, started := c.router.Routes().Splitters, time.Now()
 			if len(splitters) == 0 {
 				return nil, failure.New(failure.Unavailable, "the cluster has no splitter node")
 			}
-			result, err := c.router.Pool().Stream(ctx, splitters[attempt%len(splitters)].Address, 0, method, body, receive)
+			result, err := c.router.Pool().Stream(ctx, cmp.Or(redirect, splitters[attempt%len(splitters)].Address), 0, method, body, receive)
 			if !failure.IsTransient(err) {
 				return result, err
+			}
+			redirect = ""
+			if last := failure.From(err); last.Code == failure.NotLeader {
+				redirect = last.Leader
 			}
 			// A long command that lost its splitter gets a whole window to find another.
 			if attempt == 0 || failure.Is(err, failure.OutcomeUnknown) && time.Since(started) > retryWindow {
@@ -141,6 +147,9 @@ func call[Result any](ctx context.Context, c *Client, method string, request any
 			}
 			if time.Now().After(deadline) {
 				return nil, err
+			}
+			if attempt == 0 {
+				continue
 			}
 			select {
 			case <-ctx.Done():

@@ -111,3 +111,13 @@ type CheckResult struct {
 	HasPassed bool      `json:"passed"`
 	Findings  []Finding `json:"findings"`
 }
+
+// MethodDescribeNode returns a NodeDescription. Every node serves it.
+const MethodDescribeNode = "node.describe"
+
+// NodeDescription is a node's resources and configuration.
+type NodeDescription struct {
+	CoreCount     int    `json:"core_count"`
+	FreeDiskBytes int64  `json:"free_disk_bytes"`
+	LayoutHash    string `json:"layout_hash"`
+}

@@ -40,6 +40,8 @@ type Status struct {
 	// NextStep says what the operator can do now.
 	NextStep string     `json:"next_step"`
 	Copy     CopyStatus `json:"copy"`
+	// IsStreaming means that every log has a reader, and every sink has joined its logs.
+	IsStreaming bool `json:"streaming"`
 	// WritesPerSecond is the sum over the write sides.
 	WritesPerSecond float64 `json:"writes_per_second"`
 	MaxLagSeconds   float64 `json:"max_lag_seconds"`
@@ -66,9 +68,9 @@ type CopyStatus struct {
 	IsPaused   bool    `json:"paused"`
 	Fraction   float64 `json:"fraction"`
 	// CopiedRowCount and RecopiedRowCount count from when the coordinating splitter took over.
+	// The latter is the rows that repaired a gap, or whose range was read before.
 	CopiedRowCount   int64   `json:"copied_row_count"`
 	RecopiedRowCount int64   `json:"recopied_row_count"`
-	RepairedRowCount int64   `json:"repaired_row_count"`
 	RowsPerSecond    float64 `json:"rows_per_second"`
 	ETASeconds       float64 `json:"eta_seconds"`
 	// RowsPerSecondLimit is the throttle, or 0.

@@ -3,6 +3,8 @@ package config
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -153,7 +155,12 @@ func WriteFile(path string, data []byte, mode os.FileMode) error {
 	if err := os.Rename(temporary, path); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// SyncDirectory makes the creation and renaming of a directory's entries durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}
@@ -255,4 +262,12 @@ func (c *Config) BuildRoutes(nodes []Node, groups map[uint32][]string, revision 
 		}
 	}
 	return routes, err
+}
+
+// HashLayout identifies the settings that determine how rows are stored, and so must never change under a node's data.
+func (c *Config) HashLayout() string {
+	definition := c.Schema
+	definition.MaxRowBytes = cmp.Or(definition.MaxRowBytes, schema.DefaultMaxRowBytes)
+	encoded, _ := json.Marshal(definition)
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(encoded, "%d %d %t", c.Shards, c.SearchPartitions, c.LogReplicatedChanges)))
 }

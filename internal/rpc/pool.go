@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -27,6 +28,7 @@ type PoolOptions struct {
 // A call may take any time while its server answers pings, and fails within a second once the server does not.
 type Pool struct {
 	options PoolOptions
+	token   atomic.Pointer[string]
 	ctx     context.Context
 	cancel  context.CancelFunc
 	peers   sync.Map // address to *peer
@@ -35,10 +37,14 @@ type Pool struct {
 // NewPool returns a Pool, which connects on first use.
 func NewPool(options PoolOptions) *Pool {
 	pool := &Pool{options: options}
+	pool.SetToken(options.Token)
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	go pool.monitorPeers()
 	return pool
 }
+
+// SetToken changes the token that new connections present.
+func (p *Pool) SetToken(token string) { p.token.Store(&token) }
 
 // Close ends all connections and calls.
 func (p *Pool) Close() { p.cancel() }
@@ -141,7 +147,7 @@ func (p *Pool) connect(lifetime context.Context, address string, socket *clientS
 		conn = tls.Client(raw, settings)
 	}
 	socket.reader, socket.writer.conn = bufio.NewReaderSize(conn, readBufferBytes), conn
-	if err := socket.writer.write(kindHello, 0, 0, "", []byte(p.options.Token)); err != nil {
+	if err := socket.writer.write(kindHello, 0, 0, "", []byte(*p.token.Load())); err != nil {
 		return err
 	}
 	answer, err := readHeader(socket.reader)

@@ -1,0 +1,36 @@
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo development)
+LDFLAGS := -X github.com/tablesplit/tablesplit/internal/cli.version=$(VERSION)
+RELEASE := tablesplit-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+LINTER := .tools/golangci-lint-v2.15.0
+
+.PHONY: build test lint demo release clean
+
+build:
+	go build -ldflags '$(LDFLAGS)' -o bin/tablesplit ./cmd/tablesplit
+
+test:
+	go test -timeout 60m ./...
+
+lint: $(LINTER)
+	go build ./...
+	go vet ./...
+	go vet -tags mutation ./...
+	go mod tidy -diff
+	$(LINTER) run --allow-parallel-runners ./...
+
+$(LINTER):
+	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+	mv .tools/golangci-lint $@
+
+demo:
+	go run ./cmd/tablesplit demo
+
+release:
+	rm -rf dist/$(RELEASE)
+	go build -trimpath -ldflags '$(LDFLAGS)' -o dist/$(RELEASE)/tablesplit ./cmd/tablesplit
+	cp -R README.md CHANGELOG.md api deploy docs workloads dist/$(RELEASE)/
+	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
+	rm -rf dist/$(RELEASE)
+
+clean:
+	rm -rf bin dist .tools

@@ -1,0 +1,61 @@
+package routing
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rpc"
+)
+
+func newTestRouter(t *testing.T) *Router {
+	pool := rpc.NewPool(rpc.PoolOptions{})
+	t.Cleanup(pool.Close)
+	return NewRouter(pool, Routes{Groups: map[uint32][]Replica{TotalGroup: {{Address: "a"}, {Address: "b"}, {Address: "c"}}}})
+}
+
+func TestRetryFollowsTheLeaderAndRemembersIt(t *testing.T) {
+	router := newTestRouter(t)
+	answers := map[string]error{"a": failure.New(failure.Unavailable, "down"), "b": &failure.Error{Code: failure.NotLeader, Leader: "d"}}
+	var attempts []string
+	for range 2 {
+		isUnknown, err := router.Retry(t.Context(), TotalGroup, func(address string) error {
+			attempts = append(attempts, address)
+			return answers[address]
+		})
+		if isUnknown || err != nil {
+			t.Fatalf("isUnknown is %t and the error is %v", isUnknown, err)
+		}
+	}
+	if expected := []string{"a", "b", "d", "d"}; !slices.Equal(attempts, expected) {
+		t.Fatalf("the attempts went to %v, expected %v", attempts, expected)
+	}
+}
+
+func TestRetryNeverForgetsAnUnknownOutcome(t *testing.T) {
+	for _, test := range []struct {
+		codes           []failure.Code
+		expected        failure.Code
+		expectedUnknown bool
+	}{
+		{[]failure.Code{failure.NotLeader, failure.Unavailable}, failure.Unavailable, false},
+		{[]failure.Code{failure.Overloaded}, failure.Overloaded, false},
+		{[]failure.Code{failure.OutcomeUnknown, failure.NotLeader}, failure.OutcomeUnknown, true},
+		{[]failure.Code{failure.OutcomeUnknown, failure.WrongOwner}, failure.WrongOwner, true},
+	} {
+		ctx, cancel := context.WithCancel(t.Context())
+		remaining := test.codes
+		isUnknown, err := newTestRouter(t).Retry(ctx, TotalGroup, func(string) error {
+			code := remaining[0]
+			if remaining = remaining[1:]; len(remaining) == 0 {
+				cancel()
+			}
+			return failure.New(code, "attempt")
+		})
+		cancel()
+		if isUnknown != test.expectedUnknown || !failure.Is(err, test.expected) {
+			t.Errorf("after %v, isUnknown is %t and the code is %d", test.codes, isUnknown, failure.CodeOf(err))
+		}
+	}
+}
