@@ -1,0 +1,164 @@
+package replication
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// campaignStaggerTicks separates the first campaigns of the voters, in order of preference.
+	campaignStaggerTicks = 2
+	// candidacyTimeout is how long a vote counts in a group of more than three voters; see recovery.go.
+	candidacyTimeout = time.Second
+)
+
+// election is the timer state of a replica that is not the leader.
+type election struct {
+	leaderContactTick int64
+	leaderLossTick    int64
+	campaignTick      int64
+	// candidacyCount is the number of terms started since a leader was last known.
+	candidacyCount int64
+	candidacyTime  time.Time
+}
+
+func (r *replica) handleTick() {
+	switch {
+	case r.state == raft.StateLeader:
+		r.tickLeader()
+	case r.leader != nil:
+		if r.loop.tick-r.election.leaderContactTick >= electionTicks {
+			r.forgetLeader()
+		}
+	default:
+		r.tickRecovery()
+		if !r.isStopped && r.recovery.isTrusted && r.loop.tick >= r.election.campaignTick && r.membership.isVoter(r.host.options.NodeName) {
+			r.election.campaignTick = r.loop.tick + 2 + rand.Int64N(3)
+			r.stepLocal(pb.MsgHup)
+		}
+	}
+	if r.isStopped {
+		return
+	}
+	if r.state != raft.StateLeader && r.loop.tick-r.leadership.endTick > electionTicks {
+		r.failProposals()
+	}
+	r.tickReads()
+	r.sendReports()
+}
+
+// forgetLeader lets the replica vote for another node, and schedules its own campaign.
+func (r *replica) forgetLeader() {
+	r.stepLocal(pb.MsgForgetLeader)
+	r.scheduleFirstCampaign(r.leader)
+}
+
+// scheduleFirstCampaign ranks this node among the voters other than failed, which may be nil.
+func (r *replica) scheduleFirstCampaign(failed *peer) {
+	r.election.campaignTick = r.loop.tick + 1
+	for _, member := range r.membership.members {
+		if member.Node == r.host.options.NodeName {
+			break
+		}
+		if !member.Learner && (failed == nil || member.Node != failed.name) {
+			r.election.campaignTick += campaignStaggerTicks
+		}
+	}
+}
+
+// postponeCampaign leaves time for the syncs of a running election, and more after each one that failed.
+func (r *replica) postponeCampaign() {
+	r.election.candidacyCount++
+	delay := min(3<<min(r.election.candidacyCount, 8), 4*int64(electionTicks))
+	r.election.campaignTick = r.loop.tick + delay + rand.Int64N(delay/2)
+}
+
+func (r *replica) handleVoteRequest(m *pb.Message) {
+	if (entryID{term: m.GetLogTerm(), index: m.GetIndex()}).isBefore(r.recovery.bound) {
+		return
+	}
+	r.step(m)
+	if m.GetType() == pb.MsgVote && r.raft.BasicStatus().GetVote() == m.GetFrom() {
+		r.postponeCampaign()
+	}
+}
+
+func (r *replica) hasCandidacyExpired() bool {
+	return r.membership.countVoters() > 3 && time.Since(r.election.candidacyTime) > candidacyTimeout
+}
+
+func (r *replica) handleRoleChange(state raft.StateType, leaderID uint64) {
+	wasLeader, previousLeader := r.state == raft.StateLeader, r.leader
+	r.state, r.leader = state, r.loop.peers[leaderID]
+	leaderName := ""
+	switch {
+	case state == raft.StateLeader:
+		leaderName = r.host.options.NodeName
+		r.election.candidacyCount = 0
+		r.startLeadership()
+	case state == raft.StateCandidate:
+		r.election.candidacyTime = time.Now()
+		r.postponeCampaign()
+	case r.leader != nil:
+		leaderName = r.leader.name
+		r.election.candidacyCount, r.election.leaderContactTick = 0, r.loop.tick
+		if r.recovery.isTrusted {
+			clear(r.recovery.replies)
+		}
+	}
+	if leaderName == "" && (wasLeader || previousLeader != nil) {
+		r.election.leaderLossTick = r.loop.tick
+		r.election.campaignTick = max(r.election.campaignTick, r.loop.tick+1)
+	}
+	if wasLeader && state != raft.StateLeader {
+		r.leadership = leadership{endTick: r.loop.tick}
+		r.election.campaignTick = r.loop.tick + electionTicks
+	}
+	r.group.setLeader(leaderName, state == raft.StateLeader)
+	r.retryRead()
+}
+
+// sendReports adds this group to the pings of its members.
+func (r *replica) sendReports() {
+	own := report{group: r.id, term: r.log.term, isTrusted: r.recovery.isTrusted, index: r.group.applier.appliedIndex.Load()}
+	switch {
+	case r.raft == nil:
+		own.role = roleIsolated
+	case r.state == raft.StateLeader:
+		own.role, own.index = roleLeader, r.retainIndex
+	case r.state == raft.StateCandidate:
+		own.role = roleCandidate
+	}
+	for _, member := range r.others {
+		if member.peer != r.leader {
+			member.peer.pings.enqueue(own.encode)
+		}
+	}
+	if r.leader != nil {
+		own.role = roleFollower
+		r.leader.pings.enqueue(own.encode)
+	}
+}
+
+func (r *replica) handleReport(sender *peer, p report) {
+	if member := r.findMember(sender); member != nil && r.state == raft.StateLeader {
+		member.isFollowing = p.role == roleFollower && p.term == r.log.term
+		member.isTrusted, member.appliedIndex = p.isTrusted, p.index
+		if member.isFollowing {
+			member.contactTick = r.loop.tick
+		}
+	}
+	if sender != r.leader {
+		return
+	}
+	switch {
+	case p.role == roleLeader && p.term == r.log.term:
+		r.election.leaderContactTick, r.retainIndex = r.loop.tick, p.index
+	case p.role == roleIsolated, p.term >= r.log.term && (p.role == roleNone || p.role == roleFollower):
+		// The leader has restarted or stepped down, so there is no need to wait for the timeout.
+		r.forgetLeader()
+	}
+}

@@ -1,0 +1,215 @@
+package replication
+
+import (
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// maxUnansweredBeats detects a peer whose pings arrive while its messages do not.
+	maxUnansweredBeats = 10 * electionTicks
+	// readerTicks is how long after a read a follower gets commit indexes without delay.
+	readerTicks = 2 * electionTicks
+	// lagWindowTicks is how far a caught-up follower may trail the commit index.
+	lagWindowTicks = 5
+	// preferenceTicks is how long the preferred node must be caught up before it gets the leadership.
+	preferenceTicks      = 2 * electionTicks
+	transferTimeoutTicks = 6
+	transferRetryTicks   = 10 * electionTicks
+	// diskStallTicks is how long followers may sync ahead of a leader that syncs nothing.
+	diskStallTicks = 4 * electionTicks
+)
+
+// remoteMember is another member of the group. The fields after peer are the leader's view of it.
+type remoteMember struct {
+	Member
+	peer *peer
+
+	contactTick     int64
+	readTick        int64
+	unansweredBeats int
+	caughtUpTicks   int
+	match           uint64
+	appliedIndex    uint64
+
+	isFollowing, isTrusted bool
+	// isStalled admits one empty append, with which Raft detects lost messages.
+	isStalled           bool
+	isReceivingSnapshot bool
+}
+
+// leadership is the state of one term as leader.
+type leadership struct {
+	// firstIndex is at least the first entry of the term.
+	firstIndex uint64
+	// liveRetainIndex is the last entry that every reachable member has or gets by snapshot.
+	liveRetainIndex uint64
+	recentCommits   [lagWindowTicks]uint64
+	ownMatch        uint64
+	stalledTicks    int
+
+	isTransferring bool
+	// transferTick is when the transfer times out, or else when the next one may start.
+	transferTick int64
+	endTick      int64
+}
+
+func (r *replica) findMember(p *peer) *remoteMember {
+	for _, member := range r.others {
+		if member.peer == p {
+			return member
+		}
+	}
+	return nil
+}
+
+func (r *replica) startLeadership() {
+	r.failProposals()
+	r.leadership = leadership{firstIndex: r.log.getLastIndex()}
+	for i := range r.leadership.recentCommits {
+		r.leadership.recentCommits[i] = r.leadership.firstIndex
+	}
+	for _, member := range r.others {
+		*member = remoteMember{
+			Member: member.Member, peer: member.peer, isReceivingSnapshot: member.isReceivingSnapshot,
+			contactTick: r.loop.tick, readTick: r.loop.tick,
+		}
+	}
+	r.host.metrics.elections.Inc()
+	r.group.logger.Debug("became leader", "term", r.log.term)
+}
+
+func (r *replica) hasCommittedInTerm() bool {
+	return r.state == raft.StateLeader && r.log.commit >= r.leadership.firstIndex
+}
+
+// admitEmptyAppend suppresses appends that only carry the commit index, which
+// are half of Raft's messages. The next entry or tick delivers that index.
+func (r *replica) admitEmptyAppend(to *peer) bool {
+	member := r.findMember(to)
+	if member == nil {
+		return false
+	}
+	isAdmitted := member.isStalled || r.loop.tick-member.readTick < readerTicks
+	member.isStalled = false
+	return isAdmitted
+}
+
+func (r *replica) tickLeader() {
+	needsBeat := r.updateProgress()
+	activeCount := 1
+	for _, member := range r.others {
+		if !member.Learner && r.isActive(member) {
+			activeCount++
+		}
+	}
+	if activeCount <= r.membership.countVoters()/2 {
+		r.group.logger.Debug("stepping down without a quorum", "term", r.log.term)
+		// The first check clears Raft's activity flags, so the second one fails.
+		r.stepLocal(pb.MsgCheckQuorum)
+		r.stepLocal(pb.MsgCheckQuorum)
+		r.failProposals()
+		return
+	}
+	if needsBeat {
+		r.stepLocal(pb.MsgBeat)
+	}
+	r.tickTransfer()
+	r.promoteLearner()
+}
+
+func (r *replica) isActive(member *remoteMember) bool {
+	return r.loop.tick-member.contactTick < electionTicks && member.unansweredBeats < maxUnansweredBeats
+}
+
+// updateProgress reads Raft's progress, and reports whether a member needs a Raft heartbeat.
+func (r *replica) updateProgress() (needsBeat bool) {
+	lead := &r.leadership
+	recentCommit := &lead.recentCommits[r.loop.tick%lagWindowTicks]
+	lastIndex, ownMatch, bestMatch := r.log.getLastIndex(), uint64(0), uint64(0)
+	r.retainIndex, lead.liveRetainIndex = r.log.commit, math.MaxUint64
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		member := r.findMember(r.loop.peers[id])
+		if member == nil {
+			ownMatch = progress.Match
+			return
+		}
+		bestMatch = max(bestMatch, progress.Match)
+		r.retainIndex = min(r.retainIndex, max(progress.Match, progress.PendingSnapshot))
+		isBehind := progress.Match < lastIndex || member.appliedIndex < r.log.commit
+		hasAdvanced := progress.Match > member.match
+		member.match = progress.Match
+		if member.peer.isLive() {
+			needed := max(progress.Match, progress.PendingSnapshot)
+			if progress.State == tracker.StateProbe {
+				needed = progress.Next - 1
+			}
+			lead.liveRetainIndex = min(lead.liveRetainIndex, needed)
+			if !member.isFollowing || isBehind && !hasAdvanced {
+				needsBeat, member.isStalled = true, true
+				member.unansweredBeats++
+			}
+		} else if member.isFollowing = false; progress.State == tracker.StateReplicate {
+			r.raft.ReportUnreachable(id)
+		} else if r.loop.tick%electionTicks == 0 && member.match == 0 {
+			// A node that shares no group with this one sends no pings until a heartbeat creates its replica.
+			needsBeat = true
+		}
+		if member.isFollowing && member.isTrusted && min(member.appliedIndex, member.match) >= *recentCommit {
+			member.caughtUpTicks++
+		} else {
+			member.caughtUpTicks = 0
+		}
+	})
+	*recentCommit = max(r.log.commit, lead.firstIndex)
+	if lead.stalledTicks++; ownMatch != lead.ownMatch || ownMatch >= bestMatch {
+		lead.ownMatch, lead.stalledTicks = ownMatch, 0
+	}
+	return needsBeat
+}
+
+func (r *replica) tickTransfer() {
+	lead := &r.leadership
+	switch {
+	case r.loop.tick < lead.transferTick:
+	case lead.isTransferring:
+		lead.isTransferring, lead.transferTick = false, r.loop.tick+transferRetryTicks
+		r.raft.TransferLeader(r.host.id) // cancels the transfer
+		r.markDirty()
+	case r.host.isDraining.Load() || lead.stalledTicks > diskStallTicks:
+		r.transferToSuccessor()
+	case len(r.others) > 0:
+		if preferred := r.others[0]; preferred.Member == r.membership.members[0] && !preferred.Learner && preferred.caughtUpTicks >= preferenceTicks {
+			r.startTransfer(preferred)
+		}
+	}
+}
+
+// transferToSuccessor hands over to the most preferred voter that can take over, and reports whether there is one.
+func (r *replica) transferToSuccessor() bool {
+	if r.leadership.isTransferring {
+		return true
+	}
+	var successor *remoteMember
+	for _, member := range slices.Backward(r.others) {
+		isEligible := !member.Learner && member.isFollowing && member.isTrusted
+		if isEligible && (successor == nil || member.caughtUpTicks > 0 || successor.caughtUpTicks == 0 && member.match >= successor.match) {
+			successor = member
+		}
+	}
+	if successor != nil {
+		r.startTransfer(successor)
+	}
+	return successor != nil
+}
+
+// startTransfer holds new proposals until the successor has taken over or the transfer has timed out.
+func (r *replica) startTransfer(successor *remoteMember) {
+	r.leadership.isTransferring, r.leadership.transferTick = true, r.loop.tick+transferTimeoutTicks
+	r.raft.TransferLeader(successor.peer.id)
+	r.markDirty()
+}

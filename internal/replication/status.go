@@ -1,0 +1,103 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/tablesplit/tablesplit/internal/rpc"
+)
+
+// MethodStatus returns a node's []GroupStatus as JSON.
+const MethodStatus = "raft.status"
+
+// GroupStatus is one replica's view of its group.
+type GroupStatus struct {
+	Group uint32 `json:"group"`
+	Node  string `json:"node"`
+	// Leader is a node name, or empty if the replica knows no leader.
+	Leader string `json:"leader,omitempty"`
+	// Members is the committed membership, preferred leader first, and MembershipIndex its log index.
+	Members         []Member `json:"members"`
+	MembershipIndex uint64   `json:"membership_index"`
+	// Recovering is true until the replica may vote and campaign without restriction.
+	Recovering bool `json:"recovering,omitempty"`
+	// WaitingFor has the voters that a recovering replica has yet to hear from.
+	WaitingFor []string `json:"waiting_for,omitempty"`
+	// Lagging has, on the leader, the members that are unreachable, recovering or behind.
+	Lagging []string `json:"lagging,omitempty"`
+
+	Term         uint64 `json:"term"`
+	FirstIndex   uint64 `json:"first_index"`
+	LastIndex    uint64 `json:"last_index"`
+	LastTerm     uint64 `json:"last_term"`
+	CommitIndex  uint64 `json:"commit_index"`
+	AppliedIndex uint64 `json:"applied_index"`
+}
+
+// IsLeader reports whether the status is the leader's own.
+func (s GroupStatus) IsLeader() bool { return s.Leader == s.Node }
+
+// Status returns the status of each replica, ordered by group. It is empty once the host has stopped.
+func (h *Host) Status() []GroupStatus {
+	statuses, _ := h.collectStatus(context.Background())
+	return statuses
+}
+
+func (h *Host) collectStatus(ctx context.Context) ([]GroupStatus, error) {
+	statuses, err := callLoop(ctx, h.loop, func() ([]GroupStatus, error) {
+		statuses := make([]GroupStatus, 0, len(h.loop.replicas))
+		for _, r := range h.loop.replicas {
+			statuses = append(statuses, r.buildStatus())
+		}
+		return statuses, nil
+	})
+	slices.SortFunc(statuses, func(a, b GroupStatus) int { return cmp.Compare(a.Group, b.Group) })
+	return statuses, err
+}
+
+func (r *replica) buildStatus() GroupStatus {
+	last, committed := r.log.getLastID(), r.log.getMembership(r.log.commit)
+	status := GroupStatus{
+		Group: r.id, Node: r.host.options.NodeName, Recovering: !r.recovery.isTrusted,
+		Members: slices.Clone(committed.members), MembershipIndex: committed.index,
+		Term: r.log.term, FirstIndex: r.log.firstIndex, LastIndex: last.index, LastTerm: last.term,
+		CommitIndex: r.log.commit, AppliedIndex: r.group.applier.appliedIndex.Load(),
+	}
+	switch {
+	case r.raft == nil:
+		status.WaitingFor = slices.Compact(slices.Sorted(slices.Values(r.listMissingVoters(r.collectReplies()))))
+	case r.leader != nil:
+		status.Leader = r.leader.name
+	case r.state == raft.StateLeader:
+		status.Leader = status.Node
+		for _, member := range r.others {
+			if member.caughtUpTicks == 0 {
+				status.Lagging = append(status.Lagging, member.Node)
+			}
+		}
+	}
+	return status
+}
+
+func (h *Host) handleStatus(ctx context.Context, _ rpc.Request) ([]byte, error) {
+	statuses, err := h.collectStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(statuses)
+}
+
+// FetchStatus returns Host.Status of the node at address.
+func FetchStatus(ctx context.Context, pool *rpc.Pool, address string) ([]GroupStatus, error) {
+	body, err := pool.Call(ctx, address, 0, MethodStatus, nil)
+	if err != nil {
+		return nil, err
+	}
+	var statuses []GroupStatus
+	err = json.Unmarshal(body, &statuses)
+	return statuses, err
+}

@@ -1,0 +1,155 @@
+package replication
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+const (
+	methodMessages = "raft.messages"
+	methodPing     = "raft.ping"
+
+	maxQueuedMessageBytes = 32 << 20
+	maxQueuedPingBytes    = 256 << 10
+	maxReusedBufferBytes  = 4 << 20
+	sendTimeout           = 5 * time.Second
+	redialDelay           = 20 * time.Millisecond
+)
+
+// peer is another node. Pings have their own connection, so that entries never delay them.
+type peer struct {
+	name     string
+	id       uint64
+	messages *sendQueue
+	pings    *sendQueue
+	// silentTicks counts the ticks since the last packet from the peer.
+	silentTicks atomic.Int64
+}
+
+func (p *peer) isLive() bool { return p.silentTicks.Load() < electionTicks }
+
+// sendQueue batches everything that is queued during one write into the next packet. Delivery is not guaranteed.
+type sendQueue struct {
+	limit int
+	wake  signal
+
+	mutex  sync.Mutex
+	writer wire.Writer
+}
+
+// signal wakes one goroutine. Notifications coalesce.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (h *Host) newPeer(name string) *peer {
+	p := &peer{
+		name: name, id: computeRaftID(name),
+		messages: &sendQueue{limit: maxQueuedMessageBytes, wake: newSignal()},
+		pings:    &sendQueue{limit: maxQueuedPingBytes, wake: newSignal()},
+	}
+	h.peersByName.Store(name, p)
+	h.workers.Go(func() { h.runSender(name, methodMessages, p.messages) })
+	h.workers.Go(func() { h.runSender(name, methodPing, p.pings) })
+	return p
+}
+
+func (h *Host) findPeer(name string) *peer {
+	value, _ := h.peersByName.Load(name)
+	p, _ := value.(*peer)
+	return p
+}
+
+// enqueue returns false, without calling encode, if the queue is full. The caller notifies q.wake.
+func (q *sendQueue) enqueue(encode func(w *wire.Writer)) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.writer.Buffer) >= q.limit {
+		return false
+	}
+	encode(&q.writer)
+	return true
+}
+
+// flush wakes the sender if anything is queued.
+func (q *sendQueue) flush() {
+	q.mutex.Lock()
+	isEmpty := len(q.writer.Buffer) == 0
+	q.mutex.Unlock()
+	if !isEmpty {
+		q.wake.notify()
+	}
+}
+
+func (h *Host) runSender(node, method string, q *sendQueue) {
+	header := encodePacketHeader(h.options.NodeName)
+	var buffer []byte
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-q.wake:
+		}
+		q.mutex.Lock()
+		buffer, q.writer.Buffer = q.writer.Buffer, buffer[:0]
+		q.mutex.Unlock()
+		if len(buffer) == 0 {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(h.ctx, sendTimeout)
+		err := h.options.Pool.Send(ctx, h.options.ResolveAddress(node), method, header, buffer)
+		cancel()
+		if err != nil {
+			h.metrics.sendFailures.Inc()
+			time.Sleep(redialDelay)
+		} else {
+			h.metrics.sentBytes.Add(float64(len(buffer)))
+		}
+		if cap(buffer) > maxReusedBufferBytes {
+			buffer = nil
+		}
+	}
+}
+
+func (h *Host) newPacketHandler(isPing bool) func(rpc.Request, func([]byte, error)) {
+	return func(request rpc.Request, reply func([]byte, error)) {
+		decoded, err := decodePacket(request.Body, h.id, isPing)
+		if err != nil {
+			h.options.Logger.Warn("dropped a malformed replication packet", "principal", request.Principal, "error", err)
+		} else {
+			h.loop.post(true, func(events *events) { events.packets = append(events.packets, decoded) })
+		}
+		reply(nil, err)
+	}
+}
+
+// watchPeer returns a context that ends when p stops sending pings.
+func watchPeer(ctx context.Context, p *peer) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		const maxSilentTicks = 4 * electionTicks
+		ticker := time.NewTicker(5 * tickInterval)
+		defer ticker.Stop()
+		for p.silentTicks.Load() < maxSilentTicks {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+			}
+		}
+		cancel()
+	}()
+	return ctx, cancel
+}
