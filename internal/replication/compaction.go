@@ -22,11 +22,12 @@ const (
 	maxRelocationBytes = 4 << 20
 )
 
-// evictCaches drops the entries that nobody is expected to read again, or all synced entries if the cache is over its limit.
+// evictCaches drops the entries that nobody is expected to read again, and more if the cache is over its limit.
+// Raft keeps unsynced entries itself.
 func (l *loop) evictCaches() {
 	var cacheBytes int64
 	for _, r := range l.replicas {
-		index := min(r.dispatchedIndex, r.stableIndex)
+		index := r.dispatchedIndex
 		if r.state == raft.StateLeader {
 			index = min(index, r.leadership.liveRetainIndex)
 		}
@@ -34,8 +35,8 @@ func (l *loop) evictCaches() {
 		cacheBytes += r.log.cacheBytes
 	}
 	for _, getLimit := range []func(*replica) uint64{
-		func(r *replica) uint64 { return min(r.dispatchedIndex, r.stableIndex) },
-		func(r *replica) uint64 { return r.stableIndex },
+		func(r *replica) uint64 { return r.dispatchedIndex },
+		func(r *replica) uint64 { return r.log.getLastIndex() },
 	} {
 		if cacheBytes <= l.host.options.CacheBytes {
 			break

@@ -41,7 +41,8 @@ func useSmallLog(_ *testNode, options *replication.Options) {
 	options.SegmentBytes, options.FlushLogBytes, options.RetainLogBytes, options.CacheBytes = 16<<10, 32<<10, 128<<10, 8<<10
 }
 
-type stateReader interface {
+// mapMachine is a MapMachine or a wrapper of one.
+type mapMachine interface {
 	Get(key string) string
 	CopyState() replicationtest.MapState
 }
@@ -87,7 +88,7 @@ func (c testCluster) requireValue(node *testNode, key, expected string) {
 		group = node.Group(testGroup)
 		return group != nil && group.ConfirmRead(c.t.Context()) == nil
 	})
-	if value := group.StateMachine().(stateReader).Get(key); value != expected {
+	if value := group.StateMachine().(mapMachine).Get(key); value != expected {
 		c.t.Fatalf("node %s has %s=%q, expected %q", node.Name, key, value, expected)
 	}
 }
@@ -102,7 +103,7 @@ func (c testCluster) requireConvergence(group uint32, nodes ...*testNode) {
 			if replica == nil || replica.ConfirmRead(c.t.Context()) != nil {
 				return false
 			}
-			states = append(states, replica.StateMachine().(stateReader).CopyState())
+			states = append(states, replica.StateMachine().(mapMachine).CopyState())
 			if !reflect.DeepEqual(states[0], states[len(states)-1]) {
 				return false
 			}

@@ -143,6 +143,7 @@ func (r *replica) updateProgress() (needsBeat bool) {
 		isBehind := progress.Match < lastIndex || member.appliedIndex < r.log.commit
 		hasAdvanced := progress.Match > member.match
 		member.match = progress.Match
+		member.isFollowing = member.isFollowing && r.isActive(member)
 		if member.peer.isLive() {
 			needed := max(progress.Match, progress.PendingSnapshot)
 			if progress.State == tracker.StateProbe {
@@ -153,9 +154,9 @@ func (r *replica) updateProgress() (needsBeat bool) {
 				needsBeat, member.isStalled = true, true
 				member.unansweredBeats++
 			}
-		} else if member.isFollowing = false; progress.State == tracker.StateReplicate {
+		} else if progress.State == tracker.StateReplicate {
 			r.raft.ReportUnreachable(id)
-		} else if r.loop.tick%electionTicks == 0 && member.match == 0 {
+		} else if r.loop.tick%electionTicks == 0 {
 			// A node that shares no group with this one sends no pings until a heartbeat creates its replica.
 			needsBeat = true
 		}

@@ -165,7 +165,7 @@ func (l *groupLog) cacheEntries(entries []*pb.Entry) {
 	}
 }
 
-// evictCache drops the cached entries up to index, which must be synced.
+// evictCache drops the cached entries up to index.
 func (l *groupLog) evictCache(index uint64) {
 	count := 0
 	for count < len(l.cache) && l.cache[count].GetIndex() <= index {

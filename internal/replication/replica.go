@@ -40,7 +40,6 @@ type replica struct {
 	// dispatchedIndex is the last entry given to the applier, and acknowledgedIndex the last one that it has finished.
 	dispatchedIndex   uint64
 	acknowledgedIndex uint64
-	stableIndex       uint64
 	// retainIndex is the last entry that every member is known to have.
 	retainIndex      uint64
 	flushRequestTick int64
@@ -62,7 +61,7 @@ func (l *loop) newReplica(group *Group, log *groupLog) *replica {
 	applied := max(log.base.index, min(log.commit, group.applier.appliedIndex.Load()))
 	r := &replica{
 		id: group.id, host: l.host, loop: l, group: group, log: log,
-		dispatchedIndex: applied, acknowledgedIndex: applied, stableIndex: log.getLastIndex(),
+		dispatchedIndex: applied, acknowledgedIndex: applied,
 		recovery: recovery{nonce: rand.Uint64(), startTime: time.Now(), startTick: l.tick, replies: map[string]*probe{}},
 	}
 	r.setMembership(log.getMembership(applied))
@@ -100,9 +99,6 @@ func (r *replica) markDirty() {
 // step gives m to Raft. Its only errors are for senders that are no longer members.
 func (r *replica) step(m *pb.Message) {
 	if !r.isStopped {
-		if m.GetType() == pb.MsgStorageAppendResp && m.GetTerm() == r.log.term {
-			r.stableIndex = max(r.stableIndex, m.GetIndex())
-		}
 		_ = r.raft.Step(m)
 		r.markDirty()
 	}
@@ -165,14 +161,11 @@ func (r *replica) persistReady(ready *raft.Ready) {
 		if err := wire.Unmarshal(ready.Snapshot.Data, &c.baseMembership); err != nil {
 			panic(err)
 		}
-		r.dispatchedIndex, r.stableIndex = c.base.index, c.base.index
+		r.dispatchedIndex = c.base.index
 		r.setMembership(c.baseMembership)
 		r.failProposals()
 	} else if !ready.MustSync {
 		return
-	}
-	if len(c.entries) > 0 {
-		r.stableIndex = min(r.stableIndex, c.entries[0].GetIndex()-1)
 	}
 	r.writeRecord(c)
 	r.checkLogBound()
