@@ -1,0 +1,243 @@
+// Package placement decides which nodes hold each group's replicas, and moves them there.
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/replication"
+)
+
+// maxIncomingReplicas bounds the replicas that one node receives at a time.
+const maxIncomingReplicas = 4
+
+// Node is a process that can hold replicas.
+type Node struct {
+	Name, Address string
+	// Roles names the kinds of group that the node can hold.
+	Roles []string
+	// Host and Zone are failure domains. An empty one is shared with no other node.
+	Host, Zone string
+	IsAlive    bool
+	// IsLeaving is true for a node that is draining, removed, or dead for too long. A member that is not listed counts as leaving.
+	IsLeaving bool
+}
+
+// Group is what a group needs.
+type Group struct {
+	ID           uint32
+	Role         string
+	ReplicaCount int
+}
+
+// Step is one membership change.
+type Step struct {
+	Group uint32
+	replication.MemberChange
+}
+
+// groupState is a group and its leader's status.
+type groupState struct {
+	Group
+	status replication.GroupStatus
+}
+
+// planner plans the groups of one role. It keeps no state between rounds: a
+// move is an addition, and a group with too many voters later loses its worst one.
+type planner struct {
+	nodes      map[string]Node
+	candidates []string
+	// The counts anticipate the end of the moves in progress.
+	replicaCounts, leaderCounts, incomingCounts map[string]int
+
+	steps    []Step
+	problems []string
+}
+
+// planRole returns at most one step per group, and a description of each replica that cannot be replaced.
+// Replicas are balanced only if isComplete, which says that groups has every group of the role.
+func planRole(nodes []Node, role string, groups []groupState, isComplete bool) ([]Step, []string) {
+	p := &planner{nodes: map[string]Node{}, replicaCounts: map[string]int{}, leaderCounts: map[string]int{}, incomingCounts: map[string]int{}}
+	for _, node := range nodes {
+		if slices.Contains(node.Roles, role) && !node.IsLeaving {
+			p.nodes[node.Name] = node
+			if node.IsAlive {
+				p.candidates = append(p.candidates, node.Name)
+			}
+		}
+	}
+	slices.Sort(p.candidates)
+	for _, group := range groups {
+		p.leaderCounts[group.status.Members[0].Node]++
+		for _, member := range group.status.Members {
+			p.replicaCounts[member.Node]++
+			if member.Learner {
+				p.incomingCounts[member.Node]++
+			}
+		}
+	}
+	var settled []groupState
+	for _, group := range groups {
+		if p.repairGroup(group) && len(group.status.Lagging) == 0 {
+			settled = append(settled, group)
+		}
+	}
+	isSettled := len(settled) == len(groups)
+	for _, group := range settled {
+		if isComplete && p.moveReplica(group) {
+			isSettled = false
+		}
+	}
+	if isComplete && isSettled {
+		for _, group := range settled {
+			p.moveLeader(group)
+		}
+	}
+	return p.steps, p.problems
+}
+
+func (g groupState) listNodes() []string {
+	names := make([]string, len(g.status.Members))
+	for i, member := range g.status.Members {
+		names[i] = member.Node
+	}
+	return names
+}
+
+func (p *planner) isLeaving(name string) bool {
+	_, isStaying := p.nodes[name]
+	return !isStaying
+}
+
+func (p *planner) addStep(group groupState, action replication.MemberAction, node string) {
+	p.steps = append(p.steps, Step{Group: group.ID, MemberChange: replication.MemberChange{Action: action, Node: node}})
+}
+
+// repairGroup brings the group to its replica count on staying nodes, and reports whether it is there already.
+func (p *planner) repairGroup(group groupState) bool {
+	names := group.listNodes()
+	hasSurplus, hasLearner := len(names) > group.ReplicaCount, false
+	for _, member := range group.status.Members {
+		if member.Learner && (p.isLeaving(member.Node) || hasSurplus && !p.nodes[member.Node].IsAlive) {
+			p.addStep(group, replication.RemoveMember, member.Node)
+			return false
+		}
+		hasLearner = hasLearner || member.Learner
+	}
+	if hasSurplus {
+		surplus := p.findSurplus(group)
+		p.replicaCounts[surplus]--
+		// The remaining members must be able to carry the group, unless they are to be replaced too.
+		isNeeded := slices.ContainsFunc(group.status.Lagging, func(name string) bool { return name != surplus && !p.isLeaving(name) })
+		if !hasLearner && !isNeeded {
+			p.addStep(group, replication.RemoveMember, surplus)
+		}
+		return false
+	}
+	staying := slices.DeleteFunc(slices.Clone(names), p.isLeaving)
+	if hasLearner || len(staying) == group.ReplicaCount {
+		return !hasLearner
+	}
+	target := p.findTarget(names, staying)
+	switch {
+	case target == "" || p.scoreSharing(target, staying).hosts > 0 && p.countHosts() >= group.ReplicaCount:
+		p.problems = append(p.problems, fmt.Sprintf("group %d has no live %s node on a separate host for a new replica", group.ID, group.Role))
+	case p.incomingCounts[target] < maxIncomingReplicas:
+		p.addReplica(group, target)
+	}
+	return false
+}
+
+func (p *planner) addReplica(group groupState, target string) {
+	p.replicaCounts[target]++
+	p.incomingCounts[target]++
+	p.addStep(group, replication.AddMember, target)
+}
+
+// sharing counts the members with which a node shares a failure domain.
+type sharing struct{ hosts, zones int }
+
+func (s sharing) compare(other sharing) int { return cmp.Or(s.hosts-other.hosts, s.zones-other.zones) }
+
+func (p *planner) scoreSharing(name string, members []string) (score sharing) {
+	node := p.nodes[name]
+	for _, member := range members {
+		if member != name && node.Host != "" && node.Host == p.nodes[member].Host {
+			score.hosts++
+		}
+		if member != name && node.Zone != "" && node.Zone == p.nodes[member].Zone {
+			score.zones++
+		}
+	}
+	return score
+}
+
+func (p *planner) countHosts() int {
+	hosts := map[string]bool{}
+	for _, node := range p.nodes {
+		hosts[cmp.Or(node.Host, "node "+node.Name)] = true
+	}
+	return len(hosts)
+}
+
+// compareFit orders nodes from the best to the worst companion of members.
+func (p *planner) compareFit(a, b string, members []string) int {
+	return cmp.Or(p.scoreSharing(a, members).compare(p.scoreSharing(b, members)), p.replicaCounts[a]-p.replicaCounts[b])
+}
+
+// findTarget returns the live node outside excluded that fits members best, or "".
+func (p *planner) findTarget(excluded, members []string) (target string) {
+	for _, name := range p.candidates {
+		if !slices.Contains(excluded, name) && (target == "" || p.compareFit(name, target, members) < 0) {
+			target = name
+		}
+	}
+	return target
+}
+
+// findSurplus returns the member that the group misses least.
+func (p *planner) findSurplus(group groupState) string {
+	names := group.listNodes()
+	rankRemoval := func(name string) (rank int) {
+		if p.isLeaving(name) {
+			rank += 2
+		}
+		if !p.nodes[name].IsAlive && slices.Contains(group.status.Lagging, name) {
+			rank++
+		}
+		return rank
+	}
+	return slices.MaxFunc(names, func(a, b string) int { return cmp.Or(rankRemoval(a)-rankRemoval(b), p.compareFit(a, b, names)) })
+}
+
+// moveReplica starts a move that separates failure domains, or evens out the replica counts without joining any.
+func (p *planner) moveReplica(group groupState) bool {
+	names := group.listNodes()
+	sources := slices.Clone(names)
+	slices.SortStableFunc(sources, func(a, b string) int { return p.compareFit(b, a, names) })
+	for _, source := range sources {
+		remaining := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == source })
+		target := p.findTarget(names, remaining)
+		if target == "" || p.incomingCounts[target] >= maxIncomingReplicas {
+			continue
+		}
+		separation := p.scoreSharing(source, remaining).compare(p.scoreSharing(target, remaining))
+		if separation > 0 || separation == 0 && p.replicaCounts[source] > p.replicaCounts[target]+1 {
+			p.replicaCounts[source]--
+			p.addReplica(group, target)
+			return true
+		}
+	}
+	return false
+}
+
+func (p *planner) moveLeader(group groupState) {
+	names := group.listNodes()
+	best := slices.MinFunc(names, func(a, b string) int { return p.leaderCounts[a] - p.leaderCounts[b] })
+	if p.leaderCounts[names[0]] > p.leaderCounts[best]+1 {
+		p.leaderCounts[names[0]]--
+		p.leaderCounts[best]++
+		p.addStep(group, replication.PreferMember, best)
+	}
+}
