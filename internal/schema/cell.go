@@ -210,3 +210,17 @@ func quoteExcerpt(text []byte) string {
 	}
 	return fmt.Sprintf("%q", string(text))
 }
+
+// NewZeroCell returns the cell of the type's zero value: 0, false, empty, or the Unix epoch.
+func (t Type) NewZeroCell() []byte {
+	switch t {
+	case Decimal, JSON:
+		return []byte("0")
+	case Int64, Float64, Date:
+		return AppendInt64(nil, 0)
+	case Timestamp:
+		return AppendTimestamp(nil, time.Unix(0, 0))
+	default:
+		return make([]byte, t.Width())
+	}
+}

@@ -1,0 +1,149 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+const (
+	// MaxBatchBytes limits the encoded keys and values of one PutBatch. About 1 MiB is efficient.
+	MaxBatchBytes = schema.MaxRowBytesLimit
+	// maxBatchConcurrency limits the concurrent requests of one PutBatch.
+	maxBatchConcurrency = 64
+)
+
+// PutBatch inserts or replaces rows; the last of several with one key wins. It
+// is atomic per shard only, so a failure after any shard's rows may have been
+// saved is ErrOutcomeUnknown.
+func (c *Client) PutBatch(ctx context.Context, rows []Row) error {
+	encoded := make([]EncodedRow, len(rows))
+	for index, row := range rows {
+		var err error
+		if encoded[index], err = c.EncodeRow(row); err != nil {
+			return fmt.Errorf("row %d: %w", index, err)
+		}
+	}
+	return c.PutBatchEncoded(ctx, encoded)
+}
+
+// PutBatchEncoded is PutBatch for encoded rows, of which it uses Key and Value.
+func (c *Client) PutBatchEncoded(ctx context.Context, rows []EncodedRow) error {
+	byteCount := 0
+	for index, row := range rows {
+		if err := c.schema.ValidateSize(len(row.Key) + len(row.Value)); err != nil {
+			return fmt.Errorf("row %d: %w", index, newInvalidError(err))
+		}
+		byteCount += len(row.Key) + len(row.Value)
+	}
+	if byteCount > MaxBatchBytes {
+		return fmt.Errorf("%w: the batch has %d bytes; the limit is %d", ErrTooLarge, byteCount, MaxBatchBytes)
+	}
+	ctx, cancel := c.limitDuration(ctx)
+	defer cancel()
+	// Receipts are per shard, so all parts can share one request id.
+	batch := &batchCall{client: c, request: c.sessions.acquire(), slots: make(chan struct{}, maxBatchConcurrency)}
+	defer c.sessions.release(batch.request)
+
+	totalRows, shardRows := make([]EncodedRow, 0, len(rows)), []EncodedRow(nil)
+	// Each side is read once, so that a concurrent handoff cannot divide a shard's rows between two requests.
+	isOnShard := make([]bool, c.ShardCount())
+	for shard := range isOnShard {
+		isOnShard[shard] = c.owners[shard].isOnShard.Load()
+	}
+	for _, row := range rows {
+		row = EncodedRow{Shard: c.schema.ComputeShard(row.Key, c.ShardCount()), Key: row.Key, Value: row.Value}
+		if isOnShard[row.Shard] {
+			shardRows = append(shardRows, row)
+		} else {
+			totalRows = append(totalRows, row)
+		}
+	}
+	batch.startPerShard(ctx, shardRows)
+	if len(totalRows) > 0 {
+		batch.sendToTotal(ctx, totalRows)
+	}
+	batch.running.Wait()
+	if batch.err != nil {
+		return classifyWriteError(ctx, batch.err, batch.mayHaveApplied)
+	}
+	return nil
+}
+
+// batchCall is the state of one PutBatch.
+type batchCall struct {
+	client  *Client
+	request change.RequestID
+	slots   chan struct{}
+	running sync.WaitGroup
+
+	mutex          sync.Mutex
+	err            error
+	mayHaveApplied bool
+}
+
+func (b *batchCall) recordResult(err error, mayHaveApplied bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	_, isDefinite := classByCode[failure.CodeOf(err)]
+	b.mayHaveApplied = b.mayHaveApplied || mayHaveApplied || (err != nil && !isDefinite)
+	if b.err == nil {
+		b.err = err
+	}
+}
+
+func (b *batchCall) encodeRequest(buffers *scratch, rows []EncodedRow) []byte {
+	request := wire.Writer{Buffer: buffers.request[:0]}
+	(&change.WriteBatch{Request: b.request, Rows: rows}).Encode(&request)
+	buffers.request = request.Buffer
+	return request.Buffer
+}
+
+// sendToTotal tries one request for the rows of many shards. If the total table has released
+// one of them, or does not answer, each shard's rows find their own write side.
+func (b *batchCall) sendToTotal(ctx context.Context, rows []EncodedRow) {
+	buffers := b.client.getScratch()
+	defer b.client.scratch.Put(buffers)
+	router, request := b.client.router, b.encodeRequest(buffers, rows)
+	remainingAttempts := 2 * len(router.Replicas(routing.TotalGroup))
+	isUnknown, err := router.Retry(ctx, routing.TotalGroup, func(address string) error {
+		if remainingAttempts == 0 {
+			return errOwnerChanged
+		}
+		_, err := router.Pool().Call(ctx, address, routing.TotalGroup, change.MethodWriteBatch, request)
+		if !failure.Is(err, failure.Overloaded) {
+			remainingAttempts--
+		}
+		return err
+	})
+	if failure.Is(err, failure.WrongOwner) {
+		b.recordResult(nil, isUnknown)
+		b.startPerShard(ctx, rows)
+		return
+	}
+	b.recordResult(err, isUnknown || err == nil)
+}
+
+// startPerShard sends one request per shard.
+func (b *batchCall) startPerShard(ctx context.Context, rows []EncodedRow) {
+	rowsByShard := map[int][]EncodedRow{}
+	for _, row := range rows {
+		rowsByShard[row.Shard] = append(rowsByShard[row.Shard], row)
+	}
+	for shard, rows := range rowsByShard {
+		b.slots <- struct{}{}
+		b.running.Go(func() {
+			defer func() { <-b.slots }()
+			buffers := b.client.getScratch()
+			defer b.client.scratch.Put(buffers)
+			reply, err := b.client.callOwner(ctx, shard, rows[0].Key, change.MethodWriteBatch, b.encodeRequest(buffers, rows))
+			b.recordResult(err, reply.isUnknown || err == nil)
+		})
+	}
+}

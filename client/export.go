@@ -1,0 +1,183 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+// KeyRange is the encoded keys from Start up to but excluding End. The zero value is the whole table.
+type KeyRange = change.KeyRange
+
+// ExportOptions selects the rows of an Export.
+type ExportOptions struct {
+	From Copy
+	// Shards is empty for all shards.
+	Shards []int
+	Range  KeyRange
+	// Replica, if set, names the only node to read from. It must hold every selected shard.
+	Replica string
+}
+
+// Position says which changes of a shard an export reflects: all through Low, and none above High.
+type Position struct {
+	Shard int     `json:"shard"`
+	Low   Version `json:"low"`
+	High  Version `json:"high"`
+}
+
+// ExportResult describes a finished Export.
+type ExportResult struct {
+	RowCount int64 `json:"row_count"`
+	// Positions is sorted by shard.
+	Positions []Position `json:"positions"`
+}
+
+// Export streams the live rows of a copy to visit, in pages that are valid until
+// it returns. It reads one store after another, each in key order from one
+// snapshot. If a replica fails, it resumes on another after the last row, and the
+// Positions then span both snapshots. An error from visit is returned unchanged.
+func (c *Client) Export(ctx context.Context, options ExportOptions, visit func(page []EncodedRow) error) (ExportResult, error) {
+	var result ExportResult
+	shardsByGroup := map[uint32][]int{}
+	var groups []uint32
+	for _, shard := range options.Shards {
+		if shard < 0 || shard >= c.ShardCount() {
+			return result, fmt.Errorf("%w: shard %d is outside 0 to %d", ErrInvalid, shard, c.ShardCount()-1)
+		}
+	}
+	for shard := range c.ShardCount() {
+		if len(options.Shards) > 0 && !slices.Contains(options.Shards, shard) {
+			continue
+		}
+		group, err := c.findGroup(options.From, shard)
+		if err != nil {
+			return result, err
+		}
+		if shardsByGroup[group] = append(shardsByGroup[group], shard); len(shardsByGroup[group]) == 1 {
+			groups = append(groups, group)
+		}
+	}
+	for _, group := range groups {
+		export := groupExport{client: c, group: group, replica: options.Replica, visit: visit}
+		snapshots, err := export.scanRange(ctx, change.Scan{Range: options.Range, Shards: shardsByGroup[group]})
+		if result.RowCount += export.rowCount; err != nil {
+			return result, err
+		}
+		for _, snapshot := range snapshots {
+			result.Positions = append(result.Positions, Position{Shard: snapshot.Shard, Low: snapshot.Low, High: snapshot.High})
+		}
+	}
+	slices.SortFunc(result.Positions, func(a, b Position) int { return a.Shard - b.Shard })
+	return result, nil
+}
+
+// ListReplicas returns the names of the nodes that hold shard in a copy.
+func (c *Client) ListReplicas(from Copy, shard int) ([]string, error) {
+	group, err := c.findGroup(from, shard)
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, replica := range c.router.Replicas(group) {
+		names = append(names, replica.Name)
+	}
+	return names, nil
+}
+
+// groupExport is the part of an Export that one replication group serves.
+type groupExport struct {
+	client   *Client
+	group    uint32
+	replica  string
+	visit    func([]EncodedRow) error
+	visitErr error
+	page     change.RowPage
+	rowCount int64
+	// lastKey is the last key passed to visit, at lastProgress.
+	lastKey      []byte
+	lastProgress time.Time
+	hasResumed   bool
+}
+
+var errStopped = errors.New("the export was stopped")
+
+func (e *groupExport) scanRange(ctx context.Context, scan change.Scan) ([]change.Snapshot, error) {
+	// An interrupted scan does not report its snapshot, so a scan of at most one row first finds a lower bound.
+	probe := change.Scan{Range: KeyRange{Start: scan.Range.Start, End: append(slices.Clone(scan.Range.Start), 0)}, Shards: scan.Shards}
+	before, err := e.scanWithRetries(ctx, probe, func([]byte) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	after, err := e.scanWithRetries(ctx, scan, e.receivePage)
+	if err != nil || !e.hasResumed {
+		return after.Snapshots, err
+	}
+	for index := range after.Snapshots {
+		after.Snapshots[index].Low = Version{}
+		if found := slices.IndexFunc(before.Snapshots, func(s change.Snapshot) bool { return s.Shard == after.Snapshots[index].Shard }); found >= 0 {
+			after.Snapshots[index].Low = before.Snapshots[found].Low
+		}
+	}
+	return after.Snapshots, nil
+}
+
+// scanWithRetries retries until the client's timeout has passed without progress.
+func (e *groupExport) scanWithRetries(ctx context.Context, scan change.Scan, receive func([]byte) error) (result change.ScanResult, err error) {
+	router, pinnedAddress := e.client.router, ""
+	if e.replica != "" {
+		replicas := router.Replicas(e.group)
+		index := slices.IndexFunc(replicas, func(replica routing.Replica) bool { return replica.Name == e.replica })
+		if index < 0 {
+			return result, fmt.Errorf("%w: node %q is not a replica of %s", ErrInvalid, e.replica, routing.FormatGroup(e.group))
+		}
+		pinnedAddress = replicas[index].Address
+	}
+	e.lastProgress = time.Now()
+	var body []byte
+	var lastErr error
+	_, err = router.Retry(ctx, e.group, func(address string) error {
+		if pinnedAddress != "" {
+			address = pinnedAddress
+		}
+		if e.lastKey != nil {
+			scan.Range.Start, e.hasResumed = append(slices.Clone(e.lastKey), 0), true
+		}
+		body, lastErr = router.Pool().Stream(ctx, address, e.group, change.MethodExport, wire.Marshal(&scan), receive)
+		if e.visitErr != nil || (lastErr != nil && time.Since(e.lastProgress) > e.client.timeout) {
+			return errStopped
+		}
+		return lastErr
+	})
+	switch {
+	case e.visitErr != nil:
+		return result, e.visitErr
+	case errors.Is(err, errStopped):
+		return result, classifyReadError(ctx, lastErr)
+	case err != nil:
+		return result, classifyReadError(ctx, err)
+	}
+	return result, wire.Unmarshal(body, &result)
+}
+
+func (e *groupExport) receivePage(body []byte) error {
+	if err := wire.Unmarshal(body, &e.page); err != nil {
+		return failure.New(failure.Internal, "decode a page of %s: %v", routing.FormatGroup(e.group), err)
+	}
+	rows := e.page.Rows
+	if len(rows) == 0 {
+		return nil
+	}
+	e.lastKey = append(e.lastKey[:0], rows[len(rows)-1].Key...)
+	e.rowCount += int64(len(rows))
+	e.visitErr = e.visit(rows)
+	e.lastProgress = time.Now()
+	return e.visitErr
+}

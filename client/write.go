@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+// MaxIdempotencyKeyBytes limits the length of an idempotency key.
+const MaxIdempotencyKeyBytes = 256
+
+// Result describes a saved write.
+type Result struct {
+	Version Version
+	// Created means that the write inserted the row.
+	Created bool
+}
+
+// WriteOption is a condition or an idempotency key of a write. The zero value has no effect.
+type WriteOption struct {
+	version        Version
+	hasVersion     bool
+	idempotencyKey string
+}
+
+// IfVersion applies the write only if the row has version, and otherwise fails with ErrPreconditionFailed.
+func IfVersion(version Version) WriteOption { return WriteOption{version: version, hasVersion: true} }
+
+// IdempotencyKey makes a repeat of the same write, from any client and for at
+// least five minutes, return the first result instead of being applied again.
+// The key is scoped to the row. An empty key has no effect.
+func IdempotencyKey(key string) WriteOption { return WriteOption{idempotencyKey: key} }
+
+// Operation is the kind of an encoded write.
+type Operation = change.Operation
+
+// The operations of WriteEncoded.
+const (
+	OperationPut    = change.OperationPut
+	OperationInsert = change.OperationInsert
+	OperationUpdate = change.OperationUpdate
+	OperationDelete = change.OperationDelete
+)
+
+// Put inserts or replaces a row. A column that row omits becomes NULL.
+func (c *Client) Put(ctx context.Context, row Row, options ...WriteOption) (Result, error) {
+	return c.writeRow(ctx, OperationPut, row, options)
+}
+
+// Insert is Put that fails with ErrPreconditionFailed if the row exists.
+func (c *Client) Insert(ctx context.Context, row Row, options ...WriteOption) (Result, error) {
+	return c.writeRow(ctx, OperationInsert, row, options)
+}
+
+// Update changes the columns in row, which also holds the key. It fails with ErrNotFound if there is no such row.
+func (c *Client) Update(ctx context.Context, row Row, options ...WriteOption) (Result, error) {
+	return c.writeRow(ctx, OperationUpdate, row, options)
+}
+
+// Delete removes the row with the key columns of key. It fails with ErrNotFound if there is none.
+func (c *Client) Delete(ctx context.Context, key Row, options ...WriteOption) (Result, error) {
+	return c.writeRow(ctx, OperationDelete, key, options)
+}
+
+// WriteEncoded is a write in the Schema's encoding, which the store validates. value is
+// a row value for a put or an insert, a patch for an update, and nil for a delete.
+func (c *Client) WriteEncoded(ctx context.Context, operation Operation, key, value []byte, options ...WriteOption) (Result, error) {
+	buffers := c.getScratch()
+	defer c.scratch.Put(buffers)
+	return c.sendWrite(ctx, buffers, change.Write{Operation: operation, Key: key, Value: value}, options)
+}
+
+func (c *Client) writeRow(ctx context.Context, operation Operation, row Row, options []WriteOption) (Result, error) {
+	buffers := c.getScratch()
+	defer c.scratch.Put(buffers)
+	if err := buffers.encodeKey(row); err != nil {
+		return Result{}, err
+	}
+	buffers.value = buffers.value[:0]
+	switch operation {
+	case OperationPut, OperationInsert:
+		buffers.value = buffers.builder.AppendValue(buffers.value)
+	case OperationUpdate:
+		buffers.value = buffers.builder.AppendPatch(buffers.value)
+	}
+	return c.sendWrite(ctx, buffers, change.Write{Operation: operation, Key: buffers.key, Value: buffers.value}, options)
+}
+
+// applyOptions sets the condition of write, and its request id if it has an idempotency key.
+func applyOptions(write *change.Write, options []WriteOption) error {
+	idempotencyKey := ""
+	for _, option := range options {
+		if option.hasVersion {
+			if option.version.IsZero() {
+				return errors.New("the expected version is 0.0, which no row has; use an insert to require that the row is absent")
+			}
+			write.IfVersion = option.version
+		}
+		if option.idempotencyKey != "" {
+			idempotencyKey = option.idempotencyKey
+		}
+	}
+	if len(idempotencyKey) > MaxIdempotencyKeyBytes {
+		return fmt.Errorf("the idempotency key has %d bytes; the limit is %d", len(idempotencyKey), MaxIdempotencyKeyBytes)
+	}
+	if idempotencyKey != "" {
+		write.Request = change.NewKeyedRequestID(idempotencyKey, *write)
+	}
+	return nil
+}
+
+func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.Write, options []WriteOption) (Result, error) {
+	if err := errors.Join(applyOptions(&write, options), c.schema.ValidateSize(len(write.Key)+len(write.Value))); err != nil {
+		return Result{}, newInvalidError(err)
+	}
+	if write.Request.IsZero() {
+		write.Request = c.sessions.acquire()
+		defer c.sessions.release(write.Request)
+	}
+	request := wire.Writer{Buffer: buffers.request[:0]}
+	write.Encode(&request)
+	buffers.request = request.Buffer
+
+	ctx, cancel := c.limitDuration(ctx)
+	defer cancel()
+	reply, err := c.callOwner(ctx, c.schema.ComputeShard(write.Key, c.ShardCount()), write.Key, change.MethodWrite, request.Buffer)
+	if err != nil {
+		return Result{}, classifyWriteError(ctx, err, reply.isUnknown)
+	}
+	var result change.WriteResult
+	reader := wire.NewReader(reply.body)
+	if result.Decode(reader); reader.Finish() != nil {
+		return Result{}, classifyWriteError(ctx, reader.Finish(), true)
+	}
+	return c.convertResult(write.Operation, result)
+}
+
+// convertResult interprets a store's answer, which is the first result of the
+// request and so is definite even after an attempt with an unknown outcome.
+func (c *Client) convertResult(operation Operation, result change.WriteResult) (Result, error) {
+	switch outcome := result.Outcome; {
+	case outcome.IsApplied():
+		return Result{Version: result.Version, Created: outcome == change.OutcomeCreated}, nil
+	case outcome == change.OutcomeNotFound:
+		return Result{}, ErrNotFound
+	case outcome == change.OutcomePreconditionFailed && operation == OperationInsert:
+		return Result{}, errRowExists
+	case outcome == change.OutcomePreconditionFailed:
+		return Result{}, errVersionMismatch
+	case outcome == change.OutcomeTooLarge:
+		return Result{}, fmt.Errorf("%w: the updated row would exceed max_row_bytes %d", ErrTooLarge, c.schema.Definition().MaxRowBytes)
+	default:
+		return Result{}, fmt.Errorf("%w: the store answered with unknown outcome %d", ErrOutcomeUnknown, outcome)
+	}
+}
