@@ -1,0 +1,131 @@
+package handoff
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+)
+
+const (
+	maxAttemptCount = 4
+	// retryDelay lets the writes that an aborted fence held go through before the next fence.
+	retryDelay = 500 * time.Millisecond
+)
+
+// Request describes a cutover or a rollback.
+type Request struct {
+	// Shards is the shards to move. Empty means all.
+	Shards []int
+	// ToShards is true for a cutover and false for a rollback.
+	ToShards bool
+	// DryRun stops after the precheck.
+	DryRun bool
+}
+
+// Result describes what Run did.
+type Result struct {
+	// Shards has an entry for each requested shard, in order.
+	Shards []ShardResult `json:"shards"`
+	// MaxStall is the longest Stall.
+	MaxStall time.Duration `json:"max_stall"`
+}
+
+// ShardResult describes one shard's handoff.
+type ShardResult struct {
+	Shard int `json:"shard"`
+	// Epoch is the shard's last known epoch, or 0 if its precheck failed.
+	Epoch uint32 `json:"epoch"`
+	// IsMoved means that the write side changed, or would in a dry run. It is false for a shard that was already there.
+	IsMoved bool `json:"is_moved"`
+	// Stall is the longest time from sending a fence until a side was open again. It bounds the time that writes were held.
+	Stall        time.Duration `json:"stall"`
+	AttemptCount int           `json:"attempt_count"`
+	// Error says why the shard is not known to be on the requested side.
+	Error string `json:"error,omitempty"`
+}
+
+// transfer is the progress of one requested shard.
+type transfer struct {
+	machine
+	result *ShardResult
+	err    error
+}
+
+// Run moves the write side of the requested shards. If one of them fails the precheck, it returns Refused and has touched none.
+// If some shards are still not moved after several attempts, it returns Unavailable, and the Result says which.
+// Repeating a request is harmless.
+func Run(ctx context.Context, topology *change.Topology, request Request) (Result, error) {
+	shards, err := request.listShards(len(topology.Shards))
+	if err != nil {
+		return Result{}, err
+	}
+	result := Result{Shards: make([]ShardResult, len(shards))}
+	transfers := make([]*transfer, len(shards))
+	for i, shard := range shards {
+		result.Shards[i].Shard = shard
+		transfers[i] = &transfer{result: &result.Shards[i]}
+	}
+
+	precheck(ctx, topology, transfers, request.ToShards)
+	recordEpochs(transfers)
+	if err := summarizeErrors(transfers, failure.Refused, "cannot be moved now"); err != nil {
+		return result, err
+	}
+	pending := slices.DeleteFunc(slices.Clone(transfers), func(t *transfer) bool { return t.phase == phaseDone })
+	for attemptCount := 1; len(pending) > 0 && !request.DryRun; attemptCount++ {
+		runAttempt(ctx, topology, pending)
+		recordEpochs(pending)
+		pending = slices.DeleteFunc(pending, func(t *transfer) bool {
+			t.result.IsMoved = t.err == nil
+			result.MaxStall = max(result.MaxStall, t.result.Stall)
+			return t.result.IsMoved
+		})
+		if len(pending) == 0 || attemptCount == maxAttemptCount || !sleep(ctx, retryDelay) {
+			break
+		}
+		precheck(ctx, topology, pending, request.ToShards)
+	}
+	for _, transfer := range pending {
+		transfer.result.IsMoved = request.DryRun
+	}
+	return result, summarizeErrors(transfers, failure.Unavailable, "did not complete the handoff")
+}
+
+func recordEpochs(transfers []*transfer) {
+	for _, transfer := range transfers {
+		transfer.result.Epoch = max(transfer.result.Epoch, transfer.owner.Epoch)
+		if transfer.phase == phaseDeliver || transfer.phase == phaseDone {
+			transfer.result.Epoch = transfer.getReleased().Epoch
+		}
+	}
+}
+
+// summarizeErrors copies each transfer's error to its result, and returns one error for all, or nil.
+func summarizeErrors(transfers []*transfer, code failure.Code, summary string) error {
+	var reason string
+	failedCount := 0
+	for _, transfer := range slices.Backward(transfers) {
+		if transfer.err != nil {
+			transfer.result.Error = transfer.err.Error()
+			reason = fmt.Sprintf("shard %d: %v", transfer.result.Shard, transfer.err)
+			failedCount++
+		}
+	}
+	if failedCount == 0 {
+		return nil
+	}
+	return failure.New(code, "%d of %d shards %s; %s", failedCount, len(transfers), summary, reason)
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
