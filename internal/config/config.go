@@ -103,6 +103,15 @@ type Node struct {
 // HasRole reports whether the node has role.
 func (n *Node) HasRole(role Role) bool { return slices.Contains(n.Roles, role) }
 
+// ListRoleNames returns the node's roles as strings.
+func (n *Node) ListRoleNames() []string {
+	names := make([]string, len(n.Roles))
+	for i, role := range n.Roles {
+		names[i] = string(role)
+	}
+	return names
+}
+
 // NameList is a list of node names, written on one line.
 type NameList []string
 

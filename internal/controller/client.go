@@ -1,0 +1,111 @@
+package controller
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/rpc"
+)
+
+// requestTimeout limits a request to a controller that has no quorum.
+const requestTimeout = 5 * time.Second
+
+// Client is a node's connection to the controller, and its copy of the last State.
+type Client struct {
+	cluster *config.Config
+	router  *routing.Router
+
+	mutex     sync.Mutex
+	state     *State
+	addresses map[string]string
+	// changed is closed and replaced when state is.
+	changed chan struct{}
+}
+
+// NewClient returns a Client, whose Router has the configuration's routes until the controller sends newer ones.
+func NewClient(cluster *config.Config, pool *rpc.Pool) (*Client, error) {
+	c := &Client{cluster: cluster, changed: make(chan struct{})}
+	routes, err := c.setStateLocked(&State{})
+	c.router = routing.NewRouter(pool, routes)
+	return c, err
+}
+
+// Router returns a router that follows the controller's topology.
+func (c *Client) Router() *routing.Router { return c.router }
+
+// GetState returns the last State, and a channel that is closed when there is a newer one.
+func (c *Client) GetState() (*State, <-chan struct{}) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.state, c.changed
+}
+
+// ResolveAddress returns the address of the named node, or "" if it is unknown.
+func (c *Client) ResolveAddress(name string) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.addresses[name]
+}
+
+func (c *Client) setStateLocked(state *State) (routing.Routes, error) {
+	var nodes []config.Node
+	c.state, c.addresses = state, map[string]string{}
+	for _, record := range state.ListNodes(c.cluster) {
+		nodes = append(nodes, record.Node)
+		c.addresses[record.Name] = record.Address
+	}
+	return c.cluster.BuildRoutes(nodes, state.ListGroups(c.cluster), state.Revision)
+}
+
+func (c *Client) acceptState(state *State) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if state == nil || state.Revision <= c.state.Revision {
+		return nil
+	}
+	routes, err := c.setStateLocked(state)
+	c.router.SetRoutes(routes)
+	close(c.changed)
+	c.changed = make(chan struct{})
+	return err
+}
+
+// SendHeartbeat reports to the controller, and takes a newer State if there is one within heartbeatInterval.
+func (c *Client) SendHeartbeat(ctx context.Context, heartbeat Heartbeat) error {
+	current, _ := c.GetState()
+	heartbeat.Revision = current.Revision
+	state, err := call[*State](ctx, c, methodHeartbeat, heartbeat)
+	if err != nil {
+		return err
+	}
+	return c.acceptState(state)
+}
+
+// Submit commits a command once.
+func (c *Client) Submit(ctx context.Context, command Command) error {
+	command.ID = rand.Text()
+	_, err := call[admin.Empty](ctx, c, methodSubmit, command)
+	return err
+}
+
+// Describe returns the controller's current state with the last eventCount events.
+func (c *Client) Describe(ctx context.Context, eventCount int) (Description, error) {
+	description, err := call[Description](ctx, c, methodDescribe, eventCount)
+	if err != nil {
+		return description, err
+	}
+	return description, c.acceptState(description.State)
+}
+
+func call[Result any](ctx context.Context, c *Client, method string, request any) (Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return rpc.CallJSON[Result](request, func(body []byte) ([]byte, error) {
+		return c.router.Call(ctx, routing.ControllerGroup, method, body)
+	})
+}

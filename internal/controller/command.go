@@ -1,0 +1,79 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/failure"
+)
+
+// Command changes the State. Each field that is set takes effect. Commands are stored in the log as JSON.
+type Command struct {
+	// ID makes a retry take effect once.
+	ID string `json:"id"`
+	// Event is added to the audit log.
+	Event *admin.Event `json:"event,omitempty"`
+
+	SetStarted  *bool               `json:"set_started,omitempty"`
+	Pause       *admin.PauseRequest `json:"pause,omitempty"`
+	SetRowLimit *int64              `json:"set_row_limit,omitempty"`
+	// StartGeneration voids the last verify and those in progress.
+	StartGeneration bool          `json:"start_generation,omitempty"`
+	RecordVerify    *VerifyRecord `json:"record_verify,omitempty"`
+
+	// AssignLeases maps leases to their new nodes.
+	AssignLeases map[string]string   `json:"assign_leases,omitempty"`
+	RegisterNode *config.Node        `json:"register_node,omitempty"`
+	Drain        *admin.DrainRequest `json:"drain,omitempty"`
+	SetGroups    map[uint32][]string `json:"set_groups,omitempty"`
+}
+
+// VerifyRecord is the result of a verify that began in Generation.
+type VerifyRecord struct {
+	Generation uint64              `json:"generation"`
+	Summary    admin.VerifySummary `json:"summary"`
+}
+
+// apply returns the state after the command.
+func (c *Command) apply(previous *State) (*State, error) {
+	state := previous.clone()
+	state.Revision++
+	if c.RecordVerify != nil {
+		if c.RecordVerify.Generation != state.Generation {
+			return nil, failure.New(failure.Refused, "a rebuild or abort happened during the verify: run it again")
+		}
+		state.LastVerify = &c.RecordVerify.Summary
+	}
+	if c.StartGeneration {
+		state.Generation, state.LastVerify = state.Generation+1, nil
+	}
+	if c.SetStarted != nil {
+		state.IsStarted = *c.SetStarted
+	}
+	if c.Pause != nil {
+		state.Paused = slices.DeleteFunc(state.Paused, func(name string) bool { return name == c.Pause.Target })
+		if c.Pause.IsPaused {
+			state.Paused = append(state.Paused, c.Pause.Target)
+		}
+	}
+	if c.SetRowLimit != nil {
+		state.RowsPerSecondLimit = *c.SetRowLimit
+	}
+	for lease, node := range c.AssignLeases {
+		state.Leases[lease] = Lease{Node: node, Term: state.Revision}
+	}
+	if c.RegisterNode != nil {
+		record := state.Nodes[c.RegisterNode.Name]
+		record.Node = *c.RegisterNode
+		state.Nodes[record.Name] = record
+	}
+	if c.Drain != nil {
+		record := state.Nodes[c.Drain.Node]
+		record.Name, record.IsDraining, record.IsRemoved = c.Drain.Node, c.Drain.IsDraining || c.Drain.Remove, c.Drain.Remove
+		state.Nodes[record.Name] = record
+	}
+	maps.Copy(state.Groups, c.SetGroups)
+	return state, nil
+}

@@ -1,0 +1,64 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/placement"
+	"github.com/tablesplit/tablesplit/internal/rpc"
+)
+
+const (
+	placementInterval = time.Second
+	placementTimeout  = 10 * time.Second
+)
+
+// RunPlacement moves replicas off leaving nodes and onto added ones, and publishes the routes, until ctx ends.
+func (s *Service) RunPlacement(ctx context.Context, pool *rpc.Pool) {
+	reconciler := &placement.Reconciler{Pool: pool, Logger: s.logger}
+	for group, members := range s.cluster.GetInitialGroups() {
+		reconciler.Groups = append(reconciler.Groups, placement.Group{ID: group, Role: string(config.GetGroupRole(group)), ReplicaCount: len(members)})
+	}
+	slices.SortFunc(reconciler.Groups, func(a, b placement.Group) int { return int(a.ID) - int(b.ID) })
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(placementInterval):
+		}
+		if err := s.reconcilePlacement(ctx, reconciler); err != nil && !failure.IsTransient(err) && ctx.Err() == nil {
+			s.logger.Warn("place replicas", "error", err)
+		}
+	}
+}
+
+func (s *Service) reconcilePlacement(ctx context.Context, reconciler *placement.Reconciler) error {
+	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
+	defer cancel()
+	description, err := s.Describe(ctx, 0)
+	if err != nil {
+		return err
+	}
+	var nodes []placement.Node
+	for _, record := range description.State.ListNodes(s.cluster) {
+		health := description.Health[record.Name]
+		nodes = append(nodes, placement.Node{
+			Name: record.Name, Address: record.Address, Roles: record.ListRoleNames(), Host: record.Host, Zone: record.Zone,
+			IsAlive: health.IsAlive() && health.HasReported, IsLeaving: record.IsDraining || health.Silence > s.cluster.ReplaceAfter,
+		})
+	}
+	published, changed := description.State.ListGroups(s.cluster), map[uint32][]string{}
+	for group, members := range reconciler.Reconcile(ctx, nodes) {
+		if !slices.Equal(members, published[group]) {
+			changed[group] = members
+		}
+	}
+	if len(changed) == 0 {
+		return nil
+	}
+	return s.Submit(ctx, Command{SetGroups: changed, Event: NewEvent("controller", "move replicas", fmt.Sprintf("%d groups changed", len(changed)))})
+}

@@ -1,0 +1,96 @@
+// Package controller keeps the operator's intent, the splitters' leases and the topology in one small
+// replication group. It is never on the path of a write or a change: while it is down, nodes keep their last State.
+package controller
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/config"
+)
+
+// CoordinatorLease names the lease of the splitter that plans the copy.
+const CoordinatorLease = "coordinator"
+
+// GetReaderLease names the lease of a log's reader.
+func GetReaderLease(log change.LogID) string { return "reader/" + log.String() }
+
+// State is what the controller tells every node. A published State is immutable.
+type State struct {
+	// Revision rises with every change.
+	Revision uint64 `json:"revision"`
+	Intent
+	Leases map[string]Lease      `json:"leases"`
+	Nodes  map[string]NodeRecord `json:"nodes"`
+	// Groups has the members of each group that has moved from its initial nodes.
+	Groups map[uint32][]string `json:"groups"`
+}
+
+// Intent is what the operator has asked for.
+type Intent struct {
+	IsStarted bool `json:"started"`
+	// Paused holds "copy", "search" and the names of other sinks.
+	Paused             []string `json:"paused"`
+	RowsPerSecondLimit int64    `json:"rows_per_second_limit"`
+	// Generation rises whenever a sink's rows are discarded. A verify counts only for the generation in which it began.
+	Generation uint64               `json:"generation"`
+	LastVerify *admin.VerifySummary `json:"last_verify"`
+}
+
+// IsPaused reports whether "copy" or the named sink is paused.
+func (i *Intent) IsPaused(name string) bool {
+	return slices.Contains(i.Paused, name) || strings.HasPrefix(name, "search/") && slices.Contains(i.Paused, "search")
+}
+
+// IsVerified reports whether the last verify passed.
+func (i *Intent) IsVerified() bool { return i.LastVerify != nil && i.LastVerify.HasPassed }
+
+// Lease gives a job to a splitter. Safety never depends on it: sinks reject a reader with an older Term,
+// and a second copier only repeats idempotent work.
+type Lease struct {
+	Node string `json:"node"`
+	Term uint64 `json:"term"`
+}
+
+// NodeRecord is a node that has reported to the controller.
+type NodeRecord struct {
+	config.Node
+	IsDraining bool `json:"draining"`
+	// IsRemoved hides a node that a configuration file may still list.
+	IsRemoved bool `json:"removed"`
+}
+
+func (s *State) clone() *State {
+	clone := *s
+	clone.Paused = slices.Clone(s.Paused)
+	clone.Leases, clone.Nodes, clone.Groups = cloneMap(s.Leases), cloneMap(s.Nodes), cloneMap(s.Groups)
+	return &clone
+}
+
+func cloneMap[K comparable, V any](original map[K]V) map[K]V {
+	clone := make(map[K]V, len(original))
+	maps.Copy(clone, original)
+	return clone
+}
+
+// ListNodes returns the configured nodes and those that have reported since, sorted by name.
+func (s *State) ListNodes(cluster *config.Config) []NodeRecord {
+	records := cloneMap(s.Nodes)
+	for _, node := range cluster.Nodes {
+		if _, isKnown := records[node.Name]; !isKnown {
+			records[node.Name] = NodeRecord{Node: node}
+		}
+	}
+	nodes := slices.SortedFunc(maps.Values(records), func(a, b NodeRecord) int { return strings.Compare(a.Name, b.Name) })
+	return slices.DeleteFunc(nodes, func(node NodeRecord) bool { return node.IsRemoved })
+}
+
+// ListGroups returns the members of every group.
+func (s *State) ListGroups(cluster *config.Config) map[uint32][]string {
+	groups := cluster.GetInitialGroups()
+	maps.Copy(groups, s.Groups)
+	return groups
+}

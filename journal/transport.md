@@ -1,0 +1,16 @@
+# Framed TCP instead of gRPC
+
+## Problem
+Every write costs one request at its owner, and the target leaves 266 µs of CPU per write for all parties.
+
+## Options
+The prior measurement of server CPU per saturated request was 82 µs for gRPC unary, 45 µs for a gRPC stream and 12 µs for framed TCP.
+gRPC was not built again. Framed TCP was chosen; the cost is about 900 lines and hand-written codecs, and other languages use the HTTP gateway.
+
+## Decisions
+- **Liveness by ping, not by request timeout.** A request may rightly take long (a write held at a fence, a wait for a stream), while a paused leader must be left within a second.
+  A pool pings a server that has been silent for 200 ms with work in progress, and gives up at 700 ms. Silence is counted in monitor ticks, so a pause of the caller is not blamed on the server.
+  A suspect address then fails new calls at once, so a stale leader hint costs nothing.
+- **Streams and bodies of 256 KiB or more get their own connection.** TCP then does the flow control, and a chunk never delays a heartbeat.
+- **Replies are queued and written by a goroutine started on demand.** The source's apply loop answers hundreds of connections per batch and cannot make those system calls itself.
+- **The caller's name precedes TLS.** One proxy per node can then cut a single link in fault runs, without a hook in the product.
