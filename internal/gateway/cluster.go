@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/schema"
+)
+
+// adminTimeout limits a call to the splitters.
+const adminTimeout = 10 * time.Second
+
+func (g *Gateway) serveRoute(e *exchange) error {
+	table := g.options.Client.Schema()
+	text, err := url.PathUnescape(e.pathParameter)
+	if err != nil {
+		return newInvalidError("the path is malformed: %v", err)
+	}
+	index := table.ShardKeyColumn()
+	e.builder.Reset()
+	if err := e.builder.SetText(index, []byte(text)); err != nil {
+		return convertSchemaError(err)
+	}
+	location, err := g.options.Client.Locate(e.request.Context(), table.Columns()[index].Type.DecodeValue(e.builder.Cells()[index]))
+	if err != nil {
+		return err
+	}
+	writeSide := admin.WriteSideTotal
+	if location.WriteSide == client.Shards {
+		writeSide = admin.WriteSideShard
+	}
+	return e.writeJSON(http.StatusOK, map[string]any{"shard": location.Shard, "shard_count": g.options.Client.ShardCount(), "write_side": writeSide})
+}
+
+func (g *Gateway) serveSchema(e *exchange) error {
+	return e.writeJSON(http.StatusOK, struct {
+		schema.Definition
+		ShardCount int `json:"shard_count"`
+	}{g.options.Client.Schema().Definition(), g.options.Client.ShardCount()})
+}
+
+func (g *Gateway) serveStatus(e *exchange) error {
+	ctx, cancel := context.WithTimeout(e.request.Context(), adminTimeout)
+	defer cancel()
+	status, err := g.options.Admin.GetStatus(ctx)
+	if err != nil {
+		return newUnavailableError(err)
+	}
+	return e.writeJSON(http.StatusOK, status)
+}
+
+func (g *Gateway) serveAudit(e *exchange) error {
+	ctx, cancel := context.WithTimeout(e.request.Context(), adminTimeout)
+	defer cancel()
+	events, err := g.options.Admin.ListEvents(ctx)
+	if err != nil {
+		return newUnavailableError(err)
+	}
+	return e.writeJSON(http.StatusOK, map[string]any{"events": append([]admin.Event{}, events...)})
+}
+
+func (g *Gateway) serveMetrics(e *exchange) error {
+	g.options.MetricsHandler.ServeHTTP(e.writer, e.request)
+	return nil
+}
+
+func (g *Gateway) serveHealth(e *exchange) error {
+	return e.writeJSON(http.StatusOK, map[string]bool{"ok": true})
+}
+
+// serveReadiness gives the reason only to a caller with a token, because it names nodes and groups.
+func (g *Gateway) serveReadiness(e *exchange) error {
+	err := g.options.CheckReady()
+	if err == nil {
+		return g.serveHealth(e)
+	}
+	if g.authorize(e, nil) != nil {
+		return newAPIError(http.StatusServiceUnavailable, "not_ready", "the node is not ready; send a token to get the reason")
+	}
+	return newAPIError(http.StatusServiceUnavailable, "not_ready", "%v", err)
+}

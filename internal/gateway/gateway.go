@@ -1,0 +1,168 @@
+// Package gateway serves the HTTP API on top of the Go client. It holds no state
+// that outlives a request. api/openapi.yaml specifies the API.
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/rpc"
+)
+
+// StatusSource is the part of admin.Client that the gateway uses.
+type StatusSource interface {
+	GetStatus(ctx context.Context) (admin.Status, error)
+	ListEvents(ctx context.Context) ([]admin.Event, error)
+}
+
+// Options configures New.
+type Options struct {
+	// Client and Admin are nil on a node without the gateway role, which serves only the metrics and the probes.
+	Client       *client.Client
+	Admin        StatusSource
+	Authenticate func(token string) (rpc.Identity, bool)
+	// MetricsHandler serves /metrics.
+	MetricsHandler http.Handler
+	// CheckReady decides /readyz.
+	CheckReady func() error
+	// BodyBudgetBytes limits the memory of all large request bodies together. The default is 256 MiB.
+	BodyBudgetBytes int64
+	Metrics         prometheus.Registerer
+	Logger          *slog.Logger
+}
+
+// Route is one operation of the API.
+type Route struct {
+	// Name is the OpenAPI operationId, and the "operation" label of the metrics.
+	Name   string
+	Method string
+	// Path is exact, unless it ends with a {parameter}, which matches the rest of the request's path.
+	Path string
+	// Right is 0 for the probes, which need no token.
+	Right rpc.Right
+	// Query lists the accepted query parameters.
+	Query []string
+
+	serve func(*exchange) error
+}
+
+// Gateway is the http.Handler of the API.
+type Gateway struct {
+	options    Options
+	routes     []Route
+	bodyBudget *semaphore.Weighted
+	metrics    *metrics
+	exchanges  exchangePool
+}
+
+// New returns the handler. Serve it with NewServer, which sets the timeouts.
+func New(options Options) *Gateway {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	if options.BodyBudgetBytes == 0 {
+		options.BodyBudgetBytes = defaultBodyBudgetBytes
+	}
+	g := &Gateway{options: options, bodyBudget: semaphore.NewWeighted(options.BodyBudgetBytes), metrics: newMetrics(options.Metrics)}
+	if options.Client != nil {
+		g.routes = []Route{
+			{"getRow", http.MethodGet, "/v1/rows/{key}", rpc.RightRead, []string{"from"}, g.serveGetRow},
+			{"putRow", http.MethodPut, "/v1/rows/{key}", rpc.RightWrite, nil, g.servePutRow},
+			{"updateRow", http.MethodPatch, "/v1/rows/{key}", rpc.RightWrite, nil, g.serveUpdateRow},
+			{"deleteRow", http.MethodDelete, "/v1/rows/{key}", rpc.RightWrite, nil, g.serveDeleteRow},
+			{"getRoute", http.MethodGet, "/v1/route/{shard_key}", rpc.RightRead, nil, g.serveRoute},
+			{"getSchema", http.MethodGet, "/v1/schema", rpc.RightRead, nil, g.serveSchema},
+			{"getStatus", http.MethodGet, "/v1/status", rpc.RightRead, nil, g.serveStatus},
+			{"listAuditEvents", http.MethodGet, "/v1/audit", rpc.RightAdmin, nil, g.serveAudit},
+		}
+	}
+	g.routes = append(g.routes,
+		Route{"getMetrics", http.MethodGet, "/metrics", rpc.RightRead, nil, g.serveMetrics},
+		Route{"getHealth", http.MethodGet, "/healthz", 0, nil, g.serveHealth},
+		Route{"getReadiness", http.MethodGet, "/readyz", 0, nil, g.serveReadiness},
+	)
+	return g
+}
+
+// ListRoutes returns every operation that the handler serves.
+func (g *Gateway) ListRoutes() []Route { return slices.Clone(g.routes) }
+
+// ServeHTTP implements http.Handler.
+func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	started := time.Now()
+	e := g.exchanges.acquire(g, writer, request)
+	defer g.exchanges.release(e)
+	route, err := g.findRoute(e)
+	if route == nil || route.Right != 0 {
+		// An unknown path needs a token too, so that nothing is revealed without one.
+		if authErr := g.authorize(e, route); authErr != nil {
+			err = authErr
+		}
+	}
+	if err == nil {
+		err = e.checkQuery(route.Query)
+	}
+	if err == nil {
+		err = route.serve(e)
+	}
+	if err != nil {
+		e.writeError(err)
+	}
+	g.metrics.observeRequest(route, e.status, time.Since(started))
+}
+
+// findRoute matches the escaped path. http.ServeMux would redirect the paths of
+// keys that are empty, "." or "..".
+func (g *Gateway) findRoute(e *exchange) (*Route, error) {
+	path, method := e.request.URL.EscapedPath(), e.request.Method
+	if method == http.MethodHead {
+		method = http.MethodGet
+	}
+	var allowed []string
+	for index := range g.routes {
+		route := &g.routes[index]
+		prefix, _, hasParameter := strings.Cut(route.Path, "{")
+		rest, hasPrefix := strings.CutPrefix(path, prefix)
+		if !hasPrefix || (rest != "" && !hasParameter) {
+			continue
+		}
+		if route.Method == method {
+			e.pathParameter = rest
+			return route, nil
+		}
+		allowed = append(allowed, route.Method)
+	}
+	if len(allowed) == 0 {
+		return nil, newAPIError(http.StatusNotFound, "unknown_route", "there is no route %.200q on this node", path)
+	}
+	e.writer.Header().Set("Allow", strings.Join(allowed, ", "))
+	return nil, newAPIError(http.StatusMethodNotAllowed, "method_not_allowed", "the route accepts %s", strings.Join(allowed, ", "))
+}
+
+// authorize checks the bearer token, and its right if route is not nil.
+func (g *Gateway) authorize(e *exchange, route *Route) error {
+	scheme, token, _ := strings.Cut(e.request.Header.Get("Authorization"), " ")
+	token = strings.TrimSpace(token)
+	var identity rpc.Identity
+	isKnown := false
+	if strings.EqualFold(scheme, "Bearer") && token != "" {
+		identity, isKnown = g.options.Authenticate(token)
+	}
+	if !isKnown {
+		e.writer.Header().Set("WWW-Authenticate", `Bearer realm="tablesplit"`)
+		return newAPIError(http.StatusUnauthorized, "unauthenticated", "the request needs the header \"Authorization: Bearer TOKEN\" with a valid token")
+	}
+	if route != nil && identity.Right < route.Right {
+		return newAPIError(http.StatusForbidden, "forbidden", "token %q has the %s right; %s needs %s", identity.Name, identity.Right, route.Name, route.Right)
+	}
+	return nil
+}

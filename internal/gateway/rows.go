@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/tablesplit/tablesplit/client"
+)
+
+// getMaxRowBodyBytes leaves room for column names, and for JSON's \uXXXX escapes of non-ASCII text.
+func (g *Gateway) getMaxRowBodyBytes() int {
+	return 3*g.options.Client.Schema().Definition().MaxRowBytes + 256<<10
+}
+
+// parseKey sets e.key and the builder's key columns from the path. A key column that the body has set must agree with the path.
+func (g *Gateway) parseKey(e *exchange) (err error) {
+	table, rest := g.options.Client.Schema(), e.pathParameter
+	if strings.Count(rest, "/") != len(table.KeyColumns())-1 {
+		return newInvalidError("the path must be /v1/rows/{%s}, with any \"/\" in a value written as %%2F", strings.Join(table.Definition().PrimaryKey, "}/{"))
+	}
+	for _, index := range table.KeyColumns() {
+		var segment string
+		segment, rest, _ = strings.Cut(rest, "/")
+		if segment, err = url.PathUnescape(segment); err != nil {
+			return newInvalidError("the path is malformed: %v", err)
+		}
+		isInBody, bodyCell := e.builder.IsSet(index), e.builder.Cells()[index]
+		if err := e.builder.SetText(index, []byte(segment)); err != nil {
+			return convertSchemaError(err)
+		}
+		if isInBody && (bodyCell == nil || !bytes.Equal(bodyCell, e.builder.Cells()[index])) {
+			return newInvalidError("key column %q differs between the path and the body; a key cannot be updated", table.Columns()[index].Name)
+		}
+	}
+	if e.key, err = e.builder.AppendKey(e.key[:0]); err != nil {
+		return convertSchemaError(err)
+	}
+	return nil
+}
+
+// parseRow reads the body and the key into the builder.
+func (g *Gateway) parseRow(e *exchange) error {
+	body, err := e.readBody(g.getMaxRowBodyBytes())
+	if err != nil {
+		return err
+	}
+	e.builder.Reset()
+	if err := e.builder.SetJSONObject(body); err != nil {
+		return newInvalidError("the body must be a JSON object of columns: %v", err)
+	}
+	return g.parseKey(e)
+}
+
+func (g *Gateway) serveGetRow(e *exchange) (err error) {
+	e.builder.Reset()
+	if err := g.parseKey(e); err != nil {
+		return err
+	}
+	var from client.Copy
+	if e.query.Has("from") {
+		if from, err = client.ParseCopy(e.query.Get("from")); err != nil {
+			return err
+		}
+	}
+	row, err := g.options.Client.GetEncoded(e.request.Context(), e.key, client.From(from))
+	if err != nil {
+		return err
+	}
+	table := g.options.Client.Schema()
+	var storage [32][]byte
+	cells, err := table.DecodeCells(storage[:0], row.Key, row.Value)
+	if err != nil {
+		return err
+	}
+	e.setETag(row.Version)
+	e.writeBody(http.StatusOK, table.AppendRowJSON(e.response[:0], cells, from == client.Search))
+	return nil
+}
+
+func (g *Gateway) servePutRow(e *exchange) error {
+	if err := g.parseRow(e); err != nil {
+		return err
+	}
+	if e.request.Header.Get("If-Match") == "*" {
+		return g.replaceExistingRow(e)
+	}
+	operation := client.OperationPut
+	if e.request.Header.Get("If-None-Match") == "*" {
+		operation = client.OperationInsert
+	}
+	e.value = e.builder.AppendValue(e.value[:0])
+	return g.sendWrite(e, operation, e.value)
+}
+
+// replaceExistingRow serves a PUT with "If-Match: *" as an update of every column.
+func (g *Gateway) replaceExistingRow(e *exchange) error {
+	for index, cell := range e.builder.Cells() {
+		e.builder.SetCell(index, cell)
+	}
+	e.value = e.builder.AppendPatch(e.value[:0])
+	err := g.sendWrite(e, client.OperationUpdate, e.value)
+	if errors.Is(err, client.ErrNotFound) {
+		return newPreconditionError("If-Match is * and there is no row")
+	}
+	return err
+}
+
+func (g *Gateway) serveUpdateRow(e *exchange) error {
+	if err := g.parseRow(e); err != nil {
+		return err
+	}
+	e.value = e.builder.AppendPatch(e.value[:0])
+	return g.sendWrite(e, client.OperationUpdate, e.value)
+}
+
+func (g *Gateway) serveDeleteRow(e *exchange) error {
+	e.builder.Reset()
+	if err := g.parseKey(e); err != nil {
+		return err
+	}
+	return g.sendWrite(e, client.OperationDelete, nil)
+}
+
+func (g *Gateway) sendWrite(e *exchange, operation client.Operation, value []byte) error {
+	condition, err := parseCondition(e.request.Header, operation)
+	if err != nil {
+		return err
+	}
+	idempotencyKey := client.IdempotencyKey(e.request.Header.Get("Idempotency-Key"))
+	result, err := g.options.Client.WriteEncoded(e.request.Context(), operation, e.key, value, condition, idempotencyKey)
+	if err != nil {
+		return err
+	}
+	status := http.StatusOK
+	if result.Created {
+		status = http.StatusCreated
+	}
+	etag := e.setETag(result.Version)
+	e.writeBody(status, append(append(append(e.response[:0], `{"version":`...), etag...), '}'))
+	return nil
+}
+
+func newPreconditionError(format string, args ...any) error {
+	return newAPIError(http.StatusPreconditionFailed, "precondition_failed", format, args...)
+}
+
+// parseCondition reads If-Match. It refuses any condition that it cannot evaluate, since ignoring one would lose an update.
+func parseCondition(header http.Header, operation client.Operation) (none client.WriteOption, err error) {
+	ifMatch, ifNoneMatch := header["If-Match"], header["If-None-Match"]
+	switch {
+	case len(ifNoneMatch) > 0 && (operation != client.OperationInsert || len(ifNoneMatch) > 1 || len(ifMatch) > 0):
+		return none, newInvalidError("If-None-Match is supported only as \"If-None-Match: *\" on a PUT without If-Match")
+	case len(ifMatch) == 0:
+		return none, nil
+	case len(ifMatch) > 1 || ifMatch[0] == "" || strings.Contains(ifMatch[0], ","):
+		return none, newInvalidError("If-Match must hold exactly one ETag, or *")
+	case ifMatch[0] == "*":
+		return none, nil
+	}
+	version, err := client.ParseVersion(strings.Trim(ifMatch[0], `"`))
+	if err != nil || version.IsZero() {
+		return none, newPreconditionError("If-Match %.100s is not the ETag of any row; expected \"EPOCH.POSITION\"", ifMatch[0])
+	}
+	return client.IfVersion(version), nil
+}
+
+// setETag sets the header and returns its value, which is also a JSON string.
+func (e *exchange) setETag(version client.Version) string {
+	text := strconv.AppendUint(append(make([]byte, 0, 40), '"'), uint64(version.Epoch), 10)
+	etag := string(append(strconv.AppendUint(append(text, '.'), version.Position, 10), '"'))
+	e.writer.Header().Set("ETag", etag)
+	return etag
+}
