@@ -1,0 +1,137 @@
+package rowstore
+
+import (
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+// errHandoffPending refuses a request that met a fence. The service holds such a request until the fence resolves.
+var errHandoffPending = failure.New(failure.Unavailable, "the shard is fenced for a handoff")
+
+// checkWrite returns the state of a shard that state's store may write to.
+func (t *table) checkWrite(state *change.State, number int) (*change.ShardState, error) {
+	shard := state.FindShard(number)
+	if shard == nil {
+		return nil, newForeignShardError(t.id, number)
+	}
+	err := state.CheckWrite(shard)
+	if failure.Is(err, failure.Unavailable) {
+		err = errHandoffPending
+	}
+	return shard, err
+}
+
+func decodeWriteCommand(body []byte, write *change.Write) (shard int, err error) {
+	in := wire.NewReader(body)
+	shard = in.Int()
+	write.Decode(in)
+	return shard, in.Finish()
+}
+
+func (t *table) applyWrite(body []byte) ([]byte, error) {
+	var write change.Write
+	number, err := decodeWriteCommand(body, &write)
+	if err != nil {
+		return nil, err
+	}
+	shard, err := t.checkWrite(&t.state, number)
+	if err != nil {
+		return nil, err
+	}
+	result, isRetry, err := t.checkRetry(number, write.Request)
+	if err == nil && !isRetry {
+		result, err = t.executeWrite(shard, &write)
+	}
+	if err != nil {
+		return nil, err
+	}
+	out := t.startResult()
+	result.Encode(out)
+	return out.Buffer, nil
+}
+
+// checkRetry returns the first result of a request that was already applied to shard.
+func (t *table) checkRetry(shard int, request change.RequestID) (change.WriteResult, bool, error) {
+	if request.IsZero() {
+		return change.WriteResult{}, false, nil
+	}
+	receipt, found := t.findReceipt(shard, request.Session)
+	if !found {
+		return change.WriteResult{}, false, nil
+	}
+	isRetry, err := receipt.CheckRetry(request)
+	return receipt.Result, isRetry, err
+}
+
+// executeWrite evaluates a new write, and stores its row, log record and receipt.
+func (t *table) executeWrite(shard *change.ShardState, write *change.Write) (change.WriteResult, error) {
+	entry, stored := t.getWorkingRow(write.Key)
+	if stored.Deleted {
+		stored.Version = change.Version{}
+	}
+	outcome, value := write.Evaluate(stored.Version), write.Value
+	if outcome.IsApplied() && write.Operation == change.OperationUpdate {
+		var err error
+		if value, err = t.engine.options.Schema.ApplyPatch(t.scratch.patched[:0], stored.Value, write.Value); err != nil {
+			return change.WriteResult{}, failure.New(failure.Invalid, "the patch does not apply to row %s: %v", t.engine.options.Schema.FormatKey(write.Key), err)
+		}
+		if t.scratch.patched = value; t.engine.options.Schema.ValidateSize(len(write.Key)+len(value)) != nil {
+			outcome = change.OutcomeTooLarge
+		}
+	}
+	var record change.Record
+	switch {
+	case outcome == change.OutcomeDeleted:
+		record = t.state.AppendRecord(change.RecordDelete, shard)
+		record.Key = write.Key
+	case outcome.IsApplied():
+		record = t.state.AppendRecord(change.RecordPut, shard)
+		record.Key, record.Value = write.Key, value
+	case write.Request.IsZero():
+		return change.WriteResult{Outcome: outcome}, nil
+	default:
+		record = t.state.AppendRecord(change.RecordReceipt, shard)
+	}
+	record.Request, record.Outcome = write.Request, outcome
+	t.log.Append(&record)
+	if record.IsRow() {
+		t.putRow(&change.Row{Shard: shard.Shard, Key: record.Key, Value: record.Value, Version: record.Version, Deleted: outcome == change.OutcomeDeleted}, entry)
+		t.countOutcome(outcome)
+	}
+	receipt, hasRequest := record.GetReceipt()
+	if hasRequest {
+		t.putReceipt(&receipt)
+	}
+	return receipt.Result, nil
+}
+
+func (t *table) applyWriteBatch(batch *change.WriteBatch) ([]byte, error) {
+	// pending has each shard of the batch, with nil if an earlier attempt wrote its rows.
+	pending := map[int]*change.ShardState{}
+	for i := range batch.Rows {
+		number := batch.Rows[i].Shard
+		if _, isChecked := pending[number]; isChecked {
+			continue
+		}
+		shard, err := t.checkWrite(&t.state, number)
+		if err != nil {
+			return nil, err
+		}
+		_, isRetry, err := t.checkRetry(number, batch.Request)
+		if err != nil {
+			return nil, err
+		}
+		if pending[number] = shard; isRetry {
+			pending[number] = nil
+		}
+	}
+	for i := range batch.Rows {
+		row := &batch.Rows[i]
+		if shard := pending[row.Shard]; shard != nil {
+			// A put cannot fail.
+			_, _ = t.executeWrite(shard, &change.Write{Request: batch.Request, Operation: change.OperationPut, Key: row.Key, Value: row.Value})
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,115 @@
+package rowstore
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+// chunkBuffer is an objstorage.Writable in memory.
+type chunkBuffer struct{ data []byte }
+
+var chunkBufferPool = sync.Pool{New: func() any { return new(chunkBuffer) }}
+
+func (b *chunkBuffer) Write(data []byte) error {
+	b.data = append(b.data, data...)
+	return nil
+}
+
+func (b *chunkBuffer) Finish() error { return nil }
+
+func (b *chunkBuffer) Abort() {}
+
+// chunkWriter builds the sstable that every replica ingests. It implements change.ChunkWriter.
+type chunkWriter struct {
+	remote  *remote
+	command chunkCommand
+	buffer  *chunkBuffer
+	// writer is nil before the first row and after the sstable is finished.
+	writer            *sstable.Writer
+	isFinished        bool
+	tableBytes        int
+	firstKey, lastKey []byte
+	value             []byte
+}
+
+func (r *remote) NewChunkWriter() change.ChunkWriter {
+	buffer := chunkBufferPool.Get().(*chunkBuffer)
+	buffer.data = buffer.data[:0]
+	return &chunkWriter{remote: r, buffer: buffer, command: chunkCommand{generation: r.generation.Load()}}
+}
+
+func (w *chunkWriter) Add(row *change.Row) error {
+	if w.isFinished || row.Deleted {
+		return failure.New(failure.Invalid, "a chunk takes only live rows, and none after Commit")
+	}
+	if w.writer == nil {
+		w.writer, w.firstKey = sstable.NewWriter(w.buffer, newTableWriterOptions()), bytes.Clone(row.Key)
+	}
+	w.lastKey = appendBaseKey(w.lastKey[:0], w.remote.group, w.command.generation, row.Key)
+	w.value = appendStoredRow(w.value[:0], row)
+	if err := w.writer.Set(w.lastKey, w.value); err != nil {
+		return failure.New(failure.Invalid, "add row %s to the chunk: %v", w.remote.schema.FormatKey(row.Key), err)
+	}
+	w.command.rowCount, w.command.rowBytes = w.command.rowCount+1, w.command.rowBytes+uint64(len(row.Key)+len(row.Value))
+	if isSampled(row) {
+		w.command.samples = append(w.command.samples, bytes.Clone(row.Key))
+	}
+	return nil
+}
+
+func (w *chunkWriter) finishTable() (err error) {
+	if w.writer != nil {
+		err = w.writer.Close()
+		if w.writer = nil; err == nil {
+			w.tableBytes = len(w.buffer.data)
+		}
+	}
+	w.isFinished = true
+	return err
+}
+
+func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
+	if err := w.finishTable(); err != nil {
+		return failure.New(failure.Invalid, "finish the chunk's sstable: %v", err)
+	}
+	if w.command.rowCount > 0 && (!chunk.Range.Contains(w.firstKey) || !chunk.Range.Contains(w.lastKey[basePrefixBytes:])) {
+		return failure.New(failure.Invalid, "the chunk has rows outside its range")
+	}
+	if _, err := w.remote.WaitState(ctx, change.ListTargets(chunk.Snapshots)); err != nil {
+		return err
+	}
+	if generation := w.remote.generation.Load(); generation != w.command.generation {
+		return newGenerationError(w.command.generation, generation)
+	}
+	w.command.Chunk = *chunk
+	out := wire.Writer{Buffer: append(w.buffer.data[:w.tableBytes], byte(commandChunk))}
+	w.command.Encode(&out)
+	w.buffer.data = binary.BigEndian.AppendUint32(out.Buffer, uint32(len(out.Buffer)-w.tableBytes))
+	_, err := w.remote.router.Call(ctx, w.remote.group, methodChunk, w.buffer.data)
+	return err
+}
+
+func (w *chunkWriter) Close() {
+	_ = w.finishTable() // The chunk is abandoned.
+	if w.buffer != nil {
+		chunkBufferPool.Put(w.buffer)
+		w.buffer = nil
+	}
+}
+
+func splitChunkRequest(body []byte) (attachment, command []byte, err error) {
+	if end := len(body) - 4; end > 0 {
+		if start := end - int(binary.BigEndian.Uint32(body[end:])); start >= 0 && start < end && commandKind(body[start]) == commandChunk {
+			return body[:start], body[start:end], nil
+		}
+	}
+	return nil, nil, failure.New(failure.Invalid, "the chunk request of %d bytes does not end with a chunk command", len(body))
+}

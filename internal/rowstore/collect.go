@@ -1,0 +1,243 @@
+package rowstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+)
+
+// Each replica deletes garbage by itself, in an order that no crash can expose. A base row is deleted only when the live
+// key that hides it is durable, and a tombstone only when the floor and the deletion of its base row are durable.
+const (
+	// maxCollectedCount bounds the memory of one round of tombstone collection.
+	maxCollectedCount = 128 << 10
+	// collectionStepCount is how many keys are deleted per hold of applyMutex.
+	collectionStepCount = 64
+	// sweepRate is the live keys per second that a node checks for superseded base rows.
+	sweepRate = 20_000
+)
+
+// collectorState belongs to the goroutine of collectGarbage.
+type collectorState struct {
+	// generation is the lowest that may have base rows.
+	generation uint32
+	// collected is the durable progress below whose floors no tombstone is left.
+	collected *progress
+	// sweepKey is the row key at which a sweep continues, or nil if none runs.
+	sweepKey []byte
+}
+
+// collection is the tombstones of one table that one round deletes.
+type collection struct {
+	table     *table
+	namespace uint64
+	// labeledKeys is keys of tombstoneSpace without their prefix.
+	labeledKeys [][]byte
+}
+
+// collectGarbage runs one round of every kind of collection.
+func (e *Engine) collectGarbage(ctx context.Context) error {
+	tables := e.listTables()
+	var collections []collection
+	remainingCount, hasSwept := maxCollectedCount, false
+	for _, t := range tables {
+		current := t.view.Load()
+		found, err := t.findTombstones(current, remainingCount)
+		err = errors.Join(err, t.deleteOldGenerations(current), t.deleteBaseRows(current, found, tombstoneLabelBytes))
+		if !hasSwept && err == nil {
+			hasSwept, err = t.sweepBaseRows(current)
+		}
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		if remainingCount -= len(found); len(found) > 0 {
+			collections = append(collections, collection{t, current.namespace, found})
+		}
+	}
+	if len(collections) == 0 {
+		return nil
+	}
+	err := e.flush(e.base)
+	for i := 0; i < len(collections) && err == nil; i++ {
+		err = collections[i].deleteTombstones(ctx)
+	}
+	return err
+}
+
+// runIfUnchanged calls run under applyMutex, unless the table was closed, reset or restored since namespace.
+func (t *table) runIfUnchanged(namespace uint64, run func() error) error {
+	err := t.runExclusively(func() error {
+		if t.namespace != namespace {
+			return nil
+		}
+		return run()
+	})
+	if failure.Is(err, failure.Unavailable) {
+		return nil
+	}
+	return err
+}
+
+// deleteBaseKeys commits deletions to the base layer, once the lookups that began before the call have ended.
+func (t *table) deleteBaseKeys(namespace uint64, batch *pebble.Batch) error {
+	return t.runIfUnchanged(namespace, func() error {
+		t.layerMutex.Lock()
+		defer t.layerMutex.Unlock()
+		return batch.Commit(pebble.NoSync)
+	})
+}
+
+func (t *table) deleteOldGenerations(current *view) error {
+	if t.collector.generation >= current.generation {
+		return nil
+	}
+	if t.durable.Load().generation < current.generation {
+		t.RequestFlush()
+		return nil
+	}
+	t.collector.generation = current.generation
+	batch := t.engine.base.NewBatch()
+	defer closeQuietly(batch)
+	_ = batch.DeleteRange(getAllBaseSpan(t.id).Start, getBaseSpan(t.id, current.generation).Start, nil)
+	return errors.Join(t.deleteBaseKeys(current.namespace, batch), t.engine.flush(t.engine.base))
+}
+
+// findTombstones returns up to limit labeled keys of tombstones at or below the durable floors.
+func (t *table) findTombstones(current *view, limit int) (found [][]byte, err error) {
+	durable := t.durable.Load()
+	if current.tombstoneCount <= 0 || limit <= 0 {
+		return nil, nil
+	}
+	if !hasEqualFloors(durable, &current.progress) {
+		t.RequestFlush()
+	}
+	if durable.generation != current.generation || durable == t.collector.collected {
+		return nil, nil
+	}
+	for _, shard := range durable.state.Shards {
+		end := change.Version{Epoch: shard.Floor.Epoch, Position: shard.Floor.Position + 1}
+		span := pebble.KeyRange{Start: appendTombstoneKey(nil, t.id, shard.Shard, change.Version{}, nil), End: appendTombstoneKey(nil, t.id, shard.Shard, end, nil)}
+		err = visitSpan(t.engine.live, span, func(iterator *pebble.Iterator) (bool, error) {
+			found = append(found, bytes.Clone(iterator.Key()[livePrefixBytes:]))
+			return len(found) < limit, nil
+		})
+		if err != nil || len(found) == limit {
+			return found, err
+		}
+	}
+	t.collector.collected = durable
+	return found, nil
+}
+
+func hasEqualFloors(a, b *progress) bool {
+	return slices.EqualFunc(a.state.Shards, b.state.Shards, func(x, y change.ShardState) bool { return x.Floor == y.Floor })
+}
+
+// deleteBaseRows deletes the base rows of keys, each of which follows labelBytes and has a durable live key.
+func (t *table) deleteBaseRows(current *view, keys [][]byte, labelBytes int) error {
+	if current.baseRowCount == 0 {
+		return nil
+	}
+	var baseKey, stored []byte
+	for step := range slices.Chunk(keys, 16*collectionStepCount) {
+		batch := t.engine.base.NewBatch()
+		var err error
+		for i := 0; i < len(step) && err == nil; i++ {
+			baseKey = appendBaseKey(baseKey[:0], t.id, current.generation, step[i][labelBytes:])
+			if stored, _, err = readValue(t.engine.base, stored[:0], baseKey); len(stored) > 0 {
+				_ = batch.DeleteSized(baseKey, uint32(len(stored)), nil)
+			}
+		}
+		if err = errors.Join(err, t.deleteBaseKeys(current.namespace, batch), batch.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collection) deleteTombstones(ctx context.Context) error {
+	t := c.table
+	for step := range slices.Chunk(c.labeledKeys, collectionStepCount) {
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err := t.runIfUnchanged(c.namespace, func() error { return t.deleteTombstones(step) }); err != nil {
+			return err
+		}
+		// Leave applyMutex to the writes for most of the time.
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
+
+// deleteTombstones deletes each tombstone that no later change has replaced. The caller holds applyMutex.
+func (t *table) deleteTombstones(labeledKeys [][]byte) error {
+	var key, stored []byte
+	for _, labeled := range labeledKeys {
+		row := change.Row{Key: labeled[tombstoneLabelBytes:]}
+		var isCached bool
+		var err error
+		if stored, isCached = t.engine.rowCache.Get(stored[:0], t.namespace, row.Key); !isCached {
+			key = appendLiveKey(key[:0], rowSpace, t.id, row.Key)
+			stored, _, err = readValue(t.engine.live, stored, key)
+		}
+		if err = errors.Join(err, decodeStoredRow(stored, &row)); err != nil {
+			return err
+		}
+		if key = appendTombstoneKey(key[:0], t.id, row.Shard, row.Version, row.Key); row.Deleted && bytes.Equal(key[livePrefixBytes:], labeled) {
+			t.deleteKey(rowSpace, row.Key)
+			t.deleteKey(sampleSpace, row.Key)
+		}
+		t.deleteKey(tombstoneSpace, labeled)
+	}
+	t.tombstoneCount -= int64(len(labeledKeys))
+	t.engine.metrics.collectedTombstones.Add(float64(len(labeledKeys)))
+	return t.commit()
+}
+
+// sweepBaseRows deletes some of the base rows that live rows have superseded, and reports whether a sweep is running.
+// One starts when the live layer has had as many writes as the base layer had rows, so its cost per write is bounded.
+func (t *table) sweepBaseRows(current *view) (bool, error) {
+	c := &t.collector
+	if c.sweepKey == nil {
+		if current.baseRowCount == 0 || current.unsweptCount < current.baseRowCount || !current.state.IsComplete() {
+			return false, nil
+		}
+		c.sweepKey = []byte{}
+		return true, t.runIfUnchanged(current.namespace, func() error {
+			t.unsweptCount = 0
+			return t.commit()
+		})
+	}
+	// Once the generation is durable, the durable keys are of no earlier one.
+	if t.durable.Load().generation != current.generation {
+		return false, nil
+	}
+	options := newIteratorOptions(getLiveSpan(rowSpace, t.id), change.KeyRange{Start: c.sweepKey})
+	options.OnlyReadGuaranteedDurable = true
+	iterator, err := t.engine.live.NewIter(options)
+	if err != nil {
+		return true, err
+	}
+	var keys [][]byte
+	for isValid := iterator.First(); isValid && len(keys) < sweepRate; isValid = iterator.Next() {
+		keys = append(keys, bytes.Clone(iterator.Key()[livePrefixBytes:]))
+	}
+	if c.sweepKey = nil; iterator.Valid() {
+		c.sweepKey = bytes.Clone(iterator.Key()[livePrefixBytes:])
+	}
+	if err := iterator.Close(); err != nil {
+		return true, err
+	}
+	if err := t.deleteBaseRows(current, keys, 0); err != nil || c.sweepKey != nil {
+		return true, err
+	}
+	return true, t.engine.flush(t.engine.base)
+}

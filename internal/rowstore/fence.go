@@ -1,0 +1,131 @@
+package rowstore
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+)
+
+const (
+	// holdTimeout is how long a request waits for a fence to resolve.
+	holdTimeout = 1500 * time.Millisecond
+	// maxHeldBytes bounds the requests that the total table holds. Each counts as its size plus heldOverheadBytes.
+	maxHeldBytes      = 128 << 20
+	heldOverheadBytes = 256
+	fencePollInterval = 20 * time.Millisecond
+)
+
+// heldRequest is a request that waits for its shard's fence to resolve.
+type heldRequest struct {
+	shard     int
+	byteCount int64
+	deadline  time.Time
+	// needsLeader makes the request resume when the replica is no longer the leader.
+	needsLeader bool
+	// resume must not block.
+	resume func()
+}
+
+// fenceTracker is a replica's state for the unresolved fences.
+type fenceTracker struct {
+	mutex     sync.Mutex
+	held      []heldRequest
+	heldBytes int64
+	// requestedAt is when this replica was last asked to fence each shard.
+	requestedAt  map[int]time.Time
+	isSupervised bool
+}
+
+// holdRequest calls request.resume when the fence has resolved or the deadline has passed.
+// It returns false, and does not call it, if the deadline has passed already or too many requests are held.
+func (t *table) holdRequest(request heldRequest) bool {
+	f := &t.fences
+	request.byteCount += heldOverheadBytes
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch {
+	case t.isClosed.Load(), time.Now().After(request.deadline), f.heldBytes+request.byteCount > t.scaleToShards(maxHeldBytes, maxHeldBytes/8):
+		return false
+	case t.view.Load().state.FindShard(request.shard).Fence == 0:
+		go request.resume()
+	default:
+		f.held, f.heldBytes = append(f.held, request), f.heldBytes+request.byteCount
+	}
+	return true
+}
+
+// updateFences resumes the requests whose fences have resolved, and starts to supervise the others. It follows a new view.
+func (t *table) updateFences() {
+	f := &t.fences
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if t.resumeRequests(true) && !f.isSupervised {
+		f.isSupervised = true
+		go t.superviseFences()
+	}
+}
+
+// resumeRequests resumes the requests that need not wait any longer, and reports whether a fence remains.
+// The caller holds the tracker's mutex.
+func (t *table) resumeRequests(isLeader bool) bool {
+	f, state, now, isClosed := &t.fences, &t.view.Load().state, time.Now(), t.isClosed.Load()
+	var resumed []func()
+	f.held = slices.DeleteFunc(f.held, func(request heldRequest) bool {
+		if state.FindShard(request.shard).Fence != 0 && now.Before(request.deadline) && (isLeader || !request.needsLeader) && !isClosed {
+			return false
+		}
+		resumed, f.heldBytes = append(resumed, request.resume), f.heldBytes-request.byteCount
+		return true
+	})
+	if len(resumed) > 0 {
+		go func() {
+			for _, resume := range resumed {
+				resume()
+			}
+		}()
+	}
+	return !isClosed && slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool { return shard.Fence != 0 })
+}
+
+// noteFenceRequests starts the timeout of each shard that steps are about to fence.
+func (t *table) noteFenceRequests(steps handoffList, current *view) {
+	f := &t.fences
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.requestedAt == nil {
+		f.requestedAt = map[int]time.Time{}
+	}
+	for _, step := range steps {
+		if shard := current.state.FindShard(step.Shard); step.Kind == change.RecordFence && shard != nil && shard.Fence == 0 {
+			f.requestedAt[step.Shard] = time.Now()
+		}
+	}
+}
+
+// superviseFences runs while there is a fence. The leader aborts one after change.FenceTimeout (R9). A new leader aborts
+// at once a fence that its predecessor proposed, because the election has already used up the time.
+func (t *table) superviseFences() {
+	f := &t.fences
+	for {
+		time.Sleep(fencePollInterval)
+		isLeader := t.group.IsLeader()
+		f.mutex.Lock()
+		if f.isSupervised = t.resumeRequests(isLeader); !f.isSupervised {
+			f.mutex.Unlock()
+			return
+		}
+		var aborts handoffList
+		state := &t.view.Load().state
+		for i := range state.Shards {
+			if shard := &state.Shards[i]; shard.Fence != 0 && state.Owns(shard) && time.Since(f.requestedAt[shard.Shard]) >= change.FenceTimeout {
+				aborts = append(aborts, change.Handoff{Kind: change.RecordAbort, Ownership: shard.Ownership})
+			}
+		}
+		f.mutex.Unlock()
+		if isLeader && len(aborts) > 0 {
+			t.proposeUnchecked(commandHandoff, &aborts)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+// Package fsutil has directory operations that are durable when they return.
+package fsutil
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// SyncDirectory makes the entries of directory durable.
+func SyncDirectory(fs vfs.FS, directory string) error {
+	file, err := fs.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Exists reports whether path exists.
+func Exists(fs vfs.FS, path string) bool {
+	_, err := fs.Stat(path)
+	return err == nil
+}
+
+// CreateDirectory creates directory and its missing parents.
+func CreateDirectory(fs vfs.FS, directory string) error {
+	parent := fs.PathDir(directory)
+	if parent == directory {
+		return nil
+	}
+	if !Exists(fs, parent) {
+		if err := CreateDirectory(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(directory, 0o750); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, parent)
+}
+
+// Remove deletes a file or a directory tree, if it exists.
+func Remove(fs vfs.FS, path string) error {
+	if err := fs.RemoveAll(path); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, fs.PathDir(path))
+}

@@ -1,0 +1,273 @@
+package rowstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+)
+
+// The shares of Options.MemoryBytes. Up to memtableCount memtables of the live layer exist at once.
+const (
+	rowCachePercent   = 45
+	blockCachePercent = 15
+	memtablePercent   = 10
+	memtableCount     = 4
+)
+
+const (
+	blockBytes    = 8 << 10
+	tableFormat   = sstable.TableFormatPebblev7
+	filterPolicy  = bloom.FilterPolicy(10)
+	flushCategory = "pebble-memtable-flush"
+)
+
+// newTableWriterOptions returns the format of the sstables that are built for ingestion.
+func newTableWriterOptions() sstable.WriterOptions {
+	return sstable.WriterOptions{
+		TableFormat: tableFormat, BlockSize: blockBytes, IndexBlockSize: 64 << 10,
+		Compression: sstable.MinLZCompression, FilterPolicy: filterPolicy, DisableValueBlocks: true,
+	}
+}
+
+func (e *Engine) openLayers() (err error) {
+	memtableBytes := min(max(e.options.MemoryBytes*memtablePercent/100, 1<<20), 1<<30)
+	// Pebble charges memtables to the block cache.
+	cache := pebble.NewCache(e.options.MemoryBytes*blockCachePercent/100 + memtableCount*memtableBytes)
+	defer cache.Unref()
+
+	live := e.newLayerOptions("live", cache, e.syncLogsBeforeFlush)
+	live.MemTableSize, live.MemTableStopWritesThreshold = uint64(memtableBytes), memtableCount-1
+	live.LBaseMaxBytes = 4 * memtableBytes
+	live.EventListener.FlushBegin = func(pebble.FlushInfo) { e.hasUnsyncedLogs.Store(true) }
+	live.EventListener.FlushEnd = func(pebble.FlushInfo) { signal(e.flushFinished) }
+	live.Experimental.SpanPolicyFunc = splitAtRowSpace
+	live.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, RewriteMinimumAge: 5 * time.Minute, TargetGarbageRatio: 0.4,
+		}
+	}
+	if e.live, err = pebble.Open(e.getPath("live"), live); err != nil {
+		return err
+	}
+	base := e.newLayerOptions("base", cache, func() error { return nil })
+	base.MemTableSize = uint64(min(memtableBytes, 4<<20))
+	e.base, err = pebble.Open(e.getPath("base"), base)
+	return err
+}
+
+func (e *Engine) getPath(elements ...string) string {
+	return e.options.FS.PathJoin(append([]string{e.options.Directory}, elements...)...)
+}
+
+func (e *Engine) newLayerOptions(name string, cache *pebble.Cache, beforeFlush func() error) *pebble.Options {
+	options := &pebble.Options{
+		FS:                 &layerFS{FS: e.options.FS, directory: e.getPath(name), beforeFlush: beforeFlush},
+		Cache:              cache,
+		DisableWAL:         true,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		Logger:             pebbleLogger{e},
+		MaxOpenFiles:       16 << 10,
+		BytesPerSync:       1 << 20,
+
+		L0CompactionThreshold:      4,
+		L0StopWritesThreshold:      64,
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/4, 1), 4) },
+		EventListener: &pebble.EventListener{
+			BackgroundError: e.reportBackgroundError,
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				_ = e.fail(fmt.Errorf("%s is corrupt: %w", info.Path, info.Details))
+			},
+		},
+	}
+	options.TargetFileSizes[0] = 16 << 20
+	format := newTableWriterOptions()
+	options.Levels[0] = pebble.LevelOptions{
+		BlockSize: format.BlockSize, IndexBlockSize: format.IndexBlockSize, FilterPolicy: format.FilterPolicy,
+		Compression: func() *sstable.CompressionProfile { return format.Compression },
+	}
+	// Without a write-ahead log, an ingest that Pebble queues behind a memtable is not durable when it returns.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.EnableValueBlocks = func() bool { return false }
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
+	return options
+}
+
+func (e *Engine) reportBackgroundError(err error) {
+	if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, pebble.ErrClosed) && !errors.Is(err, context.Canceled) {
+		_ = e.fail(err)
+	}
+}
+
+// splitAtRowSpace keeps rows and other keys in separate sstables. Otherwise the progress keys,
+// which are in every flush, would make a flush of new rows overlap all the old ones.
+func splitAtRowSpace(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+	if boundary := []byte{byte(rowSpace)}; bytes.Compare(startKey, boundary) < 0 {
+		return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, boundary, nil
+	}
+	return pebble.SpanPolicy{}, nil, nil
+}
+
+// syncLogsBeforeFlush makes the change logs durable before a flush makes their head positions durable.
+// A flush covers only batches that were committed before it began, and their records were appended earlier still.
+func (e *Engine) syncLogsBeforeFlush() error {
+	if !e.hasUnsyncedLogs.Swap(false) {
+		return nil
+	}
+	var group errgroup.Group
+	group.SetLimit(8)
+	for _, open := range e.listTables() {
+		group.Go(open.view.Load().log.Sync)
+	}
+	return group.Wait()
+}
+
+// flush makes a layer durable. Unlike DB.Flush, it returns if the disk fails.
+func (e *Engine) flush(layer *pebble.DB) error {
+	flushed, err := layer.AsyncFlush()
+	for err == nil {
+		select {
+		case <-flushed:
+			return nil
+		case <-time.After(100 * time.Millisecond):
+			err = e.getFatalError()
+		}
+	}
+	return err
+}
+
+// layerFS is the file system as one layer's Pebble sees it.
+type layerFS struct {
+	vfs.FS
+	directory   string
+	beforeFlush func() error
+}
+
+func (fs *layerFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == flushCategory {
+		if err := fs.beforeFlush(); err != nil {
+			return nil, err
+		}
+	}
+	return fs.FS.Create(name, category)
+}
+
+// Remove spares the files outside the layer. Pebble removes an ingested file after linking it, but a replay needs it again.
+func (fs *layerFS) Remove(name string) error {
+	if !strings.HasPrefix(name, fs.directory) {
+		return nil
+	}
+	return fs.FS.Remove(name)
+}
+
+func (fs *layerFS) Unwrap() vfs.FS { return fs.FS }
+
+type pebbleLogger struct{ engine *Engine }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.engine.options.Logger.Debug("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.engine.options.Logger.Error("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return, so it blocks its goroutine while OnFatal stops the node.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	_ = l.engine.fail(fmt.Errorf(format, args...))
+	select {}
+}
+
+// ingester combines the concurrent ingests of different groups, which then share a directory sync and a manifest sync.
+type ingester struct {
+	// runMutex is held during an ingest, and queueMutex guards next.
+	runMutex, queueMutex sync.Mutex
+	next                 *ingestion
+}
+
+type ingestion struct {
+	paths []string
+	done  chan struct{}
+	err   error
+}
+
+// ingestChunk adds an sstable to the base layer, durably.
+func (e *Engine) ingestChunk(path string) error {
+	g := &e.ingester
+	g.queueMutex.Lock()
+	isFirst := g.next == nil
+	if isFirst {
+		g.next = &ingestion{done: make(chan struct{})}
+	}
+	shared := g.next
+	shared.paths = append(shared.paths, path)
+	g.queueMutex.Unlock()
+	if isFirst {
+		g.runMutex.Lock()
+		g.queueMutex.Lock()
+		g.next = nil
+		g.queueMutex.Unlock()
+		shared.err = e.base.Ingest(context.Background(), shared.paths)
+		g.runMutex.Unlock()
+		close(shared.done)
+	}
+	<-shared.done
+	return shared.err
+}
+
+// readValue appends the value of key to dst, and reports whether there is one.
+func readValue(layer *pebble.DB, dst, key []byte) ([]byte, bool, error) {
+	value, closer, err := layer.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return dst, false, nil
+	}
+	if err != nil {
+		return dst, false, err
+	}
+	return append(dst, value...), true, closer.Close()
+}
+
+// visitSpan calls visit for each key of span in layer, until it returns false.
+func visitSpan(layer *pebble.DB, span pebble.KeyRange, visit func(iterator *pebble.Iterator) (bool, error)) error {
+	iterator, err := layer.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return err
+	}
+	for proceed := iterator.First(); proceed; {
+		proceed, err = visit(iterator)
+		proceed = proceed && err == nil && iterator.Next()
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// deleteSpans deletes the spans that have keys, and reports whether there were any. The deletion is not yet durable.
+func deleteSpans(layer *pebble.DB, spans ...pebble.KeyRange) (bool, error) {
+	batch := layer.NewBatch()
+	defer closeQuietly(batch)
+	for _, span := range spans {
+		if err := visitSpan(layer, span, func(*pebble.Iterator) (bool, error) {
+			return false, batch.DeleteRange(span.Start, span.End, nil)
+		}); err != nil {
+			return false, err
+		}
+	}
+	return !batch.Empty(), batch.Commit(pebble.NoSync)
+}
+
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,126 @@
+package rowstore
+
+import (
+	"context"
+	"encoding/json"
+	"sync/atomic"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+// remote is the client side of one row store group. It implements change.Store.
+type remote struct {
+	router *routing.Router
+	group  uint32
+	schema *schema.Schema
+	// generation is the store's, as last seen. A chunk that was built for another one has to be read again.
+	generation atomic.Uint32
+	// scanCount spreads scans over the followers.
+	scanCount atomic.Uint32
+}
+
+// NewRemote returns the total table or a shard, as reached through router.
+func NewRemote(router *routing.Router, log change.LogID, rowSchema *schema.Schema) change.Store {
+	return &remote{router: router, group: routing.LogGroup(log), schema: rowSchema}
+}
+
+// propose commits a command, and decodes its result into result unless that is nil.
+func (r *remote) propose(ctx context.Context, kind commandKind, message, result wire.Message) error {
+	out := pageBufferPool.Get().(*wire.Writer)
+	defer pageBufferPool.Put(out)
+	out.Buffer = append(out.Buffer[:0], byte(kind))
+	message.Encode(out)
+	body, err := r.router.Call(ctx, r.group, methodPropose, out.Buffer)
+	if err != nil || result == nil {
+		return err
+	}
+	return wire.Unmarshal(body, result)
+}
+
+// proposeAfter is propose once the store has passed snapshots.
+func (r *remote) proposeAfter(ctx context.Context, snapshots []change.Snapshot, kind commandKind, message wire.Message) error {
+	if _, err := r.WaitState(ctx, change.ListTargets(snapshots)); err != nil {
+		return err
+	}
+	return r.propose(ctx, kind, message, nil)
+}
+
+func (r *remote) GetState(ctx context.Context) (*change.State, error) { return r.WaitState(ctx, nil) }
+
+func (r *remote) WaitState(ctx context.Context, targets []change.ShardVersion) (*change.State, error) {
+	request := wire.Marshal((*versionList)(&targets))
+	for {
+		body, err := r.router.Call(ctx, r.group, methodWaitState, request)
+		if err != nil {
+			return nil, err
+		}
+		var reply stateReply
+		if err := wire.Unmarshal(body, &reply); err != nil {
+			return nil, err
+		}
+		r.generation.Store(reply.generation)
+		for _, target := range targets {
+			if reply.state.FindShard(target.Shard) == nil {
+				return nil, newForeignShardError(r.group, target.Shard)
+			}
+		}
+		if reply.state.HasPassed(targets...) {
+			return &reply.state, nil
+		}
+	}
+}
+
+func (r *remote) GetStatistics(ctx context.Context) (statistics change.Statistics, err error) {
+	body, err := r.router.Call(ctx, r.group, methodStatistics, nil)
+	if err == nil {
+		err = json.Unmarshal(body, &statistics)
+	}
+	return statistics, err
+}
+
+func (r *remote) Join(ctx context.Context, join *change.Join) (result change.BatchResult, err error) {
+	err = r.propose(ctx, commandJoin, join, &result)
+	return result, err
+}
+
+func (r *remote) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {
+	err = r.propose(ctx, commandBatch, batch, &result)
+	return result, err
+}
+
+func (r *remote) Repair(ctx context.Context, patch *change.Patch) error {
+	return r.proposeAfter(ctx, patch.Snapshots, commandPatch, patch)
+}
+
+func (r *remote) Reset(ctx context.Context, reset *change.Reset) error {
+	if err := r.propose(ctx, commandReset, reset, nil); err != nil {
+		return err
+	}
+	_, err := r.GetState(ctx)
+	return err
+}
+
+func (r *remote) AddReceipts(ctx context.Context, page *change.ReceiptPage) error {
+	return r.proposeAfter(ctx, page.Snapshots, commandReceipts, page)
+}
+
+func (r *remote) Handoff(ctx context.Context, steps []change.Handoff) ([]change.Ownership, error) {
+	var owners ownershipList
+	err := r.propose(ctx, commandHandoff, (*handoffList)(&steps), &owners)
+	return owners, err
+}
+
+func (r *remote) DeliverRelease(ctx context.Context, released []change.Ownership) error {
+	return r.propose(ctx, commandRelease, (*ownershipList)(&released), nil)
+}
+
+func (r *remote) Retain(ctx context.Context, position uint64) error {
+	return r.propose(ctx, commandHold, (*number)(&position), nil)
+}
+
+func (r *remote) ReleaseLog(ctx context.Context) error { return r.Retain(ctx, noHold) }
+
+func (r *remote) HasRowVersions() bool { return true }

@@ -1,0 +1,194 @@
+package rowstore
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+// pendingWrite is an application's write from its arrival to its reply.
+type pendingWrite struct {
+	table   *table
+	command []byte
+	// shards is the distinct shards of the rows, and key is one row's.
+	shards   []int
+	key      []byte
+	rowCount int
+	// start is a time since processStart.
+	start time.Duration
+	reply func([]byte, error)
+	// oneShard backs shards for a single row.
+	oneShard [1]int
+}
+
+func (t *table) serveWrite(body []byte, reply func([]byte, error)) {
+	var write change.Write
+	in := wire.NewReader(body)
+	write.Decode(in)
+	err := in.Finish()
+	if err == nil {
+		err = validateWrite(t.engine.options.Schema, &write)
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	pending := &pendingWrite{table: t, key: write.Key, rowCount: 1, start: time.Since(processStart), reply: reply}
+	pending.shards = append(pending.oneShard[:0], t.engine.computeShard(write.Key))
+	out := wire.Writer{Buffer: make([]byte, 0, 3+len(body))}
+	out.Byte(byte(commandWrite))
+	out.Int(pending.shards[0])
+	out.Raw(body)
+	pending.command = out.Buffer
+	pending.submit()
+}
+
+func validateWrite(rowSchema *schema.Schema, write *change.Write) error {
+	var err error
+	switch write.Operation {
+	case change.OperationPut, change.OperationInsert:
+		err = rowSchema.Validate(write.Key, write.Value)
+	case change.OperationUpdate:
+		if err = rowSchema.ValidateKey(write.Key); err == nil {
+			err = rowSchema.ValidatePatch(write.Value)
+		}
+	case change.OperationDelete:
+		if err = rowSchema.ValidateKey(write.Key); err == nil && len(write.Value) > 0 {
+			err = errors.New("a delete has a value")
+		}
+	default:
+		return failure.New(failure.Invalid, "write operation %d is unknown", write.Operation)
+	}
+	return convertSchemaError(rowSchema, write.Key, err)
+}
+
+func convertSchemaError(rowSchema *schema.Schema, key []byte, err error) error {
+	if err == nil {
+		return nil
+	}
+	code := failure.Invalid
+	if errors.Is(err, schema.ErrTooLarge) {
+		code = failure.TooLarge
+	}
+	return failure.New(code, "row %.200s: %v", rowSchema.FormatKey(key), err)
+}
+
+func (t *table) serveWriteBatch(ctx context.Context, body []byte) ([]byte, error) {
+	if err := t.group.CheckLeader(); err != nil {
+		return nil, err
+	}
+	var batch change.WriteBatch
+	if err := wire.Unmarshal(body, &batch); err != nil || len(batch.Rows) == 0 {
+		return nil, err
+	}
+	replied := make(chan error, 1)
+	pending := &pendingWrite{table: t, key: batch.Rows[0].Key, rowCount: len(batch.Rows), start: time.Since(processStart), reply: func(_ []byte, err error) { replied <- err }}
+	var isListed [change.MaxShardCount]bool
+	for i := range batch.Rows {
+		row := &batch.Rows[i]
+		if err := convertSchemaError(t.engine.options.Schema, row.Key, t.engine.options.Schema.Validate(row.Key, row.Value)); err != nil {
+			return nil, err
+		}
+		if row.Shard = t.engine.computeShard(row.Key); !isListed[row.Shard] {
+			isListed[row.Shard], pending.shards = true, append(pending.shards, row.Shard)
+		}
+	}
+	out := wire.Writer{Buffer: append(make([]byte, 0, 1+len(body)+len(batch.Rows)), byte(commandWriteBatch))}
+	batch.Encode(&out)
+	pending.command = out.Buffer
+	pending.submit()
+	select {
+	case err := <-replied:
+		return nil, err
+	case <-ctx.Done():
+		return nil, failure.New(failure.OutcomeUnknown, "the batch was proposed, and the call ended: %v", ctx.Err())
+	}
+}
+
+// submit proposes the write, or holds it while one of its shards is fenced. Apply checks the ownership again.
+func (w *pendingWrite) submit() {
+	t := w.table
+	err := t.group.CheckLeader()
+	state := &t.view.Load().state
+	for i := 0; i < len(w.shards) && err == nil; i++ {
+		_, err = t.checkWrite(state, w.shards[i])
+		if errors.Is(err, errHandoffPending) && t.holdRequest(heldRequest{
+			shard: w.shards[i], byteCount: 2 * int64(len(w.command)), deadline: processStart.Add(w.start + holdTimeout), needsLeader: true, resume: w.submit,
+		}) {
+			return
+		}
+	}
+	if err != nil {
+		w.reply(nil, err)
+		return
+	}
+	t.group.ProposeAsync(w.command, w.finish)
+}
+
+func (w *pendingWrite) finish(result []byte, err error) {
+	if errors.Is(err, errHandoffPending) {
+		go w.submit()
+		return
+	}
+	if w.reply(result, err); err == nil {
+		w.table.load.addWrite(w.key, w.rowCount, w.start)
+	}
+}
+
+func (t *table) serveRead(ctx context.Context, body []byte) ([]byte, error) {
+	var read change.Read
+	if err := wire.Unmarshal(body, &read); err != nil {
+		return nil, err
+	}
+	if err := convertSchemaError(t.engine.options.Schema, read.Key, t.engine.options.Schema.ValidateKey(read.Key)); err != nil {
+		return nil, err
+	}
+	number := t.engine.computeShard(read.Key)
+	if t.view.Load().state.FindShard(number) == nil {
+		return nil, newForeignShardError(t.id, number)
+	}
+	if err := t.confirmReadable(ctx, number, read.OwnerOnly); err != nil {
+		return nil, err
+	}
+	row, current, err := t.readRow(read.Key)
+	if err != nil {
+		return nil, err
+	}
+	result := change.ReadResult{Version: row.Version, Value: row.Value}
+	shard := current.state.FindShard(number)
+	if row.Version.IsZero() {
+		err = shard.CheckAbsence(read.Key)
+	}
+	if row.Deleted {
+		result = change.ReadResult{}
+	}
+	return wire.Marshal(&result), err
+}
+
+// confirmReadable waits until the replica is current and, with ownerOnly, was the shard's write side at some point in the call.
+func (t *table) confirmReadable(ctx context.Context, shard int, ownerOnly bool) error {
+	for deadline := time.Now().Add(holdTimeout); ; {
+		current, err := t.confirmView(ctx)
+		if err != nil || !ownerOnly {
+			return err
+		}
+		err = current.state.CheckRead(current.state.FindShard(shard))
+		if !failure.Is(err, failure.Unavailable) {
+			return err
+		}
+		resumed := make(chan struct{})
+		if !t.holdRequest(heldRequest{shard: shard, deadline: deadline, resume: func() { close(resumed) }}) {
+			return err
+		}
+		select {
+		case <-resumed:
+		case <-ctx.Done():
+			return err
+		}
+	}
+}

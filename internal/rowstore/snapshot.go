@@ -1,0 +1,133 @@
+package rowstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/replication"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+// A snapshot is a sequence of sections, each a kind (1), a length (4) and a body. The layers are sent apart,
+// because a later chunk may replace a row in the base layer but never one in the live layer.
+const (
+	sectionFormat byte = iota + 1 // formatVersion (uvarint)
+	sectionLog                    // change.Page
+	sectionLive                   // keys and values, in order
+	sectionBase                   // keys and values, in order
+	sectionEnd                    // nothing
+)
+
+const (
+	sectionHeaderBytes = 5
+	sectionBytes       = 256 << 10
+	maxSectionBytes    = 64 << 20
+)
+
+// snapshot implements replication.Snapshot.
+type snapshot struct {
+	table      *table
+	view       *view
+	live, base *pebble.Iterator
+}
+
+// OpenSnapshot implements replication.StateMachine.
+func (t *table) OpenSnapshot() (replication.Snapshot, error) {
+	s := &snapshot{table: t}
+	err := t.runExclusively(func() (err error) {
+		s.view = t.view.Load()
+		if s.live, err = t.engine.live.NewIter(nil); err == nil {
+			s.base, err = t.engine.base.NewIter(nil)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *snapshot) Index() uint64 { return s.view.appliedIndex }
+
+func (s *snapshot) Close() error { return errors.Join(s.live.Close(), s.base.Close()) }
+
+type sectionWriter struct {
+	output    io.Writer
+	byteCount int64
+	err       error
+}
+
+func (w *sectionWriter) writeSection(kind byte, body []byte) {
+	for _, part := range [][]byte{binary.BigEndian.AppendUint32([]byte{kind}, uint32(len(body))), body} {
+		if w.err == nil {
+			var count int
+			count, w.err = w.output.Write(part)
+			w.byteCount += int64(count)
+		}
+	}
+}
+
+func (s *snapshot) WriteTo(output io.Writer) (int64, error) {
+	w := &sectionWriter{output: output}
+	w.writeSection(sectionFormat, binary.AppendUvarint(nil, formatVersion))
+	s.writeLog(w)
+	for _, span := range listLiveSpans(s.table.id) {
+		s.writeSpan(w, sectionLive, s.live, span)
+	}
+	s.writeSpan(w, sectionBase, s.base, getBaseSpan(s.table.id, s.view.generation))
+	w.writeSection(sectionEnd, nil)
+	return w.byteCount, w.err
+}
+
+// writeLog sends the records that a reader holds. Pages are consecutive, except where the log was truncated meanwhile.
+func (s *snapshot) writeLog(w *sectionWriter) {
+	head := s.view.state.Head
+	for position := s.view.hold; position < head && w.err == nil; {
+		start, _ := s.view.log.GetExtent()
+		reader := s.view.log.NewReader(max(position, start))
+		page, err := reader.ReadPage(head)
+		for ; page != nil && w.err == nil; page, err = reader.ReadPage(head) {
+			w.writeSection(sectionLog, page)
+		}
+		reader.Close()
+		if position = reader.Position(); err != nil && !failure.Is(err, failure.Truncated) {
+			w.err = s.table.checkLogError(s.view.log, err)
+		}
+	}
+}
+
+func (s *snapshot) writeSpan(w *sectionWriter, kind byte, iterator *pebble.Iterator, span pebble.KeyRange) {
+	var body wire.Writer
+	iterator.SetBounds(span.Start, span.End)
+	for isValid := iterator.First(); isValid && w.err == nil; {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			break
+		}
+		body.Bytes(iterator.Key())
+		body.Bytes(value)
+		if isValid = iterator.Next(); !isValid || len(body.Buffer) >= sectionBytes {
+			w.writeSection(kind, body.Buffer)
+			body.Buffer = body.Buffer[:0]
+		}
+	}
+	if err := iterator.Error(); err != nil {
+		w.err = s.table.engine.fail(err)
+	}
+}
+
+// decodePage decodes a change.Page, and checks that its positions are dense.
+func decodePage(encoded []byte, page *change.Page) error {
+	if err := wire.Unmarshal(encoded, page); err != nil {
+		return err
+	}
+	if page.Through-page.After != uint64(len(page.Records)) {
+		return failure.New(failure.Invalid, "the page of positions (%d, %d] has %d records", page.After, page.Through, len(page.Records))
+	}
+	return nil
+}

@@ -1,0 +1,163 @@
+package rowstore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+// floorStepsPerAge is how many times per Options.TombstoneAge the floors are raised.
+const floorStepsPerAge = 4
+
+// supervisorState belongs to the goroutine of superviseTables. Every replica keeps it, so a new leader need not start over.
+type supervisorState struct {
+	// checkpoints is the table's recent views, oldest first.
+	checkpoints []timedView
+	// receiptGeneration is the generation that this replica first saw at receiptGenerationAt.
+	receiptGeneration   uint32
+	receiptGenerationAt time.Time
+}
+
+type timedView struct {
+	*view
+	at time.Time
+}
+
+// runPeriodically calls step once a second, or more often for short time limits, until ctx ends or step fails.
+func (e *Engine) runPeriodically(ctx context.Context, step func(context.Context) error) {
+	shortest := min(e.options.TombstoneAge, e.options.LogRetention, e.options.receiptWindow)
+	ticker := time.NewTicker(min(max(shortest/8, 10*time.Millisecond), time.Second))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if e.fail(step(ctx)) != nil {
+			return
+		}
+	}
+}
+
+// trackDurability starts the requested flushes, and updates each table's durable progress after a flush.
+func (e *Engine) trackDurability(ctx context.Context) {
+	for err := error(nil); err == nil; err = e.fail(err) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.flushRequested:
+			// The previous flush may have satisfied the requests that arrived while it ran.
+			if slices.ContainsFunc(e.listTables(), func(t *table) bool { return t.DurableIndex() < t.requestedIndex.Load() }) {
+				err = errors.Join(e.flush(e.live), e.refreshDurable())
+			}
+		case <-e.flushFinished:
+			err = e.refreshDurable()
+		}
+	}
+}
+
+func (e *Engine) refreshDurable() error {
+	// The list comes first, so that a table is never paired with the data of a destroyed predecessor.
+	tables := e.listTables()
+	iterator, err := e.live.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return err
+	}
+	defer closeQuietly(iterator)
+	for _, t := range tables {
+		stored, err := readProgress(iterator, t.id)
+		if err != nil {
+			return err
+		}
+		if stored != nil {
+			t.raiseDurable(stored)
+		}
+	}
+	return nil
+}
+
+func (t *table) raiseDurable(stored *progress) {
+	for {
+		previous := t.durable.Load()
+		if stored.appliedIndex < previous.appliedIndex || t.durable.CompareAndSwap(previous, stored) {
+			return
+		}
+	}
+}
+
+// superviseTables does what depends on the clock: it truncates logs and, on a leader, raises floors and expires receipts.
+func (e *Engine) superviseTables(context.Context) error {
+	for _, t := range e.listTables() {
+		if err := t.truncateLog(); err != nil {
+			return err
+		}
+		now, current := time.Now(), t.view.Load()
+		t.superviseFloors(now, current)
+		t.superviseReceipts(now, current)
+	}
+	return nil
+}
+
+func (t *table) truncateLog() error {
+	t.layerMutex.RLock()
+	defer t.layerMutex.RUnlock()
+	if t.isClosed.Load() {
+		return nil
+	}
+	current := t.view.Load()
+	return current.log.Truncate(current.hold)
+}
+
+// superviseFloors raises the floors to the checkpoints of Options.TombstoneAge ago, if there are tombstones to collect.
+func (t *table) superviseFloors(now time.Time, current *view) {
+	s, age := &t.supervisor, t.engine.options.TombstoneAge
+	if len(s.checkpoints) == 0 || now.Sub(s.checkpoints[len(s.checkpoints)-1].at) >= age/floorStepsPerAge {
+		s.checkpoints = append(s.checkpoints, timedView{current, now})
+	}
+	old := s.checkpoints[0]
+	if now.Sub(old.at) < age {
+		return
+	}
+	s.checkpoints = s.checkpoints[1:]
+	if current.tombstoneCount <= 0 || !t.group.IsLeader() {
+		return
+	}
+	var limits versionList
+	for i := range old.state.Shards {
+		shard := &old.state.Shards[i]
+		if checkpoint := old.state.GetCheckpoint(shard); current.state.Shards[i].Floor.Less(checkpoint) {
+			limits = append(limits, change.ShardVersion{Shard: shard.Shard, Version: checkpoint})
+		}
+	}
+	if len(limits) > 0 {
+		t.proposeUnchecked(commandRaiseFloors, &limits)
+	}
+}
+
+// superviseReceipts ends a generation of receipts once it has lasted a whole window on this replica's monotonic clock.
+func (t *table) superviseReceipts(now time.Time, current *view) {
+	s := &t.supervisor
+	if s.receiptGenerationAt.IsZero() || s.receiptGeneration != current.receipts.generation {
+		s.receiptGeneration, s.receiptGenerationAt = current.receipts.generation, now
+	}
+	if now.Sub(s.receiptGenerationAt) >= t.engine.options.receiptWindow && current.countReceipts() > 0 && t.group.IsLeader() {
+		ended := number(s.receiptGeneration)
+		t.proposeUnchecked(commandRotateReceipts, &ended)
+	}
+}
+
+func (v *view) countReceipts() int64 {
+	return int64(v.sessionCount) + v.receipts.overflowCounts[0] + v.receipts.overflowCounts[1]
+}
+
+// proposeUnchecked proposes an idempotent command that its caller repeats for as long as it is needed.
+func (t *table) proposeUnchecked(kind commandKind, message wire.Message) {
+	t.group.ProposeAsync(encodeCommand(kind, message), func([]byte, error) {})
+}

@@ -1,0 +1,302 @@
+package rowstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/rowstore/changelog"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+// consensus is the part of replication.Group that a table uses.
+type consensus interface {
+	ID() uint32
+	IsLeader() bool
+	CheckLeader() error
+	ProposeAsync(command []byte, done func(result []byte, err error))
+	Propose(ctx context.Context, command []byte) ([]byte, error)
+	ProposeAttachment(ctx context.Context, command, attachment []byte) ([]byte, error)
+	ConfirmRead(ctx context.Context) error
+}
+
+// table is one replica of the total table or of a shard. It implements replication.StateMachine.
+type table struct {
+	engine *Engine
+	id     uint32
+	group  consensus
+
+	// applyMutex serializes everything that changes the table, and guards the fields down to the blank line.
+	// Iterators that are opened under it are in step with view.
+	applyMutex sync.Mutex
+	progress
+	log *changelog.Log
+	// namespace identifies the table's entries in the row cache. It changes when rows are removed in bulk.
+	namespace uint64
+	sessions  receiptIndex
+	batch     *pebble.Batch
+	rows      workingSet
+	scratch   applyScratch
+
+	// layerMutex is read-locked across a lookup of both layers that does not hold applyMutex.
+	// Whoever deletes base rows locks it first, so no lookup pairs an old live layer with a new base layer.
+	layerMutex sync.RWMutex
+	view       atomic.Pointer[view]
+	// durable is the progress that survives a power loss.
+	durable atomic.Pointer[progress]
+	// requestedIndex is the applied index at the last RequestFlush.
+	requestedIndex atomic.Uint64
+	isClosed       atomic.Bool
+
+	fences     fenceTracker
+	load       loadTracker
+	supervisor supervisorState
+	collector  collectorState
+}
+
+// view is an immutable copy of the table's metadata, as of the last commit.
+type view struct {
+	progress
+	log       *changelog.Log
+	namespace uint64
+	// sessionCount is the number of receipts in memory.
+	sessionCount int
+	// replaced is closed when there is a newer view.
+	replaced chan struct{}
+}
+
+func (e *Engine) openTable(group consensus) (*table, error) {
+	t := &table{engine: e, id: group.ID(), group: group, batch: e.live.NewBatch(pebble.WithMaxRetainedSizeBytes(4 << 20))}
+	if !routing.IsRowStoreGroup(t.id) || t.id != routing.TotalGroup && routing.GetShard(t.id) >= e.options.ShardCount {
+		return nil, fmt.Errorf("%s is not a row store group of a table with %d shards", routing.FormatGroup(t.id), e.options.ShardCount)
+	}
+	t.durable.Store(&progress{})
+	t.applyMutex.Lock()
+	defer t.applyMutex.Unlock()
+	err := t.finishReplacement()
+	if err == nil {
+		err = t.loadState()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open %s in %s: %w", routing.FormatGroup(t.id), e.options.Directory, err)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.tables[t.id] = t
+	signal(e.flushFinished)
+	return t, nil
+}
+
+// loadState reads the table's metadata and receipts, opens its log and publishes a view.
+func (t *table) loadState() error {
+	iterator, err := t.engine.live.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	stored, err := readProgress(iterator, t.id)
+	if err = errors.Join(err, iterator.Close()); err != nil {
+		return err
+	}
+	isNew := stored == nil
+	if isNew {
+		stored = &progress{state: *t.newState(), hold: noHold}
+	}
+	t.progress, t.namespace = *stored, t.engine.lastNamespace.Add(1)
+	// Earlier generations are discarded, and the replay ingests the later ones again.
+	all, current := getAllBaseSpan(t.id), getBaseSpan(t.id, t.generation)
+	if _, err := deleteSpans(t.engine.base, pebble.KeyRange{Start: all.Start, End: current.Start}, pebble.KeyRange{Start: current.End, End: all.End}); err != nil {
+		return err
+	}
+	if err := t.loadReceipts(); err != nil {
+		return err
+	}
+	if t.log, err = changelog.Open(t.getLogOptions(t.getPath("log")), t.state.Head); err != nil {
+		return err
+	}
+	if isNew {
+		return t.commit()
+	}
+	t.publish(slices.Clone(t.state.Shards), true)
+	return nil
+}
+
+func (t *table) newState() *change.State {
+	if t.id == routing.TotalGroup {
+		return change.NewState(change.TotalLog, change.ListShards(t.engine.options.ShardCount, 0, 1))
+	}
+	return change.NewState(change.LogID(routing.GetShard(t.id)), []int{routing.GetShard(t.id)})
+}
+
+// getPath returns the table's directory of the given kind.
+func (t *table) getPath(kind string) string {
+	return t.engine.getPath(kind + "-" + strconv.FormatUint(uint64(t.id), 10))
+}
+
+// scaleToShards returns the table's share of a quantity that the total table gets all of, and at least minimum.
+func (t *table) scaleToShards(quantity, minimum int64) int64 {
+	if t.id == routing.TotalGroup {
+		return quantity
+	}
+	return max(quantity/int64(t.engine.options.ShardCount), min(minimum, quantity))
+}
+
+func (t *table) getLogOptions(directory string) changelog.Options {
+	options := &t.engine.options
+	return changelog.Options{
+		FS: options.FS, Directory: directory, Retention: options.LogRetention, ByteLimit: t.scaleToShards(options.LogByteLimit, 1<<20),
+		MemoryBytes: int(t.scaleToShards(options.MemoryBytes/64, 0)), OnError: func(err error) { _ = t.engine.fail(err) },
+	}
+}
+
+// commit writes the batch and the progress to the live layer, and publishes a view. The caller holds applyMutex.
+func (t *table) commit() error {
+	previous := t.view.Load()
+	out := wire.Writer{Buffer: t.scratch.value[:0]}
+	var shards []change.ShardState
+	hasNewShards := previous == nil || !hasEqualShards(previous.state.Shards, t.state.Shards)
+	if hasNewShards {
+		shards = slices.Clone(t.state.Shards)
+		wire.EncodeList(&out, shards)
+		t.setKey(shardSpace, nil, out.Buffer)
+		out.Buffer = out.Buffer[:0]
+	} else {
+		shards = previous.state.Shards
+	}
+	t.Encode(&out)
+	t.setKey(progressSpace, nil, out.Buffer)
+	t.scratch.value = out.Buffer
+
+	// The records are committed in Raft, so readers of the log need not wait for the memtable.
+	if previous != nil && previous.state.Head != t.state.Head {
+		t.log.Publish()
+	}
+	if err := t.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	t.batch.Reset()
+	t.publish(shards, hasNewShards)
+	return nil
+}
+
+func (t *table) publish(shards []change.ShardState, hasNewShards bool) {
+	next := &view{progress: t.progress, log: t.log, namespace: t.namespace, sessionCount: len(t.sessions.entries), replaced: make(chan struct{})}
+	next.state.Shards, next.state.Cursors = shards, slices.Clone(t.state.Cursors)
+	if previous := t.view.Swap(next); previous != nil {
+		close(previous.replaced)
+	}
+	if hasNewShards {
+		t.updateFences()
+	}
+}
+
+// setKey and deleteKey add to the batch. A batch that is not indexed returns no errors.
+func (t *table) setKey(space keySpace, key, value []byte) {
+	t.scratch.key = appendLiveKey(t.scratch.key[:0], space, t.id, key)
+	_ = t.batch.Set(t.scratch.key, value, nil)
+}
+
+func (t *table) deleteKey(space keySpace, key []byte) {
+	t.scratch.key = appendLiveKey(t.scratch.key[:0], space, t.id, key)
+	_ = t.batch.Delete(t.scratch.key, nil)
+}
+
+func (t *table) newClosedError() error {
+	return failure.New(failure.Unavailable, "the replica of %s is closed or was replaced", routing.FormatGroup(t.id))
+}
+
+// confirmTimeout is how long a replica tries to confirm that it is current, before the caller should try another.
+const confirmTimeout = 750 * time.Millisecond
+
+// confirmView returns a view that is at least as new as the call (R11).
+func (t *table) confirmView(ctx context.Context) (*view, error) {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	err := t.group.ConfirmRead(ctx)
+	if err != nil && !failure.Is(err, failure.NotLeader) {
+		err = failure.New(failure.Unavailable, "the replica of %s cannot confirm that it is current: %v", routing.FormatGroup(t.id), err)
+	}
+	return t.view.Load(), err
+}
+
+// waitForView returns the first view that has passed targets, or the last one with an error if ctx ends.
+func (t *table) waitForView(ctx context.Context, targets []change.ShardVersion) (*view, error) {
+	for {
+		current := t.view.Load()
+		if t.isClosed.Load() {
+			return current, t.newClosedError()
+		}
+		if current.state.HasPassed(targets...) {
+			return current, nil
+		}
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return current, failure.New(failure.Unavailable, "%s has not passed the requested versions: %v", routing.FormatGroup(t.id), ctx.Err())
+		}
+	}
+}
+
+// AppliedIndex implements replication.StateMachine.
+func (t *table) AppliedIndex() uint64 { return t.view.Load().appliedIndex }
+
+// DurableIndex implements replication.StateMachine.
+func (t *table) DurableIndex() uint64 { return t.durable.Load().appliedIndex }
+
+// RequestFlush implements replication.StateMachine.
+func (t *table) RequestFlush() {
+	t.requestedIndex.Store(t.AppliedIndex())
+	signal(t.engine.flushRequested)
+}
+
+// Close implements replication.StateMachine.
+func (t *table) Close() error {
+	t.applyMutex.Lock()
+	defer t.applyMutex.Unlock()
+	t.layerMutex.Lock()
+	wasClosed := t.isClosed.Swap(true)
+	t.layerMutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	// The log is synced before the flush stops seeing it.
+	err := t.log.Close()
+	t.publish(t.view.Load().state.Shards, true)
+	t.engine.mutex.Lock()
+	defer t.engine.mutex.Unlock()
+	delete(t.engine.tables, t.id)
+	return errors.Join(err, t.batch.Close())
+}
+
+// Destroy implements replication.StateMachine.
+func (t *table) Destroy() error {
+	if err := t.Close(); err != nil {
+		return err
+	}
+	if err := t.createStaging(); err != nil {
+		return err
+	}
+	if err := t.commitStaging(); err != nil {
+		return err
+	}
+	return t.finishReplacement()
+}
+
+// runExclusively calls run under applyMutex, unless the table is closed.
+func (t *table) runExclusively(run func() error) error {
+	t.applyMutex.Lock()
+	defer t.applyMutex.Unlock()
+	if t.isClosed.Load() || t.engine.getFatalError() != nil {
+		return t.newClosedError()
+	}
+	return run()
+}

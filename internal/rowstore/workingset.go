@@ -1,0 +1,217 @@
+package rowstore
+
+import (
+	"bytes"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/replication"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+const (
+	// lookupsPerWorker is the number of lookups on disk that is worth one more goroutine.
+	lookupsPerWorker = 8
+	maxLookupWorkers = 16
+	// The working set keeps buffers between Apply calls up to these sizes.
+	maxRetainedRows     = 4096
+	maxRetainedRowBytes = 4096
+)
+
+// workingRow is the current state of a row that a command of this Apply call reads.
+type workingRow struct {
+	key []byte
+	// stored is the row's encoding, or empty if there is neither row nor tombstone.
+	stored []byte
+	isLive bool
+}
+
+// workingSet is the rows that one Apply call reads. They are loaded before the first command,
+// in parallel, and putRow keeps them current while the call's batch is not yet readable.
+type workingSet struct {
+	rows []workingRow
+	// indexes maps a key's hash, or the next free number after a collision, to an index in rows.
+	indexes map[uint64]int32
+	misses  []int32
+}
+
+// locate returns the key's index in rows, or -1 and the map key at which to add it.
+func (s *workingSet) locate(key []byte) (int32, uint64) {
+	for hash := xxh3.Hash(key); ; hash++ {
+		index, found := s.indexes[hash]
+		if !found {
+			return -1, hash
+		}
+		if bytes.Equal(s.rows[index].key, key) {
+			return index, hash
+		}
+	}
+}
+
+func (s *workingSet) find(key []byte) *workingRow {
+	if len(s.rows) == 0 {
+		return nil
+	}
+	if index, _ := s.locate(key); index >= 0 {
+		return &s.rows[index]
+	}
+	return nil
+}
+
+func (s *workingSet) add(key []byte) {
+	index, hash := s.locate(key)
+	if index >= 0 {
+		return
+	}
+	if s.indexes == nil {
+		s.indexes = map[uint64]int32{}
+	}
+	s.indexes[hash] = int32(len(s.rows))
+	if len(s.rows) == cap(s.rows) {
+		s.rows = append(s.rows, workingRow{})
+	} else {
+		s.rows = s.rows[:len(s.rows)+1]
+	}
+	s.rows[len(s.rows)-1].key = key
+}
+
+// forgetValues makes every row absent.
+func (s *workingSet) forgetValues() {
+	for i := range s.rows {
+		s.rows[i].stored, s.rows[i].isLive = s.rows[i].stored[:0], false
+	}
+}
+
+func (s *workingSet) reset() {
+	if len(s.rows) > maxRetainedRows {
+		*s = workingSet{}
+	}
+	for i := range s.rows {
+		if s.rows[i] = (workingRow{stored: s.rows[i].stored[:0]}); cap(s.rows[i].stored) > maxRetainedRowBytes {
+			s.rows[i].stored = nil
+		}
+	}
+	s.rows = s.rows[:0]
+	clear(s.indexes)
+}
+
+// prefetchRows loads every row that commands will read. A malformed command fails when it is applied.
+func (t *table) prefetchRows(commands []replication.Command) {
+	for i := range commands {
+		if len(commands[i].Data) > 0 {
+			t.addReadKeys(commandKind(commands[i].Data[0]), commands[i].Data[1:])
+		}
+	}
+	s := &t.rows
+	s.misses = s.misses[:0]
+	for i := range s.rows {
+		row := &s.rows[i]
+		if row.stored, row.isLive = t.engine.rowCache.Get(row.stored, t.namespace, row.key); !row.isLive {
+			s.misses = append(s.misses, int32(i))
+		}
+	}
+	if len(s.rows) > 0 {
+		t.engine.metrics.cacheHits.Add(float64(len(s.rows) - len(s.misses)))
+		t.engine.metrics.cacheMisses.Add(float64(len(s.misses)))
+		t.checkStorage(t.loadMisses())
+	}
+}
+
+func (t *table) addReadKeys(kind commandKind, body []byte) {
+	var rows []change.Row
+	switch kind {
+	case commandWrite:
+		var write change.Write
+		if _, err := decodeWriteCommand(body, &write); err == nil {
+			t.rows.add(write.Key)
+		}
+	case commandWriteBatch:
+		if batch := new(change.WriteBatch); wire.Unmarshal(body, batch) == nil {
+			rows = batch.Rows
+		}
+	case commandPatch:
+		if patch := new(change.Patch); wire.Unmarshal(body, patch) == nil {
+			rows = patch.Rows
+		}
+	default:
+	}
+	for i := range rows {
+		t.rows.add(rows[i].Key)
+	}
+}
+
+// loadMisses reads the rows that the cache lacks from the layers.
+func (t *table) loadMisses() error {
+	s := &t.rows
+	if len(s.misses) == 0 {
+		return nil
+	}
+	var next atomic.Int32
+	load := func() (err error) {
+		lookup := rowLookup{engine: t.engine, group: t.id, progress: &t.progress}
+		for i := next.Add(1) - 1; int(i) < len(s.misses) && err == nil; i = next.Add(1) - 1 {
+			row := &s.rows[s.misses[i]]
+			row.stored, row.isLive, err = lookup.read(row.stored, row.key)
+		}
+		return err
+	}
+	errs := make([]error, max(min(len(s.misses)/lookupsPerWorker, maxLookupWorkers, runtime.GOMAXPROCS(0)), 1))
+	var workers sync.WaitGroup
+	for i := 1; i < len(errs); i++ {
+		workers.Go(func() { errs[i] = load() })
+	}
+	errs[0] = load()
+	workers.Wait()
+	return errors.Join(errs...)
+}
+
+// reloadBaseRows updates the working set after an ingest.
+func (t *table) reloadBaseRows() {
+	lookup := rowLookup{engine: t.engine, group: t.id, progress: &t.progress}
+	for i := range t.rows.rows {
+		if row := &t.rows.rows[i]; !row.isLive {
+			var err error
+			row.stored, err = lookup.readBase(row.stored[:0], row.key)
+			t.checkStorage(err)
+		}
+	}
+}
+
+// getWorkingRow returns the entry of a prefetched key, and its row, which aliases the entry.
+func (t *table) getWorkingRow(key []byte) (*workingRow, change.Row) {
+	entry, row := t.rows.find(key), change.Row{Key: key}
+	t.checkStorage(decodeStoredRow(entry.stored, &row))
+	return entry, row
+}
+
+// rowLookup reads single rows from the layers. Its user holds applyMutex or layerMutex.
+type rowLookup struct {
+	engine   *Engine
+	group    uint32
+	progress *progress
+	key      []byte
+}
+
+// read appends the stored row to dst, and reports whether it is from the live layer.
+func (l *rowLookup) read(dst, key []byte) ([]byte, bool, error) {
+	l.key = appendLiveKey(l.key[:0], rowSpace, l.group, key)
+	dst, isLive, err := readValue(l.engine.live, dst, l.key)
+	if !isLive && err == nil {
+		dst, err = l.readBase(dst, key)
+	}
+	return dst, isLive, err
+}
+
+func (l *rowLookup) readBase(dst, key []byte) ([]byte, error) {
+	if l.progress.baseRowCount == 0 {
+		return dst, nil
+	}
+	l.key = appendBaseKey(l.key[:0], l.group, l.progress.generation, key)
+	dst, _, err := readValue(l.engine.base, dst, l.key)
+	return dst, err
+}
