@@ -1,0 +1,101 @@
+package history
+
+import (
+	"math"
+	"sync/atomic"
+)
+
+// Model holds the contents that every copy must have once the clients have
+// stopped and the sinks have caught up.
+type Model struct {
+	table Table
+	rows  []modelRow // indexed by key; the zero modelRow is the key's initial state
+}
+
+type modelRow struct {
+	value   Value
+	version atomic.Uint64
+}
+
+// deletedValue marks a key whose last write was a delete.
+var deletedValue = Value{Last: math.MaxUint32}
+
+func newModel(table Table) *Model {
+	return &Model{table: table, rows: make([]modelRow, table.KeyCount)}
+}
+
+func (m *Model) set(key uint32, state register) {
+	row := &m.rows[key]
+	row.value = state.value
+	row.version.Store(uint64(state.version))
+	if !state.present && (state.version != 0 || key < m.table.PreloadedCount) {
+		row.value = deletedValue
+	}
+}
+
+// Get returns the final contents of key, and whether the row exists.
+func (m *Model) Get(key uint32) (Value, bool) {
+	value := m.rows[key].value
+	return value, value != deletedValue && (value != Value{} || key < m.table.PreloadedCount)
+}
+
+// Comparison compares one complete copy of the table with the Model. Its rows
+// may be added concurrently and in any order.
+type Comparison struct {
+	model     *Model
+	name      string
+	anomalies *Anomalies
+	seen      []atomic.Uint32 // a bitmap of keys
+}
+
+// NewComparison starts the comparison of the copy that messages call name.
+func (m *Model) NewComparison(name string, anomalies *Anomalies) *Comparison {
+	return &Comparison{model: m, name: name, anomalies: anomalies, seen: make([]atomic.Uint32, len(m.rows)/32+1)}
+}
+
+// AddRow checks one row of the copy, which was read from replica.
+func (c *Comparison) AddRow(replica string, key uint32, value Value, version Version) {
+	if key >= c.model.table.KeyCount {
+		c.anomalies.Add(ExtraRow, "%s on %s holds key %s, which no client wrote", c.name, replica, c.model.table.FormatKey(key))
+		return
+	}
+	row := &c.model.rows[key]
+	expected, present := c.model.Get(key)
+	if row.version.Load() == 0 && present && value == expected {
+		// No response revealed the version, so the copies must agree on it.
+		row.version.CompareAndSwap(0, uint64(version))
+	}
+	expectedVersion := Version(row.version.Load())
+	bit := uint32(1) << (key % 32)
+	var kind AnomalyKind
+	var expectation string
+	switch {
+	case c.seen[key/32].Or(bit)&bit != 0:
+		kind, expectation = ExtraRow, "it was listed twice"
+	case expected == deletedValue:
+		kind, expectation = Resurrection, "it was deleted"
+	case !present:
+		kind, expectation = ExtraRow, "it was never inserted"
+	case value != expected:
+		kind, expectation = LostWrite, "its last write differs"
+	case version != expectedVersion:
+		kind, expectation = AppliedTwice, "its version differs"
+	default:
+		return
+	}
+	c.anomalies.Add(kind, "%s on %s ends with key %s in shard %d as %+v at version %v, but %s: expected %+v at version %v",
+		c.name, replica, c.model.table.FormatKey(key), c.model.table.ComputeShard(key), value, version, expectation, expected, expectedVersion)
+}
+
+// Finish reports the rows that the copy lacks.
+func (c *Comparison) Finish() {
+	for key := range c.model.table.KeyCount {
+		if c.seen[key/32].Load()&(1<<(key%32)) != 0 {
+			continue
+		}
+		if value, present := c.model.Get(key); present {
+			c.anomalies.Add(LostWrite, "%s ends without key %s in shard %d: expected %+v at version %v",
+				c.name, c.model.table.FormatKey(key), c.model.table.ComputeShard(key), value, Version(c.model.rows[key].version.Load()))
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package history
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// Handoff is one cutover or rollback command as the operator saw it.
+type Handoff struct {
+	Shards   []int
+	To       Copy // Shards or Total
+	Called   time.Duration
+	Returned time.Duration // when the command reported success
+}
+
+// getWriteSide returns the side that issued a version: the total table owns odd
+// epochs and the shard owns even ones.
+func getWriteSide(version Version) Copy {
+	if version.Epoch()%2 == 1 {
+		return Total
+	}
+	return Shards
+}
+
+// epochSpan holds the acknowledged writes that bound one epoch of one shard.
+type epochSpan struct{ firstReturned, lastCalled *Operation }
+
+// checkOwnership checks that each shard had one write side at a time, and that
+// it was the side the operator had chosen. It returns the number of answered
+// resends that were sent after the shard had left the epoch of the first attempt.
+func checkOwnership(log *Log, table Table, handoffs []Handoff, anomalies *Anomalies) (resendAcrossHandoffCount int64) {
+	handoffsByShard := map[int][]Handoff{}
+	for _, handoff := range handoffs {
+		for _, shard := range handoff.Shards {
+			handoffsByShard[shard] = append(handoffsByShard[shard], handoff)
+		}
+	}
+	spans := map[int]map[uint32]*epochSpan{}
+	highestEpochs := map[int]uint32{}
+	for _, write := range log.All() {
+		if write.Outcome != OK || (!write.Kind.IsWrite() && write.Kind != Resend) {
+			continue
+		}
+		shard, epoch := table.ComputeShard(write.Key), write.Version.Epoch()
+		if write.Kind == Resend {
+			if epoch < highestEpochs[shard] {
+				resendAcrossHandoffCount++
+			}
+			continue
+		}
+		if expected, settled := findSettledSide(handoffsByShard[shard], write); settled && expected != getWriteSide(write.Version) {
+			anomalies.Add(TwoWriteSides, "key %s in shard %d: %v was acknowledged while the write side was %v", table.FormatKey(write.Key), shard, write, expected)
+		}
+		if spans[shard] == nil {
+			spans[shard] = map[uint32]*epochSpan{}
+		}
+		span := spans[shard][epoch]
+		if span == nil {
+			span = &epochSpan{write, write}
+			spans[shard][epoch] = span
+			highestEpochs[shard] = max(highestEpochs[shard], epoch)
+		}
+		if write.Returned < span.firstReturned.Returned {
+			span.firstReturned = write
+		}
+		if write.Called > span.lastCalled.Called {
+			span.lastCalled = write
+		}
+	}
+	for shard, spansByEpoch := range spans {
+		checkEpochOrder(shard, spansByEpoch, anomalies)
+	}
+	return resendAcrossHandoffCount
+}
+
+// findSettledSide returns the write side during write, unless write overlaps one
+// of handoffs, which are in time order.
+func findSettledSide(handoffs []Handoff, write *Operation) (side Copy, settled bool) {
+	next, _ := slices.BinarySearchFunc(handoffs, write.Called, func(handoff Handoff, called time.Duration) int {
+		if handoff.Returned < called {
+			return -1
+		}
+		return 1
+	})
+	if next < len(handoffs) && handoffs[next].Called <= write.Returned {
+		return Owner, false
+	}
+	if next == 0 {
+		return Total, true
+	}
+	return handoffs[next-1].To, true
+}
+
+func checkEpochOrder(shard int, spans map[uint32]*epochSpan, anomalies *Anomalies) {
+	var lastCalled *Operation // over all lower epochs
+	for _, epoch := range slices.Sorted(maps.Keys(spans)) {
+		span := spans[epoch]
+		if lastCalled != nil && lastCalled.Called > span.firstReturned.Returned {
+			anomalies.Add(TwoWriteSides, "shard %d: %v was sent after %v had been acknowledged in a later epoch", shard, lastCalled, span.firstReturned)
+		}
+		if lastCalled == nil || span.lastCalled.Called > lastCalled.Called {
+			lastCalled = span.lastCalled
+		}
+	}
+}

@@ -1,0 +1,11 @@
+package localcluster
+
+import "syscall"
+
+// newProcessAttributes detaches a node from the terminal, and kills a temporary node when its parent dies.
+func newProcessAttributes(isTemporary bool) *syscall.SysProcAttr {
+	if isTemporary {
+		return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	}
+	return &syscall.SysProcAttr{Setsid: true}
+}

@@ -1,0 +1,142 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	pollInterval = 10 * time.Millisecond
+	// stopTimeout is the time from SIGTERM to SIGKILL.
+	stopTimeout  = 15 * time.Second
+	logTailBytes = 2000
+)
+
+// StartNode starts a node that is not running.
+//
+// The process inherits an exclusive lock on its log file, which the kernel
+// releases at its exit. A recorded process id is signalled only while that lock
+// is held, so an id that was reused by another process never is.
+func (c *Cluster) StartNode(name string) error {
+	if err := os.MkdirAll(c.GetLogDirectory(), 0o700); err != nil {
+		return err
+	}
+	logFile, err := os.OpenFile(c.FindNode(name).LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	// IsRunning holds a shared lock for an instant, so a conflict is retried.
+	for attempt := 0; syscall.Flock(int(logFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil; attempt++ {
+		if attempt == 100 {
+			return fmt.Errorf("node %s is running already", name)
+		}
+		time.Sleep(pollInterval)
+	}
+	command := exec.Command(c.options.Executable, "node", "--config", c.Config.Path, "--name", name)
+	command.Stdout, command.Stderr = logFile, logFile
+	command.Env = append(os.Environ(), c.options.Environment...)
+	command.SysProcAttr = newProcessAttributes(c.options.IsTemporary)
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("start node %s: %w", name, err)
+	}
+	exited := make(chan struct{})
+	go func() {
+		_ = command.Wait()
+		close(exited)
+	}()
+	return c.recordProcess(name, command.Process.Pid, exited)
+}
+
+// IsRunning reports whether the process that was last started for the node still exists.
+func (c *Cluster) IsRunning(name string) bool {
+	c.mutex.Lock()
+	exited := c.exited[name]
+	c.mutex.Unlock()
+	if exited != nil {
+		select {
+		case <-exited:
+			return false
+		default:
+			return true
+		}
+	}
+	node := c.FindNode(name)
+	logFile, err := os.Open(node.LogFile)
+	if err != nil {
+		return false
+	}
+	defer logFile.Close()
+	return node.PID > 0 && errors.Is(syscall.Flock(int(logFile.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
+}
+
+// SignalNode sends a signal to a node. It is an error if the node is not running.
+func (c *Cluster) SignalNode(name string, signal syscall.Signal) error {
+	pid := c.FindNode(name).PID
+	if pid <= 0 || !c.IsRunning(name) {
+		return fmt.Errorf("node %s is not running", name)
+	}
+	return syscall.Kill(pid, signal)
+}
+
+// KillNodes sends SIGKILL to all of the nodes, and then waits for their exit.
+func (c *Cluster) KillNodes(names ...string) error {
+	var err error
+	for _, name := range names {
+		err = errors.Join(err, c.SignalNode(name, syscall.SIGKILL))
+	}
+	for _, name := range names {
+		c.waitForExit(context.Background(), name)
+		err = errors.Join(err, c.recordProcess(name, 0, nil))
+	}
+	return err
+}
+
+func (c *Cluster) waitForExit(ctx context.Context, name string) {
+	for c.IsRunning(name) && ctx.Err() == nil {
+		time.Sleep(pollInterval)
+	}
+}
+
+// Stop sends SIGTERM to every node, and SIGKILL to those that remain after stopTimeout or the end of ctx.
+func (c *Cluster) Stop(ctx context.Context) error {
+	defer c.ports.release()
+	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
+	defer cancel()
+	nodes := c.ListNodes()
+	errs := make([]error, len(nodes))
+	var stops sync.WaitGroup
+	for index, node := range nodes {
+		stops.Go(func() {
+			// These fail for a node that has exited, which is the goal.
+			_ = c.SignalNode(node.Name, syscall.SIGTERM)
+			_ = c.SignalNode(node.Name, syscall.SIGCONT)
+			c.waitForExit(ctx, node.Name)
+			if err := c.KillNodes(node.Name); c.IsRunning(node.Name) {
+				errs[index] = err
+			}
+		})
+	}
+	stops.Wait()
+	return errors.Join(errs...)
+}
+
+// ReadLogTail returns the end of a node's output or, if it has one, the start of its panic.
+func (c *Cluster) ReadLogTail(name string) string {
+	data, err := os.ReadFile(c.FindNode(name).LogFile)
+	if err != nil {
+		return err.Error()
+	}
+	text := string(data)
+	if start := max(strings.LastIndex(text, "\npanic: "), strings.LastIndex(text, "\nfatal error: ")); start >= 0 {
+		return strings.TrimSpace(text[start:min(len(text), start+logTailBytes)])
+	}
+	return strings.TrimSpace(text[max(0, len(text)-logTailBytes):])
+}

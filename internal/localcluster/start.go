@@ -1,0 +1,87 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const (
+	startTimeout  = 3 * time.Minute
+	probeTimeout  = 2 * time.Second
+	probeInterval = 50 * time.Millisecond
+)
+
+// Start starts the nodes that are not running, and returns once every node's /readyz succeeds.
+func (c *Cluster) Start(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	tlsConfig, err := c.Config.LoadClientTLS()
+	if err != nil {
+		return err
+	}
+	probes := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig}}
+	defer probes.CloseIdleConnections()
+	started := map[string]bool{}
+	for {
+		if err := c.startMissingNodes(started); err != nil {
+			return err
+		}
+		if err = c.probeNodes(ctx, probes); err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster is not ready (logs are in %s): %w", c.GetLogDirectory(), err)
+		case <-time.After(probeInterval):
+		}
+	}
+}
+
+// startMissingNodes starts each node at most once. It runs repeatedly, because a
+// node that was killed just before Start can still appear to be running.
+func (c *Cluster) startMissingNodes(started map[string]bool) error {
+	for _, node := range c.Config.Nodes {
+		switch {
+		case c.IsRunning(node.Name):
+		case started[node.Name]:
+			return fmt.Errorf("node %s exited: %s", node.Name, c.ReadLogTail(node.Name))
+		case isListening(node.HTTPAddress):
+			// The operator started it with `tablesplit node`.
+		default:
+			started[node.Name] = true
+			if err := c.StartNode(node.Name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func isListening(address string) bool {
+	connection, err := net.DialTimeout("tcp", address, probeTimeout)
+	return err == nil && connection.Close() == nil
+}
+
+func (c *Cluster) probeNodes(ctx context.Context, probes *http.Client) error {
+	for _, node := range c.Config.Nodes {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.Config.GetHTTPURL(&node)+"/readyz", nil)
+		if err != nil {
+			return err
+		}
+		response, err := probes.Do(request)
+		if err != nil {
+			return fmt.Errorf("node %s: %w", node.Name, err)
+		}
+		body, _ := io.ReadAll(io.LimitReader(response.Body, logTailBytes))
+		_ = response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return fmt.Errorf("node %s: /readyz returns %s: %s", node.Name, response.Status, strings.TrimSpace(string(body)))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package workload
+
+import (
+	"fmt"
+	"time"
+)
+
+// Action is what a Fault does to its target.
+type Action string
+
+// The actions. Each is undone after Fault.Duration.
+const (
+	ActionKill      Action = "kill"      // SIGKILL, then a restart
+	ActionPause     Action = "pause"     // SIGSTOP, then SIGCONT
+	ActionPartition Action = "partition" // drops the node's traffic
+	ActionWipe      Action = "wipe"      // kill, with a restart on an empty disk
+	ActionRestore   Action = "restore"   // kill, with a restart on an older disk
+)
+
+// Actions lists every Action.
+var Actions = []Action{ActionKill, ActionPause, ActionPartition, ActionWipe, ActionRestore}
+
+// LosesDisk reports whether the node returns without some of its data.
+func (a Action) LosesDisk() bool { return a == ActionWipe || a == ActionRestore }
+
+// Target selects the node of a Fault when it fires.
+type Target string
+
+// The targets.
+const (
+	TargetSourceLeader   Target = "source-leader"
+	TargetSourceFollower Target = "source-follower"
+	TargetShardNode      Target = "shard-node"  // the leader of a seeded random shard
+	TargetSearchNode     Target = "search-node" // the leader of a seeded random search partition
+	TargetReader         Target = "reader"      // the node that tails a write side's log
+	TargetCopier         Target = "copier"
+	TargetController     Target = "controller" // its leader
+	TargetAllSplitters   Target = "all-splitters"
+	TargetAllSearchNodes Target = "all-search-nodes"
+	TargetAllShardNodes  Target = "all-shard-nodes"
+	TargetAll            Target = "all"
+)
+
+// SingleNodeTargets lists the targets that select one node.
+var SingleNodeTargets = []Target{
+	TargetSourceLeader, TargetSourceFollower, TargetShardNode, TargetSearchNode, TargetReader, TargetCopier, TargetController,
+}
+
+var multiNodeTargets = []Target{TargetAllSplitters, TargetAllSearchNodes, TargetAllShardNodes, TargetAll}
+
+// Direction says which traffic of its target a partition drops.
+type Direction string
+
+// The directions.
+const (
+	DirectionBoth     Direction = "both"     // everything, client traffic included; the default
+	DirectionInbound  Direction = "inbound"  // what other nodes and clients send to the target
+	DirectionOutbound Direction = "outbound" // what the target sends
+	DirectionPeers    Direction = "peers"    // both ways between nodes, while clients still reach the target
+)
+
+// Directions lists every Direction.
+var Directions = []Direction{DirectionBoth, DirectionInbound, DirectionOutbound, DirectionPeers}
+
+// Phase is a point in the handoff protocol at which a Fault fires.
+type Phase string
+
+// The phases. The message that defines a phase is held until the fault is in effect.
+const (
+	PhaseBeforeFence   Phase = "before-fence"
+	PhaseAfterFence    Phase = "after-fence"
+	PhaseBeforeRelease Phase = "before-release"
+	PhaseAfterRelease  Phase = "after-release"
+)
+
+// Phases lists every Phase in protocol order.
+var Phases = []Phase{PhaseBeforeFence, PhaseAfterFence, PhaseBeforeRelease, PhaseAfterRelease}
+
+// Fault is one scheduled failure.
+type Fault struct {
+	// During and Occurrence select the step: by default the first of that name.
+	During     StepName `yaml:"during"`
+	Occurrence int      `yaml:"occurrence"`
+	// After is the delay from the start of the step. At replaces it in a cutover or rollback.
+	After     time.Duration `yaml:"after"`
+	At        Phase         `yaml:"at"`
+	Action    Action        `yaml:"action"`
+	Target    Target        `yaml:"target"`
+	Duration  time.Duration `yaml:"duration"`
+	Direction Direction     `yaml:"direction"`
+}
+
+func (f Fault) String() string {
+	text := fmt.Sprintf("%s %s for %v", f.Action, f.Target, f.Duration)
+	if f.Direction != "" {
+		text += fmt.Sprintf(" (%s)", f.Direction)
+	}
+	if f.At != "" {
+		text += fmt.Sprintf(" at %s", f.At)
+	}
+	if f.During != "" {
+		text += fmt.Sprintf(" during %s", f.During)
+	}
+	return text
+}
+
+// FindStep returns the index in expanded of the fault's step, or -1.
+func (f Fault) FindStep(expanded []Step) int {
+	remaining := max(f.Occurrence, 1)
+	for index, step := range expanded {
+		if step.Name == f.During {
+			if remaining--; remaining == 0 {
+				return index
+			}
+		}
+	}
+	return -1
+}
+
+// RandomFaults draws faults from Spec.Seed for as long as the steps run.
+type RandomFaults struct {
+	// MeanGap is the mean time between the starts of two faults, so faults can overlap.
+	MeanGap     time.Duration `yaml:"mean_gap"`
+	MaxDuration time.Duration `yaml:"max_duration"`
+	// MaxCount ends the draws, so that the steps can finish. Zero means no limit.
+	MaxCount int `yaml:"max_count"`
+	// Actions defaults to all actions, and Targets to all single-node targets.
+	Actions []Action `yaml:"actions"`
+	Targets []Target `yaml:"targets"`
+}
