@@ -14,6 +14,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backfill"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rangejob"
 	"github.com/tablesplit/tablesplit/internal/rangejob/jobtest"
 )
 
@@ -162,6 +163,22 @@ func TestFailedSinkDoesNotStopOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWaitsForSinkWithLongCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := jobtest.NewCluster(t, rangeRowCount/2)
+		cluster.StartReaders()
+		cluster.Links["shard/1"].SetHook(func(ctx context.Context, method string) error {
+			if method == "Commit" {
+				return rangejob.Sleep(ctx, 2*time.Minute)
+			}
+			return nil
+		})
+		coordinator, _ := startCoordinator(cluster, newOptions(cluster))
+		waitUntilComplete(cluster, coordinator)
+		cluster.AssertConverged()
+	})
 }
 
 func TestConvergesWhileTasksFailAndTombstonesAreCollected(t *testing.T) {

@@ -55,6 +55,8 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 	forEachDestination(destinations, func(i int, d *destination) error {
 		// A slow target holds only its own chunk in memory.
 		defer func() { writers[i].Close(); writers[i] = nil }()
+		ctx, cancel := context.WithTimeout(ctx, task.CommitTimeout)
+		defer cancel()
 		return commitChunk(ctx, writers[i], &change.Chunk{Range: scanned.Range, Snapshots: rangejob.FilterSnapshots(scanned.Snapshots, d.shards)})
 	})
 	result.Remaining = change.RangeSet{scanned.Range}.FindMissing(task.Range)
@@ -62,8 +64,6 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 }
 
 func commitChunk(ctx context.Context, writer change.ChunkWriter, chunk *change.Chunk) error {
-	ctx, cancel := context.WithTimeout(ctx, rangejob.CallTimeout)
-	defer cancel()
 	for {
 		err := writer.Commit(ctx, chunk)
 		isRetryable := failure.IsTransient(err) || failure.Is(err, failure.Behind)

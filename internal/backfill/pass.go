@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// taskTimeout bounds a task on a node that stopped answering. It doubles while tasks keep timing out.
-	taskTimeout = 3 * rangejob.CallTimeout
+	// taskTimeout bounds a task on a node that stopped answering, beside its CommitTimeout. It doubles while tasks keep timing out.
+	taskTimeout = 2 * rangejob.CallTimeout
 	// maxAttemptCount is how often a pass tries a range whose task fails as a whole.
 	maxAttemptCount = 3
 	taskRetryDelay  = 250 * time.Millisecond
@@ -117,7 +117,9 @@ func (p *pass) divideAmongOwners(task Task, maxBytes int) map[change.LogID]int {
 
 // execute runs a task and records its result.
 func (p *pass) execute(ctx context.Context, task Task) (Result, error) {
-	taskContext, cancel := context.WithTimeout(ctx, taskTimeout<<min(p.timeoutCount.Load(), 4))
+	start := time.Now()
+	task.CommitTimeout = p.sinks.getCommitTimeout(task)
+	taskContext, cancel := context.WithTimeout(ctx, taskTimeout<<min(p.timeoutCount.Load(), 4)+task.CommitTimeout)
 	defer cancel()
 	result, err := p.options.Execute(taskContext, task)
 	if err != nil {
@@ -130,6 +132,9 @@ func (p *pass) execute(ctx context.Context, task Task) (Result, error) {
 	p.progress.recordResult(task, result)
 	for _, name := range slices.Sorted(maps.Keys(task.Targets)) {
 		if targetErr := result.Failures[name]; targetErr != nil {
+			if time.Since(start) >= task.CommitTimeout {
+				p.sinks.recordTimeout(name, task.CommitTimeout)
+			}
 			p.sinks.recordFailure(name, targetErr)
 			p.recordError(fmt.Errorf("%s to %s: %w", task.Kind, name, targetErr))
 		} else {

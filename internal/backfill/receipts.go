@@ -13,7 +13,11 @@ import (
 func copyReceipts(ctx context.Context, topology *change.Topology, task Task, destinations []*destination) error {
 	for owner, shards := range rangejob.GroupByOwner(task.listShards(), task.Owners) {
 		err := topology.GetStore(owner).ScanReceipts(ctx, shards, func(page *change.ReceiptPage) error {
-			forEachDestination(destinations, func(_ int, d *destination) error { return addReceipts(ctx, topology, d, page) })
+			forEachDestination(destinations, func(_ int, d *destination) error {
+				ctx, cancel := context.WithTimeout(ctx, task.CommitTimeout)
+				defer cancel()
+				return addReceipts(ctx, topology, d, page)
+			})
 			return ctx.Err()
 		})
 		if err != nil {
@@ -33,7 +37,5 @@ func addReceipts(ctx context.Context, topology *change.Topology, d *destination,
 	if len(own.Snapshots) == 0 || len(own.Receipts) == 0 && !own.IsLast {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, rangejob.CallTimeout)
-	defer cancel()
 	return topology.GetStore(d.target.Log).AddReceipts(ctx, own)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rangejob"
 )
 
 const (
@@ -16,6 +17,7 @@ const (
 	pollTimeout = 2 * time.Second
 	// A sink that failed a task is left out for minBackoff, which doubles up to maxBackoff while it keeps failing.
 	minBackoff, maxBackoff = 100 * time.Millisecond, 10 * time.Second
+	commitTimeoutFactor    = 3
 )
 
 // sinkTable is the coordinator's view of the sinks, from which it plans tasks.
@@ -36,6 +38,8 @@ type sinkStatus struct {
 	isReachable bool
 	backoff     time.Duration
 	retryAt     time.Time
+	// exceededTimeout is the longest commit timeout that the sink has exceeded since its last success.
+	exceededTimeout time.Duration
 	// mustPass is the owners' checkpoints when the sink last failed. Its stream has stalled until it passes them.
 	mustPass []change.ShardVersion
 }
@@ -204,7 +208,26 @@ func (t *sinkTable) recordFailure(name string, err error) {
 func (t *sinkTable) recordSuccess(name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.byName[name].backoff = 0
+	sink := t.byName[name]
+	sink.backoff, sink.exceededTimeout = 0, 0
+}
+
+func (t *sinkTable) recordTimeout(name string, timeout time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.byName[name].exceededTimeout = timeout
+}
+
+// getCommitTimeout grows while a target of task keeps timing out. A commit can be long by design:
+// a database builds its secondary indexes with the last chunk.
+func (t *sinkTable) getCommitTimeout(task Task) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	timeout := rangejob.CallTimeout
+	for name := range task.Targets {
+		timeout = max(timeout, commitTimeoutFactor*t.byName[name].exceededTimeout)
+	}
+	return timeout
 }
 
 // listStates returns the last known state of each target, which is nil if it has never answered.

@@ -1,12 +1,15 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rangejob"
 	"github.com/tablesplit/tablesplit/internal/verify"
 )
 
@@ -33,6 +36,8 @@ type Task struct {
 	Targets map[string][]int `json:"targets"`
 	// MaxBytes bounds what TaskCopy reads from each owner. An owner without an entry is not bounded.
 	MaxBytes map[change.LogID]int `json:"max_bytes,omitempty"`
+	// CommitTimeout is how long the task waits for one target to commit. Zero means rangejob.CallTimeout.
+	CommitTimeout time.Duration `json:"commit_timeout,omitempty"`
 }
 
 // Result is the outcome of a Task whose owners could be read.
@@ -61,6 +66,7 @@ func RunTask(ctx context.Context, topology *change.Topology, task Task) (Result,
 	if err != nil {
 		return Result{}, err
 	}
+	task.CommitTimeout = cmp.Or(task.CommitTimeout, rangejob.CallTimeout)
 	var result Result
 	switch task.Kind {
 	case TaskCopy:
@@ -127,7 +133,7 @@ func reconcileRange(ctx context.Context, topology *change.Topology, task Task, d
 	for i, d := range destinations {
 		targets[i] = verify.StaleTarget{Target: d.target, Shards: d.shards}
 	}
-	outcome, err := verify.Reconcile(ctx, topology, task.Owners, task.Range, targets)
+	outcome, err := verify.Reconcile(ctx, topology, task.Owners, task.Range, targets, task.CommitTimeout)
 	for _, d := range destinations {
 		d.err = outcome.Failures[d.target]
 	}

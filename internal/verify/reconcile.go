@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -29,8 +30,8 @@ type Reconciliation struct {
 
 // Reconcile completes keyRange in targets that missed changes (R8). It compares digests with owners, the write side
 // of each shard, and patches only the rows that differ. It needs one reachable replica of each store.
-func Reconcile(ctx context.Context, topology *change.Topology, owners []change.LogID, keyRange change.KeyRange, targets []StaleTarget) (Reconciliation, error) {
-	p := &patcher{comparer: &comparer{topology: topology, keyRange: keyRange, owners: owners}}
+func Reconcile(ctx context.Context, topology *change.Topology, owners []change.LogID, keyRange change.KeyRange, targets []StaleTarget, patchTimeout time.Duration) (Reconciliation, error) {
+	p := &patcher{comparer: &comparer{topology: topology, keyRange: keyRange, owners: owners}, timeout: patchTimeout}
 	err := p.reconcile(ctx, targets)
 	if overflow, ok := errors.AsType[*overflowError](err); ok {
 		return Reconciliation{Remaining: overflow.split(keyRange)}, nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,7 +35,7 @@ func (c *comparer) repair(ctx context.Context, confirmed []suspect) ([]suspect, 
 		}
 	}
 	for attempt := 0; attempt < maxRepairCount && len(pending) > 0; attempt++ {
-		patcher := &patcher{comparer: c}
+		patcher := &patcher{comparer: c, timeout: rangejob.CallTimeout}
 		if err := patcher.patchSuspects(ctx, pending); err != nil {
 			return nil, err
 		}
@@ -54,6 +55,8 @@ func (c *comparer) repair(ctx context.Context, confirmed []suspect) ([]suspect, 
 // patcher copies rows by key from their owners to targets. A target that fails is skipped from then on.
 type patcher struct {
 	*comparer
+	// timeout bounds each patch.
+	timeout  time.Duration
 	mutex    sync.Mutex
 	failures map[*change.Target]error
 	// rowCount and byteCount are what was read from the owners.
@@ -129,7 +132,7 @@ func (p *patcher) applyPatch(ctx context.Context, target *change.Target, patch *
 	if p.hasFailed(target) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, rangejob.CallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
 	if err := target.Sink.Repair(ctx, patch); err != nil {
 		p.recordFailure(target, fmt.Errorf("patch %s: %w", target.Name, err))
