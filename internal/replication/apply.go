@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -35,22 +36,19 @@ type applier struct {
 	offsets []int
 }
 
+// enqueue does not wake the applier.
 func (a *applier) enqueue(job applyJob) {
 	a.mutex.Lock()
 	a.queue = append(a.queue, job)
 	a.mutex.Unlock()
-	a.wake.notify()
 }
 
 func (a *applier) run() {
 	defer close(a.stopped)
+	context.AfterFunc(a.group.ctx, a.wake.notify)
 	var jobs []applyJob
 	for a.group.ctx.Err() == nil {
-		select {
-		case <-a.group.ctx.Done():
-			return
-		case <-a.wake:
-		}
+		<-a.wake
 		a.mutex.Lock()
 		jobs, a.queue = a.queue, clearSlice(jobs)
 		a.mutex.Unlock()

@@ -68,6 +68,7 @@ func BenchmarkWrites(b *testing.B) {
 			_, leaders := startNullCluster(b, load.groupCount)
 			command, latencies := make([]byte, 750), make([]time.Duration, b.N)
 			var pending sync.WaitGroup
+			var reportOnce sync.Once
 			b.ReportAllocs()
 			b.ResetTimer()
 			start, startCPU := time.Now(), measureCPU(b)
@@ -79,7 +80,7 @@ func BenchmarkWrites(b *testing.B) {
 				pending.Add(1)
 				leaders[rand.IntN(len(leaders))].ProposeAsync(command, func(_ []byte, err error) {
 					if latencies[i] = time.Since(sendTime); err != nil {
-						b.Error(err)
+						reportOnce.Do(func() { b.Error(err) })
 					}
 					pending.Done()
 				})

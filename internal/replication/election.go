@@ -46,6 +46,7 @@ func (r *replica) handleTick() {
 	if r.state != raft.StateLeader && r.loop.tick-r.leadership.endTick > electionTicks {
 		r.failProposals()
 	}
+	r.wakeApplier()
 	r.tickReads()
 	r.sendReports()
 }

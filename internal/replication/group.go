@@ -108,8 +108,3 @@ func (g *Group) addWorker() error {
 	g.workers.Add(1)
 	return nil
 }
-
-// wakeLoop tells the loop that a queue is no longer empty.
-func (g *Group) wakeLoop() {
-	g.host.loop.post(true, func(events *events) { events.submitted = append(events.submitted, g.replica) })
-}

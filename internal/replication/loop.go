@@ -36,9 +36,9 @@ type events struct {
 	packets []packet
 	synced  []*syncBatch
 	applied []localMessage
-	// submitted have new proposals or reads.
-	submitted []*replica
-	calls     []func()
+	// submitted and urgent have new proposals or reads.
+	submitted, urgent []*replica
+	calls             []func()
 }
 
 // loop is the one goroutine that owns every replica's Raft state. It never
@@ -50,6 +50,8 @@ type loop struct {
 
 	mutex sync.Mutex
 	inbox events
+	// isRoundScheduled is written by the loop. While it is set, new requests do not wake the loop.
+	isRoundScheduled bool
 
 	replicas   map[uint32]*replica
 	tombstones map[uint32]tombstone
@@ -58,6 +60,7 @@ type loop struct {
 	peers        map[uint64]*peer
 	peerList     []*peer
 
+	pacer pacer
 	tick  int64
 	dirty []*replica
 	// readBytes counts the uncached entries read in this iteration.
@@ -132,6 +135,8 @@ func (l *loop) run() {
 	}()
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	l.pacer.timer = time.NewTimer(0)
+	defer l.pacer.timer.Stop()
 	var current events
 	for isTick := true; l.host.ctx.Err() == nil; {
 		l.mutex.Lock()
@@ -139,15 +144,18 @@ func (l *loop) run() {
 		l.mutex.Unlock()
 		l.readBytes = 0
 		l.handleEvents(&current)
+		l.startRound()
 		l.processDirty()
 		if isTick {
 			l.handleTick()
 			l.processDirty()
 		}
 		l.flushOutput()
+		isTick = false
 		select {
 		case <-l.wake:
-			isTick = false
+		case <-l.pacer.timer.C:
+			l.setRoundScheduled(false)
 		case <-ticker.C:
 			isTick = true
 		}
@@ -171,15 +179,16 @@ func (l *loop) handleEvents(current *events) {
 	for _, received := range current.packets {
 		l.handlePacket(received)
 	}
-	for _, r := range current.submitted {
-		r.markDirty()
+	l.pacer.waiting = append(l.pacer.waiting, current.submitted...)
+	for _, r := range current.urgent {
+		r.admitRequests()
 	}
 	for _, call := range current.calls {
 		call()
 	}
 	*current = events{
 		packets: clearSlice(current.packets), synced: clearSlice(current.synced), applied: clearSlice(current.applied),
-		submitted: clearSlice(current.submitted), calls: clearSlice(current.calls),
+		submitted: clearSlice(current.submitted), urgent: clearSlice(current.urgent), calls: clearSlice(current.calls),
 	}
 }
 
@@ -228,6 +237,7 @@ func (l *loop) processDirty() {
 
 func (l *loop) handleTick() {
 	l.tick++
+	l.pacer.updateInterval()
 	for _, p := range l.peerList {
 		p.silentTicks.Add(1)
 	}

@@ -83,10 +83,11 @@ func (g *Group) enqueueProposal(command []byte, reference *attachment, done func
 	cost := int64(len(command)) + commandOverheadBytes
 	last.cost += cost
 	g.addPendingBytes(cost)
-	needsWake := count == 0 || last.isFull
+	isFull := last.isFull
+	isFirst := len(last.callbacks) == 1
 	g.mutex.Unlock()
-	if needsWake {
-		g.wakeLoop()
+	if isFirst || isFull {
+		g.host.loop.scheduleRound(g.replica, isFull)
 	}
 }
 
@@ -139,7 +140,7 @@ func (r *replica) failProposals() {
 // submitProposals moves queued proposals into the log.
 func (r *replica) submitProposals() {
 	g := r.group
-	for r.state == raft.StateLeader && !r.leadership.isTransferring {
+	for r.mayPropose && r.state == raft.StateLeader && !r.leadership.isTransferring {
 		var next *proposal
 		hasWindow := r.log.getLastIndex()-r.log.commit < maxUncommittedEntries
 		g.mutex.Lock()
@@ -147,6 +148,7 @@ func (r *replica) submitProposals() {
 			next = g.proposals[0]
 			g.proposals = slices.Delete(g.proposals, 0, 1)
 		}
+		r.mayPropose = len(g.proposals) > 0
 		g.mutex.Unlock()
 		if next == nil {
 			return
@@ -162,6 +164,7 @@ func (r *replica) propose(p *proposal, entry *pb.Entry) {
 		go r.group.failProposals([]*proposal{p}, r.group.newNotLeaderError())
 		return
 	}
+	r.loop.pacer.requestCount += len(p.callbacks)
 	r.host.metrics.entries.Inc()
 	r.host.metrics.commands.Add(float64(len(p.callbacks)))
 	r.proposals = append(r.proposals, p)

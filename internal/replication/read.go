@@ -55,7 +55,7 @@ func (g *Group) ConfirmReadAsync(done func(error)) {
 	case isFull:
 		done(failure.New(failure.Overloaded, "group %d has %d pending reads", g.id, maxPendingReads))
 	case isFirst:
-		g.wakeLoop()
+		g.host.loop.scheduleRound(g.replica, false)
 	}
 }
 
@@ -96,12 +96,18 @@ func (g *Group) releaseReads() {
 
 func (r *replica) submitReads() {
 	if r.read.callbacks == nil {
+		if !r.mayRead {
+			return
+		}
+		r.mayRead = false
 		r.group.mutex.Lock()
 		r.read.callbacks, r.group.reads = r.group.reads, nil
 		r.group.mutex.Unlock()
 		if r.read.callbacks == nil {
 			return
 		}
+		r.loop.pacer.requestCount += len(r.read.callbacks)
+		r.wakeApplier()
 		r.read.sequence++
 		r.read.context = binary.AppendUvarint(binary.LittleEndian.AppendUint64(make([]byte, 0, 16), r.recovery.nonce), r.read.sequence)
 		r.read.startTick, r.read.retryTick = r.loop.tick, 0

@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	maxMessageBytes     = 1 << 20
-	maxInflightMessages = 256
-	maxInflightBytes    = 8 << 20
-	maxApplyingBytes    = 4 << 20
+	maxMessageBytes       = 1 << 20
+	maxInflightMessages   = 256
+	maxInflightBytes      = 8 << 20
+	maxApplyingBytes      = 4 << 20
+	maxDeferredApplyBytes = 256 << 10
 )
 
 // replica is the part of a Group that belongs to the loop.
@@ -43,6 +44,8 @@ type replica struct {
 	// retainIndex is the last entry that every member is known to have.
 	retainIndex      uint64
 	flushRequestTick int64
+	// deferredApplyBytes is what the applier has been given since it was last woken.
+	deferredApplyBytes int64
 	// The sequences name the sync batches of the last record and of the last relocation.
 	lastSyncSequence, relocationSequence uint64
 	// matched is the highest entry that this instance has acknowledged, and the term in which it did.
@@ -53,6 +56,7 @@ type replica struct {
 	// heldAppends wait, in order, for the first one's attachment.
 	heldAppends []*pb.Message
 
+	mayPropose, mayRead       bool
 	isDirty, isStopped        bool
 	isSending, isReadDeferred bool
 }
@@ -228,6 +232,22 @@ func (r *replica) dispatchEntries(m *pb.Message) {
 		hasBacklog: r.dispatchedIndex < r.log.commit,
 	})
 	r.proposals = slices.Delete(r.proposals, 0, count)
+	for _, entry := range m.Entries {
+		r.deferredApplyBytes += computeCacheCost(entry)
+	}
+	isAwaited := r.state == raft.StateLeader || count > 0 || r.loop.tick < r.read.startTick+readerTicks || r.dispatchedIndex < r.log.commit
+	if isAwaited || r.deferredApplyBytes > maxDeferredApplyBytes {
+		r.wakeApplier()
+	}
+}
+
+// wakeApplier is called at least once per tick. A follower that serves no reads
+// applies only then, in larger batches.
+func (r *replica) wakeApplier() {
+	if r.deferredApplyBytes > 0 {
+		r.deferredApplyBytes = 0
+		r.group.applier.wake.notify()
+	}
 }
 
 // stop fails everything that waits for the loop. The applier is stopped separately.

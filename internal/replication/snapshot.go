@@ -81,6 +81,7 @@ func (r *replica) offerSnapshot(to *peer) {
 func (g *Group) callApplier(call func() error) error {
 	result := make(chan error, 1)
 	g.applier.enqueue(applyJob{call: func() { result <- call() }})
+	g.applier.wake.notify()
 	select {
 	case err := <-result:
 		return err

@@ -17,7 +17,6 @@ const (
 	maxQueuedMessageBytes = 32 << 20
 	maxQueuedPingBytes    = 256 << 10
 	maxReusedBufferBytes  = 4 << 20
-	sendTimeout           = 5 * time.Second
 	redialDelay           = 20 * time.Millisecond
 )
 
@@ -96,22 +95,17 @@ func (q *sendQueue) flush() {
 func (h *Host) runSender(node, method string, q *sendQueue) {
 	header := encodePacketHeader(h.options.NodeName)
 	var buffer []byte
-	for {
-		select {
-		case <-h.ctx.Done():
-			return
-		case <-q.wake:
-		}
+	context.AfterFunc(h.ctx, q.wake.notify)
+	for h.ctx.Err() == nil {
+		<-q.wake
 		q.mutex.Lock()
 		buffer, q.writer.Buffer = q.writer.Buffer, buffer[:0]
 		q.mutex.Unlock()
 		if len(buffer) == 0 {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(h.ctx, sendTimeout)
-		err := h.options.Pool.Send(ctx, h.options.ResolveAddress(node), method, header, buffer)
-		cancel()
-		if err != nil {
+		// The pool ends a write to a peer that has stopped answering.
+		if err := h.options.Pool.Send(h.ctx, h.options.ResolveAddress(node), method, header, buffer); err != nil {
 			h.metrics.sendFailures.Inc()
 			time.Sleep(redialDelay)
 		} else {

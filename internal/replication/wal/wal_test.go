@@ -68,7 +68,9 @@ func waitForSync(log *Log) {
 	<-synced
 }
 
-func isEqualRecord(a, b testRecord) bool { return a.position == b.position && bytes.Equal(a.data, b.data) }
+func isEqualRecord(a, b testRecord) bool {
+	return a.position == b.position && bytes.Equal(a.data, b.data)
+}
 
 func TestPowerLossKeepsEverySyncedRecord(t *testing.T) {
 	for seed := range uint64(40) {
