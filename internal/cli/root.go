@@ -90,7 +90,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	}
 	addGroup(groupTry, "Try it:")
 	addGroup(groupCluster, "Run a cluster:",
-		a.newTokenCommand(),
+		a.newClusterCommand(), a.newNodeCommand(), a.newTokenCommand(),
 	)
 	addGroup(groupSplit, "Split the table:",
 		a.newCheckCommand(), a.newStartCommand(), a.newStatusCommand(), a.newWaitCommand(), a.newPauseCommand(true), a.newPauseCommand(false),

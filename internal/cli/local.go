@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tablesplit/tablesplit/internal/localcluster"
+)
+
+func (a *application) newClusterUpCommand() *cobra.Command {
+	var creation creationFlags
+	command := &cobra.Command{
+		Use: "up --dir DIR", Short: "Create or restart a local cluster, and return once it serves", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options, err := creation.resolve(command)
+			if err != nil {
+				return err
+			}
+			cluster, err := localcluster.Up(command.Context(), localcluster.Options{GenerateOptions: options})
+			if err != nil {
+				return err
+			}
+			settings, nodes, url := cluster.Config, cluster.ListNodes(), ""
+			for _, node := range nodes {
+				url = cmp.Or(url, node.HTTPURL)
+			}
+			tokenPath := settings.ResolvePath(settings.Credentials.AdminTokenFile)
+			text := fmt.Sprintf("The cluster serves %s: %d shards, %d nodes, logs in %s.\nexport %s=%s\nHTTP API and status page: %s\nToken: %s",
+				settings.Schema.Table, settings.Shards, len(nodes), cluster.GetLogDirectory(), configVariable, settings.Path, url, tokenPath)
+			return a.printResult(map[string]any{"config": settings.Path, "http_url": url, "token_file": tokenPath, "nodes": nodes}, text)
+		},
+	}
+	creation.register(command)
+	return command
+}
+
+func (a *application) newClusterDownCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use: "down --dir DIR", Short: "Stop a local cluster and keep its data", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return a.printDone(localcluster.Down(command.Context(), directory), "The cluster is stopped. Its data stays in %s.", directory)
+		},
+	}
+	addDirectoryFlag(command, &directory)
+	return command
+}

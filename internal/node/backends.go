@@ -1,0 +1,34 @@
+package node
+
+import (
+	"path/filepath"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/rowstore"
+	"github.com/tablesplit/tablesplit/internal/splitter"
+)
+
+// startBackends connects a splitter to the stores. This is the one function that knows their implementations.
+func (n *node) startBackends() error {
+	if !n.self.HasRole(config.RoleSplitter) {
+		return nil
+	}
+	router := n.controller.Router()
+	shards := make([]change.Store, n.cluster.Shards)
+	for shard := range shards {
+		shards[shard] = rowstore.NewRemote(router, change.LogID(shard), n.schema)
+	}
+	var partitions []change.Sink
+	topology := change.NewTopology(rowstore.NewRemote(router, change.TotalLog, n.schema), shards, partitions)
+	n.startSplitter(topology, splitter.Hooks{})
+	return nil
+}
+
+func (n *node) startSplitter(topology *change.Topology, hooks splitter.Hooks) {
+	service := splitter.New(splitter.Options{
+		Cluster: n.cluster, NodeName: n.self.Name, Schema: n.schema, Topology: topology, Hooks: hooks, Controller: n.controller,
+		SpoolDirectory: filepath.Join(n.directory, "spool"), MemoryBytes: n.getRoleMemory(), Logger: n.logger, Metrics: n.metrics,
+	}, n.server)
+	n.startLoop(service.Run)
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tablesplit/tablesplit/internal/config"
+)
+
+const directoryFormatVersion = 1
+
+// identity is identity.json, which ties a data directory to one node and one table layout.
+type identity struct {
+	FormatVersion int    `json:"format_version"`
+	Node          string `json:"node"`
+	LayoutHash    string `json:"layout_hash"`
+}
+
+// openDirectory locks the data directory, and refuses one that would be misread.
+func (n *node) openDirectory() error {
+	if err := os.MkdirAll(n.directory, 0o700); err != nil {
+		return err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(n.directory, "LOCK"))
+	if err != nil {
+		return fmt.Errorf("data directory %s is in use by another process: %w", n.directory, err)
+	}
+	n.closers = append(n.closers, lock.Close)
+	expected := identity{FormatVersion: directoryFormatVersion, Node: n.self.Name, LayoutHash: n.cluster.HashLayout()}
+	path := filepath.Join(n.directory, "identity.json")
+	data, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		if data, err = json.Marshal(expected); err != nil {
+			return err
+		}
+		return errors.Join(config.WriteFile(path, data, 0o600), config.SyncDirectory(filepath.Dir(n.directory)))
+	}
+	var stored identity
+	if err == nil {
+		err = json.Unmarshal(data, &stored)
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("read %s: %w", path, err)
+	case stored.FormatVersion != expected.FormatVersion:
+		return fmt.Errorf("%s has format version %d, and this release reads version %d", path, stored.FormatVersion, expected.FormatVersion)
+	case stored.Node != expected.Node:
+		return fmt.Errorf("data directory %s belongs to node %s", n.directory, stored.Node)
+	case stored.LayoutHash != expected.LayoutHash:
+		return fmt.Errorf("data directory %s was written with another schema, shards, search_partitions or log_replicated_changes than %s has: restore those settings", n.directory, n.cluster.Path)
+	default:
+		return nil
+	}
+}

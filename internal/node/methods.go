@@ -1,0 +1,24 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/rpc"
+)
+
+// registerNodeMethods registers the methods that every node serves.
+func (n *node) registerNodeMethods() {
+	n.server.Handle(routing.MethodRoutes, rpc.RightRead, func(context.Context, rpc.Request) ([]byte, error) {
+		return json.Marshal(n.controller.Router().Routes())
+	})
+	n.server.Handle(admin.MethodDescribeNode, rpc.RightNode, rpc.ServeJSON(func(context.Context, string, admin.Empty) (admin.NodeDescription, error) {
+		usage, err := vfs.Default.GetDiskUsage(n.directory)
+		return admin.NodeDescription{CoreCount: runtime.NumCPU(), FreeDiskBytes: int64(usage.AvailBytes), LayoutHash: n.cluster.HashLayout()}, err
+	}))
+}

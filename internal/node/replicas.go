@@ -1,0 +1,97 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/controller"
+	"github.com/tablesplit/tablesplit/internal/replication"
+	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/rowstore"
+)
+
+// engines is the storage under a node's replicas. Each is nil on a node without its role.
+type engines struct {
+	rows *rowstore.Engine
+}
+
+// startReplicas opens the node's storage and joins its replication groups.
+func (n *node) startReplicas() error {
+	if !hasRowStore(n.self) && !n.self.HasRole(config.RoleController) {
+		return nil
+	}
+	opened, err := n.openEngines()
+	if err != nil {
+		return err
+	}
+	n.host, err = replication.Open(replication.Options{
+		NodeName: n.self.Name, Directory: filepath.Join(n.directory, "raft"), FS: vfs.Default, Server: n.server, Pool: n.pool,
+		ResolveAddress: n.controller.ResolveAddress, InitialGroups: n.cluster.GetInitialGroups(),
+		OpenStateMachine: func(group *replication.Group) (replication.StateMachine, error) {
+			return n.openStateMachine(opened, group)
+		},
+		OnFatal: n.fail, Logger: n.logger, Metrics: n.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.host.Close)
+	if opened.rows != nil {
+		opened.rows.Register(n.server, n.host)
+	}
+	if n.self.HasRole(config.RoleController) {
+		service := controller.NewService(n.cluster, n.host, n.server, n.logger)
+		n.startLoop(service.Run)
+		n.startLoop(func(ctx context.Context) { service.RunPlacement(ctx, n.pool) })
+	}
+	return nil
+}
+
+func (n *node) openEngines() (opened engines, err error) {
+	if hasRowStore(n.self) {
+		opened.rows, err = rowstore.Open(rowstore.Options{
+			Directory: filepath.Join(n.directory, "rows"), FS: vfs.Default, Schema: n.schema, ShardCount: n.cluster.Shards,
+			MemoryBytes: n.getRoleMemory() / 2, OnFatal: n.fail, LogRetention: n.cluster.LogRetention, LogByteLimit: int64(n.cluster.LogLimit),
+			LogReplicatedChanges: n.cluster.LogReplicatedChanges, Logger: n.logger, Metrics: n.metrics,
+		})
+		if err != nil {
+			return opened, err
+		}
+		n.closers = append(n.closers, opened.rows.Close)
+	}
+	return opened, nil
+}
+
+func (n *node) openStateMachine(opened engines, group *replication.Group) (replication.StateMachine, error) {
+	role := config.GetGroupRole(group.ID())
+	switch {
+	case !n.self.HasRole(role):
+		return nil, fmt.Errorf("node %s has a replica of %s but lacks the role %s", n.self.Name, routing.FormatGroup(group.ID()), role)
+	case role == config.RoleController:
+		return controller.OpenStateMachine(filepath.Join(n.directory, "controller"), func(event admin.Event) {
+			n.logger.Info("audit", "event_time", event.Time, "principal", event.Principal, "action", event.Action, "detail", event.Detail)
+		})
+	default:
+		return opened.rows.OpenStateMachine(group)
+	}
+}
+
+func (n *node) listLedGroups() []uint32 {
+	if n.host == nil {
+		return nil
+	}
+	var groups []uint32
+	for _, group := range n.host.Groups() {
+		if group.IsLeader() {
+			groups = append(groups, group.ID())
+		}
+	}
+	slices.Sort(groups)
+	return groups
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"runtime/pprof"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/config"
+)
+
+const (
+	// profileVariable names a directory that gets a CPU profile, NODE-UNIXTIME.prof, for each profileInterval.
+	profileVariable = "TABLESPLIT_PROFILE_DIRECTORY"
+	profileInterval = 5 * time.Second
+	gcPercent       = 400
+)
+
+// configureRuntime trades the memory budget for fewer collections. GOGC and GOMEMLIMIT take precedence.
+func configureRuntime(cluster *config.Config, self *config.Node) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(getHeapLimit(cluster, self))
+	}
+}
+
+// getHeapLimit leaves room for what the storage engines allocate or map outside the Go heap.
+func getHeapLimit(cluster *config.Config, self *config.Node) int64 {
+	if hasRowStore(self) || self.HasRole(config.RoleSearch) {
+		return int64(cluster.Memory) / 2
+	}
+	return int64(cluster.Memory) * 8 / 10
+}
+
+func hasRowStore(self *config.Node) bool {
+	return self.HasRole(config.RoleSource) || self.HasRole(config.RoleShard)
+}
+
+// getRoleMemory returns the share of the node's budget for one of its row store, index and splitter.
+func (n *node) getRoleMemory() int64 {
+	shareCount := int64(0)
+	for _, hasShare := range []bool{hasRowStore(n.self), n.self.HasRole(config.RoleSearch), n.self.HasRole(config.RoleSplitter)} {
+		if hasShare {
+			shareCount++
+		}
+	}
+	return int64(n.cluster.Memory) / max(1, shareCount)
+}
+
+func (n *node) startProfiler() error {
+	directory := os.Getenv(profileVariable)
+	if directory == "" {
+		return nil
+	}
+	n.startLoop(func(ctx context.Context) {
+		for ctx.Err() == nil {
+			if err := writeProfile(ctx, filepath.Join(directory, fmt.Sprintf("%s-%d.prof", n.self.Name, time.Now().Unix()))); err != nil {
+				n.logger.Warn("the profiler stops", "error", err)
+				return
+			}
+		}
+	})
+	return nil
+}
+
+func writeProfile(ctx context.Context, path string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	if err = pprof.StartCPUProfile(file); err == nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(profileInterval):
+		}
+		pprof.StopCPUProfile()
+	}
+	return errors.Join(err, file.Close())
+}

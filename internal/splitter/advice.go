@@ -1,0 +1,85 @@
+package splitter
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/controller"
+)
+
+func countCutOver(status *admin.Status) int {
+	count := 0
+	for _, shard := range status.Shards {
+		if shard.WriteSide == admin.WriteSideShard {
+			count++
+		}
+	}
+	return count
+}
+
+func derivePhase(status *admin.Status, state *controller.State) admin.Phase {
+	switch cutOverCount := countCutOver(status); {
+	case cutOverCount == len(status.Shards):
+		return admin.PhaseCutOver
+	case cutOverCount > 0:
+		return admin.PhasePartlyCutOver
+	case !state.IsStarted:
+		return admin.PhaseIdle
+	case !status.Copy.IsComplete:
+		return admin.PhaseCopying
+	case !state.IsVerified():
+		return admin.PhaseCopied
+	default:
+		return admin.PhaseReady
+	}
+}
+
+func suggestNextStep(status *admin.Status, state *controller.State) string {
+	isUnreachable := slices.ContainsFunc(status.Sinks, func(sink admin.SinkStatus) bool { return sink.Error != "" })
+	switch {
+	case isUnreachable || len(status.Nodes) == 0:
+		return "Fix the problems first: the runbook has a section for each."
+	case status.Phase == admin.PhaseIdle:
+		return "Run `tablesplit check`, then `tablesplit start`."
+	case !state.IsStarted:
+		return "Run `tablesplit start`: shards take writes, and no stream carries them to the total table."
+	case len(state.Paused) > 0:
+		return "Run `tablesplit resume " + strings.Join(state.Paused, "` and `tablesplit resume ") + "`."
+	case !status.Copy.IsComplete:
+		return "Wait for the copy: `tablesplit wait --until copied`."
+	case state.LastVerify == nil:
+		return "Run `tablesplit verify`."
+	case !state.IsVerified():
+		return "Run `tablesplit verify --repair`."
+	case status.Phase == admin.PhaseCutOver:
+		return "The shards take the writes. `tablesplit rollback` moves them back."
+	case !status.Cutover.IsSafe:
+		return "Wait until a cutover is safe: " + status.Cutover.Reason
+	case status.Phase == admin.PhasePartlyCutOver:
+		return "Run `tablesplit cutover` for the remaining shards, or `tablesplit rollback`."
+	default:
+		return "Run `tablesplit cutover --shards 0` as a canary, or `tablesplit cutover` for all."
+	}
+}
+
+func addCopy(status *admin.Status, o *observation) {
+	progress := &status.Copy
+	progress.Node, progress.IsPaused, progress.RowsPerSecondLimit = o.State.Leases[controller.CoordinatorLease].Node, o.State.IsPaused("copy"), o.State.RowsPerSecondLimit
+	for _, result := range o.reports {
+		if result.Copy != nil && result.Node == progress.Node {
+			progress.Fraction, progress.RowsPerSecond, progress.ETASeconds = result.Copy.Fraction, result.Copy.RowsPerSecond, result.Copy.ETA.Seconds()
+			progress.CopiedRowCount, progress.RecopiedRowCount = result.Copy.RowCount, result.Copy.RecopiedRowCount
+			if result.Copy.LastError != "" {
+				addProblem(status, "the copy: %s", result.Copy.LastError)
+			}
+		}
+	}
+	// A store that does not answer counts as complete only if the coordinator last saw it so.
+	progress.IsComplete = !slices.ContainsFunc(o.stores, func(store storeObservation) bool {
+		return store.state == nil && progress.Fraction < 1 || store.state != nil && !store.state.IsComplete()
+	})
+	if progress.IsComplete {
+		progress.Fraction, progress.ETASeconds = 1, 0
+	}
+}

@@ -1,0 +1,239 @@
+package splitter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/backfill"
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/controller"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/routing"
+)
+
+const (
+	// storeTimeout limits a command's request to a store.
+	storeTimeout = 10 * time.Second
+	pollInterval = 50 * time.Millisecond
+)
+
+// submit commits a command with its audit event, and brings this node's State up to date.
+func (s *Service) submit(ctx context.Context, command controller.Command, principal, action, detail string) error {
+	command.Event = controller.NewEvent(principal, action, detail)
+	if err := s.Controller.Submit(ctx, command); err != nil {
+		return err
+	}
+	_, err := s.Controller.Describe(ctx, 0)
+	return err
+}
+
+// requireStarted returns the controller's current State, or Refused before `start`.
+func (s *Service) requireStarted(ctx context.Context) (*controller.State, error) {
+	description, err := s.Controller.Describe(ctx, 0)
+	if err == nil && !description.State.IsStarted {
+		err = failure.New(failure.Refused, "%s: run `tablesplit start`", reasonNotStarted)
+	}
+	return description.State, err
+}
+
+// requireCoordinator is requireStarted, and redirects the operator's client unless this node coordinates the copy.
+func (s *Service) requireCoordinator(ctx context.Context) (*controller.State, *backfill.Coordinator, error) {
+	state, err := s.requireStarted(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.coordinator == nil {
+		redirect := failure.New(failure.NotLeader, "no splitter that coordinates the copy answers")
+		redirect.Leader = s.Controller.ResolveAddress(state.Leases[controller.CoordinatorLease].Node)
+		return nil, nil, redirect
+	}
+	return state, s.coordinator, nil
+}
+
+// findTargets returns the sinks that an operator's name stands for.
+func (s *Service) findTargets(name string) ([]change.Target, error) {
+	targets := slices.DeleteFunc(slices.Clone(s.Topology.Targets), func(target change.Target) bool {
+		return target.Name != name && (name != "search" || !strings.HasPrefix(target.Name, "search/"))
+	})
+	if len(targets) == 0 {
+		return nil, failure.New(failure.Invalid, "no sink is named %q: the sinks are search, total and shard/0 to shard/%d", name, s.Cluster.Shards-1)
+	}
+	return targets, nil
+}
+
+// forEachTarget runs action on all targets at once, and returns the first error with its target's name.
+func forEachTarget(targets []change.Target, action func(change.Target) error) error {
+	for i, err := range mapParallel(targets, action) {
+		if err != nil {
+			return fmt.Errorf("%s: %w", targets[i].Name, err)
+		}
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
+
+func (s *Service) serveStart(ctx context.Context, principal string, _ admin.Empty) (admin.Empty, error) {
+	if s.Hooks.Prepare != nil {
+		if err := s.Hooks.Prepare(ctx); err != nil {
+			return admin.Empty{}, err
+		}
+	}
+	return admin.Empty{}, s.submit(ctx, controller.Command{SetStarted: new(true)}, principal, "start", "")
+}
+
+func (s *Service) servePause(ctx context.Context, principal string, request admin.PauseRequest) (admin.Empty, error) {
+	if _, err := s.findTargets(request.Target); err != nil && request.Target != "copy" {
+		return admin.Empty{}, err
+	}
+	action := "resume"
+	if request.IsPaused {
+		action = "pause"
+	}
+	if err := s.submit(ctx, controller.Command{Pause: &request}, principal, action, request.Target); err != nil {
+		return admin.Empty{}, err
+	}
+	s.waitForSplitters(ctx, func(*report) bool { return true })
+	return admin.Empty{}, nil
+}
+
+func (s *Service) serveThrottle(ctx context.Context, principal string, rowsPerSecond int64) (admin.Empty, error) {
+	if rowsPerSecond < 0 {
+		return admin.Empty{}, failure.New(failure.Invalid, "the cap is %d rows/s, and must not be negative", rowsPerSecond)
+	}
+	return admin.Empty{}, s.submit(ctx, controller.Command{SetRowLimit: &rowsPerSecond}, principal, "throttle", fmt.Sprintf("%d rows/s", rowsPerSecond))
+}
+
+func (s *Service) serveAudit(ctx context.Context, _ string, _ admin.Empty) ([]admin.Event, error) {
+	description, err := s.Controller.Describe(ctx, math.MaxInt32)
+	return description.Events, err
+}
+
+func (s *Service) serveRebuild(ctx context.Context, principal, name string) (admin.Empty, error) {
+	targets, err := s.findTargets(name)
+	if err != nil {
+		return admin.Empty{}, err
+	}
+	_, coordinator, err := s.requireCoordinator(ctx)
+	if err != nil {
+		return admin.Empty{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	defer coordinator.Refresh(ctx)
+	if err := forEachTarget(targets, func(target change.Target) error {
+		state, err := target.Sink.GetState(ctx)
+		if err == nil && !slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool { return !state.Owns(&shard) }) {
+			return failure.New(failure.Refused, "it is the write side, so there is nothing to refill it from")
+		}
+		return err
+	}); err != nil {
+		return admin.Empty{}, err
+	}
+	if err := s.submit(ctx, controller.Command{StartGeneration: true}, principal, "rebuild", name); err != nil {
+		return admin.Empty{}, err
+	}
+	return admin.Empty{}, forEachTarget(targets, func(target change.Target) error {
+		// The total table is the rollback path and may own some shards, so it is corrected rather than emptied.
+		return target.Sink.Reset(ctx, &change.Reset{Discard: target.Log != change.TotalLog})
+	})
+}
+
+func (s *Service) serveAbort(ctx context.Context, principal string, _ admin.Empty) (admin.Empty, error) {
+	if err := s.requireTotalOwnsAll(ctx); err != nil {
+		return admin.Empty{}, err
+	}
+	if err := s.submit(ctx, controller.Command{SetStarted: new(false), StartGeneration: true}, principal, "abort", ""); err != nil {
+		return admin.Empty{}, err
+	}
+	s.waitForSplitters(ctx, func(report *report) bool { return len(report.Readers) == 0 && report.Copy == nil })
+	err := forEachTarget(s.Topology.Targets, func(target change.Target) error {
+		if target.Log == change.TotalLog {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		return target.Sink.Reset(ctx, &change.Reset{Discard: true})
+	})
+	if failure.Is(err, failure.Refused) {
+		// A cutover was already under way, and a shard that it moved needs its reverse stream.
+		restart := controller.Command{SetStarted: new(true)}
+		return admin.Empty{}, errors.Join(err, s.submit(context.WithoutCancel(ctx), restart, principal, "start", "a handoff overtook the abort"))
+	}
+	if err == nil {
+		err = s.releaseLogs(ctx)
+	}
+	if err == nil && s.Hooks.CleanUp != nil {
+		err = s.Hooks.CleanUp(ctx)
+	}
+	return admin.Empty{}, err
+}
+
+func (s *Service) requireTotalOwnsAll(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	state, err := s.Topology.Total.GetState(ctx)
+	if err != nil {
+		return err
+	}
+	var moved []int
+	for i := range state.Shards {
+		if shard := &state.Shards[i]; !state.Owns(shard) || shard.Fence != 0 {
+			moved = append(moved, shard.Shard)
+		}
+	}
+	if len(moved) > 0 {
+		return failure.New(failure.Refused, "the total table is not the write side of %s: run `tablesplit rollback` first", admin.DescribeShards(moved))
+	}
+	return nil
+}
+
+func (s *Service) releaseLogs(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return forEachTarget(s.Topology.Targets, func(target change.Target) error {
+		if target.Log == change.NoLog {
+			return nil
+		}
+		return s.Topology.GetStore(target.Log).ReleaseLog(ctx)
+	})
+}
+
+func (s *Service) serveDrain(ctx context.Context, principal string, request admin.DrainRequest) (admin.Empty, error) {
+	description, err := s.Controller.Describe(ctx, 0)
+	if err != nil {
+		return admin.Empty{}, err
+	}
+	_, hasReported := description.State.Nodes[request.Node]
+	if _, err := s.Cluster.FindNode(request.Node); err != nil && !hasReported {
+		return admin.Empty{}, failure.New(failure.Invalid, "no node is named %q", request.Node)
+	}
+	action := "undrain"
+	if request.IsDraining {
+		action = "drain"
+	}
+	if request.Remove {
+		action = "remove node"
+		for group, members := range description.State.ListGroups(s.Cluster) {
+			if slices.Contains(members, request.Node) {
+				return admin.Empty{}, failure.New(failure.Refused, "node %s still has a replica of %s: drain it first", request.Node, routing.FormatGroup(group))
+			}
+		}
+	}
+	return admin.Empty{}, s.submit(ctx, controller.Command{Drain: &request}, principal, action, request.Node)
+}

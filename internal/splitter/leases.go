@@ -1,0 +1,119 @@
+package splitter
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/backfill"
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/controller"
+	"github.com/tablesplit/tablesplit/internal/handoff"
+	"github.com/tablesplit/tablesplit/internal/stream"
+)
+
+const (
+	// resolverJob runs on every splitter, without a lease.
+	resolverJob = "resolver"
+	// minShardReaderBytes is the least memory and spool that a shard's reader gets.
+	minShardReaderBytes = 1 << 20
+)
+
+// job is work that runs while the node holds a lease in one term.
+type job struct {
+	term uint64
+	run  func(ctx context.Context)
+	stop context.CancelFunc
+}
+
+// Run keeps the node's jobs equal to its leases until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	running := map[string]job{}
+	for {
+		state, changed := s.Controller.GetState()
+		assigned := s.listJobs(state)
+		for name, current := range running {
+			if next, isAssigned := assigned[name]; !isAssigned || next.term != current.term {
+				current.stop()
+				delete(running, name)
+			}
+		}
+		for name, next := range assigned {
+			if _, isRunning := running[name]; !isRunning {
+				jobContext, stop := context.WithCancel(ctx)
+				next.stop = stop
+				running[name] = next
+				goroutines.Go(func() { next.run(jobContext) })
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+func (s *Service) listJobs(state *controller.State) map[string]job {
+	if !state.IsStarted {
+		return nil
+	}
+	jobs := map[string]job{resolverJob: {run: func(ctx context.Context) { handoff.RunResolver(ctx, s.Topology) }}}
+	if lease := state.Leases[controller.CoordinatorLease]; lease.Node == s.NodeName {
+		jobs[controller.CoordinatorLease] = job{term: lease.Term, run: s.runCoordinator}
+	}
+	for log := change.TotalLog; int(log) < s.Cluster.Shards; log++ {
+		name := controller.GetReaderLease(log)
+		if lease := state.Leases[name]; lease.Node == s.NodeName {
+			jobs[name] = job{term: lease.Term, run: func(ctx context.Context) { s.runReader(ctx, log, lease.Term) }}
+		}
+	}
+	return jobs
+}
+
+func (s *Service) runReader(ctx context.Context, log change.LogID, term uint64) {
+	memoryBytes, spoolBytes := s.MemoryBytes/16, int64(s.Cluster.SpoolLimit)
+	if log != change.TotalLog {
+		shardCount := int64(s.Cluster.Shards)
+		memoryBytes, spoolBytes = max(2*memoryBytes/shardCount, minShardReaderBytes), max(spoolBytes/shardCount, minShardReaderBytes)
+	}
+	reader := stream.NewReader(stream.Options{
+		Topology: s.Topology, Log: log, Term: term, SpoolDirectory: s.SpoolDirectory, MemoryBytes: memoryBytes, SpoolBytes: spoolBytes,
+		IsPaused: func(target string) bool { return s.getState().IsPaused(target) },
+		Logger:   s.Logger, Metrics: s.Metrics,
+	})
+	s.mutex.Lock()
+	s.readers[log] = reader
+	s.mutex.Unlock()
+	if err := reader.Run(ctx); ctx.Err() == nil {
+		s.Logger.Warn("the reader stopped", "log", log.String(), "term", term, "error", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.readers[log] == reader {
+		delete(s.readers, log)
+	}
+}
+
+func (s *Service) runCoordinator(ctx context.Context) {
+	coordinator := backfill.NewCoordinator(backfill.Options{
+		Topology: s.Topology, Execute: s.tasks.executeCopy, GetParallelism: s.tasks.getParallelism,
+		IsPaused:    func(name string) bool { return s.getState().IsPaused(name) },
+		GetRowLimit: func() int { return int(s.getState().RowsPerSecondLimit) },
+		GetLag:      func() time.Duration { return s.measureLag(ctx) },
+		Logger:      s.Logger,
+	})
+	s.mutex.Lock()
+	s.coordinator = coordinator
+	s.mutex.Unlock()
+	if err := coordinator.Run(ctx); ctx.Err() == nil {
+		s.Logger.Error("the copy stopped", "error", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.coordinator == coordinator {
+		s.coordinator = nil
+	}
+}

@@ -1,0 +1,246 @@
+package splitter
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/controller"
+	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/stream"
+)
+
+const (
+	// statusTimeout limits the wait for any one party. Status reports those that do not answer.
+	statusTimeout    = 1500 * time.Millisecond
+	statusEventCount = 20
+	hotShardKeyCount = 10
+	// lagLimit is the promised maximum lag.
+	lagLimit = 5 * time.Second
+)
+
+// observation is what the cluster's parties answered at about one moment.
+type observation struct {
+	controller.Description
+	controllerErr error
+	reports       []*report
+	// stores is in the order of Topology.Targets.
+	stores []storeObservation
+}
+
+type storeObservation struct {
+	target change.Target
+	// state is nil if err is set.
+	state      *change.State
+	statistics change.Statistics
+	err        error
+}
+
+func (s *Service) observe(ctx context.Context) *observation {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	o := &observation{}
+	var group sync.WaitGroup
+	group.Go(func() {
+		if o.Description, o.controllerErr = s.Controller.Describe(ctx, statusEventCount); o.controllerErr != nil {
+			o.State = s.getState()
+		}
+	})
+	group.Go(func() { o.reports = s.collectReports(ctx) })
+	o.stores = mapParallel(s.Topology.Targets, func(target change.Target) storeObservation {
+		store := storeObservation{target: target}
+		if store.statistics, store.err = target.Sink.GetStatistics(ctx); store.err == nil {
+			store.state, store.err = target.Sink.GetState(ctx)
+		}
+		return store
+	})
+	group.Wait()
+	return o
+}
+
+func (s *Service) serveStatus(ctx context.Context, _ string, _ admin.Empty) (*admin.Status, error) {
+	return s.buildStatus(ctx), nil
+}
+
+func (s *Service) buildStatus(ctx context.Context) *admin.Status {
+	o := s.observe(ctx)
+	status := &admin.Status{
+		Time: time.Now().UTC(), Table: s.Cluster.Schema.Table, LastVerify: o.State.LastVerify, Events: o.Events, Problems: []string{},
+	}
+	s.addNodes(status, o)
+	s.addShards(status, o)
+	addSinks(status, o)
+	addLogs(status, o)
+	addCopy(status, o)
+	status.Phase = derivePhase(status, o.State)
+	status.Cutover, status.Rollback = s.assessHandoff(ctx, o, status, true), s.assessHandoff(ctx, o, status, false)
+	status.NextStep = suggestNextStep(status, o.State)
+	return status
+}
+
+func addProblem(status *admin.Status, format string, args ...any) {
+	status.Problems = append(status.Problems, fmt.Sprintf(format, args...))
+}
+
+func (s *Service) addNodes(status *admin.Status, o *observation) {
+	if o.controllerErr != nil {
+		addProblem(status, "the controller does not answer, so commands will fail; writes and streams continue: %v", o.controllerErr)
+		return
+	}
+	replicaCounts := map[string]int{}
+	for _, members := range o.State.ListGroups(s.Cluster) {
+		for _, member := range members {
+			replicaCounts[member]++
+		}
+	}
+	for _, record := range o.State.ListNodes(s.Cluster) {
+		health := o.Health[record.Name]
+		node := admin.NodeStatus{
+			Name: record.Name, Roles: record.ListRoleNames(), Address: record.Address,
+			IsAlive: health.IsAlive(), IsDraining: record.IsDraining, ReplicaCount: replicaCounts[record.Name],
+		}
+		if node.IsAlive {
+			for _, group := range health.Leads {
+				node.Leads = append(node.Leads, routing.FormatGroup(group))
+			}
+		} else {
+			addProblem(status, "node %s is down: last heard %s ago", node.Name, health.Silence.Round(time.Second))
+		}
+		status.Nodes = append(status.Nodes, node)
+	}
+}
+
+// addShards takes each shard's ownership from whichever of its two sides knows the higher epoch.
+func (s *Service) addShards(status *admin.Status, o *observation) {
+	status.Shards = make([]admin.ShardStatus, s.Cluster.Shards)
+	for i := range status.Shards {
+		status.Shards[i] = admin.ShardStatus{Shard: i, WriteSide: admin.WriteSideUnknown}
+	}
+	for _, store := range o.stores {
+		if store.err != nil || store.target.Log == change.NoLog {
+			continue
+		}
+		for i := range store.state.Shards {
+			known := &store.state.Shards[i]
+			shard := &status.Shards[known.Shard]
+			if known.Epoch > shard.Epoch || known.Epoch == shard.Epoch && store.state.Owns(known) {
+				shard.Epoch, shard.IsFenced, shard.WriteSide = known.Epoch, known.Fence != 0, admin.WriteSideShard
+				if change.OwnerLog(known.Shard, known.Epoch) == change.TotalLog {
+					shard.WriteSide = admin.WriteSideTotal
+				}
+			}
+		}
+	}
+}
+
+func addSinks(status *admin.Status, o *observation) {
+	for _, store := range o.stores {
+		sink := admin.SinkStatus{Name: store.target.Name, IsPaused: o.State.IsPaused(store.target.Name), Statistics: store.statistics}
+		if store.err != nil {
+			sink.Error = store.err.Error()
+			addProblem(status, "%s is unreachable: %v", sink.Name, store.err)
+		} else {
+			sink.IsComplete = store.state.IsComplete()
+			status.EchoedChangeCount += store.state.EchoedChangeCount
+		}
+		status.WritesPerSecond += store.statistics.WritesPerSecond
+		status.Sinks = append(status.Sinks, sink)
+	}
+	// A shard key is written on one side, so each store's shares only need rescaling to the whole.
+	for i := range status.Sinks {
+		statistics := &status.Sinks[i].Statistics
+		for _, key := range statistics.HotShardKeys {
+			if statistics.WritesPerSecond > 0 {
+				key.Share *= statistics.WritesPerSecond / status.WritesPerSecond
+				status.HotShardKeys = append(status.HotShardKeys, key)
+			}
+		}
+		statistics.HotShardKeys = nil
+	}
+	slices.SortFunc(status.HotShardKeys, func(a, b change.HotShardKey) int { return cmp.Compare(b.Share, a.Share) })
+	status.HotShardKeys = status.HotShardKeys[:min(len(status.HotShardKeys), hotShardKeyCount)]
+}
+
+// addLogs adds each log with its current reader, and the lags that the reader measures.
+func addLogs(status *admin.Status, o *observation) {
+	readers, sinkIndexes := map[change.LogID]*stream.Status{}, map[string]int{}
+	for _, result := range o.reports {
+		for i, reader := range result.Readers {
+			if o.State.Leases[controller.GetReaderLease(reader.Log)].Term == reader.Term {
+				readers[reader.Log] = &result.Readers[i]
+			}
+		}
+	}
+	for i, sink := range status.Sinks {
+		sinkIndexes[sink.Name] = i
+	}
+	status.IsStreaming = o.State.IsStarted
+	for _, store := range o.stores {
+		id := store.target.Log
+		if id == change.NoLog {
+			continue
+		}
+		log := admin.LogStatus{Name: id.String(), ReaderNode: o.State.Leases[controller.GetReaderLease(id)].Node}
+		if store.state != nil {
+			log.Head = store.state.Head
+		}
+		if reader := readers[id]; reader != nil {
+			log.SpoolBytes = reader.SpoolBytes
+			log.RetentionMarginSeconds = estimateRetentionMargin(&store, addReaderLags(status, o, reader, sinkIndexes))
+		} else if o.State.IsStarted {
+			status.IsStreaming = false
+			addProblem(status, "the log of %s has no running reader", id)
+		}
+		status.Logs = append(status.Logs, log)
+	}
+	for _, sink := range status.Sinks {
+		if status.MaxLagSeconds = max(status.MaxLagSeconds, sink.LagSeconds); sink.LagSeconds > lagLimit.Seconds() {
+			addProblem(status, "%s lags by %.0f s", sink.Name, sink.LagSeconds)
+		}
+	}
+}
+
+// addReaderLags returns the lowest cursor of the reader's sinks.
+func addReaderLags(status *admin.Status, o *observation, reader *stream.Status, sinkIndexes map[string]int) uint64 {
+	if reader.LastError != "" {
+		addProblem(status, "the reader of %s: %s", reader.Log, reader.LastError)
+	}
+	lowest := reader.Head
+	for _, progress := range reader.Sinks {
+		index := sinkIndexes[progress.Name]
+		sink := &status.Sinks[index]
+		sink.LagSeconds = max(sink.LagSeconds, progress.Lag.Seconds())
+		sink.RejoinCount += int(progress.RejoinCount)
+		if progress.LastError != "" && sink.Error == "" {
+			sink.Error = progress.LastError
+			addProblem(status, "the stream from %s to %s: %s", reader.Log, sink.Name, progress.LastError)
+		}
+		if status.IsStreaming = status.IsStreaming && progress.IsConnected; progress.IsConnected {
+			lowest = min(lowest, progress.Cursor)
+		}
+		shards := o.stores[index].target.Shards
+		if reader.Log != change.TotalLog {
+			shards = []int{int(reader.Log)}
+		}
+		for _, shard := range shards {
+			status.Shards[shard].LagSeconds = max(status.Shards[shard].LagSeconds, progress.Lag.Seconds())
+		}
+	}
+	return lowest
+}
+
+// estimateRetentionMargin assumes that the log's records are of about one size.
+func estimateRetentionMargin(store *storeObservation, lowestCursor uint64) *float64 {
+	statistics := &store.statistics
+	if store.state == nil || statistics.LogBytesPerSecond <= 0 || statistics.LogByteLimit <= 0 {
+		return nil
+	}
+	head := float64(store.state.Head)
+	heldShare := max(0, head-float64(lowestCursor)) / max(1, head-float64(statistics.LogStart))
+	return new(max(0, float64(statistics.LogByteLimit)-heldShare*float64(statistics.LogBytes)) / statistics.LogBytesPerSecond)
+}

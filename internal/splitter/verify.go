@@ -1,0 +1,67 @@
+package splitter
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/controller"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/verify"
+)
+
+func (s *Service) serveVerify(ctx context.Context, request rpc.Request, send func([]byte) error) ([]byte, error) {
+	return rpc.ServeJSON(func(ctx context.Context, principal string, request admin.VerifyRequest) (admin.VerifyResult, error) {
+		return s.runVerify(ctx, principal, request, func(progress verify.Progress) {
+			if item, err := json.Marshal(admin.VerifyProgress{Fraction: progress.Fraction, RowCount: progress.RowCount}); err == nil {
+				// A failed send means that the caller is gone, which also ends ctx.
+				_ = send(item)
+			}
+		})
+	})(ctx, request)
+}
+
+func (s *Service) runVerify(ctx context.Context, principal string, request admin.VerifyRequest, onProgress func(verify.Progress)) (admin.VerifyResult, error) {
+	state, coordinator, err := s.requireCoordinator(ctx)
+	if err != nil {
+		return admin.VerifyResult{}, err
+	}
+	if err := refusePaused(state, s.Topology.Targets); err != nil {
+		return admin.VerifyResult{}, err
+	}
+	report, err := verify.Run(ctx, verify.Options{
+		Topology: s.Topology, Repair: request.Repair, Execute: s.tasks.executeVerify, Pacer: coordinator.GetPacer(), OnProgress: onProgress,
+	})
+	if err != nil && ctx.Err() == nil {
+		// verify.Run has retried already, so the client must not.
+		return admin.VerifyResult{}, failure.New(failure.Refused, "verify could not read every copy: %v", err)
+	}
+	if err != nil {
+		return admin.VerifyResult{}, err
+	}
+	result := admin.VerifyResult{Differences: []admin.Difference{}, VerifySummary: admin.VerifySummary{
+		Time: time.Now().UTC(), HasPassed: report.HasPassed(), RowCount: report.RowCount,
+		DifferenceCount: report.DifferenceCount, RepairedCount: report.RepairedCount, Seconds: report.Duration.Seconds(),
+	}}
+	for _, difference := range report.Differences {
+		result.Differences = append(result.Differences, admin.Difference{
+			Key: s.Schema.FormatKey(difference.Key), Target: difference.Target, Replica: difference.Replica, Kind: string(difference.Kind),
+		})
+	}
+	record := controller.Command{RecordVerify: &controller.VerifyRecord{Generation: state.Generation, Summary: result.VerifySummary}}
+	detail := fmt.Sprintf("%d rows, %d differences, %d repaired", result.RowCount, result.DifferenceCount, result.RepairedCount)
+	return result, s.submit(ctx, record, principal, "verify", detail)
+}
+
+func refusePaused(state *controller.State, targets []change.Target) error {
+	for _, target := range targets {
+		if state.IsPaused(target.Name) {
+			return failure.New(failure.Refused, "%s is paused: resume it first", target.Name)
+		}
+	}
+	return nil
+}
