@@ -45,7 +45,7 @@ type Patch struct {
 	Snapshots []Snapshot
 	// Rows has a tombstone with the version Snapshot.Low for each key that the owner lacks.
 	Rows []Row
-	// Completed is marked as copied for every shard in Snapshots. Their Low must then be
+	// Completed is marked as copied for every stale shard in Snapshots. Their Low must then be
 	// no higher than that of the comparison that found the differences.
 	Completed []KeyRange
 }

@@ -58,7 +58,9 @@ func (r *Record) Encode(out *wire.Writer) {
 // Decode implements wire.Message.
 func (r *Record) Decode(in *wire.Reader) {
 	r.Position = in.Uvarint()
-	r.Kind = RecordKind(in.Byte())
+	if r.Kind = RecordKind(in.Byte()); r.Kind < RecordPut || r.Kind > RecordAbort {
+		in.Fail()
+	}
 	r.Origin = decodeLogID(in)
 	r.Shard = decodeShard(in)
 	r.Version.Decode(in)

@@ -85,8 +85,11 @@ func (s *State) ApplyPatch(patch *Patch, accept func(row *Row, replaces func(sto
 		}
 	}
 	for _, shard := range shards {
-		for _, completed := range patch.Completed {
-			shard.Copied = shard.Copied.Add(completed)
+		// If the shard is no longer stale, a Reset may have discarded the rows that the comparison saw.
+		if shard.Stale {
+			for _, completed := range patch.Completed {
+				shard.Copied = shard.Copied.Add(completed)
+			}
 		}
 		shard.HasRows = true
 		shard.Stale = shard.Stale && !shard.Copied.Covers(KeyRange{})

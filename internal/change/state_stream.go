@@ -80,7 +80,11 @@ func (s *State) ApplyJoin(join *Join) (BatchResult, error) {
 		if cursor.Position != join.Previous || cursor.Position >= join.Position {
 			return BatchResult{Cursor: cursor.Position}, nil
 		}
-	} else {
+	}
+	if err := s.checkReleases(join); err != nil {
+		return BatchResult{}, err
+	}
+	if !isJoined {
 		s.Cursors = slices.Insert(s.Cursors, i, Cursor{})
 	}
 	s.Cursors[i] = Cursor{Log: join.Log, Position: join.Position, ReaderTerm: join.ReaderTerm}
@@ -90,6 +94,18 @@ func (s *State) ApplyJoin(join *Join) (BatchResult, error) {
 		}
 	}
 	return BatchResult{Cursor: join.Position}, nil
+}
+
+// checkReleases refuses to open a shard whose fence the store does not have. The store has then lost its data.
+func (s *State) checkReleases(join *Join) error {
+	for _, owner := range join.Owners {
+		shard := s.FindShard(owner.Shard)
+		if shard != nil && OwnerLog(owner.Shard, owner.Epoch) == s.Self && owner.Epoch > shard.Epoch && (shard.Fence == 0 || owner.Epoch != shard.Epoch+1) {
+			return failure.New(failure.Halted, "log %s released shard %d to %s for epoch %d, but that store is in epoch %d and lacks the fence: restore its data",
+				join.Log, owner.Shard, s.Self, owner.Epoch, shard.Epoch)
+		}
+	}
+	return nil
 }
 
 func (s *State) joinShard(shard *ShardState, owner Ownership, log LogID) {
@@ -133,7 +149,10 @@ func (s *State) ApplyReset(reset *Reset) error {
 		}
 	}
 	for i := range s.Shards {
-		if shard := &s.Shards[i]; !s.Owns(shard) {
+		// A shard that chunks are still filling stays as it is. If it became stale without a higher floor,
+		// a delayed Patch could complete a range that was compared before the rows were discarded.
+		shard := &s.Shards[i]
+		if isFilling := !shard.Stale && !shard.Copied.Covers(KeyRange{}); !s.Owns(shard) && (reset.Discard || !isFilling) {
 			shard.HasRows = shard.HasRows && !reset.Discard
 			s.invalidate(shard)
 		}
