@@ -18,6 +18,7 @@ const (
 
 	// stragglerTimeout is how long a proposal waits for the other followers once a majority has the file.
 	stragglerTimeout = 250 * time.Millisecond
+	maxOffersPerPeer = 128
 )
 
 // ProposeAttachment is Propose for a command with a file, which each replica
@@ -85,13 +86,15 @@ func (g *Group) distributeAttachment(ctx context.Context, reference attachment, 
 	g.mutex.Lock()
 	followers, neededCount := slices.Clone(g.followers), g.voterCount/2
 	g.mutex.Unlock()
-	followers = slices.DeleteFunc(followers, func(p *peer) bool { return !p.isLive() })
+	followers = slices.DeleteFunc(followers, func(p *peer) bool { return !p.isLive() || p.offerCount.Load() >= maxOffersPerPeer })
 	body := wire.Writer{}
 	body.String(h.options.NodeName)
 	reference.Encode(&body)
 	results := make(chan error, len(followers))
 	for _, follower := range followers {
+		follower.offerCount.Add(1)
 		go func() {
+			defer follower.offerCount.Add(-1)
 			ctx, cancel := watchPeer(g.ctx, follower)
 			defer cancel()
 			_, err := h.options.Pool.Call(ctx, h.options.ResolveAddress(follower.name), g.id, methodOfferAttachment, body.Buffer)

@@ -197,14 +197,22 @@ func (s *attachmentStore) writeFile(reference attachment, produce func(write fun
 	return produceErr, errors.Join(fileErr, file.Close())
 }
 
-// readFile passes the contents to consume and then checks them. A mismatch stops the host.
+// readFile passes the contents to consume and then checks them. A file that is damaged, rather than deleted, stops the host.
 func (s *attachmentStore) readFile(reference attachment, consume func([]byte) error) error {
+	consumeErr, fileErr := s.scanFile(reference, consume)
+	if fileErr != nil && s.isSynced(reference) {
+		s.host.fail(fileErr)
+	}
+	return errors.Join(consumeErr, fileErr)
+}
+
+func (s *attachmentStore) scanFile(reference attachment, consume func([]byte) error) (consumeErr, fileErr error) {
 	path := s.formatPath(reference)
 	file, err := s.host.options.FS.Open(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer func() { _ = file.Close() }()
+	defer file.Close()
 	chunk := chunkPool.Get().(*[chunkBytes]byte)
 	defer chunkPool.Put(chunk)
 	var digest attachmentDigest
@@ -213,19 +221,15 @@ func (s *attachmentStore) readFile(reference attachment, consume func([]byte) er
 		if count > 0 {
 			digest.update(chunk[:count])
 			if err := consume(chunk[:count]); err != nil {
-				return err
+				return err, nil
 			}
 		}
 		if errors.Is(err, io.EOF) {
-			break
+			return nil, digest.check(reference, path)
 		} else if err != nil {
-			return fmt.Errorf("read %s: %w", path, err)
+			return nil, fmt.Errorf("read %s: %w", path, err)
 		}
 	}
-	if err = digest.check(reference, path); err != nil {
-		s.host.fail(err)
-	}
-	return err
 }
 
 // getVerifiedPath returns the path of a file that a log entry refers to.

@@ -40,9 +40,13 @@ func startNullCluster(b *testing.B, groupCount int) (*replicationtest.Cluster, [
 	for i := range groups {
 		groups[i] = uint32(i + 1)
 	}
+	var machines sync.Map // survives a restart, as a disk would
 	c := replicationtest.Start(b, replicationtest.Options{
-		Groups:           groups,
-		OpenStateMachine: func(*testNode, *replication.Group) (replication.StateMachine, error) { return &nullMachine{}, nil },
+		Groups: groups,
+		OpenStateMachine: func(node *testNode, group *replication.Group) (replication.StateMachine, error) {
+			machine, _ := machines.LoadOrStore(fmt.Sprint(node.Name, "/", group.ID()), &nullMachine{})
+			return machine.(*nullMachine), nil
+		},
 	})
 	c.WaitUntilHealthy()
 	leaders := make([]*replication.Group, groupCount)
@@ -133,13 +137,30 @@ func BenchmarkIdle(b *testing.B) {
 	}
 }
 
-// BenchmarkFailover reports the time from a leader's isolation until another node acknowledges a write.
+// BenchmarkFailover reports the time from a leader's failure until all its groups have acknowledged a write elsewhere.
 func BenchmarkFailover(b *testing.B) {
+	for name, fail := range map[string]func(c *replicationtest.Cluster){
+		"stop":    func(c *replicationtest.Cluster) { c.Nodes[0].Stop() },
+		"isolate": func(c *replicationtest.Cluster) { c.Isolate(c.Nodes[0]) },
+		"cut-outgoing": func(c *replicationtest.Cluster) {
+			c.Cut(c.Nodes[0], c.Nodes[1])
+			c.Cut(c.Nodes[0], c.Nodes[2])
+		},
+		"cut-incoming": func(c *replicationtest.Cluster) {
+			c.Cut(c.Nodes[1], c.Nodes[0])
+			c.Cut(c.Nodes[2], c.Nodes[0])
+		},
+	} {
+		b.Run(name, func(b *testing.B) { measureFailover(b, fail) })
+	}
+}
+
+func measureFailover(b *testing.B, fail func(*replicationtest.Cluster)) {
 	c, _ := startNullCluster(b, 64)
 	var total, longest time.Duration
 	for b.Loop() {
 		start := time.Now()
-		c.Isolate(c.Nodes[0])
+		fail(c)
 		for group := range uint32(64) {
 			c.WaitUntil("a write succeeds", func() bool {
 				return slices.ContainsFunc(c.Nodes[1:], func(node *testNode) bool {
@@ -149,7 +170,9 @@ func BenchmarkFailover(b *testing.B) {
 			})
 		}
 		total, longest = total+time.Since(start), max(longest, time.Since(start))
-		c.Heal()
+		if c.Heal(); c.Nodes[0].Host() == nil {
+			c.Nodes[0].Start()
+		}
 		c.WaitUntilHealthy()
 	}
 	b.ReportMetric(total.Seconds()*1000/float64(b.N), "mean-ms")

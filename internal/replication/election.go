@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// disconnectedTicks replaces electionTicks for a leader that also refuses connections, as after a crash.
+	disconnectedTicks = 3
 	// campaignStaggerTicks separates the first campaigns of the voters, in order of preference.
 	campaignStaggerTicks = 2
 	// candidacyTimeout is how long a vote counts in a group of more than three voters; see recovery.go.
@@ -30,7 +32,8 @@ func (r *replica) handleTick() {
 	case r.state == raft.StateLeader:
 		r.tickLeader()
 	case r.leader != nil:
-		if r.loop.tick-r.election.leaderContactTick >= electionTicks {
+		silentTicks := r.loop.tick - r.election.leaderContactTick
+		if silentTicks >= electionTicks || silentTicks >= disconnectedTicks && r.leader.pings.isFailing.Load() {
 			r.forgetLeader()
 		}
 	default:
@@ -124,7 +127,10 @@ func (r *replica) handleRoleChange(state raft.StateType, leaderID uint64) {
 
 // sendReports adds this group to the pings of its members.
 func (r *replica) sendReports() {
-	own := report{group: r.id, term: r.log.term, isTrusted: r.recovery.isTrusted, index: r.group.applier.appliedIndex.Load()}
+	own := report{
+		group: r.id, term: r.log.term, index: r.group.applier.appliedIndex.Load(),
+		isEligible: r.recovery.isTrusted && !r.host.isDraining.Load(),
+	}
 	switch {
 	case r.raft == nil:
 		own.role = roleIsolated
@@ -147,7 +153,7 @@ func (r *replica) sendReports() {
 func (r *replica) handleReport(sender *peer, p report) {
 	if member := r.findMember(sender); member != nil && r.state == raft.StateLeader {
 		member.isFollowing = p.role == roleFollower && p.term == r.log.term
-		member.isTrusted, member.appliedIndex = p.isTrusted, p.index
+		member.isEligible, member.appliedIndex = p.isEligible, p.index
 		if member.isFollowing {
 			member.contactTick = r.loop.tick
 		}

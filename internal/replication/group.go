@@ -28,6 +28,7 @@ type Group struct {
 
 	isLeader     atomic.Bool
 	isLogFull    atomic.Bool
+	isRestoring  atomic.Bool
 	pendingBytes atomic.Int64
 
 	mutex      sync.Mutex

@@ -33,10 +33,11 @@ type remoteMember struct {
 	readTick        int64
 	unansweredBeats int
 	caughtUpTicks   int
-	match           uint64
-	appliedIndex    uint64
+	// heldIndex is match or the index of a snapshot in transit. probeIndex is Raft's estimate of it.
+	match, heldIndex, probeIndex uint64
+	appliedIndex                 uint64
 
-	isFollowing, isTrusted bool
+	isFollowing, isEligible, hasAdvanced bool
 	// isStalled admits one empty append, with which Raft detects lost messages.
 	isStalled           bool
 	isReceivingSnapshot bool
@@ -100,7 +101,8 @@ func (r *replica) admitEmptyAppend(to *peer) bool {
 }
 
 func (r *replica) tickLeader() {
-	needsBeat := r.updateProgress()
+	r.readProgress()
+	needsBeat := r.assessMembers()
 	activeCount := 1
 	for _, member := range r.others {
 		if !member.Learner && r.isActive(member) {
@@ -126,12 +128,17 @@ func (r *replica) isActive(member *remoteMember) bool {
 	return r.loop.tick-member.contactTick < electionTicks && member.unansweredBeats < maxUnansweredBeats
 }
 
-// updateProgress reads Raft's progress, and reports whether a member needs a Raft heartbeat.
-func (r *replica) updateProgress() (needsBeat bool) {
-	lead := &r.leadership
-	recentCommit := &lead.recentCommits[r.loop.tick%lagWindowTicks]
-	lastIndex, ownMatch, bestMatch := r.log.getLastIndex(), uint64(0), uint64(0)
-	r.retainIndex, lead.liveRetainIndex = r.log.commit, math.MaxUint64
+// readProgress copies Raft's progress, which cannot change while every member has the whole log.
+func (r *replica) readProgress() {
+	lead, lastIndex := &r.leadership, r.log.getLastIndex()
+	isSettled := lead.ownMatch == lastIndex
+	for _, member := range r.others {
+		member.hasAdvanced, isSettled = false, isSettled && member.match == lastIndex
+	}
+	if isSettled {
+		return
+	}
+	var ownMatch, bestMatch uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		member := r.findMember(r.loop.peers[id])
 		if member == nil {
@@ -139,37 +146,46 @@ func (r *replica) updateProgress() (needsBeat bool) {
 			return
 		}
 		bestMatch = max(bestMatch, progress.Match)
-		r.retainIndex = min(r.retainIndex, max(progress.Match, progress.PendingSnapshot))
-		isBehind := progress.Match < lastIndex || member.appliedIndex < r.log.commit
-		hasAdvanced := progress.Match > member.match
-		member.match = progress.Match
+		member.hasAdvanced, member.match = progress.Match > member.match, progress.Match
+		member.heldIndex = max(progress.Match, progress.PendingSnapshot)
+		member.probeIndex = member.heldIndex
+		if progress.State == tracker.StateProbe {
+			member.probeIndex = progress.Next - 1
+		} else if progress.State == tracker.StateReplicate && !member.peer.isLive() {
+			r.raft.ReportUnreachable(id)
+		}
+	})
+	if lead.stalledTicks++; ownMatch != lead.ownMatch || ownMatch >= bestMatch {
+		lead.ownMatch, lead.stalledTicks = ownMatch, 0
+	}
+}
+
+// assessMembers updates the retention and each member's lag, and reports whether one needs a Raft heartbeat.
+func (r *replica) assessMembers() (needsBeat bool) {
+	lead := &r.leadership
+	recentCommit := &lead.recentCommits[r.loop.tick%lagWindowTicks]
+	r.retainIndex, lead.liveRetainIndex = r.log.commit, math.MaxUint64
+	for _, member := range r.others {
+		r.retainIndex = min(r.retainIndex, member.heldIndex)
 		member.isFollowing = member.isFollowing && r.isActive(member)
 		if member.peer.isLive() {
-			needed := max(progress.Match, progress.PendingSnapshot)
-			if progress.State == tracker.StateProbe {
-				needed = progress.Next - 1
-			}
-			lead.liveRetainIndex = min(lead.liveRetainIndex, needed)
-			if !member.isFollowing || isBehind && !hasAdvanced {
+			lead.liveRetainIndex = min(lead.liveRetainIndex, member.probeIndex)
+			isBehind := member.match < r.log.getLastIndex() || member.appliedIndex < r.log.commit
+			if !member.isFollowing || isBehind && !member.hasAdvanced {
 				needsBeat, member.isStalled = true, true
 				member.unansweredBeats++
 			}
-		} else if progress.State == tracker.StateReplicate {
-			r.raft.ReportUnreachable(id)
 		} else if r.loop.tick%electionTicks == 0 {
 			// A node that shares no group with this one sends no pings until a heartbeat creates its replica.
 			needsBeat = true
 		}
-		if member.isFollowing && member.isTrusted && min(member.appliedIndex, member.match) >= *recentCommit {
+		if member.isFollowing && member.isEligible && min(member.appliedIndex, member.match) >= *recentCommit {
 			member.caughtUpTicks++
 		} else {
 			member.caughtUpTicks = 0
 		}
-	})
-	*recentCommit = max(r.log.commit, lead.firstIndex)
-	if lead.stalledTicks++; ownMatch != lead.ownMatch || ownMatch >= bestMatch {
-		lead.ownMatch, lead.stalledTicks = ownMatch, 0
 	}
+	*recentCommit = max(r.log.commit, lead.firstIndex)
 	return needsBeat
 }
 
@@ -197,8 +213,8 @@ func (r *replica) transferToSuccessor() bool {
 	}
 	var successor *remoteMember
 	for _, member := range slices.Backward(r.others) {
-		isEligible := !member.Learner && member.isFollowing && member.isTrusted
-		if isEligible && (successor == nil || member.caughtUpTicks > 0 || successor.caughtUpTicks == 0 && member.match >= successor.match) {
+		canLead := !member.Learner && member.isFollowing && member.isEligible
+		if canLead && (successor == nil || member.caughtUpTicks > 0 || successor.caughtUpTicks == 0 && member.match >= successor.match) {
 			successor = member
 		}
 	}

@@ -125,10 +125,11 @@ const (
 
 // report is one group's part of a ping. It stands in for a Raft heartbeat or its response.
 type report struct {
-	group     uint32
-	role      role
-	isTrusted bool
-	term      uint64
+	group uint32
+	role  role
+	// isEligible means that the sender can take over the leadership.
+	isEligible bool
+	term       uint64
 	// index is the lowest match index of all members for roleLeader, and otherwise the applied index.
 	index uint64
 }
@@ -136,13 +137,13 @@ type report struct {
 func (p report) encode(w *wire.Writer) {
 	w.Uvarint(uint64(p.group))
 	w.Byte(byte(p.role))
-	w.Bool(p.isTrusted)
+	w.Bool(p.isEligible)
 	w.Uvarint(p.term)
 	w.Uvarint(p.index)
 }
 
 func decodeReport(r *wire.Reader) report {
-	return report{group: readUint32(r), role: role(r.Bounded(uint64(roleFollower))), isTrusted: r.Bool(), term: r.Uvarint(), index: r.Uvarint()}
+	return report{group: readUint32(r), role: role(r.Bounded(uint64(roleFollower))), isEligible: r.Bool(), term: r.Uvarint(), index: r.Uvarint()}
 }
 
 type packet struct {

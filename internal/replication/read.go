@@ -149,6 +149,8 @@ func (r *replica) tickReads() {
 	case readCount == 0:
 	case r.leader == nil && r.state != raft.StateLeader:
 		r.failReads(g.newNotLeaderError())
+	case r.state != raft.StateLeader && (!r.recovery.isTrusted || g.isRestoring.Load()):
+		r.failReads(failure.New(failure.Unavailable, "the replica of group %d on node %s is catching up", r.id, r.host.options.NodeName))
 	case r.loop.tick-oldestTick > readTimeoutTicks:
 		r.failReads(failure.New(failure.Unavailable, "the replica of group %d on node %s has not caught up within %v",
 			r.id, r.host.options.NodeName, readTimeoutTicks*tickInterval))

@@ -75,7 +75,7 @@ func (r *replica) tickRecovery() {
 	}
 	request := message{kind: kindProbe, probe: r.buildProbe(r.recovery.nonce)}
 	targets := map[*peer]bool{r.recovery.contact: true}
-	for _, candidate := range r.listMemberships(r.collectReplies()) {
+	for _, candidate := range listMemberships(r.collectReplies()) {
 		for _, member := range candidate.members {
 			if member.Node != r.host.options.NodeName {
 				targets[r.loop.getPeer(member.Node)] = true
@@ -96,7 +96,7 @@ func (r *replica) handleProbeReply(sender *peer, reply *probe) {
 	}
 	reply.isAfterVoteExpiry = time.Since(r.recovery.startTime) > 2*candidacyTimeout
 	r.recovery.replies[sender.name] = reply
-	if r.isRemovedBy(r.listMemberships(r.collectReplies())[0]) {
+	if r.isRemovedBy(listMemberships(r.collectReplies())[0]) {
 		r.loop.destroyReplica(r, "it was removed from the group")
 	} else if !r.recovery.isTrusted {
 		r.evaluateReplies()
@@ -127,7 +127,7 @@ func (r *replica) collectReplies() map[string]*probe {
 }
 
 // listMemberships returns the newest committed membership, and then every later one that may be committed.
-func (r *replica) listMemberships(replies map[string]*probe) []membership {
+func listMemberships(replies map[string]*probe) []membership {
 	list := []membership{{}}
 	for _, reply := range replies {
 		if reply.committed.index > list[0].index {
@@ -150,7 +150,7 @@ func (r *replica) listMemberships(replies map[string]*probe) []membership {
 // that this replica has forgotten, so the replica first waits for it to expire.
 func (r *replica) listMissingVoters(replies map[string]*probe) []string {
 	var missing []string
-	for _, candidate := range r.listMemberships(replies) {
+	for _, candidate := range listMemberships(replies) {
 		var silent []string
 		trustedCount := 0
 		for _, member := range candidate.members {
@@ -173,22 +173,43 @@ func (r *replica) listMissingVoters(replies map[string]*probe) []string {
 // replies replace the bound, as they would after another restart.
 func (r *replica) evaluateReplies() {
 	replies := r.collectReplies()
-	if len(r.listMemberships(replies)[0].members) == 0 || len(r.listMissingVoters(replies)) > 0 {
+	memberships := listMemberships(replies)
+	if len(memberships[0].members) == 0 || len(r.listMissingVoters(replies)) > 0 {
 		return
 	}
-	r.recovery.bound = entryID{}
-	term := r.log.getLastID().term
-	for _, reply := range replies {
-		term = max(term, reply.term)
-		if r.recovery.bound.isBefore(reply.last) {
-			r.recovery.bound = reply.last
-		}
-	}
+	r.recovery.bound = computeBound(replies, memberships)
 	if r.raft == nil {
-		r.log.term, r.log.vote = term, r.host.id
+		for _, reply := range replies {
+			r.log.term = max(r.log.term, reply.term)
+		}
+		r.log.vote = r.host.id
+		// The most complete log has every committed entry. Its replica must know
+		// of its own promotion, or it could not campaign and nobody else could win.
+		if newest := memberships[0]; !r.log.getLastID().isBefore(r.recovery.bound) && r.log.getMembership(newest.index).index == newest.index {
+			r.log.commit = max(r.log.commit, newest.index)
+		}
 		r.startRaft()
 	}
 	r.checkLogBound()
+}
+
+// computeBound returns the last entry of the most complete log among the voters.
+//
+// A learner cannot campaign, so a bound from its log could never be reached.
+// One whose promotion may be committed counts only if it joins an even number
+// of voters: otherwise every quorum with it contains a quorum without it.
+func computeBound(replies map[string]*probe, memberships []membership) (bound entryID) {
+	if memberships[0].countVoters()%2 == 1 {
+		memberships = memberships[:1]
+	}
+	for _, candidate := range memberships {
+		for _, member := range candidate.members {
+			if reply := replies[member.Node]; reply != nil && !member.Learner && bound.isBefore(reply.last) {
+				bound = reply.last
+			}
+		}
+	}
+	return bound
 }
 
 func (r *replica) checkLogBound() {
@@ -208,7 +229,7 @@ func (r *replica) forceNewHistory() error {
 		return failure.New(failure.Refused, "the log of group %d on node %s ends at %d, before its applied index %d", r.id, self, last.index, applied)
 	}
 	next := membership{members: []Member{{Node: self}}}
-	for _, member := range r.listMemberships(r.collectReplies())[0].members {
+	for _, member := range listMemberships(r.collectReplies())[0].members {
 		if member.Node != self {
 			next.members = append(next.members, Member{Node: member.Node, Learner: true})
 		}

@@ -202,6 +202,8 @@ func (g *Group) restoreSnapshot(ctx context.Context, leader *peer, header *snaps
 		return nil
 	}
 	start := time.Now()
+	g.isRestoring.Store(true)
+	defer g.isRestoring.Store(false)
 	if err := g.machine.Restore(reader, header.id.index); err != nil {
 		select {
 		case <-streamEnded:

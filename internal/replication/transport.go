@@ -28,6 +28,8 @@ type peer struct {
 	pings    *sendQueue
 	// silentTicks counts the ticks since the last packet from the peer.
 	silentTicks atomic.Int64
+	// offerCount counts the attachments that the peer is fetching from this node.
+	offerCount atomic.Int64
 }
 
 func (p *peer) isLive() bool { return p.silentTicks.Load() < electionTicks }
@@ -36,6 +38,8 @@ func (p *peer) isLive() bool { return p.silentTicks.Load() < electionTicks }
 type sendQueue struct {
 	limit int
 	wake  signal
+	// isFailing is true if the last send failed.
+	isFailing atomic.Bool
 
 	mutex  sync.Mutex
 	writer wire.Writer
@@ -105,7 +109,8 @@ func (h *Host) runSender(node, method string, q *sendQueue) {
 			continue
 		}
 		// The pool ends a write to a peer that has stopped answering.
-		if err := h.options.Pool.Send(h.ctx, h.options.ResolveAddress(node), method, header, buffer); err != nil {
+		err := h.options.Pool.Send(h.ctx, h.options.ResolveAddress(node), method, header, buffer)
+		if q.isFailing.Store(err != nil); err != nil {
 			h.metrics.sendFailures.Inc()
 			time.Sleep(redialDelay)
 		} else {
