@@ -19,7 +19,7 @@ const (
 	minRedirectDelay       = time.Millisecond
 	maxRedirectDelay       = 20 * time.Millisecond
 	// probeDelay is how long the cached side may fail before the other side is asked whether it owns the shard.
-	probeDelay   = 500 * time.Millisecond
+	probeDelay   = 300 * time.Millisecond
 	probeTimeout = time.Second
 )
 
@@ -52,19 +52,16 @@ func (c *Client) callOwner(ctx context.Context, shard int, key []byte, method st
 	owner := &c.owners[shard]
 	for redirectCount, delay := 0, minRedirectDelay; ; redirectCount++ {
 		reply.isOnShard = owner.isOnShard.Load()
-		var firstFailure time.Time
+		started := time.Now()
 		var isUnknown bool
 		group := selectGroup(shard, reply.isOnShard)
 		isUnknown, err = c.router.Retry(ctx, group, func(address string) (err error) {
 			if owner.isOnShard.Load() != reply.isOnShard {
 				return errOwnerChanged
 			}
-			if reply.body, err = c.router.Pool().Call(ctx, address, group, method, body); failure.IsTransient(err) {
-				if firstFailure.IsZero() {
-					firstFailure = time.Now()
-				} else if time.Since(firstFailure) > probeDelay {
-					c.startProbe(shard, key, !reply.isOnShard)
-				}
+			reply.body, err = c.router.Pool().Call(ctx, address, group, method, body)
+			if failure.IsTransient(err) && !failure.Is(err, failure.Overloaded) && time.Since(started) > probeDelay {
+				c.startProbe(shard, key, !reply.isOnShard)
 			}
 			return err
 		})

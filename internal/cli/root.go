@@ -97,7 +97,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newThrottleCommand(), a.newVerifyCommand(), a.newHandoffCommand(true), a.newHandoffCommand(false), a.newRebuildCommand(),
 		a.newAbortCommand(), a.newAuditCommand(),
 	)
-	addGroup(groupData, "Move rows:")
+	addGroup(groupData, "Move rows:", a.newImportCommand(), a.newExportCommand())
 	return root
 }
 

@@ -40,7 +40,8 @@ const (
 )
 
 var (
-	errInvalidUTF8 = errors.New("the text is not valid UTF-8")
+	// ErrInvalidUTF8 is the error for a string or json cell that is not UTF-8.
+	ErrInvalidUTF8 = errors.New("the text is not valid UTF-8")
 	errYearRange   = errors.New("the year is outside 1 to 9999")
 )
 
@@ -136,7 +137,7 @@ func (t Type) ValidateCell(cell []byte) error {
 	switch t {
 	case String:
 		if !utf8.Valid(cell) {
-			return errInvalidUTF8
+			return ErrInvalidUTF8
 		}
 	case Timestamp:
 		if second := DecodeInt64(cell); second < minUnixSecond || second > maxUnixSecond {
@@ -159,7 +160,7 @@ func (t Type) ValidateCell(cell []byte) error {
 		}
 	case Decimal:
 		if !isCanonicalDecimal(cell) {
-			return fmt.Errorf("%s is not a canonical decimal", quoteExcerpt(cell))
+			return fmt.Errorf("%s is not a canonical decimal", QuoteExcerpt(cell))
 		}
 	case JSON:
 		return ValidateJSON(cell, MaxJSONDepth)
@@ -202,8 +203,8 @@ func ensureNonNil(dst []byte) []byte {
 	return dst
 }
 
-// quoteExcerpt quotes the start of user input for an error message.
-func quoteExcerpt(text []byte) string {
+// QuoteExcerpt quotes the start of user input for an error message.
+func QuoteExcerpt(text []byte) string {
 	const maxExcerptBytes = 64
 	if len(text) > maxExcerptBytes {
 		return fmt.Sprintf("%q...", string(text[:maxExcerptBytes]))

@@ -78,10 +78,10 @@ func parseDecimal(dst, text []byte) ([]byte, error) {
 		isValid = isValid && err == nil && (rest[0] == 'e' || rest[0] == 'E')
 	}
 	if !isValid {
-		return dst, fmt.Errorf("%s is not a decimal such as -12.50", quoteExcerpt(text))
+		return dst, fmt.Errorf("%s is not a decimal such as -12.50", QuoteExcerpt(text))
 	}
 	if exponent < -maxDecimalExponent || exponent > maxDecimalExponent {
-		return dst, fmt.Errorf("the exponent of %s is outside -%d to %[2]d", quoteExcerpt(text), maxDecimalExponent)
+		return dst, fmt.Errorf("the exponent of %s is outside -%d to %[2]d", QuoteExcerpt(text), maxDecimalExponent)
 	}
 
 	point := len(integer) + exponent

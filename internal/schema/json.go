@@ -51,7 +51,7 @@ func (t Type) ParseJSON(dst, value []byte) ([]byte, error) {
 			return t.ParseText(dst, value)
 		}
 	}
-	return dst, fmt.Errorf("JSON value %s does not fit type %s", quoteExcerpt(value), t)
+	return dst, fmt.Errorf("JSON value %s does not fit type %s", QuoteExcerpt(value), t)
 }
 
 // findWrappedJSON returns the string literal of {"$json":"TEXT"}.
@@ -120,7 +120,7 @@ func (b *RowBuilder) SetJSONObject(object []byte) error {
 	return VisitJSONMembers(object, func(name, value []byte) error {
 		index, exists := b.schema.indexByName[string(name)]
 		if !exists {
-			return fmt.Errorf("table %q has no column %s", b.schema.definition.Table, quoteExcerpt(name))
+			return fmt.Errorf("table %q has no column %s", b.schema.definition.Table, QuoteExcerpt(name))
 		}
 		if b.isSet[index] {
 			return b.schema.newColumnError(index, errDuplicateColumn)

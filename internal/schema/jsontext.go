@@ -19,11 +19,11 @@ const MaxJSONDepth = 256
 
 // ValidateJSON checks that text is one UTF-8 JSON value nested at most maxDepth levels.
 func ValidateJSON(text []byte, maxDepth int) error {
-	if _, depth := skipJSONValue(text, skipJSONSpace(text, 0)); depth > maxDepth {
+	if _, depth := SkipJSONValue(text, skipJSONSpace(text, 0)); depth > maxDepth {
 		return fmt.Errorf("the JSON is nested %d levels deep; the limit is %d", depth, maxDepth)
 	}
 	if !utf8.Valid(text) {
-		return errInvalidUTF8
+		return ErrInvalidUTF8
 	}
 	if json.Valid(text) {
 		return nil
@@ -64,9 +64,9 @@ func skipJSONString(text []byte, offset int) int {
 	}
 }
 
-// skipJSONValue returns the offset after the value that starts at offset, and
+// SkipJSONValue returns the offset after the value that starts at offset, and
 // the value's nesting depth. It terminates on any input.
-func skipJSONValue(text []byte, offset int) (end, maxDepth int) {
+func SkipJSONValue(text []byte, offset int) (end, maxDepth int) {
 	for depth := 0; offset < len(text); {
 		switch character := text[offset]; {
 		case character == '"':
@@ -92,7 +92,7 @@ func skipJSONValue(text []byte, offset int) (end, maxDepth int) {
 func VisitJSONMembers(object []byte, visit func(name, value []byte) error) error {
 	offset := skipJSONSpace(object, 0)
 	if object[offset] != '{' {
-		return fmt.Errorf("%s is not a JSON object", quoteExcerpt(object))
+		return fmt.Errorf("%s is not a JSON object", QuoteExcerpt(object))
 	}
 	for offset = skipJSONSpace(object, offset+1); object[offset] == '"'; {
 		nameEnd := skipJSONString(object, offset)
@@ -104,7 +104,7 @@ func VisitJSONMembers(object []byte, visit func(name, value []byte) error) error
 			}
 		}
 		valueStart := skipJSONSpace(object, skipJSONSpace(object, nameEnd)+1)
-		valueEnd, _ := skipJSONValue(object, valueStart)
+		valueEnd, _ := SkipJSONValue(object, valueStart)
 		if err := visit(name, object[valueStart:valueEnd]); err != nil {
 			return err
 		}
@@ -120,7 +120,7 @@ var unescapedCharacters = [256]byte{'"': '"', '\\': '\\', '/': '/', 'b': '\b', '
 // UnquoteJSON appends the text of a JSON string literal. It refuses an unpaired surrogate.
 func UnquoteJSON(dst, literal []byte) ([]byte, error) {
 	if len(literal) < 2 || literal[0] != '"' || literal[len(literal)-1] != '"' {
-		return dst, fmt.Errorf("%s is not a JSON string", quoteExcerpt(literal))
+		return dst, fmt.Errorf("%s is not a JSON string", QuoteExcerpt(literal))
 	}
 	for rest := literal[1 : len(literal)-1]; ; {
 		index := bytes.IndexByte(rest, '\\')
@@ -140,7 +140,7 @@ func UnquoteJSON(dst, literal []byte) ([]byte, error) {
 			}
 		}
 		if codePoint < 0 {
-			return dst, fmt.Errorf("%s starts with an invalid escape sequence", quoteExcerpt(rest))
+			return dst, fmt.Errorf("%s starts with an invalid escape sequence", QuoteExcerpt(rest))
 		}
 		dst, rest = utf8.AppendRune(dst, codePoint), rest[length:]
 	}

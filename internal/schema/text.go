@@ -19,15 +19,15 @@ func (t Type) ParseText(dst, text []byte) ([]byte, error) {
 	case Int64:
 		value, err := strconv.ParseInt(string(text), 10, 64)
 		if errors.Is(err, strconv.ErrRange) {
-			return dst, fmt.Errorf("%s is outside the range of int64", quoteExcerpt(text))
+			return dst, fmt.Errorf("%s is outside the range of int64", QuoteExcerpt(text))
 		} else if err != nil {
-			return dst, fmt.Errorf("%s is not an integer", quoteExcerpt(text))
+			return dst, fmt.Errorf("%s is not an integer", QuoteExcerpt(text))
 		}
 		return AppendInt64(dst, value), nil
 	case Float64:
 		value, err := strconv.ParseFloat(string(text), 64)
 		if err != nil || bytes.ContainsAny(text, "_xX") {
-			return dst, fmt.Errorf("%s is not a number in the range of float64", quoteExcerpt(text))
+			return dst, fmt.Errorf("%s is not a number in the range of float64", QuoteExcerpt(text))
 		}
 		return AppendFloat64(dst, value), nil
 	case Decimal:
@@ -35,7 +35,7 @@ func (t Type) ParseText(dst, text []byte) ([]byte, error) {
 	case Bool:
 		isTrue := matchesAny(text, "true", "t", "1", "yes", "y", "on")
 		if !isTrue && !matchesAny(text, "false", "f", "0", "no", "n", "off") {
-			return dst, fmt.Errorf("%s is not true or false", quoteExcerpt(text))
+			return dst, fmt.Errorf("%s is not true or false", QuoteExcerpt(text))
 		}
 		return AppendBool(dst, isTrue), nil
 	case UUID:
@@ -49,7 +49,7 @@ func (t Type) ParseText(dst, text []byte) ([]byte, error) {
 	case Date:
 		value, err := time.Parse(time.DateOnly, string(text))
 		if err != nil {
-			return dst, fmt.Errorf("%s is not a date such as 2024-03-31", quoteExcerpt(text))
+			return dst, fmt.Errorf("%s is not a date such as 2024-03-31", QuoteExcerpt(text))
 		}
 		return t.validateSuffix(AppendDate(dst, value), len(dst))
 	case Bytes:
@@ -91,7 +91,7 @@ func parseUUID(dst, text []byte) ([]byte, error) {
 			return result, nil
 		}
 	}
-	return dst, fmt.Errorf("%s is not a UUID of 32 hexadecimal digits", quoteExcerpt(text))
+	return dst, fmt.Errorf("%s is not a UUID of 32 hexadecimal digits", QuoteExcerpt(text))
 }
 
 // parseBytes accepts base64, or hexadecimal after `\x`.
@@ -102,7 +102,7 @@ func parseBytes(dst, text []byte) (result []byte, err error) {
 		result, err = base64.StdEncoding.AppendDecode(dst, text)
 	}
 	if err != nil {
-		return dst, fmt.Errorf(`%s is neither padded base64 nor \x followed by hexadecimal digits`, quoteExcerpt(text))
+		return dst, fmt.Errorf(`%s is neither padded base64 nor \x followed by hexadecimal digits`, QuoteExcerpt(text))
 	}
 	return ensureNonNil(result), nil
 }
@@ -118,7 +118,7 @@ func parseTimestamp(text []byte) (time.Time, error) {
 	if point := bytes.IndexAny(text, ".,"); point >= 0 {
 		fraction := text[point+1:]
 		if count := countDigits(fraction); count > 9 && !isAllZeros(fraction[9:count]) {
-			return time.Time{}, fmt.Errorf("%s is more precise than a nanosecond", quoteExcerpt(text))
+			return time.Time{}, fmt.Errorf("%s is more precise than a nanosecond", QuoteExcerpt(text))
 		}
 	}
 	var value time.Time
@@ -134,7 +134,7 @@ func parseTimestamp(text []byte) (time.Time, error) {
 			return value, nil
 		}
 	}
-	return time.Time{}, fmt.Errorf("%s is not a timestamp such as 2024-03-31T14:05:00Z", quoteExcerpt(text))
+	return time.Time{}, fmt.Errorf("%s is not a timestamp such as 2024-03-31T14:05:00Z", QuoteExcerpt(text))
 }
 
 // AppendText appends the text form of a non-NULL cell.
@@ -178,3 +178,6 @@ func appendFloatText(dst []byte, value float64) []byte {
 		return strconv.AppendFloat(dst, value, 'e', -1, 64)
 	}
 }
+
+// AppendHexText appends the alternative text form of a bytes cell: `\x` and hexadecimal digits.
+func AppendHexText(dst, cell []byte) []byte { return hex.AppendEncode(append(dst, `\x`...), cell) }

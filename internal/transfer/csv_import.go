@@ -1,0 +1,129 @@
+package transfer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/tablesplit/tablesplit/internal/schema"
+)
+
+// csvNull is how MySQL and PostgreSQL's text format write NULL.
+const csvNull = `\N`
+
+// csvFormat is a CSV dialect, and the mapping from its fields to the table's columns.
+type csvFormat struct {
+	separator byte
+	header    []byte
+	names     []string
+	// columns has the column index of each field, or -1.
+	columns    []int
+	matchCount int
+	// requiredCount is the number of fields through the last one that has a column.
+	requiredCount int
+	// isPadded means that the header has spaces after its separators, so spaces around fields are layout.
+	isPadded bool
+}
+
+func (f *csvFormat) measureRecord(data []byte, isFinal bool) int {
+	return measureCSVRecord(data, f.separator, isFinal)
+}
+
+func (f *csvFormat) parseRecord(p *rowParser, record []byte) (bool, error) {
+	p.fields = splitCSVRecord(p.fields[:0], record, f.separator, maxFieldCount)
+	if f.holdsNoRow(p, record) {
+		return false, nil
+	}
+	for position, field := range p.fields {
+		if err := f.checkField(p, position, field); err != nil {
+			return true, &RowError{Column: strconv.Itoa(position + 1), Err: err}
+		}
+	}
+	if len(p.fields) < f.requiredCount {
+		return true, &RowError{Column: f.names[len(p.fields)], Err: fmt.Errorf("the row ends after %d fields, and the header has %d", len(p.fields), len(f.names))}
+	}
+	for position, index := range f.columns[:f.requiredCount] {
+		if index < 0 {
+			continue
+		}
+		if err := f.setField(p, index, p.fields[position]); err != nil {
+			return true, err
+		}
+	}
+	return true, nil
+}
+
+// holdsNoRow recognizes an empty row, a closing code fence, and the repeated header of concatenated files.
+func (f *csvFormat) holdsNoRow(p *rowParser, record []byte) bool {
+	hasTextKey := !slices.ContainsFunc(p.schema.KeyColumns(), func(index int) bool { return !isTextual(p.schema.Columns()[index].Type) })
+	hasValue := slices.ContainsFunc(p.fields, func(field csvField) bool {
+		return field.err != nil || (field.isQuoted && hasTextKey) || len(bytes.TrimSpace(field.text)) > 0
+	})
+	if !hasValue || len(f.names) == 1 {
+		return !hasValue
+	}
+	trimmed := bytes.TrimSpace(record)
+	if bytes.Equal(bytes.TrimPrefix(trimmed, []byte("\ufeff")), f.header) {
+		p.notes.add(p.line, "skipped a repetition of the %s", "header")
+		return true
+	}
+	return isCodeFence(trimmed)
+}
+
+// isTextual reports whether the empty string is a value of the type.
+func isTextual(columnType schema.Type) bool {
+	return columnType == schema.String || columnType == schema.Bytes
+}
+
+// checkField finds a malformed field, and a value that has no header.
+func (f *csvFormat) checkField(p *rowParser, position int, field csvField) error {
+	if field.err != nil {
+		return field.err
+	}
+	if (position < len(f.names) && f.names[position] != "") || len(bytes.TrimSpace(field.text)) == 0 {
+		return nil
+	}
+	// An unnamed first column is the row index that pandas and R write.
+	if position < f.requiredCount || (position < len(f.names) && p.options.IgnoreUnknownColumns) {
+		p.notes.add(p.line, "ignored field %s, which has no name in the header", strconv.Itoa(position+1))
+		return nil
+	}
+	return errors.New("the value " + schema.QuoteExcerpt(field.text) + " has no name in the header; quote any field that contains the separator")
+}
+
+func (f *csvFormat) setField(p *rowParser, index int, field csvField) error {
+	column, text := &p.schema.Columns()[index], field.text
+	if field.isQuoted && bytes.IndexByte(text, '"') >= 0 {
+		p.text = field.appendText(p.text[:0])
+		text = p.text
+	}
+	trimmed := bytes.TrimSpace(text)
+	if !field.isQuoted && (f.isPadded || p.options.TrimSpaces) {
+		text = trimmed
+	}
+	isNull := !field.isQuoted && (len(text) == 0 || string(text) == csvNull || string(text) == p.options.NullText)
+	switch {
+	case isNull || (len(trimmed) == 0 && !isTextual(column.Type)):
+		p.builder.SetCell(index, nil)
+		return nil
+	case column.Type == schema.JSON:
+		return p.builder.SetText(index, text)
+	case column.Type != schema.String:
+		if !field.isQuoted && column.Type != schema.Bytes && bytes.EqualFold(trimmed, []byte("null")) {
+			p.builder.SetCell(index, nil)
+			return nil
+		}
+		return p.setSpelledValue(index, trimmed)
+	case !field.isQuoted && len(trimmed) != len(text):
+		p.notes.add(p.line, "kept the spaces around text in column %q; --trim-spaces removes them", column.Name)
+	case !field.isQuoted && string(text) == "NULL":
+		p.notes.add(p.line, "kept NULL as text in column %q; pass --null NULL if it means no value", column.Name)
+	}
+	if !p.options.RawText && len(text) > 0 && text[0] == formulaGuard && needsFormulaGuard(text) {
+		p.notes.add(p.line, "removed the apostrophe that guards a formula in column %q; --raw-text keeps it", column.Name)
+		text = text[1:]
+	}
+	return p.builder.SetText(index, text)
+}
