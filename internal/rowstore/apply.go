@@ -150,9 +150,10 @@ func (t *table) putRow(row *change.Row, previous *workingRow) {
 
 // countOutcome adjusts the row count for a write's outcome.
 func (t *table) countOutcome(outcome change.Outcome) {
-	if outcome == change.OutcomeCreated {
+	switch outcome {
+	case change.OutcomeCreated:
 		t.rowCount++
-	} else if outcome == change.OutcomeDeleted {
+	case change.OutcomeDeleted:
 		t.rowCount--
 	}
 }

@@ -76,12 +76,25 @@ func (w *chunkWriter) finishTable() (err error) {
 	return err
 }
 
-func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
+// encodeRequest returns the body of methodChunk.
+func (w *chunkWriter) encodeRequest(chunk *change.Chunk) ([]byte, error) {
 	if err := w.finishTable(); err != nil {
-		return failure.New(failure.Invalid, "finish the chunk's sstable: %v", err)
+		return nil, failure.New(failure.Invalid, "finish the chunk's sstable: %v", err)
 	}
 	if w.command.rowCount > 0 && (!chunk.Range.Contains(w.firstKey) || !chunk.Range.Contains(w.lastKey[basePrefixBytes:])) {
-		return failure.New(failure.Invalid, "the chunk has rows outside its range")
+		return nil, failure.New(failure.Invalid, "the chunk has rows outside its range")
+	}
+	w.command.Chunk = *chunk
+	out := wire.Writer{Buffer: append(w.buffer.data[:w.tableBytes], byte(commandChunk))}
+	w.command.Encode(&out)
+	w.buffer.data = binary.BigEndian.AppendUint32(out.Buffer, uint32(len(out.Buffer)-w.tableBytes))
+	return w.buffer.data, nil
+}
+
+func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
+	request, err := w.encodeRequest(chunk)
+	if err != nil {
+		return err
 	}
 	if _, err := w.remote.WaitState(ctx, change.ListTargets(chunk.Snapshots)); err != nil {
 		return err
@@ -89,11 +102,7 @@ func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
 	if generation := w.remote.generation.Load(); generation != w.command.generation {
 		return newGenerationError(w.command.generation, generation)
 	}
-	w.command.Chunk = *chunk
-	out := wire.Writer{Buffer: append(w.buffer.data[:w.tableBytes], byte(commandChunk))}
-	w.command.Encode(&out)
-	w.buffer.data = binary.BigEndian.AppendUint32(out.Buffer, uint32(len(out.Buffer)-w.tableBytes))
-	_, err := w.remote.router.Call(ctx, w.remote.group, methodChunk, w.buffer.data)
+	_, err = w.remote.router.Call(ctx, w.remote.group, methodChunk, request)
 	return err
 }
 

@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/internal/rowstore/fsutil"
 )
 
 // The shares of Options.MemoryBytes. Up to memtableCount memtables of the live layer exist at once.
@@ -155,10 +157,16 @@ type layerFS struct {
 }
 
 func (fs *layerFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	var err error
 	if category == flushCategory {
-		if err := fs.beforeFlush(); err != nil {
-			return nil, err
-		}
+		err = fs.beforeFlush()
+	} else if strings.HasPrefix(fs.PathBase(name), "marker.") {
+		// Pebble syncs the directory only after it has created both a manifest and the marker that names it,
+		// so a power loss could keep the marker alone.
+		err = fsutil.SyncDirectory(fs.FS, fs.directory)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return fs.FS.Create(name, category)
 }

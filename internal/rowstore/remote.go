@@ -29,8 +29,8 @@ func NewRemote(router *routing.Router, log change.LogID, rowSchema *schema.Schem
 
 // propose commits a command, and decodes its result into result unless that is nil.
 func (r *remote) propose(ctx context.Context, kind commandKind, message, result wire.Message) error {
-	out := pageBufferPool.Get().(*wire.Writer)
-	defer pageBufferPool.Put(out)
+	out := bufferPool.Get().(*wire.Writer)
+	defer bufferPool.Put(out)
 	out.Buffer = append(out.Buffer[:0], byte(kind))
 	message.Encode(out)
 	body, err := r.router.Call(ctx, r.group, methodPropose, out.Buffer)

@@ -14,7 +14,7 @@ import (
 // rowPageBytes is the size of a page of scanned rows. It fits the CPU's cache on both sides.
 const rowPageBytes = 128 << 10
 
-var pageBufferPool = sync.Pool{New: func() any { return new(wire.Writer) }}
+var bufferPool = sync.Pool{New: func() any { return new(wire.Writer) }}
 
 // rowPageWriter encodes a change.RowPage row by row. It leaves room in front for the count.
 type rowPageWriter struct {
@@ -62,8 +62,8 @@ func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) err
 			return result, failure.New(failure.NotReady, "the range of shard %d is not copied yet", snapshot.Shard)
 		}
 	}
-	pages := rowPageWriter{out: pageBufferPool.Get().(*wire.Writer), send: send}
-	defer pageBufferPool.Put(pages.out)
+	pages := rowPageWriter{out: bufferPool.Get().(*wire.Writer), send: send}
+	defer bufferPool.Put(pages.out)
 	byteCount, rowCount := 0, 0
 	err = cursor.visitRange(func(row *change.Row) (bool, error) {
 		if !isIncluded[row.Shard] {
@@ -148,8 +148,8 @@ func (t *table) readPatch(keys [][]byte, send func([]byte) error) (change.ScanRe
 	if result.Snapshots, err = state.ListSnapshots(slices.Compact(slices.Sorted(slices.Values(shards))), true); err != nil {
 		return result, err
 	}
-	pages := rowPageWriter{out: pageBufferPool.Get().(*wire.Writer), send: send}
-	defer pageBufferPool.Put(pages.out)
+	pages := rowPageWriter{out: bufferPool.Get().(*wire.Writer), send: send}
+	defer bufferPool.Put(pages.out)
 	for i, key := range keys {
 		if err := cursor.seekRow(key); err != nil {
 			return result, err

@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -13,8 +14,10 @@ import (
 
 // pendingWrite is an application's write from its arrival to its reply.
 type pendingWrite struct {
-	table   *table
-	command []byte
+	table *table
+	// body is a change.Write or, if isBatch, the whole command.
+	body    []byte
+	isBatch bool
 	// shards is the distinct shards of the rows, and key is one row's.
 	shards   []int
 	key      []byte
@@ -40,12 +43,13 @@ func (t *table) serveWrite(body []byte, reply func([]byte, error)) {
 	}
 	pending := &pendingWrite{table: t, key: write.Key, rowCount: 1, start: time.Since(processStart), reply: reply}
 	pending.shards = append(pending.oneShard[:0], t.engine.computeShard(write.Key))
-	out := wire.Writer{Buffer: make([]byte, 0, 3+len(body))}
-	out.Byte(byte(commandWrite))
-	out.Int(pending.shards[0])
-	out.Raw(body)
-	pending.command = out.Buffer
+	pending.body = body
 	pending.submit()
+}
+
+// appendWriteCommand appends the command for an encoded change.Write.
+func appendWriteCommand(dst []byte, shard int, body []byte) []byte {
+	return append(binary.AppendUvarint(append(dst, byte(commandWrite)), uint64(shard)), body...)
 }
 
 func validateWrite(rowSchema *schema.Schema, write *change.Write) error {
@@ -100,7 +104,7 @@ func (t *table) serveWriteBatch(ctx context.Context, body []byte) ([]byte, error
 	}
 	out := wire.Writer{Buffer: append(make([]byte, 0, 1+len(body)+len(batch.Rows)), byte(commandWriteBatch))}
 	batch.Encode(&out)
-	pending.command = out.Buffer
+	pending.body, pending.isBatch = out.Buffer, true
 	pending.submit()
 	select {
 	case err := <-replied:
@@ -118,16 +122,22 @@ func (w *pendingWrite) submit() {
 	for i := 0; i < len(w.shards) && err == nil; i++ {
 		_, err = t.checkWrite(state, w.shards[i])
 		if errors.Is(err, errHandoffPending) && t.holdRequest(heldRequest{
-			shard: w.shards[i], byteCount: 2 * int64(len(w.command)), deadline: processStart.Add(w.start + holdTimeout), needsLeader: true, resume: w.submit,
+			shard: w.shards[i], byteCount: int64(len(w.body)), deadline: processStart.Add(w.start + holdTimeout), needsLeader: true, resume: w.submit,
 		}) {
 			return
 		}
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		w.reply(nil, err)
-		return
+	case w.isBatch:
+		t.group.ProposeAsync(w.body, w.finish)
+	default:
+		command := bufferPool.Get().(*wire.Writer)
+		command.Buffer = appendWriteCommand(command.Buffer[:0], w.shards[0], w.body)
+		t.group.ProposeAsync(command.Buffer, w.finish)
+		bufferPool.Put(command)
 	}
-	t.group.ProposeAsync(w.command, w.finish)
 }
 
 func (w *pendingWrite) finish(result []byte, err error) {
