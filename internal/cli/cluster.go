@@ -33,6 +33,7 @@ func (f *creationFlags) register(command *cobra.Command) {
 	addDirectoryFlag(command, &f.options.Directory)
 	command.Flags().IntVar(&f.options.Shards, "shards", config.DefaultShardCount, "the number of shards, which cannot change later")
 	command.Flags().StringVar(&f.schemaPath, "schema", "", "a YAML `file` that defines the table (default: shipments)")
+	command.Flags().StringSliceVar(&f.options.OpenSearchAddresses, "opensearch", nil, "keep the search index in the OpenSearch cluster at these `URLs`")
 }
 
 // resolve returns the options, in which Shards is 0 unless the flag is given.

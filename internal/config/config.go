@@ -50,6 +50,7 @@ type Config struct {
 	Limits           `yaml:",inline"`
 	Credentials      Credentials       `yaml:"credentials"`
 	Schema           schema.Definition `yaml:"schema"`
+	OpenSearch       *OpenSearch       `yaml:"opensearch,omitempty"`
 	Nodes            []Node            `yaml:"nodes"`
 	// InitialGroups maps a group's name to the nodes that it starts on, the preferred leader first. It never changes afterwards.
 	InitialGroups map[string]NameList `yaml:"initial_groups"`
@@ -215,7 +216,14 @@ func (c *Config) GetHTTPURL(node *Node) string {
 }
 
 // ListGroups returns the id of every replication group.
-func (c *Config) ListGroups() []uint32 {
+func (c *Config) ListGroups() []uint32 { return slices.DeleteFunc(c.listRoutedGroups(), c.IsExternal) }
+
+// IsExternal reports whether group's data is in an outside system. It then has no replicas, and every node with its role serves it.
+func (c *Config) IsExternal(group uint32) bool {
+	return c.OpenSearch != nil && routing.IsSearchGroup(group)
+}
+
+func (c *Config) listRoutedGroups() []uint32 {
 	groups := []uint32{routing.ControllerGroup, routing.TotalGroup}
 	for partition := range c.SearchPartitions {
 		groups = append(groups, routing.SearchGroup(partition))
@@ -263,7 +271,11 @@ func (c *Config) BuildRoutes(nodes []Node, groups map[uint32][]string, revision 
 			routes.Splitters = append(routes.Splitters, replicas[node.Name])
 		}
 	}
-	for group, members := range groups {
+	for _, group := range c.listRoutedGroups() {
+		members := groups[group]
+		if c.IsExternal(group) {
+			members = listServers(nodes, group)
+		}
 		for _, name := range members {
 			if replica, ok := replicas[name]; ok {
 				routes.Groups[group] = append(routes.Groups[group], replica)
@@ -271,6 +283,19 @@ func (c *Config) BuildRoutes(nodes []Node, groups map[uint32][]string, revision 
 		}
 	}
 	return routes, err
+}
+
+// listServers returns the nodes that serve an external group, in an order that spreads the groups over them.
+func listServers(nodes []Node, group uint32) []string {
+	var names []string
+	for _, node := range nodes {
+		if node.HasRole(GetGroupRole(group)) {
+			names = append(names, node.Name)
+		}
+	}
+	slices.Sort(names)
+	first := int(group) % max(1, len(names))
+	return slices.Concat(names[first:], names[:first])
 }
 
 // HashLayout identifies the settings that determine how rows are stored, and so must never change under a node's data.

@@ -2,11 +2,13 @@ package config
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rpc"
@@ -23,6 +25,8 @@ type GenerateOptions struct {
 	SearchPartitions int
 	Schema           schema.Definition
 	Limits           Limits
+	// OpenSearchAddresses, if not empty, puts the search index in OpenSearch, under a new index prefix.
+	OpenSearchAddresses []string
 	// Nodes comes from LayOutLocalNodes or LayOutHostNodes.
 	Nodes []Node
 	// TLS creates a certificate authority and a certificate for each node.
@@ -42,6 +46,9 @@ func Generate(options GenerateOptions) (*Config, error) {
 		FormatVersion: FormatVersion, Path: path, Shards: cmp.Or(options.Shards, DefaultShardCount), SearchPartitions: options.SearchPartitions,
 		Limits: options.Limits, Schema: options.Schema, Nodes: slices.Clone(options.Nodes),
 		Credentials: Credentials{TokensFile: "tokens.yaml", NodeTokenFile: "node.token", AdminTokenFile: "admin.token"},
+	}
+	if len(options.OpenSearchAddresses) > 0 {
+		c.OpenSearch = &OpenSearch{Addresses: options.OpenSearchAddresses, IndexPrefix: "tablesplit-" + strings.ToLower(rand.Text()[:8])}
 	}
 	c.applyDefaults()
 	if err := cmp.Or(c.validateSettings(), validateSchema("schema.", c.Schema)); err != nil {

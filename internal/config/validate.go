@@ -58,7 +58,7 @@ func (c *Config) validateSettings() error {
 	case c.Credentials.NodeTokenFile == "":
 		return newKeyError("credentials.node_token_file", "is required")
 	default:
-		return nil
+		return c.OpenSearch.validate()
 	}
 }
 
@@ -80,6 +80,9 @@ func (c *Config) validateNodes() error {
 			}
 			usedBy[unique[1]] = node.Name
 		}
+	}
+	if c.OpenSearch != nil && len(c.ListNodes(RoleSearch)) == 0 {
+		return newKeyError("nodes", "no node has the role %s", RoleSearch)
 	}
 	if len(c.ListNodes(RoleSplitter)) == 0 {
 		return newKeyError("nodes", "no node has the role %s", RoleSplitter)

@@ -1,0 +1,192 @@
+// Package opensearch keeps the search index in an OpenSearch cluster, one OpenSearch index per partition.
+// It holds no state of its own, so any node can write or query any partition. docs/opensearch.md describes the layout.
+package opensearch
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	opensearchgo "github.com/opensearch-project/opensearch-go/v4"
+
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/schema"
+)
+
+const (
+	requestTimeout     = 30 * time.Second
+	maxIdleConnections = 256
+)
+
+// Options configures a Client.
+type Options struct {
+	// Addresses are the URLs of the cluster's nodes. No other node is contacted.
+	Addresses          []string
+	Username, Password string
+	// CACertificate is the PEM certificates that sign the nodes'. Empty means the system's.
+	CACertificate []byte
+	// IndexPrefix starts the name of every index. Two splits must not share one.
+	IndexPrefix string
+	Schema      *schema.Schema
+	// ShardCount and PartitionCount are those of the split.
+	ShardCount, PartitionCount int
+}
+
+// Client is the search index in one OpenSearch cluster.
+type Client struct {
+	options    Options
+	transport  *opensearchgo.Client
+	partitions []*Partition
+}
+
+// NewClient returns a Client. It sends no request: a partition is created when it is first used.
+func NewClient(options Options) (*Client, error) {
+	if len(options.Addresses) == 0 || options.IndexPrefix == "" {
+		return nil, errors.New("opensearch: Addresses and IndexPrefix are required")
+	}
+	transport, err := opensearchgo.NewClient(opensearchgo.Config{
+		Addresses: options.Addresses, Username: options.Username, Password: options.Password, CACert: options.CACertificate,
+		Transport:            &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: time.Minute},
+		DiscoverNodesOnStart: new(false), ResurrectTimeoutInitial: time.Second, ResurrectTimeoutMax: 5 * time.Second,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("opensearch: %w", err)
+	}
+	client := &Client{options: options, transport: transport}
+	for number := range options.PartitionCount {
+		client.partitions = append(client.partitions, newPartition(client, number))
+	}
+	return client, nil
+}
+
+// GetPartition returns the sink of a partition.
+func (c *Client) GetPartition(number int) *Partition { return c.partitions[number] }
+
+// Close closes the connections.
+func (c *Client) Close() error { return c.transport.Close() }
+
+// object is a JSON object in a request.
+type object = map[string]any
+
+// errorBody is the error of a request or of a bulk item.
+type errorBody struct {
+	Type     string     `json:"type"`
+	Reason   string     `json:"reason"`
+	CausedBy *errorBody `json:"caused_by"`
+}
+
+// responseError is a response with an error status. It wraps the failure.Error that says what callers may do.
+type responseError struct {
+	status    int
+	errorType string
+	coded     *failure.Error
+}
+
+func (e *responseError) Error() string { return e.coded.Message }
+
+func (e *responseError) Unwrap() error { return e.coded }
+
+func newResponseError(subject string, status int, body errorBody) *responseError {
+	code := failure.Halted
+	switch {
+	case body.CausedBy != nil && body.CausedBy.Type == "too_many_buckets_exception":
+		code = failure.TooLarge
+	case status == http.StatusTooManyRequests:
+		code = failure.Overloaded
+	case status >= http.StatusInternalServerError, body.Type == "cluster_block_exception":
+		code = failure.Unavailable
+	}
+	reason := body.Reason
+	for cause := body.CausedBy; cause != nil; cause = cause.CausedBy {
+		reason += ": " + cause.Reason
+	}
+	return &responseError{status, body.Type, failure.New(code, "opensearch: %s: status %d %s: %.500s", subject, status, body.Type, reason)}
+}
+
+func hasStatus(err error, status int) bool {
+	response, ok := errors.AsType[*responseError](err)
+	return ok && response.status == status
+}
+
+func hasErrorType(err error, errorType string) bool {
+	response, ok := errors.AsType[*responseError](err)
+	return ok && response.errorType == errorType
+}
+
+// call sends request as JSON, or as it is if it is a []byte of JSON lines, and decodes into response unless that is nil.
+func (c *Client) call(ctx context.Context, method, path string, request, response any) error {
+	body, isLines := request.([]byte)
+	contentType := "application/x-ndjson"
+	if !isLines && request != nil {
+		var err error
+		if body, err = json.Marshal(request); err != nil {
+			return err
+		}
+		contentType = "application/json"
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	httpRequest, err := http.NewRequestWithContext(ctx, method, path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	httpRequest.Header.Set("Content-Type", contentType)
+	subject, _, _ := strings.Cut(method+" "+path, "?")
+	httpResponse, err := c.transport.Stream(httpRequest)
+	if err == nil {
+		body, err = io.ReadAll(httpResponse.Body)
+		err = errors.Join(err, httpResponse.Body.Close())
+	}
+	if err != nil {
+		// Every request is idempotent, so an unknown outcome needs no code of its own.
+		return failure.New(failure.Unavailable, "opensearch: %s: %v", subject, err)
+	}
+	if httpResponse.StatusCode >= http.StatusMultipleChoices {
+		var envelope struct{ Error errorBody }
+		if json.Unmarshal(body, &envelope) != nil {
+			envelope.Error.Reason = string(body)
+		}
+		return newResponseError(subject, httpResponse.StatusCode, envelope.Error)
+	}
+	if response == nil {
+		return nil
+	}
+	if err := json.Unmarshal(body, response); err != nil {
+		return fmt.Errorf("opensearch: %s: decode the response: %w", subject, err)
+	}
+	return nil
+}
+
+// getResult is the response to a GET of one document.
+type getResult[T any] struct {
+	Version        int64 `json:"_version"`
+	SequenceNumber int64 `json:"_seq_no"`
+	PrimaryTerm    int64 `json:"_primary_term"`
+	Source         T     `json:"_source"`
+}
+
+// getDocument reads a document's latest version from the primary, and returns nil if the index does not have it.
+func getDocument[T any](ctx context.Context, client *Client, index, id string) (*getResult[T], error) {
+	result := &getResult[T]{}
+	err := client.call(ctx, http.MethodGet, "/"+index+"/_doc/"+id+"?preference=_primary", nil, result)
+	if hasStatus(err, http.StatusNotFound) && hasErrorType(err, "") {
+		return nil, nil
+	}
+	return result, err
+}
+
+// createIndex creates an index with one primary shard, unless it exists. It has up to three copies, as the nodes allow.
+func (c *Client) createIndex(ctx context.Context, name string, mappings object) error {
+	settings := object{"number_of_shards": 1, "auto_expand_replicas": "0-2", "refresh_interval": -1, "translog.durability": "request", "mapping.total_fields.limit": 4 * schema.MaxColumnCount}
+	err := c.call(ctx, http.MethodPut, "/"+name, object{"settings": settings, "mappings": mappings}, nil)
+	if hasErrorType(err, "resource_already_exists_exception") {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,31 @@
+package opensearch
+
+import (
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/conformance"
+	"github.com/tablesplit/tablesplit/internal/schema"
+)
+
+// The suite's restart test replays old writes after a delete and a crash of the server.
+func TestConformance(t *testing.T) {
+	conformance.RunSink(t, func(t *testing.T) conformance.Sink {
+		return openSink(t, newOptions(t, schema.Default(), conformance.ShardCount))
+	})
+}
+
+func openSink(t *testing.T, options Options) conformance.Sink {
+	partition := newClient(t, options).GetPartition(0)
+	return conformance.Sink{
+		Sink: partition, IsProjected: true, Read: partition.Read,
+		CollectTombstones: func() {
+			current, err := partition.loadRecord(t.Context())
+			require(t, err)
+			require(t, partition.CollectTombstones(t.Context(), current.Ceilings))
+		},
+		Restart: func() conformance.Sink {
+			require(t, runningServer.Restart(t.Context()))
+			return openSink(t, options)
+		},
+	}
+}

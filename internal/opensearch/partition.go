@@ -1,0 +1,239 @@
+package opensearch
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+)
+
+// Partition is one partition of the search index. It implements change.Sink.
+type Partition struct {
+	client *Client
+	number int
+	codec  *documentCodec
+	layout string
+	// creating and updating keep this process's own calls from conflicting with each other. Correctness needs neither.
+	creating, updating *semaphore.Weighted
+	// cleanAlias is the alias whose predecessors are known to be removed.
+	cleanAlias atomic.Pointer[string]
+}
+
+var _ change.Sink = (*Partition)(nil)
+
+func newPartition(client *Client, number int) *Partition {
+	options := &client.options
+	definition := options.Schema.Definition()
+	columns, _ := json.Marshal([]any{definition.Columns, definition.PrimaryKey, definition.ShardKey})
+	return &Partition{
+		client: client, number: number, codec: newDocumentCodec(options.Schema),
+		layout:   fmt.Sprintf("%d/%d/%x", options.ShardCount, options.PartitionCount, xxh3.Hash(columns)),
+		creating: semaphore.NewWeighted(1), updating: semaphore.NewWeighted(1),
+	}
+}
+
+// GetState implements change.Sink.
+func (p *Partition) GetState(ctx context.Context) (*change.State, error) {
+	return p.WaitState(ctx, nil)
+}
+
+// WaitState implements change.Sink.
+func (p *Partition) WaitState(ctx context.Context, targets []change.ShardVersion) (*change.State, error) {
+	current, err := p.waitForRecord(ctx, targets)
+	if err != nil {
+		return nil, err
+	}
+	return current.state, nil
+}
+
+// GetStatistics implements change.Sink.
+func (p *Partition) GetStatistics(ctx context.Context) (change.Statistics, error) {
+	current, err := p.loadRecord(ctx)
+	if err != nil {
+		return change.Statistics{}, err
+	}
+	var tombstones struct{ Count int64 }
+	if err := p.client.call(ctx, http.MethodPost, "/"+current.getIndex()+"/_count", object{"query": matchTerm(deletedField, true)}, &tombstones); err != nil {
+		return change.Statistics{}, err
+	}
+	var statistics struct {
+		All struct {
+			Primaries struct {
+				Docs  struct{ Count int64 }
+				Store struct {
+					Bytes int64 `json:"size_in_bytes"`
+				}
+			}
+		} `json:"_all"`
+	}
+	err = p.client.call(ctx, http.MethodGet, "/"+current.getIndex()+"/_stats/docs,store", nil, &statistics)
+	primaries := statistics.All.Primaries
+	return change.Statistics{RowCount: max(0, primaries.Docs.Count-tombstones.Count), TombstoneCount: tombstones.Count, DiskBytes: primaries.Store.Bytes}, err
+}
+
+// Join implements change.Sink.
+func (p *Partition) Join(ctx context.Context, join *change.Join) (result change.BatchResult, err error) {
+	err = p.invalidate(ctx, func(next *record) (err error) {
+		wasJoined := next.state.FindCursor(join.Log) != nil
+		before := slices.Clone(next.state.Shards)
+		result, err = next.state.ApplyJoin(join)
+		// A write from before a gap must not land after the repair, which would not have seen it.
+		if wasJoined || !slices.EqualFunc(before, next.state.Shards, func(a, b change.ShardState) bool { return a.Floor == b.Floor }) {
+			next.Generation++
+		}
+		return err
+	})
+	return result, err
+}
+
+// Reset implements change.Sink.
+func (p *Partition) Reset(ctx context.Context, reset *change.Reset) error {
+	return p.invalidate(ctx, func(next *record) error {
+		if next.Generation++; reset.Discard {
+			next.IndexGeneration = next.Generation
+		}
+		return next.state.ApplyReset(reset)
+	})
+}
+
+// invalidate commits a change of the record that may start a generation, and removes the earlier generations.
+func (p *Partition) invalidate(ctx context.Context, modify func(*record) error) error {
+	next, err := p.updateRecord(ctx, func(next *record) (bool, error) { return true, modify(next) })
+	if err != nil {
+		return err
+	}
+	return p.removeOldGenerations(ctx, next)
+}
+
+// CollectTombstones raises each shard's floor toward its entry in limits, and deletes the tombstones through it (R4).
+func (p *Partition) CollectTombstones(ctx context.Context, limits []change.ShardVersion) error {
+	var collectable []any
+	var index string
+	err := p.invalidate(ctx, func(next *record) error {
+		// A write in flight may be older than a tombstone, so it must fail before the tombstone is deleted.
+		next.Generation++
+		collectable, index = nil, next.getIndex()
+		for _, limit := range limits {
+			floor := next.state.RaiseFloor(next.state.FindShard(limit.Shard), limit.Version)
+			collectable = append(collectable, matchAll(matchTerm(shardField, limit.Shard), object{"range": object{rankField: object{"lte": computeRank(floor)}}}))
+		}
+		return nil
+	})
+	if err != nil || len(collectable) == 0 {
+		return err
+	}
+	request := object{"query": matchAll(matchTerm(deletedField, true), matchAny(collectable...))}
+	return p.client.call(ctx, http.MethodPost, "/"+index+"/_delete_by_query?conflicts=proceed&refresh=true", request, nil)
+}
+
+// Apply implements change.Sink.
+func (p *Partition) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {
+	err = p.commit(ctx, nil, func(state *change.State, rows *bulk) (err error) {
+		var rowErr error
+		result, err = state.ApplyBatch(batch, func(record *change.Record) {
+			if rows != nil && rowErr == nil && record.IsRow() {
+				row := change.Row{Shard: record.Shard, Key: record.Key, Value: record.Value, Version: record.Version, Deleted: record.Kind == change.RecordDelete}
+				rowErr = rows.add(p.codec, &row, row.Version)
+			}
+		})
+		return cmp.Or(err, rowErr)
+	})
+	return result, err
+}
+
+// Repair implements change.Sink. A row's rank is the patch's snapshot, so it replaces whatever is not newer than that.
+func (p *Partition) Repair(ctx context.Context, patch *change.Patch) error {
+	ranks := map[int]change.Version{}
+	for _, snapshot := range patch.Snapshots {
+		ranks[snapshot.Shard] = snapshot.Low
+	}
+	return p.commit(ctx, change.ListTargets(patch.Snapshots), func(state *change.State, rows *bulk) error {
+		var rowErr error
+		err := state.ApplyPatch(patch, func(row *change.Row, _ func(change.Version) bool) {
+			if rows != nil && rowErr == nil {
+				rowErr = rows.add(p.codec, row, ranks[row.Shard])
+			}
+		})
+		return cmp.Or(err, rowErr)
+	})
+}
+
+// NewChunkWriter implements change.Sink.
+func (p *Partition) NewChunkWriter() change.ChunkWriter { return &chunkWriter{partition: p} }
+
+type chunkWriter struct {
+	partition *Partition
+	rows      bulk
+}
+
+func (w *chunkWriter) Add(row *change.Row) error {
+	return w.rows.add(w.partition.codec, row, row.Version)
+}
+
+func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
+	return w.partition.commit(ctx, change.ListTargets(chunk.Snapshots), func(state *change.State, rows *bulk) error {
+		isNew, err := state.ApplyChunk(chunk)
+		if isNew && rows != nil {
+			*rows = w.rows
+		}
+		return err
+	})
+}
+
+func (w *chunkWriter) Close() { w.rows = bulk{} }
+
+// commit waits for after, writes the rows of a transition, and then commits the transition to the state.
+// transition runs on a copy of the state to collect the rows, and with nil rows for the commit.
+func (p *Partition) commit(ctx context.Context, after []change.ShardVersion, transition func(*change.State, *bulk) error) error {
+	for {
+		if len(after) > 0 {
+			if _, err := p.waitForRecord(ctx, after); err != nil {
+				return err
+			}
+		}
+		var rows bulk
+		admitted, err := p.updateRecord(ctx, func(next *record) (bool, error) {
+			planned := next.state.Clone()
+			rows = bulk{}
+			if err := transition(planned, &rows); err != nil {
+				return false, err
+			}
+			if len(rows.items) == 0 {
+				next.state = planned
+				return true, nil
+			}
+			// Readers learn of the rows before they can see them, and a gap from now on finds the shards stale.
+			return next.announce(planned), nil
+		})
+		if err != nil {
+			return err
+		}
+		if err := p.removeOldGenerations(ctx, admitted); err != nil || len(rows.items) == 0 {
+			return err
+		}
+		writeErr := p.client.writeBulk(ctx, admitted.getAlias(), rows.items)
+		if writeErr != nil && !hasErrorType(writeErr, "index_not_found_exception") {
+			return writeErr
+		}
+		committed, err := p.updateRecord(ctx, func(next *record) (bool, error) {
+			if next.getAlias() != admitted.getAlias() {
+				return false, nil
+			}
+			if writeErr != nil {
+				return false, fmt.Errorf("%w; rebuild search to create the index again", writeErr)
+			}
+			return true, transition(next.state, nil)
+		})
+		if err != nil || committed.getAlias() == admitted.getAlias() {
+			return err
+		}
+	}
+}

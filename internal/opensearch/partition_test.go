@@ -1,0 +1,210 @@
+package opensearch
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/schema"
+)
+
+func newVersion(position uint64) change.Version { return change.Version{Epoch: 1, Position: position} }
+
+func newSnapshots(position uint64) []change.Snapshot {
+	return []change.Snapshot{{Low: newVersion(position), High: newVersion(position)}}
+}
+
+func newShipment(t *testing.T, position uint64) *change.Row {
+	builder := schema.Default().NewRowBuilder()
+	require(t, builder.SetValues(map[string]any{"shipment_id": 1, "account_id": 1, "status": "held", "description": "two pallets"}))
+	key, err := builder.AppendKey(nil)
+	require(t, err)
+	return &change.Row{Key: key, Value: builder.AppendValue(nil), Version: newVersion(position)}
+}
+
+func newBatch(row *change.Row) *change.Batch {
+	position := row.Version.Position
+	record := change.Record{Position: position, Kind: change.RecordPut, Origin: change.TotalLog, Version: row.Version, Key: row.Key, Value: row.Value}
+	if row.Deleted {
+		record.Kind = change.RecordDelete
+	}
+	return &change.Batch{Log: change.TotalLog, Page: change.Page{After: position - 1, Through: position, Records: []change.Record{record}}}
+}
+
+func applyRow(t *testing.T, partition *Partition, row *change.Row) {
+	t.Helper()
+	_, err := partition.Apply(t.Context(), newBatch(row))
+	require(t, err)
+}
+
+func joinAt(t *testing.T, partition *Partition, previous, position uint64) {
+	t.Helper()
+	_, err := partition.Join(t.Context(), &change.Join{Log: change.TotalLog, Previous: previous, Position: position, Owners: []change.Ownership{{Epoch: 1}}})
+	require(t, err)
+}
+
+// newCopiedPartition returns an empty partition of one shard that is complete at position 1.
+func newCopiedPartition(t *testing.T, table *schema.Schema) (*Partition, Options) {
+	options := newOptions(t, table, 1)
+	partition := newClient(t, options).GetPartition(0)
+	joinAt(t, partition, 0, 1)
+	require(t, partition.NewChunkWriter().Commit(t.Context(), &change.Chunk{Snapshots: newSnapshots(1)}))
+	return partition, options
+}
+
+func listFingerprints(t *testing.T, partition *Partition) (fingerprints []change.Fingerprint, snapshot change.Snapshot) {
+	t.Helper()
+	result, err := partition.ListReplicas()[0].Compare(t.Context(), &change.Comparison{Expected: []change.ShardBuckets{{}}}, func(page []change.Fingerprint) error {
+		fingerprints = append(fingerprints, page...)
+		return nil
+	})
+	require(t, err)
+	return fingerprints, result.Snapshots[0]
+}
+
+// startPausedApply applies row from another client, whose bulk request is held before or after the server handles it.
+func startPausedApply(t *testing.T, options Options, row *change.Row, holdsResponse bool) (resume func() error) {
+	target, err := url.Parse(options.Addresses[0])
+	require(t, err)
+	isHeld, released := make(chan struct{}), make(chan struct{})
+	hold := sync.OnceFunc(func() { close(isHeld); <-released })
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if strings.HasSuffix(response.Request.URL.Path, "/_bulk") {
+			hold()
+		}
+		return nil
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !holdsResponse && strings.HasSuffix(request.URL.Path, "/_bulk") {
+			hold()
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	release := sync.OnceFunc(func() { close(released) })
+	t.Cleanup(func() { release(); server.Close() })
+	options.Addresses = []string{server.URL}
+	partition, result := newClient(t, options).GetPartition(0), make(chan error, 1)
+	go func() {
+		_, err := partition.Apply(t.Context(), newBatch(row))
+		result <- err
+	}()
+	<-isHeld
+	return func() error { release(); return <-result }
+}
+
+func TestDelayedWriteDoesNotReviveRow(t *testing.T) {
+	for name, deleteRow := range map[string]func(*testing.T, *Partition){
+		"tombstone is collected": func(t *testing.T, partition *Partition) {
+			tombstone := newShipment(t, 3)
+			tombstone.Deleted = true
+			applyRow(t, partition, newShipment(t, 2))
+			applyRow(t, partition, tombstone)
+			require(t, partition.CollectTombstones(t.Context(), []change.ShardVersion{{Version: newVersion(3)}}))
+			if statistics, err := partition.GetStatistics(t.Context()); err != nil || statistics.TombstoneCount != 0 {
+				t.Fatalf("the statistics after the collection are %+v with error %v", statistics, err)
+			}
+			// The server must have forgotten the delete, as it does after a minute.
+			current, err := partition.loadRecord(t.Context())
+			require(t, err)
+			require(t, partition.client.call(t.Context(), http.MethodPut, "/"+current.getIndex()+"/_settings", object{"gc_deletes": "0s"}, nil))
+			time.Sleep(500 * time.Millisecond)
+		},
+		"delete is lost in a gap": func(t *testing.T, partition *Partition) {
+			joinAt(t, partition, 1, 3)
+			require(t, partition.Repair(t.Context(), &change.Patch{Snapshots: newSnapshots(3), Completed: []change.KeyRange{{}}}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			partition, options := newCopiedPartition(t, schema.Default())
+			resume := startPausedApply(t, options, newShipment(t, 2), false)
+			deleteRow(t, partition)
+			require(t, resume())
+			if fingerprints, _ := listFingerprints(t, partition); len(fingerprints) != 0 {
+				t.Fatal("the delayed write revived the row")
+			}
+			applyRow(t, partition, newShipment(t, 4))
+			if fingerprints, _ := listFingerprints(t, partition); len(fingerprints) != 1 {
+				t.Fatal("the row was not inserted again")
+			}
+		})
+	}
+}
+
+func TestUncommittedRowIsNotShown(t *testing.T) {
+	partition, options := newCopiedPartition(t, schema.Default())
+	row := newShipment(t, 2)
+	resume := startPausedApply(t, options, row, true)
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	if result, err := partition.Read(ctx, &change.Read{Key: row.Key}); !failure.Is(err, failure.Unavailable) {
+		t.Fatalf("the read returned %+v and error %v, expected it to wait", result, err)
+	}
+	if _, snapshot := listFingerprints(t, partition); snapshot.Low != newVersion(1) || snapshot.High != row.Version {
+		t.Fatalf("the comparison's snapshot is %+v, expected it to span the uncommitted batch", snapshot)
+	}
+	require(t, resume())
+	if result, err := partition.Read(t.Context(), &change.Read{Key: row.Key}); err != nil || result.Version != row.Version {
+		t.Fatalf("the read returned %+v and error %v", result, err)
+	}
+}
+
+func TestEditedDocumentIsFoundAndRepaired(t *testing.T) {
+	partition, _ := newCopiedPartition(t, schema.Default())
+	row := newShipment(t, 2)
+	applyRow(t, partition, row)
+	current, err := partition.loadRecord(t.Context())
+	require(t, err)
+	status, _ := schema.Default().ColumnIndex("status")
+	expectedHash := change.HashRow(row.Key, schema.Default().AppendProjection(nil, row.Value))
+	for i, edit := range []object{{"row": object{"status": "lost"}}, {"terms": object{getFieldName(status): "lost"}}, {"row": object{"weight_grams": "heavy"}}} {
+		require(t, partition.client.call(t.Context(), http.MethodPost, "/"+current.getIndex()+"/_update/"+formatID(row.Key)+"?refresh=true", object{"doc": edit}, nil))
+		if fingerprints, _ := listFingerprints(t, partition); fingerprints[0].Hash == expectedHash {
+			t.Fatalf("the edit %v did not change the fingerprint", edit)
+		}
+		// An edit raises the document's external version by one, which the next position of the log makes up for.
+		position := uint64(3 + i)
+		_, err := partition.Apply(t.Context(), &change.Batch{Log: change.TotalLog, Page: change.Page{Through: position}})
+		require(t, err)
+		require(t, partition.Repair(t.Context(), &change.Patch{Snapshots: newSnapshots(position), Rows: []change.Row{*row}}))
+		if fingerprints, _ := listFingerprints(t, partition); fingerprints[0].Hash != expectedHash {
+			t.Fatalf("edit %d was not repaired", i)
+		}
+	}
+}
+
+func TestDeletedIndexIsAnErrorUntilRebuilt(t *testing.T) {
+	partition, _ := newCopiedPartition(t, schema.Default())
+	current, err := partition.loadRecord(t.Context())
+	require(t, err)
+	require(t, partition.client.call(t.Context(), http.MethodDelete, "/"+current.getIndex(), nil, nil))
+	row := newShipment(t, 2)
+	_, applyErr := partition.Apply(t.Context(), newBatch(row))
+	_, readErr := partition.Read(t.Context(), &change.Read{Key: row.Key})
+	if !failure.Is(applyErr, failure.Halted) || readErr == nil {
+		t.Fatalf("got the errors %v and %v", applyErr, readErr)
+	}
+	require(t, partition.Reset(t.Context(), &change.Reset{Discard: true}))
+	applyRow(t, partition, row)
+}
+
+func TestRefusesAnotherLayoutOrFormat(t *testing.T) {
+	partition, options := newCopiedPartition(t, schema.Default())
+	options.ShardCount++
+	if _, err := newClient(t, options).GetPartition(0).GetState(t.Context()); !failure.Is(err, failure.Halted) {
+		t.Fatalf("another shard count returned %v", err)
+	}
+	_, err := partition.updateRecord(t.Context(), func(next *record) (bool, error) { next.FormatVersion++; return true, nil })
+	require(t, err)
+	if _, err := partition.GetState(t.Context()); !failure.Is(err, failure.Corrupt) {
+		t.Fatalf("another format version returned %v", err)
+	}
+}

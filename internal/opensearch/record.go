@@ -1,0 +1,232 @@
+package opensearch
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+const (
+	formatVersion = 1
+	// A wait for the state polls at minPollInterval, which doubles up to maxPollInterval.
+	minPollInterval, maxPollInterval = 2 * time.Millisecond, 100 * time.Millisecond
+)
+
+// record is a partition's state document. OpenSearch has no transactions, so rows are written first,
+// and then the record is replaced by compare-and-set. Every row write is idempotent, so a failure between the two is safe.
+type record struct {
+	FormatVersion int `json:"format_version"`
+	// Layout identifies the schema, the shard count and the partition count.
+	Layout string `json:"layout"`
+	// Family starts the names of the partition's indexes. It is random, so a new record never adopts old rows.
+	Family string `json:"family"`
+	// Generation names the alias through which rows are written. It rises whenever writes in flight must no longer land.
+	Generation int `json:"generation"`
+	// IndexGeneration is the Generation in which the current index was created.
+	IndexGeneration int    `json:"index_generation"`
+	EncodedState    []byte `json:"state"`
+	// Ceilings has, for each shard of the state, the highest version that a write may have stored.
+	// It is above the checkpoint between a batch's rows and its commit.
+	Ceilings []change.ShardVersion `json:"ceilings"`
+
+	state                       *change.State
+	sequenceNumber, primaryTerm int64
+}
+
+func (r *record) getIndex() string { return r.Family + "-" + strconv.Itoa(r.IndexGeneration) }
+
+func (r *record) getAlias() string { return r.getIndex() + "-write-" + strconv.Itoa(r.Generation) }
+
+func (r *record) clone() *record {
+	clone := *r
+	clone.state, clone.Ceilings = r.state.Clone(), slices.Clone(r.Ceilings)
+	return &clone
+}
+
+// raiseCeilings raises the ceilings to the checkpoints of state, and reports whether any was lower.
+func (r *record) raiseCeilings(state *change.State) (isRaised bool) {
+	for i := range r.Ceilings {
+		if checkpoint := state.GetCheckpoint(&state.Shards[i]); r.Ceilings[i].Version.Less(checkpoint) {
+			r.Ceilings[i].Version, isRaised = checkpoint, true
+		}
+	}
+	return isRaised
+}
+
+func (c *Client) getStateIndex() string { return c.options.IndexPrefix + "-state" }
+
+// loadRecord returns the current record, and creates the partition if there is none.
+func (p *Partition) loadRecord(ctx context.Context) (*record, error) {
+	for {
+		stored, err := getDocument[record](ctx, p.client, p.client.getStateIndex(), strconv.Itoa(p.number))
+		if stored == nil || hasErrorType(err, "index_not_found_exception") {
+			if err := p.create(ctx); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		loaded := &stored.Source
+		if loaded.FormatVersion != formatVersion {
+			return nil, failure.New(failure.Corrupt, "opensearch: %s has format version %d, but this release reads %d", p.client.getStateIndex(), loaded.FormatVersion, formatVersion)
+		}
+		if loaded.Layout != p.layout {
+			return nil, failure.New(failure.Halted, "opensearch: the indexes with prefix %q belong to another schema, shard count or partition count; choose another index_prefix", p.client.options.IndexPrefix)
+		}
+		loaded.state, loaded.sequenceNumber, loaded.primaryTerm = &change.State{}, stored.SequenceNumber, stored.PrimaryTerm
+		return loaded, wire.Unmarshal(loaded.EncodedState, loaded.state)
+	}
+}
+
+func (p *Partition) create(ctx context.Context) error {
+	options := &p.client.options
+	created := &record{
+		FormatVersion: formatVersion, Layout: p.layout, Generation: 1, IndexGeneration: 1,
+		Family: fmt.Sprintf("%s-%d-%s", options.IndexPrefix, p.number, strings.ToLower(rand.Text()[:8])),
+		state:  change.NewState(change.NoLog, change.ListShards(options.ShardCount, p.number, options.PartitionCount)),
+	}
+	for _, shard := range created.state.Shards {
+		created.Ceilings = append(created.Ceilings, change.ShardVersion{Shard: shard.Shard})
+	}
+	if err := p.creating.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.creating.Release(1)
+	if err := p.client.createIndex(ctx, p.client.getStateIndex(), object{"enabled": false}); err != nil {
+		return err
+	}
+	if existing, err := getDocument[record](ctx, p.client, p.client.getStateIndex(), strconv.Itoa(p.number)); existing != nil {
+		return err
+	}
+	if err := p.createGeneration(ctx, created); err != nil {
+		return err
+	}
+	isStored, err := p.storeRecord(ctx, created, "op_type=create")
+	if err != nil || isStored {
+		return err
+	}
+	// The client's own retry of a creation that succeeded also conflicts, so the stored family decides.
+	stored, err := getDocument[record](ctx, p.client, p.client.getStateIndex(), strconv.Itoa(p.number))
+	if err != nil || stored == nil || stored.Source.Family == created.Family {
+		return err
+	}
+	return p.client.call(ctx, http.MethodDelete, "/"+created.getIndex(), nil, nil)
+}
+
+// storeRecord writes next under condition, and returns false if that does not hold.
+func (p *Partition) storeRecord(ctx context.Context, next *record, condition string) (bool, error) {
+	next.EncodedState = wire.Marshal(next.state)
+	err := p.client.call(ctx, http.MethodPut, fmt.Sprintf("/%s/_doc/%d?%s", p.client.getStateIndex(), p.number, condition), next, nil)
+	if hasStatus(err, http.StatusConflict) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// updateRecord applies modify to the current record and stores it, again if another writer intervenes.
+// It stores nothing if modify returns false. It returns the modified record.
+func (p *Partition) updateRecord(ctx context.Context, modify func(*record) (bool, error)) (*record, error) {
+	if err := p.updating.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer p.updating.Release(1)
+	for {
+		current, err := p.loadRecord(ctx)
+		if err != nil {
+			return nil, err
+		}
+		next := current.clone()
+		if isModified, err := modify(next); err != nil || !isModified {
+			return next, err
+		}
+		if next.raiseCeilings(next.state); next.Generation != current.Generation {
+			if err := p.createGeneration(ctx, next); err != nil {
+				return nil, err
+			}
+		}
+		isStored, err := p.storeRecord(ctx, next, fmt.Sprintf("if_seq_no=%d&if_primary_term=%d", current.sequenceNumber, current.primaryTerm))
+		if err != nil || isStored {
+			return next, err
+		}
+	}
+}
+
+// waitForRecord returns the record once its state has passed targets.
+func (p *Partition) waitForRecord(ctx context.Context, targets []change.ShardVersion) (*record, error) {
+	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+		current, err := p.loadRecord(ctx)
+		if err != nil || current.state.HasPassed(targets...) {
+			return current, err
+		}
+		if rangejob.Sleep(ctx, interval) != nil {
+			return nil, failure.New(failure.Unavailable, "opensearch: partition %d has not caught up: %v", p.number, ctx.Err())
+		}
+	}
+}
+
+// createGeneration creates the alias of next, and its index if that is new. It precedes the record's commit,
+// so an index that a record names is never created again, empty, after someone has deleted it.
+func (p *Partition) createGeneration(ctx context.Context, next *record) error {
+	if next.IndexGeneration == next.Generation {
+		if err := p.client.createIndex(ctx, next.getIndex(), p.codec.getMappings()); err != nil {
+			return err
+		}
+	}
+	return p.client.call(ctx, http.MethodPut, "/"+next.getIndex()+"/_alias/"+next.getAlias(), nil, nil)
+}
+
+// removeOldGenerations deletes the aliases and indexes before current's, which makes older writers fail.
+func (p *Partition) removeOldGenerations(ctx context.Context, current *record) error {
+	if alias := p.cleanAlias.Load(); alias != nil && *alias == current.getAlias() {
+		return nil
+	}
+	var indexes map[string]struct{ Aliases map[string]struct{} }
+	if err := p.client.call(ctx, http.MethodGet, "/"+current.Family+"-*/_alias", nil, &indexes); err != nil {
+		return err
+	}
+	isOlder := func(name string, generation int) bool {
+		number, err := strconv.Atoi(name[strings.LastIndexByte(name, '-')+1:])
+		return err == nil && number < generation
+	}
+	var paths []string
+	for index := range indexes {
+		if isOlder(index, current.IndexGeneration) {
+			paths = append(paths, "/"+index)
+		}
+	}
+	for alias := range indexes[current.getIndex()].Aliases {
+		if strings.HasPrefix(alias, current.getIndex()+"-write-") && isOlder(alias, current.Generation) {
+			paths = append(paths, "/"+current.getIndex()+"/_alias/"+alias)
+		}
+	}
+	for _, path := range paths {
+		if err := p.client.call(ctx, http.MethodDelete, path, nil, nil); err != nil && !hasStatus(err, http.StatusNotFound) {
+			return err
+		}
+	}
+	p.cleanAlias.Store(new(current.getAlias()))
+	return nil
+}
+
+// announce records that the rows of planned are about to be written, and reports whether the record changed.
+func (r *record) announce(planned *change.State) bool {
+	isModified := r.raiseCeilings(planned)
+	for i := range r.state.Shards {
+		if shard := &r.state.Shards[i]; planned.Shards[i].HasRows && !shard.HasRows {
+			shard.HasRows, isModified = true, true
+		}
+	}
+	return isModified
+}

@@ -1,0 +1,99 @@
+package opensearch
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/query"
+	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+const (
+	// readTimeout bounds the wait for a batch whose writer has died.
+	readTimeout = 10 * time.Second
+	// tombstoneAge is the least time for which a tombstone is kept, so that chunks in flight stay above the floor.
+	tombstoneAge = 10 * time.Minute
+)
+
+func (c *Client) findPartition(group uint32) (*Partition, error) {
+	if !routing.IsSearchGroup(group) || routing.GetPartition(group) >= len(c.partitions) {
+		return nil, failure.New(failure.Invalid, "%s is not a partition of the search index", routing.FormatGroup(group))
+	}
+	return c.partitions[routing.GetPartition(group)], nil
+}
+
+// Register serves the applications' searches, reads and exports of every partition.
+func (c *Client) Register(server *rpc.Server) {
+	registrar := server.ForGroups(routing.IsSearchGroup)
+	registrar.Handle(query.MethodQuery, rpc.RightRead, c.handleQuery)
+	registrar.Handle(change.MethodRead, rpc.RightRead, c.handleRead)
+	registrar.HandleStream(change.MethodExport, rpc.RightRead, c.handleExport)
+}
+
+func (c *Client) decodeRequest(request rpc.Request, message wire.Message) (*Partition, error) {
+	if err := wire.Unmarshal(request.Body, message); err != nil {
+		return nil, err
+	}
+	return c.findPartition(request.Group)
+}
+
+func (c *Client) handleQuery(ctx context.Context, request rpc.Request) ([]byte, error) {
+	var q query.Query
+	partition, err := c.decodeRequest(request, &q)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	result, err := partition.Search(ctx, &q)
+	if err != nil {
+		return nil, err
+	}
+	return wire.Marshal(result), nil
+}
+
+func (c *Client) handleRead(ctx context.Context, request rpc.Request) ([]byte, error) {
+	var read change.Read
+	partition, err := c.decodeRequest(request, &read)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	result, err := partition.Read(ctx, &read)
+	return wire.Marshal(&result), err
+}
+
+func (c *Client) handleExport(ctx context.Context, request rpc.Request, send func([]byte) error) ([]byte, error) {
+	var scan change.Scan
+	partition, err := c.decodeRequest(request, &scan)
+	if err != nil {
+		return nil, err
+	}
+	result, err := partition.Export(ctx, &scan, func(rows []change.Row) error { return send(wire.Marshal(&change.RowPage{Rows: rows})) })
+	return wire.Marshal(&result), err
+}
+
+// CollectTombstonesContinuously deletes old tombstones until ctx ends. Several nodes may run it at once.
+func (c *Client) CollectTombstonesContinuously(ctx context.Context, logger *slog.Logger) {
+	limits := make([][]change.ShardVersion, len(c.partitions))
+	for rangejob.Sleep(ctx, tombstoneAge) == nil {
+		for i, partition := range c.partitions {
+			current, err := partition.loadRecord(ctx)
+			if err == nil && limits[i] != nil {
+				err = partition.CollectTombstones(ctx, limits[i])
+			}
+			if err != nil {
+				logger.Warn("tombstone collection failed and will be retried", "partition", i, "error", err)
+				continue
+			}
+			limits[i] = current.Ceilings
+		}
+	}
+}
