@@ -21,6 +21,9 @@ func (n *node) startBackends() error {
 	}
 	var partitions []change.Sink
 	topology := change.NewTopology(rowstore.NewRemote(router, change.TotalLog, n.schema), shards, partitions)
+	if n.openSearch != nil {
+		topology = change.NewTopology(topology.Total, shards, n.openSearch.ListSinks())
+	}
 	n.startSplitter(topology, splitter.Hooks{})
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 	opensearchgo "github.com/opensearch-project/opensearch-go/v4"
 
+	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
@@ -67,6 +68,15 @@ func NewClient(options Options) (*Client, error) {
 
 // GetPartition returns the sink of a partition.
 func (c *Client) GetPartition(number int) *Partition { return c.partitions[number] }
+
+// ListSinks returns every partition.
+func (c *Client) ListSinks() []change.Sink {
+	sinks := make([]change.Sink, len(c.partitions))
+	for i, partition := range c.partitions {
+		sinks[i] = partition
+	}
+	return sinks
+}
 
 // Close closes the connections.
 func (c *Client) Close() error { return c.transport.Close() }
