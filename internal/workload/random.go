@@ -7,6 +7,7 @@ const (
 	accountStream = 1<<40 + iota
 	writeStream
 	readStream
+	sinkReadStream
 	searchStream
 )
 

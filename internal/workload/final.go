@@ -1,0 +1,152 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/history"
+)
+
+// exportPartRows is the number of rows in one export of a range of the total table.
+const exportPartRows = 500_000
+
+// ReadUnknownKeys reads, from the write side, each key that has a write of unknown outcome. Call it after Stop.
+func (g *Generator) ReadUnknownKeys(ctx context.Context) error {
+	keys := map[uint32]bool{}
+	for _, operation := range g.Log.All() {
+		if operation.Kind.IsWrite() && operation.Outcome == history.Unknown {
+			keys[operation.Key] = true
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(64)
+	for key := range keys {
+		group.Go(func() error {
+			read := g.sendRead(ctx, g.checker, history.Operation{Scheduled: g.GetElapsed(), Kind: history.Probe, Key: key})
+			if read.Outcome != history.OK && read.Outcome != history.NotFound {
+				return fmt.Errorf("the final read of key %s got the outcome %q", g.keys.FormatKey(key), read.Outcome)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// CompareReplicas exports every replica of the given copies, compares it with
+// model, and returns the number of rows that it read.
+func (g *Generator) CompareReplicas(ctx context.Context, model *history.Model, copies []history.Copy, searchPartitionCount int) (int64, error) {
+	// The routes of a new client reflect the replicas that have moved.
+	reader, err := client.Connect(ctx, g.checkerOptions)
+	if err != nil {
+		return 0, err
+	}
+	defer reader.Close()
+	table := g.DescribeTable()
+	var rowCount atomic.Int64
+	var comparisons []*history.Comparison
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(2, runtime.GOMAXPROCS(0)/2))
+	for _, from := range copies {
+		exportsByRank, err := g.planExports(reader, from, table.KeyCount, searchPartitionCount)
+		if err != nil {
+			return 0, err
+		}
+		for rank, exports := range exportsByRank {
+			comparison := model.NewComparison(fmt.Sprintf("%v (replica %d of each group)", from, rank), g.Anomalies)
+			comparisons = append(comparisons, comparison)
+			for _, options := range exports {
+				group.Go(func() error {
+					result, err := g.compareExport(ctx, reader, from, options, table, comparison)
+					if rowCount.Add(result.RowCount); err != nil {
+						return fmt.Errorf("export %v from %s: %w", from, options.Replica, err)
+					}
+					return nil
+				})
+			}
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return rowCount.Load(), err
+	}
+	for _, comparison := range comparisons {
+		group.Go(func() error {
+			comparison.Finish()
+			return nil
+		})
+	}
+	return rowCount.Load(), group.Wait()
+}
+
+// planExports returns, for each rank in the groups' replica lists, exports that cover the whole copy.
+func (g *Generator) planExports(reader *client.Client, from history.Copy, keyCount uint32, searchPartitionCount int) (map[int][]client.ExportOptions, error) {
+	var parts []client.ExportOptions
+	if from == history.Shards {
+		for shard := range g.spec.Shards {
+			parts = append(parts, client.ExportOptions{From: client.Shards, Shards: []int{shard}})
+		}
+	} else {
+		codec := g.getCodec()
+		defer g.codecs.Put(codec)
+		groupCount, partRows := 1, uint32(exportPartRows)
+		if from == history.SearchIndex {
+			groupCount, partRows = searchPartitionCount, keyCount+1
+		}
+		ranges := []client.KeyRange{{}}
+		for _, shipmentID := range g.keys.SplitShipmentIDs(keyCount, int(keyCount/partRows)) {
+			boundary := append([]byte(nil), codec.encodeIDs(shipmentID, 0)...)
+			ranges[len(ranges)-1].End = boundary
+			ranges = append(ranges, client.KeyRange{Start: boundary})
+		}
+		for first := range min(groupCount, g.spec.Shards) {
+			var shards []int
+			for shard := first; shard < g.spec.Shards; shard += groupCount {
+				shards = append(shards, shard)
+			}
+			for _, keyRange := range ranges {
+				parts = append(parts, client.ExportOptions{From: copyNames[from], Shards: shards, Range: keyRange})
+			}
+		}
+	}
+	replicasByPart, rankCount := make([][]string, len(parts)), 0
+	for index, part := range parts {
+		replicas, err := reader.ListReplicas(part.From, part.Shards[0])
+		if err != nil || len(replicas) == 0 {
+			return nil, fmt.Errorf("%v lists no replica of shard %d: %w", from, part.Shards[0], err)
+		}
+		replicasByPart[index], rankCount = replicas, max(rankCount, len(replicas))
+	}
+	exportsByRank := map[int][]client.ExportOptions{}
+	for rank := range rankCount {
+		for index, part := range parts {
+			part.Replica = replicasByPart[index][rank%len(replicasByPart[index])]
+			exportsByRank[rank] = append(exportsByRank[rank], part)
+		}
+	}
+	return exportsByRank, nil
+}
+
+func (g *Generator) compareExport(
+	ctx context.Context, reader *client.Client, from history.Copy, options client.ExportOptions, table history.Table, comparison *history.Comparison,
+) (client.ExportResult, error) {
+	codec := g.getCodec()
+	defer g.codecs.Put(codec)
+	return reader.Export(ctx, options, func(page []client.EncodedRow) error {
+		for index := range page {
+			key, value, err := codec.identifyRow(&page[index], from)
+			switch {
+			case err != nil:
+				g.Anomalies.Add(history.CorruptRow, "on %s, %v", options.Replica, err)
+			case from == history.Shards && table.ComputeShard(key) != options.Shards[0]:
+				g.Anomalies.Add(history.ExtraRow, "shard %d on %s holds key %s of another shard", options.Shards[0], options.Replica, table.FormatKey(key))
+			default:
+				comparison.AddRow(options.Replica, key, value, convertVersion(page[index].Version))
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,213 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/history"
+	"github.com/tablesplit/tablesplit/internal/schema"
+)
+
+const (
+	preloadBatchBytes = 256 << 10
+	// checkTimeout bounds the requests outside the measured load.
+	checkTimeout = 2 * time.Minute
+)
+
+var copyNames = [...]client.Copy{history.Total: client.Total, history.Shards: client.Shards, history.SearchIndex: client.Search}
+
+// Generator offers a Spec's load to a cluster and records every request and response.
+type Generator struct {
+	// Log is complete once Stop has returned.
+	Log       *history.Log
+	Anomalies *history.Anomalies
+
+	spec    *Spec
+	keys    *KeySpace
+	clients []*client.Client
+	// checker serves the preload and the final checks, with a long timeout.
+	checker        *client.Client
+	checkerOptions client.Options
+	codecs         sync.Pool
+	// idempotencyPrefix keeps a run from matching the receipts of an earlier run.
+	idempotencyPrefix string
+
+	origin    time.Time
+	selection *keySelection
+	lag       *lagProber
+	// areSinksOpen is set while the split runs, so that sinks are read and searched.
+	areSinksOpen atomic.Bool
+	acknowledged atomic.Int64
+	shedCount    atomic.Int64
+
+	stopping chan struct{}
+	running  sync.WaitGroup
+
+	mutex       sync.Mutex
+	errorCounts map[string]int
+}
+
+// NewGenerator connects spec.Clients separate clients.
+func NewGenerator(ctx context.Context, spec *Spec, options client.Options) (*Generator, error) {
+	g := &Generator{
+		Log: new(history.Log), Anomalies: new(history.Anomalies), spec: spec, keys: NewKeySpace(spec), selection: newKeySelection(spec),
+		idempotencyPrefix: fmt.Sprintf("bench-%d-", time.Now().UnixNano()), stopping: make(chan struct{}), errorCounts: map[string]int{},
+	}
+	var err error
+	options.Timeout = checkTimeout
+	g.checkerOptions = options
+	if g.checker, err = client.Connect(ctx, options); err != nil {
+		return nil, fmt.Errorf("connect a client: %w", err)
+	}
+	table := g.checker.Schema()
+	g.codecs.New = func() any { return newRowCodec(spec, g.keys, table) }
+	if !reflect.DeepEqual(table.Columns(), schema.Default().Columns()) || g.checker.ShardCount() != spec.Shards {
+		err = fmt.Errorf("the workload needs the default schema and %d shards, and the cluster has table %q with %d", spec.Shards, table.Definition().Table, g.checker.ShardCount())
+	}
+	options.Timeout = spec.ClientTimeout
+	for err == nil && len(g.clients) < spec.Clients {
+		var connected *client.Client
+		if connected, err = client.Connect(ctx, options); err == nil {
+			g.clients = append(g.clients, connected)
+		}
+	}
+	if err != nil {
+		g.Close()
+		return nil, err
+	}
+	g.lag = newLagProber(g)
+	return g, nil
+}
+
+// Close ends the clients' connections.
+func (g *Generator) Close() {
+	g.checker.Close()
+	for _, connected := range g.clients {
+		connected.Close()
+	}
+}
+
+func (g *Generator) getCodec() *rowCodec { return g.codecs.Get().(*rowCodec) }
+
+// Preload writes Spec.Rows rows to the empty table, and reports the running count to onProgress.
+func (g *Generator) Preload(ctx context.Context, onProgress func(rowCount int)) error {
+	if _, err := g.checker.Export(ctx, client.ExportOptions{From: client.Total}, func([]client.EncodedRow) error {
+		return errors.New("the table has rows: bench checks every row against its own model, so it needs an empty table")
+	}); err != nil {
+		return err
+	}
+	batchRows := max(1, preloadBatchBytes/max(g.spec.RowBytes.Mean, indexedRowBytes))
+	var next, finished atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(2*runtime.GOMAXPROCS(0), 16) {
+		group.Go(func() error {
+			codec := g.getCodec()
+			rows := make([]client.EncodedRow, batchRows)
+			for {
+				start := int(next.Add(int64(batchRows))) - batchRows
+				if start >= g.spec.Rows {
+					return nil
+				}
+				batch := rows[:min(batchRows, g.spec.Rows-start)]
+				for index := range batch {
+					key := uint32(start + index)
+					batch[index].Key = append(batch[index].Key[:0], codec.encodeKey(key)...)
+					batch[index].Value = append(batch[index].Value[:0], codec.encodeValue(key, history.Value{})...)
+				}
+				if err := g.checker.PutBatchEncoded(ctx, batch); err != nil {
+					return fmt.Errorf("preload rows from %d: %w", start, err)
+				}
+				onProgress(int(finished.Add(int64(len(batch)))))
+			}
+		})
+	}
+	return group.Wait()
+}
+
+// Start begins the load. Times in Log count from this call.
+func (g *Generator) Start(ctx context.Context) {
+	g.origin = time.Now()
+	g.startSchedule(ctx, g.spec.WritesPerSecond, g.spec.Burst, writeStream, g.issueWrite)
+	g.startSchedule(ctx, g.spec.ReadsPerSecond, Burst{}, readStream, g.issueRead)
+	g.startSchedule(ctx, max(g.spec.ReadsPerSecond/2, minSinkReadsPerSecond), Burst{}, sinkReadStream, g.issueSinkRead)
+	g.startSchedule(ctx, g.spec.SearchesPerSecond, Burst{}, searchStream, g.issueSearch)
+	g.lag.start(ctx)
+}
+
+// SetSinksOpen starts or stops the searches, sink reads and lag probes, which need a started split.
+func (g *Generator) SetSinksOpen(isOpen bool) { g.areSinksOpen.Store(isOpen) }
+
+// Stop ends the load and waits for the requests in progress.
+func (g *Generator) Stop() {
+	close(g.stopping)
+	g.running.Wait()
+}
+
+// GetElapsed returns the time on the clock of Log.
+func (g *Generator) GetElapsed() time.Duration { return time.Since(g.origin) }
+
+// CountAcknowledged returns the number of writes that have changed a row so far.
+func (g *Generator) CountAcknowledged() int64 { return g.acknowledged.Load() }
+
+// CountShed returns the number of scheduled requests that were never sent because too many were in progress.
+func (g *Generator) CountShed() int64 { return g.shedCount.Load() }
+
+// CountErrors returns how often each error message occurred, for the first distinct messages.
+func (g *Generator) CountErrors() map[string]int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return maps.Clone(g.errorCounts)
+}
+
+// classifyError returns the Outcome of a request, and counts an error that is not an ordinary answer.
+func (g *Generator) classifyError(kind history.Kind, err error) history.Outcome {
+	const maxDistinctErrors = 20
+	switch {
+	case err == nil:
+		return history.OK
+	case errors.Is(err, client.ErrNotFound):
+		return history.NotFound
+	case errors.Is(err, client.ErrPreconditionFailed):
+		return history.PreconditionFailed
+	case errors.Is(err, client.ErrNotReady):
+		return history.NotReady
+	}
+	message := fmt.Sprintf("%v: %v", kind, err)
+	g.mutex.Lock()
+	if len(g.errorCounts) < maxDistinctErrors || g.errorCounts[message] > 0 {
+		g.errorCounts[message]++
+	}
+	g.mutex.Unlock()
+	if errors.Is(err, client.ErrOutcomeUnknown) {
+		return history.Unknown
+	}
+	return history.NotApplied
+}
+
+// DescribeTable returns the key space of Log.
+func (g *Generator) DescribeTable() history.Table {
+	// The shard depends only on the account, so one hash per account serves every key.
+	codec, shards := g.getCodec(), make([]int, g.spec.Accounts.Count+1)
+	defer g.codecs.Put(codec)
+	for account := range shards {
+		shards[account] = codec.schema.ComputeShard(codec.encodeIDs(0, int64(account)), g.spec.Shards)
+	}
+	return history.Table{
+		PreloadedCount: uint32(g.spec.Rows), KeyCount: g.selection.keyCount.Load(), FormatKey: g.keys.FormatKey,
+		ComputeShard: func(key uint32) int { return shards[g.keys.GetAccountID(key)] },
+	}
+}
+
+func convertVersion(version client.Version) history.Version {
+	return history.NewVersion(version.Epoch, version.Position)
+}

@@ -1,0 +1,128 @@
+package workload
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/history"
+)
+
+const (
+	// One write in lagSampleDivisor is sampled, within the two intervals per shard.
+	lagSampleDivisor  = 100
+	minSampleInterval = 50 * time.Millisecond
+	maxSampleInterval = 500 * time.Millisecond
+	lagQueueLength    = 4096
+
+	// A probe is repeated after a quarter of the lag so far, within these delays.
+	minProbeDelay = 10 * time.Millisecond
+	maxProbeDelay = 100 * time.Millisecond
+	// lagDrainTimeout is how long after Stop a probe still waits. It is above the lag bound.
+	lagDrainTimeout = 6 * time.Second
+)
+
+// LagSample is the time from a write's acknowledgement until a client saw it in a sink.
+type LagSample struct {
+	Acknowledged time.Duration
+	// Visible is when the first read that showed the write returned, or when probing stopped.
+	Visible time.Duration
+	Shard   int
+	Sink    history.Copy
+}
+
+// lagProber follows a sample of each shard's writes into the two copies that are not its write side.
+type lagProber struct {
+	generator *Generator
+	interval  time.Duration
+	shards    []shardProbes
+
+	mutex   sync.Mutex
+	samples []LagSample
+}
+
+type shardProbes struct {
+	nextSampleTime atomic.Int64
+	queues         [len(copyNames)]chan *history.Operation
+}
+
+func newLagProber(g *Generator) *lagProber {
+	interval := time.Duration(float64(time.Second) * lagSampleDivisor * float64(g.spec.Shards) / max(g.spec.WritesPerSecond, 1))
+	return &lagProber{generator: g, interval: min(max(interval, minSampleInterval), maxSampleInterval), shards: make([]shardProbes, g.spec.Shards)}
+}
+
+// ListLagSamples returns the samples after Stop.
+func (g *Generator) ListLagSamples() []LagSample { return g.lag.samples }
+
+func (p *lagProber) start(ctx context.Context) {
+	for shard := range p.shards {
+		for _, sink := range history.Sinks {
+			p.shards[shard].queues[sink] = make(chan *history.Operation, lagQueueLength)
+			p.generator.running.Go(func() { p.probeSink(ctx, shard, sink) })
+		}
+	}
+}
+
+// offer samples an acknowledged write if the shard's interval has passed.
+func (p *lagProber) offer(shard int, write *history.Operation) {
+	probes := &p.shards[shard]
+	due := probes.nextSampleTime.Load()
+	if int64(write.Called) < due || !p.generator.areSinksOpen.Load() || !probes.nextSampleTime.CompareAndSwap(due, int64(write.Called+p.interval)) {
+		return
+	}
+	follower := history.Total
+	if write.Version.Epoch()%2 == 1 {
+		follower = history.Shards
+	}
+	for _, sink := range [...]history.Copy{follower, history.SearchIndex} {
+		select {
+		case probes.queues[sink] <- write:
+		default: // the older writes in the queue show the larger lag
+		}
+	}
+}
+
+func (p *lagProber) probeSink(ctx context.Context, shard int, sink history.Copy) {
+	g := p.generator
+	source := newRandom(g.spec.Seed, uint64(shard), sinkReadStream+uint64(sink)<<8)
+	for {
+		select {
+		case write := <-p.shards[shard].queues[sink]:
+			if visible, isMeasured := p.waitUntilVisible(ctx, &source, write, sink); isMeasured {
+				p.mutex.Lock()
+				p.samples = append(p.samples, LagSample{Acknowledged: write.Returned, Visible: visible, Shard: shard, Sink: sink})
+				p.mutex.Unlock()
+			}
+		case <-g.stopping:
+			return
+		}
+	}
+}
+
+func (p *lagProber) waitUntilVisible(ctx context.Context, source *random, write *history.Operation, sink history.Copy) (visible time.Duration, isMeasured bool) {
+	g := p.generator
+	time.Sleep(write.Returned + minProbeDelay - g.GetElapsed())
+	for g.areSinksOpen.Load() && ctx.Err() == nil {
+		index := g.pickClient(source)
+		read := g.sendRead(ctx, g.clients[index], history.Operation{Scheduled: g.GetElapsed(), Kind: history.Probe, Key: write.Key, Client: index, Copy: sink})
+		isDeleted := g.selection.getHint(write.Key).isDeleted()
+		switch {
+		case read.Outcome == history.OK && read.Version >= write.Version, read.Outcome == history.NotFound && isDeleted:
+			return read.Returned, true
+		case read.Outcome == history.NotReady && isDeleted:
+			// A collected tombstone looks the same as a range that is not copied yet.
+			return 0, false
+		}
+		lag := read.Returned - write.Returned
+		select {
+		case <-g.stopping:
+			if lag > lagDrainTimeout {
+				return read.Returned, true
+			}
+		default:
+		}
+		time.Sleep(min(max(lag/4, minProbeDelay), maxProbeDelay))
+	}
+	return 0, false
+}

@@ -1,0 +1,99 @@
+package workload
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxLaneRate is the request rate of one dispatching goroutine.
+	maxLaneRate = 20_000
+	// maxLaneWorkers bounds the memory of a backlog. Requests beyond it are shed, which invalidates the run.
+	maxLaneWorkers = 250_000
+	maxIdleWorkers = 256
+)
+
+// request is one scheduled operation.
+type request struct {
+	scheduled time.Duration
+	random    random
+}
+
+// computeSendTime returns the time at which count requests are due at the given base rate.
+func (b Burst) computeSendTime(count, rate float64) time.Duration {
+	// work is the time that count requests would take without bursts.
+	work := count / rate
+	if b.Length == 0 {
+		return time.Duration(work * float64(time.Second))
+	}
+	steady := (b.Every - b.Length).Seconds()
+	periodWork := steady + b.Length.Seconds()*b.Factor
+	periods := math.Floor(work / periodWork)
+	offset := work - periods*periodWork
+	if offset > steady {
+		offset = steady + (offset-steady)/b.Factor
+	}
+	return time.Duration((periods*b.Every.Seconds() + offset) * float64(time.Second))
+}
+
+// startSchedule calls issue at rate per second until Stop, whether or not earlier calls have returned.
+func (g *Generator) startSchedule(ctx context.Context, rate float64, burst Burst, stream uint64, issue func(context.Context, request)) {
+	laneCount := int(math.Ceil(rate / maxLaneRate))
+	for laneIndex := range laneCount {
+		g.running.Go(func() {
+			workers := &workerPool{generator: g, requests: make(chan request), issue: issue}
+			defer close(workers.requests)
+			timer := time.NewTimer(0)
+			defer timer.Stop()
+			var now time.Duration
+			for sequence := laneIndex; ; sequence += laneCount {
+				due := burst.computeSendTime(float64(sequence), rate)
+				if due > now {
+					timer.Reset(due - g.GetElapsed())
+					select {
+					case <-timer.C:
+						now = g.GetElapsed()
+					case <-g.stopping:
+						return
+					}
+				}
+				workers.dispatch(ctx, request{scheduled: due, random: newRandom(g.spec.Seed, uint64(sequence), stream)})
+			}
+		})
+	}
+}
+
+// workerPool runs each request at once, on an idle goroutine or else a new one.
+// Reusing goroutines saves growing a stack for every request.
+type workerPool struct {
+	generator              *Generator
+	requests               chan request
+	issue                  func(context.Context, request)
+	workerCount, idleCount atomic.Int32
+}
+
+func (p *workerPool) dispatch(ctx context.Context, next request) {
+	select {
+	case p.requests <- next:
+		return
+	default:
+	}
+	if p.workerCount.Load() >= maxLaneWorkers {
+		p.generator.shedCount.Add(1)
+		return
+	}
+	p.workerCount.Add(1)
+	p.generator.running.Go(func() { p.runWorker(ctx, next) })
+}
+
+func (p *workerPool) runWorker(ctx context.Context, next request) {
+	defer p.workerCount.Add(-1)
+	for isOpen := true; isOpen; p.idleCount.Add(-1) {
+		p.issue(ctx, next)
+		if isOpen = p.idleCount.Add(1) <= maxIdleWorkers; isOpen {
+			next, isOpen = <-p.requests
+		}
+	}
+}
