@@ -1,0 +1,199 @@
+// Package nemesis injects real faults into a local cluster: signals, lost and
+// outdated disks, and cut links.
+package nemesis
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/workload"
+)
+
+const resolveRetryDelay = 20 * time.Millisecond
+
+// Options configures a Nemesis.
+type Options struct {
+	Spec    *workload.Spec
+	Cluster *localcluster.Cluster
+	// Network is nil unless NeedsNetwork(Spec).
+	Network *Network
+	// GetStatus returns the most recent status that could be read.
+	GetStatus func(ctx context.Context) admin.Status
+	// GetElapsed is the clock of Event.
+	GetElapsed func() time.Duration
+	Logf       func(format string, arguments ...any)
+}
+
+// Event is a fault that fired.
+type Event struct {
+	Fault workload.Fault
+	Nodes []string
+	Start time.Duration
+	// End is when the fault was undone, or 0 while it is in effect.
+	End time.Duration
+}
+
+// Nemesis runs the faults of a workload.
+type Nemesis struct {
+	options   Options
+	steps     []workload.Step
+	processes processControl
+	running   sync.WaitGroup
+	// stopRandom ends the draws of random faults.
+	stopRandom context.CancelFunc
+
+	mutex  sync.Mutex
+	events []*Event
+	err    error
+}
+
+// NeedsNetwork reports whether spec has a fault that acts on the traffic between nodes.
+func NeedsNetwork(spec *workload.Spec) bool {
+	if random := spec.RandomFaults; random != nil && (len(random.Actions) == 0 || slices.Contains(random.Actions, workload.ActionPartition)) {
+		return true
+	}
+	return slices.ContainsFunc(spec.Faults, func(fault workload.Fault) bool { return fault.Action == workload.ActionPartition || fault.At != "" })
+}
+
+// New returns a Nemesis that has not injected anything yet.
+func New(options Options) *Nemesis {
+	return &Nemesis{options: options, steps: workload.ExpandSteps(options.Spec.Steps), processes: processControl{cluster: options.Cluster}, stopRandom: func() {}}
+}
+
+// BeginStep schedules the faults of the step at index, and returns the function
+// to call when the step ends. A fault that has not fired by then never does.
+func (n *Nemesis) BeginStep(ctx context.Context, index int) (endStep func()) {
+	stepContext, endStep := context.WithCancel(ctx)
+	var starts []func()
+	for number, fault := range n.options.Spec.Faults {
+		if fault.FindStep(n.steps) != index {
+			continue
+		}
+		source := rand.New(rand.NewPCG(n.options.Spec.Seed, uint64(number)))
+		// A handoff is over in milliseconds, so a target that is needed soon is resolved in advance.
+		var nodes []string
+		if fault.After < time.Second {
+			nodes = n.resolveTarget(n.options.GetStatus(ctx), fault.Target, source)
+		}
+		starts = append(starts, func() { n.scheduleFault(ctx, stepContext, fault, nodes, source) })
+	}
+	for _, start := range starts {
+		start()
+	}
+	return endStep
+}
+
+func (n *Nemesis) scheduleFault(ctx, stepContext context.Context, fault workload.Fault, nodes []string, source *rand.Rand) {
+	var reached <-chan struct{}
+	resume := func() {}
+	if fault.At != "" {
+		reached, resume = n.options.Network.armTrigger(fault.At)
+	}
+	n.running.Go(func() {
+		defer resume()
+		isDue := fault.After == 0 || sleep(stepContext, fault.After)
+		if reached != nil {
+			select {
+			case <-reached:
+			case <-stepContext.Done():
+				isDue = false
+			}
+		}
+		for isDue && len(nodes) == 0 {
+			nodes = n.resolveTarget(n.options.GetStatus(ctx), fault.Target, source)
+			isDue = len(nodes) > 0 || sleep(stepContext, resolveRetryDelay)
+		}
+		if !isDue {
+			n.recordError(fmt.Errorf("the fault %q never fired: its step ended before it was due or had a target", fault))
+			return
+		}
+		n.runFault(ctx, fault, nodes, resume)
+	})
+}
+
+// runFault injects fault, calls onInjected, and undoes it after its duration or at the end of ctx.
+func (n *Nemesis) runFault(ctx context.Context, fault workload.Fault, nodes []string, onInjected func()) {
+	event := &Event{Fault: fault, Nodes: nodes, Start: n.options.GetElapsed()}
+	n.mutex.Lock()
+	n.events = append(n.events, event)
+	n.mutex.Unlock()
+	n.options.Logf("fault: %v: %v", fault, nodes)
+
+	var undo func() error
+	var err error
+	switch fault.Action {
+	case workload.ActionKill:
+		undo, err = n.processes.killNodes(nodes)
+	case workload.ActionPause:
+		undo, err = n.processes.pauseNodes(nodes)
+	case workload.ActionWipe:
+		undo, err = n.processes.wipeNodes(nodes)
+	case workload.ActionRestore:
+		undo, err = n.processes.restoreNodes(ctx, nodes, onInjected)
+	case workload.ActionPartition:
+		restore := n.options.Network.Cut(nodes, fault.Direction)
+		undo = func() error {
+			restore()
+			return nil
+		}
+	}
+	onInjected()
+	if err == nil {
+		sleep(ctx, fault.Duration)
+	}
+	if err = errors.Join(err, undo()); err != nil {
+		n.recordError(fmt.Errorf("fault %q on %v: %w", fault, nodes, err))
+	}
+	n.mutex.Lock()
+	event.End = n.options.GetElapsed()
+	n.mutex.Unlock()
+	n.options.Logf("fault ended: %s %v", fault.Action, nodes)
+}
+
+func (n *Nemesis) recordError(err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.err = errors.Join(n.err, err)
+}
+
+// ListEvents returns the faults that have fired, in order.
+func (n *Nemesis) ListEvents() []Event {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	events := make([]Event, len(n.events))
+	for index, event := range n.events {
+		events[index] = *event
+	}
+	return events
+}
+
+// CheckNodes returns an error if a node has exited without being killed.
+func (n *Nemesis) CheckNodes() error { return n.processes.checkNodes() }
+
+// Finish stops the random faults and waits until every fault has been undone.
+// It returns an error if a fault never fired or could not be injected.
+func (n *Nemesis) Finish() error {
+	n.stopRandom()
+	n.running.Wait()
+	if n.options.Spec.RandomFaults != nil && len(n.events) == 0 {
+		return errors.Join(n.err, errors.New("no random fault fired before the steps ended"))
+	}
+	return n.err
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,173 @@
+package nemesis
+
+import (
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/workload"
+)
+
+const forwardBufferBytes = 32 << 10
+
+// Network is a TCP proxy in front of each node. A cut link holds its bytes, as
+// TCP does while packets are lost, and delivers them when the link is restored.
+type Network struct {
+	isNode    map[string]bool
+	listeners []net.Listener
+	trigger   atomic.Pointer[trigger]
+	running   sync.WaitGroup
+
+	mutex       sync.Mutex
+	changed     sync.Cond
+	cuts        []*cut
+	connections map[net.Conn]bool
+	isClosed    bool
+}
+
+type cut struct {
+	nodes     []string
+	direction workload.Direction
+}
+
+// NewNetwork forwards each node's Address to its Listen address.
+func NewNetwork(nodes []config.Node) (*Network, error) {
+	network := &Network{isNode: map[string]bool{}, connections: map[net.Conn]bool{}}
+	network.changed.L = &network.mutex
+	for _, node := range nodes {
+		network.isNode[node.Name] = true
+	}
+	for _, node := range nodes {
+		listener, err := net.Listen("tcp", node.Address)
+		if err != nil {
+			network.Close()
+			return nil, err
+		}
+		network.listeners = append(network.listeners, listener)
+		network.running.Go(func() {
+			for {
+				connection, err := listener.Accept()
+				if errors.Is(err, net.ErrClosed) {
+					return
+				}
+				if err == nil {
+					network.running.Go(func() { network.serveConnection(connection, node) })
+				}
+			}
+		})
+	}
+	return network, nil
+}
+
+// Close ends every connection.
+func (n *Network) Close() {
+	n.mutex.Lock()
+	n.isClosed = true
+	for _, listener := range n.listeners {
+		_ = listener.Close()
+	}
+	for connection := range n.connections {
+		_ = connection.Close()
+	}
+	n.changed.Broadcast()
+	n.mutex.Unlock()
+	n.running.Wait()
+}
+
+// Cut blocks the given traffic of nodes until restore is called.
+func (n *Network) Cut(nodes []string, direction workload.Direction) (restore func()) {
+	added := &cut{nodes: nodes, direction: direction}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.cuts = append(n.cuts, added)
+	return func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.cuts = slices.DeleteFunc(n.cuts, func(other *cut) bool { return other == added })
+		n.changed.Broadcast()
+	}
+}
+
+// waitForLink blocks while the link from sender to receiver is cut.
+func (n *Network) waitForLink(sender, receiver string) {
+	isCut := func(c *cut) bool {
+		isOutbound, isInbound := slices.Contains(c.nodes, sender), slices.Contains(c.nodes, receiver)
+		switch c.direction {
+		case workload.DirectionInbound:
+			return isInbound
+		case workload.DirectionOutbound:
+			return isOutbound
+		case workload.DirectionPeers:
+			return (isInbound || isOutbound) && n.isNode[sender] && n.isNode[receiver]
+		default:
+			return isInbound || isOutbound
+		}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for sender != receiver && !n.isClosed && slices.ContainsFunc(n.cuts, isCut) {
+		n.changed.Wait()
+	}
+}
+
+// trackConnection makes Close end connection, and returns the function that ends it earlier.
+func (n *Network) trackConnection(connection net.Conn) func() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.connections[connection] = true; n.isClosed {
+		_ = connection.Close()
+	}
+	return func() {
+		_ = connection.Close()
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		delete(n.connections, connection)
+	}
+}
+
+func (n *Network) serveConnection(incoming net.Conn, node config.Node) {
+	defer n.trackConnection(incoming)()
+	caller, preamble, err := rpc.ReadPreamble(incoming)
+	if err != nil {
+		return
+	}
+	n.waitForLink(caller, node.Name)
+	outgoing, err := net.Dial("tcp", node.Listen)
+	if err != nil {
+		return
+	}
+	defer n.trackConnection(outgoing)()
+	if _, err := outgoing.Write(preamble); err != nil {
+		return
+	}
+	var inspectRequests, inspectReplies func([]byte)
+	if n.isNode[caller] {
+		inspector := &handoffInspector{network: n}
+		inspectRequests, inspectReplies = rpc.NewFrameScanner(inspector.inspectRequest).Scan, rpc.NewFrameScanner(inspector.inspectReply).Scan
+	}
+	var replies sync.WaitGroup
+	replies.Go(func() { n.forwardBytes(incoming, outgoing, node.Name, caller, inspectReplies) })
+	n.forwardBytes(outgoing, incoming, caller, node.Name, inspectRequests)
+	replies.Wait()
+}
+
+// forwardBytes copies one direction of a connection. Its end crosses the link like any other packet.
+func (n *Network) forwardBytes(destination io.WriteCloser, source io.Reader, sender, receiver string, inspect func([]byte)) {
+	defer destination.Close()
+	buffer := make([]byte, forwardBufferBytes)
+	for {
+		count, err := source.Read(buffer)
+		if inspect != nil {
+			inspect(buffer[:count])
+		}
+		n.waitForLink(sender, receiver)
+		if _, writeErr := destination.Write(buffer[:count]); err != nil || writeErr != nil {
+			return
+		}
+	}
+}
