@@ -124,3 +124,13 @@ func (r *remote) Retain(ctx context.Context, position uint64) error {
 func (r *remote) ReleaseLog(ctx context.Context) error { return r.Retain(ctx, noHold) }
 
 func (r *remote) HasRowVersions() bool { return true }
+
+// DecodeHandoffRequest returns the steps of an RPC that Store.Handoff sent, or nil for any other RPC.
+// Fault injection uses it to stop a handoff at a chosen step.
+func DecodeHandoffRequest(method, body []byte) []change.Handoff {
+	var steps handoffList
+	if string(method) != methodPropose || len(body) == 0 || commandKind(body[0]) != commandHandoff || wire.Unmarshal(body[1:], &steps) != nil {
+		return nil
+	}
+	return steps
+}

@@ -1,0 +1,188 @@
+// Package bench runs a workload against a cluster, and judges the run by what its clients saw.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/history"
+	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/nemesis"
+	"github.com/tablesplit/tablesplit/internal/workload"
+)
+
+const (
+	// warmUpDuration lets the clients open their connections before the baseline. Only its latency is not judged.
+	warmUpDuration = 2 * time.Second
+	// tailDuration is the load after the last step, which shows that step's effects and any backlog.
+	tailDuration = time.Second
+)
+
+// Options configures Run.
+type Options struct {
+	Spec *workload.Spec
+	// ConfigPath names a running cluster with an empty table. Without it, Run creates a local cluster and removes it afterwards.
+	ConfigPath string
+	// Local has the Executable and Environment of a fresh cluster's nodes.
+	Local localcluster.Options
+	// IgnoresTimeBounds judges only correctness, for a machine that is too small or too busy for the offered load.
+	IgnoresTimeBounds bool
+	// Logf receives a line per step and fault, and OnProgress a sample about twice a second. Both may be nil.
+	Logf       func(format string, arguments ...any)
+	OnProgress func(Progress)
+}
+
+// Progress is the state of a run for display.
+type Progress struct {
+	Stage string
+	// Fraction is the part of the stage that is done, or negative if that is not known.
+	Fraction          float64
+	AcknowledgedCount int64
+	Status            admin.Status
+}
+
+// run is the state of one Run.
+type run struct {
+	Options
+	*testbed
+	generator *workload.Generator
+	monitor   *monitor
+	// nemesis is nil for a cluster whose processes are not local.
+	nemesis *nemesis.Nemesis
+
+	steps    []stepRecord
+	handoffs []history.Handoff
+	// suspensions are the intervals in which the operator stopped or emptied a sink.
+	suspensions []suspension
+	isStarted   bool
+	loadEnd     time.Duration
+	report      *Report
+}
+
+// Run executes the workload. It returns an error if the load could not start, and
+// otherwise a Report, in which every later failure is a violation.
+func Run(ctx context.Context, options Options) (report *Report, err error) {
+	if options.Logf == nil {
+		options.Logf = func(string, ...any) {}
+	}
+	r := &run{Options: options, testbed: &testbed{}, report: &Report{Violations: []string{}, AreTimeBoundsJudged: !options.IgnoresTimeBounds}}
+	defer func() {
+		if logDirectory := r.close(ctx.Err() == nil && (err != nil || !report.IsValid)); logDirectory != "" && err != nil {
+			err = fmt.Errorf("%w (node logs are in %s)", err, logDirectory)
+		} else if report != nil {
+			report.LogDirectory = logDirectory
+		}
+	}()
+	started := time.Now()
+	if err := r.open(ctx, options); err != nil {
+		return nil, err
+	}
+	r.report.ClusterStartSeconds = time.Since(started).Seconds()
+	if r.generator, err = r.connectGenerator(ctx); err != nil {
+		return nil, err
+	}
+	defer r.generator.Close()
+
+	runContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	r.monitor = newMonitor(r)
+	if r.local != nil {
+		r.nemesis = nemesis.New(nemesis.Options{
+			Spec: r.Spec, Cluster: r.local, Network: r.network, GetStatus: r.monitor.refreshStatus, GetElapsed: r.generator.GetElapsed, Logf: r.Logf,
+		})
+	}
+	defer r.monitor.start(runContext, cancel)()
+	if err := r.preload(runContext); err != nil {
+		return nil, errors.Join(err, context.Cause(runContext))
+	}
+	isComplete := r.runLoad(runContext)
+	r.checkResults(runContext, isComplete)
+	if ctx.Err() != nil {
+		return nil, fmt.Errorf("the run was interrupted: %w", ctx.Err())
+	}
+	if runContext.Err() != nil {
+		r.report.addViolation("%v", context.Cause(runContext))
+	}
+	r.judge()
+	return r.report, nil
+}
+
+func (r *run) connectGenerator(ctx context.Context) (*workload.Generator, error) {
+	token, err := r.config.ReadAdminToken()
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := r.config.LoadClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	return workload.NewGenerator(ctx, r.Spec, client.Options{Addresses: r.config.ListAddresses(), Token: token, TLS: tlsConfig})
+}
+
+func (r *run) preload(ctx context.Context) error {
+	status, err := r.admin.GetStatus(ctx)
+	if err != nil {
+		return fmt.Errorf("read the cluster's status: %w", err)
+	}
+	if status.Phase != admin.PhaseIdle {
+		return fmt.Errorf("the cluster is in phase %s: bench needs one whose split has not started", status.Phase)
+	}
+	started := time.Now()
+	r.monitor.setStage("preload")
+	if err := r.generator.Preload(ctx, func(rowCount int) { r.monitor.setFraction(float64(rowCount) / float64(r.Spec.Rows)) }); err != nil {
+		return err
+	}
+	r.report.PreloadSeconds = time.Since(started).Seconds()
+	r.Logf("preloaded %d rows in %.1fs", r.Spec.Rows, r.report.PreloadSeconds)
+	return nil
+}
+
+// runLoad runs the steps and faults under load, and reports whether every step succeeded.
+func (r *run) runLoad(ctx context.Context) bool {
+	r.generator.Start(ctx)
+	r.monitor.setStage("baseline")
+	err := sleep(ctx, warmUpDuration)
+	if err == nil {
+		err = r.recordStep(ctx, workload.Step{Name: stepBaseline, Duration: r.Spec.Baseline})
+	}
+	if r.nemesis != nil {
+		r.nemesis.StartRandomFaults(ctx)
+	}
+	for index, step := range workload.ExpandSteps(r.Spec.Steps) {
+		if err != nil {
+			break
+		}
+		endStep := func() {}
+		if r.nemesis != nil {
+			endStep = r.nemesis.BeginStep(ctx, index)
+		}
+		err = r.recordStep(ctx, step)
+		endStep()
+	}
+	if err != nil && ctx.Err() == nil {
+		r.report.addViolation("%v", err)
+	}
+	r.monitor.setStage("finishing")
+	if r.nemesis != nil {
+		if err := r.nemesis.Finish(); err != nil {
+			r.report.addViolation("%v", err)
+		}
+	}
+	_ = sleep(ctx, tailDuration)
+	r.loadEnd = r.generator.GetElapsed()
+	r.generator.Stop()
+	return err == nil
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

@@ -1,0 +1,108 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/history"
+)
+
+const (
+	// quietDuration is how long the logs must stand still. It covers a fence's timeout and many round trips of an echo.
+	quietDuration = 1500 * time.Millisecond
+	// failedRunTimeout bounds the wait for the sinks after a step has failed.
+	failedRunTimeout = 30 * time.Second
+)
+
+// checkResults checks the history and, if the sinks catch up, the final contents of every replica.
+func (r *run) checkResults(ctx context.Context, isComplete bool) {
+	r.monitor.setStage("checking")
+	started := time.Now()
+	timeout := r.Spec.StepTimeout
+	if !isComplete {
+		timeout = min(timeout, failedRunTimeout)
+	}
+	err := r.settleCluster(ctx, timeout)
+	if readErr := r.generator.ReadUnknownKeys(ctx); readErr != nil {
+		r.report.addViolation("the history was not checked: %v", readErr)
+		return
+	}
+	var model *history.Model
+	model, r.report.Statistics = history.Check(r.generator.Log, r.generator.DescribeTable(), r.handoffs, r.generator.Anomalies)
+	if err == nil {
+		copies := []history.Copy{history.Total}
+		if r.isStarted {
+			copies = history.Sinks[:]
+		}
+		r.report.ComparedRowCount, err = r.generator.CompareReplicas(ctx, model, copies, r.config.SearchPartitions)
+	}
+	if err == nil && r.isStarted {
+		err = r.generator.CompareSearchCounts(ctx, model)
+	}
+	if err != nil {
+		r.report.addViolation("the final contents were not checked: %v", err)
+	}
+	r.report.CheckSeconds = time.Since(started).Seconds()
+	r.Logf("checked %d operations and %d stored rows in %.1fs", r.generator.Log.Len(), r.report.ComparedRowCount, r.report.CheckSeconds)
+}
+
+// settleCluster lets every sink catch up, and checks that the logs are quiet afterwards.
+func (r *run) settleCluster(ctx context.Context, timeout time.Duration) error {
+	if !r.isStarted {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, open := range r.suspensions {
+		if open.resumed != 0 {
+			continue
+		}
+		if err := r.retryCommand(ctx, func() error { return r.admin.Resume(ctx, open.target) }); err != nil {
+			return fmt.Errorf("resume %s: %w", open.target, err)
+		}
+	}
+	if err := r.waitUntil(ctx, admin.UntilCaughtUp); err != nil {
+		return fmt.Errorf("the sinks did not catch up: %w; problems: %q", err, r.monitor.getProgress().Status.Problems)
+	}
+	before, err := r.readLogHeads(ctx)
+	if err == nil {
+		err = sleep(ctx, quietDuration)
+	}
+	if err != nil {
+		return err
+	}
+	after, err := r.readLogHeads(ctx)
+	if err == nil && !maps.Equal(before, after) {
+		maps.DeleteFunc(after, func(name string, head uint64) bool { return before[name] == head })
+		for name, head := range after {
+			r.generator.Anomalies.Add(history.LogNotQuiet, "the log of %s went from position %d to %d without any client", name, before[name], head)
+		}
+	}
+	return err
+}
+
+// readLogHeads waits for a status in which every store answered and no shard is fenced.
+func (r *run) readLogHeads(ctx context.Context) (heads map[string]uint64, err error) {
+	err = r.retryCommand(ctx, func() error {
+		status, err := r.monitor.fetchStatus(ctx, r.Spec.StepTimeout)
+		for _, sink := range status.Sinks {
+			if sink.Error != "" {
+				err = fmt.Errorf("%s: %s", sink.Name, sink.Error)
+			}
+		}
+		for _, shard := range status.Shards {
+			if shard.IsFenced {
+				err = fmt.Errorf("shard %d is still fenced", shard.Shard)
+			}
+		}
+		heads = map[string]uint64{}
+		for _, log := range status.Logs {
+			heads[log.Name] = log.Head
+		}
+		return err
+	})
+	return heads, err
+}

@@ -1,0 +1,80 @@
+package bench
+
+import (
+	"math"
+
+	"github.com/tablesplit/tablesplit/internal/workload"
+)
+
+func subtractCPU(after, before map[string]float64) map[string]float64 {
+	difference := map[string]float64{}
+	for role, seconds := range after {
+		difference[role] = math.Round((seconds-before[role])*100) / 100
+	}
+	return difference
+}
+
+// describeSteps fills in the figures that follow from the steps' times.
+func (r *run) describeSteps(line *timeline) {
+	report := r.report
+	first, last := line.findReady()
+	for _, record := range r.steps {
+		report.Steps = append(report.Steps, StepReport{
+			Name: record.step.String(), StartSeconds: record.start.Seconds(), Seconds: record.getSeconds(),
+			RetryCount: len(record.failures), CPUSeconds: subtractCPU(record.cpuAfter, record.cpuBefore),
+		})
+		if record.step.Name == workload.StepCopy && report.CopySeconds == 0 {
+			report.CopySeconds = (record.end - r.steps[first].start).Seconds()
+		}
+	}
+	if last < 0 || r.steps[last].hasFailed || r.Spec.Rows == 0 {
+		return
+	}
+	report.VerifySeconds = r.steps[last].getSeconds()
+	report.ReadyRowsPerSecond = float64(r.Spec.Rows) / (r.steps[last].end - r.steps[first].start).Seconds()
+	for role, seconds := range subtractCPU(r.steps[last].cpuAfter, r.steps[first].cpuBefore) {
+		if role != generatorRole {
+			report.CPUSecondsPerMillionRows += seconds * 1e6 / float64(r.Spec.Rows)
+		}
+	}
+}
+
+func (r *run) describeMeasurements(m *measurements) {
+	report := r.report
+	for index := range report.Steps {
+		step, during := &report.Steps[index], &m.byStep[index]
+		step.Writes, step.Reads, step.Searches = during[writeClass].summarize(), during[readClass].summarize(), during[searchClass].summarize()
+		step.Lag = m.lagByStep[index].summarize()
+	}
+	if len(r.steps) > 0 {
+		report.BaselineWriteP99, report.BaselineReadP99 = report.Steps[0].Writes.P99, report.Steps[0].Reads.P99
+		report.AchievedWritesPerSecond = float64(m.servedWriteCount) / (r.loadEnd - r.steps[0].start).Seconds()
+	}
+	report.CopyWriteP99, report.CopyReadP99 = m.untilReady[writeClass].summarize().P99, m.untilReady[readClass].summarize().P99
+	report.Writes, report.Reads, report.Lag = m.all[writeClass].summarize(), m.all[readClass].summarize(), m.lag.summarize()
+	report.AccountSearches, report.GlobalSearches = m.accountSearches.summarize(), m.globalSearches.summarize()
+	report.SearchP99 = m.all[searchClass].summarize().P99
+	report.MaxLagSeconds, report.MaxWriteStallSeconds = m.lag.max.Seconds(), m.all[writeClass].max.Seconds()
+	report.MaxHandoffStallSeconds, report.MaxSinkRecoverySeconds = m.maxHandoffStall.Seconds(), m.maxSinkRecovery.Seconds()
+	report.LagBySink = map[string]Latency{}
+	for sink, lag := range m.lagBySink {
+		report.LagBySink[sink.String()] = lag.summarize()
+	}
+	report.OperationCount, report.ErrorCounts = r.generator.Log.Len(), r.generator.CountErrors()
+}
+
+func (r *run) describeCluster() {
+	report, totals := r.report, r.monitor.getTotals()
+	report.EchoedChangeCount, report.RecopiedRowCount, report.RejoinCount = totals.echoedChangeCount, totals.recopiedRowCount, totals.rejoinCount
+	report.MaxSourceLogBytes, report.MaxSpoolBytes = totals.maxSourceLogBytes, totals.maxSpoolBytes
+	report.PeakRSSBytes = r.monitor.getPeakRSS()
+	for role, peak := range report.PeakRSSBytes {
+		if role != generatorRole {
+			report.MaxNodeRSSBytes = max(report.MaxNodeRSSBytes, peak)
+		}
+	}
+	report.Faults = []FaultReport{}
+	for _, event := range r.listFaults() {
+		report.Faults = append(report.Faults, FaultReport{Description: event.Fault.String(), Nodes: event.Nodes, StartSeconds: event.Start.Seconds(), EndSeconds: event.End.Seconds()})
+	}
+}

@@ -1,0 +1,175 @@
+package bench
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/history"
+	"github.com/tablesplit/tablesplit/internal/workload"
+)
+
+// requestClass is a kind of offered request.
+type requestClass int
+
+const (
+	writeClass requestClass = iota
+	readClass
+	searchClass
+	classCount
+)
+
+var classNames = [classCount]string{"write", "read", "search"}
+
+// latencies has a histogram for each requestClass.
+type latencies [classCount]histogram
+
+// timeline is what measure needs to know of a run.
+type timeline struct {
+	steps       []stepRecord
+	loadEnd     time.Duration
+	exemptions  []interval
+	suspensions []suspension
+}
+
+// findReady returns the indexes of the first step that starts the split and of the first verify after it, or -1.
+func (t *timeline) findReady() (first, last int) {
+	first = slices.IndexFunc(t.steps, func(s stepRecord) bool { return s.step.Name == workload.StepCopy || s.step.Name == workload.StepStart })
+	last = slices.IndexFunc(t.steps, func(s stepRecord) bool { return s.step.Name == workload.StepVerify })
+	if first < 0 || last < first {
+		return first, -1
+	}
+	return first, last
+}
+
+// findStep returns the index of the last step that started by instant, or -1.
+func (t *timeline) findStep(instant time.Duration) int {
+	return sort.Search(len(t.steps), func(index int) bool { return t.steps[index].start > instant }) - 1
+}
+
+// isExemptSink reports whether a fault or the operator lifts the bounds of a sink during span.
+func (t *timeline) isExemptSink(sink history.Copy, shard int, span interval) bool {
+	return isExempt(t.exemptions, span) || slices.ContainsFunc(t.suspensions, func(s suspension) bool { return s.covers(sink, shard) && s.overlaps(span) })
+}
+
+// measurements holds the latencies from the scheduled send times, and the lag.
+type measurements struct {
+	all    latencies
+	byStep []latencies
+	// untilReady has the first copy and verify, with or without faults.
+	untilReady                      latencies
+	accountSearches, globalSearches histogram
+	maxHandoffStall                 time.Duration
+	servedWriteCount                int64
+
+	lag             histogram
+	lagByStep       []histogram
+	lagBySink       map[history.Copy]*histogram
+	maxSinkRecovery time.Duration
+
+	// The remaining fields leave out whatever overlaps an exemption.
+	judged, judgedUntilReady, judgedAfterReady, judgedTail latencies
+	unservedCounts                                         [classCount]int64
+	worstWrite                                             history.Operation
+	worstLag                                               workload.LagSample
+}
+
+func (t *timeline) measure(log *history.Log, samples []workload.LagSample) *measurements {
+	m := &measurements{byStep: make([]latencies, len(t.steps)), lagByStep: make([]histogram, len(t.steps)), lagBySink: map[history.Copy]*histogram{}}
+	_, readyStep := t.findReady()
+	for _, operation := range log.All() {
+		t.addOperation(m, operation, readyStep)
+	}
+	for _, sample := range samples {
+		t.addLagSample(m, sample)
+	}
+	return m
+}
+
+func (t *timeline) addOperation(m *measurements, operation *history.Operation, readyStep int) {
+	class := writeClass
+	switch {
+	case operation.Kind == history.Read:
+		class = readClass
+	case operation.Kind == history.Search:
+		class = searchClass
+	case !operation.Kind.IsWrite():
+		return
+	}
+	span, index := interval{operation.Scheduled, operation.Returned}, t.findStep(operation.Scheduled)
+	isServed := operation.Outcome != history.Unknown && operation.Outcome != history.NotApplied && operation.Outcome != history.NotReady
+	isJudged := !isExempt(t.exemptions, span)
+	if !isServed && isJudged {
+		m.unservedCounts[class]++
+	}
+	if index < 0 {
+		return
+	}
+	latency, step := span.end-span.start, &t.steps[index]
+	m.all[class].add(latency)
+	if class == writeClass {
+		t.addWrite(m, span, index, isServed)
+	} else if class == searchClass && operation.Key == workload.AllAccounts {
+		m.globalSearches.add(latency)
+	} else if class == searchClass {
+		m.accountSearches.add(latency)
+	}
+	isInStep := span.start <= step.end
+	isBulkStep := isInStep && (step.step.Name == workload.StepCopy || step.step.Name == workload.StepVerify)
+	isBeforeReady := readyStep < 0 || index <= readyStep
+	if isInStep {
+		m.byStep[index][class].add(latency)
+	}
+	if isBulkStep && isBeforeReady {
+		m.untilReady[class].add(latency)
+	}
+	if !isJudged {
+		return
+	}
+	if class == writeClass && latency > m.judged[class].max {
+		m.worstWrite = *operation
+	}
+	m.judged[class].add(latency)
+	switch {
+	case isBulkStep && isBeforeReady:
+		m.judgedUntilReady[class].add(latency)
+	case isBulkStep:
+		m.judgedAfterReady[class].add(latency)
+	case span.start >= t.loadEnd-tailDuration:
+		m.judgedTail[class].add(latency)
+	}
+}
+
+func (t *timeline) addWrite(m *measurements, span interval, index int, isServed bool) {
+	if isServed && span.end <= t.loadEnd {
+		m.servedWriteCount++
+	}
+	for ; index < len(t.steps) && t.steps[index].start <= span.end; index++ {
+		if step := &t.steps[index]; step.overlaps(span) && (step.step.Name == workload.StepCutover || step.step.Name == workload.StepRollback) {
+			m.maxHandoffStall = max(m.maxHandoffStall, span.end-span.start)
+		}
+	}
+}
+
+func (t *timeline) addLagSample(m *measurements, sample workload.LagSample) {
+	span := interval{sample.Acknowledged, sample.Visible}
+	lag := span.end - span.start
+	m.lag.add(lag)
+	if index := t.findStep(span.start); index >= 0 {
+		m.lagByStep[index].add(lag)
+	}
+	if m.lagBySink[sample.Sink] == nil {
+		m.lagBySink[sample.Sink] = &histogram{}
+	}
+	m.lagBySink[sample.Sink].add(lag)
+	for _, suspended := range t.suspensions {
+		if lag > maxLag && suspended.resumed != 0 && suspended.covers(sample.Sink, sample.Shard) && suspended.overlaps(span) {
+			m.maxSinkRecovery = max(m.maxSinkRecovery, span.end-suspended.resumed)
+		}
+	}
+	// The bound is broken from maxLag after the acknowledgement until the write is
+	// visible. An exemption must last until then, or the recovery took too long.
+	if lag > m.worstLag.Visible-m.worstLag.Acknowledged && !t.isExemptSink(sample.Sink, sample.Shard, interval{span.end - min(lag, lagProbeSlack), span.end}) {
+		m.worstLag = sample
+	}
+}

@@ -1,0 +1,190 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/history"
+	"github.com/tablesplit/tablesplit/internal/workload"
+)
+
+const (
+	// stepBaseline is the load before the workload's first step.
+	stepBaseline workload.StepName = "baseline"
+
+	commandRetryDelay = 200 * time.Millisecond
+	// commandRetryWindow is how long a command is retried beyond its first failure and every fault's end.
+	commandRetryWindow = 90 * time.Second
+	streamPollInterval = 50 * time.Millisecond
+)
+
+var errCopiesDiffer = errors.New("the copies differ")
+
+// stepRecord is a step that ran.
+type stepRecord struct {
+	step workload.Step
+	interval
+	cpuBefore, cpuAfter map[string]float64
+	hasFailed           bool
+	// failures are the attempts of its commands that were refused or failed, and then retried.
+	failures []commandFailure
+}
+
+type commandFailure struct {
+	interval
+	err error
+}
+
+func (r *run) recordStep(ctx context.Context, step workload.Step) error {
+	ctx, cancel := context.WithTimeout(ctx, r.Spec.StepTimeout+step.Duration)
+	defer cancel()
+	r.monitor.setStage(step.String())
+	r.steps = append(r.steps, stepRecord{step: step, cpuBefore: r.monitor.sampleProcesses()})
+	record := &r.steps[len(r.steps)-1]
+	record.start = r.generator.GetElapsed()
+	err := r.runStep(ctx, step)
+	record.end, record.cpuAfter = r.generator.GetElapsed(), r.monitor.sampleProcesses()
+	if err != nil {
+		record.hasFailed = true
+		return fmt.Errorf("step %d (%v) failed after %.1fs: %w", len(r.steps)-1, step, record.getSeconds(), err)
+	}
+	r.Logf("%v: %.2fs", step, record.getSeconds())
+	return nil
+}
+
+func (r *run) runStep(ctx context.Context, step workload.Step) error {
+	switch step.Name {
+	case workload.StepStart:
+		return r.startSplit(ctx)
+	case workload.StepCopy:
+		if err := r.startSplit(ctx); err != nil {
+			return err
+		}
+		return r.waitUntil(ctx, admin.UntilCopied)
+	case workload.StepCatchUp:
+		return r.waitUntil(ctx, admin.UntilCaughtUp)
+	case workload.StepVerify, workload.StepRepair:
+		return r.verifyCopies(ctx, step.Name == workload.StepRepair)
+	case workload.StepCutover, workload.StepRollback:
+		return r.moveWriteSide(ctx, step)
+	case workload.StepPause:
+		r.beginSuspension(step.Target)
+		return r.retryCommand(ctx, func() error { return r.admin.Pause(ctx, step.Target) })
+	case workload.StepResume:
+		defer r.endSuspension(step.Target, minRecovery)
+		return r.retryCommand(ctx, func() error { return r.admin.Resume(ctx, step.Target) })
+	case workload.StepThrottle:
+		return r.retryCommand(ctx, func() error { return r.admin.Throttle(ctx, int64(step.RowsPerSecond)) })
+	case workload.StepRebuild:
+		r.beginSuspension(step.Target)
+		defer r.endSuspension(step.Target, 0)
+		if err := r.retryCommand(ctx, func() error { return r.admin.Rebuild(ctx, step.Target) }); err != nil {
+			return err
+		}
+		return r.waitUntil(ctx, admin.UntilCaughtUp)
+	case workload.StepAbort:
+		r.generator.SetSinksOpen(false)
+		r.isStarted = false
+		return r.retryCommand(ctx, func() error { return r.admin.Abort(ctx) })
+	default:
+		return sleep(ctx, step.Duration)
+	}
+}
+
+// retryCommand repeats a command as an operator would. Each failure is recorded, and is a violation outside a fault and its recovery.
+func (r *run) retryCommand(ctx context.Context, command func() error) error {
+	var firstFailure time.Duration
+	for {
+		start := r.generator.GetElapsed()
+		err := command()
+		if err == nil || ctx.Err() != nil || failure.Is(err, failure.Invalid) {
+			return err
+		}
+		now, record := r.generator.GetElapsed(), &r.steps[len(r.steps)-1]
+		record.failures = append(record.failures, commandFailure{interval{start, now}, err})
+		if firstFailure == 0 {
+			firstFailure = now
+			r.Logf("%v is retried after: %v", record.step, err)
+		}
+		lastDisturbance := firstFailure
+		for _, event := range r.listFaults() {
+			if lastDisturbance = max(lastDisturbance, event.End); event.End == 0 {
+				lastDisturbance = now
+			}
+		}
+		if now > lastDisturbance+commandRetryWindow || sleep(ctx, commandRetryDelay) != nil {
+			return err
+		}
+	}
+}
+
+func (r *run) waitUntil(ctx context.Context, condition admin.Condition) error {
+	return r.retryCommand(ctx, func() error { return r.admin.Wait(ctx, condition) })
+}
+
+// startSplit returns once the streams run. Earlier writes reach the sinks by the copy, so lag counts from then.
+func (r *run) startSplit(ctx context.Context) error {
+	if r.isStarted {
+		return nil
+	}
+	if err := r.retryCommand(ctx, func() error { return r.admin.Start(ctx) }); err != nil {
+		return err
+	}
+	r.isStarted = true
+	for {
+		if status, err := r.admin.GetStatus(ctx); err == nil && status.IsStreaming {
+			r.generator.SetSinksOpen(true)
+			return nil
+		}
+		if err := sleep(ctx, streamPollInterval); err != nil {
+			return fmt.Errorf("the streams did not start: %w", err)
+		}
+	}
+}
+
+func (r *run) verifyCopies(ctx context.Context, repair bool) error {
+	var result admin.VerifyResult
+	if err := r.retryCommand(ctx, func() (err error) {
+		result, err = r.admin.Verify(ctx, admin.VerifyRequest{Repair: repair}, func(progress admin.VerifyProgress) { r.monitor.setFraction(progress.Fraction) })
+		return err
+	}); err != nil {
+		return err
+	}
+	// The workload damages no copy, so even a repaired difference is an anomaly.
+	if result.DifferenceCount > 0 || !result.HasPassed {
+		r.generator.Anomalies.Add(history.VerifyMismatch, "verify found %d differences, among them %+v", result.DifferenceCount, result.Differences[:min(len(result.Differences), 5)])
+	}
+	if !result.HasPassed {
+		return errCopiesDiffer
+	}
+	return nil
+}
+
+func (r *run) moveWriteSide(ctx context.Context, step workload.Step) error {
+	request := admin.HandoffRequest{Shards: step.Shards}
+	if step.RandomShards {
+		source := rand.New(rand.NewPCG(r.Spec.Seed, uint64(len(r.steps))))
+		request.Shards = source.Perm(r.Spec.Shards)[:1+source.IntN(r.Spec.Shards)]
+	}
+	handoff, command := history.Handoff{Shards: request.Shards, To: history.Shards, Called: r.generator.GetElapsed(), Returned: forever}, r.admin.Cutover
+	if step.Name == workload.StepRollback {
+		handoff.To, command = history.Total, r.admin.Rollback
+	}
+	for shard := 0; len(request.Shards) == 0 && shard < r.Spec.Shards; shard++ {
+		handoff.Shards = append(handoff.Shards, shard)
+	}
+	err := r.retryCommand(ctx, func() error {
+		_, err := command(ctx, request)
+		return err
+	})
+	if err == nil {
+		handoff.Returned = r.generator.GetElapsed()
+	}
+	r.handoffs = append(r.handoffs, handoff)
+	return err
+}

@@ -1,0 +1,100 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/nemesis"
+)
+
+// testbed is the cluster under test.
+type testbed struct {
+	config *config.Config
+	admin  *admin.Client
+	// local is nil unless the nodes are processes of a local cluster.
+	local   *localcluster.Cluster
+	network *nemesis.Network
+	// directory holds a cluster that exists for this run only.
+	directory string
+}
+
+func (t *testbed) open(ctx context.Context, options Options) (err error) {
+	if options.ConfigPath != "" {
+		err = t.attachCluster(options)
+	} else {
+		err = t.createCluster(ctx, options)
+	}
+	if err == nil {
+		t.admin, err = admin.Connect(ctx, t.config)
+	}
+	return err
+}
+
+func (t *testbed) attachCluster(options Options) (err error) {
+	if t.config, err = config.Load(options.ConfigPath); err != nil {
+		return err
+	}
+	if nemesis.NeedsNetwork(options.Spec) {
+		return errors.New("a partition or a fault with `at` needs a fresh local cluster: omit --config")
+	}
+	if _, err := os.Stat(t.config.ResolvePath(localcluster.NodesFileName)); err == nil {
+		options.Local.Directory = filepath.Dir(t.config.Path)
+		t.local, err = localcluster.Open(options.Local)
+		return err
+	}
+	if len(options.Spec.Faults) > 0 || options.Spec.RandomFaults != nil {
+		return fmt.Errorf("faults need local processes, and there is no %s beside %s", localcluster.NodesFileName, t.config.Path)
+	}
+	return nil
+}
+
+func (t *testbed) createCluster(ctx context.Context, options Options) (err error) {
+	if t.directory, err = os.MkdirTemp("", "tablesplit-bench-"); err != nil {
+		return err
+	}
+	spec, local := options.Spec, options.Local
+	local.Directory, local.Shards, local.SearchPartitions, local.Limits = t.directory, spec.Shards, spec.Cluster.SearchPartitions, spec.Cluster.Limits
+	local.Limits.LogRetention = spec.SourceLogRetention
+	local.NodeCounts, local.IsTemporary, local.IsProxied = spec.Cluster.Nodes, true, nemesis.NeedsNetwork(spec)
+	if t.local, err = localcluster.Prepare(local); err != nil {
+		return err
+	}
+	t.config = t.local.Config
+	if local.IsProxied {
+		if t.network, err = nemesis.NewNetwork(t.config.Nodes); err != nil {
+			return err
+		}
+	}
+	options.Logf("starting %d nodes with %d shards in %s", len(t.config.Nodes), t.config.Shards, t.directory)
+	return t.local.Start(ctx)
+}
+
+// close removes a temporary cluster. With keepsLogs it leaves the node logs, and returns their directory.
+func (t *testbed) close(keepsLogs bool) (logDirectory string) {
+	if t.admin != nil {
+		t.admin.Close()
+	}
+	if t.directory == "" {
+		return ""
+	}
+	if t.local != nil {
+		// The data is about to be deleted, so the nodes get no time to shut down.
+		expired, cancel := context.WithCancel(context.Background())
+		cancel()
+		_ = t.local.Stop(expired)
+		if keepsLogs && os.Rename(t.local.GetLogDirectory(), t.directory+"-logs") == nil {
+			logDirectory = t.directory + "-logs"
+		}
+	}
+	if t.network != nil {
+		t.network.Close()
+	}
+	_ = os.RemoveAll(t.directory)
+	return logDirectory
+}

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/tablesplit/tablesplit/internal/bench"
+	"github.com/tablesplit/tablesplit/internal/workload"
+)
+
+// demoWorkload is the main job at a size that two cores finish in about a minute.
+const demoWorkload = `
+rows: 100000
+clients: 10
+writes_per_second: 1000
+reads_per_second: 100
+searches_per_second: 10
+baseline: 2s
+steps: [copy, verify, cutover, {wait: 3s}, rollback, verify, cutover]
+`
+
+func (a *application) newDemoCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "demo", Short: "Split a table under load on a temporary local cluster, and check the result", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			spec, err := workload.Parse([]byte(demoWorkload))
+			if err != nil {
+				return err
+			}
+			a.logf("%s", sprintf("Splitting %d rows into %d shards and a search index, under %.0f writes/s.", spec.Rows, spec.Shards, spec.WritesPerSecond))
+			report, err := a.runBench(command.Context(), bench.Options{Spec: spec, IgnoresTimeBounds: true})
+			if err != nil {
+				return err
+			}
+			return a.printReport(report)
+		},
+	}
+}
