@@ -88,7 +88,7 @@ func (a *application) newRootCommand() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	addGroup(groupTry, "Try it:")
+	addGroup(groupTry, "Try it:", a.newDemoCommand(), a.newBenchCommand())
 	addGroup(groupCluster, "Run a cluster:",
 		a.newClusterCommand(), a.newNodeCommand(), a.newTokenCommand(),
 	)
