@@ -99,3 +99,6 @@ func (c *Comparison) Finish() {
 		}
 	}
 }
+
+// CountKeys returns the number of keys, present or not.
+func (m *Model) CountKeys() uint32 { return m.table.KeyCount }

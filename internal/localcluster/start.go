@@ -68,11 +68,16 @@ func isListening(address string) bool {
 }
 
 func (c *Cluster) probeNodes(ctx context.Context, probes *http.Client) error {
+	token, err := c.Config.ReadAdminToken()
+	if err != nil {
+		return err
+	}
 	for _, node := range c.Config.Nodes {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.Config.GetHTTPURL(&node)+"/readyz", nil)
 		if err != nil {
 			return err
 		}
+		request.Header.Set("Authorization", "Bearer "+token)
 		response, err := probes.Do(request)
 		if err != nil {
 			return fmt.Errorf("node %s: %w", node.Name, err)
