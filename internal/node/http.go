@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -50,6 +51,11 @@ func (n *node) startHTTP() (err error) {
 func (n *node) checkReady() error {
 	if state, _ := n.controller.GetState(); state.Revision == 0 {
 		return errors.New("the node has not reached the controller yet")
+	}
+	if n.openSearch != nil && n.self.HasRole(config.RoleSearch) {
+		if err := n.openSearch.CheckReady(context.Background()); err != nil {
+			return err
+		}
 	}
 	if n.host == nil {
 		return nil

@@ -78,6 +78,16 @@ func (c *Client) ListSinks() []change.Sink {
 	return sinks
 }
 
+// CheckReady returns nil if every partition exists and answers. It creates those that are missing.
+func (c *Client) CheckReady(ctx context.Context) error {
+	for _, partition := range c.partitions {
+		if _, err := partition.loadRecord(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Close closes the connections.
 func (c *Client) Close() error { return c.transport.Close() }
 

@@ -104,6 +104,8 @@ func (p *Partition) create(ctx context.Context) error {
 		return err
 	}
 	defer p.creating.Release(1)
+	// A creation that is cancelled halfway would leave an index that no record names.
+	ctx = context.WithoutCancel(ctx)
 	if err := p.client.createIndex(ctx, p.client.getStateIndex(), object{"enabled": false}); err != nil {
 		return err
 	}
