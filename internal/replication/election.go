@@ -51,7 +51,9 @@ func (r *replica) handleTick() {
 	}
 	r.wakeApplier()
 	r.tickReads()
-	r.sendReports()
+	if r.loop.tick%pingTicks == 1 {
+		r.sendReports()
+	}
 }
 
 // forgetLeader lets the replica vote for another node, and schedules its own campaign.

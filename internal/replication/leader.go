@@ -15,7 +15,7 @@ const (
 	// readerTicks is how long after a read a follower gets commit indexes without delay.
 	readerTicks = 2 * electionTicks
 	// lagWindowTicks is how far a caught-up follower may trail the commit index.
-	lagWindowTicks = 5
+	lagWindowTicks = 8
 	// preferenceTicks is how long the preferred node must be caught up before it gets the leadership.
 	preferenceTicks      = 2 * electionTicks
 	transferTimeoutTicks = 6

@@ -23,6 +23,7 @@ const (
 const (
 	tickInterval  = 50 * time.Millisecond
 	electionTicks = 10
+	pingTicks     = 2
 )
 
 // Options configures a Host.

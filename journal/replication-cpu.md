@@ -1,0 +1,36 @@
+# The CPU cost of replication
+
+All figures: one 32-core AMD EPYC virtual machine with ext4, shared with other work; three hosts in one process with state machines that do nothing;
+750-byte commands; CPU summed over the three replicas and the load generator. One run per cell, and repeated runs differ by about 15%.
+
+    GOGC=800 go test ./internal/replication -run '^$' -bench Writes -benchtime 600000x
+
+## Problem
+The budget is about 230 us per write for three replicated stores and the client. The first version spent 176 us per write on the shards' replication alone
+at 40,000 writes/s, and *less* at higher rates. So the cost is per round (a sync, four sends, a dozen thread wake-ups) and per entry (about 150 allocations in Raft), not per byte.
+A fast disk makes it worse, because natural batching only collects what arrives during one sync.
+
+## Changes, each on top of the previous one
+CPU us per write, and median latency in ms:
+
+| Change | 1 group, 40k/s | 1 group, 120k/s | 64 groups, 40k/s | 64 groups, 120k/s |
+|---|---|---|---|---|
+| Natural batching only | 63, 2.0 | 24, 1.8 | 176, 1.8 | 62, 3.5 |
+| Rounds paced at up to 3 ms | 25, 3.2 | 11, 3.0 | 79, 3.8 | 32, 3.9 |
+| Followers apply once per tick | 23, 3.1 | 15, 3.3 | 67, 3.7 | 26, 4.2 |
+| No wake-up after a sync unless needed (dropped) | 27, 3.5 | not measured | 72, 3.8 | 27, 3.8 |
+
+Pacing trades 1.5 to 2 ms for more than half the CPU. The interval follows the request rate, so a lone client pays nothing.
+The last change was a wrong guess: the thread that it avoids waking is usually still spinning.
+
+In from the start, and not measured by themselves: appends that carry only a commit index are dropped unless the follower serves reads;
+a change of the commit index alone is not written; acknowledgements go from the log writer straight to the socket; segment files are recycled.
+
+## Idle groups
+Raft is never ticked. One ping per peer lists each shared group's role and term, and a real heartbeat goes out only to a member that is behind. Unlike
+quiescing, that has no wake-up protocol that could lose a message, at the price of 6 bytes per group and ping. On an idle shard node with 32 replicas, `perf` puts 4% of
+the process's CPU in the Raft loop and 75% in the Go runtime's sleeping and waking, so the ping interval matters (it went from 50 to 100 ms) and the group count does not.
+
+## Limits
+- One loop per node handles about 100,000 entries/s. With 1,024 groups on only three nodes at 120,000 writes/s it saturated, with a median of 27 ms (measured before pacing).
+- Attachments ran at 490 to 570 MB/s (`-bench Attachments`), and 62% of their CPU is the kernel's copy into fresh page cache.
