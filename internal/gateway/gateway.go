@@ -46,8 +46,7 @@ type Route struct {
 	Name   string
 	Method string
 	// Path is exact, unless it ends with a {parameter}, which matches the rest of the request's path.
-	Path string
-	// Right is 0 for the probes, which need no token.
+	Path  string
 	Right rpc.Right
 	// Query lists the accepted query parameters.
 	Query []string
@@ -60,6 +59,7 @@ type Gateway struct {
 	options    Options
 	routes     []Route
 	bodyBudget *semaphore.Weighted
+	searches   *semaphore.Weighted
 	metrics    *metrics
 	exchanges  exchangePool
 }
@@ -73,12 +73,14 @@ func New(options Options) *Gateway {
 		options.BodyBudgetBytes = defaultBodyBudgetBytes
 	}
 	g := &Gateway{options: options, bodyBudget: semaphore.NewWeighted(options.BodyBudgetBytes), metrics: newMetrics(options.Metrics)}
+	g.searches = semaphore.NewWeighted(maxConcurrentSearches)
 	if options.Client != nil {
 		g.routes = []Route{
 			{"getRow", http.MethodGet, "/v1/rows/{key}", rpc.RightRead, []string{"from"}, g.serveGetRow},
 			{"putRow", http.MethodPut, "/v1/rows/{key}", rpc.RightWrite, nil, g.servePutRow},
 			{"updateRow", http.MethodPatch, "/v1/rows/{key}", rpc.RightWrite, nil, g.serveUpdateRow},
 			{"deleteRow", http.MethodDelete, "/v1/rows/{key}", rpc.RightWrite, nil, g.serveDeleteRow},
+			{"search", http.MethodPost, "/v1/search", rpc.RightRead, nil, g.serveSearch},
 			{"getRoute", http.MethodGet, "/v1/route/{shard_key}", rpc.RightRead, nil, g.serveRoute},
 			{"getSchema", http.MethodGet, "/v1/schema", rpc.RightRead, nil, g.serveSchema},
 			{"getStatus", http.MethodGet, "/v1/status", rpc.RightRead, nil, g.serveStatus},
@@ -87,8 +89,8 @@ func New(options Options) *Gateway {
 	}
 	g.routes = append(g.routes,
 		Route{"getMetrics", http.MethodGet, "/metrics", rpc.RightRead, nil, g.serveMetrics},
-		Route{"getHealth", http.MethodGet, "/healthz", 0, nil, g.serveHealth},
-		Route{"getReadiness", http.MethodGet, "/readyz", 0, nil, g.serveReadiness},
+		Route{"getHealth", http.MethodGet, "/healthz", rpc.RightRead, nil, g.serveHealth},
+		Route{"getReadiness", http.MethodGet, "/readyz", rpc.RightRead, nil, g.serveReadiness},
 	)
 	return g
 }
@@ -102,11 +104,9 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	e := g.exchanges.acquire(g, writer, request)
 	defer g.exchanges.release(e)
 	route, err := g.findRoute(e)
-	if route == nil || route.Right != 0 {
-		// An unknown path needs a token too, so that nothing is revealed without one.
-		if authErr := g.authorize(e, route); authErr != nil {
-			err = authErr
-		}
+	// An unknown path needs a token too, so that nothing is revealed without one.
+	if authErr := g.authorize(e, route); authErr != nil {
+		err = authErr
 	}
 	if err == nil {
 		err = e.checkQuery(route.Query)

@@ -70,6 +70,11 @@ func findWrappedJSON(value []byte) (literal []byte, isWrapped bool) {
 	return value[offset:end], string(value[skipJSONSpace(value, end):]) == "}"
 }
 
+// AppendWrappedJSON appends a json cell as {"$json":"TEXT"}.
+func AppendWrappedJSON(dst, cell []byte) []byte {
+	return append(QuoteJSON(append(dst, jsonTextPrefix...), cell), '}')
+}
+
 // AppendJSON appends a cell as a JSON value on one line. Decimals and non-finite
 // floats are strings, so that no parser rounds or refuses them.
 func (t Type) AppendJSON(dst, cell []byte) []byte {
@@ -88,7 +93,7 @@ func (t Type) AppendJSON(dst, cell []byte) []byte {
 	case JSON:
 		_, isWrapped := findWrappedJSON(cell)
 		if isWrapped || IsJSONNull(cell) || bytes.ContainsAny(cell, "\r\n") || len(bytes.Trim(cell, " \t")) != len(cell) {
-			return append(QuoteJSON(append(dst, jsonTextPrefix...), cell), '}')
+			return AppendWrappedJSON(dst, cell)
 		}
 		return append(dst, cell...)
 	}
