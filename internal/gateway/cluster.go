@@ -9,6 +9,7 @@ import (
 	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/statuspage"
 )
 
 // adminTimeout limits a call to the splitters.
@@ -61,6 +62,13 @@ func (g *Gateway) serveAudit(e *exchange) error {
 		return newUnavailableError(err)
 	}
 	return e.writeJSON(http.StatusOK, map[string]any{"events": append([]admin.Event{}, events...)})
+}
+
+const statusPagePath = "/"
+
+func serveStatusPage(e *exchange) error {
+	statuspage.Write(e.writer, e.status)
+	return nil
 }
 
 func (g *Gateway) serveMetrics(e *exchange) error {

@@ -84,6 +84,7 @@ func New(options Options) *Gateway {
 			{"getRoute", http.MethodGet, "/v1/route/{shard_key}", rpc.RightRead, nil, g.serveRoute},
 			{"getSchema", http.MethodGet, "/v1/schema", rpc.RightRead, nil, g.serveSchema},
 			{"getStatus", http.MethodGet, "/v1/status", rpc.RightRead, nil, g.serveStatus},
+			{"getStatusPage", http.MethodGet, statusPagePath, rpc.RightRead, nil, serveStatusPage},
 			{"listAuditEvents", http.MethodGet, "/v1/audit", rpc.RightAdmin, nil, g.serveAudit},
 		}
 	}
@@ -113,6 +114,10 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	if err == nil {
 		err = route.serve(e)
+	}
+	if err != nil && route != nil && route.Path == statusPagePath && classifyError(err).status == http.StatusUnauthorized {
+		e.status = http.StatusUnauthorized
+		err = serveStatusPage(e) // it holds no data, and asks for the token
 	}
 	if err != nil {
 		e.writeError(err)
