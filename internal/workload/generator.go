@@ -153,6 +153,15 @@ func (g *Generator) Stop() {
 	g.running.Wait()
 }
 
+func (g *Generator) isStopping() bool {
+	select {
+	case <-g.stopping:
+		return true
+	default:
+		return false
+	}
+}
+
 // GetElapsed returns the time on the clock of Log.
 func (g *Generator) GetElapsed() time.Duration { return time.Since(g.origin) }
 

@@ -86,7 +86,7 @@ func (p *lagProber) offer(shard int, write *history.Operation) {
 func (p *lagProber) probeSink(ctx context.Context, shard int, sink history.Copy) {
 	g := p.generator
 	source := newRandom(g.spec.Seed, uint64(shard), sinkReadStream+uint64(sink)<<8)
-	for {
+	for !g.isStopping() {
 		select {
 		case write := <-p.shards[shard].queues[sink]:
 			if visible, isMeasured := p.waitUntilVisible(ctx, &source, write, sink); isMeasured {
@@ -95,7 +95,6 @@ func (p *lagProber) probeSink(ctx context.Context, shard int, sink history.Copy)
 				p.mutex.Unlock()
 			}
 		case <-g.stopping:
-			return
 		}
 	}
 }
@@ -115,12 +114,8 @@ func (p *lagProber) waitUntilVisible(ctx context.Context, source *random, write 
 			return 0, false
 		}
 		lag := read.Returned - write.Returned
-		select {
-		case <-g.stopping:
-			if lag > lagDrainTimeout {
-				return read.Returned, true
-			}
-		default:
+		if lag > lagDrainTimeout && g.isStopping() {
+			return read.Returned, true
 		}
 		time.Sleep(min(max(lag/4, minProbeDelay), maxProbeDelay))
 	}
