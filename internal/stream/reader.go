@@ -43,7 +43,7 @@ type Options struct {
 	// Metrics has the reader's collector while Run runs. Readers of different logs may share it.
 	Metrics prometheus.Registerer
 	// DisableOriginFilter forwards changes that originated in another store. It gains nothing and exists so that tests
-	// can show that the version guard alone ends a replication loop (R6). See journal/stream-reader.md.
+	// can show that a loop ends at the first sink, which rejects the echo and logs nothing (R6). See journal/stream-reader.md.
 	DisableOriginFilter bool
 }
 

@@ -1,0 +1,131 @@
+package change
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+var messageTypes = []wire.Message{
+	&Batch{}, &BatchResult{}, &Chunk{}, &Comparison{}, &ComparisonResult{}, &FingerprintPage{}, &Handoff{}, &Join{}, &Patch{}, &Read{},
+	&ReadResult{}, &ReceiptPage{}, &Reset{}, &RowPage{}, &Scan{}, &ScanResult{}, &ShardVersion{}, &State{}, &Write{}, &WriteBatch{}, &WriteResult{},
+}
+
+func newMessage(typeIndex int) wire.Message {
+	return reflect.New(reflect.TypeOf(messageTypes[typeIndex%len(messageTypes)]).Elem()).Interface().(wire.Message)
+}
+
+// fillValue sets every field by reflection, so a field that is added to a message but not to its codec fails the test.
+func fillValue(random *rand.Rand, value reflect.Value) {
+	switch value.Kind() {
+	case reflect.Struct:
+		for i := range value.NumField() {
+			fillValue(random, value.Field(i))
+		}
+	case reflect.Slice, reflect.Array:
+		if length := random.IntN(4); value.Kind() == reflect.Slice && length > 0 {
+			value.Set(reflect.MakeSlice(value.Type(), length, length))
+		}
+		for i := range value.Len() {
+			fillValue(random, value.Index(i))
+		}
+	case reflect.Bool:
+		value.SetBool(random.IntN(2) == 0)
+	case reflect.Int:
+		value.SetInt(random.Int64N(MaxShardCount))
+	default:
+		value.SetUint(random.Uint64() >> random.IntN(64))
+	}
+	switch field := value.Addr().Interface().(type) {
+	case *LogID:
+		*field = []LogID{NoLog, TotalLog, 0, MaxShardCount - 1}[random.IntN(4)]
+	case *RecordKind:
+		*field = RecordPut + *field%RecordAbort
+	case *RequestID:
+		if field.IsZero() {
+			*field = RequestID{}
+		}
+	}
+}
+
+func generateMessage(seed int) wire.Message {
+	message := newMessage(seed)
+	fillValue(rand.New(rand.NewPCG(uint64(seed), 0)), reflect.ValueOf(message).Elem())
+	return message
+}
+
+func TestCodecsRoundTripAndRejectTruncation(t *testing.T) {
+	for seed := range 100 * len(messageTypes) {
+		message, decoded := generateMessage(seed), newMessage(seed)
+		encoded := wire.Marshal(message)
+		if err := wire.Unmarshal(encoded, decoded); err != nil || !isEquivalent(reflect.ValueOf(message).Elem(), reflect.ValueOf(decoded).Elem()) {
+			t.Fatalf("seed %d: %+v became %+v, error %v", seed, message, decoded, err)
+		}
+		for length := range encoded {
+			if wire.Unmarshal(encoded[:length], newMessage(seed)) == nil {
+				t.Fatalf("seed %d: %T accepted %d of its %d bytes", seed, message, length, len(encoded))
+			}
+		}
+	}
+}
+
+// isEquivalent is reflect.DeepEqual, except that a nil slice equals an empty one.
+func isEquivalent(a, b reflect.Value) bool {
+	isEqual := true
+	switch a.Kind() {
+	case reflect.Struct:
+		for i := range a.NumField() {
+			isEqual = isEqual && isEquivalent(a.Field(i), b.Field(i))
+		}
+	case reflect.Slice:
+		isEqual = a.Len() == b.Len()
+		for i := range a.Len() {
+			isEqual = isEqual && isEquivalent(a.Index(i), b.Index(i))
+		}
+	default:
+		isEqual = a.Equal(b)
+	}
+	return isEqual
+}
+
+func TestRecordOfUnknownKindIsRejected(t *testing.T) {
+	for _, kind := range []RecordKind{0, RecordAbort + 1} {
+		if wire.Unmarshal(wire.Marshal(&Record{Kind: kind}), &Record{}) == nil {
+			t.Errorf("kind %d was accepted", kind)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for seed := range 2 * len(messageTypes) {
+		f.Add(uint8(seed), wire.Marshal(generateMessage(seed)))
+	}
+	f.Fuzz(func(t *testing.T, typeIndex uint8, data []byte) {
+		message, again := newMessage(int(typeIndex)), newMessage(int(typeIndex))
+		if wire.Unmarshal(data, message) != nil {
+			return
+		}
+		encoded := wire.Marshal(message)
+		if err := wire.Unmarshal(encoded, again); err != nil || !bytes.Equal(wire.Marshal(again), encoded) {
+			t.Fatalf("%+v became %+v, error %v", message, again, err)
+		}
+	})
+}
+
+func FuzzParseVersion(f *testing.F) {
+	for _, text := range []string{"1.2", "4294967295.18446744073709551615", "4294967296.1", "1", "1.2.3", "-1.2", ""} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		var version, again Version
+		if version.UnmarshalText([]byte(text)) != nil {
+			return
+		}
+		if formatted, _ := version.MarshalText(); again.UnmarshalText(formatted) != nil || again != version {
+			t.Fatalf("%q parsed as %s and then as %s", text, version, again)
+		}
+	})
+}
