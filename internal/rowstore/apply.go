@@ -25,7 +25,7 @@ type applyScratch struct {
 	err error
 }
 
-// Apply implements replication.StateMachine. It makes one commit, so that a flush never contains part of an entry.
+// Apply implements replication.StateMachine. Its changes go into one batch, so that a flush never contains part of an entry.
 func (t *table) Apply(commands []replication.Command, lastIndex uint64) error {
 	t.applyMutex.Lock()
 	defer t.applyMutex.Unlock()
@@ -39,15 +39,32 @@ func (t *table) Apply(commands []replication.Command, lastIndex uint64) error {
 	}
 	t.rows.reset()
 	if t.scratch.err == nil {
-		t.journalReceipts()
-		t.appliedIndex = lastIndex
-		t.checkStorage(t.commit())
+		t.checkStorage(t.finishApply(lastIndex))
 	}
 	t.engine.metrics.applySeconds.Observe(time.Since(start).Seconds())
 	if t.scratch.err != nil {
 		return t.engine.fail(fmt.Errorf("apply through index %d of %s: %w", lastIndex, routing.FormatGroup(t.id), t.scratch.err))
 	}
 	return nil
+}
+
+func (t *table) finishApply(lastIndex uint64) error {
+	t.appliedIndex, t.buffers.isDirty = lastIndex, true
+	previous := t.view.Load()
+	if previous.state.Head != t.state.Head {
+		t.log.Publish()
+	}
+	if previous.namespace != t.namespace {
+		// A reader must see the removal of the rows and the new view together.
+		t.layerMutex.Lock()
+		defer t.layerMutex.Unlock()
+		t.buffers.hasNewShards = true
+		if err := t.drainBuffers(); err != nil {
+			return err
+		}
+	}
+	t.publish()
+	return t.commitIfFull()
 }
 
 // checkStorage makes the current Apply call fail if err is not nil.
@@ -125,6 +142,7 @@ func (t *table) putRow(row *change.Row, previous *workingRow) {
 	stored := appendStoredRow(t.scratch.value[:0], row)
 	t.scratch.value = stored
 	t.unsweptCount++
+	t.buffers.addKey(row.Key)
 	switch {
 	case !row.Deleted:
 		t.setKey(rowSpace, row.Key, stored)
@@ -137,7 +155,7 @@ func (t *table) putRow(row *change.Row, previous *workingRow) {
 	default:
 		t.setKey(rowSpace, row.Key, stored)
 		t.scratch.key = appendTombstoneKey(t.scratch.key[:0], t.id, row.Shard, row.Version, row.Key)
-		_ = t.batch.Set(t.scratch.key, nil, nil)
+		_ = t.buffers.active.batch.Set(t.scratch.key, nil, nil)
 		t.tombstoneCount++
 	}
 	if stored != nil {
@@ -260,7 +278,7 @@ func (t *table) applyReset(reset *change.Reset) ([]byte, error) {
 	}
 	for _, space := range []keySpace{sampleSpace, tombstoneSpace, rowSpace} {
 		span := getLiveSpan(space, t.id)
-		_ = t.batch.DeleteRange(span.Start, span.End, nil)
+		_ = t.buffers.active.batch.DeleteRange(span.Start, span.End, nil)
 	}
 	// A replay still reads the old generation, so collectGarbage deletes it only once this commit is durable.
 	t.generation++

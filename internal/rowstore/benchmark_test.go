@@ -1,8 +1,10 @@
 package rowstore
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime/pprof"
 	"slices"
 	"syscall"
 	"testing"
@@ -106,7 +108,7 @@ func measureCost(b *testing.B, operationCount int, run func()) {
 	b.ResetTimer()
 	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 	start := time.Now()
-	run()
+	pprof.Do(b.Context(), pprof.Labels("benchmark", b.Name()), func(context.Context) { run() })
 	elapsed := time.Since(start)
 	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
 	b.StopTimer()

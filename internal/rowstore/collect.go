@@ -121,6 +121,10 @@ func (t *table) findTombstones(current *view, limit int) (found [][]byte, err er
 	if durable.generation != current.generation || durable == t.collector.collected {
 		return nil, nil
 	}
+	// The previous round's deletions must be visible, or they would be counted again.
+	if err := t.runIfUnchanged(current.namespace, t.drainBuffers); err != nil {
+		return nil, err
+	}
 	for _, shard := range durable.state.Shards {
 		end := change.Version{Epoch: shard.Floor.Epoch, Position: shard.Floor.Position + 1}
 		span := pebble.KeyRange{Start: appendTombstoneKey(nil, t.id, shard.Shard, change.Version{}, nil), End: appendTombstoneKey(nil, t.id, shard.Shard, end, nil)}
@@ -185,6 +189,13 @@ func (t *table) deleteTombstones(labeledKeys [][]byte) error {
 		var isCached bool
 		var err error
 		if stored, isCached = t.engine.rowCache.Get(stored[:0], t.namespace, row.Key); !isCached {
+			if t.buffers.mayHaveKey(row.Key) {
+				t.buffers.isDirty = true
+				err = t.drainBuffers()
+			}
+			if err != nil {
+				return err
+			}
 			key = appendLiveKey(key[:0], rowSpace, t.id, row.Key)
 			stored, _, err = readValue(t.engine.live, stored, key)
 		}
@@ -199,7 +210,9 @@ func (t *table) deleteTombstones(labeledKeys [][]byte) error {
 	}
 	t.tombstoneCount -= int64(len(labeledKeys))
 	t.engine.metrics.collectedTombstones.Add(float64(len(labeledKeys)))
-	return t.commit()
+	t.buffers.isDirty = true
+	t.publish()
+	return t.commitIfFull()
 }
 
 // sweepBaseRows deletes some of the base rows that live rows have superseded, and reports whether a sweep is running.
@@ -212,8 +225,9 @@ func (t *table) sweepBaseRows(current *view) (bool, error) {
 		}
 		c.sweepKey = []byte{}
 		return true, t.runIfUnchanged(current.namespace, func() error {
-			t.unsweptCount = 0
-			return t.commit()
+			t.unsweptCount, t.buffers.isDirty = 0, true
+			t.publish()
+			return nil
 		})
 	}
 	// Once the generation is durable, the durable keys are of no earlier one.

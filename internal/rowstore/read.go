@@ -11,6 +11,16 @@ import (
 
 // readRow returns the stored row or tombstone of key, and a view that is no newer than the read.
 func (t *table) readRow(key []byte) (change.Row, *view, error) {
+	row, current, err := t.readCommittedRow(key, true)
+	if current == nil && err == nil {
+		t.drainIfOpen()
+		return t.readCommittedRow(key, false)
+	}
+	return row, current, err
+}
+
+// readCommittedRow is readRow, but with checksBuffers it returns no view if the row may be only in a write buffer.
+func (t *table) readCommittedRow(key []byte, checksBuffers bool) (change.Row, *view, error) {
 	t.layerMutex.RLock()
 	defer t.layerMutex.RUnlock()
 	row, current := change.Row{Key: key}, t.view.Load()
@@ -18,15 +28,15 @@ func (t *table) readRow(key []byte) (change.Row, *view, error) {
 		return row, nil, t.newClosedError()
 	}
 	stored, isCached := t.engine.rowCache.Get(nil, current.namespace, key)
+	if !isCached && checksBuffers && t.buffers.mayHaveKey(key) {
+		return row, nil, nil
+	}
 	if !isCached {
 		lookup := rowLookup{engine: t.engine, group: t.id, progress: &current.progress}
 		var err error
 		if stored, _, err = lookup.read(nil, key); err != nil {
 			return row, nil, t.engine.fail(err)
 		}
-	}
-	if t.view.Load().generation != current.generation {
-		return row, nil, t.newClosedError()
 	}
 	return row, current, t.engine.fail(decodeStoredRow(stored, &row))
 }
@@ -44,7 +54,7 @@ type rowCursor struct {
 
 func (t *table) openCursor(keys change.KeyRange) (*rowCursor, error) {
 	c := &rowCursor{table: t}
-	return c, t.runExclusively(func() (err error) {
+	return c, t.runDrained(func() (err error) {
 		c.view = t.view.Load()
 		c.live, err = t.engine.live.NewIter(newIteratorOptions(getLiveSpan(rowSpace, t.id), keys))
 		if err == nil && t.baseRowCount > 0 {

@@ -45,8 +45,6 @@ type sessionEntry struct {
 type receiptIndex struct {
 	entries  map[sessionKey]sessionEntry
 	capacity int
-	// overflowed is the overflow writes that are not committed yet.
-	overflowed map[sessionKey]sessionEntry
 	// journal is the changes to entries that are not committed yet.
 	journal wire.Writer
 }
@@ -76,7 +74,7 @@ func appendOverflowKey(dst []byte, group, generation uint32, key sessionKey) []b
 
 func (t *table) loadReceipts() error {
 	t.sessions = receiptIndex{
-		entries: map[sessionKey]sessionEntry{}, overflowed: map[sessionKey]sessionEntry{},
+		entries:  map[sessionKey]sessionEntry{},
 		capacity: int(t.scaleToShards(min(maxSessionCount, t.engine.options.MemoryBytes>>12), 4096)),
 	}
 	span := getLiveSpan(journalSpace, t.id)
@@ -99,8 +97,10 @@ func (t *table) findReceipt(shard int, session [16]byte) (change.Receipt, bool) 
 	if entry, found := t.sessions.entries[key]; found {
 		return joinReceipt(key, entry), true
 	}
-	if entry, found := t.sessions.overflowed[key]; found && !t.receipts.isExpired(entry) {
-		return joinReceipt(key, entry), true
+	for _, buffer := range [...]*writeBuffer{t.buffers.active, t.buffers.sealed} {
+		if entry, found := buffer.receipts[key]; found && !t.receipts.isExpired(entry) {
+			return joinReceipt(key, entry), true
+		}
 	}
 	for age, count := range t.receipts.overflowCounts {
 		if count == 0 {
@@ -130,12 +130,12 @@ func (t *table) putReceipt(receipt *change.Receipt) {
 		t.addToJournal(receipt, entry.generation)
 		return
 	}
-	s.overflowed[key] = entry
+	t.buffers.active.receipts[key] = entry
 	t.receipts.overflowCounts[0]++
 	out := wire.Writer{Buffer: t.scratch.value[:0]}
 	receipt.Encode(&out)
 	t.scratch.key = appendOverflowKey(t.scratch.key[:0], t.id, entry.generation, key)
-	_ = t.batch.Set(t.scratch.key, out.Buffer, nil)
+	_ = t.buffers.active.batch.Set(t.scratch.key, out.Buffer, nil)
 }
 
 func (t *table) addToJournal(receipt *change.Receipt, generation uint32) {
@@ -144,10 +144,9 @@ func (t *table) addToJournal(receipt *change.Receipt, generation uint32) {
 	t.receipts.journaledCount++
 }
 
-// journalReceipts adds the receipts of this Apply call to the batch. A rewritten journal overwrites the old one's slots.
+// journalReceipts adds the new receipts to the batch. A rewritten journal overwrites the old one's slots.
 func (t *table) journalReceipts() {
 	s := &t.sessions
-	clear(s.overflowed)
 	if t.receipts.journaledCount > int64(journalGrowth*len(s.entries)+minJournaledCount) {
 		t.receipts.slotCount, t.receipts.journaledCount, s.journal.Buffer = 0, 0, s.journal.Buffer[:0]
 		for key, entry := range s.entries {
@@ -189,7 +188,7 @@ func (t *table) applyRotateReceipts(ended *number) ([]byte, error) {
 		return nil, nil
 	}
 	if r.overflowCounts[1] > 0 {
-		_ = t.batch.DeleteRange(appendLivePrefix(nil, overflowSpace, t.id), appendOverflowKey(nil, t.id, r.generation, sessionKey{}), nil)
+		_ = t.buffers.active.batch.DeleteRange(appendLivePrefix(nil, overflowSpace, t.id), appendOverflowKey(nil, t.id, r.generation, sessionKey{}), nil)
 	}
 	r.generation, r.overflowCounts = r.generation+1, [2]int64{0, r.overflowCounts[0]}
 	for key, entry := range t.sessions.entries {
@@ -209,7 +208,7 @@ func (t *table) scanReceipts(shards []int, receive func(*change.ReceiptPage) err
 	var isIncluded [change.MaxShardCount]bool
 	var inMemory []change.Receipt
 	var overflow *pebble.Iterator
-	err := t.runExclusively(func() (err error) {
+	err := t.runDrained(func() (err error) {
 		if page.Snapshots, err = t.state.ListSnapshots(shards, true); err != nil {
 			return err
 		}

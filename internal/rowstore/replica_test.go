@@ -92,8 +92,7 @@ func (r *testReplica) mustApply(entry testEntry) []byte {
 }
 
 func (r *testReplica) flush() {
-	requireNoError(r.t, r.engine.flush(r.engine.live))
-	requireNoError(r.t, r.engine.refreshDurable())
+	requireNoError(r.t, r.engine.flushTables())
 }
 
 // listRows returns the live rows by key.

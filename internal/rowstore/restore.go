@@ -120,7 +120,7 @@ func (t *table) Restore(input io.Reader, index uint64) error {
 	if err := t.stageSnapshot(input, index); err != nil {
 		return errors.Join(fmt.Errorf("receive a snapshot of %s: %w", routing.FormatGroup(t.id), err), fsutil.Remove(t.engine.options.FS, t.getPath("staging")))
 	}
-	return t.runExclusively(func() error {
+	return t.runDrained(func() error {
 		t.layerMutex.Lock()
 		defer t.layerMutex.Unlock()
 		for _, step := range []func() error{t.log.Close, t.commitStaging, t.finishReplacement, t.loadState} {

@@ -39,7 +39,7 @@ type snapshot struct {
 // OpenSnapshot implements replication.StateMachine.
 func (t *table) OpenSnapshot() (replication.Snapshot, error) {
 	s := &snapshot{table: t}
-	err := t.runExclusively(func() (err error) {
+	err := t.runDrained(func() (err error) {
 		s.view = t.view.Load()
 		if s.live, err = t.engine.live.NewIter(nil); err == nil {
 			s.base, err = t.engine.base.NewIter(nil)

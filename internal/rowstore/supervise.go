@@ -55,12 +55,20 @@ func (e *Engine) trackDurability(ctx context.Context) {
 		case <-e.flushRequested:
 			// The previous flush may have satisfied the requests that arrived while it ran.
 			if slices.ContainsFunc(e.listTables(), func(t *table) bool { return t.DurableIndex() < t.requestedIndex.Load() }) {
-				err = errors.Join(e.flush(e.live), e.refreshDurable())
+				err = e.flushTables()
 			}
 		case <-e.flushFinished:
 			err = e.refreshDurable()
 		}
 	}
+}
+
+// flushTables makes everything that was applied durable.
+func (e *Engine) flushTables() error {
+	for _, t := range e.listTables() {
+		t.drainIfOpen()
+	}
+	return errors.Join(e.flush(e.live), e.refreshDurable())
 }
 
 func (e *Engine) refreshDurable() error {
@@ -98,6 +106,8 @@ func (e *Engine) superviseTables(context.Context) error {
 		if err := t.truncateLog(); err != nil {
 			return err
 		}
+		// A quiet table's buffer would otherwise miss every flush.
+		t.drainIfOpen()
 		now, current := time.Now(), t.view.Load()
 		t.superviseFloors(now, current)
 		t.superviseReceipts(now, current)

@@ -16,7 +16,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rowstore/changelog"
-	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
 // consensus is the part of replication.Group that a table uses.
@@ -37,14 +36,13 @@ type table struct {
 	group  consensus
 
 	// applyMutex serializes everything that changes the table, and guards the fields down to the blank line.
-	// Iterators that are opened under it are in step with view.
 	applyMutex sync.Mutex
 	progress
 	log *changelog.Log
 	// namespace identifies the table's entries in the row cache. It changes when rows are removed in bulk.
 	namespace uint64
 	sessions  receiptIndex
-	batch     *pebble.Batch
+	buffers   writeBuffers
 	rows      workingSet
 	scratch   applyScratch
 
@@ -64,7 +62,7 @@ type table struct {
 	collector  collectorState
 }
 
-// view is an immutable copy of the table's metadata, as of the last commit.
+// view is an immutable copy of the table's metadata, as of the last Apply.
 type view struct {
 	progress
 	log       *changelog.Log
@@ -76,11 +74,12 @@ type view struct {
 }
 
 func (e *Engine) openTable(group consensus) (*table, error) {
-	t := &table{engine: e, id: group.ID(), group: group, batch: e.live.NewBatch(pebble.WithMaxRetainedSizeBytes(4 << 20))}
+	t := &table{engine: e, id: group.ID(), group: group}
 	if !routing.IsRowStoreGroup(t.id) || t.id != routing.TotalGroup && routing.GetShard(t.id) >= e.options.ShardCount {
 		return nil, fmt.Errorf("%s is not a row store group of a table with %d shards", routing.FormatGroup(t.id), e.options.ShardCount)
 	}
 	t.durable.Store(&progress{})
+	t.createBuffers()
 	t.applyMutex.Lock()
 	defer t.applyMutex.Unlock()
 	err := t.finishReplacement()
@@ -107,8 +106,7 @@ func (t *table) loadState() error {
 	if err = errors.Join(err, iterator.Close()); err != nil {
 		return err
 	}
-	isNew := stored == nil
-	if isNew {
+	if stored == nil {
 		stored = &progress{state: *t.newState(), hold: noHold}
 	}
 	t.progress, t.namespace = *stored, t.engine.lastNamespace.Add(1)
@@ -123,10 +121,7 @@ func (t *table) loadState() error {
 	if t.log, err = changelog.Open(t.getLogOptions(t.getPath("log")), t.state.Head); err != nil {
 		return err
 	}
-	if isNew {
-		return t.commit()
-	}
-	t.publish(slices.Clone(t.state.Shards), true)
+	t.publish()
 	return nil
 }
 
@@ -158,56 +153,23 @@ func (t *table) getLogOptions(directory string) changelog.Options {
 	}
 }
 
-// commit writes the batch and the progress to the live layer, and publishes a view. The caller holds applyMutex.
-func (t *table) commit() error {
+// publish replaces the view. The caller holds applyMutex.
+func (t *table) publish() {
 	previous := t.view.Load()
-	out := wire.Writer{Buffer: t.scratch.value[:0]}
-	var shards []change.ShardState
+	next := &view{progress: t.progress, log: t.log, namespace: t.namespace, sessionCount: len(t.sessions.entries), replaced: make(chan struct{})}
+	next.state.Cursors = slices.Clone(t.state.Cursors)
 	hasNewShards := previous == nil || !hasEqualShards(previous.state.Shards, t.state.Shards)
 	if hasNewShards {
-		shards = slices.Clone(t.state.Shards)
-		wire.EncodeList(&out, shards)
-		t.setKey(shardSpace, nil, out.Buffer)
-		out.Buffer = out.Buffer[:0]
+		next.state.Shards, t.buffers.hasNewShards = slices.Clone(t.state.Shards), true
 	} else {
-		shards = previous.state.Shards
+		next.state.Shards = previous.state.Shards
 	}
-	t.Encode(&out)
-	t.setKey(progressSpace, nil, out.Buffer)
-	t.scratch.value = out.Buffer
-
-	// The records are committed in Raft, so readers of the log need not wait for the memtable.
-	if previous != nil && previous.state.Head != t.state.Head {
-		t.log.Publish()
-	}
-	if err := t.batch.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-	t.batch.Reset()
-	t.publish(shards, hasNewShards)
-	return nil
-}
-
-func (t *table) publish(shards []change.ShardState, hasNewShards bool) {
-	next := &view{progress: t.progress, log: t.log, namespace: t.namespace, sessionCount: len(t.sessions.entries), replaced: make(chan struct{})}
-	next.state.Shards, next.state.Cursors = shards, slices.Clone(t.state.Cursors)
-	if previous := t.view.Swap(next); previous != nil {
+	if t.view.Store(next); previous != nil {
 		close(previous.replaced)
 	}
-	if hasNewShards {
+	if hasNewShards || t.isClosed.Load() {
 		t.updateFences()
 	}
-}
-
-// setKey and deleteKey add to the batch. A batch that is not indexed returns no errors.
-func (t *table) setKey(space keySpace, key, value []byte) {
-	t.scratch.key = appendLiveKey(t.scratch.key[:0], space, t.id, key)
-	_ = t.batch.Set(t.scratch.key, value, nil)
-}
-
-func (t *table) deleteKey(space keySpace, key []byte) {
-	t.scratch.key = appendLiveKey(t.scratch.key[:0], space, t.id, key)
-	_ = t.batch.Delete(t.scratch.key, nil)
 }
 
 func (t *table) newClosedError() error {
@@ -268,13 +230,17 @@ func (t *table) Close() error {
 	if wasClosed {
 		return nil
 	}
+	var err error
+	if t.engine.getFatalError() == nil {
+		err = t.drainBuffers()
+	}
 	// The log is synced before the flush stops seeing it.
-	err := t.log.Close()
-	t.publish(t.view.Load().state.Shards, true)
+	err = errors.Join(err, t.log.Close())
+	t.publish()
 	t.engine.mutex.Lock()
 	defer t.engine.mutex.Unlock()
 	delete(t.engine.tables, t.id)
-	return errors.Join(err, t.batch.Close())
+	return err
 }
 
 // Destroy implements replication.StateMachine.

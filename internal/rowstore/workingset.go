@@ -113,6 +113,9 @@ func (t *table) prefetchRows(commands []replication.Command) {
 		row := &s.rows[i]
 		if row.stored, row.isLive = t.engine.rowCache.Get(row.stored, t.namespace, row.key); !row.isLive {
 			s.misses = append(s.misses, int32(i))
+			if t.buffers.mayHaveKey(row.key) {
+				t.checkStorage(t.drainBuffers())
+			}
 		}
 	}
 	if len(s.rows) > 0 {

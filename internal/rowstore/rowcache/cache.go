@@ -50,6 +50,7 @@ func New(byteCount int) (*Cache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes for the row cache: %w", byteCount, err)
 	}
+	adviseHugePages(memory)
 	cache := &Cache{memory: memory}
 	for i := range cache.partitions {
 		p, own := &cache.partitions[i], memory[i*partitionBytes:]
