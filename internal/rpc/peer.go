@@ -45,7 +45,9 @@ type peer struct {
 type dialAttempt struct {
 	// done is closed when the attempt ends, and suspected when it has taken suspectTicks.
 	done, suspected chan struct{}
-	err             error
+	// suspect closes suspected. An answer on another connection restarts the silence, so it can be called twice.
+	suspect func()
+	err     error
 }
 
 func newPeer(pool *Pool, address string) *peer {
@@ -86,9 +88,10 @@ func (p *peer) startDialLocked() *dialAttempt {
 		return p.dialing
 	}
 	attempt := &dialAttempt{done: make(chan struct{}), suspected: make(chan struct{})}
+	attempt.suspect = sync.OnceFunc(func() { close(attempt.suspected) })
 	p.dialing = attempt
 	if p.silentTicks >= suspectTicks {
-		close(attempt.suspected)
+		attempt.suspect()
 	}
 	go func() {
 		// A short attempt is repeated sooner after a partition heals than the kernel would repeat its SYN.
@@ -129,7 +132,7 @@ func (p *peer) checkLiveness() {
 		connection.socket.writer.enqueue(kindPing, 0, 0, "", nil)
 	case p.silentTicks == suspectTicks:
 		if p.dialing != nil {
-			close(p.dialing.suspected)
+			p.dialing.suspect()
 		}
 		if connection != nil {
 			p.shared.CompareAndSwap(connection, nil)
