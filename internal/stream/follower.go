@@ -132,12 +132,13 @@ func (f *follower) connect(ctx context.Context) error {
 			return err
 		}
 	}
-	if isTruncated {
+	hasRejoined := isTruncated && position > cursor.Position
+	if hasRejoined {
 		r.logger.Warn("the log was truncated under a sink, which rejoined at the head and needs a repair", "sink", f.target.Name, "cursor", cursor.Position, "head", position)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if isTruncated {
+	if hasRejoined {
 		f.rejoinCount++
 	}
 	f.cursor, f.queuedThrough, f.isConnected, f.hasGap = position, position, true, false
