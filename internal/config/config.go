@@ -69,6 +69,8 @@ type Limits struct {
 	LogLimit ByteSize `yaml:"log_limit"`
 	// SpoolLimit caps the source reader's disk spool. The shards' readers share as much between them.
 	SpoolLimit ByteSize `yaml:"spool_limit"`
+	// TombstoneAge is how long a sink keeps a tombstone that no stream needs. A chunk that takes longer to arrive is read again. The default is a minute.
+	TombstoneAge time.Duration `yaml:"tombstone_age,omitempty"`
 	// ReplaceAfter is how long a node is dead before its replicas are rebuilt elsewhere.
 	ReplaceAfter time.Duration `yaml:"replace_after"`
 	// LogReplicatedChanges makes a store log the changes that it gets from a stream as well as its own.

@@ -93,8 +93,8 @@ func (n *Network) Cut(nodes []string, direction workload.Direction) (restore fun
 	}
 }
 
-// waitForLink blocks while the link from sender to receiver is cut.
-func (n *Network) waitForLink(sender, receiver string) {
+// waitForLink blocks while the link from sender to receiver is cut for the next bytes.
+func (n *Network) waitForLink(sender, receiver string, isChunk bool) {
 	isCut := func(c *cut) bool {
 		isOutbound, isInbound := slices.Contains(c.nodes, sender), slices.Contains(c.nodes, receiver)
 		switch c.direction {
@@ -102,6 +102,8 @@ func (n *Network) waitForLink(sender, receiver string) {
 			return isInbound
 		case workload.DirectionOutbound:
 			return isOutbound
+		case workload.DirectionChunks:
+			return isInbound && isChunk
 		case workload.DirectionPeers:
 			return (isInbound || isOutbound) && n.isNode[sender] && n.isNode[receiver]
 		default:
@@ -136,7 +138,7 @@ func (n *Network) serveConnection(incoming net.Conn, node config.Node) {
 	if err != nil {
 		return
 	}
-	n.waitForLink(caller, node.Name)
+	n.waitForLink(caller, node.Name, false)
 	outgoing, err := net.Dial("tcp", node.Listen)
 	if err != nil {
 		return
@@ -147,7 +149,7 @@ func (n *Network) serveConnection(incoming net.Conn, node config.Node) {
 	}
 	var inspectRequests, inspectReplies func([]byte)
 	if n.isNode[caller] {
-		inspector := &handoffInspector{network: n}
+		inspector := &frameInspector{network: n, caller: caller, node: node.Name}
 		inspectRequests, inspectReplies = rpc.NewFrameScanner(inspector.inspectRequest).Scan, rpc.NewFrameScanner(inspector.inspectReply).Scan
 	}
 	var replies sync.WaitGroup
@@ -165,7 +167,7 @@ func (n *Network) forwardBytes(destination io.WriteCloser, source io.Reader, sen
 		if inspect != nil {
 			inspect(buffer[:count])
 		}
-		n.waitForLink(sender, receiver)
+		n.waitForLink(sender, receiver, false)
 		if _, writeErr := destination.Write(buffer[:count]); err != nil || writeErr != nil {
 			return
 		}

@@ -1,6 +1,7 @@
 package nemesis
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -34,14 +35,18 @@ func (n *Network) passPhase(phase workload.Phase) {
 	}
 }
 
-// handoffInspector recognizes the phases of a handoff on one connection: a request
+// frameInspector recognizes chunks and the phases of a handoff on one connection. A request
 // to commit a step comes before that step, and its successful reply comes after.
-type handoffInspector struct {
-	network     *Network
-	replyPhases sync.Map // call id to workload.Phase
+type frameInspector struct {
+	network      *Network
+	caller, node string
+	replyPhases  sync.Map // call id to workload.Phase
 }
 
-func (i *handoffInspector) inspectRequest(frame rpc.Frame) {
+func (i *frameInspector) inspectRequest(frame rpc.Frame) {
+	if bytes.HasSuffix(frame.Method, []byte(".chunk")) {
+		i.network.waitForLink(i.caller, i.node, true)
+	}
 	if i.network.trigger.Load() == nil {
 		return
 	}
@@ -57,7 +62,7 @@ func (i *handoffInspector) inspectRequest(frame rpc.Frame) {
 	}
 }
 
-func (i *handoffInspector) inspectReply(frame rpc.Frame) {
+func (i *frameInspector) inspectReply(frame rpc.Frame) {
 	if phase, isAwaited := i.replyPhases.LoadAndDelete(frame.CallID); isAwaited && frame.IsResult {
 		i.network.passPhase(phase.(workload.Phase))
 	}

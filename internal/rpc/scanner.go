@@ -15,14 +15,14 @@ type Frame struct {
 }
 
 // FrameScanner lets a fault-injecting proxy watch one direction of a clear-text
-// connection after its preamble. It skips frames with large bodies.
+// connection after its preamble. A frame with a large body is reported at its header, with a nil Body.
 type FrameScanner struct {
 	visit     func(Frame)
 	pending   []byte
 	skipCount int
 }
 
-// NewFrameScanner returns a scanner that calls visit for each small frame.
+// NewFrameScanner returns a scanner that calls visit for each frame.
 func NewFrameScanner(visit func(Frame)) *FrameScanner { return &FrameScanner{visit: visit} }
 
 // Scan consumes the next bytes of the connection.
@@ -34,15 +34,16 @@ func (s *FrameScanner) Scan(data []byte) {
 	for len(rest) >= headerBytes {
 		bodyStart, bodyBytes := headerBytes+int(rest[headerBytes-1]), int(binary.LittleEndian.Uint32(rest))
 		end := bodyStart + bodyBytes
-		if bodyBytes > maxScannedBodyBytes {
-			s.skipCount, rest = max(0, end-len(rest)), rest[min(end, len(rest)):]
-			continue
-		}
-		if len(rest) < end {
+		isSmall := bodyBytes <= maxScannedBodyBytes
+		if len(rest) < bodyStart || isSmall && len(rest) < end {
 			break
 		}
-		s.visit(Frame{CallID: binary.LittleEndian.Uint32(rest[5:]), Method: rest[headerBytes:bodyStart], Body: rest[bodyStart:end], IsResult: frameKind(rest[4]) == kindResult})
-		rest = rest[end:]
+		frame := Frame{CallID: binary.LittleEndian.Uint32(rest[5:]), Method: rest[headerBytes:bodyStart], IsResult: frameKind(rest[4]) == kindResult}
+		if isSmall {
+			frame.Body = rest[bodyStart:end]
+		}
+		s.visit(frame)
+		s.skipCount, rest = max(0, end-len(rest)), rest[min(end, len(rest)):]
 	}
 	s.pending = append(s.pending[:0], rest...)
 }

@@ -57,10 +57,11 @@ const (
 	DirectionInbound  Direction = "inbound"  // what other nodes and clients send to the target
 	DirectionOutbound Direction = "outbound" // what the target sends
 	DirectionPeers    Direction = "peers"    // both ways between nodes, while clients still reach the target
+	DirectionChunks   Direction = "chunks"   // only the copy's chunks on their way to the target, which then arrive late
 )
 
 // Directions lists every Direction.
-var Directions = []Direction{DirectionBoth, DirectionInbound, DirectionOutbound, DirectionPeers}
+var Directions = []Direction{DirectionBoth, DirectionInbound, DirectionOutbound, DirectionPeers, DirectionChunks}
 
 // Phase is a point in the handoff protocol at which a Fault fires.
 type Phase string

@@ -60,7 +60,9 @@ func (g *Generator) drawQuery(source *random) dashboardQuery {
 	default:
 		word := words[source.nextBelow(len(words))]
 		drawn.filter = fmt.Sprintf(`"description":{"match":%q}`, word)
-		drawn.matches = func(cells [][]byte) bool { return slices.Contains(strings.Fields(string(cells[descriptionColumn])), word) }
+		drawn.matches = func(cells [][]byte) bool {
+			return slices.Contains(strings.Fields(string(cells[descriptionColumn])), word)
+		}
 	}
 	return drawn
 }

@@ -1,12 +1,15 @@
-# The copier is frozen with chunks in flight while rows are updated and deleted, and wakes after their tombstones are due for collection.
-rows: 200000
-shards: 8
+# Chunks are held in the network while their rows are updated and deleted, and arrive after those tombstones were collected.
+rows: 50000
+shards: 2
 clients: 30
-writes_per_second: 3000
+writes_per_second: 1000
 mix: {insert: 0.1, update: 0.5, delete: 0.35, reinsert: 0.05}
 row_selection: {recent_share: 0}
 reads_per_second: 1000
 searches_per_second: 10
-steps: [{throttle: 30000}, copy, {throttle: 0}, {wait: 10s}, verify, repair, cutover]
+baseline: 1s
+cluster: {tombstone_age: 1s, search_partitions: 2}
+steps: [copy, verify, cutover]
 faults:
-  - {during: copy, after: 2s, action: pause, target: copier, duration: 10s}
+  - {during: copy, action: partition, direction: chunks, target: all-shard-nodes, duration: 6s}
+  - {during: copy, action: partition, direction: chunks, target: all-search-nodes, duration: 6s}

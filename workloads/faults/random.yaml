@@ -14,7 +14,7 @@ baseline: 500ms
 client_timeout: 2s
 step_timeout: 3m
 source_log_retention: 1s
-cluster: {nodes: {shard: 3, splitter: 2, gateway: 0}, search_partitions: 2}
+cluster: {nodes: {shard: 3, splitter: 2, gateway: 0}, search_partitions: 2, tombstone_age: 1s}
 steps:
   - {throttle: 6000}
   - copy
