@@ -53,6 +53,8 @@ func (c *Config) validateSettings() error {
 		return newKeyError("log_retention", "must not be negative")
 	case c.ReplaceAfter < 0:
 		return newKeyError("replace_after", "must not be negative")
+	case c.TombstoneAge < 0:
+		return newKeyError("tombstone_age", "must not be negative")
 	case c.Credentials.TokensFile == "":
 		return newKeyError("credentials.tokens_file", "is required")
 	case c.Credentials.NodeTokenFile == "":

@@ -21,14 +21,7 @@ const (
 // keys. Porcupine searches all orders where an ambiguous write is needed to
 // explain the responses, and repeats the check for short concurrent histories.
 func (c *keyChecker) checkLinearizability() {
-	c.selected = append(c.selected[:0], c.applied...)
-	for index := range c.operations {
-		operation := &c.operations[index]
-		refused := operation.Kind.IsWrite() && (operation.Outcome == NotFound || operation.Outcome == PreconditionFailed)
-		if refused || isAnsweredRead(operation, Owner) {
-			c.selected = append(c.selected, operation)
-		}
-	}
+	c.selectOwnerOperations()
 	culprit, concurrent := c.sweepVersionOrder()
 	hasAmbiguous := len(c.ambiguous) > 0
 	if culprit != nil && !hasAmbiguous {
@@ -49,6 +42,18 @@ func (c *keyChecker) checkLinearizability() {
 		c.report(NotLinearizable, culprit, "no order of %d operations, %d of them ambiguous, explains %v", len(c.selected), len(c.ambiguous), culprit)
 	case porcupine.Unknown:
 		c.report(Undecided, culprit, "Porcupine did not decide %d operations within %v", len(c.selected), porcupineTimeout)
+	}
+}
+
+// selectOwnerOperations sets c.selected to c.applied, followed by the write side's answers that changed nothing.
+func (c *keyChecker) selectOwnerOperations() {
+	c.selected = append(c.selected[:0], c.applied...)
+	for index := range c.operations {
+		operation := &c.operations[index]
+		refused := operation.Kind.IsWrite() && (operation.Outcome == NotFound || operation.Outcome == PreconditionFailed)
+		if refused || isAnsweredRead(operation, Owner) {
+			c.selected = append(c.selected, operation)
+		}
 	}
 }
 

@@ -7,11 +7,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tablesplit/tablesplit/internal/config"
 )
 
 const (
 	maxRows          = 1 << 31
 	maxShards        = 1024
+	maxNodesPerRole  = 256
 	maxAccounts      = 10_000_000
 	maxClients       = math.MaxUint16
 	maxRate          = 1e7
@@ -65,6 +68,11 @@ func (s *Spec) Validate() error {
 	p.require(s.RowSelection.HotRowShare == 0 || s.RowSelection.HotRows > 0, "row_selection.hot_row_share needs row_selection.hot_rows above 0")
 	p.require(s.SourceLogRetention > 0, "source_log_retention must be above 0")
 	p.require(s.Baseline > 0, "baseline must be above 0")
+	p.require(s.Cluster.LogRetention == 0, "cluster.log_retention is set by source_log_retention")
+	for role, count := range s.Cluster.Nodes {
+		requireOneOf(&p, "a key of cluster.nodes", role, config.Roles)
+		requireRange(&p, "cluster.nodes."+string(role), count, 0, maxNodesPerRole)
+	}
 	p.require(s.StepTimeout > 0, "step_timeout must be above 0")
 	p.require(s.ClientTimeout > 0, "client_timeout must be above 0")
 	p.require(len(s.Steps) > 0, "steps is empty")

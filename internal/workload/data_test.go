@@ -1,0 +1,96 @@
+package workload
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/history"
+	"github.com/tablesplit/tablesplit/internal/schema"
+)
+
+func newTestCodec(spec Spec) *rowCodec {
+	return newRowCodec(&spec, NewKeySpace(&spec), schema.Default())
+}
+
+func requireNear(t *testing.T, name string, actual, expected, tolerance float64) {
+	t.Helper()
+	if math.Abs(actual-expected) > tolerance {
+		t.Errorf("%s is %.4f: expected %.4f within %.4f", name, actual, expected, tolerance)
+	}
+}
+
+func TestRowsAreIdentifiedAfterAPatch(t *testing.T) {
+	for _, distribution := range []string{SequentialKeys, SparseKeys, RandomKeys} {
+		spec := NewDefaultSpec()
+		spec.KeyDistribution = distribution
+		codec, source := newTestCodec(spec), newRandom(1, 2, 3)
+		for range 2000 {
+			key, expected := uint32(source.nextBelow(spec.Rows)), history.Value{Base: uint32(source.nextBelow(3)), Last: uint32(source.next())}
+			row := client.EncodedRow{Key: bytes.Clone(codec.encodeKey(key))}
+			base := bytes.Clone(codec.encodeValue(key, history.Value{Base: expected.Base, Last: expected.Base}))
+			var err error
+			if row.Value, err = codec.schema.ApplyPatch(nil, base, codec.encodePatch(key, expected.Last)); err != nil || codec.schema.Validate(row.Key, row.Value) != nil {
+				t.Fatalf("key %d has an invalid row: %v", key, err)
+			}
+			projection := client.EncodedRow{Key: row.Key, Value: codec.schema.AppendProjection(nil, row.Value)}
+			for from, stored := range map[history.Copy]*client.EncodedRow{history.Total: &row, history.SearchIndex: &projection} {
+				if actualKey, actual, err := codec.identifyRow(stored, from); err != nil || actualKey != key || actual != expected {
+					t.Fatalf("%s key %d with %+v is identified as key %d with %+v: %v", distribution, key, expected, actualKey, actual, err)
+				}
+			}
+			row.Value[source.nextBelow(len(row.Value))] ^= 0x10
+			if _, actual, err := codec.identifyRow(&row, history.Total); err == nil && actual == expected {
+				t.Fatalf("a flipped bit in key %d is not detected", key)
+			}
+		}
+	}
+}
+
+func TestRowsHaveTheRequestedSizeAndCompressByHalf(t *testing.T) {
+	const rowCount = 20_000
+	codec := newTestCodec(NewDefaultSpec())
+	var details []byte
+	byteCount := 0
+	for key := range uint32(rowCount) {
+		byteCount += len(codec.encodeKey(key)) + len(codec.encodeValue(key, history.Value{}))
+		details = append(details, codec.cells[detailsColumn]...)
+	}
+	requireNear(t, "the mean row size", float64(byteCount)/rowCount, 750, 15)
+	requireNear(t, "the compression ratio of details", float64(len(details))/float64(len(s2.EncodeBetter(nil, details))), 2, 0.25)
+}
+
+func TestSelectionFollowsTheWorkload(t *testing.T) {
+	const writeCount = 100_000
+	spec := NewDefaultSpec()
+	spec.Accounts = Accounts{Count: 1000, HotShare: 0.5}
+	selection, keys := newKeySelection(&spec), NewKeySpace(&spec)
+	counts := map[history.Kind]float64{}
+	var hotAccountCount, recentCount float64
+	for sequence := range uint64(writeCount) {
+		var write history.Operation
+		selection.planWrite(new(newRandom(1, sequence, writeStream)), &write)
+		counts[write.Kind]++
+		if keys.GetAccountID(write.Key) == 1 {
+			hotAccountCount++
+		}
+		if count := selection.keyCount.Load(); write.Kind != history.Insert && write.Key >= count-count/recentDivisor {
+			recentCount++
+		}
+	}
+	requireNear(t, "the insert share", counts[history.Insert]/writeCount, 0.20, 0.01)
+	requireNear(t, "the delete share", counts[history.Delete]/writeCount, 0.05, 0.01)
+	requireNear(t, "the hot account's share", hotAccountCount/writeCount, 0.5, 0.01)
+	requireNear(t, "the recent rows' share", recentCount/(writeCount-counts[history.Insert]), 0.81, 0.01)
+}
+
+func TestBurstsRaiseTheRateAtTheEndOfEachPeriod(t *testing.T) {
+	burst := Burst{Factor: 4, Every: 10 * time.Second, Length: 2 * time.Second}
+	for count, expected := range map[float64]float64{0: 0, 800: 8, 1200: 9, 1600: 10, 1700: 11, 3200: 20} {
+		requireNear(t, "the send time", burst.computeSendTime(count, 100).Seconds(), expected, 1e-6)
+	}
+}
