@@ -27,7 +27,8 @@ func (c *keyChecker) checkSink(sink Copy) {
 			continue
 		}
 		answer, floor := c.selected[event.index], c.floors[event.index]
-		rank, ok := 0, false
+		var rank int
+		var ok bool
 		if answer.Outcome == OK {
 			rank, ok = c.rankRow(answer, floor)
 		} else {

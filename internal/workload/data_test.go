@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/history"
@@ -61,7 +61,7 @@ func TestRowsHaveTheRequestedSizeAndCompressByHalf(t *testing.T) {
 		details = append(details, codec.cells[detailsColumn]...)
 	}
 	requireNear(t, "the mean row size", float64(byteCount)/rowCount, 750, 15)
-	requireNear(t, "the compression ratio of details", float64(len(details))/float64(len(s2.EncodeBetter(nil, details))), 2, 0.25)
+	requireNear(t, "the compression ratio of details", float64(len(details))/float64(len(snappy.Encode(nil, details))), 2, 0.25)
 }
 
 func TestSelectionFollowsTheWorkload(t *testing.T) {
