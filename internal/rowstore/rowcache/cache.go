@@ -19,14 +19,15 @@ const (
 	bucketSlots = 8
 	// bytesPerSlot sizes the index for entries of about this many bytes or more.
 	bytesPerSlot = 96
-	// An entry is: namespace (8) | key length (4) | value length (4) | key | value, padded to a multiple of 8 bytes.
+	// An entry is: namespace (8) | key length (4) | value length (4) | key | value, padded to a multiple of entryAlignment.
 	entryHeaderBytes = 16
+	entryAlignment   = 64
 	// A slot is a tag from the key's hash, above the entry's offset divided by 8. Offsets never wrap: 2^48 slots address 2 PiB.
 	offsetBits = 48
 	offsetMask = 1<<offsetBits - 1
 )
 
-// Cache maps a namespace and key to a value. It evicts in order of Put, and is safe for concurrent use.
+// Cache maps a namespace and key to a value. It evicts roughly in order of Put, and is safe for concurrent use.
 type Cache struct {
 	memory     []byte
 	partitions [partitionCount]partition
@@ -96,12 +97,17 @@ func (c *Cache) Get(dst []byte, namespace uint64, key []byte) ([]byte, bool) {
 	return append(dst, value...), index >= 0
 }
 
+func getEntryBytes(keyBytes, valueBytes int) uint64 {
+	return uint64(entryHeaderBytes+keyBytes+valueBytes+entryAlignment-1) &^ (entryAlignment - 1)
+}
+
 // Put replaces the key's value. An entry too large for the cache only evicts the previous value.
 func (c *Cache) Put(namespace uint64, key, value []byte) {
 	p, bucket, tag := c.locate(namespace, key)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	index, _ := p.find(bucket, tag, namespace, key)
+	size, ringBytes := getEntryBytes(len(key), len(value)), uint64(len(p.ring))
 	if index < 0 {
 		index = 0
 		for i, slot := range bucket {
@@ -109,8 +115,14 @@ func (c *Cache) Put(namespace uint64, key, value []byte) {
 				index = i
 			}
 		}
+	} else if offset := (bucket[index] & offsetMask) * 8; p.end-offset < ringBytes*3/4 {
+		// Overwriting an entry that is not near eviction leaves no garbage, and touches memory that was just read.
+		if entry := p.ring[offset%ringBytes:]; size <= getEntryBytes(len(key), int(binary.LittleEndian.Uint32(entry[12:]))) {
+			binary.LittleEndian.PutUint32(entry[12:], uint32(len(value)))
+			copy(entry[entryHeaderBytes+len(key):], value)
+			return
+		}
 	}
-	size, ringBytes := uint64(entryHeaderBytes+len(key)+len(value)+7)&^7, uint64(len(p.ring))
 	if size > ringBytes/4 {
 		bucket[index] = 0
 		return
