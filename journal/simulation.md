@@ -20,4 +20,16 @@ The exhaustive model covered one key and left out rejoins, receipts, rebuilds an
 
 ## Results
 Seeds 1 to 75,000 passed on the first run. That alone proves little, so each mutation was tried: a broken guard, tombstone, floor or fence is reported within 0.4 s.
-The faults that were fixed came from reading the code while writing the checks; see [bugs-stream.md](bugs-stream.md).
+Seven more defects were put in by hand, one at a time:
+
+| Defect | First failing seed of 2,000 |
+|---|---|
+| Coalescing across the first record of an epoch | 27 |
+| A `Join` that does not raise the floor | 34 |
+| `Release` without `ConfirmsFence` | 39 |
+| An overflowed queue that resumes one position late | 50 |
+| No resolver | 118 |
+| A rejoin that does not copy receipts | 868 |
+| Coalescing that drops receipts | None: a lost reply, a second writer and a handoff seldom coincide. Each schedule now ends by resending every session's last writes after a handoff, which finds it |
+
+The bugs that were fixed came from reading the code while writing the checks; see [bugs-stream.md](bugs-stream.md).

@@ -98,7 +98,7 @@ func (w *world) waitUntilSettled(timeout time.Duration, phase string) bool {
 	return true
 }
 
-// checkHealthyOperation checks that after recovery a handoff succeeds, writes reach every sink in time,
+// checkHealthyOperation checks that after recovery a handoff succeeds, retries are recognized, writes reach every sink in time,
 // verify repairs exactly the planted row, and the logs are quiet.
 func (w *world) checkHealthyOperation(c *client) bool {
 	ctx, cancel := context.WithTimeout(w.context, recoveryTimeout)
@@ -107,6 +107,7 @@ func (w *world) checkHealthyOperation(c *client) bool {
 	if _, err := handoff.Run(ctx, topology, handoff.Request{ToShards: c.random.IntN(2) == 0}); err != nil {
 		w.reportViolation("the handoff after recovery failed: %v", err)
 	}
+	w.resendLastWrites(ctx)
 	for range 3 {
 		c.writeAtRandom(ctx)
 	}
@@ -132,4 +133,20 @@ func (w *world) checkHealthyOperation(c *client) bool {
 		}
 	}
 	return true
+}
+
+// resendLastWrites repeats each session's last write to each shard, which must get its first result (R10).
+func (w *world) resendLastWrites(ctx context.Context) {
+	w.mutex.Lock()
+	writes := slices.Clone(w.writes)
+	w.mutex.Unlock()
+	isResent := map[[2]int]bool{}
+	for _, write := range slices.Backward(writes) {
+		if key := [2]int{int(write.Request.Session[0]), w.cluster.ComputeShard(write.Key)}; !isResent[key] {
+			isResent[key] = true
+			if result, err := w.cluster.Write(ctx, &write.Write); err != nil || result != write.result {
+				w.reportViolation("promise 1: the retry of write %s of key %s got %v, expected %v; error %v", write.Value, write.Key, result, write.result, err)
+			}
+		}
+	}
 }
