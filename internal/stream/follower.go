@@ -189,8 +189,9 @@ func (f *follower) sendBatch(ctx context.Context) error {
 	r := f.reader
 	batch := change.Batch{Log: r.options.Log, ReaderTerm: r.options.Term}
 	r.mutex.Lock()
-	batch.After = f.cursor
-	f.blocks, batch.Through = f.takeBlocks(f.blocks[:0])
+	through, byteCount := f.takeBlocks()
+	batch.After, batch.Through = f.cursor, through
+	r.inFlightBytes += byteCount
 	r.mutex.Unlock()
 	f.sentAt = time.Now()
 
@@ -208,6 +209,7 @@ func (f *follower) sendBatch(ctx context.Context) error {
 		r.freeBlock(sent)
 	}
 	clear(f.blocks)
+	f.blocks, r.inFlightBytes = f.blocks[:0], r.inFlightBytes-byteCount
 	if err == nil {
 		f.appliedCount += uint64(recordCount)
 		f.coalescedCount += uint64(recordCount - len(batch.Records))

@@ -70,7 +70,7 @@ func (f *follower) enqueue(record *change.Record) {
 	previousLength := len(buffer.Buffer)
 	record.Encode(buffer)
 	f.addBufferedBytes(len(buffer.Buffer) - previousLength)
-	if record.IsHandoff() || f.bufferedBytes >= int64(f.reader.batchBytes) {
+	if record.IsHandoff() || f.bufferedBytes >= f.reader.computeBatchLimit() {
 		f.raiseUrgency(urgencyImmediate)
 	}
 }
@@ -90,21 +90,27 @@ func (f *follower) removeOldestBlock() *block {
 	return oldest
 }
 
-// takeBlocks removes the blocks of the next batch, appends them to blocks, and returns the batch's last position.
-func (f *follower) takeBlocks(blocks []*block) ([]*block, uint64) {
-	remainingBytes := f.spooledBytes + f.bufferedBytes - int64(f.reader.batchBytes)
-	for f.spooledBytes+f.bufferedBytes > max(remainingBytes, 0) {
-		blocks = append(blocks, f.removeOldestBlock())
+// computeBatchLimit divides half of MemoryBytes equally and lends the other half to whoever needs it,
+// so that one hot shard among a thousand still gets large batches.
+func (r *Reader) computeBatchLimit() int64 {
+	return min(max((r.options.MemoryBytes/2-r.inFlightBytes)/8, r.minBatchBytes), maxBatchBytes)
+}
+
+// takeBlocks moves the blocks of the next batch from the queue to f.blocks, and returns the batch's last position and its size.
+func (f *follower) takeBlocks() (through uint64, byteCount int64) {
+	queuedBytes := f.spooledBytes + f.bufferedBytes
+	for limit := min(f.reader.computeBatchLimit(), queuedBytes); byteCount < limit; byteCount = queuedBytes - f.spooledBytes - f.bufferedBytes {
+		f.blocks = append(f.blocks, f.removeOldestBlock())
 	}
 	f.urgency = urgencyImmediate
 	switch {
 	case len(f.spooled) > 0:
-		return blocks, f.spooled[0].after
+		return f.spooled[0].after, byteCount
 	case len(f.buffered) > 0:
-		return blocks, f.buffered[0].after
+		return f.buffered[0].after, byteCount
 	default:
 		f.urgency = urgencyNone
-		return blocks, f.queuedThrough
+		return f.queuedThrough, byteCount
 	}
 }
 

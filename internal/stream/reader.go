@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	defaultMemoryBytes = 64 << 20
+	defaultMemoryBytes = 62 << 20
 	maxBlockBytes      = 64 << 10
-	maxBatchBytes      = 4 << 20
+	maxBatchBytes      = 2 << 20
 	retainInterval     = time.Second
 )
 
@@ -54,7 +54,8 @@ type Reader struct {
 	store      change.Store
 	spool      *spool
 	blockBytes int
-	batchBytes int
+	// minBatchBytes is the batch size that every follower may use, whatever the others have in flight.
+	minBatchBytes int64
 
 	followers        []*follower
 	followersByShard map[int][]*follower
@@ -66,9 +67,10 @@ type Reader struct {
 	// mutex guards the fields below and the shared fields of each follower. It is never held during I/O.
 	mutex sync.Mutex
 	// head is the highest position that the log is known to have.
-	head        uint64
-	arrivals    timeline
-	memoryBytes int64
+	head          uint64
+	arrivals      timeline
+	memoryBytes   int64
+	inFlightBytes int64
 	// spillDone is closed when the running spill ends. It is nil if none is running.
 	spillDone    signal
 	spoolError   string
@@ -102,7 +104,7 @@ func NewReader(options Options) *Reader {
 		}
 	}
 	bytesPerFollower := int(options.MemoryBytes) / max(len(reader.followers), 1)
-	reader.batchBytes = min(bytesPerFollower, maxBatchBytes)
+	reader.minBatchBytes = max(int64(bytesPerFollower)/2, 1)
 	reader.blockBytes = min(max(bytesPerFollower/4, 1), maxBlockBytes)
 	reader.spool = &spool{directory: options.SpoolDirectory, slotBytes: reader.blockBytes, slotLimit: int(options.SpoolBytes / int64(reader.blockBytes))}
 	return reader
