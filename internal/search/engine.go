@@ -1,0 +1,150 @@
+// Package search is the built-in search index: a replicated state machine for each partition, its RPC service,
+// and the change.Sink through which the splitter feeds it. docs/search.md describes it.
+package search
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/replication"
+	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/search/segment"
+)
+
+// Options configures an Engine.
+type Options struct {
+	// Directory gets a subdirectory for each partition. It must be on the file system of the replication log.
+	Directory string
+	// FS defaults to vfs.Default.
+	FS                         vfs.FS
+	Schema                     *schema.Schema
+	ShardCount, PartitionCount int
+	// MemoryBytes limits how many segments are built at a time. Segments themselves are in the page cache.
+	MemoryBytes int64
+	// TombstoneAge is how far tombstone collection trails the checkpoint. The default is one minute.
+	TombstoneAge time.Duration
+	// OnFatal, if set, is called on its own goroutine when a storage error stops a replica between two Apply calls.
+	OnFatal func(error)
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// limits is the sizes of the index's structures. Tests shrink them.
+type limits struct {
+	memtableRows, segmentRows int
+	// mergeFanIn is how many runs of similar size are merged into one.
+	mergeFanIn int
+	// checkpointInterval is the longest that a change waits for a manifest, and so bounds the replay after a crash.
+	checkpointInterval time.Duration
+	// checksumInterval is how long a segment counts as intact after its checksum was verified.
+	checksumInterval time.Duration
+}
+
+var defaultLimits = limits{
+	memtableRows: 1 << 14, segmentRows: segment.MaxRowCount, mergeFanIn: 8, checkpointInterval: 10 * time.Second, checksumInterval: time.Second,
+}
+
+// memoryPerWorkspace is the share of Options.MemoryBytes that allows one more workspace, which uses about half of it.
+const memoryPerWorkspace = 96 << 20
+
+// Engine holds what the partitions on one node share.
+type Engine struct {
+	options Options
+	limits  limits
+	layout  *segment.Layout
+	metrics *metrics
+	// workspaceSlots and querySlots are semaphores.
+	workspaceSlots, querySlots chan struct{}
+
+	mutex      sync.Mutex
+	workspaces []*workspace
+	partitions map[int]*partition
+}
+
+// Open returns an Engine without partitions.
+func Open(options Options) (*Engine, error) {
+	if options.PartitionCount < 1 || options.PartitionCount > options.ShardCount {
+		return nil, failure.New(failure.Invalid, "the search partition count %d is outside 1 to the shard count %d", options.PartitionCount, options.ShardCount)
+	}
+	if options.FS == nil {
+		options.FS = vfs.Default
+	}
+	options.Logger, options.TombstoneAge = cmp.Or(options.Logger, slog.Default()), cmp.Or(options.TombstoneAge, time.Minute)
+	if err := createDirectory(options.FS, options.Directory); err != nil {
+		return nil, fmt.Errorf("create the search directory: %w", err)
+	}
+	coreCount := runtime.GOMAXPROCS(0)
+	engine := &Engine{
+		options: options, limits: defaultLimits, layout: segment.NewLayout(options.Schema), partitions: map[int]*partition{},
+		workspaceSlots: make(chan struct{}, max(2, min(coreCount/2, int(options.MemoryBytes/memoryPerWorkspace)))),
+		querySlots:     make(chan struct{}, max(2, coreCount/2)),
+	}
+	engine.metrics = newMetrics(engine)
+	if options.Metrics != nil {
+		if err := options.Metrics.Register(engine.metrics); err != nil {
+			return nil, err
+		}
+	}
+	return engine, nil
+}
+
+// OpenStateMachine opens or creates this node's replica of a search group.
+func (e *Engine) OpenStateMachine(group *replication.Group) (replication.StateMachine, error) {
+	number := routing.GetPartition(group.ID())
+	if !routing.IsSearchGroup(group.ID()) || number >= e.options.PartitionCount {
+		return nil, failure.New(failure.Invalid, "%s is not one of the %d search partitions", routing.FormatGroup(group.ID()), e.options.PartitionCount)
+	}
+	opened, err := e.openPartition(number)
+	if err != nil {
+		return nil, err
+	}
+	opened.workers.Go(func() { opened.runCollector(group) })
+	return opened, nil
+}
+
+// Close releases the Engine. The replication host, which closes the partitions, must be closed first.
+func (e *Engine) Close() error {
+	if e.options.Metrics != nil {
+		e.options.Metrics.Unregister(e.metrics)
+	}
+	return nil
+}
+
+// workspace is the reusable memory for building one segment.
+type workspace struct {
+	builder *segment.Builder
+	reader  segment.RowReader
+	sources []rowLocation
+	encoded []byte
+}
+
+func (e *Engine) acquireWorkspace() *workspace {
+	e.workspaceSlots <- struct{}{}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if last := len(e.workspaces) - 1; last >= 0 {
+		reused := e.workspaces[last]
+		e.workspaces = e.workspaces[:last]
+		return reused
+	}
+	return &workspace{builder: e.layout.NewBuilder()}
+}
+
+func (e *Engine) releaseWorkspace(space *workspace) {
+	space.builder.Reset()
+	clear(space.sources)
+	space.sources = space.sources[:0]
+	e.mutex.Lock()
+	e.workspaces = append(e.workspaces, space)
+	e.mutex.Unlock()
+	<-e.workspaceSlots
+}

@@ -1,0 +1,195 @@
+package search
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/tablesplit/tablesplit/internal/search/segment"
+)
+
+const segmentSuffix = ".segment"
+
+// directory is the files of one partition: a manifest and numbered segment files.
+type directory struct {
+	fs         vfs.FS
+	path       string
+	layout     *segment.Layout
+	logger     *slog.Logger
+	lastNumber atomic.Uint64
+
+	// mutex is held while an obsolete file is removed, so that none is after isClosed is set.
+	mutex    sync.Mutex
+	isClosed bool
+}
+
+// segmentFile is a synced file of consecutive segments, mapped into memory. It is deleted with its last reference.
+// The index, each view and the last manifest hold references.
+type segmentFile struct {
+	directory  *directory
+	number     uint64
+	data       []byte
+	isMapped   bool
+	segments   []*segment.Segment
+	references atomic.Int32
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	file, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// createDirectory creates path and its missing parents durably.
+func createDirectory(fs vfs.FS, path string) error {
+	parent := fs.PathDir(path)
+	if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectory(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fs, parent)
+}
+
+func (d *directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
+
+func (d *directory) getSegmentPath(number uint64) string {
+	return d.getPath(fmt.Sprintf("%08d%s", number, segmentSuffix))
+}
+
+func (d *directory) writeFile(path string, contents io.Reader) error {
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = io.Copy(file, contents); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(fmt.Errorf("write %s: %w", path, err), d.fs.Remove(path))
+	}
+	return nil
+}
+
+// createSegmentFile writes and opens a new file.
+func (d *directory) createSegmentFile(contents io.Reader) (*segmentFile, error) {
+	number := d.lastNumber.Add(1)
+	if err := d.writeFile(d.getSegmentPath(number), contents); err != nil {
+		return nil, err
+	}
+	return d.openNewFile(number)
+}
+
+// linkSegmentFile opens a new name for the synced file at source.
+func (d *directory) linkSegmentFile(source string) (*segmentFile, error) {
+	number := d.lastNumber.Add(1)
+	if err := vfs.LinkOrCopy(d.fs, source, d.getSegmentPath(number)); err != nil {
+		return nil, err
+	}
+	return d.openNewFile(number)
+}
+
+func (d *directory) openNewFile(number uint64) (*segmentFile, error) {
+	file, err := d.openSegmentFile(number)
+	if err != nil {
+		return nil, errors.Join(err, d.fs.Remove(d.getSegmentPath(number)))
+	}
+	return file, nil
+}
+
+// openSegmentFile verifies the file and returns it with one reference.
+func (d *directory) openSegmentFile(number uint64) (*segmentFile, error) {
+	file := &segmentFile{directory: d, number: number}
+	err := file.mapContents()
+	if err == nil {
+		if file.segments, err = d.layout.Parse(file.data); err != nil {
+			err = errors.Join(err, file.unmapContents())
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", d.getSegmentPath(number), err)
+	}
+	file.references.Store(1)
+	return file, nil
+}
+
+func (f *segmentFile) mapContents() error {
+	file, err := f.directory.fs.Open(f.directory.getSegmentPath(f.number))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if file.Fd() == vfs.InvalidFd || info.Size() == 0 {
+		f.data = make([]byte, info.Size())
+		_, err = io.ReadFull(file, f.data)
+		return err
+	}
+	f.data, err = unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
+	f.isMapped = err == nil
+	return err
+}
+
+func (f *segmentFile) unmapContents() error {
+	if !f.isMapped {
+		return nil
+	}
+	return unix.Munmap(f.data)
+}
+
+func (f *segmentFile) release() {
+	if f.references.Add(-1) == 0 {
+		go f.dispose() // the caller may hold the partition's mutex
+	}
+}
+
+func (f *segmentFile) dispose() {
+	d, err := f.directory, f.unmapContents()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.isClosed {
+		err = errors.Join(err, d.fs.Remove(d.getSegmentPath(f.number)))
+	}
+	if err != nil {
+		d.logger.Warn("an obsolete segment file stays until the next start", "path", d.getSegmentPath(f.number), "error", err)
+	}
+}
+
+// removeUnlisted deletes the segment files that are not in kept, and makes new numbers start above all that it saw.
+func (d *directory) removeUnlisted(kept map[uint64]*segmentFile) error {
+	names, err := d.fs.List(d.path)
+	for _, name := range names {
+		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
+		if number, parseErr := strconv.ParseUint(digits, 10, 64); isSegment && parseErr == nil {
+			if d.lastNumber.Store(max(number, d.lastNumber.Load())); kept[number] == nil {
+				err = errors.Join(err, d.fs.Remove(d.getPath(name)))
+			}
+		}
+	}
+	return err
+}
+
+// close makes every file stay, whatever happens to its references.
+func (d *directory) close() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isClosed = true
+}

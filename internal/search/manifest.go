@@ -1,0 +1,135 @@
+package search
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/search/segment"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+// manifestMagic ends with the format version.
+const manifestMagic = "TSIDX001"
+
+// manifest is, with the files that it lists, the exact state of a partition at one log index.
+// It holds the memtables' rows itself, so it does not depend on a flush.
+type manifest struct {
+	appliedIndex uint64
+	state        change.State
+	runs         [][]listedSegment
+	rows         []change.Row
+}
+
+type listedSegment struct {
+	fileNumber uint64
+	// ordinal is the segment's index within its file.
+	ordinal int
+	masked  segment.Bitset
+}
+
+func (s *listedSegment) Encode(out *wire.Writer) {
+	out.Uvarint(s.fileNumber)
+	out.Int(s.ordinal)
+	s.masked.Encode(out)
+}
+
+func (s *listedSegment) Decode(in *wire.Reader) {
+	s.fileNumber, s.ordinal = in.Uvarint(), in.Int()
+	s.masked.Decode(in)
+}
+
+// newManifest returns the manifest of a whole view and its files, which are valid as long as the view is.
+func newManifest(whole *view) (*manifest, map[uint64]*segmentFile) {
+	m := &manifest{appliedIndex: whole.appliedIndex, state: *whole.state, runs: make([][]listedSegment, len(whole.runs))}
+	files := map[uint64]*segmentFile{}
+	for i, parts := range whole.runs {
+		for _, stored := range parts {
+			file := stored.part.file
+			files[file.number] = file
+			m.runs[i] = append(m.runs[i], listedSegment{file.number, slices.Index(file.segments, stored.part.segment), stored.masked.rows})
+		}
+	}
+	for row := range whole.iterateMemtableRows {
+		m.rows = append(m.rows, *row)
+	}
+	return m, files
+}
+
+func (p *partition) encodeManifest(m *manifest) []byte {
+	size := 1 << 12
+	for i := range m.rows {
+		size += len(m.rows[i].Key) + len(m.rows[i].Value) + 16
+	}
+	for _, listed := range m.runs {
+		for i := range listed {
+			size += 8*len(listed[i].masked) + 16
+		}
+	}
+	out := wire.Writer{Buffer: append(make([]byte, 0, size), manifestMagic...)}
+	out.Uint64(p.engine.layout.GetFingerprint())
+	out.Int(p.engine.options.ShardCount)
+	out.Int(p.engine.options.PartitionCount)
+	out.Uvarint(m.appliedIndex)
+	m.state.Encode(&out)
+	out.Int(len(m.runs))
+	for _, listed := range m.runs {
+		wire.EncodeList(&out, listed)
+	}
+	wire.EncodeList(&out, m.rows)
+	out.Uint64(xxh3.Hash(out.Buffer))
+	return out.Buffer
+}
+
+func (p *partition) decodeManifest(data []byte) (*manifest, error) {
+	end := len(data) - 8
+	if end < len(manifestMagic) || string(data[:len(manifestMagic)]) != manifestMagic {
+		return nil, failure.New(failure.Corrupt, "the manifest starts with %.8q; expected format %q", data, manifestMagic)
+	}
+	if actual, expected := xxh3.Hash(data[:end]), binary.LittleEndian.Uint64(data[end:]); actual != expected {
+		return nil, failure.New(failure.Corrupt, "the manifest has checksum %016x; expected %016x", actual, expected)
+	}
+	in, options := wire.NewReader(data[len(manifestMagic):end]), &p.engine.options
+	if in.Uint64() != p.engine.layout.GetFingerprint() {
+		return nil, failure.New(failure.Refused, "the index was built for a schema with other columns, types or search modes")
+	}
+	if shardCount, partitionCount := in.Int(), in.Int(); shardCount != options.ShardCount || partitionCount != options.PartitionCount {
+		return nil, failure.New(failure.Refused, "the index was built for %d shards in %d partitions, but the configuration has %d in %d",
+			shardCount, partitionCount, options.ShardCount, options.PartitionCount)
+	}
+	m := &manifest{appliedIndex: in.Uvarint()}
+	m.state.Decode(in)
+	for range in.Count(1) {
+		m.runs = append(m.runs, wire.DecodeList[listedSegment](in, nil))
+	}
+	m.rows = wire.DecodeList[change.Row](in, nil)
+	if err := in.Finish(); err != nil {
+		return nil, failure.New(failure.Corrupt, "the manifest: %v", err)
+	}
+	// The state outlives the manifest's buffer, which its key ranges would keep in memory.
+	return m, wire.Unmarshal(wire.Marshal(&m.state), &m.state)
+}
+
+// buildIndex returns the index that m describes. files has its open files.
+func (p *partition) buildIndex(m *manifest, files map[uint64]*segmentFile) (index, error) {
+	built := index{memtableRows: p.engine.limits.memtableRows}
+	for _, row := range m.rows {
+		built.putRow(row)
+	}
+	for _, listedRun := range m.runs {
+		added := &run{}
+		built.runs = append(built.runs, added)
+		for _, listed := range listedRun {
+			file := files[listed.fileNumber]
+			if file == nil || listed.ordinal >= len(file.segments) {
+				built.dropAll()
+				return built, failure.New(failure.Corrupt, "%s lacks segment %d", p.directory.getSegmentPath(listed.fileNumber), listed.ordinal)
+			}
+			added.parts = append(added.parts, newSegmentPart(file, file.segments[listed.ordinal], listed.masked))
+		}
+	}
+	return built, nil
+}

@@ -1,0 +1,59 @@
+package search
+
+import (
+	"bytes"
+	"math/bits"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+)
+
+const (
+	arenaBlockBytes  = 64 << 10
+	maxMemtableBytes = 8 << 20
+)
+
+// memtable holds recent rows and tombstones in order of arrival. It only grows, so a view keeps a prefix of rows.
+type memtable struct {
+	rows []change.Row
+	// slots is an open-addressing table from a key to its latest row: 16 bits of the hash above the row's number plus one.
+	slots     []uint32
+	arena     []byte
+	byteCount int
+}
+
+// newMemtable returns a memtable for fewer than 65,536 rows.
+func newMemtable(capacity int) *memtable {
+	return &memtable{rows: make([]change.Row, 0, capacity), slots: make([]uint32, 2<<bits.Len(uint(capacity-1)))}
+}
+
+func (m *memtable) isFull() bool {
+	return len(m.rows) == cap(m.rows) || m.byteCount >= maxMemtableBytes
+}
+
+// findSlot returns the slot of key, or the empty one where it belongs.
+func (m *memtable) findSlot(key []byte, hash uint64) *uint32 {
+	mask := uint64(len(m.slots) - 1)
+	for i := hash & mask; ; i = (i + 1) & mask {
+		if slot := m.slots[i]; slot == 0 || slot>>16 == uint32(hash>>48) && bytes.Equal(m.rows[uint16(slot)-1].Key, key) {
+			return &m.slots[i]
+		}
+	}
+}
+
+func (m *memtable) findRow(key []byte, hash uint64) (int, bool) {
+	slot := *m.findSlot(key, hash)
+	return int(uint16(slot)) - 1, slot != 0
+}
+
+// add copies row.
+func (m *memtable) add(row change.Row, hash uint64) {
+	size := len(row.Key) + len(row.Value)
+	if size > cap(m.arena)-len(m.arena) {
+		m.arena = make([]byte, 0, max(size, arenaBlockBytes))
+	}
+	m.arena = append(append(m.arena, row.Key...), row.Value...)
+	stored := m.arena[len(m.arena)-size:]
+	row.Key, row.Value = stored[:len(row.Key)], stored[len(row.Key):]
+	m.rows, m.byteCount = append(m.rows, row), m.byteCount+size
+	*m.findSlot(row.Key, hash) = uint32(hash>>48)<<16 | uint32(len(m.rows))
+}

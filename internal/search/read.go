@@ -1,0 +1,233 @@
+package search
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/query"
+	"github.com/tablesplit/tablesplit/internal/search/segment"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+const exportPageBytes = 256 << 10
+
+// checkStorage stops the replica if err is Corrupt. It returns err.
+func (p *partition) checkStorage(err error) error {
+	if failure.Is(err, failure.Corrupt) {
+		p.fail(err)
+	}
+	return err
+}
+
+// readView runs read on a view of the whole partition. Apply continues meanwhile.
+func (p *partition) readView(read func(whole *view) error) error {
+	whole, err := p.acquireView()
+	if err != nil {
+		return err
+	}
+	defer whole.release()
+	return p.checkStorage(guardReads(func() error { return read(whole) }))
+}
+
+// copyRow returns the key's row or tombstone. The caller holds the mutex.
+func (x *index) copyRow(key []byte, reader *segment.RowReader) (change.Row, bool) {
+	stored, isFound := x.findRow(key, segment.HashKey(key))
+	if !isFound {
+		return change.Row{}, false
+	}
+	row := stored.part.getHeader(stored.row)
+	if row.Key = key; stored.part.segment != nil {
+		row.Value = bytes.Clone(reader.ReadValue(stored.part.segment, stored.row))
+	}
+	return row, true
+}
+
+func (p *partition) readRow(read *change.Read) (result change.ReadResult, err error) {
+	options := &p.engine.options
+	if err := options.Schema.ValidateKey(read.Key); err != nil {
+		return result, failure.New(failure.Invalid, "%v", err)
+	}
+	shard := options.Schema.ComputeShard(read.Key, options.ShardCount)
+	err = p.checkStorage(p.runLocked(func() error {
+		if _, err := p.state.ListSnapshots([]int{shard}, read.OwnerOnly); err != nil {
+			return err
+		}
+		row, isFound := p.index.copyRow(read.Key, &segment.RowReader{})
+		if !isFound {
+			return p.state.FindShard(shard).CheckAbsence(read.Key)
+		}
+		if !row.Deleted {
+			result = change.ReadResult{Version: row.Version, Value: row.Value}
+		}
+		return nil
+	}))
+	return result, err
+}
+
+func newShardSet(shards []int) *[change.MaxShardCount]bool {
+	var set [change.MaxShardCount]bool
+	for _, shard := range shards {
+		set[shard] = true
+	}
+	return &set
+}
+
+func (p *partition) search(q *query.Query) (result *query.Result, err error) {
+	shards := q.ListShards(p.engine.options.Schema, p.engine.options.ShardCount)
+	searcher, isSelected := p.engine.layout.NewSearcher(q), newShardSet(shards)
+	err = p.readView(func(whole *view) error {
+		for row := range whole.iterateMemtableRows {
+			if !row.Deleted && isSelected[row.Shard] {
+				if err := searcher.AddRow(row); err != nil {
+					return err
+				}
+			}
+		}
+		// Good hits found early let later segments skip zones. Recent runs and high keys tend to have the high values.
+		segments := slices.Collect(whole.iterateSegments)
+		if q.Descending {
+			slices.Reverse(segments)
+		}
+		for _, stored := range segments {
+			searcher.AddSegment(stored.part.segment, stored.masked.rows)
+		}
+		if result, err = searcher.Finish(); err == nil {
+			result.IsComplete = query.IsCompleteIn(whole.state, shards)
+		}
+		return err
+	})
+	return result, err
+}
+
+// scanRows passes the live rows of shards in keys to receive, in key order, until it returns false.
+// It verifies the checksums, which also cover the postings that the scan does not read.
+func (p *partition) scanRows(whole *view, keys change.KeyRange, shards []change.Snapshot, receive func(*change.Row) bool) error {
+	var isSelected [change.MaxShardCount]bool
+	for _, snapshot := range shards {
+		isSelected[snapshot.Shard] = true
+	}
+	var reader segment.RowReader
+	var row change.Row
+	whole.visitRows(keys, func(c *cursor) bool {
+		if row = c.readHeader(); row.Deleted || !isSelected[row.Shard] {
+			return true
+		}
+		if stored := c.parts[0].part.segment; stored != nil {
+			row.Value = reader.ReadValue(stored, c.row)
+		}
+		if !receive(&row) {
+			keys.End = append(bytes.Clone(row.Key), 0)
+			return false
+		}
+		return true
+	})
+	return p.verifyChecksums(whole, keys)
+}
+
+func (p *partition) exportRows(scan *change.Scan, send func([]byte) error) (result change.ScanResult, err error) {
+	err = p.readView(func(whole *view) error {
+		result.Range = scan.Range
+		if result.Snapshots, err = whole.state.ListSnapshots(scan.Shards, false); err != nil {
+			return err
+		}
+		for _, snapshot := range result.Snapshots {
+			if !whole.state.FindShard(snapshot.Shard).Copied.Covers(scan.Range) {
+				return failure.New(failure.NotReady, "the range of shard %d is not copied to search/%d yet", snapshot.Shard, p.number)
+			}
+		}
+		page, byteCount := pageWriter{send: send}, 0
+		err := p.scanRows(whole, scan.Range, result.Snapshots, func(row *change.Row) bool {
+			if scan.MaxBytes > 0 && byteCount >= scan.MaxBytes {
+				result.Range.End = bytes.Clone(row.Key)
+				return false
+			}
+			byteCount += len(row.Key) + len(row.Value)
+			return page.add(row) == nil
+		})
+		if err != nil {
+			return err
+		}
+		return page.flush()
+	})
+	return result, err
+}
+
+// pageWriter sends rows as change.RowPages. It keeps the first error.
+type pageWriter struct {
+	send       func([]byte) error
+	rows, page wire.Writer
+	rowCount   int
+	err        error
+}
+
+func (w *pageWriter) add(row *change.Row) error {
+	row.Encode(&w.rows)
+	if w.rowCount++; len(w.rows.Buffer) < exportPageBytes {
+		return nil
+	}
+	return w.flush()
+}
+
+func (w *pageWriter) flush() error {
+	if w.rowCount > 0 {
+		w.page.Int(w.rowCount)
+		w.page.Raw(w.rows.Buffer)
+		w.err = w.send(w.page.Buffer)
+		w.rows.Buffer, w.page.Buffer, w.rowCount = w.rows.Buffer[:0], w.page.Buffer[:0], 0
+	}
+	return w.err
+}
+
+func newFingerprint(row *change.Row) change.Fingerprint {
+	hash := change.HashRow(row.Key, row.Value)
+	return change.Fingerprint{Shard: row.Shard, Key: row.Key, Version: row.Version, Hash: hash, ProjectedHash: hash}
+}
+
+func (p *partition) compareRows(comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
+	differ := change.NewDiffer(comparison, emit)
+	var snapshots []change.Snapshot
+	var err, addErr error
+	addRow := func(row *change.Row) bool {
+		if addErr == nil && !row.Deleted && differ.Includes(row.Shard) {
+			addErr = differ.Add(newFingerprint(row))
+		}
+		return addErr == nil
+	}
+	if len(comparison.Keys) == 0 {
+		err = p.readView(func(whole *view) (err error) {
+			if snapshots, err = whole.state.ListSnapshots(comparison.ListShards(), false); err != nil {
+				return err
+			}
+			return p.scanRows(whole, comparison.Range, snapshots, addRow)
+		})
+	} else {
+		var rows []change.Row
+		rows, snapshots, err = p.copyRows(comparison)
+		for i := range rows {
+			addRow(&rows[i])
+		}
+	}
+	if err != nil {
+		return change.ComparisonResult{}, err
+	} else if addErr != nil {
+		return change.ComparisonResult{}, addErr
+	}
+	return differ.Finish(snapshots)
+}
+
+// copyRows returns the stored rows and tombstones of comparison.Keys, from one snapshot.
+func (p *partition) copyRows(comparison *change.Comparison) (rows []change.Row, snapshots []change.Snapshot, err error) {
+	err = p.checkStorage(p.runLocked(func() error {
+		var reader segment.RowReader
+		for _, key := range comparison.Keys {
+			if row, isFound := p.index.copyRow(key, &reader); isFound {
+				rows = append(rows, row)
+			}
+		}
+		snapshots, err = p.state.ListSnapshots(comparison.ListShards(), false)
+		return err
+	}))
+	return rows, snapshots, err
+}

@@ -1,0 +1,142 @@
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+const initialSlotCount = 1024
+
+// dictionaryBuilder numbers distinct terms in order of first appearance, and then sorts them.
+type dictionaryBuilder struct {
+	terms, sorted stringList
+	// slots is an open-addressing table. A slot holds 32 bits of the hash above the term's number plus one.
+	slots, spareSlots     []uint64
+	entries, spareEntries []sortEntry
+	ordinals              []uint32
+}
+
+type sortEntry struct {
+	// prefix is the first eight bytes after those that all terms share.
+	prefix uint64
+	number uint32
+}
+
+func resize[T any](list []T, length int) []T { return slices.Grow(list[:0], length)[:length] }
+
+func (d *dictionaryBuilder) reset() {
+	d.terms.reset()
+	d.slots = resize(d.slots, initialSlotCount)
+	clear(d.slots)
+}
+
+// add returns the number of term.
+func (d *dictionaryBuilder) add(term []byte) uint32 {
+	hash, mask := xxh3.Hash(term)>>32, uint64(len(d.slots)-1)
+	i := hash & mask
+	for ; d.slots[i] != 0; i = (i + 1) & mask {
+		if slot := d.slots[i]; slot>>32 == hash && bytes.Equal(d.terms.get(int(uint32(slot)-1)), term) {
+			return uint32(slot) - 1
+		}
+	}
+	d.terms.add(term)
+	count := d.terms.getCount()
+	d.slots[i] = hash<<32 | uint64(count)
+	if 2*count > len(d.slots) {
+		d.growTable()
+	}
+	return uint32(count - 1)
+}
+
+func (d *dictionaryBuilder) growTable() {
+	grown := resize(d.spareSlots, 4*len(d.slots))
+	clear(grown)
+	mask := uint64(len(grown) - 1)
+	for _, slot := range d.slots {
+		if slot != 0 {
+			i := slot >> 32 & mask
+			for grown[i] != 0 {
+				i = (i + 1) & mask
+			}
+			grown[i] = slot
+		}
+	}
+	d.slots, d.spareSlots = grown, d.slots
+}
+
+// write writes the sorted terms, and returns the ordinal of each term's number.
+func (d *dictionaryBuilder) write(out *wire.Writer) []uint32 {
+	d.sortTerms()
+	d.sorted.reset()
+	d.ordinals = resize(d.ordinals, len(d.entries))
+	for ordinal, entry := range d.entries {
+		d.sorted.add(d.terms.get(int(entry.number)))
+		d.ordinals[entry.number] = uint32(ordinal)
+	}
+	d.sorted.write(out)
+	return d.ordinals
+}
+
+func (d *dictionaryBuilder) sortTerms() {
+	count := d.terms.getCount()
+	d.entries, d.spareEntries = resize(d.entries, count), resize(d.spareEntries, count)
+	if count == 0 {
+		return
+	}
+	shared := d.terms.get(0)
+	for i := 1; i < count && len(shared) > 0; i++ {
+		term, length := d.terms.get(i), 0
+		for length < min(len(shared), len(term)) && shared[length] == term[length] {
+			length++
+		}
+		shared = shared[:length]
+	}
+	for i := range d.entries {
+		var padded [8]byte
+		copy(padded[:], d.terms.get(i)[len(shared):])
+		d.entries[i] = sortEntry{binary.BigEndian.Uint64(padded[:]), uint32(i)}
+	}
+	d.sortPrefixes()
+	for start, end := 0, 1; start < count; start, end = end, end+1 {
+		for end < count && d.entries[end].prefix == d.entries[start].prefix {
+			end++
+		}
+		if end-start > 1 {
+			slices.SortFunc(d.entries[start:end], func(a, b sortEntry) int {
+				return bytes.Compare(d.terms.get(int(a.number)), d.terms.get(int(b.number)))
+			})
+		}
+	}
+}
+
+// sortPrefixes is a least-significant-digit radix sort that skips the bytes in which all prefixes agree.
+func (d *dictionaryBuilder) sortPrefixes() {
+	var varying uint64
+	for _, entry := range d.entries {
+		varying |= entry.prefix ^ d.entries[0].prefix
+	}
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(varying>>shift) == 0 {
+			continue
+		}
+		var starts [256]uint32
+		for _, entry := range d.entries {
+			starts[byte(entry.prefix>>shift)]++
+		}
+		var total uint32
+		for digit, count := range starts {
+			starts[digit], total = total, total+count
+		}
+		for _, entry := range d.entries {
+			start := &starts[byte(entry.prefix>>shift)]
+			d.spareEntries[*start] = entry
+			*start++
+		}
+		d.entries, d.spareEntries = d.spareEntries, d.entries
+	}
+}

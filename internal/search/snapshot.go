@@ -1,0 +1,137 @@
+package search
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/replication"
+)
+
+// snapshot is written as the manifest and then each file in order of number, every one after its 8-byte size.
+type snapshot struct {
+	partition *partition
+	whole     *view
+	release   func()
+}
+
+// OpenSnapshot implements replication.StateMachine.
+func (p *partition) OpenSnapshot() (replication.Snapshot, error) {
+	whole, err := p.acquireView()
+	if err != nil {
+		return nil, err
+	}
+	return &snapshot{partition: p, whole: whole, release: sync.OnceFunc(whole.release)}, nil
+}
+
+func (s *snapshot) Index() uint64 { return s.whole.appliedIndex }
+
+func (s *snapshot) Close() error {
+	s.release()
+	return nil
+}
+
+func (s *snapshot) WriteTo(writer io.Writer) (written int64, err error) {
+	m, files := newManifest(s.whole)
+	sections := [][]byte{s.partition.encodeManifest(m)}
+	for _, number := range slices.Sorted(maps.Keys(files)) {
+		sections = append(sections, files[number].data)
+	}
+	err = s.partition.checkStorage(guardReads(func() error {
+		if err := s.partition.verifyChecksums(s.whole, change.KeyRange{}); err != nil {
+			return err
+		}
+		for _, section := range sections {
+			for _, data := range [][]byte{binary.LittleEndian.AppendUint64(nil, uint64(len(section))), section} {
+				count, err := writer.Write(data)
+				if written += int64(count); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}))
+	return written, err
+}
+
+// readSection returns the next section. If it is cut short, its checksum fails.
+func readSection(reader io.Reader) (io.Reader, error) {
+	var size [8]byte
+	if _, err := io.ReadFull(reader, size[:]); err != nil {
+		return nil, fmt.Errorf("read the snapshot: %w", err)
+	}
+	return io.LimitReader(reader, int64(binary.LittleEndian.Uint64(size[:]))), nil
+}
+
+// Restore implements replication.StateMachine.
+func (p *partition) Restore(reader io.Reader, appliedIndex uint64) error {
+	files := map[uint64]*segmentFile{}
+	defer releaseFiles(files)
+	m, err := p.receiveSnapshot(reader, files)
+	if err != nil {
+		return err
+	}
+	if m.appliedIndex != appliedIndex {
+		return failure.New(failure.Invalid, "the snapshot is at log index %d; expected %d", m.appliedIndex, appliedIndex)
+	}
+	restored, err := p.buildIndex(m, files)
+	if err != nil {
+		return err
+	}
+	defer restored.dropAll()
+	p.manifestMutex.Lock()
+	defer p.manifestMutex.Unlock()
+	if err := p.writeManifest(m, files); err != nil {
+		p.fail(err)
+		return err
+	}
+	return p.runLocked(func() error {
+		p.index.dropAll()
+		p.index, restored = restored, index{}
+		p.state, p.appliedIndex = &m.state, m.appliedIndex
+		p.publishChange()
+		p.mergeSignal.raise()
+		return nil
+	})
+}
+
+// receiveSnapshot stores the snapshot's files under new numbers in files, and returns its manifest with those numbers.
+func (p *partition) receiveSnapshot(reader io.Reader, files map[uint64]*segmentFile) (*manifest, error) {
+	section, err := readSection(reader)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(section)
+	if err != nil {
+		return nil, err
+	}
+	m, err := p.decodeManifest(data)
+	if err != nil {
+		return nil, err
+	}
+	listedByFile := map[uint64][]*listedSegment{}
+	for _, listed := range m.runs {
+		for i := range listed {
+			listedByFile[listed[i].fileNumber] = append(listedByFile[listed[i].fileNumber], &listed[i])
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(listedByFile)) {
+		if section, err = readSection(reader); err != nil {
+			return nil, err
+		}
+		file, err := p.directory.createSegmentFile(section)
+		if err != nil {
+			return nil, err
+		}
+		files[file.number] = file
+		for _, listed := range listedByFile[number] {
+			listed.fileNumber = file.number
+		}
+	}
+	return m, nil
+}
