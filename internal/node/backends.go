@@ -6,6 +6,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/rowstore"
+	"github.com/tablesplit/tablesplit/internal/search"
 	"github.com/tablesplit/tablesplit/internal/splitter"
 )
 
@@ -19,7 +20,10 @@ func (n *node) startBackends() error {
 	for shard := range shards {
 		shards[shard] = rowstore.NewRemote(router, change.LogID(shard), n.schema)
 	}
-	var partitions []change.Sink
+	partitions := make([]change.Sink, n.cluster.SearchPartitions)
+	for partition := range partitions {
+		partitions[partition] = search.NewRemote(router, partition, n.schema)
+	}
 	topology := change.NewTopology(rowstore.NewRemote(router, change.TotalLog, n.schema), shards, partitions)
 	if n.openSearch != nil {
 		topology = change.NewTopology(topology.Total, shards, n.openSearch.ListSinks())

@@ -14,16 +14,18 @@ import (
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rowstore"
+	"github.com/tablesplit/tablesplit/internal/search"
 )
 
 // engines is the storage under a node's replicas. Each is nil on a node without its role.
 type engines struct {
-	rows *rowstore.Engine
+	rows  *rowstore.Engine
+	index *search.Engine
 }
 
 // startReplicas opens the node's storage and joins its replication groups.
 func (n *node) startReplicas() error {
-	if !hasRowStore(n.self) && !n.self.HasRole(config.RoleController) {
+	if !hasRowStore(n.self) && !n.hasBuiltInIndex() && !n.self.HasRole(config.RoleController) {
 		return nil
 	}
 	opened, err := n.openEngines()
@@ -45,6 +47,9 @@ func (n *node) startReplicas() error {
 	if opened.rows != nil {
 		opened.rows.Register(n.server, n.host)
 	}
+	if opened.index != nil {
+		opened.index.Register(n.server, n.host)
+	}
 	if n.self.HasRole(config.RoleController) {
 		service := controller.NewService(n.cluster, n.host, n.server, n.logger)
 		n.startLoop(service.Run)
@@ -65,6 +70,16 @@ func (n *node) openEngines() (opened engines, err error) {
 		}
 		n.closers = append(n.closers, opened.rows.Close)
 	}
+	if n.hasBuiltInIndex() {
+		opened.index, err = search.Open(search.Options{
+			Directory: filepath.Join(n.directory, "index"), FS: vfs.Default, Schema: n.schema, ShardCount: n.cluster.Shards,
+			PartitionCount: n.cluster.SearchPartitions, MemoryBytes: n.getRoleMemory(), OnFatal: n.fail, Logger: n.logger, Metrics: n.metrics,
+		})
+		if err != nil {
+			return opened, err
+		}
+		n.closers = append(n.closers, opened.index.Close)
+	}
 	return opened, nil
 }
 
@@ -77,6 +92,8 @@ func (n *node) openStateMachine(opened engines, group *replication.Group) (repli
 		return controller.OpenStateMachine(filepath.Join(n.directory, "controller"), func(event admin.Event) {
 			n.logger.Info("audit", "event_time", event.Time, "principal", event.Principal, "action", event.Action, "detail", event.Detail)
 		})
+	case role == config.RoleSearch:
+		return opened.index.OpenStateMachine(group)
 	default:
 		return opened.rows.OpenStateMachine(group)
 	}
@@ -94,4 +111,8 @@ func (n *node) listLedGroups() []uint32 {
 	}
 	slices.Sort(groups)
 	return groups
+}
+
+func (n *node) hasBuiltInIndex() bool {
+	return n.self.HasRole(config.RoleSearch) && n.cluster.OpenSearch == nil
 }
