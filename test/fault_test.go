@@ -17,7 +17,7 @@ var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestRandomFaults")
 	seedCount = flag.Uint64("seeds", 2, "the number of runs of TestRandomFaults")
 
-	shortWorkloads = []string{"kill-all", "late-chunk", "lost-disks", "rebuild"}
+	shortWorkloads = []string{"power-loss", "late-chunk", "lost-disks", "rebuild"}
 	// templateWorkloads are run by their own tests.
 	templateWorkloads = []string{"handoff-phases", "random"}
 )
@@ -50,6 +50,7 @@ func TestFaultWorkloads(t *testing.T) {
 	}
 }
 
+// TestRandomFaults replaces the lost disks with power losses, of single nodes and of all, for every fourth seed.
 func TestRandomFaults(t *testing.T) {
 	var faultCount, operationCount, anomalyCount atomic.Int64
 	t.Cleanup(func() {
@@ -59,7 +60,10 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprintf("seed-%d", seed), func(t *testing.T) {
 			runInParallel(t)
 			spec := loadWorkload(t, "random")
-			spec.Seed = seed
+			if spec.Seed = seed; seed%4 == 0 {
+				spec.RandomFaults.Actions = []workload.Action{workload.ActionPowerLoss, workload.ActionPowerLoss, workload.ActionKill, workload.ActionPause, workload.ActionPartition}
+				spec.RandomFaults.Targets = append([]workload.Target{workload.TargetAll}, workload.SingleNodeTargets...)
+			}
 			report := requireValidRun(t, spec)
 			faultCount.Add(int64(len(report.Faults)))
 			operationCount.Add(int64(report.OperationCount))

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -103,10 +104,15 @@ func runWorkload(t *testing.T, spec *workload.Spec, local localcluster.Options) 
 	return report
 }
 
-// requireValidRun runs spec on the default build.
+// requireValidRun runs spec on the default build or, if it cuts the power, on the test build with nothing broken.
 func requireValidRun(t *testing.T, spec *workload.Spec) *bench.Report {
 	t.Helper()
-	report := runWorkload(t, spec, localcluster.Options{Executable: requireBinary(t, buildDefault)})
+	build := buildDefault
+	if slices.ContainsFunc(spec.Faults, func(fault workload.Fault) bool { return fault.Action == workload.ActionPowerLoss }) ||
+		spec.RandomFaults != nil && slices.Contains(spec.RandomFaults.Actions, workload.ActionPowerLoss) {
+		build = buildMutation
+	}
+	report := runWorkload(t, spec, localcluster.Options{Executable: requireBinary(t, build)})
 	if !report.IsValid {
 		t.Errorf("the run is not valid (node logs: %s):\n%s", report.LogDirectory, strings.Join(report.Violations, "\n"))
 	} else if report.ComparedRowCount == 0 || report.SinkObservationCount == 0 {

@@ -25,7 +25,7 @@ func (s *State) admit(snapshots []Snapshot) ([]*ShardState, error) {
 		if s.Owns(shard) {
 			return nil, newWrongOwnerError(shard)
 		}
-		if snapshot.Low.Less(shard.Floor) {
+		if snapshot.Low.Less(shard.Floor) && !mutation.Enabled(mutation.Floor) {
 			return nil, failure.New(failure.BelowFloor, "snapshot %s of shard %d is below the floor %s", snapshot.Low, shard.Shard, shard.Floor)
 		}
 		if checkpoint := s.GetCheckpoint(shard); checkpoint.Less(snapshot.High) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/mutation"
 )
 
 // ApplyBatch advances the state over a batch, and calls accept for each row change and receipt that passes the guard (R2).
@@ -166,7 +165,7 @@ func (s *State) RaiseFloor(shard *ShardState, limit Version) Version {
 	if checkpoint := s.GetCheckpoint(shard); checkpoint.Less(limit) {
 		limit = checkpoint
 	}
-	if shard.Floor.Less(limit) && !mutation.Enabled(mutation.Floor) {
+	if shard.Floor.Less(limit) {
 		shard.Floor = limit
 	}
 	return limit

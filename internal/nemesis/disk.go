@@ -5,9 +5,12 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/powerloss"
 )
 
 const (
@@ -23,6 +26,20 @@ func (p *processControl) wipeNodes(nodes []string) (undo func() error, err error
 	defer p.diskMutex.Unlock()
 	for _, name := range nodes {
 		err = errors.Join(err, os.RemoveAll(p.cluster.FindNode(name).DataDirectory))
+	}
+	return undo, err
+}
+
+// cutPower kills the nodes. Half of their files lose all unsynced writes, and the others keep a random number of them.
+func (p *processControl) cutPower(nodes []string, source *rand.Rand) (undo func() error, err error) {
+	p.diskMutex.Lock()
+	defer p.diskMutex.Unlock()
+	undo, err = p.killNodes(nodes)
+	for _, name := range nodes {
+		_, dropErr := powerloss.DropUnsyncedWrites(p.cluster.FindNode(name).DataDirectory, func(writeCount int) int {
+			return source.IntN(2) * source.IntN(writeCount+1)
+		})
+		err = errors.Join(err, dropErr)
 	}
 	return undo, err
 }

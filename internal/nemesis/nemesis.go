@@ -133,6 +133,8 @@ func (n *Nemesis) runFault(ctx context.Context, fault workload.Fault, nodes []st
 		undo, err = n.processes.killNodes(nodes)
 	case workload.ActionPause:
 		undo, err = n.processes.pauseNodes(nodes)
+	case workload.ActionPowerLoss:
+		undo, err = n.processes.cutPower(nodes, rand.New(rand.NewPCG(n.options.Spec.Seed, uint64(len(n.ListEvents())))))
 	case workload.ActionWipe:
 		undo, err = n.processes.wipeNodes(nodes)
 	case workload.ActionRestore:

@@ -15,10 +15,14 @@ const (
 	ActionPartition Action = "partition" // drops the node's traffic
 	ActionWipe      Action = "wipe"      // kill, with a restart on an empty disk
 	ActionRestore   Action = "restore"   // kill, with a restart on an older disk
+	// ActionPowerLoss is kill with the loss of unsynced writes. It needs nodes that are built with -tags mutation.
+	ActionPowerLoss Action = "power-loss"
 )
 
-// Actions lists every Action.
+// Actions lists the actions that work on every build.
 var Actions = []Action{ActionKill, ActionPause, ActionPartition, ActionWipe, ActionRestore}
+
+var allActions = append([]Action{ActionPowerLoss}, Actions...)
 
 // LosesDisk reports whether the node returns without some of its data.
 func (a Action) LosesDisk() bool { return a == ActionWipe || a == ActionRestore }

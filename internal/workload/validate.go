@@ -122,7 +122,7 @@ func (s *Spec) validateFaults(p *problems) {
 	for index, fault := range s.Faults {
 		key := fmt.Sprintf("faults[%d]", index)
 		p.require(fault.FindStep(steps) >= 0, "%s would never fire: steps has no %q number %d", key, fault.During, max(fault.Occurrence, 1))
-		requireOneOf(p, key+".action", fault.Action, Actions)
+		requireOneOf(p, key+".action", fault.Action, allActions)
 		requireOneOf(p, key+".target", fault.Target, targets)
 		p.require(fault.After >= 0 && fault.Duration >= 0, "%s has a negative after or duration", key)
 		p.require(!fault.Action.LosesDisk() || !slices.Contains(multiNodeTargets, fault.Target) || fault.Target == TargetAllSplitters,
@@ -139,7 +139,7 @@ func (s *Spec) validateFaults(p *problems) {
 	if random := s.RandomFaults; random != nil {
 		p.require(random.MeanGap > 0 && random.MaxDuration > 0, "random_faults needs mean_gap and max_duration above 0")
 		for _, action := range random.Actions {
-			requireOneOf(p, "random_faults.actions", action, Actions)
+			requireOneOf(p, "random_faults.actions", action, allActions)
 		}
 		for _, target := range random.Targets {
 			requireOneOf(p, "random_faults.targets", target, targets)
