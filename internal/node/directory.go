@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/mutation"
+	"github.com/tablesplit/tablesplit/internal/powerloss"
 )
 
 const directoryFormatVersion = 1
@@ -31,6 +33,12 @@ func (n *node) openDirectory() error {
 		return fmt.Errorf("data directory %s is in use by another process: %w", n.directory, err)
 	}
 	n.closers = append(n.closers, lock.Close)
+	if mutation.IsTestBuild {
+		// Every store of the process opens its files through vfs.Default.
+		if vfs.Default, err = powerloss.Wrap(vfs.Default, n.directory); err != nil {
+			return err
+		}
+	}
 	expected := identity{FormatVersion: directoryFormatVersion, Node: n.self.Name, LayoutHash: n.cluster.HashLayout()}
 	path := filepath.Join(n.directory, "identity.json")
 	data, err := os.ReadFile(path)

@@ -72,7 +72,8 @@ func (n *node) openEngines() (opened engines, err error) {
 	}
 	if n.hasBuiltInIndex() {
 		opened.index, err = search.Open(search.Options{
-			Directory: filepath.Join(n.directory, "index"), FS: vfs.Default, Schema: n.schema, ShardCount: n.cluster.Shards,
+			TombstoneAge: n.cluster.TombstoneAge,
+			Directory:    filepath.Join(n.directory, "index"), FS: vfs.Default, Schema: n.schema, ShardCount: n.cluster.Shards,
 			PartitionCount: n.cluster.SearchPartitions, MemoryBytes: n.getRoleMemory(), OnFatal: n.fail, Logger: n.logger, Metrics: n.metrics,
 		})
 		if err != nil {
