@@ -1,0 +1,164 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
+)
+
+// formatVersion is the version of the metadata schema and of the logical messages.
+const formatVersion = 1
+
+// The second keys of a store's advisory locks. They are taken in the order lane, drain, commit.
+const (
+	installLock = iota
+	// drainLock is shared by each writer from its first write on, and exclusive for a fence or a release.
+	drainLock
+	// commitLock is shared by a plain SQL transaction while it commits, and exclusive for a marker.
+	commitLock
+	loadLock
+	firstLaneLock
+)
+
+var errNotInstalled = errors.New("the metadata schema is not installed")
+
+// binding is what a process knows about an installed store. It is immutable.
+type binding struct {
+	*pgtable.Mapping
+	statements
+	messagePrefix, slotName string
+}
+
+func (s *Store) getLockClass() int32 { return int32(crc32.ChecksumIEEE([]byte(s.metadata)) >> 1) }
+
+// expand replaces {meta}, {lock_class} and the lock names in a statement, and each further pair of strings.
+func (s *Store) expand(statement string, pairs ...string) string {
+	return strings.NewReplacer(append(pairs, "{meta}", s.metadata, "{lock_class}", fmt.Sprint(s.getLockClass()),
+		"{drain_lock}", fmt.Sprint(drainLock), "{commit_lock}", fmt.Sprint(commitLock))...).Replace(statement)
+}
+
+// requireDurableCommits overrides synchronous_commit = off, and keeps any stronger setting.
+func requireDurableCommits(ctx context.Context, connection *pgx.Conn) error {
+	_, err := connection.Exec(ctx, "SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'")
+	return err
+}
+
+// connect runs use on a connection of pool, and classifies its error.
+func (s *Store) connect(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn) error) error {
+	pooled, err := pool.Acquire(ctx)
+	if err == nil {
+		err = use(pooled.Conn())
+		if session := pooled.Conn().PgConn(); !session.IsClosed() && !session.IsBusy() && session.TxStatus() != 'I' {
+			_, _ = pooled.Exec(ctx, "ROLLBACK") // If this fails, Release closes the connection.
+		}
+		pooled.Release()
+	}
+	if isConnectionError(err) && ctx.Err() == nil && !hasSQLState(err, "25P03") {
+		pool.Reset() // The idle connections to a restarted server are dead too.
+	}
+	return s.classify(ctx, err)
+}
+
+// connectBound is connect for an installed store. It installs the store first if necessary.
+func (s *Store) connectBound(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn, *binding) error) error {
+	bound, err := s.bind(ctx, true)
+	if err != nil {
+		return err
+	}
+	return s.connect(ctx, pool, func(connection *pgx.Conn) error {
+		if _, isRegistered := connection.TypeMap().TypeForOID(bound.Table.ArrayOID); !isRegistered {
+			// pgtable.Codec encodes the array of rows, so pgx has to send the bytes as they are.
+			connection.TypeMap().RegisterType(&pgtype.Type{Name: "rows", OID: bound.Table.ArrayOID, Codec: pgtype.ByteaCodec{}})
+		}
+		return use(connection, bound)
+	})
+}
+
+// bind returns the store's binding. If the store is not installed, it installs it or returns errNotInstalled.
+func (s *Store) bind(ctx context.Context, installs bool) (*binding, error) {
+	if bound := s.binding.Load(); bound != nil {
+		return bound, nil
+	}
+	var bound *binding
+	load := func(connection *pgx.Conn) (err error) {
+		bound, err = s.loadBinding(ctx, connection)
+		return err
+	}
+	err := s.connect(ctx, s.applicationPool, load)
+	if installs && errors.Is(err, errNotInstalled) {
+		if err = s.install(ctx); err == nil {
+			err = s.connect(ctx, s.applicationPool, load)
+		}
+	}
+	if err == nil {
+		s.binding.Store(bound)
+	}
+	return bound, err
+}
+
+// dropBinding makes the next call read the catalog again, on new connections without the old prepared statements.
+func (s *Store) dropBinding() {
+	if s.binding.Swap(nil) != nil {
+		s.applicationPool.Reset()
+		s.sinkPool.Reset()
+	}
+}
+
+func (s *Store) isInstalled(ctx context.Context, connection *pgx.Conn) (isInstalled bool, err error) {
+	err = connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1)", s.metadata).Scan(&isInstalled)
+	return isInstalled, err
+}
+
+func (s *Store) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding, error) {
+	if isInstalled, err := s.isInstalled(ctx, connection); err != nil {
+		return nil, err
+	} else if !isInstalled {
+		return nil, errNotInstalled
+	}
+	bound := &binding{}
+	var version, log, shardCount int
+	var databaseOID uint32
+	err := connection.QueryRow(ctx, s.expand(`SELECT format_version, log, shard_count, message_prefix,
+		(SELECT oid FROM pg_database WHERE datname = current_database()) FROM {meta}.store`)).Scan(&version, &log, &shardCount, &bound.messagePrefix, &databaseOID)
+	switch {
+	case err != nil:
+		return nil, err
+	case version != formatVersion:
+		return nil, failure.New(failure.Halted, "schema %s of %s has format version %d; this release reads version %d", s.metadata, s.name, version, formatVersion)
+	case log != int(s.options.Log) || shardCount != s.options.ShardCount:
+		return nil, failure.New(failure.Halted, "the table configured as %s of %d shards belongs to another store: log %d of %d shards", s.name, s.options.ShardCount, log, shardCount)
+	}
+	if bound.Mapping, err = s.loadMapping(ctx, connection); err != nil {
+		return nil, err
+	}
+	bound.slotName, bound.statements = s.getSlotName(databaseOID), s.buildStatements(bound.Mapping)
+	return bound, nil
+}
+
+func (s *Store) loadMapping(ctx context.Context, connection *pgx.Conn) (*pgtable.Mapping, error) {
+	table, err := pgtable.Describe(ctx, connection, s.options.SchemaName, s.options.Schema.Definition().Table)
+	if errors.Is(err, pgtable.ErrNotFound) {
+		return nil, failure.New(failure.Halted, "%s: %v", s.name, err)
+	} else if err != nil {
+		return nil, err
+	}
+	mapping, err := pgtable.NewMapping(table, s.options.Schema)
+	if err != nil {
+		return nil, failure.New(failure.Halted, "%s: %v. If the table was altered, %s", s.name, err, s.getResumeAdvice())
+	}
+	return mapping, nil
+}
+
+func (s *Store) getResumeAdvice() string {
+	return s.expand("revert the change or make a change of type in every table of the split, then run SELECT {meta}.resume_stream() " +
+		"in each altered database. To change the columns, run tablesplit abort and start a new split")
+}

@@ -1,0 +1,215 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/schema"
+)
+
+// unboundedKey is above every key.
+var unboundedKey = bytes.Repeat([]byte{0xff}, schema.MaxKeyBytes+1)
+
+// getBounds returns a range's bounds as arguments of scanVersions.
+func getBounds(keyRange change.KeyRange) (start, end []byte) {
+	if len(keyRange.End) == 0 {
+		keyRange.End = unboundedKey
+	}
+	return append([]byte{}, keyRange.Start...), keyRange.End
+}
+
+// chunkBuffers are reused between chunks.
+type chunkBuffers struct {
+	rows []change.Row
+	// arena has the rows' keys and values.
+	arena []byte
+}
+
+var chunkBufferPool = sync.Pool{New: func() any { return &chunkBuffers{} }}
+
+type chunkWriter struct {
+	store *Store
+	*chunkBuffers
+}
+
+// NewChunkWriter implements change.Sink.
+func (s *Store) NewChunkWriter() change.ChunkWriter {
+	return &chunkWriter{store: s, chunkBuffers: chunkBufferPool.Get().(*chunkBuffers)}
+}
+
+func (w *chunkWriter) Add(row *change.Row) error {
+	if count := len(w.rows); count > 0 && bytes.Compare(w.rows[count-1].Key, row.Key) >= 0 {
+		return failure.New(failure.Invalid, "chunk row %s is not in key order", w.store.options.Schema.FormatKey(row.Key))
+	}
+	if size := len(row.Key) + len(row.Value); cap(w.arena)-len(w.arena) < size {
+		w.arena = make([]byte, 0, max(2*cap(w.arena), size, 64<<10))
+	}
+	start, middle := len(w.arena), len(w.arena)+len(row.Key)
+	w.arena = append(append(w.arena, row.Key...), row.Value...)
+	w.rows = append(w.rows, change.Row{Shard: row.Shard, Key: w.arena[start:middle], Value: w.arena[middle:], Version: row.Version})
+	return nil
+}
+
+func (w *chunkWriter) Close() {
+	if w.chunkBuffers != nil {
+		clear(w.rows)
+		w.rows, w.arena = w.rows[:0], w.arena[:0]
+		chunkBufferPool.Put(w.chunkBuffers)
+		w.chunkBuffers = nil
+	}
+}
+
+func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
+	s := w.store
+	for _, row := range w.rows {
+		hasSnapshot := slices.ContainsFunc(chunk.Snapshots, func(snapshot change.Snapshot) bool { return snapshot.Shard == row.Shard })
+		if !hasSnapshot || !chunk.Range.Contains(row.Key) {
+			return failure.New(failure.Invalid, "row %s of shard %d is outside the chunk", s.options.Schema.FormatKey(row.Key), row.Shard)
+		}
+	}
+	if err := s.waitUntilPassed(ctx, change.ListTargets(chunk.Snapshots)); err != nil {
+		return err
+	}
+	return s.retryAfterLoadEnd(ctx, func() error {
+		return s.update(ctx, s.shards, func(t *transaction) error { return w.write(ctx, t, chunk) })
+	})
+}
+
+// write adds with COPY the rows that the table cannot have: those without a version entry outside the copied ranges.
+func (w *chunkWriter) write(ctx context.Context, t *transaction, chunk *change.Chunk) error {
+	before := t.state.Clone()
+	if isNew, err := t.state.ApplyChunk(chunk); !isNew {
+		return err
+	}
+	if err := w.store.requireLoadEnd(ctx, t); err != nil {
+		return err
+	}
+	start, end := getBounds(chunk.Range)
+	versions, _ := queueVersionRead(t.batch, t.scanVersions, start, end, math.MaxInt64)
+	t.markReplicated()
+	if err := t.flush(ctx); err != nil {
+		return err
+	}
+	data := &copyReader{codec: t.NewCodec(), pending: []byte(pgtable.CopyHeader), rows: make([]*change.Row, 0, len(w.rows))}
+	var replacing, versioned []change.Row
+	for i := range w.rows {
+		row := &w.rows[i]
+		if stored := versions.get(row.Key, before.FindShard(row.Shard).Copied.Contains(row.Key)); stored.IsZero() {
+			if data.rows = append(data.rows, row); row.Version != initialVersion {
+				versioned = append(versioned, *row)
+			}
+		} else if change.PassesGuard(row.Version, stored) {
+			replacing = append(replacing, *row)
+		}
+	}
+	if _, err := t.connection.PgConn().CopyFrom(ctx, data, t.copyIn); err != nil {
+		return errors.Join(data.err, err)
+	}
+	t.queueVersions(t.batch, absolutePositions, versioned)
+	return t.queueRows(replacing, false)
+}
+
+// errLoadNotEnded refuses the commit that would complete a table before endLoad has run.
+var errLoadNotEnded = errors.New("the secondary indexes are not built yet")
+
+// requireLoadEnd returns errLoadNotEnded if the transaction completes the table's first load.
+func (s *Store) requireLoadEnd(ctx context.Context, t *transaction) error {
+	if slices.ContainsFunc(t.state.Shards, func(shard change.ShardState) bool { return !shard.Copied.Covers(change.KeyRange{}) }) {
+		return nil
+	}
+	var isLoaded bool
+	if err := t.connection.QueryRow(ctx, s.expand("SELECT is_loaded FROM {meta}.store")).Scan(&isLoaded); err != nil || isLoaded {
+		return err
+	}
+	return errLoadNotEnded
+}
+
+// backgroundTask outlives the call that started it.
+type backgroundTask struct {
+	done chan struct{}
+	err  error
+}
+
+// retryAfterLoadEnd runs commit, and if that needs endLoad, runs endLoad and then commit again.
+func (s *Store) retryAfterLoadEnd(ctx context.Context, commit func() error) error {
+	if err := commit(); !errors.Is(err, errLoadNotEnded) {
+		return err
+	}
+	s.mutex.Lock()
+	task := s.loadEnd
+	if task == nil {
+		task = &backgroundTask{done: make(chan struct{})}
+		s.loadEnd = task
+		go func() {
+			task.err = s.endLoad(s.lifetime)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.loadEnd = nil
+			close(task.done)
+		}()
+	}
+	s.mutex.Unlock()
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-task.done:
+	}
+	if task.err != nil {
+		return task.err
+	}
+	return commit()
+}
+
+// endLoad builds the secondary indexes while the streams continue, and creates a shard's slot.
+// A slot that existed during the load would have had to read the WAL of every load on its server.
+func (s *Store) endLoad(ctx context.Context) error {
+	template, err := s.describeTemplate(ctx)
+	if err != nil {
+		return err
+	}
+	err = s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+		// Closing the session releases its lock and its setting.
+		defer connection.Close(ctx)
+		var isLocked bool
+		if err := connection.QueryRow(ctx, "SELECT pg_try_advisory_lock($1, $2)", s.getLockClass(), loadLock).Scan(&isLocked); err != nil {
+			return err
+		} else if !isLocked {
+			return failure.New(failure.Unavailable, "another process is building the indexes of %s", s.name)
+		}
+		current, err := pgtable.Describe(ctx, connection, s.options.SchemaName, bound.Table.Name)
+		if err != nil {
+			return err
+		}
+		statements := []string{"SET lock_timeout = 0"}
+		for _, index := range template.Indexes {
+			if !slices.ContainsFunc(current.Indexes, func(existing pgtable.Index) bool { return existing.Name == index.Name }) {
+				statements = append(statements, index.BuildCreateStatements(current)...)
+			}
+		}
+		for _, statement := range statements {
+			if _, err := connection.Exec(ctx, statement); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil && s.hasLog() {
+		err = s.ensureSlot(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+		_, err := connection.Exec(ctx, s.expand("UPDATE {meta}.store SET is_loaded = true"))
+		return err
+	})
+}

@@ -1,0 +1,98 @@
+-- The fence of a table that can be a write side.
+CREATE FUNCTION {meta}.compute_shard(shard_key text) RETURNS int LANGUAGE sql IMMUTABLE AS $body$
+  SELECT (('x' || left(encode(sha256(convert_to(shard_key, 'UTF8')), 'hex'), 8))::bit(32)::int8 % {shard_count})::int
+$body$;
+
+-- Raises an error unless this table is the shard's open write side. The drain lock keeps it so until the transaction ends.
+CREATE FUNCTION {meta}.check_shard(checked_shard int) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+DECLARE
+  owner {meta}.ownership;
+  is_locked boolean := pg_advisory_xact_lock_shared({lock_class}, {drain_lock}) IS NOT NULL;
+BEGIN
+  IF current_setting('transaction_isolation') = 'read committed' THEN
+    SELECT * INTO owner FROM {meta}.ownership WHERE shard = checked_shard;
+  ELSE
+    -- The snapshot may predate a handoff, in which case the row lock raises a serialization failure.
+    SELECT * INTO owner FROM {meta}.ownership WHERE shard = checked_shard FOR SHARE;
+  END IF;
+  IF owner.is_owner IS NOT TRUE THEN
+    RAISE 'table % is not the write side of shard %', {table_literal}, checked_shard
+      USING ERRCODE = 'TS001', HINT = 'Send the write to the other side of the split.';
+  ELSIF owner.fence <> 0 THEN
+    IF clock_timestamp() < owner.fence_expires_at THEN
+      RAISE 'shard % of table % is fenced for a handoff', checked_shard, {table_literal}
+        USING ERRCODE = 'TS002', HINT = 'Retry the transaction.';
+    END IF;
+    PERFORM nextval({meta_literal} || '.overrun_count');
+  END IF;
+  RETURN true;
+END
+$body$;
+
+CREATE FUNCTION {meta}.check_move(old_shard int, new_shard int) RETURNS boolean LANGUAGE plpgsql AS $body$
+BEGIN
+  IF {is_shard} THEN
+    RAISE 'the shard key of table % cannot change after cutover', {table_literal} USING ERRCODE = 'TS003';
+  END IF;
+  RETURN {meta}.check_shard(old_shard) AND {meta}.check_shard(new_shard);
+END
+$body$;
+
+-- Runs at commit, once per changed row. It takes one position per log record and gives the row a new version.
+-- The version is odd and the positions of these records are even, so no version is ever that of another change.
+CREATE FUNCTION {meta}.count_change() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+DECLARE
+  old_key bytea := {old_key};
+  new_key bytea := {new_key};
+  is_locked boolean := pg_advisory_xact_lock_shared({lock_class}, {commit_lock}) IS NOT NULL;
+BEGIN
+  IF old_key IS NOT NULL AND old_key IS DISTINCT FROM new_key THEN
+    INSERT INTO {meta}.row_version
+      SELECT nextval({position_literal}) - 1, epoch, now(), shard, false, old_key
+      FROM {meta}.ownership WHERE shard = (SELECT {meta}.compute_shard(OLD.{shard_key}::text))
+      ON CONFLICT (key) DO UPDATE SET position = excluded.position, epoch = excluded.epoch, deleted_at = now(), is_exact = false;
+  END IF;
+  IF new_key IS NOT NULL THEN
+    INSERT INTO {meta}.row_version
+      SELECT nextval({position_literal}) - 1, epoch, NULL, shard, false, new_key
+      FROM {meta}.ownership WHERE shard = (SELECT {meta}.compute_shard(NEW.{shard_key}::text))
+      ON CONFLICT (key) DO UPDATE SET position = excluded.position, epoch = excluded.epoch, deleted_at = NULL, is_exact = false;
+  END IF;
+  RETURN NULL;
+END
+$body$;
+
+-- A TRUNCATE takes a position, so that a stream that lost it finds a gap.
+CREATE FUNCTION {meta}.check_truncate() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+BEGIN
+  PERFORM {meta}.check_shard(shard) FROM {meta}.ownership;
+  PERFORM pg_advisory_xact_lock_shared({lock_class}, {commit_lock}), nextval({position_literal});
+  RETURN NULL;
+END
+$body$;
+
+-- WHEN is evaluated with the statement, so a write to the wrong side fails at once. The trigger itself is deferred.
+-- tablesplit's own statements check the ownership and take their positions themselves.
+CREATE CONSTRAINT TRIGGER tablesplit_insert AFTER INSERT ON {table} INITIALLY DEFERRED FOR EACH ROW
+  WHEN (CASE WHEN {is_own_write} THEN false ELSE {meta}.check_shard({meta}.compute_shard(NEW.{shard_key}::text)) END)
+  EXECUTE FUNCTION {meta}.count_change();
+CREATE CONSTRAINT TRIGGER tablesplit_update AFTER UPDATE ON {table} INITIALLY DEFERRED FOR EACH ROW
+  WHEN (CASE WHEN {is_own_write} THEN false
+    WHEN OLD.{shard_key} = NEW.{shard_key} THEN {meta}.check_shard({meta}.compute_shard(NEW.{shard_key}::text))
+    ELSE {meta}.check_move({meta}.compute_shard(OLD.{shard_key}::text), {meta}.compute_shard(NEW.{shard_key}::text)) END)
+  EXECUTE FUNCTION {meta}.count_change();
+CREATE CONSTRAINT TRIGGER tablesplit_delete AFTER DELETE ON {table} INITIALLY DEFERRED FOR EACH ROW
+  WHEN (CASE WHEN {is_own_write} THEN false ELSE {meta}.check_shard({meta}.compute_shard(OLD.{shard_key}::text)) END)
+  EXECUTE FUNCTION {meta}.count_change();
+CREATE TRIGGER tablesplit_truncate BEFORE TRUNCATE ON {table}
+  WHEN (({is_own_write}) IS NOT TRUE) EXECUTE FUNCTION {meta}.check_truncate();
+REVOKE ALL ON FUNCTION {meta}.count_change, {meta}.check_truncate FROM PUBLIC;
+
+-- The old row supplies the shard key of a delete, and the unchanged TOAST values of an update.
+ALTER TABLE {table} REPLICA IDENTITY FULL,
+  ENABLE ALWAYS TRIGGER tablesplit_insert, ENABLE ALWAYS TRIGGER tablesplit_update,
+  ENABLE ALWAYS TRIGGER tablesplit_delete, ENABLE ALWAYS TRIGGER tablesplit_truncate;
+CREATE PUBLICATION {meta} FOR TABLE {table} {publication_options};

@@ -1,0 +1,207 @@
+package postgres
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
+)
+
+var (
+	//go:embed metadata.sql
+	metadataScript string
+	//go:embed fence.sql
+	fenceScript string
+)
+
+// install adds the metadata schema and the fence, and creates the table of a shard or a combined copy.
+func (s *Store) install(ctx context.Context) error {
+	problems, err := s.Check(ctx)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(problems, func(problem Problem) bool { return problem.IsBlocking }); i >= 0 {
+		return failure.New(failure.Halted, "%s: %s", s.name, problems[i])
+	}
+	var creation []string
+	if s.options.Log != change.TotalLog {
+		if creation, err = s.planTable(ctx); err != nil {
+			return err
+		}
+	}
+	return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
+		// Stores in one database share the types that they create, so the lock is the same for all of them.
+		if _, err := connection.Exec(ctx, "BEGIN; SET LOCAL idle_in_transaction_session_timeout = '5s'; SELECT pg_advisory_xact_lock(hashtext('tablesplit'), "+fmt.Sprint(installLock)+")"); err != nil {
+			return err
+		}
+		if isInstalled, err := s.isInstalled(ctx, connection); isInstalled || err != nil {
+			return err
+		}
+		// The application's statements queue behind the table lock, so it waits only briefly.
+		if _, err := connection.Exec(ctx, strings.Join(append(creation, "SET LOCAL lock_timeout = '200ms'"), ";\n")); err != nil {
+			return err
+		}
+		if err := s.installMetadata(ctx, connection); err != nil {
+			return err
+		}
+		_, err := connection.Exec(ctx, "COMMIT")
+		return err
+	})
+}
+
+// describeTemplate returns the definition that the table of a shard or a combined copy is created from.
+func (s *Store) describeTemplate(ctx context.Context) (table *pgtable.Table, err error) {
+	source := s.options.Source
+	if source == nil {
+		return pgtable.FromDefinition(s.options.Schema.Definition()), nil
+	}
+	err = source.connect(ctx, source.applicationPool, func(connection *pgx.Conn) error {
+		mapping, err := source.loadMapping(ctx, connection)
+		if err == nil {
+			table = mapping.Table
+		}
+		return err
+	})
+	if err == nil && !s.hasLog() {
+		// A combined copy follows many logs at different speeds, so only the whole key is unique in it.
+		table.PrimaryKey = s.options.Schema.Definition().PrimaryKey
+		for i := range table.Indexes {
+			table.Indexes[i].IsUnique = false
+		}
+	}
+	return table, err
+}
+
+func (s *Store) planTable(ctx context.Context) ([]string, error) {
+	table, err := s.describeTemplate(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ranges := map[string]pgtable.SequenceRange{}
+	for _, column := range table.Columns {
+		if column.Sequence == "" || !s.hasLog() {
+			continue
+		}
+		values := column.GetSequenceRange(int(s.options.Log), s.options.ShardCount)
+		if column.Name == table.PrimaryKey[0] {
+			// An earlier table of this shard may have issued part of the range.
+			query := fmt.Sprintf("SELECT coalesce(max(%[1]s)::int8 + 1, $1) FROM %[2]s WHERE %[1]s BETWEEN $1::int8 AND $2::int8", pgtable.Quote(column.Name), table.QuotedName())
+			if err := s.options.Source.applicationPool.QueryRow(ctx, query, values.First, values.Last).Scan(&values.First); err != nil {
+				return nil, s.options.Source.classify(ctx, err)
+			}
+		}
+		ranges[column.Name] = values
+	}
+	schemaName := s.options.SchemaName
+	createSchema := "DO " + pgtable.QuoteLiteral(fmt.Sprintf("BEGIN IF to_regnamespace(%s) IS NULL THEN CREATE SCHEMA %s; END IF; END",
+		pgtable.QuoteLiteral(pgtable.Quote(schemaName)), pgtable.Quote(schemaName)))
+	return append([]string{createSchema}, table.BuildCreateStatements(schemaName, ranges)...), nil
+}
+
+func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error {
+	mapping, err := s.loadMapping(ctx, connection)
+	if err != nil {
+		return err
+	}
+	var databaseOID uint32
+	var serverVersion int
+	var identity string
+	table := mapping.Table.QuotedName()
+	err = connection.QueryRow(ctx, `SELECT (SELECT oid FROM pg_database WHERE datname = current_database()), current_setting('server_version_num')::int,
+		CASE relreplident WHEN 'd' THEN 'DEFAULT' WHEN 'n' THEN 'NOTHING' WHEN 'f' THEN 'FULL' ELSE coalesce('USING INDEX ' || (SELECT quote_ident(i.relname)
+		FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid = $1 AND indisreplident), 'NOTHING') END FROM pg_class WHERE oid = $1`,
+		mapping.Table.OID).Scan(&databaseOID, &serverVersion, &identity)
+	if err != nil {
+		return err
+	}
+	script, publicationOptions, undo := metadataScript, "", []string{"DROP TABLE IF EXISTS " + table}
+	if s.hasLog() {
+		script += fenceScript
+	}
+	if serverVersion >= 180000 {
+		// From version 18, a replica identity must not contain an unpublished generated column.
+		publicationOptions = "WITH (publish_generated_columns = stored)"
+	}
+	script = s.expand(script, "{table}", table, "{table_literal}", pgtable.QuoteLiteral(table), "{meta_literal}", pgtable.QuoteLiteral(s.metadata),
+		"{position_literal}", pgtable.QuoteLiteral(s.metadata+".position"), "{slot_literal}", pgtable.QuoteLiteral(s.getSlotName(databaseOID)),
+		"{shard_count}", fmt.Sprint(s.options.ShardCount), "{shard_key}", pgtable.Quote(s.options.Schema.Definition().ShardKey),
+		"{old_key}", mapping.BuildKeyExpression("OLD"), "{new_key}", mapping.BuildKeyExpression("NEW"), "{is_shard}", fmt.Sprint(s.options.Log >= 0),
+		"{is_own_write}", "current_setting('tablesplit.writer', true) = 'on' AND pg_trigger_depth() = 0", "{publication_options}", publicationOptions)
+	if _, err := connection.Exec(ctx, script); err != nil {
+		return err
+	}
+	if s.options.Log == change.TotalLog {
+		if undo, err = limitSequences(ctx, connection, mapping.Table); err != nil {
+			return err
+		}
+		undo = append(undo, "ALTER TABLE IF EXISTS "+table+" REPLICA IDENTITY "+identity)
+	}
+	batch := &pgx.Batch{}
+	batch.Queue(s.expand("INSERT INTO {meta}.store (format_version, log, shard_count, description, is_loaded, undo) VALUES ($1, $2, $3, {meta}.describe_table(), $4, $5)"),
+		formatVersion, int(s.options.Log), s.options.ShardCount, s.options.Log == change.TotalLog, undo)
+	state := change.NewState(s.options.Log, s.shards)
+	for i := range state.Shards {
+		shard := &state.Shards[i]
+		batch.Queue(s.expand("INSERT INTO {meta}.state VALUES ($1, $2)"), shard.Shard, encodeShardState(state, i, 0))
+		batch.Queue(s.expand("INSERT INTO {meta}.ownership VALUES ($1, $2, $3)"), shard.Shard, shard.Epoch, state.Owns(shard))
+	}
+	return connection.SendBatch(ctx, batch).Close()
+}
+
+// limitSequences keeps the source's sequences below the shards' ranges, and returns the statements that lift the limits.
+func limitSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) (undo []string, err error) {
+	for _, column := range table.Columns {
+		if column.Sequence == "" {
+			continue
+		}
+		var maximum int64
+		if err := connection.QueryRow(ctx, "SELECT seqmax FROM pg_sequence WHERE seqrelid = $1::text::regclass", column.Sequence).Scan(&maximum); err != nil {
+			return nil, err
+		}
+		if limit := column.GetSequenceLimit(); maximum > limit {
+			if _, err := connection.Exec(ctx, fmt.Sprintf("ALTER SEQUENCE %s MAXVALUE %d", column.Sequence, limit)); err != nil {
+				return nil, err
+			}
+			undo = append(undo, fmt.Sprintf("%s%s MAXVALUE %d", alterSequence, column.Sequence, maximum))
+		}
+	}
+	return undo, nil
+}
+
+const alterSequence = "ALTER SEQUENCE IF EXISTS "
+
+// Uninstall removes the slot, the publication, the triggers and the metadata schema. It drops a table that the store created.
+// The caller must have made sure that the total table owns every shard, and stopped the streams.
+func (s *Store) Uninstall(ctx context.Context) error {
+	defer s.dropBinding()
+	if err := s.ReleaseLog(ctx); err != nil {
+		return err
+	}
+	return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
+		if isInstalled, err := s.isInstalled(ctx, connection); !isInstalled {
+			return err
+		}
+		var undo []string
+		var hadCutover bool
+		err := connection.QueryRow(ctx, s.expand("SELECT undo, EXISTS (SELECT FROM {meta}.ownership WHERE epoch > 1) FROM {meta}.store")).Scan(&undo, &hadCutover)
+		if errors.Is(err, pgx.ErrNoRows) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		// After a cutover the table may hold values from the shards' ranges, so the sequences keep their limits.
+		undo = slices.DeleteFunc(undo, func(statement string) bool { return hadCutover && strings.HasPrefix(statement, alterSequence) })
+		lock := "DROP TRIGGER IF EXISTS tablesplit_truncate ON " + pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table)
+		_, err = connection.Exec(ctx, "BEGIN; SET LOCAL lock_timeout = '200ms'; "+lock+
+			s.expand("; DROP PUBLICATION IF EXISTS {meta}; DROP SCHEMA {meta} CASCADE; ")+strings.Join(append(undo, "COMMIT"), "; "))
+		return err
+	})
+}

@@ -1,0 +1,118 @@
+package postgres
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/failure"
+)
+
+const (
+	maxGroupRequests = 1024
+	maxGroupBytes    = 4 << 20
+	maxQueueLength   = 16384
+	// groupInterval is the least time between a lane's transactions, whose fixed cost is that of about 20 rows.
+	groupInterval = 4 * time.Millisecond
+	groupTimeout  = 30 * time.Second
+	// conflictAttempts is how often a group is evaluated before a unique violation counts as the write's own.
+	conflictAttempts = 3
+)
+
+type queuedRequest struct {
+	request
+	queuedAt time.Time
+	done     func(*request)
+}
+
+// lane commits the concurrent writes to some shards in groups, one at a time.
+type lane struct {
+	store *Store
+	index int
+
+	mutex     sync.Mutex
+	queue     []*queuedRequest
+	isRunning bool
+}
+
+func (l *lane) submit(queued *queuedRequest) {
+	l.mutex.Lock()
+	if len(l.queue) >= maxQueueLength {
+		l.mutex.Unlock()
+		queued.err = failure.New(failure.Overloaded, "%d writes are queued for %s", maxQueueLength, l.store.name)
+		queued.done(&queued.request)
+		return
+	}
+	defer l.mutex.Unlock()
+	if l.queue = append(l.queue, queued); !l.isRunning {
+		l.isRunning = true
+		go l.run()
+	}
+}
+
+// take returns the next group. A second request of a session waits, as it must see the receipt of the first.
+func (l *lane) take() (group []*queuedRequest) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	sessions, byteCount := make(map[receiptKey]bool, len(l.queue)), 0
+	l.queue = slices.DeleteFunc(l.queue, func(queued *queuedRequest) bool {
+		session := receiptKey{queued.shard, queued.Request.Session}
+		if len(group) == maxGroupRequests || byteCount > maxGroupBytes || sessions[session] && !queued.Request.IsZero() {
+			return false
+		}
+		group, byteCount, sessions[session] = append(group, queued), byteCount+len(queued.Value), true
+		return true
+	})
+	l.isRunning = len(group) > 0
+	return group
+}
+
+func (l *lane) run() {
+	for group := l.take(); len(group) > 0; group = l.take() {
+		start := time.Now()
+		requests := make([]*request, len(group))
+		for i, queued := range group {
+			requests[i] = &queued.request
+		}
+		ctx, cancel := context.WithTimeout(l.store.lifetime, groupTimeout)
+		l.store.commitGroup(ctx, &writeGroup{store: l.store, requests: requests, lockKey: int32(firstLaneLock + l.index)})
+		cancel()
+		l.store.latencies.add(time.Since(group[0].queuedAt))
+		for _, queued := range group {
+			queued.done(&queued.request)
+		}
+		time.Sleep(groupInterval - time.Since(start))
+	}
+}
+
+// commitGroup sets each request's result or error. A row that the table rejects fails only its own request.
+func (s *Store) commitGroup(ctx context.Context, group *writeGroup) {
+	var err error
+	for range conflictAttempts {
+		if err = group.commit(ctx); !isUniqueViolation(err) && !isDefinitionChange(err) && !hasSQLState(err, rolledBackClass) {
+			break
+		}
+	}
+	if half := len(group.requests) / 2; isRejectedRow(err) && !group.isBatch && half > 0 {
+		for _, requests := range [][]*request{group.requests[:half], group.requests[half:]} {
+			s.commitGroup(ctx, &writeGroup{store: s, requests: requests, lockKey: group.lockKey})
+		}
+		return
+	}
+	if err == nil {
+		if slices.ContainsFunc(*group.owners, func(owner ownerRow) bool { return owner.isExpired }) {
+			_ = s.abortExpiredFences(ctx) // The held requests come back and try again.
+		}
+		return
+	}
+	switch {
+	case isRejectedRow(err):
+		err = failure.New(failure.Invalid, "the table rejects the row: %s", describeCause(err))
+	case !failure.Is(err, failure.OutcomeUnknown) && !failure.IsTransient(err):
+		err = failure.New(failure.Unavailable, "%v", err)
+	}
+	for _, request := range group.requests {
+		request.err = err
+	}
+}

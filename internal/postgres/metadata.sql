@@ -1,0 +1,123 @@
+-- The metadata of every store. {meta} is the metadata schema, and {table} is the user's table.
+CREATE SCHEMA {meta};
+
+CREATE TABLE {meta}.store (
+  format_version int NOT NULL,
+  log int NOT NULL,
+  shard_count int NOT NULL,
+  -- Any role may emit logical messages, so the tail accepts only those with this secret prefix.
+  message_prefix text NOT NULL DEFAULT gen_random_uuid(),
+  -- The result of describe_table() that the stream expects.
+  description text NOT NULL,
+  is_loaded boolean NOT NULL DEFAULT false,
+  -- The statements that reverse the changes outside this schema.
+  undo text[] NOT NULL
+);
+
+-- Each row is a change.State reduced to one shard, so that the shards' logs are applied concurrently.
+CREATE TABLE {meta}.state (shard int PRIMARY KEY, encoded bytea NOT NULL) WITH (fillfactor = 10);
+
+-- The part of the state that SQL reads.
+CREATE TABLE {meta}.ownership (
+  shard int PRIMARY KEY,
+  epoch int8 NOT NULL,
+  is_owner boolean NOT NULL,
+  fence int8 NOT NULL DEFAULT 0,
+  fence_expires_at timestamptz,
+  overrun_count int8
+);
+
+-- Advances when a write passes an expired fence. That keeps the fence expired even if the clock steps back.
+CREATE SEQUENCE {meta}.overrun_count;
+
+-- A row without an entry has the version 1.1. An entry without a row is a tombstone.
+CREATE TABLE {meta}.row_version (
+  position int8 NOT NULL,
+  epoch int8 NOT NULL,
+  deleted_at timestamptz,
+  shard int NOT NULL,
+  -- False after a plain SQL write, whose log record has a nearby position.
+  is_exact boolean NOT NULL,
+  key bytea PRIMARY KEY
+) WITH (fillfactor = 80);
+CREATE INDEX ON {meta}.row_version (deleted_at) WHERE deleted_at IS NOT NULL;
+
+CREATE TABLE {meta}.receipt (
+  sequence int8 NOT NULL,
+  position int8 NOT NULL,
+  epoch int8 NOT NULL,
+  written_at timestamptz NOT NULL DEFAULT now(),
+  outcome int NOT NULL,
+  shard int NOT NULL,
+  session bytea NOT NULL,
+  PRIMARY KEY (shard, session)
+) WITH (fillfactor = 50);
+
+-- Every change takes a value when it commits, so last_value is at or above the position of every log record.
+CREATE SEQUENCE {meta}.position INCREMENT 2 MINVALUE 2 MAXVALUE 281474976710654;
+
+CREATE TABLE {meta}.log_head (
+  -- The position of the last marker. A snapshot that sees it sees every change through it.
+  position int8 NOT NULL,
+  -- False until a version other than 1.1 matters for an imported row: the log has started, or tombstones were collected.
+  versions_imports boolean NOT NULL DEFAULT false,
+  -- The recent 99th percentile of the row API's write latency.
+  write_latency_microseconds int8 NOT NULL DEFAULT 0,
+  written_at timestamptz NOT NULL DEFAULT now()
+) WITH (fillfactor = 10);
+INSERT INTO {meta}.log_head VALUES (nextval({meta_literal} || '.position'));
+SELECT nextval({meta_literal} || '.overrun_count');
+
+CREATE FUNCTION {meta}.describe_table() RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog AS $body$
+  SELECT format('(%s), %s, replica identity %s, %s fence triggers',
+    (SELECT string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', ' ORDER BY attnum)
+      FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped),
+    (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p'), relreplident,
+    (SELECT count(*) FROM pg_trigger WHERE tgrelid = c.oid AND tgname LIKE 'tablesplit\_%' AND tgenabled = 'A'))
+  FROM pg_class c WHERE c.oid = to_regclass({table_literal})
+$body$;
+
+-- Takes record_count positions, and logs a marker with them, the epochs and payload. Returns the position before them.
+-- The commit lock orders the marker against every other commit, and is released only when the transaction is visible.
+CREATE FUNCTION {meta}.append_marker(record_count int8, payload bytea) RETURNS int8 LANGUAGE plpgsql AS $body$
+DECLARE
+  base int8;
+  head int8;
+BEGIN
+  PERFORM pg_advisory_xact_lock({lock_class}, {commit_lock});
+  SELECT last_value INTO base FROM {meta}.position;
+  head := base + record_count + record_count % 2;
+  PERFORM setval({meta_literal} || '.position', head);
+  UPDATE {meta}.log_head SET position = head;
+  PERFORM pg_logical_emit_message(true, message_prefix, 'M'::bytea || int8send(base) || int8send(head) ||
+    (SELECT string_agg(int4send(epoch::int4), '' ORDER BY shard) FROM {meta}.ownership) || payload) FROM {meta}.store;
+  RETURN base;
+END
+$body$;
+
+-- Accepts the table's present definition and drops the slot. The sinks then rejoin and are repaired.
+CREATE FUNCTION {meta}.resume_stream() RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  PERFORM pg_advisory_xact_lock({lock_class}, {commit_lock});
+  -- Changes that bypassed the triggers took no position, but each took over 16 bytes of WAL.
+  PERFORM setval({meta_literal} || '.position', greatest(last_value + 2, div(pg_current_wal_insert_lsn() - '0/0', 16)::int8 * 2))
+    FROM {meta}.position;
+  FOR attempt IN 1..100 LOOP
+    BEGIN
+      PERFORM pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = {slot_literal};
+      PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = {slot_literal};
+      UPDATE {meta}.store SET description = {meta}.describe_table();
+      RETURN;
+    EXCEPTION WHEN object_in_use THEN
+      PERFORM pg_sleep(0.02);
+    END;
+  END LOOP;
+  RAISE 'replication slot % is still in use', {slot_literal};
+END
+$body$;
+REVOKE ALL ON FUNCTION {meta}.append_marker, {meta}.resume_stream FROM PUBLIC;
+
+-- For applications that route their own SQL.
+CREATE VIEW {meta}.route AS SELECT shard, epoch, is_owner FROM {meta}.ownership;
+GRANT USAGE ON SCHEMA {meta} TO PUBLIC;
+GRANT SELECT ON {meta}.route TO PUBLIC;

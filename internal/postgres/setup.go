@@ -1,0 +1,37 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/schema"
+)
+
+// CreateSourceTable creates an empty table for definition in the schema public, as a user would have it before a split.
+func CreateSourceTable(ctx context.Context, url string, definition schema.Definition) error {
+	connection, err := pgx.Connect(ctx, url)
+	if err != nil {
+		return err
+	}
+	defer connection.Close(ctx)
+	_, err = connection.Exec(ctx, strings.Join(pgtable.FromDefinition(definition).BuildCreateStatements("public", nil), "; "))
+	return err
+}
+
+// DeriveDefinition reads the schema of an existing table from the catalog.
+func DeriveDefinition(ctx context.Context, url, schemaName, tableName, shardKey string) (schema.Definition, error) {
+	connection, err := pgx.Connect(ctx, url)
+	if err != nil {
+		return schema.Definition{}, err
+	}
+	defer connection.Close(ctx)
+	table, err := pgtable.Describe(ctx, connection, cmp.Or(schemaName, "public"), tableName)
+	if err != nil {
+		return schema.Definition{}, err
+	}
+	return table.DeriveDefinition(shardKey), nil
+}

@@ -1,0 +1,99 @@
+package postgres
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
+)
+
+// statements is the SQL that runs once per batch or request.
+type statements struct {
+	// These take an array of the table's row type.
+	mergeRows, insertRows, updateRows string
+	// These take pgtable.Mapping.BuildKeyArguments.
+	deleteRows, selectRows, lockRows string
+
+	copyIn, readRow                                  string
+	readState, lockState, writeState, writeOwnership string
+	readOwners, readHead, appendMarker               string
+	selectVersions, scanVersions, writeVersions      string
+	selectReceipts, writeReceipts                    string
+	lockWriter                                       string
+}
+
+const (
+	// A base of NULL stands for the one that the transaction's last marker returned.
+	baseExpression     = "coalesce($1::int8, current_setting('tablesplit.base', true)::int8)"
+	isExpiredCondition = "fence <> 0 AND is_owner AND (fence_expires_at <= clock_timestamp() OR overrun_count <> (SELECT last_value FROM {meta}.overrun_count))"
+	stateColumns       = "shard, encoded, (SELECT position FROM {meta}.log_head)"
+)
+
+func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
+	var matches, assignments []string
+	for _, index := range mapping.Schema.KeyColumns() {
+		name := pgtable.Quote(mapping.ColumnNames[index])
+		matches = append(matches, fmt.Sprintf("stored.%[1]s = given.%[1]s", name))
+	}
+	for _, index := range mapping.Schema.ValueColumns() {
+		// UPDATE cannot assign a column that is GENERATED ALWAYS AS IDENTITY, and so no write changes it.
+		if name := mapping.ColumnNames[index]; mapping.Table.FindColumn(name).Identity != "a" {
+			assignments = append(assignments, fmt.Sprintf("%[1]s = given.%[1]s", pgtable.Quote(name)))
+		}
+	}
+	update := "DO NOTHING"
+	if len(assignments) > 0 {
+		update = "UPDATE SET " + strings.Join(assignments, ", ")
+	}
+	pairs := []string{
+		"{table}", mapping.Table.QuotedName(), "{match}", strings.Join(matches, " AND "), "{keys}", mapping.BuildKeySource(),
+		"{columns}", pgtable.QuoteColumns("", mapping.ColumnNames), "{given}", pgtable.QuoteColumns("given.", mapping.ColumnNames),
+		"{record}", "record_send(ROW(" + pgtable.QuoteColumns("stored.", mapping.ColumnNames) + "))", "{update}", update,
+		"{shard_key}", pgtable.Quote(mapping.Schema.Definition().ShardKey), "{lookup}", mapping.BuildLookupCondition(3), "{rows}", "unnest($1::" + mapping.Table.QuotedName() + "[]) AS given",
+	}
+	expand := func(statement string) string { return s.expand(statement, pairs...) }
+	// WHEN NOT MATCHED makes the join an outer one, which keeps the table on the inner side.
+	return statements{
+		mergeRows: expand(`MERGE INTO {table} stored USING {rows} ON {match} WHEN MATCHED THEN {update}
+			WHEN NOT MATCHED THEN INSERT ({columns}) OVERRIDING SYSTEM VALUE VALUES ({given})`),
+		insertRows: expand(`INSERT INTO {table} ({columns}) OVERRIDING SYSTEM VALUE SELECT {given} FROM {rows}`),
+		updateRows: expand(`MERGE INTO {table} stored USING {rows} ON {match} WHEN MATCHED THEN {update} WHEN NOT MATCHED THEN DO NOTHING`),
+		deleteRows: expand(`MERGE INTO {table} stored USING {keys} ON {match} WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN DO NOTHING`),
+		selectRows: expand(`SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} OFFSET 0) found`),
+		// Locking a row of a shard that is owned elsewhere could deadlock with its stream.
+		lockRows: expand(`SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} AND
+			((SELECT bool_and(is_owner) FROM {meta}.ownership) OR {meta}.compute_shard(given.{shard_key}::text) = ANY(ARRAY(SELECT shard FROM {meta}.ownership WHERE is_owner)))
+			FOR NO KEY UPDATE) found`),
+
+		copyIn: expand(`COPY {table} ({columns}) FROM STDIN (FORMAT binary)`),
+		readRow: expand(`SELECT encoded, v.epoch, v.position, (SELECT {record} FROM {table} stored WHERE {lookup})
+			FROM {meta}.state s LEFT JOIN {meta}.row_version v ON v.key = $2 WHERE s.shard = $1`),
+
+		readState:  expand(`SELECT ` + stateColumns + ` FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard`),
+		lockState:  expand(`SELECT ` + stateColumns + ` FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard FOR NO KEY UPDATE`),
+		writeState: expand(`UPDATE {meta}.state SET encoded = $2 WHERE shard = $1`),
+		writeOwnership: expand(`UPDATE {meta}.ownership SET epoch = $2, is_owner = $3, fence = $4, fence_expires_at = clock_timestamp() + $5,
+			overrun_count = (SELECT last_value FROM {meta}.overrun_count) WHERE shard = $1`),
+		readOwners:   expand(`SELECT shard, epoch, fence, ` + isExpiredCondition + ` FROM {meta}.ownership WHERE shard = ANY($1) ORDER BY shard`),
+		readHead:     expand(`SELECT h.position, h.position = p.last_value FROM {meta}.log_head h, {meta}.position p`),
+		appendMarker: expand(`SELECT set_config('tablesplit.base', {meta}.append_marker($1, $2)::text, true)::int8`),
+
+		selectVersions: expand(`SELECT key, epoch, position, is_exact FROM {meta}.row_version WHERE key = ANY($1)`),
+		scanVersions:   expand(`SELECT key, epoch, position, is_exact FROM {meta}.row_version WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3`),
+		writeVersions: expand(`INSERT INTO {meta}.row_version
+			SELECT (SELECT ` + baseExpression + `) + position, epoch, CASE WHEN is_deleted THEN now() END, shard, true, key
+			FROM unnest($2::bytea[], $3::int[], $4::int8[], $5::int8[], $6::bool[]) AS given(key, shard, epoch, position, is_deleted)
+			ON CONFLICT (key) DO UPDATE SET position = excluded.position, epoch = excluded.epoch, deleted_at = excluded.deleted_at, is_exact = true`),
+
+		selectReceipts: expand(`SELECT found.* FROM unnest($1::int[], $2::bytea[]) AS given(shard, session), LATERAL
+			(SELECT ` + receiptColumns + ` FROM {meta}.receipt r WHERE r.shard = given.shard AND r.session = given.session OFFSET 0) found`),
+		writeReceipts: expand(`INSERT INTO {meta}.receipt AS stored
+			SELECT sequence, (SELECT ` + baseExpression + `) + position, epoch, now(), outcome, shard, session
+			FROM unnest($2::int[], $3::bytea[], $4::int8[], $5::int[], $6::int8[], $7::int8[]) AS given(shard, session, sequence, outcome, epoch, position)
+			ON CONFLICT (shard, session) DO UPDATE SET sequence = excluded.sequence, position = excluded.position, epoch = excluded.epoch,
+			written_at = now(), outcome = excluded.outcome WHERE (stored.epoch, stored.position) < (excluded.epoch, excluded.position)`),
+
+		lockWriter: expand(`SELECT pg_advisory_xact_lock({lock_class}, $1), pg_advisory_xact_lock_shared({lock_class}, {drain_lock}), versions_imports
+			FROM {meta}.log_head`),
+	}
+}

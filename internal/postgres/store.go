@@ -1,0 +1,155 @@
+// Package postgres implements change.Store and change.Sink on PostgreSQL tables, and serves the row API from them.
+// A store keeps its change.State in a metadata schema beside the table. docs/postgresql.md describes the set-up,
+// and journal/postgresql.md explains how positions are assigned.
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/pgroute"
+)
+
+// Options configures a Store.
+type Options struct {
+	// URL is a libpq connection string. The PG* environment variables and the password file apply.
+	URL string
+	// SchemaName is the PostgreSQL schema of the table. Empty means public.
+	SchemaName string
+	Schema     *schema.Schema
+	ShardCount int
+	// Log is change.TotalLog for the user's table, a shard, or change.NoLog for an extra combined copy.
+	Log change.LogID
+	// Source is the store whose definition a shard or a combined copy is created from. If it is nil, Schema is used.
+	Source *Store
+	Logger *slog.Logger
+}
+
+// Store is one table. It connects, and installs its metadata schema, when it is first needed.
+type Store struct {
+	options Options
+	name    string
+	// metadata is the name of the metadata schema and of the publication.
+	metadata string
+	shards   []int
+	// applicationPool writes as an application does. sinkPool's sessions skip the user's triggers and foreign keys.
+	applicationPool, sinkPool *pgxpool.Pool
+	binding                   atomic.Pointer[binding]
+	// retained is the position of the last Retain.
+	retained  atomic.Uint64
+	lanes     []*lane
+	latencies latencyWindow
+
+	// lifetime ends at Close.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	mutex     sync.Mutex
+	loadEnd   *backgroundTask
+	lastRates rateSample
+}
+
+var _ interface {
+	change.Store
+	change.ExclusiveLog
+} = (*Store)(nil)
+
+const (
+	connectTimeout = 5 * time.Second
+	// stalledClientTimeout ends the transaction of a paused process, which would otherwise keep its locks.
+	stalledClientTimeout = "1s"
+)
+
+// sessionSettings make every statement a nested loop over an index. A prepared statement keeps its plan,
+// and that must stay good while a table grows from empty.
+var sessionSettings = map[string]string{
+	"plan_cache_mode": "force_generic_plan", "enable_seqscan": "off", "enable_bitmapscan": "off", "enable_hashjoin": "off",
+	"enable_mergejoin": "off", "enable_material": "off", "enable_memoize": "off", "enable_sort": "off", "jit": "off",
+	"max_parallel_workers_per_gather": "0", "client_encoding": "UTF8", "default_transaction_isolation": "read committed",
+	"statement_timeout": "0", "lock_timeout": "2s", "idle_in_transaction_session_timeout": stalledClientTimeout,
+	"row_security": "off", "tablesplit.writer": "on",
+}
+
+// Open returns a Store without connecting.
+func Open(options Options) (*Store, error) {
+	options.SchemaName, options.Logger = cmp.Or(options.SchemaName, "public"), cmp.Or(options.Logger, slog.Default())
+	s := &Store{options: options, name: options.Log.String(), shards: change.ListShards(options.ShardCount, 0, 1)}
+	s.metadata = pgroute.GetMetadataSchema(options.SchemaName, options.Schema.Definition().Table)
+	connectionLimit, laneCount := 24, min(8, options.ShardCount)
+	if options.Log >= 0 {
+		s.shards, connectionLimit, laneCount = []int{int(options.Log)}, 4, 1
+	} else if options.Log == change.NoLog {
+		s.name = "the combined copy"
+	}
+	for index := range laneCount {
+		s.lanes = append(s.lanes, &lane{store: s, index: index})
+	}
+	var err error
+	if s.applicationPool, err = s.newPool(connectionLimit, nil); err != nil {
+		return nil, err
+	}
+	if s.sinkPool, err = s.newPool(connectionLimit, map[string]string{"session_replication_role": "replica"}); err != nil {
+		s.applicationPool.Close()
+		return nil, err
+	}
+	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	return s, nil
+}
+
+func (s *Store) newPool(connectionLimit int, settings map[string]string) (*pgxpool.Pool, error) {
+	config, err := pgxpool.ParseConfig(s.options.URL)
+	if err != nil {
+		return nil, fmt.Errorf("the URL of %s: %w", s.name, err)
+	}
+	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = int32(connectionLimit), 30*time.Second, 10*time.Second
+	config.PingTimeout, config.MaxConnLifetimeJitter = connectTimeout, config.MaxConnLifetime
+	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, connectTimeout)
+	config.ConnConfig.RuntimeParams["application_name"] = s.metadata
+	maps.Copy(config.ConnConfig.RuntimeParams, sessionSettings)
+	maps.Copy(config.ConnConfig.RuntimeParams, settings)
+	config.AfterConnect = requireDurableCommits
+	return pgxpool.NewWithConfig(context.Background(), config)
+}
+
+// Close ends the store's connections. No call may be in progress.
+func (s *Store) Close() {
+	s.cancel()
+	s.applicationPool.Close()
+	s.sinkPool.Close()
+}
+
+// HasRowVersions implements change.Source. A change made with plain SQL gets its position only when it is decoded.
+func (s *Store) HasRowVersions() bool { return false }
+
+// HasExclusiveTail implements change.ExclusiveLog.
+func (s *Store) HasExclusiveTail() {}
+
+func (s *Store) hasLog() bool { return s.options.Log != change.NoLog }
+
+func (s *Store) computeShard(key []byte) int {
+	return s.options.Schema.ComputeShard(key, s.options.ShardCount)
+}
+
+func (s *Store) getSlotName(databaseOID uint32) string {
+	return s.metadata + "_" + strconv.FormatUint(uint64(databaseOID), 10)
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,136 @@
+package postgres
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
+)
+
+// The first byte of a logical message says what it is.
+const (
+	// messageReplicated starts a transaction whose changes originated elsewhere (R6).
+	messageReplicated = 'R'
+	// messageRequests starts a transaction of the row API. Its marker lists its records.
+	messageRequests = 'A'
+	// messageMarker is written by append_marker.
+	messageMarker = 'M'
+)
+
+const emitMessage = "SELECT FROM pg_logical_emit_message(true, $1, $2::bytea)"
+
+// transaction changes the state of some shards together with their rows.
+type transaction struct {
+	*binding
+	connection *pgx.Conn
+	state      *storedState
+	// batch has the statements that are sent with the next flush or with COMMIT.
+	batch *pgx.Batch
+	// markerRecords are handoff records to add to the log.
+	markerRecords []change.Record
+	// needsMessage is true until a store with a log has emitted messageReplicated.
+	needsMessage bool
+}
+
+// update locks the state of shards, calls change, and commits the state and what change queued.
+func (s *Store) update(ctx context.Context, shards []int, change func(*transaction) error) error {
+	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+		t := &transaction{binding: bound, connection: connection, batch: &pgx.Batch{}, needsMessage: s.hasLog()}
+		t.batch.Queue("BEGIN")
+		t.state = s.queueStateRead(t.batch, bound.lockState, shards)
+		if err := t.flush(ctx); err != nil {
+			if hasSQLState(err, lockNotAvailable) {
+				s.terminateStalledSessions(ctx, connection)
+			}
+			return err
+		}
+		if err := change(t); err != nil {
+			return err
+		}
+		// The tail learns the epoch of plain SQL changes from the last marker.
+		if hasGainedShard := bound.queueStateWrite(t.batch, t.state); hasGainedShard || len(t.markerRecords) > 0 {
+			t.batch.Queue(bound.appendMarker, len(t.markerRecords), encodeMarkerRecords(t.markerRecords))
+		}
+		t.batch.Queue("COMMIT")
+		return t.flush(ctx)
+	})
+}
+
+// terminateStalledSessions ends the store's writing sessions whose process stopped in the middle of a statement,
+// where idle_in_transaction_session_timeout does not apply.
+func (s *Store) terminateStalledSessions(ctx context.Context, connection *pgx.Conn) {
+	_, err := connection.Exec(ctx, `ROLLBACK; SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+		WHERE datname = current_database() AND usename = session_user AND application_name = current_setting('application_name')
+		AND backend_xid IS NOT NULL AND wait_event_type = 'Client' AND state_change < now() - interval '2s'`)
+	if err != nil {
+		s.options.Logger.Warn("cannot end stalled sessions", "store", s.name, "error", err)
+	}
+}
+
+func (t *transaction) flush(ctx context.Context) error {
+	batch := t.batch
+	t.batch = &pgx.Batch{}
+	return t.connection.SendBatch(ctx, batch).Close()
+}
+
+// markReplicated must precede the transaction's first change to the table.
+func (t *transaction) markReplicated() {
+	if t.needsMessage {
+		t.batch.Queue(emitMessage, t.messagePrefix, []byte{messageReplicated})
+	}
+	t.needsMessage = false
+}
+
+// queueRows stores rows and tombstones, which have distinct keys. With deletesFirst it deletes every key and then inserts,
+// so that rows can exchange the values of a unique index.
+func (t *transaction) queueRows(rows []change.Row, deletesFirst bool) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	var deleted [][]byte
+	var live []change.Row
+	for _, row := range rows {
+		if row.Deleted || deletesFirst {
+			deleted = append(deleted, row.Key)
+		}
+		if !row.Deleted {
+			live = append(live, row)
+		}
+	}
+	t.markReplicated()
+	if err := t.queueDeletes(t.batch, deleted); err != nil {
+		return err
+	}
+	t.queueVersions(t.batch, absolutePositions, rows)
+	return queueRowArray(t.batch, t.mergeRows, t.NewCodec(), live)
+}
+
+func (b *binding) queueDeletes(batch *pgx.Batch, keys [][]byte) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	arguments, err := b.BuildKeyArguments(keys)
+	batch.Queue(b.deleteRows, arguments...)
+	return err
+}
+
+// queueRowArray queues a statement that takes an array of rows.
+func queueRowArray(batch *pgx.Batch, statement string, codec *pgtable.Codec, rows []change.Row) (err error) {
+	if len(rows) == 0 {
+		return nil
+	}
+	byteCount := 0
+	for i := range rows {
+		byteCount += len(rows[i].Key) + len(rows[i].Value) + 8*len(codec.Table.Columns) + 32
+	}
+	array := make([]byte, 0, byteCount)
+	for i := range rows {
+		if array, err = codec.AppendArrayRow(array, rows[i].Key, rows[i].Value); err != nil {
+			return describeRow(codec, rows[i].Key, err)
+		}
+	}
+	batch.Queue(statement, array)
+	return nil
+}

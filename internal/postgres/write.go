@@ -1,0 +1,235 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"math"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+)
+
+// request is an application's write, or one row of a batch.
+type request struct {
+	change.Write
+	shard  int
+	result change.WriteResult
+	err    error
+	// recordNumber is 1 plus the index of the request's log record, or 0 if it adds none.
+	recordNumber int
+}
+
+// writeGroup is the requests that commit in one transaction.
+type writeGroup struct {
+	*binding
+	store    *Store
+	requests []*request
+	// lockKey serializes the transactions that could have the same request.
+	lockKey int32
+	// isBatch means that the requests share one request id, and are applied all or none.
+	isBatch bool
+
+	owners          *[]ownerRow
+	values          map[string][]byte
+	versions        versionMap
+	receipts        receiptMap
+	versionsImports bool
+
+	records []change.Record
+	// lastRecords has the index of the last record that changes each key.
+	lastRecords map[string]int
+}
+
+// pendingVersion stands for the version of a row that an earlier request of the group wrote. No client can know it.
+var pendingVersion = change.Version{Epoch: math.MaxUint32}
+
+// commit applies the group in two round trips: one locks and reads, and one writes and commits.
+func (g *writeGroup) commit(ctx context.Context) error {
+	isSent := false
+	err := g.store.connectBound(ctx, g.store.applicationPool, func(connection *pgx.Conn, bound *binding) error {
+		g.binding = bound
+		if err := g.lockAndRead(ctx, connection); err != nil {
+			return err
+		}
+		g.evaluate()
+		if len(g.records) == 0 {
+			return nil
+		}
+		var base uint64
+		batch, err := g.buildWrites(&base)
+		if err != nil {
+			return err
+		}
+		isSent = true
+		err = connection.SendBatch(ctx, batch).Close()
+		for _, request := range g.requests {
+			if request.recordNumber > 0 {
+				request.result.Version.Position = base + uint64(request.recordNumber)
+			}
+		}
+		return err
+	})
+	if isSent && (isConnectionError(err) || err != nil && ctx.Err() != nil) {
+		return failure.New(failure.OutcomeUnknown, "%v", err)
+	}
+	return err
+}
+
+func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err error) {
+	var keys, sessions [][]byte
+	var shards, sessionShards []int
+	for _, request := range g.requests {
+		request.result, request.err, request.recordNumber = change.WriteResult{}, nil, 0
+		isNewShard := !slices.Contains(shards, request.shard)
+		if isNewShard {
+			shards = append(shards, request.shard)
+		}
+		if !request.Request.IsZero() && (isNewShard || !g.isBatch) {
+			sessions, sessionShards = append(sessions, request.Request.Session[:]), append(sessionShards, request.shard)
+		}
+		if err := g.ValidateKey(request.Key); err != nil {
+			return err
+		}
+		keys = append(keys, request.Key)
+	}
+	batch := &pgx.Batch{}
+	batch.Queue("BEGIN")
+	batch.Queue(g.lockWriter, g.lockKey).QueryRow(func(row pgx.Row) error { return row.Scan(nil, nil, &g.versionsImports) })
+	// The drain lock keeps an owned shard owned, and each later statement sees every change up to the handoff.
+	g.owners = queueOwnerRead(batch, g.readOwners, shards)
+	slices.SortFunc(keys, slices.Compare)
+	if g.values, err = g.queueRowRead(batch, g.lockRows, keys); err != nil {
+		return err
+	}
+	g.versions, _ = queueVersionRead(batch, g.selectVersions, keys)
+	g.receipts = receiptMap{}
+	batch.Queue(g.selectReceipts, sessionShards, sessions).Query(func(rows pgx.Rows) error {
+		return scanReceipts(rows, func(receipt change.Receipt) error {
+			g.receipts.add(receipt)
+			return nil
+		})
+	})
+	return connection.SendBatch(ctx, batch).Close()
+}
+
+// evaluate gives each request its outcome or error, and lists the log records.
+func (g *writeGroup) evaluate() {
+	state := &change.State{Self: g.store.options.Log}
+	for _, owner := range *g.owners {
+		state.Shards = append(state.Shards, change.ShardState{Ownership: owner.Ownership})
+	}
+	g.records, g.lastRecords = g.records[:0], make(map[string]int, len(g.requests))
+	for _, request := range g.requests {
+		if request.err = checkOwner(state, state.FindShard(request.shard), state.CheckWrite); request.err != nil && g.isBatch {
+			return
+		}
+	}
+	for _, request := range g.requests {
+		if request.err != nil {
+			continue
+		}
+		if receipt, found := g.receipts[receiptKey{request.shard, request.Request.Session}]; found && !request.Request.IsZero() {
+			var isRetry bool
+			if isRetry, request.err = receipt.CheckRetry(request.Request); isRetry || request.err != nil {
+				request.result = receipt.Result
+				continue
+			}
+		}
+		record := state.AppendRecord(change.RecordReceipt, state.FindShard(request.shard))
+		if request.err = g.evaluateRow(request, &record); request.err != nil {
+			state.Head--
+			continue
+		}
+		g.records = append(g.records, record)
+		request.result, request.recordNumber = change.WriteResult{Outcome: record.Outcome, Version: record.Version}, len(g.records)
+	}
+}
+
+func (g *writeGroup) evaluateRow(request *request, record *change.Record) (err error) {
+	value, isLive := g.values[string(request.Key)]
+	current := g.versions.get(request.Key, isLive)
+	previous, isRepeated := g.lastRecords[string(request.Key)]
+	if isRepeated {
+		value, isLive, current = g.records[previous].Value, g.records[previous].Kind == change.RecordPut, pendingVersion
+	}
+	if !isLive {
+		current = change.Version{}
+	}
+	record.Request, record.Outcome = request.Request, request.Evaluate(current)
+	if request.Operation != change.OperationUpdate {
+		value = request.Value
+	} else if record.Outcome.IsApplied() {
+		if value, err = g.Schema.ApplyPatch(nil, value, request.Value); err != nil {
+			return failure.New(failure.Invalid, "%v", err)
+		}
+		if g.Schema.ValidateSize(len(request.Key)+len(value)) != nil {
+			record.Outcome = change.OutcomeTooLarge
+		}
+	}
+	if !record.Outcome.IsApplied() {
+		return nil
+	}
+	if record.Kind, record.Key, record.Value = change.RecordPut, request.Key, value; record.Outcome == change.OutcomeDeleted {
+		record.Kind, record.Value = change.RecordDelete, nil
+	}
+	if isRepeated {
+		g.records[previous].Kind, g.records[previous].Key = change.RecordReceipt, nil
+	}
+	g.lastRecords[string(request.Key)] = len(g.records)
+	return nil
+}
+
+// buildWrites returns the rest of the transaction. Only the statements after the marker hold the commit lock.
+func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
+	var inserted, updated, versioned []change.Row
+	var deleted [][]byte
+	receipts := receiptMap{}
+	for i := range g.records {
+		record := &g.records[i]
+		if receipt, hasReceipt := record.GetReceipt(); hasReceipt {
+			receipts.add(receipt)
+		}
+		if !record.IsRow() {
+			continue
+		}
+		row := change.Row{Shard: record.Shard, Key: record.Key, Value: record.Value, Version: record.Version, Deleted: record.Kind == change.RecordDelete}
+		_, wasLive := g.values[string(row.Key)]
+		switch {
+		case row.Deleted && wasLive:
+			deleted = append(deleted, row.Key)
+		case wasLive:
+			updated = append(updated, row)
+		case !row.Deleted:
+			// A row that appeared since the read makes this a unique violation, and the group is evaluated again.
+			inserted = append(inserted, row)
+		}
+		// Before the log starts, a newly imported row is like any row that predates the split.
+		if !g.isBatch || g.versionsImports || !g.versions.get(row.Key, wasLive).IsZero() {
+			versioned = append(versioned, row)
+		}
+	}
+	batch, codec := &pgx.Batch{}, g.NewCodec()
+	batch.Queue(emitMessage, g.messagePrefix, []byte{messageRequests})
+	err := errors.Join(g.queueDeletes(batch, deleted), queueRowArray(batch, g.updateRows, codec, updated), queueRowArray(batch, g.insertRows, codec, inserted))
+	batch.Queue(g.appendMarker, len(g.records), encodeMarkerRecords(g.records)).QueryRow(func(row pgx.Row) error { return row.Scan(base) })
+	g.queueVersions(batch, markerPositions, versioned)
+	g.queueReceipts(batch, markerPositions, receipts)
+	if latency, isDue := g.store.latencies.takeReport(); isDue {
+		batch.Queue(g.store.expand("UPDATE {meta}.log_head SET write_latency_microseconds = $1, written_at = now()"), latency.Microseconds())
+	}
+	batch.Queue("COMMIT")
+	return batch, err
+}
+
+// getSessionLock returns an advisory lock key for a batch. It is negative, and so is not a lane's.
+func getSessionLock(id change.RequestID, firstKey []byte) int32 {
+	identity := firstKey
+	if !id.IsZero() {
+		identity = id.Session[:]
+	}
+	return int32(crc32.ChecksumIEEE(identity) | 1<<31)
+}
