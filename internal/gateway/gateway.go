@@ -85,7 +85,7 @@ func New(options Options) *Gateway {
 			{"getSchema", http.MethodGet, "/v1/schema", rpc.RightRead, nil, g.serveSchema},
 			{"getStatus", http.MethodGet, "/v1/status", rpc.RightRead, nil, g.serveStatus},
 			{"getStatusPage", http.MethodGet, statusPagePath, rpc.RightRead, nil, serveStatusPage},
-			{"listAuditEvents", http.MethodGet, "/v1/audit", rpc.RightAdmin, nil, g.serveAudit},
+			{"listAuditEvents", http.MethodGet, "/v1/audit", rpc.RightRead, nil, g.serveAudit},
 		}
 	}
 	g.routes = append(g.routes,

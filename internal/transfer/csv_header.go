@@ -57,7 +57,7 @@ func findCSVHeader(reader *blockReader, table *schema.Schema, options *ImportOpt
 }
 
 func matchHeader(reader *blockReader, matcher columnMatcher, separator byte) *csvFormat {
-	format := &csvFormat{separator: separator}
+	format := &csvFormat{separator: separator, isHeaderQuoted: true}
 	length := measureCSVRecord(reader.pending, separator, reader.isFinal)
 	format.header = bytes.Clone(bytes.TrimSpace(reader.pending[:length]))
 	for position, field := range splitCSVRecord(nil, reader.pending[:length], separator, maxFieldCount) {
@@ -68,6 +68,7 @@ func matchHeader(reader *blockReader, matcher columnMatcher, separator byte) *cs
 			format.requiredCount = position + 1
 		}
 		format.isPadded = format.isPadded || (position > 0 && len(name) > 0 && !field.isQuoted && field.text[0] == ' ')
+		format.isHeaderQuoted = format.isHeaderQuoted && field.isQuoted
 		format.names, format.columns = append(format.names, string(name)), append(format.columns, index)
 	}
 	return format

@@ -25,6 +25,8 @@ type csvFormat struct {
 	requiredCount int
 	// isPadded means that the header has spaces after its separators, so spaces around fields are layout.
 	isPadded bool
+	// isHeaderQuoted means that every name in the header is quoted.
+	isHeaderQuoted bool
 }
 
 func (f *csvFormat) measureRecord(data []byte, isFinal bool) int {
@@ -44,15 +46,27 @@ func (f *csvFormat) parseRecord(p *rowParser, record []byte) (bool, error) {
 	if len(p.fields) < f.requiredCount {
 		return true, &RowError{Column: f.names[len(p.fields)], Err: fmt.Errorf("the row ends after %d fields, and the header has %d", len(p.fields), len(f.names))}
 	}
+	isEmptyNull := f.isHeaderQuoted && p.options.NullText == "" && f.quotesEveryField(p)
 	for position, index := range f.columns[:f.requiredCount] {
 		if index < 0 {
 			continue
 		}
-		if err := f.setField(p, index, p.fields[position]); err != nil {
+		field := p.fields[position]
+		if isEmptyNull && len(field.text) == 0 {
+			p.notes.add(p.line, `read "" as NULL because every field is quoted; to keep empty strings, pass --null '%s'`, csvNull)
+			field.isQuoted = false
+		}
+		if err := f.setField(p, index, field); err != nil {
 			return true, err
 		}
 	}
 	return true, nil
+}
+
+// quotesEveryField recognizes a writer that quotes even numbers and missing values, so that its quotes carry no meaning.
+func (f *csvFormat) quotesEveryField(p *rowParser) bool {
+	hasFixedWidthColumn := slices.ContainsFunc(f.columns, func(index int) bool { return index >= 0 && p.schema.Columns()[index].Type.Width() != 0 })
+	return hasFixedWidthColumn && !slices.ContainsFunc(p.fields, func(field csvField) bool { return !field.isQuoted })
 }
 
 // holdsNoRow recognizes an empty row, a closing code fence, and the repeated header of concatenated files.
