@@ -5,6 +5,8 @@ import (
 	"os"
 	"strconv"
 	"strings"
+
+	"github.com/tablesplit/tablesplit/internal/localcluster"
 )
 
 const (
@@ -24,15 +26,25 @@ type processUsage struct {
 func readProcessUsage(pid int) (usage processUsage, ok bool) {
 	stat, statErr := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	status, statusErr := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	// After the command name, fields 11 and 12 are the user and system times.
+	// After the command name, fields 11 to 14 are the user and system times of the process and of its exited children.
 	fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))
 	_, peak, hasPeak := strings.Cut(string(status), "VmHWM:")
-	if statErr != nil || statusErr != nil || len(fields) < 13 || !hasPeak {
+	if statErr != nil || statusErr != nil || len(fields) < 15 || !hasPeak {
 		return usage, false
 	}
-	for _, field := range fields[11:13] {
+	// A PostgreSQL server works in its children. This process's children are the nodes, which are counted by themselves.
+	times, children := fields[11:15], localcluster.ListChildren(pid)
+	if pid == os.Getpid() {
+		times, children = times[:2], nil
+	}
+	for _, field := range times {
 		ticks, _ := strconv.ParseFloat(field, 64)
 		usage.cpuSeconds += ticks / clockTicksPerSecond
+	}
+	for _, pid := range children {
+		if child, ok := readProcessUsage(pid); ok {
+			usage.cpuSeconds += child.cpuSeconds
+		}
 	}
 	kibibytes, _ := strconv.ParseInt(strings.Fields(peak)[0], 10, 64)
 	usage.peakRSSBytes = kibibytes << 10

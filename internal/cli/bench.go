@@ -20,6 +20,7 @@ import (
 func (a *application) newBenchCommand() *cobra.Command {
 	var workloadPath, reportPath string
 	var seed uint64
+	var backends backendFlags
 	var options bench.Options
 	command := &cobra.Command{
 		Use: "bench --workload FILE --report FILE", Short: "Run a workload, check every answer and measure the split", Args: cobra.NoArgs,
@@ -36,6 +37,11 @@ func (a *application) newBenchCommand() *cobra.Command {
 				return err
 			}
 			options.ConfigPath = a.getConfigPath()
+			stop, err := backends.start(command.Context(), &options.Local)
+			if err != nil {
+				return err
+			}
+			defer stop()
 			report, err := a.runBench(command.Context(), options)
 			if err != nil {
 				return errors.Join(err, writeReport(reportPath, &bench.Report{Violations: []string{err.Error()}}))
@@ -47,6 +53,7 @@ func (a *application) newBenchCommand() *cobra.Command {
 	command.Flags().StringVar(&reportPath, "report", "", "write the JSON report to this `file`")
 	command.Flags().Uint64Var(&seed, "seed", 0, "replace the workload's seed")
 	command.Flags().BoolVar(&options.IgnoresTimeBounds, "ignore-time-bounds", false, "judge correctness only, on a machine that is too small or too busy for the load")
+	backends.register(command)
 	_ = command.MarkFlagRequired("workload")
 	return command
 }

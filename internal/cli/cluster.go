@@ -21,6 +21,7 @@ func (a *application) newClusterCommand() *cobra.Command {
 type creationFlags struct {
 	options    config.GenerateOptions
 	schemaPath string
+	postgreSQL postgreSQLFlags
 }
 
 func addDirectoryFlag(command *cobra.Command, directory *string) {
@@ -34,6 +35,7 @@ func (f *creationFlags) register(command *cobra.Command) {
 	command.Flags().IntVar(&f.options.Shards, "shards", config.DefaultShardCount, "the number of shards, which cannot change later")
 	command.Flags().StringVar(&f.schemaPath, "schema", "", "a YAML `file` that defines the table (default: shipments)")
 	command.Flags().StringSliceVar(&f.options.OpenSearchAddresses, "opensearch", nil, "keep the search index in the OpenSearch cluster at these `URLs`")
+	f.postgreSQL.register(command)
 }
 
 // resolve returns the options, in which Shards is 0 unless the flag is given.
@@ -47,6 +49,9 @@ func (f *creationFlags) resolve(command *cobra.Command) (options config.Generate
 	}
 	if f.schemaPath != "" {
 		options.Schema, err = config.LoadSchema(f.schemaPath)
+	}
+	if err == nil {
+		err = f.postgreSQL.apply(command.Context(), &options)
 	}
 	return options, err
 }

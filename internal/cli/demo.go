@@ -19,7 +19,8 @@ steps: [copy, verify, cutover, {wait: 3s}, rollback, verify, cutover]
 `
 
 func (a *application) newDemoCommand() *cobra.Command {
-	return &cobra.Command{
+	var backends backendFlags
+	command := &cobra.Command{
 		Use: "demo", Short: "Split a table under load on a temporary local cluster, and check the result", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			spec, err := workload.Parse([]byte(demoWorkload))
@@ -27,11 +28,19 @@ func (a *application) newDemoCommand() *cobra.Command {
 				return err
 			}
 			a.logf("%s", sprintf("Splitting %d rows into %d shards and a search index, under %.0f writes/s.", spec.Rows, spec.Shards, spec.WritesPerSecond))
-			report, err := a.runBench(command.Context(), bench.Options{Spec: spec, IgnoresTimeBounds: true})
+			options := bench.Options{Spec: spec, IgnoresTimeBounds: true}
+			stop, err := backends.start(command.Context(), &options.Local)
+			if err != nil {
+				return err
+			}
+			defer stop()
+			report, err := a.runBench(command.Context(), options)
 			if err != nil {
 				return err
 			}
 			return a.printReport(report)
 		},
 	}
+	backends.register(command)
+	return command
 }

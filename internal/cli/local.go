@@ -11,6 +11,7 @@ import (
 
 func (a *application) newClusterUpCommand() *cobra.Command {
 	var creation creationFlags
+	var store backendChoice
 	command := &cobra.Command{
 		Use: "up --dir DIR", Short: "Create or restart a local cluster, and return once it serves", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -18,7 +19,7 @@ func (a *application) newClusterUpCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			cluster, err := localcluster.Up(command.Context(), localcluster.Options{GenerateOptions: options})
+			cluster, err := localcluster.Up(command.Context(), localcluster.Options{GenerateOptions: options, StartsPostgreSQL: store.isExternal})
 			if err != nil {
 				return err
 			}
@@ -33,6 +34,8 @@ func (a *application) newClusterUpCommand() *cobra.Command {
 		},
 	}
 	creation.register(command)
+	addStoreFlag(command, &store)
+	command.MarkFlagsMutuallyExclusive("store", "postgresql-source")
 	return command
 }
 

@@ -50,6 +50,8 @@ type Config struct {
 	Limits           `yaml:",inline"`
 	Credentials      Credentials       `yaml:"credentials"`
 	Schema           schema.Definition `yaml:"schema"`
+	PostgreSQL       *PostgreSQL       `yaml:"postgresql,omitempty"`
+	CombinedCopies   []CombinedCopy    `yaml:"combined_copies,omitempty"`
 	OpenSearch       *OpenSearch       `yaml:"opensearch,omitempty"`
 	Nodes            []Node            `yaml:"nodes"`
 	// InitialGroups maps a group's name to the nodes that it starts on, the preferred leader first. It never changes afterwards.
@@ -222,7 +224,7 @@ func (c *Config) ListGroups() []uint32 { return slices.DeleteFunc(c.listRoutedGr
 
 // IsExternal reports whether group's data is in an outside system. It then has no replicas, and every node with its role serves it.
 func (c *Config) IsExternal(group uint32) bool {
-	return c.OpenSearch != nil && routing.IsSearchGroup(group)
+	return c.OpenSearch != nil && routing.IsSearchGroup(group) || c.PostgreSQL != nil && routing.IsRowStoreGroup(group)
 }
 
 func (c *Config) listRoutedGroups() []uint32 {
@@ -289,9 +291,13 @@ func (c *Config) BuildRoutes(nodes []Node, groups map[uint32][]string, revision 
 
 // listServers returns the nodes that serve an external group, in an order that spreads the groups over them.
 func listServers(nodes []Node, group uint32) []string {
+	role := GetGroupRole(group)
+	if routing.IsRowStoreGroup(group) {
+		role = RoleGateway
+	}
 	var names []string
 	for _, node := range nodes {
-		if node.HasRole(GetGroupRole(group)) {
+		if node.HasRole(role) {
 			names = append(names, node.Name)
 		}
 	}

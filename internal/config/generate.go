@@ -27,6 +27,8 @@ type GenerateOptions struct {
 	Limits           Limits
 	// OpenSearchAddresses, if not empty, puts the search index in OpenSearch, under a new index prefix.
 	OpenSearchAddresses []string
+	// PostgreSQL, if not nil, puts the total table and the shards in PostgreSQL. Its URLs may have passwords.
+	PostgreSQL *PostgreSQL
 	// Nodes comes from LayOutLocalNodes or LayOutHostNodes.
 	Nodes []Node
 	// TLS creates a certificate authority and a certificate for each node.
@@ -50,6 +52,9 @@ func Generate(options GenerateOptions) (*Config, error) {
 	if len(options.OpenSearchAddresses) > 0 {
 		c.OpenSearch = &OpenSearch{Addresses: options.OpenSearchAddresses, IndexPrefix: "tablesplit-" + strings.ToLower(rand.Text()[:8])}
 	}
+	if c.PostgreSQL = options.PostgreSQL; c.PostgreSQL != nil {
+		c.Nodes = slices.DeleteFunc(c.Nodes, hasRowStoreRole)
+	}
 	c.applyDefaults()
 	if err := cmp.Or(c.validateSettings(), validateSchema("schema.", c.Schema)); err != nil {
 		return nil, err
@@ -57,7 +62,7 @@ func Generate(options GenerateOptions) (*Config, error) {
 	if err := errors.Join(c.assignGroups(), os.MkdirAll(filepath.Dir(path), 0o700)); err != nil {
 		return nil, err
 	}
-	if err := c.createCredentials(options.TLS); err != nil {
+	if err := errors.Join(c.createCredentials(options.TLS), c.movePasswordsToFiles()); err != nil {
 		return nil, err
 	}
 	if err := c.validate(); err != nil {

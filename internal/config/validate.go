@@ -36,7 +36,7 @@ func (c *Config) applyDefaults() {
 }
 
 func (c *Config) validate() error {
-	return cmp.Or(c.validateSettings(), validateSchema("schema.", c.Schema), c.validateNodes(), c.validateGroups())
+	return cmp.Or(c.validateSettings(), validateSchema("schema.", c.Schema), c.validateNodes(), c.validatePostgreSQL(), c.validateGroups())
 }
 
 func (c *Config) validateSettings() error {

@@ -26,6 +26,9 @@ type Options struct {
 	config.GenerateOptions
 	// NodeCounts overrides the default number of nodes of a role.
 	NodeCounts map[config.Role]int
+	// StartsPostgreSQL puts a new cluster's total table and shards on local PostgreSQL servers.
+	// NodeCounts[config.RoleShard] is then the number of servers for the shards.
+	StartsPostgreSQL bool
 	// Executable is the tablesplit binary. The default is the running one.
 	Executable string
 	// Environment is added to the environment of each node.
@@ -104,6 +107,9 @@ func Open(options Options) (*Cluster, error) {
 	if options.Shards != 0 && options.Shards != existing.Shards {
 		return nil, fmt.Errorf("the cluster in %s has %d shards, which cannot change to %d", options.Directory, existing.Shards, options.Shards)
 	}
+	if options.StartsPostgreSQL && existing.PostgreSQL == nil {
+		return nil, fmt.Errorf("the cluster in %s uses the built-in store, which cannot change", options.Directory)
+	}
 	if options.Schema.Table != "" {
 		requested := *existing
 		if requested.Schema = options.Schema; requested.HashLayout() != existing.HashLayout() {
@@ -124,6 +130,11 @@ func (c *Cluster) generateConfig() (err error) {
 			return err
 		}
 	}
+	if c.options.StartsPostgreSQL {
+		if options.PostgreSQL, err = c.layOutServers(); err != nil {
+			return err
+		}
+	}
 	c.Config, err = config.Generate(options)
 	return err
 }
@@ -139,7 +150,11 @@ func (c *Cluster) loadNodes() error {
 		return fmt.Errorf("read %s: %w", c.Config.ResolvePath(NodesFileName), err)
 	}
 	c.exited = map[string]chan struct{}{}
-	for _, configured := range c.Config.Nodes {
+	configuredNodes := slices.Clone(c.Config.Nodes)
+	for _, server := range c.listServers() {
+		configuredNodes = append(configuredNodes, config.Node{Name: server.Name, Roles: []config.Role{serverRolePrefix + server.Role}, DataDirectory: server.DataDirectory})
+	}
+	for _, configured := range configuredNodes {
 		node := Node{
 			Name: configured.Name, Roles: configured.ListRoleNames(),
 			DataDirectory: c.Config.ResolvePath(configured.DataDirectory),

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"sync"
 	"syscall"
@@ -40,10 +39,12 @@ func (c *Cluster) StartNode(name string) error {
 		}
 		time.Sleep(pollInterval)
 	}
-	command := exec.Command(c.options.Executable, "node", "--config", c.Config.Path, "--name", name)
+	command, err := c.newCommand(name)
+	if err != nil {
+		return err
+	}
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append(os.Environ(), c.options.Environment...)
-	command.SysProcAttr = newProcessAttributes(c.options.IsTemporary)
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start node %s: %w", name, err)
 	}
@@ -82,6 +83,9 @@ func (c *Cluster) SignalNode(name string, signal syscall.Signal) error {
 	pid := c.FindNode(name).PID
 	if pid <= 0 || !c.IsRunning(name) {
 		return fmt.Errorf("node %s is not running", name)
+	}
+	if _, isServer := c.findServer(name); isServer {
+		return signalServer(pid, signal)
 	}
 	return syscall.Kill(pid, signal)
 }

@@ -26,6 +26,9 @@ func (c *Cluster) Start(ctx context.Context) error {
 	}
 	probes := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig}}
 	defer probes.CloseIdleConnections()
+	if err := c.startServers(ctx); err != nil {
+		return err
+	}
 	started := map[string]bool{}
 	for {
 		if err := c.startMissingNodes(started); err != nil {

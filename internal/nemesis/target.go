@@ -28,6 +28,14 @@ func (n *Nemesis) resolveTarget(status admin.Status, target workload.Target, sou
 		}
 	}
 	var candidates []string
+	if servers := n.options.Cluster.ListServers(roleByTarget[target]); len(servers) > 0 && target != workload.TargetSourceFollower {
+		if target == workload.TargetAllShardNodes {
+			return servers
+		}
+		return []string{servers[source.IntN(len(servers))]}
+	} else if target == workload.TargetAll {
+		members = slices.Concat(members, n.options.Cluster.ListServers(config.RoleSource), n.options.Cluster.ListServers(config.RoleShard))
+	}
 	switch target {
 	case workload.TargetSourceLeader:
 		candidates = listLeaders(status, "total")

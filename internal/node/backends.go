@@ -24,11 +24,15 @@ func (n *node) startBackends() error {
 	for partition := range partitions {
 		partitions[partition] = search.NewRemote(router, partition, n.schema)
 	}
-	topology := change.NewTopology(rowstore.NewRemote(router, change.TotalLog, n.schema), shards, partitions)
-	if n.openSearch != nil {
-		topology = change.NewTopology(topology.Total, shards, n.openSearch.ListSinks())
+	var total change.Store = rowstore.NewRemote(router, change.TotalLog, n.schema)
+	if n.cluster.PostgreSQL != nil {
+		total, shards = n.postgres.Total, n.postgres.ListShardStores()
 	}
-	n.startSplitter(topology, splitter.Hooks{})
+	if n.openSearch != nil {
+		partitions = n.openSearch.ListSinks()
+	}
+	topology := change.NewTopology(total, shards, partitions)
+	n.startSplitter(topology, n.attachPostgreSQL(topology))
 	return nil
 }
 

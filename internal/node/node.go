@@ -19,6 +19,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/controller"
 	"github.com/tablesplit/tablesplit/internal/opensearch"
+	"github.com/tablesplit/tablesplit/internal/postgres"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 	"github.com/tablesplit/tablesplit/internal/schema"
@@ -49,6 +50,8 @@ type node struct {
 	host *replication.Host
 	// openSearch is nil unless the cluster's index is in OpenSearch and the node uses it.
 	openSearch *opensearch.Client
+	// postgres is nil unless the cluster has tables in PostgreSQL and the node uses them.
+	postgres *postgres.Cluster
 
 	// fail stops the node with an error.
 	fail context.CancelCauseFunc
@@ -88,7 +91,7 @@ func Run(ctx context.Context, cluster *config.Config, name string, logger *slog.
 
 func (n *node) start() error {
 	configureRuntime(n.cluster, n.self)
-	for _, step := range []func() error{n.openDirectory, n.startProfiler, n.startTransport, n.startReplicas, n.startOpenSearch, n.startBackends, n.startHTTP} {
+	for _, step := range []func() error{n.openDirectory, n.startProfiler, n.startTransport, n.startReplicas, n.startOpenSearch, n.startPostgreSQL, n.startBackends, n.startHTTP} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"syscall"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 const (
@@ -33,6 +34,8 @@ const settings = `
 listen_addresses = '127.0.0.1'
 unix_socket_directories = ''
 wal_level = logical
+shared_memory_type = mmap
+dynamic_shared_memory_type = mmap
 max_connections = 600
 max_replication_slots = 80
 max_wal_senders = 80
@@ -155,4 +158,14 @@ func (s *Server) Exec(ctx context.Context, database string, statements ...string
 		}
 	}
 	return nil
+}
+
+// EnsureDatabase creates a database unless it exists, and reports whether it did.
+func (s *Server) EnsureDatabase(ctx context.Context, name string) (bool, error) {
+	const duplicateDatabase = "42P04"
+	err := s.Exec(ctx, "postgres", "CREATE DATABASE "+pgx.Identifier{name}.Sanitize())
+	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && serverError.Code == duplicateDatabase {
+		return false, nil
+	}
+	return err == nil, err
 }

@@ -1,0 +1,158 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// ShardPlaceholder in a URL given to NewPostgreSQL stands for the shard number.
+const ShardPlaceholder = "{shard}"
+
+// PostgreSQL replaces the built-in row store. The gateways then serve the row API, and no node has the role source or shard.
+type PostgreSQL struct {
+	Source Database `yaml:"source"`
+	// Shards is in shard order.
+	Shards []Database `yaml:"shards"`
+	// LocalServers are started and stopped with a local cluster.
+	LocalServers []LocalServer `yaml:"local_servers,omitempty"`
+}
+
+// Database is where a PostgreSQL table is. The table's name is schema.table.
+type Database struct {
+	// URL has no password.
+	URL string `yaml:"url"`
+	// Schema is the PostgreSQL schema. Empty means public.
+	Schema       string `yaml:"schema,omitempty"`
+	PasswordFile string `yaml:"password_file,omitempty"`
+}
+
+// LocalServer is a PostgreSQL server of a local cluster.
+type LocalServer struct {
+	Name          string `yaml:"name"`
+	Role          Role   `yaml:"role"`
+	Port          int    `yaml:"port"`
+	DataDirectory string `yaml:"data_directory"`
+}
+
+// CombinedCopy is an extra PostgreSQL table with the rows of every shard.
+type CombinedCopy struct {
+	Name     string `yaml:"name"`
+	Database `yaml:",inline"`
+}
+
+// NewPostgreSQL deals the shards out over shardURLs. A URL with ShardPlaceholder names a database per shard.
+// In any other, shard N is the schema shard_N.
+func NewPostgreSQL(source Database, shardURLs []string, shardCount int) *PostgreSQL {
+	settings := &PostgreSQL{Source: source}
+	for shard := range cmp.Or(shardCount, DefaultShardCount) {
+		address := shardURLs[shard%len(shardURLs)]
+		database := Database{URL: strings.ReplaceAll(address, ShardPlaceholder, strconv.Itoa(shard))}
+		if database.URL == address {
+			database.Schema = "shard_" + strconv.Itoa(shard)
+		}
+		settings.Shards = append(settings.Shards, database)
+	}
+	return settings
+}
+
+// listDatabases returns each Database by its key in the configuration.
+func (c *Config) listDatabases() (keys []string, databases []*Database) {
+	if c.PostgreSQL != nil {
+		keys, databases = []string{"postgresql.source"}, []*Database{&c.PostgreSQL.Source}
+		for i := range c.PostgreSQL.Shards {
+			keys, databases = append(keys, fmt.Sprint("postgresql.shards.", i)), append(databases, &c.PostgreSQL.Shards[i])
+		}
+	}
+	for i := range c.CombinedCopies {
+		keys, databases = append(keys, fmt.Sprint("combined_copies.", i)), append(databases, &c.CombinedCopies[i].Database)
+	}
+	return keys, databases
+}
+
+// movePasswordsToFiles takes the passwords out of the URLs, because cluster.yaml is not secret.
+func (c *Config) movePasswordsToFiles() error {
+	files := map[string]string{}
+	_, databases := c.listDatabases()
+	for _, database := range databases {
+		parsed, err := url.Parse(database.URL)
+		if err != nil {
+			continue // validatePostgreSQL reports it.
+		}
+		password, hasPassword := parsed.User.Password()
+		if !hasPassword {
+			continue
+		}
+		if files[password] == "" {
+			files[password] = fmt.Sprintf("postgresql-%d.password", len(files))
+			if err := WriteFile(c.ResolvePath(files[password]), []byte(password+"\n"), 0o600); err != nil {
+				return err
+			}
+		}
+		parsed.User = url.User(parsed.User.Username())
+		database.URL, database.PasswordFile = parsed.String(), files[password]
+	}
+	return nil
+}
+
+// ResolveURL returns the database's URL with the password from its file.
+func (c *Config) ResolveURL(database Database) (string, error) {
+	if database.PasswordFile == "" {
+		return database.URL, nil
+	}
+	password, err := os.ReadFile(c.ResolvePath(database.PasswordFile))
+	if err != nil {
+		return "", fmt.Errorf("password_file: %w", err)
+	}
+	parsed, err := url.Parse(database.URL)
+	if err != nil {
+		return "", err
+	}
+	parsed.User = url.UserPassword(parsed.User.Username(), strings.TrimRight(string(password), "\r\n"))
+	return parsed.String(), nil
+}
+
+func (c *Config) validatePostgreSQL() error {
+	keys, databases := c.listDatabases()
+	for i, database := range databases {
+		parsed, err := url.Parse(database.URL)
+		if err != nil || parsed.Scheme != "postgresql" && parsed.Scheme != "postgres" {
+			return newKeyError(keys[i]+".url", "must be of the form postgresql://USER@HOST:PORT/DATABASE")
+		}
+		if _, hasPassword := parsed.User.Password(); hasPassword || parsed.Query().Has("password") {
+			return newKeyError(keys[i]+".url", "must not contain a password: use password_file")
+		}
+		isSame := func(other *Database) bool {
+			return other.URL == database.URL && cmp.Or(other.Schema, "public") == cmp.Or(database.Schema, "public")
+		}
+		if first := slices.IndexFunc(databases, isSame); first < i {
+			return newKeyError(keys[i]+".url", "and schema are the same as those of %s", keys[first])
+		}
+	}
+	for i, combined := range c.CombinedCopies {
+		isSame := func(other CombinedCopy) bool { return other.Name == combined.Name }
+		if !nodeNamePattern.MatchString(combined.Name) || slices.IndexFunc(c.CombinedCopies, isSame) < i {
+			return newKeyError(fmt.Sprintf("combined_copies.%d.name", i), "%q must be unique, and 1 to 100 letters, digits, dots, hyphens and underscores", combined.Name)
+		}
+	}
+	switch {
+	case c.PostgreSQL == nil:
+		return nil
+	case len(c.PostgreSQL.Shards) != c.Shards:
+		return newKeyError("postgresql.shards", "has %d entries, and shards is %d", len(c.PostgreSQL.Shards), c.Shards)
+	case c.LogReplicatedChanges:
+		return newKeyError("log_replicated_changes", "applies only to the built-in store")
+	case len(c.ListNodes(RoleGateway)) == 0:
+		return newKeyError("nodes", "no node has the role %s, which serves the row API from PostgreSQL", RoleGateway)
+	case slices.ContainsFunc(c.Nodes, hasRowStoreRole):
+		return newKeyError("nodes", "with postgresql, no node may have the role %s or %s", RoleSource, RoleShard)
+	default:
+		return nil
+	}
+}
+
+func hasRowStoreRole(node Node) bool { return node.HasRole(RoleSource) || node.HasRole(RoleShard) }

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/postgres"
+	"github.com/tablesplit/tablesplit/internal/splitter"
+)
+
+const defaultPostgreSQLTombstoneAge = 5 * time.Minute
+
+// startPostgreSQL opens the PostgreSQL stores on a splitter, and on a gateway that serves the row API from them.
+func (n *node) startPostgreSQL() (err error) {
+	servesRows := n.cluster.PostgreSQL != nil && n.self.HasRole(config.RoleGateway)
+	splits := n.self.HasRole(config.RoleSplitter) && (n.cluster.PostgreSQL != nil || len(n.cluster.CombinedCopies) > 0)
+	if !servesRows && !splits {
+		return nil
+	}
+	if n.postgres, err = postgres.OpenCluster(n.cluster, n.schema, n.logger); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.postgres.Close)
+	if servesRows {
+		n.postgres.Register(n.server)
+	}
+	if splits {
+		n.startLoop(func(ctx context.Context) {
+			n.postgres.CollectGarbageContinuously(ctx, cmp.Or(n.cluster.TombstoneAge, defaultPostgreSQLTombstoneAge))
+		})
+	}
+	return nil
+}
+
+// attachPostgreSQL adds the combined copies to topology, and returns the steps that PostgreSQL adds to the operator's commands.
+func (n *node) attachPostgreSQL(topology *change.Topology) splitter.Hooks {
+	if n.postgres == nil {
+		return splitter.Hooks{}
+	}
+	for i, combined := range n.cluster.CombinedCopies {
+		topology.AddCombinedCopy(combined.Name, n.postgres.Copies[i])
+	}
+	prepare := func(ctx context.Context) error { return n.postgres.Prepare(ctx, topology) }
+	return splitter.Hooks{Check: n.postgres.Check, Prepare: prepare, CleanUp: n.postgres.Uninstall}
+}

@@ -1,0 +1,197 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/schema"
+)
+
+const (
+	collectionInterval = time.Minute
+	// storeParallelism is the number of stores that an operator's command works on at once.
+	storeParallelism = 8
+	// lockRetryTimeout is how long start and abort keep trying to get the table's lock.
+	lockRetryTimeout = 20 * time.Second
+)
+
+// Cluster is the PostgreSQL stores of a configuration.
+type Cluster struct {
+	// Total is nil if only Copies are in PostgreSQL.
+	Total  *Store
+	Shards []*Store
+	// Copies is in the order of the configuration's combined_copies.
+	Copies []*Store
+
+	stores []*Store
+	logger *slog.Logger
+}
+
+// OpenCluster opens the stores without connecting.
+func OpenCluster(settings *config.Config, table *schema.Schema, logger *slog.Logger) (*Cluster, error) {
+	c := &Cluster{logger: logger}
+	var errs []error
+	open := func(database config.Database, log change.LogID) *Store {
+		url, urlErr := settings.ResolveURL(database)
+		store, err := Open(Options{URL: url, SchemaName: database.Schema, Schema: table, ShardCount: settings.Shards, Log: log, Source: c.Total, Logger: logger})
+		if errs = append(errs, urlErr, err); err == nil {
+			c.stores = append(c.stores, store)
+		}
+		return store
+	}
+	if settings.PostgreSQL != nil {
+		c.Total = open(settings.PostgreSQL.Source, change.TotalLog)
+		for shard, database := range settings.PostgreSQL.Shards {
+			c.Shards = append(c.Shards, open(database, change.LogID(shard)))
+		}
+	}
+	for _, combined := range settings.CombinedCopies {
+		if store := open(combined.Database, change.NoLog); store != nil {
+			store.name, c.Copies = "copy/"+combined.Name, append(c.Copies, store)
+		}
+	}
+	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
+		return nil, errors.Join(errs[i], c.Close())
+	}
+	return c, nil
+}
+
+// Close closes every store.
+func (c *Cluster) Close() error {
+	for _, store := range c.stores {
+		store.Close()
+	}
+	return nil
+}
+
+// ListShardStores returns Shards for change.NewTopology.
+func (c *Cluster) ListShardStores() []change.Store {
+	stores := make([]change.Store, len(c.Shards))
+	for i, shard := range c.Shards {
+		stores[i] = shard
+	}
+	return stores
+}
+
+func forEachStore(stores []*Store, action func(index int, store *Store) error) error {
+	var group errgroup.Group
+	group.SetLimit(storeParallelism)
+	for index, store := range stores {
+		group.Go(func() error { return action(index, store) })
+	}
+	return group.Wait()
+}
+
+// retryWhileLocked repeats a step that gives up its table lock quickly so as not to hold up the application.
+func retryWhileLocked(ctx context.Context, step func() error) error {
+	for start := time.Now(); ; {
+		err := step()
+		if !hasSQLState(err, lockNotAvailable, rolledBackClass) || time.Since(start) > lockRetryTimeout || sleep(ctx, time.Second/2) != nil {
+			return err
+		}
+	}
+}
+
+// Check returns the preflight findings. A problem that several stores have is reported once.
+func (c *Cluster) Check(ctx context.Context) []admin.Finding {
+	problems, capacities := make([][]Problem, len(c.stores)), make([]Capacity, len(c.stores))
+	_ = forEachStore(c.stores, func(index int, store *Store) (err error) {
+		if problems[index], err = store.Check(ctx); err == nil && store.hasLog() {
+			capacities[index], err = store.GetCapacity(ctx)
+		}
+		if err != nil {
+			problems[index] = []Problem{{true, strings.TrimPrefix(err.Error(), store.name+": "), "check the url, the password and pg_hba.conf, and that the database exists"}}
+		}
+		return nil
+	})
+	neededSlots := map[string]int{}
+	for _, capacity := range capacities {
+		neededSlots[capacity.Server]++
+	}
+	var distinct []Problem
+	names := map[Problem][]string{}
+	for index, store := range c.stores {
+		capacity := capacities[index]
+		if needed := neededSlots[capacity.Server] + capacity.OtherSlotCount; capacity.Server != "" && needed > capacity.Limit {
+			problems[index] = append(problems[index], Problem{true, fmt.Sprintf("the server needs %d replication slots and senders, and allows %d", needed, capacity.Limit),
+				fmt.Sprintf("ALTER SYSTEM SET max_replication_slots = %[1]d; ALTER SYSTEM SET max_wal_senders = %[1]d; then restart the server", needed+4)})
+		}
+		for _, problem := range problems[index] {
+			if names[problem] = append(names[problem], store.name); len(names[problem]) == 1 {
+				distinct = append(distinct, problem)
+			}
+		}
+	}
+	var findings []admin.Finding
+	for _, problem := range distinct {
+		finding := admin.Finding{Name: "postgresql", Severity: admin.SeverityWarning, Message: names[problem][0], Fix: problem.Fix}
+		if others := len(names[problem]) - 1; others > 0 {
+			finding.Message += fmt.Sprintf(" and %d more", others)
+		}
+		if finding.Message += ": " + problem.Message; problem.IsBlocking {
+			finding.Severity = admin.SeverityFailure
+		}
+		findings = append(findings, finding)
+	}
+	if len(findings) == 0 {
+		findings = []admin.Finding{{Name: "postgresql", Severity: admin.SeverityOK, Message: fmt.Sprintf("the settings, privileges and definitions of %d tables are supported", len(c.stores))}}
+	}
+	return findings
+}
+
+// Prepare installs every store, unless Check finds a failure. topology has the other sinks, whose history the stores continue.
+func (c *Cluster) Prepare(ctx context.Context, topology *change.Topology) error {
+	for _, finding := range c.Check(ctx) {
+		if finding.Severity == admin.SeverityFailure {
+			return failure.New(failure.Refused, "%s; fix: %s", finding.Message, finding.Fix)
+		}
+	}
+	var others []*change.State
+	for _, target := range topology.Targets {
+		if c.Total != nil && target.IsProjected {
+			state, err := target.Sink.GetState(ctx)
+			if err != nil {
+				return fmt.Errorf("%s: %w", target.Name, err)
+			}
+			others = append(others, state)
+		}
+	}
+	return forEachStore(c.stores, func(_ int, store *Store) error {
+		return retryWhileLocked(ctx, func() error { return store.Prepare(ctx, others) })
+	})
+}
+
+// Uninstall removes everything that the stores added, the source's last. The total table must own every shard.
+func (c *Cluster) Uninstall(ctx context.Context) error {
+	uninstall := func(_ int, store *Store) error {
+		return retryWhileLocked(ctx, func() error { return store.Uninstall(ctx) })
+	}
+	if err := forEachStore(slices.Concat(c.Shards, c.Copies), uninstall); err != nil || c.Total == nil {
+		return err
+	}
+	return uninstall(0, c.Total)
+}
+
+// CollectGarbageContinuously runs CollectGarbage on every store until ctx ends.
+func (c *Cluster) CollectGarbageContinuously(ctx context.Context, tombstoneAge time.Duration) {
+	for sleep(ctx, min(collectionInterval, tombstoneAge)) == nil {
+		for _, store := range c.stores {
+			storeContext, cancel := context.WithTimeout(ctx, collectionInterval)
+			if err := store.CollectGarbage(storeContext, tombstoneAge); err != nil && ctx.Err() == nil {
+				c.logger.Warn("cannot collect tombstones and receipts", "store", store.name, "error", err)
+			}
+			cancel()
+		}
+	}
+}

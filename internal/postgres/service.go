@@ -1,0 +1,76 @@
+package postgres
+
+import (
+	"context"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/wire"
+)
+
+// Register serves the row API of the total table and the shards.
+func (c *Cluster) Register(server *rpc.Server) {
+	groups := server.ForGroups(routing.IsRowStoreGroup)
+	groups.HandleAsync(change.MethodWrite, rpc.RightWrite, func(request rpc.Request, reply func([]byte, error)) {
+		var write change.Write
+		store, err := c.decodeRequest(request, &write)
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		store.WriteAsync(&write, func(result change.WriteResult, err error) { reply(wire.Marshal(&result), err) })
+	})
+	groups.Handle(change.MethodWriteBatch, rpc.RightWrite, func(ctx context.Context, request rpc.Request) ([]byte, error) {
+		var batch change.WriteBatch
+		store, err := c.decodeRequest(request, &batch)
+		if err != nil {
+			return nil, err
+		}
+		return nil, store.WriteBatch(ctx, &batch)
+	})
+	groups.Handle(change.MethodRead, rpc.RightRead, func(ctx context.Context, request rpc.Request) ([]byte, error) {
+		var read change.Read
+		store, err := c.decodeRequest(request, &read)
+		if err != nil {
+			return nil, err
+		}
+		// Cancelling a statement closes its connection, which costs more than letting a point read finish.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), connectTimeout)
+		defer cancel()
+		result, err := store.Read(ctx, &read)
+		if err != nil && ctx.Err() != nil {
+			err = failure.New(failure.Unavailable, "%v", err)
+		}
+		return wire.Marshal(&result), err
+	})
+	groups.HandleStream(change.MethodExport, rpc.RightRead, func(ctx context.Context, request rpc.Request, send func([]byte) error) ([]byte, error) {
+		var scan change.Scan
+		store, err := c.decodeRequest(request, &scan)
+		if err != nil {
+			return nil, err
+		}
+		var out wire.Writer
+		result, err := store.Export(ctx, &scan, func(rows []change.Row) error {
+			out.Buffer = out.Buffer[:0]
+			(&change.RowPage{Rows: rows}).Encode(&out)
+			return send(out.Buffer)
+		})
+		return wire.Marshal(&result), err
+	})
+}
+
+// decodeRequest decodes the request's body, and returns the store of its group.
+func (c *Cluster) decodeRequest(request rpc.Request, message wire.Message) (*Store, error) {
+	if err := wire.Unmarshal(request.Body, message); err != nil {
+		return nil, failure.New(failure.Invalid, "%v", err)
+	}
+	if request.Group == routing.TotalGroup {
+		return c.Total, nil
+	}
+	if shard := routing.GetShard(request.Group); shard < len(c.Shards) {
+		return c.Shards[shard], nil
+	}
+	return nil, failure.New(failure.Invalid, "there is no group %s", routing.FormatGroup(request.Group))
+}
