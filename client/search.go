@@ -90,6 +90,15 @@ func (c *Client) SearchJSON(ctx context.Context, body []byte) ([]byte, error) {
 	return parsed.AppendResultJSON(make([]byte, 0, 256+512*len(found.Hits)), c.schema, found)
 }
 
+// EncodedSearchResult is a search result whose hits and facet values are in the Schema's encoding.
+type EncodedSearchResult = query.Result
+
+// SearchEncoded is SearchJSON that leaves the result encoded.
+func (c *Client) SearchEncoded(ctx context.Context, body []byte) (*EncodedSearchResult, error) {
+	_, found, err := c.runQuery(ctx, body)
+	return found, err
+}
+
 func (c *Client) runQuery(ctx context.Context, body []byte) (*query.Query, *query.Result, error) {
 	parsed, err := query.Parse(c.schema, body)
 	if err != nil {

@@ -19,8 +19,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
-// blockBytes is the usual size of a block. A variable so that tests can put block boundaries everywhere.
-var blockBytes = 1 << 20
+const defaultBlockBytes = 1 << 20
 
 // recordFormat is the syntax of an input.
 type recordFormat interface {
@@ -111,8 +110,8 @@ func (r *blockReader) discard(length int) {
 	r.pending = r.pending[length:]
 }
 
-// readBlock returns the next block, or io.EOF. With another error the block is empty.
-func (r *blockReader) readBlock(format recordFormat) (*block, error) {
+// readBlock returns the next block of about blockBytes, or io.EOF. With another error the block is empty.
+func (r *blockReader) readBlock(format recordFormat, blockBytes int) (*block, error) {
 	b := blockPool.Get().(*block)
 	b.data, b.ends, b.firstLine, b.parsed = append(b.data[:0], r.pending...), b.ends[:0], r.line, make(chan struct{})
 	end := 0

@@ -3,6 +3,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -59,6 +60,9 @@ type ImportOptions struct {
 	OnBadRow func(*RowError)
 	// OnProgress may be nil. It and OnBadRow are called from one goroutine.
 	OnProgress func(rowCount, byteCount int64)
+
+	// blockBytes lets tests put block boundaries everywhere.
+	blockBytes int
 }
 
 // ImportResult describes an import, also one that failed.
@@ -135,7 +139,7 @@ func getMaxRecordBytes(table *schema.Schema) int { return 6*table.Definition().M
 func (m *importer) readBlocks(ctx context.Context, reader *blockReader, blocks chan<- *block) {
 	defer close(blocks)
 	for {
-		next, err := reader.readBlock(m.format)
+		next, err := reader.readBlock(m.format, cmp.Or(m.options.blockBytes, defaultBlockBytes))
 		if err == io.EOF {
 			return
 		}
