@@ -33,9 +33,9 @@ type remoteMember struct {
 	readTick        int64
 	unansweredBeats int
 	caughtUpTicks   int
-	// heldIndex is match or the index of a snapshot in transit. probeIndex is Raft's estimate of it.
-	match, heldIndex, probeIndex uint64
-	appliedIndex                 uint64
+	// probeIndex is where replication is expected to resume: match, a snapshot in transit, or Raft's estimate.
+	match, probeIndex uint64
+	appliedIndex      uint64
 
 	isFollowing, isEligible, hasAdvanced bool
 	// isStalled admits one empty append, with which Raft detects lost messages.
@@ -110,7 +110,7 @@ func (r *replica) tickLeader() {
 		}
 	}
 	if activeCount <= r.membership.countVoters()/2 {
-		r.group.logger.Debug("stepping down without a quorum", "term", r.log.term)
+		r.group.logger.Info("stepping down without a quorum", "term", r.log.term)
 		// The first check clears Raft's activity flags, so the second one fails.
 		r.stepLocal(pb.MsgCheckQuorum)
 		r.stepLocal(pb.MsgCheckQuorum)
@@ -147,8 +147,7 @@ func (r *replica) readProgress() {
 		}
 		bestMatch = max(bestMatch, progress.Match)
 		member.hasAdvanced, member.match = progress.Match > member.match, progress.Match
-		member.heldIndex = max(progress.Match, progress.PendingSnapshot)
-		member.probeIndex = member.heldIndex
+		member.probeIndex = max(progress.Match, progress.PendingSnapshot)
 		if progress.State == tracker.StateProbe {
 			member.probeIndex = progress.Next - 1
 		} else if progress.State == tracker.StateReplicate && !member.peer.isLive() {
@@ -166,7 +165,7 @@ func (r *replica) assessMembers() (needsBeat bool) {
 	recentCommit := &lead.recentCommits[r.loop.tick%lagWindowTicks]
 	r.retainIndex, lead.liveRetainIndex = r.log.commit, math.MaxUint64
 	for _, member := range r.others {
-		r.retainIndex = min(r.retainIndex, member.heldIndex)
+		r.retainIndex = min(r.retainIndex, member.match)
 		member.isFollowing = member.isFollowing && r.isActive(member)
 		if member.peer.isLive() {
 			lead.liveRetainIndex = min(lead.liveRetainIndex, member.probeIndex)

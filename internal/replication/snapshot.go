@@ -5,14 +5,11 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
-	"io"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/rpc"
@@ -29,8 +26,6 @@ const (
 	maxConcurrentRestores = 4
 	snapshotRetryDelay    = 500 * time.Millisecond
 )
-
-var errSnapshotNotNeeded = errors.New("the state machine has already applied the snapshot's index")
 
 type snapshotHeader struct {
 	leaderTerm uint64
@@ -60,7 +55,8 @@ func (r *replica) offerSnapshot(to *peer) {
 		ctx, cancel := watchPeer(g.ctx, to)
 		defer cancel()
 		status, options := raft.SnapshotFinish, &r.host.options
-		if _, err := options.Pool.Call(ctx, options.ResolveAddress(to.name), g.id, methodOfferSnapshot, []byte(options.NodeName)); err != nil {
+		// A stream outlasts a short silence that would fail a call, and with it the whole transfer.
+		if _, err := options.Pool.Stream(ctx, options.ResolveAddress(to.name), g.id, methodOfferSnapshot, []byte(options.NodeName), nil); err != nil {
 			status = raft.SnapshotFailure
 			r.host.metrics.snapshotFailures.Inc()
 			g.logger.Warn("could not send a snapshot", "to", to.name, "error", err)
@@ -95,8 +91,29 @@ func (g *Group) callApplier(call func() error) error {
 	}
 }
 
+// snapshotRequest is the follower's answer to an offer.
+type snapshotRequest struct {
+	node         string
+	appliedIndex uint64
+}
+
+func (s *snapshotRequest) Encode(w *wire.Writer) {
+	w.String(s.node)
+	w.Uvarint(s.appliedIndex)
+}
+
+func (s *snapshotRequest) Decode(r *wire.Reader) { s.node, s.appliedIndex = r.String(), r.Uvarint() }
+
 func (h *Host) handleFetchSnapshot(ctx context.Context, request rpc.Request, send func([]byte) error) ([]byte, error) {
-	return nil, h.runForPeer(ctx, request.Group, string(request.Body), func(ctx context.Context, g *Group, _ *peer) error {
+	var follower snapshotRequest
+	if err := wire.Unmarshal(request.Body, &follower); err != nil {
+		return nil, err
+	}
+	return nil, h.runForPeer(ctx, request.Group, follower.node, func(ctx context.Context, g *Group, _ *peer) error {
+		// A follower that has just restored the previous leader's snapshot needs only a header for that state.
+		if header, err := g.buildSnapshotHeader(ctx, follower.appliedIndex); err == nil && header.membership.findMember(follower.node) >= 0 {
+			return send(wire.Marshal(header))
+		}
 		var snapshot Snapshot
 		if err := g.callApplier(func() (err error) {
 			snapshot, err = g.machine.OpenSnapshot()
@@ -108,9 +125,9 @@ func (h *Host) handleFetchSnapshot(ctx context.Context, request rpc.Request, sen
 	})
 }
 
-func (g *Group) sendSnapshot(ctx context.Context, snapshot Snapshot, send func([]byte) error) error {
-	index := max(snapshot.Index(), bootstrapID.index)
-	header, err := callLoop(ctx, g.host.loop, func() (*snapshotHeader, error) {
+// buildSnapshotHeader fails unless index is committed and the log continues from it.
+func (g *Group) buildSnapshotHeader(ctx context.Context, index uint64) (*snapshotHeader, error) {
+	return callLoop(ctx, g.host.loop, func() (*snapshotHeader, error) {
 		r := g.replica
 		term, err := r.log.getTerm(index)
 		if err != nil || r.state != raft.StateLeader || index > r.log.commit {
@@ -118,6 +135,10 @@ func (g *Group) sendSnapshot(ctx context.Context, snapshot Snapshot, send func([
 		}
 		return &snapshotHeader{leaderTerm: r.log.term, id: entryID{term: term, index: index}, membership: r.log.getMembership(index)}, nil
 	})
+}
+
+func (g *Group) sendSnapshot(ctx context.Context, snapshot Snapshot, send func([]byte) error) error {
+	header, err := g.buildSnapshotHeader(ctx, max(snapshot.Index(), bootstrapID.index))
 	if err != nil {
 		return err
 	}
@@ -148,105 +169,4 @@ func (w *chunkWriter) Write(data []byte) (int, error) {
 		}
 	}
 	return len(data), nil
-}
-
-func (h *Host) handleOfferSnapshot(ctx context.Context, request rpc.Request) ([]byte, error) {
-	return nil, h.runForPeer(ctx, request.Group, string(request.Body), func(ctx context.Context, g *Group, leader *peer) error {
-		select {
-		case h.restoreSlots <- struct{}{}:
-			defer func() { <-h.restoreSlots }()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		var header snapshotHeader
-		if err := g.callApplier(func() error { return g.restoreSnapshot(ctx, leader, &header) }); err != nil {
-			return err
-		}
-		// The state machine now holds committed state, which is safe even if Raft rejects the message.
-		_, err := callLoop(ctx, h.loop, func() (struct{}, error) {
-			g.replica.step(&pb.Message{
-				Type: pb.MsgSnap.Enum(), From: new(leader.id), Term: new(header.leaderTerm),
-				Snapshot: buildRaftSnapshot(header.id, header.membership),
-			})
-			return struct{}{}, nil
-		})
-		return err
-	})
-}
-
-// restoreSnapshot runs on the applier and fills in header.
-func (g *Group) restoreSnapshot(ctx context.Context, leader *peer, header *snapshotHeader) error {
-	ctx, cancel := context.WithCancel(ctx)
-	reader, writer := io.Pipe()
-	headers, streamEnded := make(chan snapshotHeader, 1), make(chan struct{})
-	var streamErr error
-	go func() {
-		streamErr = g.receiveSnapshot(ctx, leader, headers, writer)
-		close(streamEnded)
-		close(headers)
-		writer.CloseWithError(streamErr)
-	}()
-	defer func() {
-		cancel()
-		reader.CloseWithError(errSnapshotNotNeeded)
-		<-streamEnded
-	}()
-	var ok bool
-	if *header, ok = <-headers; !ok {
-		return failure.New(failure.Unavailable, "fetch a snapshot of group %d from node %s: %v", g.id, leader.name, streamErr)
-	}
-	if _, err := callLoop(ctx, g.host.loop, func() (struct{}, error) { return struct{}{}, g.replica.checkSnapshot(header) }); err != nil {
-		return err
-	}
-	if header.id.index <= g.applier.appliedIndex.Load() {
-		return nil
-	}
-	start := time.Now()
-	g.isRestoring.Store(true)
-	defer g.isRestoring.Store(false)
-	if err := g.machine.Restore(reader, header.id.index); err != nil {
-		select {
-		case <-streamEnded:
-			if streamErr != nil {
-				return streamErr
-			}
-		default:
-		}
-		g.host.fail(fmt.Errorf("restore a snapshot of group %d at index %d: %w", g.id, header.id.index, err))
-		return err
-	}
-	g.applier.advance(header.id.index)
-	g.host.metrics.snapshotRestores.Inc()
-	g.logger.Info("restored a snapshot", "from", leader.name, "index", header.id.index, "duration", time.Since(start))
-	return nil
-}
-
-// checkSnapshot accepts only state from the history that the replica has joined.
-func (r *replica) checkSnapshot(header *snapshotHeader) error {
-	if r.raft == nil || header.leaderTerm != r.log.term {
-		return failure.New(failure.Unavailable, "the replica of group %d on node %s is not following term %d", r.id, r.host.options.NodeName, header.leaderTerm)
-	}
-	return nil
-}
-
-func (g *Group) receiveSnapshot(ctx context.Context, leader *peer, headers chan<- snapshotHeader, writer io.Writer) error {
-	options, hasHeader := &g.host.options, false
-	_, err := options.Pool.Stream(ctx, options.ResolveAddress(leader.name), g.id, methodFetchSnapshot, []byte(options.NodeName), func(chunk []byte) error {
-		if !hasHeader {
-			hasHeader = true
-			var header snapshotHeader
-			err := wire.Unmarshal(chunk, &header)
-			if err == nil {
-				headers <- header
-			}
-			return err
-		}
-		end := len(chunk) - crc32.Size
-		if end < 0 || crc32.Checksum(chunk[:end], castagnoli) != binary.LittleEndian.Uint32(chunk[end:]) {
-			return failure.New(failure.Corrupt, "checksum mismatch in the snapshot from node %s", leader.name)
-		}
-		_, err := writer.Write(chunk[:end])
-		return err
-	})
-	return err
 }
