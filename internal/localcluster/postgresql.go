@@ -161,14 +161,17 @@ func (c *Cluster) startServer(ctx context.Context, local config.LocalServer, ser
 			return err
 		}
 	}
-	if !c.IsRunning(local.Name) {
-		if err := c.StartNode(local.Name); err != nil {
-			return err
-		}
-	}
+	// A server refuses to start until the process of a killed predecessor has been reaped, so an exit is retried for a while.
+	start := time.Now()
 	for err := server.Exec(ctx, "postgres"); err != nil; err = server.Exec(ctx, "postgres") {
-		if !c.IsRunning(local.Name) || ctx.Err() != nil {
+		isRunning := c.IsRunning(local.Name)
+		if !isRunning && time.Since(start) > stopTimeout || ctx.Err() != nil {
 			return fmt.Errorf("server %s did not start: %w: %s", local.Name, err, c.ReadLogTail(local.Name))
+		}
+		if !isRunning {
+			if err := c.StartNode(local.Name); err != nil {
+				return err
+			}
 		}
 		time.Sleep(probeInterval)
 	}

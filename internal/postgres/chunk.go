@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -99,22 +100,24 @@ func (w *chunkWriter) write(ctx context.Context, t *transaction, chunk *change.C
 	if err := t.flush(ctx); err != nil {
 		return err
 	}
-	data := &copyReader{codec: t.NewCodec(), pending: []byte(pgtable.CopyHeader), rows: make([]*change.Row, 0, len(w.rows))}
-	var replacing, versioned []change.Row
-	for i := range w.rows {
-		row := &w.rows[i]
+	added := make([]change.Row, 0, len(w.rows))
+	var replacing []change.Row
+	for _, row := range w.rows {
 		if stored := versions.get(row.Key, before.FindShard(row.Shard).Copied.Contains(row.Key)); stored.IsZero() {
-			if data.rows = append(data.rows, row); row.Version != initialVersion {
-				versioned = append(versioned, *row)
-			}
+			added = append(added, row)
 		} else if change.PassesGuard(row.Version, stored) {
-			replacing = append(replacing, *row)
+			replacing = append(replacing, row)
 		}
 	}
+	remainders := t.round(added)
+	data := &copyReader{codec: t.NewCodec(), pending: []byte(pgtable.CopyHeader), rows: added}
 	if _, err := t.connection.PgConn().CopyFrom(ctx, data, t.copyIn); err != nil {
-		return errors.Join(data.err, err)
+		return cmp.Or(data.err, err)
 	}
-	t.queueVersions(t.batch, absolutePositions, versioned)
+	if !slices.ContainsFunc(remainders, func(remainder []byte) bool { return remainder != nil }) {
+		added, remainders = slices.DeleteFunc(added, func(row change.Row) bool { return row.Version == initialVersion }), nil
+	}
+	t.queueVersions(t.batch, absolutePositions, added, remainders)
 	return t.queueRows(replacing, false)
 }
 

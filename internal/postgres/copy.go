@@ -10,7 +10,7 @@ import (
 // copyReader encodes rows as the data of a binary COPY FROM.
 type copyReader struct {
 	codec *pgtable.Codec
-	rows  []*change.Row
+	rows  []change.Row
 	// pending is encoded and not yet read.
 	pending    []byte
 	hasTrailer bool

@@ -38,7 +38,9 @@ CREATE TABLE {meta}.row_version (
   shard int NOT NULL,
   -- False after a plain SQL write, whose log record has a nearby position.
   is_exact boolean NOT NULL,
-  key bytea PRIMARY KEY
+  key bytea PRIMARY KEY,
+  -- In a combined copy, the exact cells that the table had to round.
+  remainder bytea
 ) WITH (fillfactor = 80);
 CREATE INDEX ON {meta}.row_version (deleted_at) WHERE deleted_at IS NOT NULL;
 

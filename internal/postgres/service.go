@@ -28,6 +28,9 @@ func (c *Cluster) Register(server *rpc.Server) {
 		if err != nil {
 			return nil, err
 		}
+		// A client leaves a slow gateway and retries. If that cancelled the batch, an overloaded server would never finish one.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), groupTimeout)
+		defer cancel()
 		return nil, store.WriteBatch(ctx, &batch)
 	})
 	groups.Handle(change.MethodRead, rpc.RightRead, func(ctx context.Context, request rpc.Request) ([]byte, error) {

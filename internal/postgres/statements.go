@@ -78,12 +78,13 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 		readHead:     expand(`SELECT h.position, h.position = p.last_value FROM {meta}.log_head h, {meta}.position p`),
 		appendMarker: expand(`SELECT set_config('tablesplit.base', {meta}.append_marker($1, $2)::text, true)::int8`),
 
-		selectVersions: expand(`SELECT key, epoch, position, is_exact FROM {meta}.row_version WHERE key = ANY($1)`),
-		scanVersions:   expand(`SELECT key, epoch, position, is_exact FROM {meta}.row_version WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3`),
+		selectVersions: expand(`SELECT key, epoch, position, is_exact, remainder FROM {meta}.row_version WHERE key = ANY($1)`),
+		scanVersions:   expand(`SELECT key, epoch, position, is_exact, remainder FROM {meta}.row_version WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3`),
 		writeVersions: expand(`INSERT INTO {meta}.row_version
-			SELECT (SELECT ` + baseExpression + `) + position, epoch, CASE WHEN is_deleted THEN now() END, shard, true, key
-			FROM unnest($2::bytea[], $3::int[], $4::int8[], $5::int8[], $6::bool[]) AS given(key, shard, epoch, position, is_deleted)
-			ON CONFLICT (key) DO UPDATE SET position = excluded.position, epoch = excluded.epoch, deleted_at = excluded.deleted_at, is_exact = true`),
+			SELECT (SELECT ` + baseExpression + `) + position, epoch, CASE WHEN is_deleted THEN now() END, shard, true, key, remainder
+			FROM unnest($2::bytea[], $3::int[], $4::int8[], $5::int8[], $6::bool[], $7::bytea[]) AS given(key, shard, epoch, position, is_deleted, remainder)
+			ON CONFLICT (key) DO UPDATE SET position = excluded.position, epoch = excluded.epoch, deleted_at = excluded.deleted_at,
+			is_exact = true, remainder = excluded.remainder`),
 
 		selectReceipts: expand(`SELECT found.* FROM unnest($1::int[], $2::bytea[]) AS given(shard, session), LATERAL
 			(SELECT ` + receiptColumns + ` FROM {meta}.receipt r WHERE r.shard = given.shard AND r.session = given.session OFFSET 0) found`),

@@ -68,7 +68,7 @@ var _ interface {
 const (
 	connectTimeout = 5 * time.Second
 	// stalledClientTimeout ends the transaction of a paused process, which would otherwise keep its locks.
-	stalledClientTimeout = "1s"
+	stalledClientTimeout = "2s"
 )
 
 // sessionSettings make every statement a nested loop over an index. A prepared statement keeps its plan,

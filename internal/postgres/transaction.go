@@ -32,12 +32,14 @@ type transaction struct {
 	markerRecords []change.Record
 	// needsMessage is true until a store with a log has emitted messageReplicated.
 	needsMessage bool
+	// roundsRows is true for a combined copy, whose source may have values that PostgreSQL cannot store exactly.
+	roundsRows bool
 }
 
 // update locks the state of shards, calls change, and commits the state and what change queued.
 func (s *Store) update(ctx context.Context, shards []int, change func(*transaction) error) error {
 	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-		t := &transaction{binding: bound, connection: connection, batch: &pgx.Batch{}, needsMessage: s.hasLog()}
+		t := &transaction{binding: bound, connection: connection, batch: &pgx.Batch{}, needsMessage: s.hasLog(), roundsRows: !s.hasLog()}
 		t.batch.Queue("BEGIN")
 		t.state = s.queueStateRead(t.batch, bound.lockState, shards)
 		if err := t.flush(ctx); err != nil {
@@ -63,7 +65,7 @@ func (s *Store) update(ctx context.Context, shards []int, change func(*transacti
 func (s *Store) terminateStalledSessions(ctx context.Context, connection *pgx.Conn) {
 	_, err := connection.Exec(ctx, `ROLLBACK; SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 		WHERE datname = current_database() AND usename = session_user AND application_name = current_setting('application_name')
-		AND backend_xid IS NOT NULL AND wait_event_type = 'Client' AND state_change < now() - interval '2s'`)
+		AND backend_xid IS NOT NULL AND wait_event_type = 'Client' AND state_change < now() - interval '3s'`)
 	if err != nil {
 		s.options.Logger.Warn("cannot end stalled sessions", "store", s.name, "error", err)
 	}
@@ -83,12 +85,25 @@ func (t *transaction) markReplicated() {
 	t.needsMessage = false
 }
 
+// round replaces the values of rows with what the table can store, and returns their remainders.
+func (t *transaction) round(rows []change.Row) (remainders [][]byte) {
+	if !t.roundsRows {
+		return nil
+	}
+	codec, remainders := t.NewCodec(), make([][]byte, len(rows))
+	for i := range rows {
+		rows[i].Value, remainders[i] = codec.Round(rows[i].Key, rows[i].Value)
+	}
+	return remainders
+}
+
 // queueRows stores rows and tombstones, which have distinct keys. With deletesFirst it deletes every key and then inserts,
 // so that rows can exchange the values of a unique index.
 func (t *transaction) queueRows(rows []change.Row, deletesFirst bool) error {
 	if len(rows) == 0 {
 		return nil
 	}
+	remainders := t.round(rows)
 	var deleted [][]byte
 	var live []change.Row
 	for _, row := range rows {
@@ -103,7 +118,7 @@ func (t *transaction) queueRows(rows []change.Row, deletesFirst bool) error {
 	if err := t.queueDeletes(t.batch, deleted); err != nil {
 		return err
 	}
-	t.queueVersions(t.batch, absolutePositions, rows)
+	t.queueVersions(t.batch, absolutePositions, rows, remainders)
 	return queueRowArray(t.batch, t.mergeRows, t.NewCodec(), live)
 }
 

@@ -25,7 +25,8 @@ const receiptColumns = "shard, session, sequence, outcome, epoch, position"
 // versionEntry is a row of the row_version table.
 type versionEntry struct {
 	change.Version
-	isExact bool
+	isExact   bool
+	remainder []byte
 }
 
 // versionMap maps a key to its entry.
@@ -44,7 +45,7 @@ func queueVersionRead(batch *pgx.Batch, statement string, arguments ...any) (ver
 	versions, lastKey = versionMap{}, new([]byte)
 	batch.Queue(statement, arguments...).Query(func(rows pgx.Rows) error {
 		var entry versionEntry
-		_, err := pgx.ForEachRow(rows, []any{lastKey, &entry.Epoch, &entry.Position, &entry.isExact}, func() error {
+		_, err := pgx.ForEachRow(rows, []any{lastKey, &entry.Epoch, &entry.Position, &entry.isExact, &entry.remainder}, func() error {
 			versions[string(*lastKey)] = entry
 			return nil
 		})
@@ -53,14 +54,15 @@ func queueVersionRead(batch *pgx.Batch, statement string, arguments ...any) (ver
 	return versions, lastKey
 }
 
-func (b *binding) queueVersions(batch *pgx.Batch, base any, rows []change.Row) {
+// queueVersions writes the entries of rows. remainders is nil, or has one element per row.
+func (b *binding) queueVersions(batch *pgx.Batch, base any, rows []change.Row, remainders [][]byte) {
 	count := len(rows)
 	keys, shards, epochs, positions, deleted := make([][]byte, count), make([]int32, count), make([]int64, count), make([]int64, count), make([]bool, count)
 	for i, row := range rows {
 		keys[i], shards[i], epochs[i], positions[i], deleted[i] = row.Key, int32(row.Shard), int64(row.Version.Epoch), int64(row.Version.Position), row.Deleted
 	}
 	if count > 0 {
-		batch.Queue(b.writeVersions, base, keys, shards, epochs, positions, deleted)
+		batch.Queue(b.writeVersions, base, keys, shards, epochs, positions, deleted, remainders)
 	}
 }
 

@@ -105,17 +105,20 @@ func (v *view) listSnapshots(shards []int, ownerOnly bool) (err error) {
 	return err
 }
 
-// getVersion returns the version that a copy of a live row gets. The position of a plain SQL change is not known here,
+// completeRow gives a live row what its entry has. The position of a plain SQL change is not known here,
 // so it gets Snapshot.Low: no sink has shown a higher version of this content.
-func (v *view) getVersion(versions versionMap, key []byte, shard int) change.Version {
-	entry, found := versions[string(key)]
+func (v *view) completeRow(row *change.Row, versions versionMap) {
+	entry, found := versions[string(row.Key)]
 	switch {
 	case !found:
-		return initialVersion
+		row.Version = initialVersion
 	case entry.isExact:
-		return entry.Version
+		row.Version = entry.Version
 	default:
-		return v.state.GetCheckpoint(v.state.FindShard(shard))
+		row.Version = v.state.GetCheckpoint(v.state.FindShard(row.Shard))
+	}
+	if entry.remainder != nil {
+		row.Value = v.NewCodec().Restore(row.Key, row.Value, entry.remainder)
 	}
 }
 
@@ -148,7 +151,7 @@ func (v *view) visitRange(ctx context.Context, keyRange change.KeyRange, visit f
 			if row.Key, row.Value, row.Shard = key, value, v.store.computeShard(key); !isIncluded[row.Shard] || !part.Contains(key) {
 				return nil
 			}
-			row.Version = v.getVersion(versions, key, row.Shard)
+			v.completeRow(&row, versions)
 			return visit(&row)
 		}}
 		query := fmt.Sprintf("COPY (SELECT %s FROM %s WHERE %s ORDER BY %s) TO STDOUT (FORMAT binary)", pgtable.QuoteColumns("", v.ColumnNames),
@@ -189,7 +192,7 @@ func (v *view) readKeys(ctx context.Context, keys [][]byte) ([]change.Row, error
 			continue
 		}
 		if row.Version = v.state.GetCheckpoint(shard); isLive {
-			row.Version = v.getVersion(versions, key, row.Shard)
+			v.completeRow(&row, versions)
 		}
 		rows = append(rows, row)
 	}

@@ -216,7 +216,7 @@ func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
 	batch.Queue(emitMessage, g.messagePrefix, []byte{messageRequests})
 	err := errors.Join(g.queueDeletes(batch, deleted), queueRowArray(batch, g.updateRows, codec, updated), queueRowArray(batch, g.insertRows, codec, inserted))
 	batch.Queue(g.appendMarker, len(g.records), encodeMarkerRecords(g.records)).QueryRow(func(row pgx.Row) error { return row.Scan(base) })
-	g.queueVersions(batch, markerPositions, versioned)
+	g.queueVersions(batch, markerPositions, versioned, nil)
 	g.queueReceipts(batch, markerPositions, receipts)
 	if latency, isDue := g.store.latencies.takeReport(); isDue {
 		batch.Queue(g.store.expand("UPDATE {meta}.log_head SET write_latency_microseconds = $1, written_at = now()"), latency.Microseconds())

@@ -1,0 +1,150 @@
+package postgres_test
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"syscall"
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+)
+
+var errEnough = errors.New("the expected records were received")
+
+// tail returns the total table's first recordCount records after a position, and the size of the largest page.
+func (s *split) tail(after uint64, recordCount int) (records []change.Record, maxPageBytes int) {
+	s.Helper()
+	err := s.total.Tail(s.ctx, after, func(page change.Page) error {
+		pageBytes := 0
+		for _, record := range page.Records {
+			pageBytes += len(record.Value)
+		}
+		if records, maxPageBytes = append(records, page.Records...), max(maxPageBytes, pageBytes); len(records) >= recordCount {
+			return errEnough
+		}
+		return nil
+	})
+	if !errors.Is(err, errEnough) {
+		s.Fatalf("Tail returned %d records and error %v, expected %d records", len(records), err, recordCount)
+	}
+	return records, maxPageBytes
+}
+
+func (s *split) getHead() uint64 {
+	s.Helper()
+	state, err := s.total.GetState(s.ctx)
+	requireNoError(s.T, err)
+	return state.Head
+}
+
+// TestLargeTransactionIsPagedAndReplayed has a transaction of 20 times the decoding memory, which a marker overtakes.
+func TestLargeTransactionIsPagedAndReplayed(t *testing.T) {
+	const rowCount = 20000
+	s := newShipmentsSplit(t)
+	requireNoError(t, s.total.Retain(s.ctx, 0))
+	start := s.getHead()
+	large := s.begin(s.source, fmt.Sprintf("INSERT INTO shipments SELECT 1000 + n, n, repeat('x', 1000) FROM generate_series(1, %d) n", rowCount))
+	s.exec(s.source, "BEGIN; DELETE FROM shipments WHERE shipment_id = 2; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK; DELETE FROM shipments WHERE shipment_id = 1")
+	middle := s.getHead()
+	requireNoError(t, large.Commit(s.ctx))
+	records, maxPageBytes := s.tail(start, 1+rowCount)
+	if first, last := records[0].Position, records[rowCount].Position; first > middle || records[1].Position <= middle || last > s.getHead() || maxPageBytes > 2<<20 {
+		t.Fatalf("the positions are %d, %d to %d with heads %d and %d, and the largest page has %d bytes", first, records[1].Position, last, middle, s.getHead(), maxPageBytes)
+	}
+	if replayed, _ := s.tail(records[rowCount/2].Position, rowCount/2); !reflect.DeepEqual(replayed, records[rowCount/2+1:]) {
+		t.Fatal("the replay from the middle of the transaction has other records")
+	}
+}
+
+func TestSlotAdvancesOnQuietTable(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.exec(s.source, "UPDATE shipments SET note = 'last write'; CREATE TABLE other AS SELECT generate_series(1, 10000)")
+	query := fmt.Sprintf("SELECT confirmed_flush_lsn > '%s' FROM pg_replication_slots WHERE database = current_database()", s.queryText(s.source, "SELECT pg_current_wal_lsn()"))
+	for _, pool := range append(s.shards, s.source) {
+		s.waitUntil(func() error {
+			if s.queryText(pool, query) != "true" {
+				return errors.New("the slot has not advanced")
+			}
+			return nil
+		})
+	}
+}
+
+func TestLostSlotCostsRepair(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.stopStreams()
+	head := s.getHead()
+	requireNoError(t, s.total.ReleaseLog(s.ctx))
+	s.exec(s.source, "DELETE FROM shipments WHERE shipment_id < 10; UPDATE shipments SET account_id = account_id + 1 WHERE shipment_id < 30")
+	const untouched = "SELECT string_agg(xmin::text, '' ORDER BY shipment_id) FROM shipments WHERE shipment_id >= 30"
+	before := s.queryText(s.shards[0], untouched)
+	s.startStreams()
+	s.assertConverged()
+	s.assertQuery(s.shards[0], untouched, before)
+	if s.getHead() <= head {
+		t.Fatalf("the head is %d, expected it above %d", s.getHead(), head)
+	}
+}
+
+func TestTruncateHaltsUntilResumed(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.assertSQLState(s.shards[0], "TRUNCATE shipments", "TS001")
+	s.exec(s.source, "TRUNCATE shipments; INSERT INTO shipments VALUES (1000, 1)")
+	s.waitForMessage(change.TotalLog, "was truncated", s.getMetadata()+".resume_stream()")
+	s.assertQuery(s.shards[0], "SELECT count(*) > 1 FROM shipments", "true")
+	s.exec(s.source, "SELECT "+s.getMetadata()+".resume_stream()")
+	s.assertConverged()
+}
+
+func TestDDLHaltsUntilResumed(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	resume := "; SELECT " + s.getMetadata() + ".resume_stream()"
+	s.exec(s.source, "ALTER TABLE shipments ADD extra int DEFAULT 7")
+	s.waitForMessage(change.TotalLog, "extra", "resume_stream()")
+	s.exec(s.source, "UPDATE shipments SET note = 'while halted'")
+	s.exec(s.source, "ALTER TABLE shipments DROP extra"+resume)
+	s.assertConverged()
+
+	// A rewrite changes rows without a log record.
+	const rewrite = "ALTER TABLE shipments ALTER note TYPE varchar(30)"
+	s.exec(s.source, rewrite+" USING upper(note)")
+	s.waitForMessage(change.TotalLog, "character varying(30)")
+	for _, shard := range s.shards {
+		s.exec(shard, rewrite+resume)
+	}
+	s.exec(s.source, resume)
+	s.assertConverged()
+	s.assertQuery(s.shards[0], "SELECT min(note) FROM shipments", "WHILE HALTED")
+}
+
+func TestUniquenessConflictHaltsUntilRemoved(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.handOff(true)
+	s.exec(s.shards[0], "INSERT INTO shipments VALUES (1000, $1)", findShardKey(0, 0))
+	s.assertConverged()
+	s.exec(s.shards[1], "INSERT INTO shipments VALUES (1000, $1), (1001, $1)", findShardKey(1, 0))
+	s.waitForMessage(1, "shipments_pkey", "(shipment_id)=(1000)", "Nothing is skipped")
+	s.assertQuery(s.source, "SELECT count(*) FROM shipments WHERE shipment_id = 1001", "0")
+	s.exec(s.shards[0], "DELETE FROM shipments WHERE shipment_id = 1000")
+	s.assertConverged()
+}
+
+func TestServersRestart(t *testing.T) {
+	t.Parallel()
+	servers := []*testServer{newPrivateServer(t), newPrivateServer(t)}
+	s := newSource(t, servers[0], shipmentsSetup).openStores(servers[1], "shipments", "account_id").start()
+	owner := s.source
+	// A fast shutdown waits for the slots' readers, and an immediate one is a crash.
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGQUIT} {
+		for _, server := range servers {
+			s.exec(owner, "UPDATE shipments SET note = note || '.'")
+			requireNoError(t, server.stop(signal))
+			requireNoError(t, server.start())
+			s.exec(owner, "DELETE FROM shipments WHERE shipment_id = (SELECT min(shipment_id) FROM shipments)")
+		}
+		s.assertConverged()
+		s.handOff(true)
+		owner = s.shards[0]
+	}
+}
