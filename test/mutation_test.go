@@ -21,7 +21,7 @@ func TestMutationsAreReported(t *testing.T) {
 		{mutation.Tombstones, "late-chunk", []history.AnomalyKind{history.Resurrection}},
 		{mutation.Floor, "late-chunk", []history.AnomalyKind{history.Resurrection}},
 		{mutation.Fence, "hundred-handoffs", []history.AnomalyKind{history.LostWrite, history.NotLinearizable}},
-		{mutation.Fsync, "power-loss", []history.AnomalyKind{history.LostWrite, history.NotLinearizable}},
+		{mutation.Fsync, "power-loss-before-split", []history.AnomalyKind{history.LostWrite, history.NotLinearizable}},
 		{mutation.ReadConfirmation, "deposed-leaders", []history.AnomalyKind{history.NotLinearizable, history.BackwardRead}},
 	} {
 		t.Run(string(test.name), func(t *testing.T) {

@@ -26,9 +26,8 @@ func (r *run) checkResults(ctx context.Context, isComplete bool) {
 		timeout = min(timeout, failedRunTimeout)
 	}
 	err := r.settleCluster(ctx, timeout)
-	if readErr := r.generator.ReadUnknownKeys(ctx); readErr != nil {
-		r.report.addViolation("the history was not checked: %v", readErr)
-		return
+	if err := r.generator.ReadUnknownKeys(ctx); err != nil {
+		r.report.addViolation("%v", err)
 	}
 	var model *history.Model
 	model, r.report.Statistics = history.Check(r.generator.Log, r.generator.DescribeTable(), r.handoffs, r.generator.Anomalies)

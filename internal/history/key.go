@@ -22,10 +22,11 @@ type keyChecker struct {
 	ambiguous  []*Operation // the writes that may have taken effect, at an unknown version
 	initial    register
 
-	selected []*Operation
-	waiting  []*Operation
-	events   []event
-	floors   []int
+	selected             []*Operation
+	observedBases        []uint32
+	candidates, previous []candidate
+	events               []event
+	floors               []int
 }
 
 func (c *keyChecker) checkKey(key uint32, operations []Operation) {

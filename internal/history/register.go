@@ -53,3 +53,9 @@ func (r register) step(operation *Operation) (register, bool) {
 		return r, true
 	}
 }
+
+// explains reports whether the response of an operation that changes nothing is possible in r.
+func (r register) explains(operation *Operation) bool {
+	_, ok := r.step(operation)
+	return ok
+}
