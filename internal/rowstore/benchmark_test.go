@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime/pprof"
@@ -10,8 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/replication"
+	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -52,13 +56,20 @@ func (l *benchmarkLoad) newRow(id int64) change.Row {
 	return change.Row{Shard: l.shards[id%1024], Key: newAccountKey(id%1024, id), Value: testSchema.AppendValue(nil, l.cells), Version: change.Version{Epoch: 1, Position: 1}}
 }
 
-func (l *benchmarkLoad) newWriteCommand() []byte {
+func (l *benchmarkLoad) newRequestID() change.RequestID {
 	l.sequence++
-	write := change.Write{Request: change.RequestID{Session: [16]byte{byte(l.sequence), byte(l.sequence >> 8 & 1)}, Sequence: l.sequence}}
-	id := l.random.Int64N(l.rowCount)
+	return change.RequestID{Session: [16]byte{byte(l.sequence), byte(l.sequence >> 8 & 1)}, Sequence: l.sequence}
+}
+
+func (l *benchmarkLoad) pickID() int64 {
 	if l.random.Float64() < l.recentShare {
-		id = l.rowCount - 1 - l.random.Int64N(l.rowCount/20)
+		return l.rowCount - 1 - l.random.Int64N(l.rowCount/20)
 	}
+	return l.random.Int64N(l.rowCount)
+}
+
+func (l *benchmarkLoad) newWriteCommand() []byte {
+	write, id := change.Write{Request: l.newRequestID()}, l.pickID()
 	switch choice := l.random.IntN(100); {
 	case choice < 20:
 		id, l.rowCount = l.rowCount, l.rowCount+1
@@ -147,4 +158,83 @@ func BenchmarkSource(b *testing.B) {
 			})
 		})
 	}
+}
+
+// BenchmarkShards measures a node with 64 shards: the copy, small stream batches, and verification. Run it with -benchtime 1x.
+func BenchmarkShards(b *testing.B) {
+	const chunkCount, recordsPerBatch, recordCount = 24, 4, 2_000_000
+	load, options := newBenchmarkLoad(0.8), newTestOptions(b)
+	options.Directory, options.ShardCount, options.MemoryBytes = b.TempDir(), benchmarkShardCount, 1<<30
+	replicas := []*testReplica{openReplica(b, options, 0)}
+	defer replicas[0].stop()
+	for shard := 1; shard < benchmarkShardCount; shard++ {
+		opened, err := replicas[0].engine.openTable(followerGroup{id: routing.ShardGroup(shard)})
+		requireNoError(b, err)
+		replicas = append(replicas, &testReplica{table: opened})
+	}
+	runOnShards := func(b *testing.B, name string, operationCount int, run func(shard int, replica *testReplica)) {
+		b.Run(name, func(b *testing.B) {
+			measureCost(b, operationCount, func() {
+				var group errgroup.Group
+				group.SetLimit(8)
+				for shard, replica := range replicas {
+					replica.t = b
+					group.Go(func() error {
+						run(shard, replica)
+						return nil
+					})
+				}
+				requireNoError(b, group.Wait())
+			})
+		})
+	}
+	var rows [benchmarkShardCount][]change.Row
+	for ; load.rowCount < benchmarkRowCount; load.rowCount++ {
+		row := load.newRow(load.rowCount)
+		rows[row.Shard] = append(rows[row.Shard], row)
+	}
+	var entries [benchmarkShardCount][]testEntry
+	runOnShards(b, "build", benchmarkRowCount, func(shard int, replica *testReplica) {
+		version := change.Version{Epoch: 1, Position: 1}
+		entries[shard] = []testEntry{newEntry(commandJoin, &change.Join{Log: change.TotalLog, Position: 1, Owners: []change.Ownership{{Shard: shard, Epoch: 1}}})}
+		for part := range slices.Chunk(rows[shard], len(rows[shard])/chunkCount+1) {
+			keys := change.KeyRange{Start: part[0].Key, End: append(slices.Clone(part[len(part)-1].Key), 0)}
+			chunk := &change.Chunk{Range: keys, Snapshots: []change.Snapshot{{Shard: shard, Low: version, High: version}}}
+			entries[shard] = append(entries[shard], newChunkEntry(replica.t, replica.id, 0, chunk, part))
+		}
+	})
+	runOnShards(b, "ingest", benchmarkRowCount, func(shard int, replica *testReplica) {
+		for _, entry := range entries[shard] {
+			replica.mustApply(entry)
+		}
+	})
+	compare := func(shard int, replica *testReplica) {
+		_, err := replica.compareRows(&change.Comparison{Expected: []change.ShardBuckets{{Shard: shard}}}, func([]change.Fingerprint) error { return nil })
+		requireNoError(replica.t, err)
+	}
+	runOnShards(b, "compare-copied", benchmarkRowCount, compare)
+	var commands []replication.Command
+	var shards []int
+	var batches [benchmarkShardCount]change.Batch
+	for position := uint64(2); position < recordCount; position++ {
+		row := load.newRow(load.pickID())
+		batch := &batches[row.Shard]
+		batch.Records = append(batch.Records, change.Record{
+			Position: position, Kind: change.RecordPut, Origin: change.TotalLog, Shard: row.Shard, Version: change.Version{Epoch: 1, Position: position},
+			Key: row.Key, Value: row.Value, Request: load.newRequestID(), Outcome: change.OutcomeUpdated,
+		})
+		if len(batch.Records) == recordsPerBatch {
+			batch.Log, batch.Through = change.TotalLog, position
+			commands, shards = append(commands, replication.Command{Data: encodeCommand(commandBatch, batch)}), append(shards, row.Shard)
+			batch.After, batch.Records = position, batch.Records[:0]
+		}
+	}
+	b.Run("stream", func(b *testing.B) {
+		measureCost(b, recordCount, func() {
+			for i, shard := range shards {
+				requireNoError(b, errors.Join(replicas[shard].Apply(commands[i:i+1], replicas[shard].AppliedIndex()+1), commands[i].Err))
+			}
+		})
+	})
+	runOnShards(b, "compare-streamed", benchmarkRowCount, compare)
 }

@@ -6,17 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/tablesplit/tablesplit/internal/rowstore/fsutil"
 )
 
 // The shares of Options.MemoryBytes. Up to memtableCount memtables of the live layer exist at once.
@@ -28,10 +24,9 @@ const (
 )
 
 const (
-	blockBytes    = 8 << 10
-	tableFormat   = sstable.TableFormatPebblev7
-	filterPolicy  = bloom.FilterPolicy(10)
-	flushCategory = "pebble-memtable-flush"
+	blockBytes   = 16 << 10
+	tableFormat  = sstable.TableFormatPebblev7
+	filterPolicy = bloom.FilterPolicy(10)
 )
 
 // newTableWriterOptions returns the format of the sstables that are built for ingestion.
@@ -82,7 +77,7 @@ func (e *Engine) newLayerOptions(name string, cache *pebble.Cache, beforeFlush f
 		MaxOpenFiles:       16 << 10,
 		BytesPerSync:       1 << 20,
 
-		L0CompactionThreshold:      4,
+		L0CompactionThreshold:      8,
 		L0StopWritesThreshold:      64,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/4, 1), 4) },
 		EventListener: &pebble.EventListener{
@@ -148,38 +143,6 @@ func (e *Engine) flush(layer *pebble.DB) error {
 	}
 	return err
 }
-
-// layerFS is the file system as one layer's Pebble sees it.
-type layerFS struct {
-	vfs.FS
-	directory   string
-	beforeFlush func() error
-}
-
-func (fs *layerFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	var err error
-	if category == flushCategory {
-		err = fs.beforeFlush()
-	} else if strings.HasPrefix(fs.PathBase(name), "marker.") {
-		// Pebble syncs the directory only after it has created both a manifest and the marker that names it,
-		// so a power loss could keep the marker alone.
-		err = fsutil.SyncDirectory(fs.FS, fs.directory)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return fs.FS.Create(name, category)
-}
-
-// Remove spares the files outside the layer. Pebble removes an ingested file after linking it, but a replay needs it again.
-func (fs *layerFS) Remove(name string) error {
-	if !strings.HasPrefix(name, fs.directory) {
-		return nil
-	}
-	return fs.FS.Remove(name)
-}
-
-func (fs *layerFS) Unwrap() vfs.FS { return fs.FS }
 
 type pebbleLogger struct{ engine *Engine }
 

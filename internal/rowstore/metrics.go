@@ -23,7 +23,7 @@ func newMetrics(engine *Engine) *metrics {
 		m.collectors = append(m.collectors, counter)
 		return counter
 	}
-	m.cacheHits = addCounter("row_cache_hits_total", "Rows that a write found in the row cache.")
+	m.cacheHits = addCounter("row_cache_hits_total", "Rows that a write found in the row cache or knew to be absent.")
 	m.cacheMisses = addCounter("row_cache_misses_total", "Rows that a write looked up in the layers.")
 	m.ingestedRows = addCounter("ingested_rows_total", "Rows ingested from chunks.")
 	m.scannedRows = addCounter("scanned_rows_total", "Rows sent by scans and exports.")

@@ -137,7 +137,9 @@ func newChunkEntry(t testing.TB, group, generation uint32, chunk *change.Chunk, 
 	writer := store.NewChunkWriter().(*chunkWriter)
 	defer writer.Close()
 	for i := range rows {
-		requireNoError(t, writer.Add(&rows[i]))
+		if err := writer.Add(&rows[i]); err != nil {
+			t.Fatal(err)
+		}
 	}
 	request, err := writer.encodeRequest(chunk)
 	requireNoError(t, err)

@@ -109,7 +109,7 @@ func (t *table) loadState() error {
 	if stored == nil {
 		stored = &progress{state: *t.newState(), hold: noHold}
 	}
-	t.progress, t.namespace = *stored, t.engine.lastNamespace.Add(1)
+	t.progress, t.namespace, t.buffers.highestKey = *stored, t.engine.lastNamespace.Add(1), nil
 	// Earlier generations are discarded, and the replay ingests the later ones again.
 	all, current := getAllBaseSpan(t.id), getBaseSpan(t.id, t.generation)
 	if _, err := deleteSpans(t.engine.base, pebble.KeyRange{Start: all.Start, End: current.Start}, pebble.KeyRange{Start: current.End, End: all.End}); err != nil {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -112,9 +113,11 @@ func (t *table) prefetchRows(commands []replication.Command) {
 	for i := range s.rows {
 		row := &s.rows[i]
 		if row.stored, row.isLive = t.engine.rowCache.Get(row.stored, t.namespace, row.key); !row.isLive {
-			s.misses = append(s.misses, int32(i))
 			if t.buffers.mayHaveKey(row.key) {
 				t.checkStorage(t.drainBuffers())
+			}
+			if bytes.Compare(row.key, t.getHighestKey()) <= 0 {
+				s.misses = append(s.misses, int32(i))
 			}
 		}
 	}
@@ -123,6 +126,25 @@ func (t *table) prefetchRows(commands []replication.Command) {
 		t.engine.metrics.cacheMisses.Add(float64(len(s.misses)))
 		t.checkStorage(t.loadMisses())
 	}
+}
+
+// getHighestKey returns writeBuffers.highestKey, which it finds in the layers after an open or an ingest.
+func (t *table) getHighestKey() []byte {
+	if t.buffers.highestKey == nil {
+		highest := []byte{}
+		for layer, span := range map[*pebble.DB]pebble.KeyRange{t.engine.live: getLiveSpan(rowSpace, t.id), t.engine.base: getBaseSpan(t.id, t.generation)} {
+			iterator, err := layer.NewIter(newIteratorOptions(span, change.KeyRange{}))
+			if t.checkStorage(err); err != nil {
+				return nil
+			}
+			if iterator.Last() && bytes.Compare(iterator.Key()[len(span.Start):], highest) > 0 {
+				highest = bytes.Clone(iterator.Key()[len(span.Start):])
+			}
+			t.checkStorage(iterator.Close())
+		}
+		t.buffers.highestKey = highest
+	}
+	return t.buffers.highestKey
 }
 
 func (t *table) addReadKeys(kind commandKind, body []byte) {
@@ -175,6 +197,7 @@ func (t *table) loadMisses() error {
 
 // reloadBaseRows updates the working set after an ingest.
 func (t *table) reloadBaseRows() {
+	t.buffers.highestKey = nil
 	lookup := rowLookup{engine: t.engine, group: t.id, progress: &t.progress}
 	for i := range t.rows.rows {
 		if row := &t.rows.rows[i]; !row.isLive {

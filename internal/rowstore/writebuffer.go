@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,8 +25,9 @@ const (
 type writeBuffer struct {
 	batch *pebble.Batch
 	// keyHashes has the hash of each row key in the batch, and receipts has its overflow receipts.
-	keyHashes map[uint64]struct{}
-	receipts  map[sessionKey]sessionEntry
+	keyHashes  map[uint64]struct{}
+	receipts   map[sessionKey]sessionEntry
+	highestKey []byte
 }
 
 // writeBuffers is a table's two buffers. The holder of applyMutex fills active, while sealed is committed or idle.
@@ -38,6 +40,9 @@ type writeBuffers struct {
 	isCommitting bool
 	// isDirty is set by any change since the last seal, and hasNewShards by one to State.Shards.
 	isDirty, hasNewShards bool
+	// highestKey, unless nil, is at or above every row key that is in a layer and not in a buffer.
+	// It saves the lookup for an insert with an ascending key.
+	highestKey []byte
 }
 
 func (t *table) createBuffers() {
@@ -63,6 +68,9 @@ func (t *table) deleteKey(space keySpace, key []byte) {
 }
 
 func (b *writeBuffers) addKey(key []byte) {
+	if bytes.Compare(key, b.active.highestKey) > 0 {
+		b.active.highestKey = append(b.active.highestKey[:0], key...)
+	}
 	hash := xxh3.Hash(key)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -140,6 +148,9 @@ func (t *table) waitForCommit() error {
 	}
 	b.sealed.batch.Reset()
 	clear(b.sealed.receipts)
+	if b.highestKey != nil && bytes.Compare(b.sealed.highestKey, b.highestKey) > 0 {
+		b.highestKey = append(b.highestKey[:0], b.sealed.highestKey...)
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	clear(b.sealed.keyHashes)

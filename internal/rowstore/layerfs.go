@@ -1,0 +1,83 @@
+package rowstore
+
+import (
+	"bufio"
+	"errors"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tablesplit/tablesplit/internal/rowstore/fsutil"
+)
+
+// flushCategory is the category of the files that a memtable flush creates.
+const flushCategory = "pebble-memtable-flush"
+
+// layerFS is the file system as one layer's Pebble sees it.
+type layerFS struct {
+	vfs.FS
+	directory   string
+	beforeFlush func() error
+}
+
+func (fs *layerFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	var err error
+	if category == flushCategory {
+		err = fs.beforeFlush()
+	} else if strings.HasPrefix(fs.PathBase(name), "marker.") {
+		// Pebble syncs the directory only after it has created both a manifest and the marker that names it,
+		// so a power loss could keep the marker alone.
+		err = fsutil.SyncDirectory(fs.FS, fs.directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	file, err := fs.FS.Create(name, category)
+	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") {
+		return file, err
+	}
+	writer := fileWriterPool.Get().(*bufio.Writer)
+	writer.Reset(file)
+	return &bufferedFile{File: file, writer: writer}, nil
+}
+
+// Remove spares the files outside the layer. Pebble removes an ingested file after linking it, but a replay needs it again.
+func (fs *layerFS) Remove(name string) error {
+	if !strings.HasPrefix(name, fs.directory) {
+		return nil
+	}
+	return fs.FS.Remove(name)
+}
+
+func (fs *layerFS) Unwrap() vfs.FS { return fs.FS }
+
+var fileWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
+
+// bufferedFile is a file that is written once, in order. Pebble's own buffer of 4 KiB costs a system call per block.
+type bufferedFile struct {
+	vfs.File
+	writer *bufio.Writer
+}
+
+func (f *bufferedFile) Write(data []byte) (int, error) { return f.writer.Write(data) }
+
+func (f *bufferedFile) Sync() error { return errors.Join(f.writer.Flush(), f.File.Sync()) }
+
+func (f *bufferedFile) SyncData() error { return errors.Join(f.writer.Flush(), f.File.SyncData()) }
+
+// SyncTo only starts the writeback of what has left the buffer, so it never reports a full sync.
+func (f *bufferedFile) SyncTo(length int64) (bool, error) {
+	_, err := f.File.SyncTo(length)
+	return false, err
+}
+
+func (f *bufferedFile) Close() error {
+	if f.writer == nil {
+		return nil
+	}
+	err := errors.Join(f.writer.Flush(), f.File.Close())
+	fileWriterPool.Put(f.writer)
+	f.writer = nil
+	return err
+}
