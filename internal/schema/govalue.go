@@ -36,7 +36,8 @@ func (t Type) EncodeValue(dst []byte, value any) ([]byte, error) {
 	case time.Time:
 		if t == Timestamp {
 			return t.validateSuffix(AppendTimestamp(dst, typed), len(dst))
-		} else if t == Date {
+		}
+		if t == Date {
 			return t.validateSuffix(AppendDate(dst, typed), len(dst))
 		}
 	case []byte:

@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"encoding/csv"
+	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -91,7 +92,7 @@ func readParquet(t *testing.T, contents string) (*parquet.File, []parquet.Row) {
 		if count == 1 {
 			rows = append(rows, buffer[0].Clone())
 		}
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return file, rows
 		} else if err != nil {
 			t.Fatal(err)

@@ -5,6 +5,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -140,7 +141,7 @@ func (m *importer) readBlocks(ctx context.Context, reader *blockReader, blocks c
 	defer close(blocks)
 	for {
 		next, err := reader.readBlock(m.format, cmp.Or(m.options.blockBytes, defaultBlockBytes))
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return
 		}
 		next.readErr = err

@@ -76,7 +76,7 @@ func TestAmbiguousOrBadInputNamesTheCause(t *testing.T) {
 		{input: "", expected: "the input is empty"},
 		{input: "\x1f\x8b\x08", expected: "zcat"},
 		{input: cleanRows, expected: `line 1: found no CSV header: it must name the key columns ["id"]`},
-		{input: "id,nmae,price,due_at\n", expected: `line 1, column 2: table "orders" has no column "nmae", and its column "name" is absent`},
+		{input: "id,naam,price,due_at\n", expected: `line 1, column 2: table "orders" has no column "naam", and its column "name" is absent`},
 		{input: "id,name,Name\n", expected: `fields 2 and 3 of the header both name column "name"`},
 		{input: header + "1,\"a\nb\",1,\nx,,,\n", expected: `line 4, column id: "x" is not an integer`},
 		{input: header + ",a,1,\n", expected: "line 2, column id: a key column needs a value"},
@@ -99,7 +99,7 @@ func TestAmbiguousOrBadInputNamesTheCause(t *testing.T) {
 		{input: header + "1,a,1,2024-10-27 02:30\n", expected: "occurs 2 times", options: ImportOptions{Location: berlin}},
 		{input: header + "1,a,1,2024-03-31 02:30\n", expected: "occurs 0 times", options: ImportOptions{Location: berlin}},
 		{input: firstJSON + "\n\n{\"id\":2,", expected: "line 3: invalid JSON"},
-		{input: firstJSON + "\n" + `{"id":2,"nmae":"x"}`, expected: `line 2: table "orders" has no column "nmae"`},
+		{input: firstJSON + "\n" + `{"id":2,"naam":"x"}`, expected: `line 2: table "orders" has no column "naam"`},
 		{input: `{"id":1,"ID":2}`, expected: "line 1, column id: given twice"},
 		{input: "[\n" + firstJSON + ",\n\n{\"id\":\n[]}]", expected: "line 4, column id: "},
 	} {

@@ -46,7 +46,7 @@ type parquetEncoder struct {
 	schema     *schema.Schema
 	columns    []int
 	timestamps TimestampFormat
-	writer     *parquet.Writer
+	writer     *parquet.GenericWriter[any]
 	rows       [1]parquet.Row
 	text       []byte
 	groupBytes int
@@ -73,7 +73,7 @@ func newParquetEncoder(table *schema.Schema, columns []int, output io.Writer, ti
 			options = append(options, parquet.SkipPageBounds(column.Name), parquet.SkipPageStatistics(column.Name))
 		}
 	}
-	e.writer = parquet.NewWriter(output, append(options, parquet.NewSchema(table.Definition().Table, root))...)
+	e.writer = parquet.NewGenericWriter[any](output, append(options, parquet.NewSchema(table.Definition().Table, root))...)
 	return e, nil
 }
 

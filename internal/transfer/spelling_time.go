@@ -78,7 +78,7 @@ func (p *rowParser) parseSpelledTime(text []byte) (value time.Time, isZoned bool
 		hour = hour%12 + 12*strings.Count(meridiem, "P")
 	}
 	isZoned = zoneName != "" || offset != ""
-	if last := upper[len(upper)-1]; !isZoned && last >= 'A' && !(meridiem != "" && strings.HasSuffix(upper, meridiem)) {
+	if last := upper[len(upper)-1]; !isZoned && last >= 'A' && (meridiem == "" || !strings.HasSuffix(upper, meridiem)) {
 		return value, false, fmt.Errorf("%s ends with a zone abbreviation, which can mean several offsets; write an offset such as +01:00", schema.QuoteExcerpt(text))
 	}
 	cell, err := schema.Timestamp.ParseText(nil, fmt.Appendf(nil, "%sT%02d%s%s%s", date, hour, cmp.Or(parts[3], ":00"), cmp.Or(parts[4], ":00"), cmp.Or(offset, "Z")))
