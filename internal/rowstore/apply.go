@@ -34,6 +34,7 @@ func (t *table) Apply(commands []replication.Command, lastIndex uint64) error {
 	}
 	start := time.Now()
 	t.prefetchRows(commands)
+	t.checkStorage(t.prefetchReceipts())
 	for i := 0; i < len(commands) && t.scratch.err == nil; i++ {
 		commands[i].Result, commands[i].Err = t.applyCommand(&commands[i])
 	}
@@ -143,6 +144,7 @@ func (t *table) putRow(row *change.Row, previous *workingRow) {
 	t.scratch.value = stored
 	t.unsweptCount++
 	t.buffers.addKey(row.Key)
+	delete(t.unchangedKeys, string(row.Key))
 	switch {
 	case !row.Deleted:
 		t.setKey(rowSpace, row.Key, stored)

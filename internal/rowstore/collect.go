@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -19,7 +18,7 @@ const (
 	// maxCollectedCount bounds the memory of one round of tombstone collection.
 	maxCollectedCount = 128 << 10
 	// collectionStepCount is how many keys are deleted per hold of applyMutex.
-	collectionStepCount = 64
+	collectionStepCount = 1024
 	// sweepRate is the live keys per second that a node checks for superseded base rows.
 	sweepRate = 20_000
 )
@@ -64,11 +63,17 @@ func (e *Engine) collectGarbage(ctx context.Context) error {
 	if len(collections) == 0 {
 		return nil
 	}
-	err := e.flush(e.base)
-	for i := 0; i < len(collections) && err == nil; i++ {
-		err = collections[i].deleteTombstones(ctx)
+	if err := e.flush(e.base); err != nil {
+		return err
 	}
-	return err
+	for _, c := range collections {
+		for step := range slices.Chunk(c.labeledKeys, collectionStepCount) {
+			if err := c.table.deleteTombstones(c.namespace, step); err != nil || ctx.Err() != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // runIfUnchanged calls run under applyMutex, unless the table was closed, reset or restored since namespace.
@@ -149,70 +154,66 @@ func (t *table) deleteBaseRows(current *view, keys [][]byte, labelBytes int) err
 	if current.baseRowCount == 0 {
 		return nil
 	}
-	var baseKey, stored []byte
-	for step := range slices.Chunk(keys, 16*collectionStepCount) {
+	var baseKey []byte
+	for step := range slices.Chunk(keys, collectionStepCount) {
 		batch := t.engine.base.NewBatch()
-		var err error
-		for i := 0; i < len(step) && err == nil; i++ {
-			baseKey = appendBaseKey(baseKey[:0], t.id, current.generation, step[i][labelBytes:])
-			if stored, _, err = readValue(t.engine.base, stored[:0], baseKey); len(stored) > 0 {
-				_ = batch.DeleteSized(baseKey, uint32(len(stored)), nil)
-			}
+		for _, key := range step {
+			baseKey = appendBaseKey(baseKey[:0], t.id, current.generation, key[labelBytes:])
+			_ = batch.Delete(baseKey, nil)
 		}
-		if err = errors.Join(err, t.deleteBaseKeys(current.namespace, batch), batch.Close()); err != nil {
+		if err := errors.Join(t.deleteBaseKeys(current.namespace, batch), batch.Close()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *collection) deleteTombstones(ctx context.Context) error {
-	t := c.table
-	for step := range slices.Chunk(c.labeledKeys, collectionStepCount) {
-		if ctx.Err() != nil {
-			return nil
-		}
-		if err := t.runIfUnchanged(c.namespace, func() error { return t.deleteTombstones(step) }); err != nil {
-			return err
-		}
-		// Leave applyMutex to the writes for most of the time.
-		time.Sleep(time.Millisecond)
+// deleteTombstones deletes each of the tombstones that no later change has replaced.
+// It looks them up without applyMutex, while putRow removes from unchangedKeys the keys that are written meanwhile.
+func (t *table) deleteTombstones(namespace uint64, labeledKeys [][]byte) error {
+	unchanged := make(map[string]struct{}, len(labeledKeys))
+	for _, labeled := range labeledKeys {
+		unchanged[string(labeled[tombstoneLabelBytes:])] = struct{}{}
 	}
-	return nil
-}
-
-// deleteTombstones deletes each tombstone that no later change has replaced. The caller holds applyMutex.
-func (t *table) deleteTombstones(labeledKeys [][]byte) error {
+	if err := t.runIfUnchanged(namespace, func() error {
+		t.unchangedKeys = unchanged
+		return t.drainBuffers()
+	}); err != nil {
+		return err
+	}
+	var current [][]byte
 	var key, stored []byte
 	for _, labeled := range labeledKeys {
 		row := change.Row{Key: labeled[tombstoneLabelBytes:]}
-		var isCached bool
+		key = appendLiveKey(key[:0], rowSpace, t.id, row.Key)
 		var err error
-		if stored, isCached = t.engine.rowCache.Get(stored[:0], t.namespace, row.Key); !isCached {
-			if t.buffers.mayHaveKey(row.Key) {
-				t.buffers.isDirty = true
-				err = t.drainBuffers()
-			}
-			if err != nil {
-				return err
-			}
-			key = appendLiveKey(key[:0], rowSpace, t.id, row.Key)
-			stored, _, err = readValue(t.engine.live, stored, key)
-		}
+		stored, _, err = readValue(t.engine.live, stored[:0], key)
 		if err = errors.Join(err, decodeStoredRow(stored, &row)); err != nil {
 			return err
 		}
 		if key = appendTombstoneKey(key[:0], t.id, row.Shard, row.Version, row.Key); row.Deleted && bytes.Equal(key[livePrefixBytes:], labeled) {
-			t.deleteKey(rowSpace, row.Key)
-			t.deleteKey(sampleSpace, row.Key)
+			current = append(current, row.Key)
 		}
-		t.deleteKey(tombstoneSpace, labeled)
 	}
-	t.tombstoneCount -= int64(len(labeledKeys))
-	t.engine.metrics.collectedTombstones.Add(float64(len(labeledKeys)))
-	t.buffers.isDirty = true
-	t.publish()
-	return t.commitIfFull()
+	return t.runIfUnchanged(namespace, func() error {
+		for _, key := range current {
+			if _, isUnchanged := unchanged[string(key)]; !isUnchanged {
+				continue
+			}
+			// A row of more than four times the mean size may stay in the sample.
+			if t.deleteKey(rowSpace, key); int64(getSampleThreshold(key)) < 4*t.getMeanRowBytes() {
+				t.deleteKey(sampleSpace, key)
+			}
+		}
+		for _, labeled := range labeledKeys {
+			t.deleteKey(tombstoneSpace, labeled)
+		}
+		t.tombstoneCount -= int64(len(labeledKeys))
+		t.engine.metrics.collectedTombstones.Add(float64(len(labeledKeys)))
+		t.unchangedKeys, t.buffers.isDirty = nil, true
+		t.publish()
+		return t.commitIfFull()
+	})
 }
 
 // sweepBaseRows deletes some of the base rows that live rows have superseded, and reports whether a sweep is running.
@@ -250,8 +251,27 @@ func (t *table) sweepBaseRows(current *view) (bool, error) {
 	if err := iterator.Close(); err != nil {
 		return true, err
 	}
-	if err := t.deleteBaseRows(current, keys, 0); err != nil || c.sweepKey != nil {
+	if keys, err = t.filterBaseKeys(current, keys); err == nil {
+		err = t.deleteBaseRows(current, keys, 0)
+	}
+	if err != nil || c.sweepKey != nil {
 		return true, err
 	}
 	return true, t.engine.flush(t.engine.base)
+}
+
+// filterBaseKeys returns those of the sorted keys that have a base row.
+func (t *table) filterBaseKeys(current *view, keys [][]byte) ([][]byte, error) {
+	options := newIteratorOptions(getBaseSpan(t.id, current.generation), change.KeyRange{})
+	options.UseL6Filters = true
+	iterator, err := t.engine.base.NewIter(options)
+	if err != nil {
+		return nil, err
+	}
+	var baseKey []byte
+	keys = slices.DeleteFunc(keys, func(key []byte) bool {
+		baseKey = appendBaseKey(baseKey[:0], t.id, current.generation, key)
+		return !iterator.SeekPrefixGE(baseKey)
+	})
+	return keys, iterator.Close()
 }

@@ -210,7 +210,7 @@ func readValue(layer *pebble.DB, dst, key []byte) ([]byte, bool, error) {
 }
 
 // visitSpan calls visit for each key of span in layer, until it returns false.
-func visitSpan(layer *pebble.DB, span pebble.KeyRange, visit func(iterator *pebble.Iterator) (bool, error)) error {
+func visitSpan(layer pebble.Reader, span pebble.KeyRange, visit func(iterator *pebble.Iterator) (bool, error)) error {
 	iterator, err := layer.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
 	if err != nil {
 		return err

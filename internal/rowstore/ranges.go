@@ -63,13 +63,13 @@ func (t *table) splitRanges(targetBytes int64) (rangeList, error) {
 	if err != nil || targetBytes >= minSamplesPerRange*sampleBytes || sampleCount*weight > maxMeasuredBytes {
 		return ranges, t.engine.fail(err)
 	}
-	cursor, err := t.openCursor(change.KeyRange{})
+	layers, err := t.openLayerSnapshot()
 	if err != nil {
 		return nil, err
 	}
-	defer cursor.close()
+	defer closeQuietly(layers)
 	ranges, byteCount = rangeList{{}}, 0
-	err = cursor.visitRange(func(row *change.Row) (bool, error) {
+	err = layers.visitRows(change.KeyRange{}, func(row *change.Row) (bool, error) {
 		addKey(row.Key, int64(len(row.Key)+len(row.Value)))
 		return true, nil
 	})

@@ -41,10 +41,26 @@ func (t *table) readCommittedRow(key []byte, checksBuffers bool) (change.Row, *v
 	return row, current, t.engine.fail(decodeStoredRow(stored, &row))
 }
 
-// rowCursor reads both layers as of one view, bypassing the row cache.
+// layerSnapshot is both layers as of one view. Unlike an iterator, it keeps no memtable in memory, so it may stay open for long.
+type layerSnapshot struct {
+	table      *table
+	view       *view
+	live, base *pebble.Snapshot
+}
+
+func (t *table) openLayerSnapshot() (*layerSnapshot, error) {
+	s := &layerSnapshot{table: t}
+	return s, t.runDrained(func() error {
+		s.view, s.live, s.base = t.view.Load(), t.engine.live.NewSnapshot(), t.engine.base.NewSnapshot()
+		return nil
+	})
+}
+
+func (s *layerSnapshot) Close() error { return errors.Join(s.live.Close(), s.base.Close()) }
+
+// rowCursor reads the rows of a layerSnapshot, bypassing the row cache.
 type rowCursor struct {
-	table *table
-	view  *view
+	*layerSnapshot
 	// base is nil if the table has no base rows.
 	live, base *pebble.Iterator
 	// row is valid until the cursor moves.
@@ -52,23 +68,37 @@ type rowCursor struct {
 	seekKey []byte
 }
 
-func (t *table) openCursor(keys change.KeyRange) (*rowCursor, error) {
-	c := &rowCursor{table: t}
-	return c, t.runDrained(func() (err error) {
-		c.view = t.view.Load()
-		c.live, err = t.engine.live.NewIter(newIteratorOptions(getLiveSpan(rowSpace, t.id), keys))
-		if err == nil && t.baseRowCount > 0 {
-			c.base, err = t.engine.base.NewIter(newIteratorOptions(getBaseSpan(t.id, t.generation), keys))
+// useCursor calls use with a cursor over keys.
+func (s *layerSnapshot) useCursor(keys change.KeyRange, use func(*rowCursor) error) (err error) {
+	c := &rowCursor{layerSnapshot: s}
+	if c.live, err = s.live.NewIter(newIteratorOptions(getLiveSpan(rowSpace, s.table.id), keys)); err != nil {
+		return err
+	}
+	defer closeQuietly(c.live)
+	if s.view.baseRowCount > 0 {
+		if c.base, err = s.base.NewIter(newIteratorOptions(getBaseSpan(s.table.id, s.view.generation), keys)); err != nil {
+			return err
+		}
+		defer closeQuietly(c.base)
+	}
+	return use(c)
+}
+
+// visitRows calls visit with each live row in keys, in order, until it returns false or an error.
+func (s *layerSnapshot) visitRows(keys change.KeyRange, visit func(*change.Row) (bool, error)) error {
+	return s.useCursor(keys, func(c *rowCursor) error { return c.visitRange(visit) })
+}
+
+// visitKeys calls visit with the row or tombstone of each key. An absent row is a tombstone of version zero.
+func (s *layerSnapshot) visitKeys(keys [][]byte, visit func(*change.Row) error) error {
+	return s.useCursor(change.KeyRange{}, func(c *rowCursor) (err error) {
+		for i := 0; i < len(keys) && err == nil; i++ {
+			if err = c.seekRow(keys[i]); err == nil {
+				err = visit(&c.row)
+			}
 		}
 		return err
 	})
-}
-
-func (c *rowCursor) close() {
-	closeQuietly(c.live)
-	if c.base != nil {
-		closeQuietly(c.base)
-	}
 }
 
 // loadRow sets row from the current key of iterator.
@@ -89,7 +119,6 @@ func (c *rowCursor) checkIterators() error {
 	return c.table.engine.fail(err)
 }
 
-// visitRange calls visit with each live row in key order, until it returns false or an error.
 func (c *rowCursor) visitRange(visit func(*change.Row) (bool, error)) error {
 	hasLive, hasBase := c.live.First(), c.base != nil && c.base.First()
 	for isChecked := false; hasLive || hasBase; {
@@ -126,7 +155,6 @@ func (c *rowCursor) visitRange(visit func(*change.Row) (bool, error)) error {
 	return c.checkIterators()
 }
 
-// seekRow sets row to the row or tombstone of key. An absent row is a tombstone of version zero.
 func (c *rowCursor) seekRow(key []byte) error {
 	if c.seekKey = appendLiveKey(c.seekKey[:0], rowSpace, c.table.id, key); c.live.SeekPrefixGE(c.seekKey) {
 		return c.loadRow(c.live, livePrefixBytes)

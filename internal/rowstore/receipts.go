@@ -45,6 +45,9 @@ type sessionEntry struct {
 type receiptIndex struct {
 	entries  map[sessionKey]sessionEntry
 	capacity int
+	// misses is the sessions to prefetch from the overflow, and prefetched is the result, with a zero entry for none.
+	misses     []sessionKey
+	prefetched map[sessionKey]sessionEntry
 	// journal is the changes to entries that are not committed yet.
 	journal wire.Writer
 }
@@ -74,7 +77,7 @@ func appendOverflowKey(dst []byte, group, generation uint32, key sessionKey) []b
 
 func (t *table) loadReceipts() error {
 	t.sessions = receiptIndex{
-		entries:  map[sessionKey]sessionEntry{},
+		prefetched: map[sessionKey]sessionEntry{}, entries: map[sessionKey]sessionEntry{},
 		capacity: int(t.scaleToShards(min(maxSessionCount, t.engine.options.MemoryBytes>>12), 4096)),
 	}
 	span := getLiveSpan(journalSpace, t.id)
@@ -97,24 +100,65 @@ func (t *table) findReceipt(shard int, session [16]byte) (change.Receipt, bool) 
 	if entry, found := t.sessions.entries[key]; found {
 		return joinReceipt(key, entry), true
 	}
-	for _, buffer := range [...]*writeBuffer{t.buffers.active, t.buffers.sealed} {
-		if entry, found := buffer.receipts[key]; found && !t.receipts.isExpired(entry) {
-			return joinReceipt(key, entry), true
+	if !t.receipts.hasOverflow() {
+		return change.Receipt{}, false
+	}
+	for _, overflow := range [...]map[sessionKey]sessionEntry{t.buffers.active.receipts, t.buffers.sealed.receipts, t.sessions.prefetched} {
+		if entry, found := overflow[key]; found {
+			return joinReceipt(key, entry), entry.sequence != 0 && !t.receipts.isExpired(entry)
 		}
 	}
+	entry, err := t.readOverflow(key)
+	t.checkStorage(err)
+	return joinReceipt(key, entry), entry.sequence != 0
+}
+
+func (p *receiptProgress) hasOverflow() bool { return p.overflowCounts != [2]int64{} }
+
+// readOverflow returns the session's entry in the live layer, or a zero entry.
+func (t *table) readOverflow(key sessionKey) (sessionEntry, error) {
 	for age, count := range t.receipts.overflowCounts {
 		if count == 0 {
 			continue
 		}
-		t.scratch.key = appendOverflowKey(t.scratch.key[:0], t.id, t.receipts.generation-uint32(age), key)
-		value, found, err := readValue(t.engine.live, t.scratch.value[:0], t.scratch.key)
-		if t.checkStorage(err); found {
+		generation := t.receipts.generation - uint32(age)
+		value, found, err := readValue(t.engine.live, nil, appendOverflowKey(make([]byte, 0, 32), t.id, generation, key))
+		if err != nil {
+			return sessionEntry{}, err
+		}
+		if found {
 			var receipt change.Receipt
-			t.checkStorage(wire.Unmarshal(value, &receipt))
-			return receipt, true
+			err = wire.Unmarshal(value, &receipt)
+			_, entry := splitReceipt(&receipt, generation)
+			return entry, err
 		}
 	}
-	return change.Receipt{}, false
+	return sessionEntry{}, nil
+}
+
+// addReadSession notes a session whose receipt this Apply call will look for in the overflow.
+func (t *table) addReadSession(shard int, request change.RequestID) {
+	if key := (sessionKey{request.Session, uint32(shard)}); t.receipts.hasOverflow() && !request.IsZero() {
+		if _, found := t.sessions.entries[key]; !found {
+			t.sessions.misses = append(t.sessions.misses, key)
+		}
+	}
+}
+
+// prefetchReceipts reads the noted sessions' receipts in parallel. The write buffers do not change until the call ends.
+func (t *table) prefetchReceipts() error {
+	s := &t.sessions
+	clear(s.prefetched)
+	entries := make([]sessionEntry, len(s.misses))
+	err := runLookups(len(s.misses), func(index int, _ *[]byte) (err error) {
+		entries[index], err = t.readOverflow(s.misses[index])
+		return err
+	})
+	for i, key := range s.misses {
+		s.prefetched[key] = entries[i]
+	}
+	s.misses = s.misses[:0]
+	return err
 }
 
 // putReceipt replaces the receipt of a session. An entry in the map hides, and outlives, an older one in the overflow.

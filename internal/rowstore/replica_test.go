@@ -97,11 +97,11 @@ func (r *testReplica) flush() {
 
 // listRows returns the live rows by key.
 func (r *testReplica) listRows() map[string]change.Row {
-	cursor, err := r.openCursor(change.KeyRange{})
+	layers, err := r.openLayerSnapshot()
 	requireNoError(r.t, err)
-	defer cursor.close()
+	defer closeQuietly(layers)
 	rows := map[string]change.Row{}
-	requireNoError(r.t, cursor.visitRange(func(row *change.Row) (bool, error) {
+	requireNoError(r.t, layers.visitRows(change.KeyRange{}, func(row *change.Row) (bool, error) {
 		rows[string(row.Key)] = change.Row{Shard: row.Shard, Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value), Version: row.Version}
 		return true, nil
 	}))

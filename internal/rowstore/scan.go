@@ -3,6 +3,7 @@ package rowstore
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 
@@ -14,13 +15,16 @@ import (
 // rowPageBytes is the size of a page of scanned rows. It fits the CPU's cache on both sides.
 const rowPageBytes = 128 << 10
 
+// exportPageBytes is large enough to pay for opening a cursor per page.
+const exportPageBytes = 1 << 20
+
 var bufferPool = sync.Pool{New: func() any { return new(wire.Writer) }}
 
 // rowPageWriter encodes a change.RowPage row by row. It leaves room in front for the count.
 type rowPageWriter struct {
-	out      *wire.Writer
-	rowCount int
-	send     func([]byte) error
+	out                 *wire.Writer
+	rowCount, pageBytes int
+	send                func([]byte) error
 }
 
 func (w *rowPageWriter) add(row *change.Row) error {
@@ -28,7 +32,7 @@ func (w *rowPageWriter) add(row *change.Row) error {
 		w.out.Buffer = append(w.out.Buffer[:0], make([]byte, binary.MaxVarintLen32)...)
 	}
 	w.rowCount++
-	if row.Encode(w.out); len(w.out.Buffer) < rowPageBytes {
+	if row.Encode(w.out); len(w.out.Buffer) < w.pageBytes {
 		return nil
 	}
 	return w.flush()
@@ -48,78 +52,81 @@ func (w *rowPageWriter) flush() error {
 // scanRows sends encoded RowPages. An export may read a copy, and any other scan needs the write side.
 func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) error) (change.ScanResult, error) {
 	result := change.ScanResult{Range: scan.Range}
-	cursor, err := t.openCursor(scan.Range)
+	layers, err := t.openLayerSnapshot()
 	if err != nil {
 		return result, err
 	}
-	defer cursor.close()
-	if result.Snapshots, err = cursor.view.state.ListSnapshots(scan.Shards, !isExport); err != nil {
+	defer closeQuietly(layers)
+	if result.Snapshots, err = layers.view.state.ListSnapshots(scan.Shards, !isExport); err != nil {
 		return result, err
 	}
 	var isIncluded [change.MaxShardCount]bool
 	for _, snapshot := range result.Snapshots {
-		if isIncluded[snapshot.Shard] = true; !cursor.view.state.FindShard(snapshot.Shard).Copied.Covers(scan.Range) {
+		if isIncluded[snapshot.Shard] = true; !layers.view.state.FindShard(snapshot.Shard).Copied.Covers(scan.Range) {
 			return result, failure.New(failure.NotReady, "the range of shard %d is not copied yet", snapshot.Shard)
 		}
 	}
-	pages := rowPageWriter{out: bufferPool.Get().(*wire.Writer), send: send}
+	pages := rowPageWriter{out: bufferPool.Get().(*wire.Writer), pageBytes: rowPageBytes, send: send}
 	defer bufferPool.Put(pages.out)
-	byteCount, rowCount := 0, 0
-	err = cursor.visitRange(func(row *change.Row) (bool, error) {
-		if !isIncluded[row.Shard] {
-			return true, nil
-		}
-		if scan.MaxBytes != 0 && byteCount >= scan.MaxBytes {
-			result.Range.End = bytes.Clone(row.Key)
-			return false, nil
-		}
-		byteCount, rowCount = byteCount+len(row.Key)+len(row.Value), rowCount+1
-		return true, pages.add(row)
-	})
-	t.engine.metrics.scannedRows.Add(float64(rowCount))
-	if err != nil {
-		return result, err
+	if isExport {
+		// An application may read slowly, so an export closes its cursor while it sends.
+		pages.pageBytes = math.MaxInt
 	}
-	return result, pages.flush()
+	byteCount := 0
+	for remaining, isFinished := scan.Range, false; !isFinished && err == nil; {
+		isFinished = true
+		rowCount := 0
+		err = layers.visitRows(remaining, func(row *change.Row) (bool, error) {
+			switch {
+			case !isIncluded[row.Shard]:
+				return true, nil
+			case scan.MaxBytes != 0 && byteCount >= scan.MaxBytes:
+				result.Range.End = bytes.Clone(row.Key)
+				return false, nil
+			case pages.rowCount > 0 && len(pages.out.Buffer) >= exportPageBytes:
+				remaining.Start, isFinished = bytes.Clone(row.Key), false
+				return false, nil
+			}
+			byteCount, rowCount = byteCount+len(row.Key)+len(row.Value), rowCount+1
+			return true, pages.add(row)
+		})
+		if t.engine.metrics.scannedRows.Add(float64(rowCount)); err == nil {
+			err = pages.flush()
+		}
+	}
+	return result, err
 }
 
 // compareRows runs a Differ over the table's own storage.
 func (t *table) compareRows(comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
-	keys := comparison.Range
-	if len(comparison.Keys) > 0 {
-		keys = change.KeyRange{}
-	}
-	cursor, err := t.openCursor(keys)
+	layers, err := t.openLayerSnapshot()
 	if err != nil {
 		return change.ComparisonResult{}, err
 	}
-	defer cursor.close()
+	defer closeQuietly(layers)
 	var snapshots []change.Snapshot
 	if len(comparison.Expected) > 0 {
-		if snapshots, err = cursor.view.state.ListSnapshots(comparison.ListShards(), false); err != nil {
+		if snapshots, err = layers.view.state.ListSnapshots(comparison.ListShards(), false); err != nil {
 			return change.ComparisonResult{}, err
 		}
 	}
 	differ := change.NewDiffer(comparison, emit)
 	var projection []byte
-	addRow := func(row *change.Row) (bool, error) {
+	addRow := func(row *change.Row) error {
 		if row.Deleted || !differ.Includes(row.Shard) {
-			return true, nil
+			return nil
 		}
 		fingerprint := change.Fingerprint{Shard: row.Shard, Key: row.Key, Version: row.Version, Hash: change.HashRow(row.Key, row.Value)}
 		if comparison.WithProjection {
 			projection = t.engine.options.Schema.AppendProjection(projection[:0], row.Value)
 			fingerprint.ProjectedHash = change.HashRow(row.Key, projection)
 		}
-		return true, differ.Add(fingerprint)
+		return differ.Add(fingerprint)
 	}
-	if len(comparison.Keys) == 0 {
-		err = cursor.visitRange(addRow)
-	}
-	for i := 0; i < len(comparison.Keys) && err == nil; i++ {
-		if err = cursor.seekRow(comparison.Keys[i]); err == nil {
-			_, err = addRow(&cursor.row)
-		}
+	if len(comparison.Keys) > 0 {
+		err = layers.visitKeys(comparison.Keys, addRow)
+	} else {
+		err = layers.visitRows(comparison.Range, func(row *change.Row) (bool, error) { return true, addRow(row) })
 	}
 	if err != nil {
 		return change.ComparisonResult{}, err
@@ -135,31 +142,28 @@ func (t *table) readPatch(keys [][]byte, send func([]byte) error) (change.ScanRe
 	if len(keys) == 0 {
 		return result, nil
 	}
-	cursor, err := t.openCursor(change.KeyRange{})
+	layers, err := t.openLayerSnapshot()
 	if err != nil {
 		return result, err
 	}
-	defer cursor.close()
+	defer closeQuietly(layers)
 	shards := make([]int, len(keys))
 	for i, key := range keys {
 		shards[i] = t.engine.computeShard(key)
 	}
-	state := &cursor.view.state
+	state := &layers.view.state
 	if result.Snapshots, err = state.ListSnapshots(slices.Compact(slices.Sorted(slices.Values(shards))), true); err != nil {
 		return result, err
 	}
-	pages := rowPageWriter{out: bufferPool.Get().(*wire.Writer), send: send}
+	pages := rowPageWriter{out: bufferPool.Get().(*wire.Writer), pageBytes: rowPageBytes, send: send}
 	defer bufferPool.Put(pages.out)
-	for i, key := range keys {
-		if err := cursor.seekRow(key); err != nil {
-			return result, err
+	if err := layers.visitKeys(keys, func(row *change.Row) error {
+		if row.Shard, shards = shards[0], shards[1:]; row.Deleted {
+			row.Version = state.GetCheckpoint(state.FindShard(row.Shard))
 		}
-		if cursor.row.Shard = shards[i]; cursor.row.Deleted {
-			cursor.row.Version = state.GetCheckpoint(state.FindShard(shards[i]))
-		}
-		if err := pages.add(&cursor.row); err != nil {
-			return result, err
-		}
+		return pages.add(row)
+	}); err != nil {
+		return result, err
 	}
 	return result, pages.flush()
 }

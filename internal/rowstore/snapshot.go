@@ -1,8 +1,8 @@
 package rowstore
 
 import (
+	"bytes"
 	"encoding/binary"
-	"errors"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,36 +25,20 @@ const (
 
 const (
 	sectionHeaderBytes = 5
-	sectionBytes       = 256 << 10
+	sectionBytes       = 1 << 20
 	maxSectionBytes    = 64 << 20
 )
 
-// snapshot implements replication.Snapshot.
-type snapshot struct {
-	table      *table
-	view       *view
-	live, base *pebble.Iterator
-}
-
 // OpenSnapshot implements replication.StateMachine.
 func (t *table) OpenSnapshot() (replication.Snapshot, error) {
-	s := &snapshot{table: t}
-	err := t.runDrained(func() (err error) {
-		s.view = t.view.Load()
-		if s.live, err = t.engine.live.NewIter(nil); err == nil {
-			s.base, err = t.engine.base.NewIter(nil)
-		}
-		return err
-	})
+	layers, err := t.openLayerSnapshot()
 	if err != nil {
 		return nil, err
 	}
-	return s, nil
+	return layers, nil
 }
 
-func (s *snapshot) Index() uint64 { return s.view.appliedIndex }
-
-func (s *snapshot) Close() error { return errors.Join(s.live.Close(), s.base.Close()) }
+func (s *layerSnapshot) Index() uint64 { return s.view.appliedIndex }
 
 type sectionWriter struct {
 	output    io.Writer
@@ -72,7 +56,7 @@ func (w *sectionWriter) writeSection(kind byte, body []byte) {
 	}
 }
 
-func (s *snapshot) WriteTo(output io.Writer) (int64, error) {
+func (s *layerSnapshot) WriteTo(output io.Writer) (int64, error) {
 	w := &sectionWriter{output: output}
 	w.writeSection(sectionFormat, binary.AppendUvarint(nil, formatVersion))
 	s.writeLog(w)
@@ -85,7 +69,7 @@ func (s *snapshot) WriteTo(output io.Writer) (int64, error) {
 }
 
 // writeLog sends the records that a reader holds. Pages are consecutive, except where the log was truncated meanwhile.
-func (s *snapshot) writeLog(w *sectionWriter) {
+func (s *layerSnapshot) writeLog(w *sectionWriter) {
 	head := s.view.state.Head
 	for position := s.view.hold; position < head && w.err == nil; {
 		start, _ := s.view.log.GetExtent()
@@ -101,23 +85,24 @@ func (s *snapshot) writeLog(w *sectionWriter) {
 	}
 }
 
-func (s *snapshot) writeSpan(w *sectionWriter, kind byte, iterator *pebble.Iterator, span pebble.KeyRange) {
+// writeSpan opens an iterator per section, so that a slow receiver keeps no memtable in memory.
+func (s *layerSnapshot) writeSpan(w *sectionWriter, kind byte, layer *pebble.Snapshot, span pebble.KeyRange) {
 	var body wire.Writer
-	iterator.SetBounds(span.Start, span.End)
-	for isValid := iterator.First(); isValid && w.err == nil; {
-		value, err := iterator.ValueAndErr()
-		if err != nil {
-			break
-		}
-		body.Bytes(iterator.Key())
-		body.Bytes(value)
-		if isValid = iterator.Next(); !isValid || len(body.Buffer) >= sectionBytes {
+	for isFinished := false; !isFinished && w.err == nil; {
+		isFinished, body.Buffer = true, body.Buffer[:0]
+		w.err = s.table.engine.fail(visitSpan(layer, span, func(iterator *pebble.Iterator) (bool, error) {
+			if len(body.Buffer) >= sectionBytes {
+				isFinished, span.Start = false, bytes.Clone(iterator.Key())
+				return false, nil
+			}
+			value, err := iterator.ValueAndErr()
+			body.Bytes(iterator.Key())
+			body.Bytes(value)
+			return true, err
+		}))
+		if len(body.Buffer) > 0 {
 			w.writeSection(kind, body.Buffer)
-			body.Buffer = body.Buffer[:0]
 		}
-	}
-	if err := iterator.Error(); err != nil {
-		w.err = s.table.engine.fail(err)
 	}
 }
 

@@ -44,7 +44,9 @@ type table struct {
 	sessions  receiptIndex
 	buffers   writeBuffers
 	rows      workingSet
-	scratch   applyScratch
+	// unchangedKeys is the keys whose tombstones are being collected, less those that were written since.
+	unchangedKeys map[string]struct{}
+	scratch       applyScratch
 
 	// layerMutex is read-locked across a lookup of both layers that does not hold applyMutex.
 	// Whoever deletes base rows locks it first, so no lookup pairs an old live layer with a new base layer.

@@ -349,3 +349,63 @@ func FuzzRestore(f *testing.F) {
 		}
 	})
 }
+
+// The table is several pages and snapshot sections long, and changes while they are sent.
+func TestExportAndSnapshotIgnoreLaterWrites(t *testing.T) {
+	t.Parallel()
+	replica := startReplica(t, change.TotalLog)
+	const rowCount = 3000
+	for id := range int64(rowCount) {
+		replica.write(newPut(id, strings.Repeat("x", 1500)))
+	}
+	expected, exported, pageCount := replica.listRows(), map[string]change.Row{}, 0
+	opened, err := replica.OpenSnapshot()
+	requireNoError(t, err)
+	defer closeQuietly(opened)
+	_, err = replica.scanRows(&change.Scan{}, true, func(encoded []byte) error {
+		pageCount++
+		replica.write(newPut(int64(rowCount-pageCount), "later"))
+		replica.flush()
+		var page change.RowPage
+		err := wire.Unmarshal(bytes.Clone(encoded), &page)
+		for _, row := range page.Rows {
+			exported[string(row.Key)] = row
+		}
+		return err
+	})
+	if requireNoError(t, err); pageCount < 3 {
+		t.Fatalf("the export had %d pages", pageCount)
+	}
+	assertEqualRows(t, exported, expected)
+	var encoded bytes.Buffer
+	_, err = opened.WriteTo(&encoded)
+	requireNoError(t, err)
+	restored := startReplica(t, change.TotalLog)
+	requireNoError(t, restored.Restore(&encoded, opened.Index()))
+	assertEqualRows(t, restored.listRows(), expected)
+}
+
+// The collector runs beside writes that insert the deleted keys again.
+func TestCollectionSparesReinsertedRows(t *testing.T) {
+	t.Parallel()
+	replica := startReplica(t, change.TotalLog)
+	replica.engine.stop()
+	replica.engine.workers.Wait()
+	const rowCount = 10_000
+	var last change.WriteResult
+	for id := range int64(rowCount) {
+		replica.write(newPut(id, "first"))
+		last = replica.write(&change.Write{Operation: change.OperationDelete, Key: newKey(0, id)})
+	}
+	replica.mustApply(newEntry(commandRaiseFloors, &versionList{{Version: last.Version}}))
+	replica.flush()
+	collected := make(chan error)
+	go func() { collected <- replica.engine.collectGarbage(t.Context()) }()
+	for _, id := range rand.New(rand.NewPCG(7, 8)).Perm(rowCount) {
+		replica.write(newPut(int64(id), "second"))
+	}
+	requireNoError(t, <-collected)
+	if count, tombstoneCount := len(replica.listRows()), replica.view.Load().tombstoneCount; count != rowCount || tombstoneCount != 0 {
+		t.Fatalf("%d of %d rows and %d tombstones remain", count, rowCount, tombstoneCount)
+	}
+}

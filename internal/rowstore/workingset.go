@@ -152,7 +152,8 @@ func (t *table) addReadKeys(kind commandKind, body []byte) {
 	switch kind {
 	case commandWrite:
 		var write change.Write
-		if _, err := decodeWriteCommand(body, &write); err == nil {
+		if shard, err := decodeWriteCommand(body, &write); err == nil {
+			t.addReadSession(shard, write.Request)
 			t.rows.add(write.Key)
 		}
 	case commandWriteBatch:
@@ -173,24 +174,33 @@ func (t *table) addReadKeys(kind commandKind, body []byte) {
 // loadMisses reads the rows that the cache lacks from the layers.
 func (t *table) loadMisses() error {
 	s := &t.rows
-	if len(s.misses) == 0 {
+	return runLookups(len(s.misses), func(index int, key *[]byte) (err error) {
+		row, lookup := &s.rows[s.misses[index]], rowLookup{engine: t.engine, group: t.id, progress: &t.progress, key: *key}
+		row.stored, row.isLive, err = lookup.read(row.stored, row.key)
+		*key = lookup.key
+		return err
+	})
+}
+
+// runLookups calls lookUp for each index below count, on as many goroutines as that is worth. Each has a buffer of its own.
+func runLookups(count int, lookUp func(index int, buffer *[]byte) error) error {
+	if count == 0 {
 		return nil
 	}
 	var next atomic.Int32
-	load := func() (err error) {
-		lookup := rowLookup{engine: t.engine, group: t.id, progress: &t.progress}
-		for i := next.Add(1) - 1; int(i) < len(s.misses) && err == nil; i = next.Add(1) - 1 {
-			row := &s.rows[s.misses[i]]
-			row.stored, row.isLive, err = lookup.read(row.stored, row.key)
+	work := func() (err error) {
+		var buffer []byte
+		for index := int(next.Add(1) - 1); index < count && err == nil; index = int(next.Add(1) - 1) {
+			err = lookUp(index, &buffer)
 		}
 		return err
 	}
-	errs := make([]error, max(min(len(s.misses)/lookupsPerWorker, maxLookupWorkers, runtime.GOMAXPROCS(0)), 1))
+	errs := make([]error, max(min(count/lookupsPerWorker, maxLookupWorkers, runtime.GOMAXPROCS(0)), 1))
 	var workers sync.WaitGroup
 	for i := 1; i < len(errs); i++ {
-		workers.Go(func() { errs[i] = load() })
+		workers.Go(func() { errs[i] = work() })
 	}
-	errs[0] = load()
+	errs[0] = work()
 	workers.Wait()
 	return errors.Join(errs...)
 }
