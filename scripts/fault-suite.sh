@@ -3,9 +3,9 @@
 #
 #   scripts/fault-suite.sh [random|phases|mutations|workloads]...
 #
-# SEEDS (200) and FIRST_SEED (1) select the random runs. PARALLEL (4) is the number of
-# clusters at a time, each of which needs about a core. The workloads run one at a time
-# with their time bounds judged, and need an idle machine with about 32 cores.
+# PARALLEL (4) is the number of clusters at a time, each of which needs about a core.
+# The workloads run one at a time with their time bounds judged, and need an idle
+# machine with about 32 cores.
 set -eu
 cd "$(dirname "$0")/.."
 reports=${REPORTS:-$PWD/dist/fault-reports}
@@ -19,7 +19,7 @@ run_tests() {
 status=0
 for part in "$@"; do
 	case $part in
-	random) run_tests -run TestRandomFaults -parallel "${PARALLEL:-4}" -seeds "${SEEDS:-200}" -first-seed "${FIRST_SEED:-1}" || status=1 ;;
+	random) REPORTS=$reports scripts/random-faults.sh || status=1 ;;
 	phases) run_tests -run TestHandoffPhases -parallel "${PARALLEL:-4}" -time-bounds || status=1 ;;
 	mutations) run_tests -run TestMutationsAreReported -parallel "${PARALLEL:-4}" || status=1 ;;
 	workloads) run_tests -run TestFaultWorkloads -parallel 1 -time-bounds || status=1 ;;

@@ -1,26 +1,17 @@
 package test
 
 import (
-	"flag"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
-var (
-	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seeds", 2, "the number of runs of TestRandomFaults")
-
-	shortWorkloads = []string{"power-loss", "late-chunk", "lost-disks", "rebuild"}
-	// templateWorkloads are run by their own tests.
-	templateWorkloads = []string{"handoff-phases", "random"}
-)
+var shortWorkloads = []string{"late-chunk", "lost-disks", "power-loss", "random", "random-power-loss", "rebuild"}
 
 // runInParallel lets the long set use -parallel. The short set runs one cluster at a time, to fit two cores.
 func runInParallel(t *testing.T) {
@@ -36,8 +27,8 @@ func TestFaultWorkloads(t *testing.T) {
 	}
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), ".yaml")
-		if slices.Contains(templateWorkloads, name) {
-			continue
+		if name == "handoff-phases" {
+			continue // the template of TestHandoffPhases
 		}
 		t.Run(name, func(t *testing.T) {
 			spec := loadWorkload(t, name)
@@ -46,28 +37,6 @@ func TestFaultWorkloads(t *testing.T) {
 			}
 			runInParallel(t)
 			requireValidRun(t, spec)
-		})
-	}
-}
-
-// TestRandomFaults replaces the lost disks with power losses, of single nodes and of all, for every fourth seed.
-func TestRandomFaults(t *testing.T) {
-	var faultCount, operationCount, anomalyCount atomic.Int64
-	t.Cleanup(func() {
-		t.Logf("total: %d runs, %d faults, %d operations, %d anomalies", *seedCount, faultCount.Load(), operationCount.Load(), anomalyCount.Load())
-	})
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprintf("seed-%d", seed), func(t *testing.T) {
-			runInParallel(t)
-			spec := loadWorkload(t, "random")
-			if spec.Seed = seed; seed%4 == 0 {
-				spec.RandomFaults.Actions = []workload.Action{workload.ActionPowerLoss, workload.ActionPowerLoss, workload.ActionKill, workload.ActionPause, workload.ActionPartition}
-				spec.RandomFaults.Targets = append([]workload.Target{workload.TargetAll}, workload.SingleNodeTargets...)
-			}
-			report := requireValidRun(t, spec)
-			faultCount.Add(int64(len(report.Faults)))
-			operationCount.Add(int64(report.OperationCount))
-			anomalyCount.Add(int64(report.AnomalyCount))
 		})
 	}
 }

@@ -1,0 +1,35 @@
+#!/bin/sh
+# Runs SEEDS (200) seeded random fault runs from FIRST_SEED (1), PARALLEL (4) at a time, and
+# prints the totals. Every fourth seed has power losses in place of lost disks. Time bounds
+# are not judged. Each run's report and output go to REPORTS.
+set -eu
+cd "$(dirname "$0")/.."
+first=${FIRST_SEED:-1}
+last=$((first + ${SEEDS:-200} - 1))
+reports=${REPORTS:-$PWD/dist/fault-reports}
+binaries=$(mktemp -d)
+trap 'rm -rf "$binaries"' EXIT
+export reports binaries
+mkdir -p "$reports"
+go build -o "$binaries/random" ./cmd/tablesplit
+go build -o "$binaries/random-power-loss" -tags mutation ./cmd/tablesplit
+
+status=0
+seq "$first" "$last" | xargs -P "${PARALLEL:-4}" -n 1 sh -c '
+	name=random
+	[ $(($0 % 4)) -ne 0 ] || name=random-power-loss
+	if "$binaries/$name" bench --workload "workloads/faults/$name.yaml" --seed "$0" --ignore-time-bounds \
+		--report "$reports/seed-$0.json" >"$reports/seed-$0.log" 2>&1; then
+		echo "seed $0: valid"
+	else
+		echo "seed $0: NOT VALID, see $reports/seed-$0.log"
+		exit 1
+	fi' || status=1
+
+for seed in $(seq "$first" "$last"); do cat "$reports/seed-$seed.json"; done | awk '
+	/^  "valid":/ { runs++; valid += $2 == "true," }
+	/^  "anomaly_count":/ { anomalies += $2 }
+	/^  "operation_count":/ { operations += $2 }
+	/^      "description":/ { faults++ }
+	END { printf "%d of %d runs are valid: %d faults, %d operations, %d anomalies\n", valid, runs, faults, operations, anomalies }'
+exit $status
