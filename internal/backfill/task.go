@@ -13,6 +13,11 @@ import (
 	"github.com/tablesplit/tablesplit/internal/verify"
 )
 
+const (
+	maxConcurrentCalls = 8
+	slowCallTime       = 250 * time.Millisecond
+)
+
 // TaskKind says what a Task transfers.
 type TaskKind string
 
@@ -117,13 +122,24 @@ func (t *Task) listShards() []int {
 	return slices.Compact(shards)
 }
 
-// forEachDestination calls apply concurrently for each destination that has not failed, and records its error.
+// forEachDestination calls apply for each destination that has not failed, and records its error.
+// It spreads the calls over time, because each is an fsync on three nodes and a burst of them delays the
+// application's. A call that takes over slowCallTime no longer counts, so a dead sink does not hold up the others.
 func forEachDestination(destinations []*destination, apply func(index int, d *destination) error) {
 	var calls sync.WaitGroup
-	for i, d := range destinations {
-		if d.err == nil {
-			calls.Go(func() { d.err = apply(i, d) })
+	slots := make(chan struct{}, maxConcurrentCalls)
+	// The last targets hold the most shards, and so take the longest.
+	for i, d := range slices.Backward(destinations) {
+		if d.err != nil {
+			continue
 		}
+		slots <- struct{}{}
+		calls.Go(func() {
+			release := sync.OnceFunc(func() { <-slots })
+			defer time.AfterFunc(slowCallTime, release).Stop()
+			defer release()
+			d.err = apply(i, d)
+		})
 	}
 	calls.Wait()
 }

@@ -15,6 +15,9 @@ const (
 	settleTime = time.Second
 	// idleTime is how long no job must have run for the write latency to count as the baseline.
 	idleTime = 3 * time.Second
+	// probeInterval is how long a job runs overloaded at the lowest limit before it pauses to measure the baseline
+	// again. A rise in latency that is not the job's would otherwise keep it at that limit to its end.
+	probeInterval = 10 * time.Second
 
 	// The latency guard: p99 may double or rise by allowedLatencyRise, whichever is more, up to maxLatency.
 	allowedLatencyRise = 10 * time.Millisecond
@@ -26,6 +29,8 @@ const (
 	// The limit rises below lowLoad and falls above highLoad. A load of 1 is at the latency guard or at highLag.
 	lowLoad, highLoad              = 0.5, 0.8
 	increaseFactor, decreaseFactor = 1.15, 0.7
+	// initialShare is the part of the parallelism with which a job starts.
+	initialShare = 0.25
 )
 
 // Pacer limits the number of concurrent tasks by the owners' write latency and the sinks' lag.
@@ -36,11 +41,12 @@ type Pacer struct {
 	getParallelism func() int
 	getLag         func() time.Duration
 
-	mutex        sync.Mutex
-	baseline     time.Duration
-	limit        float64
-	lastActive   time.Time
-	lastDecrease time.Time
+	mutex    sync.Mutex
+	baseline time.Duration
+	limit    float64
+	jobCount int
+	// lastRelief is when the limit was last above its minimum, the load last tolerable, or the baseline last measured.
+	lastJobEnd, lastDecrease, lastRelief time.Time
 }
 
 // NewPacer returns a Pacer whose limit is at most getParallelism(), or 1 if that is nil.
@@ -86,25 +92,43 @@ func (p *Pacer) measureLatency(ctx context.Context) (time.Duration, error) {
 	return time.Duration(weightedLatency / writeRate), err
 }
 
-// beginJob measures the baseline and resets the limit, unless another job ran within idleTime.
-func (p *Pacer) beginJob(ctx context.Context) {
+// beginJob measures the baseline and resets the limit, unless another job has run within idleTime.
+func (p *Pacer) beginJob(ctx context.Context) (endJob func()) {
+	parallelism := float64(p.GetParallelism())
 	p.mutex.Lock()
-	isIdle := time.Since(p.lastActive) > idleTime
-	p.mutex.Unlock()
-	if !isIdle {
-		return
+	isIdle := p.jobCount == 0 && time.Since(p.lastJobEnd) > idleTime
+	if p.jobCount++; isIdle {
+		p.limit = max(1, parallelism*initialShare)
 	}
+	p.mutex.Unlock()
+	if isIdle {
+		p.measureBaseline(ctx)
+	}
+	return func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.jobCount, p.lastJobEnd = p.jobCount-1, time.Now()
+	}
+}
+
+// measureBaseline takes the current latency as the baseline. Without writes, the limit rises to its bound.
+func (p *Pacer) measureBaseline(ctx context.Context) {
 	latency, err := p.measureLatency(ctx)
 	parallelism := float64(p.GetParallelism())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lastActive, p.limit = time.Now(), max(1, parallelism/3)
-	if err == nil {
-		p.baseline = latency
-		if latency == 0 {
+	if p.lastRelief = time.Now(); err == nil {
+		if p.baseline = latency; latency == 0 {
 			p.limit = parallelism
 		}
 	}
+}
+
+// needsProbe reports whether the job should pause and call measureBaseline.
+func (p *Pacer) needsProbe() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.lastDecrease.Sub(p.lastRelief) > probeInterval
 }
 
 // adjustContinuously samples the load and adjusts the limit until ctx ends.
@@ -121,8 +145,10 @@ func (p *Pacer) adjust(now time.Time, latency, lag time.Duration, isSaturated bo
 	parallelism := float64(p.GetParallelism())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lastActive = now
 	load := computeLoad(p.baseline, latency, lag)
+	if p.limit > 1 || computeLoad(p.baseline, latency, 0) <= highLoad {
+		p.lastRelief = now
+	}
 	switch {
 	case load > highLoad && now.Sub(p.lastDecrease) >= settleTime:
 		p.limit, p.lastDecrease = p.limit*decreaseFactor, now
@@ -135,6 +161,9 @@ func (p *Pacer) adjust(now time.Time, latency, lag time.Duration, isSaturated bo
 // computeLoad returns the used fraction of the allowed latency rise or of the allowed lag, whichever is larger.
 func computeLoad(baseline, latency, lag time.Duration) float64 {
 	allowedRise := max(min(baseline, maxLatency-baseline), allowedLatencyRise)
+	if baseline >= maxLatency {
+		allowedRise = baseline
+	}
 	load := float64(latency-baseline) / float64(allowedRise)
 	if lag < outageLag {
 		load = max(load, float64(lag)/float64(highLag))

@@ -27,7 +27,9 @@ func measureConcurrency(cluster *jobtest.Cluster, pacer *rangejob.Pacer, getLate
 		}
 		cluster.Links["total"].WriteLatency.Store(int64(getLatency(runningCount.Add(1))))
 		time.Sleep(taskDuration)
-		runningCount.Add(-1)
+		if runningCount.Add(-1) == 0 {
+			cluster.Links["total"].WriteLatency.Store(int64(getLatency(0)))
+		}
 		return nil, nil
 	}))
 	return float64(taskCount/2*taskDuration) / float64(time.Since(halfTime))
@@ -41,7 +43,7 @@ func TestPacerFindsTheConcurrencyWithinTheGuard(t *testing.T) {
 	}{
 		"no effect on writes":   {0, 0, parallelism - 3, parallelism},
 		"guard at ten tasks":    {time.Millisecond, 0, 4, 9},
-		"guard below one task":  {time.Second, 0, 0.9, 1.1},
+		"guard below one task":  {time.Second, 0, 0.8, 1.1},
 		"high lag":              {0, 3 * time.Second, 0.9, 1.1},
 		"lag of a dead sink":    {0, time.Minute, parallelism - 3, parallelism},
 		"guard at twenty tasks": {time.Millisecond / 2, 0, 9, 18},
@@ -63,6 +65,17 @@ func TestPacerFindsTheConcurrencyWithinTheGuard(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPacerRecoversFromLatencyThatIsNotItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := jobtest.NewCluster(t, 0)
+		cluster.Links["total"].WriteLatency.Store(int64(time.Millisecond))
+		pacer := rangejob.NewPacer(cluster.Topology, func() int { return parallelism }, nil)
+		if concurrency := measureConcurrency(cluster, pacer, func(int64) time.Duration { return 30 * time.Millisecond }); concurrency < parallelism/2 {
+			t.Fatalf("the job ran %.1f tasks at a time", concurrency)
+		}
+	})
 }
 
 func TestProcessRangesEndsAtTheFirstError(t *testing.T) {

@@ -19,7 +19,7 @@ type ProcessFunc func(ctx context.Context, keyRange change.KeyRange) (remaining 
 // ProcessRanges calls process for each range in order, with up to GetLimit calls at a time.
 // The first error cancels the other calls and is the result. No call outlives ProcessRanges.
 func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, process ProcessFunc) error {
-	p.beginJob(ctx)
+	defer p.beginJob(ctx)()
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -34,7 +34,10 @@ func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, pro
 	ticker := time.NewTicker(dispatchInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil && (len(stack) > 0 || runningCount.Load() > 0) {
-		for len(stack) > 0 && !isSaturated() {
+		if p.needsProbe() && runningCount.Load() == 0 && Sleep(ctx, settleTime+sampleInterval) == nil {
+			p.measureBaseline(ctx)
+		}
+		for len(stack) > 0 && !isSaturated() && !p.needsProbe() {
 			keyRange := stack[len(stack)-1]
 			stack = stack[:len(stack)-1]
 			runningCount.Add(1)

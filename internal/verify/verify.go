@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,7 +25,7 @@ const (
 	defaultTimeout    = 90 * time.Second
 	defaultRangeBytes = 128 << 20
 	rangeRowCount     = 128 << 10
-	// firstAttemptTimeout doubles with each attempt at a range.
+	// firstAttemptTimeout doubles whenever an attempt exceeds it, for all later ranges too.
 	firstAttemptTimeout = 10 * time.Second
 	// executeMargin lets a task that timed out return its own error, which names the replica.
 	executeMargin = 2 * time.Second
@@ -99,6 +100,8 @@ func (r *Report) HasPassed() bool { return r.DifferenceCount == r.RepairedCount 
 
 type coordinator struct {
 	Options
+	attemptTimeout atomic.Int64
+
 	mutex  sync.Mutex
 	report Report
 	// pendingCount of rangeCount ranges are not compared yet.
@@ -111,6 +114,7 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	start := time.Now()
 	c := &coordinator{Options: options}
 	c.Timeout, c.RangeBytes = cmp.Or(c.Timeout, defaultTimeout), cmp.Or(c.RangeBytes, defaultRangeBytes)
+	c.attemptTimeout.Store(int64(firstAttemptTimeout))
 	if c.Pacer == nil {
 		c.Pacer = rangejob.NewPacer(c.Topology, c.GetParallelism, c.GetLag)
 	}
@@ -185,8 +189,9 @@ func (c *coordinator) verifyRange(ctx context.Context, keyRange change.KeyRange)
 // retry calls attempt until it succeeds or has failed for c.Timeout.
 func (c *coordinator) retry(ctx context.Context, attempt func(ctx context.Context, timeout time.Duration) error) error {
 	deadline := time.Now().Add(c.Timeout)
-	for timeout, delay := min(firstAttemptTimeout, c.Timeout), retryDelay; ; delay = min(2*delay, 4*retryDelay) {
+	for delay := retryDelay; ; delay = min(2*delay, 4*retryDelay) {
 		start := time.Now()
+		timeout := min(time.Duration(c.attemptTimeout.Load()), max(time.Until(deadline), min(firstAttemptTimeout, c.Timeout)))
 		attemptContext, cancel := context.WithTimeout(ctx, timeout+executeMargin)
 		err := attempt(attemptContext, timeout)
 		cancel()
@@ -198,7 +203,7 @@ func (c *coordinator) retry(ctx context.Context, attempt func(ctx context.Contex
 		case time.Now().After(deadline):
 			return fmt.Errorf("verify did not finish, after retrying for %s: %w", c.Timeout, err)
 		case time.Since(start) >= timeout:
-			timeout = min(2*timeout, max(time.Until(deadline), timeout))
+			c.attemptTimeout.CompareAndSwap(int64(timeout), int64(2*timeout))
 		}
 		if err := rangejob.Sleep(ctx, delay); err != nil {
 			return err
