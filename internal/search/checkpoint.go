@@ -26,6 +26,7 @@ func (p *partition) runCheckpointer() {
 		case <-p.checkpointSignal:
 		}
 		changed, due = p.changeSignal, nil
+		p.mergeSignal.raise() // changes that fill no memtable can still leave a segment mostly masked
 		if err := p.writeCheckpoint(); err != nil {
 			p.fail(err)
 		}
