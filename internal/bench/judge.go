@@ -36,9 +36,6 @@ func (r *run) judge() {
 	}
 	report.AnomalyCount, report.AnomalyCounts = anomalies.Count(), anomalies.CountByKind()
 	report.Violations = append(report.Violations, anomalies.ListExamples()...)
-	if shedCount := r.generator.CountShed(); shedCount > 0 {
-		report.addTimeViolation("%d requests were never sent, because the backlog was full", shedCount)
-	}
 	line.judgeTimeBounds(measured, report)
 	judgeExpectations(r.Spec, report)
 	report.IsValid = len(report.Violations) == 0

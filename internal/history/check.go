@@ -43,7 +43,7 @@ func Check(log *Log, table Table, handoffs []Handoff, anomalies *Anomalies) (*Mo
 	// An entry is key<<32 | id, so that sorting groups a partition by key.
 	var partitions [partitionCount][]uint64
 	for id, operation := range log.All() {
-		if operation.Kind != Search && operation.Outcome != NotReady {
+		if operation.Kind != Search && operation.Outcome != NotReady && operation.Outcome != NotApplied {
 			partition := &partitions[operation.Key%partitionCount]
 			*partition = append(*partition, uint64(operation.Key)<<32|uint64(id))
 		}

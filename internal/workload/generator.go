@@ -48,7 +48,6 @@ type Generator struct {
 	// areSinksOpen is set while the split runs, so that sinks are read and searched.
 	areSinksOpen atomic.Bool
 	acknowledged atomic.Int64
-	shedCount    atomic.Int64
 
 	stopping chan struct{}
 	running  sync.WaitGroup
@@ -137,10 +136,10 @@ func (g *Generator) Preload(ctx context.Context, onProgress func(rowCount int)) 
 // Start begins the load. Times in Log count from this call.
 func (g *Generator) Start(ctx context.Context) {
 	g.origin = time.Now()
-	g.startSchedule(ctx, g.spec.WritesPerSecond, g.spec.Burst, writeStream, g.issueWrite)
-	g.startSchedule(ctx, g.spec.ReadsPerSecond, Burst{}, readStream, g.issueRead)
-	g.startSchedule(ctx, max(g.spec.ReadsPerSecond/2, minSinkReadsPerSecond), Burst{}, sinkReadStream, g.issueSinkRead)
-	g.startSchedule(ctx, g.spec.SearchesPerSecond, Burst{}, searchStream, g.issueSearch)
+	g.startSchedule(ctx, g.spec.WritesPerSecond, g.spec.Burst, writeStream, history.Put, g.issueWrite)
+	g.startSchedule(ctx, g.spec.ReadsPerSecond, Burst{}, readStream, history.Read, g.issueRead)
+	g.startSchedule(ctx, max(g.spec.ReadsPerSecond/2, minSinkReadsPerSecond), Burst{}, sinkReadStream, history.Probe, g.issueSinkRead)
+	g.startSchedule(ctx, g.spec.SearchesPerSecond, Burst{}, searchStream, history.Search, g.issueSearch)
 	g.lag.start(ctx)
 }
 
@@ -167,9 +166,6 @@ func (g *Generator) GetElapsed() time.Duration { return time.Since(g.origin) }
 
 // CountAcknowledged returns the number of writes that have changed a row so far.
 func (g *Generator) CountAcknowledged() int64 { return g.acknowledged.Load() }
-
-// CountShed returns the number of scheduled requests that were never sent because too many were in progress.
-func (g *Generator) CountShed() int64 { return g.shedCount.Load() }
 
 // CountErrors returns how often each error message occurred, for the first distinct messages.
 func (g *Generator) CountErrors() map[string]int {

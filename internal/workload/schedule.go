@@ -5,13 +5,15 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/history"
 )
 
 const (
 	// maxLaneRate is the request rate of one dispatching goroutine.
 	maxLaneRate = 20_000
-	// maxLaneWorkers bounds the memory of a backlog. Requests beyond it are shed, which invalidates the run.
-	maxLaneWorkers = 250_000
+	// maxLaneWorkers bounds the memory of a backlog. A request beyond it is recorded as timed out, without being sent.
+	maxLaneWorkers = 50_000
 	maxIdleWorkers = 256
 )
 
@@ -39,11 +41,11 @@ func (b Burst) computeSendTime(count, rate float64) time.Duration {
 }
 
 // startSchedule calls issue at rate per second until Stop, whether or not earlier calls have returned.
-func (g *Generator) startSchedule(ctx context.Context, rate float64, burst Burst, stream uint64, issue func(context.Context, request)) {
+func (g *Generator) startSchedule(ctx context.Context, rate float64, burst Burst, stream uint64, kind history.Kind, issue func(context.Context, request)) {
 	laneCount := int(math.Ceil(rate / maxLaneRate))
 	for laneIndex := range laneCount {
 		g.running.Go(func() {
-			workers := &workerPool{generator: g, requests: make(chan request), issue: issue}
+			workers := &workerPool{generator: g, requests: make(chan request), kind: kind, issue: issue}
 			defer close(workers.requests)
 			timer := time.NewTimer(0)
 			defer timer.Stop()
@@ -70,6 +72,7 @@ func (g *Generator) startSchedule(ctx context.Context, rate float64, burst Burst
 type workerPool struct {
 	generator              *Generator
 	requests               chan request
+	kind                   history.Kind
 	issue                  func(context.Context, request)
 	workerCount, idleCount atomic.Int32
 }
@@ -81,7 +84,11 @@ func (p *workerPool) dispatch(ctx context.Context, next request) {
 	default:
 	}
 	if p.workerCount.Load() >= maxLaneWorkers {
-		p.generator.shedCount.Add(1)
+		id, shed := p.generator.Log.Append()
+		*shed = history.Operation{
+			Kind: p.kind, Outcome: history.NotApplied, Value: history.Value{Last: id},
+			Scheduled: next.scheduled, Called: next.scheduled, Returned: next.scheduled + p.generator.spec.ClientTimeout,
+		}
 		return
 	}
 	p.workerCount.Add(1)
