@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -137,8 +138,13 @@ func (p *Partition) CollectTombstones(ctx context.Context, limits []change.Shard
 // Apply implements change.Sink.
 func (p *Partition) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {
 	err = p.commit(ctx, nil, func(state *change.State, rows *bulk) (err error) {
+		written := batch
+		if rows == nil {
+			// A Release from another log may have arrived since, and would admit records whose rows were not written.
+			written = truncateBatch(batch, result.Cursor)
+		}
 		var rowErr error
-		result, err = state.ApplyBatch(batch, func(record *change.Record) {
+		result, err = state.ApplyBatch(written, func(record *change.Record) {
 			if rows != nil && rowErr == nil && record.IsRow() {
 				row := change.Row{Shard: record.Shard, Key: record.Key, Value: record.Value, Version: record.Version, Deleted: record.Kind == change.RecordDelete}
 				rowErr = rows.add(p.codec, &row, row.Version)
@@ -147,6 +153,14 @@ func (p *Partition) Apply(ctx context.Context, batch *change.Batch) (result chan
 		return cmp.Or(err, rowErr)
 	})
 	return result, err
+}
+
+// truncateBatch returns the part of batch through position.
+func truncateBatch(batch *change.Batch, position uint64) *change.Batch {
+	truncated := *batch
+	truncated.Through = min(batch.Through, position)
+	truncated.Records = batch.Records[:sort.Search(len(batch.Records), func(i int) bool { return batch.Records[i].Position > position })]
+	return &truncated
 }
 
 // Repair implements change.Sink. A row's rank is the patch's snapshot, so it replaces whatever is not newer than that.

@@ -70,8 +70,8 @@ func listFingerprints(t *testing.T, partition *Partition) (fingerprints []change
 	return fingerprints, result.Snapshots[0]
 }
 
-// startPausedApply applies row from another client, whose bulk request is held before or after the server handles it.
-func startPausedApply(t *testing.T, options Options, row *change.Row, holdsResponse bool) (resume func() error) {
+// startPausedApply applies batch from another client, whose bulk request is held before or after the server handles it.
+func startPausedApply(t *testing.T, options Options, batch *change.Batch, holdsResponse bool) (resume func() error) {
 	target, err := url.Parse(options.Addresses[0])
 	require(t, err)
 	isHeld, released := make(chan struct{}), make(chan struct{})
@@ -94,7 +94,7 @@ func startPausedApply(t *testing.T, options Options, row *change.Row, holdsRespo
 	options.Addresses = []string{server.URL}
 	partition, result := newClient(t, options).GetPartition(0), make(chan error, 1)
 	go func() {
-		_, err := partition.Apply(t.Context(), newBatch(row))
+		_, err := partition.Apply(t.Context(), batch)
 		result <- err
 	}()
 	<-isHeld
@@ -125,7 +125,7 @@ func TestDelayedWriteDoesNotReviveRow(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			partition, options := newCopiedPartition(t, schema.Default())
-			resume := startPausedApply(t, options, newShipment(t, 2), false)
+			resume := startPausedApply(t, options, newBatch(newShipment(t, 2)), false)
 			deleteRow(t, partition)
 			require(t, resume())
 			if fingerprints, _ := listFingerprints(t, partition); len(fingerprints) != 0 {
@@ -139,10 +139,35 @@ func TestDelayedWriteDoesNotReviveRow(t *testing.T) {
 	}
 }
 
+// The batch's last record waits for a Release from the shard's log, which arrives between the batch's rows and its commit.
+func TestCommitCoversOnlyTheWrittenRows(t *testing.T) {
+	partition, options := newCopiedPartition(t, schema.Default())
+	_, err := partition.Join(t.Context(), &change.Join{Log: 0})
+	require(t, err)
+	afterRollback := newShipment(t, 4)
+	afterRollback.Version.Epoch = 3
+	batch := newBatch(newShipment(t, 2))
+	batch.Through = 4
+	batch.Records = append(batch.Records, change.Record{Position: 3, Kind: change.RecordRelease, Origin: change.TotalLog, Version: newVersion(3)}, newBatch(afterRollback).Records[0])
+	resume := startPausedApply(t, options, batch, true)
+	cutover := &change.Batch{Log: change.TotalLog, Page: change.Page{After: 1, Through: 3, Records: batch.Records[:2]}}
+	rollback := &change.Batch{Page: change.Page{Through: 1, Records: []change.Record{{Position: 1, Kind: change.RecordRelease, Version: change.Version{Epoch: 2, Position: 1}}}}}
+	for _, other := range []*change.Batch{cutover, rollback} {
+		_, err = partition.Apply(t.Context(), other)
+		require(t, err)
+	}
+	require(t, resume())
+	_, err = partition.Apply(t.Context(), batch)
+	require(t, err)
+	if fingerprints, _ := listFingerprints(t, partition); fingerprints[0].Version != afterRollback.Version {
+		t.Fatalf("the row has version %s, expected %s", fingerprints[0].Version, afterRollback.Version)
+	}
+}
+
 func TestUncommittedRowIsNotShown(t *testing.T) {
 	partition, options := newCopiedPartition(t, schema.Default())
 	row := newShipment(t, 2)
-	resume := startPausedApply(t, options, row, true)
+	resume := startPausedApply(t, options, newBatch(row), true)
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
 	if result, err := partition.Read(ctx, &change.Read{Key: row.Key}); !failure.Is(err, failure.Unavailable) {

@@ -1,0 +1,8 @@
+# Bugs found in the copy, verify and the OpenSearch sink
+
+| Symptom | Found by | Cause | Fix |
+|---|---|---|---|
+| 136 writes and deletes after a rollback never reached OpenSearch | `bench --search opensearch`, in verify and in the final check | A batch is planned, its rows are written, and it is then applied again to the newest state. The plan stopped at a record whose Release had not arrived. The Release arrived before the commit, which then accepted records that had no rows. The conformance suite has one log, so it could not see this | The commit covers only the planned part. `TestCommitCoversOnlyTheWrittenRows` |
+| The copy took a latency of 1 s under its own load as the baseline | A `bench` run on an overloaded machine | Idleness was judged by the last successful latency sample, and samples timed out | The pacer counts running jobs |
+| Verify stayed at 1% on an overloaded machine | The same run | Each range started with a 10 s timeout again, at one task, because of latency that verify did not cause | The timeout grows for all ranges, and the baseline is measured again at the lowest limit |
+| `panic: close of closed channel` in `rpc` | A `bench` run on an overloaded machine | One dial attempt was marked as suspected twice | It is marked once |
