@@ -70,6 +70,7 @@ func classifyError(err error) *apiError {
 
 func (e *exchange) writeError(err error) {
 	response := classifyError(err)
+	e.writer.Header().Del("ETag")
 	switch response.status {
 	case http.StatusInternalServerError:
 		e.gateway.options.Logger.Error("HTTP request failed", "method", e.request.Method, "path", e.request.URL.EscapedPath(), "error", err)

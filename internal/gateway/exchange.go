@@ -19,6 +19,8 @@ const (
 	defaultBodyBudgetBytes = 256 << 20
 	// smallBodyBytes is the size up to which a body is outside the budget, and its buffers are reused.
 	smallBodyBytes = 16 << 10
+	// smallResponseBytes is the size up to which a response is outside the budget. It holds a usual page of search results.
+	smallResponseBytes = 32 << 10
 	// bodyCopyCount is how often a body exists in memory: as JSON, cells, row value, request and frame.
 	bodyCopyCount = 5
 )
@@ -115,13 +117,33 @@ func (e *exchange) growBody(limit int) error {
 		capacity = min(capacity, declared+1)
 	}
 	if capacity > smallBodyBytes {
-		needed := int64(capacity)*bodyCopyCount - e.reservedBytes
-		if !e.gateway.bodyBudget.TryAcquire(needed) {
-			return newAPIError(http.StatusServiceUnavailable, "overloaded", "the gateway's memory for request bodies is in use; retry later")
+		if err := e.reserveBytes(int64(capacity)*bodyCopyCount - e.reservedBytes); err != nil {
+			return err
 		}
-		e.reservedBytes += needed
 	}
 	e.body = append(make([]byte, 0, capacity), e.body...)
+	return nil
+}
+
+// reserveBytes takes byteCount from the body budget until the exchange ends.
+func (e *exchange) reserveBytes(byteCount int64) error {
+	if !e.gateway.bodyBudget.TryAcquire(byteCount) {
+		return newAPIError(http.StatusServiceUnavailable, "overloaded", "the gateway's memory for large bodies is in use; retry later")
+	}
+	e.reservedBytes += byteCount
+	return nil
+}
+
+// writeRows sends the result of a read. A large one counts against the budget, because a client can receive it slowly.
+func (e *exchange) writeRows(body []byte) error {
+	if size := int64(cap(body)); size > e.gateway.options.BodyBudgetBytes {
+		return newAPIError(http.StatusRequestEntityTooLarge, "too_large", "the response has %d bytes; ask for fewer rows", len(body))
+	} else if size > smallResponseBytes {
+		if err := e.reserveBytes(size); err != nil {
+			return err
+		}
+	}
+	e.writeBody(http.StatusOK, body)
 	return nil
 }
 

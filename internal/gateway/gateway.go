@@ -34,7 +34,7 @@ type Options struct {
 	MetricsHandler http.Handler
 	// CheckReady decides /readyz.
 	CheckReady func() error
-	// BodyBudgetBytes limits the memory of all large request bodies together. The default is 256 MiB.
+	// BodyBudgetBytes limits the memory of all large request and response bodies together. The default is 256 MiB.
 	BodyBudgetBytes int64
 	Metrics         prometheus.Registerer
 	Logger          *slog.Logger

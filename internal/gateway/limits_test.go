@@ -102,6 +102,8 @@ func TestBodyBudgetRefusesLargeBodiesOnly(t *testing.T) {
 	}
 	f.expectStatus(200, "PUT"+rowPath, largeBody)
 	if !f.gateway.bodyBudget.TryAcquire(f.gateway.options.BodyBudgetBytes) {
-		t.Error("part of the budget was not released")
+		t.Fatal("part of the budget was not released")
 	}
+	f.expectStatus(503, "GET"+rowPath, "")
+	f.expectStatus(200, "GET"+rowPath+"?from=search", "")
 }

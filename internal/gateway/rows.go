@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -77,8 +78,7 @@ func (g *Gateway) serveGetRow(e *exchange) (err error) {
 		return err
 	}
 	e.setETag(row.Version)
-	e.writeBody(http.StatusOK, table.AppendRowJSON(e.response[:0], cells, from == client.Search))
-	return nil
+	return e.writeRows(table.AppendRowJSON(slices.Grow(e.response[:0], len(row.Value)+1024), cells, from == client.Search))
 }
 
 func (g *Gateway) servePutRow(e *exchange) error {

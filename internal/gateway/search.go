@@ -20,10 +20,10 @@ func (g *Gateway) serveSearch(e *exchange) error {
 		return err
 	}
 	response, err := g.runSearch(e.request.Context(), body)
-	if err == nil {
-		e.writeBody(http.StatusOK, response)
+	if err != nil {
+		return err
 	}
-	return err
+	return e.writeRows(response)
 }
 
 func (g *Gateway) runSearch(ctx context.Context, body []byte) ([]byte, error) {

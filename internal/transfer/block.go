@@ -19,7 +19,11 @@ import (
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
-const defaultBlockBytes = 1 << 20
+const (
+	defaultBlockBytes = 1 << 20
+	// maxBlockRecordCount bounds the memory of a block of very short records.
+	maxBlockRecordCount = 8192
+)
 
 // recordFormat is the syntax of an input.
 type recordFormat interface {
@@ -123,7 +127,7 @@ func (r *blockReader) readBlock(format recordFormat, blockBytes int) (*block, er
 		if len(b.data) == 0 {
 			return nil, io.EOF
 		}
-		for end < len(b.data) && end < blockBytes {
+		for end < len(b.data) && end < blockBytes && len(b.ends) < maxBlockRecordCount {
 			length := format.measureRecord(b.data[end:], r.isFinal)
 			if length == 0 {
 				break

@@ -14,8 +14,9 @@ import (
 const (
 	// writerCount is the number of batches in flight.
 	writerCount = 8
-	// maxBatchBytes keeps a batch from delaying the application's writes to the same log.
-	maxBatchBytes = 512 << 10
+	// maxBatchBytes and maxBatchRowCount keep a batch from delaying the application's writes to the same log.
+	maxBatchBytes    = 512 << 10
+	maxBatchRowCount = 2048
 	// queuedBlockCount is how far parsing may run ahead of a writer.
 	queuedBlockCount = 8
 )
@@ -92,7 +93,7 @@ func (s *writerSet) runWriter(ctx context.Context, writer int) error {
 func (s *writerSet) saveRows(ctx context.Context, rows []client.EncodedRow) error {
 	for len(rows) > 0 {
 		count, byteCount := 0, 0
-		for ; count < len(rows); count++ {
+		for ; count < min(len(rows), maxBatchRowCount); count++ {
 			if byteCount += len(rows[count].Key) + len(rows[count].Value); byteCount > maxBatchBytes && count > 0 {
 				break
 			}
