@@ -26,6 +26,7 @@ const (
 	// commitLock is shared by a plain SQL transaction while it commits, and exclusive for a marker.
 	commitLock
 	loadLock
+	slotLock
 	firstLaneLock
 )
 

@@ -36,11 +36,13 @@ type Cluster struct {
 
 	stores []*Store
 	logger *slog.Logger
+	// processCount is the number of nodes that connect to the stores.
+	processCount int
 }
 
 // OpenCluster opens the stores without connecting.
 func OpenCluster(settings *config.Config, table *schema.Schema, logger *slog.Logger) (*Cluster, error) {
-	c := &Cluster{logger: logger}
+	c := &Cluster{logger: logger, processCount: len(settings.ListNodes(config.RoleSplitter)) + len(settings.ListNodes(config.RoleGateway))}
 	var errs []error
 	open := func(database config.Database, log change.LogID) *Store {
 		url, urlErr := settings.ResolveURL(database)
@@ -115,9 +117,10 @@ func (c *Cluster) Check(ctx context.Context) []admin.Finding {
 		}
 		return nil
 	})
-	neededSlots := map[string]int{}
-	for _, capacity := range capacities {
+	neededSlots, neededConnections := map[string]int{}, map[string]int{}
+	for index, capacity := range capacities {
 		neededSlots[capacity.Server]++
+		neededConnections[capacity.Server] += c.processCount * int(c.stores[index].sinkPool.Config().MaxConns+1)
 	}
 	var distinct []Problem
 	names := map[Problem][]string{}
@@ -126,6 +129,10 @@ func (c *Cluster) Check(ctx context.Context) []admin.Finding {
 		if needed := neededSlots[capacity.Server] + capacity.OtherSlotCount; capacity.Server != "" && needed > capacity.Limit {
 			problems[index] = append(problems[index], Problem{true, fmt.Sprintf("the server needs %d replication slots and senders, and allows %d", needed, capacity.Limit),
 				fmt.Sprintf("ALTER SYSTEM SET max_replication_slots = %[1]d; ALTER SYSTEM SET max_wal_senders = %[1]d; then restart the server", needed+4)})
+		}
+		if needed := neededConnections[capacity.Server]; capacity.Server != "" && needed > capacity.MaxConnections {
+			problems[index] = append(problems[index], Problem{false, fmt.Sprintf("the splitters and gateways may open %d connections, and the server allows %d", needed, capacity.MaxConnections),
+				fmt.Sprintf("ALTER SYSTEM SET max_connections to the application's own plus %d; then restart the server", needed)})
 		}
 		for _, problem := range problems[index] {
 			if names[problem] = append(names[problem], store.name); len(names[problem]) == 1 {

@@ -18,7 +18,6 @@ import (
 const (
 	uniqueViolation  = "23505"
 	lockNotAvailable = "55P03"
-	duplicateObject  = "42710"
 	rolledBackClass  = "40"
 )
 

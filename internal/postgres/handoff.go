@@ -43,6 +43,11 @@ func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []c
 			return nil, failure.New(failure.Invalid, "store %s does not hold shard %d", s.name, step.Shard)
 		}
 	}
+	if slices.ContainsFunc(steps, func(step change.Handoff) bool { return step.Kind == change.RecordFence }) {
+		if err := s.checkDescription(ctx); err != nil {
+			return nil, err
+		}
+	}
 	for _, timeout := range drainTimeouts {
 		err = s.update(ctx, shards, func(t *transaction) (err error) {
 			owners, err = s.applyHandoff(ctx, t, shards, steps, timeout)

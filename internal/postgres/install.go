@@ -147,6 +147,7 @@ func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error
 	batch := &pgx.Batch{}
 	batch.Queue(s.expand("INSERT INTO {meta}.store (format_version, log, shard_count, description, is_loaded, undo) VALUES ($1, $2, $3, {meta}.describe_table(), $4, $5)"),
 		formatVersion, int(s.options.Log), s.options.ShardCount, s.options.Log == change.TotalLog, undo)
+	batch.Queue(s.expand("SELECT {meta}.find_alteration()"))
 	state := change.NewState(s.options.Log, s.shards)
 	for i := range state.Shards {
 		shard := &state.Shards[i]

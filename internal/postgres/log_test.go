@@ -87,6 +87,21 @@ func TestLostSlotCostsRepair(t *testing.T) {
 	}
 }
 
+// TestRewoundLogCostsRepair leaves the source as a restore from a backup does: without its slot, and with an older position.
+func TestRewoundLogCostsRepair(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	head := s.getHead()
+	s.exec(s.source, "UPDATE shipments SET note = 'lost'")
+	s.assertConverged()
+	s.stopStreams()
+	requireNoError(t, s.total.ReleaseLog(s.ctx))
+	s.exec(s.source, fmt.Sprintf(`SET LOCAL tablesplit.writer = 'on'; UPDATE shipments SET note = 'loaded'; DELETE FROM %[1]s.row_version;
+		UPDATE %[1]s.log_head SET position = setval('%[1]s.position', %d)`, s.getMetadata(), head))
+	s.startStreams()
+	s.exec(s.source, "DELETE FROM shipments WHERE shipment_id < 10")
+	s.assertConverged()
+}
+
 func TestTruncateHaltsUntilResumed(t *testing.T) {
 	s := newShipmentsSplit(t).start()
 	s.assertSQLState(s.shards[0], "TRUNCATE shipments", "TS001")
@@ -116,6 +131,11 @@ func TestDDLHaltsUntilResumed(t *testing.T) {
 	s.exec(s.source, resume)
 	s.assertConverged()
 	s.assertQuery(s.shards[0], "SELECT min(note) FROM shipments", "WHILE HALTED")
+
+	s.exec(s.source, rewrite+" USING lower(note)")
+	s.waitForMessage(change.TotalLog, "was rewritten")
+	s.exec(s.source, resume)
+	s.assertConverged()
 }
 
 func TestUniquenessConflictHaltsUntilRemoved(t *testing.T) {

@@ -9,7 +9,11 @@ CREATE TABLE {meta}.store (
   message_prefix text NOT NULL DEFAULT gen_random_uuid(),
   -- The result of describe_table() that the stream expects.
   description text NOT NULL,
+  -- ALTER COLUMN TYPE ... USING can rewrite rows and keep the description. It changes both of these, and harmless commands only one.
+  file_node oid,
+  column_versions text,
   is_loaded boolean NOT NULL DEFAULT false,
+  has_had_slot boolean NOT NULL DEFAULT false,
   -- The statements that reverse the changes outside this schema.
   undo text[] NOT NULL
 );
@@ -79,6 +83,27 @@ CREATE FUNCTION {meta}.describe_table() RETURNS text LANGUAGE sql STABLE SET sea
   FROM pg_class c WHERE c.oid = to_regclass({table_literal})
 $body$;
 
+-- Returns how the table was altered, or NULL.
+CREATE FUNCTION {meta}.find_alteration() RETURNS text LANGUAGE plpgsql AS $body$
+DECLARE
+  expected {meta}.store := (SELECT store FROM {meta}.store);
+  description_now text := coalesce({meta}.describe_table(), 'missing');
+  file_node_now oid;
+  column_versions_now text;
+BEGIN
+  SELECT relfilenode, (SELECT string_agg(xmin::text, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)
+    INTO file_node_now, column_versions_now FROM pg_class c WHERE oid = to_regclass({table_literal});
+  IF description_now <> expected.description THEN
+    RETURN format('was altered from %s to %s', expected.description, description_now);
+  ELSIF file_node_now <> expected.file_node AND column_versions_now <> expected.column_versions THEN
+    RETURN 'was rewritten by ALTER TABLE';
+  ELSIF (file_node_now, column_versions_now) IS DISTINCT FROM (expected.file_node, expected.column_versions) THEN
+    UPDATE {meta}.store SET file_node = file_node_now, column_versions = column_versions_now;
+  END IF;
+  RETURN NULL;
+END
+$body$;
+
 -- Takes record_count positions, and logs a marker with them, the epochs and payload. Returns the position before them.
 -- The commit lock orders the marker against every other commit, and is released only when the transaction is visible.
 CREATE FUNCTION {meta}.append_marker(record_count int8, payload bytea) RETURNS int8 LANGUAGE plpgsql AS $body$
@@ -97,18 +122,23 @@ BEGIN
 END
 $body$;
 
--- Accepts the table's present definition and drops the slot. The sinks then rejoin and are repaired.
+-- Leaves a gap in the log that every sink finds. It is wide enough for the positions that the sequence does not know of:
+-- those of changes that bypassed the triggers, and those that were lost with a restore or a failover.
+CREATE FUNCTION {meta}.skip_positions() RETURNS void LANGUAGE sql AS $body$
+  SELECT pg_advisory_xact_lock({lock_class}, {commit_lock});
+  SELECT setval({meta_literal} || '.position', last_value + (1::int8 << 34)) FROM {meta}.position;
+$body$;
+
+-- Accepts the table's present definition and drops the slot. The next slot starts after a gap, so the sinks rejoin and are repaired.
 CREATE FUNCTION {meta}.resume_stream() RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
-  PERFORM pg_advisory_xact_lock({lock_class}, {commit_lock});
-  -- Changes that bypassed the triggers took no position, but each took over 16 bytes of WAL.
-  PERFORM setval({meta_literal} || '.position', greatest(last_value + 2, div(pg_current_wal_insert_lsn() - '0/0', 16)::int8 * 2))
-    FROM {meta}.position;
   FOR attempt IN 1..100 LOOP
     BEGIN
-      PERFORM pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = {slot_literal};
+      PERFORM pg_stat_clear_snapshot();
+      PERFORM pg_terminate_backend(pid) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+        WHERE slot_name = {slot_literal} AND backend_type = 'walsender';
       PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = {slot_literal};
-      UPDATE {meta}.store SET description = {meta}.describe_table();
+      UPDATE {meta}.store SET description = {meta}.describe_table(), file_node = NULL;
       RETURN;
     EXCEPTION WHEN object_in_use THEN
       PERFORM pg_sleep(0.02);
@@ -117,7 +147,7 @@ BEGIN
   RAISE 'replication slot % is still in use', {slot_literal};
 END
 $body$;
-REVOKE ALL ON FUNCTION {meta}.append_marker, {meta}.resume_stream FROM PUBLIC;
+REVOKE ALL ON FUNCTION {meta}.append_marker, {meta}.find_alteration, {meta}.skip_positions, {meta}.resume_stream FROM PUBLIC;
 
 -- For applications that route their own SQL.
 CREATE VIEW {meta}.route AS SELECT shard, epoch, is_owner FROM {meta}.ownership;

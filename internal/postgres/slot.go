@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	terminateSlotUser = "SELECT pg_terminate_backend(active_pid, 2000) FROM pg_replication_slots WHERE slot_name = $1"
+	// An ordinary session holds a slot too while it creates or drops it, and is left alone.
+	terminateSlotUser = `SELECT pg_terminate_backend(pid, 2000) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+		WHERE slot_name = $1 AND backend_type = 'walsender'`
 	dropSlot          = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1"
 )
 
@@ -42,30 +44,37 @@ func (s *Store) ensureSlotIfNeeded(ctx context.Context) (bool, error) {
 // ensureSlot creates the slot, or replaces one that the server has invalidated.
 func (s *Store) ensureSlot(ctx context.Context) error {
 	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-		var exists, isUsable bool
-		err := connection.QueryRow(ctx, `SELECT count(*) > 0, coalesce(bool_or(wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL), false)
-			FROM pg_replication_slots WHERE slot_name = $1 AND (wal_status = 'lost' OR confirmed_flush_lsn IS NOT NULL OR active)`, bound.slotName).Scan(&exists, &isUsable)
+		// The lock keeps a second process from adding a gap after the first has created the slot.
+		if _, err := connection.Exec(ctx, "SELECT pg_advisory_lock($1, $2)", s.getLockClass(), slotLock); err != nil {
+			return err
+		}
+		defer func() {
+			if _, err := connection.Exec(ctx, "SELECT pg_advisory_unlock_all()"); err != nil {
+				_ = connection.Close(ctx)
+			}
+		}()
+		var isUsable bool
+		err := connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost')", bound.slotName).Scan(&isUsable)
 		if err != nil || isUsable {
 			return err
 		}
-		// Dropping a slot that another process is still creating fails, and the caller retries.
-		if exists {
-			if _, err := connection.Exec(ctx, dropSlot, bound.slotName); err != nil {
-				return err
-			}
+		if _, err := connection.Exec(ctx, dropSlot, bound.slotName); err != nil {
+			return err
 		}
-		if _, err := connection.Exec(ctx, s.expand(enableImportVersions)); err != nil {
+		// The gap comes first, so that no crash leaves a new slot without one.
+		_, err = connection.Exec(ctx, s.expand("SELECT {meta}.skip_positions() FROM {meta}.store WHERE has_had_slot; "+enableImportVersions))
+		if err != nil {
 			return err
 		}
 		// Creation waits for the transactions that are running.
 		batch := &pgx.Batch{}
 		batch.Queue("SELECT set_config('lock_timeout', '0', true)")
 		batch.Queue("SELECT pg_create_logical_replication_slot($1, 'pgoutput')", bound.slotName)
-		if err := connection.SendBatch(ctx, batch).Close(); err != nil && !hasSQLState(err, duplicateObject) {
+		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 			return err
 		}
 		// The log starts at this marker.
-		_, err = connection.Exec(ctx, bound.appendMarker, 0, []byte{})
+		_, err = connection.Exec(ctx, s.expand("UPDATE {meta}.store SET has_had_slot = true; SELECT {meta}.append_marker(0, '')"))
 		return err
 	})
 }

@@ -111,20 +111,28 @@ func (s *Store) GetState(ctx context.Context) (*change.State, error) {
 	if err != nil || s.binding.Load() == nil || !slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool { return state.Owns(&shard) }) {
 		return state, err
 	}
-	if slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool { return shard.Fence != 0 }) {
+	for {
+		var owners *[]ownerRow
+		err = s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+			if _, err := bound.markHead(ctx, connection); err != nil {
+				return err
+			}
+			batch := &pgx.Batch{}
+			state = s.queueStateRead(batch, bound.readState, s.shards).State
+			owners = queueOwnerRead(batch, bound.readOwners, s.shards)
+			return connection.SendBatch(ctx, batch).Close()
+		})
+		// A fence in the state promises that no write passed it up to Head, so it must still stand after the read.
+		if err != nil || !slices.ContainsFunc(*owners, func(owner ownerRow) bool {
+			shard := state.FindShard(owner.Shard)
+			return state.Owns(shard) && shard.Fence != 0 && (owner.isExpired || owner.Ownership != shard.Ownership)
+		}) {
+			return state, err
+		}
 		if err := s.abortExpiredFences(ctx); err != nil {
 			return nil, err
 		}
 	}
-	err = s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-		if _, err := bound.markHead(ctx, connection); err != nil {
-			return err
-		}
-		batch := &pgx.Batch{}
-		state = s.queueStateRead(batch, bound.readState, s.shards).State
-		return connection.SendBatch(ctx, batch).Close()
-	})
-	return state, err
 }
 
 // WaitState implements change.Sink.

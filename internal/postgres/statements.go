@@ -36,7 +36,7 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 		matches = append(matches, fmt.Sprintf("stored.%[1]s = given.%[1]s", name))
 	}
 	for _, index := range mapping.Schema.ValueColumns() {
-		// UPDATE cannot assign a column that is GENERATED ALWAYS AS IDENTITY, and so no write changes it.
+		// UPDATE cannot assign a column that is GENERATED ALWAYS AS IDENTITY.
 		if name := mapping.ColumnNames[index]; mapping.Table.FindColumn(name).Identity != "a" {
 			assignments = append(assignments, fmt.Sprintf("%[1]s = given.%[1]s", pgtable.Quote(name)))
 		}

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -15,11 +14,12 @@ import (
 
 const rateInterval = time.Second
 
-// rateSample is the counters from which the last rates were computed.
-type rateSample struct {
-	time                               time.Time
-	writeCount, walBytes               int64
-	writesPerSecond, walBytesPerSecond float64
+// statisticsSample is the last Statistics, with the counters from which its rates were computed.
+type statisticsSample struct {
+	change.Statistics
+	expiry               time.Time
+	rateTime             time.Time
+	writeCount, walBytes int64
 }
 
 // statisticsQuery reads only the catalog and the server's counters, so it works before the store is installed.
@@ -32,40 +32,47 @@ SELECT CASE WHEN pg_stat_get_live_tuples(oid) > 0 THEN pg_stat_get_live_tuples(o
   greatest(pg_size_bytes(current_setting('max_slot_wal_keep_size')), 0)
 FROM pg_class WHERE oid = to_regclass($1)`
 
-// GetStatistics implements change.Sink.
-func (s *Store) GetStatistics(ctx context.Context) (statistics change.Statistics, err error) {
-	state, err := s.readState(ctx, s.shards)
-	if err != nil {
-		return statistics, err
+// GetStatistics implements change.Sink. Only an owner's statistics pace the copy, so another store's may be a second old.
+func (s *Store) GetStatistics(ctx context.Context) (change.Statistics, error) {
+	s.mutex.Lock()
+	sample := s.lastSample
+	s.mutex.Unlock()
+	if time.Now().Before(sample.expiry) {
+		return sample.Statistics, nil
+	}
+	_, err := s.bind(ctx, false)
+	if ignoreNotInstalled(err) != nil {
+		return change.Statistics{}, err
 	}
 	var writeCount, walBytes, latency int64
-	err = s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
-		err := connection.QueryRow(ctx, statisticsQuery, pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table), s.metadata).Scan(
-			&statistics.RowCount, &statistics.RowBytes, &statistics.DiskBytes, &writeCount, &walBytes, &statistics.LogBytes, &statistics.LogByteLimit)
-		if errors.Is(err, pgx.ErrNoRows) {
-			return nil
-		} else if err != nil || s.binding.Load() == nil {
-			return err
-		}
-		return connection.QueryRow(ctx, s.expand(`SELECT CASE WHEN written_at > now() - interval '2s' THEN write_latency_microseconds ELSE 0 END
-			FROM {meta}.log_head`)).Scan(&latency)
+	isOwner, pool, batch := s.options.Log == change.TotalLog, s.applicationPool, &pgx.Batch{}
+	batch.Queue(statisticsQuery, pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table), s.metadata).Query(func(rows pgx.Rows) error {
+		_, err := pgx.ForEachRow(rows, []any{&sample.RowCount, &sample.RowBytes, &sample.DiskBytes, &writeCount, &walBytes, &sample.LogBytes, &sample.LogByteLimit}, func() error { return nil })
+		return err
 	})
-	if err != nil || !slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool { return state.Owns(&shard) }) {
-		return statistics, err
+	if err == nil {
+		pool = s.sinkPool
+		batch.Queue(s.expand(`SELECT CASE WHEN written_at > now() - interval '2s' THEN write_latency_microseconds ELSE 0 END,
+			EXISTS (SELECT FROM {meta}.ownership WHERE is_owner) FROM {meta}.log_head`)).QueryRow(func(row pgx.Row) error { return row.Scan(&latency, &isOwner) })
+	}
+	if err := s.connect(ctx, pool, func(connection *pgx.Conn) error { return connection.SendBatch(ctx, batch).Close() }); err != nil {
+		return change.Statistics{}, err
+	}
+	now := time.Now()
+	sample.WriteLatencyP99 = time.Duration(latency) * time.Microsecond
+	if elapsed := now.Sub(sample.rateTime); !isOwner {
+		sample.expiry, sample.rateTime, sample.WritesPerSecond, sample.LogBytesPerSecond = now.Add(rateInterval), time.Time{}, 0, 0
+	} else if elapsed >= rateInterval {
+		if !sample.rateTime.IsZero() {
+			sample.WritesPerSecond = float64(max(0, writeCount-sample.writeCount)) / elapsed.Seconds()
+			sample.LogBytesPerSecond = float64(max(0, walBytes-sample.walBytes)) / elapsed.Seconds()
+		}
+		sample.rateTime, sample.writeCount, sample.walBytes = now, writeCount, walBytes
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	last := &s.lastRates
-	if elapsed := time.Since(last.time); elapsed >= rateInterval {
-		if !last.time.IsZero() {
-			last.writesPerSecond = float64(max(0, writeCount-last.writeCount)) / elapsed.Seconds()
-			last.walBytesPerSecond = float64(max(0, walBytes-last.walBytes)) / elapsed.Seconds()
-		}
-		last.time, last.writeCount, last.walBytes = time.Now(), writeCount, walBytes
-	}
-	statistics.WritesPerSecond, statistics.LogBytesPerSecond = last.writesPerSecond, last.walBytesPerSecond
-	statistics.WriteLatencyP99 = time.Duration(latency) * time.Microsecond
-	return statistics, nil
+	s.lastSample = sample
+	return sample.Statistics, nil
 }
 
 // latencyWindow collects the longest wait in each write group. The splitter reads their percentile from the database.

@@ -55,9 +55,9 @@ type Store struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 
-	mutex     sync.Mutex
-	loadEnd   *backgroundTask
-	lastRates rateSample
+	mutex      sync.Mutex
+	loadEnd    *backgroundTask
+	lastSample statisticsSample
 }
 
 var _ interface {
@@ -66,7 +66,9 @@ var _ interface {
 } = (*Store)(nil)
 
 const (
-	connectTimeout = 5 * time.Second
+	// The size of each of a store's two pools. A splitter uses mainly one, and a gateway the other.
+	totalConnectionLimit, shardConnectionLimit = 24, 3
+	connectTimeout                             = 5 * time.Second
 	// stalledClientTimeout ends the transaction of a paused process, which would otherwise keep its locks.
 	stalledClientTimeout = "2s"
 )
@@ -86,9 +88,9 @@ func Open(options Options) (*Store, error) {
 	options.SchemaName, options.Logger = cmp.Or(options.SchemaName, "public"), cmp.Or(options.Logger, slog.Default())
 	s := &Store{options: options, name: options.Log.String(), shards: change.ListShards(options.ShardCount, 0, 1)}
 	s.metadata = pgroute.GetMetadataSchema(options.SchemaName, options.Schema.Definition().Table)
-	connectionLimit, laneCount := 24, min(8, options.ShardCount)
+	connectionLimit, laneCount := totalConnectionLimit, min(8, options.ShardCount)
 	if options.Log >= 0 {
-		s.shards, connectionLimit, laneCount = []int{int(options.Log)}, 4, 1
+		s.shards, connectionLimit, laneCount = []int{int(options.Log)}, shardConnectionLimit, 1
 	} else if options.Log == change.NoLog {
 		s.name = "the combined copy"
 	}

@@ -64,26 +64,31 @@ func (s *Store) Tail(ctx context.Context, after uint64, receive func(change.Page
 // checkDescription returns Halted if the table was altered. Logical decoding does not report DDL.
 func (s *Store) checkDescription(ctx context.Context) error {
 	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-		var expected, actual string
-		err := connection.QueryRow(ctx, s.expand("SELECT description, coalesce({meta}.describe_table(), 'missing') FROM {meta}.store")).Scan(&expected, &actual)
-		if err == nil && actual != expected {
+		var alteration *string
+		err := connection.QueryRow(ctx, s.expand("SELECT {meta}.find_alteration()")).Scan(&alteration)
+		if alteration != nil {
 			s.dropBinding()
-			return failure.New(failure.Halted, "table %s of %s was altered from %s to %s. To resume, %s", bound.Table.QuotedName(), s.name, expected, actual, s.getResumeAdvice())
+			return failure.New(failure.Halted, "table %s of %s %s. To resume, %s", bound.Table.QuotedName(), s.name, *alteration, s.getResumeAdvice())
 		}
 		return err
 	})
 }
 
-// runHeartbeat adds a marker at each interval. The slot is confirmed only at markers, so it advances on a quiet table too.
+// runHeartbeat adds markers. The slot is confirmed only at a marker, so even a quiet table gets one every few intervals.
 func (s *Store) runHeartbeat(ctx context.Context) error {
-	for {
+	const quietIntervalCount = 5
+	for count := 0; ; count++ {
 		err := s.checkDescription(ctx)
 		if err == nil {
 			err = s.abortExpiredFences(ctx)
 		}
 		if err == nil {
 			err = s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-				_, err := bound.appendEmptyMarker(ctx, connection)
+				mark := bound.markHead
+				if count%quietIntervalCount == 0 {
+					mark = bound.appendEmptyMarker
+				}
+				_, err := mark(ctx, connection)
 				return err
 			})
 		}

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -103,6 +104,10 @@ func (t *transaction) queueRows(rows []change.Row, deletesFirst bool) error {
 	if len(rows) == 0 {
 		return nil
 	}
+	// An update cannot set a column that is GENERATED ALWAYS AS IDENTITY.
+	deletesFirst = deletesFirst || slices.ContainsFunc(t.Table.Columns, func(column pgtable.Column) bool {
+		return column.Identity == "a" && !slices.Contains(t.Table.PrimaryKey, column.Name)
+	})
 	remainders := t.round(rows)
 	var deleted [][]byte
 	var live []change.Row
