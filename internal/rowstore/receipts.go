@@ -45,6 +45,8 @@ type sessionEntry struct {
 type receiptIndex struct {
 	entries  map[sessionKey]sessionEntry
 	capacity int
+	// filters is of the current and of the previous generation.
+	filters [2]overflowFilter
 	// misses is the sessions to prefetch from the overflow, and prefetched is the result, with a zero entry for none.
 	misses     []sessionKey
 	prefetched map[sessionKey]sessionEntry
@@ -70,15 +72,13 @@ func (p *receiptProgress) isExpired(entry sessionEntry) bool {
 	return entry.generation+1 < p.generation
 }
 
-func appendOverflowKey(dst []byte, group, generation uint32, key sessionKey) []byte {
-	dst = binary.BigEndian.AppendUint32(appendLivePrefix(dst, overflowSpace, group), generation)
-	return append(binary.BigEndian.AppendUint16(dst, uint16(key.shard)), key.session[:]...)
-}
-
 func (t *table) loadReceipts() error {
 	t.sessions = receiptIndex{
 		prefetched: map[sessionKey]sessionEntry{}, entries: map[sessionKey]sessionEntry{},
 		capacity: int(t.scaleToShards(min(maxSessionCount, t.engine.options.MemoryBytes>>12), 4096)),
+	}
+	if err := t.loadFilters(); err != nil {
+		return err
 	}
 	span := getLiveSpan(journalSpace, t.id)
 	span.End = binary.BigEndian.AppendUint32(bytes.Clone(span.Start), uint32(t.receipts.slotCount))
@@ -97,68 +97,11 @@ func (t *table) loadReceipts() error {
 
 func (t *table) findReceipt(shard int, session [16]byte) (change.Receipt, bool) {
 	key := sessionKey{session, uint32(shard)}
-	if entry, found := t.sessions.entries[key]; found {
-		return joinReceipt(key, entry), true
+	entry, found := t.sessions.entries[key]
+	if !found {
+		entry = t.findOverflow(key)
 	}
-	if !t.receipts.hasOverflow() {
-		return change.Receipt{}, false
-	}
-	for _, overflow := range [...]map[sessionKey]sessionEntry{t.buffers.active.receipts, t.buffers.sealed.receipts, t.sessions.prefetched} {
-		if entry, found := overflow[key]; found {
-			return joinReceipt(key, entry), entry.sequence != 0 && !t.receipts.isExpired(entry)
-		}
-	}
-	entry, err := t.readOverflow(key)
-	t.checkStorage(err)
-	return joinReceipt(key, entry), entry.sequence != 0
-}
-
-func (p *receiptProgress) hasOverflow() bool { return p.overflowCounts != [2]int64{} }
-
-// readOverflow returns the session's entry in the live layer, or a zero entry.
-func (t *table) readOverflow(key sessionKey) (sessionEntry, error) {
-	for age, count := range t.receipts.overflowCounts {
-		if count == 0 {
-			continue
-		}
-		generation := t.receipts.generation - uint32(age)
-		value, found, err := readValue(t.engine.live, nil, appendOverflowKey(make([]byte, 0, 32), t.id, generation, key))
-		if err != nil {
-			return sessionEntry{}, err
-		}
-		if found {
-			var receipt change.Receipt
-			err = wire.Unmarshal(value, &receipt)
-			_, entry := splitReceipt(&receipt, generation)
-			return entry, err
-		}
-	}
-	return sessionEntry{}, nil
-}
-
-// addReadSession notes a session whose receipt this Apply call will look for in the overflow.
-func (t *table) addReadSession(shard int, request change.RequestID) {
-	if key := (sessionKey{request.Session, uint32(shard)}); t.receipts.hasOverflow() && !request.IsZero() {
-		if _, found := t.sessions.entries[key]; !found {
-			t.sessions.misses = append(t.sessions.misses, key)
-		}
-	}
-}
-
-// prefetchReceipts reads the noted sessions' receipts in parallel. The write buffers do not change until the call ends.
-func (t *table) prefetchReceipts() error {
-	s := &t.sessions
-	clear(s.prefetched)
-	entries := make([]sessionEntry, len(s.misses))
-	err := runLookups(len(s.misses), func(index int, _ *[]byte) (err error) {
-		entries[index], err = t.readOverflow(s.misses[index])
-		return err
-	})
-	for i, key := range s.misses {
-		s.prefetched[key] = entries[i]
-	}
-	s.misses = s.misses[:0]
-	return err
+	return joinReceipt(key, entry), entry.sequence != 0 && !t.receipts.isExpired(entry)
 }
 
 // putReceipt replaces the receipt of a session. An entry in the map hides, and outlives, an older one in the overflow.
@@ -172,14 +115,9 @@ func (t *table) putReceipt(receipt *change.Receipt) {
 	if hasRoom {
 		s.entries[key] = entry
 		t.addToJournal(receipt, entry.generation)
-		return
+	} else {
+		t.putOverflow(receipt)
 	}
-	t.buffers.active.receipts[key] = entry
-	t.receipts.overflowCounts[0]++
-	out := wire.Writer{Buffer: t.scratch.value[:0]}
-	receipt.Encode(&out)
-	t.scratch.key = appendOverflowKey(t.scratch.key[:0], t.id, entry.generation, key)
-	_ = t.buffers.active.batch.Set(t.scratch.key, out.Buffer, nil)
 }
 
 func (t *table) addToJournal(receipt *change.Receipt, generation uint32) {
@@ -235,6 +173,7 @@ func (t *table) applyRotateReceipts(ended *number) ([]byte, error) {
 		_ = t.buffers.active.batch.DeleteRange(appendLivePrefix(nil, overflowSpace, t.id), appendOverflowKey(nil, t.id, r.generation, sessionKey{}), nil)
 	}
 	r.generation, r.overflowCounts = r.generation+1, [2]int64{0, r.overflowCounts[0]}
+	t.sessions.filters = [2]overflowFilter{nil, t.sessions.filters[0]}
 	for key, entry := range t.sessions.entries {
 		if r.isExpired(entry) {
 			delete(t.sessions.entries, key)

@@ -23,7 +23,7 @@ func TestGetReturnsTheLatestValueOrNothing(t *testing.T) {
 	const stepCount = 300_000
 	for step := range stepCount {
 		namespace, key := random.Uint64N(2), fmt.Appendf(nil, "key %d", random.IntN(1000))
-		name := fmt.Sprint(namespace, key)
+		name := fmt.Sprint(namespace, string(key))
 		value, found := cache.Get([]byte("prefix"), namespace, key)
 		if expected, isKnown := latest[name]; found && (!isKnown || !bytes.Equal(value, append([]byte("prefix"), expected...))) {
 			t.Fatalf("step %d: got %.40q, expected %.40q", step, value, expected)
