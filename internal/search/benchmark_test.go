@@ -1,6 +1,7 @@
 package search
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"syscall"
@@ -15,9 +16,10 @@ import (
 	"github.com/tablesplit/tablesplit/internal/search/segment"
 )
 
-// benchmarkRows is about the largest partition of workloads/reference.yaml. Half of them belong to account 1.
+// The default is about the largest partition of workloads/reference.yaml.
+var benchmarkRows = flag.Int("rows", 2_000_000, "rows in the benchmarks' partition, half of which belong to account 1")
+
 const (
-	benchmarkRows      = 2_000_000
 	benchmarkChunkRows = 25_000
 	benchmarkShards    = 8
 )
@@ -68,7 +70,7 @@ func getProcessCPU() time.Duration {
 
 func newFilledReplica(b *testing.B) *testReplica {
 	r := newTestReplica(b, Options{FS: vfs.Default, Directory: b.TempDir(), Schema: shipments, ShardCount: benchmarkShards}, defaultLimits)
-	for first := 0; first < benchmarkRows; first += benchmarkChunkRows {
+	for first := 0; first < *benchmarkRows; first += benchmarkChunkRows {
 		rows := listShipments(first, benchmarkChunkRows)
 		requireNoError(b, r.commitEntry(r.encodeChunk(change.KeyRange{Start: rows[0].Key, End: newShipment(first+benchmarkChunkRows, 0).Key}, rows)))
 		clear(r.log)
@@ -78,7 +80,7 @@ func newFilledReplica(b *testing.B) *testReplica {
 
 // encodeChanges returns batches of 20% inserts, 75% updates and 5% deletes. recentShare of the last two go to the newest 5% of the rows.
 func (r *testReplica) encodeChanges(changeCount int, recentShare float64) (entries []logEntry) {
-	random, rowCount, rows := rand.New(rand.NewPCG(1, 1)), benchmarkRows, make([]change.Row, 100)
+	random, rowCount, rows := rand.New(rand.NewPCG(1, 1)), *benchmarkRows, make([]change.Row, 100)
 	for range changeCount / len(rows) {
 		for i := range rows {
 			id, choice := random.IntN(rowCount), random.Float64()
@@ -141,7 +143,7 @@ func BenchmarkRead(b *testing.B) {
 		for shard := range benchmarkShards {
 			comparison.Expected = append(comparison.Expected, change.ShardBuckets{Shard: shard})
 		}
-		for first := 0; b.Loop(); first = (first + benchmarkChunkRows) % benchmarkRows {
+		for first := 0; b.Loop(); first = (first + benchmarkChunkRows) % *benchmarkRows {
 			comparison.Range = change.KeyRange{Start: newShipment(first, 0).Key, End: newShipment(first+benchmarkChunkRows, 0).Key}
 			result, err := r.compareRows(comparison, func([]change.Fingerprint) error { return nil })
 			requireNoError(b, err)

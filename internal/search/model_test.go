@@ -221,3 +221,24 @@ func TestResultsEqualBruteForceScan(t *testing.T) {
 		})
 	}
 }
+
+// A selective filter on a large segment is evaluated row by row, which small segments never are.
+func TestSelectiveQueriesEqualBruteForceScan(t *testing.T) {
+	t.Parallel()
+	sizes := defaultLimits
+	sizes.memtableRows = 1000
+	m := newModelTest(t, 0, 16_000, sizes)
+	requireNoError(t, m.commitEntry(m.encodeChunk(change.KeyRange{}, m.listOwnerRows(change.KeyRange{}.Contains))))
+	m.writeRows()
+	m.waitUntilIdle()
+	rows := m.listOwnerRows(change.KeyRange{}.Contains)
+	for range 200 {
+		request, first := m.drawRequest(), 40+m.IntN(3900)
+		filter := request["filter"].(map[string]any)
+		filter["int64"] = pick[any](&m.generator, []int{first, first + 7, first + 50}, map[string]int{"gte": first, "lt": first + 6})
+		if m.IntN(3) == 0 {
+			filter["words"] = map[string]string{"match": pick(&m.generator, "pallet", "crate über", "w1")}
+		}
+		assertSearch(t, m.table, request, rows, m.search)
+	}
+}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/memorystore"
@@ -243,4 +245,27 @@ func newSourceStores() *memorystore.Cluster {
 		ComputeShard:     func(key []byte) int { return shipments.ComputeShard(key, benchmarkShards) },
 		AppendProjection: shipments.AppendProjection,
 	})
+}
+
+func TestStatisticsAndMetricsCountRows(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, Options{Schema: shipments, ShardCount: benchmarkShards, PartitionCount: 1})
+	c.joinTotalLog()
+	c.applyBatch(newBatch(new(uint64), append(listShipments(0, 50), newTombstone(1))))
+	if statistics, err := c.sinks[0].GetStatistics(c.ctx); err != nil || statistics.RowCount != 49 || statistics.TombstoneCount != 1 {
+		t.Fatalf("the statistics are %+v with error %v; expected 49 rows and 1 tombstone", statistics, err)
+	}
+	registry := prometheus.NewPedanticRegistry()
+	r := newTestReplica(t, Options{Schema: shipments, ShardCount: benchmarkShards, Metrics: registry}, smallLimits)
+	requireNoError(t, r.streamRows(listShipments(0, 7)))
+	families, err := registry.Gather()
+	requireNoError(t, err)
+	values := map[string]float64{}
+	for _, family := range families {
+		values[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue() + family.GetMetric()[0].GetCounter().GetValue()
+	}
+	if values["tablesplit_search_rows"] != 7 || values["tablesplit_search_changes_total"] != 7 {
+		t.Fatalf("the metrics are %v; expected 7 rows and 7 changes", values)
+	}
+	requireNoError(t, r.engine.Close())
 }

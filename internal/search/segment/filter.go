@@ -26,8 +26,8 @@ type filter struct {
 	cost int
 }
 
-func newFilter(table *schema.Schema, condition *query.Condition) filter {
-	f := filter{column: condition.Column, columnType: table.Columns()[condition.Column].Type}
+func newFilter(table *schema.Schema, condition *query.Condition) *filter {
+	f := &filter{column: condition.Column, columnType: table.Columns()[condition.Column].Type}
 	switch condition.Operator {
 	case query.OperatorMatch:
 		f.words = condition.Values
@@ -118,6 +118,26 @@ func (f *filter) prepare(s *Segment) bool {
 		}
 	}
 	return len(f.codes) > 0 || f.matchesNull && len(c.nulls) > 0
+}
+
+// isSparse reports whether the prepared filter's rows are few, and all in lists of term postings.
+func (f *filter) isSparse(s *Segment) bool {
+	// Checking one row costs about as much as passing over eight words of a Bitset does.
+	return f.words == nil && !f.matchesNull && f.cost <= countWords(s.GetRowCount())/8
+}
+
+// matchesRow evaluates the prepared filter on one row of s.
+func (f *filter) matchesRow(s *Segment, row int) bool {
+	c := &s.columns[f.column]
+	switch {
+	case f.words != nil:
+		return !slices.ContainsFunc(f.codes, func(word codeRange) bool { return !c.wordPostings.contains(int(word.low), row) })
+	case c.nulls.contains(row):
+		return f.matchesNull
+	default:
+		code := c.codes.get(row)
+		return slices.ContainsFunc(f.codes, func(codes codeRange) bool { return codes.low <= code && code <= codes.high })
+	}
 }
 
 // apply removes from matched, which has matchedCount rows, those that fail the prepared filter.

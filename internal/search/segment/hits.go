@@ -40,7 +40,7 @@ func (s *Searcher) getWorstHit() *query.Position {
 	return &s.hits[s.query.Limit].Position
 }
 
-// offerHit inserts hit unless enough rows precede it, and reports whether it did.
+// offerHit inserts hit, with a copy of its term, unless enough rows precede it. It reports whether it did.
 func (s *Searcher) offerHit(hit candidate) bool {
 	if worst := s.getWorstHit(); worst != nil {
 		if s.query.ComparePositions(*worst, hit.Position) < 0 {
@@ -51,6 +51,7 @@ func (s *Searcher) offerHit(hit candidate) bool {
 	i, _ := slices.BinarySearchFunc(s.hits, hit.Position, func(c candidate, position query.Position) int {
 		return s.query.ComparePositions(c.Position, position)
 	})
+	hit.Term = bytes.Clone(hit.Term)
 	s.hits = slices.Insert(s.hits, i, hit)
 	return true
 }
@@ -105,13 +106,12 @@ func (s *Searcher) collectSortedHits(segment *Segment, c *column, firstTiedRow i
 	}
 	ranks := codes.invert(inversion)
 	first := rankedRow{rank: ranks.low}
-	var buffer [numericCellBytes]byte
-	if cursorTerm != nil && bytes.Equal(c.decodeTerm(ranks.low^inversion, buffer[:]), cursorTerm) {
+	if cursorTerm != nil && bytes.Equal(c.decodeTerm(ranks.low^inversion, s.buffer[:]), cursorTerm) {
 		first.row = firstTiedRow
 	}
 	s.selectRanks(c, inversion, first, rankedRow{ranks.high, MaxRowCount})
 	for _, best := range s.ranked {
-		term := c.decodeTerm(best.rank^inversion, make([]byte, numericCellBytes))
+		term := c.decodeTerm(best.rank^inversion, s.buffer[:])
 		if !s.offerHit(candidate{Position: query.Position{Term: term, Key: segment.GetKey(best.row)}, segment: segment, row: best.row}) {
 			return
 		}

@@ -2,7 +2,9 @@ package segment
 
 import (
 	"encoding/binary"
+	"iter"
 	"math/bits"
+	"sort"
 
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
@@ -82,9 +84,27 @@ func (p *postings) addTo(target Bitset, ordinal int) {
 		storedBitset(data).addTo(target)
 		return
 	}
-	for ; len(data) >= 2; data = data[2:] {
-		target.Add(int(binary.LittleEndian.Uint16(data)))
+	for row := range p.iterateList(ordinal) {
+		target.Add(row)
 	}
+}
+
+// iterateList yields the rows of a term that has no bitmap.
+func (p *postings) iterateList(ordinal int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for data := p.get(ordinal); len(data) >= 2 && yield(int(binary.LittleEndian.Uint16(data))); {
+			data = data[2:]
+		}
+	}
+}
+
+func (p *postings) contains(ordinal, row int) bool {
+	data := p.get(ordinal)
+	if len(data) == p.bitmapBytes {
+		return storedBitset(data).contains(row)
+	}
+	_, isFound := sort.Find(len(data)/2, func(i int) int { return row - int(binary.LittleEndian.Uint16(data[2*i:])) })
+	return isFound
 }
 
 // countIn returns how many of the term's rows are in rows.

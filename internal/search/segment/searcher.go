@@ -13,7 +13,7 @@ import (
 type Searcher struct {
 	layout   *Layout
 	query    *query.Query
-	filters  []filter
+	filters  []*filter
 	counters []query.FacetCounter
 	total    int64
 	// hits is the best rows so far in order, at most one more than the query's limit.
@@ -24,6 +24,7 @@ type Searcher struct {
 	ranked           []rankedRow
 	cells            [][]byte
 	tokenizer        query.Tokenizer
+	buffer           [numericCellBytes]byte
 }
 
 // NewSearcher returns a Searcher for q, which must have passed Validate.
@@ -40,27 +41,58 @@ func (s *Searcher) AddRow(row *change.Row) (err error) {
 	if s.cells, err = s.layout.table.DecodeCells(s.cells, row.Key, row.Value); err != nil {
 		return err
 	}
-	for i := range s.filters {
-		if f := &s.filters[i]; !f.matchesCell(s.cells[f.column], &s.tokenizer) {
+	for _, f := range s.filters {
+		if !f.matchesCell(s.cells[f.column], &s.tokenizer) {
 			return nil
 		}
 	}
+	s.addMatch(candidate{Position: query.Position{Key: row.Key}, single: row}, func(column int) []byte { return s.cells[column] })
+	return nil
+}
+
+// addMatch counts and offers one matching row, whose Term it sets.
+func (s *Searcher) addMatch(hit candidate, getCell func(column int) []byte) {
 	s.total++
 	for i, column := range s.query.Facets {
-		s.counters[i].Add(s.cells[column], 1)
+		s.counters[i].Add(getCell(column), 1)
 	}
-	position := query.Position{Key: row.Key}
 	if column := s.query.SortColumn; column != query.KeyOrder {
-		position.Term = query.NewTerm(s.layout.table.Columns()[column].Type, s.cells[column])
+		hit.Term = query.NewTerm(s.layout.table.Columns()[column].Type, getCell(column))
 	}
-	if s.query.After == nil || s.query.ComparePositions(*s.query.After, position) < 0 {
-		s.offerHit(candidate{Position: position, single: row})
+	if s.query.After == nil || s.query.ComparePositions(*s.query.After, hit.Position) < 0 {
+		s.offerHit(hit)
 	}
-	return nil
+}
+
+// addSparseRows checks the few rows of the first filter one by one, which costs less than a pass over a Bitset.
+func (s *Searcher) addSparseRows(segment *Segment, excluded Bitset) {
+	first := s.filters[0]
+	for _, codes := range first.codes {
+		for ordinal := codes.low; ordinal <= codes.high; ordinal++ {
+			for row := range segment.columns[first.column].termPostings.iterateList(int(ordinal)) {
+				if excluded.Contains(row) || segment.IsTombstone(row) ||
+					slices.ContainsFunc(s.filters[1:], func(f *filter) bool { return !f.matchesRow(segment, row) }) {
+					continue
+				}
+				hit := candidate{Position: query.Position{Key: segment.GetKey(row)}, segment: segment, row: row}
+				s.addMatch(hit, func(column int) []byte { return segment.columns[column].getCell(row, s.buffer[:]) })
+			}
+		}
+	}
 }
 
 // AddSegment searches the rows of segment that are not in excluded. The segment must stay readable until Finish.
 func (s *Searcher) AddSegment(segment *Segment, excluded Bitset) {
+	for i := range s.filters {
+		if !s.filters[i].prepare(segment) {
+			return
+		}
+	}
+	slices.SortFunc(s.filters, func(a, b *filter) int { return cmp.Compare(a.cost, b.cost) })
+	if len(s.filters) > 0 && s.filters[0].isSparse(segment) {
+		s.addSparseRows(segment, excluded)
+		return
+	}
 	matchedCount := s.matchRows(segment, excluded)
 	if matchedCount == 0 {
 		return
@@ -72,14 +104,8 @@ func (s *Searcher) AddSegment(segment *Segment, excluded Bitset) {
 	s.collectHits(segment)
 }
 
-// matchRows sets s.matched and returns its size. It applies the cheapest filter first.
+// matchRows sets s.matched to the rows that pass the prepared filters, and returns their number.
 func (s *Searcher) matchRows(segment *Segment, excluded Bitset) int {
-	for i := range s.filters {
-		if !s.filters[i].prepare(segment) {
-			return 0
-		}
-	}
-	slices.SortFunc(s.filters, func(a, b filter) int { return cmp.Compare(a.cost, b.cost) })
 	rowCount := segment.GetRowCount()
 	s.matched, s.scratch = resize(s.matched, countWords(rowCount)), resize(s.scratch, countWords(rowCount))
 	for i := range s.matched {
@@ -141,7 +167,7 @@ func (s *Searcher) Finish() (result *query.Result, err error) {
 			row = hit.segment.GetHeader(hit.row)
 			row.Value = reader.ReadValue(hit.segment, hit.row)
 		}
-		position := query.Position{Term: bytes.Clone(hit.Term), Key: bytes.Clone(row.Key)}
+		position := query.Position{Term: hit.Term, Key: bytes.Clone(row.Key)}
 		result.Hits = append(result.Hits, query.Hit{Position: position, Value: bytes.Clone(row.Value), Version: row.Version})
 	}
 	result.Facets, err = query.ListFacets(s.counters)
