@@ -170,3 +170,26 @@ func BenchmarkRead(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkFindRow looks up stored keys at random, as each streamed update does.
+func BenchmarkFindRow(b *testing.B) {
+	r := newFilledReplica(b)
+	for _, entry := range r.encodeChanges(1_010_000, 0) {
+		requireNoError(b, r.commitEntry(entry))
+	}
+	r.waitUntilIdle()
+	var keys []byte
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 1 << 19 {
+		keys = append(keys, newShipment(random.IntN(*benchmarkRows), 0).Key...)
+	}
+	requireNoError(b, r.runLocked(func() error {
+		for i := 0; b.Loop(); i += 16 {
+			if key := keys[i%len(keys):][:16]; r.index.getVersion(key).IsZero() {
+				b.Fatalf("key %x is missing", key)
+			}
+		}
+		return nil
+	}))
+	b.ReportMetric(float64(r.measureSize().runCount), "runs")
+}

@@ -72,6 +72,7 @@ func (d *directory) getSegmentPath(number uint64) string {
 	return d.getPath(fmt.Sprintf("%08d%s", number, segmentSuffix))
 }
 
+// writeFile creates and syncs a file. A vfs.File may modify a buffer that it writes, and so one that contents reads from.
 func (d *directory) writeFile(path string, contents io.Reader) error {
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {

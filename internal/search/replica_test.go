@@ -60,7 +60,7 @@ func (r *testReplica) applyEntry(index uint64) (replication.Command, error) {
 	commands := []replication.Command{{Data: entry.command}}
 	if len(entry.attachment) > 0 {
 		commands[0].AttachmentPath = r.options.FS.PathJoin(r.options.Directory, fmt.Sprint("attachment-", index))
-		requireNoError(r.t, r.directory.writeFile(commands[0].AttachmentPath, bytes.NewReader(entry.attachment)))
+		requireNoError(r.t, r.directory.writeFile(commands[0].AttachmentPath, bytes.NewReader(bytes.Clone(entry.attachment))))
 		defer func() { requireNoError(r.t, r.options.FS.Remove(commands[0].AttachmentPath)) }()
 	}
 	err := r.Apply(commands, index)
