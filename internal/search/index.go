@@ -99,7 +99,7 @@ func (x *index) getVersion(key []byte) change.Version {
 func (x *index) addCopiedSegment(copied *part) {
 	firstKey, lastKey := copied.segment.GetFirstKey(), copied.segment.GetLastKey()
 	applyGuard := func(stored *part, row int, key []byte) {
-		if copiedRow, isFound := copied.segment.SearchKey(key); !isFound {
+		if copiedRow, isFound := copied.segment.FindRow(key, segment.HashKey(key)); !isFound {
 			return
 		} else if change.PassesGuard(copied.getHeader(copiedRow).Version, stored.getHeader(row).Version) {
 			x.mask(rowLocation{stored, row})

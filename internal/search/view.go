@@ -2,6 +2,8 @@ package search
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"sort"
 
@@ -86,13 +88,25 @@ type cursor struct {
 	row   int
 	key   []byte
 	// remainingRows is a memtable's later rows, in key order.
-	remainingRows []uint16
+	remainingRows []prefixedRow
+}
+
+// prefixedRow lets most comparisons of a sort avoid a load of the keys.
+type prefixedRow struct {
+	prefix uint64
+	row    int
+}
+
+func readPrefix(key []byte) uint64 {
+	var padded [8]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[:])
 }
 
 // advance moves to the next row, and reports whether there is one.
 func (c *cursor) advance() bool {
 	if len(c.remainingRows) > 0 {
-		c.row, c.remainingRows = int(c.remainingRows[0]), c.remainingRows[1:]
+		c.row, c.remainingRows = c.remainingRows[0].row, c.remainingRows[1:]
 		c.key = c.parts[0].rows[c.row].Key
 		return true
 	}
@@ -117,11 +131,16 @@ func (c *cursor) readHeader() change.Row {
 func newMemtableCursor(p partView, keys change.KeyRange) *cursor {
 	c := &cursor{parts: []partView{p}}
 	for row := range p.rows {
-		if !p.masked.rows.Contains(row) && keys.Contains(p.rows[row].Key) {
-			c.remainingRows = append(c.remainingRows, uint16(row))
+		if key := p.rows[row].Key; !p.masked.rows.Contains(row) && keys.Contains(key) {
+			c.remainingRows = append(c.remainingRows, prefixedRow{readPrefix(key), row})
 		}
 	}
-	slices.SortFunc(c.remainingRows, func(a, b uint16) int { return bytes.Compare(p.rows[a].Key, p.rows[b].Key) })
+	slices.SortFunc(c.remainingRows, func(a, b prefixedRow) int {
+		if a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
+		}
+		return bytes.Compare(p.rows[a.row].Key, p.rows[b.row].Key)
+	})
 	return c
 }
 

@@ -110,7 +110,7 @@ func (b *Builder) Finish(dst []byte) []byte {
 	out.Int(len(b.shards))
 	out.Int(b.byteCount)
 	b.keys.write(&out)
-	writeKeyFilter(&out, &b.keys)
+	writeKeyTable(&out, &b.keys)
 	writeIntegers(&out, b.shards)
 	writeIntegers(&out, b.epochs)
 	writeIntegers(&out, b.positions)

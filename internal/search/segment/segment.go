@@ -3,7 +3,7 @@
 // A segment holds up to 65,536 rows and tombstones in key order, so a row number has 16 bits and a set of rows is at most 8 KiB.
 // It is read in place:
 //
-//	magic | size (8) | schema fingerprint (8) | row count | cell bytes | keys | key filter |
+//	magic | size (8) | schema fingerprint (8) | row count | cell bytes | keys | key table |
 //	shards | epochs | positions | tombstones | columns | checksum (8)
 package segment
 
@@ -84,7 +84,7 @@ type Segment struct {
 	data                      []byte
 	cellBytes                 int
 	firstKey, lastKey         []byte
-	filter                    keyFilter
+	keyTable                  keyTable
 	keys                      storedStrings
 	shards, epochs, positions packedIntegers
 	tombstones                storedBitset
@@ -129,7 +129,7 @@ func (s *Segment) readSections() error {
 	}
 	rowCount := int(in.Bounded(MaxRowCount))
 	s.cellBytes = in.Int()
-	s.keys, s.filter = readStrings(in), in.Raw(computeFilterSize(rowCount))
+	s.keys, s.keyTable = readStrings(in), in.Raw(computeTableSize(rowCount))
 	s.shards, s.epochs, s.positions = readIntegers(in, rowCount), readIntegers(in, rowCount), readIntegers(in, rowCount)
 	s.tombstones = readBitset(in)
 	s.columns = make([]column, len(s.layout.parts))
@@ -168,10 +168,7 @@ func (s *Segment) GetKey(row int) []byte { return s.keys.get(row) }
 
 // FindRow returns the row with key, whose HashKey is hash.
 func (s *Segment) FindRow(key []byte, hash uint64) (int, bool) {
-	if !s.filter.mayContain(hash) {
-		return 0, false
-	}
-	return s.keys.search(key)
+	return s.keyTable.findRow(&s.keys, key, hash)
 }
 
 // SearchKey returns the first row whose key is not below key, and whether it equals key.
