@@ -21,6 +21,8 @@ type index struct {
 	merges    []*merge
 	// hasEmptyParts is set when a part may have lost its last current row.
 	hasEmptyParts bool
+	// prefetched keeps the compiler from removing loads whose values are not needed.
+	prefetched byte
 }
 
 func (x *index) iterateParts(yield func(*part) bool) {
@@ -45,11 +47,19 @@ func (x *index) findRow(key []byte, hash uint64) (rowLocation, bool) {
 			return rowLocation{p, row}, true
 		}
 	}
+	candidates := make([]*part, 0, 32)
 	for _, r := range slices.Backward(x.runs) {
 		if i := r.searchPart(key); i < len(r.parts) && bytes.Compare(r.parts[i].segment.GetFirstKey(), key) <= 0 {
-			if row, isFound := r.parts[i].segment.FindRow(key, hash); isFound && r.parts[i].isCurrent(row) {
-				return rowLocation{r.parts[i], row}, true
-			}
+			candidates = append(candidates, r.parts[i])
+		}
+	}
+	// This loop has no branch on what it loads, so its cache misses overlap.
+	for _, p := range candidates {
+		x.prefetched += p.segment.PrefetchKey(hash)
+	}
+	for _, p := range candidates {
+		if row, isFound := p.segment.FindRow(key, hash); isFound && p.isCurrent(row) {
+			return rowLocation{p, row}, true
 		}
 	}
 	return rowLocation{}, false

@@ -171,6 +171,12 @@ func (s *Segment) FindRow(key []byte, hash uint64) (int, bool) {
 	return s.keyTable.findRow(&s.keys, key, hash)
 }
 
+// PrefetchKey loads the memory that FindRow reads first, and returns a byte of it.
+func (s *Segment) PrefetchKey(hash uint64) byte {
+	offset, _ := s.keyTable.locate(hash)
+	return s.keyTable[offset]
+}
+
 // SearchKey returns the first row whose key is not below key, and whether it equals key.
 func (s *Segment) SearchKey(key []byte) (int, bool) { return s.keys.search(key) }
 
