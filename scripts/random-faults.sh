@@ -1,24 +1,28 @@
 #!/bin/sh
 # Runs SEEDS (200) seeded random fault runs from FIRST_SEED (1), PARALLEL (4) at a time, and
 # prints the totals. Every fourth seed has power losses in place of lost disks. Time bounds
-# are not judged. Each run's report and output go to REPORTS.
+# are not judged. Each run's report and output go to REPORTS. BINARIES names a directory
+# with tablesplit and tablesplit-mutation, which are otherwise built.
 set -eu
 cd "$(dirname "$0")/.."
 first=${FIRST_SEED:-1}
 last=$((first + ${SEEDS:-200} - 1))
 reports=${REPORTS:-$PWD/dist/fault-reports}
-binaries=$(mktemp -d)
-trap 'rm -rf "$binaries"' EXIT
+binaries=${BINARIES:-}
+if [ -z "$binaries" ]; then
+	binaries=$(mktemp -d)
+	trap 'rm -rf "$binaries"' EXIT
+	go build -o "$binaries/tablesplit" ./cmd/tablesplit
+	go build -o "$binaries/tablesplit-mutation" -tags mutation ./cmd/tablesplit
+fi
 export reports binaries
 mkdir -p "$reports"
-go build -o "$binaries/random" ./cmd/tablesplit
-go build -o "$binaries/random-power-loss" -tags mutation ./cmd/tablesplit
 
 status=0
 seq "$first" "$last" | xargs -P "${PARALLEL:-4}" -n 1 sh -c '
-	name=random
-	[ $(($0 % 4)) -ne 0 ] || name=random-power-loss
-	if "$binaries/$name" bench --workload "workloads/faults/$name.yaml" --seed "$0" --ignore-time-bounds \
+	name=random binary=tablesplit
+	[ $(($0 % 4)) -ne 0 ] || name=random-power-loss binary=tablesplit-mutation
+	if "$binaries/$binary" bench --workload "workloads/faults/$name.yaml" --seed "$0" --ignore-time-bounds \
 		--report "$reports/seed-$0.json" >"$reports/seed-$0.log" 2>&1; then
 		echo "seed $0: valid"
 	else

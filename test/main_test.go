@@ -23,6 +23,7 @@ var (
 	isLong          = flag.Bool("long", false, "run the long set")
 	judgesTime      = flag.Bool("time-bounds", false, "judge the time bounds too, which needs an idle machine and -parallel 1")
 	reportDirectory = flag.String("reports", "", "write each run's report to this directory")
+	binaryDirectory = flag.String("binaries", "", "use tablesplit and tablesplit-mutation from this directory instead of building them")
 
 	buildDirectory string
 	buildDefault   = sync.OnceValues(func() (string, error) { return buildBinary("") })
@@ -40,7 +41,11 @@ func TestMain(m *testing.M) {
 }
 
 func buildBinary(tags string) (string, error) {
-	path := filepath.Join(buildDirectory, "tablesplit"+tags)
+	name := strings.TrimSuffix("tablesplit-"+tags, "-")
+	if *binaryDirectory != "" {
+		return filepath.Abs(filepath.Join(*binaryDirectory, name))
+	}
+	path := filepath.Join(buildDirectory, name)
 	if output, err := exec.Command("go", "build", "-tags", tags, "-o", path, "../cmd/tablesplit").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
