@@ -2,8 +2,6 @@ package backfill_test
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -23,21 +21,13 @@ const (
 	rangeRowCount = 200
 )
 
-func transcode[T any](value T) (decoded T) {
-	encoded, err := json.Marshal(value)
-	if err = errors.Join(err, json.Unmarshal(encoded, &decoded)); err != nil {
-		panic(err)
-	}
-	return decoded
-}
-
 func newOptions(cluster *jobtest.Cluster) backfill.Options {
 	return backfill.Options{
 		Topology: cluster.Topology, RangeBytes: rangeRowCount * jobtest.ValueBytes, Logger: slog.New(slog.DiscardHandler),
 		GetParallelism: func() int { return 3 },
 		Execute: func(ctx context.Context, task backfill.Task) (backfill.Result, error) {
-			result, err := backfill.RunTask(ctx, cluster.Topology, transcode(task))
-			return transcode(result), err
+			result, err := backfill.RunTask(ctx, cluster.Topology, jobtest.Transcode(task))
+			return jobtest.Transcode(result), err
 		},
 	}
 }

@@ -72,9 +72,11 @@ func NewCoordinator(options Options) *Coordinator {
 	if options.GetRowLimit == nil {
 		options.GetRowLimit = func() int { return 0 }
 	}
+	pacer := rangejob.NewPacer(options.Topology, options.GetParallelism, options.GetLag)
+	pacer.Logger = options.Logger
 	return &Coordinator{
 		options:  options,
-		pacer:    rangejob.NewPacer(options.Topology, options.GetParallelism, options.GetLag),
+		pacer:    pacer,
 		throttle: throttle{getLimit: options.GetRowLimit},
 		sinks:    newSinkTable(options.Topology, options.IsPaused),
 		progress: progressTracker{scanned: make([]change.RangeSet, len(options.Topology.Shards))},

@@ -2,6 +2,7 @@ package rangejob
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -37,6 +38,9 @@ const (
 // The limit is never below 1, so a job always progresses. Jobs that follow each other share a Pacer,
 // so that the second does not take the latency under the first as its baseline.
 type Pacer struct {
+	// Logger, which may be replaced before the first job, gets each baseline and each decrease of the limit.
+	Logger *slog.Logger
+
 	topology       *change.Topology
 	getParallelism func() int
 	getLag         func() time.Duration
@@ -58,7 +62,7 @@ func NewPacer(topology *change.Topology, getParallelism func() int, getLag func(
 	if getLag == nil {
 		getLag = func() time.Duration { return 0 }
 	}
-	return &Pacer{topology: topology, getParallelism: getParallelism, getLag: getLag}
+	return &Pacer{Logger: slog.New(slog.DiscardHandler), topology: topology, getParallelism: getParallelism, getLag: getLag}
 }
 
 // GetParallelism returns the upper bound of the limit.
@@ -121,6 +125,7 @@ func (p *Pacer) measureBaseline(ctx context.Context) {
 		if p.baseline = latency; latency == 0 {
 			p.limit = parallelism
 		}
+		p.Logger.Info("measured the write latency without a copy or verify", "write_p99", latency.String(), "task_limit", int(p.limit))
 	}
 }
 
@@ -151,6 +156,9 @@ func (p *Pacer) adjust(now time.Time, latency, lag time.Duration, isSaturated bo
 	}
 	switch {
 	case load > highLoad && now.Sub(p.lastDecrease) >= settleTime:
+		if p.limit > 1 {
+			p.Logger.Info("the copy or verify slows down", "task_limit", int(p.limit), "write_p99", latency.String(), "baseline", p.baseline.String(), "lag", lag.String())
+		}
 		p.limit, p.lastDecrease = p.limit*decreaseFactor, now
 	case load < lowLoad && isSaturated:
 		p.limit *= increaseFactor

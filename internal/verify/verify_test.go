@@ -2,8 +2,6 @@ package verify_test
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -37,20 +35,12 @@ func newCopiedCluster(t *testing.T) *jobtest.Cluster {
 	return cluster
 }
 
-func transcode[T any](value T) (decoded T) {
-	encoded, err := json.Marshal(value)
-	if err = errors.Join(err, json.Unmarshal(encoded, &decoded)); err != nil {
-		panic(err)
-	}
-	return decoded
-}
-
 func newOptions(cluster *jobtest.Cluster) verify.Options {
 	return verify.Options{
 		Topology: cluster.Topology, RangeBytes: 200 * jobtest.ValueBytes, GetParallelism: func() int { return 3 },
 		Execute: func(ctx context.Context, task verify.Task) (verify.Result, error) {
-			result, err := verify.RunTask(ctx, cluster.Topology, transcode(task))
-			return transcode(result), err
+			result, err := verify.RunTask(ctx, cluster.Topology, jobtest.Transcode(task))
+			return jobtest.Transcode(result), err
 		},
 	}
 }

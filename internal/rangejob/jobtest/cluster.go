@@ -4,6 +4,8 @@ package jobtest
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -63,6 +65,15 @@ func NewCluster(t *testing.T, rowCount int) *Cluster {
 		c.Put(i, i)
 	}
 	return c
+}
+
+// Transcode returns value as another node would receive it.
+func Transcode[T any](value T) (decoded T) {
+	encoded, err := json.Marshal(value)
+	if err = errors.Join(err, json.Unmarshal(encoded, &decoded)); err != nil {
+		panic(err)
+	}
+	return decoded
 }
 
 func appendProjection(dst, value []byte) []byte { return append(dst, value[:projectedBytes]...) }
