@@ -248,3 +248,21 @@ func TestQueriesSeeWholeBatchesDuringMerges(t *testing.T) {
 	isDone.Store(true)
 	<-finished
 }
+
+func TestOnlyTinyChunksAreRewritten(t *testing.T) {
+	t.Parallel()
+	for chunkRows, isRewritten := range map[int]bool{2: true, 20: false} {
+		const chunkCount = 30
+		r := newTestReplica(t, Options{Schema: shipments, ShardCount: benchmarkShards}, smallLimits)
+		rows := listShipments(0, chunkCount*chunkRows+1)
+		for _, chunk := range rand.New(rand.NewPCG(1, 1)).Perm(chunkCount) {
+			first, end := chunk*chunkRows, (chunk+1)*chunkRows
+			requireNoError(t, r.commitEntry(r.encodeChunk(change.KeyRange{Start: rows[first].Key, End: rows[end].Key}, rows[first:end])))
+		}
+		r.waitUntilIdle()
+		if segmentCount := r.measureSize().segmentCount; (segmentCount < chunkCount) != isRewritten {
+			t.Errorf("%d chunks of %d rows are in %d segments", chunkCount, chunkRows, segmentCount)
+		}
+		assertEqualRows(t, r.listRows(), rows[:len(rows)-1])
+	}
+}

@@ -73,11 +73,12 @@ func (x *index) startMerges(sizes limits) {
 }
 
 // longRunParts is the length from which the number of segments starts to matter to queries.
-const longRunParts = 256
+// A shorter run keeps its chunks unless they are tiny, because every replica would build them again.
+const longRunParts = 1024
 
 // findRewrite returns adjacent parts that fit in one segment and are worth the rewrite: many small ones, or one that is mostly masked.
 func (r *run) findRewrite(sizes limits) []*part {
-	minPartCount := sizes.mergeFanIn
+	minPartCount := sizes.mergeFanIn * sizes.mergeFanIn
 	if len(r.parts) > longRunParts {
 		minPartCount = 3
 	}

@@ -2,7 +2,6 @@ package search
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"sync"
 
@@ -16,18 +15,17 @@ import (
 
 // remote is the change.Sink of one partition. It sends only the search projection of each row.
 type remote struct {
-	router *routing.Router
-	group  uint32
-	table  *schema.Schema
-	// encoders has *batchEncoder, and chunkBuffers has *chunkBuffer.
-	encoders, chunkBuffers sync.Pool
+	router       *routing.Router
+	group        uint32
+	table        *schema.Schema
+	encoders     sync.Pool // of *batchEncoder
+	chunkBuffers chunkBufferPool
 }
 
 // NewRemote returns the sink of a partition of the index.
 func NewRemote(router *routing.Router, partition int, table *schema.Schema) change.Sink {
-	r, layout := &remote{router: router, group: routing.SearchGroup(partition), table: table}, segment.NewLayout(table)
+	r := &remote{router: router, group: routing.SearchGroup(partition), table: table, chunkBuffers: chunkBufferPool{layout: segment.NewLayout(table)}}
 	r.encoders.New = func() any { return &batchEncoder{} }
-	r.chunkBuffers.New = func() any { return &chunkBuffer{builder: layout.NewBuilder()} }
 	return r
 }
 
@@ -113,52 +111,6 @@ func encodePatch(table *schema.Schema, patch *change.Patch) []byte {
 
 func (r *remote) Reset(ctx context.Context, reset *change.Reset) error {
 	return r.callMethod(ctx, methodCommit, appendCommand(nil, commandReset, reset), nil)
-}
-
-func (r *remote) NewChunkWriter() change.ChunkWriter {
-	return &chunkWriter{remote: r, buffer: r.chunkBuffers.Get().(*chunkBuffer)}
-}
-
-// chunkWriter builds a chunk's segments once, for all replicas.
-type chunkWriter struct {
-	remote *remote
-	buffer *chunkBuffer
-}
-
-type chunkBuffer struct {
-	builder  *segment.Builder
-	segments []byte
-}
-
-func (b *chunkBuffer) finishSegment() {
-	if b.builder.GetRowCount() > 0 {
-		b.segments = b.builder.Finish(b.segments)
-	}
-}
-
-func (w *chunkWriter) Add(row *change.Row) error {
-	if w.buffer.builder.IsFull() {
-		w.buffer.finishSegment()
-	}
-	return w.buffer.builder.Add(row)
-}
-
-func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
-	w.buffer.finishSegment()
-	size := len(w.buffer.segments)
-	body := appendCommand(w.buffer.segments, commandChunk, chunk)
-	body = binary.LittleEndian.AppendUint32(body, uint32(len(body)-size))
-	w.buffer.segments = body[:size]
-	return w.remote.callMethod(ctx, methodCommitChunk, body, nil)
-}
-
-func (w *chunkWriter) Close() {
-	if w.buffer != nil {
-		w.buffer.builder.Reset()
-		w.buffer.segments = w.buffer.segments[:0]
-		w.remote.chunkBuffers.Put(w.buffer)
-		w.buffer = nil
-	}
 }
 
 func (r *remote) ListReplicas() []change.Replica {

@@ -72,6 +72,9 @@ func (l *stringList) reset() { l.data, l.offsets = l.data[:0], append(l.offsets[
 func (l *stringList) getCount() int { return len(l.offsets) - 1 }
 
 func (l *stringList) add(value []byte) {
+	if len(value) > cap(l.data)-len(l.data) {
+		l.data = slices.Grow(l.data, len(l.data)+len(value)) // append would grow a large slice by a quarter, and copy it more often
+	}
 	l.data = append(l.data, value...)
 	l.offsets = append(l.offsets, uint32(len(l.data)))
 }

@@ -1,0 +1,94 @@
+package search
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/search/segment"
+)
+
+func (r *remote) NewChunkWriter() change.ChunkWriter {
+	return &chunkWriter{remote: r, buffer: r.chunkBuffers.acquire()}
+}
+
+// chunkWriter builds a chunk's segments once, for all replicas.
+type chunkWriter struct {
+	remote *remote
+	buffer *chunkBuffer
+}
+
+type chunkBuffer struct {
+	builder  *segment.Builder
+	segments []byte
+}
+
+func (b *chunkBuffer) finishSegment() {
+	if b.builder.GetRowCount() > 0 {
+		b.segments = b.builder.Finish(b.segments)
+	}
+}
+
+func (w *chunkWriter) Add(row *change.Row) error {
+	if w.buffer.builder.IsFull() {
+		w.buffer.finishSegment()
+	}
+	return w.buffer.builder.Add(row)
+}
+
+func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
+	w.buffer.finishSegment()
+	size := len(w.buffer.segments)
+	body := appendCommand(w.buffer.segments, commandChunk, chunk)
+	body = binary.LittleEndian.AppendUint32(body, uint32(len(body)-size))
+	w.buffer.segments = body[:size]
+	return w.remote.callMethod(ctx, methodCommitChunk, body, nil)
+}
+
+func (w *chunkWriter) Close() {
+	if w.buffer != nil {
+		w.remote.chunkBuffers.release(w.buffer)
+		w.buffer = nil
+	}
+}
+
+// chunkBufferTimeout is how long unused buffers are kept after the last chunk.
+const chunkBufferTimeout = 10 * time.Second
+
+// chunkBufferPool keeps buffers for the length of a copy. A sync.Pool loses them at garbage collections,
+// and growing them again costs half as much as building the segments.
+type chunkBufferPool struct {
+	layout *segment.Layout
+	mutex  sync.Mutex
+	unused []*chunkBuffer
+	expiry *time.Timer
+}
+
+func (p *chunkBufferPool) acquire() *chunkBuffer {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	last := len(p.unused) - 1
+	if last < 0 {
+		return &chunkBuffer{builder: p.layout.NewBuilder()}
+	}
+	buffer := p.unused[last]
+	p.unused = p.unused[:last]
+	return buffer
+}
+
+func (p *chunkBufferPool) release(buffer *chunkBuffer) {
+	buffer.builder.Reset()
+	buffer.segments = buffer.segments[:0]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.unused = append(p.unused, buffer); p.expiry != nil {
+		p.expiry.Stop()
+	}
+	p.expiry = time.AfterFunc(chunkBufferTimeout, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.unused = nil
+	})
+}
