@@ -2,9 +2,11 @@ package schema
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/bits"
 	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -25,7 +27,8 @@ func ValidateJSON(text []byte, maxDepth int) error {
 	if !utf8.Valid(text) {
 		return ErrInvalidUTF8
 	}
-	if json.Valid(text) {
+	var buffer [512]byte
+	if json.Valid(appendJSONSkeleton(buffer[:0], text)) {
 		return nil
 	}
 	err := json.Unmarshal(text, new(json.RawMessage))
@@ -33,6 +36,42 @@ func ValidateJSON(text []byte, maxDepth int) error {
 		return fmt.Errorf("invalid JSON at byte %d: %w", syntaxError.Offset, err)
 	}
 	return fmt.Errorf("invalid JSON: %w", err)
+}
+
+// appendJSONSkeleton appends text without the contents of the strings that have no escape or control
+// character. That leaves its validity unchanged, and spares json.Valid most of the bytes of a row.
+func appendJSONSkeleton(dst, text []byte) []byte {
+	for {
+		start := bytes.IndexByte(text, '"')
+		if start < 0 {
+			return append(dst, text...)
+		}
+		end := start + 1 + countPlainJSONBytes(text[start+1:]) + 1
+		if end <= len(text) && text[end-1] == '"' {
+			dst = append(append(dst, text[:start+1]...), '"')
+		} else {
+			end = skipJSONString(text, start)
+			dst = append(dst, text[:end]...)
+		}
+		text = text[end:]
+	}
+}
+
+// countPlainJSONBytes returns the length of the prefix of text without a quote, backslash or control character.
+func countPlainJSONBytes(text []byte) int {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	count := 0
+	for ; count+8 <= len(text); count += 8 {
+		// A subtraction sets the high bit of an ASCII byte that is below the subtrahend. A borrow can only mark later bytes.
+		word := binary.LittleEndian.Uint64(text[count:])
+		if marks := ((word - ones*' ') | ((word ^ ones*'"') - ones) | ((word ^ ones*'\\') - ones)) &^ word & highBits; marks != 0 {
+			return count + bits.TrailingZeros64(marks)/8
+		}
+	}
+	for count < len(text) && text[count] >= ' ' && text[count] != '"' && text[count] != '\\' {
+		count++
+	}
+	return count
 }
 
 func isJSONSpace(character byte) bool {
@@ -158,24 +197,16 @@ func parseUnicodeEscape(text []byte) rune {
 	return rune(value)
 }
 
-var needsJSONEscape = func() (table [256]bool) {
-	for character := range table {
-		table[character] = character < ' ' || character == '"' || character == '\\'
-	}
-	return table
-}()
-
 // QuoteJSON appends UTF-8 text as a JSON string literal.
 func QuoteJSON(dst, text []byte) []byte {
 	const hexDigits = "0123456789abcdef"
-	dst = append(dst, '"')
-	start := 0
-	for index, character := range text {
-		if !needsJSONEscape[character] {
-			continue
+	for dst = append(dst, '"'); ; {
+		count := countPlainJSONBytes(text)
+		if dst = append(dst, text[:count]...); count == len(text) {
+			return append(dst, '"')
 		}
-		dst = append(dst, text[start:index]...)
-		start = index + 1
+		character := text[count]
+		text = text[count+1:]
 		switch character {
 		case '"', '\\':
 			dst = append(dst, '\\', character)
@@ -189,5 +220,4 @@ func QuoteJSON(dst, text []byte) []byte {
 			dst = append(dst, '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&15])
 		}
 	}
-	return append(append(dst, text[start:]...), '"')
 }

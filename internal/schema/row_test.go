@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/internal/schema/schematest"
@@ -210,16 +211,32 @@ func FuzzDecodeRow(f *testing.F) {
 	})
 }
 
+func TestEveryByteAtEveryOffsetOfAJSONString(t *testing.T) {
+	for _, filler := range []string{"a", "é"} {
+		for offset := range 20 {
+			for character := range rune(0x100) {
+				text := strings.Repeat(filler, offset) + string(character) + strings.Repeat(filler, 20-offset)
+				var decoded string
+				if err := json.Unmarshal(schema.QuoteJSON(nil, []byte(text)), &decoded); err != nil || decoded != text {
+					t.Fatalf("%q is quoted to %q, %v", text, decoded, err)
+				}
+				if literal := []byte(`"` + text + `"`); (schema.ValidateJSON(literal, 1) == nil) != json.Valid(literal) {
+					t.Fatalf("ValidateJSON and encoding/json disagree on %q", literal)
+				}
+			}
+		}
+	}
+}
+
 func FuzzJSONObject(f *testing.F) {
 	f.Add([]byte(sampleShipment))
 	f.Add([]byte(` { "a\u0062" : [1, {"b": "}\\"}] , "c":-1.5e3,"d":null,"e":"\"" } `))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		_ = schema.Default().NewRowBuilder().SetJSONObject(input)
-		if schema.ValidateJSON(input, 100) != nil {
+		if err := schema.ValidateJSON(input, len(input)); (err == nil) != (json.Valid(input) && utf8.Valid(input)) {
+			t.Fatalf("ValidateJSON(%q) returns %v, and encoding/json disagrees", input, err)
+		} else if err != nil {
 			return
-		}
-		if !json.Valid(input) {
-			t.Fatalf("ValidateJSON accepts %q", input)
 		}
 		actual, expected := map[string]json.RawMessage{}, map[string]json.RawMessage{}
 		err := schema.VisitJSONMembers(input, func(name, value []byte) error {

@@ -40,6 +40,7 @@ var edgeCases = map[schema.Type][]any{
 	schema.String: {
 		"", " ", "a", "a\x00", "a\x00b", "\x00\x01", ".", "..", "a/b?c#d%2F+e", " padded\t", "NULL", "null", `\N`, `"`, `a "b", c;d`, "one\r\ntwo\rthree\n", `\`,
 		"=1+1", "'=1+1", "''@x", "-5", "+49 30", "'", "<script>alert(1)</script>", "Zürich 股 👩\u200d🔬", "e\u0301", "\ufeff", "\ufffd", "\u2028", "\u00a0", "```",
+		strings.Repeat("x", 31), strings.Repeat("x", 32), strings.Repeat("x", 544), strings.Repeat("é", 600),
 	},
 	schema.Decimal: {"0", "0.00", "-0.001", "1.50", "1.5", "1.234", "100", "-123456789012345678901234567890.123456789012345678900", "NaN", "Infinity", "-Infinity"},
 	schema.Float64: {0.0, math.Copysign(0, -1), math.NaN(), math.Inf(1), math.Inf(-1), math.MaxFloat64, math.SmallestNonzeroFloat64, 0.1, 1.234, 1e21},
