@@ -10,7 +10,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 )
 
-// confirmTimeout lets the driver abort a little before the old owner would.
+// confirmTimeout lets the driver abort a little before the old owner would. It counts from the start of the attempt:
+// writes were held for as long as the fence took to commit, such as during an election, and must not wait that long again.
 const confirmTimeout = change.FenceTimeout * 8 / 10
 
 var errAborted = errors.New("the old owner aborted the fence and still accepts writes")
@@ -45,7 +46,7 @@ func runAttempt(ctx context.Context, topology *change.Topology, transfers []*tra
 		calls, ready = groupCalls(ready, inFlight)
 		for _, call := range calls {
 			go func() {
-				call.execute(ctx, topology.GetStore(call.store))
+				call.execute(ctx, topology.GetStore(call.store), start)
 				finished <- call
 			}()
 		}
@@ -88,13 +89,13 @@ func groupCalls(ready []*transfer, inFlight map[callKey]*call) (calls []*call, w
 }
 
 // execute performs the call and advances the machines.
-func (c *call) execute(ctx context.Context, store change.Store) {
+func (c *call) execute(ctx context.Context, store change.Store, attemptStart time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var err error
 	switch c.phase {
 	case phaseConfirm:
-		err = c.confirmFence(ctx, store)
+		err = c.confirmFence(ctx, store, attemptStart.Add(confirmTimeout))
 	case phaseDeliver:
 		err = c.deliverReleases(ctx, store)
 	default:
@@ -123,8 +124,8 @@ func (c *call) commitSteps(ctx context.Context, store change.Store) error {
 	return nil
 }
 
-func (c *call) confirmFence(ctx context.Context, store change.Store) error {
-	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+func (c *call) confirmFence(ctx context.Context, store change.Store, deadline time.Time) error {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	fenced := c.transfers[0].owner
 	state, err := store.WaitState(ctx, []change.ShardVersion{{Shard: fenced.Shard, Version: change.Version{Epoch: fenced.Epoch, Position: fenced.Fence}}})

@@ -103,6 +103,23 @@ func TestShardThatMissesItsFenceIsAbortedAndRetried(t *testing.T) {
 	}
 }
 
+func TestSlowFenceAndSlowConfirmationDoNotAddUp(t *testing.T) {
+	const electionDuration = time.Second
+	runWithFixture(t, func(f *fixture) {
+		f.startSplit()
+		f.beforeStep = func(step change.Handoff) {
+			if step.Kind == change.RecordFence {
+				f.probes["shard/0"].isPaused.Store(true)
+				time.Sleep(electionDuration)
+			}
+		}
+		result, err := Run(f.Context(), f.topology, Request{Shards: []int{0}, ToShards: true})
+		if !failure.Is(err, failure.Unavailable) || result.MaxStall > electionDuration+3*commitLatency || f.write(0, instant) != 1 {
+			f.Errorf("expected an abort directly after the fence: %+v, error %v", result, err)
+		}
+	})
+}
+
 func TestReleaseAfterTheFenceTimeoutDoesNotStand(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.startSplit()
