@@ -54,6 +54,8 @@ func (e *csvEncoder) writeRow(cells [][]byte) error {
 			e.guardedCount++
 			e.text = append(append(e.text[:0], formulaGuard), cell...)
 			e.data = appendCSVField(e.data, e.text)
+		case position == 0 && columnType == schema.String && string(cell) == e.schema.Columns()[index].Name:
+			e.data = appendQuotedField(e.data, cell) // otherwise the row could read as a repeated header
 		case columnType == schema.String || columnType == schema.JSON || len(cell) == 0:
 			e.data = appendCSVField(e.data, cell)
 		case columnType == schema.Bytes:
@@ -85,6 +87,10 @@ func appendCSVField(dst, text []byte) []byte {
 	if !needsQuotes(text) {
 		return append(dst, text...)
 	}
+	return appendQuotedField(dst, text)
+}
+
+func appendQuotedField(dst, text []byte) []byte {
 	for dst = append(dst, '"'); ; {
 		quote := bytes.IndexByte(text, '"')
 		if quote < 0 {

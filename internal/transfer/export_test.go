@@ -44,6 +44,14 @@ func TestTextFormatsRoundTripAtAnyBlockSize(t *testing.T) {
 	}
 }
 
+func TestRowThatEqualsTheHeaderRoundTrips(t *testing.T) {
+	table := newTable(t, []schema.Column{{Name: "id", Type: schema.String}, {Name: "name", Type: schema.String}})
+	if result, err := Import(t.Context(), table, strings.NewReader(`{"id":"id","name":"name"}`+"\n"+`{"id":""}`), ImportOptions{}); err != nil || result.RowCount != 2 {
+		t.Fatalf("Import returns %+v, %v", result, err)
+	}
+	checkRoundTrip(t, table, 0)
+}
+
 func TestCSVIsStandardAndGuardsFormulas(t *testing.T) {
 	table := newOrders(t)
 	input := header + "1,=1+1,-1,\n2,'=1+1,,\n3,-5,,\n4,@SUM(A1),,\n5,\"\t+x\",,\n6,O'Hara,,\n"

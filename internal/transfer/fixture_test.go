@@ -61,9 +61,14 @@ func (m *memoryTable) exportText(t testing.TB, options ExportOptions) string {
 
 // newOrders returns an empty table with the columns id, name, price and due_at.
 func newOrders(t testing.TB) *memoryTable {
-	table, err := schema.New(schema.Definition{Table: "orders", PrimaryKey: []string{"id"}, ShardKey: "id", MaxRowBytes: 1000, Columns: []schema.Column{
+	return newTable(t, []schema.Column{
 		{Name: "id", Type: schema.Int64}, {Name: "name", Type: schema.String}, {Name: "price", Type: schema.Decimal}, {Name: "due_at", Type: schema.Timestamp},
-	}})
+	})
+}
+
+// newTable returns an empty table whose key is the column id.
+func newTable(t testing.TB, columns []schema.Column) *memoryTable {
+	table, err := schema.New(schema.Definition{Table: "orders", PrimaryKey: []string{"id"}, ShardKey: "id", MaxRowBytes: 1000, Columns: columns})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -13,6 +13,8 @@ import (
 	_ "time/tzdata"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
 const (
@@ -87,6 +89,7 @@ func TestAmbiguousOrBadInputNamesTheCause(t *testing.T) {
 		{input: header + "1,\"" + strings.Repeat("x", 5<<20), expected: "line 2: the record is longer than"},
 		{input: header + "1," + strings.Repeat("x", 1000) + ",,\n", expected: "max_row_bytes is 1000"},
 		{input: header + "1,Zo\xeb,1,\n", expected: "--encoding"},
+		{input: header + "10.10.100,a,1,\n", expected: "line 2, column id"},
 		{input: header + "1.5,a,1,\n", expected: `"1.5" is not an integer`},
 		{input: header + "1.23457E+15,a,1,\n", expected: "rounded by a spreadsheet"},
 		{input: header + "1,a,\"1,234\",\n", expected: "--decimal-mark"},
@@ -120,6 +123,14 @@ func TestOptionsResolveAmbiguityAndAssumptionsAreNoted(t *testing.T) {
 		if len(result.Notes) != 5 || !strings.HasPrefix(result.Notes[index], expected) {
 			t.Fatalf("the notes are %q; expected %q at index %d", result.Notes, expected, index)
 		}
+	}
+}
+
+func TestDateKeepsTheDayAsWritten(t *testing.T) {
+	table := newTable(t, []schema.Column{{Name: "id", Type: schema.Date}})
+	_, err := Import(t.Context(), table, strings.NewReader("id\n2024-03-14T00:00:00+01:00\n15 Mar 2024\n2024-03-16T23:00:00-01:00\n"), ImportOptions{})
+	if actual := table.exportText(t, ExportOptions{Format: FormatCSV}); actual != "id\n2024-03-14\n2024-03-15\n" || err == nil || !strings.Contains(err.Error(), "time of day") {
+		t.Fatalf("the table is %q, and the error is %v", actual, err)
 	}
 }
 

@@ -42,7 +42,7 @@ var (
 	// ambiguousNumber has one mark that can be a decimal mark or a thousands separator.
 	ambiguousNumber = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}[.,]\d{3}$`)
 	// groupedInteger has groups of three digits, or of two as in India.
-	groupedInteger   = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(?:[., ']\d{2,3})*[., ']\d{3}$`)
+	groupedInteger   = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(?:[., ']\d{3}|,\d\d)*[., ']\d{3}$`)
 	numberCharacters = strings.NewReplacer("\u2212", "-", "\u2019", "'")
 )
 

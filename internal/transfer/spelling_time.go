@@ -37,7 +37,7 @@ func (p *rowParser) setTime(index int, text []byte) error {
 	if (column.Type == schema.Date || hasOffset(text)) && p.builder.SetText(index, text) == nil {
 		return nil
 	}
-	value, isZoned, err := p.parseSpelledTime(text)
+	value, isZoned, err := p.parseSpelledTime(text, column.Type == schema.Date)
 	switch {
 	case err != nil:
 	case column.Type == schema.Date && !value.Equal(value.Truncate(24*time.Hour)):
@@ -55,7 +55,8 @@ func (p *rowParser) setTime(index int, text []byte) error {
 }
 
 // parseSpelledTime returns the instant, in which a time without an offset counts as UTC.
-func (p *rowParser) parseSpelledTime(text []byte) (value time.Time, isZoned bool, err error) {
+// A date is the one that is written, so for isDate the offset is ignored.
+func (p *rowParser) parseSpelledTime(text []byte, isDate bool) (value time.Time, isZoned bool, err error) {
 	// This covers what databases and scripts write, without the cost of the regular expression.
 	if cell, err := schema.Timestamp.ParseText(nil, text); err == nil && !strings.ContainsAny(string(text[len(time.DateOnly):]), "+-zZ") {
 		return schema.DecodeTimestamp(cell), false, nil
@@ -80,6 +81,9 @@ func (p *rowParser) parseSpelledTime(text []byte) (value time.Time, isZoned bool
 	isZoned = zoneName != "" || offset != ""
 	if last := upper[len(upper)-1]; !isZoned && last >= 'A' && (meridiem == "" || !strings.HasSuffix(upper, meridiem)) {
 		return value, false, fmt.Errorf("%s ends with a zone abbreviation, which can mean several offsets; write an offset such as +01:00", schema.QuoteExcerpt(text))
+	}
+	if isDate {
+		offset = ""
 	}
 	cell, err := schema.Timestamp.ParseText(nil, fmt.Appendf(nil, "%sT%02d%s%s%s", date, hour, cmp.Or(parts[3], ":00"), cmp.Or(parts[4], ":00"), cmp.Or(offset, "Z")))
 	if err != nil {

@@ -1,0 +1,41 @@
+package operator
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/localcluster"
+)
+
+func TestImportAndExportCommands(t *testing.T) {
+	s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2}})
+	for _, commandLine := range []string{"import", "import --format xml -", "import --time-zone Nowhere -", "import --separator ab -", "export", "export --from cache"} {
+		s.run(2, "--help", commandLine)
+	}
+	directory := t.TempDir()
+	input, output := filepath.Join(directory, "in.txt"), filepath.Join(directory, "out.CSV")
+	must(0, os.WriteFile(input, []byte("Shipments\n\nShipment ID;Account ID;Weight Grams\n1;7;10\n2;7;heavy\n3;8;1.200\n"), 0o600))
+	expectRowCount := func(expected int) {
+		t.Helper()
+		if count := strings.Count(s.run(0, "", "export --from total"), "\n"); count != expected {
+			t.Fatalf("the table has %d rows, expected %d", count, expected)
+		}
+	}
+	s.run(1, "standard input: the input is empty", "import -")
+	s.run(1, "Validated 2 rows", "import --dry-run --skip-bad-rows "+input)
+	expectRowCount(0)
+	s.run(1, `line 5, column weight_grams: "heavy" is not an integer (saved rows: 1;`, "import "+input)
+	expectRowCount(1)
+	s.run(1, `"bad_row_count": 1`, "import --json --skip-bad-rows "+input)
+	expectRowCount(2)
+
+	s.run(0, `"positions"`, "export --json --from total --output "+output)
+	// The shards are not copied, so this export fails, and must leave the previous file alone.
+	s.run(1, "not ready", "export --from shards --output "+output)
+	if contents := string(must(os.ReadFile(output))); !strings.HasSuffix(contents, "\n3,8,,,,,,,1200,,,\n") || len(must(os.ReadDir(directory))) != 2 {
+		t.Fatalf("the export is %q, among %v", contents, must(os.ReadDir(directory)))
+	}
+}
