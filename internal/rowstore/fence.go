@@ -36,6 +36,24 @@ type fenceTracker struct {
 	// requestedAt is when this replica was last asked to fence each shard.
 	requestedAt  map[int]time.Time
 	isSupervised bool
+	// fenced is closed when isSupervised becomes true. It is nil until sleepUnlessFenced needs it.
+	fenced chan struct{}
+}
+
+// sleepUnlessFenced returns after duration, or as soon as there is a fence.
+func (f *fenceTracker) sleepUnlessFenced(duration time.Duration) {
+	f.mutex.Lock()
+	if f.fenced == nil {
+		f.fenced = make(chan struct{})
+	}
+	fenced, isFenced := f.fenced, f.isSupervised
+	f.mutex.Unlock()
+	if !isFenced {
+		select {
+		case <-fenced:
+		case <-time.After(duration):
+		}
+	}
 }
 
 // holdRequest calls request.resume when the fence has resolved or the deadline has passed.
@@ -63,6 +81,10 @@ func (t *table) updateFences() {
 	defer f.mutex.Unlock()
 	if t.resumeRequests(true) && !f.isSupervised {
 		f.isSupervised = true
+		if f.fenced != nil {
+			close(f.fenced)
+			f.fenced = nil
+		}
 		go t.superviseFences()
 	}
 }

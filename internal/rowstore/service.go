@@ -35,6 +35,10 @@ const pollTimeout = 500 * time.Millisecond
 // tailCheckInterval is how often an idle tail checks that its replica is still the leader.
 const tailCheckInterval = 200 * time.Millisecond
 
+// shardPageInterval is how long a shard's tail collects commits into one page. With many shards, a page per commit
+// costs more in system calls and wake-ups than its records do. See journal/stream-reader.md.
+const shardPageInterval = 20 * time.Millisecond
+
 type sender = func([]byte) error
 
 // service finds the table of each request.
@@ -253,6 +257,9 @@ func serveTail(ctx context.Context, t *table, after *number, send sender) (wire.
 		}
 		if err := t.group.CheckLeader(); err != nil {
 			return nil, err
+		}
+		if page != nil && t.id != routing.TotalGroup {
+			t.fences.sleepUnlessFenced(shardPageInterval)
 		}
 		select {
 		case <-published:
