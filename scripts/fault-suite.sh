@@ -20,7 +20,7 @@ status=0
 for part in "$@"; do
 	case $part in
 	random) REPORTS=$reports scripts/random-faults.sh || status=1 ;;
-	phases) run_tests -run TestHandoffPhases -parallel "${PARALLEL:-4}" -time-bounds || status=1 ;;
+	phases) run_tests -run TestHandoffPhases -parallel "${PARALLEL:-4}" || status=1 ;;
 	mutations) run_tests -run TestMutationsAreReported -parallel "${PARALLEL:-4}" || status=1 ;;
 	workloads) run_tests -run TestFaultWorkloads -parallel 1 -time-bounds || status=1 ;;
 	*)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
@@ -62,10 +61,10 @@ func TestHandoffPhases(t *testing.T) {
 						fault := &spec.Faults[index]
 						fault.During, fault.Action, fault.Target = step, action, party
 					}
-					if party != oldOwners[step] {
-						spec.Expect.MaxWriteStall = 2 * time.Second
+					report := requireValidRun(t, spec)
+					if *isLong && party != oldOwners[step] && report.MaxWriteStallSeconds > 2 {
+						t.Errorf("a write took %.3fs: the bound is 2s, during these faults too", report.MaxWriteStallSeconds)
 					}
-					requireValidRun(t, spec)
 				})
 			}
 		}

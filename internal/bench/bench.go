@@ -100,12 +100,14 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, errors.Join(err, context.Cause(runContext))
 	}
 	isComplete := r.runLoad(runContext)
-	r.checkResults(runContext, isComplete)
+	if runContext.Err() == nil {
+		r.checkResults(runContext, isComplete)
+	}
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("the run was interrupted: %w", ctx.Err())
 	}
 	if runContext.Err() != nil {
-		r.report.addViolation("%v", context.Cause(runContext))
+		r.report.addViolation("the run was not checked to the end: %v", context.Cause(runContext))
 	}
 	r.judge()
 	return r.report, nil

@@ -2,17 +2,17 @@ package localcluster
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
-// The ports lie below the ephemeral range of Linux and macOS, so that no outgoing
-// connection takes the port of a node that is down.
 const (
 	firstPort      = 10240
 	portBlockSize  = 64
-	portBlockCount = (32768 - firstPort) / portBlockSize
+	portBlockCount = (1<<16 - firstPort) / portBlockSize
 )
 
 // portAllocator takes ports from blocks that are wholly unused. It listens on the
@@ -25,15 +25,20 @@ type portAllocator struct {
 
 func (a *portAllocator) allocateAddress() (string, error) {
 	if a.next%portBlockSize == 0 && !a.reserveBlock() {
-		return "", errors.New("no block of loopback ports from 10240 to 32767 is free")
+		return "", errors.New("no block of loopback ports from 10240 is free and outside the ephemeral range")
 	}
 	a.next++
 	return formatAddress(a.next - 1), nil
 }
 
 func (a *portAllocator) reserveBlock() bool {
+	lowest, highest := readEphemeralRange()
 	for _, block := range rand.Perm(portBlockCount) {
 		base := firstPort + block*portBlockSize
+		// An outgoing connection could take an ephemeral port while its node is down.
+		if base+portBlockSize > lowest && base <= highest {
+			continue
+		}
 		reservation, err := net.Listen("tcp", formatAddress(base))
 		if err != nil {
 			continue
@@ -45,6 +50,20 @@ func (a *portAllocator) reserveBlock() bool {
 		_ = reservation.Close()
 	}
 	return false
+}
+
+// readEphemeralRange returns Linux's range, or else one that covers the defaults of other systems.
+// If Linux's range leaves no block, it returns the latter too, so that a cluster can still start.
+func readEphemeralRange() (lowest, highest int) {
+	text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if err == nil {
+		_, err = fmt.Sscan(string(text), &lowest, &highest)
+	}
+	const minSparePorts = 16 * portBlockSize
+	if err != nil || lowest < firstPort+minSparePorts && highest >= 1<<16-minSparePorts {
+		return 1 << 15, 1<<16 - 1
+	}
+	return lowest, highest
 }
 
 func arePortsFree(start, end int) bool {
