@@ -126,7 +126,7 @@ func (c *Cluster) Check(ctx context.Context) []admin.Finding {
 	names := map[Problem][]string{}
 	for index, store := range c.stores {
 		capacity := capacities[index]
-		if needed := neededSlots[capacity.Server] + capacity.OtherSlotCount; capacity.Server != "" && needed > capacity.Limit {
+		if needed := neededSlots[capacity.Server] + capacity.OtherSlotCount + c.processCount; capacity.Server != "" && needed > capacity.Limit {
 			problems[index] = append(problems[index], Problem{true, fmt.Sprintf("the server needs %d replication slots and senders, and allows %d", needed, capacity.Limit),
 				fmt.Sprintf("ALTER SYSTEM SET max_replication_slots = %[1]d; ALTER SYSTEM SET max_wal_senders = %[1]d; then restart the server", needed+4)})
 		}

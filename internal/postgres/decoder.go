@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	maxPageBytes = 1 << 20
+	maxPageBytes = 4 << 20
 	// plainStride is the distance between the positions of plain SQL changes: the increment of the position sequence.
 	plainStride = 2
 )

@@ -45,8 +45,7 @@ func (s *Store) install(ctx context.Context) error {
 		if isInstalled, err := s.isInstalled(ctx, connection); isInstalled || err != nil {
 			return err
 		}
-		// The application's statements queue behind the table lock, so it waits only briefly.
-		if _, err := connection.Exec(ctx, strings.Join(append(creation, "SET LOCAL lock_timeout = '200ms'"), ";\n")); err != nil {
+		if _, err := connection.Exec(ctx, strings.Join(append(creation, s.buildTableLock()), ";\n")); err != nil {
 			return err
 		}
 		if err := s.installMetadata(ctx, connection); err != nil {
@@ -55,6 +54,13 @@ func (s *Store) install(ctx context.Context) error {
 		_, err := connection.Exec(ctx, "COMMIT")
 		return err
 	})
+}
+
+// buildTableLock returns SQL that takes the strongest lock first, because raising a lock could deadlock with the application.
+// The application's statements queue behind the request, so it waits only briefly.
+func (s *Store) buildTableLock() string {
+	table := pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table)
+	return "SET LOCAL lock_timeout = '200ms'; DO " + pgtable.QuoteLiteral("BEGIN LOCK "+table+"; EXCEPTION WHEN undefined_table THEN END")
 }
 
 // describeTemplate returns the definition that the table of a shard or a combined copy is created from.
@@ -200,8 +206,7 @@ func (s *Store) Uninstall(ctx context.Context) error {
 		}
 		// After a cutover the table may hold values from the shards' ranges, so the sequences keep their limits.
 		undo = slices.DeleteFunc(undo, func(statement string) bool { return hadCutover && strings.HasPrefix(statement, alterSequence) })
-		lock := "DROP TRIGGER IF EXISTS tablesplit_truncate ON " + pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table)
-		_, err = connection.Exec(ctx, "BEGIN; SET LOCAL lock_timeout = '200ms'; "+lock+
+		_, err = connection.Exec(ctx, "BEGIN; "+s.buildTableLock()+
 			s.expand("; DROP PUBLICATION IF EXISTS {meta}; DROP SCHEMA {meta} CASCADE; ")+strings.Join(append(undo, "COMMIT"), "; "))
 		return err
 	})

@@ -14,7 +14,7 @@ const (
 	maxGroupBytes    = 4 << 20
 	maxQueueLength   = 16384
 	// groupInterval is the least time between a lane's transactions, whose fixed cost is that of about 20 rows.
-	groupInterval = 4 * time.Millisecond
+	groupInterval = 10 * time.Millisecond
 	groupTimeout  = 30 * time.Second
 	// conflictAttempts is how often a group is evaluated before a unique violation counts as the write's own.
 	conflictAttempts = 3

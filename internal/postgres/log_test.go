@@ -49,7 +49,7 @@ func TestLargeTransactionIsPagedAndReplayed(t *testing.T) {
 	middle := s.getHead()
 	requireNoError(t, large.Commit(s.ctx))
 	records, maxPageBytes := s.tail(start, 1+rowCount)
-	if first, last := records[0].Position, records[rowCount].Position; first > middle || records[1].Position <= middle || last > s.getHead() || maxPageBytes > 2<<20 {
+	if first, last := records[0].Position, records[rowCount].Position; first > middle || records[1].Position <= middle || last > s.getHead() || maxPageBytes > 5<<20 {
 		t.Fatalf("the positions are %d, %d to %d with heads %d and %d, and the largest page has %d bytes", first, records[1].Position, last, middle, s.getHead(), maxPageBytes)
 	}
 	if replayed, _ := s.tail(records[rowCount/2].Position, rowCount/2); !reflect.DeepEqual(replayed, records[rowCount/2+1:]) {
@@ -60,7 +60,7 @@ func TestLargeTransactionIsPagedAndReplayed(t *testing.T) {
 func TestSlotAdvancesOnQuietTable(t *testing.T) {
 	s := newShipmentsSplit(t).start()
 	s.exec(s.source, "UPDATE shipments SET note = 'last write'; CREATE TABLE other AS SELECT generate_series(1, 10000)")
-	query := fmt.Sprintf("SELECT confirmed_flush_lsn > '%s' FROM pg_replication_slots WHERE database = current_database()", s.queryText(s.source, "SELECT pg_current_wal_lsn()"))
+	query := fmt.Sprintf("SELECT min(confirmed_flush_lsn) BETWEEN '%s' AND pg_current_wal_lsn() FROM pg_replication_slots WHERE database = current_database()", s.queryText(s.source, "SELECT pg_current_wal_lsn()"))
 	for _, pool := range append(s.shards, s.source) {
 		s.waitUntil(func() error {
 			if s.queryText(pool, query) != "true" {

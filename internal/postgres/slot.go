@@ -2,7 +2,8 @@ package postgres
 
 import (
 	"context"
-	"slices"
+	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -13,7 +14,7 @@ const (
 	// An ordinary session holds a slot too while it creates or drops it, and is left alone.
 	terminateSlotUser = `SELECT pg_terminate_backend(pid, 2000) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
 		WHERE slot_name = $1 AND backend_type = 'walsender'`
-	dropSlot          = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1"
+	dropSlot = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1"
 )
 
 // Retain implements change.Log. The running Tail of this process confirms the position to the slot.
@@ -23,36 +24,70 @@ func (s *Store) Retain(ctx context.Context, position uint64) error {
 	if position > 0 {
 		return nil
 	}
-	_, err := s.ensureSlotIfNeeded(ctx)
-	return err
+	state, err := s.readState(ctx, s.shards)
+	if err != nil || !needsSlot(state) {
+		return err
+	}
+	return s.ensureSlot(ctx)
 }
 
-// ensureSlotIfNeeded reports whether the store has a slot. A shard needs none before it can become an owner.
-func (s *Store) ensureSlotIfNeeded(ctx context.Context) (bool, error) {
-	state, err := s.readState(ctx, s.shards)
-	if err != nil {
-		return false, err
+// needsSlot reports whether the store is an owner, or is complete enough to become one.
+func needsSlot(state *change.State) bool {
+	return state.Shards[0].Epoch > change.InitialEpoch || state.Shards[0].Copied.Covers(change.KeyRange{}) || state.Self == change.TotalLog
+}
+
+// connectForSlot is connectBound with a lock that keeps other processes from replacing the slot.
+func (s *Store) connectForSlot(ctx context.Context, use func(*pgx.Conn, *binding) error) error {
+	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+		// The timeout frees the lock of a paused process.
+		if _, err := connection.Exec(ctx, fmt.Sprintf("SET idle_session_timeout = '%s'; SELECT pg_advisory_lock(%d, %d)", stalledClientTimeout, s.getLockClass(), slotLock)); err != nil {
+			return err
+		}
+		err := use(connection, bound)
+		if _, unlockErr := connection.Exec(ctx, "RESET idle_session_timeout; SELECT pg_advisory_unlock_all()"); err != nil || unlockErr != nil {
+			_ = connection.Close(ctx) // That also drops a temporary slot.
+		}
+		return err
+	})
+}
+
+// renewalPermit lets a process have one temporary slot at a time.
+var renewalPermit = make(chan struct{}, 1)
+
+// renewSlot moves a dormant log's slot to the end of the WAL. pg_replication_slot_advance would read all that WAL,
+// so it copies a new temporary slot instead. The log is never without a slot, whenever the shard becomes an owner.
+func (s *Store) renewSlot(ctx context.Context) error {
+	if err := s.ensureSlot(ctx); err != nil {
+		return err
 	}
-	if !slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool {
-		return shard.Epoch > change.InitialEpoch || shard.Copied.Covers(change.KeyRange{})
-	}) {
-		return false, nil
+	select {
+	case renewalPermit <- struct{}{}:
+	case <-time.After(dormantPollInterval):
+		return nil // The caller has to keep polling, and renews again later.
 	}
-	return true, s.ensureSlot(ctx)
+	defer func() { <-renewalPermit }()
+	return s.connectForSlot(ctx, func(connection *pgx.Conn, bound *binding) error {
+		temporary := bound.slotName + "_new"
+		batch := &pgx.Batch{}
+		batch.Queue("SELECT pg_create_logical_replication_slot($1, 'pgoutput', temporary => true)", temporary)
+		state := s.queueStateRead(batch, bound.readState, s.shards)
+		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
+			return err
+		}
+		batch = &pgx.Batch{}
+		if isDormant(state.State, s.retained.Load()) {
+			batch.Queue(terminateSlotUser, bound.slotName)
+			batch.Queue(dropSlot, bound.slotName)
+			batch.Queue("SELECT pg_copy_logical_replication_slot($1, $2, false)", temporary, bound.slotName)
+		}
+		batch.Queue(dropSlot, temporary)
+		return connection.SendBatch(ctx, batch).Close()
+	})
 }
 
 // ensureSlot creates the slot, or replaces one that the server has invalidated.
 func (s *Store) ensureSlot(ctx context.Context) error {
-	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-		// The lock keeps a second process from adding a gap after the first has created the slot.
-		if _, err := connection.Exec(ctx, "SELECT pg_advisory_lock($1, $2)", s.getLockClass(), slotLock); err != nil {
-			return err
-		}
-		defer func() {
-			if _, err := connection.Exec(ctx, "SELECT pg_advisory_unlock_all()"); err != nil {
-				_ = connection.Close(ctx)
-			}
-		}()
+	return s.connectForSlot(ctx, func(connection *pgx.Conn, bound *binding) error {
 		var isUsable bool
 		err := connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost')", bound.slotName).Scan(&isUsable)
 		if err != nil || isUsable {
