@@ -14,11 +14,12 @@ import (
 // So a batch collects many Apply calls, and another goroutine commits it. Until then its rows are served from the row
 // cache. A lookup that misses the cache checks whether the key is buffered, and if so waits for the commit.
 const (
-	// commitBytes is the size at which the total table's batch is committed. Each shard's gets a share of it.
-	commitBytes    = 1 << 20
-	minCommitBytes = 64 << 10
+	// A batch is committed when it has maxCommitBytes or, for a shard, its share of allShardsCommitBytes.
+	maxCommitBytes       = 2 << 20
+	minCommitBytes       = 32 << 10
+	allShardsCommitBytes = 16 << 20
 	// maxBacklogFactor is how many times that size a batch may reach while the previous one is being committed.
-	maxBacklogFactor = 8
+	maxBacklogFactor = 4
 )
 
 // writeBuffer is the changes to the live layer of whole Apply calls.
@@ -54,7 +55,9 @@ func (t *table) createBuffers() {
 	b.committed = make(chan error, 1)
 }
 
-func (t *table) getCommitBytes() int { return int(t.scaleToShards(commitBytes, minCommitBytes)) }
+func (t *table) getCommitBytes() int {
+	return int(min(t.scaleToShards(allShardsCommitBytes, minCommitBytes), maxCommitBytes))
+}
 
 // setKey and deleteKey add to the active batch. A batch that is not indexed returns no errors.
 func (t *table) setKey(space keySpace, key, value []byte) {
@@ -98,7 +101,7 @@ func (t *table) commitIfFull() error {
 		return err
 	}
 	b.isCommitting = true
-	go func(batch *pebble.Batch) { b.committed <- batch.Commit(pebble.NoSync) }(b.sealed.batch)
+	go func(batch *pebble.Batch) { b.committed <- commitSorted(t.engine.live, batch) }(b.sealed.batch)
 	return nil
 }
 
@@ -110,7 +113,7 @@ func (t *table) drainBuffers() error {
 			return err
 		}
 		b.isCommitting = true
-		b.committed <- b.sealed.batch.Commit(pebble.NoSync)
+		b.committed <- commitSorted(t.engine.live, b.sealed.batch)
 	}
 	return t.waitForCommit()
 }

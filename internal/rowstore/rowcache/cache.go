@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -14,7 +15,9 @@ import (
 )
 
 const (
-	partitionCount = 32
+	partitionCount = 8
+	// prefaultBytes is the size of a huge page.
+	prefaultBytes = 2 << 20
 	// bucketSlots is the number of index slots in one cache line.
 	bucketSlots = 8
 	// bytesPerSlot sizes the index for entries of about this many bytes or more.
@@ -31,6 +34,7 @@ const (
 type Cache struct {
 	memory     []byte
 	partitions [partitionCount]partition
+	prefaults  sync.WaitGroup
 }
 
 type partition struct {
@@ -39,7 +43,9 @@ type partition struct {
 	ring  []byte
 	// end is the offset of the next entry. An offset is valid until end is len(ring) past it, and offset 0 never is.
 	end uint64
-	_   [64]byte
+	// prefaulted is how much of ring has been or is being touched.
+	prefaulted uint64
+	_          [64]byte
 }
 
 // New returns a Cache of about byteCount bytes.
@@ -62,7 +68,23 @@ func New(byteCount int) (*Cache, error) {
 }
 
 // Close frees the memory. No other call may run during or after it.
-func (c *Cache) Close() error { return unix.Munmap(c.memory) }
+func (c *Cache) Close() error {
+	c.prefaults.Wait()
+	return unix.Munmap(c.memory)
+}
+
+// prefault touches the next part of the ring in the background. The first touch of a huge page
+// can take 10 ms in a virtual machine, which a write should not wait for.
+func (c *Cache) prefault(p *partition) {
+	part := p.ring[p.prefaulted:min(p.prefaulted+prefaultBytes, uint64(len(p.ring)))]
+	p.prefaulted += uint64(len(part))
+	c.prefaults.Go(func() {
+		for offset := 0; offset < len(part); offset += 4096 {
+			// Adding zero is a write that cannot disturb a concurrent Put.
+			atomic.AddUint32((*uint32)(unsafe.Pointer(&part[offset])), 0)
+		}
+	})
+}
 
 // locate returns the partition, bucket and tag of a key.
 func (c *Cache) locate(namespace uint64, key []byte) (*partition, []uint64, uint64) {
@@ -130,6 +152,9 @@ func (c *Cache) Put(namespace uint64, key, value []byte) {
 	start := p.end % ringBytes
 	if start+size > ringBytes {
 		p.end, start = p.end+ringBytes-start, 0
+	}
+	if p.prefaulted < ringBytes && start+size+prefaultBytes/2 > p.prefaulted {
+		c.prefault(p)
 	}
 	entry := p.ring[start:]
 	binary.LittleEndian.PutUint64(entry, namespace)

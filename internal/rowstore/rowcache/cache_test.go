@@ -33,7 +33,7 @@ func TestGetReturnsTheLatestValueOrNothing(t *testing.T) {
 		}
 		size := random.IntN(30)
 		if random.IntN(50) == 0 {
-			size = random.IntN(2000)
+			size = random.IntN(4000)
 		}
 		latest[name] = bytes.Repeat(fmt.Append(nil, step), size)
 		cache.Put(namespace, key, latest[name])
