@@ -34,7 +34,7 @@ func (r *replica) handleTick() {
 	case r.leader != nil:
 		silentTicks := r.loop.tick - r.election.leaderContactTick
 		if silentTicks >= electionTicks || silentTicks >= disconnectedTicks && r.leader.pings.isFailing.Load() {
-			r.group.logger.Info("lost contact with the leader", "leader", r.leader.name, "silence", time.Duration(silentTicks)*tickInterval)
+			r.group.logger.Info("lost contact with the leader", "leader", r.leader.name, "silence", (time.Duration(silentTicks) * tickInterval).String())
 			r.forgetLeader()
 		}
 	default:

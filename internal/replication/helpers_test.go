@@ -2,8 +2,10 @@ package replication_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"reflect"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +16,14 @@ import (
 )
 
 const testGroup = 7
+
+// TestMain runs at least four tests at a time, because they mostly wait for timeouts.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", fmt.Sprint(max(4, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 type testNode = replicationtest.Node
 

@@ -115,6 +115,9 @@ func (r *replica) tickLeader() {
 		r.stepLocal(pb.MsgCheckQuorum)
 		r.stepLocal(pb.MsgCheckQuorum)
 		r.failProposals()
+		// Followers that still hear this node need not wait for the next ping.
+		r.handleReady()
+		r.sendReports()
 		return
 	}
 	if needsBeat {

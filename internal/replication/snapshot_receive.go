@@ -85,7 +85,7 @@ func (g *Group) restoreSnapshot(ctx context.Context, leader *peer, header *snaps
 	}
 	g.applier.advance(header.id.index)
 	g.host.metrics.snapshotRestores.Inc()
-	g.logger.Info("restored a snapshot", "from", leader.name, "index", header.id.index, "duration", time.Since(start))
+	g.logger.Info("restored a snapshot", "from", leader.name, "index", header.id.index, "duration", time.Since(start).String())
 	return nil
 }
 

@@ -108,6 +108,7 @@ func (l *Log) formatPath(sequence uint32, suffix string) string {
 func (l *Log) startSegment(sequence uint32) error {
 	fs := l.options.FS
 	path := l.formatPath(sequence, freeSuffix)
+	l.collectZeroedFile()
 	if count := len(l.freePaths); count > 0 {
 		path, l.freePaths = l.freePaths[count-1], l.freePaths[:count-1]
 	}
@@ -165,4 +166,51 @@ func (l *Log) releaseSegments(limit uint32) error {
 		})
 	}
 	return nil
+}
+
+// prepareSegment zeroes a file in the background if the log is growing and has
+// none to recycle, so that no commit pays for allocating blocks or page cache.
+func (l *Log) prepareSegment() {
+	l.collectZeroedFile()
+	isDue := int(l.writtenEnd) > l.options.SegmentBytes/4 && l.zeroedFor < l.header.sequence
+	if !isDue || len(l.freePaths) > 0 || l.zeroed != nil {
+		return
+	}
+	zeroed := make(chan string, 1)
+	l.zeroed, l.zeroedFor = zeroed, l.header.sequence
+	path := l.formatPath(l.header.sequence, ".zeroed"+freeSuffix)
+	l.workers.Go(func() {
+		defer close(zeroed)
+		// After an error the next segment is appended to, which reports a full disk by itself.
+		if l.writeZeros(path) == nil {
+			zeroed <- path
+		} else {
+			_ = l.options.FS.Remove(path)
+		}
+	})
+}
+
+func (l *Log) collectZeroedFile() {
+	select {
+	case path, isZeroed := <-l.zeroed:
+		if l.zeroed = nil; isZeroed {
+			l.freePaths = append(l.freePaths, path)
+		}
+	default:
+	}
+}
+
+// writeZeros syncs in steps, so that the disk never has a whole segment queued ahead of a commit.
+func (l *Log) writeZeros(path string) error {
+	file, err := l.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	zeros := make([]byte, l.options.SegmentBytes/8+1)
+	for offset := 0; offset < l.options.SegmentBytes && err == nil; offset += len(zeros) {
+		if _, err = file.WriteAt(zeros, int64(offset)); err == nil {
+			err = file.SyncData()
+		}
+	}
+	return errors.Join(err, file.Close())
 }

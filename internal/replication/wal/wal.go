@@ -60,6 +60,9 @@ type Log struct {
 	writtenEnd    uint32
 	oldestSegment uint32
 	freePaths     []string
+	// zeroed delivers the file that prepareSegment started during segment zeroedFor.
+	zeroed    chan string
+	zeroedFor uint32
 }
 
 // Open locks the existing options.Directory, replays its records and starts a new segment.
@@ -206,6 +209,7 @@ func (l *Log) runWriter() {
 		for _, callback := range callbacks {
 			callback()
 		}
+		l.prepareSegment()
 		// One segment at a time, so that a long backlog does not delay new frames.
 		if err := l.releaseSegments(min(releaseLimit, l.oldestSegment+1)); err != nil {
 			l.options.OnError(fmt.Errorf("release a segment in %s: %w", l.options.Directory, err))

@@ -196,3 +196,25 @@ func FuzzReplay(f *testing.F) {
 		}
 	})
 }
+
+func TestGrowingLogContinuesInAZeroedFile(t *testing.T) {
+	fs := vfs.NewMem()
+	log, _ := mustOpenLog(t, fs)
+	appendRecord(log, make([]byte, log.options.SegmentBytes))
+	waitForSync(log)
+	for isZeroed := false; !isZeroed; time.Sleep(time.Millisecond) {
+		// Callbacks run on the writer goroutine, which owns freePaths.
+		log.AfterSync(func() { isZeroed = len(log.freePaths) > 0 })
+		waitForSync(log)
+	}
+	appendRecord(log, []byte("record"))
+	waitForSync(log)
+	closeLog(t, log)
+	if info, err := fs.Stat("/0000000002.wal"); err != nil || info.Size() < int64(log.options.SegmentBytes) {
+		t.Fatalf("got %+v, %v; expected a file of a whole segment", info, err)
+	}
+	log, records := mustOpenLog(t, fs)
+	if closeLog(t, log); len(records) != 2 {
+		t.Fatalf("replayed %d records, expected 2", len(records))
+	}
+}
