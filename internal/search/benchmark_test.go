@@ -151,6 +151,10 @@ func BenchmarkRead(b *testing.B) {
 		}
 		b.ReportMetric(float64(b.Elapsed())/float64(rowCount), "ns/row")
 	})
+	runQueryBenchmarks(b, r)
+}
+
+func runQueryBenchmarks(b *testing.B, r *testReplica) {
 	for _, scope := range [][2]string{{"small", `"account_id":900,`}, {"hot", `"account_id":1,`}, {"all", ""}} {
 		for _, form := range [][3]string{
 			{"status", `"status":["status1","status2"]`, "-created_at"},
@@ -192,4 +196,13 @@ func BenchmarkFindRow(b *testing.B) {
 		return nil
 	}))
 	b.ReportMetric(float64(r.measureSize().runCount), "runs")
+}
+
+// BenchmarkSearchMemtable searches a half-full memtable, which is the average.
+func BenchmarkSearchMemtable(b *testing.B) {
+	r := newTestReplica(b, Options{Schema: shipments, ShardCount: benchmarkShards}, defaultLimits)
+	for _, entry := range r.encodeChanges(defaultLimits.memtableRows/2, 0.8) {
+		requireNoError(b, r.commitEntry(entry))
+	}
+	runQueryBenchmarks(b, r)
 }

@@ -2,9 +2,11 @@ package search
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"slices"
 	"sync"
 
@@ -42,21 +44,19 @@ func (s *snapshot) WriteTo(writer io.Writer) (written int64, err error) {
 	for _, number := range slices.Sorted(maps.Keys(files)) {
 		sections = append(sections, files[number].data)
 	}
+	var writeErr error // says nothing about this replica's files
 	err = s.partition.checkStorage(guardReads(func() error {
 		if err := s.partition.verifyChecksums(s.whole, change.KeyRange{}); err != nil {
 			return err
 		}
+		buffers := make(net.Buffers, 0, 2*len(sections))
 		for _, section := range sections {
-			for _, data := range [][]byte{binary.LittleEndian.AppendUint64(nil, uint64(len(section))), section} {
-				count, err := writer.Write(data)
-				if written += int64(count); err != nil {
-					return err
-				}
-			}
+			buffers = append(buffers, binary.LittleEndian.AppendUint64(nil, uint64(len(section))), section)
 		}
+		written, writeErr = buffers.WriteTo(writer)
 		return nil
 	}))
-	return written, err
+	return written, errors.Join(err, writeErr)
 }
 
 // readSection returns the next section. If it is cut short, its checksum fails.

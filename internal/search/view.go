@@ -60,11 +60,12 @@ func (v *view) iterateSegments(yield func(*partView) bool) {
 	}
 }
 
-// iterateMemtableRows yields the current rows and tombstones of the memtables.
+// iterateMemtableRows yields the current rows and tombstones of the memtables, newest first.
+// A search for the latest rows then finds its hits at once, and rejects the others with one comparison.
 func (v *view) iterateMemtableRows(yield func(*change.Row) bool) {
-	for _, p := range v.memtables {
-		for row := p.masked.rows.FindAbsent(0); row < len(p.rows); row = p.masked.rows.FindAbsent(row + 1) {
-			if !yield(&p.rows[row]) {
+	for _, p := range slices.Backward(v.memtables) {
+		for row := len(p.rows) - 1; row >= 0; row-- {
+			if !p.masked.rows.Contains(row) && !yield(&p.rows[row]) {
 				return
 			}
 		}

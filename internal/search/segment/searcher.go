@@ -15,6 +15,8 @@ type Searcher struct {
 	query    *query.Query
 	filters  []*filter
 	counters []query.FacetCounter
+	// shardKey is the only value that the shard key can have, or nil. It rejects a single row before that is decoded.
+	shardKey []byte
 	total    int64
 	// hits is the best rows so far in order, at most one more than the query's limit.
 	hits []candidate
@@ -31,13 +33,20 @@ type Searcher struct {
 func (l *Layout) NewSearcher(q *query.Query) *Searcher {
 	searcher := &Searcher{layout: l, query: q, counters: q.NewFacetCounters(l.table)}
 	for i := range q.Conditions {
-		searcher.filters = append(searcher.filters, newFilter(l.table, &q.Conditions[i]))
+		condition := &q.Conditions[i]
+		searcher.filters = append(searcher.filters, newFilter(l.table, condition))
+		if condition.Column == l.table.ShardKeyColumn() && condition.Operator == query.OperatorIn && len(condition.Values) == 1 {
+			searcher.shardKey = condition.Values[0]
+		}
 	}
 	return searcher
 }
 
 // AddRow searches a live, projected row, which must stay unchanged until Finish.
 func (s *Searcher) AddRow(row *change.Row) (err error) {
+	if s.shardKey != nil && !bytes.Equal(s.layout.table.ExtractShardKey(row.Key), s.shardKey) {
+		return nil
+	}
 	if s.cells, err = s.layout.table.DecodeCells(s.cells, row.Key, row.Value); err != nil {
 		return err
 	}
