@@ -20,7 +20,9 @@ const CopyName = "copy"
 
 const (
 	defaultRangeBytes = 64 << 20
-	maxRangeRowCount  = 256 << 10
+	// maxOccupiedWorkers limits how finely a small table is split. Every range costs a synced file on each replica of each sink.
+	maxOccupiedWorkers = 2
+	maxRangeRowCount   = 512 << 10
 	// The sinks' states are polled at idleInterval while all are complete, and otherwise at busyInterval or
 	// while they are joining at joinInterval.
 	idleInterval = time.Second
@@ -152,7 +154,7 @@ func (c *Coordinator) recordError(err error) {
 func (c *Coordinator) runPass(ctx context.Context) error {
 	splitContext, cancel := context.WithTimeout(ctx, taskTimeout)
 	defer cancel()
-	limits := rangejob.RangeLimits{MaxBytes: c.options.RangeBytes, MaxRowCount: maxRangeRowCount, Parallelism: c.pacer.GetParallelism()}
+	limits := rangejob.RangeLimits{MaxBytes: c.options.RangeBytes, MaxRowCount: maxRangeRowCount, Parallelism: min(c.pacer.GetParallelism(), maxOccupiedWorkers)}
 	owners := c.sinks.listNeededOwners()
 	if len(owners) == 0 {
 		return nil

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	maxConcurrentCalls = 8
-	slowCallTime       = 250 * time.Millisecond
+	maxConcurrentCalls = 2
+	slowCallTime       = time.Second
 )
 
 // TaskKind says what a Task transfers.

@@ -29,9 +29,9 @@ const (
 
 	// The limit rises below lowLoad and falls above highLoad. A load of 1 is at the latency guard or at highLag.
 	lowLoad, highLoad              = 0.5, 0.8
-	increaseFactor, decreaseFactor = 1.15, 0.7
+	increaseFactor, decreaseFactor = 1.05, 0.7
 	// initialShare is the part of the parallelism with which a job starts.
-	initialShare = 0.25
+	initialShare = 0.125
 )
 
 // Pacer limits the number of concurrent tasks by the owners' write latency and the sinks' lag.
@@ -122,7 +122,7 @@ func (p *Pacer) measureBaseline(ctx context.Context) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.lastRelief = time.Now(); err == nil {
-		if p.baseline = latency; latency == 0 {
+		if p.baseline = min(latency, maxLatency/2); latency == 0 {
 			p.limit = parallelism
 		}
 		p.Logger.Info("measured the write latency without a copy or verify", "write_p99", latency.String(), "task_limit", int(p.limit))

@@ -103,7 +103,7 @@ func (s *Service) runCoordinator(ctx context.Context) {
 		IsPaused:    func(name string) bool { return s.getState().IsPaused(name) },
 		GetRowLimit: func() int { return int(s.getState().RowsPerSecondLimit) },
 		GetLag:      func() time.Duration { return s.measureLag(ctx) },
-		Logger:      s.Logger,
+		RangeBytes:  int(min(s.MemoryBytes/rangesPerBudget, maxRangeBytes)), Logger: s.Logger,
 	})
 	s.mutex.Lock()
 	s.coordinator = coordinator

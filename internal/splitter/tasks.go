@@ -19,8 +19,11 @@ import (
 const (
 	methodCopyTask   = "splitter.copy_task"
 	methodVerifyTask = "splitter.verify_task"
-	// taskBytes is the memory budget of one range task.
-	taskBytes = 128 << 20
+	// A copy task holds about one range in memory, and the tasks share half of the node's budget.
+	maxSlotCount    = 4
+	rangesPerBudget = 2 * maxSlotCount
+	// maxRangeBytes keeps a range that is all in one shard within the limit of an attachment.
+	maxRangeBytes = 160 << 20
 	// failedNodePenalty is how long a splitter that did not answer gets no task while another can.
 	failedNodePenalty = 3 * time.Second
 )
@@ -38,7 +41,7 @@ type taskDispatcher struct {
 
 func newTaskDispatcher(s *Service, server *rpc.Server) *taskDispatcher {
 	d := &taskDispatcher{
-		service: s, slotCount: max(1, min(runtime.NumCPU(), int(s.MemoryBytes/2/taskBytes))),
+		service: s, slotCount: min(max(runtime.NumCPU()/2, 1), maxSlotCount),
 		runningCounts: map[string]int{}, failureTimes: map[string]time.Time{},
 	}
 	server.Handle(methodCopyTask, rpc.RightNode, serveTask(d.slotCount, func(ctx context.Context, task backfill.Task) (backfill.Result, error) {
