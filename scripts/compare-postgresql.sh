@@ -3,7 +3,7 @@
 # or with tablesplit. Both get the same servers, rows and load. docs/postgresql.md has the method and the results.
 #
 # Usage: scripts/compare-postgresql.sh native|tablesplit
-# Needs tablesplit and PostgreSQL 18 on PATH, and about 8 GB under $TMPDIR per million rows.
+# Needs tablesplit and PostgreSQL 18 on PATH, and about 5 GB under $TMPDIR per million rows.
 set -euo pipefail
 
 system="${1:-}"
@@ -125,7 +125,8 @@ measure_step() {
 	: >"$directory/arrivals"
 	run_on_shards wait_for_probe &
 	local waiter_pid=$! first_count start
-	start_load "$1" $((step_seconds + 5))
+	start_load "$1" $((step_seconds + 7))
+	sleep 2
 	first_count="$(count_writes)" start="$(get_time)"
 	sleep "$step_seconds"
 	served_rate="$(calculate 0 "($(count_writes) - $first_count) / ($(get_time) - $start)")"
