@@ -19,7 +19,7 @@ const MAX_SHOWN_FACET_VALUES = 6;
 /** The inputs of each search mode, as [operator, label suffix]. @type {Record<string, string[][]>} */
 const INPUTS_BY_MODE = {
   equality: [["", ""]],
-  prefix: [["prefix", " starts with"]],
+  prefix: [["prefix", " prefix"]],
   match: [["match", " has words"]],
   range: [["gte", " ≥"], ["lte", " ≤"]],
 };

@@ -41,7 +41,7 @@ function renderStatus(status) {
   setText("table", status.table);
   setText("phase", status.phase);
   setText("updated", `Updated ${formatTime(status.time)}`);
-  setText("next-step", status.next_step);
+  renderNextStep(status.next_step);
   getElement("problems").hidden = !status.problems?.length;
   getElement("problems").replaceChildren(...(status.problems ?? []).map((problem) => createElement("li", {}, problem)));
   renderCopy(status);
@@ -60,6 +60,13 @@ function renderStatus(status) {
   renderChart("writes", 10, formatCount);
   renderChart("copy", 10, formatCount);
   renderChart("lag", 0.1, formatSeconds);
+}
+
+/** Shows the parts between backticks as commands. @param {string} text */
+function renderNextStep(text) {
+  const element = getElement("next-step");
+  if (element.textContent === text.replaceAll("`", "")) return;
+  element.replaceChildren(...text.split("`").map((part, index) => (index % 2 === 1 ? createElement("code", {}, part) : part)));
 }
 
 /** @param {Status} status */
