@@ -127,9 +127,7 @@ func (t *table) findTombstones(current *view, limit int) (found [][]byte, err er
 		return nil, nil
 	}
 	// The previous round's deletions must be visible, or they would be counted again.
-	if err := t.runIfUnchanged(current.namespace, t.drainBuffers); err != nil {
-		return nil, err
-	}
+	t.commitApplied()
 	for _, shard := range durable.state.Shards {
 		end := change.Version{Epoch: shard.Floor.Epoch, Position: shard.Floor.Position + 1}
 		span := pebble.KeyRange{Start: appendTombstoneKey(nil, t.id, shard.Shard, change.Version{}, nil), End: appendTombstoneKey(nil, t.id, shard.Shard, end, nil)}
@@ -175,12 +173,11 @@ func (t *table) deleteTombstones(namespace uint64, labeledKeys [][]byte) error {
 	for _, labeled := range labeledKeys {
 		unchanged[string(labeled[tombstoneLabelBytes:])] = struct{}{}
 	}
-	if err := t.runIfUnchanged(namespace, func() error {
+	_ = t.runIfUnchanged(namespace, func() error {
 		t.unchangedKeys = unchanged
-		return t.drainBuffers()
-	}); err != nil {
-		return err
-	}
+		return nil
+	})
+	t.commitApplied()
 	var current [][]byte
 	var key, stored []byte
 	for _, labeled := range labeledKeys {

@@ -17,9 +17,9 @@ import (
 
 // The shares of Options.MemoryBytes. Up to memtableCount memtables of the live layer exist at once.
 const (
-	rowCachePercent   = 45
-	blockCachePercent = 15
-	memtablePercent   = 10
+	rowCachePercent   = 42
+	blockCachePercent = 12
+	memtablePercent   = 8
 	memtableCount     = 4
 )
 

@@ -42,7 +42,7 @@ func (e *estimates) getMeanRowBytes() int64 { return e.writtenBytes / max(e.writ
 
 // splitRanges returns consecutive ranges that cover every key, each with about targetBytes of rows.
 func (t *table) splitRanges(targetBytes int64) (rangeList, error) {
-	t.drainIfOpen()
+	t.commitApplied()
 	ranges := rangeList{{}}
 	var byteCount int64
 	addKey := func(key []byte, size int64) {

@@ -13,7 +13,7 @@ import (
 func (t *table) readRow(key []byte) (change.Row, *view, error) {
 	row, current, err := t.readCommittedRow(key, true)
 	if current == nil && err == nil {
-		t.drainIfOpen()
+		t.commitApplied()
 		return t.readCommittedRow(key, false)
 	}
 	return row, current, err

@@ -74,7 +74,7 @@ func TestVerifyFindsRowsPlantedInOneReplica(t *testing.T) {
 	replica := c.getTable(node, 0)
 	_, err := replica.waitForView(c.ctx, []change.ShardVersion{{Version: last.Version}})
 	requireNoError(t, err)
-	replica.drainIfOpen()
+	replica.commitApplied()
 
 	// Losing a live key uncovers the copied row: an old version of row 1, and the deleted row 3.
 	live, base := replica.engine.live, replica.engine.base

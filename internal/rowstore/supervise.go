@@ -66,7 +66,7 @@ func (e *Engine) trackDurability(ctx context.Context) {
 // flushTables makes everything that was applied durable.
 func (e *Engine) flushTables() error {
 	for _, t := range e.listTables() {
-		t.drainIfOpen()
+		t.commitApplied()
 	}
 	return errors.Join(e.flush(e.live), e.refreshDurable())
 }
@@ -107,7 +107,7 @@ func (e *Engine) superviseTables(context.Context) error {
 			return err
 		}
 		// A quiet table's buffer would otherwise miss every flush.
-		t.drainIfOpen()
+		t.commitApplied()
 		now, current := time.Now(), t.view.Load()
 		t.superviseFloors(now, current)
 		t.superviseReceipts(now, current)

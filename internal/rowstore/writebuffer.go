@@ -36,9 +36,9 @@ type writeBuffers struct {
 	// mutex guards active, sealed and their keyHashes against readers that do not hold applyMutex.
 	mutex          sync.Mutex
 	active, sealed *writeBuffer
-	// committed receives the result of the commit of sealed, if isCommitting.
-	committed    chan error
-	isCommitting bool
+	// committed, unless nil, is closed when the commit of sealed has ended with commitErr.
+	committed chan struct{}
+	commitErr error
 	// isDirty is set by any change since the last seal, and hasNewShards by one to State.Shards.
 	isDirty, hasNewShards bool
 	// highestKey, unless nil, is at or above every row key that is in a layer and not in a buffer.
@@ -52,7 +52,6 @@ func (t *table) createBuffers() {
 		batch := t.engine.live.NewBatch(pebble.WithMaxRetainedSizeBytes(4 * t.getCommitBytes()))
 		*buffer = &writeBuffer{batch: batch, keyHashes: map[uint64]struct{}{}, receipts: map[sessionKey]sessionEntry{}}
 	}
-	b.committed = make(chan error, 1)
 }
 
 func (t *table) getCommitBytes() int {
@@ -94,26 +93,40 @@ func (b *writeBuffers) mayHaveKey(key []byte) bool {
 func (t *table) commitIfFull() error {
 	b := &t.buffers
 	size := b.active.batch.Len() + len(t.sessions.journal.Buffer)
-	if size < t.getCommitBytes() || b.isCommitting && len(b.committed) == 0 && size < maxBacklogFactor*t.getCommitBytes() {
+	if size < t.getCommitBytes() || b.isCommitting() && size < maxBacklogFactor*t.getCommitBytes() {
 		return nil
 	}
+	return t.startCommit()
+}
+
+func (b *writeBuffers) isCommitting() bool {
+	select {
+	case <-b.committed:
+		return false
+	default:
+		return b.committed != nil
+	}
+}
+
+func (t *table) startCommit() error {
 	if err := t.sealBuffer(); err != nil {
 		return err
 	}
-	b.isCommitting = true
-	go func(batch *pebble.Batch) { b.committed <- commitSorted(t.engine.live, batch) }(b.sealed.batch)
+	b := &t.buffers
+	b.committed = make(chan struct{})
+	go func(batch *pebble.Batch, committed chan struct{}) {
+		b.commitErr = t.engine.fail(commitSorted(t.engine.live, batch))
+		close(committed)
+	}(b.sealed.batch, b.committed)
 	return nil
 }
 
 // drainBuffers brings the live layer up to date.
 func (t *table) drainBuffers() error {
-	b := &t.buffers
-	if b.isDirty {
-		if err := t.sealBuffer(); err != nil {
+	if t.buffers.isDirty {
+		if err := t.startCommit(); err != nil {
 			return err
 		}
-		b.isCommitting = true
-		b.committed <- commitSorted(t.engine.live, b.sealed.batch)
 	}
 	return t.waitForCommit()
 }
@@ -142,13 +155,13 @@ func (t *table) sealBuffer() error {
 
 func (t *table) waitForCommit() error {
 	b := &t.buffers
-	if !b.isCommitting {
+	if b.committed == nil {
 		return nil
 	}
-	b.isCommitting = false
-	if err := <-b.committed; err != nil {
-		return t.engine.fail(err)
+	if <-b.committed; b.commitErr != nil {
+		return b.commitErr
 	}
+	b.committed = nil
 	b.sealed.batch.Reset()
 	clear(b.sealed.receipts)
 	if b.highestKey != nil && bytes.Compare(b.sealed.highestKey, b.highestKey) > 0 {
@@ -160,8 +173,10 @@ func (t *table) waitForCommit() error {
 	return nil
 }
 
-// runDrained is runExclusively with the live layer up to date, so that iterators are in step with the view.
+// runDrained is runExclusively with the live layer up to date, so that a snapshot is in step with the view.
 func (t *table) runDrained(run func() error) error {
+	// Writes then wait only for the commit of what arrives meanwhile.
+	t.commitApplied()
 	return t.runExclusively(func() error {
 		if err := t.drainBuffers(); err != nil {
 			return err
@@ -170,5 +185,22 @@ func (t *table) runDrained(run func() error) error {
 	})
 }
 
-// drainIfOpen is drainBuffers for a caller that does not hold applyMutex. A failure stops the engine.
-func (t *table) drainIfOpen() { _ = t.runExclusively(t.drainBuffers) }
+// commitApplied returns when the live layer has everything that was applied before the call, or the table is closed or has
+// failed. The caller does not hold applyMutex, so Apply continues meanwhile.
+func (t *table) commitApplied() {
+	b := &t.buffers
+	var committed chan struct{}
+	// The first pass waits for a commit that is running, which startCommit would do under the mutex.
+	for _, startsCommit := range []bool{false, true} {
+		err := t.runExclusively(func() (err error) {
+			if startsCommit && b.isDirty && (b.committed == committed || !b.isCommitting()) {
+				err = t.startCommit()
+			}
+			committed = b.committed
+			return err
+		})
+		if err == nil && committed != nil {
+			<-committed
+		}
+	}
+}
