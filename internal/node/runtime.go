@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
 	"time"
@@ -15,19 +17,45 @@ import (
 
 const (
 	// profileVariable names a directory that gets a CPU profile, NODE-UNIXTIME.prof, for each profileInterval.
-	profileVariable = "TABLESPLIT_PROFILE_DIRECTORY"
-	profileInterval = 5 * time.Second
-	gcPercent       = 400
+	profileVariable     = "TABLESPLIT_PROFILE_DIRECTORY"
+	profileInterval     = 5 * time.Second
+	gcPercent           = 400
+	processorShareCount = 3
+	minProcessorCount   = 4
 )
 
-// configureRuntime trades the memory budget for fewer collections. GOGC and GOMEMLIMIT take precedence.
+// configureRuntime trades the memory budget for fewer collections. GOMAXPROCS, GOGC and GOMEMLIMIT take precedence.
 func configureRuntime(cluster *config.Config, self *config.Node) {
+	if count := getProcessorLimit(cluster, self); os.Getenv("GOMAXPROCS") == "" && count < runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(count)
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(getHeapLimit(cluster, self))
 	}
+}
+
+// getProcessorLimit gives a node several times its even share of a machine that many nodes use. With every core,
+// each process's idle scheduler threads spin and wake each other. See journal/speed.md.
+func getProcessorLimit(cluster *config.Config, self *config.Node) int {
+	neighborCount := 0
+	for _, node := range cluster.Nodes {
+		if node.Host == self.Host && getHostName(node.Address) == getHostName(self.Address) {
+			neighborCount++
+		}
+	}
+	shareCount := processorShareCount
+	if self.HasRole(config.RoleSource) {
+		shareCount *= 2
+	}
+	return max(minProcessorCount, shareCount*runtime.NumCPU()/max(1, neighborCount))
+}
+
+func getHostName(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
 }
 
 // getHeapLimit leaves room for what the storage engines allocate or map outside the Go heap.
