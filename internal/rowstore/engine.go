@@ -52,8 +52,8 @@ type Options struct {
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 
-	// receiptWindow replaces change.ReceiptWindow in tests.
-	receiptWindow time.Duration
+	// Tests shorten receiptWindow, and blobRewriteAge: the age from which Pebble rewrites a file of values to drop its garbage.
+	receiptWindow, blobRewriteAge time.Duration
 }
 
 func (o *Options) setDefaults() {
@@ -68,6 +68,7 @@ func (o *Options) setDefaults() {
 	o.LogByteLimit = cmp.Or(o.LogByteLimit, 2<<30)
 	o.TombstoneAge = cmp.Or(o.TombstoneAge, time.Minute)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.blobRewriteAge = cmp.Or(o.blobRewriteAge, 30*time.Second)
 	o.receiptWindow = cmp.Or(o.receiptWindow, change.ReceiptWindow)
 }
 

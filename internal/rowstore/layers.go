@@ -51,7 +51,7 @@ func (e *Engine) openLayers() (err error) {
 	live.Experimental.SpanPolicyFunc = splitAtRowSpace
 	live.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, RewriteMinimumAge: 30 * time.Second, TargetGarbageRatio: 0.4,
+			Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, RewriteMinimumAge: e.options.blobRewriteAge, TargetGarbageRatio: 0.4,
 		}
 	}
 	if e.live, err = pebble.Open(e.getPath("live"), live); err != nil {

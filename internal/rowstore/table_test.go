@@ -409,3 +409,27 @@ func TestCollectionSparesReinsertedRows(t *testing.T) {
 		t.Fatalf("%d of %d rows and %d tombstones remain", count, rowCount, tombstoneCount)
 	}
 }
+
+// Most writes go to a few rows, so every file of values keeps a little live data among much garbage.
+func TestRowsSurviveTheRewriteOfValueFiles(t *testing.T) {
+	t.Parallel()
+	options := newTestOptions(t)
+	options.FS, options.LogByteLimit, options.blobRewriteAge = vfs.NewMem(), 1<<20, time.Nanosecond
+	replica, random := openReplica(t, options, change.TotalLog), rand.New(rand.NewPCG(9, 10))
+	defer replica.stop()
+	expected := map[string]change.Row{}
+	for step := 0; step < 100_000 || replica.engine.live.Metrics().Compact.BlobFileRewriteCount < 3; {
+		for range 10_000 {
+			id := random.Int64N(500)
+			if step++; step%10 == 0 {
+				id = random.Int64N(20_000)
+			}
+			write := newPut(id, strings.Repeat(fmt.Sprint(step), 150))
+			expected[string(write.Key)] = change.Row{Value: write.Value, Version: replica.write(write).Version}
+		}
+		assertEqualRows(t, replica.listRows(), expected)
+		if step > 1_000_000 {
+			t.Fatalf("no file of values was rewritten:\n%s", replica.engine.live.Metrics())
+		}
+	}
+}
