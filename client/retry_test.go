@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/clienttest"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/routing"
@@ -26,7 +27,7 @@ func TestWriteIsAppliedOnceAcrossLostReplyAndHandoff(t *testing.T) {
 	var callCount atomic.Int32
 	cluster.SetHook(func(call *clienttest.Call) ([]byte, error) {
 		body, err := call.Serve()
-		if callCount.Add(1) == 1 {
+		if call.Method == change.MethodWrite && callCount.Add(1) == 1 {
 			handOffAll(cluster)
 			return nil, errReplyLost
 		}
@@ -61,7 +62,10 @@ func TestUnknownOutcomeIsNeverReportedAsNotApplied(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			var callCount atomic.Int32
-			cluster.SetHook(func(*clienttest.Call) ([]byte, error) {
+			cluster.SetHook(func(call *clienttest.Call) ([]byte, error) {
+				if call.Method != change.MethodWrite {
+					return nil, errDown // an ownership probe, which a slow machine can trigger
+				}
 				index := int(callCount.Add(1)) - 1
 				if index == 5 {
 					time.AfterFunc(time.Millisecond, cancel)
