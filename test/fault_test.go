@@ -10,7 +10,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
-var shortWorkloads = []string{"late-chunk", "lost-disks", "power-loss", "random", "random-power-loss", "rebuild"}
+var shortWorkloads = []string{"late-chunk", "lost-disks", "power-loss", "random"}
 
 // runInParallel lets the long set use -parallel. The short set runs one cluster at a time, to fit two cores.
 func runInParallel(t *testing.T) {
@@ -42,6 +42,7 @@ func TestFaultWorkloads(t *testing.T) {
 
 // TestHandoffPhases kills, pauses and cuts off each party at each phase of a cutover and of a rollback.
 func TestHandoffPhases(t *testing.T) {
+	requireLongSet(t)
 	parties := []workload.Target{
 		workload.TargetSourceLeader, workload.TargetShardNode, workload.TargetSearchNode,
 		workload.TargetReader, workload.TargetCopier, workload.TargetController,
@@ -51,10 +52,6 @@ func TestHandoffPhases(t *testing.T) {
 		for _, party := range parties {
 			for _, action := range []workload.Action{workload.ActionKill, workload.ActionPause, workload.ActionPartition} {
 				t.Run(fmt.Sprintf("%s-%s-%s", step, action, party), func(t *testing.T) {
-					// The short set has the coordinator's crash in the middle of a rollback.
-					if step != workload.StepRollback || party != workload.TargetCopier || action != workload.ActionKill {
-						requireLongSet(t)
-					}
 					runInParallel(t)
 					spec := loadWorkload(t, "handoff-phases")
 					for index := range spec.Faults {
@@ -62,7 +59,7 @@ func TestHandoffPhases(t *testing.T) {
 						fault.During, fault.Action, fault.Target = step, action, party
 					}
 					report := requireValidRun(t, spec)
-					if *isLong && party != oldOwners[step] && report.MaxWriteStallSeconds > 2 {
+					if party != oldOwners[step] && report.MaxWriteStallSeconds > 2 {
 						t.Errorf("a write took %.3fs: the bound is 2s, during these faults too", report.MaxWriteStallSeconds)
 					}
 				})
