@@ -29,7 +29,7 @@ const (
 
 	// The limit rises below lowLoad and falls above highLoad. A load of 1 is at the latency guard or at highLag.
 	lowLoad, highLoad              = 0.5, 0.8
-	increaseFactor, decreaseFactor = 1.05, 0.7
+	increaseFactor, decreaseFactor = 1.08, 0.7
 	// initialShare is the part of the parallelism with which a job starts.
 	initialShare = 0.125
 )
@@ -122,7 +122,7 @@ func (p *Pacer) measureBaseline(ctx context.Context) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.lastRelief = time.Now(); err == nil {
-		if p.baseline = min(latency, maxLatency/2); latency == 0 {
+		if p.baseline = latency; latency == 0 {
 			p.limit = parallelism
 		}
 		p.Logger.Info("measured the write latency without a copy or verify", "write_p99", latency.String(), "task_limit", int(p.limit))
@@ -150,6 +150,8 @@ func (p *Pacer) adjust(now time.Time, latency, lag time.Duration, isSaturated bo
 	parallelism := float64(p.GetParallelism())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	// A high baseline may have been measured during a spike, such as the start of the streams.
+	p.baseline = min(p.baseline, max(latency, maxLatency/2))
 	load := computeLoad(p.baseline, latency, lag)
 	if p.limit > 1 || computeLoad(p.baseline, latency, 0) <= highLoad {
 		p.lastRelief = now

@@ -16,7 +16,7 @@ const dispatchInterval = 50 * time.Millisecond
 // ProcessFunc handles a key range, and returns the parts of it that are left for later calls.
 type ProcessFunc func(ctx context.Context, keyRange change.KeyRange) (remaining []change.KeyRange, err error)
 
-// ProcessRanges calls process for each range in order, with up to GetLimit calls at a time.
+// ProcessRanges calls process for each range, in the order of pushRanges, with up to GetLimit calls at a time.
 // The first error cancels the other calls and is the result. No call outlives ProcessRanges.
 func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, process ProcessFunc) error {
 	defer p.beginJob(ctx)()
@@ -28,8 +28,7 @@ func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, pro
 	isSaturated := func() bool { return int(runningCount.Load()) >= p.GetLimit() }
 	goroutines.Go(func() { p.adjustContinuously(ctx, isSaturated) })
 
-	stack := slices.Clone(ranges)
-	slices.Reverse(stack)
+	stack := pushRanges(nil, ranges)
 	finished := make(chan []change.KeyRange)
 	ticker := time.NewTicker(dispatchInterval)
 	defer ticker.Stop()
@@ -55,14 +54,25 @@ func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, pro
 		select {
 		case remaining := <-finished:
 			runningCount.Add(-1)
-			for _, keyRange := range slices.Backward(remaining) {
-				stack = append(stack, keyRange)
-			}
+			stack = pushRanges(stack, remaining)
 		case <-ticker.C:
 		case <-ctx.Done():
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// pushRanges adds ranges so that they are popped in key order, except that an unbounded one comes first.
+// With ascending keys that range grows with every insert, and a job that left it for last might never end.
+func pushRanges(stack, ranges []change.KeyRange) []change.KeyRange {
+	boundedCount := len(ranges)
+	if boundedCount > 0 && len(ranges[boundedCount-1].End) == 0 {
+		boundedCount--
+	}
+	for _, keyRange := range slices.Backward(ranges[:boundedCount]) {
+		stack = append(stack, keyRange)
+	}
+	return append(stack, ranges[boundedCount:]...)
 }
 
 // CallTimeout is how long a task waits for one sink before it continues without it. It exceeds a leader failover
