@@ -26,6 +26,7 @@ func (n *node) startPostgreSQL() (err error) {
 	n.closers = append(n.closers, n.postgres.Close)
 	if servesRows {
 		n.postgres.Register(n.server)
+		n.startLoop(n.postgres.KeepConnectionsWarm)
 	}
 	if splits {
 		n.startLoop(func(ctx context.Context) {

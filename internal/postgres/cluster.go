@@ -21,7 +21,7 @@ import (
 const (
 	collectionInterval = time.Minute
 	// storeParallelism is the number of stores that an operator's command works on at once.
-	storeParallelism = 8
+	storeParallelism = 16
 	// lockRetryTimeout is how long start and abort keep trying to get the table's lock.
 	lockRetryTimeout = 20 * time.Second
 )

@@ -2,6 +2,9 @@ package postgres
 
 import (
 	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -61,6 +64,34 @@ func (c *Cluster) Register(server *rpc.Server) {
 			return send(out.Buffer)
 		})
 		return wire.Marshal(&result), err
+	})
+}
+
+// KeepConnectionsWarm keeps a connection with the row API's statements open to each installed store, until ctx ends.
+// Otherwise a cutover's first writes would wait for every shard to connect and read its catalog at once.
+func (c *Cluster) KeepConnectionsWarm(ctx context.Context) {
+	const interval = 2 * time.Second
+	for sleep(ctx, interval) == nil {
+		for _, store := range append([]*Store{c.Total}, c.Shards...) {
+			storeContext, cancel := context.WithTimeout(ctx, interval)
+			_ = store.prepareRowStatements(storeContext) // A request would get the same error, and report it.
+			cancel()
+		}
+	}
+}
+
+func (s *Store) prepareRowStatements(ctx context.Context) error {
+	if _, err := s.bind(ctx, false); err != nil {
+		return err
+	}
+	return s.connectBound(ctx, s.applicationPool, func(connection *pgx.Conn, b *binding) error {
+		for _, statement := range []string{b.lockWriter, b.readOwners, b.lockRows, b.selectVersions, b.selectReceipts, emitMessage,
+			b.deleteRows, b.updateRows, b.insertRows, b.appendMarker, b.writeVersions, b.writeReceipts, b.readRow} {
+			if _, err := connection.Prepare(ctx, statement, statement); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
