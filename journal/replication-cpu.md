@@ -42,6 +42,10 @@ Raft is never ticked. One ping per peer lists each shared group's role and term,
 quiescing, that has no wake-up protocol that could lose a message, at the price of 6 bytes per group and ping. On an idle shard node with 32 replicas, `perf` puts 4% of
 the process's CPU in the Raft loop and 75% in the Go runtime's sleeping and waking, so the ping interval matters (it went from 50 to 100 ms) and the group count does not.
 
+## In a real cluster
+In CPU profiles of the reference workload, the Raft loop, the senders and the log writer together take 4% of a source node, 19% of a shard node and 14% of a search node,
+not counting the receiving side of the sockets or the scheduler.
+
 ## Limits
 - One loop per node handles about 100,000 entries/s. With 1,024 groups on only three nodes at 120,000 writes/s it saturated, with a median of 27 ms (measured before pacing).
 - Two of four early runs of the 1 group, 120k/s case ended with a proposal error whose text was not kept. Four later runs had none. A disk stall of 0.6 s would overflow the proposal queue at that rate, but that is a guess.

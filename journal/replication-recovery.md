@@ -40,4 +40,4 @@ which assumes only that monotonic clocks run within a factor of two of each othe
 ## Evidence
 `go test ./internal/replication -run Random -first-seed 10 -seed-count 120 -parallel 20`: 960 faults (partitions, one-way cuts, power loss of one or all nodes with torn
 writes, empty and old disks, membership changes) and 765,574 operations, all linearizable, with equal replicas at the end.
-Seeds 200 to 399 passed under the race detector with 385,428 operations. With the sync or the read confirmation broken (`-tags mutation`), each of the default three seeds fails.
+Seeds 200 to 399 passed under the race detector with 385,428 operations, and seeds 500 to 649 after the last change, with 663,120. With the sync or the read confirmation broken (`-tags mutation`), each of the default three seeds fails.

@@ -79,7 +79,7 @@ func TestUnsafeMembershipRequestsAreRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, replicationtest.Options{})
 	c.Nodes[2].Stop()
-	c.WaitUntil("n2 is lagging", func() bool { return len(getStatus(c.Nodes[0]).Lagging) == 1 })
+	c.WaitUntil("n2 is lagging", func() bool { return slices.Equal(getStatus(c.Nodes[0]).Lagging, []string{"n2"}) })
 	for change, expected := range map[replication.MemberChange]failure.Code{
 		{Action: replication.RemoveMember, Node: "n1"}:      failure.Refused,
 		{Action: replication.AddMember, Node: "unknown"}:    failure.Refused,
