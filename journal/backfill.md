@@ -40,7 +40,9 @@ The limit on concurrent tasks follows the owners' write p99 and the lag, by mult
 - Wrong guess: that a floor of one task was enough against stalling. When the latency had another cause, the job stayed at
   one task to its end. It now pauses after 10 s there and measures the baseline again.
 - Tasks of equal size that start together stay in step. In the traces, eight of them finished within 60 ms of each other,
-  after 1,700 file syncs at once.
+  after 1,700 file syncs at once. A task now commits to two sinks at a time.
+- Wrong guess: that a small table should be split finely enough to occupy every core. Each range costs 216 synced files
+  whatever its size, and with 2 million rows in 48 ranges those syncs starved the source's log: write p99 reached 10 s.
 
 ## Overlapping verify with the copy
 Not built. Both jobs are limited by the same latency budget, so an overlap could gain only the idle tail of the copy, about
