@@ -62,7 +62,9 @@ func TestFollowsHandoffsUnderLoad(t *testing.T) {
 	})
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	for log := change.TotalLog; log < shardCount; log++ {
-		jobs.Go(func() { _ = stream.NewReader(stream.Options{Topology: topology, Log: log, Term: 1, Logger: logger}).Run(ctx) })
+		jobs.Go(func() {
+			_ = stream.NewReader(stream.Options{Topology: topology, Log: log, Term: 1, Logger: logger}).Run(ctx)
+		})
 	}
 	jobs.Go(func() { _ = backfill.NewCoordinator(backfill.Options{Topology: topology, Logger: logger}).Run(ctx) })
 

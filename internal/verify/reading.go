@@ -13,7 +13,7 @@ import (
 
 // A task that receives more fingerprints than these limits splits its range. They are variables for the tests.
 var (
-	maxOwnerFingerprints   = 4 * rangeRowCount
+	maxOwnerFingerprints = 4 * rangeRowCount
 	// Where rows are hot, every bucket differs on each of the eight other replicas.
 	maxReplicaFingerprints = 10 * rangeRowCount
 )
