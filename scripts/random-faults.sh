@@ -1,7 +1,7 @@
 #!/bin/sh
 # Runs SEEDS (200) seeded random fault runs from FIRST_SEED (1), PARALLEL (4) at a time, and
-# prints the totals. Every fourth seed has power losses in place of lost disks. Time bounds
-# are not judged. Each run's report and output go to REPORTS. BINARIES names a directory
+# prints the totals. Of every four seeds, one has power losses and one has truncated logs.
+# Time bounds are not judged. Each run's report and output go to REPORTS. BINARIES names a directory
 # with tablesplit and tablesplit-mutation, which are otherwise built.
 set -eu
 cd "$(dirname "$0")/.."
@@ -22,6 +22,7 @@ status=0
 seq "$first" "$last" | xargs -P "${PARALLEL:-4}" -n 1 sh -c '
 	name=random binary=tablesplit
 	[ $(($0 % 4)) -ne 0 ] || name=random-power-loss binary=tablesplit-mutation
+	[ $(($0 % 4)) -ne 2 ] || name=random-repair
 	if "$binaries/$binary" bench --workload "workloads/faults/$name.yaml" --seed "$0" --ignore-time-bounds \
 		--report "$reports/seed-$0.json" >"$reports/seed-$0.log" 2>&1; then
 		echo "seed $0: valid"
