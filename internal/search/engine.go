@@ -64,6 +64,7 @@ type Engine struct {
 	metrics *metrics
 	// workspaceSlots and querySlots are semaphores.
 	workspaceSlots, querySlots chan struct{}
+	blockBuilders              sync.Pool // of *segment.Builder
 
 	mutex      sync.Mutex
 	workspaces []*workspace
@@ -88,6 +89,7 @@ func Open(options Options) (*Engine, error) {
 		workspaceSlots: make(chan struct{}, max(2, min(coreCount/2, int(options.MemoryBytes/memoryPerWorkspace)))),
 		querySlots:     make(chan struct{}, max(2, coreCount/2)),
 	}
+	engine.blockBuilders.New = func() any { return engine.layout.NewBuilder() }
 	engine.metrics = newMetrics(engine)
 	if options.Metrics != nil {
 		if err := options.Metrics.Register(engine.metrics); err != nil {

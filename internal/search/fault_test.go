@@ -266,3 +266,23 @@ func TestOnlyTinyChunksAreRewritten(t *testing.T) {
 		assertEqualRows(t, r.listRows(), rows[:len(rows)-1])
 	}
 }
+
+func TestOldViewIgnoresBlocksOfALaterOne(t *testing.T) {
+	t.Parallel()
+	r := newTestReplica(t, Options{Schema: shipments, ShardCount: benchmarkShards}, smallLimits)
+	requireNoError(t, r.streamRows(listShipments(0, 6)))
+	old, err := r.acquireView()
+	requireNoError(t, err)
+	defer old.release()
+	// The later view's first block lacks row 1, and its second has two rows that the old view does not.
+	requireNoError(t, r.streamRows(append(listShipments(6, 2), newTombstone(1))))
+	q := &query.Query{SortColumn: query.KeyOrder, Limit: 10}
+	if result, err := r.search(q); err != nil || result.Total != 7 || old.memtables[0].part.memtable.blocks[0].Load() == nil {
+		t.Fatalf("the later view returned %+v and error %v; expected 7 rows and a block", result, err)
+	}
+	searcher := r.engine.layout.NewSearcher(q)
+	requireNoError(t, r.engine.searchMemtables(searcher, old.memtables, change.ListShards(benchmarkShards, 0, 1)))
+	if result, err := searcher.Finish(); err != nil || result.Total != 6 || !bytes.Equal(result.Hits[1].Key, newShipment(1, 0).Key) {
+		t.Fatalf("the old view returned %+v and error %v; expected its 6 rows", result, err)
+	}
+}

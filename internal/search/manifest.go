@@ -53,8 +53,12 @@ func newManifest(whole *view) (*manifest, map[uint64]*segmentFile) {
 			m.runs[i] = append(m.runs[i], listedSegment{file.number, slices.Index(file.segments, stored.part.segment), stored.masked.rows})
 		}
 	}
-	for row := range whole.iterateMemtableRows {
-		m.rows = append(m.rows, *row)
+	for _, p := range whole.memtables {
+		for row := range p.rows {
+			if !p.masked.rows.Contains(row) {
+				m.rows = append(m.rows, p.rows[row])
+			}
+		}
 	}
 	return m, files
 }

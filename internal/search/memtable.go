@@ -3,6 +3,8 @@ package search
 import (
 	"bytes"
 	"math/bits"
+	"sync"
+	"sync/atomic"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 )
@@ -19,11 +21,20 @@ type memtable struct {
 	slots     []uint32
 	arena     []byte
 	byteCount int
+
+	// blocks has an entry, or nil, for every blockRows rows. Queries use these fields without the partition's mutex.
+	blocks     []atomic.Pointer[memtableBlock]
+	blockRows  int
+	blockMutex sync.Mutex
 }
 
 // newMemtable returns a memtable for fewer than 65,536 rows.
 func newMemtable(capacity int) *memtable {
-	return &memtable{rows: make([]change.Row, 0, capacity), slots: make([]uint32, 2<<bits.Len(uint(capacity-1)))}
+	blockRows := max(4, capacity/blocksPerMemtable)
+	return &memtable{
+		rows: make([]change.Row, 0, capacity), slots: make([]uint32, 2<<bits.Len(uint(capacity-1))),
+		blocks: make([]atomic.Pointer[memtableBlock], capacity/blockRows+1), blockRows: blockRows,
+	}
 }
 
 func (m *memtable) isFull() bool {

@@ -76,14 +76,10 @@ func newShardSet(shards []int) *[change.MaxShardCount]bool {
 
 func (p *partition) search(q *query.Query) (result *query.Result, err error) {
 	shards := q.ListShards(p.engine.options.Schema, p.engine.options.ShardCount)
-	searcher, isSelected := p.engine.layout.NewSearcher(q), newShardSet(shards)
+	searcher := p.engine.layout.NewSearcher(q)
 	err = p.readView(func(whole *view) error {
-		for row := range whole.iterateMemtableRows {
-			if !row.Deleted && isSelected[row.Shard] {
-				if err := searcher.AddRow(row); err != nil {
-					return err
-				}
-			}
+		if err := p.engine.searchMemtables(searcher, whole.memtables, shards); err != nil {
+			return err
 		}
 		// Good hits found early let later segments skip zones. Recent runs and high keys tend to have the high values.
 		segments := slices.Collect(whole.iterateSegments)

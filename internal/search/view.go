@@ -60,18 +60,6 @@ func (v *view) iterateSegments(yield func(*partView) bool) {
 	}
 }
 
-// iterateMemtableRows yields the current rows and tombstones of the memtables, newest first.
-// A search for the latest rows then finds its hits at once, and rejects the others with one comparison.
-func (v *view) iterateMemtableRows(yield func(*change.Row) bool) {
-	for _, p := range slices.Backward(v.memtables) {
-		for row := len(p.rows) - 1; row >= 0; row-- {
-			if !p.masked.rows.Contains(row) && !yield(&p.rows[row]) {
-				return
-			}
-		}
-	}
-}
-
 func (v *view) release() {
 	for _, p := range v.memtables {
 		p.masked.viewCount.Add(-1)
@@ -129,20 +117,20 @@ func (c *cursor) readHeader() change.Row {
 	return c.parts[0].rows[c.row]
 }
 
-func newMemtableCursor(p partView, keys change.KeyRange) *cursor {
-	c := &cursor{parts: []partView{p}}
-	for row := range p.rows {
+// sortRows returns a memtable's current rows from start up to end that are in keys, in key order.
+func (p *partView) sortRows(start, end int, keys change.KeyRange) (sorted []prefixedRow) {
+	for row := start; row < end; row++ {
 		if key := p.rows[row].Key; !p.masked.rows.Contains(row) && keys.Contains(key) {
-			c.remainingRows = append(c.remainingRows, prefixedRow{readPrefix(key), row})
+			sorted = append(sorted, prefixedRow{readPrefix(key), row})
 		}
 	}
-	slices.SortFunc(c.remainingRows, func(a, b prefixedRow) int {
+	slices.SortFunc(sorted, func(a, b prefixedRow) int {
 		if a.prefix != b.prefix {
 			return cmp.Compare(a.prefix, b.prefix)
 		}
 		return bytes.Compare(p.rows[a.row].Key, p.rows[b.row].Key)
 	})
-	return c
+	return sorted
 }
 
 func newRunCursor(parts []partView, start []byte) *cursor {
@@ -159,7 +147,7 @@ func newRunCursor(parts []partView, start []byte) *cursor {
 func (v *view) visitRows(keys change.KeyRange, visit func(*cursor) bool) {
 	var heap []*cursor
 	for _, p := range v.memtables {
-		heap = append(heap, newMemtableCursor(p, keys))
+		heap = append(heap, &cursor{parts: []partView{p}, remainingRows: p.sortRows(0, len(p.rows), keys)})
 	}
 	for _, parts := range v.runs {
 		heap = append(heap, newRunCursor(parts, keys.Start))

@@ -62,6 +62,9 @@ func (b *Builder) GetLastKey() []byte { return b.keys.get(len(b.shards) - 1) }
 // GetRowCount returns the number of rows added.
 func (b *Builder) GetRowCount() int { return len(b.shards) }
 
+// GetCellBytes returns what the rows count toward MaxCellBytes.
+func (b *Builder) GetCellBytes() int { return b.byteCount }
+
 // IsFull reports whether the segment must be finished before another row is added.
 func (b *Builder) IsFull() bool { return len(b.shards) == MaxRowCount || b.byteCount >= MaxCellBytes }
 

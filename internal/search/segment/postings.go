@@ -74,6 +74,18 @@ func (p *postings) get(ordinal int) []byte {
 
 // estimateCost returns the cost of reading the terms in ordinals, in units of one row of a column scan.
 func (p *postings) estimateCost(ordinals codeRange) int {
+	const maxExactTerms = 64
+	if ordinals.high-ordinals.low < maxExactTerms {
+		cost := 0
+		for ordinal := ordinals.low; ordinal <= ordinals.high; ordinal++ {
+			if size := len(p.get(int(ordinal))); size == p.bitmapBytes {
+				cost += size / 8
+			} else {
+				cost += size/2 + 1
+			}
+		}
+		return cost
+	}
 	size := p.offsets.get(int(ordinals.high)+1) - p.offsets.get(int(ordinals.low))
 	return int(size/2 + 2*(ordinals.high-ordinals.low))
 }

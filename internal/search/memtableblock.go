@@ -1,0 +1,121 @@
+package search
+
+import (
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/search/segment"
+)
+
+const (
+	blocksPerMemtable = 16
+	// maxBlocksPerQuery bounds what one query spends on building blocks for later ones.
+	maxBlocksPerQuery = 2
+)
+
+// memtableBlock is an in-memory segment of the rows that were current among some consecutive rows of a memtable.
+// Queries build blocks and search them instead of scanning those rows, so a replica without queries has none.
+type memtableBlock struct {
+	segment *segment.Segment
+	// sourceRows has the memtable's row for each of the segment's.
+	sourceRows []int
+}
+
+// memtableSearch adds the memtables of a view to a searcher.
+type memtableSearch struct {
+	engine     *Engine
+	searcher   *segment.Searcher
+	isSelected *[change.MaxShardCount]bool
+	builtCount int
+}
+
+// addMemtable goes from the newest rows to the oldest. A search for the latest rows then finds its hits at once.
+func (s *memtableSearch) addMemtable(p partView) error {
+	table := p.part.memtable
+	for end := len(p.rows); end > 0; {
+		number := (end - 1) / table.blockRows
+		start, block := number*table.blockRows, table.blocks[number].Load()
+		if end-start == table.blockRows && block == nil && s.builtCount < maxBlocksPerQuery && table.blockMutex.TryLock() {
+			var err error
+			block, err = s.engine.buildBlock(p, start, end)
+			table.blocks[number].Store(block)
+			table.blockMutex.Unlock()
+			if s.builtCount++; err != nil {
+				return err
+			}
+		}
+		if block == nil || !s.addBlock(p, block, start, end) {
+			if err := s.addRows(p, start, end); err != nil {
+				return err
+			}
+		}
+		end = start
+	}
+	return nil
+}
+
+func (s *memtableSearch) addRows(p partView, start, end int) error {
+	for number := end - 1; number >= start; number-- {
+		if row := &p.rows[number]; !p.masked.rows.Contains(number) && !row.Deleted && s.isSelected[row.Shard] {
+			if err := s.searcher.AddRow(row); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// addBlock searches block, and returns false instead if it lacks one of p's current rows because it comes from a later view.
+func (s *memtableSearch) addBlock(p partView, block *memtableBlock, start, end int) bool {
+	missingCount := 0
+	for number := start; number < end; number++ {
+		if !p.masked.rows.Contains(number) {
+			missingCount++
+		}
+	}
+	excluded := segment.NewBitset(len(block.sourceRows))
+	for row, number := range block.sourceRows {
+		if number >= end || p.masked.rows.Contains(number) {
+			excluded.Add(row)
+		} else {
+			missingCount--
+		}
+	}
+	if missingCount == 0 && block.segment != nil {
+		s.searcher.AddSegment(block.segment, excluded)
+	}
+	return missingCount == 0
+}
+
+// buildBlock returns a block of p's current rows from start up to end. It has no segment if there are none.
+func (e *Engine) buildBlock(p partView, start, end int) (*memtableBlock, error) {
+	builder := e.blockBuilders.Get().(*segment.Builder)
+	defer e.blockBuilders.Put(builder)
+	defer builder.Reset()
+	block := &memtableBlock{}
+	for _, sorted := range p.sortRows(start, end, change.KeyRange{}) {
+		if err := builder.Add(&p.rows[sorted.row]); err != nil {
+			return nil, err
+		}
+		block.sourceRows = append(block.sourceRows, sorted.row)
+	}
+	if len(block.sourceRows) == 0 {
+		return block, nil
+	}
+	segments, err := e.layout.Parse(builder.Finish(make([]byte, 0, builder.GetCellBytes())))
+	if err != nil {
+		return nil, err
+	}
+	block.segment = segments[0]
+	return block, nil
+}
+
+func (e *Engine) searchMemtables(searcher *segment.Searcher, memtables []partView, shards []int) error {
+	search := memtableSearch{engine: e, searcher: searcher, isSelected: newShardSet(shards)}
+	for _, p := range slices.Backward(memtables) {
+		if err := search.addMemtable(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
