@@ -24,8 +24,8 @@ const (
 	urgencyImmediate
 )
 
-// batchIntervals is the least time between the starts of two batches. See journal/stream-reader.md.
-var batchIntervals = [...]time.Duration{urgencyLow: 100 * time.Millisecond, urgencyNormal: 20 * time.Millisecond, urgencyImmediate: 0}
+// batchIntervals is the period in which a sink gets at most one batch. See journal/stream-reader.md.
+var batchIntervals = [...]time.Duration{urgencyLow: 100 * time.Millisecond, urgencyNormal: 50 * time.Millisecond, urgencyImmediate: 0}
 
 const pausePollInterval = 50 * time.Millisecond
 
@@ -161,13 +161,22 @@ func (f *follower) joinAtHead(ctx context.Context, previous uint64) (uint64, err
 	return result.Cursor, err
 }
 
+// computeDelay returns the time until the period of the last batch ends. Periods are aligned to the wall clock, so that
+// the batches of all sinks and readers share Raft rounds and fsyncs. Only the phase depends on that clock, so it may jump.
+func (f *follower) computeDelay(period time.Duration) time.Duration {
+	if period == 0 || f.sentAt.IsZero() {
+		return 0
+	}
+	return period - time.Duration(f.sentAt.UnixNano())%period - time.Since(f.sentAt)
+}
+
 // waitForBatch returns true when a batch is due, and false if ctx has ended or the queue was discarded.
 func (f *follower) waitForBatch(ctx context.Context) bool {
 	for ctx.Err() == nil {
 		f.reader.mutex.Lock()
 		level, isConnected := f.urgency, f.isConnected
 		f.reader.mutex.Unlock()
-		delay := batchIntervals[level] - time.Since(f.sentAt)
+		delay := f.computeDelay(batchIntervals[level])
 		switch {
 		case !isConnected:
 			return false
