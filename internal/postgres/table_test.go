@@ -216,7 +216,9 @@ func TestCombinedCopyKeepsNanoseconds(t *testing.T) {
 
 func TestCheckReportsProblemsWithWorkingFixes(t *testing.T) {
 	s := newSplit(t, "parcels", "account_id", `
-		CREATE UNLOGGED TABLE parcels (code text COLLATE "und-x-icu" PRIMARY KEY, account_id int);
+		CREATE UNLOGGED TABLE parcels (code text COLLATE ucs_basic PRIMARY KEY, account_id int);
+		-- A server without ICU keeps the first collation, which is not known to sort by bytes either.
+		DO $$ BEGIN ALTER TABLE parcels ALTER code TYPE text COLLATE "und-x-icu"; EXCEPTION WHEN undefined_object THEN END $$;
 		INSERT INTO parcels SELECT CASE n % 2 WHEN 0 THEN 'a' ELSE 'B' END || n, n FROM generate_series(1, 100) n;
 		CREATE TRIGGER always BEFORE UPDATE ON parcels FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
 		ALTER TABLE parcels ENABLE ALWAYS TRIGGER always`)
