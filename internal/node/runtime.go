@@ -61,7 +61,7 @@ func getHostName(address string) string {
 // getHeapLimit leaves room for what the storage engines allocate or map outside the Go heap.
 func getHeapLimit(cluster *config.Config, self *config.Node) int64 {
 	if hasRowStore(self) || self.HasRole(config.RoleSearch) {
-		return int64(cluster.Memory) / 2
+		return int64(cluster.Memory) * 3 / 10
 	}
 	return int64(cluster.Memory) * 8 / 10
 }
