@@ -33,7 +33,7 @@ A Pebble key map was not built. Every replica would write an entry for each copi
 - **The manifest holds the memtable.** The first idea was to store the masks as they are and let replay mask rows again. That is wrong: a tombstone
   collected after the manifest's index would be missing when replay reached a chunk that it had masked. The manifest is now an exact view of one log index.
 - **Tombstones are masked when the collection is applied**, not when a merge meets them. "Not found" against "not ready" is then the same on every replica.
-- **The memtable is scanned**, not indexed. It costs a query about 0.2 ms and a change nothing.
+- **Queries, not changes, index the memtable.** Two of three replicas get no queries and pay nothing. See the wrong guess below.
 
 ## What each change gained
 | Change | Before | After |
@@ -48,3 +48,21 @@ Two more came from a CPU profile of `workloads/reference.yaml`:
 - Eight adjacent chunks that fitted in one segment were rewritten. The benchmark's chunks of 25,000 rows never did, but a real range gives a small partition a few thousand,
   and merges took 36% of the search nodes' CPU. Chunks now stay unless 64 fit in a segment, or a run has over 1,024 segments.
 - The chunk writers' buffers were in a `sync.Pool`, which the garbage collector emptied during the copy. Growing them again was a third of the writers' CPU. They now stay until the copy is idle.
+
+## Wrong guess: scanning the memtable is cheap
+The estimate was 0.2 ms a query. That holds for a small account, whose rows the shard number mostly rejects. For the hot account and for all accounts
+every row was decoded, and in the next profile of `workloads/reference.yaml` the scan was the largest cost, 16% of the search nodes' CPU.
+The figures are from `BenchmarkSearchMemtable` (8,192 rows) on an 8-core virtual machine, with three alternating runs of five query forms.
+
+| Change | Small account | Hot account, or all |
+|---|---|---|
+| None | 95 to 148 µs | 0.5 to 4.7 ms |
+| Compare the shard key before decoding, and go newest first | 39 to 80 µs | 0.6 to 3.0 ms: no clear gain, except under a sort by update time |
+| A query builds an in-memory segment for up to two blocks of 1,024 rows, which later queries search | 32 to 41 µs | 0.10 to 0.32 ms, against 0.9 to 2.5 ms in the same session |
+
+The last row leaves out the build, about 1 µs per change on the replica that serves queries. The same commit costs a bitmap by its words instead of its bytes,
+so facets use postings earlier; that was not measured by itself. A smaller memtable was rejected on paper: it adds a merge tier on every replica.
+
+## Not measured
+- The key lookup with 20 million rows: the benchmark's set-up ran into its timeout. The cost follows the number of runs, which grows by at most seven for each factor of eight in rows.
+- An index larger than the page cache. A lookup then needs the key tables (6 B per row) in memory to avoid a read per run.
