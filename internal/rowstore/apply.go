@@ -139,7 +139,8 @@ func (t *table) startResult() *wire.Writer {
 }
 
 // putRow stores a row or tombstone in the live layer. previous is the working set's entry for its key, or nil.
-func (t *table) putRow(row *change.Row, previous *workingRow) {
+// A new row is likely to be written again soon, so it always enters the row cache.
+func (t *table) putRow(row *change.Row, previous *workingRow, isNew bool) {
 	stored := appendStoredRow(t.scratch.value[:0], row)
 	t.scratch.value = stored
 	t.unsweptCount++
@@ -160,8 +161,10 @@ func (t *table) putRow(row *change.Row, previous *workingRow) {
 		_ = t.buffers.active.batch.Set(t.scratch.key, nil, nil)
 		t.tombstoneCount++
 	}
-	if stored != nil {
+	if isNew && stored != nil {
 		t.engine.rowCache.Put(t.namespace, row.Key, stored)
+	} else if stored != nil {
+		t.engine.rowCache.Offer(t.namespace, row.Key, stored)
 	}
 	if previous != nil {
 		previous.stored, previous.isLive = append(previous.stored[:0], stored...), true
@@ -200,7 +203,7 @@ func (t *table) applyBatch(body []byte) ([]byte, error) {
 func (t *table) acceptRecord(record *change.Record) {
 	if record.IsRow() {
 		row := change.Row{Shard: record.Shard, Key: record.Key, Value: record.Value, Version: record.Version, Deleted: record.Kind == change.RecordDelete}
-		t.putRow(&row, t.rows.find(record.Key))
+		t.putRow(&row, t.rows.find(record.Key), record.Outcome == change.OutcomeCreated)
 	}
 	// A chunk counts the rows of a range that is not copied yet.
 	if record.Outcome != change.OutcomeUpdated && t.state.FindShard(record.Shard).Copied.Contains(record.Key) {
@@ -253,7 +256,7 @@ func (t *table) overwriteLiveRows(keys change.KeyRange) error {
 		row := change.Row{Key: iterator.Key()[basePrefixBytes:]}
 		stored, err := iterator.ValueAndErr()
 		if err = errors.Join(err, decodeStoredRow(stored, &row)); err == nil {
-			t.putRow(&row, t.rows.find(row.Key))
+			t.putRow(&row, t.rows.find(row.Key), false)
 		}
 		return true, err
 	})
@@ -270,7 +273,7 @@ func (t *table) applyPatch(patch *change.Patch) ([]byte, error) {
 		} else if !stored.Deleted && row.Deleted {
 			t.rowCount--
 		}
-		t.putRow(row, entry)
+		t.putRow(row, entry, false)
 	})
 }
 

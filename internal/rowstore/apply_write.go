@@ -96,7 +96,7 @@ func (t *table) executeWrite(shard *change.ShardState, write *change.Write) (cha
 	record.Request, record.Outcome = write.Request, outcome
 	t.log.Append(&record)
 	if record.IsRow() {
-		t.putRow(&change.Row{Shard: shard.Shard, Key: record.Key, Value: record.Value, Version: record.Version, Deleted: outcome == change.OutcomeDeleted}, entry)
+		t.putRow(&change.Row{Shard: shard.Shard, Key: record.Key, Value: record.Value, Version: record.Version, Deleted: outcome == change.OutcomeDeleted}, entry, outcome == change.OutcomeCreated)
 		t.countOutcome(outcome)
 	}
 	receipt, hasRequest := record.GetReceipt()

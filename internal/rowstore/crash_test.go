@@ -3,6 +3,7 @@ package rowstore
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"reflect"
@@ -19,7 +20,7 @@ import (
 
 // crashDisk is an in-memory disk that records what a power loss at one of its write operations would leave.
 type crashDisk struct {
-	memory *vfs.MemFS
+	*vfs.MemFS
 	random *rand.Rand
 
 	mutex sync.Mutex
@@ -35,9 +36,22 @@ func (d *crashDisk) countOperation(operation errorfs.Op) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.remainingCount--; d.remainingCount == 0 {
-		d.survivor = d.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * d.random.IntN(2), RNG: d.random})
+		d.survivor = d.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * d.random.IntN(2), RNG: d.random})
 	}
 	return nil
+}
+
+// Link and Lock exclude CrashClone. MemFS read-locks its clone mutex twice in them, which deadlocks with a waiting clone.
+func (d *crashDisk) Link(oldName, newName string) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.MemFS.Link(oldName, newName)
+}
+
+func (d *crashDisk) Lock(name string) (io.Closer, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.MemFS.Lock(name)
 }
 
 func (d *crashDisk) getSurvivor() *vfs.MemFS {
@@ -76,9 +90,11 @@ func replaySchedule(t *testing.T, s *schedule, random *rand.Rand) {
 	leader := startReplica(t, 0)
 	memory, durableIndex, crashCount := vfs.NewCrashableMem(), uint64(0), 0
 	for ; ; crashCount++ {
-		disk := &crashDisk{memory: memory, random: rand.New(rand.NewPCG(random.Uint64(), 2)), remainingCount: 20 + random.IntN(400)}
+		disk := &crashDisk{MemFS: memory, random: rand.New(rand.NewPCG(random.Uint64(), 2)), remainingCount: 20 + random.IntN(400)}
 		options := newTestOptions(t)
-		options.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(disk.countOperation))
+		options.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(disk.countOperation))
+		// The smallest cache evicts rows that are still in the write buffers.
+		options.rowCacheBytes = random.IntN(2)
 		replica := openReplica(t, options, 0)
 		// The test runs the collector itself.
 		replica.engine.stop()

@@ -54,6 +54,8 @@ type Options struct {
 
 	// Tests shorten receiptWindow, and blobRewriteAge: the age from which Pebble rewrites a file of values to drop its garbage.
 	receiptWindow, blobRewriteAge time.Duration
+	// rowCacheBytes, unless 0, replaces the row cache's share of MemoryBytes in tests.
+	rowCacheBytes int
 }
 
 func (o *Options) setDefaults() {
@@ -120,7 +122,7 @@ func (e *Engine) openStorage() (err error) {
 	if err := fsutil.CreateDirectory(e.options.FS, e.options.Directory); err != nil {
 		return err
 	}
-	if e.rowCache, err = rowcache.New(int(e.options.MemoryBytes * rowCachePercent / 100)); err != nil {
+	if e.rowCache, err = rowcache.New(cmp.Or(e.options.rowCacheBytes, int(e.options.MemoryBytes*rowCachePercent/100))); err != nil {
 		return err
 	}
 	if err := e.openLayers(); err != nil {

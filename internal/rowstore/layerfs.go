@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,9 +20,14 @@ type layerFS struct {
 	vfs.FS
 	directory   string
 	beforeFlush func() error
+	engine      *Engine
 }
 
 func (fs *layerFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if fs.engine.getFatalError() != nil {
+		// Pebble retries a failed flush or compaction at once and without end.
+		time.Sleep(time.Second)
+	}
 	var err error
 	if category == flushCategory {
 		err = fs.beforeFlush()

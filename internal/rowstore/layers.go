@@ -15,24 +15,27 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// The shares of Options.MemoryBytes. Up to memtableCount memtables of the live layer exist at once.
+// The shares of Options.MemoryBytes. Up to memtableCount memtables of the live layer exist at once, usually two, and the
+// block cache uses what they leave. The rest is for the C allocator, whose arenas grow to about 2.4 times the cached blocks.
 const (
 	rowCachePercent   = 42
-	blockCachePercent = 12
-	memtablePercent   = 8
+	blockCachePercent = 5
+	memtablePercent   = 6
 	memtableCount     = 4
 )
 
 const (
-	blockBytes   = 16 << 10
-	tableFormat  = sstable.TableFormatPebblev7
-	filterPolicy = bloom.FilterPolicy(10)
+	// Chunks are mostly scanned, and the live layer is mostly read by key.
+	liveBlockBytes  = 8 << 10
+	chunkBlockBytes = 16 << 10
+	tableFormat     = sstable.TableFormatPebblev7
+	filterPolicy    = bloom.FilterPolicy(10)
 )
 
 // newTableWriterOptions returns the format of the sstables that are built for ingestion.
 func newTableWriterOptions() sstable.WriterOptions {
 	return sstable.WriterOptions{
-		TableFormat: tableFormat, BlockSize: blockBytes, IndexBlockSize: 64 << 10,
+		TableFormat: tableFormat, BlockSize: chunkBlockBytes, IndexBlockSize: 64 << 10,
 		Compression: sstable.MinLZCompression, FilterPolicy: filterPolicy, DisableValueBlocks: true,
 	}
 }
@@ -69,7 +72,7 @@ func (e *Engine) getPath(elements ...string) string {
 
 func (e *Engine) newLayerOptions(name string, cache *pebble.Cache, beforeFlush func() error) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 &layerFS{FS: e.options.FS, directory: e.getPath(name), beforeFlush: beforeFlush},
+		FS:                 &layerFS{FS: e.options.FS, directory: e.getPath(name), beforeFlush: beforeFlush, engine: e},
 		Cache:              cache,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
@@ -90,7 +93,7 @@ func (e *Engine) newLayerOptions(name string, cache *pebble.Cache, beforeFlush f
 	options.TargetFileSizes[0] = 16 << 20
 	format := newTableWriterOptions()
 	options.Levels[0] = pebble.LevelOptions{
-		BlockSize: format.BlockSize, IndexBlockSize: format.IndexBlockSize, FilterPolicy: format.FilterPolicy,
+		BlockSize: liveBlockBytes, IndexBlockSize: format.IndexBlockSize, FilterPolicy: format.FilterPolicy,
 		Compression: func() *sstable.CompressionProfile { return format.Compression },
 	}
 	// Without a write-ahead log, an ingest that Pebble queues behind a memtable is not durable when it returns.

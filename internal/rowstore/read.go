@@ -10,35 +10,42 @@ import (
 )
 
 // readRow returns the stored row or tombstone of key, and a view that is no newer than the read.
-func (t *table) readRow(key []byte) (change.Row, *view, error) {
-	row, current, err := t.readCommittedRow(key, true)
-	if current == nil && err == nil {
-		t.commitApplied()
-		return t.readCommittedRow(key, false)
+func (t *table) readRow(key []byte) (row change.Row, current *view, err error) {
+	var stored []byte
+	if stored, current, err = t.readUnbuffered(key); current == nil && err == nil {
+		err = t.runExclusively(func() (err error) {
+			var isBuffered bool
+			current = t.view.Load()
+			if stored, isBuffered, err = t.readBuffered(nil, key); !isBuffered && err == nil {
+				lookup := rowLookup{engine: t.engine, group: t.id, progress: &t.progress}
+				stored, _, err = lookup.read(nil, key)
+			}
+			return t.engine.fail(err)
+		})
+	}
+	if row.Key = key; err == nil {
+		err = t.engine.fail(decodeStoredRow(stored, &row))
 	}
 	return row, current, err
 }
 
-// readCommittedRow is readRow, but with checksBuffers it returns no view if the row may be only in a write buffer.
-func (t *table) readCommittedRow(key []byte, checksBuffers bool) (change.Row, *view, error) {
+// readUnbuffered reads a stored row without applyMutex. It returns no view if the row may be only in a write buffer.
+func (t *table) readUnbuffered(key []byte) ([]byte, *view, error) {
 	t.layerMutex.RLock()
 	defer t.layerMutex.RUnlock()
-	row, current := change.Row{Key: key}, t.view.Load()
+	current := t.view.Load()
 	if t.isClosed.Load() || t.engine.getFatalError() != nil {
-		return row, nil, t.newClosedError()
+		return nil, nil, t.newClosedError()
 	}
-	stored, isCached := t.engine.rowCache.Get(nil, current.namespace, key)
-	if !isCached && checksBuffers && t.buffers.mayHaveKey(key) {
-		return row, nil, nil
+	if stored, isCached := t.engine.rowCache.Get(nil, current.namespace, key); isCached {
+		return stored, current, nil
 	}
-	if !isCached {
-		lookup := rowLookup{engine: t.engine, group: t.id, progress: &current.progress}
-		var err error
-		if stored, _, err = lookup.read(nil, key); err != nil {
-			return row, nil, t.engine.fail(err)
-		}
+	if t.buffers.mayHaveKey(key) {
+		return nil, nil, nil
 	}
-	return row, current, t.engine.fail(decodeStoredRow(stored, &row))
+	lookup := rowLookup{engine: t.engine, group: t.id, progress: &current.progress}
+	stored, _, err := lookup.read(nil, key)
+	return stored, current, t.engine.fail(err)
 }
 
 // layerSnapshot is both layers as of one view. Unlike an iterator, it keeps no memtable in memory, so it may stay open for long.

@@ -3,6 +3,7 @@ package rowstore
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 
@@ -18,8 +19,10 @@ type batchOperation struct {
 var operationPool = sync.Pool{New: func() any { return new([]batchOperation) }}
 
 // commitSorted commits the last operation on each key of batch, in key order. The memtable then starts each search
-// from the previous key instead of from its root, and a hot row is inserted once.
+// from the previous key instead of from its root, and a hot row is inserted once. It only reads batch.
 func commitSorted(layer *pebble.DB, batch *pebble.Batch) error {
+	sorted := layer.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * maxCommitBytes))
+	defer closeQuietly(sorted)
 	pooled := operationPool.Get().(*[]batchOperation)
 	operations := (*pooled)[:0]
 	defer func() {
@@ -36,7 +39,7 @@ func commitSorted(layer *pebble.DB, batch *pebble.Batch) error {
 			break
 		}
 		if kind == pebble.InternalKeyKindRangeDelete {
-			return batch.Commit(pebble.NoSync)
+			return errors.Join(sorted.Apply(batch, nil), sorted.Commit(pebble.NoSync))
 		}
 		operations = append(operations, batchOperation{key, value, kind == pebble.InternalKeyKindDelete, int32(len(operations))})
 	}
@@ -46,8 +49,6 @@ func commitSorted(layer *pebble.DB, batch *pebble.Batch) error {
 		}
 		return cmp.Compare(a.index, b.index)
 	})
-	sorted := layer.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * maxCommitBytes))
-	defer closeQuietly(sorted)
 	for i, operation := range operations {
 		switch {
 		case i+1 < len(operations) && bytes.Equal(operation.key, operations[i+1].key):

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -148,7 +149,7 @@ func TestRewrittenJournalKeepsEverySession(t *testing.T) {
 // The row is too large for the row cache, so only the write buffer has it.
 func TestUncachedRowIsReadFromTheWriteBuffer(t *testing.T) {
 	t.Parallel()
-	replica, details := startReplica(t, change.TotalLog), strings.Repeat("x", 100<<10)
+	replica, details := startReplica(t, change.TotalLog), strings.Repeat("x", 300<<10)
 	replica.write(newPut(1, details))
 	result := replica.write(&change.Write{Operation: change.OperationUpdate, Key: newKey(0, 1), Value: newPatch("status", "held")})
 	row, _, err := replica.readRow(newKey(0, 1))
@@ -432,4 +433,40 @@ func TestRowsSurviveTheRewriteOfValueFiles(t *testing.T) {
 			t.Fatalf("no file of values was rewritten:\n%s", replica.engine.live.Metrics())
 		}
 	}
+}
+
+// Readers race with writes, commits, flushes and a cache that keeps evicting.
+func TestReadsNeverGoBackward(t *testing.T) {
+	t.Parallel()
+	options := newTestOptions(t)
+	options.FS, options.rowCacheBytes = vfs.NewMem(), 1
+	replica := openReplica(t, options, change.TotalLog)
+	defer replica.stop()
+	// shown has the highest position of each row that a finished write or read has returned.
+	var shown [100]atomic.Uint64
+	var isDone atomic.Bool
+	var readers sync.WaitGroup
+	for range 2 {
+		readers.Go(func() {
+			for id := 0; !isDone.Load(); id = (id + 1) % len(shown) {
+				expected := shown[id].Load()
+				row, _, err := replica.readRow(newKey(0, int64(id)))
+				if err != nil || row.Version.Position < expected {
+					t.Errorf("row %d has version %s and error %v after position %d was shown", id, row.Version, err, expected)
+					return
+				}
+				shown[id].CompareAndSwap(expected, row.Version.Position)
+			}
+		})
+	}
+	random := rand.New(rand.NewPCG(11, 12))
+	for range 30_000 {
+		id := random.IntN(len(shown))
+		shown[id].Store(replica.write(newPut(int64(id), strings.Repeat("x", random.IntN(1200)))).Version.Position)
+		if random.IntN(100) == 0 {
+			replica.commitApplied()
+		}
+	}
+	isDone.Store(true)
+	readers.Wait()
 }

@@ -112,13 +112,13 @@ func (t *table) prefetchRows(commands []replication.Command) {
 	s.misses = s.misses[:0]
 	for i := range s.rows {
 		row := &s.rows[i]
-		if row.stored, row.isLive = t.engine.rowCache.Get(row.stored, t.namespace, row.key); !row.isLive {
-			if t.buffers.mayHaveKey(row.key) {
-				t.checkStorage(t.drainBuffers())
-			}
-			if bytes.Compare(row.key, t.getHighestKey()) <= 0 {
-				s.misses = append(s.misses, int32(i))
-			}
+		if row.stored, row.isLive = t.engine.rowCache.Get(row.stored, t.namespace, row.key); row.isLive {
+			continue
+		}
+		var err error
+		row.stored, row.isLive, err = t.readBuffered(row.stored, row.key)
+		if t.checkStorage(err); !row.isLive && bytes.Compare(row.key, t.getHighestKey()) <= 0 {
+			s.misses = append(s.misses, int32(i))
 		}
 	}
 	if len(s.rows) > 0 {

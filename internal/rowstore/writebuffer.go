@@ -5,14 +5,15 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/zeebo/xxh3"
 
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
 // Inserting into the memtable costs as much as the rest of a write, and each batch also carries the table's progress.
-// So a batch collects many Apply calls, and another goroutine commits it. Until then its rows are served from the row
-// cache. A lookup that misses the cache checks whether the key is buffered, and if so waits for the commit.
+// So a batch collects many Apply calls, and another goroutine commits it. So a lookup tries the row cache,
+// then the buffers, and then the layers.
 const (
 	// A batch is committed when it has maxCommitBytes or, for a shard, its share of allShardsCommitBytes.
 	maxCommitBytes       = 2 << 20
@@ -25,15 +26,15 @@ const (
 // writeBuffer is the changes to the live layer of whole Apply calls.
 type writeBuffer struct {
 	batch *pebble.Batch
-	// keyHashes has the hash of each row key in the batch, and receipts has its overflow receipts.
-	keyHashes  map[uint64]struct{}
+	// offsets maps the hash of each row key to its last operation in the batch, and receipts has its overflow receipts.
+	offsets    map[uint64]int
 	receipts   map[sessionKey]sessionEntry
 	highestKey []byte
 }
 
 // writeBuffers is a table's two buffers. The holder of applyMutex fills active, while sealed is committed or idle.
 type writeBuffers struct {
-	// mutex guards active, sealed and their keyHashes against readers that do not hold applyMutex.
+	// mutex guards active, sealed and their offsets against readers that do not hold applyMutex.
 	mutex          sync.Mutex
 	active, sealed *writeBuffer
 	// committed, unless nil, is closed when the commit of sealed has ended with commitErr.
@@ -50,7 +51,7 @@ func (t *table) createBuffers() {
 	b := &t.buffers
 	for _, buffer := range []**writeBuffer{&b.active, &b.sealed} {
 		batch := t.engine.live.NewBatch(pebble.WithMaxRetainedSizeBytes(4 * t.getCommitBytes()))
-		*buffer = &writeBuffer{batch: batch, keyHashes: map[uint64]struct{}{}, receipts: map[sessionKey]sessionEntry{}}
+		*buffer = &writeBuffer{batch: batch, offsets: map[uint64]int{}, receipts: map[sessionKey]sessionEntry{}}
 	}
 }
 
@@ -69,24 +70,42 @@ func (t *table) deleteKey(space keySpace, key []byte) {
 	_ = t.buffers.active.batch.Delete(t.scratch.key, nil)
 }
 
+// addKey notes that the next operation in the active batch is on the row with key.
 func (b *writeBuffers) addKey(key []byte) {
 	if bytes.Compare(key, b.active.highestKey) > 0 {
 		b.active.highestKey = append(b.active.highestKey[:0], key...)
 	}
-	hash := xxh3.Hash(key)
+	hash, offset := xxh3.Hash(key), max(b.active.batch.Len(), batchrepr.HeaderLen)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.active.keyHashes[hash] = struct{}{}
+	b.active.offsets[hash] = offset
 }
 
-// mayHaveKey reports whether the live layer may lack a change to the row with key.
+// mayHaveKey reports whether the live layer may lack a change to the row with key. It does not need applyMutex.
 func (b *writeBuffers) mayHaveKey(key []byte) bool {
 	hash := xxh3.Hash(key)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	_, isActive := b.active.keyHashes[hash]
-	_, isSealed := b.sealed.keyHashes[hash]
+	_, isActive := b.active.offsets[hash]
+	_, isSealed := b.sealed.offsets[hash]
 	return isActive || isSealed
+}
+
+// readBuffered appends the stored row of key to dst. If it reports none, the layers are up to date for that key.
+func (t *table) readBuffered(dst, key []byte) ([]byte, bool, error) {
+	hash := xxh3.Hash(key)
+	for _, buffer := range [...]*writeBuffer{t.buffers.active, t.buffers.sealed} {
+		if offset, found := buffer.offsets[hash]; found {
+			reader := batchrepr.Reader(buffer.batch.Repr()[offset:])
+			kind, liveKey, stored, _, err := reader.Next()
+			if err == nil && kind == pebble.InternalKeyKindSet && bytes.Equal(liveKey[livePrefixBytes:], key) {
+				return append(dst, stored...), true, nil
+			}
+			// Another key has the same hash.
+			return dst, false, t.drainBuffers()
+		}
+	}
+	return dst, false, nil
 }
 
 // commitIfFull starts to commit the active buffer if that is worth it. Like the next functions, it runs between commands.
@@ -169,7 +188,7 @@ func (t *table) waitForCommit() error {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	clear(b.sealed.keyHashes)
+	clear(b.sealed.offsets)
 	return nil
 }
 

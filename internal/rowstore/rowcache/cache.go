@@ -1,10 +1,9 @@
-// Package rowcache keeps the most recently written values in a fixed amount of memory.
+// Package rowcache keeps recently written values in a fixed amount of memory.
 // It allocates nothing per entry, and the garbage collector neither scans nor counts its memory.
 package rowcache
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -21,16 +20,29 @@ const (
 	// bucketSlots is the number of index slots in one cache line.
 	bucketSlots = 8
 	// bytesPerSlot sizes the index for entries of about this many bytes or more.
-	bytesPerSlot = 96
-	// An entry is: namespace (8) | key length (4) | value length (4) | key | value, padded to a multiple of entryAlignment.
-	entryHeaderBytes = 16
-	entryAlignment   = 64
-	// A slot is a tag from the key's hash, above the entry's offset divided by 8. Offsets never wrap: 2^48 slots address 2 PiB.
-	offsetBits = 48
-	offsetMask = 1<<offsetBits - 1
+	bytesPerSlot = 128
+	// An entry is a header, the key and the value, padded to a multiple of entryAlignment.
+	headerBytes    = uint64(unsafe.Sizeof(header{}))
+	entryAlignment = 32
+	// A slot is a tag from the key's hash, above the entry's offset divided by entryAlignment. Offsets never wrap.
+	offsetMask = 1<<48 - 1
+	// maxMovedCount bounds the entries that one Put moves to make room.
+	maxMovedCount = 32
 )
 
-// Cache maps a namespace and key to a value. It evicts roughly in order of Put, and is safe for concurrent use.
+type header struct {
+	namespace  uint64
+	entryBytes uint32
+	valueBytes uint32
+	keyBytes   uint32
+	// isReused is set if the key was written again since the entry was added or moved. Padding and replaced entries lack it.
+	isReused bool
+}
+
+// Cache maps a namespace and key to a value. It is safe for concurrent use.
+//
+// Each partition is a ring of entries. When the oldest entry was written again since it was added, it is moved to the end,
+// and otherwise evicted. Its slot then stays in the index for a while, which lets Offer recognize a key that returns.
 type Cache struct {
 	memory     []byte
 	partitions [partitionCount]partition
@@ -41,8 +53,8 @@ type partition struct {
 	mutex sync.Mutex
 	slots []uint64
 	ring  []byte
-	// end is the offset of the next entry. An offset is valid until end is len(ring) past it, and offset 0 never is.
-	end uint64
+	// start and end are the offsets of the oldest and of the next entry. They only rise, from far above the empty slot's 0.
+	start, end uint64
 	// prefaulted is how much of ring has been or is being touched.
 	prefaulted uint64
 	_          [64]byte
@@ -61,7 +73,7 @@ func New(byteCount int) (*Cache, error) {
 	cache := &Cache{memory: memory}
 	for i := range cache.partitions {
 		p, own := &cache.partitions[i], memory[i*partitionBytes:]
-		p.ring, p.end = own[:ringBytes], uint64(2*ringBytes)
+		p.ring, p.start, p.end = own[:ringBytes], uint64(8*ringBytes), uint64(8*ringBytes)
 		p.slots = unsafe.Slice((*uint64)(unsafe.Pointer(&own[ringBytes])), slotCount)
 	}
 	return cache, nil
@@ -71,6 +83,59 @@ func New(byteCount int) (*Cache, error) {
 func (c *Cache) Close() error {
 	c.prefaults.Wait()
 	return unix.Munmap(c.memory)
+}
+
+// Get appends the key's value to dst, and reports whether the cache has it.
+func (c *Cache) Get(dst []byte, namespace uint64, key []byte) ([]byte, bool) {
+	hash := xxh3.HashSeed(key, namespace)
+	p := &c.partitions[hash%partitionCount]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_, entry := p.find(hash, namespace, key)
+	if entry == nil {
+		return dst, false
+	}
+	return append(dst, entry.getData()[len(key):][:entry.valueBytes]...), true
+}
+
+// Put replaces or adds the key's value. A value too large for the cache only evicts the previous one.
+func (c *Cache) Put(namespace uint64, key, value []byte) { c.store(namespace, key, value, true) }
+
+// Offer is Put, but once the cache is filling up, it adds only a key that was put or offered recently.
+// Keys that are written once then evict nothing.
+func (c *Cache) Offer(namespace uint64, key, value []byte) { c.store(namespace, key, value, false) }
+
+func (c *Cache) store(namespace uint64, key, value []byte, addsUnknownKey bool) {
+	hash := xxh3.HashSeed(key, namespace)
+	p := &c.partitions[hash%partitionCount]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	slot, entry := p.find(hash, namespace, key)
+	size, ringBytes := (headerBytes+uint64(len(key)+len(value))+entryAlignment-1)&^(entryAlignment-1), uint64(len(p.ring))
+	if entry != nil {
+		if size <= uint64(entry.entryBytes) {
+			entry.isReused, entry.valueBytes = true, uint32(len(value))
+			copy(entry.getData()[len(key):], value)
+			return
+		}
+		entry.isReused = false
+	}
+	isKnown := entry != nil || *slot&^offsetMask == hash&^offsetMask && (*slot&offsetMask)*entryAlignment+ringBytes > p.start
+	// The slot now names no entry, but records the key.
+	*slot = hash&^offsetMask | (p.start/entryAlignment - 1)
+	if size > ringBytes/4 || !isKnown && !addsUnknownKey && p.end-p.start > ringBytes/2 {
+		return
+	}
+	if p.prefaulted < ringBytes && p.end%ringBytes+size+prefaultBytes/2 > p.prefaulted {
+		c.prefault(p)
+	}
+	p.makeRoom(size)
+	isReused := entry != nil
+	entry = p.getEntry(p.end)
+	*entry = header{namespace: namespace, entryBytes: uint32(size), valueBytes: uint32(len(value)), keyBytes: uint32(len(key)), isReused: isReused}
+	copy(entry.getData()[copy(entry.getData(), key):], value)
+	*slot = hash&^offsetMask | p.end/entryAlignment
+	p.end += size
 }
 
 // prefault touches the next part of the ring in the background. The first touch of a huge page
@@ -86,81 +151,67 @@ func (c *Cache) prefault(p *partition) {
 	})
 }
 
-// locate returns the partition, bucket and tag of a key.
-func (c *Cache) locate(namespace uint64, key []byte) (*partition, []uint64, uint64) {
-	hash := xxh3.HashSeed(key, namespace)
-	p := &c.partitions[hash%partitionCount]
+func (p *partition) getEntry(offset uint64) *header {
+	return (*header)(unsafe.Pointer(&p.ring[offset%uint64(len(p.ring))]))
+}
+
+func (h *header) getBytes() []byte { return unsafe.Slice((*byte)(unsafe.Pointer(h)), h.entryBytes) }
+
+func (h *header) getData() []byte { return h.getBytes()[headerBytes:] }
+
+// find returns the key's slot and entry. If there is no entry, the slot is the key's last one or else the bucket's oldest.
+func (p *partition) find(hash, namespace uint64, key []byte) (*uint64, *header) {
 	first := uint64(uint32(hash>>8)) * uint64(len(p.slots)/bucketSlots) >> 32 * bucketSlots
-	return p, p.slots[first : first+bucketSlots], hash &^ offsetMask
-}
-
-// find returns the index in bucket of the key's slot and its value, or -1.
-func (p *partition) find(bucket []uint64, tag, namespace uint64, key []byte) (int, []byte) {
-	for i, slot := range bucket {
-		offset := (slot & offsetMask) * 8
-		if slot&^offsetMask != tag || p.end-offset > uint64(len(p.ring)) {
-			continue
-		}
-		entry := p.ring[offset%uint64(len(p.ring)):]
-		keyEnd := entryHeaderBytes + binary.LittleEndian.Uint32(entry[8:])
-		if binary.LittleEndian.Uint64(entry) == namespace && bytes.Equal(entry[entryHeaderBytes:keyEnd], key) {
-			return i, entry[keyEnd : keyEnd+binary.LittleEndian.Uint32(entry[12:])]
-		}
-	}
-	return -1, nil
-}
-
-// Get appends the key's value to dst, and reports whether the cache has it.
-func (c *Cache) Get(dst []byte, namespace uint64, key []byte) ([]byte, bool) {
-	p, bucket, tag := c.locate(namespace, key)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	index, value := p.find(bucket, tag, namespace, key)
-	return append(dst, value...), index >= 0
-}
-
-func getEntryBytes(keyBytes, valueBytes int) uint64 {
-	return uint64(entryHeaderBytes+keyBytes+valueBytes+entryAlignment-1) &^ (entryAlignment - 1)
-}
-
-// Put replaces the key's value. An entry too large for the cache only evicts the previous value.
-func (c *Cache) Put(namespace uint64, key, value []byte) {
-	p, bucket, tag := c.locate(namespace, key)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	index, _ := p.find(bucket, tag, namespace, key)
-	size, ringBytes := getEntryBytes(len(key), len(value)), uint64(len(p.ring))
-	if index < 0 {
-		index = 0
-		for i, slot := range bucket {
-			if slot&offsetMask < bucket[index]&offsetMask {
-				index = i
+	bucket := p.slots[first : first+bucketSlots]
+	oldest := &bucket[0]
+	var evicted *uint64
+	for i := range bucket {
+		slot, offset := &bucket[i], (bucket[i]&offsetMask)*entryAlignment
+		switch {
+		case *slot&^offsetMask != hash&^offsetMask:
+		case offset < p.start:
+			evicted = slot
+		default:
+			if entry := p.getEntry(offset); entry.namespace == namespace && bytes.Equal(entry.getData()[:entry.keyBytes], key) {
+				return slot, entry
 			}
 		}
-	} else if offset := (bucket[index] & offsetMask) * 8; p.end-offset < ringBytes*3/4 {
-		// Overwriting an entry that is not near eviction leaves no garbage, and touches memory that was just read.
-		if entry := p.ring[offset%ringBytes:]; size <= getEntryBytes(len(key), int(binary.LittleEndian.Uint32(entry[12:]))) {
-			binary.LittleEndian.PutUint32(entry[12:], uint32(len(value)))
-			copy(entry[entryHeaderBytes+len(key):], value)
-			return
+		if *slot&offsetMask < *oldest&offsetMask {
+			oldest = slot
 		}
 	}
-	if size > ringBytes/4 {
-		bucket[index] = 0
-		return
+	if evicted != nil {
+		return evicted, nil
 	}
-	start := p.end % ringBytes
-	if start+size > ringBytes {
-		p.end, start = p.end+ringBytes-start, 0
+	return oldest, nil
+}
+
+// makeRoom frees size contiguous bytes at end.
+func (p *partition) makeRoom(size uint64) {
+	ringBytes := uint64(len(p.ring))
+	for movedCount := 0; ; {
+		free, contiguous := ringBytes-(p.end-p.start), ringBytes-p.end%ringBytes
+		switch {
+		case free >= size && contiguous >= size:
+			return
+		case free >= contiguous:
+			*p.getEntry(p.end) = header{entryBytes: uint32(contiguous)}
+			p.end += contiguous
+			continue
+		}
+		// The free bytes lie directly before the oldest entry, so that fits at end.
+		oldest, offset := p.getEntry(p.start), p.start
+		entryBytes := uint64(oldest.entryBytes)
+		var slot *uint64
+		if oldest.isReused && movedCount < maxMovedCount {
+			key := oldest.getData()[:oldest.keyBytes]
+			slot, _ = p.find(xxh3.HashSeed(key, oldest.namespace), oldest.namespace, key)
+		}
+		if p.start += entryBytes; slot != nil && (*slot&offsetMask)*entryAlignment == offset {
+			oldest.isReused = false
+			copy(p.ring[p.end%ringBytes:], oldest.getBytes())
+			*slot = *slot&^offsetMask | p.end/entryAlignment
+			p.end, movedCount = p.end+entryBytes, movedCount+1
+		}
 	}
-	if p.prefaulted < ringBytes && start+size+prefaultBytes/2 > p.prefaulted {
-		c.prefault(p)
-	}
-	entry := p.ring[start:]
-	binary.LittleEndian.PutUint64(entry, namespace)
-	binary.LittleEndian.PutUint32(entry[8:], uint32(len(key)))
-	binary.LittleEndian.PutUint32(entry[12:], uint32(len(value)))
-	copy(entry[entryHeaderBytes+copy(entry[entryHeaderBytes:], key):], value)
-	bucket[index] = tag | p.end/8
-	p.end += size
 }

@@ -36,7 +36,11 @@ func TestGetReturnsTheLatestValueOrNothing(t *testing.T) {
 			size = random.IntN(4000)
 		}
 		latest[name] = bytes.Repeat(fmt.Append(nil, step), size)
-		cache.Put(namespace, key, latest[name])
+		if step%3 == 0 {
+			cache.Put(namespace, key, latest[name])
+		} else {
+			cache.Offer(namespace, key, latest[name])
+		}
 	}
 	if hitCount < stepCount/10 || hitCount > stepCount*9/10 {
 		t.Fatalf("%d of %d lookups hit, so the test did not cover both hits and evictions", hitCount, stepCount)
@@ -55,5 +59,27 @@ func TestRewritingOneKeyEvictsNoOther(t *testing.T) {
 		if _, found := cache.Get(nil, 1, fmt.Append(nil, id)); !found {
 			t.Fatalf("key %d was evicted", id)
 		}
+	}
+}
+
+func TestReusedKeysOutlastKeysWrittenOnce(t *testing.T) {
+	cache, value := newCache(t, 1<<20), make([]byte, 500)
+	offeredCount, missCount := 0, 0
+	for id := range 20_000 {
+		cache.Put(1, fmt.Append(nil, id), value)
+		cache.Offer(2, fmt.Append(nil, id), value)
+		if cache.Offer(3, fmt.Append(nil, id%200), value); id < 1000 {
+			continue
+		}
+		if _, found := cache.Get(nil, 2, fmt.Append(nil, id)); found {
+			offeredCount++
+		}
+		if _, found := cache.Get(nil, 3, fmt.Append(nil, (id+1)%200)); !found {
+			missCount++
+		}
+	}
+	// A full bucket of the index, or two equal tags, can make an exception.
+	if offeredCount > 100 || missCount > 100 {
+		t.Fatalf("of 19,000 steps, %d cached a key that was offered once, and %d missed a reused key", offeredCount, missCount)
 	}
 }
