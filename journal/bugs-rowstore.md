@@ -16,3 +16,16 @@
 - **Found by** reading the code.
 - **Cause.** An iterator stayed open while the RPC blocked, and an iterator pins the memtables of its time. Each slow reader could pin different ones.
 - **Fix.** Reads use Pebble snapshots, and exports and Raft snapshots close their iterators before each send.
+
+## Nodes exceeded their memory budget through the C allocator
+- **Found by** the reference workload: 2.1 to 2.6 GB resident against 2 GiB.
+- **Cause.** Pebble's blocks are in the C heap, and each glibc arena keeps what was freed in it. A cache of 290 MB occupied 610 to 760 MB.
+- **Fix.** The block cache and memtables are smaller, and the budget leaves room for that factor. See `row-storage.md` for the option that was rejected.
+
+## The power-loss test hung now and then
+- **Cause.** The test's own disk: `vfs.MemFS.Link` and `Lock` read-lock the clone mutex twice, which deadlocks with a concurrent `CrashClone`. Recovery was not involved.
+- **Fix.** `crashDisk` keeps those two calls apart from the clone. Seeds, crash points and checks are unchanged.
+
+## After a failed disk write, Pebble retried its flush in a busy loop
+- **Found in** the goroutine dump of that hang. A node exits on such an error, so the loop lasted only until then.
+- **Fix.** `layerFS.Create` waits a second once the engine has failed.
