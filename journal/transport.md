@@ -14,3 +14,8 @@ gRPC was not built again. Framed TCP was chosen; the cost is about 900 lines and
 - **Streams and bodies of 256 KiB or more get their own connection.** TCP then does the flow control, and a chunk never delays a heartbeat.
 - **Replies are queued and written by a goroutine started on demand.** The source's apply loop answers hundreds of connections per batch and cannot make those system calls itself.
 - **The caller's name precedes TLS.** One proxy per node can then cut a single link in fault runs, without a hook in the product.
+
+## Tried without gain: the caller writes its own request
+The load generator uses 3.6 cores at 40,000 writes/s. Against a mock server, about 30% of that was system calls, one write and two reads per request on 300 separate
+connections, and no other item stood out. Writing from the calling goroutine instead of starting one, together with a parent context per worker,
+cost 81, 79 and 63 CPU-µs per write against 81, 78 and 62 before (pairs run at the same time on 4 shared cores, 12,000 writes/s each). It was not kept.
