@@ -1,0 +1,66 @@
+package postgres_test
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/postgres"
+	"github.com/tablesplit/tablesplit/internal/schema"
+)
+
+// TestClusterFromConfiguration covers the steps of check, start and abort, with the shards as schemas.
+func TestClusterFromConfiguration(t *testing.T) {
+	t.Parallel()
+	server := requireServer(t, getSharedServer)
+	s, shardsURL := newSource(t, server, shipmentsSetup), server.createDatabase(t)
+	definition, err := postgres.DeriveDefinition(s.ctx, s.sourceURL, "", "shipments", "account_id")
+	requireNoError(t, err)
+	port := 10000
+	nodes, err := config.LayOutLocalNodes(nil, func() (string, error) { port++; return fmt.Sprint("127.0.0.1:", port), nil })
+	requireNoError(t, err)
+	generated, err := config.Generate(config.GenerateOptions{Directory: t.TempDir(), Shards: shardCount, Schema: definition, Nodes: nodes,
+		PostgreSQL: config.NewPostgreSQL(config.Database{URL: s.sourceURL}, []string{shardsURL}, shardCount)})
+	requireNoError(t, err)
+	generated.CombinedCopies = []config.CombinedCopy{{Name: "bi", Database: generated.PostgreSQL.Shards[0]}}
+	generated.CombinedCopies[0].Schema = "bi"
+	requireNoError(t, generated.Save())
+	if text, err := os.ReadFile(generated.Path); err != nil || strings.Contains(string(text), server.Password) {
+		t.Fatalf("%s has the password, or cannot be read: %v", generated.Path, err)
+	}
+	settings, err := config.Load(generated.Path)
+	requireNoError(t, err)
+	s.schema, err = schema.New(settings.Schema)
+	requireNoError(t, err)
+	cluster, err := postgres.OpenCluster(settings, s.schema, slog.Default())
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = cluster.Close() })
+	s.topology = change.NewTopology(cluster.Total, cluster.ListShardStores(), nil)
+	s.topology.AddCombinedCopy("bi", cluster.Copies[0])
+
+	shards := s.connect(shardsURL)
+	s.exec(shards, "CREATE SCHEMA shard_1; CREATE TABLE shard_1.shipments (other int)")
+	findings := cluster.Check(s.ctx)
+	if !slices.ContainsFunc(findings, func(finding admin.Finding) bool {
+		return finding.Severity == admin.SeverityFailure && strings.Contains(finding.Message, "exists already")
+	}) || !failure.Is(cluster.Prepare(s.ctx, s.topology), failure.Refused) {
+		t.Fatalf("the findings are %+v, expected a failure that refuses the start", findings)
+	}
+	requireNoError(t, cluster.Uninstall(s.ctx))
+	s.exec(shards, "DROP TABLE shard_1.shipments") // Uninstall has left the table that it did not create.
+
+	requireNoError(t, cluster.Prepare(s.ctx, s.topology))
+	s.start()
+	s.assertQuery(shards, "SELECT count(*) FROM ((TABLE shard_0.shipments UNION ALL TABLE shard_1.shipments) INTERSECT TABLE bi.shipments) rows", "200")
+	s.stopStreams()
+	requireNoError(t, cluster.Uninstall(s.ctx))
+	s.assertQuery(shards, "SELECT count(*) FROM pg_class WHERE relname = 'shipments'", "0")
+	s.assertQuery(s.source, "SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'tablesplit%'", "0")
+}
