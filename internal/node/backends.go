@@ -24,7 +24,7 @@ func (n *node) startBackends() error {
 	for partition := range partitions {
 		partitions[partition] = search.NewRemote(router, partition, n.schema)
 	}
-	total := change.Store(rowstore.NewRemote(router, change.TotalLog, n.schema))
+	total := rowstore.NewRemote(router, change.TotalLog, n.schema)
 	if n.cluster.PostgreSQL != nil {
 		total, shards = n.postgres.Total, n.postgres.ListShardStores()
 	}
