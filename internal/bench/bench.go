@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/tablesplit/tablesplit/client"
@@ -99,7 +100,9 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	if err := r.preload(runContext); err != nil {
 		return nil, errors.Join(err, context.Cause(runContext))
 	}
+	restoreProcessors := r.limitProcessors()
 	isComplete := r.runLoad(runContext)
+	restoreProcessors()
 	if runContext.Err() == nil {
 		r.checkResults(runContext, isComplete)
 	}
@@ -111,6 +114,18 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	}
 	r.judge()
 	return r.report, nil
+}
+
+// writesPerProcessor is a load that one scheduler thread generates with about half of its time to spare.
+const writesPerProcessor = 5_000
+
+// limitProcessors keeps the generator's idle scheduler threads from spinning on the cores of a local cluster.
+func (r *run) limitProcessors() (restore func()) {
+	previous := runtime.GOMAXPROCS(0)
+	if r.local != nil {
+		runtime.GOMAXPROCS(min(previous, max(4, int(r.Spec.WritesPerSecond*max(1, r.Spec.Burst.Factor)/writesPerProcessor))))
+	}
+	return func() { runtime.GOMAXPROCS(previous) }
 }
 
 func (r *run) connectGenerator(ctx context.Context) (*workload.Generator, error) {

@@ -62,7 +62,7 @@ func (n *node) openEngines() (opened engines, err error) {
 	if hasRowStore(n.self) {
 		opened.rows, err = rowstore.Open(rowstore.Options{
 			Directory: filepath.Join(n.directory, "rows"), FS: vfs.Default, Schema: n.schema, ShardCount: n.cluster.Shards,
-			MemoryBytes: n.getRoleMemory() * 45 / 100, OnFatal: n.fail, TombstoneAge: n.cluster.TombstoneAge, LogRetention: n.cluster.LogRetention, LogByteLimit: int64(n.cluster.LogLimit),
+			MemoryBytes: n.getRoleMemory() * 55 / 100, OnFatal: n.fail, TombstoneAge: n.cluster.TombstoneAge, LogRetention: n.cluster.LogRetention, LogByteLimit: int64(n.cluster.LogLimit),
 			LogReplicatedChanges: n.cluster.LogReplicatedChanges, Logger: n.logger, Metrics: n.metrics,
 		})
 		if err != nil {
