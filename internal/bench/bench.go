@@ -119,12 +119,13 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 // writesPerProcessor is a load that one scheduler thread generates with about half of its time to spare.
 const writesPerProcessor = 5_000
 
-// limitProcessors keeps the generator's idle scheduler threads from spinning on the cores of a local cluster.
+// limitProcessors keeps the generator's idle scheduler threads from spinning on the cores of a local cluster that is timed.
 func (r *run) limitProcessors() (restore func()) {
-	previous := runtime.GOMAXPROCS(0)
-	if r.local != nil {
-		runtime.GOMAXPROCS(min(previous, max(4, int(r.Spec.WritesPerSecond*max(1, r.Spec.Burst.Factor)/writesPerProcessor))))
+	if r.local == nil || r.IgnoresTimeBounds {
+		return func() {}
 	}
+	previous := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(min(previous, max(4, int(r.Spec.WritesPerSecond*max(1, r.Spec.Burst.Factor)/writesPerProcessor))))
 	return func() { runtime.GOMAXPROCS(previous) }
 }
 

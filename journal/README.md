@@ -1,0 +1,27 @@
+# Journal
+
+One file per key decision, with the options, numbers, failures and wrong guesses.
+
+| File | Subject |
+|---|---|
+| [protocol.md](protocol.md) | One ordered history per shard, and one state machine for every store |
+| [transport.md](transport.md) | Framed TCP instead of gRPC |
+| [replication-recovery.md](replication-recovery.md) | Recovering from an empty or old disk (R12) |
+| [replication-cpu.md](replication-cpu.md) | The CPU cost of replication |
+| [row-storage.md](row-storage.md) | Row storage |
+| [search-index.md](search-index.md) | The search index's layout |
+| [stream-reader.md](stream-reader.md) | The reader: one queue per sink, and batches on a common tick |
+| [backfill.md](backfill.md) | The copy: ranges, failures and pacing |
+| [verify.md](verify.md) | Verify under load |
+| [client-and-formats.md](client-and-formats.md) | Row formats, client retries, import and export |
+| [postgresql.md](postgresql.md) | Positions, versions and the fence on PostgreSQL |
+| [opensearch.md](opensearch.md) | OpenSearch without transactions |
+| [checker.md](checker.md) | The history checker |
+| [simulation.md](simulation.md) | Simulating the real code in virtual time |
+| [baseline.md](baseline.md) | The baseline |
+| [speed.md](speed.md) | Speed of the whole split |
+| [bugs-backfill.md](bugs-backfill.md) | Bugs found in the copy, verify and the OpenSearch sink |
+| [bugs-bench.md](bugs-bench.md) | Bugs found by the fault runs on real processes |
+| [bugs-replication.md](bugs-replication.md) | Bugs in replication |
+| [bugs-rowstore.md](bugs-rowstore.md) | Bugs in the row store |
+| [bugs-stream.md](bugs-stream.md) | Bugs in the protocol state and the stream |
