@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	maxConcurrentCalls = 2
-	slowCallTime       = time.Second
+	// More destinations have smaller chunks, so a task makes more calls at a time for the same bytes in flight.
+	minConcurrentCalls  = 2
+	destinationsPerCall = 32
+	slowCallTime        = time.Second
 )
 
 // TaskKind says what a Task transfers.
@@ -127,7 +129,7 @@ func (t *Task) listShards() []int {
 // application's. A call that takes over slowCallTime no longer counts, so a dead sink does not hold up the others.
 func forEachDestination(destinations []*destination, apply func(index int, d *destination) error) {
 	var calls sync.WaitGroup
-	slots := make(chan struct{}, maxConcurrentCalls)
+	slots := make(chan struct{}, max(minConcurrentCalls, len(destinations)/destinationsPerCall))
 	// The last targets hold the most shards, and so take the longest.
 	for i, d := range slices.Backward(destinations) {
 		if d.err != nil {
