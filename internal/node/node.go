@@ -91,6 +91,7 @@ func Run(ctx context.Context, cluster *config.Config, name string, logger *slog.
 
 func (n *node) start() error {
 	configureRuntime(n.cluster, n.self)
+	n.startLoop(n.limitHeap)
 	for _, step := range []func() error{n.openDirectory, n.startProfiler, n.startTransport, n.startReplicas, n.startOpenSearch, n.startPostgreSQL, n.startBackends, n.startHTTP} {
 		if err := step(); err != nil {
 			return err

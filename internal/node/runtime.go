@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"runtime/pprof"
 	"time"
 
@@ -17,14 +18,17 @@ import (
 
 const (
 	// profileVariable names a directory that gets a CPU profile, NODE-UNIXTIME.prof, for each profileInterval.
-	profileVariable     = "TABLESPLIT_PROFILE_DIRECTORY"
-	profileInterval     = 5 * time.Second
-	gcPercent           = 400
-	processorShareCount = 3
-	minProcessorCount   = 4
+	profileVariable   = "TABLESPLIT_PROFILE_DIRECTORY"
+	profileInterval   = 5 * time.Second
+	heapLimitInterval = 500 * time.Millisecond
+	// runtimeOverheadBytes stands for the stacks and metadata that count toward the limit too.
+	runtimeOverheadBytes = 64 << 20
+	gcPercent            = 400
+	processorShareCount  = 3
+	minProcessorCount    = 4
 )
 
-// configureRuntime trades the memory budget for fewer collections. GOMAXPROCS, GOGC and GOMEMLIMIT take precedence.
+// configureRuntime trades the memory budget for fewer collections. GOMAXPROCS and GOGC take precedence.
 func configureRuntime(cluster *config.Config, self *config.Node) {
 	if count := getProcessorLimit(cluster, self); os.Getenv("GOMAXPROCS") == "" && count < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(count)
@@ -32,8 +36,20 @@ func configureRuntime(cluster *config.Config, self *config.Node) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(getHeapLimit(cluster, self))
+}
+
+// limitHeap holds the heap at its share of the budget, unless the live objects alone come close to that.
+// The collector would then run without pause, and slow the node just when it has a backlog to work off.
+func (n *node) limitHeap(ctx context.Context) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for os.Getenv("GOMEMLIMIT") == "" {
+		metrics.Read(live)
+		debug.SetMemoryLimit(max(getHeapLimit(n.cluster, n.self), int64(live[0].Value.Uint64())*3/2+runtimeOverheadBytes))
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(heapLimitInterval):
+		}
 	}
 }
 
