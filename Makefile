@@ -8,8 +8,9 @@ LINTER := .tools/golangci-lint-v2.15.0
 build:
 	go build -ldflags '$(LDFLAGS)' -o bin/tablesplit ./cmd/tablesplit
 
+# Several packages start whole clusters, so a package gets 4 cores to itself.
 test:
-	go test -timeout 60m ./...
+	go test -p $$(( ($$(nproc) + 3) / 4 )) -timeout 60m ./...
 
 lint: $(LINTER)
 	go build ./...

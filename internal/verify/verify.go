@@ -27,6 +27,8 @@ const (
 	rangeRowCount     = 128 << 10
 	// firstAttemptTimeout doubles whenever an attempt exceeds it, for all later ranges too.
 	firstAttemptTimeout = 10 * time.Second
+	// targetsPerTimeout is the number of targets that the default timeouts allow for.
+	targetsPerTimeout = 128
 	// executeMargin lets a task that timed out return its own error, which names the replica.
 	executeMargin = 2 * time.Second
 	retryDelay    = 250 * time.Millisecond
@@ -46,7 +48,7 @@ type Options struct {
 	Pacer *rangejob.Pacer
 	// OnProgress is called after each range, by one goroutine at a time.
 	OnProgress func(Progress)
-	// Timeout is how long a replica may be unreachable, or a sink incomplete, before Run fails. The default is 90 s.
+	// Timeout is how long a replica may be unreachable, or a sink incomplete, before Run fails. The default is 90 s per 128 targets.
 	Timeout time.Duration
 	// RangeBytes is the largest size of a range's rows. The default is 128 MiB.
 	RangeBytes int
@@ -113,8 +115,10 @@ type coordinator struct {
 func Run(ctx context.Context, options Options) (Report, error) {
 	start := time.Now()
 	c := &coordinator{Options: options}
-	c.Timeout, c.RangeBytes = cmp.Or(c.Timeout, defaultTimeout), cmp.Or(c.RangeBytes, defaultRangeBytes)
-	c.attemptTimeout.Store(int64(firstAttemptTimeout))
+	// A task calls every replica of every target, so its duration grows with their number.
+	scale := time.Duration(max(1, len(c.Topology.Targets)/targetsPerTimeout))
+	c.Timeout, c.RangeBytes = cmp.Or(c.Timeout, scale*defaultTimeout), cmp.Or(c.RangeBytes, defaultRangeBytes)
+	c.attemptTimeout.Store(int64(scale * firstAttemptTimeout))
 	if c.Pacer == nil {
 		c.Pacer = rangejob.NewPacer(c.Topology, c.GetParallelism, c.GetLag)
 	}
