@@ -10,6 +10,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/history"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
 	"github.com/tablesplit/tablesplit/internal/nemesis"
@@ -28,6 +29,8 @@ type Options struct {
 	Spec *workload.Spec
 	// ConfigPath names a running cluster with an empty table. Without it, Run creates a local cluster and removes it afterwards.
 	ConfigPath string
+	// ClientMachines are the addresses of ServeClients processes that share the load with this one. They need ConfigPath.
+	ClientMachines []string
 	// Local has the Executable and Environment of a fresh cluster's nodes.
 	Local localcluster.Options
 	// IgnoresTimeBounds judges only correctness, for a machine that is too small or too busy for the offered load.
@@ -51,7 +54,9 @@ type run struct {
 	Options
 	*testbed
 	generator *workload.Generator
-	monitor   *monitor
+	// machines are the other client machines.
+	machines []*machineClient
+	monitor  *monitor
 	// nemesis is nil for a cluster whose processes are not local.
 	nemesis *nemesis.Nemesis
 
@@ -62,6 +67,8 @@ type run struct {
 	isStarted   bool
 	loadEnd     time.Duration
 	report      *Report
+	// abort ends the run without checking its history.
+	abort context.CancelCauseFunc
 }
 
 // Run executes the workload. It returns an error if the load could not start, and
@@ -83,20 +90,25 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	r.report.ClusterStartSeconds = time.Since(started).Seconds()
-	if r.generator, err = r.connectGenerator(ctx); err != nil {
+	if r.generator, err = connectGenerator(ctx, r.config, r.Spec, workload.Partition{Count: 1 + len(r.ClientMachines)}); err != nil {
 		return nil, err
 	}
 	defer r.generator.Close()
+	defer r.closeMachines(ctx)
+	if err := r.joinMachines(ctx); err != nil {
+		return nil, err
+	}
 
 	runContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	r.abort = cancel
 	r.monitor = newMonitor(r)
 	if r.local != nil {
 		r.nemesis = nemesis.New(nemesis.Options{
 			Spec: r.Spec, Cluster: r.local, Network: r.network, GetStatus: r.monitor.refreshStatus, GetElapsed: r.generator.GetElapsed, Logf: r.Logf,
 		})
 	}
-	defer r.monitor.start(runContext, cancel)()
+	defer r.monitor.start(runContext)()
 	if err := r.preload(runContext); err != nil {
 		return nil, errors.Join(err, context.Cause(runContext))
 	}
@@ -129,16 +141,16 @@ func (r *run) limitProcessors() (restore func()) {
 	return func() { runtime.GOMAXPROCS(previous) }
 }
 
-func (r *run) connectGenerator(ctx context.Context) (*workload.Generator, error) {
-	token, err := r.config.ReadAdminToken()
+func connectGenerator(ctx context.Context, cluster *config.Config, spec *workload.Spec, partition workload.Partition) (*workload.Generator, error) {
+	token, err := cluster.ReadAdminToken()
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig, err := r.config.LoadClientTLS()
+	tlsConfig, err := cluster.LoadClientTLS()
 	if err != nil {
 		return nil, err
 	}
-	return workload.NewGenerator(ctx, r.Spec, client.Options{Addresses: r.config.ListAddresses(), Token: token, TLS: tlsConfig})
+	return workload.NewGenerator(ctx, spec, partition, client.Options{Addresses: cluster.ListAddresses(), Token: token, TLS: tlsConfig})
 }
 
 func (r *run) preload(ctx context.Context) error {
@@ -149,9 +161,12 @@ func (r *run) preload(ctx context.Context) error {
 	if status.Phase != admin.PhaseIdle {
 		return fmt.Errorf("the cluster is in phase %s: bench needs one whose split has not started", status.Phase)
 	}
+	if err := r.generator.RequireEmptyTable(ctx); err != nil {
+		return err
+	}
 	started := time.Now()
-	r.monitor.setStage("preload")
-	if err := r.generator.Preload(ctx, func(rowCount int) { r.monitor.setFraction(float64(rowCount) / float64(r.Spec.Rows)) }); err != nil {
+	r.monitor.setStage(stagePreload)
+	if err := r.preloadPartitions(ctx); err != nil {
 		return err
 	}
 	r.report.PreloadSeconds = time.Since(started).Seconds()
@@ -161,9 +176,12 @@ func (r *run) preload(ctx context.Context) error {
 
 // runLoad runs the steps and faults under load, and reports whether every step succeeded.
 func (r *run) runLoad(ctx context.Context) bool {
-	r.generator.Start(ctx)
+	r.report.LoadStartTime = time.Now()
 	r.monitor.setStage("baseline")
-	err := sleep(ctx, warmUpDuration)
+	err := r.startLoad(ctx)
+	if err == nil {
+		err = sleep(ctx, warmUpDuration)
+	}
 	if err == nil {
 		err = r.recordStep(ctx, workload.Step{Name: stepBaseline, Duration: r.Spec.Baseline})
 	}
@@ -192,7 +210,9 @@ func (r *run) runLoad(ctx context.Context) bool {
 	}
 	_ = sleep(ctx, tailDuration)
 	r.loadEnd = r.generator.GetElapsed()
-	r.generator.Stop()
+	if err := r.stopLoad(ctx); err != nil {
+		r.abort(err)
+	}
 	return err == nil
 }
 

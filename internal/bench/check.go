@@ -26,17 +26,24 @@ func (r *run) checkResults(ctx context.Context, isComplete bool) {
 		timeout = min(timeout, failedRunTimeout)
 	}
 	err := r.settleCluster(ctx, timeout)
+	// The final reads must follow every machine's last write on the merged clock as well.
+	_ = sleep(ctx, r.getClockError())
 	if err := r.generator.ReadUnknownKeys(ctx); err != nil {
 		r.report.addViolation("%v", err)
 	}
 	var model *history.Model
-	model, r.report.Statistics = history.Check(r.generator.Log, r.generator.DescribeTable(), r.handoffs, r.generator.Anomalies)
+	table := r.generator.DescribeTable()
+	table.ClockError = r.getClockError()
+	model, r.report.Statistics = history.Check(r.generator.Log, table, r.handoffs, r.generator.Anomalies)
 	if err == nil {
 		copies := []history.Copy{history.Total}
 		if r.isStarted {
 			copies = history.Sinks[:]
 		}
-		r.report.ComparedRowCount, err = r.generator.CompareReplicas(ctx, model, copies, r.config.SearchPartitions)
+		r.report.ComparedRowCount, err = r.generator.CompareReplicas(ctx, model, copies, r.config.SearchPartitions, r.listRowIdentifiers())
+	}
+	if err := r.mergeAnomalies(ctx); err != nil {
+		r.report.addViolation("%v", err)
 	}
 	if err == nil && r.isStarted {
 		err = r.generator.CompareSearchCounts(ctx, model)

@@ -56,6 +56,7 @@ func (r *run) describeMeasurements(m *measurements) {
 	report.SearchP99 = m.all[searchClass].summarize().P99
 	report.MaxLagSeconds, report.MaxWriteStallSeconds = m.lag.max.Seconds(), m.all[writeClass].max.Seconds()
 	report.MaxHandoffStallSeconds, report.MaxSinkRecoverySeconds = m.maxHandoffStall.Seconds(), m.maxSinkRecovery.Seconds()
+	report.MaxWriteBySecond, report.MaxLagBySecond = m.writeSeries, m.lagSeries
 	report.LagBySink = map[string]Latency{}
 	for sink, lag := range m.lagBySink {
 		report.LagBySink[sink.String()] = lag.summarize()

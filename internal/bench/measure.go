@@ -24,6 +24,17 @@ var classNames = [classCount]string{"write", "read", "search"}
 // latencies has a histogram for each requestClass.
 type latencies [classCount]histogram
 
+// maximumSeries has the longest duration of each second of a run, in milliseconds.
+type maximumSeries []float64
+
+func (s *maximumSeries) add(span interval) {
+	index := int(max(span.start, 0) / time.Second)
+	if index >= len(*s) {
+		*s = append(*s, make([]float64, index+1-len(*s))...)
+	}
+	(*s)[index] = max((*s)[index], toMilliseconds(span.end-span.start))
+}
+
 // timeline is what measure needs to know of a run.
 type timeline struct {
 	steps       []stepRecord
@@ -61,6 +72,7 @@ type measurements struct {
 	accountSearches, globalSearches histogram
 	maxHandoffStall                 time.Duration
 	servedWriteCount                int64
+	writeSeries, lagSeries          maximumSeries
 
 	lag             histogram
 	lagByStep       []histogram
@@ -141,6 +153,7 @@ func (t *timeline) addOperation(m *measurements, operation *history.Operation, r
 }
 
 func (t *timeline) addWrite(m *measurements, span interval, index int, isServed bool) {
+	m.writeSeries.add(span)
 	if isServed && span.end <= t.loadEnd {
 		m.servedWriteCount++
 	}
@@ -155,6 +168,7 @@ func (t *timeline) addLagSample(m *measurements, sample workload.LagSample) {
 	span := interval{sample.Acknowledged, sample.Visible}
 	lag := span.end - span.start
 	m.lag.add(lag)
+	m.lagSeries.add(span)
 	if index := t.findStep(span.start); index >= 0 {
 		m.lagByStep[index].add(lag)
 	}

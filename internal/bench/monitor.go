@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	stagePreload = "preload"
+
 	monitorInterval = 500 * time.Millisecond
 	statusTimeout   = 3 * time.Second
 	// refreshTimeout bounds the delay of a fault whose target is looked up while the cluster is impaired.
@@ -38,8 +40,8 @@ type statusTotals struct {
 
 func newMonitor(r *run) *monitor { return &monitor{run: r, usage: map[int]processUsage{}} }
 
-// start samples until stop is called. It calls abort if a node exits by itself.
-func (m *monitor) start(ctx context.Context, abort context.CancelCauseFunc) (stop func()) {
+// start samples until stop is called. It aborts the run if a node exits by itself or a client machine is lost.
+func (m *monitor) start(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var loops sync.WaitGroup
 	loops.Go(func() {
@@ -52,7 +54,7 @@ func (m *monitor) start(ctx context.Context, abort context.CancelCauseFunc) (sto
 			m.sampleProcesses()
 			if m.run.directory != "" {
 				if err := m.run.nemesis.CheckNodes(); err != nil {
-					abort(err)
+					m.run.abort(err)
 				}
 			}
 			if m.run.OnProgress != nil {
@@ -60,6 +62,15 @@ func (m *monitor) start(ctx context.Context, abort context.CancelCauseFunc) (sto
 			}
 		}
 	})
+	for _, machine := range m.run.machines {
+		loops.Go(func() {
+			for sleep(ctx, monitorInterval) == nil {
+				if err := machine.refreshProgress(ctx); err != nil && ctx.Err() == nil {
+					m.run.abort(err)
+				}
+			}
+		})
+	}
 	return func() {
 		cancel()
 		loops.Wait()
@@ -82,7 +93,11 @@ func (m *monitor) getProgress() Progress {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	progress := m.progress
-	progress.AcknowledgedCount = m.run.generator.CountAcknowledged()
+	counts := m.run.sumProgress()
+	progress.AcknowledgedCount = counts.AcknowledgedCount
+	if progress.Stage == stagePreload {
+		progress.Fraction = float64(counts.PreloadedCount) / float64(max(1, m.run.Spec.Rows))
+	}
 	if progress.Fraction < 0 && progress.Status.Phase == admin.PhaseCopying {
 		progress.Fraction = progress.Status.Copy.Fraction
 	}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/history"
 )
@@ -56,9 +57,26 @@ type Report struct {
 	PreloadSeconds      float64 `json:"preload_seconds"`
 	CheckSeconds        float64 `json:"check_seconds"`
 	// LogDirectory holds the node logs of a run that was not valid.
-	LogDirectory string        `json:"log_directory,omitempty"`
-	Faults       []FaultReport `json:"faults"`
-	Steps        []StepReport  `json:"steps"`
+	LogDirectory   string          `json:"log_directory,omitempty"`
+	Faults         []FaultReport   `json:"faults"`
+	Steps          []StepReport    `json:"steps"`
+	ClientMachines []MachineReport `json:"client_machines,omitempty"`
+
+	// LoadStartTime is the wall-clock time that the seconds of steps, faults and the series count from.
+	LoadStartTime time.Time `json:"load_start_time,omitzero"`
+	// MaxWriteBySecond and MaxLagBySecond are in milliseconds, by the second in which the write was scheduled or acknowledged.
+	MaxWriteBySecond []float64 `json:"max_write_ms_by_second"`
+	MaxLagBySecond   []float64 `json:"max_lag_ms_by_second"`
+}
+
+// MachineReport describes one of the other client machines.
+type MachineReport struct {
+	Address        string `json:"address"`
+	OperationCount int    `json:"operation_count"`
+	// ClockError bounds the error of its times on the coordinator's clock.
+	ClockError float64 `json:"clock_error_ms"`
+	// CPUSeconds covers the load, without the preload and the final checks.
+	CPUSeconds float64 `json:"cpu_seconds"`
 }
 
 // Latency summarizes a set of durations in milliseconds.

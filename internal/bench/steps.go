@@ -88,7 +88,9 @@ func (r *run) runStep(ctx context.Context, step workload.Step) error {
 		}
 		return r.waitUntil(ctx, admin.UntilCaughtUp)
 	case workload.StepAbort:
-		r.generator.SetSinksOpen(false)
+		if err := r.setSinksOpen(ctx, false); err != nil {
+			return err
+		}
 		r.isStarted = false
 		return r.retryCommand(ctx, func() error { return r.admin.Abort(ctx) })
 	default:
@@ -138,8 +140,7 @@ func (r *run) startSplit(ctx context.Context) error {
 	r.isStarted = true
 	for {
 		if status, err := r.admin.GetStatus(ctx); err == nil && status.IsStreaming {
-			r.generator.SetSinksOpen(true)
-			return nil
+			return r.setSinksOpen(ctx, true)
 		}
 		if err := sleep(ctx, streamPollInterval); err != nil {
 			return fmt.Errorf("the streams did not start: %w", err)

@@ -27,6 +27,8 @@ type testbed struct {
 func (t *testbed) open(ctx context.Context, options Options) (err error) {
 	if options.ConfigPath != "" {
 		err = t.attachCluster(options)
+	} else if len(options.ClientMachines) > 0 {
+		err = errors.New("client machines need a running cluster: pass --config")
 	} else {
 		err = t.createCluster(ctx, options)
 	}

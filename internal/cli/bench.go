@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"sync"
@@ -18,14 +19,18 @@ import (
 )
 
 func (a *application) newBenchCommand() *cobra.Command {
-	var workloadPath, reportPath string
+	var workloadPath, reportPath, listenAddress string
 	var seed uint64
 	var backends backendFlags
 	var options bench.Options
 	command := &cobra.Command{
 		Use: "bench --workload FILE --report FILE", Short: "Run a workload, check every answer and measure the split", Args: cobra.NoArgs,
-		Long: "Runs a workload on a fresh local cluster under $TMPDIR, or on the empty cluster in --config.\nThe exit status is 0 only if the run is valid.",
+		Long: "Runs a workload on a fresh local cluster under $TMPDIR, or on the empty cluster in --config.\nThe exit status is 0 only if the run is valid.\n" +
+			"To spread the clients, first run `bench --client-listen` on each further machine, and name those in --client-machines.",
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if listenAddress != "" {
+				return a.serveBenchClients(command.Context(), listenAddress)
+			}
 			if options.Spec, err = workload.Load(workloadPath); err != nil {
 				return usageError{err}
 			}
@@ -54,8 +59,26 @@ func (a *application) newBenchCommand() *cobra.Command {
 	command.Flags().Uint64Var(&seed, "seed", 0, "replace the workload's seed")
 	command.Flags().BoolVar(&options.IgnoresTimeBounds, "ignore-time-bounds", false, "judge correctness only, on a machine that is too small or too busy for the load")
 	backends.register(command)
-	_ = command.MarkFlagRequired("workload")
+	command.Flags().StringSliceVar(&options.ClientMachines, "client-machines", nil, "share the load with the --client-listen processes at these `addresses`")
+	command.Flags().StringVar(&listenAddress, "client-listen", "", "run a share of the clients of one other bench process, which connects to this `address`")
+	command.MarkFlagsOneRequired("workload", "client-listen")
+	for _, name := range []string{"workload", "report", "seed", "ignore-time-bounds", "client-machines"} {
+		command.MarkFlagsMutuallyExclusive("client-listen", name)
+	}
 	return command
+}
+
+func (a *application) serveBenchClients(ctx context.Context, address string) error {
+	cluster, err := a.loadConfig()
+	if err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	a.logf("waiting for a bench run on %s", listener.Addr())
+	return a.printDone(bench.ServeClients(ctx, cluster, listener), "The run has ended. Its coordinator has the report.")
 }
 
 func writeReport(path string, report *bench.Report) error {
@@ -104,7 +127,7 @@ func (a *application) printReport(report *bench.Report) error {
 	lines := []string{
 		sprintf("Start to ready   %.0f rows/s (copy %.1fs, verify %.1fs)", report.ReadyRowsPerSecond, report.CopySeconds, report.VerifySeconds),
 		sprintf("Writes           %.0f/s, p99 %.1f ms before the split and %.1f ms until ready", report.AchievedWritesPerSecond, report.BaselineWriteP99, report.CopyWriteP99),
-		sprintf("Longest stall    %s, and %s in a cutover or rollback", formatSeconds(report.MaxWriteStallSeconds), formatSeconds(report.MaxHandoffStallSeconds)),
+		sprintf("Longest stall    %s, and %s in a cutover or rollback; write p99.9 %.1f ms", formatSeconds(report.MaxWriteStallSeconds), formatSeconds(report.MaxHandoffStallSeconds), report.Writes.P999),
 		sprintf("Sink lag         p99 %s, maximum %s", formatSeconds(report.Lag.P99/1000), formatSeconds(report.MaxLagSeconds)),
 		sprintf("Searches         p99 %.1f ms for one account, %.1f ms for all", report.AccountSearches.P99, report.GlobalSearches.P99),
 		sprintf("Largest node     %s", config.ByteSize(report.MaxNodeRSSBytes).Approximate()),

@@ -51,6 +51,19 @@ func (a *Anomalies) Add(kind AnomalyKind, format string, arguments ...any) {
 	}
 }
 
+// Merge adds the results of CountByKind and ListExamples of other Anomalies.
+func (a *Anomalies) Merge(counts map[AnomalyKind]int, examples []string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.counts == nil {
+		a.counts = map[AnomalyKind]int{}
+	}
+	for kind, count := range counts {
+		a.counts[kind] += count
+	}
+	a.examples = append(a.examples, examples...)
+}
+
 // CountByKind returns the number of anomalies of each kind that occurred.
 func (a *Anomalies) CountByKind() map[AnomalyKind]int {
 	a.mutex.Lock()

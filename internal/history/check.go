@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Table describes the key space of a history.
@@ -13,6 +14,9 @@ type Table struct {
 	KeyCount       uint32 // every key is below it
 	ComputeShard   func(key uint32) int
 	FormatKey      func(key uint32) string
+	// ClockError bounds the error between the times of any two client machines. All operations
+	// of one key, except its hits, must come from one machine, and are compared without tolerance.
+	ClockError time.Duration
 }
 
 // Statistics says how much a Check covered.
@@ -75,6 +79,10 @@ func checkPartition(checker *keyChecker, log *Log, entries []uint64) {
 	var operations []Operation
 	for index, entry := range entries {
 		operations = append(operations, *log.Get(uint32(entry)))
+		if hit := &operations[len(operations)-1]; hit.Kind == Hit {
+			hit.Called -= checker.table.ClockError
+			hit.Returned += checker.table.ClockError
+		}
 		if index+1 == len(entries) || entries[index+1]>>32 != entry>>32 {
 			checker.checkKey(uint32(entry>>32), operations)
 			operations = operations[:0]

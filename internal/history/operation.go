@@ -98,7 +98,7 @@ func (c Copy) String() string { return [...]string{"owner", "total", "shards", "
 const never = time.Duration(math.MaxInt64)
 
 // Operation is one request and its response. It holds no pointers, so the
-// garbage collector does not scan a Log. Times are offsets on one monotonic clock.
+// garbage collector does not scan a Log. Times are offsets on one monotonic clock, up to Table.ClockError.
 type Operation struct {
 	Scheduled time.Duration // when the open-loop schedule required it to be sent
 	Called    time.Duration

@@ -32,23 +32,23 @@ type epochSpan struct{ firstReturned, lastCalled *Operation }
 func checkOwnership(log *Log, table Table, handoffs []Handoff, anomalies *Anomalies) (resendAcrossHandoffCount int64) {
 	handoffsByShard := map[int][]Handoff{}
 	for _, handoff := range handoffs {
+		handoff.Called -= table.ClockError
+		handoff.Returned = min(handoff.Returned, never-table.ClockError) + table.ClockError
 		for _, shard := range handoff.Shards {
 			handoffsByShard[shard] = append(handoffsByShard[shard], handoff)
 		}
 	}
 	spans := map[int]map[uint32]*epochSpan{}
-	highestEpochs := map[int]uint32{}
+	var resends []*Operation
 	for _, write := range log.All() {
 		if write.Outcome != OK || (!write.Kind.IsWrite() && write.Kind != Resend) {
 			continue
 		}
-		shard, epoch := table.ComputeShard(write.Key), write.Version.Epoch()
 		if write.Kind == Resend {
-			if epoch < highestEpochs[shard] {
-				resendAcrossHandoffCount++
-			}
+			resends = append(resends, write)
 			continue
 		}
+		shard, epoch := table.ComputeShard(write.Key), write.Version.Epoch()
 		if expected, settled := findSettledSide(handoffsByShard[shard], write); settled && expected != getWriteSide(write.Version) {
 			anomalies.Add(TwoWriteSides, "key %s in shard %d: %v was acknowledged while the write side was %v", table.FormatKey(write.Key), shard, write, expected)
 		}
@@ -59,7 +59,6 @@ func checkOwnership(log *Log, table Table, handoffs []Handoff, anomalies *Anomal
 		if span == nil {
 			span = &epochSpan{write, write}
 			spans[shard][epoch] = span
-			highestEpochs[shard] = max(highestEpochs[shard], epoch)
 		}
 		if write.Returned < span.firstReturned.Returned {
 			span.firstReturned = write
@@ -69,7 +68,15 @@ func checkOwnership(log *Log, table Table, handoffs []Handoff, anomalies *Anomal
 		}
 	}
 	for shard, spansByEpoch := range spans {
-		checkEpochOrder(shard, spansByEpoch, anomalies)
+		checkEpochOrder(shard, spansByEpoch, table.ClockError, anomalies)
+	}
+	for _, resend := range resends {
+		for epoch, span := range spans[table.ComputeShard(resend.Key)] {
+			if epoch > resend.Version.Epoch() && span.firstReturned.Returned < resend.Called {
+				resendAcrossHandoffCount++
+				break
+			}
+		}
 	}
 	return resendAcrossHandoffCount
 }
@@ -92,11 +99,11 @@ func findSettledSide(handoffs []Handoff, write *Operation) (side Copy, settled b
 	return handoffs[next-1].To, true
 }
 
-func checkEpochOrder(shard int, spans map[uint32]*epochSpan, anomalies *Anomalies) {
+func checkEpochOrder(shard int, spans map[uint32]*epochSpan, clockError time.Duration, anomalies *Anomalies) {
 	var lastCalled *Operation // over all lower epochs
 	for _, epoch := range slices.Sorted(maps.Keys(spans)) {
 		span := spans[epoch]
-		if lastCalled != nil && lastCalled.Called > span.firstReturned.Returned {
+		if lastCalled != nil && lastCalled.Called > span.firstReturned.Returned+clockError {
 			anomalies.Add(TwoWriteSides, "shard %d: %v was sent after %v had been acknowledged in a later epoch", shard, lastCalled, span.firstReturned)
 		}
 		if lastCalled == nil || span.lastCalled.Called > lastCalled.Called {

@@ -68,7 +68,7 @@ func TestSelectionFollowsTheWorkload(t *testing.T) {
 	const writeCount = 100_000
 	spec := NewDefaultSpec()
 	spec.Accounts = Accounts{Count: 1000, HotShare: 0.5}
-	selection, keys := newKeySelection(&spec), NewKeySpace(&spec)
+	selection, keys := newKeySelection(&spec, Partition{Count: 1}), NewKeySpace(&spec)
 	counts := map[history.Kind]float64{}
 	var hotAccountCount, recentCount float64
 	for sequence := range uint64(writeCount) {

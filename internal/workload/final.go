@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -37,22 +38,39 @@ func (g *Generator) ReadUnknownKeys(ctx context.Context) error {
 	return group.Wait()
 }
 
-// CompareReplicas exports every replica of the given copies, compares it with
-// model, and returns the number of rows that it read.
-func (g *Generator) CompareReplicas(ctx context.Context, model *history.Model, copies []history.Copy, searchPartitionCount int) (int64, error) {
-	// The routes of a new client reflect the replicas that have moved.
-	reader, err := client.Connect(ctx, g.checkerOptions)
+// Export selects the rows of one replica in a part of a copy.
+type Export struct {
+	From    history.Copy
+	Options client.ExportOptions
+}
+
+// StoredRow is an exported row whose columns are those that the writes in Value produce.
+type StoredRow struct {
+	Key     uint32
+	Value   history.Value
+	Version history.Version
+}
+
+// RowIdentifier is Generator.IdentifyRows on some client machine.
+type RowIdentifier func(ctx context.Context, export Export, visit func([]StoredRow) error) error
+
+// CompareReplicas exports every replica of the given copies through identifiers,
+// compares it with model, and returns the number of rows that it compared.
+func (g *Generator) CompareReplicas(ctx context.Context, model *history.Model, copies []history.Copy, searchPartitionCount int, identifiers []RowIdentifier) (int64, error) {
+	reader, err := g.connectExporter()
 	if err != nil {
 		return 0, err
 	}
-	defer reader.Close()
-	table := g.DescribeTable()
 	var rowCount atomic.Int64
 	var comparisons []*history.Comparison
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(2, runtime.GOMAXPROCS(0)/2))
+	idle := make(chan RowIdentifier, len(identifiers)*max(2, runtime.GOMAXPROCS(0)/2))
+	for index := range cap(idle) {
+		idle <- identifiers[index%len(identifiers)]
+	}
+	group.SetLimit(cap(idle))
 	for _, from := range copies {
-		exportsByRank, err := g.planExports(reader, from, table.KeyCount, searchPartitionCount)
+		exportsByRank, err := g.planExports(reader, from, model.CountKeys(), searchPartitionCount)
 		if err != nil {
 			return 0, err
 		}
@@ -61,8 +79,15 @@ func (g *Generator) CompareReplicas(ctx context.Context, model *history.Model, c
 			comparisons = append(comparisons, comparison)
 			for _, options := range exports {
 				group.Go(func() error {
-					result, err := g.compareExport(ctx, reader, from, options, table, comparison)
-					if rowCount.Add(result.RowCount); err != nil {
+					identifyRows := <-idle
+					defer func() { idle <- identifyRows }()
+					if err := identifyRows(ctx, Export{From: from, Options: options}, func(rows []StoredRow) error {
+						for _, row := range rows {
+							comparison.AddRow(options.Replica, row.Key, row.Value, row.Version)
+						}
+						rowCount.Add(int64(len(rows)))
+						return nil
+					}); err != nil {
 						return fmt.Errorf("export %v from %s: %w", from, options.Replica, err)
 					}
 					return nil
@@ -130,23 +155,30 @@ func (g *Generator) planExports(reader *client.Client, from history.Copy, keyCou
 	return exportsByRank, nil
 }
 
-func (g *Generator) compareExport(
-	ctx context.Context, reader *client.Client, from history.Copy, options client.ExportOptions, table history.Table, comparison *history.Comparison,
-) (client.ExportResult, error) {
-	codec := g.getCodec()
+// IdentifyRows passes the rows of export to visit, in pages that are valid until it returns.
+// A row that no write produced, or that is in the wrong shard, goes to Anomalies instead.
+func (g *Generator) IdentifyRows(ctx context.Context, export Export, visit func([]StoredRow) error) error {
+	reader, err := g.connectExporter()
+	if err != nil {
+		return err
+	}
+	codec, options := g.getCodec(), export.Options
 	defer g.codecs.Put(codec)
-	return reader.Export(ctx, options, func(page []client.EncodedRow) error {
+	var rows []StoredRow
+	_, err = reader.Export(ctx, options, func(page []client.EncodedRow) error {
+		rows = rows[:0]
 		for index := range page {
-			key, value, err := codec.identifyRow(&page[index], from)
+			key, value, err := codec.identifyRow(&page[index], export.From)
 			switch {
 			case err != nil:
 				g.Anomalies.Add(history.CorruptRow, "on %s, %v", options.Replica, err)
-			case from == history.Shards && table.ComputeShard(key) != options.Shards[0]:
-				g.Anomalies.Add(history.ExtraRow, "shard %d on %s holds key %s of another shard", options.Shards[0], options.Replica, table.FormatKey(key))
+			case export.From == history.Shards && !slices.Contains(options.Shards, codec.schema.ComputeShard(page[index].Key, g.spec.Shards)):
+				g.Anomalies.Add(history.ExtraRow, "shard %v on %s holds key %s of another shard", options.Shards, options.Replica, g.keys.FormatKey(key))
 			default:
-				comparison.AddRow(options.Replica, key, value, convertVersion(page[index].Version))
+				rows = append(rows, StoredRow{Key: key, Value: value, Version: convertVersion(page[index].Version)})
 			}
 		}
-		return nil
+		return visit(rows)
 	})
+	return err
 }

@@ -26,19 +26,22 @@ const (
 
 var copyNames = [...]client.Copy{history.Total: client.Total, history.Shards: client.Shards, history.SearchIndex: client.Search}
 
-// Generator offers a Spec's load to a cluster and records every request and response.
+// Generator offers one Partition of a Spec's load to a cluster and records every request and response.
 type Generator struct {
 	// Log is complete once Stop has returned.
 	Log       *history.Log
 	Anomalies *history.Anomalies
 
-	spec    *Spec
-	keys    *KeySpace
-	clients []*client.Client
+	spec      *Spec
+	partition Partition
+	keys      *KeySpace
+	clients   []*client.Client
 	// checker serves the preload and the final checks, with a long timeout.
-	checker        *client.Client
-	checkerOptions client.Options
-	codecs         sync.Pool
+	checker *client.Client
+	// connectExporter connects at the first final export, so that its routes reflect the replicas that have moved.
+	connectExporter func() (*client.Client, error)
+	exporter        atomic.Pointer[client.Client]
+	codecs          sync.Pool
 	// idempotencyPrefix keeps a run from matching the receipts of an earlier run.
 	idempotencyPrefix string
 
@@ -46,25 +49,35 @@ type Generator struct {
 	selection *keySelection
 	lag       *lagProber
 	// areSinksOpen is set while the split runs, so that sinks are read and searched.
-	areSinksOpen atomic.Bool
-	acknowledged atomic.Int64
+	areSinksOpen            atomic.Bool
+	acknowledged, preloaded atomic.Int64
 
 	stopping chan struct{}
 	running  sync.WaitGroup
 
 	mutex       sync.Mutex
 	errorCounts map[string]int
+	// mergedKeyCount is above every key of the merged partitions.
+	mergedKeyCount uint32
 }
 
-// NewGenerator connects spec.Clients separate clients.
-func NewGenerator(ctx context.Context, spec *Spec, options client.Options) (*Generator, error) {
+// NewGenerator connects the partition's share of spec.Clients separate clients.
+func NewGenerator(ctx context.Context, spec *Spec, partition Partition, options client.Options) (*Generator, error) {
+	if err := partition.validate(spec); err != nil {
+		return nil, err
+	}
 	g := &Generator{
-		Log: new(history.Log), Anomalies: new(history.Anomalies), spec: spec, keys: NewKeySpace(spec), selection: newKeySelection(spec),
-		idempotencyPrefix: fmt.Sprintf("bench-%d-", time.Now().UnixNano()), stopping: make(chan struct{}), errorCounts: map[string]int{},
+		Log: new(history.Log), Anomalies: new(history.Anomalies), spec: spec, partition: partition, keys: NewKeySpace(spec), selection: newKeySelection(spec, partition),
+		idempotencyPrefix: fmt.Sprintf("bench-%d-%d-", time.Now().UnixNano(), partition.Index), stopping: make(chan struct{}), errorCounts: map[string]int{},
 	}
 	var err error
 	options.Timeout = checkTimeout
-	g.checkerOptions = options
+	checkerOptions := options
+	g.connectExporter = sync.OnceValues(func() (*client.Client, error) {
+		exporter, err := client.Connect(ctx, checkerOptions)
+		g.exporter.Store(exporter)
+		return exporter, err
+	})
 	if g.checker, err = client.Connect(ctx, options); err != nil {
 		return nil, fmt.Errorf("connect a client: %w", err)
 	}
@@ -74,7 +87,7 @@ func NewGenerator(ctx context.Context, spec *Spec, options client.Options) (*Gen
 		err = fmt.Errorf("the workload needs the default schema and %d shards, and the cluster has table %q with %d", spec.Shards, table.Definition().Table, g.checker.ShardCount())
 	}
 	options.Timeout = spec.ClientTimeout
-	for err == nil && len(g.clients) < spec.Clients {
+	for err == nil && len(g.clients) < partition.countOwned(spec.Clients) {
 		var connected *client.Client
 		if connected, err = client.Connect(ctx, options); err == nil {
 			g.clients = append(g.clients, connected)
@@ -91,6 +104,9 @@ func NewGenerator(ctx context.Context, spec *Spec, options client.Options) (*Gen
 // Close ends the clients' connections.
 func (g *Generator) Close() {
 	g.checker.Close()
+	if exporter := g.exporter.Load(); exporter != nil {
+		exporter.Close()
+	}
 	for _, connected := range g.clients {
 		connected.Close()
 	}
@@ -98,22 +114,25 @@ func (g *Generator) Close() {
 
 func (g *Generator) getCodec() *rowCodec { return g.codecs.Get().(*rowCodec) }
 
-// Preload writes Spec.Rows rows to the empty table, and reports the running count to onProgress.
-func (g *Generator) Preload(ctx context.Context, onProgress func(rowCount int)) error {
-	if _, err := g.checker.Export(ctx, client.ExportOptions{From: client.Total}, func([]client.EncodedRow) error {
+// RequireEmptyTable returns an error if the total table has a row.
+func (g *Generator) RequireEmptyTable(ctx context.Context) error {
+	_, err := g.checker.Export(ctx, client.ExportOptions{From: client.Total}, func([]client.EncodedRow) error {
 		return errors.New("the table has rows: bench checks every row against its own model, so it needs an empty table")
-	}); err != nil {
-		return err
-	}
+	})
+	return err
+}
+
+// Preload writes the partition's share of the batches that hold Spec.Rows rows.
+func (g *Generator) Preload(ctx context.Context) error {
 	batchRows := max(1, preloadBatchBytes/max(g.spec.RowBytes.Mean, indexedRowBytes))
-	var next, finished atomic.Int64
+	var next atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for range min(2*runtime.GOMAXPROCS(0), 16) {
 		group.Go(func() error {
 			codec := g.getCodec()
 			rows := make([]client.EncodedRow, batchRows)
 			for {
-				start := int(next.Add(int64(batchRows))) - batchRows
+				start := g.partition.getOwned(int(next.Add(1)-1)) * batchRows
 				if start >= g.spec.Rows {
 					return nil
 				}
@@ -126,7 +145,7 @@ func (g *Generator) Preload(ctx context.Context, onProgress func(rowCount int)) 
 				if err := g.checker.PutBatchEncoded(ctx, batch); err != nil {
 					return fmt.Errorf("preload rows from %d: %w", start, err)
 				}
-				onProgress(int(finished.Add(int64(len(batch)))))
+				g.preloaded.Add(int64(len(batch)))
 			}
 		})
 	}
@@ -164,8 +183,13 @@ func (g *Generator) isStopping() bool {
 // GetElapsed returns the time on the clock of Log.
 func (g *Generator) GetElapsed() time.Duration { return time.Since(g.origin) }
 
-// CountAcknowledged returns the number of writes that have changed a row so far.
-func (g *Generator) CountAcknowledged() int64 { return g.acknowledged.Load() }
+// Progress counts the rows that have been preloaded, and the writes that have changed a row.
+type Progress struct{ PreloadedCount, AcknowledgedCount int64 }
+
+// GetProgress returns the counts of this partition so far.
+func (g *Generator) GetProgress() Progress {
+	return Progress{PreloadedCount: g.preloaded.Load(), AcknowledgedCount: g.acknowledged.Load()}
+}
 
 // CountErrors returns how often each error message occurred, for the first distinct messages.
 func (g *Generator) CountErrors() map[string]int {
@@ -208,7 +232,7 @@ func (g *Generator) DescribeTable() history.Table {
 		shards[account] = codec.schema.ComputeShard(codec.encodeIDs(0, int64(account)), g.spec.Shards)
 	}
 	return history.Table{
-		PreloadedCount: uint32(g.spec.Rows), KeyCount: g.selection.keyCount.Load(), FormatKey: g.keys.FormatKey,
+		PreloadedCount: uint32(g.spec.Rows), KeyCount: g.countKeys(), FormatKey: g.keys.FormatKey,
 		ComputeShard: func(key uint32) int { return shards[g.keys.GetAccountID(key)] },
 	}
 }

@@ -49,7 +49,8 @@ type shardProbes struct {
 
 func newLagProber(g *Generator) *lagProber {
 	interval := time.Duration(float64(time.Second) * lagSampleDivisor * float64(g.spec.Shards) / max(g.spec.WritesPerSecond, 1))
-	return &lagProber{generator: g, interval: min(max(interval, minSampleInterval), maxSampleInterval), shards: make([]shardProbes, g.spec.Shards)}
+	interval = min(max(interval, minSampleInterval), maxSampleInterval) * time.Duration(g.partition.Count)
+	return &lagProber{generator: g, interval: interval, shards: make([]shardProbes, g.spec.Shards)}
 }
 
 // ListLagSamples returns the samples after Stop.

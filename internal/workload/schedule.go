@@ -41,9 +41,10 @@ func (b Burst) computeSendTime(count, rate float64) time.Duration {
 }
 
 // startSchedule calls issue at rate per second until Stop, whether or not earlier calls have returned.
+// The partitions of a run share the lanes of one schedule.
 func (g *Generator) startSchedule(ctx context.Context, rate float64, burst Burst, stream uint64, kind history.Kind, issue func(context.Context, request)) {
-	laneCount := int(math.Ceil(rate / maxLaneRate))
-	for laneIndex := range laneCount {
+	laneCount := int(math.Ceil(rate/float64(g.partition.Count)/maxLaneRate)) * g.partition.Count
+	for laneIndex := g.partition.Index; laneIndex < laneCount; laneIndex += g.partition.Count {
 		g.running.Go(func() {
 			workers := &workerPool{generator: g, requests: make(chan request), kind: kind, issue: issue}
 			defer close(workers.requests)

@@ -34,9 +34,11 @@ func (r *keyRing) pick(source *random) (uint32, bool) {
 	return r.keys[source.nextBelow(int(count))].Load(), count > 0
 }
 
-// keySelection chooses the keys of the load.
+// keySelection chooses the keys of the load, among those of its partition.
 type keySelection struct {
-	spec     *Spec
+	spec      *Spec
+	partition Partition
+	// keyCount is the number of the partition's keys that have been used.
 	keyCount atomic.Uint32
 	hints    [1 << (32 - keyBlockBits)]atomic.Pointer[[1 << keyBlockBits]atomic.Uint64]
 	// deleted is a queue of keys to reinsert.
@@ -45,18 +47,19 @@ type keySelection struct {
 	written, watched keyRing
 }
 
-func newKeySelection(spec *Spec) *keySelection {
-	selection := &keySelection{spec: spec, deleted: make(chan uint32, 1<<16)}
-	selection.keyCount.Store(uint32(spec.Rows))
+func newKeySelection(spec *Spec, partition Partition) *keySelection {
+	selection := &keySelection{spec: spec, partition: partition, deleted: make(chan uint32, 1<<16)}
+	selection.keyCount.Store(uint32(partition.countOwned(spec.Rows)))
 	return selection
 }
 
 func (s *keySelection) findHint(key uint32) *atomic.Uint64 {
-	block := &s.hints[key>>keyBlockBits]
+	index := key / uint32(s.partition.Count)
+	block := &s.hints[index>>keyBlockBits]
 	if block.Load() == nil {
 		block.CompareAndSwap(nil, new([1 << keyBlockBits]atomic.Uint64))
 	}
-	return &block.Load()[key%(1<<keyBlockBits)]
+	return &block.Load()[index%(1<<keyBlockBits)]
 }
 
 func (s *keySelection) getHint(key uint32) keyHint { return keyHint(s.findHint(key).Load()) }
@@ -84,7 +87,9 @@ func (s *keySelection) recordWrite(write *history.Operation) {
 	s.written.add(write.Key)
 }
 
-func (s *keySelection) allocateKey() uint32 { return s.keyCount.Add(1) - 1 }
+func (s *keySelection) allocateKey() uint32 {
+	return uint32(s.partition.getOwned(int(s.keyCount.Add(1) - 1)))
+}
 
 // pickHotKey returns one of the hot rows, which are spread evenly over the preloaded keys.
 func (s *keySelection) pickHotKey(source *random) (uint32, bool) {
@@ -92,7 +97,8 @@ func (s *keySelection) pickHotKey(source *random) (uint32, bool) {
 	if source.nextFloat() >= rules.HotRowShare {
 		return 0, false
 	}
-	return uint32(source.nextBelow(rules.HotRows) * (s.spec.Rows / rules.HotRows)), true
+	hotCount := s.partition.countOwned(rules.HotRows)
+	return uint32(s.partition.getOwned(source.nextBelow(hotCount) * (s.partition.countOwned(s.spec.Rows) / hotCount))), true
 }
 
 // pickKey returns a key that has been used, and usually one that is not deleted.
@@ -106,7 +112,7 @@ func (s *keySelection) pickKey(source *random) uint32 {
 		span = max(1, count/recentDivisor)
 	}
 	for attempt := 1; ; attempt++ {
-		key := uint32(count - 1 - source.nextBelow(span))
+		key := uint32(s.partition.getOwned(count - 1 - source.nextBelow(span)))
 		if attempt == maxPickCount || !s.getHint(key).isDeleted() {
 			return key
 		}

@@ -1,0 +1,110 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/workload"
+)
+
+// machineClient is the coordinator's connection to another client machine.
+type machineClient struct {
+	pool      *rpc.Pool
+	address   string
+	partition workload.Partition
+	hasJoined bool
+	progress  atomic.Pointer[workload.Progress]
+	offset    clockOffset
+}
+
+// retryCall repeats call while it is lost in transit, until attempts have failed in quick succession for machineTimeout.
+func (m *machineClient) retryCall(ctx context.Context, method string, call func() error) error {
+	var firstFailure time.Time
+	for {
+		started := time.Now()
+		err := call()
+		if err == nil {
+			return nil
+		}
+		if firstFailure.IsZero() || time.Since(started) > machineTimeout {
+			firstFailure = time.Now()
+		}
+		isLost := failure.Is(err, failure.Unavailable) || failure.Is(err, failure.OutcomeUnknown)
+		if !isLost || time.Since(firstFailure) > machineTimeout || sleep(ctx, commandRetryDelay) != nil {
+			return fmt.Errorf("%s on client machine %s: %w", method, m.address, err)
+		}
+	}
+}
+
+func (method machineMethod[In, Out]) call(ctx context.Context, m *machineClient, input In) (output Out, err error) {
+	body, err := encodeMessage(input)
+	if err != nil {
+		return output, err
+	}
+	err = m.retryCall(ctx, string(method), func() error {
+		result, err := m.pool.Call(ctx, m.address, 0, string(method), body)
+		if err == nil {
+			output, err = decodeMessage[Out](result)
+		}
+		return err
+	})
+	return output, err
+}
+
+// refreshProgress also renews the machine's lease.
+func (m *machineClient) refreshProgress(ctx context.Context) error {
+	progress, err := methodProgress.call(ctx, m, struct{}{})
+	if err == nil {
+		m.progress.Store(&progress)
+	}
+	return err
+}
+
+// measureClock adds a measurement of the machine's clock against that of local to m.offset.
+func (m *machineClient) measureClock(ctx context.Context, local *workload.Generator) error {
+	return m.offset.measure(local.GetElapsed, func() (time.Duration, error) { return methodClock.call(ctx, m, struct{}{}) })
+}
+
+// mergeHistory adds the records of the stopped machine to local.
+func (m *machineClient) mergeHistory(ctx context.Context, local *workload.Generator, summary workload.Summary) error {
+	local.MergeSummary(summary, m.offset.getEstimate())
+	for count := 0; count < summary.OperationCount; {
+		page, err := methodOperations.call(ctx, m, count)
+		if err != nil {
+			return err
+		}
+		if len(page) == 0 {
+			return fmt.Errorf("client machine %s sent %d operations: expected %d", m.address, count, summary.OperationCount)
+		}
+		local.MergeOperations(page, m.partition, m.offset.getEstimate())
+		count += len(page)
+	}
+	return nil
+}
+
+// identifyRows implements workload.RowIdentifier. The replica no longer changes, so a repeated export skips the rows already visited.
+func (m *machineClient) identifyRows(ctx context.Context, export workload.Export, visit func([]workload.StoredRow) error) error {
+	body, err := encodeMessage(export)
+	if err != nil {
+		return err
+	}
+	visitedCount := 0
+	return m.retryCall(ctx, methodExport, func() error {
+		remainingSkipCount := visitedCount
+		_, err := m.pool.Stream(ctx, m.address, 0, methodExport, body, func(page []byte) error {
+			rows, err := decodeMessage[[]workload.StoredRow](page)
+			if err != nil {
+				return err
+			}
+			skipCount := min(remainingSkipCount, len(rows))
+			remainingSkipCount -= skipCount
+			visitedCount += len(rows) - skipCount
+			return visit(rows[skipCount:])
+		})
+		return err
+	})
+}
