@@ -13,7 +13,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/rpc"
 )
 
-// The operator's RPC methods. Each addresses one group and has a JSON body.
+// The RPC methods of the controller and, for a forced recovery, the operator. Each addresses one group and has a JSON body.
 const (
 	// MethodChangeMembers takes a MemberChange and must be sent to the leader.
 	MethodChangeMembers = "raft.change_members"

@@ -176,8 +176,8 @@ func (h *Host) registerHandlers() {
 	server.Handle(methodOfferSnapshot, rpc.RightNode, h.handleOfferSnapshot)
 	server.HandleStream(methodFetchSnapshot, rpc.RightNode, h.handleFetchSnapshot)
 	server.Handle(MethodStatus, rpc.RightAdmin, h.handleStatus)
-	server.Handle(MethodChangeMembers, rpc.RightAdmin, h.handleChangeMembers)
-	server.Handle(MethodDestroyReplica, rpc.RightAdmin, h.handleDestroyReplica)
+	server.Handle(MethodChangeMembers, rpc.RightNode, h.handleChangeMembers)
+	server.Handle(MethodDestroyReplica, rpc.RightNode, h.handleDestroyReplica)
 	server.Handle(MethodForceRecovery, rpc.RightAdmin, h.handleForceRecovery)
 }
 

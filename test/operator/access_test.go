@@ -24,7 +24,7 @@ func getExpectedRight(method string) rpc.Right {
 		return rpc.RightRead
 	case "row.write", "row.write_batch":
 		return rpc.RightWrite
-	case "controller.describe", "raft.status", "raft.force_recovery", "raft.change_members", "raft.destroy_replica":
+	case "raft.status", "raft.force_recovery":
 		return rpc.RightAdmin
 	}
 	if strings.HasPrefix(method, "admin.") {
