@@ -164,7 +164,7 @@ func (r *replica) propose(p *proposal, entry *pb.Entry) {
 		go r.group.failProposals([]*proposal{p}, r.group.newNotLeaderError())
 		return
 	}
-	r.loop.pacer.requestCount += len(p.callbacks)
+	r.countRequests(len(p.callbacks))
 	r.host.metrics.entries.Inc()
 	r.host.metrics.commands.Add(float64(len(p.callbacks)))
 	r.proposals = append(r.proposals, p)

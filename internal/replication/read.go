@@ -106,7 +106,7 @@ func (r *replica) submitReads() {
 		if r.read.callbacks == nil {
 			return
 		}
-		r.loop.pacer.requestCount += len(r.read.callbacks)
+		r.countRequests(len(r.read.callbacks))
 		r.wakeApplier()
 		r.read.sequence++
 		r.read.context = binary.AppendUvarint(binary.LittleEndian.AppendUint64(make([]byte, 0, 16), r.recovery.nonce), r.read.sequence)

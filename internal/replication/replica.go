@@ -51,6 +51,9 @@ type replica struct {
 	// matched is the highest entry that this instance has acknowledged, and the term in which it did.
 	matched entryID
 
+	// requestCount is GroupStatus.RequestCount.
+	requestCount uint64
+
 	proposals []*proposal
 	read      readRequest
 	// heldAppends wait, in order, for the first one's attachment.

@@ -29,6 +29,8 @@ type GroupStatus struct {
 	WaitingFor []string `json:"waiting_for,omitempty"`
 	// Lagging has, on the leader, the members that are unreachable, recovering or behind.
 	Lagging []string `json:"lagging,omitempty"`
+	// RequestCount is the number of commands and reads that this replica has submitted since it was opened.
+	RequestCount uint64 `json:"request_count"`
 
 	Term         uint64 `json:"term"`
 	FirstIndex   uint64 `json:"first_index"`
@@ -59,10 +61,15 @@ func (h *Host) collectStatus(ctx context.Context) ([]GroupStatus, error) {
 	return statuses, err
 }
 
+func (r *replica) countRequests(count int) {
+	r.loop.pacer.requestCount += count
+	r.requestCount += uint64(count)
+}
+
 func (r *replica) buildStatus() GroupStatus {
 	last, committed := r.log.getLastID(), r.log.getMembership(r.log.commit)
 	status := GroupStatus{
-		Group: r.id, Node: r.host.options.NodeName, Recovering: !r.recovery.isTrusted,
+		Group: r.id, Node: r.host.options.NodeName, Recovering: !r.recovery.isTrusted, RequestCount: r.requestCount,
 		Members: slices.Clone(committed.members), MembershipIndex: committed.index,
 		Term: r.log.term, FirstIndex: r.log.firstIndex, LastIndex: last.index, LastTerm: last.term,
 		CommitIndex: r.log.commit, AppliedIndex: r.group.applier.appliedIndex.Load(),
