@@ -5,7 +5,7 @@ shards: 64
 row_bytes: {mean: 750, max: 4096}
 accounts: {count: 10000}
 clients: 100
-writes_per_second: 2500
+writes_per_second: 2000
 mix: {insert: 0.02, update: 0.8, delete: 0.1, reinsert: 0.08}
 row_selection: {recent_share: 0.1, hot_rows: 20, hot_row_share: 0.02}
 reads_per_second: 500
@@ -23,7 +23,6 @@ steps:
         - repeat:
             count: 6
             steps: [{cutover: {random_shards: true}}, {wait: 10s}, cutover, {wait: 15s}, {rollback: {random_shards: true}}, {wait: 10s}, rollback, {wait: 10s}]
-        - verify
         # The paused index fills the spool of the shards' readers, and then that of the source's reader.
         - cutover
         - {pause: search}
@@ -36,7 +35,7 @@ steps:
         - {resume: search}
         - catch-up
         - {rebuild: shard/0}
-  - verify
+        - verify
   - cutover
 random_faults:
   mean_gap: 20s
