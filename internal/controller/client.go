@@ -8,12 +8,16 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/placement"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 )
 
-// requestTimeout limits a request to a controller that has no quorum.
-const requestTimeout = 5 * time.Second
+const (
+	// requestTimeout limits a request to a controller that has no quorum.
+	requestTimeout = 5 * time.Second
+	holdInterval   = placement.HoldDuration / 3
+)
 
 // Client is a node's connection to the controller, and its copy of the last State.
 type Client struct {
@@ -100,6 +104,31 @@ func (c *Client) Describe(ctx context.Context, eventCount int) (Description, err
 		return description, err
 	}
 	return description, c.acceptState(description.State)
+}
+
+// HoldBalancing waits for the balancing moves in progress, and prevents others until release is called or ctx ends.
+// It waits at most holdInterval and ignores errors: a move during a handoff costs only latency.
+func (c *Client) HoldBalancing(ctx context.Context) (release func()) {
+	ctx, release = context.WithCancel(ctx)
+	renewHold := func() {
+		ctx, cancel := context.WithTimeout(ctx, holdInterval)
+		defer cancel()
+		_, _ = call[admin.Empty](ctx, c, methodHold, admin.Empty{})
+	}
+	ticker := time.NewTicker(holdInterval)
+	renewHold()
+	go func() {
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+				renewHold()
+			}
+		}
+	}()
+	return release
 }
 
 func call[Result any](ctx context.Context, c *Client, method string, request any) (Result, error) {

@@ -3,14 +3,11 @@ package controller
 import (
 	"bytes"
 	"encoding/json"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/replication"
 )
@@ -83,28 +80,5 @@ func TestStateSurvivesRestartAndSnapshotButNotCorruption(t *testing.T) {
 	_ = os.WriteFile(path, bytes.Replace(data, []byte(`"revision":1`), []byte(`"revision":7`), 1), 0o600)
 	if _, err := OpenStateMachine(first, nil); !failure.Is(err, failure.Corrupt) {
 		t.Fatalf("opening a changed file returned %v", err)
-	}
-}
-
-func TestLeasesLeaveDeadSplittersAndSettleEvenly(t *testing.T) {
-	leases := map[string]Lease{}
-	for _, splitters := range [][]string{{"a", "b", "c"}, {"b", "c"}, {"c"}, {"a", "b", "c"}} {
-		previousReader := leases[GetReaderLease(change.TotalLog)].Node
-		for lease, node := range planLeases(leases, splitters, 64) {
-			leases[lease] = Lease{Node: node}
-		}
-		counts := map[string]int{}
-		for _, lease := range leases {
-			counts[lease.Node]++
-		}
-		if len(leases) != 66 || !slices.Equal(slices.Sorted(maps.Keys(counts)), splitters) || slices.Max(slices.Collect(maps.Values(counts))) > 64/len(splitters)+3 {
-			t.Fatalf("with %v the counts are %v", splitters, counts)
-		}
-		if slices.Contains(splitters, previousReader) && leases[GetReaderLease(change.TotalLog)].Node != previousReader {
-			t.Fatal("the source's reader moved off a live node")
-		}
-		if moves := planLeases(leases, splitters, 64); len(moves) != 0 {
-			t.Fatalf("a settled assignment moves %v", moves)
-		}
 	}
 }

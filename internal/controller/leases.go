@@ -4,39 +4,38 @@ import (
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/placement"
 )
 
-// planLeases returns the leases to move, given the usable splitters in a stable order.
-// A lease on an unusable node always moves. The source's reader and the coordinator move for no other reason,
-// because that would discard a spool or a range in progress. The shards' readers also move to even out the load.
-func planLeases(current map[string]Lease, splitters []string, shardCount int) map[string]string {
+// planLeases returns the least loaded node for each lease that is not on one of the usable splitters, which are in a stable order.
+// The source's reader and the coordinator move for no other reason, because that would discard a spool or a range in progress.
+// The shards' readers are also moved by balanceReaders.
+func planLeases(current map[string]Lease, splitters []string, shardCount int, weights map[string]int) map[string]string {
 	if len(splitters) == 0 {
 		return nil
 	}
-	moves, counts := map[string]string{}, map[string]int{}
-	findLeastLoaded := func() string {
-		return slices.MinFunc(splitters, func(a, b string) int { return counts[a] - counts[b] })
-	}
-	assign := func(leases []string, limit int) {
-		clear(counts)
-		var unassigned []string
+	moves := map[string]string{}
+	assign := func(leases []string) {
+		loads := map[string]int{}
 		for _, lease := range leases {
-			if node := current[lease].Node; slices.Contains(splitters, node) && counts[node] < limit {
-				counts[node]++
-			} else {
-				unassigned = append(unassigned, lease)
+			loads[current[lease].Node] += max(weights[lease], placement.IdleWeight)
+		}
+		for _, lease := range leases {
+			if !slices.Contains(splitters, current[lease].Node) {
+				moves[lease] = slices.MinFunc(splitters, func(a, b string) int { return loads[a] - loads[b] })
+				loads[moves[lease]] += max(weights[lease], placement.IdleWeight)
 			}
 		}
-		for _, lease := range unassigned {
-			moves[lease] = findLeastLoaded()
-			counts[moves[lease]]++
-		}
 	}
-	assign([]string{GetReaderLease(change.TotalLog), CoordinatorLease}, 2)
-	shardLeases := make([]string, shardCount)
-	for shard := range shardLeases {
-		shardLeases[shard] = GetReaderLease(change.LogID(shard))
-	}
-	assign(shardLeases, (shardCount+len(splitters)-1)/len(splitters))
+	assign([]string{GetReaderLease(change.TotalLog), CoordinatorLease})
+	assign(listShardLeases(shardCount))
 	return moves
+}
+
+func listShardLeases(shardCount int) []string {
+	leases := make([]string, shardCount)
+	for shard := range leases {
+		leases[shard] = GetReaderLease(change.LogID(shard))
+	}
+	return leases
 }

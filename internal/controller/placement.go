@@ -2,7 +2,9 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -17,32 +19,43 @@ const (
 	placementTimeout  = 10 * time.Second
 )
 
-// RunPlacement moves replicas off leaving nodes and onto added ones, and publishes the routes, until ctx ends.
-func (s *Service) RunPlacement(ctx context.Context, pool *rpc.Pool) {
-	reconciler := &placement.Reconciler{Pool: pool, Logger: s.logger}
-	for group, members := range s.cluster.GetInitialGroups() {
+func newReconciler(cluster *config.Config, pool *rpc.Pool, logger *slog.Logger) *placement.Reconciler {
+	reconciler := &placement.Reconciler{Pool: pool, Logger: logger}
+	for group, members := range cluster.GetInitialGroups() {
 		reconciler.Groups = append(reconciler.Groups, placement.Group{ID: group, Role: string(config.GetGroupRole(group)), ReplicaCount: len(members)})
 	}
 	slices.SortFunc(reconciler.Groups, func(a, b placement.Group) int { return int(a.ID) - int(b.ID) })
+	return reconciler
+}
+
+// RunPlacement moves replicas off leaving nodes and onto added ones, balances leaders and readers, and publishes the routes, until ctx ends.
+func (s *Service) RunPlacement(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(placementInterval):
 		}
-		if err := s.reconcilePlacement(ctx, reconciler); err != nil && !failure.IsTransient(err) && ctx.Err() == nil {
-			s.logger.Warn("place replicas", "error", err)
+		if err := s.reconcilePlacement(ctx); err != nil && !failure.IsTransient(err) && ctx.Err() == nil {
+			s.logger.Warn("place replicas and readers", "error", err)
 		}
 	}
 }
 
-func (s *Service) reconcilePlacement(ctx context.Context, reconciler *placement.Reconciler) error {
+func (s *Service) reconcilePlacement(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
 	defer cancel()
 	description, err := s.Describe(ctx, 0)
 	if err != nil {
+		// A new leader measures before it balances, and meanwhile a handoff in progress renews its hold there.
+		s.reconciler.Meters.Reset()
+		s.readerMeters.Reset()
 		return err
 	}
+	return errors.Join(s.placeReplicas(ctx, description), s.balanceReaders(ctx, description))
+}
+
+func (s *Service) placeReplicas(ctx context.Context, description Description) error {
 	var nodes []placement.Node
 	for _, record := range description.State.ListNodes(s.cluster) {
 		health := description.Health[record.Name]
@@ -52,7 +65,7 @@ func (s *Service) reconcilePlacement(ctx context.Context, reconciler *placement.
 		})
 	}
 	published, changed := description.State.ListGroups(s.cluster), map[uint32][]string{}
-	for group, members := range reconciler.Reconcile(ctx, nodes) {
+	for group, members := range s.reconciler.Reconcile(ctx, nodes) {
 		if !slices.Equal(members, published[group]) {
 			changed[group] = members
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/placement"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rpc"
@@ -23,6 +24,7 @@ const (
 	methodHeartbeat = "controller.heartbeat"
 	methodSubmit    = "controller.submit"
 	methodDescribe  = "controller.describe"
+	methodHold      = "controller.hold_balancing"
 
 	// heartbeatInterval is how long a heartbeat waits for a new State.
 	heartbeatInterval = 300 * time.Millisecond
@@ -67,20 +69,31 @@ type Service struct {
 	host    *replication.Host
 	logger  *slog.Logger
 
+	// reconciler belongs to RunPlacement, apart from its Gate.
+	reconciler   *placement.Reconciler
+	readerMeters placement.Meters[string]
+
 	mutex sync.Mutex
 	// Silence is counted in reconcile ticks, so a pause of this process kills no node.
 	health map[string]NodeHealth
 }
 
 // NewService registers the controller's methods.
-func NewService(cluster *config.Config, host *replication.Host, server *rpc.Server, logger *slog.Logger) *Service {
-	s := &Service{cluster: cluster, host: host, logger: logger, health: map[string]NodeHealth{}}
+func NewService(cluster *config.Config, host *replication.Host, server *rpc.Server, pool *rpc.Pool, logger *slog.Logger) *Service {
+	s := &Service{cluster: cluster, host: host, logger: logger, health: map[string]NodeHealth{}, reconciler: newReconciler(cluster, pool, logger)}
 	server.Handle(methodHeartbeat, rpc.RightNode, rpc.ServeJSON(s.serveHeartbeat))
 	server.Handle(methodSubmit, rpc.RightNode, rpc.ServeJSON(func(ctx context.Context, _ string, command Command) (admin.Empty, error) {
 		return admin.Empty{}, s.Submit(ctx, command)
 	}))
 	server.Handle(methodDescribe, rpc.RightNode, rpc.ServeJSON(func(ctx context.Context, _ string, eventCount int) (Description, error) {
 		return s.Describe(ctx, eventCount)
+	}))
+	server.Handle(methodHold, rpc.RightNode, rpc.ServeJSON(func(context.Context, string, admin.Empty) (admin.Empty, error) {
+		_, _, err := s.findLeader()
+		if err == nil {
+			s.reconciler.Gate.Hold()
+		}
+		return admin.Empty{}, err
 	}))
 	return s
 }
@@ -183,7 +196,7 @@ func (s *Service) reconcileLeases(ctx context.Context) error {
 	}
 	current, _ := machine.getImage()
 	splitters := s.advanceHealth(current.State)
-	moves := planLeases(current.State.Leases, splitters, s.cluster.Shards)
+	moves := planLeases(current.State.Leases, splitters, s.cluster.Shards, s.readerMeters.GetWeights())
 	if len(moves) == 0 || !current.State.IsStarted {
 		return nil
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -51,9 +50,9 @@ func (n *node) startReplicas() error {
 		opened.index.Register(n.server, n.host)
 	}
 	if n.self.HasRole(config.RoleController) {
-		service := controller.NewService(n.cluster, n.host, n.server, n.logger)
+		service := controller.NewService(n.cluster, n.host, n.server, n.pool, n.logger)
 		n.startLoop(service.Run)
-		n.startLoop(func(ctx context.Context) { service.RunPlacement(ctx, n.pool) })
+		n.startLoop(service.RunPlacement)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-// Package placement decides which nodes hold each group's replicas, and moves them there.
+// Package placement decides which nodes hold and lead each group, and moves the replicas and leaders there.
 package placement
 
 import (
@@ -41,6 +41,8 @@ type Step struct {
 type groupState struct {
 	Group
 	status replication.GroupStatus
+	// weight is the group's measured load, or 0.
+	weight int
 }
 
 // planner plans the groups of one role. It keeps no state between rounds: a
@@ -49,16 +51,16 @@ type planner struct {
 	nodes      map[string]Node
 	candidates []string
 	// The counts anticipate the end of the moves in progress.
-	replicaCounts, leaderCounts, incomingCounts map[string]int
+	replicaCounts, incomingCounts map[string]int
 
 	steps    []Step
 	problems []string
 }
 
 // planRole returns at most one step per group, and a description of each replica that cannot be replaced.
-// Replicas are balanced only if isComplete, which says that groups has every group of the role.
+// Replicas and leaders are balanced only if isComplete, which says that groups has every group of the role.
 func planRole(nodes []Node, role string, groups []groupState, isComplete bool) ([]Step, []string) {
-	p := &planner{nodes: map[string]Node{}, replicaCounts: map[string]int{}, leaderCounts: map[string]int{}, incomingCounts: map[string]int{}}
+	p := &planner{nodes: map[string]Node{}, replicaCounts: map[string]int{}, incomingCounts: map[string]int{}}
 	for _, node := range nodes {
 		if slices.Contains(node.Roles, role) && !node.IsLeaving {
 			p.nodes[node.Name] = node
@@ -69,7 +71,6 @@ func planRole(nodes []Node, role string, groups []groupState, isComplete bool) (
 	}
 	slices.Sort(p.candidates)
 	for _, group := range groups {
-		p.leaderCounts[group.status.Members[0].Node]++
 		for _, member := range group.status.Members {
 			p.replicaCounts[member.Node]++
 			if member.Learner {
@@ -78,21 +79,22 @@ func planRole(nodes []Node, role string, groups []groupState, isComplete bool) (
 		}
 	}
 	var settled []groupState
+	isRepaired := true
 	for _, group := range groups {
-		if p.repairGroup(group) && len(group.status.Lagging) == 0 {
+		if !p.repairGroup(group) {
+			isRepaired = false
+		} else if len(group.status.Lagging) == 0 {
 			settled = append(settled, group)
 		}
 	}
-	isSettled := len(settled) == len(groups)
-	for _, group := range settled {
-		if isComplete && p.moveReplica(group) {
-			isSettled = false
-		}
+	if !isComplete {
+		return p.steps, p.problems
 	}
-	if isComplete && isSettled {
-		for _, group := range settled {
-			p.moveLeader(group)
-		}
+	for _, group := range settled {
+		p.moveReplica(group)
+	}
+	if isRepaired && len(p.steps) == 0 {
+		p.moveLeaders(groups)
 	}
 	return p.steps, p.problems
 }
@@ -212,7 +214,7 @@ func (p *planner) findSurplus(group groupState) string {
 }
 
 // moveReplica starts a move that separates failure domains, or evens out the replica counts without joining any.
-func (p *planner) moveReplica(group groupState) bool {
+func (p *planner) moveReplica(group groupState) {
 	names := group.listNodes()
 	sources := slices.Clone(names)
 	slices.SortStableFunc(sources, func(a, b string) int { return p.compareFit(b, a, names) })
@@ -226,18 +228,30 @@ func (p *planner) moveReplica(group groupState) bool {
 		if separation > 0 || separation == 0 && p.replicaCounts[source] > p.replicaCounts[target]+1 {
 			p.replicaCounts[source]--
 			p.addReplica(group, target)
-			return true
+			return
 		}
 	}
-	return false
 }
 
-func (p *planner) moveLeader(group groupState) {
-	names := group.listNodes()
-	best := slices.MinFunc(names, func(a, b string) int { return p.leaderCounts[a] - p.leaderCounts[b] })
-	if p.leaderCounts[names[0]] > p.leaderCounts[best]+1 {
-		p.leaderCounts[names[0]]--
-		p.leaderCounts[best]++
-		p.addStep(group, replication.PreferMember, best)
+// moveLeaders evens out the nodes' loads. A follower applies every write, and costs about half as much as the leader.
+// So each member has the group's weight as a fixed load, and the leader has it again.
+func (p *planner) moveLeaders(groups []groupState) {
+	items, fixedLoads := make([]Item, len(groups)), map[string]int{}
+	for i, group := range groups {
+		names := group.listNodes()
+		items[i] = Item{Weight: group.weight, Node: names[0]}
+		for _, name := range names {
+			if !p.nodes[name].IsAlive {
+				// Other nodes lead its groups until it returns or is replaced.
+				return
+			}
+			fixedLoads[name] += group.weight
+			if !slices.Contains(group.status.Lagging, name) {
+				items[i].Candidates = append(items[i].Candidates, name)
+			}
+		}
+	}
+	for i, node := range Balance(items, fixedLoads) {
+		p.addStep(groups[i], replication.PreferMember, node)
 	}
 }

@@ -23,11 +23,18 @@ func newNode(index int, host, zone string) Node {
 	return Node{Name: fmt.Sprint("n", index), Roles: []string{testRole}, Host: host, Zone: zone, IsAlive: true}
 }
 
+func newNodes(count int) (nodes []Node) {
+	for i := range count {
+		nodes = append(nodes, newNode(i, "", ""))
+	}
+	return nodes
+}
+
 // newModel puts all groups on the first three nodes.
 func newModel(nodes []Node, groupCount int) *model {
 	m := &model{nodes: nodes}
 	for id := range groupCount {
-		group := groupState{Group: Group{ID: uint32(id), Role: testRole, ReplicaCount: 3}}
+		group := groupState{Group: Group{ID: uint32(id), Role: testRole, ReplicaCount: 3}, weight: IdleWeight}
 		for i := range 3 {
 			group.status.Members = append(group.status.Members, replication.Member{Node: nodes[(id+i)%3].Name})
 		}
@@ -88,21 +95,58 @@ func computeSpread(counts map[string]int) int {
 }
 
 func TestAddedNodesGetAnEvenShareWithTheFewestMoves(t *testing.T) {
-	var nodes []Node
-	for i := range 6 {
-		nodes = append(nodes, newNode(i, "", ""))
-	}
-	m := newModel(nodes, 64)
+	m := newModel(newNodes(6), 64)
 	m.converge(t)
-	replicaCounts, leaderCounts := map[string]int{}, map[string]int{}
+	replicaCounts, leaderCounts := map[string]int{}, m.countLeaders()
 	for _, group := range m.groups {
-		leaderCounts[group.status.Members[0].Node]++
 		for _, name := range group.listNodes() {
 			replicaCounts[name]++
 		}
 	}
 	if len(leaderCounts) != 6 || computeSpread(replicaCounts) > 0 || computeSpread(leaderCounts) > 2 || m.addCount > 100 {
 		t.Fatalf("replicas %v, leaders %v, after %d moves of which 96 are needed", replicaCounts, leaderCounts, m.addCount)
+	}
+}
+
+func (m *model) countLeaders() map[string]int {
+	counts := map[string]int{}
+	for _, group := range m.groups {
+		counts[group.status.Members[0].Node]++
+	}
+	return counts
+}
+
+func TestLeadersLeaveTheNodesOfAHotGroup(t *testing.T) {
+	m := newModel(newNodes(6), 64)
+	m.converge(t)
+	addCount, hot := m.addCount, &m.groups[0]
+	hot.weight = 100 * IdleWeight
+	m.converge(t)
+	for _, group := range m.groups[1:] {
+		names := group.listNodes()
+		hasAlternative := slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(hot.listNodes(), name) })
+		if names[0] == hot.listNodes()[0] || hasAlternative && slices.Contains(hot.listNodes(), names[0]) {
+			t.Errorf("group %d is on %v, and the hot group on %v", group.ID, names, hot.listNodes())
+		}
+	}
+	if m.addCount != addCount {
+		t.Errorf("%d replicas moved", m.addCount-addCount)
+	}
+}
+
+func TestLeadersAvoidALaggingMemberAndWaitForADeadOne(t *testing.T) {
+	m := newModel(newNodes(3), 9)
+	m.groups[0].weight = 100 * IdleWeight
+	for i := range m.groups {
+		m.groups[i].status.Lagging = []string{"n1"}
+	}
+	steps, _ := planRole(m.nodes, testRole, m.groups, true)
+	if len(steps) == 0 || slices.ContainsFunc(steps, func(step Step) bool { return step.Node == "n1" }) {
+		t.Errorf("the steps are %v, expected some and none to n1", steps)
+	}
+	m.nodes[1].IsAlive = false
+	if steps, _ := planRole(m.nodes, testRole, m.groups, true); len(steps) > 0 {
+		t.Errorf("with a dead node the steps are %v", steps)
 	}
 }
 

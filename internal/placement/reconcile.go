@@ -25,12 +25,17 @@ type Reconciler struct {
 	Pool   *rpc.Pool
 	Logger *slog.Logger
 	Groups []Group
+	// Gate can hold back the moves of leaders. It delays no move of a replica.
+	Gate Gate
+	// Meters has the groups' loads. No leader moves until all groups of its role are measured.
+	Meters Meters[uint32]
 
 	reportedProblemCount int
 }
 
 // Reconcile runs one round, and returns the members, preferred leader first, of each group whose leader answered.
 func (r *Reconciler) Reconcile(ctx context.Context, nodes []Node) map[uint32][]string {
+	now := time.Now()
 	statuses := r.fetchStatuses(ctx, nodes)
 	leaders := map[uint32]replication.GroupStatus{}
 	for _, status := range statuses {
@@ -41,23 +46,33 @@ func (r *Reconciler) Reconcile(ctx context.Context, nodes []Node) map[uint32][]s
 	members, byRole, missingCounts := map[uint32][]string{}, map[string][]groupState{}, map[string]int{}
 	for _, group := range r.Groups {
 		if status, hasLeader := leaders[group.ID]; hasLeader {
-			state := groupState{Group: group, status: status}
+			state := groupState{Group: group, status: status, weight: r.Meters.Observe(group.ID, now, Counter{Term: status.Term, Count: status.RequestCount})}
 			members[group.ID], byRole[group.Role] = state.listNodes(), append(byRole[group.Role], state)
 		} else {
 			missingCounts[group.Role]++
 		}
 	}
-	var steps []Step
+	var steps, leaderSteps []Step
 	var problems []string
 	for _, role := range slices.Sorted(maps.Keys(byRole)) {
 		roleSteps, roleProblems := planRole(nodes, role, byRole[role], missingCounts[role] == 0)
-		steps, problems = append(steps, roleSteps...), append(problems, roleProblems...)
+		problems = append(problems, roleProblems...)
+		for _, step := range roleSteps {
+			if step.Action == replication.PreferMember {
+				leaderSteps = append(leaderSteps, step)
+			} else {
+				steps = append(steps, step)
+			}
+		}
 	}
 	if len(problems) > r.reportedProblemCount {
 		r.Logger.Warn("some replicas cannot be replaced; add a node", "group_count", len(problems), "example", problems[0])
 	}
 	r.reportedProblemCount = len(problems)
 	r.execute(ctx, nodes, steps, statuses, leaders)
+	if len(leaderSteps) > 0 {
+		r.Gate.RunMoves(func() { r.execute(ctx, nodes, leaderSteps, nil, leaders) })
+	}
 	return members
 }
 

@@ -22,7 +22,7 @@ const (
 func (s *Service) serveHandoff(ctx context.Context, principal string, request admin.HandoffRequest) (admin.HandoffResult, error) {
 	result := admin.HandoffResult{DryRun: request.DryRun, Moved: []int{}}
 	state, err := s.requireStarted(ctx)
-	isAudited := err == nil && !request.DryRun
+	notifiesController := err == nil && !request.DryRun
 	if failure.IsTransient(err) && !request.ToShards && s.getState().IsStarted {
 		// A rollback is the way out of trouble, and needs nothing from the controller.
 		s.Logger.Warn("rolling back without the controller, so without an audit event", "principal", principal, "error", err)
@@ -36,6 +36,9 @@ func (s *Service) serveHandoff(ctx context.Context, principal string, request ad
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), handoffTimeout)
 	defer cancel()
+	if notifiesController {
+		defer s.Controller.HoldBalancing(ctx)()
+	}
 	outcome, err := handoff.Run(ctx, s.Topology, handoff.Request{Shards: request.Shards, ToShards: request.ToShards, DryRun: request.DryRun})
 	result.MaxStallSeconds = outcome.MaxStall.Seconds()
 	for _, shard := range outcome.Shards {
@@ -43,7 +46,7 @@ func (s *Service) serveHandoff(ctx context.Context, principal string, request ad
 			result.Moved = append(result.Moved, shard.Shard)
 		}
 	}
-	if isAudited {
+	if notifiesController {
 		s.auditHandoff(ctx, principal, request, result, err)
 	}
 	if failure.IsTransient(err) {

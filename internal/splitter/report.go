@@ -7,6 +7,8 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/backfill"
+	"github.com/tablesplit/tablesplit/internal/controller"
+	"github.com/tablesplit/tablesplit/internal/placement"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 	"github.com/tablesplit/tablesplit/internal/stream"
@@ -39,6 +41,19 @@ func (s *Service) serveReport(context.Context, string, admin.Empty) (*report, er
 		result.Copy = new(s.coordinator.GetProgress())
 	}
 	return result, nil
+}
+
+func (s *Service) serveReaderLoads(context.Context, string, admin.Empty) (map[string]controller.ReaderLoad, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	loads := map[string]controller.ReaderLoad{}
+	for log, reader := range s.readers {
+		status := reader.GetStatus()
+		loads[controller.GetReaderLease(log)] = controller.ReaderLoad{
+			Counter: placement.Counter{Term: status.Term, Count: status.TailedCount}, HasSpool: status.SpoolBytes > 0,
+		}
+	}
+	return loads, nil
 }
 
 // collectReports returns the reports of the splitters that answer.

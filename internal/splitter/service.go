@@ -57,6 +57,7 @@ func New(options Options, server *rpc.Server) *Service {
 	s := &Service{Options: options, readers: map[change.LogID]*stream.Reader{}}
 	s.tasks = newTaskDispatcher(s, server)
 	server.Handle(methodReport, rpc.RightNode, rpc.ServeJSON(s.serveReport))
+	server.Handle(controller.MethodReaderLoads, rpc.RightNode, rpc.ServeJSON(s.serveReaderLoads))
 	server.Handle(admin.MethodStatus, rpc.RightRead, rpc.ServeJSON(s.serveStatus))
 	server.Handle(admin.MethodWait, rpc.RightRead, rpc.ServeJSON(s.serveWait))
 	server.Handle(admin.MethodAudit, rpc.RightRead, rpc.ServeJSON(s.serveAudit))

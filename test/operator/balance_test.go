@@ -1,0 +1,113 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/routing"
+)
+
+const balancedShardCount = 6
+
+// getPlacement returns the node of each shard's "leader shard/N" and "reader shard/N".
+func (s *session) getPlacement() map[string]string {
+	status, nodes := s.getStatus(), map[string]string{}
+	for _, node := range status.Nodes {
+		for _, group := range node.Leads {
+			nodes["leader "+group] = node.Name
+		}
+	}
+	for _, log := range status.Logs {
+		nodes["reader "+log.Name] = log.ReaderNode
+	}
+	placement := map[string]string{}
+	for shard := range balancedShardCount {
+		for _, job := range []string{"leader", "reader"} {
+			name := formatJob(job, shard)
+			placement[name] = nodes[name]
+		}
+	}
+	return placement
+}
+
+func formatJob(job string, shard int) string {
+	return job + " " + routing.FormatGroup(routing.ShardGroup(shard))
+}
+
+// startHotWrites writes rows of one account, up to 1,000 per second, and fails the test if one is refused.
+func (s *session) startHotWrites() (stop func()) {
+	connection, ticker := s.connect(s.cluster.Config), time.NewTicker(time.Millisecond)
+	ctx, cancel := context.WithCancel(s.Context())
+	var writers sync.WaitGroup
+	for writer := range 50 {
+		writers.Go(func() {
+			for ; ctx.Err() == nil; <-ticker.C {
+				if _, err := connection.Put(ctx, client.Row{"shipment_id": writer, "account_id": 7, "status": "held"}); err != nil && ctx.Err() == nil {
+					s.Errorf("a write failed: %v", err)
+					return
+				}
+			}
+		})
+	}
+	return func() {
+		cancel()
+		writers.Wait()
+		ticker.Stop()
+	}
+}
+
+func TestHotShardGetsItsOwnLeaderAndReaderNodesButNotDuringHandoffs(t *testing.T) {
+	s := startSession(t, localcluster.Options{
+		GenerateOptions: config.GenerateOptions{Shards: balancedShardCount},
+		NodeCounts:      map[config.Role]int{config.RoleShard: 3, config.RoleSplitter: 2},
+	})
+	for _, commandLine := range []string{"start", "wait --until copied", "verify", "cutover"} {
+		s.run(0, "", commandLine)
+	}
+	stopWrites := s.startHotWrites()
+	defer stopWrites()
+	hotShard := -1
+	s.waitUntil("the status shows the hot shard", func() bool {
+		for _, sink := range s.getStatus().Sinks {
+			if sink.Statistics.WritesPerSecond > 0 {
+				_, _ = fmt.Sscanf(sink.Name, "shard/%d", &hotShard)
+			}
+		}
+		return hotShard >= 0
+	})
+
+	// The load is measured within 20 s, but another shard is handed back and forth for longer.
+	operator := must(admin.Connect(t.Context(), s.cluster.Config))
+	defer operator.Close()
+	request, before := admin.HandoffRequest{Shards: []int{(hotShard + 1) % balancedShardCount}}, s.getPlacement()
+	for start := time.Now(); time.Since(start) < 25*time.Second; time.Sleep(500 * time.Millisecond) {
+		// A refusal on a busy machine holds the balancing too.
+		_, _ = operator.Rollback(t.Context(), request)
+		_, _ = operator.Cutover(t.Context(), request)
+	}
+	if after := s.getPlacement(); !maps.Equal(before, after) {
+		t.Errorf("during the handoffs the placement changed from %v to %v", before, after)
+	}
+
+	var placement map[string]string
+	s.waitUntil("no other shard shares the hot shard's leader or reader node", func() bool {
+		time.Sleep(time.Second)
+		placement = s.getPlacement()
+		counts := map[string]int{}
+		for _, node := range placement {
+			counts[node]++
+		}
+		return counts[""] == 0 && counts[placement[formatJob("leader", hotShard)]] == 1 && counts[placement[formatJob("reader", hotShard)]] == 1
+	})
+	t.Logf("shard %d is hot; the placement changed from %v to %v", hotShard, before, placement)
+	s.run(0, "balance readers", "audit")
+	s.run(0, "0 differences", "verify")
+}
