@@ -47,12 +47,6 @@ func (s *Store) expand(statement string, pairs ...string) string {
 		"{drain_lock}", fmt.Sprint(drainLock), "{commit_lock}", fmt.Sprint(commitLock))...).Replace(statement)
 }
 
-// requireDurableCommits overrides synchronous_commit = off, and keeps any stronger setting.
-func requireDurableCommits(ctx context.Context, connection *pgx.Conn) error {
-	_, err := connection.Exec(ctx, "SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'")
-	return err
-}
-
 // connect runs use on a connection of pool, and classifies its error.
 func (s *Store) connect(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn) error) error {
 	pooled, err := pool.Acquire(ctx)

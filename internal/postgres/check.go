@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 )
 
@@ -27,7 +29,6 @@ func (p Problem) String() string { return p.Message + "; fix: " + p.Fix }
 const serverProblems = `
 SELECT is_blocking, message, fix FROM pg_roles me, LATERAL (VALUES
   (current_setting('server_version_num')::int < 160000, true, 'the server has version ' || current_setting('server_version'), 'upgrade to PostgreSQL 16 or later'),
-  (pg_is_in_recovery(), true, 'the server is a standby', 'give the URL of the primary'),
   (current_setting('server_encoding') <> 'UTF8', true, 'the database has encoding ' || current_setting('server_encoding'), 'use a database with ENCODING ''UTF8'''),
   (current_setting('fsync') = 'off', false, 'fsync is off, so a power loss can lose acknowledged writes', 'ALTER SYSTEM SET fsync = on; SELECT pg_reload_conf()'),
   (NOT has_database_privilege(current_database(), 'CREATE'), true, 'the role cannot create the metadata schema',
@@ -60,9 +61,16 @@ UNION ALL SELECT true, format('publication %I publishes the table without its ge
   FROM pg_publication p WHERE (pubupdate OR pubdelete) AND (EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = $1 AND prattrs IS NOT NULL)
     OR to_jsonb(p) ->> 'pubgencols' = 'n' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = $1 AND attgenerated <> '' AND NOT attisdropped)
     AND $1 IN (SELECT relid FROM pg_get_publication_tables(pubname::text)))
-UNION ALL SELECT tgenabled <> 'O', CASE tgenabled WHEN 'O' THEN format('trigger %I is not created on the shards', tgname)
+UNION ALL SELECT true, format('primary key %I is deferrable, so the log can show two rows with one key', conname),
+  format('ALTER TABLE %s DROP CONSTRAINT %I, ADD CONSTRAINT %2$I %s', conrelid::regclass, conname, regexp_replace(pg_get_constraintdef(oid), ' DEFERRABLE( INITIALLY DEFERRED)?$', ''))
+  FROM pg_constraint WHERE conrelid = $1 AND contype = 'p' AND condeferrable
+UNION ALL SELECT true, format('key column %I has a nondeterministic collation, so equal values can belong to different shards', attname),
+  format('ALTER TABLE %s ALTER %I TYPE %s COLLATE "C"', attrelid::regclass, attname, format_type(atttypid, atttypmod))
+  FROM pg_attribute JOIN pg_collation ON pg_collation.oid = attcollation WHERE attrelid = $1 AND NOT collisdeterministic
+    AND (attname = $2::text OR attnum IN (SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = $1 AND contype = 'p'))
+UNION ALL SELECT tgenabled <> 'O', CASE tgenabled WHEN 'O' THEN format('trigger %I is not created on the shards, and a cutover is refused until they have it', tgname)
     ELSE format('trigger %I would fire a second time for the rows that the shards send back', tgname) END,
-  CASE tgenabled WHEN 'O' THEN 'create it on each shard after start, if writes there need it: ' || pg_get_triggerdef(oid)
+  CASE tgenabled WHEN 'O' THEN 'create it on each shard after start: ' || pg_get_triggerdef(oid)
     ELSE format('ALTER TABLE %s ENABLE TRIGGER %I', tgrelid::regclass, tgname) END
   FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal AND tgenabled <> 'D' AND tgname NOT LIKE 'tablesplit\_%'
 UNION ALL SELECT false, format('constraint %I is not enforced after cutover', conname), format('ALTER TABLE %s DROP CONSTRAINT %I, or enforce it in the application', conrelid::regclass, conname)
@@ -143,6 +151,39 @@ func (s *Store) checkTable(ctx context.Context, connection *pgx.Conn, table *pgt
 		}
 	}
 	return problems, nil
+}
+
+// checkShardTriggers refuses a cutover to shards whose writes would skip one of the total table's triggers.
+func (s *Store) checkShardTriggers(ctx context.Context, shards []int) error {
+	if s.options.Log != change.TotalLog {
+		return nil
+	}
+	expected, err := s.listTriggers(ctx, "tgenabled <> 'D'")
+	if err != nil || len(expected) == 0 {
+		return err
+	}
+	var peers []*Store
+	for _, shard := range shards {
+		if peer := s.getPeer(shard); peer != nil {
+			peers = append(peers, peer)
+		}
+	}
+	return forEachStore(peers, func(_ int, peer *Store) error {
+		actual, err := peer.listTriggers(ctx, "true")
+		if i := slices.IndexFunc(expected, func(name string) bool { return !slices.Contains(actual, name) }); err == nil && i >= 0 {
+			return failure.New(failure.Refused, "%s lacks trigger %q of the total table: create it there, and disable it if the shard's writes do not need it", peer.name, expected[i])
+		}
+		return err
+	})
+}
+
+// listTriggers returns the names of the user's triggers on the table that satisfy condition.
+func (s *Store) listTriggers(ctx context.Context, condition string) (names []string, err error) {
+	err = s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+		return connection.QueryRow(ctx, `SELECT ARRAY(SELECT tgname::text FROM pg_trigger
+			WHERE tgrelid = $1 AND NOT tgisinternal AND tgname NOT LIKE 'tablesplit\_%' AND `+condition+")", bound.Table.OID).Scan(&names)
+	})
+	return names, err
 }
 
 // Capacity is a server's limits on replication, which the stores on it share.

@@ -44,7 +44,10 @@ func isDefinitionChange(err error) bool { return hasSQLState(err, "42", "3F", "0
 func isConnectionError(err error) bool {
 	_, isNetworkError := errors.AsType[net.Error](err)
 	_, isConnectError := errors.AsType[*pgconn.ConnectError](err)
-	return isNetworkError || isConnectError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
+	// The session has ended, and a commit that was in progress may be durable.
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	isFatal := isServerError && (serverError.SeverityUnlocalized == "FATAL" || serverError.SeverityUnlocalized == "PANIC")
+	return isFatal || isNetworkError || isConnectError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
 		errors.Is(err, pgconn.ErrConnClosed) || hasSQLState(err, "08", "57", "25P03")
 }
 

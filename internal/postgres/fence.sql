@@ -19,6 +19,9 @@ BEGIN
   IF owner.is_owner IS NOT TRUE THEN
     RAISE 'table % is not the write side of shard %', {table_literal}, checked_shard
       USING ERRCODE = 'TS001', HINT = 'Send the write to the other side of the split.';
+  ELSIF owner.confirmed_start <> pg_postmaster_start_time() THEN
+    RAISE 'the server has restarted, and tablesplit has not yet confirmed that table % is the write side of shard %', {table_literal}, checked_shard
+      USING ERRCODE = 'TS002', HINT = 'Retry the transaction. The confirmation needs a splitter or a gateway, and the shard''s other table.';
   ELSIF owner.fence <> 0 THEN
     IF clock_timestamp() < owner.fence_expires_at THEN
       RAISE 'shard % of table % is fenced for a handoff', checked_shard, {table_literal}
@@ -96,3 +99,39 @@ ALTER TABLE {table} REPLICA IDENTITY FULL,
   ENABLE ALWAYS TRIGGER tablesplit_insert, ENABLE ALWAYS TRIGGER tablesplit_update,
   ENABLE ALWAYS TRIGGER tablesplit_delete, ENABLE ALWAYS TRIGGER tablesplit_truncate;
 CREATE PUBLICATION {meta} FOR TABLE {table} {publication_options};
+
+-- Accepts the table's present definition. The sinks rejoin and are repaired.
+CREATE FUNCTION {meta}.resume_stream() RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  PERFORM {meta}.drop_slot();
+  IF NOT EXISTS (SELECT FROM {meta}.store WHERE split_part(description, ' ', -1) = split_part({meta}.describe_table(), ' ', -1)) THEN
+    DROP PUBLICATION IF EXISTS {meta};
+    CREATE PUBLICATION {meta} FOR TABLE {table} {publication_options};
+    EXECUTE format('ALTER PUBLICATION {meta} OWNER TO %s', (SELECT nspowner::regrole FROM pg_namespace WHERE nspname = {meta_literal}));
+  END IF;
+  UPDATE {meta}.store SET description = {meta}.describe_table(), file_node = NULL;
+END
+$body$;
+
+-- Marks the ownership of shards as current. Positions that may have been used and lost are skipped first.
+CREATE FUNCTION {meta}.confirm_shards(shards int[], server_start timestamptz, has_lost_commits boolean) RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  IF has_lost_commits THEN
+    PERFORM {meta}.drop_slot();
+  END IF;
+  IF has_lost_commits OR (SELECT has_had_slot FROM {meta}.store) AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = {slot_literal}) THEN
+    PERFORM {meta}.skip_positions();
+    UPDATE {meta}.store SET has_had_slot = true;
+  END IF;
+  -- The marker makes the reader send each sink a batch, which one that has to rejoin rejects.
+  PERFORM {meta}.append_marker(2, '') FROM {meta}.store WHERE has_had_slot;
+  -- No fence from before the start may be released, because the other table may have been told to forget it.
+  UPDATE {meta}.ownership SET confirmed_start = server_start, fence_expires_at = '-infinity' WHERE shard = ANY(shards);
+END
+$body$;
+
+-- The operator's override, for a server that has lost no commit while the other table cannot be reached.
+CREATE FUNCTION {meta}.confirm_ownership() RETURNS void LANGUAGE sql AS $body$
+  SELECT {meta}.confirm_shards(array_agg(shard), pg_postmaster_start_time(), false) FROM {meta}.ownership;
+$body$;
+REVOKE ALL ON FUNCTION {meta}.resume_stream, {meta}.confirm_shards, {meta}.confirm_ownership FROM PUBLIC;

@@ -18,14 +18,14 @@ var drainTimeouts = []time.Duration{100 * time.Millisecond, 500 * time.Milliseco
 // ownerRow is a row of the readOwners statement.
 type ownerRow struct {
 	change.Ownership
-	isExpired bool
+	isExpired, isUnconfirmed bool
 }
 
 func queueOwnerRead(batch *pgx.Batch, statement string, shards []int) *[]ownerRow {
 	owners := new([]ownerRow)
 	batch.Queue(statement, shards).Query(func(rows pgx.Rows) error {
 		var owner ownerRow
-		_, err := pgx.ForEachRow(rows, []any{&owner.Shard, &owner.Epoch, &owner.Fence, &owner.isExpired}, func() error {
+		_, err := pgx.ForEachRow(rows, []any{&owner.Shard, &owner.Epoch, &owner.Fence, &owner.isExpired, &owner.isUnconfirmed}, func() error {
 			*owners = append(*owners, owner)
 			return nil
 		})
@@ -45,6 +45,9 @@ func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []c
 	}
 	if slices.ContainsFunc(steps, func(step change.Handoff) bool { return step.Kind == change.RecordFence }) {
 		if err := s.checkDescription(ctx); err != nil {
+			return nil, err
+		}
+		if err := s.checkShardTriggers(ctx, shards); err != nil {
 			return nil, err
 		}
 	}

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 )
@@ -138,6 +140,49 @@ func TestDDLHaltsUntilResumed(t *testing.T) {
 	s.assertConverged()
 }
 
+func TestChangedPublicationHaltsUntilResumed(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	for i, statements := range []string{
+		"DROP PUBLICATION %[1]s; %[2]s",
+		"ALTER PUBLICATION %[1]s DROP TABLE shipments; %[2]s; ALTER PUBLICATION %[1]s ADD TABLE shipments",
+		"ALTER PUBLICATION %[1]s SET (publish = 'insert'); %[2]s",
+	} {
+		s.exec(s.source, fmt.Sprintf(statements, s.getMetadata(), fmt.Sprintf("UPDATE shipments SET note = 'unpublished %d'", i)))
+		s.waitForMessage(change.TotalLog, "publication", "resume_stream()")
+		s.exec(s.source, "SELECT "+s.getMetadata()+".resume_stream()")
+		s.assertConverged()
+		s.exec(s.source, "UPDATE shipments SET note = 'published'")
+		s.assertConverged()
+	}
+}
+
+// A reader's own timeouts must not depend on the server's.
+func TestSlowReaderOutlastsServerTimeouts(t *testing.T) {
+	s := newShipmentsSplit(t)
+	s.exec(s.source, `DO $$ DECLARE setting text; BEGIN
+		FOR setting IN SELECT name FROM pg_settings WHERE name IN ('wal_sender_timeout', 'transaction_timeout') LOOP
+			EXECUTE format('ALTER DATABASE %I SET %s = 1000', current_database(), setting);
+		END LOOP; END $$; UPDATE shipments SET note = repeat('x', 2000)`)
+	requireNoError(t, s.total.Retain(s.ctx, 0))
+	pause := sync.OnceFunc(func() { time.Sleep(1500 * time.Millisecond) })
+	_, err := s.total.Scan(s.ctx, &change.Scan{}, func([]change.Row) error { pause(); return nil })
+	requireNoError(t, err)
+
+	start, pageCount := s.getHead(), 0
+	s.exec(s.source, "DELETE FROM shipments WHERE shipment_id = 1")
+	err = s.total.Tail(s.ctx, start, func(change.Page) error {
+		if pageCount++; pageCount > 1 {
+			return errEnough
+		}
+		time.Sleep(1500 * time.Millisecond)
+		s.exec(s.source, "DELETE FROM shipments WHERE shipment_id = 2")
+		return nil
+	})
+	if !errors.Is(err, errEnough) {
+		t.Fatalf("Tail returned error %v, expected a second page", err)
+	}
+}
+
 func TestUniquenessConflictHaltsUntilRemoved(t *testing.T) {
 	s := newShipmentsSplit(t).start()
 	s.handOff(true)
@@ -158,10 +203,10 @@ func TestServersRestart(t *testing.T) {
 	// A fast shutdown waits for the slots' readers, and an immediate one is a crash.
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGQUIT} {
 		for _, server := range servers {
-			s.exec(owner, "UPDATE shipments SET note = note || '.'")
+			s.waitForSQLState(owner, "UPDATE shipments SET note = note || '.'", "")
 			requireNoError(t, server.stop(signal))
 			requireNoError(t, server.start())
-			s.exec(owner, "DELETE FROM shipments WHERE shipment_id = (SELECT min(shipment_id) FROM shipments)")
+			s.waitForSQLState(owner, "DELETE FROM shipments WHERE shipment_id = (SELECT min(shipment_id) FROM shipments)", "")
 		}
 		s.assertConverged()
 		s.handOff(true)

@@ -28,7 +28,11 @@ CREATE TABLE {meta}.ownership (
   is_owner boolean NOT NULL,
   fence int8 NOT NULL DEFAULT 0,
   fence_expires_at timestamptz,
-  overrun_count int8
+  overrun_count int8,
+  -- The fence that ended the previous epoch.
+  released_fence int8 NOT NULL DEFAULT 0,
+  -- The start of the server for which this row is known to be current. See restart.go.
+  confirmed_start timestamptz NOT NULL DEFAULT pg_postmaster_start_time()
 );
 
 -- Advances when a write passes an expired fence. That keeps the fence expired even if the clock steps back.
@@ -75,11 +79,14 @@ INSERT INTO {meta}.log_head VALUES (nextval({meta_literal} || '.position'));
 SELECT nextval({meta_literal} || '.overrun_count');
 
 CREATE FUNCTION {meta}.describe_table() RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog AS $body$
-  SELECT format('(%s), %s, replica identity %s, %s fence triggers',
+  SELECT format('(%s), %s, replica identity %s, %s fence triggers, publication %s',
     (SELECT string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', ' ORDER BY attnum)
       FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped),
     (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p'), relreplident,
-    (SELECT count(*) FROM pg_trigger WHERE tgrelid = c.oid AND tgname LIKE 'tablesplit\_%' AND tgenabled = 'A'))
+    (SELECT count(*) FROM pg_trigger WHERE tgrelid = c.oid AND tgname LIKE 'tablesplit\_%' AND tgenabled = 'A'),
+    -- The server skips without an error the changes that the publication lacks. The ids reveal a change that was reverted.
+    coalesce((SELECT format('%s.%s', r.oid, p.xmin) FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
+      WHERE pubname = {meta_literal} AND prrelid = c.oid), 'missing'))
   FROM pg_class c WHERE c.oid = to_regclass({table_literal})
 $body$;
 
@@ -129,8 +136,8 @@ CREATE FUNCTION {meta}.skip_positions() RETURNS void LANGUAGE sql AS $body$
   SELECT setval({meta_literal} || '.position', last_value + (1::int8 << 34)) FROM {meta}.position;
 $body$;
 
--- Accepts the table's present definition and drops the slot. The next slot starts after a gap, so the sinks rejoin and are repaired.
-CREATE FUNCTION {meta}.resume_stream() RETURNS void LANGUAGE plpgsql AS $body$
+-- The next slot starts after a gap, so the sinks rejoin and are repaired.
+CREATE FUNCTION {meta}.drop_slot() RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
   FOR attempt IN 1..100 LOOP
     BEGIN
@@ -138,7 +145,6 @@ BEGIN
       PERFORM pg_terminate_backend(pid) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
         WHERE slot_name = {slot_literal} AND backend_type = 'walsender';
       PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = {slot_literal};
-      UPDATE {meta}.store SET description = {meta}.describe_table(), file_node = NULL;
       RETURN;
     EXCEPTION WHEN object_in_use THEN
       PERFORM pg_sleep(0.02);
@@ -147,7 +153,7 @@ BEGIN
   RAISE 'replication slot % is still in use', {slot_literal};
 END
 $body$;
-REVOKE ALL ON FUNCTION {meta}.append_marker, {meta}.find_alteration, {meta}.skip_positions, {meta}.resume_stream FROM PUBLIC;
+REVOKE ALL ON FUNCTION {meta}.append_marker, {meta}.find_alteration, {meta}.skip_positions, {meta}.drop_slot FROM PUBLIC;
 
 -- For applications that route their own SQL.
 CREATE VIEW {meta}.route AS SELECT shard, epoch, is_owner FROM {meta}.ownership;

@@ -169,6 +169,7 @@ func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *bindin
 		return result, newInvalidError(err)
 	}
 	var encodedState, record []byte
+	var isUnconfirmed bool
 	var epoch *uint32
 	var position *uint64
 	batch := &pgx.Batch{}
@@ -176,7 +177,7 @@ func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *bindin
 		batch.Queue("SELECT pg_advisory_xact_lock_shared($1, $2)", s.getLockClass(), commitLock)
 	}
 	batch.Queue(bound.readRow, append([]any{number, read.Key}, arguments...)...).QueryRow(func(row pgx.Row) error {
-		return row.Scan(&encodedState, &epoch, &position, &record)
+		return row.Scan(&encodedState, &isUnconfirmed, &epoch, &position, &record)
 	})
 	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 		return result, err
@@ -186,6 +187,9 @@ func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *bindin
 		return result, failure.New(failure.Corrupt, "the state of shard %d in %s is malformed", number, s.name)
 	}
 	shard := &state.Shards[0]
+	if isUnconfirmed && requiresConfirmation(state.Self, shard.Ownership) {
+		return result, s.newUnconfirmedError(number)
+	}
 	if read.OwnerOnly {
 		// A release can be logged, and open the new owner, before it is visible here. It holds the commit lock until then.
 		if state.Owns(shard) && shard.Fence != 0 && !isLocked {

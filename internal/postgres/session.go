@@ -57,6 +57,8 @@ func (t *tailSession) run(ctx context.Context, bound *binding) (err error) {
 	}
 	config := t.store.applicationPool.Config().ConnConfig.Config
 	config.RuntimeParams["replication"], config.RuntimeParams["idle_in_transaction_session_timeout"], config.RuntimeParams["lock_timeout"] = "database", "0", "0"
+	// While it skips a large transaction on other tables, the server answers only once per half of this timeout.
+	config.RuntimeParams["wal_sender_timeout"] = silenceTimeout.String()
 	if t.connection, err = pgconn.ConnectConfig(ctx, &config); err != nil {
 		return err
 	}
@@ -173,7 +175,7 @@ func (t *tailSession) sendStatus() error {
 	// Only the flush position moves the slot. While the write position is behind, the server sends a keepalive after every commit.
 	// pglogrepl replaces a flush position of 0 with the write position, so confirmed is never 0.
 	status := pglogrepl.StandbyStatusUpdate{WALWritePosition: math.MaxInt64, WALFlushPosition: t.confirmed, WALApplyPosition: t.confirmed,
-		ReplyRequested: time.Since(t.lastReceived) > silenceTimeout/2}
+		ReplyRequested: time.Since(t.lastReceived) > silenceTimeout/4}
 	t.lastStatus = time.Now()
 	return pglogrepl.SendStandbyStatusUpdate(context.Background(), t.connection, status)
 }

@@ -5,15 +5,13 @@ import (
 	"context"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
 // CreateSourceTable creates an empty table for definition in the schema public, as a user would have it before a split.
 func CreateSourceTable(ctx context.Context, url string, definition schema.Definition) error {
-	connection, err := pgx.Connect(ctx, url)
+	connection, err := connectToURL(ctx, url)
 	if err != nil {
 		return err
 	}
@@ -24,7 +22,7 @@ func CreateSourceTable(ctx context.Context, url string, definition schema.Defini
 
 // DeriveDefinition reads the schema of an existing table from the catalog.
 func DeriveDefinition(ctx context.Context, url, schemaName, tableName, shardKey string) (schema.Definition, error) {
-	connection, err := pgx.Connect(ctx, url)
+	connection, err := connectToURL(ctx, url)
 	if err != nil {
 		return schema.Definition{}, err
 	}

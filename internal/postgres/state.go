@@ -29,6 +29,10 @@ type stateRow struct {
 type storedState struct {
 	*change.State
 	rows []stateRow
+	// unconfirmedShards are those whose ownership predates the server's start. Reading one that
+	// requiresConfirmation is an error, unless allowsUnconfirmed is set.
+	unconfirmedShards []int
+	allowsUnconfirmed bool
 }
 
 // encodeShardState returns the row for state.Shards[index]. A shard's row has the cursor in that shard's log.
@@ -49,10 +53,17 @@ func (s *Store) queueStateRead(batch *pgx.Batch, statement string, shards []int)
 	batch.Queue(statement, shards).Query(func(rows pgx.Rows) error {
 		var shard int
 		var encoded []byte
-		_, err := pgx.ForEachRow(rows, []any{&shard, &encoded, &stored.Head}, func() error {
+		var isUnconfirmed bool
+		_, err := pgx.ForEachRow(rows, []any{&shard, &encoded, &stored.Head, &isUnconfirmed}, func() error {
 			var part change.State
 			if err := wire.Unmarshal(encoded, &part); err != nil || len(part.Shards) != 1 {
 				return failure.New(failure.Corrupt, "the state of shard %d in %s is malformed", shard, s.name)
+			}
+			if isUnconfirmed {
+				if !stored.allowsUnconfirmed && requiresConfirmation(s.options.Log, part.Shards[0].Ownership) {
+					return s.newUnconfirmedError(shard)
+				}
+				stored.unconfirmedShards = append(stored.unconfirmedShards, shard)
 			}
 			stored.Shards, stored.Cursors = append(stored.Shards, part.Shards[0]), append(stored.Cursors, part.Cursors...)
 			stored.EchoedChangeCount += part.EchoedChangeCount

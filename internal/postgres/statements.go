@@ -26,7 +26,9 @@ const (
 	// A base of NULL stands for the one that the transaction's last marker returned.
 	baseExpression     = "coalesce($1::int8, current_setting('tablesplit.base', true)::int8)"
 	isExpiredCondition = "fence <> 0 AND is_owner AND (fence_expires_at <= clock_timestamp() OR overrun_count <> (SELECT last_value FROM {meta}.overrun_count))"
-	stateColumns       = "shard, encoded, (SELECT position FROM {meta}.log_head)"
+	stateColumns       = "shard, encoded, (SELECT position FROM {meta}.log_head), " + isUnconfirmedColumn
+	// isUnconfirmedColumn is for a row of the state table.
+	isUnconfirmedColumn = "(SELECT " + isUnconfirmedCondition + " FROM {meta}.ownership WHERE shard = state.shard)"
 )
 
 func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
@@ -66,15 +68,15 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 			FOR NO KEY UPDATE) found`),
 
 		copyIn: expand(`COPY {table} ({columns}) FROM STDIN (FORMAT binary)`),
-		readRow: expand(`SELECT encoded, v.epoch, v.position, (SELECT {record} FROM {table} stored WHERE {lookup})
-			FROM {meta}.state s LEFT JOIN {meta}.row_version v ON v.key = $2 WHERE s.shard = $1`),
+		readRow: expand(`SELECT encoded, ` + isUnconfirmedColumn + `, v.epoch, v.position, (SELECT {record} FROM {table} stored WHERE {lookup})
+			FROM {meta}.state LEFT JOIN {meta}.row_version v ON v.key = $2 WHERE state.shard = $1`),
 
 		readState:  expand(`SELECT ` + stateColumns + ` FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard`),
 		lockState:  expand(`SELECT ` + stateColumns + ` FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard FOR NO KEY UPDATE`),
 		writeState: expand(`UPDATE {meta}.state SET encoded = $2 WHERE shard = $1`),
 		writeOwnership: expand(`UPDATE {meta}.ownership SET epoch = $2, is_owner = $3, fence = $4, fence_expires_at = clock_timestamp() + $5,
-			overrun_count = (SELECT last_value FROM {meta}.overrun_count) WHERE shard = $1`),
-		readOwners:   expand(`SELECT shard, epoch, fence, ` + isExpiredCondition + ` FROM {meta}.ownership WHERE shard = ANY($1) ORDER BY shard`),
+			released_fence = CASE WHEN epoch = $2 THEN released_fence ELSE fence END, overrun_count = (SELECT last_value FROM {meta}.overrun_count) WHERE shard = $1`),
+		readOwners:   expand(`SELECT shard, epoch, fence, ` + isExpiredCondition + `, ` + isUnconfirmedCondition + ` FROM {meta}.ownership WHERE shard = ANY($1) ORDER BY shard`),
 		readHead:     expand(`SELECT h.position, h.position = p.last_value FROM {meta}.log_head h, {meta}.position p`),
 		appendMarker: expand(`SELECT set_config('tablesplit.base', {meta}.append_marker($1, $2)::text, true)::int8`),
 

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -50,6 +51,10 @@ type Store struct {
 	retained  atomic.Uint64
 	lanes     []*lane
 	latencies latencyWindow
+	// shardStores has, in the total table's store, each store that was opened with it as its Source.
+	shardStores          []atomic.Pointer[Store]
+	confirmationRequests chan struct{}
+	workers              sync.WaitGroup
 
 	// lifetime ends at Close.
 	lifetime context.Context
@@ -83,6 +88,11 @@ var sessionSettings = map[string]string{
 	"row_security": "off", "tablesplit.writer": "on",
 }
 
+// conditionalSettings override synchronous_commit = off, and the transaction_timeout that exists from version 17.
+const conditionalSettings = `SELECT set_config(name, value, false) FROM (VALUES
+	('synchronous_commit', 'on', current_setting('synchronous_commit') = 'off'),
+	('transaction_timeout', '0', current_setting('transaction_timeout', true) <> '0')) AS setting(name, value, applies) WHERE applies`
+
 // Open returns a Store without connecting.
 func Open(options Options) (*Store, error) {
 	options.SchemaName, options.Logger = cmp.Or(options.SchemaName, "public"), cmp.Or(options.Logger, slog.Default())
@@ -106,11 +116,20 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	if options.Log == change.TotalLog {
+		s.shardStores = make([]atomic.Pointer[Store], options.ShardCount)
+	} else if options.Log >= 0 && options.Source != nil {
+		options.Source.shardStores[options.Log].Store(s)
+	}
+	if s.hasLog() {
+		s.confirmationRequests = make(chan struct{}, 1)
+		s.workers.Go(s.confirmContinuously)
+	}
 	return s, nil
 }
 
 func (s *Store) newPool(connectionLimit int, settings map[string]string) (*pgxpool.Pool, error) {
-	config, err := pgxpool.ParseConfig(s.options.URL)
+	config, err := parseURL(s.options.URL)
 	if err != nil {
 		return nil, fmt.Errorf("the URL of %s: %w", s.name, err)
 	}
@@ -120,13 +139,18 @@ func (s *Store) newPool(connectionLimit int, settings map[string]string) (*pgxpo
 	config.ConnConfig.RuntimeParams["application_name"] = s.metadata
 	maps.Copy(config.ConnConfig.RuntimeParams, sessionSettings)
 	maps.Copy(config.ConnConfig.RuntimeParams, settings)
-	config.AfterConnect = requireDurableCommits
+	config.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
+		s.requestConfirmation()
+		_, err := connection.Exec(ctx, conditionalSettings)
+		return err
+	}
 	return pgxpool.NewWithConfig(context.Background(), config)
 }
 
 // Close ends the store's connections. No call may be in progress.
 func (s *Store) Close() {
 	s.cancel()
+	s.workers.Wait()
 	s.applicationPool.Close()
 	s.sinkPool.Close()
 }

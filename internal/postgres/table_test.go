@@ -3,12 +3,14 @@ package postgres_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/handoff"
 	"github.com/tablesplit/tablesplit/internal/postgres"
 	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/pgroute"
@@ -124,10 +126,42 @@ func TestUserTriggersFireOnce(t *testing.T) {
 	requireNoError(t, err)
 	s.assertQuery(s.source, "SELECT string_agg(note, ' ' ORDER BY shipment_id) FROM shipments WHERE note <> 'loaded'", "CASCADE CASCADED")
 	s.assertConverged()
+	if _, err := handoff.Run(s.ctx, s.topology, handoff.Request{ToShards: true}); err == nil || !strings.Contains(err.Error(), `lacks trigger "audit"`) {
+		t.Fatalf("the cutover returned error %v, expected it to name the missing trigger", err)
+	}
+	for _, shard := range s.shards {
+		s.exec(shard, "CREATE TRIGGER audit BEFORE UPDATE ON shipments FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()")
+	}
 	s.handOff(true)
 	s.exec(s.shards[0], "UPDATE shipments SET note = 'from the shard'")
 	s.assertConverged()
 	s.assertQuery(s.source, "SELECT count(*) FROM audit", "2")
+}
+
+func TestShardsKeepRowSecurity(t *testing.T) {
+	s := newSplit(t, "shipments", "account_id", shipmentsSetup+"; ALTER TABLE shipments ENABLE ROW LEVEL SECURITY").start()
+	s.assertConverged()
+	s.assertQuery(s.begin(s.shards[0], "SET LOCAL ROLE pg_read_all_data"), "SELECT count(*) FROM shipments", "0")
+}
+
+func TestCheckRefusesAmbiguousKeys(t *testing.T) {
+	s := newSplit(t, "parcels", "tenant", `
+		CREATE TABLE parcels (id int PRIMARY KEY DEFERRABLE, tenant text NOT NULL);
+		DO $$ BEGIN
+			CREATE COLLATION ignores_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+			ALTER TABLE parcels ALTER tenant TYPE text COLLATE ignores_case;
+		EXCEPTION WHEN feature_not_supported THEN END $$`)
+	expectedCount := s.queryText(s.source, "SELECT 1 + count(*) FROM pg_collation WHERE collname = 'ignores_case'")
+	problems, err := s.total.Check(s.ctx)
+	requireNoError(t, err)
+	problems = slices.DeleteFunc(problems, func(problem postgres.Problem) bool { return !problem.IsBlocking })
+	if fmt.Sprint(len(problems)) != expectedCount {
+		t.Fatalf("the blocking problems are %v, expected %s", problems, expectedCount)
+	}
+	for _, problem := range problems {
+		s.exec(s.source, problem.Fix)
+	}
+	s.start().assertConverged()
 }
 
 func TestRowAPIBesidePlainSQL(t *testing.T) {

@@ -39,10 +39,20 @@ type transaction struct {
 
 // update locks the state of shards, calls change, and commits the state and what change queued.
 func (s *Store) update(ctx context.Context, shards []int, change func(*transaction) error) error {
+	return s.runTransaction(ctx, shards, false, change)
+}
+
+// updateUnconfirmed is update for the confirmation after a server start.
+func (s *Store) updateUnconfirmed(ctx context.Context, shards []int, change func(*transaction) error) error {
+	return s.runTransaction(ctx, shards, true, change)
+}
+
+func (s *Store) runTransaction(ctx context.Context, shards []int, allowsUnconfirmed bool, change func(*transaction) error) error {
 	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
 		t := &transaction{binding: bound, connection: connection, batch: &pgx.Batch{}, needsMessage: s.hasLog(), roundsRows: !s.hasLog()}
 		t.batch.Queue("BEGIN")
 		t.state = s.queueStateRead(t.batch, bound.lockState, shards)
+		t.state.allowsUnconfirmed = allowsUnconfirmed
 		if err := t.flush(ctx); err != nil {
 			if hasSQLState(err, lockNotAvailable) {
 				s.terminateStalledSessions(ctx, connection)

@@ -119,12 +119,19 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 // evaluate gives each request its outcome or error, and lists the log records.
 func (g *writeGroup) evaluate() {
 	state := &change.State{Self: g.store.options.Log}
+	var unconfirmedShards []int
 	for _, owner := range *g.owners {
+		if owner.isUnconfirmed && requiresConfirmation(state.Self, owner.Ownership) {
+			unconfirmedShards = append(unconfirmedShards, owner.Shard)
+		}
 		state.Shards = append(state.Shards, change.ShardState{Ownership: owner.Ownership})
 	}
 	g.records, g.lastRecords = g.records[:0], make(map[string]int, len(g.requests))
 	for _, request := range g.requests {
-		if request.err = checkOwner(state, state.FindShard(request.shard), state.CheckWrite); request.err != nil && g.isBatch {
+		if request.err = checkOwner(state, state.FindShard(request.shard), state.CheckWrite); slices.Contains(unconfirmedShards, request.shard) {
+			request.err = g.store.newUnconfirmedError(request.shard)
+		}
+		if request.err != nil && g.isBatch {
 			return
 		}
 	}

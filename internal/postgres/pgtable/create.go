@@ -79,6 +79,10 @@ func (t *Table) BuildCreateStatements(schemaName string, sequences map[string]Se
 	definitions = append(append(definitions, "PRIMARY KEY ("+QuoteColumns("", t.PrimaryKey)+")"), t.Checks...)
 	name := Quote(schemaName, t.Name)
 	statements = append(statements, "CREATE TABLE "+name+" ("+strings.Join(definitions, ", ")+")")
+	if t.HasRowSecurity {
+		// Until the policies are created too, only the owner sees any row.
+		statements = append(statements, "ALTER TABLE "+name+" ENABLE ROW LEVEL SECURITY")
+	}
 	if t.NeedsScanIndex() {
 		statements = append(statements, "CREATE INDEX ON "+name+" ("+t.BuildScanOrder()+")")
 	}

@@ -30,6 +30,8 @@ type Table struct {
 	Indexes []Index
 	// Types are the enums and domains that the columns use, enums first.
 	Types []UserType
+	// HasRowSecurity means that row-level security is enabled.
+	HasRowSecurity bool
 }
 
 // Column is one column of a Table.
@@ -107,7 +109,7 @@ SELECT c.oid, t.typarray,
   ARRAY(SELECT a.attname::text FROM pg_constraint p, unnest(p.conkey) WITH ORDINALITY k(attnum, n), pg_attribute a
     WHERE p.conrelid = c.oid AND p.contype = 'p' AND a.attrelid = c.oid AND a.attnum = k.attnum ORDER BY k.n),
   ARRAY(SELECT format('CONSTRAINT %I %s', conname, pg_get_constraintdef(oid)) FROM pg_constraint
-    WHERE conrelid = c.oid AND contype = 'c' AND convalidated ORDER BY conname)
+    WHERE conrelid = c.oid AND contype = 'c' AND convalidated ORDER BY conname), c.relrowsecurity
 FROM pg_class c JOIN pg_type t ON t.oid = c.reltype WHERE c.oid = to_regclass($1)`
 
 const indexesQuery = `
@@ -134,7 +136,7 @@ func Describe(ctx context.Context, connection *pgx.Conn, schemaName, name string
 	if _, err := connection.Exec(ctx, "SET search_path = pg_catalog"); err != nil {
 		return nil, err
 	}
-	err := connection.QueryRow(ctx, tableQuery, table.QuotedName()).Scan(&table.OID, &table.ArrayOID, &table.PrimaryKey, &table.Checks)
+	err := connection.QueryRow(ctx, tableQuery, table.QuotedName()).Scan(&table.OID, &table.ArrayOID, &table.PrimaryKey, &table.Checks, &table.HasRowSecurity)
 	if errors.Is(err, pgx.ErrNoRows) {
 		err = fmt.Errorf("table %s %w", table.QuotedName(), ErrNotFound)
 	}

@@ -1,0 +1,51 @@
+package postgres
+
+import (
+	"context"
+	"net"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+// parseURL replaces two of libpq's defaults. sslmode=prefer accepts any certificate, or none, so beyond
+// loopback it becomes verify-full. target_session_attrs=any accepts a standby, whose rows are old.
+func parseURL(address string) (*pgxpool.Config, error) {
+	config, err := pgxpool.ParseConfig(address)
+	if err != nil {
+		return nil, err
+	}
+	_, rawQuery, hasQuery := strings.Cut(address, "?")
+	query, _ := url.ParseQuery(rawQuery) // ParseConfig has accepted it.
+	isRemote := isRemoteHost(config.ConnConfig.Host) ||
+		slices.ContainsFunc(config.ConnConfig.Fallbacks, func(fallback *pgconn.FallbackConfig) bool { return isRemoteHost(fallback.Host) })
+	if isRemote && !query.Has("sslmode") && os.Getenv("PGSSLMODE") == "" {
+		separator := "?"
+		if hasQuery {
+			separator = "&"
+		}
+		if config, err = pgxpool.ParseConfig(address + separator + "sslmode=verify-full"); err != nil {
+			return nil, err
+		}
+	}
+	config.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	return config, nil
+}
+
+func isRemoteHost(host string) bool {
+	network, _ := pgconn.NetworkAddress(host, 0)
+	return network != "unix" && host != "localhost" && !net.ParseIP(host).IsLoopback()
+}
+
+func connectToURL(ctx context.Context, address string) (*pgx.Conn, error) {
+	config, err := parseURL(address)
+	if err != nil {
+		return nil, err
+	}
+	return pgx.ConnectConfig(ctx, config.ConnConfig)
+}
