@@ -60,6 +60,22 @@ func TestEveryAlertLinksToARunbookSection(t *testing.T) {
 	}
 }
 
+func TestEveryAlertFires(t *testing.T) {
+	const casesPath = "../../deploy/alerts_test.yaml"
+	cases := must(os.ReadFile(casesPath))
+	for _, rule := range strings.Split(string(must(os.ReadFile(alertsPath))), "- alert: ")[1:] {
+		if name := strings.Fields(rule)[0]; !regexp.MustCompile(`alertname: ` + name + `\s+eval_time: \w+\s+exp_alerts:`).Match(cases) {
+			t.Errorf("%s has no case in which %s fires", casesPath, name)
+		}
+	}
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("evaluating the cases needs Prometheus's promtool in PATH")
+	}
+	if output, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", casesPath).CombinedOutput(); err != nil {
+		t.Errorf("promtool: %v\n%s", err, output)
+	}
+}
+
 func TestExamplesRun(t *testing.T) {
 	s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2}})
 	tokenFile := s.cluster.Config.ResolvePath("admin.token")
