@@ -72,6 +72,18 @@ func TestMistakeIsReportedWithKeyAndLine(t *testing.T) {
 	}
 }
 
+func TestOpenSearchNeedsTLSBeyondLoopback(t *testing.T) {
+	for address, isRefused := range map[string]bool{"http://search.invalid:9200": true, "https://search.invalid:9200": false, "http://[::1]:9200": false} {
+		settings := &OpenSearch{Addresses: NameList{address}, IndexPrefix: "split"}
+		if err := settings.validate(); (err != nil) != isRefused {
+			t.Errorf("%s gives error %v, expected a refusal = %t", address, err, isRefused)
+		}
+		if settings.AllowPlaintext = true; settings.validate() != nil {
+			t.Errorf("%s is refused with allow_plaintext", address)
+		}
+	}
+}
+
 func TestHostLayoutSeparatesReplicasAndSpreadsLoad(t *testing.T) {
 	for _, hostCount := range []int{3, 6, 12, 24} {
 		var hosts []Host

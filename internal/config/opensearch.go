@@ -15,6 +15,8 @@ type OpenSearch struct {
 	PasswordFile string `yaml:"password_file,omitempty"`
 	// CAFile has the certificates that sign the OpenSearch nodes'. Empty means the system's.
 	CAFile string `yaml:"ca_file,omitempty"`
+	// AllowPlaintext admits http addresses beyond loopback, over which the rows and the password are not encrypted.
+	AllowPlaintext bool `yaml:"allow_plaintext,omitempty"`
 }
 
 var indexPrefixPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,99}$`)
@@ -34,6 +36,9 @@ func (o *OpenSearch) validate() error {
 		parsed, err := url.Parse(address)
 		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || parsed.User != nil {
 			return newKeyError("opensearch.addresses", "each must be of the form https://HOST:PORT or http://HOST:PORT, without a user or password")
+		}
+		if parsed.Scheme == "http" && !IsLoopbackHost(parsed.Hostname()) && !o.AllowPlaintext {
+			return newKeyError("opensearch.addresses", "%q is beyond loopback, which needs https, or allow_plaintext: true", address)
 		}
 	}
 	return nil

@@ -116,12 +116,15 @@ func (c *Config) validateNode(node *Node, key string) error {
 		if err != nil {
 			return newKeyError(key+field[0], "%q is not of the form host:port", field[1])
 		}
-		if !hasTLS && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		if !hasTLS && !IsLoopbackHost(host) {
 			return newKeyError(key+field[0], "%q is beyond loopback, which needs TLS: set credentials.ca_file, or use `tablesplit cluster init`", field[1])
 		}
 	}
 	return nil
 }
+
+// IsLoopbackHost reports whether traffic to host stays on this machine, and so needs no TLS.
+func IsLoopbackHost(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 // GetListenAddress returns the address that the node's RPC server binds.
 func (n *Node) GetListenAddress() string { return cmp.Or(n.Listen, n.Address) }

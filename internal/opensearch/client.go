@@ -5,10 +5,13 @@ package opensearch
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -21,7 +24,10 @@ import (
 )
 
 const (
-	requestTimeout     = 30 * time.Second
+	requestTimeout = 30 * time.Second
+	// The library avoids a node only after its own timeout for an attempt, and then tries the next.
+	attemptTimeout     = 10 * time.Second
+	connectTimeout     = 2 * time.Second
 	maxIdleConnections = 256
 )
 
@@ -51,9 +57,19 @@ func NewClient(options Options) (*Client, error) {
 	if len(options.Addresses) == 0 || options.IndexPrefix == "" {
 		return nil, errors.New("opensearch: Addresses and IndexPrefix are required")
 	}
+	tlsConfig := &tls.Config{}
+	if len(options.CACertificate) > 0 {
+		if tlsConfig.RootCAs = x509.NewCertPool(); !tlsConfig.RootCAs.AppendCertsFromPEM(options.CACertificate) {
+			return nil, errors.New("opensearch: ca_file has no PEM certificate")
+		}
+	}
 	transport, err := opensearchgo.NewClient(opensearchgo.Config{
-		Addresses: options.Addresses, Username: options.Username, Password: options.Password, CACert: options.CACertificate,
-		Transport:            &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: time.Minute},
+		Addresses: options.Addresses, Username: options.Username, Password: options.Password,
+		Transport: &http.Transport{
+			DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: connectTimeout,
+			MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: time.Minute,
+		},
+		RequestTimeout: attemptTimeout, EnableRetryOnTimeout: true,
 		DiscoverNodesOnStart: new(false), ResurrectTimeoutInitial: time.Second, ResurrectTimeoutMax: 5 * time.Second,
 	})
 	if err != nil {
@@ -100,6 +116,9 @@ type errorBody struct {
 	Reason   string     `json:"reason"`
 	CausedBy *errorBody `json:"caused_by"`
 }
+
+// documentNotFound is the error type given to a response with "found": false. Status 404 alone may come from a proxy.
+const documentNotFound = "document_not_found"
 
 // responseError is a response with an error status. It wraps the failure.Error that says what callers may do.
 type responseError struct {
@@ -168,9 +187,14 @@ func (c *Client) call(ctx context.Context, method, path string, request, respons
 		return failure.New(failure.Unavailable, "opensearch: %s: %v", subject, err)
 	}
 	if httpResponse.StatusCode >= http.StatusMultipleChoices {
-		var envelope struct{ Error errorBody }
+		var envelope struct {
+			Error errorBody
+			Found *bool
+		}
 		if json.Unmarshal(body, &envelope) != nil {
 			envelope.Error.Reason = string(body)
+		} else if envelope.Found != nil && !*envelope.Found {
+			envelope.Error.Type = documentNotFound
 		}
 		return newResponseError(subject, httpResponse.StatusCode, envelope.Error)
 	}
@@ -195,7 +219,7 @@ type getResult[T any] struct {
 func getDocument[T any](ctx context.Context, client *Client, index, id string) (*getResult[T], error) {
 	result := &getResult[T]{}
 	err := client.call(ctx, http.MethodGet, "/"+index+"/_doc/"+id+"?preference=_primary", nil, result)
-	if hasStatus(err, http.StatusNotFound) && hasErrorType(err, "") {
+	if hasErrorType(err, documentNotFound) {
 		return nil, nil
 	}
 	return result, err
@@ -203,7 +227,12 @@ func getDocument[T any](ctx context.Context, client *Client, index, id string) (
 
 // createIndex creates an index with one primary shard, unless it exists. It has up to three copies, as the nodes allow.
 func (c *Client) createIndex(ctx context.Context, name string, mappings object) error {
-	settings := object{"number_of_shards": 1, "auto_expand_replicas": "0-2", "refresh_interval": -1, "translog.durability": "request", "mapping.total_fields.limit": 4 * schema.MaxColumnCount}
+	settings := object{
+		"number_of_shards": 1, "auto_expand_replicas": "0-2", "refresh_interval": -1, "translog.durability": "request",
+		"mapping.total_fields.limit": 4 * schema.MaxColumnCount,
+		// With segment replication, which a cluster can make its default, a replica lacks acknowledged writes.
+		"replication.type": "DOCUMENT",
+	}
 	err := c.call(ctx, http.MethodPut, "/"+name, object{"settings": settings, "mappings": mappings}, nil)
 	if hasErrorType(err, "resource_already_exists_exception") {
 		return nil

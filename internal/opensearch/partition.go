@@ -26,6 +26,7 @@ type Partition struct {
 	creating, updating *semaphore.Weighted
 	// cleanAlias is the alias whose predecessors are known to be removed.
 	cleanAlias atomic.Pointer[string]
+	replicas   atomic.Pointer[replicaCount]
 }
 
 var _ change.Sink = (*Partition)(nil)
@@ -43,7 +44,11 @@ func newPartition(client *Client, number int) *Partition {
 
 // GetState implements change.Sink.
 func (p *Partition) GetState(ctx context.Context) (*change.State, error) {
-	return p.WaitState(ctx, nil)
+	current, err := p.loadRecord(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return current.state, p.refreshReplicaCount(ctx, current)
 }
 
 // WaitState implements change.Sink.

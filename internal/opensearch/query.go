@@ -32,7 +32,7 @@ func (p *Partition) Search(ctx context.Context, q *query.Query) (*query.Result, 
 	if err != nil {
 		return nil, err
 	}
-	response, err := p.client.search(ctx, before.getIndex(), request)
+	response, err := p.client.search(ctx, before.getIndex(), primaryPreference, request)
 	if err := p.confirmRead(ctx, before, err); err != nil {
 		return nil, err
 	}

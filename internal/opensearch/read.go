@@ -32,10 +32,12 @@ type searchResponse struct {
 	Aggregations map[string]aggregation
 }
 
-// search queries the primary, because each copy refreshes by itself and a second search could show older documents.
-func (c *Client) search(ctx context.Context, index string, request object) (*searchResponse, error) {
+// primaryPreference serves the applications, because each copy refreshes by itself and a second search could show older documents.
+const primaryPreference = "_primary"
+
+func (c *Client) search(ctx context.Context, index, preference string, request object) (*searchResponse, error) {
 	response := &searchResponse{}
-	err := c.call(ctx, http.MethodPost, "/"+index+"/_search?preference=_primary&allow_partial_search_results=false", request, response)
+	err := c.call(ctx, http.MethodPost, "/"+index+"/_search?allow_partial_search_results=false&preference="+preference, request, response)
 	if err == nil && response.TimedOut {
 		err = failure.New(failure.Unavailable, "opensearch: the search of %s timed out", index)
 	}
@@ -93,13 +95,13 @@ func (p *Partition) Read(ctx context.Context, read *change.Read) (change.ReadRes
 
 // listDocuments passes the live documents of shards that match filter to receive, in key order, a page at a time.
 // The pages are separate searches, so each document is read at some time during the call.
-func (p *Partition) listDocuments(ctx context.Context, current *record, shards []int, filter object, receive func([]*document) error) error {
+func (p *Partition) listDocuments(ctx context.Context, current *record, preference string, shards []int, filter object, receive func([]*document) error) error {
 	request := object{
 		"query": matchAll(matchTerm(deletedField, false), object{"terms": object{shardField: shards}}, filter),
 		"sort":  []string{keyField}, "size": pageLength, "track_total_hits": false,
 	}
 	for {
-		response, err := p.client.search(ctx, current.getIndex(), request)
+		response, err := p.client.search(ctx, current.getIndex(), preference, request)
 		if err != nil || len(response.Hits.Hits) == 0 {
 			return err
 		}
@@ -148,7 +150,7 @@ func (p *Partition) Export(ctx context.Context, scan *change.Scan, receive func(
 			return change.ScanResult{}, failure.New(failure.NotReady, "the range of shard %d is not copied yet", snapshot.Shard)
 		}
 	}
-	err = p.listDocuments(ctx, before, shards, matchKeyRange(scan.Range), func(page []*document) (err error) {
+	err = p.listDocuments(ctx, before, primaryPreference, shards, matchKeyRange(scan.Range), func(page []*document) (err error) {
 		rows := make([]change.Row, len(page))
 		for i := range page {
 			if rows[i], err = p.codec.decodeRow(page[i]); err != nil {
@@ -166,51 +168,4 @@ func (p *Partition) Export(ctx context.Context, scan *change.Scan, receive func(
 	}
 	snapshots, err = listSnapshots(shards, before, after)
 	return change.ScanResult{Range: scan.Range, Snapshots: snapshots}, err
-}
-
-// ListReplicas implements change.Sink. OpenSearch keeps the other copies equal to the primary, which serves every read.
-func (p *Partition) ListReplicas() []change.Replica { return []change.Replica{primary{p}} }
-
-type primary struct{ *Partition }
-
-func (primary) Name() string { return "primary" }
-
-func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
-	before, err := p.waitForRecord(ctx, comparison.After)
-	if err != nil {
-		return change.ComparisonResult{}, err
-	}
-	// A repair relies on this read, so no write from before the gap may land after it.
-	if err := p.removeOldGenerations(ctx, before); err != nil {
-		return change.ComparisonResult{}, err
-	}
-	filters := []object{matchKeyRange(comparison.Range)}
-	if len(comparison.Keys) > 0 {
-		filters = nil
-		for keys := range slices.Chunk(comparison.Keys, pageLength) {
-			terms := make([]string, len(keys))
-			for i, key := range keys {
-				terms[i] = hex.EncodeToString(key)
-			}
-			filters = append(filters, object{"terms": object{keyField: terms}})
-		}
-	}
-	differ, shards := change.NewDiffer(comparison, emit), comparison.ListShards()
-	for i := 0; i < len(filters) && err == nil; i++ {
-		err = p.listDocuments(ctx, before, shards, filters[i], func(page []*document) (err error) {
-			for i := 0; i < len(page) && err == nil; i++ {
-				err = differ.Add(p.codec.computeFingerprint(page[i]))
-			}
-			return err
-		})
-	}
-	after, err := p.finishRead(ctx, before, err)
-	if err != nil {
-		return change.ComparisonResult{}, err
-	}
-	snapshots, err := listSnapshots(shards, before, after)
-	if err != nil {
-		return change.ComparisonResult{}, err
-	}
-	return differ.Finish(snapshots)
 }

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"net"
 	"net/url"
 	"os"
 	"slices"
@@ -11,41 +10,43 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tablesplit/tablesplit/internal/config"
 )
 
 // parseURL replaces two of libpq's defaults. sslmode=prefer accepts any certificate, or none, so beyond
 // loopback it becomes verify-full. target_session_attrs=any accepts a standby, whose rows are old.
 func parseURL(address string) (*pgxpool.Config, error) {
-	config, err := pgxpool.ParseConfig(address)
+	parsed, err := pgxpool.ParseConfig(address)
 	if err != nil {
 		return nil, err
 	}
 	_, rawQuery, hasQuery := strings.Cut(address, "?")
 	query, _ := url.ParseQuery(rawQuery) // ParseConfig has accepted it.
-	isRemote := isRemoteHost(config.ConnConfig.Host) ||
-		slices.ContainsFunc(config.ConnConfig.Fallbacks, func(fallback *pgconn.FallbackConfig) bool { return isRemoteHost(fallback.Host) })
+	isRemote := isRemoteHost(parsed.ConnConfig.Host) ||
+		slices.ContainsFunc(parsed.ConnConfig.Fallbacks, func(fallback *pgconn.FallbackConfig) bool { return isRemoteHost(fallback.Host) })
 	if isRemote && !query.Has("sslmode") && os.Getenv("PGSSLMODE") == "" {
 		separator := "?"
 		if hasQuery {
 			separator = "&"
 		}
-		if config, err = pgxpool.ParseConfig(address + separator + "sslmode=verify-full"); err != nil {
+		if parsed, err = pgxpool.ParseConfig(address + separator + "sslmode=verify-full"); err != nil {
 			return nil, err
 		}
 	}
-	config.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
-	return config, nil
+	parsed.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	return parsed, nil
 }
 
 func isRemoteHost(host string) bool {
 	network, _ := pgconn.NetworkAddress(host, 0)
-	return network != "unix" && host != "localhost" && !net.ParseIP(host).IsLoopback()
+	return network != "unix" && !config.IsLoopbackHost(host)
 }
 
 func connectToURL(ctx context.Context, address string) (*pgx.Conn, error) {
-	config, err := parseURL(address)
+	parsed, err := parseURL(address)
 	if err != nil {
 		return nil, err
 	}
-	return pgx.ConnectConfig(ctx, config.ConnConfig)
+	return pgx.ConnectConfig(ctx, parsed.ConnConfig)
 }

@@ -1,4 +1,4 @@
-// Package localserver runs a single-node OpenSearch on loopback, from the program on PATH, for the demo and the tests.
+// Package localserver runs OpenSearch on loopback, from the program on PATH, for the demo and the tests.
 package localserver
 
 import (
@@ -21,10 +21,10 @@ import (
 const (
 	pollInterval = 100 * time.Millisecond
 	// settingsFormat disables the disk watermarks, which are percentages and so refuse writes on a large disk with free space.
-	settingsFormat = `discovery.type: single-node
-network.host: 127.0.0.1
+	settingsFormat = `network.host: 127.0.0.1
 http.port: %d
-transport.port: 0
+transport.port: %d
+discovery.seed_hosts: [%q]
 path.data: %q
 path.logs: %q
 cluster.routing.allocation.disk.threshold_enabled: false
@@ -40,6 +40,8 @@ type Server struct {
 	URL string
 
 	directory, program, home string
+	// seedAddress is the transport address of the cluster's first node.
+	seedAddress string
 	// credential is the unprivileged user that runs the server when this process is root, which OpenSearch refuses.
 	credential *syscall.Credential
 	command    *exec.Cmd
@@ -49,6 +51,15 @@ type Server struct {
 // Start configures a server in directory, starts it, and waits until it serves.
 // Under root, the user nobody must be able to reach directory.
 func Start(ctx context.Context, directory string) (*Server, error) {
+	return startNode(ctx, directory, "")
+}
+
+// StartDataNode is Start for another node of the same cluster.
+func (s *Server) StartDataNode(ctx context.Context, directory string) (*Server, error) {
+	return startNode(ctx, directory, s.seedAddress)
+}
+
+func startNode(ctx context.Context, directory, seedAddress string) (*Server, error) {
 	program, err := exec.LookPath("opensearch")
 	if err != nil {
 		return nil, ErrNotInstalled
@@ -57,7 +68,7 @@ func Start(ctx context.Context, directory string) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	server := &Server{program: program, home: filepath.Dir(filepath.Dir(resolved))}
+	server := &Server{program: program, home: filepath.Dir(filepath.Dir(resolved)), seedAddress: seedAddress}
 	if server.directory, err = filepath.Abs(directory); err != nil {
 		return nil, err
 	}
@@ -76,16 +87,23 @@ func (s *Server) configure() error {
 	if err != nil {
 		return err
 	}
-	port := listener.Addr().(*net.TCPAddr).Port
+	transportListener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	s.URL = "http://" + listener.Addr().String()
-	settings := fmt.Sprintf(settingsFormat, port, s.getPath("data"), s.getPath("logs"))
+	settings := "node.roles: [data]\n"
+	if s.seedAddress == "" {
+		s.seedAddress, settings = transportListener.Addr().String(), "node.name: first\ncluster.initial_cluster_manager_nodes: [first]\n"
+	}
+	settings += fmt.Sprintf(settingsFormat, listener.Addr().(*net.TCPAddr).Port, transportListener.Addr().(*net.TCPAddr).Port, s.seedAddress, s.getPath("data"), s.getPath("logs"))
 	if _, err := os.Stat(filepath.Join(s.home, "plugins", "opensearch-security")); err == nil {
 		settings += "plugins.security.disabled: true\n"
 	}
 	// The conda-forge package omits this empty directory, and the server's user may be unable to create it.
 	err = errors.Join(
 		os.MkdirAll(filepath.Join(s.home, "plugins"), 0o755),
-		listener.Close(), os.RemoveAll(s.getPath("config")), os.MkdirAll(s.getPath("logs"), 0o755), os.MkdirAll(s.getPath("tmp"), 0o755),
+		listener.Close(), transportListener.Close(), os.RemoveAll(s.getPath("config")), os.MkdirAll(s.getPath("logs"), 0o755), os.MkdirAll(s.getPath("tmp"), 0o755),
 		os.CopyFS(s.getPath("config"), os.DirFS(filepath.Join(s.home, "config"))),
 		os.WriteFile(s.getPath("config", "opensearch.yml"), []byte(settings), 0o644),
 		s.redirectJVMLogs(),

@@ -1,0 +1,138 @@
+package opensearch
+
+import (
+	"context"
+	"encoding/hex"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
+)
+
+// replicaCountLifetime is how long GetState relies on a count of the replicas.
+const replicaCountLifetime = 2 * time.Second
+
+// replicaCount is the number of started replicas of a partition's index, besides the primary.
+type replicaCount struct {
+	count  int
+	readAt time.Time
+}
+
+// listReplicaNodes returns the sorted ids of the nodes that hold a started replica of current's index.
+func (p *Partition) listReplicaNodes(ctx context.Context, current *record) ([]string, error) {
+	var response struct {
+		Shards [][]struct {
+			State, Node string
+			Primary     bool
+		}
+	}
+	if err := p.client.call(ctx, http.MethodGet, "/"+current.getIndex()+"/_search_shards?local=true&filter_path=shards", nil, &response); err != nil {
+		return nil, err
+	}
+	var nodes []string
+	for _, held := range slices.Concat(response.Shards...) {
+		if !held.Primary && (held.State == "STARTED" || held.State == "RELOCATING") {
+			nodes = append(nodes, held.Node)
+		}
+	}
+	slices.Sort(nodes)
+	p.replicas.Store(&replicaCount{len(nodes), time.Now()})
+	return nodes, nil
+}
+
+// refreshReplicaCount keeps ListReplicas current. A deleted index has no replica, and must not prevent a Reset.
+func (p *Partition) refreshReplicaCount(ctx context.Context, current *record) error {
+	if known := p.replicas.Load(); known != nil && time.Since(known.readAt) < replicaCountLifetime {
+		return nil
+	}
+	if _, err := p.listReplicaNodes(ctx, current); !hasErrorType(err, "index_not_found_exception") {
+		return err
+	}
+	return nil
+}
+
+// ListReplicas implements change.Sink. It returns the primary, and the replicas as of the last GetState or Compare.
+func (p *Partition) ListReplicas() []change.Replica {
+	copies := []change.Replica{shardCopy{p, 0}}
+	if known := p.replicas.Load(); known != nil {
+		for index := range known.count {
+			copies = append(copies, shardCopy{p, 1 + index})
+		}
+	}
+	return copies
+}
+
+// shardCopy is the primary if index is 0, and otherwise a replica, in the order of listReplicaNodes.
+type shardCopy struct {
+	*Partition
+	index int
+}
+
+func (p shardCopy) Name() string {
+	if p.index == 0 {
+		return "primary"
+	}
+	return "replica-" + strconv.Itoa(p.index)
+}
+
+// findPreference returns the search preference that selects this copy alone.
+func (p shardCopy) findPreference(ctx context.Context, current *record) (string, error) {
+	if p.index == 0 {
+		return primaryPreference, nil
+	}
+	nodes, err := p.listReplicaNodes(ctx, current)
+	if err != nil {
+		return "", err
+	}
+	if p.index > len(nodes) {
+		return "", failure.New(failure.Unavailable, "opensearch: partition %d has %d started replicas, and so no %s", p.number, len(nodes), p.Name())
+	}
+	return "_only_nodes:" + nodes[p.index-1], nil
+}
+
+func (p shardCopy) Compare(ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
+	before, err := p.waitForRecord(ctx, comparison.After)
+	if err != nil {
+		return change.ComparisonResult{}, err
+	}
+	// A repair relies on this read, so no write from before the gap may land after it.
+	if err := p.removeOldGenerations(ctx, before); err != nil {
+		return change.ComparisonResult{}, err
+	}
+	preference, err := p.findPreference(ctx, before)
+	if err != nil {
+		return change.ComparisonResult{}, err
+	}
+	filters := []object{matchKeyRange(comparison.Range)}
+	if len(comparison.Keys) > 0 {
+		filters = nil
+		for keys := range slices.Chunk(comparison.Keys, pageLength) {
+			terms := make([]string, len(keys))
+			for i, key := range keys {
+				terms[i] = hex.EncodeToString(key)
+			}
+			filters = append(filters, object{"terms": object{keyField: terms}})
+		}
+	}
+	differ, shards := change.NewDiffer(comparison, emit), comparison.ListShards()
+	for i := 0; i < len(filters) && err == nil; i++ {
+		err = p.listDocuments(ctx, before, preference, shards, filters[i], func(page []*document) (err error) {
+			for i := 0; i < len(page) && err == nil; i++ {
+				err = differ.Add(p.codec.computeFingerprint(page[i]))
+			}
+			return err
+		})
+	}
+	after, err := p.finishRead(ctx, before, err)
+	if err != nil {
+		return change.ComparisonResult{}, err
+	}
+	snapshots, err := listSnapshots(shards, before, after)
+	if err != nil {
+		return change.ComparisonResult{}, err
+	}
+	return differ.Finish(snapshots)
+}
