@@ -15,15 +15,16 @@ func planLeases(current map[string]Lease, splitters []string, shardCount int, we
 		return nil
 	}
 	moves := map[string]string{}
+	getLoad := func(lease string) int { return addBatchCost(max(weights[lease], placement.IdleWeight)) }
 	assign := func(leases []string) {
 		loads := map[string]int{}
 		for _, lease := range leases {
-			loads[current[lease].Node] += max(weights[lease], placement.IdleWeight)
+			loads[current[lease].Node] += getLoad(lease)
 		}
 		for _, lease := range leases {
 			if !slices.Contains(splitters, current[lease].Node) {
 				moves[lease] = slices.MinFunc(splitters, func(a, b string) int { return loads[a] - loads[b] })
-				loads[moves[lease]] += max(weights[lease], placement.IdleWeight)
+				loads[moves[lease]] += getLoad(lease)
 			}
 		}
 	}

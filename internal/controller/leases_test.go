@@ -91,3 +91,16 @@ func TestHotReaderSharesItsSplitterOnlyWithASpoolingReader(t *testing.T) {
 		t.Fatalf("the loss of a splitter with %d readers moved %d, and the counts are %v", orphanCount, moveCount, m.countShardReaders())
 	}
 }
+
+func TestBatchesOfSlowReadersCountAsLoad(t *testing.T) {
+	m := newLeaseModel()
+	for _, name := range listShardLeases(testShardCount) {
+		m.rates[name] = 40
+	}
+	// Half of all records, but the measured CPU time of only about ten other readers.
+	m.rates[GetReaderLease(0)] = 2500
+	m.advance(60, "a", "b")
+	if counts := m.countShardReaders(); counts["a"] < 25 || counts["a"] > 29 {
+		t.Fatalf("the counts are %v, expected about 27 with the hot reader and 37 without", counts)
+	}
+}

@@ -14,8 +14,15 @@ import (
 	"github.com/tablesplit/tablesplit/internal/rpc"
 )
 
-// MethodReaderLoads returns a splitter's ReaderLoad by lease.
-const MethodReaderLoads = "splitter.reader_loads"
+const (
+	// MethodReaderLoads returns a splitter's ReaderLoad by lease.
+	MethodReaderLoads = "splitter.reader_loads"
+
+	// A reader sends a batch per record up to maxBatchesPerSecond, and a batch takes
+	// as much CPU time as recordsPerBatchCost records. See journal/placement.md.
+	maxBatchesPerSecond = 20
+	recordsPerBatchCost = 10
+)
 
 // ReaderLoad is what one reader has done.
 type ReaderLoad struct {
@@ -24,7 +31,12 @@ type ReaderLoad struct {
 	HasSpool bool `json:"has_spool,omitempty"`
 }
 
-// balanceReaders moves the shards' readers so that the splitters read about as many records each.
+// addBatchCost returns the load of a reader whose records have the given weight. 0 stays 0.
+func addBatchCost(weight int) int {
+	return weight + recordsPerBatchCost*min(max(weight-placement.IdleWeight, 0), maxBatchesPerSecond)
+}
+
+// balanceReaders moves the shards' readers so that the splitters have about the same load.
 // The source's reader does not count: its load is what the shards' readers take over at a cutover.
 func (s *Service) balanceReaders(ctx context.Context, description Description) (err error) {
 	if !description.State.IsStarted {
@@ -80,7 +92,7 @@ func planReaderMoves(current map[string]Lease, leases []string, reports map[stri
 	for i, name := range leases {
 		lease := current[name]
 		if load, isRunning := reports[lease.Node][name]; isRunning && load.Term == lease.Term {
-			items[i] = placement.Item{Node: lease.Node, Weight: meters.Observe(name, now, load.Counter)}
+			items[i] = placement.Item{Node: lease.Node, Weight: addBatchCost(meters.Observe(name, now, load.Counter))}
 			// A move discards the spool, and a sink that needs it might then need a repair.
 			if !load.HasSpool {
 				items[i].Candidates = splitters
