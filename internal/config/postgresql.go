@@ -126,6 +126,9 @@ func (c *Config) validatePostgreSQL() error {
 		if _, hasPassword := parsed.User.Password(); hasPassword || parsed.Query().Has("password") {
 			return newKeyError(keys[i]+".url", "must not contain a password: use password_file")
 		}
+		if parsed.Query().Has("sslpassword") {
+			return newKeyError(keys[i]+".url", "must not contain sslpassword: set PGSSLPASSWORD for the nodes")
+		}
 		isSame := func(other *Database) bool {
 			return other.URL == database.URL && cmp.Or(other.Schema, "public") == cmp.Or(database.Schema, "public")
 		}

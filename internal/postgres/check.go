@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 )
 
@@ -73,7 +71,7 @@ UNION ALL SELECT tgenabled <> 'O', CASE tgenabled WHEN 'O' THEN format('trigger 
   CASE tgenabled WHEN 'O' THEN 'create it on each shard after start: ' || pg_get_triggerdef(oid)
     ELSE format('ALTER TABLE %s ENABLE TRIGGER %I', tgrelid::regclass, tgname) END
   FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal AND tgenabled <> 'D' AND tgname NOT LIKE 'tablesplit\_%'
-UNION ALL SELECT false, format('constraint %I is not enforced after cutover', conname), format('ALTER TABLE %s DROP CONSTRAINT %I, or enforce it in the application', conrelid::regclass, conname)
+UNION ALL SELECT false, format('constraint %I is not created on the shards, and a cutover is refused until they have it', conname), format('ALTER TABLE %s DROP CONSTRAINT %I, or create it on each shard after start', conrelid::regclass, conname)
   FROM pg_constraint WHERE contype IN ('f', 'x') AND $1 IN (conrelid, confrelid)
 UNION ALL SELECT false, format('after cutover, index %s is unique only within a shard; a duplicate stops the stream to the total table', indexrelid::regclass),
   format('add %I to the index, or let only a sequence or a random generator fill it', $2::text)
@@ -151,39 +149,6 @@ func (s *Store) checkTable(ctx context.Context, connection *pgx.Conn, table *pgt
 		}
 	}
 	return problems, nil
-}
-
-// checkShardTriggers refuses a cutover to shards whose writes would skip one of the total table's triggers.
-func (s *Store) checkShardTriggers(ctx context.Context, shards []int) error {
-	if s.options.Log != change.TotalLog {
-		return nil
-	}
-	expected, err := s.listTriggers(ctx, "tgenabled <> 'D'")
-	if err != nil || len(expected) == 0 {
-		return err
-	}
-	var peers []*Store
-	for _, shard := range shards {
-		if peer := s.getPeer(shard); peer != nil {
-			peers = append(peers, peer)
-		}
-	}
-	return forEachStore(peers, func(_ int, peer *Store) error {
-		actual, err := peer.listTriggers(ctx, "true")
-		if i := slices.IndexFunc(expected, func(name string) bool { return !slices.Contains(actual, name) }); err == nil && i >= 0 {
-			return failure.New(failure.Refused, "%s lacks trigger %q of the total table: create it there, and disable it if the shard's writes do not need it", peer.name, expected[i])
-		}
-		return err
-	})
-}
-
-// listTriggers returns the names of the user's triggers on the table that satisfy condition.
-func (s *Store) listTriggers(ctx context.Context, condition string) (names []string, err error) {
-	err = s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-		return connection.QueryRow(ctx, `SELECT ARRAY(SELECT tgname::text FROM pg_trigger
-			WHERE tgrelid = $1 AND NOT tgisinternal AND tgname NOT LIKE 'tablesplit\_%' AND `+condition+")", bound.Table.OID).Scan(&names)
-	})
-	return names, err
 }
 
 // Capacity is a server's limits on replication, which the stores on it share.

@@ -47,7 +47,7 @@ func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []c
 		if err := s.checkDescription(ctx); err != nil {
 			return nil, err
 		}
-		if err := s.checkShardTriggers(ctx, shards); err != nil {
+		if err := s.checkShardEnforcement(ctx, shards); err != nil {
 			return nil, err
 		}
 	}

@@ -138,6 +138,16 @@ func TestUserTriggersFireOnce(t *testing.T) {
 	s.assertQuery(s.source, "SELECT count(*) FROM audit", "2")
 }
 
+func TestCutoverIsRefusedWhileAForeignKeyWouldBeSkipped(t *testing.T) {
+	s := newSplit(t, "shipments", "account_id", shipmentsSetup+"; CREATE TABLE events (shipment_id bigint CONSTRAINT parent REFERENCES shipments ON DELETE CASCADE)").start()
+	if _, err := handoff.Run(s.ctx, s.topology, handoff.Request{ToShards: true}); err == nil || !strings.Contains(err.Error(), `lacks constraint "parent"`) {
+		t.Fatalf("the cutover returned error %v, expected it to name the constraint", err)
+	}
+	s.exec(s.source, "UPDATE shipments SET note = 'still the write side'; ALTER TABLE events DROP CONSTRAINT parent")
+	s.handOff(true)
+	s.assertConverged()
+}
+
 func TestShardsKeepRowSecurity(t *testing.T) {
 	s := newSplit(t, "shipments", "account_id", shipmentsSetup+"; ALTER TABLE shipments ENABLE ROW LEVEL SECURITY").start()
 	s.assertConverged()
