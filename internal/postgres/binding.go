@@ -49,7 +49,7 @@ func (s *Store) expand(statement string, pairs ...string) string {
 
 // connect runs use on a connection of pool, and classifies its error.
 func (s *Store) connect(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn) error) error {
-	pooled, err := pool.Acquire(ctx)
+	pooled, err := s.outages.acquire(ctx, pool)
 	if err == nil {
 		err = use(pooled.Conn())
 		if session := pooled.Conn().PgConn(); !session.IsClosed() && !session.IsBusy() && session.TxStatus() != 'I' {
@@ -65,7 +65,7 @@ func (s *Store) connect(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.C
 
 // connectBound is connect for an installed store. It installs the store first if necessary.
 func (s *Store) connectBound(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn, *binding) error) error {
-	bound, err := s.bind(ctx, true)
+	bound, err := s.bind(ctx, pool, true)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (s *Store) connectBound(ctx context.Context, pool *pgxpool.Pool, use func(*
 }
 
 // bind returns the store's binding. If the store is not installed, it installs it or returns errNotInstalled.
-func (s *Store) bind(ctx context.Context, installs bool) (*binding, error) {
+func (s *Store) bind(ctx context.Context, pool *pgxpool.Pool, installs bool) (*binding, error) {
 	if bound := s.binding.Load(); bound != nil {
 		return bound, nil
 	}
@@ -88,10 +88,10 @@ func (s *Store) bind(ctx context.Context, installs bool) (*binding, error) {
 		bound, err = s.loadBinding(ctx, connection)
 		return err
 	}
-	err := s.connect(ctx, s.applicationPool, load)
+	err := s.connect(ctx, pool, load)
 	if installs && errors.Is(err, errNotInstalled) {
 		if err = s.install(ctx); err == nil {
-			err = s.connect(ctx, s.applicationPool, load)
+			err = s.connect(ctx, pool, load)
 		}
 	}
 	if err == nil {

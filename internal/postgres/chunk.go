@@ -28,45 +28,50 @@ func getBounds(keyRange change.KeyRange) (start, end []byte) {
 	return append([]byte{}, keyRange.Start...), keyRange.End
 }
 
-// chunkBuffers are reused between chunks.
-type chunkBuffers struct {
-	rows []change.Row
-	// arena has the rows' keys and values.
-	arena []byte
-}
+// chunkBlock holds the keys and values of some rows. Blocks have one size, so that chunks of any size reuse them.
+type chunkBlock [64 << 10]byte
 
-var chunkBufferPool = sync.Pool{New: func() any { return &chunkBuffers{} }}
+var chunkBlockPool = sync.Pool{New: func() any { return new(chunkBlock) }}
 
 type chunkWriter struct {
-	store *Store
-	*chunkBuffers
+	store  *Store
+	rows   []change.Row
+	blocks []*chunkBlock
+	// free is the unused end of the last block.
+	free []byte
 }
 
 // NewChunkWriter implements change.Sink.
-func (s *Store) NewChunkWriter() change.ChunkWriter {
-	return &chunkWriter{store: s, chunkBuffers: chunkBufferPool.Get().(*chunkBuffers)}
-}
+func (s *Store) NewChunkWriter() change.ChunkWriter { return &chunkWriter{store: s} }
 
 func (w *chunkWriter) Add(row *change.Row) error {
 	if count := len(w.rows); count > 0 && bytes.Compare(w.rows[count-1].Key, row.Key) >= 0 {
 		return failure.New(failure.Invalid, "chunk row %s is not in key order", w.store.options.Schema.FormatKey(row.Key))
 	}
-	if size := len(row.Key) + len(row.Value); cap(w.arena)-len(w.arena) < size {
-		w.arena = make([]byte, 0, max(2*cap(w.arena), size, 64<<10))
-	}
-	start, middle := len(w.arena), len(w.arena)+len(row.Key)
-	w.arena = append(append(w.arena, row.Key...), row.Value...)
-	w.rows = append(w.rows, change.Row{Shard: row.Shard, Key: w.arena[start:middle], Value: w.arena[middle:], Version: row.Version})
+	data := w.allocate(len(row.Key) + len(row.Value))
+	middle := copy(data, row.Key)
+	copy(data[middle:], row.Value)
+	w.rows = append(w.rows, change.Row{Shard: row.Shard, Key: data[:middle:middle], Value: data[middle:], Version: row.Version})
 	return nil
 }
 
-func (w *chunkWriter) Close() {
-	if w.chunkBuffers != nil {
-		clear(w.rows)
-		w.rows, w.arena = w.rows[:0], w.arena[:0]
-		chunkBufferPool.Put(w.chunkBuffers)
-		w.chunkBuffers = nil
+func (w *chunkWriter) allocate(size int) (data []byte) {
+	if size > len(chunkBlock{})/8 {
+		return make([]byte, size)
 	}
+	if size > len(w.free) {
+		block := chunkBlockPool.Get().(*chunkBlock)
+		w.blocks, w.free = append(w.blocks, block), block[:]
+	}
+	data, w.free = w.free[:size:size], w.free[size:]
+	return data
+}
+
+func (w *chunkWriter) Close() {
+	for _, block := range w.blocks {
+		chunkBlockPool.Put(block)
+	}
+	w.rows, w.blocks, w.free = nil, nil, nil
 }
 
 func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
@@ -81,6 +86,13 @@ func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
 		return err
 	}
 	return s.retryAfterLoadEnd(ctx, func() error {
+		// Chunks take turns for the state's lock. Here they wait without a connection, and the stream gets every other turn.
+		select {
+		case s.chunkPermit <- struct{}{}:
+			defer func() { <-s.chunkPermit }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 		return s.update(ctx, s.shards, func(t *transaction) error { return w.write(ctx, t, chunk) })
 	})
 }
@@ -176,10 +188,24 @@ func (s *Store) retryAfterLoadEnd(ctx context.Context, commit func() error) erro
 // A slot that existed during the load would have had to read the WAL of every load on its server.
 func (s *Store) endLoad(ctx context.Context) error {
 	template, err := s.describeTemplate(ctx)
+	if err == nil && len(template.Indexes) > 0 {
+		err = s.createIndexes(ctx, template.Indexes)
+	}
+	if err == nil && s.hasLog() {
+		err = s.ensureSlot(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	err = s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+	return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+		_, err := connection.Exec(ctx, s.expand("UPDATE {meta}.store SET is_loaded = true"))
+		return err
+	})
+}
+
+// createIndexes creates those of indexes that the table lacks.
+func (s *Store) createIndexes(ctx context.Context, indexes []pgtable.Index) error {
+	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
 		// Closing the session releases its lock and its setting.
 		defer connection.Close(ctx)
 		var isLocked bool
@@ -193,7 +219,7 @@ func (s *Store) endLoad(ctx context.Context) error {
 			return err
 		}
 		statements := []string{"SET lock_timeout = 0"}
-		for _, index := range template.Indexes {
+		for _, index := range indexes {
 			if !slices.ContainsFunc(current.Indexes, func(existing pgtable.Index) bool { return existing.Name == index.Name }) {
 				statements = append(statements, index.BuildCreateStatements(current)...)
 			}
@@ -204,15 +230,5 @@ func (s *Store) endLoad(ctx context.Context) error {
 			}
 		}
 		return nil
-	})
-	if err == nil && s.hasLog() {
-		err = s.ensureSlot(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
-		_, err := connection.Exec(ctx, s.expand("UPDATE {meta}.store SET is_loaded = true"))
-		return err
 	})
 }

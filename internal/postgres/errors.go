@@ -18,6 +18,7 @@ import (
 const (
 	uniqueViolation  = "23505"
 	lockNotAvailable = "55P03"
+	cannotConnectNow = "57P03"
 	rolledBackClass  = "40"
 )
 

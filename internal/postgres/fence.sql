@@ -1,7 +1,7 @@
 -- The fence of a table that can be a write side.
-CREATE FUNCTION {meta}.compute_shard(shard_key text) RETURNS int LANGUAGE sql IMMUTABLE AS $body$
-  SELECT (('x' || left(encode(sha256(convert_to(shard_key, 'UTF8')), 'hex'), 8))::bit(32)::int8 % {shard_count})::int
-$body$;
+-- convert_to is only stable, and the planner does not inline a function that claims more than its body.
+CREATE FUNCTION {meta}.compute_shard(shard_key text) RETURNS int LANGUAGE sql STABLE
+  RETURN (('x' || left(encode(sha256(convert_to(shard_key, 'UTF8')), 'hex'), 8))::bit(32)::int8 % {shard_count})::int;
 
 -- Raises an error unless this table is the shard's open write side. The drain lock keeps it so until the transaction ends.
 CREATE FUNCTION {meta}.check_shard(checked_shard int) RETURNS boolean
@@ -33,12 +33,19 @@ BEGIN
 END
 $body$;
 
-CREATE FUNCTION {meta}.check_move(old_shard int, new_shard int) RETURNS boolean LANGUAGE plpgsql AS $body$
+-- A trigger's WHEN clause is planned again for each statement, and this function's body once per session.
+CREATE FUNCTION {meta}.check_key(shard_key text) RETURNS boolean LANGUAGE plpgsql AS $body$
+BEGIN
+  RETURN {meta}.check_shard({meta}.compute_shard(shard_key));
+END
+$body$;
+
+CREATE FUNCTION {meta}.check_move(old_key text, new_key text) RETURNS boolean LANGUAGE plpgsql AS $body$
 BEGIN
   IF {is_shard} THEN
     RAISE 'the shard key of table % cannot change after cutover', {table_literal} USING ERRCODE = 'TS003';
   END IF;
-  RETURN {meta}.check_shard(old_shard) AND {meta}.check_shard(new_shard);
+  RETURN {meta}.check_key(old_key) AND {meta}.check_key(new_key);
 END
 $body$;
 
@@ -49,18 +56,21 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body
 DECLARE
   old_key bytea := {old_key};
   new_key bytea := {new_key};
+  row_shard int;
   is_locked boolean := pg_advisory_xact_lock_shared({lock_class}, {commit_lock}) IS NOT NULL;
 BEGIN
   IF old_key IS NOT NULL AND old_key IS DISTINCT FROM new_key THEN
+    row_shard := {meta}.compute_shard(OLD.{shard_key}::text);
     INSERT INTO {meta}.row_version
       SELECT nextval({position_literal}) - 1, epoch, now(), shard, false, old_key
-      FROM {meta}.ownership WHERE shard = (SELECT {meta}.compute_shard(OLD.{shard_key}::text))
+      FROM {meta}.ownership WHERE shard = row_shard
       ON CONFLICT (key) DO UPDATE SET position = excluded.position, epoch = excluded.epoch, deleted_at = now(), is_exact = false;
   END IF;
   IF new_key IS NOT NULL THEN
+    row_shard := {meta}.compute_shard(NEW.{shard_key}::text);
     INSERT INTO {meta}.row_version
       SELECT nextval({position_literal}) - 1, epoch, NULL, shard, false, new_key
-      FROM {meta}.ownership WHERE shard = (SELECT {meta}.compute_shard(NEW.{shard_key}::text))
+      FROM {meta}.ownership WHERE shard = row_shard
       ON CONFLICT (key) DO UPDATE SET position = excluded.position, epoch = excluded.epoch, deleted_at = NULL, is_exact = false;
   END IF;
   RETURN NULL;
@@ -80,15 +90,15 @@ $body$;
 -- WHEN is evaluated with the statement, so a write to the wrong side fails at once. The trigger itself is deferred.
 -- tablesplit's own statements check the ownership and take their positions themselves.
 CREATE CONSTRAINT TRIGGER tablesplit_insert AFTER INSERT ON {table} INITIALLY DEFERRED FOR EACH ROW
-  WHEN (CASE WHEN {is_own_write} THEN false ELSE {meta}.check_shard({meta}.compute_shard(NEW.{shard_key}::text)) END)
+  WHEN (CASE WHEN {is_own_write} THEN false ELSE {meta}.check_key(NEW.{shard_key}::text) END)
   EXECUTE FUNCTION {meta}.count_change();
 CREATE CONSTRAINT TRIGGER tablesplit_update AFTER UPDATE ON {table} INITIALLY DEFERRED FOR EACH ROW
   WHEN (CASE WHEN {is_own_write} THEN false
-    WHEN OLD.{shard_key} = NEW.{shard_key} THEN {meta}.check_shard({meta}.compute_shard(NEW.{shard_key}::text))
-    ELSE {meta}.check_move({meta}.compute_shard(OLD.{shard_key}::text), {meta}.compute_shard(NEW.{shard_key}::text)) END)
+    WHEN OLD.{shard_key} = NEW.{shard_key} THEN {meta}.check_key(NEW.{shard_key}::text)
+    ELSE {meta}.check_move(OLD.{shard_key}::text, NEW.{shard_key}::text) END)
   EXECUTE FUNCTION {meta}.count_change();
 CREATE CONSTRAINT TRIGGER tablesplit_delete AFTER DELETE ON {table} INITIALLY DEFERRED FOR EACH ROW
-  WHEN (CASE WHEN {is_own_write} THEN false ELSE {meta}.check_shard({meta}.compute_shard(OLD.{shard_key}::text)) END)
+  WHEN (CASE WHEN {is_own_write} THEN false ELSE {meta}.check_key(OLD.{shard_key}::text) END)
   EXECUTE FUNCTION {meta}.count_change();
 CREATE TRIGGER tablesplit_truncate BEFORE TRUNCATE ON {table}
   WHEN (({is_own_write}) IS NOT TRUE) EXECUTE FUNCTION {meta}.check_truncate();

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,7 +78,7 @@ type shardHistory struct {
 func (s *Store) readHistories(ctx context.Context, condition string, arguments ...any) (histories []shardHistory, err error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	err = s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
+	err = s.connect(ctx, cmp.Or(s.lastPool.Load(), s.applicationPool), func(connection *pgx.Conn) error {
 		if isInstalled, err := s.isInstalled(ctx, connection); !isInstalled {
 			return err
 		}

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +18,8 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/postgres"
+	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
@@ -195,6 +200,37 @@ func TestSinkThatLosesChangesCatchesUpWhileTheLogIsIdle(t *testing.T) {
 	s.assertConverged()
 	s.failOver(s.shardServer)
 	s.assertConverged()
+}
+
+func TestStoresShareConnectionAttemptsDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	defer listener.Close()
+	var attemptCount atomic.Int64
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			attemptCount.Add(1)
+			_ = connection.Close()
+		}
+	}()
+	const storeCount, callCount = 16, 10
+	var calls sync.WaitGroup
+	start := time.Now()
+	for shard := range change.LogID(storeCount) {
+		store := openStore(t, postgres.Options{URL: fmt.Sprintf("postgresql://%s/shard_%d?sslmode=disable", listener.Addr(), shard), Schema: schema.Default(), ShardCount: storeCount, Log: shard})
+		calls.Go(func() {
+			for range callCount {
+				if _, err := store.GetState(t.Context()); !failure.Is(err, failure.Unavailable) {
+					t.Errorf("GetState returned error %v, expected Unavailable", err)
+				}
+			}
+		})
+	}
+	calls.Wait()
+	if limit := storeCount + 1 + int64(time.Since(start)/(100*time.Millisecond)); attemptCount.Load() > limit {
+		t.Fatalf("the server got %d connection attempts, expected at most %d", attemptCount.Load(), limit)
+	}
 }
 
 func TestRestartedOwnerWaitsForTheOtherTable(t *testing.T) {

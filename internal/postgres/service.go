@@ -81,7 +81,7 @@ func (c *Cluster) KeepConnectionsWarm(ctx context.Context) {
 }
 
 func (s *Store) prepareRowStatements(ctx context.Context) error {
-	if _, err := s.bind(ctx, false); err != nil {
+	if _, err := s.bind(ctx, s.applicationPool, false); err != nil {
 		return err
 	}
 	return s.connectBound(ctx, s.applicationPool, func(connection *pgx.Conn, b *binding) error {

@@ -103,7 +103,7 @@ func (s *Store) newState() *change.State {
 
 // readState returns the state of shards, with the last marker as its Head. It does not install the store.
 func (s *Store) readState(ctx context.Context, shards []int) (state *change.State, err error) {
-	if _, err = s.bind(ctx, false); errors.Is(err, errNotInstalled) {
+	if _, err = s.bind(ctx, s.sinkPool, false); errors.Is(err, errNotInstalled) {
 		return s.newState(), nil
 	} else if err != nil {
 		return nil, err

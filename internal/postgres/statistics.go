@@ -40,22 +40,21 @@ func (s *Store) GetStatistics(ctx context.Context) (change.Statistics, error) {
 	if time.Now().Before(sample.expiry) {
 		return sample.Statistics, nil
 	}
-	_, err := s.bind(ctx, false)
+	_, err := s.bind(ctx, s.sinkPool, false)
 	if ignoreNotInstalled(err) != nil {
 		return change.Statistics{}, err
 	}
 	var writeCount, walBytes, latency int64
-	isOwner, pool, batch := s.options.Log == change.TotalLog, s.applicationPool, &pgx.Batch{}
+	isOwner, batch := s.options.Log == change.TotalLog, &pgx.Batch{}
 	batch.Queue(statisticsQuery, pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table), s.metadata).Query(func(rows pgx.Rows) error {
 		_, err := pgx.ForEachRow(rows, []any{&sample.RowCount, &sample.RowBytes, &sample.DiskBytes, &writeCount, &walBytes, &sample.LogBytes, &sample.LogByteLimit}, func() error { return nil })
 		return err
 	})
 	if err == nil {
-		pool = s.sinkPool
 		batch.Queue(s.expand(`SELECT CASE WHEN written_at > now() - interval '2s' THEN write_latency_microseconds ELSE 0 END,
 			EXISTS (SELECT FROM {meta}.ownership WHERE is_owner) FROM {meta}.log_head`)).QueryRow(func(row pgx.Row) error { return row.Scan(&latency, &isOwner) })
 	}
-	if err := s.connect(ctx, pool, func(connection *pgx.Conn) error { return connection.SendBatch(ctx, batch).Close() }); err != nil {
+	if err := s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error { return connection.SendBatch(ctx, batch).Close() }); err != nil {
 		return change.Statistics{}, err
 	}
 	now := time.Now()

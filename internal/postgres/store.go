@@ -46,11 +46,15 @@ type Store struct {
 	shards   []int
 	// applicationPool writes as an application does. sinkPool's sessions skip the user's triggers and foreign keys.
 	applicationPool, sinkPool *pgxpool.Pool
-	binding                   atomic.Pointer[binding]
+	outages                   *outageTracker
+	// lastPool is the pool that connected last. Reads of the metadata use it, so that a process opens only the pool that it needs.
+	lastPool atomic.Pointer[pgxpool.Pool]
+	binding  atomic.Pointer[binding]
 	// retained is the position of the last Retain.
-	retained  atomic.Uint64
-	lanes     []*lane
-	latencies latencyWindow
+	retained    atomic.Uint64
+	lanes       []*lane
+	latencies   latencyWindow
+	chunkPermit chan struct{}
 	// shardStores has, in the total table's store, each store that was opened with it as its Source.
 	shardStores          []atomic.Pointer[Store]
 	confirmationRequests chan struct{}
@@ -96,7 +100,7 @@ const conditionalSettings = `SELECT set_config(name, value, false) FROM (VALUES
 // Open returns a Store without connecting.
 func Open(options Options) (*Store, error) {
 	options.SchemaName, options.Logger = cmp.Or(options.SchemaName, "public"), cmp.Or(options.Logger, slog.Default())
-	s := &Store{options: options, name: options.Log.String(), shards: change.ListShards(options.ShardCount, 0, 1)}
+	s := &Store{options: options, name: options.Log.String(), shards: change.ListShards(options.ShardCount, 0, 1), chunkPermit: make(chan struct{}, 1)}
 	s.metadata = pgroute.GetMetadataSchema(options.SchemaName, options.Schema.Definition().Table)
 	connectionLimit, laneCount := totalConnectionLimit, min(8, options.ShardCount)
 	if options.Log >= 0 {
@@ -115,6 +119,7 @@ func Open(options Options) (*Store, error) {
 		s.applicationPool.Close()
 		return nil, err
 	}
+	s.outages = getOutageTracker(&s.sinkPool.Config().ConnConfig.Config)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	if options.Log == change.TotalLog {
 		s.shardStores = make([]atomic.Pointer[Store], options.ShardCount)
@@ -128,7 +133,7 @@ func Open(options Options) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) newPool(connectionLimit int, settings map[string]string) (*pgxpool.Pool, error) {
+func (s *Store) newPool(connectionLimit int, settings map[string]string) (pool *pgxpool.Pool, err error) {
 	config, err := parseURL(s.options.URL)
 	if err != nil {
 		return nil, fmt.Errorf("the URL of %s: %w", s.name, err)
@@ -140,6 +145,7 @@ func (s *Store) newPool(connectionLimit int, settings map[string]string) (*pgxpo
 	maps.Copy(config.ConnConfig.RuntimeParams, sessionSettings)
 	maps.Copy(config.ConnConfig.RuntimeParams, settings)
 	config.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
+		s.lastPool.Store(pool)
 		s.requestConfirmation()
 		_, err := connection.Exec(ctx, conditionalSettings)
 		return err

@@ -78,7 +78,7 @@ func (s *Store) tailSlot(ctx context.Context, delivered *atomic.Uint64, receive 
 	if err := s.ensureSlot(ctx); err != nil {
 		return err
 	}
-	bound, err := s.bind(ctx, true)
+	bound, err := s.bind(ctx, s.sinkPool, true)
 	if err != nil {
 		return err
 	}

@@ -136,7 +136,7 @@ func describeRow(codec *pgtable.Codec, key []byte, err error) error {
 // It does not install the store.
 func (s *Store) CollectGarbage(ctx context.Context, tombstoneAge time.Duration) error {
 	const tombstonesPerTransaction = 10000
-	if _, err := s.bind(ctx, false); err != nil {
+	if _, err := s.bind(ctx, s.sinkPool, false); err != nil {
 		return ignoreNotInstalled(err)
 	}
 	for count := tombstonesPerTransaction; count == tombstonesPerTransaction; {

@@ -30,7 +30,7 @@ type view struct {
 func (s *Store) read(ctx context.Context, use func(*view) error) ([]change.Snapshot, error) {
 	v := &view{store: s}
 	var err error
-	if v.binding, err = s.bind(ctx, false); errors.Is(err, errNotInstalled) {
+	if v.binding, err = s.bind(ctx, s.sinkPool, false); errors.Is(err, errNotInstalled) {
 		return s.readUninstalled(ctx, use)
 	} else if err != nil {
 		return nil, err

@@ -1,0 +1,70 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/singleflight"
+)
+
+const probeInterval = 100 * time.Millisecond
+
+// outageTracker lets all of a process's stores on one server share their connection attempts while it is down.
+// A server in recovery forks for each attempt, and the retries of 64 stores would slow that recovery.
+type outageTracker struct {
+	isDown atomic.Bool
+	probes singleflight.Group
+}
+
+// outageTrackers maps the hosts of a URL to its tracker.
+var outageTrackers sync.Map
+
+func getOutageTracker(config *pgconn.Config) *outageTracker {
+	address := fmt.Sprint(config.Host, " ", config.Port)
+	for _, fallback := range config.Fallbacks {
+		address += fmt.Sprint(" ", fallback.Host, " ", fallback.Port)
+	}
+	tracker, _ := outageTrackers.LoadOrStore(address, &outageTracker{})
+	return tracker.(*outageTracker)
+}
+
+// isOutage reports whether a connection failed for a reason that applies to every database and role.
+func isOutage(err error) bool {
+	_, isConnectError := errors.AsType[*pgconn.ConnectError](err)
+	_, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isConnectError && (!isServerError || hasSQLState(err, cannotConnectNow))
+}
+
+// acquire is pool.Acquire. During an outage it first waits for the next probe, and returns that one's error.
+func (t *outageTracker) acquire(ctx context.Context, pool *pgxpool.Pool) (*pgxpool.Conn, error) {
+	if t.isDown.Load() {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case result := <-t.probes.DoChan("", func() (any, error) { return nil, t.probe(pool) }):
+			if isOutage(result.Err) {
+				return nil, result.Err
+			}
+		}
+	}
+	connection, err := pool.Acquire(ctx)
+	if isOutage(err) {
+		t.isDown.Store(true)
+	}
+	return connection, err
+}
+
+func (t *outageTracker) probe(pool *pgxpool.Pool) error {
+	time.Sleep(probeInterval)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*connectTimeout)
+	defer cancel()
+	err := pool.Ping(ctx)
+	t.isDown.Store(isOutage(err))
+	return err
+}
