@@ -143,7 +143,8 @@ func TestCutoverIsRefusedWhileAForeignKeyWouldBeSkipped(t *testing.T) {
 	if _, err := handoff.Run(s.ctx, s.topology, handoff.Request{ToShards: true}); err == nil || !strings.Contains(err.Error(), `lacks constraint "parent"`) {
 		t.Fatalf("the cutover returned error %v, expected it to name the constraint", err)
 	}
-	s.exec(s.source, "UPDATE shipments SET note = 'still the write side'; ALTER TABLE events DROP CONSTRAINT parent")
+	s.exec(s.source, "UPDATE shipments SET note = 'still the write side'")
+	s.exec(s.source, "ALTER TABLE events DROP CONSTRAINT parent")
 	s.handOff(true)
 	s.assertConverged()
 }
