@@ -16,6 +16,7 @@ One file per key decision, with the options, numbers, failures and wrong guesses
 | [client-and-formats.md](client-and-formats.md) | Row formats, client retries, import and export |
 | [postgresql.md](postgresql.md) | Positions, versions and the fence on PostgreSQL |
 | [opensearch.md](opensearch.md) | OpenSearch without transactions |
+| [review.md](review.md) | The code read against its libraries, and the unsafe defaults |
 | [checker.md](checker.md) | The history checker |
 | [simulation.md](simulation.md) | Simulating the real code in virtual time |
 | [baseline.md](baseline.md) | The baseline |
