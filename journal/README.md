@@ -11,6 +11,7 @@ One file per key decision, with the options, numbers, failures and wrong guesses
 | [row-storage.md](row-storage.md) | Row storage |
 | [search-index.md](search-index.md) | The search index's layout |
 | [stream-reader.md](stream-reader.md) | The reader: one queue per sink, and batches on a common tick |
+| [placement.md](placement.md) | Balancing leaders and readers by load |
 | [backfill.md](backfill.md) | The copy: ranges, failures and pacing |
 | [verify.md](verify.md) | Verify under load |
 | [client-and-formats.md](client-and-formats.md) | Row formats, client retries, import and export |
