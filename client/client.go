@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -53,12 +54,13 @@ type EncodedRow = change.Row
 
 // Client is safe for concurrent use. One per process is enough: its calls share one connection per node.
 type Client struct {
-	router   *routing.Router
-	schema   *Schema
-	timeout  time.Duration
-	owners   []ownerCache
-	sessions sessionPool
-	scratch  sync.Pool
+	router        *routing.Router
+	schema        *Schema
+	timeout       time.Duration
+	owners        []ownerCache
+	batchSessions sessionPool
+	writeCount    atomic.Uint64
+	scratch       sync.Pool
 }
 
 // Connect reads the schema and the routes from the first address that answers.

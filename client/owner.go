@@ -28,6 +28,8 @@ const (
 type ownerCache struct {
 	isOnShard atomic.Bool
 	isProbing atomic.Bool
+	// sessions is for the shard's single-row writes.
+	sessions sessionPool
 }
 
 var errOwnerChanged = failure.New(failure.WrongOwner, "the shard's write side has changed")

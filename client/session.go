@@ -8,8 +8,8 @@ import (
 )
 
 // sessionPool issues request ids. A session has one write in flight at a time.
-// A store keeps one receipt per session and shard, so the pool reuses the most
-// recently released session and never discards one.
+// A store keeps one receipt per session and shard, so each shard has a pool of its own, which reuses the most
+// recently released session and never discards one. With one pool, every stall would leave receipts in all shards.
 type sessionPool struct {
 	mutex sync.Mutex
 	idle  []change.RequestID

@@ -12,6 +12,9 @@ import (
 // MaxIdempotencyKeyBytes limits the length of an idempotency key.
 const MaxIdempotencyKeyBytes = 256
 
+// A client that has sent busyWriteCount writes connects to every node. Otherwise all clients would do so at the cutover.
+const busyWriteCount = 16
+
 // Result describes a saved write.
 type Result struct {
 	Version Version
@@ -116,9 +119,13 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 	if err := errors.Join(applyOptions(&write, options), c.schema.ValidateSize(len(write.Key)+len(write.Value))); err != nil {
 		return Result{}, newInvalidError(err)
 	}
-	if write.Request.IsZero() {
-		write.Request = c.sessions.acquire()
-		defer c.sessions.release(write.Request)
+	if c.writeCount.Add(1) == busyWriteCount {
+		go c.router.ConnectAll(context.Background())
+	}
+	shard := c.schema.ComputeShard(write.Key, c.ShardCount())
+	if sessions := &c.owners[shard].sessions; write.Request.IsZero() {
+		write.Request = sessions.acquire()
+		defer sessions.release(write.Request)
 	}
 	request := wire.Writer{Buffer: buffers.request[:0]}
 	write.Encode(&request)
@@ -126,7 +133,7 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 
 	ctx, cancel := c.limitDuration(ctx)
 	defer cancel()
-	reply, err := c.callOwner(ctx, c.schema.ComputeShard(write.Key, c.ShardCount()), write.Key, change.MethodWrite, request.Buffer)
+	reply, err := c.callOwner(ctx, shard, write.Key, change.MethodWrite, request.Buffer)
 	if err != nil {
 		return Result{}, classifyWriteError(ctx, err, reply.isUnknown)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tablesplit/tablesplit/internal/background"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
@@ -35,7 +36,7 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 		}
 	}()
 	result := Result{ShardRowCounts: make([]int64, len(task.Owners))}
-	scanned, err := scanOwners(ctx, topology, task, func(rows []change.Row) error {
+	addRows := func(rows []change.Row) error {
 		for i := range rows {
 			row := &rows[i]
 			result.RowCount++
@@ -48,8 +49,12 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 			}
 		}
 		return nil
-	})
-	if err != nil {
+	}
+	var scanned change.ScanResult
+	if err := background.Run(func() (err error) {
+		scanned, err = scanOwners(ctx, topology, task, addRows)
+		return err
+	}); err != nil {
 		return Result{}, err
 	}
 	forEachDestination(destinations, func(i int, d *destination) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/background"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/controller"
 	"github.com/tablesplit/tablesplit/internal/replication"
@@ -27,12 +28,13 @@ func (n *node) startReplicas() error {
 	if !hasRowStore(n.self) && !n.hasBuiltInIndex() && !n.self.HasRole(config.RoleController) {
 		return nil
 	}
-	opened, err := n.openEngines()
+	fs := background.NewPacedFS(vfs.Default, getDiskQueueBytes(n.cluster, n.self))
+	opened, err := n.openEngines(fs)
 	if err != nil {
 		return err
 	}
 	n.host, err = replication.Open(replication.Options{
-		NodeName: n.self.Name, Directory: filepath.Join(n.directory, "raft"), FS: vfs.Default, Server: n.server, Pool: n.pool,
+		NodeName: n.self.Name, Directory: filepath.Join(n.directory, "raft"), FS: fs, Server: n.server, Pool: n.pool,
 		ResolveAddress: n.controller.ResolveAddress, InitialGroups: n.cluster.GetInitialGroups(),
 		OpenStateMachine: func(group *replication.Group) (replication.StateMachine, error) {
 			return n.openStateMachine(opened, group)
@@ -57,10 +59,10 @@ func (n *node) startReplicas() error {
 	return nil
 }
 
-func (n *node) openEngines() (opened engines, err error) {
+func (n *node) openEngines(fs vfs.FS) (opened engines, err error) {
 	if hasRowStore(n.self) {
 		opened.rows, err = rowstore.Open(rowstore.Options{
-			Directory: filepath.Join(n.directory, "rows"), FS: vfs.Default, Schema: n.schema, ShardCount: n.cluster.Shards,
+			Directory: filepath.Join(n.directory, "rows"), FS: fs, Schema: n.schema, ShardCount: n.cluster.Shards,
 			MemoryBytes: n.getRoleMemory() * 55 / 100, OnFatal: n.fail, TombstoneAge: n.cluster.TombstoneAge, LogRetention: n.cluster.LogRetention, LogByteLimit: int64(n.cluster.LogLimit),
 			LogReplicatedChanges: n.cluster.LogReplicatedChanges, Logger: n.logger, Metrics: n.metrics,
 		})
@@ -72,7 +74,7 @@ func (n *node) openEngines() (opened engines, err error) {
 	if n.hasBuiltInIndex() {
 		opened.index, err = search.Open(search.Options{
 			TombstoneAge: n.cluster.TombstoneAge,
-			Directory:    filepath.Join(n.directory, "index"), FS: vfs.Default, Schema: n.schema, ShardCount: n.cluster.Shards,
+			Directory:    filepath.Join(n.directory, "index"), FS: fs, Schema: n.schema, ShardCount: n.cluster.Shards,
 			PartitionCount: n.cluster.SearchPartitions, MemoryBytes: n.getRoleMemory(), OnFatal: n.fail, Logger: n.logger, Metrics: n.metrics,
 		})
 		if err != nil {

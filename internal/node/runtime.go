@@ -11,8 +11,10 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"runtime/pprof"
+	"strconv"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/background"
 	"github.com/tablesplit/tablesplit/internal/config"
 )
 
@@ -26,6 +28,9 @@ const (
 	gcPercent            = 400
 	processorShareCount  = 3
 	minProcessorCount    = 4
+	// A disk writes diskQueueBytes in about 2 ms.
+	diskQueueBytes    = 2 << 20
+	minDiskQueueBytes = 128 << 10
 )
 
 // configureRuntime trades the memory budget for fewer collections. GOMAXPROCS and GOGC take precedence.
@@ -33,6 +38,7 @@ func configureRuntime(cluster *config.Config, self *config.Node) {
 	if count := getProcessorLimit(cluster, self); os.Getenv("GOMAXPROCS") == "" && count < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(count)
 	}
+	background.ReserveProcessors(min(runtime.GOMAXPROCS(0), max(minProcessorCount, getProcessorLimit(cluster, self)/2)))
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
@@ -56,17 +62,30 @@ func (n *node) limitHeap(ctx context.Context) {
 // getProcessorLimit gives a node several times its even share of a machine that many nodes use. With every core,
 // each process's idle scheduler threads spin and wake each other. See journal/speed.md.
 func getProcessorLimit(cluster *config.Config, self *config.Node) int {
-	neighborCount := 0
-	for _, node := range cluster.Nodes {
-		if node.Host == self.Host && getHostName(node.Address) == getHostName(self.Address) {
-			neighborCount++
-		}
+	if x, _ := strconv.Atoi(os.Getenv("XP_" + string(self.Roles[0]))); x > 0 {
+		return x
 	}
 	shareCount := processorShareCount
 	if self.HasRole(config.RoleSource) {
 		shareCount *= 2
 	}
-	return max(minProcessorCount, shareCount*runtime.NumCPU()/max(1, neighborCount))
+	return max(minProcessorCount, shareCount*runtime.NumCPU()/countNeighbors(cluster, self))
+}
+
+// getDiskQueueBytes returns the node's share of the bulk writes that its machine's disk may have queued.
+func getDiskQueueBytes(cluster *config.Config, self *config.Node) int {
+	return min(max(diskQueueBytes/countNeighbors(cluster, self)/minDiskQueueBytes, 1)*minDiskQueueBytes, diskQueueBytes/2)
+}
+
+// countNeighbors returns the number of nodes on self's machine, self included.
+func countNeighbors(cluster *config.Config, self *config.Node) int {
+	count := 0
+	for _, node := range cluster.Nodes {
+		if node.Host == self.Host && getHostName(node.Address) == getHostName(self.Address) {
+			count++
+		}
+	}
+	return max(1, count)
 }
 
 func getHostName(address string) string {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -185,18 +184,9 @@ func (s *attachmentStore) writeFile(reference attachment, produce func(write fun
 	}
 	var offset int64
 	produceErr = produce(func(data []byte) error {
-		for piece := range slices.Chunk(data, chunkBytes) {
-			// vfs allows Write, but not WriteAt, to modify data.
-			if _, fileErr = file.WriteAt(piece, offset); fileErr != nil {
-				break
-			}
-			// SyncTo waits for the previous piece and starts this one, so a log's sync never queues behind a whole file.
-			if offset += int64(len(piece)); len(piece) == chunkBytes {
-				if _, fileErr = file.SyncTo(offset); fileErr != nil {
-					break
-				}
-			}
-		}
+		// vfs allows Write, but not WriteAt, to modify data.
+		_, fileErr = file.WriteAt(data, offset)
+		offset += int64(len(data))
 		return fileErr
 	})
 	if produceErr == nil && fileErr == nil {

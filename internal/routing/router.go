@@ -80,6 +80,19 @@ func (r *Router) SetRoutes(routes Routes) {
 	}
 }
 
+// ConnectAll connects to each node that has a replica of a table or of the index, one after the other. It ignores failures.
+func (r *Router) ConnectAll(ctx context.Context) {
+	isTried := map[string]bool{}
+	for group, replicas := range r.Routes().Groups {
+		for _, replica := range replicas {
+			if group != ControllerGroup && !isTried[replica.Address] {
+				isTried[replica.Address] = true
+				_ = r.pool.Connect(ctx, replica.Address)
+			}
+		}
+	}
+}
+
 // Replicas returns the replicas of group.
 func (r *Router) Replicas(group uint32) []Replica { return r.Routes().Groups[group] }
 

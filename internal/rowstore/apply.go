@@ -21,6 +21,8 @@ type applyScratch struct {
 	records             []change.Record
 	// results holds the results of the current call. The proposers keep them, so it is only ever appended to.
 	results wire.Writer
+	// lastIndex is that of the current call.
+	lastIndex uint64
 	// err is the first storage error of the current call.
 	err error
 }
@@ -33,6 +35,7 @@ func (t *table) Apply(commands []replication.Command, lastIndex uint64) error {
 		return err
 	}
 	start := time.Now()
+	t.scratch.lastIndex = lastIndex
 	t.prefetchRows(commands)
 	t.checkStorage(t.prefetchReceipts())
 	for i := 0; i < len(commands) && t.scratch.err == nil; i++ {
@@ -144,6 +147,7 @@ func (t *table) putRow(row *change.Row, previous *workingRow, isNew bool) {
 	stored := appendStoredRow(t.scratch.value[:0], row)
 	t.scratch.value = stored
 	t.unsweptCount++
+	*t.hints.getSlot(row.Key) = t.scratch.lastIndex
 	t.buffers.addKey(row.Key)
 	delete(t.unchangedKeys, string(row.Key))
 	switch {
@@ -289,6 +293,7 @@ func (t *table) applyReset(reset *change.Reset) ([]byte, error) {
 	t.generation++
 	t.estimates, t.namespace = estimates{}, t.engine.lastNamespace.Add(1)
 	t.rows.forgetValues()
+	t.hints.floor = t.scratch.lastIndex
 	return nil, nil
 }
 

@@ -22,16 +22,17 @@ func (t *table) checkWrite(state *change.State, number int) (*change.ShardState,
 	return shard, err
 }
 
-func decodeWriteCommand(body []byte, write *change.Write) (shard int, err error) {
+func decodeWriteCommand(body []byte, hint *rowHint, write *change.Write) (shard int, err error) {
 	in := wire.NewReader(body)
 	shard = in.Int()
+	hint.Decode(in)
 	write.Decode(in)
 	return shard, in.Finish()
 }
 
 func (t *table) applyWrite(body []byte) ([]byte, error) {
 	var write change.Write
-	number, err := decodeWriteCommand(body, &write)
+	number, err := decodeWriteCommand(body, &rowHint{}, &write)
 	if err != nil {
 		return nil, err
 	}

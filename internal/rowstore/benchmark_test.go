@@ -80,7 +80,7 @@ func (l *benchmarkLoad) newWriteCommand() []byte {
 		write.Operation = change.OperationDelete
 	}
 	write.Key = newAccountKey(id%1024, id)
-	return appendWriteCommand(nil, l.shards[id%1024], wire.Marshal(&write))
+	return appendWriteCommand(nil, l.shards[id%1024], &rowHint{}, wire.Marshal(&write))
 }
 
 func startBenchmarkSource(b *testing.B, load *benchmarkLoad) *testReplica {

@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -268,7 +269,10 @@ func (t *table) filterBaseKeys(current *view, keys [][]byte) ([][]byte, error) {
 	var baseKey []byte
 	keys = slices.DeleteFunc(keys, func(key []byte) bool {
 		baseKey = appendBaseKey(baseKey[:0], t.id, current.generation, key)
-		return !iterator.SeekPrefixGE(baseKey)
+		// Each seek clears the iterator's error.
+		isAbsent := !iterator.SeekPrefixGE(baseKey)
+		err = cmp.Or(err, iterator.Error())
+		return isAbsent
 	})
-	return keys, iterator.Close()
+	return keys, errors.Join(err, iterator.Close())
 }

@@ -11,7 +11,7 @@ import (
 type commandKind byte
 
 const (
-	commandWrite          commandKind = iota + 1 // the shard (uvarint) and a change.Write
+	commandWrite          commandKind = iota + 1 // the shard (uvarint), a rowHint and a change.Write
 	commandWriteBatch                            // change.WriteBatch, with each row's Shard set
 	commandBatch                                 // change.Batch
 	commandJoin                                  // change.Join

@@ -81,6 +81,7 @@ type Engine struct {
 	rowCache   *rowcache.Cache
 	ingester   ingester
 	metrics    *metrics
+	hintQueue  chan *pendingWrite
 	// lastNamespace is the last row cache namespace given to a table.
 	lastNamespace atomic.Uint64
 
@@ -103,7 +104,7 @@ func Open(options Options) (*Engine, error) {
 		return nil, fmt.Errorf("the row store needs a Directory, a Schema and a ShardCount from 1 to %d", change.MaxShardCount)
 	}
 	e := &Engine{
-		options: options, tables: map[uint32]*table{},
+		options: options, tables: map[uint32]*table{}, hintQueue: make(chan *pendingWrite, maxQueuedHints),
 		flushRequested: make(chan struct{}, 1), flushFinished: make(chan struct{}, 1),
 	}
 	if err := e.openStorage(); err != nil {
@@ -115,6 +116,9 @@ func Open(options Options) (*Engine, error) {
 	e.workers.Go(func() { e.trackDurability(ctx) })
 	e.workers.Go(func() { e.runPeriodically(ctx, e.superviseTables) })
 	e.workers.Go(func() { e.runPeriodically(ctx, e.collectGarbage) })
+	for range hintWorkerCount {
+		e.workers.Go(func() { e.runHintWorker(ctx) })
+	}
 	return e, nil
 }
 

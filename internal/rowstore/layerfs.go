@@ -24,9 +24,11 @@ type layerFS struct {
 }
 
 func (fs *layerFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if fs.engine.getFatalError() != nil {
-		// Pebble retries a failed flush or compaction at once and without end.
+	if err := fs.engine.getFatalError(); err != nil {
+		// Pebble retries a failed flush or compaction at once and without end. A retry must not succeed:
+		// a second sync of a change log can report success for pages that the kernel has dropped.
 		time.Sleep(time.Second)
+		return nil, err
 	}
 	var err error
 	if category == flushCategory {

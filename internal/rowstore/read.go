@@ -12,7 +12,7 @@ import (
 // readRow returns the stored row or tombstone of key, and a view that is no newer than the read.
 func (t *table) readRow(key []byte) (row change.Row, current *view, err error) {
 	var stored []byte
-	if stored, current, err = t.readUnbuffered(key); current == nil && err == nil {
+	if stored, _, current, err = t.readUnbuffered(nil, key); current == nil && err == nil {
 		err = t.runExclusively(func() (err error) {
 			var isBuffered bool
 			current = t.view.Load()
@@ -29,23 +29,23 @@ func (t *table) readRow(key []byte) (row change.Row, current *view, err error) {
 	return row, current, err
 }
 
-// readUnbuffered reads a stored row without applyMutex. It returns no view if the row may be only in a write buffer.
-func (t *table) readUnbuffered(key []byte) ([]byte, *view, error) {
+// readUnbuffered is rowLookup.read without applyMutex. It returns no view if the row may be only in a write buffer.
+func (t *table) readUnbuffered(dst, key []byte) (stored []byte, isLive bool, current *view, err error) {
 	t.layerMutex.RLock()
 	defer t.layerMutex.RUnlock()
-	current := t.view.Load()
+	current = t.view.Load()
 	if t.isClosed.Load() || t.engine.getFatalError() != nil {
-		return nil, nil, t.newClosedError()
+		return nil, false, nil, t.newClosedError()
 	}
-	if stored, isCached := t.engine.rowCache.Get(nil, current.namespace, key); isCached {
-		return stored, current, nil
+	if stored, isCached := t.engine.rowCache.Get(dst, current.namespace, key); isCached {
+		return stored, true, current, nil
 	}
 	if t.buffers.mayHaveKey(key) {
-		return nil, nil, nil
+		return nil, false, nil, nil
 	}
 	lookup := rowLookup{engine: t.engine, group: t.id, progress: &current.progress}
-	stored, _, err := lookup.read(nil, key)
-	return stored, current, t.engine.fail(err)
+	stored, isLive, err = lookup.read(dst, key)
+	return stored, isLive, current, t.engine.fail(err)
 }
 
 // layerSnapshot is both layers as of one view. Unlike an iterator, it keeps no memtable in memory, so it may stay open for long.

@@ -128,7 +128,7 @@ func newEntry(kind commandKind, message wire.Message) testEntry {
 }
 
 func newWriteEntry(shard int, write *change.Write) testEntry {
-	return testEntry{command: appendWriteCommand(nil, shard, wire.Marshal(write))}
+	return testEntry{command: appendWriteCommand(nil, shard, &rowHint{}, wire.Marshal(write))}
 }
 
 func newChunkEntry(t testing.TB, group, generation uint32, chunk *change.Chunk, rows []change.Row) testEntry {

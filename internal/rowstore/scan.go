@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tablesplit/tablesplit/internal/background"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wire"
@@ -76,7 +77,7 @@ func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) err
 	for remaining, isFinished := scan.Range, false; !isFinished && err == nil; {
 		isFinished = true
 		rowCount := 0
-		err = layers.visitRows(remaining, func(row *change.Row) (bool, error) {
+		addRow := func(row *change.Row) (bool, error) {
 			switch {
 			case !isIncluded[row.Shard]:
 				return true, nil
@@ -89,7 +90,8 @@ func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) err
 			}
 			byteCount, rowCount = byteCount+len(row.Key)+len(row.Value), rowCount+1
 			return true, pages.add(row)
-		})
+		}
+		err = background.Run(func() error { return layers.visitRows(remaining, addRow) })
 		if t.engine.metrics.scannedRows.Add(float64(rowCount)); err == nil {
 			err = pages.flush()
 		}
@@ -123,12 +125,12 @@ func (t *table) compareRows(comparison *change.Comparison, emit func([]change.Fi
 		}
 		return differ.Add(fingerprint)
 	}
-	if len(comparison.Keys) > 0 {
-		err = layers.visitKeys(comparison.Keys, addRow)
-	} else {
-		err = layers.visitRows(comparison.Range, func(row *change.Row) (bool, error) { return true, addRow(row) })
-	}
-	if err != nil {
+	if err := background.Run(func() error {
+		if len(comparison.Keys) > 0 {
+			return layers.visitKeys(comparison.Keys, addRow)
+		}
+		return layers.visitRows(comparison.Range, func(row *change.Row) (bool, error) { return true, addRow(row) })
+	}); err != nil {
 		return change.ComparisonResult{}, err
 	}
 	result, err := differ.Finish(snapshots)

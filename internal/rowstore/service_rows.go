@@ -2,7 +2,6 @@ package rowstore
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"time"
 
@@ -44,12 +43,15 @@ func (t *table) serveWrite(body []byte, reply func([]byte, error)) {
 	pending := &pendingWrite{table: t, key: write.Key, rowCount: 1, start: time.Since(processStart), reply: reply}
 	pending.shards = append(pending.oneShard[:0], t.engine.computeShard(write.Key))
 	pending.body = body
-	pending.submit()
+	pending.submitWithHint()
 }
 
 // appendWriteCommand appends the command for an encoded change.Write.
-func appendWriteCommand(dst []byte, shard int, body []byte) []byte {
-	return append(binary.AppendUvarint(append(dst, byte(commandWrite)), uint64(shard)), body...)
+func appendWriteCommand(dst []byte, shard int, hint *rowHint, body []byte) []byte {
+	out := wire.Writer{Buffer: append(dst, byte(commandWrite))}
+	out.Int(shard)
+	hint.Encode(&out)
+	return append(out.Buffer, body...)
 }
 
 func validateWrite(rowSchema *schema.Schema, write *change.Write) error {
@@ -115,7 +117,10 @@ func (t *table) serveWriteBatch(ctx context.Context, body []byte) ([]byte, error
 }
 
 // submit proposes the write, or holds it while one of its shards is fenced. Apply checks the ownership again.
-func (w *pendingWrite) submit() {
+func (w *pendingWrite) submit() { w.submitHinted(&rowHint{}) }
+
+// submitHinted does not retain hint, so a write that is held loses it.
+func (w *pendingWrite) submitHinted(hint *rowHint) {
 	t := w.table
 	err := t.group.CheckLeader()
 	state := &t.view.Load().state
@@ -134,7 +139,7 @@ func (w *pendingWrite) submit() {
 		t.group.ProposeAsync(w.body, w.finish)
 	default:
 		command := bufferPool.Get().(*wire.Writer)
-		command.Buffer = appendWriteCommand(command.Buffer[:0], w.shards[0], w.body)
+		command.Buffer = appendWriteCommand(command.Buffer[:0], w.shards[0], hint, w.body)
 		t.group.ProposeAsync(command.Buffer, w.finish)
 		bufferPool.Put(command)
 	}

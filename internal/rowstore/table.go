@@ -44,6 +44,7 @@ type table struct {
 	sessions  receiptIndex
 	buffers   writeBuffers
 	rows      workingSet
+	hints     hintChecker
 	// unchangedKeys is the keys whose tombstones are being collected, less those that were written since.
 	unchangedKeys map[string]struct{}
 	scratch       applyScratch
@@ -71,6 +72,8 @@ type view struct {
 	namespace uint64
 	// sessionCount is the number of receipts in memory.
 	sessionCount int
+	// highestKey is about the highest row key in the layers, or empty if that is not known.
+	highestKey []byte
 	// replaced is closed when there is a newer view.
 	replaced chan struct{}
 }
@@ -112,6 +115,7 @@ func (t *table) loadState() error {
 		stored = &progress{state: *t.newState(), hold: noHold}
 	}
 	t.progress, t.namespace, t.buffers.highestKey = *stored, t.engine.lastNamespace.Add(1), nil
+	t.hints = hintChecker{floor: t.appliedIndex, slots: make([]uint64, t.scaleToShards(writeSlotCount, 256))}
 	// Earlier generations are discarded, and the replay ingests the later ones again.
 	all, current := getAllBaseSpan(t.id), getBaseSpan(t.id, t.generation)
 	if _, err := deleteSpans(t.engine.base, pebble.KeyRange{Start: all.Start, End: current.Start}, pebble.KeyRange{Start: current.End, End: all.End}); err != nil {
@@ -158,7 +162,7 @@ func (t *table) getLogOptions(directory string) changelog.Options {
 // publish replaces the view. The caller holds applyMutex.
 func (t *table) publish() {
 	previous := t.view.Load()
-	next := &view{progress: t.progress, log: t.log, namespace: t.namespace, sessionCount: len(t.sessions.entries), replaced: make(chan struct{})}
+	next := &view{progress: t.progress, log: t.log, namespace: t.namespace, sessionCount: len(t.sessions.entries), highestKey: t.buffers.highestKey, replaced: make(chan struct{})}
 	next.state.Cursors = slices.Clone(t.state.Cursors)
 	hasNewShards := previous == nil || !hasEqualShards(previous.state.Shards, t.state.Shards)
 	if hasNewShards {

@@ -30,6 +30,8 @@ type workingRow struct {
 	// stored is the row's encoding, or empty if there is neither row nor tombstone.
 	stored []byte
 	isLive bool
+	// isHinted means that stored came from a rowHint, and need not be loaded.
+	isHinted bool
 }
 
 // workingSet is the rows that one Apply call reads. They are loaded before the first command,
@@ -64,10 +66,11 @@ func (s *workingSet) find(key []byte) *workingRow {
 	return nil
 }
 
-func (s *workingSet) add(key []byte) {
+// add returns the key's new entry, or nil if it has one already.
+func (s *workingSet) add(key []byte) *workingRow {
 	index, hash := s.locate(key)
 	if index >= 0 {
-		return
+		return nil
 	}
 	if s.indexes == nil {
 		s.indexes = map[uint64]int32{}
@@ -79,6 +82,7 @@ func (s *workingSet) add(key []byte) {
 		s.rows = s.rows[:len(s.rows)+1]
 	}
 	s.rows[len(s.rows)-1].key = key
+	return &s.rows[len(s.rows)-1]
 }
 
 // forgetValues makes every row absent.
@@ -112,6 +116,9 @@ func (t *table) prefetchRows(commands []replication.Command) {
 	s.misses = s.misses[:0]
 	for i := range s.rows {
 		row := &s.rows[i]
+		if row.isHinted {
+			continue
+		}
 		if row.stored, row.isLive = t.engine.rowCache.Get(row.stored, t.namespace, row.key); row.isLive {
 			continue
 		}
@@ -152,9 +159,14 @@ func (t *table) addReadKeys(kind commandKind, body []byte) {
 	switch kind {
 	case commandWrite:
 		var write change.Write
-		if shard, err := decodeWriteCommand(body, &write); err == nil {
+		var hint rowHint
+		if shard, err := decodeWriteCommand(body, &hint, &write); err == nil {
 			t.addReadSession(shard, write.Request)
-			t.rows.add(write.Key)
+			// The hint may be of an index within this call. It is right for the first command that reads the key even
+			// so, because only such commands see the entry, and every change to the row before that one replaces it.
+			if row := t.rows.add(write.Key); row != nil && t.hints.isCurrent(write.Key, &hint) {
+				row.stored, row.isLive, row.isHinted = append(row.stored, hint.stored...), hint.isLive, true
+			}
 		}
 	case commandWriteBatch:
 		if batch := new(change.WriteBatch); wire.Unmarshal(body, batch) == nil {
@@ -207,7 +219,7 @@ func runLookups(count int, lookUp func(index int, buffer *[]byte) error) error {
 
 // reloadBaseRows updates the working set after an ingest.
 func (t *table) reloadBaseRows() {
-	t.buffers.highestKey = nil
+	t.buffers.highestKey, t.hints.floor = nil, t.scratch.lastIndex
 	lookup := rowLookup{engine: t.engine, group: t.id, progress: &t.progress}
 	for i := range t.rows.rows {
 		if row := &t.rows.rows[i]; !row.isLive {

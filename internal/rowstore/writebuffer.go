@@ -43,7 +43,7 @@ type writeBuffers struct {
 	// isDirty is set by any change since the last seal, and hasNewShards by one to State.Shards.
 	isDirty, hasNewShards bool
 	// highestKey, unless nil, is at or above every row key that is in a layer and not in a buffer.
-	// It saves the lookup for an insert with an ascending key.
+	// It saves the lookup for an insert with an ascending key. Views share it, so it is never modified.
 	highestKey []byte
 }
 
@@ -184,7 +184,7 @@ func (t *table) waitForCommit() error {
 	b.sealed.batch.Reset()
 	clear(b.sealed.receipts)
 	if b.highestKey != nil && bytes.Compare(b.sealed.highestKey, b.highestKey) > 0 {
-		b.highestKey = append(b.highestKey[:0], b.sealed.highestKey...)
+		b.highestKey = bytes.Clone(b.sealed.highestKey)
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

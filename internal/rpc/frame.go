@@ -27,8 +27,11 @@ const (
 	// maxTokenBytes limits the only frame that is read before authentication.
 	maxTokenBytes = 1024
 	// largeBodyBytes is the size from which a body is not copied into a shared buffer.
-	largeBodyBytes  = 256 << 10
-	readBufferBytes = 32 << 10
+	largeBodyBytes = 256 << 10
+	// smallTransferBytes is the size up to which a transfer is copied, and made without the scheduler's knowledge.
+	smallTransferBytes = 32 << 10
+	// readBufferBytes is small because a node has a connection from every client. A larger body bypasses the buffer.
+	readBufferBytes = 4 << 10
 )
 
 type frameKind uint8

@@ -64,6 +64,12 @@ func (p *Pool) Call(ctx context.Context, address string, group uint32, method st
 	return connection.call(ctx, group, method, body)
 }
 
+// Connect returns once there is a connection to address, so that a later call need not wait for one.
+func (p *Pool) Connect(ctx context.Context, address string) error {
+	_, err := p.getPeer(address).getShared(ctx)
+	return err
+}
+
 // Stream is Call for a method that sends items first. An item is valid until receive returns, and an error from receive ends the call.
 func (p *Pool) Stream(ctx context.Context, address string, group uint32, method string, body []byte, receive func([]byte) error) ([]byte, error) {
 	return p.getPeer(address).stream(ctx, group, method, body, receive)
@@ -134,17 +140,18 @@ func (p *Pool) connect(lifetime context.Context, address string, socket *clientS
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(lifetime, func() { closeNow(raw) })
+	context.AfterFunc(lifetime, func() { _ = raw.Close() })
 	if _, err := raw.Write(appendPreamble(nil, p.options.Caller)); err != nil {
 		return err
 	}
-	conn := raw
+	socket.writer.socket = newSocket(raw)
+	var conn net.Conn = socket.writer.socket
 	if p.options.TLS != nil {
 		settings := p.options.TLS.Clone()
 		if settings.ServerName == "" {
 			settings.ServerName, _, _ = net.SplitHostPort(address)
 		}
-		conn = tls.Client(raw, settings)
+		conn = tls.Client(conn, settings)
 	}
 	socket.reader, socket.writer.conn = bufio.NewReaderSize(conn, readBufferBytes), conn
 	if err := socket.writer.write(kindHello, 0, 0, "", []byte(*p.token.Load())); err != nil {

@@ -188,7 +188,7 @@ func startLossyProxy(t *testing.T, target string, isCut *atomic.Bool) string {
 			}
 			go func() { _, _ = io.Copy(client, server) }()
 			go func() {
-				defer closeNow(server)
+				defer server.Close()
 				buffer := make([]byte, 4096)
 				for size, err := client.Read(buffer); err == nil; size, err = client.Read(buffer) {
 					if !isCut.Load() {

@@ -19,6 +19,7 @@ const (
 	handshakeTimeout = 5 * time.Second
 	// clientBodyBudgetBytes limits the large request bodies that clients are sending at one time.
 	clientBodyBudgetBytes = 256 << 20
+	flusherCount          = 4
 )
 
 // ServerOptions configures a Server.
@@ -39,6 +40,9 @@ type Server struct {
 	cancel           context.CancelFunc
 	// running counts connection and handler goroutines.
 	running sync.WaitGroup
+	// flushers take the accepted connections in turn.
+	flushers      [flusherCount]flusher
+	acceptedCount atomic.Uint64
 
 	mutex       sync.Mutex
 	connections map[*serverConnection]struct{}
@@ -54,6 +58,10 @@ func NewServer(options ServerOptions) *Server {
 	server.server = server
 	server.handlers.Store(&map[string][]handler{})
 	server.ctx, server.cancel = context.WithCancel(context.Background())
+	for i := range server.flushers {
+		server.flushers[i].wake = make(chan struct{}, 1)
+		server.running.Go(func() { server.flushers[i].run(server.ctx) })
+	}
 	return server
 }
 
@@ -71,7 +79,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		switch {
 		case isClosed:
 			if err == nil {
-				closeNow(conn)
+				_ = conn.Close()
 			}
 			_ = listener.Close()
 			return nil
@@ -98,7 +106,7 @@ func (s *Server) Reauthenticate() {
 	defer s.mutex.Unlock()
 	for connection := range s.connections {
 		if identity, ok := s.options.Authenticate(connection.token); !ok || identity != connection.identity {
-			closeNow(connection.writer.conn)
+			connection.writer.close()
 		}
 	}
 }
@@ -106,7 +114,7 @@ func (s *Server) Reauthenticate() {
 func (s *Server) serveConnection(conn net.Conn) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() { closeNow(conn) })
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	connection, err := s.acceptHandshake(conn)
 	if err != nil {
 		return
@@ -125,12 +133,13 @@ func (s *Server) acceptHandshake(conn net.Conn) (*serverConnection, error) {
 	if _, _, err := ReadPreamble(conn); err != nil {
 		return nil, err
 	}
-	if s.options.TLS != nil {
+	socket := newSocket(conn)
+	if conn = socket; s.options.TLS != nil {
 		conn = tls.Server(conn, s.options.TLS)
 	}
 	connection := &serverConnection{
-		server: s, reader: bufio.NewReaderSize(conn, readBufferBytes), writer: frameWriter{conn: conn},
-		cancels: map[uint32]context.CancelFunc{},
+		server: s, reader: bufio.NewReaderSize(conn, readBufferBytes), cancels: map[uint32]context.CancelFunc{},
+		writer: frameWriter{conn: conn, socket: socket, flusher: &s.flushers[s.acceptedCount.Add(1)%flusherCount]},
 	}
 	hello, err := readHeader(connection.reader)
 	if err != nil {

@@ -112,7 +112,7 @@ func (c *serverConnection) dispatch(ctx context.Context, frame header) error {
 }
 
 func (c *serverConnection) readRequestBody(ctx context.Context, frame header) ([]byte, error) {
-	if frame.bodyBytes > readBufferBytes && c.identity.Right < RightNode {
+	if frame.bodyBytes > smallTransferBytes && c.identity.Right < RightNode {
 		if err := c.server.clientBodyBudget.Acquire(ctx, int64(frame.bodyBytes)); err != nil {
 			return nil, err
 		}

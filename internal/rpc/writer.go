@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"net"
 	"sync"
 )
@@ -14,8 +15,12 @@ const (
 
 // frameWriter queues frames without blocking, and writes all that are queued in one system call.
 type frameWriter struct {
-	conn net.Conn
-	// socketMutex is held while writing to conn.
+	// conn is socket, or TLS on top of it.
+	conn   net.Conn
+	socket *socket
+	// flusher is nil if the goroutine that queues a frame also writes it.
+	flusher *flusher
+	// socketMutex is held while writing to conn, and until socket has no unsent bytes.
 	socketMutex sync.Mutex
 
 	mutex         sync.Mutex
@@ -27,39 +32,76 @@ func (w *frameWriter) enqueue(kind frameKind, callID, group uint32, method strin
 	w.mutex.Lock()
 	if len(w.queued) > maxQueuedBytes {
 		w.mutex.Unlock()
-		closeNow(w.conn)
+		w.close()
 		return
 	}
 	w.queued = append(appendHeader(w.queued, kind, callID, group, method, len(body)), body...)
 	start := !w.isFlushing
 	w.isFlushing = true
 	w.mutex.Unlock()
-	if start {
-		go w.flush()
+	if start && w.flusher != nil {
+		w.flusher.add(w)
+	} else if start {
+		w.startFlush()
 	}
 }
 
-func (w *frameWriter) flush() {
+// startFlush writes what the kernel takes at once, and leaves the rest to a new goroutine.
+func (w *frameWriter) startFlush() {
+	if !w.socketMutex.TryLock() {
+		go func() {
+			w.socketMutex.Lock()
+			w.finishFlush()
+		}()
+		return
+	}
+	w.socket.setDeferring(true)
+	w.writeQueued(smallTransferBytes)
+	if w.socket.setDeferring(false) || !w.endFlushIfEmpty() {
+		go w.finishFlush()
+		return
+	}
+	w.socketMutex.Unlock()
+}
+
+// finishFlush blocks until the queue is empty, and unlocks socketMutex.
+func (w *frameWriter) finishFlush() {
+	defer w.socketMutex.Unlock()
+	if _, err := w.socket.Write(nil); err != nil {
+		w.close()
+	}
+	for !w.endFlushIfEmpty() {
+		w.writeQueued(2*maxQueuedBytes + MaxBodyBytes)
+	}
+}
+
+// writeQueued writes the queued frames, unless they have more than maxBytes.
+func (w *frameWriter) writeQueued(maxBytes int) {
+	w.mutex.Lock()
+	buffer := w.queued
+	if len(buffer) > maxBytes {
+		w.mutex.Unlock()
+		return
+	}
+	w.queued = w.spare[:0]
+	if w.spare = nil; cap(buffer) <= maxIdleBufferBytes {
+		// Only the next writeQueued, which needs socketMutex, takes it.
+		w.spare = buffer
+	}
+	w.mutex.Unlock()
+	if _, err := w.conn.Write(buffer); err != nil {
+		w.close()
+	}
+}
+
+func (w *frameWriter) endFlushIfEmpty() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(w.queued) > 0 {
-		buffer := w.queued
-		w.queued, w.spare = w.spare[:0], nil
-		w.mutex.Unlock()
-		w.socketMutex.Lock()
-		if _, err := w.conn.Write(buffer); err != nil {
-			closeNow(w.conn)
-		}
-		w.socketMutex.Unlock()
-		w.mutex.Lock()
-		if cap(buffer) <= maxIdleBufferBytes {
-			w.spare = buffer
-		}
-	}
-	w.isFlushing = false
+	w.isFlushing = len(w.queued) > 0
+	return !w.isFlushing
 }
 
-// write sends a frame without copying its parts, and blocks while the peer does not read.
+// write sends a frame without copying large parts, and blocks while the peer does not read.
 func (w *frameWriter) write(kind frameKind, callID, group uint32, method string, parts ...[]byte) error {
 	bodyBytes := 0
 	for _, part := range parts {
@@ -68,18 +110,67 @@ func (w *frameWriter) write(kind frameKind, callID, group uint32, method string,
 	if bodyBytes > MaxBodyBytes {
 		return newTooLargeError(bodyBytes, MaxBodyBytes)
 	}
-	buffers := append(make(net.Buffers, 0, len(parts)+1), appendHeader(make([]byte, 0, headerBytes+len(method)), kind, callID, group, method, bodyBytes))
-	buffers = append(buffers, parts...)
+	frame := framePool.Get().(*[]byte)
+	defer framePool.Put(frame)
+	*frame = appendHeader((*frame)[:0], kind, callID, group, method, bodyBytes)
+	for len(parts) > 0 && len(*frame)+len(parts[0]) <= smallTransferBytes {
+		*frame, parts = append(*frame, parts[0]...), parts[1:]
+	}
 	w.socketMutex.Lock()
 	defer w.socketMutex.Unlock()
-	_, err := buffers.WriteTo(w.conn)
+	if len(parts) == 0 {
+		_, err := w.conn.Write(*frame)
+		return err
+	}
+	buffers, output := append(net.Buffers{*frame}, parts...), w.conn
+	if output == w.socket {
+		// net.Buffers makes one system call only on the net package's own connections.
+		output = w.socket.Conn
+	}
+	_, err := buffers.WriteTo(output)
 	return err
 }
 
-// closeNow closes conn without the TLS closing handshake, which blocks if the peer does not read.
-func closeNow(conn net.Conn) {
-	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
-		conn = wrapper.NetConn()
+var framePool = sync.Pool{New: func() any { return new([]byte) }}
+
+// close skips the TLS closing handshake, which blocks if the peer does not read.
+func (w *frameWriter) close() { _ = w.socket.Close() }
+
+// flusher writes the replies of many connections. A commit answers many of them at once,
+// and a goroutine for each would wake as many threads.
+type flusher struct {
+	wake    chan struct{}
+	mutex   sync.Mutex
+	writers []*frameWriter
+}
+
+func (f *flusher) add(w *frameWriter) {
+	f.mutex.Lock()
+	f.writers = append(f.writers, w)
+	isFirst := len(f.writers) == 1
+	f.mutex.Unlock()
+	if isFirst {
+		select {
+		case f.wake <- struct{}{}:
+		default:
+		}
 	}
-	_ = conn.Close()
+}
+
+func (f *flusher) run(ctx context.Context) {
+	var writers []*frameWriter
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.wake:
+		}
+		f.mutex.Lock()
+		writers, f.writers = f.writers, writers[:0]
+		f.mutex.Unlock()
+		for _, w := range writers {
+			w.startFlush()
+		}
+		clear(writers)
+	}
 }

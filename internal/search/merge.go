@@ -32,10 +32,15 @@ func (p *partition) moveRows(plan func() (sources *view, target *run)) (bool, er
 	defer sources.release()
 	space := p.engine.acquireWorkspace()
 	defer p.engine.releaseWorkspace(space)
-	if err := guardReads(func() error { return p.readSources(sources, space) }); err != nil {
+	if err := readInBackground(func() error {
+		err := p.readSources(sources, space)
+		if err == nil {
+			space.encoded = space.builder.Finish(space.encoded[:0])
+		}
+		return err
+	}); err != nil {
 		return false, err
 	}
-	space.encoded = space.builder.Finish(space.encoded[:0])
 	file, err := p.directory.createSegmentFile(bytes.NewReader(space.encoded))
 	if err != nil {
 		return false, err

@@ -25,7 +25,7 @@ const (
 )
 
 // batchIntervals is the period in which a sink gets at most one batch. See journal/stream-reader.md.
-var batchIntervals = [...]time.Duration{urgencyLow: 100 * time.Millisecond, urgencyNormal: 50 * time.Millisecond, urgencyImmediate: 0}
+var batchIntervals = [...]time.Duration{urgencyLow: 200 * time.Millisecond, urgencyNormal: 100 * time.Millisecond, urgencyImmediate: 0}
 
 const pausePollInterval = 50 * time.Millisecond
 

@@ -11,13 +11,13 @@ import (
 
 const (
 	// One write in lagSampleDivisor is sampled, within the two intervals per shard.
-	lagSampleDivisor  = 100
+	lagSampleDivisor  = 200
 	minSampleInterval = 50 * time.Millisecond
 	maxSampleInterval = 500 * time.Millisecond
 	lagQueueLength    = 4096
 
 	// A probe is repeated after a quarter of the lag so far, within these delays.
-	minProbeDelay = 10 * time.Millisecond
+	minProbeDelay = 25 * time.Millisecond
 	maxProbeDelay = 100 * time.Millisecond
 	// lagDrainTimeout is how long after Stop a probe still waits. It is above the lag bound.
 	lagDrainTimeout = 6 * time.Second

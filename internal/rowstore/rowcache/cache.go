@@ -98,6 +98,16 @@ func (c *Cache) Get(dst []byte, namespace uint64, key []byte) ([]byte, bool) {
 	return append(dst, entry.getData()[len(key):][:entry.valueBytes]...), true
 }
 
+// Has reports whether the cache has the key.
+func (c *Cache) Has(namespace uint64, key []byte) bool {
+	hash := xxh3.HashSeed(key, namespace)
+	p := &c.partitions[hash%partitionCount]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_, entry := p.find(hash, namespace, key)
+	return entry != nil
+}
+
 // Put replaces or adds the key's value. A value too large for the cache only evicts the previous one.
 func (c *Cache) Put(namespace uint64, key, value []byte) { c.store(namespace, key, value, true) }
 
