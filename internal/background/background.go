@@ -21,13 +21,6 @@ var (
 	idleThreads = make(chan func())
 )
 
-// ReserveProcessors lets count calls of Run execute at a time, and raises GOMAXPROCS by as much: a thread that the kernel
-// has preempted keeps its processor, and foreground goroutines must not wait for that. Call it once, before any Run.
-func ReserveProcessors(count int) {
-	slots = make(chan struct{}, count)
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + count)
-}
-
 // Run calls work at low priority and returns its result. Goroutines that work starts have the normal priority.
 // work should not hold for long a mutex that foreground goroutines need.
 func Run(work func() error) (err error) {
@@ -36,6 +29,8 @@ func Run(work func() error) (err error) {
 		defer func() { <-slots }()
 	case <-time.After(slotTimeout):
 	}
+	processors.add(1)
+	defer processors.add(-1)
 	var running sync.WaitGroup
 	running.Add(1)
 	job := func() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/background"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/history"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
@@ -136,6 +137,8 @@ func (r *run) limitProcessors() (restore func()) {
 	if r.local == nil || r.IgnoresTimeBounds {
 		return func() {}
 	}
+	// The generator stands for clients that have machines of their own.
+	background.FavorProcess()
 	previous := runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(min(previous, max(4, int(r.Spec.WritesPerSecond*max(1, r.Spec.Burst.Factor)/writesPerProcessor))))
 	return func() { runtime.GOMAXPROCS(previous) }

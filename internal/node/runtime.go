@@ -11,7 +11,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"runtime/pprof"
-	"strconv"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/background"
@@ -38,7 +37,14 @@ func configureRuntime(cluster *config.Config, self *config.Node) {
 	if count := getProcessorLimit(cluster, self); os.Getenv("GOMAXPROCS") == "" && count < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(count)
 	}
-	background.ReserveProcessors(min(runtime.GOMAXPROCS(0), max(minProcessorCount, getProcessorLimit(cluster, self)/2)))
+	switch {
+	case self.HasRole(config.RoleSource):
+		background.FavorProcess()
+	case !hasRowStore(self) && !self.HasRole(config.RoleController) && !self.HasRole(config.RoleGateway):
+		// No write waits for an index or a splitter.
+		background.DemoteProcess()
+	}
+	background.Configure(min(runtime.NumCPU(), max(minProcessorCount, processorShareCount*runtime.NumCPU()/countNeighbors(cluster, self))))
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
@@ -62,9 +68,6 @@ func (n *node) limitHeap(ctx context.Context) {
 // getProcessorLimit gives a node several times its even share of a machine that many nodes use. With every core,
 // each process's idle scheduler threads spin and wake each other. See journal/speed.md.
 func getProcessorLimit(cluster *config.Config, self *config.Node) int {
-	if x, _ := strconv.Atoi(os.Getenv("XP_" + string(self.Roles[0]))); x > 0 {
-		return x
-	}
 	shareCount := processorShareCount
 	if self.HasRole(config.RoleSource) {
 		shareCount *= 2

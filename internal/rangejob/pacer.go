@@ -3,8 +3,6 @@ package rangejob
 import (
 	"context"
 	"log/slog"
-	"os"
-	"strconv"
 	"sync"
 	"time"
 
@@ -73,9 +71,6 @@ func (p *Pacer) GetParallelism() int { return max(1, p.getParallelism()) }
 // GetLimit returns the number of tasks that may run now.
 func (p *Pacer) GetLimit() int {
 	parallelism := p.GetParallelism()
-	if x, _ := strconv.Atoi(os.Getenv("XLIMIT")); x > 0 {
-		return x
-	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return min(max(1, int(p.limit)), parallelism)

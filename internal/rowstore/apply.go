@@ -23,6 +23,8 @@ type applyScratch struct {
 	results wire.Writer
 	// lastIndex is that of the current call.
 	lastIndex uint64
+	// isFilling means that the table is a shard whose copy is not complete. It will not evaluate writes soon, so it caches no row.
+	isFilling bool
 	// err is the first storage error of the current call.
 	err error
 }
@@ -35,7 +37,7 @@ func (t *table) Apply(commands []replication.Command, lastIndex uint64) error {
 		return err
 	}
 	start := time.Now()
-	t.scratch.lastIndex = lastIndex
+	t.scratch.lastIndex, t.scratch.isFilling = lastIndex, t.id != routing.TotalGroup && !t.state.IsComplete()
 	t.prefetchRows(commands)
 	t.checkStorage(t.prefetchReceipts())
 	for i := 0; i < len(commands) && t.scratch.err == nil; i++ {
@@ -165,9 +167,13 @@ func (t *table) putRow(row *change.Row, previous *workingRow, isNew bool) {
 		_ = t.buffers.active.batch.Set(t.scratch.key, nil, nil)
 		t.tombstoneCount++
 	}
-	if isNew && stored != nil {
+	switch {
+	case stored == nil:
+	case t.scratch.isFilling:
+		t.engine.rowCache.Remove(t.namespace, row.Key)
+	case isNew:
 		t.engine.rowCache.Put(t.namespace, row.Key, stored)
-	} else if stored != nil {
+	default:
 		t.engine.rowCache.Offer(t.namespace, row.Key, stored)
 	}
 	if previous != nil {

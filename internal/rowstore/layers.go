@@ -26,8 +26,8 @@ const (
 
 const (
 	// Chunks are mostly scanned, and the live layer is mostly read by key.
-	liveBlockBytes  = 8 << 10
-	chunkBlockBytes = 16 << 10
+	liveBlockBytes  = 16 << 10
+	chunkBlockBytes = 32 << 10
 	tableFormat     = sstable.TableFormatPebblev7
 	filterPolicy    = bloom.FilterPolicy(10)
 )

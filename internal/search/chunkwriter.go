@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/background"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/search/segment"
 )
@@ -39,7 +40,10 @@ func (w *chunkWriter) Add(row *change.Row) error {
 }
 
 func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
-	w.buffer.finishSegment()
+	_ = background.Run(func() error {
+		w.buffer.finishSegment()
+		return nil
+	})
 	size := len(w.buffer.segments)
 	body := appendCommand(w.buffer.segments, commandChunk, chunk)
 	body = binary.LittleEndian.AppendUint32(body, uint32(len(body)-size))

@@ -108,6 +108,20 @@ func (c *Cache) Has(namespace uint64, key []byte) bool {
 	return entry != nil
 }
 
+// Remove evicts the key's value.
+func (c *Cache) Remove(namespace uint64, key []byte) {
+	hash := xxh3.HashSeed(key, namespace)
+	p := &c.partitions[hash%partitionCount]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.start == p.end {
+		return
+	}
+	if slot, entry := p.find(hash, namespace, key); entry != nil {
+		*slot, entry.isReused = 0, false
+	}
+}
+
 // Put replaces or adds the key's value. A value too large for the cache only evicts the previous one.
 func (c *Cache) Put(namespace uint64, key, value []byte) { c.store(namespace, key, value, true) }
 
