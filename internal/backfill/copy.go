@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tablesplit/tablesplit/internal/background"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
 )
 
@@ -51,7 +51,7 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 		return nil
 	}
 	var scanned change.ScanResult
-	if err := background.Run(func() (err error) {
+	if err := priority.RunBulk(func() (err error) {
 		scanned, err = scanOwners(ctx, topology, task, addRows)
 		return err
 	}); err != nil {

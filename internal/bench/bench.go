@@ -5,16 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/background"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/history"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
 	"github.com/tablesplit/tablesplit/internal/nemesis"
+	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
@@ -113,9 +113,9 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	if err := r.preload(runContext); err != nil {
 		return nil, errors.Join(err, context.Cause(runContext))
 	}
-	restoreProcessors := r.limitProcessors()
+	restoreRuntime := r.configureRuntime(runContext)
 	isComplete := r.runLoad(runContext)
-	restoreProcessors()
+	restoreRuntime()
 	if runContext.Err() == nil {
 		r.checkResults(runContext, isComplete)
 	}
@@ -129,19 +129,26 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	return r.report, nil
 }
 
-// writesPerProcessor is a load that one scheduler thread generates with about half of its time to spare.
-const writesPerProcessor = 5_000
+const (
+	// writesPerProcessor is about the load that one scheduler thread generates.
+	writesPerProcessor = 8_000
+	generatorGCPercent = 300
+)
 
-// limitProcessors keeps the generator's idle scheduler threads from spinning on the cores of a local cluster that is timed.
-func (r *run) limitProcessors() (restore func()) {
-	if r.local == nil || r.IgnoresTimeBounds {
+// configureRuntime keeps the generator's own scheduling and collections out of the latencies that it measures.
+func (r *run) configureRuntime(ctx context.Context) (restore func()) {
+	if r.IgnoresTimeBounds {
 		return func() {}
 	}
 	// The generator stands for clients that have machines of their own.
-	background.FavorProcess()
-	previous := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(min(previous, max(4, int(r.Spec.WritesPerSecond*max(1, r.Spec.Burst.Factor)/writesPerProcessor))))
-	return func() { runtime.GOMAXPROCS(previous) }
+	priority.FavorProcess()
+	gcPercent := debug.SetGCPercent(generatorGCPercent)
+	ctx, cancel := context.WithCancel(ctx)
+	go priority.AdjustProcessors(ctx, 2+int(r.Spec.WritesPerSecond*max(1, r.Spec.Burst.Factor)/writesPerProcessor)/(1+len(r.ClientMachines)))
+	return func() {
+		cancel()
+		debug.SetGCPercent(gcPercent)
+	}
 }
 
 func connectGenerator(ctx context.Context, cluster *config.Config, spec *workload.Spec, partition workload.Partition) (*workload.Generator, error) {

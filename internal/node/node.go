@@ -22,6 +22,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/postgres"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/rpc/minlzcodec"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
@@ -90,7 +91,7 @@ func Run(ctx context.Context, cluster *config.Config, name string, logger *slog.
 }
 
 func (n *node) start() error {
-	configureRuntime(n.cluster, n.self)
+	n.configureScheduling()
 	n.startLoop(n.limitHeap)
 	for _, step := range []func() error{n.openDirectory, n.startProfiler, n.startTransport, n.startReplicas, n.startOpenSearch, n.startPostgreSQL, n.startBackends, n.startHTTP} {
 		if err := step(); err != nil {
@@ -125,9 +126,9 @@ func (n *node) startTransport() error {
 	if n.tokens, err = newTokenWatcher(n.cluster, n.logger); err != nil {
 		return err
 	}
-	n.pool = rpc.NewPool(rpc.PoolOptions{Caller: n.self.Name, Token: token, TLS: n.tls})
+	n.pool = rpc.NewPool(rpc.PoolOptions{Caller: n.self.Name, Token: token, TLS: n.tls, Codec: minlzcodec.Codec{}})
 	n.addCloser(n.pool.Close)
-	n.server = rpc.NewServer(rpc.ServerOptions{Authenticate: n.tokens.authenticate, TLS: n.tls})
+	n.server = rpc.NewServer(rpc.ServerOptions{Authenticate: n.tokens.authenticate, TLS: n.tls, Codec: minlzcodec.Codec{}})
 	n.startLoop(func(ctx context.Context) { n.tokens.watch(ctx, n.server, n.pool) })
 	n.controller, err = controller.NewClient(n.cluster, n.pool)
 	n.registerNodeMethods()

@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/background"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/controller"
+	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rowstore"
@@ -28,7 +28,7 @@ func (n *node) startReplicas() error {
 	if !hasRowStore(n.self) && !n.hasBuiltInIndex() && !n.self.HasRole(config.RoleController) {
 		return nil
 	}
-	fs := background.NewPacedFS(vfs.Default, getDiskQueueBytes(n.cluster, n.self))
+	fs := priority.NewPacedFS(vfs.Default, n.getDiskQueueBytes())
 	opened, err := n.openEngines(fs)
 	if err != nil {
 		return err

@@ -4,16 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"runtime/pprof"
 	"time"
 
-	"github.com/tablesplit/tablesplit/internal/background"
 	"github.com/tablesplit/tablesplit/internal/config"
 )
 
@@ -25,34 +22,15 @@ const (
 	// runtimeOverheadBytes stands for the stacks and metadata that count toward the limit too.
 	runtimeOverheadBytes = 64 << 20
 	gcPercent            = 400
-	processorShareCount  = 3
-	minProcessorCount    = 4
-	// A disk writes diskQueueBytes in about 2 ms.
-	diskQueueBytes    = 2 << 20
-	minDiskQueueBytes = 128 << 10
 )
-
-// configureRuntime trades the memory budget for fewer collections. GOMAXPROCS and GOGC take precedence.
-func configureRuntime(cluster *config.Config, self *config.Node) {
-	if count := getProcessorLimit(cluster, self); os.Getenv("GOMAXPROCS") == "" && count < runtime.GOMAXPROCS(0) {
-		runtime.GOMAXPROCS(count)
-	}
-	switch {
-	case self.HasRole(config.RoleSource):
-		background.FavorProcess()
-	case !hasRowStore(self) && !self.HasRole(config.RoleController) && !self.HasRole(config.RoleGateway):
-		// No write waits for an index or a splitter.
-		background.DemoteProcess()
-	}
-	background.Configure(min(runtime.NumCPU(), max(minProcessorCount, processorShareCount*runtime.NumCPU()/countNeighbors(cluster, self))))
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
-}
 
 // limitHeap holds the heap at its share of the budget, unless the live objects alone come close to that.
 // The collector would then run without pause, and slow the node just when it has a backlog to work off.
+// GOGC and GOMEMLIMIT take precedence.
 func (n *node) limitHeap(ctx context.Context) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for os.Getenv("GOMEMLIMIT") == "" {
 		metrics.Read(live)
@@ -63,37 +41,6 @@ func (n *node) limitHeap(ctx context.Context) {
 		case <-time.After(heapLimitInterval):
 		}
 	}
-}
-
-// getProcessorLimit gives a node several times its even share of a machine that many nodes use. With every core,
-// each process's idle scheduler threads spin and wake each other. See journal/speed.md.
-func getProcessorLimit(cluster *config.Config, self *config.Node) int {
-	shareCount := processorShareCount
-	if self.HasRole(config.RoleSource) {
-		shareCount *= 2
-	}
-	return max(minProcessorCount, shareCount*runtime.NumCPU()/countNeighbors(cluster, self))
-}
-
-// getDiskQueueBytes returns the node's share of the bulk writes that its machine's disk may have queued.
-func getDiskQueueBytes(cluster *config.Config, self *config.Node) int {
-	return min(max(diskQueueBytes/countNeighbors(cluster, self)/minDiskQueueBytes, 1)*minDiskQueueBytes, diskQueueBytes/2)
-}
-
-// countNeighbors returns the number of nodes on self's machine, self included.
-func countNeighbors(cluster *config.Config, self *config.Node) int {
-	count := 0
-	for _, node := range cluster.Nodes {
-		if node.Host == self.Host && getHostName(node.Address) == getHostName(self.Address) {
-			count++
-		}
-	}
-	return max(1, count)
-}
-
-func getHostName(address string) string {
-	host, _, _ := net.SplitHostPort(address)
-	return host
 }
 
 // getHeapLimit leaves room for what the storage engines allocate or map outside the Go heap.

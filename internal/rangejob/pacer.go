@@ -13,7 +13,7 @@ const (
 	sampleInterval = 250 * time.Millisecond
 	sampleTimeout  = time.Second
 	// settleTime is how long a lower limit takes to show in Statistics.WriteLatencyP99.
-	settleTime = time.Second
+	settleTime = 1250 * time.Millisecond
 	// idleTime is how long no job must have run for the write latency to count as the baseline.
 	idleTime = 3 * time.Second
 	// probeInterval is how long a job runs overloaded at the lowest limit before it pauses to measure the baseline
@@ -29,9 +29,9 @@ const (
 
 	// The limit rises below lowLoad and falls above highLoad. A load of 1 is at the latency guard or at highLag.
 	lowLoad, highLoad              = 0.5, 0.8
-	increaseFactor, decreaseFactor = 1.08, 0.7
+	increaseFactor, decreaseFactor = 1.12, 0.7
 	// initialShare is the part of the parallelism with which a job starts.
-	initialShare = 0.125
+	initialShare = 0.25
 )
 
 // Pacer limits the number of concurrent tasks by the owners' write latency and the sinks' lag.

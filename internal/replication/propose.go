@@ -20,7 +20,7 @@ const (
 	// fullEntryBytes closes an entry. An entry that is not full waits while
 	// maxUncommittedEntries are in flight, so that batches grow with the load.
 	fullEntryBytes        = 256 << 10
-	maxUncommittedEntries = 2
+	maxUncommittedEntries = 4
 )
 
 // proposal is the commands that share one entry.

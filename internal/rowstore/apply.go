@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/minio/minlz"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -93,6 +94,8 @@ func (t *table) applyCommand(command *replication.Command) ([]byte, error) {
 		return decodeAndApply(body, t.applyWriteBatch)
 	case commandBatch:
 		return t.applyBatch(body)
+	case commandCompressedBatch:
+		return t.applyCompressedBatch(body)
 	case commandJoin:
 		return decodeAndApply(body, func(join *change.Join) ([]byte, error) {
 			result, err := t.state.ApplyJoin(join)
@@ -189,6 +192,16 @@ func (t *table) countOutcome(outcome change.Outcome) {
 	case change.OutcomeDeleted:
 		t.rowCount--
 	}
+}
+
+func (t *table) applyCompressedBatch(body []byte) ([]byte, error) {
+	buffer := bufferPool.Get().(*wire.Writer)
+	defer bufferPool.Put(buffer)
+	var err error
+	if buffer.Buffer, err = minlz.Decode(buffer.Buffer[:cap(buffer.Buffer)], body); err != nil {
+		return nil, failure.New(failure.Invalid, "decompress the batch: %v", err)
+	}
+	return t.applyBatch(buffer.Buffer)
 }
 
 func (t *table) applyBatch(body []byte) ([]byte, error) {

@@ -33,7 +33,13 @@ func (r *remote) propose(ctx context.Context, kind commandKind, message, result 
 	defer bufferPool.Put(out)
 	out.Buffer = append(out.Buffer[:0], byte(kind))
 	message.Encode(out)
-	body, err := r.router.Call(ctx, r.group, methodPropose, out.Buffer)
+	command := out.Buffer
+	if kind == commandBatch {
+		compressed := bufferPool.Get().(*wire.Writer)
+		defer bufferPool.Put(compressed)
+		command = compressBatch(compressed, command)
+	}
+	body, err := r.router.Call(ctx, r.group, methodPropose, command)
 	if err != nil || result == nil {
 		return err
 	}

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tablesplit/tablesplit/internal/background"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -91,7 +91,7 @@ func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) err
 			byteCount, rowCount = byteCount+len(row.Key)+len(row.Value), rowCount+1
 			return true, pages.add(row)
 		}
-		err = background.Run(func() error { return layers.visitRows(remaining, addRow) })
+		err = priority.RunBulk(func() error { return layers.visitRows(remaining, addRow) })
 		if t.engine.metrics.scannedRows.Add(float64(rowCount)); err == nil {
 			err = pages.flush()
 		}
@@ -125,7 +125,7 @@ func (t *table) compareRows(comparison *change.Comparison, emit func([]change.Fi
 		}
 		return differ.Add(fingerprint)
 	}
-	if err := background.Run(func() error {
+	if err := priority.RunBulk(func() error {
 		if len(comparison.Keys) > 0 {
 			return layers.visitKeys(comparison.Keys, addRow)
 		}

@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -31,10 +32,12 @@ type schedule struct {
 	delayed     []testEntry
 	lastWrites  [3]*change.Write
 	lastResults [3][]byte
+	// hints has a read of some keys from any earlier index, as a leader could have made it.
+	hints map[string]*rowHint
 }
 
 func generateSchedule(t *testing.T, seed uint64, entryCount int) *schedule {
-	s := &schedule{t: t, random: rand.New(rand.NewPCG(seed, 0)), reference: startReplica(t, 0), truth: map[string]change.Row{}}
+	s := &schedule{t: t, random: rand.New(rand.NewPCG(seed, 0)), reference: startReplica(t, 0), truth: map[string]change.Row{}, hints: map[string]*rowHint{}}
 	for range scheduleKeyCount {
 		s.changeSource()
 	}
@@ -42,6 +45,7 @@ func generateSchedule(t *testing.T, seed uint64, entryCount int) *schedule {
 	s.add(newEntry(commandJoin, &change.Join{Log: change.TotalLog, Position: s.position, Owners: s.getState().ListOwners()}))
 	s.add(newEntry(commandReceipts, &change.ReceiptPage{Snapshots: s.listSnapshots(), IsLast: true}))
 	for len(s.entries) < entryCount {
+		s.readHint()
 		s.addStep()
 		if s.getState().IsComplete() {
 			assertEqualRows(t, s.reference.listRows(), s.truth)
@@ -81,6 +85,17 @@ func (s *schedule) pickKey() []byte { return newKey(0, s.random.Int64N(scheduleK
 
 func (s *schedule) pickValue() []byte {
 	return newValue(strings.Repeat(fmt.Sprint(s.random.Uint32()), s.random.IntN(60)))
+}
+
+// readHint reads a few rows. A hint's index may be lower than that of its row, as when an entry is applied during the read.
+func (s *schedule) readHint() {
+	for range 3 {
+		s.reference.commitApplied()
+		key := s.pickKey()
+		stored, isLive, current, err := s.reference.readUnbuffered(nil, key)
+		requireNoError(s.t, err)
+		s.hints[string(key)] = &rowHint{index: current.appliedIndex - s.random.Uint64N(2), stored: stored, isLive: isLive}
+	}
 }
 
 func (s *schedule) addStep() {
@@ -128,7 +143,7 @@ func (s *schedule) appendSourceRecord(kind change.RecordKind) change.Record {
 
 func (s *schedule) stream(records ...change.Record) {
 	page := change.Page{After: records[0].Position - 1, Through: s.position, Records: records}
-	requireNoError(s.t, s.add(newEntry(commandBatch, &change.Batch{Log: change.TotalLog, Page: page})).Err)
+	requireNoError(s.t, s.add(testEntry{command: compressBatch(&wire.Writer{}, encodeCommand(commandBatch, &change.Batch{Log: change.TotalLog, Page: page}))}).Err)
 }
 
 // pickRange returns the ids [first, end) and their keys.
@@ -201,7 +216,8 @@ func (s *schedule) addWrite() {
 		row.Value = write.Value
 	}
 	var result change.WriteResult
-	s.lastWrites[session], s.lastResults[session] = write, s.add(newWriteEntry(0, write)).Result
+	entry := testEntry{command: appendWriteCommand(nil, 0, cmp.Or(s.hints[string(write.Key)], &rowHint{}), wire.Marshal(write))}
+	s.lastWrites[session], s.lastResults[session] = write, s.add(entry).Result
 	requireNoError(s.t, wire.Unmarshal(s.lastResults[session], &result))
 	if expected := write.Evaluate(row.Version); result.Outcome != expected {
 		s.t.Fatalf("operation %d has outcome %d, expected %d", write.Operation, result.Outcome, expected)

@@ -151,7 +151,7 @@ func (t *table) servePropose(command []byte, reply func([]byte, error)) {
 		} else {
 			t.group.ProposeAsync(command, reply)
 		}
-	case commandBatch, commandJoin, commandPatch, commandReset, commandReceipts, commandRelease, commandRaiseFloors:
+	case commandBatch, commandCompressedBatch, commandJoin, commandPatch, commandReset, commandReceipts, commandRelease, commandRaiseFloors:
 		t.group.ProposeAsync(command, reply)
 	default:
 		reply(nil, failure.New(failure.Invalid, "a command of kind %d cannot be proposed directly", kind))

@@ -54,7 +54,7 @@ func (p *peer) stream(ctx context.Context, group uint32, method string, body []b
 		if frame, err = readHeader(connection.reader); err != nil {
 			break
 		}
-		if connection.item, err = readBody(connection.reader, frame, MaxBodyBytes, connection.item); err != nil {
+		if connection.item, err = readBody(connection.reader, connection.writer.codec, frame, connection.item); err != nil {
 			break
 		}
 		if frame.kind != kindItem {

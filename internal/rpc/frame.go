@@ -48,10 +48,11 @@ const (
 )
 
 type header struct {
-	bodyBytes int
-	kind      frameKind
-	callID    uint32
-	group     uint32
+	bodyBytes    int
+	kind         frameKind
+	isCompressed bool
+	callID       uint32
+	group        uint32
 	// method aliases the read buffer until the body is read.
 	method []byte
 }
@@ -74,16 +75,24 @@ func readHeader(reader *bufio.Reader) (header, error) {
 	}
 	_, err = reader.Discard(len(data))
 	return header{
-		bodyBytes: int(binary.LittleEndian.Uint32(data)),
-		kind:      frameKind(data[4]),
-		callID:    binary.LittleEndian.Uint32(data[5:]),
-		group:     binary.LittleEndian.Uint32(data[9:]),
-		method:    data[headerBytes:],
+		bodyBytes:    int(binary.LittleEndian.Uint32(data)),
+		kind:         frameKind(data[4]) &^ flagCompressed,
+		isCompressed: frameKind(data[4])&flagCompressed != 0,
+		callID:       binary.LittleEndian.Uint32(data[5:]),
+		group:        binary.LittleEndian.Uint32(data[9:]),
+		method:       data[headerBytes:],
 	}, err
 }
 
 // readBody reads the frame's body into buffer, or into a new slice if buffer is too small.
-func readBody(reader *bufio.Reader, frame header, limit int, buffer []byte) ([]byte, error) {
+func readBody(reader io.Reader, codec Codec, frame header, buffer []byte) ([]byte, error) {
+	if frame.isCompressed {
+		return readCompressedBody(reader, codec, frame, buffer)
+	}
+	return readPlainBody(reader, frame, MaxBodyBytes, buffer)
+}
+
+func readPlainBody(reader io.Reader, frame header, limit int, buffer []byte) ([]byte, error) {
 	if frame.bodyBytes > limit {
 		return nil, newTooLargeError(frame.bodyBytes, limit)
 	}

@@ -17,6 +17,8 @@ const (
 	pingTicks = 2
 	// suspectTicks of silence fail the shared calls, and new calls until the server answers again.
 	suspectTicks = 7
+	// closeTicks of silence replace the shared connection. Doing so sooner adds handshakes to the load of a server that is only slow.
+	closeTicks = 20
 	// deadTicks of silence also end streams, large calls and one-way connections.
 	deadTicks = 30
 )
@@ -59,6 +61,9 @@ func newPeer(pool *Pool, address string) *peer {
 // getShared returns the multiplexed connection, and so proves that the server answered recently.
 func (p *peer) getShared(ctx context.Context) (*sharedConnection, error) {
 	if connection := p.shared.Load(); connection != nil {
+		if connection.isSuspected.Load() {
+			return nil, failure.New(failure.Unavailable, "call %s: %v", p.address, errSilent)
+		}
 		return connection, nil
 	}
 	p.mutex.Lock()
@@ -135,9 +140,11 @@ func (p *peer) checkLiveness() {
 			p.dialing.suspect()
 		}
 		if connection != nil {
-			p.shared.CompareAndSwap(connection, nil)
-			connection.socket.close()
+			connection.suspect()
 		}
+	case p.silentTicks >= closeTicks && connection != nil:
+		p.shared.CompareAndSwap(connection, nil)
+		connection.socket.close()
 	case p.silentTicks%deadTicks == 0:
 		p.endLifetime()
 		p.lifetime, p.endLifetime = context.WithCancel(p.pool.ctx)

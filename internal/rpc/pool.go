@@ -20,6 +20,8 @@ type PoolOptions struct {
 	Token  string
 	// TLS is nil for clear text.
 	TLS *tls.Config
+	// Codec is nil, or that of the servers.
+	Codec Codec
 }
 
 // Pool makes calls to any number of servers. It is safe for concurrent use.
@@ -154,16 +156,23 @@ func (p *Pool) connect(lifetime context.Context, address string, socket *clientS
 		conn = tls.Client(conn, settings)
 	}
 	socket.reader, socket.writer.conn = bufio.NewReaderSize(conn, readBufferBytes), conn
-	if err := socket.writer.write(kindHello, 0, 0, "", []byte(*p.token.Load())); err != nil {
+	var requestedFlags uint32
+	if p.options.Codec != nil {
+		requestedFlags = uint32(flagCompressed)
+	}
+	if err := socket.writer.write(kindHello, 0, requestedFlags, "", []byte(*p.token.Load())); err != nil {
 		return err
 	}
 	answer, err := readHeader(socket.reader)
 	if err != nil {
 		return err
 	}
-	body, err := readBody(socket.reader, answer, maxTokenBytes, nil)
+	body, err := readPlainBody(socket.reader, answer, maxTokenBytes, nil)
 	if err == nil && answer.kind != kindResult {
 		return decodeError(body)
+	}
+	if len(body) > 0 && frameKind(body[0]) == flagCompressed {
+		socket.writer.codec = p.options.Codec
 	}
 	return err
 }

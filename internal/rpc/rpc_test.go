@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rpc/minlzcodec"
 )
 
 // testServer accepts each right's name as its token, until isRevoked is set.
@@ -35,7 +36,7 @@ func listen(t *testing.T) net.Listener {
 func startServer(t *testing.T) *testServer {
 	listener := listen(t)
 	server := &testServer{address: listener.Addr().String()}
-	server.Server = NewServer(ServerOptions{Authenticate: func(token string) (Identity, bool) {
+	server.Server = NewServer(ServerOptions{Codec: minlzcodec.Codec{}, Authenticate: func(token string) (Identity, bool) {
 		right, err := ParseRight(token)
 		return Identity{Name: token, Right: right}, err == nil && !server.isRevoked.Load()
 	}})
@@ -240,7 +241,7 @@ func FuzzReadFrame(f *testing.F) {
 			return
 		}
 		encoded := appendHeader(appendPreamble(nil, caller), frame.kind, frame.callID, frame.group, string(frame.method), frame.bodyBytes)
-		body, err := readBody(reader, frame, maxTokenBytes, nil)
+		body, err := readPlainBody(reader, frame, maxTokenBytes, nil)
 		if err == nil && (!bytes.HasPrefix(data, append(encoded, body...)) || decodeError(body) == nil) {
 			t.Fatalf("frame %+v does not encode to its input", frame)
 		}

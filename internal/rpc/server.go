@@ -28,6 +28,8 @@ type ServerOptions struct {
 	Authenticate func(token string) (Identity, bool)
 	// TLS is nil for clear text. With TLS, RightNode also needs a verified client certificate.
 	TLS *tls.Config
+	// Codec, unless nil, compresses large frames to and from nodes on other machines.
+	Codec Codec
 }
 
 // Server serves registered methods on listeners.
@@ -145,7 +147,7 @@ func (s *Server) acceptHandshake(conn net.Conn) (*serverConnection, error) {
 	if err != nil {
 		return nil, err
 	}
-	token, err := readBody(connection.reader, hello, maxTokenBytes, nil)
+	token, err := readPlainBody(connection.reader, hello, maxTokenBytes, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +155,11 @@ func (s *Server) acceptHandshake(conn net.Conn) (*serverConnection, error) {
 	if connection.identity, err = s.authenticate(conn, hello, connection.token); err != nil {
 		return nil, errors.Join(err, connection.writer.write(kindError, 0, 0, "", encodeError(err)))
 	}
-	return connection, errors.Join(connection.writer.write(kindResult, 0, 0, ""), conn.SetDeadline(time.Time{}))
+	var options []byte
+	if hello.group == uint32(flagCompressed) && s.options.Codec != nil && connection.identity.Right == RightNode && isRemote(conn) {
+		connection.writer.codec, options = s.options.Codec, []byte{byte(flagCompressed)}
+	}
+	return connection, errors.Join(connection.writer.write(kindResult, 0, 0, "", options), conn.SetDeadline(time.Time{}))
 }
 
 func (s *Server) authenticate(conn net.Conn, hello header, token string) (Identity, error) {

@@ -120,7 +120,7 @@ func (c *serverConnection) readRequestBody(ctx context.Context, frame header) ([
 		_ = c.writer.conn.SetReadDeadline(time.Now().Add(clientBodyTimeout))
 		defer func() { _ = c.writer.conn.SetReadDeadline(time.Time{}) }()
 	}
-	return readBody(c.reader, frame, MaxBodyBytes, nil)
+	return readBody(c.reader, c.writer.codec, frame, nil)
 }
 
 func (c *serverConnection) cancelRequest(callID uint32) {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
 )
@@ -11,6 +12,8 @@ import (
 type sharedConnection struct {
 	peer   *peer
 	socket *clientSocket
+	// isSuspected refuses new calls until the server answers again.
+	isSuspected atomic.Bool
 
 	mutex      sync.Mutex
 	lastCallID uint32
@@ -77,13 +80,15 @@ func (c *sharedConnection) readAnswers() {
 		frame, err := readHeader(c.socket.reader)
 		var body []byte
 		if err == nil {
-			body, err = readBody(c.socket.reader, frame, MaxBodyBytes, nil)
+			body, err = readBody(c.socket.reader, c.socket.writer.codec, frame, nil)
 		}
 		if err != nil {
 			c.fail(err)
 			return
 		}
-		c.peer.hasHeard.Store(true)
+		if c.peer.hasHeard.Store(true); c.isSuspected.Load() {
+			c.isSuspected.Store(false)
+		}
 		if frame.kind != kindResult && frame.kind != kindError {
 			continue
 		}
@@ -91,6 +96,20 @@ func (c *sharedConnection) readAnswers() {
 			answers <- answer{kind: frame.kind, body: body}
 		}
 	}
+}
+
+// suspect fails the calls in progress, so that their callers try another replica, and keeps the connection.
+func (c *sharedConnection) suspect() {
+	c.isSuspected.Store(true)
+	c.mutex.Lock()
+	for callID, answers := range c.pending {
+		answers <- answer{err: errSilent}
+		delete(c.pending, callID)
+		c.socket.writer.enqueue(kindCancel, callID, 0, "", nil)
+	}
+	c.mutex.Unlock()
+	// An answer that arrived just now may have been the last one to come.
+	c.socket.writer.enqueue(kindPing, 0, 0, "", nil)
 }
 
 func (c *sharedConnection) fail(err error) {

@@ -20,6 +20,8 @@ type frameWriter struct {
 	socket *socket
 	// flusher is nil if the goroutine that queues a frame also writes it.
 	flusher *flusher
+	// codec, unless nil, compresses the frames of write, and not those of enqueue.
+	codec Codec
 	// socketMutex is held while writing to conn, and until socket has no unsent bytes.
 	socketMutex sync.Mutex
 
@@ -109,6 +111,13 @@ func (w *frameWriter) write(kind frameKind, callID, group uint32, method string,
 	}
 	if bodyBytes > MaxBodyBytes {
 		return newTooLargeError(bodyBytes, MaxBodyBytes)
+	}
+	if w.codec != nil {
+		compressed := compressionBufferPool.Get().(*[]byte)
+		defer compressionBufferPool.Put(compressed)
+		if compressParts(w.codec, compressed, parts, bodyBytes) {
+			kind, parts, bodyBytes = kind|flagCompressed, [][]byte{*compressed}, len(*compressed)
+		}
 	}
 	frame := framePool.Get().(*[]byte)
 	defer framePool.Put(frame)

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tablesplit/tablesplit/internal/background"
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/search/segment"
 )
 
@@ -40,7 +40,7 @@ func (w *chunkWriter) Add(row *change.Row) error {
 }
 
 func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
-	_ = background.Run(func() error {
+	_ = priority.RunBulk(func() error {
 		w.buffer.finishSegment()
 		return nil
 	})

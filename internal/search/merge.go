@@ -32,7 +32,7 @@ func (p *partition) moveRows(plan func() (sources *view, target *run)) (bool, er
 	defer sources.release()
 	space := p.engine.acquireWorkspace()
 	defer p.engine.releaseWorkspace(space)
-	if err := readInBackground(func() error {
+	if err := readInBulk(func() error {
 		err := p.readSources(sources, space)
 		if err == nil {
 			space.encoded = space.builder.Finish(space.encoded[:0])

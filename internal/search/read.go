@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/tablesplit/tablesplit/internal/background"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/query"
 	"github.com/tablesplit/tablesplit/internal/search/segment"
 	"github.com/tablesplit/tablesplit/internal/wire"
@@ -32,9 +32,9 @@ func (p *partition) readView(read func(whole *view) error) error {
 	return p.checkStorage(guardReads(func() error { return read(whole) }))
 }
 
-// readInBackground is guardReads at low priority.
-func readInBackground(read func() error) error {
-	return background.Run(func() error { return guardReads(read) })
+// readInBulk is guardReads as bulk work.
+func readInBulk(read func() error) error {
+	return priority.RunBulk(func() error { return guardReads(read) })
 }
 
 // copyRow returns the key's row or tombstone. The caller holds the mutex.
@@ -202,7 +202,7 @@ func (p *partition) compareRows(comparison *change.Comparison, emit func([]chang
 			if snapshots, err = whole.state.ListSnapshots(comparison.ListShards(), false); err != nil {
 				return err
 			}
-			return readInBackground(func() error { return p.scanRows(whole, comparison.Range, snapshots, addRow) })
+			return readInBulk(func() error { return p.scanRows(whole, comparison.Range, snapshots, addRow) })
 		})
 	} else {
 		var rows []change.Row

@@ -28,6 +28,8 @@ const (
 
 	segmentSuffix = ".wal"
 	freeSuffix    = ".free"
+	// maxZeroedFrameBytes is the mean frame size above which zeroing a segment costs the disk more than it saves the commits.
+	maxZeroedFrameBytes = 64 << 10
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -130,6 +132,7 @@ func (l *Log) startSegment(sequence uint32) error {
 		return errors.Join(err, file.Close())
 	}
 	l.file, l.header, l.writtenEnd = file, header, segmentHeaderBytes
+	l.frameCount = 0
 	l.filesMutex.Lock()
 	l.files[sequence] = file
 	l.filesMutex.Unlock()
@@ -172,7 +175,8 @@ func (l *Log) releaseSegments(limit uint32) error {
 // none to recycle, so that no commit pays for allocating blocks or page cache.
 func (l *Log) prepareSegment() {
 	l.collectZeroedFile()
-	isDue := int(l.writtenEnd) > l.options.SegmentBytes/4 && l.zeroedFor < l.header.sequence
+	isDue := int(l.writtenEnd) > l.options.SegmentBytes/4 && l.zeroedFor < l.header.sequence &&
+		int(l.writtenEnd) < l.frameCount*maxZeroedFrameBytes
 	if !isDue || len(l.freePaths) > 0 || l.zeroed != nil {
 		return
 	}

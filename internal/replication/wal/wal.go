@@ -58,6 +58,7 @@ type Log struct {
 	file          vfs.File
 	header        segmentHeader
 	writtenEnd    uint32
+	frameCount    int
 	oldestSegment uint32
 	freePaths     []string
 	// zeroed delivers the file that prepareSegment started during segment zeroedFor.
@@ -239,6 +240,7 @@ func (l *Log) writeFrames(frames []*frame) error {
 			}
 		}
 		l.writtenEnd += uint32(len(next.Buffer))
+		l.frameCount++
 		l.options.OnSync(len(next.Buffer), time.Since(start))
 	}
 	return nil

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/priority"
+)
+
+// journal/priority.md has the measurements behind these values.
+const (
+	// The nice values of nodes that share a machine with the total table, which takes every write while the copy runs.
+	sinkNiceValue, splitterNiceValue = 7, 12
+	// GOMAXPROCS does not fall below these counts, so that a burst finds idle processors.
+	minSourceProcessorCount, minProcessorCount = 4, 2
+	// A node may use bulkShareCount times its even share of a machine's cores for bulk work.
+	bulkShareCount = 3
+	// A disk writes diskQueueBytes in about 2 ms.
+	diskQueueBytes    = 2 << 20
+	minDiskQueueBytes = 128 << 10
+)
+
+// configureScheduling favors the nodes that the application's writes wait for.
+func (n *node) configureScheduling() {
+	neighbors, isSource := n.listNeighbors(), n.self.HasRole(config.RoleSource)
+	processorCount, slotCount := minProcessorCount, min(bulkShareCount*runtime.NumCPU()/len(neighbors), runtime.NumCPU())
+	switch {
+	case isSource:
+		priority.FavorProcess()
+		processorCount, slotCount = minSourceProcessorCount, slotCount/2
+	case !slices.ContainsFunc(neighbors, func(node config.Node) bool { return node.HasRole(config.RoleSource) }):
+	case n.self.HasRole(config.RoleController) || n.self.HasRole(config.RoleGateway):
+	case n.self.HasRole(config.RoleShard) || n.self.HasRole(config.RoleSearch):
+		priority.DemoteProcess(sinkNiceValue)
+	default:
+		priority.DemoteProcess(splitterNiceValue)
+	}
+	priority.LimitBulkWork(max(slotCount, 1))
+	n.startLoop(func(ctx context.Context) { priority.AdjustProcessors(ctx, processorCount) })
+}
+
+// getDiskQueueBytes returns the node's share of the bulk writes that its machine's disk may have queued.
+func (n *node) getDiskQueueBytes() int {
+	return min(max(diskQueueBytes/len(n.listNeighbors())/minDiskQueueBytes, 1)*minDiskQueueBytes, diskQueueBytes/2)
+}
+
+// listNeighbors returns the nodes on this machine, this one included.
+func (n *node) listNeighbors() []config.Node {
+	return slices.DeleteFunc(slices.Clone(n.cluster.Nodes), func(node config.Node) bool {
+		return node.Host != n.self.Host || getHostName(node.Address) != getHostName(n.self.Address)
+	})
+}
+
+func getHostName(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
