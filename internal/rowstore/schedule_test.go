@@ -90,11 +90,11 @@ func (s *schedule) pickValue() []byte {
 // readHint reads a few rows. A hint's index may be lower than that of its row, as when an entry is applied during the read.
 func (s *schedule) readHint() {
 	for range 3 {
-		s.reference.commitApplied()
 		key := s.pickKey()
 		stored, isLive, current, err := s.reference.readUnbuffered(nil, key)
-		requireNoError(s.t, err)
-		s.hints[string(key)] = &rowHint{index: current.appliedIndex - s.random.Uint64N(2), stored: stored, isLive: isLive}
+		if requireNoError(s.t, err); current != nil {
+			s.hints[string(key)] = &rowHint{index: current.appliedIndex - s.random.Uint64N(2), stored: stored, isLive: isLive}
+		}
 	}
 }
 
