@@ -202,7 +202,10 @@ func (r *replica) tickTransfer() {
 	case r.host.isDraining.Load() || lead.stalledTicks > diskStallTicks:
 		r.transferToSuccessor()
 	case len(r.others) > 0:
-		if preferred := r.others[0]; preferred.Member == r.membership.members[0] && !preferred.Learner && preferred.caughtUpTicks >= preferenceTicks {
+		// Raft ignores a transfer to a member that has not applied the last membership change, such as its own preference.
+		preferred := r.others[0]
+		isReady := !preferred.Learner && preferred.caughtUpTicks >= preferenceTicks && preferred.appliedIndex >= r.membership.index
+		if preferred.Member == r.membership.members[0] && isReady {
 			r.startTransfer(preferred)
 		}
 	}
