@@ -49,6 +49,8 @@ type Pacer struct {
 	baseline time.Duration
 	limit    float64
 	jobCount int
+	// slowSince is when the latency rose above highLoad, or zero if it is below.
+	slowSince time.Time
 	// lastRelief is when the limit was last above its minimum, the load last tolerable, or the baseline last measured.
 	lastJobEnd, lastDecrease, lastRelief time.Time
 }
@@ -153,10 +155,18 @@ func (p *Pacer) adjust(now time.Time, latency, lag time.Duration, isSaturated bo
 	// A high baseline may have been measured during a spike, such as the start of the streams.
 	p.baseline = min(p.baseline, max(latency, maxLatency/2))
 	load := computeLoad(p.baseline, latency, lag)
-	if p.limit > 1 || computeLoad(p.baseline, latency, 0) <= highLoad {
+	isSlow := computeLoad(p.baseline, latency, 0) > highLoad
+	if p.limit > 1 || !isSlow {
 		p.lastRelief = now
 	}
+	if !isSlow {
+		p.slowSince = time.Time{}
+	} else if p.slowSince.IsZero() {
+		p.slowSince = now
+	}
 	switch {
+	case isSlow && now.Sub(p.slowSince) < settleTime:
+		// One stall of the disk or the network stays in the p99 for that long, and a lower limit would not prevent the next.
 	case load > highLoad && now.Sub(p.lastDecrease) >= settleTime:
 		if p.limit > 1 {
 			p.Logger.Info("the copy or verify slows down", "task_limit", int(p.limit), "write_p99", latency.String(), "baseline", p.baseline.String(), "lag", lag.String())

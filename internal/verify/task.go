@@ -16,8 +16,9 @@ import (
 	"github.com/tablesplit/tablesplit/internal/rangejob"
 )
 
-// maxConcurrentReads bounds the replicas that one task reads at a time.
-const maxConcurrentReads = 16
+// maxConcurrentReads bounds the replicas that one task reads at a time. The longer the reads take together,
+// the more rows change meanwhile and have to be read again by key.
+const maxConcurrentReads = 64
 
 // Task compares one range on every replica.
 type Task struct {
