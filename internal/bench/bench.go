@@ -113,7 +113,10 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	if err := r.preload(runContext); err != nil {
 		return nil, errors.Join(err, context.Cause(runContext))
 	}
-	restoreRuntime := r.configureRuntime(runContext)
+	restoreRuntime := func() {}
+	if !r.IgnoresTimeBounds {
+		restoreRuntime = configureRuntime(runContext, r.Spec, 1+len(r.ClientMachines))
+	}
 	isComplete := r.runLoad(runContext)
 	restoreRuntime()
 	if runContext.Err() == nil {
@@ -136,15 +139,12 @@ const (
 )
 
 // configureRuntime keeps the generator's own scheduling and collections out of the latencies that it measures.
-func (r *run) configureRuntime(ctx context.Context) (restore func()) {
-	if r.IgnoresTimeBounds {
-		return func() {}
-	}
+func configureRuntime(ctx context.Context, spec *workload.Spec, machineCount int) (restore func()) {
 	// The generator stands for clients that have machines of their own.
 	priority.FavorProcess()
 	gcPercent := debug.SetGCPercent(generatorGCPercent)
 	ctx, cancel := context.WithCancel(ctx)
-	go priority.AdjustProcessors(ctx, 2+int(r.Spec.WritesPerSecond*max(1, r.Spec.Burst.Factor)/writesPerProcessor)/(1+len(r.ClientMachines)))
+	go priority.AdjustProcessors(ctx, 2+int(spec.WritesPerSecond*max(1, spec.Burst.Factor)/writesPerProcessor)/machineCount)
 	return func() {
 		cancel()
 		debug.SetGCPercent(gcPercent)

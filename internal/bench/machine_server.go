@@ -178,8 +178,10 @@ func (s *machineServer) joinRun(body []byte) error {
 	session := &machineSession{runID: request.RunID, generator: generator}
 	session.leaseTimer = time.AfterFunc(coordinatorTimeout, func() { s.cancel(fmt.Errorf("the coordinator made no call for %v", coordinatorTimeout)) })
 	session.preload = sync.OnceValue(func() error { return generator.Preload(s.ctx) })
+	restoreRuntime := func() {}
 	session.start = sync.OnceValue(func() float64 {
 		if s.ctx.Err() == nil {
+			restoreRuntime = configureRuntime(s.ctx, request.Spec, request.Partition.Count)
 			generator.Start(s.ctx)
 		}
 		return readOwnCPUSeconds()
@@ -187,6 +189,7 @@ func (s *machineServer) joinRun(body []byte) error {
 	session.stop = sync.OnceValue(func() stopResult {
 		cpuBefore := session.start()
 		generator.Stop()
+		restoreRuntime()
 		return stopResult{Summary: generator.Summarize(), CPUSeconds: readOwnCPUSeconds() - cpuBefore}
 	})
 	s.session.Store(session)
