@@ -3,7 +3,6 @@ package rowstore
 import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
 // errHandoffPending refuses a request that met a fence. The service holds such a request until the fence resolves.
@@ -20,14 +19,6 @@ func (t *table) checkWrite(state *change.State, number int) (*change.ShardState,
 		err = errHandoffPending
 	}
 	return shard, err
-}
-
-func decodeWriteCommand(body []byte, hint *rowHint, write *change.Write) (shard int, err error) {
-	in := wire.NewReader(body)
-	shard = in.Int()
-	hint.Decode(in)
-	write.Decode(in)
-	return shard, in.Finish()
 }
 
 func (t *table) applyWrite(body []byte) ([]byte, error) {

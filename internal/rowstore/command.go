@@ -127,3 +127,19 @@ func (r *stateReply) Decode(in *wire.Reader) {
 	r.generation = uint32(in.Bounded(math.MaxUint32))
 	r.state.Decode(in)
 }
+
+// appendWriteCommand appends the command for an encoded change.Write.
+func appendWriteCommand(dst []byte, shard int, hint *rowHint, body []byte) []byte {
+	out := wire.Writer{Buffer: append(dst, byte(commandWrite))}
+	out.Int(shard)
+	hint.Encode(&out)
+	return append(out.Buffer, body...)
+}
+
+func decodeWriteCommand(body []byte, hint *rowHint, write *change.Write) (shard int, err error) {
+	in := wire.NewReader(body)
+	shard = in.Int()
+	hint.Decode(in)
+	write.Decode(in)
+	return shard, in.Finish()
+}

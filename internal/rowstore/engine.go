@@ -218,3 +218,20 @@ func (e *Engine) getFatalError() error {
 
 // closeQuietly closes a resource that was only read, and whose errors the reads have returned.
 func closeQuietly(resource io.Closer) { _ = resource.Close() }
+
+// runPeriodically calls step once a second, or more often for short time limits, until ctx ends or step fails.
+func (e *Engine) runPeriodically(ctx context.Context, step func(context.Context) error) {
+	shortest := min(e.options.TombstoneAge, e.options.LogRetention, e.options.receiptWindow)
+	ticker := time.NewTicker(min(max(shortest/8, 10*time.Millisecond), time.Second))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if e.fail(step(ctx)) != nil {
+			return
+		}
+	}
+}

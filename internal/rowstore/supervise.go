@@ -2,11 +2,7 @@ package rowstore
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/wire"
@@ -27,77 +23,6 @@ type supervisorState struct {
 type timedView struct {
 	*view
 	at time.Time
-}
-
-// runPeriodically calls step once a second, or more often for short time limits, until ctx ends or step fails.
-func (e *Engine) runPeriodically(ctx context.Context, step func(context.Context) error) {
-	shortest := min(e.options.TombstoneAge, e.options.LogRetention, e.options.receiptWindow)
-	ticker := time.NewTicker(min(max(shortest/8, 10*time.Millisecond), time.Second))
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		if e.fail(step(ctx)) != nil {
-			return
-		}
-	}
-}
-
-// trackDurability starts the requested flushes, and updates each table's durable progress after a flush.
-func (e *Engine) trackDurability(ctx context.Context) {
-	for err := error(nil); err == nil; err = e.fail(err) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-e.flushRequested:
-			// The previous flush may have satisfied the requests that arrived while it ran.
-			if slices.ContainsFunc(e.listTables(), func(t *table) bool { return t.DurableIndex() < t.requestedIndex.Load() }) {
-				err = e.flushTables()
-			}
-		case <-e.flushFinished:
-			err = e.refreshDurable()
-		}
-	}
-}
-
-// flushTables makes everything that was applied durable.
-func (e *Engine) flushTables() error {
-	for _, t := range e.listTables() {
-		t.commitApplied()
-	}
-	return errors.Join(e.flush(e.live), e.refreshDurable())
-}
-
-func (e *Engine) refreshDurable() error {
-	// The list comes first, so that a table is never paired with the data of a destroyed predecessor.
-	tables := e.listTables()
-	iterator, err := e.live.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
-	if err != nil {
-		return err
-	}
-	defer closeQuietly(iterator)
-	for _, t := range tables {
-		stored, err := readProgress(iterator, t.id)
-		if err != nil {
-			return err
-		}
-		if stored != nil {
-			t.raiseDurable(stored)
-		}
-	}
-	return nil
-}
-
-func (t *table) raiseDurable(stored *progress) {
-	for {
-		previous := t.durable.Load()
-		if stored.appliedIndex < previous.appliedIndex || t.durable.CompareAndSwap(previous, stored) {
-			return
-		}
-	}
 }
 
 // superviseTables does what depends on the clock: it truncates logs and, on a leader, raises floors and expires receipts.
@@ -161,10 +86,6 @@ func (t *table) superviseReceipts(now time.Time, current *view) {
 		ended := number(s.receiptGeneration)
 		t.proposeUnchecked(commandRotateReceipts, &ended)
 	}
-}
-
-func (v *view) countReceipts() int64 {
-	return int64(v.sessionCount) + v.receipts.overflowCounts[0] + v.receipts.overflowCounts[1]
 }
 
 // proposeUnchecked proposes an idempotent command that its caller repeats for as long as it is needed.

@@ -46,14 +46,6 @@ func (t *table) serveWrite(body []byte, reply func([]byte, error)) {
 	pending.submitWithHint()
 }
 
-// appendWriteCommand appends the command for an encoded change.Write.
-func appendWriteCommand(dst []byte, shard int, hint *rowHint, body []byte) []byte {
-	out := wire.Writer{Buffer: append(dst, byte(commandWrite))}
-	out.Int(shard)
-	hint.Encode(&out)
-	return append(out.Buffer, body...)
-}
-
 func validateWrite(rowSchema *schema.Schema, write *change.Write) error {
 	var err error
 	switch write.Operation {
@@ -152,58 +144,5 @@ func (w *pendingWrite) finish(result []byte, err error) {
 	}
 	if w.reply(result, err); err == nil {
 		w.table.load.addWrite(w.key, w.rowCount, w.start)
-	}
-}
-
-func (t *table) serveRead(ctx context.Context, body []byte) ([]byte, error) {
-	var read change.Read
-	if err := wire.Unmarshal(body, &read); err != nil {
-		return nil, err
-	}
-	if err := convertSchemaError(t.engine.options.Schema, read.Key, t.engine.options.Schema.ValidateKey(read.Key)); err != nil {
-		return nil, err
-	}
-	number := t.engine.computeShard(read.Key)
-	if t.view.Load().state.FindShard(number) == nil {
-		return nil, newForeignShardError(t.id, number)
-	}
-	if err := t.confirmReadable(ctx, number, read.OwnerOnly); err != nil {
-		return nil, err
-	}
-	row, current, err := t.readRow(read.Key)
-	if err != nil {
-		return nil, err
-	}
-	result := change.ReadResult{Version: row.Version, Value: row.Value}
-	shard := current.state.FindShard(number)
-	if row.Version.IsZero() {
-		err = shard.CheckAbsence(read.Key)
-	}
-	if row.Deleted {
-		result = change.ReadResult{}
-	}
-	return wire.Marshal(&result), err
-}
-
-// confirmReadable waits until the replica is current and, with ownerOnly, was the shard's write side at some point in the call.
-func (t *table) confirmReadable(ctx context.Context, shard int, ownerOnly bool) error {
-	for deadline := time.Now().Add(holdTimeout); ; {
-		current, err := t.confirmView(ctx)
-		if err != nil || !ownerOnly {
-			return err
-		}
-		err = current.state.CheckRead(current.state.FindShard(shard))
-		if !failure.Is(err, failure.Unavailable) {
-			return err
-		}
-		resumed := make(chan struct{})
-		if !t.holdRequest(heldRequest{shard: shard, deadline: deadline, resume: func() { close(resumed) }}) {
-			return err
-		}
-		select {
-		case <-resumed:
-		case <-ctx.Done():
-			return err
-		}
 	}
 }
