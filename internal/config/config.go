@@ -10,12 +10,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
@@ -25,22 +23,6 @@ const (
 	// FileName is the name of a generated configuration.
 	FileName = "cluster.yaml"
 )
-
-// Role is a job that a node does.
-type Role string
-
-// The roles.
-const (
-	RoleSource     Role = "source"
-	RoleShard      Role = "shard"
-	RoleSearch     Role = "search"
-	RoleSplitter   Role = "splitter"
-	RoleController Role = "controller"
-	RoleGateway    Role = "gateway"
-)
-
-// Roles lists every role.
-var Roles = []Role{RoleSource, RoleShard, RoleSearch, RoleSplitter, RoleController, RoleGateway}
 
 // Config is cluster.yaml. Relative paths in it start at the file's directory: see ResolvePath.
 type Config struct {
@@ -83,39 +65,6 @@ type Limits struct {
 
 // DefaultLimits are used where the file gives none.
 var DefaultLimits = Limits{Memory: 2 << 30, LogRetention: 6 * time.Hour, LogLimit: 2 << 30, SpoolLimit: 4 << 30, ReplaceAfter: 10 * time.Minute}
-
-// Node is one process.
-type Node struct {
-	Name  string `yaml:"name" json:"name"`
-	Roles []Role `yaml:"roles,flow" json:"roles"`
-	// Address is the host:port at which others reach the node.
-	Address string `yaml:"address" json:"address"`
-	// Listen is the host:port that the node binds, if that is not Address.
-	Listen string `yaml:"listen,omitempty" json:"-"`
-	// HTTPAddress is the host:port of the probes and metrics and, on a gateway, the HTTP API.
-	HTTPAddress string `yaml:"http_address" json:"http_address"`
-	// HTTPListen is the host:port that the HTTP server binds, if that is not HTTPAddress.
-	HTTPListen    string `yaml:"http_listen,omitempty" json:"-"`
-	DataDirectory string `yaml:"data_directory" json:"-"`
-	// Host and Zone are failure domains. Replicas of a group avoid sharing one.
-	Host string `yaml:"host,omitempty" json:"host,omitempty"`
-	Zone string `yaml:"zone,omitempty" json:"zone,omitempty"`
-	// CertificateFile and KeyFile are the node's identity, as server and as client, when TLS is on.
-	CertificateFile string `yaml:"certificate_file,omitempty" json:"-"`
-	KeyFile         string `yaml:"key_file,omitempty" json:"-"`
-}
-
-// HasRole reports whether the node has role.
-func (n *Node) HasRole(role Role) bool { return slices.Contains(n.Roles, role) }
-
-// ListRoleNames returns the node's roles as strings.
-func (n *Node) ListRoleNames() []string {
-	names := make([]string, len(n.Roles))
-	for i, role := range n.Roles {
-		names[i] = string(role)
-	}
-	return names
-}
 
 // NameList is a list of node names, written on one line.
 type NameList []string
@@ -187,123 +136,6 @@ func (c *Config) ResolvePath(path string) string {
 		return path
 	}
 	return filepath.Join(filepath.Dir(c.Path), path)
-}
-
-// FindNode returns the node with the given name.
-func (c *Config) FindNode(name string) (*Node, error) {
-	if i := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name }); i >= 0 {
-		return &c.Nodes[i], nil
-	}
-	return nil, fmt.Errorf("%s has no node named %q", c.Path, name)
-}
-
-// ListNodes returns the nodes that have role.
-func (c *Config) ListNodes(role Role) []Node {
-	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node Node) bool { return !node.HasRole(role) })
-}
-
-// ListAddresses returns every node's address, as seeds for a client.
-func (c *Config) ListAddresses() []string {
-	addresses := make([]string, len(c.Nodes))
-	for i, node := range c.Nodes {
-		addresses[i] = node.Address
-	}
-	return addresses
-}
-
-// GetHTTPURL returns the base URL of a node's HTTP server.
-func (c *Config) GetHTTPURL(node *Node) string {
-	if c.Credentials.CAFile != "" {
-		return "https://" + node.HTTPAddress
-	}
-	return "http://" + node.HTTPAddress
-}
-
-// ListGroups returns the id of every replication group.
-func (c *Config) ListGroups() []uint32 { return slices.DeleteFunc(c.listRoutedGroups(), c.IsExternal) }
-
-// IsExternal reports whether group's data is in an outside system. It then has no replicas, and every node with its role serves it.
-func (c *Config) IsExternal(group uint32) bool {
-	return c.OpenSearch != nil && routing.IsSearchGroup(group) || c.PostgreSQL != nil && routing.IsRowStoreGroup(group)
-}
-
-func (c *Config) listRoutedGroups() []uint32 {
-	groups := []uint32{routing.ControllerGroup, routing.TotalGroup}
-	for partition := range c.SearchPartitions {
-		groups = append(groups, routing.SearchGroup(partition))
-	}
-	for shard := range c.Shards {
-		groups = append(groups, routing.ShardGroup(shard))
-	}
-	return groups
-}
-
-// GetGroupRole returns the role of the nodes that host group.
-func GetGroupRole(group uint32) Role {
-	switch {
-	case group == routing.ControllerGroup:
-		return RoleController
-	case group == routing.TotalGroup:
-		return RoleSource
-	case routing.IsSearchGroup(group):
-		return RoleSearch
-	default:
-		return RoleShard
-	}
-}
-
-// GetInitialGroups returns InitialGroups by group id.
-func (c *Config) GetInitialGroups() map[uint32][]string {
-	groups := map[uint32][]string{}
-	for _, group := range c.ListGroups() {
-		groups[group] = c.InitialGroups[routing.FormatGroup(group)]
-	}
-	return groups
-}
-
-// BuildRoutes returns the routes of a cluster with the given nodes, and the given members in each group.
-func (c *Config) BuildRoutes(nodes []Node, groups map[uint32][]string, revision uint64) (routing.Routes, error) {
-	definition, err := json.Marshal(c.Schema)
-	routes := routing.Routes{
-		Schema: definition, ShardCount: c.Shards, SearchPartitionCount: c.SearchPartitions,
-		Groups: map[uint32][]routing.Replica{}, Revision: revision,
-	}
-	replicas := map[string]routing.Replica{}
-	for _, node := range nodes {
-		replicas[node.Name] = routing.Replica{Name: node.Name, Address: node.Address}
-		if node.HasRole(RoleSplitter) {
-			routes.Splitters = append(routes.Splitters, replicas[node.Name])
-		}
-	}
-	for _, group := range c.listRoutedGroups() {
-		members := groups[group]
-		if c.IsExternal(group) {
-			members = listServers(nodes, group)
-		}
-		for _, name := range members {
-			if replica, ok := replicas[name]; ok {
-				routes.Groups[group] = append(routes.Groups[group], replica)
-			}
-		}
-	}
-	return routes, err
-}
-
-// listServers returns the nodes that serve an external group, in an order that spreads the groups over them.
-func listServers(nodes []Node, group uint32) []string {
-	role := GetGroupRole(group)
-	if routing.IsRowStoreGroup(group) {
-		role = RoleGateway
-	}
-	var names []string
-	for _, node := range nodes {
-		if node.HasRole(role) {
-			names = append(names, node.Name)
-		}
-	}
-	slices.Sort(names)
-	first := int(group) % max(1, len(names))
-	return slices.Concat(names[first:], names[:first])
 }
 
 // HashLayout identifies the settings that determine how rows are stored, and so must never change under a node's data.

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
@@ -109,46 +108,4 @@ func (c *Config) createCredentials(withTLS bool) error {
 		}
 	}
 	return err
-}
-
-// assignGroups gives each group the least loaded nodes in distinct zones and hosts, and spreads the preferred leaders.
-func (c *Config) assignGroups() error {
-	c.InitialGroups = map[string]NameList{}
-	replicaCounts, leaderCounts := map[string]int{}, map[string]int{}
-	for _, group := range c.ListGroups() {
-		candidates := c.ListNodes(GetGroupRole(group))
-		if len(candidates) < ReplicaCount {
-			return fmt.Errorf("the role %s needs %d nodes, and has %d", GetGroupRole(group), ReplicaCount, len(candidates))
-		}
-		var members []Node
-		for range ReplicaCount {
-			best := slices.MinFunc(candidates, func(a, b Node) int {
-				return cmp.Or(countSharedDomains(a, members)-countSharedDomains(b, members), replicaCounts[a.Name]-replicaCounts[b.Name])
-			})
-			members = append(members, best)
-			replicaCounts[best.Name]++
-			candidates = slices.DeleteFunc(candidates, func(node Node) bool { return node.Name == best.Name })
-		}
-		slices.SortStableFunc(members, func(a, b Node) int { return leaderCounts[a.Name] - leaderCounts[b.Name] })
-		leaderCounts[members[0].Name]++
-		for _, member := range members {
-			name := routing.FormatGroup(group)
-			c.InitialGroups[name] = append(c.InitialGroups[name], member.Name)
-		}
-	}
-	return nil
-}
-
-// countSharedDomains scores how much node has in common with members. A shared host outweighs any shared zones.
-func countSharedDomains(node Node, members []Node) int {
-	score := 0
-	for _, member := range members {
-		if node.Host != "" && node.Host == member.Host {
-			score += ReplicaCount
-		}
-		if node.Zone != "" && node.Zone == member.Zone {
-			score++
-		}
-	}
-	return score
 }

@@ -122,14 +122,3 @@ func (l HostLayout) LayOutNodes(host Host, roles []Role) []Node {
 	}
 	return nodes
 }
-
-// ParseRoles returns the roles with the given names.
-func ParseRoles(names []string) ([]Role, error) {
-	roles := make([]Role, len(names))
-	for i, name := range names {
-		if roles[i] = Role(name); !slices.Contains(Roles, roles[i]) {
-			return nil, fmt.Errorf("role %q is not one of %v", name, Roles)
-		}
-	}
-	return roles, nil
-}
