@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -107,6 +108,11 @@ func (s *workingSet) reset() {
 
 // prefetchRows loads every row that commands will read. A malformed command fails when it is applied.
 func (t *table) prefetchRows(commands []replication.Command) {
+	// A chunk changes rows without putRow, so it ends every earlier hint. That includes the hints of its own call:
+	// reloadBaseRows needs this replica's isLive, and the leader may have collected a tombstone that is still here.
+	if slices.ContainsFunc(commands, isChunkCommand) {
+		t.hints.floor = t.scratch.lastIndex
+	}
 	for i := range commands {
 		if len(commands[i].Data) > 0 {
 			t.addReadKeys(commandKind(commands[i].Data[0]), commands[i].Data[1:])
@@ -133,6 +139,10 @@ func (t *table) prefetchRows(commands []replication.Command) {
 		t.engine.metrics.cacheMisses.Add(float64(len(s.misses)))
 		t.checkStorage(t.loadMisses())
 	}
+}
+
+func isChunkCommand(command replication.Command) bool {
+	return len(command.Data) > 0 && commandKind(command.Data[0]) == commandChunk
 }
 
 // getHighestKey returns writeBuffers.highestKey, which it finds in the layers after an open or an ingest.
@@ -219,7 +229,7 @@ func runLookups(count int, lookUp func(index int, buffer *[]byte) error) error {
 
 // reloadBaseRows updates the working set after an ingest.
 func (t *table) reloadBaseRows() {
-	t.buffers.highestKey, t.hints.floor = nil, t.scratch.lastIndex
+	t.buffers.highestKey = nil
 	lookup := rowLookup{engine: t.engine, group: t.id, progress: &t.progress}
 	for i := range t.rows.rows {
 		if row := &t.rows.rows[i]; !row.isLive {
