@@ -9,6 +9,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -75,12 +76,10 @@ func (c *Client) callOwner(ctx context.Context, shard int, key []byte, method st
 			owner.isOnShard.Store(change.OwnerLog(shard, epoch) != change.TotalLog)
 		}
 		if redirectCount >= immediateRedirectCount {
-			select {
-			case <-ctx.Done():
+			if !wait.Sleep(ctx, delay) {
 				return reply, fmt.Errorf("neither side accepted the request for shard %d in time: %w", shard, err)
-			case <-time.After(delay):
-				delay = min(2*delay, maxRedirectDelay)
 			}
+			delay = min(2*delay, maxRedirectDelay)
 		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 // The SQLSTATE codes of the fence. A transaction that gets one has not been applied.
@@ -84,9 +86,7 @@ func (r *Router) RunTransaction(ctx context.Context, shardKey any, body func(pgx
 		case code != CodeFenced && code != "40001" && code != "3F000":
 			return err
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, delay) {
 			return errors.Join(ctx.Err(), err)
 		}
 	}

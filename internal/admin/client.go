@@ -10,6 +10,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -151,10 +152,8 @@ func call[Result any](ctx context.Context, c *Client, method string, request any
 			if attempt == 0 {
 				continue
 			}
-			select {
-			case <-ctx.Done():
+			if !wait.Sleep(ctx, retryDelay) {
 				return nil, err
-			case <-time.After(retryDelay):
 			}
 		}
 	})

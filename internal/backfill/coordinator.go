@@ -13,6 +13,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 // CopyName is the name with which Options.IsPaused is asked about the copy as a whole.
@@ -57,7 +58,7 @@ type Coordinator struct {
 	throttle throttle
 	sinks    *sinkTable
 	progress progressTracker
-	wake     chan struct{}
+	wake     wait.Signal
 	// timeoutCount is the number of tasks that timed out since the last one that finished.
 	timeoutCount atomic.Int64
 }
@@ -82,7 +83,7 @@ func NewCoordinator(options Options) *Coordinator {
 		throttle: throttle{getLimit: options.GetRowLimit},
 		sinks:    newSinkTable(options.Topology, options.IsPaused),
 		progress: progressTracker{scanned: make([]change.RangeSet, len(options.Topology.Shards))},
-		wake:     make(chan struct{}, 1),
+		wake:     wait.NewSignal(),
 	}
 }
 
@@ -95,10 +96,7 @@ func (c *Coordinator) GetProgress() Progress { return c.progress.getProgress() }
 // Refresh polls the sinks and has Run look for work now. After it, GetProgress reflects any earlier Reset.
 func (c *Coordinator) Refresh(ctx context.Context) {
 	c.poll(ctx)
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	c.wake.Notify()
 }
 
 func (c *Coordinator) poll(ctx context.Context) {
@@ -135,11 +133,8 @@ func (c *Coordinator) Run(ctx context.Context) error {
 			}
 			lastProgress = time.Now()
 		}
-		select {
-		case <-ctx.Done():
+		if !c.wake.WaitAtMost(ctx, delay) {
 			return ctx.Err()
-		case <-c.wake:
-		case <-time.After(delay):
 		}
 	}
 }
@@ -170,7 +165,7 @@ func (c *Coordinator) runPass(ctx context.Context) error {
 	ctx, cancel = context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() {
-		for rangejob.Sleep(ctx, busyInterval) == nil {
+		for wait.Sleep(ctx, busyInterval) {
 			c.poll(ctx)
 		}
 	})

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 func (a *application) newClusterDrainCommand() *cobra.Command {
@@ -49,10 +49,8 @@ func (a *application) waitUntilDrained(ctx context.Context, client *admin.Client
 			}
 			progress.update(fmt.Sprintf("%d replicas left on %s; each needs another live node with its role", status.Nodes[i].ReplicaCount, name))
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, statusInterval) {
 			return ctx.Err()
-		case <-time.After(statusInterval):
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -42,10 +43,7 @@ func (a *application) newStatusCommand() *cobra.Command {
 				if err != nil {
 					a.logf("tablesplit: %v", err)
 				}
-				select {
-				case <-ctx.Done():
-				case <-time.After(watchInterval):
-				}
+				wait.Sleep(ctx, watchInterval)
 			}
 		}),
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/placement"
 	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -30,12 +31,7 @@ func newReconciler(cluster *config.Config, pool *rpc.Pool, logger *slog.Logger) 
 
 // RunPlacement moves replicas off leaving nodes and onto added ones, balances leaders and readers, and publishes the routes, until ctx ends.
 func (s *Service) RunPlacement(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(placementInterval):
-		}
+	for wait.Sleep(ctx, placementInterval) {
 		if err := s.reconcilePlacement(ctx); err != nil && !failure.IsTransient(err) && ctx.Err() == nil {
 			s.logger.Warn("place replicas and readers", "error", err)
 		}

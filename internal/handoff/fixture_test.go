@@ -13,6 +13,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/memorystore"
 	"github.com/tablesplit/tablesplit/internal/stream"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -32,9 +33,9 @@ type probe struct {
 func (p *probe) waitUntilUp(ctx context.Context, latency time.Duration) {
 	p.callCount.Add(1)
 	if latency > 0 {
-		sleep(ctx, latency)
+		wait.Sleep(ctx, latency)
 	}
-	for p.isDown.Load() && sleep(ctx, 10*time.Millisecond) {
+	for p.isDown.Load() && wait.Sleep(ctx, 10*time.Millisecond) {
 	}
 }
 

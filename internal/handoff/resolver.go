@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -29,7 +30,7 @@ func RunResolver(ctx context.Context, topology *change.Topology) {
 	resolvers := make([]shardResolver, len(topology.Shards))
 	var group sync.WaitGroup
 	defer group.Wait()
-	for sleep(ctx, resolverInterval) {
+	for wait.Sleep(ctx, resolverInterval) {
 		totalState, err := readState(ctx, topology, change.TotalLog)
 		if err != nil {
 			continue

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -84,7 +85,7 @@ func Run(ctx context.Context, topology *change.Topology, request Request) (Resul
 			result.MaxStall = max(result.MaxStall, t.result.Stall)
 			return t.result.IsMoved
 		})
-		if len(pending) == 0 || attemptCount == maxAttemptCount || !sleep(ctx, retryDelay) {
+		if len(pending) == 0 || attemptCount == maxAttemptCount || !wait.Sleep(ctx, retryDelay) {
 			break
 		}
 		precheck(ctx, topology, pending, request.ToShards)
@@ -119,13 +120,4 @@ func summarizeErrors(transfers []*transfer, code failure.Code, summary string) e
 		return nil
 	}
 	return failure.New(code, "%d of %d shards %s; %s", failedCount, len(transfers), summary, reason)
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

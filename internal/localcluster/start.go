@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -37,10 +39,8 @@ func (c *Cluster) Start(ctx context.Context) error {
 		if err = c.probeNodes(ctx, probes); err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, probeInterval) {
 			return fmt.Errorf("the cluster is not ready (logs are in %s): %w", c.GetLogDirectory(), err)
-		case <-time.After(probeInterval):
 		}
 	}
 }

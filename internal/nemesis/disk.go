@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/powerloss"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -56,7 +57,7 @@ func (p *processControl) restoreNodes(ctx context.Context, nodes []string, onPau
 		err = errors.Join(err, copyDirectory(directory+".backup", directory))
 	}
 	err = errors.Join(err, resume())
-	sleep(ctx, backupAge)
+	wait.Sleep(ctx, backupAge)
 
 	undo, killErr := p.killNodes(nodes)
 	err = errors.Join(err, killErr)

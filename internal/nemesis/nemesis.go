@@ -13,6 +13,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
@@ -98,7 +99,7 @@ func (n *Nemesis) scheduleFault(ctx, stepContext context.Context, fault workload
 	}
 	n.running.Go(func() {
 		defer resume()
-		isDue := fault.After == 0 || sleep(stepContext, fault.After)
+		isDue := fault.After == 0 || wait.Sleep(stepContext, fault.After)
 		if reached != nil {
 			select {
 			case <-reached:
@@ -108,7 +109,7 @@ func (n *Nemesis) scheduleFault(ctx, stepContext context.Context, fault workload
 		}
 		for isDue && len(nodes) == 0 {
 			nodes = n.resolveTarget(n.options.GetStatus(ctx), fault.Target, source)
-			isDue = len(nodes) > 0 || sleep(stepContext, resolveRetryDelay)
+			isDue = len(nodes) > 0 || wait.Sleep(stepContext, resolveRetryDelay)
 		}
 		if !isDue {
 			n.recordError(fmt.Errorf("the fault %q never fired: its step ended before it was due or had a target", fault))
@@ -148,7 +149,7 @@ func (n *Nemesis) runFault(ctx context.Context, fault workload.Fault, nodes []st
 	}
 	onInjected()
 	if err == nil {
-		sleep(ctx, fault.Duration)
+		wait.Sleep(ctx, fault.Duration)
 	}
 	if err = errors.Join(err, undo()); err != nil {
 		n.recordError(fmt.Errorf("fault %q on %v: %w", fault, nodes, err))
@@ -188,14 +189,4 @@ func (n *Nemesis) Finish() error {
 		return errors.Join(n.err, errors.New("no random fault fired before the steps ended"))
 	}
 	return n.err
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

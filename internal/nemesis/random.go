@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
@@ -25,7 +26,7 @@ func (n *Nemesis) StartRandomFaults(ctx context.Context) {
 		diskVictims := map[config.Role][]string{}
 		for count := 0; rules.MaxCount == 0 || count < rules.MaxCount; count++ {
 			fault, gap := drawFault(rules, source)
-			if !sleep(drawContext, gap) {
+			if !wait.Sleep(drawContext, gap) {
 				return
 			}
 			nodes := n.resolveTarget(n.options.GetStatus(ctx), fault.Target, rand.New(rand.NewPCG(source.Uint64(), 0)))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -35,10 +36,8 @@ func (n *node) limitHeap(ctx context.Context) {
 	for os.Getenv("GOMEMLIMIT") == "" {
 		metrics.Read(live)
 		debug.SetMemoryLimit(max(getHeapLimit(n.cluster, n.self), int64(live[0].Value.Uint64())*3/2+runtimeOverheadBytes))
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, heapLimitInterval) {
 			return
-		case <-time.After(heapLimitInterval):
 		}
 	}
 }
@@ -91,10 +90,7 @@ func writeProfile(ctx context.Context, path string) error {
 		return err
 	}
 	if err = pprof.StartCPUProfile(file); err == nil {
-		select {
-		case <-ctx.Done():
-		case <-time.After(profileInterval):
-		}
+		wait.Sleep(ctx, profileInterval)
 		pprof.StopCPUProfile()
 	}
 	return errors.Join(err, file.Close())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const tokenReloadInterval = 500 * time.Millisecond
@@ -33,12 +34,7 @@ func (w *tokenWatcher) authenticate(secret string) (rpc.Identity, bool) {
 
 func (w *tokenWatcher) watch(ctx context.Context, server *rpc.Server, pool *rpc.Pool) {
 	var lastErr error
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(tokenReloadInterval):
-		}
+	for wait.Sleep(ctx, tokenReloadInterval) {
 		tokens, err := w.cluster.LoadTokens()
 		if err != nil && lastErr == nil {
 			w.logger.Error("the tokens file is invalid, so the previous tokens stay in force", "error", err)

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 // applyJob is committed entries, which are in response, or else a call that needs the state machine to itself.
@@ -24,7 +25,7 @@ type applyJob struct {
 // may be ahead of the log, so entries up to appliedIndex are skipped.
 type applier struct {
 	group        *Group
-	wake         signal
+	wake         wait.Signal
 	stopped      chan struct{}
 	appliedIndex atomic.Uint64
 
@@ -45,7 +46,7 @@ func (a *applier) enqueue(job applyJob) {
 
 func (a *applier) run() {
 	defer close(a.stopped)
-	context.AfterFunc(a.group.ctx, a.wake.notify)
+	context.AfterFunc(a.group.ctx, a.wake.Notify)
 	var jobs []applyJob
 	for a.group.ctx.Err() == nil {
 		<-a.wake

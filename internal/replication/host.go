@@ -19,6 +19,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/replication/wal"
 	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const stateMachineConcurrency = 8
@@ -69,7 +70,7 @@ func Open(options Options) (*Host, error) {
 	}
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
 	h.loop = &loop{
-		host: h, wake: newSignal(), replicas: map[uint32]*replica{}, tombstones: map[uint32]tombstone{},
+		host: h, wake: wait.NewSignal(), replicas: map[uint32]*replica{}, tombstones: map[uint32]tombstone{},
 		inTransition: map[uint32]bool{}, peers: map[uint64]*peer{},
 	}
 	logs, err := h.openStorage()
@@ -225,7 +226,7 @@ func (h *Host) TransferLeadership(ctx context.Context) error {
 func (h *Host) fail(err error) {
 	h.stopOnce.Do(func() {
 		h.cancel(err)
-		h.loop.wake.notify()
+		h.loop.wake.Notify()
 		h.options.Logger.Error("replication stopped", "error", err)
 		if h.options.OnFatal != nil {
 			go h.options.OnFatal(err)
@@ -236,7 +237,7 @@ func (h *Host) fail(err error) {
 // Halt stops replication at once, as a crash would, and leaves the files open until Close.
 func (h *Host) Halt() {
 	h.stopOnce.Do(func() { h.cancel(errClosed) })
-	h.loop.wake.notify()
+	h.loop.wake.Notify()
 }
 
 // Close stops the replicas and closes their state machines. It does not close the Server or the Pool.

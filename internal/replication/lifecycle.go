@@ -5,12 +5,13 @@ import (
 	"fmt"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 // openGroup opens a state machine. The group has no replica yet.
 func (h *Host) openGroup(id uint32) (*Group, error) {
 	g := &Group{id: id, host: h, logger: h.options.Logger.With("group", id)}
-	g.applier.group, g.applier.wake, g.applier.stopped = g, newSignal(), make(chan struct{})
+	g.applier.group, g.applier.wake, g.applier.stopped = g, wait.NewSignal(), make(chan struct{})
 	g.ctx, g.cancel = context.WithCancel(h.ctx)
 	machine, err := h.options.OpenStateMachine(g)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 // localMessage is a response from storage or the applier, to be stepped by the loop.
@@ -46,7 +47,7 @@ type events struct {
 // iteration is handled together in the next, so batches grow with the load.
 type loop struct {
 	host *Host
-	wake signal
+	wake wait.Signal
 
 	mutex sync.Mutex
 	inbox events
@@ -79,7 +80,7 @@ func (l *loop) post(wake bool, add func(*events)) {
 	}
 	l.mutex.Unlock()
 	if wake {
-		l.wake.notify()
+		l.wake.Notify()
 	}
 }
 
@@ -231,7 +232,7 @@ func (l *loop) processDirty() {
 		count++
 	}
 	if l.dirty = slices.Delete(l.dirty, 0, count); len(l.dirty) > 0 {
-		l.wake.notify()
+		l.wake.Notify()
 	}
 }
 
@@ -278,7 +279,7 @@ func (l *loop) flushOutput() {
 			remote.peer.messages.enqueue(remote.message.encode)
 		}
 		for _, remote := range batch.remote {
-			remote.peer.messages.wake.notify()
+			remote.peer.messages.wake.Notify()
 		}
 		l.post(true, func(events *events) { events.synced = append(events.synced, batch) })
 	})

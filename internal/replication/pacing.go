@@ -41,7 +41,7 @@ func (l *loop) scheduleRound(r *replica, isUrgent bool) {
 	needsWake := isUrgent || !l.isRoundScheduled
 	l.mutex.Unlock()
 	if needsWake {
-		l.wake.notify()
+		l.wake.Notify()
 	}
 }
 

@@ -249,7 +249,7 @@ func (r *replica) dispatchEntries(m *pb.Message) {
 func (r *replica) wakeApplier() {
 	if r.deferredApplyBytes > 0 {
 		r.deferredApplyBytes = 0
-		r.group.applier.wake.notify()
+		r.group.applier.wake.Notify()
 	}
 }
 

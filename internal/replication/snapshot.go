@@ -13,6 +13,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -60,10 +61,7 @@ func (r *replica) offerSnapshot(to *peer) {
 			status = raft.SnapshotFailure
 			r.host.metrics.snapshotFailures.Inc()
 			g.logger.Warn("could not send a snapshot", "to", to.name, "error", err)
-			select {
-			case <-time.After(snapshotRetryDelay):
-			case <-g.ctx.Done():
-			}
+			wait.Sleep(g.ctx, snapshotRetryDelay)
 		}
 		r.loop.postCall(func() {
 			member.isReceivingSnapshot = false
@@ -77,7 +75,7 @@ func (r *replica) offerSnapshot(to *peer) {
 func (g *Group) callApplier(call func() error) error {
 	result := make(chan error, 1)
 	g.applier.enqueue(applyJob{call: func() { result <- call() }})
-	g.applier.wake.notify()
+	g.applier.wake.Notify()
 	select {
 	case err := <-result:
 		return err

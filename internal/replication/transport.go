@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func (p *peer) isLive() bool { return p.silentTicks.Load() < electionTicks }
 // sendQueue batches everything that is queued during one write into the next packet. Delivery is not guaranteed.
 type sendQueue struct {
 	limit int
-	wake  signal
+	wake  wait.Signal
 	// isFailing is true if the last send failed.
 	isFailing atomic.Bool
 
@@ -45,23 +46,11 @@ type sendQueue struct {
 	writer wire.Writer
 }
 
-// signal wakes one goroutine. Notifications coalesce.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 func (h *Host) newPeer(name string) *peer {
 	p := &peer{
 		name: name, id: computeRaftID(name),
-		messages: &sendQueue{limit: maxQueuedMessageBytes, wake: newSignal()},
-		pings:    &sendQueue{limit: maxQueuedPingBytes, wake: newSignal()},
+		messages: &sendQueue{limit: maxQueuedMessageBytes, wake: wait.NewSignal()},
+		pings:    &sendQueue{limit: maxQueuedPingBytes, wake: wait.NewSignal()},
 	}
 	h.peersByName.Store(name, p)
 	h.workers.Go(func() { h.runSender(name, methodMessages, p.messages) })
@@ -92,14 +81,14 @@ func (q *sendQueue) flush() {
 	isEmpty := len(q.writer.Buffer) == 0
 	q.mutex.Unlock()
 	if !isEmpty {
-		q.wake.notify()
+		q.wake.Notify()
 	}
 }
 
 func (h *Host) runSender(node, method string, q *sendQueue) {
 	header := encodePacketHeader(h.options.NodeName)
 	var buffer []byte
-	context.AfterFunc(h.ctx, q.wake.notify)
+	context.AfterFunc(h.ctx, q.wake.Notify)
 	for h.ctx.Err() == nil {
 		<-q.wake
 		q.mutex.Lock()

@@ -28,6 +28,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/rowstore/fsutil"
 	"github.com/tablesplit/tablesplit/internal/rowstore/rowcache"
 	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 // Options configures an Engine. Directory, Schema and ShardCount are required.
@@ -90,7 +91,7 @@ type Engine struct {
 
 	fatalError atomic.Pointer[error]
 	// flushRequested and flushFinished wake the goroutine of trackDurability.
-	flushRequested, flushFinished chan struct{}
+	flushRequested, flushFinished wait.Signal
 	// hasUnsyncedLogs is set from the start of a flush until the change logs are synced.
 	hasUnsyncedLogs atomic.Bool
 	stop            context.CancelFunc
@@ -105,7 +106,7 @@ func Open(options Options) (*Engine, error) {
 	}
 	e := &Engine{
 		options: options, tables: map[uint32]*table{}, hintQueue: make(chan *pendingWrite, maxQueuedHints),
-		flushRequested: make(chan struct{}, 1), flushFinished: make(chan struct{}, 1),
+		flushRequested: wait.NewSignal(), flushFinished: wait.NewSignal(),
 	}
 	if err := e.openStorage(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the row store in %s: %w", options.Directory, err), e.closeStorage())

@@ -50,7 +50,7 @@ func (e *Engine) openLayers() (err error) {
 	live.MemTableSize, live.MemTableStopWritesThreshold = uint64(memtableBytes), memtableCount-1
 	live.LBaseMaxBytes = 4 * memtableBytes
 	live.EventListener.FlushBegin = func(pebble.FlushInfo) { e.hasUnsyncedLogs.Store(true) }
-	live.EventListener.FlushEnd = func(pebble.FlushInfo) { signal(e.flushFinished) }
+	live.EventListener.FlushEnd = func(pebble.FlushInfo) { e.flushFinished.Notify() }
 	live.Experimental.SpanPolicyFunc = splitAtRowSpace
 	live.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
@@ -237,11 +237,4 @@ func deleteSpans(layer *pebble.DB, spans ...pebble.KeyRange) (bool, error) {
 		}
 	}
 	return !batch.Empty(), batch.Commit(pebble.NoSync)
-}
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -82,7 +82,7 @@ func (e *Engine) openTable(group consensus) (*table, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.tables[t.id] = t
-	signal(e.flushFinished)
+	e.flushFinished.Notify()
 	return t, nil
 }
 
@@ -157,7 +157,7 @@ func (t *table) DurableIndex() uint64 { return t.durable.Load().appliedIndex }
 // RequestFlush implements replication.StateMachine.
 func (t *table) RequestFlush() {
 	t.requestedIndex.Store(t.AppliedIndex())
-	signal(t.engine.flushRequested)
+	t.engine.flushRequested.Notify()
 }
 
 // Close implements replication.StateMachine.

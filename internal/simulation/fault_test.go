@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -56,7 +57,7 @@ func (w *world) injectFaults() {
 	random := w.newRandom("faults")
 	interval := choose(random, 300*time.Millisecond, time.Second, 2*time.Second)
 	end := time.Now().Add(faultDuration)
-	for sleep(w.context, min(drawDuration(random, interval), time.Until(end))) && time.Now().Before(end) {
+	for wait.Sleep(w.context, min(drawDuration(random, interval), time.Until(end))) && time.Now().Before(end) {
 		if len(w.profile.faults) > 0 {
 			fault := choose(random, w.profile.faults...)
 			w.count(fault.name)
@@ -69,7 +70,7 @@ func (w *world) injectFaults() {
 func (w *world) collectTombstones() {
 	random := w.newRandom("collector")
 	interval := choose(random, 20*time.Millisecond, 200*time.Millisecond, faultDuration)
-	for sleep(w.context, drawDuration(random, interval)) && !w.isHealed.Load() {
+	for wait.Sleep(w.context, drawDuration(random, interval)) && !w.isHealed.Load() {
 		if n := choose(random, w.nodes...); n.store.CollectTombstones() > 0 {
 			w.count("tombstone collection")
 			w.observe(n)
@@ -85,7 +86,7 @@ func (w *world) interruptHandoff(caller *process, step change.Handoff) {
 	}
 	w.count(map[change.RecordKind]string{change.RecordFence: "crash at a fence", change.RecordRelease: "crash at a release", change.RecordAbort: "crash at an abort"}[step.Kind])
 	w.goroutines.Go(func() {
-		if sleep(w.context, drawDuration(random, 2*maxHealthyDelay)) {
+		if wait.Sleep(w.context, drawDuration(random, 2*maxHealthyDelay)) {
 			w.driver.crash(drawDuration(random, maxFaultLength))
 			w.readers[change.OwnerLog(step.Shard, step.Epoch)+1].crash(maxFaultLength)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -32,18 +33,8 @@ func (g *gate) getRemaining() time.Duration {
 
 // wait adds jitter after the gate opens, so that the waiters resume in an order that the seed determines.
 func (g *gate) wait(ctx context.Context, jitter time.Duration) {
-	for g.getRemaining() > 0 && sleep(ctx, g.getRemaining()+jitter) {
+	for g.getRemaining() > 0 && wait.Sleep(ctx, g.getRemaining()+jitter) {
 	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
@@ -87,13 +78,13 @@ func (l *link) drawFate(method string, argument []byte) fate {
 func sendRead[T any](ctx context.Context, l *link, method string, argument []byte, serve func(context.Context) (T, error)) (result T, err error) {
 	fate := l.drawFate(method, argument)
 	l.process.running.wait(ctx, fate.requestDelay)
-	sleep(ctx, fate.requestDelay)
+	wait.Sleep(ctx, fate.requestDelay)
 	l.node.reachable.wait(ctx, fate.requestDelay)
 	if fate.isRequestLost || fate.isReplyLost {
 		return result, failure.New(failure.Unavailable, "the simulation dropped %s", method)
 	}
 	result, err = serve(ctx)
-	sleep(ctx, fate.replyDelay)
+	wait.Sleep(ctx, fate.replyDelay)
 	l.process.running.wait(ctx, fate.replyDelay)
 	if ctx.Err() != nil {
 		err = ctx.Err()
@@ -117,7 +108,7 @@ func sendWrite[T any](ctx context.Context, l *link, method string, argument []by
 	deliver := func(delay time.Duration, isDuplicate bool) {
 		serverContext, cancel := context.WithTimeout(w.context, serverTimeout)
 		defer cancel()
-		sleep(serverContext, delay)
+		wait.Sleep(serverContext, delay)
 		l.node.reachable.wait(serverContext, fate.requestDelay)
 		result, err := serve(serverContext)
 		w.trace(func() string {
@@ -127,12 +118,12 @@ func sendWrite[T any](ctx context.Context, l *link, method string, argument []by
 		if fate.isReplyLost {
 			result, err = none, failure.New(failure.OutcomeUnknown, "the simulation dropped the reply to %s", method)
 		}
-		if !isDuplicate && sleep(w.context, fate.replyDelay) {
+		if !isDuplicate && wait.Sleep(w.context, fate.replyDelay) {
 			replies <- reply{result, err}
 		}
 	}
 	if fate.isRequestLost {
-		sleep(ctx, fate.requestDelay)
+		wait.Sleep(ctx, fate.requestDelay)
 		return none, failure.New(failure.Unavailable, "the simulation dropped %s", method)
 	}
 	w.goroutines.Go(func() { deliver(fate.requestDelay, false) })

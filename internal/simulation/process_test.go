@@ -13,6 +13,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/handoff"
 	"github.com/tablesplit/tablesplit/internal/stream"
 	"github.com/tablesplit/tablesplit/internal/verify"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -56,7 +57,7 @@ func (s *service) startSuccessor(delay time.Duration) *process {
 	s.current = next
 	s.world.goroutines.Go(func() {
 		defer cancel()
-		if sleep(ctx, delay) {
+		if wait.Sleep(ctx, delay) {
 			s.run(ctx, s.world.newTopology(next), term)
 		}
 	})
@@ -103,14 +104,14 @@ func (w *world) startSplit() {
 func (w *world) startOperator() {
 	w.driver = &service{world: w, name: "driver", run: func(ctx context.Context, topology *change.Topology, term uint64) {
 		random := w.newRandom(fmt.Sprint("driver", term))
-		for sleep(ctx, drawDuration(random, choose(random, 20*time.Millisecond, time.Second))) && !w.isHealed.Load() {
+		for wait.Sleep(ctx, drawDuration(random, choose(random, 20*time.Millisecond, time.Second))) && !w.isHealed.Load() {
 			w.requestHandoff(ctx, topology, random)
 		}
 	}}
 	w.driver.startSuccessor(0)
 	w.startService("verifier", func(ctx context.Context, topology *change.Topology, _ uint64) {
 		random := w.newRandom("verifier")
-		for sleep(ctx, drawDuration(random, faultDuration)) && !w.isHealed.Load() {
+		for wait.Sleep(ctx, drawDuration(random, faultDuration)) && !w.isHealed.Load() {
 			report, err := verify.Run(ctx, verify.Options{Topology: topology, Repair: random.IntN(2) == 0, RangeBytes: 4 * rangeBytes, Timeout: time.Second})
 			if report.DifferenceCount > 0 {
 				w.reportViolation("verify found differences that nothing planted: %+v", report.Differences)

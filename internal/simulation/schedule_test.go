@@ -10,6 +10,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/handoff"
 	"github.com/tablesplit/tablesplit/internal/verify"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -41,7 +42,7 @@ func runSchedule(seed uint64, spoolDirectory string, printTrace func(string)) *w
 	for index := range w.profile.clientCount {
 		client := w.newClient(index + 1)
 		clients.Go(func() {
-			for sleep(clientContext, drawDuration(client.random, 2*w.profile.writeInterval)) && !w.isHealed.Load() {
+			for wait.Sleep(clientContext, drawDuration(client.random, 2*w.profile.writeInterval)) && !w.isHealed.Load() {
 				client.writeAtRandom(clientContext)
 			}
 		})
@@ -50,7 +51,7 @@ func runSchedule(seed uint64, spoolDirectory string, printTrace func(string)) *w
 	w.count("end of the faults")
 	w.isHealed.Store(true)
 	clients.Wait()
-	sleep(ctx, drainDuration)
+	wait.Sleep(ctx, drainDuration)
 
 	isSettled := w.waitUntilSettled(recoveryTimeout, "recovery") && w.checkHealthyOperation(loader)
 	cancel()
@@ -86,7 +87,7 @@ func (w *world) isSettled() bool {
 }
 
 func (w *world) waitUntilSettled(timeout time.Duration, phase string) bool {
-	for deadline := time.Now().Add(timeout); !w.isSettled(); sleep(w.context, 50*time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !w.isSettled(); wait.Sleep(w.context, 50*time.Millisecond) {
 		if time.Now().After(deadline) {
 			w.reportViolation("promise 3: the sinks are not complete and current %s after %s", timeout, phase)
 			for _, state := range w.listStates() {

@@ -79,15 +79,6 @@ func forEachTarget(targets []change.Target, action func(change.Target) error) er
 	return nil
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
-}
-
 func (s *Service) serveStart(ctx context.Context, principal string, _ admin.Empty) (admin.Empty, error) {
 	if s.Hooks.Prepare != nil {
 		if err := s.Hooks.Prepare(ctx); err != nil {

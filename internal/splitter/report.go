@@ -12,6 +12,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 	"github.com/tablesplit/tablesplit/internal/stream"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -76,7 +77,7 @@ func (s *Service) waitForSplitters(ctx context.Context, isDone func(*report) boo
 	revision := s.getState().Revision
 	isPending := func(result *report) bool { return result.Revision < revision || !isDone(result) }
 	for slices.ContainsFunc(s.collectReports(ctx), isPending) {
-		if sleep(ctx, pollInterval/5) != nil {
+		if !wait.Sleep(ctx, pollInterval/5) {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 func (s *Service) serveWait(ctx context.Context, _ string, until admin.Condition) (admin.Empty, error) {
@@ -44,8 +45,8 @@ func (s *Service) waitUntilCopied(ctx context.Context) error {
 			if !s.getState().IsStarted {
 				return failure.New(failure.Refused, "the split was aborted")
 			}
-			if err := sleep(ctx, pollInterval); err != nil {
-				return err
+			if !wait.Sleep(ctx, pollInterval) {
+				return ctx.Err()
 			}
 			state, err := incomplete.Load().Sink.GetState(ctx)
 			if err != nil {

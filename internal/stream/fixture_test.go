@@ -12,6 +12,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/memorystore"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 // probe wraps a store, counts the reader's calls, and injects faults.
@@ -26,7 +27,7 @@ type probe struct {
 
 func (p *probe) waitUntilUp(ctx context.Context) {
 	p.callCount.Add(1)
-	for p.isDown.Load() && sleep(ctx, 10*time.Millisecond) {
+	for p.isDown.Load() && wait.Sleep(ctx, 10*time.Millisecond) {
 	}
 }
 
@@ -55,7 +56,7 @@ func (p *probe) Tail(ctx context.Context, after uint64, receive func(change.Page
 	p.openTailCount.Add(1)
 	defer p.openTailCount.Add(-1)
 	return p.Store.Tail(ctx, after, func(page change.Page) error {
-		sleep(ctx, time.Duration(p.pageDelay.Load()))
+		wait.Sleep(ctx, time.Duration(p.pageDelay.Load()))
 		return receive(page)
 	})
 }

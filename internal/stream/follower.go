@@ -9,6 +9,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 // errQueueLost means that the follower must read the sink's cursor again and refill its queue from there.
@@ -18,7 +19,7 @@ var errQueueLost = errors.New("the queue no longer continues from the sink's cur
 type follower struct {
 	reader *Reader
 	target change.Target
-	wakeup signal
+	wakeup wait.Signal
 
 	// The reader's mutex guards this group.
 	queue
@@ -109,7 +110,7 @@ func (f *follower) connect(ctx context.Context) error {
 	}
 	f.cursor, f.queuedThrough, f.isConnected, f.hasGap = position, position, true, false
 	r.reportDetachment()
-	r.cursorAdvanced.notify()
+	r.cursorAdvanced.Notify()
 	return nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -60,9 +61,9 @@ type Reader struct {
 	followers        []*follower
 	followersByShard map[int][]*follower
 	goroutines       sync.WaitGroup
-	cursorAdvanced   signal
+	cursorAdvanced   wait.Signal
 	// detachedChanged tells the refill loop that the set of detached followers has changed.
-	detachedChanged signal
+	detachedChanged wait.Signal
 
 	// mutex guards the fields below and the shared fields of each follower. It is never held during I/O.
 	mutex sync.Mutex
@@ -72,7 +73,7 @@ type Reader struct {
 	memoryBytes   int64
 	inFlightBytes int64
 	// spillDone is closed when the running spill ends. It is nil if none is running.
-	spillDone    signal
+	spillDone    wait.Signal
 	spoolError   string
 	spillRetryAt time.Time
 	lastError    string
@@ -90,14 +91,14 @@ func NewReader(options Options) *Reader {
 		logger:           cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("log", options.Log.String()),
 		store:            options.Topology.GetStore(options.Log),
 		followersByShard: map[int][]*follower{},
-		cursorAdvanced:   newSignal(),
-		detachedChanged:  newSignal(),
+		cursorAdvanced:   wait.NewSignal(),
+		detachedChanged:  wait.NewSignal(),
 	}
 	for _, target := range options.Topology.ListFollowers(options.Log) {
 		if options.Log != change.TotalLog {
 			target.Shards = []int{int(options.Log)}
 		}
-		follower := &follower{reader: reader, target: target, wakeup: newSignal(), epochs: map[int]uint32{}}
+		follower := &follower{reader: reader, target: target, wakeup: wait.NewSignal(), epochs: map[int]uint32{}}
 		reader.followers = append(reader.followers, follower)
 		for _, shard := range target.Shards {
 			reader.followersByShard[shard] = append(reader.followersByShard[shard], follower)
@@ -176,7 +177,7 @@ func (r *Reader) refreshHead(ctx context.Context) {
 			r.mutex.Lock()
 			r.advanceHead(state.Head)
 			r.mutex.Unlock()
-			r.detachedChanged.notify()
+			r.detachedChanged.Notify()
 		}
 		return err
 	})
@@ -190,7 +191,7 @@ func (r *Reader) advanceHead(position uint64) {
 }
 
 func (r *Reader) retainLowestCursor(ctx context.Context) {
-	for retained := uint64(0); r.cursorAdvanced.wait(ctx) && sleep(ctx, retainInterval); {
+	for retained := uint64(0); r.cursorAdvanced.Wait(ctx) && wait.Sleep(ctx, retainInterval); {
 		r.mutex.Lock()
 		lowest := r.head
 		for _, follower := range r.followers {

@@ -3,6 +3,8 @@ package stream
 import (
 	"context"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 // urgency says how soon a follower's next batch is due.
@@ -25,7 +27,7 @@ const pausePollInterval = 50 * time.Millisecond
 func (f *follower) raiseUrgency(level urgency) {
 	if level > f.urgency {
 		f.urgency = level
-		f.wakeup.notify()
+		f.wakeup.Notify()
 	}
 }
 
@@ -34,7 +36,7 @@ func (f *follower) isPaused() bool {
 }
 
 func (f *follower) waitUntilResumed(ctx context.Context) {
-	for f.isPaused() && sleep(ctx, pausePollInterval) {
+	for f.isPaused() && wait.Sleep(ctx, pausePollInterval) {
 	}
 }
 
@@ -58,11 +60,11 @@ func (f *follower) waitForBatch(ctx context.Context) bool {
 		case !isConnected:
 			return false
 		case level == urgencyNone:
-			f.wakeup.wait(ctx)
+			f.wakeup.Wait(ctx)
 		case delay > 0:
-			f.wakeup.waitAtMost(ctx, delay)
+			f.wakeup.WaitAtMost(ctx, delay)
 		case f.isPaused():
-			sleep(ctx, pausePollInterval)
+			wait.Sleep(ctx, pausePollInterval)
 		default:
 			return true
 		}

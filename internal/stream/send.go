@@ -100,7 +100,7 @@ func (f *follower) advanceCursor(position uint64) {
 	f.reader.mutex.Lock()
 	f.cursor, f.lastError = position, ""
 	f.reader.mutex.Unlock()
-	f.reader.cursorAdvanced.notify()
+	f.reader.cursorAdvanced.Notify()
 }
 
 // waitForEpoch removes the records through cursor from batch, and waits until the sink has the epoch of the next one.

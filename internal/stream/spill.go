@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -19,12 +21,12 @@ func (r *Reader) limitMemory(ctx context.Context, waitBytes int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.needsSpill() && r.spillDone == nil && r.spool.slotLimit > 0 && !time.Now().Before(r.spillRetryAt) {
-		r.spillDone = newSignal()
+		r.spillDone = wait.NewSignal()
 		r.goroutines.Go(func() { r.spillBlocks(ctx) })
 	}
 	if done := r.spillDone; done != nil && r.memoryBytes > waitBytes {
 		r.mutex.Unlock()
-		done.waitAtMost(ctx, spillTimeout)
+		done.WaitAtMost(ctx, spillTimeout)
 		r.mutex.Lock()
 	}
 	for r.memoryBytes > r.options.MemoryBytes {

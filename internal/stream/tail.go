@@ -40,7 +40,7 @@ func (r *Reader) refillDetachedFollowers(ctx context.Context) {
 	for backoff := (backoff{}); ctx.Err() == nil; {
 		isNeeded, _ := r.runRefillPass(ctx, &backoff, false)
 		if !isNeeded {
-			r.detachedChanged.wait(ctx)
+			r.detachedChanged.Wait(ctx)
 		}
 	}
 }
@@ -126,7 +126,7 @@ func (r *Reader) reportDetachment() {
 	if r.reviewRefillPass != nil {
 		r.reviewRefillPass()
 	}
-	r.detachedChanged.notify()
+	r.detachedChanged.Notify()
 }
 
 // reportTruncation makes each follower that needs the record after position, or an earlier one, join at the head (R8).
@@ -137,7 +137,7 @@ func (r *Reader) reportTruncation(position uint64) {
 		if follower.isConnected && follower.queuedThrough <= position {
 			follower.discardQueue()
 			follower.hasGap, follower.gapPosition = true, position
-			follower.wakeup.notify()
+			follower.wakeup.Notify()
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/mutation"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -39,7 +40,7 @@ type Log struct {
 	options   Options
 	lock      io.Closer
 	directory vfs.File
-	wake      chan struct{}
+	wake      wait.Signal
 	stop      chan struct{}
 	workers   sync.WaitGroup
 
@@ -70,7 +71,7 @@ type Log struct {
 func Open(options Options, visit Visitor) (*Log, error) {
 	l := &Log{
 		options: options, files: map[uint32]vfs.File{}, oldestSegment: 1,
-		wake: make(chan struct{}, 1), stop: make(chan struct{}),
+		wake: wait.NewSignal(), stop: make(chan struct{}),
 	}
 	var err error
 	if l.lock, err = options.FS.Lock(options.FS.PathJoin(options.Directory, "LOCK")); err != nil {
@@ -126,7 +127,7 @@ func (l *Log) AfterSync(callback func()) {
 	l.mutex.Lock()
 	l.callbacks = append(l.callbacks, callback)
 	l.mutex.Unlock()
-	l.wakeWriter()
+	l.wake.Notify()
 }
 
 // Release frees the segments below limit once the buffered records are durable.
@@ -134,7 +135,7 @@ func (l *Log) Release(limit uint32) {
 	l.mutex.Lock()
 	l.releaseLimit = max(l.releaseLimit, limit)
 	l.mutex.Unlock()
-	l.wakeWriter()
+	l.wake.Notify()
 }
 
 // CurrentSegment returns the sequence number of the newest segment.
@@ -174,13 +175,6 @@ func (l *Log) Close() error {
 	return errors.Join(err, l.lock.Close())
 }
 
-func (l *Log) wakeWriter() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
-}
-
 func (l *Log) runWriter() {
 	var frames []*frame
 	var callbacks []func()
@@ -217,7 +211,7 @@ func (l *Log) runWriter() {
 			return
 		}
 		if l.oldestSegment < min(releaseLimit, l.header.sequence) {
-			l.wakeWriter()
+			l.wake.Notify()
 		}
 	}
 }
