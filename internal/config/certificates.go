@@ -14,6 +14,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 )
 
 const (
@@ -77,7 +79,7 @@ func (c *Config) writeCertificate(template *x509.Certificate, authority *tls.Cer
 		return err
 	}
 	return errors.Join(
-		WriteFile(c.ResolvePath(certificateFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644),
-		WriteFile(c.ResolvePath(keyFile), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyBytes}), 0o600),
+		fsutil.ReplaceFile(c.ResolvePath(certificateFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644),
+		fsutil.ReplaceFile(c.ResolvePath(keyFile), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyBytes}), 0o600),
 	)
 }

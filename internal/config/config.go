@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
@@ -101,33 +101,7 @@ func encodeFile(path string, value any, mode os.FileMode) error {
 	if err := encoder.Encode(value); err != nil {
 		return err
 	}
-	return WriteFile(path, buffer.Bytes(), mode)
-}
-
-// WriteFile replaces a file atomically and durably.
-func WriteFile(path string, data []byte, mode os.FileMode) error {
-	temporary := path + ".new"
-	file, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, mode)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(temporary, path); err != nil {
-		return err
-	}
-	return SyncDirectory(filepath.Dir(path))
-}
-
-// SyncDirectory makes the creation and renaming of a directory's entries durable.
-func SyncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return fsutil.ReplaceFile(path, buffer.Bytes(), mode)
 }
 
 // ResolvePath returns the absolute form of a path in the configuration.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
@@ -94,7 +95,7 @@ func (c *Config) createCredentials(withTLS bool) error {
 	for _, right := range []rpc.Right{rpc.RightAdmin, rpc.RightNode} {
 		secret, err := tokens.Create(right.String(), right)
 		if err == nil {
-			err = WriteFile(c.ResolvePath(right.String()+".token"), []byte(secret+"\n"), 0o600)
+			err = fsutil.ReplaceFile(c.ResolvePath(right.String()+".token"), []byte(secret+"\n"), 0o600)
 		}
 		if err != nil {
 			return err

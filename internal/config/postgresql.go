@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 )
 
 // ShardPlaceholder in a URL given to NewPostgreSQL stands for the shard number.
@@ -89,7 +91,7 @@ func (c *Config) movePasswordsToFiles() error {
 		}
 		if files[password] == "" {
 			files[password] = fmt.Sprintf("postgresql-%d.password", len(files))
-			if err := WriteFile(c.ResolvePath(files[password]), []byte(password+"\n"), 0o600); err != nil {
+			if err := fsutil.ReplaceFile(c.ResolvePath(files[password]), []byte(password+"\n"), 0o600); err != nil {
 				return err
 			}
 		}

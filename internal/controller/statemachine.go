@@ -14,8 +14,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/replication"
 )
 
@@ -188,7 +188,7 @@ func (m *StateMachine) writeFile(written image) error {
 	if err != nil {
 		return err
 	}
-	return config.WriteFile(m.path, data, 0o600)
+	return fsutil.ReplaceFile(m.path, data, 0o600)
 }
 
 type snapshot struct {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/mutation"
 	"github.com/tablesplit/tablesplit/internal/powerloss"
 )
@@ -46,7 +46,7 @@ func (n *node) openDirectory() error {
 		if data, err = json.Marshal(expected); err != nil {
 			return err
 		}
-		return errors.Join(config.WriteFile(path, data, 0o600), config.SyncDirectory(filepath.Dir(n.directory)))
+		return errors.Join(fsutil.ReplaceFile(path, data, 0o600), fsutil.SyncDirectory(vfs.Default, filepath.Dir(n.directory)))
 	}
 	var stored identity
 	if err == nil {

@@ -12,11 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/replication/wal"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 	"github.com/tablesplit/tablesplit/internal/wait"
@@ -88,7 +88,7 @@ func Open(options Options) (*Host, error) {
 func (h *Host) openStorage() (map[uint32]*groupLog, error) {
 	options := &h.options
 	walPath, attachmentPath := options.FS.PathJoin(options.Directory, "wal"), options.FS.PathJoin(options.Directory, "attachments")
-	if err := errors.Join(createDirectory(options.FS, walPath), createDirectory(options.FS, attachmentPath)); err != nil {
+	if err := errors.Join(fsutil.CreateDirectory(options.FS, walPath), fsutil.CreateDirectory(options.FS, attachmentPath)); err != nil {
 		return nil, err
 	}
 	stored := storedState{logs: map[uint32]*groupLog{}, tombstones: h.loop.tombstones}
@@ -106,27 +106,6 @@ func (h *Host) openStorage() (map[uint32]*groupLog, error) {
 	}
 	h.attachments, err = openAttachmentStore(h, attachmentPath, stored.logs)
 	return stored.logs, err
-}
-
-// createDirectory creates path and its missing parents durably.
-func createDirectory(fs vfs.FS, path string) error {
-	if _, err := fs.Stat(path); err == nil {
-		return nil
-	}
-	parentPath := fs.PathDir(path)
-	if parentPath != path {
-		if err := createDirectory(fs, parentPath); err != nil {
-			return err
-		}
-	}
-	if err := fs.MkdirAll(path, 0o750); err != nil {
-		return err
-	}
-	parent, err := fs.OpenDir(parentPath)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
 }
 
 func (h *Host) openReplicas(logs map[uint32]*groupLog) error {

@@ -24,8 +24,8 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/replication"
-	"github.com/tablesplit/tablesplit/internal/rowstore/fsutil"
 	"github.com/tablesplit/tablesplit/internal/rowstore/rowcache"
 	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/internal/wait"

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tablesplit/tablesplit/internal/rowstore/fsutil"
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 )
 
 // flushCategory is the category of the files that a memtable flush creates.

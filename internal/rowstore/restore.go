@@ -16,9 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rowstore/changelog"
-	"github.com/tablesplit/tablesplit/internal/rowstore/fsutil"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 

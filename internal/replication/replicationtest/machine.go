@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/replication"
 )
 
@@ -151,19 +152,11 @@ func (m *MapMachine) save(state MapState) error {
 	if err := errors.Join(gob.NewEncoder(file).Encode(state), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := errors.Join(m.fs.Rename(m.path+".tmp", m.path), m.syncDirectory()); err != nil {
+	if err := errors.Join(m.fs.Rename(m.path+".tmp", m.path), fsutil.SyncDirectory(m.fs, m.directory)); err != nil {
 		return err
 	}
 	m.durableIndex.Store(state.Index)
 	return nil
-}
-
-func (m *MapMachine) syncDirectory() error {
-	directory, err := m.fs.OpenDir(m.directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 type mapSnapshot struct{ state MapState }
@@ -212,5 +205,5 @@ func (m *MapMachine) Close() error {
 
 // Destroy implements replication.StateMachine.
 func (m *MapMachine) Destroy() error {
-	return errors.Join(m.Close(), m.fs.RemoveAll(m.path), m.syncDirectory())
+	return errors.Join(m.Close(), m.fs.RemoveAll(m.path), fsutil.SyncDirectory(m.fs, m.directory))
 }

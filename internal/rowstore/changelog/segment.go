@@ -14,7 +14,7 @@ import (
 	"github.com/minio/minlz"
 	"github.com/zeebo/xxh3"
 
-	"github.com/tablesplit/tablesplit/internal/rowstore/fsutil"
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 )
 
 // A segment file is named after the position before its first record. It has segmentMagic and then one frame per block:

@@ -1,8 +1,10 @@
-// Package fsutil has directory operations that are durable when they return.
+// Package fsutil has file and directory operations that are durable when they return.
 package fsutil
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -45,4 +47,21 @@ func Remove(fs vfs.FS, path string) error {
 		return err
 	}
 	return SyncDirectory(fs, fs.PathDir(path))
+}
+
+// ReplaceFile creates or replaces a file of the operating system atomically.
+func ReplaceFile(path string, data []byte, mode os.FileMode) error {
+	temporary := path + ".new"
+	file, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temporary, path); err != nil {
+		return err
+	}
+	return SyncDirectory(vfs.Default, filepath.Dir(path))
 }
