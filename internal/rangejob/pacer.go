@@ -3,6 +3,7 @@ package rangejob
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,9 +17,13 @@ const (
 	settleTime = 1250 * time.Millisecond
 	// idleTime is how long no job must have run for the write latency to count as the baseline.
 	idleTime = 3 * time.Second
-	// probeInterval is how long a job runs overloaded at the lowest limit before it pauses to measure the baseline
-	// again. A rise in latency that is not the job's would otherwise keep it at that limit to its end.
-	probeInterval = 10 * time.Second
+	// probeDelay is how long latency holds a job at one task before it pauses to measure the baseline again. A rise that
+	// is not the job's would otherwise keep it there to its end. After a probe that confirms the baseline, probeInterval applies.
+	probeDelay, probeInterval = 2500 * time.Millisecond, 15 * time.Second
+	// A probe's baseline is the highest of probeSampleCount samples, because a noisy host's p99 varies severalfold from second to second.
+	probeSampleCount = 4
+	// A probe's baseline falls only to the highest of the last baselineWindowCount samples.
+	baselineWindowCount = 40
 
 	// The latency guard: p99 may double or rise by allowedLatencyRise, whichever is more, up to maxLatency.
 	allowedLatencyRise = 10 * time.Millisecond
@@ -51,8 +56,12 @@ type Pacer struct {
 	jobCount int
 	// slowSince is when the latency rose above highLoad, or zero if it is below.
 	slowSince time.Time
-	// lastRelief is when the limit was last above its minimum, the load last tolerable, or the baseline last measured.
-	lastJobEnd, lastDecrease, lastRelief time.Time
+	// recentLatencies holds the last samples since a probe, and is nil before the first probe.
+	recentLatencies []time.Duration
+	// isHeldByLatency is whether the last decrease since the last baseline was for latency, and not for lag.
+	isHeldByLatency bool
+	// nextProbe is when the job pauses unless its limit rises above one task.
+	lastJobEnd, lastDecrease, nextProbe time.Time
 }
 
 // NewPacer returns a Pacer whose limit is at most getParallelism(), or 1 if that is nil.
@@ -108,7 +117,7 @@ func (p *Pacer) beginJob(ctx context.Context) (endJob func()) {
 	}
 	p.mutex.Unlock()
 	if isIdle {
-		p.measureBaseline(ctx)
+		p.measureBaseline(ctx, false)
 	}
 	return func() {
 		p.mutex.Lock()
@@ -118,24 +127,41 @@ func (p *Pacer) beginJob(ctx context.Context) (endJob func()) {
 }
 
 // measureBaseline takes the current latency as the baseline. Without writes, the limit rises to its bound.
-func (p *Pacer) measureBaseline(ctx context.Context) {
+func (p *Pacer) measureBaseline(ctx context.Context, isProbe bool) {
 	latency, err := p.measureLatency(ctx)
+	for count := 1; isProbe && count < probeSampleCount && err == nil && Sleep(ctx, sampleInterval) == nil; count++ {
+		var sample time.Duration
+		sample, err = p.measureLatency(ctx)
+		latency = max(latency, sample)
+	}
 	parallelism := float64(p.GetParallelism())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.lastRelief = time.Now(); err == nil {
-		if p.baseline = latency; latency == 0 {
-			p.limit = parallelism
-		}
-		p.Logger.Info("measured the write latency without a copy or verify", "write_p99", latency.String(), "task_limit", int(p.limit))
+	if p.isHeldByLatency, p.recentLatencies = false, nil; err != nil {
+		p.nextProbe = time.Now().Add(probeInterval)
+		return
 	}
+	if isProbe {
+		p.recentLatencies = []time.Duration{latency}
+	}
+	switch {
+	case latency == 0:
+		p.limit = parallelism
+	case isProbe && computeLoad(p.baseline, latency, 0) > lowLoad:
+		// The latency stayed high without the job, so the decreases had no effect.
+		p.limit = max(p.limit, parallelism*initialShare)
+	case isProbe:
+		p.nextProbe = time.Now().Add(probeInterval)
+	}
+	p.baseline = latency
+	p.Logger.Info("measured the write latency without a copy or verify", "write_p99", latency.String(), "task_limit", int(p.limit))
 }
 
 // needsProbe reports whether the job should pause and call measureBaseline.
 func (p *Pacer) needsProbe() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.lastDecrease.Sub(p.lastRelief) > probeInterval
+	return p.isHeldByLatency && p.limit < 2 && time.Now().After(p.nextProbe)
 }
 
 // adjustContinuously samples the load and adjusts the limit until ctx ends.
@@ -153,11 +179,16 @@ func (p *Pacer) adjust(now time.Time, latency, lag time.Duration, isSaturated bo
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// A high baseline may have been measured during a spike, such as the start of the streams.
-	p.baseline = min(p.baseline, max(latency, maxLatency/2))
+	recentLatency := latency
+	if p.recentLatencies != nil {
+		p.recentLatencies = append(p.recentLatencies[max(0, len(p.recentLatencies)-baselineWindowCount+1):], latency)
+		recentLatency = slices.Max(p.recentLatencies)
+	}
+	p.baseline = min(p.baseline, max(recentLatency, maxLatency/2))
 	load := computeLoad(p.baseline, latency, lag)
 	isSlow := computeLoad(p.baseline, latency, 0) > highLoad
-	if p.limit > 1 || !isSlow {
-		p.lastRelief = now
+	if earliest := now.Add(probeDelay); (p.limit >= 2 || !p.isHeldByLatency) && earliest.After(p.nextProbe) {
+		p.nextProbe = earliest
 	}
 	if !isSlow {
 		p.slowSince = time.Time{}
@@ -171,7 +202,7 @@ func (p *Pacer) adjust(now time.Time, latency, lag time.Duration, isSaturated bo
 		if p.limit > 1 {
 			p.Logger.Info("the copy or verify slows down", "task_limit", int(p.limit), "write_p99", latency.String(), "baseline", p.baseline.String(), "lag", lag.String())
 		}
-		p.limit, p.lastDecrease = p.limit*decreaseFactor, now
+		p.limit, p.lastDecrease, p.isHeldByLatency = p.limit*decreaseFactor, now, isSlow
 	case load < lowLoad && isSaturated:
 		p.limit *= increaseFactor
 	}

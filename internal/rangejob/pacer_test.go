@@ -78,6 +78,27 @@ func TestPacerRecoversFromLatencyThatIsNotItsOwn(t *testing.T) {
 	})
 }
 
+// The p99 of a host with noisy neighbors: mostly 50 to 100 ms, with a low sample every 3 s, whatever the job does.
+func TestPacerIgnoresNoisyLatencyThatIsNotItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := jobtest.NewCluster(t, 0)
+		milliseconds := []time.Duration{57, 26, 74, 90, 82, 74, 66, 49, 98, 57, 82, 100}
+		getLatency := func(int64) time.Duration {
+			return milliseconds[time.Now().UnixMilli()/250%int64(len(milliseconds))] * time.Millisecond
+		}
+		cluster.Links["total"].WriteLatency.Store(int64(getLatency(0)))
+		go func() {
+			for rangejob.Sleep(t.Context(), 50*time.Millisecond) == nil {
+				cluster.Links["total"].WriteLatency.Store(int64(getLatency(0)))
+			}
+		}()
+		pacer := rangejob.NewPacer(cluster.Topology, func() int { return parallelism }, nil)
+		if concurrency := measureConcurrency(cluster, pacer, getLatency); concurrency < parallelism/2 {
+			t.Fatalf("the job ran %.1f tasks at a time", concurrency)
+		}
+	})
+}
+
 func TestProcessRangesEndsAtTheFirstError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, 0)

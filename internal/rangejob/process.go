@@ -34,7 +34,7 @@ func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, pro
 	defer ticker.Stop()
 	for ctx.Err() == nil && (len(stack) > 0 || runningCount.Load() > 0) {
 		if p.needsProbe() && runningCount.Load() == 0 && Sleep(ctx, settleTime+sampleInterval) == nil {
-			p.measureBaseline(ctx)
+			p.measureBaseline(ctx, true)
 		}
 		for len(stack) > 0 && !isSaturated() && !p.needsProbe() {
 			keyRange := stack[len(stack)-1]
