@@ -14,7 +14,7 @@ Leaders and shard readers were spread by count. A shard with half of the writes 
 | The total table's reader | Not counted | Counting it would move every idle shard reader off its splitter, just before the cutover moves all load to them |
 | Hysteresis | A weight rises after three 5 s samples a quarter above it, and falls after 5 minutes. Moves start at a gain of a tenth of the mean load, and then run to a local optimum. Each lowers the sum of squared loads, so fixed weights cannot cycle | A moving average: it changes every second, so no threshold rules out a cycle |
 | Handoffs | The splitter takes a 3 s hold at the controller and renews it each second. The first call waits up to 0.5 s for earlier moves | A flag in the heartbeat: heartbeats are 300 ms apart, and a handoff takes 100 ms |
-| Controller failover | Weights are in memory. A new leader measures for 15 s before it balances, even by count | Starting from counts would undo the balance and redo it 15 s later |
+| Controller failover | Weights are saved in the controller's state when they change. A new leader continues from them, after 15 s in which a handoff renews its hold | Weights only in memory: see below |
 | Replicas | Still by count | A move copies the hottest shard's data while it is hottest |
 
 ## Measurements
@@ -38,5 +38,7 @@ With three nodes every node applies every write, so little load can move, and no
 
 - **A reader's cost is its records.** By records the hot reader got a splitter to itself, and the balance was worse than by count (series 1). A reader with 40 records/s costs about 0.004 cores, and the one with 2,500 about 0.045, because each sends 20 batches per second. The batch cost was fitted to those two points.
 - **The lowest of three samples is a safe weight.** It is biased low, so with ±20% noise a later triple raised it: 3 moves in a simulated hour, in 1 of 20 seeds. The lowest sample now triggers the rise, and the median is the new weight.
+- **A new controller leader can simply measure again.** It forgets the 5-minute peaks, and balances for whichever shards are cut over at that moment. The soak, which has a handoff every 11 s and faults on the controller, moved 229 and 261 leaders in 50 minutes.
+  A simulation of that pattern made 189 moves with a failover every 150 s and 14 without. The tolerance had also left out the followers' load; including it gave 74 and 4. Saving the weights gave 4 and 4. The series above predate both changes.
 - **A leader transfer takes milliseconds.** In all six runs of series 1 and 2 that moved leaders, the longest write took 304 to 329 ms. The preference is a membership change, followers apply lazily, and Raft ignores `MsgTimeoutNow` while a membership change is unapplied.
   The transfer then held writes until its 300 ms timeout, and was retried 5 s later. That hit 2 of 12 transfers in a test. When the leader waits until the member reports that it has applied the change, it hit 0 of 24, and the longest writes of series 3 took 72 to 194 ms.

@@ -28,6 +28,7 @@ type Command struct {
 	RegisterNode *config.Node        `json:"register_node,omitempty"`
 	Drain        *admin.DrainRequest `json:"drain,omitempty"`
 	SetGroups    map[uint32][]string `json:"set_groups,omitempty"`
+	SetWeights   *Weights            `json:"set_weights,omitempty"`
 }
 
 // VerifyRecord is the result of a verify that began in Generation.
@@ -73,6 +74,9 @@ func (c *Command) apply(previous *State) (*State, error) {
 		record := state.Nodes[c.Drain.Node]
 		record.Name, record.IsDraining, record.IsRemoved = c.Drain.Node, c.Drain.IsDraining || c.Drain.Remove, c.Drain.Remove
 		state.Nodes[record.Name] = record
+	}
+	if c.SetWeights != nil {
+		state.Weights = *c.SetWeights
 	}
 	maps.Copy(state.Groups, c.SetGroups)
 	return state, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -42,13 +43,24 @@ func (s *Service) reconcilePlacement(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
 	defer cancel()
 	description, err := s.Describe(ctx, 0)
-	if err != nil {
-		// A new leader measures before it balances, and meanwhile a handoff in progress renews its hold there.
-		s.reconciler.Meters.Reset()
-		s.readerMeters.Reset()
+	wasLeading := s.isLeading
+	if s.isLeading = err == nil; err != nil {
 		return err
 	}
-	return errors.Join(s.placeReplicas(ctx, description), s.balanceReaders(ctx, description))
+	if !wasLeading {
+		// A new leader measures before it balances, and meanwhile a handoff in progress renews its hold there.
+		s.reconciler.Meters.Restore(description.State.Weights.Groups)
+		s.readerMeters.Restore(description.State.Weights.Readers)
+	}
+	return errors.Join(s.placeReplicas(ctx, description), s.balanceReaders(ctx, description), s.saveWeights(ctx, description.State.Weights))
+}
+
+func (s *Service) saveWeights(ctx context.Context, saved Weights) error {
+	current := Weights{Groups: s.reconciler.Meters.GetWeights(), Readers: s.readerMeters.GetWeights()}
+	if maps.Equal(current.Groups, saved.Groups) && maps.Equal(current.Readers, saved.Readers) {
+		return nil
+	}
+	return s.Submit(ctx, Command{SetWeights: &current})
 }
 
 func (s *Service) placeReplicas(ctx context.Context, description Description) error {

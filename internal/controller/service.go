@@ -69,7 +69,8 @@ type Service struct {
 	host    *replication.Host
 	logger  *slog.Logger
 
-	// reconciler belongs to RunPlacement, apart from its Gate.
+	// isLeading and reconciler, apart from its Gate, belong to RunPlacement.
+	isLeading    bool
 	reconciler   *placement.Reconciler
 	readerMeters placement.Meters[string]
 

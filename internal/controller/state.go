@@ -26,7 +26,14 @@ type State struct {
 	Leases map[string]Lease      `json:"leases"`
 	Nodes  map[string]NodeRecord `json:"nodes"`
 	// Groups has the members of each group that has moved from its initial nodes.
-	Groups map[uint32][]string `json:"groups"`
+	Groups  map[uint32][]string `json:"groups"`
+	Weights Weights             `json:"weights"`
+}
+
+// Weights are the measured loads, from which a new leader of the controller continues. The maps are immutable.
+type Weights struct {
+	Groups  map[uint32]int `json:"groups"`
+	Readers map[string]int `json:"readers"`
 }
 
 // Intent is what the operator has asked for.

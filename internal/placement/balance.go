@@ -2,7 +2,7 @@ package placement
 
 import "maps"
 
-// tolerancePercent of a node's mean movable load is the imbalance that Balance leaves alone.
+// tolerancePercent of a node's mean load is the imbalance that Balance leaves alone.
 const tolerancePercent = 10
 
 // Item is work that runs on one node, such as a group's leader.
@@ -18,16 +18,19 @@ type Item struct {
 // Nothing moves until every item is measured and some move would gain more than the tolerance; then every move that gains is made.
 // Each lowers the sum of the squared loads, so the assignment cannot return to an earlier one while the weights stay the same.
 func Balance(items []Item, fixedLoads map[string]int) map[int]string {
-	loads, nodes, totalWeight := maps.Clone(fixedLoads), make([]string, len(items)), 0
+	loads, nodes := maps.Clone(fixedLoads), make([]string, len(items))
 	for i, item := range items {
 		if item.Weight == 0 {
 			return nil
 		}
-		nodes[i], totalWeight = item.Node, totalWeight+item.Weight
+		nodes[i] = item.Node
 		loads[item.Node] += item.Weight
 	}
-	moves := map[int]string{}
-	for minMargin := totalWeight * tolerancePercent / 100 / max(1, len(loads)); ; minMargin = 0 {
+	moves, totalLoad := map[int]string{}, 0
+	for _, load := range loads {
+		totalLoad += load
+	}
+	for minMargin := totalLoad * tolerancePercent / 100 / max(1, len(loads)); ; minMargin = 0 {
 		best, target, bestGain := 0, "", 0
 		for i, item := range items {
 			for _, candidate := range item.Candidates {

@@ -79,6 +79,15 @@ func TestPeriodicallyHotItemIsIsolatedOnceAndRejoinedWhenItStaysCold(t *testing.
 	}
 }
 
+func TestRestoredWeightsOutlastALull(t *testing.T) {
+	m := newTrafficModel(4, 64)
+	m.advance(60, makeHot(1, 1))
+	m.meters.Restore(m.meters.GetWeights())
+	if early, late := m.advance(290, makeHot(0, 1)), m.advance(20, makeHot(0, 1)); early != 0 || late != 15 {
+		t.Fatalf("%d moves within 290 s of the restore and %d in the next 20 s, expected 0 and 15", early, late)
+	}
+}
+
 func TestSkewedNoisyLoadSettlesEvenlyAndStays(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))

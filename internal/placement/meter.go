@@ -26,13 +26,13 @@ type Counter struct {
 }
 
 // Meters turns each item's counter into a weight that changes rarely: IdleWeight plus the sustained requests
-// per second, or 0 before riseSampleCount samples. The zero value is ready, and safe for concurrent use.
+// per second. The zero value is ready, and safe for concurrent use.
 type Meters[Key comparable] struct {
 	mutex  sync.Mutex
 	meters map[Key]*meter
 }
 
-// Observe takes a reading of the item, and returns its weight.
+// Observe takes a reading of the item, and returns its weight, or 0 before riseSampleCount samples.
 func (m *Meters[Key]) Observe(key Key, now time.Time, counter Counter) int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -43,6 +43,9 @@ func (m *Meters[Key]) Observe(key Key, now time.Time, counter Counter) int {
 		m.meters[key] = &meter{}
 	}
 	m.meters[key].observe(now, counter)
+	if len(m.meters[key].samples) < riseSampleCount {
+		return 0
+	}
 	return int(m.meters[key].weight)
 }
 
@@ -57,11 +60,14 @@ func (m *Meters[Key]) GetWeights() map[Key]int {
 	return weights
 }
 
-// Reset discards every reading.
-func (m *Meters[Key]) Reset() {
+// Restore discards every reading, and continues from an earlier result of GetWeights.
+func (m *Meters[Key]) Restore(weights map[Key]int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	clear(m.meters)
+	m.meters = map[Key]*meter{}
+	for key, weight := range weights {
+		m.meters[key] = &meter{weight: float64(weight)}
+	}
 }
 
 type meter struct {
@@ -93,7 +99,7 @@ func (m *meter) addSample(sample float64) {
 	if recent := slices.Sorted(slices.Values(m.samples[len(m.samples)-riseSampleCount:])); recent[0] > m.weight*weightBand {
 		// The minimum would be biased low, and noise would later raise the weight again.
 		m.weight = recent[riseSampleCount/2]
-	} else if peak := m.findSustainedPeak(); peak < m.weight/weightBand {
+	} else if peak := m.findSustainedPeak(); len(m.samples) == fallSampleCount && peak < m.weight/weightBand {
 		m.weight = peak
 	}
 }

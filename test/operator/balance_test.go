@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -57,11 +59,11 @@ func (s *session) startHotWrites() (stop func()) {
 			}
 		})
 	}
-	return func() {
+	return sync.OnceFunc(func() {
 		cancel()
 		writers.Wait()
 		ticker.Stop()
-	}
+	})
 }
 
 func TestHotShardGetsItsOwnLeaderAndReaderNodesButNotDuringHandoffs(t *testing.T) {
@@ -109,5 +111,20 @@ func TestHotShardGetsItsOwnLeaderAndReaderNodesButNotDuringHandoffs(t *testing.T
 	})
 	t.Logf("shard %d is hot; the placement changed from %v to %v", hotShard, before, placement)
 	s.run(0, "balance readers", "audit")
+
+	// The controller's next leader sees no traffic, and must keep the placement for the 5 minutes that a weight lasts.
+	stopWrites()
+	for _, node := range s.getStatus().Nodes {
+		if slices.Contains(node.Leads, routing.FormatGroup(routing.ControllerGroup)) {
+			if err := s.cluster.SignalNode(node.Name, syscall.SIGTERM); err != nil {
+				t.Fatal(err)
+			}
+			s.waitUntil(node.Name+" has stopped", func() bool { return !s.cluster.IsRunning(node.Name) })
+		}
+	}
+	time.Sleep(20 * time.Second)
+	if after := s.getPlacement(); !maps.Equal(placement, after) {
+		t.Errorf("after the controller's failover the placement changed from %v to %v", placement, after)
+	}
 	s.run(0, "0 differences", "verify")
 }
