@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// totalLaneCount lanes keep the commit lock busy. With more, each write waits for more fsyncs. See journal/review.md.
+	totalLaneCount   = 3
 	maxGroupRequests = 1024
 	maxGroupBytes    = 4 << 20
 	maxQueueLength   = 16384

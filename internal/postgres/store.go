@@ -102,7 +102,7 @@ func Open(options Options) (*Store, error) {
 	options.SchemaName, options.Logger = cmp.Or(options.SchemaName, "public"), cmp.Or(options.Logger, slog.Default())
 	s := &Store{options: options, name: options.Log.String(), shards: change.ListShards(options.ShardCount, 0, 1), chunkPermit: make(chan struct{}, 1)}
 	s.metadata = pgroute.GetMetadataSchema(options.SchemaName, options.Schema.Definition().Table)
-	connectionLimit, laneCount := totalConnectionLimit, min(8, options.ShardCount)
+	connectionLimit, laneCount := totalConnectionLimit, min(totalLaneCount, options.ShardCount)
 	if options.Log >= 0 {
 		s.shards, connectionLimit, laneCount = []int{int(options.Log)}, shardConnectionLimit, 1
 	} else if options.Log == change.NoLog {
