@@ -43,6 +43,10 @@ func CreateDirectory(fs vfs.FS, directory string) error {
 
 // Remove deletes a file or a directory tree, if it exists.
 func Remove(fs vfs.FS, path string) error {
+	// Remove comes first, because a file system may free a large file in steps there.
+	if fs.Remove(path) == nil {
+		return SyncDirectory(fs, fs.PathDir(path))
+	}
 	if err := fs.RemoveAll(path); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"syscall"
 	"time"
@@ -17,6 +18,10 @@ const (
 	maxUtilization      = 0.88
 	growthFactor        = 1.25
 	shrinkIntervalCount = 5
+	// It also rises if maxDelayedShare of the goroutines waited longer than maxDelay to run.
+	// On a busy machine a process can be short of processors without using them fully.
+	maxDelay        = 2 * time.Millisecond
+	maxDelayedShare = 0.1
 )
 
 // processorController holds GOMAXPROCS just above what the process uses. The scheduler wakes a thread for each idle
@@ -44,6 +49,7 @@ func AdjustProcessors(ctx context.Context, minCount int) {
 	ticker := time.NewTicker(adjustInterval)
 	defer ticker.Stop()
 	previousUsage, previousTime := getCPUTime(), time.Now()
+	var delays delayCounter
 	for intervalCount := 1; ; intervalCount++ {
 		select {
 		case <-ctx.Done():
@@ -51,9 +57,31 @@ func AdjustProcessors(ctx context.Context, minCount int) {
 		case <-ticker.C:
 		}
 		usage, now := getCPUTime(), time.Now()
-		processors.adjust(float64(usage-previousUsage)/float64(max(now.Sub(previousTime), adjustInterval)), intervalCount%shrinkIntervalCount == 0)
+		usedCores := float64(usage-previousUsage) / float64(max(now.Sub(previousTime), adjustInterval))
+		processors.adjust(usedCores, delays.measureDelayedShare(), intervalCount%shrinkIntervalCount == 0)
 		previousUsage, previousTime = usage, now
 	}
+}
+
+// delayCounter has the runtime's counts of scheduled goroutines at the last measurement.
+type delayCounter struct {
+	samples                  [1]metrics.Sample
+	totalCount, delayedCount uint64
+}
+
+// measureDelayedShare returns the share of the goroutines since the last call that waited longer than maxDelay to run.
+func (c *delayCounter) measureDelayedShare() float64 {
+	c.samples[0].Name = "/sched/latencies:seconds"
+	metrics.Read(c.samples[:])
+	histogram, previousTotal, previousDelayed := c.samples[0].Value.Float64Histogram(), c.totalCount, c.delayedCount
+	c.totalCount, c.delayedCount = 0, 0
+	for i, count := range histogram.Counts {
+		if c.totalCount += count; histogram.Buckets[i] >= maxDelay.Seconds() {
+			c.delayedCount += count
+		}
+	}
+	// A few delays in an idle process mean nothing.
+	return float64(c.delayedCount-previousDelayed) / float64(max(c.totalCount-previousTotal, 100))
 }
 
 func getCPUTime() time.Duration {
@@ -92,15 +120,15 @@ func (c *processorController) addBulkWork(delta int) {
 }
 
 // adjust takes the cores that the process used in the last interval.
-func (c *processorController) adjust(usedCores float64, mayShrink bool) {
+func (c *processorController) adjust(usedCores, delayedShare float64, mayShrink bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.usedCoreSum += usedCores
-	if usedCores > maxUtilization*float64(c.count) {
+	if usedCores > maxUtilization*float64(c.count) || delayedShare > maxDelayedShare {
 		c.setCount(max(c.count, min(int(math.Ceil(growthFactor*float64(c.count))), c.maxCount)))
 	} else if mayShrink {
 		neededCount := int(math.Ceil(c.usedCoreSum / shrinkIntervalCount / maxUtilization))
-		c.setCount(min(c.count, max(neededCount, c.minCount+c.peakBulkCount)))
+		c.setCount(min(c.count, max(neededCount, c.minCount+c.peakBulkCount, c.count*3/4)))
 	}
 	if mayShrink {
 		c.usedCoreSum, c.peakBulkCount = 0, c.bulkCount

@@ -14,9 +14,10 @@ func TestProcessorCountFollowsLoadAndBulkWork(t *testing.T) {
 			t.Fatalf("GOMAXPROCS is %d %s, expected %d", actual, cause, expected)
 		}
 	}
+	delayedShare := 0.0
 	runIntervals := func(demand float64) {
-		for interval := 1; interval <= 4*shrinkIntervalCount; interval++ {
-			c.adjust(min(demand, float64(c.count)), interval%shrinkIntervalCount == 0)
+		for interval := 1; interval <= 8*shrinkIntervalCount; interval++ {
+			c.adjust(min(demand, float64(c.count)), delayedShare, interval%shrinkIntervalCount == 0)
 		}
 	}
 	c.start(2)
@@ -34,6 +35,9 @@ func TestProcessorCountFollowsLoadAndBulkWork(t *testing.T) {
 	c.addBulkWork(-3)
 	runIntervals(0.1)
 	expectCount("after bulk work", 2)
+	delayedShare = 0.5
+	runIntervals(0.1)
+	expectCount("while goroutines wait to run", 16)
 	c.stop()
 	expectCount("after the stop", 16)
 }

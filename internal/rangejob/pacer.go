@@ -35,8 +35,9 @@ const (
 	// The limit rises below lowLoad and falls above highLoad. A load of 1 is at the latency guard or at highLag.
 	lowLoad, highLoad              = 0.5, 0.8
 	increaseFactor, decreaseFactor = 1.12, 0.7
-	// initialShare is the part of the parallelism with which a job starts.
-	initialShare = 0.25
+	// initialShare is the part of the parallelism with which a job starts, up to maxInitialLimit tasks.
+	initialShare    = 0.5
+	maxInitialLimit = 16
 )
 
 // Pacer limits the number of concurrent tasks by the owners' write latency and the sinks' lag.
@@ -113,7 +114,7 @@ func (p *Pacer) beginJob(ctx context.Context) (endJob func()) {
 	p.mutex.Lock()
 	isIdle := p.jobCount == 0 && time.Since(p.lastJobEnd) > idleTime
 	if p.jobCount++; isIdle {
-		p.limit = max(1, parallelism*initialShare)
+		p.limit = min(max(1, parallelism*initialShare), maxInitialLimit)
 	}
 	p.mutex.Unlock()
 	if isIdle {
@@ -149,7 +150,7 @@ func (p *Pacer) measureBaseline(ctx context.Context, isProbe bool) {
 		p.limit = parallelism
 	case isProbe && computeLoad(p.baseline, latency, 0) > lowLoad:
 		// The latency stayed high without the job, so the decreases had no effect.
-		p.limit = max(p.limit, parallelism*initialShare)
+		p.limit = max(p.limit, min(parallelism*initialShare, maxInitialLimit))
 	case isProbe:
 		p.nextProbe = time.Now().Add(probeInterval)
 	}
@@ -184,7 +185,7 @@ func (p *Pacer) adjust(now time.Time, latency, lag time.Duration, isSaturated bo
 		p.recentLatencies = append(p.recentLatencies[max(0, len(p.recentLatencies)-baselineWindowCount+1):], latency)
 		recentLatency = slices.Max(p.recentLatencies)
 	}
-	p.baseline = min(p.baseline, max(recentLatency, maxLatency/2))
+	p.baseline = min(p.baseline, max(recentLatency, allowedLatencyRise))
 	load := computeLoad(p.baseline, latency, lag)
 	isSlow := computeLoad(p.baseline, latency, 0) > highLoad
 	if earliest := now.Add(probeDelay); (p.limit >= 2 || !p.isHeldByLatency) && earliest.After(p.nextProbe) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,9 @@ import (
 const (
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 50 * time.Millisecond
+	// An overloaded node is asked again ever more rarely, because each attempt sends it the whole request.
+	minOverloadDelay = 20 * time.Millisecond
+	maxOverloadDelay = time.Second
 	// refreshInterval limits how often failing calls ask for new Routes.
 	refreshInterval = 2 * time.Second
 )
@@ -132,7 +136,7 @@ func (r *Router) CallTracked(ctx context.Context, group uint32, method string, b
 
 // Retry is CallTracked for any kind of attempt on a replica's address.
 func (r *Router) Retry(ctx context.Context, group uint32, attempt func(address string) error) (isUnknown bool, err error) {
-	address, delay := r.GetLeader(group), minRetryDelay
+	address, delay, overloadDelay := r.GetLeader(group), minRetryDelay, minOverloadDelay
 	if address == "" {
 		return false, failure.New(failure.Invalid, "the cluster has no %s", FormatGroup(group))
 	}
@@ -151,8 +155,13 @@ func (r *Router) Retry(ctx context.Context, group uint32, attempt func(address s
 		case last.Code != failure.Overloaded:
 			address = r.findNext(group, address)
 		}
-		// The first redirects are followed at once.
-		if attemptCount > 2 || last.Code == failure.Overloaded || ctx.Err() != nil {
+		if last.Code == failure.Overloaded {
+			if !r.sleep(ctx, overloadDelay/2+rand.N(overloadDelay/2)) {
+				return isUnknown, newExpiredError(group, last, isUnknown)
+			}
+			overloadDelay = min(2*overloadDelay, maxOverloadDelay)
+		} else if attemptCount > 2 || ctx.Err() != nil {
+			// The first redirects are followed at once.
 			if !r.sleep(ctx, delay) {
 				return isUnknown, newExpiredError(group, last, isUnknown)
 			}

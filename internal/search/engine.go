@@ -4,6 +4,7 @@ package search
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -28,7 +29,7 @@ type Options struct {
 	FS                         vfs.FS
 	Schema                     *schema.Schema
 	ShardCount, PartitionCount int
-	// MemoryBytes limits how many segments are built at a time. Segments themselves are in the page cache.
+	// MemoryBytes limits how many segments are built at a time, and how much of the segments stays mapped from the page cache.
 	MemoryBytes int64
 	// TombstoneAge is how far tombstone collection trails the checkpoint. The default is one minute.
 	TombstoneAge time.Duration
@@ -53,6 +54,9 @@ var defaultLimits = limits{
 	memtableRows: 1 << 14, segmentRows: segment.MaxRowCount, mergeFanIn: 8, checkpointInterval: 10 * time.Second, checksumInterval: time.Second,
 }
 
+// maxCoreCount bounds the cores that queries and merges are sized for.
+const maxCoreCount = 16
+
 // memoryPerWorkspace is the share of Options.MemoryBytes that allows one more workspace, which uses about half of it.
 const memoryPerWorkspace = 96 << 20
 
@@ -65,6 +69,8 @@ type Engine struct {
 	// workspaceSlots and querySlots are semaphores.
 	workspaceSlots, querySlots chan struct{}
 	blockBuilders              sync.Pool // of *segment.Builder
+	mappings                   mappingSet
+	stop                       context.CancelFunc
 
 	mutex      sync.Mutex
 	workspaces []*workspace
@@ -83,7 +89,7 @@ func Open(options Options) (*Engine, error) {
 	if err := createDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create the search directory: %w", err)
 	}
-	coreCount := runtime.GOMAXPROCS(0)
+	coreCount := min(runtime.NumCPU(), maxCoreCount)
 	engine := &Engine{
 		options: options, limits: defaultLimits, layout: segment.NewLayout(options.Schema), partitions: map[int]*partition{},
 		workspaceSlots: make(chan struct{}, max(2, min(coreCount/2, int(options.MemoryBytes/memoryPerWorkspace)))),
@@ -96,6 +102,10 @@ func Open(options Options) (*Engine, error) {
 			return nil, err
 		}
 	}
+	engine.mappings.files = map[*segmentFile]struct{}{}
+	var ctx context.Context
+	ctx, engine.stop = context.WithCancel(context.Background())
+	go engine.limitResidentPages(ctx)
 	return engine, nil
 }
 
@@ -115,6 +125,7 @@ func (e *Engine) OpenStateMachine(group *replication.Group) (replication.StateMa
 
 // Close releases the Engine. The replication host, which closes the partitions, must be closed first.
 func (e *Engine) Close() error {
+	e.stop()
 	if e.options.Metrics != nil {
 		e.options.Metrics.Unregister(e.metrics)
 	}

@@ -25,6 +25,7 @@ type directory struct {
 	path       string
 	layout     *segment.Layout
 	logger     *slog.Logger
+	mappings   *mappingSet
 	lastNumber atomic.Uint64
 
 	// mutex is held while an obsolete file is removed, so that none is after isClosed is set.
@@ -145,7 +146,9 @@ func (f *segmentFile) mapContents() error {
 		return err
 	}
 	f.data, err = unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
-	f.isMapped = err == nil
+	if f.isMapped = err == nil; f.isMapped {
+		f.directory.mappings.add(f)
+	}
 	return err
 }
 
@@ -153,6 +156,7 @@ func (f *segmentFile) unmapContents() error {
 	if !f.isMapped {
 		return nil
 	}
+	f.directory.mappings.remove(f)
 	return unix.Munmap(f.data)
 }
 

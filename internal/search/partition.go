@@ -57,7 +57,7 @@ func (e *Engine) openPartition(number int) (*partition, error) {
 	options := &e.options
 	p := &partition{
 		engine: e, number: number, index: index{memtableRows: e.limits.memtableRows},
-		directory:   &directory{fs: options.FS, path: options.FS.PathJoin(options.Directory, strconv.Itoa(number)), layout: e.layout, logger: options.Logger},
+		directory:   &directory{fs: options.FS, path: options.FS.PathJoin(options.Directory, strconv.Itoa(number)), layout: e.layout, logger: options.Logger, mappings: &e.mappings},
 		state:       change.NewState(change.NoLog, change.ListShards(options.ShardCount, number, options.PartitionCount)),
 		flushSignal: make(signal, 1), mergeSignal: make(signal, 1), changeSignal: make(signal, 1), checkpointSignal: make(signal, 1),
 	}

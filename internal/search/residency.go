@@ -1,0 +1,81 @@
+package search
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Every page of a mapped segment that a query or a scan touches stays in the process's resident set, which would so grow
+// with the rows. Dropping a mapping's pages leaves them in the page cache, where the kernel can reclaim them.
+const (
+	residencyInterval = 250 * time.Millisecond
+	// residentPercent is the share of Options.MemoryBytes for mapped pages.
+	residentPercent = 30
+)
+
+// limitResidentPages drops the pages of one file after another, while the process has more mapped than its budget.
+func (e *Engine) limitResidentPages(ctx context.Context) {
+	ticker := time.NewTicker(residencyInterval)
+	defer ticker.Stop()
+	for limit := e.options.MemoryBytes * residentPercent / 100; limit > 0; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if getResidentFileBytes() > limit {
+			e.mappings.dropPages(func() bool { return getResidentFileBytes() > limit*3/4 })
+		}
+	}
+}
+
+// getResidentFileBytes returns 0 on a system that does not report it.
+func getResidentFileBytes() int64 {
+	var sizePages, residentPages, filePages int64
+	text, _ := os.ReadFile("/proc/self/statm")
+	_, _ = fmt.Sscan(string(text), &sizePages, &residentPages, &filePages)
+	return filePages * int64(os.Getpagesize())
+}
+
+// mappingSet is the mapped segment files of a node.
+type mappingSet struct {
+	// mutex is held while a mapping's pages are dropped, so that its addresses are not reused meanwhile.
+	mutex sync.Mutex
+	files map[*segmentFile]struct{}
+}
+
+func (s *mappingSet) add(file *segmentFile) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.files[file] = struct{}{}
+}
+
+func (s *mappingSet) remove(file *segmentFile) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.files, file)
+}
+
+// dropPages visits the files in random order, for as long as isNeeded holds.
+func (s *mappingSet) dropPages(isNeeded func() bool) {
+	s.mutex.Lock()
+	files := slices.Collect(maps.Keys(s.files))
+	s.mutex.Unlock()
+	for _, file := range files {
+		if !isNeeded() {
+			return
+		}
+		s.mutex.Lock()
+		if _, isMapped := s.files[file]; isMapped {
+			_ = unix.Madvise(file.data, unix.MADV_DONTNEED) // After a failure the pages only stay.
+		}
+		s.mutex.Unlock()
+	}
+}
