@@ -155,11 +155,14 @@ func (g *Generator) Preload(ctx context.Context) error {
 // Start begins the load. Times in Log count from this call.
 func (g *Generator) Start(ctx context.Context) {
 	g.origin = time.Now()
+	g.lag.start(ctx)
+	// Each request would lock a cancelable ctx twice, and all clients would queue there. Closing them ends the requests too.
+	context.AfterFunc(ctx, g.Close)
+	ctx = context.WithoutCancel(ctx)
 	g.startSchedule(ctx, g.spec.WritesPerSecond, g.spec.Burst, writeStream, history.Put, g.issueWrite)
 	g.startSchedule(ctx, g.spec.ReadsPerSecond, Burst{}, readStream, history.Read, g.issueRead)
 	g.startSchedule(ctx, max(g.spec.ReadsPerSecond/2, minSinkReadsPerSecond), Burst{}, sinkReadStream, history.Probe, g.issueSinkRead)
 	g.startSchedule(ctx, g.spec.SearchesPerSecond, Burst{}, searchStream, history.Search, g.issueSearch)
-	g.lag.start(ctx)
 }
 
 // SetSinksOpen starts or stops the searches, sink reads and lag probes, which need a started split.

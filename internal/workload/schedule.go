@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"math"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +14,9 @@ const (
 	// maxLaneRate is the request rate of one dispatching goroutine.
 	maxLaneRate = 20_000
 	// maxLaneWorkers bounds the memory of a backlog. A request beyond it is recorded as timed out, without being sent.
-	maxLaneWorkers = 50_000
-	maxIdleWorkers = 256
+	maxLaneWorkers   = 50_000
+	maxIdleWorkers   = 1024
+	maxDispatchBurst = 64
 )
 
 // request is one scheduled operation.
@@ -61,6 +63,11 @@ func (g *Generator) startSchedule(ctx context.Context, rate float64, burst Burst
 					case <-g.stopping:
 						return
 					}
+				}
+				// A lane that is late would otherwise start requests faster than the process can read their answers.
+				// Latency counts from due, so the wait is part of it.
+				if sequence/laneCount%maxDispatchBurst == 0 {
+					runtime.Gosched()
 				}
 				workers.dispatch(ctx, request{scheduled: due, random: newRandom(g.spec.Seed, uint64(sequence), stream)})
 			}
