@@ -48,8 +48,9 @@ func (c *Client) PutBatchEncoded(ctx context.Context, rows []EncodedRow) error {
 	ctx, cancel := c.limitDuration(ctx)
 	defer cancel()
 	// Receipts are per shard, so all parts can share one request id.
-	batch := &batchCall{client: c, request: c.batchSessions.acquire(), slots: make(chan struct{}, maxBatchConcurrency)}
-	defer c.batchSessions.release(batch.request)
+	request, sessionIndex := c.batchSessions.acquire()
+	batch := &batchCall{client: c, request: request, slots: make(chan struct{}, maxBatchConcurrency)}
+	defer c.batchSessions.release(sessionIndex)
 
 	totalRows, shardRows := make([]EncodedRow, 0, len(rows)), []EncodedRow(nil)
 	// Each side is read once, so that a concurrent handoff cannot divide a shard's rows between two requests.

@@ -124,8 +124,9 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 	}
 	shard := c.schema.ComputeShard(write.Key, c.ShardCount())
 	if sessions := &c.owners[shard].sessions; write.Request.IsZero() {
-		write.Request = sessions.acquire()
-		defer sessions.release(write.Request)
+		var index int
+		write.Request, index = sessions.acquire()
+		defer sessions.release(index)
 	}
 	request := wire.Writer{Buffer: buffers.request[:0]}
 	write.Encode(&request)

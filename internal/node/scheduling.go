@@ -19,8 +19,9 @@ const (
 	// A node may use bulkShareCount times its even share of a machine's cores for bulk work.
 	bulkShareCount = 3
 	// A disk writes diskQueueBytes in about 2 ms.
-	diskQueueBytes    = 2 << 20
-	minDiskQueueBytes = 128 << 10
+	diskQueueBytes       = 2 << 20
+	minDiskQueueBytes    = 128 << 10
+	sourceDiskShareCount = 4
 )
 
 // configureScheduling favors the nodes that the application's writes wait for.
@@ -44,7 +45,12 @@ func (n *node) configureScheduling() {
 
 // getDiskQueueBytes returns the node's share of the bulk writes that its machine's disk may have queued.
 func (n *node) getDiskQueueBytes() int {
-	return min(max(diskQueueBytes/len(n.listNeighbors())/minDiskQueueBytes, 1)*minDiskQueueBytes, diskQueueBytes/2)
+	share := max(diskQueueBytes/len(n.listNeighbors())/minDiskQueueBytes, 1) * minDiskQueueBytes
+	if n.self.HasRole(config.RoleSource) {
+		// A busy disk serves the nodes in turn, and writes stall if the total table's flushes fall behind.
+		share *= sourceDiskShareCount
+	}
+	return min(share, diskQueueBytes/2)
 }
 
 // listNeighbors returns the nodes on this machine, this one included.

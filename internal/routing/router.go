@@ -19,7 +19,7 @@ const (
 	maxRetryDelay = 50 * time.Millisecond
 	// An overloaded node is asked again ever more rarely, because each attempt sends it the whole request.
 	minOverloadDelay = 20 * time.Millisecond
-	maxOverloadDelay = time.Second
+	maxOverloadDelay = 500 * time.Millisecond
 	// refreshInterval limits how often failing calls ask for new Routes.
 	refreshInterval = 2 * time.Second
 )

@@ -21,7 +21,8 @@ const (
 	// A write gets no hint if maxQueuedHints are waiting.
 	maxQueuedHints = 1024
 	// writeSlotCount is the size of the total table's hintChecker. Each shard's gets a share of it.
-	writeSlotCount = 16 << 10
+	// It is above the writes that can be pending, so that a backlog does not invalidate the hints and slow the store further.
+	writeSlotCount = 512 << 10
 )
 
 // rowHint is a row as of index or later. The zero value is no hint.

@@ -18,6 +18,7 @@ import (
 const (
 	// maxSessionCount is the size of the total table's map. Each shard's gets a share of it.
 	maxSessionCount = 256 << 10
+	minSessionCount = 16 << 10
 	// journalGrowth is how many times larger than the map the journal gets before it is rewritten.
 	journalGrowth     = 8
 	minJournaledCount = 4096
@@ -75,7 +76,7 @@ func (p *receiptProgress) isExpired(entry sessionEntry) bool {
 func (t *table) loadReceipts() error {
 	t.sessions = receiptIndex{
 		prefetched: map[sessionKey]sessionEntry{}, entries: map[sessionKey]sessionEntry{},
-		capacity: int(t.scaleToShards(min(maxSessionCount, t.engine.options.MemoryBytes>>12), 4096)),
+		capacity: int(t.scaleToShards(min(maxSessionCount, t.engine.options.MemoryBytes>>12), minSessionCount)),
 	}
 	if err := t.loadFilters(); err != nil {
 		return err
