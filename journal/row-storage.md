@@ -37,7 +37,20 @@ On 4 cores the lookups, the commit and the compactions compete with the apply go
 Uniformly random updates take 13.9 µs and 40.6 µs of CPU. Sorting shows no gain for the total table in these runs, and about 10% for the shards' streams (8.0, 7.3 against 8.7, 8.7 µs of CPU).
 
 The largest remaining cost is a row cache miss: 25 to 30 µs here, and 50 µs or more in a cluster that fills the machine. About half of it is reading and decompressing a block of values.
-Every replica pays it. Evaluating on the leader alone would save two thirds, at the price of whole rows in the Raft log; it was not tried.
+Every replica paid it, inside Apply.
+
+## Row hints
+| Option | Why or why not |
+|---|---|
+| Evaluate on the leader, and replicate whole rows | Adds about 23 MB/s to each of three Raft logs at 40,000 writes/s, and the leader would need the results of writes that are not committed yet |
+| Prefetch into the row cache on every replica | Hides the latency, and saves no CPU |
+| The leader reads only the misses, and sends each with its write (chosen) | The followers read nothing, and Apply waits for no lookup. A replica checks a hint against the index of the key's last change, so the result does not depend on it |
+| A storage engine of our own instead of Pebble | Estimated from a profile at 3.5 of 21 cores, of which hints and the receipt fix take most. Not built |
+
+In profiles at 4 million rows a follower went from 2.6 cores to 1.1, together with the receipt fix in [overload.md](overload.md). [gains.md](gains.md) has the change by itself.
+The first version had a bug, which the independent check found: see [independent-check.md](independent-check.md).
+
+Blocks are now 16 KiB in the live layer and 32 KiB in chunks, since only a leader pays for a lookup, and verify scans six copies. That was not measured by itself.
 
 ## Row cache
 A simulation of the reference mix at a twentieth of its size gave these misses per write. About 0.15 are unavoidable, being updates of old rows.

@@ -19,3 +19,12 @@ gRPC was not built again. Framed TCP was chosen; the cost is about 900 lines and
 The load generator uses 3.6 cores at 40,000 writes/s. Against a mock server, about 30% of that was system calls, one write and two reads per request on 300 separate
 connections, and no other item stood out. Writing from the calling goroutine instead of starting one, together with a parent context per worker,
 cost 81, 79 and 63 CPU-µs per write against 81, 78 and 62 before (pairs run at the same time on 4 shared cores, 12,000 writes/s each). It was not kept.
+
+## Later changes
+That comparison was too coarse. On a full machine the goroutine per write showed as scheduler time and thread wake-ups, so a caller now does write its own request,
+without blocking, and four goroutines per server write all replies. Small reads and writes also bypass the scheduler's accounting of system calls. None of the three was measured by itself.
+
+- **Connecting ahead.** When the streams started, 300 clients opened 2,700 connections within half a second, which stalled the generator for 15 to 30 ms several times.
+  A client now connects to every node after its 16th write, and a connection's read buffer is 4 KiB instead of 32.
+- **Compression between machines.** One TCP flow between the test VMs carried 35 to 240 MB/s, and capped both a Raft follower and a scan.
+- **A silent server keeps its connection for 2 s.** Calls still fail over after 700 ms. Closing at that point made 23,260 TLS handshakes in one overloaded run.

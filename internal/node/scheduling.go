@@ -13,7 +13,7 @@ import (
 // journal/priority.md has the measurements behind these values.
 const (
 	// The nice values of nodes that share a machine with the total table, which takes every write while the copy runs.
-	sinkNiceValue, splitterNiceValue = 7, 12
+	sinkNiceValue, splitterNiceValue = 5, 8
 	// GOMAXPROCS does not fall below these counts, so that a burst finds idle processors.
 	minSourceProcessorCount, minProcessorCount = 4, 2
 	// A node may use bulkShareCount times its even share of a machine's cores for bulk work.
@@ -33,6 +33,8 @@ func (n *node) configureScheduling() {
 		priority.FavorProcess()
 		processorCount, slotCount = minSourceProcessorCount, slotCount/2
 	case !slices.ContainsFunc(neighbors, func(node config.Node) bool { return node.HasRole(config.RoleSource) }):
+	case len(neighbors) > runtime.NumCPU():
+		// Such a machine is soon saturated, and a demoted node would then lose its leaderships and never catch up.
 	case n.self.HasRole(config.RoleController) || n.self.HasRole(config.RoleGateway):
 	case n.self.HasRole(config.RoleShard) || n.self.HasRole(config.RoleSearch):
 		priority.DemoteProcess(sinkNiceValue)
