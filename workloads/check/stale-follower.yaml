@@ -21,7 +21,7 @@ steps:
   - verify
   - repeat:
       count: 3
-      steps: [{rebuild: shard/0}, {rebuild: shard/1}, {wait: 2s}, cutover, {wait: 1s}, {rebuild: total}, {wait: 2s}, rollback, {wait: 1s}]
+      steps: [{rebuild: shard/0}, {rebuild: shard/1}, verify, cutover, {wait: 1s}, {rebuild: total}, {wait: 2s}, rollback, {wait: 1s}]
   - verify
 random_faults:
   mean_gap: 3s
