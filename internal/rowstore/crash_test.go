@@ -124,7 +124,7 @@ func replaySchedule(t *testing.T, s *schedule, random *rand.Rand) {
 
 func runReplayStep(t *testing.T, s *schedule, replica, leader *testReplica, random *rand.Rand) {
 	applied := int(replica.AppliedIndex())
-	end := min(applied+1+random.IntN(12), len(s.entries))
+	end := min(applied+1+random.IntN([]int{12, 12, 12, 80}[random.IntN(4)]), len(s.entries))
 	switch choice := random.IntN(100); {
 	case choice < 15:
 		replica.flush()

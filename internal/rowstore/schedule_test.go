@@ -38,6 +38,9 @@ type schedule struct {
 
 func generateSchedule(t *testing.T, seed uint64, entryCount int) *schedule {
 	s := &schedule{t: t, random: rand.New(rand.NewPCG(seed, 0)), reference: startReplica(t, 0), truth: map[string]change.Row{}, hints: map[string]*rowHint{}}
+	// The schedule runs the reference's collector, so that its hints come from layers that differ from another replica's.
+	s.reference.engine.stop()
+	s.reference.engine.workers.Wait()
 	for range scheduleKeyCount {
 		s.changeSource()
 	}
@@ -89,8 +92,14 @@ func (s *schedule) pickValue() []byte {
 
 // readHint reads a few rows. A hint's index may be lower than that of its row, as when an entry is applied during the read.
 func (s *schedule) readHint() {
-	for range 3 {
+	if s.random.IntN(8) == 0 {
+		s.reference.flush()
+		requireNoError(s.t, s.reference.engine.collectGarbage(s.t.Context()))
+		s.reference.flush()
+	}
+	for range 12 {
 		key := s.pickKey()
+		s.reference.engine.rowCache.Remove(s.reference.namespace, key)
 		stored, isLive, current, err := s.reference.readUnbuffered(nil, key)
 		if requireNoError(s.t, err); current != nil {
 			s.hints[string(key)] = &rowHint{index: current.appliedIndex - s.random.Uint64N(2), stored: stored, isLive: isLive}
