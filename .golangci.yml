@@ -10,15 +10,34 @@ linters:
     depguard:
       rules:
         protocol:
-          files: ["**/internal/{change,stream,backfill,verify,handoff,rangejob}/*.go", "!$test"]
+          files: ["**/internal/{change,stream,backfill,verify,handoff,rangejob,failure,mutation,priority,wait,wire}/*.go", "!$test"]
+          # An allow-list also excludes a new store, and a package that imports one.
+          list-mode: lax
+          allow:
+            - github.com/tablesplit/tablesplit/internal/change$
+            - github.com/tablesplit/tablesplit/internal/rangejob$
+            - github.com/tablesplit/tablesplit/internal/verify$
+            - github.com/tablesplit/tablesplit/internal/failure$
+            - github.com/tablesplit/tablesplit/internal/mutation$
+            - github.com/tablesplit/tablesplit/internal/priority$
+            - github.com/tablesplit/tablesplit/internal/wait$
+            - github.com/tablesplit/tablesplit/internal/wire$
           deny:
-            - {pkg: github.com/tablesplit/tablesplit/internal/rowstore, desc: &interfaces "depend on the interfaces in change, not on a concrete store"}
-            - {pkg: github.com/tablesplit/tablesplit/internal/search, desc: *interfaces}
-            - {pkg: github.com/tablesplit/tablesplit/internal/postgres, desc: *interfaces}
-            - {pkg: github.com/tablesplit/tablesplit/internal/opensearch, desc: *interfaces}
-            - {pkg: github.com/tablesplit/tablesplit/internal/memorystore, desc: *interfaces}
-            - {pkg: github.com/tablesplit/tablesplit/internal/replication, desc: *interfaces}
-            - {pkg: github.com/tablesplit/tablesplit/internal/rpc, desc: *interfaces}
+            - {pkg: github.com/tablesplit/tablesplit/, desc: "depend on the interfaces in change, not on a concrete store or the transport"}
+        client:
+          files: ["**/client/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/tablesplit/tablesplit/internal/change$
+            - github.com/tablesplit/tablesplit/internal/failure$
+            - github.com/tablesplit/tablesplit/internal/query$
+            - github.com/tablesplit/tablesplit/internal/routing$
+            - github.com/tablesplit/tablesplit/internal/rpc$
+            - github.com/tablesplit/tablesplit/internal/schema$
+            - github.com/tablesplit/tablesplit/internal/wait$
+            - github.com/tablesplit/tablesplit/internal/wire$
+          deny:
+            - {pkg: github.com/tablesplit/tablesplit/, desc: an application must not link the server}
         history:
           files: ["**/internal/history/*.go", "!$test"]
           deny:
