@@ -61,26 +61,26 @@ func (c *Client) Check(ctx context.Context) (CheckResult, error) {
 }
 
 // Start starts the streams and the copy.
-func (c *Client) Start(ctx context.Context) error { return c.command(ctx, MethodStart, Empty{}) }
+func (c *Client) Start(ctx context.Context) error { return c.sendCommand(ctx, MethodStart, Empty{}) }
 
 // Wait returns once the condition holds.
 func (c *Client) Wait(ctx context.Context, until Condition) error {
-	return c.command(ctx, MethodWait, until)
+	return c.sendCommand(ctx, MethodWait, until)
 }
 
 // Pause stops the copy, or the stream to a sink.
 func (c *Client) Pause(ctx context.Context, target string) error {
-	return c.command(ctx, MethodPause, PauseRequest{Target: target, IsPaused: true})
+	return c.sendCommand(ctx, MethodPause, PauseRequest{Target: target, IsPaused: true})
 }
 
 // Resume undoes Pause.
 func (c *Client) Resume(ctx context.Context, target string) error {
-	return c.command(ctx, MethodPause, PauseRequest{Target: target})
+	return c.sendCommand(ctx, MethodPause, PauseRequest{Target: target})
 }
 
 // Throttle caps the copy's rate. 0 removes the cap.
 func (c *Client) Throttle(ctx context.Context, rowsPerSecond int64) error {
-	return c.command(ctx, MethodThrottle, rowsPerSecond)
+	return c.sendCommand(ctx, MethodThrottle, rowsPerSecond)
 }
 
 // Verify compares all copies. Differences are a result, not an error. onProgress may be nil.
@@ -109,18 +109,18 @@ func (c *Client) Rollback(ctx context.Context, request HandoffRequest) (HandoffR
 
 // Rebuild starts to refill "search", "total", "shard/N" or "copy/NAME". Wait with UntilCopied tells when it is done.
 func (c *Client) Rebuild(ctx context.Context, target string) error {
-	return c.command(ctx, MethodRebuild, target)
+	return c.sendCommand(ctx, MethodRebuild, target)
 }
 
 // Abort ends a split in which the source owns every shard, and empties the sinks.
-func (c *Client) Abort(ctx context.Context) error { return c.command(ctx, MethodAbort, Empty{}) }
+func (c *Client) Abort(ctx context.Context) error { return c.sendCommand(ctx, MethodAbort, Empty{}) }
 
 // Drain changes whether a node may hold replicas and leases.
 func (c *Client) Drain(ctx context.Context, request DrainRequest) error {
-	return c.command(ctx, MethodDrain, request)
+	return c.sendCommand(ctx, MethodDrain, request)
 }
 
-func (c *Client) command(ctx context.Context, method string, request any) error {
+func (c *Client) sendCommand(ctx context.Context, method string, request any) error {
 	_, err := call[Empty](ctx, c, method, request, nil)
 	return err
 }

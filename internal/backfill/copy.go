@@ -14,6 +14,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const commitRetryDelay = 100 * time.Millisecond
@@ -72,7 +73,7 @@ func commitChunk(ctx context.Context, writer change.ChunkWriter, chunk *change.C
 	for {
 		err := writer.Commit(ctx, chunk)
 		isRetryable := failure.IsTransient(err) || failure.Is(err, failure.Behind)
-		if !isRetryable || rangejob.Sleep(ctx, commitRetryDelay) != nil {
+		if !isRetryable || !wait.Sleep(ctx, commitRetryDelay) {
 			return err
 		}
 	}

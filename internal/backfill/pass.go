@@ -9,6 +9,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -29,8 +30,8 @@ type pass struct {
 // processRange fills the start of keyRange in the sinks that lack it, and returns the rest.
 func (p *pass) processRange(ctx context.Context, keyRange change.KeyRange) ([]change.KeyRange, error) {
 	for attempt := 1; ; attempt++ {
-		segment, tasks := p.sinks.planRange(keyRange)
-		rest := change.RangeSet{segment}.FindMissing(keyRange)
+		subrange, tasks := p.sinks.planRange(keyRange)
+		rest := change.RangeSet{subrange}.FindMissing(keyRange)
 		if len(tasks) == 0 {
 			return rest, nil
 		}
@@ -42,15 +43,15 @@ func (p *pass) processRange(ctx context.Context, keyRange change.KeyRange) ([]ch
 		if attempt == maxAttemptCount {
 			return rest, nil
 		}
-		if err := rangejob.Sleep(ctx, taskRetryDelay); err != nil {
-			return nil, err
+		if !wait.Sleep(ctx, taskRetryDelay) {
+			return nil, ctx.Err()
 		}
 		// The failed task may have committed some chunks, and the owners may have changed.
 		p.poll(ctx)
 	}
 }
 
-// runTasks runs the tasks of one segment, and returns the parts of the segment that they left.
+// runTasks runs the tasks of one subrange, and returns the parts of the subrange that they left.
 func (p *pass) runTasks(ctx context.Context, tasks []Task) ([]change.KeyRange, error) {
 	var remaining []change.KeyRange
 	for done := []change.KeyRange{tasks[0].Range}; len(tasks) > 0 && len(done) > 0; tasks = tasks[1:] {
@@ -78,7 +79,8 @@ func findDone(task Task, result Result) []change.KeyRange {
 func (p *pass) runThrottledTask(ctx context.Context, task Task) (Result, error) {
 	reservedRowCount, isLimited, err := p.throttle.reserve(ctx, p.layout.RangeBytes/p.layout.MeanRowBytes)
 	for err == nil && p.options.IsPaused(CopyName) {
-		err = rangejob.Sleep(ctx, pauseInterval)
+		wait.Sleep(ctx, pauseInterval)
+		err = ctx.Err()
 	}
 	if err != nil {
 		return Result{}, err
@@ -92,7 +94,7 @@ func (p *pass) runThrottledTask(ctx context.Context, task Task) (Result, error) 
 		task.MaxBytes = p.divideAmongOwners(task, maxBytes)
 	}
 	result, err := p.execute(ctx, task)
-	p.throttle.settle(reservedRowCount, int(result.RowCount))
+	p.throttle.correctReservation(reservedRowCount, int(result.RowCount))
 	return result, err
 }
 
@@ -151,6 +153,6 @@ func (p *pass) copyReceipts(ctx context.Context) {
 	}
 	if _, err := p.execute(ctx, task); err != nil && ctx.Err() == nil {
 		p.recordError(err)
-		_ = rangejob.Sleep(ctx, taskRetryDelay)
+		wait.Sleep(ctx, taskRetryDelay)
 	}
 }

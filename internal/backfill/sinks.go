@@ -141,7 +141,7 @@ func (t *sinkTable) listNeededOwners() []change.LogID {
 	return owners
 }
 
-// planRange returns the longest segment at the start of keyRange that each ready shard either has or lacks
+// planRange returns the longest subrange at the start of keyRange that each ready shard either has or lacks
 // as a whole, and the tasks that fill it.
 func (t *sinkTable) planRange(keyRange change.KeyRange) (change.KeyRange, []Task) {
 	t.mutex.Lock()

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -31,8 +31,8 @@ func (t *throttle) reserve(ctx context.Context, rowCount int) (reserved int, isL
 		if reserved, ok := t.tryReserve(t.getLimit(), rowCount); ok {
 			return reserved, reserved < rowCount, nil
 		}
-		if err := rangejob.Sleep(ctx, throttleInterval); err != nil {
-			return 0, false, err
+		if !wait.Sleep(ctx, throttleInterval) {
+			return 0, false, ctx.Err()
 		}
 	}
 }
@@ -54,8 +54,8 @@ func (t *throttle) tryReserve(limit, rowCount int) (int, bool) {
 	return rowCount, true
 }
 
-// settle corrects a reservation by the rows that its task really read.
-func (t *throttle) settle(reserved, actual int) {
+// correctReservation replaces the reserved row count with the actual one.
+func (t *throttle) correctReservation(reserved, actual int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.debt += float64(actual - reserved)

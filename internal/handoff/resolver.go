@@ -25,7 +25,7 @@ type shardResolver struct {
 }
 
 // RunResolver delivers each committed Release that its new owner lacks, until ctx ends. It covers a driver and a reader
-// that both die just after the Release. Any number of resolvers may run. Outside handoffs, it only polls the total table's State.
+// that both crash just after the Release. Any number of resolvers may run. Outside handoffs, it only polls the total table's State.
 func RunResolver(ctx context.Context, topology *change.Topology) {
 	resolvers := make([]shardResolver, len(topology.Shards))
 	var group sync.WaitGroup

@@ -57,7 +57,7 @@ func (c *Cluster) layOutServers() (*config.PostgreSQL, error) {
 	return settings, nil
 }
 
-// ListServers returns the names of the local PostgreSQL servers that take the place of role.
+// ListServers returns the names of the local PostgreSQL servers that replace the nodes of role.
 func (c *Cluster) ListServers(role config.Role) []string {
 	var names []string
 	for _, server := range c.listServers() {

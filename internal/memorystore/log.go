@@ -61,7 +61,7 @@ func (s *Store) Tail(ctx context.Context, after uint64, receive func(change.Page
 
 // Retain implements change.Log.
 func (s *Store) Retain(ctx context.Context, position uint64) error {
-	return s.view(ctx, nil, func() error {
+	return s.readState(ctx, nil, func() error {
 		s.log.isRetained, s.log.retained = true, position
 		return nil
 	})
@@ -69,7 +69,7 @@ func (s *Store) Retain(ctx context.Context, position uint64) error {
 
 // ReleaseLog implements change.Log.
 func (s *Store) ReleaseLog(ctx context.Context) error {
-	return s.view(ctx, nil, func() error {
+	return s.readState(ctx, nil, func() error {
 		s.log.isRetained = false
 		return nil
 	})

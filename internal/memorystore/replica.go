@@ -49,7 +49,7 @@ func (r *replica) Name() string { return "replica-" + strconv.Itoa(r.index) }
 func (r *replica) Compare(ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
 	var rows []change.Row
 	var snapshots []change.Snapshot
-	err := r.store.view(ctx, comparison.After, func() (err error) {
+	err := r.store.readState(ctx, comparison.After, func() (err error) {
 		if len(comparison.Keys) == 0 {
 			rows = slices.Collect(r.iterate(comparison.Range))
 		}

@@ -19,7 +19,7 @@ func (s *Store) HasRowVersions() bool { return true }
 
 // SplitRanges implements change.Source.
 func (s *Store) SplitRanges(ctx context.Context, targetBytes int) (ranges []change.KeyRange, err error) {
-	err = s.view(ctx, nil, func() error {
+	err = s.readState(ctx, nil, func() error {
 		var start []byte
 		byteCount := 0
 		for row := range s.replicas[0].iterate(change.KeyRange{}) {
@@ -39,7 +39,7 @@ func (s *Store) SplitRanges(ctx context.Context, targetBytes int) (ranges []chan
 func (s *Store) Scan(ctx context.Context, scan *change.Scan, receive func([]change.Row) error) (change.ScanResult, error) {
 	result := change.ScanResult{Range: scan.Range}
 	var rows []change.Row
-	err := s.view(ctx, nil, func() (err error) {
+	err := s.readState(ctx, nil, func() (err error) {
 		if result.Snapshots, err = s.state.ListSnapshots(scan.Shards, true); err != nil {
 			return err
 		}
@@ -74,7 +74,7 @@ func (s *Store) ReadRows(ctx context.Context, keys [][]byte) (*change.Patch, err
 		shards = append(shards, s.options.ComputeShard(key))
 	}
 	patch := &change.Patch{}
-	err := s.view(ctx, nil, func() (err error) {
+	err := s.readState(ctx, nil, func() (err error) {
 		if patch.Snapshots, err = s.state.ListSnapshots(slices.Compact(slices.Sorted(slices.Values(shards))), true); err != nil {
 			return err
 		}
@@ -97,7 +97,7 @@ func (s *Store) ReadRows(ctx context.Context, keys [][]byte) (*change.Patch, err
 func (s *Store) ScanReceipts(ctx context.Context, shards []int, receive func(*change.ReceiptPage) error) error {
 	var snapshots []change.Snapshot
 	var receipts []change.Receipt
-	err := s.view(ctx, nil, func() (err error) {
+	err := s.readState(ctx, nil, func() (err error) {
 		for _, receipt := range s.receipts {
 			if len(shards) == 0 || slices.Contains(shards, receipt.Shard) {
 				receipts = append(receipts, receipt)

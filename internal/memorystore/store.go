@@ -85,14 +85,14 @@ func (s *Store) runWhen(ctx context.Context, isReady func() bool, action func() 
 	}
 }
 
-// view runs action under the mutex once the store has passed targets.
-func (s *Store) view(ctx context.Context, targets []change.ShardVersion, action func() error) error {
+// readState runs action under the mutex once the store has passed targets.
+func (s *Store) readState(ctx context.Context, targets []change.ShardVersion, action func() error) error {
 	return s.runWhen(ctx, func() bool { return s.state.HasPassed(targets...) }, action)
 }
 
 // commit is view for an action that changes the store.
 func (s *Store) commit(ctx context.Context, targets []change.ShardVersion, action func() error) error {
-	return s.view(ctx, targets, func() error {
+	return s.readState(ctx, targets, func() error {
 		defer s.notifyWaiters()
 		return action()
 	})
@@ -110,7 +110,7 @@ func (s *Store) GetState(ctx context.Context) (*change.State, error) { return s.
 
 // WaitState implements change.Sink.
 func (s *Store) WaitState(ctx context.Context, targets []change.ShardVersion) (state *change.State, err error) {
-	err = s.view(ctx, targets, func() error {
+	err = s.readState(ctx, targets, func() error {
 		state = s.state.Clone()
 		return nil
 	})
@@ -119,7 +119,7 @@ func (s *Store) WaitState(ctx context.Context, targets []change.ShardVersion) (s
 
 // GetStatistics implements change.Sink.
 func (s *Store) GetStatistics(ctx context.Context) (statistics change.Statistics, err error) {
-	err = s.view(ctx, nil, func() error {
+	err = s.readState(ctx, nil, func() error {
 		for row := range s.replicas[0].iterate(change.KeyRange{}) {
 			if row.Deleted {
 				statistics.TombstoneCount++

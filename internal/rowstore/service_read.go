@@ -63,7 +63,7 @@ func (t *table) confirmReadable(ctx context.Context, shard int, ownerOnly bool) 
 	}
 }
 
-// pollTimeout is how long a replica waits for news before it checks again that it is current.
+// pollTimeout is how long a replica waits for a newer view before it checks again that it is current.
 const pollTimeout = 500 * time.Millisecond
 
 func (t *table) serveWaitState(ctx context.Context, body []byte) ([]byte, error) {

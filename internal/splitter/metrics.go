@@ -38,21 +38,21 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	add("echoed_changes", "Changes that came back to a store; must stay 0.", float64(status.EchoedChangeCount))
 	add("copy_fraction", "Copied part of the table, from 0 to 1.", status.Copy.Fraction)
 	add("copy_rows_per_second", "Current rate of the copy.", status.Copy.RowsPerSecond)
-	add("copy_paused", "1 while the operator has paused the copy.", toNumber(status.Copy.IsPaused))
-	add("cutover_safe", "1 if a cutover would be allowed now.", toNumber(status.Cutover.IsSafe))
-	add("rollback_safe", "1 if a rollback would be allowed now.", toNumber(status.Rollback.IsSafe))
+	add("copy_paused", "1 while the operator has paused the copy.", convertToGaugeValue(status.Copy.IsPaused))
+	add("cutover_safe", "1 if a cutover would be allowed now.", convertToGaugeValue(status.Cutover.IsSafe))
+	add("rollback_safe", "1 if a rollback would be allowed now.", convertToGaugeValue(status.Rollback.IsSafe))
 	add("shards_cut_over", "Shards that are their own write side.", float64(countCutOver(status)))
 	if status.LastVerify != nil {
-		add("verify_passed", "1 if the last verify passed.", toNumber(status.LastVerify.HasPassed))
+		add("verify_passed", "1 if the last verify passed.", convertToGaugeValue(status.LastVerify.HasPassed))
 		add("verify_timestamp_seconds", "When the last verify ended.", float64(status.LastVerify.Time.Unix()))
 	}
 	for _, shard := range status.Shards {
-		add("shard_cut_over", "1 if the shard is its own write side.", toNumber(shard.WriteSide == admin.WriteSideShard), "shard", strconv.Itoa(shard.Shard))
+		add("shard_cut_over", "1 if the shard is its own write side.", convertToGaugeValue(shard.WriteSide == admin.WriteSideShard), "shard", strconv.Itoa(shard.Shard))
 	}
 	for _, sink := range status.Sinks {
 		add("sink_lag_seconds", "Age of the oldest change that the sink lacks.", sink.LagSeconds, "sink", sink.Name)
-		add("sink_complete", "1 if the sink has every row.", toNumber(sink.IsComplete), "sink", sink.Name)
-		add("sink_failing", "1 if the sink is unreachable or its stream fails.", toNumber(sink.Error != ""), "sink", sink.Name)
+		add("sink_complete", "1 if the sink has every row.", convertToGaugeValue(sink.IsComplete), "sink", sink.Name)
+		add("sink_failing", "1 if the sink is unreachable or its stream fails.", convertToGaugeValue(sink.Error != ""), "sink", sink.Name)
 		add("sink_tombstones", "Tombstones that are not yet collected.", float64(sink.Statistics.TombstoneCount), "sink", sink.Name)
 		add("sink_receipts", "Stored request ids.", float64(sink.Statistics.ReceiptCount), "sink", sink.Name)
 		add("sink_log_bytes", "Size of the store's change log.", float64(sink.Statistics.LogBytes), "sink", sink.Name)
@@ -63,11 +63,11 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		}
 	}
 	for _, node := range status.Nodes {
-		add("node_up", "1 if the controller hears from the node.", toNumber(node.IsAlive), "node", node.Name)
+		add("node_up", "1 if the controller hears from the node.", convertToGaugeValue(node.IsAlive), "node", node.Name)
 	}
 }
 
-func toNumber(value bool) float64 {
+func convertToGaugeValue(value bool) float64 {
 	if value {
 		return 1
 	}

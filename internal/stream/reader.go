@@ -34,7 +34,7 @@ type Options struct {
 	Term uint64
 	// SpoolDirectory holds the spool, an unlinked file that exists only while a sink lags. Readers may share it.
 	SpoolDirectory string
-	// MemoryBytes bounds the queued records in memory. Batches in flight take at most as much again. Zero means 64 MiB.
+	// MemoryBytes bounds the queued records in memory. Batches in flight take at most as much again. Zero means 62 MiB.
 	MemoryBytes int64
 	// SpoolBytes bounds the spool. Zero disables it.
 	SpoolBytes int64

@@ -42,7 +42,7 @@ type block struct {
 	ends []uint32
 }
 
-func (b *block) through() uint64 { return b.after + uint64(len(b.ends)) }
+func (b *block) getLastPosition() uint64 { return b.after + uint64(len(b.ends)) }
 
 // Log is a sequence of records with dense positions. One goroutine at a time calls Append and Publish.
 // The other methods are safe for concurrent use.
@@ -115,7 +115,7 @@ func (l *Log) sealBlock() {
 	if l.spare = nil; next == nil {
 		next = &block{}
 	}
-	*next = block{after: open.through(), data: next.data[:0], ends: next.ends[:0]}
+	*next = block{after: open.getLastPosition(), data: next.data[:0], ends: next.ends[:0]}
 	l.blocks = append(l.blocks, next)
 }
 
@@ -123,7 +123,7 @@ func (l *Log) sealBlock() {
 func (l *Log) Publish() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.head = l.blocks[len(l.blocks)-1].through()
+	l.head = l.blocks[len(l.blocks)-1].getLastPosition()
 	if l.published != nil {
 		close(l.published)
 		l.published = nil

@@ -74,7 +74,7 @@ func (r *Reader) readMemory(limit uint64) ([]byte, *segment, error) {
 		return nil, nil, nil
 	case r.position >= l.blocks[0].after:
 		r.Close()
-		i := sort.Search(len(l.blocks), func(i int) bool { return l.blocks[i].through() > r.position })
+		i := sort.Search(len(l.blocks), func(i int) bool { return l.blocks[i].getLastPosition() > r.position })
 		return r.encodePage(l.blocks[i], limit), nil, nil
 	default:
 		stored := l.segments[sort.Search(len(l.segments), func(i int) bool { return l.segments[i].through > r.position })]
@@ -89,7 +89,7 @@ func (r *Reader) newTruncatedError(start uint64) error {
 
 // encodePage returns the records of source from the reader's position through limit, and advances past them.
 func (r *Reader) encodePage(source *block, limit uint64) []byte {
-	through := min(limit, source.through())
+	through := min(limit, source.getLastPosition())
 	var start uint32
 	if r.position > source.after {
 		start = source.ends[r.position-source.after-1]
@@ -110,7 +110,7 @@ func (r *Reader) loadBlock(stored *segment) error {
 			return err
 		}
 	}
-	for r.loaded.through() <= r.position {
+	for r.loaded.getLastPosition() <= r.position {
 		if err := r.readAt(frameHeaderBytes, r.offset); err != nil {
 			return err
 		}
@@ -169,8 +169,8 @@ func (b *block) decodeFrame(frame []byte) (err error) {
 	in := wire.NewReader(b.data)
 	for in.Len() > 0 {
 		var record change.Record
-		if record.Decode(in); record.Position != b.through()+1 {
-			return fmt.Errorf("a record has position %d, expected %d", record.Position, b.through()+1)
+		if record.Decode(in); record.Position != b.getLastPosition()+1 {
+			return fmt.Errorf("a record has position %d, expected %d", record.Position, b.getLastPosition()+1)
 		}
 		b.ends = append(b.ends, uint32(len(b.data)-in.Len()))
 	}

@@ -121,7 +121,7 @@ func (l *Log) writeBlock(sealed *block) error {
 	}
 	l.mutex.Lock()
 	last := &l.segments[len(l.segments)-1]
-	last.through, last.writtenAt = sealed.through(), time.Now()
+	last.through, last.writtenAt = sealed.getLastPosition(), time.Now()
 	last.byteCount += int64(len(*buffer))
 	isFull := last.byteCount >= min(maxSegmentBytes, l.options.ByteLimit/segmentsPerLimit)
 	l.mutex.Unlock()
