@@ -41,6 +41,7 @@ func (t *table) Apply(commands []replication.Command, lastIndex uint64) error {
 	t.checkStorage(t.prefetchReceipts())
 	for i := 0; i < len(commands) && t.scratch.err == nil; i++ {
 		commands[i].Result, commands[i].Err = t.applyCommand(&commands[i])
+		t.floorHold.RecordResult(commands[i].Err)
 	}
 	t.rows.reset()
 	if t.scratch.err == nil {

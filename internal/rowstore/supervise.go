@@ -61,7 +61,7 @@ func (t *table) superviseFloors(now time.Time, current *view) {
 		return
 	}
 	s.checkpoints = s.checkpoints[1:]
-	if current.tombstoneCount <= 0 || !t.group.IsLeader() {
+	if current.tombstoneCount <= 0 || !t.group.IsLeader() || t.floorHold.IsActive(now, age) {
 		return
 	}
 	var limits versionList

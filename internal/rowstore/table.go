@@ -58,6 +58,7 @@ type table struct {
 	isClosed       atomic.Bool
 
 	fences     fenceTracker
+	floorHold  change.FloorHold
 	load       loadTracker
 	supervisor supervisorState
 	collector  collectorState

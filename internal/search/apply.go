@@ -46,6 +46,7 @@ func (p *partition) applyCommands(commands []replication.Command, lastIndex uint
 	err = p.runLocked(func() error {
 		for i := range commands {
 			commands[i].Result, commands[i].Err = p.applyCommand(decoded[i])
+			p.floorHold.RecordResult(commands[i].Err)
 		}
 		p.appliedIndex = lastIndex
 		p.publishChange()

@@ -24,7 +24,7 @@ func (p *partition) runCollector(group *replication.Group) {
 		if history = append(history, p.listCheckpoints()); len(history) <= collectionsPerAge {
 			continue
 		}
-		if group.IsLeader() && p.measureSize().tombstoneCount > 0 {
+		if group.IsLeader() && p.measureSize().tombstoneCount > 0 && !p.floorHold.IsActive(time.Now(), p.engine.options.TombstoneAge) {
 			group.ProposeAsync(appendCommand(nil, commandCollect, &history[0]), func([]byte, error) {}) // the next tick covers a failure
 		}
 		history = history[1:]

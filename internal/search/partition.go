@@ -27,6 +27,7 @@ type partition struct {
 	// Each of these wakes a worker.
 	flushSignal, mergeSignal, changeSignal, checkpointSignal signal
 
+	floorHold    change.FloorHold
 	durableIndex atomic.Uint64
 	// manifestMutex is held while the manifest is replaced, and is taken before mutex.
 	manifestMutex sync.Mutex

@@ -1,0 +1,31 @@
+package change
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/failure"
+)
+
+// floorHoldFactor is how many tombstone ages the floors are held.
+const floorHoldFactor = 8
+
+// FloorHold keeps a sink's leader from raising the floors after the sink has rejected rows below them.
+// Otherwise a copy whose chunks all take longer than the tombstone age would read them again without end.
+// It affects only when a raise is proposed, so replicas need not agree on it. It is safe for concurrent use.
+type FloorHold struct {
+	lastRejection atomic.Pointer[time.Time]
+}
+
+// RecordResult takes the outcome of a command that the sink has applied.
+func (h *FloorHold) RecordResult(err error) {
+	if err != nil && failure.Is(err, failure.BelowFloor) {
+		h.lastRejection.Store(new(time.Now()))
+	}
+}
+
+// IsActive reports whether the floors must not be raised at now.
+func (h *FloorHold) IsActive(now time.Time, tombstoneAge time.Duration) bool {
+	rejection := h.lastRejection.Load()
+	return rejection != nil && now.Sub(*rejection)/floorHoldFactor < tombstoneAge
+}
