@@ -3,6 +3,7 @@ package rangejob
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -35,6 +36,10 @@ const (
 	// The limit rises below lowLoad and falls above highLoad. A load of 1 is at the latency guard or at highLag.
 	lowLoad, highLoad              = 0.5, 0.8
 	increaseFactor, decreaseFactor = 1.12, 0.7
+	// A p99 above stallLatency means a growing backlog, which must end long before writes time out. The limit then falls by
+	// stallFactor, and becomes a ceiling that doubles in about 9 s of low load, so that a probe does not restore the old limit.
+	stallLatency                 = 500 * time.Millisecond
+	stallFactor, ceilingIncrease = 0.25, 1.02
 	// initialShare is the part of the parallelism with which a job starts, up to maxInitialLimit tasks.
 	initialShare    = 0.5
 	maxInitialLimit = 16
@@ -53,8 +58,9 @@ type Pacer struct {
 
 	mutex    sync.Mutex
 	baseline time.Duration
-	limit    float64
-	jobCount int
+	// ceiling bounds limit after a stall, and is infinite before one.
+	limit, ceiling float64
+	jobCount       int
 	// slowSince is when the latency rose above highLoad, or zero if it is below.
 	slowSince time.Time
 	// recentLatencies holds the last samples since a probe, and is nil before the first probe.
@@ -74,7 +80,7 @@ func NewPacer(topology *change.Topology, getParallelism func() int, getLag func(
 	if getLag == nil {
 		getLag = func() time.Duration { return 0 }
 	}
-	return &Pacer{Logger: slog.New(slog.DiscardHandler), topology: topology, getParallelism: getParallelism, getLag: getLag}
+	return &Pacer{Logger: slog.New(slog.DiscardHandler), topology: topology, getParallelism: getParallelism, getLag: getLag, ceiling: math.Inf(1)}
 }
 
 // GetParallelism returns the upper bound of the limit.
@@ -114,7 +120,7 @@ func (p *Pacer) beginJob(ctx context.Context) (endJob func()) {
 	p.mutex.Lock()
 	isIdle := p.jobCount == 0 && time.Since(p.lastJobEnd) > idleTime
 	if p.jobCount++; isIdle {
-		p.limit = min(max(1, parallelism*initialShare), maxInitialLimit)
+		p.limit, p.ceiling = min(max(1, parallelism*initialShare), maxInitialLimit), math.Inf(1)
 	}
 	p.mutex.Unlock()
 	if isIdle {
@@ -150,7 +156,7 @@ func (p *Pacer) measureBaseline(ctx context.Context, isProbe bool) {
 		p.limit = parallelism
 	case isProbe && computeLoad(p.baseline, latency, 0) > lowLoad:
 		// The latency stayed high without the job, so the decreases had no effect.
-		p.limit = max(p.limit, min(parallelism*initialShare, maxInitialLimit))
+		p.limit = max(p.limit, min(parallelism*initialShare, maxInitialLimit, p.ceiling))
 	case isProbe:
 		p.nextProbe = time.Now().Add(probeInterval)
 	}
@@ -203,11 +209,14 @@ func (p *Pacer) adjust(now time.Time, latency, lag time.Duration, isSaturated bo
 		if p.limit > 1 {
 			p.Logger.Info("the copy or verify slows down", "task_limit", int(p.limit), "write_p99", latency.String(), "baseline", p.baseline.String(), "lag", lag.String())
 		}
+		if isSlow && latency > stallLatency {
+			p.ceiling = max(p.limit*stallFactor, 1)
+		}
 		p.limit, p.lastDecrease, p.isHeldByLatency = p.limit*decreaseFactor, now, isSlow
 	case load < lowLoad && isSaturated:
-		p.limit *= increaseFactor
+		p.limit, p.ceiling = p.limit*increaseFactor, p.ceiling*ceilingIncrease
 	}
-	p.limit = min(max(p.limit, 1), parallelism)
+	p.limit = min(max(p.limit, 1), parallelism, p.ceiling)
 }
 
 // computeLoad returns the used fraction of the allowed latency rise or of the allowed lag, whichever is larger.

@@ -99,6 +99,34 @@ func TestPacerIgnoresNoisyLatencyThatIsNotItsOwn(t *testing.T) {
 	})
 }
 
+// The store serves the writes beside 6 tasks. Each further task adds to a backlog, and the first signal of it is 2 s late.
+func TestPacerEndsABacklogQuickly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const baseline, step = 60 * time.Millisecond, 50 * time.Millisecond
+		cluster := jobtest.NewCluster(t, 0)
+		cluster.Links["total"].WriteLatency.Store(int64(baseline))
+		var runningCount, maxBacklog atomic.Int64
+		go func() {
+			backlogs := make([]time.Duration, 2*time.Second/step)
+			for backlog := time.Duration(0); rangejob.Sleep(t.Context(), step) == nil; backlogs = append(backlogs[1:], backlog) {
+				backlog = max(backlog+time.Duration(runningCount.Load()-6)*step/50, 0)
+				maxBacklog.Store(max(maxBacklog.Load(), int64(backlog)))
+				cluster.Links["total"].WriteLatency.Store(int64(baseline + backlogs[0]))
+			}
+		}()
+		pacer := rangejob.NewPacer(cluster.Topology, func() int { return parallelism }, nil)
+		cluster.Require(pacer.ProcessRanges(cluster.Context, make([]change.KeyRange, 2000), func(context.Context, change.KeyRange) ([]change.KeyRange, error) {
+			runningCount.Add(1)
+			defer runningCount.Add(-1)
+			time.Sleep(200 * time.Millisecond)
+			return nil, nil
+		}))
+		if backlog := time.Duration(maxBacklog.Load()); backlog > 2*time.Second {
+			t.Fatalf("the backlog reached %s, expected at most 2s", backlog)
+		}
+	})
+}
+
 func TestProcessRangesEndsAtTheFirstError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, 0)
