@@ -29,8 +29,9 @@ const (
 type ownerCache struct {
 	isOnShard atomic.Bool
 	isProbing atomic.Bool
-	// sessions is for the shard's single-row writes.
+	// sessions and window are for the shard's single-row writes.
 	sessions sessionPool
+	window   sendWindow
 }
 
 var errOwnerChanged = failure.New(failure.WrongOwner, "the shard's write side has changed")
@@ -63,6 +64,9 @@ func (c *Client) callOwner(ctx context.Context, shard int, key []byte, method st
 				return errOwnerChanged
 			}
 			reply.body, err = c.router.Pool().Call(ctx, address, group, method, body)
+			if method == change.MethodWrite && failure.IsTransient(err) {
+				owner.window.narrow()
+			}
 			if failure.IsTransient(err) && !failure.Is(err, failure.Overloaded) && time.Since(started) > probeDelay {
 				c.startProbe(shard, key, !reply.isOnShard)
 			}

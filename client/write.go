@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -123,6 +124,12 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 		go c.router.ConnectAll(context.Background())
 	}
 	shard := c.schema.ComputeShard(write.Key, c.ShardCount())
+	ctx, cancel := c.limitDuration(ctx)
+	defer cancel()
+	window := &c.owners[shard].window
+	if err := window.acquire(ctx); err != nil {
+		return Result{}, classifyWriteError(ctx, failure.New(failure.Unavailable, "the write was not sent, because earlier writes to shard %d are still being retried: %v", shard, err), false)
+	}
 	if sessions := &c.owners[shard].sessions; write.Request.IsZero() {
 		var index int
 		write.Request, index = sessions.acquire()
@@ -132,9 +139,8 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 	write.Encode(&request)
 	buffers.request = request.Buffer
 
-	ctx, cancel := c.limitDuration(ctx)
-	defer cancel()
 	reply, err := c.callOwner(ctx, shard, write.Key, change.MethodWrite, request.Buffer)
+	window.release(err == nil)
 	if err != nil {
 		return Result{}, classifyWriteError(ctx, err, reply.isUnknown)
 	}

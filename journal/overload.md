@@ -15,5 +15,9 @@ Each cause below made a write dearer while there was a backlog. They were found 
 
 With all of them, 80,000 writes/s on 2 million rows went from 57,000 served, with writes of 30 s, to all served, with a longest write of 0.7 s. These are single runs.
 
+That was not the end. At 100,000 writes/s one disk stall of 0.74 s still caused a collapse, and so did pausing the leader at 90,000: the generator used 13 cores and the leader 7, mostly on refusals.
+Backoff alone cannot help, because the retries grow with the number of waiting writes. A client now has a window per shard, which a failed attempt halves and each answer widens,
+so that new writes wait in the client. The store's queue also holds about 50,000 small writes instead of 160,000.
+
 ## Wrong guess
 Skipping the receipt lookup for a first attempt would make the overflow nearly free. But a first attempt can arrive after its own retry, so it must be checked too.

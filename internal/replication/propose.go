@@ -16,7 +16,8 @@ const (
 	// The pending limits cover proposals from submission until they are applied.
 	maxGroupPendingBytes = 64 << 20
 	maxHostPendingBytes  = 256 << 20
-	commandOverheadBytes = 128
+	// commandOverheadBytes is what a waiting command holds besides its data. It also keeps the queue under a second long.
+	commandOverheadBytes = 1024
 	// fullEntryBytes closes an entry. An entry that is not full waits while
 	// maxUncommittedEntries are in flight, so that batches grow with the load.
 	fullEntryBytes        = 256 << 10
