@@ -147,7 +147,7 @@ func (e *Engine) checkIdentity() error {
 		return e.live.Set(identityKey, []byte(expected), pebble.NoSync)
 	}
 	if string(stored) != expected {
-		return fmt.Errorf("the stored data has %s, expected %s", stored, expected)
+		return fmt.Errorf("the stored data has %s, and this node reads %s", stored, expected)
 	}
 	return nil
 }

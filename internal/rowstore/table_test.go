@@ -263,6 +263,17 @@ func TestOpenRefusesAnotherShardCount(t *testing.T) {
 	}
 }
 
+func TestOpenRefusesUnknownFormatVersion(t *testing.T) {
+	options := newTestOptions(t)
+	options.FS = vfs.NewMem()
+	written := openReplica(t, options, change.TotalLog)
+	requireNoError(t, written.engine.live.Set(identityKey, []byte("format 9 with 2 shards"), pebble.NoSync))
+	written.stop()
+	if _, err := Open(options); err == nil || !strings.Contains(err.Error(), "has format 9 with 2 shards, and this node reads format 1") {
+		t.Fatalf("Open returned %v", err)
+	}
+}
+
 func captureFatalError(options *Options) func(t *testing.T) error {
 	fatal := make(chan error, 1)
 	options.OnFatal = func(err error) { fatal <- err }

@@ -65,7 +65,7 @@ func decodeSegmentHeader(path string, data []byte) (segmentHeader, error) {
 		return segmentHeader{}, failure.New(failure.Corrupt, "%s is not a write-ahead log segment", path)
 	}
 	if version := binary.LittleEndian.Uint32(data[4:]); version != formatVersion {
-		return segmentHeader{}, failure.New(failure.Corrupt, "%s has format version %d; this build reads version %d", path, version, formatVersion)
+		return segmentHeader{}, failure.New(failure.Corrupt, "%s has format version %d, and this release reads version %d", path, version, formatVersion)
 	}
 	if crc32.Checksum(data[:24], castagnoli) != binary.LittleEndian.Uint32(data[24:]) {
 		return segmentHeader{}, failure.New(failure.Corrupt, "%s: header checksum mismatch", path)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +24,7 @@ import (
 //
 // A segment ends where the next one starts. It may have later frames, or a torn one, from before a crash.
 const (
+	// segmentMagic ends with the format version.
 	segmentMagic     = "TSCLOG\x00\x01"
 	segmentSuffix    = ".segment"
 	frameHeaderBytes = 25
@@ -75,6 +77,9 @@ func loadSegments(options Options, head uint64) ([]segment, error) {
 			continue
 		}
 		info, err := options.FS.Stat(options.getSegmentPath(after))
+		if err == nil {
+			err = checkFormatVersion(options.FS, options.getSegmentPath(after))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -84,6 +89,20 @@ func loadSegments(options Options, head uint64) ([]segment, error) {
 		segments = append(segments, segment{after: after, through: head, byteCount: info.Size(), writtenAt: info.ModTime()})
 	}
 	return segments, nil
+}
+
+// checkFormatVersion refuses a segment of another release. A Reader reports any other damage when it reaches the segment.
+func checkFormatVersion(fs vfs.FS, path string) error {
+	file, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	const last = len(segmentMagic) - 1
+	magic := make([]byte, len(segmentMagic))
+	if _, readErr := io.ReadFull(file, magic); readErr == nil && string(magic[:last]) == segmentMagic[:last] && magic[last] != segmentMagic[last] {
+		err = fmt.Errorf("%s has format version %d, and this release reads version %d", path, magic[last], segmentMagic[last])
+	}
+	return errors.Join(err, file.Close())
 }
 
 func appendFrame(frame []byte, sealed *block) []byte {
