@@ -3,7 +3,7 @@ LDFLAGS := -X github.com/tablesplit/tablesplit/internal/cli.version=$(VERSION)
 RELEASE := tablesplit-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINTER := .tools/golangci-lint-v2.15.0
 
-.PHONY: build test lint demo release clean
+.PHONY: build test lint demo release fixture clean
 
 build:
 	go build -ldflags '$(LDFLAGS)' -o bin/tablesplit ./cmd/tablesplit
@@ -32,6 +32,10 @@ release:
 	cp -R README.md CHANGELOG.md api deploy docs workloads dist/$(RELEASE)/
 	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
 	rm -rf dist/$(RELEASE)
+
+# Adds a stopped cluster that every later release must open. It takes 6 minutes, because receipts rotate after 5.
+fixture:
+	go test ./test/compatibility -timeout 20m -run TestGenerateFixture -generate $(or $(NAME),$(error usage: make fixture NAME=VERSION))
 
 clean:
 	rm -rf bin dist .tools

@@ -54,7 +54,7 @@ type Node struct {
 type Cluster struct {
 	Config  *config.Config
 	options Options
-	ports   portAllocator
+	ports   PortAllocator
 
 	mutex sync.Mutex
 	nodes []Node
@@ -92,7 +92,7 @@ func Prepare(options Options) (*Cluster, error) {
 		err = cluster.loadNodes()
 	}
 	if err != nil {
-		cluster.ports.release()
+		cluster.ports.Release()
 		return nil, err
 	}
 	return cluster, nil
@@ -122,11 +122,11 @@ func Open(options Options) (*Cluster, error) {
 
 func (c *Cluster) generateConfig() (err error) {
 	options := c.options.GenerateOptions
-	if options.Nodes, err = config.LayOutLocalNodes(c.options.NodeCounts, c.ports.allocateAddress); err != nil {
+	if options.Nodes, err = config.LayOutLocalNodes(c.options.NodeCounts, c.ports.AllocateAddress); err != nil {
 		return err
 	}
 	for index := 0; c.options.IsProxied && index < len(options.Nodes); index++ {
-		if options.Nodes[index].Listen, err = c.ports.allocateAddress(); err != nil {
+		if options.Nodes[index].Listen, err = c.ports.AllocateAddress(); err != nil {
 			return err
 		}
 	}

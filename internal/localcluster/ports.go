@@ -15,15 +15,16 @@ const (
 	portBlockCount = (1<<16 - firstPort) / portBlockSize
 )
 
-// portAllocator takes ports from blocks that are wholly unused. It listens on the
+// PortAllocator takes ports from blocks that are wholly unused. It listens on the
 // first port of each block, which keeps other local clusters out of the block
 // while its nodes are starting or down.
-type portAllocator struct {
+type PortAllocator struct {
 	reservations []net.Listener
 	next         int
 }
 
-func (a *portAllocator) allocateAddress() (string, error) {
+// AllocateAddress returns a new loopback host:port.
+func (a *PortAllocator) AllocateAddress() (string, error) {
 	if a.next%portBlockSize == 0 && !a.reserveBlock() {
 		return "", errors.New("no block of loopback ports from 10240 is free and outside the ephemeral range")
 	}
@@ -31,7 +32,7 @@ func (a *portAllocator) allocateAddress() (string, error) {
 	return formatAddress(a.next - 1), nil
 }
 
-func (a *portAllocator) reserveBlock() bool {
+func (a *PortAllocator) reserveBlock() bool {
 	lowest, highest := readEphemeralRange()
 	for _, block := range rand.Perm(portBlockCount) {
 		base := firstPort + block*portBlockSize
@@ -76,7 +77,8 @@ func arePortsFree(start, end int) bool {
 	return true
 }
 
-func (a *portAllocator) release() {
+// Release ends the reservation of the blocks.
+func (a *PortAllocator) Release() {
 	for _, reservation := range a.reservations {
 		_ = reservation.Close()
 	}

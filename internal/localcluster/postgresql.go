@@ -39,7 +39,7 @@ func (c *Cluster) layOutServers() (*config.PostgreSQL, error) {
 	var servers []config.LocalServer
 	var urls []string
 	for i := range 1 + shardServerCount {
-		address, err := c.ports.allocateAddress()
+		address, err := c.ports.AllocateAddress()
 		if err != nil {
 			return nil, err
 		}

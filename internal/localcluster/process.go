@@ -111,7 +111,7 @@ func (c *Cluster) waitForExit(ctx context.Context, name string) {
 
 // Stop sends SIGTERM to every node, and SIGKILL to those that remain after stopTimeout or the end of ctx.
 func (c *Cluster) Stop(ctx context.Context) error {
-	defer c.ports.release()
+	defer c.ports.Release()
 	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
 	defer cancel()
 	nodes := c.ListNodes()
