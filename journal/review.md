@@ -50,3 +50,41 @@ Each PostgreSQL test was also run on the previous commit, and failed there.
 
 Not fixed: an OpenSearch primary that is cut off answers with old data until it is demoted. A write before each read would prove it current only if both
 went through one node, which a load balancer does not promise. Asking the cluster manager for the primary fails in the same way when the manager is the one cut off.
+
+## Speed on PostgreSQL
+All on one 8-core AMD EPYC VM with 64 shards on 2 servers. The copy is `scripts/compare-postgresql.sh` with 2 million rows and 10,000 writes/s.
+
+`perf` shows the machine saturated, and mostly not by the copy. With no copy running, 10,000 writes/s take 2.0 cores on the source, where the triggers add about half,
+1.3 on the shards and 1.0 in tablesplit. The first touch of fresh memory is 17% of a copy's CPU time. The shards' servers had over 600 sessions.
+
+| Change | Why |
+|---|---|
+| `compute_shard` is `STABLE`, and the triggers call it through PL/pgSQL | As `IMMUTABLE` it could not be inlined, and was parsed and planned for each statement |
+| Chunks use pooled blocks of 64 KiB | Buffers doubled, and kept only their last half for reuse |
+| Chunks for one shard wait in the process, and metadata is read through the pool in use | Fewer sessions |
+| Stores share their connection attempts during an outage | A recovering server forks for each |
+| 3 lanes on the total table instead of 8 | Each transaction holds the commit lock through its fsync |
+
+The first four were not measured apart. Median and range of three alternating runs, with only `internal/postgres` differing:
+
+| | Before | After | Logical replication |
+|---|---|---|---|
+| Copy, rows/s | 59k (56k to 60k) | 61k (58k to 70k) | 74k (61k to 104k), serving 7.0k to 8.3k writes/s |
+| Row API at 15,000 writes/s before the split: p50, ms | 26 (23 to 27) | 14 (13 to 14) | |
+| The same: p99, ms | 57 (51 to 59) | 40 (33 to 42) | |
+| The same: the source's cores | 2.1 | 1.6 (1.5 to 1.6) | |
+
+Wrong guess: single runs had shown 72k and then 96k rows/s for these changes. That was the VM: one build ranged from 47k to 107k within 40 minutes.
+The copy's gain is within the noise, and the target of twice the native rate is missed. Ranges of 32 MiB (107k, 47k, 55k, against 96k, 50k, 63k)
+and pages every 200 ms (54k, 54k) showed no gain, and were not kept.
+
+Write p50 and p99 in ms by lane count, single runs:
+
+| Writes/s | 8 | 4 | 3 | 2 | 1 |
+|---|---|---|---|---|---|
+| 4,000 | 23, 45 | 14, 32 | | 13, 31 | 13, 29 |
+| 15,000 | 42, 88 | 29, 78 | | 29, 90 | 610, 1,466 |
+| 22,000 | 62, 134 | | 31, 77 | 210, 485 | |
+
+What is left is per commit: the trigger's upsert for each plain SQL row, and after a cutover one transaction per shard and 10 ms, each of which wakes 32 WAL senders.
+On 8 cores a cutover at 4,000 row API writes/s overloaded the shards' servers, and writes stalled for 7 to 12 s in each of three runs.
