@@ -73,9 +73,11 @@ The first four were not measured apart. Median and range of three alternating ru
 | Row API at 15,000 writes/s before the split: p50, ms | 26 (23 to 27) | 14 (13 to 14) | |
 | The same: p99, ms | 57 (51 to 59) | 40 (33 to 42) | |
 | The same: the source's cores | 2.1 | 1.6 (1.5 to 1.6) | |
+| `bench`, 500,000 rows and 4,000 row API writes/s: start to ready, rows/s | 29k (25k to 29k) | 51k (45k to 53k) | |
+| The same: write p99 until ready, ms | 236 (185 to 324) | 167 (165 to 209) | |
 
 Wrong guess: single runs had shown 72k and then 96k rows/s for these changes. That was the VM: one build ranged from 47k to 107k within 40 minutes.
-The copy's gain is within the noise, and the target of twice the native rate is missed. Ranges of 32 MiB (107k, 47k, 55k, against 96k, 50k, 63k)
+Under plain SQL the copy's gain is within the noise, and the target of twice the native rate is missed. Ranges of 32 MiB (107k, 47k, 55k, against 96k, 50k, 63k)
 and pages every 200 ms (54k, 54k) showed no gain, and were not kept.
 
 Write p50 and p99 in ms by lane count, single runs:
