@@ -28,10 +28,14 @@ const (
 func (n *node) configureScheduling() {
 	neighbors, isSource := n.listNeighbors(), n.self.HasRole(config.RoleSource)
 	processorCount, slotCount := minProcessorCount, min(bulkShareCount*runtime.NumCPU()/len(neighbors), runtime.NumCPU())
+	if hasRowStore(n.self) || n.self.HasRole(config.RoleSearch) {
+		// A verify reads all replicas at once, and would otherwise take every core in bursts.
+		slotCount /= 2
+	}
 	switch {
 	case isSource:
 		priority.FavorProcess()
-		processorCount, slotCount = minSourceProcessorCount, slotCount/2
+		processorCount = minSourceProcessorCount
 	case !slices.ContainsFunc(neighbors, func(node config.Node) bool { return node.HasRole(config.RoleSource) }):
 	case len(neighbors) > runtime.NumCPU():
 		// Such a machine is soon saturated, and a demoted node would then lose its leaderships and never catch up.

@@ -29,7 +29,8 @@ func TestConcurrentPacedFilesKeepTheirContents(t *testing.T) {
 			random, expected, path := rand.New(source), make([]byte, 1<<20), filepath.Join(directory, string('a'+seed))
 			_, _ = source.Read(expected)
 			file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-			for offset, count := 0, 0; offset < len(expected) && err == nil; offset += count {
+			var count int
+			for offset := 0; offset < len(expected) && err == nil; offset += count {
 				if part := bytes.Clone(expected[offset:min(offset+random.IntN(200_000), len(expected))]); seed%2 == 0 {
 					count, err = file.Write(part)
 				} else {

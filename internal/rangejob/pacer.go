@@ -34,7 +34,8 @@ const (
 	outageLag = 10 * time.Second
 
 	// The limit rises below lowLoad and falls above highLoad. A load of 1 is at the latency guard or at highLag.
-	lowLoad, highLoad              = 0.5, 0.8
+	// The margin is for the delays that a client sees and the store does not.
+	lowLoad, highLoad              = 0.4, 0.7
 	increaseFactor, decreaseFactor = 1.12, 0.7
 	// A p99 above stallLatency means a growing backlog, which must end long before writes time out. The limit then falls by
 	// stallFactor, and becomes a ceiling that doubles in about 9 s of low load, so that a probe does not restore the old limit.
@@ -160,7 +161,11 @@ func (p *Pacer) measureBaseline(ctx context.Context, isProbe bool) {
 	case isProbe:
 		p.nextProbe = time.Now().Add(probeInterval)
 	}
-	p.baseline = latency
+	if isProbe || p.baseline == 0 {
+		p.baseline = latency
+	}
+	// A job often follows a handoff, whose held writes are in the sample. If the load has really grown, a probe finds that out.
+	p.baseline = min(p.baseline, latency)
 	p.Logger.Info("measured the write latency without a copy or verify", "write_p99", latency.String(), "task_limit", int(p.limit))
 }
 
