@@ -10,6 +10,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/controller"
 	"github.com/tablesplit/tablesplit/internal/handoff"
 	"github.com/tablesplit/tablesplit/internal/stream"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -17,6 +18,7 @@ const (
 	resolverJob = "resolver"
 	// minShardReaderBytes is the least memory and spool that a shard's reader gets.
 	minShardReaderBytes = 1 << 20
+	leaseRenewalDelay   = 3 * time.Second
 )
 
 // job is work that runs while the node holds a lease in one term.
@@ -67,7 +69,10 @@ func (s *Service) listJobs(state *controller.State) map[string]job {
 	for log := change.TotalLog; int(log) < s.Cluster.Shards; log++ {
 		name := controller.GetReaderLease(log)
 		if lease := state.Leases[name]; lease.Node == s.NodeName {
-			jobs[name] = job{term: lease.Term, run: func(ctx context.Context) { s.runReader(ctx, log, lease.Term) }}
+			jobs[name] = job{term: lease.Term, run: func(ctx context.Context) {
+				s.runReader(ctx, log, lease.Term)
+				s.renewLease(ctx, name)
+			}}
 		}
 	}
 	return jobs
@@ -94,6 +99,17 @@ func (s *Service) runReader(ctx context.Context, log change.LogID, term uint64) 
 	defer s.mutex.Unlock()
 	if s.readers[log] == reader {
 		delete(s.readers, log)
+	}
+}
+
+// renewLease asks for a higher term until the lease changes, which ends ctx. A reader that was superseded normally learns of
+// its successor's lease at once. If it does not, a forced recovery has set the controller back behind the terms that the sinks have seen.
+func (s *Service) renewLease(ctx context.Context, name string) {
+	for wait.Sleep(ctx, leaseRenewalDelay) {
+		command := controller.Command{AssignLeases: map[string]string{name: s.NodeName}, Event: controller.NewEvent(s.NodeName, "renew lease", name)}
+		if err := s.Controller.Submit(ctx, command); err != nil && ctx.Err() == nil {
+			s.Logger.Warn("could not renew a lease", "lease", name, "error", err)
+		}
 	}
 }
 
