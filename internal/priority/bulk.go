@@ -3,12 +3,18 @@
 package priority
 
 import (
+	"context"
 	"runtime"
+	"sync"
 	"time"
 )
 
 // slotTimeout is how long bulk work waits for a slot. It then runs without one, since the holders may be blocked on a dead peer.
 const slotTimeout = 2 * time.Second
+
+const bypassInterval = 200 * time.Millisecond
+
+var getBypassTicks = sync.OnceValue(func() <-chan time.Time { return time.Tick(bypassInterval) })
 
 var slots = make(chan struct{}, runtime.GOMAXPROCS(0))
 
@@ -22,6 +28,29 @@ func RunBulk(work func() error) error {
 		defer func() { <-slots }()
 	case <-time.After(slotTimeout):
 	}
+	return runCounted(work)
+}
+
+// RunQueuedBulk is RunBulk for work that arrives in hundreds of calls, which must not all start after slotTimeout.
+// One waiting call then starts per bypassInterval. It returns ctx's error if that ends first.
+func RunQueuedBulk(ctx context.Context, work func() error) error {
+	var bypass <-chan time.Time
+	for timeout := time.After(slotTimeout); ; {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		case <-bypass:
+		case <-timeout:
+			bypass = getBypassTicks()
+			continue
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		return runCounted(work)
+	}
+}
+
+func runCounted(work func() error) error {
 	processors.addBulkWork(1)
 	defer processors.addBulkWork(-1)
 	return work()

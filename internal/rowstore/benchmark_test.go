@@ -209,7 +209,7 @@ func BenchmarkShards(b *testing.B) {
 		}
 	})
 	compare := func(shard int, replica *testReplica) {
-		_, err := replica.compareRows(&change.Comparison{Expected: []change.ShardBuckets{{Shard: shard}}}, func([]change.Fingerprint) error { return nil })
+		_, err := replica.compareRows(b.Context(), &change.Comparison{Expected: []change.ShardBuckets{{Shard: shard}}}, func([]change.Fingerprint) error { return nil })
 		requireNoError(replica.t, err)
 	}
 	runOnShards(b, "compare-copied", benchmarkRowCount, compare)

@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -100,7 +101,7 @@ func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) err
 }
 
 // compareRows runs a Differ over the table's own storage.
-func (t *table) compareRows(comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
+func (t *table) compareRows(ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
 	layers, err := t.openLayerSnapshot()
 	if err != nil {
 		return change.ComparisonResult{}, err
@@ -115,8 +116,9 @@ func (t *table) compareRows(comparison *change.Comparison, emit func([]change.Fi
 	differ := change.NewDiffer(comparison, emit)
 	var projection []byte
 	addRow := func(row *change.Row) error {
-		if row.Deleted || !differ.Includes(row.Shard) {
-			return nil
+		// The caller repeats a comparison that has timed out, so one that continued would only slow the next.
+		if err := ctx.Err(); err != nil || row.Deleted || !differ.Includes(row.Shard) {
+			return err
 		}
 		fingerprint := change.Fingerprint{Shard: row.Shard, Key: row.Key, Version: row.Version, Hash: change.HashRow(row.Key, row.Value)}
 		if comparison.WithProjection {
@@ -125,7 +127,7 @@ func (t *table) compareRows(comparison *change.Comparison, emit func([]change.Fi
 		}
 		return differ.Add(fingerprint)
 	}
-	if err := priority.RunBulk(func() error {
+	if err := priority.RunQueuedBulk(ctx, func() error {
 		if len(comparison.Keys) > 0 {
 			return layers.visitKeys(comparison.Keys, addRow)
 		}

@@ -104,7 +104,7 @@ func serveCompare(ctx context.Context, t *table, comparison *change.Comparison, 
 		}
 	}
 	var out wire.Writer
-	result, err := t.compareRows(comparison, func(fingerprints []change.Fingerprint) error {
+	result, err := t.compareRows(ctx, comparison, func(fingerprints []change.Fingerprint) error {
 		out.Buffer = out.Buffer[:0]
 		wire.EncodeList(&out, fingerprints)
 		return send(out.Buffer)
