@@ -103,6 +103,8 @@ func (r *Report) HasPassed() bool { return r.DifferenceCount == r.RepairedCount 
 type coordinator struct {
 	Options
 	attemptTimeout atomic.Int64
+	// attemptCount is the attempts that are running.
+	attemptCount atomic.Int64
 
 	mutex  sync.Mutex
 	report Report
@@ -190,14 +192,35 @@ func (c *coordinator) verifyRange(ctx context.Context, keyRange change.KeyRange)
 	return result.Remaining, nil
 }
 
-// retry calls attempt until it succeeds or has failed for c.Timeout.
+// waitForPacer adds one to attemptCount once the pacer's limit allows it. Ranges that started under a higher limit
+// would otherwise overload the stores, time out and be repeated together, however far the limit falls.
+func (c *coordinator) waitForPacer(ctx context.Context) error {
+	for {
+		count := c.attemptCount.Load()
+		if count >= int64(c.Pacer.GetLimit()) {
+			if err := rangejob.Sleep(ctx, retryDelay); err != nil {
+				return err
+			}
+		} else if c.attemptCount.CompareAndSwap(count, count+1) {
+			return nil
+		}
+	}
+}
+
+// retry calls attempt until it succeeds or has failed for c.Timeout, without the time that it waits for the pacer.
 func (c *coordinator) retry(ctx context.Context, attempt func(ctx context.Context, timeout time.Duration) error) error {
 	deadline := time.Now().Add(c.Timeout)
 	for delay := retryDelay; ; delay = min(2*delay, 4*retryDelay) {
+		queued := time.Now()
+		if err := c.waitForPacer(ctx); err != nil {
+			return err
+		}
 		start := time.Now()
+		deadline = deadline.Add(start.Sub(queued))
 		timeout := min(time.Duration(c.attemptTimeout.Load()), max(time.Until(deadline), min(firstAttemptTimeout, c.Timeout)))
 		attemptContext, cancel := context.WithTimeout(ctx, timeout+executeMargin)
 		err := attempt(attemptContext, timeout)
+		c.attemptCount.Add(-1)
 		cancel()
 		switch {
 		case err == nil:
