@@ -4,7 +4,7 @@ package priority
 
 import (
 	"context"
-	"runtime"
+	"math"
 	"sync"
 	"time"
 )
@@ -16,7 +16,8 @@ const bypassInterval = 200 * time.Millisecond
 
 var getBypassTicks = sync.OnceValue(func() <-chan time.Time { return time.Tick(bypassInterval) })
 
-var slots = make(chan struct{}, runtime.GOMAXPROCS(0))
+// slots is practically unlimited until a node calls LimitBulkWork. A test in virtual time would wait for a slot for ever.
+var slots = make(chan struct{}, math.MaxInt32)
 
 // LimitBulkWork lets slotCount calls of RunBulk execute at a time. Call it before any of them.
 func LimitBulkWork(slotCount int) { slots = make(chan struct{}, slotCount) }
