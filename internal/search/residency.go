@@ -15,9 +15,9 @@ import (
 // Every page of a mapped segment that a query or a scan touches stays in the process's resident set, which would so grow
 // with the rows. Dropping a mapping's pages leaves them in the page cache, where the kernel can reclaim them.
 const (
-	residencyInterval = 250 * time.Millisecond
+	residencyInterval = 100 * time.Millisecond
 	// residentPercent is the share of Options.MemoryBytes for mapped pages.
-	residentPercent = 30
+	residentPercent = 25
 )
 
 // limitResidentPages drops the pages of one file after another, while the process has more mapped than its budget.
