@@ -25,6 +25,8 @@ const (
 	probeSampleCount = 4
 	// A probe's baseline falls only to the highest of the last baselineWindowCount samples.
 	baselineWindowCount = 40
+	// While a probe's baseline is above maxLatency, the owner has little capacity to spare and its p99 hides the job's effect.
+	maxNoisyLimit = 4
 
 	// The latency guard: p99 may double or rise by allowedLatencyRise, whichever is more, up to maxLatency.
 	allowedLatencyRise = 10 * time.Millisecond
@@ -166,6 +168,7 @@ func (p *Pacer) measureBaseline(ctx context.Context, isProbe bool) {
 	}
 	// A job often follows a handoff, whose held writes are in the sample. If the load has really grown, a probe finds that out.
 	p.baseline = min(p.baseline, latency)
+	p.capNoisyLimitLocked()
 	p.Logger.Info("measured the write latency without a copy or verify", "write_p99", latency.String(), "task_limit", int(p.limit))
 }
 
@@ -222,6 +225,13 @@ func (p *Pacer) adjust(now time.Time, latency, lag time.Duration, isSaturated bo
 		p.limit, p.ceiling = p.limit*increaseFactor, p.ceiling*ceilingIncrease
 	}
 	p.limit = min(max(p.limit, 1), parallelism, p.ceiling)
+	p.capNoisyLimitLocked()
+}
+
+func (p *Pacer) capNoisyLimitLocked() {
+	if p.recentLatencies != nil && p.baseline > maxLatency {
+		p.limit = min(p.limit, maxNoisyLimit)
+	}
 }
 
 // computeLoad returns the used fraction of the allowed latency rise or of the allowed lag, whichever is larger.
