@@ -18,6 +18,7 @@ One file per key decision, with the options, numbers, failures and wrong guesses
 | [postgresql.md](postgresql.md) | Positions, versions and the fence on PostgreSQL |
 | [opensearch.md](opensearch.md) | OpenSearch without transactions |
 | [review.md](review.md) | The code read against its libraries, and the unsafe defaults |
+| [independent-check.md](independent-check.md) | The promises, their evidence, and what the independent check found |
 | [checker.md](checker.md) | The history checker |
 | [simulation.md](simulation.md) | Simulating the real code in virtual time |
 | [baseline.md](baseline.md) | The baseline |

@@ -17,7 +17,7 @@ and ran new workloads with new seeds. *Runs* below means that `bench` checked th
 | Write-side reads are linearizable | Guarantees | Runs; HTTP |
 | No sink goes backward, and no deleted row returns | Promise 2 | Runs; HTTP. **Was false**: see [the row hint](#a-row-hint-revived-a-deleted-row) |
 | An incomplete sink says "not ready", never "not found" | Architecture R5 | Runs and HTTP, which read during copies and rebuilds |
-| Lag is at most 5 s while all nodes are healthy | Promise 3 | Runs and HTTP without faults, within capacity. See [overload](#overload) |
+| Lag is at most 5 s while all nodes are healthy | Promise 3 | Runs and HTTP without faults. **Was false** in [overload](#overload) |
 | A paused sink delays no other | Architecture R7 | `paused-index.yaml`, `paused-shard.yaml` |
 | One write side per key | Promise 4 | Runs (`two_write_sides`); HTTP; `postgres.TestFailover*` |
 | A handoff holds writes for at most 2 s, also when a party other than the old owner's leader fails | Promise 4 | `TestHandoffPhases`; runs and HTTP without faults, within capacity |
@@ -35,8 +35,8 @@ and ran new workloads with new seeds. *Runs* below means that `bench` checked th
 | A rolling restart refuses no write; drained and dead nodes are replaced | Deployment | `operator.TestRollingRestartRefusesNoWrite`, `TestDrainedAndDeadNodesAreReplacedUnderWrites` |
 | No balancing move starts during a handoff | Deployment | `operator.TestHotShardGetsItsOwnLeaderAndReaderNodesButNotDuringHandoffs` |
 | Every port checks token and right; tokens rotate live; limits give a clear refusal | Configuration, HTTP API | `operator.TestEveryPortChecksTokenAndRight`, `TestTokensRotateLive`, `gateway.TestIncompleteAndOversizedRequestsAreRefused` |
-| A node stays within `memory`, whatever the row count | Configuration | **Not a hard limit**: see [memory](#memory) |
-| No promise depends on clocks | Guarantees | By reading; one run with skewed clocks in `docs/scaling.md`. No committed test skews a clock |
+| A node stays within `memory`, whatever the row count | Configuration | **False** as a limit: nodes reached 671 MiB with 128 MiB, and 2.7 GB with 1 GiB. The docs now call it a budget |
+| No promise depends on clocks | Guarantees | Not checked here. Another helper ran with skewed clocks; no committed test does |
 | The same promises on PostgreSQL, with fences on plain SQL and after restarts | PostgreSQL | Runs and HTTP; `postgres.TestRowAPIBesidePlainSQL`, `TestRestartedOwnerWaitsForTheOtherTable`. No run partitions a server or cuts its power |
 | The same promises on OpenSearch | OpenSearch | `opensearch.Test*` only. No `bench` run uses it, with or without faults |
 | 1.2 billion rows are ready in 30 minutes, and 200,000 writes/s pass | Requirements | Nothing: `docs/capacity.md` is a projection |
@@ -47,5 +47,27 @@ Found by reading `rowstore/workingset.go`, and reproduced by `TestHintBesideChun
 A hint carried `isLive`, which describes the leader's layers, and each replica collects tombstones on its own schedule. The leader had collected one and
 sent "absent". A lagging follower still had the tombstone over a base row, and applied a chunk and that write in one call. After a chunk it rereads the base layer for
 every row that is not live, so it took the deleted row as current, applied the update that the leader had refused, and diverged.
-An `Apply` call with a chunk now uses no hint. `TestReplayIsDeterministic` missed it because its leader collects tombstones on a timer that the test outruns,
-and its calls have at most 12 entries.
+An `Apply` call with a chunk now uses no hint. `TestReplayIsDeterministic` missed it because it never ran its leader's collector.
+It does now, and fails 4 of 100 seeds without the fix. No run on real processes showed this bug, and `stale-follower.yaml`, written for it, did not either.
+
+## Overload
+
+None of these gave a wrong answer. Each broke a time bound or kept a step from finishing, and each was run again with the same seed after its fix.
+
+| Symptom | Cause | Fix | Same seed afterwards |
+|---|---|---|---|
+| Without a fault, writes timed out for good after a rollback: `hosts.yaml` once, `full-load.yaml` in 3 of 4 runs | Retries and receipts fed the backlog. Wrong guess: the sinks' nice value, but it also happened without that | [overload.md](overload.md) | `full-load.yaml`: longest write 0.9 s |
+| 3 of 16 `random-power-loss.yaml` runs, five to a machine, did not finish the copy in 180 s | Chunks took longer than `tombstone_age`, and were rejected and read again | `change.FloorHold` | Copy in 25 to 40 s |
+| A verify on a source with a cold cache made writes time out, twice for 12 s | The pacer needed 12 s to come down from 24 tasks, and its probe restored them | A p99 above 500 ms cuts the limit to a quarter | Not repeatable. In the next run's stall, p99 peaked at 1.4 s |
+| Without a fault, a verify took 126 s, with lag of 11.7 s and writes of 10 s | 400 comparisons ran on one node: `RunBulk` starts every waiter after 2 s, a comparison outlived its call, and retries ignored the pacer | `RunQueuedBulk`, cancellation, `waitForPacer`. They were not measured apart | Verify 10.8 s, lag 0.8 s, longest write 0.5 s |
+
+`go test ./internal/simulation` also hung on 4 cores, because `RunBulk` waited on a channel outside the test's virtual time.
+
+## Read without a finding
+
+`rpc` (socket, writer, suspected connections, compression), the paced write-back and truncation in `priority`, client sessions and the send window,
+compressed batches, the placement gate, and the PostgreSQL ownership confirmation. Left as they are:
+
+- A suspected shared connection is closed only after 2 s of silence from the whole peer. While a stream to that peer delivers, one that is dropped silently waits for TCP's timeout.
+- A shard's log gets a 64th of `log_limit`. With 1 GiB for log and spool, a hot shard outran both while the total table was down for 7 s, and its repair delayed the rollback by 39 s.
+- `FloorHold` covers the built-in sinks. PostgreSQL and OpenSearch keep tombstones for 5 and 10 minutes.
