@@ -18,7 +18,7 @@ and ran new workloads with new seeds. *Runs* below means that `bench` checked th
 | No sink goes backward, and no deleted row returns | Promise 2 | Runs; HTTP. **Was false**: see [the row hint](#a-row-hint-revived-a-deleted-row) |
 | An incomplete sink says "not ready", never "not found" | Architecture R5 | Runs and HTTP, which read during copies and rebuilds |
 | Lag is at most 5 s while all nodes are healthy | Promise 3 | Runs and HTTP without faults. **Was false** in [overload](#overload) |
-| A paused sink delays no other | Architecture R7 | `paused-index.yaml`, `paused-shard.yaml` |
+| A paused sink delays no other | Architecture R7 | `paused-index.yaml`. `paused-shard.yaml` was not run again |
 | One write side per key | Promise 4 | Runs (`two_write_sides`); HTTP; `postgres.TestFailover*` |
 | A handoff holds writes for at most 2 s, also when a party other than the old owner's leader fails | Promise 4 | `TestHandoffPhases`; runs and HTTP without faults, within capacity |
 | A late chunk reverts nothing | Requirements | `late-chunk.yaml`, `simulation.TestSchedules` |
@@ -66,8 +66,29 @@ None of these gave a wrong answer. Each broke a time bound or kept a step from f
 ## Read without a finding
 
 `rpc` (socket, writer, suspected connections, compression), the paced write-back and truncation in `priority`, client sessions and the send window,
-compressed batches, the placement gate, and the PostgreSQL ownership confirmation. Left as they are:
+compressed batches, the placement gate, and the PostgreSQL ownership confirmation. Left as they are, from reading and from the runs:
 
 - A suspected shared connection is closed only after 2 s of silence from the whole peer. While a stream to that peer delivers, one that is dropped silently waits for TCP's timeout.
 - A shard's log gets a 64th of `log_limit`. With 1 GiB for log and spool, a hot shard outran both while the total table was down for 7 s, and its repair delayed the rollback by 39 s.
+- **Open:** in `full-load-faults.yaml`, seed 88002, such a repair did not end within 105 s and the rollback step failed. The machine was saturated, the pacer held one task,
+  and tasks of 30 s were rejected below the floor (`tombstone_age` 5 s) once the hold had expired. A hold that lasts until the sink is complete would remove that part.
 - `FloorHold` covers the built-in sinks. PostgreSQL and OpenSearch keep tombstones for 5 and 10 minutes.
+
+## Results
+
+8-core virtual machines. No run had an anomaly. *Failed* means that a step did not finish. A whole round is the fault suite's one-machine workloads, the 36 handoff phase runs,
+64 random seeds and `workloads/check`; the mutation tests passed in each, and are not counted. Seeds differ from round to round, except to repeat a failure.
+
+| Commit | One machine: runs | Faults | Operations | Failed | HTTP: runs, faults | Nine hosts with TLS, 40,000 writes/s |
+|---|---|---|---|---|---|---|
+| c94edc6 | 147 | 1,916 | 47.0 million | 16 | | |
+| ac767bf to 3e5ffc5 | 2 | 0 | 7.0 million | 1 | 14, 152 | 1 run, collapsed |
+| 5b15e32 | 28 | 393 | 12.9 million | 0 | 2, 26 | 1 run, 9 host faults and 6 power losses; the pacer's stall |
+| 1668802 | 136 | 1,731 | 21.8 million | 0 | 8, 76 | 2 runs, 13 faults |
+| a554340 | 24 | 201 | 3.2 million | 0 | | 1 run |
+| f16d795 | 134 | 1,651 | 19.7 million | 0 | 8, 74 | 1 run; the piled-up comparisons |
+| cc2f930 | 134 | 1,673 | 20.9 million | 1 | 8, 72 | 2 runs, 10 faults |
+| f042602 | 8 | 147 | 0.6 million | 0 | | 1 run, 3 power losses |
+
+Of the first 16 failures, 10 were a mistake in `stale-follower.yaml` (a cutover without a verify), 3 the copies below the floor, 1 the collapse, and 2 `cache-miss.yaml` runs,
+two to a machine, whose `rebuild total` timed out. Those two seeds pass on 1668802. A few more runs of c94edc6 and a554340 were stopped unfinished, and are not counted.
