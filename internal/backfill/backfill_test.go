@@ -12,8 +12,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backfill"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/rangejob"
 	"github.com/tablesplit/tablesplit/internal/rangejob/jobtest"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -161,7 +161,7 @@ func TestWaitsForSinkWithLongCommits(t *testing.T) {
 		cluster.StartReaders()
 		cluster.Links["shard/1"].SetHook(func(ctx context.Context, method string) error {
 			if method == "Commit" {
-				return rangejob.Sleep(ctx, 2*time.Minute)
+				return wait.SleepOrFail(ctx, 2*time.Minute)
 			}
 			return nil
 		})

@@ -15,6 +15,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/localcluster"
 	"github.com/tablesplit/tablesplit/internal/nemesis"
 	"github.com/tablesplit/tablesplit/internal/priority"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
@@ -190,7 +191,7 @@ func (r *run) runLoad(ctx context.Context) bool {
 	r.monitor.setStage("baseline")
 	err := r.startLoad(ctx)
 	if err == nil {
-		err = sleep(ctx, warmUpDuration)
+		err = wait.SleepOrFail(ctx, warmUpDuration)
 	}
 	if err == nil {
 		err = r.recordStep(ctx, workload.Step{Name: stepBaseline, Duration: r.Spec.Baseline})
@@ -218,19 +219,10 @@ func (r *run) runLoad(ctx context.Context) bool {
 			r.report.addViolation("%v", err)
 		}
 	}
-	_ = sleep(ctx, tailDuration)
+	_ = wait.SleepOrFail(ctx, tailDuration)
 	r.loadEnd = r.generator.GetElapsed()
 	if err := r.stopLoad(ctx); err != nil {
 		r.abort(err)
 	}
 	return err == nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/history"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -27,7 +28,7 @@ func (r *run) checkResults(ctx context.Context, isComplete bool) {
 	}
 	err := r.settleCluster(ctx, timeout)
 	// The final reads must follow every machine's last write on the merged clock as well.
-	_ = sleep(ctx, r.getClockError())
+	_ = wait.SleepOrFail(ctx, r.getClockError())
 	if err := r.generator.ReadUnknownKeys(ctx); err != nil {
 		r.report.addViolation("%v", err)
 	}
@@ -75,7 +76,7 @@ func (r *run) settleCluster(ctx context.Context, timeout time.Duration) error {
 	}
 	before, err := r.readLogHeads(ctx)
 	if err == nil {
-		err = sleep(ctx, quietDuration)
+		err = wait.SleepOrFail(ctx, quietDuration)
 	}
 	if err != nil {
 		return err

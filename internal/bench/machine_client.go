@@ -8,6 +8,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
@@ -34,7 +35,7 @@ func (m *machineClient) retryCall(ctx context.Context, method string, call func(
 			firstFailure = time.Now()
 		}
 		isLost := failure.Is(err, failure.Unavailable) || failure.Is(err, failure.OutcomeUnknown)
-		if !isLost || time.Since(firstFailure) > machineTimeout || sleep(ctx, commandRetryDelay) != nil {
+		if !isLost || time.Since(firstFailure) > machineTimeout || wait.SleepOrFail(ctx, commandRetryDelay) != nil {
 			return fmt.Errorf("%s on client machine %s: %w", method, m.address, err)
 		}
 	}

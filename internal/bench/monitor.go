@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -45,12 +46,12 @@ func (m *monitor) start(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var loops sync.WaitGroup
 	loops.Go(func() {
-		for sleep(ctx, monitorInterval) == nil {
+		for wait.SleepOrFail(ctx, monitorInterval) == nil {
 			_, _ = m.fetchStatus(ctx, statusTimeout)
 		}
 	})
 	loops.Go(func() {
-		for sleep(ctx, monitorInterval) == nil {
+		for wait.SleepOrFail(ctx, monitorInterval) == nil {
 			m.sampleProcesses()
 			if m.run.directory != "" {
 				if err := m.run.nemesis.CheckNodes(); err != nil {
@@ -64,7 +65,7 @@ func (m *monitor) start(ctx context.Context) (stop func()) {
 	})
 	for _, machine := range m.run.machines {
 		loops.Go(func() {
-			for sleep(ctx, monitorInterval) == nil {
+			for wait.SleepOrFail(ctx, monitorInterval) == nil {
 				if err := machine.refreshProgress(ctx); err != nil && ctx.Err() == nil {
 					m.run.abort(err)
 				}

@@ -10,6 +10,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/history"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
@@ -94,7 +95,7 @@ func (r *run) runStep(ctx context.Context, step workload.Step) error {
 		r.isStarted = false
 		return r.retryCommand(ctx, func() error { return r.admin.Abort(ctx) })
 	default:
-		return sleep(ctx, step.Duration)
+		return wait.SleepOrFail(ctx, step.Duration)
 	}
 }
 
@@ -119,7 +120,7 @@ func (r *run) retryCommand(ctx context.Context, command func() error) error {
 				lastDisturbance = now
 			}
 		}
-		if now > lastDisturbance+commandRetryWindow || sleep(ctx, commandRetryDelay) != nil {
+		if now > lastDisturbance+commandRetryWindow || wait.SleepOrFail(ctx, commandRetryDelay) != nil {
 			return err
 		}
 	}
@@ -142,7 +143,7 @@ func (r *run) startSplit(ctx context.Context) error {
 		if status, err := r.admin.GetStatus(ctx); err == nil && status.IsStreaming {
 			return r.setSinksOpen(ctx, true)
 		}
-		if err := sleep(ctx, streamPollInterval); err != nil {
+		if err := wait.SleepOrFail(ctx, streamPollInterval); err != nil {
 			return fmt.Errorf("the streams did not start: %w", err)
 		}
 	}

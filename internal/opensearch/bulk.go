@@ -8,7 +8,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -45,7 +45,7 @@ func (c *Client) writeBulk(ctx context.Context, alias string, items [][]byte) er
 			items, backoff = items[count:], minBackoff
 			continue
 		}
-		if !failure.IsTransient(err) || rangejob.Sleep(ctx, backoff) != nil {
+		if !failure.IsTransient(err) || wait.SleepOrFail(ctx, backoff) != nil {
 			return err
 		}
 		items, backoff = append(rejected, items[count:]...), min(2*backoff, maxBackoff)

@@ -12,7 +12,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -172,7 +172,7 @@ func (p *Partition) waitForRecord(ctx context.Context, targets []change.ShardVer
 		if err != nil || current.state.HasPassed(targets...) {
 			return current, err
 		}
-		if rangejob.Sleep(ctx, interval) != nil {
+		if wait.SleepOrFail(ctx, interval) != nil {
 			return nil, failure.New(failure.Unavailable, "opensearch: partition %d has not caught up: %v", p.number, ctx.Err())
 		}
 	}

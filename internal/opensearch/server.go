@@ -8,9 +8,9 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/query"
-	"github.com/tablesplit/tablesplit/internal/rangejob"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -83,7 +83,7 @@ func (c *Client) handleExport(ctx context.Context, request rpc.Request, send fun
 // CollectTombstonesContinuously deletes old tombstones until ctx ends. Several nodes may run it at once.
 func (c *Client) CollectTombstonesContinuously(ctx context.Context, logger *slog.Logger) {
 	limits := make([][]change.ShardVersion, len(c.partitions))
-	for rangejob.Sleep(ctx, tombstoneAge) == nil {
+	for wait.SleepOrFail(ctx, tombstoneAge) == nil {
 		for i, partition := range c.partitions {
 			current, err := partition.loadRecord(ctx)
 			if err == nil && limits[i] != nil {

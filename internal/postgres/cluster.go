@@ -16,6 +16,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -99,7 +100,7 @@ func forEachStore(stores []*Store, action func(index int, store *Store) error) e
 func retryWhileLocked(ctx context.Context, step func() error) error {
 	for start := time.Now(); ; {
 		err := step()
-		if !hasSQLState(err, lockNotAvailable, rolledBackClass) || time.Since(start) > lockRetryTimeout || sleep(ctx, time.Second/2) != nil {
+		if !hasSQLState(err, lockNotAvailable, rolledBackClass) || time.Since(start) > lockRetryTimeout || wait.SleepOrFail(ctx, time.Second/2) != nil {
 			return err
 		}
 	}
@@ -192,7 +193,7 @@ func (c *Cluster) Uninstall(ctx context.Context) error {
 
 // CollectGarbageContinuously runs CollectGarbage on every store until ctx ends.
 func (c *Cluster) CollectGarbageContinuously(ctx context.Context, tombstoneAge time.Duration) {
-	for sleep(ctx, min(collectionInterval, tombstoneAge)) == nil {
+	for wait.SleepOrFail(ctx, min(collectionInterval, tombstoneAge)) == nil {
 		for _, store := range c.stores {
 			storeContext, cancel := context.WithTimeout(ctx, collectionInterval)
 			if err := store.CollectGarbage(storeContext, tombstoneAge); err != nil && ctx.Err() == nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -53,7 +54,7 @@ func (s *Store) confirmContinuously() {
 		}
 		for isLogged := false; ; {
 			isConfirmed, err := s.confirmOwnership(s.lifetime)
-			if isConfirmed || sleep(s.lifetime, confirmRetryInterval) != nil {
+			if isConfirmed || wait.SleepOrFail(s.lifetime, confirmRetryInterval) != nil {
 				break
 			}
 			if err != nil && !isLogged {

@@ -11,6 +11,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -137,7 +138,7 @@ func (s *Store) WriteBatch(ctx context.Context, batch *change.WriteBatch) error 
 		if index < 0 {
 			return nil
 		}
-		if err := group.requests[index].err; !isHeld(err, start) || sleep(ctx, holdRetryInterval) != nil {
+		if err := group.requests[index].err; !isHeld(err, start) || wait.SleepOrFail(ctx, holdRetryInterval) != nil {
 			return err
 		}
 	}
@@ -157,7 +158,7 @@ func (s *Store) Read(ctx context.Context, read *change.Read) (result change.Read
 		if isDefinitionChange(err) {
 			return result, failure.New(failure.Unavailable, "%v", err)
 		}
-		if !isHeld(err, start) || sleep(ctx, holdRetryInterval) != nil {
+		if !isHeld(err, start) || wait.SleepOrFail(ctx, holdRetryInterval) != nil {
 			return result, err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -71,7 +72,7 @@ func (c *Cluster) Register(server *rpc.Server) {
 // Otherwise a cutover's first writes would wait for every shard to connect and read its catalog at once.
 func (c *Cluster) KeepConnectionsWarm(ctx context.Context) {
 	const interval = 2 * time.Second
-	for sleep(ctx, interval) == nil {
+	for wait.SleepOrFail(ctx, interval) == nil {
 		for _, store := range append([]*Store{c.Total}, c.Shards...) {
 			storeContext, cancel := context.WithTimeout(ctx, interval)
 			_ = store.prepareRowStatements(storeContext) // A request would get the same error, and report it.

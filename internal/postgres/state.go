@@ -12,6 +12,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -166,7 +167,7 @@ func (s *Store) waitUntilPassed(ctx context.Context, targets []change.ShardVersi
 		if err != nil || state.HasPassed(targets...) {
 			return err
 		}
-		if err := sleep(ctx, min(max(time.Since(start)/3, minPollInterval), maxPollInterval)); err != nil {
+		if err := wait.SleepOrFail(ctx, min(max(time.Since(start)/3, minPollInterval), maxPollInterval)); err != nil {
 			return err
 		}
 	}
@@ -183,7 +184,7 @@ func (b *binding) markHead(ctx context.Context, connection *pgx.Conn) (position 
 		if position, err = b.appendEmptyMarker(ctx, connection); !hasSQLState(err, lockNotAvailable) {
 			return position, err
 		}
-		if err := sleep(ctx, 4*markerLockTimeout); err != nil {
+		if err := wait.SleepOrFail(ctx, 4*markerLockTimeout); err != nil {
 			return 0, err
 		}
 	}

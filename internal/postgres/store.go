@@ -176,12 +176,3 @@ func (s *Store) computeShard(key []byte) int {
 func (s *Store) getSlotName(databaseOID uint32) string {
 	return s.metadata + "_" + strconv.FormatUint(uint64(databaseOID), 10)
 }
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

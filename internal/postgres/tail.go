@@ -12,6 +12,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -65,7 +66,7 @@ func (s *Store) waitWhileDormant(ctx context.Context, position uint64) error {
 			}
 			lastRenewal = time.Now()
 		}
-		if err := sleep(ctx, dormantPollInterval); err != nil {
+		if err := wait.SleepOrFail(ctx, dormantPollInterval); err != nil {
 			return err
 		}
 	}
@@ -131,7 +132,7 @@ func (s *Store) runHeartbeat(ctx context.Context, delivered *atomic.Uint64) erro
 		if err != nil && !failure.IsTransient(err) {
 			return err
 		}
-		if err := sleep(ctx, heartbeatInterval); err != nil {
+		if err := wait.SleepOrFail(ctx, heartbeatInterval); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -139,7 +140,7 @@ func (p *Pacer) beginJob(ctx context.Context) (endJob func()) {
 // measureBaseline takes the current latency as the baseline. Without writes, the limit rises to its bound.
 func (p *Pacer) measureBaseline(ctx context.Context, isProbe bool) {
 	latency, err := p.measureLatency(ctx)
-	for count := 1; isProbe && count < probeSampleCount && err == nil && Sleep(ctx, sampleInterval) == nil; count++ {
+	for count := 1; isProbe && count < probeSampleCount && err == nil && wait.SleepOrFail(ctx, sampleInterval) == nil; count++ {
 		var sample time.Duration
 		sample, err = p.measureLatency(ctx)
 		latency = max(latency, sample)
@@ -181,7 +182,7 @@ func (p *Pacer) needsProbe() bool {
 
 // adjustContinuously samples the load and adjusts the limit until ctx ends.
 func (p *Pacer) adjustContinuously(ctx context.Context, isSaturated func() bool) {
-	for Sleep(ctx, sampleInterval) == nil {
+	for wait.SleepOrFail(ctx, sampleInterval) == nil {
 		if latency, err := p.measureLatency(ctx); err == nil {
 			p.adjust(time.Now(), latency, p.getLag(), isSaturated())
 		}
@@ -245,16 +246,4 @@ func computeLoad(baseline, latency, lag time.Duration) float64 {
 		load = max(load, float64(lag)/float64(highLag))
 	}
 	return load
-}
-
-// Sleep waits for duration, or returns ctx's error if it ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-timer.C:
-		return nil
-	}
 }

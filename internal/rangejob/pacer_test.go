@@ -11,6 +11,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
 	"github.com/tablesplit/tablesplit/internal/rangejob/jobtest"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const parallelism = 32
@@ -88,7 +89,7 @@ func TestPacerRunsAFewTasksUnderNoisyLatency(t *testing.T) {
 		}
 		cluster.Links["total"].WriteLatency.Store(int64(getLatency(0)))
 		go func() {
-			for rangejob.Sleep(t.Context(), 50*time.Millisecond) == nil {
+			for wait.SleepOrFail(t.Context(), 50*time.Millisecond) == nil {
 				cluster.Links["total"].WriteLatency.Store(int64(getLatency(0)))
 			}
 		}()
@@ -108,7 +109,7 @@ func TestPacerEndsABacklogQuickly(t *testing.T) {
 		var runningCount, maxBacklog atomic.Int64
 		go func() {
 			backlogs := make([]time.Duration, 2*time.Second/step)
-			for backlog := time.Duration(0); rangejob.Sleep(t.Context(), step) == nil; backlogs = append(backlogs[1:], backlog) {
+			for backlog := time.Duration(0); wait.SleepOrFail(t.Context(), step) == nil; backlogs = append(backlogs[1:], backlog) {
 				backlog = max(backlog+time.Duration(runningCount.Load()-6)*step/50, 0)
 				maxBacklog.Store(max(maxBacklog.Load(), int64(backlog)))
 				cluster.Links["total"].WriteLatency.Store(int64(baseline + backlogs[0]))

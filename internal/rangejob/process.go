@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 // dispatchInterval is how soon a raised limit starts another task.
@@ -33,7 +34,7 @@ func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, pro
 	ticker := time.NewTicker(dispatchInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil && (len(stack) > 0 || runningCount.Load() > 0) {
-		if p.needsProbe() && runningCount.Load() == 0 && Sleep(ctx, settleTime+sampleInterval) == nil {
+		if p.needsProbe() && runningCount.Load() == 0 && wait.SleepOrFail(ctx, settleTime+sampleInterval) == nil {
 			p.measureBaseline(ctx, true)
 		}
 		for len(stack) > 0 && !isSaturated() && !p.needsProbe() {

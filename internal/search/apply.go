@@ -109,7 +109,7 @@ func (p *partition) applyChunk(chunk *change.Chunk, file *segmentFile) error {
 		for _, copied := range file.segments {
 			p.index.addCopiedSegment(newSegmentPart(file, copied, nil))
 		}
-		p.mergeSignal.raise()
+		p.mergeSignal.Notify()
 	}
 	return err
 }
@@ -122,5 +122,5 @@ func (p *partition) applyCollection(limits versionList) {
 		}
 	}
 	p.index.collectTombstones(collectible)
-	p.mergeSignal.raise()
+	p.mergeSignal.Notify()
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 )
 
 const manifestName = "manifest"
@@ -26,7 +28,7 @@ func (p *partition) runCheckpointer() {
 		case <-p.checkpointSignal:
 		}
 		changed, due = p.changeSignal, nil
-		p.mergeSignal.raise() // changes that fill no memtable can still leave a segment mostly masked
+		p.mergeSignal.Notify() // changes that fill no memtable can still leave a segment mostly masked
 		if err := p.writeCheckpoint(); err != nil {
 			p.fail(err)
 		}
@@ -53,13 +55,13 @@ func (p *partition) writeManifest(m *manifest, files map[uint64]*segmentFile) er
 		return err
 	}
 	// The first sync makes the names of new segment files durable before the manifest that lists them.
-	if err := syncDirectory(d.fs, d.path); err != nil {
+	if err := fsutil.SyncDirectory(d.fs, d.path); err != nil {
 		return err
 	}
 	if err := d.fs.Rename(temporaryPath, d.getPath(manifestName)); err != nil {
 		return err
 	}
-	if err := syncDirectory(d.fs, d.path); err != nil {
+	if err := fsutil.SyncDirectory(d.fs, d.path); err != nil {
 		d.close() // either manifest may survive, so the files of both must
 		return err
 	}
@@ -85,7 +87,7 @@ func releaseFiles(files map[uint64]*segmentFile) {
 // load reads the manifest, if there is one, and verifies the files that it lists.
 func (p *partition) load() (err error) {
 	d := p.directory
-	if err := createDirectory(d.fs, d.path); err != nil {
+	if err := fsutil.CreateDirectory(d.fs, d.path); err != nil {
 		return err
 	}
 	m, err := p.readManifest()
@@ -113,7 +115,7 @@ func (p *partition) load() (err error) {
 		}
 	}
 	// A process that was killed may have renamed the manifest without syncing the directory.
-	if err := syncDirectory(d.fs, d.path); err != nil {
+	if err := fsutil.SyncDirectory(d.fs, d.path); err != nil {
 		return err
 	}
 	if err := d.removeUnlisted(files); err != nil {

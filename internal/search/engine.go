@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/schema"
@@ -86,7 +87,7 @@ func Open(options Options) (*Engine, error) {
 		options.FS = vfs.Default
 	}
 	options.Logger, options.TombstoneAge = cmp.Or(options.Logger, slog.Default()), cmp.Or(options.TombstoneAge, time.Minute)
-	if err := createDirectory(options.FS, options.Directory); err != nil {
+	if err := fsutil.CreateDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create the search directory: %w", err)
 	}
 	coreCount := min(runtime.NumCPU(), maxCoreCount)

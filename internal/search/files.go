@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -42,29 +41,6 @@ type segmentFile struct {
 	isMapped   bool
 	segments   []*segment.Segment
 	references atomic.Int32
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	file, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
-// createDirectory creates path and its missing parents durably.
-func createDirectory(fs vfs.FS, path string) error {
-	parent := fs.PathDir(path)
-	if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
-		return err
-	}
-	if err := createDirectory(fs, parent); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fs, parent)
 }
 
 func (d *directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }

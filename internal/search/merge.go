@@ -62,7 +62,7 @@ func (p *partition) moveRows(plan func() (sources *view, target *run)) (bool, er
 		} else {
 			p.index.insertSegment(added, target)
 		}
-		p.mergeSignal.raise()
+		p.mergeSignal.Notify()
 		return nil
 	})
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/fsutil"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 // partition is one replica of one search partition. It implements replication.StateMachine.
@@ -25,7 +27,7 @@ type partition struct {
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 	// Each of these wakes a worker.
-	flushSignal, mergeSignal, changeSignal, checkpointSignal signal
+	flushSignal, mergeSignal, changeSignal, checkpointSignal wait.Signal
 
 	floorHold    change.FloorHold
 	durableIndex atomic.Uint64
@@ -44,23 +46,13 @@ type partition struct {
 
 var errClosed = errors.New("the replica is closed")
 
-// signal is a wake-up that is kept until a worker takes it.
-type signal chan struct{}
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 func (e *Engine) openPartition(number int) (*partition, error) {
 	options := &e.options
 	p := &partition{
 		engine: e, number: number, index: index{memtableRows: e.limits.memtableRows},
 		directory:   &directory{fs: options.FS, path: options.FS.PathJoin(options.Directory, strconv.Itoa(number)), layout: e.layout, logger: options.Logger, mappings: &e.mappings},
 		state:       change.NewState(change.NoLog, change.ListShards(options.ShardCount, number, options.PartitionCount)),
-		flushSignal: make(signal, 1), mergeSignal: make(signal, 1), changeSignal: make(signal, 1), checkpointSignal: make(signal, 1),
+		flushSignal: wait.NewSignal(), mergeSignal: wait.NewSignal(), changeSignal: wait.NewSignal(), checkpointSignal: wait.NewSignal(),
 	}
 	if err := p.load(); err != nil {
 		return nil, fmt.Errorf("search/%d: %w", number, err)
@@ -76,7 +68,7 @@ func (e *Engine) openPartition(number int) (*partition, error) {
 }
 
 // runWorker repeats step while it finds work, and then waits for wake.
-func (p *partition) runWorker(wake signal, step func() (bool, error)) {
+func (p *partition) runWorker(wake wait.Signal, step func() (bool, error)) {
 	for p.ctx.Err() == nil {
 		if hasWorked, err := step(); err != nil {
 			p.fail(err)
@@ -130,9 +122,9 @@ func (p *partition) publishChange() {
 		p.changed = nil
 	}
 	if p.index.countFullMemtables() > 0 {
-		p.flushSignal.raise()
+		p.flushSignal.Notify()
 	}
-	p.changeSignal.raise()
+	p.changeSignal.Notify()
 }
 
 // waitUntil returns once isMet, which runs under the mutex, does.
@@ -209,7 +201,7 @@ func (p *partition) AppliedIndex() uint64 {
 func (p *partition) DurableIndex() uint64 { return p.durableIndex.Load() }
 
 // RequestFlush implements replication.StateMachine.
-func (p *partition) RequestFlush() { p.checkpointSignal.raise() }
+func (p *partition) RequestFlush() { p.checkpointSignal.Notify() }
 
 // Close implements replication.StateMachine. It writes a manifest, unless the replica has failed.
 func (p *partition) Close() (err error) {
@@ -228,7 +220,7 @@ func (p *partition) Destroy() error {
 	if err := fs.Remove(p.directory.getPath(manifestName)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if err := syncDirectory(fs, p.directory.path); err != nil {
+	if err := fsutil.SyncDirectory(fs, p.directory.path); err != nil {
 		return err
 	}
 	return fs.RemoveAll(p.directory.path)

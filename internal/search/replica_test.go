@@ -143,7 +143,7 @@ func (r *testReplica) cutPower(random *rand.Rand) {
 
 // waitUntilIdle returns once no flush or merge is due.
 func (r *testReplica) waitUntilIdle() {
-	r.mergeSignal.raise() // rows that were masked since the last flush wake no merge
+	r.mergeSignal.Notify() // rows that were masked since the last flush wake no merge
 	requireNoError(r.t, r.waitUntil(r.t.Context(), func() bool {
 		sources, _ := r.index.planMergeStep(r.sizes)
 		if sources != nil {

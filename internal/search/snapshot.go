@@ -95,7 +95,7 @@ func (p *partition) Restore(reader io.Reader, appliedIndex uint64) error {
 		p.index, restored = restored, index{}
 		p.state, p.appliedIndex = &m.state, m.appliedIndex
 		p.publishChange()
-		p.mergeSignal.raise()
+		p.mergeSignal.Notify()
 		return nil
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -90,7 +91,7 @@ func (c *comparer) readOwnerKeys(ctx context.Context, suspects []suspect) (readi
 		if err != nil || !slices.ContainsFunc(shards, func(shard int) bool { return later[shard].snapshot.Low.Less(shown[shard]) }) {
 			return later, err
 		}
-		if err := rangejob.Sleep(ctx, recheckDelay); err != nil {
+		if err := wait.SleepOrFail(ctx, recheckDelay); err != nil {
 			return nil, err
 		}
 	}

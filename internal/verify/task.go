@@ -14,6 +14,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 // maxConcurrentReads bounds the replicas that one task reads at a time. The longer the reads take together,
@@ -100,7 +101,7 @@ func (c *comparer) readCurrentOwners(ctx context.Context) (reading, error) {
 			return nil, err
 		}
 		expected, err := c.readOwnerRange(ctx, change.ListShards(len(c.owners), 0, 1), newFingerprintBudget(maxOwnerFingerprints))
-		if !failure.Is(err, failure.WrongOwner) || rangejob.Sleep(ctx, recheckDelay) != nil {
+		if !failure.Is(err, failure.WrongOwner) || wait.SleepOrFail(ctx, recheckDelay) != nil {
 			return expected, err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -198,7 +199,7 @@ func (c *coordinator) waitForPacer(ctx context.Context) error {
 	for {
 		count := c.attemptCount.Load()
 		if count >= int64(c.Pacer.GetLimit()) {
-			if err := rangejob.Sleep(ctx, retryDelay); err != nil {
+			if err := wait.SleepOrFail(ctx, retryDelay); err != nil {
 				return err
 			}
 		} else if c.attemptCount.CompareAndSwap(count, count+1) {
@@ -232,7 +233,7 @@ func (c *coordinator) retry(ctx context.Context, attempt func(ctx context.Contex
 		case time.Since(start) >= timeout:
 			c.attemptTimeout.CompareAndSwap(int64(timeout), int64(2*timeout))
 		}
-		if err := rangejob.Sleep(ctx, delay); err != nil {
+		if err := wait.SleepOrFail(ctx, delay); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,12 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	return Signal(nil).WaitAtMost(ctx, duration)
 }
 
+// SleepOrFail is Sleep that returns the error of ctx.
+func SleepOrFail(ctx context.Context, duration time.Duration) error {
+	Sleep(ctx, duration)
+	return ctx.Err()
+}
+
 // Signal wakes one goroutine. Notifications that arrive while it is busy are merged into one.
 type Signal chan struct{}
 

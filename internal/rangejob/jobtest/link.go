@@ -7,7 +7,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/memorystore"
-	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const linkLatency = 3 * time.Millisecond
@@ -43,7 +43,7 @@ func (l *Link) begin(ctx context.Context, method string) error {
 			return err
 		}
 	}
-	return rangejob.Sleep(ctx, linkLatency)
+	return wait.SleepOrFail(ctx, linkLatency)
 }
 
 // GetState implements change.Sink.
