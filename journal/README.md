@@ -23,6 +23,7 @@ One file per key decision, with the options, numbers, failures and wrong guesses
 | [simulation.md](simulation.md) | Simulating the real code in virtual time |
 | [baseline.md](baseline.md) | The baseline |
 | [speed.md](speed.md) | Speed of the whole split |
+| [gains.md](gains.md) | The gain over the baseline, and of each change by itself |
 | [priority.md](priority.md) | Keeping the copy out of the write latency |
 | [overload.md](overload.md) | Why overload fed itself |
 | [long-runs.md](long-runs.md) | Steady load and a cold cache |
