@@ -89,6 +89,7 @@ compressed batches, the placement gate, and the PostgreSQL ownership confirmatio
 | f16d795 | 134 | 1,651 | 19.7 million | 0 | 8, 74 | 1 run; the piled-up comparisons |
 | cc2f930 | 134 | 1,673 | 20.9 million | 1 | 8, 72 | 2 runs, 10 faults |
 | f042602 | 8 | 147 | 0.6 million | 0 | | 1 run, 3 power losses |
+| 4f8c551, with 60 random seeds but without the suite and the phases | 68 | 1,215 | 8.4 million | 0 | 2, 22 | |
 
 Of the first 16 failures, 10 were a mistake in `stale-follower.yaml` (a cutover without a verify), 3 the copies below the floor, 1 the collapse, and 2 `cache-miss.yaml` runs,
 two to a machine, whose `rebuild total` timed out. Those two seeds pass on 1668802. A few more runs of c94edc6 and a554340 were stopped unfinished, and are not counted.
