@@ -21,6 +21,7 @@ One file per key decision, with the options, numbers, failures and wrong guesses
 | [independent-check.md](independent-check.md) | The promises, their evidence, and what the independent check found |
 | [checker.md](checker.md) | The history checker |
 | [simulation.md](simulation.md) | Simulating the real code in virtual time |
+| [soak.md](soak.md) | Two hours of handoffs and faults |
 | [baseline.md](baseline.md) | The baseline |
 | [speed.md](speed.md) | Speed of the whole split |
 | [gains.md](gains.md) | The gain over the baseline, and of each change by itself |
