@@ -14,6 +14,7 @@ That is the precheck working as designed on a starved sink.
 ## Open
 - **`hot-account.yaml` on eight 8-core hosts at 40,000 writes/s.** At 7cf306d the writes fell behind for about 20 s after the rollback (longest 4.0 s); row-cache
   misses on the source are a guess. At e8741a2 write p99 was already 108 ms before the split, and the load collapsed when the copy began. The recorded client errors mostly say
-  "not sent", for the index as well as the source, which points at the one generator host or its network. The smaller heap limit of f2e78d8 is another candidate. Neither was isolated.
+  "not sent", for the index as well as the source, which points at the one generator host or its network. The smaller heap limit of f2e78d8 is another candidate. Neither was isolated then.
+  It was the generator host's network, amplified by reconnections, and no longer occurs: see [scaling.md](scaling.md) and [overload.md](overload.md).
 - **`small.yaml` misses the p99 rule on an idle 8-core host**: 15 ms at 7cf306d and 21 ms at e8741a2 against an allowed 13 to 14 ms, two runs each. Pinned to two cores at 7cf306d
   it was 128 and 209 ms against 26 and 29 ms.

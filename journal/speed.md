@@ -32,11 +32,47 @@ The source's leader is the tightest process. Of its 3.8 cores in one profile, 26
 
 The stores' own changes are in [row-storage.md](row-storage.md), [replication-cpu.md](replication-cpu.md), [search-index.md](search-index.md) and [stream-reader.md](stream-reader.md).
 
+## The second round
+
+The steady load cost 18 cores, and every tail in it held the copy back. The changes are in [priority.md](priority.md), [overload.md](overload.md), [row-storage.md](row-storage.md#row-hints)
+and [transport.md](transport.md), and [gains.md](gains.md) measures each by itself. Streams also send every 100 ms instead of 50, and the generator probes lag a fifth as often, which is part of the CPU saved.
+
+Every run of the unchanged reference workload on the usual VM, in order. None had an anomaly. Steal is the time that the host withheld, as the mean and the highest 2-second value.
+
+| Code | Steal, % | Rows/s | Write p99 before, and until ready | Valid |
+|---|---|---|---|---|
+| 6de2ec5 | Up to 5 | 97,000 | 24, 43 ms | No: discards of change log segments stalled the disk |
+| With that fixed | Up to 33 | 61,000 | 22 ms, 10 s | No: it collapsed, with 829,000 writes not served |
+| 81444b7 | Up to 6 | 177,000 | 49, 209 ms | No: syncs of up to 239 ms, also before the copy |
+| 5b15e32 | 0 | 403,000 | 6.7, 14 ms | Yes |
+| e3fbfe0 | 1.3, 7 | 299,000 | 7.9, 18 ms | No: the second verify |
+| e3fbfe0 | 2.3, 11 | 212,000 | 12, 252 ms | No |
+| With more margin in the pacer | 2.1, 10 | 213,000 | 8.8, 31 ms | No |
+| The same | 1.2, 11 | 298,000 | 9.9, 20 ms | Yes |
+| The same | 4.5, 16 | 218,000 | 10, 20 ms | No: the second verify |
+| ffe6809, beside a test run on two cores | 2.8, 15 | 170,000 | 8.4, 53 ms | No |
+| The same, for half of the run | 4.9, 21 | 145,000 | 16, 61 ms | No |
+| ffe6809 | 2.2, 14 | 188,000 | 13, 32 ms | No |
+
+The first four had a log of slow operations compiled in. The last six, and the three of f16d795 in gains.md, are the nine runs of the manual.
+The 10-million-row figure there is of e3fbfe0, and the run with 50 million narrow rows, in which two roles reached 2.4 GiB, is from before copy ranges were halved. With 20 million they now reach 1.6.
+
+### Distance from the roofline
+| Stage | Limit when the host is quiet | Best run | Median run |
+|---|---|---|---|
+| Copy | The disk's 1.2 to 1.5 GB/s less 0.3 for the writes, at 1.5 kB per row: 600,000 to 800,000 rows/s | 577,000 | About 280,000 |
+| Verify | About 12 spare cores at 8 µs per row: 1.5 million rows/s | 1.3 million | About 700,000 |
+| One after the other | 430,000 to 520,000 rows/s | 403,000 | 179,000 |
+| Writes | One goroutine applies the total table's writes, in 6 to 8 µs each while it has a core | At 100,000/s offered, the store's p99 was mostly under 20 ms for about 25 s, until the disk stalled for 0.74 s | 73,000/s of 90,000 on a slow host |
+
+So a quiet host is within a quarter of the roofline, and 500,000 rows/s needs fewer bytes per row or an overlap. The larger gap is that a slow disk or host is not met by a slower copy soon enough to keep the p99 guard.
+Whether any rate would keep it on such a host is not known: at one task, p99 was still 35 to 50 ms in those periods.
+
 ## Not tried yet
 
-- Evaluating a write on the leader only, so that followers apply it without a lookup.
-- Keeping a row's version beside its key, so that a put or a delete needs no read of the value.
-- Serving many connections from one polling thread, and writing replies from it.
-- Overlapping verify with the copy, while the chunk's pages are still in the CPU's and the kernel's caches.
-- Lower scheduling priority for copy and verify work, which would let it use idle cores without raising write latency.
-- One file per range and node instead of one per range and shard.
+- A pacer that counts the slow requests of the whole job against the 1% that the guard allows, that sees reads, and that can run less than one task.
+- A share of the disk for a shard's flushes apart from its chunks. They now take turns, which may be why lag reached 6.1 s on a slow disk.
+- Sending replies from another goroutine than Apply's, and prefetching the row cache's buckets: about 30% of that goroutine's time by its profile.
+- Never taking the leader as verify's reference, and spreading the hot ranges over the job.
+- zstd for chunks, and one file per range and node instead of one per range and shard.
+- Bloom filters for lookups in Pebble's last level, which `DB.Get` skips.
