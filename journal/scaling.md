@@ -38,7 +38,7 @@ The tunnel is one thread, at 0.85 of a core on the source's leader at 40,000 wri
 | 004dd72, 9 hosts, 4 million rows | 33,000 rows/s at one task, with write p99 309 ms. With the limit fixed at 24: 164,000 rows/s and 172 ms, and 252 ms with no job at all. One low sample had lowered the baseline for good | The pacer probes after 2.5 s at one task, takes the highest of four samples, and keeps that baseline | Copy 58 s to 14 s. In the test's noisy latency, 1 task to over 16 |
 | bff4c90 and 3752d63 | Verify stood at one percentage for a minute. In a hot range 24% of the leader's CPU read scattered values; the code discards an attempt after 10 s and retries with 20 and 40 | 64 replicas are read at a time, and the pacer cuts its limit when writes stall | Did not recur on 2 million rows. The leader is still the reference for a third of the ranges |
 | 3752d63, power loss | The failover cost 1 s. Thirty seconds later leadership returned to the restarted node, whose cache was cold, and retries took 100 MB/s for 20 offered until the run was stopped | The same backoff | The run passes; its hosts were also quieter |
-| f042602, 25 hosts, 12 million rows | That pacer change went too far. In verify a probe measured 147 ms, whose allowance hid the job's effect; the limit reached 78 and 236,000 writes timed out. A collapse in the first run of the change had the same sequence, and was blamed on retries alone | At most 4 tasks while a probed baseline is above 50 ms | Not yet run on VMs |
+| f042602, 25 hosts, 12 million rows | That pacer change went too far. In verify a probe measured 147 ms, whose allowance hid the job's effect; the limit reached 78 and 236,000 writes timed out. A collapse in the first run of the change had the same sequence, and was blamed on retries alone | At most 4 tasks while a probed baseline is above 50 ms | On 9 hosts, 12 million rows: no write over 1.1 s. Not repeated on 16 or 25, where the uncapped pacer caused timeouts |
 
 A backoff that grew with the number of waiting calls was written for the power loss and passed one run. The fixed backoff and the send window landed first, and it was dropped.
 
