@@ -119,6 +119,8 @@ type NodeStatus struct {
 	IsAlive      bool     `json:"alive"`
 	IsDraining   bool     `json:"draining"`
 	ReplicaCount int      `json:"replica_count"`
+	// LeaseCount is the number of log readers and coordinators that the node is assigned. It is 0 unless the split is started.
+	LeaseCount int `json:"lease_count"`
 	// Leads names the groups that the node leads.
 	Leads []string `json:"leads"`
 }

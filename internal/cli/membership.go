@@ -44,10 +44,11 @@ func (a *application) waitUntilDrained(ctx context.Context, client *admin.Client
 			return err
 		}
 		if i := slices.IndexFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.Name == name }); i >= 0 {
-			if status.Nodes[i].ReplicaCount == 0 {
+			node := status.Nodes[i]
+			if node.ReplicaCount == 0 && node.LeaseCount == 0 {
 				return nil
 			}
-			progress.update(fmt.Sprintf("%d replicas left on %s; each needs another live node with its role", status.Nodes[i].ReplicaCount, name))
+			progress.update(fmt.Sprintf("%d replicas and %d leases left on %s; each needs another live node with its role", node.ReplicaCount, node.LeaseCount, name))
 		}
 		if !wait.Sleep(ctx, statusInterval) {
 			return ctx.Err()

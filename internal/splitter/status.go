@@ -98,11 +98,17 @@ func (s *Service) addNodes(status *admin.Status, o *observation) {
 			replicaCounts[member]++
 		}
 	}
+	leaseCounts := map[string]int{}
+	if o.State.IsStarted {
+		for _, lease := range o.State.Leases {
+			leaseCounts[lease.Node]++
+		}
+	}
 	for _, record := range o.State.ListNodes(s.Cluster) {
 		health := o.Health[record.Name]
 		node := admin.NodeStatus{
 			Name: record.Name, Roles: record.ListRoleNames(), Address: record.Address,
-			IsAlive: health.IsAlive(), IsDraining: record.IsDraining, ReplicaCount: replicaCounts[record.Name],
+			IsAlive: health.IsAlive(), IsDraining: record.IsDraining, ReplicaCount: replicaCounts[record.Name], LeaseCount: leaseCounts[record.Name],
 		}
 		if node.IsAlive {
 			for _, group := range health.Leads {

@@ -39,8 +39,15 @@ func TestStreamsContinueAfterTheControllerLosesCommands(t *testing.T) {
 	}
 	for _, name := range []string{"splitter-0", "splitter-1"} {
 		s.run(0, "is drained", "cluster drain "+name)
+		for _, log := range s.getStatus().Logs {
+			if log.ReaderNode == name {
+				t.Fatalf("%s is drained, but still has the reader of log %s", name, log.Name)
+			}
+		}
 		s.run(0, "", "cluster drain --cancel "+name)
 	}
+	// A sink learns a term from a batch, so the rows must be sent by the new readers.
+	s.waitUntil("every reader runs in its lease's term", func() bool { return s.getStatus().IsStreaming })
 	s.run(0, "", "import "+s.writeRows(100))
 	s.run(0, "", "wait --until caught-up")
 	s.restartWith(func(directory string) error {
