@@ -14,30 +14,43 @@ import (
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/rpc"
 )
 
 const balancedShardCount = 6
 
-// getPlacement returns the node of each shard's "leader shard/N" and "reader shard/N".
-func (s *session) getPlacement() map[string]string {
-	status, nodes := s.getStatus(), map[string]string{}
-	for _, node := range status.Nodes {
-		for _, group := range node.Leads {
-			nodes["leader "+group] = node.Name
+// getPlacement returns the node that the controller has chosen for each shard's "leader shard/N" and "reader shard/N",
+// and whether each chosen leader leads. The actual leader is not compared, because any election changes it for a while.
+func (s *session) getPlacement(pool *rpc.Pool) (placement map[string]string, isInEffect bool) {
+	s.Helper()
+	s.waitUntil("every shard has a leader and a reader", func() bool {
+		leaders := map[uint32]replication.GroupStatus{}
+		for _, node := range s.cluster.Config.ListNodes(config.RoleShard) {
+			for _, status := range must(replication.FetchStatus(s.Context(), pool, node.Address)) {
+				if status.IsLeader() && status.Term > leaders[status.Group].Term {
+					leaders[status.Group] = status
+				}
+			}
 		}
-	}
-	for _, log := range status.Logs {
-		nodes["reader "+log.Name] = log.ReaderNode
-	}
-	placement := map[string]string{}
-	for shard := range balancedShardCount {
-		for _, job := range []string{"leader", "reader"} {
-			name := formatJob(job, shard)
-			placement[name] = nodes[name]
+		readers := map[string]string{}
+		for _, log := range s.getStatus().Logs {
+			readers[log.Name] = log.ReaderNode
 		}
-	}
-	return placement
+		placement, isInEffect = map[string]string{}, true
+		for shard := range balancedShardCount {
+			group := routing.ShardGroup(shard)
+			leader, reader := leaders[group], readers[routing.FormatGroup(group)]
+			if len(leader.Members) == 0 || reader == "" {
+				return false
+			}
+			placement[formatJob("leader", shard)], placement[formatJob("reader", shard)] = leader.Members[0].Node, reader
+			isInEffect = isInEffect && leader.Node == leader.Members[0].Node
+		}
+		return true
+	})
+	return placement, isInEffect
 }
 
 func formatJob(job string, shard int) string {
@@ -89,25 +102,27 @@ func TestHotShardGetsItsOwnLeaderAndReaderNodesButNotDuringHandoffs(t *testing.T
 	// The load is measured within 20 s, but another shard is handed back and forth for longer.
 	operator := must(admin.Connect(t.Context(), s.cluster.Config))
 	defer operator.Close()
-	request, before := admin.HandoffRequest{Shards: []int{(hotShard + 1) % balancedShardCount}}, s.getPlacement()
+	request, pool := admin.HandoffRequest{Shards: []int{(hotShard + 1) % balancedShardCount}}, operator.Router().Pool()
+	before, _ := s.getPlacement(pool)
 	for start := time.Now(); time.Since(start) < 25*time.Second; time.Sleep(500 * time.Millisecond) {
 		// A refusal on a busy machine holds the balancing too.
 		_, _ = operator.Rollback(t.Context(), request)
 		_, _ = operator.Cutover(t.Context(), request)
 	}
-	if after := s.getPlacement(); !maps.Equal(before, after) {
+	if after, _ := s.getPlacement(pool); !maps.Equal(before, after) {
 		t.Errorf("during the handoffs the placement changed from %v to %v", before, after)
 	}
 
 	var placement map[string]string
 	s.waitUntil("no other shard shares the hot shard's leader or reader node", func() bool {
 		time.Sleep(time.Second)
-		placement = s.getPlacement()
+		var isInEffect bool
+		placement, isInEffect = s.getPlacement(pool)
 		counts := map[string]int{}
 		for _, node := range placement {
 			counts[node]++
 		}
-		return counts[""] == 0 && counts[placement[formatJob("leader", hotShard)]] == 1 && counts[placement[formatJob("reader", hotShard)]] == 1
+		return isInEffect && counts[placement[formatJob("leader", hotShard)]] == 1 && counts[placement[formatJob("reader", hotShard)]] == 1
 	})
 	t.Logf("shard %d is hot; the placement changed from %v to %v", hotShard, before, placement)
 	s.run(0, "balance readers", "audit")
@@ -123,7 +138,7 @@ func TestHotShardGetsItsOwnLeaderAndReaderNodesButNotDuringHandoffs(t *testing.T
 		}
 	}
 	time.Sleep(20 * time.Second)
-	if after := s.getPlacement(); !maps.Equal(placement, after) {
+	if after, _ := s.getPlacement(pool); !maps.Equal(placement, after) {
 		t.Errorf("after the controller's failover the placement changed from %v to %v", placement, after)
 	}
 	s.run(0, "0 differences", "verify")
