@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/loopback"
 )
 
 // NodesFileName is the file that lists the nodes and their process ids.
@@ -54,7 +55,7 @@ type Node struct {
 type Cluster struct {
 	Config  *config.Config
 	options Options
-	ports   PortAllocator
+	ports   loopback.PortAllocator
 
 	mutex sync.Mutex
 	nodes []Node

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"net/url"
 	"os"
 	"os/exec"
@@ -39,11 +38,11 @@ func (c *Cluster) layOutServers() (*config.PostgreSQL, error) {
 	var servers []config.LocalServer
 	var urls []string
 	for i := range 1 + shardServerCount {
-		address, err := c.ports.AllocateAddress()
+		port, err := c.ports.AllocatePort()
 		if err != nil {
 			return nil, err
 		}
-		server := config.LocalServer{Name: serverRolePrefix + "source", Role: config.RoleSource, Port: int(netip.MustParseAddrPort(address).Port())}
+		server := config.LocalServer{Name: serverRolePrefix + "source", Role: config.RoleSource, Port: port}
 		database := "source"
 		if i > 0 {
 			server.Name, server.Role, database = fmt.Sprint(serverRolePrefix, "shard-", i-1), config.RoleShard, "shard_"+config.ShardPlaceholder

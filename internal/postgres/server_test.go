@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/loopback"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgserver"
 )
 
@@ -22,6 +23,7 @@ const testTimeout = 90 * time.Second
 type testServer struct {
 	pgserver.Server
 	command       *exec.Cmd
+	ports         loopback.PortAllocator
 	databaseCount atomic.Int32
 }
 
@@ -50,7 +52,7 @@ func createServer() (*testServer, error) {
 		return nil, err
 	}
 	server := &testServer{Server: pgserver.Server{Directory: filepath.Join(parent, "data"), Password: pgserver.NewPassword()}}
-	if server.Port, err = pgserver.FindFreePort(); err != nil {
+	if server.Port, err = server.ports.AllocatePort(); err != nil {
 		return nil, err
 	}
 	// The small work memory makes decoding spill modest transactions to disk.
@@ -97,6 +99,7 @@ func (s *testServer) stop(signal syscall.Signal) error {
 
 func (s *testServer) remove() {
 	_ = s.stop(syscall.SIGQUIT)
+	s.ports.Release()
 	_ = os.RemoveAll(filepath.Dir(s.Directory))
 }
 

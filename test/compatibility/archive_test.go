@@ -16,6 +16,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/loopback"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 )
 
@@ -71,7 +72,7 @@ func extractArchive(t *testing.T, path string) (directory string, expected *mode
 		target := filepath.Join(directory, must(header, err).Name)
 		requireNoError(errors.Join(os.MkdirAll(filepath.Dir(target), 0o700), os.WriteFile(target, must(io.ReadAll(reader)), 0o600)))
 	}
-	var ports localcluster.PortAllocator
+	var ports loopback.PortAllocator
 	t.Cleanup(ports.Release)
 	replaceAddresses(directory, func() string { return must(ports.AllocateAddress()) }, regexp.MustCompile("ADDRESS"))
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -16,6 +15,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/loopback"
 )
 
 const (
@@ -42,6 +43,7 @@ type Server struct {
 	directory, program, home string
 	// seedAddress is the transport address of the cluster's first node.
 	seedAddress string
+	ports       loopback.PortAllocator
 	// credential is the unprivileged user that runs the server when this process is root, which OpenSearch refuses.
 	credential *syscall.Credential
 	command    *exec.Cmd
@@ -83,27 +85,24 @@ func (s *Server) getPath(names ...string) string {
 }
 
 func (s *Server) configure() error {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
+	httpPort, httpErr := s.ports.AllocatePort()
+	transportPort, transportErr := s.ports.AllocatePort()
+	if err := errors.Join(httpErr, transportErr); err != nil {
 		return err
 	}
-	transportListener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return errors.Join(err, listener.Close())
-	}
-	s.URL = "http://" + listener.Addr().String()
+	s.URL = "http://" + loopback.FormatAddress(httpPort)
 	settings := "node.roles: [data]\n"
 	if s.seedAddress == "" {
-		s.seedAddress, settings = transportListener.Addr().String(), "node.name: first\ncluster.initial_cluster_manager_nodes: [first]\n"
+		s.seedAddress, settings = loopback.FormatAddress(transportPort), "node.name: first\ncluster.initial_cluster_manager_nodes: [first]\n"
 	}
-	settings += fmt.Sprintf(settingsFormat, listener.Addr().(*net.TCPAddr).Port, transportListener.Addr().(*net.TCPAddr).Port, s.seedAddress, s.getPath("data"), s.getPath("logs"))
+	settings += fmt.Sprintf(settingsFormat, httpPort, transportPort, s.seedAddress, s.getPath("data"), s.getPath("logs"))
 	if _, err := os.Stat(filepath.Join(s.home, "plugins", "opensearch-security")); err == nil {
 		settings += "plugins.security.disabled: true\n"
 	}
 	// The conda-forge package omits this empty directory, and the server's user may be unable to create it.
-	err = errors.Join(
+	err := errors.Join(
 		os.MkdirAll(filepath.Join(s.home, "plugins"), 0o755),
-		listener.Close(), transportListener.Close(), os.RemoveAll(s.getPath("config")), os.MkdirAll(s.getPath("logs"), 0o755), os.MkdirAll(s.getPath("tmp"), 0o755),
+		os.RemoveAll(s.getPath("config")), os.MkdirAll(s.getPath("logs"), 0o755), os.MkdirAll(s.getPath("tmp"), 0o755),
 		os.CopyFS(s.getPath("config"), os.DirFS(filepath.Join(s.home, "config"))),
 		os.WriteFile(s.getPath("config", "opensearch.yml"), []byte(settings), 0o644),
 		s.redirectJVMLogs(),
@@ -142,7 +141,7 @@ func (s *Server) assignToNobody() error {
 
 // Restart kills the server if it runs, starts it on the same data, and waits until it serves.
 func (s *Server) Restart(ctx context.Context) error {
-	s.Kill()
+	s.killProcess()
 	output, err := os.Create(s.getPath("output.log"))
 	if err != nil {
 		return err
@@ -200,6 +199,11 @@ func (s *Server) isServing(ctx context.Context) bool {
 
 // Kill ends the server at once, as a crash would, and waits for it. Its acknowledged writes are durable.
 func (s *Server) Kill() {
+	s.killProcess()
+	s.ports.Release()
+}
+
+func (s *Server) killProcess() {
 	if s.command == nil {
 		return
 	}

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"os"
 	"os/exec"
@@ -67,15 +66,6 @@ func FindProgram(name string) (string, error) {
 
 // NewPassword returns a random password.
 func NewPassword() string { return rand.Text() }
-
-// FindFreePort returns a loopback port that nothing listens on now.
-func FindFreePort() (int, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return 0, err
-	}
-	return listener.Addr().(*net.TCPAddr).Port, listener.Close()
-}
 
 // getCredential returns the user nobody if this process is root, which PostgreSQL refuses to run as, and otherwise nil.
 func getCredential() (*syscall.Credential, error) {

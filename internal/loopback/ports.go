@@ -1,4 +1,5 @@
-package localcluster
+// Package loopback allocates ports that another process binds later, or again after a restart.
+package loopback
 
 import (
 	"errors"
@@ -16,20 +17,26 @@ const (
 )
 
 // PortAllocator takes ports from blocks that are wholly unused. It listens on the
-// first port of each block, which keeps other local clusters out of the block
-// while its nodes are starting or down.
+// first port of each block, which keeps other allocators out of the block
+// while its servers are starting or down.
 type PortAllocator struct {
 	reservations []net.Listener
 	next         int
 }
 
-// AllocateAddress returns a new loopback host:port.
-func (a *PortAllocator) AllocateAddress() (string, error) {
+// AllocatePort returns a new port.
+func (a *PortAllocator) AllocatePort() (int, error) {
 	if a.next%portBlockSize == 0 && !a.reserveBlock() {
-		return "", errors.New("no block of loopback ports from 10240 is free and outside the ephemeral range")
+		return 0, errors.New("no block of loopback ports from 10240 is free and outside the ephemeral range")
 	}
 	a.next++
-	return formatAddress(a.next - 1), nil
+	return a.next - 1, nil
+}
+
+// AllocateAddress returns a new loopback host:port.
+func (a *PortAllocator) AllocateAddress() (string, error) {
+	port, err := a.AllocatePort()
+	return FormatAddress(port), err
 }
 
 func (a *PortAllocator) reserveBlock() bool {
@@ -40,7 +47,7 @@ func (a *PortAllocator) reserveBlock() bool {
 		if base+portBlockSize > lowest && base <= highest {
 			continue
 		}
-		reservation, err := net.Listen("tcp", formatAddress(base))
+		reservation, err := net.Listen("tcp", FormatAddress(base))
 		if err != nil {
 			continue
 		}
@@ -69,7 +76,7 @@ func readEphemeralRange() (lowest, highest int) {
 
 func arePortsFree(start, end int) bool {
 	for port := start; port < end; port++ {
-		listener, err := net.Listen("tcp", formatAddress(port))
+		listener, err := net.Listen("tcp", FormatAddress(port))
 		if err != nil || listener.Close() != nil {
 			return false
 		}
@@ -85,4 +92,5 @@ func (a *PortAllocator) Release() {
 	a.reservations = nil
 }
 
-func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+// FormatAddress returns the loopback host:port.
+func FormatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
