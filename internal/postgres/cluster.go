@@ -96,11 +96,11 @@ func forEachStore(stores []*Store, action func(index int, store *Store) error) e
 	return group.Wait()
 }
 
-// retryWhileLocked repeats a step that gives up its table lock quickly so as not to hold up the application.
+// retryWhileLocked repeats a step that gives up its table lock quickly so as not to hold up the application, or that finds the slot in use.
 func retryWhileLocked(ctx context.Context, step func() error) error {
 	for start := time.Now(); ; {
 		err := step()
-		if !hasSQLState(err, lockNotAvailable, rolledBackClass) || time.Since(start) > lockRetryTimeout || wait.SleepOrFail(ctx, time.Second/2) != nil {
+		if !hasSQLState(err, lockNotAvailable, objectInUse, rolledBackClass) || time.Since(start) > lockRetryTimeout || wait.SleepOrFail(ctx, time.Second/2) != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 // SQLSTATE codes and classes.
 const (
 	uniqueViolation  = "23505"
+	objectInUse      = "55006"
 	lockNotAvailable = "55P03"
 	cannotConnectNow = "57P03"
 	rolledBackClass  = "40"

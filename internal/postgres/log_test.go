@@ -89,6 +89,32 @@ func TestLostSlotCostsRepair(t *testing.T) {
 	}
 }
 
+// TestReleaseLogWaitsForSlotCreation has a private server, because an open transaction delays the slots of every database.
+func TestReleaseLogWaitsForSlotCreation(t *testing.T) {
+	t.Parallel()
+	server := newPrivateServer(t)
+	s := newSource(t, server, shipmentsSetup).openStores(server, "shipments", "account_id")
+	s.getHead() // installs the store
+	open := s.begin(s.shards[0], "SELECT pg_current_xact_id()")
+	created, released := make(chan error, 1), make(chan error, 1)
+	waitForRow := func(query string) {
+		s.waitUntil(func() error {
+			if len(released) == 0 && s.queryText(s.source, "SELECT EXISTS ("+query+")") != "true" {
+				return fmt.Errorf("%s returned no row", query)
+			}
+			return nil
+		})
+	}
+	go func() { created <- s.total.Retain(s.ctx, 0) }()
+	waitForRow("SELECT FROM pg_replication_slots WHERE active")
+	go func() { released <- s.total.ReleaseLog(s.ctx) }()
+	waitForRow("SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")
+	requireNoError(t, open.Commit(s.ctx))
+	requireNoError(t, <-created)
+	requireNoError(t, <-released)
+	s.assertQuery(s.source, "SELECT count(*) FROM pg_replication_slots", "0")
+}
+
 // TestRewoundLogCostsRepair leaves the source as a restore from a backup does: without its slot, and with an older position.
 func TestRewoundLogCostsRepair(t *testing.T) {
 	s := newShipmentsSplit(t).start()

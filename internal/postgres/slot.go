@@ -36,19 +36,24 @@ func needsSlot(state *change.State) bool {
 	return state.Shards[0].Epoch > change.InitialEpoch || state.Shards[0].Copied.Covers(change.KeyRange{}) || state.Self == change.TotalLog
 }
 
-// connectForSlot is connectBound with a lock that keeps other processes from replacing the slot.
+// connectForSlot is connectBound within withSlotLock.
 func (s *Store) connectForSlot(ctx context.Context, use func(*pgx.Conn, *binding) error) error {
 	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-		// The timeout frees the lock of a paused process.
-		if _, err := connection.Exec(ctx, fmt.Sprintf("SET idle_session_timeout = '%s'; SELECT pg_advisory_lock(%d, %d)", stalledClientTimeout, s.getLockClass(), slotLock)); err != nil {
-			return err
-		}
-		err := use(connection, bound)
-		if _, unlockErr := connection.Exec(ctx, "RESET idle_session_timeout; SELECT pg_advisory_unlock_all()"); err != nil || unlockErr != nil {
-			_ = connection.Close(ctx) // That also drops a temporary slot.
-		}
-		return err
+		return s.withSlotLock(ctx, connection, func() error { return use(connection, bound) })
 	})
+}
+
+// withSlotLock calls use with a lock that keeps other sessions from creating, replacing or dropping the slot.
+func (s *Store) withSlotLock(ctx context.Context, connection *pgx.Conn, use func() error) error {
+	// The timeout frees the lock of a paused process.
+	if _, err := connection.Exec(ctx, fmt.Sprintf("SET idle_session_timeout = '%s'; SELECT pg_advisory_lock(%d, %d)", stalledClientTimeout, s.getLockClass(), slotLock)); err != nil {
+		return err
+	}
+	err := use()
+	if _, unlockErr := connection.Exec(ctx, "RESET idle_session_timeout; SELECT pg_advisory_unlock_all()"); err != nil || unlockErr != nil {
+		_ = connection.Close(ctx) // That also drops a temporary slot.
+	}
+	return err
 }
 
 // renewalPermit lets a process have one temporary slot at a time.
@@ -114,17 +119,20 @@ func (s *Store) ensureSlot(ctx context.Context) error {
 	})
 }
 
-// ReleaseLog implements change.Log by dropping the slot.
+// ReleaseLog implements change.Log by dropping the slot. The server may still be running the statements of a stopped
+// reader: it waits for one that creates the slot, and terminates a WAL sender.
 func (s *Store) ReleaseLog(ctx context.Context) error {
 	s.retained.Store(0)
-	return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
-		var databaseOID uint32
-		if err := connection.QueryRow(ctx, "SELECT oid FROM pg_database WHERE datname = current_database()").Scan(&databaseOID); err != nil {
-			return err
-		}
-		batch := &pgx.Batch{}
-		batch.Queue(terminateSlotUser, s.getSlotName(databaseOID))
-		batch.Queue(dropSlot, s.getSlotName(databaseOID))
-		return connection.SendBatch(ctx, batch).Close()
+	return retryWhileLocked(ctx, func() error {
+		return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
+			var databaseOID uint32
+			if err := connection.QueryRow(ctx, "SELECT oid FROM pg_database WHERE datname = current_database()").Scan(&databaseOID); err != nil {
+				return err
+			}
+			batch := &pgx.Batch{}
+			batch.Queue(terminateSlotUser, s.getSlotName(databaseOID))
+			batch.Queue(dropSlot, s.getSlotName(databaseOID))
+			return s.withSlotLock(ctx, connection, func() error { return connection.SendBatch(ctx, batch).Close() })
+		})
 	})
 }
