@@ -37,13 +37,14 @@ func (t *table) Apply(commands []replication.Command, lastIndex uint64) error {
 	}
 	start := time.Now()
 	t.scratch.lastIndex, t.scratch.isFilling = lastIndex, t.id != routing.TotalGroup && !t.state.IsComplete()
+	pooled := t.rows.borrowBuffers()
 	t.prefetchRows(commands)
 	t.checkStorage(t.prefetchReceipts())
 	for i := 0; i < len(commands) && t.scratch.err == nil; i++ {
 		commands[i].Result, commands[i].Err = t.applyCommand(&commands[i])
 		t.floorHold.RecordResult(commands[i].Err)
 	}
-	t.rows.reset()
+	t.rows.returnBuffers(pooled)
 	if t.scratch.err == nil {
 		t.checkStorage(t.finishApply(lastIndex))
 	}

@@ -93,6 +93,22 @@ func (s *workingSet) forgetValues() {
 	}
 }
 
+// workingSetPool shares the buffers among the tables. A set per table would keep the size of that table's largest Apply call.
+var workingSetPool = sync.Pool{New: func() any { return new(workingSet) }}
+
+// borrowBuffers fills the empty set s from the pool. Its result goes to returnBuffers.
+func (s *workingSet) borrowBuffers() *workingSet {
+	pooled := workingSetPool.Get().(*workingSet)
+	*s = *pooled
+	return pooled
+}
+
+func (s *workingSet) returnBuffers(pooled *workingSet) {
+	s.reset()
+	*pooled, *s = *s, workingSet{}
+	workingSetPool.Put(pooled)
+}
+
 func (s *workingSet) reset() {
 	if len(s.rows) > maxRetainedRows {
 		*s = workingSet{}

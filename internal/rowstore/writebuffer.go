@@ -2,12 +2,14 @@ package rowstore
 
 import (
 	"bytes"
+	"math/bits"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/zeebo/xxh3"
 
+	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -19,6 +21,8 @@ const (
 	maxCommitBytes       = 2 << 20
 	minCommitBytes       = 32 << 10
 	allShardsCommitBytes = 16 << 20
+	// commitsPerBudget lowers allShardsCommitBytes to that fraction of a small Options.MemoryBytes.
+	commitsPerBudget = 32
 	// maxBacklogFactor is how many times that size a batch may reach while the previous one is being committed.
 	maxBacklogFactor = 4
 )
@@ -49,14 +53,22 @@ type writeBuffers struct {
 
 func (t *table) createBuffers() {
 	b := &t.buffers
+	// A batch doubles its capacity, so one that is committed on time has twice the commit size. Only the total table
+	// keeps the capacity of a backlog: on a node with many shards, each would keep it after the first stall.
+	retainedBytes := 2 * t.getCommitBytes()
+	if t.id == routing.TotalGroup {
+		retainedBytes *= 2
+	}
 	for _, buffer := range []**writeBuffer{&b.active, &b.sealed} {
-		batch := t.engine.live.NewBatch(pebble.WithMaxRetainedSizeBytes(4 * t.getCommitBytes()))
+		batch := t.engine.live.NewBatch(pebble.WithMaxRetainedSizeBytes(retainedBytes))
 		*buffer = &writeBuffer{batch: batch, offsets: map[uint64]int{}, receipts: map[sessionKey]sessionEntry{}}
 	}
 }
 
 func (t *table) getCommitBytes() int {
-	return int(min(t.scaleToShards(allShardsCommitBytes, minCommitBytes), maxCommitBytes))
+	// The sizes are powers of two, like the capacities of a batch.
+	sharedBytes := min(allShardsCommitBytes, t.engine.options.MemoryBytes/commitsPerBudget)
+	return 1 << (bits.Len64(uint64(min(max(t.scaleToShards(sharedBytes, 0), minCommitBytes), maxCommitBytes))) - 1)
 }
 
 // setKey and deleteKey add to the active batch. A batch that is not indexed returns no errors.
