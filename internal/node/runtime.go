@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -16,7 +17,8 @@ import (
 )
 
 const (
-	// profileVariable names a directory that gets a CPU profile, NODE-UNIXTIME.prof, for each profileInterval.
+	// profileVariable names a directory that gets a CPU profile, NODE-UNIXTIME.prof,
+	// and a heap profile, NODE-UNIXTIME.heap, for each profileInterval.
 	profileVariable   = "TABLESPLIT_PROFILE_DIRECTORY"
 	profileInterval   = 5 * time.Second
 	heapLimitInterval = 500 * time.Millisecond
@@ -72,7 +74,9 @@ func (n *node) startProfiler() error {
 	}
 	n.startLoop(func(ctx context.Context) {
 		for ctx.Err() == nil {
-			if err := writeProfile(ctx, filepath.Join(directory, fmt.Sprintf("%s-%d.prof", n.self.Name, time.Now().Unix()))); err != nil {
+			prefix := filepath.Join(directory, fmt.Sprintf("%s-%d", n.self.Name, time.Now().Unix()))
+			err := writeProfile(prefix+".prof", func(file io.Writer) error { return recordCPUProfile(ctx, file) })
+			if err = errors.Join(err, writeProfile(prefix+".heap", pprof.WriteHeapProfile)); err != nil {
 				n.logger.Warn("the profiler stops", "error", err)
 				return
 			}
@@ -81,7 +85,7 @@ func (n *node) startProfiler() error {
 	return nil
 }
 
-func writeProfile(ctx context.Context, path string) error {
+func writeProfile(path string, write func(io.Writer) error) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
@@ -89,9 +93,14 @@ func writeProfile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	if err = pprof.StartCPUProfile(file); err == nil {
+	return errors.Join(write(file), file.Close())
+}
+
+func recordCPUProfile(ctx context.Context, file io.Writer) error {
+	err := pprof.StartCPUProfile(file)
+	if err == nil {
 		wait.Sleep(ctx, profileInterval)
 		pprof.StopCPUProfile()
 	}
-	return errors.Join(err, file.Close())
+	return err
 }
