@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
 )
@@ -90,6 +91,10 @@ func (e *Engine) newLayerOptions(name string, cache *pebble.Cache, beforeFlush f
 		},
 	}
 	options.TargetFileSizes[0] = 16 << 20
+	// Pebble's own readahead stops at 256 KiB. Its default then switches to the kernel's, which is twice the device's
+	// read_ahead_kb per iterator: a verify has hundreds of iterators, and they would evict each other's unread pages.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	format := newTableWriterOptions()
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize: liveBlockBytes, IndexBlockSize: format.IndexBlockSize, FilterPolicy: format.FilterPolicy,
