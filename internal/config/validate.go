@@ -18,7 +18,6 @@ const (
 	// DefaultShardCount is the shard count of a generated cluster.
 	DefaultShardCount       = 64
 	defaultSearchPartitions = 8
-	minMemory               = 128 << 20
 )
 
 var nodeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$`)
@@ -36,7 +35,7 @@ func (c *Config) applyDefaults() {
 }
 
 func (c *Config) validate() error {
-	return cmp.Or(c.validateSettings(), validateSchema("schema.", c.Schema), c.validateNodes(), c.validatePostgreSQL(), c.validateGroups())
+	return cmp.Or(c.validateSettings(), validateSchema("schema.", c.Schema), c.validateNodes(), c.validateMemory(), c.validatePostgreSQL(), c.validateGroups())
 }
 
 func (c *Config) validateSettings() error {
@@ -47,8 +46,6 @@ func (c *Config) validateSettings() error {
 		return newKeyError("shards", "is %d, and must be from 1 to %d", c.Shards, change.MaxShardCount)
 	case c.SearchPartitions < 1 || c.SearchPartitions > c.Shards:
 		return newKeyError("search_partitions", "is %d, and must be from 1 to the shard count, %d", c.SearchPartitions, c.Shards)
-	case c.Memory < minMemory:
-		return newKeyError("memory", "is %s, and must be at least %s", c.Memory, ByteSize(minMemory))
 	case c.LogRetention < 0:
 		return newKeyError("log_retention", "must not be negative")
 	case c.ReplaceAfter < 0:

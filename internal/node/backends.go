@@ -39,7 +39,7 @@ func (n *node) startBackends() error {
 func (n *node) startSplitter(topology *change.Topology, hooks splitter.Hooks) {
 	service := splitter.New(splitter.Options{
 		Cluster: n.cluster, NodeName: n.self.Name, Schema: n.schema, Topology: topology, Hooks: hooks, Controller: n.controller,
-		SpoolDirectory: filepath.Join(n.directory, "spool"), MemoryBytes: n.getRoleMemory(), Logger: n.logger, Metrics: n.metrics,
+		SpoolDirectory: filepath.Join(n.directory, "spool"), MemoryBytes: n.memory.roleBytes, Logger: n.logger, Metrics: n.metrics,
 	}, n.server)
 	n.startLoop(service.Run)
 }

@@ -40,6 +40,7 @@ type node struct {
 	schema    *schema.Schema
 	logger    *slog.Logger
 	metrics   *prometheus.Registry
+	memory    memoryBudget
 
 	tls        *tls.Config
 	tokens     *tokenWatcher
@@ -71,6 +72,7 @@ func Run(ctx context.Context, cluster *config.Config, name string, logger *slog.
 	n := &node{
 		cluster: cluster, self: self, directory: cluster.ResolvePath(self.DataDirectory),
 		logger: logger.With("node", name), metrics: prometheus.NewRegistry(), fail: fail,
+		memory: divideMemory(cluster.Memory, self, hasCgo),
 	}
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if err := n.start(); err != nil {

@@ -39,6 +39,7 @@ func (n *node) startReplicas() error {
 		OpenStateMachine: func(group *replication.Group) (replication.StateMachine, error) {
 			return n.openStateMachine(opened, group)
 		},
+		CacheBytes: n.memory.raftCacheBytes, PendingBytes: n.memory.raftPendingBytes,
 		OnFatal: n.fail, Logger: n.logger, Metrics: n.metrics,
 	})
 	if err != nil {
@@ -63,7 +64,7 @@ func (n *node) openEngines(fs vfs.FS) (opened engines, err error) {
 	if hasRowStore(n.self) {
 		opened.rows, err = rowstore.Open(rowstore.Options{
 			Directory: filepath.Join(n.directory, "rows"), FS: fs, Schema: n.schema, ShardCount: n.cluster.Shards,
-			MemoryBytes: n.getRoleMemory() * 55 / 100, OnFatal: n.fail, TombstoneAge: n.cluster.TombstoneAge, LogRetention: n.cluster.LogRetention, LogByteLimit: int64(n.cluster.LogLimit),
+			MemoryBytes: n.memory.rowStoreBytes, OnFatal: n.fail, TombstoneAge: n.cluster.TombstoneAge, LogRetention: n.cluster.LogRetention, LogByteLimit: int64(n.cluster.LogLimit),
 			LogReplicatedChanges: n.cluster.LogReplicatedChanges, Logger: n.logger, Metrics: n.metrics,
 		})
 		if err != nil {
@@ -75,7 +76,7 @@ func (n *node) openEngines(fs vfs.FS) (opened engines, err error) {
 		opened.index, err = search.Open(search.Options{
 			TombstoneAge: n.cluster.TombstoneAge,
 			Directory:    filepath.Join(n.directory, "index"), FS: fs, Schema: n.schema, ShardCount: n.cluster.Shards,
-			PartitionCount: n.cluster.SearchPartitions, MemoryBytes: n.getRoleMemory(), OnFatal: n.fail, Logger: n.logger, Metrics: n.metrics,
+			PartitionCount: n.cluster.SearchPartitions, MemoryBytes: n.memory.roleBytes, OnFatal: n.fail, Logger: n.logger, Metrics: n.metrics,
 		})
 		if err != nil {
 			return opened, err

@@ -60,6 +60,8 @@ type Options struct {
 	RetainLogBytes int64
 	// CacheBytes bounds the synced entries kept in memory. The default is 64 MiB.
 	CacheBytes int64
+	// PendingBytes bounds the proposals of all groups from submission until they are applied. The default is 256 MiB.
+	PendingBytes int64
 }
 
 func (o *Options) applyDefaults() error {
@@ -83,5 +85,6 @@ func (o *Options) applyDefaults() error {
 	o.FlushLogBytes = cmp.Or(o.FlushLogBytes, 256<<20)
 	o.RetainLogBytes = cmp.Or(o.RetainLogBytes, 2<<30)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 64<<20)
+	o.PendingBytes = cmp.Or(o.PendingBytes, 256<<20)
 	return nil
 }

@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// The pending limits cover proposals from submission until they are applied.
+	// maxGroupPendingBytes is one group's limit within Options.PendingBytes.
 	maxGroupPendingBytes = 64 << 20
-	maxHostPendingBytes  = 256 << 20
 	// commandOverheadBytes is what a waiting command holds besides its data. It also keeps the queue under a second long.
 	commandOverheadBytes = 1024
 	// fullEntryBytes closes an entry. An entry that is not full waits while
@@ -53,7 +52,7 @@ func (g *Group) checkProposal(command []byte) error {
 		return failure.New(failure.TooLarge, "the command has %d bytes; the limit is %d", len(command), MaxCommandBytes)
 	case !g.IsLeader():
 		return g.newNotLeaderError()
-	case g.pendingBytes.Load() > maxGroupPendingBytes || g.host.pendingBytes.Load() > maxHostPendingBytes:
+	case g.pendingBytes.Load() > maxGroupPendingBytes || g.host.pendingBytes.Load() > g.host.options.PendingBytes:
 		return failure.New(failure.Overloaded, "group %d has %d bytes of proposals that are not applied yet, and its node has %d",
 			g.id, g.pendingBytes.Load(), g.host.pendingBytes.Load())
 	case g.isLogFull.Load():

@@ -16,7 +16,7 @@ import (
 )
 
 // The shares of Options.MemoryBytes. Up to memtableCount memtables of the live layer exist at once, usually two, and the
-// block cache uses what they leave. The rest is for the C allocator, whose arenas grow to about 2.4 times the cached blocks.
+// block cache uses what they leave. The rest is for recent log records, receipts and the C allocator's fragmentation.
 const (
 	rowCachePercent   = 42
 	blockCachePercent = 5

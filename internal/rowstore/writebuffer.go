@@ -21,8 +21,8 @@ const (
 	maxCommitBytes       = 2 << 20
 	minCommitBytes       = 32 << 10
 	allShardsCommitBytes = 16 << 20
-	// commitsPerBudget lowers allShardsCommitBytes to that fraction of a small Options.MemoryBytes.
-	commitsPerBudget = 32
+	// Both sizes shrink in proportion to an Options.MemoryBytes below fullCommitBudgetBytes.
+	fullCommitBudgetBytes = 384 << 20
 	// maxBacklogFactor is how many times that size a batch may reach while the previous one is being committed.
 	maxBacklogFactor = 4
 )
@@ -67,8 +67,9 @@ func (t *table) createBuffers() {
 
 func (t *table) getCommitBytes() int {
 	// The sizes are powers of two, like the capacities of a batch.
-	sharedBytes := min(allShardsCommitBytes, t.engine.options.MemoryBytes/commitsPerBudget)
-	return 1 << (bits.Len64(uint64(min(max(t.scaleToShards(sharedBytes, 0), minCommitBytes), maxCommitBytes))) - 1)
+	byteCount := min(t.scaleToShards(allShardsCommitBytes, 0), maxCommitBytes)
+	byteCount = byteCount * min(t.engine.options.MemoryBytes, fullCommitBudgetBytes) / fullCommitBudgetBytes
+	return 1 << (bits.Len64(uint64(max(byteCount, minCommitBytes))) - 1)
 }
 
 // setKey and deleteKey add to the active batch. A batch that is not indexed returns no errors.

@@ -58,7 +58,7 @@ func startCluster(t *testing.T, executable, store string) *cluster {
 	requireNoError(t, c.run("cluster", "up", "--dir", c.directory, "--shards", "4", "--schema", schemaPath, "--store", store))
 	requireNoError(t, c.run("cluster", "down", "--dir", c.directory))
 	config := regexp.MustCompile(`(?m)^(memory|tombstone_age):.*\n`).ReplaceAllString(c.readFile("cluster.yaml"), "")
-	requireNoError(t, os.WriteFile(filepath.Join(c.directory, "cluster.yaml"), []byte("memory: 128MiB\ntombstone_age: 5s\n"+config), 0o644))
+	requireNoError(t, os.WriteFile(filepath.Join(c.directory, "cluster.yaml"), []byte("memory: 256MiB\ntombstone_age: 5s\n"+config), 0o644))
 	requireNoError(t, c.run("cluster", "up", "--dir", c.directory))
 	return c
 }

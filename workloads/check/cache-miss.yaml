@@ -17,7 +17,7 @@ baseline: 2s
 client_timeout: 3s
 step_timeout: 4m
 source_log_retention: 2s
-cluster: {nodes: {shard: 3, splitter: 2, gateway: 0}, search_partitions: 2, tombstone_age: 1s, memory: 128MiB}
+cluster: {nodes: {shard: 3, splitter: 2, gateway: 0}, search_partitions: 2, tombstone_age: 1s, memory: 256MiB}
 steps:
   - copy
   - verify

@@ -15,7 +15,7 @@ resend_share: 0.1
 baseline: 1s
 client_timeout: 3s
 step_timeout: 3m
-cluster: {nodes: {shard: 3, splitter: 2, gateway: 0}, search_partitions: 1, tombstone_age: 1s, memory: 128MiB}
+cluster: {nodes: {shard: 3, splitter: 2, gateway: 0}, search_partitions: 1, tombstone_age: 1s, memory: 256MiB}
 steps:
   - copy
   - verify
