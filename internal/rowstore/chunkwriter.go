@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"math/bits"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -16,9 +17,38 @@ import (
 // chunkBuffer is an objstorage.Writable in memory.
 type chunkBuffer struct{ data []byte }
 
-var chunkBufferPool = sync.Pool{New: func() any { return new(chunkBuffer) }}
+// chunkPools has at index n the buffers with a capacity of 1<<n bytes.
+// In a single pool, every shard's buffer would grow to the size of the largest shard's chunk.
+var chunkPools [bits.UintSize]sync.Pool
+
+const minChunkBufferBytes = 16 << 10
+
+// reserve raises the capacity to at least byteCount.
+func (b *chunkBuffer) reserve(byteCount int) {
+	if byteCount <= cap(b.data) {
+		return
+	}
+	sizeClass := bits.Len(uint(max(byteCount, minChunkBufferBytes) - 1))
+	var larger []byte
+	if pooled, isFound := chunkPools[sizeClass].Get().(*[]byte); isFound {
+		larger = *pooled
+	} else {
+		larger = make([]byte, 0, 1<<sizeClass)
+	}
+	larger = append(larger, b.data...)
+	b.release()
+	b.data = larger
+}
+
+func (b *chunkBuffer) release() {
+	if unused := b.data[:0]; cap(unused) > 0 {
+		chunkPools[bits.Len(uint(cap(unused)))-1].Put(&unused)
+	}
+	b.data = nil
+}
 
 func (b *chunkBuffer) Write(data []byte) error {
+	b.reserve(len(b.data) + len(data))
 	b.data = append(b.data, data...)
 	return nil
 }
@@ -41,8 +71,8 @@ type chunkWriter struct {
 }
 
 func (r *remote) NewChunkWriter() change.ChunkWriter {
-	buffer := chunkBufferPool.Get().(*chunkBuffer)
-	buffer.data = buffer.data[:0]
+	buffer := new(chunkBuffer)
+	buffer.reserve(int(r.lastChunkBytes.Load()))
 	return &chunkWriter{remote: r, buffer: buffer, command: chunkCommand{generation: r.generation.Load()}}
 }
 
@@ -85,10 +115,12 @@ func (w *chunkWriter) encodeRequest(chunk *change.Chunk) ([]byte, error) {
 		return nil, failure.New(failure.Invalid, "the chunk has rows outside its range")
 	}
 	w.command.Chunk = *chunk
-	out := wire.Writer{Buffer: append(w.buffer.data[:w.tableBytes], byte(commandChunk))}
+	out := wire.Writer{Buffer: []byte{byte(commandChunk)}}
 	w.command.Encode(&out)
-	w.buffer.data = binary.BigEndian.AppendUint32(out.Buffer, uint32(len(out.Buffer)-w.tableBytes))
-	return w.buffer.data, nil
+	w.buffer.data = w.buffer.data[:w.tableBytes]
+	err := w.buffer.Write(binary.BigEndian.AppendUint32(out.Buffer, uint32(len(out.Buffer))))
+	w.remote.lastChunkBytes.Store(int64(len(w.buffer.data)))
+	return w.buffer.data, err
 }
 
 func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
@@ -108,10 +140,7 @@ func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
 
 func (w *chunkWriter) Close() {
 	_ = w.finishTable() // The chunk is abandoned.
-	if w.buffer != nil {
-		chunkBufferPool.Put(w.buffer)
-		w.buffer = nil
-	}
+	w.buffer.release()
 }
 
 func splitChunkRequest(body []byte) (attachment, command []byte, err error) {

@@ -20,6 +20,8 @@ type remote struct {
 	generation atomic.Uint32
 	// scanCount spreads scans over the followers.
 	scanCount atomic.Uint32
+	// lastChunkBytes sizes the next chunk's buffer.
+	lastChunkBytes atomic.Int64
 }
 
 // NewRemote returns the total table or a shard, as reached through router.
