@@ -21,7 +21,7 @@ print_metrics() {
 print_disk_usage() {
 	(cd "$1" && du --block-size=1 --summarize raft/* rows/* index spool controller) 2>/dev/null |
 		awk '$2 !~ /LOCK/ { sub("/", "_", $2); sub(/-[0-9]+$/, "", $2); sum[$2] += $1 } END { for (kind in sum) printf "disk_%s_bytes %.0f\n", kind, sum[kind] }'
-	echo "log_file_bytes $(wc -c <"$2")"
+	echo "log_file_bytes $(cat "${2%.log}".*log "${2%.log}"-*T*.log 2>/dev/null | wc -c)"
 }
 
 # sample_nodes ELAPSED_SECONDS prints lines of time, role, node, quantity and value.

@@ -1,15 +1,23 @@
 package cli
 
 import (
+	"fmt"
 	"log/slog"
 
 	"github.com/spf13/cobra"
+	"gopkg.in/natefinch/lumberjack.v2"
 
 	"github.com/tablesplit/tablesplit/internal/node"
 )
 
+// The limits of --log-file.
+const (
+	maxLogFileMebibytes = 16
+	maxRotatedLogCount  = 3
+)
+
 func (a *application) newNodeCommand() *cobra.Command {
-	var name string
+	var name, logPath string
 	var level slog.Level
 	command := &cobra.Command{
 		Use: "node --config FILE --name NAME", Short: "Run one node in the foreground", Args: cobra.NoArgs,
@@ -18,13 +26,24 @@ func (a *application) newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			logger := slog.New(slog.NewJSONHandler(a.stderr, &slog.HandlerOptions{Level: level}))
+			output := a.stderr
+			if logPath != "" {
+				file := &lumberjack.Logger{Filename: logPath, MaxSize: maxLogFileMebibytes, MaxBackups: maxRotatedLogCount}
+				defer file.Close()
+				// slog discards write errors, so an empty write opens the file now.
+				if _, err := file.Write(nil); err != nil {
+					return fmt.Errorf("open --log-file %s: %w", logPath, err)
+				}
+				output = file
+			}
+			logger := slog.New(slog.NewJSONHandler(output, &slog.HandlerOptions{Level: level}))
 			slog.SetDefault(logger)
 			return node.Run(command.Context(), cluster, name, logger)
 		},
 	}
 	command.Flags().StringVar(&name, "name", "", "the node's name in the configuration")
 	command.Flags().TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	command.Flags().StringVar(&logPath, "log-file", "", "log to this `file` instead of stderr, and rotate it")
 	_ = command.MarkFlagRequired("name")
 	return command
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -18,22 +20,30 @@ const (
 	logTailBytes = 2000
 )
 
+// getOutputPath returns the file with a process's stdout and stderr. A node rotates its LogFile, so its panics need another.
+func (c *Cluster) getOutputPath(name string) string {
+	if _, isServer := c.findServer(name); isServer {
+		return c.FindNode(name).LogFile
+	}
+	return filepath.Join(c.GetLogDirectory(), name+".stderr.log")
+}
+
 // StartNode starts a node that is not running.
 //
-// The process inherits an exclusive lock on its log file, which the kernel
+// The process inherits an exclusive lock on its output file, which the kernel
 // releases at its exit. A recorded process id is signalled only while that lock
 // is held, so an id that was reused by another process never is.
 func (c *Cluster) StartNode(name string) error {
 	if err := os.MkdirAll(c.GetLogDirectory(), 0o700); err != nil {
 		return err
 	}
-	logFile, err := os.OpenFile(c.FindNode(name).LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	outputFile, err := os.OpenFile(c.getOutputPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	defer logFile.Close()
+	defer outputFile.Close()
 	// IsRunning holds a shared lock for an instant, so a conflict is retried.
-	for attempt := 0; syscall.Flock(int(logFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil; attempt++ {
+	for attempt := 0; syscall.Flock(int(outputFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil; attempt++ {
 		if attempt == 100 {
 			return fmt.Errorf("node %s is running already", name)
 		}
@@ -43,7 +53,7 @@ func (c *Cluster) StartNode(name string) error {
 	if err != nil {
 		return err
 	}
-	command.Stdout, command.Stderr = logFile, logFile
+	command.Stdout, command.Stderr = outputFile, outputFile
 	command.Env = append(os.Environ(), c.options.Environment...)
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start node %s: %w", name, err)
@@ -70,12 +80,12 @@ func (c *Cluster) IsRunning(name string) bool {
 		}
 	}
 	node := c.FindNode(name)
-	logFile, err := os.Open(node.LogFile)
+	outputFile, err := os.Open(c.getOutputPath(name))
 	if err != nil {
 		return false
 	}
-	defer logFile.Close()
-	return node.PID > 0 && errors.Is(syscall.Flock(int(logFile.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
+	defer outputFile.Close()
+	return node.PID > 0 && errors.Is(syscall.Flock(int(outputFile.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 }
 
 // SignalNode sends a signal to a node. It is an error if the node is not running.
@@ -132,13 +142,17 @@ func (c *Cluster) Stop(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-// ReadLogTail returns the end of a node's output or, if it has one, the start of its panic.
+// ReadLogTail returns the end of a node's log and output or, if it has one, the start of its panic.
 func (c *Cluster) ReadLogTail(name string) string {
-	data, err := os.ReadFile(c.FindNode(name).LogFile)
-	if err != nil {
-		return err.Error()
+	text := ""
+	for _, path := range slices.Compact([]string{c.FindNode(name).LogFile, c.getOutputPath(name)}) {
+		// A node that fails before it opens its log has only output.
+		data, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err.Error()
+		}
+		text += "\n" + strings.TrimSpace(string(data))
 	}
-	text := string(data)
 	if start := max(strings.LastIndex(text, "\npanic: "), strings.LastIndex(text, "\nfatal error: ")); start >= 0 {
 		return strings.TrimSpace(text[start:min(len(text), start+logTailBytes)])
 	}
