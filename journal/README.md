@@ -22,6 +22,7 @@ One file per key decision, with the options, numbers, failures and wrong guesses
 | [checker.md](checker.md) | The history checker |
 | [simulation.md](simulation.md) | Simulating the real code in virtual time |
 | [soak.md](soak.md) | Two hours of handoffs and faults |
+| [memory-budget.md](memory-budget.md) | Keeping a node within its memory budget |
 | [baseline.md](baseline.md) | The baseline |
 | [speed.md](speed.md) | Speed of the whole split |
 | [gains.md](gains.md) | The gain over the baseline, and of each change by itself |

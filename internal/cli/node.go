@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -16,6 +17,15 @@ const (
 	maxRotatedLogCount  = 3
 )
 
+func openLogFile(path string) (io.WriteCloser, error) {
+	file := &lumberjack.Logger{Filename: path, MaxSize: maxLogFileMebibytes, MaxBackups: maxRotatedLogCount}
+	// slog discards write errors, so an empty write opens the file now.
+	if _, err := file.Write(nil); err != nil {
+		return nil, fmt.Errorf("open --log-file %s: %w", path, err)
+	}
+	return file, nil
+}
+
 func (a *application) newNodeCommand() *cobra.Command {
 	var name, logPath string
 	var level slog.Level
@@ -28,12 +38,11 @@ func (a *application) newNodeCommand() *cobra.Command {
 			}
 			output := a.stderr
 			if logPath != "" {
-				file := &lumberjack.Logger{Filename: logPath, MaxSize: maxLogFileMebibytes, MaxBackups: maxRotatedLogCount}
-				defer file.Close()
-				// slog discards write errors, so an empty write opens the file now.
-				if _, err := file.Write(nil); err != nil {
-					return fmt.Errorf("open --log-file %s: %w", logPath, err)
+				file, err := openLogFile(logPath)
+				if err != nil {
+					return err
 				}
+				defer file.Close()
 				output = file
 			}
 			logger := slog.New(slog.NewJSONHandler(output, &slog.HandlerOptions{Level: level}))
