@@ -49,7 +49,7 @@ type Limits struct {
 	Memory ByteSize `yaml:"memory"`
 	// LogRetention is how long a change log keeps records that no reader holds.
 	LogRetention time.Duration `yaml:"log_retention"`
-	// LogLimit caps the source's change log, even against a reader's hold. The shards' logs share as much between them.
+	// LogLimit caps the source's change log, even against a reader's hold. The shards' logs on one node share as much again.
 	LogLimit ByteSize `yaml:"log_limit"`
 	// SpoolLimit caps the source reader's disk spool. The shards' readers share as much between them.
 	SpoolLimit ByteSize `yaml:"spool_limit"`

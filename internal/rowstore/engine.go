@@ -26,6 +26,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/replication"
+	"github.com/tablesplit/tablesplit/internal/rowstore/changelog"
 	"github.com/tablesplit/tablesplit/internal/rowstore/rowcache"
 	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/internal/wait"
@@ -42,7 +43,7 @@ type Options struct {
 	MemoryBytes int64
 	// LogRetention is how long a change log keeps records that no reader holds.
 	LogRetention time.Duration
-	// LogByteLimit caps the total table's change log on disk. Each shard's log gets an equal share of as much.
+	// LogByteLimit caps the total table's change log on disk. The logs of this node's shards share as much again.
 	LogByteLimit int64
 	// LogReplicatedChanges also logs the changes that arrive in streams. It must be the same on every replica.
 	LogReplicatedChanges bool
@@ -83,6 +84,8 @@ type Engine struct {
 	ingester   ingester
 	metrics    *metrics
 	hintQueue  chan *pendingWrite
+	// shardLogBudget is the disk space of all shards' change logs.
+	shardLogBudget *changelog.Budget
 	// lastNamespace is the last row cache namespace given to a table.
 	lastNamespace atomic.Uint64
 
@@ -106,7 +109,7 @@ func Open(options Options) (*Engine, error) {
 	}
 	e := &Engine{
 		options: options, tables: map[uint32]*table{}, hintQueue: make(chan *pendingWrite, maxQueuedHints),
-		flushRequested: wait.NewSignal(), flushFinished: wait.NewSignal(),
+		flushRequested: wait.NewSignal(), flushFinished: wait.NewSignal(), shardLogBudget: changelog.NewBudget(options.LogByteLimit),
 	}
 	if err := e.openStorage(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the row store in %s: %w", options.Directory, err), e.closeStorage())

@@ -8,7 +8,7 @@ func (t *table) getStatistics() (change.Statistics, error) {
 	current, e := t.view.Load(), t.engine
 	statistics := change.Statistics{
 		RowCount: max(current.rowCount, 0), TombstoneCount: max(current.tombstoneCount, 0), ReceiptCount: current.countReceipts(),
-		LogByteLimit: t.getLogOptions("").ByteLimit, LogRetention: e.options.LogRetention,
+		LogByteLimit: current.log.EstimateByteLimit(), LogRetention: e.options.LogRetention,
 	}
 	statistics.RowBytes = statistics.RowCount * current.getMeanRowBytes()
 	statistics.LogStart, statistics.LogBytes = current.log.GetExtent()

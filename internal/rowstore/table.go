@@ -139,8 +139,12 @@ func (t *table) scaleToShards(quantity, minimum int64) int64 {
 
 func (t *table) getLogOptions(directory string) changelog.Options {
 	options := &t.engine.options
+	var budget *changelog.Budget
+	if t.id != routing.TotalGroup {
+		budget = t.engine.shardLogBudget
+	}
 	return changelog.Options{
-		FS: options.FS, Directory: directory, Retention: options.LogRetention, ByteLimit: t.scaleToShards(options.LogByteLimit, 1<<20),
+		FS: options.FS, Directory: directory, Budget: budget, Retention: options.LogRetention, ByteLimit: t.scaleToShards(options.LogByteLimit, 1<<20),
 		MemoryBytes: int(t.scaleToShards(options.MemoryBytes/64, 0)), OnError: func(err error) { _ = t.engine.fail(err) },
 	}
 }

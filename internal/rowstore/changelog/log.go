@@ -26,8 +26,10 @@ type Options struct {
 	Directory string
 	// Retention is the age at which Truncate deletes records that are not held.
 	Retention time.Duration
-	// ByteLimit is the size on disk above which the oldest records are deleted, even if they are held.
+	// ByteLimit is the size on disk above which the oldest records are deleted, unless they are held and Budget has room.
 	ByteLimit int64
+	// Budget defaults to ByteLimit bytes for this log alone.
+	Budget *Budget
 	// MemoryBytes is about how much of the written records stays in memory.
 	MemoryBytes int
 	// OnError receives the error of a background write. Every later Sync returns it too.
@@ -52,6 +54,8 @@ type Log struct {
 	mutex sync.Mutex
 	// start and head delimit the readable records: (start, head].
 	start, head uint64
+	// hold is the argument of the last Truncate. The records after it are held.
+	hold uint64
 	// blocks is the records in memory. The last block is open, and the first writtenCount are in segments.
 	blocks       []*block
 	writtenCount int
@@ -74,10 +78,14 @@ func Open(options Options, head uint64) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.Budget == nil {
+		options.Budget = NewBudget(options.ByteLimit)
+	}
 	log := &Log{options: options, start: head, head: head, blocks: []*block{{after: head}}, segments: segments}
 	if len(segments) > 0 {
 		log.start = segments[0].after
 	}
+	options.Budget.addLog(log)
 	return log, nil
 }
 
@@ -147,14 +155,10 @@ func (l *Log) Watch(position uint64) <-chan struct{} {
 func (l *Log) GetExtent() (start uint64, byteCount int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.start, l.countBytes()
-}
-
-func (l *Log) countBytes() (byteCount int64) {
 	for i := range l.segments {
 		byteCount += l.segments[i].byteCount
 	}
-	return byteCount
+	return l.start, byteCount
 }
 
 func (l *Log) writeInBackground() {
@@ -214,6 +218,7 @@ func (l *Log) writeAllBlocks() error {
 func (l *Log) Close() error {
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
+	defer l.options.Budget.removeLog(l)
 	_ = l.writeAllBlocks() // closeSegment returns the same error.
 	return l.writer.closeSegment()
 }

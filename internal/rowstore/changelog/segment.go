@@ -54,6 +54,8 @@ func (o *Options) getSegmentPath(after uint64) string {
 	return o.FS.PathJoin(o.Directory, fmt.Sprintf("%020d%s", after, segmentSuffix))
 }
 
+func (o *Options) getSegmentBytes() int64 { return min(maxSegmentBytes, o.ByteLimit/segmentsPerLimit) }
+
 // loadSegments returns the segments with records through head, and deletes the others.
 func loadSegments(options Options, head uint64) ([]segment, error) {
 	if err := fsutil.CreateDirectory(options.FS, options.Directory); err != nil {
@@ -142,7 +144,7 @@ func (l *Log) writeBlock(sealed *block) error {
 	last := &l.segments[len(l.segments)-1]
 	last.through, last.writtenAt = sealed.getLastPosition(), time.Now()
 	last.byteCount += int64(len(*buffer))
-	isFull := last.byteCount >= min(maxSegmentBytes, l.options.ByteLimit/segmentsPerLimit)
+	isFull := last.byteCount >= l.options.getSegmentBytes()
 	l.mutex.Unlock()
 	if !isFull {
 		return nil
@@ -150,7 +152,7 @@ func (l *Log) writeBlock(sealed *block) error {
 	if err := l.writer.closeSegment(); err != nil {
 		return err
 	}
-	return l.deleteSegments(0)
+	return l.options.Budget.enforceLimits()
 }
 
 func (l *Log) createSegment(after uint64) error {
@@ -185,6 +187,7 @@ func (l *Log) Truncate(hold uint64) error {
 	defer l.fileMutex.Unlock()
 	maxAge := l.options.Retention / segmentsPerLimit
 	l.mutex.Lock()
+	l.hold = hold
 	isOld := len(l.blocks[len(l.blocks)-1].ends) > 0 && time.Since(l.openedAt) >= maxAge
 	l.mutex.Unlock()
 	if isOld || l.writer.file != nil && time.Since(l.writer.createdAt) >= maxAge {
@@ -192,28 +195,25 @@ func (l *Log) Truncate(hold uint64) error {
 			return err
 		}
 	}
-	return l.deleteSegments(hold)
+	if err := l.deleteExpiredSegments(); err != nil {
+		return err
+	}
+	return l.options.Budget.enforceLimits()
 }
 
-// deleteSegments deletes the oldest closed segments while they are expired and end at or before hold, or the log has
-// no room for another segment. The caller holds fileMutex.
-func (l *Log) deleteSegments(hold uint64) error {
+// deleteExpiredSegments deletes the oldest closed segments while they are expired and not held. The caller holds fileMutex.
+func (l *Log) deleteExpiredSegments() error {
+	l.options.Budget.mutex.Lock()
+	defer l.options.Budget.mutex.Unlock()
 	for {
 		l.mutex.Lock()
-		if len(l.segments) == 0 || len(l.segments) == 1 && l.writer.file != nil {
-			l.mutex.Unlock()
-			return nil
-		}
-		oldest := l.segments[0]
-		isExpired := oldest.through <= hold && time.Since(oldest.writtenAt) >= l.options.Retention
-		isFull := l.countBytes() > l.options.ByteLimit-min(maxSegmentBytes, l.options.ByteLimit/segmentsPerLimit)
-		if !isExpired && (!isFull || len(l.segments) == 1) {
-			l.mutex.Unlock()
-			return nil
-		}
-		l.segments, l.start = l.segments[1:], oldest.through
+		hasClosedSegment := len(l.segments) > 1 || len(l.segments) == 1 && l.writer.file == nil
+		isExpired := hasClosedSegment && l.segments[0].through <= l.hold && time.Since(l.segments[0].writtenAt) >= l.options.Retention
 		l.mutex.Unlock()
-		if err := fsutil.Remove(l.options.FS, l.options.getSegmentPath(oldest.after)); err != nil {
+		if !isExpired {
+			return nil
+		}
+		if err := l.deleteOldestSegment(); err != nil {
 			return err
 		}
 	}
