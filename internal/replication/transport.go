@@ -18,7 +18,10 @@ const (
 	maxQueuedMessageBytes = 32 << 20
 	maxQueuedPingBytes    = 256 << 10
 	maxReusedBufferBytes  = 4 << 20
-	redialDelay           = 20 * time.Millisecond
+	// fullPacketBytes, plus one message, is within the size that rpc compresses. A follower
+	// that is behind gets the largest packets, and would otherwise fall further behind.
+	fullPacketBytes = 2 << 20
+	redialDelay     = 20 * time.Millisecond
 )
 
 // peer is another node. Pings have their own connection, so that entries never delay them.
@@ -35,7 +38,7 @@ type peer struct {
 
 func (p *peer) isLive() bool { return p.silentTicks.Load() < electionTicks }
 
-// sendQueue batches everything that is queued during one write into the next packet. Delivery is not guaranteed.
+// sendQueue batches everything that is queued during one write into the next packets. Delivery is not guaranteed.
 type sendQueue struct {
 	limit int
 	wake  wait.Signal
@@ -44,6 +47,8 @@ type sendQueue struct {
 
 	mutex  sync.Mutex
 	writer wire.Writer
+	// packetEnds has the offset in writer of the end of each full packet.
+	packetEnds []int
 }
 
 func (h *Host) newPeer(name string) *peer {
@@ -71,8 +76,34 @@ func (q *sendQueue) enqueue(encode func(w *wire.Writer)) bool {
 	if len(q.writer.Buffer) >= q.limit {
 		return false
 	}
+	start := 0
+	if count := len(q.packetEnds); count > 0 {
+		start = q.packetEnds[count-1]
+	}
+	if len(q.writer.Buffer)-start >= fullPacketBytes {
+		q.packetEnds = append(q.packetEnds, len(q.writer.Buffer))
+	}
 	encode(&q.writer)
 	return true
+}
+
+// sendPackets empties the queue, which continues in spare, and calls send for each packet until it fails. It returns the queue's old buffer.
+func (q *sendQueue) sendPackets(spare []byte, send func(packet []byte) error) (buffer []byte, err error) {
+	q.mutex.Lock()
+	buffer, ends := q.writer.Buffer, q.packetEnds
+	q.writer.Buffer, q.packetEnds = spare[:0], nil
+	q.mutex.Unlock()
+	start := 0
+	for _, end := range ends {
+		if err := send(buffer[start:end]); err != nil {
+			return buffer, err
+		}
+		start = end
+	}
+	if len(buffer) > 0 {
+		err = send(buffer[start:])
+	}
+	return buffer, err
 }
 
 // flush wakes the sender if anything is queued.
@@ -88,17 +119,17 @@ func (q *sendQueue) flush() {
 func (h *Host) runSender(node, method string, q *sendQueue) {
 	header := encodePacketHeader(h.options.NodeName)
 	var buffer []byte
+	// The pool ends a write to a peer that has stopped answering.
+	send := func(packet []byte) error {
+		return h.options.Pool.Send(h.ctx, h.options.ResolveAddress(node), method, header, packet)
+	}
 	context.AfterFunc(h.ctx, q.wake.Notify)
 	for h.ctx.Err() == nil {
 		<-q.wake
-		q.mutex.Lock()
-		buffer, q.writer.Buffer = q.writer.Buffer, buffer[:0]
-		q.mutex.Unlock()
-		if len(buffer) == 0 {
+		var err error
+		if buffer, err = q.sendPackets(buffer, send); len(buffer) == 0 {
 			continue
 		}
-		// The pool ends a write to a peer that has stopped answering.
-		err := h.options.Pool.Send(h.ctx, h.options.ResolveAddress(node), method, header, buffer)
 		if q.isFailing.Store(err != nil); err != nil {
 			h.metrics.sendFailures.Inc()
 			time.Sleep(redialDelay)
