@@ -30,6 +30,8 @@ type Group struct {
 	isLogFull    atomic.Bool
 	isRestoring  atomic.Bool
 	pendingBytes atomic.Int64
+	// hasLaggingFollower is meaningful only on the leader; see WaitForFollowers.
+	hasLaggingFollower atomic.Bool
 
 	mutex      sync.Mutex
 	leaderName string

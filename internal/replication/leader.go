@@ -20,8 +20,8 @@ const (
 	preferenceTicks      = 2 * electionTicks
 	transferTimeoutTicks = 6
 	transferRetryTicks   = 10 * electionTicks
-	// diskStallTicks is how long followers may sync ahead of a leader that syncs nothing.
-	diskStallTicks = 4 * electionTicks
+	// warmUpTicks is how long a node that lost a leadership must follow before a busy node returns it.
+	warmUpTicks = 120 * electionTicks
 )
 
 // remoteMember is another member of the group. The fields after peer are the leader's view of it.
@@ -33,6 +33,8 @@ type remoteMember struct {
 	readTick        int64
 	unansweredBeats int
 	caughtUpTicks   int
+	followingTicks  int
+	lag             memberLag
 	// probeIndex is where replication is expected to resume: match, a snapshot in transit, or Raft's estimate.
 	match, probeIndex uint64
 	appliedIndex      uint64
@@ -51,7 +53,7 @@ type leadership struct {
 	liveRetainIndex uint64
 	recentCommits   [lagWindowTicks]uint64
 	ownMatch        uint64
-	stalledTicks    int
+	ownLag          memberLag
 
 	isTransferring bool
 	// transferTick is when the transfer times out, or else when the next one may start.
@@ -103,6 +105,7 @@ func (r *replica) admitEmptyAppend(to *peer) bool {
 func (r *replica) tickLeader() {
 	r.readProgress()
 	needsBeat := r.assessMembers()
+	r.assessLag()
 	activeCount := 1
 	for _, member := range r.others {
 		if !member.Learner && r.isActive(member) {
@@ -141,14 +144,12 @@ func (r *replica) readProgress() {
 	if isSettled {
 		return
 	}
-	var ownMatch, bestMatch uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		member := r.findMember(r.loop.peers[id])
 		if member == nil {
-			ownMatch = progress.Match
+			lead.ownMatch = progress.Match
 			return
 		}
-		bestMatch = max(bestMatch, progress.Match)
 		member.hasAdvanced, member.match = progress.Match > member.match, progress.Match
 		member.probeIndex = max(progress.Match, progress.PendingSnapshot)
 		if progress.State == tracker.StateProbe {
@@ -157,9 +158,6 @@ func (r *replica) readProgress() {
 			r.raft.ReportUnreachable(id)
 		}
 	})
-	if lead.stalledTicks++; ownMatch != lead.ownMatch || ownMatch >= bestMatch {
-		lead.ownMatch, lead.stalledTicks = ownMatch, 0
-	}
 }
 
 // assessMembers updates the retention and each member's lag, and reports whether one needs a Raft heartbeat.
@@ -186,6 +184,9 @@ func (r *replica) assessMembers() (needsBeat bool) {
 		} else {
 			member.caughtUpTicks = 0
 		}
+		if member.followingTicks++; !member.isFollowing || !member.isEligible {
+			member.followingTicks = 0
+		}
 	}
 	*recentCommit = max(r.log.commit, lead.firstIndex)
 	return needsBeat
@@ -199,16 +200,27 @@ func (r *replica) tickTransfer() {
 		lead.isTransferring, lead.transferTick = false, r.loop.tick+transferRetryTicks
 		r.raft.TransferLeader(r.host.id) // cancels the transfer
 		r.markDirty()
-	case r.host.isDraining.Load() || lead.stalledTicks > diskStallTicks:
+	case r.host.isDraining.Load():
 		r.transferToSuccessor()
-	case len(r.others) > 0:
-		// Raft ignores a transfer to a member that has not applied the last membership change, such as its own preference.
-		preferred := r.others[0]
-		isReady := !preferred.Learner && preferred.caughtUpTicks >= preferenceTicks && preferred.appliedIndex >= r.membership.index
-		if preferred.Member == r.membership.members[0] && isReady {
-			r.startTransfer(preferred)
+	case lead.ownLag.slowSyncTicks > maxSlowSyncTicks:
+		if r.transferToSuccessor() {
+			r.group.logger.Info("handing over the leadership, because the log syncs more slowly here than on the followers")
 		}
+	case len(r.others) > 0 && r.others[0].Member == r.membership.members[0] && r.isReadyToLead(r.others[0]):
+		r.startTransfer(r.others[0])
 	}
+}
+
+// isReadyToLead reports whether the preferred member should get the leadership now.
+func (r *replica) isReadyToLead(preferred *remoteMember) bool {
+	// Raft ignores a transfer to a member that has not applied the last membership change, such as its own preference.
+	if preferred.Learner || preferred.appliedIndex < r.membership.index || preferred.caughtUpTicks < preferenceTicks || preferred.lag.slowSyncTicks > 0 {
+		return false
+	}
+	// Unless placement changed the membership in this term, the member has lost the leadership, and its caches may be cold.
+	// Under load it warms them first. A node's only group stays: there is no load to balance.
+	isReturn := r.membership.index < r.leadership.firstIndex
+	return !isReturn || !r.loop.pacer.isBusy() || len(r.loop.replicas) > 1 && preferred.followingTicks >= warmUpTicks
 }
 
 // transferToSuccessor hands over to the most preferred voter that can take over, and reports whether there is one.

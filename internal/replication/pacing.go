@@ -11,6 +11,8 @@ const (
 	// Rounds are not paced up to unpacedRate requests per second, and fully from pacedRate on.
 	unpacedRate = 2_000
 	pacedRate   = 10_000
+	// busyTicks is how long a node counts as busy after a tick above unpacedRate.
+	busyTicks = 4 * electionTicks
 )
 
 // pacer is the loop's state for spacing rounds.
@@ -19,6 +21,8 @@ type pacer struct {
 	interval time.Duration
 	// requestCount counts the commands and reads submitted in this tick.
 	requestCount int
+	// remainingBusyTicks counts down from busyTicks.
+	remainingBusyTicks int
 	// waiting has the replicas whose queued requests wait for the next round.
 	waiting []*replica
 }
@@ -27,8 +31,13 @@ type pacer struct {
 func (p *pacer) updateInterval() {
 	rate := p.requestCount * int(time.Second/tickInterval)
 	p.interval = maxRoundInterval * time.Duration(min(max(rate, unpacedRate), pacedRate)-unpacedRate) / (pacedRate - unpacedRate)
-	p.requestCount = 0
+	p.requestCount, p.remainingBusyTicks = 0, max(p.remainingBusyTicks-1, 0)
+	if rate > unpacedRate {
+		p.remainingBusyTicks = busyTicks
+	}
 }
+
+func (p *pacer) isBusy() bool { return p.remainingBusyTicks > 0 }
 
 // scheduleRound is called by a Group whose queue is no longer empty. A request that cannot be batched further is urgent.
 func (l *loop) scheduleRound(r *replica, isUrgent bool) {

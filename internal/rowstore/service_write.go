@@ -84,6 +84,7 @@ func (t *table) serveWriteBatch(ctx context.Context, body []byte) ([]byte, error
 	if err := wire.Unmarshal(body, &batch); err != nil || len(batch.Rows) == 0 {
 		return nil, err
 	}
+	t.group.WaitForFollowers(ctx, len(body))
 	replied := make(chan error, 1)
 	pending := &pendingWrite{table: t, key: batch.Rows[0].Key, rowCount: len(batch.Rows), start: time.Since(processStart), reply: func(_ []byte, err error) { replied <- err }}
 	var isListed [change.MaxShardCount]bool

@@ -25,6 +25,7 @@ type consensus interface {
 	Propose(ctx context.Context, command []byte) ([]byte, error)
 	ProposeAttachment(ctx context.Context, command, attachment []byte) ([]byte, error)
 	ConfirmRead(ctx context.Context) error
+	WaitForFollowers(ctx context.Context, byteCount int)
 }
 
 // table is one replica of the total table or of a shard. It implements replication.StateMachine.
