@@ -51,6 +51,13 @@ type Replica interface {
 	Compare(ctx context.Context, comparison *Comparison, emit func([]Fingerprint) error) (ComparisonResult, error)
 }
 
+// RaftReplica is a Replica of a store in which one replica takes the writes.
+type RaftReplica interface {
+	Replica
+	// IsLeader reports whether the replica was the leader when last seen. It only guides the choice of a replica to read.
+	IsLeader() bool
+}
+
 // Log is a store's change log.
 type Log interface {
 	// Tail calls receive with consecutive pages after the given position, until it or ctx returns an error.

@@ -22,6 +22,8 @@ type remote struct {
 	scanCount atomic.Uint32
 	// lastChunkBytes sizes the next chunk's buffer.
 	lastChunkBytes atomic.Int64
+	// leaderCheckTime is when getLeader last asked for the leader, in Unix nanoseconds.
+	leaderCheckTime atomic.Int64
 }
 
 // NewRemote returns the total table or a shard, as reached through router.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -42,10 +43,27 @@ func (c *streamCall) decodeResult(result wire.Message) error {
 	return wire.Unmarshal(c.result, result)
 }
 
+// leaderCheckInterval bounds how long bulk reads go to a new leader in the belief that it is a follower.
+const leaderCheckInterval = 5 * time.Second
+
+// getLeader returns the leader's address, as last seen. Any replica serves a read, so a node that only reads would never
+// learn of a new leader. Once per leaderCheckInterval, a call that only the leader answers updates the router in the background.
+func (r *remote) getLeader() string {
+	last, now := r.leaderCheckTime.Load(), time.Now().UnixNano()
+	if time.Duration(now-last).Abs() >= leaderCheckInterval && r.leaderCheckTime.CompareAndSwap(last, now) {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), confirmTimeout)
+			defer cancel()
+			_, _ = r.GetStatistics(ctx) // After an error, the next check tries again.
+		}()
+	}
+	return r.router.GetLeader(r.group)
+}
+
 // streamFromFollower runs a read on a follower if one is current, so that the leader keeps its latency, and otherwise on any replica.
 func (r *remote) streamFromFollower(ctx context.Context, method string, request, result wire.Message, receive func([]byte) error) error {
 	call := &streamCall{remote: r, method: method, request: wire.Marshal(request), receive: receive}
-	leader := r.router.GetLeader(r.group)
+	leader := r.getLeader()
 	followers := slices.DeleteFunc(slices.Clone(r.router.Replicas(r.group)), func(replica routing.Replica) bool { return replica.Address == leader })
 	if len(followers) == 0 || call.attempt(ctx, followers[r.scanCount.Add(1)%uint32(len(followers))].Address) != nil {
 		if _, err := r.router.Retry(ctx, r.group, func(address string) error { return call.attempt(ctx, address) }); err != nil {
@@ -137,7 +155,7 @@ func (r *remote) Tail(ctx context.Context, after uint64, receive func(change.Pag
 	return ctx.Err()
 }
 
-// remoteReplica implements change.Replica.
+// remoteReplica implements change.RaftReplica.
 type remoteReplica struct {
 	remote  *remote
 	replica routing.Replica
@@ -152,6 +170,10 @@ func (r *remote) ListReplicas() []change.Replica {
 }
 
 func (r *remoteReplica) Name() string { return r.replica.Name }
+
+func (r *remoteReplica) IsLeader() bool {
+	return r.remote.getLeader() == r.replica.Address
+}
 
 // Compare makes one attempt, so that the caller can turn to another replica if this one is down.
 func (r *remoteReplica) Compare(ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error) (result change.ComparisonResult, err error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -18,8 +19,35 @@ type comparer struct {
 	keyRange change.KeyRange
 	// owners is the write side of each shard.
 	owners []change.LogID
-	// referenceIndex selects the reference among an owner's replicas, modulo their count.
+	// candidates has each owner's replicas in the order of orderReplicas. It is fixed, so that a leader change
+	// cannot make a task skip a replica. referenceIndex selects the reference among them, modulo their count.
+	candidates     map[change.LogID][]change.Replica
 	referenceIndex int
+}
+
+func newComparer(topology *change.Topology, keyRange change.KeyRange, owners []change.LogID) *comparer {
+	c := &comparer{topology: topology, keyRange: keyRange, owners: owners, candidates: map[change.LogID][]change.Replica{}}
+	for _, owner := range owners {
+		if _, isListed := c.candidates[owner]; !isListed {
+			c.candidates[owner] = orderReplicas(topology.GetStore(owner), keyRange)
+		}
+	}
+	return c
+}
+
+// orderReplicas returns the followers of sink, in an order that differs from range to range, and then its leader.
+// The reference also returns every fingerprint and serves the rechecks, which would delay a leader's writes.
+func orderReplicas(sink change.Sink, keyRange change.KeyRange) []change.Replica {
+	var followers, leaders []change.Replica
+	for _, replica := range sink.ListReplicas() {
+		if member, isMember := replica.(change.RaftReplica); isMember && member.IsLeader() {
+			leaders = append(leaders, replica)
+		} else {
+			followers = append(followers, replica)
+		}
+	}
+	first := int(xxh3.Hash(keyRange.Start)>>48) % max(1, len(followers))
+	return slices.Concat(followers[first:], followers[:first], leaders)
 }
 
 // replicaView is a replica with the shards that it is compared for.
@@ -48,7 +76,7 @@ func (c *comparer) newReplicaView(target *change.Target, replica change.Replica,
 }
 
 func (c *comparer) getReference(owner change.LogID) change.Replica {
-	replicas := c.topology.GetStore(owner).ListReplicas()
+	replicas := c.candidates[owner]
 	return replicas[c.referenceIndex%len(replicas)]
 }
 

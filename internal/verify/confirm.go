@@ -164,7 +164,7 @@ func (c *comparer) blameReference(ctx context.Context, confirmed []suspect) ([]s
 			}
 		}
 		s := same[0]
-		if 2*dissentCount <= len(c.topology.GetStore(c.owners[s.shard]).ListReplicas()) {
+		if 2*dissentCount <= len(c.candidates[c.owners[s.shard]]) {
 			kept = append(kept, same...)
 			continue
 		}

@@ -31,7 +31,7 @@ type Reconciliation struct {
 // Reconcile completes keyRange in targets that missed changes (R8). It compares digests with owners, the write side
 // of each shard, and patches only the rows that differ. It needs one reachable replica of each store.
 func Reconcile(ctx context.Context, topology *change.Topology, owners []change.LogID, keyRange change.KeyRange, targets []StaleTarget, patchTimeout time.Duration) (Reconciliation, error) {
-	p := &patcher{comparer: &comparer{topology: topology, keyRange: keyRange, owners: owners}, timeout: patchTimeout}
+	p := &patcher{comparer: newComparer(topology, keyRange, owners), timeout: patchTimeout}
 	err := p.reconcile(ctx, targets)
 	if overflow, ok := errors.AsType[*overflowError](err); ok {
 		return Reconciliation{Remaining: overflow.split(keyRange)}, nil
@@ -77,7 +77,7 @@ func (p *patcher) readAnyOwnerReplica(ctx context.Context, shards []int) (readin
 	var errs []error
 	for owner, owned := range rangejob.GroupByOwner(shards, p.owners) {
 		reads.Go(func() {
-			err := p.tryReplicas(ctx, p.topology.GetStore(owner), func(ctx context.Context, index int) error {
+			err := tryReplicas(ctx, len(p.candidates[owner]), func(ctx context.Context, index int) error {
 				c := *p.comparer
 				c.referenceIndex = index
 				expected, err := c.readOwnerRange(ctx, owned, budget)
@@ -104,9 +104,9 @@ func (p *patcher) findStaleRows(ctx context.Context, targets []StaleTarget, expe
 	var reads sync.WaitGroup
 	for i, stale := range targets {
 		reads.Go(func() {
-			replicas := stale.Target.Sink.ListReplicas()
-			errs[i] = p.tryReplicas(ctx, stale.Target.Sink, func(ctx context.Context, index int) (err error) {
-				view := p.newReplicaView(stale.Target, replicas[index%len(replicas)], stale.Shards)
+			replicas := orderReplicas(stale.Target.Sink, p.keyRange)
+			errs[i] = tryReplicas(ctx, len(replicas), func(ctx context.Context, index int) (err error) {
+				view := p.newReplicaView(stale.Target, replicas[index], stale.Shards)
 				found[i], _, err = p.compareReplica(ctx, view, expected, budget)
 				return err
 			})
@@ -132,13 +132,12 @@ func isOverflow(err error) bool {
 	return ok
 }
 
-// tryReplicas calls read with the index of each replica of sink until one succeeds.
-func (c *comparer) tryReplicas(ctx context.Context, sink change.Sink, read func(ctx context.Context, index int) error) error {
-	replicaCount := len(sink.ListReplicas())
+// tryReplicas calls read with each index below replicaCount until one succeeds.
+func tryReplicas(ctx context.Context, replicaCount int, read func(ctx context.Context, index int) error) error {
 	var err error = failure.New(failure.Unavailable, "the store has no replica to read")
 	for i := range replicaCount {
 		readContext, cancel := context.WithTimeout(ctx, rangejob.CallTimeout)
-		err = read(readContext, chooseReplicaIndex(c.keyRange)+i)
+		err = read(readContext, i)
 		cancel()
 		if err == nil || isOverflow(err) || failure.Is(err, failure.WrongOwner) || ctx.Err() != nil {
 			break

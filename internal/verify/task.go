@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -51,9 +50,7 @@ func RunTask(ctx context.Context, topology *change.Topology, task Task) (Result,
 }
 
 func compareRange(ctx context.Context, topology *change.Topology, task Task) (Findings, error) {
-	// All replicas of an owner are read, but the reference also returns fingerprints, so that role rotates.
-	c := &comparer{topology: topology, keyRange: task.Range, referenceIndex: chooseReplicaIndex(task.Range)}
-	expected, err := c.readCurrentOwners(ctx)
+	c, expected, err := readCurrentOwners(ctx, topology, task.Range)
 	if err != nil {
 		return Findings{}, err
 	}
@@ -94,15 +91,16 @@ func compareRange(ctx context.Context, topology *change.Topology, task Task) (Fi
 }
 
 // readCurrentOwners finds the owners and reads their fingerprints, again if a handoff intervenes.
-func (c *comparer) readCurrentOwners(ctx context.Context) (reading, error) {
+func readCurrentOwners(ctx context.Context, topology *change.Topology, keyRange change.KeyRange) (*comparer, reading, error) {
 	for {
-		var err error
-		if c.owners, err = rangejob.FindOwners(ctx, c.topology); err != nil {
-			return nil, err
+		owners, err := rangejob.FindOwners(ctx, topology)
+		if err != nil {
+			return nil, nil, err
 		}
-		expected, err := c.readOwnerRange(ctx, change.ListShards(len(c.owners), 0, 1), newFingerprintBudget(maxOwnerFingerprints))
+		c := newComparer(topology, keyRange, owners)
+		expected, err := c.readOwnerRange(ctx, change.ListShards(len(owners), 0, 1), newFingerprintBudget(maxOwnerFingerprints))
 		if !failure.Is(err, failure.WrongOwner) || wait.SleepOrFail(ctx, recheckDelay) != nil {
-			return expected, err
+			return c, expected, err
 		}
 	}
 }
@@ -112,10 +110,13 @@ func (c *comparer) listReplicas() []*replicaView {
 	var views []*replicaView
 	for i := range c.topology.Targets {
 		target := &c.topology.Targets[i]
-		replicas := target.Sink.ListReplicas()
+		replicas, isOwner := c.candidates[target.Log]
+		if !isOwner {
+			replicas = target.Sink.ListReplicas()
+		}
 		for index, replica := range replicas {
 			shards := target.Shards
-			if index == c.referenceIndex%len(replicas) {
+			if isOwner && index == c.referenceIndex%len(replicas) {
 				shards = slices.DeleteFunc(slices.Clone(shards), func(shard int) bool { return c.owners[shard] == target.Log })
 			}
 			if len(shards) > 0 {
@@ -127,9 +128,6 @@ func (c *comparer) listReplicas() []*replicaView {
 	slices.SortStableFunc(views, func(a, b *replicaView) int { return len(b.shards) - len(a.shards) })
 	return views
 }
-
-// chooseReplicaIndex returns an index that differs from range to range, to be used modulo a replica count.
-func chooseReplicaIndex(keyRange change.KeyRange) int { return int(xxh3.Hash(keyRange.Start) >> 48) }
 
 // checkCopied returns NotReady unless the target has copied keyRange for all its shards.
 func checkCopied(ctx context.Context, target *change.Target, keyRange change.KeyRange) error {
