@@ -8,3 +8,6 @@ func LimitFingerprints(t *testing.T, count int) {
 	maxOwnerFingerprints, maxReplicaFingerprints = count, count
 	t.Cleanup(func() { maxOwnerFingerprints, maxReplicaFingerprints = ownerCount, replicaCount })
 }
+
+// InterleaveRanges exports interleaveRanges.
+var InterleaveRanges = interleaveRanges

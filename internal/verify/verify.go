@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -151,11 +152,28 @@ func (c *coordinator) run(ctx context.Context) error {
 		return err
 	}
 	c.rangeCount, c.pendingCount = len(layout.Ranges), len(layout.Ranges)
-	if err := c.Pacer.ProcessRanges(ctx, layout.Ranges, c.verifyRange); err != nil {
+	if err := c.Pacer.ProcessRanges(ctx, interleaveRanges(layout.Ranges), c.verifyRange); err != nil {
 		return err
 	}
 	// A sink that lost its rows after their range was compared must not pass.
 	return c.checkCompleteOnce(ctx)
+}
+
+// interleaveRanges returns ranges in the bit-reversed order of their indexes, except that the unbounded one stays last.
+// Ranges that are written often are neighbors and cost several times more to read, so they should not run together.
+func interleaveRanges(ranges []change.KeyRange) []change.KeyRange {
+	if len(ranges) < 2 {
+		return ranges
+	}
+	boundedCount := uint(len(ranges) - 1)
+	bitCount := bits.Len(boundedCount)
+	interleaved := make([]change.KeyRange, 0, len(ranges))
+	for counter := range uint(1) << bitCount {
+		if index := bits.Reverse(counter) >> (bits.UintSize - bitCount); index < boundedCount {
+			interleaved = append(interleaved, ranges[index])
+		}
+	}
+	return append(interleaved, ranges[boundedCount])
 }
 
 func (c *coordinator) checkCompleteOnce(ctx context.Context) error {
