@@ -146,6 +146,16 @@ func BenchmarkSource(b *testing.B) {
 					requireNoError(b, err)
 				})
 			})
+			b.Run("compare", func(b *testing.B) {
+				comparison := &change.Comparison{}
+				for shard := range benchmarkShardCount {
+					comparison.Expected = append(comparison.Expected, change.ShardBuckets{Shard: shard})
+				}
+				measureCost(b, int(replica.view.Load().rowCount), func() {
+					_, err := replica.compareRows(b.Context(), comparison, func([]change.Fingerprint) error { return nil })
+					requireNoError(b, err)
+				})
+			})
 			b.Run("read", func(b *testing.B) {
 				const readCount = 100_000
 				measureCost(b, readCount, func() {

@@ -75,6 +75,14 @@ func (l *loadTracker) addWrite(key []byte, rowCount int, start time.Duration) {
 	l.writeCount++
 }
 
+// hasRecentWrites reports whether the table took a write as the leader in about the last second.
+func (l *loadTracker) hasRecentWrites() bool {
+	oldest := int64(time.Since(processStart)/loadSliceDuration) - loadSliceCount
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.slices != nil && slices.ContainsFunc(l.slices[:], func(slice loadSlice) bool { return slice.number > oldest && slice.writeCount > 0 })
+}
+
 // fillLoad sets the fields of statistics that describe the recent writes.
 func (t *table) fillLoad(statistics *change.Statistics) {
 	l, now := &t.load, time.Since(processStart)

@@ -71,8 +71,8 @@ type rowCursor struct {
 	// base is nil if the table has no base rows.
 	live, base *pebble.Iterator
 	// row is valid until the cursor moves.
-	row     change.Row
-	seekKey []byte
+	row      change.Row
+	layerKey []byte
 }
 
 // useCursor calls use with a cursor over keys.
@@ -93,24 +93,38 @@ func (s *layerSnapshot) useCursor(keys change.KeyRange, use func(*rowCursor) err
 
 // visitRows calls visit with each live row in keys, in order, until it returns false or an error.
 func (s *layerSnapshot) visitRows(keys change.KeyRange, visit func(*change.Row) (bool, error)) error {
-	return s.useCursor(keys, func(c *rowCursor) error { return c.visitRange(visit) })
+	return s.useCursor(keys, func(c *rowCursor) error {
+		return c.visitPositions(func(key []byte, iterator *pebble.Iterator) (bool, error) {
+			if err := c.loadRow(key, iterator); err != nil || c.row.Deleted {
+				return true, err
+			}
+			return visit(&c.row)
+		})
+	})
 }
 
 // visitKeys calls visit with the row or tombstone of each key. An absent row is a tombstone of version zero.
 func (s *layerSnapshot) visitKeys(keys [][]byte, visit func(*change.Row) error) error {
-	return s.useCursor(change.KeyRange{}, func(c *rowCursor) (err error) {
-		for i := 0; i < len(keys) && err == nil; i++ {
-			if err = c.seekRow(keys[i]); err == nil {
+	return s.useCursor(change.KeyRange{}, func(c *rowCursor) error {
+		for _, key := range keys {
+			iterator, err := c.seekKey(key)
+			if c.row = (change.Row{Key: key, Deleted: true}); iterator != nil {
+				err = c.loadRow(key, iterator)
+			}
+			if err == nil {
 				err = visit(&c.row)
 			}
+			if err != nil {
+				return err
+			}
 		}
-		return err
+		return nil
 	})
 }
 
-// loadRow sets row from the current key of iterator.
-func (c *rowCursor) loadRow(iterator *pebble.Iterator, prefixBytes int) error {
-	c.row.Key = iterator.Key()[prefixBytes:]
+// loadRow sets row from iterator, which is at key.
+func (c *rowCursor) loadRow(key []byte, iterator *pebble.Iterator) error {
+	c.row.Key = key
 	stored, err := iterator.ValueAndErr()
 	if err == nil {
 		err = decodeStoredRow(stored, &c.row)
@@ -126,7 +140,8 @@ func (c *rowCursor) checkIterators() error {
 	return c.table.engine.fail(err)
 }
 
-func (c *rowCursor) visitRange(visit func(*change.Row) (bool, error)) error {
+// visitPositions calls visit with each row key, in order, and the iterator that is at its row or tombstone.
+func (c *rowCursor) visitPositions(visit func(key []byte, iterator *pebble.Iterator) (bool, error)) error {
 	hasLive, hasBase := c.live.First(), c.base != nil && c.base.First()
 	for isChecked := false; hasLive || hasBase; {
 		order := -1
@@ -139,17 +154,11 @@ func (c *rowCursor) visitRange(visit func(*change.Row) (bool, error)) error {
 			}
 			isChecked = true
 		}
-		var err error
-		if hasLive && order <= 0 {
-			err = c.loadRow(c.live, livePrefixBytes)
-		} else {
-			order, err = 1, c.loadRow(c.base, basePrefixBytes)
+		iterator, prefixBytes := c.live, livePrefixBytes
+		if !hasLive || order > 0 {
+			order, iterator, prefixBytes = 1, c.base, basePrefixBytes
 		}
-		proceed := true
-		if err == nil && !c.row.Deleted {
-			proceed, err = visit(&c.row)
-		}
-		if err != nil || !proceed {
+		if proceed, err := visit(iterator.Key()[prefixBytes:], iterator); err != nil || !proceed {
 			return err
 		}
 		if order <= 0 {
@@ -162,15 +171,15 @@ func (c *rowCursor) visitRange(visit func(*change.Row) (bool, error)) error {
 	return c.checkIterators()
 }
 
-func (c *rowCursor) seekRow(key []byte) error {
-	if c.seekKey = appendLiveKey(c.seekKey[:0], rowSpace, c.table.id, key); c.live.SeekPrefixGE(c.seekKey) {
-		return c.loadRow(c.live, livePrefixBytes)
+// seekKey returns the iterator that is at the row or tombstone of key, or nil if there is none.
+func (c *rowCursor) seekKey(key []byte) (*pebble.Iterator, error) {
+	if c.layerKey = appendLiveKey(c.layerKey[:0], rowSpace, c.table.id, key); c.live.SeekPrefixGE(c.layerKey) {
+		return c.live, nil
 	}
 	if c.base != nil && c.live.Error() == nil {
-		if c.seekKey = appendBaseKey(c.seekKey[:0], c.table.id, c.view.generation, key); c.base.SeekPrefixGE(c.seekKey) {
-			return c.loadRow(c.base, basePrefixBytes)
+		if c.layerKey = appendBaseKey(c.layerKey[:0], c.table.id, c.view.generation, key); c.base.SeekPrefixGE(c.layerKey) {
+			return c.base, nil
 		}
 	}
-	c.row = change.Row{Key: key, Deleted: true}
-	return c.checkIterators()
+	return nil, c.checkIterators()
 }

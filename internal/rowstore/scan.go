@@ -2,7 +2,6 @@ package rowstore
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -97,46 +96,6 @@ func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) err
 			err = pages.flush()
 		}
 	}
-	return result, err
-}
-
-// compareRows runs a Differ over the table's own storage.
-func (t *table) compareRows(ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
-	layers, err := t.openLayerSnapshot()
-	if err != nil {
-		return change.ComparisonResult{}, err
-	}
-	defer closeQuietly(layers)
-	var snapshots []change.Snapshot
-	if len(comparison.Expected) > 0 {
-		if snapshots, err = layers.view.state.ListSnapshots(comparison.ListShards(), false); err != nil {
-			return change.ComparisonResult{}, err
-		}
-	}
-	differ := change.NewDiffer(comparison, emit)
-	var projection []byte
-	addRow := func(row *change.Row) error {
-		// The caller repeats a comparison that has timed out, so one that continued would only slow the next.
-		if err := ctx.Err(); err != nil || row.Deleted || !differ.Includes(row.Shard) {
-			return err
-		}
-		fingerprint := change.Fingerprint{Shard: row.Shard, Key: row.Key, Version: row.Version, Hash: change.HashRow(row.Key, row.Value)}
-		if comparison.WithProjection {
-			projection = t.engine.options.Schema.AppendProjection(projection[:0], row.Value)
-			fingerprint.ProjectedHash = change.HashRow(row.Key, projection)
-		}
-		return differ.Add(fingerprint)
-	}
-	if err := priority.RunQueuedBulk(ctx, func() error {
-		if len(comparison.Keys) > 0 {
-			return layers.visitKeys(comparison.Keys, addRow)
-		}
-		return layers.visitRows(comparison.Range, func(row *change.Row) (bool, error) { return true, addRow(row) })
-	}); err != nil {
-		return change.ComparisonResult{}, err
-	}
-	result, err := differ.Finish(snapshots)
-	t.engine.metrics.comparedRows.Add(float64(result.RowCount))
 	return result, err
 }
 

@@ -103,11 +103,6 @@ func serveCompare(ctx context.Context, t *table, comparison *change.Comparison, 
 			return nil, t.newClosedError()
 		}
 	}
-	var out wire.Writer
-	result, err := t.compareRows(ctx, comparison, func(fingerprints []change.Fingerprint) error {
-		out.Buffer = out.Buffer[:0]
-		wire.EncodeList(&out, fingerprints)
-		return send(out.Buffer)
-	})
+	result, err := t.sendComparison(ctx, comparison, send)
 	return &result, err
 }

@@ -1,0 +1,113 @@
+package rowstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/replication/replicationtest"
+	"github.com/tablesplit/tablesplit/internal/routing"
+)
+
+func (r *testReplica) listFingerprints(comparison change.Comparison) (fingerprints []change.Fingerprint) {
+	comparison.Expected = []change.ShardBuckets{{}}
+	_, err := r.compareRows(r.t.Context(), &comparison, func(page []change.Fingerprint) error {
+		for _, fingerprint := range page {
+			fingerprint.Key = bytes.Clone(fingerprint.Key)
+			fingerprints = append(fingerprints, fingerprint)
+		}
+		return nil
+	})
+	requireNoError(r.t, err)
+	return fingerprints
+}
+
+// Neighboring rows are in different blob files, in sstables, in the memtable or deleted, and they fill more than one batch.
+func TestCompareHashesValuesFromManyBlobFiles(t *testing.T) {
+	t.Parallel()
+	const flushCount, rowCount = 12, compareBatchLength + 500
+	replica := startReplica(t, change.TotalLog)
+	for round := range flushCount + 1 {
+		for id := round; id < rowCount; id += flushCount + 1 {
+			replica.write(newPut(int64(id), strings.Repeat(fmt.Sprintf("%05d", id), 30+id%40)))
+			if id%17 == 0 {
+				replica.write(&change.Write{Operation: change.OperationDelete, Key: newKey(0, int64(id))})
+			}
+		}
+		if round < flushCount {
+			replica.flush()
+		}
+	}
+	if fileCount := replica.engine.live.Metrics().BlobFiles.LiveCount; fileCount <= 5 {
+		t.Fatalf("the table has %d blob files, expected more than the 5 that an iterator keeps open", fileCount)
+	}
+	rows := replica.listRows()
+	var expected []change.Fingerprint
+	for _, key := range slices.Sorted(maps.Keys(rows)) {
+		row := rows[key]
+		expected = append(expected, change.Fingerprint{
+			Key: row.Key, Version: row.Version, Hash: change.HashRow(row.Key, row.Value),
+			ProjectedHash: change.HashRow(row.Key, testSchema.AppendProjection(nil, row.Value)),
+		})
+	}
+	var keys [][]byte
+	for id := range int64(rowCount + 10) {
+		keys = append(keys, newKey(0, id))
+	}
+	for _, keys := range [][][]byte{nil, keys} {
+		if actual := replica.listFingerprints(change.Comparison{Keys: keys, WithProjection: true}); !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("with %d keys, the %d fingerprints are not those of the %d rows", len(keys), len(actual), len(expected))
+		}
+	}
+}
+
+func TestRangeComparisonWaitsForSlotOnlyDuringWrites(t *testing.T) {
+	t.Parallel()
+	replica := startReplica(t, change.TotalLog)
+	replica.write(newPut(1, "row"))
+	requireNoError(t, replica.comparisonSlots.Acquire(t.Context(), getComparisonSlotCount()))
+	assertReadsRow := func(comparison change.Comparison) {
+		if fingerprints := replica.listFingerprints(comparison); len(fingerprints) != 1 {
+			t.Fatalf("got %d fingerprints for %+v, expected 1", len(fingerprints), comparison)
+		}
+	}
+	assertReadsRow(change.Comparison{})
+
+	// A write in a future slice stays recent however slowly the test runs.
+	replica.load.slices = &[loadSliceCount]loadSlice{{number: 1 << 40, writeCount: 1}}
+	assertReadsRow(change.Comparison{Keys: [][]byte{newKey(0, 1)}})
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if _, err := replica.compareRows(ctx, &change.Comparison{}, nil); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("a comparison without a free slot returned %v, expected a timeout", err)
+	}
+	replica.comparisonSlots.Release(1)
+	assertReadsRow(change.Comparison{})
+	assertReadsRow(change.Comparison{})
+}
+
+func TestReaderLearnsTheLeader(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, nil, nil)
+	// At least two of the routers start with a follower as their leader.
+	for first := range cluster.Nodes {
+		replicas := cluster.router.Replicas(routing.TotalGroup)
+		routes := routing.Routes{Groups: map[uint32][]routing.Replica{routing.TotalGroup: slices.Concat(replicas[first:], replicas[:first])}}
+		store := NewRemote(routing.NewRouter(cluster.Pool, routes), change.TotalLog, testSchema)
+		cluster.WaitUntil("the leader is marked", func() bool {
+			return slices.ContainsFunc(cluster.Nodes, func(node *replicationtest.Node) bool {
+				return node.Group(routing.TotalGroup).IsLeader() && slices.ContainsFunc(store.ListReplicas(), func(replica change.Replica) bool {
+					return replica.Name() == node.Name && replica.(change.RaftReplica).IsLeader()
+				})
+			})
+		})
+	}
+}
