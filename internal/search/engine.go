@@ -91,9 +91,13 @@ func Open(options Options) (*Engine, error) {
 		return nil, fmt.Errorf("create the search directory: %w", err)
 	}
 	coreCount := min(runtime.NumCPU(), maxCoreCount)
+	workspaceCount := max(2, coreCount/2)
+	if options.MemoryBytes > 0 {
+		workspaceCount = max(1, min(workspaceCount, int(options.MemoryBytes/memoryPerWorkspace)))
+	}
 	engine := &Engine{
 		options: options, limits: defaultLimits, layout: segment.NewLayout(options.Schema), partitions: map[int]*partition{},
-		workspaceSlots: make(chan struct{}, max(2, min(coreCount/2, int(options.MemoryBytes/memoryPerWorkspace)))),
+		workspaceSlots: make(chan struct{}, workspaceCount),
 		querySlots:     make(chan struct{}, max(2, coreCount/2)),
 	}
 	engine.blockBuilders.New = func() any { return engine.layout.NewBuilder() }

@@ -32,7 +32,7 @@ func (e *Engine) limitResidentPages(ctx context.Context) {
 		case <-ticker.C:
 		}
 		if getResidentFileBytes() > limit {
-			e.mappings.dropPages(func() bool { return getResidentFileBytes() > limit*3/4 })
+			e.mappings.dropPages(int(limit/8), func() bool { return getResidentFileBytes() > limit*3/4 })
 		}
 	}
 }
@@ -81,14 +81,19 @@ func (s *mappingSet) remove(file *segmentFile) {
 }
 
 // dropPages visits the files in random order, for as long as isNeeded holds.
-func (s *mappingSet) dropPages(isNeeded func() bool) {
+// That costs more than dropping a small file, so it is called once per stepBytes of files.
+func (s *mappingSet) dropPages(stepBytes int, isNeeded func() bool) {
 	s.mutex.Lock()
 	files := slices.Collect(maps.Keys(s.files))
 	s.mutex.Unlock()
+	visitedBytes := 0
 	for _, file := range files {
-		if !isNeeded() {
-			return
+		if visitedBytes >= stepBytes {
+			if visitedBytes = 0; !isNeeded() {
+				return
+			}
 		}
+		visitedBytes += len(file.data)
 		s.mutex.Lock()
 		if _, isMapped := s.files[file]; isMapped {
 			_ = unix.Madvise(file.data, unix.MADV_DONTNEED) // After a failure the pages only stay.
