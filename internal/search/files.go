@@ -102,9 +102,6 @@ func (d *directory) openSegmentFile(number uint64) (*segmentFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", d.getSegmentPath(number), err)
 	}
-	if file.isMapped {
-		disableReadahead(file.data)
-	}
 	file.references.Store(1)
 	return file, nil
 }

@@ -91,20 +91,12 @@ func (p *part) drop() {
 	}
 }
 
-// prefetch precedes a read of the whole of a segment.
-func (p *part) prefetch() {
-	if p.segment != nil && p.file.isMapped {
-		prefetchPages(p.segment.GetData())
-	}
-}
-
 // verifyChecksum checks a segment, unless that was done within interval.
 func (p *part) verifyChecksum(interval time.Duration) error {
 	now := time.Since(processStart)
 	if p.segment == nil || now-time.Duration(p.verifiedAt.Load()) < interval {
 		return nil
 	}
-	p.prefetch()
 	if err := p.segment.VerifyChecksum(); err != nil {
 		return fmt.Errorf("read %s: %w", p.file.directory.getSegmentPath(p.file.number), err)
 	}

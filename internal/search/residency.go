@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,22 +33,6 @@ func (e *Engine) limitResidentPages(ctx context.Context) {
 		if getResidentFileBytes() > limit {
 			e.mappings.dropPages(int(limit/8), func() bool { return getResidentFileBytes() > limit*3/4 })
 		}
-	}
-}
-
-// disableReadahead makes a page fault in a mapping read one page. It would otherwise read the device's read_ahead_kb around it,
-// so a query on an index that is larger than the page cache would read megabytes from each segment.
-func disableReadahead(mapping []byte) {
-	_ = unix.Madvise(mapping, unix.MADV_RANDOM) // Advice affects only the speed.
-}
-
-// prefetchPages starts to read a part of a mapping into the page cache.
-func prefetchPages(data []byte) {
-	// The kernel reads at most one request's size per call, which is 128 KiB or more.
-	const stepBytes = 128 << 10
-	skippedBytes := int(-uintptr(unsafe.Pointer(unsafe.SliceData(data))) % uintptr(os.Getpagesize()))
-	for step := range slices.Chunk(data[min(skippedBytes, len(data)):], stepBytes) {
-		_ = unix.Madvise(step, unix.MADV_WILLNEED)
 	}
 }
 

@@ -78,7 +78,6 @@ type cursor struct {
 	key   []byte
 	// remainingRows is a memtable's later rows, in key order.
 	remainingRows []prefixedRow
-	prefetched    *part
 }
 
 // prefixedRow lets most comparisons of a sort avoid a load of the keys.
@@ -108,14 +107,6 @@ func (c *cursor) advance() bool {
 		}
 	}
 	return false
-}
-
-// prefetchPart starts to read the segment with the cursor's row, once.
-func (c *cursor) prefetchPart() {
-	if current := c.parts[0].part; current != c.prefetched {
-		c.prefetched = current
-		current.prefetch()
-	}
 }
 
 // readHeader returns the cursor's row, without its value if it is in a segment.
@@ -163,10 +154,7 @@ func (v *view) visitRows(keys change.KeyRange, visit func(*cursor) bool) {
 	}
 	heap = slices.DeleteFunc(heap, func(c *cursor) bool { return !c.advance() })
 	slices.SortFunc(heap, func(a, b *cursor) int { return bytes.Compare(a.key, b.key) })
-	for len(heap) > 0 && keys.EndsAfter(heap[0].key) {
-		if heap[0].prefetchPart(); !visit(heap[0]) {
-			return
-		}
+	for len(heap) > 0 && keys.EndsAfter(heap[0].key) && visit(heap[0]) {
 		if !heap[0].advance() {
 			heap[0], heap = heap[len(heap)-1], heap[:len(heap)-1]
 		}

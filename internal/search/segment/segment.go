@@ -154,9 +154,6 @@ func (s *Segment) GetRowCount() int { return s.keys.count }
 // GetByteCount returns the encoded size.
 func (s *Segment) GetByteCount() int { return len(s.data) }
 
-// GetData returns the encoding, which must not be modified.
-func (s *Segment) GetData() []byte { return s.data }
-
 // GetCellBytes returns what the rows count toward MaxCellBytes.
 func (s *Segment) GetCellBytes() int { return s.cellBytes }
 
