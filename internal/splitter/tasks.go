@@ -22,6 +22,8 @@ const (
 	// A copy task holds about one range in memory, and the tasks share half of the node's budget.
 	maxSlotCount    = 4
 	rangesPerBudget = 2 * maxSlotCount
+	// minSlotBytes is the budget per task, whose chunk writers need about 30 MiB however small its range is.
+	minSlotBytes = 64 << 20
 	// maxRangeBytes keeps a range that is all in one shard within the limit of an attachment.
 	maxRangeBytes = 160 << 20
 	// failedNodePenalty is how long a splitter that did not answer gets no task while another can.
@@ -41,7 +43,7 @@ type taskDispatcher struct {
 
 func newTaskDispatcher(s *Service, server *rpc.Server) *taskDispatcher {
 	d := &taskDispatcher{
-		service: s, slotCount: min(max(runtime.NumCPU()/2, 1), maxSlotCount),
+		service: s, slotCount: min(max(min(runtime.NumCPU()/2, int(s.MemoryBytes/minSlotBytes)), 1), maxSlotCount),
 		runningCounts: map[string]int{}, failureTimes: map[string]time.Time{},
 	}
 	server.Handle(methodCopyTask, rpc.RightNode, serveTask(d.slotCount, func(ctx context.Context, task backfill.Task) (backfill.Result, error) {
