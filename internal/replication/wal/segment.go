@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -157,6 +158,8 @@ func (l *Log) releaseSegments(limit uint32) error {
 		if err := l.directory.Sync(); err != nil {
 			return err
 		}
+		// The rename may have replaced a file that a crash in startSegment left under this name.
+		l.freePaths = slices.DeleteFunc(l.freePaths, func(path string) bool { return path == freePath })
 		if len(l.freePaths) < l.options.MaxFreeSegments {
 			l.freePaths = append(l.freePaths, freePath)
 			continue

@@ -177,6 +177,27 @@ func TestMissingSegmentAndUnknownVersionAreRefused(t *testing.T) {
 	}
 }
 
+func TestReleasedSegmentReplacesAFreeFileOfTheSameName(t *testing.T) {
+	fs := writeSegments(t)
+	for _, path := range []string{"/0000000001.free", "/0000000008.free", "/0000000009.free"} {
+		if err := fs.Link("/0000000001.wal", path); err != nil {
+			t.Fatal(err)
+		}
+	}
+	log, _ := mustOpenLog(t, fs)
+	log.Release(2)
+	waitForSync(log)
+	closeLog(t, log)
+	if _, err := fs.Stat("/0000000001.wal"); err == nil {
+		t.Fatal("segment 1 was not released")
+	}
+	for _, path := range log.freePaths {
+		if _, err := fs.Stat(path); err != nil {
+			t.Errorf("the free file %s was removed: %v", path, err)
+		}
+	}
+}
+
 func FuzzReplay(f *testing.F) {
 	intact := writeSegments(f)
 	f.Add(uint8(40), []byte("overwritten"))
