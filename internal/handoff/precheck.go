@@ -75,9 +75,13 @@ func precheckShard(ctx context.Context, topology *change.Topology, totalState *c
 	if err != nil || planned.phase != phaseFence {
 		return planned, err
 	}
+	head := change.ShardVersion{Shard: shard, Version: oldOwner.GetCheckpoint(oldOwner.FindShard(shard))}
+	// Each reply of the total table has every shard's state, so needless calls could themselves exceed catchUpTimeout.
+	if newOwner.HasPassed(head) {
+		return planned, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	head := change.ShardVersion{Shard: shard, Version: oldOwner.GetCheckpoint(oldOwner.FindShard(shard))}
 	if _, err := topology.GetStore(newOwner.Self).WaitState(ctx, []change.ShardVersion{head}); err != nil {
 		return machine{}, fmt.Errorf("%s is more than %s behind %s", newOwner.Self, catchUpTimeout, oldOwner.Self)
 	}
