@@ -36,8 +36,10 @@ func TestSplitContinuesOnStoredCluster(t *testing.T) {
 
 			s.changeRows(150, 180, 3)
 			s.requireVerify()
+			requireNoError(s.admin.Wait(s.ctx, admin.UntilCaughtUp))
 			must(s.admin.Cutover(s.ctx, admin.HandoffRequest{}))
 			s.changeRows(180, 210, 4)
+			requireNoError(s.admin.Wait(s.ctx, admin.UntilCaughtUp))
 			must(s.admin.Rollback(s.ctx, admin.HandoffRequest{}))
 			s.changeRows(210, 240, 5)
 			// Only their collection reads the stored index of the tombstones.

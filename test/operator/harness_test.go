@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const commandTimeout = 3 * time.Minute
@@ -62,19 +64,28 @@ func startSession(t *testing.T, options localcluster.Options) *session {
 	return &session{T: t, cluster: cluster, environment: []string{"TABLESPLIT_CONFIG=" + cluster.Config.Path}}
 }
 
+// slowHandoffError matches the errors with which a cutover or rollback gives up on a slow machine, to be repeated later.
+var slowHandoffError = regexp.MustCompile(`is more than \S+ behind|the reverse stream from \S+ to \S+ has not started|did not complete the handoff`)
+
 // run checks a command's exit status and that its output contains expected, and returns its stdout.
+// If status is 0, it repeats the command after a slowHandoffError until commandTimeout.
 func (s *session) run(status int, expected, commandLine string) string {
 	s.Helper()
 	ctx, cancel := context.WithTimeout(s.Context(), commandTimeout)
 	defer cancel()
-	var stdout, stderr bytes.Buffer
-	command := exec.CommandContext(ctx, executable, strings.Fields(commandLine)...)
-	command.Env, command.Stdout, command.Stderr = s.environment, &stdout, &stderr
-	_ = command.Run()
-	if output := stdout.String() + stderr.String(); command.ProcessState.ExitCode() != status || !strings.Contains(output, expected) {
-		s.Fatalf("`%s` exited with %d, expected %d and %q:\n%s", commandLine, command.ProcessState.ExitCode(), status, expected, output)
+	for {
+		var stdout, stderr bytes.Buffer
+		command := exec.CommandContext(ctx, executable, strings.Fields(commandLine)...)
+		command.Env, command.Stdout, command.Stderr = s.environment, &stdout, &stderr
+		if command.Run() != nil && status == 0 && slowHandoffError.Match(stderr.Bytes()) && wait.Sleep(ctx, time.Second) {
+			s.Logf("repeating `%s` after: %s", commandLine, &stderr)
+			continue
+		}
+		if output := stdout.String() + stderr.String(); command.ProcessState.ExitCode() != status || !strings.Contains(output, expected) {
+			s.Fatalf("`%s` exited with %d, expected %d and %q:\n%s", commandLine, command.ProcessState.ExitCode(), status, expected, output)
+		}
+		return stdout.String()
 	}
-	return stdout.String()
 }
 
 func (s *session) getStatus() (status admin.Status) {
