@@ -3,3 +3,7 @@
 package node
 
 const hasCgo = false
+
+func configureAllocator() {}
+
+func trimAllocator() {}

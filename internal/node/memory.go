@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/residency"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
@@ -32,6 +33,9 @@ const (
 	// minHeapGrowthBytes is the least that the heap may grow between two collections.
 	minHeapGrowthBytes = 16 << 20
 	gcPercent          = 400
+	// The C allocator is trimmed at most every trimInterval, while RSS is above trimPercent of the budget.
+	trimInterval = 500 * time.Millisecond
+	trimPercent  = 88
 )
 
 // memoryBudget is the division of a node's `memory`, in bytes.
@@ -80,6 +84,18 @@ func (n *node) limitHeap(ctx context.Context) {
 		debug.SetMemoryLimit(max(n.memory.heapBytes, computeMinHeapLimit()))
 		if !wait.Sleep(ctx, heapLimitInterval) {
 			return
+		}
+	}
+}
+
+// limitAllocator trims the C allocator while the node is near its budget. Pebble allocates its blocks on whichever thread
+// runs a goroutine, and glibc keeps each thread's arena at its peak size, so together they grow to several times the block cache.
+// Fewer arenas would prevent that, but their locks halve the speed of a verify on 32 cores.
+func (n *node) limitAllocator(ctx context.Context) {
+	configureAllocator()
+	for hasRowStore(n.self) && wait.Sleep(ctx, trimInterval) {
+		if residentBytes, _ := residency.ReadBytes(); residentBytes > int64(n.cluster.Memory)*trimPercent/100 {
+			trimAllocator()
 		}
 	}
 }

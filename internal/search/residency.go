@@ -2,14 +2,14 @@ package search
 
 import (
 	"context"
-	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tablesplit/tablesplit/internal/residency"
 )
 
 // Every page of a mapped segment that a query or a scan touches stays in the process's resident set, which would so grow
@@ -36,12 +36,9 @@ func (e *Engine) limitResidentPages(ctx context.Context) {
 	}
 }
 
-// getResidentFileBytes returns 0 on a system that does not report it.
 func getResidentFileBytes() int64 {
-	var sizePages, residentPages, filePages int64
-	text, _ := os.ReadFile("/proc/self/statm")
-	_, _ = fmt.Sscan(string(text), &sizePages, &residentPages, &filePages)
-	return filePages * int64(os.Getpagesize())
+	_, fileBytes := residency.ReadBytes()
+	return fileBytes
 }
 
 // mappingSet is the mapped segment files of a node.
