@@ -11,6 +11,8 @@ import (
 const (
 	// disconnectedTicks replaces electionTicks for a leader that also refuses connections, as after a crash.
 	disconnectedTicks = 3
+	// intactLinkTicks replaces both if Options.IsLinkIntact holds.
+	intactLinkTicks = 10 * electionTicks
 	// campaignStaggerTicks separates the first campaigns of the voters, in order of preference.
 	campaignStaggerTicks = 2
 	// candidacyTimeout is how long a vote counts in a group of more than three voters; see recovery.go.
@@ -33,7 +35,8 @@ func (r *replica) handleTick() {
 		r.tickLeader()
 	case r.leader != nil:
 		silentTicks := r.loop.tick - r.election.leaderContactTick
-		if silentTicks >= electionTicks || silentTicks >= disconnectedTicks && r.leader.pings.isFailing.Load() {
+		isOverdue := silentTicks >= electionTicks || silentTicks >= disconnectedTicks && r.leader.pings.isFailing.Load()
+		if isOverdue && !r.toleratesSilence(r.leader, silentTicks) {
 			r.group.logger.Info("lost contact with the leader", "leader", r.leader.name, "silence", (time.Duration(silentTicks) * tickInterval).String())
 			r.forgetLeader()
 		}
@@ -55,6 +58,11 @@ func (r *replica) handleTick() {
 	if r.loop.tick%pingTicks == 1 {
 		r.sendReports()
 	}
+}
+
+func (r *replica) toleratesSilence(p *peer, silentTicks int64) bool {
+	isLinkIntact := r.host.options.IsLinkIntact
+	return isLinkIntact != nil && silentTicks < intactLinkTicks && isLinkIntact(p.name)
 }
 
 // forgetLeader lets the replica vote for another node, and schedules its own campaign.

@@ -138,14 +138,22 @@ func (c testCluster) requireNoService(nodes ...*testNode) {
 	}
 }
 
+// waitForAnswer repeats call while it fails with a transient error, and returns its last error.
+func (c testCluster) waitForAnswer(call func() error) (err error) {
+	c.t.Helper()
+	c.WaitUntil("the call has a definite result", func() bool {
+		err = call()
+		return !failure.IsTransient(err)
+	})
+	return err
+}
+
 func (c testCluster) changeMembers(action replication.MemberAction, node *testNode) {
 	c.t.Helper()
-	c.WaitUntil("the membership change is committed", func() bool {
+	if err := c.waitForAnswer(func() error {
 		leader, _ := c.WaitForLeader(testGroup)
-		err := replication.ChangeMembers(c.t.Context(), c.Pool, leader.Address, testGroup, replication.MemberChange{Action: action, Node: node.Name})
-		if err != nil && !failure.IsTransient(err) {
-			c.t.Fatal(err)
-		}
-		return err == nil
-	})
+		return replication.ChangeMembers(c.t.Context(), c.Pool, leader.Address, testGroup, replication.MemberChange{Action: action, Node: node.Name})
+	}); err != nil {
+		c.t.Fatal(err)
+	}
 }

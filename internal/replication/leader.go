@@ -131,7 +131,8 @@ func (r *replica) tickLeader() {
 }
 
 func (r *replica) isActive(member *remoteMember) bool {
-	return r.loop.tick-member.contactTick < electionTicks && member.unansweredBeats < maxUnansweredBeats
+	silentTicks := r.loop.tick - member.contactTick
+	return (silentTicks < electionTicks || r.toleratesSilence(member.peer, silentTicks)) && member.unansweredBeats < maxUnansweredBeats
 }
 
 // readProgress copies Raft's progress, which cannot change while every member has the whole log.

@@ -86,11 +86,17 @@ func TestUnsafeMembershipRequestsAreRefused(t *testing.T) {
 		{Action: replication.PreferMember, Node: "unknown"}: failure.Refused,
 		{Action: "rename", Node: "n1"}:                      failure.Invalid,
 	} {
-		if err := replication.ChangeMembers(t.Context(), c.Pool, c.Nodes[0].Address, testGroup, change); !failure.Is(err, expected) {
+		err := c.waitForAnswer(func() error {
+			return replication.ChangeMembers(t.Context(), c.Pool, c.Nodes[0].Address, testGroup, change)
+		})
+		if !failure.Is(err, expected) {
 			t.Errorf("%+v returned %v, expected code %d", change, err, expected)
 		}
 	}
-	if err := replication.DestroyReplica(t.Context(), c.Pool, c.Nodes[1].Address, getStatus(c.Nodes[0])); !failure.Is(err, failure.Refused) {
+	err := c.waitForAnswer(func() error {
+		return replication.DestroyReplica(t.Context(), c.Pool, c.Nodes[1].Address, getStatus(c.Nodes[0]))
+	})
+	if !failure.Is(err, failure.Refused) {
 		t.Errorf("destroying a member returned %v, expected Refused", err)
 	}
 }

@@ -49,6 +49,9 @@ type Options struct {
 	OnFatal func(error)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// IsLinkIntact is for tests that inject every fault themselves. While it returns true, the node's silence
+	// causes an election only after intactLinkTicks, so that a starved machine moves no leader. It must not block.
+	IsLinkIntact func(node string) bool
 
 	// SegmentBytes is the size of a log file. The default is 16 MiB.
 	SegmentBytes int

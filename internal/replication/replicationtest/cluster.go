@@ -188,7 +188,7 @@ func (n *Node) TryStart() error {
 	n.Pool = rpc.NewPool(rpc.PoolOptions{Caller: n.Name, Token: Token})
 	options := replication.Options{
 		NodeName: n.Name, Directory: n.FS.PathJoin(n.Directory, "raft"), FS: n.FS, Server: n.Server, Pool: n.Pool,
-		ResolveAddress: c.ResolveAddress, InitialGroups: c.initialGroups,
+		ResolveAddress: c.ResolveAddress, InitialGroups: c.initialGroups, IsLinkIntact: n.isLinkIntact,
 		OpenStateMachine: func(group *replication.Group) (replication.StateMachine, error) {
 			return c.options.OpenStateMachine(n, group)
 		},

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,18 @@ func (c *Cluster) Isolate(node *Node) {
 
 // Heal restores all links.
 func (c *Cluster) Heal() { c.cutLinks.Clear() }
+
+func (c *Cluster) isCut(direction link) bool {
+	_, isCut := c.cutLinks.Load(direction)
+	return isCut
+}
+
+// isLinkIntact reports whether the named node runs, and neither direction between it and n is cut.
+func (n *Node) isLinkIntact(name string) bool {
+	c := n.cluster
+	isRunning := slices.ContainsFunc(c.Nodes, func(other *Node) bool { return other.Name == name && other.Host() != nil })
+	return isRunning && !c.isCut(link{n.Name, name}) && !c.isCut(link{name, n.Name})
+}
 
 // acceptConnections keeps the node's port for the life of the cluster, and passes connections to its current server.
 func (n *Node) acceptConnections(socket net.Listener) {
@@ -84,7 +97,7 @@ type linkConn struct {
 
 func (c *linkConn) waitForLink(direction link) error {
 	for !c.isClosed.Load() {
-		if _, isCut := c.node.cluster.cutLinks.Load(direction); !isCut {
+		if !c.node.cluster.isCut(direction) {
 			return nil
 		}
 		time.Sleep(5 * time.Millisecond)
