@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"testing"
 
@@ -30,6 +31,15 @@ func TestSinkConformance(t *testing.T) {
 	})
 }
 
+// writeWithRequestID gives the write an id if it has none, as a client does, so that the router's retries take effect once.
+func (c *testCluster) writeWithRequestID(ctx context.Context, log change.LogID, write *change.Write) (change.WriteResult, error) {
+	identified := *write
+	if identified.Request.IsZero() {
+		identified.Request = change.NewKeyedRequestID(rand.Text(), identified)
+	}
+	return c.write(ctx, log, &identified)
+}
+
 func TestStoreConformance(t *testing.T) {
 	t.Parallel()
 	for _, logsReplicatedChanges := range []bool{false, true} {
@@ -37,7 +47,7 @@ func TestStoreConformance(t *testing.T) {
 			t.Parallel()
 			conformance.RunStore(t, func(t *testing.T) conformance.Stores {
 				c := startCluster(t, func(options *Options) { options.LogReplicatedChanges = logsReplicatedChanges }, nil)
-				return conformance.Stores{Total: c.topology.Total, Shards: c.topology.Shards, Write: c.write}
+				return conformance.Stores{Total: c.topology.Total, Shards: c.topology.Shards, Write: c.writeWithRequestID}
 			})
 		})
 	}
