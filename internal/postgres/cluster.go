@@ -182,9 +182,7 @@ func (c *Cluster) Prepare(ctx context.Context, topology *change.Topology) error 
 
 // Uninstall removes everything that the stores added, the source's last. The total table must own every shard.
 func (c *Cluster) Uninstall(ctx context.Context) error {
-	uninstall := func(_ int, store *Store) error {
-		return retryWhileLocked(ctx, func() error { return store.Uninstall(ctx) })
-	}
+	uninstall := func(_ int, store *Store) error { return store.Uninstall(ctx) }
 	if err := forEachStore(slices.Concat(c.Shards, c.Copies), uninstall); err != nil || c.Total == nil {
 		return err
 	}

@@ -192,6 +192,10 @@ func (s *Store) Uninstall(ctx context.Context) error {
 	if err := s.ReleaseLog(ctx); err != nil {
 		return err
 	}
+	return retryWhileLocked(ctx, func() error { return s.dropMetadata(ctx) })
+}
+
+func (s *Store) dropMetadata(ctx context.Context) error {
 	return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
 		if isInstalled, err := s.isInstalled(ctx, connection); !isInstalled {
 			return err

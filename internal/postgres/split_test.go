@@ -213,10 +213,36 @@ func (s *split) assertConverged() {
 			return nil
 		})
 	}
+	s.waitUntilCaughtUp()
 	s.waitUntilComplete()
 	report, err := verify.Run(s.ctx, verify.Options{Topology: s.topology, RangeBytes: 1 << 20})
 	if err != nil || report.DifferenceCount != 0 {
 		s.Fatalf("verify returned %+v and error %v, expected no difference", report, err)
+	}
+}
+
+// waitUntilCaughtUp waits until each sink has passed the current head of every log that owns one of its shards.
+// Before that, a sink can look complete although it has yet to rejoin a log that lost records.
+func (s *split) waitUntilCaughtUp() {
+	s.Helper()
+	for _, store := range s.stores {
+		var owner *change.State
+		s.waitUntil(func() (err error) { owner, err = store.GetState(s.ctx); return err })
+		for _, target := range s.topology.Targets {
+			var heads []change.ShardVersion
+			for _, shard := range owner.Shards {
+				if owner.Owns(&shard) && target.Holds(shard.Shard) {
+					heads = append(heads, change.ShardVersion{Shard: shard.Shard, Version: owner.GetCheckpoint(&shard)})
+				}
+			}
+			s.waitUntil(func() error {
+				state, err := target.Sink.GetState(s.ctx)
+				if err == nil && !state.HasPassed(heads...) {
+					return fmt.Errorf("%s has not passed %+v: %+v", target.Name, heads, state)
+				}
+				return err
+			})
+		}
 	}
 }
 
