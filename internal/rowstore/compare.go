@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -97,6 +98,7 @@ type fingerprintBatch struct {
 	engine         *Engine
 	differ         *change.Differ
 	withProjection bool
+	blobBuffers    block.BufferPool
 	*batchBuffers
 }
 
@@ -135,6 +137,8 @@ func (b *fingerprintBatch) readRows(ctx context.Context, layers *layerSnapshot, 
 	if len(comparison.Keys) > 0 {
 		keyRange = change.KeyRange{}
 	}
+	b.blobBuffers.Init(blobBufferCount)
+	defer b.blobBuffers.Release()
 	return layers.useCursor(keyRange, func(cursor *rowCursor) (err error) {
 		if len(comparison.Keys) == 0 {
 			err = cursor.visitPositions(addRow)
@@ -184,8 +188,14 @@ func (b *fingerprintBatch) hashRow(batched *batchedRow, stored []byte) error {
 func (b *fingerprintBatch) flush() error {
 	defer b.reset()
 	slices.Sort(b.order)
-	for _, entry := range b.order {
+	for i, entry := range b.order {
 		deferred := &b.deferred[uint32(entry)]
+		// A file's first value goes through the cache, which then has the file's index for the next batch or range.
+		if i == 0 || b.order[i-1]>>32 != entry>>32 {
+			setBlobBuffers(&deferred.fetcher, nil)
+		} else {
+			setBlobBuffers(&deferred.fetcher, &b.blobBuffers)
+		}
 		value := pebble.LazyValue{ValueOrHandle: deferred.handle, Fetcher: &deferred.fetcher}
 		stored, _, err := value.Value(nil)
 		if err != nil {

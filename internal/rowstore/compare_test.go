@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/replication/replicationtest"
 	"github.com/tablesplit/tablesplit/internal/routing"
@@ -66,6 +68,57 @@ func TestCompareHashesValuesFromManyBlobFiles(t *testing.T) {
 		if actual := replica.listFingerprints(change.Comparison{Keys: keys, WithProjection: true}); !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("with %d keys, the %d fingerprints are not those of the %d rows", len(keys), len(actual), len(expected))
 		}
+	}
+}
+
+// openBlobReplica returns a table of 1,000 rows whose values fill about 60 blocks of one blob file.
+func openBlobReplica(t *testing.T, options Options) *testReplica {
+	options.MemoryBytes = 128 << 20
+	replica := openReplica(t, options, change.TotalLog)
+	for id := range int64(1000) {
+		replica.write(newPut(id, strings.Repeat(fmt.Sprintf("%05d", id), 200)))
+	}
+	replica.flush()
+	return replica
+}
+
+// It fails if a new version of Pebble has no field for setBlobBuffers.
+func TestCompareBypassesTheBlockCache(t *testing.T) {
+	t.Parallel()
+	options := newTestOptions(t)
+	options.FS = vfs.NewMem()
+	replica := openBlobReplica(t, options)
+	defer replica.stop()
+	countBlocks := func() int64 { return replica.engine.live.Metrics().BlockCache.Count }
+	initialCount := countBlocks()
+	replica.listFingerprints(change.Comparison{})
+	comparedCount := countBlocks() - initialCount
+	replica.listRows()
+	if scannedCount := countBlocks() - initialCount; comparedCount > 20 || scannedCount < 50 {
+		t.Fatalf("a comparison cached %d blocks and a scan %d, expected at most 20 and at least 50", comparedCount, scannedCount)
+	}
+}
+
+func TestCompareOfCorruptBlobStopsTheNode(t *testing.T) {
+	t.Parallel()
+	options := newTestOptions(t)
+	options.FS = vfs.NewMem()
+	waitForFatalError := captureFatalError(&options)
+	replica := openBlobReplica(t, options)
+	names, err := options.FS.List(replica.engine.getPath("live"))
+	requireNoError(t, err)
+	name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".blob") })]
+	file, err := options.FS.OpenReadWrite(replica.engine.getPath("live", name), "")
+	requireNoError(t, err)
+	info, err := file.Stat()
+	requireNoError(t, err)
+	_, err = file.WriteAt([]byte("damage"), info.Size()/2)
+	requireNoError(t, err)
+	if _, err := replica.compareRows(t.Context(), &change.Comparison{}, nil); err == nil {
+		t.Fatal("a comparison of a corrupt blob file succeeded")
+	}
+	if err := waitForFatalError(t); !strings.Contains(err.Error(), "checksum mismatch") || replica.engine.Close() == nil {
+		t.Fatalf("the fatal error is %v, or Close succeeded", err)
 	}
 }
 
