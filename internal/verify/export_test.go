@@ -11,3 +11,6 @@ func LimitFingerprints(t *testing.T, count int) {
 
 // InterleaveRanges exports interleaveRanges.
 var InterleaveRanges = interleaveRanges
+
+// MaxTaskCount exports maxTaskCount.
+const MaxTaskCount = maxTaskCount

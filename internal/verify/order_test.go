@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/rangejob/jobtest"
@@ -110,4 +112,30 @@ func TestInterleaveRangesKeepsEveryRangeAndSeparatesNeighbors(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTaskCountIsBoundedInLargeCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newCopiedCluster(t)
+		options := newOptions(cluster)
+		options.RangeBytes, options.GetParallelism = 5*jobtest.ValueBytes, func() int { return 100 }
+		var mutex sync.Mutex
+		execute, runningCount, peakCount := options.Execute, 0, 0
+		addRunning := func(delta int) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			runningCount += delta
+			peakCount = max(peakCount, runningCount)
+		}
+		options.Execute = func(ctx context.Context, task verify.Task) (verify.Result, error) {
+			addRunning(1)
+			defer addRunning(-1)
+			time.Sleep(time.Second)
+			return execute(ctx, task)
+		}
+		report, err := verify.Run(cluster.Context, options)
+		if err != nil || report.RowCount != rowCount || peakCount != verify.MaxTaskCount {
+			t.Fatalf("got error %v and %d rows with up to %d tasks, expected %d tasks", err, report.RowCount, peakCount, verify.MaxTaskCount)
+		}
+	})
 }

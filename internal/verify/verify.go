@@ -27,6 +27,9 @@ const (
 	defaultTimeout    = 90 * time.Second
 	defaultRangeBytes = 128 << 20
 	rangeRowCount     = 128 << 10
+	// maxTaskCount bounds the concurrent tasks however many splitters there are. Each task scans its range on every
+	// replica of the total table, so more would only wait there, while rows change and attempts time out.
+	maxTaskCount = 16
 	// firstAttemptTimeout doubles whenever an attempt exceeds it, for all later ranges too.
 	firstAttemptTimeout = 10 * time.Second
 	// targetsPerTimeout is the number of targets that the default timeouts allow for.
@@ -144,7 +147,7 @@ func (c *coordinator) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		limits := rangejob.RangeLimits{MaxBytes: c.RangeBytes, MaxRowCount: rangeRowCount, Parallelism: c.Pacer.GetParallelism()}
+		limits := rangejob.RangeLimits{MaxBytes: c.RangeBytes, MaxRowCount: rangeRowCount, Parallelism: min(c.Pacer.GetParallelism(), maxTaskCount)}
 		layout, err = rangejob.SplitTable(ctx, c.Topology, owners, limits)
 		return err
 	})
@@ -216,7 +219,7 @@ func (c *coordinator) verifyRange(ctx context.Context, keyRange change.KeyRange)
 func (c *coordinator) waitForPacer(ctx context.Context) error {
 	for {
 		count := c.attemptCount.Load()
-		if count >= int64(c.Pacer.GetLimit()) {
+		if count >= int64(min(c.Pacer.GetLimit(), maxTaskCount)) {
 			if err := wait.SleepOrFail(ctx, retryDelay); err != nil {
 				return err
 			}
