@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -135,8 +136,11 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 
 const (
 	// writesPerProcessor is about the load that one scheduler thread generates.
-	writesPerProcessor = 8_000
-	generatorGCPercent = 300
+	writesPerProcessor   = 8_000
+	generatorGCPercent   = 300
+	generatorUtilization = 0.7
+	// These keep collections about a minute apart.
+	ballastBytesPerWrite, maxBallastBytes = 12 << 10, 1 << 30
 )
 
 // configureRuntime keeps the generator's own scheduling and collections out of the latencies that it measures.
@@ -145,10 +149,14 @@ func configureRuntime(ctx context.Context, spec *workload.Spec, machineCount int
 	priority.FavorProcess()
 	gcPercent := debug.SetGCPercent(generatorGCPercent)
 	ctx, cancel := context.WithCancel(ctx)
-	go priority.AdjustProcessors(ctx, 2+int(spec.WritesPerSecond*max(1, spec.Burst.Factor)/writesPerProcessor)/machineCount)
+	writeRate := int(spec.WritesPerSecond*max(1, spec.Burst.Factor)) / machineCount
+	go priority.AdjustProcessors(ctx, priority.ProcessorOptions{MinCount: 2 + writeRate/writesPerProcessor, MaxUtilization: generatorUtilization})
+	// The collector counts this memory, which is never touched, as live. A collection holds up every client for about 40 ms.
+	ballast := make([]byte, min(writeRate*ballastBytesPerWrite, maxBallastBytes))
 	return func() {
 		cancel()
 		debug.SetGCPercent(gcPercent)
+		runtime.KeepAlive(ballast)
 	}
 }
 
@@ -187,6 +195,8 @@ func (r *run) preload(ctx context.Context) error {
 
 // runLoad runs the steps and faults under load, and reports whether every step succeeded.
 func (r *run) runLoad(ctx context.Context) bool {
+	// The preload's garbage would bring the first collection forward.
+	runtime.GC()
 	r.report.LoadStartTime = time.Now()
 	r.monitor.setStage("baseline")
 	err := r.startLoad(ctx)

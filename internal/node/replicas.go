@@ -28,13 +28,12 @@ func (n *node) startReplicas() error {
 	if !hasRowStore(n.self) && !n.hasBuiltInIndex() && !n.self.HasRole(config.RoleController) {
 		return nil
 	}
-	fs := priority.NewPacedFS(vfs.Default, n.getDiskQueueBytes())
-	opened, err := n.openEngines(fs)
+	opened, err := n.openEngines(priority.NewPacedFS(vfs.Default, n.getDiskQueueBytes(), nil))
 	if err != nil {
 		return err
 	}
 	n.host, err = replication.Open(replication.Options{
-		NodeName: n.self.Name, Directory: filepath.Join(n.directory, "raft"), FS: fs, Server: n.server, Pool: n.pool,
+		NodeName: n.self.Name, Directory: filepath.Join(n.directory, "raft"), FS: n.newChunkFS(), Server: n.server, Pool: n.pool,
 		ResolveAddress: n.controller.ResolveAddress, InitialGroups: n.cluster.GetInitialGroups(),
 		OpenStateMachine: func(group *replication.Group) (replication.StateMachine, error) {
 			return n.openStateMachine(opened, group)

@@ -54,5 +54,7 @@ func RunQueuedBulk(ctx context.Context, work func() error) error {
 func runCounted(work func() error) error {
 	processors.addBulkWork(1)
 	defer processors.addBulkWork(-1)
+	yielding.addBulkWork(1)
+	defer yielding.addBulkWork(-1)
 	return work()
 }

@@ -17,10 +17,11 @@ const minPacedBytes = 32 << 10
 type pacedFS struct {
 	vfs.FS
 	pieceBytes int64
+	// diskLock is nil if no other process takes part.
+	diskLock *DiskLock
 
-	// mutex guards queued, the file whose piece may still be in the disk's queue, and each file's err.
-	mutex  sync.Mutex
-	queued *pacedFile
+	// queueSlot is full while a piece is being written back.
+	queueSlot chan struct{}
 	// shrinkMutex is held while a removed file is truncated. removedCount is the files that wait for it.
 	shrinkMutex  sync.Mutex
 	removedCount atomic.Int32
@@ -29,8 +30,9 @@ type pacedFS struct {
 // NewPacedFS returns an FS whose created files together have at most pieceBytes in the disk's queue. Otherwise a flush or
 // a chunk queues megabytes at its sync, and every commit on that disk waits behind them. Files must be written in order.
 // Files that are opened instead of created, as the write-ahead log's are, are not paced. fs must be the operating system's.
-func NewPacedFS(fs vfs.FS, pieceBytes int) vfs.FS {
-	return &pacedFS{FS: fs, pieceBytes: int64(pieceBytes)}
+// Unless diskLock is nil, each piece is written under it.
+func NewPacedFS(fs vfs.FS, pieceBytes int, diskLock *DiskLock) vfs.FS {
+	return &pacedFS{FS: fs, pieceBytes: int64(pieceBytes), diskLock: diskLock, queueSlot: make(chan struct{}, 1)}
 }
 
 func (fs *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -46,9 +48,10 @@ func (fs *pacedFS) Unwrap() vfs.FS { return fs.FS }
 type pacedFile struct {
 	vfs.File
 	fs *pacedFS
-	// The disk has been sent sentBytes of the file's size, the last piece from queuedOffset on.
-	size, sentBytes, queuedOffset int64
-	isPaced                       bool
+	// The disk has been sent sentBytes of the file's size.
+	size, sentBytes int64
+	// written, unless nil, delivers the result of the last piece.
+	written chan error
 	// err is the first failed write-back. The kernel reports it only once, so a later sync would succeed.
 	err error
 }
@@ -77,37 +80,30 @@ func (f *pacedFile) writePieces(data []byte, offset int64, write func([]byte, in
 
 // writeBack starts to write the file through end, once the previous piece of any file is written.
 func (f *pacedFile) writeBack(end int64) error {
-	f.fs.mutex.Lock()
-	defer f.fs.mutex.Unlock()
-	f.fs.waitForQueuedPiece()
-	f.recordError(unix.SyncFileRange(int(f.Fd()), f.sentBytes, end-f.sentBytes, unix.SYNC_FILE_RANGE_WRITE))
-	f.fs.queued, f.queuedOffset, f.sentBytes, f.isPaced = f, f.sentBytes, end, true
-	return f.err
-}
-
-func (fs *pacedFS) waitForQueuedPiece() {
-	if f := fs.queued; f != nil {
-		f.recordError(unix.SyncFileRange(int(f.Fd()), f.queuedOffset, f.sentBytes-f.queuedOffset, unix.SYNC_FILE_RANGE_WAIT_BEFORE))
-		fs.queued = nil
+	if err := f.finishWriteBack(); err != nil {
+		return err
 	}
+	f.fs.queueSlot <- struct{}{}
+	start, written := f.sentBytes, make(chan error, 1)
+	f.sentBytes, f.written = end, written
+	go func() {
+		unlock := f.fs.diskLock.lock()
+		err := unix.SyncFileRange(int(f.Fd()), start, end-start, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
+		unlock()
+		<-f.fs.queueSlot
+		written <- err
+	}()
+	return nil
 }
 
-// recordError ignores the errors of a kernel or a sandbox that lacks the system call.
-func (f *pacedFile) recordError(err error) {
-	if f.err == nil && !errors.Is(err, unix.ENOSYS) && !errors.Is(err, unix.EPERM) && !errors.Is(err, unix.EINVAL) {
-		f.err = os.NewSyscallError("sync_file_range", err)
-	}
-}
-
-// finishWriteBack returns the file's error, after which no other goroutine uses the file.
+// finishWriteBack waits for the file's last piece, and returns the file's error.
 func (f *pacedFile) finishWriteBack() error {
-	if !f.isPaced {
-		return nil
-	}
-	f.fs.mutex.Lock()
-	defer f.fs.mutex.Unlock()
-	if f.fs.queued == f {
-		f.fs.waitForQueuedPiece()
+	if f.written != nil {
+		// A kernel or a sandbox may lack the system call.
+		if err := <-f.written; !errors.Is(err, unix.ENOSYS) && !errors.Is(err, unix.EPERM) && !errors.Is(err, unix.EINVAL) {
+			f.err = os.NewSyscallError("sync_file_range", err)
+		}
+		f.written = nil
 	}
 	return f.err
 }

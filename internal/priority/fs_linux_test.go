@@ -21,7 +21,7 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func TestConcurrentPacedFilesKeepTheirContents(t *testing.T) {
-	fs, directory := NewPacedFS(vfs.Default, 64<<10), t.TempDir()
+	fs, directory := NewPacedFS(vfs.Default, 64<<10, OpenDiskLock(filepath.Join(t.TempDir(), "lock"), 0)), t.TempDir()
 	var writers sync.WaitGroup
 	for seed := range byte(6) {
 		writers.Go(func() {
@@ -52,7 +52,7 @@ func TestConcurrentPacedFilesKeepTheirContents(t *testing.T) {
 }
 
 func TestRemovedFileStaysWholeForItsOtherReferences(t *testing.T) {
-	fs, directory := NewPacedFS(vfs.Default, 64<<10).(*pacedFS), t.TempDir()
+	fs, directory := NewPacedFS(vfs.Default, 64<<10, nil).(*pacedFS), t.TempDir()
 	expected := bytes.Repeat([]byte("data"), shrinkStepBytes)
 	for _, name := range []string{"linked", "open", "unused"} {
 		requireNoError(t, os.WriteFile(filepath.Join(directory, name), expected, 0o600))

@@ -5,10 +5,19 @@ package priority
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 // NewPacedFS has an effect only on Linux.
-func NewPacedFS(fs vfs.FS, _ int) vfs.FS { return fs }
+func NewPacedFS(fs vfs.FS, _ int, _ *DiskLock) vfs.FS { return fs }
+
+// DiskLock exists only on Linux.
+type DiskLock struct{}
+
+// OpenDiskLock returns nil.
+func OpenDiskLock(string, int) *DiskLock { return nil }
 
 // FavorProcess has an effect only on Linux.
 func FavorProcess() {}
+
+// EnableYielding has an effect only on Linux.
+func EnableYielding(uint32) {}
 
 // DemoteProcess has an effect only on Linux.
 func DemoteProcess(int) {}

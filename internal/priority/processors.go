@@ -13,9 +13,8 @@ import (
 
 const (
 	adjustInterval = 200 * time.Millisecond
-	// GOMAXPROCS rises by growthFactor after an interval above maxUtilization. It falls only once in
+	// GOMAXPROCS rises by growthFactor after an interval above MaxUtilization. It falls only once in
 	// shrinkIntervalCount intervals, because each change stops the world for an instant.
-	maxUtilization      = 0.88
 	growthFactor        = 1.25
 	shrinkIntervalCount = 5
 	// It also rises if maxDelayedShare of the goroutines waited longer than maxDelay to run.
@@ -24,12 +23,20 @@ const (
 	maxDelayedShare = 0.1
 )
 
+// ProcessorOptions configures AdjustProcessors.
+type ProcessorOptions struct {
+	MinCount int
+	// MaxUtilization is the busy share of the processors above which more are added.
+	MaxUtilization float64
+}
+
 // processorController holds GOMAXPROCS just above what the process uses. The scheduler wakes a thread for each idle
 // processor whenever requests arrive, which costs a busy node a third more CPU and slows its neighbors.
 type processorController struct {
 	mutex sync.Mutex
 	// minCount is 0 while GOMAXPROCS is left alone.
 	minCount, maxCount int
+	maxUtilization     float64
 	// count is GOMAXPROCS. usedCoreSum and peakBulkCount cover the intervals since it could last fall.
 	count, peakBulkCount int
 	usedCoreSum          float64
@@ -39,10 +46,10 @@ type processorController struct {
 
 var processors processorController
 
-// AdjustProcessors adapts GOMAXPROCS to the load, from minCount up, and restores it when ctx ends.
+// AdjustProcessors adapts GOMAXPROCS to the load, and restores it when ctx ends.
 // It does nothing if the environment sets GOMAXPROCS.
-func AdjustProcessors(ctx context.Context, minCount int) {
-	if os.Getenv("GOMAXPROCS") != "" || !processors.start(minCount) {
+func AdjustProcessors(ctx context.Context, options ProcessorOptions) {
+	if os.Getenv("GOMAXPROCS") != "" || !processors.start(options) {
 		return
 	}
 	defer processors.stop()
@@ -91,14 +98,14 @@ func getCPUTime() time.Duration {
 }
 
 // start reports whether the controller was idle.
-func (c *processorController) start(minCount int) bool {
+func (c *processorController) start(options ProcessorOptions) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.minCount > 0 {
 		return false
 	}
 	c.maxCount = runtime.GOMAXPROCS(0)
-	c.minCount, c.usedCoreSum = min(minCount, c.maxCount), 0
+	c.minCount, c.maxUtilization, c.usedCoreSum = min(options.MinCount, c.maxCount), options.MaxUtilization, 0
 	c.setCount(c.minCount + c.bulkCount)
 	return true
 }
@@ -124,10 +131,10 @@ func (c *processorController) adjust(usedCores, delayedShare float64, mayShrink 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.usedCoreSum += usedCores
-	if usedCores > maxUtilization*float64(c.count) || delayedShare > maxDelayedShare {
+	if usedCores > c.maxUtilization*float64(c.count) || delayedShare > maxDelayedShare {
 		c.setCount(max(c.count, min(int(math.Ceil(growthFactor*float64(c.count))), c.maxCount)))
 	} else if mayShrink {
-		neededCount := int(math.Ceil(c.usedCoreSum / shrinkIntervalCount / maxUtilization))
+		neededCount := int(math.Ceil(c.usedCoreSum / shrinkIntervalCount / c.maxUtilization))
 		c.setCount(min(c.count, max(neededCount, c.minCount+c.peakBulkCount, c.count*3/4)))
 	}
 	if mayShrink {

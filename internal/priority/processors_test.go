@@ -20,7 +20,7 @@ func TestProcessorCountFollowsLoadAndBulkWork(t *testing.T) {
 			c.adjust(min(demand, float64(c.count)), delayedShare, interval%shrinkIntervalCount == 0)
 		}
 	}
-	c.start(2)
+	c.start(ProcessorOptions{MinCount: 2, MaxUtilization: 0.88})
 	expectCount("at the start", 2)
 	runIntervals(100)
 	expectCount("under overload", 16)
