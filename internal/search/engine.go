@@ -58,8 +58,8 @@ var defaultLimits = limits{
 // maxCoreCount bounds the cores that queries and merges are sized for.
 const maxCoreCount = 16
 
-// memoryPerWorkspace is the share of Options.MemoryBytes that allows one more workspace, which uses about half of it.
-const memoryPerWorkspace = 96 << 20
+// memoryPerWorkspace is the share of Options.MemoryBytes that allows one more workspace, which grows to about 48 MiB of heap.
+const memoryPerWorkspace = 192 << 20
 
 // Engine holds what the partitions on one node share.
 type Engine struct {
