@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -171,7 +172,7 @@ func (c *Coordinator) runPass(ctx context.Context) error {
 	})
 	pass := &pass{Coordinator: c, layout: layout}
 	receipts.Go(func() { pass.copyReceipts(ctx) })
-	err = c.pacer.ProcessRanges(ctx, layout.Ranges, pass.processRange)
+	err = c.pacer.ProcessRanges(ctx, layout.Ranges, math.MaxInt, pass.processRange)
 	receipts.Wait()
 	return err
 }

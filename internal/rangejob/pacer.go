@@ -1,6 +1,7 @@
 package rangejob
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math"
@@ -19,15 +20,18 @@ const (
 	settleTime = 1250 * time.Millisecond
 	// idleTime is how long no job must have run for the write latency to count as the baseline.
 	idleTime = 3 * time.Second
-	// probeDelay is how long latency holds a job at one task before it pauses to measure the baseline again. A rise that
+	// probeDelay is how long latency holds a job before it pauses to measure the baseline again. A rise that
 	// is not the job's would otherwise keep it there to its end. After a probe that confirms the baseline, probeInterval applies.
 	probeDelay, probeInterval = 2500 * time.Millisecond, 15 * time.Second
 	// A probe's baseline is the highest of probeSampleCount samples, because a noisy host's p99 varies severalfold from second to second.
 	probeSampleCount = 4
 	// A probe's baseline falls only to the highest of the last baselineWindowCount samples.
 	baselineWindowCount = 40
-	// While a probe's baseline is above maxLatency, the owner has little capacity to spare and its p99 hides the job's effect.
-	maxNoisyLimit = 4
+	// A job counts as held once its limit is below 2, or below heldShare of its initial limit.
+	heldShare = 1.0 / 3
+	// While a probe's baseline is above maxLatency, the owner's p99 hides the job's effect.
+	// The limit then stays at or below the initial one, or minNoisyLimit if that is more.
+	minNoisyLimit = 4
 
 	// The latency guard: p99 may double or rise by allowedLatencyRise, whichever is more, up to maxLatency.
 	allowedLatencyRise = 10 * time.Millisecond
@@ -46,7 +50,7 @@ const (
 	stallFactor, ceilingIncrease = 0.25, 1.02
 	// initialShare is the part of the parallelism with which a job starts, up to maxInitialLimit tasks.
 	initialShare    = 0.5
-	maxInitialLimit = 16
+	maxInitialLimit = 24
 )
 
 // Pacer limits the number of concurrent tasks by the owners' write latency and the sinks' lag.
@@ -71,7 +75,7 @@ type Pacer struct {
 	recentLatencies []time.Duration
 	// isHeldByLatency is whether the last decrease since the last baseline was for latency, and not for lag.
 	isHeldByLatency bool
-	// nextProbe is when the job pauses unless its limit rises above one task.
+	// nextProbe is when the job pauses unless its limit rises above getHeldLimit.
 	lastJobEnd, lastDecrease, nextProbe time.Time
 }
 
@@ -98,38 +102,55 @@ func (p *Pacer) GetLimit() int {
 	return min(max(1, int(p.limit)), parallelism)
 }
 
-// measureLatency returns the owners' write p99, weighted by their write rates. It is 0 without writes.
-func (p *Pacer) measureLatency(ctx context.Context) (time.Duration, error) {
+func getInitialLimit(parallelism float64) float64 {
+	return min(max(1, parallelism*initialShare), maxInitialLimit)
+}
+
+func getHeldLimit(parallelism float64) float64 { return max(2, heldShare*getInitialLimit(parallelism)) }
+
+// latencySample is the owners' write p99, weighted by their write rates. It is zero without writes.
+type latencySample struct {
+	// current covers about the last second. typical is the median of the last 10 s, up to twice current.
+	// A noisy host's p99 varies severalfold, and a baseline from its lowest second would hold every job back.
+	current, typical time.Duration
+}
+
+func (p *Pacer) measureLatency(ctx context.Context) (latencySample, error) {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	owners, err := FindOwners(ctx, p.topology)
 	if err != nil {
-		return 0, err
+		return latencySample{}, err
 	}
 	_, statistics, err := getStatistics(ctx, p.topology, owners)
-	var weightedLatency, writeRate float64
+	var currentSum, typicalSum, writeRate float64
 	for _, store := range statistics {
-		weightedLatency += store.WritesPerSecond * float64(store.WriteLatencyP99)
+		currentSum += store.WritesPerSecond * float64(store.WriteLatencyP99)
+		typicalSum += store.WritesPerSecond * float64(cmp.Or(store.MedianWriteLatencyP99, store.WriteLatencyP99))
 		writeRate += store.WritesPerSecond
 	}
 	if writeRate == 0 {
-		return 0, err
+		return latencySample{}, err
 	}
-	return time.Duration(weightedLatency / writeRate), err
+	return latencySample{current: time.Duration(currentSum / writeRate), typical: time.Duration(min(typicalSum, 2*currentSum) / writeRate)}, err
 }
 
 // beginJob measures the baseline and resets the limit, unless another job has run within idleTime.
-func (p *Pacer) beginJob(ctx context.Context) (endJob func()) {
+// It then lowers the limit to maxTaskCount, so that a decrease has an effect at once.
+func (p *Pacer) beginJob(ctx context.Context, maxTaskCount int) (endJob func()) {
 	parallelism := float64(p.GetParallelism())
 	p.mutex.Lock()
 	isIdle := p.jobCount == 0 && time.Since(p.lastJobEnd) > idleTime
 	if p.jobCount++; isIdle {
-		p.limit, p.ceiling = min(max(1, parallelism*initialShare), maxInitialLimit), math.Inf(1)
+		p.limit, p.ceiling = getInitialLimit(parallelism), math.Inf(1)
 	}
 	p.mutex.Unlock()
 	if isIdle {
 		p.measureBaseline(ctx, false)
 	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.limit = min(p.limit, float64(maxTaskCount))
 	return func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -137,13 +158,16 @@ func (p *Pacer) beginJob(ctx context.Context) (endJob func()) {
 	}
 }
 
-// measureBaseline takes the current latency as the baseline. Without writes, the limit rises to its bound.
+// measureBaseline takes the typical latency as the baseline, or in a probe the current one. Without writes, the limit rises to its bound.
 func (p *Pacer) measureBaseline(ctx context.Context, isProbe bool) {
-	latency, err := p.measureLatency(ctx)
+	sample, err := p.measureLatency(ctx)
+	latency := sample.typical
+	if isProbe {
+		latency = sample.current
+	}
 	for count := 1; isProbe && count < probeSampleCount && err == nil && wait.SleepOrFail(ctx, sampleInterval) == nil; count++ {
-		var sample time.Duration
 		sample, err = p.measureLatency(ctx)
-		latency = max(latency, sample)
+		latency = max(latency, sample.current)
 	}
 	parallelism := float64(p.GetParallelism())
 	p.mutex.Lock()
@@ -160,7 +184,7 @@ func (p *Pacer) measureBaseline(ctx context.Context, isProbe bool) {
 		p.limit = parallelism
 	case isProbe && computeLoad(p.baseline, latency, 0) > lowLoad:
 		// The latency stayed high without the job, so the decreases had no effect.
-		p.limit = max(p.limit, min(parallelism*initialShare, maxInitialLimit, p.ceiling))
+		p.limit = max(p.limit, min(getInitialLimit(parallelism), p.ceiling))
 	case isProbe:
 		p.nextProbe = time.Now().Add(probeInterval)
 	}
@@ -169,33 +193,34 @@ func (p *Pacer) measureBaseline(ctx context.Context, isProbe bool) {
 	}
 	// A job often follows a handoff, whose held writes are in the sample. If the load has really grown, a probe finds that out.
 	p.baseline = min(p.baseline, latency)
-	p.capNoisyLimitLocked()
+	p.capNoisyLimitLocked(parallelism)
 	p.Logger.Info("measured the write latency without a copy or verify", "write_p99", latency.String(), "task_limit", int(p.limit))
 }
 
 // needsProbe reports whether the job should pause and call measureBaseline.
 func (p *Pacer) needsProbe() bool {
+	heldLimit := getHeldLimit(float64(p.GetParallelism()))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.isHeldByLatency && p.limit < 2 && time.Now().After(p.nextProbe)
+	return p.isHeldByLatency && p.limit < heldLimit && time.Now().After(p.nextProbe)
 }
 
 // adjustContinuously samples the load and adjusts the limit until ctx ends.
 func (p *Pacer) adjustContinuously(ctx context.Context, isSaturated func() bool) {
 	for wait.SleepOrFail(ctx, sampleInterval) == nil {
-		if latency, err := p.measureLatency(ctx); err == nil {
-			p.adjust(time.Now(), latency, p.getLag(), isSaturated())
+		if sample, err := p.measureLatency(ctx); err == nil {
+			p.adjust(time.Now(), sample, p.getLag(), isSaturated())
 		}
 	}
 }
 
 // adjust applies one sample. The limit rises only while isSaturated, when the job uses all of it.
-func (p *Pacer) adjust(now time.Time, latency, lag time.Duration, isSaturated bool) {
-	parallelism := float64(p.GetParallelism())
+func (p *Pacer) adjust(now time.Time, sample latencySample, lag time.Duration, isSaturated bool) {
+	latency, parallelism := sample.current, float64(p.GetParallelism())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// A high baseline may have been measured during a spike, such as the start of the streams.
-	recentLatency := latency
+	recentLatency := sample.typical
 	if p.recentLatencies != nil {
 		p.recentLatencies = append(p.recentLatencies[max(0, len(p.recentLatencies)-baselineWindowCount+1):], latency)
 		recentLatency = slices.Max(p.recentLatencies)
@@ -203,7 +228,7 @@ func (p *Pacer) adjust(now time.Time, latency, lag time.Duration, isSaturated bo
 	p.baseline = min(p.baseline, max(recentLatency, allowedLatencyRise))
 	load := computeLoad(p.baseline, latency, lag)
 	isSlow := computeLoad(p.baseline, latency, 0) > highLoad
-	if earliest := now.Add(probeDelay); (p.limit >= 2 || !p.isHeldByLatency) && earliest.After(p.nextProbe) {
+	if earliest := now.Add(probeDelay); (p.limit >= getHeldLimit(parallelism) || !p.isHeldByLatency) && earliest.After(p.nextProbe) {
 		p.nextProbe = earliest
 	}
 	if !isSlow {
@@ -226,12 +251,12 @@ func (p *Pacer) adjust(now time.Time, latency, lag time.Duration, isSaturated bo
 		p.limit, p.ceiling = p.limit*increaseFactor, p.ceiling*ceilingIncrease
 	}
 	p.limit = min(max(p.limit, 1), parallelism, p.ceiling)
-	p.capNoisyLimitLocked()
+	p.capNoisyLimitLocked(parallelism)
 }
 
-func (p *Pacer) capNoisyLimitLocked() {
+func (p *Pacer) capNoisyLimitLocked(parallelism float64) {
 	if p.recentLatencies != nil && p.baseline > maxLatency {
-		p.limit = min(p.limit, maxNoisyLimit)
+		p.limit = min(p.limit, max(getInitialLimit(parallelism), minNoisyLimit))
 	}
 }
 

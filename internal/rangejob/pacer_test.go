@@ -3,6 +3,7 @@ package rangejob_test
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -22,7 +23,7 @@ func measureConcurrency(cluster *jobtest.Cluster, pacer *rangejob.Pacer, getLate
 	const taskCount, taskDuration = 1000, 200 * time.Millisecond
 	var runningCount, startedCount atomic.Int64
 	var halfTime time.Time
-	cluster.Require(pacer.ProcessRanges(cluster.Context, make([]change.KeyRange, taskCount), func(context.Context, change.KeyRange) ([]change.KeyRange, error) {
+	cluster.Require(pacer.ProcessRanges(cluster.Context, make([]change.KeyRange, taskCount), math.MaxInt, func(context.Context, change.KeyRange) ([]change.KeyRange, error) {
 		if startedCount.Add(1) == taskCount/2 {
 			halfTime = time.Now()
 		}
@@ -79,23 +80,45 @@ func TestPacerRecoversFromLatencyThatIsNotItsOwn(t *testing.T) {
 	})
 }
 
+// startNoise makes the write latency repeat milliseconds, one value per 250 ms, and returns a function that gives it.
+func startNoise(t *testing.T, cluster *jobtest.Cluster, milliseconds ...time.Duration) func(int64) time.Duration {
+	getLatency := func(int64) time.Duration {
+		return milliseconds[time.Now().UnixMilli()/250%int64(len(milliseconds))] * time.Millisecond
+	}
+	cluster.Links["total"].WriteLatency.Store(int64(getLatency(0)))
+	go func() {
+		for wait.SleepOrFail(t.Context(), 50*time.Millisecond) == nil {
+			cluster.Links["total"].WriteLatency.Store(int64(getLatency(0)))
+		}
+	}()
+	return getLatency
+}
+
 // The p99 of a host with noisy neighbors: mostly 50 to 100 ms, with a low sample every 3 s, whatever the job does.
-func TestPacerRunsAFewTasksUnderNoisyLatency(t *testing.T) {
+func TestPacerKeepsItsInitialLimitUnderNoisyLatency(t *testing.T) {
+	for parallelism, expected := range map[int]float64{4: 4, 8: 4, 32: 16} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := jobtest.NewCluster(t, 0)
+			getLatency := startNoise(t, cluster, 57, 26, 74, 90, 82, 74, 66, 49, 98, 57, 82, 100)
+			pacer := rangejob.NewPacer(cluster.Topology, func() int { return parallelism }, nil)
+			if concurrency := measureConcurrency(cluster, pacer, getLatency); concurrency < 0.875*expected || concurrency > 1.025*expected {
+				t.Fatalf("the job ran %.1f of %d tasks at a time: expected about %v", concurrency, parallelism, expected)
+			}
+		})
+	}
+}
+
+// The p99 varies around a median of 32 ms, whatever the job does. Its lowest value must not become the baseline.
+func TestPacerTakesTheMedianAsItsBaseline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, 0)
-		milliseconds := []time.Duration{57, 26, 74, 90, 82, 74, 66, 49, 98, 57, 82, 100}
-		getLatency := func(int64) time.Duration {
-			return milliseconds[time.Now().UnixMilli()/250%int64(len(milliseconds))] * time.Millisecond
-		}
-		cluster.Links["total"].WriteLatency.Store(int64(getLatency(0)))
-		go func() {
-			for wait.SleepOrFail(t.Context(), 50*time.Millisecond) == nil {
-				cluster.Links["total"].WriteLatency.Store(int64(getLatency(0)))
-			}
-		}()
+		cluster.Links["total"].MedianWriteLatency.Store(int64(32 * time.Millisecond))
+		getLatency := startNoise(t, cluster, 17, 32, 36, 41, 33, 38, 44, 35, 31, 40, 32, 30)
 		pacer := rangejob.NewPacer(cluster.Topology, func() int { return parallelism }, nil)
-		if concurrency := measureConcurrency(cluster, pacer, getLatency); concurrency < 3.5 || concurrency > 4.1 {
-			t.Fatalf("the job ran %.1f tasks at a time: expected about 4", concurrency)
+		start := time.Now()
+		// At full parallelism, the job takes 6.4 s. With a baseline of 17 ms it would slow down and probe.
+		if measureConcurrency(cluster, pacer, getLatency); time.Since(start) > 8*time.Second {
+			t.Fatalf("the job took %s, expected at most 8s", time.Since(start))
 		}
 	})
 }
@@ -116,7 +139,7 @@ func TestPacerEndsABacklogQuickly(t *testing.T) {
 			}
 		}()
 		pacer := rangejob.NewPacer(cluster.Topology, func() int { return parallelism }, nil)
-		cluster.Require(pacer.ProcessRanges(cluster.Context, make([]change.KeyRange, 2000), func(context.Context, change.KeyRange) ([]change.KeyRange, error) {
+		cluster.Require(pacer.ProcessRanges(cluster.Context, make([]change.KeyRange, 2000), math.MaxInt, func(context.Context, change.KeyRange) ([]change.KeyRange, error) {
 			runningCount.Add(1)
 			defer runningCount.Add(-1)
 			time.Sleep(200 * time.Millisecond)
@@ -132,7 +155,7 @@ func TestProcessRangesEndsAtTheFirstError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, 0)
 		expected, callCount := errors.New("injected"), atomic.Int64{}
-		err := rangejob.NewPacer(cluster.Topology, func() int { return 2 }, nil).ProcessRanges(cluster.Context, make([]change.KeyRange, 10),
+		err := rangejob.NewPacer(cluster.Topology, func() int { return 2 }, nil).ProcessRanges(cluster.Context, make([]change.KeyRange, 10), math.MaxInt,
 			func(ctx context.Context, _ change.KeyRange) ([]change.KeyRange, error) {
 				if callCount.Add(1) == 2 {
 					return nil, expected

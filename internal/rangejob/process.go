@@ -17,10 +17,10 @@ const dispatchInterval = 50 * time.Millisecond
 // ProcessFunc handles a key range, and returns the parts of it that are left for later calls.
 type ProcessFunc func(ctx context.Context, keyRange change.KeyRange) (remaining []change.KeyRange, err error)
 
-// ProcessRanges calls process for each range, in the order of pushRanges, with up to GetLimit calls at a time.
+// ProcessRanges calls process for each range, in the order of pushRanges, with up to GetLimit and maxTaskCount calls at a time.
 // The first error cancels the other calls and is the result. No call outlives ProcessRanges.
-func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, process ProcessFunc) error {
-	defer p.beginJob(ctx)()
+func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, maxTaskCount int, process ProcessFunc) error {
+	defer p.beginJob(ctx, maxTaskCount)()
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -37,7 +37,7 @@ func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, pro
 		if p.needsProbe() && runningCount.Load() == 0 && wait.SleepOrFail(ctx, settleTime+sampleInterval) == nil {
 			p.measureBaseline(ctx, true)
 		}
-		for len(stack) > 0 && !isSaturated() && !p.needsProbe() {
+		for len(stack) > 0 && !isSaturated() && int(runningCount.Load()) < maxTaskCount && !p.needsProbe() {
 			keyRange := stack[len(stack)-1]
 			stack = stack[:len(stack)-1]
 			runningCount.Add(1)

@@ -135,7 +135,7 @@ func TestRangeComparisonWaitsForSlotOnlyDuringWrites(t *testing.T) {
 	assertReadsRow(change.Comparison{})
 
 	// A write in a future slice stays recent however slowly the test runs.
-	replica.load.slices = &[loadSliceCount]loadSlice{{number: 1 << 40, writeCount: 1}}
+	replica.load.slices = &[keptSliceCount]loadSlice{{number: 1 << 40, writeCount: 1}}
 	assertReadsRow(change.Comparison{Keys: [][]byte{newKey(0, 1)}})
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()

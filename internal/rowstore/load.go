@@ -14,6 +14,9 @@ const (
 	// The recent load is that of the last loadSliceCount slices, of which the newest is incomplete.
 	loadSliceDuration = 250 * time.Millisecond
 	loadSliceCount    = 5
+	// The tracker keeps loadWindowCount times as many slices, for the median of the windows' p99.
+	loadWindowCount = 8
+	keptSliceCount  = loadWindowCount * loadSliceCount
 	// The latency histogram has 8 buckets per power of two of microseconds, up to about a minute.
 	latencyBucketCount = 8 * 24
 	// One write in keySampleInterval is sampled for hot shard keys, and the last keySampleCount samples are kept.
@@ -33,7 +36,7 @@ type loadSlice struct {
 // loadTracker describes the application's recent writes to a leader.
 type loadTracker struct {
 	mutex      sync.Mutex
-	slices     *[loadSliceCount]loadSlice
+	slices     *[keptSliceCount]loadSlice
 	writeCount int
 	keys       [][]byte
 }
@@ -56,10 +59,10 @@ func (l *loadTracker) addWrite(key []byte, rowCount int, start time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.slices == nil {
-		l.slices = new([loadSliceCount]loadSlice)
+		l.slices = new([keptSliceCount]loadSlice)
 	}
 	number := int64(now / loadSliceDuration)
-	slice := &l.slices[number%loadSliceCount]
+	slice := &l.slices[number%keptSliceCount]
 	if slice.number != number {
 		*slice = loadSlice{number: number}
 	}
@@ -80,37 +83,68 @@ func (l *loadTracker) hasRecentWrites() bool {
 	oldest := int64(time.Since(processStart)/loadSliceDuration) - loadSliceCount
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.slices != nil && slices.ContainsFunc(l.slices[:], func(slice loadSlice) bool { return slice.number > oldest && slice.writeCount > 0 })
+	for i := 0; l.slices != nil && i < keptSliceCount; i++ {
+		if slice := &l.slices[i]; slice.number > oldest && slice.writeCount > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// computeP99 returns 0 if the slice has no request.
+func (s *loadSlice) computeP99() time.Duration {
+	var requestCount, slowerCount uint32
+	for _, count := range s.latencies {
+		requestCount += count
+	}
+	for bucket, count := range slices.Backward(s.latencies[:]) {
+		if slowerCount += count; slowerCount > requestCount/100 {
+			return getBucketLimit(bucket)
+		}
+	}
+	return 0
+}
+
+// fillLatency sets the write rate and latencies of statistics, as of now, a time since processStart. The caller holds the mutex.
+func (l *loadTracker) fillLatency(statistics *change.Statistics, now time.Duration) {
+	// The newest window is first.
+	var windows [loadWindowCount]loadSlice
+	for i := range l.slices {
+		slice := &l.slices[i]
+		if age := max(int64(now/loadSliceDuration)-slice.number, 0); age < keptSliceCount {
+			window := &windows[age/loadSliceCount]
+			window.writeCount += slice.writeCount
+			for bucket, count := range slice.latencies {
+				window.latencies[bucket] += count
+			}
+		}
+	}
+	if windows[0].writeCount == 0 {
+		return
+	}
+	var latencies []time.Duration
+	for i := range windows {
+		if windows[i].writeCount > 0 {
+			latencies = append(latencies, windows[i].computeP99())
+		}
+	}
+	statistics.WritesPerSecond = float64(windows[0].writeCount) / ((loadSliceCount-1)*loadSliceDuration + now%loadSliceDuration).Seconds()
+	statistics.WriteLatencyP99 = latencies[0]
+	slices.Sort(latencies)
+	statistics.MedianWriteLatencyP99 = latencies[len(latencies)/2]
 }
 
 // fillLoad sets the fields of statistics that describe the recent writes.
 func (t *table) fillLoad(statistics *change.Statistics) {
-	l, now := &t.load, time.Since(processStart)
+	l := &t.load
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.slices == nil {
 		return
 	}
-	var total loadSlice
-	var requestCount uint32
-	for i := range l.slices {
-		if slice := &l.slices[i]; slice.number > int64(now/loadSliceDuration)-loadSliceCount {
-			total.writeCount += slice.writeCount
-			for bucket, count := range slice.latencies {
-				total.latencies[bucket], requestCount = total.latencies[bucket]+count, requestCount+count
-			}
-		}
+	if l.fillLatency(statistics, time.Since(processStart)); statistics.WritesPerSecond > 0 {
+		statistics.HotShardKeys = t.listHotShardKeys(l.keys)
 	}
-	if requestCount == 0 {
-		return
-	}
-	statistics.WritesPerSecond = float64(total.writeCount) / ((loadSliceCount-1)*loadSliceDuration + now%loadSliceDuration).Seconds()
-	bucket := latencyBucketCount - 1
-	for slowerCount := total.latencies[bucket]; slowerCount <= requestCount/100; slowerCount += total.latencies[bucket] {
-		bucket--
-	}
-	statistics.WriteLatencyP99 = getBucketLimit(bucket)
-	statistics.HotShardKeys = t.listHotShardKeys(l.keys)
 }
 
 func (t *table) listHotShardKeys(keys [][]byte) []change.HotShardKey {

@@ -155,7 +155,7 @@ func (c *coordinator) run(ctx context.Context) error {
 		return err
 	}
 	c.rangeCount, c.pendingCount = len(layout.Ranges), len(layout.Ranges)
-	if err := c.Pacer.ProcessRanges(ctx, interleaveRanges(layout.Ranges), c.verifyRange); err != nil {
+	if err := c.Pacer.ProcessRanges(ctx, interleaveRanges(layout.Ranges), maxTaskCount, c.verifyRange); err != nil {
 		return err
 	}
 	// A sink that lost its rows after their range was compared must not pass.
@@ -219,7 +219,7 @@ func (c *coordinator) verifyRange(ctx context.Context, keyRange change.KeyRange)
 func (c *coordinator) waitForPacer(ctx context.Context) error {
 	for {
 		count := c.attemptCount.Load()
-		if count >= int64(min(c.Pacer.GetLimit(), maxTaskCount)) {
+		if count >= int64(c.Pacer.GetLimit()) {
 			if err := wait.SleepOrFail(ctx, retryDelay); err != nil {
 				return err
 			}

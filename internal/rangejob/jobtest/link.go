@@ -21,8 +21,8 @@ type Link struct {
 	*memorystore.Store
 	// LacksRowVersions makes comparisons carry no row versions, as those of a database do.
 	LacksRowVersions bool
-	// WriteLatency is reported as Statistics.WriteLatencyP99.
-	WriteLatency atomic.Int64
+	// WriteLatency and MedianWriteLatency are reported as Statistics.WriteLatencyP99 and MedianWriteLatencyP99.
+	WriteLatency, MedianWriteLatency atomic.Int64
 	// ScannedRowCount counts the rows that Scan and ReadRows returned.
 	ScannedRowCount atomic.Int64
 	hook            atomic.Pointer[Hook]
@@ -58,7 +58,7 @@ func (l *Link) GetState(ctx context.Context) (*change.State, error) {
 func (l *Link) GetStatistics(ctx context.Context) (change.Statistics, error) {
 	statistics, err := l.Store.GetStatistics(ctx)
 	if statistics.WriteLatencyP99 = time.Duration(l.WriteLatency.Load()); statistics.WriteLatencyP99 > 0 {
-		statistics.WritesPerSecond = 1000
+		statistics.WritesPerSecond, statistics.MedianWriteLatencyP99 = 1000, time.Duration(l.MedianWriteLatency.Load())
 	}
 	return statistics, err
 }
