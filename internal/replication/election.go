@@ -129,6 +129,10 @@ func (r *replica) handleRoleChange(state raft.StateType, leaderID uint64) {
 		r.election.campaignTick = max(r.election.campaignTick, r.loop.tick+1)
 	}
 	if wasLeader && state != raft.StateLeader {
+		if r.leadership.ownLag.slowSyncTicks > r.getMaxSlowSyncTicks()/2 {
+			// The new leader answers a retry sooner than this disk can.
+			r.failProposals()
+		}
 		r.leadership = leadership{endTick: r.loop.tick}
 		r.election.campaignTick = r.loop.tick + electionTicks
 	}

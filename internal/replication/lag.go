@@ -11,8 +11,6 @@ import (
 const (
 	// A member syncs slowly while it lacks an entry that was committed slowSyncLagTicks ago.
 	slowSyncLagTicks = 2
-	// maxSlowSyncTicks is where a leader hands over, because it applies no entry before its own sync.
-	maxSlowSyncTicks = 15
 	// maxIdleTicks is how long a follower may make no progress before bulk writes stop waiting for it.
 	maxIdleTicks = 10 * electionTicks
 	// A bulk write waits at most for as long as its bytes take at minBulkBytesPerSecond, and maxBulkDelay.
@@ -29,8 +27,12 @@ type memberLag struct {
 	progressTick int64
 }
 
-func (l *memberLag) observeSync(match, expectedIndex uint64) {
-	if match < expectedIndex {
+func (r *replica) getMaxSlowSyncTicks() int {
+	return int(r.host.options.SlowSyncTimeout / tickInterval)
+}
+
+func (l *memberLag) observeSync(isSlow bool, maxSlowSyncTicks int) {
+	if isSlow {
 		l.slowSyncTicks = min(l.slowSyncTicks+1, maxSlowSyncTicks+1)
 	} else {
 		l.slowSyncTicks = max(l.slowSyncTicks-1, 0)
@@ -41,10 +43,10 @@ func (l *memberLag) observeSync(match, expectedIndex uint64) {
 func (r *replica) assessLag() {
 	lead, tick := &r.leadership, r.loop.tick
 	expectedIndex := min(r.log.commit, lead.recentCommits[(tick+lagWindowTicks-slowSyncLagTicks)%lagWindowTicks])
-	lead.ownLag.observeSync(lead.ownMatch, expectedIndex)
+	lead.ownLag.observeSync(lead.ownMatch < expectedIndex, r.getMaxSlowSyncTicks())
 	hasLaggingFollower := false
 	for _, member := range r.others {
-		member.lag.observeSync(member.match, expectedIndex)
+		member.lag.observeSync(member.match < expectedIndex, r.getMaxSlowSyncTicks())
 		if member.appliedIndex != member.lag.appliedIndex || member.caughtUpTicks > 0 {
 			member.lag.appliedIndex, member.lag.progressTick = member.appliedIndex, tick
 		}

@@ -203,7 +203,7 @@ func (r *replica) tickTransfer() {
 		r.markDirty()
 	case r.host.isDraining.Load():
 		r.transferToSuccessor()
-	case lead.ownLag.slowSyncTicks > maxSlowSyncTicks:
+	case lead.ownLag.slowSyncTicks > r.getMaxSlowSyncTicks():
 		if r.transferToSuccessor() {
 			r.group.logger.Info("handing over the leadership, because the log syncs more slowly here than on the followers")
 		}

@@ -63,6 +63,9 @@ type Options struct {
 	RetainLogBytes int64
 	// CacheBytes bounds the synced entries kept in memory. The default is 64 MiB.
 	CacheBytes int64
+	// SlowSyncTimeout is how long a leader's syncs may trail its followers' before it hands
+	// over, because it applies no entry before its own sync. The default is 750 ms.
+	SlowSyncTimeout time.Duration
 	// PendingBytes bounds the proposals of all groups from submission until they are applied. The default is 256 MiB.
 	PendingBytes int64
 }
@@ -89,5 +92,6 @@ func (o *Options) applyDefaults() error {
 	o.RetainLogBytes = cmp.Or(o.RetainLogBytes, 2<<30)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 64<<20)
 	o.PendingBytes = cmp.Or(o.PendingBytes, 256<<20)
+	o.SlowSyncTimeout = cmp.Or(o.SlowSyncTimeout, 750*time.Millisecond)
 	return nil
 }

@@ -62,6 +62,7 @@ func startFailingCluster(t *testing.T, inject func(errorfs.Op) error) (testClust
 		if node.Name == "n0" {
 			options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(inject))
 			options.OnFatal = func(err error) { fatalErrors <- err }
+			options.SlowSyncTimeout = 0
 		}
 	}}), fatalErrors
 }

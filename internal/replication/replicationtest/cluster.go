@@ -192,8 +192,10 @@ func (n *Node) TryStart() error {
 		OpenStateMachine: func(group *replication.Group) (replication.StateMachine, error) {
 			return c.options.OpenStateMachine(n, group)
 		},
-		OnFatal: func(err error) { c.t.Errorf("node %s failed: %v", n.Name, err) },
-		Logger:  slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name),
+		// A starved thread must not look like a slow disk.
+		SlowSyncTimeout: 5 * time.Second,
+		OnFatal:         func(err error) { c.t.Errorf("node %s failed: %v", n.Name, err) },
+		Logger:          slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name),
 	}
 	if c.options.InMemory {
 		// The in-memory file system copies a whole file at each sync.
