@@ -69,7 +69,7 @@ None of these gave a wrong answer. Each broke a time bound or kept a step from f
 compressed batches, the placement gate, and the PostgreSQL ownership confirmation. Left as they are, from reading and from the runs:
 
 - A suspected shared connection is closed only after 2 s of silence from the whole peer. While a stream to that peer delivers, one that is dropped silently waits for TCP's timeout.
-- A shard's log gets a 64th of `log_limit`. With 1 GiB for log and spool, a hot shard outran both while the total table was down for 7 s, and its repair delayed the rollback by 39 s.
+- A shard's log gets a 64th of `log_limit`. With 1 GiB for log and spool, a hot shard outran both while the total table was down for 7 s, and its repair delayed the rollback by 39 s. A node's shards [now share the limit](liveness.md#a-hot-shards-log).
 - **Open:** in `full-load-faults.yaml`, seed 88002, such a repair did not end within 105 s and the rollback step failed. The machine was saturated, the pacer held one task,
   and tasks of 30 s were rejected below the floor (`tombstone_age` 5 s) once the hold had expired. A hold that lasts until the sink is complete would remove that part.
 - `FloorHold` covers the built-in sinks. PostgreSQL and OpenSearch keep tombstones for 5 and 10 minutes.

@@ -57,8 +57,5 @@ At c25ecb9 one client machine still collapsed after the cutover, with 2 million 
 
 ## Left open
 
-- **A follower's lag has no bound.** The leader commits at the faster follower's speed; the other was 1.2 GB behind after one preload. When a leader's VM was lost during a preload of 300,000 rows/s,
-  writes stopped for about 85 s. That the quorum waited for the slower follower is a guess: the logs were not kept.
 - **Verify loads the source's leader.** Untried: a follower as the only reference, and hot ranges spread among the cold ones.
-- **A slow disk on the leader** stalls writes for about 5 s before they recover.
-- **Leadership returns to a restarted node** before its cache is warm.
+- A follower's lag in a bulk load, a slow disk on the leader and a cold leader were left open here. [liveness.md](liveness.md) has their fixes.
