@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -54,6 +55,13 @@ type StoredRow struct {
 // RowIdentifier is Generator.IdentifyRows on some client machine.
 type RowIdentifier func(ctx context.Context, export Export, visit func([]StoredRow) error) error
 
+// plannedExport is an Export that starts at fraction of the replica that comparison checks.
+type plannedExport struct {
+	Export
+	comparison *history.Comparison
+	fraction   float64
+}
+
 // CompareReplicas exports every replica of the given copies through identifiers,
 // compares it with model, and returns the number of rows that it compared.
 func (g *Generator) CompareReplicas(ctx context.Context, model *history.Model, copies []history.Copy, searchPartitionCount int, identifiers []RowIdentifier) (int64, error) {
@@ -63,6 +71,7 @@ func (g *Generator) CompareReplicas(ctx context.Context, model *history.Model, c
 	}
 	var rowCount atomic.Int64
 	var comparisons []*history.Comparison
+	var planned []plannedExport
 	group, ctx := errgroup.WithContext(ctx)
 	idle := make(chan RowIdentifier, len(identifiers)*max(2, runtime.GOMAXPROCS(0)/2))
 	for index := range cap(idle) {
@@ -77,23 +86,28 @@ func (g *Generator) CompareReplicas(ctx context.Context, model *history.Model, c
 		for rank, exports := range exportsByRank {
 			comparison := model.NewComparison(fmt.Sprintf("%v (replica %d of each group)", from, rank), g.Anomalies)
 			comparisons = append(comparisons, comparison)
-			for _, options := range exports {
-				group.Go(func() error {
-					identifyRows := <-idle
-					defer func() { idle <- identifyRows }()
-					if err := identifyRows(ctx, Export{From: from, Options: options}, func(rows []StoredRow) error {
-						for _, row := range rows {
-							comparison.AddRow(options.Replica, row.Key, row.Value, row.Version)
-						}
-						rowCount.Add(int64(len(rows)))
-						return nil
-					}); err != nil {
-						return fmt.Errorf("export %v from %s: %w", from, options.Replica, err)
-					}
-					return nil
-				})
+			for index, options := range exports {
+				planned = append(planned, plannedExport{Export{From: from, Options: options}, comparison, float64(index) / float64(len(exports))})
 			}
 		}
+	}
+	// All replicas advance together. One after the other, a single host's bandwidth would be the limit.
+	slices.SortStableFunc(planned, func(a, b plannedExport) int { return cmp.Compare(a.fraction, b.fraction) })
+	for _, export := range planned {
+		group.Go(func() error {
+			identifyRows := <-idle
+			defer func() { idle <- identifyRows }()
+			if err := identifyRows(ctx, export.Export, func(rows []StoredRow) error {
+				for _, row := range rows {
+					export.comparison.AddRow(export.Options.Replica, row.Key, row.Value, row.Version)
+				}
+				rowCount.Add(int64(len(rows)))
+				return nil
+			}); err != nil {
+				return fmt.Errorf("export %v from %s: %w", export.From, export.Options.Replica, err)
+			}
+			return nil
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return rowCount.Load(), err
