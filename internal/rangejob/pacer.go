@@ -197,12 +197,15 @@ func (p *Pacer) measureBaseline(ctx context.Context, isProbe bool) {
 	p.Logger.Info("measured the write latency without a copy or verify", "write_p99", latency.String(), "task_limit", int(p.limit))
 }
 
-// needsProbe reports whether the job should pause and call measureBaseline.
-func (p *Pacer) needsProbe() bool {
-	heldLimit := getHeldLimit(float64(p.GetParallelism()))
+// needsProbe reports whether the job should pause and call measureBaseline. Its last few ranges take less time than that.
+func (p *Pacer) needsProbe(remainingRangeCount int) bool {
+	parallelism := float64(p.GetParallelism())
+	if float64(remainingRangeCount) <= getInitialLimit(parallelism) {
+		return false
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.isHeldByLatency && p.limit < heldLimit && time.Now().After(p.nextProbe)
+	return p.isHeldByLatency && p.limit < getHeldLimit(parallelism) && time.Now().After(p.nextProbe)
 }
 
 // adjustContinuously samples the load and adjusts the limit until ctx ends.

@@ -34,10 +34,10 @@ func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, max
 	ticker := time.NewTicker(dispatchInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil && (len(stack) > 0 || runningCount.Load() > 0) {
-		if p.needsProbe() && runningCount.Load() == 0 && wait.SleepOrFail(ctx, settleTime+sampleInterval) == nil {
+		if p.needsProbe(len(stack)) && runningCount.Load() == 0 && wait.SleepOrFail(ctx, settleTime+sampleInterval) == nil {
 			p.measureBaseline(ctx, true)
 		}
-		for len(stack) > 0 && !isSaturated() && int(runningCount.Load()) < maxTaskCount && !p.needsProbe() {
+		for len(stack) > 0 && !isSaturated() && int(runningCount.Load()) < maxTaskCount && !p.needsProbe(len(stack)) {
 			keyRange := stack[len(stack)-1]
 			stack = stack[:len(stack)-1]
 			runningCount.Add(1)
