@@ -14,6 +14,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 // ShardCount is the number of shards of the suite's table.
@@ -109,7 +110,7 @@ func (f fixture) assertWaits(call func() error, release func()) error {
 	return <-result
 }
 
-// compare runs a comparison and returns its fingerprints in key order.
+// compare runs a comparison and returns its fingerprints in key order. Like verify, it retries a replica that is unavailable.
 func (f fixture) compare(replica change.Replica, comparison *change.Comparison) ([]change.Fingerprint, change.ComparisonResult) {
 	f.Helper()
 	var fingerprints []change.Fingerprint
@@ -120,6 +121,9 @@ func (f fixture) compare(replica change.Replica, comparison *change.Comparison) 
 		}
 		return nil
 	})
+	if failure.Is(err, failure.Unavailable) && wait.Sleep(f.ctx, 100*time.Millisecond) {
+		return f.compare(replica, comparison)
+	}
 	f.require(err)
 	slices.SortFunc(fingerprints, func(a, b change.Fingerprint) int { return bytes.Compare(a.Key, b.Key) })
 	return fingerprints, result

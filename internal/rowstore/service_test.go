@@ -149,20 +149,25 @@ func TestFencedWriteIsHeldUntilTheFenceResolves(t *testing.T) {
 		t.Fatalf("the write returned %+v and error %v, expected the position after the abort of fence %d", result, err, fenced.Fence)
 	}
 
-	fenced = c.fenceShard()
-	failed := make(chan error)
-	go func() {
-		_, err := writeOnce()
-		failed <- err
-	}()
-	fences := &c.getTable(leader, change.TotalLog).fences
-	c.WaitUntil("the write is held", func() bool {
-		fences.mutex.Lock()
-		defer fences.mutex.Unlock()
-		return len(fences.held) == 1
-	})
-	_, err := c.topology.Total.Handoff(c.ctx, []change.Handoff{{Kind: change.RecordRelease, Ownership: fenced}})
-	requireNoError(t, err)
+	failed, fences := make(chan error, 1), &c.getTable(leader, change.TotalLog).fences
+	for {
+		fenced = c.fenceShard()
+		go func() {
+			_, err := writeOnce()
+			failed <- err
+		}()
+		c.WaitUntil("the write is held", func() bool {
+			fences.mutex.Lock()
+			defer fences.mutex.Unlock()
+			return len(fences.held) == 1 || len(failed) == 1
+		})
+		owners, err := c.topology.Total.Handoff(c.ctx, []change.Handoff{{Kind: change.RecordRelease, Ownership: fenced}})
+		if requireNoError(t, err); owners[0].Epoch > fenced.Epoch {
+			break
+		}
+		// On a busy machine the fence can expire before the release, and the write then succeeds.
+		requireNoError(t, <-failed)
+	}
 	if err := <-failed; !failure.Is(err, failure.WrongOwner) || failure.From(err).Epoch != 2 {
 		t.Fatalf("the held write returned %v, expected WrongOwner in epoch 2", err)
 	}
