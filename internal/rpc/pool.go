@@ -22,6 +22,8 @@ type PoolOptions struct {
 	TLS *tls.Config
 	// Codec is nil, or that of the servers.
 	Codec Codec
+	// AssumesLiveServers keeps silence from failing a call. It is for tests in which only a starved machine can cause silence.
+	AssumesLiveServers bool
 }
 
 // Pool makes calls to any number of servers. It is safe for concurrent use.
@@ -41,7 +43,9 @@ func NewPool(options PoolOptions) *Pool {
 	pool := &Pool{options: options}
 	pool.SetToken(options.Token)
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
-	go pool.monitorPeers()
+	if !options.AssumesLiveServers {
+		go pool.monitorPeers()
+	}
 	return pool
 }
 

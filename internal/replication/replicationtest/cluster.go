@@ -68,7 +68,7 @@ type Node struct {
 // Start starts all nodes. It does not wait for leaders.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, options: options, initialGroups: map[uint32][]string{}, Pool: rpc.NewPool(rpc.PoolOptions{Caller: "client", Token: Token})}
+	c := &Cluster{t: t, options: options, initialGroups: map[uint32][]string{}, Pool: rpc.NewPool(rpc.PoolOptions{Caller: "client", Token: Token, AssumesLiveServers: true})}
 	t.Cleanup(c.Pool.Close)
 	for i := range cmp.Or(options.NodeCount, 3) {
 		socket, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
