@@ -31,6 +31,7 @@ One file per key decision, with the options, numbers, failures and wrong guesses
 | [long-runs.md](long-runs.md) | Steady load and a cold cache |
 | [scaling.md](scaling.md) | Separate machines: one history from several clients, and the bottlenecks |
 | [liveness.md](liveness.md) | Lagging followers, slow and cold leaders, and a hot shard's log |
+| [intermittent-tests.md](intermittent-tests.md) | Intermittent test failures and their causes |
 | [bugs-backfill.md](bugs-backfill.md) | Bugs found in the copy, verify and the OpenSearch sink |
 | [bugs-bench.md](bugs-bench.md) | Bugs found by the fault runs on real processes |
 | [bugs-replication.md](bugs-replication.md) | Bugs in replication |

@@ -1,0 +1,40 @@
+# Intermittent test failures
+
+CI failed in two tests that usually pass. Both had a cause that a rerun would have hidden, so the whole suite was then run in loops
+on 8-core virtual machines, at a load average of 25 to 90, and each failure was traced.
+
+## What exposed them
+
+| Condition | Found |
+|---|---|
+| The suite as CI runs it, and confined to 2 cores | The drain, the slot and the WAL |
+| Five process-level test packages at once on 8 cores | The handoff's precheck |
+| `GOMAXPROCS=32` on 8 cores, `-count 8`, beside a loop of 100 to 1,100 MB `dd conv=fsync` | Everything that needs one thread to starve for 500 ms |
+
+With `GOMAXPROCS=8` and a similar load, no thread starved that long. The surplus of threads is what finds a hidden time limit.
+
+## Bugs in the product
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestStreamsContinueAfterTheControllerLosesCommands` (CI; 2 of 34 runs here) | `cluster drain` counted only replicas, and reported a splitter as drained at once. The test's `--cancel` could arrive before the controller's next 100 ms tick, so no lease moved and no term rose. | The status has `lease_count`, and the command waits for 0. The test also asserts that. |
+| `TestClusterFromConfiguration` | The server was still using the slot for a stopped reader when `ReleaseLog` dropped it: "replication slot is active". A moment earlier, the drop would have found nothing and the new slot would have retained WAL for ever. | `ReleaseLog` takes the slot's advisory lock, and retries while the slot is in use. |
+| `TestPowerLossKeepsEverySyncedRecord` | After a crash, a free file can have the name that a released segment gets later. The WAL's free list kept that path while the file was being removed. The node would stop, without losing data. | A release takes the path off the list first. |
+| `TestEveryTypeIsExactThroughTheWholeCycle`, 1,024 shards | The precheck of a rollback made 1,024 calls that each returned the state of 1,024 shards, within 500 ms, and reported a lag that did not exist. | No call if the state already read has passed the head. |
+| `TestOwnerNeedsNoSuperuser` | `Store.Uninstall` gave up after one 200 ms lock timeout. Only its caller in `Cluster` retried. | It retries by itself. |
+
+## Faults in the tests
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestHotShardGetsItsOwnLeaderAndReaderNodesButNotDuringHandoffs` (CI; not reproduced) | It compared actual leaders. In CI's output shard 0 moved from another node to its preferred one, which Raft does by itself after an election. | It compares the controller's choice, and waits until the chosen nodes lead. |
+| Any operator test with `cutover` or `rollback` | Success at the first attempt is a speed target: a handoff gives up safely when a sink lags by 500 ms. | The harness repeats the command after those errors only. |
+| `TestLostReleaseInFlightIsRejected` | A sink looked complete just before it rejoined a log that had lost records, and verify then refused. | `assertConverged` first waits until each sink has passed the owners' heads. |
+| In-process replication and row store tests | A starved thread caused an election, or made the client's pool declare a server silent. The tests depend on the leader, or repeated a write without a request id. | The test cluster tells each host which links are intact (`IsLinkIntact`), and its clients' pool has `AssumesLiveServers`. A link with a fault keeps the production timeouts. |
+| Conformance suite, `TestFencedWriteIsHeldUntilTheFenceResolves` | One replica's `Compare` gives up after 750 ms, and a fence expires after 1 s. | They retry, as verify and the handoff do. |
+| PostgreSQL and OpenSearch servers (by reading; not observed) | They took an ephemeral port and closed it seconds before the server bound it. | `loopback.PortAllocator`, as for nodes. |
+
+## Rejected
+
+- A longer election timeout in all in-process tests. The failover tests would no longer run the production timeouts, and would take several times as long.
+- Running those tests under `testing/synctest`. It is the complete answer, but needs an in-memory network under `rpc`.
