@@ -29,6 +29,8 @@ func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, max
 	isSaturated := func() bool { return int(runningCount.Load()) >= p.GetLimit() }
 	goroutines.Go(func() { p.adjustContinuously(ctx, isSaturated) })
 
+	// A task's load on the sinks shows only near its end, so the calls at a time grow by at most one per finished call.
+	allowedCount := min(p.GetLimit(), maxTaskCount)
 	stack := pushRanges(nil, ranges)
 	finished := make(chan []change.KeyRange)
 	ticker := time.NewTicker(dispatchInterval)
@@ -37,7 +39,7 @@ func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, max
 		if p.needsProbe(len(stack)) && runningCount.Load() == 0 && wait.SleepOrFail(ctx, settleTime+sampleInterval) == nil {
 			p.measureBaseline(ctx, true)
 		}
-		for len(stack) > 0 && !isSaturated() && int(runningCount.Load()) < maxTaskCount && !p.needsProbe(len(stack)) {
+		for len(stack) > 0 && !isSaturated() && int(runningCount.Load()) < allowedCount && !p.needsProbe(len(stack)) {
 			keyRange := stack[len(stack)-1]
 			stack = stack[:len(stack)-1]
 			runningCount.Add(1)
@@ -55,6 +57,7 @@ func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, max
 		select {
 		case remaining := <-finished:
 			runningCount.Add(-1)
+			allowedCount = min(allowedCount+1, maxTaskCount)
 			stack = pushRanges(stack, remaining)
 		case <-ticker.C:
 		case <-ctx.Done():
