@@ -37,8 +37,10 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 		}
 	}()
 	result := Result{ShardRowCounts: make([]int64, len(task.Owners))}
+	var yielder priority.Yielder
 	addRows := func(rows []change.Row) error {
 		for i := range rows {
+			yielder.AddRow()
 			row := &rows[i]
 			result.RowCount++
 			result.ShardRowCounts[row.Shard]++

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"hash/crc32"
 	"net"
 	"path/filepath"
 	"runtime"
@@ -40,22 +39,20 @@ func (n *node) configureScheduling() {
 		// A verify reads all replicas at once, and would otherwise take every core in bursts.
 		slotCount /= 2
 	}
-	// Clusters that share a machine then yield to different cores.
-	seed := crc32.ChecksumIEEE([]byte(neighbors[0].Address))
+	// A machine with fewer cores than nodes is soon saturated. A demoted node would then lose its leaderships and never catch up.
+	favorsSource := len(neighbors) <= runtime.NumCPU() && slices.ContainsFunc(neighbors, func(node config.Node) bool { return node.HasRole(config.RoleSource) })
+	if favorsSource && slices.ContainsFunc(neighbors, func(node config.Node) bool { return node.HasRole(config.RoleShard) }) {
+		priority.EnableYielding()
+	}
 	switch {
 	case isSource:
 		priority.FavorProcess()
 		processors = priority.ProcessorOptions{MinCount: minSourceProcessorCount, MaxUtilization: maxSourceUtilization}
-	case !slices.ContainsFunc(neighbors, func(node config.Node) bool { return node.HasRole(config.RoleSource) }):
-	case len(neighbors) > runtime.NumCPU():
-		// Such a machine is soon saturated, and a demoted node would then lose its leaderships and never catch up.
-	case n.self.HasRole(config.RoleController) || n.self.HasRole(config.RoleGateway):
+	case !favorsSource || n.self.HasRole(config.RoleController) || n.self.HasRole(config.RoleGateway):
 	case n.self.HasRole(config.RoleShard) || n.self.HasRole(config.RoleSearch):
 		priority.DemoteProcess(sinkNiceValue)
-		priority.EnableYielding(seed)
 	default:
 		priority.DemoteProcess(splitterNiceValue)
-		priority.EnableYielding(seed)
 	}
 	priority.LimitBulkWork(max(slotCount, 1))
 	n.startLoop(func(ctx context.Context) { priority.AdjustProcessors(ctx, processors) })

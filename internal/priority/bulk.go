@@ -54,7 +54,6 @@ func RunQueuedBulk(ctx context.Context, work func() error) error {
 func runCounted(work func() error) error {
 	processors.addBulkWork(1)
 	defer processors.addBulkWork(-1)
-	yielding.addBulkWork(1)
-	defer yielding.addBulkWork(-1)
+	yieldToMachine()
 	return work()
 }

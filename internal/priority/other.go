@@ -16,8 +16,5 @@ func OpenDiskLock(string, int) *DiskLock { return nil }
 // FavorProcess has an effect only on Linux.
 func FavorProcess() {}
 
-// EnableYielding has an effect only on Linux.
-func EnableYielding(uint32) {}
-
 // DemoteProcess has an effect only on Linux.
 func DemoteProcess(int) {}

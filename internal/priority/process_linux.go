@@ -2,7 +2,6 @@ package priority
 
 import (
 	"errors"
-	"math"
 	"os"
 	"strconv"
 	"time"
@@ -12,9 +11,6 @@ import (
 
 // From Linux 6.12 on, a waking thread preempts one with a longer time slice.
 const shortTimeSlice = 300 * time.Microsecond
-
-// yieldingCoreShare leaves the write side and its clients the cores that they use at about 80,000 writes/s on 32.
-const yieldingCoreShare = 7.0 / 16
 
 // FavorProcess makes the process's threads preempt others when they wake. It gives them no larger share of the CPU.
 func FavorProcess() {
@@ -35,47 +31,16 @@ func DemoteProcess(niceValue int) {
 	}
 }
 
-// EnableYielding makes the process keep to a part of its cores while it does bulk work and applies no application's write.
-// Processes with the same seed and cores get the same part.
-func EnableYielding(seed uint32) {
-	var all, part unix.CPUSet
-	if unix.SchedGetaffinity(0, &all) != nil {
-		return
-	}
-	coreCount := all.Count()
-	for core, index := 0, int(seed%uint32(coreCount)); part.Count() < int(math.Ceil(yieldingCoreShare*float64(coreCount))); core++ {
-		if all.IsSet(core) {
-			if float64(index%coreCount) < yieldingCoreShare*float64(coreCount) {
-				part.Set(core)
-			}
-			index++
-		}
-	}
-	yielding.enable(func(isYielding bool) {
-		cores := &all
-		if isYielding {
-			cores = &part
-		}
-		forEachThread(func(id int) { _ = unix.SchedSetaffinity(id, cores) })
-	})
-}
-
+// setThreadAttributes changes every thread, and later ones inherit the change.
+// It ignores errors, which a sandbox may return: the process is correct at any priority.
 func setThreadAttributes(change func(*unix.SchedAttr)) {
-	forEachThread(func(id int) {
-		if attributes, err := unix.SchedGetAttr(id, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
-			change(attributes)
-			_ = unix.SchedSetAttr(id, attributes, 0)
-		}
-	})
-}
-
-// forEachThread visits every thread, and later ones inherit what visit changes.
-// Callers ignore errors, which a sandbox may return: the process is correct at any priority.
-func forEachThread(visit func(id int)) {
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		if id, err := strconv.Atoi(thread.Name()); err == nil {
-			visit(id)
+			if attributes, err := unix.SchedGetAttr(id, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
+				change(attributes)
+				_ = unix.SchedSetAttr(id, attributes, 0)
+			}
 		}
 	}
 }

@@ -1,67 +1,66 @@
 package priority
 
 import (
-	"sync"
+	"bytes"
+	"os"
+	"strconv"
 	"sync/atomic"
 	"time"
 )
 
-// yieldInterval is how long yielding outlasts the bulk work, and how long an applied write prevents it.
-const yieldInterval = 250 * time.Millisecond
+// Once most cores are busy, the kernel stops looking for an idle one, and queues the write side's threads behind each other
+// whatever their priority. So bulk work pauses while the machine has too many runnable threads. See journal/priority.md.
+const (
+	maxRunnablePerCore = 1.2
+	// yieldRowCount rows take about as long as one pause. maxPauseCount bounds the slowdown under another program's load.
+	yieldRowCount = 512
+	maxPauseCount = 4
+	pauseDuration = time.Millisecond
+)
 
-// yieldController confines the process to a part of the cores while it does bulk work and is no write side.
-// Nice values alone leave the write side's threads queued behind each other while cores run bulk work. See journal/priority.md.
-type yieldController struct {
-	// hasWrites is set by RecordWrite, and cleared once per yieldInterval while the controller is active.
-	hasWrites atomic.Bool
-
-	mutex sync.Mutex
-	// setYielding is nil until the controller is enabled.
-	setYielding func(bool)
-	bulkCount   int
-	// isActive means that a review is scheduled, and hasBulkWork that bulk work has run since the last one.
-	isActive, hasBulkWork, isYielding bool
+// loadGauge reads the number of runnable threads on the machine.
+type loadGauge struct {
+	// file has the format of /proc/loadavg.
+	file             *os.File
+	maxRunnableCount int
 }
 
-var yielding yieldController
+// machineLoad is nil while bulk work does not yield.
+var machineLoad atomic.Pointer[loadGauge]
 
-func (c *yieldController) enable(setYielding func(bool)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.setYielding = setYielding
-}
-
-// RecordWrite notes that the process has applied a write of the application, which waits for it.
-func RecordWrite() { yielding.recordWrite() }
-
-func (c *yieldController) recordWrite() {
-	if !c.hasWrites.Load() {
-		c.hasWrites.Store(true)
+// EnableYielding makes bulk work pause while the machine is overloaded. It has an effect only on Linux.
+func EnableYielding() {
+	// The count is for the whole machine, so the cores are not those that runtime.NumCPU allows.
+	statistics, _ := os.ReadFile("/proc/stat")
+	coreCount := bytes.Count(statistics, []byte("\ncpu"))
+	if file, err := os.Open("/proc/loadavg"); err == nil {
+		machineLoad.Store(&loadGauge{file: file, maxRunnableCount: int(maxRunnablePerCore * float64(coreCount))})
 	}
 }
 
-func (c *yieldController) addBulkWork(delta int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.bulkCount, c.hasBulkWork = c.bulkCount+delta, true; !c.isActive && c.setYielding != nil {
-		c.reviewLocked()
+// isOverloaded reports false if the count cannot be read.
+func (g *loadGauge) isOverloaded() bool {
+	var buffer [64]byte
+	length, _ := g.file.ReadAt(buffer[:], 0)
+	// The fourth field is RUNNABLE/TOTAL.
+	text, _, _ := bytes.Cut(buffer[:length], []byte("/"))
+	runnableCount, _ := strconv.Atoi(string(text[bytes.LastIndexByte(text, ' ')+1:]))
+	return runnableCount > g.maxRunnableCount
+}
+
+func yieldToMachine() {
+	gauge := machineLoad.Load()
+	for pauseCount := 0; gauge != nil && pauseCount < maxPauseCount && gauge.isOverloaded(); pauseCount++ {
+		time.Sleep(pauseDuration)
 	}
 }
 
-func (c *yieldController) reviewLocked() {
-	c.isActive, c.hasBulkWork = c.hasBulkWork, c.bulkCount > 0
-	isYielding := !c.hasWrites.Swap(false) && c.isActive
-	if isYielding != c.isYielding {
-		c.isYielding = isYielding
-		// A thread that starts during the first pass inherits the old setting.
-		c.setYielding(isYielding)
-		c.setYielding(isYielding)
-	}
-	if c.isActive {
-		time.AfterFunc(yieldInterval, func() {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.reviewLocked()
-		})
+// Yielder lets one goroutine's long bulk work pause. The zero value is ready for use.
+type Yielder struct{ rowCount int }
+
+// AddRow is called for each row, with no mutex held that a request needs.
+func (y *Yielder) AddRow() {
+	if y.rowCount++; y.rowCount%yieldRowCount == 0 {
+		yieldToMachine()
 	}
 }

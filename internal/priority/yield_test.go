@@ -1,36 +1,39 @@
 package priority
 
 import (
-	"sync/atomic"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-func TestProcessYieldsOnlyDuringBulkWorkWithoutWrites(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var c yieldController
-		var isYielding atomic.Bool
-		c.enable(isYielding.Store)
-		expectAfter := func(cause string, intervalCount int, hasWrites, expected bool) {
-			t.Helper()
-			for range 2 * intervalCount {
-				if hasWrites {
-					c.recordWrite()
-				}
-				time.Sleep(yieldInterval / 2)
-				synctest.Wait()
-			}
-			if isYielding.Load() != expected {
-				t.Fatalf("isYielding is %t %s", !expected, cause)
-			}
+func TestBulkWorkPausesOnlyOnAnOverloadedMachine(t *testing.T) {
+	defer machineLoad.Store(nil)
+	for text, expected := range map[string]time.Duration{
+		"90.01 80.02 70.03 10/4000 123456\n": 0,
+		"0.01 0.02 0.03 11/4000 123456\n":    3 * maxPauseCount * pauseDuration,
+		"":                                   0,
+	} {
+		path := filepath.Join(t.TempDir(), "loadavg")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
 		}
-		c.addBulkWork(1)
-		expectAfter("when bulk work starts", 0, false, true)
-		expectAfter("during long bulk work", 8, false, true)
-		expectAfter("while the process is a write side", 8, true, false)
-		expectAfter("after the writes have moved", 2, false, true)
-		c.addBulkWork(-1)
-		expectAfter("after the bulk work", 3, false, false)
-	})
+		file, err := os.Open(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		machineLoad.Store(&loadGauge{file: file, maxRunnableCount: 10})
+		synctest.Test(t, func(t *testing.T) {
+			defer file.Close()
+			var yielder Yielder
+			start := time.Now()
+			for range 3 * yieldRowCount {
+				yielder.AddRow()
+			}
+			if elapsed := time.Since(start); elapsed != expected {
+				t.Errorf("with the load %q the rows took %v, expected %v", text, elapsed, expected)
+			}
+		})
+	}
 }

@@ -3,7 +3,6 @@ package rowstore
 import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/priority"
 )
 
 // errHandoffPending refuses a request that met a fence. The service holds such a request until the fence resolves.
@@ -32,7 +31,6 @@ func (t *table) applyWrite(body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	priority.RecordWrite()
 	result, isRetry, err := t.checkRetry(number, write.Request)
 	if err == nil && !isRetry {
 		result, err = t.executeWrite(shard, &write)

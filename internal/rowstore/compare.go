@@ -99,6 +99,7 @@ type fingerprintBatch struct {
 	differ         *change.Differ
 	withProjection bool
 	blobBuffers    block.BufferPool
+	yielder        priority.Yielder
 	*batchBuffers
 }
 
@@ -127,6 +128,7 @@ type deferredValue struct {
 // readRows passes the rows of comparison's keys or range to the Differ.
 func (b *fingerprintBatch) readRows(ctx context.Context, layers *layerSnapshot, comparison *change.Comparison) error {
 	addRow := func(key []byte, iterator *pebble.Iterator) (bool, error) {
+		b.yielder.AddRow()
 		if err := b.add(key, iterator); err != nil || len(b.rows) < compareBatchLength && len(b.data) < compareBatchBytes {
 			return true, err
 		}
@@ -189,6 +191,7 @@ func (b *fingerprintBatch) flush() error {
 	defer b.reset()
 	slices.Sort(b.order)
 	for i, entry := range b.order {
+		b.yielder.AddRow()
 		deferred := &b.deferred[uint32(entry)]
 		// A file's first value goes through the cache, which then has the file's index for the next batch or range.
 		if i == 0 || b.order[i-1]>>32 != entry>>32 {

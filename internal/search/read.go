@@ -112,7 +112,9 @@ func (p *partition) scanRows(whole *view, keys change.KeyRange, shards []change.
 	}
 	var reader segment.RowReader
 	var row change.Row
+	var yielder priority.Yielder
 	whole.visitRows(keys, func(c *cursor) bool {
+		yielder.AddRow()
 		if row = c.readHeader(); row.Deleted || !isSelected[row.Shard] {
 			return true
 		}
