@@ -52,6 +52,9 @@ func (r *Record) GetReceipt() (Receipt, bool) {
 type Page struct {
 	After, Through uint64
 	Records        []Record
+	// IsJump means that the log never issued the positions between After and Through, so a cursor among them
+	// comes from commits that a restore has lost. It is not encoded.
+	IsJump bool
 }
 
 // Batch is a Page reduced to one sink's shards. Coalescing may have dropped a row's earlier changes,

@@ -45,5 +45,10 @@ func (n *node) attachPostgreSQL(topology *change.Topology) splitter.Hooks {
 		topology.AddCombinedCopy(combined.Name, n.postgres.Copies[i])
 	}
 	prepare := func(ctx context.Context) error { return n.postgres.Prepare(ctx, topology) }
-	return splitter.Hooks{Check: n.postgres.Check, Prepare: prepare, CleanUp: n.postgres.Uninstall}
+	hooks := splitter.Hooks{Check: n.postgres.Check, Prepare: prepare, CleanUp: n.postgres.Uninstall}
+	if total := n.postgres.Total; total != nil {
+		n.startLoop(func(ctx context.Context) { total.ReconcileWithSinksContinuously(ctx, topology) })
+		hooks.BeforeHandoff = func(ctx context.Context) { total.ReconcileWithSinks(ctx, topology) }
+	}
+	return hooks
 }

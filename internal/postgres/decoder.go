@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -16,6 +17,8 @@ const (
 	maxPageBytes = 4 << 20
 	// plainStride is the distance between the positions of plain SQL changes: the increment of the position sequence.
 	plainStride = 2
+	// minJump is the fewest positions that the first marker after a server start takes. No other marker takes as many.
+	minJump uint64 = 1 << 33
 )
 
 // decoder turns pgoutput messages into pages. A marker declares its position, and each plain SQL change takes the
@@ -147,10 +150,13 @@ func (d *decoder) decodeMarker(content []byte, addAnchor func(anchor)) error {
 	} else if base < d.position {
 		return d.haltOnBypass()
 	}
-	addAnchor(anchor{d.commitLSN, base})
 	for i, shard := range d.store.shards {
 		d.epochs[shard] = binary.BigEndian.Uint32(content[positionBytes+4*i:])
 	}
+	if head-base >= minJump {
+		return d.decodeJump(base, head)
+	}
+	addAnchor(anchor{d.commitLSN, base})
 	// The last change to a key stands. It differs from the request if the user's triggers or the column types altered the row.
 	lastIndexes := make(map[string]int, len(d.requested))
 	for i, requested := range d.requested {
@@ -186,6 +192,23 @@ func (d *decoder) decodeMarker(content []byte, addAnchor func(anchor)) error {
 	if err := d.addPlainChanges(remaining); err != nil || !hasHandoff {
 		return err
 	}
+	return d.flush()
+}
+
+// decodeJump handles the first marker after a server start. The sequence may be ahead of the log after a crash,
+// so only the decoder knows the last position that survived. A jump is no anchor, because a replay needs that position.
+func (d *decoder) decodeJump(base, head uint64) error {
+	if err := d.flush(); err != nil {
+		return err
+	}
+	last, delivered := cmp.Or(d.position, base), d.page.Through
+	if d.position = head; delivered >= head {
+		return nil
+	}
+	if delivered > last {
+		return failure.New(failure.Truncated, "the server of %s has lost the commits from position %d through %d", d.store.name, last+1, delivered)
+	}
+	d.page.Through, d.page.IsJump = head, true
 	return d.flush()
 }
 

@@ -123,18 +123,20 @@ BEGIN
 END
 $body$;
 
+-- Makes every sink rejoin the log above sink_cursor, and be repaired.
+CREATE FUNCTION {meta}.restart_log(sink_cursor int8) RETURNS void LANGUAGE sql AS $body$
+  SELECT {meta}.skip_positions(sink_cursor);
+  SELECT {meta}.drop_slot();
+  UPDATE {meta}.store SET has_had_slot = true;
+  SELECT {meta}.append_marker(2, '');
+$body$;
+
 -- Marks the ownership of shards as current. Positions that may have been used and lost are skipped first.
-CREATE FUNCTION {meta}.confirm_shards(shards int[], server_start timestamptz, has_lost_commits boolean) RETURNS void LANGUAGE plpgsql AS $body$
+CREATE FUNCTION {meta}.confirm_shards(shards int[], server_start timestamptz) RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
-  IF has_lost_commits THEN
-    PERFORM {meta}.drop_slot();
-  END IF;
-  IF has_lost_commits OR (SELECT has_had_slot FROM {meta}.store) AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = {slot_literal}) THEN
-    PERFORM {meta}.skip_positions();
-    UPDATE {meta}.store SET has_had_slot = true;
-  END IF;
-  -- The marker makes the reader send each sink a batch, which one that has to rejoin rejects.
-  PERFORM {meta}.append_marker(2, '') FROM {meta}.store WHERE has_had_slot;
+  PERFORM {meta}.skip_positions() FROM {meta}.store WHERE has_had_slot AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = {slot_literal});
+  -- The marker puts the jump before any write, and makes the reader send each sink a batch, which one that has to rejoin rejects.
+  PERFORM {meta}.append_marker(2, '') FROM {meta}.store WHERE has_had_slot OR EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
   -- No fence from before the start may be released, because the other table may have been told to forget it.
   UPDATE {meta}.ownership SET confirmed_start = server_start, fence_expires_at = '-infinity' WHERE shard = ANY(shards);
 END
@@ -142,6 +144,6 @@ $body$;
 
 -- The operator's override, for a server that has lost no commit while the other table cannot be reached.
 CREATE FUNCTION {meta}.confirm_ownership() RETURNS void LANGUAGE sql AS $body$
-  SELECT {meta}.confirm_shards(array_agg(shard), pg_postmaster_start_time(), false) FROM {meta}.ownership;
+  SELECT {meta}.confirm_shards(array_agg(shard), pg_postmaster_start_time()) FROM {meta}.ownership;
 $body$;
-REVOKE ALL ON FUNCTION {meta}.resume_stream, {meta}.confirm_shards, {meta}.confirm_ownership FROM PUBLIC;
+REVOKE ALL ON FUNCTION {meta}.resume_stream, {meta}.restart_log, {meta}.confirm_shards, {meta}.confirm_ownership FROM PUBLIC;

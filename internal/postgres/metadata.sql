@@ -19,7 +19,13 @@ CREATE TABLE {meta}.store (
 );
 
 -- Each row is a change.State reduced to one shard, so that the shards' logs are applied concurrently.
-CREATE TABLE {meta}.state (shard int PRIMARY KEY, encoded bytea NOT NULL) WITH (fillfactor = 10);
+CREATE TABLE {meta}.state (
+  shard int PRIMARY KEY,
+  encoded bytea NOT NULL,
+  -- Unless the epoch is 0, a sink may have shown rows up to this version before its server started, and has not caught up yet.
+  shown_epoch int8 NOT NULL DEFAULT 0,
+  shown_position int8 NOT NULL DEFAULT 0
+) WITH (fillfactor = 10);
 
 -- The part of the state that SQL reads.
 CREATE TABLE {meta}.ownership (
@@ -69,6 +75,9 @@ CREATE SEQUENCE {meta}.position INCREMENT 2 MINVALUE 2 MAXVALUE 281474976710654;
 CREATE TABLE {meta}.log_head (
   -- The position of the last marker. A snapshot that sees it sees every change through it.
   position int8 NOT NULL,
+  -- The server start of the last marker, and the positions that the first marker after that start jumped over.
+  server_start timestamptz NOT NULL DEFAULT pg_postmaster_start_time(),
+  jump int8range NOT NULL DEFAULT 'empty',
   -- False until a version other than 1.1 matters for an imported row: the log has started, or tombstones were collected.
   versions_imports boolean NOT NULL DEFAULT false,
   -- The recent 99th percentile of the row API's write latency.
@@ -119,6 +128,13 @@ DECLARE
   head int8;
 BEGIN
   PERFORM pg_advisory_xact_lock({lock_class}, {commit_lock});
+  -- A server that has started may have lost commits whose positions a sink has. A jump keeps them from being issued again.
+  -- Its length is random, so that two restores of one backup do not continue with the same positions.
+  UPDATE {meta}.log_head SET server_start = pg_postmaster_start_time() WHERE server_start <> pg_postmaster_start_time();
+  IF FOUND THEN
+    base := {meta}.append_marker(({min_jump} * (1 + random()))::int8, '');
+    UPDATE {meta}.log_head SET jump = int8range(base, position, '()');
+  END IF;
   SELECT last_value INTO base FROM {meta}.position;
   head := base + record_count + record_count % 2;
   PERFORM setval({meta_literal} || '.position', head);
@@ -129,11 +145,11 @@ BEGIN
 END
 $body$;
 
--- Leaves a gap in the log that every sink finds. It is wide enough for the positions that the sequence does not know of:
--- those of changes that bypassed the triggers, and those that were lost with a restore or a failover.
-CREATE FUNCTION {meta}.skip_positions() RETURNS void LANGUAGE sql AS $body$
+-- Leaves a gap in the log that every sink finds, and that ends above sink_cursor. It is wide enough for the positions that
+-- the sequence does not know of: those of changes that bypassed the triggers, and those that were lost with a restore or a failover.
+CREATE FUNCTION {meta}.skip_positions(sink_cursor int8 DEFAULT 0) RETURNS void LANGUAGE sql AS $body$
   SELECT pg_advisory_xact_lock({lock_class}, {commit_lock});
-  SELECT setval({meta_literal} || '.position', last_value + (1::int8 << 34)) FROM {meta}.position;
+  SELECT setval({meta_literal} || '.position', greatest(last_value, sink_cursor + sink_cursor % 2) + (1::int8 << 34)) FROM {meta}.position;
 $body$;
 
 -- The next slot starts after a gap, so the sinks rejoin and are repaired.

@@ -22,6 +22,7 @@ import (
 // other store, its peer. Until then the store neither acts as the shard's owner nor becomes it. See journal/review.md.
 const (
 	isUnconfirmedCondition = "confirmed_start <> pg_postmaster_start_time()"
+	restartLog             = "SELECT {meta}.restart_log($1)"
 	confirmRetryInterval   = 100 * time.Millisecond
 	peerTimeout            = 2 * time.Second
 )
@@ -35,6 +36,17 @@ func (s *Store) newUnconfirmedError(shard int) error {
 	s.requestConfirmation()
 	return heldError{failure.New(failure.Unavailable, "the server of %s has restarted, and the write side of shard %d is not yet confirmed with the shard's other table",
 		s.name, shard), holdTimeout}
+}
+
+// checkCaughtUp returns an error while a sink may lack rows that it showed before its server started.
+func (s *Store) checkCaughtUp(shard int, isUnconfirmed, isBehind bool) error {
+	switch {
+	case isUnconfirmed && s.hasLog():
+		return s.newUnconfirmedError(shard)
+	case isBehind:
+		return failure.New(failure.NotReady, "the server of %s has restarted, and its copy of shard %d has not caught up with the write side yet", s.name, shard)
+	}
+	return nil
 }
 
 // requestConfirmation is called for each new connection, because a restart ends all the old ones.
@@ -70,9 +82,17 @@ type shardHistory struct {
 	change.ShardState
 	// cursor is the store's position in its peer's log, and head is the last position of its own.
 	cursor, head uint64
+	// jumpStart and jumpEnd are the half-open range of positions that its log last jumped over.
+	jumpStart, jumpEnd uint64
 	// releasedFence is the fence that ended the previous epoch.
 	releasedFence uint64
 	serverStart   time.Time
+}
+
+// hasLost reports whether a sink's cursor in the store's log proves that the store has lost commits.
+// The decoder finds every other loss.
+func (h *shardHistory) hasLost(cursor uint64) bool {
+	return cursor > h.head || h.jumpStart <= cursor && cursor < h.jumpEnd
 }
 
 // readHistories returns the histories of the shards that satisfy condition. It returns none if the store is not installed.
@@ -83,8 +103,9 @@ func (s *Store) readHistories(ctx context.Context, condition string, arguments .
 		if isInstalled, err := s.isInstalled(ctx, connection); !isInstalled {
 			return err
 		}
-		rows, _ := connection.Query(ctx, s.expand(`SELECT encoded, released_fence, (SELECT last_value FROM {meta}.position), pg_postmaster_start_time()
-			FROM {meta}.ownership JOIN {meta}.state USING (shard) WHERE `+condition), arguments...)
+		rows, _ := connection.Query(ctx, s.expand(`SELECT encoded, released_fence, (SELECT last_value FROM {meta}.position),
+			coalesce(lower(jump), 0), coalesce(upper(jump), 0), pg_postmaster_start_time()
+			FROM {meta}.ownership JOIN {meta}.state USING (shard), {meta}.log_head WHERE `+condition), arguments...)
 		histories, err = pgx.CollectRows(rows, s.scanHistory)
 		return err
 	})
@@ -93,7 +114,7 @@ func (s *Store) readHistories(ctx context.Context, condition string, arguments .
 
 func (s *Store) scanHistory(row pgx.CollectableRow) (history shardHistory, err error) {
 	var encoded []byte
-	if err := row.Scan(&encoded, &history.releasedFence, &history.head, &history.serverStart); err != nil {
+	if err := row.Scan(&encoded, &history.releasedFence, &history.head, &history.jumpStart, &history.jumpEnd, &history.serverStart); err != nil {
 		return history, err
 	}
 	var state change.State
@@ -167,7 +188,7 @@ func (s *Store) confirmOwnership(ctx context.Context) (isConfirmed bool, err err
 		})
 	})
 	runInParallel(confirmations, func(_ int, c *confirmation) {
-		if c.own.head = after[0].head; c.err == nil {
+		if c.own.head, c.own.jumpStart, c.own.jumpEnd = after[0].head, after[0].jumpStart, after[0].jumpEnd; c.err == nil {
 			c.err = s.reconcileWithPeer(ctx, c)
 		}
 	})
@@ -183,7 +204,7 @@ func (s *Store) confirmOwnership(ctx context.Context) (isConfirmed bool, err err
 // reconcileWithPeer decides which store owns the shard, and changes the peer so that no message in flight can overturn that.
 func (s *Store) reconcileWithPeer(ctx context.Context, c *confirmation) error {
 	own, peer, log := &c.own, &c.peer, s.options.Log
-	c.hasLostCommits = peer.cursor > own.head
+	c.hasLostCommits = own.hasLost(peer.cursor)
 	isOwner, isOwnerForPeer := change.OwnerLog(own.Shard, own.Epoch) == log, change.OwnerLog(own.Shard, peer.Epoch) == log
 	switch {
 	case peer.Epoch == own.Epoch && isOwner && peer.Fence != 0:
@@ -230,9 +251,11 @@ func (s *Store) commitConfirmations(ctx context.Context, confirmations []confirm
 	}
 	err := s.updateUnconfirmed(ctx, s.shards, func(t *transaction) error {
 		var shards []int
+		var sinkCursor uint64
 		hasLostCommits := false
 		for _, c := range confirmations {
-			shard := t.state.FindShard(c.own.Shard)
+			index := slices.Index(s.shards, c.own.Shard)
+			shard := &t.state.Shards[index]
 			if !slices.Contains(t.state.unconfirmedShards, shard.Shard) || shard.Ownership != c.own.Ownership {
 				continue
 			}
@@ -241,9 +264,17 @@ func (s *Store) commitConfirmations(ctx context.Context, confirmations []confirm
 				shard.Epoch = c.adoptedEpoch
 				forgetLog(t.state.State, shard, s.getPeerLog(shard.Shard))
 			}
+			// Whatever the store showed as a sink is in the owner's log by now.
+			if epoch := max(c.peer.Epoch, c.adoptedEpoch); epoch != 0 && change.OwnerLog(shard.Shard, epoch) != s.options.Log {
+				t.state.rows[index].shown = change.Version{Epoch: epoch, Position: c.peer.head}
+			}
+			sinkCursor = max(sinkCursor, c.peer.cursor)
+		}
+		if hasLostCommits {
+			t.batch.Queue(s.expand(restartLog), sinkCursor)
 		}
 		if len(shards) > 0 {
-			t.batch.Queue(s.expand("SELECT {meta}.confirm_shards($1, $2, $3)"), shards, confirmations[0].own.serverStart, hasLostCommits)
+			t.batch.Queue(s.expand("SELECT {meta}.confirm_shards($1, $2)"), shards, confirmations[0].own.serverStart)
 		}
 		return nil
 	})

@@ -170,7 +170,7 @@ func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *bindin
 		return result, newInvalidError(err)
 	}
 	var encodedState, record []byte
-	var isUnconfirmed bool
+	var isBehind, isUnconfirmed bool
 	var epoch *uint32
 	var position *uint64
 	batch := &pgx.Batch{}
@@ -178,7 +178,7 @@ func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *bindin
 		batch.Queue("SELECT pg_advisory_xact_lock_shared($1, $2)", s.getLockClass(), commitLock)
 	}
 	batch.Queue(bound.readRow, append([]any{number, read.Key}, arguments...)...).QueryRow(func(row pgx.Row) error {
-		return row.Scan(&encodedState, &isUnconfirmed, &epoch, &position, &record)
+		return row.Scan(&encodedState, &isBehind, &isUnconfirmed, &epoch, &position, &record)
 	})
 	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 		return result, err
@@ -199,6 +199,8 @@ func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *bindin
 		if err := checkOwner(state, shard, state.CheckRead); err != nil {
 			return result, err
 		}
+	} else if err := s.checkCaughtUp(number, isUnconfirmed, isBehind); err != nil {
+		return result, err
 	}
 	switch {
 	case record == nil && epoch == nil:

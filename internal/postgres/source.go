@@ -67,6 +67,10 @@ func (s *Store) scan(ctx context.Context, scan *change.Scan, ownerOnly bool, rec
 			return err
 		}
 		for _, snapshot := range v.snapshots {
+			isBehind := slices.ContainsFunc(v.state.rows, func(row stateRow) bool { return row.ownership.Shard == snapshot.Shard && row.shown.Epoch != 0 })
+			if err := s.checkCaughtUp(snapshot.Shard, slices.Contains(v.state.unconfirmedShards, snapshot.Shard), isBehind); err != nil {
+				return err
+			}
 			if !v.state.FindShard(snapshot.Shard).Copied.Covers(scan.Range) {
 				return failure.New(failure.NotReady, "the range of shard %d is not copied yet", snapshot.Shard)
 			}

@@ -43,7 +43,9 @@ type split struct {
 	sourceURL   string
 	readers     map[change.LogID]*stream.Reader
 	stopStreams func()
-	term        uint64
+	// isPaused, unless nil, applies to the readers that start next.
+	isPaused func(sink string) bool
+	term     uint64
 }
 
 // newSource returns a split that has only the source's database, in which setup has run.
@@ -161,13 +163,15 @@ func (s *split) startStreams() {
 	logger := slog.New(slog.NewTextHandler(s.Output(), nil))
 	s.readers, s.term = map[change.LogID]*stream.Reader{}, s.term+1
 	for log := change.TotalLog; log < shardCount; log++ {
-		reader := stream.NewReader(stream.Options{Topology: s.topology, Log: log, Term: s.term, Logger: logger, MemoryBytes: 8 << 20, SpoolDirectory: s.TempDir(), SpoolBytes: 1 << 30})
+		reader := stream.NewReader(stream.Options{Topology: s.topology, Log: log, Term: s.term, IsPaused: s.isPaused, Logger: logger,
+			MemoryBytes: 8 << 20, SpoolDirectory: s.TempDir(), SpoolBytes: 1 << 30})
 		s.readers[log] = reader
 		jobs.Go(func() { _ = reader.Run(ctx) })
 	}
 	coordinator := backfill.NewCoordinator(backfill.Options{Topology: s.topology, RangeBytes: 1 << 20, Logger: logger})
 	jobs.Go(func() { _ = coordinator.Run(ctx) })
 	jobs.Go(func() { handoff.RunResolver(ctx, s.topology) })
+	jobs.Go(func() { s.total.ReconcileWithSinksContinuously(ctx, s.topology) })
 }
 
 func (s *split) waitUntilComplete() {
@@ -200,8 +204,8 @@ func findShardKey(shard, first int) int {
 	return first
 }
 
-// assertConverged waits until SQL alone finds the same rows in the source and in the shards, and then runs verify.
-func (s *split) assertConverged() {
+// waitUntilShardsEqualSource compares the rows with SQL alone.
+func (s *split) waitUntilShardsEqualSource() {
 	s.Helper()
 	digest := "SELECT count(*) || ' ' || coalesce(sum(hashtextextended(t::text, 0)), 0) FROM " + s.table + " t"
 	ofShard := " WHERE ('x' || left(encode(sha256(convert_to(" + s.schema.Definition().ShardKey + "::text, 'UTF8')), 'hex'), 8))::bit(32)::bigint %% %d = %d"
@@ -213,6 +217,12 @@ func (s *split) assertConverged() {
 			return nil
 		})
 	}
+}
+
+// assertConverged waits until the shards have the source's rows, and then runs verify.
+func (s *split) assertConverged() {
+	s.Helper()
+	s.waitUntilShardsEqualSource()
 	s.waitUntilCaughtUp()
 	s.waitUntilComplete()
 	report, err := verify.Run(s.ctx, verify.Options{Topology: s.topology, RangeBytes: 1 << 20})

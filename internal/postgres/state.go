@@ -24,6 +24,8 @@ type stateRow struct {
 	encoded     []byte
 	ownership   change.Ownership
 	echoedCount uint64
+	// shown, unless zero, bounds the versions that the store showed as a sink before its server started.
+	shown change.Version
 }
 
 // storedState is a change.State of some of the store's shards, with the rows that it was merged from.
@@ -54,8 +56,9 @@ func (s *Store) queueStateRead(batch *pgx.Batch, statement string, shards []int)
 	batch.Queue(statement, shards).Query(func(rows pgx.Rows) error {
 		var shard int
 		var encoded []byte
+		var shown change.Version
 		var isUnconfirmed bool
-		_, err := pgx.ForEachRow(rows, []any{&shard, &encoded, &stored.Head, &isUnconfirmed}, func() error {
+		_, err := pgx.ForEachRow(rows, []any{&shard, &encoded, &stored.Head, &shown.Epoch, &shown.Position, &isUnconfirmed}, func() error {
 			var part change.State
 			if err := wire.Unmarshal(encoded, &part); err != nil || len(part.Shards) != 1 {
 				return failure.New(failure.Corrupt, "the state of shard %d in %s is malformed", shard, s.name)
@@ -68,7 +71,7 @@ func (s *Store) queueStateRead(batch *pgx.Batch, statement string, shards []int)
 			}
 			stored.Shards, stored.Cursors = append(stored.Shards, part.Shards[0]), append(stored.Cursors, part.Cursors...)
 			stored.EchoedChangeCount += part.EchoedChangeCount
-			stored.rows = append(stored.rows, stateRow{encoded, part.Shards[0].Ownership, part.EchoedChangeCount})
+			stored.rows = append(stored.rows, stateRow{encoded, part.Shards[0].Ownership, part.EchoedChangeCount, shown})
 			return nil
 		})
 		slices.SortFunc(stored.Cursors, func(a, b change.Cursor) int { return cmp.Compare(a.Log, b.Log) })
@@ -85,8 +88,12 @@ func (b *binding) queueStateWrite(batch *pgx.Batch, stored *storedState) (hasGai
 	}
 	for i, row := range stored.rows {
 		shard := &stored.Shards[i]
-		if encoded := encodeShardState(stored.State, i, row.echoedCount+addedEchoes); !bytes.Equal(encoded, row.encoded) {
-			batch.Queue(b.writeState, shard.Shard, encoded)
+		shown := row.shown
+		if !shard.Stale && !stored.GetCheckpoint(shard).Less(shown) {
+			shown = change.Version{}
+		}
+		if encoded := encodeShardState(stored.State, i, row.echoedCount+addedEchoes); !bytes.Equal(encoded, row.encoded) || row.shown.Epoch != 0 {
+			batch.Queue(b.writeState, shard.Shard, encoded, shown.Epoch, shown.Position)
 		}
 		if addedEchoes = 0; shard.Ownership != row.ownership {
 			batch.Queue(b.writeOwnership, shard.Shard, shard.Epoch, stored.Owns(shard), shard.Fence, change.FenceTimeout)

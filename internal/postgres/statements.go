@@ -26,7 +26,7 @@ const (
 	// A base of NULL stands for the one that the transaction's last marker returned.
 	baseExpression     = "coalesce($1::int8, current_setting('tablesplit.base', true)::int8)"
 	isExpiredCondition = "fence <> 0 AND is_owner AND (fence_expires_at <= clock_timestamp() OR overrun_count <> (SELECT last_value FROM {meta}.overrun_count))"
-	stateColumns       = "shard, encoded, (SELECT position FROM {meta}.log_head), " + isUnconfirmedColumn
+	stateColumns       = "shard, encoded, (SELECT position FROM {meta}.log_head), shown_epoch, shown_position, " + isUnconfirmedColumn
 	// isUnconfirmedColumn is for a row of the state table.
 	isUnconfirmedColumn = "(SELECT " + isUnconfirmedCondition + " FROM {meta}.ownership WHERE shard = state.shard)"
 )
@@ -68,12 +68,12 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 			FOR NO KEY UPDATE) found`),
 
 		copyIn: expand(`COPY {table} ({columns}) FROM STDIN (FORMAT binary)`),
-		readRow: expand(`SELECT encoded, ` + isUnconfirmedColumn + `, v.epoch, v.position, (SELECT {record} FROM {table} stored WHERE {lookup})
+		readRow: expand(`SELECT encoded, shown_epoch <> 0, ` + isUnconfirmedColumn + `, v.epoch, v.position, (SELECT {record} FROM {table} stored WHERE {lookup})
 			FROM {meta}.state LEFT JOIN {meta}.row_version v ON v.key = $2 WHERE state.shard = $1`),
 
 		readState:  expand(`SELECT ` + stateColumns + ` FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard`),
 		lockState:  expand(`SELECT ` + stateColumns + ` FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard FOR NO KEY UPDATE`),
-		writeState: expand(`UPDATE {meta}.state SET encoded = $2 WHERE shard = $1`),
+		writeState: expand(`UPDATE {meta}.state SET encoded = $2, shown_epoch = $3, shown_position = $4 WHERE shard = $1`),
 		writeOwnership: expand(`UPDATE {meta}.ownership SET epoch = $2, is_owner = $3, fence = $4, fence_expires_at = clock_timestamp() + $5,
 			released_fence = CASE WHEN epoch = $2 THEN released_fence ELSE fence END, overrun_count = (SELECT last_value FROM {meta}.overrun_count) WHERE shard = $1`),
 		readOwners:   expand(`SELECT shard, epoch, fence, ` + isExpiredCondition + `, ` + isUnconfirmedCondition + ` FROM {meta}.ownership WHERE shard = ANY($1) ORDER BY shard`),

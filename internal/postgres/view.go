@@ -18,7 +18,7 @@ type view struct {
 	*binding
 	store      *Store
 	connection *pgx.Conn
-	state      *change.State
+	state      *storedState
 	// snapshots is set by listSnapshots. Its High versions are final when read has returned.
 	snapshots []change.Snapshot
 }
@@ -44,7 +44,7 @@ func (s *Store) read(ctx context.Context, use func(*view) error) ([]change.Snaps
 		if _, err := connection.Exec(ctx, beginRead+"; LOCK "+v.Table.QuotedName()+" IN ACCESS SHARE MODE"); err != nil {
 			return err
 		}
-		v.connection, v.state = connection, s.queueStateRead(batch, v.readState, s.shards).State
+		v.connection, v.state = connection, s.queueStateRead(batch, v.readState, s.shards)
 		var isMarked bool
 		batch.Queue(v.readHead).QueryRow(func(row pgx.Row) error { return row.Scan(nil, &isMarked) })
 		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
@@ -76,7 +76,7 @@ const beginRead = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL id
 
 // readUninstalled lets check and export read the user's table without changing its database.
 func (s *Store) readUninstalled(ctx context.Context, use func(*view) error) ([]change.Snapshot, error) {
-	v := &view{store: s, state: s.newState()}
+	v := &view{store: s, state: &storedState{State: s.newState()}}
 	if s.options.Log != change.TotalLog {
 		err := use(v)
 		return v.snapshots, err

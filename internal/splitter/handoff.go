@@ -39,6 +39,9 @@ func (s *Service) serveHandoff(ctx context.Context, principal string, request ad
 	if notifiesController {
 		defer s.Controller.HoldBalancing(ctx)()
 	}
+	if s.Hooks.BeforeHandoff != nil {
+		s.Hooks.BeforeHandoff(ctx)
+	}
 	outcome, err := handoff.Run(ctx, s.Topology, handoff.Request{Shards: request.Shards, ToShards: request.ToShards, DryRun: request.DryRun})
 	result.MaxStallSeconds = outcome.MaxStall.Seconds()
 	for _, shard := range outcome.Shards {

@@ -40,6 +40,8 @@ type Hooks struct {
 	Check func(ctx context.Context) []admin.Finding
 	// Prepare runs before the streams start, and CleanUp after an abort has stopped them.
 	Prepare, CleanUp func(ctx context.Context) error
+	// BeforeHandoff runs before a cutover or a rollback is checked.
+	BeforeHandoff func(ctx context.Context)
 }
 
 // Service is the splitter role of one node.
