@@ -17,8 +17,29 @@ const (
 	minBackoff, maxBackoff = 20 * time.Millisecond, 2 * time.Second
 )
 
-// bulk is the items of a bulk request, each as its two lines.
-type bulk struct{ items [][]byte }
+// markerID is the document that every bulk request writes last. It has no field, so no query for rows matches it.
+const markerID = ".marker"
+
+// writeID is a write's position in the history of an index. The primary's term rises at each failover.
+type writeID struct {
+	PrimaryTerm    int64 `json:"_primary_term"`
+	SequenceNumber int64 `json:"_seq_no"`
+}
+
+func (w writeID) isBefore(other writeID) bool {
+	return w.PrimaryTerm < other.PrimaryTerm || w.PrimaryTerm == other.PrimaryTerm && w.SequenceNumber < other.SequenceNumber
+}
+
+// bulk is the items of a bulk request.
+type bulk struct{ items []bulkItem }
+
+type bulkItem struct {
+	// lines are the action and the document, without its closing brace.
+	lines []byte
+	shard int
+	// basis is the rank of the version as of which the document is the row's state.
+	basis int64
+}
 
 // add appends a row or its tombstone, which replaces the stored document unless that has a higher rank.
 // An equal rank replaces it too: that makes a retry durable and visible even if the first attempt is still in flight.
@@ -28,57 +49,61 @@ func (b *bulk) add(codec *documentCodec, row *change.Row, rank change.Version) e
 	}
 	item := fmt.Appendf(nil, `{"index":{"_id":"%s","version":%d,"version_type":"external_gte"}}`+"\n", formatID(row.Key), computeRank(rank))
 	item, err := codec.appendDocument(item, row, computeRank(rank))
-	b.items = append(b.items, append(item, '\n'))
+	b.items = append(b.items, bulkItem{item[:len(item)-1], row.Shard, computeRank(rank)})
 	return err
 }
 
-// writeBulk makes items durable and searchable. It fails if alias does not exist.
-func (c *Client) writeBulk(ctx context.Context, alias string, items [][]byte) error {
-	for backoff := minBackoff; len(items) > 0; {
+// writeBulk makes items durable and searchable on every copy, and returns the marker's last write. It fails if target's alias does not exist.
+func (c *Client) writeBulk(ctx context.Context, target *record, items []bulkItem) (writeID, error) {
+	for backoff := minBackoff; ; {
 		var body []byte
 		count := 0
 		for ; count < len(items) && len(body) < maxBulkBytes; count++ {
-			body = append(body, items[count]...)
+			body = fmt.Appendf(append(body, items[count].lines...), `,"%s":%d,"%s":%d}`+"\n", generationField, target.Generation, basisField, items[count].basis)
 		}
-		rejected, err := c.sendBulk(ctx, alias, body, items[:count])
+		body = append(body, `{"index":{"_id":"`+markerID+`"}}`+"\n{}\n"...)
+		marker, rejected, err := c.sendBulk(ctx, target.getAlias(), body, items[:count])
 		if err == nil {
-			items, backoff = items[count:], minBackoff
+			if items, backoff = items[count:], minBackoff; len(items) == 0 {
+				return marker, nil
+			}
 			continue
 		}
 		if !failure.IsTransient(err) || wait.SleepOrFail(ctx, backoff) != nil {
-			return err
+			return marker, err
 		}
 		items, backoff = append(rejected, items[count:]...), min(2*backoff, maxBackoff)
 	}
-	return nil
 }
 
-// sendBulk sends one request. A transient error comes with the items to send again, in a new slice.
-func (c *Client) sendBulk(ctx context.Context, alias string, body []byte, items [][]byte) (rejected [][]byte, err error) {
-	var response struct {
-		Items []struct {
-			Index struct {
-				ID     string `json:"_id"`
-				Status int
-				Error  errorBody
-			}
-		}
-	}
-	path := "/" + alias + "/_bulk?require_alias=true&refresh=true&filter_path=items.*._id,items.*.status,items.*.error"
+// itemResult is the result of one item of a bulk request.
+type itemResult struct {
+	writeID
+	ID     string `json:"_id"`
+	Status int
+	Error  errorBody
+}
+
+// sendBulk sends one request of items and the marker. A transient error comes with the items to send again, in a new slice.
+func (c *Client) sendBulk(ctx context.Context, alias string, body []byte, items []bulkItem) (marker writeID, rejected []bulkItem, err error) {
+	var response struct{ Items []struct{ Index itemResult } }
+	path := "/" + alias + "/_bulk?require_alias=true&refresh=true&filter_path=items.*._id,items.*.status,items.*.error,items.*._seq_no,items.*._primary_term"
 	if err := c.call(ctx, http.MethodPost, path, body, &response); err != nil {
-		return append(rejected, items...), err
+		return marker, append(rejected, items...), err
 	}
-	if len(response.Items) != len(items) {
-		return nil, failure.New(failure.Internal, "opensearch: got %d results for %d bulk items", len(response.Items), len(items))
+	if len(response.Items) != len(items)+1 {
+		return marker, nil, failure.New(failure.Internal, "opensearch: got %d results for %d bulk items", len(response.Items), len(items)+1)
 	}
 	for i, item := range response.Items {
 		// A conflict means that the stored document is newer.
 		if result := item.Index; result.Status >= http.StatusMultipleChoices && result.Status != http.StatusConflict {
 			if err = newResponseError("write document "+result.ID, result.Status, result.Error); !failure.IsTransient(err) {
-				return nil, err
+				return marker, nil, err
 			}
-			rejected = append(rejected, items[i])
+			if i < len(items) {
+				rejected = append(rejected, items[i])
+			}
 		}
 	}
-	return rejected, err
+	return response.Items[len(items)].Index.writeID, rejected, err
 }

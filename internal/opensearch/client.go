@@ -65,10 +65,11 @@ func NewClient(options Options) (*Client, error) {
 	}
 	transport, err := opensearchgo.NewClient(opensearchgo.Config{
 		Addresses: options.Addresses, Username: options.Username, Password: options.Password,
-		Transport: &http.Transport{
+		HealthCheckRequestModifier: func(request *http.Request) { request.Header.Set(healthCheckHeader, "true") },
+		Transport: healthCheckTransport{&http.Transport{
 			DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: connectTimeout,
 			MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: time.Minute,
-		},
+		}},
 		RequestTimeout: attemptTimeout, EnableRetryOnTimeout: true,
 		DiscoverNodesOnStart: new(false), ResurrectTimeoutInitial: time.Second, ResurrectTimeoutMax: 5 * time.Second,
 	})
@@ -116,9 +117,6 @@ type errorBody struct {
 	Reason   string     `json:"reason"`
 	CausedBy *errorBody `json:"caused_by"`
 }
-
-// documentNotFound is the error type given to a response with "found": false. Status 404 alone may come from a proxy.
-const documentNotFound = "document_not_found"
 
 // responseError is a response with an error status. It wraps the failure.Error that says what callers may do.
 type responseError struct {
@@ -187,14 +185,9 @@ func (c *Client) call(ctx context.Context, method, path string, request, respons
 		return failure.New(failure.Unavailable, "opensearch: %s: %v", subject, err)
 	}
 	if httpResponse.StatusCode >= http.StatusMultipleChoices {
-		var envelope struct {
-			Error errorBody
-			Found *bool
-		}
+		var envelope struct{ Error errorBody }
 		if json.Unmarshal(body, &envelope) != nil {
 			envelope.Error.Reason = string(body)
-		} else if envelope.Found != nil && !*envelope.Found {
-			envelope.Error.Type = documentNotFound
 		}
 		return newResponseError(subject, httpResponse.StatusCode, envelope.Error)
 	}
@@ -205,24 +198,6 @@ func (c *Client) call(ctx context.Context, method, path string, request, respons
 		return fmt.Errorf("opensearch: %s: decode the response: %w", subject, err)
 	}
 	return nil
-}
-
-// getResult is the response to a GET of one document.
-type getResult[T any] struct {
-	Version        int64 `json:"_version"`
-	SequenceNumber int64 `json:"_seq_no"`
-	PrimaryTerm    int64 `json:"_primary_term"`
-	Source         T     `json:"_source"`
-}
-
-// getDocument reads a document's latest version from the primary, and returns nil if the index does not have it.
-func getDocument[T any](ctx context.Context, client *Client, index, id string) (*getResult[T], error) {
-	result := &getResult[T]{}
-	err := client.call(ctx, http.MethodGet, "/"+index+"/_doc/"+id+"?preference=_primary", nil, result)
-	if hasErrorType(err, documentNotFound) {
-		return nil, nil
-	}
-	return result, err
 }
 
 // createIndex creates an index with one primary shard, unless it exists. It has up to three copies, as the nodes allow.

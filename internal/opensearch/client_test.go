@@ -2,6 +2,7 @@ package opensearch
 
 import (
 	"encoding/pem"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -64,7 +65,7 @@ func TestStatusOfProxyIsNotAMissingRow(t *testing.T) {
 	row := newShipment(t, 2)
 	applyRow(t, partition, row)
 	proxy := newProxy(t, options.Addresses[0], func(writer http.ResponseWriter, request *http.Request) bool {
-		isRowRead := strings.HasSuffix(request.URL.Path, "/_doc/"+formatID(row.Key))
+		isRowRead := strings.HasSuffix(request.URL.Path, "/_search")
 		if isRowRead {
 			http.NotFound(writer, request)
 		}
@@ -81,9 +82,10 @@ func TestSilentNodeIsAvoided(t *testing.T) {
 	_, options := newCopiedPartition(t, schema.Default())
 	var heldCount atomic.Int64
 	silent := newProxy(t, options.Addresses[0], func(_ http.ResponseWriter, request *http.Request) bool {
-		if strings.Contains(request.URL.Path, "/_doc/") {
+		if strings.Contains(request.URL.Path, "-state") {
 			heldCount.Add(1)
 		}
+		_, _ = io.Copy(io.Discard, request.Body) // Until then the server does not notice a closed connection.
 		<-request.Context().Done()
 		return true
 	})

@@ -81,7 +81,7 @@ func (p shardCopy) Name() string {
 // findPreference returns the search preference that selects this copy alone.
 func (p shardCopy) findPreference(ctx context.Context, current *record) (string, error) {
 	if p.index == 0 {
-		return primaryPreference, nil
+		return "_primary", nil
 	}
 	nodes, err := p.listReplicaNodes(ctx, current)
 	if err != nil {
@@ -98,12 +98,8 @@ func (p shardCopy) Compare(ctx context.Context, comparison *change.Comparison, e
 	if err != nil {
 		return change.ComparisonResult{}, err
 	}
-	// A repair relies on this read, so no write from before the gap may land after it.
-	if err := p.removeOldGenerations(ctx, before); err != nil {
-		return change.ComparisonResult{}, err
-	}
-	preference, err := p.findPreference(ctx, before)
-	if err != nil {
+	// A repair relies on this read, so a write from before the gap must precede it, or be found as late.
+	if _, err := p.sealOldGenerations(ctx, before); err != nil {
 		return change.ComparisonResult{}, err
 	}
 	filters := []object{matchKeyRange(comparison.Range)}
@@ -118,15 +114,15 @@ func (p shardCopy) Compare(ctx context.Context, comparison *change.Comparison, e
 		}
 	}
 	differ, shards := change.NewDiffer(comparison, emit), comparison.ListShards()
+	after := before
 	for i := 0; i < len(filters) && err == nil; i++ {
-		err = p.listDocuments(ctx, before, preference, shards, filters[i], func(page []*document) (err error) {
+		after, err = p.listDocuments(ctx, before, shards, filters[i], false, func(page []*document) (err error) {
 			for i := 0; i < len(page) && err == nil; i++ {
 				err = differ.Add(p.codec.computeFingerprint(page[i]))
 			}
 			return err
 		})
 	}
-	after, err := p.finishRead(ctx, before, err)
 	if err != nil {
 		return change.ComparisonResult{}, err
 	}

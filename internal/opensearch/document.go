@@ -23,6 +23,10 @@ const (
 	shardField   = "shard"
 	deletedField = "deleted"
 	rankField    = "rank"
+	// writeBulk adds these two. See seal.
+	generationField     = "generation"
+	basisField          = "basis"
+	sequenceNumberField = "_seq_no"
 	// facetSuffix ends the name of a column's second term, if it hasFacetText.
 	facetSuffix = "_text"
 )
@@ -104,6 +108,7 @@ func (c *documentCodec) getMappings() object {
 	}
 	return object{"dynamic": "strict", "properties": object{
 		keyField: object{"type": "keyword"}, shardField: object{"type": "integer"}, deletedField: object{"type": "boolean"}, rankField: object{"type": "long"},
+		generationField: object{"type": "long"}, basisField: object{"type": "long"},
 		"version": object{"type": "keyword", "index": false, "doc_values": false}, "row": object{"type": "object", "enabled": false},
 		"terms": object{"type": "object", "properties": terms}, "words": object{"type": "object", "properties": words},
 	}}

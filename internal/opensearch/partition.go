@@ -82,12 +82,13 @@ func (p *Partition) GetStatistics(ctx context.Context) (change.Statistics, error
 	}
 	err = p.client.call(ctx, http.MethodGet, "/"+current.getIndex()+"/_stats/docs,store", nil, &statistics)
 	primaries := statistics.All.Primaries
-	return change.Statistics{RowCount: max(0, primaries.Docs.Count-tombstones.Count), TombstoneCount: tombstones.Count, DiskBytes: primaries.Store.Bytes}, err
+	const markerCount = 1
+	return change.Statistics{RowCount: max(0, primaries.Docs.Count-tombstones.Count-markerCount), TombstoneCount: tombstones.Count, DiskBytes: primaries.Store.Bytes}, err
 }
 
 // Join implements change.Sink.
 func (p *Partition) Join(ctx context.Context, join *change.Join) (result change.BatchResult, err error) {
-	err = p.invalidate(ctx, func(next *record) (err error) {
+	_, err = p.invalidate(ctx, func(next *record) (err error) {
 		wasJoined := next.state.FindCursor(join.Log) != nil
 		before := slices.Clone(next.state.Shards)
 		result, err = next.state.ApplyJoin(join)
@@ -102,41 +103,38 @@ func (p *Partition) Join(ctx context.Context, join *change.Join) (result change.
 
 // Reset implements change.Sink.
 func (p *Partition) Reset(ctx context.Context, reset *change.Reset) error {
-	return p.invalidate(ctx, func(next *record) error {
-		if next.Generation++; reset.Discard {
-			next.IndexGeneration = next.Generation
-		}
-		return next.state.ApplyReset(reset)
-	})
+	_, err := p.invalidate(ctx, func(next *record) error { return next.reset(reset) })
+	return err
 }
 
-// invalidate commits a change of the record that may start a generation, and removes the earlier generations.
-func (p *Partition) invalidate(ctx context.Context, modify func(*record) error) error {
+// invalidate commits a change of the record that may start a generation, and returns the record with the earlier generations sealed.
+func (p *Partition) invalidate(ctx context.Context, modify func(*record) error) (*record, error) {
 	next, err := p.updateRecord(ctx, func(next *record) (bool, error) { return true, modify(next) })
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return p.removeOldGenerations(ctx, next)
+	return p.sealOldGenerations(ctx, next)
 }
 
 // CollectTombstones raises each shard's floor toward its entry in limits, and deletes the tombstones through it (R4).
 func (p *Partition) CollectTombstones(ctx context.Context, limits []change.ShardVersion) error {
 	var collectable []any
 	var index string
-	err := p.invalidate(ctx, func(next *record) error {
+	sealed, err := p.invalidate(ctx, func(next *record) error {
 		// A write in flight may be older than a tombstone, so it must fail before the tombstone is deleted.
 		next.Generation++
 		collectable, index = nil, next.getIndex()
 		for _, limit := range limits {
 			floor := next.state.RaiseFloor(next.state.FindShard(limit.Shard), limit.Version)
-			collectable = append(collectable, matchAll(matchTerm(shardField, limit.Shard), object{"range": object{rankField: object{"lte": computeRank(floor)}}}))
+			collectable = append(collectable, matchAll(matchTerm(shardField, limit.Shard), matchRange(rankField, "lte", computeRank(floor))))
 		}
 		return nil
 	})
 	if err != nil || len(collectable) == 0 {
 		return err
 	}
-	request := object{"query": matchAll(matchTerm(deletedField, true), matchAny(collectable...))}
+	// A tombstone that has landed since may be a late write, which must stay until it is found.
+	request := object{"query": matchAll(matchTerm(deletedField, true), matchAny(collectable...), matchRange(sequenceNumberField, "lte", sealed.Seal.SequenceNumber))}
 	return p.client.call(ctx, http.MethodPost, "/"+index+"/_delete_by_query?conflicts=proceed&refresh=true", request, nil)
 }
 
@@ -168,12 +166,18 @@ func truncateBatch(batch *change.Batch, position uint64) *change.Batch {
 	return &truncated
 }
 
+// mapLows returns each snapshot's Low by its shard.
+func mapLows(snapshots []change.Snapshot) map[int]change.Version {
+	lows := make(map[int]change.Version, len(snapshots))
+	for _, snapshot := range snapshots {
+		lows[snapshot.Shard] = snapshot.Low
+	}
+	return lows
+}
+
 // Repair implements change.Sink. A row's rank is the patch's snapshot, so it replaces whatever is not newer than that.
 func (p *Partition) Repair(ctx context.Context, patch *change.Patch) error {
-	ranks := map[int]change.Version{}
-	for _, snapshot := range patch.Snapshots {
-		ranks[snapshot.Shard] = snapshot.Low
-	}
+	ranks := mapLows(patch.Snapshots)
 	return p.commit(ctx, change.ListTargets(patch.Snapshots), func(state *change.State, rows *bulk) error {
 		var rowErr error
 		err := state.ApplyPatch(patch, func(row *change.Row, _ func(change.Version) bool) {
@@ -198,6 +202,10 @@ func (w *chunkWriter) Add(row *change.Row) error {
 }
 
 func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
+	lows := mapLows(chunk.Snapshots)
+	for i := range w.rows.items {
+		w.rows.items[i].basis = computeRank(lows[w.rows.items[i].shard])
+	}
 	return w.partition.commit(ctx, change.ListTargets(chunk.Snapshots), func(state *change.State, rows *bulk) error {
 		isNew, err := state.ApplyChunk(chunk)
 		if isNew && rows != nil {
@@ -238,7 +246,7 @@ func (p *Partition) commit(ctx context.Context, after []change.ShardVersion, tra
 		if err := p.removeOldGenerations(ctx, admitted); err != nil || len(rows.items) == 0 {
 			return err
 		}
-		writeErr := p.client.writeBulk(ctx, admitted.getAlias(), rows.items)
+		marker, writeErr := p.client.writeBulk(ctx, admitted, rows.items)
 		if writeErr != nil && !hasErrorType(writeErr, "index_not_found_exception") {
 			return writeErr
 		}
@@ -248,6 +256,9 @@ func (p *Partition) commit(ctx context.Context, after []change.ShardVersion, tra
 			}
 			if writeErr != nil {
 				return false, fmt.Errorf("%w; rebuild search to create the index again", writeErr)
+			}
+			if next.Marker.isBefore(marker) {
+				next.Marker = marker
 			}
 			return true, transition(next.state, nil)
 		})

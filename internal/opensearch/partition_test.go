@@ -70,6 +70,10 @@ func listFingerprints(t *testing.T, partition *Partition) (fingerprints []change
 	return fingerprints, result.Snapshots[0]
 }
 
+func isRowWrite(request *http.Request) bool {
+	return strings.Contains(request.URL.Path, "-write-") && strings.HasSuffix(request.URL.Path, "/_bulk")
+}
+
 // startPausedApply applies batch from another client, whose bulk request is held before or after the server handles it.
 func startPausedApply(t *testing.T, options Options, batch *change.Batch, holdsResponse bool) (resume func() error) {
 	target, err := url.Parse(options.Addresses[0])
@@ -78,13 +82,13 @@ func startPausedApply(t *testing.T, options Options, batch *change.Batch, holdsR
 	hold := sync.OnceFunc(func() { close(isHeld); <-released })
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ModifyResponse = func(response *http.Response) error {
-		if strings.HasSuffix(response.Request.URL.Path, "/_bulk") {
+		if isRowWrite(response.Request) {
 			hold()
 		}
 		return nil
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !holdsResponse && strings.HasSuffix(request.URL.Path, "/_bulk") {
+		if !holdsResponse && isRowWrite(request) {
 			hold()
 		}
 		proxy.ServeHTTP(writer, request)
@@ -101,28 +105,27 @@ func startPausedApply(t *testing.T, options Options, batch *change.Batch, holdsR
 	return func() error { release(); return <-result }
 }
 
+// collectDelete streams the put and the delete of a row, and collects its tombstone.
+func collectDelete(t *testing.T, partition *Partition) {
+	tombstone := newShipment(t, 3)
+	tombstone.Deleted = true
+	applyRow(t, partition, newShipment(t, 2))
+	applyRow(t, partition, tombstone)
+	require(t, partition.CollectTombstones(t.Context(), []change.ShardVersion{{Version: newVersion(3)}}))
+	if statistics, err := partition.GetStatistics(t.Context()); err != nil || statistics.TombstoneCount != 0 || statistics.RowCount != 0 {
+		t.Fatalf("the statistics after the collection are %+v with error %v", statistics, err)
+	}
+	waitUntilDeletesAreForgotten(t, partition)
+}
+
+// loseDeleteInGap skips the put and the delete of a row, and completes a repair that finds no difference.
+func loseDeleteInGap(t *testing.T, partition *Partition) {
+	joinAt(t, partition, 1, 3)
+	require(t, partition.Repair(t.Context(), &change.Patch{Snapshots: newSnapshots(3), Completed: []change.KeyRange{{}}}))
+}
+
 func TestDelayedWriteDoesNotReviveRow(t *testing.T) {
-	for name, deleteRow := range map[string]func(*testing.T, *Partition){
-		"tombstone is collected": func(t *testing.T, partition *Partition) {
-			tombstone := newShipment(t, 3)
-			tombstone.Deleted = true
-			applyRow(t, partition, newShipment(t, 2))
-			applyRow(t, partition, tombstone)
-			require(t, partition.CollectTombstones(t.Context(), []change.ShardVersion{{Version: newVersion(3)}}))
-			if statistics, err := partition.GetStatistics(t.Context()); err != nil || statistics.TombstoneCount != 0 {
-				t.Fatalf("the statistics after the collection are %+v with error %v", statistics, err)
-			}
-			// The server must have forgotten the delete, as it does after a minute.
-			current, err := partition.loadRecord(t.Context())
-			require(t, err)
-			require(t, partition.client.call(t.Context(), http.MethodPut, "/"+current.getIndex()+"/_settings", object{"gc_deletes": "0s"}, nil))
-			time.Sleep(500 * time.Millisecond)
-		},
-		"delete is lost in a gap": func(t *testing.T, partition *Partition) {
-			joinAt(t, partition, 1, 3)
-			require(t, partition.Repair(t.Context(), &change.Patch{Snapshots: newSnapshots(3), Completed: []change.KeyRange{{}}}))
-		},
-	} {
+	for name, deleteRow := range map[string]func(*testing.T, *Partition){"tombstone is collected": collectDelete, "delete is lost in a gap": loseDeleteInGap} {
 		t.Run(name, func(t *testing.T) {
 			partition, options := newCopiedPartition(t, schema.Default())
 			resume := startPausedApply(t, options, newBatch(newShipment(t, 2)), false)

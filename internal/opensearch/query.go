@@ -28,12 +28,12 @@ func (p *Partition) Search(ctx context.Context, q *query.Query) (*query.Result, 
 	if err != nil {
 		return nil, err
 	}
-	before, err := p.loadRecord(ctx)
+	var response *searchResponse
+	before, _, err := shardCopy{p, 0}.read(ctx, func(view view) (needsCommit bool, err error) {
+		response, err = view.search(ctx, request)
+		return true, err
+	})
 	if err != nil {
-		return nil, err
-	}
-	response, err := p.client.search(ctx, before.getIndex(), primaryPreference, request)
-	if err := p.confirmRead(ctx, before, err); err != nil {
 		return nil, err
 	}
 	hits := response.Hits.Hits

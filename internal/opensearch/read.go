@@ -3,7 +3,6 @@ package opensearch
 import (
 	"context"
 	"encoding/hex"
-	"net/http"
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -21,72 +20,31 @@ func matchAny(clauses ...any) object {
 	return object{"bool": object{"should": clauses, "minimum_should_match": 1}}
 }
 
-type searchResponse struct {
-	TimedOut bool `json:"timed_out"`
-	Hits     struct {
-		Total struct{ Value int64 }
-		Hits  []struct {
-			Source document `json:"_source"`
-		}
-	}
-	Aggregations map[string]aggregation
+func matchRange(field, operator string, bound any) object {
+	return object{"range": object{field: object{operator: bound}}}
 }
 
-// primaryPreference serves the applications, because each copy refreshes by itself and a second search could show older documents.
-const primaryPreference = "_primary"
-
-func (c *Client) search(ctx context.Context, index, preference string, request object) (*searchResponse, error) {
-	response := &searchResponse{}
-	err := c.call(ctx, http.MethodPost, "/"+index+"/_search?allow_partial_search_results=false&preference="+preference, request, response)
-	if err == nil && response.TimedOut {
-		err = failure.New(failure.Unavailable, "opensearch: the search of %s timed out", index)
-	}
-	return response, err
-}
-
-// finishRead returns the record after a read that began at before and ended with err.
-// The error is Unavailable if the read's index has been replaced meanwhile.
-func (p *Partition) finishRead(ctx context.Context, before *record, err error) (*record, error) {
-	after, loadErr := p.loadRecord(ctx)
-	if loadErr == nil && after.getIndex() != before.getIndex() {
-		return nil, failure.New(failure.Unavailable, "opensearch: partition %d was reset during the read", p.number)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return after, loadErr
-}
-
-// confirmRead is finishRead, and also waits for the batches that the read may have seen to commit. The primary shows a
-// write before the other copies have it, so a failover could otherwise take back what a client was shown (R11).
-func (p *Partition) confirmRead(ctx context.Context, before *record, err error) error {
-	after, err := p.finishRead(ctx, before, err)
-	if err == nil && !after.state.HasPassed(after.Ceilings...) {
-		_, err = p.waitForRecord(ctx, after.Ceilings)
-	}
-	return err
-}
+func matchID(id string) object { return object{"ids": object{"values": []string{id}}} }
 
 // Read answers an application's read of the index's copy of a row.
 func (p *Partition) Read(ctx context.Context, read *change.Read) (change.ReadResult, error) {
-	before, err := p.loadRecord(ctx)
+	number := p.codec.schema.ComputeShard(read.Key, p.client.options.ShardCount)
+	if number%p.client.options.PartitionCount != p.number || read.OwnerOnly {
+		return change.ReadResult{}, failure.New(failure.Invalid, "search partition %d is not the write side or a copy of key %s", p.number, p.codec.schema.FormatKey(read.Key))
+	}
+	var hits []hit
+	before, _, err := shardCopy{p, 0}.read(ctx, func(view view) (needsCommit bool, err error) {
+		response, err := view.search(ctx, object{"query": matchID(formatID(read.Key))})
+		hits = response.Hits.Hits
+		return len(hits) > 0 && hits[0].Source.Rank > computeRank(view.state.GetCheckpoint(view.state.FindShard(number))), err
+	})
 	if err != nil {
 		return change.ReadResult{}, err
 	}
-	shard := before.state.FindShard(p.codec.schema.ComputeShard(read.Key, p.client.options.ShardCount))
-	if shard == nil || read.OwnerOnly {
-		return change.ReadResult{}, failure.New(failure.Invalid, "search partition %d is not the write side or a copy of key %s", p.number, p.codec.schema.FormatKey(read.Key))
+	if len(hits) == 0 {
+		return change.ReadResult{}, before.state.FindShard(number).CheckAbsence(read.Key)
 	}
-	stored, err := getDocument[document](ctx, p.client, before.getIndex(), formatID(read.Key))
-	if err != nil || stored != nil && stored.Version > computeRank(before.state.GetCheckpoint(shard)) {
-		if err := p.confirmRead(ctx, before, err); err != nil {
-			return change.ReadResult{}, err
-		}
-	}
-	if stored == nil {
-		return change.ReadResult{}, shard.CheckAbsence(read.Key)
-	}
-	row, err := p.codec.decodeRow(&stored.Source)
+	row, err := p.codec.decodeRow(&hits[0].Source)
 	if err != nil || row.Deleted {
 		return change.ReadResult{}, err
 	}
@@ -94,23 +52,30 @@ func (p *Partition) Read(ctx context.Context, read *change.Read) (change.ReadRes
 }
 
 // listDocuments passes the live documents of shards that match filter to receive, in key order, a page at a time.
-// The pages are separate searches, so each document is read at some time during the call.
-func (p *Partition) listDocuments(ctx context.Context, current *record, preference string, shards []int, filter object, receive func([]*document) error) error {
+// The pages are separate reads of first's index, so each document is read at some time during the call. It returns the record after the last.
+func (p shardCopy) listDocuments(ctx context.Context, first *record, shards []int, filter object, needsCommit bool, receive func([]*document) error) (*record, error) {
 	request := object{
 		"query": matchAll(matchTerm(deletedField, false), object{"terms": object{shardField: shards}}, filter),
 		"sort":  []string{keyField}, "size": pageLength, "track_total_hits": false,
 	}
 	for {
-		response, err := p.client.search(ctx, current.getIndex(), preference, request)
+		var response *searchResponse
+		_, after, err := p.read(ctx, func(view view) (_ bool, err error) {
+			response, err = view.search(ctx, request)
+			return needsCommit, err
+		})
+		if err == nil && after.getIndex() != first.getIndex() {
+			err = failure.New(failure.Unavailable, "opensearch: partition %d was reset during the read", p.number)
+		}
 		if err != nil || len(response.Hits.Hits) == 0 {
-			return err
+			return after, err
 		}
 		page := make([]*document, len(response.Hits.Hits))
 		for i := range page {
 			page[i] = &response.Hits.Hits[i].Source
 		}
 		if err := receive(page); err != nil || len(page) < pageLength {
-			return err
+			return after, err
 		}
 		request["search_after"] = []string{page[len(page)-1].Key}
 	}
@@ -150,19 +115,15 @@ func (p *Partition) Export(ctx context.Context, scan *change.Scan, receive func(
 			return change.ScanResult{}, failure.New(failure.NotReady, "the range of shard %d is not copied yet", snapshot.Shard)
 		}
 	}
-	err = p.listDocuments(ctx, before, primaryPreference, shards, matchKeyRange(scan.Range), func(page []*document) (err error) {
+	after, err := shardCopy{p, 0}.listDocuments(ctx, before, shards, matchKeyRange(scan.Range), true, func(page []*document) (err error) {
 		rows := make([]change.Row, len(page))
 		for i := range page {
 			if rows[i], err = p.codec.decodeRow(page[i]); err != nil {
 				return err
 			}
 		}
-		if err := p.confirmRead(ctx, before, nil); err != nil {
-			return err
-		}
 		return receive(rows)
 	})
-	after, err := p.finishRead(ctx, before, err)
 	if err != nil {
 		return change.ScanResult{}, err
 	}

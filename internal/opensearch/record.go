@@ -38,9 +38,13 @@ type record struct {
 	// Ceilings has, for each shard of the state, the highest version that a write may have stored.
 	// It is above the checkpoint between a batch's rows and its commit.
 	Ceilings []change.ShardVersion `json:"ceilings"`
+	// Marker is the latest write of the index's marker by a committed batch. A copy that has it has every committed row.
+	Marker writeID `json:"marker"`
+	Seal   seal    `json:"seal"`
 
-	state                       *change.State
-	sequenceNumber, primaryTerm int64
+	state *change.State
+	// lastWrite is that of the record itself.
+	lastWrite writeID
 }
 
 func (r *record) getIndex() string { return r.Family + "-" + strconv.Itoa(r.IndexGeneration) }
@@ -65,27 +69,58 @@ func (r *record) raiseCeilings(state *change.State) (isRaised bool) {
 
 func (c *Client) getStateIndex() string { return c.options.IndexPrefix + "-state" }
 
+// getStateAlias is for the requests that would otherwise create a missing index, with the wrong settings.
+func (c *Client) getStateAlias() string { return c.getStateIndex() + "-alias" }
+
+// fetchRecord returns the stored record, or nil. A GET could reach a primary that has been replaced without its knowledge,
+// so this is an update that changes nothing. In a bulk request, the primary answers only after its replicas have accepted its term (R11).
+func (p *Partition) fetchRecord(ctx context.Context) (*record, error) {
+	var response struct {
+		Items [1]struct {
+			Update struct {
+				itemResult
+				Get struct {
+					Source record `json:"_source"`
+				}
+			}
+		}
+	}
+	request := fmt.Appendf(nil, `{"update":{"_id":"%d","_source":true}}`+"\n"+`{"doc":{}}`+"\n", p.number)
+	err := p.client.call(ctx, http.MethodPost, "/"+p.client.getStateAlias()+"/_bulk?require_alias=true", request, &response)
+	result := &response.Items[0].Update
+	if err == nil && result.Status != http.StatusOK {
+		err = newResponseError("read the state of partition "+strconv.Itoa(p.number), result.Status, result.Error)
+	}
+	switch {
+	case hasErrorType(err, "index_not_found_exception"), hasErrorType(err, "document_missing_exception"):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	result.Get.Source.lastWrite = result.writeID
+	return &result.Get.Source, nil
+}
+
 // loadRecord returns the current record, and creates the partition if there is none.
 func (p *Partition) loadRecord(ctx context.Context) (*record, error) {
 	for {
-		stored, err := getDocument[record](ctx, p.client, p.client.getStateIndex(), strconv.Itoa(p.number))
-		if stored == nil || hasErrorType(err, "index_not_found_exception") {
+		loaded, err := p.fetchRecord(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if loaded == nil {
 			if err := p.create(ctx); err != nil {
 				return nil, err
 			}
 			continue
 		}
-		if err != nil {
-			return nil, err
-		}
-		loaded := &stored.Source
 		if loaded.FormatVersion != formatVersion {
 			return nil, failure.New(failure.Corrupt, "opensearch: %s has format version %d, but this release reads %d", p.client.getStateIndex(), loaded.FormatVersion, formatVersion)
 		}
 		if loaded.Layout != p.layout {
 			return nil, failure.New(failure.Halted, "opensearch: the indexes with prefix %q belong to another schema, shard count or partition count; choose another index_prefix", p.client.options.IndexPrefix)
 		}
-		loaded.state, loaded.sequenceNumber, loaded.primaryTerm = &change.State{}, stored.SequenceNumber, stored.PrimaryTerm
+		loaded.state = &change.State{}
 		return loaded, wire.Unmarshal(loaded.EncodedState, loaded.state)
 	}
 }
@@ -93,7 +128,7 @@ func (p *Partition) loadRecord(ctx context.Context) (*record, error) {
 func (p *Partition) create(ctx context.Context) error {
 	options := &p.client.options
 	created := &record{
-		FormatVersion: formatVersion, Layout: p.layout, Generation: 1, IndexGeneration: 1,
+		FormatVersion: formatVersion, Layout: p.layout, Generation: 1, IndexGeneration: 1, Seal: seal{Generation: 1},
 		Family: fmt.Sprintf("%s-%d-%s", options.IndexPrefix, p.number, strings.ToLower(rand.Text()[:8])),
 		state:  change.NewState(change.NoLog, change.ListShards(options.ShardCount, p.number, options.PartitionCount)),
 	}
@@ -109,7 +144,10 @@ func (p *Partition) create(ctx context.Context) error {
 	if err := p.client.createIndex(ctx, p.client.getStateIndex(), object{"enabled": false}); err != nil {
 		return err
 	}
-	if existing, err := getDocument[record](ctx, p.client, p.client.getStateIndex(), strconv.Itoa(p.number)); existing != nil {
+	if err := p.client.call(ctx, http.MethodPut, "/"+p.client.getStateIndex()+"/_alias/"+p.client.getStateAlias(), nil, nil); err != nil {
+		return err
+	}
+	if existing, err := p.fetchRecord(ctx); existing != nil || err != nil {
 		return err
 	}
 	if err := p.createGeneration(ctx, created); err != nil {
@@ -120,8 +158,8 @@ func (p *Partition) create(ctx context.Context) error {
 		return err
 	}
 	// The client's own retry of a creation that succeeded also conflicts, so the stored family decides.
-	stored, err := getDocument[record](ctx, p.client, p.client.getStateIndex(), strconv.Itoa(p.number))
-	if err != nil || stored == nil || stored.Source.Family == created.Family {
+	stored, err := p.fetchRecord(ctx)
+	if err != nil || stored == nil || stored.Family == created.Family {
 		return err
 	}
 	return p.client.call(ctx, http.MethodDelete, "/"+created.getIndex(), nil, nil)
@@ -158,7 +196,7 @@ func (p *Partition) updateRecord(ctx context.Context, modify func(*record) (bool
 				return nil, err
 			}
 		}
-		isStored, err := p.storeRecord(ctx, next, fmt.Sprintf("if_seq_no=%d&if_primary_term=%d", current.sequenceNumber, current.primaryTerm))
+		isStored, err := p.storeRecord(ctx, next, fmt.Sprintf("if_seq_no=%d&if_primary_term=%d", current.lastWrite.SequenceNumber, current.lastWrite.PrimaryTerm))
 		if err != nil || isStored {
 			return next, err
 		}
@@ -220,6 +258,14 @@ func (p *Partition) removeOldGenerations(ctx context.Context, current *record) e
 	}
 	p.cleanAlias.Store(new(current.getAlias()))
 	return nil
+}
+
+// reset applies a change.Reset, and starts a generation.
+func (r *record) reset(reset *change.Reset) error {
+	if r.Generation++; reset.Discard {
+		r.IndexGeneration, r.Marker, r.Seal = r.Generation, writeID{}, seal{Generation: r.Generation}
+	}
+	return r.state.ApplyReset(reset)
 }
 
 // announce records that the rows of planned are about to be written, and reports whether the record changed.

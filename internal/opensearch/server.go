@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// readTimeout bounds the wait for a batch whose writer has died.
-	readTimeout = 10 * time.Second
+	// readTimeout bounds the wait for a batch whose writer has died. A read outlives its caller and attemptTimeout,
+	// because the transport avoids a silent node only after that.
+	readTimeout = attemptTimeout + 5*time.Second
 	// tombstoneAge is the least time for which a tombstone is kept, so that chunks in flight stay above the floor.
 	tombstoneAge = 10 * time.Minute
 )
@@ -49,7 +50,7 @@ func (c *Client) handleQuery(ctx context.Context, request rpc.Request) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
 	defer cancel()
 	result, err := partition.Search(ctx, &q)
 	if err != nil {
@@ -64,7 +65,7 @@ func (c *Client) handleRead(ctx context.Context, request rpc.Request) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
 	defer cancel()
 	result, err := partition.Read(ctx, &read)
 	return wire.Marshal(&result), err

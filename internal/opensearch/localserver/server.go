@@ -53,15 +53,12 @@ type Server struct {
 // Start configures a server in directory, starts it, and waits until it serves.
 // Under root, the user nobody must be able to reach directory.
 func Start(ctx context.Context, directory string) (*Server, error) {
-	return startNode(ctx, directory, "")
+	return StartNode(ctx, directory, nil, nil)
 }
 
-// StartDataNode is Start for another node of the same cluster.
-func (s *Server) StartDataNode(ctx context.Context, directory string) (*Server, error) {
-	return startNode(ctx, directory, s.seedAddress)
-}
-
-func startNode(ctx context.Context, directory, seedAddress string) (*Server, error) {
+// StartNode is Start for a data node of first's cluster, unless first is nil. Unless startProxy is nil, it is given
+// the node's transport address, and returns the loopback port through which the other nodes connect instead.
+func StartNode(ctx context.Context, directory string, first *Server, startProxy func(address string) int) (*Server, error) {
 	program, err := exec.LookPath("opensearch")
 	if err != nil {
 		return nil, ErrNotInstalled
@@ -70,11 +67,14 @@ func startNode(ctx context.Context, directory, seedAddress string) (*Server, err
 	if err != nil {
 		return nil, err
 	}
-	server := &Server{program: program, home: filepath.Dir(filepath.Dir(resolved)), seedAddress: seedAddress}
+	server := &Server{program: program, home: filepath.Dir(filepath.Dir(resolved))}
+	if first != nil {
+		server.seedAddress = first.seedAddress
+	}
 	if server.directory, err = filepath.Abs(directory); err != nil {
 		return nil, err
 	}
-	if err := server.configure(); err != nil {
+	if err := server.configure(startProxy); err != nil {
 		return nil, fmt.Errorf("configure OpenSearch in %s: %w", directory, err)
 	}
 	return server, server.Restart(ctx)
@@ -84,7 +84,7 @@ func (s *Server) getPath(names ...string) string {
 	return filepath.Join(append([]string{s.directory}, names...)...)
 }
 
-func (s *Server) configure() error {
+func (s *Server) configure(startProxy func(address string) int) error {
 	httpPort, httpErr := s.ports.AllocatePort()
 	transportPort, transportErr := s.ports.AllocatePort()
 	if err := errors.Join(httpErr, transportErr); err != nil {
@@ -96,6 +96,9 @@ func (s *Server) configure() error {
 		s.seedAddress, settings = loopback.FormatAddress(transportPort), "node.name: first\ncluster.initial_cluster_manager_nodes: [first]\n"
 	}
 	settings += fmt.Sprintf(settingsFormat, httpPort, transportPort, s.seedAddress, s.getPath("data"), s.getPath("logs"))
+	if startProxy != nil {
+		settings += fmt.Sprintf("transport.publish_port: %d\n", startProxy(loopback.FormatAddress(transportPort)))
+	}
 	if _, err := os.Stat(filepath.Join(s.home, "plugins", "opensearch-security")); err == nil {
 		settings += "plugins.security.disabled: true\n"
 	}
