@@ -19,6 +19,9 @@ type OpenSearch struct {
 	AllowPlaintext bool `yaml:"allow_plaintext,omitempty"`
 }
 
+// MaxOpenSearchShardsPerPartition keeps a query with two clauses per shard within OpenSearch's limit of 1,024.
+const MaxOpenSearchShardsPerPartition = 128
+
 var indexPrefixPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,99}$`)
 
 func (o *OpenSearch) validate() error {

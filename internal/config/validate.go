@@ -46,6 +46,8 @@ func (c *Config) validateSettings() error {
 		return newKeyError("shards", "is %d, and must be from 1 to %d", c.Shards, change.MaxShardCount)
 	case c.SearchPartitions < 1 || c.SearchPartitions > c.Shards:
 		return newKeyError("search_partitions", "is %d, and must be from 1 to the shard count, %d", c.SearchPartitions, c.Shards)
+	case c.OpenSearch != nil && c.Shards > c.SearchPartitions*MaxOpenSearchShardsPerPartition:
+		return newKeyError("search_partitions", "is %d, and with OpenSearch a partition can hold at most %d of the %d shards", c.SearchPartitions, MaxOpenSearchShardsPerPartition, c.Shards)
 	case c.LogRetention < 0:
 		return newKeyError("log_retention", "must not be negative")
 	case c.ReplaceAfter < 0:

@@ -2,6 +2,7 @@ package opensearch
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
@@ -234,5 +236,33 @@ func TestRefusesAnotherLayoutOrFormat(t *testing.T) {
 	require(t, err)
 	if _, err := partition.GetState(t.Context()); !failure.Is(err, failure.Corrupt) {
 		t.Fatalf("another format version returned %v", err)
+	}
+}
+
+func TestLargestPartitionIsWithinTheClauseLimit(t *testing.T) {
+	partition := newClient(t, newOptions(t, schema.Default(), config.MaxOpenSearchShardsPerPartition)).GetPartition(0)
+	join := &change.Join{Log: change.TotalLog, Position: 1}
+	var limits []change.ShardVersion
+	for shard := range config.MaxOpenSearchShardsPerPartition {
+		join.Owners = append(join.Owners, change.Ownership{Shard: shard, Epoch: 1})
+		limits = append(limits, change.ShardVersion{Shard: shard, Version: newVersion(uint64(2 + shard))})
+	}
+	_, err := partition.Join(t.Context(), join)
+	require(t, err)
+	batch := newBatch(newShipment(t, 2))
+	batch.Through = 1000
+	_, err = partition.Apply(t.Context(), batch)
+	require(t, errors.Join(err, partition.CollectTombstones(t.Context(), limits)))
+	if version, err := readers["search"](t.Context(), partition, nil); err != nil || version != newVersion(2) {
+		t.Fatalf("the search returned version %s and error %v", version, err)
+	}
+}
+
+func TestCopyThatHasLeftItsNodeIsUnavailable(t *testing.T) {
+	partition, _ := newCopiedPartition(t, schema.Default())
+	current, err := partition.loadRecord(t.Context())
+	require(t, err)
+	if _, err := (view{current, partition.client, "_only_nodes:absent"}).send(t.Context(), object{}); !failure.Is(err, failure.Unavailable) {
+		t.Fatalf("got error %v, expected Unavailable", err)
 	}
 }
