@@ -16,6 +16,7 @@ One file per key decision, with the options, numbers, failures and wrong guesses
 | [verify.md](verify.md) | Verify under load |
 | [client-and-formats.md](client-and-formats.md) | Row formats, client retries, import and export |
 | [postgresql.md](postgresql.md) | Positions, versions and the fence on PostgreSQL |
+| [lost-commits.md](lost-commits.md) | PostgreSQL servers that come back without their last commits |
 | [opensearch.md](opensearch.md) | OpenSearch without transactions |
 | [review.md](review.md) | The code read against its libraries, and the unsafe defaults |
 | [independent-check.md](independent-check.md) | The promises, their evidence, and what the independent check found |

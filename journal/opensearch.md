@@ -29,3 +29,50 @@ External versions and tombstones order the writes of one key. They were not enou
 OpenSearch's `date_nanos` ends at 1970 and 2262, `double` has no NaN, and its analyzers split words differently from
 `query.Tokenizer`. All terms are therefore keywords in the built-in index's order-preserving encoding. `TestSearchEqualsScan`
 compares 200 random queries, with all their pages, against a scan over such values.
+
+## A primary that is cut off
+A node without a cluster manager blocks only metadata writes, so its primaries keep answering reads. `TestTwoNodes` cuts a real node off,
+commits version 3 on the other, and got version 2 from reads, searches and exports. Both the state and the rows can be stale, separately.
+
+| Option | Outcome |
+|---|---|
+| `cluster.no_cluster_manager_block: all` | A cluster setting, and it applies only once the node has noticed |
+| Write a probe before each read | An fsync per read, and the read may still go through another node |
+| The highest `_seq_no` as proof | A stale primary assigns the same numbers to writes that it never replicates, and collection deletes the document |
+| A marker in a `global` aggregation of the same search | Not built: it visits every document |
+| **A no-op update in `_bulk` for the state, and a marker's term and sequence number for the rows** | Chosen |
+
+`TransportShardBulkAction` skips a no-op item on the replica, so the request is replicated and the term is checked, without a write.
+The marker's search returns its node, and the real search names that node.
+
+The library's health check passes on such a node, so it would return to it and wait 10 s each time. The check now needs a cluster manager.
+A first version cancelled the state's read after 1 s instead; a cancelled request does not mark the node, so a silent one was never avoided.
+For the same reason `readTimeout` is now above the timeout of an attempt.
+
+## A write that has been routed
+The coordinating node resolves the alias, and the primary never sees it again. The test holds the shard request between two nodes while the
+row is deleted and its tombstone collected, or lost in a gap. The row came back.
+
+The primary's conditions (`version`, `if_seq_no`, `op_type`) are all about the document itself, and here there is none. So it cannot be refused cheaply.
+
+| Option | Outcome, on paper except for the last |
+|---|---|
+| Wait for the bulk tasks of the old alias | Misses a paused node that has left the cluster |
+| A write block | Drains the primary, and admits the request again once lifted |
+| A mapping that rejects the old generation | Replicas and translog replay parse with the newer mapping too, and would reject committed documents |
+| A scripted update that checks the generation | A read and a script for every row of the copy |
+| Clone the index for each generation | A true fence, but the replicas are copied again every 10 minutes |
+| Hide late documents in the query | A late retry overwrites a good document of equal rank, which would vanish |
+| **Find late documents in every read, refuse, and copy the partition again** | Chosen |
+
+A write that is merely in flight during a collection is common, and must not cost a rebuild. Each document therefore has a *basis*, the version or snapshot
+as of which it is right, and is late only if that is below the floor: R4, checked after the fact.
+
+The cost of both changes, as the median of each of three alternating runs. One node with 95,000 rows on 4 cores that other tests were using:
+
+| ms | Before | After |
+|---|---|---|
+| Read of one row | 1.7, 3.8, 1.9 | 11.4, 8.9, 10.5 |
+| Search that counts every row | 11.6, 12.9, 8.0 | 26.4, 22.1, 22.4 |
+| Batch of 50 changes | 39, 26, 29 | 38, 41, 39 |
+| Export | 3,535, 3,800, 3,658 | 4,701, not finished within the run's 85 s, 3,708 |

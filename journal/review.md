@@ -24,7 +24,7 @@ Comparing epochs was not enough in four cases, each of which has a test in `rest
 - The lost `Release` may still be in a reader's queue. If the other table has a fence, it forgets the fence and its cursor, and the restarted owner expires its own fence.
 - A new owner can come back with an earlier, aborted fence, and `DeliverRelease` accepts any fence. The old owner now keeps the position of the fence that it released.
 - A copy of the data directory has the slot, so the log had no gap and the sinks skipped the reused positions. A cursor above the sequence now drops the slot.
-  A crash-consistent copy's sequence is up to 32 values ahead, so a loss of fewer changes than that is left to `verify`.
+  A crash-consistent copy's sequence is up to 32 values ahead, so a loss of fewer changes than that was left to `verify`, until [lost commits](lost-commits.md).
 - A sink that went back was not noticed while the owner's log was idle. The confirmation advances that log.
 
 ## Other findings
@@ -48,7 +48,7 @@ Each PostgreSQL test was also run on the previous commit, and failed there.
 | Pebble | An iterator keeps its error until `Close` | Each seek clears it |
 | etcd raft | | No mismatch was found |
 
-Not fixed: an OpenSearch primary that is cut off answers with old data until it is demoted. A write before each read would prove it current only if both
+Not fixed then, but [later](opensearch.md#a-primary-that-is-cut-off): an OpenSearch primary that is cut off answers with old data until it is demoted. A write before each read would prove it current only if both
 went through one node, which a load balancer does not promise. Asking the cluster manager for the primary fails in the same way when the manager is the one cut off.
 
 ## Speed on PostgreSQL
