@@ -14,7 +14,7 @@ One lost change stayed in every sink, and so did any number that only the search
 | Ask every sink before confirming | An outage of the search index would block writes |
 | **Jump over a range of positions at each start, and let the decoder report a cursor inside it** | Chosen |
 
-Only the decoder knows the last surviving position. The jump is a page of its own with `IsJump`, because the reader would otherwise carry a sink
+Only the decoder knows the last surviving position. The jump is a page of its own, which `Page.IsJump` recognizes, because the reader would otherwise carry a sink
 from the middle of a page to its end. A crash that loses nothing still costs no repair.
 
 The fourth case: one backup restored twice skipped 2^34 positions both times, and so issued the same positions again. The sinks dropped those changes.

@@ -52,10 +52,14 @@ func (r *Record) GetReceipt() (Receipt, bool) {
 type Page struct {
 	After, Through uint64
 	Records        []Record
-	// IsJump means that the log never issued the positions between After and Through, so a cursor among them
-	// comes from commits that a restore has lost. It is not encoded.
-	IsJump bool
 }
+
+// MinJump is the fewest positions over which a log jumps after it may have lost commits.
+const MinJump uint64 = 1 << 33
+
+// IsJump reports whether the log never issued the positions between After and Through.
+// A cursor among them comes from commits that the log has lost.
+func (p *Page) IsJump() bool { return len(p.Records) == 0 && p.Through-p.After >= MinJump }
 
 // Batch is a Page reduced to one sink's shards. Coalescing may have dropped a row's earlier changes,
 // but never across a handoff record.

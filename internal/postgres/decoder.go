@@ -17,8 +17,6 @@ const (
 	maxPageBytes = 4 << 20
 	// plainStride is the distance between the positions of plain SQL changes: the increment of the position sequence.
 	plainStride = 2
-	// minJump is the fewest positions that the first marker after a server start takes. No other marker takes as many.
-	minJump uint64 = 1 << 33
 )
 
 // decoder turns pgoutput messages into pages. A marker declares its position, and each plain SQL change takes the
@@ -153,7 +151,7 @@ func (d *decoder) decodeMarker(content []byte, addAnchor func(anchor)) error {
 	for i, shard := range d.store.shards {
 		d.epochs[shard] = binary.BigEndian.Uint32(content[positionBytes+4*i:])
 	}
-	if head-base >= minJump {
+	if head-base >= change.MinJump {
 		return d.decodeJump(base, head)
 	}
 	addAnchor(anchor{d.commitLSN, base})
@@ -208,7 +206,7 @@ func (d *decoder) decodeJump(base, head uint64) error {
 	if delivered > last {
 		return failure.New(failure.Truncated, "the server of %s has lost the commits from position %d through %d", d.store.name, last+1, delivered)
 	}
-	d.page.Through, d.page.IsJump = head, true
+	d.page.Through = head
 	return d.flush()
 }
 

@@ -45,7 +45,7 @@ type queue struct {
 
 func (q *queue) continuesAt(page *change.Page) bool {
 	return q.isConnected && !q.isOverflowed && page.After <= q.queuedThrough && q.queuedThrough < page.Through &&
-		(!page.IsJump || page.After == q.queuedThrough)
+		(!page.IsJump() || page.After == q.queuedThrough)
 }
 
 // The methods below need the reader's mutex.
