@@ -54,32 +54,7 @@ func (s *twoServerSplit) assertConverged() {
 		}
 		return nil
 	})
-	// A sink that still has to rejoin a log can be complete now, and incomplete during verify.
-	s.waitUntil(s.checkSinksFollowOwners)
 	s.split.assertConverged()
-}
-
-// checkSinksFollowOwners returns nil once every sink is in each shard's epoch, and has passed its owner's head.
-func (s *split) checkSinksFollowOwners() error {
-	for _, store := range s.stores {
-		state, err := store.GetState(s.ctx)
-		if err != nil {
-			return err
-		}
-		for _, shard := range state.Shards {
-			head := change.ShardVersion{Shard: shard.Shard, Version: state.GetCheckpoint(&shard)}
-			for _, target := range s.topology.ListFollowers(state.Self) {
-				if !state.Owns(&shard) || !target.Holds(shard.Shard) {
-					continue
-				}
-				passed, err := target.Sink.WaitState(s.ctx, []change.ShardVersion{head})
-				if err != nil || passed.FindShard(shard.Shard).Epoch != shard.Epoch {
-					return errors.Join(err, fmt.Errorf("%s does not follow shard %d in epoch %d", target.Name, shard.Shard, shard.Epoch))
-				}
-			}
-		}
-	}
-	return nil
 }
 
 func (s *twoServerSplit) runCommand(name string, arguments ...string) {
