@@ -20,9 +20,12 @@ import (
 const (
 	// pageInterval is how long records are collected into one page. A handoff record does not wait.
 	// Each page costs a commit in every shard, and each commit wakes every WAL sender of its server.
-	pageInterval   = 100 * time.Millisecond
-	silenceTimeout = 20 * time.Second
-	maxAnchorCount = 4096
+	pageInterval = 100 * time.Millisecond
+	// copyPageInterval applies while most shards are being copied, and leaves the CPU of those commits to the copy.
+	// It would otherwise take most of the time within which a handoff needs the new owner to catch up.
+	copyPageInterval = 300 * time.Millisecond
+	silenceTimeout   = 20 * time.Second
+	maxAnchorCount   = 4096
 )
 
 // anchor is a point from which decoding can start: a marker's commit, and the position before its records.
@@ -82,7 +85,20 @@ func (t *tailSession) run(ctx context.Context, bound *binding) (err error) {
 	return err
 }
 
-// receiveBatch waits for a message, and handles those that arrive within pageInterval of it.
+func (s *Store) getPageInterval() time.Duration {
+	incompleteCount := 0
+	for i := range s.shardStores {
+		if shard := s.shardStores[i].Load(); shard != nil && shard.isIncomplete.Load() {
+			incompleteCount++
+		}
+	}
+	if 2*incompleteCount > len(s.shardStores) {
+		return copyPageInterval
+	}
+	return pageInterval
+}
+
+// receiveBatch waits for a message, and handles those that arrive within the page interval of it.
 func (t *tailSession) receiveBatch() error {
 	if err := t.connection.Conn().SetReadDeadline(time.Now().Add(heartbeatInterval)); err != nil {
 		return err
@@ -101,7 +117,7 @@ func (t *tailSession) receiveBatch() error {
 			return nil
 		}
 		if err == nil && isFirst {
-			err = t.connection.Conn().SetReadDeadline(time.Now().Add(pageInterval))
+			err = t.connection.Conn().SetReadDeadline(time.Now().Add(t.store.getPageInterval()))
 		}
 		if err == nil {
 			err = t.handle(message)

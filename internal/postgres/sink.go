@@ -62,6 +62,7 @@ func (s *Store) Apply(ctx context.Context, batch *change.Batch) (result change.B
 		if err != nil {
 			return err
 		}
+		s.isIncomplete.Store(!t.state.IsComplete())
 		t.queueReceipts(t.batch, absolutePositions, receipts)
 		return t.queueRows(rows, deletesFirst)
 	})

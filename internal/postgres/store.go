@@ -50,6 +50,8 @@ type Store struct {
 	// lastPool is the pool that connected last. Reads of the metadata use it, so that a process opens only the pool that it needs.
 	lastPool atomic.Pointer[pgxpool.Pool]
 	binding  atomic.Pointer[binding]
+	// isIncomplete is the state as of this process's last Apply.
+	isIncomplete atomic.Bool
 	// retained is the position of the last Retain.
 	retained    atomic.Uint64
 	lanes       []*lane
