@@ -99,7 +99,8 @@ func (p shardCopy) Compare(ctx context.Context, comparison *change.Comparison, e
 		return change.ComparisonResult{}, err
 	}
 	// A repair relies on this read, so a write from before the gap must precede it, or be found as late.
-	if _, err := p.sealOldGenerations(ctx, before); err != nil {
+	after, err := p.sealOldGenerations(ctx, before)
+	if err != nil {
 		return change.ComparisonResult{}, err
 	}
 	filters := []object{matchKeyRange(comparison.Range)}
@@ -114,9 +115,8 @@ func (p shardCopy) Compare(ctx context.Context, comparison *change.Comparison, e
 		}
 	}
 	differ, shards := change.NewDiffer(comparison, emit), comparison.ListShards()
-	after := before
 	for i := 0; i < len(filters) && err == nil; i++ {
-		after, err = p.listDocuments(ctx, before, shards, filters[i], false, func(page []*document) (err error) {
+		after, err = p.listDocuments(ctx, after, shards, filters[i], false, func(page []*document) (err error) {
 			for i := 0; i < len(page) && err == nil; i++ {
 				err = differ.Add(p.codec.computeFingerprint(page[i]))
 			}
@@ -125,6 +125,9 @@ func (p shardCopy) Compare(ctx context.Context, comparison *change.Comparison, e
 	}
 	if err != nil {
 		return change.ComparisonResult{}, err
+	}
+	if after.getIndex() != before.getIndex() {
+		return change.ComparisonResult{}, p.newResetError()
 	}
 	snapshots, err := listSnapshots(shards, before, after)
 	if err != nil {

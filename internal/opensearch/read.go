@@ -51,21 +51,26 @@ func (p *Partition) Read(ctx context.Context, read *change.Read) (change.ReadRes
 	return change.ReadResult{Version: row.Version, Value: row.Value}, nil
 }
 
+func (p *Partition) newResetError() error {
+	return failure.New(failure.Unavailable, "opensearch: partition %d was reset during the read", p.number)
+}
+
 // listDocuments passes the live documents of shards that match filter to receive, in key order, a page at a time.
-// The pages are separate reads of first's index, so each document is read at some time during the call. It returns the record after the last.
+// The pages are separate reads of first's index, so each document is read at some time after first. It returns the record after the last.
 func (p shardCopy) listDocuments(ctx context.Context, first *record, shards []int, filter object, needsCommit bool, receive func([]*document) error) (*record, error) {
 	request := object{
 		"query": matchAll(matchTerm(deletedField, false), object{"terms": object{shardField: shards}}, filter),
 		"sort":  []string{keyField}, "size": pageLength, "track_total_hits": false,
 	}
-	for {
+	for after := first; ; {
 		var response *searchResponse
-		_, after, err := p.read(ctx, func(view view) (_ bool, err error) {
+		var err error
+		_, after, err = p.readAt(ctx, after, func(view view) (_ bool, err error) {
 			response, err = view.search(ctx, request)
 			return needsCommit, err
 		})
 		if err == nil && after.getIndex() != first.getIndex() {
-			err = failure.New(failure.Unavailable, "opensearch: partition %d was reset during the read", p.number)
+			err = p.newResetError()
 		}
 		if err != nil || len(response.Hits.Hits) == 0 {
 			return after, err

@@ -92,6 +92,12 @@ func (p shardCopy) read(ctx context.Context, use func(view) (needsCommit bool, e
 	if before, err = p.loadRecord(ctx); err != nil {
 		return nil, nil, err
 	}
+	return p.readAt(ctx, before, use)
+}
+
+// readAt is read for the rows that loaded has committed.
+func (p shardCopy) readAt(ctx context.Context, loaded *record, use func(view) (needsCommit bool, err error)) (before, after *record, err error) {
+	before = loaded
 	// The nodes take turns, so another attempt avoids one that is cut off, or makes the transport avoid it.
 	const maxAttemptCount = 3
 	for attemptCount := 1; ; before, attemptCount = after, attemptCount+1 {
