@@ -11,7 +11,7 @@ on 8-core virtual machines, at a load average of 25 to 90, and each failure was 
 | Five process-level test packages at once on 8 cores | The handoff's precheck |
 | `GOMAXPROCS=32` on 8 cores, `-count 8`, beside a loop of 100 to 1,100 MB `dd conv=fsync` | Everything that needs one thread to starve for 500 ms |
 
-With `GOMAXPROCS=8` and a similar load, no thread starved that long. The surplus of threads is what finds a hidden time limit.
+With `GOMAXPROCS=8` and a similar load, the in-process tests had no such failure. Starvation is inferred from the logged silences, not traced.
 
 ## Bugs in the product
 
