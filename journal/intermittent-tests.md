@@ -21,6 +21,7 @@ With `GOMAXPROCS=8` and a similar load, the in-process tests had no such failure
 | `TestClusterFromConfiguration` | The server was still using the slot for a stopped reader when `ReleaseLog` dropped it: "replication slot is active". A moment earlier, the drop would have found nothing and the new slot would have retained WAL for ever. | `ReleaseLog` takes the slot's advisory lock, and retries while the slot is in use. |
 | `TestPowerLossKeepsEverySyncedRecord` | After a crash, a free file can have the name that a released segment gets later. The WAL's free list kept that path while the file was being removed. The node would stop, without losing data. | A release takes the path off the list first. |
 | `TestEveryTypeIsExactThroughTheWholeCycle`, 1,024 shards | The precheck of a rollback made 1,024 calls that each returned the state of 1,024 shards, within 500 ms, and reported a lag that did not exist. | No call if the state already read has passed the head. |
+| `TestVerifyFindsRowsPlantedInOneReplica` (once; the cause is inferred, and reproduced by a new test) | A transient error while reading back a repair restarted the task, which then found nothing: `verify --repair` reported 0 differences although it had repaired some. | The task retries the repair and keeps its findings. A task that crashes or times out after patching still loses them. |
 | `TestOwnerNeedsNoSuperuser` | `Store.Uninstall` gave up after one 200 ms lock timeout. Only its caller in `Cluster` retried. | It retries by itself. |
 
 ## Faults in the tests

@@ -10,18 +10,32 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
 	// maxRepairCount is how often a key is patched. A patch does not replace a row that claims a version between
 	// the patch's snapshot and the sink's checkpoint, but the next patch has a newer snapshot.
 	maxRepairCount = 3
+	// maxRepairRetryCount delays of retryDelay cover a leader election.
+	maxRepairRetryCount = 8
 	// A patch has about patchBytes of rows. The first one, whose rows are of unknown size, has firstPatchKeyCount.
 	patchBytes         = 2 << 20
 	firstPatchKeyCount = 32
 	maxPatchKeyCount   = 8192
 )
+
+// repairWithRetries repeats repair after a transient error. Repeating the task would leave the rows that are already patched out of the report.
+func (c *comparer) repairWithRetries(ctx context.Context, confirmed []suspect) ([]suspect, error) {
+	for retryCount := 0; ; retryCount++ {
+		unrepaired, err := c.repair(ctx, confirmed)
+		if !failure.IsTransient(err) || retryCount == maxRepairRetryCount || !wait.Sleep(ctx, retryDelay) {
+			return unrepaired, err
+		}
+	}
+}
 
 // repair patches the confirmed suspects, and returns those that still differ when they are read back.
 // It skips keys on which the owner's replicas disagree, because the patch might come from the wrong one.

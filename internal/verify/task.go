@@ -82,7 +82,7 @@ func compareRange(ctx context.Context, topology *change.Topology, task Task) (Fi
 	}
 	unrepaired := confirmed
 	if task.Repair {
-		if unrepaired, err = c.repair(ctx, confirmed); err != nil {
+		if unrepaired, err = c.repairWithRetries(ctx, confirmed); err != nil {
 			return Findings{}, err
 		}
 	}

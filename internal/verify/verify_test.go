@@ -207,6 +207,31 @@ func TestFindsAndRepairsPlantedRows(t *testing.T) {
 	}
 }
 
+func TestReportsARepairWhoseReadBackFailsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newCopiedCluster(t)
+		link, key := cluster.Links["shard/1"], jobtest.FormatKey(findQuietKey(cluster, 1, 0))
+		link.RemoveRow(0, key)
+		var isPatched, hasFailed atomic.Bool
+		link.SetHook(func(_ context.Context, method string) error {
+			if method == "Repair" {
+				isPatched.Store(true)
+			} else if method == "replica-0" && isPatched.Load() && !hasFailed.Swap(true) {
+				return failure.New(failure.Unavailable, "the replica cannot confirm that it is current")
+			}
+			return nil
+		})
+		options := newOptions(cluster)
+		options.Repair, options.GetParallelism = true, func() int { return 1 }
+		report, err := verify.Run(cluster.Context, options)
+		cluster.Require(err)
+		assertOnlyDifference(t, report, key, "shard/1", 0, verify.KindMissing)
+		if report.RepairedCount != 1 || !hasFailed.Load() {
+			t.Fatalf("%d rows were repaired, expected 1; a read failed: %t", report.RepairedCount, hasFailed.Load())
+		}
+	})
+}
+
 func TestBlamesTheOwnersReplicaAndDoesNotSpreadItsRow(t *testing.T) {
 	for replica := range jobtest.ReplicaCount {
 		for _, fault := range plantedFaults {
