@@ -40,4 +40,5 @@ checkpoint has passed it and no repair is pending. Raising the floor instead nee
 during which stored rows are still shown. The price: a restarted sink serves no row API reads while its owner is down.
 
 ## Versions 16 and 17
-The package's tests passed on 16.14 and 17.10 without a change.
+The package's tests passed on 16.14 and 17.10 without a change, and so did the new ones. `postgresql-faults.yaml` and `check/postgresql-random.yaml`
+had no anomaly in one run each on 16, 17 and 18.

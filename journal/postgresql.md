@@ -59,3 +59,18 @@ Replication origins were not used to filter echoes: one session at a time can ho
 
 Wrong guess: that native replication would fall behind at 64 shards, as it did on 14 cores. On 32 cores with 8 shard servers it kept up
 with everything that the source accepted, and copied faster (docs/postgresql.md).
+
+## Where the copy's CPU time goes
+`scripts/compare-postgresql.sh` with 2 million rows and 10,000 writes/s, on one 8-core AMD EPYC VM with 2 shard servers. The machine is saturated.
+In one run of 23 s, `perf` gave the shards' servers 67 core-seconds, the source 36, the splitters 35 and the search nodes 12. Of those, 40 were the first touch
+of fresh memory. The first 4 s went to creating tables and about 500 sessions. The stream alone took 1.2 cores on the shards: 640 commits/s of 15 rows each.
+
+| Rows/s, in run order | First series | Second series |
+|---|---|---|
+| Pages every 100 ms | 81k, 79k, 86k | 83k, 94k, 124k |
+| Every 300 ms (first series: always; second: while most shards are incomplete) | 93k, 108k, 95k | 114k, 103k, 76k |
+| 300 ms and ranges of 32 MiB | 92k, 94k, 78k | |
+| Logical replication, serving 7.4k to 9.2k writes/s | 68k, 84k, 77k | 108k, 116k, 107k |
+
+The longer interval won five of six pairs, with medians of 85k and 99k, and is kept for the copy only, because a handoff needs the new owner to be nearly caught up.
+Smaller ranges lost all three. Twice the native rate is missed: the median of logical replication is 96k.
