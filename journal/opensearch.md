@@ -78,5 +78,5 @@ The cost of both changes, as the median of each of three alternating runs. One n
 | Export | 3,535, 3,800, 3,658 | 4,701, not finished within the run's 85 s, 3,708 |
 
 `tablesplit demo --search opensearch` overloads an 8-core VM, with a lag of 8 to 12 s before and after. In three alternating runs the copy took 13.6, 12.5 and 14.4 s before
-and 12.6, 16.0 and 16.6 s after; verify took 24, 21 and 24 s before, and 33, 33 and 54 s after. Loading the state once per page instead of twice gave 21.3 and 41 s
-in one run, so no visible gain. The likely cause, not confirmed, is that the state's reads now queue in the write thread pool. Verify could use a plain `GET`; that is not built.
+and 12.6, 16.0 and 16.6 s after; verify took 24, 21 and 24 s before, and 33, 33 and 54 s after. Loading the state once per page instead of twice gave copies of 21 and 38 s
+and verifies of 41 and 31 s, around a run of the old build with 15 and 36 s, so no visible gain. The likely cause, not confirmed, is that the state's reads now queue in the write thread pool. Verify could use a plain `GET`; that is not built.
