@@ -61,6 +61,7 @@ type Client struct {
 	batchSessions sessionPool
 	writeCount    atomic.Uint64
 	scratch       sync.Pool
+	sharedTimeout atomic.Pointer[timeoutContext]
 }
 
 // Connect reads the schema and the routes from the first address that answers.
@@ -155,12 +156,4 @@ func (s *scratch) encodeKey(row Row) (err error) {
 		s.key, err = s.builder.AppendKey(s.key[:0])
 	}
 	return newInvalidError(err)
-}
-
-// limitDuration applies the client's timeout, unless ctx ends sooner.
-func (c *Client) limitDuration(ctx context.Context) (context.Context, context.CancelFunc) {
-	if deadline, exists := ctx.Deadline(); exists && time.Until(deadline) <= c.timeout {
-		return ctx, func() {}
-	}
-	return context.WithTimeout(ctx, c.timeout)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"time"
@@ -140,7 +141,7 @@ const (
 	generatorGCPercent   = 300
 	generatorUtilization = 0.7
 	// These keep collections about a minute apart.
-	ballastBytesPerWrite, maxBallastBytes = 12 << 10, 1 << 30
+	ballastBytesPerWrite, maxBallastBytes = 6 << 10, 512 << 20
 )
 
 // configureRuntime keeps the generator's own scheduling and collections out of the latencies that it measures.
@@ -153,6 +154,10 @@ func configureRuntime(ctx context.Context, spec *workload.Spec, machineCount int
 	go priority.AdjustProcessors(ctx, priority.ProcessorOptions{MinCount: 2 + writeRate/writesPerProcessor, MaxUtilization: generatorUtilization})
 	// The collector counts this memory, which is never touched, as live. A collection holds up every client for about 40 ms.
 	ballast := make([]byte, min(writeRate*ballastBytesPerWrite, maxBallastBytes))
+	// The heap then grows into mapped pages. A first touch can interrupt every thread of the process to flush its TLB.
+	for pages := make([]byte, len(ballast)*generatorGCPercent/100); len(pages) > 0; pages = pages[min(os.Getpagesize(), len(pages)):] {
+		pages[0] = 1
+	}
 	return func() {
 		cancel()
 		debug.SetGCPercent(gcPercent)
@@ -195,7 +200,7 @@ func (r *run) preload(ctx context.Context) error {
 
 // runLoad runs the steps and faults under load, and reports whether every step succeeded.
 func (r *run) runLoad(ctx context.Context) bool {
-	// The preload's garbage would bring the first collection forward.
+	// The garbage so far would bring the first collection forward.
 	runtime.GC()
 	r.report.LoadStartTime = time.Now()
 	r.monitor.setStage("baseline")
