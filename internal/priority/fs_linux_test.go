@@ -2,15 +2,18 @@ package priority
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -76,5 +79,34 @@ func TestRemovedFileStaysWholeForItsOtherReferences(t *testing.T) {
 	requireNoError(t, err)
 	if !bytes.Equal(linked, expected) || !bytes.Equal(opened, expected) {
 		t.Fatalf("the link has %d bytes and the open file %d, expected %d", len(linked), len(opened), len(expected))
+	}
+}
+
+// failingFile fails its first write-back only, as the kernel reports a disk error only once.
+type failingFile struct {
+	vfs.File
+	hasFailed atomic.Bool
+}
+
+func (f *failingFile) Fd() uintptr {
+	if f.hasFailed.Swap(true) {
+		return f.File.Fd()
+	}
+	return vfs.InvalidFd
+}
+
+func TestFailedWriteBackFailsEveryLaterSync(t *testing.T) {
+	const pieceBytes = 64 << 10
+	for name, byteCount := range map[string]int{"last piece": minPacedBytes, "whole piece": pieceBytes, "earlier piece": 3 * pieceBytes} {
+		file, err := NewPacedFS(vfs.Default, pieceBytes, nil).Create(filepath.Join(t.TempDir(), "file"), vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		paced := file.(*pacedFile)
+		paced.File = &failingFile{File: paced.File}
+		_, _ = file.Write(make([]byte, byteCount)) // The write-back may fail after the write has returned.
+		for i, call := range []func() error{file.Sync, file.SyncData, file.Close} {
+			if err := call(); !errors.Is(err, unix.EBADF) {
+				t.Errorf("%s: call %d returned %v, expected the write-back's EBADF", name, i, err)
+			}
+		}
 	}
 }
