@@ -2,7 +2,7 @@
 
 Two checks for work that the design defers. Each ran `tablesplit bench` on one VM with 8 AMD EPYC cores, 32 GiB and one virtual disk, with
 `workloads/reference.yaml` at an eighth of its rates: 5,000 writes/s, 500 reads/s and 25 searches/s. That takes 4 to 5 of the 8 cores, and 19 GiB of the 24 GiB disk after 30 minutes.
-No higher rate was tried. **No checked run had an anomaly, and none is valid**: each misses the p99 bound from start to ready.
+No higher rate was tried. **No checked run had a wrong result, and each misses the p99 bound from start to ready.**
 
 ## 30 minutes of steady load
 
@@ -24,6 +24,38 @@ On the later commit the median is within 5% of its start, and p99 is about a fif
 The likely cause is compaction of their live layer, which is empty after the copy; it was not profiled.
 
 ## A cold cache, with memory at a quarter of the data
+
+`scripts/cold-cache.sh` runs 3 million rows, 10.9 to 11.4 GiB on disk, with all 15 nodes in one cgroup of 2,700 MiB, page cache included. It drops the page cache after the preload.
+The script was run under cgroup v1 only. The first six runs alternate. The old commit has `memory: 128MiB`, which gave the cache sizes that 256MiB gives now.
+
+| Commit | Rows/s to ready | Write p99, read p99 (ms) | Longest write (s) | Read from disk, with the final check (GiB) |
+|---|---|---|---|---|
+| `ffe6809`, before | Not ready: two copies timed out after 5 minutes, and one verify failed | 45,900, 19,100; 23,100, 16,600; 20,100, 17,700 | 51, 29, 23 | 268, 299, 281 |
+| `da3bebd` | 17,400, 17,100, 21,800 | 266, 86; 145, 71; 145, 48 | 0.8, 0.3, 0.4 | 55, 55, 46 |
+| `9e1cb7e`, with later changes to verify and scheduling | 22,700, 29,000, 29,500 | 95, 48; 48, 34; 79, 41 | 0.3, 0.1, 0.2 | 54, 42, 44 |
+
+The last six runs meet every rule but the p99 bounds, which this VM also misses without a cap (24 to 52 ms). In the first old run the final reads timed out, which left keys undecided.
+
+Two things changed:
+
+- **Readahead.** After 256 KiB of consecutive reads, Pebble reopens a file with `FADV_SEQUENTIAL`, which makes the kernel read twice the device's `read_ahead_kb`: 16 MiB here.
+  A verify has hundreds of iterators that each need about a megabyte. The layers now use only Pebble's own readahead.
+- **Anonymous memory** left too little page cache: see [memory-budget.md](memory-budget.md).
+
+Each step, on three nodes with every role but the gateway and `memory: 512MiB`, under the same cap:
+
+| Variant | Rows/s to ready | Write p99 (ms) | Search p99 (ms) | Read from disk (GiB) |
+|---|---|---|---|---|
+| Before | 25,600 | 155 | | 40 |
+| Pebble's own readahead | 45,000 | 62 | | 28 |
+| And the memory budget (`ecab43d`) | 37,200, 43,800, 37,100 | 76, 82, 139 | 46, 36, 48 | 26, 22, 23 |
+| And `MADV_RANDOM` on the index, with prefetching for scans (`689e837`, reverted) | 19,200, 39,000, 17,900 | 520, 110, 750 | 137, 122, 154 | 33, 25, 33 |
+
+The first two rows are single runs, so they show a direction only. `MADV_RANDOM` was the favoured guess, and made things worse.
+Bloom filters in Pebble's last level were not tried: in this workload nearly every lookup finds its key. Neither was a pacer that runs less than one task.
+
+## The first cold runs
+
 
 `rows: 3000000`, `baseline: 15s`, `steps: [copy, verify]`, `log_limit: 256MiB`, with `bench --config`. The nodes have 10.6 to 11.8 GiB on disk at the end, and 14 GiB in the last run.
 In a capped run, all nodes are in one cgroup with a limit of 2,700 MiB, page cache included, and the page cache is dropped after the preload. The generator is outside the cgroup.
@@ -54,4 +86,4 @@ The capped copies took 28 to 118 s. Verify is what fails: it reads all nine repl
 Two guesses were not borne out:
 
 - The slow uncapped runs looked like a regression of the pacer, until the older commit gave one too. The VM's speed varies fourfold, so the table does not give the cost of the cap.
-- The VM's readahead of 8 MiB looked like the cause, since index segments are mapped without `MADV_RANDOM`. Both runs at 128 KiB finished, but so did one of the four at 8 MiB. It remains the first thing to test.
+- The VM's readahead of 8 MiB looked like the cause, since index segments are mapped without `MADV_RANDOM`. Both runs at 128 KiB finished, but so did one of the four at 8 MiB. The readahead did matter, but in the row store.
