@@ -50,7 +50,7 @@ const (
 	stallFactor, ceilingIncrease = 0.25, 1.02
 	// initialShare is the part of the parallelism with which a job starts, up to maxInitialLimit tasks.
 	initialShare    = 0.5
-	maxInitialLimit = 24
+	maxInitialLimit = 48
 )
 
 // Pacer limits the number of concurrent tasks by the owners' write latency and the sinks' lag.

@@ -157,7 +157,7 @@ func TestConcurrencyRisesOnlyAsTasksFinish(t *testing.T) {
 		cluster, start := jobtest.NewCluster(t, 0), time.Now()
 		cluster.Links["total"].WriteLatency.Store(int64(time.Millisecond))
 		var startedCounts [2]atomic.Int64
-		pacer := rangejob.NewPacer(cluster.Topology, func() int { return 100 }, nil)
+		pacer := rangejob.NewPacer(cluster.Topology, func() int { return 400 }, nil)
 		cluster.Require(pacer.ProcessRanges(cluster.Context, make([]change.KeyRange, 200), math.MaxInt, func(context.Context, change.KeyRange) ([]change.KeyRange, error) {
 			if round := int(time.Since(start) / taskDuration); round < len(startedCounts) {
 				startedCounts[round].Add(1)
@@ -165,8 +165,8 @@ func TestConcurrencyRisesOnlyAsTasksFinish(t *testing.T) {
 			time.Sleep(taskDuration)
 			return nil, nil
 		}))
-		if first, second := startedCounts[0].Load(), startedCounts[1].Load(); first != 24 || second != 48 {
-			t.Fatalf("the first two rounds had %d and %d tasks, expected 24 and 48", first, second)
+		if first, second := startedCounts[0].Load(), startedCounts[1].Load(); first != 48 || second != 96 {
+			t.Fatalf("the first two rounds had %d and %d tasks, expected 48 and 96", first, second)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package rowstore
 import (
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -18,7 +19,7 @@ type remote struct {
 	schema *schema.Schema
 	// generation is the store's, as last seen. A chunk that was built for another one has to be read again.
 	generation atomic.Uint32
-	// scanCount spreads scans over the followers.
+	// scanCount spreads scans over the followers. It starts at random, so that the splitters do not all choose the same one.
 	scanCount atomic.Uint32
 	// lastChunkBytes sizes the next chunk's buffer.
 	lastChunkBytes atomic.Int64
@@ -28,7 +29,9 @@ type remote struct {
 
 // NewRemote returns the total table or a shard, as reached through router.
 func NewRemote(router *routing.Router, log change.LogID, rowSchema *schema.Schema) change.Store {
-	return &remote{router: router, group: routing.LogGroup(log), schema: rowSchema}
+	r := &remote{router: router, group: routing.LogGroup(log), schema: rowSchema}
+	r.scanCount.Store(rand.Uint32())
+	return r
 }
 
 // propose commits a command, and decodes its result into result unless that is nil.
