@@ -4,12 +4,30 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/controller"
 	"github.com/tablesplit/tablesplit/internal/failure"
 )
+
+// indexReplacementTimeout is what a busy OpenSearch may take to create one partition's index and delete its previous one.
+const indexReplacementTimeout = 4 * time.Second
+
+// resetTargets empties targets. The total table is the rollback path and may own some shards, so it is corrected instead.
+func (s *Service) resetTargets(ctx context.Context, targets []change.Target) error {
+	return forEachTarget(targets, func(target change.Target) error {
+		timeout := storeTimeout
+		if target.IsProjected && s.Cluster.OpenSearch != nil {
+			// OpenSearch replaces one index at a time, so each partition waits for the others. A repeated command would start over.
+			timeout += time.Duration(s.Cluster.SearchPartitions) * indexReplacementTimeout
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return target.Sink.Reset(ctx, &change.Reset{Discard: target.Log != change.TotalLog})
+	})
+}
 
 func (s *Service) serveRebuild(ctx context.Context, principal, name string) (admin.Empty, error) {
 	targets, err := s.findTargets(name)
@@ -20,11 +38,11 @@ func (s *Service) serveRebuild(ctx context.Context, principal, name string) (adm
 	if err != nil {
 		return admin.Empty{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
 	defer coordinator.Refresh(ctx)
+	checkContext, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
 	if err := forEachTarget(targets, func(target change.Target) error {
-		state, err := target.Sink.GetState(ctx)
+		state, err := target.Sink.GetState(checkContext)
 		if err == nil && !slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool { return !state.Owns(&shard) }) {
 			return failure.New(failure.Refused, "it is the write side, so there is nothing to refill it from")
 		}
@@ -32,13 +50,10 @@ func (s *Service) serveRebuild(ctx context.Context, principal, name string) (adm
 	}); err != nil {
 		return admin.Empty{}, err
 	}
-	if err := s.submit(ctx, controller.Command{StartGeneration: true}, principal, "rebuild", name); err != nil {
+	if err := s.submit(checkContext, controller.Command{StartGeneration: true}, principal, "rebuild", name); err != nil {
 		return admin.Empty{}, err
 	}
-	return admin.Empty{}, forEachTarget(targets, func(target change.Target) error {
-		// The total table is the rollback path and may own some shards, so it is corrected rather than emptied.
-		return target.Sink.Reset(ctx, &change.Reset{Discard: target.Log != change.TotalLog})
-	})
+	return admin.Empty{}, s.resetTargets(ctx, targets)
 }
 
 func (s *Service) serveAbort(ctx context.Context, principal string, _ admin.Empty) (admin.Empty, error) {
@@ -49,14 +64,7 @@ func (s *Service) serveAbort(ctx context.Context, principal string, _ admin.Empt
 		return admin.Empty{}, err
 	}
 	s.waitForSplitters(ctx, func(report *report) bool { return len(report.Readers) == 0 && report.Copy == nil })
-	err := forEachTarget(s.Topology.Targets, func(target change.Target) error {
-		if target.Log == change.TotalLog {
-			return nil
-		}
-		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-		defer cancel()
-		return target.Sink.Reset(ctx, &change.Reset{Discard: true})
-	})
+	err := s.resetTargets(ctx, slices.DeleteFunc(slices.Clone(s.Topology.Targets), func(target change.Target) bool { return target.Log == change.TotalLog }))
 	if failure.Is(err, failure.Refused) {
 		// A cutover was already under way, and a shard that it moved needs its reverse stream.
 		restart := controller.Command{SetStarted: new(true)}
