@@ -56,7 +56,66 @@ Go wakes a thread for each idle processor when requests arrive. With 15 processo
 Fixed low counts took the whole cluster from 17.4 cores to 13.5 (in a run with fewer rows), and saturate at a higher rate. So the count follows the load.
 The first controller aimed at 80% of the peak use, and ratcheted up on its own spinning, to 8.6 cores for the source nodes instead of 6.2. It now aims at the mean, and also rises when goroutines wait to run.
 
+## The third round: deciding under noise
+Whole runs differed by more than any change did, because the host withheld up to 20% of the CPU time for tens of seconds. So these comparisons ran **inside one run**:
+a patched build switched every process between the variants on a common clock, every 0.5 to 2 s, and the generator kept a histogram per period. "Slow" is the share of writes above 18 ms, which the guard holds to 1%.
+A backlog carries over into the next period, which exaggerates the differences. Each table is one run of repeated verifies or of one copy, at 40,000 writes/s.
+
+A timeline of 50 ms steps, with each process's run queue time, collections and slowest sync, found three causes.
+
+### The kernel's scheduler
+In a slow period the generator's threads waited 85 to 160 ms per 50 ms on run queues, while 5 cores were idle. That fits the kernel's rule of scanning fewer cores for an idle one as utilization approaches 85%.
+No priority helps, because the write side's threads wait behind each other.
+
+| Shard, search and splitter nodes | Slow, in three runs | Ranges per period, in the last |
+|---|---|---|
+| At nice 5 and 8 only | 4.2%, 7.9%, 9.1% | 4.4 |
+| With their autogroup at nice 19 (no effect: `bench` starts them in one session) | 12% in the second | |
+| Under `SCHED_IDLE` | 0.4%, 1.2%, 0.2% | 3.3 |
+| Confined to 14 of 32 cores | 2.3% and 1.4% in the last two | 2.9 |
+
+`SCHED_IDLE` has the best tail, but only a privileged process can leave it, and any other program could starve the node. A session per node would prevent that, and made 17 to 31% slow, on a noisy host.
+Confinement landed first (9a5b7f8). It also confined searches, whose p99 in a verify rose to 138 ms. Pinning the source and the generator to the other cores, or `SCHED_BATCH`, added nothing.
+
+| Variant, on a quiet host | Slow | Ranges per period | Search p99 |
+|---|---|---|---|
+| Three tasks and no other limit | 2.7% | 5.2 | 34 ms |
+| Confined to 14 cores, four tasks | 0.02% | 4.2 | 46 ms |
+| Confined to 11 cores | 0.06% | 3.7 | 67 ms |
+| Five machine-wide slots for shard and search nodes | 0.3% | 2.7 | 18 ms |
+| **Bulk work pauses above 38 runnable threads** | 0.04% | 3.1 | 11 ms |
+
+The pause was chosen: it alone keeps both the write guard and the search target, needs no privilege, and adapts to the write rate. It costs a quarter of verify's rate against confinement.
+Thresholds of 16 to 28 made verify three to five times slower. The value was measured on one kernel, whose count appears to include threads that have just gone to sleep; on an older one the pause may begin later.
+
+The source's leader also ran at 85% of its four processors, so the backlog of one slow sync lasted 50 ms. Three more processors lowered a period's median p99 from 13 to 10 ms in a copy and from 15 to 12 in a verify;
+in a second, noisy run from 30 to 24, and not in the verify (15, 17). Source nodes now aim at 70%. Halving the round interval lowered the mean by 1.2 ms, before the split too, so it does nothing for the guard and was not kept.
+
+### The disk's queue
+Each of nine nodes could queue a piece, and a sync makes three or four passes through that queue. The nodes now take turns through a file lock. Median p99 of a period, and the disk's MB/s:
+
+| Pieces of chunks in the queue | Fast disk | Slow disk |
+|---|---|---|
+| One of 128 KiB per node | 10 ms, 1,164 | 40 ms, 532 |
+| **Two of 256 KiB** | 8 ms, 1,011 | 23 ms, 545 |
+| Two of 512 KiB | 10 ms, 1,107 | 33 ms, 468 |
+| One of 512 KiB | 9 ms, 854 | 31 ms, 449 |
+| Three of 256 KiB | 8 ms, 1,091 | 32 ms, 540 |
+
+Flushes no longer share the chunks' turn. Before, lag reached 6.1 and 10.8 s on a slow disk; since, it has stayed under 1 s in such runs. That was not measured by itself.
+
+The slow disk is a step: from one second to the next the disk drops from 1.2 GB/s to a flat 540 MB/s, with syncs of 12 to 30 ms, as a throttle on the host would cause.
+The live writes take 330 MB/s of that. The pacer needs 7 s to reach one task, and the tasks in flight need 18 s to finish, so such a run misses the guard.
+
+### The generator's collections
+Three collections caused 40% of one run's slow writes. Every goroutine that allocates during a mark phase must first do 64 KiB of marking, so with thousands of goroutines the process stops for 40 ms or more.
+The generator now holds a ballast, and calls of one client share their timeout context, which was 47% of its allocations. The ballast alone made the heap grow into fresh pages, whose TLB flushes cost 0.6 cores, so they are touched first.
+
+### zstd for chunks
+With Pebble's balanced profile, 6 million rows wrote 14.8 GB instead of 17.3. The copy took 20.7 s instead of 24.1, and verify 8.3 s instead of 5.6: no gain, in one run each. Not kept.
+
 ## Not built
+- Slowing the write-back itself when the disk is throttled. To keep the guard it would have to hold about 65,000 rows/s for a minute at a time, and tasks in flight would outlast their timeouts.
 - One polling thread per group of client connections. After the change above it could save about 0.5 of 14 cores.
 - Verify during the copy. A `verify` must read what is stored when it is called, so a later one would still read everything, and the copy leaves few cores idle.
 - One file per range and node. Metadata writes and flushes take a third of the disk's time during the copy.
