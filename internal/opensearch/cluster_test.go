@@ -173,9 +173,12 @@ func (c *cluster) landRoutedWrite(t *testing.T, row *change.Row, deleteRow func(
 	deleteRow(t, partition)
 	close(held.released)
 	index := getIndex(t, partition)
-	waitUntil(t, func() error {
-		return partition.client.call(t.Context(), http.MethodGet, "/"+index+"/_doc/"+formatID(row.Key)+"?preference=_primary&refresh=true", nil, nil)
-	})
+	// A read can use either copy, and one that lacks the write gives the right answer without noticing it.
+	for _, preference := range []string{"_primary", "_replica"} {
+		waitUntil(t, func() error {
+			return partition.client.call(t.Context(), http.MethodGet, "/"+index+"/_doc/"+formatID(row.Key)+"?refresh=true&preference="+preference, nil, nil)
+		})
+	}
 	return partition
 }
 

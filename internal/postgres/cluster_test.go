@@ -42,7 +42,7 @@ func TestClusterFromConfiguration(t *testing.T) {
 	cluster, err := postgres.OpenCluster(settings, s.schema, slog.Default())
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = cluster.Close() })
-	s.topology = change.NewTopology(cluster.Total, cluster.ListShardStores(), nil)
+	s.total, s.topology = cluster.Total, change.NewTopology(cluster.Total, cluster.ListShardStores(), nil)
 	s.topology.AddCombinedCopy("bi", cluster.Copies[0])
 
 	shards := s.connect(shardsURL)
