@@ -17,7 +17,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/postgres/pgserver"
 )
 
-const testTimeout = 90 * time.Second
+// testTimeout only ends a test that hangs. On a busy machine the parallel tests together take about 2 minutes.
+const testTimeout = 5 * time.Minute
 
 // testServer is a PostgreSQL process that the tests own.
 type testServer struct {
