@@ -26,6 +26,8 @@ The replica's read lies between two reads of the reference. The second one is by
 - A patch is read from the owner's leader. A repair of a key on which the owner's replicas disagree could therefore spread the
   corrupt row, so such keys are reported and not patched.
 
+The reference is a follower. [scaling.md](scaling.md#verify-and-the-sources-leader) has the reasons, and the cost of the scan.
+
 ## Memory
 A range is sized from estimates, and a replica can hold any number of extra rows. A task that collects more fingerprints than
 its budget returns its range in two parts, split at the median key that it saw, and the coordinator queues them.
