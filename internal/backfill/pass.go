@@ -14,7 +14,7 @@ import (
 
 const (
 	// taskTimeout bounds a task on a node that stopped answering, beside its CommitTimeout. It doubles while tasks keep timing out.
-	taskTimeout = 6 * rangejob.CallTimeout
+	taskTimeout = 2 * rangejob.CallTimeout
 	// maxAttemptCount is how often a pass tries a range whose task fails as a whole.
 	maxAttemptCount = 3
 	taskRetryDelay  = 250 * time.Millisecond

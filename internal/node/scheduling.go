@@ -71,7 +71,7 @@ func (n *node) getDiskQueueBytes() int {
 // newChunkFS returns the file system for chunks. Flushes have another, because they must keep up with the streams whatever the copy does.
 func (n *node) newChunkFS() vfs.FS {
 	neighbors := n.listNeighbors()
-	if len(neighbors) == 1 || n.self.HasRole(config.RoleSource) {
+	if len(neighbors) == 1 {
 		return priority.NewPacedFS(vfs.Default, n.getDiskQueueBytes(), nil)
 	}
 	index := slices.IndexFunc(neighbors, func(node config.Node) bool { return node.Name == n.self.Name })

@@ -9,7 +9,7 @@ import (
 )
 
 // diskLockTimeout is how long a write-back waits for the lock, whose holder may be paused. It then goes ahead without it.
-const diskLockTimeout = 500 * time.Millisecond
+const diskLockTimeout = 100 * time.Millisecond
 
 // DiskLock makes the processes of one machine write back in turn. It guards no data, so any failure only disables it.
 // One goroutine at a time uses it.
@@ -22,7 +22,7 @@ type DiskLock struct {
 
 // OpenDiskLock returns the lock on one slot of the file at path, or nil if that cannot be created.
 func OpenDiskLock(path string, slot int) *DiskLock {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil
 	}

@@ -5,7 +5,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -89,9 +88,7 @@ func (f *pacedFile) writeBack(end int64) error {
 	f.sentBytes, f.written = end, written
 	go func() {
 		unlock := f.fs.diskLock.lock()
-		startTime := time.Now()
 		err := unix.SyncFileRange(int(f.Fd()), start, end-start, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
-		f.fs.diskLock.pauseIfLimited(time.Since(startTime))
 		unlock()
 		<-f.fs.queueSlot
 		written <- err
