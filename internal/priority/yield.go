@@ -12,10 +12,12 @@ import (
 // whatever their priority. So bulk work pauses while the machine has too many runnable threads. See journal/priority.md.
 const (
 	maxRunnablePerCore = 1.2
-	// yieldRowCount rows take about as long as one pause. maxPauseCount bounds the slowdown under another program's load.
+	// The clock is read once per yieldRowCount rows.
 	yieldRowCount = 512
-	maxPauseCount = 4
-	pauseDuration = time.Millisecond
+	// Up to maxPauseCount pauses follow at least minWorkDuration of work, which bounds the slowdown under another program's load.
+	minWorkDuration = 500 * time.Microsecond
+	maxPauseCount   = 4
+	pauseDuration   = time.Millisecond
 )
 
 // loadGauge reads the number of runnable threads on the machine.
@@ -56,11 +58,15 @@ func yieldToMachine() {
 }
 
 // Yielder lets one goroutine's long bulk work pause. The zero value is ready for use.
-type Yielder struct{ rowCount int }
+type Yielder struct {
+	rowCount  int
+	resumedAt time.Time
+}
 
 // AddRow is called for each row, with no mutex held that a request needs.
 func (y *Yielder) AddRow() {
-	if y.rowCount++; y.rowCount%yieldRowCount == 0 {
+	if y.rowCount++; y.rowCount%yieldRowCount == 0 && time.Since(y.resumedAt) >= minWorkDuration {
 		yieldToMachine()
+		y.resumedAt = time.Now()
 	}
 }

@@ -28,11 +28,15 @@ func TestBulkWorkPausesOnlyOnAnOverloadedMachine(t *testing.T) {
 			defer file.Close()
 			var yielder Yielder
 			start := time.Now()
-			for range 3 * yieldRowCount {
-				yielder.AddRow()
+			for range 3 {
+				time.Sleep(minWorkDuration)
+				// Rows that take no time cause no further pause.
+				for range 4 * yieldRowCount {
+					yielder.AddRow()
+				}
 			}
-			if elapsed := time.Since(start); elapsed != expected {
-				t.Errorf("with the load %q the rows took %v, expected %v", text, elapsed, expected)
+			if elapsed := time.Since(start) - 3*minWorkDuration; elapsed != expected {
+				t.Errorf("with the load %q the pauses took %v, expected %v", text, elapsed, expected)
 			}
 		})
 	}
