@@ -32,6 +32,7 @@ With `GOMAXPROCS=8` and a similar load, the in-process tests had no such failure
 | Any operator test with `cutover` or `rollback` | Success at the first attempt is a speed target: a handoff gives up safely when a sink lags by 500 ms. | The harness repeats the command after those errors only. |
 | `TestLostReleaseInFlightIsRejected` | A sink looked complete just before it rejoined a log that had lost records, and verify then refused. | `assertConverged` first waits until each sink has passed the owners' heads. |
 | `TestClusterFromConfiguration`, again | Its fixture had no total table for a background loop, which panicked if the test lasted until the loop's first round. | The field is set. |
+| `TestBackupRestoredTwiceIsRepaired` | `cp` of a running server's slots failed when the server removed the temporary slot of `pg_basebackup`. | The copy is repeated. |
 | `TestTwoNodes` | It waited for a late write on the primary only, and a search of the replica then gave the right answer instead of the expected error. | It waits for both copies. |
 | In-process replication and row store tests | A starved thread caused an election, or made the client's pool declare a server silent. The tests depend on the leader, or repeated a write without a request id. | The test cluster tells each host which links are intact (`IsLinkIntact`), and its clients' pool has `AssumesLiveServers`. A link with a fault keeps the production timeouts. |
 | Conformance suite, `TestFencedWriteIsHeldUntilTheFenceResolves` | One replica's `Compare` gives up after 750 ms, and a fence expires after 1 s. | They retry, as verify and the handoff do. |

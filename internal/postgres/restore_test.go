@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -25,8 +26,16 @@ func (s *twoServerSplit) createBackup(server *testServer) {
 // archiveWAL extends the backup to the server's last commit, and back to the WAL that the slots need.
 func (s *twoServerSplit) archiveWAL(server *testServer) {
 	s.Helper()
-	s.runCommand("rm", "-r", filepath.Join(server.Directory+".old", "pg_wal"))
-	s.runCommand("cp", "-a", filepath.Join(server.Directory, "pg_replslot"), filepath.Join(server.Directory, "pg_wal"), server.Directory+".old")
+	backup := server.Directory + ".old"
+	// The server is running, and cp fails if it removes a file meanwhile, such as the temporary slot of pg_basebackup.
+	s.waitUntil(func() error {
+		s.runCommand("rm", "-rf", filepath.Join(backup, "pg_replslot"), filepath.Join(backup, "pg_wal"))
+		command := exec.CommandContext(s.ctx, "cp", "-a", filepath.Join(server.Directory, "pg_replslot"), filepath.Join(server.Directory, "pg_wal"), backup)
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("cp: %w: %s", err, output)
+		}
+		return nil
+	})
 }
 
 func buildRowUpdate(id int, note string) string {
