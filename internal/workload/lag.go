@@ -106,7 +106,7 @@ func (p *lagProber) waitUntilVisible(ctx context.Context, source *random, write 
 	for g.areSinksOpen.Load() && ctx.Err() == nil {
 		index := g.pickClient(source)
 		read := g.sendRead(ctx, g.clients[index], history.Operation{Scheduled: g.GetElapsed(), Kind: history.Probe, Key: write.Key, Client: index, Copy: sink})
-		isDeleted := g.selection.getHint(write.Key).isDeleted()
+		isDeleted := g.selection.mayBeDeleted(write.Key)
 		switch {
 		case read.Outcome == history.OK && read.Version >= write.Version, read.Outcome == history.NotFound && isDeleted:
 			return read.Returned, true
