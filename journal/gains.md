@@ -1,13 +1,16 @@
 # The gain over the baseline, and of each change by itself
 
-- From `baseline` to `f16d795`, the median rate to ready rose 2.3 times and the CPU per row fell to a third. The ranges do not overlap.
+- From `baseline` to `f2638d4`, on 3 million rows, the median rate to ready doubled and the CPU per row halved, but the ranges overlap. Two of three runs were valid, against none.
+  The verify time, the p99 before the split, the search p99 and the memory improved with disjoint ranges.
+- An earlier comparison of `baseline` with `f16d795` gave 2.3 times the rate and a third of the CPU per row, with disjoint ranges.
+- From `3ddea5b` to `96eb1f0`, on the full reference workload, the search p99 halved and every verify step met the p99 rule. The copy did not improve: the median rate fell from 158,000 to 139,000 rows/s, with overlapping ranges.
 - No single change has a gain in rate that lies outside the noise: one binary gave 56,000 to 260,000 rows/s.
 - Adaptive GOMAXPROCS clearly saves CPU. Sessions per shard, 100 ms batches and compression show no gain in rate or latency here.
-- None of three runs of the full reference workload was valid on this machine.
+- None of nine runs of the full reference workload was valid on this kind of machine: three each of `f16d795`, `3ddea5b` and `96eb1f0`. It was not run here on `f2638d4`.
 
 ## Method
 
-The machine was a separate idle VM with 32 AMD EPYC vCPUs, 125 GiB, Linux 6.18 and ext4 on one virtual disk. Its host had other tenants.
+The machine was a separate idle VM with 32 AMD EPYC vCPUs, 125 GiB, Linux 6.18 and ext4 on one virtual disk. Its host had other tenants. Each comparison had a fresh VM, so figures compare only within a table.
 The builds took turns, each run with a fresh cluster and without a warm-up run. No run is left out, and none had an anomaly.
 Unless stated otherwise the workload is the reference with 3 million rows, up to the first verify:
 
@@ -19,8 +22,61 @@ bin/tablesplit bench --workload short.yaml --report report.json
 Rates are thousands of rows per second from start to ready. Latencies are in ms, before the split and from start to ready.
 CPU is all nodes' seconds per million rows. Cores are those of the source nodes and of the load generator before the split.
 Disk is the GB written and the mean ms per write request over the whole run, preload included, from `/sys/block/vda/stat`.
+Steal is the percentage of all vCPU time over the whole run, from `/proc/stat`. Search p99 is for one account and for all accounts.
 
-## Against the baseline
+## `f2638d4` against the baseline
+
+Each commit ran its own load generator, so the gain includes the generator's changes.
+
+| Round | Commit | Valid | Rate | Copy, verify (s) | Write p99 | Read p99 | CPU | Lag p99 (ms), maximum (s) | Search p99 | Largest node (MiB) | Steal | Disk |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `baseline` | No | 64 | 29.3, 17.4 | 25.5, 5,112 | 15.3, 5,145 | 305 | 5,767, 8.01 | 3,178, 3,867 | 2,255 | 0.24 | 40.0, 0.33 |
+| 1 | `f2638d4` | No | 123 | 18.5, 5.9 | 8.1, 259.1 | 6.1, 59.1 | 126 | 328, 0.58 | 12.4, 22.3 | 1,720 | 0.54 | 29.5, 0.76 |
+| 2 | `baseline` | No | 174 | 11.1, 6.1 | 15.3, 85.0 | 9.8, 58.9 | 110 | 66, 0.18 | 45.3, 42.8 | 1,880 | 0.41 | 29.0, 0.61 |
+| 2 | `f2638d4` | Yes | 165 | 12.4, 5.8 | 8.4, 12.9 | 6.7, 7.5 | 102 | 136, 0.15 | 9.2, 16.8 | 1,672 | 0.41 | 27.5, 0.42 |
+| 3 | `baseline` | No | 83 | 21.1, 15.0 | 14.3, 38.4 | 9.9, 23.3 | 211 | 57, 0.14 | 16.8, 39.2 | 1,993 | 0.95 | 36.2, 0.49 |
+| 3 | `f2638d4` | Yes | 194 | 10.6, 4.8 | 8.3, 16.1 | 6.3, 7.6 | 84 | 135, 0.20 | 9.0, 14.4 | 1,645 | 0.06 | 26.6, 0.44 |
+| Median | `baseline` | | 83 | 21.1, 15.0 | 15.3, 85.0 | 9.9, 58.9 | 211 | 66, 0.18 | 45.3, 42.8 | 1,993 | | |
+| Median | `f2638d4` | | 165 | 12.4, 5.8 | 8.3, 16.1 | 6.3, 7.6 | 102 | 136, 0.20 | 9.2, 16.8 | 1,672 | | |
+
+The ranges are disjoint for the verify time, both p99 before the split, both search p99 and the largest node.
+They overlap for the rate, the copy time, both p99 from start to ready, CPU and lag. The baseline's second run was faster than two of the three runs of `f2638d4`, and the baseline's median lag p99 is lower.
+The invalid runs missed the p99 rule for writes and reads. The first also left 7,533 writes unserved and missed the stall and lag bounds.
+The invalid run of `f2638d4` had the slowest disk of the six.
+
+## The full reference workload, `96eb1f0` against `3ddea5b`
+
+`workloads/reference.yaml` unchanged. No run was valid.
+
+| Round | Commit | Rate | Copy, verify (s) | Write p99 | Read p99 | CPU | Largest node (MiB) | Steal | Disk |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | `3ddea5b` | 158 | 38.8, 12.0 | 8.1, 56.8 | 6.4, 32.6 | 108 | 1,838 | 1.75 | 87.0, 0.57 |
+| 1 | `96eb1f0` | 139 | 43.4, 14.3 | 7.8, 101.4 | 6.0, 23.4 | 107 | 1,801 | 0.98 | 89.9, 0.70 |
+| 2 | `3ddea5b` | 138 | 46.9, 11.3 | 11.3, 228.4 | 6.7, 75.3 | 98 | 1,854 | 0.29 | 89.7, 0.81 |
+| 2 | `96eb1f0` | 149 | 41.7, 11.9 | 7.5, 127.5 | 6.0, 45.6 | 94 | 1,800 | 0.21 | 86.9, 0.62 |
+| 3 | `3ddea5b` | 180 | 34.8, 9.6 | 10.0, 58.9 | 7.4, 19.8 | 80 | 1,796 | 0.07 | 82.7, 0.65 |
+| 3 | `96eb1f0` | 122 | 54.0, 11.5 | 11.1, 68.1 | 6.3, 19.2 | 110 | 1,794 | 0.85 | 91.6, 0.72 |
+| Median | `3ddea5b` | 158 | 38.8, 11.3 | 10.0, 58.9 | 6.7, 32.6 | 98 | 1,838 | | |
+| Median | `96eb1f0` | 139 | 43.4, 11.9 | 7.8, 101.4 | 6.0, 23.4 | 107 | 1,800 | | |
+
+The same runs:
+
+| Round | Commit | Write p99 in the copy, first and second verify | Longest write in a handoff (ms) | Lag p99 (ms), maximum (s) | Search p99 | Other violations |
+|---|---|---|---|---|---|---|
+| 1 | `3ddea5b` | 62, 36.9, 20.1 | 119 | 332, 0.83 | 29.2, 57.6 | Write p99 in the second verify |
+| 1 | `96eb1f0` | 111, 12.5, 14.6 | 81 | 167, 0.54 | 11.3, 22.0 | None |
+| 2 | `3ddea5b` | 238, 15.9, 25.1 | 97 | 291, 7.21 | 22.1, 46.8 | Both p99 in the second verify, and the lag bound |
+| 2 | `96eb1f0` | 137, 9.2, 9.2 | 51 | 174, 0.66 | 9.1, 20.2 | None |
+| 3 | `3ddea5b` | 61, 24.3, 13.9 | 102 | 165, 4.21 | 18.4, 36.9 | None |
+| 3 | `96eb1f0` | 72, 10.1, 16.6 | 104 | 165, 0.39 | 9.5, 17.8 | None |
+| Median | `3ddea5b` | 62, 24.3, 20.1 | 102 | 291, 4.21 | 22.1, 46.8 | |
+| Median | `96eb1f0` | 111, 10.1, 14.6 | 81 | 167, 0.54 | 9.5, 20.2 | |
+
+All six missed the p99 rule for writes and reads from start to ready. For `96eb1f0` the copy alone is the cause: its six verify steps met the rule, against two of six for `3ddea5b`.
+The ranges are disjoint for both search p99, the maximum lag, the read p99 before the split and the write p99 in the first verify. They overlap for everything else, including the lower rate and the higher write p99 of `96eb1f0`.
+A disk write took 0.57 to 0.81 ms. The disk is the probable cause of the copy's latency, as in [the runs below](#each-change-by-itself); that was not tested.
+
+## `f16d795` against the baseline
 
 Each commit ran its own load generator, so the gain includes the generator's lower CPU use and its fewer lag probes.
 
@@ -38,7 +94,7 @@ Each commit ran its own load generator, so the gain includes the generator's low
 The ranges are disjoint for the rate, both durations, both p99 from start to ready, CPU, lag and cores. They overlap for the latency before the split.
 The invalid runs missed the p99 rule. The first also left 89,414 writes unserved and missed the stall and lag bounds; its vCPUs waited 193 s for the host, against 4 and 9 s in the baseline's other runs.
 
-## The full reference workload
+## The full reference workload on `f16d795`
 
 `workloads/reference.yaml` unchanged, on `f16d795`, once after each round above.
 
