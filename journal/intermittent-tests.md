@@ -42,3 +42,20 @@ With `GOMAXPROCS=8` and a similar load, the in-process tests had no such failure
 
 - A longer election timeout in all in-process tests. The failover tests would no longer run the production timeouts, and would take several times as long.
 - Running those tests under `testing/synctest`. It is the complete answer, but needs an in-memory network under `rpc`.
+
+## Result
+
+No failure in 21 minutes of loops on three such machines, from 24a70fc with the fixes through 78a7336 added as they landed. The loops used
+`GOMAXPROCS=32` with the disk load, 2 cores with the disk load, and the nice values that nodes get only on a machine with more cores than nodes.
+
+| Package | Passing runs |
+|---|---|
+| `test` | 13 |
+| `test/operator`, without the browser test | 11 |
+| `test/compatibility` | 8 |
+| `opensearch` | 12 |
+| `postgres` | 21 |
+| `simulation`, and its mutation tests | 28 and 5 |
+| Each other package | 29 to 54 |
+
+So few runs cannot exclude a rare failure. Tests of `rpc`, `gateway` and `client` on real sockets still assume that no thread starves for 700 ms.
