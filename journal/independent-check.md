@@ -3,6 +3,7 @@
 A model helper that wrote none of the product listed the promises from the requirements, the README and every page of `docs/`, read the newest code,
 and ran new workloads with new seeds. *Runs* below means that `bench` checked the promise in every run of [the results](#results).
 *HTTP* means that `test/httpcheck` did. A named test was not run again for this check unless the results say so.
+Another model helper repeated the check on later code: see [the second check](#the-second-check). The table of promises covers both.
 
 ## Promises
 
@@ -25,20 +26,24 @@ and ran new workloads with new seeds. *Runs* below means that `bench` checked th
 | A truncated log costs a repair, not a restart; log and spool stay within their limits | Requirements, R8 | `long-copy.yaml`, `reader-down.yaml`, `spool-overflow.yaml`, `random-repair.yaml` |
 | Streams do not echo, and stop | Requirements, R6 | Runs (`echo`, `log_not_quiet`) |
 | A replica with an empty or old disk catches up before it votes or answers | Replication | Runs with `wipe` and `restore`; HTTP |
-| Verify reads every replica, finds every difference and raises no false alarm | Copy and verify | Runs (no false alarm); `verify.TestFinds*`, `rowstore.TestVerifyFindsRowsPlantedInOneReplica` |
+| Verify reads every replica, finds every difference and raises no false alarm | Copy and verify | Runs (no false alarm); two runs with a broken guard or tombstone (verify failed); `verify.TestFinds*`, `verify.TestLeaderIsComparedButIsNotTheReference`, `rowstore.TestVerifyFindsRowsPlantedInOneReplica` |
 | A cutover needs a verify and is refused as a whole; a rollback works without the controller; commands can be repeated | Runbook, CLI | `operator.TestRunbookUnderWrites`, `handoff.TestOneUnreadyShardRefusesTheWholeRequest`; HTTP repeats interrupted commands |
 | Search totals, facets, order and paging are exact | Search | Runs (`wrong_search`); `search.TestResultsEqualBruteForceScan`, `opensearch.TestSearchEqualsScan` |
 | Every value is exact through every copy; the shard function never changes | Schema | `operator.TestEveryTypeIsExactThroughTheWholeCycle`, `schema.TestShardHashIsStable` |
-| `PutBatch` is atomic per shard | Client | `client.TestPartlySavedBatchIsUnknown`. No run sends batches during faults |
+| `PutBatch` is atomic per shard | Client | `client.TestPartlySavedBatchIsUnknown`. Four runs on separate hosts had faults during the preload's batches, and lost none |
 | Import and export round-trip; an export is one snapshot per store | Import and export | `transfer.Test*`, `rowstore.TestExportAndSnapshotIgnoreLaterWrites` |
-| A full disk or a corrupt file stops the node and loses nothing | Storage, search | `TestFullDisk*`, `TestCorrupt*`. Nothing injects a failed `sync_file_range` |
+| A full disk or a corrupt file stops the node and loses nothing | Storage, search | `TestFullDisk*`, `TestCorrupt*`. `priority.TestFailedWriteBackFailsEveryLaterSync` |
 | A rolling restart refuses no write; drained and dead nodes are replaced | Deployment | `operator.TestRollingRestartRefusesNoWrite`, `TestDrainedAndDeadNodesAreReplacedUnderWrites` |
 | No balancing move starts during a handoff | Deployment | `operator.TestHotShardGetsItsOwnLeaderAndReaderNodesButNotDuringHandoffs` |
 | Every port checks token and right; tokens rotate live; limits give a clear refusal | Configuration, HTTP API | `operator.TestEveryPortChecksTokenAndRight`, `TestTokensRotateLive`, `gateway.TestIncompleteAndOversizedRequestsAreRefused` |
 | A node stays within `memory`, whatever the row count | Configuration | **False** as a limit: nodes reached 671 MiB with 128 MiB, and 2.7 GB with 1 GiB. The docs now call it a budget |
 | No promise depends on clocks | Guarantees | Not checked here. Another helper ran with skewed clocks; no committed test does |
 | The same promises on PostgreSQL, with fences on plain SQL and after restarts | PostgreSQL | Runs and HTTP; `postgres.TestRowAPIBesidePlainSQL`, `TestRestartedOwnerWaitsForTheOtherTable`. No run partitions a server or cuts its power |
-| The same promises on OpenSearch | OpenSearch | `opensearch.Test*` only. No `bench` run uses it, with or without faults |
+| The same promises on OpenSearch | OpenSearch | `opensearch.Test*`; `postgresql-opensearch.yaml`, which injects no fault into OpenSearch itself. **The lag bound does not hold** for it on 8 cores |
+| A leader with a slow disk hands over, and batches wait for a slow follower | Replication | `hosts-slow-disks.yaml`; `replication.TestLeaderWithASlowDiskHandsOver`, `TestBulkWritesWaitOnlyForAFollowerThatMakesProgress` |
+| A node's shard logs share `log_limit`, and an eviction costs at most a repair | Storage | `shared-log-budget.yaml`, with 2 to 10 rejoins a run; `changelog.TestFullBudgetTruncatesTheLargestLog` |
+| Commits that a PostgreSQL server loses are found and repaired | PostgreSQL | `postgres.TestRestoreThatLosesOneChangeIsRepaired`, `TestBackupRestoredTwiceIsRepaired`, `TestHandoffThatBothServersLoseIsRepaired`. No run loses commits |
+| OpenSearch shows no late write and no cut-off primary's rows | OpenSearch | `opensearch.TestTwoNodes` only |
 | 1.2 billion rows are ready in 30 minutes, and 200,000 writes/s pass | Requirements | Nothing: `docs/capacity.md` is a projection |
 
 ## A row hint revived a deleted row
@@ -93,3 +98,65 @@ compressed batches, the placement gate, and the PostgreSQL ownership confirmatio
 
 Of the first 16 failures, 10 were a mistake in `stale-follower.yaml` (a cutover without a verify), 3 the copies below the floor, 1 the collapse, and 2 `cache-miss.yaml` runs,
 two to a machine, whose `rebuild total` timed out. Those two seeds pass on 1668802. A few more runs of c94edc6 and a554340 were stopped unfinished, and are not counted.
+
+## The second check
+
+It read the changes from 3ddea5b to 78a7336, and wrote six workloads in `workloads/check` for them: `verify-hot-values`, `shared-log-budget`, `uneven-chunks`,
+`postgresql-opensearch`, `hosts-slow-disks` and `peak-faults`. No run that finished had an anomaly.
+
+### Faults found
+
+| Symptom | Cause | Fix | Same seed afterwards |
+|---|---|---|---|
+| `rebuild search` on a busy OpenSearch took 135 s (seed 91012) | OpenSearch replaces one index at a time, about a second each. Eight partitions exceeded the command's 10 s, and each repeat emptied them again. `abort` had the same timeout | 4 s more per partition; `splitter.TestResetWaitsForEveryOpenSearchPartition` | 27 and 19 s, without a repeat |
+| `bench` reported a lag of 145 s in two sinks, during which three verifies found them equal (seed 92102) | Inferred: a delete that timed out was applied after a write that was acknowledged later, and the probe waited for that write | The probe stops at such a delete; `workload.TestUnknownDeleteMayFollowALaterAcknowledgement` | Largest lag 11 s, on other hosts and with fewer faults |
+
+### Misses and open points
+
+- **A total power loss costs about 30 s at 40,000 writes/s.** Writes took over 2 s for 26 and 29 s after all source hosts lost power in a verify, and for 33 s after all shard hosts did.
+  The nodes ran again after about 6 s. The two runs did not serve 658,602 and 505,012 writes. The first check saw 13 s, in a cutover; the two were not compared on one scenario.
+- In `peak-faults.yaml`, writes timed out for 26 s when one source replica restarted while another was being rebuilt. That is the documented cost of the recovery rule.
+- **Open: the history checker has no time bound.** At 6,000 writes/s, `postgresql-opensearch.yaml` (seed 93003) finished every step and verify. The check was still in `extendCandidate`
+  after 4 minutes and was stopped, so that run has no verdict. The likely cause is many writes of unknown outcome on 40 hot rows. A shorter run (93006) did not finish within its 60 s,
+  so PostgreSQL has no verdict on 78a7336. That commit differs from 24a70fc only in the pauses of bulk work and in the lag probe.
+- On 8 cores, `postgresql-opensearch.yaml` had a largest lag of 5 to 45 s in four runs, and of 2 minutes before the fix above.
+- A request to OpenSearch still ends after 30 s, so a reset of dozens of partitions on a saturated server can time out.
+- Wrong guess: that the 52 to 64 rejoins of `postgresql-faults.yaml` came from the new jump at a server's start. 96eb1f0, which precedes it, had 60. In the one run whose logs were read, they were of shard logs that had no record yet.
+
+### Read without a finding
+
+| Code | Assumption | Checked against |
+|---|---|---|
+| Deferred blob values in `rowstore/compare.go` | A cloned handle stays valid while its iterator is open. Each value is hashed before the next fetch, and the buffer pool is released after the iterator. Value blocks are off | Pebble 2.1.7's source |
+| Early failure of a slow leader's proposals | Raft copies an entry's data, and the error is `OutcomeUnknown` | etcd raft's `appendEntry` |
+| Pooled chunk buffers and working sets | `rpc` has copied or written a body when a call returns, and nothing outlives `Apply` | The code |
+| Verify's choice of replicas | A task's list is fixed, so a leader change skips none | The code |
+| Shared log budget, write-back under a lock | Deletions are serialized per node; the lock guards no data; an error is sticky | The code, and a new test |
+| PostgreSQL's jump and OpenSearch's seal | | The code and its tests only, not the servers' source |
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `operator`'s `session.run` repeats a handoff that was refused for a time bound | **Less strict:** an intermittent refusal now passes there. `bench` still reports it as a missed bound |
+| In-process clusters tolerate 5 s of silence on an intact link, and of slow syncs; the conformance suite repeats an unavailable comparison; the PostgreSQL tests' timeout is 5 minutes | Less strict about time, as strict about results. Cut links, real processes and the tests of slow disks keep the defaults |
+| The pacer under noise, in 72f4d7f and again since | A change of behavior, not a looser test: "at least 16 tasks" became "3.5 to 4.1", and is now 14 to 16.4. It has gained an upper bound |
+| The fenced write, membership, balancing and compatibility tests; OpenSearch's bulk and per-copy tests; PostgreSQL's restore with a slot | As strict or stricter |
+
+### Runs
+
+Cells give runs, faults and operations. Machines have 8 cores unless a row says otherwise. Time bounds were recorded, not judged. One more run did not start, because its OpenSearch was installed wrongly.
+
+| Setting | 96eb1f0 to 9828e49 | 24a70fc | 78a7336 |
+|---|---|---|---|
+| One machine | 14, 220, 9.3 million | 33, 569, 6.8 million | 4, 63, 2.0 million |
+| Handoff phases | | 36, 144, 2.9 million; longest stall 1.51 s | |
+| One 32-core machine, 40,000 writes/s | | | 2, 16, 10.0 million |
+| Seven or eight hosts with TLS, 40,000 writes/s | 1, 13, 5.9 million | 2, 25, 16.0 million | 1, 6, 9.7 million |
+| PostgreSQL | 5, 59, 0.8 million | 3, 41, 0.4 million | |
+| PostgreSQL with OpenSearch | 2, 36, 2.2 million | 4, 72, 2.2 million | 2 without a verdict |
+| HTTP | 2, 26, 0.3 million | 2, 27, 0.4 million | 1, 10, 0.2 million |
+| Mutations that were reported | 2 of 2 | 6 of 6 | |
+| Seeds, not every one in a range | 91001 to 91039, 91101 | 91041 to 91079, 92001 to 92015, 92101, 92102 | 92102, 93001 to 93015 |
+
+The 32-core run without faults (93002) had a longest write of 0.13 s and a largest lag of 0.42 s. It missed the p99 rule in the later verifies, with 28 ms against 17.5 ms.
