@@ -1,7 +1,49 @@
 # The soak
 
 `scripts/soak.sh` runs `workloads/soak.yaml`: 300,000 rows, 64 shards, 15 processes with 512 MiB each, 2,000 writes/s, a handoff every 14 s and a fault every 20 s on average.
-Each run had its own virtual machine with 8 AMD EPYC cores and a static build (`CGO_ENABLED=0`, which puts Pebble's cache on the Go heap). Time bounds were not judged.
+Each run had its own virtual machine with 8 AMD EPYC cores. Time bounds were not judged.
+
+## After the speed work
+
+Runs D and E have only pauses and partitions, and the default build with cgo. E has 13 of the 20 cycles, and the profiler on.
+D still limited glibc to two arenas; E trims it instead, at 88% of the budget, as main does ([memory-budget.md](memory-budget.md)).
+A run with restarts on this code was stopped after 12 minutes, unchecked, when the allocator changed.
+
+| | D | E |
+|---|---|---|
+| Commit, seed | `ecab43d`, 4 | `941d83c`, 5 |
+| Duration | 2 h 01 min | 1 h 18 min |
+| Operations; writes among them | 26,930,391; 14.5 million | 17,485,131; 9.4 million |
+| Faults; handoffs | 354; 521 | 221; 339 |
+| Anomalies; writes of unknown outcome | 0; 0 | 0; 0 |
+| Longest write; longest during a handoff | 1.6 s; 1.02 s | 1.0 s; 0.79 s |
+| Missed time bounds | p99 in the copy and verifies: up to 19 ms | The same: up to 24 ms |
+| Peak RSS between samples, MiB | 412 | 495 |
+
+The highest sample of any node, in the first and the second half:
+
+| | D | E |
+|---|---|---|
+| RSS of a source node, MiB | 406, 411 | 460, 447 |
+| RSS of a shard node | 401, 395 | 449, 450 |
+| RSS of a search node | 374, 386 | 264, 269 |
+| RSS of a splitter | 349, 333 | 353, 315 |
+| RSS of a controller | 47, 47 | 57, 59 |
+| Raft log of a source node, MiB | 87, 87 | 69, 69 |
+| Change log of a source node, MiB (limit 64) | 54, 50 | 51, 49 |
+| Spool, MiB (limit 32) | 32, 32 | 32, 32 |
+| Log files of a node, MiB | 0.2, 0.4 | 0.1, 0.2 |
+| Tombstones of a search node | 17,766, 17,361 | 18,115, 18,477 |
+| Request ids of a source node | 20,638, 20,013 | 20,271, 19,893 |
+
+- **Shard nodes are level.** Their highest RSS per eighth of D was 401, 399, 396, 389, 392, 391, 395 and 394 MiB. Working sets now come from a pool, and a shard's batch does not keep the capacity of a backlog.
+- **Search nodes rose in D,** from 302 to 386 MiB, and were level in the last 45 minutes. Each of four merge workspaces keeps its largest size. With two, E's heap stayed at 154 MiB.
+- **Source nodes rose by 12 MiB in D,** from 399 to 411, while their Go heap was level. It was not investigated.
+- Neither the log files nor the controller's Raft log grew enough to be rotated or truncated.
+
+## Before the speed work
+
+These runs had a static build (`CGO_ENABLED=0`), which puts Pebble's cache on the Go heap.
 A restart hides a leak, so run B has only pauses and partitions. Run C repeats A for 11 of the 20 cycles on a later commit, which has per-shard client sessions.
 
 | | A | B | C |
@@ -43,17 +85,17 @@ The highest sample of any node, taken every 30 s, in the first and the second ha
 
 The peak RSS between samples was 459, 484 and 472 MiB, all within the budget.
 
-## What was not flat
+### What was not flat
 
 - **Shard nodes' memory.** In B their mean RSS per eighth of the run was 368, 395, 403, 407, 411, 417, 421 and 422 MiB. Heap profiles of a further run (`c25ecb9`) show 135 MB live after 4 minutes and 148 MB after 22, 28 and 34.
   The increase is in reused buffers that keep their largest size after a stall: Pebble batches, Raft send queues and working sets. The first two have a cap on what they retain. The growth slows, but two hours do not show its end.
 - **Request ids in A and B.** A client's session then had a receipt in every shard, and a stall opens sessions. Beyond about 72,000, receipts overflow to disk, where the metric counts writes rather than keys, so it can reach ten minutes of writes.
   It fell back twice in B and once in A, but A ended during a rise. With per-shard sessions, C stayed under 28,000.
-- **Log files** grow by up to 0.3 MiB per hour, mostly audit events. Nodes write to stderr, and nothing rotates the files of `cluster up`.
+- **Log files** grow by up to 0.3 MiB per hour, mostly audit events. Nothing rotated the files of `cluster up` then.
 - **The controller's Raft log** grows by 0.25 MiB per hour. It had not filled its first 16 MiB segment, so its truncation was not exercised.
 - **The index's row count** rose from 300,000 to 350,000, because the workload's deletes increasingly hit deleted keys.
 
-## Found on the way
+### Found on the way
 
 - The first attempt stopped after one cycle: the workload ran `rebuild` after `verify`, and the next cutover was rightly refused.
 - A and B moved 261 and 229 leaders in their first 50 minutes; see [placement.md](placement.md). With the fix, C moved 9 in its first 26 minutes, all in the first minute.
