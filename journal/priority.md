@@ -114,8 +114,11 @@ The generator now holds a ballast, and calls of one client share their timeout c
 ### zstd for chunks
 With Pebble's balanced profile, 6 million rows wrote 14.8 GB instead of 17.3. The copy took 20.7 s instead of 24.1, and verify 8.3 s instead of 5.6: no gain, in one run each. Not kept.
 
+### Pausing the write-back on a throttled disk
+6f3b26b detects repeated stalls of the write-back and then pauses after each piece for 45 s. Its three runs met a host with 20 to 50% steal, so they show nothing about latency; two did not finish.
+The third, with pauses of 2 ms, copied 1.8 million rows again, probably because commits in flight timed out. It was reverted: the pacer must shrink the work in flight first.
+
 ## Not built
-- Slowing the write-back itself when the disk is throttled. To keep the guard it would have to hold about 65,000 rows/s for a minute at a time, and tasks in flight would outlast their timeouts.
 - One polling thread per group of client connections. After the change above it could save about 0.5 of 14 cores.
 - Verify during the copy. A `verify` must read what is stored when it is called, so a later one would still read everything, and the copy leaves few cores idle.
 - One file per range and node. Metadata writes and flushes take a third of the disk's time during the copy.

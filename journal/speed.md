@@ -27,7 +27,7 @@ The source's leader is the tightest process. Of its 3.8 cores in one profile, 26
 | 38% of the source leader's CPU was the Go scheduler, with 32 threads in each of 19 processes | A node gets 3 times its even share of the cores, and a source node 6 times | With `GOMAXPROCS=8` for all: source 9.2 to 6.4 cores, generator 4.7 to 3.5, p99 before the split 18 to 11 ms. The second run had fewer rows and huge pages too |
 | Memtable inserts cost 12 µs, which looked like TLB misses | `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | Wrong guess: the source used 6.0 to 6.4 cores with and without it. Not kept |
 | The second verify never ended, and its progress swung between 95% and 98%. The open-ended range came last, held the hottest rows, overflowed the fingerprint budget, and was split and read again while inserts grew it | That range goes first, and the budget is 5 times larger | It ends in 55 s |
-| Rechecking keys that changed between two reads is verify's main cost in hot ranges | Skip a key whose version lies between the two reads | Dropped: a corrupt row with such a version then passes, which a test rightly refuses |
+| Rechecking keys that changed between two reads looked like verify's main cost in hot ranges. It was the scattered values: see [scaling.md](scaling.md) | Skip a key whose version lies between the two reads | Dropped: a corrupt row with such a version then passes, which a test rightly refuses |
 | Storage nodes reached 2.1 to 2.6 GB | The Go heap gets 30% of the budget and the row store 55% | 1.8 to 1.9 GB with 1 million rows |
 
 The stores' own changes are in [row-storage.md](row-storage.md), [replication-cpu.md](replication-cpu.md), [search-index.md](search-index.md) and [stream-reader.md](stream-reader.md).
@@ -54,8 +54,8 @@ Every run of the unchanged reference workload on the usual VM, in order. None ha
 | The same, for half of the run | 4.9, 21 | 145,000 | 16, 61 ms | No |
 | ffe6809 | 2.2, 14 | 188,000 | 13, 32 ms | No |
 
-The first four had a log of slow operations compiled in. The last six, and the three of f16d795 in gains.md, are the nine runs of the manual.
-The 10-million-row figure there is of e3fbfe0, and the run with 50 million narrow rows, in which two roles reached 2.4 GiB, is from before copy ranges were halved. With 20 million they now reach 1.6.
+The first four had a log of slow operations compiled in. The last six, and the three of f16d795 in gains.md, have a median of 179,000 rows/s and of 53 ms, and one is valid.
+Narrow rows then gave 645,000, 514,000 and 421,000 rows/s with 5, 20 and 50 million.
 
 ### Distance from the roofline
 | Stage | Limit when the host is quiet | Best run | Median run |
@@ -68,11 +68,40 @@ The 10-million-row figure there is of e3fbfe0, and the run with 50 million narro
 So a quiet host is within a quarter of the roofline, and 500,000 rows/s needs fewer bytes per row or an overlap. The larger gap is that a slow disk or host is not met by a slower copy soon enough to keep the p99 guard.
 Whether any rate would keep it on such a host is not known: at one task, p99 was still 35 to 50 ms in those periods.
 
+## The third round
+
+The changes are in [priority.md](priority.md#the-third-round-deciding-under-noise) and [scaling.md](scaling.md). They aimed at valid runs, and raised no median rate beyond the noise.
+Every run of the unchanged reference workload on the usual VM, none with an anomaly. The first is from before them, and the next two had diagnostics compiled in.
+
+| Code | Steal, % | Rows/s | Write p99 before, and until ready | Valid |
+|---|---|---|---|---|
+| 3ddea5b | 3.1, 12 | 91,000 | 8.8, 111 ms | No: p99, and 10.8 s of lag on a slow disk |
+| 9a5b7f8 | Up to 19 | 139,000 | 11, 34 ms | No |
+| 96eb1f0 | 0 | 350,000 | 6.9, 8.5 ms | Yes |
+| 942e149 | 4.4, 21 | 141,000 | 8.4, 22 ms | No |
+| 942e149 | 1.7, 14 | 236,000 | 9.9, 15 ms | Yes |
+| 942e149 | 5.6, 21 | 225,000 | 12, 16 ms | No: the second verify |
+
+The manual's other workloads are of 942e149, except the runs at 60,000 to 100,000 writes/s, which are of the commits just before it, and those after the bound on pauses below.
+
+- **A shared allocator halved verify.** A limit of two `malloc` arenas, meant to save memory, made 4 million rows take 8.6 to 10.6 s instead of 4.9 to 5.5. It was removed.
+- **Pauses without a bound in time.** With 10 to 22% steal, 50 million narrow rows took 123 s to copy and 154 s to verify: 512 such rows take 0.15 ms, and each could be followed by 4 ms of pauses. Pauses now follow at least 0.5 ms of work.
+  In the same period the reference at 60,000 writes/s took 70 s to copy, and 31 and 143 s to verify. A timeout ended both runs in their final check.
+- **Open: 20 million narrow rows.** After that bound, one run at 1% steal took 40 s to copy and 36 s to verify, with writes of up to 1.2 s: 263,000 rows/s against 514,000 in the second round, so a regression is possible.
+  The disk had 10 to 20 blocked threads at a low throughput then. Of two runs for a profile, one shared the machine with another cluster and one met 15 to 30% steal; neither finished.
+  The runs on 25 hosts with 24 million rows show similar delays in verify.
+
+### Distance from the roofline now
+| Stage | Limit | Quiet host | What takes the rest |
+|---|---|---|---|
+| Copy | (1.6 GB/s less 0.33) / 1.5 kB = 850,000 rows/s | 485,000 | Flushes and metadata take a third of the disk's time, and two pieces in the queue cost 13 to 22% |
+| Copy, slow disk | (0.54 GB/s less 0.33) / 1.5 kB = 140,000 rows/s | 150,000 to 190,000, with a fast start | Nothing: the disk is full, and so the guard is missed |
+| Verify | 8.5 cores at 7 µs per row = 1.2 million rows/s. Beyond about 75% of the machine, writes queue | 1.25 million | |
+| One after the other | 500,000 rows/s | 350,000 | |
+| Writes | At 80,000/s the nodes and the generator use 22 cores, so 120,000/s needs about 30 | Served up to 80,000/s, valid at 40,000/s | The profile is flat. The largest part is the kernel's cost of one packet per request and reply |
+
 ## Not tried yet
 
-- A pacer that counts the slow requests of the whole job against the 1% that the guard allows, that sees reads, and that can run less than one task.
-- A share of the disk for a shard's flushes apart from its chunks. They now take turns, which may be why lag reached 6.1 s on a slow disk.
-- Sending replies from another goroutine than Apply's, and prefetching the row cache's buckets: about 30% of that goroutine's time by its profile.
-- Never taking the leader as verify's reference, and spreading the hot ranges over the job.
-- zstd for chunks, and one file per range and node instead of one per range and shard.
+- A pacer that counts the slow requests of the whole job against the 1% that the guard allows, that sees reads, and that can slow the tasks in flight.
+- One file per range and node instead of one per range and shard.
 - Bloom filters for lookups in Pebble's last level, which `DB.Get` skips.
