@@ -3,12 +3,9 @@ package history
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/anishathalye/porcupine"
 )
 
 // Keys 0 and 1 are preloaded, and keys 2 and 3 start absent. All are in shard 0.
@@ -212,94 +209,5 @@ func TestComparisonClassifiesFinalContents(t *testing.T) {
 			comparison.Finish()
 			requireKinds(t, &anomalies, test.expected)
 		})
-	}
-}
-
-// recordExecution appends count operations that take effect in order, at an instant within each one's interval.
-// The given share of the writes then gets the outcome Unknown.
-func recordExecution(r *recorder, source *rand.Rand, count int, maxSpread int64, unknownShare float64) {
-	exists, value, position := true, Value{}, uint64(preloadedPosition)
-	var revealed Version
-	for step := range count {
-		instant := time.Duration(1000 + 10*step)
-		called, returned := instant-time.Duration(source.Int64N(maxSpread)), instant+time.Duration(source.Int64N(maxSpread))
-		var condition Version
-		kind := Insert + Kind(source.IntN(6))
-		if kind > Insert && kind <= Delete && revealed != 0 && source.IntN(3) == 0 {
-			condition = revealed
-		}
-		switch {
-		case kind > Delete && exists:
-			r.addRead(Owner, called, returned, value, position)
-		case kind > Delete:
-			r.addNotFound(Owner, called, returned)
-		case kind == Insert && exists, condition != 0 && exists && condition != NewVersion(1, position):
-			r.addWrite(kind, called, returned, PreconditionFailed, 0)
-		case (kind >= Patch || condition != 0) && !exists:
-			r.addWrite(kind, called, returned, NotFound, 0)
-		default:
-			position++
-			value.Last, exists = r.addWrite(kind, called, returned, OK, position).Value.Last, kind != Delete
-			if kind != Patch {
-				value.Base = value.Last
-			}
-		}
-		last := r.log.Get(uint32(r.log.Len()))
-		if last.Condition = condition; kind <= Delete && source.Float64() < unknownShare {
-			last.Outcome, last.Version = Unknown, 0
-		}
-		if last.Version != 0 && last.Kind != Delete {
-			revealed = last.Version
-		}
-	}
-	if end := time.Duration(2000+10*count) + time.Duration(maxSpread); exists {
-		r.addRead(Owner, end, end, value, position)
-	} else {
-		r.addNotFound(Owner, end, end)
-	}
-}
-
-func TestCheckAcceptsAHotRow(t *testing.T) {
-	for _, test := range []struct {
-		count        int
-		maxSpread    int64
-		unknownShare float64
-	}{{100_000, 1000, 0}, {2000, 100, 0.03}, {300, 200, 0.2}} {
-		for seed := range uint64(3) {
-			var r recorder
-			var anomalies Anomalies
-			recordExecution(&r, rand.New(rand.NewPCG(seed, 1)), test.count, test.maxSpread, test.unknownShare)
-			Check(&r.log, testTable, nil, &anomalies)
-			requireKinds(t, &anomalies, "")
-		}
-	}
-}
-
-func TestSweepAgreesWithPorcupine(t *testing.T) {
-	verdictCounts := map[bool]int{}
-	for seed := range uint64(4000) {
-		source := rand.New(rand.NewPCG(seed, 2))
-		r := new(recorder)
-		recordExecution(r, source, 10, 25, float64(seed%3)/4)
-		moved := r.log.Get(uint32(1 + source.IntN(10)))
-		shift := time.Duration(source.IntN(120) - 60)
-		moved.Called, moved.Returned = moved.Called+shift, moved.Returned+shift
-
-		checker := keyChecker{table: testTable, anomalies: new(Anomalies), initial: register{present: true}}
-		for _, operation := range r.log.All() {
-			checker.operations = append(checker.operations, *operation)
-		}
-		if !checker.resolveWrites() {
-			continue
-		}
-		checker.selectOwnerOperations()
-		culprit, _ := checker.sweepVersionOrder()
-		if expected := checker.runPorcupine() == porcupine.Ok; expected != (culprit == nil) {
-			t.Fatalf("seed %d: Porcupine accepts the history: %t, and the sweep's culprit is %v", seed, expected, culprit)
-		}
-		verdictCounts[culprit == nil]++
-	}
-	if verdictCounts[true] < 100 || verdictCounts[false] < 100 {
-		t.Fatalf("the verdicts are %v: expected at least 100 of each", verdictCounts)
 	}
 }

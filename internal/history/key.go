@@ -22,11 +22,10 @@ type keyChecker struct {
 	ambiguous  []*Operation // the writes that may have taken effect, at an unknown version
 	initial    register
 
-	selected             []*Operation
-	observedBases        []uint32
-	candidates, previous []candidate
-	events               []event
-	floors               []int
+	selected []*Operation
+	sweep    sweep
+	events   []event
+	floors   []int
 }
 
 func (c *keyChecker) checkKey(key uint32, operations []Operation) {
@@ -62,14 +61,14 @@ func (c *keyChecker) resolveWrites() bool {
 		operation := &c.operations[index]
 		if operation.Kind == Resend {
 			consistent = c.matchResend(operation) && consistent
-		} else if operation.Kind.isObservation() && operation.Outcome == OK {
+		} else if operation.showsRow() {
 			consistent = c.matchObservation(operation) && consistent
 		}
 	}
 	for _, write := range c.writes {
 		if write.Version != 0 {
 			c.applied = append(c.applied, write)
-		} else if write.Outcome == Unknown {
+		} else if write.isAmbiguous() {
 			c.ambiguous = append(c.ambiguous, write)
 		}
 	}

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -35,15 +34,12 @@ func (c *keyChecker) checkLinearizability() {
 
 // selectOwnerOperations sets c.selected to c.applied, then the write side's answers that changed nothing, then c.ambiguous.
 func (c *keyChecker) selectOwnerOperations() {
-	c.selected, c.observedBases = append(c.selected[:0], c.applied...), c.observedBases[:0]
+	c.selected = append(c.selected[:0], c.applied...)
 	for index := range c.operations {
 		operation := &c.operations[index]
 		refused := operation.Kind.IsWrite() && (operation.Outcome == NotFound || operation.Outcome == PreconditionFailed)
 		if refused || isAnsweredRead(operation, Owner) {
 			c.selected = append(c.selected, operation)
-		}
-		if base := operation.Value.Base; slices.ContainsFunc(c.ambiguous, func(write *Operation) bool { return write.Value.Last == base }) {
-			c.observedBases = append(c.observedBases, base)
 		}
 	}
 	c.selected = append(c.selected, c.ambiguous...)

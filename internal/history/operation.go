@@ -115,6 +115,13 @@ type Operation struct {
 	Copy    Copy
 }
 
+// isAmbiguous reports whether o is a write that may have taken effect, at an unknown version.
+func (o *Operation) isAmbiguous() bool {
+	return o.Kind.IsWrite() && o.Outcome == Unknown && o.Version == 0
+}
+
+func (o *Operation) showsRow() bool { return o.Kind.isObservation() && o.Outcome == OK }
+
 func (o *Operation) String() string {
 	text := fmt.Sprintf("%s[client %d, %s, %.6fs..%.6fs, %s", o.Kind, o.Client, o.Copy, o.Called.Seconds(), o.Returned.Seconds(), o.Outcome)
 	if o.Value.Last != 0 || o.Outcome == OK {

@@ -59,3 +59,8 @@ func (r register) explains(operation *Operation) bool {
 	_, ok := r.step(operation)
 	return ok
 }
+
+// hasPassed reports whether operation, which r does not explain, shows a row that no later state has.
+func (r register) hasPassed(operation *Operation) bool {
+	return operation.showsRow() && operation.Version <= r.highest
+}
