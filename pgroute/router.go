@@ -4,6 +4,7 @@ package pgroute
 
 import (
 	"context"
+	"database/sql/driver"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -26,6 +27,10 @@ const (
 )
 
 const (
+	serializationFailure = "40001"
+	// undefinedSchema means that a shard is not installed, or that the source was uninstalled during the check.
+	undefinedSchema = "3F000"
+
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 50 * time.Millisecond
 )
@@ -54,12 +59,18 @@ func New(name string, source Table, shards []Table) *Router {
 }
 
 // RunTransaction runs body in a transaction on the write side of shardKey, and commits it unless body returns an error.
-// shardKey is an integer, a string, or a UUID with a String method. No handoff of the shard overlaps the transaction,
-// so its reads are current too. During a handoff RunTransaction waits until it has ended or ctx is done.
-// It calls body at most once.
+// shardKey is an integer or a string, or a pointer or a driver.Valuer that yields one. A UUID's string is in lower case, with hyphens.
+// No handoff of the shard overlaps the transaction, so its reads are current too. During a handoff RunTransaction waits
+// until it has ended or ctx is done. It calls body at most once, and needs only the write side to be up.
 func (r *Router) RunTransaction(ctx context.Context, shardKey any, body func(pgx.Tx) error) error {
-	shard := ComputeShard(fmt.Sprint(shardKey), len(r.shards))
+	keyText, err := formatShardKey(shardKey)
+	if err != nil {
+		return err
+	}
+	shard := ComputeShard(keyText, len(r.shards))
 	isOnShard := r.isOnShard[shard].Load()
+	// otherSideErr is set once the other side has failed without saying whether it is the write side.
+	var otherSideErr error
 	for delay := time.Duration(0); ; delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
 		side := r.source
 		if isOnShard {
@@ -67,7 +78,7 @@ func (r *Router) RunTransaction(ctx context.Context, shardKey any, body func(pgx
 		}
 		hasStarted := false
 		err := pgx.BeginFunc(ctx, side.Database, func(tx pgx.Tx) error {
-			if err := r.checkSide(ctx, tx, side, shard, isOnShard); err != nil {
+			if err := r.checkSide(ctx, tx, side, keyText, isOnShard); err != nil {
 				return err
 			}
 			hasStarted = true
@@ -81,10 +92,15 @@ func (r *Router) RunTransaction(ctx context.Context, shardKey any, body func(pgx
 		switch {
 		case hasStarted:
 			return err
-		case code == CodeWrongSide, code == "3F000" && isOnShard:
+		case code == CodeFenced, code == serializationFailure, code == undefinedSchema && !isOnShard:
+		case otherSideErr != nil:
+			return errors.Join(otherSideErr, err)
+		case code == CodeWrongSide, code == undefinedSchema:
 			isOnShard = !isOnShard
-		case code != CodeFenced && code != "40001" && code != "3F000":
-			return err
+		default:
+			// A side that does not answer uses up ctx, so the next call starts with the other.
+			isOnShard, otherSideErr = !isOnShard, err
+			r.isOnShard[shard].Store(isOnShard)
 		}
 		if !wait.Sleep(ctx, delay) {
 			return errors.Join(ctx.Err(), err)
@@ -92,8 +108,19 @@ func (r *Router) RunTransaction(ctx context.Context, shardKey any, body func(pgx
 	}
 }
 
+// formatShardKey returns the text of the value that shardKey has in SQL, which need not be what its String method returns.
+func formatShardKey(shardKey any) (string, error) {
+	value, err := driver.DefaultParameterConverter.ConvertValue(shardKey)
+	switch value.(type) {
+	case int64, string:
+		return fmt.Sprint(value), nil
+	}
+	return "", errors.Join(fmt.Errorf("pgroute: shardKey has type %T, expected a non-NULL integer or string", shardKey), err)
+}
+
 // checkSide calls the function that the fence triggers call, which holds off a handoff until the transaction ends.
-func (r *Router) checkSide(ctx context.Context, tx pgx.Tx, side Table, shard int, isOnShard bool) error {
+// The server computes the shard itself, so a wrong list of shards cannot send a read to a table that lacks the rows.
+func (r *Router) checkSide(ctx context.Context, tx pgx.Tx, side Table, keyText string, isOnShard bool) error {
 	if side.Schema == "" {
 		side.Schema = "public"
 	}
@@ -105,6 +132,6 @@ func (r *Router) checkSide(ctx context.Context, tx pgx.Tx, side Table, shard int
 			return err
 		}
 	}
-	_, err := tx.Exec(ctx, "SELECT "+metadata+".check_shard($1)", shard)
+	_, err := tx.Exec(ctx, "SELECT "+metadata+".check_key($1)", keyText)
 	return err
 }

@@ -41,9 +41,11 @@ type binding struct {
 
 func (s *Store) getLockClass() int32 { return int32(crc32.ChecksumIEEE([]byte(s.metadata)) >> 1) }
 
-// expand replaces {meta}, {lock_class} and the lock names in a statement, and each further pair of strings.
+// expand replaces {meta}, {slot_name}, {lock_class} and the lock names in a statement, and each further pair of strings.
 func (s *Store) expand(statement string, pairs ...string) string {
-	return strings.NewReplacer(append(pairs, "{meta}", s.metadata, "{lock_class}", fmt.Sprint(s.getLockClass()),
+	// A slot's name is unique in its server. The database's OID is not stored, because a restored dump has another.
+	slotName := "('" + s.metadata + "_' || (SELECT oid FROM pg_database WHERE datname = current_database()))"
+	return strings.NewReplacer(append(pairs, "{meta}", s.metadata, "{slot_name}", slotName, "{lock_class}", fmt.Sprint(s.getLockClass()),
 		"{drain_lock}", fmt.Sprint(drainLock), "{commit_lock}", fmt.Sprint(commitLock))...).Replace(statement)
 }
 
@@ -121,9 +123,8 @@ func (s *Store) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding
 	}
 	bound := &binding{}
 	var version, log, shardCount int
-	var databaseOID uint32
-	err := connection.QueryRow(ctx, s.expand(`SELECT format_version, log, shard_count, message_prefix,
-		(SELECT oid FROM pg_database WHERE datname = current_database()) FROM {meta}.store`)).Scan(&version, &log, &shardCount, &bound.messagePrefix, &databaseOID)
+	err := connection.QueryRow(ctx, s.expand("SELECT format_version, log, shard_count, message_prefix, {slot_name} FROM {meta}.store")).
+		Scan(&version, &log, &shardCount, &bound.messagePrefix, &bound.slotName)
 	switch {
 	case err != nil:
 		return nil, err
@@ -135,7 +136,7 @@ func (s *Store) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding
 	if bound.Mapping, err = s.loadMapping(ctx, connection); err != nil {
 		return nil, err
 	}
-	bound.slotName, bound.statements = s.getSlotName(databaseOID), s.buildStatements(bound.Mapping)
+	bound.statements = s.buildStatements(bound.Mapping)
 	return bound, nil
 }
 

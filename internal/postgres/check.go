@@ -39,7 +39,9 @@ SELECT is_blocking, message, fix FROM pg_roles me, LATERAL (VALUES
     'ALTER SYSTEM SET max_slot_wal_keep_size = ''100GB''; SELECT pg_reload_conf()'),
   ($1 AND current_setting('synchronous_standby_names') LIKE '%*%', true, 'synchronous_standby_names has *, which would make commits wait for the splitter',
     'ALTER SYSTEM SET synchronous_standby_names to the names of the standbys')
-) AS problem(is_present, is_blocking, message, fix) WHERE rolname = current_user AND is_present`
+) AS problem(is_present, is_blocking, message, fix) WHERE rolname = current_user AND is_present
+UNION ALL SELECT false, format('publication %I is FOR ALL TABLES, so it gets the tables that start adds, and a subscriber that lacks them stops', pubname),
+  'create the publication again with a list of tables or schemas, unless its subscribers ignore unknown tables' FROM pg_publication WHERE puballtables`
 
 // tableProblems selects Problems of the user's table, whose OID is $1.
 const tableProblems = `

@@ -3,6 +3,28 @@
 CREATE FUNCTION {meta}.compute_shard(shard_key text) RETURNS int LANGUAGE sql STABLE
   RETURN (('x' || left(encode(sha256(convert_to(shard_key, 'UTF8')), 'hex'), 8))::bit(32)::int8 % {shard_count})::int;
 
+-- Holds each session's own lastval(), which only a call of nextval can set.
+CREATE UNLOGGED SEQUENCE {meta}.saved_lastval MINVALUE -9223372036854775808 CYCLE;
+GRANT USAGE ON SEQUENCE {meta}.saved_lastval TO PUBLIC;
+
+-- nextval for the application's session, whose lastval() must remain the id of its last insert. An undefined one becomes 0.
+CREATE FUNCTION {meta}.take_value(counter regclass) RETURNS int8 LANGUAGE plpgsql AS $body$
+DECLARE
+  saved int8 := 0;
+  taken int8;
+  ignored int8;
+BEGIN
+  BEGIN
+    saved := lastval();
+  EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN
+  END;
+  taken := nextval(counter);
+  ignored := nextval('{meta}.saved_lastval');
+  ignored := setval('{meta}.saved_lastval', saved);
+  RETURN taken;
+END
+$body$;
+
 -- Raises an error unless this table is the shard's open write side. The drain lock keeps it so until the transaction ends.
 CREATE FUNCTION {meta}.check_shard(checked_shard int) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
@@ -19,15 +41,15 @@ BEGIN
   IF owner.is_owner IS NOT TRUE THEN
     RAISE 'table % is not the write side of shard %', {table_literal}, checked_shard
       USING ERRCODE = 'TS001', HINT = 'Send the write to the other side of the split.';
-  ELSIF owner.confirmed_start <> pg_postmaster_start_time() THEN
-    RAISE 'the server has restarted, and tablesplit has not yet confirmed that table % is the write side of shard %', {table_literal}, checked_shard
+  ELSIF owner.confirmed_incarnation <> {meta}.get_incarnation() THEN
+    RAISE 'the database was restarted or restored, and tablesplit has not yet confirmed that table % is the write side of shard %', {table_literal}, checked_shard
       USING ERRCODE = 'TS002', HINT = 'Retry the transaction. The confirmation needs a splitter or a gateway, and the shard''s other table.';
   ELSIF owner.fence <> 0 THEN
     IF clock_timestamp() < owner.fence_expires_at THEN
       RAISE 'shard % of table % is fenced for a handoff', checked_shard, {table_literal}
         USING ERRCODE = 'TS002', HINT = 'Retry the transaction.';
     END IF;
-    PERFORM nextval({meta_literal} || '.overrun_count');
+    PERFORM {meta}.take_value('{meta}.overrun_count');
   END IF;
   RETURN true;
 END
@@ -62,14 +84,14 @@ BEGIN
   IF old_key IS NOT NULL AND old_key IS DISTINCT FROM new_key THEN
     row_shard := {meta}.compute_shard(OLD.{shard_key}::text);
     INSERT INTO {meta}.row_version
-      SELECT nextval({position_literal}) - 1, epoch, now(), shard, false, old_key
+      SELECT {meta}.take_value({position_literal}) - 1, epoch, now(), shard, false, old_key
       FROM {meta}.ownership WHERE shard = row_shard
       ON CONFLICT (key) DO UPDATE SET position = excluded.position, epoch = excluded.epoch, deleted_at = now(), is_exact = false;
   END IF;
   IF new_key IS NOT NULL THEN
     row_shard := {meta}.compute_shard(NEW.{shard_key}::text);
     INSERT INTO {meta}.row_version
-      SELECT nextval({position_literal}) - 1, epoch, NULL, shard, false, new_key
+      SELECT {meta}.take_value({position_literal}) - 1, epoch, NULL, shard, false, new_key
       FROM {meta}.ownership WHERE shard = row_shard
       ON CONFLICT (key) DO UPDATE SET position = excluded.position, epoch = excluded.epoch, deleted_at = NULL, is_exact = false;
   END IF;
@@ -82,7 +104,7 @@ CREATE FUNCTION {meta}.check_truncate() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
   PERFORM {meta}.check_shard(shard) FROM {meta}.ownership;
-  PERFORM pg_advisory_xact_lock_shared({lock_class}, {commit_lock}), nextval({position_literal});
+  PERFORM pg_advisory_xact_lock_shared({lock_class}, {commit_lock}), {meta}.take_value({position_literal});
   RETURN NULL;
 END
 $body$;
@@ -102,7 +124,9 @@ CREATE CONSTRAINT TRIGGER tablesplit_delete AFTER DELETE ON {table} INITIALLY DE
   EXECUTE FUNCTION {meta}.count_change();
 CREATE TRIGGER tablesplit_truncate BEFORE TRUNCATE ON {table}
   WHEN (({is_own_write}) IS NOT TRUE) EXECUTE FUNCTION {meta}.check_truncate();
-REVOKE ALL ON FUNCTION {meta}.count_change, {meta}.check_truncate FROM PUBLIC;
+REVOKE ALL ON FUNCTION {meta}.take_value, {meta}.count_change, {meta}.check_truncate FROM PUBLIC;
+-- The WHEN clauses run as the application, and ALTER DEFAULT PRIVILEGES may have removed the usual grant.
+GRANT EXECUTE ON FUNCTION {meta}.compute_shard, {meta}.check_shard, {meta}.check_key, {meta}.check_move TO PUBLIC;
 
 -- The old row supplies the shard key of a delete, and the unchanged TOAST values of an update.
 ALTER TABLE {table} REPLICA IDENTITY FULL,
@@ -132,18 +156,18 @@ CREATE FUNCTION {meta}.restart_log(sink_cursor int8) RETURNS void LANGUAGE sql A
 $body$;
 
 -- Marks the ownership of shards as current. Positions that may have been used and lost are skipped first.
-CREATE FUNCTION {meta}.confirm_shards(shards int[], server_start timestamptz) RETURNS void LANGUAGE plpgsql AS $body$
+CREATE FUNCTION {meta}.confirm_shards(shards int[], incarnation text) RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
-  PERFORM {meta}.skip_positions() FROM {meta}.store WHERE has_had_slot AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = {slot_literal});
+  PERFORM {meta}.skip_positions() FROM {meta}.store WHERE has_had_slot AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = {slot_name});
   -- The marker puts the jump before any write, and makes the reader send each sink a batch, which one that has to rejoin rejects.
   PERFORM {meta}.append_marker(2, '') FROM {meta}.store WHERE has_had_slot OR EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
   -- No fence from before the start may be released, because the other table may have been told to forget it.
-  UPDATE {meta}.ownership SET confirmed_start = server_start, fence_expires_at = '-infinity' WHERE shard = ANY(shards);
+  UPDATE {meta}.ownership SET confirmed_incarnation = incarnation, fence_expires_at = '-infinity' WHERE shard = ANY(shards);
 END
 $body$;
 
 -- The operator's override, for a server that has lost no commit while the other table cannot be reached.
 CREATE FUNCTION {meta}.confirm_ownership() RETURNS void LANGUAGE sql AS $body$
-  SELECT {meta}.confirm_shards(array_agg(shard), pg_postmaster_start_time()) FROM {meta}.ownership;
+  SELECT {meta}.confirm_shards(array_agg(shard), {meta}.get_incarnation()) FROM {meta}.ownership;
 $body$;
 REVOKE ALL ON FUNCTION {meta}.resume_stream, {meta}.restart_log, {meta}.confirm_shards, {meta}.confirm_ownership FROM PUBLIC;

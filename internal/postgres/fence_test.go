@@ -11,12 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgserver"
-	"github.com/tablesplit/tablesplit/pgroute"
 )
 
 var fenceStep = []change.Handoff{{Kind: change.RecordFence, Ownership: change.Ownership{Shard: 0, Epoch: change.InitialEpoch}}}
@@ -106,45 +103,46 @@ func TestCommitLoggedButNotVisible(t *testing.T) {
 	s.assertConverged()
 }
 
-func TestRouterAppliesEachTransactionOnce(t *testing.T) {
-	s := newSplit(t, "counters", "account_id", "CREATE TABLE counters (account_id int PRIMARY KEY, value int); INSERT INTO counters SELECT generate_series(0, 3), 0")
-	router := pgroute.New("counters", pgroute.Table{Database: s.source}, []pgroute.Table{{Database: s.shards[0]}, {Database: s.shards[1]}})
-	var isStopped atomic.Bool
-	var total atomic.Int64
-	var clients sync.WaitGroup
-	stop := func() {
-		isStopped.Store(true)
-		clients.Wait()
-	}
-	defer stop()
-	for account := range 4 {
-		clients.Go(func() {
-			for expected := 0; !isStopped.Load(); expected++ {
-				err := router.RunTransaction(s.ctx, account, func(tx pgx.Tx) error {
-					var value int
-					if err := tx.QueryRow(s.ctx, "SELECT value FROM counters WHERE account_id = $1", account).Scan(&value); err != nil || value != expected {
-						return errors.Join(err, fmt.Errorf("account %d has value %d, expected %d", account, value, expected))
-					}
-					_, err := tx.Exec(s.ctx, "UPDATE counters SET value = $2 WHERE account_id = $1", account, value+1)
-					return err
-				})
-				if err != nil {
-					t.Error(err)
-					return
-				}
-				total.Add(1)
-				time.Sleep(2 * time.Millisecond)
+// A session that ends while it waits for a synchronous standby leaves a commit that is visible, and that a failover loses.
+func TestRetryWaitsForTheSynchronousStandby(t *testing.T) {
+	t.Parallel()
+	server := newPrivateServer(t)
+	requireNoError(t, server.Exec(t.Context(), "postgres", "ALTER ROLE ALL SET synchronous_commit = local",
+		"ALTER SYSTEM SET synchronous_standby_names = absent", "SELECT pg_reload_conf()"))
+	s := newSource(t, server, shipmentsSetup).openStores(server, "shipments", "account_id")
+	requireNoError(t, s.total.Prepare(s.ctx, nil))
+	s.sourceURL += "&synchronous_commit=on"
+	s.replaceStores()
+	key, value := s.encodeRow(map[string]any{"shipment_id": 1000, "account_id": 1, "note": "unreplicated"})
+	write := &change.Write{Request: change.RequestID{Session: [16]byte{1}, Sequence: 1}, Operation: change.OperationInsert, Key: key, Value: value}
+	// writeAndSignal calls signalFunction on the session of the write once that waits for the standby.
+	writeAndSignal := func(signalFunction string) (result change.WriteResult, err error) {
+		finished := make(chan struct{})
+		go func() {
+			defer close(finished)
+			result, err = s.total.Write(s.ctx, write)
+		}()
+		s.waitUntil(func() error {
+			select {
+			case <-finished:
+				t.Fatalf("the write returned %+v and error %v, expected it to wait for the standby", result, err)
+			default:
 			}
+			if s.queryText(s.source, "SELECT count("+signalFunction+"(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep'") == "0" {
+				return errors.New("no session waits for the standby")
+			}
+			return nil
 		})
+		<-finished
+		return result, err
 	}
-	s.start()
-	for i := range 5 {
-		s.handOff(i%2 == 0)
-		time.Sleep(150 * time.Millisecond)
+	if _, err := writeAndSignal("pg_terminate_backend"); !failure.Is(err, failure.OutcomeUnknown) {
+		t.Fatalf("the first attempt returned error %v, expected OutcomeUnknown", err)
 	}
-	stop()
-	s.assertConverged()
-	s.assertQuery(s.source, "SELECT sum(value) FROM counters", fmt.Sprint(total.Load()))
+	s.waitForNote(s.source, 1000, "unreplicated")
+	if result, err := writeAndSignal("pg_cancel_backend"); err != nil || result.Outcome != change.OutcomeCreated {
+		t.Fatalf("the retry returned %+v and error %v, expected the first attempt's outcome", result, err)
+	}
 }
 
 func TestPgbench(t *testing.T) {

@@ -117,14 +117,13 @@ func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error
 	if err != nil {
 		return err
 	}
-	var databaseOID uint32
 	var serverVersion int
 	var identity string
 	table := mapping.Table.QuotedName()
-	err = connection.QueryRow(ctx, `SELECT (SELECT oid FROM pg_database WHERE datname = current_database()), current_setting('server_version_num')::int,
+	err = connection.QueryRow(ctx, `SELECT current_setting('server_version_num')::int,
 		CASE relreplident WHEN 'd' THEN 'DEFAULT' WHEN 'n' THEN 'NOTHING' WHEN 'f' THEN 'FULL' ELSE coalesce('USING INDEX ' || (SELECT quote_ident(i.relname)
 		FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid = $1 AND indisreplident), 'NOTHING') END FROM pg_class WHERE oid = $1`,
-		mapping.Table.OID).Scan(&databaseOID, &serverVersion, &identity)
+		mapping.Table.OID).Scan(&serverVersion, &identity)
 	if err != nil {
 		return err
 	}
@@ -137,7 +136,7 @@ func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error
 		publicationOptions = "WITH (publish_generated_columns = stored)"
 	}
 	script = s.expand(script, "{table}", table, "{table_literal}", pgtable.QuoteLiteral(table), "{meta_literal}", pgtable.QuoteLiteral(s.metadata),
-		"{position_literal}", pgtable.QuoteLiteral(s.metadata+".position"), "{slot_literal}", pgtable.QuoteLiteral(s.getSlotName(databaseOID)),
+		"{position_literal}", pgtable.QuoteLiteral(s.metadata+".position"),
 		"{shard_count}", fmt.Sprint(s.options.ShardCount), "{shard_key}", pgtable.Quote(s.options.Schema.Definition().ShardKey),
 		"{old_key}", mapping.BuildKeyExpression("OLD"), "{new_key}", mapping.BuildKeyExpression("NEW"), "{is_shard}", fmt.Sprint(s.options.Log >= 0),
 		"{is_own_write}", "current_setting('tablesplit.writer', true) = 'on' AND pg_trigger_depth() = 0", "{publication_options}", publicationOptions,

@@ -94,7 +94,7 @@ func TestReleaseLogWaitsForSlotCreation(t *testing.T) {
 	t.Parallel()
 	server := newPrivateServer(t)
 	s := newSource(t, server, shipmentsSetup).openStores(server, "shipments", "account_id")
-	s.getHead() // installs the store
+	requireNoError(t, s.total.Prepare(s.ctx, nil))
 	open := s.begin(s.shards[0], "SELECT pg_current_xact_id()")
 	created, released := make(chan error, 1), make(chan error, 1)
 	waitForRow := func(query string) {

@@ -1,6 +1,13 @@
 -- The metadata of every store. {meta} is the metadata schema, and {table} is the user's table.
 CREATE SCHEMA {meta};
 
+-- Every change takes a value when it commits, so last_value is at or above the position of every log record.
+CREATE SEQUENCE {meta}.position INCREMENT 2 MINVALUE 2 MAXVALUE 281474976710654;
+
+-- Changes whenever commits may have been lost: at a server start, and when a dump is restored or the database is cloned.
+CREATE FUNCTION {meta}.get_incarnation() RETURNS text LANGUAGE sql STABLE
+  RETURN extract(epoch FROM pg_postmaster_start_time())::text || ' ' || pg_relation_filepath({position_literal});
+
 CREATE TABLE {meta}.store (
   format_version int NOT NULL,
   log int NOT NULL,
@@ -37,8 +44,8 @@ CREATE TABLE {meta}.ownership (
   overrun_count int8,
   -- The fence that ended the previous epoch.
   released_fence int8 NOT NULL DEFAULT 0,
-  -- The start of the server for which this row is known to be current. See restart.go.
-  confirmed_start timestamptz NOT NULL DEFAULT pg_postmaster_start_time()
+  -- The incarnation in which this row is known to be current. See confirmation.go.
+  confirmed_incarnation text NOT NULL DEFAULT {meta}.get_incarnation()
 );
 
 -- Advances when a write passes an expired fence. That keeps the fence expired even if the clock steps back.
@@ -69,14 +76,11 @@ CREATE TABLE {meta}.receipt (
   PRIMARY KEY (shard, session)
 ) WITH (fillfactor = 50);
 
--- Every change takes a value when it commits, so last_value is at or above the position of every log record.
-CREATE SEQUENCE {meta}.position INCREMENT 2 MINVALUE 2 MAXVALUE 281474976710654;
-
 CREATE TABLE {meta}.log_head (
   -- The position of the last marker. A snapshot that sees it sees every change through it.
   position int8 NOT NULL,
-  -- The server start of the last marker, and the positions that the first marker after that start jumped over.
-  server_start timestamptz NOT NULL DEFAULT pg_postmaster_start_time(),
+  -- The incarnation of the last marker, and the positions that its first marker jumped over.
+  incarnation text NOT NULL DEFAULT {meta}.get_incarnation(),
   jump int8range NOT NULL DEFAULT 'empty',
   -- False until a version other than 1.1 matters for an imported row: the log has started, or tombstones were collected.
   versions_imports boolean NOT NULL DEFAULT false,
@@ -84,8 +88,12 @@ CREATE TABLE {meta}.log_head (
   write_latency_microseconds int8 NOT NULL DEFAULT 0,
   written_at timestamptz NOT NULL DEFAULT now()
 ) WITH (fillfactor = 10);
-INSERT INTO {meta}.log_head VALUES (nextval({meta_literal} || '.position'));
+INSERT INTO {meta}.log_head VALUES (nextval({position_literal}));
 SELECT nextval({meta_literal} || '.overrun_count');
+
+-- A publication FOR ALL TABLES includes these two, which have no primary key, and would make their updates fail.
+ALTER TABLE {meta}.store REPLICA IDENTITY FULL;
+ALTER TABLE {meta}.log_head REPLICA IDENTITY FULL;
 
 CREATE FUNCTION {meta}.describe_table() RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog AS $body$
   SELECT format('(%s), %s, replica identity %s, %s fence triggers, publication %s',
@@ -128,16 +136,16 @@ DECLARE
   head int8;
 BEGIN
   PERFORM pg_advisory_xact_lock({lock_class}, {commit_lock});
-  -- A server that has started may have lost commits whose positions a sink has. A jump keeps them from being issued again.
+  -- A new incarnation may have lost commits whose positions a sink has. A jump keeps them from being issued again.
   -- Its length is random, so that two restores of one backup do not continue with the same positions.
-  UPDATE {meta}.log_head SET server_start = pg_postmaster_start_time() WHERE server_start <> pg_postmaster_start_time();
+  UPDATE {meta}.log_head SET incarnation = {meta}.get_incarnation() WHERE incarnation <> {meta}.get_incarnation();
   IF FOUND THEN
     base := {meta}.append_marker(({min_jump} * (1 + random()))::int8, '');
     UPDATE {meta}.log_head SET jump = int8range(base, position, '()');
   END IF;
   SELECT last_value INTO base FROM {meta}.position;
   head := base + record_count + record_count % 2;
-  PERFORM setval({meta_literal} || '.position', head);
+  PERFORM setval({position_literal}, head);
   UPDATE {meta}.log_head SET position = head;
   PERFORM pg_logical_emit_message(true, message_prefix, 'M'::bytea || int8send(base) || int8send(head) ||
     (SELECT string_agg(int4send(epoch::int4), '' ORDER BY shard) FROM {meta}.ownership) || payload) FROM {meta}.store;
@@ -149,7 +157,7 @@ $body$;
 -- the sequence does not know of: those of changes that bypassed the triggers, and those that were lost with a restore or a failover.
 CREATE FUNCTION {meta}.skip_positions(sink_cursor int8 DEFAULT 0) RETURNS void LANGUAGE sql AS $body$
   SELECT pg_advisory_xact_lock({lock_class}, {commit_lock});
-  SELECT setval({meta_literal} || '.position', greatest(last_value, sink_cursor + sink_cursor % 2) + (1::int8 << 34)) FROM {meta}.position;
+  SELECT setval({position_literal}, greatest(last_value, sink_cursor + sink_cursor % 2) + (1::int8 << 34)) FROM {meta}.position;
 $body$;
 
 -- The next slot starts after a gap, so the sinks rejoin and are repaired.
@@ -159,14 +167,14 @@ BEGIN
     BEGIN
       PERFORM pg_stat_clear_snapshot();
       PERFORM pg_terminate_backend(pid) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
-        WHERE slot_name = {slot_literal} AND backend_type = 'walsender';
-      PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = {slot_literal};
+        WHERE slot_name = {slot_name} AND backend_type = 'walsender';
+      PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = {slot_name};
       RETURN;
     EXCEPTION WHEN object_in_use THEN
       PERFORM pg_sleep(0.02);
     END;
   END LOOP;
-  RAISE 'replication slot % is still in use', {slot_literal};
+  RAISE 'replication slot % is still in use', {slot_name};
 END
 $body$;
 REVOKE ALL ON FUNCTION {meta}.append_marker, {meta}.find_alteration, {meta}.skip_positions, {meta}.drop_slot FROM PUBLIC;

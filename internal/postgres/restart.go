@@ -18,10 +18,10 @@ import (
 )
 
 // A server that has started cannot tell whether it has its latest commits: it may be a promoted standby or a restored
-// backup (R12). So each shard's ownership is valid for one server start, and is then confirmed against the shard's
-// other store, its peer. Until then the store neither acts as the shard's owner nor becomes it. See journal/review.md.
+// backup (R12). So each shard's ownership is valid for one incarnation of the database, and is then confirmed against the
+// shard's other store, its peer. Until then the store neither acts as the shard's owner nor becomes it. See journal/review.md.
 const (
-	isUnconfirmedCondition = "confirmed_start <> pg_postmaster_start_time()"
+	isUnconfirmedCondition = "confirmed_incarnation <> {meta}.get_incarnation()"
 	restartLog             = "SELECT {meta}.restart_log($1)"
 	confirmRetryInterval   = 100 * time.Millisecond
 	peerTimeout            = 2 * time.Second
@@ -86,7 +86,7 @@ type shardHistory struct {
 	jumpStart, jumpEnd uint64
 	// releasedFence is the fence that ended the previous epoch.
 	releasedFence uint64
-	serverStart   time.Time
+	incarnation   string
 }
 
 // hasLost reports whether a sink's cursor in the store's log proves that the store has lost commits.
@@ -104,7 +104,7 @@ func (s *Store) readHistories(ctx context.Context, condition string, arguments .
 			return err
 		}
 		rows, _ := connection.Query(ctx, s.expand(`SELECT encoded, released_fence, (SELECT last_value FROM {meta}.position),
-			coalesce(lower(jump), 0), coalesce(upper(jump), 0), pg_postmaster_start_time()
+			coalesce(lower(jump), 0), coalesce(upper(jump), 0), {meta}.get_incarnation()
 			FROM {meta}.ownership JOIN {meta}.state USING (shard), {meta}.log_head WHERE `+condition), arguments...)
 		histories, err = pgx.CollectRows(rows, s.scanHistory)
 		return err
@@ -114,7 +114,7 @@ func (s *Store) readHistories(ctx context.Context, condition string, arguments .
 
 func (s *Store) scanHistory(row pgx.CollectableRow) (history shardHistory, err error) {
 	var encoded []byte
-	if err := row.Scan(&encoded, &history.releasedFence, &history.head, &history.jumpStart, &history.jumpEnd, &history.serverStart); err != nil {
+	if err := row.Scan(&encoded, &history.releasedFence, &history.head, &history.jumpStart, &history.jumpEnd, &history.incarnation); err != nil {
 		return history, err
 	}
 	var state change.State
@@ -184,7 +184,7 @@ func (s *Store) confirmOwnership(ctx context.Context) (isConfirmed bool, err err
 	}
 	confirmations = slices.DeleteFunc(confirmations, func(c confirmation) bool {
 		return !slices.ContainsFunc(after, func(own shardHistory) bool {
-			return own.Ownership == c.own.Ownership && own.serverStart.Equal(c.own.serverStart)
+			return own.Ownership == c.own.Ownership && own.incarnation == c.own.incarnation
 		})
 	})
 	runInParallel(confirmations, func(_ int, c *confirmation) {
@@ -274,7 +274,7 @@ func (s *Store) commitConfirmations(ctx context.Context, confirmations []confirm
 			t.batch.Queue(s.expand(restartLog), sinkCursor)
 		}
 		if len(shards) > 0 {
-			t.batch.Queue(s.expand("SELECT {meta}.confirm_shards($1, $2)"), shards, confirmations[0].own.serverStart)
+			t.batch.Queue(s.expand("SELECT {meta}.confirm_shards($1, $2)"), shards, confirmations[0].own.incarnation)
 		}
 		return nil
 	})

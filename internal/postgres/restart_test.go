@@ -57,7 +57,7 @@ func (s *twoServerSplit) assertConverged() {
 	s.split.assertConverged()
 }
 
-func (s *twoServerSplit) runCommand(name string, arguments ...string) {
+func (s *split) runCommand(name string, arguments ...string) {
 	s.Helper()
 	if output, err := exec.CommandContext(s.ctx, name, arguments...).CombinedOutput(); err != nil {
 		s.Fatalf("%s: %v: %s", name, err, output)

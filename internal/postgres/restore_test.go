@@ -185,3 +185,33 @@ func TestSinkRefusesReadsUntilItHasWhatItShowed(t *testing.T) {
 		})
 	}
 }
+
+// pg_restore needs no restart of the server, and gives the database another OID.
+func TestRestoredDumpFromBeforeCutoverLeavesOneWriteSide(t *testing.T) {
+	t.Parallel()
+	server, dump := newPrivateServer(t), filepath.Join(t.TempDir(), "dump")
+	s := newSource(t, server, shipmentsSetup).openStores(server, "shipments", "account_id").start()
+	s.runCommand("pg_dump", "--dbname", s.sourceURL, "--format", "custom", "--file", dump)
+	s.handOff(true)
+	s.exec(s.shards[0], buildUpdate(0, "after cutover"))
+	s.assertConverged()
+	s.stopStreams()
+	drop := "DROP DATABASE " + s.queryText(s.source, "SELECT current_database()") + " WITH (FORCE)"
+	s.waitUntil(func() error { return server.Exec(s.ctx, "postgres", drop) })
+	s.runCommand("pg_restore", "--dbname", server.GetURL("postgres"), "--create", dump)
+	s.assertSQLState(s.source, buildUpdate(0, "second write side"), pgroute.CodeFenced, pgroute.CodeWrongSide)
+
+	resume := "SELECT " + s.getMetadata() + ".resume_stream()"
+	s.exec(s.source, resume)
+	s.replaceStores().startStreams()
+	s.waitForSQLState(s.source, buildUpdate(0, "second write side"), pgroute.CodeWrongSide)
+	s.assertConverged()
+	s.assertNote(s.source, 0, "after cutover")
+
+	// The restored functions have to find the slot of the new database.
+	s.handOff(false)
+	s.exec(s.source, "TRUNCATE shipments")
+	s.waitForMessage(change.TotalLog, "was truncated")
+	s.exec(s.source, resume)
+	s.assertConverged()
+}

@@ -125,13 +125,13 @@ func (s *Store) ReleaseLog(ctx context.Context) error {
 	s.retained.Store(0)
 	return retryWhileLocked(ctx, func() error {
 		return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
-			var databaseOID uint32
-			if err := connection.QueryRow(ctx, "SELECT oid FROM pg_database WHERE datname = current_database()").Scan(&databaseOID); err != nil {
+			var slotName string
+			if err := connection.QueryRow(ctx, s.expand("SELECT {slot_name}")).Scan(&slotName); err != nil {
 				return err
 			}
 			batch := &pgx.Batch{}
-			batch.Queue(terminateSlotUser, s.getSlotName(databaseOID))
-			batch.Queue(dropSlot, s.getSlotName(databaseOID))
+			batch.Queue(terminateSlotUser, slotName)
+			batch.Queue(dropSlot, slotName)
 			return s.withSlotLock(ctx, connection, func() error { return connection.SendBatch(ctx, batch).Close() })
 		})
 	})

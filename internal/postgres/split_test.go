@@ -41,6 +41,7 @@ type split struct {
 	shards []*pgxpool.Pool
 
 	sourceURL   string
+	shardURLs   []string
 	readers     map[change.LogID]*stream.Reader
 	stopStreams func()
 	// isPaused, unless nil, applies to the readers that start next.
@@ -69,14 +70,24 @@ func (s *split) openStores(shardServer *testServer, table, shardKey string) *spl
 	requireNoError(s.T, err)
 	s.schema, err = schema.New(definition)
 	requireNoError(s.T, err)
+	s.table = table
+	for shard := range shardCount {
+		s.shardURLs = append(s.shardURLs, shardServer.createDatabase(s.T))
+		s.shards = append(s.shards, s.connect(s.shardURLs[shard]))
+	}
+	return s.replaceStores()
+}
+
+// replaceStores opens the stores as a process does when it starts.
+func (s *split) replaceStores() *split {
 	options := postgres.Options{URL: s.sourceURL, Schema: s.schema, ShardCount: shardCount, Log: change.TotalLog}
-	s.table, s.total = table, openStore(s.T, options)
+	s.total = openStore(s.T, options)
 	s.stores = []*postgres.Store{s.total}
 	var shards []change.Store
 	for shard := range change.LogID(shardCount) {
-		options.URL, options.Log, options.Source = shardServer.createDatabase(s.T), shard, s.total
+		options.URL, options.Log, options.Source = s.shardURLs[shard], shard, s.total
 		store := openStore(s.T, options)
-		shards, s.stores, s.shards = append(shards, store), append(s.stores, store), append(s.shards, s.connect(options.URL))
+		shards, s.stores = append(shards, store), append(s.stores, store)
 	}
 	s.topology = change.NewTopology(s.total, shards, nil)
 	return s

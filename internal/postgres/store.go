@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -173,8 +172,4 @@ func (s *Store) hasLog() bool { return s.options.Log != change.NoLog }
 
 func (s *Store) computeShard(key []byte) int {
 	return s.options.Schema.ComputeShard(key, s.options.ShardCount)
-}
-
-func (s *Store) getSlotName(databaseOID uint32) string {
-	return s.metadata + "_" + strconv.FormatUint(uint64(databaseOID), 10)
 }

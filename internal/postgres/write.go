@@ -40,6 +40,8 @@ type writeGroup struct {
 	versionsImports bool
 
 	records []change.Record
+	// hasRetry means that a request gets its result from a receipt.
+	hasRetry bool
 	// lastRecords has the index of the last record that changes each key.
 	lastRecords map[string]int
 }
@@ -55,8 +57,8 @@ func (g *writeGroup) commit(ctx context.Context) error {
 		if err := g.lockAndRead(ctx, connection); err != nil {
 			return err
 		}
-		g.evaluate()
-		if len(g.records) == 0 {
+		// A receipt is visible even if its session ended while it waited for a synchronous standby, so a retry commits and waits too.
+		if g.evaluate(); len(g.records) == 0 && !g.hasRetry {
 			return nil
 		}
 		var base uint64
@@ -126,7 +128,7 @@ func (g *writeGroup) evaluate() {
 		}
 		state.Shards = append(state.Shards, change.ShardState{Ownership: owner.Ownership})
 	}
-	g.records, g.lastRecords = g.records[:0], make(map[string]int, len(g.requests))
+	g.records, g.hasRetry, g.lastRecords = g.records[:0], false, make(map[string]int, len(g.requests))
 	for _, request := range g.requests {
 		if request.err = checkOwner(state, state.FindShard(request.shard), state.CheckWrite); slices.Contains(unconfirmedShards, request.shard) {
 			request.err = g.store.newUnconfirmedError(request.shard)
@@ -142,7 +144,7 @@ func (g *writeGroup) evaluate() {
 		if receipt, found := g.receipts[receiptKey{request.shard, request.Request.Session}]; found && !request.Request.IsZero() {
 			var isRetry bool
 			if isRetry, request.err = receipt.CheckRetry(request.Request); isRetry || request.err != nil {
-				request.result = receipt.Result
+				request.result, g.hasRetry = receipt.Result, g.hasRetry || isRetry
 				continue
 			}
 		}
