@@ -26,8 +26,10 @@ type writeID struct {
 	SequenceNumber int64 `json:"_seq_no"`
 }
 
+// isBefore reports whether a copy whose marker is w lacks the acknowledged write other. A replaced primary has a lower term.
+// A restored index has a higher term, but a lower sequence number.
 func (w writeID) isBefore(other writeID) bool {
-	return w.PrimaryTerm < other.PrimaryTerm || w.PrimaryTerm == other.PrimaryTerm && w.SequenceNumber < other.SequenceNumber
+	return w.PrimaryTerm < other.PrimaryTerm || w.SequenceNumber < other.SequenceNumber
 }
 
 // bulk is the items of a bulk request.
@@ -53,7 +55,8 @@ func (b *bulk) add(codec *documentCodec, row *change.Row, rank change.Version) e
 	return err
 }
 
-// writeBulk makes items durable and searchable on every copy, and returns the marker's last write. It fails if target's alias does not exist.
+// writeBulk makes items durable and searchable on every copy, and returns the marker's last write. It fails if target's alias does not exist,
+// and with errLostWrites if the index lacks writes that target has committed.
 func (c *Client) writeBulk(ctx context.Context, target *record, items []bulkItem) (writeID, error) {
 	for backoff := minBackoff; ; {
 		var body []byte
@@ -62,7 +65,7 @@ func (c *Client) writeBulk(ctx context.Context, target *record, items []bulkItem
 			body = fmt.Appendf(append(body, items[count].lines...), `,"%s":%d,"%s":%d}`+"\n", generationField, target.Generation, basisField, items[count].basis)
 		}
 		body = append(body, `{"index":{"_id":"`+markerID+`"}}`+"\n{}\n"...)
-		marker, rejected, err := c.sendBulk(ctx, target.getAlias(), body, items[:count])
+		marker, rejected, err := c.sendBulk(ctx, target, body, items[:count])
 		if err == nil {
 			if items, backoff = items[count:], minBackoff; len(items) == 0 {
 				return marker, nil
@@ -85,9 +88,9 @@ type itemResult struct {
 }
 
 // sendBulk sends one request of items and the marker. A transient error comes with the items to send again, in a new slice.
-func (c *Client) sendBulk(ctx context.Context, alias string, body []byte, items []bulkItem) (marker writeID, rejected []bulkItem, err error) {
+func (c *Client) sendBulk(ctx context.Context, target *record, body []byte, items []bulkItem) (marker writeID, rejected []bulkItem, err error) {
 	var response struct{ Items []struct{ Index itemResult } }
-	path := "/" + alias + "/_bulk?require_alias=true&refresh=true&filter_path=items.*._id,items.*.status,items.*.error,items.*._seq_no,items.*._primary_term"
+	path := "/" + target.getAlias() + "/_bulk?require_alias=true&refresh=true&filter_path=items.*._id,items.*.status,items.*.error,items.*._seq_no,items.*._primary_term"
 	if err := c.call(ctx, http.MethodPost, path, body, &response); err != nil {
 		return marker, append(rejected, items...), err
 	}
@@ -95,8 +98,13 @@ func (c *Client) sendBulk(ctx context.Context, alias string, body []byte, items 
 		return marker, nil, failure.New(failure.Internal, "opensearch: got %d results for %d bulk items", len(response.Items), len(items)+1)
 	}
 	for i, item := range response.Items {
-		// A conflict means that the stored document is newer.
-		if result := item.Index; result.Status >= http.StatusMultipleChoices && result.Status != http.StatusConflict {
+		switch result := item.Index; {
+		case result.Status < http.StatusMultipleChoices:
+			if target.Marker != (writeID{}) && result.SequenceNumber <= target.Marker.SequenceNumber {
+				return marker, nil, errLostWrites
+			}
+		case result.Status == http.StatusConflict: // The stored document is newer.
+		default:
 			if err = newResponseError("write document "+result.ID, result.Status, result.Error); !failure.IsTransient(err) {
 				return marker, nil, err
 			}

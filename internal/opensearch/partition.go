@@ -247,7 +247,9 @@ func (p *Partition) commit(ctx context.Context, after []change.ShardVersion, tra
 			return err
 		}
 		marker, writeErr := p.client.writeBulk(ctx, admitted, rows.items)
-		if writeErr != nil && !hasErrorType(writeErr, "index_not_found_exception") {
+		if isDamage(writeErr) {
+			return p.discardIndex(ctx, admitted, writeErr)
+		} else if writeErr != nil && !hasErrorType(writeErr, "index_not_found_exception") {
 			return writeErr
 		}
 		committed, err := p.updateRecord(ctx, func(next *record) (bool, error) {

@@ -187,6 +187,61 @@ func TestUncommittedRowIsNotShown(t *testing.T) {
 	}
 }
 
+// A chunk's row loses to an uncommitted write, which a failover can still take back. The test deletes it instead.
+func TestAbsenceWaitsForUncommittedBatch(t *testing.T) {
+	options := newOptions(t, schema.Default(), 1)
+	partition, row := newClient(t, options).GetPartition(0), newShipment(t, 2)
+	joinAt(t, partition, 0, 1)
+	startPausedApply(t, options, newBatch(row), true)
+	chunk := partition.NewChunkWriter()
+	require(t, errors.Join(chunk.Add(newShipment(t, 1)), chunk.Commit(t.Context(), &change.Chunk{Snapshots: newSnapshots(1)})))
+	require(t, partition.client.call(t.Context(), http.MethodDelete, "/"+getIndex(t, partition)+"/_doc/"+formatID(row.Key)+"?refresh=true", nil, nil))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if result, err := partition.Read(ctx, &change.Read{Key: row.Key}); !failure.Is(err, failure.Unavailable) {
+		t.Fatalf("the read returned %+v and error %v, expected it to wait", result, err)
+	}
+}
+
+// cloneIndex copies an index with its sequence numbers, as a snapshot and its restore do.
+func cloneIndex(t *testing.T, client *Client, source, target string, aliases object) {
+	t.Helper()
+	require(t, client.call(t.Context(), http.MethodPut, "/"+source+"/_block/write", nil, nil))
+	unblocked := object{"index.blocks.write": false}
+	require(t, client.call(t.Context(), http.MethodPut, "/"+source+"/_clone/"+target, object{"settings": unblocked, "aliases": aliases}, nil))
+	require(t, client.call(t.Context(), http.MethodPut, "/"+source+"/_settings", unblocked, nil))
+}
+
+func TestIndexThatIsOlderThanTheStateIsCopiedAgain(t *testing.T) {
+	for name, write := range map[string]func(*Partition) error{
+		"batch": func(partition *Partition) error {
+			other := newShipment(t, 4)
+			other.Key[len(other.Key)-1]++
+			_, err := partition.Apply(t.Context(), newBatch(other))
+			return err
+		},
+		"collection": func(partition *Partition) error { return partition.CollectTombstones(t.Context(), nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			partition, options := newCopiedPartition(t, schema.Default())
+			row, backup := newShipment(t, 2), options.IndexPrefix+"-backup"
+			applyRow(t, partition, row)
+			current, err := partition.loadRecord(t.Context())
+			require(t, err)
+			cloneIndex(t, partition.client, current.getIndex(), backup, object{})
+			applyRow(t, partition, newShipment(t, 3))
+			require(t, partition.client.call(t.Context(), http.MethodDelete, "/"+current.getIndex(), nil, nil))
+			cloneIndex(t, partition.client, backup, current.getIndex(), object{current.getAlias(): object{}})
+
+			writeErr := write(partition)
+			if result, err := partition.Read(t.Context(), &change.Read{Key: row.Key}); !failure.Is(err, failure.NotReady) || !failure.Is(writeErr, failure.Unavailable) {
+				t.Fatalf("the write returned error %v, and the read version %s and error %v, expected Unavailable and NotReady", writeErr, result.Version, err)
+			}
+			require(t, write(partition))
+		})
+	}
+}
+
 func TestEditedDocumentIsFoundAndRepaired(t *testing.T) {
 	partition, _ := newCopiedPartition(t, schema.Default())
 	row := newShipment(t, 2)

@@ -35,8 +35,12 @@ func (p *Partition) Read(ctx context.Context, read *change.Read) (change.ReadRes
 	var hits []hit
 	before, _, err := shardCopy{p, 0}.read(ctx, func(view view) (needsCommit bool, err error) {
 		response, err := view.search(ctx, object{"query": matchID(formatID(read.Key))})
-		hits = response.Hits.Hits
-		return len(hits) > 0 && hits[0].Source.Rank > computeRank(view.state.GetCheckpoint(view.state.FindShard(number))), err
+		shard := view.state.FindShard(number)
+		if hits = response.Hits.Hits; len(hits) == 0 {
+			// A chunk's row may have lost to an uncommitted write, which a failover then took back.
+			return shard.Copied.Contains(read.Key), err
+		}
+		return hits[0].Source.Rank > computeRank(view.state.GetCheckpoint(shard)), err
 	})
 	if err != nil {
 		return change.ReadResult{}, err

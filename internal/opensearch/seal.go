@@ -2,18 +2,13 @@ package opensearch
 
 import (
 	"context"
-	"errors"
-	"log/slog"
 	"maps"
 	"net/http"
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
-
-var errLateWrite = errors.New("the index has a late write")
 
 // seal is the end of the writes that a raised floor must exclude (R4). Removing an alias does not stop a write that a node
 // has already routed, and the primary can check no condition for a key without a document. Such a write is late if it
@@ -46,8 +41,8 @@ func (p *Partition) sealOldGenerations(ctx context.Context, current *record) (*r
 			return current, err
 		}
 		created, sealErr := p.createSeal(ctx, current)
-		if errors.Is(sealErr, errLateWrite) {
-			return nil, p.discardIndex(ctx, current)
+		if isDamage(sealErr) {
+			return nil, p.discardIndex(ctx, current, sealErr)
 		}
 		next, err := p.updateRecord(ctx, func(next *record) (bool, error) {
 			// createSeal has looked for the late writes of current's seal only.
@@ -111,20 +106,4 @@ func (p *Partition) waitForEarlierWrites(ctx context.Context, current *record, s
 			return err
 		}
 	}
-}
-
-// discardIndex replaces an index that has a late write with an empty one, which the copy fills. It always returns an error.
-// A repair would not do, because the partition would show the write until the repair reached it.
-func (p *Partition) discardIndex(ctx context.Context, damaged *record) error {
-	next, err := p.updateRecord(ctx, func(next *record) (bool, error) {
-		if next.getIndex() != damaged.getIndex() {
-			return false, nil
-		}
-		return true, next.reset(&change.Reset{Discard: true})
-	})
-	if err == nil {
-		slog.Warn("a delayed write landed in the search index, so the partition is copied again", "partition", p.number, "index", damaged.getIndex())
-		err = p.removeOldGenerations(ctx, next)
-	}
-	return failure.New(failure.Unavailable, "opensearch: partition %d is being rebuilt: %v", p.number, errors.Join(errLateWrite, err))
 }

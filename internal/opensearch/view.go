@@ -3,7 +3,6 @@ package opensearch
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -49,7 +48,7 @@ func (c *Client) openView(ctx context.Context, current *record, preference strin
 	}
 	hits := response.Hits.Hits
 	if len(hits) == 0 || hits[0].isBefore(current.Marker) {
-		return opened, failure.New(failure.Unavailable, "opensearch: a copy of %s lacks committed writes; its node may be cut off from the cluster", current.getIndex())
+		return opened, failure.New(failure.Unavailable, "opensearch: a copy of %s lacks committed writes; its node may be cut off from the cluster. If the index was restored, run rebuild search", current.getIndex())
 	}
 	opened.preference = "_only_nodes:" + hits[0].Node
 	return opened, nil
@@ -102,8 +101,8 @@ func (p shardCopy) readAt(ctx context.Context, loaded *record, use func(view) (n
 	const maxAttemptCount = 3
 	for attemptCount := 1; ; before, attemptCount = after, attemptCount+1 {
 		needsCommit, readErr := p.useView(ctx, before, use)
-		if errors.Is(readErr, errLateWrite) {
-			return nil, nil, p.discardIndex(ctx, before)
+		if isDamage(readErr) {
+			return nil, nil, p.discardIndex(ctx, before, readErr)
 		}
 		after, err = p.loadRecord(ctx)
 		if err == nil && readErr == nil && needsCommit && !after.state.HasPassed(after.Ceilings...) {
