@@ -42,6 +42,11 @@ func (r *Record) IsRow() bool { return r.Kind == RecordPut || r.Kind == RecordDe
 // IsHandoff reports whether the record is a step of a handoff.
 func (r *Record) IsHandoff() bool { return r.Kind >= RecordFence }
 
+// ToRow returns the row or tombstone of a record for which IsRow is true. It shares Key and Value with the record.
+func (r *Record) ToRow() Row {
+	return Row{Shard: r.Shard, Key: r.Key, Value: r.Value, Version: r.Version, Deleted: r.Kind == RecordDelete}
+}
+
 // GetReceipt returns the request's result, if the record has one.
 func (r *Record) GetReceipt() (Receipt, bool) {
 	result := WriteResult{Outcome: r.Outcome, Version: r.Version}

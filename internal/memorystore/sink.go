@@ -41,7 +41,7 @@ func (s *Store) storeRow(row change.Row, replaces func(stored change.Version) bo
 // storeRecord applies the row and the receipt of a record that passed the guard.
 func (s *Store) storeRecord(record *change.Record) {
 	if record.IsRow() {
-		row := change.Row{Shard: record.Shard, Key: record.Key, Value: record.Value, Version: record.Version, Deleted: record.Kind == change.RecordDelete}
+		row := record.ToRow()
 		s.storeRow(s.copyRow(row), func(change.Version) bool { return true })
 	}
 	if receipt, hasReceipt := record.GetReceipt(); hasReceipt && s.options.Self != change.NoLog {

@@ -72,7 +72,7 @@ func (c *Client) writeBulk(ctx context.Context, target *record, items []bulkItem
 			}
 			continue
 		}
-		if !failure.IsTransient(err) || wait.SleepOrFail(ctx, backoff) != nil {
+		if !failure.IsTransient(err) || !wait.Sleep(ctx, backoff) {
 			return marker, err
 		}
 		items, backoff = append(rejected, items[count:]...), min(2*backoff, maxBackoff)

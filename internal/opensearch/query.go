@@ -29,7 +29,7 @@ func (p *Partition) Search(ctx context.Context, q *query.Query) (*query.Result, 
 		return nil, err
 	}
 	var response *searchResponse
-	before, _, err := shardCopy{p, 0}.read(ctx, func(view view) (needsCommit bool, err error) {
+	before, err := shardCopy{p, 0}.read(ctx, func(view view) (needsCommit bool, err error) {
 		response, err = view.search(ctx, request)
 		return true, err
 	})

@@ -33,7 +33,7 @@ func (p *Partition) Read(ctx context.Context, read *change.Read) (change.ReadRes
 		return change.ReadResult{}, failure.New(failure.Invalid, "search partition %d is not the write side or a copy of key %s", p.number, p.codec.schema.FormatKey(read.Key))
 	}
 	var hits []hit
-	before, _, err := shardCopy{p, 0}.read(ctx, func(view view) (needsCommit bool, err error) {
+	before, err := shardCopy{p, 0}.read(ctx, func(view view) (needsCommit bool, err error) {
 		response, err := view.search(ctx, object{"query": matchID(formatID(read.Key))})
 		shard := view.state.FindShard(number)
 		if hits = response.Hits.Hits; len(hits) == 0 {

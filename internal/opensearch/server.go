@@ -84,7 +84,7 @@ func (c *Client) handleExport(ctx context.Context, request rpc.Request, send fun
 // CollectTombstonesContinuously deletes old tombstones until ctx ends. Several nodes may run it at once.
 func (c *Client) CollectTombstonesContinuously(ctx context.Context, logger *slog.Logger) {
 	limits := make([][]change.ShardVersion, len(c.partitions))
-	for wait.SleepOrFail(ctx, tombstoneAge) == nil {
+	for wait.Sleep(ctx, tombstoneAge) {
 		for i, partition := range c.partitions {
 			current, err := partition.loadRecord(ctx)
 			if err == nil && limits[i] != nil {

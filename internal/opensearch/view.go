@@ -84,17 +84,18 @@ func (v view) search(ctx context.Context, request object) (*searchResponse, erro
 	return response, err
 }
 
-// read calls use with a view that has every row committed before the call, and returns the records from before and after it.
+// read calls use with a view that has every row committed before the call, and returns the view's record.
 // With needsCommit it also waits for the batches that use may have seen to commit: a copy shows a write before
 // the others have it, so a failover could otherwise take back what a client was shown (R11).
-func (p shardCopy) read(ctx context.Context, use func(view) (needsCommit bool, err error)) (before, after *record, err error) {
-	if before, err = p.loadRecord(ctx); err != nil {
-		return nil, nil, err
+func (p shardCopy) read(ctx context.Context, use func(view) (needsCommit bool, err error)) (*record, error) {
+	before, err := p.loadRecord(ctx)
+	if err == nil {
+		before, _, err = p.readAt(ctx, before, use)
 	}
-	return p.readAt(ctx, before, use)
+	return before, err
 }
 
-// readAt is read for the rows that loaded has committed.
+// readAt is read for the rows that loaded has committed. It also returns the record after the read.
 func (p shardCopy) readAt(ctx context.Context, loaded *record, use func(view) (needsCommit bool, err error)) (before, after *record, err error) {
 	before = loaded
 	// The nodes take turns, so another attempt avoids one that is cut off, or makes the transport avoid it.

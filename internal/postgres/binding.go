@@ -32,6 +32,13 @@ const (
 
 var errNotInstalled = errors.New("the metadata schema is not installed")
 
+func ignoreNotInstalled(err error) error {
+	if errors.Is(err, errNotInstalled) {
+		return nil
+	}
+	return err
+}
+
 // binding is what a process knows about an installed store. It is immutable.
 type binding struct {
 	*pgtable.Mapping

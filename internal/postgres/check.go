@@ -152,23 +152,3 @@ func (s *Store) checkTable(ctx context.Context, connection *pgx.Conn, table *pgt
 	}
 	return problems, nil
 }
-
-// Capacity is a server's limits on replication, which the stores on it share.
-type Capacity struct {
-	// Server identifies the server.
-	Server string
-	// Limit is the lower of max_replication_slots and max_wal_senders, and OtherSlotCount the slots that are not tablesplit's.
-	Limit, OtherSlotCount int
-	MaxConnections        int
-}
-
-// GetCapacity returns the capacity of the store's server.
-func (s *Store) GetCapacity(ctx context.Context) (capacity Capacity, err error) {
-	err = s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
-		return connection.QueryRow(ctx, `SELECT current_setting('port') || ' ' || pg_postmaster_start_time(),
-			least(current_setting('max_replication_slots')::int, current_setting('max_wal_senders')::int),
-			(SELECT count(*) FROM pg_replication_slots WHERE slot_name NOT LIKE 'tablesplit\_%'), current_setting('max_connections')::int`,
-		).Scan(&capacity.Server, &capacity.Limit, &capacity.OtherSlotCount, &capacity.MaxConnections)
-	})
-	return capacity, err
-}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -100,62 +99,10 @@ func forEachStore(stores []*Store, action func(index int, store *Store) error) e
 func retryWhileLocked(ctx context.Context, step func() error) error {
 	for start := time.Now(); ; {
 		err := step()
-		if !hasSQLState(err, lockNotAvailable, objectInUse, rolledBackClass) || time.Since(start) > lockRetryTimeout || wait.SleepOrFail(ctx, time.Second/2) != nil {
+		if !hasSQLState(err, lockNotAvailable, objectInUse, rolledBackClass) || time.Since(start) > lockRetryTimeout || !wait.Sleep(ctx, time.Second/2) {
 			return err
 		}
 	}
-}
-
-// Check returns the preflight findings. A problem that several stores have is reported once.
-func (c *Cluster) Check(ctx context.Context) []admin.Finding {
-	problems, capacities := make([][]Problem, len(c.stores)), make([]Capacity, len(c.stores))
-	_ = forEachStore(c.stores, func(index int, store *Store) (err error) {
-		if problems[index], err = store.Check(ctx); err == nil && store.hasLog() {
-			capacities[index], err = store.GetCapacity(ctx)
-		}
-		if err != nil {
-			problems[index] = []Problem{{true, strings.TrimPrefix(err.Error(), store.name+": "), "check the url, the password and pg_hba.conf, and that the database exists"}}
-		}
-		return nil
-	})
-	neededSlots, neededConnections := map[string]int{}, map[string]int{}
-	for index, capacity := range capacities {
-		neededSlots[capacity.Server]++
-		neededConnections[capacity.Server] += c.processCount * int(c.stores[index].sinkPool.Config().MaxConns+1)
-	}
-	var distinct []Problem
-	names := map[Problem][]string{}
-	for index, store := range c.stores {
-		capacity := capacities[index]
-		if needed := neededSlots[capacity.Server] + capacity.OtherSlotCount + c.processCount; capacity.Server != "" && needed > capacity.Limit {
-			problems[index] = append(problems[index], Problem{true, fmt.Sprintf("the server needs %d replication slots and senders, and allows %d", needed, capacity.Limit),
-				fmt.Sprintf("ALTER SYSTEM SET max_replication_slots = %[1]d; ALTER SYSTEM SET max_wal_senders = %[1]d; then restart the server", needed+4)})
-		}
-		if needed := neededConnections[capacity.Server]; capacity.Server != "" && needed > capacity.MaxConnections {
-			problems[index] = append(problems[index], Problem{false, fmt.Sprintf("the splitters and gateways may open %d connections, and the server allows %d", needed, capacity.MaxConnections),
-				fmt.Sprintf("ALTER SYSTEM SET max_connections to the application's own plus %d; then restart the server", needed)})
-		}
-		for _, problem := range problems[index] {
-			if names[problem] = append(names[problem], store.name); len(names[problem]) == 1 {
-				distinct = append(distinct, problem)
-			}
-		}
-	}
-	var findings []admin.Finding
-	for _, problem := range distinct {
-		finding := admin.Finding{Name: "postgresql", Severity: admin.SeverityWarning, Message: names[problem][0], Fix: problem.Fix}
-		if others := len(names[problem]) - 1; others > 0 {
-			finding.Message += fmt.Sprintf(" and %d more", others)
-		}
-		if finding.Message += ": " + problem.Message; problem.IsBlocking {
-			finding.Severity = admin.SeverityFailure
-		}
-		findings = append(findings, finding)
-	}
-	if len(findings) == 0 {
-		findings = []admin.Finding{{Name: "postgresql", Severity: admin.SeverityOK, Message: fmt.Sprintf("the settings, privileges and definitions of %d tables are supported", len(c.stores))}}
-	}
-	return findings
 }
 
 // Prepare installs every store, unless Check finds a failure. topology has the other sinks, whose history the stores continue.
@@ -191,7 +138,7 @@ func (c *Cluster) Uninstall(ctx context.Context) error {
 
 // CollectGarbageContinuously runs CollectGarbage on every store until ctx ends.
 func (c *Cluster) CollectGarbageContinuously(ctx context.Context, tombstoneAge time.Duration) {
-	for wait.SleepOrFail(ctx, min(collectionInterval, tombstoneAge)) == nil {
+	for wait.Sleep(ctx, min(collectionInterval, tombstoneAge)) {
 		for _, store := range c.stores {
 			storeContext, cancel := context.WithTimeout(ctx, collectionInterval)
 			if err := store.CollectGarbage(storeContext, tombstoneAge); err != nil && ctx.Err() == nil {

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -57,13 +58,19 @@ func TestOpenTransactionDrainsOrAbortsTheHandoff(t *testing.T) {
 	s.assertConverged()
 }
 
-// TestCommitLoggedButNotVisible stalls a commit in its wait for a synchronous standby that does not exist.
-func TestCommitLoggedButNotVisible(t *testing.T) {
+// newSplitWithAbsentStandby has a synchronous standby that never connects, so a commit with synchronous_commit = on stalls.
+func newSplitWithAbsentStandby(t *testing.T) *split {
 	t.Parallel()
 	server := newPrivateServer(t)
 	requireNoError(t, server.Exec(t.Context(), "postgres", "ALTER ROLE ALL SET synchronous_commit = local",
-		"ALTER SYSTEM SET synchronous_standby_names = absent", "SELECT pg_reload_conf()"))
-	s := newSource(t, server, shipmentsSetup).openStores(server, "shipments", "account_id")
+		"ALTER SYSTEM SET synchronous_standby_names = absent"))
+	// A reload takes effect some time after it returns.
+	requireNoError(t, errors.Join(server.stop(syscall.SIGINT), server.start()))
+	return newSource(t, server, shipmentsSetup).openStores(server, "shipments", "account_id")
+}
+
+func TestCommitLoggedButNotVisible(t *testing.T) {
+	s := newSplitWithAbsentStandby(t)
 	requireNoError(t, s.total.Retain(s.ctx, 0))
 	start := s.getHead()
 	key, newValue := s.encodeRow(map[string]any{"shipment_id": 1, "account_id": 1, "note": "stalled"})
@@ -105,11 +112,7 @@ func TestCommitLoggedButNotVisible(t *testing.T) {
 
 // A session that ends while it waits for a synchronous standby leaves a commit that is visible, and that a failover loses.
 func TestRetryWaitsForTheSynchronousStandby(t *testing.T) {
-	t.Parallel()
-	server := newPrivateServer(t)
-	requireNoError(t, server.Exec(t.Context(), "postgres", "ALTER ROLE ALL SET synchronous_commit = local",
-		"ALTER SYSTEM SET synchronous_standby_names = absent", "SELECT pg_reload_conf()"))
-	s := newSource(t, server, shipmentsSetup).openStores(server, "shipments", "account_id")
+	s := newSplitWithAbsentStandby(t)
 	requireNoError(t, s.total.Prepare(s.ctx, nil))
 	s.sourceURL += "&synchronous_commit=on"
 	s.replaceStores()

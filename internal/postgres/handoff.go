@@ -118,30 +118,3 @@ func (s *Store) abortExpiredFences(ctx context.Context) error {
 	}
 	return err
 }
-
-// Prepare installs the store, and continues the history that other sinks remember from before an Uninstall:
-// the log resumes above their cursors, and the total table's shards in their epochs.
-func (s *Store) Prepare(ctx context.Context, others []*change.State) error {
-	return s.update(ctx, s.shards, func(t *transaction) error {
-		s.queueHeadLock(t)
-		if err := t.flush(ctx); err != nil {
-			return err
-		}
-		head := t.state.Head
-		for _, other := range others {
-			if cursor := other.FindCursor(s.options.Log); cursor != nil {
-				head = max(head, cursor.Position)
-			}
-			for _, known := range other.Shards {
-				shard := t.state.FindShard(known.Shard)
-				if s.options.Log == change.TotalLog && shard.Epoch == change.InitialEpoch && change.OwnerLog(known.Shard, known.Epoch) == change.TotalLog {
-					shard.Epoch = known.Epoch
-				}
-			}
-		}
-		if head > t.state.Head {
-			t.batch.Queue("SELECT setval($1::text::regclass, $2)", s.metadata+".position", head+head%2+2)
-		}
-		return nil
-	})
-}

@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	_ "embed"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -185,33 +184,29 @@ func limitSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Ta
 
 const alterSequence = "ALTER SEQUENCE IF EXISTS "
 
-// Uninstall removes the slot, the publication, the triggers and the metadata schema. It drops a table that the store created.
-// The caller must have made sure that the total table owns every shard, and stopped the streams.
-func (s *Store) Uninstall(ctx context.Context) error {
-	defer s.dropBinding()
-	if err := s.ReleaseLog(ctx); err != nil {
-		return err
-	}
-	return retryWhileLocked(ctx, func() error { return s.dropMetadata(ctx) })
-}
-
-func (s *Store) dropMetadata(ctx context.Context) error {
-	return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
-		if isInstalled, err := s.isInstalled(ctx, connection); !isInstalled {
+// Prepare installs the store, and continues the history that other sinks remember from before an Uninstall:
+// the log resumes above their cursors, and the total table's shards in their epochs.
+func (s *Store) Prepare(ctx context.Context, others []*change.State) error {
+	return s.update(ctx, s.shards, func(t *transaction) error {
+		s.queueHeadLock(t)
+		if err := t.flush(ctx); err != nil {
 			return err
 		}
-		var undo []string
-		var hadCutover bool
-		err := connection.QueryRow(ctx, s.expand("SELECT undo, EXISTS (SELECT FROM {meta}.ownership WHERE epoch > 1) FROM {meta}.store")).Scan(&undo, &hadCutover)
-		if errors.Is(err, pgx.ErrNoRows) {
-			return nil
-		} else if err != nil {
-			return err
+		head := t.state.Head
+		for _, other := range others {
+			if cursor := other.FindCursor(s.options.Log); cursor != nil {
+				head = max(head, cursor.Position)
+			}
+			for _, known := range other.Shards {
+				shard := t.state.FindShard(known.Shard)
+				if s.options.Log == change.TotalLog && shard.Epoch == change.InitialEpoch && change.OwnerLog(known.Shard, known.Epoch) == change.TotalLog {
+					shard.Epoch = known.Epoch
+				}
+			}
 		}
-		// After a cutover the table may hold values from the shards' ranges, so the sequences keep their limits.
-		undo = slices.DeleteFunc(undo, func(statement string) bool { return hadCutover && strings.HasPrefix(statement, alterSequence) })
-		_, err = connection.Exec(ctx, "BEGIN; "+s.buildTableLock()+
-			s.expand("; DROP PUBLICATION IF EXISTS {meta}; DROP SCHEMA {meta} CASCADE; ")+strings.Join(append(undo, "COMMIT"), "; "))
-		return err
+		if head > t.state.Head {
+			t.batch.Queue("SELECT setval($1::text::regclass, $2)", s.metadata+".position", head+head%2+2)
+		}
+		return nil
 	})
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/internal/wait"
-	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
 const (
@@ -138,7 +137,7 @@ func (s *Store) WriteBatch(ctx context.Context, batch *change.WriteBatch) error 
 		if index < 0 {
 			return nil
 		}
-		if err := group.requests[index].err; !isHeld(err, start) || wait.SleepOrFail(ctx, holdRetryInterval) != nil {
+		if err := group.requests[index].err; !isHeld(err, start) || !wait.Sleep(ctx, holdRetryInterval) {
 			return err
 		}
 	}
@@ -158,7 +157,7 @@ func (s *Store) Read(ctx context.Context, read *change.Read) (result change.Read
 		if isDefinitionChange(err) {
 			return result, failure.New(failure.Unavailable, "%v", err)
 		}
-		if !isHeld(err, start) || wait.SleepOrFail(ctx, holdRetryInterval) != nil {
+		if !isHeld(err, start) || !wait.Sleep(ctx, holdRetryInterval) {
 			return result, err
 		}
 	}
@@ -183,9 +182,9 @@ func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *bindin
 	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 		return result, err
 	}
-	state := &change.State{}
-	if err := wire.Unmarshal(encodedState, state); err != nil || len(state.Shards) != 1 {
-		return result, failure.New(failure.Corrupt, "the state of shard %d in %s is malformed", number, s.name)
+	state, err := s.decodeShardState(number, encodedState)
+	if err != nil {
+		return result, err
 	}
 	shard := &state.Shards[0]
 	if isUnconfirmed && requiresConfirmation(state.Self, shard.Ownership) {

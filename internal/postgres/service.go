@@ -72,7 +72,7 @@ func (c *Cluster) Register(server *rpc.Server) {
 // Otherwise a cutover's first writes would wait for every shard to connect and read its catalog at once.
 func (c *Cluster) KeepConnectionsWarm(ctx context.Context) {
 	const interval = 2 * time.Second
-	for wait.SleepOrFail(ctx, interval) == nil {
+	for wait.Sleep(ctx, interval) {
 		for _, store := range append([]*Store{c.Total}, c.Shards...) {
 			storeContext, cancel := context.WithTimeout(ctx, interval)
 			_ = store.prepareRowStatements(storeContext) // A request would get the same error, and report it.

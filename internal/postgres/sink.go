@@ -2,17 +2,9 @@ package postgres
 
 import (
 	"context"
-	"errors"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 )
-
-func ignoreNotInstalled(err error) error {
-	if errors.Is(err, errNotInstalled) {
-		return nil
-	}
-	return err
-}
 
 // listLogShards returns the shards whose state a log's records can change.
 func (s *Store) listLogShards(log change.LogID) []int {
@@ -32,10 +24,10 @@ func (s *Store) Join(ctx context.Context, join *change.Join) (result change.Batc
 }
 
 // updateRows is update for a change that calls queueRows. It retries a uniqueness conflict once, with deletesFirst.
-func (s *Store) updateRows(ctx context.Context, shards []int, change func(t *transaction, deletesFirst bool) error) error {
-	err := s.update(ctx, shards, func(t *transaction) error { return change(t, false) })
+func (s *Store) updateRows(ctx context.Context, shards []int, modify func(t *transaction, deletesFirst bool) error) error {
+	err := s.update(ctx, shards, func(t *transaction) error { return modify(t, false) })
 	if isUniqueViolation(err) {
-		err = s.update(ctx, shards, func(t *transaction) error { return change(t, true) })
+		err = s.update(ctx, shards, func(t *transaction) error { return modify(t, true) })
 	}
 	return err
 }
@@ -52,7 +44,7 @@ func (s *Store) Apply(ctx context.Context, batch *change.Batch) (result change.B
 			if !record.IsRow() {
 				return
 			}
-			row := change.Row{Shard: record.Shard, Key: record.Key, Value: record.Value, Version: record.Version, Deleted: record.Kind == change.RecordDelete}
+			row := record.ToRow()
 			if index, isRepeated := indexes[string(row.Key)]; isRepeated {
 				rows[index] = row
 			} else {

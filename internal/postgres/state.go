@@ -50,6 +50,15 @@ func encodeShardState(state *change.State, index int, echoedCount uint64) []byte
 	return wire.Marshal(&part)
 }
 
+// decodeShardState returns the state in a shard's row of the state table. It has that one shard.
+func (s *Store) decodeShardState(shard int, encoded []byte) (*change.State, error) {
+	state := &change.State{}
+	if err := wire.Unmarshal(encoded, state); err != nil || len(state.Shards) != 1 {
+		return nil, failure.New(failure.Corrupt, "the state of shard %d in %s is malformed", shard, s.name)
+	}
+	return state, nil
+}
+
 // queueStateRead queues readState or lockState. The result is filled in when the batch has run.
 func (s *Store) queueStateRead(batch *pgx.Batch, statement string, shards []int) *storedState {
 	stored := &storedState{State: &change.State{Self: s.options.Log}}
@@ -59,9 +68,9 @@ func (s *Store) queueStateRead(batch *pgx.Batch, statement string, shards []int)
 		var shown change.Version
 		var isUnconfirmed bool
 		_, err := pgx.ForEachRow(rows, []any{&shard, &encoded, &stored.Head, &shown.Epoch, &shown.Position, &isUnconfirmed}, func() error {
-			var part change.State
-			if err := wire.Unmarshal(encoded, &part); err != nil || len(part.Shards) != 1 {
-				return failure.New(failure.Corrupt, "the state of shard %d in %s is malformed", shard, s.name)
+			part, err := s.decodeShardState(shard, encoded)
+			if err != nil {
+				return err
 			}
 			if isUnconfirmed {
 				if !stored.allowsUnconfirmed && requiresConfirmation(s.options.Log, part.Shards[0].Ownership) {

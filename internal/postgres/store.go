@@ -18,6 +18,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
@@ -57,9 +58,9 @@ type Store struct {
 	latencies   latencyWindow
 	chunkPermit chan struct{}
 	// shardStores has, in the total table's store, each store that was opened with it as its Source.
-	shardStores          []atomic.Pointer[Store]
-	confirmationRequests chan struct{}
-	workers              sync.WaitGroup
+	shardStores           []atomic.Pointer[Store]
+	confirmationRequested wait.Signal
+	workers               sync.WaitGroup
 
 	// lifetime ends at Close.
 	lifetime context.Context
@@ -128,7 +129,7 @@ func Open(options Options) (*Store, error) {
 		options.Source.shardStores[options.Log].Store(s)
 	}
 	if s.hasLog() {
-		s.confirmationRequests = make(chan struct{}, 1)
+		s.confirmationRequested = wait.NewSignal()
 		s.workers.Go(s.confirmContinuously)
 	}
 	return s, nil
@@ -147,7 +148,7 @@ func (s *Store) newPool(connectionLimit int, settings map[string]string) (pool *
 	maps.Copy(config.ConnConfig.RuntimeParams, settings)
 	config.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
 		s.lastPool.Store(pool)
-		s.requestConfirmation()
+		s.confirmationRequested.Notify() // A restart ends all the old connections.
 		_, err := connection.Exec(ctx, conditionalSettings)
 		return err
 	}

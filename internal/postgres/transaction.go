@@ -37,17 +37,17 @@ type transaction struct {
 	roundsRows bool
 }
 
-// update locks the state of shards, calls change, and commits the state and what change queued.
-func (s *Store) update(ctx context.Context, shards []int, change func(*transaction) error) error {
-	return s.runTransaction(ctx, shards, false, change)
+// update locks the state of shards, calls modify, and commits the state and what modify queued.
+func (s *Store) update(ctx context.Context, shards []int, modify func(*transaction) error) error {
+	return s.runTransaction(ctx, shards, false, modify)
 }
 
 // updateUnconfirmed is update for the confirmation after a server start.
-func (s *Store) updateUnconfirmed(ctx context.Context, shards []int, change func(*transaction) error) error {
-	return s.runTransaction(ctx, shards, true, change)
+func (s *Store) updateUnconfirmed(ctx context.Context, shards []int, modify func(*transaction) error) error {
+	return s.runTransaction(ctx, shards, true, modify)
 }
 
-func (s *Store) runTransaction(ctx context.Context, shards []int, allowsUnconfirmed bool, change func(*transaction) error) error {
+func (s *Store) runTransaction(ctx context.Context, shards []int, allowsUnconfirmed bool, modify func(*transaction) error) error {
 	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
 		t := &transaction{binding: bound, connection: connection, batch: &pgx.Batch{}, needsMessage: s.hasLog(), roundsRows: !s.hasLog()}
 		t.batch.Queue("BEGIN")
@@ -59,7 +59,7 @@ func (s *Store) runTransaction(ctx context.Context, shards []int, allowsUnconfir
 			}
 			return err
 		}
-		if err := change(t); err != nil {
+		if err := modify(t); err != nil {
 			return err
 		}
 		// The tail learns the epoch of plain SQL changes from the last marker.

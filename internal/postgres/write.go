@@ -205,7 +205,7 @@ func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
 		if !record.IsRow() {
 			continue
 		}
-		row := change.Row{Shard: record.Shard, Key: record.Key, Value: record.Value, Version: record.Version, Deleted: record.Kind == change.RecordDelete}
+		row := record.ToRow()
 		_, wasLive := g.values[string(row.Key)]
 		switch {
 		case row.Deleted && wasLive:

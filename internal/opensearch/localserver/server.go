@@ -10,13 +10,12 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"os/user"
 	"path/filepath"
-	"strconv"
 	"syscall"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/loopback"
+	"github.com/tablesplit/tablesplit/internal/serveruser"
 )
 
 const (
@@ -110,10 +109,10 @@ func (s *Server) configure(startProxy func(address string) int) error {
 		os.WriteFile(s.getPath("config", "opensearch.yml"), []byte(settings), 0o644),
 		s.redirectJVMLogs(),
 	)
-	if err != nil || os.Geteuid() != 0 {
+	if err != nil {
 		return err
 	}
-	return s.assignToNobody()
+	return s.assignDirectory()
 }
 
 // redirectJVMLogs keeps the JVM from writing to the installation's logs directory.
@@ -126,19 +125,13 @@ func (s *Server) redirectJVMLogs() error {
 	return os.WriteFile(s.getPath("config", "jvm.options"), options, 0o644)
 }
 
-func (s *Server) assignToNobody() error {
-	nobody, err := user.Lookup("nobody")
-	if err != nil {
+// assignDirectory gives the directory to the server's user, if that is not this process's.
+func (s *Server) assignDirectory() (err error) {
+	if s.credential, err = serveruser.GetCredential(); s.credential == nil || err != nil {
 		return err
 	}
-	userID, userErr := strconv.Atoi(nobody.Uid)
-	groupID, groupErr := strconv.Atoi(nobody.Gid)
-	if err := errors.Join(userErr, groupErr); err != nil {
-		return err
-	}
-	s.credential = &syscall.Credential{Uid: uint32(userID), Gid: uint32(groupID)}
 	return filepath.WalkDir(s.directory, func(path string, _ fs.DirEntry, err error) error {
-		return errors.Join(err, os.Lchown(path, userID, groupID))
+		return errors.Join(err, os.Lchown(path, int(s.credential.Uid), int(s.credential.Gid)))
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
-	"os/user"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -17,6 +16,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/serveruser"
 )
 
 const (
@@ -67,27 +68,13 @@ func FindProgram(name string) (string, error) {
 // NewPassword returns a random password.
 func NewPassword() string { return rand.Text() }
 
-// getCredential returns the user nobody if this process is root, which PostgreSQL refuses to run as, and otherwise nil.
-func getCredential() (*syscall.Credential, error) {
-	if os.Geteuid() != 0 {
-		return nil, nil
-	}
-	nobody, err := user.Lookup("nobody")
-	if err != nil {
-		return nil, err
-	}
-	userID, userErr := strconv.Atoi(nobody.Uid)
-	groupID, groupErr := strconv.Atoi(nobody.Gid)
-	return &syscall.Credential{Uid: uint32(userID), Gid: uint32(groupID)}, errors.Join(userErr, groupErr)
-}
-
 // newCommand returns a command that runs as the servers' user.
 func newCommand(ctx context.Context, name string, arguments ...string) (*exec.Cmd, error) {
 	program, err := FindProgram(name)
 	if err != nil {
 		return nil, err
 	}
-	credential, err := getCredential()
+	credential, err := serveruser.GetCredential()
 	command := exec.CommandContext(ctx, program, arguments...)
 	command.Dir, command.SysProcAttr = "/", &syscall.SysProcAttr{Credential: credential}
 	return command, err

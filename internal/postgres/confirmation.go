@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,12 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wait"
-	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
 // A server that has started cannot tell whether it has its latest commits: it may be a promoted standby or a restored
@@ -33,7 +29,7 @@ func requiresConfirmation(log change.LogID, owner change.Ownership) bool {
 }
 
 func (s *Store) newUnconfirmedError(shard int) error {
-	s.requestConfirmation()
+	s.confirmationRequested.Notify()
 	return heldError{failure.New(failure.Unavailable, "the server of %s has restarted, and the write side of shard %d is not yet confirmed with the shard's other table",
 		s.name, shard), holdTimeout}
 }
@@ -49,24 +45,11 @@ func (s *Store) checkCaughtUp(shard int, isUnconfirmed, isBehind bool) error {
 	return nil
 }
 
-// requestConfirmation is called for each new connection, because a restart ends all the old ones.
-func (s *Store) requestConfirmation() {
-	select {
-	case s.confirmationRequests <- struct{}{}:
-	default:
-	}
-}
-
 func (s *Store) confirmContinuously() {
-	for {
-		select {
-		case <-s.lifetime.Done():
-			return
-		case <-s.confirmationRequests:
-		}
+	for s.confirmationRequested.Wait(s.lifetime) {
 		for isLogged := false; ; {
 			isConfirmed, err := s.confirmOwnership(s.lifetime)
-			if isConfirmed || wait.SleepOrFail(s.lifetime, confirmRetryInterval) != nil {
+			if isConfirmed || !wait.Sleep(s.lifetime, confirmRetryInterval) {
 				break
 			}
 			if err != nil && !isLogged {
@@ -75,72 +58,6 @@ func (s *Store) confirmContinuously() {
 			}
 		}
 	}
-}
-
-// shardHistory is how far one store's history of a shard reaches.
-type shardHistory struct {
-	change.ShardState
-	// cursor is the store's position in its peer's log, and head is the last position of its own.
-	cursor, head uint64
-	// jumpStart and jumpEnd are the half-open range of positions that its log last jumped over.
-	jumpStart, jumpEnd uint64
-	// releasedFence is the fence that ended the previous epoch.
-	releasedFence uint64
-	incarnation   string
-}
-
-// hasLost reports whether a sink's cursor in the store's log proves that the store has lost commits.
-// The decoder finds every other loss.
-func (h *shardHistory) hasLost(cursor uint64) bool {
-	return cursor > h.head || h.jumpStart <= cursor && cursor < h.jumpEnd
-}
-
-// readHistories returns the histories of the shards that satisfy condition. It returns none if the store is not installed.
-func (s *Store) readHistories(ctx context.Context, condition string, arguments ...any) (histories []shardHistory, err error) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	err = s.connect(ctx, cmp.Or(s.lastPool.Load(), s.applicationPool), func(connection *pgx.Conn) error {
-		if isInstalled, err := s.isInstalled(ctx, connection); !isInstalled {
-			return err
-		}
-		rows, _ := connection.Query(ctx, s.expand(`SELECT encoded, released_fence, (SELECT last_value FROM {meta}.position),
-			coalesce(lower(jump), 0), coalesce(upper(jump), 0), {meta}.get_incarnation()
-			FROM {meta}.ownership JOIN {meta}.state USING (shard), {meta}.log_head WHERE `+condition), arguments...)
-		histories, err = pgx.CollectRows(rows, s.scanHistory)
-		return err
-	})
-	return histories, err
-}
-
-func (s *Store) scanHistory(row pgx.CollectableRow) (history shardHistory, err error) {
-	var encoded []byte
-	if err := row.Scan(&encoded, &history.releasedFence, &history.head, &history.jumpStart, &history.jumpEnd, &history.incarnation); err != nil {
-		return history, err
-	}
-	var state change.State
-	if err := wire.Unmarshal(encoded, &state); err != nil || len(state.Shards) != 1 {
-		return history, failure.New(failure.Corrupt, "a row of the state of %s is malformed", s.name)
-	}
-	history.ShardState = state.Shards[0]
-	if cursor := state.FindCursor(s.getPeerLog(history.Shard)); cursor != nil {
-		history.cursor = cursor.Position
-	}
-	return history, nil
-}
-
-func (s *Store) getPeerLog(shard int) change.LogID {
-	if s.options.Log == change.TotalLog {
-		return change.LogID(shard)
-	}
-	return change.TotalLog
-}
-
-// getPeer returns the shard's other store, or nil if none was opened.
-func (s *Store) getPeer(shard int) *Store {
-	if s.options.Log == change.TotalLog {
-		return s.shardStores[shard].Load()
-	}
-	return s.options.Source
 }
 
 // confirmation is the outcome of comparing one shard with its peer.
