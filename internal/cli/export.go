@@ -108,12 +108,15 @@ func formatPositions(positions []client.Position) string {
 
 // writeFileAtomically leaves any previous file at path in place unless write succeeds. A device or pipe is written directly.
 func writeFileAtomically(path string, write func(io.Writer) error) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		file, err := os.Create(path)
 		if err != nil {
 			return err
 		}
 		return errors.Join(write(file), file.Close())
+	}
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
 	if err != nil {
