@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
@@ -36,6 +38,7 @@ func (s *Store) install(ctx context.Context) error {
 			return err
 		}
 	}
+	needsConfirmation := s.hasShardWithHandoff(ctx)
 	return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
 		// Stores in one database share the types that they create, so the lock is the same for all of them.
 		if _, err := connection.Exec(ctx, "BEGIN; SET LOCAL idle_in_transaction_session_timeout = '5s'; SELECT pg_advisory_xact_lock(hashtext('tablesplit'), "+fmt.Sprint(installLock)+")"); err != nil {
@@ -50,9 +53,32 @@ func (s *Store) install(ctx context.Context) error {
 		if err := s.installMetadata(ctx, connection); err != nil {
 			return err
 		}
+		if needsConfirmation {
+			if _, err := connection.Exec(ctx, s.expand("UPDATE {meta}.ownership SET confirmed_incarnation = ''")); err != nil {
+				return err
+			}
+		}
 		_, err := connection.Exec(ctx, "COMMIT")
 		return err
 	})
+}
+
+// hasShardWithHandoff reports whether a total table that is not installed comes from a backup that predates the split.
+// A shard that does not answer is left out, because its database need not exist before the split starts.
+func (s *Store) hasShardWithHandoff(ctx context.Context) bool {
+	var hasHandoff atomic.Bool
+	var reads sync.WaitGroup
+	for shard := range s.shardStores {
+		if peer := s.getPeer(shard); peer != nil {
+			reads.Go(func() {
+				if histories, _ := peer.readHistories(ctx, "epoch > $1", change.InitialEpoch); len(histories) > 0 {
+					hasHandoff.Store(true)
+				}
+			})
+		}
+	}
+	reads.Wait()
+	return hasHandoff.Load()
 }
 
 // buildTableLock returns SQL that takes the strongest lock first, because raising a lock could deadlock with the application.

@@ -186,12 +186,19 @@ func TestSinkRefusesReadsUntilItHasWhatItShowed(t *testing.T) {
 	}
 }
 
+// newSplitWithRestoredSource dumps the source, cuts over, and restores the dump. The streams are then stopped.
 // pg_restore needs no restart of the server, and gives the database another OID.
-func TestRestoredDumpFromBeforeCutoverLeavesOneWriteSide(t *testing.T) {
+func newSplitWithRestoredSource(t *testing.T, dumpsBeforeStart bool) *split {
 	t.Parallel()
 	server, dump := newPrivateServer(t), filepath.Join(t.TempDir(), "dump")
-	s := newSource(t, server, shipmentsSetup).openStores(server, "shipments", "account_id").start()
+	s := newSource(t, server, shipmentsSetup).openStores(server, "shipments", "account_id")
+	if !dumpsBeforeStart {
+		s.start()
+	}
 	s.runCommand("pg_dump", "--dbname", s.sourceURL, "--format", "custom", "--file", dump)
+	if dumpsBeforeStart {
+		s.start()
+	}
 	s.handOff(true)
 	s.exec(s.shards[0], buildUpdate(0, "after cutover"))
 	s.assertConverged()
@@ -199,6 +206,31 @@ func TestRestoredDumpFromBeforeCutoverLeavesOneWriteSide(t *testing.T) {
 	drop := "DROP DATABASE " + s.queryText(s.source, "SELECT current_database()") + " WITH (FORCE)"
 	s.waitUntil(func() error { return server.Exec(s.ctx, "postgres", drop) })
 	s.runCommand("pg_restore", "--dbname", server.GetURL("postgres"), "--create", dump)
+	return s
+}
+
+func TestRestoredDumpFromBeforeStartLeavesOneWriteSide(t *testing.T) {
+	s := newSplitWithRestoredSource(t, true).replaceStores()
+	key, value := s.encodeRow(map[string]any{"shipment_id": 1000, "account_id": findShardKey(0, 0)})
+	s.waitUntil(func() error {
+		_, err := s.total.Write(s.ctx, &change.Write{Operation: change.OperationPut, Key: key, Value: value})
+		if err == nil {
+			t.Fatal("the source accepted a write, expected WrongOwner")
+		} else if failure.Is(err, failure.WrongOwner) {
+			return nil
+		}
+		return err
+	})
+	s.startStreams()
+	s.assertConverged()
+	s.assertNote(s.source, 0, "after cutover")
+	s.handOff(false)
+	s.exec(s.source, buildUpdate(1, "after rollback"))
+	s.assertConverged()
+}
+
+func TestRestoredDumpFromBeforeCutoverLeavesOneWriteSide(t *testing.T) {
+	s := newSplitWithRestoredSource(t, false)
 	s.assertSQLState(s.source, buildUpdate(0, "second write side"), pgroute.CodeFenced, pgroute.CodeWrongSide)
 
 	resume := "SELECT " + s.getMetadata() + ".resume_stream()"
