@@ -74,7 +74,7 @@ UNION ALL SELECT tgenabled <> 'O', CASE tgenabled WHEN 'O' THEN format('trigger 
     ELSE format('ALTER TABLE %s ENABLE TRIGGER %I', tgrelid::regclass, tgname) END
   FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal AND tgenabled <> 'D' AND tgname NOT LIKE 'tablesplit\_%'
 UNION ALL SELECT false, format('constraint %I is not created on the shards, and a cutover is refused until they have it', conname), format('ALTER TABLE %s DROP CONSTRAINT %I, or create it on each shard after start', conrelid::regclass, conname)
-  FROM pg_constraint WHERE contype IN ('f', 'x') AND $1 IN (conrelid, confrelid)
+  FROM pg_constraint WHERE (contype IN ('f', 'x') OR contype = 'c' AND NOT convalidated) AND $1 IN (conrelid, confrelid)
 UNION ALL SELECT false, format('after cutover, index %s is unique only within a shard; a duplicate stops the stream to the total table', indexrelid::regclass),
   format('add %I to the index, or let only a sequence or a random generator fill it', $2::text)
   FROM pg_index WHERE indrelid = $1 AND indisunique AND (SELECT attnum FROM pg_attribute WHERE attrelid = $1 AND attname = $2::text) <> ALL (indkey)`

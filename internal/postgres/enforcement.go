@@ -11,11 +11,12 @@ import (
 )
 
 // enforcementQuery names what checks or extends the writes to the table with OID $1, and is not copied to the shards.
-// $2 includes the disabled triggers.
+// $2, for a shard, includes the disabled triggers and the validated checks.
 const enforcementQuery = `SELECT ARRAY(
   SELECT format('trigger "%s"', tgname) FROM pg_trigger
     WHERE tgrelid = $1 AND NOT tgisinternal AND tgname NOT LIKE 'tablesplit\_%' AND (tgenabled <> 'D' OR $2)
-  UNION ALL SELECT format('constraint "%s"', conname) FROM pg_constraint WHERE contype IN ('f', 'x') AND $1 IN (conrelid, confrelid))`
+  UNION ALL SELECT format('constraint "%s"', conname) FROM pg_constraint
+    WHERE (contype IN ('f', 'x') OR contype = 'c' AND (NOT convalidated OR $2)) AND $1 IN (conrelid, confrelid))`
 
 // checkShardEnforcement refuses a cutover to shards whose writes would skip a trigger or a constraint of the total table.
 func (s *Store) checkShardEnforcement(ctx context.Context, shards []int) error {
@@ -41,9 +42,9 @@ func (s *Store) checkShardEnforcement(ctx context.Context, shards []int) error {
 	})
 }
 
-func (s *Store) listEnforcement(ctx context.Context, includesDisabled bool) (names []string, err error) {
+func (s *Store) listEnforcement(ctx context.Context, isShard bool) (names []string, err error) {
 	err = s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-		return connection.QueryRow(ctx, enforcementQuery, bound.Table.OID, includesDisabled).Scan(&names)
+		return connection.QueryRow(ctx, enforcementQuery, bound.Table.OID, isShard).Scan(&names)
 	})
 	return names, err
 }

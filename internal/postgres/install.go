@@ -118,18 +118,11 @@ func (s *Store) planTable(ctx context.Context) ([]string, error) {
 	}
 	ranges := map[string]pgtable.SequenceRange{}
 	for _, column := range table.Columns {
-		if column.Sequence == "" || !s.hasLog() {
-			continue
-		}
-		values := column.GetSequenceRange(int(s.options.Log), s.options.ShardCount)
-		if column.Name == table.PrimaryKey[0] {
-			// An earlier table of this shard may have issued part of the range.
-			query := fmt.Sprintf("SELECT coalesce(max(%[1]s)::int8 + 1, $1) FROM %[2]s WHERE %[1]s BETWEEN $1::int8 AND $2::int8", pgtable.Quote(column.Name), table.QuotedName())
-			if err := s.options.Source.applicationPool.QueryRow(ctx, query, values.First, values.Last).Scan(&values.First); err != nil {
-				return nil, s.options.Source.classify(ctx, err)
+		if column.Sequence != "" && s.hasLog() {
+			if ranges[column.Name], err = s.options.Source.findUnusedRange(ctx, &column, int(s.options.Log)); err != nil {
+				return nil, err
 			}
 		}
-		ranges[column.Name] = values
 	}
 	schemaName := s.options.SchemaName
 	createSchema := "DO " + pgtable.QuoteLiteral(fmt.Sprintf("BEGIN IF to_regnamespace(%s) IS NULL THEN CREATE SCHEMA %s; END IF; END",
@@ -187,28 +180,6 @@ func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error
 	}
 	return connection.SendBatch(ctx, batch).Close()
 }
-
-// limitSequences keeps the source's sequences below the shards' ranges, and returns the statements that lift the limits.
-func limitSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) (undo []string, err error) {
-	for _, column := range table.Columns {
-		if column.Sequence == "" {
-			continue
-		}
-		var maximum int64
-		if err := connection.QueryRow(ctx, "SELECT seqmax FROM pg_sequence WHERE seqrelid = $1::text::regclass", column.Sequence).Scan(&maximum); err != nil {
-			return nil, err
-		}
-		if limit := column.GetSequenceLimit(); maximum > limit {
-			if _, err := connection.Exec(ctx, fmt.Sprintf("ALTER SEQUENCE %s MAXVALUE %d", column.Sequence, limit)); err != nil {
-				return nil, err
-			}
-			undo = append(undo, fmt.Sprintf("%s%s MAXVALUE %d", alterSequence, column.Sequence, maximum))
-		}
-	}
-	return undo, nil
-}
-
-const alterSequence = "ALTER SEQUENCE IF EXISTS "
 
 // Prepare installs the store, and continues the history that other sinks remember from before an Uninstall:
 // the log resumes above their cursors, and the total table's shards in their epochs.
