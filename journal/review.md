@@ -90,3 +90,43 @@ Write p50 and p99 in ms by lane count, single runs:
 
 What is left is per commit: the trigger's upsert for each plain SQL row, and after a cutover one transaction per shard and 10 ms, each of which wakes 32 WAL senders.
 On 8 cores a cutover at 4,000 row API writes/s overloaded the shards' servers, and writes stalled for 7 to 12 s in each of three runs.
+
+## The second reading
+Another model that had not written the code read `internal/postgres`, `pgroute` and `internal/opensearch` in full, and every page of the docs except the measured figures.
+It opened `asyncClose` of pgx 5.14.1, pglogrepl's status and message code, PostgreSQL's `sequence.c` and `syncrep.c`, and OpenSearch's `TransportShardBulkAction` and `ReplicationOperation`.
+Those server sources were of other versions than the servers tested, and the rest of the servers' behaviour was recalled, so each finding was reproduced: its test failed before its fix.
+
+No mismatch was found in the jump's arithmetic or in the seal. The mistakes were in what starts them, and around them.
+
+| Where | Assumption | Fact | Test |
+|---|---|---|---|
+| PostgreSQL | The triggers leave the application's session alone | Their `nextval` replaced `lastval()`, so an insert's id was a log position | `TestTriggersKeepLastval` |
+| PostgreSQL | A restore starts the server | `pg_restore` does not, so the source was a second write side. Its functions also named the old database's slot | `TestRestoredDumpFromBeforeCutoverLeavesOneWriteSide` |
+| PostgreSQL | A source that is not installed owns every shard | Not if it is a backup from before `start` | `TestRestoredDumpFromBeforeStartLeavesOneWriteSide` |
+| PostgreSQL, pgx | A visible receipt is on the synchronous standby | A cancelled wait leaves the commit visible, and pgx cancels at a timeout. The retry was acknowledged | `TestRetryWaitsForTheSynchronousStandby` |
+| PostgreSQL | Nothing publishes the metadata | `FOR ALL TABLES` does, and every marker then failed | `TestSplitBesidePublicationOfAllTables` |
+| PostgreSQL | Every role may execute a new function | Not after `ALTER DEFAULT PRIVILEGES`. All plain SQL writes failed | `TestOwnerNeedsNoSuperuser` |
+| PostgreSQL | A `NOT VALID` check is not in force | It is for new rows, so a shard accepted rows that the total table rejects | `TestCutoverIsRefusedWhileAnUnvalidatedCheckWouldBeSkipped` |
+| PostgreSQL | A sequence fills the primary key's first column, which is a number | A second split issued another column's values again, and `start` failed on a text key | `TestSequencesStayUniqueInASecondSplit` |
+| pgroute | `fmt.Sprint` gives a key's value | Not for a pointer or a type with a `String` method. A read on the wrong shard found no rows | `TestRouterNeverReadsTheWrongShard` |
+| pgroute | The former write side answers | If it was down, so was the shard | `TestRouterNeedsOnlyTheWriteSide` |
+| OpenSearch | A marker with a higher term implies every committed row | A restored index has a higher term and older rows | `TestIndexThatIsOlderThanTheStateIsCopiedAgain` |
+| OpenSearch | A version conflict means that a newer document is safe | Replication retries let a later request overtake it, so a failover can lose both rows. The test deletes the document instead | `TestAbsenceWaitsForUncommittedBatch` |
+| `export` | `--output` names a file or a device | A symbolic link's target was overwritten in place, with its permissions | `TestOutputThroughSymbolicLinkIsAtomicAndPrivate` |
+
+Ownership is now valid for one *incarnation*: the server's start time and the file path of the position sequence, which has the database's OID.
+
+Only `nextval` sets `lastval()`, so the triggers call it on a scratch sequence and then `setval`. That and the incarnation cost about 7% of plain SQL's peak rate.
+Three alternating runs on an 8-core VM, with the fence installed and no stream:
+
+| | Before | After |
+|---|---|---|
+| pgbench, 16 clients, 20 updated rows each, transactions/s | 3,783, 3,525, 3,625 | 3,372, 3,376, 3,397 |
+| One update of 200,000 rows, s | 6.6, 5.9, 6.5 | 7.6, 7.1, 8.1 |
+
+Left as they are, all from reading:
+
+- A row API read can show a commit whose wait for the synchronous standby was cancelled. Preventing that needs a commit per read.
+- `max_slot_wal_keep_size = -1`, PostgreSQL's default, is a warning in `check`. A stopped splitter can then fill the disk.
+- The no-op update can return a state that is not replicated yet. If that starts a generation and a failover loses it, the old alias may be gone, and the stream stops until `rebuild search`.
+- A restored index goes unnoticed if its first write is larger than the loss, and the reply is lost or the reset fails. The docs ask for `rebuild search` after a restore.
