@@ -39,7 +39,7 @@ func (t *table) applyBatch(body []byte) ([]byte, error) {
 
 func (t *table) acceptRecord(record *change.Record) {
 	if record.IsRow() {
-		row := change.Row{Shard: record.Shard, Key: record.Key, Value: record.Value, Version: record.Version, Deleted: record.Kind == change.RecordDelete}
+		row := record.ToRow()
 		t.putRow(&row, t.rows.find(record.Key), record.Outcome == change.OutcomeCreated)
 	}
 	// A chunk counts the rows of a range that is not copied yet.

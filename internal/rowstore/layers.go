@@ -192,16 +192,16 @@ func visitSpan(layer pebble.Reader, span pebble.KeyRange, visit func(iterator *p
 	return errors.Join(err, iterator.Close())
 }
 
-// deleteSpans deletes the spans that have keys, and reports whether there were any. The deletion is not yet durable.
-func deleteSpans(layer *pebble.DB, spans ...pebble.KeyRange) (bool, error) {
+// deleteSpans deletes the spans that have keys. The deletion is not yet durable.
+func deleteSpans(layer *pebble.DB, spans ...pebble.KeyRange) error {
 	batch := layer.NewBatch()
 	defer closeQuietly(batch)
 	for _, span := range spans {
 		if err := visitSpan(layer, span, func(*pebble.Iterator) (bool, error) {
 			return false, batch.DeleteRange(span.Start, span.End, nil)
 		}); err != nil {
-			return false, err
+			return err
 		}
 	}
-	return !batch.Empty(), batch.Commit(pebble.NoSync)
+	return batch.Commit(pebble.NoSync)
 }

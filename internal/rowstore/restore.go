@@ -79,7 +79,7 @@ func (t *table) finishReplacement() error {
 
 // replaceSpans durably replaces spans with the staged sstables whose names have prefix.
 func (t *table) replaceSpans(layer *pebble.DB, spans []pebble.KeyRange, names []string, prefix string) error {
-	if _, err := deleteSpans(layer, spans...); err != nil {
+	if err := deleteSpans(layer, spans...); err != nil {
 		return err
 	}
 	// Keys that were deleted only in the memtable need the flush too.

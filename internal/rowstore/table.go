@@ -108,7 +108,7 @@ func (t *table) loadState() error {
 	t.hints = hintChecker{floor: t.appliedIndex, slots: make([]uint64, t.scaleToShards(min(writeSlotCount, t.engine.options.MemoryBytes>>11), 256))}
 	// Earlier generations are discarded, and the replay ingests the later ones again.
 	all, current := getAllBaseSpan(t.id), getBaseSpan(t.id, t.generation)
-	if _, err := deleteSpans(t.engine.base, pebble.KeyRange{Start: all.Start, End: current.Start}, pebble.KeyRange{Start: current.End, End: all.End}); err != nil {
+	if err := deleteSpans(t.engine.base, pebble.KeyRange{Start: all.Start, End: current.Start}, pebble.KeyRange{Start: current.End, End: all.End}); err != nil {
 		return err
 	}
 	if err := t.loadReceipts(); err != nil {

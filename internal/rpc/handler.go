@@ -102,12 +102,3 @@ func (s *Server) findHandler(method []byte, group uint32) *handler {
 	}
 	return nil
 }
-
-// ListMethods returns each registered method with the right that it needs.
-func (s *Server) ListMethods() map[string]Right {
-	methods := map[string]Right{}
-	for method, handlers := range *s.handlers.Load() {
-		methods[method] = handlers[0].right
-	}
-	return methods
-}

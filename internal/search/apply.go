@@ -96,9 +96,7 @@ func (p *partition) applyBatch(batch *change.Batch) (change.BatchResult, error) 
 	return p.state.ApplyBatch(batch, func(record *change.Record) {
 		if record.IsRow() {
 			changeCount++
-			p.index.putRow(change.Row{
-				Shard: record.Shard, Key: record.Key, Value: record.Value, Version: record.Version, Deleted: record.Kind == change.RecordDelete,
-			})
+			p.index.putRow(record.ToRow())
 		}
 	})
 }
