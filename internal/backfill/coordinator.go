@@ -24,7 +24,7 @@ const (
 	defaultRangeBytes = 64 << 20
 	// maxOccupiedWorkers limits how finely a small table is split. Every range costs a synced file on each replica of each sink.
 	maxOccupiedWorkers = 2
-	maxRangeRowCount   = 256 << 10
+	maxRangeRowCount   = 384 << 10
 	// The sinks' states are polled at idleInterval while all are complete, and otherwise at busyInterval or
 	// while they are joining at joinInterval.
 	idleInterval = time.Second
