@@ -28,7 +28,7 @@ const (
 	minDiskQueueBytes    = 128 << 10
 	sourceDiskShareCount = 4
 	// The nodes of a machine together have up to chunkPieceCount pieces of chunks in the disk's queue.
-	chunkPieceCount, chunkPieceBytes = 2, 256 << 10
+	chunkPieceCount, chunkPieceBytes = 4, 256 << 10
 )
 
 // configureScheduling favors the nodes that the application's writes wait for.
