@@ -104,7 +104,7 @@ func (a *application) newClusterAddCommand() *cobra.Command {
 	var roleNames []string
 	command := &cobra.Command{
 		Use: "add --hosts d,e", Short: "Add hosts to the configuration; replicas move to their nodes once those run", Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := a.loadConfig()
 			if err != nil {
 				return err
@@ -121,7 +121,7 @@ func (a *application) newClusterAddCommand() *cobra.Command {
 			for _, host := range hosts {
 				nodes = append(nodes, placement.layout.LayOutNodes(host, roles)...)
 			}
-			if err := cluster.AddNodes(nodes); err != nil {
+			if err := config.AddNodes(command.Context(), cluster.Path, nodes); err != nil {
 				return err
 			}
 			return a.printNewNodes(cluster, nodes)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"strings"
 
@@ -14,13 +15,13 @@ func (a *application) newTokenCommand() *cobra.Command {
 	var rightName string
 	create := &cobra.Command{
 		Use: "create NAME --right read|write|admin|node", Short: "Add a token and print its secret, once", Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(command *cobra.Command, args []string) error {
 			right, err := rpc.ParseRight(rightName)
 			if err != nil {
 				return usageError{err}
 			}
 			var secret string
-			if err := a.editTokens(func(tokens *config.Tokens) (err error) {
+			if err := a.editTokens(command.Context(), func(tokens *config.Tokens) (err error) {
 				secret, err = tokens.Create(args[0], right)
 				return err
 			}); err != nil {
@@ -33,14 +34,18 @@ func (a *application) newTokenCommand() *cobra.Command {
 	_ = create.MarkFlagRequired("right")
 	revoke := &cobra.Command{
 		Use: "revoke NAME", Short: "Remove a token and close its connections", Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			return a.printDone(a.editTokens(func(tokens *config.Tokens) error { return tokens.Revoke(args[0]) }), "Revoked %s.", args[0])
+		RunE: func(command *cobra.Command, args []string) error {
+			return a.printDone(a.editTokens(command.Context(), func(tokens *config.Tokens) error { return tokens.Revoke(args[0]) }), "Revoked %s.", args[0])
 		},
 	}
 	list := &cobra.Command{
 		Use: "list", Short: "List the tokens' names and rights", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			_, tokens, err := a.loadTokens()
+			cluster, err := a.loadConfig()
+			if err != nil {
+				return err
+			}
+			tokens, err := cluster.LoadTokens()
 			if err != nil {
 				return err
 			}
@@ -54,22 +59,10 @@ func (a *application) newTokenCommand() *cobra.Command {
 	return newParentCommand("token", "Edit the tokens file, which nodes reload within a second", create, revoke, list)
 }
 
-func (a *application) loadTokens() (*config.Config, *config.Tokens, error) {
+func (a *application) editTokens(ctx context.Context, edit func(*config.Tokens) error) error {
 	cluster, err := a.loadConfig()
-	if err != nil {
-		return nil, nil, err
-	}
-	tokens, err := cluster.LoadTokens()
-	return cluster, tokens, err
-}
-
-func (a *application) editTokens(edit func(*config.Tokens) error) error {
-	cluster, tokens, err := a.loadTokens()
 	if err == nil {
-		err = edit(tokens)
-	}
-	if err == nil {
-		err = cluster.SaveTokens(tokens)
+		err = cluster.EditTokens(ctx, edit)
 	}
 	if err == nil && cluster.Credentials.CAFile != "" {
 		a.logf("Copy %s to every host.", cluster.ResolvePath(cluster.Credentials.TokensFile))

@@ -8,14 +8,9 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
-	"errors"
-	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"time"
-
-	"github.com/tablesplit/tablesplit/internal/fsutil"
 )
 
 const (
@@ -24,43 +19,45 @@ const (
 	certificateYears  = 5
 )
 
-func (c *Config) createAuthority() error {
-	c.Credentials.CAFile = caCertificateFile
+func createAuthority(files fileSet) (*tls.Certificate, error) {
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: "tablesplit cluster"}, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
 	}
-	return c.writeCertificate(template, nil, caCertificateFile, caKeyFile)
+	if err := createCertificate(files, template, nil, caCertificateFile, caKeyFile); err != nil {
+		return nil, err
+	}
+	authority, err := tls.X509KeyPair(files[caCertificateFile].data, files[caKeyFile].data)
+	return &authority, err
 }
 
-// issueCertificate signs a certificate for the node with the generated authority.
-func (c *Config) issueCertificate(node *Node) error {
-	authority, err := tls.LoadX509KeyPair(c.ResolvePath(c.Credentials.CAFile), c.ResolvePath(caKeyFile))
-	if err != nil {
-		return fmt.Errorf("load the certificate authority to sign for node %s: %w", node.Name, err)
+// issueCertificates signs a certificate for each of nodes, and sets its CertificateFile and KeyFile.
+func issueCertificates(files fileSet, authority *tls.Certificate, nodes []Node) error {
+	for i := range nodes {
+		node := &nodes[i]
+		host, _, err := net.SplitHostPort(node.Address)
+		if err != nil {
+			return err
+		}
+		template := &x509.Certificate{
+			Subject: pkix.Name{CommonName: node.Name}, KeyUsage: x509.KeyUsageDigitalSignature,
+			ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		}
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = []net.IP{address}
+		} else {
+			template.DNSNames = []string{host}
+		}
+		base := filepath.Join("certificates", node.Name)
+		node.CertificateFile, node.KeyFile = base+".crt", base+".key"
+		if err := createCertificate(files, template, authority, node.CertificateFile, node.KeyFile); err != nil {
+			return err
+		}
 	}
-	host, _, err := net.SplitHostPort(node.Address)
-	if err != nil {
-		return err
-	}
-	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: node.Name}, KeyUsage: x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}
-	if address := net.ParseIP(host); address != nil {
-		template.IPAddresses = []net.IP{address}
-	} else {
-		template.DNSNames = []string{host}
-	}
-	base := filepath.Join("certificates", node.Name)
-	node.CertificateFile, node.KeyFile = base+".crt", base+".key"
-	if err := os.MkdirAll(c.ResolvePath(filepath.Dir(base)), 0o700); err != nil {
-		return err
-	}
-	return c.writeCertificate(template, &authority, node.CertificateFile, node.KeyFile)
+	return nil
 }
 
-// writeCertificate makes a key and a certificate, which signs itself if authority is nil.
-func (c *Config) writeCertificate(template *x509.Certificate, authority *tls.Certificate, certificateFile, keyFile string) error {
+// createCertificate makes a key and a certificate, which signs itself if authority is nil.
+func createCertificate(files fileSet, template *x509.Certificate, authority *tls.Certificate, certificateFile, keyFile string) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err
@@ -78,8 +75,7 @@ func (c *Config) writeCertificate(template *x509.Certificate, authority *tls.Cer
 	if err != nil {
 		return err
 	}
-	return errors.Join(
-		fsutil.ReplaceFile(c.ResolvePath(certificateFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644),
-		fsutil.ReplaceFile(c.ResolvePath(keyFile), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyBytes}), 0o600),
-	)
+	files[certificateFile] = generatedFile{pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644}
+	files[keyFile] = generatedFile{pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyBytes}), 0o600}
+	return nil
 }

@@ -94,14 +94,20 @@ func Load(path string) (*Config, error) {
 // Save writes the configuration to its Path.
 func (c *Config) Save() error { return encodeFile(c.Path, c, 0o644) }
 
-func encodeFile(path string, value any, mode os.FileMode) error {
+func encodeYAML(value any) ([]byte, error) {
 	var buffer bytes.Buffer
 	encoder := yaml.NewEncoder(&buffer)
 	encoder.SetIndent(2)
-	if err := encoder.Encode(value); err != nil {
+	err := encoder.Encode(value)
+	return buffer.Bytes(), err
+}
+
+func encodeFile(path string, value any, defaultMode os.FileMode) error {
+	data, err := encodeYAML(value)
+	if err != nil {
 		return err
 	}
-	return fsutil.ReplaceFile(path, buffer.Bytes(), mode)
+	return fsutil.RewriteFile(path, data, defaultMode)
 }
 
 // ResolvePath returns the absolute form of a path in the configuration.

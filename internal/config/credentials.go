@@ -1,6 +1,7 @@
 package config
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
@@ -8,9 +9,12 @@ import (
 	"encoding/hex"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"unicode"
 
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 )
 
@@ -57,6 +61,20 @@ func (c *Config) SaveTokens(tokens *Tokens) error {
 	return encodeFile(c.ResolvePath(c.Credentials.TokensFile), tokens, 0o600)
 }
 
+// EditTokens applies edit to the tokens file. Concurrent edits run one after another, so none is lost.
+func (c *Config) EditTokens(ctx context.Context, edit func(*Tokens) error) error {
+	return fsutil.RunLocked(ctx, filepath.Dir(c.ResolvePath(c.Credentials.TokensFile)), func() error {
+		tokens, err := c.LoadTokens()
+		if err == nil {
+			err = edit(tokens)
+		}
+		if err != nil {
+			return err
+		}
+		return c.SaveTokens(tokens)
+	})
+}
+
 func (t *Tokens) validate() error {
 	if t.FormatVersion != FormatVersion {
 		return newKeyError("format_version", "is %d, and this release reads version %d", t.FormatVersion, FormatVersion)
@@ -74,6 +92,9 @@ func (t *Tokens) validate() error {
 
 // Create adds a token and returns its secret, which is not stored.
 func (t *Tokens) Create(name string, right rpc.Right) (string, error) {
+	if name == "" || strings.ContainsFunc(name, unicode.IsControl) {
+		return "", fmt.Errorf("token name %q is empty or has a control character", name)
+	}
 	if slices.ContainsFunc(t.Tokens, func(token Token) bool { return token.Name == name }) {
 		return "", fmt.Errorf("a token named %q exists", name)
 	}

@@ -2,13 +2,18 @@ package config
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"go.yaml.in/yaml/v3"
 
 	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/rpc"
@@ -35,7 +40,7 @@ type GenerateOptions struct {
 	TLS bool
 }
 
-// Generate writes a new cluster's configuration and credentials. It refuses a directory that has a configuration.
+// Generate writes a new cluster's configuration and credentials. It writes nothing if options are invalid, or if one of the files exists.
 func Generate(options GenerateOptions) (*Config, error) {
 	path, err := filepath.Abs(filepath.Join(options.Directory, FileName))
 	if err != nil {
@@ -59,54 +64,116 @@ func Generate(options GenerateOptions) (*Config, error) {
 	if err := cmp.Or(c.validateSettings(), validateSchema("schema.", c.Schema)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.assignGroups(), os.MkdirAll(filepath.Dir(path), 0o700)); err != nil {
+	files := fileSet{}
+	if err := errors.Join(c.assignGroups(), c.createCredentials(files, options.TLS)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.createCredentials(options.TLS), c.movePasswordsToFiles()); err != nil {
-		return nil, err
-	}
+	c.movePasswordsToFiles(files)
 	if err := c.validate(); err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		if _, err := os.Lstat(c.ResolvePath(name)); err == nil {
+			return nil, fmt.Errorf("%s exists already, and a new cluster would replace it: move it, or choose another directory", c.ResolvePath(name))
+		}
+	}
+	if err := c.writeFiles(files); err != nil {
 		return nil, err
 	}
 	return c, c.Save()
 }
 
-// AddNodes adds nodes, which start without replicas, and saves the configuration.
-func (c *Config) AddNodes(nodes []Node) error {
+// fileSet holds generated files by their paths in the configuration, until that is known to be valid.
+type fileSet map[string]generatedFile
+
+type generatedFile struct {
+	data []byte
+	mode os.FileMode
+}
+
+func (c *Config) writeFiles(files fileSet) error {
+	for name, file := range files {
+		path := c.ResolvePath(name)
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			return err
+		}
+		if err := fsutil.ReplaceFile(path, file.data, file.mode); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AddNodes adds nodes, which start without replicas, to the configuration at path. It keeps the file's comments, and concurrent additions.
+func AddNodes(ctx context.Context, path string, nodes []Node) error {
+	return fsutil.RunLocked(ctx, filepath.Dir(path), func() error {
+		c, err := Load(path)
+		if err != nil {
+			return err
+		}
+		return c.addNodes(nodes)
+	})
+}
+
+func (c *Config) addNodes(nodes []Node) error {
+	files, firstAdded := fileSet{}, len(c.Nodes)
 	for _, node := range nodes {
 		if _, err := c.FindNode(node.Name); err == nil {
 			return fmt.Errorf("%s has a node named %q already", c.Path, node.Name)
 		}
-		if c.Credentials.CAFile != "" {
-			if err := c.issueCertificate(&node); err != nil {
-				return err
-			}
-		}
 		c.Nodes = append(c.Nodes, node)
+	}
+	if c.Credentials.CAFile != "" {
+		authority, err := tls.LoadX509KeyPair(c.ResolvePath(c.Credentials.CAFile), c.ResolvePath(caKeyFile))
+		if err != nil {
+			return fmt.Errorf("load the certificate authority to sign for the new nodes: %w", err)
+		}
+		if err := issueCertificates(files, &authority, c.Nodes[firstAdded:]); err != nil {
+			return err
+		}
 	}
 	if err := c.validate(); err != nil {
 		return err
 	}
-	return c.Save()
+	if err := c.writeFiles(files); err != nil {
+		return err
+	}
+	return c.appendNodesToFile(c.Nodes[firstAdded:])
 }
 
-func (c *Config) createCredentials(withTLS bool) error {
+func (c *Config) appendNodesToFile(nodes []Node) error {
+	var added yaml.Node
+	document, err := decodeFile(c.Path, &Config{})
+	if err := cmp.Or(err, added.Encode(nodes)); err != nil {
+		return err
+	}
+	entries := document.Content[0].Content
+	for i := 0; i < len(entries); i += 2 {
+		if list := entries[i+1]; entries[i].Value == "nodes" && list.Kind == yaml.SequenceNode {
+			list.Content = append(list.Content, added.Content...)
+			return encodeFile(c.Path, document, 0o644)
+		}
+	}
+	return c.Save() // the list comes from a YAML alias or merge
+}
+
+func (c *Config) createCredentials(files fileSet, withTLS bool) error {
 	tokens := &Tokens{FormatVersion: FormatVersion}
 	for _, right := range []rpc.Right{rpc.RightAdmin, rpc.RightNode} {
 		secret, err := tokens.Create(right.String(), right)
-		if err == nil {
-			err = fsutil.ReplaceFile(c.ResolvePath(right.String()+".token"), []byte(secret+"\n"), 0o600)
-		}
 		if err != nil {
 			return err
 		}
+		files[right.String()+".token"] = generatedFile{[]byte(secret + "\n"), 0o600}
 	}
-	err := c.SaveTokens(tokens)
-	if err == nil && withTLS {
-		err = c.createAuthority()
-		for i := 0; i < len(c.Nodes) && err == nil; i++ {
-			err = c.issueCertificate(&c.Nodes[i])
-		}
+	data, err := encodeYAML(tokens)
+	if files[c.Credentials.TokensFile] = (generatedFile{data, 0o600}); err != nil || !withTLS {
+		return err
 	}
-	return err
+	c.Credentials.CAFile = caCertificateFile
+	authority, err := createAuthority(files)
+	if err != nil {
+		return err
+	}
+	return issueCertificates(files, authority, c.Nodes)
 }

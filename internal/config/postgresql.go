@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/tablesplit/tablesplit/internal/fsutil"
 )
 
 // ShardPlaceholder in a URL given to NewPostgreSQL stands for the shard number.
@@ -77,8 +75,8 @@ func (c *Config) listDatabases() (keys []string, databases []*Database) {
 }
 
 // movePasswordsToFiles takes the passwords out of the URLs, because cluster.yaml is not secret.
-func (c *Config) movePasswordsToFiles() error {
-	files := map[string]string{}
+func (c *Config) movePasswordsToFiles(files fileSet) {
+	fileByPassword := map[string]string{}
 	_, databases := c.listDatabases()
 	for _, database := range databases {
 		parsed, err := url.Parse(database.URL)
@@ -89,16 +87,13 @@ func (c *Config) movePasswordsToFiles() error {
 		if !hasPassword {
 			continue
 		}
-		if files[password] == "" {
-			files[password] = fmt.Sprintf("postgresql-%d.password", len(files))
-			if err := fsutil.ReplaceFile(c.ResolvePath(files[password]), []byte(password+"\n"), 0o600); err != nil {
-				return err
-			}
+		if fileByPassword[password] == "" {
+			fileByPassword[password] = fmt.Sprintf("postgresql-%d.password", len(fileByPassword))
+			files[fileByPassword[password]] = generatedFile{[]byte(password + "\n"), 0o600}
 		}
 		parsed.User = url.User(parsed.User.Username())
-		database.URL, database.PasswordFile = parsed.String(), files[password]
+		database.URL, database.PasswordFile = parsed.String(), fileByPassword[password]
 	}
-	return nil
 }
 
 // ResolveURL returns the database's URL with the password from its file.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -111,9 +112,9 @@ func (c *Config) validateNode(node *Node, key string) error {
 	for _, field := range [][2]string{
 		{"address", node.Address}, {"listen", node.GetListenAddress()}, {"http_address", node.HTTPAddress}, {"http_listen", node.GetHTTPListenAddress()},
 	} {
-		host, _, err := net.SplitHostPort(field[1])
-		if err != nil {
-			return newKeyError(key+field[0], "%q is not of the form host:port", field[1])
+		host, portText, err := net.SplitHostPort(field[1])
+		if port, portErr := strconv.ParseUint(portText, 10, 16); err != nil || portErr != nil || port == 0 {
+			return newKeyError(key+field[0], "%q is not of the form host:port, with a port from 1 to 65535", field[1])
 		}
 		if !hasTLS && !IsLoopbackHost(host) {
 			return newKeyError(key+field[0], "%q is beyond loopback, which needs TLS: set credentials.ca_file, or use `tablesplit cluster init`", field[1])

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -55,12 +56,37 @@ func Remove(fs vfs.FS, path string) error {
 
 // ReplaceFile creates or replaces a file of the operating system atomically.
 func ReplaceFile(path string, data []byte, mode os.FileMode) error {
+	return replaceFile(path, data, mode, nil)
+}
+
+// RewriteFile is ReplaceFile for a file that an operator manages. If path exists, its symbolic links, owner and mode
+// are kept, so that the processes that could read the old contents can read the new.
+func RewriteFile(path string, data []byte, defaultMode os.FileMode) error {
+	previous, err := os.Stat(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return ReplaceFile(path, data, defaultMode)
+	}
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	if err != nil {
+		return err
+	}
+	return replaceFile(path, data, 0o600, func(file *os.File) error { return copyPermissions(file, previous) })
+}
+
+func replaceFile(path string, data []byte, mode os.FileMode, prepare func(*os.File) error) error {
 	temporary := path + ".new"
 	file, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, mode)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	if prepare != nil {
+		err = prepare(file)
+	}
+	if err == nil {
+		_, err = file.Write(data)
+	}
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
@@ -68,4 +94,9 @@ func ReplaceFile(path string, data []byte, mode os.FileMode) error {
 		return err
 	}
 	return SyncDirectory(vfs.Default, filepath.Dir(path))
+}
+
+func copyPermissions(file *os.File, from os.FileInfo) error {
+	owner := from.Sys().(*syscall.Stat_t)
+	return errors.Join(file.Chown(int(owner.Uid), int(owner.Gid)), file.Chmod(from.Mode().Perm()))
 }
