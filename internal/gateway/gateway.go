@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -128,7 +129,8 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // findRoute matches the escaped path. http.ServeMux would redirect the paths of
 // keys that are empty, "." or "..".
 func (g *Gateway) findRoute(e *exchange) (*Route, error) {
-	path, method := e.request.URL.EscapedPath(), e.request.Method
+	// EscapedPath alone would turn %2F into a separator if the path also has a character such as | that is not escaped.
+	path, method := cmp.Or(e.request.URL.RawPath, e.request.URL.EscapedPath()), e.request.Method
 	if method == http.MethodHead {
 		method = http.MethodGet
 	}

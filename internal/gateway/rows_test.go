@@ -26,6 +26,21 @@ func TestEveryTypeAndKeyIsExact(t *testing.T) {
 	}
 }
 
+func TestEscapedSlashStaysInItsKeyColumn(t *testing.T) {
+	columns := []schema.Column{{Name: "tenant", Type: schema.String}, {Name: "id", Type: schema.String}}
+	table, err := schema.New(schema.Definition{Table: "files", Columns: columns, PrimaryKey: []string{"tenant", "id"}, ShardKey: "tenant"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := newFixture(t, table)
+	f.expectStatus(201, "PUT /v1/rows/a/b|é", "{}")
+	f.expectStatus(400, "DELETE /v1/rows/a%2Fb|é", "")
+	f.expectStatus(201, "PUT /v1/rows/a%2Fb/c|é", "{}")
+	if read := f.expectStatus(200, "GET /v1/rows/a%2Fb/c%7C%C3%A9", ""); read.body != `{"tenant":"a/b","id":"c|é"}` {
+		t.Fatalf("the row is %s", read.body)
+	}
+}
+
 func TestConditionsAndIdempotency(t *testing.T) {
 	f := newFixture(t, schema.Default())
 	f.expectStatus(412, "PUT"+rowPath, "{}", "If-Match: *")

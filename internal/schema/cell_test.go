@@ -73,7 +73,7 @@ func TestInexactInputIsRefused(t *testing.T) {
 		schema.Int64:     {"9223372036854775808", "1.5", `""`, "true", "[1]", "null"},
 		schema.String:    {"7", `"\ud800"`, `"\ud800\u0041"`, `"\udc00"`, "\"\xff\"", "{}"},
 		schema.Decimal:   {`"1,5"`, `"-"`, `"+-1"`, "1e1001", `"1e"`},
-		schema.Float64:   {"1e999", `"0x10"`, `"1_0"`},
+		schema.Float64:   {"1e999", "1e-400", "-0.01e-400", `"0x10"`, `"1_0"`},
 		schema.Bool:      {"1", `"maybe"`},
 		schema.UUID:      {`"a0eebc99"`, `"g0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"`},
 		schema.Timestamp: {`"2024-01-01T00:00:00.0000000001Z"`, `"0000-12-31T00:00:00Z"`, `"9999-12-31T23:00:00-02:00"`, `"2023-02-29T00:00:00Z"`, "1700000000"},
@@ -102,7 +102,8 @@ func TestGoValuesConvertOnlyWithoutLoss(t *testing.T) {
 		{schema.Float64, 3, "3"}, {schema.Float64, int64(1<<53 + 1), ""},
 		{schema.Decimal, 0.1, ""}, {schema.Decimal, big.NewInt(5), "5"},
 		{schema.UUID, [16]byte{15: 1}, "00000000-0000-0000-0000-000000000001"},
-		{schema.Date, time.Date(2024, 1, 1, 0, 30, 0, 0, time.FixedZone("", 3600)), "2024-01-01"},
+		{schema.Date, time.Date(2024, 1, 1, 0, 0, 0, 0, time.FixedZone("", 3600)), "2024-01-01"}, {schema.Date, time.Date(2024, 1, 1, 0, 30, 0, 0, time.UTC), ""},
+		{schema.Float64, "-0.00e-400", "-0.0"},
 		{schema.Timestamp, time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC), ""},
 		{schema.JSON, []int{1}, "[1]"}, {schema.JSON, true, "true"},
 	} {

@@ -38,6 +38,9 @@ func (t Type) EncodeValue(dst []byte, value any) ([]byte, error) {
 			return t.validateSuffix(AppendTimestamp(dst, typed), len(dst))
 		}
 		if t == Date {
+			if hour, minute, second := typed.Clock(); hour+minute+second+typed.Nanosecond() != 0 {
+				return dst, fmt.Errorf("%s has a time of day, which type date cannot hold", typed.Format(time.RFC3339Nano))
+			}
 			return t.validateSuffix(AppendDate(dst, typed), len(dst))
 		}
 	case []byte:

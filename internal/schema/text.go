@@ -26,7 +26,7 @@ func (t Type) ParseText(dst, text []byte) ([]byte, error) {
 		return AppendInt64(dst, value), nil
 	case Float64:
 		value, err := strconv.ParseFloat(string(text), 64)
-		if err != nil || bytes.ContainsAny(text, "_xX") {
+		if err != nil || bytes.ContainsAny(text, "_xX") || value == 0 && hasNonzeroMantissa(text) {
 			return dst, fmt.Errorf("%s is not a number in the range of float64", QuoteExcerpt(text))
 		}
 		return AppendFloat64(dst, value), nil
@@ -57,6 +57,12 @@ func (t Type) ParseText(dst, text []byte) ([]byte, error) {
 	default:
 		return t.validateSuffix(append(dst, text...), len(dst))
 	}
+}
+
+// hasNonzeroMantissa detects an underflow, which strconv.ParseFloat returns as 0 without an error.
+func hasNonzeroMantissa(text []byte) bool {
+	rest := bytes.TrimLeft(text, "+-0.")
+	return countDigits(rest) > 0
 }
 
 // validateSuffix validates the cell that was appended to dst at start.

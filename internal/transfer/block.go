@@ -46,6 +46,7 @@ type block struct {
 	rowsByWriter [writerCount][]client.EncodedRow
 	badRows      []*RowError
 	notes        *noteSet
+	marks        markEvidence
 	references   atomic.Int32
 }
 
@@ -156,11 +157,11 @@ func countLines(data []byte) int {
 // parseBlock encodes the rows of b. Without OnBadRow it stops at the first bad row.
 func (m *importer) parseBlock(b *block) {
 	defer close(b.parsed)
-	b.encoded, b.badRows, b.notes = slices.Grow(b.encoded[:0], len(b.data)), nil, &noteSet{}
+	b.encoded, b.badRows, b.notes, b.marks = slices.Grow(b.encoded[:0], len(b.data)), nil, &noteSet{}, markEvidence{}
 	for writer := range b.rowsByWriter {
 		b.rowsByWriter[writer] = b.rowsByWriter[writer][:0]
 	}
-	parser := &rowParser{schema: m.schema, options: &m.options, builder: m.schema.NewRowBuilder(), notes: b.notes, line: b.firstLine}
+	parser := &rowParser{schema: m.schema, options: &m.options, builder: m.schema.NewRowBuilder(), notes: b.notes, marks: &b.marks, line: b.firstLine}
 	start := 0
 	for _, end := range b.ends {
 		record := b.data[start:end]

@@ -159,6 +159,7 @@ func (m *importer) readBlocks(ctx context.Context, reader *blockReader, blocks c
 
 func (m *importer) dispatchBlocks(ctx context.Context, blocks <-chan *block) (badRowCount int64, err error) {
 	var byteCount int64
+	var marks markEvidence
 	for {
 		var next *block
 		select {
@@ -172,6 +173,10 @@ func (m *importer) dispatchBlocks(ctx context.Context, blocks <-chan *block) (ba
 		badRows, readErr := next.badRows, next.readErr
 		byteCount += int64(len(next.data))
 		m.notes.merge(next.notes)
+		marks.add(next.marks)
+		if err := marks.checkConflict(); err != nil {
+			return badRowCount, err
+		}
 		if err := m.writers.submit(ctx, next); err != nil {
 			return badRowCount, err
 		}

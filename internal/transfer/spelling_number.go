@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
+	"golang.org/x/text/width"
 
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
@@ -17,6 +17,7 @@ type rowParser struct {
 	options *ImportOptions
 	builder *schema.RowBuilder
 	notes   *noteSet
+	marks   *markEvidence
 	line    int
 	fields  []csvField
 	text    []byte
@@ -43,7 +44,7 @@ var (
 	ambiguousNumber = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}[.,]\d{3}$`)
 	// groupedInteger has groups of three digits, or of two as in India.
 	groupedInteger   = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(?:[., ']\d{3}|,\d\d)*[., ']\d{3}$`)
-	numberCharacters = strings.NewReplacer("\u2212", "-", "\u2019", "'")
+	numberCharacters = strings.NewReplacer("\u2212", "-", "\u2019", "'", "\u00a0", " ", "\u2007", " ", "\u2009", " ", "\u202f", " ")
 )
 
 // minRoundedDigits is the length from which spreadsheets save an integer rounded, in exponent notation.
@@ -54,10 +55,14 @@ func (p *rowParser) setNumber(index int, text []byte, decimalMark byte) error {
 	columnType := p.schema.Columns()[index].Type
 	mayBeGrouped := (decimalMark == ',' || (decimalMark == 0 && p.options.Separator == ';')) && bytes.IndexByte(text, '.') >= 0
 	if !mayBeGrouped && p.builder.SetText(index, text) == nil {
+		if decimalMark == 0 && len(text) > 4 && text[len(text)-4] == '.' && p.marks.assumedPoint.line == 0 && ambiguousNumber.Match(text) {
+			p.marks.assumedPoint = numberAtLine{string(text), p.line}
+		}
 		return nil
 	}
-	number := moveSign(numberCharacters.Replace(norm.NFKC.String(string(text))))
-	if decimalMark == 0 {
+	number := moveSign(numberCharacters.Replace(width.Fold.String(string(text))))
+	isInferred, isAmbiguous := decimalMark == 0, ambiguousNumber.MatchString(number) && strings.Contains(number, ".")
+	if isInferred {
 		if decimalMark = p.inferDecimalMark(number, columnType); decimalMark == 0 {
 			return p.newColumnError(index, fmt.Errorf("%q has either a decimal mark or a thousands separator; pass --decimal-mark point or --decimal-mark comma", text))
 		}
@@ -72,10 +77,16 @@ func (p *rowParser) setNumber(index int, text []byte, decimalMark byte) error {
 		number += "." + fraction
 	}
 	if columnType == schema.Int64 {
-		return p.setInteger(index, text, number)
-	}
-	if p.builder.SetText(index, []byte(number)) != nil {
+		if err := p.setInteger(index, text, number); err != nil {
+			return err
+		}
+	} else if p.builder.SetText(index, []byte(number)) != nil {
 		return p.newColumnError(index, fmt.Errorf("%s is not a number of type %s", schema.QuoteExcerpt(text), columnType))
+	}
+	if found := (numberAtLine{string(text), p.line}); isInferred && decimalMark == ',' {
+		p.marks.add(markEvidence{decimalComma: found})
+	} else if isInferred && isAmbiguous {
+		p.marks.add(markEvidence{assumedPoint: found})
 	}
 	return nil
 }

@@ -61,6 +61,9 @@ func GenerateCell(random *rand.Rand, columnType schema.Type) []byte {
 	if cases := edgeCases[columnType]; len(cases) > 0 && random.IntN(2) == 0 {
 		value = cases[random.IntN(len(cases))]
 	}
+	if instant, isTime := value.(time.Time); isTime && columnType == schema.Date {
+		value = instant.Format(time.DateOnly)
+	}
 	cell, err := columnType.EncodeValue(nil, value)
 	if err != nil {
 		panic(fmt.Sprintf("encode %v as %s: %v", value, columnType, err))
