@@ -48,7 +48,12 @@ func (a *application) waitUntilDrained(ctx context.Context, client *admin.Client
 			if node.ReplicaCount == 0 && node.LeaseCount == 0 {
 				return nil
 			}
+			if !node.IsDraining {
+				return fmt.Errorf("the drain of %s was canceled", name)
+			}
 			progress.update(fmt.Sprintf("%d replicas and %d leases left on %s; each needs another live node with its role", node.ReplicaCount, node.LeaseCount, name))
+		} else if len(status.Nodes) > 0 {
+			return nil // the node was removed
 		}
 		if !wait.Sleep(ctx, statusInterval) {
 			return ctx.Err()

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/failure"
 )
 
 // Command changes the State. Each field that is set takes effect. Commands are stored in the log as JSON.
@@ -42,8 +41,8 @@ func (c *Command) apply(previous *State) (*State, error) {
 	state := previous.clone()
 	state.Revision++
 	if c.RecordVerify != nil {
-		if c.RecordVerify.Generation != state.Generation {
-			return nil, failure.New(failure.Refused, "a rebuild or abort happened during the verify: run it again")
+		if err := state.CheckGeneration(c.RecordVerify.Generation); err != nil {
+			return nil, err
 		}
 		state.LastVerify = &c.RecordVerify.Summary
 	}

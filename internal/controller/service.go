@@ -218,6 +218,12 @@ func (s *Service) advanceHealth(state *State) []string {
 	for _, lease := range state.Leases {
 		holders[lease.Node] = true
 	}
+	for name, health := range s.health {
+		if state.Nodes[name].IsRemoved {
+			health.Silence += reconcileInterval
+			s.health[name] = health
+		}
+	}
 	var splitters []string
 	for _, node := range state.ListNodes(s.cluster) {
 		health := s.health[node.Name]

@@ -10,6 +10,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/failure"
 )
 
 // CoordinatorLease names the lease of the splitter that plans the copy.
@@ -54,6 +55,14 @@ func (i *Intent) IsPaused(name string) bool {
 
 // IsVerified reports whether the last verify passed.
 func (i *Intent) IsVerified() bool { return i.LastVerify != nil && i.LastVerify.HasPassed }
+
+// CheckGeneration returns Refused if a verify that began in generation no longer counts.
+func (i *Intent) CheckGeneration(generation uint64) error {
+	if generation != i.Generation {
+		return failure.New(failure.Refused, "a rebuild or abort happened during the verify: run it again")
+	}
+	return nil
+}
 
 // Lease gives a job to a splitter. Safety never depends on it: sinks reject a reader with an older Term,
 // and a second copier only repeats idempotent work.

@@ -8,12 +8,13 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/backfill"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/controller"
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/routing"
 )
 
 const (
@@ -39,6 +40,30 @@ func (s *Service) requireStarted(ctx context.Context) (*controller.State, error)
 		err = failure.New(failure.Refused, "%s: run `tablesplit start`", reasonNotStarted)
 	}
 	return description.State, err
+}
+
+// runWhileValid runs action, and cancels it once validate refuses the controller's State. It then returns the error of validate.
+func (s *Service) runWhileValid(ctx context.Context, validate func(*controller.State) error, action func(context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	isDone := make(chan struct{})
+	group.Go(func() error {
+		defer close(isDone)
+		return action(ctx)
+	})
+	group.Go(func() error {
+		for {
+			state, changed := s.Controller.GetState()
+			if err := validate(state); err != nil {
+				return err
+			}
+			select {
+			case <-changed:
+			case <-isDone:
+				return nil
+			}
+		}
+	})
+	return group.Wait()
 }
 
 // requireCoordinator is requireStarted, and redirects the operator's client unless this node coordinates the copy.
@@ -91,15 +116,39 @@ func (s *Service) servePause(ctx context.Context, principal string, request admi
 	if _, err := s.findTargets(request.Target); err != nil && request.Target != "copy" {
 		return admin.Empty{}, err
 	}
-	action := "resume"
-	if request.IsPaused {
-		action = "pause"
+	action, targets := "pause", []string{request.Target}
+	if !request.IsPaused {
+		var err error
+		action = "resume"
+		if targets, err = s.listPauses(ctx, request.Target); err != nil {
+			return admin.Empty{}, err
+		}
 	}
-	if err := s.submit(ctx, controller.Command{Pause: &request}, principal, action, request.Target); err != nil {
-		return admin.Empty{}, err
+	for _, request.Target = range targets {
+		if err := s.submit(ctx, controller.Command{Pause: &request}, principal, action, request.Target); err != nil {
+			return admin.Empty{}, err
+		}
 	}
 	s.waitForSplitters(ctx, func(*report) bool { return true })
 	return admin.Empty{}, nil
+}
+
+// listPauses returns the names to resume so that target runs. The index can be paused as a whole and by partition.
+func (s *Service) listPauses(ctx context.Context, target string) ([]string, error) {
+	description, err := s.Controller.Describe(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	names := []string{target}
+	for _, paused := range description.State.Paused {
+		switch {
+		case paused == "search" && strings.HasPrefix(target, "search/"):
+			return nil, failure.New(failure.Refused, "%s is paused with the whole index: run `tablesplit resume search`", target)
+		case target == "search" && strings.HasPrefix(paused, "search/"):
+			names = append(names, paused)
+		}
+	}
+	return names, nil
 }
 
 func (s *Service) serveThrottle(ctx context.Context, principal string, rowsPerSecond int64) (admin.Empty, error) {
@@ -112,28 +161,4 @@ func (s *Service) serveThrottle(ctx context.Context, principal string, rowsPerSe
 func (s *Service) serveAudit(ctx context.Context, _ string, _ admin.Empty) ([]admin.Event, error) {
 	description, err := s.Controller.Describe(ctx, math.MaxInt32)
 	return description.Events, err
-}
-
-func (s *Service) serveDrain(ctx context.Context, principal string, request admin.DrainRequest) (admin.Empty, error) {
-	description, err := s.Controller.Describe(ctx, 0)
-	if err != nil {
-		return admin.Empty{}, err
-	}
-	_, hasReported := description.State.Nodes[request.Node]
-	if _, err := s.Cluster.FindNode(request.Node); err != nil && !hasReported {
-		return admin.Empty{}, failure.New(failure.Invalid, "no node is named %q", request.Node)
-	}
-	action := "undrain"
-	if request.IsDraining {
-		action = "drain"
-	}
-	if request.Remove {
-		action = "remove node"
-		for group, members := range description.State.ListGroups(s.Cluster) {
-			if slices.Contains(members, request.Node) {
-				return admin.Empty{}, failure.New(failure.Refused, "node %s still has a replica of %s: drain it first", request.Node, routing.FormatGroup(group))
-			}
-		}
-	}
-	return admin.Empty{}, s.submit(ctx, controller.Command{Drain: &request}, principal, action, request.Node)
 }

@@ -63,12 +63,14 @@ func (s *Service) serveAbort(ctx context.Context, principal string, _ admin.Empt
 	if err := s.submit(ctx, controller.Command{SetStarted: new(false), StartGeneration: true}, principal, "abort", ""); err != nil {
 		return admin.Empty{}, err
 	}
-	s.waitForSplitters(ctx, func(report *report) bool { return len(report.Readers) == 0 && report.Copy == nil })
-	err := s.resetTargets(ctx, slices.DeleteFunc(slices.Clone(s.Topology.Targets), func(target change.Target) bool { return target.Log == change.TotalLog }))
+	// The streams have stopped, so a sink that kept its rows would serve stale ones: the operator's disconnect must not cancel the reset.
+	detached := context.WithoutCancel(ctx)
+	s.waitForSplitters(detached, func(report *report) bool { return len(report.Readers) == 0 && report.Copy == nil })
+	err := s.resetTargets(detached, slices.DeleteFunc(slices.Clone(s.Topology.Targets), func(target change.Target) bool { return target.Log == change.TotalLog }))
 	if failure.Is(err, failure.Refused) {
 		// A cutover was already under way, and a shard that it moved needs its reverse stream.
 		restart := controller.Command{SetStarted: new(true)}
-		return admin.Empty{}, errors.Join(err, s.submit(context.WithoutCancel(ctx), restart, principal, "start", "a handoff overtook the abort"))
+		return admin.Empty{}, errors.Join(err, s.submit(detached, restart, principal, "start", "a handoff overtook the abort"))
 	}
 	if err == nil {
 		err = s.releaseLogs(ctx)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -91,6 +92,11 @@ func (s *Service) addNodes(status *admin.Status, o *observation) {
 	if o.controllerErr != nil {
 		addProblem(status, "the controller does not answer, so commands will fail; writes and streams continue: %v", o.controllerErr)
 		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(o.Health)) {
+		if health := o.Health[name]; o.State.Nodes[name].IsRemoved && health.HasReported && health.IsAlive() {
+			addProblem(status, "node %[1]s is removed, and runs unused: stop it, or admit it again with `tablesplit cluster drain %[1]s --cancel`", name)
+		}
 	}
 	replicaCounts := map[string]int{}
 	for _, members := range o.State.ListGroups(s.Cluster) {

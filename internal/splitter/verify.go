@@ -33,13 +33,17 @@ func (s *Service) runVerify(ctx context.Context, principal string, request admin
 	if err := refusePaused(state, s.Topology.Targets); err != nil {
 		return admin.VerifyResult{}, err
 	}
-	report, err := verify.Run(ctx, verify.Options{
-		Topology: s.Topology, Repair: request.Repair, Execute: s.tasks.executeVerify, Pacer: coordinator.GetPacer(), OnProgress: onProgress,
+	var report verify.Report
+	err = s.runWhileValid(ctx, func(current *controller.State) error { return current.CheckGeneration(state.Generation) }, func(ctx context.Context) (err error) {
+		report, err = verify.Run(ctx, verify.Options{
+			Topology: s.Topology, Repair: request.Repair, Execute: s.tasks.executeVerify, Pacer: coordinator.GetPacer(), OnProgress: onProgress,
+		})
+		if err != nil && ctx.Err() == nil {
+			// verify.Run has retried already, so the client must not.
+			return failure.New(failure.Refused, "verify could not read every copy: %v", err)
+		}
+		return err
 	})
-	if err != nil && ctx.Err() == nil {
-		// verify.Run has retried already, so the client must not.
-		return admin.VerifyResult{}, failure.New(failure.Refused, "verify could not read every copy: %v", err)
-	}
 	if err != nil {
 		return admin.VerifyResult{}, err
 	}

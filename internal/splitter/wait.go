@@ -8,6 +8,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/controller"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
@@ -19,12 +20,21 @@ func (s *Service) serveWait(ctx context.Context, _ string, until admin.Condition
 	if _, err := s.requireStarted(ctx); err != nil {
 		return admin.Empty{}, err
 	}
-	if until == admin.UntilCaughtUp {
-		if err := s.waitUntilCaughtUp(ctx); err != nil {
-			return admin.Empty{}, err
+	return admin.Empty{}, s.runWhileValid(ctx, refuseAborted, func(ctx context.Context) error {
+		if until == admin.UntilCaughtUp {
+			if err := s.waitUntilCaughtUp(ctx); err != nil {
+				return err
+			}
 		}
+		return s.waitUntilCopied(ctx)
+	})
+}
+
+func refuseAborted(state *controller.State) error {
+	if !state.IsStarted {
+		return failure.New(failure.Refused, "the split was aborted")
 	}
-	return admin.Empty{}, s.waitUntilCopied(ctx)
+	return nil
 }
 
 // waitUntilCopied returns after one pass finds every sink complete.
@@ -42,9 +52,6 @@ func (s *Service) waitUntilCopied(ctx context.Context) error {
 		}
 		// Polling one sink until it is complete keeps the cost independent of the shard count.
 		for isComplete := false; !isComplete; {
-			if !s.getState().IsStarted {
-				return failure.New(failure.Refused, "the split was aborted")
-			}
 			if !wait.Sleep(ctx, pollInterval) {
 				return ctx.Err()
 			}

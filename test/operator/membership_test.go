@@ -2,6 +2,7 @@ package operator
 
 import (
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -67,4 +68,21 @@ func TestDrainedAndDeadNodesAreReplacedUnderWrites(t *testing.T) {
 	s.run(0, "0 differences", "verify")
 	s.run(0, "shards 4-7", "cutover")
 	stopAndCheck()
+}
+
+func TestRemovalKeepsOneSplitterAndIsNotUndoneByADrain(t *testing.T) {
+	s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2}, NodeCounts: map[config.Role]int{config.RoleSplitter: 2}})
+	s.run(0, "Removed", "cluster remove splitter-0")
+	s.run(1, "last one with the role splitter", "cluster remove splitter-1")
+	s.run(0, "is drained", "cluster drain splitter-0")
+	s.waitUntil("status reports the unused node", func() bool { return strings.Contains(s.run(0, "", "status"), "splitter-0 is removed, and runs unused") })
+	if s.countReplicas("splitter-0") >= 0 {
+		t.Fatal("the drain admitted the removed node again")
+	}
+	if err := s.cluster.KillNodes("splitter-0"); err != nil {
+		t.Fatal(err)
+	}
+	s.waitUntil("status has no problem", func() bool { return len(s.getStatus().Problems) == 0 })
+	s.run(0, "", "cluster drain splitter-0 --cancel")
+	s.waitUntil("the node is listed again", func() bool { return s.countReplicas("splitter-0") == 0 })
 }
