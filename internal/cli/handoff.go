@@ -19,7 +19,6 @@ func (a *application) newHandoffCommand(isCutover bool) *cobra.Command {
 	command := &cobra.Command{
 		Use: name, Short: "Move the write side to " + side, Args: cobra.NoArgs,
 		PreRunE: func(command *cobra.Command, _ []string) (err error) {
-			// An empty --shards is most likely an unset shell variable, and must not mean all.
 			if command.Flags().Changed("shards") {
 				if request.Shards, err = admin.ParseShards(shards); err != nil {
 					return newUsageError("--shards: %v", err)

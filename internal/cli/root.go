@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/config"
@@ -71,7 +72,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		Short:   "Split a busy table into hash shards while it keeps serving",
 		Version: getVersion(), SilenceErrors: true, SilenceUsage: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+			err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), refuseEmptyFlags(command))
 			a.hasStarted = err == nil
 			return err
 		},
@@ -99,6 +100,17 @@ func (a *application) newRootCommand() *cobra.Command {
 	)
 	addGroup(groupData, "Move rows:", a.newImportCommand(), a.newExportCommand())
 	return root
+}
+
+// refuseEmptyFlags reports a flag with an empty value, which is most likely an unset shell variable.
+// The default would select something else: all shards, the cluster of the environment, or the default schema.
+func refuseEmptyFlags(command *cobra.Command) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Value.String() == "" && flag.Name != "null" {
+			err = fmt.Errorf("--%s has an empty value", flag.Name)
+		}
+	})
+	return err
 }
 
 // newParentCommand returns a command that only has subcommands, and reports an unknown one as a usage error.

@@ -53,6 +53,9 @@ func (a *application) newWaitCommand() *cobra.Command {
 			if condition := admin.Condition(until); condition != admin.UntilCopied && condition != admin.UntilCaughtUp {
 				return newUsageError("--until is %q, and must be copied or caught-up", until)
 			}
+			if timeout < 0 {
+				return newUsageError("--timeout is %s, and must not be negative", timeout)
+			}
 			return nil
 		},
 		RunE: a.withAdmin(func(ctx context.Context, client *admin.Client, _ []string) error {

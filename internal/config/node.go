@@ -21,6 +21,9 @@ const (
 // Roles lists every role.
 var Roles = []Role{RoleSource, RoleShard, RoleSearch, RoleSplitter, RoleController, RoleGateway}
 
+// LockFileName is the file in its data directory that a running node holds locked.
+const LockFileName = "LOCK"
+
 // Node is one process.
 type Node struct {
 	Name  string `yaml:"name" json:"name"`

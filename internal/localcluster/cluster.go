@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/loopback"
 )
 
@@ -65,12 +66,18 @@ type Cluster struct {
 
 // Up creates the cluster in options.Directory if there is none, starts the nodes
 // that are not running, and returns once the cluster serves.
-func Up(ctx context.Context, options Options) (*Cluster, error) {
-	cluster, err := Prepare(options)
-	if err != nil {
+func Up(ctx context.Context, options Options) (cluster *Cluster, err error) {
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	return cluster, cluster.Start(ctx)
+	// Two calls at once would each generate credentials, or record only their own processes.
+	err = fsutil.RunLocked(ctx, options.Directory, func() (err error) {
+		if cluster, err = Prepare(options); err != nil {
+			return err
+		}
+		return cluster.Start(ctx)
+	})
+	return cluster, err
 }
 
 // Down stops the cluster in directory and keeps its data.
@@ -108,8 +115,11 @@ func Open(options Options) (*Cluster, error) {
 	if options.Shards != 0 && options.Shards != existing.Shards {
 		return nil, fmt.Errorf("the cluster in %s has %d shards, which cannot change to %d", options.Directory, existing.Shards, options.Shards)
 	}
-	if options.StartsPostgreSQL && existing.PostgreSQL == nil {
+	if (options.StartsPostgreSQL || options.PostgreSQL != nil) && existing.PostgreSQL == nil {
 		return nil, fmt.Errorf("the cluster in %s uses the built-in store, which cannot change", options.Directory)
+	}
+	if len(options.OpenSearchAddresses) > 0 && existing.OpenSearch == nil {
+		return nil, fmt.Errorf("the cluster in %s uses the built-in index, which cannot change", options.Directory)
 	}
 	if options.Schema.Table != "" {
 		requested := *existing
@@ -166,6 +176,9 @@ func (c *Cluster) loadNodes() error {
 		}
 		if index := slices.IndexFunc(recorded, func(other Node) bool { return other.Name == node.Name }); index >= 0 {
 			node.PID = recorded[index].PID
+		}
+		if pid, _ := findDirectoryOwner(node); pid > 0 {
+			node.PID = pid
 		}
 		c.nodes = append(c.nodes, node)
 	}

@@ -11,6 +11,9 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/fsutil"
 )
 
 const (
@@ -66,7 +69,12 @@ func (c *Cluster) StartNode(name string) error {
 	return c.recordProcess(name, command.Process.Pid, exited)
 }
 
-// IsRunning reports whether the process that was last started for the node still exists.
+// findDirectoryOwner returns the process that runs on the node's data directory, however it was started.
+func findDirectoryOwner(node Node) (pid int, isLocked bool) {
+	return fsutil.FindLockOwner(filepath.Join(node.DataDirectory, config.LockFileName))
+}
+
+// IsRunning reports whether the node's process still exists: the one that was last started, or the one that Open found.
 func (c *Cluster) IsRunning(name string) bool {
 	c.mutex.Lock()
 	exited := c.exited[name]
@@ -80,6 +88,9 @@ func (c *Cluster) IsRunning(name string) bool {
 		}
 	}
 	node := c.FindNode(name)
+	if pid, _ := findDirectoryOwner(node); pid > 0 && pid == node.PID {
+		return true
+	}
 	outputFile, err := os.Open(c.getOutputPath(name))
 	if err != nil {
 		return false

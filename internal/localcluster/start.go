@@ -6,9 +6,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
@@ -16,6 +18,8 @@ const (
 	startTimeout  = 3 * time.Minute
 	probeTimeout  = 2 * time.Second
 	probeInterval = 50 * time.Millisecond
+
+	portReleaseTimeout = 5 * time.Second
 )
 
 // Start starts the nodes that are not running, and returns once every node's /readyz succeeds.
@@ -28,6 +32,9 @@ func (c *Cluster) Start(ctx context.Context) error {
 	}
 	probes := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig}}
 	defer probes.CloseIdleConnections()
+	if err := c.waitForFreeAddresses(ctx); err != nil {
+		return err
+	}
 	if err := c.startServers(ctx); err != nil {
 		return err
 	}
@@ -43,6 +50,28 @@ func (c *Cluster) Start(ctx context.Context) error {
 			return fmt.Errorf("the cluster is not ready (logs are in %s): %w", c.GetLogDirectory(), err)
 		}
 	}
+}
+
+// waitForFreeAddresses fails if another process serves at the address of a stopped node. If the directory is a copy, that
+// process belongs to the original cluster, which has the same tokens and would pass the probes and accept this cluster's nodes.
+func (c *Cluster) waitForFreeAddresses(ctx context.Context) error {
+	// A node that was just killed can release its locks before its port.
+	ctx, cancel := context.WithTimeout(ctx, portReleaseTimeout)
+	defer cancel()
+	for _, node := range c.Config.Nodes {
+		for c.hasForeignListener(node) {
+			if !wait.Sleep(ctx, probeInterval) {
+				return fmt.Errorf("node %s is not running, and another process listens at its address %s: if %s is a copy, stop the original cluster first",
+					node.Name, node.HTTPAddress, filepath.Dir(c.Config.Path))
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) hasForeignListener(node config.Node) bool {
+	_, isLocked := findDirectoryOwner(c.FindNode(node.Name))
+	return !isLocked && !c.IsRunning(node.Name) && isListening(node.HTTPAddress)
 }
 
 // startMissingNodes starts each node at most once. It runs repeatedly, because a

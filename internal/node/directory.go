@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/mutation"
 	"github.com/tablesplit/tablesplit/internal/powerloss"
@@ -28,7 +29,7 @@ func (n *node) openDirectory() error {
 	if err := os.MkdirAll(n.directory, 0o700); err != nil {
 		return err
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(n.directory, "LOCK"))
+	lock, err := vfs.Default.Lock(filepath.Join(n.directory, config.LockFileName))
 	if err != nil {
 		return fmt.Errorf("data directory %s is in use by another process: %w", n.directory, err)
 	}
@@ -39,14 +40,31 @@ func (n *node) openDirectory() error {
 			return err
 		}
 	}
-	expected := identity{FormatVersion: directoryFormatVersion, Node: n.self.Name, LayoutHash: n.cluster.HashLayout()}
-	path := filepath.Join(n.directory, "identity.json")
+	return n.checkIdentity()
+}
+
+func (n *node) getIdentity() (expected identity, path string) {
+	return identity{FormatVersion: directoryFormatVersion, Node: n.self.Name, LayoutHash: n.cluster.HashLayout()}, filepath.Join(n.directory, "identity.json")
+}
+
+// writeIdentity ties a new data directory to the node. It follows confirmLayout, so that a corrected configuration can use the directory.
+func (n *node) writeIdentity() error {
+	expected, path := n.getIdentity()
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	data, err := json.Marshal(expected)
+	if err != nil {
+		return err
+	}
+	return errors.Join(fsutil.ReplaceFile(path, data, 0o600), fsutil.SyncDirectory(vfs.Default, filepath.Dir(n.directory)))
+}
+
+func (n *node) checkIdentity() error {
+	expected, path := n.getIdentity()
 	data, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
-		if data, err = json.Marshal(expected); err != nil {
-			return err
-		}
-		return errors.Join(fsutil.ReplaceFile(path, data, 0o600), fsutil.SyncDirectory(vfs.Default, filepath.Dir(n.directory)))
+		return nil
 	}
 	var stored identity
 	if err == nil {

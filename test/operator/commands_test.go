@@ -1,11 +1,16 @@
 package operator
 
 import (
+	"bufio"
 	"crypto/rand"
+	"io"
 	"os"
+	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
@@ -16,18 +21,21 @@ import (
 func TestUsageErrorsExitWithStatusTwo(t *testing.T) {
 	s := &session{T: t, environment: []string{}}
 	for commandLine, expected := range map[string]string{
-		"frobnicate":                       "unknown command",
-		"cluster":                          "needs a subcommand",
-		"cluster frobnicate":               "unknown command",
-		"cluster up":                       `"dir" not set`,
-		"cluster up --dir x --shards 0":    "from 1 to 1024",
-		"cluster init --dir x --hosts a,b": "at least 3 hosts",
-		"status":                           "TABLESPLIT_CONFIG",
-		"status --json --frobnicate":       `"error": "unknown flag`,
-		"wait --until tomorrow":            "copied or caught-up",
-		"cutover --shards 9-5":             "ascending range",
-		"cutover --shards=":                "not a shard number",
-		"throttle --rows-per-second -1":    "invalid argument",
+		"frobnicate":                        "unknown command",
+		"cluster":                           "needs a subcommand",
+		"cluster frobnicate":                "unknown command",
+		"cluster up":                        `"dir" not set`,
+		"cluster up --dir x --shards 0":     "from 1 to 1024",
+		"cluster init --dir x --hosts a,b":  "at least 3 hosts",
+		"status":                            "TABLESPLIT_CONFIG",
+		"status --json --frobnicate":        `"error": "unknown flag`,
+		"wait --until tomorrow":             "copied or caught-up",
+		"cutover --shards 9-5":              "ascending range",
+		"cutover --shards=":                 "--shards has an empty value",
+		"abort --config=":                   "--config has an empty value",
+		"cluster up --dir x --schema=":      "--schema has an empty value",
+		"wait --until copied --timeout -1s": "must not be negative",
+		"throttle --rows-per-second -1":     "invalid argument",
 	} {
 		s.run(2, expected, commandLine)
 	}
@@ -95,6 +103,43 @@ func TestRunbookUnderWrites(t *testing.T) {
 	}
 	s.run(1, "node shard-1", "check")
 	s.waitUntil("status reports the node", func() bool { return strings.Contains(s.run(0, "", "status"), "node shard-1 is down") })
+}
+
+func TestResumeOfTheIndexCoversItsPartitions(t *testing.T) {
+	s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2}})
+	s.run(0, "", "pause search/1")
+	s.run(0, "", "pause search")
+	s.run(1, "paused with the whole index", "resume search/1")
+	s.run(0, "", "resume search")
+	for _, sink := range s.getStatus().Sinks {
+		if sink.IsPaused {
+			t.Errorf("%s is still paused", sink.Name)
+		}
+	}
+}
+
+func TestAbortEndsAWait(t *testing.T) {
+	s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2}})
+	for _, commandLine := range []string{"start", "wait --until caught-up", "pause search"} {
+		s.run(0, "", commandLine)
+	}
+	connection := s.connect(s.cluster.Config)
+	s.waitUntil("the paused index lags", func() bool {
+		must(connection.Put(t.Context(), client.Row{"shipment_id": 1, "account_id": 1}))
+		return s.getStatus().MaxLagSeconds > 1
+	})
+	command := exec.CommandContext(t.Context(), executable, "wait", "--until", "caught-up", "--timeout", commandTimeout.String())
+	command.Env = s.environment
+	progress := bufio.NewReader(must(command.StderrPipe()))
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	must(progress.ReadString('\n'))
+	s.run(0, "", "abort")
+	// On a slow machine, the abort can overtake the request of the wait.
+	if output := must(io.ReadAll(progress)); command.Wait() == nil || !regexp.MustCompile("was aborted|not started").Match(output) {
+		t.Fatalf("the wait ends with %s", output)
+	}
 }
 
 func TestTokensRotateLive(t *testing.T) {
