@@ -83,7 +83,7 @@ type Engine struct {
 	rowCache   *rowcache.Cache
 	ingester   ingester
 	metrics    *metrics
-	hintQueue  chan *pendingWrite
+	hintQueue  *hintQueue
 	// shardLogBudget is the disk space of all shards' change logs.
 	shardLogBudget *changelog.Budget
 	// lastNamespace is the last row cache namespace given to a table.
@@ -108,7 +108,7 @@ func Open(options Options) (*Engine, error) {
 		return nil, fmt.Errorf("the row store needs a Directory, a Schema and a ShardCount from 1 to %d", change.MaxShardCount)
 	}
 	e := &Engine{
-		options: options, tables: map[uint32]*table{}, hintQueue: make(chan *pendingWrite, maxQueuedHints),
+		options: options, tables: map[uint32]*table{}, hintQueue: newHintQueue(options.MemoryBytes),
 		flushRequested: wait.NewSignal(), flushFinished: wait.NewSignal(), shardLogBudget: changelog.NewBudget(options.LogByteLimit),
 	}
 	if err := e.openStorage(); err != nil {
@@ -120,6 +120,7 @@ func Open(options Options) (*Engine, error) {
 	e.workers.Go(func() { e.trackDurability(ctx) })
 	e.workers.Go(func() { e.runPeriodically(ctx, e.superviseTables) })
 	e.workers.Go(func() { e.runPeriodically(ctx, e.collectGarbage) })
+	e.workers.Go(func() { e.warmPageCache(ctx) })
 	for range hintWorkerCount {
 		e.workers.Go(func() { e.runHintWorker(ctx) })
 	}

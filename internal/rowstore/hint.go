@@ -3,9 +3,11 @@ package rowstore
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -18,8 +20,9 @@ const (
 	maxHintBytes = 8 << 10
 	// hintWorkerCount is the concurrent reads, which a disk needs more of than the page cache.
 	hintWorkerCount = 16
-	// A write gets no hint if maxQueuedHints are waiting.
-	maxQueuedHints = 1024
+	// The writes that wait for a worker may hold 1/hintQueueDivisor of Options.MemoryBytes, with queuedWriteBytes of overhead each.
+	hintQueueDivisor = 32
+	queuedWriteBytes = 1024
 	// writeSlotCount is the size of the total table's hintChecker. Each shard's gets a share of it.
 	// It is above the writes that can be pending, so that a backlog does not invalidate the hints and slow the store further.
 	writeSlotCount = 512 << 10
@@ -67,16 +70,37 @@ func (t *table) needsHint(key []byte) bool {
 		!t.engine.rowCache.Has(current.namespace, key)
 }
 
+// hintQueue is the writes whose rows are not read yet.
+type hintQueue struct {
+	// writes has room for as many as byteLimit admits.
+	writes    chan *pendingWrite
+	byteCount atomic.Int64
+	byteLimit int64
+}
+
+func newHintQueue(memoryBytes int64) *hintQueue {
+	byteLimit := memoryBytes / hintQueueDivisor
+	return &hintQueue{writes: make(chan *pendingWrite, byteLimit/queuedWriteBytes+1), byteLimit: byteLimit}
+}
+
+func (w *pendingWrite) getQueuedBytes() int64 { return int64(len(w.body)) + queuedWriteBytes }
+
 // submitWithHint submits the write once a worker has read its row, or at once if that is not needed.
+//
+// A full queue refuses the write. Without a hint, every replica would read its row in Apply, which delays
+// all other writes. With a cold cache that halves the capacity; see journal/replication-recovery.md.
 func (w *pendingWrite) submitWithHint() {
-	if w.table.needsHint(w.key) {
-		select {
-		case w.table.engine.hintQueue <- w:
-			return
-		default:
-		}
+	if !w.table.needsHint(w.key) {
+		w.submit()
+		return
 	}
-	w.submit()
+	queue := w.table.engine.hintQueue
+	if queuedBytes := queue.byteCount.Add(w.getQueuedBytes()) - w.getQueuedBytes(); queuedBytes > queue.byteLimit {
+		queue.byteCount.Add(-w.getQueuedBytes())
+		w.reply(nil, failure.New(failure.Overloaded, "%d bytes of writes wait for their rows to be read; the limit is %d", queuedBytes, queue.byteLimit))
+		return
+	}
+	queue.writes <- w
 }
 
 func (e *Engine) runHintWorker(ctx context.Context) {
@@ -85,7 +109,13 @@ func (e *Engine) runHintWorker(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case w := <-e.hintQueue:
+		case w := <-e.hintQueue.writes:
+			e.hintQueue.byteCount.Add(-w.getQueuedBytes())
+			// The row may be cached by now, or the leadership lost.
+			if !w.table.needsHint(w.key) {
+				w.submit()
+				continue
+			}
 			stored, isLive, current, err := w.table.readUnbuffered(buffer[:0], w.key)
 			if current == nil || err != nil || len(stored) > maxHintBytes {
 				w.submit()

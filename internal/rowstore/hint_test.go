@@ -1,9 +1,11 @@
 package rowstore
 
 import (
+	"context"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -53,4 +55,69 @@ func TestHintBesideChunkKeepsDeletedRowAbsent(t *testing.T) {
 		t.Errorf("the follower's update of the deleted row has outcome %d, expected OutcomeNotFound", result.Outcome)
 	}
 	assertEqualRows(t, follower.listRows(), leader.listRows())
+}
+
+// hintLeader is the consensus of a leader that reports each proposed write's hint index as its result.
+type hintLeader struct{ followerGroup }
+
+func (hintLeader) IsLeader() bool { return true }
+
+func (hintLeader) CheckLeader() error { return nil }
+
+func (hintLeader) ProposeAsync(command []byte, done func([]byte, error)) {
+	var hint rowHint
+	_, err := decodeWriteCommand(command[1:], &hint, new(change.Write))
+	done(wire.Marshal(new(number(hint.index))), err)
+}
+
+func TestFullHintQueueRefusesOnlyWritesThatNeedALookup(t *testing.T) {
+	t.Parallel()
+	replica := startReplica(t, change.TotalLog)
+	engine, coldKey, cachedKey := replica.engine, newKey(0, 1), newKey(0, 2)
+	engine.stop()
+	engine.workers.Wait()
+	for _, key := range [][]byte{cachedKey, coldKey, cachedKey} {
+		requireNoError(t, replica.runDrained(func() error { return nil }))
+		replica.mustApply(newWriteEntry(0, &change.Write{Operation: change.OperationPut, Key: key, Value: newValue("details")}))
+	}
+	engine.rowCache.Remove(replica.namespace, coldKey)
+	replica.group = hintLeader{}
+
+	type reply struct {
+		hintIndex number
+		err       error
+	}
+	replies := make(chan reply, cap(engine.hintQueue.writes)+1)
+	sendWrite := func(key []byte) {
+		replica.serveWrite(wire.Marshal(&change.Write{Operation: change.OperationDelete, Key: key}), func(result []byte, err error) {
+			var hintIndex number
+			if err == nil {
+				err = wire.Unmarshal(result, &hintIndex)
+			}
+			replies <- reply{hintIndex, err}
+		})
+	}
+	queuedCount := -1
+	for ; len(replies) == 0; queuedCount++ {
+		sendWrite(coldKey)
+	}
+	if refused := <-replies; !failure.Is(refused.err, failure.Overloaded) || queuedCount < cap(engine.hintQueue.writes)/2 {
+		t.Fatalf("the reply after %d queued writes is %+v, expected Overloaded from a full queue", queuedCount, refused)
+	}
+	sendWrite(cachedKey)
+	if answered := <-replies; answered != (reply{}) {
+		t.Fatalf("the reply for a cached row is %+v, expected a proposal without a hint", answered)
+	}
+
+	var ctx context.Context
+	ctx, engine.stop = context.WithCancel(t.Context())
+	engine.workers.Go(func() { engine.runHintWorker(ctx) })
+	for range queuedCount {
+		if answered := <-replies; answered != (reply{hintIndex: number(replica.AppliedIndex())}) {
+			t.Fatalf("the reply to a queued write is %+v, expected a hint of index %d", answered, replica.AppliedIndex())
+		}
+	}
+	if byteCount := engine.hintQueue.byteCount.Load(); byteCount != 0 {
+		t.Errorf("the empty queue counts %d bytes, expected 0", byteCount)
+	}
 }

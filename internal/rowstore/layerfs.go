@@ -42,7 +42,7 @@ func (fs *layerFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		return nil, err
 	}
 	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") {
+	if err != nil || !isDataFile(name) {
 		return file, err
 	}
 	writer := fileWriterPool.Get().(*bufio.Writer)
