@@ -17,6 +17,10 @@ import (
 const (
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 50 * time.Millisecond
+	// Beyond failoverDuration each delay is up to maxOutageJitter longer. The calls that pile up in an outage
+	// would otherwise take the CPU of their client, and of the nodes while those replay their logs.
+	failoverDuration = 2 * time.Second
+	maxOutageJitter  = 500 * time.Millisecond
 	// An overloaded node is asked again ever more rarely, because each attempt sends it the whole request.
 	minOverloadDelay = 20 * time.Millisecond
 	maxOverloadDelay = 500 * time.Millisecond
@@ -140,6 +144,7 @@ func (r *Router) Retry(ctx context.Context, group uint32, attempt func(address s
 	if address == "" {
 		return false, failure.New(failure.Invalid, "the cluster has no %s", FormatGroup(group))
 	}
+	var waited time.Duration
 	for attemptCount := 1; ; attemptCount++ {
 		if err = attempt(address); !failure.IsTransient(err) {
 			if attemptCount > 1 {
@@ -162,7 +167,8 @@ func (r *Router) Retry(ctx context.Context, group uint32, attempt func(address s
 			overloadDelay = min(2*overloadDelay, maxOverloadDelay)
 		} else if attemptCount > 2 || ctx.Err() != nil {
 			// The first redirects are followed at once.
-			if !r.sleep(ctx, delay) {
+			waited += delay
+			if !r.sleep(ctx, computeRetryDelay(delay, waited)) {
 				return isUnknown, newExpiredError(group, last, isUnknown)
 			}
 			if delay = min(2*delay, maxRetryDelay); delay == maxRetryDelay {
@@ -170,6 +176,14 @@ func (r *Router) Retry(ctx context.Context, group uint32, attempt func(address s
 			}
 		}
 	}
+}
+
+// computeRetryDelay extends delay once a call's delays add up to more than a failover takes.
+func computeRetryDelay(delay, delaySum time.Duration) time.Duration {
+	if delaySum <= failoverDuration {
+		return delay
+	}
+	return delay + rand.N(maxOutageJitter)
 }
 
 func (r *Router) sleep(ctx context.Context, delay time.Duration) bool {

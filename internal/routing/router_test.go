@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/rpc"
@@ -58,4 +60,28 @@ func TestRetryNeverForgetsAnUnknownOutcome(t *testing.T) {
 			t.Errorf("after %v, isUnknown is %t and the code is %d", test.codes, isUnknown, failure.CodeOf(err))
 		}
 	}
+}
+
+func TestRetrySlowsDownOnlyAfterTheDurationOfAFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outageDuration = time.Minute
+		start, previous, lateCount := time.Now(), time.Now(), 0
+		_, err := newTestRouter(t).Retry(t.Context(), TotalGroup, func(string) error {
+			maxDelay := maxRetryDelay
+			if time.Since(start) > failoverDuration {
+				maxDelay, lateCount = maxRetryDelay+maxOutageJitter, lateCount+1
+			}
+			if delay := time.Since(previous); delay > maxDelay {
+				t.Errorf("the attempt at %v follows a delay of %v, expected at most %v", time.Since(start), delay, maxDelay)
+			}
+			if previous = time.Now(); time.Since(start) < outageDuration {
+				return failure.New(failure.Unavailable, "down")
+			}
+			return nil
+		})
+		// The mean delay is six times maxRetryDelay.
+		if maxCount := int(outageDuration / maxRetryDelay / 3); err != nil || lateCount > maxCount {
+			t.Errorf("the error is %v after %d late attempts, expected nil after at most %d", err, lateCount, maxCount)
+		}
+	})
 }
