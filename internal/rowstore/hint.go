@@ -3,6 +3,7 @@ package rowstore
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -26,6 +27,11 @@ const (
 	// writeSlotCount is the size of the total table's hintChecker. Each shard's gets a share of it.
 	// It is above the writes that can be pending, so that a backlog does not invalidate the hints and slow the store further.
 	writeSlotCount = 512 << 10
+	// One hot shard can have the whole backlog. So after each resizeCheckCount hints its slots double, up to
+	// the total table's count, if more than growRefusalCount were refused, and halve again below shrinkRefusalCount.
+	resizeCheckCount   = 1024
+	growRefusalCount   = 64
+	shrinkRefusalCount = 4
 )
 
 // rowHint is a row as of index or later. The zero value is no hint.
@@ -53,6 +59,16 @@ type hintChecker struct {
 	// floor is the bound for all rows, and slots has a further one for each hash of a key.
 	floor uint64
 	slots []uint64
+
+	minSlotCount, maxSlotCount int
+	// checkCount and refusalCount are since the last call of resize.
+	checkCount, refusalCount int
+}
+
+func (t *table) newHintChecker() hintChecker {
+	maxSlotCount := min(writeSlotCount, t.engine.options.MemoryBytes>>11)
+	slots := make([]uint64, t.scaleToShards(maxSlotCount, 256))
+	return hintChecker{floor: t.appliedIndex, slots: slots, minSlotCount: len(slots), maxSlotCount: int(maxSlotCount)}
 }
 
 func (c *hintChecker) getSlot(key []byte) *uint64 {
@@ -60,7 +76,32 @@ func (c *hintChecker) getSlot(key []byte) *uint64 {
 }
 
 func (c *hintChecker) isCurrent(key []byte, hint *rowHint) bool {
-	return hint.index != 0 && hint.index >= c.floor && hint.index >= *c.getSlot(key)
+	if hint.index == 0 || hint.index < c.floor {
+		return false
+	}
+	isCurrent := hint.index >= *c.getSlot(key)
+	if !isCurrent {
+		c.refusalCount++
+	}
+	if c.checkCount++; c.checkCount == resizeCheckCount {
+		c.resize()
+	}
+	return isCurrent
+}
+
+// resize lowers no key's bound: of 2n slots, i and i+n have the keys that slot i of n has.
+func (c *hintChecker) resize() {
+	switch count := len(c.slots); {
+	case c.refusalCount > growRefusalCount && 2*count <= c.maxSlotCount:
+		c.slots = slices.Repeat(c.slots, 2)
+	case c.refusalCount < shrinkRefusalCount && count > c.minSlotCount:
+		merged := make([]uint64, count/2)
+		for i := range merged {
+			merged[i] = max(c.slots[i], c.slots[i+count/2])
+		}
+		c.slots = merged
+	}
+	c.checkCount, c.refusalCount = 0, 0
 }
 
 // needsHint reports whether applying a write to key would probably read the layers.

@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"context"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -119,5 +120,31 @@ func TestFullHintQueueRefusesOnlyWritesThatNeedALookup(t *testing.T) {
 	}
 	if byteCount := engine.hintQueue.byteCount.Load(); byteCount != 0 {
 		t.Errorf("the empty queue counts %d bytes, expected 0", byteCount)
+	}
+}
+
+// Each write's hint is read backlogCount writes before it is applied.
+func TestHintCheckerFollowsTheBacklogAndAcceptsNoStaleHint(t *testing.T) {
+	t.Parallel()
+	checker := hintChecker{slots: make([]uint64, 300), minSlotCount: 300, maxSlotCount: 64 * 300}
+	random, lastChanges, index := rand.New(rand.NewPCG(1, 2)), map[string]uint64{}, uint64(10_000)
+	for _, phase := range []struct{ backlogCount, expectedSlotCount int }{{0, 300}, {200, 16 * 300}, {5000, 64 * 300}, {0, 300}} {
+		for range 20 * resizeCheckCount {
+			key, hint := newKey(0, random.Int64N(50_000)), rowHint{index: index - uint64(phase.backlogCount)}
+			checker.isCurrent(key, &hint)
+			index++
+			*checker.getSlot(key), lastChanges[string(key)] = index, index
+			if checker.checkCount > 0 {
+				continue
+			}
+			for changedKey, changeIndex := range lastChanges {
+				if bound := *checker.getSlot([]byte(changedKey)); bound < changeIndex {
+					t.Fatalf("of %d slots, that of a key changed at index %d has the bound %d", len(checker.slots), changeIndex, bound)
+				}
+			}
+		}
+		if len(checker.slots) != phase.expectedSlotCount {
+			t.Errorf("a backlog of %d writes led to %d slots, expected %d", phase.backlogCount, len(checker.slots), phase.expectedSlotCount)
+		}
 	}
 }

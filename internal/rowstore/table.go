@@ -105,7 +105,7 @@ func (t *table) loadState() error {
 		stored = &progress{state: *t.newState(), hold: noHold}
 	}
 	t.progress, t.namespace, t.buffers.highestKey = *stored, t.engine.lastNamespace.Add(1), nil
-	t.hints = hintChecker{floor: t.appliedIndex, slots: make([]uint64, t.scaleToShards(min(writeSlotCount, t.engine.options.MemoryBytes>>11), 256))}
+	t.hints = t.newHintChecker()
 	// Earlier generations are discarded, and the replay ingests the later ones again.
 	all, current := getAllBaseSpan(t.id), getBaseSpan(t.id, t.generation)
 	if err := deleteSpans(t.engine.base, pebble.KeyRange{Start: all.Start, End: current.Start}, pebble.KeyRange{Start: current.End, End: all.End}); err != nil {
