@@ -37,6 +37,7 @@ func (t *table) Apply(commands []replication.Command, lastIndex uint64) error {
 	}
 	start := time.Now()
 	t.scratch.lastIndex, t.scratch.isFilling = lastIndex, t.id != routing.TotalGroup && !t.state.IsComplete()
+	defer releaseBuffers(expandWriteBatches(commands))
 	pooled := t.rows.borrowBuffers()
 	t.prefetchRows(commands)
 	t.checkStorage(t.prefetchReceipts())
@@ -96,6 +97,8 @@ func (t *table) applyCommand(command *replication.Command) ([]byte, error) {
 		return t.applyBatch(body)
 	case commandCompressedBatch:
 		return t.applyCompressedBatch(body)
+	case commandCompressedWriteBatch:
+		return nil, failure.New(failure.Invalid, "the write batch of %d bytes cannot be decompressed", len(body))
 	case commandJoin:
 		return decodeAndApply(body, func(join *change.Join) ([]byte, error) {
 			result, err := t.state.ApplyJoin(join)

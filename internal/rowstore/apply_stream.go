@@ -1,22 +1,9 @@
 package rowstore
 
 import (
-	"github.com/minio/minlz"
-
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
-
-func (t *table) applyCompressedBatch(body []byte) ([]byte, error) {
-	buffer := bufferPool.Get().(*wire.Writer)
-	defer bufferPool.Put(buffer)
-	var err error
-	if buffer.Buffer, err = minlz.Decode(buffer.Buffer[:cap(buffer.Buffer)], body); err != nil {
-		return nil, failure.New(failure.Invalid, "decompress the batch: %v", err)
-	}
-	return t.applyBatch(buffer.Buffer)
-}
 
 func (t *table) applyBatch(body []byte) ([]byte, error) {
 	batch := change.Batch{Page: change.Page{Records: t.scratch.records}}

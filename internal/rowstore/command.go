@@ -3,8 +3,6 @@ package rowstore
 import (
 	"math"
 
-	"github.com/minio/minlz"
-
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
@@ -13,41 +11,27 @@ import (
 type commandKind byte
 
 const (
-	commandWrite           commandKind = iota + 1 // the shard (uvarint), a rowHint and a change.Write
-	commandWriteBatch                             // change.WriteBatch, with each row's Shard set
-	commandBatch                                  // change.Batch
-	commandJoin                                   // change.Join
-	commandChunk                                  // chunkCommand, with the sstable as the attachment
-	commandPatch                                  // change.Patch
-	commandReset                                  // change.Reset
-	commandReceipts                               // change.ReceiptPage
-	commandHandoff                                // list of change.Handoff
-	commandRelease                                // list of change.Ownership
-	commandHold                                   // number: the position to retain after, or noHold
-	commandRaiseFloors                            // list of change.ShardVersion
-	commandRotateReceipts                         // number: the generation to end
-	commandCompressedBatch                        // change.Batch as a MinLZ block
+	commandWrite                commandKind = iota + 1 // the shard (uvarint), a rowHint and a change.Write
+	commandWriteBatch                                  // change.WriteBatch, with each row's Shard set
+	commandBatch                                       // change.Batch
+	commandJoin                                        // change.Join
+	commandChunk                                       // chunkCommand, with the sstable as the attachment
+	commandPatch                                       // change.Patch
+	commandReset                                       // change.Reset
+	commandReceipts                                    // change.ReceiptPage
+	commandHandoff                                     // list of change.Handoff
+	commandRelease                                     // list of change.Ownership
+	commandHold                                        // number: the position to retain after, or noHold
+	commandRaiseFloors                                 // list of change.ShardVersion
+	commandRotateReceipts                              // number: the generation to end
+	commandCompressedBatch                             // change.Batch as a MinLZ block
+	commandCompressedWriteBatch                        // the change.WriteBatch of a commandWriteBatch as a MinLZ block
 )
 
 func encodeCommand(kind commandKind, message wire.Message) []byte {
 	out := wire.Writer{Buffer: []byte{byte(kind)}}
 	message.Encode(&out)
 	return out.Buffer
-}
-
-// minCompressedBytes is the size from which a batch is compressed. Each of three Raft logs then writes about half as much.
-const minCompressedBytes = 2 << 10
-
-// compressBatch returns a commandBatch, compressed in buffer if that is worth it.
-func compressBatch(buffer *wire.Writer, command []byte) []byte {
-	if len(command) < minCompressedBytes || len(command) > minlz.MaxBlockSize {
-		return command
-	}
-	compressed, err := minlz.AppendEncoded(append(buffer.Buffer[:0], byte(commandCompressedBatch)), command[1:], minlz.LevelFastest)
-	if buffer.Buffer = compressed; err != nil || len(compressed) > len(command)-len(command)/8 {
-		return command
-	}
-	return compressed
 }
 
 type messagePointer[T any] interface {

@@ -44,7 +44,7 @@ func (r *remote) propose(ctx context.Context, kind commandKind, message, result 
 	if kind == commandBatch {
 		compressed := bufferPool.Get().(*wire.Writer)
 		defer bufferPool.Put(compressed)
-		command = compressBatch(compressed, command)
+		command = compressCommand(compressed, command, commandCompressedBatch)
 	}
 	body, err := r.router.Call(ctx, r.group, methodPropose, command)
 	if err != nil || result == nil {

@@ -152,7 +152,7 @@ func (s *schedule) appendSourceRecord(kind change.RecordKind) change.Record {
 
 func (s *schedule) stream(records ...change.Record) {
 	page := change.Page{After: records[0].Position - 1, Through: s.position, Records: records}
-	requireNoError(s.t, s.add(testEntry{command: compressBatch(&wire.Writer{}, encodeCommand(commandBatch, &change.Batch{Log: change.TotalLog, Page: page}))}).Err)
+	requireNoError(s.t, s.add(testEntry{command: compressCommand(&wire.Writer{}, encodeCommand(commandBatch, &change.Batch{Log: change.TotalLog, Page: page}), commandCompressedBatch)}).Err)
 }
 
 // pickRange returns the ids [first, end) and their keys.

@@ -99,7 +99,7 @@ func (t *table) serveWriteBatch(ctx context.Context, body []byte) ([]byte, error
 	}
 	out := wire.Writer{Buffer: append(make([]byte, 0, 1+len(body)+len(batch.Rows)), byte(commandWriteBatch))}
 	batch.Encode(&out)
-	pending.body, pending.isBatch = out.Buffer, true
+	pending.body, pending.isBatch = compressWriteBatch(out.Buffer), true
 	pending.submit()
 	select {
 	case err := <-replied:

@@ -338,6 +338,7 @@ func FuzzApply(f *testing.F) {
 	f.Add(newWriteEntry(0, newPut(1, "row")).command)
 	f.Add(newEntry(commandJoin, &change.Join{Position: 1}).command)
 	f.Add(newEntry(commandWriteBatch, &change.WriteBatch{Rows: []change.Row{{Key: newKey(0, 1)}}}).command)
+	f.Add(compressWriteBatch(encodeCommand(commandWriteBatch, newWriteBatch(1, func() string { return "seed" }))))
 	f.Add(newEntry(commandHandoff, &handoffList{{Kind: change.RecordFence, Ownership: change.Ownership{Epoch: 1}}}).command)
 	f.Fuzz(func(t *testing.T, command []byte) {
 		if len(command) == 0 || command[0] == 0 || commandKind(command[0]) > commandRotateReceipts {
