@@ -87,9 +87,9 @@ func (f *pacedFile) writeBack(end int64) error {
 	start, written := f.sentBytes, make(chan error, 1)
 	f.sentBytes, f.written = end, written
 	go func() {
-		unlock := f.fs.diskLock.lock()
-		err := unix.SyncFileRange(int(f.Fd()), start, end-start, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
-		unlock()
+		err := f.fs.diskLock.runWriteBack(end-start, func() error {
+			return unix.SyncFileRange(int(f.Fd()), start, end-start, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
+		})
 		<-f.fs.queueSlot
 		written <- err
 	}()
