@@ -35,6 +35,8 @@ type Group struct {
 type Step struct {
 	Group uint32
 	replication.MemberChange
+	// isBalancing marks a move of a leader that only evens out the load.
+	isBalancing bool
 }
 
 // groupState is a group and its leader's status.
@@ -95,6 +97,9 @@ func planRole(nodes []Node, role string, groups []groupState, isComplete bool) (
 	}
 	if isRepaired && len(p.steps) == 0 {
 		p.moveLeaders(groups)
+		for i := range p.steps {
+			p.steps[i].isBalancing = true
+		}
 	}
 	return p.steps, p.problems
 }
@@ -116,6 +121,17 @@ func (p *planner) addStep(group groupState, action replication.MemberAction, nod
 	p.steps = append(p.steps, Step{Group: group.ID, MemberChange: replication.MemberChange{Action: action, Node: node}})
 }
 
+// removeVoter first takes the preference from a leader. It hands over before its removal, and would otherwise get the leadership back.
+func (p *planner) removeVoter(group groupState, name string) {
+	names := group.listNodes()
+	successor := slices.IndexFunc(names, func(other string) bool { return other != name && p.nodes[other].IsAlive })
+	if name == names[0] && name == group.status.Node && successor >= 0 {
+		p.addStep(group, replication.PreferMember, names[successor])
+	} else {
+		p.addStep(group, replication.RemoveMember, name)
+	}
+}
+
 // repairGroup brings the group to its replica count on staying nodes, and reports whether it is there already.
 func (p *planner) repairGroup(group groupState) bool {
 	names := group.listNodes()
@@ -133,7 +149,7 @@ func (p *planner) repairGroup(group groupState) bool {
 		// The remaining members must be able to carry the group, unless they are to be replaced too.
 		isNeeded := slices.ContainsFunc(group.status.Lagging, func(name string) bool { return name != surplus && !p.isLeaving(name) })
 		if !hasLearner && !isNeeded {
-			p.addStep(group, replication.RemoveMember, surplus)
+			p.removeVoter(group, surplus)
 		}
 		return false
 	}
@@ -210,7 +226,9 @@ func (p *planner) findSurplus(group groupState) string {
 		}
 		return rank
 	}
-	return slices.MaxFunc(names, func(a, b string) int { return cmp.Or(rankRemoval(a)-rankRemoval(b), p.compareFit(a, b, names)) })
+	// A tie must spare the preferred leader, or removeVoter would pass the preference on for ever.
+	candidates := slices.Concat(names[1:], names[:1])
+	return slices.MaxFunc(candidates, func(a, b string) int { return cmp.Or(rankRemoval(a)-rankRemoval(b), p.compareFit(a, b, names)) })
 }
 
 // moveReplica starts a move that separates failure domains, or evens out the replica counts without joining any.

@@ -53,6 +53,9 @@ func (m *model) converge(t *testing.T) []string {
 	for range 500 {
 		for i := range m.groups {
 			m.groups[i].status.Lagging = slices.DeleteFunc(m.groups[i].listNodes(), func(name string) bool { return m.findNode(name).IsAlive })
+			if preferred := m.groups[i].status.Members[0].Node; m.findNode(preferred).IsAlive {
+				m.groups[i].status.Node = preferred
+			}
 		}
 		steps, problems := planRole(m.nodes, testRole, m.groups, true)
 		hasPromoted := false
@@ -75,6 +78,9 @@ func (m *model) converge(t *testing.T) []string {
 func (m *model) applyStep(t *testing.T, step Step) {
 	t.Helper()
 	members := &m.groups[step.Group].status.Members
+	if step.Action == replication.RemoveMember && step.Node == (*members)[0].Node && step.Node == m.groups[step.Group].status.Node {
+		t.Fatalf("%+v removes the preferred leader, to which its successor would return the leadership", step)
+	}
 	*members = slices.DeleteFunc(*members, func(member replication.Member) bool { return member.Node == step.Node })
 	switch step.Action {
 	case replication.AddMember:

@@ -58,7 +58,7 @@ func (r *Reconciler) Reconcile(ctx context.Context, nodes []Node) map[uint32][]s
 		roleSteps, roleProblems := planRole(nodes, role, byRole[role], missingCounts[role] == 0)
 		problems = append(problems, roleProblems...)
 		for _, step := range roleSteps {
-			if step.Action == replication.PreferMember {
+			if step.isBalancing {
 				leaderSteps = append(leaderSteps, step)
 			} else {
 				steps = append(steps, step)
