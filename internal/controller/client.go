@@ -3,11 +3,13 @@ package controller
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/placement"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rpc"
@@ -17,6 +19,8 @@ const (
 	// requestTimeout limits a request to a controller that has no quorum.
 	requestTimeout = 5 * time.Second
 	holdInterval   = placement.HoldDuration / 3
+	// registrationTimeout is how long a starting node waits for the controller's members to report their configured addresses.
+	registrationTimeout = 5 * time.Second
 )
 
 // Client is a node's connection to the controller, and its copy of the last State.
@@ -29,6 +33,8 @@ type Client struct {
 	addresses map[string]string
 	// changed is closed and replaced when state is.
 	changed chan struct{}
+	// firstOfferTime is when the controller first sent a State.
+	firstOfferTime time.Time
 }
 
 // NewClient returns a Client, whose Router has the configuration's routes until the controller sends newer ones.
@@ -63,7 +69,42 @@ func (c *Client) setStateLocked(state *State) (routing.Routes, error) {
 		nodes = append(nodes, record.Node)
 		c.addresses[record.Name] = record.Address
 	}
-	return c.cluster.BuildRoutes(nodes, state.ListGroups(c.cluster), state.Revision)
+	groups := state.ListGroups(c.cluster)
+	if state.Revision == 0 {
+		c.addCandidates(groups)
+	}
+	return c.cluster.BuildRoutes(nodes, groups, state.Revision)
+}
+
+// addCandidates adds to the initial groups the nodes that they may have moved to, which only the controller knows.
+// It does so for the controller itself, and for each group with a member that the configuration no longer lists.
+func (c *Client) addCandidates(groups map[uint32][]string) {
+	for group, members := range groups {
+		if group != routing.ControllerGroup && !slices.ContainsFunc(members, func(name string) bool { return c.addresses[name] == "" }) {
+			continue
+		}
+		for _, node := range c.cluster.ListNodes(config.GetGroupRole(group)) {
+			if !slices.Contains(members, node.Name) {
+				groups[group] = append(slices.Clip(groups[group]), node.Name)
+			}
+		}
+	}
+}
+
+// checkFirstStateLocked refuses a State in which a member of the controller has another address than the configured one.
+// After the addresses of a stopped cluster were changed, that State would cut the node off from the controller for good.
+// If the difference outlasts registrationTimeout, it is the configuration that is out of date.
+func (c *Client) checkFirstStateLocked(state *State) error {
+	if c.firstOfferTime.IsZero() {
+		c.firstOfferTime = time.Now()
+	}
+	for _, name := range state.ListGroups(c.cluster)[routing.ControllerGroup] {
+		recorded, configured := state.Nodes[name].Address, c.addresses[name]
+		if recorded != "" && configured != "" && recorded != configured && time.Since(c.firstOfferTime) < registrationTimeout {
+			return failure.New(failure.Unavailable, "node %s has not reported its address %s yet", name, configured)
+		}
+	}
+	return nil
 }
 
 func (c *Client) acceptState(state *State) error {
@@ -71,6 +112,11 @@ func (c *Client) acceptState(state *State) error {
 	defer c.mutex.Unlock()
 	if state == nil || state.Revision <= c.state.Revision {
 		return nil
+	}
+	if c.state.Revision == 0 {
+		if err := c.checkFirstStateLocked(state); err != nil {
+			return err
+		}
 	}
 	routes, err := c.setStateLocked(state)
 	c.router.SetRoutes(routes)

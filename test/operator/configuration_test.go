@@ -4,11 +4,13 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/loopback"
 )
 
 func (s *session) requireNoError(err error) {
@@ -63,4 +65,45 @@ func TestUpAndDownActOnTheProcessesOfTheirDirectory(t *testing.T) {
 	for _, node := range s.cluster.ListNodes() {
 		s.waitUntil(node.Name+" has stopped", func() bool { return !s.cluster.IsRunning(node.Name) })
 	}
+}
+
+// restartEdited stops the cluster, edits its configuration, starts it again, and checks that the split is intact.
+func (s *session) restartEdited(edit func(*config.Config)) {
+	s.requireNoError(s.cluster.Stop(s.Context()))
+	edit(s.cluster.Config)
+	s.requireNoError(s.cluster.Config.Save())
+	s.cluster = must(localcluster.Open(localcluster.Options{
+		GenerateOptions: config.GenerateOptions{Directory: filepath.Dir(s.cluster.Config.Path)}, Executable: executable, IsTemporary: true,
+	}))
+	s.Cleanup(func() { _ = s.cluster.Stop(context.Background()) })
+	s.requireNoError(s.cluster.Start(s.Context()))
+	stopAndCheck := s.startInserts()
+	s.run(0, "", "wait --until caught-up")
+	s.waitUntil("a row is inserted", func() bool { return s.run(0, "", "export --from total") != "" })
+	stopAndCheck()
+}
+
+func TestStoppedClusterRestartsAtOtherAddresses(t *testing.T) {
+	s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2}})
+	s.run(0, "", "start")
+	var ports loopback.PortAllocator
+	defer ports.Release()
+	s.restartEdited(func(cluster *config.Config) {
+		for i := range cluster.Nodes {
+			cluster.Nodes[i].Address = must(ports.AllocateAddress())
+		}
+	})
+}
+
+func TestClusterRestartsWithoutItsInitialControllerNodes(t *testing.T) {
+	s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2}, NodeCounts: map[config.Role]int{config.RoleController: 6}})
+	s.run(0, "", "start")
+	initial := s.cluster.Config.InitialGroups["controller"]
+	for _, name := range initial {
+		s.run(0, "is drained", "cluster drain "+name)
+		s.run(0, "Removed", "cluster remove "+name)
+	}
+	s.restartEdited(func(cluster *config.Config) {
+		cluster.Nodes = slices.DeleteFunc(cluster.Nodes, func(node config.Node) bool { return slices.Contains(initial, node.Name) })
+	})
 }
