@@ -65,9 +65,7 @@ func openPartition(t *testing.T, options Options, address string) *Partition {
 
 func getIndex(t *testing.T, partition *Partition) string {
 	t.Helper()
-	current, err := partition.loadRecord(t.Context())
-	require(t, err)
-	return current.getIndex()
+	return requireRecord(t, partition).getIndex()
 }
 
 // newReplicatedPartition is newCopiedPartition through the first node. Each node has a copy of both indexes.

@@ -12,6 +12,42 @@ import (
 	"github.com/tablesplit/tablesplit/internal/failure"
 )
 
+// copyStatus is one copy's entry in the statistics of an index.
+type copyStatus struct {
+	Routing struct {
+		State   string
+		Primary bool
+	}
+	Commit struct {
+		UserData struct {
+			// History survives failovers and relocations. A restore, or a forced stale or empty primary, replaces it.
+			History string `json:"history_uuid"`
+		} `json:"user_data"`
+	}
+	Progress struct {
+		GlobalCheckpoint int64 `json:"global_checkpoint"`
+	} `json:"seq_no"`
+}
+
+func isStarted(routingState string) bool {
+	return routingState == "STARTED" || routingState == "RELOCATING"
+}
+
+func (c *Client) fetchPrimaryStatus(ctx context.Context, index string) (copyStatus, error) {
+	var statistics struct {
+		Indices map[string]struct{ Shards map[string][]copyStatus }
+	}
+	if err := c.call(ctx, http.MethodGet, "/"+index+"/_stats/flush?level=shards", nil, &statistics); err != nil {
+		return copyStatus{}, err
+	}
+	for _, held := range statistics.Indices[index].Shards["0"] {
+		if held.Routing.Primary && isStarted(held.Routing.State) && held.Commit.UserData.History != "" {
+			return held, nil
+		}
+	}
+	return copyStatus{}, failure.New(failure.Unavailable, "opensearch: %s has no started primary", index)
+}
+
 // replicaCountLifetime is how long GetState relies on a count of the replicas.
 const replicaCountLifetime = 2 * time.Second
 
@@ -34,7 +70,7 @@ func (p *Partition) listReplicaNodes(ctx context.Context, current *record) ([]st
 	}
 	var nodes []string
 	for _, held := range slices.Concat(response.Shards...) {
-		if !held.Primary && (held.State == "STARTED" || held.State == "RELOCATING") {
+		if !held.Primary && isStarted(held.State) {
 			nodes = append(nodes, held.Node)
 		}
 	}
@@ -99,7 +135,7 @@ func (p shardCopy) Compare(ctx context.Context, comparison *change.Comparison, e
 		return change.ComparisonResult{}, err
 	}
 	// A repair relies on this read, so a write from before the gap must precede it, or be found as late.
-	after, err := p.sealOldGenerations(ctx, before)
+	after, err := p.invalidate(ctx, func(*record) error { return nil })
 	if err != nil {
 		return change.ComparisonResult{}, err
 	}

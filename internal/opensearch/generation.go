@@ -14,8 +14,19 @@ func (p *Partition) createGeneration(ctx context.Context, next *record) error {
 		if err := p.client.createIndex(ctx, next.getIndex(), p.codec.getMappings()); err != nil {
 			return err
 		}
+		primary, err := p.client.fetchPrimaryStatus(ctx, next.getIndex())
+		if err != nil {
+			return err
+		}
+		next.History = primary.Commit.UserData.History
 	}
 	return p.client.call(ctx, http.MethodPut, "/"+next.getIndex()+"/_alias/"+next.getAlias(), nil, nil)
+}
+
+// listIndexes returns the indexes of current's family by name, as the cluster manager knows them.
+func (p *Partition) listIndexes(ctx context.Context, current *record) (indexes map[string]struct{ Aliases map[string]struct{} }, err error) {
+	err = p.client.call(ctx, http.MethodGet, "/"+current.Family+"-*/_alias", nil, &indexes)
+	return indexes, err
 }
 
 // removeOldGenerations deletes the aliases and indexes before current's, which makes older writers fail.
@@ -23,8 +34,8 @@ func (p *Partition) removeOldGenerations(ctx context.Context, current *record) e
 	if alias := p.cleanAlias.Load(); alias != nil && *alias == current.getAlias() {
 		return nil
 	}
-	var indexes map[string]struct{ Aliases map[string]struct{} }
-	if err := p.client.call(ctx, http.MethodGet, "/"+current.Family+"-*/_alias", nil, &indexes); err != nil {
+	indexes, err := p.listIndexes(ctx, current)
+	if err != nil {
 		return err
 	}
 	isOlder := func(name string, generation int) bool {

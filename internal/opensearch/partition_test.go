@@ -203,45 +203,6 @@ func TestAbsenceWaitsForUncommittedBatch(t *testing.T) {
 	}
 }
 
-// cloneIndex copies an index with its sequence numbers, as a snapshot and its restore do.
-func cloneIndex(t *testing.T, client *Client, source, target string, aliases object) {
-	t.Helper()
-	require(t, client.call(t.Context(), http.MethodPut, "/"+source+"/_block/write", nil, nil))
-	unblocked := object{"index.blocks.write": false}
-	require(t, client.call(t.Context(), http.MethodPut, "/"+source+"/_clone/"+target, object{"settings": unblocked, "aliases": aliases}, nil))
-	require(t, client.call(t.Context(), http.MethodPut, "/"+source+"/_settings", unblocked, nil))
-}
-
-func TestIndexThatIsOlderThanTheStateIsCopiedAgain(t *testing.T) {
-	for name, write := range map[string]func(*Partition) error{
-		"batch": func(partition *Partition) error {
-			other := newShipment(t, 4)
-			other.Key[len(other.Key)-1]++
-			_, err := partition.Apply(t.Context(), newBatch(other))
-			return err
-		},
-		"collection": func(partition *Partition) error { return partition.CollectTombstones(t.Context(), nil) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			partition, options := newCopiedPartition(t, schema.Default())
-			row, backup := newShipment(t, 2), options.IndexPrefix+"-backup"
-			applyRow(t, partition, row)
-			current, err := partition.loadRecord(t.Context())
-			require(t, err)
-			cloneIndex(t, partition.client, current.getIndex(), backup, object{})
-			applyRow(t, partition, newShipment(t, 3))
-			require(t, partition.client.call(t.Context(), http.MethodDelete, "/"+current.getIndex(), nil, nil))
-			cloneIndex(t, partition.client, backup, current.getIndex(), object{current.getAlias(): object{}})
-
-			writeErr := write(partition)
-			if result, err := partition.Read(t.Context(), &change.Read{Key: row.Key}); !failure.Is(err, failure.NotReady) || !failure.Is(writeErr, failure.Unavailable) {
-				t.Fatalf("the write returned error %v, and the read version %s and error %v, expected Unavailable and NotReady", writeErr, result.Version, err)
-			}
-			require(t, write(partition))
-		})
-	}
-}
-
 func TestEditedDocumentIsFoundAndRepaired(t *testing.T) {
 	partition, _ := newCopiedPartition(t, schema.Default())
 	row := newShipment(t, 2)
@@ -266,28 +227,13 @@ func TestEditedDocumentIsFoundAndRepaired(t *testing.T) {
 	}
 }
 
-func TestDeletedIndexIsAnErrorUntilRebuilt(t *testing.T) {
-	partition, _ := newCopiedPartition(t, schema.Default())
-	current, err := partition.loadRecord(t.Context())
-	require(t, err)
-	require(t, partition.client.call(t.Context(), http.MethodDelete, "/"+current.getIndex(), nil, nil))
-	row := newShipment(t, 2)
-	_, applyErr := partition.Apply(t.Context(), newBatch(row))
-	_, readErr := partition.Read(t.Context(), &change.Read{Key: row.Key})
-	if !failure.Is(applyErr, failure.Halted) || readErr == nil {
-		t.Fatalf("got the errors %v and %v", applyErr, readErr)
-	}
-	require(t, partition.Reset(t.Context(), &change.Reset{Discard: true}))
-	applyRow(t, partition, row)
-}
-
 func TestRefusesAnotherLayoutOrFormat(t *testing.T) {
 	partition, options := newCopiedPartition(t, schema.Default())
 	options.ShardCount++
 	if _, err := newClient(t, options).GetPartition(0).GetState(t.Context()); !failure.Is(err, failure.Halted) {
 		t.Fatalf("another shard count returned %v", err)
 	}
-	_, err := partition.updateRecord(t.Context(), func(next *record) (bool, error) { next.FormatVersion++; return true, nil })
+	_, err := partition.updateRecord(t.Context(), func(next *record) error { next.FormatVersion++; return nil })
 	require(t, err)
 	if _, err := partition.GetState(t.Context()); !failure.Is(err, failure.Corrupt) {
 		t.Fatalf("another format version returned %v", err)

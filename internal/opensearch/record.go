@@ -20,8 +20,10 @@ type record struct {
 	// Generation names the alias through which rows are written. It rises whenever writes in flight must no longer land.
 	Generation int `json:"generation"`
 	// IndexGeneration is the Generation in which the current index was created.
-	IndexGeneration int    `json:"index_generation"`
-	EncodedState    []byte `json:"state"`
+	IndexGeneration int `json:"index_generation"`
+	// History is the history_uuid with which the index was created.
+	History      string `json:"history"`
+	EncodedState []byte `json:"state"`
 	// Ceilings has, for each shard of the state, the highest version that a write may have stored.
 	// It is above the checkpoint between a batch's rows and its commit.
 	Ceilings []change.ShardVersion `json:"ceilings"`
@@ -44,14 +46,13 @@ func (r *record) clone() *record {
 	return &clone
 }
 
-// raiseCeilings raises the ceilings to the checkpoints of state, and reports whether any was lower.
-func (r *record) raiseCeilings(state *change.State) (isRaised bool) {
+// raiseCeilings raises the ceilings to the checkpoints of state.
+func (r *record) raiseCeilings(state *change.State) {
 	for i := range r.Ceilings {
 		if checkpoint := state.GetCheckpoint(&state.Shards[i]); r.Ceilings[i].Version.Less(checkpoint) {
-			r.Ceilings[i].Version, isRaised = checkpoint, true
+			r.Ceilings[i].Version = checkpoint
 		}
 	}
-	return isRaised
 }
 
 // reset applies a change.Reset, and starts a generation.
@@ -62,13 +63,10 @@ func (r *record) reset(reset *change.Reset) error {
 	return r.state.ApplyReset(reset)
 }
 
-// announce records that the rows of planned are about to be written, and reports whether the record changed.
-func (r *record) announce(planned *change.State) bool {
-	isModified := r.raiseCeilings(planned)
+// announce records that the rows of planned are about to be written.
+func (r *record) announce(planned *change.State) {
+	r.raiseCeilings(planned)
 	for i := range r.state.Shards {
-		if shard := &r.state.Shards[i]; planned.Shards[i].HasRows && !shard.HasRows {
-			shard.HasRows, isModified = true, true
-		}
+		r.state.Shards[i].HasRows = r.state.Shards[i].HasRows || planned.Shards[i].HasRows
 	}
-	return isModified
 }

@@ -3,7 +3,6 @@ package opensearch
 import (
 	"context"
 	"maps"
-	"net/http"
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -34,7 +33,7 @@ func (s *seal) matchLateWrites() object {
 	return matchAll(matchRange(sequenceNumberField, "gt", s.SequenceNumber), matchRange(generationField, "lt", s.Generation), matchAny(belowFloor...))
 }
 
-// sealOldGenerations returns a record whose seal covers the generations before current's.
+// sealOldGenerations returns a record whose seal covers the generations before current's, which is a result of updateRecord.
 func (p *Partition) sealOldGenerations(ctx context.Context, current *record) (*record, error) {
 	for generation := current.Generation; ; {
 		if err := p.removeOldGenerations(ctx, current); err != nil || current.Seal.Generation >= generation {
@@ -44,15 +43,17 @@ func (p *Partition) sealOldGenerations(ctx context.Context, current *record) (*r
 		if isDamage(sealErr) {
 			return nil, p.discardIndex(ctx, current, sealErr)
 		}
-		next, err := p.updateRecord(ctx, func(next *record) (bool, error) {
+		next, err := p.updateRecord(ctx, func(next *record) error {
 			// createSeal has looked for the late writes of current's seal only.
 			if next.Generation != current.Generation || next.Seal.Generation != current.Seal.Generation {
-				return false, nil
+				return nil
 			}
 			next.Seal = created
-			return true, sealErr
+			return sealErr
 		})
-		if err != nil {
+		if hasErrorType(err, "index_not_found_exception") {
+			return nil, p.discardIndexWithoutAlias(ctx, current, err)
+		} else if err != nil {
 			return nil, err
 		}
 		current = next
@@ -85,22 +86,8 @@ func (p *Partition) createSeal(ctx context.Context, current *record) (seal, erro
 // waitForEarlierWrites returns once every copy has all writes through sequenceNumber. Concurrent writes finish in any order.
 func (p *Partition) waitForEarlierWrites(ctx context.Context, current *record, sequenceNumber int64) error {
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
-		var statistics struct {
-			Indices map[string]struct {
-				Shards map[string][]struct {
-					Progress struct {
-						GlobalCheckpoint int64 `json:"global_checkpoint"`
-					} `json:"seq_no"`
-				}
-			}
-		}
-		if err := p.client.call(ctx, http.MethodGet, "/"+current.getIndex()+"/_stats/docs?level=shards", nil, &statistics); err != nil {
+		if primary, err := p.client.fetchPrimaryStatus(ctx, current.getIndex()); err != nil || primary.Progress.GlobalCheckpoint >= sequenceNumber {
 			return err
-		}
-		for _, held := range statistics.Indices[current.getIndex()].Shards["0"] {
-			if held.Progress.GlobalCheckpoint >= sequenceNumber {
-				return nil
-			}
 		}
 		if err := wait.SleepOrFail(ctx, interval); err != nil {
 			return err

@@ -3,7 +3,6 @@ package opensearch
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"sort"
@@ -34,7 +33,7 @@ func (p *Partition) Reset(ctx context.Context, reset *change.Reset) error {
 
 // invalidate commits a change of the record that may start a generation, and returns the record with the earlier generations sealed.
 func (p *Partition) invalidate(ctx context.Context, modify func(*record) error) (*record, error) {
-	next, err := p.updateRecord(ctx, func(next *record) (bool, error) { return true, modify(next) })
+	next, err := p.updateRecord(ctx, modify)
 	if err != nil {
 		return nil, err
 	}
@@ -152,18 +151,19 @@ func (p *Partition) commit(ctx context.Context, after []change.ShardVersion, tra
 			}
 		}
 		var rows bulk
-		admitted, err := p.updateRecord(ctx, func(next *record) (bool, error) {
+		admitted, err := p.updateRecord(ctx, func(next *record) error {
 			planned := next.state.Clone()
 			rows = bulk{}
 			if err := transition(planned, &rows); err != nil {
-				return false, err
+				return err
 			}
 			if len(rows.items) == 0 {
 				next.state = planned
-				return true, nil
+			} else {
+				// Readers learn of the rows before they can see them, and a gap from now on finds the shards stale.
+				next.announce(planned)
 			}
-			// Readers learn of the rows before they can see them, and a gap from now on finds the shards stale.
-			return next.announce(planned), nil
+			return nil
 		})
 		if err != nil {
 			return err
@@ -177,18 +177,21 @@ func (p *Partition) commit(ctx context.Context, after []change.ShardVersion, tra
 		} else if writeErr != nil && !hasErrorType(writeErr, "index_not_found_exception") {
 			return writeErr
 		}
-		committed, err := p.updateRecord(ctx, func(next *record) (bool, error) {
+		committed, err := p.updateRecord(ctx, func(next *record) error {
 			if next.getAlias() != admitted.getAlias() {
-				return false, nil
+				return nil
 			}
 			if writeErr != nil {
-				return false, fmt.Errorf("%w; rebuild search to create the index again", writeErr)
+				return writeErr
 			}
 			if next.Marker.isBefore(marker) {
 				next.Marker = marker
 			}
-			return true, transition(next.state, nil)
+			return transition(next.state, nil)
 		})
+		if hasErrorType(err, "index_not_found_exception") {
+			return p.discardIndexWithoutAlias(ctx, admitted, err)
+		}
 		if err != nil || committed.getAlias() == admitted.getAlias() {
 			return err
 		}

@@ -127,8 +127,9 @@ func (p *Partition) storeRecord(ctx context.Context, next *record, condition str
 }
 
 // updateRecord applies modify to the current record and stores it, again if another writer intervenes.
-// It stores nothing if modify returns false. It returns the modified record.
-func (p *Partition) updateRecord(ctx context.Context, modify func(*record) (bool, error)) (*record, error) {
+// It stores an unchanged record too: a primary returns a record before its replicas have it, so only the result
+// of updateRecord is sure to survive a failover. Whatever removes or writes rows must act on such a result.
+func (p *Partition) updateRecord(ctx context.Context, modify func(*record) error) (*record, error) {
 	if err := p.updating.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -139,7 +140,7 @@ func (p *Partition) updateRecord(ctx context.Context, modify func(*record) (bool
 			return nil, err
 		}
 		next := current.clone()
-		if isModified, err := modify(next); err != nil || !isModified {
+		if err := modify(next); err != nil {
 			return next, err
 		}
 		if next.raiseCeilings(next.state); next.Generation != current.Generation {

@@ -3,6 +3,8 @@ package opensearch
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -10,6 +12,8 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/failure"
 )
+
+var errOldMarker = failure.New(failure.Unavailable, "a copy lacks committed writes; its node may be cut off from the cluster")
 
 type hit struct {
 	writeID
@@ -48,7 +52,7 @@ func (c *Client) openView(ctx context.Context, current *record, preference strin
 	}
 	hits := response.Hits.Hits
 	if len(hits) == 0 || hits[0].isBefore(current.Marker) {
-		return opened, failure.New(failure.Unavailable, "opensearch: a copy of %s lacks committed writes; its node may be cut off from the cluster. If the index was restored, run rebuild search", current.getIndex())
+		return opened, fmt.Errorf("opensearch: %s: %w", current.getIndex(), errOldMarker)
 	}
 	opened.preference = "_only_nodes:" + hits[0].Node
 	return opened, nil
@@ -102,6 +106,9 @@ func (p shardCopy) readAt(ctx context.Context, loaded *record, use func(view) (n
 	const maxAttemptCount = 3
 	for attemptCount := 1; ; before, attemptCount = after, attemptCount+1 {
 		needsCommit, readErr := p.useView(ctx, before, use)
+		if readErr == nil || errors.Is(readErr, errOldMarker) {
+			readErr = cmp.Or(p.checkHistory(ctx, before), readErr)
+		}
 		if isDamage(readErr) {
 			return nil, nil, p.discardIndex(ctx, before, readErr)
 		}
