@@ -59,7 +59,7 @@ func New(name string, source Table, shards []Table) *Router {
 }
 
 // RunTransaction runs body in a transaction on the write side of shardKey, and commits it unless body returns an error.
-// shardKey is an integer or a string, or a pointer or a driver.Valuer that yields one. A UUID's string is in lower case, with hyphens.
+// shardKey is an integer or a string, or a pointer or a driver.Valuer that yields one.
 // No handoff of the shard overlaps the transaction, so its reads are current too. During a handoff RunTransaction waits
 // until it has ended or ctx is done. It calls body at most once, and needs only the write side to be up.
 func (r *Router) RunTransaction(ctx context.Context, shardKey any, body func(pgx.Tx) error) error {
@@ -76,9 +76,9 @@ func (r *Router) RunTransaction(ctx context.Context, shardKey any, body func(pgx
 		if isOnShard {
 			side = r.shards[shard]
 		}
-		hasStarted := false
+		hasStarted, normalized := false, keyText
 		err := pgx.BeginFunc(ctx, side.Database, func(tx pgx.Tx) error {
-			if err := r.checkSide(ctx, tx, side, keyText, isOnShard); err != nil {
+			if err := r.checkSide(ctx, tx, side, &normalized, isOnShard); err != nil || normalized != keyText {
 				return err
 			}
 			hasStarted = true
@@ -92,6 +92,8 @@ func (r *Router) RunTransaction(ctx context.Context, shardKey any, body func(pgx
 		switch {
 		case hasStarted:
 			return err
+		case normalized != keyText:
+			return r.RunTransaction(ctx, normalized, body)
 		case code == CodeFenced, code == serializationFailure, code == undefinedSchema && !isOnShard:
 		case otherSideErr != nil:
 			return errors.Join(otherSideErr, err)
@@ -120,7 +122,8 @@ func formatShardKey(shardKey any) (string, error) {
 
 // checkSide calls the function that the fence triggers call, which holds off a handoff until the transaction ends.
 // The server computes the shard itself, so a wrong list of shards cannot send a read to a table that lacks the rows.
-func (r *Router) checkSide(ctx context.Context, tx pgx.Tx, side Table, keyText string, isOnShard bool) error {
+// If the key's type has another text for the value, as for a UUID in upper case, checkSide only stores that in keyText.
+func (r *Router) checkSide(ctx context.Context, tx pgx.Tx, side Table, keyText *string, isOnShard bool) error {
 	if side.Schema == "" {
 		side.Schema = "public"
 	}
@@ -132,6 +135,6 @@ func (r *Router) checkSide(ctx context.Context, tx pgx.Tx, side Table, keyText s
 			return err
 		}
 	}
-	_, err := tx.Exec(ctx, "SELECT "+metadata+".check_key($1)", keyText)
-	return err
+	query := fmt.Sprintf("SELECT key, CASE WHEN key = $1 THEN %[1]s.check_key(key) END FROM %[1]s.normalize_key($1) key", metadata)
+	return tx.QueryRow(ctx, query, *keyText).Scan(keyText, nil)
 }

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,6 +62,7 @@ func (s *Store) connect(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.C
 	pooled, err := s.outages.acquire(ctx, pool)
 	if err == nil {
 		err = use(pooled.Conn())
+		err = cmp.Or(takeInterruptedWait(pooled.Conn().PgConn()), err)
 		if session := pooled.Conn().PgConn(); !session.IsClosed() && !session.IsBusy() && session.TxStatus() != 'I' {
 			_, _ = pooled.Exec(ctx, "ROLLBACK") // If this fails, Release closes the connection.
 		}

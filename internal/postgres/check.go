@@ -23,7 +23,11 @@ type Problem struct {
 
 func (p Problem) String() string { return p.Message + "; fix: " + p.Fix }
 
-// serverProblems selects Problems. $1 is true for a store with a log.
+// unlimitedWAL is blocking, because only the server can limit the slot of a splitter that has stopped.
+var unlimitedWAL = Problem{true, "max_slot_wal_keep_size is -1, so a stopped splitter's slot would fill the disk; choose a size below the free space of pg_wal",
+	"ALTER SYSTEM SET max_slot_wal_keep_size = '100GB'; SELECT pg_reload_conf()"}
+
+// serverProblems selects Problems. $1 is true for a store with a log, and $2 and $3 are the texts of unlimitedWAL.
 const serverProblems = `
 SELECT is_blocking, message, fix FROM pg_roles me, LATERAL (VALUES
   (current_setting('server_version_num')::int < 160000, true, 'the server has version ' || current_setting('server_version'), 'upgrade to PostgreSQL 16 or later'),
@@ -35,8 +39,7 @@ SELECT is_blocking, message, fix FROM pg_roles me, LATERAL (VALUES
     format('GRANT SET ON PARAMETER session_replication_role TO %I', current_user)),
   ($1 AND NOT (rolsuper OR rolreplication), true, 'the role cannot use replication slots', format('ALTER ROLE %I REPLICATION', current_user)),
   ($1 AND current_setting('wal_level') <> 'logical', true, 'wal_level is ' || current_setting('wal_level'), 'ALTER SYSTEM SET wal_level = logical; then restart the server'),
-  ($1 AND current_setting('max_slot_wal_keep_size') = '-1', false, 'a stopped splitter''s slot can fill the disk with WAL',
-    'ALTER SYSTEM SET max_slot_wal_keep_size = ''100GB''; SELECT pg_reload_conf()'),
+  ($1 AND current_setting('max_slot_wal_keep_size') = '-1', true, $2::text, $3::text),
   ($1 AND current_setting('synchronous_standby_names') LIKE '%*%', true, 'synchronous_standby_names has *, which would make commits wait for the splitter',
     'ALTER SYSTEM SET synchronous_standby_names to the names of the standbys')
 ) AS problem(is_present, is_blocking, message, fix) WHERE rolname = current_user AND is_present
@@ -68,6 +71,13 @@ UNION ALL SELECT true, format('key column %I has a nondeterministic collation, s
   format('ALTER TABLE %s ALTER %I TYPE %s COLLATE "C"', attrelid::regclass, attname, format_type(atttypid, atttypmod))
   FROM pg_attribute JOIN pg_collation ON pg_collation.oid = attcollation WHERE attrelid = $1 AND NOT collisdeterministic
     AND (attname = $2::text OR attnum IN (SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = $1 AND contype = 'p'))
+UNION ALL (WITH RECURSIVE used(name, type, is_field) AS (
+    SELECT attname, atttypid, false FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+    UNION SELECT name, part.type, used.is_field OR part.is_field FROM used JOIN pg_type t ON t.oid = type, LATERAL (SELECT greatest(typelem, typbasetype), false
+      UNION ALL SELECT atttypid, true FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped) part(type, is_field))
+  SELECT true, format('column %I contains type %s, and so an OID that means something else in a shard''s database', name, min(type::regtype::text)),
+    'store a large object as bytea, a catalog name as text, another oid as bigint, and a composite of user-defined types as jsonb'
+  FROM used JOIN pg_type t ON t.oid = type WHERE CASE WHEN type >= 10000 THEN is_field ELSE typname ~ '^(oid$|reg)' END GROUP BY name)
 UNION ALL SELECT tgenabled <> 'O', CASE tgenabled WHEN 'O' THEN format('trigger %I is not created on the shards, and a cutover is refused until they have it', tgname)
     ELSE format('trigger %I would fire a second time for the rows that the shards send back', tgname) END,
   CASE tgenabled WHEN 'O' THEN 'create it on each shard after start: ' || pg_get_triggerdef(oid)
@@ -82,7 +92,7 @@ UNION ALL SELECT false, format('after cutover, index %s is unique only within a 
 // Check returns the store's problems. It changes nothing.
 func (s *Store) Check(ctx context.Context) (problems []Problem, err error) {
 	err = s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) (err error) {
-		if problems, err = pgtable.QueryStructs[Problem](ctx, connection, serverProblems, s.hasLog()); err != nil {
+		if problems, err = pgtable.QueryStructs[Problem](ctx, connection, serverProblems, s.hasLog(), unlimitedWAL.Message, unlimitedWAL.Fix); err != nil {
 			return err
 		}
 		table, err := pgtable.Describe(ctx, connection, s.options.SchemaName, s.options.Schema.Definition().Table)
@@ -138,14 +148,17 @@ func (s *Store) checkTable(ctx context.Context, connection *pgx.Conn, table *pgt
 		if column.Sequence == "" {
 			continue
 		}
-		var lastValue, increment int64
-		if err := connection.QueryRow(ctx, "SELECT last_value, seqincrement FROM "+column.Sequence+", pg_sequence WHERE seqrelid = $1::text::regclass", column.Sequence).Scan(&lastValue, &increment); err != nil {
+		var lastValue, increment, maximum int64
+		if err := connection.QueryRow(ctx, "SELECT last_value, seqincrement, seqmax FROM "+column.Sequence+", pg_sequence WHERE seqrelid = $1::text::regclass", column.Sequence).Scan(&lastValue, &increment, &maximum); err != nil {
 			return nil, err
 		}
 		widen := "ALTER TABLE " + name + " ALTER " + pgtable.Quote(column.Name) + " TYPE bigint"
 		switch values := column.GetSequenceRange(0, s.options.ShardCount); {
 		case increment < 0 || lastValue >= column.GetSequenceLimit():
 			add(true, fmt.Sprintf("sequence %s descends, or has passed %d, above which the shards issue values", column.Sequence, column.GetSequenceLimit()), widen)
+		case maximum < column.GetSequenceLimit():
+			add(true, fmt.Sprintf("sequence %s ends at %d, and the shards issue values from %d", column.Sequence, maximum, values.First),
+				"ALTER SEQUENCE "+column.Sequence+" AS bigint NO MAXVALUE")
 		case !strings.EqualFold(column.SQLType, "bigint"):
 			add(false, fmt.Sprintf("each shard can issue only %d values of column %q", values.Last-values.First+1, column.Name), widen)
 		}

@@ -116,7 +116,7 @@ func (d *decoder) addPlainChanges(changes []pgtable.Change) error {
 }
 
 func (d *decoder) haltOnBypass() error {
-	return d.halt("has a change that bypassed the fence triggers", "enable them with ENABLE ALWAYS TRIGGER, and run SELECT "+d.store.metadata+".resume_stream() in its database")
+	return d.halt("has a change that bypassed the fence triggers", "run SELECT "+d.store.metadata+".resume_stream() in its database, which enables them again")
 }
 
 func setRow(record *change.Record, row pgtable.Change) {

@@ -8,23 +8,32 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 )
 
-// enforcementQuery names what checks or extends the writes to the table with OID $1, and is not copied to the shards.
-// $2, for a shard, includes the disabled triggers and the validated checks.
-const enforcementQuery = `SELECT ARRAY(
+// enforcementQuery names what checks, extends or hides the rows of the table with OID $1. Some of it is not copied to the shards,
+// and any of it can be added after start. $2, for a shard, includes the disabled triggers. The shards have sequences of their own.
+const enforcementQuery = `SELECT array_remove(ARRAY(
   SELECT format('trigger "%s"', tgname) FROM pg_trigger
     WHERE tgrelid = $1 AND NOT tgisinternal AND tgname NOT LIKE 'tablesplit\_%' AND (tgenabled <> 'D' OR $2)
-  UNION ALL SELECT format('constraint "%s"', conname) FROM pg_constraint
-    WHERE (contype IN ('f', 'x') OR contype = 'c' AND (NOT convalidated OR $2)) AND $1 IN (conrelid, confrelid))`
+  UNION ALL SELECT format('constraint "%s"', conname) FROM pg_constraint WHERE contype IN ('f', 'x', 'c') AND $1 IN (conrelid, confrelid)
+  UNION ALL SELECT format('unique index "%s"', relname) FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+    WHERE indrelid = $1 AND indisunique AND indisvalid AND NOT indisprimary
+  UNION ALL SELECT format('policy "%s"', polname) FROM pg_policy WHERE polrelid = $1
+  UNION ALL SELECT unnest(ARRAY[CASE WHEN relrowsecurity THEN 'ENABLE' END, CASE WHEN relforcerowsecurity THEN 'FORCE' END]) || ' ROW LEVEL SECURITY'
+    FROM pg_class WHERE oid = $1
+  UNION ALL SELECT unnest(ARRAY[CASE WHEN attnotnull THEN 'NOT NULL' END,
+      CASE WHEN expression NOT LIKE '%nextval(%' THEN 'DEFAULT ' || expression END]) || format(' on column "%s"', attname)
+    FROM pg_attribute, coalesce((SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum), 'NULL') expression
+    WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped), NULL)`
 
-// checkShardEnforcement refuses a cutover to shards whose writes would skip a trigger or a constraint of the total table.
+// checkShardEnforcement refuses a cutover to shards whose writes would skip a trigger, a constraint, a default or a policy of the total table.
 func (s *Store) checkShardEnforcement(ctx context.Context, shards []int) error {
 	if s.options.Log != change.TotalLog {
 		return nil
 	}
 	expected, err := s.listEnforcement(ctx, false)
-	if err != nil || len(expected) == 0 {
+	if err != nil {
 		return err
 	}
 	var peers []*Store
@@ -44,7 +53,9 @@ func (s *Store) checkShardEnforcement(ctx context.Context, shards []int) error {
 
 func (s *Store) listEnforcement(ctx context.Context, isShard bool) (names []string, err error) {
 	err = s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-		return connection.QueryRow(ctx, enforcementQuery, bound.Table.OID, isShard).Scan(&names)
+		return pgtable.WithPortableOutput(ctx, connection, func() error {
+			return connection.QueryRow(ctx, enforcementQuery, bound.Table.OID, isShard).Scan(&names)
+		})
 	})
 	return names, err
 }

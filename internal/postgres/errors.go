@@ -50,7 +50,7 @@ func isConnectionError(err error) bool {
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
 	isFatal := isServerError && (serverError.SeverityUnlocalized == "FATAL" || serverError.SeverityUnlocalized == "PANIC")
 	return isFatal || isNetworkError || isConnectError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
-		errors.Is(err, pgconn.ErrConnClosed) || hasSQLState(err, "08", "57", "25P03")
+		errors.Is(err, pgconn.ErrConnClosed) || errors.Is(err, errInterruptedWait) || hasSQLState(err, "08", "57", "25P03")
 }
 
 func describeError(err error) string {

@@ -6,6 +6,9 @@ CREATE FUNCTION {meta}.compute_shard(shard_key text) RETURNS int LANGUAGE sql ST
 -- Holds each session's own lastval(), which only a call of nextval can set.
 CREATE UNLOGGED SEQUENCE {meta}.saved_lastval MINVALUE -9223372036854775808 CYCLE;
 GRANT USAGE ON SEQUENCE {meta}.saved_lastval TO PUBLIC;
+-- Is used instead if this role cannot read the session's sequence, so that lastval() fails instead of returning another value.
+CREATE UNLOGGED SEQUENCE {meta}.lastval_needs_grant_to_splitter MINVALUE -1 MAXVALUE 0 CYCLE;
+REVOKE SELECT, USAGE ON SEQUENCE {meta}.lastval_needs_grant_to_splitter FROM CURRENT_USER;
 
 -- nextval for the application's session, whose lastval() must remain the id of its last insert. An undefined one becomes 0.
 CREATE FUNCTION {meta}.take_value(counter regclass) RETURNS int8 LANGUAGE plpgsql AS $body$
@@ -16,7 +19,11 @@ DECLARE
 BEGIN
   BEGIN
     saved := lastval();
-  EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN
+  EXCEPTION WHEN object_not_in_prerequisite_state THEN
+  WHEN insufficient_privilege THEN
+    taken := nextval(counter);
+    ignored := nextval('{meta}.lastval_needs_grant_to_splitter');
+    RETURN taken;
   END;
   taken := nextval(counter);
   ignored := nextval('{meta}.saved_lastval');
@@ -61,6 +68,9 @@ BEGIN
   RETURN {meta}.check_shard({meta}.compute_shard(shard_key));
 END
 $body$;
+
+-- Returns the text from which the shard is computed, for any text that SQL accepts as the key.
+CREATE FUNCTION {meta}.normalize_key(shard_key text) RETURNS text LANGUAGE sql STABLE RETURN shard_key::{shard_key_type}::text;
 
 CREATE FUNCTION {meta}.check_move(old_key text, new_key text) RETURNS boolean LANGUAGE plpgsql AS $body$
 BEGIN
@@ -126,24 +136,30 @@ CREATE TRIGGER tablesplit_truncate BEFORE TRUNCATE ON {table}
   WHEN (({is_own_write}) IS NOT TRUE) EXECUTE FUNCTION {meta}.check_truncate();
 REVOKE ALL ON FUNCTION {meta}.take_value, {meta}.count_change, {meta}.check_truncate FROM PUBLIC;
 -- The WHEN clauses run as the application, and ALTER DEFAULT PRIVILEGES may have removed the usual grant.
-GRANT EXECUTE ON FUNCTION {meta}.compute_shard, {meta}.check_shard, {meta}.check_key, {meta}.check_move TO PUBLIC;
+GRANT EXECUTE ON FUNCTION {meta}.compute_shard, {meta}.check_shard, {meta}.check_key, {meta}.normalize_key, {meta}.check_move TO PUBLIC;
 
 -- The old row supplies the shard key of a delete, and the unchanged TOAST values of an update.
-ALTER TABLE {table} REPLICA IDENTITY FULL,
-  ENABLE ALWAYS TRIGGER tablesplit_insert, ENABLE ALWAYS TRIGGER tablesplit_update,
-  ENABLE ALWAYS TRIGGER tablesplit_delete, ENABLE ALWAYS TRIGGER tablesplit_truncate;
+CREATE FUNCTION {meta}.enable_fence() RETURNS void LANGUAGE sql AS $body$
+  ALTER TABLE {table} REPLICA IDENTITY FULL,
+    ENABLE ALWAYS TRIGGER tablesplit_insert, ENABLE ALWAYS TRIGGER tablesplit_update,
+    ENABLE ALWAYS TRIGGER tablesplit_delete, ENABLE ALWAYS TRIGGER tablesplit_truncate;
+$body$;
+SELECT {meta}.enable_fence();
 CREATE PUBLICATION {meta} FOR TABLE {table} {publication_options};
 
--- Accepts the table's present definition. The sinks rejoin and are repaired.
+-- Accepts the table's present definition, except for a disabled fence. The sinks rejoin and are repaired.
 CREATE FUNCTION {meta}.resume_stream() RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
+  IF {meta}.describe_table() NOT LIKE '%, replica identity f, 4 fence triggers, %' THEN
+    PERFORM {meta}.enable_fence();
+  END IF;
   PERFORM {meta}.drop_slot();
   IF NOT EXISTS (SELECT FROM {meta}.store WHERE split_part(description, ' ', -1) = split_part({meta}.describe_table(), ' ', -1)) THEN
     DROP PUBLICATION IF EXISTS {meta};
     CREATE PUBLICATION {meta} FOR TABLE {table} {publication_options};
     EXECUTE format('ALTER PUBLICATION {meta} OWNER TO %s', (SELECT nspowner::regrole FROM pg_namespace WHERE nspname = {meta_literal}));
   END IF;
-  UPDATE {meta}.store SET description = {meta}.describe_table(), file_node = NULL;
+  UPDATE {meta}.store SET description = {meta}.describe_table(), file_node = NULL, enum_labels = NULL;
 END
 $body$;
 
@@ -170,4 +186,4 @@ $body$;
 CREATE FUNCTION {meta}.confirm_ownership() RETURNS void LANGUAGE sql AS $body$
   SELECT {meta}.confirm_shards(array_agg(shard), {meta}.get_incarnation()) FROM {meta}.ownership;
 $body$;
-REVOKE ALL ON FUNCTION {meta}.resume_stream, {meta}.restart_log, {meta}.confirm_shards, {meta}.confirm_ownership FROM PUBLIC;
+REVOKE ALL ON FUNCTION {meta}.enable_fence, {meta}.resume_stream, {meta}.restart_log, {meta}.confirm_shards, {meta}.confirm_ownership FROM PUBLIC;

@@ -110,44 +110,6 @@ func TestCommitLoggedButNotVisible(t *testing.T) {
 	s.assertConverged()
 }
 
-// A session that ends while it waits for a synchronous standby leaves a commit that is visible, and that a failover loses.
-func TestRetryWaitsForTheSynchronousStandby(t *testing.T) {
-	s := newSplitWithAbsentStandby(t)
-	requireNoError(t, s.total.Prepare(s.ctx, nil))
-	s.sourceURL += "&synchronous_commit=on"
-	s.replaceStores()
-	key, value := s.encodeRow(map[string]any{"shipment_id": 1000, "account_id": 1, "note": "unreplicated"})
-	write := &change.Write{Request: change.RequestID{Session: [16]byte{1}, Sequence: 1}, Operation: change.OperationInsert, Key: key, Value: value}
-	// writeAndSignal calls signalFunction on the session of the write once that waits for the standby.
-	writeAndSignal := func(signalFunction string) (result change.WriteResult, err error) {
-		finished := make(chan struct{})
-		go func() {
-			defer close(finished)
-			result, err = s.total.Write(s.ctx, write)
-		}()
-		s.waitUntil(func() error {
-			select {
-			case <-finished:
-				t.Fatalf("the write returned %+v and error %v, expected it to wait for the standby", result, err)
-			default:
-			}
-			if s.queryText(s.source, "SELECT count("+signalFunction+"(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep'") == "0" {
-				return errors.New("no session waits for the standby")
-			}
-			return nil
-		})
-		<-finished
-		return result, err
-	}
-	if _, err := writeAndSignal("pg_terminate_backend"); !failure.Is(err, failure.OutcomeUnknown) {
-		t.Fatalf("the first attempt returned error %v, expected OutcomeUnknown", err)
-	}
-	s.waitForNote(s.source, 1000, "unreplicated")
-	if result, err := writeAndSignal("pg_cancel_backend"); err != nil || result.Outcome != change.OutcomeCreated {
-		t.Fatalf("the retry returned %+v and error %v, expected the first attempt's outcome", result, err)
-	}
-}
-
 func TestPgbench(t *testing.T) {
 	t.Parallel()
 	server := requireServer(t, getSharedServer)

@@ -158,7 +158,11 @@ func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error
 		"{shard_count}", fmt.Sprint(s.options.ShardCount), "{shard_key}", pgtable.Quote(s.options.Schema.Definition().ShardKey),
 		"{old_key}", mapping.BuildKeyExpression("OLD"), "{new_key}", mapping.BuildKeyExpression("NEW"), "{is_shard}", fmt.Sprint(s.options.Log >= 0),
 		"{is_own_write}", "current_setting('tablesplit.writer', true) = 'on' AND pg_trigger_depth() = 0", "{publication_options}", publicationOptions,
-		"{min_jump}", fmt.Sprint(change.MinJump))
+		"{shard_key_type}", mapping.GetShardKeyType(), "{min_jump}", fmt.Sprint(change.MinJump))
+	// The new table's database may have another default collation than the source's.
+	if s.options.Log != change.TotalLog && mapping.Table.NeedsScanIndex() {
+		script += "CREATE INDEX ON " + table + " (" + mapping.Table.BuildScanOrder() + ")"
+	}
 	if _, err := connection.Exec(ctx, script); err != nil {
 		return err
 	}

@@ -99,9 +99,7 @@ func (s *Store) createIndexes(ctx context.Context, indexes []pgtable.Index) erro
 		}
 		statements := []string{"SET lock_timeout = 0"}
 		for _, index := range indexes {
-			if !slices.ContainsFunc(current.Indexes, func(existing pgtable.Index) bool { return existing.Name == index.Name }) {
-				statements = append(statements, index.BuildCreateStatements(current)...)
-			}
+			statements = append(statements, index.BuildCreateStatements(current)...)
 		}
 		for _, statement := range statements {
 			if _, err := connection.Exec(ctx, statement); err != nil {

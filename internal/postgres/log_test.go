@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
 )
 
 var errEnough = errors.New("the expected records were received")
@@ -237,5 +239,64 @@ func TestServersRestart(t *testing.T) {
 		s.assertConverged()
 		s.handOff(true)
 		owner = s.shards[0]
+	}
+}
+
+func TestSlotNeedsWALLimit(t *testing.T) {
+	t.Parallel()
+	server := newPrivateServer(t)
+	s := newSource(t, server, shipmentsSetup).openStores(server, "shipments", "account_id")
+	setLimit := func(limit string) {
+		requireNoError(t, server.Exec(s.ctx, "postgres", "ALTER SYSTEM SET max_slot_wal_keep_size = '"+limit+"'"))
+		requireNoError(t, errors.Join(server.stop(syscall.SIGINT), server.start()))
+	}
+	assertRefusal := func(call func() error) {
+		t.Helper()
+		var err error
+		s.waitUntil(func() error {
+			if err = call(); failure.IsTransient(err) {
+				return err
+			}
+			return nil
+		})
+		if !failure.Is(err, failure.Halted) || !strings.Contains(err.Error(), "ALTER SYSTEM SET max_slot_wal_keep_size") {
+			t.Fatalf("got error %v, expected Halted with the statement that sets a limit", err)
+		}
+		s.assertQuery(s.source, "SELECT count(*) FROM pg_replication_slots", "0")
+	}
+	prepare := func() error { return s.total.Prepare(s.ctx, nil) }
+	setLimit("-1")
+	assertRefusal(prepare)
+	setLimit("1GB")
+	s.waitUntil(prepare)
+	// A promoted standby has the metadata, no slot, and settings of its own.
+	setLimit("-1")
+	assertRefusal(func() error { return s.total.Retain(s.ctx, 0) })
+	setLimit("1GB")
+	s.start().assertConverged()
+}
+
+// After a gap, a sink has rows whose unique values now belong to other rows. The repair has to wait for the stream.
+func TestStaleRowsDoNotBlockTheirRepair(t *testing.T) {
+	s := newSplit(t, "shipments", "account_id", shipmentsSetup+`; UPDATE shipments SET note = shipment_id;
+		CREATE UNIQUE INDEX ON shipments (lower(note)) WHERE note <> ''`).start()
+	for i, owner := range []database{s.source, s.shards[0]} {
+		s.stopStreams()
+		requireNoError(t, s.stores[i].ReleaseLog(s.ctx))
+		account := findShardKey(0, 1)
+		id := s.queryText(s.source, fmt.Sprint("SELECT min(shipment_id) FROM shipments WHERE account_id = ", account))
+		s.exec(owner, fmt.Sprintf("DELETE FROM shipments WHERE shipment_id IN (%[1]s, %[1]s + 10)", id))
+		requireNoError(t, s.stores[i].Retain(s.ctx, 0))
+		s.isCopyDisabled = true
+		s.startStreams()
+		s.waitUntilCaughtUp()
+		// One row reuses a primary key, and one the value of a secondary index.
+		s.exec(owner, fmt.Sprintf("INSERT INTO shipments VALUES (%[1]s, %[2]d, ''), (-%[1]s, %[2]d, %[1]s + 10)", id, findShardKey(0, account+1)))
+		s.waitUntilCaughtUp()
+		s.stopStreams()
+		s.isCopyDisabled = false
+		s.startStreams()
+		s.assertConverged()
+		s.handOff(true)
 	}
 }

@@ -19,6 +19,8 @@ CREATE TABLE {meta}.store (
   -- ALTER COLUMN TYPE ... USING can rewrite rows and keep the description. It changes both of these, and harmless commands only one.
   file_node oid,
   column_versions text,
+  -- The OID and the label of each enum value that a column can have. A rename changes rows without a log record.
+  enum_labels text[],
   is_loaded boolean NOT NULL DEFAULT false,
   has_had_slot boolean NOT NULL DEFAULT false,
   -- The statements that reverse the changes outside this schema.
@@ -97,7 +99,8 @@ ALTER TABLE {meta}.log_head REPLICA IDENTITY FULL;
 
 CREATE FUNCTION {meta}.describe_table() RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog AS $body$
   SELECT format('(%s), %s, replica identity %s, %s fence triggers, publication %s',
-    (SELECT string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', ' ORDER BY attnum)
+    (SELECT string_agg(format('%I %s%s', attname, format_type(atttypid, atttypmod),
+        CASE WHEN attcollation NOT IN (0, '"default"'::regcollation) THEN ' COLLATE ' || attcollation::regcollation END), ', ' ORDER BY attnum)
       FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped),
     (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p'), relreplident,
     (SELECT count(*) FROM pg_trigger WHERE tgrelid = c.oid AND tgname LIKE 'tablesplit\_%' AND tgenabled = 'A'),
@@ -114,6 +117,8 @@ DECLARE
   description_now text := coalesce({meta}.describe_table(), 'missing');
   file_node_now oid;
   column_versions_now text;
+  enum_labels_now text[] := ARRAY(SELECT DISTINCT e.oid || ' ' || enumlabel FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+    JOIN pg_enum e ON enumtypid IN (t.oid, t.typelem, t.typbasetype) WHERE attrelid = to_regclass({table_literal}) ORDER BY 1);
 BEGIN
   SELECT relfilenode, (SELECT string_agg(xmin::text, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)
     INTO file_node_now, column_versions_now FROM pg_class c WHERE oid = to_regclass({table_literal});
@@ -121,10 +126,20 @@ BEGIN
     RETURN format('was altered from %s to %s', expected.description, description_now);
   ELSIF file_node_now <> expected.file_node AND column_versions_now <> expected.column_versions THEN
     RETURN 'was rewritten by ALTER TABLE';
-  ELSIF (file_node_now, column_versions_now) IS DISTINCT FROM (expected.file_node, expected.column_versions) THEN
-    UPDATE {meta}.store SET file_node = file_node_now, column_versions = column_versions_now;
+  ELSIF NOT enum_labels_now @> expected.enum_labels THEN
+    RETURN 'has an enum value that was renamed';
+  ELSIF EXISTS (SELECT FROM pg_inherits WHERE inhparent = to_regclass({table_literal})) THEN
+    RETURN 'has a child by inheritance, whose rows cannot be split';
+  ELSIF (file_node_now, column_versions_now, enum_labels_now) IS DISTINCT FROM (expected.file_node, expected.column_versions, expected.enum_labels) THEN
+    UPDATE {meta}.store SET file_node = file_node_now, column_versions = column_versions_now, enum_labels = enum_labels_now;
   END IF;
   RETURN NULL;
+END
+$body$;
+
+CREATE FUNCTION {meta}.reject_changed_key() RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  RAISE 'a trigger or a key column''s length or precision would store the row under another key, or not at all';
 END
 $body$;
 

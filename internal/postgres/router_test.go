@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -124,5 +125,17 @@ func TestRouterNeedsOnlyTheWriteSide(t *testing.T) {
 		if _, err := countRows(s.ctx, router, account, account); !errors.Is(err, pgconn.ErrConnClosed) || s.ctx.Err() != nil {
 			t.Fatalf("with the write side down, the router returned error %v, expected that side's", err)
 		}
+	}
+}
+
+func TestRouterAcceptsAnySpellingOfTheKey(t *testing.T) {
+	s := newSplit(t, "tenants", "id", "CREATE TABLE tenants (id uuid PRIMARY KEY); INSERT INTO tenants SELECT md5(n::text)::uuid FROM generate_series(1, 16) n").start()
+	s.handOff(true)
+	router := pgroute.New(s.table, pgroute.Table{Database: s.source}, []pgroute.Table{{Database: s.shards[0]}, {Database: s.shards[1]}})
+	for id := range strings.FieldsSeq(s.queryText(s.source, "SELECT upper(string_agg(id::text, ' ')) FROM tenants")) {
+		requireNoError(t, router.RunTransaction(s.ctx, id, func(tx pgx.Tx) error {
+			s.assertQuery(tx, "SELECT count(*) FROM tenants WHERE id = '"+id+"'", "1")
+			return nil
+		}))
 	}
 }

@@ -150,10 +150,16 @@ func (s *Store) Read(ctx context.Context, read *change.Read) (result change.Read
 		return result, err
 	}
 	for start := time.Now(); ; {
+		var found readResult
 		err = s.connectBound(ctx, s.applicationPool, func(connection *pgx.Conn, bound *binding) (err error) {
-			result, err = s.readRow(ctx, connection, bound, shard, read, false)
+			found, err = s.readRow(ctx, connection, bound, shard, read, false)
 			return err
 		})
+		if err == nil {
+			if err = s.waitForStandby(ctx, found.requirement); err == nil {
+				return found.ReadResult, nil
+			}
+		}
 		if isDefinitionChange(err) {
 			return result, failure.New(failure.Unavailable, "%v", err)
 		}
@@ -163,7 +169,12 @@ func (s *Store) Read(ctx context.Context, read *change.Read) (result change.Read
 	}
 }
 
-func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *binding, number int, read *change.Read, isLocked bool) (result change.ReadResult, err error) {
+type readResult struct {
+	change.ReadResult
+	requirement standbyRequirement
+}
+
+func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *binding, number int, read *change.Read, isLocked bool) (result readResult, err error) {
 	arguments, err := bound.BuildLookupArguments(read.Key)
 	if err != nil {
 		return result, newInvalidError(err)
@@ -177,7 +188,7 @@ func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *bindin
 		batch.Queue("SELECT pg_advisory_xact_lock_shared($1, $2)", s.getLockClass(), commitLock)
 	}
 	batch.Queue(bound.readRow, append([]any{number, read.Key}, arguments...)...).QueryRow(func(row pgx.Row) error {
-		return row.Scan(&encodedState, &isBehind, &isUnconfirmed, &epoch, &position, &record)
+		return row.Scan(&encodedState, &isBehind, &isUnconfirmed, &result.requirement, &epoch, &position, &record)
 	})
 	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 		return result, err

@@ -57,7 +57,7 @@ func createServer() (*testServer, error) {
 		return nil, err
 	}
 	// The small work memory makes decoding spill modest transactions to disk.
-	if err := errors.Join(os.Chmod(parent, 0o755), server.Create(context.Background(), "logical_decoding_work_mem = 1MB\nmax_replication_slots = 200")); err != nil {
+	if err := errors.Join(os.Chmod(parent, 0o755), server.Create(context.Background(), "logical_decoding_work_mem = 1MB\nmax_replication_slots = 200\nmax_prepared_transactions = 8")); err != nil {
 		return nil, err
 	}
 	return server, server.start()

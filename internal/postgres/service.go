@@ -87,7 +87,7 @@ func (s *Store) prepareRowStatements(ctx context.Context) error {
 	}
 	return s.connectBound(ctx, s.applicationPool, func(connection *pgx.Conn, b *binding) error {
 		for _, statement := range []string{b.lockWriter, b.readOwners, b.lockRows, b.selectVersions, b.selectReceipts, emitMessage,
-			b.deleteRows, b.updateRows, b.insertRows, b.appendMarker, b.writeVersions, b.writeReceipts, b.readRow} {
+			b.deleteRows, b.updateRows, b.insertRows, b.requireRows, b.appendMarker, b.writeVersions, b.writeReceipts, b.readRow} {
 			if _, err := connection.Prepare(ctx, statement, statement); err != nil {
 				return err
 			}

@@ -23,19 +23,31 @@ func (s *Store) Join(ctx context.Context, join *change.Join) (result change.Batc
 	return result, err
 }
 
-// updateRows is update for a change that calls queueRows. It retries a uniqueness conflict once, with deletesFirst.
-func (s *Store) updateRows(ctx context.Context, shards []int, modify func(t *transaction, deletesFirst bool) error) error {
-	err := s.update(ctx, shards, func(t *transaction) error { return modify(t, false) })
+// updateRows is update for a change that returns rows to store. It retries a uniqueness conflict once, without the rows that can cause a false one.
+func (s *Store) updateRows(ctx context.Context, shards []int, modify func(*transaction) ([]change.Row, error)) error {
+	attempt := func(isRetry bool) error {
+		return s.update(ctx, shards, func(t *transaction) error {
+			rows, err := modify(t)
+			if err == nil && isRetry {
+				err = s.removeStaleConflicts(ctx, t, rows)
+			}
+			if err != nil {
+				return err
+			}
+			return t.queueRows(rows, isRetry)
+		})
+	}
+	err := attempt(false)
 	if isUniqueViolation(err) {
-		err = s.update(ctx, shards, func(t *transaction) error { return modify(t, true) })
+		err = attempt(true)
 	}
 	return err
 }
 
 // Apply implements change.Sink.
 func (s *Store) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {
-	err = s.updateRows(ctx, s.listLogShards(batch.Log), func(t *transaction, deletesFirst bool) (err error) {
-		rows := make([]change.Row, 0, len(batch.Records))
+	err = s.updateRows(ctx, s.listLogShards(batch.Log), func(t *transaction) (rows []change.Row, err error) {
+		rows = make([]change.Row, 0, len(batch.Records))
 		indexes, receipts := make(map[string]int, len(batch.Records)), receiptMap{}
 		result, err = t.state.ApplyBatch(batch, func(record *change.Record) {
 			if receipt, hasReceipt := record.GetReceipt(); hasReceipt && s.hasLog() {
@@ -52,11 +64,11 @@ func (s *Store) Apply(ctx context.Context, batch *change.Batch) (result change.B
 			}
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		s.isIncomplete.Store(!t.state.IsComplete())
 		t.queueReceipts(t.batch, absolutePositions, receipts)
-		return t.queueRows(rows, deletesFirst)
+		return rows, nil
 	})
 	return result, err
 }
@@ -67,14 +79,14 @@ func (s *Store) Repair(ctx context.Context, patch *change.Patch) error {
 		return err
 	}
 	return s.retryAfterLoadEnd(ctx, func() error {
-		return s.updateRows(ctx, s.shards, func(t *transaction, deletesFirst bool) error {
+		return s.updateRows(ctx, s.shards, func(t *transaction) ([]change.Row, error) {
 			keys := make([][]byte, len(patch.Rows))
 			for i := range patch.Rows {
 				keys[i] = patch.Rows[i].Key
 			}
 			versions, _ := queueVersionRead(t.batch, t.selectVersions, keys)
 			if err := t.flush(ctx); err != nil {
-				return err
+				return nil, err
 			}
 			var rows []change.Row
 			err := t.state.ApplyPatch(patch, func(row *change.Row, replaces func(change.Version) bool) {
@@ -85,10 +97,7 @@ func (s *Store) Repair(ctx context.Context, patch *change.Patch) error {
 			if err == nil {
 				err = s.requireLoadEnd(ctx, t)
 			}
-			if err != nil {
-				return err
-			}
-			return t.queueRows(rows, deletesFirst)
+			return rows, err
 		})
 	})
 }

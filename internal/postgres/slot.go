@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
 )
 
 const (
@@ -93,10 +94,15 @@ func (s *Store) renewSlot(ctx context.Context) error {
 // ensureSlot creates the slot, or replaces one that the server has invalidated.
 func (s *Store) ensureSlot(ctx context.Context) error {
 	return s.connectForSlot(ctx, func(connection *pgx.Conn, bound *binding) error {
-		var isUsable bool
-		err := connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost')", bound.slotName).Scan(&isUsable)
+		var isUsable, isUnlimited bool
+		err := connection.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost'),
+			current_setting('max_slot_wal_keep_size') = '-1'`, bound.slotName).Scan(&isUsable, &isUnlimited)
 		if err != nil || isUsable {
 			return err
+		}
+		// A promoted standby need not have the settings that Check accepted.
+		if isUnlimited {
+			return failure.New(failure.Halted, "%s: %s", s.name, unlimitedWAL)
 		}
 		if _, err := connection.Exec(ctx, dropSlot, bound.slotName); err != nil {
 			return err

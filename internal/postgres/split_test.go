@@ -46,7 +46,9 @@ type split struct {
 	stopStreams func()
 	// isPaused, unless nil, applies to the readers that start next.
 	isPaused func(sink string) bool
-	term     uint64
+	// isCopyDisabled makes startStreams omit the copy and the repair.
+	isCopyDisabled bool
+	term           uint64
 }
 
 // newSource returns a split that has only the source's database, in which setup has run.
@@ -180,7 +182,9 @@ func (s *split) startStreams() {
 		jobs.Go(func() { _ = reader.Run(ctx) })
 	}
 	coordinator := backfill.NewCoordinator(backfill.Options{Topology: s.topology, RangeBytes: 1 << 20, Logger: logger})
-	jobs.Go(func() { _ = coordinator.Run(ctx) })
+	if !s.isCopyDisabled {
+		jobs.Go(func() { _ = coordinator.Run(ctx) })
+	}
 	jobs.Go(func() { handoff.RunResolver(ctx, s.topology) })
 	jobs.Go(func() { s.total.ReconcileWithSinksContinuously(ctx, s.topology) })
 }

@@ -12,7 +12,7 @@ type statements struct {
 	// These take an array of the table's row type.
 	mergeRows, insertRows, updateRows string
 	// These take pgtable.Mapping.BuildKeyArguments.
-	deleteRows, selectRows, lockRows string
+	deleteRows, selectRows, lockRows, requireRows string
 
 	copyIn, readRow                                  string
 	readState, lockState, writeState, writeOwnership string
@@ -33,7 +33,9 @@ const (
 
 func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 	var matches, assignments []string
+	hasKeyModifier := false
 	for _, index := range mapping.Schema.KeyColumns() {
+		hasKeyModifier = hasKeyModifier || mapping.Table.FindColumn(mapping.ColumnNames[index]).TypeModifier >= 0
 		name := pgtable.Quote(mapping.ColumnNames[index])
 		matches = append(matches, fmt.Sprintf("stored.%[1]s = given.%[1]s", name))
 	}
@@ -62,13 +64,18 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 		updateRows: expand(`MERGE INTO {table} stored USING {rows} ON {match} WHEN MATCHED THEN {update} WHEN NOT MATCHED THEN DO NOTHING`),
 		deleteRows: expand(`MERGE INTO {table} stored USING {keys} ON {match} WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN DO NOTHING`),
 		selectRows: expand(`SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} OFFSET 0) found`),
+		// Only a type modifier or a BEFORE row trigger can change a key, so other tables skip the lookups.
+		requireRows: expand(`SELECT {meta}.reject_changed_key() WHERE (` + fmt.Sprint(hasKeyModifier) + ` OR EXISTS
+			(SELECT FROM pg_trigger WHERE tgrelid = ` + pgtable.QuoteLiteral(mapping.Table.QuotedName()) + `::regclass AND tgtype & 3 = 3))
+			AND EXISTS (SELECT FROM {keys} WHERE NOT EXISTS (SELECT FROM {table} stored WHERE {match} OFFSET 0))`),
 		// Locking a row of a shard that is owned elsewhere could deadlock with its stream.
 		lockRows: expand(`SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} AND
 			((SELECT bool_and(is_owner) FROM {meta}.ownership) OR {meta}.compute_shard(given.{shard_key}::text) = ANY(ARRAY(SELECT shard FROM {meta}.ownership WHERE is_owner)))
 			FOR NO KEY UPDATE) found`),
 
 		copyIn: expand(`COPY {table} ({columns}) FROM STDIN (FORMAT binary)`),
-		readRow: expand(`SELECT encoded, shown_epoch <> 0, ` + isUnconfirmedColumn + `, v.epoch, v.position, (SELECT {record} FROM {table} stored WHERE {lookup})
+		readRow: expand(`SELECT encoded, shown_epoch <> 0, ` + isUnconfirmedColumn + `, ` + standbyRequirementColumn + `,
+			v.epoch, v.position, (SELECT {record} FROM {table} stored WHERE {lookup})
 			FROM {meta}.state LEFT JOIN {meta}.row_version v ON v.key = $2 WHERE state.shard = $1`),
 
 		readState:  expand(`SELECT ` + stateColumns + ` FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard`),

@@ -15,8 +15,10 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/pgroute"
@@ -57,6 +59,7 @@ type Store struct {
 	lanes       []*lane
 	latencies   latencyWindow
 	chunkPermit chan struct{}
+	barriers    barrierQueue
 	// shardStores has, in the total table's store, each store that was opened with it as its Source.
 	shardStores           []atomic.Pointer[Store]
 	confirmationRequested wait.Signal
@@ -91,7 +94,7 @@ var sessionSettings = map[string]string{
 	"enable_mergejoin": "off", "enable_material": "off", "enable_memoize": "off", "enable_sort": "off", "jit": "off",
 	"max_parallel_workers_per_gather": "0", "client_encoding": "UTF8", "default_transaction_isolation": "read committed",
 	"statement_timeout": "0", "lock_timeout": "2s", "idle_in_transaction_session_timeout": stalledClientTimeout,
-	"row_security": "off", "tablesplit.writer": "on",
+	"row_security": "off", "client_min_messages": "warning", "standard_conforming_strings": "on", "tablesplit.writer": "on",
 }
 
 // conditionalSettings override synchronous_commit = off, and the transaction_timeout that exists from version 17.
@@ -103,6 +106,7 @@ const conditionalSettings = `SELECT set_config(name, value, false) FROM (VALUES
 func Open(options Options) (*Store, error) {
 	options.SchemaName, options.Logger = cmp.Or(options.SchemaName, "public"), cmp.Or(options.Logger, slog.Default())
 	s := &Store{options: options, name: options.Log.String(), shards: change.ListShards(options.ShardCount, 0, 1), chunkPermit: make(chan struct{}, 1)}
+	s.barriers.permit = semaphore.NewWeighted(1)
 	s.metadata = pgroute.GetMetadataSchema(options.SchemaName, options.Schema.Definition().Table)
 	connectionLimit, laneCount := totalConnectionLimit, min(totalLaneCount, options.ShardCount)
 	if options.Log >= 0 {
@@ -146,10 +150,14 @@ func (s *Store) newPool(connectionLimit int, settings map[string]string) (pool *
 	config.ConnConfig.RuntimeParams["application_name"] = s.metadata
 	maps.Copy(config.ConnConfig.RuntimeParams, sessionSettings)
 	maps.Copy(config.ConnConfig.RuntimeParams, settings)
+	config.ConnConfig.OnNotice = recordInterruptedWait
 	config.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
 		s.lastPool.Store(pool)
 		s.confirmationRequested.Notify() // A restart ends all the old connections.
-		_, err := connection.Exec(ctx, conditionalSettings)
+		results, err := connection.PgConn().Exec(ctx, "SELECT current_setting('tablesplit.writer', true); "+conditionalSettings).ReadAll()
+		if err == nil && string(results[0].Rows[0][0]) != "on" {
+			return failure.New(failure.Halted, "%s: the session lacks its startup parameters; connect to the server itself, not to a pooler", s.name)
+		}
 		return err
 	}
 	return pgxpool.NewWithConfig(context.Background(), config)

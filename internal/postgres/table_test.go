@@ -99,6 +99,17 @@ func TestSequencesStayUnique(t *testing.T) {
 	s.assertQuery(s.source, "SELECT count(DISTINCT id) || ' ' || count(DISTINCT number) FROM orders", "150 150")
 }
 
+// The shards would pass the limit, and a second split would issue their values again.
+func TestCheckRefusesSequenceThatEndsBelowTheShards(t *testing.T) {
+	s := newSplit(t, "orders", "id", "CREATE TABLE orders (id int PRIMARY KEY, number serial); ALTER TABLE orders ALTER number TYPE bigint")
+	problems, err := s.total.Check(s.ctx)
+	if requireNoError(t, err); len(problems) != 1 || !problems[0].IsBlocking {
+		t.Fatalf("the problems are %v, expected a refusal of the sequence", problems)
+	}
+	s.exec(s.source, problems[0].Fix)
+	requireNoError(t, s.total.Prepare(s.ctx, nil))
+}
+
 func TestSequencesStayUniqueInASecondSplit(t *testing.T) {
 	s := newSplit(t, "orders", "account_id", `CREATE SEQUENCE codes;
 		CREATE TABLE orders (code text COLLATE "C" PRIMARY KEY DEFAULT gen_random_uuid() || '-' || nextval('codes'), account_id int NOT NULL, number serial)`)
@@ -365,6 +376,9 @@ func TestOwnerNeedsNoSuperuser(t *testing.T) {
 	s.sourceURL = strings.Replace(s.sourceURL, "//tablesplit:", "//splitter:", 1)
 	s.openStores(server, "shipments", "account_id").start()
 	s.exec(application, "UPDATE shipments SET account_id = account_id + 1; SET CONSTRAINTS ALL IMMEDIATE; SELECT lastval()")
+	// The triggers cannot read this value, and must not replace it with another.
+	s.exec(s.source, "CREATE SEQUENCE events; GRANT USAGE ON SEQUENCE events TO application")
+	s.assertSQLState(application, "SELECT nextval('events'); UPDATE shipments SET note = 'event'; SET CONSTRAINTS ALL IMMEDIATE; SELECT lastval()", "42501")
 	s.handOff(true)
 	s.assertSQLState(application, "DELETE FROM shipments", pgroute.CodeWrongSide)
 	s.exec(s.shards[0], "UPDATE shipments SET note = 'after cutover'")

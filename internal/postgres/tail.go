@@ -21,7 +21,11 @@ const (
 	heartbeatInterval   = time.Second
 )
 
-var errDormant = errors.New("the log is dormant")
+// Tail starts another session after these.
+var (
+	errDormant            = errors.New("the log is dormant")
+	errRequirementChanged = errors.New("the standby requirement has changed")
+)
 
 // isDormant reports whether a shard's log has no record after position, and can get none without a handoff.
 func isDormant(state *change.State, position uint64) bool {
@@ -44,7 +48,7 @@ func (s *Store) Tail(ctx context.Context, after uint64, receive func(change.Page
 		}
 		if receiveErr != nil {
 			return receiveErr
-		} else if !errors.Is(err, errDormant) {
+		} else if !errors.Is(err, errDormant) && !errors.Is(err, errRequirementChanged) {
 			return s.classify(ctx, err)
 		}
 	}
@@ -83,10 +87,19 @@ func (s *Store) tailSlot(ctx context.Context, delivered *atomic.Uint64, receive 
 	if err != nil {
 		return err
 	}
+	requirement, err := s.readStandbyRequirement(ctx)
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	session := &tailSession{store: s, decoder: newDecoder(s, bound, delivered.Load(), receive)}
+	session := &tailSession{store: s, decoder: newDecoder(s, bound, delivered.Load(), func(page change.Page) error {
+		if err := s.waitForStandby(ctx, requirement); err != nil {
+			return err
+		}
+		return receive(page)
+	})}
 	group.Go(func() error { return session.run(ctx, bound) })
-	group.Go(func() error { return s.runHeartbeat(ctx, delivered) })
+	group.Go(func() error { return s.runHeartbeat(ctx, delivered, requirement) })
 	return group.Wait()
 }
 
@@ -105,10 +118,16 @@ func (s *Store) checkDescription(ctx context.Context) error {
 
 // runHeartbeat adds markers. The slot is confirmed only at a marker, so even a quiet table gets one every few intervals.
 // It returns errDormant once the log has nothing more to deliver.
-func (s *Store) runHeartbeat(ctx context.Context, delivered *atomic.Uint64) error {
+func (s *Store) runHeartbeat(ctx context.Context, delivered *atomic.Uint64, requirement standbyRequirement) error {
 	const quietIntervalCount = 5
 	for count := 0; ; count++ {
-		err := s.checkDescription(ctx)
+		current, err := s.readStandbyRequirement(ctx)
+		if err == nil && current != requirement {
+			return errRequirementChanged
+		}
+		if err == nil {
+			err = s.checkDescription(ctx)
+		}
 		if err == nil {
 			err = s.abortExpiredFences(ctx)
 		}

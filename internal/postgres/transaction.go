@@ -130,19 +130,20 @@ func (t *transaction) queueRows(rows []change.Row, deletesFirst bool) error {
 		}
 	}
 	t.markReplicated()
-	if err := t.queueDeletes(t.batch, deleted); err != nil {
+	if err := t.queueKeys(t.batch, t.deleteRows, deleted); err != nil {
 		return err
 	}
 	t.queueVersions(t.batch, absolutePositions, rows, remainders)
 	return queueRowArray(t.batch, t.mergeRows, t.NewCodec(), live)
 }
 
-func (b *binding) queueDeletes(batch *pgx.Batch, keys [][]byte) error {
+// queueKeys queues a statement that takes the arrays of key columns.
+func (b *binding) queueKeys(batch *pgx.Batch, statement string, keys [][]byte) error {
 	if len(keys) == 0 {
 		return nil
 	}
 	arguments, err := b.BuildKeyArguments(keys)
-	batch.Queue(b.deleteRows, arguments...)
+	batch.Queue(statement, arguments...)
 	return err
 }
 

@@ -47,7 +47,12 @@ func (s *Store) read(ctx context.Context, use func(*view) error) ([]change.Snaps
 		v.connection, v.state = connection, s.queueStateRead(batch, v.readState, s.shards)
 		var isMarked bool
 		batch.Queue(v.readHead).QueryRow(func(row pgx.Row) error { return row.Scan(nil, &isMarked) })
+		var requirement standbyRequirement
+		batch.Queue("SELECT " + standbyRequirementColumn).QueryRow(func(row pgx.Row) error { return row.Scan(&requirement) })
 		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
+			return err
+		}
+		if err := s.waitForStandby(ctx, requirement); err != nil {
 			return err
 		}
 		if isMarked {

@@ -195,7 +195,7 @@ func (g *writeGroup) evaluateRow(request *request, record *change.Record) (err e
 // buildWrites returns the rest of the transaction. Only the statements after the marker hold the commit lock.
 func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
 	var inserted, updated, versioned []change.Row
-	var deleted [][]byte
+	var deleted, stored [][]byte
 	receipts := receiptMap{}
 	for i := range g.records {
 		record := &g.records[i]
@@ -207,6 +207,9 @@ func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
 		}
 		row := record.ToRow()
 		_, wasLive := g.values[string(row.Key)]
+		if !row.Deleted {
+			stored = append(stored, row.Key)
+		}
 		switch {
 		case row.Deleted && wasLive:
 			deleted = append(deleted, row.Key)
@@ -223,7 +226,8 @@ func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
 	}
 	batch, codec := &pgx.Batch{}, g.NewCodec()
 	batch.Queue(emitMessage, g.messagePrefix, []byte{messageRequests})
-	err := errors.Join(g.queueDeletes(batch, deleted), queueRowArray(batch, g.updateRows, codec, updated), queueRowArray(batch, g.insertRows, codec, inserted))
+	err := errors.Join(g.queueKeys(batch, g.deleteRows, deleted), queueRowArray(batch, g.updateRows, codec, updated),
+		queueRowArray(batch, g.insertRows, codec, inserted), g.queueKeys(batch, g.requireRows, stored))
 	batch.Queue(g.appendMarker, len(g.records), encodeMarkerRecords(g.records)).QueryRow(func(row pgx.Row) error { return row.Scan(base) })
 	g.queueVersions(batch, markerPositions, versioned, nil)
 	g.queueReceipts(batch, markerPositions, receipts)

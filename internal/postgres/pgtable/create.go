@@ -76,15 +76,16 @@ func (t *Table) BuildCreateStatements(schemaName string, sequences map[string]Se
 		}
 		definitions = append(definitions, definition)
 	}
-	definitions = append(append(definitions, "PRIMARY KEY ("+QuoteColumns("", t.PrimaryKey)+")"), t.Checks...)
+	primaryKey := "PRIMARY KEY (" + QuoteColumns("", t.PrimaryKey) + ")"
+	if t.PrimaryKeyName != "" {
+		primaryKey = "CONSTRAINT " + Quote(t.PrimaryKeyName) + " " + primaryKey
+	}
+	definitions = append(append(definitions, primaryKey), t.Checks...)
 	name := Quote(schemaName, t.Name)
 	statements = append(statements, "CREATE TABLE "+name+" ("+strings.Join(definitions, ", ")+")")
 	if t.HasRowSecurity {
 		// Until the policies are created too, only the owner sees any row.
 		statements = append(statements, "ALTER TABLE "+name+" ENABLE ROW LEVEL SECURITY")
-	}
-	if t.NeedsScanIndex() {
-		statements = append(statements, "CREATE INDEX ON "+name+" ("+t.BuildScanOrder()+")")
 	}
 	return append(statements, ownerships...)
 }
@@ -105,17 +106,22 @@ func (t *Table) BuildScanOrder() string {
 	return strings.Join(expressions, ", ")
 }
 
-// BuildCreateStatements returns the statements that build the index on table without blocking its writes.
+// BuildCreateStatements returns the statements that add what table lacks of the index and its constraint. The build does not block writes.
 // An interrupted build leaves an invalid index, which the first statement drops.
-func (i Index) BuildCreateStatements(table *Table) []string {
+func (i Index) BuildCreateStatements(table *Table) (statements []string) {
 	kind := "INDEX"
 	if i.IsUnique {
 		kind = "UNIQUE INDEX"
 	}
-	return []string{
-		"DROP INDEX CONCURRENTLY IF EXISTS " + Quote(table.Schema, i.Name),
-		"CREATE " + kind + " CONCURRENTLY " + Quote(i.Name) + " ON " + table.QuotedName() + " USING " + i.Definition,
+	found := slices.IndexFunc(table.Indexes, func(existing Index) bool { return existing.Name == i.Name })
+	if found < 0 {
+		statements = append(statements, "DROP INDEX CONCURRENTLY IF EXISTS "+Quote(table.Schema, i.Name),
+			"CREATE "+kind+" CONCURRENTLY "+Quote(i.Name)+" ON "+table.QuotedName()+" USING "+i.Definition)
 	}
+	if i.IsUnique && i.Deferrability != "" && (found < 0 || table.Indexes[found].Deferrability == "") {
+		statements = append(statements, "ALTER TABLE "+table.QuotedName()+" ADD UNIQUE USING INDEX "+Quote(i.Name)+" "+i.Deferrability)
+	}
+	return statements
 }
 
 // HasScanIndex reports whether a secondary index has the primary key's columns in byte order.

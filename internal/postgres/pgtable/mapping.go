@@ -32,9 +32,12 @@ type keyType struct {
 }
 
 const (
-	int64Encoding     = "int8send((%[1]s)::int8 # (1::int8 << 63))"
-	timestampEncoding = "int8send(floor(extract(epoch FROM %[1]s))::int8 # (1::int8 << 63)) || " +
-		"int4send((extract(microseconds FROM %[1]s)::int4 %% 1000000) * 1000)"
+	int64Encoding = "int8send((%[1]s)::int8 # (1::int8 << 63))"
+	// The infinities have no arithmetic. Their constants are the encodings of their binary format's extreme values.
+	timestampEncoding = "CASE %[1]s WHEN 'infinity' THEN decode('80000863b43d9e762e3de018', 'hex') WHEN '-infinity' THEN decode('7ffff79cbc9ce8890d5ce600', 'hex') " +
+		"ELSE int8send(floor(extract(epoch FROM %[1]s))::int8 # (1::int8 << 63)) || int4send((extract(microseconds FROM %[1]s)::int4 %% 1000000) * 1000) END"
+	dateEncoding = "CASE %[1]s WHEN 'infinity' THEN decode('8000000080002acc', 'hex') WHEN '-infinity' THEN decode('7fffffff80002acd', 'hex') " +
+		"ELSE int8send((%[1]s - date '1970-01-01')::int8 # (1::int8 << 63)) END"
 )
 
 var (
@@ -44,7 +47,7 @@ var (
 		pgtype.Int2OID: integerKey, pgtype.Int4OID: integerKey, pgtype.Int8OID: integerKey, pgtype.TextOID: textKey, pgtype.VarcharOID: textKey,
 		pgtype.UUIDOID:        {"uuid", "uuid_send(%[1]s)", true},
 		pgtype.BoolOID:        {"bool", "boolsend(%[1]s)", false},
-		pgtype.DateOID:        {"date", "int8send((%[1]s - date '1970-01-01')::int8 # (1::int8 << 63))", false},
+		pgtype.DateOID:        {"date", dateEncoding, false},
 		pgtype.TimestampOID:   {"timestamp", timestampEncoding, false},
 		pgtype.TimestamptzOID: {"timestamptz", timestampEncoding, false},
 	}
@@ -85,6 +88,11 @@ func NewMapping(table *Table, target *schema.Schema) (*Mapping, error) {
 // HasSQLShardKey reports whether SQL can compute the shard, because the shard key's text is the same in PostgreSQL.
 func (m *Mapping) HasSQLShardKey() bool {
 	return keyTypes[m.codecs[m.Schema.ShardKeyColumn()].BaseOID].isShardKey
+}
+
+// GetShardKeyType returns the SQL type in which a query receives the shard key.
+func (m *Mapping) GetShardKeyType() string {
+	return keyTypes[m.codecs[m.Schema.ShardKeyColumn()].BaseOID].parameterType
 }
 
 // BuildKeyExpression returns SQL for the encoded key of the row variable with the given name.
@@ -170,19 +178,33 @@ func (m *Mapping) ValidateKey(key []byte) error {
 func (m *Mapping) BuildRangeCondition(start, end []byte) string {
 	condition := "true"
 	for i, bound := range [][]byte{start, end} {
-		if m.Schema.ValidateKey(bound) != nil {
-			bound = bytes.TrimSuffix(bound, []byte{0})
+		literals, isKey := m.formatLiterals(bound)
+		if !isKey {
+			literals, isKey = m.formatLiterals(bytes.TrimSuffix(bound, []byte{0}))
 		}
-		if m.Schema.ValidateKey(bound) != nil || m.ValidateKey(bound) != nil {
+		if !isKey {
 			continue
-		}
-		cells, _ := m.Schema.DecodeCells(nil, bound, nil) // The key is valid.
-		literals := make([]string, len(m.Table.PrimaryKey))
-		for position, index := range m.Schema.KeyColumns()[:len(literals)] {
-			text := m.Schema.Columns()[index].Type.AppendText(nil, cells[index])
-			literals[position] = QuoteLiteral(string(text)) + "::" + keyTypes[m.codecs[index].BaseOID].parameterType
 		}
 		condition += fmt.Sprintf(" AND (%s) %s (%s)", m.Table.BuildScanOrder(), []string{">=", "<="}[i], strings.Join(literals, ", "))
 	}
 	return condition
+}
+
+// formatLiterals returns the primary key's values in key as SQL, or false if the table cannot have that key.
+func (m *Mapping) formatLiterals(key []byte) (literals []string, isKey bool) {
+	cells, err := m.Schema.DecodeCells(nil, key, nil)
+	if err != nil || m.ValidateKey(key) != nil {
+		return nil, false
+	}
+	for _, index := range m.Schema.KeyColumns()[:len(m.Table.PrimaryKey)] {
+		cellType, codec := m.Schema.Columns()[index].Type, m.codecs[index]
+		var text string
+		if cellType.ValidateCell(cells[index]) == nil {
+			text = string(cellType.AppendText(nil, cells[index]))
+		} else if text = codec.formatInfinity(cells[index]); text == "" {
+			return nil, false
+		}
+		literals = append(literals, QuoteLiteral(text)+"::"+keyTypes[codec.BaseOID].parameterType)
+	}
+	return literals, true
 }

@@ -25,6 +25,8 @@ type Table struct {
 	Columns       []Column
 	// PrimaryKey is empty if the table has none.
 	PrimaryKey []string
+	// PrimaryKeyName is the name of its constraint, or empty for the default.
+	PrimaryKeyName string
 	// Checks are the definitions of the CHECK constraints.
 	Checks  []string
 	Indexes []Index
@@ -63,6 +65,8 @@ type Index struct {
 	IsUnique bool
 	// Definition starts with the access method.
 	Definition string
+	// Deferrability is empty unless the index belongs to a UNIQUE constraint, and otherwise that constraint's DEFERRABLE clause.
+	Deferrability string
 }
 
 // UserType is an enum or a domain, with the statement that creates it.
@@ -88,7 +92,7 @@ func (t *Table) FindColumn(name string) *Column {
 }
 
 const columnsQuery = `
-SELECT a.attname::text, format_type(a.atttypid, a.atttypmod), a.atttypid, a.atttypmod, b.oid,
+SELECT a.attname::text, format_type(a.atttypid, a.atttypmod), a.atttypid, greatest(a.atttypmod, t.typtypmod), b.oid,
   b.typtype = 'e', b.typcategory = 'A', b.typsend <> 0 AND b.typreceive <> 0, a.attnotnull,
   CASE WHEN a.attcollation <> t.typcollation THEN a.attcollation::regcollation::text ELSE '' END,
   a.attcollation = 0 OR c.collname IN ('C', 'POSIX') OR c.collname = 'default' AND
@@ -108,14 +112,17 @@ const tableQuery = `
 SELECT c.oid, t.typarray,
   ARRAY(SELECT a.attname::text FROM pg_constraint p, unnest(p.conkey) WITH ORDINALITY k(attnum, n), pg_attribute a
     WHERE p.conrelid = c.oid AND p.contype = 'p' AND a.attrelid = c.oid AND a.attnum = k.attnum ORDER BY k.n),
+  coalesce((SELECT conname::text FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p'), ''),
   ARRAY(SELECT format('CONSTRAINT %I %s', conname, pg_get_constraintdef(oid)) FROM pg_constraint
     WHERE conrelid = c.oid AND contype = 'c' AND convalidated ORDER BY conname), c.relrowsecurity
 FROM pg_class c JOIN pg_type t ON t.oid = c.reltype WHERE c.oid = to_regclass($1)`
 
 const indexesQuery = `
-SELECT c.relname::text, i.indisunique, substring(pg_get_indexdef(i.indexrelid) FROM ' USING (.*)$')
+SELECT c.relname::text, i.indisunique, substring(pg_get_indexdef(i.indexrelid) FROM ' USING (.*)$'),
+  coalesce((SELECT CASE WHEN condeferred THEN 'INITIALLY DEFERRED' WHEN condeferrable THEN 'DEFERRABLE' ELSE 'NOT DEFERRABLE' END
+    FROM pg_constraint WHERE conrelid = i.indrelid AND conindid = i.indexrelid AND contype = 'u'), '')
 FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid
-WHERE i.indrelid = $1 AND NOT i.indisprimary AND i.indisvalid ORDER BY 1`
+WHERE i.indrelid = $1 AND NOT i.indisprimary AND NOT i.indisexclusion AND i.indisvalid ORDER BY 1`
 
 const typesQuery = `
 WITH RECURSIVE used(oid) AS (
@@ -124,7 +131,8 @@ WITH RECURSIVE used(oid) AS (
 SELECT n.nspname::text, t.typname::text, CASE t.typtype
   WHEN 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', t.oid::regtype,
     (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = t.oid))
-  ELSE format('CREATE DOMAIN %s AS %s %s %s', t.oid::regtype, format_type(t.typbasetype, t.typtypmod), 'DEFAULT ' || t.typdefault,
+  ELSE format('CREATE DOMAIN %s AS %s %s %s %s %s', t.oid::regtype, format_type(t.typbasetype, t.typtypmod), 'COLLATE ' || nullif(t.typcollation, 0)::regcollation,
+    'DEFAULT ' || pg_get_expr(t.typdefaultbin, 0), CASE WHEN t.typnotnull THEN 'NOT NULL' END,
     (SELECT string_agg(pg_get_constraintdef(oid), ' ') FROM pg_constraint WHERE contypid = t.oid AND contype = 'c' AND convalidated)) END
 FROM used JOIN pg_type t USING (oid) JOIN pg_namespace n ON n.oid = t.typnamespace
 WHERE t.typtype IN ('e', 'd') ORDER BY t.typtype DESC, t.oid`
@@ -132,25 +140,36 @@ WHERE t.typtype IN ('e', 'd') ORDER BY t.typtype DESC, t.oid`
 // Describe reads a table's definition. It may run within a transaction.
 func Describe(ctx context.Context, connection *pgx.Conn, schemaName, name string) (*Table, error) {
 	table := &Table{Schema: schemaName, Name: name}
-	// With only pg_catalog on the path, the catalog functions qualify every other name.
-	if _, err := connection.Exec(ctx, "SET search_path = pg_catalog"); err != nil {
-		return nil, err
+	return table, WithPortableOutput(ctx, connection, func() error { return table.load(ctx, connection) })
+}
+
+// WithPortableOutput calls use with the settings under which the catalog functions return SQL that means the same in any session:
+// every name outside pg_catalog is qualified, and every constant is exact and unambiguous.
+func WithPortableOutput(ctx context.Context, connection *pgx.Conn, use func() error) error {
+	_, err := connection.Exec(ctx, "SET search_path = pg_catalog; SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC; SET extra_float_digits = 3")
+	if err != nil {
+		return err
 	}
-	err := connection.QueryRow(ctx, tableQuery, table.QuotedName()).Scan(&table.OID, &table.ArrayOID, &table.PrimaryKey, &table.Checks, &table.HasRowSecurity)
+	err = use()
+	_, resetErr := connection.Exec(ctx, "RESET search_path; RESET DateStyle; RESET IntervalStyle; RESET TimeZone; RESET extra_float_digits")
+	return cmp.Or(err, resetErr)
+}
+
+func (t *Table) load(ctx context.Context, connection *pgx.Conn) error {
+	err := connection.QueryRow(ctx, tableQuery, t.QuotedName()).Scan(&t.OID, &t.ArrayOID, &t.PrimaryKey, &t.PrimaryKeyName, &t.Checks, &t.HasRowSecurity)
 	if errors.Is(err, pgx.ErrNoRows) {
-		err = fmt.Errorf("table %s %w", table.QuotedName(), ErrNotFound)
+		err = fmt.Errorf("table %s %w", t.QuotedName(), ErrNotFound)
 	}
 	if err == nil {
-		table.Columns, err = QueryStructs[Column](ctx, connection, columnsQuery, table.OID)
+		t.Columns, err = QueryStructs[Column](ctx, connection, columnsQuery, t.OID)
 	}
 	if err == nil {
-		table.Indexes, err = QueryStructs[Index](ctx, connection, indexesQuery, table.OID)
+		t.Indexes, err = QueryStructs[Index](ctx, connection, indexesQuery, t.OID)
 	}
 	if err == nil {
-		table.Types, err = QueryStructs[UserType](ctx, connection, typesQuery, table.OID)
+		t.Types, err = QueryStructs[UserType](ctx, connection, typesQuery, t.OID)
 	}
-	_, resetErr := connection.Exec(ctx, "RESET search_path")
-	return table, cmp.Or(err, resetErr)
+	return err
 }
 
 // QueryStructs returns a query's rows, with the columns in the order of T's fields.
