@@ -135,6 +135,27 @@ func shortenTerm(term string) string {
 	return strings.ToValidUTF8(term[:maxTermBytes], "") + hex.EncodeToString(hash[:])
 }
 
+// A PostgreSQL table can have times outside the years 1 to 9999, whose text cannot be parsed. They are stored as rawTimePrefix and the cell's hexadecimal digits.
+const rawTimePrefix = "0x"
+
+func isTime(columnType schema.Type) bool {
+	return columnType == schema.Timestamp || columnType == schema.Date
+}
+
+func formatStoredText(columnType schema.Type, cell []byte) string {
+	if isTime(columnType) && columnType.ValidateCell(cell) != nil {
+		return rawTimePrefix + hex.EncodeToString(cell)
+	}
+	return string(columnType.AppendText(nil, cell))
+}
+
+func parseStoredText(columnType schema.Type, text string) ([]byte, error) {
+	if digits, isRaw := strings.CutPrefix(text, rawTimePrefix); isRaw && isTime(columnType) && len(digits) == 2*columnType.Width() {
+		return hex.DecodeString(digits)
+	}
+	return columnType.ParseText(nil, []byte(text))
+}
+
 func (c *documentCodec) newDocument(row *change.Row, rank int64) (*document, error) {
 	result := &document{Key: hex.EncodeToString(row.Key), Shard: row.Shard, Deleted: row.Deleted, Version: row.Version, Rank: rank}
 	if row.Deleted {
@@ -150,7 +171,7 @@ func (c *documentCodec) newDocument(row *change.Row, rank int64) (*document, err
 		if cell == nil || !c.schema.IsProjected(index) {
 			continue
 		}
-		result.Row[column.Name] = string(column.Type.AppendText(nil, cell))
+		result.Row[column.Name] = formatStoredText(column.Type, cell)
 		if hasTerm(column) {
 			result.Terms[getFieldName(index)] = formatCell(column.Type, cell)
 		}
@@ -186,7 +207,7 @@ func (c *documentCodec) decodeRow(stored *document) (change.Row, error) {
 	for _, index := range c.schema.ValueColumns() {
 		column := c.schema.Columns()[index]
 		if text, isSet := stored.Row[column.Name]; isSet {
-			if cells[index], err = column.Type.ParseText(nil, []byte(text)); err != nil {
+			if cells[index], err = parseStoredText(column.Type, text); err != nil {
 				return row, wrapDecodeError(stored, fmt.Errorf("column %s: %w", column.Name, err))
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -41,11 +42,14 @@ func newSampleSchema(t *testing.T) *schema.Schema {
 	return table
 }
 
-// drawCell returns a sample of the column, or sometimes NULL.
-func drawCell(t *testing.T, random *rand.Rand, column int) []byte {
+// drawCell returns a sample of the column, or sometimes NULL. A stored cell can be a time that only PostgreSQL accepts.
+func drawCell(t *testing.T, random *rand.Rand, column int, isStored bool) []byte {
 	sample := sampleTexts[column-1]
 	if random.IntN(5) == 0 {
 		return nil
+	}
+	if sample.columnType == schema.Timestamp && isStored && random.IntN(3) == 0 {
+		return [][]byte{schema.Timestamp.EncodeInfinity(-1), schema.Timestamp.EncodeInfinity(1), schema.AppendTimestamp(nil, time.Date(20240, 1, 1, 0, 0, 0, 0, time.UTC))}[random.IntN(3)]
 	}
 	cell, err := sample.columnType.ParseText(nil, []byte(sample.texts[random.IntN(len(sample.texts))]))
 	require(t, err)
@@ -60,7 +64,7 @@ func drawQuery(t *testing.T, random *rand.Rand) *query.Query {
 	}
 	for range random.IntN(3) {
 		condition := query.Condition{Column: drawColumn(), Operator: query.Operator(1 + random.IntN(4))}
-		switch first, second := drawCell(t, random, condition.Column), drawCell(t, random, condition.Column); condition.Operator {
+		switch first, second := drawCell(t, random, condition.Column, false), drawCell(t, random, condition.Column, false); condition.Operator {
 		case query.OperatorIn:
 			condition.Values = [][]byte{first, second}[:random.IntN(3)]
 		case query.OperatorRange:
@@ -135,7 +139,7 @@ func TestSearchEqualsScan(t *testing.T) {
 			}
 			cells := [][]byte{schema.AppendInt64(nil, int64(id-40))}
 			for column := range sampleTexts {
-				cells = append(cells, drawCell(t, random, 1+column))
+				cells = append(cells, drawCell(t, random, 1+column, true))
 			}
 			position++
 			rows[id] = change.Row{Key: table.AppendKey(nil, cells), Value: table.AppendValue(nil, cells), Version: newVersion(position), Deleted: random.IntN(8) == 0}

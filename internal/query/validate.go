@@ -31,7 +31,8 @@ func (q *Query) Validate(table *schema.Schema) error {
 		if q.SortColumn == KeyOrder {
 			return errMalformedCursor
 		}
-		if columnType := table.Columns()[q.SortColumn].Type; columnType.Width() != 0 && columnType.ValidateCell(q.After.Term) != nil {
+		// A term is only compared. A PostgreSQL table can have times that are not valid as input.
+		if width := table.Columns()[q.SortColumn].Type.Width(); width != 0 && len(q.After.Term) != width {
 			return errMalformedCursor
 		}
 	}

@@ -158,14 +158,25 @@ func (t Type) AppendText(dst, cell []byte) []byte {
 		dst = append(hex.AppendEncode(dst, cell[6:8]), '-')
 		dst = append(hex.AppendEncode(dst, cell[8:10]), '-')
 		return hex.AppendEncode(dst, cell[10:])
-	case Timestamp:
-		return DecodeTimestamp(cell).AppendFormat(dst, time.RFC3339Nano)
-	case Date:
-		return DecodeDate(cell).AppendFormat(dst, time.DateOnly)
+	case Timestamp, Date:
+		return t.appendTimeText(dst, cell)
 	case Bytes:
 		return base64.StdEncoding.AppendEncode(dst, cell)
 	default:
 		return append(dst, cell...)
+	}
+}
+
+func (t Type) appendTimeText(dst, cell []byte) []byte {
+	switch sign := t.GetInfinitySign(cell); {
+	case sign > 0:
+		return append(dst, "infinity"...)
+	case sign < 0:
+		return append(dst, "-infinity"...)
+	case t == Date:
+		return DecodeDate(cell).AppendFormat(dst, time.DateOnly)
+	default:
+		return DecodeTimestamp(cell).AppendFormat(dst, time.RFC3339Nano)
 	}
 }
 

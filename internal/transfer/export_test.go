@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -150,6 +151,27 @@ func TestParquetTimestampIsExactOrRefused(t *testing.T) {
 			if _, rows := readParquet(t, output.String()); rows[0][3].Int64() != test.expected {
 				t.Errorf("%s in %s is %v", test.text, test.format, rows[0][3])
 			}
+		}
+	}
+}
+
+func TestInfiniteTimesAreExported(t *testing.T) {
+	for sign, text := range map[int]string{1: "infinity", -1: "-infinity"} {
+		table := newTable(t, []schema.Column{{Name: "id", Type: schema.Int64}, {Name: "day", Type: schema.Date}, {Name: "moment", Type: schema.Timestamp}})
+		cells := [][]byte{schema.AppendInt64(nil, 1), schema.Date.EncodeInfinity(sign), schema.Timestamp.EncodeInfinity(sign)}
+		table.rows[string(table.schema.AppendKey(nil, cells))] = table.schema.AppendValue(nil, cells)
+		export := func(format Format) string {
+			var output strings.Builder
+			if _, err := Export(t.Context(), table, &output, ExportOptions{Format: format, ParquetTimestamps: TimestampMicros}); err != nil {
+				t.Fatal(err)
+			}
+			return output.String()
+		}
+		if actual, expected := export(FormatJSONLines), `{"id":1,"day":"`+text+`","moment":"`+text+`"}`+"\n"; actual != expected {
+			t.Errorf("the export is %q; expected %q", actual, expected)
+		}
+		if _, rows := readParquet(t, export(FormatParquet)); rows[0][1].Int32() != int32(sign)*math.MaxInt32 || rows[0][2].Int64() != int64(sign)*math.MaxInt64 {
+			t.Errorf("%s in Parquet is %v; expected the extreme values", text, rows[0])
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -137,6 +138,9 @@ func (e *parquetEncoder) convertCell(columnType schema.Type, cell []byte) (parqu
 	case schema.UUID:
 		return parquet.FixedLenByteArrayValue(cell), nil
 	case schema.Date:
+		if sign := columnType.GetInfinitySign(cell); sign != 0 {
+			return parquet.Int32Value(int32(sign) * math.MaxInt32), nil
+		}
 		return parquet.Int32Value(int32(schema.DecodeInt64(cell))), nil
 	case schema.Timestamp:
 		return e.convertTimestamp(cell)
@@ -146,15 +150,17 @@ func (e *parquetEncoder) convertCell(columnType schema.Type, cell []byte) (parqu
 }
 
 func (e *parquetEncoder) convertTimestamp(cell []byte) (parquet.Value, error) {
-	value := schema.DecodeTimestamp(cell)
+	value, infinitySign := schema.DecodeTimestamp(cell), schema.Timestamp.GetInfinitySign(cell)
 	switch {
 	case e.timestamps == TimestampText:
 		start := len(e.text)
 		e.text = schema.Timestamp.AppendText(e.text, cell)
 		return parquet.ByteArrayValue(e.text[start:]), nil
+	case infinitySign != 0:
+		return parquet.Int64Value(int64(infinitySign) * math.MaxInt64), nil
 	case e.timestamps == TimestampNanos && time.Unix(0, value.UnixNano()).Equal(value):
 		return parquet.Int64Value(value.UnixNano()), nil
-	case e.timestamps == TimestampMicros && value.Nanosecond()%1000 == 0:
+	case e.timestamps == TimestampMicros && time.UnixMicro(value.UnixMicro()).Equal(value):
 		return parquet.Int64Value(value.UnixMicro()), nil
 	default:
 		return parquet.Value{}, fmt.Errorf("%s does not fit a Parquet timestamp in %s; --parquet-timestamps micros holds every year, nanos holds every digit, and text holds both",

@@ -138,18 +138,3 @@ func (c cellCodec) encode(dst, cell []byte) ([]byte, error) {
 	}
 	return append(dst, cell...), nil
 }
-
-// formatInfinity returns the text of an infinite date or timestamp, and "" for any other cell.
-func (c cellCodec) formatInfinity(cell []byte) string {
-	if cellType := c.GetCellType(); cellType != schema.Date && cellType != schema.Timestamp {
-		return ""
-	}
-	switch field, _ := c.encode(nil, cell); string(field) {
-	case "\x7f\xff\xff\xff\xff\xff\xff\xff"[:c.width]:
-		return "infinity"
-	case "\x80\x00\x00\x00\x00\x00\x00\x00"[:c.width]:
-		return "-infinity"
-	default:
-		return ""
-	}
-}

@@ -32,13 +32,17 @@ type keyType struct {
 }
 
 const (
-	int64Encoding = "int8send((%[1]s)::int8 # (1::int8 << 63))"
-	// The infinities have no arithmetic. Their constants are the encodings of their binary format's extreme values.
-	timestampEncoding = "CASE %[1]s WHEN 'infinity' THEN decode('80000863b43d9e762e3de018', 'hex') WHEN '-infinity' THEN decode('7ffff79cbc9ce8890d5ce600', 'hex') " +
-		"ELSE int8send(floor(extract(epoch FROM %[1]s))::int8 # (1::int8 << 63)) || int4send((extract(microseconds FROM %[1]s)::int4 %% 1000000) * 1000) END"
-	dateEncoding = "CASE %[1]s WHEN 'infinity' THEN decode('8000000080002acc', 'hex') WHEN '-infinity' THEN decode('7fffffff80002acd', 'hex') " +
-		"ELSE int8send((%[1]s - date '1970-01-01')::int8 # (1::int8 << 63)) END"
+	int64Encoding     = "int8send((%[1]s)::int8 # (1::int8 << 63))"
+	timestampEncoding = "int8send(floor(extract(epoch FROM %[1]s))::int8 # (1::int8 << 63)) || " +
+		"int4send((extract(microseconds FROM %[1]s)::int4 %% 1000000) * 1000)"
+	dateEncoding = "int8send((%[1]s - date '1970-01-01')::int8 # (1::int8 << 63))"
 )
+
+// addInfinities extends the encoding of a date or a timestamp to the two values that have no arithmetic.
+func addInfinities(cellType schema.Type, encoding string) string {
+	return fmt.Sprintf("CASE %%[1]s WHEN 'infinity' THEN decode('%x', 'hex') WHEN '-infinity' THEN decode('%x', 'hex') ELSE %s END",
+		cellType.EncodeInfinity(1), cellType.EncodeInfinity(-1), encoding)
+}
 
 var (
 	integerKey = keyType{"int8", int64Encoding, true}
@@ -47,9 +51,9 @@ var (
 		pgtype.Int2OID: integerKey, pgtype.Int4OID: integerKey, pgtype.Int8OID: integerKey, pgtype.TextOID: textKey, pgtype.VarcharOID: textKey,
 		pgtype.UUIDOID:        {"uuid", "uuid_send(%[1]s)", true},
 		pgtype.BoolOID:        {"bool", "boolsend(%[1]s)", false},
-		pgtype.DateOID:        {"date", dateEncoding, false},
-		pgtype.TimestampOID:   {"timestamp", timestampEncoding, false},
-		pgtype.TimestamptzOID: {"timestamptz", timestampEncoding, false},
+		pgtype.DateOID:        {"date", addInfinities(schema.Date, dateEncoding), false},
+		pgtype.TimestampOID:   {"timestamp", addInfinities(schema.Timestamp, timestampEncoding), false},
+		pgtype.TimestamptzOID: {"timestamptz", addInfinities(schema.Timestamp, timestampEncoding), false},
 	}
 )
 
@@ -197,14 +201,11 @@ func (m *Mapping) formatLiterals(key []byte) (literals []string, isKey bool) {
 		return nil, false
 	}
 	for _, index := range m.Schema.KeyColumns()[:len(m.Table.PrimaryKey)] {
-		cellType, codec := m.Schema.Columns()[index].Type, m.codecs[index]
-		var text string
-		if cellType.ValidateCell(cells[index]) == nil {
-			text = string(cellType.AppendText(nil, cells[index]))
-		} else if text = codec.formatInfinity(cells[index]); text == "" {
+		cellType, cell := m.Schema.Columns()[index].Type, cells[index]
+		if cellType.ValidateCell(cell) != nil && cellType.GetInfinitySign(cell) == 0 {
 			return nil, false
 		}
-		literals = append(literals, QuoteLiteral(text)+"::"+keyTypes[codec.BaseOID].parameterType)
+		literals = append(literals, QuoteLiteral(string(cellType.AppendText(nil, cell)))+"::"+keyTypes[m.codecs[index].BaseOID].parameterType)
 	}
 	return literals, true
 }
