@@ -124,9 +124,62 @@ Three alternating runs on an 8-core VM, with the fence installed and no stream:
 | pgbench, 16 clients, 20 updated rows each, transactions/s | 3,783, 3,525, 3,625 | 3,372, 3,376, 3,397 |
 | One update of 200,000 rows, s | 6.6, 5.9, 6.5 | 7.6, 7.1, 8.1 |
 
-Left as they are, all from reading:
+It left four cases, all from reading, which the third reading fixed.
 
-- A row API read can show a commit whose wait for the synchronous standby was cancelled. Preventing that needs a commit per read.
-- `max_slot_wal_keep_size = -1`, PostgreSQL's default, is a warning in `check`. A stopped splitter can then fill the disk.
-- The no-op update can return a state that is not replicated yet. If that starts a generation and a failover loses it, the old alias may be gone, and the stream stops until `rebuild search`.
-- A restored index goes unnoticed if its first write is larger than the loss, and the reply is lost or the reset fails. The docs ask for `rebuild search` after a restore.
+## The third reading
+A third model took those four, reviewed the 13 fixes, and then tried what an ordinary production database has. Each test below failed before its fix, on PostgreSQL 18.6 or OpenSearch 3.5.
+
+### A commit that the synchronous standby lacks
+A cancelled wait leaves a commit visible, and a WAL sender streams a commit before the standby has it. So reads, scans and the stream could all show what a failover then lost.
+
+| Option | Outcome |
+|---|---|
+| Compare the row with `pg_stat_replication.flush_lsn` | Needs another privilege, the quorum rule, and a commit LSN that a row does not have |
+| Skip the wait for rows older than the last barrier | Absent rows and unversioned imports have no age. Not built |
+| `synchronized_standby_slots` | From version 17, off by default, and only for the stream |
+| **A barrier: a commit after the read, shared by concurrent readers** | Chosen. It also proves that the primary still has its standby, which is R11 |
+
+Without a synchronous standby there is no barrier. With one on the same 8-core VM, 500 sequential HTTP reads had a median of 2.2 and 2.3 ms, against 0.7 and 0.8 ms without.
+The second reading's test had expected a write to succeed after `pg_cancel_backend`. That was the bug's other half: the server reports success with only a warning.
+
+### Unlimited WAL
+Only the server can limit the slot of a splitter that has stopped, and `ALTER SYSTEM` is the operator's. So `max_slot_wal_keep_size = -1` refuses `start`, and also a new slot, as on a promoted standby.
+Resetting it under an existing slot does not halt the stream, because that would make the WAL grow.
+
+### OpenSearch after a failover or a restore
+An unreplicated state is harmless until something acts on it. Every such action now follows an acknowledged write of the state, even an unchanged one. That adds a write per chunk and per comparison.
+
+| Option for a restore | Outcome, on paper except for the last |
+|---|---|
+| Read the marker before each write | A request can wait in the server throughout the restore |
+| Advance the marker by a script, only from the committed value | A paused writer has an older value, and a restored state hides the loss |
+| The primary term | A restore after a deletion can repeat it |
+| **Compare the primary's `history_uuid` in every read** | Chosen. One more request per read, and it covers a restore of the state too |
+
+It cannot see a restore of every node's data directory: the cluster is then exactly what it once was, and search nodes have no state to compare it with. The docs ask for `rebuild search`.
+
+### Other findings
+| Where | Assumption | Fact | Test |
+|---|---|---|---|
+| Repair | A unique violation in a sink is the user's | After a gap a stale row can hold the value. The stream halted, and the repair waited for the stream | `TestStaleRowsDoNotBlockTheirRepair` |
+| Shards | `pg_get_expr` means the same everywhere | Under the source's `DateStyle`, `IntervalStyle`, `TimeZone`, `extra_float_digits` and string syntax, five defaults changed: 4 March became 3 April. Domains lost `NOT NULL` and their collation | `TestShardsGetTheSameDefaultsUnderAnySettings` |
+| Shards | A unique index is a unique constraint | `ON CONFLICT ON CONSTRAINT` and `DEFERRABLE` need the constraint, and a copied exclusion index took its constraint's name | `TestShardsKeepUniqueConstraints` |
+| Shards | The source's collation is the shard's | A shard in an ICU database had no index for its scans | `TestShardWithAnotherCollationGetsScanIndex` |
+| Cutover | The shards have the source's definition | Not after a migration: a default, a check, `NOT NULL`, a unique index or a policy | `TestCutoverIsRefusedUntilTheShardsHaveEachMigration` |
+| DDL | Rows change only through the log or a rewrite | A renamed enum value and a child table change them too | `TestUnloggedAlterationHalts`, `TestInheritanceHaltsUntilRemoved` |
+| DDL | `resume_stream()` may accept any definition | It accepted a disabled fence, which left two write sides | `TestResumeRestoresTheFence` |
+| Types | A time is finite | `infinity` in a key failed the copy and the triggers. Elsewhere it was exported as the year 294277, and made an OpenSearch document unreadable | `TestInfiniteTimeInKey`, `TestInfiniteTimesAreExported`, `TestSearchEqualsScan` |
+| Types | A binary value is valid in any database | Not an OID | `TestCheckRefusesValuesThatAreValidInOneDatabase` |
+| Row API | A row is stored under its key | `varchar(n)`, `timestamp(p)` and triggers change it, and the write was acknowledged | `TestRowAPIRefusesKeyThatTheTableChanges` |
+| Sessions | Startup parameters arrive | A pooler can drop them. PgBouncer 1.18 refuses them by default | `TestPoolerIsRefused` |
+| Second reading | 0 will do for a `lastval()` that cannot be read | It is a wrong id. The call now fails | `TestOwnerNeedsNoSuperuser` |
+| Second reading | A sequence at the limit is the only sign of an earlier cutover | One that ends below the limit never gets there, as after widening a `serial`. It is refused | `TestCheckRefusesSequenceThatEndsBelowTheShards` |
+| Second reading | The caller spells a UUID in lower case | Another spelling read the wrong shard, and found no row | `TestRouterAcceptsAnySpellingOfTheKey` |
+
+The shards' sequences also lost their increment, and a key column's changed collation went unnoticed. Those two were found by reading, and tested only with their fixes.
+COPY, upserts, `MERGE`, savepoints, prepared transactions, `session_replication_role` and an application behind PgBouncer needed no change.
+
+The definitions were compared in the fence's step, within its 800 ms, and `status` and `--dry-run` called such a cutover safe. They are now compared before it.
+With the longer comparison still in that step, `bench` on 64 shards and 8 cores took 0.97, 0.60 and 0.35 s for the first cutover, against 0.33, 0.49 and 0.78 s before: within the noise.
+
+A stale row still halts the stream, with the index's name, if the conflict is between NULLs under `NULLS NOT DISTINCT`, or mutual between two stale shards in the total table.

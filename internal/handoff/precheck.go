@@ -62,6 +62,29 @@ func precheck(ctx context.Context, topology *change.Topology, transfers []*trans
 	group.Wait()
 }
 
+// CutoverChecker is a total table with conditions of its own for a cutover. They are checked before the first fence,
+// and so use none of its time.
+type CutoverChecker interface {
+	CheckCutover(ctx context.Context, shards []int) error
+}
+
+func checkCutover(ctx context.Context, topology *change.Topology, transfers []*transfer) error {
+	checker, isChecker := topology.GetStore(change.TotalLog).(CutoverChecker)
+	if !isChecker {
+		return nil
+	}
+	var shards []int
+	for _, transfer := range transfers {
+		if transfer.phase == phaseFence {
+			shards = append(shards, transfer.result.Shard)
+		}
+	}
+	if err := checker.CheckCutover(ctx, shards); err != nil {
+		return failure.New(failure.Refused, "%v", err)
+	}
+	return nil
+}
+
 func precheckShard(ctx context.Context, topology *change.Topology, totalState *change.State, shard int, toShards bool) (machine, error) {
 	shardState, err := readState(ctx, topology, change.LogID(shard))
 	if err != nil {

@@ -76,6 +76,11 @@ func Run(ctx context.Context, topology *change.Topology, request Request) (Resul
 	if err := summarizeErrors(transfers, failure.Refused, "cannot be moved now"); err != nil {
 		return result, err
 	}
+	if request.ToShards {
+		if err := checkCutover(ctx, topology, transfers); err != nil {
+			return result, err
+		}
+	}
 	pending := slices.DeleteFunc(slices.Clone(transfers), func(t *transfer) bool { return t.phase == phaseDone })
 	for attemptCount := 1; len(pending) > 0 && !request.DryRun; attemptCount++ {
 		runAttempt(ctx, topology, pending)

@@ -148,19 +148,19 @@ func (s *Store) checkTable(ctx context.Context, connection *pgx.Conn, table *pgt
 		if column.Sequence == "" {
 			continue
 		}
-		var lastValue, increment, maximum int64
-		if err := connection.QueryRow(ctx, "SELECT last_value, seqincrement, seqmax FROM "+column.Sequence+", pg_sequence WHERE seqrelid = $1::text::regclass", column.Sequence).Scan(&lastValue, &increment, &maximum); err != nil {
+		var lastValue, maximum int64
+		if err := connection.QueryRow(ctx, "SELECT last_value, seqmax FROM "+column.Sequence+", pg_sequence WHERE seqrelid = $1::text::regclass", column.Sequence).Scan(&lastValue, &maximum); err != nil {
 			return nil, err
 		}
 		widen := "ALTER TABLE " + name + " ALTER " + pgtable.Quote(column.Name) + " TYPE bigint"
 		switch values := column.GetSequenceRange(0, s.options.ShardCount); {
-		case increment < 0 || lastValue >= column.GetSequenceLimit():
+		case column.SequenceIncrement < 0 || lastValue >= column.GetSequenceLimit():
 			add(true, fmt.Sprintf("sequence %s descends, or has passed %d, above which the shards issue values", column.Sequence, column.GetSequenceLimit()), widen)
 		case maximum < column.GetSequenceLimit():
 			add(true, fmt.Sprintf("sequence %s ends at %d, and the shards issue values from %d", column.Sequence, maximum, values.First),
 				"ALTER SEQUENCE "+column.Sequence+" AS bigint NO MAXVALUE")
 		case !strings.EqualFold(column.SQLType, "bigint"):
-			add(false, fmt.Sprintf("each shard can issue only %d values of column %q", values.Last-values.First+1, column.Name), widen)
+			add(false, fmt.Sprintf("each shard can issue only %d values of column %q", (values.Last-values.First+1)/column.SequenceIncrement, column.Name), widen)
 		}
 	}
 	return problems, nil

@@ -45,8 +45,8 @@ func (s *Store) removeStaleConflicts(ctx context.Context, t *transaction, rows [
 		var removed [][]byte
 		for _, index := range indexes {
 			statement := fmt.Sprintf(`DELETE FROM %[1]s stored WHERE %[2]s AND %[7]s.compute_shard(%[3]s::text) = %[4]d
-				AND (%[5]s) IN (SELECT %[5]s FROM unnest($1::%[1]s[]) given WHERE %[2]s) RETURNING %[6]s`, t.Table.QuotedName(), "("+index.Predicate+")",
-				pgtable.Quote(t.Schema.Definition().ShardKey), shard.Shard, index.Expressions, t.BuildKeyExpression("stored"), s.metadata)
+				AND (%[5]s) IN (SELECT %[5]s FROM (SELECT %[8]s FROM unnest($1::%[1]s[]) sent) given WHERE %[2]s) RETURNING %[6]s`, t.Table.QuotedName(), "("+index.Predicate+")",
+				pgtable.Quote(t.Schema.Definition().ShardKey), shard.Shard, index.Expressions, t.BuildKeyExpression("stored"), s.metadata, t.Table.BuildComputedColumns())
 			if err := queueRowArray(t.batch, statement, t.NewCodec(), live); err != nil {
 				return err
 			}

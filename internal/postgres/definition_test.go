@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/handoff"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
@@ -45,6 +46,20 @@ func TestShardsKeepUniqueConstraints(t *testing.T) {
 	s.assertConverged()
 }
 
+// waitForCutoverRefusal expects a dry run to be refused for reason. On a busy machine it can first be refused for lag.
+func (s *split) waitForCutoverRefusal(reason string) {
+	s.Helper()
+	s.waitUntil(func() error {
+		err := handoff.Check(s.ctx, s.topology, handoff.Request{ToShards: true})
+		if err == nil {
+			s.Fatalf("the cutover is allowed, expected a refusal with %q", reason)
+		} else if strings.Contains(err.Error(), reason) {
+			return nil
+		}
+		return err
+	})
+}
+
 // A shard that lacked one of these would store other values, show other rows, or accept rows that prevent a rollback.
 func TestCutoverIsRefusedUntilTheShardsHaveEachMigration(t *testing.T) {
 	s := newShipmentsSplit(t).start()
@@ -59,9 +74,7 @@ func TestCutoverIsRefusedUntilTheShardsHaveEachMigration(t *testing.T) {
 		{"CREATE POLICY own_account ON shipments AS RESTRICTIVE USING (account_id = 1)", "own_account"},
 	} {
 		s.exec(s.source, migration.statement)
-		if _, err := s.total.Handoff(s.ctx, fenceStep); err == nil || !strings.Contains(err.Error(), migration.expected) {
-			t.Errorf("the fence returned error %v after %s, expected one with %q", err, migration.statement, migration.expected)
-		}
+		s.waitForCutoverRefusal(migration.expected)
 		for _, shard := range s.shards {
 			s.exec(shard, migration.statement)
 		}

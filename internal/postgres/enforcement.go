@@ -6,8 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/handoff"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 )
 
@@ -27,11 +27,10 @@ const enforcementQuery = `SELECT array_remove(ARRAY(
     FROM pg_attribute, coalesce((SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum), 'NULL') expression
     WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped), NULL)`
 
-// checkShardEnforcement refuses a cutover to shards whose writes would skip a trigger, a constraint, a default or a policy of the total table.
-func (s *Store) checkShardEnforcement(ctx context.Context, shards []int) error {
-	if s.options.Log != change.TotalLog {
-		return nil
-	}
+var _ handoff.CutoverChecker = (*Store)(nil)
+
+// CheckCutover refuses a cutover from s, the total table, to shards whose writes would skip a trigger, a constraint, a default or a policy of the total table.
+func (s *Store) CheckCutover(ctx context.Context, shards []int) error {
 	expected, err := s.listEnforcement(ctx, false)
 	if err != nil {
 		return err

@@ -7,8 +7,7 @@ CREATE FUNCTION {meta}.compute_shard(shard_key text) RETURNS int LANGUAGE sql ST
 CREATE UNLOGGED SEQUENCE {meta}.saved_lastval MINVALUE -9223372036854775808 CYCLE;
 GRANT USAGE ON SEQUENCE {meta}.saved_lastval TO PUBLIC;
 -- Is used instead if this role cannot read the session's sequence, so that lastval() fails instead of returning another value.
-CREATE UNLOGGED SEQUENCE {meta}.lastval_needs_grant_to_splitter MINVALUE -1 MAXVALUE 0 CYCLE;
-REVOKE SELECT, USAGE ON SEQUENCE {meta}.lastval_needs_grant_to_splitter FROM CURRENT_USER;
+CREATE UNLOGGED SEQUENCE {meta}.lastval_needs_grant_to_splitter MINVALUE -9223372036854775808 MAXVALUE -9223372036854775807 CYCLE;
 
 -- nextval for the application's session, whose lastval() must remain the id of its last insert. An undefined one becomes 0.
 CREATE FUNCTION {meta}.take_value(counter regclass) RETURNS int8 LANGUAGE plpgsql AS $body$
@@ -21,13 +20,15 @@ BEGIN
     saved := lastval();
   EXCEPTION WHEN object_not_in_prerequisite_state THEN
   WHEN insufficient_privilege THEN
-    taken := nextval(counter);
-    ignored := nextval('{meta}.lastval_needs_grant_to_splitter');
-    RETURN taken;
+    saved := NULL;
   END;
   taken := nextval(counter);
-  ignored := nextval('{meta}.saved_lastval');
-  ignored := setval('{meta}.saved_lastval', saved);
+  IF saved > -9223372036854775807 THEN
+    ignored := nextval('{meta}.saved_lastval');
+    ignored := setval('{meta}.saved_lastval', saved);
+  ELSE
+    ignored := nextval('{meta}.lastval_needs_grant_to_splitter');
+  END IF;
   RETURN taken;
 END
 $body$;

@@ -47,9 +47,6 @@ func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []c
 		if err := s.checkDescription(ctx); err != nil {
 			return nil, err
 		}
-		if err := s.checkShardEnforcement(ctx, shards); err != nil {
-			return nil, err
-		}
 	}
 	for _, timeout := range drainTimeouts {
 		err = s.update(ctx, shards, func(t *transaction) (err error) {

@@ -279,7 +279,7 @@ func TestSlotNeedsWALLimit(t *testing.T) {
 // After a gap, a sink has rows whose unique values now belong to other rows. The repair has to wait for the stream.
 func TestStaleRowsDoNotBlockTheirRepair(t *testing.T) {
 	s := newSplit(t, "shipments", "account_id", shipmentsSetup+`; UPDATE shipments SET note = shipment_id;
-		CREATE UNIQUE INDEX ON shipments (lower(note)) WHERE note <> ''`).start()
+		ALTER TABLE shipments ADD code text GENERATED ALWAYS AS (trim(note)) STORED; CREATE UNIQUE INDEX ON shipments (lower(code)) WHERE note <> ''`).start()
 	for i, owner := range []database{s.source, s.shards[0]} {
 		s.stopStreams()
 		requireNoError(t, s.stores[i].ReleaseLog(s.ctx))

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/handoff"
 	"github.com/tablesplit/tablesplit/internal/postgres"
 	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/pgroute"
@@ -99,6 +98,24 @@ func TestSequencesStayUnique(t *testing.T) {
 	s.assertQuery(s.source, "SELECT count(DISTINCT id) || ' ' || count(DISTINCT number) FROM orders", "150 150")
 }
 
+// An application such as Hibernate uses the values between two calls of nextval itself.
+func TestShardsKeepSequenceIncrement(t *testing.T) {
+	s := newSplit(t, "orders", "account_id", "CREATE TABLE orders (id bigserial PRIMARY KEY, account_id int NOT NULL); ALTER SEQUENCE orders_id_seq INCREMENT 50")
+	requireNoError(t, s.stores[1].Prepare(s.ctx, nil))
+	s.assertQuery(s.shards[0], "SELECT abs(nextval('orders_id_seq') - nextval('orders_id_seq'))", "50")
+}
+
+func TestPartitionsAreRefused(t *testing.T) {
+	t.Parallel()
+	server := requireServer(t, getSharedServer)
+	for _, table := range []string{"events", "events_all"} {
+		s := newSource(t, server, "CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE events_all PARTITION OF events DEFAULT")
+		if err := s.openStores(server, table, "id").total.Prepare(s.ctx, nil); !failure.Is(err, failure.Halted) || !strings.Contains(err.Error(), "partitions") {
+			t.Fatalf("Prepare of %s returned error %v, expected Halted with the cause", table, err)
+		}
+	}
+}
+
 // The shards would pass the limit, and a second split would issue their values again.
 func TestCheckRefusesSequenceThatEndsBelowTheShards(t *testing.T) {
 	s := newSplit(t, "orders", "id", "CREATE TABLE orders (id int PRIMARY KEY, number serial); ALTER TABLE orders ALTER number TYPE bigint")
@@ -171,9 +188,7 @@ func TestUserTriggersFireOnce(t *testing.T) {
 	requireNoError(t, err)
 	s.assertQuery(s.source, "SELECT string_agg(note, ' ' ORDER BY shipment_id) FROM shipments WHERE note <> 'loaded'", "CASCADE CASCADED")
 	s.assertConverged()
-	if _, err := handoff.Run(s.ctx, s.topology, handoff.Request{ToShards: true}); err == nil || !strings.Contains(err.Error(), `lacks trigger "audit"`) {
-		t.Fatalf("the cutover returned error %v, expected it to name the missing trigger", err)
-	}
+	s.waitForCutoverRefusal(`lacks trigger "audit"`)
 	for _, shard := range s.shards {
 		s.exec(shard, "CREATE TRIGGER audit BEFORE UPDATE ON shipments FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()")
 	}
@@ -185,9 +200,7 @@ func TestUserTriggersFireOnce(t *testing.T) {
 
 func TestCutoverIsRefusedWhileAForeignKeyWouldBeSkipped(t *testing.T) {
 	s := newSplit(t, "shipments", "account_id", shipmentsSetup+"; CREATE TABLE events (shipment_id bigint CONSTRAINT parent REFERENCES shipments ON DELETE CASCADE)").start()
-	if _, err := handoff.Run(s.ctx, s.topology, handoff.Request{ToShards: true}); err == nil || !strings.Contains(err.Error(), `lacks constraint "parent"`) {
-		t.Fatalf("the cutover returned error %v, expected it to name the constraint", err)
-	}
+	s.waitForCutoverRefusal(`lacks constraint "parent"`)
 	s.exec(s.source, "UPDATE shipments SET note = 'still the write side'")
 	s.exec(s.source, "ALTER TABLE events DROP CONSTRAINT parent")
 	s.handOff(true)
@@ -198,9 +211,7 @@ func TestCutoverIsRefusedWhileAForeignKeyWouldBeSkipped(t *testing.T) {
 func TestCutoverIsRefusedWhileAnUnvalidatedCheckWouldBeSkipped(t *testing.T) {
 	const addCheck = "ALTER TABLE shipments ADD CONSTRAINT recent CHECK (shipment_id > 100) NOT VALID"
 	s := newSplit(t, "shipments", "account_id", shipmentsSetup+"; "+addCheck).start()
-	if _, err := handoff.Run(s.ctx, s.topology, handoff.Request{ToShards: true}); err == nil || !strings.Contains(err.Error(), `lacks constraint "recent"`) {
-		t.Fatalf("the cutover returned error %v, expected it to name the constraint", err)
-	}
+	s.waitForCutoverRefusal(`lacks constraint "recent"`)
 	for _, shard := range s.shards {
 		s.exec(shard, addCheck)
 	}

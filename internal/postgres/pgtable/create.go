@@ -57,7 +57,7 @@ func (t *Table) BuildCreateStatements(schemaName string, sequences map[string]Se
 			definition += " NOT NULL"
 		}
 		values, hasRange := sequences[column.Name]
-		bounds := fmt.Sprintf("MINVALUE %d MAXVALUE %d", values.First, values.Last)
+		bounds := fmt.Sprintf("MINVALUE %d MAXVALUE %d INCREMENT %d", values.First, values.Last, column.SequenceIncrement)
 		switch {
 		case column.Generated != "":
 			definition += " GENERATED ALWAYS AS (" + column.Expression + ") STORED"
@@ -88,6 +88,17 @@ func (t *Table) BuildCreateStatements(schemaName string, sequences map[string]Se
 		statements = append(statements, "ALTER TABLE "+name+" ENABLE ROW LEVEL SECURITY")
 	}
 	return append(statements, ownerships...)
+}
+
+// BuildComputedColumns returns a select list of every column, in which a generated one is computed from the others.
+func (t *Table) BuildComputedColumns() string {
+	items := make([]string, len(t.Columns))
+	for i, column := range t.Columns {
+		if items[i] = Quote(column.Name); column.Generated != "" {
+			items[i] = fmt.Sprintf("(%s)::%s AS %s", column.Expression, column.SQLType, items[i])
+		}
+	}
+	return strings.Join(items, ", ")
 }
 
 // NeedsScanIndex reports whether the primary key's index has a different order from BuildScanOrder.

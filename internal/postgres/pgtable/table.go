@@ -56,7 +56,8 @@ type Column struct {
 	// Generated and Identity are pg_attribute.attgenerated and attidentity.
 	Generated, Identity string
 	// Sequence is the quoted name of the sequence that fills the column.
-	Sequence string
+	Sequence          string
+	SequenceIncrement int64
 }
 
 // Index is a secondary index.
@@ -98,14 +99,15 @@ SELECT a.attname::text, format_type(a.atttypid, a.atttypmod), a.atttypid, greate
   a.attcollation = 0 OR c.collname IN ('C', 'POSIX') OR c.collname = 'default' AND
     (SELECT datlocprovider = 'c' AND datcollate IN ('C', 'POSIX') FROM pg_database WHERE datname = current_database()),
   coalesce(pg_get_expr(d.adbin, d.adrelid), ''), a.attgenerated::text, a.attidentity::text,
-  coalesce(CASE WHEN a.attidentity <> '' THEN pg_get_serial_sequence(a.attrelid::regclass::text, a.attname) END,
-    (SELECT min(s.seqrelid::regclass::text) FROM pg_depend p JOIN pg_sequence s ON s.seqrelid = p.refobjid
-      WHERE p.classid = 'pg_attrdef'::regclass AND p.objid = d.oid AND p.refclassid = 'pg_class'::regclass), '')
+  coalesce(sequence, ''), coalesce((SELECT seqincrement FROM pg_sequence WHERE seqrelid = sequence::regclass), 0)
 FROM pg_attribute a
 JOIN pg_type t ON t.oid = a.atttypid
 JOIN pg_type b ON b.oid = CASE WHEN t.typtype = 'd' THEN t.typbasetype ELSE t.oid END
 LEFT JOIN pg_collation c ON c.oid = a.attcollation
-LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
+LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum,
+coalesce(CASE WHEN a.attidentity <> '' THEN pg_get_serial_sequence(a.attrelid::regclass::text, a.attname) END,
+  (SELECT min(s.seqrelid::regclass::text) FROM pg_depend p JOIN pg_sequence s ON s.seqrelid = p.refobjid
+    WHERE p.classid = 'pg_attrdef'::regclass AND p.objid = d.oid AND p.refclassid = 'pg_class'::regclass)) sequence
 WHERE a.attrelid = $1 AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum`
 
 const tableQuery = `
