@@ -127,7 +127,7 @@ Three alternating runs on an 8-core VM, with the fence installed and no stream:
 It left four cases, all from reading, which the third reading fixed.
 
 ## The third reading
-A third model took those four, reviewed the 13 fixes, and then tried what an ordinary production database has. Each test below failed before its fix, on PostgreSQL 18.6 or OpenSearch 3.5.
+A third model took those four, reviewed the 13 fixes, and then tried what an ordinary production database has. Each finding was reproduced before its fix, on PostgreSQL 18.6 or OpenSearch 3.5.
 
 ### A commit that the synchronous standby lacks
 A cancelled wait leaves a commit visible, and a WAL sender streams a commit before the standby has it. So reads, scans and the stream could all show what a failover then lost.
@@ -154,8 +154,9 @@ An unreplicated state is harmless until something acts on it. Every such action 
 | Read the marker before each write | A request can wait in the server throughout the restore |
 | Advance the marker by a script, only from the committed value | A paused writer has an older value, and a restored state hides the loss |
 | The primary term | A restore after a deletion can repeat it |
-| **Compare the primary's `history_uuid` in every read** | Chosen. One more request per read, and it covers a restore of the state too |
+| **Compare the primary's `history_uuid` in every read** | Chosen. One more request per read, 1.8 ms on an idle node, and it covers a restore of the state too |
 
+The tests restore by cloning. With a real snapshot, the id changed in a restore over a closed index and after a deletion, and not in a merge or a reopening.
 It cannot see a restore of every node's data directory: the cluster is then exactly what it once was, and search nodes have no state to compare it with. The docs ask for `rebuild search`.
 
 ### Other findings

@@ -139,3 +139,12 @@ func TestMissingIndexOrAliasIsCopiedAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestJoinReplacesMissingIndex(t *testing.T) {
+	partition, _ := newCopiedPartition(t, schema.Default())
+	require(t, partition.client.call(t.Context(), http.MethodDelete, "/"+getIndex(t, partition), nil, nil))
+	if _, err := partition.Join(t.Context(), &change.Join{Log: change.TotalLog, Previous: 1, Position: 3}); !failure.Is(err, failure.Unavailable) {
+		t.Fatalf("got error %v, expected Unavailable", err)
+	}
+	joinAt(t, partition, 1, 3)
+}

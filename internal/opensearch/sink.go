@@ -33,8 +33,14 @@ func (p *Partition) Reset(ctx context.Context, reset *change.Reset) error {
 
 // invalidate commits a change of the record that may start a generation, and returns the record with the earlier generations sealed.
 func (p *Partition) invalidate(ctx context.Context, modify func(*record) error) (*record, error) {
-	next, err := p.updateRecord(ctx, modify)
-	if err != nil {
+	var before *record
+	next, err := p.updateRecord(ctx, func(next *record) error {
+		before = next.clone()
+		return modify(next)
+	})
+	if before != nil && hasErrorType(err, "index_not_found_exception") {
+		return nil, p.discardIndexWithoutAlias(ctx, before, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return p.sealOldGenerations(ctx, next)

@@ -15,7 +15,10 @@ func TestShardsGetTheSameDefaultsUnderAnySettings(t *testing.T) {
 		CREATE SCHEMA extra; CREATE TYPE extra.mood AS ENUM ('calm');
 		CREATE DOMAIN known_mood AS extra.mood NOT NULL DEFAULT 'calm'; CREATE DOMAIN code AS text COLLATE "POSIX";
 		CREATE TABLE parcels (account_id int PRIMARY KEY, day date DEFAULT '2024-03-04', span interval DEFAULT '-1 day -2 hours',
-			ratio float8 DEFAULT '0.12345678901234567', moment timestamptz DEFAULT '2024-01-01 00:00Z', path text DEFAULT 'a\b', feeling known_mood, label code);
+			ratio float8 DEFAULT '0.12345678901234567', moment timestamptz DEFAULT '2024-01-01 00:00Z', path text DEFAULT 'a\b', feeling known_mood, label code,
+			state varchar(9) DEFAULT 'new' CHECK (state IN ('new', 'old')), is_known bool GENERATED ALWAYS AS (state IN ('new', 'old')) STORED,
+			remark varchar(9) DEFAULT NULL, tags text[] DEFAULT ARRAY[]::varchar[], codes varchar[] DEFAULT ARRAY['a'], created timestamp DEFAULT (now() AT TIME ZONE 'utc'),
+			expires timestamptz(3) DEFAULT CURRENT_TIMESTAMP + '1 day', balance numeric(9, 2) DEFAULT -1, options jsonb DEFAULT '{}');
 		DO $$ DECLARE setting text; BEGIN
 			FOREACH setting IN ARRAY ARRAY['DateStyle = SQL, DMY', 'IntervalStyle = sql_standard', 'extra_float_digits = -3',
 				'TimeZone = "Asia/Kolkata"', 'standard_conforming_strings = off'] LOOP

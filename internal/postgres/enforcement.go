@@ -13,6 +13,7 @@ import (
 
 // enforcementQuery names what checks, extends or hides the rows of the table with OID $1. Some of it is not copied to the shards,
 // and any of it can be added after start. $2, for a shard, includes the disabled triggers. The shards have sequences of their own.
+// Checks and generated columns are not compared by text, which can change when it is parsed again.
 const enforcementQuery = `SELECT array_remove(ARRAY(
   SELECT format('trigger "%s"', tgname) FROM pg_trigger
     WHERE tgrelid = $1 AND NOT tgisinternal AND tgname NOT LIKE 'tablesplit\_%' AND (tgenabled <> 'D' OR $2)
@@ -23,7 +24,7 @@ const enforcementQuery = `SELECT array_remove(ARRAY(
   UNION ALL SELECT unnest(ARRAY[CASE WHEN relrowsecurity THEN 'ENABLE' END, CASE WHEN relforcerowsecurity THEN 'FORCE' END]) || ' ROW LEVEL SECURITY'
     FROM pg_class WHERE oid = $1
   UNION ALL SELECT unnest(ARRAY[CASE WHEN attnotnull THEN 'NOT NULL' END,
-      CASE WHEN expression NOT LIKE '%nextval(%' THEN 'DEFAULT ' || expression END]) || format(' on column "%s"', attname)
+      CASE WHEN attgenerated = '' AND expression NOT LIKE '%nextval(%' THEN 'DEFAULT ' || expression END]) || format(' on column "%s"', attname)
     FROM pg_attribute, coalesce((SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum), 'NULL') expression
     WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped), NULL)`
 

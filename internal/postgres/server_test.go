@@ -124,6 +124,10 @@ func newPrivateServer(t *testing.T) *testServer {
 func (s *testServer) createDatabase(t *testing.T) string {
 	name := fmt.Sprint("test_", s.databaseCount.Add(1))
 	requireNoError(t, s.Exec(t.Context(), "postgres", "CREATE DATABASE "+name))
+	// The tests share max_replication_slots. A slot that is still in use, or whose server has stopped, stays.
+	t.Cleanup(func() {
+		_ = s.Exec(context.Background(), "postgres", "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE NOT active AND database = '"+name+"'")
+	})
 	return s.GetURL(name)
 }
 
