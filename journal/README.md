@@ -19,6 +19,7 @@ One file per key decision, with the options, numbers, failures and wrong guesses
 | [lost-commits.md](lost-commits.md) | PostgreSQL servers that come back without their last commits |
 | [opensearch.md](opensearch.md) | OpenSearch without transactions |
 | [review.md](review.md) | The code read against its libraries, and the unsafe defaults |
+| [user-review.md](user-review.md) | The command line, transfers and the API, used from the documents |
 | [independent-check.md](independent-check.md) | The promises, their evidence, and what the independent check found |
 | [checker.md](checker.md) | The history checker |
 | [simulation.md](simulation.md) | Simulating the real code in virtual time |

@@ -41,13 +41,14 @@ type block struct {
 	firstLine int
 	readErr   error
 
-	parsed       chan struct{}
-	encoded      []byte
-	rowsByWriter [writerCount][]client.EncodedRow
-	badRows      []*RowError
-	notes        *noteSet
-	marks        markEvidence
-	references   atomic.Int32
+	parsed         chan struct{}
+	encoded        []byte
+	rowsByWriter   [writerCount][]client.EncodedRow
+	badRows        []*RowError
+	notes          *noteSet
+	marks          markEvidence
+	openArrayCount int
+	references     atomic.Int32
 }
 
 var blockPool = sync.Pool{New: func() any { return new(block) }}
@@ -162,6 +163,7 @@ func (m *importer) parseBlock(b *block) {
 		b.rowsByWriter[writer] = b.rowsByWriter[writer][:0]
 	}
 	parser := &rowParser{schema: m.schema, options: &m.options, builder: m.schema.NewRowBuilder(), notes: b.notes, marks: &b.marks, line: b.firstLine}
+	defer func() { b.openArrayCount = parser.openArrayCount }()
 	start := 0
 	for _, end := range b.ends {
 		record := b.data[start:end]

@@ -54,8 +54,8 @@ func (e *csvEncoder) writeRow(cells [][]byte) error {
 			e.guardedCount++
 			e.text = append(append(e.text[:0], formulaGuard), cell...)
 			e.data = appendCSVField(e.data, e.text)
-		case position == 0 && columnType == schema.String && string(cell) == e.schema.Columns()[index].Name:
-			e.data = appendQuotedField(e.data, cell) // otherwise the row could read as a repeated header
+		case position == 0 && columnType == schema.String && e.isColumnName(cell):
+			e.data = appendQuotedField(e.data, cell) // otherwise the row could read as a second header
 		case columnType == schema.String || columnType == schema.JSON || len(cell) == 0:
 			e.data = appendCSVField(e.data, cell)
 		case columnType == schema.Bytes:
@@ -66,6 +66,11 @@ func (e *csvEncoder) writeRow(cells [][]byte) error {
 		}
 	}
 	return e.endLine()
+}
+
+func (e *csvEncoder) isColumnName(text []byte) bool {
+	_, exists := e.schema.ColumnIndex(string(bytes.TrimPrefix(text, []byte("\ufeff"))))
+	return exists
 }
 
 func (e *csvEncoder) finish(result *ExportResult) error {

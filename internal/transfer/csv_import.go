@@ -38,6 +38,9 @@ func (f *csvFormat) parseRecord(p *rowParser, record []byte) (bool, error) {
 	if f.holdsNoRow(p, record) {
 		return false, nil
 	}
+	if f.isReorderedHeader(p) {
+		return true, errReorderedHeader
+	}
 	for position, field := range p.fields {
 		if err := f.checkField(p, position, field); err != nil {
 			return true, &RowError{Column: strconv.Itoa(position + 1), Err: err}
@@ -84,6 +87,25 @@ func (f *csvFormat) holdsNoRow(p *rowParser, record []byte) bool {
 		return true
 	}
 	return isCodeFence(trimmed)
+}
+
+var errReorderedHeader = errors.New("the row is a second header with the columns in another order; import each file by itself")
+
+// isReorderedHeader recognizes the header of a concatenated file whose text values would go to the wrong columns.
+func (f *csvFormat) isReorderedHeader(p *rowParser) bool {
+	if len(p.fields) != len(f.names) || p.fields[0].isQuoted != f.isHeaderQuoted {
+		return false
+	}
+	var positions []int
+	for _, field := range p.fields {
+		name := bytes.TrimSpace(bytes.TrimPrefix(field.text, []byte("\ufeff")))
+		position := slices.IndexFunc(f.names, func(other string) bool { return other == string(name) })
+		if position < 0 || slices.Contains(positions, position) {
+			return false
+		}
+		positions = append(positions, position)
+	}
+	return !slices.IsSorted(positions)
 }
 
 // isTextual reports whether the empty string is a value of the type.

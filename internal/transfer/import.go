@@ -160,18 +160,21 @@ func (m *importer) readBlocks(ctx context.Context, reader *blockReader, blocks c
 func (m *importer) dispatchBlocks(ctx context.Context, blocks <-chan *block) (badRowCount int64, err error) {
 	var byteCount int64
 	var marks markEvidence
+	openArrayCount := 0
 	for {
 		var next *block
 		select {
 		case next = <-blocks:
 		case <-ctx.Done():
 		}
-		if next == nil {
+		if next == nil && openArrayCount > 0 {
+			return badRowCount, cmp.Or(ctx.Err(), errUnclosedArray)
+		} else if next == nil {
 			return badRowCount, ctx.Err()
 		}
 		<-next.parsed
 		badRows, readErr := next.badRows, next.readErr
-		byteCount += int64(len(next.data))
+		byteCount, openArrayCount = byteCount+int64(len(next.data)), openArrayCount+next.openArrayCount
 		m.notes.merge(next.notes)
 		marks.add(next.marks)
 		if err := marks.checkConflict(); err != nil {

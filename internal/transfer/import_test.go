@@ -108,6 +108,7 @@ func TestAmbiguousOrBadInputNamesTheCause(t *testing.T) {
 		{input: header + "1,a,1,2024-03-31 02:30\n", expected: "occurs 0 times", options: ImportOptions{Location: berlin}},
 		{input: firstJSON + "\n\n{\"id\":2,", expected: "line 3: invalid JSON"},
 		{input: firstJSON + "\n" + `{"id":2,"naam":"x"}`, expected: `line 2: table "orders" has no column "naam"`},
+		{input: "[\n" + firstJSON + ",\n" + lastJSON + ",\n", expected: "no closing bracket", options: ImportOptions{blockBytes: 1}},
 		{input: `{"id":1,"ID":2}`, expected: "line 1, column id: given twice"},
 		{input: "[\n" + firstJSON + ",\n\n{\"id\":\n[]}]", expected: "line 4, column id: "},
 	} {
@@ -128,6 +129,21 @@ func TestOptionsResolveAmbiguityAndAssumptionsAreNoted(t *testing.T) {
 		if len(result.Notes) != 5 || !strings.HasPrefix(result.Notes[index], expected) {
 			t.Fatalf("the notes are %q; expected %q at index %d", result.Notes, expected, index)
 		}
+	}
+}
+
+func TestSecondHeaderInAnotherOrderIsRefusedUnlessItIsAnExportedRow(t *testing.T) {
+	columns := []schema.Column{{Name: "id", Type: schema.String}, {Name: "name", Type: schema.String}}
+	table := newTable(t, columns)
+	if _, err := Import(t.Context(), table, strings.NewReader("id,name\na,Ann\nname,id\nBob,b\n"), ImportOptions{}); !errors.Is(err, errReorderedHeader) || len(table.rows) != 1 {
+		t.Fatalf("the table has %d rows, and the error is %v", len(table.rows), err)
+	}
+	if _, err := Import(t.Context(), table, strings.NewReader(`{"id":"name","name":"id"}`), ImportOptions{}); err != nil {
+		t.Fatal(err)
+	}
+	exported, restored := table.exportText(t, ExportOptions{Format: FormatCSV}), newTable(t, columns)
+	if _, err := Import(t.Context(), restored, strings.NewReader(exported), ImportOptions{}); err != nil || len(restored.rows) != 2 {
+		t.Fatalf("%q restores %d rows, and the error is %v", exported, len(restored.rows), err)
 	}
 }
 

@@ -51,11 +51,18 @@ func (f *jsonFormat) measureRecord(data []byte, isFinal bool) int {
 	return length
 }
 
-var errRepeatedMember = errors.New("given twice")
+var (
+	errRepeatedMember = errors.New("given twice")
+	errUnclosedArray  = errors.New("the JSON array has no closing bracket, so the input is truncated")
+)
 
 func (f *jsonFormat) parseRecord(p *rowParser, record []byte) (bool, error) {
 	object := bytes.TrimPrefix(bytes.TrimSuffix(bytes.TrimSpace(record), []byte(",")), []byte("\ufeff"))
-	if isDecoration(object) || (f.lineEnd == 0 && len(bytes.TrimLeft(object, arrayPunctuation)) == 0) {
+	if isDecoration(object) {
+		return false, nil
+	}
+	if f.lineEnd == 0 && len(bytes.TrimLeft(object, arrayPunctuation)) == 0 {
+		p.openArrayCount += bytes.Count(object, []byte("[")) - bytes.Count(object, []byte("]"))
 		return false, nil
 	}
 	if err := schema.ValidateJSON(object, schema.MaxJSONDepth+1); err != nil {

@@ -21,6 +21,8 @@ type rowParser struct {
 	line    int
 	fields  []csvField
 	text    []byte
+	// openArrayCount is the opening minus the closing brackets between JSON rows.
+	openArrayCount int
 }
 
 func (p *rowParser) newColumnError(index int, err error) error {
