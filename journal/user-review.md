@@ -8,7 +8,8 @@ Every fix has a test, except where the table says otherwise.
 | Trial | Result |
 |---|---|
 | 108 random schemas (1 to 3 key columns of every key type, 1 to 17 shards, up to 50,000 imported rows) through import, HTTP writes, cutover, a CSV round trip, restart, rollback and rebuild. Exports and 160 random searches each were compared with a brute-force model | No difference. `json` columns were not included |
-| 377 rounds of two or three concurrent operator commands under writes, each followed by a comparison of all copies with the acknowledged keys | No lost or refused write. `wait` and `verify` hung after an `abort` |
+| 377 rounds of two or three concurrent operator commands under writes, each followed by a comparison of all copies with the acknowledged keys | No lost or refused write. `wait` and `verify` hung after an `abort`. After the fix, 731 rounds had no hang |
+| 1,024 shards through a split, a rollback and an abort | As documented |
 | 118 respellings of a CSV and a JSON Lines file | No misread. The ones below came from reading the code |
 | Rows of 16 MiB, 1,600 columns, a key of 4,096 bytes, 10,001 facet values | Exact, or a clear refusal |
 | Four hosts on loopback addresses with TLS, each token right, an added host, interrupted transfers, an export whose reader stalls for 75 s | As documented. No token appears in a log or a data directory |
