@@ -184,3 +184,6 @@ The definitions were compared in the fence's step, within its 800 ms, and `statu
 With the longer comparison still in that step, `bench` on 64 shards and 8 cores took 0.97, 0.60 and 0.35 s for the first cutover, against 0.33, 0.49 and 0.78 s before: within the noise.
 
 A stale row still halts the stream, with the index's name, if the conflict is between NULLs under `NULLS NOT DISTINCT`, or mutual between two stale shards in the total table.
+
+The triggers gained one comparison per row. With streams to 2 shards on the 8-core VM, pgbench with 16 clients and 20 updated rows each ran 2,665, 3,023 and 3,249 transactions/s before,
+and alternately 2,660, 2,905 and 2,966 after: 0 to 9% less, in a series that itself drifted by 20%. The row API's check of its keys was not measured.
