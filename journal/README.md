@@ -6,7 +6,7 @@ One file per key decision, with the options, numbers, failures and wrong guesses
 |---|---|
 | [protocol.md](protocol.md) | One ordered history per shard, and one state machine for every store |
 | [transport.md](transport.md) | Framed TCP instead of gRPC |
-| [replication-recovery.md](replication-recovery.md) | Recovering from an empty or old disk (R12) |
+| [replication-recovery.md](replication-recovery.md) | Recovering from an empty or old disk (R12), and from a total power loss |
 | [replication-cpu.md](replication-cpu.md) | The CPU cost of replication |
 | [row-storage.md](row-storage.md) | Row storage |
 | [search-index.md](search-index.md) | The search index's layout |

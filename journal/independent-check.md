@@ -115,8 +115,9 @@ It read the changes from 3ddea5b to 78a7336, and wrote six workloads in `workloa
 
 - **A total power loss costs about 30 s at 40,000 writes/s.** Writes took over 2 s for 26 and 29 s after all source hosts lost power in a verify, and for 33 s after all shard hosts did.
   The nodes ran again after about 6 s. The two runs did not serve 658,602 and 505,012 writes. The first check saw 13 s, in a cutover; the two were not compared on one scenario.
+  [Since halved](replication-recovery.md#writes-after-a-total-power-loss).
 - In `peak-faults.yaml`, writes timed out for 26 s when one source replica restarted while another was being rebuilt. That is the documented cost of the recovery rule.
-- **Open: the history checker has no time bound.** At 6,000 writes/s, `postgresql-opensearch.yaml` (seed 93003) finished every step and verify. The check was still in `extendCandidate`
+- **The history checker had no time bound** ([since fixed](checker.md)). At 6,000 writes/s, `postgresql-opensearch.yaml` (seed 93003) finished every step and verify. The check was still in `extendCandidate`
   after 4 minutes and was stopped, so that run has no verdict. The likely cause is many writes of unknown outcome on 40 hot rows. A shorter run (93006) did not finish within its 60 s,
   so PostgreSQL has no verdict on 78a7336. That commit differs from 24a70fc only in the pauses of bulk work and in the lag probe.
 - On 8 cores, `postgresql-opensearch.yaml` had a largest lag of 5 to 45 s in four runs, and of 2 minutes before the fix above.

@@ -32,7 +32,15 @@ Progress means a new applied index. With the match index, a follower whose appli
 Without a cap, the preload of 3 million rows took 33.1, 32.8 and 30.4 s before, and 34.5, 31.0 and 32.3 s after, alternately.
 Of eight preloads of 2 million rows, seven took 17 to 21 s on either side, and one after the change took 27 s for an unknown reason.
 
-**Left open:** single-row writes, stream batches and chunks wait for no follower.
+**Single-row writes, stream batches and chunks wait for no follower, and that stays.** This is reasoning from the figures here and in [scaling.md](scaling.md), not a new run.
+
+- A bound can only be kept by holding the writes to the slow follower's rate. One whose disk was held to 10 MiB/s fell behind by 20 MB/s, so the application would have lost about two thirds of its rate.
+  One slow disk would then make writes time out for as long as it is slow. Today it costs nothing unless a second replica fails too.
+- The bound would not save that second case. The group then commits at the slow follower's rate, which is below the load, with or without a backlog. It would help only if the follower recovers just before the failover.
+- A bounded delay, as for batches, does not lower the rate of independent clients. It adds latency and leaves the lag.
+- Disk use is bounded: beyond 8 GiB of log the follower gets a snapshot.
+
+What would help is replacing a replica that stays behind. Placement does that only for a dead or draining node, so the operator has to drain it.
 
 ## A hot shard's log
 
