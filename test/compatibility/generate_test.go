@@ -89,7 +89,9 @@ func (s *session) runSecondStage() {
 		requireNoError(s.admin.Rebuild(s.ctx, target))
 		requireNoError(s.admin.Wait(s.ctx, admin.UntilCopied))
 	}
-	s.putBatch(400, 500)
+	// Only the larger batch is compressed.
+	s.putBatch(400, 499)
+	s.putBatch(499, 500)
 	s.changeRows(60, 120, 1)
 	s.sendRepairCommands(3)
 	// The floors rise within TombstoneAge, and the first generation of receipts ends one window after the start.

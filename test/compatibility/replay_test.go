@@ -30,7 +30,7 @@ import (
 
 // The number of command kinds in rowstore/command.go and search/command.go, which number them from 1.
 const (
-	rowStoreKindCount = 14
+	rowStoreKindCount = 15
 	searchKindCount   = 6
 )
 
