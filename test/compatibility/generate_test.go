@@ -89,9 +89,10 @@ func (s *session) runSecondStage() {
 		requireNoError(s.admin.Rebuild(s.ctx, target))
 		requireNoError(s.admin.Wait(s.ctx, admin.UntilCopied))
 	}
-	// Only the larger batch is compressed.
-	s.putBatch(400, 499)
-	s.putBatch(499, 500)
+	// A batch is compressed only within a range of sizes and ratios.
+	for start, rowCount := int64(400), int64(1); start < 500; start, rowCount = start+rowCount, 2*rowCount {
+		s.putBatch(start, min(start+rowCount, 500))
+	}
 	s.changeRows(60, 120, 1)
 	s.sendRepairCommands(3)
 	// The floors rise within TombstoneAge, and the first generation of receipts ends one window after the start.

@@ -1,5 +1,5 @@
-# Wide rows make nearly every write batch large enough to be compressed in the Raft log. Followers replay those entries after
-# power losses, and receive snapshots after lost disks. It needs a binary built with -tags mutation.
+# Wide rows make nearly every batch of the streams large enough to be compressed in the Raft log. Replicas replay those entries
+# after power losses, and receive snapshots after lost disks. It needs a binary built with -tags mutation.
 seed: 9401
 rows: 50000
 shards: 4
