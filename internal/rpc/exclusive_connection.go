@@ -40,7 +40,7 @@ func (p *peer) stream(ctx context.Context, group uint32, method string, body []b
 	isReusable := false
 	defer func() { p.endStream(connection, isReusable && lifetime.Err() == nil) }()
 	if connection == nil {
-		socket, err := p.pool.dial(ctx, lifetime, p.address)
+		socket, err := p.pool.dialForCalls(ctx, lifetime, p.address)
 		if err != nil {
 			return nil, err
 		}

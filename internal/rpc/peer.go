@@ -102,7 +102,7 @@ func (p *peer) startDialLocked() *dialAttempt {
 		// A short attempt is repeated sooner after a partition heals than the kernel would repeat its SYN.
 		ctx, cancel := context.WithTimeout(p.pool.ctx, 2*time.Second)
 		defer cancel()
-		socket, err := p.pool.dial(ctx, p.pool.ctx, p.address)
+		socket, err := p.pool.dialForCalls(ctx, p.pool.ctx, p.address)
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if err == nil {

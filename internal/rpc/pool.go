@@ -117,6 +117,17 @@ type clientSocket struct {
 	close context.CancelFunc
 }
 
+// dialForCalls is dial for a connection whose end discards the requests that the server has not received.
+// The kernel would otherwise retransmit them for minutes, and a write that timed out long ago would replace later ones.
+func (p *Pool) dialForCalls(ctx, lifetime context.Context, address string) (*clientSocket, error) {
+	socket, err := p.dial(ctx, lifetime, address)
+	if err == nil {
+		// It fails only if the connection is closed already.
+		_ = socket.writer.socket.Conn.(*net.TCPConn).SetLinger(0)
+	}
+	return socket, err
+}
+
 // dial connects for as long as lifetime lasts. ctx limits only the handshake.
 func (p *Pool) dial(ctx, lifetime context.Context, address string) (*clientSocket, error) {
 	lifetime, closeSocket := context.WithCancel(lifetime)

@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -225,6 +226,48 @@ func TestSilentServerFailsCallsAndSlowHandlerDoesNot(t *testing.T) {
 		_, err = pool.Call(t.Context(), address, 0, "echo", nil)
 	}
 	expectCode(t, err, 0)
+}
+
+// After an orderly close, the kernel would retransmit the request for minutes, and the server would then execute it.
+func TestAbandonedCallResetsItsConnection(t *testing.T) {
+	for name, bodyBytes := range map[string]int{"shared": 1, "exclusive": largeBodyBytes} {
+		t.Run(name, func(t *testing.T) {
+			server, listener := startServer(t), listen(t)
+			pool := NewPool(PoolOptions{Caller: "test", Token: "write", AssumesLiveServers: true})
+			server.HandleAsync("unanswered", RightWrite, func(Request, func([]byte, error)) { pool.Close() })
+			readErrors := make(chan error, 2)
+			go func() {
+				for {
+					incoming, err := listener.Accept()
+					if err != nil {
+						return
+					}
+					go func() { readErrors <- forwardUntilClosed(incoming, server.address) }()
+				}
+			}()
+			_, err := pool.Call(t.Context(), listener.Addr().String(), 0, "unanswered", make([]byte, bodyBytes))
+			expectCode(t, err, failure.OutcomeUnknown)
+			// A large call also opens the shared connection.
+			for range min(bodyBytes, 2) {
+				if err := <-readErrors; !errors.Is(err, syscall.ECONNRESET) {
+					t.Errorf("a connection ended with error %v, expected a reset", err)
+				}
+			}
+		})
+	}
+}
+
+// forwardUntilClosed connects incoming to address, and returns the error that ended the requests, or nil for an orderly close.
+func forwardUntilClosed(incoming net.Conn, address string) error {
+	defer incoming.Close()
+	outgoing, err := net.Dial("tcp", address)
+	if err != nil {
+		return err
+	}
+	defer outgoing.Close()
+	go func() { _, _ = io.Copy(incoming, outgoing) }()
+	_, err = io.Copy(outgoing, incoming)
+	return err
 }
 
 func FuzzReadFrame(f *testing.F) {
