@@ -37,7 +37,12 @@ func (p *processControl) cutPower(nodes []string, source *rand.Rand) (undo func(
 	defer p.diskMutex.Unlock()
 	undo, err = p.killNodes(nodes)
 	for _, name := range nodes {
-		_, dropErr := powerloss.DropUnsyncedWrites(p.cluster.FindNode(name).DataDirectory, func(writeCount int) int {
+		directory := p.cluster.FindNode(name).DataDirectory
+		// After an overlapping wipe, the node has at most its lock file, and no journal yet.
+		if entries, _ := os.ReadDir(directory); len(entries) <= 1 {
+			continue
+		}
+		_, dropErr := powerloss.DropUnsyncedWrites(directory, func(writeCount int) int {
 			return source.IntN(2) * source.IntN(writeCount+1)
 		})
 		err = errors.Join(err, dropErr)
