@@ -53,7 +53,7 @@ func Check(log *Log, table Table, handoffs []Handoff, anomalies *Anomalies) (*Mo
 		}
 	}
 
-	model := newModel(table)
+	model := newModel(table, log)
 	checkers := make([]keyChecker, runtime.GOMAXPROCS(0))
 	var next atomic.Int32
 	var workers sync.WaitGroup

@@ -9,6 +9,7 @@ import (
 // stopped and the sinks have caught up.
 type Model struct {
 	table Table
+	log   *Log
 	rows  []modelRow // indexed by key; the zero modelRow is the key's initial state
 }
 
@@ -20,8 +21,8 @@ type modelRow struct {
 // deletedValue marks a key whose last write was a delete.
 var deletedValue = Value{Last: math.MaxUint32}
 
-func newModel(table Table) *Model {
-	return &Model{table: table, rows: make([]modelRow, table.KeyCount)}
+func newModel(table Table, log *Log) *Model {
+	return &Model{table: table, log: log, rows: make([]modelRow, table.KeyCount)}
 }
 
 func (m *Model) set(key uint32, state register) {
@@ -83,8 +84,21 @@ func (c *Comparison) AddRow(replica string, key uint32, value Value, version Ver
 	default:
 		return
 	}
-	c.anomalies.Add(kind, "%s on %s ends with key %s in shard %d as %+v at version %v, but %s: expected %+v at version %v",
-		c.name, replica, c.model.table.FormatKey(key), c.model.table.ComputeShard(key), value, version, expectation, expected, expectedVersion)
+	c.anomalies.Add(kind, "%s on %s ends with key %s in shard %d as %+v at version %v, but %s: expected %+v at version %v%s",
+		c.name, replica, c.model.table.FormatKey(key), c.model.table.ComputeShard(key), value, version, expectation, expected, expectedVersion,
+		c.model.describeWrite(key, value.Last))
+}
+
+// describeWrite returns a clause with the record of the write with id, whose outcome tells a late write from a lost or repeated one.
+// It is empty for the preloaded row, and for a write of another client machine.
+func (m *Model) describeWrite(key, id uint32) string {
+	if id == 0 || int(id) > m.log.Len() {
+		return ""
+	}
+	if write := m.log.Get(id); write.Kind.IsWrite() && write.Key == key && write.Value.Last == id {
+		return "; the row is from " + write.String()
+	}
+	return ""
 }
 
 // Finish reports the rows that the copy lacks.
