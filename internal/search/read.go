@@ -94,7 +94,6 @@ func (p *partition) search(q *query.Query) (result *query.Result, err error) {
 		}
 		for _, stored := range segments {
 			searcher.AddSegment(stored.part.segment, stored.masked.rows)
-			p.engine.mappings.finishRead(stored.part.file)
 		}
 		if result, err = searcher.Finish(); err == nil {
 			result.IsComplete = query.IsCompleteIn(whole.state, shards)
