@@ -1,5 +1,7 @@
 # The gain over the baseline, and of each change by itself
 
+- From `baseline` to `903ab29`, on 3 million rows, the median rate to ready is 2.2 times as high and the CPU per row 42%, but the ranges overlap. Two of four runs were valid, against none.
+- From `82aa62a` to `29d71e0`, on 8 million rows and a slow disk, the median rate rose by 12% and the disk's bytes fell by 13%. No run was valid, and the largest lag rose.
 - From `baseline` to `f2638d4`, on 3 million rows, the median rate to ready doubled and the CPU per row halved, but the ranges overlap. Two of three runs were valid, against none.
   The verify time, the p99 before the split, the search p99 and the memory improved with disjoint ranges.
 - An earlier comparison of `baseline` with `f16d795` gave 2.3 times the rate and a third of the CPU per row, with disjoint ranges.
@@ -23,6 +25,39 @@ Rates are thousands of rows per second from start to ready. Latencies are in ms,
 CPU is all nodes' seconds per million rows. Cores are those of the source nodes and of the load generator before the split.
 Disk is the GB written and the mean ms per write request over the whole run, preload included, from `/sys/block/vda/stat`.
 Steal is the percentage of all vCPU time over the whole run, from `/proc/stat`. Search p99 is for one account and for all accounts.
+
+## `903ab29` against the baseline
+
+| Round | Commit | Valid | Rate | Copy, verify (s) | Write p99 | Read p99 | CPU | Largest lag (s) | Largest node (GiB) | Disk (GB) |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `baseline` | No | 73 | 22.2, 18.6 | 58.9, 203 | 19.5, 107 | 250 | 0.44 | 2.08 | 37 |
+| 1 | `903ab29` | Yes | 248 | 8.1, 4.0 | 8.4, 10.2 | 6.6, 7.4 | 66 | 0.16 | 1.58 | 22 |
+| 2 | `baseline` | No | 69 | 36.8, 6.5 | 31.0, 175 | 12.4, 64 | 230 | 0.56 | 2.14 | 38 |
+| 2 | `903ab29` | No | 100 | 25.7, 4.3 | 7.3, 69 | 5.8, 18 | 119 | 0.26 | 1.66 | 27 |
+| 3 | `baseline` | No | 84 | 30.9, 4.8 | 10.8, 137 | 7.4, 51 | 188 | 0.43 | 2.03 | 35 |
+| 3 | `903ab29` | No | 107 | 21.0, 7.0 | 7.9, 109 | 6.3, 20 | 110 | 0.30 | 1.66 | 27 |
+| 4 | `baseline` | No | 248 | 8.5, 3.6 | 52.5, 42 | 13.1, 29 | 78 | 0.13 | 1.80 | 27 |
+| 4 | `903ab29` | Yes | 246 | 8.7, 3.6 | 7.1, 11.8 | 5.7, 6.9 | 63 | 0.14 | 1.61 | 22 |
+
+The baseline's best run is as fast as the best of `903ab29`, with more than three times its write p99. So the gain is in latency, memory and the slow runs, and not in the peak rate.
+
+## `29d71e0` against `82aa62a`
+
+8 million rows, up to the first verify. The changes are four pieces in the disk's queue, their spacing while it stalls, compressed write batches, and the recovery after a restart. No run was valid.
+
+| Round | Commit | Rate | Copy, verify (s) | Write p99 | CPU | Largest lag (s) | Rows copied again (thousands) | Disk (GB) |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `82aa62a` | 88 | 68.5, 22.7 | 7.9, 86 | 189 | 0.44 | 0 | 88 |
+| 1 | `29d71e0` | 109 | 61.1, 12.6 | 9.9, 102 | 126 | 0.41 | 193 | 72 |
+| 2 | `82aa62a` | 111 | 56.5, 15.9 | 7.6, 62 | 129 | 0.53 | 755 | 80 |
+| 2 | `29d71e0` | 113 | 54.4, 16.7 | 8.8, 221 | 136 | 2.53 | 817 | 74 |
+| 3 | `82aa62a` | 108 | 58.6, 15.6 | 8.6, 138 | 153 | 0.74 | 535 | 81 |
+| 3 | `29d71e0` | 153 | 37.6, 14.8 | 7.8, 58 | 100 | 1.69 | 257 | 65 |
+| 4 | `82aa62a` | 101 | 64.7, 14.3 | 8.7, 113 | 139 | 0.50 | 385 | 83 |
+| 4 | `29d71e0` | 121 | 52.8, 13.1 | 10.2, 135 | 118 | 1.31 | 162 | 70 |
+
+Only the disk's bytes have disjoint ranges. Compressing the preload's batches accounts for about 10 GB by arithmetic, and did not shorten the preload (32 to 43 s against 30 to 38).
+The rows copied again probably belong to commits that timed out on the slow disk. [priority.md](priority.md#four-pieces-instead-of-two) has the four pieces by themselves.
 
 ## `f2638d4` against the baseline
 

@@ -42,4 +42,17 @@ The reference workload at 5,000 writes/s, 500 reads/s and 25 searches/s:
 - **Wide rows.** With rows of 32 KB, a shard node reached 300. Its largest part of the heap was the connections' write buffers, which do not follow the budget.
 - **Overload.** At 10,000 writes/s the VM was saturated and writes timed out. A source node reached 275, and a search node, which then had two workspaces, 446.
 
+## Mapped index pages exceed any budget
+
+With 50 million narrow rows, a search node's index is about three times the default budget, and its resident set peaked at 2.66 GiB. With 20 million it was 1.62 GiB.
+903ab29 measured every 10 ms, and made each query unmap the files that it had read while the node was above 35% of its budget. Single runs:
+
+| | 20 million: peak (GiB) | 50 million: peak (GiB) | Search p99 at 50 million, one account and all (ms) |
+|---|---|---|---|
+| Before | 1.62 | 2.66 | 57, 103 |
+| 903ab29 | 1.33, of which 0.68 mapped | 2.26, and 2.35 at 16% steal | 177, 692, and 92, 165 |
+
+It was reverted. It missed the budget too, and a large index would always pay its cost, to unmap pages that stay in the page cache either way. That the excess at 50 million is mapped pages is inferred from the smaller run.
+The fix is to read segments through a bounded cache instead of mapping them, which was not built.
+
 The budget is not derived from a cgroup's limit: several nodes may share one, and the page cache counts toward it.

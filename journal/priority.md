@@ -118,6 +118,42 @@ With Pebble's balanced profile, 6 million rows wrote 14.8 GB instead of 17.3. Th
 6f3b26b detects repeated stalls of the write-back and then pauses after each piece for 45 s. Its three runs met a host with 20 to 50% steal, so they show nothing about latency; two did not finish.
 The third, with pauses of 2 ms, copied 1.8 million rows again, probably because commits in flight timed out. It was reverted: the pacer must shrink the work in flight first.
 
+## The fourth round: the disk's queue again
+### Four pieces instead of two
+With two pieces, a copy of 4 to 8 million rows ran at 12 tasks with p99 far below its bound, and the disk wrote 600 to 750 MB/s of its 1,400. Timers showed tasks scanning for 1.7 s and committing for 4.7 s, nearly all of it in the lock's queue.
+Under load, passing the lock on takes longer than writing the piece. Whole copies of 8 million rows, alternating:
+
+| Pieces | Copy (s) and write p99 (ms), host with up to 12% steal | Quiet host |
+|---|---|---|
+| Two | 42.7, 21 | 29.7, 20; 28.0, 16 |
+| **Four** | 36.0, 26; 30.5, 27 | 21.4, 15; 22.4, 15 |
+
+Without the lock, inside one run, the disk wrote 950 MB/s instead of 620 and p99 rose from 14 to 18 ms. The disk is now busy for 86% of the time: 44% with chunks and flushes, and 33% with flush commands and metadata. A shard's chunk costs 10 such requests per replica.
+
+The threshold of the pauses was tried upward too, inside one run of ten verifies. It stays, because the next step already breaks the guard:
+
+| Runnable threads | 38 | 44 | 50 | 58 | No limit |
+|---|---|---|---|---|---|
+| Rate, relative | 1 | 1.13 | 1.27 | 1.28 | 1.85 |
+| Slow | 0.4% | 1.1% | 1.2% | 1.9% | 11% |
+
+### The slow disk is an episode
+Wrong guess, held for two rounds: that the slow disk is a rate limit, below which latency is normal. An experiment spaced the pieces out after the first stalls, down to 65 MB/s, and recovered with a half-life of 60 s. Six copies of 8 million rows on the second VM:
+
+| First spacing | Copy (s) | Write p99 (ms) | Longest write (s) |
+|---|---|---|---|
+| None | 49, 48 | 30, 3,391 | 0.18, 10 |
+| 1.2 ms | 106, 84 | 53, 877 | 0.14, 1.4 |
+| 1.8 ms | 107, 110 | 38, 27 | 0.11, 0.06 |
+
+The first runs of the first two rows also had 8 and 5% steal. In all but the very first run, the disk fell to 350 to 400 MB/s for 12 to 22 s and stalled 10 to 130 times a second, **whatever the copy wrote**. It then recovered by itself, and took 800 MB/s again.
+The live writes alone need 330 MB/s, so no pacing keeps the guard in such an episode. Writing 50 GB at 1.5 GB/s with `O_DIRECT` did not provoke one, and runs that wrote 27 GB in all have met one. The cause is probably the host's own write-back.
+
+The spacing was kept with a half-life of 1.5 s, because the one collapse was without it. That is thin evidence. It made no run valid, and it may be why the largest lag rose in [the alternating runs](gains.md#29d71e0-against-82aa62a).
+
+### Tried without a gain
+- Prefetching the index's dictionaries for a scan, in order or 64 rows ahead. A quarter of a search node's verify is one load in `memmove`, which looked like a cache miss. Both variants were within the noise of 460 to 590 ns per row.
+
 ## Not built
 - One polling thread per group of client connections. After the change above it could save about 0.5 of 14 cores.
 - Verify during the copy. A `verify` must read what is stored when it is called, so a later one would still read everything, and the copy leaves few cores idle.

@@ -87,7 +87,7 @@ The manual's other workloads are of 942e149, except the runs at 60,000 to 100,00
 - **A shared allocator halved verify.** A limit of two `malloc` arenas, meant to save memory, made 4 million rows take 8.6 to 10.6 s instead of 4.9 to 5.5. It was removed.
 - **Pauses without a bound in time.** With 10 to 22% steal, 50 million narrow rows took 123 s to copy and 154 s to verify: 512 such rows take 0.15 ms, and each could be followed by 4 ms of pauses. Pauses now follow at least 0.5 ms of work.
   In the same period the reference at 60,000 writes/s took 70 s to copy, and 31 and 143 s to verify. A timeout ended both runs in their final check.
-- **Open: 20 million narrow rows.** After that bound, one run at 1% steal took 40 s to copy and 36 s to verify, with writes of up to 1.2 s: 263,000 rows/s against 514,000 in the second round, so a regression is possible.
+- **20 million narrow rows**, which [the fourth round](#the-fourth-round) explains. After that bound, one run at 1% steal took 40 s to copy and 36 s to verify, with writes of up to 1.2 s: 263,000 rows/s against 514,000 in the second round, so a regression is possible.
   The disk had 10 to 20 blocked threads at a low throughput then. Of two runs for a profile, one shared the machine with another cluster and one met 15 to 30% steal; neither finished.
   The runs on 25 hosts with 24 million rows show similar delays in verify.
 
@@ -100,8 +100,48 @@ The manual's other workloads are of 942e149, except the runs at 60,000 to 100,00
 | One after the other | 500,000 rows/s | 350,000 | |
 | Writes | At 80,000/s the nodes and the generator use 22 cores, so 120,000/s needs about 30 | Served up to 80,000/s, valid at 40,000/s | The profile is flat. The largest part is the kernel's cost of one packet per request and reply |
 
+## The fourth round
+
+**The regression was the disk lock, and the stalls were the disk.** Two more runs of 20 million narrow rows were valid at 337,000 and 332,000 rows/s, with no write over 61 ms. The 1.3 s stall appeared in a reference run instead,
+where the syncs of all 12 storage nodes took 0.8 s at the same moment. The copy had been slowed by the two pieces in the disk's queue: see [priority.md](priority.md#the-fourth-round-the-disks-queue-again).
+
+With four pieces and ranges of 524,288 rows instead of 262,144, the same workload ran at 468,000 rows/s. A splitter then reached 1.91 GiB, so the limit is 393,216 rows. That change was not measured by itself.
+
+Every run of the plain binary on the usual VM, none with an anomaly. The first four ran beside other work on four cores. 903ab29 differs from the final code in [the index's mapped pages](memory-budget.md#mapped-index-pages-exceed-any-budget) and a socket option.
+
+| Code | Workload | Steal, % | Rows/s | Write p99 before, and until ready | Valid |
+|---|---|---|---|---|---|
+| 29d71e0 | Reference | 1.1, 10 | 138,000 | 9.0, 21 ms | No |
+| 29d71e0 | 5 million narrow | 0 | 451,000 | 8.5, 11 ms | Yes |
+| 29d71e0 | Reference | 0.3, 2 | 106,000 | 87, 279 ms | No |
+| 29d71e0 | 50 million narrow | 1.6, 12 | 227,000 | 12, 24 ms | No |
+| Just before 903ab29 | 50 million narrow | 16, 44 | 177,000 | 42, 459 ms | No, and a write took 2.9 s |
+| The same | 20 million narrow | 0 | 705,000 | 6.5, 8.3 ms | Yes |
+| 903ab29 | Reference | 3.1, 17 | 180,000 | 8.4, 20 ms | No |
+| 903ab29 | Reference | 0.4, 2 | 253,000 | 7.6, 14 ms | Yes |
+| 903ab29 | Reference | 0.1, 2 | 263,000 | 9.3, 13 ms | Yes |
+| 903ab29 | 5 million narrow | 0 | 625,000 | 6.7, 7.8 ms | Yes |
+| 903ab29 | 50 million narrow | 1.1, 8 | 259,000 | 7.0, 21 ms | No |
+| 903ab29 | 1 million | 0 | 223,000 | 7.4, 22 ms | No |
+| 903ab29 | 10 million | 0 | 212,000 | 9.5, 1,212 ms | No |
+
+### Where the time goes
+Within the guard, the machine can be about 76% busy, or 24 cores. The steady load takes 14 of them, a copied row 17 to 20 µs and a verified row 12 µs. That allows about 330,000 rows/s, and the valid runs are at three quarters of it.
+500,000 needs 5 more cores. The profile has no such item:
+
+| Part of a copy's 20.5 cores | Cores |
+|---|---|
+| The first touch of memory that the host has not backed, mostly page cache for chunks | 3.1 |
+| Waking threads, and the Go scheduler | About 3 |
+| The load generator | 3.4, which includes its part of the line above |
+| Every other function | Under 0.7 each |
+
+`O_DIRECT` would move the first to verify, which would then read 12 GB through the disk's one queue. It was not built.
+
+The rate falls with 50 million narrow rows because work that grows with the table takes the spare cores. At 20 million, the source's compactions took up to 2.7 cores, searches 1.3, and unmapping the index's pages 0.6.
+
 ## Not tried yet
 
-- A pacer that counts the slow requests of the whole job against the 1% that the guard allows, that sees reads, and that can slow the tasks in flight.
+- A pacer that counts the slow requests of the whole job against the 1% that the guard allows, and that sees reads.
 - One file per range and node instead of one per range and shard.
 - Bloom filters for lookups in Pebble's last level, which `DB.Get` skips.
