@@ -61,7 +61,9 @@ func (g *generator) drawValue(columnType schema.Type) any {
 			return pick(g, math.NaN(), math.Inf(1), math.Inf(-1), math.Copysign(0, -1))
 		}
 		return float64(small) / 4
-	case schema.Timestamp, schema.Date:
+	case schema.Date:
+		return g.drawValue(schema.Timestamp).(time.Time).Truncate(24 * time.Hour)
+	case schema.Timestamp:
 		if isExtreme {
 			return time.Date(pick(g, 1, 1677, 1678, 2261, 2262, 9999), 9, 21, 0, 0, 0, 1, time.UTC)
 		}
