@@ -107,7 +107,7 @@ where the syncs of all 12 storage nodes took 0.8 s at the same moment. The copy 
 
 With four pieces and ranges of 524,288 rows instead of 262,144, the same workload ran at 468,000 rows/s. A splitter then reached 1.91 GiB, so the limit is 393,216 rows. That change was not measured by itself.
 
-Every run of the plain binary on the usual VM, none with an anomaly. The first four ran beside other work on four cores. 903ab29 differs from the final code in [the index's mapped pages](memory-budget.md#mapped-index-pages-exceed-any-budget) and a socket option.
+Every run of the plain binary on the usual VM. None had an anomaly, and the last two were not checked. The first four ran beside other work on four cores. 903ab29 differs from the final code in [the index's mapped pages](memory-budget.md#mapped-index-pages-exceed-any-budget) and a socket option.
 
 | Code | Workload | Steal, % | Rows/s | Write p99 before, and until ready | Valid |
 |---|---|---|---|---|---|
@@ -124,6 +124,8 @@ Every run of the plain binary on the usual VM, none with an anomaly. The first f
 | 903ab29 | 50 million narrow | 1.1, 8 | 259,000 | 7.0, 21 ms | No |
 | 903ab29 | 1 million | 0 | 223,000 | 7.4, 22 ms | No |
 | 903ab29 | 10 million | 0 | 212,000 | 9.5, 1,212 ms | No |
+| 40730b1 | Reference | 26, 54 | 230,000 | | No: the machine was overloaded from the cutover on, and a timeout ended the run in the second verify |
+| 40730b1 | Reference | Up to 37 | 73,000 | | Stopped after the cutover |
 
 ### Where the time goes
 Within the guard, the machine can be about 76% busy, or 24 cores. The steady load takes 14 of them, a copied row 17 to 20 µs and a verified row 12 µs. That allows about 330,000 rows/s, and the valid runs are at three quarters of it.
