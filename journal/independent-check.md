@@ -3,7 +3,8 @@
 A model helper that wrote none of the product listed the promises from the requirements, the README and every page of `docs/`, read the newest code,
 and ran new workloads with new seeds. *Runs* below means that `bench` checked the promise in every run of [the results](#results).
 *HTTP* means that `test/httpcheck` did. A named test was not run again for this check unless the results say so.
-Another model helper repeated the check on later code: see [the second check](#the-second-check). The table of promises covers both.
+Other model helpers repeated the check on later code: see [the second check](#the-second-check) and [the third](#the-third-check). The table of promises covers all three.
+The third ran the default test set, which has nearly all the named tests. Rows marked † are new since the second.
 
 ## Promises
 
@@ -14,12 +15,13 @@ Another model helper repeated the check on later code: see [the second check](#t
 | A retry takes effect once, across failovers and handoffs | Promise 1, client, HTTP API | Runs (resends); HTTP (repeats up to a minute later) |
 | ... for at least 5 minutes | The same | `rowstore.TestReceiptsLastOneWholeGeneration`. No run repeats a write that late |
 | 4xx, 503 and `ErrUnavailable` mean "not applied" | Client, HTTP API | Runs (`phantom_write`); HTTP |
+| † A timed-out write may be applied later, but not from a connection that the client has given up | Client | `rpc.TestAbandonedCallResetsItsConnection`, and [one trial](#timed-out-writes-were-applied-40-s-late) with real packet loss |
 | Conditions, and 200, 201, 404 and 412, follow the row's state | HTTP API | HTTP; `gateway.TestConditionsAndIdempotency` |
 | Write-side reads are linearizable | Guarantees | Runs; HTTP |
 | No sink goes backward, and no deleted row returns | Promise 2 | Runs; HTTP. **Was false**: see [the row hint](#a-row-hint-revived-a-deleted-row) |
 | An incomplete sink says "not ready", never "not found" | Architecture R5 | Runs and HTTP, which read during copies and rebuilds |
 | Lag is at most 5 s while all nodes are healthy | Promise 3 | Runs and HTTP without faults. **Was false** in [overload](#overload) |
-| A paused sink delays no other | Architecture R7 | `paused-index.yaml`. `paused-shard.yaml` was not run again |
+| A paused sink delays no other | Architecture R7 | `paused-index.yaml`. Neither it nor `paused-shard.yaml` was run in the third check |
 | One write side per key | Promise 4 | Runs (`two_write_sides`); HTTP; `postgres.TestFailover*` |
 | A handoff holds writes for at most 2 s, also when a party other than the old owner's leader fails | Promise 4 | `TestHandoffPhases`; runs and HTTP without faults, within capacity |
 | A late chunk reverts nothing | Requirements | `late-chunk.yaml`, `simulation.TestSchedules` |
@@ -30,8 +32,14 @@ Another model helper repeated the check on later code: see [the second check](#t
 | A cutover needs a verify and is refused as a whole; a rollback works without the controller; commands can be repeated | Runbook, CLI | `operator.TestRunbookUnderWrites`, `handoff.TestOneUnreadyShardRefusesTheWholeRequest`; HTTP repeats interrupted commands |
 | Search totals, facets, order and paging are exact | Search | Runs (`wrong_search`); `search.TestResultsEqualBruteForceScan`, `opensearch.TestSearchEqualsScan` |
 | Every value is exact through every copy; the shard function never changes | Schema | `operator.TestEveryTypeIsExactThroughTheWholeCycle`, `schema.TestShardHashIsStable` |
-| `PutBatch` is atomic per shard | Client | `client.TestPartlySavedBatchIsUnknown`. Four runs on separate hosts had faults during the preload's batches, and lost none |
-| Import and export round-trip; an export is one snapshot per store | Import and export | `transfer.Test*`, `rowstore.TestExportAndSnapshotIgnoreLaterWrites` |
+| `PutBatch` is atomic per shard | Client | `client.TestPartlySavedBatchIsUnknown`. Nine runs on separate hosts had faults during the preload's batches, and lost none; `check/import-faults.sh` |
+| Import and export round-trip; an export is one snapshot per store | Import and export | `transfer.Test*`, `rowstore.TestExportAndSnapshotIgnoreLaterWrites`; `check/import-faults.sh` |
+| † A truncated JSON array, a reordered second header, mixed decimal marks, a time of day in a date and a float underflow are refused | Import and export, schema | `transfer.TestAmbiguousOrBadInputNamesTheCause`, `TestSecondHeaderInAnotherOrder*`, `schema.TestInexactInputIsRefused`, `TestGoValuesConvertOnlyWithoutLoss` |
+| † After a total restart, writes that wait for a lookup are bounded and refused as `Overloaded`, and retries slow down after 2 s | Storage, client | `total-restarts.yaml`; `rowstore.TestFullHintQueue*`, `routing.TestRetrySlowsDown*` |
+| † Chunk write-backs are spaced while the disk stalls | Copy and verify | `priority.TestFrequentStalls*` only. The third check had no slow disk |
+| † A node with another schema or shard count stops; a cluster restarts at new addresses or with other controller nodes | Configuration, deployment | `operator.TestNewNodeWithAnotherSchemaStops`, `TestStoppedClusterRestartsAtOtherAddresses`, `TestClusterRestartsWithoutItsInitialControllerNodes` |
+| † `abort` ends a `wait`; the last node of a role is not removed; `init` replaces no file | CLI | `operator.TestAbortEndsAWait`, `TestRemovalKeepsOneSplitter*`, `config.TestGenerateReplacesNoFile` |
+| † The stored cluster has every command kind | Deployment | `compatibility.TestGenerateFixture`. **Was false** for the compressed write batch |
 | A full disk or a corrupt file stops the node and loses nothing | Storage, search | `TestFullDisk*`, `TestCorrupt*`. `priority.TestFailedWriteBackFailsEveryLaterSync` |
 | A rolling restart refuses no write; drained and dead nodes are replaced | Deployment | `operator.TestRollingRestartRefusesNoWrite`, `TestDrainedAndDeadNodesAreReplacedUnderWrites` |
 | No balancing move starts during a handoff | Deployment | `operator.TestHotShardGetsItsOwnLeaderAndReaderNodesButNotDuringHandoffs` |
@@ -43,6 +51,9 @@ Another model helper repeated the check on later code: see [the second check](#t
 | A leader with a slow disk hands over, and batches wait for a slow follower | Replication | `hosts-slow-disks.yaml`; `replication.TestLeaderWithASlowDiskHandsOver`, `TestBulkWritesWaitOnlyForAFollowerThatMakesProgress` |
 | A node's shard logs share `log_limit`, and an eviction costs at most a repair | Storage | `shared-log-budget.yaml`, with 2 to 10 rejoins a run; `changelog.TestFullBudgetTruncatesTheLargestLog` |
 | Commits that a PostgreSQL server loses are found and repaired | PostgreSQL | `postgres.TestRestoreThatLosesOneChangeIsRepaired`, `TestBackupRestoredTwiceIsRepaired`, `TestHandoffThatBothServersLoseIsRepaired`. No run loses commits |
+| † A synchronous standby has every write that was acknowledged or shown | PostgreSQL | `postgres.TestRetryWaitsForTheSynchronousStandby`, `TestCommitThatTheStandbyLacksIsNotShown`. No run has a standby |
+| † A restored dump leaves one write side; a cutover is refused until the shards have each migration; `lastval()` is kept; `pgroute` needs only the write side | PostgreSQL | `postgres.TestRestoredDump*`, `TestCutoverIsRefusedUntil*`, `TestTriggersKeepLastval`, `TestRouter*`, on 17 and 18 |
+| † A restored or missing OpenSearch index is never shown, and is copied again | OpenSearch | `opensearch.TestRestoredIndexIsNeverShown`, `TestMissingIndexOrAliasIsCopiedAgain` |
 | OpenSearch shows no late write and no cut-off primary's rows | OpenSearch | `opensearch.TestTwoNodes` only |
 | 1.2 billion rows are ready in 30 minutes, and 200,000 writes/s pass | Requirements | Nothing: `docs/capacity.md` is a projection |
 
@@ -161,3 +172,82 @@ Cells give runs, faults and operations. Machines have 8 cores unless a row says 
 | Seeds, not every one in a range | 91001 to 91039, 91101 | 91041 to 91079, 92001 to 92015, 92101, 92102 | 92102, 93001 to 93015 |
 
 The 32-core run without faults (93002) had a longest write of 0.13 s and a largest lag of 0.42 s. It missed the p99 rule in the later verifies, with 28 ms against 17.5 ms.
+
+## The third check
+
+It read the changes from 82aa62a to 40730b1, except for PostgreSQL's installation, preflight and type mapping and the generation of configuration files.
+It added `total-restarts.yaml`, `compressed-replay.yaml`, `hosts-preload-faults.yaml` and `import-faults.sh` to `workloads/check`.
+Only `PutBatch` makes compressed write batches, so the last two cover those. One run had anomalies. No run after its fix had any.
+
+### Timed-out writes were applied 40 s late
+
+`hosts-preload-faults.yaml` (seed 94051, f4acef0) reported `lost_write` for 9 keys in all 9 replicas, `log_not_quiet` for 8 shards and one `wrong_search`. `verify` passed afterwards.
+The two keys that the report shows ended with writes that were sent, by their ids, about 40 s before the checker's final read, and were applied after it. One replaced a later write.
+The only client machine was saturated, and had retransmitted 635,000 TCP segments.
+
+A client closed a silent connection in the orderly way, so its kernel went on retransmitting the requests, at intervals that double.
+The docs allow a write of unknown outcome to be applied later, but no application expects that after it has seen later writes succeed.
+A connection for calls now has `SO_LINGER` 0, so its end discards them. The checker was not loosened.
+
+| One trial each: 1,000 writes/s, all of the client's packets lost for 14 s, the client killed after 11 s | Closed connections that still retransmit | Writes applied 27 to 29 s after the cut |
+|---|---|---|
+| 903ab29 | 2,708 | 551 |
+| With the fix | 1 | 0 |
+
+That this caused the run's anomalies is **inferred**: the report did not have those writes' outcomes, as it does now, and the same seed and faults were clean once without the fix.
+With the fix they were clean under the same saturation, with 653,453 writes of unknown outcome. A request that is in the network or in a node's queue can still be late.
+A first attempt to reproduce it with a 14 s partition near the end of a `bench` run (95071) showed nothing: the client's backlog outlasted the retransmissions.
+
+### Other faults found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `go test ./internal/search` panicked since 7540dd3 | Its generator gave dates a time of day, which is now refused | 33fee6c |
+| The stored cluster had no compressed write batch | The generator's count of command kinds was not raised | ad94332 writes it again |
+| `compressed-replay.yaml` (95005) was invalid without an anomaly | `bench` cut the power of a node that it had just wiped, and took the missing journal for a wrong build | ea441bc. The same seed is valid |
+| The first two runs of `import-faults.sh` found a difference | The script rewrote a file during its import: a process substitution had replaced `$!` | The same seeds pass. Those two runs are not counted |
+
+### Misses and open points
+
+- **Seed 93003 at 6,000 writes/s now has a verdict, but is not valid.** The check took 39 to 45 s and found no anomaly. OpenSearch lagged by up to 5.6 minutes on the saturated 8 cores,
+  and in each of three runs one step timed out: the first `rebuild search` once, and the fourth verify twice.
+- At its own 2,000 writes/s, `postgresql-opensearch.yaml` had a largest lag of 13 to 44 s in three runs.
+- **One client machine does not recover at 40,000 writes/s.** In two of three runs it served about half of the writes from a fault to the end, with lag of up to 90 s. Its network was saturated.
+  With three client machines the same faults gave 39,814 writes/s, a longest write of 11 s and a largest lag of 7.9 s. The retries' share of that load was not measured.
+- After a power loss of all workers and two further faults, a verify took 136 s instead of 9 to 16 s (97051), while the writes kept their rate. The cause was not looked for.
+- `rollback-kill-source-leader` held a write for 1.997 s on f4acef0, with four clusters on 8 cores. The bound is 2 s.
+- PostgreSQL's comparison of triggers and constraints now precedes the fence, so a migration between the two is not seen.
+- Not run: slow disks, `paused-index`, `paused-shard`, `hot-account`, `peak-faults`, the browser and alert tests, and any fault of OpenSearch or power loss of PostgreSQL under load. Time bounds were judged only by the handoff phases and by HTTP without faults.
+
+### Changed tests and the checker
+
+| Test | Verdict |
+|---|---|
+| The history checker's sweep | As strict. It accepts only an order in which no write is used twice, and an exhausted bound is the anomaly `undecided`. It agreed with Porcupine on 941,280 new histories of 10 to 16 operations, 319,726 of them not linearizable. All 6 mutations were reported on each commit |
+| `TestSweepAgreesWithPorcupine`, `TestCheckAcceptsAHotRow` | Stricter: three times the seeds, more perturbations, and no `undecided` |
+| `TestDeletedIndexIsAnErrorUntilRebuilt` became `TestMissingIndexOrAliasIsCopiedAgain`; a date with a time of day is refused | Changes of behavior. The reads must still fail |
+| Two tests of PostgreSQL's cutover refusal use a dry run, and wait while it is refused for lag | As strict about results: an allowed cutover fails them at once, and the real one runs the same check |
+| Placement, usage errors, `TestOwnerNeedsNoSuperuser`, OpenSearch's query test | Stricter |
+
+Read without a finding: the pooled buffers of expanded batches (nothing outlives `Apply`), the resizing of hint slots, the hint queue's capacity, the warm-up, the disk schedule,
+the retry delay, the layout check (the port opens after it), the standby barrier, and OpenSearch's history id.
+
+### Runs
+
+Cells give runs, faults and operations, on machines with 8 cores. 903ab29 adds a change to the index's memory use, 77fd74b the fixes above, and 40730b1, the final product code, reverts the first.
+The f4acef0 binaries were built without cgo. Host faults were power losses, lost disks and partitions; two or three of each run hit the preload, and the last two of the f4acef0 run followed the load.
+
+| Setting | f4acef0 | 903ab29 | 77fd74b | 40730b1 |
+|---|---|---|---|---|
+| One machine | 34, 566, 16.5 million | 30, 512, 10.4 million | 25, 424, 15.1 million | 24, 231, 8.1 million |
+| Handoff phases | 36, 144, 2.9 million | | 36, 144, 2.7 million; longest stall 1.46 s | |
+| Imports; the operations are rows | 4, 40, 8 million | 3, 30, 6 million | 2, 20, 4 million | 1, 10, 2 million |
+| Seven hosts with TLS, 40,000 writes/s offered | 1, 9, 7.1 million; **90 anomalies** | 1, 9, 9.3 million | 1, 9, 12.6 million | 2, 16, 19.7 million |
+| PostgreSQL 18 | 3, 36, 0.4 million | | 3, 40, 0.5 million | 1, 16, 0.1 million |
+| PostgreSQL 17 | 2, 25, 0.4 million | 2, 22, 0.3 million | 2, 24, 0.5 million | 1, 9, 0.2 million |
+| PostgreSQL with OpenSearch | 1, 18, 1.3 million | | 1, 18, 0.6 million | 1, 18, 1.5 million |
+| The same at 6,000 writes/s, seed 93003 | 1, 16, 3.8 million | 1, 16, 7.4 million | 1, 17, 7.4 million | |
+| HTTP, on both stores except for 903ab29 | 5, 48, 1.0 million | 4, 40, 0.7 million | 5, 52, 0.8 million | 3, 34, 0.5 million |
+| Seeds, not every one in a range | 94001 to 94068 | 95001 to 95063, 94051 | 96001 to 96062, 94051, 95005 | 97001 to 97061 |
+
+The default tests passed: `test/...`, PostgreSQL 17 and 18 and OpenSearch on 77fd74b, and the other packages on 40730b1 with the repaired generator.
