@@ -107,7 +107,7 @@ where the syncs of all 12 storage nodes took 0.8 s at the same moment. The copy 
 
 With four pieces and ranges of 524,288 rows instead of 262,144, the same workload ran at 468,000 rows/s. A splitter then reached 1.91 GiB, so the limit is 393,216 rows. That change was not measured by itself.
 
-Every run of the plain binary on the usual VM. None had an anomaly, and the last two were not checked. The first four ran beside other work on four cores. 903ab29 differs from the final code in [the index's mapped pages](memory-budget.md#mapped-index-pages-exceed-any-budget) and a socket option.
+Every run of the plain binary on the usual VM. None had an anomaly, but the two that did not finish were not checked. The manual has the last three. The first four ran beside other work on four cores. 903ab29 differs from the final code in [the index's mapped pages](memory-budget.md#mapped-index-pages-exceed-any-budget) and a socket option.
 
 | Code | Workload | Steal, % | Rows/s | Write p99 before, and until ready | Valid |
 |---|---|---|---|---|---|
@@ -126,9 +126,12 @@ Every run of the plain binary on the usual VM. None had an anomaly, and the last
 | 903ab29 | 10 million | 0 | 212,000 | 9.5, 1,212 ms | No |
 | 40730b1 | Reference | 26, 54 | 230,000 | | No: the machine was overloaded from the cutover on, and a timeout ended the run in the second verify |
 | 40730b1 | Reference | Up to 37 | 73,000 | | Stopped after the cutover |
+| 40730b1 | Reference | 3.2, 11 | 216,000 | 12, 18 ms | Yes |
+| 40730b1 | Reference | 0.2, 3 | 229,000 | 7.5, 14 ms | Yes |
+| 40730b1 | Reference | 0.2, 2 | 115,000 | 7.6, 279 ms | No |
 
 ### Where the time goes
-Within the guard, the machine can be about 76% busy, or 24 cores. The steady load takes 14 of them, a copied row 17 to 20 µs and a verified row 12 µs. That allows about 330,000 rows/s, and the valid runs are at three quarters of it.
+Within the guard, the machine can be about 76% busy, or 24 cores. The steady load takes 14 of them, a copied row 17 to 20 µs and a verified row 12 µs. That allows about 330,000 rows/s, and the valid runs are at 65 to 80% of it.
 500,000 needs 5 more cores. The profile has no such item:
 
 | Part of a copy's 20.5 cores | Cores |
