@@ -172,9 +172,10 @@ func (c *cluster) landRoutedWrite(t *testing.T, row *change.Row, deleteRow func(
 	close(held.released)
 	index := getIndex(t, partition)
 	// A read can use either copy, and one that lacks the write gives the right answer without noticing it.
+	// Only a GET that is not real-time shows that a search sees the write too.
 	for _, preference := range []string{"_primary", "_replica"} {
 		waitUntil(t, func() error {
-			return partition.client.call(t.Context(), http.MethodGet, "/"+index+"/_doc/"+formatID(row.Key)+"?refresh=true&preference="+preference, nil, nil)
+			return partition.client.call(t.Context(), http.MethodGet, "/"+index+"/_doc/"+formatID(row.Key)+"?realtime=false&refresh=true&preference="+preference, nil, nil)
 		})
 	}
 	return partition
