@@ -63,7 +63,7 @@ func (a *application) newImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Load CSV or JSON Lines into the table",
 		Long: "Import inserts or replaces the rows of FILE, or of standard input if FILE is -. It detects the format and the separator.\n" +
-			"It stops at the first bad row, after saving the rows before it. Running it again is safe.",
+			"It stops at the first bad row, after saving the rows before it. --from-line continues there.",
 		Args: cobra.ExactArgs(1),
 		RunE: a.withClient(func(ctx context.Context, rows *client.Client, args []string) error {
 			options.DecimalMark = map[string]byte{"point": '.', "comma": ','}[decimalMark]
@@ -73,6 +73,9 @@ func (a *application) newImportCommand() *cobra.Command {
 	addChoiceFlag(command, &options.Format, "format", "csv or jsonl (default: detected)", "csv", "jsonl")
 	addChoiceFlag(command, &options.DateOrder, "date-order", "how to read 01/02/2024: dmy or mdy", "dmy", "mdy")
 	addChoiceFlag(command, &decimalMark, "decimal-mark", "how to read 1,234 and 1.234: point or comma", "point", "comma")
+	addChoiceFlag(command, &options.Escapes, "escapes",
+		"backslash for the text output of PostgreSQL or MySQL, none if a backslash is text", "backslash", "none")
+	addChoiceFlag(command, &options.Bytes, "bytes", "how to read bytes columns: base64, hex or raw", "base64", "hex", "raw")
 	flags := command.Flags()
 	flags.Var(&checkedFlag{store: func(text string) error {
 		if text == "tab" || text == `\t` {
@@ -89,7 +92,8 @@ func (a *application) newImportCommand() *cobra.Command {
 		return err
 	}}, "time-zone", "the zone of timestamps without an offset, such as Europe/Berlin (default UTC)")
 	flags.StringVar(&options.Encoding, "encoding", "", "the text encoding, such as windows-1252 (default UTF-8, or UTF-16 with a byte order mark)")
-	flags.StringVar(&options.NullText, "null", "", "unquoted CSV `text` that means NULL, besides the empty field and \\N")
+	flags.StringVar(&options.NullText, "null", "", "unquoted CSV `text` that means NULL, such as NULL or \\N")
+	flags.IntVar(&options.FromLine, "from-line", 0, "skip the rows before this `line`, to continue a failed import")
 	flags.BoolVar(&options.TrimSpaces, "trim-spaces", false, "remove the spaces around unquoted CSV text")
 	flags.BoolVar(&options.RawText, "raw-text", false, "keep the apostrophe of CSV text such as '=1+1")
 	flags.BoolVar(&options.IgnoreUnknownColumns, "ignore-unknown-columns", false, "ignore unknown columns even if a table column is absent")
@@ -133,7 +137,7 @@ func (a *application) runImport(ctx context.Context, rows *client.Client, path s
 		verb = "Validated"
 	}
 	if err != nil && result.RowCount > 0 && !options.DryRun {
-		return fmt.Errorf("%s: %w (saved rows: %d; running the import again is safe)", name, err, result.RowCount)
+		return fmt.Errorf("%s: %w (saved rows: %d; %s)", name, err, result.RowCount, formatResumeAdvice(result))
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
@@ -141,6 +145,16 @@ func (a *application) runImport(ctx context.Context, rows *client.Client, path s
 		return err
 	}
 	return fmt.Errorf("%s: bad rows skipped: %d", name, result.BadRowCount)
+}
+
+// formatResumeAdvice says how to continue a failed import, and which rows that would write a second time.
+func formatResumeAdvice(result transfer.ImportResult) string {
+	advice := fmt.Sprintf("continue with --from-line %d", result.ResumeLine)
+	if result.SentLine > result.ResumeLine {
+		advice += fmt.Sprintf("; rows from there through line %d may be saved already, "+
+			"and continuing overwrites any newer write to them", result.SentLine-1)
+	}
+	return advice
 }
 
 // getInputSize returns the size of a regular file, and otherwise 0.

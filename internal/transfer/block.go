@@ -36,10 +36,11 @@ type recordFormat interface {
 
 // block is a run of whole records, and the result of parsing them. It is reused once every writer has released it.
 type block struct {
-	data      []byte
-	ends      []int // the offset after each record
-	firstLine int
-	readErr   error
+	data []byte
+	ends []int // the offset after each record
+	// firstLine is where the block starts, and endLine where the first record that was not parsed starts.
+	firstLine, endLine int
+	readErr            error
 
 	parsed         chan struct{}
 	encoded        []byte
@@ -67,21 +68,26 @@ type blockReader struct {
 	pending []byte
 	line    int
 	isFinal bool
+	// isDecoded means that the input is in a named encoding that cannot represent U+FFFD.
+	isDecoded bool
 }
 
 // newBlockReader reads the start of input into pending.
 func newBlockReader(ctx context.Context, input io.Reader, encodingName string, maxRecordBytes int) (*blockReader, error) {
 	var decoder transform.Transformer = transform.Nop
+	isDecoded := false
 	if encodingName != "" {
 		encoding, err := htmlindex.Get(encodingName)
 		if err != nil {
 			return nil, fmt.Errorf("encoding %q is unknown; expected a name such as windows-1252 or shift_jis", encodingName)
 		}
 		if encoding != unicode.UTF8 { // its decoder would replace invalid bytes silently
-			decoder = encoding.NewDecoder()
+			_, err := encoding.NewEncoder().String("\ufffd")
+			decoder, isDecoded = encoding.NewDecoder(), err != nil
 		}
 	}
 	reader := &blockReader{input: transform.NewReader(bufio.NewReaderSize(input, 256<<10), unicode.BOMOverride(decoder)), maxRecordBytes: maxRecordBytes, line: 1}
+	reader.isDecoded = isDecoded
 	// A read from a terminal or an idle pipe cannot be interrupted, so it runs beside the wait for ctx.
 	filled := make(chan error, 1)
 	go func() {
@@ -163,13 +169,17 @@ func (m *importer) parseBlock(b *block) {
 		b.rowsByWriter[writer] = b.rowsByWriter[writer][:0]
 	}
 	parser := &rowParser{schema: m.schema, options: &m.options, builder: m.schema.NewRowBuilder(), notes: b.notes, marks: &b.marks, line: b.firstLine}
-	defer func() { b.openArrayCount = parser.openArrayCount }()
+	defer func() { b.openArrayCount, b.endLine = parser.openArrayCount, parser.line }()
 	start := 0
 	for _, end := range b.ends {
 		record := b.data[start:end]
 		parser.builder.Reset()
 		isRow, err := m.format.parseRecord(parser, record)
-		if isRow && err == nil {
+		if parser.line < m.options.FromLine {
+			err = nil
+		} else if isRow && m.isDecoded && bytes.Contains(record, []byte("\ufffd")) {
+			err = fmt.Errorf("the row has bytes that are invalid in --encoding %s", m.options.Encoding)
+		} else if isRow && err == nil {
 			err = m.appendRow(b, parser.builder)
 		}
 		if err != nil {

@@ -79,13 +79,14 @@ func (e *csvEncoder) finish(result *ExportResult) error {
 }
 
 // needsQuotes also covers the other separators, with which a spreadsheet would start a new cell inside the text.
+// A backslash is quoted so that import cannot take it for an escape.
 func needsQuotes(text []byte) bool {
-	for _, special := range []byte(",\"\n\r;\t") {
+	for _, special := range []byte(",\"\n\r;\t\\") {
 		if bytes.IndexByte(text, special) >= 0 {
 			return true
 		}
 	}
-	return len(text) == 0 || len(bytes.TrimSpace(text)) != len(text) || text[0] == '\\' || string(text) == "NULL"
+	return len(text) == 0 || len(bytes.TrimSpace(text)) != len(text) || string(text) == wordNull
 }
 
 func appendCSVField(dst, text []byte) []byte {

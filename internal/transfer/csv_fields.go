@@ -16,6 +16,24 @@ type csvField struct {
 	err      error
 }
 
+// csvSyntax is how records are cut into fields.
+type csvSyntax struct {
+	separator byte
+	// isEscaped is EscapesBackslash.
+	isEscaped bool
+	// isHeaderQuoted means that every name in the header is quoted.
+	isHeaderQuoted bool
+	// hasCRLF means that the header ends in CRLF.
+	hasCRLF bool
+}
+
+func (s csvSyntax) cutField(data []byte) (field csvField, end int) {
+	if s.isEscaped {
+		return cutEscapedField(data, s)
+	}
+	return cutCSVField(data, s.separator)
+}
+
 var (
 	errUnclosedQuote  = errors.New("the quoted field has no closing quote")
 	errTextAfterQuote = errors.New(`text follows the closing quote; write a quote inside a quoted field as ""`)
@@ -40,9 +58,13 @@ func cutCSVField(data []byte, separator byte) (field csvField, end int) {
 			break
 		}
 	}
-	field = csvField{text: data[start+1 : end-1], isQuoted: true}
-	closed := end
-	if end = findFieldEnd(data, end, separator); end > closed && len(bytes.TrimSpace(data[closed:end])) > 0 {
+	return closeQuotedField(data, start, end, separator)
+}
+
+// closeQuotedField returns the field data[start:closed], which includes its quotes, and the offset of its end.
+func closeQuotedField(data []byte, start, closed int, separator byte) (field csvField, end int) {
+	field = csvField{text: data[start+1 : closed-1], isQuoted: true}
+	if end = findFieldEnd(data, closed, separator); end > closed && len(bytes.TrimSpace(data[closed:end])) > 0 {
 		field.err = errTextAfterQuote
 	}
 	return field, end
@@ -57,11 +79,11 @@ func findFieldEnd(data []byte, start int, separator byte) int {
 	return len(data)
 }
 
-// splitCSVRecord appends the fields of the first record of data, at most maxCount of them.
-func splitCSVRecord(fields []csvField, data []byte, separator byte, maxCount int) []csvField {
-	for range maxCount {
-		field, end := cutCSVField(data, separator)
-		if fields = append(fields, field); end == len(data) || data[end] != separator {
+// splitRecord appends the fields of the first record of data, at most maxFieldCount of them.
+func (s csvSyntax) splitRecord(fields []csvField, data []byte) []csvField {
+	for range maxFieldCount {
+		field, end := s.cutField(data)
+		if fields = append(fields, field); end == len(data) || data[end] != s.separator {
 			break
 		}
 		data = data[end+1:]
@@ -69,12 +91,12 @@ func splitCSVRecord(fields []csvField, data []byte, separator byte, maxCount int
 	return fields
 }
 
-// measureCSVRecord implements recordFormat.measureRecord.
-func measureCSVRecord(data []byte, separator byte, isFinal bool) int {
+// measureRecord implements recordFormat.measureRecord.
+func (s csvSyntax) measureRecord(data []byte, isFinal bool) int {
 	for offset := 0; ; offset++ {
-		_, end := cutCSVField(data[offset:], separator)
+		_, end := s.cutField(data[offset:])
 		switch offset += end; {
-		case offset < len(data) && data[offset] == separator:
+		case offset < len(data) && data[offset] == s.separator:
 		case offset < len(data) && (data[offset] == '\n' || offset+1 < len(data)):
 			return offset + measureLine(data[offset:])
 		case isFinal:

@@ -38,7 +38,9 @@ func findCSVHeader(reader *blockReader, table *schema.Schema, options *ImportOpt
 				return nil, newRowError(reader.line, err)
 			}
 			options.Separator = best.separator
-			reader.discard(measureCSVRecord(reader.pending, best.separator, true))
+			reader.discard(best.measureRecord(reader.pending, true))
+			best.isEscaped = options.Escapes == EscapesBackslash
+			best.collectEvidence(table, reader.pending, reader.isFinal)
 			return best, nil
 		}
 		length := measureLine(reader.pending)
@@ -57,10 +59,11 @@ func findCSVHeader(reader *blockReader, table *schema.Schema, options *ImportOpt
 }
 
 func matchHeader(reader *blockReader, matcher columnMatcher, separator byte) *csvFormat {
-	format := &csvFormat{separator: separator, isHeaderQuoted: true}
-	length := measureCSVRecord(reader.pending, separator, reader.isFinal)
+	format := &csvFormat{csvSyntax: csvSyntax{separator: separator, isHeaderQuoted: true}}
+	length := format.measureRecord(reader.pending, reader.isFinal)
+	format.hasCRLF = bytes.HasSuffix(reader.pending[:length], []byte("\r\n"))
 	format.header = bytes.Clone(bytes.TrimSpace(reader.pending[:length]))
-	for position, field := range splitCSVRecord(nil, reader.pending[:length], separator, maxFieldCount) {
+	for position, field := range format.splitRecord(nil, reader.pending[:length]) {
 		name := bytes.TrimSpace(field.appendText(nil))
 		index := matcher.findColumn(name)
 		if index >= 0 {

@@ -10,14 +10,11 @@ import (
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
-// csvNull is how MySQL and PostgreSQL's text format write NULL.
-const csvNull = `\N`
-
 // csvFormat is a CSV dialect, and the mapping from its fields to the table's columns.
 type csvFormat struct {
-	separator byte
-	header    []byte
-	names     []string
+	csvSyntax
+	header []byte
+	names  []string
 	// columns has the column index of each field, or -1.
 	columns    []int
 	matchCount int
@@ -25,16 +22,27 @@ type csvFormat struct {
 	requiredCount int
 	// isPadded means that the header has spaces after its separators, so spaces around fields are layout.
 	isPadded bool
-	// isHeaderQuoted means that every name in the header is quoted.
-	isHeaderQuoted bool
-}
-
-func (f *csvFormat) measureRecord(data []byte, isFinal bool) int {
-	return measureCSVRecord(data, f.separator, isFinal)
+	evidence csvEvidence
 }
 
 func (f *csvFormat) parseRecord(p *rowParser, record []byte) (bool, error) {
-	p.fields = splitCSVRecord(p.fields[:0], record, f.separator, maxFieldCount)
+	isRow, err := f.parseFields(p, record)
+	if err == nil || p.options.Escapes != "" || f.evidence.isRFC4180 {
+		return isRow, err
+	}
+	// An escaped separator, quote or line end makes a record malformed, or moves its values to other columns.
+	_, isColumnError := errors.AsType[*schema.ColumnError](err)
+	endsInBackslash := func(field csvField) bool { return bytes.HasSuffix(field.text, []byte(`\`)) }
+	if slices.ContainsFunc(p.fields, endsInBackslash) || !isColumnError && bytes.IndexByte(record, '\\') >= 0 {
+		rowError := newRowError(p.line, err)
+		rowError.Err = fmt.Errorf("%w; if backslashes are escapes, pass --escapes %s", rowError.Err, EscapesBackslash)
+		return true, rowError
+	}
+	return isRow, err
+}
+
+func (f *csvFormat) parseFields(p *rowParser, record []byte) (bool, error) {
+	p.fields = f.splitRecord(p.fields[:0], record)
 	if f.holdsNoRow(p, record) {
 		return false, nil
 	}
@@ -49,14 +57,15 @@ func (f *csvFormat) parseRecord(p *rowParser, record []byte) (bool, error) {
 	if len(p.fields) < f.requiredCount {
 		return true, &RowError{Column: f.names[len(p.fields)], Err: fmt.Errorf("the row ends after %d fields, and the header has %d", len(p.fields), len(f.names))}
 	}
-	isEmptyNull := f.isHeaderQuoted && p.options.NullText == "" && f.quotesEveryField(p)
+	isEmptyNull := f.isHeaderQuoted && p.options.NullText == "" && !f.isEscaped && !f.usesBackslashNull(p.options) &&
+		f.quotesEveryField(p)
 	for position, index := range f.columns[:f.requiredCount] {
 		if index < 0 {
 			continue
 		}
 		field := p.fields[position]
 		if isEmptyNull && len(field.text) == 0 {
-			p.notes.add(p.line, `read "" as NULL because every field is quoted; to keep empty strings, pass --null '%s'`, csvNull)
+			p.notes.add(p.line, `read "" as NULL because every field is quoted; to keep empty strings, pass --null '%s'`, backslashNull)
 			field.isQuoted = false
 		}
 		if err := f.setField(p, index, field); err != nil {
@@ -131,33 +140,48 @@ func (f *csvFormat) checkField(p *rowParser, position int, field csvField) error
 
 func (f *csvFormat) setField(p *rowParser, index int, field csvField) error {
 	column, text := &p.schema.Columns()[index], field.text
-	if field.isQuoted && bytes.IndexByte(text, '"') >= 0 {
+	if !field.isQuoted && (f.isPadded || p.options.TrimSpaces) {
+		text = bytes.TrimSpace(text)
+	}
+	if !field.isQuoted {
+		if isNull, err := f.isNull(p.options, column.Type, text); err != nil {
+			return p.newColumnError(index, err)
+		} else if isNull {
+			p.builder.SetCell(index, nil)
+			return nil
+		}
+	}
+	if p.options.Escapes == "" && (isTextual(column.Type) || column.Type == schema.JSON) {
+		if err := f.checkOneReading(field); err != nil {
+			return p.newColumnError(index, err)
+		}
+	}
+	if f.isEscaped && bytes.IndexByte(text, '\\') >= 0 {
+		p.text = appendUnescaped(p.text[:0], text)
+		text = p.text
+	} else if field.isQuoted && bytes.IndexByte(text, '"') >= 0 {
 		p.text = field.appendText(p.text[:0])
 		text = p.text
 	}
 	trimmed := bytes.TrimSpace(text)
-	if !field.isQuoted && (f.isPadded || p.options.TrimSpaces) {
-		text = trimmed
-	}
-	isNull := !field.isQuoted && (len(text) == 0 || string(text) == csvNull || string(text) == p.options.NullText)
 	switch {
-	case isNull || (len(trimmed) == 0 && !isTextual(column.Type)):
+	case len(trimmed) == 0 && !isTextual(column.Type):
 		p.builder.SetCell(index, nil)
 		return nil
 	case column.Type == schema.JSON:
 		return p.builder.SetText(index, text)
+	case column.Type == schema.Bytes:
+		return p.setBytes(index, text, false)
 	case column.Type != schema.String:
-		if !field.isQuoted && column.Type != schema.Bytes && bytes.EqualFold(trimmed, []byte("null")) {
-			p.builder.SetCell(index, nil)
-			return nil
-		}
 		return p.setSpelledValue(index, trimmed)
+	case f.isEscaped: // a database writes text as it is, with no formula guard
+		return p.builder.SetText(index, text)
 	case !field.isQuoted && len(trimmed) != len(text):
 		p.notes.add(p.line, "kept the spaces around text in column %q; --trim-spaces removes them", column.Name)
-	case !field.isQuoted && string(text) == "NULL":
+	case !field.isQuoted && string(text) == wordNull:
 		p.notes.add(p.line, "kept NULL as text in column %q; pass --null NULL if it means no value", column.Name)
 	}
-	if !p.options.RawText && len(text) > 0 && text[0] == formulaGuard && needsFormulaGuard(text) {
+	if !p.options.RawText && f.separator != '\t' && len(text) > 0 && text[0] == formulaGuard && needsFormulaGuard(text) {
 		p.notes.add(p.line, "removed the apostrophe that guards a formula in column %q; --raw-text keeps it", column.Name)
 		text = text[1:]
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,8 +43,12 @@ type ImportOptions struct {
 	Encoding string
 	// Separator is detected from the CSV header if 0.
 	Separator byte
-	// NullText is an unquoted CSV field that means NULL, besides the empty field and \N.
+	// NullText is an unquoted CSV field that means NULL.
 	NullText string
+	Escapes  Escapes
+	Bytes    BytesEncoding
+	// FromLine skips the rows that start on an earlier line.
+	FromLine int
 	// DecimalMark is '.', ',' or 0.
 	DecimalMark byte
 	// DateOrder is "dmy", "mdy" or empty.
@@ -71,6 +76,10 @@ type ImportResult struct {
 	// RowCount is the number of rows saved, or with DryRun, validated.
 	RowCount    int64 `json:"row_count"`
 	BadRowCount int64 `json:"bad_row_count"`
+	// ResumeLine is the FromLine that continues a failed import: every row before it is saved.
+	// Rows that start before SentLine may be saved too. Both are 0 after a success.
+	ResumeLine int `json:"-"`
+	SentLine   int `json:"-"`
 	// Notes says what was skipped or assumed, once per kind.
 	Notes []string `json:"notes"`
 }
@@ -104,11 +113,13 @@ type importer struct {
 	format  recordFormat
 	writers *writerSet
 	notes   *noteSet
+	marks   markEvidence
+	// isDecoded means that U+FFFD in the text stands for bytes that are invalid in the named encoding.
+	isDecoded bool
 }
 
-// Import upserts the rows of input. Of several rows with one key the last wins,
-// so a rerun gives the same table. If a bad row ends it, the rows before that row
-// are saved, and the error is a *RowError.
+// Import upserts the rows of input. Of several rows with one key the last wins.
+// If a bad row ends it, the rows before that row are saved, and the error is a *RowError.
 func Import(ctx context.Context, destination Destination, input io.Reader, options ImportOptions) (ImportResult, error) {
 	m := &importer{options: options, schema: destination.Schema(), notes: &noteSet{}}
 	reader, err := newBlockReader(ctx, input, options.Encoding, getMaxRecordBytes(m.schema))
@@ -119,6 +130,7 @@ func Import(ctx context.Context, destination Destination, input io.Reader, optio
 		return ImportResult{}, err
 	}
 
+	m.isDecoded = reader.isDecoded
 	writing, writeCtx := errgroup.WithContext(ctx)
 	m.writers = startWriters(writeCtx, writing, destination, options.DryRun)
 	readCtx, stopReading := context.WithCancel(writeCtx)
@@ -130,7 +142,14 @@ func Import(ctx context.Context, destination Destination, input io.Reader, optio
 	if writeErr := writing.Wait(); writeErr != nil {
 		err = writeErr
 	}
-	return ImportResult{RowCount: m.writers.savedRowCount.Load(), BadRowCount: badRowCount, Notes: m.notes.list()}, err
+	result := ImportResult{RowCount: m.writers.savedRowCount.Load(), BadRowCount: badRowCount, Notes: m.notes.list()}
+	if err != nil {
+		result.ResumeLine, result.SentLine = max(options.FromLine, slices.Min(m.writers.savedLines[:])), m.writers.sentLine
+		if m.marks.checkConflict() != nil { // the rows since the ambiguous number may be saved with wrong values
+			result.ResumeLine = min(result.ResumeLine, m.marks.assumedPoint.line)
+		}
+	}
+	return result, err
 }
 
 // getMaxRecordBytes leaves room for escapes, hexadecimal digits and column names.
@@ -159,7 +178,6 @@ func (m *importer) readBlocks(ctx context.Context, reader *blockReader, blocks c
 
 func (m *importer) dispatchBlocks(ctx context.Context, blocks <-chan *block) (badRowCount int64, err error) {
 	var byteCount int64
-	var marks markEvidence
 	openArrayCount := 0
 	for {
 		var next *block
@@ -176,8 +194,8 @@ func (m *importer) dispatchBlocks(ctx context.Context, blocks <-chan *block) (ba
 		badRows, readErr := next.badRows, next.readErr
 		byteCount, openArrayCount = byteCount+int64(len(next.data)), openArrayCount+next.openArrayCount
 		m.notes.merge(next.notes)
-		marks.add(next.marks)
-		if err := marks.checkConflict(); err != nil {
+		m.marks.add(next.marks)
+		if err := m.marks.checkConflict(); err != nil {
 			return badRowCount, err
 		}
 		if err := m.writers.submit(ctx, next); err != nil {

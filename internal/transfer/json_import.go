@@ -99,7 +99,7 @@ func (f *jsonFormat) parseRecord(p *rowParser, record []byte) (bool, error) {
 func (p *rowParser) setJSONValue(index int, value []byte) (err error) {
 	columnType, first := p.schema.Columns()[index].Type, value[0]
 	switch {
-	case columnType == schema.JSON || first == '{' || first == '[' || schema.IsJSONNull(value) || (first == '"' && isTextual(columnType)):
+	case columnType == schema.JSON || first == '{' || first == '[' || schema.IsJSONNull(value) || (first == '"' && columnType == schema.String):
 		return p.builder.SetJSON(index, value)
 	case first != '"' && columnType == schema.Int64:
 		return p.setNumber(index, value, '.')
@@ -108,6 +108,9 @@ func (p *rowParser) setJSONValue(index int, value []byte) (err error) {
 	}
 	if p.text, err = schema.UnquoteJSON(p.text[:0], value); err != nil {
 		return p.newColumnError(index, err)
+	}
+	if columnType == schema.Bytes {
+		return p.setBytes(index, p.text, true)
 	}
 	if text := bytes.TrimSpace(p.text); len(text) > 0 {
 		return p.setSpelledValue(index, text)

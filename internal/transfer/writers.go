@@ -29,6 +29,9 @@ type writerSet struct {
 	seed          maphash.Seed
 	queues        [writerCount]chan *block
 	savedRowCount atomic.Int64
+	// Each writer has saved its rows before savedLines[writer], out of those before sentLine.
+	savedLines [writerCount]int
+	sentLine   int
 }
 
 func startWriters(ctx context.Context, group *errgroup.Group, destination Destination, isDryRun bool) *writerSet {
@@ -51,6 +54,7 @@ func (s *writerSet) selectWriter(key []byte) int {
 // submit passes ownership of a parsed block to the writers.
 func (s *writerSet) submit(ctx context.Context, b *block) error {
 	b.references.Store(writerCount)
+	s.sentLine = b.endLine
 	for _, queue := range s.queues {
 		select {
 		case queue <- b:
@@ -83,6 +87,7 @@ func (s *writerSet) runWriter(ctx context.Context, writer int) error {
 		if err := s.saveRows(ctx, rows); err != nil {
 			return err
 		}
+		s.savedLines[writer] = held[len(held)-1].endLine
 		for _, b := range held {
 			b.release()
 		}
