@@ -159,7 +159,8 @@ func (c *Coordinator) runPass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.progress.setRanges(layout.Ranges)
+	c.progress.setRanges(layout.Ranges, layout.RowCount)
+	c.progress.observeStates(c.sinks)
 
 	var background, receipts sync.WaitGroup
 	defer background.Wait()
@@ -170,9 +171,22 @@ func (c *Coordinator) runPass(ctx context.Context) error {
 			c.poll(ctx)
 		}
 	})
+	background.Go(func() { c.refineProgressRanges(ctx, owners, layout) })
 	pass := &pass{Coordinator: c, layout: layout}
 	receipts.Go(func() { pass.copyReceipts(ctx) })
 	err = c.pacer.ProcessRanges(ctx, layout.Ranges, math.MaxInt, pass.processRange)
 	receipts.Wait()
 	return err
+}
+
+// refineProgressRanges splits a table of few ranges again, so that the progress of a slow pass moves within a range.
+func (c *Coordinator) refineProgressRanges(ctx context.Context, owners []change.LogID, layout *rangejob.Layout) {
+	if len(layout.Ranges) >= progressRangeCount/10 || !wait.Sleep(ctx, busyInterval) {
+		return
+	}
+	rowCount := int(layout.RowCount/progressRangeCount) + 1
+	limits := rangejob.RangeLimits{MaxBytes: layout.RangeBytes, MaxRowCount: rowCount}
+	if finer, err := rangejob.SplitTable(ctx, c.options.Topology, owners, limits); err == nil {
+		c.progress.setRanges(finer.Ranges, finer.RowCount)
+	}
 }

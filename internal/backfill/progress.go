@@ -9,8 +9,14 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 )
 
-// rateWindow is the period over which the rate and the ETA are measured.
-const rateWindow = 5 * time.Second
+const (
+	// rateWindow is the period over which the rate is measured.
+	rateWindow = 5 * time.Second
+	// progressRangeCount is the number of equal ranges by which Fraction is measured, if a pass has fewer.
+	progressRangeCount = 500
+	// minMeasuredFraction is the progress from which the rows read so far predict the rest better than the statistics.
+	minMeasuredFraction = 0.05
+)
 
 // Progress describes the copy. The counts start at 0 with each Coordinator; the other fields come from the sinks.
 type Progress struct {
@@ -21,6 +27,8 @@ type Progress struct {
 	// RowCount and ByteCount are what was read from the owners, each row once however many sinks took it.
 	RowCount  int64 `json:"row_count"`
 	ByteCount int64 `json:"byte_count"`
+	// EarlierRowCount estimates the rows that were copied before this Coordinator started.
+	EarlierRowCount int64 `json:"earlier_row_count"`
 	// RecopiedRowCount is the part of RowCount that patched a gap, or whose range had been scanned before.
 	RecopiedRowCount int64   `json:"recopied_row_count"`
 	RowsPerSecond    float64 `json:"rows_per_second"`
@@ -33,7 +41,11 @@ type Progress struct {
 type progressTracker struct {
 	mutex    sync.Mutex
 	progress Progress
-	ranges   []change.KeyRange
+	// ranges divides the table evenly, and tableRowCount estimates its rows.
+	ranges        []change.KeyRange
+	tableRowCount int64
+	// first is the first sample whose fraction was measured by these ranges.
+	first *progressSample
 	// scanned is the ranges that TaskCopy has read, by shard.
 	scanned []change.RangeSet
 	// involved has the shards that Fraction covers.
@@ -55,10 +67,10 @@ func (t *progressTracker) getProgress() Progress {
 	return t.progress
 }
 
-func (t *progressTracker) setRanges(ranges []change.KeyRange) {
+func (t *progressTracker) setRanges(ranges []change.KeyRange, tableRowCount int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.ranges = ranges
+	t.ranges, t.tableRowCount, t.first = ranges, tableRowCount, nil
 }
 
 // recordError reports whether err differs from the previous one.
@@ -117,35 +129,55 @@ func (t *progressTracker) observeStates(sinks *sinkTable) {
 	p := &t.progress
 	if p.IsComplete = isComplete; isComplete {
 		p.Fraction, p.RowsPerSecond, p.ETA, p.LastError = 1, 0, 0, ""
-		t.involved, t.samples = nil, nil
+		t.involved, t.samples, t.first = nil, nil, nil
 		return
 	}
 	p.Fraction = copied / float64(max(1, len(t.involved)))
 	t.updateRate(time.Now())
 }
 
-// computeFraction returns the share of the ranges that start in copied.
+// computeFraction returns the share of the ranges that lie within copied.
 func (t *progressTracker) computeFraction(copied change.RangeSet) float64 {
 	rangeCount := 0
-	for _, keyRange := range copied {
-		first := sort.Search(len(t.ranges), func(i int) bool { return bytes.Compare(t.ranges[i].Start, keyRange.Start) >= 0 })
-		rangeCount += sort.Search(len(t.ranges), func(i int) bool { return !keyRange.EndsAfter(t.ranges[i].Start) }) - first
+	for _, done := range copied {
+		first := sort.Search(len(t.ranges), func(i int) bool { return bytes.Compare(t.ranges[i].Start, done.Start) >= 0 })
+		end := sort.Search(len(t.ranges), func(i int) bool {
+			return len(done.End) > 0 && (len(t.ranges[i].End) == 0 || bytes.Compare(t.ranges[i].End, done.End) > 0)
+		})
+		rangeCount += max(0, end-first)
 	}
 	return float64(rangeCount) / float64(max(1, len(t.ranges)))
 }
 
 func (t *progressTracker) updateRate(now time.Time) {
 	p := &t.progress
-	t.samples = append(t.samples, progressSample{now, p.RowCount, p.Fraction})
+	sample := progressSample{now, p.RowCount, p.Fraction}
+	t.samples = append(t.samples, sample)
 	for len(t.samples) > 2 && now.Sub(t.samples[1].time) > rateWindow {
 		t.samples = t.samples[1:]
 	}
-	oldest := t.samples[0]
 	p.RowsPerSecond, p.ETA = 0, 0
-	if elapsed := now.Sub(oldest.time); elapsed > 0 {
-		p.RowsPerSecond = float64(p.RowCount-oldest.rowCount) / elapsed.Seconds()
-		if p.Fraction > oldest.fraction {
-			p.ETA = time.Duration(float64(elapsed) * (1 - p.Fraction) / (p.Fraction - oldest.fraction))
-		}
+	if len(t.ranges) == 0 {
+		return
 	}
+	if t.first == nil {
+		t.first = &sample
+		p.EarlierRowCount = max(p.EarlierRowCount, int64(p.Fraction*t.estimateRowCount())-p.RowCount)
+	}
+	if oldest := t.samples[0]; p.RowCount > oldest.rowCount {
+		p.RowsPerSecond = float64(p.RowCount-oldest.rowCount) / now.Sub(oldest.time).Seconds()
+		p.ETA = time.Duration((1 - p.Fraction) * t.estimateRowCount() / p.RowsPerSecond * float64(time.Second))
+	}
+}
+
+// estimateRowCount returns the rows that a Fraction of 1 stands for.
+func (t *progressTracker) estimateRowCount() float64 {
+	if measured := t.progress.Fraction - t.first.fraction; measured >= minMeasuredFraction {
+		return float64(t.progress.RowCount-t.first.rowCount) / measured
+	}
+	shards := map[int]bool{}
+	for id := range t.involved {
+		shards[id.shard] = true
+	}
+	return float64(t.tableRowCount) * float64(len(shards)) / float64(len(t.scanned))
 }

@@ -34,6 +34,8 @@ type Layout struct {
 	Ranges []change.KeyRange
 	// RangeBytes and MeanRowBytes are the estimated sizes of a range and of a row.
 	RangeBytes, MeanRowBytes int
+	// RowCount is the estimated number of rows in all ranges.
+	RowCount int64
 	// StoreBytes is the estimated size of each owner's rows.
 	StoreBytes map[change.LogID]int64
 }
@@ -90,6 +92,7 @@ func SplitTable(ctx context.Context, topology *change.Topology, owners []change.
 	}
 	// The total table also has the rows of the shards that it does not own.
 	tableBytes := max(shardBytes, sample.RowBytes, 1)
+	layout.RowCount = tableBytes / int64(layout.MeanRowBytes)
 	evenBytes := int(tableBytes / int64(rangesPerWorker*max(1, limits.Parallelism)))
 	layout.RangeBytes = min(max(evenBytes, minRangeBytes), limits.MaxBytes, limits.MaxRowCount*layout.MeanRowBytes)
 	targetBytes := layout.RangeBytes

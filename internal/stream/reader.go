@@ -68,7 +68,10 @@ type Reader struct {
 	// mutex guards the fields below and the shared fields of each follower. It is never held during I/O.
 	mutex sync.Mutex
 	// head is the highest position that the log is known to have.
-	head          uint64
+	head uint64
+	// initialHead is the first head that the reader learned, once hasHead is set.
+	initialHead   uint64
+	hasHead       bool
 	arrivals      timeline
 	memoryBytes   int64
 	inFlightBytes int64
@@ -77,7 +80,9 @@ type Reader struct {
 	spoolError   string
 	spillRetryAt time.Time
 	lastError    string
-	tailedCount  uint64
+	// failedAt is when lastError stopped being empty.
+	failedAt    time.Time
+	tailedCount uint64
 	// reviewRefillPass cancels the refill pass, which has read through refillPosition, if it should start elsewhere.
 	reviewRefillPass func()
 	refillPosition   uint64
@@ -162,6 +167,9 @@ func (r *Reader) reportError(ctx context.Context, lastError *string, operation s
 	}
 	r.mutex.Lock()
 	isNew := message != *lastError
+	if r.lastError == "" {
+		r.failedAt = time.Now()
+	}
 	*lastError = message
 	r.mutex.Unlock()
 	if isNew && err != nil {
@@ -176,6 +184,9 @@ func (r *Reader) refreshHead(ctx context.Context) {
 		if err == nil {
 			r.mutex.Lock()
 			r.advanceHead(state.Head)
+			if !r.hasHead {
+				r.initialHead, r.hasHead = r.head, true
+			}
 			r.mutex.Unlock()
 			r.detachedChanged.Notify()
 		}
@@ -184,10 +195,15 @@ func (r *Reader) refreshHead(ctx context.Context) {
 }
 
 func (r *Reader) advanceHead(position uint64) {
-	if position > r.head {
-		r.head = position
-		r.arrivals.add(position, time.Now())
+	if position <= r.head {
+		return
 	}
+	writtenAt := time.Now()
+	if r.lastError != "" {
+		writtenAt = r.failedAt // the earliest time at which these records can have been written
+	}
+	r.head = position
+	r.arrivals.add(position, writtenAt)
 }
 
 func (r *Reader) retainLowestCursor(ctx context.Context) {

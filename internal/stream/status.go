@@ -30,7 +30,10 @@ type SinkStatus struct {
 	IsPaused    bool   `json:"is_paused"`
 	Cursor      uint64 `json:"cursor"`
 	// Lag is the time since the reader learned of the first position after Cursor, or 0 if there is none.
+	// While the log cannot be read, it is at least the time since that began.
 	Lag time.Duration `json:"lag"`
+	// IsLagInherited means that the sink may lack changes from before the reader started, which are older than Lag.
+	IsLagInherited bool `json:"is_lag_inherited,omitempty"`
 	// LastError is the failure that the reader is retrying, if any.
 	LastError string `json:"last_error,omitempty"`
 	// RejoinCount counts joins after a truncation. Each needs a repair.
@@ -52,6 +55,10 @@ func (r *Reader) GetStatus() Status {
 		status.Sinks[i] = SinkStatus{
 			Name: f.target.Name, IsConnected: f.isConnected, Cursor: f.cursor, Lag: r.arrivals.computeLag(f.cursor, now), LastError: f.lastError,
 			RejoinCount: f.rejoinCount, OverflowCount: f.overflowCount, AppliedCount: f.appliedCount, CoalescedCount: f.coalescedCount,
+			IsLagInherited: !r.hasHead || f.cursor < r.initialHead || r.lastError != "" && r.head == r.initialHead,
+		}
+		if r.lastError != "" {
+			status.Sinks[i].Lag = max(status.Sinks[i].Lag, now.Sub(r.failedAt))
 		}
 	}
 	r.mutex.Unlock()
