@@ -4,9 +4,29 @@ import (
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
+// Flags announce the fields of cluster version 2, so a State without them has the encoding of version 1.
+const (
+	// These share the uvarint of State.Self.
+	stateSelfMask  = 1<<16 - 1
+	stateFlagJumps = 1 << 16
+	// These share the byte of ShardState.NeedsReceipts.
+	shardFlagNeedsReceipts = 1
+	shardFlagRecovery      = 2
+)
+
+func selectFlag(flag uint64, isSet bool) uint64 {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
 // Encode implements wire.Message.
 func (s *State) Encode(out *wire.Writer) {
-	encodeLogID(out, s.Self)
+	out.Uvarint(uint64(s.Self-NoLog) | selectFlag(stateFlagJumps, len(s.Jumps) > 0))
+	if len(s.Jumps) > 0 {
+		wire.EncodeList(out, s.Jumps)
+	}
 	out.Uvarint(s.Head)
 	wire.EncodeList(out, s.Cursors)
 	wire.EncodeList(out, s.Shards)
@@ -15,7 +35,13 @@ func (s *State) Encode(out *wire.Writer) {
 
 // Decode implements wire.Message.
 func (s *State) Decode(in *wire.Reader) {
-	s.Self = decodeLogID(in)
+	header := in.Bounded(stateSelfMask | stateFlagJumps)
+	if s.Self, s.Jumps = LogID(header&stateSelfMask)+NoLog, nil; s.Self >= MaxShardCount {
+		in.Fail()
+	}
+	if header&stateFlagJumps != 0 {
+		s.Jumps = wire.DecodeList[Jump](in, nil)
+	}
 	s.Head = in.Uvarint()
 	s.Cursors = wire.DecodeList(in, s.Cursors)
 	s.Shards = wire.DecodeList(in, s.Shards)
@@ -43,7 +69,11 @@ func (s *ShardState) Encode(out *wire.Writer) {
 	wire.EncodeList(out, s.Copied)
 	out.Bool(s.HasRows)
 	out.Bool(s.Stale)
-	out.Bool(s.NeedsReceipts)
+	hasRecovery := s.Recovery != Recovery{}
+	out.Uvarint(selectFlag(shardFlagNeedsReceipts, s.NeedsReceipts) | selectFlag(shardFlagRecovery, hasRecovery))
+	if hasRecovery {
+		s.Recovery.Encode(out)
+	}
 }
 
 // Decode implements wire.Message.
@@ -53,5 +83,9 @@ func (s *ShardState) Decode(in *wire.Reader) {
 	s.Copied = wire.DecodeList[KeyRange](in, nil)
 	s.HasRows = in.Bool()
 	s.Stale = in.Bool()
-	s.NeedsReceipts = in.Bool()
+	flags := in.Bounded(shardFlagNeedsReceipts | shardFlagRecovery)
+	s.NeedsReceipts, s.Recovery = flags&shardFlagNeedsReceipts != 0, Recovery{}
+	if flags&shardFlagRecovery != 0 {
+		s.Recovery.Decode(in)
+	}
 }

@@ -58,7 +58,7 @@ func (r *Record) Encode(out *wire.Writer) {
 // Decode implements wire.Message.
 func (r *Record) Decode(in *wire.Reader) {
 	r.Position = in.Uvarint()
-	if r.Kind = RecordKind(in.Byte()); r.Kind < RecordPut || r.Kind > RecordAbort {
+	if r.Kind = RecordKind(in.Byte()); r.Kind < RecordPut || r.Kind > RecordJump {
 		in.Fail()
 	}
 	r.Origin = decodeLogID(in)

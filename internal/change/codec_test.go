@@ -92,7 +92,7 @@ func isEquivalent(a, b reflect.Value) bool {
 }
 
 func TestRecordOfUnknownKindIsRejected(t *testing.T) {
-	for _, kind := range []RecordKind{0, RecordAbort + 1} {
+	for _, kind := range []RecordKind{0, RecordJump + 1} {
 		if wire.Unmarshal(wire.Marshal(&Record{Kind: kind}), &Record{}) == nil {
 			t.Errorf("kind %d was accepted", kind)
 		}

@@ -18,6 +18,10 @@ const (
 	RecordRelease
 	// RecordAbort lifts the fence, and the epoch continues.
 	RecordAbort
+	// RecordSkip starts Version.Epoch without a Release, after a table has lost commits (R13).
+	RecordSkip
+	// RecordJump is for every sink of the log. It follows the record at Version.Position; see Jump.
+	RecordJump
 )
 
 // Record is one entry of a change log.
@@ -39,7 +43,7 @@ type Record struct {
 // IsRow reports whether the record changes a row.
 func (r *Record) IsRow() bool { return r.Kind == RecordPut || r.Kind == RecordDelete }
 
-// IsHandoff reports whether the record is a step of a handoff.
+// IsHandoff reports whether the record is a step of a handoff or of a recovery.
 func (r *Record) IsHandoff() bool { return r.Kind >= RecordFence }
 
 // ToRow returns the row or tombstone of a record for which IsRow is true. It shares Key and Value with the record.
@@ -58,13 +62,6 @@ type Page struct {
 	After, Through uint64
 	Records        []Record
 }
-
-// MinJump is the fewest positions over which a log jumps after it may have lost commits.
-const MinJump uint64 = 1 << 33
-
-// IsJump reports whether the log never issued the positions between After and Through.
-// A cursor among them comes from commits that the log has lost.
-func (p *Page) IsJump() bool { return len(p.Records) == 0 && p.Through-p.After >= MinJump }
 
 // Batch is a Page reduced to one sink's shards. Coalescing may have dropped a row's earlier changes,
 // but never across a handoff record.

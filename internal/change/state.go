@@ -23,6 +23,8 @@ type State struct {
 	Shards []ShardState
 	// EchoedChangeCount counts row changes that came back to the store from a log that was not their origin.
 	EchoedChangeCount uint64
+	// Jumps has the last jumps of the store's own log, oldest first. It is immutable.
+	Jumps []Jump
 }
 
 // Cursor is a sink's position in one log.
@@ -45,6 +47,7 @@ type ShardState struct {
 	Stale bool
 	// NeedsReceipts means that the store lacks receipts from before it joined. Only a store with a log needs them.
 	NeedsReceipts bool
+	Recovery      Recovery
 }
 
 // IsComplete reports whether the store has everything of the shard through its checkpoint.
@@ -170,6 +173,9 @@ func (s *State) ListSnapshots(shards []int, ownerOnly bool) ([]Snapshot, error) 
 	for i, number := range shards {
 		shard, err := s.requireShard(number)
 		if err != nil {
+			return nil, err
+		}
+		if err := s.CheckConfirmed(shard); ownerOnly && err != nil {
 			return nil, err
 		}
 		if ownerOnly && !s.Owns(shard) {

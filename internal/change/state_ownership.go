@@ -16,10 +16,15 @@ func newWrongOwnerError(shard *ShardState) error {
 	return err
 }
 
+// IsUnresolved reports whether the shard is fenced or unconfirmed.
+func (s *ShardState) IsUnresolved() bool { return s.Fence != 0 || s.Recovery.IsUnconfirmed }
+
 // CheckRead returns an error unless the store is the shard's write side. Reads continue during a fence.
-// The error is Unavailable if the store may be about to take over, in which case the request should be held until Fence is 0.
+// The error is Unavailable if the store may be about to take over, in which case the request should be held while IsUnresolved.
 func (s *State) CheckRead(shard *ShardState) error {
 	switch {
+	case shard.Recovery.IsUnconfirmed:
+		return s.CheckConfirmed(shard)
 	case s.Owns(shard):
 		return nil
 	case shard.Fence != 0:
@@ -47,7 +52,7 @@ func (s *State) AppendRecord(kind RecordKind, shard *ShardState) Record {
 // nothing if the ownership is not the expected one, so of a Release and an Abort of one fence only the first stands.
 func (s *State) ApplyHandoff(step Handoff) (Record, bool) {
 	shard := s.FindShard(step.Shard)
-	if shard == nil || !s.Owns(shard) || shard.Ownership != step.Ownership {
+	if shard == nil || !s.Owns(shard) || shard.Ownership != step.Ownership || shard.Recovery.IsUnconfirmed {
 		return Record{}, false
 	}
 	resolves := step.Kind == RecordRelease || step.Kind == RecordAbort
@@ -74,7 +79,10 @@ func (s *ShardState) applyHandoff(kind RecordKind, position uint64) {
 // released must be the old owner's committed Ownership. It names this store only if this store confirmed the last fence.
 func (s *State) ApplyRelease(released Ownership) bool {
 	shard := s.FindShard(released.Shard)
-	if shard == nil || shard.Fence == 0 || released.Epoch != shard.Epoch+1 || OwnerLog(shard.Shard, released.Epoch) != s.Self {
+	if shard == nil || shard.Recovery.IsUnconfirmed {
+		return false
+	}
+	if shard.Fence == 0 || released.Epoch != shard.Epoch+1 || OwnerLog(shard.Shard, released.Epoch) != s.Self {
 		return false
 	}
 	shard.applyHandoff(RecordRelease, 0)
@@ -85,5 +93,6 @@ func (s *State) ApplyRelease(released Ownership) bool {
 // Only then may the old owner commit RecordRelease.
 func (s *State) ConfirmsFence(fenced Ownership) bool {
 	shard := s.FindShard(fenced.Shard)
-	return shard != nil && fenced.Fence != 0 && shard.Ownership == fenced && shard.IsComplete()
+	return shard != nil && fenced.Fence != 0 && shard.Ownership == fenced && shard.IsComplete() &&
+		!shard.Recovery.IsUnconfirmed
 }

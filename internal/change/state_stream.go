@@ -1,6 +1,7 @@
 package change
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -19,10 +20,17 @@ func (s *State) ApplyBatch(batch *Batch, accept func(*Record)) (BatchResult, err
 	if cursor.Position < batch.After {
 		return BatchResult{}, failure.New(failure.Gap, "the batch of log %s starts after %d, but the cursor is %d", batch.Log, batch.After, cursor.Position)
 	}
+	if err := cmp.Or(s.CheckConfirmed(s.findSharedShard(batch.Log)), batch.checkJumps(cursor.Position)); err != nil {
+		return BatchResult{}, err
+	}
 	cursor.ReaderTerm = batch.ReaderTerm
 	through := batch.Through
 	for i := range batch.Records {
 		record := &batch.Records[i]
+		if record.Kind == RecordJump && record.Position > cursor.Position {
+			s.passJump(batch.Log, record.Position)
+			continue
+		}
 		shard := s.FindShard(record.Shard)
 		if record.Position <= cursor.Position || shard == nil {
 			continue
@@ -31,6 +39,16 @@ func (s *State) ApplyBatch(batch *Batch, accept func(*Record)) (BatchResult, err
 			// The origin's own stream delivers the change in order, or this store is the origin.
 			if record.IsRow() {
 				s.EchoedChangeCount++
+			}
+			continue
+		}
+		if record.IsHandoff() && record.Position <= shard.Recovery.PeerHead {
+			continue // The record may be from lost commits.
+		}
+		if record.Kind == RecordSkip {
+			// Only an Amendment makes a store the owner of a skipped-to epoch.
+			if epoch := record.Version.Epoch; epoch > shard.Epoch && OwnerLog(shard.Shard, epoch) != s.Self {
+				s.skipToEpoch(shard, epoch)
 			}
 			continue
 		}
@@ -80,9 +98,15 @@ func (s *State) ApplyJoin(join *Join) (BatchResult, error) {
 			return BatchResult{Cursor: cursor.Position}, nil
 		}
 	}
-	if err := s.checkReleases(join); err != nil {
+	shared := s.findSharedShard(join.Log)
+	if shared != nil && join.Position < shared.Recovery.PeerHead {
+		return BatchResult{}, failure.New(failure.Unavailable,
+			"the join at position %d of log %s precedes a recovery", join.Position, join.Log)
+	}
+	if err := cmp.Or(s.CheckConfirmed(shared), s.checkReleases(join)); err != nil {
 		return BatchResult{}, err
 	}
+	s.clearPassedShown()
 	if !isJoined {
 		s.Cursors = slices.Insert(s.Cursors, i, Cursor{})
 	}
@@ -147,6 +171,7 @@ func (s *State) ApplyReset(reset *Reset) error {
 			return failure.New(failure.Refused, "store %s is the write side of shard %d", s.Self, shard.Shard)
 		}
 	}
+	s.clearPassedShown()
 	for i := range s.Shards {
 		// A shard that chunks are still filling stays as it is. If it became stale without a higher floor,
 		// a delayed Patch could complete a range that was compared before the rows were discarded.

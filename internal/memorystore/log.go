@@ -40,7 +40,10 @@ func (s *Store) appendToLog(record change.Record) {
 func (s *Store) Tail(ctx context.Context, after uint64, receive func(change.Page) error) error {
 	for {
 		page := change.Page{After: after}
-		err := s.runWhen(ctx, func() bool { return s.state.Head > after }, func() error {
+		err := s.runWhen(ctx, func() bool { return s.state.Head != after }, func() error {
+			if s.state.HasLost(after) {
+				return failure.New(failure.Truncated, "log %s has lost position %d", s.options.Self, after)
+			}
 			if after < s.log.start {
 				return failure.New(failure.Truncated, "log %s starts after position %d, not after %d", s.options.Self, s.log.start, after)
 			}

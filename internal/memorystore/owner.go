@@ -66,6 +66,9 @@ func (s *Store) Read(ctx context.Context, read *change.Read) (result change.Read
 		check = s.state.CheckRead
 	}
 	err = s.runAsOwner(ctx, read.Key, check, func(shard *change.ShardState) error {
+		if err := s.state.CheckCaughtUp(shard.Shard); err != nil {
+			return err
+		}
 		row, found := s.replicas[0].get(read.Key)
 		if !found {
 			return shard.CheckAbsence(read.Key)

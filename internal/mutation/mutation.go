@@ -13,4 +13,6 @@ const (
 	Fence            Name = "fence"
 	Fsync            Name = "fsync"
 	ReadConfirmation Name = "read-confirmation"
+	Jump             Name = "jump"
+	Confirmation     Name = "confirmation"
 )
