@@ -294,7 +294,7 @@ components:
     SearchResult:
       type: object
       additionalProperties: false
-      required: [total, hits, facets, cursor, complete]
+      required: [total, hits, facets, cursor, complete, lag_seconds]
       properties:
         total: {type: integer, format: int64}
         hits:
@@ -315,6 +315,7 @@ components:
               properties: {value: {nullable: true}, count: {type: integer, format: int64}}
         cursor: {type: string, nullable: true, description: Null on the last page.}
         complete: {type: boolean, description: False until the copy has filled the index.}
+        lag_seconds: {type: number, description: "The age of the oldest change that the index may lack, or 0 if that is under about 2 s."}
     Schema:
       type: object
       additionalProperties: false
@@ -351,7 +352,7 @@ components:
       properties:
         time: {type: string, format: date-time}
         table: {type: string}
-        phase: {type: string, enum: [idle, copying, copied, ready, partly-cut-over, cut-over]}
+        phase: {type: string, enum: [idle, copying, copied, ready, lagging, partly-cut-over, cut-over]}
         next_step: {type: string}
         copy:
           type: object

@@ -62,6 +62,7 @@ type Client struct {
 	writeCount    atomic.Uint64
 	scratch       sync.Pool
 	sharedTimeout atomic.Pointer[timeoutContext]
+	lags          lagCache
 }
 
 // Connect reads the schema and the routes from the first address that answers.

@@ -38,6 +38,8 @@ type ExportResult struct {
 	RowCount int64 `json:"row_count"`
 	// Positions is sorted by shard.
 	Positions []Position `json:"positions"`
+	// LagSeconds is the highest lag of the exported stores at their snapshots, or 0 if that is under about 2 s.
+	LagSeconds float64 `json:"lag_seconds"`
 }
 
 // Export streams the live rows of a copy to visit, in pages that are valid until
@@ -71,6 +73,7 @@ func (c *Client) Export(ctx context.Context, options ExportOptions, visit func(p
 		if result.RowCount += export.rowCount; err != nil {
 			return result, err
 		}
+		result.LagSeconds = max(result.LagSeconds, export.lag.Seconds())
 		for _, snapshot := range snapshots {
 			result.Positions = append(result.Positions, Position{Shard: snapshot.Shard, Low: snapshot.Low, High: snapshot.High})
 		}
@@ -101,6 +104,7 @@ type groupExport struct {
 	visitErr error
 	page     change.RowPage
 	rowCount int64
+	lag      time.Duration
 	// lastKey is the last key passed to visit, at lastProgress.
 	lastKey      []byte
 	lastProgress time.Time
@@ -116,6 +120,7 @@ func (e *groupExport) scanRange(ctx context.Context, scan change.Scan) ([]change
 	if err != nil {
 		return nil, err
 	}
+	e.lag = e.client.lags.getLag(ctx, e.client.router, e.group, routing.FormatGroup(e.group))
 	after, err := e.scanWithRetries(ctx, scan, e.receivePage)
 	if err != nil || !e.hasResumed {
 		return after.Snapshots, err

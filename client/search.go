@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/query"
 	"github.com/tablesplit/tablesplit/internal/schema"
@@ -52,6 +53,8 @@ type SearchResult struct {
 	Cursor string
 	// Complete is false until the copy has filled the index.
 	Complete bool
+	// Lag is the age of the oldest change that the index may lack, or 0 if that is under about 2 s.
+	Lag time.Duration
 }
 
 // Search runs a query on the search index.
@@ -64,7 +67,8 @@ func (c *Client) Search(ctx context.Context, request Query) (SearchResult, error
 	if err != nil {
 		return SearchResult{}, err
 	}
-	result := SearchResult{Total: found.Total, Cursor: parsed.FormatCursor(found), Complete: found.IsComplete, Facets: map[string][]FacetCount{}}
+	result := SearchResult{Total: found.Total, Cursor: parsed.FormatCursor(found), Complete: found.IsComplete, Lag: found.Lag}
+	result.Facets = map[string][]FacetCount{}
 	for _, hit := range found.Hits {
 		row, err := c.decodeRow(EncodedRow{Key: hit.Key, Value: hit.Value}, true)
 		if err != nil {
@@ -110,6 +114,7 @@ func (c *Client) runQuery(ctx context.Context, body []byte) (*query.Query, *quer
 	if err != nil {
 		return nil, nil, classifyReadError(ctx, err)
 	}
+	found.Lag = c.lags.getLag(ctx, c.router, found.Group, string(Search))
 	return parsed, found, nil
 }
 

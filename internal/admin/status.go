@@ -19,6 +19,8 @@ const (
 	PhaseCopied Phase = "copied"
 	// PhaseReady is PhaseCopied with a passed verify.
 	PhaseReady Phase = "ready"
+	// PhaseLagging is PhaseReady while a stream is stopped, or a sink is more than 5 s behind.
+	PhaseLagging Phase = "lagging"
 	// PhasePartlyCutOver has write sides on both the total table and the shards.
 	PhasePartlyCutOver Phase = "partly-cut-over"
 	// PhaseCutOver has every write side on the shards.
@@ -67,8 +69,8 @@ type CopyStatus struct {
 	IsComplete bool    `json:"complete"`
 	IsPaused   bool    `json:"paused"`
 	Fraction   float64 `json:"fraction"`
-	// CopiedRowCount and RecopiedRowCount count from when the coordinating splitter took over.
-	// The latter is the rows that repaired a gap, or whose range was read before.
+	// CopiedRowCount includes an estimate of the rows from before the coordinating splitter took over.
+	// RecopiedRowCount is the rows since then that repaired a gap, or whose range was read before.
 	CopiedRowCount   int64   `json:"copied_row_count"`
 	RecopiedRowCount int64   `json:"recopied_row_count"`
 	RowsPerSecond    float64 `json:"rows_per_second"`

@@ -74,6 +74,9 @@ func (a *application) runExport(ctx context.Context, rows *client.Client, output
 	if result.GuardedFormulaCount > 0 {
 		a.logf("note: text fields that got a leading apostrophe so that a spreadsheet does not run them: %d; import removes it, and --raw-text omits it", result.GuardedFormulaCount)
 	}
+	if result.LagSeconds > 0 {
+		a.logf("note: %s lagged by %s, so the export may lack newer changes; see `tablesplit status`", options.From, formatSeconds(result.LagSeconds))
+	}
 	summary := fmt.Sprintf("Exported %s from %s, %s.", formatRowRate(result.RowCount, started), options.From, formatPositions(result.Positions))
 	switch {
 	case !toStdout:

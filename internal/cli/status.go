@@ -163,6 +163,9 @@ func formatRetention(status *admin.Status) string {
 }
 
 func formatNodes(nodes []admin.NodeStatus) string {
+	if len(nodes) == 0 {
+		return "unknown while the controller does not answer"
+	}
 	alive := slices.DeleteFunc(slices.Clone(nodes), func(node admin.NodeStatus) bool { return !node.IsAlive })
 	text := fmt.Sprintf("%d of %d up", len(alive), len(nodes))
 	for _, node := range nodes {

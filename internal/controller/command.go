@@ -28,6 +28,7 @@ type Command struct {
 	Drain        *admin.DrainRequest `json:"drain,omitempty"`
 	SetGroups    map[uint32][]string `json:"set_groups,omitempty"`
 	SetWeights   *Weights            `json:"set_weights,omitempty"`
+	SetLagStarts *LagStarts          `json:"set_lag_starts,omitempty"`
 }
 
 // VerifyRecord is the result of a verify that began in Generation.
@@ -76,6 +77,9 @@ func (c *Command) apply(previous *State) (*State, error) {
 	}
 	if c.SetWeights != nil {
 		state.Weights = *c.SetWeights
+	}
+	if c.SetLagStarts != nil {
+		state.LagStarts = *c.SetLagStarts
 	}
 	maps.Copy(state.Groups, c.SetGroups)
 	return state, nil

@@ -52,7 +52,9 @@ func (s *Service) reconcilePlacement(ctx context.Context) error {
 		s.reconciler.Meters.Restore(description.State.Weights.Groups)
 		s.readerMeters.Restore(description.State.Weights.Readers)
 	}
-	return errors.Join(s.placeReplicas(ctx, description), s.balanceReaders(ctx, description), s.saveWeights(ctx, description.State.Weights))
+	state, reports := description.State, s.fetchReaderLoads(ctx, description)
+	return errors.Join(s.recordLags(ctx, state, reports), s.placeReplicas(ctx, description),
+		s.balanceReaders(ctx, state, reports), s.saveWeights(ctx, state.Weights))
 }
 
 func (s *Service) saveWeights(ctx context.Context, saved Weights) error {

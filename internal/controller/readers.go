@@ -29,6 +29,8 @@ type ReaderLoad struct {
 	// Counter has the lease's term and the number of records read.
 	placement.Counter
 	HasSpool bool `json:"has_spool,omitempty"`
+	// Lags has the sinks that are behind, by name.
+	Lags map[string]SinkLag `json:"lags,omitempty"`
 }
 
 // addBatchCost returns the load of a reader whose records have the given weight. 0 stays 0.
@@ -38,18 +40,11 @@ func addBatchCost(weight int) int {
 
 // balanceReaders moves the shards' readers so that the splitters have about the same load.
 // The source's reader does not count: its load is what the shards' readers take over at a cutover.
-func (s *Service) balanceReaders(ctx context.Context, description Description) (err error) {
-	if !description.State.IsStarted {
+func (s *Service) balanceReaders(ctx context.Context, state *State, reports map[string]map[string]ReaderLoad) (err error) {
+	if !state.IsStarted {
 		return nil
 	}
-	var splitters []NodeRecord
-	for _, node := range description.State.ListNodes(s.cluster) {
-		if node.HasRole(config.RoleSplitter) && description.Health[node.Name].IsAlive() && !node.IsDraining {
-			splitters = append(splitters, node)
-		}
-	}
-	reports := s.fetchReaderLoads(ctx, splitters)
-	moves := planReaderMoves(description.State.Leases, listShardLeases(s.cluster.Shards), reports, &s.readerMeters, time.Now())
+	moves := planReaderMoves(state.Leases, listShardLeases(s.cluster.Shards), reports, &s.readerMeters, time.Now())
 	if len(moves) > 0 {
 		s.reconciler.Gate.RunMoves(func() {
 			err = s.Submit(ctx, Command{AssignLeases: moves, Event: NewEvent("controller", "balance readers", fmt.Sprintf("%d leases moved", len(moves)))})
@@ -59,13 +54,16 @@ func (s *Service) balanceReaders(ctx context.Context, description Description) (
 }
 
 // fetchReaderLoads returns the report of each splitter that answers.
-func (s *Service) fetchReaderLoads(ctx context.Context, splitters []NodeRecord) map[string]map[string]ReaderLoad {
+func (s *Service) fetchReaderLoads(ctx context.Context, description Description) map[string]map[string]ReaderLoad {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	reports := map[string]map[string]ReaderLoad{}
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
-	for _, node := range splitters {
+	for _, node := range description.State.ListNodes(s.cluster) {
+		if !node.HasRole(config.RoleSplitter) || !description.Health[node.Name].IsAlive() || node.IsDraining {
+			continue
+		}
 		requests.Go(func() {
 			report, err := rpc.CallJSON[map[string]ReaderLoad](admin.Empty{}, func(body []byte) ([]byte, error) {
 				return s.reconciler.Pool.Call(ctx, node.Address, 0, MethodReaderLoads, body)

@@ -27,8 +27,9 @@ type State struct {
 	Leases map[string]Lease      `json:"leases"`
 	Nodes  map[string]NodeRecord `json:"nodes"`
 	// Groups has the members of each group that has moved from its initial nodes.
-	Groups  map[uint32][]string `json:"groups"`
-	Weights Weights             `json:"weights"`
+	Groups    map[uint32][]string `json:"groups"`
+	Weights   Weights             `json:"weights"`
+	LagStarts LagStarts           `json:"lag_starts,omitempty"`
 }
 
 // Weights are the measured loads, from which a new leader of the controller continues. The maps are immutable.

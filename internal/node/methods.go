@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,6 +17,10 @@ import (
 func (n *node) registerNodeMethods() {
 	n.server.Handle(routing.MethodRoutes, rpc.RightRead, func(context.Context, rpc.Request) ([]byte, error) {
 		return json.Marshal(n.controller.Router().Routes())
+	})
+	n.server.Handle(routing.MethodLags, rpc.RightRead, func(context.Context, rpc.Request) ([]byte, error) {
+		state, _ := n.controller.GetState()
+		return json.Marshal(state.LagStarts.ComputeLags(time.Now()))
 	})
 	n.server.Handle(admin.MethodDescribeNode, rpc.RightNode, rpc.ServeJSON(func(context.Context, string, admin.Empty) (admin.NodeDescription, error) {
 		usage, err := vfs.Default.GetDiskUsage(n.directory)

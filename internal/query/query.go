@@ -7,6 +7,7 @@ package query
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/schema"
@@ -111,6 +112,9 @@ type Result struct {
 	Facets []Facet
 	// IsComplete is false while a shard that the query can match is not fully copied.
 	IsComplete bool
+	// Lag is that of the whole index, and Group is a partition that answered. Partitions send neither.
+	Lag   time.Duration
+	Group uint32
 }
 
 // NewTerm returns the term of a cell. It aliases the cell for every type but decimal.

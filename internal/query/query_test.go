@@ -144,7 +144,7 @@ func TestResultJSON(t *testing.T) {
 	body, err := q.AppendResultJSON(nil, table, result)
 	if err != nil || !json.Valid(body) || bytes.Contains(body, []byte("details")) ||
 		!bytes.HasPrefix(body, []byte(`{"total":3,"hits":[{"row":{"shipment_id":1,"account_id":2,"status":"\"held\"",`)) ||
-		!bytes.HasSuffix(body, []byte(`"version":"1.9"}],"facets":{"status":[{"value":"\"held\"","count":2},{"value":null,"count":1}]},"cursor":null,"complete":false}`)) {
+		!bytes.HasSuffix(body, []byte(`"version":"1.9"}],"facets":{"status":[{"value":"\"held\"","count":2},{"value":null,"count":1}]},"cursor":null,"lag_seconds":0,"complete":false}`)) {
 		t.Fatalf("the body is %s with error %v", body, err)
 	}
 }

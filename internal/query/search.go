@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -42,7 +43,11 @@ func Search(ctx context.Context, router *routing.Router, table *schema.Schema, q
 	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
-	return q.MergeResults(table, results)
+	merged, err := q.MergeResults(table, results)
+	if err == nil && len(partitions) > 0 {
+		merged.Group = routing.SearchGroup(partitions[0])
+	}
+	return merged, err
 }
 
 // MergeResults returns the result over the union of disjoint sets of rows.
@@ -99,6 +104,7 @@ func (q *Query) AppendResultJSON(dst []byte, table *schema.Schema, result *Resul
 	} else {
 		dst = append(dst, "null"...)
 	}
+	dst = strconv.AppendFloat(append(dst, `,"lag_seconds":`...), result.Lag.Round(time.Millisecond).Seconds(), 'f', -1, 64)
 	return append(strconv.AppendBool(append(dst, `,"complete":`...), result.IsComplete), '}'), nil
 }
 

@@ -30,6 +30,8 @@ func derivePhase(status *admin.Status, state *controller.State) admin.Phase {
 		return admin.PhaseCopying
 	case !state.IsVerified():
 		return admin.PhaseCopied
+	case !status.IsStreaming || status.MaxLagSeconds > lagLimit.Seconds():
+		return admin.PhaseLagging
 	default:
 		return admin.PhaseReady
 	}
@@ -37,8 +39,19 @@ func derivePhase(status *admin.Status, state *controller.State) admin.Phase {
 
 func suggestNextStep(status *admin.Status, state *controller.State) string {
 	isUnreachable := slices.ContainsFunc(status.Sinks, func(sink admin.SinkStatus) bool { return sink.Error != "" })
+	var deadNodes []string
+	for _, node := range status.Nodes {
+		if !node.IsAlive && !node.IsDraining {
+			deadNodes = append(deadNodes, node.Name)
+		}
+	}
 	switch {
-	case isUnreachable || len(status.Nodes) == 0:
+	case len(deadNodes) > 0:
+		return "Start " + strings.Join(deadNodes, ", ") + " again. If a node is gone for good, move its replicas with " +
+			"`tablesplit cluster drain " + deadNodes[0] + "`."
+	case len(status.Nodes) == 0:
+		return "Start a majority of the controller nodes again."
+	case isUnreachable:
 		return "Fix the problems first: the runbook has a section for each."
 	case status.Phase == admin.PhaseIdle:
 		return "Run `tablesplit check`, then `tablesplit start`."
@@ -69,7 +82,7 @@ func addCopy(status *admin.Status, o *observation) {
 	for _, result := range o.reports {
 		if result.Copy != nil && result.Node == progress.Node {
 			progress.Fraction, progress.RowsPerSecond, progress.ETASeconds = result.Copy.Fraction, result.Copy.RowsPerSecond, result.Copy.ETA.Seconds()
-			progress.CopiedRowCount, progress.RecopiedRowCount = result.Copy.RowCount, result.Copy.RecopiedRowCount
+			progress.CopiedRowCount, progress.RecopiedRowCount = result.Copy.EarlierRowCount+result.Copy.RowCount, result.Copy.RecopiedRowCount
 			if result.Copy.LastError != "" {
 				addProblem(status, "the copy: %s", result.Copy.LastError)
 			}

@@ -50,8 +50,15 @@ func (s *Service) serveReaderLoads(context.Context, string, admin.Empty) (map[st
 	loads := map[string]controller.ReaderLoad{}
 	for log, reader := range s.readers {
 		status := reader.GetStatus()
+		lags := map[string]controller.SinkLag{}
+		for _, sink := range status.Sinks {
+			if sink.Lag > 0 || sink.IsLagInherited {
+				lags[sink.Name] = controller.SinkLag{Lag: sink.Lag, IsInherited: sink.IsLagInherited}
+			}
+		}
 		loads[controller.GetReaderLease(log)] = controller.ReaderLoad{
 			Counter: placement.Counter{Term: status.Term, Count: status.TailedCount}, HasSpool: status.SpoolBytes > 0,
+			Lags: lags,
 		}
 	}
 	return loads, nil
@@ -89,7 +96,7 @@ func (s *Service) measureLag(ctx context.Context) time.Duration {
 	for _, result := range s.collectReports(ctx) {
 		for _, reader := range result.Readers {
 			for _, sink := range reader.Sinks {
-				if sink.IsConnected && !sink.IsPaused && sink.LastError == "" {
+				if sink.IsConnected && !sink.IsPaused && sink.LastError == "" && reader.LastError == "" {
 					lag = max(lag, sink.Lag)
 				}
 			}

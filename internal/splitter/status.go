@@ -3,7 +3,6 @@ package splitter
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -32,6 +31,8 @@ type observation struct {
 	reports       []*report
 	// stores is in the order of Topology.Targets.
 	stores []storeObservation
+	// storeProblems collects the problems of single stores and streams.
+	storeProblems problemSet
 }
 
 type storeObservation struct {
@@ -76,16 +77,13 @@ func (s *Service) buildStatus(ctx context.Context) *admin.Status {
 	s.addNodes(status, o)
 	s.addShards(status, o)
 	addSinks(status, o)
-	addLogs(status, o)
+	s.addLogs(status, o)
+	o.storeProblems.appendTo(status)
 	addCopy(status, o)
 	status.Phase = derivePhase(status, o.State)
 	status.Cutover, status.Rollback = s.assessHandoff(ctx, o, status, true), s.assessHandoff(ctx, o, status, false)
 	status.NextStep = suggestNextStep(status, o.State)
 	return status
-}
-
-func addProblem(status *admin.Status, format string, args ...any) {
-	status.Problems = append(status.Problems, fmt.Sprintf(format, args...))
 }
 
 func (s *Service) addNodes(status *admin.Status, o *observation) {
@@ -155,7 +153,7 @@ func addSinks(status *admin.Status, o *observation) {
 		sink := admin.SinkStatus{Name: store.target.Name, IsPaused: o.State.IsPaused(store.target.Name), Statistics: store.statistics}
 		if store.err != nil {
 			sink.Error = store.err.Error()
-			addProblem(status, "%s is unreachable: %v", sink.Name, store.err)
+			o.storeProblems.add("%s is unreachable: %v", sink.Name, store.err)
 		} else {
 			sink.IsComplete = store.state.IsComplete()
 			status.EchoedChangeCount += store.state.EchoedChangeCount
@@ -179,7 +177,7 @@ func addSinks(status *admin.Status, o *observation) {
 }
 
 // addLogs adds each log with its current reader, and the lags that the reader measures.
-func addLogs(status *admin.Status, o *observation) {
+func (s *Service) addLogs(status *admin.Status, o *observation) {
 	readers, sinkIndexes := map[change.LogID]*stream.Status{}, map[string]int{}
 	for _, result := range o.reports {
 		for i, reader := range result.Readers {
@@ -206,13 +204,18 @@ func addLogs(status *admin.Status, o *observation) {
 			log.RetentionMarginSeconds = estimateRetentionMargin(&store, addReaderLags(status, o, reader, sinkIndexes))
 		} else if o.State.IsStarted {
 			status.IsStreaming = false
-			addProblem(status, "the log of %s has no running reader", id)
+			o.storeProblems.add("the log of %s has no running reader", id)
+			unknown := &stream.Status{Log: id}
+			for _, target := range s.Topology.ListFollowers(id) {
+				unknown.Sinks = append(unknown.Sinks, stream.SinkStatus{Name: target.Name, IsLagInherited: true})
+			}
+			addReaderLags(status, o, unknown, sinkIndexes)
 		}
 		status.Logs = append(status.Logs, log)
 	}
 	for _, sink := range status.Sinks {
 		if status.MaxLagSeconds = max(status.MaxLagSeconds, sink.LagSeconds); sink.LagSeconds > lagLimit.Seconds() {
-			addProblem(status, "%s lags by %.0f s", sink.Name, sink.LagSeconds)
+			o.storeProblems.add("%s lags by %.0f s", sink.Name, sink.LagSeconds)
 		}
 	}
 }
@@ -220,17 +223,21 @@ func addLogs(status *admin.Status, o *observation) {
 // addReaderLags returns the lowest cursor of the reader's sinks.
 func addReaderLags(status *admin.Status, o *observation, reader *stream.Status, sinkIndexes map[string]int) uint64 {
 	if reader.LastError != "" {
-		addProblem(status, "the reader of %s: %s", reader.Log, reader.LastError)
+		status.IsStreaming = false
+		o.storeProblems.add("the reader of %s: %s", reader.Log, reader.LastError)
 	}
-	lowest := reader.Head
+	lowest, recorded := reader.Head, o.State.LagStarts.ComputeLags(status.Time)
 	for _, progress := range reader.Sinks {
+		if progress.IsLagInherited {
+			progress.Lag = max(progress.Lag, recorded.FindMax(progress.Name))
+		}
 		index := sinkIndexes[progress.Name]
 		sink := &status.Sinks[index]
 		sink.LagSeconds = max(sink.LagSeconds, progress.Lag.Seconds())
 		sink.RejoinCount += int(progress.RejoinCount)
 		if progress.LastError != "" && sink.Error == "" {
 			sink.Error = progress.LastError
-			addProblem(status, "the stream from %s to %s: %s", reader.Log, sink.Name, progress.LastError)
+			o.storeProblems.add("the stream from %s to %s: %s", reader.Log, sink.Name, progress.LastError)
 		}
 		if status.IsStreaming = status.IsStreaming && progress.IsConnected; progress.IsConnected {
 			lowest = min(lowest, progress.Cursor)

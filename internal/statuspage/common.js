@@ -73,7 +73,12 @@ function formatSeconds(seconds) {
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
-/** @param {string|number} time @returns {string} */
-function formatTime(time) {
+/** Formats the local time of day. @param {string|number} time @returns {string} */
+function formatTimeOfDay(time) {
   return new Date(time).toLocaleTimeString("en-GB");
+}
+
+/** Formats the local date, time and zone. The locale gives ISO 8601 dates. @param {string|number} time @returns {string} */
+function formatTime(time) {
+  return new Date(time).toLocaleString("sv-SE", { timeZoneName: "short" });
 }

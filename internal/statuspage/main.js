@@ -1,6 +1,8 @@
 // @ts-check
 
 const REFRESH_INTERVAL_MS = 1000;
+/** A status that waits for an unreachable node takes up to 3 s. */
+const STALE_AFTER_MS = 4000;
 
 let hasSchema = false;
 let refreshTimer = 0;
@@ -24,6 +26,7 @@ async function refreshStatus() {
     selectView(false);
     return;
   }
+  const staleTimer = setTimeout(showConnectionError, STALE_AFTER_MS, "The status is not current: the gateway does not answer.");
   try {
     if (!hasSchema) {
       const schema = /** @type {Schema} */ (JSON.parse(await requestText("v1/schema")));
@@ -42,6 +45,8 @@ async function refreshStatus() {
       return;
     }
     showConnectionError(`The status is not current: ${/** @type {Error} */ (error).message}. Retrying.`);
+  } finally {
+    clearTimeout(staleTimer);
   }
   clearTimeout(refreshTimer);
   refreshTimer = setTimeout(refreshStatus, REFRESH_INTERVAL_MS);

@@ -140,7 +140,8 @@ function renderSinks(status) {
   const nodes = status.nodes ?? [];
   const margin = Math.min(...(status.logs ?? []).map((log) => log.retention_margin_seconds ?? Infinity));
   const retention = margin === Infinity ? "" : ` Retention margin ${formatSeconds(margin)}.`;
-  setText("cluster-detail", `${nodes.filter((node) => node.alive).length} of ${nodes.length} nodes alive.${retention}`);
+  const alive = `${nodes.filter((node) => node.alive).length} of ${nodes.length} nodes alive.`;
+  setText("cluster-detail", (nodes.length > 0 ? alive : "The nodes are unknown while the controller does not answer.") + retention);
 }
 
 /** @param {string} tag @param {Record<string, string|number>} attributes @param {string} [text] @returns {SVGElement} */
@@ -171,8 +172,8 @@ function renderChart(series, minScale, format) {
       createShape("line", { x1: left, x2: right, y1: toY(value), y2: toY(value) }),
       createShape("text", { x: left - 6, y: toY(value) + 3, "text-anchor": "end" }, format(value)),
     ]),
-    createShape("text", { x: left, y: 106 }, formatTime(last.time - windowMs)),
-    createShape("text", { x: right, y: 106, "text-anchor": "end" }, formatTime(last.time)),
+    createShape("text", { x: left, y: 106 }, formatTimeOfDay(last.time - windowMs)),
+    createShape("text", { x: right, y: 106, "text-anchor": "end" }, formatTimeOfDay(last.time)),
     createShape("polyline", { points: points.join(" ") }),
   );
   setText(`${series}-value`, format(last[series]));

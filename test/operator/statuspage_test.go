@@ -38,13 +38,16 @@ func TestStatusPageInBrowser(t *testing.T) {
 	b.submitText(`[name=account_id]`, "7")
 	b.waitFor(`$("#search-summary").textContent === "25 matching rows." && $("#hits").rows.length === 21`)
 	b.evaluate(`$("#next-page").click()`)
-	b.waitFor(`$("#hits").rows.length === 6 && $("#next-page").hidden`)
+	b.waitFor(`$("#hits").rows.length === 6 && $("#next-page").hidden && $("#page-position").textContent === "Rows 21 to 25"`)
 	if actual := b.evaluate(`$$("#hits tr:last-child td").slice(0, 3).map((cell) => cell.textContent).join("|")`); actual != fmt.Sprintf("%d|7|%s", math.MaxInt64, markup) {
 		t.Errorf("the last row shows %q", actual)
 	}
 	if b.evaluate(`window.hasRun === true || $$("main img, main script").length > 0 || !$("#facets").textContent.includes("<img")`) != false {
 		t.Error("row text became markup")
 	}
+
+	b.evaluate(`$("#previous-page").click()`)
+	b.waitFor(`$("#hits").rows.length === 21 && $("#previous-page").hidden`)
 
 	if err := s.cluster.KillNodes(s.cluster.Config.ListNodes(config.RoleGateway)[0].Name); err != nil {
 		t.Fatal(err)

@@ -1,0 +1,75 @@
+package controller
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/routing"
+)
+
+// lagResolution is the least lag, and the least change of one, that the controller records.
+const lagResolution = time.Second
+
+// LagStarts has, for each sink that lags, the time of the oldest change that it may lack. Logs carry no times and a
+// reader knows only when it learned of a change, so the controller keeps them: a lag outlives any reader, and grows
+// while there is none. The times are for display, and order nothing. The map is immutable.
+type LagStarts map[string]time.Time
+
+// ComputeLags returns the lags at the given time.
+func (l LagStarts) ComputeLags(now time.Time) routing.Lags {
+	lags := routing.Lags{}
+	for sink, start := range l {
+		lags[sink] = max(lagResolution, now.Sub(start))
+	}
+	return lags
+}
+
+// SinkLag is a reader's measurement of one sink.
+type SinkLag struct {
+	Lag time.Duration `json:"lag"`
+	// IsInherited means that the sink lacks changes from before the reader started, so Lag is a lower bound.
+	IsInherited bool `json:"inherited,omitempty"`
+}
+
+// update returns the starts that follow from the splitters' reports of their readers.
+func (l LagStarts) update(leases map[string]Lease, reports map[string]map[string]ReaderLoad, now time.Time) LagStarts {
+	next := LagStarts{}
+	lower := func(sink string, start time.Time) {
+		if known, isKnown := next[sink]; !start.IsZero() && (!isKnown || start.Before(known)) {
+			next[sink] = start
+		}
+	}
+	for name, lease := range leases {
+		load, isRunning := reports[lease.Node][name]
+		if name != CoordinatorLease && (!isRunning || load.Term != lease.Term) {
+			lower(routing.AllSinks, now)
+			for sink, start := range l {
+				lower(sink, start)
+			}
+		}
+		for sink, measured := range load.Lags {
+			if measured.Lag >= lagResolution {
+				lower(sink, now.Add(-measured.Lag))
+			}
+			if measured.IsInherited {
+				lower(sink, l[sink])
+				lower(sink, l[routing.AllSinks])
+			}
+		}
+	}
+	return next
+}
+
+// recordLags commits the starts if one of them has moved, so a healthy cluster and a stopped stream write nothing.
+func (s *Service) recordLags(ctx context.Context, state *State, reports map[string]map[string]ReaderLoad) error {
+	next := LagStarts{}
+	if state.IsStarted {
+		next = state.LagStarts.update(state.Leases, reports, time.Now().UTC())
+	}
+	isNear := func(a, b time.Time) bool { return a.Sub(b).Abs() < lagResolution }
+	if maps.EqualFunc(next, state.LagStarts, isNear) {
+		return nil
+	}
+	return s.Submit(ctx, Command{SetLagStarts: &next})
+}

@@ -1,0 +1,32 @@
+package controller
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLagOutlivesItsReaderAndEndsWhenTheSinkCatchesUp(t *testing.T) {
+	leases, origin := map[string]Lease{"reader/total": {Node: "a"}}, time.Unix(1000, 0)
+	var starts LagStarts
+	for index, step := range []struct {
+		// lags is nil if the reader does not run.
+		lags                           map[string]SinkLag
+		expectedSearch, expectedShards time.Duration
+	}{
+		{map[string]SinkLag{"search/0": {Lag: time.Minute}, "shard/0": {Lag: time.Millisecond}}, time.Minute, 0},
+		{nil, 2 * time.Minute, time.Second},
+		{nil, 3 * time.Minute, time.Minute},
+		{map[string]SinkLag{"search/0": {IsInherited: true}, "shard/0": {IsInherited: true}}, 4 * time.Minute, 2 * time.Minute},
+		{map[string]SinkLag{"search/0": {Lag: 5 * time.Second}}, 5 * time.Second, 0},
+		{map[string]SinkLag{}, 0, 0},
+	} {
+		now, reports := origin.Add(time.Duration(index)*time.Minute), map[string]map[string]ReaderLoad{}
+		if step.lags != nil {
+			reports["a"] = map[string]ReaderLoad{"reader/total": {Lags: step.lags}}
+		}
+		starts = starts.update(leases, reports, now)
+		if lags := starts.ComputeLags(now); lags.FindMax("search") != step.expectedSearch || lags.FindMax("shard/0") != step.expectedShards {
+			t.Fatalf("after step %d the lags are %v", index, lags)
+		}
+	}
+}
