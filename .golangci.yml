@@ -10,11 +10,12 @@ linters:
     depguard:
       rules:
         protocol:
-          files: ["**/internal/{change,stream,backfill,verify,handoff,recovery,rangejob,failure,mutation,priority,wait,wire}/*.go", "!$test"]
+          files: ["**/internal/{change,clusterversion,stream,backfill,verify,handoff,recovery,rangejob,failure,mutation,priority,wait,wire}/*.go", "!$test"]
           # An allow-list also excludes a new store, and a package that imports one.
           list-mode: lax
           allow:
             - github.com/tablesplit/tablesplit/internal/change$
+            - github.com/tablesplit/tablesplit/internal/clusterversion$
             - github.com/tablesplit/tablesplit/internal/rangejob$
             - github.com/tablesplit/tablesplit/internal/verify$
             - github.com/tablesplit/tablesplit/internal/recovery$
@@ -30,6 +31,7 @@ linters:
           list-mode: lax
           allow:
             - github.com/tablesplit/tablesplit/internal/change$
+            - github.com/tablesplit/tablesplit/internal/clusterversion$
             - github.com/tablesplit/tablesplit/internal/failure$
             - github.com/tablesplit/tablesplit/internal/query$
             - github.com/tablesplit/tablesplit/internal/routing$

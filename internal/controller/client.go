@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/placement"
@@ -27,6 +28,7 @@ const (
 type Client struct {
 	cluster *config.Config
 	router  *routing.Router
+	version *clusterversion.Gate
 
 	mutex     sync.Mutex
 	state     *State
@@ -38,8 +40,8 @@ type Client struct {
 }
 
 // NewClient returns a Client, whose Router has the configuration's routes until the controller sends newer ones.
-func NewClient(cluster *config.Config, pool *rpc.Pool) (*Client, error) {
-	c := &Client{cluster: cluster, changed: make(chan struct{})}
+func NewClient(cluster *config.Config, pool *rpc.Pool, version *clusterversion.Gate) (*Client, error) {
+	c := &Client{cluster: cluster, version: version, changed: make(chan struct{})}
 	routes, err := c.setStateLocked(&State{})
 	c.router = routing.NewRouter(pool, routes)
 	return c, err
@@ -47,6 +49,9 @@ func NewClient(cluster *config.Config, pool *rpc.Pool) (*Client, error) {
 
 // Router returns a router that follows the controller's topology.
 func (c *Client) Router() *routing.Router { return c.router }
+
+// Version returns the node's cluster version, which follows the controller's.
+func (c *Client) Version() *clusterversion.Gate { return c.version }
 
 // GetState returns the last State, and a channel that is closed when there is a newer one.
 func (c *Client) GetState() (*State, <-chan struct{}) {
@@ -118,6 +123,9 @@ func (c *Client) acceptState(state *State) error {
 			return err
 		}
 	}
+	if err := c.version.Raise(state.ClusterVersion); err != nil {
+		return err
+	}
 	routes, err := c.setStateLocked(state)
 	c.router.SetRoutes(routes)
 	close(c.changed)
@@ -128,7 +136,7 @@ func (c *Client) acceptState(state *State) error {
 // SendHeartbeat reports to the controller, and takes a newer State if there is one within heartbeatInterval.
 func (c *Client) SendHeartbeat(ctx context.Context, heartbeat Heartbeat) error {
 	current, _ := c.GetState()
-	heartbeat.Revision = current.Revision
+	heartbeat.Revision, heartbeat.SupportedVersion = current.Revision, clusterversion.Newest
 	state, err := call[*State](ctx, c, methodHeartbeat, heartbeat)
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ func newTestClient(t *testing.T) *Client {
 	for _, group := range cluster.ListGroups() {
 		cluster.InitialGroups[routing.FormatGroup(group)] = []string{"old"}
 	}
-	client, err := NewClient(cluster, nil)
+	client, err := NewClient(cluster, nil, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

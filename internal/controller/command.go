@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
 )
 
@@ -14,6 +15,8 @@ type Command struct {
 	ID string `json:"id"`
 	// Event is added to the audit log.
 	Event *admin.Event `json:"event,omitempty"`
+
+	RaiseClusterVersion clusterversion.Version `json:"raise_cluster_version,omitempty"`
 
 	SetStarted  *bool               `json:"set_started,omitempty"`
 	Pause       *admin.PauseRequest `json:"pause,omitempty"`
@@ -41,6 +44,7 @@ type VerifyRecord struct {
 func (c *Command) apply(previous *State) (*State, error) {
 	state := previous.clone()
 	state.Revision++
+	state.ClusterVersion = max(state.ClusterVersion, c.RaiseClusterVersion)
 	if c.RecordVerify != nil {
 		if err := state.CheckGeneration(c.RecordVerify.Generation); err != nil {
 			return nil, err

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/routing"
 )
 
@@ -63,6 +64,9 @@ func (l LagStarts) update(leases map[string]Lease, reports map[string]map[string
 
 // recordLags commits the starts if one of them has moved, so a healthy cluster and a stopped stream write nothing.
 func (s *Service) recordLags(ctx context.Context, state *State, reports map[string]map[string]ReaderLoad) error {
+	if state.GetClusterVersion() < clusterversion.V2 {
+		return nil
+	}
 	next := LagStarts{}
 	if state.IsStarted {
 		next = state.LagStarts.update(state.Leases, reports, time.Now().UTC())

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/placement"
@@ -41,6 +42,8 @@ type Heartbeat struct {
 	Leads []uint32 `json:"leads"`
 	// IsStopping gives up the node's leases before it exits.
 	IsStopping bool `json:"stopping"`
+	// SupportedVersion is the highest cluster version of the node's release. Release 0.1.0 sends none.
+	SupportedVersion clusterversion.Version `json:"supported_version"`
 }
 
 // Description is the State with what only the leader knows.
@@ -58,6 +61,8 @@ type NodeHealth struct {
 	HasReported bool     `json:"reported"`
 	IsStopping  bool     `json:"stopping"`
 	Leads       []uint32 `json:"leads"`
+	// SupportedVersion is that of the last heartbeat.
+	SupportedVersion clusterversion.Version `json:"supported_version"`
 }
 
 // IsAlive reports whether the node has not timed out.
@@ -150,13 +155,19 @@ func (s *Service) serveHeartbeat(ctx context.Context, _ string, heartbeat Heartb
 		return nil, err
 	}
 	s.mutex.Lock()
-	s.health[heartbeat.Node.Name] = NodeHealth{HasReported: true, IsStopping: heartbeat.IsStopping, Leads: heartbeat.Leads}
+	s.health[heartbeat.Node.Name] = NodeHealth{
+		HasReported: true, IsStopping: heartbeat.IsStopping, Leads: heartbeat.Leads,
+		SupportedVersion: heartbeat.SupportedVersion,
+	}
 	s.mutex.Unlock()
 	current, changed := machine.getImage()
 	if !reflect.DeepEqual(current.State.Nodes[heartbeat.Node.Name].Node, heartbeat.Node) {
 		if err := s.Submit(ctx, Command{RegisterNode: &heartbeat.Node}); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.raiseClusterVersion(ctx, current.State); err != nil {
+		return nil, err
 	}
 	if current.State.Revision <= heartbeat.Revision && !heartbeat.IsStopping {
 		select {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/failure"
 )
@@ -23,6 +24,8 @@ func GetReaderLease(log change.LogID) string { return "reader/" + log.String() }
 type State struct {
 	// Revision rises with every change.
 	Revision uint64 `json:"revision"`
+	// ClusterVersion is 0 until it is first raised.
+	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 	Intent
 	Leases map[string]Lease      `json:"leases"`
 	Nodes  map[string]NodeRecord `json:"nodes"`

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/controller"
 	"github.com/tablesplit/tablesplit/internal/opensearch"
@@ -41,6 +42,7 @@ type node struct {
 	logger    *slog.Logger
 	metrics   *prometheus.Registry
 	memory    memoryBudget
+	version   *clusterversion.Gate
 
 	tls        *tls.Config
 	tokens     *tokenWatcher
@@ -72,7 +74,7 @@ func Run(ctx context.Context, cluster *config.Config, name string, logger *slog.
 	n := &node{
 		cluster: cluster, self: self, directory: cluster.ResolvePath(self.DataDirectory),
 		logger: logger.With("node", name), metrics: prometheus.NewRegistry(), fail: fail,
-		memory: divideMemory(cluster.Memory, self, hasCgo),
+		memory: divideMemory(cluster.Memory, self, hasCgo), version: clusterversion.NewGate(clusterversion.V1, nil),
 	}
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if err := n.start(); err != nil {
@@ -133,7 +135,7 @@ func (n *node) startTransport() error {
 	n.addCloser(n.pool.Close)
 	n.server = rpc.NewServer(rpc.ServerOptions{Authenticate: n.tokens.authenticate, TLS: n.tls, Codec: minlzcodec.Codec{}})
 	n.startLoop(func(ctx context.Context) { n.tokens.watch(ctx, n.server, n.pool) })
-	n.controller, err = controller.NewClient(n.cluster, n.pool)
+	n.controller, err = controller.NewClient(n.cluster, n.pool, n.version)
 	n.registerNodeMethods()
 	return err
 }
