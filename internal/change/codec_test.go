@@ -12,6 +12,7 @@ import (
 var messageTypes = []wire.Message{
 	&Batch{}, &BatchResult{}, &Chunk{}, &Comparison{}, &ComparisonResult{}, &FingerprintPage{}, &Handoff{}, &Join{}, &Patch{}, &Read{},
 	&ReadResult{}, &ReceiptPage{}, &Reset{}, &RowPage{}, &Scan{}, &ScanResult{}, &ShardVersion{}, &State{}, &Write{}, &WriteBatch{}, &WriteResult{},
+	&Amendment{}, &Restart{},
 }
 
 func newMessage(typeIndex int) wire.Message {
@@ -43,7 +44,7 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 	case *LogID:
 		*field = []LogID{NoLog, TotalLog, 0, MaxShardCount - 1}[random.IntN(4)]
 	case *RecordKind:
-		*field = RecordPut + *field%RecordAbort
+		*field = RecordPut + *field%RecordJump
 	case *RequestID:
 		if field.IsZero() {
 			*field = RequestID{}

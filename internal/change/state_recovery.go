@@ -3,6 +3,7 @@ package change
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/mutation"
@@ -126,6 +127,11 @@ func (s *State) findSharedShard(log LogID) *ShardState {
 		return nil
 	}
 	return s.FindShard(int(max(s.Self, log)))
+}
+
+// HasUnconfirmedShard reports whether any shard is unconfirmed.
+func (s *State) HasUnconfirmedShard() bool {
+	return slices.ContainsFunc(s.Shards, func(shard ShardState) bool { return shard.Recovery.IsUnconfirmed })
 }
 
 // CheckConfirmed returns Unavailable while the shard is unconfirmed. shard may be nil.

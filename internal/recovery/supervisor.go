@@ -55,14 +55,13 @@ func (s *Supervisor) pollTarget(ctx context.Context, target *change.Target) {
 func (s *Supervisor) recoverTarget(ctx context.Context, target *change.Target, state *change.State) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*attemptTimeout)
 	defer cancel()
-	isUnconfirmed := func(shard change.ShardState) bool { return shard.Recovery.IsUnconfirmed }
 	var confirmErr error
-	if target.Log == change.NoLog && slices.ContainsFunc(state.Shards, isUnconfirmed) {
+	if target.Log == change.NoLog && state.HasUnconfirmedShard() {
 		confirmErr = confirmSink(ctx, s.Topology, target.Sink, state)
 	}
 	// An amendment of an unconfirmed shard would make its confirmation fail.
 	marked := slices.DeleteFunc(slices.Clone(state.Shards), func(shard change.ShardState) bool {
-		return !shard.Recovery.VoidsVerify || isUnconfirmed(shard)
+		return !shard.Recovery.VoidsVerify || shard.Recovery.IsUnconfirmed
 	})
 	if len(marked) == 0 {
 		return confirmErr

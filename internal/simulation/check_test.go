@@ -51,7 +51,9 @@ func (w *world) observe(n *node) {
 			}
 		}
 	}
-	if n.target.Log >= 0 && after.Owns(&after.Shards[0]) {
+	if w.profile.hasRecoveries {
+		w.observeTables()
+	} else if n.target.Log >= 0 && after.Owns(&after.Shards[0]) {
 		w.checkSingleOwner(n, after.Shards[0].Ownership)
 	}
 }
@@ -158,6 +160,10 @@ func findState(history []rowState, checkpoint change.Version) rowState {
 
 // checkHistory runs after every goroutine of the schedule has ended.
 func (w *world) checkHistory(isSettled bool) {
+	if len(w.losses) > 0 {
+		w.checkLossyHistory(isSettled)
+		return
+	}
 	for keyIndex, key := range w.keys {
 		history := w.buildHistory(keyIndex)
 		for _, n := range w.nodes {

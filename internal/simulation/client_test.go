@@ -95,6 +95,7 @@ func (c *client) attempt(ctx context.Context, record *writeRecord, n *node) (cha
 		result, err := n.store.Write(ctx, &record.Write)
 		if err == nil {
 			w.mutex.Lock()
+			w.recordExecution(record, n, result)
 			record.storeResults = append(record.storeResults, result)
 			w.mutex.Unlock()
 		}

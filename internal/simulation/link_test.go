@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -119,6 +120,16 @@ func (l *link) Repair(ctx context.Context, patch *change.Patch) error {
 
 func (l *link) Reset(ctx context.Context, reset *change.Reset) error {
 	return sendCommand(ctx, l, "Reset", nil, func(ctx context.Context) error { return l.node.store.Reset(ctx, reset) })
+}
+
+func (l *link) Amend(ctx context.Context, amendment *change.Amendment) error {
+	amendment, encoded := copyMessage(amendment)
+	if amendment.NewEpoch > amendment.Epoch {
+		l.world.count("skipped epoch")
+	}
+	l.world.trace(func() string { return fmt.Sprintf("%s sends %+v to %s", l.process.name, amendment, l.node.name) })
+	amend := func(ctx context.Context) error { return l.node.store.Amend(ctx, amendment) }
+	return sendCommand(ctx, l, "Amend", encoded, amend)
 }
 
 func (l *link) AddReceipts(ctx context.Context, page *change.ReceiptPage) error {

@@ -14,9 +14,13 @@ import (
 // TestMutationsAreDetected runs the default schedules in a child process for each mechanism that the simulation contains.
 // Fsync and read confirmation belong to the replication layer, which it replaces.
 func TestMutationsAreDetected(t *testing.T) {
-	for _, name := range []mutation.Name{mutation.Guard, mutation.Tombstones, mutation.Floor, mutation.Fence} {
+	const plain, withRecoveries = "TestSchedules", "TestSchedulesWithForcedRecoveries"
+	for name, test := range map[mutation.Name]string{
+		mutation.Guard: plain, mutation.Tombstones: plain, mutation.Floor: plain, mutation.Fence: plain,
+		mutation.Jump: withRecoveries, mutation.Confirmation: withRecoveries,
+	} {
 		t.Run(string(name), func(t *testing.T) {
-			command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSchedules$")
+			command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+test+"$")
 			command.Env = append(os.Environ(), "TABLESPLIT_MUTATION="+string(name))
 			output, err := command.CombinedOutput()
 			_, violation, isDetected := strings.Cut(string(output), "promise ")

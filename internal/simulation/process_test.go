@@ -113,7 +113,7 @@ func (w *world) startOperator() {
 		random := w.newRandom("verifier")
 		for wait.Sleep(ctx, drawDuration(random, faultDuration)) && !w.isHealed.Load() {
 			report, err := verify.Run(ctx, verify.Options{Topology: topology, Repair: random.IntN(2) == 0, RangeBytes: 4 * rangeBytes, Timeout: time.Second})
-			if report.DifferenceCount > 0 {
+			if report.DifferenceCount > 0 && !w.hasLosses() {
 				w.reportViolation("verify found differences that nothing planted: %+v", report.Differences)
 			} else if err == nil {
 				w.count("verify under faults")

@@ -25,7 +25,9 @@ const (
 // runSchedule runs one seed inside a synctest bubble: writes and handoffs under faults, recovery, and then the checks.
 func runSchedule(seed uint64, spoolDirectory string, printTrace func(string)) *world {
 	ctx, cancel := context.WithCancel(context.Background())
-	w := newWorld(ctx, seed, drawProfile(rand.New(rand.NewPCG(seed, 0))), spoolDirectory)
+	profile := drawProfile(rand.New(rand.NewPCG(seed, 0)))
+	profile.hasRecoveries = seed >= firstRecoverySeed
+	w := newWorld(ctx, seed, profile, spoolDirectory)
 	w.printTrace = printTrace
 	loader := w.newClient(0)
 	for keyIndex := range w.keys {
@@ -36,6 +38,10 @@ func runSchedule(seed uint64, spoolDirectory string, printTrace func(string)) *w
 	w.startSplit()
 	w.startOperator()
 	w.goroutines.Go(w.collectTombstones)
+	if profile.hasRecoveries {
+		w.startRecoveryServices()
+		w.goroutines.Go(w.injectRecoveries)
+	}
 	clientContext, cancelClients := context.WithTimeout(ctx, faultDuration+recoveryTimeout)
 	defer cancelClients()
 	var clients sync.WaitGroup
@@ -139,12 +145,17 @@ func (w *world) checkHealthyOperation(c *client) bool {
 // resendLastWrites repeats each session's last write to each shard, which must get its first result (R10).
 func (w *world) resendLastWrites(ctx context.Context) {
 	w.mutex.Lock()
-	writes := slices.Clone(w.writes)
+	writes, mayBeLost := slices.Clone(w.writes), map[*writeRecord]bool{}
+	for _, e := range w.executions {
+		mayBeLost[e.write] = mayBeLost[e.write] || w.mayBeLost(&e, time.Since(w.start))
+	}
 	w.mutex.Unlock()
 	isResent := map[[2]int]bool{}
 	for _, write := range slices.Backward(writes) {
 		if key := [2]int{int(write.Request.Session[0]), w.cluster.ComputeShard(write.Key)}; !isResent[key] {
-			isResent[key] = true
+			if isResent[key] = true; mayBeLost[write] {
+				continue
+			}
 			if result, err := w.cluster.Write(ctx, &write.Write); err != nil || result != write.result {
 				w.reportViolation("promise 1: the retry of write %s of key %s got %v, expected %v; error %v", write.Value, write.Key, result, write.result, err)
 			}

@@ -56,10 +56,12 @@ func runSeeds(t *testing.T, first, count uint64, inspect func(*world) bool) {
 }
 
 func describeViolations(w *world) string {
-	return fmt.Sprintf("seed %d (replay it with -run TestSchedules -seed %d -v):\n%s", w.seed, w.seed, strings.Join(w.violations, "\n"))
+	return fmt.Sprintf("seed %d (replay it with -run 'TestSchedules$' -seed %d -v):\n%s", w.seed, w.seed, strings.Join(w.violations, "\n"))
 }
 
-func TestSchedules(t *testing.T) {
+func TestSchedules(t *testing.T) { checkSeeds(t, *firstSeed, requiredEvents) }
+
+func checkSeeds(t *testing.T, first uint64, requiredEvents []string) {
 	if *replayedSeed != 0 {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 		w := runSeed(t, *replayedSeed, t.TempDir(), func(line string) { fmt.Println(line) })
@@ -69,7 +71,7 @@ func TestSchedules(t *testing.T) {
 		return
 	}
 	counts, failureCount := map[string]int{}, 0
-	runSeeds(t, *firstSeed, *seedCount, func(w *world) bool {
+	runSeeds(t, first, *seedCount, func(w *world) bool {
 		for event, count := range w.counts {
 			counts[event] += count
 		}

@@ -28,6 +28,7 @@ type profile struct {
 	// handoffCrashProbability is how often a handoff step is followed at once by the death of its driver and the reader.
 	handoffCrashProbability float64
 	faults                  []fault
+	hasRecoveries           bool
 }
 
 func choose[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
@@ -53,7 +54,7 @@ func drawProfile(random *rand.Rand) profile {
 	return p
 }
 
-// node is one store. It stands for a whole Raft group, so it can be unreachable but loses nothing.
+// node is one store. It stands for a whole Raft group, so it loses commits only in a forced recovery.
 type node struct {
 	name      string
 	target    change.Target
@@ -63,6 +64,8 @@ type node struct {
 	unpaused gate
 	// shown has, for each key, the successive answers of the store to a read. The world's mutex guards it.
 	shown [][]observation
+	// replaced has what the store held before each restore. The world's mutex guards it.
+	replaced []image
 }
 
 // world is one schedule.
@@ -80,6 +83,7 @@ type world struct {
 	isHealed atomic.Bool
 	// readers is indexed by LogID + 1.
 	readers           []*service
+	confirmers        []*service
 	copier, resolver  *service
 	driver            *service
 	printTrace        func(line string)
@@ -87,6 +91,8 @@ type world struct {
 
 	mutex      sync.Mutex
 	writes     []*writeRecord
+	executions []execution
+	losses     []loss
 	violations []string
 	counts     map[string]int
 }
@@ -106,7 +112,8 @@ func newWorld(ctx context.Context, seed uint64, profile profile, spoolDirectory 
 		target := w.cluster.Topology.Targets[i]
 		w.nodes = append(w.nodes, &node{name: target.Name, target: target, store: store, shown: make([][]observation, len(w.keys))})
 	}
-	w.hasDelayedClients.Store(profile.delayProbability+profile.lossProbability+profile.duplicateProbability > 0)
+	w.hasDelayedClients.Store(profile.delayProbability+profile.lossProbability+profile.duplicateProbability > 0 ||
+		profile.hasRecoveries)
 	return w
 }
 
@@ -139,4 +146,10 @@ func (w *world) reportViolation(format string, args ...any) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.violations = append(w.violations, fmt.Sprintf(format, args...))
+}
+
+func (w *world) hasLosses() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.losses) > 0
 }

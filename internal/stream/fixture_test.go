@@ -19,6 +19,7 @@ import (
 type probe struct {
 	*memorystore.Store
 	callCount, applyCount, recordCount, tailCount, openTailCount atomic.Int64
+	stateReadCount                                               atomic.Int64
 	isDown, isPaused                                             atomic.Bool
 	// pageDelay slows the log, and applyError fails each Apply.
 	pageDelay  atomic.Int64
@@ -32,6 +33,7 @@ func (p *probe) waitUntilUp(ctx context.Context) {
 }
 
 func (p *probe) GetState(ctx context.Context) (*change.State, error) {
+	p.stateReadCount.Add(1)
 	p.waitUntilUp(ctx)
 	return p.Store.GetState(ctx)
 }

@@ -3,8 +3,6 @@ package stream
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -26,6 +24,10 @@ type follower struct {
 	urgency urgency
 	// cursor is the sink's durable position, or 0 while unknown.
 	cursor uint64
+	// interrupt ends the batch in flight, whose records the log may have lost.
+	interrupt context.CancelCauseFunc
+	// regression is the last cursor from which the sink went back, and when the sink had reached it.
+	regression arrival
 	// hasGap means that the log lacks the record after gapPosition.
 	hasGap                       bool
 	gapPosition                  uint64
@@ -49,12 +51,16 @@ func (f *follower) reportError(ctx context.Context, err error) {
 // run returns only when ctx ends or the reader is superseded.
 func (f *follower) run(ctx context.Context) error {
 	for backoff := (backoff{}); ctx.Err() == nil; backoff.wait(ctx) {
+		connection, interrupt := context.WithCancelCause(ctx)
+		f.reader.mutex.Lock()
+		f.interrupt = interrupt
+		f.reader.mutex.Unlock()
 		err := backoff.callWithTimeout(ctx, f.connect)
 		if err == nil {
 			f.reportError(ctx, nil)
 		}
-		for err == nil && f.waitForBatch(ctx) {
-			if err = f.sendBatch(ctx); err == nil {
+		for err == nil && f.waitForBatch(connection) {
+			if err = f.sendBatch(connection); err == nil {
 				backoff.delay = 0
 			}
 		}
@@ -69,61 +75,4 @@ func (f *follower) run(ctx context.Context) error {
 		f.reader.mutex.Unlock()
 	}
 	return context.Cause(ctx)
-}
-
-// connect starts the queue at the sink's cursor. A sink without one, or with one that the log has lost, joins at the head.
-func (f *follower) connect(ctx context.Context) error {
-	r := f.reader
-	state, err := f.target.Sink.GetState(ctx)
-	if err != nil {
-		return err
-	}
-	for _, shard := range f.target.Shards {
-		if held := state.FindShard(shard); held != nil {
-			f.epochs[shard] = held.Epoch
-		}
-	}
-	var position uint64
-	cursor := state.FindCursor(r.options.Log)
-	if cursor != nil {
-		if err := cursor.CheckTerm(r.options.Term); err != nil {
-			return err
-		}
-		position = cursor.Position
-	}
-	r.mutex.Lock()
-	isTruncated := cursor != nil && f.hasGap && position <= f.gapPosition
-	r.mutex.Unlock()
-	if cursor == nil || isTruncated {
-		if position, err = f.joinAtHead(ctx, position); err != nil {
-			return err
-		}
-	}
-	hasRejoined := isTruncated && position > cursor.Position
-	if hasRejoined {
-		r.logger.Warn("the log was truncated under a sink, which rejoined at the head and needs a repair", "sink", f.target.Name, "cursor", cursor.Position, "head", position)
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if hasRejoined {
-		f.rejoinCount++
-	}
-	f.cursor, f.queuedThrough, f.isConnected, f.hasGap = position, position, true, false
-	r.reportDetachment()
-	r.cursorAdvanced.Notify()
-	return nil
-}
-
-func (f *follower) joinAtHead(ctx context.Context, previous uint64) (uint64, error) {
-	if f.isPaused() {
-		return 0, errQueueLost
-	}
-	options := &f.reader.options
-	state, err := f.reader.store.GetState(ctx)
-	if err != nil {
-		return 0, fmt.Errorf("read the head of log %s: %w", options.Log, err)
-	}
-	owners := slices.DeleteFunc(state.ListOwners(), func(owner change.Ownership) bool { return !f.target.Holds(owner.Shard) })
-	result, err := f.target.Sink.Join(ctx, &change.Join{Log: options.Log, ReaderTerm: options.Term, Previous: previous, Position: state.Head, Owners: owners})
-	return result.Cursor, err
 }

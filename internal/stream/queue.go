@@ -65,7 +65,7 @@ func (f *follower) enqueue(record *change.Record) {
 	}
 	recordBytes := len(record.Key) + len(record.Value) + recordOverheadBytes
 	if len(f.buffered) == 0 || len(f.buffered[len(f.buffered)-1].buffer.Buffer)+recordBytes > f.reader.blockBytes || f.buffered[len(f.buffered)-1].isSpilling {
-		f.buffered = append(f.buffered, &block{after: record.Position - 1, buffer: bufferPool.Get().(*wire.Writer)})
+		f.buffered = append(f.buffered, &block{after: record.GetPreviousPosition(), buffer: bufferPool.Get().(*wire.Writer)})
 	}
 	buffer := f.buffered[len(f.buffered)-1].buffer
 	previousLength := len(buffer.Buffer)
@@ -129,6 +129,9 @@ func (f *follower) discardQueue() {
 		f.reader.freeBlock(oldest)
 	}
 	f.queue, f.urgency = queue{}, urgencyNone
+	if f.interrupt != nil {
+		f.interrupt(errQueueLost)
+	}
 }
 
 // overflow stops the queue from growing, and drops the newer half of its buffered blocks, which the log has too.
@@ -154,5 +157,14 @@ func (f *follower) resumeIfDrained() {
 	if f.isOverflowed && f.spooledBytes+f.bufferedBytes <= f.resumeBytes {
 		f.isOverflowed = false
 		f.reader.reportDetachment()
+	}
+}
+
+// discardLostQueues disconnects each follower whose queue ends in commits that the log has lost (R13).
+func (r *Reader) discardLostQueues(isLost func(position uint64) bool) {
+	for _, follower := range r.followers {
+		if follower.isConnected && isLost(follower.queuedThrough) {
+			follower.discardQueue()
+		}
 	}
 }

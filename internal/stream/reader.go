@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/recovery"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
@@ -180,9 +181,13 @@ func (r *Reader) reportError(ctx context.Context, lastError *string, operation s
 // refreshHead moves head to the end of the log. Followers whose queues end earlier become detached.
 func (r *Reader) refreshHead(ctx context.Context) {
 	r.retry(ctx, "read the log's head", func(ctx context.Context) error {
-		state, err := r.store.GetState(ctx)
+		r.mutex.Lock()
+		knownHead := r.head
+		r.mutex.Unlock()
+		state, err := recovery.ReadStateAbove(ctx, r.store, knownHead)
 		if err == nil {
 			r.mutex.Lock()
+			r.discardLostQueues(state.HasLost)
 			r.advanceHead(state.Head)
 			if !r.hasHead {
 				r.initialHead, r.hasHead = r.head, true

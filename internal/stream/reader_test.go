@@ -35,18 +35,20 @@ func TestOneTailFeedsAllSinksInPacedBatches(t *testing.T) {
 	})
 }
 
-func TestIdleReaderMakesNoCalls(t *testing.T) {
+func TestIdleReaderOnlyChecksCursors(t *testing.T) {
 	runWithFixture(t, memorystore.Options{}, func(f *fixture) {
 		f.startReader(change.TotalLog, Options{})
 		f.writeRows(10, 10, 10)
 		time.Sleep(3 * retainInterval)
 		for _, probe := range f.probes {
 			probe.callCount.Store(0)
+			probe.stateReadCount.Store(0)
 		}
 		time.Sleep(time.Hour)
 		for name, probe := range f.probes {
-			if callCount := probe.callCount.Load(); callCount != 0 {
-				f.Errorf("%s got %d calls", name, callCount)
+			callCount, readCount := probe.callCount.Load(), probe.stateReadCount.Load()
+			if callCount != readCount || readCount > int64(time.Hour/cursorCheckInterval) {
+				f.Errorf("%s got %d calls, of which %d read its state", name, callCount, readCount)
 			}
 		}
 	})

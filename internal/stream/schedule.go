@@ -49,9 +49,9 @@ func (f *follower) computeDelay(period time.Duration) time.Duration {
 	return period - time.Duration(f.sentAt.UnixNano())%period - time.Since(f.sentAt)
 }
 
-// waitForBatch returns true when a batch is due, and false if ctx has ended or the queue was discarded.
+// waitForBatch returns true when a batch is due, and false if ctx has ended or the follower must connect again.
 func (f *follower) waitForBatch(ctx context.Context) bool {
-	for ctx.Err() == nil {
+	for checkTime := time.Now().Add(cursorCheckInterval); ctx.Err() == nil; {
 		f.reader.mutex.Lock()
 		level, isConnected := f.urgency, f.isConnected
 		f.reader.mutex.Unlock()
@@ -59,8 +59,13 @@ func (f *follower) waitForBatch(ctx context.Context) bool {
 		switch {
 		case !isConnected:
 			return false
+		case level == urgencyNone && time.Now().Before(checkTime):
+			f.wakeup.WaitAtMost(ctx, time.Until(checkTime))
 		case level == urgencyNone:
-			f.wakeup.Wait(ctx)
+			if f.hasCursorMoved(ctx) {
+				return false
+			}
+			checkTime = time.Now().Add(cursorCheckInterval)
 		case delay > 0:
 			f.wakeup.WaitAtMost(ctx, delay)
 		case f.isPaused():

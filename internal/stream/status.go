@@ -57,6 +57,9 @@ func (r *Reader) GetStatus() Status {
 			RejoinCount: f.rejoinCount, OverflowCount: f.overflowCount, AppliedCount: f.appliedCount, CoalescedCount: f.coalescedCount,
 			IsLagInherited: !r.hasHead || f.cursor < r.initialHead || r.lastError != "" && r.head == r.initialHead,
 		}
+		if f.cursor < f.regression.through {
+			status.Sinks[i].Lag = max(status.Sinks[i].Lag, now.Sub(f.regression.time))
+		}
 		if r.lastError != "" {
 			status.Sinks[i].Lag = max(status.Sinks[i].Lag, now.Sub(r.failedAt))
 		}

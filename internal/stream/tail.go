@@ -156,7 +156,12 @@ func (r *Reader) dispatchPage(page *change.Page) {
 			continue
 		}
 		pageUrgency = urgencyNormal
-		for _, follower := range r.followersByShard[record.Shard] {
+		followers := r.followersByShard[record.Shard]
+		if record.Kind == change.RecordJump {
+			r.discardLostQueues(change.Jump{From: record.GetPreviousPosition(), To: record.Position}.Contains)
+			followers = r.followers
+		}
+		for _, follower := range followers {
 			if follower.continuesAt(page) && record.Position > follower.queuedThrough {
 				follower.enqueue(record)
 			}
