@@ -38,6 +38,8 @@ type ScanResult struct {
 type Chunk struct {
 	Range     KeyRange
 	Snapshots []Snapshot
+	// Generation is the sender's Topology.Generation.
+	Generation uint64
 }
 
 // Patch corrects individual rows to what the owner had at Snapshots. It repairs a gap (R8) or corruption.
@@ -48,10 +50,6 @@ type Patch struct {
 	// Completed is marked as copied for every stale shard in Snapshots. Their Low must then be
 	// no higher than that of the comparison that found the differences.
 	Completed []KeyRange
-}
-
-// Reset makes a sink copy the shards that it does not own again. Its streams continue.
-type Reset struct {
-	// Discard deletes the rows first, so that chunks refill the sink. Otherwise they stay, and patches correct them.
-	Discard bool
+	// Generation is the sender's Topology.Generation.
+	Generation uint64
 }

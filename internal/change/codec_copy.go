@@ -48,12 +48,14 @@ func (s *ScanResult) Decode(in *wire.Reader) {
 func (c *Chunk) Encode(out *wire.Writer) {
 	c.Range.Encode(out)
 	wire.EncodeList(out, c.Snapshots)
+	encodeGeneration(out, c.Generation)
 }
 
 // Decode implements wire.Message.
 func (c *Chunk) Decode(in *wire.Reader) {
 	c.Range.Decode(in)
 	c.Snapshots = wire.DecodeList(in, c.Snapshots)
+	c.Generation = decodeGeneration(in)
 }
 
 // Encode implements wire.Message.
@@ -61,6 +63,7 @@ func (p *Patch) Encode(out *wire.Writer) {
 	wire.EncodeList(out, p.Snapshots)
 	wire.EncodeList(out, p.Rows)
 	wire.EncodeList(out, p.Completed)
+	encodeGeneration(out, p.Generation)
 }
 
 // Decode implements wire.Message.
@@ -68,16 +71,7 @@ func (p *Patch) Decode(in *wire.Reader) {
 	p.Snapshots = wire.DecodeList(in, p.Snapshots)
 	p.Rows = wire.DecodeList(in, p.Rows)
 	p.Completed = wire.DecodeList(in, p.Completed)
-}
-
-// Encode implements wire.Message.
-func (r *Reset) Encode(out *wire.Writer) {
-	out.Bool(r.Discard)
-}
-
-// Decode implements wire.Message.
-func (r *Reset) Decode(in *wire.Reader) {
-	r.Discard = in.Bool()
+	p.Generation = decodeGeneration(in)
 }
 
 // Encode implements wire.Message.

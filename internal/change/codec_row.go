@@ -23,6 +23,7 @@ func (r *ReceiptPage) Encode(out *wire.Writer) {
 	wire.EncodeList(out, r.Snapshots)
 	wire.EncodeList(out, r.Receipts)
 	out.Bool(r.IsLast)
+	encodeGeneration(out, r.Generation)
 }
 
 // Decode implements wire.Message.
@@ -30,6 +31,7 @@ func (r *ReceiptPage) Decode(in *wire.Reader) {
 	r.Snapshots = wire.DecodeList(in, r.Snapshots)
 	r.Receipts = wire.DecodeList(in, r.Receipts)
 	r.IsLast = in.Bool()
+	r.Generation = decodeGeneration(in)
 }
 
 // Encode implements wire.Message.

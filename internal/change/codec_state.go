@@ -74,6 +74,7 @@ func (s *ShardState) Encode(out *wire.Writer) {
 	if hasRecovery {
 		s.Recovery.Encode(out)
 	}
+	s.Lifecycle.Encode(out)
 }
 
 // Decode implements wire.Message.
@@ -88,4 +89,5 @@ func (s *ShardState) Decode(in *wire.Reader) {
 	if flags&shardFlagRecovery != 0 {
 		s.Recovery.Decode(in)
 	}
+	s.Lifecycle.Decode(in)
 }

@@ -89,6 +89,7 @@ func (b *Batch) Encode(out *wire.Writer) {
 	encodeLogID(out, b.Log)
 	out.Uvarint(b.ReaderTerm)
 	b.Page.Encode(out)
+	encodeGeneration(out, b.Generation)
 }
 
 // Decode implements wire.Message.
@@ -96,6 +97,7 @@ func (b *Batch) Decode(in *wire.Reader) {
 	b.Log = decodeLogID(in)
 	b.ReaderTerm = in.Uvarint()
 	b.Page.Decode(in)
+	b.Generation = decodeGeneration(in)
 }
 
 // Encode implements wire.Message.
@@ -115,6 +117,7 @@ func (j *Join) Encode(out *wire.Writer) {
 	out.Uvarint(j.Previous)
 	out.Uvarint(j.Position)
 	wire.EncodeList(out, j.Owners)
+	encodeGeneration(out, j.Generation)
 }
 
 // Decode implements wire.Message.
@@ -124,6 +127,7 @@ func (j *Join) Decode(in *wire.Reader) {
 	j.Previous = in.Uvarint()
 	j.Position = in.Uvarint()
 	j.Owners = wire.DecodeList(in, j.Owners)
+	j.Generation = decodeGeneration(in)
 }
 
 // Encode implements wire.Message.
@@ -144,10 +148,12 @@ func (o *Ownership) Decode(in *wire.Reader) {
 func (h *Handoff) Encode(out *wire.Writer) {
 	out.Byte(byte(h.Kind))
 	h.Ownership.Encode(out)
+	encodeGeneration(out, h.Generation)
 }
 
 // Decode implements wire.Message.
 func (h *Handoff) Decode(in *wire.Reader) {
 	h.Kind = RecordKind(in.Byte())
 	h.Ownership.Decode(in)
+	h.Generation = decodeGeneration(in)
 }

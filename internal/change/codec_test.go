@@ -45,6 +45,10 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 		*field = []LogID{NoLog, TotalLog, 0, MaxShardCount - 1}[random.IntN(4)]
 	case *RecordKind:
 		*field = RecordPut + *field%RecordJump
+	case *Mode:
+		*field %= ModeFinished + 1
+	case *Action:
+		*field %= ActionCancel + 1
 	case *RequestID:
 		if field.IsZero() {
 			*field = RequestID{}
@@ -66,7 +70,10 @@ func TestCodecsRoundTripAndRejectTruncation(t *testing.T) {
 			t.Fatalf("seed %d: %+v became %+v, error %v", seed, message, decoded, err)
 		}
 		for length := range encoded {
-			if wire.Unmarshal(encoded[:length], newMessage(seed)) == nil {
+			// Without its last extension, a message is a whole one of version 1.
+			rest := wire.NewReader(encoded[length:])
+			isVersion1 := rest.Extension(generationExtension) || rest.Extension(lifecycleExtension)
+			if wire.Unmarshal(encoded[:length], newMessage(seed)) == nil && !isVersion1 {
 				t.Fatalf("seed %d: %T accepted %d of its %d bytes", seed, message, length, len(encoded))
 			}
 		}

@@ -70,4 +70,6 @@ type ReceiptPage struct {
 	Receipts  []Receipt
 	// IsLast completes the copy of the receipts for the shards in Snapshots.
 	IsLast bool
+	// Generation is the sender's Topology.Generation.
+	Generation uint64
 }

@@ -70,6 +70,8 @@ type Batch struct {
 	// ReaderTerm is the reader's lease term. A sink rejects a term below the highest that it has seen.
 	ReaderTerm uint64
 	Page
+	// Generation is the sender's Topology.Generation.
+	Generation uint64
 }
 
 // BatchResult is a sink's answer to a Batch or a Join.
@@ -88,6 +90,8 @@ type Join struct {
 	Position uint64
 	// Owners is the ownership that the log's store had at exactly Position.
 	Owners []Ownership
+	// Generation is the sender's Topology.Generation.
+	Generation uint64
 }
 
 // Ownership is a store's view of who may write a shard.
@@ -105,4 +109,6 @@ type Handoff struct {
 	Kind RecordKind
 	// Ownership is what the caller expects. The step does nothing if the store's differs.
 	Ownership
+	// Generation is the sender's Topology.Generation. Only RecordFence needs it, because the other steps name a fence.
+	Generation uint64
 }

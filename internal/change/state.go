@@ -48,6 +48,7 @@ type ShardState struct {
 	// NeedsReceipts means that the store lacks receipts from before it joined. Only a store with a log needs them.
 	NeedsReceipts bool
 	Recovery      Recovery
+	Lifecycle     Lifecycle
 }
 
 // IsComplete reports whether the store has everything of the shard through its checkpoint.

@@ -43,6 +43,9 @@ func (s *State) admit(snapshots []Snapshot) ([]*ShardState, error) {
 // ApplyChunk marks the chunk's range as copied. If it returns true, the store must add the chunk's rows in the same commit,
 // each unless PassesGuard fails. It returns false for a chunk that adds nothing.
 func (s *State) ApplyChunk(chunk *Chunk) (bool, error) {
+	if err := s.CheckGeneration(chunk.Generation); err != nil {
+		return false, err
+	}
 	isNew := false
 	for _, snapshot := range chunk.Snapshots {
 		shard, err := s.requireShard(snapshot.Shard)
@@ -72,6 +75,9 @@ func PassesGuard(copied, stored Version) bool {
 // ApplyPatch admits a patch and calls accept for each of its rows. The store must then replace the stored row or
 // tombstone if replaces returns true for its version, which is zero if there is none.
 func (s *State) ApplyPatch(patch *Patch, accept func(row *Row, replaces func(stored Version) bool)) error {
+	if err := s.CheckGeneration(patch.Generation); err != nil {
+		return err
+	}
 	shards, err := s.admit(patch.Snapshots)
 	if err != nil {
 		return err
@@ -106,6 +112,9 @@ func (s *State) ApplyPatch(patch *Patch, accept func(row *Row, replaces func(sto
 
 // ApplyReceipts admits a page of receipts. The store must keep each one that Supersedes its session's stored receipt, or has none.
 func (s *State) ApplyReceipts(page *ReceiptPage) error {
+	if err := s.CheckGeneration(page.Generation); err != nil {
+		return err
+	}
 	shards, err := s.admit(page.Snapshots)
 	for _, shard := range shards {
 		shard.NeedsReceipts = shard.NeedsReceipts && !page.IsLast

@@ -56,7 +56,8 @@ func (s *State) ApplyHandoff(step Handoff) (Record, bool) {
 		return Record{}, false
 	}
 	resolves := step.Kind == RecordRelease || step.Kind == RecordAbort
-	if !resolves && step.Kind != RecordFence || resolves != (shard.Fence != 0) {
+	fences := step.Kind == RecordFence && s.admitsFence(step.Generation)
+	if !resolves && !fences || resolves != (shard.Fence != 0) {
 		return Record{}, false
 	}
 	record := s.AppendRecord(step.Kind, shard)
@@ -94,5 +95,5 @@ func (s *State) ApplyRelease(released Ownership) bool {
 func (s *State) ConfirmsFence(fenced Ownership) bool {
 	shard := s.FindShard(fenced.Shard)
 	return shard != nil && fenced.Fence != 0 && shard.Ownership == fenced && shard.IsComplete() &&
-		!shard.Recovery.IsUnconfirmed
+		!shard.Recovery.IsUnconfirmed && shard.Lifecycle.Mode == ModeRunning
 }

@@ -10,6 +10,9 @@ import (
 // ApplyBatch advances the state over a batch, and calls accept for each row change and receipt that passes the guard (R2).
 // An accepted version is above the shard's checkpoint and so above the stored row's: accept needs no read.
 func (s *State) ApplyBatch(batch *Batch, accept func(*Record)) (BatchResult, error) {
+	if err := s.CheckGeneration(batch.Generation); err != nil {
+		return BatchResult{}, err
+	}
 	cursor := s.FindCursor(batch.Log)
 	if cursor == nil {
 		return BatchResult{}, failure.New(failure.Gap, "the sink has not joined log %s", batch.Log)
@@ -85,6 +88,9 @@ func (c *Cursor) CheckTerm(term uint64) error {
 // ApplyJoin moves the cursor to join.Position without the records before it. Each shard that may have
 // had changes among them becomes incomplete until it is copied or repaired.
 func (s *State) ApplyJoin(join *Join) (BatchResult, error) {
+	if err := s.CheckGeneration(join.Generation); err != nil {
+		return BatchResult{}, err
+	}
 	if join.Log == s.Self || join.Log == NoLog {
 		return BatchResult{}, failure.New(failure.Invalid, "store %s cannot join log %s", s.Self, join.Log)
 	}
@@ -157,31 +163,6 @@ func (s *State) invalidate(shard *ShardState) {
 	if checkpoint := s.GetCheckpoint(shard); shard.Floor.Less(checkpoint) {
 		shard.Floor = checkpoint
 	}
-}
-
-// ApplyReset makes the shards that the store does not own incomplete. With reset.Discard,
-// the store must delete all its rows and tombstones in the same commit. It keeps its receipts.
-func (s *State) ApplyReset(reset *Reset) error {
-	for i := range s.Shards {
-		shard := &s.Shards[i]
-		if shard.Fence != 0 {
-			return failure.New(failure.Refused, "shard %d is in a handoff", shard.Shard)
-		}
-		if reset.Discard && s.Owns(shard) {
-			return failure.New(failure.Refused, "store %s is the write side of shard %d", s.Self, shard.Shard)
-		}
-	}
-	s.clearPassedShown()
-	for i := range s.Shards {
-		// A shard that chunks are still filling stays as it is. If it became stale without a higher floor,
-		// a delayed Patch could complete a range that was compared before the rows were discarded.
-		shard := &s.Shards[i]
-		if isFilling := !shard.Stale && !shard.Copied.Covers(KeyRange{}); !s.Owns(shard) && (reset.Discard || !isFilling) {
-			shard.HasRows = shard.HasRows && !reset.Discard
-			s.invalidate(shard)
-		}
-	}
-	return nil
 }
 
 // RaiseFloor allows the shard's tombstones with versions through the result to be deleted, in this commit or a later one (R4).

@@ -162,7 +162,7 @@ func TestFirstOfReleaseAndAbortStands(t *testing.T) {
 		total := NewState(TotalLog, []int{0})
 		shard := total.FindShard(0)
 		apply := func(kind RecordKind, owner Ownership) bool {
-			_, isApplied := total.ApplyHandoff(Handoff{kind, owner})
+			_, isApplied := total.ApplyHandoff(Handoff{Kind: kind, Ownership: owner})
 			return isApplied
 		}
 		if apply(kinds[0], shard.Ownership) || !apply(RecordFence, shard.Ownership) || apply(RecordFence, shard.Ownership) {

@@ -24,6 +24,15 @@ type Topology struct {
 	Shards []Store
 	// Targets has every sink, including Total and Shards.
 	Targets []Target
+	// Generation is that of the command that started the split. Every effect on a store carries it (R14).
+	Generation uint64
+}
+
+// WithGeneration returns the same stores, for work that belongs to the split that started in generation.
+func (t *Topology) WithGeneration(generation uint64) *Topology {
+	topology := *t
+	topology.Generation = generation
+	return &topology
 }
 
 // NewTopology returns the topology of a total table, its shards and the partitions of the search index.

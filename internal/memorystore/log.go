@@ -65,17 +65,28 @@ func (s *Store) Tail(ctx context.Context, after uint64, receive func(change.Page
 // Retain implements change.Log.
 func (s *Store) Retain(ctx context.Context, position uint64) error {
 	return s.readState(ctx, nil, func() error {
-		s.log.isRetained, s.log.retained = true, position
-		return nil
+		err := s.state.CheckRetain()
+		if err == nil {
+			s.log.isRetained, s.log.retained = true, position
+		}
+		return err
 	})
 }
 
 // ReleaseLog implements change.Log.
 func (s *Store) ReleaseLog(ctx context.Context) error {
 	return s.readState(ctx, nil, func() error {
-		s.log.isRetained = false
-		return nil
+		err := s.state.CheckReleaseLog()
+		s.log.isRetained = s.log.isRetained && err != nil
+		return err
 	})
+}
+
+// IsLogRetained reports whether a Retain holds the log.
+func (s *Store) IsLogRetained() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.log.isRetained
 }
 
 // ExpireLog drops every record that Retain does not hold, as when the retention period has passed.

@@ -15,4 +15,5 @@ const (
 	ReadConfirmation Name = "read-confirmation"
 	Jump             Name = "jump"
 	Confirmation     Name = "confirmation"
+	Generation       Name = "generation"
 )
