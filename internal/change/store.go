@@ -118,6 +118,9 @@ type Statistics struct {
 	FreeDiskBytes  int64 `json:"free_disk_bytes"`
 	TombstoneCount int64 `json:"tombstone_count"`
 	ReceiptCount   int64 `json:"receipt_count"`
+	// HeldRowCount is the number of rows that a ConstrainedSink holds back, and HeldRows its ListHeldRows.
+	HeldRowCount int64     `json:"held_row_count,omitempty"`
+	HeldRows     []HeldRow `json:"held_rows,omitempty"`
 	// LogStart is the position after which the log has every record.
 	LogStart     uint64        `json:"log_start"`
 	LogBytes     int64         `json:"log_bytes"`

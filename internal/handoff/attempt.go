@@ -128,9 +128,13 @@ func (c *call) confirmFence(ctx context.Context, store change.Store, deadline ti
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	fenced := c.transfers[0].owner
-	state, err := store.WaitState(ctx, []change.ShardVersion{{Shard: fenced.Shard, Version: change.Version{Epoch: fenced.Epoch, Position: fenced.Fence}}})
+	fence := change.ShardVersion{Shard: fenced.Shard, Version: change.Version{Epoch: fenced.Epoch, Position: fenced.Fence}}
+	state, err := store.WaitState(ctx, []change.ShardVersion{fence})
 	if err != nil {
 		return fmt.Errorf("%s did not apply the fence within %s: %w", c.store, confirmTimeout, err)
+	}
+	if err := change.WaitUntilStored(ctx, store, confirmTimeout, fence); err != nil {
+		return fmt.Errorf("%s: %w", c.store, err)
 	}
 	c.transfers[0].observeNewOwner(state)
 	return nil

@@ -99,14 +99,19 @@ func precheckShard(ctx context.Context, topology *change.Topology, totalState *c
 		return planned, err
 	}
 	head := change.ShardVersion{Shard: shard, Version: oldOwner.GetCheckpoint(oldOwner.FindShard(shard))}
+	store := topology.GetStore(newOwner.Self)
 	// Each reply of the total table has every shard's state, so needless calls could themselves exceed catchUpTimeout.
-	if newOwner.HasPassed(head) {
-		return planned, nil
+	if !newOwner.HasPassed(head) {
+		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+		defer cancel()
+		if _, err := store.WaitState(ctx, []change.ShardVersion{head}); err != nil {
+			return machine{}, fmt.Errorf("%s is more than %s behind %s", newOwner.Self, catchUpTimeout, oldOwner.Self)
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if _, err := topology.GetStore(newOwner.Self).WaitState(ctx, []change.ShardVersion{head}); err != nil {
-		return machine{}, fmt.Errorf("%s is more than %s behind %s", newOwner.Self, catchUpTimeout, oldOwner.Self)
+	if err := change.WaitUntilStored(ctx, store, catchUpTimeout, head); err != nil {
+		return machine{}, fmt.Errorf("%s: %w", newOwner.Self, err)
 	}
 	return planned, nil
 }

@@ -20,7 +20,7 @@ func (n *node) startPostgreSQL() (err error) {
 	if !servesRows && !splits {
 		return nil
 	}
-	if n.postgres, err = postgres.OpenCluster(n.cluster, n.schema, n.logger); err != nil {
+	if n.postgres, err = postgres.OpenCluster(n.cluster, n.schema, n.version, n.logger); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.postgres.Close)
@@ -29,6 +29,7 @@ func (n *node) startPostgreSQL() (err error) {
 		n.startLoop(n.postgres.KeepConnectionsWarm)
 	}
 	if splits {
+		n.startLoop(n.postgres.FindHeldRowsContinuously)
 		n.startLoop(func(ctx context.Context) {
 			n.postgres.CollectGarbageContinuously(ctx, cmp.Or(n.cluster.TombstoneAge, defaultPostgreSQLTombstoneAge))
 		})

@@ -142,11 +142,25 @@ func (s *Store) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding
 	case log != int(s.options.Log) || shardCount != s.options.ShardCount:
 		return nil, failure.New(failure.Halted, "the table configured as %s of %d shards belongs to another store: log %d of %d shards", s.name, s.options.ShardCount, log, shardCount)
 	}
+	if err := s.addSharedObjects(ctx, connection); err != nil {
+		return nil, err
+	}
 	if bound.Mapping, err = s.loadMapping(ctx, connection); err != nil {
 		return nil, err
 	}
 	bound.statements = s.buildStatements(bound.Mapping)
 	return bound, nil
+}
+
+// addSharedObjects runs sharedScripts on a store that an earlier release installed.
+func (s *Store) addSharedObjects(ctx context.Context, connection *pgx.Conn) error {
+	var isMissing bool
+	err := connection.QueryRow(ctx, s.expand("SELECT to_regclass('{meta}.held_row') IS NULL")).Scan(&isMissing)
+	if err == nil && isMissing {
+		lock := fmt.Sprintf("SELECT pg_advisory_xact_lock(hashtext('tablesplit'), %d);\n", installLock)
+		_, err = connection.Exec(ctx, lock+s.expand(strings.Join(sharedScripts, "")))
+	}
+	return err
 }
 
 func (s *Store) loadMapping(ctx context.Context, connection *pgx.Conn) (*pgtable.Mapping, error) {

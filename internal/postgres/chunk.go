@@ -90,12 +90,13 @@ func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		return s.update(ctx, s.shards, func(t *transaction) error { return w.write(ctx, t, chunk) })
+		return updateRows(ctx, s, s.shards, func(writer *rowWriter) error { return w.write(ctx, writer, chunk) })
 	})
 }
 
 // write adds with COPY the rows that the table cannot have: those without a version entry outside the copied ranges.
-func (w *chunkWriter) write(ctx context.Context, t *transaction, chunk *change.Chunk) error {
+func (w *chunkWriter) write(ctx context.Context, writer *rowWriter, chunk *change.Chunk) error {
+	t := writer.transaction
 	before := t.state.Clone()
 	if isNew, err := t.state.ApplyChunk(chunk); !isNew {
 		return err
@@ -118,6 +119,12 @@ func (w *chunkWriter) write(ctx context.Context, t *transaction, chunk *change.C
 			replacing = append(replacing, row)
 		}
 	}
+	return writer.storeChunk(ctx, slices.Concat(added, replacing), func() error {
+		return loadRows(ctx, t, added, replacing)
+	})
+}
+
+func loadRows(ctx context.Context, t *transaction, added, replacing []change.Row) error {
 	remainders := t.round(added)
 	data := &copyReader{codec: t.NewCodec(), pending: []byte(pgtable.CopyHeader), rows: added}
 	if _, err := t.connection.PgConn().CopyFrom(ctx, data, t.copyIn); err != nil {

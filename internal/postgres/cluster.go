@@ -12,6 +12,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/schema"
@@ -41,12 +42,15 @@ type Cluster struct {
 }
 
 // OpenCluster opens the stores without connecting.
-func OpenCluster(settings *config.Config, table *schema.Schema, logger *slog.Logger) (*Cluster, error) {
+func OpenCluster(
+	settings *config.Config, table *schema.Schema, version *clusterversion.Gate, logger *slog.Logger,
+) (*Cluster, error) {
 	c := &Cluster{logger: logger, processCount: len(settings.ListNodes(config.RoleSplitter)) + len(settings.ListNodes(config.RoleGateway))}
 	var errs []error
 	open := func(database config.Database, log change.LogID) *Store {
 		url, urlErr := settings.ResolveURL(database)
-		store, err := Open(Options{URL: url, SchemaName: database.Schema, Schema: table, ShardCount: settings.Shards, Log: log, Source: c.Total, Logger: logger})
+		store, err := Open(Options{URL: url, SchemaName: database.Schema, Schema: table, ShardCount: settings.Shards, Log: log,
+			Source: c.Total, Version: version, Logger: logger})
 		if errs = append(errs, urlErr, err); err == nil {
 			c.stores = append(c.stores, store)
 		}

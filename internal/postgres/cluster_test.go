@@ -39,7 +39,7 @@ func TestClusterFromConfiguration(t *testing.T) {
 	requireNoError(t, err)
 	s.schema, err = schema.New(settings.Schema)
 	requireNoError(t, err)
-	cluster, err := postgres.OpenCluster(settings, s.schema, slog.Default())
+	cluster, err := postgres.OpenCluster(settings, s.schema, nil, slog.Default())
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = cluster.Close() })
 	s.total, s.topology = cluster.Total, change.NewTopology(cluster.Total, cluster.ListShardStores(), nil)

@@ -2,85 +2,127 @@ package postgres
 
 import (
 	"context"
-	"fmt"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 )
 
-// uniqueIndex is an index that a replicated row can violate. Expressions and Predicate are SQL.
-type uniqueIndex struct{ Name, Expressions, Predicate string }
-
-const uniqueIndexesQuery = `
-SELECT relname::text, (SELECT string_agg(pg_get_indexdef(indexrelid, n, false), ', ' ORDER BY n) FROM generate_series(1, indnkeyatts) n),
-  coalesce(pg_get_expr(indpred, indrelid), 'true')
-FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = $1 AND indisunique AND indimmediate AND indisvalid`
-
-// removeStaleConflicts deletes the rows that have a unique value of one of rows, in the same shard, while that awaits a repair.
-// The write side has the same index, so such a row was deleted or changed in the gap. The repair cannot
-// correct it first, because it waits for the stream, and takes one range at a time.
-func (s *Store) removeStaleConflicts(ctx context.Context, t *transaction, rows []change.Row) error {
-	isWritten := make(map[string]bool, len(rows))
-	for _, row := range rows {
-		isWritten[string(row.Key)] = true
-	}
-	for i := range t.state.Shards {
-		shard := &t.state.Shards[i]
-		if !shard.Stale || !s.hasLog() || s.getPeer(shard.Shard) == nil {
-			continue
-		}
-		live := slices.DeleteFunc(slices.Clone(rows), func(row change.Row) bool { return row.Deleted || row.Shard != shard.Shard })
-		if len(live) == 0 {
-			continue
-		}
-		indexes, err := t.listSharedUniqueIndexes(ctx, s.getPeer(shard.Shard))
-		if err != nil {
-			return err
-		}
-		t.markReplicated()
-		var removed [][]byte
-		for _, index := range indexes {
-			statement := fmt.Sprintf(`DELETE FROM %[1]s stored WHERE %[2]s AND %[7]s.compute_shard(%[3]s::text) = %[4]d
-				AND (%[5]s) IN (SELECT %[5]s FROM (SELECT %[8]s FROM unnest($1::%[1]s[]) sent) given WHERE %[2]s) RETURNING %[6]s`, t.Table.QuotedName(), "("+index.Predicate+")",
-				pgtable.Quote(t.Schema.Definition().ShardKey), shard.Shard, index.Expressions, t.BuildKeyExpression("stored"), s.metadata, t.Table.BuildComputedColumns())
-			if err := queueRowArray(t.batch, statement, t.NewCodec(), live); err != nil {
-				return err
-			}
-			t.batch.QueuedQueries[t.batch.Len()-1].Query(func(result pgx.Rows) (err error) {
-				removed, err = pgx.AppendRows(removed, result, pgx.RowTo[[]byte])
-				return err
-			})
-		}
-		if err := t.flush(ctx); err != nil {
-			return err
-		}
-		for _, key := range removed {
-			if shard.Copied.Contains(key) && !isWritten[string(key)] {
-				return failure.New(failure.Halted, "%s rejects a row that has a unique value of row %s: rebuild it", s.name, t.Schema.FormatKey(key))
-			}
-		}
-		// An entry without a row would be a tombstone, and the row may exist with another value.
-		t.batch.Queue(s.expand("DELETE FROM {meta}.row_version WHERE key = ANY($1)"), removed)
-	}
-	return nil
+// conflict is one reason why the new version of a row cannot be stored.
+type conflict struct {
+	// key and otherKey are encoded keys. otherKey is empty if no other row is known to be involved.
+	key, otherKey string
+	constraint    string
 }
 
-// listSharedUniqueIndexes returns the unique indexes of t's table that peer has too, by name.
-func (t *transaction) listSharedUniqueIndexes(ctx context.Context, peer *Store) ([]uniqueIndex, error) {
-	var peerIndexes []uniqueIndex
-	err := peer.connectBound(ctx, peer.applicationPool, func(connection *pgx.Conn, bound *binding) (err error) {
-		peerIndexes, err = pgtable.QueryStructs[uniqueIndex](ctx, connection, uniqueIndexesQuery, bound.Table.OID)
-		return err
-	})
-	if err != nil {
-		return nil, err
+// queryConflicts flushes t's batch, and returns the violations of constraints by the live rows in rows.
+// source is proposedRows, or storedRows if they are written already.
+func queryConflicts(
+	ctx context.Context, t *transaction, constraints []constraint, source string, rows []change.Row,
+) (conflicts []conflict, err error) {
+	if len(rows) == 0 {
+		return nil, nil
 	}
-	indexes, err := pgtable.QueryStructs[uniqueIndex](ctx, t.connection, uniqueIndexesQuery, t.Table.OID)
-	return slices.DeleteFunc(indexes, func(index uniqueIndex) bool {
-		return !slices.ContainsFunc(peerIndexes, func(other uniqueIndex) bool { return other.Name == index.Name })
-	}), err
+	codec := t.NewCodec()
+	collect := func(result pgx.Rows) error {
+		var index int
+		var record []byte
+		_, err := pgx.ForEachRow(result, []any{&index, &record}, func() (err error) {
+			var otherKey []byte
+			if record != nil {
+				_, otherKey, _, err = codec.AppendRecord(nil, record)
+			}
+			conflicts = append(conflicts, conflict{key: string(rows[index].Key), otherKey: string(otherKey)})
+			return err
+		})
+		return err
+	}
+	rows = append([]change.Row(nil), rows...)
+	t.round(rows)
+	for _, checked := range constraints {
+		if query := checked.buildConflictQuery(t.binding, source); source == storedRows {
+			err = t.queueKeys(t.batch, query, listKeys(rows))
+		} else {
+			err = queueRowArray(t.batch, query, codec, rows)
+		}
+		if err != nil {
+			return nil, err
+		}
+		t.batch.QueuedQueries[t.batch.Len()-1].Query(func(result pgx.Rows) error {
+			first := len(conflicts)
+			err := collect(result)
+			for i := first; i < len(conflicts); i++ {
+				conflicts[i].constraint = checked.Name
+			}
+			return err
+		})
+	}
+	err = t.flush(ctx)
+	return conflicts, err
+}
+
+// conflictGraph decides which of some candidate rows can replace their stored versions in one transaction.
+//
+// A blocked candidate keeps its stored version, because removing that would show a delete that never happened.
+// So a candidate that conflicts only with the stored versions of other candidates is blocked exactly if one of those
+// is. Rows that exchange values form a cycle, and are stored together.
+type conflictGraph struct {
+	// blocked has the cause for each candidate that cannot be stored.
+	blocked map[string]conflict
+	// dependents has, for a key that is not blocked, the conflicts with its stored version.
+	dependents map[string][]conflict
+}
+
+// newConflictGraph takes the conflicts of the candidates with the stored rows.
+func newConflictGraph(conflicts []conflict, isCandidate map[string]bool) *conflictGraph {
+	g := &conflictGraph{blocked: map[string]conflict{}, dependents: map[string][]conflict{}}
+	var causes []conflict
+	for _, found := range conflicts {
+		if isCandidate[found.otherKey] {
+			g.dependents[found.otherKey] = append(g.dependents[found.otherKey], found)
+		} else {
+			causes = append(causes, found)
+		}
+	}
+	g.block(causes)
+	return g
+}
+
+// block marks the rows of causes as blocked, and then their dependents. A row keeps its most direct cause.
+func (g *conflictGraph) block(causes []conflict) {
+	for i := 0; i < len(causes); i++ {
+		cause := causes[i]
+		if _, isBlocked := g.blocked[cause.key]; !isBlocked {
+			g.blocked[cause.key] = cause
+			causes = append(causes, g.dependents[cause.key]...)
+			delete(g.dependents, cause.key)
+		}
+	}
+}
+
+// splitRows returns the rows that can be stored and those that are blocked.
+func (g *conflictGraph) splitRows(rows []change.Row) (unblocked, blocked []change.Row) {
+	return partitionRows(rows, func(row *change.Row) bool {
+		_, isBlocked := g.blocked[string(row.Key)]
+		return !isBlocked
+	})
+}
+
+func partitionRows(rows []change.Row, matches func(*change.Row) bool) (matching, others []change.Row) {
+	for i := range rows {
+		if matches(&rows[i]) {
+			matching = append(matching, rows[i])
+		} else {
+			others = append(others, rows[i])
+		}
+	}
+	return matching, others
+}
+
+func listKeys(rows []change.Row) [][]byte {
+	keys := make([][]byte, len(rows))
+	for i := range rows {
+		keys[i] = rows[i].Key
+	}
+	return keys
 }

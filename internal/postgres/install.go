@@ -23,6 +23,9 @@ var (
 	fenceScript string
 )
 
+// sharedScripts run after metadataScript, and on a store of an earlier release. Each is idempotent.
+var sharedScripts = []string{heldRowScript}
+
 // install adds the metadata schema and the fence, and creates the table of a shard or a combined copy.
 func (s *Store) install(ctx context.Context) error {
 	problems, err := s.Check(ctx)
@@ -145,7 +148,7 @@ func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error
 	if err != nil {
 		return err
 	}
-	script, publicationOptions, undo := metadataScript, "", []string{"DROP TABLE IF EXISTS " + table}
+	script, publicationOptions, undo := metadataScript+strings.Join(sharedScripts, ""), "", []string{"DROP TABLE IF EXISTS " + table}
 	if s.hasLog() {
 		script += fenceScript
 	}

@@ -211,18 +211,6 @@ func TestSlowReaderOutlastsServerTimeouts(t *testing.T) {
 	}
 }
 
-func TestUniquenessConflictHaltsUntilRemoved(t *testing.T) {
-	s := newShipmentsSplit(t).start()
-	s.handOff(true)
-	s.exec(s.shards[0], "INSERT INTO shipments VALUES (1000, $1)", findShardKey(0, 0))
-	s.assertConverged()
-	s.exec(s.shards[1], "INSERT INTO shipments VALUES (1000, $1), (1001, $1)", findShardKey(1, 0))
-	s.waitForMessage(1, "shipments_pkey", "(shipment_id)=(1000)", "Nothing is skipped")
-	s.assertQuery(s.source, "SELECT count(*) FROM shipments WHERE shipment_id = 1001", "0")
-	s.exec(s.shards[0], "DELETE FROM shipments WHERE shipment_id = 1000")
-	s.assertConverged()
-}
-
 func TestServersRestart(t *testing.T) {
 	t.Parallel()
 	servers := []*testServer{newPrivateServer(t), newPrivateServer(t)}

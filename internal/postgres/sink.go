@@ -1,9 +1,11 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
 )
 
 // listLogShards returns the shards whose state a log's records can change.
@@ -17,39 +19,27 @@ func (s *Store) listLogShards(log change.LogID) []int {
 // Join implements change.Sink.
 func (s *Store) Join(ctx context.Context, join *change.Join) (result change.BatchResult, err error) {
 	err = s.update(ctx, s.shards, func(t *transaction) (err error) {
+		before := t.state.Clone()
 		result, err = t.state.ApplyJoin(join)
+		// A held row may have been deleted in the gap, and the repair compares only the table.
+		var invalidated []int
+		for i, shard := range t.state.Shards {
+			if shard.Floor != before.Shards[i].Floor {
+				invalidated = append(invalidated, shard.Shard)
+			}
+		}
+		s.heldRows.queueShardRemoval(t.batch, invalidated)
 		return err
 	})
 	return result, err
 }
 
-// updateRows is update for a change that returns rows to store. It retries a uniqueness conflict once, without the rows that can cause a false one.
-func (s *Store) updateRows(ctx context.Context, shards []int, modify func(*transaction) ([]change.Row, error)) error {
-	attempt := func(isRetry bool) error {
-		return s.update(ctx, shards, func(t *transaction) error {
-			rows, err := modify(t)
-			if err == nil && isRetry {
-				err = s.removeStaleConflicts(ctx, t, rows)
-			}
-			if err != nil {
-				return err
-			}
-			return t.queueRows(rows, isRetry)
-		})
-	}
-	err := attempt(false)
-	if isUniqueViolation(err) {
-		err = attempt(true)
-	}
-	return err
-}
-
 // Apply implements change.Sink.
 func (s *Store) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {
-	err = s.updateRows(ctx, s.listLogShards(batch.Log), func(t *transaction) (rows []change.Row, err error) {
-		rows = make([]change.Row, 0, len(batch.Records))
+	err = updateRows(ctx, s, s.listLogShards(batch.Log), func(w *rowWriter) (err error) {
+		rows := make([]change.Row, 0, len(batch.Records))
 		indexes, receipts := make(map[string]int, len(batch.Records)), receiptMap{}
-		result, err = t.state.ApplyBatch(batch, func(record *change.Record) {
+		result, err = w.state.ApplyBatch(batch, func(record *change.Record) {
 			if receipt, hasReceipt := record.GetReceipt(); hasReceipt && s.hasLog() {
 				receipts.add(receipt)
 			}
@@ -64,11 +54,11 @@ func (s *Store) Apply(ctx context.Context, batch *change.Batch) (result change.B
 			}
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
-		s.isIncomplete.Store(!t.state.IsComplete())
-		t.queueReceipts(t.batch, absolutePositions, receipts)
-		return rows, nil
+		s.isIncomplete.Store(!w.state.IsComplete())
+		w.queueReceipts(w.batch, absolutePositions, receipts)
+		return w.storeChanges(ctx, rows)
 	})
 	return result, err
 }
@@ -79,27 +69,36 @@ func (s *Store) Repair(ctx context.Context, patch *change.Patch) error {
 		return err
 	}
 	return s.retryAfterLoadEnd(ctx, func() error {
-		return s.updateRows(ctx, s.shards, func(t *transaction) ([]change.Row, error) {
-			keys := make([][]byte, len(patch.Rows))
-			for i := range patch.Rows {
-				keys[i] = patch.Rows[i].Key
-			}
-			versions, _ := queueVersionRead(t.batch, t.selectVersions, keys)
-			if err := t.flush(ctx); err != nil {
-				return nil, err
-			}
-			var rows []change.Row
-			err := t.state.ApplyPatch(patch, func(row *change.Row, replaces func(change.Version) bool) {
-				if replaces(versions.get(row.Key, false)) {
-					rows = append(rows, *row)
-				}
-			})
-			if err == nil {
-				err = s.requireLoadEnd(ctx, t)
-			}
-			return rows, err
-		})
+		return updateRows(ctx, s, s.shards, func(w *rowWriter) error { return applyPatch(ctx, w, patch) })
 	})
+}
+
+func applyPatch(ctx context.Context, w *rowWriter, patch *change.Patch) error {
+	keys := listKeys(patch.Rows)
+	versions, _ := queueVersionRead(w.batch, w.selectVersions, keys)
+	heldVersions := w.store.heldRows.queueVersionRead(w.batch, keys)
+	if err := w.flush(ctx); err != nil {
+		return err
+	}
+	var rows []change.Row
+	isFenced := false
+	err := w.state.ApplyPatch(patch, func(row *change.Row, replaces func(change.Version) bool) {
+		if replaces(cmp.Or(heldVersions[string(row.Key)], versions.get(row.Key, false))) {
+			rows = append(rows, *row)
+			isFenced = isFenced || w.state.FindShard(row.Shard).Fence != 0
+		}
+	})
+	if err == nil {
+		err = w.store.requireLoadEnd(ctx, w.transaction)
+	}
+	if err == nil {
+		err = w.storeChanges(ctx, rows)
+	}
+	// The store may already have confirmed the fence, and with it that it holds no row of the shard.
+	if err == nil && w.hasHeldRow && isFenced {
+		return failure.New(failure.Unavailable, "%s cannot hold back a row of a patch during a handoff", w.store.name)
+	}
+	return err
 }
 
 // Reset implements change.Sink.
@@ -109,6 +108,7 @@ func (s *Store) Reset(ctx context.Context, reset *change.Reset) error {
 		if err == nil && reset.Discard {
 			t.markReplicated()
 			t.batch.Queue(s.expand("TRUNCATE {table}, {meta}.row_version", "{table}", t.Table.QuotedName()))
+			s.heldRows.queueShardRemoval(t.batch, s.shards)
 		}
 		return err
 	})

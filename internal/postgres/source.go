@@ -75,6 +75,11 @@ func (s *Store) scan(ctx context.Context, scan *change.Scan, ownerOnly bool, rec
 				return failure.New(failure.NotReady, "the range of shard %d is not copied yet", snapshot.Shard)
 			}
 		}
+		if !ownerOnly && v.binding != nil && v.scanVersions != "" {
+			if err := s.heldRows.checkRange(ctx, v.connection, scan.Shards, scan.Range); err != nil {
+				return err
+			}
+		}
 		err := v.visitRange(ctx, scan.Range, func(row *change.Row) error {
 			if scan.MaxBytes > 0 && byteCount >= scan.MaxBytes {
 				result.Range.End = bytes.Clone(row.Key)
@@ -156,6 +161,9 @@ func (primary) Name() string { return "primary" }
 
 func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
 	if err := p.store.waitUntilPassed(ctx, comparison.After); err != nil {
+		return change.ComparisonResult{}, err
+	}
+	if err := p.store.heldRows.waitForTransientHolds(ctx, comparison.Keys); err != nil {
 		return change.ComparisonResult{}, err
 	}
 	differ := change.NewDiffer(comparison, emit)

@@ -9,6 +9,9 @@ import (
 
 // statements is the SQL that runs once per batch or request.
 type statements struct {
+	// expandFragments replaces the placeholders of buildStatements in a statement that depends on more than the binding.
+	expandFragments func(statement string) string
+
 	// These take an array of the table's row type.
 	mergeRows, insertRows, updateRows string
 	// These take pgtable.Mapping.BuildKeyArguments.
@@ -54,10 +57,13 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 		"{columns}", pgtable.QuoteColumns("", mapping.ColumnNames), "{given}", pgtable.QuoteColumns("given.", mapping.ColumnNames),
 		"{record}", "record_send(ROW(" + pgtable.QuoteColumns("stored.", mapping.ColumnNames) + "))", "{update}", update,
 		"{shard_key}", pgtable.Quote(mapping.Schema.Definition().ShardKey), "{lookup}", mapping.BuildLookupCondition(3), "{rows}", "unnest($1::" + mapping.Table.QuotedName() + "[]) AS given",
+		"{computed_columns}", mapping.Table.BuildComputedColumns(),
 	}
 	expand := func(statement string) string { return s.expand(statement, pairs...) }
 	// WHEN NOT MATCHED makes the join an outer one, which keeps the table on the inner side.
 	return statements{
+		expandFragments: expand,
+
 		mergeRows: expand(`MERGE INTO {table} stored USING {rows} ON {match} WHEN MATCHED THEN {update}
 			WHEN NOT MATCHED THEN INSERT ({columns}) OVERRIDING SYSTEM VALUE VALUES ({given})`),
 		insertRows: expand(`INSERT INTO {table} ({columns}) OVERRIDING SYSTEM VALUE SELECT {given} FROM {rows}`),
@@ -74,7 +80,8 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 			FOR NO KEY UPDATE) found`),
 
 		copyIn: expand(`COPY {table} ({columns}) FROM STDIN (FORMAT binary)`),
-		readRow: expand(`SELECT encoded, shown_epoch <> 0, ` + isUnconfirmedColumn + `, ` + standbyRequirementColumn + `,
+		readRow: expand(`SELECT encoded, shown_epoch <> 0 OR EXISTS (SELECT FROM {meta}.held_row WHERE key = $2),
+			` + isUnconfirmedColumn + `, ` + standbyRequirementColumn + `,
 			v.epoch, v.position, (SELECT {record} FROM {table} stored WHERE {lookup})
 			FROM {meta}.state LEFT JOIN {meta}.row_version v ON v.key = $2 WHERE state.shard = $1`),
 

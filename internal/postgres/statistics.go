@@ -45,6 +45,7 @@ func (s *Store) GetStatistics(ctx context.Context) (change.Statistics, error) {
 		return change.Statistics{}, err
 	}
 	var writeCount, walBytes, latency int64
+	sample.HeldRowCount, sample.HeldRows = 0, nil
 	isOwner, batch := s.options.Log == change.TotalLog, &pgx.Batch{}
 	batch.Queue(statisticsQuery, pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table), s.metadata).Query(func(rows pgx.Rows) error {
 		_, err := pgx.ForEachRow(rows, []any{&sample.RowCount, &sample.RowBytes, &sample.DiskBytes, &writeCount, &walBytes, &sample.LogBytes, &sample.LogByteLimit}, func() error { return nil })
@@ -53,9 +54,15 @@ func (s *Store) GetStatistics(ctx context.Context) (change.Statistics, error) {
 	if err == nil {
 		batch.Queue(s.expand(`SELECT CASE WHEN written_at > now() - interval '2s' THEN write_latency_microseconds ELSE 0 END,
 			EXISTS (SELECT FROM {meta}.ownership WHERE is_owner) FROM {meta}.log_head`)).QueryRow(func(row pgx.Row) error { return row.Scan(&latency, &isOwner) })
+		s.heldRows.queueCount(batch, &sample.HeldRowCount)
 	}
 	if err := s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error { return connection.SendBatch(ctx, batch).Close() }); err != nil {
 		return change.Statistics{}, err
+	}
+	if sample.HeldRowCount > 0 {
+		if sample.HeldRows, err = s.heldRows.listOldest(ctx); err != nil {
+			return change.Statistics{}, err
+		}
 	}
 	now := time.Now()
 	sample.WriteLatencyP99 = time.Duration(latency) * time.Microsecond

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/internal/wait"
@@ -36,7 +37,9 @@ type Options struct {
 	Log change.LogID
 	// Source is the store whose definition a shard or a combined copy is created from. If it is nil, Schema is used.
 	Source *Store
-	Logger *slog.Logger
+	// Version is the cluster version. Nil means the newest.
+	Version *clusterversion.Gate
+	Logger  *slog.Logger
 }
 
 // Store is one table. It connects, and installs its metadata schema, when it is first needed.
@@ -60,6 +63,7 @@ type Store struct {
 	latencies   latencyWindow
 	chunkPermit chan struct{}
 	barriers    barrierQueue
+	heldRows    *heldRowTable
 	// shardStores has, in the total table's store, each store that was opened with it as its Source.
 	shardStores           []atomic.Pointer[Store]
 	confirmationRequested wait.Signal
@@ -132,6 +136,8 @@ func Open(options Options) (*Store, error) {
 	} else if options.Log >= 0 && options.Source != nil {
 		options.Source.shardStores[options.Log].Store(s)
 	}
+	s.heldRows = newHeldRowTable(s)
+	s.workers.Go(func() { s.heldRows.retryContinuously(s.lifetime) })
 	if s.hasLog() {
 		s.confirmationRequested = wait.NewSignal()
 		s.workers.Go(s.confirmContinuously)

@@ -2,6 +2,7 @@ package splitter
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -90,7 +91,9 @@ func (s *Service) waitUntilCaughtUp(ctx context.Context) error {
 		for i, shard := range target.Shards {
 			versions[i] = change.ShardVersion{Shard: shard, Version: heads[shard]}
 		}
-		_, err := target.Sink.WaitState(ctx, versions)
-		return err
+		if _, err := target.Sink.WaitState(ctx, versions); err != nil {
+			return err
+		}
+		return change.WaitUntilStored(ctx, target.Sink, math.MaxInt64, versions...)
 	})
 }

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,24 +12,34 @@ import (
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
+// errExtendBatch means that the sink rejects a row of the batch, and that later records are queued.
+var errExtendBatch = errors.New("the rejected batch can be extended")
+
 // sendBatch takes one batch from the queue, and returns nil once the sink has applied all of it.
+// A rejected batch grows up to the batch limit, because a later change may replace the rejected row.
 func (f *follower) sendBatch(ctx context.Context) error {
 	r := f.reader
 	batch := change.Batch{Log: r.options.Log, ReaderTerm: r.options.Term}
-	r.mutex.Lock()
-	through, byteCount := f.takeBlocks()
-	batch.After, batch.Through = f.cursor, through
-	r.inFlightBytes += byteCount
-	r.mutex.Unlock()
-	f.sentAt = time.Now()
+	var byteCount int64
+	var recordCount int
+	err := errExtendBatch
+	for errors.Is(err, errExtendBatch) {
+		r.mutex.Lock()
+		through, addedBytes := f.takeBlocks()
+		batch.After, batch.Through = f.cursor, through
+		r.inFlightBytes += addedBytes
+		r.mutex.Unlock()
+		f.sentAt = time.Now()
+		byteCount += addedBytes
 
-	err := f.decodeBlocks()
-	recordCount := len(f.records)
-	if err == nil && batch.Through > batch.After {
-		batch.Records = f.coalescer.coalesce(f.records, f.epochs, r.options.Log, f.target.Log != change.NoLog)
-		err = f.applyBatch(ctx, batch)
+		err = f.decodeBlocks()
+		recordCount = len(f.records)
+		if err == nil && batch.Through > batch.After {
+			batch.Records = f.coalescer.coalesce(f.records, f.epochs, r.options.Log, f.target.Log != change.NoLog)
+			err = f.applyBatch(ctx, batch, byteCount)
+		}
+		clear(f.records)
 	}
-	clear(f.records)
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -68,7 +79,7 @@ func (f *follower) decodeBlocks() error {
 }
 
 // applyBatch repeats Apply until the sink's cursor is at the batch's end. It never skips a record, whatever the error.
-func (f *follower) applyBatch(ctx context.Context, batch change.Batch) error {
+func (f *follower) applyBatch(ctx context.Context, batch change.Batch, byteCount int64) error {
 	for backoff := (backoff{}); ctx.Err() == nil; f.waitUntilResumed(ctx) {
 		var result change.BatchResult
 		err := backoff.callWithTimeout(ctx, func(ctx context.Context) (err error) {
@@ -92,8 +103,18 @@ func (f *follower) applyBatch(ctx context.Context, batch change.Batch) error {
 			f.reportError(ctx, err)
 			backoff.wait(ctx)
 		}
+		if failure.Is(err, failure.Halted) && !f.isPaused() && f.canExtendBatch(byteCount) {
+			clear(f.epochs) // The sink has not reached the epochs that coalescing this batch recorded.
+			return errExtendBatch
+		}
 	}
 	return context.Cause(ctx)
+}
+
+func (f *follower) canExtendBatch(byteCount int64) bool {
+	f.reader.mutex.Lock()
+	defer f.reader.mutex.Unlock()
+	return f.spooledBytes+f.bufferedBytes > 0 && byteCount < f.reader.computeBatchLimit()
 }
 
 func (f *follower) advanceCursor(position uint64) {
