@@ -15,7 +15,7 @@ test:
 lint: $(LINTER)
 	go build ./...
 	go vet ./...
-	go vet -tags mutation ./...
+	go vet -tags mutation,fixture ./...
 	go mod tidy -diff
 	$(LINTER) run --allow-parallel-runners ./...
 
@@ -35,7 +35,7 @@ release:
 
 # Adds a stopped cluster that every later release must open. It takes 6 minutes, because receipts rotate after 5.
 fixture:
-	go test ./test/compatibility -timeout 20m -run TestGenerateFixture -generate $(or $(NAME),$(error usage: make fixture NAME=VERSION))
+	go test -tags fixture ./test/compatibility -timeout 20m -run TestGenerateFixture -generate $(or $(NAME),$(error usage: make fixture NAME=VERSION))
 
 clean:
 	rm -rf bin dist .tools

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -15,7 +14,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
 	"github.com/tablesplit/tablesplit/internal/loopback"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 )
@@ -24,35 +22,6 @@ const (
 	archiveSuffix = ".tar.zst"
 	modelFileName = "expected.json"
 )
-
-var addressPattern = regexp.MustCompile(`127\.0\.0\.1:\d+`)
-
-// writeArchive packs the stopped cluster in directory, without its tokens, ports and process logs.
-func writeArchive(t *testing.T, path, directory string, expected *model) {
-	requireNoError(os.WriteFile(filepath.Join(directory, modelFileName), must(json.Marshal(expected)), 0o600))
-	for _, name := range []string{"admin.token", "node.token", "logs", localcluster.NodesFileName} {
-		requireNoError(os.RemoveAll(filepath.Join(directory, name)))
-	}
-	replaceAddresses(directory, func() string { return "ADDRESS" }, addressPattern)
-	var packed bytes.Buffer
-	writer := tar.NewWriter(&packed)
-	requireNoError(fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		data := must(os.ReadFile(filepath.Join(directory, name)))
-		if addressPattern.Match(data) || bytes.Contains(data, []byte(directory)) {
-			t.Fatalf("%s has an address or the path %s", name, directory)
-		}
-		requireNoError(writer.WriteHeader(&tar.Header{Name: name, Size: int64(len(data)), Mode: 0o600}))
-		_, err = writer.Write(data)
-		return err
-	}))
-	requireNoError(writer.Close())
-	// The window spans the replicas, whose files are nearly equal.
-	encoder := must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(64<<20)))
-	requireNoError(os.WriteFile(path, encoder.EncodeAll(packed.Bytes(), nil), 0o644))
-}
 
 func replaceAddresses(directory string, getAddress func() string, pattern *regexp.Regexp) {
 	path := filepath.Join(directory, config.FileName)

@@ -1,16 +1,23 @@
+//go:build fixture
+
 package compatibility
 
 import (
+	"archive/tar"
+	"bytes"
 	"encoding/json"
 	"flag"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/tablesplit/tablesplit/client"
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/config"
@@ -20,11 +27,8 @@ import (
 
 var fixtureName = flag.String("generate", "", "write the archive of this name in testdata")
 
-const (
-	// drainedNode leaves membership changes and the records of destroyed replicas in the Raft logs.
-	drainedNode = "shard-3"
-	rowLimit    = 123456
-)
+// drainedNode leaves membership changes and the records of destroyed replicas in the Raft logs.
+const drainedNode = "shard-3"
 
 // TestGenerateFixture runs a split in two stages, and leaves the three replicas of each data group in different states:
 //
@@ -33,7 +37,7 @@ const (
 //	ROLE-2 was stopped after stage 1, so the others keep stage 2 in their logs and send it the entries and attachments.
 func TestGenerateFixture(t *testing.T) {
 	if *fixtureName == "" {
-		t.Skip("run by `make fixture`")
+		t.Fatal("-generate is empty: run `make fixture NAME=VERSION`")
 	}
 	directory := t.TempDir()
 	options := localcluster.Options{
@@ -41,7 +45,7 @@ func TestGenerateFixture(t *testing.T) {
 		NodeCounts:      map[config.Role]int{config.RoleShard: 4, config.RoleSplitter: 1, config.RoleGateway: 0},
 	}
 	requireNoError(json.Unmarshal([]byte(schemaText), &options.Schema))
-	s := startSession(t, options, &model{Rows: map[int64]map[string]json.RawMessage{}, Receipts: map[int64]client.Version{}})
+	s := startSession(t, options, newModel())
 	waitUntil(t, "the controller has flushed", operationTimeout, func() bool {
 		return len(must(filepath.Glob(filepath.Join(directory, "data", "*", "controller", "state.json")))) == config.ReplicaCount
 	})
@@ -126,4 +130,33 @@ func (s *session) requireTombstones() {
 	waitUntil(s.T, "every store reports a tombstone", 5*time.Second, func() bool {
 		return !slices.ContainsFunc(must(s.admin.GetStatus(s.ctx)).Sinks, func(sink admin.SinkStatus) bool { return sink.Statistics.TombstoneCount == 0 })
 	})
+}
+
+var addressPattern = regexp.MustCompile(`127\.0\.0\.1:\d+`)
+
+// writeArchive packs the stopped cluster in directory, without its tokens, ports and process logs.
+func writeArchive(t *testing.T, path, directory string, expected *model) {
+	requireNoError(os.WriteFile(filepath.Join(directory, modelFileName), must(json.Marshal(expected)), 0o600))
+	for _, name := range []string{"admin.token", "node.token", "logs", localcluster.NodesFileName} {
+		requireNoError(os.RemoveAll(filepath.Join(directory, name)))
+	}
+	replaceAddresses(directory, func() string { return "ADDRESS" }, addressPattern)
+	var packed bytes.Buffer
+	writer := tar.NewWriter(&packed)
+	requireNoError(fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data := must(os.ReadFile(filepath.Join(directory, name)))
+		if addressPattern.Match(data) || bytes.Contains(data, []byte(directory)) {
+			t.Fatalf("%s has an address or the path %s", name, directory)
+		}
+		requireNoError(writer.WriteHeader(&tar.Header{Name: name, Size: int64(len(data)), Mode: 0o600}))
+		_, err = writer.Write(data)
+		return err
+	}))
+	requireNoError(writer.Close())
+	// The window spans the replicas, whose files are nearly equal.
+	encoder := must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(64<<20)))
+	requireNoError(os.WriteFile(path, encoder.EncodeAll(packed.Bytes(), nil), 0o644))
 }

@@ -3,6 +3,7 @@
 package compatibility
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -61,9 +62,16 @@ type session struct {
 func startSession(t *testing.T, options localcluster.Options, expected *model) *session {
 	ctx, cancel := context.WithTimeout(t.Context(), operationTimeout+change.ReceiptWindow)
 	t.Cleanup(cancel)
-	options.Executable, options.IsTemporary = executable, true
+	options.Executable, options.IsTemporary = cmp.Or(options.Executable, executable), true
 	s := &session{T: t, ctx: ctx, cluster: must(localcluster.Prepare(options)), expected: expected}
-	t.Cleanup(func() { _ = s.cluster.Stop(context.Background()) })
+	t.Cleanup(func() {
+		for _, node := range s.cluster.ListNodes() {
+			if t.Failed() {
+				t.Logf("the log of %s ends with:\n%s", node.Name, s.cluster.ReadLogTail(node.Name))
+			}
+		}
+		_ = s.cluster.Stop(context.Background())
+	})
 	requireNoError(s.cluster.Start(ctx))
 	s.admin = must(admin.Connect(ctx, s.cluster.Config))
 	t.Cleanup(s.admin.Close)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/client"
-	"github.com/tablesplit/tablesplit/internal/config"
 )
 
 // accountCount gives each shard some accounts.
@@ -38,6 +37,10 @@ type model struct {
 	Receipts map[int64]client.Version `json:"receipts"`
 }
 
+func newModel() *model {
+	return &model{Rows: map[int64]map[string]json.RawMessage{}, Receipts: map[int64]client.Version{}}
+}
+
 func newKey(id int64) client.Row { return client.Row{"account": id % accountCount, "id": id} }
 
 // newRow returns a row in the Go types that the client returns. The memo of most rows is long enough for a Pebble blob file.
@@ -46,7 +49,7 @@ func newRow(id int64, revision int) client.Row {
 	maps.Copy(row, client.Row{
 		"label": fmt.Sprintf("größe%d revision%d", id%7, revision), "reference": fmt.Sprintf("00000000-0000-4000-8000-%012x", id),
 		"amount": fmt.Sprintf("%d.50", id-40), "weight": float64(id) / 8, "is_open": id%2 == 0,
-		"updated_at": time.Unix(1_700_000_000+id, int64(revision)).UTC(), "due_on": time.Date(2024, 1, int(id), 0, 0, 0, 0, time.UTC),
+		"updated_at": time.Unix(1_700_000_000+id, 1000*int64(revision)).UTC(), "due_on": time.Date(2024, 1, int(id), 0, 0, 0, 0, time.UTC),
 		"digest": []byte{0, 255, byte(id)}, "attributes": json.RawMessage(fmt.Sprintf(`{"revision":%d}`, revision)),
 		"memo": strings.Repeat("fragile ", int(id%5)*20),
 	})
@@ -64,6 +67,14 @@ func encodeColumns(row client.Row) map[string]json.RawMessage {
 		}
 	}
 	return columns
+}
+
+// projectColumns returns the JSON of the columns that a copy holds.
+func projectColumns(columns map[string]json.RawMessage, from client.Copy) []byte {
+	if columns = maps.Clone(columns); from == client.Search {
+		delete(columns, "memo")
+	}
+	return must(json.Marshal(columns))
 }
 
 func (s *session) putBatch(start, end int64) {
@@ -110,7 +121,7 @@ func (s *session) insertWithReceipts(start, end int64) {
 func (s *session) requireRows(copies ...client.Copy) {
 	s.Helper()
 	for _, from := range copies {
-		for replicaIndex := range config.ReplicaCount {
+		for replicaIndex := range must(s.table.ListReplicas(from, 0)) {
 			actual := map[int64]map[string]json.RawMessage{}
 			for shard := range s.table.ShardCount() {
 				options := client.ExportOptions{From: from, Shards: []int{shard}, Replica: must(s.table.ListReplicas(from, shard))[replicaIndex]}
@@ -123,10 +134,7 @@ func (s *session) requireRows(copies ...client.Copy) {
 				}))
 			}
 			for id, columns := range s.expected.Rows {
-				if columns = maps.Clone(columns); from == client.Search {
-					delete(columns, "memo")
-				}
-				if expected, found := must(json.Marshal(columns)), must(json.Marshal(actual[id])); string(found) != string(expected) {
+				if expected, found := projectColumns(columns, from), must(json.Marshal(actual[id])); string(found) != string(expected) {
 					s.Fatalf("replica %d of %s has\n%s, expected\n%s", replicaIndex, from, found, expected)
 				}
 			}

@@ -15,6 +15,9 @@ import (
 	"github.com/tablesplit/tablesplit/internal/localcluster"
 )
 
+// rowLimit is the throttle in each archive.
+const rowLimit = 123456
+
 func TestSplitContinuesOnStoredCluster(t *testing.T) {
 	for _, path := range listArchives(t) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
