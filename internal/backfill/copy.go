@@ -65,7 +65,9 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 		defer func() { writers[i].Close(); writers[i] = nil }()
 		ctx, cancel := context.WithTimeout(ctx, task.CommitTimeout)
 		defer cancel()
-		return commitChunk(ctx, writers[i], &change.Chunk{Range: scanned.Range, Snapshots: rangejob.FilterSnapshots(scanned.Snapshots, d.shards)})
+		return commitChunk(ctx, writers[i], &change.Chunk{
+			Range: scanned.Range, Snapshots: rangejob.FilterSnapshots(scanned.Snapshots, d.shards), Generation: task.Generation,
+		})
 	})
 	result.Remaining = change.RangeSet{scanned.Range}.FindMissing(task.Range)
 	return result, nil

@@ -120,7 +120,7 @@ func (p *pass) divideAmongOwners(task Task, maxBytes int) map[change.LogID]int {
 // execute runs a task and records its result.
 func (p *pass) execute(ctx context.Context, task Task) (Result, error) {
 	start := time.Now()
-	task.CommitTimeout = p.sinks.getCommitTimeout(task)
+	task.CommitTimeout, task.Generation = p.sinks.getCommitTimeout(task), p.options.Topology.Generation
 	taskContext, cancel := context.WithTimeout(ctx, taskTimeout<<min(p.timeoutCount.Load(), 4)+task.CommitTimeout)
 	defer cancel()
 	result, err := p.options.Execute(taskContext, task)

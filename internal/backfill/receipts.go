@@ -28,7 +28,9 @@ func copyReceipts(ctx context.Context, topology *change.Topology, task Task, des
 }
 
 func addReceipts(ctx context.Context, topology *change.Topology, d *destination, page *change.ReceiptPage) error {
-	own := &change.ReceiptPage{Snapshots: rangejob.FilterSnapshots(page.Snapshots, d.shards), IsLast: page.IsLast}
+	own := &change.ReceiptPage{
+		Snapshots: rangejob.FilterSnapshots(page.Snapshots, d.shards), IsLast: page.IsLast, Generation: topology.Generation,
+	}
 	for _, receipt := range page.Receipts {
 		if _, found := slices.BinarySearch(d.shards, receipt.Shard); found {
 			own.Receipts = append(own.Receipts, receipt)

@@ -35,8 +35,10 @@ const (
 
 // Task is a unit of work that runs on any node.
 type Task struct {
-	Kind  TaskKind        `json:"kind"`
-	Range change.KeyRange `json:"range"`
+	// Generation is the coordinator's change.Topology.Generation.
+	Generation uint64          `json:"generation,omitempty"`
+	Kind       TaskKind        `json:"kind"`
+	Range      change.KeyRange `json:"range"`
 	// Owners is the write side of each shard.
 	Owners []change.LogID `json:"owners"`
 	// Targets maps the name of each target to fill to its sorted shards.
@@ -69,6 +71,7 @@ type destination struct {
 
 // RunTask runs a Task. It is idempotent. It returns an error if an owner fails; a target's failure is in the Result.
 func RunTask(ctx context.Context, topology *change.Topology, task Task) (Result, error) {
+	topology = topology.WithGeneration(task.Generation)
 	destinations, err := resolveTargets(topology, task)
 	if err != nil {
 		return Result{}, err

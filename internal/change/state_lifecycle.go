@@ -222,7 +222,10 @@ func (s *State) checkSettled(shard *ShardState, owner LogID) error {
 	return nil
 }
 
-// admitsFence reports whether a handoff of the split that started in generation may begin.
-func (s *State) admitsFence(generation uint64) bool {
-	return s.CheckGeneration(generation) == nil && s.GetLifecycle().Mode != ModeFinished
+// CheckHandoff returns an error unless a handoff of the split that started in generation may begin.
+func (s *State) CheckHandoff(generation uint64) error {
+	if s.GetLifecycle().Mode == ModeFinished {
+		return failure.New(failure.Refused, "the split is finished, so the shards stay the write side")
+	}
+	return s.CheckGeneration(generation)
 }

@@ -56,7 +56,7 @@ func (s *State) ApplyHandoff(step Handoff) (Record, bool) {
 		return Record{}, false
 	}
 	resolves := step.Kind == RecordRelease || step.Kind == RecordAbort
-	fences := step.Kind == RecordFence && s.admitsFence(step.Generation)
+	fences := step.Kind == RecordFence && s.CheckHandoff(step.Generation) == nil
 	if !resolves && !fences || resolves != (shard.Fence != 0) {
 		return Record{}, false
 	}

@@ -46,7 +46,7 @@ func runAttempt(ctx context.Context, topology *change.Topology, transfers []*tra
 		calls, ready = groupCalls(ready, inFlight)
 		for _, call := range calls {
 			go func() {
-				call.execute(ctx, topology.GetStore(call.store), start)
+				call.execute(ctx, topology, start)
 				finished <- call
 			}()
 		}
@@ -89,7 +89,8 @@ func groupCalls(ready []*transfer, inFlight map[callKey]*call) (calls []*call, w
 }
 
 // execute performs the call and advances the machines.
-func (c *call) execute(ctx context.Context, store change.Store, attemptStart time.Time) {
+func (c *call) execute(ctx context.Context, topology *change.Topology, attemptStart time.Time) {
+	store := topology.GetStore(c.store)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var err error
@@ -99,7 +100,7 @@ func (c *call) execute(ctx context.Context, store change.Store, attemptStart tim
 	case phaseDeliver:
 		err = c.deliverReleases(ctx, store)
 	default:
-		err = c.commitSteps(ctx, store)
+		err = c.commitSteps(ctx, store, topology.Generation)
 	}
 	if err != nil {
 		for _, transfer := range c.transfers {
@@ -109,10 +110,11 @@ func (c *call) execute(ctx context.Context, store change.Store, attemptStart tim
 	}
 }
 
-func (c *call) commitSteps(ctx context.Context, store change.Store) error {
+func (c *call) commitSteps(ctx context.Context, store change.Store, generation uint64) error {
 	steps := make([]change.Handoff, len(c.transfers))
 	for i, transfer := range c.transfers {
 		steps[i] = transfer.getStep()
+		steps[i].Generation = generation
 	}
 	owners, err := store.Handoff(ctx, steps)
 	if err != nil {
@@ -135,6 +137,10 @@ func (c *call) confirmFence(ctx context.Context, store change.Store, deadline ti
 	}
 	if err := change.WaitUntilStored(ctx, store, confirmTimeout, fence); err != nil {
 		return fmt.Errorf("%s: %w", c.store, err)
+	}
+	// From its fence on, the shard refuses a rebuild.
+	if c.store != change.TotalLog && state.GetLifecycle().CommandGeneration > c.transfers[0].commandGeneration {
+		return fmt.Errorf("%s was rebuilt after the verify", c.store)
 	}
 	c.transfers[0].observeNewOwner(state)
 	return nil

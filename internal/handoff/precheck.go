@@ -51,6 +51,9 @@ func readState(ctx context.Context, topology *change.Topology, log change.LogID)
 // precheck sets the machine of each transfer, or its err.
 func precheck(ctx context.Context, topology *change.Topology, transfers []*transfer, toShards bool) {
 	totalState, totalErr := readState(ctx, topology, change.TotalLog)
+	if totalErr == nil {
+		totalErr = totalState.CheckHandoff(topology.Generation)
+	}
 	var group sync.WaitGroup
 	for _, transfer := range transfers {
 		if transfer.err = totalErr; totalErr == nil {

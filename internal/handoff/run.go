@@ -25,6 +25,8 @@ type Request struct {
 	ToShards bool
 	// DryRun stops after the precheck.
 	DryRun bool
+	// CommandGeneration is at least the generation of each command before the verify on which a cutover relies.
+	CommandGeneration uint64
 }
 
 // Result describes what Run did.
@@ -54,6 +56,8 @@ type transfer struct {
 	machine
 	result *ShardResult
 	err    error
+	// commandGeneration is that of the Request.
+	commandGeneration uint64
 }
 
 // Run moves the write side of the requested shards. If one of them fails the precheck, it returns Refused and has touched none.
@@ -68,7 +72,7 @@ func Run(ctx context.Context, topology *change.Topology, request Request) (Resul
 	transfers := make([]*transfer, len(shards))
 	for i, shard := range shards {
 		result.Shards[i].Shard = shard
-		transfers[i] = &transfer{result: &result.Shards[i]}
+		transfers[i] = &transfer{result: &result.Shards[i], commandGeneration: request.CommandGeneration}
 	}
 
 	precheck(ctx, topology, transfers, request.ToShards)

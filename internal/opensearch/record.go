@@ -55,8 +55,11 @@ func (r *record) raiseCeilings(state *change.State) {
 	}
 }
 
-// reset applies a change.Reset, and starts a generation.
+// reset applies a change.Reset. It starts a generation if that invalidates rows.
 func (r *record) reset(reset *change.Reset) error {
+	if !reset.Discard && reset.Action != change.ActionRefill {
+		return r.state.ApplyReset(reset)
+	}
 	if r.Generation++; reset.Discard {
 		r.IndexGeneration, r.Marker, r.Seal = r.Generation, writeID{}, seal{Generation: r.Generation}
 	}

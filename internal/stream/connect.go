@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/recovery"
 )
 
@@ -19,6 +20,9 @@ func (f *follower) connect(ctx context.Context) error {
 	r := f.reader
 	state, err := f.target.Sink.GetState(ctx)
 	if err != nil {
+		return err
+	}
+	if err := f.startSink(ctx, state); err != nil {
 		return err
 	}
 	for _, shard := range f.target.Shards {
@@ -58,6 +62,19 @@ func (f *follower) connect(ctx context.Context) error {
 	return nil
 }
 
+// startSink delivers the start command to a sink that was unreachable for it, or has lost it (R14).
+func (f *follower) startSink(ctx context.Context, state *change.State) error {
+	generation := f.reader.options.Topology.Generation
+	if state.GetLifecycle().SplitGeneration >= generation {
+		return state.CheckGeneration(generation)
+	}
+	err := f.target.Sink.Reset(ctx, &change.Reset{Action: change.ActionStart, Generation: generation})
+	if failure.Is(err, failure.Superseded) {
+		return errQueueLost // Another reader was first.
+	}
+	return err
+}
+
 func (f *follower) startQueue(position uint64, hasRejoined bool) {
 	r := f.reader
 	r.mutex.Lock()
@@ -80,7 +97,10 @@ func (f *follower) joinAtHead(
 		return 0, errQueueLost
 	}
 	options := &f.reader.options
-	join := &change.Join{Log: options.Log, ReaderTerm: options.Term, Previous: previous, Position: logState.Head}
+	join := &change.Join{
+		Log: options.Log, ReaderTerm: options.Term, Previous: previous, Position: logState.Head,
+		Generation: options.Topology.Generation,
+	}
 	for i := range logState.Shards {
 		if shard := &logState.Shards[i]; f.target.Holds(shard.Shard) {
 			if err := logState.CheckConfirmed(shard); err != nil {

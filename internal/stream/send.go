@@ -19,7 +19,7 @@ var errExtendBatch = errors.New("the rejected batch can be extended")
 // A rejected batch grows up to the batch limit, because a later change may replace the rejected row.
 func (f *follower) sendBatch(ctx context.Context) error {
 	r := f.reader
-	batch := change.Batch{Log: r.options.Log, ReaderTerm: r.options.Term}
+	batch := change.Batch{Log: r.options.Log, ReaderTerm: r.options.Term, Generation: r.options.Topology.Generation}
 	var byteCount int64
 	var recordCount int
 	err := errExtendBatch

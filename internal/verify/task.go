@@ -22,8 +22,10 @@ const maxConcurrentReads = 64
 
 // Task compares one range on every replica.
 type Task struct {
-	Range  change.KeyRange `json:"range"`
-	Repair bool            `json:"repair"`
+	// Generation is the coordinator's change.Topology.Generation.
+	Generation uint64          `json:"generation,omitempty"`
+	Range      change.KeyRange `json:"range"`
+	Repair     bool            `json:"repair"`
 	// Timeout, unless 0, bounds the task.
 	Timeout time.Duration `json:"timeout"`
 }
@@ -42,7 +44,7 @@ func RunTask(ctx context.Context, topology *change.Topology, task Task) (Result,
 		ctx, cancel = context.WithTimeout(ctx, task.Timeout)
 		defer cancel()
 	}
-	findings, err := compareRange(ctx, topology, task)
+	findings, err := compareRange(ctx, topology.WithGeneration(task.Generation), task)
 	if overflow, ok := errors.AsType[*overflowError](err); ok {
 		return Result{Remaining: overflow.split(task.Range)}, nil
 	}

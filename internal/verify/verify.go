@@ -196,7 +196,9 @@ func (c *coordinator) checkComplete(ctx context.Context) error {
 func (c *coordinator) verifyRange(ctx context.Context, keyRange change.KeyRange) ([]change.KeyRange, error) {
 	var result Result
 	err := c.retry(ctx, func(ctx context.Context, timeout time.Duration) (err error) {
-		result, err = c.Execute(ctx, Task{Range: keyRange, Repair: c.Repair, Timeout: timeout})
+		result, err = c.Execute(ctx, Task{
+			Range: keyRange, Repair: c.Repair, Timeout: timeout, Generation: c.Topology.Generation,
+		})
 		return err
 	})
 	if err != nil {
