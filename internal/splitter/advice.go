@@ -59,6 +59,8 @@ func suggestNextStep(status *admin.Status, state *controller.State) string {
 		return "Run `tablesplit start`: shards take writes, and no stream carries them to the total table."
 	case len(state.Paused) > 0:
 		return "Run `tablesplit resume " + strings.Join(state.Paused, "` and `tablesplit resume ") + "`."
+	case hasConflicts(status):
+		return "Change or delete one row of each conflict on its write side. The held rows then follow by themselves."
 	case !status.Copy.IsComplete:
 		return "Wait for the copy: `tablesplit wait --until copied`."
 	case state.LastVerify == nil:

@@ -53,6 +53,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		add("sink_lag_seconds", "Age of the oldest change that the sink lacks.", sink.LagSeconds, "sink", sink.Name)
 		add("sink_complete", "1 if the sink has every row.", convertToGaugeValue(sink.IsComplete), "sink", sink.Name)
 		add("sink_failing", "1 if the sink is unreachable or its stream fails.", convertToGaugeValue(sink.Error != ""), "sink", sink.Name)
+		add("sink_held_rows", "Rows that a constraint keeps out of the sink's table.",
+			float64(sink.Statistics.HeldRowCount), "sink", sink.Name)
 		add("sink_tombstones", "Tombstones that are not yet collected.", float64(sink.Statistics.TombstoneCount), "sink", sink.Name)
 		add("sink_receipts", "Stored request ids.", float64(sink.Statistics.ReceiptCount), "sink", sink.Name)
 		add("sink_log_bytes", "Size of the store's change log.", float64(sink.Statistics.LogBytes), "sink", sink.Name)

@@ -156,6 +156,7 @@ func addSinks(status *admin.Status, o *observation) {
 			o.storeProblems.add("%s is unreachable: %v", sink.Name, store.err)
 		} else {
 			sink.IsComplete = store.state.IsComplete()
+			addHeldRows(status, &sink)
 			status.EchoedChangeCount += store.state.EchoedChangeCount
 		}
 		status.WritesPerSecond += store.statistics.WritesPerSecond
