@@ -64,27 +64,56 @@ func startSession(t *testing.T, options localcluster.Options) *session {
 	return &session{T: t, cluster: cluster, environment: []string{"TABLESPLIT_CONFIG=" + cluster.Config.Path}}
 }
 
-// slowHandoffError matches the errors with which a cutover or rollback gives up on a slow machine, to be repeated later.
-var slowHandoffError = regexp.MustCompile(`is more than \S+ behind|the reverse stream from \S+ to \S+ has not started|did not complete the handoff`)
+// laggingSinkRefusal matches a precheck's refusal on a slow machine, which touches no write.
+// It does not match a handoff that fenced a shard and then aborted, whatever reason that gives.
+var laggingSinkRefusal = regexp.MustCompile(
+	`cannot be moved now; shard \d+: (\S+ is more than \S+ behind|the reverse stream from \S+ to \S+ has not started)`)
 
 // run checks a command's exit status and that its output contains expected, and returns its stdout.
-// If status is 0, it repeats the command after a slowHandoffError until commandTimeout.
 func (s *session) run(status int, expected, commandLine string) string {
 	s.Helper()
+	stdout, err := s.runProgram(executable, status, expected, commandLine)
+	if err != nil {
+		s.Fatal(err)
+	}
+	return stdout
+}
+
+// runProgram repeats a command that should succeed after a laggingSinkRefusal, until commandTimeout.
+func (s *session) runProgram(program string, status int, expected, commandLine string) (string, error) {
 	ctx, cancel := context.WithTimeout(s.Context(), commandTimeout)
 	defer cancel()
 	for {
 		var stdout, stderr bytes.Buffer
-		command := exec.CommandContext(ctx, executable, strings.Fields(commandLine)...)
+		command := exec.CommandContext(ctx, program, strings.Fields(commandLine)...)
 		command.Env, command.Stdout, command.Stderr = s.environment, &stdout, &stderr
-		if command.Run() != nil && status == 0 && slowHandoffError.Match(stderr.Bytes()) && wait.Sleep(ctx, time.Second) {
+		if command.Run() != nil && status == 0 && laggingSinkRefusal.Match(stderr.Bytes()) && wait.Sleep(ctx, time.Second) {
 			s.Logf("repeating `%s` after: %s", commandLine, &stderr)
 			continue
 		}
-		if output := stdout.String() + stderr.String(); command.ProcessState.ExitCode() != status || !strings.Contains(output, expected) {
-			s.Fatalf("`%s` exited with %d, expected %d and %q:\n%s", commandLine, command.ProcessState.ExitCode(), status, expected, output)
+		output, actual := stdout.String()+stderr.String(), command.ProcessState.ExitCode()
+		if actual != status || !strings.Contains(output, expected) {
+			return "", fmt.Errorf("`%s` exited with %d, expected %d and %q:\n%s", commandLine, actual, status, expected, output)
 		}
-		return stdout.String()
+		return stdout.String(), nil
+	}
+}
+
+func TestSessionRepeatsARefusedHandoffButNotAnAbortedOne(t *testing.T) {
+	const script = `if [ ! -e "$0.done" ]; then : >"$0.done"; echo "1 of 4 shards $FIRST_ERROR" >&2; exit 1; fi`
+	for firstError, isRepeated := range map[string]bool{
+		"cannot be moved now; shard 2: shard/2 is more than 500ms behind total":          true,
+		"did not complete the handoff; shard 2: the old owner aborted the fence":         false,
+		"did not complete the handoff; shard 2: shard/2 is more than 500ms behind total": false,
+	} {
+		path := filepath.Join(t.TempDir(), "cutover.sh")
+		if err := os.WriteFile(path, []byte(script), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		s := &session{T: t, environment: []string{"FIRST_ERROR=" + firstError}}
+		if _, err := s.runProgram("sh", 0, "", path); (err == nil) != isRepeated {
+			t.Errorf("after %q the error is %v: expected isRepeated=%t", firstError, err, isRepeated)
+		}
 	}
 }
 
