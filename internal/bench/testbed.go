@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/config"
@@ -68,6 +69,9 @@ func (t *testbed) createCluster(ctx context.Context, options Options) (err error
 		return err
 	}
 	t.config = t.local.Config
+	if err := checkDescriptorLimit(spec.Clients, t.config.Nodes, local.IsProxied); err != nil {
+		return err
+	}
 	if local.IsProxied {
 		if t.network, err = nemesis.NewNetwork(t.config.Nodes); err != nil {
 			return err
@@ -75,6 +79,28 @@ func (t *testbed) createCluster(ctx context.Context, options Options) (err error
 	}
 	options.Logf("starting %d nodes with %d shards in %s", len(t.config.Nodes), t.config.Shards, t.directory)
 	return t.local.Start(ctx)
+}
+
+// checkDescriptorLimit refuses a run that would fail halfway. Each client connects to every node that serves rows,
+// and the proxy takes two more descriptors for each connection, those between nodes included.
+func checkDescriptorLimit(clientCount int, nodes []config.Node, isProxied bool) error {
+	const connectionsPerNode = 50
+	servingCount := 0
+	for _, node := range nodes {
+		if !node.HasRole(config.RoleSplitter) && !node.HasRole(config.RoleController) {
+			servingCount++
+		}
+	}
+	needed := clientCount * servingCount
+	if isProxied {
+		needed += 2 * (needed + connectionsPerNode*len(nodes))
+	}
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil || uint64(needed) <= limit.Cur {
+		return err
+	}
+	return fmt.Errorf("%d clients of %d nodes need about %d file descriptors, and the limit is %d: raise `ulimit -Hn`",
+		clientCount, servingCount, needed, limit.Cur)
 }
 
 // close removes a temporary cluster. With keepsLogs it leaves the node logs, and returns their directory.

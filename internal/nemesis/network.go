@@ -2,18 +2,23 @@ package nemesis
 
 import (
 	"errors"
-	"io"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
-const forwardBufferBytes = 32 << 10
+const (
+	forwardBufferBytes = 32 << 10
+	// handshakePollInterval is how long a new connection over a cut link may stay unaware that the link is restored.
+	handshakePollInterval = 20 * time.Millisecond
+)
 
 // Network is a TCP proxy in front of each node. A cut link holds its bytes, as
 // TCP does while packets are lost, and delivers them when the link is restored.
@@ -93,9 +98,9 @@ func (n *Network) Cut(nodes []string, direction workload.Direction) (restore fun
 	}
 }
 
-// waitForLink blocks while the link from sender to receiver is cut for the next bytes.
-func (n *Network) waitForLink(sender, receiver string, isChunk bool) {
-	isCut := func(c *cut) bool {
+// isCutLocked reports whether the link from sender to receiver is cut for the next bytes.
+func (n *Network) isCutLocked(sender, receiver string, isChunk bool) bool {
+	return sender != receiver && !n.isClosed && slices.ContainsFunc(n.cuts, func(c *cut) bool {
 		isOutbound, isInbound := slices.Contains(c.nodes, sender), slices.Contains(c.nodes, receiver)
 		switch c.direction {
 		case workload.DirectionInbound:
@@ -109,12 +114,36 @@ func (n *Network) waitForLink(sender, receiver string, isChunk bool) {
 		default:
 			return isInbound || isOutbound
 		}
-	}
+	})
+}
+
+func (n *Network) isCut(sender, receiver string) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for sender != receiver && !n.isClosed && slices.ContainsFunc(n.cuts, isCut) {
+	return n.isCutLocked(sender, receiver, false)
+}
+
+func (n *Network) waitForLink(sender, receiver string, isChunk bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for n.isCutLocked(sender, receiver, isChunk) {
 		n.changed.Wait()
 	}
+}
+
+// holdHandshake appends what a new connection sends to held, until its link is restored. It fails once the caller has
+// given up. Every client dials a silent node again and again, so those connections must not keep their descriptors.
+func (n *Network) holdHandshake(incoming net.Conn, held []byte, caller, node string) ([]byte, error) {
+	var buffer [512]byte
+	for n.isCut(caller, node) {
+		_ = incoming.SetReadDeadline(time.Now().Add(handshakePollInterval)) // if it fails, so does the read
+		count, err := incoming.Read(buffer[:])
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, err
+		}
+		held = append(held, buffer[:count]...)
+	}
+	return held, incoming.SetReadDeadline(time.Time{})
 }
 
 // trackConnection makes Close end connection, and returns the function that ends it earlier.
@@ -135,10 +164,12 @@ func (n *Network) trackConnection(connection net.Conn) func() {
 func (n *Network) serveConnection(incoming net.Conn, node config.Node) {
 	defer n.trackConnection(incoming)()
 	caller, preamble, err := rpc.ReadPreamble(incoming)
+	if err == nil {
+		preamble, err = n.holdHandshake(incoming, preamble, caller, node.Name)
+	}
 	if err != nil {
 		return
 	}
-	n.waitForLink(caller, node.Name, false)
 	outgoing, err := net.Dial("tcp", node.Listen)
 	if err != nil {
 		return
@@ -159,11 +190,15 @@ func (n *Network) serveConnection(incoming net.Conn, node config.Node) {
 }
 
 // forwardBytes copies one direction of a connection. Its end crosses the link like any other packet.
-func (n *Network) forwardBytes(destination io.WriteCloser, source io.Reader, sender, receiver string, inspect func([]byte)) {
+func (n *Network) forwardBytes(destination, source net.Conn, sender, receiver string, inspect func([]byte)) {
 	defer destination.Close()
 	buffer := make([]byte, forwardBufferBytes)
 	for {
 		count, err := source.Read(buffer)
+		if err != nil {
+			// The other direction may wait for its link, and would keep the descriptor until then.
+			_ = source.Close()
+		}
 		if inspect != nil {
 			inspect(buffer[:count])
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -84,5 +85,43 @@ func TestCutsHoldTrafficUntilRestored(t *testing.T) {
 			restore()
 			<-returned
 		})
+	}
+}
+
+func TestAbandonedConnectionsKeepNoDescriptorsDuringACut(t *testing.T) {
+	const dialCount = 40
+	countDescriptors := func() int {
+		entries, err := os.ReadDir("/dev/fd")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(entries)
+	}
+	for _, direction := range []workload.Direction{workload.DirectionBoth, workload.DirectionOutbound} {
+		server := rpc.NewServer(rpc.ServerOptions{Authenticate: func(string) (rpc.Identity, bool) { return rpc.Identity{}, true }})
+		listener := listenOnLoopback(t)
+		go func() { _ = server.Serve(listener) }()
+		defer server.Close()
+		network, err := NewNetwork([]config.Node{{Name: "target", Address: "127.0.0.1:0", Listen: listener.Addr().String()}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer network.Close()
+		network.Cut([]string{"target"}, direction)
+		before := countDescriptors()
+		for range dialCount {
+			pool := rpc.NewPool(rpc.PoolOptions{Caller: "client"})
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+			if pool.Connect(ctx, network.listeners[0].Addr().String()) == nil {
+				t.Errorf("a handshake crossed a link that is cut in direction %s", direction)
+			}
+			cancel()
+			pool.Close()
+		}
+		for deadline := time.Now().Add(20 * time.Second); countDescriptors() > before; time.Sleep(blockedDuration) {
+			if time.Now().After(deadline) {
+				t.Fatalf("direction %s: %d dials keep %d descriptors", direction, dialCount, countDescriptors()-before)
+			}
+		}
 	}
 }
