@@ -13,7 +13,7 @@ mkdir -p "$reports"
 [ $# -gt 0 ] || set -- mutations phases random workloads
 
 run_tests() {
-	go test ./test -count 1 -v -timeout 0 "$@" -long -reports "$reports"
+	go test ./test -tags long -count 1 -v -timeout 0 "$@" -reports "$reports"
 }
 
 status=0

@@ -1,5 +1,5 @@
 // Package test runs the tablesplit binary as real processes, and judges it from what its clients see.
-// The default set is short. scripts/fault-suite.sh runs the long set.
+// The default set is short. scripts/fault-suite.sh runs the long set, which has the build tag "long".
 package test
 
 import (
@@ -20,7 +20,9 @@ import (
 )
 
 var (
-	isLong          = flag.Bool("long", false, "run the long set")
+	// isLong is set by the build tag "long".
+	isLong bool
+
 	judgesTime      = flag.Bool("time-bounds", false, "judge the time bounds too, which needs an idle machine and -parallel 1")
 	reportDirectory = flag.String("reports", "", "write each run's report to this directory")
 	binaryDirectory = flag.String("binaries", "", "use tablesplit and tablesplit-mutation from this directory instead of building them")
@@ -59,13 +61,6 @@ func requireBinary(t *testing.T, build func() (string, error)) string {
 		t.Fatal(err)
 	}
 	return path
-}
-
-func requireLongSet(t *testing.T) {
-	t.Helper()
-	if !*isLong {
-		t.Skip("part of the long set: see scripts/fault-suite.sh")
-	}
 }
 
 func loadWorkload(t *testing.T, name string) *workload.Spec {

@@ -1,3 +1,5 @@
+//go:build long
+
 package test
 
 import (
@@ -25,7 +27,6 @@ func TestMutationsAreReported(t *testing.T) {
 		{mutation.ReadConfirmation, "deposed-leaders", []history.AnomalyKind{history.NotLinearizable, history.BackwardRead}},
 	} {
 		t.Run(string(test.name), func(t *testing.T) {
-			requireLongSet(t)
 			runInParallel(t)
 			report := runWorkload(t, loadWorkload(t, test.workload), localcluster.Options{
 				Executable: requireBinary(t, buildMutation), Environment: []string{"TABLESPLIT_MUTATION=" + string(test.name)},

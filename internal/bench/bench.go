@@ -174,7 +174,10 @@ func connectGenerator(ctx context.Context, cluster *config.Config, spec *workloa
 	if err != nil {
 		return nil, err
 	}
-	return workload.NewGenerator(ctx, spec, partition, client.Options{Addresses: cluster.ListAddresses(), Token: token, TLS: tlsConfig})
+	return workload.NewGenerator(ctx, spec, partition, workload.Endpoints{
+		Client:       client.Options{Addresses: cluster.ListAddresses(), Token: token, TLS: tlsConfig},
+		IsPostgreSQL: cluster.PostgreSQL != nil,
+	})
 }
 
 func (r *run) preload(ctx context.Context) error {
@@ -209,7 +212,7 @@ func (r *run) runLoad(ctx context.Context) bool {
 		err = wait.SleepOrFail(ctx, warmUpDuration)
 	}
 	if err == nil {
-		err = r.recordStep(ctx, workload.Step{Name: stepBaseline, Duration: r.Spec.Baseline})
+		err = r.recordStep(ctx, workload.Step{Name: stepBaseline, Duration: r.Spec.Burst.RoundUpToPeriods(r.Spec.Baseline)})
 	}
 	if r.nemesis != nil {
 		r.nemesis.StartRandomFaults(ctx)

@@ -36,6 +36,7 @@ func (r *run) checkResults(ctx context.Context, isComplete bool) {
 	table := r.generator.DescribeTable()
 	table.ClockError = r.getClockError()
 	model, r.report.Statistics = history.Check(r.generator.Log, table, r.handoffs, r.generator.Anomalies)
+	r.report.CheckedSearchCount = r.generator.CheckSearches(table)
 	if err == nil {
 		copies := []history.Copy{history.Total}
 		if r.isStarted {
@@ -47,7 +48,7 @@ func (r *run) checkResults(ctx context.Context, isComplete bool) {
 		r.report.addViolation("%v", err)
 	}
 	if err == nil && r.isStarted {
-		err = r.generator.CompareSearchCounts(ctx, model)
+		err = r.generator.CompareFinalSearches(ctx, model)
 	}
 	if err != nil {
 		r.report.addViolation("the final contents were not checked: %v", err)

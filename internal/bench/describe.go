@@ -6,10 +6,10 @@ import (
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
-func subtractCPU(after, before map[string]float64) map[string]float64 {
+func subtractCPU(after, before usageByRole) map[string]float64 {
 	difference := map[string]float64{}
-	for role, seconds := range after {
-		difference[role] = math.Round((seconds-before[role])*100) / 100
+	for role, usage := range after {
+		difference[role] = math.Round((usage.cpuSeconds-before[role].cpuSeconds)*100) / 100
 	}
 	return difference
 }
@@ -21,7 +21,7 @@ func (r *run) describeSteps(line *timeline) {
 	for _, record := range r.steps {
 		report.Steps = append(report.Steps, StepReport{
 			Name: record.step.String(), StartSeconds: record.start.Seconds(), Seconds: record.getSeconds(),
-			RetryCount: len(record.failures), CPUSeconds: subtractCPU(record.cpuAfter, record.cpuBefore),
+			RetryCount: len(record.failures), CPUSeconds: subtractCPU(record.usageAfter, record.usageBefore),
 		})
 		if record.step.Name == workload.StepCopy && report.CopySeconds == 0 {
 			report.CopySeconds = (record.end - r.steps[first].start).Seconds()
@@ -32,11 +32,22 @@ func (r *run) describeSteps(line *timeline) {
 	}
 	report.VerifySeconds = r.steps[last].getSeconds()
 	report.ReadyRowsPerSecond = float64(r.Spec.Rows) / (r.steps[last].end - r.steps[first].start).Seconds()
-	for role, seconds := range subtractCPU(r.steps[last].cpuAfter, r.steps[first].cpuBefore) {
-		if role != generatorRole {
-			report.CPUSecondsPerMillionRows += seconds * 1e6 / float64(r.Spec.Rows)
+	usage := r.steps[last].usageAfter.sumNodesSince(r.steps[first].usageBefore)
+	report.CPUSecondsPerMillionRows = usage.cpuSeconds * 1e6 / float64(r.Spec.Rows)
+}
+
+// describeWriteCosts needs report.Steps to have an element for each step.
+func (t *timeline) describeWriteCosts(m *measurements, report *Report) {
+	var waitUsage resourceUsage
+	var waitWriteCount int64
+	for index, record := range t.steps {
+		usage, writeCount := record.usageAfter.sumNodesSince(record.usageBefore), m.servedWriteCountByStep[index]
+		report.Steps[index].WriteCost = usage.divideByWrites(writeCount)
+		if record.step.Name == workload.StepWait {
+			waitUsage, waitWriteCount = waitUsage.add(usage), waitWriteCount+writeCount
 		}
 	}
+	report.WriteCost = waitUsage.divideByWrites(waitWriteCount)
 }
 
 func (r *run) describeMeasurements(m *measurements) {

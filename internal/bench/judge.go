@@ -11,7 +11,7 @@ import (
 const (
 	maxLag        = 5 * time.Second
 	maxWriteStall = 2 * time.Second
-	// During copy and verify, p99 may double or grow by p99Allowance, and stays under maxP99.
+	// During bulk work, p99 may double or grow by p99Allowance, and stays under maxP99.
 	p99Allowance = 10 * time.Millisecond
 	maxP99       = 50 * time.Millisecond
 	// maxTailMedian is the median latency in the last second above which a backlog has built up.
@@ -28,6 +28,7 @@ func (r *run) judge() {
 	line.exemptions = listExemptions(r.listFaults(), time.Duration(report.CopySeconds*float64(time.Second)))
 	measured := line.measure(r.generator.Log, r.generator.ListLagSamples())
 	r.describeMeasurements(measured)
+	line.describeWriteCosts(measured, report)
 	r.describeCluster()
 
 	anomalies := r.generator.Anomalies
@@ -63,7 +64,7 @@ func (t *timeline) judgeTimeBounds(m *measurements, report *Report) {
 		}
 		baseline := m.byStep[0][class].getQuantile(0.99)
 		bound := max(2*baseline, baseline+p99Allowance)
-		for period, during := range map[string]*latencies{"from start to ready": &m.judgedUntilReady, "in later copy and verify steps": &m.judgedAfterReady} {
+		for period, during := range m.judgedByBulkPeriod {
 			if p99 := during[class].getQuantile(0.99); p99 > bound || p99 >= maxP99 {
 				report.addTimeViolation("%s p99 %s is %v: the baseline of %v allows %v", classNames[class], period, p99, baseline, min(bound, maxP99))
 			}

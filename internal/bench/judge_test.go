@@ -113,6 +113,45 @@ func TestTimeBounds(t *testing.T) {
 	}
 }
 
+func TestP99IsJudgedInEveryStepWithBulkWork(t *testing.T) {
+	// The writes are slow in the scenario's fourth step.
+	for steps, expected := range map[string]string{
+		"copy verify start wait":     "in later start steps",
+		"copy verify catch-up wait":  "in later catch-up steps",
+		"copy verify repair wait":    "in later repair steps",
+		"copy verify rebuild verify": "in later rebuild steps",
+		"wait start catch-up verify": periodUntilReady,
+		"start throttle wait verify": periodUntilReady,
+		"start catch-up wait verify": "",
+		"start abort wait wait":      "",
+	} {
+		s, report := newScenario(), &Report{AreTimeBoundsJudged: true}
+		for index, name := range strings.Fields(steps) {
+			s.steps[1+index].step.Name = workload.StepName(name)
+		}
+		s.setResponses(history.Put, 20*second, 25*second, 13*millisecond, history.OK)
+		s.judgeTimeBounds(s.measure(&s.log, nil), report)
+		violations := report.Violations
+		if len(violations) != min(len(expected), 1) || !strings.Contains(strings.Join(violations, ""), expected) {
+			t.Errorf("%s: the violations are %q: expected %q", steps, violations, expected)
+		}
+	}
+}
+
+func TestWriteCostCoversTheNodesInTheWaitSteps(t *testing.T) {
+	s := newScenario()
+	// Of the 7,500 writes of the wait step, 5,000 are served.
+	s.setResponses(history.Put, 20*second, 45*second, 0, history.NotApplied)
+	s.steps[1].usageAfter = usageByRole{"source": {100, 1e9}}
+	s.steps[3].usageBefore = usageByRole{"source": {100, 1e9}}
+	s.steps[3].usageAfter = usageByRole{"source": {101, 1e9 + 15e6}, "shard": {0.5, 5e6}, generatorRole: {7, 7e6}}
+	report := &Report{Steps: make([]StepReport, len(s.steps))}
+	s.describeWriteCosts(s.measure(&s.log, nil), report)
+	if expected := (WriteCost{CPUMicrosecondsPerWrite: 300, DiskBytesPerWrite: 4000}); report.WriteCost != expected {
+		t.Fatalf("the cost is %+v: expected %+v", report.WriteCost, expected)
+	}
+}
+
 func TestQuantilesAreTightUpperBounds(t *testing.T) {
 	source := rand.New(rand.NewPCG(1, 1))
 	var counted histogram

@@ -17,7 +17,7 @@ import (
 )
 
 // machineProtocolVersion changes with the messages, and with the derivation of keys and rows from the seed.
-const machineProtocolVersion = 1
+const machineProtocolVersion = 2
 
 const (
 	// machineTimeout is how long the coordinator repeats a call that gets no answer.

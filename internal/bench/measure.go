@@ -21,6 +21,12 @@ const (
 
 var classNames = [classCount]string{"write", "read", "search"}
 
+// bulkSteps are the steps that copy or compare rows.
+var bulkSteps = []workload.StepName{
+	workload.StepStart, workload.StepCopy, workload.StepCatchUp,
+	workload.StepVerify, workload.StepRepair, workload.StepRebuild,
+}
+
 // latencies has a histogram for each requestClass.
 type latencies [classCount]histogram
 
@@ -53,6 +59,31 @@ func (t *timeline) findReady() (first, last int) {
 	return first, last
 }
 
+// periodUntilReady is the first copy and verify.
+const periodUntilReady = "from start to ready"
+
+// listBulkPeriods names, for each step, the period of bulk work in which its p99 is judged, or "" if it has none.
+// The later kinds of step are judged apart, so that a long and light one does not hide a short and heavy one.
+func (t *timeline) listBulkPeriods() []string {
+	periods := make([]string, len(t.steps))
+	_, readyStep := t.findReady()
+	// isCopying is set from a start step, after which the copy runs beside the steps, until one that waits for it.
+	isCopying := false
+	for index, record := range t.steps {
+		name := record.step.Name
+		isBulk := slices.Contains(bulkSteps, name)
+		switch {
+		case !isBulk && !isCopying:
+		case readyStep < 0 || index <= readyStep:
+			periods[index] = periodUntilReady
+		default:
+			periods[index] = "in later " + string(name) + " steps"
+		}
+		isCopying = name == workload.StepStart || isCopying && !isBulk && name != workload.StepAbort
+	}
+	return periods
+}
+
 // findStep returns the index of the last step that started by instant, or -1.
 func (t *timeline) findStep(instant time.Duration) int {
 	return sort.Search(len(t.steps), func(index int) bool { return t.steps[index].start > instant }) - 1
@@ -72,6 +103,7 @@ type measurements struct {
 	accountSearches, globalSearches histogram
 	maxHandoffStall                 time.Duration
 	servedWriteCount                int64
+	servedWriteCountByStep          []int64
 	writeSeries, lagSeries          maximumSeries
 
 	lag             histogram
@@ -80,17 +112,24 @@ type measurements struct {
 	maxSinkRecovery time.Duration
 
 	// The remaining fields leave out whatever overlaps an exemption.
-	judged, judgedUntilReady, judgedAfterReady, judgedTail latencies
-	unservedCounts                                         [classCount]int64
-	worstWrite                                             history.Operation
-	worstLag                                               workload.LagSample
+	judged, judgedTail latencies
+	judgedByBulkPeriod map[string]*latencies
+	unservedCounts     [classCount]int64
+	worstWrite         history.Operation
+	worstLag           workload.LagSample
 }
 
 func (t *timeline) measure(log *history.Log, samples []workload.LagSample) *measurements {
 	m := &measurements{byStep: make([]latencies, len(t.steps)), lagByStep: make([]histogram, len(t.steps)), lagBySink: map[history.Copy]*histogram{}}
-	_, readyStep := t.findReady()
+	m.servedWriteCountByStep, m.judgedByBulkPeriod = make([]int64, len(t.steps)), map[string]*latencies{}
+	periods := t.listBulkPeriods()
+	for _, period := range periods {
+		if period != "" {
+			m.judgedByBulkPeriod[period] = &latencies{}
+		}
+	}
 	for _, operation := range log.All() {
-		t.addOperation(m, operation, readyStep)
+		t.addOperation(m, operation, periods)
 	}
 	for _, sample := range samples {
 		t.addLagSample(m, sample)
@@ -98,7 +137,7 @@ func (t *timeline) measure(log *history.Log, samples []workload.LagSample) *meas
 	return m
 }
 
-func (t *timeline) addOperation(m *measurements, operation *history.Operation, readyStep int) {
+func (t *timeline) addOperation(m *measurements, operation *history.Operation, bulkPeriods []string) {
 	class := writeClass
 	switch {
 	case operation.Kind == history.Read:
@@ -126,13 +165,12 @@ func (t *timeline) addOperation(m *measurements, operation *history.Operation, r
 	} else if class == searchClass {
 		m.accountSearches.add(latency)
 	}
-	isInStep := span.start <= step.end
-	isBulkStep := isInStep && (step.step.Name == workload.StepCopy || step.step.Name == workload.StepVerify)
-	isBeforeReady := readyStep < 0 || index <= readyStep
-	if isInStep {
+	var period string
+	if span.start <= step.end {
+		period = bulkPeriods[index]
 		m.byStep[index][class].add(latency)
 	}
-	if isBulkStep && isBeforeReady {
+	if period == periodUntilReady {
 		m.untilReady[class].add(latency)
 	}
 	if !isJudged {
@@ -143,10 +181,8 @@ func (t *timeline) addOperation(m *measurements, operation *history.Operation, r
 	}
 	m.judged[class].add(latency)
 	switch {
-	case isBulkStep && isBeforeReady:
-		m.judgedUntilReady[class].add(latency)
-	case isBulkStep:
-		m.judgedAfterReady[class].add(latency)
+	case period != "":
+		m.judgedByBulkPeriod[period][class].add(latency)
 	case span.start >= t.loadEnd-tailDuration:
 		m.judgedTail[class].add(latency)
 	}
@@ -156,6 +192,9 @@ func (t *timeline) addWrite(m *measurements, span interval, index int, isServed 
 	m.writeSeries.add(span)
 	if isServed && span.end <= t.loadEnd {
 		m.servedWriteCount++
+	}
+	if isServed && span.start <= t.steps[index].end {
+		m.servedWriteCountByStep[index]++
 	}
 	for ; index < len(t.steps) && t.steps[index].start <= span.end; index++ {
 		if step := &t.steps[index]; step.overlaps(span) && (step.step.Name == workload.StepCutover || step.step.Name == workload.StepRollback) {

@@ -25,6 +25,8 @@ type Report struct {
 	RecopiedRowCount         int64    `json:"recopied_row_count"`
 	CPUSecondsPerMillionRows float64  `json:"cpu_seconds_per_million_rows"`
 	MaxNodeRSSBytes          int64    `json:"max_node_rss_bytes"`
+	// WriteCost covers the wait steps.
+	WriteCost
 
 	AreTimeBoundsJudged bool `json:"time_bounds_judged"`
 	// MissedTimeBounds has the violations of time bounds that were not judged.
@@ -44,9 +46,10 @@ type Report struct {
 
 	OperationCount int `json:"operation_count"`
 	history.Statistics
-	ComparedRowCount int64                       `json:"compared_row_count"`
-	AnomalyCounts    map[history.AnomalyKind]int `json:"anomaly_counts,omitempty"`
-	ErrorCounts      map[string]int              `json:"client_error_counts,omitempty"`
+	ComparedRowCount   int64                       `json:"compared_row_count"`
+	CheckedSearchCount int                         `json:"checked_search_count"`
+	AnomalyCounts      map[history.AnomalyKind]int `json:"anomaly_counts,omitempty"`
+	ErrorCounts        map[string]int              `json:"client_error_counts,omitempty"`
 
 	RejoinCount       int              `json:"rejoin_count"`
 	MaxSourceLogBytes int64            `json:"max_source_log_bytes"`
@@ -100,6 +103,13 @@ type StepReport struct {
 	Lag          Latency `json:"lag"`
 	// CPUSeconds is by role, with "bench" for the load generator.
 	CPUSeconds map[string]float64 `json:"cpu_seconds_by_role"`
+	WriteCost
+}
+
+// WriteCost is what all nodes together used for each served write, with the reads and searches included.
+type WriteCost struct {
+	CPUMicrosecondsPerWrite float64 `json:"cpu_microseconds_per_write"`
+	DiskBytesPerWrite       float64 `json:"disk_bytes_per_write"`
 }
 
 // FaultReport is a fault that fired.

@@ -30,8 +30,8 @@ var errCopiesDiffer = errors.New("the copies differ")
 type stepRecord struct {
 	step workload.Step
 	interval
-	cpuBefore, cpuAfter map[string]float64
-	hasFailed           bool
+	usageBefore, usageAfter usageByRole
+	hasFailed               bool
 	// failures are the attempts of its commands that were refused or failed, and then retried.
 	failures []commandFailure
 }
@@ -45,11 +45,11 @@ func (r *run) recordStep(ctx context.Context, step workload.Step) error {
 	ctx, cancel := context.WithTimeout(ctx, r.Spec.StepTimeout+step.Duration)
 	defer cancel()
 	r.monitor.setStage(step.String())
-	r.steps = append(r.steps, stepRecord{step: step, cpuBefore: r.monitor.sampleProcesses()})
+	r.steps = append(r.steps, stepRecord{step: step, usageBefore: r.monitor.sampleProcesses()})
 	record := &r.steps[len(r.steps)-1]
 	record.start = r.generator.GetElapsed()
 	err := r.runStep(ctx, step)
-	record.end, record.cpuAfter = r.generator.GetElapsed(), r.monitor.sampleProcesses()
+	record.end, record.usageAfter = r.generator.GetElapsed(), r.monitor.sampleProcesses()
 	if err != nil {
 		record.hasFailed = true
 		return fmt.Errorf("step %d (%v) failed after %.1fs: %w", len(r.steps)-1, step, record.getSeconds(), err)

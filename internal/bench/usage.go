@@ -16,9 +16,43 @@ const (
 	generatorRole = "bench"
 )
 
+// resourceUsage is what one or more processes have consumed.
+type resourceUsage struct {
+	cpuSeconds float64
+	// diskBytes were written to storage, or are in the page cache and will be.
+	diskBytes int64
+}
+
+func (u resourceUsage) add(other resourceUsage) resourceUsage {
+	return resourceUsage{u.cpuSeconds + other.cpuSeconds, u.diskBytes + other.diskBytes}
+}
+
+func (u resourceUsage) subtract(other resourceUsage) resourceUsage {
+	return resourceUsage{u.cpuSeconds - other.cpuSeconds, u.diskBytes - other.diskBytes}
+}
+
+func (u resourceUsage) divideByWrites(writeCount int64) WriteCost {
+	if writeCount == 0 {
+		return WriteCost{}
+	}
+	return WriteCost{u.cpuSeconds * 1e6 / float64(writeCount), float64(u.diskBytes) / float64(writeCount)}
+}
+
+type usageByRole map[string]resourceUsage
+
+// sumNodesSince returns what all roles except the load generator have used since an earlier sample.
+func (u usageByRole) sumNodesSince(earlier usageByRole) (sum resourceUsage) {
+	for role, usage := range u {
+		if role != generatorRole {
+			sum = sum.add(usage.subtract(earlier[role]))
+		}
+	}
+	return sum
+}
+
 type processUsage struct {
+	resourceUsage
 	role         string
-	cpuSeconds   float64
 	peakRSSBytes int64
 }
 
@@ -41,9 +75,10 @@ func readProcessUsage(pid int) (usage processUsage, ok bool) {
 		ticks, _ := strconv.ParseFloat(field, 64)
 		usage.cpuSeconds += ticks / clockTicksPerSecond
 	}
+	usage.diskBytes = readDiskBytes(pid)
 	for _, pid := range children {
 		if child, ok := readProcessUsage(pid); ok {
-			usage.cpuSeconds += child.cpuSeconds
+			usage.resourceUsage = usage.add(child.resourceUsage)
 		}
 	}
 	kibibytes, _ := strconv.ParseInt(strings.Fields(peak)[0], 10, 64)
@@ -51,8 +86,19 @@ func readProcessUsage(pid int) (usage processUsage, ok bool) {
 	return usage, true
 }
 
-// sampleProcesses returns the CPU seconds that each role has used so far.
-func (m *monitor) sampleProcesses() map[string]float64 {
+// readDiskBytes covers a process and its exited children. It leaves out files that were deleted before their writeback.
+func readDiskBytes(pid int) int64 {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
+	counters := map[string]int64{}
+	for line := range strings.Lines(string(text)) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), ": ")
+		counters[name], _ = strconv.ParseInt(value, 10, 64)
+	}
+	return counters["write_bytes"] - counters["cancelled_write_bytes"] //nolint:misspell // the kernel's name
+}
+
+// sampleProcesses returns what each role has used so far.
+func (m *monitor) sampleProcesses() usageByRole {
 	roles := map[int]string{os.Getpid(): generatorRole}
 	if m.run.local != nil {
 		for _, node := range m.run.local.ListNodes() {
@@ -67,11 +113,11 @@ func (m *monitor) sampleProcesses() map[string]float64 {
 			m.usage[pid] = usage
 		}
 	}
-	cpuSeconds := map[string]float64{}
+	sums := usageByRole{}
 	for _, usage := range m.usage {
-		cpuSeconds[usage.role] += usage.cpuSeconds
+		sums[usage.role] = sums[usage.role].add(usage.resourceUsage)
 	}
-	return cpuSeconds
+	return sums
 }
 
 // getPeakRSS returns the highest resident memory of any process of each role.

@@ -2,9 +2,7 @@ package history
 
 import (
 	"runtime"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -38,54 +36,26 @@ func (s *Statistics) add(other Statistics) {
 	s.ResendAcrossHandoffCount += other.ResendAcrossHandoffCount
 }
 
-const partitionCount = 256
-
 // Check reports every anomaly in log to anomalies and returns the contents that
 // each copy must end with. For each key with a write of Unknown outcome, log
 // must hold an Owner read that was called after the key's last write returned.
 func Check(log *Log, table Table, handoffs []Handoff, anomalies *Anomalies) (*Model, Statistics) {
-	// An entry is key<<32 | id, so that sorting groups a partition by key.
-	var partitions [partitionCount][]uint64
-	for id, operation := range log.All() {
-		if operation.Kind != Search && operation.Outcome != NotReady && operation.Outcome != NotApplied {
-			partition := &partitions[operation.Key%partitionCount]
-			*partition = append(*partition, uint64(operation.Key)<<32|uint64(id))
-		}
-	}
-
-	model := newModel(table, log)
+	model, partitions := newModel(table, log), partitionLog(log)
 	checkers := make([]keyChecker, runtime.GOMAXPROCS(0))
-	var next atomic.Int32
-	var workers sync.WaitGroup
 	for index := range checkers {
-		checker := &checkers[index]
-		*checker = keyChecker{table: table, model: model, anomalies: anomalies}
-		workers.Go(func() {
-			for partition := next.Add(1) - 1; partition < partitionCount; partition = next.Add(1) - 1 {
-				checkPartition(checker, log, partitions[partition])
-			}
-		})
+		checkers[index] = keyChecker{table: table, model: model, anomalies: anomalies}
 	}
-	statistics := Statistics{ResendAcrossHandoffCount: checkOwnership(log, table, handoffs, anomalies)}
-	workers.Wait()
+	var statistics Statistics
+	var ownership sync.WaitGroup
+	ownership.Go(func() { statistics.ResendAcrossHandoffCount = checkOwnership(log, table, handoffs, anomalies) })
+	forEachPartition(len(checkers), func(worker int, partition uint32) {
+		for key, operations := range groupByKey(log, partitions[partition], table.ClockError) {
+			checkers[worker].checkKey(key, operations)
+		}
+	})
+	ownership.Wait()
 	for index := range checkers {
 		statistics.add(checkers[index].statistics)
 	}
 	return model, statistics
-}
-
-func checkPartition(checker *keyChecker, log *Log, entries []uint64) {
-	slices.Sort(entries)
-	var operations []Operation
-	for index, entry := range entries {
-		operations = append(operations, *log.Get(uint32(entry)))
-		if hit := &operations[len(operations)-1]; hit.Kind == Hit {
-			hit.Called -= checker.table.ClockError
-			hit.Returned += checker.table.ClockError
-		}
-		if index+1 == len(entries) || entries[index+1]>>32 != entry>>32 {
-			checker.checkKey(uint32(entry>>32), operations)
-			operations = operations[:0]
-		}
-	}
 }

@@ -36,6 +36,9 @@ func (m *Model) set(key uint32, state register) {
 
 // Get returns the final contents of key, and whether the row exists.
 func (m *Model) Get(key uint32) (Value, bool) {
+	if key >= m.table.KeyCount {
+		return Value{}, false
+	}
 	value := m.rows[key].value
 	return value, value != deletedValue && (value != Value{} || key < m.table.PreloadedCount)
 }

@@ -17,6 +17,10 @@ type Version uint64
 
 const positionBits = 44
 
+// PreloadedVersion stands for the version of a preloaded row where the copies need not agree on one.
+// It is below the version of every write.
+const PreloadedVersion Version = 1
+
 // NewVersion packs an epoch below 2^19 and a position below 2^44.
 func NewVersion(epoch uint32, position uint64) Version {
 	return Version(uint64(epoch)<<positionBits | position)

@@ -88,21 +88,18 @@ func TestSelectionFollowsTheWorkload(t *testing.T) {
 	requireNear(t, "the recent rows' share", recentCount/(writeCount-counts[history.Insert]), 0.81, 0.01)
 }
 
-func TestUnknownDeleteMayFollowALaterAcknowledgement(t *testing.T) {
-	for outcome, expected := range map[history.Outcome]bool{history.Unknown: true, history.NotApplied: false, history.OK: false} {
-		spec := NewDefaultSpec()
-		selection := newKeySelection(&spec, Partition{Count: 1})
-		selection.recordWrite(&history.Operation{Kind: history.Delete, Key: 7, Outcome: outcome, Version: 1})
-		selection.recordWrite(&history.Operation{Kind: history.Put, Key: 7, Outcome: history.OK, Version: 2})
-		if actual := selection.mayBeDeleted(7); actual != expected {
-			t.Errorf("after a delete with outcome %v and a put, mayBeDeleted is %t, expected %t", outcome, actual, expected)
-		}
-	}
-}
-
 func TestBurstsRaiseTheRateAtTheEndOfEachPeriod(t *testing.T) {
 	burst := Burst{Factor: 4, Every: 10 * time.Second, Length: 2 * time.Second}
 	for count, expected := range map[float64]float64{0: 0, 800: 8, 1200: 9, 1600: 10, 1700: 11, 3200: 20} {
 		requireNear(t, "the send time", burst.computeSendTime(count, 100).Seconds(), expected, 1e-6)
+	}
+}
+
+func TestDurationIsRoundedUpToWholeBurstPeriods(t *testing.T) {
+	for every, expected := range map[time.Duration]time.Duration{0: 5, 2: 6, 5: 5, 30: 30} {
+		burst := Burst{Factor: 3, Every: every * time.Second, Length: every * time.Second / 5}
+		if actual := burst.RoundUpToPeriods(5 * time.Second); actual != expected*time.Second {
+			t.Errorf("5s with %+v becomes %v: expected %v", burst, actual, expected*time.Second)
+		}
 	}
 }

@@ -189,7 +189,7 @@ func (g *Generator) IdentifyRows(ctx context.Context, export Export, visit func(
 			case export.From == history.Shards && !slices.Contains(options.Shards, codec.schema.ComputeShard(page[index].Key, g.spec.Shards)):
 				g.Anomalies.Add(history.ExtraRow, "shard %v on %s holds key %s of another shard", options.Shards, options.Replica, g.keys.FormatKey(key))
 			default:
-				rows = append(rows, StoredRow{Key: key, Value: value, Version: convertVersion(page[index].Version)})
+				rows = append(rows, StoredRow{Key: key, Value: value, Version: g.convertRowVersion(value, page[index].Version)})
 			}
 		}
 		return visit(rows)

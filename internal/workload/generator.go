@@ -44,6 +44,7 @@ type Generator struct {
 	codecs          sync.Pool
 	// idempotencyPrefix keeps a run from matching the receipts of an earlier run.
 	idempotencyPrefix string
+	isPostgreSQL      bool
 
 	origin    time.Time
 	selection *keySelection
@@ -57,12 +58,20 @@ type Generator struct {
 
 	mutex       sync.Mutex
 	errorCounts map[string]int
+	searches    []*searchRecord
 	// mergedKeyCount is above every key of the merged partitions.
 	mergedKeyCount uint32
 }
 
+// Endpoints says how a Generator reaches its cluster.
+type Endpoints struct {
+	Client client.Options
+	// IsPostgreSQL is set if the total table and the shards are in PostgreSQL.
+	IsPostgreSQL bool
+}
+
 // NewGenerator connects the partition's share of spec.Clients separate clients.
-func NewGenerator(ctx context.Context, spec *Spec, partition Partition, options client.Options) (*Generator, error) {
+func NewGenerator(ctx context.Context, spec *Spec, partition Partition, endpoints Endpoints) (*Generator, error) {
 	if err := partition.validate(spec); err != nil {
 		return nil, err
 	}
@@ -71,7 +80,8 @@ func NewGenerator(ctx context.Context, spec *Spec, partition Partition, options 
 		idempotencyPrefix: fmt.Sprintf("bench-%d-%d-", time.Now().UnixNano(), partition.Index), stopping: make(chan struct{}), errorCounts: map[string]int{},
 	}
 	var err error
-	options.Timeout = checkTimeout
+	options := endpoints.Client
+	options.Timeout, g.isPostgreSQL = checkTimeout, endpoints.IsPostgreSQL
 	checkerOptions := options
 	g.connectExporter = sync.OnceValues(func() (*client.Client, error) {
 		exporter, err := client.Connect(ctx, checkerOptions)
@@ -242,4 +252,13 @@ func (g *Generator) DescribeTable() history.Table {
 
 func convertVersion(version client.Version) history.Version {
 	return history.NewVersion(version.Epoch, version.Position)
+}
+
+// convertRowVersion returns the version of an observed row. PostgreSQL's copies need not agree on that of a row
+// which the row API has not written.
+func (g *Generator) convertRowVersion(value history.Value, version client.Version) history.Version {
+	if g.isPostgreSQL && value.Last == 0 {
+		return history.PreloadedVersion
+	}
+	return convertVersion(version)
 }

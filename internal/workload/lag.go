@@ -44,7 +44,20 @@ type lagProber struct {
 
 type shardProbes struct {
 	nextSampleTime atomic.Int64
-	queues         [len(copyNames)]chan *history.Operation
+	queues         [len(copyNames)]chan lagProbe
+}
+
+// lagProbe is a sampled write.
+type lagProbe struct {
+	write *history.Operation
+}
+
+// isShownBy reports whether read shows the write or a later one.
+func (p lagProbe) isShownBy(read *history.Operation) bool {
+	if read.Outcome == history.NotFound {
+		return p.write.Kind == history.Delete
+	}
+	return read.Outcome == history.OK && read.Version >= p.write.Version
 }
 
 func newLagProber(g *Generator) *lagProber {
@@ -59,7 +72,7 @@ func (g *Generator) ListLagSamples() []LagSample { return g.lag.samples }
 func (p *lagProber) start(ctx context.Context) {
 	for shard := range p.shards {
 		for _, sink := range history.Sinks {
-			p.shards[shard].queues[sink] = make(chan *history.Operation, lagQueueLength)
+			p.shards[shard].queues[sink] = make(chan lagProbe, lagQueueLength)
 			p.generator.running.Go(func() { p.probeSink(ctx, shard, sink) })
 		}
 	}
@@ -78,7 +91,7 @@ func (p *lagProber) offer(shard int, write *history.Operation) {
 	}
 	for _, sink := range [...]history.Copy{follower, history.SearchIndex} {
 		select {
-		case probes.queues[sink] <- write:
+		case probes.queues[sink] <- lagProbe{write: write}:
 		default: // the older writes in the queue show the larger lag
 		}
 	}
@@ -89,10 +102,10 @@ func (p *lagProber) probeSink(ctx context.Context, shard int, sink history.Copy)
 	source := newRandom(g.spec.Seed, uint64(shard), sinkReadStream+uint64(sink)<<8)
 	for !g.isStopping() {
 		select {
-		case write := <-p.shards[shard].queues[sink]:
-			if visible, isMeasured := p.waitUntilVisible(ctx, &source, write, sink); isMeasured {
+		case probe := <-p.shards[shard].queues[sink]:
+			if visible, isMeasured := p.waitUntilVisible(ctx, &source, probe, sink); isMeasured {
 				p.mutex.Lock()
-				p.samples = append(p.samples, LagSample{Acknowledged: write.Returned, Visible: visible, Shard: shard, Sink: sink})
+				p.samples = append(p.samples, LagSample{Acknowledged: probe.write.Returned, Visible: visible, Shard: shard, Sink: sink})
 				p.mutex.Unlock()
 			}
 		case <-g.stopping:
@@ -100,17 +113,23 @@ func (p *lagProber) probeSink(ctx context.Context, shard int, sink history.Copy)
 	}
 }
 
-func (p *lagProber) waitUntilVisible(ctx context.Context, source *random, write *history.Operation, sink history.Copy) (visible time.Duration, isMeasured bool) {
-	g := p.generator
+func (p *lagProber) waitUntilVisible(
+	ctx context.Context, source *random, probe lagProbe, sink history.Copy,
+) (visible time.Duration, isMeasured bool) {
+	g, write := p.generator, probe.write
+	readCopy := func(from history.Copy) history.Operation {
+		index := g.pickClient(source)
+		read := history.Operation{Scheduled: g.GetElapsed(), Kind: history.Probe, Key: write.Key, Client: index, Copy: from}
+		return g.sendRead(ctx, g.clients[index], read)
+	}
 	time.Sleep(write.Returned + minProbeDelay - g.GetElapsed())
 	for g.areSinksOpen.Load() && ctx.Err() == nil {
-		index := g.pickClient(source)
-		read := g.sendRead(ctx, g.clients[index], history.Operation{Scheduled: g.GetElapsed(), Kind: history.Probe, Key: write.Key, Client: index, Copy: sink})
-		isDeleted := g.selection.mayBeDeleted(write.Key)
+		read := readCopy(sink)
+		// An absent row has no version. Only the write side can tell whether a delete has followed the write.
 		switch {
-		case read.Outcome == history.OK && read.Version >= write.Version, read.Outcome == history.NotFound && isDeleted:
+		case probe.isShownBy(&read), read.Outcome == history.NotFound && readCopy(history.Owner).Outcome == history.NotFound:
 			return read.Returned, true
-		case read.Outcome == history.NotReady && isDeleted:
+		case read.Outcome == history.NotReady && readCopy(history.Owner).Outcome == history.NotFound:
 			// A collected tombstone looks the same as a range that is not copied yet.
 			return 0, false
 		}

@@ -35,12 +35,16 @@ type Summary struct {
 	// KeyCount is above every key of the partition.
 	KeyCount    uint32
 	LagSamples  []LagSample
+	Searches    []*searchRecord
 	ErrorCounts map[string]int
 }
 
 // Summarize returns the Summary after Stop.
 func (g *Generator) Summarize() Summary {
-	return Summary{OperationCount: g.Log.Len(), KeyCount: g.countKeys(), LagSamples: g.ListLagSamples(), ErrorCounts: g.CountErrors()}
+	return Summary{
+		OperationCount: g.Log.Len(), KeyCount: g.countKeys(),
+		LagSamples: g.ListLagSamples(), Searches: g.searches, ErrorCounts: g.CountErrors(),
+	}
 }
 
 func (g *Generator) countKeys() uint32 {
@@ -58,6 +62,11 @@ func (g *Generator) MergeSummary(summary Summary, clockOffset time.Duration) {
 		sample.Acknowledged += clockOffset
 		sample.Visible += clockOffset
 		g.lag.samples = append(g.lag.samples, sample)
+	}
+	for _, search := range summary.Searches {
+		search.Called += clockOffset
+		search.Returned += clockOffset
+		g.searches = append(g.searches, search)
 	}
 	for message, count := range summary.ErrorCounts {
 		g.errorCounts[message] += count

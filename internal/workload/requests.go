@@ -117,11 +117,11 @@ func (g *Generator) sendRead(ctx context.Context, reader *client.Client, read hi
 	row, err := reader.GetEncoded(ctx, key, client.From(copyNames[read.Copy]))
 	read.Returned = g.GetElapsed()
 	if read.Outcome = g.classifyError(read.Kind, err); read.Outcome == history.OK {
-		read.Version = convertVersion(row.Version)
 		if _, read.Value, err = codec.identifyRow(&row, read.Copy); err != nil {
 			g.Anomalies.Add(history.CorruptRow, "%v", err)
 			return read
 		}
+		read.Version = g.convertRowVersion(read.Value, row.Version)
 	}
 	_, record := g.Log.Append()
 	*record = read

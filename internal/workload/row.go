@@ -39,6 +39,7 @@ const (
 	preloadInterval = time.Second
 	// detailsRunBytes is the length of the random runs in details, each of which appears twice.
 	detailsRunBytes = 48
+	statusCount     = 8
 )
 
 var (
@@ -46,7 +47,9 @@ var (
 	// stores, so that even a search hit names the writes that produced it.
 	firstWriteTime = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-	statuses = []string{"delivered", "in_transit", "created", "picked_up", "out_for_delivery", "held", "returned", "lost"}
+	statuses = (&[statusCount]string{
+		"delivered", "in_transit", "created", "picked_up", "out_for_delivery", "held", "returned", "lost",
+	})[:]
 	carriers = []string{"northline", "bluewater", "redrail", "skyhaul", "overland", "coastal", "alpine", "metro"}
 	cities   = []string{
 		"Rotterdam", "Shanghai", "Hamburg", "Singapore", "Antwerp", "Chicago", "Busan", "Valencia", "Santos", "Dubai", "Felixstowe", "Mumbai",

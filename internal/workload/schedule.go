@@ -42,6 +42,15 @@ func (b Burst) computeSendTime(count, rate float64) time.Duration {
 	return time.Duration((periods*b.Every.Seconds() + offset) * float64(time.Second))
 }
 
+// RoundUpToPeriods returns the shortest whole number of periods that covers duration.
+// An interval of that length has the load's usual share of bursts, wherever it starts.
+func (b Burst) RoundUpToPeriods(duration time.Duration) time.Duration {
+	if b.Length == 0 {
+		return duration
+	}
+	return (duration + b.Every - 1) / b.Every * b.Every
+}
+
 // startSchedule calls issue at rate per second until Stop, whether or not earlier calls have returned.
 // The partitions of a run share the lanes of one schedule.
 func (g *Generator) startSchedule(ctx context.Context, rate float64, burst Burst, stream uint64, kind history.Kind, issue func(context.Context, request)) {

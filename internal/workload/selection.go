@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"github.com/tablesplit/tablesplit/internal/history"
@@ -42,8 +41,6 @@ type keySelection struct {
 	// keyCount is the number of the partition's keys that have been used.
 	keyCount atomic.Uint32
 	hints    [1 << (32 - keyBlockBits)]atomic.Pointer[[1 << keyBlockBits]atomic.Uint64]
-	// unknownDeletes is the set of keys with a delete of unknown outcome.
-	unknownDeletes sync.Map
 	// deleted is a queue of keys to reinsert.
 	deleted chan uint32
 	// written has recently written keys, and watched the keys that sink reads return to.
@@ -67,18 +64,11 @@ func (s *keySelection) findHint(key uint32) *atomic.Uint64 {
 
 func (s *keySelection) getHint(key uint32) keyHint { return keyHint(s.findHint(key).Load()) }
 
-// mayBeDeleted includes a key whose delete had an unknown outcome. That may be applied after a write that is acknowledged later.
-func (s *keySelection) mayBeDeleted(key uint32) bool {
-	_, hasUnknownDelete := s.unknownDeletes.Load(key)
-	return hasUnknownDelete || s.getHint(key).isDeleted()
-}
-
 // recordWrite notes the outcome of write.
 func (s *keySelection) recordWrite(write *history.Operation) {
 	hint, isDelete := s.findHint(write.Key), write.Kind == history.Delete
 	if write.Outcome == history.Unknown && isDelete {
 		hint.Or(1)
-		s.unknownDeletes.Store(write.Key, nil)
 	}
 	if write.Outcome != history.OK {
 		return

@@ -4,6 +4,8 @@ import (
 	"flag"
 	"math/rand/v2"
 	"net/http"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -18,17 +20,21 @@ const (
 )
 
 var (
-	executable = flag.String("executable", "", "the tablesplit binary; TestSplitOverHTTP is skipped without it")
+	executable = flag.String("executable", "", "the tablesplit binary, which is otherwise built")
 	seed       = flag.Uint64("seed", 1, "the seed of the requests and the faults")
 	store      = flag.String("store", "builtin", "the row store: builtin or postgresql")
 	hasFaults  = flag.Bool("faults", true, "inject faults; without them the 2 s and 5 s bounds are judged")
 )
 
 func TestSplitOverHTTP(t *testing.T) {
-	if *executable == "" {
-		t.Skip("needs -executable: see docs/guarantees.md")
+	binary := *executable
+	if binary == "" {
+		binary = filepath.Join(t.TempDir(), "tablesplit")
+		if output, err := exec.Command("go", "build", "-o", binary, "../../cmd/tablesplit").CombinedOutput(); err != nil {
+			t.Fatalf("go build: %v\n%s", err, output)
+		}
 	}
-	c := startCluster(t, *executable, *store)
+	c := startCluster(t, binary, *store)
 	client := &apiClient{
 		t: t, token: strings.TrimSpace(c.readFile("admin.token")), origin: time.Now(),
 		http: &http.Client{Timeout: 15 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: workerCount}},
