@@ -112,7 +112,9 @@ func requireValidRun(t *testing.T, spec *workload.Spec) *bench.Report {
 		spec.RandomFaults != nil && slices.Contains(spec.RandomFaults.Actions, workload.ActionPowerLoss) {
 		build = buildMutation
 	}
-	report := runWorkload(t, spec, localcluster.Options{Executable: requireBinary(t, build)})
+	report := runWorkload(t, spec, localcluster.Options{
+		Executable: requireBinary(t, build), StartsPostgreSQL: spec.SQLClients != nil,
+	})
 	if !report.IsValid {
 		t.Errorf("the run is not valid (node logs: %s):\n%s", report.LogDirectory, strings.Join(report.Violations, "\n"))
 	} else if report.ComparedRowCount == 0 || report.SinkObservationCount == 0 {

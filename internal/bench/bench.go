@@ -10,9 +10,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/history"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
 	"github.com/tablesplit/tablesplit/internal/nemesis"
@@ -57,7 +55,7 @@ type Progress struct {
 type run struct {
 	Options
 	*testbed
-	generator *workload.Generator
+	generator *clients
 	// machines are the other client machines.
 	machines []*machineClient
 	monitor  *monitor
@@ -94,10 +92,10 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	r.report.ClusterStartSeconds = time.Since(started).Seconds()
-	if r.generator, err = connectGenerator(ctx, r.config, r.Spec, workload.Partition{Count: 1 + len(r.ClientMachines)}); err != nil {
+	if r.generator, err = connectClients(ctx, r.config, r.Spec, workload.Partition{Count: 1 + len(r.ClientMachines)}); err != nil {
 		return nil, err
 	}
-	defer r.generator.Close()
+	defer r.generator.close()
 	defer r.closeMachines(ctx)
 	if err := r.joinMachines(ctx); err != nil {
 		return nil, err
@@ -163,21 +161,6 @@ func configureRuntime(ctx context.Context, spec *workload.Spec, machineCount int
 		debug.SetGCPercent(gcPercent)
 		runtime.KeepAlive(ballast)
 	}
-}
-
-func connectGenerator(ctx context.Context, cluster *config.Config, spec *workload.Spec, partition workload.Partition) (*workload.Generator, error) {
-	token, err := cluster.ReadAdminToken()
-	if err != nil {
-		return nil, err
-	}
-	tlsConfig, err := cluster.LoadClientTLS()
-	if err != nil {
-		return nil, err
-	}
-	return workload.NewGenerator(ctx, spec, partition, workload.Endpoints{
-		Client:       client.Options{Addresses: cluster.ListAddresses(), Token: token, TLS: tlsConfig},
-		IsPostgreSQL: cluster.PostgreSQL != nil,
-	})
 }
 
 func (r *run) preload(ctx context.Context) error {

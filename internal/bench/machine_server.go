@@ -35,7 +35,7 @@ type machineServer struct {
 // machineSession is the state of the run that a machineServer has joined.
 type machineSession struct {
 	runID     string
-	generator *workload.Generator
+	generator *clients
 	// leaseTimer ends the run unless each call resets it.
 	leaseTimer *time.Timer
 	// These run once, and return the same result to a repeated call.
@@ -67,7 +67,7 @@ func ServeClients(ctx context.Context, cluster *config.Config, listener net.List
 	if session := s.session.Load(); session != nil {
 		session.leaseTimer.Stop()
 		session.stop()
-		session.generator.Close()
+		session.generator.close()
 	}
 	if err := context.Cause(s.ctx); !errors.Is(err, errRunEnded) {
 		return err
@@ -171,7 +171,7 @@ func (s *machineServer) joinRun(body []byte) error {
 	if err := request.Spec.Validate(); err != nil {
 		return convertToFinal(err)
 	}
-	generator, err := connectGenerator(s.ctx, s.cluster, request.Spec, request.Partition)
+	generator, err := connectClients(s.ctx, s.cluster, request.Spec, request.Partition)
 	if err != nil {
 		return convertToFinal(err)
 	}

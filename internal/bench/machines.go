@@ -94,7 +94,7 @@ func (r *run) startLoad(ctx context.Context) error {
 		if _, err := methodStart.call(ctx, m, struct{}{}); err != nil {
 			return err
 		}
-		return m.measureClock(ctx, r.generator)
+		return m.measureClock(ctx, r.generator.Generator)
 	})
 }
 
@@ -119,14 +119,14 @@ func (r *run) stopLoad(ctx context.Context) error {
 		report.Address = m.address
 		result, err := methodStop.call(ctx, m, struct{}{})
 		if <-stopped; err == nil {
-			err = m.measureClock(ctx, r.generator)
+			err = m.measureClock(ctx, r.generator.Generator)
 		}
 		if err != nil {
 			return err
 		}
 		report.OperationCount, report.ClockError = result.Summary.OperationCount, toMilliseconds(m.offset.getError())
 		report.CPUSeconds = math.Round(result.CPUSeconds*100) / 100
-		return m.mergeHistory(ctx, r.generator, result.Summary)
+		return m.mergeHistory(ctx, r.generator.Generator, result.Summary)
 	})
 	<-stopped
 	return err

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Table describes the key space of a history.
+// Table describes the key space of a history, and what the checker may assume of it.
 type Table struct {
 	PreloadedCount uint32 // keys below it start with the zero Value, the others start absent
 	KeyCount       uint32 // every key is below it
@@ -15,6 +15,11 @@ type Table struct {
 	// ClockError bounds the error between the times of any two client machines. All operations
 	// of one key, except its hits, must come from one machine, and are compared without tolerance.
 	ClockError time.Duration
+	// HasOpaqueVersions is set for SQL clients. The versions of observed rows are then ignored. That of a write, even
+	// of Unknown outcome, is its rank among the writes of its key, and its Copy is the side that answered.
+	HasOpaqueVersions bool
+	// Losses is in time order.
+	Losses []Loss
 }
 
 // Statistics says how much a Check covered.
@@ -37,8 +42,8 @@ func (s *Statistics) add(other Statistics) {
 }
 
 // Check reports every anomaly in log to anomalies and returns the contents that
-// each copy must end with. For each key with a write of Unknown outcome, log
-// must hold an Owner read that was called after the key's last write returned.
+// each copy must end with. For each key with a write of Unknown outcome, or one that a Loss concerns,
+// log must hold an Owner read that was called after the key's last write returned.
 func Check(log *Log, table Table, handoffs []Handoff, anomalies *Anomalies) (*Model, Statistics) {
 	model, partitions := newModel(table, log), partitionLog(log)
 	checkers := make([]keyChecker, runtime.GOMAXPROCS(0))

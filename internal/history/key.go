@@ -21,6 +21,8 @@ type keyChecker struct {
 	applied    []*Operation // the writes known to have taken effect, in version order
 	ambiguous  []*Operation // the writes that may have taken effect, at an unknown version
 	initial    register
+	// hasOpaqueVersions is set if the copies need not agree on the versions of the key.
+	hasOpaqueVersions bool
 
 	selected []*Operation
 	sweep    sweep
@@ -55,6 +57,9 @@ func (c *keyChecker) resolveWrites() bool {
 				c.statistics.UnknownWriteCount++
 			}
 		}
+	}
+	if c.hasOpaqueVersions = c.forgetLostResponses() || c.table.HasOpaqueVersions; c.hasOpaqueVersions {
+		c.adoptWriteVersions()
 	}
 	consistent := true
 	for index := range c.operations {
@@ -141,6 +146,9 @@ func (c *keyChecker) recordFinalState() {
 		state = register{present: read.Outcome == OK, value: read.Value, version: read.Version}
 	}
 	c.model.set(c.key, state)
+	if c.hasOpaqueVersions {
+		c.model.ignoreVersion(c.key)
+	}
 }
 
 func (c *keyChecker) findFinalRead() *Operation {

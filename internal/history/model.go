@@ -11,6 +11,8 @@ type Model struct {
 	table Table
 	log   *Log
 	rows  []modelRow // indexed by key; the zero modelRow is the key's initial state
+	// opaqueKeys is a bitmap of the keys whose final version may differ between the copies.
+	opaqueKeys []atomic.Uint32
 }
 
 type modelRow struct {
@@ -22,7 +24,14 @@ type modelRow struct {
 var deletedValue = Value{Last: math.MaxUint32}
 
 func newModel(table Table, log *Log) *Model {
-	return &Model{table: table, log: log, rows: make([]modelRow, table.KeyCount)}
+	rows, opaqueKeys := make([]modelRow, table.KeyCount), make([]atomic.Uint32, table.KeyCount/32+1)
+	return &Model{table: table, log: log, rows: rows, opaqueKeys: opaqueKeys}
+}
+
+func (m *Model) ignoreVersion(key uint32) { m.opaqueKeys[key/32].Or(1 << (key % 32)) }
+
+func (m *Model) hasOpaqueVersion(key uint32) bool {
+	return m.table.HasOpaqueVersions || m.opaqueKeys[key/32].Load()&(1<<(key%32)) != 0
 }
 
 func (m *Model) set(key uint32, state register) {
@@ -82,7 +91,7 @@ func (c *Comparison) AddRow(replica string, key uint32, value Value, version Ver
 		kind, expectation = ExtraRow, "it was never inserted"
 	case value != expected:
 		kind, expectation = LostWrite, "its last write differs"
-	case version != expectedVersion:
+	case version != expectedVersion && !c.model.hasOpaqueVersion(key):
 		kind, expectation = AppliedTwice, "its version differs"
 	default:
 		return

@@ -14,13 +14,19 @@ type Handoff struct {
 	Returned time.Duration // when the command reported success
 }
 
-// getWriteSide returns the side that issued a version: the total table owns odd
-// epochs and the shard owns even ones.
-func getWriteSide(version Version) Copy {
-	if version.Epoch()%2 == 1 {
+// GetWriteSide returns the side that answered a write, or Owner if the response does not tell.
+// The total table owns odd epochs and the shard owns even ones.
+func (o *Operation) GetWriteSide() Copy {
+	switch {
+	case o.Outcome == Unknown || o.Outcome == NotApplied:
+		return Owner
+	case o.Copy != Owner || o.Outcome != OK:
+		return o.Copy
+	case o.Version.Epoch()%2 == 1:
 		return Total
+	default:
+		return Shards
 	}
-	return Shards
 }
 
 // epochSpan holds the acknowledged writes that bound one epoch of one shard.
@@ -34,6 +40,9 @@ func checkOwnership(log *Log, table Table, handoffs []Handoff, anomalies *Anomal
 	for _, handoff := range handoffs {
 		handoff.Called -= table.ClockError
 		handoff.Returned = min(handoff.Returned, never-table.ClockError) + table.ClockError
+		if slices.ContainsFunc(table.Losses, func(loss Loss) bool { return loss.mayUndo(handoff) }) {
+			handoff.To = Owner
+		}
 		for _, shard := range handoff.Shards {
 			handoffsByShard[shard] = append(handoffsByShard[shard], handoff)
 		}
@@ -41,6 +50,13 @@ func checkOwnership(log *Log, table Table, handoffs []Handoff, anomalies *Anomal
 	spans := map[int]map[uint32]*epochSpan{}
 	var resends []*Operation
 	for _, write := range log.All() {
+		if write.Kind.IsWrite() && write.GetWriteSide() != Owner {
+			shard := table.ComputeShard(write.Key)
+			if expected := findSettledSide(handoffsByShard[shard], write); expected != Owner && expected != write.GetWriteSide() {
+				anomalies.Add(TwoWriteSides, "key %s in shard %d: %v was answered while the write side was %v",
+					table.FormatKey(write.Key), shard, write, expected)
+			}
+		}
 		if write.Outcome != OK || (!write.Kind.IsWrite() && write.Kind != Resend) {
 			continue
 		}
@@ -49,9 +65,6 @@ func checkOwnership(log *Log, table Table, handoffs []Handoff, anomalies *Anomal
 			continue
 		}
 		shard, epoch := table.ComputeShard(write.Key), write.Version.Epoch()
-		if expected, settled := findSettledSide(handoffsByShard[shard], write); settled && expected != getWriteSide(write.Version) {
-			anomalies.Add(TwoWriteSides, "key %s in shard %d: %v was acknowledged while the write side was %v", table.FormatKey(write.Key), shard, write, expected)
-		}
 		if spans[shard] == nil {
 			spans[shard] = map[uint32]*epochSpan{}
 		}
@@ -81,9 +94,9 @@ func checkOwnership(log *Log, table Table, handoffs []Handoff, anomalies *Anomal
 	return resendAcrossHandoffCount
 }
 
-// findSettledSide returns the write side during write, unless write overlaps one
+// findSettledSide returns the write side during write, or Owner if write overlaps one
 // of handoffs, which are in time order.
-func findSettledSide(handoffs []Handoff, write *Operation) (side Copy, settled bool) {
+func findSettledSide(handoffs []Handoff, write *Operation) Copy {
 	next, _ := slices.BinarySearchFunc(handoffs, write.Called, func(handoff Handoff, called time.Duration) int {
 		if handoff.Returned < called {
 			return -1
@@ -91,12 +104,12 @@ func findSettledSide(handoffs []Handoff, write *Operation) (side Copy, settled b
 		return 1
 	})
 	if next < len(handoffs) && handoffs[next].Called <= write.Returned {
-		return Owner, false
+		return Owner
 	}
 	if next == 0 {
-		return Total, true
+		return Total
 	}
-	return handoffs[next-1].To, true
+	return handoffs[next-1].To
 }
 
 func checkEpochOrder(shard int, spans map[uint32]*epochSpan, clockError time.Duration, anomalies *Anomalies) {

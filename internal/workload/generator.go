@@ -24,6 +24,9 @@ const (
 	checkTimeout = 2 * time.Minute
 )
 
+var errTableNotEmpty = errors.New(
+	"the table has rows: bench checks every row against its own model, so it needs an empty table")
+
 var copyNames = [...]client.Copy{history.Total: client.Total, history.Shards: client.Shards, history.SearchIndex: client.Search}
 
 // Generator offers one Partition of a Spec's load to a cluster and records every request and response.
@@ -36,6 +39,8 @@ type Generator struct {
 	partition Partition
 	keys      *KeySpace
 	clients   []*client.Client
+	// sql is nil unless the Spec has SQLClients. The clients then only read the sinks and search.
+	sql *sqlDriver
 	// checker serves the preload and the final checks, with a long timeout.
 	checker *client.Client
 	// connectExporter connects at the first final export, so that its routes reflect the replicas that have moved.
@@ -68,6 +73,8 @@ type Endpoints struct {
 	Client client.Options
 	// IsPostgreSQL is set if the total table and the shards are in PostgreSQL.
 	IsPostgreSQL bool
+	// SQLTables has the source and then the shards, for a Spec with SQLClients.
+	SQLTables []SQLTable
 }
 
 // NewGenerator connects the partition's share of spec.Clients separate clients.
@@ -103,6 +110,9 @@ func NewGenerator(ctx context.Context, spec *Spec, partition Partition, endpoint
 			g.clients = append(g.clients, connected)
 		}
 	}
+	if err == nil && spec.SQLClients != nil {
+		g.sql, err = connectSQLDriver(ctx, spec, len(g.clients), endpoints.SQLTables)
+	}
 	if err != nil {
 		g.Close()
 		return nil, err
@@ -120,14 +130,20 @@ func (g *Generator) Close() {
 	for _, connected := range g.clients {
 		connected.Close()
 	}
+	if g.sql != nil {
+		g.sql.sides.close()
+	}
 }
 
 func (g *Generator) getCodec() *rowCodec { return g.codecs.Get().(*rowCodec) }
 
 // RequireEmptyTable returns an error if the total table has a row.
 func (g *Generator) RequireEmptyTable(ctx context.Context) error {
+	if g.sql != nil {
+		return g.sql.requireEmptyTable(ctx)
+	}
 	_, err := g.checker.Export(ctx, client.ExportOptions{From: client.Total}, func([]client.EncodedRow) error {
-		return errors.New("the table has rows: bench checks every row against its own model, so it needs an empty table")
+		return errTableNotEmpty
 	})
 	return err
 }
@@ -147,12 +163,7 @@ func (g *Generator) Preload(ctx context.Context) error {
 					return nil
 				}
 				batch := rows[:min(batchRows, g.spec.Rows-start)]
-				for index := range batch {
-					key := uint32(start + index)
-					batch[index].Key = append(batch[index].Key[:0], codec.encodeKey(key)...)
-					batch[index].Value = append(batch[index].Value[:0], codec.encodeValue(key, history.Value{})...)
-				}
-				if err := g.checker.PutBatchEncoded(ctx, batch); err != nil {
+				if err := g.preloadBatch(ctx, codec, uint32(start), batch); err != nil {
 					return fmt.Errorf("preload rows from %d: %w", start, err)
 				}
 				g.preloaded.Add(int64(len(batch)))
@@ -160,6 +171,19 @@ func (g *Generator) Preload(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// preloadBatch writes a row for each element of batch, whose buffers it reuses.
+func (g *Generator) preloadBatch(ctx context.Context, codec *rowCodec, firstKey uint32, batch []client.EncodedRow) error {
+	if g.sql != nil {
+		return g.sql.preloadRows(ctx, codec, firstKey, len(batch))
+	}
+	for index := range batch {
+		key := firstKey + uint32(index)
+		batch[index].Key = append(batch[index].Key[:0], codec.encodeKey(key)...)
+		batch[index].Value = append(batch[index].Value[:0], codec.encodeValue(key, history.Value{})...)
+	}
+	return g.checker.PutBatchEncoded(ctx, batch)
 }
 
 // Start begins the load. Times in Log count from this call.
@@ -246,7 +270,8 @@ func (g *Generator) DescribeTable() history.Table {
 	}
 	return history.Table{
 		PreloadedCount: uint32(g.spec.Rows), KeyCount: g.countKeys(), FormatKey: g.keys.FormatKey,
-		ComputeShard: func(key uint32) int { return shards[g.keys.GetAccountID(key)] },
+		HasOpaqueVersions: g.sql != nil,
+		ComputeShard:      func(key uint32) int { return shards[g.keys.GetAccountID(key)] },
 	}
 }
 

@@ -50,12 +50,17 @@ type shardProbes struct {
 // lagProbe is a sampled write.
 type lagProbe struct {
 	write *history.Operation
+	// lastConcurrentID is 0 if versions order the writes. Otherwise each write with a higher id follows this one.
+	lastConcurrentID uint32
 }
 
 // isShownBy reports whether read shows the write or a later one.
 func (p lagProbe) isShownBy(read *history.Operation) bool {
 	if read.Outcome == history.NotFound {
 		return p.write.Kind == history.Delete
+	}
+	if id := read.Value.Last; p.lastConcurrentID != 0 {
+		return read.Outcome == history.OK && (id == p.write.Value.Last || id > p.lastConcurrentID)
 	}
 	return read.Outcome == history.OK && read.Version >= p.write.Version
 }
@@ -85,13 +90,16 @@ func (p *lagProber) offer(shard int, write *history.Operation) {
 	if int64(write.Called) < due || !p.generator.areSinksOpen.Load() || !probes.nextSampleTime.CompareAndSwap(due, int64(write.Called+p.interval)) {
 		return
 	}
-	follower := history.Total
-	if write.Version.Epoch()%2 == 1 {
+	probe, follower := lagProbe{write: write}, history.Total
+	if p.generator.sql != nil {
+		probe.lastConcurrentID = uint32(p.generator.Log.Len())
+	}
+	if write.GetWriteSide() == history.Total {
 		follower = history.Shards
 	}
 	for _, sink := range [...]history.Copy{follower, history.SearchIndex} {
 		select {
-		case probes.queues[sink] <- lagProbe{write: write}:
+		case probes.queues[sink] <- probe:
 		default: // the older writes in the queue show the larger lag
 		}
 	}
@@ -125,13 +133,18 @@ func (p *lagProber) waitUntilVisible(
 	time.Sleep(write.Returned + minProbeDelay - g.GetElapsed())
 	for g.areSinksOpen.Load() && ctx.Err() == nil {
 		read := readCopy(sink)
-		// An absent row has no version. Only the write side can tell whether a delete has followed the write.
-		switch {
-		case probe.isShownBy(&read), read.Outcome == history.NotFound && readCopy(history.Owner).Outcome == history.NotFound:
+		if probe.isShownBy(&read) {
 			return read.Returned, true
-		case read.Outcome == history.NotReady && readCopy(history.Owner).Outcome == history.NotFound:
-			// A collected tombstone looks the same as a range that is not copied yet.
-			return 0, false
+		}
+		// An absent row has no version, nor has one of SQL clients. The write side tells whether it follows the write.
+		if read.Outcome == history.NotFound || read.Outcome == history.NotReady || read.Outcome == history.OK && g.sql != nil {
+			switch current := readCopy(history.Owner); {
+			case read.Outcome != history.NotReady && current.Outcome == read.Outcome && current.Value == read.Value:
+				return read.Returned, true
+			case read.Outcome == history.NotReady && current.Outcome == history.NotFound:
+				// A collected tombstone looks the same as a range that is not copied yet.
+				return 0, false
+			}
 		}
 		lag := read.Returned - write.Returned
 		if lag > lagDrainTimeout && g.isStopping() {

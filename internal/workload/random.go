@@ -9,6 +9,7 @@ const (
 	readStream
 	sinkReadStream
 	searchStream
+	routeStream
 )
 
 // random is a SplitMix64 generator. Seeding one is nearly free, which lets each

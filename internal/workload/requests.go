@@ -24,7 +24,9 @@ func (g *Generator) issueWrite(ctx context.Context, next request) {
 	*write = history.Operation{Scheduled: next.scheduled, Client: g.pickClient(&next.random), Value: history.Value{Last: id}}
 	g.selection.planWrite(&next.random, write)
 	idempotencyKey := ""
-	if next.random.nextFloat() < g.spec.ResendShare {
+	if g.sql != nil {
+		write.Condition = 0
+	} else if next.random.nextFloat() < g.spec.ResendShare {
 		idempotencyKey = g.idempotencyPrefix + strconv.FormatUint(uint64(id), 10)
 	}
 	shard := g.sendWrite(ctx, write, write, idempotencyKey)
@@ -55,6 +57,12 @@ func (g *Generator) sendWrite(ctx context.Context, write, record *history.Operat
 	codec := g.getCodec()
 	defer g.codecs.Put(codec)
 	key, id := codec.encodeKey(write.Key), write.Value.Last
+	if g.sql != nil {
+		write.Called = g.GetElapsed()
+		err := g.sql.sendWrite(ctx, codec, write)
+		write.Returned, write.Outcome = g.GetElapsed(), g.classifyError(write.Kind, err)
+		return codec.schema.ComputeShard(key, g.spec.Shards)
+	}
 	var value []byte
 	operation := client.OperationDelete
 	switch write.Kind {
@@ -114,7 +122,13 @@ func (g *Generator) sendRead(ctx context.Context, reader *client.Client, read hi
 	defer g.codecs.Put(codec)
 	key := codec.encodeKey(read.Key)
 	read.Called = g.GetElapsed()
-	row, err := reader.GetEncoded(ctx, key, client.From(copyNames[read.Copy]))
+	var row client.EncodedRow
+	var err error
+	if g.sql != nil && read.Copy == history.Owner && reader != g.checker {
+		row, err = g.sql.readRow(ctx, codec, &read)
+	} else {
+		row, err = reader.GetEncoded(ctx, key, client.From(copyNames[read.Copy]))
+	}
 	read.Returned = g.GetElapsed()
 	if read.Outcome = g.classifyError(read.Kind, err); read.Outcome == history.OK {
 		if _, read.Value, err = codec.identifyRow(&row, read.Copy); err != nil {

@@ -42,6 +42,7 @@ type Spec struct {
 	ClientTimeout time.Duration `yaml:"client_timeout"`
 	// ResendShare is the fraction of writes that are repeated with their idempotency key.
 	ResendShare  float64       `yaml:"resend_share"`
+	SQLClients   *SQLClients   `yaml:"sql_clients"`
 	Cluster      Cluster       `yaml:"cluster"`
 	RandomFaults *RandomFaults `yaml:"random_faults"`
 	Expect       Expect        `yaml:"expect"`

@@ -73,6 +73,12 @@ func (s *Spec) Validate() error {
 		requireOneOf(&p, "a key of cluster.nodes", role, config.Roles)
 		requireRange(&p, "cluster.nodes."+string(role), count, 0, maxNodesPerRole)
 	}
+	if sql := s.SQLClients; sql != nil {
+		requireRange(&p, "sql_clients.connections", sql.Connections, 0, maxClients)
+		requireRange(&p, "sql_clients.direct_share", sql.DirectShare, 0, 1)
+		requireRange(&p, "sql_clients.stale_share", sql.StaleShare, 0, 1)
+		p.require(!sql.Pooler || sql.PoolerPort == 0, "sql_clients takes either pooler or pooler_port")
+	}
 	p.require(s.StepTimeout > 0, "step_timeout must be above 0")
 	p.require(s.ClientTimeout > 0, "client_timeout must be above 0")
 	p.require(len(s.Steps) > 0, "steps is empty")

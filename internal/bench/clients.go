@@ -1,0 +1,122 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/workload"
+)
+
+const (
+	defaultSQLConnections = 100
+	// A shard gets a part of the source's connections that suffices for the hottest one.
+	shardConnectionDivisor, minShardConnections = 5, 4
+)
+
+// clients is one machine's Generator, with the poolers that were started for it.
+type clients struct {
+	*workload.Generator
+	// poolers has an entry per server port.
+	poolers map[uint16]*localcluster.Pooler
+}
+
+func connectClients(
+	ctx context.Context, cluster *config.Config, spec *workload.Spec, partition workload.Partition,
+) (*clients, error) {
+	token, err := cluster.ReadAdminToken()
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := cluster.LoadClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	c := &clients{poolers: map[uint16]*localcluster.Pooler{}}
+	endpoints := workload.Endpoints{
+		Client:       client.Options{Addresses: cluster.ListAddresses(), Token: token, TLS: tlsConfig},
+		IsPostgreSQL: cluster.PostgreSQL != nil,
+	}
+	if endpoints.IsPostgreSQL && spec.SQLClients != nil {
+		endpoints.SQLTables, err = c.listSQLTables(ctx, cluster, spec)
+	}
+	if err == nil {
+		c.Generator, err = workload.NewGenerator(ctx, spec, partition, endpoints)
+	}
+	if err != nil {
+		c.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// listSQLTables returns the source and the shards, behind poolers if spec asks for them.
+func (c *clients) listSQLTables(ctx context.Context, cluster *config.Config, spec *workload.Spec) ([]workload.SQLTable, error) {
+	rules, databases := spec.SQLClients, cluster.PostgreSQL
+	if rules.Pooler && len(databases.LocalServers) == 0 {
+		return nil, errors.New("sql_clients.pooler needs local servers: run your own poolers, and set sql_clients.pooler_port")
+	}
+	var tables []workload.SQLTable
+	for index, database := range append([]config.Database{databases.Source}, databases.Shards...) {
+		url, err := cluster.ResolveURL(database)
+		if err != nil {
+			return nil, err
+		}
+		pool, err := pgxpool.ParseConfig(url)
+		if err != nil {
+			return nil, err
+		}
+		server, isShard := pool.ConnConfig, index > 0
+		serverPoolSize := computePoolSize(cmp.Or(rules.Connections, defaultSQLConnections), isShard)
+		pool.MaxConns, server.Port = int32(serverPoolSize), cmp.Or(rules.PoolerPort, server.Port)
+		if rules.Pooler || rules.PoolerPort != 0 {
+			// A named statement would stay behind on a server connection that the next transaction does not get.
+			pool.MaxConns, server.DefaultQueryExecMode = int32(computePoolSize(spec.Clients, isShard)), pgx.QueryExecModeCacheDescribe
+		}
+		if rules.Pooler {
+			if server.Port, err = c.ensurePooler(ctx, server, serverPoolSize); err != nil {
+				return nil, err
+			}
+		}
+		for _, fallback := range server.Fallbacks {
+			fallback.Port = cmp.Or(rules.PoolerPort, fallback.Port)
+		}
+		tables = append(tables, workload.SQLTable{Pool: pool, Schema: database.Schema})
+	}
+	return tables, nil
+}
+
+func computePoolSize(sourcePoolSize int, isShard bool) int {
+	if isShard {
+		return max(minShardConnections, sourcePoolSize/shardConnectionDivisor)
+	}
+	return sourcePoolSize
+}
+
+func (c *clients) ensurePooler(ctx context.Context, server *pgx.ConnConfig, poolSize int) (port uint16, err error) {
+	if c.poolers[server.Port] == nil {
+		pooler, err := localcluster.StartPooler(ctx, localcluster.PoolerOptions{
+			ServerPort: server.Port, User: server.User, Password: server.Password, PoolSize: poolSize,
+		})
+		if err != nil {
+			return 0, err
+		}
+		c.poolers[server.Port] = pooler
+	}
+	return c.poolers[server.Port].Port, nil
+}
+
+func (c *clients) close() {
+	if c.Generator != nil {
+		c.Close()
+	}
+	for _, pooler := range c.poolers {
+		pooler.Stop()
+	}
+}
