@@ -3,6 +3,7 @@ package backfill
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/verify"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
@@ -53,11 +55,8 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 		}
 		return nil
 	}
-	var scanned change.ScanResult
-	if err := priority.RunBulk(func() (err error) {
-		scanned, err = scanOwners(ctx, topology, task, addRows)
-		return err
-	}); err != nil {
+	scanned, err := readRange(ctx, topology, task, addRows)
+	if err != nil {
 		return Result{}, err
 	}
 	forEachDestination(destinations, func(i int, d *destination) error {
@@ -71,6 +70,26 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 	})
 	result.Remaining = change.RangeSet{scanned.Range}.FindMissing(task.Range)
 	return result, nil
+}
+
+// readRange is scanOwners as bulk work. For a refill, it fails if the scanned replica's peers contradict it.
+func readRange(
+	ctx context.Context, topology *change.Topology, task Task, receive func([]change.Row) error,
+) (scanned change.ScanResult, err error) {
+	check := verify.NewScanCheck(topology, task.Owners, task.listShards())
+	err = priority.RunBulk(func() (err error) {
+		scanned, err = scanOwners(ctx, topology, task, func(rows []change.Row) error {
+			if task.IsRefill {
+				return errors.Join(check.AddRows(rows), receive(rows))
+			}
+			return receive(rows)
+		})
+		return err
+	})
+	if err != nil || !task.IsRefill {
+		return scanned, err
+	}
+	return scanned, check.Confirm(ctx, scanned)
 }
 
 func commitChunk(ctx context.Context, writer change.ChunkWriter, chunk *change.Chunk) error {

@@ -141,6 +141,16 @@ func (t *sinkTable) listNeededOwners() []change.LogID {
 	return owners
 }
 
+// hasCompleteCopy reports whether the first copy is over: some sink has all of a shard that it does not own.
+// That copy replaces no row and is verified before any use, so it does not pay for confirming its scans.
+func (t *sinkTable) hasCompleteCopy() bool {
+	return slices.ContainsFunc(t.sinks, func(sink *sinkStatus) bool {
+		return sink.state != nil && slices.ContainsFunc(sink.state.Shards, func(shard change.ShardState) bool {
+			return shard.IsComplete() && !sink.state.Owns(&shard)
+		})
+	})
+}
+
 // planRange returns the longest subrange at the start of keyRange that each ready shard either has or lacks
 // as a whole, and the tasks that fill it.
 func (t *sinkTable) planRange(keyRange change.KeyRange) (change.KeyRange, []Task) {
@@ -164,6 +174,7 @@ func (t *sinkTable) planRange(keyRange change.KeyRange) (change.KeyRange, []Task
 			}
 		}
 	}
+	tasks[0].IsRefill = t.hasCompleteCopy()
 	for i := range tasks {
 		tasks[i].Range, tasks[i].Owners = keyRange, t.listOwners()
 	}

@@ -43,6 +43,8 @@ type Task struct {
 	Owners []change.LogID `json:"owners"`
 	// Targets maps the name of each target to fill to its sorted shards.
 	Targets map[string][]int `json:"targets"`
+	// IsRefill makes TaskCopy confirm its scan with two replicas of each owner.
+	IsRefill bool `json:"is_refill,omitempty"`
 	// MaxBytes bounds what TaskCopy reads from each owner. An owner without an entry is not bounded.
 	MaxBytes map[change.LogID]int `json:"max_bytes,omitempty"`
 	// CommitTimeout is how long the task waits for one target to commit. Zero means rangejob.CallTimeout.

@@ -29,7 +29,8 @@ type Reconciliation struct {
 }
 
 // Reconcile completes keyRange in targets that missed changes (R8). It compares digests with owners, the write side
-// of each shard, and patches only the rows that differ. It needs one reachable replica of each store.
+// of each shard, and patches only the rows that differ. It needs one reachable replica of each target, and two of an
+// owner that has several.
 func Reconcile(ctx context.Context, topology *change.Topology, owners []change.LogID, keyRange change.KeyRange, targets []StaleTarget, patchTimeout time.Duration) (Reconciliation, error) {
 	p := &patcher{comparer: newComparer(topology, keyRange, owners), timeout: patchTimeout}
 	err := p.reconcile(ctx, targets)
@@ -45,13 +46,21 @@ func (p *patcher) reconcile(ctx context.Context, targets []StaleTarget) error {
 		shards = append(shards, stale.Shards...)
 	}
 	slices.Sort(shards)
-	expected, err := p.readAnyOwnerReplica(ctx, slices.Compact(shards))
+	expected, disputed, err := p.readAnyOwnerReplica(ctx, slices.Compact(shards))
 	if err != nil {
 		return err
 	}
 	suspects, err := p.findStaleRows(ctx, targets, expected)
 	if err != nil {
 		return err
+	}
+	for _, stale := range targets {
+		view := &replicaView{target: stale.Target}
+		for _, s := range disputed {
+			if _, isStale := slices.BinarySearch(stale.Shards, s.shard); isStale {
+				suspects = append(suspects, suspect{view: view, shard: s.shard, key: s.key})
+			}
+		}
 	}
 	if err := p.patchSuspects(ctx, suspects); err != nil {
 		return err
@@ -70,15 +79,17 @@ func (p *patcher) reconcile(ctx context.Context, targets []StaleTarget) error {
 }
 
 // readAnyOwnerReplica is readOwnerRange with failover among each owner's replicas.
-func (p *patcher) readAnyOwnerReplica(ctx context.Context, shards []int) (reading, error) {
+// It also returns the keys on which a second replica disagrees.
+func (p *patcher) readAnyOwnerReplica(ctx context.Context, shards []int) (reading, []suspect, error) {
+	var disputed []suspect
 	merged := make(reading, len(p.owners))
 	budget := newFingerprintBudget(maxOwnerFingerprints)
 	var reads sync.WaitGroup
 	var errs []error
 	for owner, owned := range rangejob.GroupByOwner(shards, p.owners) {
 		reads.Go(func() {
+			c := *p.comparer
 			err := tryReplicas(ctx, len(p.candidates[owner]), func(ctx context.Context, index int) error {
-				c := *p.comparer
 				c.referenceIndex = index
 				expected, err := c.readOwnerRange(ctx, owned, budget)
 				if err == nil {
@@ -88,13 +99,17 @@ func (p *patcher) readAnyOwnerReplica(ctx context.Context, shards []int) (readin
 				}
 				return err
 			})
+			var found []suspect
+			if err == nil {
+				found, err = c.findDisputedKeys(ctx, owner, owned, merged)
+			}
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
-			errs = append(errs, err)
+			disputed, errs = append(disputed, found...), append(errs, err)
 		})
 	}
 	reads.Wait()
-	return merged, errors.Join(errs...)
+	return merged, disputed, errors.Join(errs...)
 }
 
 // findStaleRows compares one replica of each target, which stands for all because they apply the same commands.
@@ -121,10 +136,7 @@ func (p *patcher) findStaleRows(ctx context.Context, targets []StaleTarget, expe
 			p.recordFailure(targets[i].Target, err)
 		}
 	}
-	// A row above the owner's snapshot came from the stream after the gap, and is current.
-	return slices.DeleteFunc(slices.Concat(found...), func(s suspect) bool {
-		return s.actual.row != nil && s.view.hasVersions && s.isVersionInWindow()
-	}), nil
+	return slices.DeleteFunc(slices.Concat(found...), isExplainedByStream), nil
 }
 
 func isOverflow(err error) bool {

@@ -113,33 +113,50 @@ func (p *patcher) patchFromOwner(ctx context.Context, owner change.LogID, suspec
 	keys, _ := listKeys(suspects)
 	for keyCount := firstPatchKeyCount; len(keys) > 0; {
 		keyCount = min(keyCount, len(keys))
-		patch, err := p.topology.GetStore(owner).ReadRows(ctx, keys[:keyCount])
-		if err != nil {
-			return fmt.Errorf("read rows from %s: %w", owner, err)
-		}
 		byteCount := 0
-		rowsByTarget := map[*change.Target][]change.Row{}
-		for _, row := range patch.Rows {
-			byteCount += len(row.Key) + len(row.Value)
-			for _, target := range targetsByKey[string(row.Key)] {
-				rowsByTarget[target] = append(rowsByTarget[target], row)
+		for round, pending := 0, keys[:keyCount]; len(pending) > 0; round++ {
+			if round == maxRoundCount {
+				return newDisagreementError(owner, pending)
 			}
-		}
-		p.mutex.Lock()
-		p.rowCount, p.byteCount = p.rowCount+int64(len(patch.Rows)), p.byteCount+int64(byteCount)
-		p.mutex.Unlock()
-		var patches sync.WaitGroup
-		for i := range p.topology.Targets {
-			if target := &p.topology.Targets[i]; len(rowsByTarget[target]) > 0 {
-				own := &change.Patch{Snapshots: rangejob.FilterSnapshots(patch.Snapshots, target.Shards), Rows: rowsByTarget[target]}
-				patches.Go(func() { p.applyPatch(ctx, target, own) })
+			// The store spreads its reads over its replicas, so another round reaches an intact one.
+			patch, err := p.topology.GetStore(owner).ReadRows(ctx, pending)
+			if err != nil {
+				return fmt.Errorf("read rows from %s: %w", owner, err)
 			}
+			if pending, err = p.corroborate(ctx, owner, patch); err != nil {
+				return err
+			}
+			byteCount += p.distributePatch(ctx, patch, targetsByKey)
 		}
-		patches.Wait()
 		keys = keys[keyCount:]
 		keyCount = max(1, min(patchBytes*keyCount/max(1, byteCount), 8*keyCount, maxPatchKeyCount))
 	}
 	return nil
+}
+
+// distributePatch gives each target its rows of patch, and returns the size of all rows.
+func (p *patcher) distributePatch(
+	ctx context.Context, patch *change.Patch, targetsByKey map[string][]*change.Target,
+) (byteCount int) {
+	rowsByTarget := map[*change.Target][]change.Row{}
+	for _, row := range patch.Rows {
+		byteCount += len(row.Key) + len(row.Value)
+		for _, target := range targetsByKey[string(row.Key)] {
+			rowsByTarget[target] = append(rowsByTarget[target], row)
+		}
+	}
+	p.mutex.Lock()
+	p.rowCount, p.byteCount = p.rowCount+int64(len(patch.Rows)), p.byteCount+int64(byteCount)
+	p.mutex.Unlock()
+	var patches sync.WaitGroup
+	for i := range p.topology.Targets {
+		if target := &p.topology.Targets[i]; len(rowsByTarget[target]) > 0 {
+			own := &change.Patch{Snapshots: rangejob.FilterSnapshots(patch.Snapshots, target.Shards), Rows: rowsByTarget[target]}
+			patches.Go(func() { p.applyPatch(ctx, target, own) })
+		}
+	}
+	patches.Wait()
+	return byteCount
 }
 
 func (p *patcher) applyPatch(ctx context.Context, target *change.Target, patch *change.Patch) {
