@@ -107,10 +107,11 @@ func Open(options Options) (*Engine, error) {
 			return nil, err
 		}
 	}
-	engine.mappings.files = map[*segmentFile]struct{}{}
+	engine.mappings.files = map[*segmentFile]func(){}
 	var ctx context.Context
 	ctx, engine.stop = context.WithCancel(context.Background())
 	go engine.limitResidentPages(ctx)
+	go engine.runScrubber(ctx)
 	return engine, nil
 }
 

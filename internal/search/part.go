@@ -19,6 +19,8 @@ type part struct {
 	file     *segmentFile
 	// verifiedAt is the time since processStart at which the segment's checksum last held.
 	verifiedAt atomic.Int64
+	// misindexed is the rows with a wrong posting, or nil before verifyPostings.
+	misindexed atomic.Pointer[segment.Bitset]
 
 	// The remaining fields are guarded by the partition's mutex.
 	masked *maskedRows

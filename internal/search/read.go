@@ -104,8 +104,10 @@ func (p *partition) search(q *query.Query) (result *query.Result, err error) {
 }
 
 // scanRows passes the live rows of shards in keys to receive, in key order, until it returns false.
-// It verifies the checksums, which also cover the postings that the scan does not read.
-func (p *partition) scanRows(whole *view, keys change.KeyRange, shards []change.Snapshot, receive func(*change.Row) bool) error {
+// It verifies a segment's checksum before it passes on the first row. With isComparison, it also verifies the postings.
+func (p *partition) scanRows(
+	whole *view, keys change.KeyRange, shards []change.Snapshot, isComparison bool, receive func(*change.Row) bool,
+) (err error) {
 	var isSelected [change.MaxShardCount]bool
 	for _, snapshot := range shards {
 		isSelected[snapshot.Shard] = true
@@ -113,13 +115,20 @@ func (p *partition) scanRows(whole *view, keys change.KeyRange, shards []change.
 	var reader segment.RowReader
 	var row change.Row
 	var yielder priority.Yielder
+	verifier := scanVerifier{checksumInterval: p.engine.limits.checksumInterval, checksPostings: isComparison}
 	whole.visitRows(keys, func(c *cursor) bool {
 		yielder.AddRow()
+		if err = verifier.verifyPart(c.parts[0].part); err != nil {
+			return false
+		}
 		if row = c.readHeader(); row.Deleted || !isSelected[row.Shard] {
 			return true
 		}
 		if stored := c.parts[0].part.segment; stored != nil {
 			row.Value = reader.ReadValue(stored, c.row)
+		}
+		if isComparison {
+			row.Value = c.parts[0].part.getComparedValue(c.row, row.Value)
 		}
 		if !receive(&row) {
 			keys.End = append(bytes.Clone(row.Key), 0)
@@ -127,6 +136,9 @@ func (p *partition) scanRows(whole *view, keys change.KeyRange, shards []change.
 		}
 		return true
 	})
+	if err != nil {
+		return err
+	}
 	return p.verifyChecksums(whole, keys)
 }
 
@@ -142,7 +154,7 @@ func (p *partition) exportRows(scan *change.Scan, send func([]byte) error) (resu
 			}
 		}
 		page, byteCount := pageWriter{send: send}, 0
-		err := p.scanRows(whole, scan.Range, result.Snapshots, func(row *change.Row) bool {
+		err := p.scanRows(whole, scan.Range, result.Snapshots, false, func(row *change.Row) bool {
 			if scan.MaxBytes > 0 && byteCount >= scan.MaxBytes {
 				result.Range.End = bytes.Clone(row.Key)
 				return false
@@ -204,7 +216,7 @@ func (p *partition) compareRows(comparison *change.Comparison, emit func([]chang
 			if snapshots, err = whole.state.ListSnapshots(comparison.ListShards(), false); err != nil {
 				return err
 			}
-			return readInBulk(func() error { return p.scanRows(whole, comparison.Range, snapshots, addRow) })
+			return readInBulk(func() error { return p.scanRows(whole, comparison.Range, snapshots, true, addRow) })
 		})
 	} else {
 		var rows []change.Row
@@ -227,6 +239,8 @@ func (p *partition) copyRows(comparison *change.Comparison) (rows []change.Row, 
 		var reader segment.RowReader
 		for _, key := range comparison.Keys {
 			if row, isFound := p.index.copyRow(key, &reader); isFound {
+				stored, _ := p.index.findRow(key, segment.HashKey(key))
+				row.Value = stored.part.getComparedValue(stored.row, row.Value)
 				rows = append(rows, row)
 			}
 		}

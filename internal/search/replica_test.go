@@ -156,7 +156,7 @@ func (r *testReplica) waitUntilIdle() {
 // listRows returns the live rows, whether or not their ranges are copied.
 func (r *testReplica) listRows() (rows []change.Row) {
 	requireNoError(r.t, r.readView(func(whole *view) error {
-		return r.scanRows(whole, change.KeyRange{}, r.listSnapshots(), func(row *change.Row) bool {
+		return r.scanRows(whole, change.KeyRange{}, r.listSnapshots(), false, func(row *change.Row) bool {
 			rows = append(rows, change.Row{Shard: row.Shard, Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value), Version: row.Version})
 			return true
 		})

@@ -45,18 +45,21 @@ func getResidentFileBytes() int64 {
 type mappingSet struct {
 	// mutex is held while a mapping's pages are dropped, so that its addresses are not reused meanwhile.
 	mutex sync.Mutex
-	files map[*segmentFile]struct{}
+	// files has the function that ends the watch of each file.
+	files map[*segmentFile]func()
+	watch modificationWatch
 }
 
 func (s *mappingSet) add(file *segmentFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.files[file] = struct{}{}
+	s.files[file] = s.watch.watchFile(file.directory.getSegmentPath(file.number))
 }
 
 func (s *mappingSet) remove(file *segmentFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.files[file]()
 	delete(s.files, file)
 }
 

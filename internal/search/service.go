@@ -49,7 +49,16 @@ func (e *Engine) Register(server *rpc.Server, host *replication.Host) {
 			return nil, err
 		}
 		p := group.StateMachine().(*partition)
-		result, err := serve(&call{partition: p, group: group, body: request.Body, send: send}, ctx)
+		sendChecked := func(item []byte) error {
+			if err := p.checkUnmodified(); err != nil {
+				return err
+			}
+			return send(item)
+		}
+		result, err := serve(&call{partition: p, group: group, body: request.Body, send: sendChecked}, ctx)
+		if err == nil {
+			err = p.checkUnmodified()
+		}
 		if cause := context.Cause(p.ctx); cause != nil && (errors.Is(err, cause) || failure.Is(err, failure.Corrupt)) {
 			return nil, failure.New(failure.Unavailable, "%v", cause) // the caller tries another replica
 		}
