@@ -2,7 +2,6 @@ package controller
 
 import (
 	"encoding/json"
-	"fmt"
 
 	"github.com/zeebo/xxh3"
 
@@ -42,7 +41,9 @@ func decodeImage(data []byte) (image, error) {
 		return decoded, failure.New(failure.Corrupt, "the controller's state is corrupt: %v", err)
 	}
 	if file.FormatVersion != formatVersion {
-		return decoded, fmt.Errorf("the controller's state has format version %d, and this release reads version %d", file.FormatVersion, formatVersion)
+		return decoded, failure.New(failure.Corrupt,
+			"the controller's state has format version %d, and this release reads version %d",
+			file.FormatVersion, formatVersion)
 	}
 	if xxh3.Hash(file.Image) != file.Checksum {
 		return decoded, failure.New(failure.Corrupt, "the controller's state is corrupt: its checksum differs")

@@ -49,6 +49,8 @@ type Options struct {
 	OnFatal func(error)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// IsRebuilding means that the node started empty after damage, and has not caught up since; see GroupStatus.
+	IsRebuilding bool
 	// IsLinkIntact is for tests that inject every fault themselves. While it returns true, the node's silence
 	// causes an election only after intactLinkTicks, so that a starved machine moves no leader. It must not block.
 	IsLinkIntact func(node string) bool

@@ -25,6 +25,8 @@ type GroupStatus struct {
 	MembershipIndex uint64   `json:"membership_index"`
 	// Recovering is true until the replica may vote and campaign without restriction.
 	Recovering bool `json:"recovering,omitempty"`
+	// Rebuilding marks a recovering replica whose storage is known to lack entries that it acknowledged.
+	Rebuilding bool `json:"rebuilding,omitempty"`
 	// WaitingFor has the voters that a recovering replica has yet to hear from.
 	WaitingFor []string `json:"waiting_for,omitempty"`
 	// Lagging has, on the leader, the members that are unreachable, recovering or behind.
@@ -42,6 +44,9 @@ type GroupStatus struct {
 
 // IsLeader reports whether the status is the leader's own.
 func (s GroupStatus) IsLeader() bool { return s.Leader == s.Node }
+
+// GetGeneration identifies the replica's history. Only a forced recovery raises it.
+func (s GroupStatus) GetGeneration() uint64 { return s.Term >> generationShift }
 
 // Status returns the status of each replica, ordered by group. It is empty once the host has stopped.
 func (h *Host) Status() []GroupStatus {
@@ -74,6 +79,7 @@ func (r *replica) buildStatus() GroupStatus {
 		Term: r.log.term, FirstIndex: r.log.firstIndex, LastIndex: last.index, LastTerm: last.term,
 		CommitIndex: r.log.commit, AppliedIndex: r.group.applier.appliedIndex.Load(),
 	}
+	status.Rebuilding = status.Recovering && r.host.options.IsRebuilding
 	switch {
 	case r.raft == nil:
 		status.WaitingFor = slices.Compact(slices.Sorted(slices.Values(r.listMissingVoters(r.collectReplies()))))

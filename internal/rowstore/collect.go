@@ -117,7 +117,8 @@ func (t *table) deleteOldGenerations(current *view) error {
 // findTombstones returns up to limit labeled keys of tombstones at or below the durable floors.
 func (t *table) findTombstones(current *view, limit int) (found [][]byte, err error) {
 	durable := t.durable.Load()
-	if current.tombstoneCount <= 0 || limit <= 0 {
+	// A view from before the durable floor may predate the chunk with a tombstone's base row, which would then stay.
+	if current.tombstoneCount <= 0 || limit <= 0 || current.appliedIndex < durable.appliedIndex {
 		return nil, nil
 	}
 	if !hasEqualFloors(durable, &current.progress) {

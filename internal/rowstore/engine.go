@@ -25,6 +25,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/fsutil"
+	"github.com/tablesplit/tablesplit/internal/integrity"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/rowstore/changelog"
 	"github.com/tablesplit/tablesplit/internal/rowstore/rowcache"
@@ -80,10 +81,12 @@ func (o *Options) setDefaults() {
 type Engine struct {
 	options    Options
 	live, base *pebble.DB
-	rowCache   *rowcache.Cache
-	ingester   ingester
-	metrics    *metrics
-	hintQueue  *hintQueue
+	// record says what each layer must hold at the next start.
+	record    *integrity.Record
+	rowCache  *rowcache.Cache
+	ingester  ingester
+	metrics   *metrics
+	hintQueue *hintQueue
 	// shardLogBudget is the disk space of all shards' change logs.
 	shardLogBudget *changelog.Budget
 	// lastNamespace is the last row cache namespace given to a table.
@@ -211,7 +214,8 @@ func (e *Engine) fail(cause error) error {
 		// Pebble reports errors while it holds its own mutex.
 		go e.options.OnFatal(err)
 	}
-	return failure.New(failure.Unavailable, "%v", err)
+	// The cause stays in the chain, because this error may reach the node before OnFatal's does.
+	return fmt.Errorf("%w: %w", failure.New(failure.Unavailable, "the row store in %s failed", e.options.Directory), cause)
 }
 
 func (e *Engine) getFatalError() error {

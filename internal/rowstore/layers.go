@@ -13,6 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/integrity"
 )
 
 // The shares of Options.MemoryBytes. Up to memtableCount memtables of the live layer exist at once, usually two, and the
@@ -41,6 +44,9 @@ func newTableWriterOptions() sstable.WriterOptions {
 }
 
 func (e *Engine) openLayers() (err error) {
+	if e.record, err = integrity.OpenRecord(e.options.FS, e.options.Directory); err != nil {
+		return err
+	}
 	memtableBytes := min(max(e.options.MemoryBytes*memtablePercent/100, 1<<20), 1<<30)
 	// Pebble charges memtables to the block cache.
 	cache := pebble.NewCache(e.options.MemoryBytes*blockCachePercent/100 + memtableCount*memtableBytes)
@@ -57,12 +63,12 @@ func (e *Engine) openLayers() (err error) {
 			Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, RewriteMinimumAge: e.options.blobRewriteAge, TargetGarbageRatio: 0.4,
 		}
 	}
-	if e.live, err = pebble.Open(e.getPath("live"), live); err != nil {
+	if e.live, err = e.record.OpenDatabase("live", live, integrity.SaveAtEachSync); err != nil {
 		return err
 	}
 	base := e.newLayerOptions("base", cache, func() error { return nil })
 	base.MemTableSize = uint64(min(memtableBytes, 4<<20))
-	e.base, err = pebble.Open(e.getPath("base"), base)
+	e.base, err = e.record.OpenDatabase("base", base, integrity.SaveLazily)
 	return err
 }
 
@@ -86,7 +92,7 @@ func (e *Engine) newLayerOptions(name string, cache *pebble.Cache, beforeFlush f
 		EventListener: &pebble.EventListener{
 			BackgroundError: e.reportBackgroundError,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				_ = e.fail(fmt.Errorf("%s is corrupt: %w", info.Path, info.Details))
+				_ = e.fail(failure.New(failure.Corrupt, "%s is corrupt: %v", info.Path, info.Details))
 			},
 		},
 	}
@@ -163,7 +169,14 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 
 // Fatalf must not return, so it blocks its goroutine while OnFatal stops the node.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	_ = l.engine.fail(fmt.Errorf(format, args...))
+	err := fmt.Errorf(format, args...)
+	// Pebble formats a cause with %v, which would hide a full disk from errors.Is.
+	for _, argument := range args {
+		if cause, isError := argument.(error); isError {
+			err = errors.Join(err, cause)
+		}
+	}
+	_ = l.engine.fail(err)
 	select {}
 }
 

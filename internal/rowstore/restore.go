@@ -67,6 +67,8 @@ func (t *table) finishReplacement() error {
 			t.replaceSpans(e.live, listLiveSpans(t.id), names, "live-"),
 			t.replaceSpans(e.base, []pebble.KeyRange{getAllBaseSpan(t.id)}, names, "base-"),
 			t.replaceLog(),
+			// The live layer's new progress depends on base rows that were ingested after it.
+			e.record.Save(),
 		); err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/minio/minlz"
 	"github.com/zeebo/xxh3"
 
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/fsutil"
 )
 
@@ -102,7 +103,8 @@ func checkFormatVersion(fs vfs.FS, path string) error {
 	const last = len(segmentMagic) - 1
 	magic := make([]byte, len(segmentMagic))
 	if _, readErr := io.ReadFull(file, magic); readErr == nil && string(magic[:last]) == segmentMagic[:last] && magic[last] != segmentMagic[last] {
-		err = fmt.Errorf("%s has format version %d, and this release reads version %d", path, magic[last], segmentMagic[last])
+		err = failure.New(failure.Corrupt, "%s has format version %d, and this release reads version %d",
+			path, magic[last], segmentMagic[last])
 	}
 	return errors.Join(err, file.Close())
 }
