@@ -97,6 +97,14 @@ func (s *Split) CheckIdle() error {
 	return nil
 }
 
+// CheckActive returns Superseded unless a split is running or starting.
+func (s *Split) CheckActive() error {
+	if active := s.GetOperation(); !s.IsStarted && (active == nil || active.Kind != KindStart) {
+		return failure.New(failure.Superseded, "no split is running")
+	}
+	return nil
+}
+
 // Begin makes operation the active one, with a generation of at least minGeneration.
 // It reports whether that voids the last verify.
 func (s *Split) Begin(operation Operation, minGeneration uint64) (voidsVerify bool, err error) {

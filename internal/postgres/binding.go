@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 )
@@ -101,8 +102,13 @@ func (s *Store) bind(ctx context.Context, pool *pgxpool.Pool, installs bool) (*b
 	}
 	err := s.connect(ctx, pool, load)
 	if installs && errors.Is(err, errNotInstalled) {
-		if err = s.install(ctx); err == nil {
+		// The row API needs the total table's metadata also without a split.
+		isRowAPI := pool == s.applicationPool
+		err = s.install(ctx, s.options.CheckSplit != nil && (!isRowAPI || s.options.Log != change.TotalLog))
+		if err == nil {
 			err = s.connect(ctx, pool, load)
+		} else if state := s.newState(); isRowAPI && failure.Is(err, failure.Superseded) {
+			err = state.CheckRead(&state.Shards[0])
 		}
 	}
 	if err == nil {

@@ -27,7 +27,7 @@ var (
 var sharedScripts = []string{heldRowScript}
 
 // install adds the metadata schema and the fence, and creates the table of a shard or a combined copy.
-func (s *Store) install(ctx context.Context) error {
+func (s *Store) install(ctx context.Context, needsSplit bool) error {
 	problems, err := s.Check(ctx)
 	if err != nil {
 		return err
@@ -49,6 +49,11 @@ func (s *Store) install(ctx context.Context) error {
 		}
 		if isInstalled, err := s.isInstalled(ctx, connection); isInstalled || err != nil {
 			return err
+		}
+		if needsSplit {
+			if err := s.options.CheckSplit(ctx); err != nil {
+				return err
+			}
 		}
 		if _, err := connection.Exec(ctx, strings.Join(append(creation, s.buildTableLock()), ";\n")); err != nil {
 			return err

@@ -103,6 +103,9 @@ func applyPatch(ctx context.Context, w *rowWriter, patch *change.Patch) error {
 
 // Reset implements change.Sink.
 func (s *Store) Reset(ctx context.Context, reset *change.Reset) error {
+	if reset.Action == change.ActionStop {
+		return stopStore(ctx, s, reset)
+	}
 	return s.update(ctx, s.shards, func(t *transaction) error {
 		err := t.state.ApplyReset(reset)
 		if err == nil && reset.Discard {

@@ -37,6 +37,10 @@ type Options struct {
 	Log change.LogID
 	// Source is the store whose definition a shard or a combined copy is created from. If it is nil, Schema is used.
 	Source *Store
+	// CheckSplit, unless nil, returns Superseded if no split is running or starting. An abort leaves nothing in the
+	// database that could reject a paused process (R14). So whatever installs the store or creates its slot calls
+	// CheckSplit first, while it holds the lock that the abort's removal takes too.
+	CheckSplit func(ctx context.Context) error
 	// Version is the cluster version. Nil means the newest.
 	Version *clusterversion.Gate
 	Logger  *slog.Logger
