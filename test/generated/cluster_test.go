@@ -1,0 +1,189 @@
+package generated
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/postgres"
+)
+
+const shardCount = 3
+
+var databaseOptions = []form{
+	{"C", "LOCALE 'C'"},
+	{"ICU", "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'"},
+	{"LATIN1", "ENCODING 'LATIN1' LOCALE 'C'"},
+	{"WIN1252 with ICU", "ENCODING 'WIN1252' LOCALE_PROVIDER icu ICU_LOCALE 'sv'"},
+}
+
+// databaseSettings change how values are printed and parsed, in one of the databases.
+var databaseSettings = []string{
+	"DateStyle = 'SQL, DMY'", "IntervalStyle = sql_standard", "TimeZone = 'Asia/Kathmandu'", "extra_float_digits = -3",
+	"bytea_output = escape", "standard_conforming_strings = off", "array_nulls = off", "xmloption = document",
+	"default_transaction_isolation = serializable",
+}
+
+// applicationSettings make the test's own sessions independent of databaseSettings.
+var applicationSettings = map[string]string{
+	"DateStyle": "ISO, MDY", "IntervalStyle": "postgres", "TimeZone": "UTC", "extra_float_digits": "1",
+	"bytea_output": "hex", "standard_conforming_strings": "on", "array_nulls": "on", "xmloption": "content",
+	"default_transaction_isolation": "read committed", "client_encoding": "UTF8",
+}
+
+// tableCopy is the application's connection to one of the split's tables.
+type tableCopy struct {
+	*pgxpool.Pool
+	name string
+	config.Database
+}
+
+// deployment is the databases and the nodes of one split.
+type deployment struct {
+	*testing.T
+	source, combined *tableCopy
+	shards           []*tableCopy
+	cluster          *localcluster.Cluster
+}
+
+var databaseCount atomic.Int32
+
+// createDatabases returns a deployment without a table or nodes.
+func createDatabases(t *testing.T, c *chooser) *deployment {
+	requireServer(t)
+	d := &deployment{T: t}
+	options := chooseForm(c, "database", databaseOptions...).sql
+	create := func() string {
+		name := fmt.Sprint("generated_", databaseCount.Add(1))
+		requireNoError(t, server.Exec(t.Context(), "postgres", "CREATE DATABASE "+name+" TEMPLATE template0 "+options,
+			"ALTER DATABASE "+name+" SET "+pickElement(c.Rand, databaseSettings)))
+		t.Cleanup(func() {
+			requireNoError(t, retryUntilTimeout(func() error {
+				return server.Exec(context.Background(), "postgres", "DROP DATABASE "+name+" (FORCE)")
+			}))
+		})
+		return server.GetURL(name)
+	}
+	d.source = d.connect("total", config.Database{URL: create(), Schema: "public"})
+	d.combined = d.connect("copy/bi", config.Database{URL: create(), Schema: "public"})
+	hasSchemas := c.chooseName("shards", "databases", "schemas") == "schemas"
+	database := config.Database{Schema: "public"}
+	for shard := range shardCount {
+		if shard == 0 || !hasSchemas {
+			database.URL = create()
+		}
+		if hasSchemas {
+			database.Schema = fmt.Sprint("shard_", shard)
+		}
+		d.shards = append(d.shards, d.connect(fmt.Sprint("shard/", shard), database))
+	}
+	return d
+}
+
+func (d *deployment) connect(name string, database config.Database) *tableCopy {
+	settings, err := pgxpool.ParseConfig(database.URL)
+	requireNoError(d.T, err)
+	settings.MaxConns, settings.ConnConfig.DefaultQueryExecMode = writerCount+2, pgx.QueryExecModeExec
+	maps.Copy(settings.ConnConfig.RuntimeParams, applicationSettings)
+	settings.ConnConfig.RuntimeParams["search_path"] = database.Schema + ", public"
+	pool, err := pgxpool.NewWithConfig(d.Context(), settings)
+	requireNoError(d.T, err)
+	d.Cleanup(pool.Close)
+	return &tableCopy{Pool: pool, name: name, Database: database}
+}
+
+func (d *deployment) listCopies() []*tableCopy {
+	return append([]*tableCopy{d.source, d.combined}, d.shards...)
+}
+
+func (d *deployment) executeSQL(target *tableCopy, statement string) {
+	d.Helper()
+	if _, err := target.Exec(d.Context(), statement); err != nil {
+		d.Fatalf("%s: %v, in: %s", target.name, err, statement)
+	}
+}
+
+// startNodes starts a cluster for the source's table with the given name, whose shard key is account.
+func (d *deployment) startNodes(tableName string) {
+	definition, err := postgres.DeriveDefinition(d.Context(), d.source.URL, "", tableName, "account")
+	requireNoError(d.T, err)
+	databases := &config.PostgreSQL{Source: d.source.Database}
+	for _, shard := range d.shards {
+		databases.Shards = append(databases.Shards, shard.Database)
+	}
+	d.cluster, err = localcluster.Prepare(localcluster.Options{
+		GenerateOptions: config.GenerateOptions{
+			Directory: d.TempDir(), Shards: shardCount, SearchPartitions: 1, Schema: definition, PostgreSQL: databases,
+		},
+		NodeCounts: map[config.Role]int{config.RoleSplitter: 2},
+		Executable: *executable, IsTemporary: true,
+	})
+	requireNoError(d.T, err)
+	text, err := os.ReadFile(d.cluster.Config.Path)
+	requireNoError(d.T, err)
+	text = fmt.Appendf(text, "combined_copies:\n  - {name: bi, url: %q, password_file: %q}\n",
+		strings.Replace(d.combined.URL, ":"+server.Password, "", 1), d.cluster.Config.PostgreSQL.Source.PasswordFile)
+	requireNoError(d.T, os.WriteFile(d.cluster.Config.Path, text, 0o600))
+	d.Cleanup(func() {
+		if d.Failed() {
+			output, _ := d.tryCommand("status")
+			d.Log(output)
+		}
+		var names []string
+		for _, node := range d.cluster.ListNodes() {
+			names = append(names, node.Name)
+		}
+		_ = d.cluster.KillNodes(names...)
+		_ = d.cluster.Stop(context.Background())
+	})
+	requireNoError(d.T, d.cluster.Start(d.Context()))
+}
+
+// tryCommand returns a command's output, which its error includes too.
+func (d *deployment) tryCommand(commandLine string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), *stepTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, *executable, strings.Fields(commandLine)...)
+	command.Env = append(os.Environ(), "TABLESPLIT_CONFIG="+d.cluster.Config.Path)
+	output, err := command.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("`%s`: %w\n%s", commandLine, err, output)
+	}
+	return string(output), err
+}
+
+func (d *deployment) runCommand(commandLine string) string {
+	d.Helper()
+	output, err := d.tryCommand(commandLine)
+	requireNoError(d.T, err)
+	return output
+}
+
+// slowHandoffError matches the refusals that depend on the machine's speed, of which this test asserts nothing.
+var slowHandoffError = regexp.MustCompile(`is more than \S+ behind|the reverse stream from \S+ to \S+ has not started|` +
+	`did not apply the fence within|aborted the fence|stayed open for over|is held back until`)
+
+// runHandoff runs a cutover or a rollback, and repeats it after a slowHandoffError.
+func (d *deployment) runHandoff(commandLine string) {
+	d.Helper()
+	requireNoError(d.T, retryUntilTimeout(func() error {
+		output, err := d.tryCommand(commandLine)
+		if err != nil && !slowHandoffError.MatchString(output) {
+			d.Fatal(err)
+		} else if err != nil {
+			d.Log("repeating", err)
+		}
+		return err
+	}))
+}
