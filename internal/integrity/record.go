@@ -106,16 +106,18 @@ func (r *Record) OpenDatabase(name string, options *pebble.Options, policy SaveP
 	if err := r.checkManifest(name); err != nil {
 		return nil, err
 	}
-	options.FS = &manifestFS{FS: options.FS, record: r, name: name, policy: policy}
+	if exists := r.getPrefix(name).Number > 0; exists {
+		if err := checkBlobsExist(path, options); err != nil {
+			return nil, err
+		}
+	}
+	options.FS = &manifestFS{FS: blobCheckingFS{options.FS}, record: r, name: name, policy: policy}
 	return pebble.Open(path, options)
 }
 
 // checkManifest compares a database's current manifest with the Record, and then records all of it.
 func (r *Record) checkManifest(database string) error {
-	r.mutex.Lock()
-	expected := r.prefixes[database]
-	r.mutex.Unlock()
-	directory := r.fs.PathJoin(r.directory, database)
+	expected, directory := r.getPrefix(database), r.fs.PathJoin(r.directory, database)
 	name, err := atomicfs.ReadMarker(r.fs, directory, "manifest")
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -148,6 +150,12 @@ func readDurably(fileSystem vfs.FS, path string) ([]byte, error) {
 	}
 	data, err := io.ReadAll(file)
 	return data, errors.Join(err, file.Sync(), file.Close(), fsutil.SyncDirectory(fileSystem, fileSystem.PathDir(path)))
+}
+
+func (r *Record) getPrefix(name string) manifestPrefix {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.prefixes[name]
 }
 
 func (r *Record) setPrefix(name string, prefix manifestPrefix) {
