@@ -368,6 +368,8 @@ components:
         writes_per_second: {type: number}
         max_lag_seconds: {type: number}
         echoed_change_count: {type: integer, format: int64}
+        cluster_version: {type: integer}
+        outdated_nodes: {type: array, nullable: true, items: {type: string}}
         shards:
           type: array
           nullable: true

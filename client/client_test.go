@@ -140,7 +140,7 @@ func TestClientImportsNoServerPackage(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	expectError(t, nil, err)
 	allowed := map[string]bool{"github.com/zeebo/xxh3": true, "github.com/klauspost/cpuid/v2": true}
-	for _, name := range strings.Fields("client internal/change internal/failure internal/mutation internal/query internal/routing internal/rpc internal/schema internal/wait internal/wire") {
+	for _, name := range strings.Fields("client internal/change internal/clusterversion internal/failure internal/mutation internal/query internal/routing internal/rpc internal/schema internal/wait internal/wire") {
 		allowed["github.com/tablesplit/tablesplit/"+name] = true
 	}
 	for _, dependency := range strings.Fields(string(output)) {

@@ -1,6 +1,8 @@
 // Package admin is the operator's API: its messages and its client. Splitter nodes serve it.
 package admin
 
+import "github.com/tablesplit/tablesplit/internal/clusterversion"
+
 // The RPC methods, which all take and return JSON.
 const (
 	MethodStatus   = "admin.status"
@@ -120,4 +122,11 @@ type NodeDescription struct {
 	CoreCount     int    `json:"core_count"`
 	FreeDiskBytes int64  `json:"free_disk_bytes"`
 	LayoutHash    string `json:"layout_hash"`
+	// SupportedVersion is the highest cluster version of the node's release, or 0 for the first release.
+	SupportedVersion clusterversion.Version `json:"supported_version"`
+	// MaxClientCount is the client connections that DescriptorLimit admits.
+	DescriptorLimit int `json:"descriptor_limit"`
+	MaxClientCount  int `json:"max_client_count"`
+	// RefusedClientCount is the connections above MaxClientCount since the node started.
+	RefusedClientCount int64 `json:"refused_client_count"`
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 )
 
 // Phase summarizes where a split stands. It is derived from the stores, not recorded.
@@ -55,9 +56,12 @@ type Status struct {
 	Nodes             []NodeStatus         `json:"nodes"`
 	HotShardKeys      []change.HotShardKey `json:"hot_shard_keys"`
 	// LastVerify is nil if no verify has finished since the last start or rebuild.
-	LastVerify *VerifySummary `json:"last_verify"`
-	Cutover    Safety         `json:"cutover"`
-	Rollback   Safety         `json:"rollback"`
+	LastVerify     *VerifySummary         `json:"last_verify"`
+	Cutover        Safety                 `json:"cutover"`
+	Rollback       Safety                 `json:"rollback"`
+	ClusterVersion clusterversion.Version `json:"cluster_version"`
+	// OutdatedNodes keep ClusterVersion from rising: they run an older release, or are down.
+	OutdatedNodes []string `json:"outdated_nodes"`
 	// Problems lists what is wrong now: dead nodes, unreachable stores, halted streams.
 	Problems []string `json:"problems"`
 	// Events is the end of the audit log, oldest first.

@@ -46,7 +46,7 @@ func (w *Write) Encode(out *wire.Writer) {
 // Decode implements wire.Message.
 func (w *Write) Decode(in *wire.Reader) {
 	w.Request.Decode(in)
-	w.Operation = Operation(in.Byte())
+	w.Operation = Operation(in.Enum(byte(OperationDelete)))
 	w.Key = in.Bytes()
 	w.Value = in.Bytes()
 	w.IfVersion.Decode(in)
@@ -60,7 +60,7 @@ func (w *WriteResult) Encode(out *wire.Writer) {
 
 // Decode implements wire.Message.
 func (w *WriteResult) Decode(in *wire.Reader) {
-	w.Outcome = Outcome(in.Byte())
+	w.Outcome = Outcome(in.Enum(byte(OutcomeTooLarge)))
 	w.Version.Decode(in)
 }
 

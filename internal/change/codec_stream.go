@@ -67,7 +67,7 @@ func (r *Record) Decode(in *wire.Reader) {
 	r.Key = in.Bytes()
 	r.Value = in.Bytes()
 	r.Request.Decode(in)
-	r.Outcome = Outcome(in.Byte())
+	r.Outcome = Outcome(in.Enum(byte(OutcomeTooLarge)))
 }
 
 // Encode implements wire.Message.
@@ -153,7 +153,7 @@ func (h *Handoff) Encode(out *wire.Writer) {
 
 // Decode implements wire.Message.
 func (h *Handoff) Decode(in *wire.Reader) {
-	h.Kind = RecordKind(in.Byte())
+	h.Kind = RecordKind(in.Enum(byte(RecordAbort)))
 	h.Ownership.Decode(in)
 	h.Generation = decodeGeneration(in)
 }

@@ -45,6 +45,12 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 		*field = []LogID{NoLog, TotalLog, 0, MaxShardCount - 1}[random.IntN(4)]
 	case *RecordKind:
 		*field = RecordPut + *field%RecordJump
+	case *Handoff:
+		field.Kind = min(field.Kind, RecordAbort)
+	case *Operation:
+		*field %= OperationDelete + 1
+	case *Outcome:
+		*field %= OutcomeTooLarge + 1
 	case *Mode:
 		*field %= ModeFinished + 1
 	case *Action:

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
@@ -77,6 +78,7 @@ func formatStatus(status *admin.Status) string {
 	add("Cutover", formatSafety(status.Cutover))
 	add("Rollback", formatSafety(status.Rollback))
 	add("Nodes", formatNodes(status.Nodes))
+	add("Version", formatClusterVersion(status))
 	for _, problem := range status.Problems[:min(len(status.Problems), maxListedProblems)] {
 		add("Problem", problem)
 	}
@@ -85,6 +87,15 @@ func formatStatus(status *admin.Status) string {
 	}
 	add("Next", status.NextStep)
 	return strings.Join(lines, "\n")
+}
+
+func formatClusterVersion(status *admin.Status) string {
+	// A splitter of the first release reports none.
+	text := fmt.Sprint("cluster version ", max(status.ClusterVersion, clusterversion.V1))
+	if len(status.OutdatedNodes) > 0 {
+		text += "; it rises once these nodes run the new release: " + strings.Join(status.OutdatedNodes, ", ")
+	}
+	return text
 }
 
 func formatCopy(progress *admin.CopyStatus) string {

@@ -48,5 +48,5 @@ func decodeImage(data []byte) (image, error) {
 	if xxh3.Hash(file.Image) != file.Checksum {
 		return decoded, failure.New(failure.Corrupt, "the controller's state is corrupt: its checksum differs")
 	}
-	return decoded, json.Unmarshal(file.Image, &decoded)
+	return decoded, decodeWhole(file.Image, &decoded)
 }

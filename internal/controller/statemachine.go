@@ -2,7 +2,6 @@ package controller
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +11,6 @@ import (
 	"sync"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/replication"
 )
@@ -82,8 +80,8 @@ func (m *StateMachine) Apply(commands []replication.Command, lastIndex uint64) e
 	defer m.mutex.Unlock()
 	for i := range commands {
 		var command Command
-		if err := json.Unmarshal(commands[i].Data, &command); err != nil {
-			return failure.New(failure.Corrupt, "a controller command before index %d is corrupt: %v", lastIndex, err)
+		if err := decodeWhole(commands[i].Data, &command); err != nil {
+			return fmt.Errorf("this release cannot decode a controller command at or before index %d: %w", lastIndex, err)
 		}
 		commands[i].Err = m.applyLocked(&command)
 	}

@@ -19,7 +19,7 @@ func sendRaw(t *testing.T, f *fixture, text string) int {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := NewServer(f.gateway)
+	server := NewServer(f.gateway, maxConnectionCount)
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
 	connection, err := net.Dial("tcp", listener.Addr().String())

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/rpc"
 )
 
 // The limits of a connection. With smallBodyBytes, they bound the memory outside the body budget.
@@ -18,7 +20,8 @@ const (
 )
 
 // NewServer returns a server for handler that refuses slow requests, large headers and excess connections.
-func NewServer(handler http.Handler) *http.Server {
+// Its connections hold at most descriptorCount file descriptors. It forwards nothing for a client that has left.
+func NewServer(handler http.Handler, descriptorCount int) *http.Server {
 	var connectionCount atomic.Int64
 	// One request at a time per connection keeps maxConnectionCount a bound on memory.
 	var protocols http.Protocols
@@ -26,10 +29,11 @@ func NewServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler: handler, Protocols: &protocols, MaxHeaderBytes: maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: responseTimeout, IdleTimeout: idleTimeout,
+		ConnContext: rpc.WithCaller,
 		ConnState: func(connection net.Conn, state http.ConnState) {
 			switch state {
 			case http.StateNew:
-				if connectionCount.Add(1) > maxConnectionCount {
+				if connectionCount.Add(1) > int64(min(descriptorCount, maxConnectionCount)) {
 					_ = connection.Close()
 				}
 			case http.StateClosed, http.StateHijacked:

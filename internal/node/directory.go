@@ -9,19 +9,19 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/mutation"
 	"github.com/tablesplit/tablesplit/internal/powerloss"
 )
 
-const directoryFormatVersion = 1
-
 // identity is identity.json, which ties a data directory to one node and one table layout.
 type identity struct {
-	FormatVersion int    `json:"format_version"`
-	Node          string `json:"node"`
-	LayoutHash    string `json:"layout_hash"`
+	// FormatVersion is the cluster version that the node has reached. An older release refuses the directory.
+	FormatVersion clusterversion.Version `json:"format_version"`
+	Node          string                 `json:"node"`
+	LayoutHash    string                 `json:"layout_hash"`
 }
 
 // openDirectory locks the data directory, and refuses one that would be misread.
@@ -44,26 +44,48 @@ func (n *node) openDirectory() error {
 }
 
 func (n *node) getIdentity() (expected identity, path string) {
-	return identity{FormatVersion: directoryFormatVersion, Node: n.self.Name, LayoutHash: n.cluster.HashLayout()}, filepath.Join(n.directory, "identity.json")
+	return identity{Node: n.self.Name, LayoutHash: n.cluster.HashLayout()}, filepath.Join(n.directory, "identity.json")
+}
+
+func (n *node) hasIdentity() bool {
+	_, path := n.getIdentity()
+	_, err := os.Stat(path)
+	return !errors.Is(err, os.ErrNotExist)
 }
 
 // writeIdentity ties a new data directory to the node. It follows confirmLayout, so that a corrected configuration can use the directory.
 func (n *node) writeIdentity() error {
-	expected, path := n.getIdentity()
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		return err
+	if n.hasIdentity() {
+		return nil
 	}
-	data, err := json.Marshal(expected)
+	return errors.Join(n.storeIdentity(clusterversion.V1), fsutil.SyncDirectory(vfs.Default, filepath.Dir(n.directory)))
+}
+
+func (n *node) storeIdentity(version clusterversion.Version) error {
+	stored, path := n.getIdentity()
+	stored.FormatVersion = version
+	data, err := json.Marshal(stored)
 	if err != nil {
 		return err
 	}
-	return errors.Join(fsutil.ReplaceFile(path, data, 0o600), fsutil.SyncDirectory(vfs.Default, filepath.Dir(n.directory)))
+	return fsutil.ReplaceFile(path, data, 0o600)
 }
 
+// recordVersion stops the node if it fails, because the node could then receive nothing from the others.
+func (n *node) recordVersion(version clusterversion.Version) error {
+	err := n.storeIdentity(version)
+	if err != nil {
+		n.fail(err)
+	}
+	return err
+}
+
+// checkIdentity also loads the cluster version.
 func (n *node) checkIdentity() error {
 	expected, path := n.getIdentity()
 	data, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
+		n.version = clusterversion.NewGate(clusterversion.V1, n.recordVersion)
 		return nil
 	}
 	var stored identity
@@ -73,13 +95,15 @@ func (n *node) checkIdentity() error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("read %s: %w", path, err)
-	case stored.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("%s has format version %d, and this release reads version %d", path, stored.FormatVersion, expected.FormatVersion)
+	case stored.FormatVersion < clusterversion.V1 || stored.FormatVersion > clusterversion.Newest:
+		return fmt.Errorf("%s has format version %d, and this release reads version 1 to %d",
+			path, stored.FormatVersion, clusterversion.Newest)
 	case stored.Node != expected.Node:
 		return fmt.Errorf("data directory %s belongs to node %s", n.directory, stored.Node)
 	case stored.LayoutHash != expected.LayoutHash:
 		return fmt.Errorf("data directory %s was written with another schema, shards, search_partitions or log_replicated_changes than %s has: restore those settings", n.directory, n.cluster.Path)
 	default:
+		n.version = clusterversion.NewGate(stored.FormatVersion, n.recordVersion)
 		return nil
 	}
 }

@@ -36,7 +36,7 @@ func (n *node) startHTTP() (err error) {
 	if n.tls != nil {
 		listener = tls.NewListener(listener, &tls.Config{Certificates: n.tls.Certificates, MinVersion: n.tls.MinVersion})
 	}
-	server := gateway.NewServer(gateway.New(options))
+	server := gateway.NewServer(gateway.New(options), n.descriptors.HTTPConnectionCount)
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			n.fail(fmt.Errorf("serve %s: %w", listener.Addr(), err))

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 )
@@ -16,6 +18,9 @@ import (
 // registerNodeMethods registers the methods that every node serves.
 func (n *node) registerNodeMethods() {
 	n.server.Handle(routing.MethodRoutes, rpc.RightRead, func(context.Context, rpc.Request) ([]byte, error) {
+		if !n.isLayoutConfirmed.Load() {
+			return nil, failure.New(failure.Unavailable, "no other node has confirmed the schema of node %s yet", n.self.Name)
+		}
 		return json.Marshal(n.controller.Router().Routes())
 	})
 	n.server.Handle(routing.MethodLags, rpc.RightRead, func(context.Context, rpc.Request) ([]byte, error) {
@@ -24,6 +29,11 @@ func (n *node) registerNodeMethods() {
 	})
 	n.server.Handle(admin.MethodDescribeNode, rpc.RightNode, rpc.ServeJSON(func(context.Context, string, admin.Empty) (admin.NodeDescription, error) {
 		usage, err := vfs.Default.GetDiskUsage(n.directory)
-		return admin.NodeDescription{CoreCount: runtime.NumCPU(), FreeDiskBytes: int64(usage.AvailBytes), LayoutHash: n.cluster.HashLayout()}, err
+		return admin.NodeDescription{
+			CoreCount: runtime.NumCPU(), FreeDiskBytes: int64(usage.AvailBytes), LayoutHash: n.cluster.HashLayout(),
+			SupportedVersion: clusterversion.Newest, DescriptorLimit: n.descriptors.Limit,
+			MaxClientCount:     max(n.descriptors.RPCClientCount, n.descriptors.HTTPConnectionCount),
+			RefusedClientCount: n.server.CountRefusedClients(),
+		}, err
 	}))
 }

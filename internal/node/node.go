@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +20,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/controller"
+	"github.com/tablesplit/tablesplit/internal/descriptors"
 	"github.com/tablesplit/tablesplit/internal/opensearch"
 	"github.com/tablesplit/tablesplit/internal/postgres"
 	"github.com/tablesplit/tablesplit/internal/replication"
@@ -43,6 +45,11 @@ type node struct {
 	metrics   *prometheus.Registry
 	memory    memoryBudget
 	version   *clusterversion.Gate
+
+	// ctx ends when the node is told to stop.
+	ctx               context.Context
+	descriptors       descriptors.Budget
+	isLayoutConfirmed atomic.Bool
 
 	tls        *tls.Config
 	tokens     *tokenWatcher
@@ -74,7 +81,9 @@ func Run(ctx context.Context, cluster *config.Config, name string, logger *slog.
 	n := &node{
 		cluster: cluster, self: self, directory: cluster.ResolvePath(self.DataDirectory),
 		logger: logger.With("node", name), metrics: prometheus.NewRegistry(), fail: fail,
-		memory: divideMemory(cluster.Memory, self, hasCgo), version: clusterversion.NewGate(clusterversion.V1, nil),
+		memory: divideMemory(cluster.Memory, self, hasCgo), ctx: ctx,
+		// The clients of a built-in table reach a gateway by HTTP, and the other nodes by RPC.
+		descriptors: descriptors.ComputeBudget(self.HasRole(config.RoleGateway) && cluster.PostgreSQL == nil),
 	}
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if err := n.start(); err != nil {
@@ -131,13 +140,23 @@ func (n *node) startTransport() error {
 	if n.tokens, err = newTokenWatcher(n.cluster, n.logger); err != nil {
 		return err
 	}
-	n.pool = rpc.NewPool(rpc.PoolOptions{Caller: n.self.Name, Token: token, TLS: n.tls, Codec: minlzcodec.Codec{}})
+	n.pool = rpc.NewPool(rpc.PoolOptions{
+		Caller: n.self.Name, Token: token, TLS: n.tls, Codec: minlzcodec.Codec{}, Version: n.version,
+	})
 	n.addCloser(n.pool.Close)
-	n.server = rpc.NewServer(rpc.ServerOptions{Authenticate: n.tokens.authenticate, TLS: n.tls, Codec: minlzcodec.Codec{}})
+	if n.controller, err = controller.NewClient(n.cluster, n.pool, n.version); err != nil {
+		return err
+	}
+	layout := n.controller.Router().Routes().ComputeLayout()
+	layout.SettingsHash = n.cluster.HashLayout()
+	n.pool.SetLayout(layout)
+	n.server = rpc.NewServer(rpc.ServerOptions{
+		Authenticate: n.tokens.authenticate, TLS: n.tls, Codec: minlzcodec.Codec{}, Layout: layout, Version: n.version,
+		MaxConnectionCount: n.descriptors.RPCConnectionCount, MaxClientCount: n.descriptors.RPCClientCount,
+	})
 	n.startLoop(func(ctx context.Context) { n.tokens.watch(ctx, n.server, n.pool) })
-	n.controller, err = controller.NewClient(n.cluster, n.pool, n.version)
 	n.registerNodeMethods()
-	return err
+	return nil
 }
 
 func (n *node) addCloser(closer func()) {

@@ -8,7 +8,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
@@ -126,7 +125,7 @@ func (a *applier) decodeJobs(jobs []applyJob) (lastIndex uint64, byteCount int, 
 			offset := len(a.commands)
 			if lastIndex > applied && entry.GetType() == pb.EntryNormal {
 				if a.commands, err = appendCommands(a.commands, entry.Data); err != nil {
-					return lastIndex, 0, failure.New(failure.Corrupt, "malformed entry: %v", err)
+					return lastIndex, 0, fmt.Errorf("this release cannot decode the entry: %w", err)
 				}
 				if reference, found := findAttachment(entry); found {
 					if a.commands[offset].AttachmentPath, err = attachments.getVerifiedPath(reference); err != nil {

@@ -46,11 +46,13 @@ func NewRouter(pool *rpc.Pool, routes Routes) *Router {
 }
 
 // Connect returns a Router with the routes of the first seed address that answers. It tries each one once.
+// From then on, pool connects only to nodes with that one's schema.
 func Connect(ctx context.Context, pool *rpc.Pool, seeds []string) (*Router, error) {
 	err := error(failure.New(failure.Invalid, "no node address is given"))
 	for _, address := range seeds {
 		var routes Routes
 		if routes, err = fetchRoutes(ctx, pool, address); err == nil {
+			pool.SetLayout(routes.ComputeLayout())
 			router := NewRouter(pool, routes)
 			router.seeds = seeds
 			return router, nil

@@ -1,13 +1,13 @@
 package rowstore
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/mutation"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/routing"
@@ -43,6 +43,10 @@ func (t *table) Apply(commands []replication.Command, lastIndex uint64) error {
 	t.checkStorage(t.prefetchReceipts())
 	for i := 0; i < len(commands) && t.scratch.err == nil; i++ {
 		commands[i].Result, commands[i].Err = t.applyCommand(&commands[i])
+		if errors.Is(commands[i].Err, wire.ErrMalformed) {
+			// The leader decoded the command before it proposed it, and replicas of its release apply it.
+			t.checkStorage(fmt.Errorf("this release cannot decode a command: %w", commands[i].Err))
+		}
 		t.floorHold.RecordResult(commands[i].Err)
 	}
 	t.rows.returnBuffers(pooled)
@@ -85,7 +89,7 @@ func (t *table) checkStorage(err error) {
 // applyCommand returns the command's own outcome. Storage errors go to checkStorage.
 func (t *table) applyCommand(command *replication.Command) ([]byte, error) {
 	if len(command.Data) == 0 {
-		return nil, failure.New(failure.Invalid, "the command is empty")
+		return nil, wire.NewMalformedError("the command is empty")
 	}
 	body := command.Data[1:]
 	switch kind := commandKind(command.Data[0]); kind {
@@ -98,7 +102,7 @@ func (t *table) applyCommand(command *replication.Command) ([]byte, error) {
 	case commandCompressedBatch:
 		return t.applyCompressedBatch(body)
 	case commandCompressedWriteBatch:
-		return nil, failure.New(failure.Invalid, "the write batch of %d bytes cannot be decompressed", len(body))
+		return nil, wire.NewMalformedError("the write batch of %d bytes cannot be decompressed", len(body))
 	case commandJoin:
 		return decodeAndApply(body, func(join *change.Join) ([]byte, error) {
 			result, err := t.state.ApplyJoin(join)
@@ -126,9 +130,7 @@ func (t *table) applyCommand(command *replication.Command) ([]byte, error) {
 	case commandRotateReceipts:
 		return decodeAndApply(body, t.applyRotateReceipts)
 	default:
-		// Skipping a command that a newer replica applied would make the replicas diverge.
-		t.checkStorage(fmt.Errorf("command kind %d is unknown in format %d", kind, formatVersion))
-		return nil, nil
+		return nil, wire.NewMalformedError("command kind %d is unknown", kind)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/minio/minlz"
 
-	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
@@ -40,11 +39,17 @@ func compressWriteBatch(command []byte) []byte {
 func (t *table) applyCompressedBatch(body []byte) ([]byte, error) {
 	buffer := bufferPool.Get().(*wire.Writer)
 	defer bufferPool.Put(buffer)
-	var err error
-	if buffer.Buffer, err = minlz.Decode(buffer.Buffer[:cap(buffer.Buffer)], body); err != nil {
-		return nil, failure.New(failure.Invalid, "decompress the batch: %v", err)
+	if err := decompressBatch(buffer, body); err != nil {
+		return nil, err
 	}
 	return t.applyBatch(buffer.Buffer)
+}
+
+func decompressBatch(buffer *wire.Writer, body []byte) (err error) {
+	if buffer.Buffer, err = minlz.Decode(buffer.Buffer[:cap(buffer.Buffer)], body); err != nil {
+		return wire.NewMalformedError("decompress the batch: %v", err)
+	}
+	return nil
 }
 
 // expandWriteBatches replaces each well-formed commandCompressedWriteBatch with its commandWriteBatch, whose keys

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tablesplit/tablesplit/internal/descriptors"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/integrity"
 )
@@ -83,7 +84,7 @@ func (e *Engine) newLayerOptions(name string, cache *pebble.Cache, beforeFlush f
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger:             pebbleLogger{e},
-		MaxOpenFiles:       16 << 10,
+		MaxOpenFiles:       min(16<<10, descriptors.GetCachedFileCount()),
 		BytesPerSync:       1 << 20,
 
 		L0CompactionThreshold:      8,

@@ -2,18 +2,64 @@ package rowstore
 
 import (
 	"context"
+	"sync"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
+var batchPool = sync.Pool{New: func() any { return new(change.Batch) }}
+
+// validateProposal decodes a command that another node has encoded. In the log, a malformed one would stop every replica.
+func validateProposal(command []byte) error {
+	in := wire.NewReader(command)
+	switch kind, body := commandKind(in.Byte()), in.Rest(); kind {
+	case commandBatch:
+		return validateBatch(body)
+	case commandCompressedBatch:
+		buffer := bufferPool.Get().(*wire.Writer)
+		defer bufferPool.Put(buffer)
+		if err := decompressBatch(buffer, body); err != nil {
+			return err
+		}
+		return validateBatch(buffer.Buffer)
+	case commandJoin:
+		return wire.Unmarshal(body, new(change.Join))
+	case commandPatch:
+		return wire.Unmarshal(body, new(change.Patch))
+	case commandReset:
+		return wire.Unmarshal(body, new(change.Reset))
+	case commandReceipts:
+		return wire.Unmarshal(body, new(change.ReceiptPage))
+	case commandHandoff:
+		return wire.Unmarshal(body, new(handoffList))
+	case commandRelease:
+		return wire.Unmarshal(body, new(ownershipList))
+	case commandHold:
+		return wire.Unmarshal(body, new(number))
+	case commandRaiseFloors:
+		return wire.Unmarshal(body, new(versionList))
+	default:
+		return failure.New(failure.Invalid, "a command of kind %d cannot be proposed directly", kind)
+	}
+}
+
+func validateBatch(body []byte) error {
+	batch := batchPool.Get().(*change.Batch)
+	defer batchPool.Put(batch)
+	err := wire.Unmarshal(body, batch)
+	// The records alias body, which they must not keep alive.
+	clear(batch.Records)
+	return err
+}
+
 func (t *table) servePropose(command []byte, reply func([]byte, error)) {
-	if len(command) == 0 {
-		reply(nil, failure.New(failure.Invalid, "the command is empty"))
+	if err := validateProposal(command); err != nil {
+		reply(nil, err)
 		return
 	}
-	switch kind := commandKind(command[0]); kind {
+	switch commandKind(command[0]) {
 	case commandHandoff:
 		go func() { reply(t.proposeHandoff(command)) }()
 	case commandHold:
@@ -24,10 +70,8 @@ func (t *table) servePropose(command []byte, reply func([]byte, error)) {
 		} else {
 			t.group.ProposeAsync(command, reply)
 		}
-	case commandBatch, commandCompressedBatch, commandJoin, commandPatch, commandReset, commandReceipts, commandRelease, commandRaiseFloors:
-		t.group.ProposeAsync(command, reply)
 	default:
-		reply(nil, failure.New(failure.Invalid, "a command of kind %d cannot be proposed directly", kind))
+		t.group.ProposeAsync(command, reply)
 	}
 }
 
@@ -54,6 +98,9 @@ func (t *table) proposeHandoff(command []byte) ([]byte, error) {
 func (t *table) serveChunk(ctx context.Context, body []byte) ([]byte, error) {
 	attachment, command, err := splitChunkRequest(body)
 	if err != nil {
+		return nil, err
+	}
+	if err := wire.Unmarshal(command[1:], new(chunkCommand)); err != nil {
 		return nil, err
 	}
 	if len(attachment) == 0 {

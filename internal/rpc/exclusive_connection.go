@@ -46,12 +46,16 @@ func (p *peer) stream(ctx context.Context, group uint32, method string, body []b
 		}
 		connection = &exclusiveConnection{clientSocket: socket}
 	}
+	if err := checkAwaited(ctx, method); err != nil {
+		isReusable = true
+		return nil, err
+	}
 	stop := context.AfterFunc(ctx, connection.close)
 	defer stop()
 	err := connection.writer.write(kindCall, exclusiveCallNumber, group, method, body)
 	for err == nil {
 		var frame header
-		if frame, err = readHeader(connection.reader); err != nil {
+		if frame, err = connection.readHeader(); err != nil {
 			break
 		}
 		if connection.item, err = readBody(connection.reader, connection.writer.codec, frame, connection.item); err != nil {

@@ -1,7 +1,8 @@
 // Package rpc is the framed TCP protocol that clients and nodes use. It multiplexes small calls on one
 // connection per peer, and gives streams and large calls connections of their own.
 //
-// A connection starts with a clear-text preamble, then TLS if configured, then a hello frame with the token.
+// A connection starts with a clear-text preamble, then TLS if configured, then a hello frame with the token
+// and a greeting. The answer has the server's greeting.
 //
 //	preamble: "TSP1" | caller length (1) | caller
 //	frame:    body length (4) | kind (1) | call id (4) | group (4) | method length (1) | method | body
@@ -45,6 +46,8 @@ const (
 	kindItem
 	kindResult
 	kindError
+	// kindVersion has the sender's cluster version in its group field.
+	kindVersion
 )
 
 type header struct {

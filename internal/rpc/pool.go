@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/failure"
 )
 
@@ -22,6 +23,8 @@ type PoolOptions struct {
 	TLS *tls.Config
 	// Codec is nil, or that of the servers.
 	Codec Codec
+	// Version is the cluster version of a node, and nil for a client.
+	Version *clusterversion.Gate
 	// AssumesLiveServers keeps silence from failing a call. It is for tests in which only a starved machine can cause silence.
 	AssumesLiveServers bool
 }
@@ -33,6 +36,7 @@ type PoolOptions struct {
 type Pool struct {
 	options PoolOptions
 	token   atomic.Pointer[string]
+	layout  atomic.Pointer[Layout]
 	ctx     context.Context
 	cancel  context.CancelFunc
 	peers   sync.Map // address to *peer
@@ -42,6 +46,7 @@ type Pool struct {
 func NewPool(options PoolOptions) *Pool {
 	pool := &Pool{options: options}
 	pool.SetToken(options.Token)
+	pool.SetLayout(Layout{})
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	if !options.AssumesLiveServers {
 		go pool.monitorPeers()
@@ -51,6 +56,9 @@ func NewPool(options PoolOptions) *Pool {
 
 // SetToken changes the token that new connections present.
 func (p *Pool) SetToken(token string) { p.token.Store(&token) }
+
+// SetLayout sets the layout that the servers of new connections must have.
+func (p *Pool) SetLayout(layout Layout) { p.layout.Store(&layout) }
 
 // Close ends all connections and calls.
 func (p *Pool) Close() { p.cancel() }
@@ -117,6 +125,24 @@ type clientSocket struct {
 	close context.CancelFunc
 }
 
+func (s *clientSocket) readHeader() (header, error) { return s.writer.link.readHeader(s.reader) }
+
+// callDirectly makes a call without a body, before anything else uses the connection.
+func (s *clientSocket) callDirectly(method string) ([]byte, error) {
+	if err := s.writer.write(kindCall, 0, 0, method); err != nil {
+		return nil, err
+	}
+	answer, err := s.readHeader()
+	if err != nil {
+		return nil, err
+	}
+	body, err := readBody(s.reader, s.writer.codec, answer, nil)
+	if err == nil && answer.kind != kindResult {
+		return nil, decodeError(body)
+	}
+	return body, err
+}
+
 // dialForCalls is dial for a connection whose end discards the requests that the server has not received.
 // The kernel would otherwise retransmit them for minutes, and a write that timed out long ago would replace later ones.
 func (p *Pool) dialForCalls(ctx, lifetime context.Context, address string) (*clientSocket, error) {
@@ -171,25 +197,43 @@ func (p *Pool) connect(lifetime context.Context, address string, socket *clientS
 		conn = tls.Client(conn, settings)
 	}
 	socket.reader, socket.writer.conn = bufio.NewReaderSize(conn, readBufferBytes), conn
+	return p.exchangeGreetings(socket)
+}
+
+func (p *Pool) exchangeGreetings(socket *clientSocket) error {
+	layout := p.layout.Load()
 	var requestedFlags uint32
 	if p.options.Codec != nil {
 		requestedFlags = uint32(flagCompressed)
 	}
-	if err := socket.writer.write(kindHello, 0, requestedFlags, "", []byte(*p.token.Load())); err != nil {
+	if err := writeGreeting(&socket.writer, kindHello, requestedFlags, layout, []byte(*p.token.Load())); err != nil {
 		return err
 	}
 	answer, err := readHeader(socket.reader)
 	if err != nil {
 		return err
 	}
+	server := parseGreeting(answer)
 	body, err := readPlainBody(socket.reader, answer, maxTokenBytes, nil)
-	if err == nil && answer.kind != kindResult {
+	if err != nil {
+		return err
+	}
+	if answer.kind != kindResult {
 		return decodeError(body)
 	}
 	if len(body) > 0 && frameKind(body[0]) == flagCompressed {
 		socket.writer.codec = p.options.Codec
 	}
-	return err
+	socket.writer.link = versionLink{p.options.Version, server.supportedVersion}
+	if err := socket.writer.link.checkPeer(p.options.Version.GetActive()); err != nil {
+		return err
+	}
+	if server.supportedVersion == clusterversion.V1 && layout.RowHash != "" {
+		if server.rowHash, err = layout.FetchRowHash(socket.callDirectly); err != nil {
+			return err
+		}
+	}
+	return server.checkLayout(layout)
 }
 
 func newUnansweredError(address, method string, cause error) error {

@@ -2,9 +2,11 @@ package rpc
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/failure"
 )
 
@@ -30,6 +33,14 @@ type ServerOptions struct {
 	TLS *tls.Config
 	// Codec, unless nil, compresses large frames to and from nodes on other machines.
 	Codec Codec
+	// Layout is compared with each caller's.
+	Layout Layout
+	// Version, unless nil, is exchanged with the callers that have RightNode.
+	Version *clusterversion.Gate
+	// MaxConnectionCount, unless 0, limits the accepted connections. Further ones wait in the kernel's queue.
+	MaxConnectionCount int
+	// MaxClientCount, unless 0, limits the connections without RightNode. Further ones are refused.
+	MaxClientCount int
 }
 
 // Server serves registered methods on listeners.
@@ -46,6 +57,9 @@ type Server struct {
 	flushers      [flusherCount]flusher
 	acceptedCount atomic.Uint64
 
+	connectionSlots, clientSlots *semaphore.Weighted
+	refusedClientCount           atomic.Int64
+
 	mutex       sync.Mutex
 	connections map[*serverConnection]struct{}
 }
@@ -55,6 +69,8 @@ func NewServer(options ServerOptions) *Server {
 	server := &Server{
 		options:          options,
 		clientBodyBudget: semaphore.NewWeighted(clientBodyBudgetBytes),
+		connectionSlots:  semaphore.NewWeighted(int64(cmp.Or(options.MaxConnectionCount, math.MaxInt))),
+		clientSlots:      semaphore.NewWeighted(int64(cmp.Or(options.MaxClientCount, math.MaxInt))),
 		connections:      map[*serverConnection]struct{}{},
 	}
 	server.server = server
@@ -71,11 +87,17 @@ func NewServer(options ServerOptions) *Server {
 func (s *Server) Serve(listener net.Listener) error {
 	defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
 	for {
+		if s.connectionSlots.Acquire(s.ctx, 1) != nil {
+			_ = listener.Close()
+			return nil
+		}
 		conn, err := listener.Accept()
 		s.mutex.Lock()
 		isClosed := s.ctx.Err() != nil
 		if err == nil && !isClosed {
 			s.running.Go(func() { s.serveConnection(conn) })
+		} else {
+			s.connectionSlots.Release(1)
 		}
 		s.mutex.Unlock()
 		switch {
@@ -113,11 +135,19 @@ func (s *Server) Reauthenticate() {
 	}
 }
 
+// CountRefusedClients returns the number of connections that exceeded MaxClientCount.
+func (s *Server) CountRefusedClients() int64 { return s.refusedClientCount.Load() }
+
 func (s *Server) serveConnection(conn net.Conn) {
+	defer s.connectionSlots.Release(1)
+	defer conn.Close()
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	connection, err := s.acceptHandshake(conn)
+	if connection != nil && connection.hasClientSlot {
+		defer s.clientSlots.Release(1)
+	}
 	if err != nil {
 		return
 	}
@@ -147,19 +177,43 @@ func (s *Server) acceptHandshake(conn net.Conn) (*serverConnection, error) {
 	if err != nil {
 		return nil, err
 	}
+	caller := parseGreeting(hello)
 	token, err := readPlainBody(connection.reader, hello, maxTokenBytes, nil)
 	if err != nil {
 		return nil, err
 	}
 	connection.token = string(token)
-	if connection.identity, err = s.authenticate(conn, hello, connection.token); err != nil {
+	var link versionLink
+	if connection.identity, err = s.authenticate(conn, hello, connection.token); err == nil {
+		link, err = s.admit(connection, caller)
+	}
+	if err != nil {
 		return nil, errors.Join(err, connection.writer.write(kindError, 0, 0, "", encodeError(err)))
 	}
 	var options []byte
 	if hello.group == uint32(flagCompressed) && s.options.Codec != nil && connection.identity.Right == RightNode && isRemote(conn) {
 		connection.writer.codec, options = s.options.Codec, []byte{byte(flagCompressed)}
 	}
-	return connection, errors.Join(connection.writer.write(kindResult, 0, 0, "", options), conn.SetDeadline(time.Time{}))
+	err = writeGreeting(&connection.writer, kindResult, 0, &s.options.Layout, options)
+	connection.writer.link = link
+	return connection, errors.Join(err, conn.SetDeadline(time.Time{}))
+}
+
+// admit checks an authenticated caller's layout and release, and takes a slot for a client.
+func (s *Server) admit(connection *serverConnection, caller greeting) (link versionLink, err error) {
+	if err := caller.checkLayout(&s.options.Layout); err != nil {
+		return link, err
+	}
+	if connection.identity.Right == RightNode {
+		link = versionLink{s.options.Version, caller.supportedVersion}
+		return link, link.checkPeer(link.gate.GetActive())
+	}
+	if connection.hasClientSlot = s.clientSlots.TryAcquire(1); !connection.hasClientSlot {
+		s.refusedClientCount.Add(1)
+		return link, failure.New(failure.Overloaded,
+			"the node has %d client connections, the most that its file descriptor limit admits", s.options.MaxClientCount)
+	}
+	return link, nil
 }
 
 func (s *Server) authenticate(conn net.Conn, hello header, token string) (Identity, error) {

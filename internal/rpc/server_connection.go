@@ -18,35 +18,52 @@ const (
 
 // serverConnection is an authenticated incoming connection.
 type serverConnection struct {
-	server   *Server
-	token    string
-	identity Identity
-	reader   *bufio.Reader
-	writer   frameWriter
+	server        *Server
+	token         string
+	identity      Identity
+	reader        *bufio.Reader
+	writer        frameWriter
+	hasClientSlot bool
+	// backlog belongs to readRequests.
+	backlog backlog
 
 	mutex   sync.Mutex
 	cancels map[uint32]context.CancelFunc
 }
 
 func (c *serverConnection) readRequests(ctx context.Context) {
-	for {
-		frame, err := readHeader(c.reader)
-		if err != nil {
-			return
+	for c.readFrame(ctx) == nil {
+		if len(c.backlog.calls) == 0 || c.reader.Buffered() > 0 && !c.backlog.isFull() {
+			continue
 		}
-		switch {
-		case frame.kind == kindCall || frame.kind == kindOneWay:
-			if c.dispatch(ctx, frame) != nil {
-				return
-			}
-		case frame.kind == kindPing && frame.bodyBytes == 0:
-			c.writer.enqueue(kindPing, 0, 0, "", nil)
-		case frame.kind == kindCancel && frame.bodyBytes == 0:
-			c.cancelRequest(frame.callID)
-		default:
+		switch state := c.writer.socket.pollState(); {
+		case state == socketEnded:
 			return
+		case state == socketIdle || c.backlog.isFull():
+			for i := range c.backlog.calls {
+				c.startCall(ctx, &c.backlog.calls[i])
+			}
+			c.backlog.reset()
 		}
 	}
+}
+
+// readFrame handles one frame. An error ends the connection.
+func (c *serverConnection) readFrame(ctx context.Context) error {
+	switch frame, err := c.writer.link.readHeader(c.reader); {
+	case err != nil:
+		return err
+	case frame.kind == kindCall || frame.kind == kindOneWay:
+		return c.readRequest(ctx, frame)
+	case frame.kind == kindPing && frame.bodyBytes == 0:
+		c.writer.enqueue(kindPing, 0, 0, "", nil)
+	case frame.kind == kindCancel && frame.bodyBytes == 0:
+		c.backlog.cancel(frame.callID)
+		c.cancelRequest(frame.callID)
+	default:
+		return failure.New(failure.Invalid, "frame kind %d with %d bytes is unexpected", frame.kind, frame.bodyBytes)
+	}
+	return nil
 }
 
 // checkRequest returns the request's handler, or the error to answer with before its body is read.
@@ -65,8 +82,8 @@ func (c *serverConnection) checkRequest(frame header) (*handler, error) {
 	}
 }
 
-// dispatch starts one request. An error ends the connection.
-func (c *serverConnection) dispatch(ctx context.Context, frame header) error {
+// readRequest adds a call to the backlog, or starts a one-way message.
+func (c *serverConnection) readRequest(ctx context.Context, frame header) error {
 	callID, isCall := frame.callID, frame.kind == kindCall
 	reply := func(result []byte, err error) {
 		switch {
@@ -88,15 +105,25 @@ func (c *serverConnection) dispatch(ctx context.Context, frame header) error {
 		return err
 	}
 	request := Request{Group: frame.group, Body: body, Principal: c.identity.Name}
+	if call := (receivedCall{request, callID, found, reply}); isCall {
+		c.backlog.add(call)
+	} else {
+		c.startCall(ctx, &call)
+	}
+	return nil
+}
+
+func (c *serverConnection) startCall(ctx context.Context, call *receivedCall) {
+	request, callID, found, reply := call.Request, call.id, call.handler, call.reply
 	if found.async != nil {
 		found.async(request, reply)
-		return nil
+		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if _, isDuplicate := c.cancels[callID]; isDuplicate && isCall || len(c.cancels) >= maxBlockingRequests {
+	if _, isDuplicate := c.cancels[callID]; isDuplicate && callID != 0 || len(c.cancels) >= maxBlockingRequests {
 		reply(nil, failure.New(failure.Overloaded, "the connection has %d requests in progress", len(c.cancels)))
-		return nil
+		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	c.cancels[callID] = cancel
@@ -108,7 +135,6 @@ func (c *serverConnection) dispatch(ctx context.Context, frame header) error {
 		c.cancelRequest(callID)
 		reply(result, err)
 	})
-	return nil
 }
 
 func (c *serverConnection) readRequestBody(ctx context.Context, frame header) ([]byte, error) {

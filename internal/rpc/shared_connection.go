@@ -31,8 +31,8 @@ type answer struct {
 var answerChannels = sync.Pool{New: func() any { return make(chan answer, 1) }}
 
 func (c *sharedConnection) call(ctx context.Context, group uint32, method string, body []byte) ([]byte, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, failure.New(failure.Unavailable, "%s was not sent: %v", method, err)
+	if err := checkAwaited(ctx, method); err != nil {
+		return nil, err
 	}
 	c.mutex.Lock()
 	if c.pending == nil {
@@ -77,7 +77,7 @@ func (c *sharedConnection) removePending(callID uint32) chan answer {
 
 func (c *sharedConnection) readAnswers() {
 	for {
-		frame, err := readHeader(c.socket.reader)
+		frame, err := c.socket.readHeader()
 		var body []byte
 		if err == nil {
 			body, err = readBody(c.socket.reader, c.socket.writer.codec, frame, nil)

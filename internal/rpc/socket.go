@@ -6,7 +6,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"unsafe"
 )
 
 // socket is a connection, beneath TLS if there is any, that can also write without blocking.
@@ -15,7 +14,7 @@ import (
 // another thread to replace it. A send that wakes its receiver often takes that long in a virtual machine.
 type socket struct {
 	net.Conn
-	// raw is nil for a connection without a file descriptor.
+	// raw is nil for a connection without a file descriptor, and on other systems than Linux.
 	raw           syscall.RawConn
 	read, written transfer
 
@@ -31,30 +30,6 @@ type transfer struct {
 	count   int
 	errno   syscall.Errno
 	attempt func(descriptor uintptr) (isFinished bool)
-}
-
-func newSocket(conn net.Conn) *socket {
-	s := &socket{Conn: conn}
-	if withDescriptor, ok := conn.(syscall.Conn); ok {
-		s.raw, _ = withDescriptor.SyscallConn()
-	}
-	s.read.attempt = func(descriptor uintptr) bool {
-		s.read.call(syscall.SYS_READ, descriptor)
-		return s.read.errno != syscall.EAGAIN
-	}
-	s.written.attempt = func(descriptor uintptr) bool {
-		s.written.call(syscall.SYS_WRITE, descriptor)
-		return true
-	}
-	return s
-}
-
-func (t *transfer) call(number, descriptor uintptr) {
-	for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
-		var count uintptr
-		count, _, t.errno = syscall.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))
-		t.count = int(count)
-	}
 }
 
 // Read must not be called concurrently.

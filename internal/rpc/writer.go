@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"sync"
+
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 )
 
 const (
@@ -22,22 +24,27 @@ type frameWriter struct {
 	flusher *flusher
 	// codec, unless nil, compresses the frames of write, and not those of enqueue.
 	codec Codec
+	link  versionLink
 	// socketMutex is held while writing to conn, and until socket has no unsent bytes.
 	socketMutex sync.Mutex
+	// A frame of write can pass those of enqueue, so each of the two announces the cluster version.
+	writtenVersion clusterversion.Version
 
 	mutex         sync.Mutex
 	queued, spare []byte
 	isFlushing    bool
+	queuedVersion clusterversion.Version
 }
 
 func (w *frameWriter) enqueue(kind frameKind, callID, group uint32, method string, body []byte) {
 	w.mutex.Lock()
-	if len(w.queued) > maxQueuedBytes {
+	queued, err := w.link.appendAnnouncement(w.queued, &w.queuedVersion)
+	if err != nil || len(queued) > maxQueuedBytes {
 		w.mutex.Unlock()
 		w.close()
 		return
 	}
-	w.queued = append(appendHeader(w.queued, kind, callID, group, method, len(body)), body...)
+	w.queued = append(appendHeader(queued, kind, callID, group, method, len(body)), body...)
 	start := !w.isFlushing
 	w.isFlushing = true
 	w.mutex.Unlock()
@@ -127,6 +134,9 @@ func (w *frameWriter) write(kind frameKind, callID, group uint32, method string,
 	}
 	w.socketMutex.Lock()
 	defer w.socketMutex.Unlock()
+	if err := w.announceVersion(); err != nil {
+		return err
+	}
 	if len(parts) == 0 {
 		_, err := w.conn.Write(*frame)
 		return err
@@ -137,6 +147,15 @@ func (w *frameWriter) write(kind frameKind, callID, group uint32, method string,
 		output = w.socket.Conn
 	}
 	_, err := buffers.WriteTo(output)
+	return err
+}
+
+// announceVersion needs socketMutex.
+func (w *frameWriter) announceVersion() error {
+	announcement, err := w.link.appendAnnouncement(nil, &w.writtenVersion)
+	if len(announcement) > 0 {
+		_, err = w.conn.Write(announcement)
+	}
 	return err
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/controller"
-	"github.com/tablesplit/tablesplit/internal/rpc"
 )
 
 const (
@@ -37,12 +36,10 @@ type nodeObservation struct {
 func (s *Service) serveCheck(ctx context.Context, _ string, _ admin.Empty) (admin.CheckResult, error) {
 	o := s.observe(ctx)
 	nodes := mapParallel(o.State.ListNodes(s.Cluster), func(record controller.NodeRecord) nodeObservation {
-		description, err := rpc.CallJSON[admin.NodeDescription](admin.Empty{}, func(body []byte) ([]byte, error) {
-			return s.getPool().Call(ctx, record.Address, 0, admin.MethodDescribeNode, body)
-		})
+		description, err := s.describeNode(ctx, record.Address)
 		return nodeObservation{record, description, err}
 	})
-	findings := []admin.Finding{checkReachability(o, nodes)}
+	findings := []admin.Finding{checkReachability(o, nodes), checkDescriptors(nodes)}
 	if s.Hooks.Check != nil {
 		findings = append(findings, s.Hooks.Check(ctx)...)
 	}

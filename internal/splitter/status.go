@@ -75,6 +75,7 @@ func (s *Service) buildStatus(ctx context.Context) *admin.Status {
 		Time: time.Now().UTC(), Table: s.Cluster.Schema.Table, LastVerify: o.State.LastVerify, Events: o.Events, Problems: []string{},
 	}
 	s.addNodes(status, o)
+	s.addClusterVersion(ctx, status, o)
 	s.addShards(status, o)
 	addSinks(status, o)
 	s.addLogs(status, o)

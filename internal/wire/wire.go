@@ -3,6 +3,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -114,7 +115,17 @@ func (r *Reader) Byte() byte {
 }
 
 // Bool reads one byte as a boolean.
-func (r *Reader) Bool() bool { return r.Byte() != 0 }
+func (r *Reader) Bool() bool { return r.Enum(1) != 0 }
+
+// Enum reads one byte that must not exceed last, since a newer release may give a higher one a meaning.
+func (r *Reader) Enum(last byte) byte {
+	value := r.Byte()
+	if value > last {
+		r.Fail()
+		return 0
+	}
+	return value
+}
 
 // Raw reads size bytes. The result aliases the input, and is nil for size 0.
 func (r *Reader) Raw(size int) []byte {
@@ -139,10 +150,18 @@ func (r *Reader) String() string { return string(r.Bytes()) }
 // Rest reads all remaining bytes.
 func (r *Reader) Rest() []byte { return r.Raw(len(r.remaining)) }
 
+// ErrMalformed is in the chain of each decoding error. Its code is Invalid.
+var ErrMalformed error = failure.New(failure.Invalid, "malformed message")
+
+// NewMalformedError returns an ErrMalformed with a formatted cause.
+func NewMalformedError(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, args...))
+}
+
 // Err returns an Invalid error if a field was malformed.
 func (r *Reader) Err() error {
 	if r.failed {
-		return failure.New(failure.Invalid, "malformed message: a field is truncated or out of range")
+		return NewMalformedError("a field is truncated or out of range")
 	}
 	return nil
 }
@@ -150,7 +169,7 @@ func (r *Reader) Err() error {
 // Finish is Err, and also fails if unread bytes remain.
 func (r *Reader) Finish() error {
 	if len(r.remaining) != 0 {
-		return failure.New(failure.Invalid, "malformed message: %d trailing bytes", len(r.remaining))
+		return NewMalformedError("%d trailing bytes", len(r.remaining))
 	}
 	return r.Err()
 }

@@ -90,6 +90,11 @@ func (s *releasedSession) upgradeNodes(random *rand.Rand, clients *load) {
 		if s.hasRaisedVersion() {
 			s.Fatalf("the cluster version rose with %d of %d nodes upgraded", upgradedCount, len(nodes))
 		}
+		// A splitter of the first release reports no version.
+		status := must(s.admin.GetStatus(s.ctx))
+		if status.ClusterVersion > 0 && !slices.Contains(status.OutdatedNodes, nodes[index].Name) {
+			s.Fatalf("status has the outdated nodes %v, expected %s among them", status.OutdatedNodes, nodes[index].Name)
+		}
 		binaries := []string{executable}
 		if upgradedCount < len(nodes)-1 && random.IntN(4) == 0 {
 			// Until the version rises, a node can return to the first release.

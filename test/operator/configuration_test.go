@@ -38,14 +38,14 @@ func TestNewNodeWithAnotherSchemaStops(t *testing.T) {
 	s.requireNoError(s.cluster.KillNodes("gateway-0"))
 	s.run(1, "has another schema", "node --name gateway-0 --config "+copied.Path)
 
-	// The node starts while no peer answers, and stops once one does.
+	// The node waits while no peer answers, and stops once one does.
 	s.requireNoError(s.cluster.Stop(t.Context()))
 	isolated := must(localcluster.Open(localcluster.Options{
 		GenerateOptions: config.GenerateOptions{Directory: filepath.Dir(copied.Path)}, Executable: executable, IsTemporary: true,
 	}))
 	t.Cleanup(func() { _ = isolated.Stop(context.Background()) })
 	s.requireNoError(isolated.StartNode("gateway-0"))
-	s.waitUntil("the node runs", func() bool { return strings.Contains(isolated.ReadLogTail("gateway-0"), "the node is running") })
+	s.waitUntil("the node waits", func() bool { return strings.Contains(isolated.ReadLogTail("gateway-0"), "serves nothing until") })
 	s.requireNoError(s.cluster.StartNode("controller-0"))
 	s.waitUntil("the node stops", func() bool { return !isolated.IsRunning("gateway-0") })
 	if log := isolated.ReadLogTail("gateway-0"); !strings.Contains(log, "has another schema") {
