@@ -1,40 +1,59 @@
 #!/bin/sh
-# Runs SEEDS (200) seeded random fault runs from FIRST_SEED (1), PARALLEL (4) at a time, and
-# prints the totals. Of every four seeds, one has power losses and one has truncated logs.
-# Time bounds are not judged. Each run's report and output go to REPORTS. BINARIES names a directory
-# with tablesplit and tablesplit-mutation, which are otherwise built.
+# Runs SEEDS (100) seeds from FIRST_SEED (1) of each named workload in workloads/faults, PARALLEL at a time
+# (half of the cores), and prints the totals. The default is every random workload on the built-in store.
+#
+#   scripts/random-faults.sh [WORKLOAD]...
+#
+# random-sql needs PostgreSQL and pgbouncer on PATH. Time bounds are not judged. Each run's report and output go to
+# REPORTS. BINARIES names a directory for tablesplit, tablesplit-mutation and tablesplit-old; those that it lacks
+# are built, the last from OLD_COMMIT (the first release).
 set -eu
 cd "$(dirname "$0")/.."
+[ $# -gt 0 ] || set -- random random-repair random-power-loss random-recover random-commands random-full-disk random-upgrade
 first=${FIRST_SEED:-1}
-last=$((first + ${SEEDS:-200} - 1))
+last=$((first + ${SEEDS:-100} - 1))
 reports=${REPORTS:-$PWD/dist/fault-reports}
-binaries=${BINARIES:-}
-if [ -z "$binaries" ]; then
-	binaries=$(mktemp -d)
-	trap 'rm -rf "$binaries"' EXIT
-	go build -o "$binaries/tablesplit" ./cmd/tablesplit
-	go build -o "$binaries/tablesplit-mutation" -tags mutation ./cmd/tablesplit
-fi
+temporary=$(mktemp -d)
+trap 'rm -rf "$temporary"' EXIT
+binaries=$(realpath "${BINARIES:-$temporary}")
 export reports binaries
 mkdir -p "$reports"
 
+[ -x "$binaries/tablesplit" ] || go build -o "$binaries/tablesplit" ./cmd/tablesplit
+for name in "$@"; do
+	if [ "$name" = random-power-loss ] && [ ! -x "$binaries/tablesplit-mutation" ]; then
+		go build -o "$binaries/tablesplit-mutation" -tags mutation ./cmd/tablesplit
+	elif [ "$name" = random-upgrade ] && [ ! -x "$binaries/tablesplit-old" ]; then
+		git archive --prefix old/ "${OLD_COMMIT:-16ef26f}" | tar -x -C "$temporary"
+		go build -C "$temporary/old" -trimpath -buildvcs=false -o "$binaries/tablesplit-old" ./cmd/tablesplit
+	fi
+done
+
 status=0
-seq "$first" "$last" | xargs -P "${PARALLEL:-4}" -n 1 sh -c '
-	name=random binary=tablesplit
-	[ $(($0 % 4)) -ne 0 ] || name=random-power-loss binary=tablesplit-mutation
-	[ $(($0 % 4)) -ne 2 ] || name=random-repair
-	if "$binaries/$binary" bench --workload "workloads/faults/$name.yaml" --seed "$0" --ignore-time-bounds \
-		--report "$reports/seed-$0.json" >"$reports/seed-$0.log" 2>&1; then
-		echo "seed $0: valid"
+for seed in $(seq "$first" "$last"); do printf "%s $seed\n" "$@"; done |
+	xargs -P "${PARALLEL:-$((($(nproc) + 1) / 2))}" -n 2 sh -c '
+	name=$0 seed=$1 binary=tablesplit
+	shift
+	case $name in
+	random-power-loss) binary=tablesplit-mutation ;;
+	random-upgrade) set -- --old-binary "$binaries/tablesplit-old" ;;
+	random-sql) set -- --store postgresql ;;
+	esac
+	if "$binaries/$binary" bench --workload "workloads/faults/$name.yaml" --seed "$seed" --ignore-time-bounds "$@" \
+		--report "$reports/$name-$seed.json" >"$reports/$name-$seed.log" 2>&1; then
+		echo "$name, seed $seed: valid"
 	else
-		echo "seed $0: NOT VALID, see $reports/seed-$0.log"
+		echo "$name, seed $seed: NOT VALID, see $reports/$name-$seed.log"
 		exit 1
 	fi' || status=1
 
-for seed in $(seq "$first" "$last"); do cat "$reports/seed-$seed.json"; done | awk '
-	/^  "valid":/ { runs++; valid += $2 == "true," }
-	/^  "anomaly_count":/ { anomalies += $2 }
-	/^  "operation_count":/ { operations += $2 }
-	/^      "description":/ { faults++ }
-	END { printf "%d of %d runs are valid: %d faults, %d operations, %d anomalies\n", valid, runs, faults, operations, anomalies }'
+for name in "$@"; do
+	for seed in $(seq "$first" "$last"); do cat "$reports/$name-$seed.json"; done | awk -v name="$name" '
+		/^  "valid":/ { runs++; valid += $2 == "true," }
+		/^  "anomaly_count":/ { anomalies += $2 }
+		/^  "operation_count":/ { operations += $2 }
+		/^      "description":/ { faults++ }
+		END { printf "%s: %d of %d runs are valid, with %d faults, %d operations and %d anomalies\n",
+			name, valid, runs, faults, operations, anomalies }'
+done
 exit $status

@@ -3,19 +3,22 @@
 package test
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/bench"
+	"github.com/tablesplit/tablesplit/internal/firstrelease"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/postgres/pgserver"
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
@@ -27,9 +30,12 @@ var (
 	reportDirectory = flag.String("reports", "", "write each run's report to this directory")
 	binaryDirectory = flag.String("binaries", "", "use tablesplit and tablesplit-mutation from this directory instead of building them")
 
-	buildDirectory string
-	buildDefault   = sync.OnceValues(func() (string, error) { return buildBinary("") })
-	buildMutation  = sync.OnceValues(func() (string, error) { return buildBinary("mutation") })
+	buildDirectory    string
+	buildDefault      = sync.OnceValues(func() (string, error) { return buildBinary("") })
+	buildMutation     = sync.OnceValues(func() (string, error) { return buildBinary("mutation") })
+	buildFirstRelease = sync.OnceValues(func() (string, error) {
+		return firstrelease.Build(context.Background(), buildDirectory)
+	})
 )
 
 func TestMain(m *testing.M) {
@@ -104,17 +110,25 @@ func runWorkload(t *testing.T, spec *workload.Spec, local localcluster.Options) 
 	return report
 }
 
-// requireValidRun runs spec on the default build or, if it cuts the power, on the test build with nothing broken.
+// requireValidRun runs spec on the binaries and the store that it needs. Nothing is broken in the test build.
 func requireValidRun(t *testing.T, spec *workload.Spec) *bench.Report {
 	t.Helper()
 	build := buildDefault
-	if slices.ContainsFunc(spec.Faults, func(fault workload.Fault) bool { return fault.Action == workload.ActionPowerLoss }) ||
-		spec.RandomFaults != nil && slices.Contains(spec.RandomFaults.Actions, workload.ActionPowerLoss) {
+	if spec.UsesAction(workload.ActionPowerLoss) {
 		build = buildMutation
 	}
-	report := runWorkload(t, spec, localcluster.Options{
-		Executable: requireBinary(t, build), StartsPostgreSQL: spec.SQLClients != nil,
-	})
+	local := localcluster.Options{Executable: requireBinary(t, build), StartsPostgreSQL: spec.SQLClients != nil}
+	if spec.UsesAction(workload.ActionUpgrade) {
+		local.OldExecutable = requireBinary(t, buildFirstRelease)
+	}
+	if local.StartsPostgreSQL {
+		_, serverErr := pgserver.FindProgram("initdb")
+		_, poolerErr := exec.LookPath("pgbouncer")
+		if err := errors.Join(serverErr, poolerErr); err != nil {
+			t.Skip(err)
+		}
+	}
+	report := runWorkload(t, spec, local)
 	if !report.IsValid {
 		t.Errorf("the run is not valid (node logs: %s):\n%s", report.LogDirectory, strings.Join(report.Violations, "\n"))
 	} else if report.ComparedRowCount == 0 || report.SinkObservationCount == 0 {

@@ -59,6 +59,7 @@ type run struct {
 	// machines are the other client machines.
 	machines []*machineClient
 	monitor  *monitor
+	operator *operator
 	// nemesis is nil for a cluster whose processes are not local.
 	nemesis *nemesis.Nemesis
 
@@ -104,10 +105,11 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	runContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r.abort = cancel
-	r.monitor = newMonitor(r)
+	r.monitor, r.operator = newMonitor(r), &operator{admin: r.admin, anomalies: r.generator.Anomalies}
 	if r.local != nil {
 		r.nemesis = nemesis.New(nemesis.Options{
-			Spec: r.Spec, Cluster: r.local, Network: r.network, GetStatus: r.monitor.refreshStatus, GetElapsed: r.generator.GetElapsed, Logf: r.Logf,
+			Spec: r.Spec, Cluster: r.local, Network: r.network, GetStatus: r.monitor.refreshStatus,
+			Operator: r.operator, AbandonCommand: r.operator.abandonCommand, GetElapsed: r.generator.GetElapsed, Logf: r.Logf,
 		})
 	}
 	defer r.monitor.start(runContext)()

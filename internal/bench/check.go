@@ -29,12 +29,14 @@ func (r *run) checkResults(ctx context.Context, isComplete bool) {
 	err := r.settleCluster(ctx, timeout)
 	// The final reads must follow every machine's last write on the merged clock as well.
 	_ = wait.SleepOrFail(ctx, r.getClockError())
-	if err := r.generator.ReadUnknownKeys(ctx); err != nil {
+	table := r.generator.DescribeTable()
+	if table.ClockError = r.getClockError(); r.nemesis != nil {
+		table.Losses = r.nemesis.ListLosses()
+	}
+	if err := r.generator.ReadUnknownKeys(ctx, table.Losses); err != nil {
 		r.report.addViolation("%v", err)
 	}
 	var model *history.Model
-	table := r.generator.DescribeTable()
-	table.ClockError = r.getClockError()
 	model, r.report.Statistics = history.Check(r.generator.Log, table, r.handoffs, r.generator.Anomalies)
 	r.report.CheckedSearchCount = r.generator.CheckSearches(table)
 	if err == nil {

@@ -21,7 +21,7 @@ const (
 	commandRetryDelay = 200 * time.Millisecond
 	// commandRetryWindow is how long a command is retried beyond its first failure and every fault's end.
 	commandRetryWindow = 90 * time.Second
-	streamPollInterval = 50 * time.Millisecond
+	statusPollInterval = 50 * time.Millisecond
 )
 
 var errCopiesDiffer = errors.New("the copies differ")
@@ -84,16 +84,13 @@ func (r *run) runStep(ctx context.Context, step workload.Step) error {
 	case workload.StepRebuild:
 		r.beginSuspension(step.Target)
 		defer r.endSuspension(step.Target, 0)
-		if err := r.retryCommand(ctx, func() error { return r.admin.Rebuild(ctx, step.Target) }); err != nil {
+		rebuild := func(ctx context.Context) error { return r.admin.Rebuild(ctx, step.Target) }
+		if err := r.retryDurableCommand(ctx, rebuild); err != nil {
 			return err
 		}
 		return r.waitUntil(ctx, admin.UntilCaughtUp)
 	case workload.StepAbort:
-		if err := r.setSinksOpen(ctx, false); err != nil {
-			return err
-		}
-		r.isStarted = false
-		return r.retryCommand(ctx, func() error { return r.admin.Abort(ctx) })
+		return r.abortSplit(ctx)
 	default:
 		return wait.SleepOrFail(ctx, step.Duration)
 	}
@@ -126,6 +123,10 @@ func (r *run) retryCommand(ctx context.Context, command func() error) error {
 	}
 }
 
+func (r *run) retryDurableCommand(ctx context.Context, command func(context.Context) error) error {
+	return r.retryCommand(ctx, func() error { return r.operator.runDurableCommand(ctx, command) })
+}
+
 func (r *run) waitUntil(ctx context.Context, condition admin.Condition) error {
 	return r.retryCommand(ctx, func() error { return r.admin.Wait(ctx, condition) })
 }
@@ -135,36 +136,54 @@ func (r *run) startSplit(ctx context.Context) error {
 	if r.isStarted {
 		return nil
 	}
-	if err := r.retryCommand(ctx, func() error { return r.admin.Start(ctx) }); err != nil {
+	r.operator.hasSentStart.Store(true)
+	if err := r.retryDurableCommand(ctx, r.admin.Start); err != nil {
 		return err
 	}
 	r.isStarted = true
+	if err := r.waitForStatus(ctx, func(status admin.Status) bool { return status.IsStreaming }); err != nil {
+		return fmt.Errorf("the streams did not start: %w", err)
+	}
+	return r.setSinksOpen(ctx, true)
+}
+
+// abortSplit returns once the cluster is idle, and fails if a sink still answers then.
+func (r *run) abortSplit(ctx context.Context) error {
+	if err := r.setSinksOpen(ctx, false); err != nil {
+		return err
+	}
+	r.isStarted = false
+	if err := r.retryDurableCommand(ctx, r.admin.Abort); err != nil {
+		return err
+	}
+	if err := r.waitForStatus(ctx, func(status admin.Status) bool { return status.Phase == admin.PhaseIdle }); err != nil {
+		return fmt.Errorf("the abort did not complete: %w", err)
+	}
+	return r.generator.RequireClosedSinks(ctx)
+}
+
+func (r *run) waitForStatus(ctx context.Context, isExpected func(admin.Status) bool) error {
 	for {
-		if status, err := r.admin.GetStatus(ctx); err == nil && status.IsStreaming {
-			return r.setSinksOpen(ctx, true)
+		if status, err := r.admin.GetStatus(ctx); err == nil && isExpected(status) {
+			return nil
 		}
-		if err := wait.SleepOrFail(ctx, streamPollInterval); err != nil {
-			return fmt.Errorf("the streams did not start: %w", err)
+		if err := wait.SleepOrFail(ctx, statusPollInterval); err != nil {
+			return err
 		}
 	}
 }
 
 func (r *run) verifyCopies(ctx context.Context, repair bool) error {
-	var result admin.VerifyResult
-	if err := r.retryCommand(ctx, func() (err error) {
-		result, err = r.admin.Verify(ctx, admin.VerifyRequest{Repair: repair}, func(progress admin.VerifyProgress) { r.monitor.setFraction(progress.Fraction) })
+	var hasPassed bool
+	onProgress := func(progress admin.VerifyProgress) { r.monitor.setFraction(progress.Fraction) }
+	err := r.retryCommand(ctx, func() (err error) {
+		hasPassed, err = r.operator.verifyCopies(ctx, admin.VerifyRequest{Repair: repair}, onProgress)
 		return err
-	}); err != nil {
-		return err
-	}
-	// The workload damages no copy, so even a repaired difference is an anomaly.
-	if result.DifferenceCount > 0 || !result.HasPassed {
-		r.generator.Anomalies.Add(history.VerifyMismatch, "verify found %d differences, among them %+v", result.DifferenceCount, result.Differences[:min(len(result.Differences), 5)])
-	}
-	if !result.HasPassed {
+	})
+	if err == nil && !hasPassed {
 		return errCopiesDiffer
 	}
-	return nil
+	return err
 }
 
 func (r *run) moveWriteSide(ctx context.Context, step workload.Step) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
 	"github.com/tablesplit/tablesplit/internal/nemesis"
+	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
 // testbed is the cluster under test.
@@ -26,6 +27,9 @@ type testbed struct {
 }
 
 func (t *testbed) open(ctx context.Context, options Options) (err error) {
+	if options.Spec.UsesAction(workload.ActionUpgrade) && (options.Local.OldExecutable == "" || options.ConfigPath != "") {
+		return errors.New("action upgrade needs a fresh local cluster on an older release: pass --old-binary")
+	}
 	if options.ConfigPath != "" {
 		err = t.attachCluster(options)
 	} else if len(options.ClientMachines) > 0 {

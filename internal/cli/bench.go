@@ -58,11 +58,13 @@ func (a *application) newBenchCommand() *cobra.Command {
 	command.Flags().StringVar(&reportPath, "report", "", "write the JSON report to this `file`")
 	command.Flags().Uint64Var(&seed, "seed", 0, "replace the workload's seed")
 	command.Flags().BoolVar(&options.IgnoresTimeBounds, "ignore-time-bounds", false, "judge correctness only, on a machine that is too small or too busy for the load")
+	command.Flags().StringVar(&options.Local.OldExecutable, "old-binary", "",
+		"start the nodes from this `file`, an older release, until a fault upgrades them")
 	backends.register(command)
 	command.Flags().StringSliceVar(&options.ClientMachines, "client-machines", nil, "share the load with the --client-listen processes at these `addresses`")
 	command.Flags().StringVar(&listenAddress, "client-listen", "", "run a share of the clients of one other bench process, which connects to this `address`")
 	command.MarkFlagsOneRequired("workload", "client-listen")
-	for _, name := range []string{"workload", "report", "seed", "ignore-time-bounds", "client-machines"} {
+	for _, name := range []string{"workload", "report", "seed", "ignore-time-bounds", "client-machines", "old-binary"} {
 		command.MarkFlagsMutuallyExclusive("client-listen", name)
 	}
 	return command

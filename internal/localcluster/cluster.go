@@ -33,6 +33,8 @@ type Options struct {
 	StartsPostgreSQL bool
 	// Executable is the tablesplit binary. The default is the running one.
 	Executable string
+	// OldExecutable, if set, is the binary of each node until its UpgradeNode.
+	OldExecutable string
 	// Environment is added to the environment of each node.
 	Environment []string
 	// IsTemporary makes the nodes exit with this process instead of outliving it.
@@ -61,7 +63,8 @@ type Cluster struct {
 	mutex sync.Mutex
 	nodes []Node
 	// exited has a channel for each child of this process, closed once it has been reaped.
-	exited map[string]chan struct{}
+	exited        map[string]chan struct{}
+	upgradedNodes []string
 }
 
 // Up creates the cluster in options.Directory if there is none, starts the nodes

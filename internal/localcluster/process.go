@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -130,27 +131,56 @@ func (c *Cluster) waitForExit(ctx context.Context, name string) {
 	}
 }
 
-// Stop sends SIGTERM to every node, and SIGKILL to those that remain after stopTimeout or the end of ctx.
-func (c *Cluster) Stop(ctx context.Context) error {
-	defer c.ports.Release()
+// StopNode sends SIGTERM to a node, and SIGKILL if it remains after stopTimeout or the end of ctx.
+func (c *Cluster) StopNode(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
 	defer cancel()
+	// These fail for a node that has exited, which is the goal.
+	_ = c.SignalNode(name, syscall.SIGTERM)
+	_ = c.SignalNode(name, syscall.SIGCONT)
+	c.waitForExit(ctx, name)
+	if err := c.KillNodes(name); c.IsRunning(name) {
+		return err
+	}
+	return nil
+}
+
+// Stop stops every node at once.
+func (c *Cluster) Stop(ctx context.Context) error {
+	defer c.ports.Release()
 	nodes := c.ListNodes()
 	errs := make([]error, len(nodes))
 	var stops sync.WaitGroup
 	for index, node := range nodes {
-		stops.Go(func() {
-			// These fail for a node that has exited, which is the goal.
-			_ = c.SignalNode(node.Name, syscall.SIGTERM)
-			_ = c.SignalNode(node.Name, syscall.SIGCONT)
-			c.waitForExit(ctx, node.Name)
-			if err := c.KillNodes(node.Name); c.IsRunning(node.Name) {
-				errs[index] = err
-			}
-		})
+		stops.Go(func() { errs[index] = c.StopNode(ctx, node.Name) })
 	}
 	stops.Wait()
 	return errors.Join(errs...)
+}
+
+// UpgradeNode makes a node use Executable instead of OldExecutable from its next start.
+func (c *Cluster) UpgradeNode(name string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.upgradedNodes = append(c.upgradedNodes, name)
+}
+
+func (c *Cluster) getExecutable(name string) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.options.OldExecutable == "" || slices.Contains(c.upgradedNodes, name) {
+		return c.options.Executable
+	}
+	return c.options.OldExecutable
+}
+
+// RunCommand runs Executable with arguments against the cluster. An error has its output.
+func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) error {
+	command := exec.CommandContext(ctx, c.options.Executable, append(arguments, "--config", c.Config.Path)...)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", strings.Join(arguments, " "), err, output)
+	}
+	return nil
 }
 
 // ReadLogTail returns the end of a node's log and output or, if it has one, the start of its panic.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,11 +27,10 @@ const (
 func (c *Cluster) Start(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	tlsConfig, err := c.Config.LoadClientTLS()
+	probes, err := c.newProbeClient()
 	if err != nil {
 		return err
 	}
-	probes := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig}}
 	defer probes.CloseIdleConnections()
 	if err := c.waitForFreeAddresses(ctx); err != nil {
 		return err
@@ -43,13 +43,35 @@ func (c *Cluster) Start(ctx context.Context) error {
 		if err := c.startMissingNodes(started); err != nil {
 			return err
 		}
-		if err = c.probeNodes(ctx, probes); err == nil {
+		if err = c.probeNodes(ctx, probes, c.Config.Nodes); err == nil {
 			return nil
 		}
 		if !wait.Sleep(ctx, probeInterval) {
 			return fmt.Errorf("the cluster is not ready (logs are in %s): %w", c.GetLogDirectory(), err)
 		}
 	}
+}
+
+// WaitUntilReady returns once /readyz succeeds on the named nodes.
+func (c *Cluster) WaitUntilReady(ctx context.Context, names ...string) error {
+	probes, err := c.newProbeClient()
+	if err != nil {
+		return err
+	}
+	defer probes.CloseIdleConnections()
+	nodes := slices.DeleteFunc(slices.Clone(c.Config.Nodes), func(node config.Node) bool {
+		return !slices.Contains(names, node.Name)
+	})
+	for {
+		if err := c.probeNodes(ctx, probes, nodes); err == nil || !wait.Sleep(ctx, probeInterval) {
+			return err
+		}
+	}
+}
+
+func (c *Cluster) newProbeClient() (*http.Client, error) {
+	tlsConfig, err := c.Config.LoadClientTLS()
+	return &http.Client{Timeout: probeTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig}}, err
 }
 
 // waitForFreeAddresses fails if another process serves at the address of a stopped node. If the directory is a copy, that
@@ -99,12 +121,12 @@ func isListening(address string) bool {
 	return err == nil && connection.Close() == nil
 }
 
-func (c *Cluster) probeNodes(ctx context.Context, probes *http.Client) error {
+func (c *Cluster) probeNodes(ctx context.Context, probes *http.Client, nodes []config.Node) error {
 	token, err := c.Config.ReadAdminToken()
 	if err != nil {
 		return err
 	}
-	for _, node := range c.Config.Nodes {
+	for _, node := range nodes {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.Config.GetHTTPURL(&node)+"/readyz", nil)
 		if err != nil {
 			return err

@@ -22,9 +22,13 @@ const (
 )
 
 func (p *processControl) wipeNodes(nodes []string) (undo func() error, err error) {
-	undo, err = p.killNodes(nodes)
 	p.diskMutex.Lock()
 	defer p.diskMutex.Unlock()
+	return p.wipeNodesLocked(nodes)
+}
+
+func (p *processControl) wipeNodesLocked(nodes []string) (undo func() error, err error) {
+	undo, err = p.killNodes(nodes)
 	for _, name := range nodes {
 		err = errors.Join(err, os.RemoveAll(p.cluster.FindNode(name).DataDirectory))
 	}

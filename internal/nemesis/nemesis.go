@@ -1,5 +1,5 @@
-// Package nemesis injects real faults into a local cluster: signals, lost and
-// outdated disks, and cut links.
+// Package nemesis injects real faults into a local cluster: signals, cut links, upgrades,
+// and lost, outdated and full disks.
 package nemesis
 
 import (
@@ -12,12 +12,13 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/history"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
 	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
-const resolveRetryDelay = 20 * time.Millisecond
+const retryDelay = 20 * time.Millisecond
 
 // Options configures a Nemesis.
 type Options struct {
@@ -27,6 +28,9 @@ type Options struct {
 	Network *Network
 	// GetStatus returns the most recent status that could be read.
 	GetStatus func(ctx context.Context) admin.Status
+	Operator  Operator
+	// AbandonCommand is called when a fault interrupts a command that the controller has recorded.
+	AbandonCommand func()
 	// GetElapsed is the clock of Event.
 	GetElapsed func() time.Duration
 	Logf       func(format string, arguments ...any)
@@ -47,20 +51,21 @@ type Nemesis struct {
 	steps     []workload.Step
 	processes processControl
 	running   sync.WaitGroup
+	// exclusion is held exclusively by a forced recovery, and shared by every other fault.
+	exclusion sync.RWMutex
 	// stopRandom ends the draws of random faults.
 	stopRandom context.CancelFunc
 
 	mutex  sync.Mutex
 	events []*Event
+	losses []history.Loss
 	err    error
 }
 
 // NeedsNetwork reports whether spec has a fault that acts on the traffic between nodes.
 func NeedsNetwork(spec *workload.Spec) bool {
-	if random := spec.RandomFaults; random != nil && (len(random.Actions) == 0 || slices.Contains(random.Actions, workload.ActionPartition)) {
-		return true
-	}
-	return slices.ContainsFunc(spec.Faults, func(fault workload.Fault) bool { return fault.Action == workload.ActionPartition || fault.At != "" })
+	return spec.UsesAction(workload.ActionPartition) || spec.RandomFaults != nil && spec.RandomFaults.MaxInterruption > 0 ||
+		slices.ContainsFunc(spec.Faults, func(fault workload.Fault) bool { return fault.At != "" })
 }
 
 // New returns a Nemesis that has not injected anything yet.
@@ -85,6 +90,7 @@ func (n *Nemesis) BeginStep(ctx context.Context, index int) (endStep func()) {
 		}
 		starts = append(starts, func() { n.scheduleFault(ctx, stepContext, fault, nodes, source) })
 	}
+	n.scheduleInterruption(ctx, stepContext, index)
 	for _, start := range starts {
 		start()
 	}
@@ -92,24 +98,27 @@ func (n *Nemesis) BeginStep(ctx context.Context, index int) (endStep func()) {
 }
 
 func (n *Nemesis) scheduleFault(ctx, stepContext context.Context, fault workload.Fault, nodes []string, source *rand.Rand) {
-	var reached <-chan struct{}
+	var reached <-chan string
 	resume := func() {}
 	if fault.At != "" {
-		reached, resume = n.options.Network.armTrigger(fault.At)
+		reached, resume = n.options.Network.armTrigger(fault.At, 0)
 	}
 	n.running.Go(func() {
 		defer resume()
 		isDue := fault.After == 0 || wait.Sleep(stepContext, fault.After)
 		if reached != nil {
 			select {
-			case <-reached:
+			case caller := <-reached:
+				if fault.Target == workload.TargetCaller {
+					nodes = []string{caller}
+				}
 			case <-stepContext.Done():
 				isDue = false
 			}
 		}
 		for isDue && len(nodes) == 0 {
 			nodes = n.resolveTarget(n.options.GetStatus(ctx), fault.Target, source)
-			isDue = len(nodes) > 0 || wait.Sleep(stepContext, resolveRetryDelay)
+			isDue = len(nodes) > 0 || wait.Sleep(stepContext, retryDelay)
 		}
 		if !isDue {
 			n.recordError(fmt.Errorf("the fault %q never fired: its step ended before it was due or had a target", fault))
@@ -127,37 +136,58 @@ func (n *Nemesis) runFault(ctx context.Context, fault workload.Fault, nodes []st
 	n.mutex.Unlock()
 	n.options.Logf("fault: %v: %v", fault, nodes)
 
-	var undo func() error
+	defer onInjected()
 	var err error
-	switch fault.Action {
-	case workload.ActionKill:
-		undo, err = n.processes.killNodes(nodes)
-	case workload.ActionPause:
-		undo, err = n.processes.pauseNodes(nodes)
-	case workload.ActionPowerLoss:
-		undo, err = n.processes.cutPower(nodes, rand.New(rand.NewPCG(n.options.Spec.Seed, uint64(len(n.ListEvents())))))
-	case workload.ActionWipe:
-		undo, err = n.processes.wipeNodes(nodes)
-	case workload.ActionRestore:
-		undo, err = n.processes.restoreNodes(ctx, nodes, onInjected)
-	case workload.ActionPartition:
-		restore := n.options.Network.Cut(nodes, fault.Direction)
-		undo = func() error {
-			restore()
-			return nil
-		}
+	if fault.Action == workload.ActionRecover {
+		err = n.recoverFromSurvivor(ctx, fault, nodes[0], onInjected)
+	} else {
+		err = n.injectAndUndo(ctx, fault, nodes, onInjected)
 	}
-	onInjected()
-	if err == nil {
-		wait.Sleep(ctx, fault.Duration)
-	}
-	if err = errors.Join(err, undo()); err != nil {
+	if err != nil {
 		n.recordError(fmt.Errorf("fault %q on %v: %w", fault, nodes, err))
 	}
 	n.mutex.Lock()
 	event.End = n.options.GetElapsed()
 	n.mutex.Unlock()
 	n.options.Logf("fault ended: %s %v", fault.Action, nodes)
+}
+
+func (n *Nemesis) injectAndUndo(ctx context.Context, fault workload.Fault, nodes []string, onInjected func()) (err error) {
+	n.exclusion.RLock()
+	defer n.exclusion.RUnlock()
+	if fault.At.FollowsCommand() {
+		n.options.AbandonCommand()
+	}
+	source := rand.New(rand.NewPCG(n.options.Spec.Seed, uint64(len(n.ListEvents()))))
+	undo := func() error { return nil }
+	switch fault.Action {
+	case workload.ActionKill:
+		undo, err = n.processes.killNodes(nodes)
+	case workload.ActionPause:
+		if fault.Target == workload.TargetCaller {
+			// The held request stays held, as if the caller had been paused just before it sent that.
+			defer n.options.Network.Cut(nodes, workload.DirectionOutbound)()
+		}
+		undo, err = n.processes.pauseNodes(nodes)
+	case workload.ActionPowerLoss:
+		undo, err = n.processes.cutPower(nodes, source)
+	case workload.ActionWipe:
+		undo, err = n.processes.wipeNodes(nodes)
+	case workload.ActionRestore:
+		undo, err = n.processes.restoreNodes(ctx, nodes, onInjected)
+	case workload.ActionFullDisk:
+		undo, err = n.processes.fillDisks(nodes, source.IntN(2) == 0)
+	case workload.ActionPartition:
+		defer n.options.Network.Cut(nodes, fault.Direction)()
+	case workload.ActionUpgrade:
+		onInjected()
+		return n.upgradeNodes(ctx, fault.Duration, source)
+	}
+	onInjected()
+	if err == nil {
+		wait.Sleep(ctx, fault.Duration)
+	}
+	return errors.Join(err, undo())
 }
 
 func (n *Nemesis) recordError(err error) {
@@ -185,8 +215,13 @@ func (n *Nemesis) CheckNodes() error { return n.processes.checkNodes() }
 func (n *Nemesis) Finish() error {
 	n.stopRandom()
 	n.running.Wait()
-	if n.options.Spec.RandomFaults != nil && len(n.events) == 0 {
+	rules := n.options.Spec.RandomFaults
+	hasInterruption := slices.ContainsFunc(n.events, func(event *Event) bool { return event.Fault.At != "" })
+	switch {
+	case rules != nil && len(n.events) == 0:
 		return errors.Join(n.err, errors.New("no random fault fired before the steps ended"))
+	case rules != nil && rules.MaxInterruption > 0 && !hasInterruption:
+		return errors.Join(n.err, errors.New("no command was interrupted, although random_faults.max_interruption is set"))
 	}
 	return n.err
 }

@@ -17,14 +17,14 @@ type processControl struct {
 	// diskMutex serializes the faults that change data directories.
 	diskMutex sync.Mutex
 
-	mutex                   sync.Mutex
-	killCounts, pauseCounts map[string]int
+	mutex                                   sync.Mutex
+	killCounts, pauseCounts, fullDiskCounts map[string]int
 }
 
 func (p *processControl) lock() (unlock func()) {
 	p.mutex.Lock()
 	if p.killCounts == nil {
-		p.killCounts, p.pauseCounts = map[string]int{}, map[string]int{}
+		p.killCounts, p.pauseCounts, p.fullDiskCounts = map[string]int{}, map[string]int{}, map[string]int{}
 	}
 	return p.mutex.Unlock
 }
@@ -41,11 +41,20 @@ func (p *processControl) killNodes(nodes []string) (undo func() error, err error
 		defer p.lock()()
 		for _, name := range nodes {
 			if p.killCounts[name]--; p.killCounts[name] == 0 {
-				err = errors.Join(err, p.cluster.StartNode(name), p.signalPauseState(name))
+				err = errors.Join(err, p.startNodeLocked(name))
 			}
 		}
 		return err
 	}, p.cluster.KillNodes(running...)
+}
+
+// startNodeLocked starts a node under the faults that are still in effect on it.
+func (p *processControl) startNodeLocked(name string) error {
+	err := p.cluster.StartNode(name)
+	if p.fullDiskCounts[name] > 0 {
+		err = errors.Join(err, p.cluster.SetDiskFull(name, true))
+	}
+	return errors.Join(err, p.signalPauseState(name))
 }
 
 func (p *processControl) pauseNodes(nodes []string) (undo func() error, err error) {

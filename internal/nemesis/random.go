@@ -4,6 +4,8 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/config"
@@ -30,6 +32,13 @@ func (n *Nemesis) StartRandomFaults(ctx context.Context) {
 				return
 			}
 			nodes := n.resolveTarget(n.options.GetStatus(ctx), fault.Target, rand.New(rand.NewPCG(source.Uint64(), 0)))
+			if fault.Action == workload.ActionRecover && len(nodes) > 0 {
+				// The next faults would only queue up behind it.
+				forced := make(chan struct{})
+				n.running.Go(func() { n.runFault(ctx, fault, nodes, sync.OnceFunc(func() { close(forced) })) })
+				<-forced
+				continue
+			}
 			if role := roleByTarget[fault.Target]; fault.Action.LosesDisk() && role != config.RoleSplitter {
 				if len(nodes) > 1 {
 					fault.Action = workload.ActionKill
@@ -55,7 +64,44 @@ func drawFault(rules *workload.RandomFaults, source *rand.Rand) (fault workload.
 	if fault.Action == workload.ActionPartition {
 		fault.Direction = pickOne(source, nil, workload.Directions)
 	}
+	if fault.Action == workload.ActionRecover && !slices.Contains(workload.ReplicaTargets, fault.Target) {
+		fault.Target = pickOne(source, nil, workload.ReplicaTargets)
+	}
 	return fault, time.Duration(source.Int64N(2 * int64(rules.MeanGap)))
+}
+
+// maxSkippedResetCount lets an interruption fall after some of a command's stores have been reset.
+const maxSkippedResetCount = 3
+
+// scheduleInterruption draws a fault for the splitter that runs the command of the step at index, if it has one.
+func (n *Nemesis) scheduleInterruption(ctx, stepContext context.Context, index int) {
+	rules, step := n.options.Spec.RandomFaults, n.steps[index].Name
+	if rules == nil || rules.MaxInterruption <= 0 || !slices.Contains(workload.CommandSteps, step) {
+		return
+	}
+	source := rand.New(rand.NewPCG(n.options.Spec.Seed, math.MaxUint32+uint64(index)))
+	fault := workload.Fault{
+		During: step, At: pickOne(source, nil, workload.CommandPhases), Target: workload.TargetCaller,
+		Action:   pickOne(source, nil, []workload.Action{workload.ActionKill, workload.ActionPause, workload.ActionPartition}),
+		Duration: time.Duration(source.Int64N(int64(rules.MaxInterruption))).Round(time.Millisecond),
+	}
+	if fault.Action == workload.ActionKill {
+		// A killed splitter has no stale command to come back with.
+		fault.Duration %= rules.MaxDuration
+	}
+	skipCount := 0
+	if step != workload.StepRebuild && (fault.At == workload.PhaseBeforeReset || fault.At == workload.PhaseAfterReset) {
+		skipCount = source.IntN(maxSkippedResetCount + 1)
+	}
+	reached, resume := n.options.Network.armTrigger(fault.At, skipCount)
+	n.running.Go(func() {
+		defer resume()
+		select {
+		case caller := <-reached:
+			n.runFault(ctx, fault, []string{caller}, resume)
+		case <-stepContext.Done():
+		}
+	})
 }
 
 // pickOne returns an element of values or, if that is empty, of defaults.

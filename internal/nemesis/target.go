@@ -19,14 +19,19 @@ var roleByTarget = map[workload.Target]config.Role{
 	workload.TargetController: config.RoleController,
 }
 
-// resolveTarget returns the nodes that target names in status, or none if it has no holder now.
-func (n *Nemesis) resolveTarget(status admin.Status, target workload.Target, source *rand.Rand) []string {
-	var members []string
+// listMembers returns the nodes that have the role of target.
+func (n *Nemesis) listMembers(target workload.Target) (members []string) {
 	for _, node := range n.options.Cluster.Config.Nodes {
 		if target == workload.TargetAll || node.HasRole(roleByTarget[target]) {
 			members = append(members, node.Name)
 		}
 	}
+	return members
+}
+
+// resolveTarget returns the nodes that target names in status, or none if it has no holder now.
+func (n *Nemesis) resolveTarget(status admin.Status, target workload.Target, source *rand.Rand) []string {
+	members := n.listMembers(target)
 	var candidates []string
 	if servers := n.options.Cluster.ListServers(roleByTarget[target]); len(servers) > 0 && target != workload.TargetSourceFollower {
 		if target == workload.TargetAllShardNodes {

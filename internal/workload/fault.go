@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -17,15 +18,21 @@ const (
 	ActionRestore   Action = "restore"   // kill, with a restart on an older disk
 	// ActionPowerLoss is kill with the loss of unsynced writes. It needs nodes that are built with -tags mutation.
 	ActionPowerLoss Action = "power-loss"
+	// ActionFullDisk fails every write to a file. Half of these faults also restart the node.
+	ActionFullDisk Action = "full-disk"
+	// ActionRecover kills the target, and after Fault.Duration wipes its peers and runs `cluster recover`.
+	ActionRecover Action = "recover"
+	// ActionUpgrade moves every node from the old binary to the current one, and is spread over Fault.Duration.
+	ActionUpgrade Action = "upgrade"
 )
 
-// Actions lists the actions that work on every build.
+// Actions lists the default actions of random faults, which work on every build and cluster.
 var Actions = []Action{ActionKill, ActionPause, ActionPartition, ActionWipe, ActionRestore}
 
-var allActions = append([]Action{ActionPowerLoss}, Actions...)
+var allActions = append([]Action{ActionPowerLoss, ActionFullDisk, ActionRecover, ActionUpgrade}, Actions...)
 
 // LosesDisk reports whether the node returns without some of its data.
-func (a Action) LosesDisk() bool { return a == ActionWipe || a == ActionRestore }
+func (a Action) LosesDisk() bool { return a == ActionWipe || a == ActionRestore || a == ActionRecover }
 
 // Target selects the node of a Fault when it fires.
 type Target string
@@ -38,6 +45,7 @@ const (
 	TargetSearchNode     Target = "search-node" // the leader of a seeded random search partition
 	TargetReader         Target = "reader"      // the node that tails a write side's log
 	TargetCopier         Target = "copier"
+	TargetCaller         Target = "caller"     // the node whose call Fault.At holds
 	TargetController     Target = "controller" // its leader
 	TargetAllSplitters   Target = "all-splitters"
 	TargetAllSearchNodes Target = "all-search-nodes"
@@ -48,6 +56,11 @@ const (
 // SingleNodeTargets lists the targets that select one node.
 var SingleNodeTargets = []Target{
 	TargetSourceLeader, TargetSourceFollower, TargetShardNode, TargetSearchNode, TargetReader, TargetCopier, TargetController,
+}
+
+// ReplicaTargets lists the targets that select one replica of a group.
+var ReplicaTargets = []Target{
+	TargetSourceLeader, TargetSourceFollower, TargetShardNode, TargetSearchNode, TargetController,
 }
 
 var multiNodeTargets = []Target{TargetAllSplitters, TargetAllSearchNodes, TargetAllShardNodes, TargetAll}
@@ -67,7 +80,7 @@ const (
 // Directions lists every Direction.
 var Directions = []Direction{DirectionBoth, DirectionInbound, DirectionOutbound, DirectionPeers, DirectionChunks}
 
-// Phase is a point in the handoff protocol at which a Fault fires.
+// Phase is a point in a handoff or a command at which a Fault fires.
 type Phase string
 
 // The phases. The message that defines a phase is held until the fault is in effect.
@@ -76,17 +89,30 @@ const (
 	PhaseAfterFence    Phase = "after-fence"
 	PhaseBeforeRelease Phase = "before-release"
 	PhaseAfterRelease  Phase = "after-release"
+
+	// A splitter has the controller record a command, and then resets the stores.
+	PhaseBeforeCommand Phase = "before-command"
+	PhaseAfterCommand  Phase = "after-command"
+	PhaseBeforeReset   Phase = "before-reset"
+	PhaseAfterReset    Phase = "after-reset"
 )
 
-// Phases lists every Phase in protocol order.
-var Phases = []Phase{PhaseBeforeFence, PhaseAfterFence, PhaseBeforeRelease, PhaseAfterRelease}
+// The phases in protocol order, and the steps that have CommandPhases.
+var (
+	HandoffPhases = []Phase{PhaseBeforeFence, PhaseAfterFence, PhaseBeforeRelease, PhaseAfterRelease}
+	CommandPhases = []Phase{PhaseBeforeCommand, PhaseAfterCommand, PhaseBeforeReset, PhaseAfterReset}
+	CommandSteps  = []StepName{StepStart, StepCopy, StepAbort, StepRebuild}
+)
+
+// FollowsCommand reports whether the controller has recorded a command by p.
+func (p Phase) FollowsCommand() bool { return slices.Index(CommandPhases, p) > 0 }
 
 // Fault is one scheduled failure.
 type Fault struct {
 	// During and Occurrence select the step: by default the first of that name.
 	During     StepName `yaml:"during"`
 	Occurrence int      `yaml:"occurrence"`
-	// After is the delay from the start of the step. At replaces it in a cutover or rollback.
+	// After is the delay from the start of the step. At replaces it in a handoff or a command.
 	After     time.Duration `yaml:"after"`
 	At        Phase         `yaml:"at"`
 	Action    Action        `yaml:"action"`
@@ -132,4 +158,16 @@ type RandomFaults struct {
 	// Actions defaults to all actions, and Targets to all single-node targets.
 	Actions []Action `yaml:"actions"`
 	Targets []Target `yaml:"targets"`
+	// MaxInterruption, if set, kills, pauses or cuts off the splitter at a random phase of each of the CommandSteps,
+	// for up to this long.
+	MaxInterruption time.Duration `yaml:"max_interruption"`
+}
+
+// UsesAction reports whether a scheduled or a random fault can have action.
+func (s *Spec) UsesAction(action Action) bool {
+	if random := s.RandomFaults; random != nil &&
+		(slices.Contains(random.Actions, action) || len(random.Actions) == 0 && slices.Contains(Actions, action)) {
+		return true
+	}
+	return slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Action == action })
 }

@@ -17,11 +17,13 @@ import (
 // exportPartRows is the number of rows in one export of a range of the total table.
 const exportPartRows = 500_000
 
-// ReadUnknownKeys reads, from the write side, each key that has a write of unknown outcome. Call it after Stop.
-func (g *Generator) ReadUnknownKeys(ctx context.Context) error {
+// ReadUnknownKeys reads, from the write side, each key with a write of unknown outcome or one that a loss concerns.
+// Call it after Stop.
+func (g *Generator) ReadUnknownKeys(ctx context.Context, losses []history.Loss) error {
 	keys := map[uint32]bool{}
 	for _, operation := range g.Log.All() {
-		if operation.Kind.IsWrite() && operation.Outcome == history.Unknown {
+		isConcerned := slices.ContainsFunc(losses, func(loss history.Loss) bool { return loss.Concerns(operation) })
+		if operation.Kind.IsWrite() && (operation.Outcome == history.Unknown || isConcerned) {
 			keys[operation.Key] = true
 		}
 	}

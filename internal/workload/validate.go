@@ -129,7 +129,13 @@ func (s *Spec) validateFaults(p *problems) {
 		key := fmt.Sprintf("faults[%d]", index)
 		p.require(fault.FindStep(steps) >= 0, "%s would never fire: steps has no %q number %d", key, fault.During, max(fault.Occurrence, 1))
 		requireOneOf(p, key+".action", fault.Action, allActions)
-		requireOneOf(p, key+".target", fault.Target, targets)
+		if fault.Target != TargetCaller || fault.At == "" {
+			requireOneOf(p, key+".target", fault.Target, targets)
+		}
+		p.require(fault.Action != ActionUpgrade || fault.Target == TargetAll, "%s needs target all for action upgrade", key)
+		if fault.Action == ActionRecover {
+			requireOneOf(p, key+".target", fault.Target, ReplicaTargets)
+		}
 		p.require(fault.After >= 0 && fault.Duration >= 0, "%s has a negative after or duration", key)
 		p.require(!fault.Action.LosesDisk() || !slices.Contains(multiNodeTargets, fault.Target) || fault.Target == TargetAllSplitters,
 			"%s would destroy every replica: %s needs a single-node target", key, fault.Action)
@@ -138,14 +144,22 @@ func (s *Spec) validateFaults(p *problems) {
 			p.require(fault.Action == ActionPartition, "%s.direction applies only to action partition", key)
 		}
 		if fault.At != "" {
-			requireOneOf(p, key+".at", fault.At, Phases)
-			p.require(fault.After == 0 && (fault.During == StepCutover || fault.During == StepRollback), "%s.at applies only to a cutover or rollback, without after", key)
+			phases, isHandoff := CommandPhases, fault.During == StepCutover || fault.During == StepRollback
+			if isHandoff {
+				phases = HandoffPhases
+			}
+			requireOneOf(p, key+".at", fault.At, phases)
+			p.require(fault.After == 0 && (isHandoff || slices.Contains(CommandSteps, fault.During)),
+				"%s.at applies only to cutover, rollback, %s, and without after", key, joinNames(CommandSteps))
 		}
 	}
+	p.require(!s.UsesAction(ActionRecover) || Fault{During: StepAbort}.FindStep(steps) < 0,
+		"action recover ends with a start and a verify, so steps cannot have an abort")
 	if random := s.RandomFaults; random != nil {
 		p.require(random.MeanGap > 0 && random.MaxDuration > 0, "random_faults needs mean_gap and max_duration above 0")
 		for _, action := range random.Actions {
 			requireOneOf(p, "random_faults.actions", action, allActions)
+			p.require(action != ActionUpgrade, "random_faults.actions has upgrade, which happens once: put it in faults")
 		}
 		for _, target := range random.Targets {
 			requireOneOf(p, "random_faults.targets", target, targets)

@@ -1,0 +1,6 @@
+package rowstore
+
+// IsResetRequest lets a fault-injecting proxy recognize a call of change.Sink's Reset.
+func IsResetRequest(method, body []byte) bool {
+	return string(method) == methodPropose && len(body) > 0 && commandKind(body[0]) == commandReset
+}
