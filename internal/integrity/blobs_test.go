@@ -54,8 +54,11 @@ func TestMissingOrTruncatedBlobIsReportedAsDamage(t *testing.T) {
 				requireNoError(t, errors.Join(err, damage(path)))
 			}
 			if err == nil {
-				// The database stays open, because Pebble panics in Close after a file has failed to open.
-				_, _, err = db.Get(blobKey)
+				// Get reports the error of a blob only when its result is closed.
+				_, result, getErr := db.Get(blobKey)
+				requireNoError(t, getErr)
+				err = result.Close()
+				requireNoError(t, db.Close())
 			}
 			if !IsDamage(err) {
 				t.Errorf("with isOpen = %t the error is %v, expected damage", isOpen, err)

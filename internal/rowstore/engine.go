@@ -185,10 +185,6 @@ func (e *Engine) Close() error {
 }
 
 func (e *Engine) closeStorage() error {
-	if err := e.getFatalError(); err != nil {
-		// Pebble panics in Close after a file has failed to open.
-		return err
-	}
 	var errs []error
 	for _, layer := range []*pebble.DB{e.live, e.base} {
 		if layer != nil {
