@@ -3,6 +3,7 @@ package schema
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 var errNullKey = errors.New("a key column needs a value")
@@ -19,17 +20,17 @@ type RowBuilder struct {
 
 // NewRowBuilder returns a builder with no column set.
 func (s *Schema) NewRowBuilder() *RowBuilder {
-	return &RowBuilder{schema: s, cells: make([][]byte, len(s.widths)), isSet: make([]bool, len(s.widths)), arena: make([]byte, 0, 1024)}
+	return &RowBuilder{schema: s, cells: slices.Clone(s.defaults), isSet: make([]bool, len(s.widths)), arena: make([]byte, 0, 1024)}
 }
 
 // Reset unsets every column and invalidates the cells returned so far.
 func (b *RowBuilder) Reset() {
-	clear(b.cells)
+	copy(b.cells, b.schema.defaults)
 	clear(b.isSet)
 	b.arena = b.arena[:0]
 }
 
-// Cells returns the cells; a column that is not set is NULL.
+// Cells returns the cells; a column that is not set has its default.
 func (b *RowBuilder) Cells() [][]byte { return b.cells }
 
 // IsSet reports whether the column at index has been set, possibly to NULL.
@@ -64,11 +65,13 @@ func (b *RowBuilder) SetValue(index int, value any) error {
 	return b.storeCell(index, arena, err)
 }
 
-// SetValues sets the columns named in values.
+// SetValues sets the columns named in values. It ignores dropped ones, which an older application may still send.
 func (b *RowBuilder) SetValues(values map[string]any) error {
 	for name, value := range values {
 		index, exists := b.schema.indexByName[name]
-		if !exists {
+		if !exists && b.schema.isDroppedName(name) {
+			continue
+		} else if !exists {
 			return fmt.Errorf("table %q has no column %q", b.schema.definition.Table, name)
 		}
 		if err := b.SetValue(index, value); err != nil {
@@ -98,7 +101,7 @@ func (b *RowBuilder) AppendKey(dst []byte) ([]byte, error) {
 	return result, validateKeySize(len(result) - len(dst))
 }
 
-// AppendValue appends the value, with NULL for the columns that are not set.
+// AppendValue appends the value, with the defaults of the columns that are not set.
 func (b *RowBuilder) AppendValue(dst []byte) []byte { return b.schema.AppendValue(dst, b.cells) }
 
 // AppendPatch appends a patch of the columns that are set.

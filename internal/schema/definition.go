@@ -41,6 +41,8 @@ type Column struct {
 	Name   string       `json:"name" yaml:"name"`
 	Type   Type         `json:"type" yaml:"type"`
 	Search []SearchMode `json:"search,omitempty" yaml:"search,omitempty,flow"`
+	// Default is the text form of the column's value in a row that does not set it. Nil means NULL.
+	Default *string `json:"default,omitempty" yaml:"default,omitempty"`
 }
 
 // HasMode reports whether the column is indexed for mode.
@@ -74,18 +76,18 @@ func DefaultDefinition() Definition {
 	return Definition{
 		Table: "shipments",
 		Columns: []Column{
-			{"shipment_id", Int64, []SearchMode{SearchEquality}},
-			{"account_id", Int64, []SearchMode{SearchEquality}},
-			{"status", String, []SearchMode{SearchEquality, SearchFacet}},
-			{"carrier", String, []SearchMode{SearchEquality, SearchFacet}},
-			{"origin", String, []SearchMode{SearchEquality, SearchFacet}},
-			{"destination", String, []SearchMode{SearchEquality, SearchFacet}},
-			{"tracking_number", String, []SearchMode{SearchEquality, SearchPrefix}},
-			{"description", String, []SearchMode{SearchMatch}},
-			{"weight_grams", Int64, []SearchMode{SearchRange, SearchSort}},
-			{"created_at", Timestamp, []SearchMode{SearchRange, SearchSort}},
-			{"updated_at", Timestamp, []SearchMode{SearchRange, SearchSort}},
-			{"details", String, nil},
+			{Name: "shipment_id", Type: Int64, Search: []SearchMode{SearchEquality}},
+			{Name: "account_id", Type: Int64, Search: []SearchMode{SearchEquality}},
+			{Name: "status", Type: String, Search: []SearchMode{SearchEquality, SearchFacet}},
+			{Name: "carrier", Type: String, Search: []SearchMode{SearchEquality, SearchFacet}},
+			{Name: "origin", Type: String, Search: []SearchMode{SearchEquality, SearchFacet}},
+			{Name: "destination", Type: String, Search: []SearchMode{SearchEquality, SearchFacet}},
+			{Name: "tracking_number", Type: String, Search: []SearchMode{SearchEquality, SearchPrefix}},
+			{Name: "description", Type: String, Search: []SearchMode{SearchMatch}},
+			{Name: "weight_grams", Type: Int64, Search: []SearchMode{SearchRange, SearchSort}},
+			{Name: "created_at", Type: Timestamp, Search: []SearchMode{SearchRange, SearchSort}},
+			{Name: "updated_at", Type: Timestamp, Search: []SearchMode{SearchRange, SearchSort}},
+			{Name: "details", Type: String},
 		},
 		PrimaryKey: []string{"shipment_id", "account_id"},
 		ShardKey:   "account_id",
@@ -95,7 +97,16 @@ func DefaultDefinition() Definition {
 // Schema is a validated Definition. It is immutable and safe for concurrent
 // use; callers must not modify the slices that its methods return.
 type Schema struct {
-	definition     Definition
+	// definition has every column at its index, and visible leaves out the dropped ones.
+	definition, visible Definition
+	// originalCount is the number of columns before the first migration. fieldColumns are those outside the key.
+	originalCount int
+	fieldColumns  []int
+	dropped       map[int]bool
+	migrations    []Migration
+	lineage       *lineage
+
+	defaults       [][]byte
 	indexByName    map[string]int
 	keyColumns     []int
 	valueColumns   []int
@@ -117,14 +128,22 @@ func New(definition Definition) (*Schema, error) {
 	if err := validateName("table", definition.Table); err != nil {
 		return nil, err
 	}
-	s := &Schema{definition: definition, indexByName: map[string]int{}}
-	if err := s.indexColumns(); err != nil {
+	s := &Schema{definition: definition, originalCount: len(definition.Columns)}
+	if err := s.indexDefinition(); err != nil {
 		return nil, err
 	}
-	if err := s.indexKey(); err != nil {
-		return nil, err
-	}
+	s.lineage = &lineage{original: s}
+	s.lineage.latest.Store(s)
 	return s, nil
+}
+
+func (s *Schema) indexDefinition() error {
+	s.indexByName, s.visible = map[string]int{}, s.definition
+	s.visible.Columns = nil
+	if err := s.indexColumns(); err != nil {
+		return err
+	}
+	return s.indexKey()
 }
 
 // Default returns the schema of DefaultDefinition.
@@ -171,8 +190,14 @@ func (s *Schema) indexColumns() error {
 				return newDefinitionError(path+".search", "column %q has search mode %q; type %s supports %v", column.Name, mode, column.Type, supported)
 			}
 		}
-		s.indexByName[column.Name] = index
-		s.widths = append(s.widths, column.Type.Width())
+		cell, err := parseDefault(column)
+		if err != nil {
+			return newDefinitionError(path+".default", "column %q: %v", column.Name, err)
+		}
+		if !s.dropped[index] {
+			s.indexByName[column.Name], s.visible.Columns = index, append(s.visible.Columns, column)
+		}
+		s.widths, s.defaults = append(s.widths, column.Type.Width()), append(s.defaults, cell)
 	}
 	return nil
 }
@@ -194,12 +219,18 @@ func (s *Schema) indexKey() error {
 		if columnType := s.definition.Columns[index].Type; columnType == Decimal || columnType == Float64 || columnType == JSON {
 			return newDefinitionError(path, "column %q has type %s, whose equal values can differ in encoding, so it cannot be in the key", name, columnType)
 		}
+		if s.defaults[index] != nil {
+			return newDefinitionError(path, "column %q has a default, so it cannot be in the key", name)
+		}
 		s.isKey[index] = true
 		s.keyColumns = append(s.keyColumns, index)
 	}
 	for index, isKey := range s.isKey {
 		if !isKey {
 			s.valueColumns = append(s.valueColumns, index)
+		}
+		if !isKey && !s.IsAdded(index) {
+			s.fieldColumns = append(s.fieldColumns, index)
 		}
 	}
 	index, exists := s.indexByName[s.definition.ShardKey]
@@ -210,10 +241,10 @@ func (s *Schema) indexKey() error {
 	return nil
 }
 
-// Definition returns the definition with defaults filled in.
-func (s *Schema) Definition() Definition { return s.definition }
+// Definition returns the definition with defaults filled in, and without the dropped columns.
+func (s *Schema) Definition() Definition { return s.visible }
 
-// Columns returns all columns in definition order.
+// Columns returns all columns by index, including those for which IsDropped holds.
 func (s *Schema) Columns() []Column { return s.definition.Columns }
 
 // ColumnIndex returns the index of the column called name.

@@ -105,7 +105,7 @@ func (t Type) AppendJSON(dst, cell []byte) []byte {
 func (s *Schema) AppendRowJSON(dst []byte, cells [][]byte, isProjection bool) []byte {
 	separator := byte('{')
 	for index, column := range s.definition.Columns {
-		if isProjection && !s.IsProjected(index) {
+		if isProjection && !s.IsProjected(index) || s.IsDropped(index) {
 			continue
 		}
 		dst = append(QuoteJSON(append(dst, separator), []byte(column.Name)), ':')
@@ -124,7 +124,9 @@ func (b *RowBuilder) SetJSONObject(object []byte) error {
 	}
 	return VisitJSONMembers(object, func(name, value []byte) error {
 		index, exists := b.schema.indexByName[string(name)]
-		if !exists {
+		if !exists && b.schema.isDroppedName(string(name)) {
+			return nil
+		} else if !exists {
 			return fmt.Errorf("table %q has no column %s", b.schema.definition.Table, QuoteExcerpt(name))
 		}
 		if b.isSet[index] {

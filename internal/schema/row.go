@@ -7,9 +7,10 @@ import (
 	"slices"
 )
 
-// A value holds, for each column outside the key, uvarint(length+1) and the
+// A value holds, for each original column outside the key, uvarint(length+1) and the
 // cell, or a zero byte for NULL. A patch holds uvarint(column index) and the
 // same field encoding for each changed column, in ascending order.
+// added.go describes the columns that migrations add.
 
 // ErrTooLarge is wrapped by the errors for a key or row above its size limit.
 var ErrTooLarge = errors.New("too large")
@@ -45,8 +46,22 @@ func cutField(encoded []byte) (cell, rest []byte, ok bool) {
 
 // AppendValue appends the value encoding of the cells outside the key.
 func (s *Schema) AppendValue(dst []byte, cells [][]byte) []byte {
-	for _, index := range s.valueColumns {
+	return s.appendCells(dst, cells, false)
+}
+
+// AppendProjectedCells appends the projection of a row whose cells are nil unless IsProjected holds.
+func (s *Schema) AppendProjectedCells(dst []byte, cells [][]byte) []byte {
+	return s.appendCells(dst, cells, true)
+}
+
+func (s *Schema) appendCells(dst []byte, cells [][]byte, isProjection bool) []byte {
+	for _, index := range s.fieldColumns {
 		dst = appendField(dst, cells[index])
+	}
+	for index := s.originalCount; index < len(s.widths); index++ {
+		if !s.isDefault(index, cells[index]) && (!isProjection || s.IsProjected(index)) {
+			dst = appendEntry(dst, index, cells[index])
+		}
 	}
 	return dst
 }
@@ -64,23 +79,23 @@ func (s *Schema) DecodeCells(cells [][]byte, key, value []byte) ([][]byte, error
 	if len(key) > 0 {
 		return cells, errMalformedKey
 	}
-	if len(value) == 0 {
+	if len(value) == 0 && len(s.fieldColumns) > 0 {
 		for _, index := range s.valueColumns {
 			cells[index] = nil
 		}
 		return cells, nil
 	}
-	for _, index := range s.valueColumns {
+	for _, index := range s.fieldColumns {
 		cell, rest, ok := cutField(value)
 		if width := s.widths[index]; !ok || (cell != nil && width != 0 && len(cell) != width) {
 			return cells, errMalformedValue
 		}
 		cells[index], value = cell, rest
 	}
-	if len(value) > 0 {
-		return cells, errMalformedValue
+	if len(value) == 0 && len(cells) == s.originalCount {
+		return cells, nil
 	}
-	return cells, nil
+	return cells, s.decodeEntries(cells, value)
 }
 
 // ValidateSize checks the encoded size of a row against MaxRowBytes.
@@ -99,16 +114,13 @@ func (s *Schema) Validate(key, value []byte) error {
 	if err := s.ValidateKey(key); err != nil {
 		return err
 	}
-	for _, index := range s.valueColumns {
+	for _, index := range s.fieldColumns {
 		var err error
 		if value, err = s.validateField(index, value); err != nil {
 			return err
 		}
 	}
-	if len(value) > 0 {
-		return errMalformedValue
-	}
-	return nil
+	return s.validateEntries(value, false)
 }
 
 // validateField checks the first field of encoded and returns the remainder.
@@ -129,8 +141,12 @@ func (s *Schema) validateField(index int, encoded []byte) ([]byte, error) {
 // isSet is true to its cell.
 func (s *Schema) AppendPatch(dst []byte, cells [][]byte, isSet []bool) []byte {
 	for _, index := range s.valueColumns {
-		if isSet[index] {
-			dst = appendField(binary.AppendUvarint(dst, uint64(index)), cells[index])
+		switch {
+		case !isSet[index]:
+		case s.IsAdded(index) && s.isDefault(index, cells[index]):
+			dst = binary.AppendUvarint(dst, uint64(defaultMarker+index))
+		default:
+			dst = appendEntry(dst, index, cells[index])
 		}
 	}
 	return dst
@@ -141,7 +157,7 @@ func (s *Schema) ValidatePatch(patch []byte) error {
 	if err := s.ValidateSize(len(patch)); err != nil {
 		return err
 	}
-	for _, index := range s.valueColumns {
+	for _, index := range s.fieldColumns {
 		if patchedIndex, size := binary.Uvarint(patch); size > 0 && patchedIndex == uint64(index) {
 			var err error
 			if patch, err = s.validateField(index, patch[size:]); err != nil {
@@ -149,16 +165,13 @@ func (s *Schema) ValidatePatch(patch []byte) error {
 			}
 		}
 	}
-	if len(patch) > 0 {
-		return errMalformedPatch
-	}
-	return nil
+	return s.validateEntries(patch, true)
 }
 
 // ApplyPatch appends value with the columns of patch replaced. The result can
 // exceed MaxRowBytes; the caller, which knows the key, calls ValidateSize.
 func (s *Schema) ApplyPatch(dst, value, patch []byte) ([]byte, error) {
-	for _, index := range s.valueColumns {
+	for _, index := range s.fieldColumns {
 		cell, rest, ok := cutField(value)
 		if !ok {
 			return dst, errMalformedValue
@@ -170,13 +183,7 @@ func (s *Schema) ApplyPatch(dst, value, patch []byte) ([]byte, error) {
 		}
 		dst, value = appendField(dst, cell), rest
 	}
-	if len(value) > 0 {
-		return dst, errMalformedValue
-	}
-	if len(patch) > 0 {
-		return dst, errMalformedPatch
-	}
-	return dst, nil
+	return s.mergeEntries(dst, value, patch)
 }
 
 // IsProjected reports whether the search index holds the column at index.
@@ -187,12 +194,17 @@ func (s *Schema) IsProjected(index int) bool {
 // AppendProjection appends value with the columns that have no search mode set
 // to NULL. This is what the search index stores. It is idempotent.
 func (s *Schema) AppendProjection(dst, value []byte) []byte {
-	for _, index := range s.valueColumns {
+	for _, index := range s.fieldColumns {
 		var cell []byte
 		if cell, value, _ = cutField(value); !s.IsProjected(index) {
 			cell = nil
 		}
 		dst = appendField(dst, cell)
+	}
+	for reader := s.readEntries(value, false); reader.index < len(s.widths); reader.advance() {
+		if s.IsProjected(reader.index) {
+			dst = appendEntry(dst, reader.index, reader.cell)
+		}
 	}
 	return dst
 }

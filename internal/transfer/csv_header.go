@@ -109,7 +109,11 @@ func (f *csvFormat) checkHeader(table *schema.Schema, options *ImportOptions, li
 		}
 	}
 	for index, column := range table.Columns() {
-		if !isPresent(index) {
+		switch {
+		case isPresent(index), table.IsDropped(index):
+		case column.Default != nil:
+			notes.add(line, "the header lacks column %q, so it has its default in every imported row", column.Name)
+		default:
 			notes.add(line, "the header lacks column %q, so it is NULL in every imported row", column.Name)
 		}
 	}

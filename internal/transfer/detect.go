@@ -85,6 +85,9 @@ type columnMatcher struct {
 func newColumnMatcher(table *schema.Schema) columnMatcher {
 	matcher := columnMatcher{schema: table, indexByFolded: map[string]int{"": -1}}
 	for index, column := range table.Columns() {
+		if table.IsDropped(index) {
+			continue
+		}
 		folded := foldName(column.Name)
 		if _, isShared := matcher.indexByFolded[folded]; isShared {
 			index = -1
@@ -118,7 +121,7 @@ func (m columnMatcher) findColumn(name []byte) int {
 // name may be a misspelling of it, and ignoring it would store NULL in place of its values.
 func checkUnknownColumn(table *schema.Schema, options *ImportOptions, name string, isPresent func(index int) bool) error {
 	for index, column := range table.Columns() {
-		if !isPresent(index) && !options.IgnoreUnknownColumns {
+		if !isPresent(index) && !table.IsDropped(index) && !options.IgnoreUnknownColumns {
 			return fmt.Errorf("table %q has no column %.100q, and its column %q is absent; rename it, or pass --ignore-unknown-columns", table.Definition().Table, name, column.Name)
 		}
 	}

@@ -74,7 +74,7 @@ func newRowEncoder(table *schema.Schema, output io.Writer, options ExportOptions
 	isProjection := options.From == client.Search
 	var columns []int
 	for index := range table.Columns() {
-		if !isProjection || table.IsProjected(index) {
+		if !table.IsDropped(index) && (!isProjection || table.IsProjected(index)) {
 			columns = append(columns, index)
 		}
 	}
