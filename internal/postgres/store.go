@@ -103,6 +103,7 @@ var sessionSettings = map[string]string{
 	"max_parallel_workers_per_gather": "0", "client_encoding": "UTF8", "default_transaction_isolation": "read committed",
 	"statement_timeout": "0", "lock_timeout": "2s", "idle_in_transaction_session_timeout": stalledClientTimeout,
 	"row_security": "off", "client_min_messages": "warning", "standard_conforming_strings": "on", "tablesplit.writer": "on",
+	"xmloption": "content", "array_nulls": "on",
 }
 
 // conditionalSettings override synchronous_commit = off, and the transaction_timeout that exists from version 17.
