@@ -18,6 +18,11 @@ type socket struct {
 	raw           syscall.RawConn
 	read, written transfer
 
+	// poll sets polledEvents.
+	poll         func(descriptor uintptr)
+	polledEvents int16
+	pollMutex    sync.Mutex
+
 	writeMutex sync.Mutex
 	// While isDeferring, Write adds to unsent what the kernel does not take at once.
 	isDeferring bool

@@ -21,6 +21,7 @@ func newSocket(conn net.Conn) *socket {
 		s.written.call(syscall.SYS_WRITE, descriptor)
 		return true
 	}
+	s.poll = func(descriptor uintptr) { s.polledEvents = pollEvents(descriptor) }
 	return s
 }
 
@@ -37,21 +38,25 @@ func (s *socket) pollState() socketState {
 	if s.raw == nil {
 		return socketIdle
 	}
-	polled := unix.PollFd{Events: unix.POLLIN | unix.POLLRDHUP}
-	err := s.raw.Control(func(descriptor uintptr) {
-		polled.Fd = int32(descriptor)
-		for errno := syscall.EINTR; errno == syscall.EINTR; {
-			var timeout unix.Timespec
-			_, _, errno = syscall.RawSyscall6(
-				unix.SYS_PPOLL, uintptr(unsafe.Pointer(&polled)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
-		}
-	})
+	s.pollMutex.Lock()
+	defer s.pollMutex.Unlock()
+	err := s.raw.Control(s.poll)
 	switch {
-	case err != nil || polled.Revents&^unix.POLLIN != 0:
+	case err != nil || s.polledEvents&^unix.POLLIN != 0:
 		return socketEnded
-	case polled.Revents != 0:
+	case s.polledEvents != 0:
 		return socketReadable
 	default:
 		return socketIdle
 	}
+}
+
+func pollEvents(descriptor uintptr) int16 {
+	polled := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN | unix.POLLRDHUP}
+	for errno := syscall.EINTR; errno == syscall.EINTR; {
+		var timeout unix.Timespec
+		_, _, errno = syscall.RawSyscall6(
+			unix.SYS_PPOLL, uintptr(unsafe.Pointer(&polled)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	}
+	return polled.Revents
 }
