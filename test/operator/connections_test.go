@@ -81,7 +81,12 @@ func TestPausedGatewayDropsAbandonedWrites(t *testing.T) {
 	const rowCount = 40
 	s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2}})
 	table := s.connect(s.cluster.Config)
-	s.requireNoError(must(http.DefaultClient.Do(s.newRowRequest(http.MethodPut, 0, "{}"))).Body.Close())
+	putThroughGateway := func() {
+		response, err := http.DefaultClient.Do(s.newRowRequest(http.MethodPut, rowCount, "{}"))
+		s.requireNoError(err)
+		s.requireNoError(response.Body.Close())
+	}
+	putThroughGateway()
 	s.requireNoError(s.cluster.SignalNode("gateway-0", syscall.SIGSTOP))
 	var abandoned []net.Conn
 	for id := range rowCount {
@@ -101,7 +106,7 @@ func TestPausedGatewayDropsAbandonedWrites(t *testing.T) {
 		s.requireNoError(connection.Close())
 	}
 	// This write follows any forwarded one on the gateway's connection to the leader.
-	s.requireNoError(must(http.DefaultClient.Do(s.newRowRequest(http.MethodPut, rowCount, "{}"))).Body.Close())
+	putThroughGateway()
 	for id := range rowCount {
 		record, err := table.Get(t.Context(), client.Row{"shipment_id": id, "account_id": 7})
 		if record.Row["status"] != "newer" {
