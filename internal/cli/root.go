@@ -16,6 +16,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/node"
 )
 
 const configVariable = "TABLESPLIT_CONFIG"
@@ -46,6 +47,9 @@ type usageError struct{ error }
 
 func newUsageError(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
+// StatusRestart is the result of Run for a node whose process must replace itself with the same command line.
+const StatusRestart = -1
+
 // Run executes one command line, and returns its exit status: 0 for success, 1 for failure and 2 for a usage error.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	app := &application{stdin: stdin, stdout: stdout, stderr: stderr}
@@ -56,6 +60,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		return 0
 	}
 	app.logf("tablesplit: %v", err)
+	if errors.Is(err, node.ErrRestart) {
+		return StatusRestart
+	}
 	if app.isJSON && !app.hasPrinted {
 		_ = app.printResult(map[string]string{"error": err.Error()}, "")
 	}

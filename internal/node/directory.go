@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 
@@ -22,6 +23,12 @@ type identity struct {
 	FormatVersion clusterversion.Version `json:"format_version"`
 	Node          string                 `json:"node"`
 	LayoutHash    string                 `json:"layout_hash"`
+	// Checksum covers exactly the fields above, in later releases too. The first release wrote none.
+	Checksum string `json:"checksum"`
+}
+
+func (i identity) computeChecksum() string {
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %s %s", i.FormatVersion, i.Node, i.LayoutHash)))
 }
 
 // openDirectory locks the data directory, and refuses one that would be misread.
@@ -64,6 +71,7 @@ func (n *node) writeIdentity() error {
 func (n *node) storeIdentity(version clusterversion.Version) error {
 	stored, path := n.getIdentity()
 	stored.FormatVersion = version
+	stored.Checksum = stored.computeChecksum()
 	data, err := json.Marshal(stored)
 	if err != nil {
 		return err
@@ -84,15 +92,15 @@ func (n *node) recordVersion(version clusterversion.Version) error {
 func (n *node) checkIdentity() error {
 	expected, path := n.getIdentity()
 	data, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		n.version = clusterversion.NewGate(clusterversion.V1, n.recordVersion)
-		return nil
-	}
 	var stored identity
-	if err == nil {
-		err = json.Unmarshal(data, &stored)
-	}
+	isDamaged := err == nil &&
+		(json.Unmarshal(data, &stored) != nil || stored.Checksum != "" && stored.Checksum != stored.computeChecksum())
+	n.hasKnownFormats.Store(isDamaged || stored.Checksum != "" || stored.FormatVersion != clusterversion.V1)
 	switch {
+	case isDamaged || errors.Is(err, os.ErrNotExist):
+		// The peers confirm the layout and supply the version, as for a new directory.
+		n.version = clusterversion.NewGate(clusterversion.V1, n.recordVersion)
+		return os.RemoveAll(path)
 	case err != nil:
 		return fmt.Errorf("read %s: %w", path, err)
 	case stored.FormatVersion < clusterversion.V1 || stored.FormatVersion > clusterversion.Newest:

@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -64,13 +65,16 @@ type node struct {
 	// postgres is nil unless the cluster has tables in PostgreSQL and the node uses them.
 	postgres *postgres.Cluster
 
+	// hasKnownFormats means that this release wrote or has read every format in the data directory.
+	hasKnownFormats atomic.Bool
 	// fail stops the node with an error.
 	fail context.CancelCauseFunc
 	// closers run in reverse order when the node stops.
 	closers []func() error
 }
 
-// Run runs the named node until ctx ends or the node cannot continue safely.
+// Run runs the named node until ctx ends or the node cannot continue safely. The process must then exit or,
+// for ErrRestart, replace itself.
 func Run(ctx context.Context, cluster *config.Config, name string, logger *slog.Logger) (err error) {
 	self, err := cluster.FindNode(name)
 	if err != nil {
@@ -86,18 +90,32 @@ func Run(ctx context.Context, cluster *config.Config, name string, logger *slog.
 		descriptors: descriptors.ComputeBudget(self.HasRole(config.RoleGateway) && cluster.PostgreSQL == nil),
 	}
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	// After a storage failure, any call into a store may block for good, also while it opens or closes.
+	// So the node is abandoned instead of closed. A crash is always safe.
+	started, stopped := make(chan struct{}), make(chan error, 1)
+	go func() { stopped <- n.runUntilStopped(ctx, started) }()
+	for interrupted := ctx.Done(); ; {
+		select {
+		case <-started:
+			started, interrupted = nil, nil
+			continue
+		case <-interrupted:
+			return nil
+		case <-failed.Done():
+		case err = <-stopped:
+		}
+		return n.handleFailure(ctx, cmp.Or(context.Cause(failed), err))
+	}
+}
+
+func (n *node) runUntilStopped(ctx context.Context, started chan<- struct{}) error {
 	if err := n.start(); err != nil {
-		return errors.Join(err, n.close())
+		return err
 	}
-	n.logger.Info("the node is running", "roles", self.Roles, "address", self.Address, "http_address", self.HTTPAddress)
+	close(started)
+	n.logger.Info("the node is running", "roles", n.self.Roles, "address", n.self.Address, "http_address", n.self.HTTPAddress)
 	stopHeartbeats := n.startLoop(n.sendHeartbeats)
-	select {
-	case <-failed.Done():
-		// After a storage failure, closing could block or write more. A crash is always safe.
-		n.logger.Error("the node stops", "error", context.Cause(failed))
-		return context.Cause(failed)
-	case <-ctx.Done():
-	}
+	<-ctx.Done()
 	_ = stopHeartbeats()
 	n.handOver()
 	return n.close()
@@ -107,7 +125,7 @@ func (n *node) start() error {
 	n.configureScheduling()
 	n.startLoop(n.limitHeap)
 	n.startLoop(n.limitAllocator)
-	for _, step := range []func() error{n.openDirectory, n.startProfiler, n.startTransport, n.confirmLayout, n.writeIdentity, n.startReplicas, n.startOpenSearch, n.startPostgreSQL, n.startBackends, n.startHTTP} {
+	for _, step := range []func() error{n.openDirectory, n.startProfiler, n.startTransport, n.confirmLayout, n.writeIdentity, n.startStorage, n.startOpenSearch, n.startPostgreSQL, n.startBackends, n.startHTTP} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -25,9 +25,6 @@ type engines struct {
 
 // startReplicas opens the node's storage and joins its replication groups.
 func (n *node) startReplicas() error {
-	if !hasRowStore(n.self) && !n.hasBuiltInIndex() && !n.self.HasRole(config.RoleController) {
-		return nil
-	}
 	opened, err := n.openEngines(priority.NewPacedFS(vfs.Default, n.getDiskQueueBytes(), nil))
 	if err != nil {
 		return err
@@ -38,8 +35,9 @@ func (n *node) startReplicas() error {
 		OpenStateMachine: func(group *replication.Group) (replication.StateMachine, error) {
 			return n.openStateMachine(opened, group)
 		},
-		CacheBytes: n.memory.raftCacheBytes, PendingBytes: n.memory.raftPendingBytes,
-		OnFatal: n.fail, Logger: n.logger, Metrics: n.metrics,
+		IsRebuilding: n.getQuarantine().HasCopies(),
+		CacheBytes:   n.memory.raftCacheBytes, PendingBytes: n.memory.raftPendingBytes,
+		OnFatal: n.failStorage, Logger: n.logger, Metrics: n.metrics,
 	})
 	if err != nil {
 		return err
@@ -63,7 +61,7 @@ func (n *node) openEngines(fs vfs.FS) (opened engines, err error) {
 	if hasRowStore(n.self) {
 		opened.rows, err = rowstore.Open(rowstore.Options{
 			Directory: filepath.Join(n.directory, "rows"), FS: fs, Schema: n.schema, ShardCount: n.cluster.Shards,
-			MemoryBytes: n.memory.rowStoreBytes, OnFatal: n.fail, TombstoneAge: n.cluster.TombstoneAge, LogRetention: n.cluster.LogRetention, LogByteLimit: int64(n.cluster.LogLimit),
+			MemoryBytes: n.memory.rowStoreBytes, OnFatal: n.failStorage, TombstoneAge: n.cluster.TombstoneAge, LogRetention: n.cluster.LogRetention, LogByteLimit: int64(n.cluster.LogLimit),
 			LogReplicatedChanges: n.cluster.LogReplicatedChanges, Logger: n.logger, Metrics: n.metrics,
 		})
 		if err != nil {
@@ -75,7 +73,7 @@ func (n *node) openEngines(fs vfs.FS) (opened engines, err error) {
 		opened.index, err = search.Open(search.Options{
 			TombstoneAge: n.cluster.TombstoneAge,
 			Directory:    filepath.Join(n.directory, "index"), FS: fs, Schema: n.schema, ShardCount: n.cluster.Shards,
-			PartitionCount: n.cluster.SearchPartitions, MemoryBytes: n.memory.roleBytes, OnFatal: n.fail, Logger: n.logger, Metrics: n.metrics,
+			PartitionCount: n.cluster.SearchPartitions, MemoryBytes: n.memory.roleBytes, OnFatal: n.failStorage, Logger: n.logger, Metrics: n.metrics,
 		})
 		if err != nil {
 			return opened, err
