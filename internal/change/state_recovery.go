@@ -23,7 +23,7 @@ type Recovery struct {
 	// IsUnconfirmed means that the store may have lost commits, and has not been compared with the shard's tables since.
 	// It serves no request for the shard. A table also takes nothing from the other one, so its ownership stays as it is.
 	IsUnconfirmed bool
-	// IsBlank means that the store's log had issued no position when it became unconfirmed.
+	// IsBlank means that the total table had no history at all when it became unconfirmed.
 	IsBlank bool
 	// VoidsVerify means that commits were lost, and that the last verify has yet to be voided for it.
 	VoidsVerify bool
@@ -57,7 +57,7 @@ func (s *State) ApplyRestart(restart *Restart) []Record {
 	for i := range s.Shards {
 		recovery := &s.Shards[i].Recovery
 		recovery.Revision, recovery.IsUnconfirmed = restart.Nonce, !mutation.Enabled(mutation.Confirmation)
-		recovery.IsBlank = recovery.IsBlank || s.Self != NoLog && s.Head == 0
+		recovery.IsBlank = recovery.IsBlank || s.Self == TotalLog && isNew
 		recovery.VoidsVerify = recovery.VoidsVerify || restart.IsForced
 	}
 	// A new log starts at position 1. If it only looks new, its confirmation makes it jump.
@@ -101,7 +101,8 @@ func (s *State) ApplyAmendment(amendment *Amendment) (records []Record, err erro
 	next.Revision, next.JumpEnds = next.Revision+1, shard.Recovery.JumpEnds
 	shard.Recovery = next
 	if lost := amendment.LostPosition; lost != 0 && s.Head < lost+MinJump && !mutation.Enabled(mutation.Jump) {
-		records = append(records, s.appendJump(max(s.Head, lost)+MinJump))
+		// The revision derives from the last Restart.Nonce.
+		records = append(records, s.appendJump(max(s.Head, lost)+MinJump+next.Revision%MinJump))
 	}
 	if amendment.NewEpoch != 0 {
 		s.skipToEpoch(shard, amendment.NewEpoch)

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/wait"
@@ -70,6 +72,8 @@ func (a *application) newClusterRemoveCommand() *cobra.Command {
 	}
 }
 
+const survivorTimeout = 15 * time.Second
+
 func (a *application) newClusterRecoverCommand() *cobra.Command {
 	var isConfirmed bool
 	command := &cobra.Command{
@@ -86,6 +90,12 @@ func (a *application) newClusterRecoverCommand() *cobra.Command {
 					addresses = append(addresses, replica.Address)
 				}
 				plan, err := replication.PlanRecovery(ctx, router.Pool(), group, addresses)
+				// The survivor may have been started only a moment ago.
+				for deadline := time.Now().Add(survivorTimeout); failure.IsTransient(err) && time.Now().Before(deadline); {
+					if err = wait.SleepOrFail(ctx, statusInterval); err == nil {
+						plan, err = replication.PlanRecovery(ctx, router.Pool(), group, addresses)
+					}
+				}
 				if err != nil {
 					return err
 				}

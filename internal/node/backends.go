@@ -5,26 +5,21 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/rowstore"
 	"github.com/tablesplit/tablesplit/internal/search"
 	"github.com/tablesplit/tablesplit/internal/splitter"
 )
 
-// startBackends connects a splitter to the stores. This is the one function that knows their implementations.
+// startBackends connects a splitter to the stores.
 func (n *node) startBackends() error {
 	if !n.self.HasRole(config.RoleSplitter) {
 		return nil
 	}
 	router := n.controller.Router()
-	shards := make([]change.Store, n.cluster.Shards)
-	for shard := range shards {
-		shards[shard] = rowstore.NewRemote(router, change.LogID(shard), n.schema)
-	}
 	partitions := make([]change.Sink, n.cluster.SearchPartitions)
 	for partition := range partitions {
 		partitions[partition] = search.NewRemote(router, partition, n.schema)
 	}
-	total := rowstore.NewRemote(router, change.TotalLog, n.schema)
+	total, shards := n.connectRowStores()
 	if n.cluster.PostgreSQL != nil {
 		total, shards = n.postgres.Total, n.postgres.ListShardStores()
 	}

@@ -68,5 +68,5 @@ func (n *node) checkReady() error {
 			return fmt.Errorf("%s has no leader", routing.FormatGroup(status.Group))
 		}
 	}
-	return nil
+	return n.confirmer.checkReady()
 }

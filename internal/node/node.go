@@ -46,6 +46,7 @@ type node struct {
 	metrics   *prometheus.Registry
 	memory    memoryBudget
 	version   *clusterversion.Gate
+	confirmer *confirmer
 
 	// ctx ends when the node is told to stop.
 	ctx               context.Context

@@ -38,6 +38,7 @@ func (n *node) startReplicas() error {
 		IsRebuilding: n.getQuarantine().HasCopies(),
 		CacheBytes:   n.memory.raftCacheBytes, PendingBytes: n.memory.raftPendingBytes,
 		OnFatal: n.failStorage, Logger: n.logger, Metrics: n.metrics,
+		RestartPolicy: restartPolicy{n.controller},
 	})
 	if err != nil {
 		return err
@@ -45,6 +46,7 @@ func (n *node) startReplicas() error {
 	n.closers = append(n.closers, n.host.Close)
 	if opened.rows != nil {
 		opened.rows.Register(n.server, n.host)
+		n.startConfirmer(opened.rows)
 	}
 	if opened.index != nil {
 		opened.index.Register(n.server, n.host)

@@ -89,7 +89,7 @@ func chooseOwner(a, b *table) (owner, sink *table, err error) {
 	case sink.isConfirmed() && sink.state.Owns(sink.shard):
 		// The higher epoch is from a history that an earlier recovery gave up.
 		return sink, owner, nil
-	case owner.shard.Epoch == epoch && (!isErased || epoch > change.InitialEpoch):
+	case owner.shard.Epoch == epoch && !isErased:
 		return owner, sink, nil
 	case sink.amendment.IsCopied:
 		return sink, owner, nil

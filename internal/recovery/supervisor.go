@@ -15,6 +15,8 @@ import (
 // A sink without a log refuses reads until the supervisor has confirmed it, so it is polled more often than a table.
 const sinkPollInterval, tablePollInterval = 250 * time.Millisecond, time.Second
 
+const settleInterval, settleTimeout = 50 * time.Millisecond, 10 * time.Second
+
 // Supervisor does the parts of a recovery that no write waits for. Any number may run.
 type Supervisor struct {
 	Topology *change.Topology
@@ -25,17 +27,55 @@ type Supervisor struct {
 
 // Run polls every store until ctx ends.
 func (s *Supervisor) Run(ctx context.Context) {
-	var pollers sync.WaitGroup
-	for i := range s.Topology.Targets {
-		pollers.Go(func() { s.pollTarget(ctx, &s.Topology.Targets[i]) })
+	s.visitTargets(func(target *change.Target) { s.pollTarget(ctx, target) })
+}
+
+// Settle does the supervisor's work until no recovery is left that would void a verify, or for at most settleTimeout.
+func (s *Supervisor) Settle(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	for {
+		var mutex sync.Mutex
+		var states []*change.State
+		s.visitTargets(func(target *change.Target) {
+			if state, err := readState(ctx, target.Sink); err == nil {
+				_ = s.recoverTarget(ctx, target, state) // The next round shows what is left.
+				mutex.Lock()
+				defer mutex.Unlock()
+				states = append(states, state)
+			}
+		})
+		if !hasPendingRecovery(states) || !wait.Sleep(ctx, settleInterval) {
+			return
+		}
 	}
-	pollers.Wait()
+}
+
+func hasPendingRecovery(states []*change.State) bool {
+	jumps := map[change.LogID][]change.Jump{}
+	for _, state := range states {
+		jumps[state.Self] = state.Jumps
+	}
+	isLost := func(cursor change.Cursor) bool {
+		return slices.ContainsFunc(jumps[cursor.Log], func(jump change.Jump) bool { return jump.Contains(cursor.Position) })
+	}
+	isPending := func(shard change.ShardState) bool { return shard.Recovery.IsUnconfirmed || shard.Recovery.VoidsVerify }
+	return slices.ContainsFunc(states, func(state *change.State) bool {
+		return slices.ContainsFunc(state.Cursors, isLost) || slices.ContainsFunc(state.Shards, isPending)
+	})
+}
+
+func (s *Supervisor) visitTargets(visit func(*change.Target)) {
+	var visits sync.WaitGroup
+	for i, target := range s.Topology.Targets {
+		if _, isRecoverable := target.Sink.(change.Recoverable); isRecoverable {
+			visits.Go(func() { visit(&s.Topology.Targets[i]) })
+		}
+	}
+	visits.Wait()
 }
 
 func (s *Supervisor) pollTarget(ctx context.Context, target *change.Target) {
-	if _, isRecoverable := target.Sink.(change.Recoverable); !isRecoverable {
-		return
-	}
 	interval := tablePollInterval
 	if target.Log == change.NoLog {
 		interval = sinkPollInterval

@@ -42,7 +42,7 @@ func (r *replica) handleTick() {
 		}
 	default:
 		r.tickRecovery()
-		if !r.isStopped && r.recovery.isTrusted && r.loop.tick >= r.election.campaignTick && r.membership.isVoter(r.host.options.NodeName) {
+		if !r.isStopped && r.mayCampaign() && r.loop.tick >= r.election.campaignTick && r.membership.isVoter(r.host.options.NodeName) {
 			r.election.campaignTick = r.loop.tick + 2 + rand.Int64N(3)
 			r.stepLocal(pb.MsgHup)
 		}
@@ -150,7 +150,8 @@ func (r *replica) sendReports() {
 	case r.raft == nil:
 		own.role = roleIsolated
 	case r.state == raft.StateLeader:
-		own.role, own.index = roleLeader, r.retainIndex
+		// A leader uses isEligible to say that it has no doubt; see continuity.
+		own.role, own.index, own.isEligible = roleLeader, r.retainIndex, !r.needsRestartCommand()
 	case r.state == raft.StateCandidate:
 		own.role = roleCandidate
 	}
@@ -179,6 +180,9 @@ func (r *replica) handleReport(sender *peer, p report) {
 	switch {
 	case p.role == roleLeader && p.term == r.log.term:
 		r.election.leaderContactTick, r.retainIndex = r.loop.tick, p.index
+		if p.isEligible {
+			r.continuity = continuity{isCertain: true}
+		}
 	case p.role == roleIsolated, p.term >= r.log.term && (p.role == roleNone || p.role == roleFollower):
 		// The leader has restarted or stepped down, so there is no need to wait for the timeout.
 		r.forgetLeader()

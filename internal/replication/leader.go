@@ -49,6 +49,8 @@ type remoteMember struct {
 type leadership struct {
 	// firstIndex is at least the first entry of the term.
 	firstIndex uint64
+	// restartIndex is the entry with the restart command, or 0; see continuity.
+	restartIndex uint64
 	// liveRetainIndex is the last entry that every reachable member has or gets by snapshot.
 	liveRetainIndex uint64
 	recentCommits   [lagWindowTicks]uint64
@@ -82,12 +84,13 @@ func (r *replica) startLeadership() {
 			contactTick: r.loop.tick, readTick: r.loop.tick,
 		}
 	}
+	r.markDirty()
 	r.host.metrics.elections.Inc()
 	r.group.logger.Debug("became leader", "term", r.log.term)
 }
 
 func (r *replica) hasCommittedInTerm() bool {
-	return r.state == raft.StateLeader && r.log.commit >= r.leadership.firstIndex
+	return r.state == raft.StateLeader && r.log.commit >= r.leadership.firstIndex && !r.needsRestartCommand()
 }
 
 // admitEmptyAppend suppresses appends that only carry the commit index, which
@@ -228,6 +231,9 @@ func (r *replica) isReadyToLead(preferred *remoteMember) bool {
 func (r *replica) transferToSuccessor() bool {
 	if r.leadership.isTransferring {
 		return true
+	}
+	if r.needsRestartCommand() {
+		return false // Raft drops the proposals of a leader that is handing over.
 	}
 	var successor *remoteMember
 	for _, member := range slices.Backward(r.others) {

@@ -44,6 +44,8 @@ type Options struct {
 	// It must be equal on those members. An entry is ignored if it does not name
 	// this node or if Directory has a record of the group.
 	InitialGroups map[uint32][]string
+	// RestartPolicy may be nil, if no state machine needs to know that its group may have lost commits.
+	RestartPolicy RestartPolicy
 	// OnFatal is called at most once, on its own goroutine, after a storage or
 	// state machine error has stopped the host.
 	OnFatal func(error)

@@ -10,6 +10,7 @@ func (r *replica) handleMessage(sender *peer, m message) {
 	case kindRaft:
 		r.handleRaftMessage(sender, m.raft)
 	case kindProbe:
+		r.noteProbe(sender, m.probe)
 		r.send(sender, message{kind: kindProbeReply, probe: r.buildProbe(m.probe.nonce)})
 	case kindProbeReply:
 		r.handleProbeReply(sender, m.probe)
@@ -58,7 +59,7 @@ func (r *replica) handleRaftMessage(sender *peer, m *pb.Message) {
 			r.step(m)
 		}
 	case pb.MsgTimeoutNow:
-		if r.recovery.isTrusted {
+		if r.mayCampaign() {
 			r.step(m)
 		}
 	case pb.MsgReadIndex:

@@ -228,6 +228,12 @@ func (r *replica) forceNewHistory() error {
 	if applied := r.group.applier.appliedIndex.Load(); applied > last.index {
 		return failure.New(failure.Refused, "the log of group %d on node %s ends at %d, before its applied index %d", r.id, self, last.index, applied)
 	}
+	if policy := r.host.options.RestartPolicy; policy != nil {
+		if _, err := policy.BuildCommand(r.id, true); err != nil {
+			return err
+		}
+	}
+	r.continuity = continuity{isForced: true}
 	next := membership{members: []Member{{Node: self}}}
 	for _, member := range listMemberships(r.collectReplies())[0].members {
 		if member.Node != self {

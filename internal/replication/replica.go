@@ -27,8 +27,9 @@ type replica struct {
 	group *Group
 	log   *groupLog
 	// raft is nil until the replica has heard from enough members; see recovery.go.
-	raft     *raft.RawNode
-	recovery recovery
+	raft       *raft.RawNode
+	recovery   recovery
+	continuity continuity
 
 	state  raft.StateType
 	leader *peer // nil if unknown or this node
@@ -123,6 +124,7 @@ func (r *replica) acknowledgeApply(response *pb.Message) {
 func (r *replica) process() {
 	if !r.isStopped {
 		r.handleReady()
+		r.submitRestartCommand()
 		r.submitProposals()
 		r.submitReads()
 		r.handleReady()

@@ -120,8 +120,23 @@ func (t *table) applyCommand(command *replication.Command) ([]byte, error) {
 		return decodeAndApply(body, t.applyHandoff)
 	case commandRelease:
 		return decodeAndApply(body, t.applyRelease)
+	case commandRestart:
+		return decodeAndApply(body, func(restart *change.Restart) ([]byte, error) {
+			return t.appendRecords(t.state.ApplyRestart(restart), nil)
+		})
+	case commandAmend:
+		return decodeAndApply(body, func(amendment *change.Amendment) ([]byte, error) {
+			return t.appendRecords(t.state.ApplyAmendment(amendment))
+		})
 	case commandHold:
 		return decodeAndApply(body, func(position *number) ([]byte, error) {
+			check := t.state.CheckRetain
+			if *position == noHold {
+				check = t.state.CheckReleaseLog
+			}
+			if err := check(); err != nil {
+				return nil, err
+			}
 			t.hold = uint64(*position)
 			return nil, nil
 		})

@@ -6,7 +6,8 @@ import (
 )
 
 // errHandoffPending refuses a request that met a fence. The service holds such a request until the fence resolves.
-var errHandoffPending = failure.New(failure.Unavailable, "the shard is fenced for a handoff")
+var errHandoffPending = failure.New(failure.Unavailable,
+	"the shard is fenced for a handoff, or its write side is not confirmed since a restart")
 
 // checkWrite returns the state of a shard that state's store may write to.
 func (t *table) checkWrite(state *change.State, number int) (*change.ShardState, error) {

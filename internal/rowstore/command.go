@@ -26,6 +26,8 @@ const (
 	commandRotateReceipts                              // number: the generation to end
 	commandCompressedBatch                             // change.Batch as a MinLZ block
 	commandCompressedWriteBatch                        // the change.WriteBatch of a commandWriteBatch as a MinLZ block
+	commandRestart                                     // change.Restart
+	commandAmend                                       // change.Amendment
 )
 
 func encodeCommand(kind commandKind, message wire.Message) []byte {

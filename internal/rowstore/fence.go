@@ -66,7 +66,7 @@ func (t *table) holdRequest(request heldRequest) bool {
 	switch {
 	case t.isClosed.Load(), time.Now().After(request.deadline), f.heldBytes+request.byteCount > t.scaleToShards(maxHeldBytes, maxHeldBytes/8):
 		return false
-	case t.view.Load().state.FindShard(request.shard).Fence == 0:
+	case !t.view.Load().state.FindShard(request.shard).IsUnresolved():
 		go request.resume()
 	default:
 		f.held, f.heldBytes = append(f.held, request), f.heldBytes+request.byteCount
@@ -95,7 +95,7 @@ func (t *table) resumeRequests(isLeader bool) bool {
 	f, state, now, isClosed := &t.fences, &t.view.Load().state, time.Now(), t.isClosed.Load()
 	var resumed []func()
 	f.held = slices.DeleteFunc(f.held, func(request heldRequest) bool {
-		if state.FindShard(request.shard).Fence != 0 && now.Before(request.deadline) && (isLeader || !request.needsLeader) && !isClosed {
+		if state.FindShard(request.shard).IsUnresolved() && now.Before(request.deadline) && (isLeader || !request.needsLeader) && !isClosed {
 			return false
 		}
 		resumed, f.heldBytes = append(resumed, request.resume), f.heldBytes-request.byteCount
@@ -108,7 +108,7 @@ func (t *table) resumeRequests(isLeader bool) bool {
 			}
 		}()
 	}
-	return !isClosed && slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool { return shard.Fence != 0 })
+	return !isClosed && slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool { return shard.IsUnresolved() })
 }
 
 // noteFenceRequests starts the timeout of each shard that steps are about to fence.
@@ -141,7 +141,9 @@ func (t *table) superviseFences() {
 		var aborts handoffList
 		state := &t.view.Load().state
 		for i := range state.Shards {
-			if shard := &state.Shards[i]; shard.Fence != 0 && state.Owns(shard) && time.Since(f.requestedAt[shard.Shard]) >= change.FenceTimeout {
+			shard := &state.Shards[i]
+			mayAbort := shard.Fence != 0 && state.Owns(shard) && !shard.Recovery.IsUnconfirmed
+			if mayAbort && time.Since(f.requestedAt[shard.Shard]) >= change.FenceTimeout {
 				aborts = append(aborts, change.Handoff{Kind: change.RecordAbort, Ownership: shard.Ownership})
 			}
 		}

@@ -100,6 +100,7 @@ func hasEqualShards(a, b []change.ShardState) bool {
 	for i := range a {
 		x, y := &a[i], &b[i]
 		if x.Ownership != y.Ownership || x.Floor != y.Floor || x.HasRows != y.HasRows || x.Stale != y.Stale ||
+			x.Recovery != y.Recovery || x.Lifecycle != y.Lifecycle ||
 			x.NeedsReceipts != y.NeedsReceipts || len(x.Copied) != len(y.Copied) || len(x.Copied) > 0 && &x.Copied[0] != &y.Copied[0] {
 			return false
 		}

@@ -63,6 +63,9 @@ func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) err
 	}
 	var isIncluded [change.MaxShardCount]bool
 	for _, snapshot := range result.Snapshots {
+		if err := layers.view.state.CheckCaughtUp(snapshot.Shard); err != nil {
+			return result, err
+		}
 		if isIncluded[snapshot.Shard] = true; !layers.view.state.FindShard(snapshot.Shard).Copied.Covers(scan.Range) {
 			return result, failure.New(failure.NotReady, "the range of shard %d is not copied yet", snapshot.Shard)
 		}

@@ -38,6 +38,8 @@ func validateProposal(command []byte) error {
 		return wire.Unmarshal(body, new(ownershipList))
 	case commandHold:
 		return wire.Unmarshal(body, new(number))
+	case commandAmend:
+		return wire.Unmarshal(body, new(change.Amendment))
 	case commandRaiseFloors:
 		return wire.Unmarshal(body, new(versionList))
 	default:

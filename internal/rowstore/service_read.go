@@ -44,8 +44,10 @@ func (t *table) serveRead(ctx context.Context, body []byte) ([]byte, error) {
 func (t *table) confirmReadable(ctx context.Context, shard int, ownerOnly bool) error {
 	for deadline := time.Now().Add(holdTimeout); ; {
 		current, err := t.confirmView(ctx)
-		if err != nil || !ownerOnly {
+		if err != nil {
 			return err
+		} else if !ownerOnly {
+			return current.state.CheckCaughtUp(shard)
 		}
 		err = current.state.CheckRead(current.state.FindShard(shard))
 		if !failure.Is(err, failure.Unavailable) {

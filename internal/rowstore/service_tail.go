@@ -21,7 +21,11 @@ const shardPageInterval = 20 * time.Millisecond
 // serveTail streams the log. A follower learns of commits late, so once it has sent what it has, it refers the caller to
 // the leader. So does a leader that is cut off, which steps down. The RPC layer's pings detect a paused or dead replica.
 func serveTail(ctx context.Context, t *table, after *number, send sender) (wire.Message, error) {
-	log := t.view.Load().log
+	current := t.view.Load()
+	if current.state.HasLost(uint64(*after)) {
+		return nil, failure.New(failure.Truncated, "the log of %s has lost position %d", routing.FormatGroup(t.id), *after)
+	}
+	log := current.log
 	reader := log.NewReader(uint64(*after))
 	defer reader.Close()
 	ticker := time.NewTicker(tailCheckInterval)

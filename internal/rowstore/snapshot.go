@@ -79,7 +79,9 @@ func (s *layerSnapshot) writeLog(w *sectionWriter) {
 			w.writeSection(sectionLog, page)
 		}
 		reader.Close()
-		if position = reader.Position(); err != nil && !failure.Is(err, failure.Truncated) {
+		if position = reader.Position(); failure.Is(err, failure.Truncated) {
+			position = 0 // The log's start has moved, or the hold is within a jump.
+		} else if err != nil {
 			w.err = s.table.checkLogError(s.view.log, err)
 		}
 	}
@@ -106,12 +108,16 @@ func (s *layerSnapshot) writeSpan(w *sectionWriter, kind byte, layer *pebble.Sna
 	}
 }
 
-// decodePage decodes a change.Page, and checks that its positions are dense.
+// decodePage decodes a change.Page, and checks that its positions are dense. A jump can only be its first record.
 func decodePage(encoded []byte, page *change.Page) error {
 	if err := wire.Unmarshal(encoded, page); err != nil {
 		return err
 	}
-	if page.Through-page.After != uint64(len(page.Records)) {
+	after := page.After
+	if len(page.Records) > 0 && page.Records[0].GetPreviousPosition() == after {
+		after = page.Records[0].Position - 1
+	}
+	if page.Through-after != uint64(len(page.Records)) {
 		return failure.New(failure.Invalid, "the page of positions (%d, %d] has %d records", page.After, page.Through, len(page.Records))
 	}
 	return nil

@@ -84,6 +84,11 @@ func (p *partition) applyCommand(command decodedCommand) ([]byte, error) {
 			p.index.dropAll()
 		}
 		return nil, err
+	case *change.Restart:
+		p.state.ApplyRestart(message)
+	case *change.Amendment:
+		_, err := p.state.ApplyAmendment(message)
+		return nil, err
 	case *versionList:
 		p.applyCollection(*message)
 	}

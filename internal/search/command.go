@@ -17,6 +17,8 @@ const (
 	commandPatch                          // change.Patch of projected rows
 	commandReset                          // change.Reset
 	commandCollect                        // versionList of the limits for change.State.RaiseFloor
+	commandRestart                        // change.Restart
+	commandAmend                          // change.Amendment
 )
 
 // versionList is a point in the history of each of some shards.
@@ -30,6 +32,11 @@ func appendCommand(dst []byte, kind commandKind, message wire.Message) []byte {
 	out := wire.Writer{Buffer: append(dst, byte(kind))}
 	message.Encode(&out)
 	return out.Buffer
+}
+
+// EncodeRestart returns the command for change.State.ApplyRestart.
+func EncodeRestart(restart *change.Restart) []byte {
+	return appendCommand(nil, commandRestart, restart)
 }
 
 // decodeCommand returns the command's message, which aliases data.
@@ -49,6 +56,10 @@ func decodeCommand(data []byte) (wire.Message, error) {
 		message = &change.Reset{}
 	case commandCollect:
 		message = &versionList{}
+	case commandRestart:
+		message = &change.Restart{}
+	case commandAmend:
+		message = &change.Amendment{}
 	default:
 		return nil, failure.New(failure.Invalid, "unknown search command kind %d", kind)
 	}

@@ -60,6 +60,9 @@ func (p *partition) readRow(read *change.Read) (result change.ReadResult, err er
 		if _, err := p.state.ListSnapshots([]int{shard}, read.OwnerOnly); err != nil {
 			return err
 		}
+		if err := p.state.CheckCaughtUp(shard); err != nil {
+			return err
+		}
 		row, isFound := p.index.copyRow(read.Key, &segment.RowReader{})
 		if !isFound {
 			return p.state.FindShard(shard).CheckAbsence(read.Key)
@@ -84,6 +87,9 @@ func (p *partition) search(q *query.Query) (result *query.Result, err error) {
 	shards := q.ListShards(p.engine.options.Schema, p.engine.options.ShardCount)
 	searcher := p.engine.layout.NewSearcher(q)
 	err = p.readView(func(whole *view) error {
+		if err := whole.state.CheckCaughtUp(shards...); err != nil {
+			return err
+		}
 		if err := p.engine.searchMemtables(searcher, whole.memtables, shards); err != nil {
 			return err
 		}
@@ -149,6 +155,9 @@ func (p *partition) exportRows(scan *change.Scan, send func([]byte) error) (resu
 			return err
 		}
 		for _, snapshot := range result.Snapshots {
+			if err := whole.state.CheckCaughtUp(snapshot.Shard); err != nil {
+				return err
+			}
 			if !whole.state.FindShard(snapshot.Shard).Copied.Covers(scan.Range) {
 				return failure.New(failure.NotReady, "the range of shard %d is not copied to search/%d yet", snapshot.Shard, p.number)
 			}

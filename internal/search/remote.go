@@ -113,6 +113,11 @@ func (r *remote) Reset(ctx context.Context, reset *change.Reset) error {
 	return r.callMethod(ctx, methodCommit, appendCommand(nil, commandReset, reset), nil)
 }
 
+// Amend implements change.Recoverable.
+func (r *remote) Amend(ctx context.Context, amendment *change.Amendment) error {
+	return r.callMethod(ctx, methodCommit, appendCommand(nil, commandAmend, amendment), nil)
+}
+
 func (r *remote) ListReplicas() []change.Replica {
 	var replicas []change.Replica
 	for _, replica := range r.router.Replicas(r.group) {

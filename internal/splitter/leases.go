@@ -16,6 +16,8 @@ import (
 const (
 	// resolverJob runs on every splitter, without a lease.
 	resolverJob = "resolver"
+	// supervisorJob runs beside the coordinator.
+	supervisorJob = "supervisor"
 	// minShardReaderBytes is the least memory and spool that a shard's reader gets.
 	minShardReaderBytes = 1 << 20
 	leaseRenewalDelay   = 3 * time.Second
@@ -65,13 +67,14 @@ func (s *Service) listJobs(state *controller.State) map[string]job {
 	jobs := map[string]job{resolverJob: {run: func(ctx context.Context) { handoff.RunResolver(ctx, s.Topology) }}}
 	if lease := state.Leases[controller.CoordinatorLease]; lease.Node == s.NodeName {
 		jobs[controller.CoordinatorLease] = job{term: lease.Term, run: s.runCoordinator}
+		jobs[supervisorJob] = job{term: lease.Term, run: s.newSupervisor().Run}
 	}
 	for log := change.TotalLog; int(log) < s.Cluster.Shards; log++ {
 		name := controller.GetReaderLease(log)
 		if lease := state.Leases[name]; lease.Node == s.NodeName {
 			jobs[name] = job{term: lease.Term, run: func(ctx context.Context) {
 				s.runReader(ctx, log, lease.Term)
-				s.renewLease(ctx, name)
+				s.renewLease(ctx, name, lease.Term)
 			}}
 		}
 	}
@@ -104,9 +107,15 @@ func (s *Service) runReader(ctx context.Context, log change.LogID, term uint64) 
 
 // renewLease asks for a higher term until the lease changes, which ends ctx. A reader that was superseded normally learns of
 // its successor's lease at once. If it does not, a forced recovery has set the controller back behind the terms that the sinks have seen.
-func (s *Service) renewLease(ctx context.Context, name string) {
+func (s *Service) renewLease(ctx context.Context, name string, term uint64) {
 	for wait.Sleep(ctx, leaseRenewalDelay) {
-		command := controller.Command{AssignLeases: map[string]string{name: s.NodeName}, Event: controller.NewEvent(s.NodeName, "renew lease", name)}
+		if description, err := s.Controller.Describe(ctx, 0); err != nil || description.State.Leases[name].Term != term {
+			continue
+		}
+		command := controller.Command{
+			AssignLeases: map[string]string{name: s.NodeName}, StartGeneration: true,
+			Event: controller.NewEvent(s.NodeName, "renew lease", name),
+		}
 		if err := s.Controller.Submit(ctx, command); err != nil && ctx.Err() == nil {
 			s.Logger.Warn("could not renew a lease", "lease", name, "error", err)
 		}
@@ -115,7 +124,7 @@ func (s *Service) renewLease(ctx context.Context, name string) {
 
 func (s *Service) runCoordinator(ctx context.Context) {
 	coordinator := backfill.NewCoordinator(backfill.Options{
-		Topology: s.Topology, Execute: s.tasks.executeCopy, GetParallelism: s.tasks.getParallelism,
+		Topology: s.Topology, Execute: s.executeCopy, GetParallelism: s.tasks.getParallelism,
 		IsPaused:    func(name string) bool { return s.getState().IsPaused(name) },
 		GetRowLimit: func() int { return int(s.getState().RowsPerSecondLimit) },
 		GetLag:      func() time.Duration { return s.measureLag(ctx) },

@@ -38,6 +38,7 @@ type Options struct {
 
 // block is the encoding of consecutive records.
 type block struct {
+	// after is the position of the first record, less 1.
 	after uint64
 	data  []byte
 	// ends has the offset in data of the end of each record.
@@ -46,7 +47,15 @@ type block struct {
 
 func (b *block) getLastPosition() uint64 { return b.after + uint64(len(b.ends)) }
 
-// Log is a sequence of records with dense positions. One goroutine at a time calls Append and Publish.
+// getPreviousPosition returns the last position of the block before. That is below after if b starts with a jump.
+func (b *block) getPreviousPosition() uint64 {
+	var first change.Record
+	first.Decode(wire.NewReader(b.data))
+	return first.GetPreviousPosition()
+}
+
+// Log is a sequence of records whose positions are dense, except before a change.RecordJump.
+// One goroutine at a time calls Append and Publish.
 // The other methods are safe for concurrent use.
 type Log struct {
 	options Options
@@ -92,6 +101,10 @@ func Open(options Options, head uint64) (*Log, error) {
 // Append adds the record with the next position. Readers get it after Publish.
 func (l *Log) Append(record *change.Record) {
 	l.mutex.Lock()
+	if record.Kind == change.RecordJump {
+		l.sealBlock()
+		l.blocks[len(l.blocks)-1].after = record.Position - 1
+	}
 	open := l.blocks[len(l.blocks)-1]
 	if len(open.ends) == 0 {
 		l.openedAt = time.Now()

@@ -58,7 +58,7 @@ func (r *Reader) ReadPage(limit uint64) ([]byte, error) {
 		}
 		return nil, failure.New(failure.Corrupt, "read position %d from %s: %v", r.position+1, r.log.options.getSegmentPath(stored.after), err)
 	}
-	return r.encodePage(&r.loaded, min(limit, stored.through)), nil
+	return r.encodePage(&r.loaded, min(limit, stored.through))
 }
 
 // readMemory returns the next page if it is in memory, and otherwise the segment that has it.
@@ -72,10 +72,12 @@ func (r *Reader) readMemory(limit uint64) ([]byte, *segment, error) {
 		return nil, nil, r.newTruncatedError(l.start)
 	case r.position >= limit:
 		return nil, nil, nil
-	case r.position >= l.blocks[0].after:
+	// The first block may start with a jump.
+	case r.position >= l.blocks[0].after, len(l.segments) == 0, r.position >= l.segments[len(l.segments)-1].through:
 		r.Close()
 		i := sort.Search(len(l.blocks), func(i int) bool { return l.blocks[i].getLastPosition() > r.position })
-		return r.encodePage(l.blocks[i], limit), nil, nil
+		page, err := r.encodePage(l.blocks[i], limit)
+		return page, nil, err
 	default:
 		stored := l.segments[sort.Search(len(l.segments), func(i int) bool { return l.segments[i].through > r.position })]
 		stored.through = min(stored.through, limit)
@@ -88,7 +90,10 @@ func (r *Reader) newTruncatedError(start uint64) error {
 }
 
 // encodePage returns the records of source from the reader's position through limit, and advances past them.
-func (r *Reader) encodePage(source *block, limit uint64) []byte {
+func (r *Reader) encodePage(source *block, limit uint64) ([]byte, error) {
+	if r.position <= source.after && r.position != source.getPreviousPosition() {
+		return nil, failure.New(failure.Truncated, "the change log has jumped over position %d", r.position)
+	}
 	through := min(limit, source.getLastPosition())
 	var start uint32
 	if r.position > source.after {
@@ -97,10 +102,10 @@ func (r *Reader) encodePage(source *block, limit uint64) []byte {
 	r.page.Buffer = r.page.Buffer[:0]
 	r.page.Uvarint(r.position)
 	r.page.Uvarint(through)
-	r.page.Uvarint(through - r.position)
+	r.page.Uvarint(through - max(r.position, source.after))
 	r.page.Raw(source.data[start:source.ends[through-source.after-1]])
 	r.position = through
-	return r.page.Buffer
+	return r.page.Buffer, nil
 }
 
 // loadBlock sets loaded to the block of stored that has the next record.
@@ -129,8 +134,8 @@ func (r *Reader) loadBlock(stored *segment) error {
 			return fmt.Errorf("the frame at offset %d: %w", offset, err)
 		}
 	}
-	if r.loaded.after > r.position {
-		return fmt.Errorf("the next frame starts after position %d", r.loaded.after)
+	if previous := r.loaded.getPreviousPosition(); previous > r.position {
+		return fmt.Errorf("the next frame starts after position %d", previous)
 	}
 	return nil
 }

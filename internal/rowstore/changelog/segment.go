@@ -132,7 +132,7 @@ func (l *Log) writeBlock(sealed *block) error {
 	defer framePool.Put(buffer)
 	*buffer = (*buffer)[:0]
 	if l.writer.file == nil {
-		if err := l.createSegment(sealed.after); err != nil {
+		if err := l.createSegment(sealed.getPreviousPosition()); err != nil {
 			return err
 		}
 		*buffer = append(*buffer, segmentMagic...)

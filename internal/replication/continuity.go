@@ -1,0 +1,66 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// RestartPolicy makes the command that tells a state machine that its group may have lost commits (R13).
+// Its methods run on the Raft loop, and must not block.
+type RestartPolicy interface {
+	// IsReady reports whether BuildCommand can be called. Until then, a replica that needs the command does not campaign.
+	IsReady(group uint32) bool
+	// BuildCommand returns an error if the cluster has no such command yet. A forced recovery then fails with it.
+	BuildCommand(group uint32, isForced bool) ([]byte, error)
+}
+
+// continuity is a replica's doubt that its group has every commit that it ever acknowledged.
+//
+// Disks cannot settle that: a majority that comes back from old copies looks like one that lost power. Only processes
+// that ran all the time can. So a replica doubts from its start, and again once it sees a majority recover, until a
+// leader without doubt has reported to it. A leader with doubt commits the restart command before anything else.
+type continuity struct {
+	isCertain bool
+	isForced  bool
+	// recoveringNodes has the voters that have probed this replica, while recovering, since a leader last reported.
+	recoveringNodes map[string]bool
+}
+
+func (r *replica) needsRestartCommand() bool {
+	return !r.continuity.isCertain && r.host.options.RestartPolicy != nil
+}
+
+func (r *replica) mayCampaign() bool {
+	return r.recovery.isTrusted && (!r.needsRestartCommand() || r.host.options.RestartPolicy.IsReady(r.id))
+}
+
+func (r *replica) noteProbe(sender *peer, request *probe) {
+	c := &r.continuity
+	if request.isTrusted || r.state == raft.StateLeader || !r.membership.isVoter(sender.name) {
+		return
+	}
+	if c.recoveringNodes == nil {
+		c.recoveringNodes = map[string]bool{}
+	}
+	if c.recoveringNodes[sender.name] = true; len(c.recoveringNodes) > r.membership.countVoters()/2 {
+		c.isCertain = false
+	}
+}
+
+// submitRestartCommand precedes a leader's other proposals, and ends its doubt once the command is committed.
+func (r *replica) submitRestartCommand() {
+	if r.state != raft.StateLeader || !r.needsRestartCommand() {
+		return
+	}
+	if lead := &r.leadership; lead.restartIndex == 0 {
+		if command, err := r.host.options.RestartPolicy.BuildCommand(r.id, r.continuity.isForced); err == nil {
+			p := newProposal(nil)
+			p.data.Bytes(command)
+			r.propose(p, &pb.Entry{Data: p.data.Buffer})
+		}
+		lead.restartIndex = r.log.getLastIndex()
+	}
+	if r.log.commit >= r.leadership.restartIndex {
+		r.continuity = continuity{isCertain: true}
+	}
+}
