@@ -20,9 +20,13 @@ func IsDiskFull(err error) bool {
 }
 
 // IsDamage reports whether an error from a store means that a file is corrupt, truncated, missing or unreadable.
+// A full disk, a lack of descriptors or a wrong permission says nothing about the file, whatever code the store adds.
 func IsDamage(err error) bool {
-	return !IsDiskFull(err) && (hasCorruptCode(err) || pebble.IsCorruptionError(err) ||
-		matchesAny(err, fs.ErrNotExist, io.EOF, io.ErrUnexpectedEOF, syscall.EIO, syscall.EBADMSG))
+	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
+		return !IsDiskFull(err) && matchesAny(err, syscall.ENOENT, syscall.EIO, syscall.EBADMSG)
+	}
+	return hasCorruptCode(err) || pebble.IsCorruptionError(err) ||
+		matchesAny(err, fs.ErrNotExist, io.EOF, io.ErrUnexpectedEOF)
 }
 
 func matchesAny(err error, targets ...error) bool {

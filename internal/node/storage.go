@@ -13,6 +13,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/integrity"
 	"github.com/tablesplit/tablesplit/internal/replication"
+	"github.com/tablesplit/tablesplit/internal/search"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
@@ -96,13 +97,15 @@ func (n *node) handleFailure(ctx context.Context, cause error) error {
 		return nil
 	}
 	n.logger.Error("the node stops", "error", cause)
-	// A file of the first release that does not open may be intact, and would then fail on every replica.
 	_, isFromStore := errors.AsType[storageError](cause)
-	if isFromStore && integrity.IsDamage(cause) && n.hasKnownFormats.Load() {
+	switch {
+	case integrity.IsDiskFull(cause), errors.Is(cause, search.ErrReadPanicked):
+	// A file of the first release that does not open may be intact, and would then fail on every replica.
+	case isFromStore && integrity.IsDamage(cause) && n.hasKnownFormats.Load():
 		if err := n.getQuarantine().MarkDamaged(cause); err != nil && !integrity.IsDiskFull(err) {
 			return errors.Join(cause, err)
 		}
-	} else if !integrity.IsDiskFull(cause) {
+	default:
 		return cause
 	}
 	if !wait.Sleep(ctx, minProcessLifetime-time.Since(processStart)) {

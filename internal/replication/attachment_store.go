@@ -52,7 +52,8 @@ func openAttachmentStore(h *Host, path string, logs map[uint32]*groupLog) (*atta
 	for group, log := range logs {
 		for _, logged := range log.attachments {
 			if _, err := fs.Stat(s.formatPath(logged.attachment)); err != nil {
-				return nil, failure.New(failure.Corrupt, "attachment of entry %d of group %d: %v", logged.index, group, err)
+				missing := failure.New(failure.Corrupt, "attachment of entry %d of group %d", logged.index, group)
+				return nil, fmt.Errorf("%w: %w", missing, err)
 			}
 			s.files[logged.attachment] = &attachmentFile{isSynced: true, references: 1}
 			isReferenced[logged.formatName()] = true

@@ -48,8 +48,8 @@ func (l *loop) startReplica(g *Group, log *groupLog, initial membership) (*repli
 		}
 	}
 	if applied := g.applier.appliedIndex.Load(); applied < log.base.index {
-		return nil, failure.New(failure.Corrupt, "the state of group %d is at index %d, but its log in %s starts after %d; "+
-			"delete the node's data directory to rebuild it from the other replicas", g.id, applied, l.host.options.Directory, log.base.index)
+		return nil, failure.New(failure.Corrupt, "the state of group %d is at index %d, but its log in %s starts after %d",
+			g.id, applied, l.host.options.Directory, log.base.index)
 	}
 	r := l.newReplica(g, log)
 	if isNew {

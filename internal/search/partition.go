@@ -92,13 +92,16 @@ func (p *partition) fail(err error) {
 	}
 }
 
-// guardReads runs read, and turns a panic into a Corrupt error. A mapped file that is damaged,
+// ErrReadPanicked may be damage, or a defect that a query triggers on every replica. The checksums tell at the next start.
+var ErrReadPanicked = failure.New(failure.Corrupt, "a mapped segment file is unreadable")
+
+// guardReads runs read, and turns a panic into ErrReadPanicked. A mapped file that is damaged,
 // truncated or unreadable after it was opened shows as a memory fault or as an offset out of range.
 func guardReads(read func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = failure.New(failure.Corrupt, "a mapped segment file is unreadable: %v\n%s", cause, debug.Stack())
+			err = fmt.Errorf("%w: %v\n%s", ErrReadPanicked, cause, debug.Stack())
 		}
 	}()
 	return read()

@@ -3,15 +3,15 @@ package segment
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math/bits"
 
-	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/query"
 )
 
 // FindMisindexedRows compares everything that queries read with the rows, and returns the rows that some query would
 // wrongly find or miss. A checksum cannot do that: it also passes for a segment that was built wrong.
-// The error is Corrupt if a row cannot be found by its key, so that not even a newer version would replace it.
+// It returns an error if a row cannot be found by its key, so that not even a newer version would replace it.
 func (s *Segment) FindMisindexedRows() (Bitset, error) {
 	c := indexChecker{rowCount: s.GetRowCount(), misindexed: NewBitset(s.GetRowCount())}
 	if err := c.checkKeys(s); err != nil {
@@ -55,7 +55,7 @@ func (c *indexChecker) checkKeys(s *Segment) (err error) {
 		key := s.GetKey(row)
 		cells, err = s.layout.table.DecodeCells(cells, key, nil)
 		if found, isFound := s.FindRow(key, HashKey(key)); err != nil || !isFound || found != row {
-			return failure.New(failure.Corrupt, "row %d of the segment cannot be found by its key %x", row, key)
+			return fmt.Errorf("row %d of the segment cannot be found by its key %x: run `tablesplit rebuild search`", row, key)
 		}
 		for _, index := range s.layout.table.KeyColumns() {
 			if s.layout.parts[index] != 0 && !bytes.Equal(s.columns[index].getCell(row, buffer), cells[index]) {
