@@ -10,7 +10,7 @@ linters:
     depguard:
       rules:
         protocol:
-          files: ["**/internal/{change,clusterversion,stream,backfill,verify,handoff,recovery,rangejob,failure,mutation,priority,wait,wire}/*.go", "!$test"]
+          files: ["**/internal/{change,clusterversion,stream,backfill,verify,handoff,lifecycle,recovery,rangejob,failure,mutation,priority,wait,wire}/*.go", "!$test"]
           # An allow-list also excludes a new store, and a package that imports one.
           list-mode: lax
           allow:

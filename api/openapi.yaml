@@ -352,7 +352,7 @@ components:
       properties:
         time: {type: string, format: date-time}
         table: {type: string}
-        phase: {type: string, enum: [idle, copying, copied, ready, lagging, partly-cut-over, cut-over]}
+        phase: {type: string, enum: [idle, starting, aborting, copying, copied, ready, lagging, partly-cut-over, cut-over, finished]}
         next_step: {type: string}
         copy:
           type: object

@@ -14,6 +14,9 @@ type Phase string
 const (
 	// PhaseIdle is before `start` and after `abort`.
 	PhaseIdle Phase = "idle"
+	// PhaseStarting and PhaseAborting last until that command has reached the stores.
+	PhaseStarting Phase = "starting"
+	PhaseAborting Phase = "aborting"
 	// PhaseCopying has a sink that is not complete.
 	PhaseCopying Phase = "copying"
 	// PhaseCopied has complete sinks, every write side on the total table, and no passed verify.
@@ -26,6 +29,8 @@ const (
 	PhasePartlyCutOver Phase = "partly-cut-over"
 	// PhaseCutOver has every write side on the shards.
 	PhaseCutOver Phase = "cut-over"
+	// PhaseFinished is PhaseCutOver after `finish`.
+	PhaseFinished Phase = "finished"
 )
 
 // The values of ShardStatus.WriteSide.

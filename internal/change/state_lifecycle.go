@@ -15,7 +15,7 @@ const (
 	ModeRunning Mode = iota
 	// ModeStopped follows an abort. The store takes no stream, copy, handoff or hold on its log.
 	ModeStopped
-	// ModeFinished follows a finish. The streams continue, and no handoff is possible.
+	// ModeFinished follows a finish. The streams continue, and no rollback is possible.
 	ModeFinished
 )
 
@@ -42,7 +42,7 @@ const (
 	// ActionStop ends the split. The total table commits it first, and only while it owns every shard without a fence,
 	// so its log decides between an abort and a cutover. Every other store discards its rows with it.
 	ActionStop
-	// ActionFinish ends handoffs. The total table commits it first, and only while it neither owns a shard nor has
+	// ActionFinish ends rollbacks. The total table commits it first, and only while it neither owns a shard nor has
 	// confirmed a fence, so its log decides between a finish and a rollback.
 	ActionFinish
 	// ActionCancel makes a refusal final: the store rejects Reset.Generation from now on, unless it has applied it.
@@ -74,9 +74,9 @@ func (s *State) CheckGeneration(generation uint64) error {
 	case mutation.Enabled(mutation.Generation):
 		return nil
 	case generation < lifecycle.SplitGeneration:
-		return failure.New(failure.Superseded, "the split of generation %d was aborted: the store is in generation %d",
+		return failure.New(failure.Superseded, "generation %d of the split has ended: the store is in generation %d",
 			generation, lifecycle.SplitGeneration)
-	case lifecycle.Mode == ModeStopped:
+	case generation > lifecycle.SplitGeneration || lifecycle.Mode == ModeStopped:
 		return failure.New(failure.Gap, "the store has not joined the split of generation %d", generation)
 	}
 	return nil
@@ -222,9 +222,10 @@ func (s *State) checkSettled(shard *ShardState, owner LogID) error {
 	return nil
 }
 
-// CheckHandoff returns an error unless a handoff of the split that started in generation may begin.
-func (s *State) CheckHandoff(generation uint64) error {
-	if s.GetLifecycle().Mode == ModeFinished {
+// CheckHandoff returns an error unless a cutover or a rollback of the split that started in generation may proceed.
+// A finished split needs a cutover if a shard has lost all its data, and the total table has taken it back (R13).
+func (s *State) CheckHandoff(generation uint64, isCutover bool) error {
+	if s.GetLifecycle().Mode == ModeFinished && !isCutover {
 		return failure.New(failure.Refused, "the split is finished, so the shards stay the write side")
 	}
 	return s.CheckGeneration(generation)

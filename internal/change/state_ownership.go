@@ -56,7 +56,7 @@ func (s *State) ApplyHandoff(step Handoff) (Record, bool) {
 		return Record{}, false
 	}
 	resolves := step.Kind == RecordRelease || step.Kind == RecordAbort
-	fences := step.Kind == RecordFence && s.CheckHandoff(step.Generation) == nil
+	fences := step.Kind == RecordFence && s.CheckHandoff(step.Generation, s.Self == TotalLog) == nil
 	if !resolves && !fences || resolves != (shard.Fence != 0) {
 		return Record{}, false
 	}
@@ -95,5 +95,5 @@ func (s *State) ApplyRelease(released Ownership) bool {
 func (s *State) ConfirmsFence(fenced Ownership) bool {
 	shard := s.FindShard(fenced.Shard)
 	return shard != nil && fenced.Fence != 0 && shard.Ownership == fenced && shard.IsComplete() &&
-		!shard.Recovery.IsUnconfirmed && shard.Lifecycle.Mode == ModeRunning
+		!shard.Recovery.IsUnconfirmed && s.CheckHandoff(shard.Lifecycle.SplitGeneration, s.Self != TotalLog) == nil
 }

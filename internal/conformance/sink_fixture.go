@@ -32,6 +32,8 @@ type sinkFixture struct {
 	Sink
 	// position is the head of the simulated log.
 	position uint64
+	// generation is the one that the reader and the copier send.
+	generation uint64
 }
 
 func newSinkFixture(t *testing.T, sink Sink) *sinkFixture {
@@ -78,7 +80,7 @@ func (f *sinkFixture) appendChanges(rows ...*change.Row) *change.Batch {
 		}
 		batch.Records = append(batch.Records, record)
 	}
-	batch.Through = f.position
+	batch.Through, batch.Generation = f.position, f.generation
 	return batch
 }
 
@@ -122,7 +124,7 @@ func (f *sinkFixture) commitChunk(keyRange change.KeyRange, position uint64, row
 		clear(row.Key)
 		clear(row.Value)
 	}
-	return writer.Commit(f.ctx, &change.Chunk{Range: keyRange, Snapshots: newSnapshots(position)})
+	return writer.Commit(f.ctx, &change.Chunk{Range: keyRange, Snapshots: newSnapshots(position), Generation: f.generation})
 }
 
 // assertRows checks what every replica stores, and what reads of the first of those rows show.

@@ -7,6 +7,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/lifecycle"
 )
 
 // Command changes the State. Each field that is set takes effect. Commands are stored in the log as JSON.
@@ -18,6 +19,9 @@ type Command struct {
 
 	RaiseClusterVersion clusterversion.Version `json:"raise_cluster_version,omitempty"`
 
+	BeginOperation   *lifecycle.Operation `json:"begin_operation,omitempty"`
+	AdvanceOperation *lifecycle.Report    `json:"advance_operation,omitempty"`
+	// SetStarted is the start and the abort of cluster version 1.
 	SetStarted  *bool               `json:"set_started,omitempty"`
 	Pause       *admin.PauseRequest `json:"pause,omitempty"`
 	SetRowLimit *int64              `json:"set_row_limit,omitempty"`
@@ -40,6 +44,17 @@ type VerifyRecord struct {
 	Summary    admin.VerifySummary `json:"summary"`
 }
 
+func (c *Command) applyOperation(state *State) (voidsVerify bool, err error) {
+	switch {
+	case c.BeginOperation != nil:
+		// The revision jumps when the controller may have lost commands, so their generations are not used again.
+		return state.Begin(*c.BeginOperation, state.Revision)
+	case c.AdvanceOperation != nil:
+		return state.Advance(c.AdvanceOperation)
+	}
+	return false, nil
+}
+
 // apply returns the state after the command.
 func (c *Command) apply(previous *State) (*State, error) {
 	state := previous.clone()
@@ -51,7 +66,11 @@ func (c *Command) apply(previous *State) (*State, error) {
 		}
 		state.LastVerify = &c.RecordVerify.Summary
 	}
-	if c.StartGeneration {
+	voidsVerify, err := c.applyOperation(state)
+	if err != nil {
+		return nil, err
+	}
+	if c.StartGeneration || voidsVerify {
 		state.Generation, state.LastVerify = state.Generation+1, nil
 	}
 	if c.SetStarted != nil {

@@ -209,7 +209,7 @@ func (s *Service) reconcileLeases(ctx context.Context) error {
 	current, _ := machine.getImage()
 	splitters := s.advanceHealth(current.State)
 	moves := planLeases(current.State.Leases, splitters, s.cluster.Shards, s.readerMeters.GetWeights())
-	if len(moves) == 0 || !current.State.IsStarted {
+	if len(moves) == 0 || !current.State.IsStarted && current.State.GetOperation() == nil {
 		return nil
 	}
 	detail := fmt.Sprintf("%d leases moved", len(moves))

@@ -12,6 +12,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/lifecycle"
 )
 
 // CoordinatorLease names the lease of the splitter that plans the copy.
@@ -43,7 +44,7 @@ type Weights struct {
 
 // Intent is what the operator has asked for.
 type Intent struct {
-	IsStarted bool `json:"started"`
+	lifecycle.Split
 	// Paused holds "copy", "search" and the names of other sinks.
 	Paused             []string `json:"paused"`
 	RowsPerSecondLimit int64    `json:"rows_per_second_limit"`

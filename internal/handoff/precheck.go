@@ -52,7 +52,7 @@ func readState(ctx context.Context, topology *change.Topology, log change.LogID)
 func precheck(ctx context.Context, topology *change.Topology, transfers []*transfer, toShards bool) {
 	totalState, totalErr := readState(ctx, topology, change.TotalLog)
 	if totalErr == nil {
-		totalErr = totalState.CheckHandoff(topology.Generation)
+		totalErr = totalState.CheckHandoff(topology.Generation, toShards)
 	}
 	var group sync.WaitGroup
 	for _, transfer := range transfers {

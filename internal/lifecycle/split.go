@@ -106,11 +106,14 @@ func (s *Split) CheckActive() error {
 }
 
 // Begin makes operation the active one, with a generation of at least minGeneration.
-// It reports whether that voids the last verify.
+// The caller sets operation.Generation to the LastGeneration that it saw, so a delayed request cannot end a later split.
+// It reports whether the operation voids the last verify.
 func (s *Split) Begin(operation Operation, minGeneration uint64) (voidsVerify bool, err error) {
 	active := s.GetOperation()
 	suspends := operation.Kind == KindAbort && active != nil && (active.Kind == KindStart || active.Kind == KindRebuild)
 	switch {
+	case operation.Generation != s.LastGeneration:
+		return false, failure.New(failure.Unavailable, "another command began first")
 	case active != nil && !suspends:
 		return false, s.CheckIdle()
 	case !s.IsStarted && operation.Kind != KindStart && operation.Kind != KindAbort:
@@ -196,7 +199,7 @@ func (s *Split) decide(active *Operation, owners []change.Ownership) {
 	for _, suspended := range s.Operations[:len(s.Operations)-1] {
 		s.addFailure(suspended.ID, "the split was aborted")
 	}
-	s.IsStarted, s.Operations = false, []Operation{*active}
+	s.IsStarted, s.IsFinished, s.Operations = false, false, []Operation{*active}
 }
 
 func (s *Split) addFailure(id, message string) {

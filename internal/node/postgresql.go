@@ -20,7 +20,14 @@ func (n *node) startPostgreSQL() (err error) {
 	if !servesRows && !splits {
 		return nil
 	}
-	if n.postgres, err = postgres.OpenCluster(n.cluster, n.schema, n.version, n.logger); err != nil {
+	checkSplit := func(ctx context.Context) error {
+		description, err := n.controller.Describe(ctx, 0)
+		if err != nil {
+			return err
+		}
+		return description.State.CheckActive()
+	}
+	if n.postgres, err = postgres.OpenCluster(n.cluster, n.schema, n.version, checkSplit, n.logger); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.postgres.Close)
@@ -46,7 +53,13 @@ func (n *node) attachPostgreSQL(topology *change.Topology) splitter.Hooks {
 		topology.AddCombinedCopy(combined.Name, n.postgres.Copies[i])
 	}
 	prepare := func(ctx context.Context) error { return n.postgres.Prepare(ctx, topology) }
-	hooks := splitter.Hooks{Check: n.postgres.Check, Prepare: prepare, CleanUp: n.postgres.Uninstall}
+	cleanUp := func(ctx context.Context, target change.Target) error {
+		if store, isPostgreSQL := target.Sink.(*postgres.Store); isPostgreSQL {
+			return store.Uninstall(ctx)
+		}
+		return nil
+	}
+	hooks := splitter.Hooks{Check: n.postgres.Check, Prepare: prepare, CleanUp: cleanUp}
 	if total := n.postgres.Total; total != nil {
 		n.startLoop(func(ctx context.Context) { total.ReconcileWithSinksContinuously(ctx, topology) })
 		hooks.BeforeHandoff = func(ctx context.Context) { total.ReconcileWithSinks(ctx, topology) }

@@ -43,14 +43,15 @@ type Cluster struct {
 
 // OpenCluster opens the stores without connecting.
 func OpenCluster(
-	settings *config.Config, table *schema.Schema, version *clusterversion.Gate, logger *slog.Logger,
+	settings *config.Config, table *schema.Schema, version *clusterversion.Gate,
+	checkSplit func(context.Context) error, logger *slog.Logger,
 ) (*Cluster, error) {
 	c := &Cluster{logger: logger, processCount: len(settings.ListNodes(config.RoleSplitter)) + len(settings.ListNodes(config.RoleGateway))}
 	var errs []error
 	open := func(database config.Database, log change.LogID) *Store {
 		url, urlErr := settings.ResolveURL(database)
 		store, err := Open(Options{URL: url, SchemaName: database.Schema, Schema: table, ShardCount: settings.Shards, Log: log,
-			Source: c.Total, Version: version, Logger: logger})
+			Source: c.Total, CheckSplit: checkSplit, Version: version, Logger: logger})
 		if errs = append(errs, urlErr, err); err == nil {
 			c.stores = append(c.stores, store)
 		}
@@ -129,15 +130,6 @@ func (c *Cluster) Prepare(ctx context.Context, topology *change.Topology) error 
 	return forEachStore(c.stores, func(_ int, store *Store) error {
 		return retryWhileLocked(ctx, func() error { return store.Prepare(ctx, others) })
 	})
-}
-
-// Uninstall removes everything that the stores added, the source's last. The total table must own every shard.
-func (c *Cluster) Uninstall(ctx context.Context) error {
-	uninstall := func(_ int, store *Store) error { return store.Uninstall(ctx) }
-	if err := forEachStore(slices.Concat(c.Shards, c.Copies), uninstall); err != nil || c.Total == nil {
-		return err
-	}
-	return uninstall(0, c.Total)
 }
 
 // CollectGarbageContinuously runs CollectGarbage on every store until ctx ends.

@@ -1,17 +1,20 @@
 package postgres_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/lifecycle"
 	"github.com/tablesplit/tablesplit/internal/postgres"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
@@ -39,7 +42,9 @@ func TestClusterFromConfiguration(t *testing.T) {
 	requireNoError(t, err)
 	s.schema, err = schema.New(settings.Schema)
 	requireNoError(t, err)
-	cluster, err := postgres.OpenCluster(settings, s.schema, nil, slog.Default())
+	var isAborted atomic.Bool
+	checkSplit := func(context.Context) error { return (&lifecycle.Split{IsStarted: !isAborted.Load()}).CheckActive() }
+	cluster, err := postgres.OpenCluster(settings, s.schema, nil, checkSplit, slog.Default())
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = cluster.Close() })
 	s.total, s.topology = cluster.Total, change.NewTopology(cluster.Total, cluster.ListShardStores(), nil)
@@ -53,14 +58,39 @@ func TestClusterFromConfiguration(t *testing.T) {
 	}) || !failure.Is(cluster.Prepare(s.ctx, s.topology), failure.Refused) {
 		t.Fatalf("the findings are %+v, expected a failure that refuses the start", findings)
 	}
-	requireNoError(t, cluster.Uninstall(s.ctx))
+	stores := slices.Concat(cluster.Shards, cluster.Copies, []*postgres.Store{cluster.Total})
+	s.abortStores(stores...)
 	s.exec(shards, "DROP TABLE shard_1.shipments") // Uninstall has left the table that it did not create.
 
 	requireNoError(t, cluster.Prepare(s.ctx, s.topology))
 	s.start()
 	s.assertQuery(shards, "SELECT count(*) FROM ((TABLE shard_0.shipments UNION ALL TABLE shard_1.shipments) INTERSECT TABLE bi.shipments) rows", "200")
 	s.stopStreams()
-	requireNoError(t, cluster.Uninstall(s.ctx))
+	for _, store := range stores {
+		if err := store.Uninstall(s.ctx); !failure.Is(err, failure.Superseded) {
+			t.Fatalf("the clean-up of an earlier abort returned %v, expected Superseded", err)
+		}
+	}
+	isAborted.Store(true)
+	s.abortStores(stores...)
+	// Neither a paused start nor a paused reader installs anything again.
+	_, joinErr := cluster.Shards[0].Join(s.ctx, &change.Join{Log: change.TotalLog, ReaderTerm: 1, Position: 1})
+	for _, err := range []error{joinErr, cluster.Total.Retain(s.ctx, 0), cluster.Prepare(s.ctx, s.topology)} {
+		if !failure.Is(err, failure.Superseded) {
+			t.Fatalf("a call after the abort returned %v, expected Superseded", err)
+		}
+	}
 	s.assertQuery(shards, "SELECT count(*) FROM pg_class WHERE relname = 'shipments'", "0")
 	s.assertQuery(s.source, "SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'tablesplit%'", "0")
+}
+
+// abortStores does to each store what an abort does.
+func (s *split) abortStores(stores ...*postgres.Store) {
+	state, err := s.total.GetState(s.ctx)
+	requireNoError(s.T, err)
+	for _, store := range stores {
+		stop := &change.Reset{Action: change.ActionStop, Generation: 1, Discard: store != s.total, Owners: state.ListOwners()}
+		requireNoError(s.T, store.Reset(s.ctx, stop))
+		requireNoError(s.T, store.Uninstall(s.ctx))
+	}
 }

@@ -135,9 +135,7 @@ func TestSequencesStayUniqueInASecondSplit(t *testing.T) {
 		s.exec(s.shards[0], "INSERT INTO orders (account_id) VALUES ($1)", findShardKey(0, 0))
 		s.handOff(false)
 		s.stopStreams()
-		for _, store := range slices.Backward(s.stores) {
-			requireNoError(t, store.Uninstall(s.ctx))
-		}
+		s.abortStores(s.stores...)
 	}
 	s.assertQuery(s.source, "SELECT count(DISTINCT number) FROM orders", "2")
 }
@@ -396,7 +394,7 @@ func TestOwnerNeedsNoSuperuser(t *testing.T) {
 	s.assertConverged()
 	s.handOff(false)
 	s.stopStreams()
-	requireNoError(t, s.total.Uninstall(s.ctx))
+	s.abortStores(s.total)
 }
 
 func TestUninstallRestoresTheSource(t *testing.T) {
@@ -407,9 +405,7 @@ func TestUninstallRestoresTheSource(t *testing.T) {
 	source, shard := s.queryText(s.source, objects), s.queryText(s.shards[0], objects)
 	s.start()
 	s.stopStreams()
-	for _, store := range s.stores {
-		requireNoError(t, store.Uninstall(s.ctx))
-	}
+	s.abortStores(s.stores...)
 	s.assertQuery(s.source, objects, source)
 	s.assertQuery(s.shards[0], objects, shard)
 	s.exec(s.source, "INSERT INTO orders (account_id) VALUES (2)")

@@ -97,7 +97,7 @@ func (r *remote) Repair(ctx context.Context, patch *change.Patch) error {
 }
 
 func encodePatch(table *schema.Schema, patch *change.Patch) []byte {
-	projected := change.Patch{Snapshots: patch.Snapshots, Completed: patch.Completed}
+	projected := change.Patch{Snapshots: patch.Snapshots, Completed: patch.Completed, Generation: patch.Generation}
 	for _, row := range patch.Rows {
 		if row.Deleted {
 			row.Value = nil

@@ -51,6 +51,9 @@ func (w *world) observe(n *node) {
 			}
 		}
 	}
+	if w.profile.hasCommands {
+		w.checkLifecycle(n)
+	}
 	if w.profile.hasRecoveries {
 		w.observeTables()
 	} else if n.target.Log >= 0 && after.Owns(&after.Shards[0]) {

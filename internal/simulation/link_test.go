@@ -119,7 +119,14 @@ func (l *link) Repair(ctx context.Context, patch *change.Patch) error {
 }
 
 func (l *link) Reset(ctx context.Context, reset *change.Reset) error {
-	return sendCommand(ctx, l, "Reset", nil, func(ctx context.Context) error { return l.node.store.Reset(ctx, reset) })
+	reset, _ = copyMessage(reset)
+	return sendCommand(ctx, l, "Reset", nil, func(ctx context.Context) error {
+		err := l.node.store.Reset(ctx, reset)
+		if err == nil {
+			l.world.checkResetIsCurrent(l.node, reset)
+		}
+		return err
+	})
 }
 
 func (l *link) Amend(ctx context.Context, amendment *change.Amendment) error {
@@ -151,7 +158,13 @@ func (l *link) Retain(ctx context.Context, position uint64) error {
 }
 
 func (l *link) ReleaseLog(ctx context.Context) error {
-	return sendCommand(ctx, l, "ReleaseLog", nil, l.node.store.ReleaseLog)
+	return sendCommand(ctx, l, "ReleaseLog", nil, func(ctx context.Context) error {
+		err := l.node.store.ReleaseLog(ctx)
+		if err == nil && l.world.controller.getSplit().IsStarted {
+			l.world.reportViolation("promise 3: the log of %s was released under a running split", l.node.name)
+		}
+		return err
+	})
 }
 
 var errPageReceived = errors.New("one page was received")

@@ -18,6 +18,7 @@ func TestMutationsAreDetected(t *testing.T) {
 	for name, test := range map[mutation.Name]string{
 		mutation.Guard: plain, mutation.Tombstones: plain, mutation.Floor: plain, mutation.Fence: plain,
 		mutation.Jump: withRecoveries, mutation.Confirmation: withRecoveries,
+		mutation.Generation: "TestSchedulesWithCommands",
 	} {
 		t.Run(string(name), func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+test+"$")

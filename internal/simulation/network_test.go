@@ -61,7 +61,7 @@ func (l *link) drawFate(method string, argument []byte) fate {
 		return drawDuration(random, maxHealthyDelay)
 	}
 	delayProbability := w.profile.delayProbability
-	if method == "Commit" || method == "Repair" {
+	if method == "Commit" || method == "Repair" || method == "ReleaseLog" {
 		delayProbability = w.profile.lateChunkProbability
 	}
 	result := fate{

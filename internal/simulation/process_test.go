@@ -84,7 +84,7 @@ func (w *world) isPaused(name string) bool {
 
 func (w *world) startSplit() {
 	for log := change.TotalLog; int(log) < w.profile.shardCount; log++ {
-		w.readers = append(w.readers, w.startService("reader of "+log.String(), func(ctx context.Context, topology *change.Topology, term uint64) {
+		w.readers = append(w.readers, w.startSplitService("reader of "+log.String(), func(ctx context.Context, topology *change.Topology, term uint64) {
 			// Run returns only when the process has crashed or is superseded.
 			_ = stream.NewReader(stream.Options{
 				Topology: topology, Log: log, Term: term, IsPaused: w.isPaused, DisableOriginFilter: w.profile.disablesOriginFilter,
@@ -92,12 +92,12 @@ func (w *world) startSplit() {
 			}).Run(ctx)
 		}))
 	}
-	w.copier = w.startService("copier", func(ctx context.Context, topology *change.Topology, _ uint64) {
+	w.copier = w.startSplitService("copier", func(ctx context.Context, topology *change.Topology, _ uint64) {
 		_ = backfill.NewCoordinator(backfill.Options{
 			Topology: topology, IsPaused: w.isPaused, RangeBytes: rangeBytes, GetParallelism: func() int { return 3 }, Logger: slog.New(slog.DiscardHandler),
 		}).Run(ctx)
 	})
-	w.resolver = w.startService("resolver", func(ctx context.Context, topology *change.Topology, _ uint64) { handoff.RunResolver(ctx, topology) })
+	w.resolver = w.startSplitService("resolver", func(ctx context.Context, topology *change.Topology, _ uint64) { handoff.RunResolver(ctx, topology) })
 }
 
 // startOperator requests handoffs and verifies at random until the faults end.
@@ -109,7 +109,7 @@ func (w *world) startOperator() {
 		}
 	}}
 	w.driver.startSuccessor(0)
-	w.startService("verifier", func(ctx context.Context, topology *change.Topology, _ uint64) {
+	w.startSplitService("verifier", func(ctx context.Context, topology *change.Topology, _ uint64) {
 		random := w.newRandom("verifier")
 		for wait.Sleep(ctx, drawDuration(random, faultDuration)) && !w.isHealed.Load() {
 			report, err := verify.Run(ctx, verify.Options{Topology: topology, Repair: random.IntN(2) == 0, RangeBytes: 4 * rangeBytes, Timeout: time.Second})
@@ -123,12 +123,16 @@ func (w *world) startOperator() {
 }
 
 func (w *world) requestHandoff(ctx context.Context, topology *change.Topology, random *rand.Rand) {
-	request := handoff.Request{ToShards: random.IntN(2) == 0}
+	split := w.controller.getSplit()
+	if !split.IsStarted {
+		return
+	}
+	request := handoff.Request{ToShards: random.IntN(2) == 0, CommandGeneration: split.LastGeneration}
 	if random.IntN(2) == 0 {
 		request.Shards = []int{random.IntN(w.profile.shardCount)}
 	}
 	// A refusal is a normal outcome under faults.
-	result, _ := handoff.Run(ctx, topology, request)
+	result, _ := handoff.Run(ctx, topology.WithGeneration(split.SplitGeneration), request)
 	for _, shard := range result.Shards {
 		if shard.IsMoved {
 			w.count(map[bool]string{true: "cutover", false: "rollback"}[request.ToShards])

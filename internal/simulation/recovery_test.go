@@ -34,7 +34,7 @@ var requiredRecoveryEvents = []string{
 }
 
 func TestSchedulesWithForcedRecoveries(t *testing.T) {
-	checkSeeds(t, firstRecoverySeed+*firstSeed, requiredRecoveryEvents)
+	checkSeeds(t, firstRecoverySeed+*firstSeed, *seedCount, requiredRecoveryEvents)
 }
 
 // startRecoveryServices starts what each table's leader runs, and the supervisor.

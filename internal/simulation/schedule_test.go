@@ -27,6 +27,7 @@ func runSchedule(seed uint64, spoolDirectory string, printTrace func(string)) *w
 	ctx, cancel := context.WithCancel(context.Background())
 	profile := drawProfile(rand.New(rand.NewPCG(seed, 0)))
 	profile.hasRecoveries = seed >= firstRecoverySeed
+	profile.hasCommands = seed&firstCommandSeed != 0
 	w := newWorld(ctx, seed, profile, spoolDirectory)
 	w.printTrace = printTrace
 	loader := w.newClient(0)
@@ -37,6 +38,9 @@ func runSchedule(seed uint64, spoolDirectory string, printTrace func(string)) *w
 	}
 	w.startSplit()
 	w.startOperator()
+	if profile.hasCommands {
+		w.goroutines.Go(w.issueCommands)
+	}
 	w.goroutines.Go(w.collectTombstones)
 	if profile.hasRecoveries {
 		w.startRecoveryServices()
@@ -58,6 +62,9 @@ func runSchedule(seed uint64, spoolDirectory string, printTrace func(string)) *w
 	w.isHealed.Store(true)
 	clients.Wait()
 	wait.Sleep(ctx, drainDuration)
+	if profile.hasCommands {
+		w.completeCommands()
+	}
 
 	isSettled := w.waitUntilSettled(recoveryTimeout, "recovery") && w.checkHealthyOperation(loader)
 	cancel()
@@ -110,9 +117,11 @@ func (w *world) waitUntilSettled(timeout time.Duration, phase string) bool {
 func (w *world) checkHealthyOperation(c *client) bool {
 	ctx, cancel := context.WithTimeout(w.context, recoveryTimeout)
 	defer cancel()
-	topology := w.newTopology(c.process)
-	if _, err := handoff.Run(ctx, topology, handoff.Request{ToShards: c.random.IntN(2) == 0}); err != nil {
-		w.reportViolation("the handoff after recovery failed: %v", err)
+	split := w.controller.getSplit()
+	topology := w.newTopology(c.process).WithGeneration(split.SplitGeneration)
+	request := handoff.Request{ToShards: c.random.IntN(2) == 0, CommandGeneration: split.LastGeneration}
+	if _, err := handoff.Run(ctx, topology, request); (err != nil) != (split.IsFinished && !request.ToShards) {
+		w.reportViolation("the handoff after recovery returned %v, with IsFinished = %t", err, split.IsFinished)
 	}
 	w.resendLastWrites(ctx)
 	for range 3 {

@@ -59,9 +59,9 @@ func describeViolations(w *world) string {
 	return fmt.Sprintf("seed %d (replay it with -run 'TestSchedules$' -seed %d -v):\n%s", w.seed, w.seed, strings.Join(w.violations, "\n"))
 }
 
-func TestSchedules(t *testing.T) { checkSeeds(t, *firstSeed, requiredEvents) }
+func TestSchedules(t *testing.T) { checkSeeds(t, *firstSeed, *seedCount, requiredEvents) }
 
-func checkSeeds(t *testing.T, first uint64, requiredEvents []string) {
+func checkSeeds(t *testing.T, first, count uint64, requiredEvents []string) {
 	if *replayedSeed != 0 {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 		w := runSeed(t, *replayedSeed, t.TempDir(), func(line string) { fmt.Println(line) })
@@ -71,7 +71,7 @@ func checkSeeds(t *testing.T, first uint64, requiredEvents []string) {
 		return
 	}
 	counts, failureCount := map[string]int{}, 0
-	runSeeds(t, first, *seedCount, func(w *world) bool {
+	runSeeds(t, first, count, func(w *world) bool {
 		for event, count := range w.counts {
 			counts[event] += count
 		}

@@ -26,9 +26,9 @@ type profile struct {
 	delayProbability, lateChunkProbability float64
 	lossProbability, duplicateProbability  float64
 	// handoffCrashProbability is how often a handoff step is followed at once by the death of its driver and the reader.
-	handoffCrashProbability float64
-	faults                  []fault
-	hasRecoveries           bool
+	handoffCrashProbability    float64
+	faults                     []fault
+	hasRecoveries, hasCommands bool
 }
 
 func choose[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
@@ -78,6 +78,7 @@ type world struct {
 	goroutines     sync.WaitGroup
 	cluster        *memorystore.Cluster
 	nodes          []*node
+	controller     *controller
 	keys           [][]byte
 	// isHealed ends all faults.
 	isHealed atomic.Bool
@@ -105,6 +106,7 @@ func newWorld(ctx context.Context, seed uint64, profile profile, spoolDirectory 
 		ReplicaCount:          2,
 		LogsReplicatedChanges: profile.logsReplicatedChanges,
 	})
+	w.controller = newController(!profile.hasCommands)
 	for i := range profile.keyCount {
 		w.keys = append(w.keys, []byte{'a' + byte(i)})
 	}

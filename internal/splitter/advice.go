@@ -6,6 +6,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/controller"
+	"github.com/tablesplit/tablesplit/internal/lifecycle"
 )
 
 func countCutOver(status *admin.Status) int {
@@ -19,7 +20,14 @@ func countCutOver(status *admin.Status) int {
 }
 
 func derivePhase(status *admin.Status, state *controller.State) admin.Phase {
+	active := state.GetOperation()
 	switch cutOverCount := countCutOver(status); {
+	case state.IsFinished:
+		return admin.PhaseFinished
+	case active != nil && active.Kind == lifecycle.KindAbort:
+		return admin.PhaseAborting
+	case active != nil && active.Kind == lifecycle.KindStart:
+		return admin.PhaseStarting
 	case cutOverCount == len(status.Shards):
 		return admin.PhaseCutOver
 	case cutOverCount > 0:
@@ -53,6 +61,8 @@ func suggestNextStep(status *admin.Status, state *controller.State) string {
 		return "Start a majority of the controller nodes again."
 	case isUnreachable:
 		return "Fix the problems first: the runbook has a section for each."
+	case state.GetOperation() != nil:
+		return "Wait: " + describeOperation(state.GetOperation()) + "."
 	case status.Phase == admin.PhaseIdle:
 		return "Run `tablesplit check`, then `tablesplit start`."
 	case !state.IsStarted:

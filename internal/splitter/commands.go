@@ -103,15 +103,6 @@ func forEachTarget(targets []change.Target, action func(change.Target) error) er
 	return nil
 }
 
-func (s *Service) serveStart(ctx context.Context, principal string, _ admin.Empty) (admin.Empty, error) {
-	if s.Hooks.Prepare != nil {
-		if err := s.Hooks.Prepare(ctx); err != nil {
-			return admin.Empty{}, err
-		}
-	}
-	return admin.Empty{}, s.submit(ctx, controller.Command{SetStarted: new(true)}, principal, "start", "")
-}
-
 func (s *Service) servePause(ctx context.Context, principal string, request admin.PauseRequest) (admin.Empty, error) {
 	if _, err := s.findTargets(request.Target); err != nil && request.Target != "copy" {
 		return admin.Empty{}, err

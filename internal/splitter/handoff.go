@@ -42,7 +42,9 @@ func (s *Service) serveHandoff(ctx context.Context, principal string, request ad
 	if s.Hooks.BeforeHandoff != nil {
 		s.Hooks.BeforeHandoff(ctx)
 	}
-	outcome, err := handoff.Run(ctx, s.Topology, handoff.Request{Shards: request.Shards, ToShards: request.ToShards, DryRun: request.DryRun})
+	outcome, err := handoff.Run(ctx, s.Topology.WithGeneration(state.SplitGeneration), handoff.Request{
+		Shards: request.Shards, ToShards: request.ToShards, DryRun: request.DryRun, CommandGeneration: state.LastGeneration,
+	})
 	result.MaxStallSeconds = outcome.MaxStall.Seconds()
 	for _, shard := range outcome.Shards {
 		if shard.IsMoved {
@@ -79,6 +81,8 @@ func (s *Service) checkIntent(state *controller.State, request admin.HandoffRequ
 	switch {
 	case !state.IsStarted:
 		return failure.New(failure.Refused, reasonNotStarted)
+	case request.ToShards && state.GetOperation() != nil:
+		return state.CheckIdle()
 	case request.ToShards && state.LastVerify == nil:
 		return failure.New(failure.Refused, "a cutover needs a passed `tablesplit verify`")
 	case request.ToShards && !state.IsVerified():
@@ -107,7 +111,8 @@ func (s *Service) assessHandoff(ctx context.Context, o *observation, status *adm
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
-		err = handoff.Check(ctx, s.Topology, handoff.Request{ToShards: toShards})
+		request := handoff.Request{ToShards: toShards, CommandGeneration: o.State.LastGeneration}
+		err = handoff.Check(ctx, s.Topology.WithGeneration(o.State.SplitGeneration), request)
 	}
 	if err != nil {
 		return admin.Safety{Reason: err.Error()}

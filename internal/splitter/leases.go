@@ -16,6 +16,8 @@ import (
 const (
 	// resolverJob runs on every splitter, without a lease.
 	resolverJob = "resolver"
+	// operationJob runs on the coordinator, also before the split has started.
+	operationJob = "operation"
 	// supervisorJob runs beside the coordinator.
 	supervisorJob = "supervisor"
 	// minShardReaderBytes is the least memory and spool that a shard's reader gets.
@@ -23,11 +25,11 @@ const (
 	leaseRenewalDelay   = 3 * time.Second
 )
 
-// job is work that runs while the node holds a lease in one term.
+// job is work that runs while the node holds a lease in one term of one split.
 type job struct {
-	term uint64
-	run  func(ctx context.Context)
-	stop context.CancelFunc
+	term, splitGeneration uint64
+	run                   func(ctx context.Context)
+	stop                  context.CancelFunc
 }
 
 // Run keeps the node's jobs equal to its leases until ctx ends.
@@ -39,7 +41,8 @@ func (s *Service) Run(ctx context.Context) {
 		state, changed := s.Controller.GetState()
 		assigned := s.listJobs(state)
 		for name, current := range running {
-			if next, isAssigned := assigned[name]; !isAssigned || next.term != current.term {
+			next, isAssigned := assigned[name]
+			if !isAssigned || next.term != current.term || state.SplitGeneration != current.splitGeneration {
 				current.stop()
 				delete(running, name)
 			}
@@ -47,7 +50,7 @@ func (s *Service) Run(ctx context.Context) {
 		for name, next := range assigned {
 			if _, isRunning := running[name]; !isRunning {
 				jobContext, stop := context.WithCancel(ctx)
-				next.stop = stop
+				next.stop, next.splitGeneration = stop, state.SplitGeneration
 				running[name] = next
 				goroutines.Go(func() { next.run(jobContext) })
 			}
@@ -61,19 +64,26 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 func (s *Service) listJobs(state *controller.State) map[string]job {
-	if !state.IsStarted {
-		return nil
+	jobs := map[string]job{}
+	if active := state.GetOperation(); active != nil && state.Leases[controller.CoordinatorLease].Node == s.NodeName {
+		jobs[operationJob] = s.newOperationJob(*active)
 	}
-	jobs := map[string]job{resolverJob: {run: func(ctx context.Context) { handoff.RunResolver(ctx, s.Topology) }}}
+	if !state.IsStarted {
+		return jobs
+	}
+	topology := s.Topology.WithGeneration(state.SplitGeneration)
+	jobs[resolverJob] = job{run: func(ctx context.Context) { handoff.RunResolver(ctx, topology) }}
 	if lease := state.Leases[controller.CoordinatorLease]; lease.Node == s.NodeName {
-		jobs[controller.CoordinatorLease] = job{term: lease.Term, run: s.runCoordinator}
+		jobs[controller.CoordinatorLease] = job{term: lease.Term, run: func(ctx context.Context) {
+			s.runCoordinator(ctx, topology)
+		}}
 		jobs[supervisorJob] = job{term: lease.Term, run: s.newSupervisor().Run}
 	}
 	for log := change.TotalLog; int(log) < s.Cluster.Shards; log++ {
 		name := controller.GetReaderLease(log)
 		if lease := state.Leases[name]; lease.Node == s.NodeName {
 			jobs[name] = job{term: lease.Term, run: func(ctx context.Context) {
-				s.runReader(ctx, log, lease.Term)
+				s.runReader(ctx, topology, log, lease.Term)
 				s.renewLease(ctx, name, lease.Term)
 			}}
 		}
@@ -81,14 +91,14 @@ func (s *Service) listJobs(state *controller.State) map[string]job {
 	return jobs
 }
 
-func (s *Service) runReader(ctx context.Context, log change.LogID, term uint64) {
+func (s *Service) runReader(ctx context.Context, topology *change.Topology, log change.LogID, term uint64) {
 	memoryBytes, spoolBytes := s.MemoryBytes/16, int64(s.Cluster.SpoolLimit)
 	if log != change.TotalLog {
 		shardCount := int64(s.Cluster.Shards)
 		memoryBytes, spoolBytes = max(2*memoryBytes/shardCount, minShardReaderBytes), max(spoolBytes/shardCount, minShardReaderBytes)
 	}
 	reader := stream.NewReader(stream.Options{
-		Topology: s.Topology, Log: log, Term: term, SpoolDirectory: s.SpoolDirectory, MemoryBytes: memoryBytes, SpoolBytes: spoolBytes,
+		Topology: topology, Log: log, Term: term, SpoolDirectory: s.SpoolDirectory, MemoryBytes: memoryBytes, SpoolBytes: spoolBytes,
 		IsPaused: func(target string) bool { return s.getState().IsPaused(target) },
 		Logger:   s.Logger, Metrics: s.Metrics,
 	})
@@ -122,9 +132,9 @@ func (s *Service) renewLease(ctx context.Context, name string, term uint64) {
 	}
 }
 
-func (s *Service) runCoordinator(ctx context.Context) {
+func (s *Service) runCoordinator(ctx context.Context, topology *change.Topology) {
 	coordinator := backfill.NewCoordinator(backfill.Options{
-		Topology: s.Topology, Execute: s.executeCopy, GetParallelism: s.tasks.getParallelism,
+		Topology: topology, Execute: s.executeCopy, GetParallelism: s.tasks.getParallelism,
 		IsPaused:    func(name string) bool { return s.getState().IsPaused(name) },
 		GetRowLimit: func() int { return int(s.getState().RowsPerSecondLimit) },
 		GetLag:      func() time.Duration { return s.measureLag(ctx) },

@@ -38,8 +38,9 @@ type Options struct {
 type Hooks struct {
 	// Check returns the back end's own preflight findings.
 	Check func(ctx context.Context) []admin.Finding
-	// Prepare runs before the streams start, and CleanUp after an abort has stopped them.
-	Prepare, CleanUp func(ctx context.Context) error
+	// Prepare and CleanUp are those of lifecycle.Driver.
+	Prepare func(ctx context.Context) error
+	CleanUp func(ctx context.Context, target change.Target) error
 	// BeforeHandoff runs before a cutover or a rollback is checked.
 	BeforeHandoff func(ctx context.Context)
 }

@@ -76,6 +76,9 @@ func (s *Service) buildStatus(ctx context.Context) *admin.Status {
 	}
 	s.addNodes(status, o)
 	s.addClusterVersion(ctx, status, o)
+	if active := o.State.GetOperation(); active != nil && active.LastError != "" {
+		addProblem(status, "%s", describeOperation(active))
+	}
 	s.addShards(status, o)
 	addSinks(status, o)
 	s.addLogs(status, o)

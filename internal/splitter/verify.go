@@ -38,7 +38,8 @@ func (s *Service) runVerify(ctx context.Context, principal string, request admin
 	var report verify.Report
 	err = s.runWhileValid(ctx, func(current *controller.State) error { return current.CheckGeneration(state.Generation) }, func(ctx context.Context) (err error) {
 		report, err = verify.Run(ctx, verify.Options{
-			Topology: s.Topology, Repair: request.Repair, Execute: s.tasks.executeVerify, Pacer: coordinator.GetPacer(), OnProgress: onProgress,
+			Topology: s.Topology.WithGeneration(state.SplitGeneration), Repair: request.Repair,
+			Execute: s.tasks.executeVerify, Pacer: coordinator.GetPacer(), OnProgress: onProgress,
 		})
 		if err != nil && ctx.Err() == nil {
 			// verify.Run has retried already, so the client must not.

@@ -18,6 +18,9 @@ func (s *Service) serveWait(ctx context.Context, _ string, until admin.Condition
 	if until != admin.UntilCopied && until != admin.UntilCaughtUp {
 		return admin.Empty{}, failure.New(failure.Invalid, "the condition is %q, and must be copied or caught-up", until)
 	}
+	if err := s.waitUntilNoOperation(ctx); err != nil {
+		return admin.Empty{}, err
+	}
 	if _, err := s.requireStarted(ctx); err != nil {
 		return admin.Empty{}, err
 	}

@@ -118,7 +118,7 @@ func (f *follower) joinAtHead(
 	return result.Cursor, err
 }
 
-// hasCursorMoved reports whether the sink answers with another cursor than the follower's.
+// hasCursorMoved reports whether the sink answers with another cursor than the follower's, or has lost the start.
 func (f *follower) hasCursorMoved(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, cursorCheckTimeout)
 	defer cancel()
@@ -127,5 +127,6 @@ func (f *follower) hasCursorMoved(ctx context.Context) bool {
 		return false
 	}
 	cursor := state.FindCursor(f.reader.options.Log)
-	return cursor == nil || cursor.Position != f.cursor
+	return cursor == nil || cursor.Position != f.cursor ||
+		state.GetLifecycle().SplitGeneration < f.reader.options.Topology.Generation
 }

@@ -165,6 +165,7 @@ func (p *patcher) applyPatch(ctx context.Context, target *change.Target, patch *
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
+	patch.Generation = p.topology.Generation
 	if err := target.Sink.Repair(ctx, patch); err != nil {
 		p.recordFailure(target, fmt.Errorf("patch %s: %w", target.Name, err))
 	}
