@@ -24,6 +24,9 @@ const (
 	CodeFenced = "TS002"
 	// CodeShardKeyChange means that an update changed the shard key after cutover.
 	CodeShardKeyChange = "TS003"
+	// CodeUnrouted means that a statement changed no row of a source that is the write side of only some shards, in a
+	// transaction that did not name its shard key. RunTransaction names it.
+	CodeUnrouted = "TS004"
 )
 
 const (
@@ -120,7 +123,7 @@ func formatShardKey(shardKey any) (string, error) {
 	return "", errors.Join(fmt.Errorf("pgroute: shardKey has type %T, expected a non-NULL integer or string", shardKey), err)
 }
 
-// checkSide calls the function that the fence triggers call, which holds off a handoff until the transaction ends.
+// checkSide routes the transaction to the key's shard, which holds off a handoff until the transaction ends.
 // The server computes the shard itself, so a wrong list of shards cannot send a read to a table that lacks the rows.
 // If the key's type has another text for the value, as for a UUID in upper case, checkSide only stores that in keyText.
 func (r *Router) checkSide(ctx context.Context, tx pgx.Tx, side Table, keyText *string, isOnShard bool) error {

@@ -81,6 +81,7 @@ type ExclusiveLog interface {
 
 // Source reads the rows of shards that the store owns, and returns WrongOwner for others.
 // Each read is from one snapshot that is at least as new as the call. Callbacks must not retain their arguments.
+// Once the log is retained, a read may wait for its Tail to run (R3).
 type Source interface {
 	// SplitRanges returns consecutive ranges that cover every key, each with about targetBytes of uncompressed rows.
 	// It works whoever owns the shards.
@@ -92,7 +93,7 @@ type Source interface {
 	// ScanReceipts passes the receipts of shards to receive, in one or more pages of which the last has IsLast.
 	ScanReceipts(ctx context.Context, shards []int, receive func(*ReceiptPage) error) error
 	// HasRowVersions reports whether scanned rows carry the versions of their log records.
-	// If not, they carry a version no higher than Snapshot.Low, and only their contents can be compared.
+	// If not, they carry a version no higher than Snapshot.High, and only their contents can be compared.
 	HasRowVersions() bool
 }
 

@@ -109,7 +109,7 @@ func (f *storeFixture) assertEqualRows(actual, expected []change.Row) {
 }
 
 func testScansCoverTheTable(f *storeFixture) {
-	f.require(f.Total.Retain(f.ctx, 0))
+	f.startTail()
 	f.insertRows(0, 60)
 	f.write(newDelete(0, 10), change.OutcomeDeleted)
 	ranges, err := f.Total.SplitRanges(f.ctx, 2000)
@@ -139,7 +139,7 @@ func testScansCoverTheTable(f *storeFixture) {
 }
 
 func testReadRowsReturnsTombstones(f *storeFixture) {
-	f.require(f.Total.Retain(f.ctx, 0))
+	f.startTail()
 	f.insertRows(0, 4)
 	f.write(newDelete(0, 2), change.OutcomeDeleted)
 	patch, err := f.Total.ReadRows(f.ctx, [][]byte{newKey(0, 0), newKey(0, 2), newKey(0, 4)})

@@ -82,6 +82,19 @@ func (f *storeFixture) listRows(shards ...int) []change.Row {
 	return slices.DeleteFunc(rows, func(row change.Row) bool { return !slices.Contains(shards, row.Shard) })
 }
 
+// startTail retains the total table's log and tails it until the test ends, as a reader does before the first chunk (R3).
+func (f *storeFixture) startTail() {
+	f.require(f.Total.Retain(f.ctx, 0))
+	head := f.getState(f.Total).Head
+	ctx, cancel := context.WithCancel(f.ctx)
+	var tail sync.WaitGroup
+	f.Cleanup(func() {
+		cancel()
+		tail.Wait()
+	})
+	tail.Go(func() { _ = f.Total.Tail(ctx, head, func(change.Page) error { return nil }) })
+}
+
 // startSplit runs every reader and the copy until the test ends, and waits until all stores are complete.
 func (f *storeFixture) startSplit() {
 	ctx, cancel := context.WithCancel(f.ctx)
@@ -113,7 +126,7 @@ func (f *storeFixture) waitUntilComplete() {
 // applyStep commits one step of a handoff at the shard's owner, and returns the ownership afterwards.
 func (f *storeFixture) applyStep(kind change.RecordKind, expected change.Ownership) change.Ownership {
 	f.Helper()
-	owners, err := f.topology.GetStore(change.OwnerLog(expected.Shard, expected.Epoch)).Handoff(f.ctx, []change.Handoff{{Kind: kind, Ownership: expected}})
+	owners, err := f.topology.GetStore(change.OwnerLog(expected.Shard, expected.Epoch)).Handoff(f.ctx, []change.Handoff{{Kind: kind, Ownership: expected, Generation: f.topology.Generation}})
 	f.require(err)
 	return owners[0]
 }

@@ -51,6 +51,11 @@ type ShardResult struct {
 	Error string `json:"error,omitempty"`
 }
 
+// Preparer is a total table that has work to do before it can be fenced. That work is not part of the stall.
+type Preparer interface {
+	PrepareHandoff(ctx context.Context) error
+}
+
 // transfer is the progress of one requested shard.
 type transfer struct {
 	machine
@@ -86,6 +91,11 @@ func Run(ctx context.Context, topology *change.Topology, request Request) (Resul
 		}
 	}
 	pending := slices.DeleteFunc(slices.Clone(transfers), func(t *transfer) bool { return t.phase == phaseDone })
+	if preparer, isPreparer := topology.Total.(Preparer); isPreparer && len(pending) > 0 && request.ToShards && !request.DryRun {
+		if err := preparer.PrepareHandoff(ctx); err != nil {
+			return result, err
+		}
+	}
 	for attemptCount := 1; len(pending) > 0 && !request.DryRun; attemptCount++ {
 		runAttempt(ctx, topology, pending)
 		recordEpochs(pending)

@@ -59,17 +59,13 @@ func TestInfiniteTimeInKey(t *testing.T) {
 	rowCount := 0
 	for _, keyRange := range ranges {
 		_, err := s.total.Scan(s.ctx, &change.Scan{Range: keyRange}, func(rows []change.Row) error {
-			for _, row := range rows {
-				// A row has the initial version unless the triggers encode its key as Go does.
-				if row.Version.Position > 1 {
-					rowCount++
-				}
-			}
+			rowCount += len(rows)
 			return nil
 		})
 		requireNoError(t, err)
 	}
 	s.assertQuery(s.source, "SELECT count(*) FROM rates", fmt.Sprint(rowCount))
+	s.assertStreamedVersionsAreFound()
 }
 
 // The write would be acknowledged, and its key not found.

@@ -18,18 +18,20 @@ import (
 )
 
 // formatVersion is the version of the metadata schema and of the logical messages.
-const formatVersion = 1
+const formatVersion = 2
 
-// The second keys of a store's advisory locks. They are taken in the order lane, drain, commit.
+// The second keys of a store's advisory locks. They are taken in the order lane, drain, shard, commit.
 const (
 	installLock = iota
-	// drainLock is shared by each writer from its first write on, and exclusive for a fence or a release.
+	// drainLock is shared by each writer that the fence has checked, and exclusive to drain all shards at once.
 	drainLock
-	// commitLock is shared by a plain SQL transaction while it commits, and exclusive for a marker.
+	// commitLock orders the markers. PostgreSQL releases it only when the marker's transaction is visible.
 	commitLock
 	loadLock
 	slotLock
 	firstLaneLock
+	// firstShardLock plus a shard is like drainLock, for that shard alone.
+	firstShardLock = 1024
 )
 
 var errNotInstalled = errors.New("the metadata schema is not installed")
@@ -55,7 +57,8 @@ func (s *Store) expand(statement string, pairs ...string) string {
 	// A slot's name is unique in its server. The database's OID is not stored, because a restored dump has another.
 	slotName := "('" + s.metadata + "_' || (SELECT oid FROM pg_database WHERE datname = current_database()))"
 	return strings.NewReplacer(append(pairs, "{meta}", s.metadata, "{slot_name}", slotName, "{lock_class}", fmt.Sprint(s.getLockClass()),
-		"{drain_lock}", fmt.Sprint(drainLock), "{commit_lock}", fmt.Sprint(commitLock))...).Replace(statement)
+		"{drain_lock}", fmt.Sprint(drainLock), "{commit_lock}", fmt.Sprint(commitLock),
+		"{first_shard_lock}", fmt.Sprint(firstShardLock))...).Replace(statement)
 }
 
 // connect runs use on a connection of pool, and classifies its error.
@@ -119,7 +122,7 @@ func (s *Store) bind(ctx context.Context, pool *pgxpool.Pool, installs bool) (*b
 
 // dropBinding makes the next call read the catalog again, on new connections without the old prepared statements.
 func (s *Store) dropBinding() {
-	if s.binding.Swap(nil) != nil {
+	if cmp.Or(s.binding.Swap(nil), s.metadataBinding.Swap(nil)) != nil {
 		s.applicationPool.Reset()
 		s.sinkPool.Reset()
 	}
@@ -130,25 +133,47 @@ func (s *Store) isInstalled(ctx context.Context, connection *pgx.Conn) (isInstal
 	return isInstalled, err
 }
 
-func (s *Store) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding, error) {
+// connectMetadata is connectBound with a binding that has no Mapping and only the metadataStatements, and so works
+// whatever has become of the table's columns. It returns errNotInstalled instead of installing the store.
+func (s *Store) connectMetadata(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn, *binding) error) error {
+	return s.connect(ctx, pool, func(connection *pgx.Conn) (err error) {
+		bound := s.metadataBinding.Load()
+		if bound == nil {
+			if bound, err = s.loadMetadataBinding(ctx, connection); err != nil {
+				return err
+			}
+			s.metadataBinding.Store(bound)
+		}
+		return use(connection, bound)
+	})
+}
+
+func (s *Store) loadMetadataBinding(ctx context.Context, connection *pgx.Conn) (*binding, error) {
 	if isInstalled, err := s.isInstalled(ctx, connection); err != nil {
 		return nil, err
 	} else if !isInstalled {
 		return nil, errNotInstalled
 	}
-	bound := &binding{}
+	bound := &binding{statements: statements{metadataStatements: s.buildMetadataStatements()}}
 	var version, log, shardCount int
 	err := connection.QueryRow(ctx, s.expand("SELECT format_version, log, shard_count, message_prefix, {slot_name} FROM {meta}.store")).
 		Scan(&version, &log, &shardCount, &bound.messagePrefix, &bound.slotName)
 	switch {
 	case err != nil:
 		return nil, err
-	case version != formatVersion:
-		return nil, failure.New(failure.Halted, "schema %s of %s has format version %d; this release reads version %d", s.metadata, s.name, version, formatVersion)
+	case version > formatVersion:
+		return nil, failure.New(failure.Halted, "schema %s of %s has format version %d; this release reads versions 1 to %d", s.metadata, s.name, version, formatVersion)
 	case log != int(s.options.Log) || shardCount != s.options.ShardCount:
 		return nil, failure.New(failure.Halted, "the table configured as %s of %d shards belongs to another store: log %d of %d shards", s.name, s.options.ShardCount, log, shardCount)
+	case version < formatVersion:
+		return bound, s.upgrade.begin(ctx, connection)
 	}
-	if err := s.addSharedObjects(ctx, connection); err != nil {
+	return bound, nil
+}
+
+func (s *Store) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding, error) {
+	bound, err := s.loadMetadataBinding(ctx, connection)
+	if err != nil {
 		return nil, err
 	}
 	if bound.Mapping, err = s.loadMapping(ctx, connection); err != nil {
@@ -156,17 +181,6 @@ func (s *Store) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding
 	}
 	bound.statements = s.buildStatements(bound.Mapping)
 	return bound, nil
-}
-
-// addSharedObjects runs sharedScripts on a store that an earlier release installed.
-func (s *Store) addSharedObjects(ctx context.Context, connection *pgx.Conn) error {
-	var isMissing bool
-	err := connection.QueryRow(ctx, s.expand("SELECT to_regclass('{meta}.held_row') IS NULL")).Scan(&isMissing)
-	if err == nil && isMissing {
-		lock := fmt.Sprintf("SELECT pg_advisory_xact_lock(hashtext('tablesplit'), %d);\n", installLock)
-		_, err = connection.Exec(ctx, lock+s.expand(strings.Join(sharedScripts, "")))
-	}
-	return err
 }
 
 func (s *Store) loadMapping(ctx context.Context, connection *pgx.Conn) (*pgtable.Mapping, error) {

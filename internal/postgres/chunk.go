@@ -131,7 +131,7 @@ func loadRows(ctx context.Context, t *transaction, added, replacing []change.Row
 		return cmp.Or(data.err, err)
 	}
 	if !slices.ContainsFunc(remainders, func(remainder []byte) bool { return remainder != nil }) {
-		added, remainders = slices.DeleteFunc(added, func(row change.Row) bool { return row.Version == initialVersion }), nil
+		added, remainders = slices.DeleteFunc(added, hasImplicitVersion), nil
 	}
 	t.queueVersions(t.batch, absolutePositions, added, remainders)
 	return t.queueRows(replacing, false)

@@ -16,11 +16,16 @@ import (
 // A server that has started cannot tell whether it has its latest commits: it may be a promoted standby or a restored
 // backup (R12). So each shard's ownership is valid for one incarnation of the database, and is then confirmed against the
 // shard's other store, its peer. Until then the store neither acts as the shard's owner nor becomes it. See journal/review.md.
+//
+// A total table without a fence has never prepared a handoff. Its plain SQL does not wait, and it does not wait for a peer (R18).
 const (
 	isUnconfirmedCondition = "confirmed_incarnation <> {meta}.get_incarnation()"
 	restartLog             = "SELECT {meta}.restart_log($1)"
-	confirmRetryInterval   = 100 * time.Millisecond
-	peerTimeout            = 2 * time.Second
+	// requireConfirmation closes a total table that comes from a backup taken before its first handoff.
+	requireConfirmation = `UPDATE {meta}.ownership SET confirmed_incarnation = '' FROM {meta}.store WHERE NOT has_fence;
+		SELECT {meta}.install_fence()`
+	confirmRetryInterval = 100 * time.Millisecond
+	peerTimeout          = 2 * time.Second
 )
 
 // requiresConfirmation reports whether a store is the shard's owner, or may be about to become it.
@@ -40,7 +45,8 @@ func (s *Store) checkCaughtUp(shard int, isUnconfirmed, isBehind bool) error {
 	case isUnconfirmed && s.hasLog():
 		return s.newUnconfirmedError(shard)
 	case isBehind:
-		return failure.New(failure.NotReady, "the server of %s has restarted, and its copy of shard %d has not caught up with the write side yet", s.name, shard)
+		return failure.New(failure.NotReady, "the copy of shard %d in %s has not caught up with the write side yet: its server has restarted, "+
+			"or a constraint holds the row back", shard, s.name)
 	}
 	return nil
 }
@@ -91,6 +97,8 @@ func (s *Store) confirmOwnership(ctx context.Context) (isConfirmed bool, err err
 			var found []shardHistory
 			if found, c.err = peer.readHistories(ctx, "shard = $1", c.own.Shard); len(found) > 0 {
 				c.peer = found[0]
+			} else if !c.own.hasFence {
+				c.err = nil
 			}
 		}
 	})
@@ -152,7 +160,7 @@ func forgetLog(state *change.State, shard *change.ShardState, log change.LogID) 
 // changePeer commits modify at the peer, unless its ownership is no longer the expected one.
 func (s *Store) changePeer(ctx context.Context, expected *shardHistory, modify func(*change.State, *change.ShardState)) error {
 	peer := s.getPeer(expected.Shard)
-	return peer.update(ctx, []int{expected.Shard}, func(t *transaction) error {
+	return peer.updateMetadata(ctx, []int{expected.Shard}, func(t *transaction) error {
 		shard := &t.state.Shards[0]
 		if shard.Ownership != expected.Ownership || shard.IsComplete() != expected.IsComplete() {
 			return failure.New(failure.Unavailable, "the state of %s changed during the confirmation", peer.name)
@@ -166,7 +174,7 @@ func (s *Store) commitConfirmations(ctx context.Context, confirmations []confirm
 	if len(confirmations) == 0 {
 		return nil
 	}
-	err := s.updateUnconfirmed(ctx, s.shards, func(t *transaction) error {
+	err := s.connectMetadata(ctx, s.sinkPool, s.newUpdate(ctx, s.shards, true, func(t *transaction) error {
 		var shards []int
 		var sinkCursor uint64
 		hasLostCommits := false
@@ -178,6 +186,7 @@ func (s *Store) commitConfirmations(ctx context.Context, confirmations []confirm
 			}
 			if shards, hasLostCommits = append(shards, shard.Shard), hasLostCommits || c.hasLostCommits; c.adoptedEpoch != 0 {
 				s.options.Logger.Warn("the server has lost a handoff; the shard's other table is the write side, and this one will be repaired", "store", s.name, "shard", shard.Shard)
+				t.batch.Queue(s.expand("SELECT {meta}.install_fence()"))
 				shard.Epoch = c.adoptedEpoch
 				forgetLog(t.state.State, shard, s.getPeerLog(shard.Shard))
 			}
@@ -194,7 +203,7 @@ func (s *Store) commitConfirmations(ctx context.Context, confirmations []confirm
 			t.batch.Queue(s.expand("SELECT {meta}.confirm_shards($1, $2)"), shards, confirmations[0].own.incarnation)
 		}
 		return nil
-	})
+	}))
 	if err == nil {
 		runInParallel(confirmations, func(_ int, c *confirmation) { s.advanceOwnerLog(ctx, c) })
 	}
@@ -209,7 +218,7 @@ func (s *Store) advanceOwnerLog(ctx context.Context, c *confirmation) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	_ = s.getPeer(c.own.Shard).update(ctx, []int{c.own.Shard}, func(t *transaction) error {
+	_ = s.getPeer(c.own.Shard).updateMetadata(ctx, []int{c.own.Shard}, func(t *transaction) error {
 		t.batch.Queue(t.appendMarker, plainStride, []byte{})
 		return nil
 	})

@@ -1,7 +1,7 @@
 package postgres
 
 import (
-	"cmp"
+	"context"
 	"encoding/binary"
 	"slices"
 
@@ -13,80 +13,85 @@ import (
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-const (
-	maxPageBytes = 4 << 20
-	// plainStride is the distance between the positions of plain SQL changes: the increment of the position sequence.
-	plainStride = 2
-)
-
-// decoder turns pgoutput messages into pages. A marker declares its position, and each plain SQL change takes the
-// next one. Decoding starts at a marker, so a record has the same position in every replay.
+// decoder turns pgoutput messages into records. logHead describes the markers and probes among them.
 type decoder struct {
-	store   *Store
-	bound   *binding
-	changes *pgtable.ChangeParser
-	emit    func(change.Page) error
+	store    *Store
+	bound    *binding
+	changes  *pgtable.ChangeParser
+	pages    *pager
+	progress *progressReporter
+	feedback *slotFeedback
 
-	// position is that of the last record or marker, or 0 before the first marker.
-	position uint64
 	// epochs has each shard's epoch at the last marker, indexed by shard.
-	epochs    []uint32
-	page      change.Page
-	pageBytes int
+	epochs []uint32
+	// probe is the highest probe so far.
+	probe uint64
 
 	// The remaining fields describe the current transaction.
-	commitLSN pglogrepl.LSN
-	kind      byte
+	commitLSN     pglogrepl.LSN
+	transactionID uint32
+	kind          byte
 	// requested are the changes of a row API transaction, until its marker assigns their positions.
 	requested []pgtable.Change
 }
 
-func newDecoder(store *Store, bound *binding, after uint64, emit func(change.Page) error) *decoder {
-	return &decoder{store: store, bound: bound, changes: bound.NewChangeParser(), emit: emit,
-		epochs: make([]uint32, store.options.ShardCount), page: change.Page{After: after, Through: after}}
-}
-
-func (d *decoder) decode(data []byte, addAnchor func(anchor)) error {
+func (d *decoder) decode(ctx context.Context, data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
 	switch pglogrepl.MessageType(data[0]) {
 	case pglogrepl.MessageTypeInsert, pglogrepl.MessageTypeUpdate, pglogrepl.MessageTypeDelete:
-		return d.decodeChange(data)
+		return d.decodeChange(ctx, data)
 	case pglogrepl.MessageTypeCommit, pglogrepl.MessageTypeOrigin, pglogrepl.MessageTypeType:
 		return nil
 	}
 	parsed, err := pglogrepl.Parse(data)
 	switch message := parsed.(type) {
 	case *pglogrepl.BeginMessage:
-		d.commitLSN, d.kind, d.requested = message.FinalLSN, 0, d.requested[:0]
+		d.commitLSN, d.transactionID, d.kind, d.requested = message.FinalLSN, message.Xid, 0, d.requested[:0]
+		d.progress.addCommit(decodedCommit{message.Xid, d.pages.position})
 	case *pglogrepl.RelationMessage:
 		d.changes.SetRelation(message)
 	case *pglogrepl.TruncateMessage:
-		if d.kind != messageReplicated && d.position != 0 {
-			return d.halt("was truncated", "run SELECT "+d.store.metadata+".resume_stream() in its database; the sinks are then repaired to match the table")
+		if d.kind != messageReplicated && d.pages.position != 0 {
+			return d.haltUntilResumed("was truncated", "the sinks are then repaired to match the table")
 		}
 	case *pglogrepl.LogicalDecodingMessage:
-		if !message.Transactional || message.Prefix != d.bound.messagePrefix || len(message.Content) == 0 {
-			return nil
+		if message.Transactional && message.Prefix == d.bound.messagePrefix && len(message.Content) > 0 {
+			return d.decodeMessage(ctx, message.Content[0], message.Content[1:])
 		}
-		if d.kind = message.Content[0]; d.kind == messageMarker {
-			return d.decodeMarker(message.Content[1:], addAnchor)
-		}
+	}
+	return err
+}
+
+func (d *decoder) decodeMessage(ctx context.Context, kind byte, content []byte) (err error) {
+	d.kind = kind
+	if kind == messageMarker {
+		err = d.decodeMarker(ctx, content)
+	} else if kind == messageProbe && len(content) == 8 {
+		d.probe = max(d.probe, binary.BigEndian.Uint64(content))
+	}
+	// A probe before the first marker is answered at that marker.
+	if err == nil && d.pages.position != 0 {
+		d.progress.addProbe(d.probe, d.pages.position, d.pages.displaced)
 	}
 	return err
 }
 
 // halt delivers the records before the event, and returns Halted.
 func (d *decoder) halt(event, advice string) error {
-	if err := d.flush(); err != nil {
+	if err := d.pages.flush(); err != nil {
 		return err
 	}
 	return failure.New(failure.Halted, "table %s of %s %s. To resume, %s", d.bound.Table.QuotedName(), d.store.name, event, advice)
 }
 
-func (d *decoder) decodeChange(data []byte) error {
-	if d.kind == messageReplicated || d.position == 0 && d.kind != messageRequests {
+func (d *decoder) haltUntilResumed(event, effect string) error {
+	return d.halt(event, "run SELECT "+d.store.metadata+".resume_stream() in its database; "+effect)
+}
+
+func (d *decoder) decodeChange(ctx context.Context, data []byte) error {
+	if d.kind == messageReplicated || d.pages.position == 0 && d.kind != messageRequests {
 		return nil
 	}
 	changes, err := d.changes.Parse(data)
@@ -97,32 +102,44 @@ func (d *decoder) decodeChange(data []byte) error {
 		d.requested = append(d.requested, changes...)
 		return nil
 	}
-	return d.addPlainChanges(changes)
+	return d.addPlainChanges(ctx, changes)
 }
 
-func (d *decoder) addPlainChanges(changes []pgtable.Change) error {
+func (d *decoder) addPlainChanges(ctx context.Context, changes []pgtable.Change) error {
 	for _, plain := range changes {
 		record := change.Record{Shard: d.store.computeShard(plain.Key)}
 		record.Version.Epoch = d.epochs[record.Shard]
 		if change.OwnerLog(record.Shard, record.Version.Epoch) != d.store.options.Log || record.Version.Epoch == 0 {
-			return d.haltOnBypass()
+			return d.haltUntilResumed("has a change that bypassed the fence triggers", "it enables them again")
 		}
-		setRow(&record, plain)
-		if err := d.add(record, d.position+plainStride); err != nil {
+		if err := d.setRow(ctx, &record, plain, plainStride); err != nil {
+			return err
+		}
+		if err := d.pages.addRecord(record, plainStride); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *decoder) haltOnBypass() error {
-	return d.halt("has a change that bypassed the fence triggers", "run SELECT "+d.store.metadata+".resume_stream() in its database, which enables them again")
-}
-
-func setRow(record *change.Record, row pgtable.Change) {
-	if record.Kind, record.Key, record.Value = change.RecordPut, row.Key, row.Value; row.IsDelete {
+// setRow makes record, which takes the position after stride, the put or the delete of row. It leaves record as it is
+// if row lacks values and is not needed: it precedes the tail's start, or a later change has replaced it.
+func (d *decoder) setRow(ctx context.Context, record *change.Record, row pgtable.Change, stride uint64) (err error) {
+	if len(row.UnchangedColumns) > 0 {
+		if d.pages.position+stride <= d.pages.page.Through {
+			return nil
+		}
+		var isSuperseded bool
+		row.Value, isSuperseded, err = toastReader{d.store, d.bound}.completeValue(ctx, row, d.transactionID)
+		if isSuperseded || err != nil {
+			return err
+		}
+	}
+	record.Kind, record.Key, record.Value = change.RecordPut, row.Key, row.Value
+	if row.IsDelete {
 		record.Kind = change.RecordDelete
 	}
+	return nil
 }
 
 // encodeMarkerRecords returns the payload of append_marker. The records take consecutive positions.
@@ -136,97 +153,75 @@ func encodeMarkerRecords(records []change.Record) []byte {
 	return out.Buffer
 }
 
-func (d *decoder) decodeMarker(content []byte, addAnchor func(anchor)) error {
+func (d *decoder) decodeMarker(ctx context.Context, content []byte) error {
 	const positionBytes = 16
 	payloadOffset := positionBytes + 4*len(d.store.shards)
 	if len(content) < payloadOffset {
 		return failure.New(failure.Corrupt, "a marker in the log of %s has only %d bytes", d.store.name, len(content))
 	}
 	base, head := binary.BigEndian.Uint64(content), binary.BigEndian.Uint64(content[8:])
-	if d.position == 0 && base > max(d.page.After, initialHead) {
-		return failure.New(failure.Truncated, "log %s starts after position %d, not after %d", d.store.name, base, d.page.After)
-	} else if base < d.position {
-		return d.haltOnBypass()
+	isAtBase, err := d.pages.beginMarker(base, head)
+	if err != nil {
+		return err
+	}
+	if isAtBase {
+		d.feedback.addAnchor(anchor{d.commitLSN, base})
 	}
 	for i, shard := range d.store.shards {
 		d.epochs[shard] = binary.BigEndian.Uint32(content[positionBytes+4*i:])
 	}
-	if head-base >= change.MinJump {
-		return d.decodeJump(base, head)
+	hasHandoff, err := d.addMarkerRecords(ctx, content[payloadOffset:], !isAtBase)
+	if err == nil {
+		err = d.pages.advanceTo(head)
 	}
-	addAnchor(anchor{d.commitLSN, base})
+	if err == nil {
+		// What remains was changed by the user's triggers.
+		err = d.addPlainChanges(ctx, d.requested)
+	}
+	d.requested = slices.Delete(d.requested, 0, len(d.requested))
+	if err != nil || !hasHandoff {
+		return err
+	}
+	return d.pages.flush()
+}
+
+// addMarkerRecords leaves in d.requested the last change of each key that has no record in payload.
+func (d *decoder) addMarkerRecords(ctx context.Context, payload []byte, isDisplaced bool) (hasHandoff bool, err error) {
 	// The last change to a key stands. It differs from the request if the user's triggers or the column types altered the row.
 	lastIndexes := make(map[string]int, len(d.requested))
 	for i, requested := range d.requested {
 		lastIndexes[string(requested.Key)] = i
 	}
-	d.position = base
-	hasHandoff := false
-	for in := wire.NewReader(content[payloadOffset:]); in.Len() > 0; {
+	for in := wire.NewReader(payload); in.Len() > 0; {
 		var record change.Record
 		if record.Decode(in); in.Err() != nil {
-			return failure.New(failure.Corrupt, "the marker at position %d of log %s is malformed", base, d.store.name)
+			return false, failure.New(failure.Corrupt, "the marker at position %d of log %s is malformed", d.pages.position, d.store.name)
 		}
-		if index, isChanged := lastIndexes[string(record.Key)]; isChanged && record.IsRow() {
+		if record.IsRow() {
+			index, isChanged := lastIndexes[string(record.Key)]
 			delete(lastIndexes, string(record.Key))
-			setRow(&record, d.requested[index])
-		} else if record.Key, record.Value = nil, nil; record.IsRow() {
-			record.Kind = change.RecordReceipt
+			record.Kind, record.Key, record.Value = change.RecordReceipt, nil, nil
+			if isChanged {
+				err = d.setRow(ctx, &record, d.requested[index], 1)
+			}
+		}
+		if isDisplaced {
+			d.pages.displaced = d.pages.position + 1
+		}
+		if err == nil {
+			err = d.pages.addRecord(record, 1)
+		}
+		if err != nil {
+			return false, err
 		}
 		hasHandoff = hasHandoff || record.IsHandoff()
-		if err := d.add(record, d.position+1); err != nil {
-			return err
-		}
 	}
-	d.position, d.page.Through = head, max(d.page.Through, head)
-	// What remains was changed by the user's triggers, and is counted at commit like plain SQL.
-	var remaining []pgtable.Change
+	remaining := d.requested[:0]
 	for i, requested := range d.requested {
 		if index, isRemaining := lastIndexes[string(requested.Key)]; isRemaining && index == i {
 			remaining = append(remaining, requested)
 		}
 	}
-	d.requested = slices.Delete(d.requested, 0, len(d.requested))
-	if err := d.addPlainChanges(remaining); err != nil || !hasHandoff {
-		return err
-	}
-	return d.flush()
-}
-
-// decodeJump handles the first marker after a server start. The sequence may be ahead of the log after a crash,
-// so only the decoder knows the last position that survived. A jump is no anchor, because a replay needs that position.
-func (d *decoder) decodeJump(base, head uint64) error {
-	if err := d.flush(); err != nil {
-		return err
-	}
-	last, delivered := cmp.Or(d.position, base), d.page.Through
-	if d.position = head; delivered >= head {
-		return nil
-	}
-	if delivered > last {
-		return failure.New(failure.Truncated, "the server of %s has lost the commits from position %d through %d", d.store.name, last+1, delivered)
-	}
-	d.page.Through = head
-	return d.flush()
-}
-
-func (d *decoder) add(record change.Record, position uint64) error {
-	if d.position = position; position <= d.page.Through {
-		return nil
-	}
-	record.Position, record.Version.Position, record.Origin = position, position, d.store.options.Log
-	d.page.Records, d.page.Through = append(d.page.Records, record), position
-	if d.pageBytes += len(record.Key) + len(record.Value) + 128; d.pageBytes < maxPageBytes {
-		return nil
-	}
-	return d.flush()
-}
-
-func (d *decoder) flush() error {
-	page := d.page
-	if page.Through == page.After {
-		return nil
-	}
-	d.page, d.pageBytes = change.Page{After: page.Through, Through: page.Through}, 0
-	return d.emit(page)
+	d.requested = remaining
+	return hasHandoff, nil
 }

@@ -129,6 +129,7 @@ func TestInheritanceHaltsUntilRemoved(t *testing.T) {
 // Bulk loads disable the triggers, and ENABLE TRIGGER ALL leaves them off for session_replication_role = replica.
 func TestResumeRestoresTheFence(t *testing.T) {
 	s := newShipmentsSplit(t).start()
+	requireNoError(t, s.total.PrepareHandoff(s.ctx))
 	s.exec(s.source, `ALTER TABLE shipments DISABLE TRIGGER ALL; INSERT INTO shipments VALUES (1000, 1); ALTER TABLE shipments ENABLE TRIGGER ALL`)
 	s.waitForMessage(change.TotalLog, "resume_stream()")
 	s.exec(s.source, "SELECT "+s.getMetadata()+".resume_stream(); UPDATE shipments SET note = 'resumed'")

@@ -9,11 +9,22 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/handoff"
 )
 
-// drainTimeouts are the waits for open transactions, during which new writers queue. The first is short because
-// a queued writer can hold a row lock that an open transaction needs, and both proceed only when the wait is given up.
-var drainTimeouts = []time.Duration{100 * time.Millisecond, 500 * time.Millisecond}
+// drain is one wait for the open transactions, during which new writers queue.
+type drain struct {
+	// isPerShard leaves out the transactions that have written only to other shards.
+	isPerShard bool
+	timeout    time.Duration
+}
+
+// The first wait is short, because a queued writer can hold a lock that an open transaction needs, and both proceed
+// only when the wait is given up. Per shard that is common if transactions span shards, hence the wait for all of them.
+var (
+	fullDrains    = []drain{{false, 100 * time.Millisecond}, {false, 500 * time.Millisecond}}
+	partialDrains = []drain{{true, 100 * time.Millisecond}, {false, 100 * time.Millisecond}, {true, 400 * time.Millisecond}}
+)
 
 // ownerRow is a row of the readOwners statement.
 type ownerRow struct {
@@ -44,13 +55,17 @@ func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []c
 		}
 	}
 	if slices.ContainsFunc(steps, func(step change.Handoff) bool { return step.Kind == change.RecordFence }) {
-		if err := s.checkDescription(ctx); err != nil {
+		if err := s.prepareFence(ctx); err != nil {
 			return nil, err
 		}
 	}
-	for _, timeout := range drainTimeouts {
-		err = s.update(ctx, shards, func(t *transaction) (err error) {
-			owners, err = s.applyHandoff(ctx, t, shards, steps, timeout)
+	drains := fullDrains
+	if len(shards) < len(s.shards) {
+		drains = partialDrains
+	}
+	for _, next := range drains {
+		err = s.updateMetadata(ctx, shards, func(t *transaction) (err error) {
+			owners, err = s.applyHandoff(ctx, t, shards, steps, next)
 			return err
 		})
 		if !hasSQLState(err, lockNotAvailable) {
@@ -58,14 +73,40 @@ func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []c
 		}
 	}
 	return nil, failure.New(failure.Unavailable, "a transaction that writes to %s stayed open for over %s, so the step was not taken; pg_stat_activity shows it",
-		s.name, drainTimeouts[len(drainTimeouts)-1])
+		s.name, drains[len(drains)-1].timeout)
 }
 
-func (s *Store) applyHandoff(ctx context.Context, t *transaction, shards []int, steps []change.Handoff, timeout time.Duration) ([]change.Ownership, error) {
-	t.batch.Queue("SELECT set_config('lock_timeout', $1, true), set_config('idle_in_transaction_session_timeout', '500ms', true)", timeout.String())
+var _ handoff.Preparer = (*Store)(nil)
+
+// PrepareHandoff implements handoff.Preparer. It installs the total table's fence, which needs a lock on the table.
+func (s *Store) PrepareHandoff(ctx context.Context) error {
+	err := retryWhileLocked(ctx, func() error { return s.prepareFence(ctx) })
+	if hasSQLState(err, lockNotAvailable) {
+		return failure.New(failure.Unavailable, "the fence of %s cannot be installed, because a transaction kept a lock on the table for %s; pg_locks shows it",
+			s.name, lockRetryTimeout)
+	}
+	return err
+}
+
+func (s *Store) prepareFence(ctx context.Context) error {
+	if err := s.checkDescription(ctx); err != nil {
+		return err
+	}
+	return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+		_, err := connection.Exec(ctx, s.expand("SELECT {meta}.install_fence() FROM {meta}.store WHERE NOT has_fence"))
+		return err
+	})
+}
+
+func (s *Store) applyHandoff(ctx context.Context, t *transaction, shards []int, steps []change.Handoff, next drain) ([]change.Ownership, error) {
+	t.batch.Queue(setLockTimeout+", set_config('idle_in_transaction_session_timeout', '500ms', true)", next.timeout.String())
 	// A release drains too, because a writer may have found the fence expired.
 	if slices.ContainsFunc(steps, func(step change.Handoff) bool { return step.Kind != change.RecordAbort }) {
-		t.batch.Queue("SELECT pg_advisory_xact_lock($1, $2)", s.getLockClass(), drainLock)
+		var drained []int
+		if next.isPerShard {
+			drained = slices.Sorted(slices.Values(shards))
+		}
+		t.batch.Queue(s.expand(drainWriters), drained)
 	}
 	s.queueHeadLock(t)
 	stored := queueOwnerRead(t.batch, t.readOwners, shards)
@@ -90,16 +131,18 @@ func (s *Store) applyHandoff(ctx context.Context, t *transaction, shards []int, 
 	return owners, nil
 }
 
-// queueHeadLock takes the commit lock, and sets the state's Head to the last position taken.
+const drainWriters = "SELECT {meta}.drain_writers($1)"
+
+// queueHeadLock takes the commit lock, and sets the state's Head to the position before the transaction's marker.
 func (s *Store) queueHeadLock(t *transaction) {
-	t.batch.Queue("SELECT pg_advisory_xact_lock($1, $2)", s.getLockClass(), commitLock)
-	t.batch.Queue(s.expand("SELECT last_value FROM {meta}.position")).QueryRow(func(row pgx.Row) error { return row.Scan(&t.state.Head) })
+	t.needsMarker = true
+	t.batch.Queue(s.expand("SELECT {meta}.lock_head()")).QueryRow(func(row pgx.Row) error { return row.Scan(&t.state.Head) })
 }
 
 // abortExpiredFences commits RecordAbort for each fence that has expired.
 func (s *Store) abortExpiredFences(ctx context.Context) error {
 	var steps []change.Handoff
-	err := s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+	err := s.connectMetadata(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
 		batch := &pgx.Batch{}
 		owners := queueOwnerRead(batch, bound.readOwners, s.shards)
 		err := connection.SendBatch(ctx, batch).Close()

@@ -19,6 +19,7 @@ type shardHistory struct {
 	// releasedFence is the fence that ended the previous epoch.
 	releasedFence uint64
 	incarnation   string
+	hasFence      bool
 }
 
 // hasLost reports whether a sink's cursor in the store's log proves that the store has lost commits.
@@ -31,22 +32,23 @@ func (h *shardHistory) hasLost(cursor uint64) bool {
 func (s *Store) readHistories(ctx context.Context, condition string, arguments ...any) (histories []shardHistory, err error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	err = s.connect(ctx, cmp.Or(s.lastPool.Load(), s.applicationPool), func(connection *pgx.Conn) error {
+	err = s.connectMetadata(ctx, cmp.Or(s.lastPool.Load(), s.applicationPool), func(connection *pgx.Conn, _ *binding) error {
+		// Another process may have uninstalled the store.
 		if isInstalled, err := s.isInstalled(ctx, connection); !isInstalled {
 			return err
 		}
-		rows, _ := connection.Query(ctx, s.expand(`SELECT shard, encoded, released_fence, (SELECT last_value FROM {meta}.position),
-			coalesce(lower(jump), 0), coalesce(upper(jump), 0), {meta}.get_incarnation()
+		rows, _ := connection.Query(ctx, s.expand(`SELECT shard, encoded, released_fence, {meta}.get_last_position(),
+			coalesce(lower(jump), 0), coalesce(upper(jump), 0), {meta}.get_incarnation(), (SELECT has_fence FROM {meta}.store)
 			FROM {meta}.ownership JOIN {meta}.state USING (shard), {meta}.log_head WHERE `+condition), arguments...)
 		histories, err = pgx.CollectRows(rows, s.scanHistory)
 		return err
 	})
-	return histories, err
+	return histories, ignoreNotInstalled(err)
 }
 
 func (s *Store) scanHistory(row pgx.CollectableRow) (history shardHistory, err error) {
 	var encoded []byte
-	if err := row.Scan(&history.Shard, &encoded, &history.releasedFence, &history.head, &history.jumpStart, &history.jumpEnd, &history.incarnation); err != nil {
+	if err := row.Scan(&history.Shard, &encoded, &history.releasedFence, &history.head, &history.jumpStart, &history.jumpEnd, &history.incarnation, &history.hasFence); err != nil {
 		return history, err
 	}
 	state, err := s.decodeShardState(history.Shard, encoded)

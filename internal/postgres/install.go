@@ -19,14 +19,20 @@ import (
 var (
 	//go:embed metadata.sql
 	metadataScript string
+	//go:embed definition.sql
+	definitionScript string
+	//go:embed capture.sql
+	captureScript string
+	//go:embed log.sql
+	logScript string
 	//go:embed fence.sql
 	fenceScript string
 )
 
-// sharedScripts run after metadataScript, and on a store of an earlier release. Each is idempotent.
-var sharedScripts = []string{heldRowScript}
+// sharedScripts run after metadataScript and captureScript, and on a store of an earlier release. Each is idempotent.
+var sharedScripts = []string{definitionScript, heldRowScript}
 
-// install adds the metadata schema and the fence, and creates the table of a shard or a combined copy.
+// install adds the metadata schema and the publication, and creates the table of a shard or a combined copy.
 func (s *Store) install(ctx context.Context, needsSplit bool) error {
 	problems, err := s.Check(ctx)
 	if err != nil {
@@ -55,14 +61,14 @@ func (s *Store) install(ctx context.Context, needsSplit bool) error {
 				return err
 			}
 		}
-		if _, err := connection.Exec(ctx, strings.Join(append(creation, s.buildTableLock()), ";\n")); err != nil {
+		if _, err := connection.Exec(ctx, strings.Join(creation, ";\n")); err != nil {
 			return err
 		}
 		if err := s.installMetadata(ctx, connection); err != nil {
 			return err
 		}
 		if needsConfirmation {
-			if _, err := connection.Exec(ctx, s.expand("UPDATE {meta}.ownership SET confirmed_incarnation = ''")); err != nil {
+			if _, err := connection.Exec(ctx, s.expand(requireConfirmation)); err != nil {
 				return err
 			}
 		}
@@ -138,35 +144,45 @@ func (s *Store) planTable(ctx context.Context) ([]string, error) {
 	return append([]string{createSchema}, table.BuildCreateStatements(schemaName, ranges)...), nil
 }
 
+// expandScript replaces the placeholders of the SQL files, and each further pair of strings.
+func (s *Store) expandScript(ctx context.Context, connection *pgx.Conn, script string, pairs ...string) (string, error) {
+	// From version 18, a replica identity must not contain an unpublished generated column.
+	var publicationOptions string
+	err := connection.QueryRow(ctx, `SELECT CASE WHEN current_setting('server_version_num')::int >= 180000
+		THEN 'WITH (publish_generated_columns = stored)' ELSE '' END`).Scan(&publicationOptions)
+	definition := s.options.Schema.Definition()
+	var keyNames []string
+	for _, name := range definition.PrimaryKey {
+		keyNames = append(keyNames, pgtable.QuoteLiteral(name))
+	}
+	table := pgtable.Quote(s.options.SchemaName, definition.Table)
+	return s.expand(script, append(pairs, "{table}", table, "{table_literal}", pgtable.QuoteLiteral(table),
+		"{meta_literal}", pgtable.QuoteLiteral(s.metadata), "{publication_options}", publicationOptions,
+		"{shard_count}", fmt.Sprint(s.options.ShardCount), "{is_shard}", fmt.Sprint(s.options.Log >= 0),
+		"{shard_key}", pgtable.Quote(definition.ShardKey), "{key_names}", "ARRAY["+strings.Join(keyNames, ", ")+"]",
+		"{first_position}", fmt.Sprint(s.newState().Head), "{min_jump}", fmt.Sprint(change.MinJump))...), err
+}
+
 func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error {
 	mapping, err := s.loadMapping(ctx, connection)
 	if err != nil {
 		return err
 	}
-	var serverVersion int
 	var identity string
 	table := mapping.Table.QuotedName()
-	err = connection.QueryRow(ctx, `SELECT current_setting('server_version_num')::int,
-		CASE relreplident WHEN 'd' THEN 'DEFAULT' WHEN 'n' THEN 'NOTHING' WHEN 'f' THEN 'FULL' ELSE coalesce('USING INDEX ' || (SELECT quote_ident(i.relname)
+	err = connection.QueryRow(ctx, `SELECT CASE relreplident WHEN 'd' THEN 'DEFAULT' WHEN 'n' THEN 'NOTHING' WHEN 'f' THEN 'FULL' ELSE coalesce('USING INDEX ' || (SELECT quote_ident(i.relname)
 		FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid = $1 AND indisreplident), 'NOTHING') END FROM pg_class WHERE oid = $1`,
-		mapping.Table.OID).Scan(&serverVersion, &identity)
+		mapping.Table.OID).Scan(&identity)
 	if err != nil {
 		return err
 	}
-	script, publicationOptions, undo := metadataScript+strings.Join(sharedScripts, ""), "", []string{"DROP TABLE IF EXISTS " + table}
+	script, undo := metadataScript+captureScript+strings.Join(sharedScripts, ""), []string{"DROP TABLE IF EXISTS " + table}
 	if s.hasLog() {
-		script += fenceScript
+		script += logScript + fenceScript
 	}
-	if serverVersion >= 180000 {
-		// From version 18, a replica identity must not contain an unpublished generated column.
-		publicationOptions = "WITH (publish_generated_columns = stored)"
+	if script, err = s.expandScript(ctx, connection, script, "{shard_key_type}", mapping.GetShardKeyType()); err != nil {
+		return err
 	}
-	script = s.expand(script, "{table}", table, "{table_literal}", pgtable.QuoteLiteral(table), "{meta_literal}", pgtable.QuoteLiteral(s.metadata),
-		"{position_literal}", pgtable.QuoteLiteral(s.metadata+".position"),
-		"{shard_count}", fmt.Sprint(s.options.ShardCount), "{shard_key}", pgtable.Quote(s.options.Schema.Definition().ShardKey),
-		"{old_key}", mapping.BuildKeyExpression("OLD"), "{new_key}", mapping.BuildKeyExpression("NEW"), "{is_shard}", fmt.Sprint(s.options.Log >= 0),
-		"{is_own_write}", "current_setting('tablesplit.writer', true) = 'on' AND pg_trigger_depth() = 0", "{publication_options}", publicationOptions,
-		"{shard_key_type}", mapping.GetShardKeyType(), "{min_jump}", fmt.Sprint(change.MinJump))
 	// The new table's database may have another default collation than the source's.
 	if s.options.Log != change.TotalLog && mapping.Table.NeedsScanIndex() {
 		script += "CREATE INDEX ON " + table + " (" + mapping.Table.BuildScanOrder() + ")"
@@ -175,14 +191,22 @@ func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error
 		return err
 	}
 	if s.options.Log == change.TotalLog {
+		// The first lock delays no statement of the application. Its calls of nextval queue behind a sequence's lock.
+		if _, err := connection.Exec(ctx, "LOCK "+table+" IN SHARE UPDATE EXCLUSIVE MODE; SET LOCAL lock_timeout = '200ms'"); err != nil {
+			return err
+		}
 		if undo, err = limitSequences(ctx, connection, mapping.Table); err != nil {
 			return err
 		}
 		undo = append(undo, "ALTER TABLE IF EXISTS "+table+" REPLICA IDENTITY "+identity)
 	}
 	batch := &pgx.Batch{}
-	batch.Queue(s.expand("INSERT INTO {meta}.store (format_version, log, shard_count, description, is_loaded, undo) VALUES ($1, $2, $3, {meta}.describe_table(), $4, $5)"),
-		formatVersion, int(s.options.Log), s.options.ShardCount, s.options.Log == change.TotalLog, undo)
+	batch.Queue(s.expand("INSERT INTO {meta}.store (format_version, log, shard_count, description, is_loaded, undo, has_fence) "+
+		"VALUES ($1, $2, $3, {meta}.describe_table(), $4, $5, $6)"),
+		formatVersion, int(s.options.Log), s.options.ShardCount, s.options.Log == change.TotalLog, undo, s.options.Log >= 0)
+	if s.hasLog() {
+		batch.Queue(s.expand("SELECT {meta}.restore_capture(), {meta}.restore_publication()"))
+	}
 	batch.Queue(s.expand("SELECT {meta}.find_alteration()"))
 	state := change.NewState(s.options.Log, s.shards)
 	for i := range state.Shards {
@@ -196,8 +220,12 @@ func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error
 // Prepare installs the store, and continues the history that other sinks remember from before an Uninstall:
 // the log resumes above their cursors, and the total table's shards in their epochs.
 func (s *Store) Prepare(ctx context.Context, others []*change.State) error {
+	if err := s.upgrade.convertIfActive(ctx); err != nil {
+		return err
+	}
 	return s.update(ctx, s.shards, func(t *transaction) error {
-		s.queueHeadLock(t)
+		t.batch.Queue("SELECT pg_advisory_xact_lock($1, $2)", s.getLockClass(), commitLock)
+		t.batch.Queue(s.expand("SELECT position FROM {meta}.log_head")).QueryRow(func(row pgx.Row) error { return row.Scan(&t.state.Head) })
 		if err := t.flush(ctx); err != nil {
 			return err
 		}
@@ -214,7 +242,7 @@ func (s *Store) Prepare(ctx context.Context, others []*change.State) error {
 			}
 		}
 		if head > t.state.Head {
-			t.batch.Queue("SELECT setval($1::text::regclass, $2)", s.metadata+".position", head+head%2+2)
+			t.batch.Queue(s.expand("UPDATE {meta}.log_head SET position = $1 FROM {meta}.store WHERE NOT has_had_slot AND format_version > 1"), head+head%2)
 		}
 		return nil
 	})

@@ -2,8 +2,10 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -29,6 +31,9 @@ type queuedRequest struct {
 }
 
 // lane commits the concurrent writes to some shards in groups, one at a time.
+//
+// A group never waits for a row that plain SQL has locked. Such a request is held and submitted again. One of them at a
+// time, the waiter, queues for its lock outside the lane, so that a row which is rarely free is written too.
 type lane struct {
 	store *Store
 	index int
@@ -36,9 +41,14 @@ type lane struct {
 	mutex     sync.Mutex
 	queue     []*queuedRequest
 	isRunning bool
+	hasWaiter atomic.Bool
 }
 
 func (l *lane) submit(queued *queuedRequest) {
+	if queued.needsWaiter {
+		l.startWaiter(queued)
+		return
+	}
 	l.mutex.Lock()
 	if len(l.queue) >= maxQueueLength {
 		l.mutex.Unlock()
@@ -77,18 +87,40 @@ func (l *lane) run() {
 		for i, queued := range group {
 			requests[i] = &queued.request
 		}
-		ctx, cancel := context.WithTimeout(l.store.lifetime, groupTimeout)
-		l.store.commitGroup(ctx, &writeGroup{store: l.store, requests: requests, lockKey: int32(firstLaneLock + l.index)})
-		cancel()
+		l.commitRequests(requests, false)
 		l.store.latencies.add(time.Since(group[0].queuedAt))
 		for _, queued := range group {
-			queued.done(&queued.request)
+			if errors.Is(queued.err, errRowLocked) {
+				l.startWaiter(queued)
+			} else {
+				queued.done(&queued.request)
+			}
 		}
 		time.Sleep(groupInterval - time.Since(start))
 	}
 }
 
-// commitGroup sets each request's result or error. A row that the table rejects fails only its own request.
+func (l *lane) commitRequests(requests []*request, waitsForRows bool) {
+	ctx, cancel := context.WithTimeout(l.store.lifetime, groupTimeout)
+	defer cancel()
+	lockKey := int32(firstLaneLock + l.index)
+	l.store.commitGroup(ctx, &writeGroup{store: l.store, requests: requests, lockKey: lockKey, waitsForRows: waitsForRows})
+}
+
+// startWaiter finishes a held request as the lane's waiter, or with its present error if there is one already.
+func (l *lane) startWaiter(queued *queuedRequest) {
+	if !l.hasWaiter.CompareAndSwap(false, true) {
+		queued.done(&queued.request)
+		return
+	}
+	go func() {
+		l.commitRequests([]*request{&queued.request}, true)
+		l.hasWaiter.Store(false)
+		queued.done(&queued.request)
+	}()
+}
+
+// commitGroup sets each request's result or error. A row that the table rejects, or that meets a lock, fails only its own request.
 func (s *Store) commitGroup(ctx context.Context, group *writeGroup) {
 	var err error
 	for range conflictAttempts {
@@ -96,7 +128,8 @@ func (s *Store) commitGroup(ctx context.Context, group *writeGroup) {
 			break
 		}
 	}
-	if half := len(group.requests) / 2; isRejectedRow(err) && !group.isBatch && half > 0 {
+	isLocked := errors.Is(err, errRowLocked)
+	if half := len(group.requests) / 2; (isRejectedRow(err) || isLocked) && !group.isBatch && half > 0 {
 		for _, requests := range [][]*request{group.requests[:half], group.requests[half:]} {
 			s.commitGroup(ctx, &writeGroup{store: s, requests: requests, lockKey: group.lockKey})
 		}
@@ -116,5 +149,6 @@ func (s *Store) commitGroup(ctx context.Context, group *writeGroup) {
 	}
 	for _, request := range group.requests {
 		request.err = err
+		request.needsWaiter = request.needsWaiter || isLocked && !group.waitsForRows
 	}
 }

@@ -126,7 +126,8 @@ func TestRewoundLogCostsRepair(t *testing.T) {
 	s.stopStreams()
 	requireNoError(t, s.total.ReleaseLog(s.ctx))
 	s.exec(s.source, fmt.Sprintf(`SET LOCAL tablesplit.writer = 'on'; UPDATE shipments SET note = 'loaded'; DELETE FROM %[1]s.row_version;
-		UPDATE %[1]s.log_head SET position = setval('%[1]s.position', %d)`, s.getMetadata(), head))
+		UPDATE %[1]s.log_head SET position = %d;
+		UPDATE %[1]s.log_progress SET reserved_position = 0, visible_position = 0, probe_position = 0`, s.getMetadata(), head))
 	s.startStreams()
 	s.exec(s.source, "DELETE FROM shipments WHERE shipment_id < 10")
 	s.assertConverged()
@@ -191,11 +192,12 @@ func TestSlowReaderOutlastsServerTimeouts(t *testing.T) {
 		FOR setting IN SELECT name FROM pg_settings WHERE name IN ('wal_sender_timeout', 'transaction_timeout') LOOP
 			EXECUTE format('ALTER DATABASE %I SET %s = 1000', current_database(), setting);
 		END LOOP; END $$; UPDATE shipments SET note = repeat('x', 2000)`)
-	requireNoError(t, s.total.Retain(s.ctx, 0))
+	requireNoError(t, s.total.Prepare(s.ctx, nil))
 	pause := sync.OnceFunc(func() { time.Sleep(1500 * time.Millisecond) })
 	_, err := s.total.Scan(s.ctx, &change.Scan{}, func([]change.Row) error { pause(); return nil })
 	requireNoError(t, err)
 
+	requireNoError(t, s.total.Retain(s.ctx, 0))
 	start, pageCount := s.getHead(), 0
 	s.exec(s.source, "DELETE FROM shipments WHERE shipment_id = 1")
 	err = s.total.Tail(s.ctx, start, func(change.Page) error {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
@@ -41,6 +43,7 @@ func (s *Store) ReconcileWithSinks(ctx context.Context, topology *change.Topolog
 		reads.Go(func() { histories[i], _ = store.readHistories(ctx, isConfirmedCondition) })
 	}
 	reads.Wait()
+	s.closeIfHandoffIsLost(ctx, histories[0], slices.Concat(histories[1:]...))
 	for i, store := range stores {
 		var lost []change.Ownership
 		for _, own := range histories[i] {
@@ -56,6 +59,24 @@ func (s *Store) ReconcileWithSinks(ctx context.Context, topology *change.Topolog
 			}
 		}
 	}
+}
+
+// closeIfHandoffIsLost repeats the confirmation of a total table without a fence, if that did not wait for a shard which has had a handoff.
+func (s *Store) closeIfHandoffIsLost(ctx context.Context, own, peers []shardHistory) {
+	isLost := slices.ContainsFunc(own, func(own shardHistory) bool {
+		return !own.hasFence && slices.ContainsFunc(peers, func(peer shardHistory) bool { return peer.Shard == own.Shard && peer.Epoch > own.Epoch })
+	})
+	if !isLost {
+		return
+	}
+	err := s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+		_, err := connection.Exec(ctx, s.expand(requireConfirmation))
+		return err
+	})
+	if err != nil && ctx.Err() == nil {
+		s.options.Logger.Warn("the total table has lost a handoff, and cannot be fenced; retrying", "error", err)
+	}
+	s.confirmationRequested.Notify()
 }
 
 // readSinkProgress returns the highest epoch of each shard and the highest cursor in each log, over the sinks without a log.
@@ -88,7 +109,7 @@ func readSinkProgress(ctx context.Context, topology *change.Topology) (epochs ma
 
 // continueAbove moves each of lost to the store's next epoch above its entry in epochs, and the log above cursor.
 func (s *Store) continueAbove(ctx context.Context, lost []change.Ownership, epochs map[int]uint32, cursor uint64) error {
-	return s.update(ctx, s.shards, func(t *transaction) error {
+	return s.updateMetadata(ctx, s.shards, func(t *transaction) error {
 		var shards []int
 		for _, owner := range lost {
 			// A sink can have a Release before it is visible here. The state's lock has waited for that transaction.
@@ -101,8 +122,8 @@ func (s *Store) continueAbove(ctx context.Context, lost []change.Ownership, epoc
 			return nil
 		}
 		// No write that has read the old epoch may commit after this transaction.
-		t.batch.Queue("SELECT set_config('lock_timeout', $1, true)", drainTimeouts[len(drainTimeouts)-1].String())
-		t.batch.Queue("SELECT pg_advisory_xact_lock($1, $2)", s.getLockClass(), drainLock)
+		t.batch.Queue(setLockTimeout, fullDrains[len(fullDrains)-1].timeout.String())
+		t.batch.Queue(s.expand(drainWriters), []int(nil))
 		s.queueHeadLock(t)
 		if err := t.flush(ctx); err != nil || len(shards) == 0 && cursor <= t.state.Head {
 			return err

@@ -112,6 +112,7 @@ func (s *split) assertNote(target database, shard int, expected string) {
 
 func TestFailoverThatLosesCutoverLeavesOneWriteSide(t *testing.T) {
 	s := newTwoServerSplit(t)
+	requireNoError(t, s.total.PrepareHandoff(s.ctx))
 	s.createStandby(s.sourceServer)
 	s.handOff(true)
 	s.exec(s.shards[0], buildUpdate(0, "after cutover"))
@@ -243,6 +244,7 @@ func TestStoresShareConnectionAttemptsDuringAnOutage(t *testing.T) {
 
 func TestRestartedOwnerWaitsForTheOtherTable(t *testing.T) {
 	s := newTwoServerSplit(t)
+	requireNoError(t, s.total.PrepareHandoff(s.ctx))
 	requireNoError(t, errors.Join(s.shardServer.stop(syscall.SIGQUIT), s.sourceServer.stop(syscall.SIGQUIT), s.sourceServer.start()))
 	key, value := s.encodeRow(map[string]any{"shipment_id": 1, "account_id": 1})
 	write := &change.Write{Operation: change.OperationPut, Key: key, Value: value}

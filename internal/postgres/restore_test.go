@@ -52,7 +52,6 @@ func (s *split) waitForNote(target database, id int, expected string) {
 	})
 }
 
-// After the restore, the position sequence is 32 values ahead of the log, and so above every cursor.
 func TestRestoreThatLosesOneChangeIsRepaired(t *testing.T) {
 	for name, pausesShards := range map[string]bool{"every sink has the change": false, "only the combined copy has the change": true} {
 		t.Run(name, func(t *testing.T) {
@@ -193,7 +192,7 @@ func newSplitWithRestoredSource(t *testing.T, dumpsBeforeStart bool) *split {
 	server, dump := newPrivateServer(t), filepath.Join(t.TempDir(), "dump")
 	s := newSource(t, server, shipmentsSetup).openStores(server, "shipments", "account_id")
 	if !dumpsBeforeStart {
-		s.start()
+		requireNoError(t, s.start().total.PrepareHandoff(s.ctx))
 	}
 	s.runCommand("pg_dump", "--dbname", s.sourceURL, "--format", "custom", "--file", dump)
 	if dumpsBeforeStart {

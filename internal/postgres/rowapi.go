@@ -180,15 +180,15 @@ func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *bindin
 		return result, newInvalidError(err)
 	}
 	var encodedState, record []byte
-	var isBehind, isUnconfirmed bool
-	var epoch *uint32
-	var position *uint64
+	var isBehind, isUnconfirmed, hasEntry, isEntryCurrent, isFormat1 bool
+	var entry change.Version
 	batch := &pgx.Batch{}
 	if isLocked {
 		batch.Queue("SELECT pg_advisory_xact_lock_shared($1, $2)", s.getLockClass(), commitLock)
 	}
 	batch.Queue(bound.readRow, append([]any{number, read.Key}, arguments...)...).QueryRow(func(row pgx.Row) error {
-		return row.Scan(&encodedState, &isBehind, &isUnconfirmed, &result.requirement, &epoch, &position, &record)
+		return row.Scan(&encodedState, &isBehind, &isUnconfirmed, &result.requirement,
+			&hasEntry, &entry.Epoch, &entry.Position, &isEntryCurrent, &isFormat1, &record)
 	})
 	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 		return result, err
@@ -213,15 +213,14 @@ func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *bindin
 		return result, err
 	}
 	switch {
-	case record == nil && epoch == nil:
+	case record == nil && !hasEntry:
 		return result, shard.CheckAbsence(read.Key)
 	case record == nil:
 		return result, nil
-	case epoch == nil:
-		result.Version = initialVersion
-	default:
-		result.Version = change.Version{Epoch: *epoch, Position: *position}
+	case !isEntryCurrent:
+		entry = change.Version{}
 	}
 	_, _, result.Value, err = bound.NewCodec().AppendRecord(make([]byte, 0, len(record)), record)
+	result.Version = resolveVersion(entry, isFormat1, read.Key, result.Value)
 	return result, err
 }

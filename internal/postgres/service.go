@@ -86,7 +86,7 @@ func (s *Store) prepareRowStatements(ctx context.Context) error {
 		return err
 	}
 	return s.connectBound(ctx, s.applicationPool, func(connection *pgx.Conn, b *binding) error {
-		for _, statement := range []string{b.lockWriter, b.readOwners, b.lockRows, b.selectVersions, b.selectReceipts, emitMessage,
+		for _, statement := range []string{b.lockWriter, b.readOwners, b.lockFreeRows, b.selectLiveRows, b.selectReceipts, emitMessage,
 			b.deleteRows, b.updateRows, b.insertRows, b.requireRows, b.appendMarker, b.writeVersions, b.writeReceipts, b.readRow} {
 			if _, err := connection.Prepare(ctx, statement, statement); err != nil {
 				return err

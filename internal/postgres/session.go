@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -14,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 )
 
@@ -25,62 +24,83 @@ const (
 	// It would otherwise take most of the time within which a handoff needs the new owner to catch up.
 	copyPageInterval = 300 * time.Millisecond
 	silenceTimeout   = 20 * time.Second
-	maxAnchorCount   = 4096
 )
-
-// anchor is a point from which decoding can start: a marker's commit, and the position before its records.
-type anchor struct {
-	lsn      pglogrepl.LSN
-	position uint64
-}
 
 // tailSession is one replication connection.
 type tailSession struct {
-	store      *Store
-	decoder    *decoder
-	connection *pgconn.PgConn
-	confirmed  pglogrepl.LSN
-	// anchors are after confirmed, in log order.
-	anchors                  []anchor
+	decoder
+	connection               *pgconn.PgConn
 	lastStatus, lastReceived time.Time
-	// requestCount counts requests for the status that came in quick succession.
-	requestCount int
 }
 
-func (t *tailSession) run(ctx context.Context, bound *binding) (err error) {
+// newTailSession returns a session that passes the pages after a position to receive, each once it is reserved.
+func newTailSession(ctx context.Context, store *Store, bound *binding, after uint64, receive func(change.Page) error) (*tailSession, error) {
+	// Scans can occupy the sink's pool for seconds.
+	head := logHead{store, store.applicationPool}
+	current, err := head.readNumbering(ctx)
+	if err != nil {
+		return nil, err
+	}
+	progress := newProgressReporter(head, current)
+	pages := &pager{log: store.options.Log, jumps: current.jumps, page: change.Page{After: after, Through: after}}
+	pages.emit = func(page change.Page) error {
+		if page.Through > pages.marked || pages.displaced > page.After {
+			if err := progress.writeProgress(ctx, readerProgress{reserved: page.Through, displaced: pages.displaced}); err != nil {
+				return err
+			}
+		}
+		return receive(page)
+	}
+	return &tailSession{decoder: decoder{store: store, bound: bound, changes: bound.NewChangeParser(), pages: pages,
+		progress: progress, feedback: &slotFeedback{progress: progress}, epochs: make([]uint32, store.options.ShardCount)}}, nil
+}
+
+func (t *tailSession) run(ctx context.Context) (err error) {
 	// A deposed reader may be paused, and would then never give up the slot.
 	err = t.store.connect(ctx, t.store.sinkPool, func(connection *pgx.Conn) error {
-		if _, err := connection.Exec(ctx, terminateSlotUser, bound.slotName); err != nil {
-			return err
-		}
-		return connection.QueryRow(ctx, "SELECT coalesce(max(confirmed_flush_lsn), '0/1')::text FROM pg_replication_slots WHERE slot_name = $1", bound.slotName).Scan(&t.confirmed)
+		_, err := connection.Exec(ctx, terminateSlotUser, t.bound.slotName)
+		return err
 	})
 	if err != nil {
 		return err
 	}
 	config := t.store.applicationPool.Config().ConnConfig.Config
-	config.RuntimeParams["replication"], config.RuntimeParams["idle_in_transaction_session_timeout"], config.RuntimeParams["lock_timeout"] = "database", "0", "0"
+	config.RuntimeParams["replication"] = "database"
+	config.RuntimeParams["idle_in_transaction_session_timeout"], config.RuntimeParams["lock_timeout"] = "0", "0"
 	// While it skips a large transaction on other tables, the server answers only once per half of this timeout.
 	config.RuntimeParams["wal_sender_timeout"] = silenceTimeout.String()
 	if t.connection, err = pgconn.ConnectConfig(ctx, &config); err != nil {
 		return err
 	}
 	defer t.connection.Conn().Close()
-	startContext, cancel := context.WithTimeout(ctx, silenceTimeout)
-	defer cancel()
-	err = pglogrepl.StartReplication(startContext, t.connection, bound.slotName, 0, pglogrepl.StartReplicationOptions{Mode: pglogrepl.LogicalReplication,
-		PluginArgs: []string{"proto_version '1'", "binary 'true'", "messages 'true'", fmt.Sprintf("publication_names '%s'", t.store.metadata)}})
-	if err != nil {
+	if err := t.startReplication(ctx); err != nil {
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { _ = t.connection.Conn().Close() })()
+	err = t.pages.checkStart()
 	for t.lastReceived = time.Now(); err == nil; {
-		if err = t.receiveBatch(); err == nil {
-			err = t.decoder.flush()
+		if err = t.receiveBatch(ctx); err == nil {
+			err = t.pages.flush()
 		}
 		if err == nil && time.Since(t.lastStatus) >= heartbeatInterval {
-			err = t.sendStatus()
+			err = t.confirmSlot(ctx)
 		}
+	}
+	return err
+}
+
+func (t *tailSession) startReplication(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+	defer cancel()
+	arguments := []string{"proto_version '1'", "binary 'true'", "messages 'true'", fmt.Sprintf("publication_names '%s'", t.store.metadata)}
+	options := pglogrepl.StartReplicationOptions{Mode: pglogrepl.LogicalReplication, PluginArgs: arguments}
+	if err := pglogrepl.StartReplication(ctx, t.connection, t.bound.slotName, 0, options); err != nil {
+		return err
+	}
+	// The server or the slot may have been restarted since the numbering was read.
+	current, err := t.progress.head.readNumbering(ctx)
+	if err == nil && current.id != t.progress.numberingID {
+		return t.progress.head.newRenumberedError()
 	}
 	return err
 }
@@ -99,7 +119,7 @@ func (s *Store) getPageInterval() time.Duration {
 }
 
 // receiveBatch waits for a message, and handles those that arrive within the page interval of it.
-func (t *tailSession) receiveBatch() error {
+func (t *tailSession) receiveBatch(ctx context.Context) error {
 	if err := t.connection.Conn().SetReadDeadline(time.Now().Add(heartbeatInterval)); err != nil {
 		return err
 	}
@@ -120,7 +140,7 @@ func (t *tailSession) receiveBatch() error {
 			err = t.connection.Conn().SetReadDeadline(time.Now().Add(t.store.getPageInterval()))
 		}
 		if err == nil {
-			err = t.handle(message)
+			err = t.handleMessage(ctx, message)
 		}
 		if err != nil {
 			return err
@@ -128,7 +148,7 @@ func (t *tailSession) receiveBatch() error {
 	}
 }
 
-func (t *tailSession) handle(message pgproto3.BackendMessage) error {
+func (t *tailSession) handleMessage(ctx context.Context, message pgproto3.BackendMessage) error {
 	switch message := message.(type) {
 	case *pgproto3.ErrorResponse:
 		return pgconn.ErrorResponseToPgError(message)
@@ -140,7 +160,7 @@ func (t *tailSession) handle(message pgproto3.BackendMessage) error {
 			if err != nil {
 				return err
 			}
-			return t.decoder.decode(data.WALData, t.addAnchor)
+			return t.decode(ctx, data.WALData)
 		}
 		if len(message.Data) > 0 && message.Data[0] == pglogrepl.PrimaryKeepaliveMessageByteID {
 			return t.handleKeepalive(message.Data[1:])
@@ -149,49 +169,21 @@ func (t *tailSession) handle(message pgproto3.BackendMessage) error {
 	return nil
 }
 
-// handleKeepalive answers a request for the status. A server that is shutting down repeats the request without pause
-// until its whole WAL is confirmed, which the retained position forbids, so the session ends to let it stop.
+// handleKeepalive answers a request for the status. A server that is shutting down waits for that answer.
 func (t *tailSession) handleKeepalive(data []byte) error {
-	const maxRepeatedRequests = 100
 	keepalive, err := pglogrepl.ParsePrimaryKeepaliveMessage(data)
+	t.feedback.received = max(t.feedback.received, keepalive.ServerWALEnd)
 	if err != nil || !keepalive.ReplyRequested {
 		return err
 	}
-	if t.requestCount++; time.Since(t.lastStatus) > heartbeatInterval/2 {
-		t.requestCount = 0
-	}
-	if t.requestCount > maxRepeatedRequests {
-		return failure.New(failure.Unavailable, "the server of %s is shutting down", t.store.name)
-	}
-	return t.sendStatus()
+	return t.feedback.sendStatus(t.connection.Conn(), 0, false)
 }
 
-// addAnchor keeps the anchors bounded by dropping every other one.
-func (t *tailSession) addAnchor(added anchor) {
-	if len(t.anchors) == maxAnchorCount {
-		for i := range maxAnchorCount / 2 {
-			t.anchors[i] = t.anchors[2*i]
-		}
-		t.anchors = t.anchors[:maxAnchorCount/2]
+func (t *tailSession) confirmSlot(ctx context.Context) error {
+	confirmed, err := t.feedback.takeAnchor(ctx, t.store.retained.Load())
+	if err != nil {
+		return err
 	}
-	t.anchors = append(t.anchors, added)
-}
-
-// sendStatus confirms the last anchor at or below the retained position. The server replays from that marker's commit.
-func (t *tailSession) sendStatus() error {
-	retained := t.store.retained.Load()
-	count := slices.IndexFunc(t.anchors, func(candidate anchor) bool { return candidate.position > retained })
-	if count < 0 {
-		count = len(t.anchors)
-	}
-	if count > 0 {
-		t.confirmed = t.anchors[count-1].lsn
-		t.anchors = slices.Delete(t.anchors, 0, count)
-	}
-	// Only the flush position moves the slot. While the write position is behind, the server sends a keepalive after every commit.
-	// pglogrepl replaces a flush position of 0 with the write position, so confirmed is never 0.
-	status := pglogrepl.StandbyStatusUpdate{WALWritePosition: math.MaxInt64, WALFlushPosition: t.confirmed, WALApplyPosition: t.confirmed,
-		ReplyRequested: time.Since(t.lastReceived) > silenceTimeout/4}
 	t.lastStatus = time.Now()
-	return pglogrepl.SendStandbyStatusUpdate(context.Background(), t.connection, status)
+	return t.feedback.sendStatus(t.connection.Conn(), confirmed, time.Since(t.lastReceived) > silenceTimeout/4)
 }

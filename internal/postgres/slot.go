@@ -9,6 +9,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -26,7 +27,10 @@ func (s *Store) Retain(ctx context.Context, position uint64) error {
 		return nil
 	}
 	state, err := s.readState(ctx, s.shards)
-	if err != nil || !needsSlot(state) {
+	if err != nil {
+		return err
+	}
+	if err := state.CheckRetain(); err != nil || !needsSlot(state) {
 		return err
 	}
 	return s.ensureSlot(ctx)
@@ -40,7 +44,12 @@ func needsSlot(state *change.State) bool {
 // connectForSlot is connectBound within withSlotLock.
 func (s *Store) connectForSlot(ctx context.Context, use func(*pgx.Conn, *binding) error) error {
 	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-		return s.withSlotLock(ctx, connection, func() error { return use(connection, bound) })
+		return s.withSlotLock(ctx, connection, func() error {
+			if err := checkStoredState(ctx, s, connection, (*change.State).CheckRetain); err != nil {
+				return err
+			}
+			return use(connection, bound)
+		})
 	})
 }
 
@@ -91,38 +100,67 @@ func (s *Store) renewSlot(ctx context.Context) error {
 	})
 }
 
-// ensureSlot creates the slot, or replaces one that the server has invalidated.
+// ensureSlot creates the slot, or replaces one that the server has invalidated. A failure takes no position.
 func (s *Store) ensureSlot(ctx context.Context) error {
 	return s.connectForSlot(ctx, func(connection *pgx.Conn, bound *binding) error {
-		var isUsable, isUnlimited bool
-		err := connection.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost'),
-			current_setting('max_slot_wal_keep_size') = '-1'`, bound.slotName).Scan(&isUsable, &isUnlimited)
-		if err != nil || isUsable {
-			return err
-		}
+		var isUsable, isNumbered, isUnlimited, isLogical, hasHadSlot bool
+		err := connection.QueryRow(ctx, s.expand(`SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost'),
+			numbering IS NOT NULL, current_setting('max_slot_wal_keep_size') = '-1', current_setting('wal_level') = 'logical', has_had_slot
+			FROM {meta}.log_progress, {meta}.store`), bound.slotName).Scan(&isUsable, &isNumbered, &isUnlimited, &isLogical, &hasHadSlot)
 		// A promoted standby need not have the settings that Check accepted.
-		if isUnlimited {
-			return failure.New(failure.Halted, "%s: %s", s.name, unlimitedWAL)
-		}
-		if _, err := connection.Exec(ctx, dropSlot, bound.slotName); err != nil {
+		switch {
+		case err != nil || isUsable && isNumbered:
 			return err
+		case !isLogical:
+			return failure.New(failure.Halted, "%s: wal_level is not logical; fix: ALTER SYSTEM SET wal_level = logical; then restart the server", s.name)
+		case isUnlimited:
+			return failure.New(failure.Halted, "%s: %s", s.name, unlimitedWAL)
+		case !hasHadSlot && s.options.CheckSplit != nil:
+			if err := s.options.CheckSplit(ctx); err != nil {
+				return err
+			}
 		}
-		// The gap comes first, so that no crash leaves a new slot without one.
-		_, err = connection.Exec(ctx, s.expand("SELECT {meta}.skip_positions() FROM {meta}.store WHERE has_had_slot; "+enableImportVersions))
+		// From here on the old slot's reader can reserve no position, and log no marker that takes none.
+		_, err = connection.Exec(ctx, s.expand("SELECT pg_advisory_xact_lock({lock_class}, {commit_lock}); "+
+			"UPDATE {meta}.log_progress SET numbering = NULL; "+enableImportVersions))
 		if err != nil {
 			return err
 		}
 		// Creation waits for the transactions that are running.
 		batch := &pgx.Batch{}
-		batch.Queue("SELECT set_config('lock_timeout', '0', true)")
+		batch.Queue(dropSlot, bound.slotName)
+		batch.Queue(setLockTimeout, "0")
 		batch.Queue("SELECT pg_create_logical_replication_slot($1, 'pgoutput')", bound.slotName)
 		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 			return err
 		}
-		// The log starts at this marker.
-		_, err = connection.Exec(ctx, s.expand("UPDATE {meta}.store SET has_had_slot = true; SELECT {meta}.append_marker(0, '')"))
+		if err := waitForWriters(ctx, connection, bound.Table.OID); err != nil {
+			return err
+		}
+		// The log starts at this marker. In an owner it is above every cursor, so each sink finds the gap.
+		_, err = connection.Exec(ctx, s.expand("SELECT {meta}.append_marker(0, ''); UPDATE {meta}.store SET has_had_slot = true; "+
+			"UPDATE {meta}.log_progress SET numbering = gen_random_uuid()"))
 		return err
 	})
+}
+
+// waitForWriters returns once the transactions that are writing to a table have ended. One of them may have committed
+// before the start of a new slot, and not be visible yet. Neither the stream nor the copy would then have its rows.
+func waitForWriters(ctx context.Context, connection *pgx.Conn, tableOID uint32) error {
+	const pollInterval = 20 * time.Millisecond
+	var writers []string
+	for {
+		err := connection.QueryRow(ctx, `SELECT array_agg(virtualtransaction) FROM pg_locks
+			WHERE mode = 'RowExclusiveLock' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+			AND (relation = $1 OR relation IN (SELECT relid FROM pg_partition_tree($1)))
+			AND ($2::text[] IS NULL OR virtualtransaction = ANY($2))`, tableOID, writers).Scan(&writers)
+		if err != nil || len(writers) == 0 {
+			return err
+		}
+		if err := wait.SleepOrFail(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // ReleaseLog implements change.Log by dropping the slot. The server may still be running the statements of a stopped
@@ -138,7 +176,12 @@ func (s *Store) ReleaseLog(ctx context.Context) error {
 			batch := &pgx.Batch{}
 			batch.Queue(terminateSlotUser, slotName)
 			batch.Queue(dropSlot, slotName)
-			return s.withSlotLock(ctx, connection, func() error { return connection.SendBatch(ctx, batch).Close() })
+			return s.withSlotLock(ctx, connection, func() error {
+				if err := checkStoredState(ctx, s, connection, (*change.State).CheckReleaseLog); err != nil {
+					return err
+				}
+				return connection.SendBatch(ctx, batch).Close()
+			})
 		})
 	})
 }

@@ -17,7 +17,7 @@ import (
 func (s *Store) SplitRanges(ctx context.Context, targetBytes int) ([]change.KeyRange, error) {
 	const sampledBytesPerRange = 32 * 8192
 	ranges := []change.KeyRange{{}}
-	_, err := s.read(ctx, func(v *view) error {
+	_, err := s.read(ctx, readForMetadata, func(v *view) error {
 		if v.binding == nil {
 			return nil
 		}
@@ -62,7 +62,11 @@ func (s *Store) scan(ctx context.Context, scan *change.Scan, ownerOnly bool, rec
 		return receiveErr
 	}
 	result.Range = scan.Range
-	result.Snapshots, err = s.read(ctx, func(v *view) error {
+	purpose := readForExport
+	if ownerOnly {
+		purpose = readForCopy
+	}
+	result.Snapshots, err = s.read(ctx, purpose, func(v *view) error {
 		if err := v.listSnapshots(scan.Shards, ownerOnly); err != nil {
 			return err
 		}
@@ -113,7 +117,7 @@ func (s *Store) ReadRows(ctx context.Context, keys [][]byte) (_ *change.Patch, e
 	}
 	slices.Sort(shards)
 	patch := &change.Patch{}
-	patch.Snapshots, err = s.read(ctx, func(v *view) (err error) {
+	patch.Snapshots, err = s.read(ctx, readForCopy, func(v *view) (err error) {
 		if err = v.listSnapshots(slices.Compact(shards), true); err == nil {
 			patch.Rows, err = v.readKeys(ctx, keys)
 		}
@@ -125,11 +129,11 @@ func (s *Store) ReadRows(ctx context.Context, keys [][]byte) (_ *change.Patch, e
 	return patch, nil
 }
 
-// ScanReceipts implements change.Source. Only the row API writes receipts, and always with a marker, so Low bounds them.
+// ScanReceipts implements change.Source. Only the row API writes receipts, and always with a marker, so the state's Head bounds them.
 func (s *Store) ScanReceipts(ctx context.Context, shards []int, receive func(*change.ReceiptPage) error) error {
 	const pageLength = 16384
 	page := &change.ReceiptPage{}
-	_, err := s.read(ctx, func(v *view) (err error) {
+	_, err := s.read(ctx, readForMetadata, func(v *view) (err error) {
 		if page.Snapshots, err = v.state.ListSnapshots(shards, true); err != nil || v.selectReceipts == "" {
 			return err
 		}
@@ -179,7 +183,7 @@ func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emi
 		}
 		return differ.Add(fingerprint)
 	}
-	snapshots, err := p.store.read(ctx, func(v *view) error {
+	snapshots, err := p.store.read(ctx, readForComparison, func(v *view) error {
 		if len(comparison.Expected) == 0 {
 			return nil
 		}

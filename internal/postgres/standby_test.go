@@ -98,7 +98,9 @@ func TestCommitThatTheStandbyLacksIsNotShown(t *testing.T) {
 				t.Fatalf("the %s returned error %v, expected it to wait for the standby", name, err)
 			case <-time.After(time.Second):
 			}
-			s.removeStandby()
+			if s.removeStandby(); name == "scan" {
+				s.startTail(start)
+			}
 			if err := <-finished; err != nil && !errors.Is(err, errEnough) {
 				t.Fatal(err)
 			}

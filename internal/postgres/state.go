@@ -16,8 +16,39 @@ import (
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-// initialHead is the first value of the position sequence.
+// initialHead is where a shard's log starts.
 const initialHead = 2
+
+const (
+	// A fence whose record was displaced counts as expired, because a sink knows it by another position.
+	isExpiredCondition = `fence <> 0 AND is_owner AND (fence_expires_at <= clock_timestamp()
+		OR overrun_count <> (SELECT last_value FROM {meta}.overrun_count) OR fence <= (SELECT displaced_position FROM {meta}.log_progress))`
+	// isUnconfirmedColumn is for a row of the state table.
+	isUnconfirmedColumn = "(SELECT " + isUnconfirmedCondition + " FROM {meta}.ownership WHERE shard = state.shard)"
+)
+
+// metadataStatements is the frequent SQL that does not depend on the table's columns.
+type metadataStatements struct {
+	readState, lockState, writeState string
+	readOwners, writeOwnership       string
+	appendMarker                     string
+}
+
+func (s *Store) buildMetadataStatements() metadataStatements {
+	readState := s.expand(`SELECT shard, encoded, (SELECT position FROM {meta}.log_head), shown_epoch, shown_position, ` +
+		isUnconfirmedColumn + ` FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard`)
+	return metadataStatements{
+		readState:  readState,
+		lockState:  readState + " FOR NO KEY UPDATE",
+		writeState: s.expand(`UPDATE {meta}.state SET encoded = $2, shown_epoch = $3, shown_position = $4 WHERE shard = $1`),
+		readOwners: s.expand(`SELECT shard, epoch, fence, ` + isExpiredCondition + `, ` + isUnconfirmedCondition + `
+			FROM {meta}.ownership WHERE shard = ANY($1) ORDER BY shard`),
+		writeOwnership: s.expand(`UPDATE {meta}.ownership SET epoch = $2, is_owner = $3, fence = $4,
+			fence_expires_at = clock_timestamp() + $5, released_fence = CASE WHEN epoch = $2 THEN released_fence ELSE fence END,
+			overrun_count = (SELECT last_value FROM {meta}.overrun_count) WHERE shard = $1`),
+		appendMarker: s.expand(`SELECT set_config('tablesplit.base', {meta}.append_marker($1, $2)::text, true)::int8`),
+	}
+}
 
 // stateRow is a row of the state table as it was read.
 type stateRow struct {
@@ -115,36 +146,46 @@ func (b *binding) queueStateWrite(batch *pgx.Batch, stored *storedState) (hasGai
 func (s *Store) newState() *change.State {
 	state := change.NewState(s.options.Log, s.shards)
 	state.Head = initialHead
+	if s.options.Log == change.TotalLog {
+		state.Head = firstTotalPosition
+	}
 	return state
 }
 
 // readState returns the state of shards, with the last marker as its Head. It does not install the store.
 func (s *Store) readState(ctx context.Context, shards []int) (state *change.State, err error) {
-	if _, err = s.bind(ctx, s.sinkPool, false); errors.Is(err, errNotInstalled) {
-		return s.newState(), nil
-	} else if err != nil {
-		return nil, err
-	}
-	err = s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+	err = s.connectMetadata(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
 		batch := &pgx.Batch{}
 		state = s.queueStateRead(batch, bound.readState, shards).State
 		return connection.SendBatch(ctx, batch).Close()
 	})
+	if errors.Is(err, errNotInstalled) {
+		return s.newState(), nil
+	}
 	return state, err
 }
 
 // GetState implements change.Sink.
 func (s *Store) GetState(ctx context.Context) (*change.State, error) {
+	return s.readMarkedState(ctx, probeTimeout)
+}
+
+// readMarkedState returns the state with a Head from logHead.markEnd, to which it passes timeout.
+func (s *Store) readMarkedState(ctx context.Context, timeout time.Duration) (*change.State, error) {
 	state, err := s.readState(ctx, s.shards)
-	if err != nil || s.binding.Load() == nil || !slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool { return state.Owns(&shard) }) {
+	isOwned := func(shard change.ShardState) bool { return state.Owns(&shard) }
+	if err != nil || !slices.ContainsFunc(state.Shards, isOwned) {
 		return state, err
 	}
+	if err := s.connectMetadata(ctx, s.sinkPool, func(*pgx.Conn, *binding) error { return nil }); err != nil {
+		return state, ignoreNotInstalled(err)
+	}
 	for {
+		if _, err := (logHead{s, s.sinkPool}).markEnd(ctx, timeout); err != nil {
+			return nil, err
+		}
 		var owners *[]ownerRow
-		err = s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-			if _, err := bound.markHead(ctx, connection); err != nil {
-				return err
-			}
+		err = s.connectMetadata(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
 			batch := &pgx.Batch{}
 			state = s.queueStateRead(batch, bound.readState, s.shards).State
 			owners = queueOwnerRead(batch, bound.readOwners, s.shards)
@@ -168,7 +209,8 @@ func (s *Store) WaitState(ctx context.Context, targets []change.ShardVersion) (*
 	if err := s.waitUntilPassed(ctx, targets); err != nil {
 		return nil, err
 	}
-	return s.GetState(ctx)
+	// A handoff to this store waits here, and must not depend on the reader of this store's own log.
+	return s.readMarkedState(ctx, probeTimeout/20)
 }
 
 // waitUntilPassed polls, because another process applies the streams.
@@ -188,31 +230,4 @@ func (s *Store) waitUntilPassed(ctx context.Context, targets []change.ShardVersi
 		}
 	}
 	return nil
-}
-
-// markHead returns the position of a marker that follows every change committed before the call. It adds one if necessary.
-func (b *binding) markHead(ctx context.Context, connection *pgx.Conn) (position uint64, err error) {
-	for {
-		var isMarked bool
-		if err := connection.QueryRow(ctx, b.readHead).Scan(&position, &isMarked); isMarked || err != nil {
-			return position, err
-		}
-		if position, err = b.appendEmptyMarker(ctx, connection); !hasSQLState(err, lockNotAvailable) {
-			return position, err
-		}
-		if err := wait.SleepOrFail(ctx, 4*markerLockTimeout); err != nil {
-			return 0, err
-		}
-	}
-}
-
-// markerLockTimeout bounds how long commits queue behind a marker that waits for a large transaction to commit.
-const markerLockTimeout = 50 * time.Millisecond
-
-func (b *binding) appendEmptyMarker(ctx context.Context, connection *pgx.Conn) (position uint64, err error) {
-	batch := &pgx.Batch{}
-	batch.Queue("SELECT set_config('lock_timeout', $1, true)", markerLockTimeout.String())
-	batch.Queue(b.appendMarker, 0, []byte{}).QueryRow(func(row pgx.Row) error { return row.Scan(&position) })
-	err = connection.SendBatch(ctx, batch).Close()
-	return position, err
 }

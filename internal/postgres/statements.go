@@ -9,29 +9,24 @@ import (
 
 // statements is the SQL that runs once per batch or request.
 type statements struct {
+	metadataStatements
 	// expandFragments replaces the placeholders of buildStatements in a statement that depends on more than the binding.
 	expandFragments func(statement string) string
 
 	// These take an array of the table's row type.
 	mergeRows, insertRows, updateRows string
 	// These take pgtable.Mapping.BuildKeyArguments.
-	deleteRows, selectRows, lockRows, requireRows string
+	deleteRows, selectRows, selectLiveRows, lockRows, lockFreeRows, requireRows string
 
-	copyIn, readRow                                  string
-	readState, lockState, writeState, writeOwnership string
-	readOwners, readHead, appendMarker               string
-	selectVersions, scanVersions, writeVersions      string
-	selectReceipts, writeReceipts                    string
-	lockWriter                                       string
+	copyIn, readRow                             string
+	selectVersions, scanVersions, writeVersions string
+	selectReceipts, writeReceipts               string
+	lockWriter                                  string
 }
 
 const (
 	// A base of NULL stands for the one that the transaction's last marker returned.
-	baseExpression     = "coalesce($1::int8, current_setting('tablesplit.base', true)::int8)"
-	isExpiredCondition = "fence <> 0 AND is_owner AND (fence_expires_at <= clock_timestamp() OR overrun_count <> (SELECT last_value FROM {meta}.overrun_count))"
-	stateColumns       = "shard, encoded, (SELECT position FROM {meta}.log_head), shown_epoch, shown_position, " + isUnconfirmedColumn
-	// isUnconfirmedColumn is for a row of the state table.
-	isUnconfirmedColumn = "(SELECT " + isUnconfirmedCondition + " FROM {meta}.ownership WHERE shard = state.shard)"
+	baseExpression = "coalesce($1::int8, current_setting('tablesplit.base', true)::int8)"
 )
 
 func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
@@ -57,12 +52,17 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 		"{columns}", pgtable.QuoteColumns("", mapping.ColumnNames), "{given}", pgtable.QuoteColumns("given.", mapping.ColumnNames),
 		"{record}", "record_send(ROW(" + pgtable.QuoteColumns("stored.", mapping.ColumnNames) + "))", "{update}", update,
 		"{shard_key}", pgtable.Quote(mapping.Schema.Definition().ShardKey), "{lookup}", mapping.BuildLookupCondition(3), "{rows}", "unnest($1::" + mapping.Table.QuotedName() + "[]) AS given",
-		"{computed_columns}", mapping.Table.BuildComputedColumns(),
+		"{computed_columns}", mapping.Table.BuildComputedColumns(), "{key}", mapping.BuildKeyExpression("stored"),
 	}
 	expand := func(statement string) string { return s.expand(statement, pairs...) }
+	// Locking a row of a shard that is owned elsewhere could deadlock with its stream.
+	const lockRows = `SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} AND
+		((SELECT bool_and(is_owner) FROM {meta}.ownership) OR {meta}.compute_shard(given.{shard_key}::text) = ANY(ARRAY(SELECT shard FROM {meta}.ownership WHERE is_owner)))
+		FOR NO KEY UPDATE`
 	// WHEN NOT MATCHED makes the join an outer one, which keeps the table on the inner side.
 	return statements{
-		expandFragments: expand,
+		metadataStatements: s.buildMetadataStatements(),
+		expandFragments:    expand,
 
 		mergeRows: expand(`MERGE INTO {table} stored USING {rows} ON {match} WHEN MATCHED THEN {update}
 			WHEN NOT MATCHED THEN INSERT ({columns}) OVERRIDING SYSTEM VALUE VALUES ({given})`),
@@ -74,25 +74,18 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 		requireRows: expand(`SELECT {meta}.reject_changed_key() WHERE (` + fmt.Sprint(hasKeyModifier) + ` OR EXISTS
 			(SELECT FROM pg_trigger WHERE tgrelid = ` + pgtable.QuoteLiteral(mapping.Table.QuotedName()) + `::regclass AND tgtype & 3 = 3))
 			AND EXISTS (SELECT FROM {keys} WHERE NOT EXISTS (SELECT FROM {table} stored WHERE {match} OFFSET 0))`),
-		// Locking a row of a shard that is owned elsewhere could deadlock with its stream.
-		lockRows: expand(`SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} AND
-			((SELECT bool_and(is_owner) FROM {meta}.ownership) OR {meta}.compute_shard(given.{shard_key}::text) = ANY(ARRAY(SELECT shard FROM {meta}.ownership WHERE is_owner)))
-			FOR NO KEY UPDATE) found`),
+		selectLiveRows: expand(`SELECT stored.key, stored.xmin, coalesce(epoch, 0), coalesce(position, 0), is_exact IS TRUE, ` + isFormat1Column + `
+			FROM (SELECT found.* FROM {keys}, LATERAL (SELECT {key} AS key, stored.xmin FROM {table} stored WHERE {match} OFFSET 0) found) stored
+			LEFT JOIN {meta}.row_version v ON v.key = stored.key AND ` + isCurrentEntry),
+		lockRows:     expand(lockRows + `) found`),
+		lockFreeRows: expand(lockRows + ` SKIP LOCKED) found`),
 
 		copyIn: expand(`COPY {table} ({columns}) FROM STDIN (FORMAT binary)`),
 		readRow: expand(`SELECT encoded, shown_epoch <> 0 OR EXISTS (SELECT FROM {meta}.held_row WHERE key = $2),
 			` + isUnconfirmedColumn + `, ` + standbyRequirementColumn + `,
-			v.epoch, v.position, (SELECT {record} FROM {table} stored WHERE {lookup})
-			FROM {meta}.state LEFT JOIN {meta}.row_version v ON v.key = $2 WHERE state.shard = $1`),
-
-		readState:  expand(`SELECT ` + stateColumns + ` FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard`),
-		lockState:  expand(`SELECT ` + stateColumns + ` FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard FOR NO KEY UPDATE`),
-		writeState: expand(`UPDATE {meta}.state SET encoded = $2, shown_epoch = $3, shown_position = $4 WHERE shard = $1`),
-		writeOwnership: expand(`UPDATE {meta}.ownership SET epoch = $2, is_owner = $3, fence = $4, fence_expires_at = clock_timestamp() + $5,
-			released_fence = CASE WHEN epoch = $2 THEN released_fence ELSE fence END, overrun_count = (SELECT last_value FROM {meta}.overrun_count) WHERE shard = $1`),
-		readOwners:   expand(`SELECT shard, epoch, fence, ` + isExpiredCondition + `, ` + isUnconfirmedCondition + ` FROM {meta}.ownership WHERE shard = ANY($1) ORDER BY shard`),
-		readHead:     expand(`SELECT h.position, h.position = p.last_value FROM {meta}.log_head h, {meta}.position p`),
-		appendMarker: expand(`SELECT set_config('tablesplit.base', {meta}.append_marker($1, $2)::text, true)::int8`),
+			v.key IS NOT NULL, coalesce(v.epoch, 0), coalesce(v.position, 0), ` + isCurrentEntry + ` IS TRUE, ` + isFormat1Column + `, stored.record
+			FROM {meta}.state LEFT JOIN {meta}.row_version v ON v.key = $2
+			LEFT JOIN (SELECT {record} AS record, stored.xmin FROM {table} stored WHERE {lookup} OFFSET 0) stored ON true WHERE state.shard = $1`),
 
 		selectVersions: expand(`SELECT key, epoch, position, is_exact, remainder FROM {meta}.row_version WHERE key = ANY($1)`),
 		scanVersions:   expand(`SELECT key, epoch, position, is_exact, remainder FROM {meta}.row_version WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3`),
@@ -110,7 +103,8 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 			ON CONFLICT (shard, session) DO UPDATE SET sequence = excluded.sequence, position = excluded.position, epoch = excluded.epoch,
 			written_at = now(), outcome = excluded.outcome WHERE (stored.epoch, stored.position) < (excluded.epoch, excluded.position)`),
 
-		lockWriter: expand(`SELECT pg_advisory_xact_lock({lock_class}, $1), pg_advisory_xact_lock_shared({lock_class}, {drain_lock}), versions_imports
+		lockWriter: expand(`SELECT pg_advisory_xact_lock({lock_class}, $1), pg_advisory_xact_lock_shared({lock_class}, {drain_lock}),
+			(SELECT count(pg_advisory_xact_lock_shared({lock_class}, {first_shard_lock} + shard)) FROM unnest($2::int[]) shard), versions_imports
 			FROM {meta}.log_head`),
 	}
 }

@@ -1,6 +1,6 @@
 // Package postgres implements change.Store and change.Sink on PostgreSQL tables, and serves the row API from them.
 // A store keeps its change.State in a metadata schema beside the table. docs/postgresql.md describes the set-up,
-// and journal/postgresql.md explains how positions are assigned.
+// and logHead explains how positions are assigned.
 package postgres
 
 import (
@@ -57,8 +57,9 @@ type Store struct {
 	applicationPool, sinkPool *pgxpool.Pool
 	outages                   *outageTracker
 	// lastPool is the pool that connected last. Reads of the metadata use it, so that a process opens only the pool that it needs.
-	lastPool atomic.Pointer[pgxpool.Pool]
-	binding  atomic.Pointer[binding]
+	lastPool                 atomic.Pointer[pgxpool.Pool]
+	binding, metadataBinding atomic.Pointer[binding]
+	upgrade                  formatUpgrade
 	// isIncomplete is the state as of this process's last Apply.
 	isIncomplete atomic.Bool
 	// retained is the position of the last Retain.
@@ -115,6 +116,7 @@ const conditionalSettings = `SELECT set_config(name, value, false) FROM (VALUES
 func Open(options Options) (*Store, error) {
 	options.SchemaName, options.Logger = cmp.Or(options.SchemaName, "public"), cmp.Or(options.Logger, slog.Default())
 	s := &Store{options: options, name: options.Log.String(), shards: change.ListShards(options.ShardCount, 0, 1), chunkPermit: make(chan struct{}, 1)}
+	s.upgrade.store = s
 	s.barriers.permit = semaphore.NewWeighted(1)
 	s.metadata = pgroute.GetMetadataSchema(options.SchemaName, options.Schema.Definition().Table)
 	connectionLimit, laneCount := totalConnectionLimit, min(totalLaneCount, options.ShardCount)

@@ -21,6 +21,8 @@ const (
 	heartbeatInterval   = time.Second
 )
 
+const widenReplicaIdentity = "SELECT {meta}.widen_replica_identity()"
+
 // Tail starts another session after these.
 var (
 	errDormant            = errors.New("the log is dormant")
@@ -65,6 +67,10 @@ func (s *Store) waitWhileDormant(ctx context.Context, position uint64) error {
 			if err := s.checkDescription(ctx); err != nil {
 				return err
 			}
+			// The copy and the stream can give a shard its first TOAST value.
+			if err := (logHead{s, s.sinkPool}).execute(ctx, widenReplicaIdentity); err != nil && !hasSQLState(err, lockNotAvailable) {
+				return err
+			}
 			if err := s.renewSlot(ctx); err != nil && !hasSQLState(err, lockNotAvailable) {
 				return err
 			}
@@ -92,14 +98,18 @@ func (s *Store) tailSlot(ctx context.Context, delivered *atomic.Uint64, receive 
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	session := &tailSession{store: s, decoder: newDecoder(s, bound, delivered.Load(), func(page change.Page) error {
+	session, err := newTailSession(ctx, s, bound, delivered.Load(), func(page change.Page) error {
 		if err := s.waitForStandby(ctx, requirement); err != nil {
 			return err
 		}
 		return receive(page)
-	})}
-	group.Go(func() error { return session.run(ctx, bound) })
-	group.Go(func() error { return s.runHeartbeat(ctx, delivered, requirement) })
+	})
+	if err != nil {
+		return errors.Join(err, group.Wait())
+	}
+	group.Go(func() error { return session.run(ctx) })
+	group.Go(func() error { return session.progress.answerProbes(ctx) })
+	group.Go(func() error { return s.runHeartbeat(ctx, delivered, requirement, session.progress.numberingID) })
 	return group.Wait()
 }
 
@@ -107,7 +117,7 @@ func (s *Store) tailSlot(ctx context.Context, delivered *atomic.Uint64, receive 
 func (s *Store) checkDescription(ctx context.Context) error {
 	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
 		var alteration *string
-		err := connection.QueryRow(ctx, s.expand("SELECT {meta}.find_alteration()")).Scan(&alteration)
+		err := connection.QueryRow(ctx, s.expand("SELECT coalesce({meta}.find_alteration(), {meta}.find_capture_fault())")).Scan(&alteration)
 		if alteration != nil {
 			s.dropBinding()
 			return failure.New(failure.Halted, "table %s of %s %s. To resume, %s", bound.Table.QuotedName(), s.name, *alteration, s.getResumeAdvice())
@@ -118,7 +128,7 @@ func (s *Store) checkDescription(ctx context.Context) error {
 
 // runHeartbeat adds markers. The slot is confirmed only at a marker, so even a quiet table gets one every few intervals.
 // It returns errDormant once the log has nothing more to deliver.
-func (s *Store) runHeartbeat(ctx context.Context, delivered *atomic.Uint64, requirement standbyRequirement) error {
+func (s *Store) runHeartbeat(ctx context.Context, delivered *atomic.Uint64, requirement standbyRequirement, numberingID string) error {
 	const quietIntervalCount = 5
 	for count := 0; ; count++ {
 		current, err := s.readStandbyRequirement(ctx)
@@ -132,14 +142,10 @@ func (s *Store) runHeartbeat(ctx context.Context, delivered *atomic.Uint64, requ
 			err = s.abortExpiredFences(ctx)
 		}
 		if err == nil {
-			err = s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-				mark := bound.markHead
-				if count%quietIntervalCount == 0 {
-					mark = bound.appendEmptyMarker
-				}
-				_, err := mark(ctx, connection)
-				return err
-			})
+			err = logHead{s, s.sinkPool}.execute(ctx, "SELECT {meta}.append_anchor($1, $2)", numberingID, count%quietIntervalCount == 0)
+		}
+		if err == nil {
+			err = logHead{s, s.sinkPool}.execute(ctx, widenReplicaIdentity)
 		}
 		if err == nil && s.options.Log >= 0 {
 			var state *change.State

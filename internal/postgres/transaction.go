@@ -18,6 +18,8 @@ const (
 	messageRequests = 'A'
 	// messageMarker is written by append_marker.
 	messageMarker = 'M'
+	// messageProbe is written by emit_probe.
+	messageProbe = 'P'
 )
 
 const emitMessage = "SELECT FROM pg_logical_emit_message(true, $1, $2::bytea)"
@@ -31,6 +33,8 @@ type transaction struct {
 	batch *pgx.Batch
 	// markerRecords are handoff records to add to the log.
 	markerRecords []change.Record
+	// needsMarker is true once the transaction has moved the log's head.
+	needsMarker bool
 	// needsMessage is true until a store with a log has emitted messageReplicated.
 	needsMessage bool
 	// roundsRows is true for a combined copy, whose source may have values that PostgreSQL cannot store exactly.
@@ -39,16 +43,17 @@ type transaction struct {
 
 // update locks the state of shards, calls modify, and commits the state and what modify queued.
 func (s *Store) update(ctx context.Context, shards []int, modify func(*transaction) error) error {
-	return s.runTransaction(ctx, shards, false, modify)
+	return s.connectBound(ctx, s.sinkPool, s.newUpdate(ctx, shards, false, modify))
 }
 
-// updateUnconfirmed is update for the confirmation after a server start.
-func (s *Store) updateUnconfirmed(ctx context.Context, shards []int, modify func(*transaction) error) error {
-	return s.runTransaction(ctx, shards, true, modify)
+// updateMetadata is update through connectMetadata, for a transaction that does not touch the table's rows.
+func (s *Store) updateMetadata(ctx context.Context, shards []int, modify func(*transaction) error) error {
+	return s.connectMetadata(ctx, s.sinkPool, s.newUpdate(ctx, shards, false, modify))
 }
 
-func (s *Store) runTransaction(ctx context.Context, shards []int, allowsUnconfirmed bool, modify func(*transaction) error) error {
-	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+// newUpdate returns the function that runs an update's transaction. Only a confirmation sets allowsUnconfirmed.
+func (s *Store) newUpdate(ctx context.Context, shards []int, allowsUnconfirmed bool, modify func(*transaction) error) func(*pgx.Conn, *binding) error {
+	return func(connection *pgx.Conn, bound *binding) error {
 		t := &transaction{binding: bound, connection: connection, batch: &pgx.Batch{}, needsMessage: s.hasLog(), roundsRows: !s.hasLog()}
 		t.batch.Queue("BEGIN")
 		t.state = s.queueStateRead(t.batch, bound.lockState, shards)
@@ -63,12 +68,12 @@ func (s *Store) runTransaction(ctx context.Context, shards []int, allowsUnconfir
 			return err
 		}
 		// The tail learns the epoch of plain SQL changes from the last marker.
-		if hasGainedShard := bound.queueStateWrite(t.batch, t.state); hasGainedShard || len(t.markerRecords) > 0 {
+		if hasGainedShard := bound.queueStateWrite(t.batch, t.state); hasGainedShard || t.needsMarker {
 			t.batch.Queue(bound.appendMarker, len(t.markerRecords), encodeMarkerRecords(t.markerRecords))
 		}
 		t.batch.Queue("COMMIT")
 		return t.flush(ctx)
-	})
+	}
 }
 
 // terminateStalledSessions ends the store's writing sessions whose process stopped in the middle of a statement,

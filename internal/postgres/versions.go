@@ -11,7 +11,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 )
 
-// initialVersion is the version of a row that has not changed since before the split. It is below initialHead.
+// initialVersion is the lowest version. A sink's guard assumes it for a row without an entry, and format 1 shows it.
 var initialVersion = change.Version{Epoch: change.InitialEpoch, Position: 1}
 
 // The base argument of writeVersions and writeReceipts, to which each position is added.
@@ -153,7 +153,6 @@ func (s *Store) CollectGarbage(ctx context.Context, tombstoneAge time.Duration) 
 			})
 			if count = len(keys); count > 0 {
 				t.batch.Queue(s.expand("DELETE FROM {meta}.row_version WHERE key = ANY($1)"), keys)
-				t.batch.Queue(s.expand(enableImportVersions))
 			}
 			return err
 		})

@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 
@@ -19,69 +22,109 @@ type view struct {
 	store      *Store
 	connection *pgx.Conn
 	state      *storedState
-	// snapshots is set by listSnapshots. Its High versions are final when read has returned.
+	// snapshots is set by listSnapshots. Its versions are final when read has returned.
 	snapshots []change.Snapshot
+	purpose   readPurpose
+	// visiblePosition and displacedPosition are those of the table log_progress.
+	visiblePosition, displacedPosition uint64
+	isFormat1                          bool
 }
+
+// readPurpose says what a read needs besides the rows.
+type readPurpose int
+
+const (
+	// readForMetadata needs nothing.
+	readForMetadata readPurpose = iota
+	// readForExport needs the rows' versions and the snapshot's bounds, and accepts an estimate of High if there is no reader.
+	readForExport
+	// readForComparison needs exact bounds.
+	readForComparison
+	// readForCopy needs exact bounds and the rows' versions.
+	readForCopy
+)
+
+const viewProgressQuery = `SELECT CASE WHEN has_had_slot THEN visible_position ELSE position END, displaced_position,
+	format_version = 1, ` + standbyRequirementColumn + ` FROM {meta}.log_head, {meta}.log_progress, {meta}.store`
 
 // read calls use with a snapshot that is at least as new as the call, and returns the view's snapshots. It does not install the store.
 //
-// Logged is not visible, so the WAL position says nothing about a snapshot. Low is the last marker that the
-// snapshot itself sees, and High is a marker written after the snapshot was taken.
-func (s *Store) read(ctx context.Context, use func(*view) error) ([]change.Snapshot, error) {
-	v := &view{store: s}
+// Logged is not visible, so the WAL position says nothing about a snapshot. Low is the visible position that the
+// snapshot itself sees, and High is the answer to a probe that was emitted after the snapshot was taken.
+func (s *Store) read(ctx context.Context, purpose readPurpose, use func(*view) error) ([]change.Snapshot, error) {
+	v, head := &view{store: s, purpose: purpose}, logHead{s, s.sinkPool}
 	var err error
 	if v.binding, err = s.bind(ctx, s.sinkPool, false); errors.Is(err, errNotInstalled) {
-		return s.readUninstalled(ctx, use)
-	} else if err != nil {
+		return s.readUninstalled(ctx, v, use)
+	} else if err == nil && purpose != readForMetadata && s.hasLog() {
+		err = head.refreshVisiblePosition(ctx, purpose != readForExport)
+	}
+	if err != nil {
 		return nil, err
 	}
-	err = s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
-		if _, err := v.markHead(ctx, connection); err != nil {
+	var high probe
+	err = s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) (err error) {
+		if err := v.begin(ctx, connection); err != nil {
 			return err
 		}
-		// TRUNCATE empties the table for older snapshots too, so the lock comes before the snapshot.
-		batch := &pgx.Batch{}
-		if _, err := connection.Exec(ctx, beginRead+"; LOCK "+v.Table.QuotedName()+" IN ACCESS SHARE MODE"); err != nil {
+		// Any later position is an upper bound. The earliest spares the sinks a wait.
+		if high, err = v.requestHigh(ctx); err != nil {
 			return err
 		}
-		v.connection, v.state = connection, s.queueStateRead(batch, v.readState, s.shards)
-		var isMarked bool
-		batch.Queue(v.readHead).QueryRow(func(row pgx.Row) error { return row.Scan(nil, &isMarked) })
-		var requirement standbyRequirement
-		batch.Queue("SELECT " + standbyRequirementColumn).QueryRow(func(row pgx.Row) error { return row.Scan(&requirement) })
-		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
-			return err
-		}
-		if err := s.waitForStandby(ctx, requirement); err != nil {
-			return err
-		}
-		if isMarked {
-			return use(v)
-		}
-		// Any later marker is an upper bound. The earliest spares the sinks a wait.
-		var high uint64
-		err := s.connect(ctx, s.applicationPool, func(other *pgx.Conn) (err error) {
-			high, err = v.markHead(ctx, other)
-			return err
-		})
-		if err == nil {
-			err = use(v)
-		}
-		for i := range v.snapshots {
-			if snapshot := &v.snapshots[i]; v.state.Owns(v.state.FindShard(snapshot.Shard)) {
-				snapshot.High.Position = high
-			}
-		}
-		return err
+		return use(v)
 	})
+	findHigh := sync.OnceValues(func() (uint64, error) { return head.awaitProbe(ctx, high) })
+	for i := 0; i < len(v.snapshots) && err == nil; i++ {
+		if snapshot := &v.snapshots[i]; v.state.Owns(v.state.FindShard(snapshot.Shard)) {
+			snapshot.Low.Position = v.visiblePosition
+			snapshot.High.Position, err = findHigh()
+		}
+	}
 	return v.snapshots, err
+}
+
+// begin takes the snapshot, and reads the state from it.
+func (v *view) begin(ctx context.Context, connection *pgx.Conn) error {
+	// TRUNCATE empties the table for older snapshots too, so the lock comes before the snapshot.
+	if _, err := connection.Exec(ctx, beginRead+"; LOCK "+v.Table.QuotedName()+" IN ACCESS SHARE MODE"); err != nil {
+		return err
+	}
+	s, batch := v.store, &pgx.Batch{}
+	v.connection, v.state = connection, s.queueStateRead(batch, v.readState, s.shards)
+	var requirement standbyRequirement
+	batch.Queue(s.expand(viewProgressQuery)).QueryRow(func(row pgx.Row) error {
+		return row.Scan(&v.visiblePosition, &v.displacedPosition, &v.isFormat1, &requirement)
+	})
+	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
+		return err
+	}
+	return s.waitForStandby(ctx, requirement)
+}
+
+// requestHigh returns a probe whose answer is the snapshot's High, if the read needs one.
+func (v *view) requestHigh(ctx context.Context) (high probe, err error) {
+	head := logHead{v.store, v.store.applicationPool}
+	isOwned := func(shard change.ShardState) bool { return v.state.Owns(&shard) }
+	if v.purpose == readForMetadata || !slices.ContainsFunc(v.state.Shards, isOwned) {
+		return high, nil
+	}
+	if v.purpose == readForExport {
+		high.position, err = head.markEnd(ctx, probeTimeout)
+		return high, err
+	}
+	status, err := head.readStatus(ctx)
+	if err != nil {
+		return high, err
+	}
+	return head.emitProbe(ctx, status)
 }
 
 const beginRead = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '1min'"
 
 // readUninstalled lets check and export read the user's table without changing its database.
-func (s *Store) readUninstalled(ctx context.Context, use func(*view) error) ([]change.Snapshot, error) {
-	v := &view{store: s, state: &storedState{State: s.newState()}}
+func (s *Store) readUninstalled(ctx context.Context, v *view, use func(*view) error) ([]change.Snapshot, error) {
+	v.state = &storedState{State: s.newState()}
+	v.visiblePosition = v.state.Head
 	if s.options.Log != change.TotalLog {
 		err := use(v)
 		return v.snapshots, err
@@ -110,20 +153,42 @@ func (v *view) listSnapshots(shards []int, ownerOnly bool) (err error) {
 	return err
 }
 
-// completeRow gives a live row what its entry has. The position of a plain SQL change is not known here,
-// so it gets Snapshot.Low: no sink has shown a higher version of this content.
-func (v *view) completeRow(row *change.Row, versions versionMap) {
-	entry, found := versions[string(row.Key)]
-	switch {
-	case !found:
-		row.Version = initialVersion
-	case entry.isExact:
-		row.Version = entry.Version
-	default:
-		row.Version = v.state.GetCheckpoint(v.state.FindShard(row.Shard))
+// getLow returns the snapshot's Low for a shard.
+func (v *view) getLow(shard *change.ShardState) change.Version {
+	if v.state.Owns(shard) {
+		return change.Version{Epoch: shard.Epoch, Position: v.visiblePosition}
 	}
-	if entry.remainder != nil {
-		row.Value = v.NewCodec().Restore(row.Key, row.Value, entry.remainder)
+	return v.state.GetCheckpoint(shard)
+}
+
+// readLiveRows finds which of entries are current, unless the read needs no versions.
+func (v *view) readLiveRows(ctx context.Context, entries versionMap) (*liveRows, error) {
+	if v.purpose == readForComparison || len(entries) == 0 {
+		return &liveRows{}, nil
+	}
+	keys, batch := make([][]byte, 0, len(entries)), &pgx.Batch{}
+	for _, key := range slices.Sorted(maps.Keys(entries)) {
+		keys = append(keys, []byte(key))
+	}
+	live, err := v.queueLiveRowRead(batch, keys)
+	if err != nil {
+		return nil, err
+	}
+	return live, v.connection.SendBatch(ctx, batch).Close()
+}
+
+// completeRow gives a live row its exact value and its version.
+func (v *view) completeRow(row *change.Row, versions versionMap, live *liveRows) {
+	if remainder := versions[string(row.Key)].remainder; remainder != nil {
+		row.Value = v.NewCodec().Restore(row.Key, row.Value, remainder)
+	}
+	switch entry := live.rows[string(row.Key)].entry; {
+	case v.purpose == readForComparison:
+		row.Version = versions.get(row.Key, true) // It is only displayed.
+	case entry.isExact || entry.IsZero():
+		row.Version = resolveVersion(entry.Version, v.isFormat1, row.Key, row.Value)
+	default:
+		row.Version = v.getLow(v.state.FindShard(row.Shard))
 	}
 }
 
@@ -151,12 +216,16 @@ func (v *view) visitRange(ctx context.Context, keyRange change.KeyRange, visit f
 				part.End = *lastKey
 			}
 		}
+		live, err := v.readLiveRows(ctx, versions)
+		if err != nil {
+			return err
+		}
 		var row change.Row
 		writer := &copyWriter{codec: v.NewCodec(), receive: func(key, value []byte) error {
 			if row.Key, row.Value, row.Shard = key, value, v.store.computeShard(key); !isIncluded[row.Shard] || !part.Contains(key) {
 				return nil
 			}
-			v.completeRow(&row, versions)
+			v.completeRow(&row, versions, live)
 			return visit(&row)
 		}}
 		query := fmt.Sprintf("COPY (SELECT %s FROM %s WHERE %s ORDER BY %s) TO STDOUT (FORMAT binary)", pgtable.QuoteColumns("", v.ColumnNames),
@@ -188,6 +257,10 @@ func (v *view) readKeys(ctx context.Context, keys [][]byte) ([]change.Row, error
 			return nil, err
 		}
 	}
+	live, err := v.readLiveRows(ctx, versions)
+	if err != nil {
+		return nil, err
+	}
 	rows := make([]change.Row, 0, len(keys))
 	for _, key := range keys {
 		value, isLive := values[string(key)]
@@ -196,8 +269,12 @@ func (v *view) readKeys(ctx context.Context, keys [][]byte) ([]change.Row, error
 		if shard == nil {
 			continue
 		}
-		if row.Version = v.state.GetCheckpoint(shard); isLive {
-			v.completeRow(&row, versions)
+		if isLive {
+			v.completeRow(&row, versions, live)
+		}
+		// A patch can replace the version that the stream delivered. A lower one would let an older patch through.
+		if entry := live.rows[string(key)].entry; !entry.isExact || entry.Epoch == shard.Epoch && entry.Position <= v.displacedPosition {
+			row.Version = v.getLow(shard)
 		}
 		rows = append(rows, row)
 	}

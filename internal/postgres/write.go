@@ -6,8 +6,10 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -21,7 +23,20 @@ type request struct {
 	err    error
 	// recordNumber is 1 plus the index of the request's log record, or 0 if it adds none.
 	recordNumber int
+	// needsWaiter means that the request's own statement met a lock, and so would delay any group that it joins.
+	needsWaiter bool
 }
+
+// errRowLocked holds a request whose row another transaction has locked, or has just replaced.
+var errRowLocked = heldError{failure.New(failure.Unavailable, "another transaction holds a lock that the write needs"), 2 * time.Second}
+
+const (
+	// rowLockTimeout is how long a request waits for its row at a time, outside its lane.
+	rowLockTimeout = 250 * time.Millisecond
+	// writeLockTimeout is how long a lane's statements wait for anything else, such as a unique value in an open transaction.
+	writeLockTimeout = 50 * time.Millisecond
+	resetLockTimeout = "SET LOCAL lock_timeout TO DEFAULT"
+)
 
 // writeGroup is the requests that commit in one transaction.
 type writeGroup struct {
@@ -32,10 +47,14 @@ type writeGroup struct {
 	lockKey int32
 	// isBatch means that the requests share one request id, and are applied all or none.
 	isBatch bool
+	// waitsForRows means that the group waits for its rows before it takes lockKey. Otherwise a lane's group skips locked rows.
+	waitsForRows bool
+	// awaitsApplication is true while the statement in progress can wait only for a lock of the application's.
+	awaitsApplication bool
 
 	owners          *[]ownerRow
 	values          map[string][]byte
-	versions        versionMap
+	live            *liveRows
 	receipts        receiptMap
 	versionsImports bool
 
@@ -53,7 +72,7 @@ var pendingVersion = change.Version{Epoch: math.MaxUint32}
 func (g *writeGroup) commit(ctx context.Context) error {
 	isSent := false
 	err := g.store.connectBound(ctx, g.store.applicationPool, func(connection *pgx.Conn, bound *binding) error {
-		g.binding = bound
+		g.binding, g.awaitsApplication = bound, false
 		if err := g.lockAndRead(ctx, connection); err != nil {
 			return err
 		}
@@ -78,6 +97,23 @@ func (g *writeGroup) commit(ctx context.Context) error {
 	if isSent && (isConnectionError(err) || err != nil && ctx.Err() != nil) {
 		return failure.New(failure.OutcomeUnknown, "%v", err)
 	}
+	if g.awaitsApplication && hasSQLState(err, lockNotAvailable) {
+		return errRowLocked
+	}
+	return err
+}
+
+// queueWithTimeout calls queue. If one of its statements waits longer than timeout for a lock, commit returns errRowLocked.
+func (g *writeGroup) queueWithTimeout(batch *pgx.Batch, timeout time.Duration, queue func() error) error {
+	setFlag := func(value bool) func(pgconn.CommandTag) error {
+		return func(pgconn.CommandTag) error {
+			g.awaitsApplication = value
+			return nil
+		}
+	}
+	batch.Queue(setLockTimeout, timeout.String()).Exec(setFlag(true))
+	err := queue()
+	batch.Queue(resetLockTimeout).Exec(setFlag(false))
 	return err
 }
 
@@ -100,14 +136,27 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 	}
 	batch := &pgx.Batch{}
 	batch.Queue("BEGIN")
-	batch.Queue(g.lockWriter, g.lockKey).QueryRow(func(row pgx.Row) error { return row.Scan(nil, nil, &g.versionsImports) })
-	// The drain lock keeps an owned shard owned, and each later statement sees every change up to the handoff.
-	g.owners = queueOwnerRead(batch, g.readOwners, shards)
+	slices.Sort(shards)
 	slices.SortFunc(keys, slices.Compare)
-	if g.values, err = g.queueRowRead(batch, g.lockRows, keys); err != nil {
+	if g.waitsForRows {
+		if err := g.queueWithTimeout(batch, rowLockTimeout, func() error { return g.queueKeys(batch, g.lockRows, keys) }); err != nil {
+			return err
+		}
+	}
+	batch.Queue(g.lockWriter, g.lockKey, shards).QueryRow(func(row pgx.Row) error { return row.Scan(nil, nil, nil, &g.versionsImports) })
+	// The drain locks keep an owned shard owned, and each later statement sees every change up to the handoff.
+	g.owners = queueOwnerRead(batch, g.readOwners, shards)
+	lockRows := g.lockFreeRows
+	if g.isBatch {
+		lockRows = g.lockRows
+	}
+	if g.values, err = g.queueRowRead(batch, lockRows, keys); err != nil {
 		return err
 	}
-	g.versions, _ = queueVersionRead(batch, g.selectVersions, keys)
+	// That statement also misses a row that was deleted and inserted again after its snapshot. This one has a later snapshot.
+	if g.live, err = g.queueLiveRowRead(batch, keys); err != nil {
+		return err
+	}
 	g.receipts = receiptMap{}
 	batch.Queue(g.selectReceipts, sessionShards, sessions).Query(func(rows pgx.Rows) error {
 		return scanReceipts(rows, func(receipt change.Receipt) error {
@@ -132,6 +181,9 @@ func (g *writeGroup) evaluate() {
 	for _, request := range g.requests {
 		if request.err = checkOwner(state, state.FindShard(request.shard), state.CheckWrite); slices.Contains(unconfirmedShards, request.shard) {
 			request.err = g.store.newUnconfirmedError(request.shard)
+		}
+		if request.err == nil && g.isBatch && g.isLockedElsewhere(request.Key) {
+			request.err = errRowLocked
 		}
 		if request.err != nil && g.isBatch {
 			return
@@ -158,9 +210,19 @@ func (g *writeGroup) evaluate() {
 	}
 }
 
+// isLockedElsewhere reports whether key has a row that the group has not locked.
+func (g *writeGroup) isLockedElsewhere(key []byte) bool {
+	_, isLive := g.live.rows[string(key)]
+	_, isLocked := g.values[string(key)]
+	return isLive && !isLocked
+}
+
 func (g *writeGroup) evaluateRow(request *request, record *change.Record) (err error) {
+	if g.isLockedElsewhere(request.Key) {
+		return errRowLocked
+	}
 	value, isLive := g.values[string(request.Key)]
-	current := g.versions.get(request.Key, isLive)
+	current := g.live.getVersion(request.Key, value)
 	previous, isRepeated := g.lastRecords[string(request.Key)]
 	if isRepeated {
 		value, isLive, current = g.records[previous].Value, g.records[previous].Kind == change.RecordPut, pendingVersion
@@ -220,14 +282,22 @@ func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
 			inserted = append(inserted, row)
 		}
 		// Before the log starts, a newly imported row is like any row that predates the split.
-		if !g.isBatch || g.versionsImports || !g.versions.get(row.Key, wasLive).IsZero() {
+		if !g.isBatch || g.versionsImports || wasLive {
 			versioned = append(versioned, row)
 		}
 	}
 	batch, codec := &pgx.Batch{}, g.NewCodec()
 	batch.Queue(emitMessage, g.messagePrefix, []byte{messageRequests})
-	err := errors.Join(g.queueKeys(batch, g.deleteRows, deleted), queueRowArray(batch, g.updateRows, codec, updated),
-		queueRowArray(batch, g.insertRows, codec, inserted), g.queueKeys(batch, g.requireRows, stored))
+	timeout := writeLockTimeout
+	if g.isBatch {
+		timeout = errRowLocked.timeout
+	}
+	err := g.queueWithTimeout(batch, timeout, func() error {
+		// A deferred constraint must not wait for a lock at the commit, which holds the commit lock.
+		defer batch.Queue("SET CONSTRAINTS ALL IMMEDIATE")
+		return errors.Join(g.queueKeys(batch, g.deleteRows, deleted), queueRowArray(batch, g.updateRows, codec, updated),
+			queueRowArray(batch, g.insertRows, codec, inserted), g.queueKeys(batch, g.requireRows, stored))
+	})
 	batch.Queue(g.appendMarker, len(g.records), encodeMarkerRecords(g.records)).QueryRow(func(row pgx.Row) error { return row.Scan(base) })
 	g.queueVersions(batch, markerPositions, versioned, nil)
 	g.queueReceipts(batch, markerPositions, receipts)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pglogrepl"
 )
@@ -14,6 +15,8 @@ import (
 type Change struct {
 	Key, Value []byte
 	IsDelete   bool
+	// UnchangedColumns are the schema's indexes of the TOAST values that an update kept and the message lacks. Value has NULL for them.
+	UnchangedColumns []int
 }
 
 // ChangeParser reads pgoutput's binary Insert, Update and Delete messages. Unlike pglogrepl.Parse,
@@ -26,6 +29,7 @@ type ChangeParser struct {
 	relationErr          error
 	oldFields, newFields [][]byte
 	changes              [2]Change
+	unchangedColumns     []int
 }
 
 var errMalformedChange = errors.New("the message is malformed")
@@ -46,10 +50,13 @@ func (p *ChangeParser) SetRelation(relation *pglogrepl.RelationMessage) {
 		}
 		if p.cellIndexes = append(p.cellIndexes, index); index >= 0 {
 			matchCount++
+			if isInIdentity := published.Flags&1 != 0; !isInIdentity && p.codec.Schema.IsKeyColumn(index) {
+				p.relationErr = fmt.Errorf("the replica identity lacks key column %q", published.Name)
+			}
 		}
 	}
-	if p.relationErr == nil && (matchCount != len(p.codec.ColumnNames) || relation.ReplicaIdentity != 'f') {
-		p.relationErr = errors.New("a column was dropped, or the replica identity is not FULL")
+	if p.relationErr == nil && matchCount != len(p.codec.ColumnNames) {
+		p.relationErr = errors.New("a column was dropped")
 	}
 }
 
@@ -63,8 +70,10 @@ func (p *ChangeParser) Parse(message []byte) ([]Change, error) {
 	kind, data, changes := pglogrepl.MessageType(message[0]), message[headerBytes:], p.changes[:0]
 	var oldKey []byte
 	var err error
-	if kind != pglogrepl.MessageTypeInsert {
-		if data, err = p.parseTuple(data, 'O', p.oldFields, nil); err != nil {
+	p.unchangedColumns = nil
+	// The old tuple is the whole row ('O') or its replica identity ('K'). An update that keeps the identity has none.
+	if kind == pglogrepl.MessageTypeDelete || len(data) > 0 && data[0] != 'N' {
+		if data, err = p.parseTuple(data, "OK", p.oldFields, nil); err != nil {
 			return nil, err
 		}
 		if oldKey, err = p.codec.encodeKey(p.oldFields); err != nil || kind == pglogrepl.MessageTypeDelete {
@@ -75,7 +84,7 @@ func (p *ChangeParser) Parse(message []byte) ([]Change, error) {
 	if oldKey == nil {
 		unchanged = nil
 	}
-	if _, err := p.parseTuple(data, 'N', p.newFields, unchanged); err != nil {
+	if _, err := p.parseTuple(data, "N", p.newFields, unchanged); err != nil {
 		return nil, err
 	}
 	size := 0
@@ -86,12 +95,12 @@ func (p *ChangeParser) Parse(message []byte) ([]Change, error) {
 	if oldKey != nil && !bytes.Equal(oldKey, key) {
 		changes = append(changes, Change{Key: oldKey, IsDelete: true})
 	}
-	return append(changes, Change{Key: key, Value: value}), err
+	return append(changes, Change{Key: key, Value: value, UnchangedColumns: p.unchangedColumns}), err
 }
 
-// parseTuple fills fields from the tuple at the start of data. An unchanged TOAST value is taken from unchanged.
-func (p *ChangeParser) parseTuple(data []byte, tag byte, fields, unchanged [][]byte) (rest []byte, err error) {
-	if len(data) < 3 || data[0] != tag || int(bigEndian.Uint16(data[1:])) != len(p.cellIndexes) {
+// parseTuple fills fields from the tuple at the start of data. An unchanged TOAST value is taken from unchanged, if that has it.
+func (p *ChangeParser) parseTuple(data []byte, tags string, fields, unchanged [][]byte) (rest []byte, err error) {
+	if len(data) < 3 || strings.IndexByte(tags, data[0]) < 0 || int(bigEndian.Uint16(data[1:])) != len(p.cellIndexes) {
 		return nil, errMalformedChange
 	}
 	data = data[3:]
@@ -104,8 +113,10 @@ func (p *ChangeParser) parseTuple(data []byte, tag byte, fields, unchanged [][]b
 		switch data = data[1:]; {
 		case kind == pglogrepl.TupleDataTypeBinary, kind == pglogrepl.TupleDataTypeText && index < 0:
 			field, data, isValid = CutField(data)
-		case kind == pglogrepl.TupleDataTypeToast && index >= 0 && unchanged != nil:
+		case kind == pglogrepl.TupleDataTypeToast && index >= 0 && unchanged != nil && unchanged[index] != nil:
 			field = unchanged[index]
+		case kind == pglogrepl.TupleDataTypeToast && index >= 0:
+			p.unchangedColumns = append(p.unchangedColumns, index)
 		default:
 			isValid = kind == pglogrepl.TupleDataTypeNull || index < 0
 		}

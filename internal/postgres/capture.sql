@@ -1,0 +1,62 @@
+-- What the change log needs in both formats. The script is idempotent, and harmless to a process that knows only format 1.
+
+-- False in the total table until its first handoff is prepared. Until then its writes need no confirmation (R18).
+ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS has_fence boolean NOT NULL DEFAULT true;
+-- The result of describe_publication() that the stream expects.
+ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS publication text;
+
+-- What the reader knows and SQL cannot compute. See head.go.
+CREATE TABLE IF NOT EXISTS {meta}.log_progress (
+  -- Identifies the slot and the jumps, which determine every record's position. NULL while the slot is being created.
+  numbering uuid DEFAULT gen_random_uuid(),
+  -- No position lies strictly between the bounds of one of these.
+  jumps int8range[] NOT NULL DEFAULT '{}',
+  -- No sink has a position that is above both this one and the last marker's.
+  reserved_position int8 NOT NULL DEFAULT 0,
+  -- The position of the last record that could not have the one that its marker declared.
+  displaced_position int8 NOT NULL DEFAULT 0,
+  -- Every change through this position is visible.
+  visible_position int8 NOT NULL DEFAULT 0,
+  -- The highest probe that the reader has decoded, and the position that it had reached.
+  probe int8 NOT NULL DEFAULT 0,
+  probe_position int8 NOT NULL DEFAULT 0
+) WITH (fillfactor = 10);
+ALTER TABLE {meta}.log_progress REPLICA IDENTITY FULL;
+INSERT INTO {meta}.log_progress SELECT WHERE NOT EXISTS (SELECT FROM {meta}.log_progress);
+
+-- The server skips without an error the changes that the publication lacks. The ids reveal a change that was reverted.
+CREATE OR REPLACE FUNCTION {meta}.describe_publication() RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog AS $body$
+  SELECT format('%s.%s', r.oid, p.xmin) FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
+  WHERE pubname = {meta_literal} AND prrelid = to_regclass({table_literal})
+$body$;
+
+-- Returns how the publication or the fence was altered, or NULL.
+CREATE OR REPLACE FUNCTION {meta}.find_capture_fault() RETURNS text LANGUAGE plpgsql AS $body$
+BEGIN
+  RETURN (SELECT CASE WHEN publication IS DISTINCT FROM {meta}.describe_publication() THEN 'has a publication that was altered or dropped'
+    WHEN has_fence AND NOT {meta}.is_fence_enabled() THEN 'has fence triggers that were disabled or dropped' END FROM {meta}.store);
+END
+$body$;
+
+CREATE OR REPLACE FUNCTION {meta}.restore_publication() RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  IF NOT EXISTS (SELECT FROM {meta}.store WHERE publication = {meta}.describe_publication()) THEN
+    DROP PUBLICATION IF EXISTS {meta};
+    CREATE PUBLICATION {meta} FOR TABLE {table} {publication_options};
+    EXECUTE format('ALTER PUBLICATION {meta} OWNER TO %s', (SELECT nspowner::regrole FROM pg_namespace WHERE nspname = {meta_literal}));
+    UPDATE {meta}.store SET publication = {meta}.describe_publication();
+  END IF;
+END
+$body$;
+
+-- Restores the fence, the replica identity and the publication, and accepts the rest of the table's present definition.
+-- The sinks rejoin and are repaired.
+CREATE OR REPLACE FUNCTION {meta}.resume_stream() RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  PERFORM {meta}.restore_capture();
+  PERFORM {meta}.restore_publication();
+  PERFORM {meta}.accept_definition();
+  PERFORM {meta}.drop_slot();
+END
+$body$;
+REVOKE ALL ON FUNCTION {meta}.restore_publication, {meta}.resume_stream FROM PUBLIC;

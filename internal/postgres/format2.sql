@@ -1,0 +1,22 @@
+-- Removes what only format 1 has. log.sql and fence.sql run next, in the same transaction.
+
+-- The locks are those of lock_table in log.sql.
+LOCK {table} IN SHARE UPDATE EXCLUSIVE MODE;
+SET LOCAL lock_timeout = '200ms';
+LOCK {table};
+
+-- The total table's log continues above the versions that are derived from the contents of rows.
+SELECT {meta}.append_marker(CASE WHEN {is_shard} THEN 0 ELSE {first_position} END, '');
+DROP FUNCTION {meta}.count_change, {meta}.check_truncate CASCADE;
+DROP FUNCTION {meta}.take_value, {meta}.check_move, {meta}.enable_fence, {meta}.skip_positions;
+DROP SEQUENCE {meta}.saved_lastval, {meta}.lastval_needs_grant_to_splitter;
+-- The sequence's file identifies the incarnation, and its value is above every probe so far.
+ALTER SEQUENCE {meta}.position RENAME TO probe;
+UPDATE {meta}.store SET has_fence = {is_shard}
+  OR EXISTS (SELECT FROM {meta}.ownership WHERE epoch > 1 OR fence <> 0 OR confirmed_incarnation <> {meta}.get_incarnation());
+DO $body$ BEGIN
+  EXECUTE coalesce((SELECT statement FROM {meta}.store, unnest(undo) statement WHERE statement LIKE 'ALTER TABLE % REPLICA IDENTITY %'),
+    format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', {table_literal}));
+EXCEPTION WHEN undefined_object THEN
+  -- The index of the original identity was dropped, so the identity stays FULL.
+END $body$;

@@ -1,0 +1,182 @@
+-- The change log of a table that can be a write side. head.go explains how positions are assigned.
+
+ALTER TABLE {meta}.log_head
+  -- The transaction that moved the head last, and when the head was last known to be current.
+  ADD writer xid8, ADD marked_at timestamptz NOT NULL DEFAULT now(),
+  -- Whether the table owned a shard at the last marker. If not, no plain SQL change can follow that marker.
+  ADD is_owner boolean NOT NULL DEFAULT (NOT {is_shard}),
+  -- The end of the WAL at the last marker, the transactions that were open then, and an LSN before the start of each.
+  ADD lsn pg_lsn, ADD open_ids xid8[], ADD open_lsns pg_lsn[];
+UPDATE {meta}.log_head SET lsn = pg_current_wal_insert_lsn();
+
+-- No sink has a higher position, unless commits were lost.
+CREATE OR REPLACE FUNCTION {meta}.get_last_position() RETURNS int8 LANGUAGE sql STABLE AS $body$
+  SELECT greatest(position, reserved_position) FROM {meta}.log_head, {meta}.log_progress
+$body$;
+
+-- Continues the log above sink_cursor, and above the positions of commits that may have been lost (R13).
+-- The length is random, so that two restores of one backup do not continue with the same positions.
+CREATE FUNCTION {meta}.jump_log(sink_cursor int8) RETURNS void LANGUAGE plpgsql AS $body$
+DECLARE
+  first_position int8;
+  last_position int8;
+BEGIN
+  PERFORM pg_advisory_xact_lock({lock_class}, {commit_lock});
+  UPDATE {meta}.log_progress SET numbering = gen_random_uuid() WHERE numbering IS NOT NULL;
+  first_position := {meta}.get_last_position();
+  -- The lost commits may cover the whole time since the last marker, at up to 128 MB of WAL a second.
+  SELECT greatest(first_position, sink_cursor) + {min_jump} * (1 + random()) + CASE WHEN is_owner AND has_had_slot
+      THEN least(greatest(extract(epoch FROM now() - marked_at), 0) * 2 ^ 23, 2 ^ 42) ELSE 0 END
+    INTO last_position FROM {meta}.log_head, {meta}.store;
+  last_position := last_position + last_position % 2;
+  UPDATE {meta}.log_progress SET jumps = jumps || int8range(first_position, last_position);
+  UPDATE {meta}.log_head SET position = last_position, jump = int8range(first_position, last_position, '()'),
+    incarnation = {meta}.get_incarnation(), writer = NULL, marked_at = now();
+END
+$body$;
+
+-- Takes the commit lock, which orders the markers, and returns the position before the records of this transaction's marker.
+-- It first leaves positions for the plain SQL changes that were committed since the last marker: two for each 32 bytes of WAL
+-- since the oldest of their transactions began. The cap keeps that estimate from using up the positions.
+CREATE OR REPLACE FUNCTION {meta}.lock_head() RETURNS int8 LANGUAGE plpgsql AS $body$
+DECLARE
+  head {meta}.log_head;
+  own_id xid8 := pg_current_xact_id();
+  snapshot pg_snapshot;
+  end_lsn pg_lsn;
+  start_lsn pg_lsn;
+BEGIN
+  PERFORM pg_advisory_xact_lock({lock_class}, {commit_lock});
+  PERFORM {meta}.jump_log(0) FROM {meta}.log_head WHERE incarnation <> {meta}.get_incarnation();
+  SELECT * INTO head FROM {meta}.log_head;
+  IF head.writer = own_id THEN
+    RETURN head.position;
+  END IF;
+  SELECT pg_current_snapshot(), pg_current_wal_insert_lsn() INTO snapshot, end_lsn;
+  SELECT least(min(lsn), head.lsn) INTO start_lsn FROM unnest(head.open_ids, head.open_lsns) AS known(id, lsn)
+    WHERE pg_visible_in_snapshot(id, snapshot);
+  IF head.is_owner THEN
+    head.position := {meta}.get_last_position();
+    head.position := head.position + 4096 + least(greatest(end_lsn - start_lsn, 0) / 16, ((1::int8 << 48) - head.position) >> 16)::int8;
+    head.position := head.position + head.position % 2;
+  END IF;
+  -- A snapshot does not list the open transactions from its xmax on.
+  UPDATE {meta}.log_head SET position = head.position, writer = own_id, marked_at = now(), lsn = end_lsn, (open_ids, open_lsns) = (
+    SELECT array_agg(id), array_agg(coalesce(head.open_lsns[array_position(head.open_ids, id)], head.lsn))
+    FROM (SELECT pg_snapshot_xip(snapshot) UNION ALL
+      (SELECT generate_series(pg_snapshot_xmax(snapshot)::text::int8, own_id::text::int8 - 1)::text::xid8 LIMIT 1024)) running(id));
+  RETURN head.position;
+END
+$body$;
+
+CREATE FUNCTION {meta}.emit_marker(base int8, head int8, payload bytea) RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  IF head >= 1::int8 << 48 THEN
+    RAISE 'the log of table % has used all of its 2^48 positions', {table_literal};
+  END IF;
+  PERFORM pg_logical_emit_message(true, message_prefix, 'M'::bytea || int8send(base) || int8send(head) ||
+    (SELECT string_agg(int4send(epoch::int4), '' ORDER BY shard) FROM {meta}.ownership) || payload) FROM {meta}.store;
+END
+$body$;
+
+-- Takes record_count positions, and logs a marker with them, the epochs and payload. Returns the position before them.
+CREATE OR REPLACE FUNCTION {meta}.append_marker(record_count int8, payload bytea) RETURNS int8 LANGUAGE plpgsql AS $body$
+DECLARE
+  base int8 := {meta}.lock_head();
+  head int8 := base + record_count + record_count % 2;
+BEGIN
+  UPDATE {meta}.log_head SET position = head, is_owner = EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
+  PERFORM {meta}.emit_marker(base, head, payload);
+  RETURN base;
+END
+$body$;
+
+-- Logs a marker at which the reader can confirm its slot. While the reader has seen no change since the last marker,
+-- it is logged only if is_required, and takes no position. Such a marker must never be the first of a slot.
+CREATE OR REPLACE FUNCTION {meta}.append_anchor(reader_numbering uuid, is_required boolean) RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  IF {meta}.get_last_position() > (SELECT position FROM {meta}.log_head) THEN
+    PERFORM {meta}.append_marker(0, '');
+  ELSIF is_required THEN
+    PERFORM pg_advisory_xact_lock({lock_class}, {commit_lock});
+    PERFORM {meta}.emit_marker(position, position, '') FROM {meta}.log_head, {meta}.log_progress WHERE numbering = reader_numbering;
+    UPDATE {meta}.log_head SET marked_at = now() WHERE incarnation = {meta}.get_incarnation();
+  END IF;
+END
+$body$;
+
+-- Asks the reader for the position that it has at this point of the WAL. Returns the number of the probe.
+CREATE OR REPLACE FUNCTION {meta}.emit_probe() RETURNS int8 LANGUAGE plpgsql AS $body$
+DECLARE
+  number int8 := nextval('{meta}.probe');
+BEGIN
+  PERFORM pg_logical_emit_message(true, message_prefix, 'P'::bytea || int8send(number)) FROM {meta}.store;
+  RETURN number;
+END
+$body$;
+
+-- Makes every sink rejoin the log above sink_cursor, and be repaired.
+CREATE OR REPLACE FUNCTION {meta}.restart_log(sink_cursor int8) RETURNS void LANGUAGE sql AS $body$
+  SELECT {meta}.jump_log(sink_cursor);
+  SELECT {meta}.drop_slot();
+  UPDATE {meta}.store SET has_had_slot = true;
+  SELECT {meta}.append_marker(2, '');
+$body$;
+
+-- Marks the ownership of shards as current.
+CREATE OR REPLACE FUNCTION {meta}.confirm_shards(shards int[], incarnation text) RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  -- The marker makes the reader send each sink a batch, which one that has to rejoin rejects.
+  PERFORM {meta}.append_marker(2, '') FROM {meta}.store WHERE has_had_slot OR EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
+  -- No fence from before the start may be released, because the other table may have been told to forget it.
+  UPDATE {meta}.ownership SET confirmed_incarnation = incarnation, fence_expires_at = '-infinity' WHERE shard = ANY(shards);
+END
+$body$;
+
+-- The first lock delays no application statement, and its wait is long enough to cancel an autovacuum.
+-- The application's statements queue behind the second, so that waits only briefly.
+CREATE FUNCTION {meta}.lock_table(lock_mode text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '2s' AS $body$
+BEGIN
+  LOCK {table} IN SHARE UPDATE EXCLUSIVE MODE;
+  SET LOCAL lock_timeout = '200ms';
+  EXECUTE format('LOCK %s IN %s MODE', {table_literal}, lock_mode);
+END
+$body$;
+
+-- Sets the smallest replica identity from which the reader gets whole rows, unless the present one suffices. A delete needs
+-- every key column. An update omits the values in the TOAST table that it leaves unchanged, so those need the whole old row.
+CREATE OR REPLACE FUNCTION {meta}.widen_replica_identity() RETURNS void LANGUAGE plpgsql AS $body$
+DECLARE
+  key_index record;
+  has_toast_data boolean;
+  identity "char";
+BEGIN
+  SELECT relreplident, coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0) > 0 INTO identity, has_toast_data
+    FROM pg_class WHERE oid = {table_literal}::regclass;
+  SELECT relname, identity = 'i' AND indisreplident OR identity = 'd' AND indisprimary AS is_identity INTO key_index
+    FROM pg_index JOIN pg_class c ON c.oid = indexrelid, LATERAL (SELECT array_agg(attname::text), bool_and(attnotnull AND attgenerated = '')
+      FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY(indkey[:indnkeyatts - 1])) columns(names, are_usable)
+    WHERE indrelid = {table_literal}::regclass AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL
+      AND are_usable AND names @> {key_names} AND NOT has_toast_data
+    ORDER BY is_identity DESC, indnkeyatts LIMIT 1;
+  IF identity <> 'f' AND key_index.is_identity IS NOT TRUE THEN
+    PERFORM {meta}.lock_table('ACCESS EXCLUSIVE');
+    EXECUTE format('ALTER TABLE %s REPLICA IDENTITY %s', {table_literal}, coalesce('USING INDEX ' || quote_ident(key_index.relname), 'FULL'));
+  END IF;
+END
+$body$;
+
+CREATE OR REPLACE FUNCTION {meta}.restore_capture() RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  PERFORM {meta}.widen_replica_identity();
+  PERFORM {meta}.install_fence() FROM {meta}.store WHERE has_fence;
+END
+$body$;
+
+-- The operator's override, for a server that has lost no commit while the other table cannot be reached.
+CREATE OR REPLACE FUNCTION {meta}.confirm_ownership() RETURNS void LANGUAGE sql AS $body$
+  SELECT {meta}.confirm_shards(array_agg(shard), {meta}.get_incarnation()) FROM {meta}.ownership;
+$body$;
+
+REVOKE ALL ON FUNCTION {meta}.jump_log, {meta}.lock_head, {meta}.emit_marker, {meta}.append_marker, {meta}.append_anchor, {meta}.emit_probe,
+  {meta}.restart_log, {meta}.confirm_shards, {meta}.lock_table, {meta}.widen_replica_identity, {meta}.restore_capture, {meta}.confirm_ownership FROM PUBLIC;
