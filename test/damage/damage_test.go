@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/routing"
 )
 
 var (
@@ -188,10 +192,8 @@ func (s *session) hasLogged(node, text string) bool {
 	return bytes.Contains(data, []byte(text))
 }
 
-// Only the two damaged nodes have the last writes. Rebuilding both from the third would lose those.
-func TestTwoDamagedNodesKeepTheirFiles(t *testing.T) {
-	t.Parallel()
-	f := createFixture(t)
+// startWithTwoDamagedNodes damages the only nodes with the last writes. Rebuilding both from the third would lose those.
+func (f *fixture) startWithTwoDamagedNodes(t *testing.T) *session {
 	s := f.restoreData(t)
 	for _, name := range nodeNames[:2] {
 		requireNoError(t, os.Truncate(slices.Max(must(filepath.Glob(s.getPath(name, "rows/base/MANIFEST-*")))), 50))
@@ -202,7 +204,30 @@ func TestTwoDamagedNodesKeepTheirFiles(t *testing.T) {
 	for _, name := range nodeNames[:2] {
 		waitUntil(t, name+" waits for its peer", func() bool { return s.hasLogged(name, "1 of 3 voters are intact") })
 	}
-	// The operator restores the file on one of them.
+	return s
+}
+
+func TestTwoDamagedNodesKeepTheirFiles(t *testing.T) {
+	t.Parallel()
+	f := createFixture(t)
+	t.Run("until one file is restored", f.restoreOneOfTwoDamagedNodes)
+	t.Run("until a forced recovery", func(t *testing.T) {
+		s := f.startWithTwoDamagedNodes(t)
+		for _, group := range s.cluster.Config.ListGroups() {
+			command := exec.CommandContext(s.ctx, executable, "cluster", "recover", routing.FormatGroup(group),
+				"--accept-data-loss", "--config", s.cluster.Config.Path)
+			if output, err := command.CombinedOutput(); err != nil {
+				t.Fatalf("%v: %v\n%s", command.Args, err, output)
+			}
+		}
+		s.startCluster()
+		requireNoError(t, s.admin.Wait(s.ctx, admin.UntilCopied))
+		s.requireVerify()
+	})
+}
+
+func (f *fixture) restoreOneOfTwoDamagedNodes(t *testing.T) {
+	s := f.startWithTwoDamagedNodes(t)
 	repaired := nodeNames[0]
 	s.terminateNode(repaired)
 	backup := filepath.Join(f.backups[len(f.backups)-1], repaired)

@@ -134,10 +134,13 @@ func (p *probe) checkChangeLogs() error {
 		if err != nil {
 			return err
 		}
-		lastRecords, recordCount := map[string]change.Record{}, uint64(0)
+		lastRecords, position := map[string]change.Record{}, uint64(0)
 		err = store.Tail(ctx, 0, func(page change.Page) error {
 			for _, record := range page.Records {
-				if recordCount++; record.IsRow() {
+				if previous := record.GetPreviousPosition(); previous != position {
+					p.Errorf("%s continues the log of %s after position %d, expected %d", p.node, log, previous, position)
+				}
+				if position = record.Position; record.IsRow() {
 					lastRecords[string(record.Key)] = record
 				}
 			}
@@ -151,8 +154,8 @@ func (p *probe) checkChangeLogs() error {
 		} else if !errors.Is(err, errAtHead) {
 			return err
 		}
-		if recordCount < state.Head {
-			p.Fatalf("%s returns %d records of %s, expected %d", p.node, recordCount, log, state.Head)
+		if position < state.Head {
+			p.Fatalf("%s ends the log of %s at position %d, expected %d", p.node, log, position, state.Head)
 		}
 		for _, record := range lastRecords {
 			if state.Owns(state.FindShard(record.Shard)) {

@@ -56,7 +56,8 @@ func (r *Reader) ReadPage(limit uint64) ([]byte, error) {
 		if start, _ := r.log.GetExtent(); r.position < start {
 			return nil, r.newTruncatedError(start)
 		}
-		return nil, failure.New(failure.Corrupt, "read position %d from %s: %v", r.position+1, r.log.options.getSegmentPath(stored.after), err)
+		path := r.log.options.getSegmentPath(stored.after)
+		return nil, fmt.Errorf("%w: %w", failure.New(failure.Corrupt, "read position %d from %s", r.position+1, path), err)
 	}
 	return r.encodePage(&r.loaded, min(limit, stored.through))
 }
