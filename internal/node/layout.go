@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 	"github.com/tablesplit/tablesplit/internal/wait"
@@ -23,7 +24,8 @@ const (
 // quorum, since each connection compares the layouts too.
 func (n *node) confirmLayout() error {
 	isInitial := n.self.HasRole(config.RoleController) || n.self.HasRole(config.RoleSource)
-	n.isLayoutConfirmed.Store(!isInitial && n.hasIdentity())
+	// A directory reaches version 2 only with peers of its layout. A sole survivor has none left to ask.
+	n.isLayoutConfirmed.Store(n.hasIdentity() && (!isInitial || n.version.IsActive(clusterversion.V2)))
 	if isConfirmed, err := n.compareLayout(n.ctx); isConfirmed || err != nil {
 		return err
 	}
