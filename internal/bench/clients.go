@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -40,7 +41,7 @@ func connectClients(
 	}
 	c := &clients{poolers: map[uint16]*localcluster.Pooler{}}
 	endpoints := workload.Endpoints{
-		Client:       client.Options{Addresses: cluster.ListAddresses(), Token: token, TLS: tlsConfig},
+		Client:       client.Options{Addresses: listServingAddresses(cluster.Nodes), Token: token, TLS: tlsConfig},
 		IsPostgreSQL: cluster.PostgreSQL != nil,
 	}
 	if endpoints.IsPostgreSQL && spec.SQLClients != nil {
@@ -54,6 +55,18 @@ func connectClients(
 		return nil, err
 	}
 	return c, nil
+}
+
+// listServingAddresses returns the nodes that can serve rows. During an outage a client asks each of its addresses
+// for new routes, so any other address would cost every client one more connection.
+func listServingAddresses(nodes []config.Node) (addresses []string) {
+	servingRoles := []config.Role{config.RoleSource, config.RoleShard, config.RoleSearch, config.RoleGateway}
+	for _, node := range nodes {
+		if slices.ContainsFunc(servingRoles, node.HasRole) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
 }
 
 // listSQLTables returns the source and the shards, behind poolers if spec asks for them.

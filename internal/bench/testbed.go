@@ -89,12 +89,7 @@ func (t *testbed) createCluster(ctx context.Context, options Options) (err error
 // and the proxy takes two more descriptors for each connection, those between nodes included.
 func checkDescriptorLimit(clientCount int, nodes []config.Node, isProxied bool) error {
 	const connectionsPerNode = 50
-	servingCount := 0
-	for _, node := range nodes {
-		if !node.HasRole(config.RoleSplitter) && !node.HasRole(config.RoleController) {
-			servingCount++
-		}
-	}
+	servingCount := len(listServingAddresses(nodes))
 	needed := clientCount * servingCount
 	if isProxied {
 		needed += 2 * (needed + connectionsPerNode*len(nodes))
