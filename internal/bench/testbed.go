@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -73,11 +74,12 @@ func (t *testbed) createCluster(ctx context.Context, options Options) (err error
 		return err
 	}
 	t.config = t.local.Config
-	if err := checkDescriptorLimit(spec.Clients, t.config.Nodes, local.IsProxied); err != nil {
+	proxyConnectionCount, err := divideDescriptors(spec.Clients, t.config.Nodes, local.IsProxied)
+	if err != nil {
 		return err
 	}
 	if local.IsProxied {
-		if t.network, err = nemesis.NewNetwork(t.config.Nodes); err != nil {
+		if t.network, err = nemesis.NewNetwork(t.config.Nodes, proxyConnectionCount); err != nil {
 			return err
 		}
 	}
@@ -85,21 +87,26 @@ func (t *testbed) createCluster(ctx context.Context, options Options) (err error
 	return t.local.Start(ctx)
 }
 
-// checkDescriptorLimit refuses a run that would fail halfway. Each client connects to every node that serves rows,
-// and the proxy takes two more descriptors for each connection, those between nodes included.
-func checkDescriptorLimit(clientCount int, nodes []config.Node, isProxied bool) error {
-	const connectionsPerNode = 50
-	servingCount := len(listServingAddresses(nodes))
-	needed := clientCount * servingCount
-	if isProxied {
-		needed += 2 * (needed + connectionsPerNode*len(nodes))
-	}
+// divideDescriptors returns the number of connections that the proxy can hold beside the clients' own.
+// It refuses a run that would fail halfway, because even the connections of a healthy cluster do not fit.
+func divideDescriptors(clientCount int, nodes []config.Node, isProxied bool) (proxyConnectionCount int, err error) {
+	// Beside the load's clients there are those of the checks and the operator. Nodes also connect to each other.
+	const otherClientCount, connectionsPerNode = 30, 50
 	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil || uint64(needed) <= limit.Cur {
-		return err
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, err
 	}
-	return fmt.Errorf("%d clients of %d nodes need about %d file descriptors, and the limit is %d: raise `ulimit -Hn`",
-		clientCount, servingCount, needed, limit.Cur)
+	available := int(min(limit.Cur, math.MaxInt32))
+	clientConnectionCount := (clientCount + otherClientCount) * len(listServingAddresses(nodes))
+	needed := clientConnectionCount
+	if isProxied {
+		needed += 2 * (clientConnectionCount + connectionsPerNode*len(nodes))
+	}
+	if needed > available {
+		return 0, fmt.Errorf("%d clients of %d nodes need %d file descriptors, and the limit is %d: raise `ulimit -Hn`",
+			clientCount, len(nodes), needed, available)
+	}
+	return (available - clientConnectionCount) / 2, nil
 }
 
 // close removes a temporary cluster. With keepsLogs it leaves the node logs, and returns their directory.

@@ -14,11 +14,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
-const (
-	forwardBufferBytes = 32 << 10
-	// handshakePollInterval is how long a new connection over a cut link may stay unaware that the link is restored.
-	handshakePollInterval = 20 * time.Millisecond
-)
+const forwardBufferBytes = 32 << 10
 
 // Network is a TCP proxy in front of each node. A cut link holds its bytes, as
 // TCP does while packets are lost, and delivers them when the link is restored.
@@ -32,7 +28,9 @@ type Network struct {
 	changed     sync.Cond
 	cuts        []*cut
 	connections map[net.Conn]bool
-	isClosed    bool
+	// handshakes are the connections that wait in holdHandshake.
+	handshakes map[net.Conn]bool
+	isClosed   bool
 }
 
 type cut struct {
@@ -40,9 +38,11 @@ type cut struct {
 	direction workload.Direction
 }
 
-// NewNetwork forwards each node's Address to its Listen address.
-func NewNetwork(nodes []config.Node) (*Network, error) {
-	network := &Network{isNode: map[string]bool{}, connections: map[net.Conn]bool{}}
+// NewNetwork forwards each node's Address to its Listen address. Each connection takes two descriptors.
+// Those beyond maxConnectionCount wait in the kernel, where they take none.
+func NewNetwork(nodes []config.Node, maxConnectionCount int) (*Network, error) {
+	network := &Network{isNode: map[string]bool{}, connections: map[net.Conn]bool{}, handshakes: map[net.Conn]bool{}}
+	slots := make(chan struct{}, maxConnectionCount)
 	network.changed.L = &network.mutex
 	for _, node := range nodes {
 		network.isNode[node.Name] = true
@@ -61,7 +61,11 @@ func NewNetwork(nodes []config.Node) (*Network, error) {
 					return
 				}
 				if err == nil {
-					network.running.Go(func() { network.serveConnection(connection, node) })
+					slots <- struct{}{}
+					network.running.Go(func() {
+						network.serveConnection(connection, node)
+						<-slots
+					})
 				}
 			}
 		})
@@ -94,6 +98,9 @@ func (n *Network) Cut(nodes []string, direction workload.Direction) (restore fun
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		n.cuts = slices.DeleteFunc(n.cuts, func(other *cut) bool { return other == added })
+		for connection := range n.handshakes {
+			_ = connection.SetReadDeadline(time.Now()) // It fails only for a closed connection.
+		}
 		n.changed.Broadcast()
 	}
 }
@@ -117,12 +124,6 @@ func (n *Network) isCutLocked(sender, receiver string, isChunk bool) bool {
 	})
 }
 
-func (n *Network) isCut(sender, receiver string) bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.isCutLocked(sender, receiver, false)
-}
-
 func (n *Network) waitForLink(sender, receiver string, isChunk bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -134,16 +135,23 @@ func (n *Network) waitForLink(sender, receiver string, isChunk bool) {
 // holdHandshake appends what a new connection sends to held, until its link is restored. It fails once the caller has
 // given up. Every client dials a silent node again and again, so those connections must not keep their descriptors.
 func (n *Network) holdHandshake(incoming net.Conn, held []byte, caller, node string) ([]byte, error) {
-	var buffer [512]byte
-	for n.isCut(caller, node) {
-		_ = incoming.SetReadDeadline(time.Now().Add(handshakePollInterval)) // if it fails, so does the read
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.handshakes[incoming] = true
+	defer delete(n.handshakes, incoming)
+	for {
+		if err := incoming.SetReadDeadline(time.Time{}); err != nil || !n.isCutLocked(caller, node, false) {
+			return held, err
+		}
+		var buffer [512]byte
+		n.mutex.Unlock()
 		count, err := incoming.Read(buffer[:])
+		n.mutex.Lock()
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return nil, err
 		}
 		held = append(held, buffer[:count]...)
 	}
-	return held, incoming.SetReadDeadline(time.Time{})
 }
 
 // trackConnection makes Close end connection, and returns the function that ends it earlier.

@@ -49,7 +49,7 @@ func TestCutsHoldTrafficUntilRestored(t *testing.T) {
 			listener := listenOnLoopback(t)
 			go func() { _ = server.Serve(listener) }()
 			defer server.Close()
-			network, err := NewNetwork([]config.Node{{Name: "target", Address: "127.0.0.1:0", Listen: listener.Addr().String()}, {Name: "peer", Address: "127.0.0.1:0"}})
+			network, err := NewNetwork([]config.Node{{Name: "target", Address: "127.0.0.1:0", Listen: listener.Addr().String()}, {Name: "peer", Address: "127.0.0.1:0"}}, 10)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -102,7 +102,8 @@ func TestAbandonedConnectionsKeepNoDescriptorsDuringACut(t *testing.T) {
 		listener := listenOnLoopback(t)
 		go func() { _ = server.Serve(listener) }()
 		defer server.Close()
-		network, err := NewNetwork([]config.Node{{Name: "target", Address: "127.0.0.1:0", Listen: listener.Addr().String()}})
+		target := config.Node{Name: "target", Address: "127.0.0.1:0", Listen: listener.Addr().String()}
+		network, err := NewNetwork([]config.Node{target}, dialCount)
 		if err != nil {
 			t.Fatal(err)
 		}
