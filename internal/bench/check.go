@@ -33,7 +33,7 @@ func (r *run) checkResults(ctx context.Context, isComplete bool) {
 	if table.ClockError = r.getClockError(); r.nemesis != nil {
 		table.Losses = r.nemesis.ListLosses()
 	}
-	if err := r.generator.ReadUnknownKeys(ctx, table.Losses); err != nil {
+	if err := r.generator.ReadUnknownKeys(ctx, table); err != nil {
 		r.report.addViolation("%v", err)
 	}
 	var model *history.Model

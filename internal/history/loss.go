@@ -15,10 +15,16 @@ type Loss struct {
 	Repaired time.Duration
 }
 
-// Concerns reports whether the lost part of the log can have an attempt of write.
-func (l Loss) Concerns(write *Operation) bool {
+// concerns reports whether the lost part of the log can have an attempt of write.
+func (l Loss) concerns(write *Operation) bool {
 	return write.Called <= l.Until && getLatestEffect(write) >= l.From &&
 		(write.Outcome != OK || write.GetWriteSide() == l.Side || write.Returned > l.Until)
+}
+
+// IsInDoubt reports whether operation is a write whose response, if any, does not settle its effect.
+func (t *Table) IsInDoubt(operation *Operation) bool {
+	isConcerned := func(loss Loss) bool { return loss.concerns(operation) }
+	return operation.Kind.IsWrite() && (operation.Outcome == Unknown || slices.ContainsFunc(t.Losses, isConcerned))
 }
 
 // forgetLostResponses rewrites the history of a key that a Loss concerns, and reports whether there is one.
@@ -27,7 +33,7 @@ func (l Loss) Concerns(write *Operation) bool {
 func (c *keyChecker) forgetLostResponses() (isConcerned bool) {
 	var losses []Loss
 	for _, loss := range c.table.Losses {
-		if slices.ContainsFunc(c.writes, loss.Concerns) {
+		if slices.ContainsFunc(c.writes, loss.concerns) {
 			losses = append(losses, loss)
 		}
 	}
@@ -52,7 +58,7 @@ func (c *keyChecker) forgetLostResponse(loss Loss, operation *Operation) {
 		if operation.Called <= loss.Until || operation.Copy != Owner && operation.Called <= loss.Repaired {
 			operation.Outcome = NotApplied
 		}
-	case operation.Returned <= loss.Until && loss.Concerns(operation):
+	case operation.Returned <= loss.Until && loss.concerns(operation):
 		operation.Outcome, operation.Version = Unknown, 0
 	case operation.Outcome == PreconditionFailed && operation.Condition != 0:
 		operation.Outcome = NotApplied

@@ -45,7 +45,7 @@ func visitKeySpans(table *Table, key uint32, operations []Operation, visit func(
 	until := never
 	for index := range operations {
 		switch operation := &operations[index]; {
-		case operation.Kind.IsWrite() && operation.Outcome == Unknown:
+		case table.IsInDoubt(operation):
 			until = min(until, operation.Called)
 		case operation.Kind.IsWrite() && operation.Outcome == OK:
 			acknowledged = append(acknowledged, operation)

@@ -17,13 +17,11 @@ import (
 // exportPartRows is the number of rows in one export of a range of the total table.
 const exportPartRows = 500_000
 
-// ReadUnknownKeys reads, from the write side, each key with a write of unknown outcome or one that a loss concerns.
-// Call it after Stop.
-func (g *Generator) ReadUnknownKeys(ctx context.Context, losses []history.Loss) error {
+// ReadUnknownKeys reads, from the write side, each key with a write that is in doubt. Call it after Stop.
+func (g *Generator) ReadUnknownKeys(ctx context.Context, table history.Table) error {
 	keys := map[uint32]bool{}
 	for _, operation := range g.Log.All() {
-		isConcerned := slices.ContainsFunc(losses, func(loss history.Loss) bool { return loss.Concerns(operation) })
-		if operation.Kind.IsWrite() && (operation.Outcome == history.Unknown || isConcerned) {
+		if table.IsInDoubt(operation) {
 			keys[operation.Key] = true
 		}
 	}
