@@ -44,6 +44,9 @@ func (d *decoder) decode(ctx context.Context, data []byte) error {
 		return d.decodeChange(ctx, data)
 	case pglogrepl.MessageTypeCommit, pglogrepl.MessageTypeOrigin, pglogrepl.MessageTypeType:
 		return nil
+	case pglogrepl.MessageTypeStreamAbort:
+		// PostgreSQL 18 sends this for a subtransaction of a large aborted transaction, of which it has sent no change.
+		return nil
 	}
 	parsed, err := pglogrepl.Parse(data)
 	switch message := parsed.(type) {
