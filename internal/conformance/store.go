@@ -23,6 +23,8 @@ func RunStore(t *testing.T, newStores func(t *testing.T) Stores) {
 		{"ReadRowsReturnsTombstones", testReadRowsReturnsTombstones},
 		{"OnlyTheOwnerServes", testOnlyTheOwnerServes},
 		{"FirstOfReleaseAndAbortStands", testFirstOfReleaseAndAbortStands},
+		{"AbortAndCutoverExcludeEachOther", testAbortAndCutoverExcludeEachOther},
+		{"OnlyTheCurrentCommandHoldsOrReleasesTheLog", testOnlyTheCurrentCommandHoldsOrReleasesTheLog},
 		{"RetriesSurviveHandoffs", testRetriesSurviveHandoffs},
 		{"CutoverRebuildAndRollback", testCutoverRebuildAndRollback},
 	} {

@@ -98,3 +98,17 @@ func TestFailedStartLeavesNothingInstalled(t *testing.T) {
 	s.runCommands("start", "wait --until copied")
 	s.run(0, "100 rows", "verify")
 }
+
+func TestAbortWorksAfterTheTableWasAltered(t *testing.T) {
+	s, source, shards := startSessionOnPostgreSQL(t)
+	s.runCommands("start", "wait --until copied", "verify", "cutover", "rollback")
+	source.runSQL("ALTER TABLE shipments ADD COLUMN added int NOT NULL DEFAULT 1, DROP COLUMN carrier")
+	shards[0].runSQL("DROP TABLE shipments CASCADE")
+	s.requireNoError(s.cluster.Stop(t.Context()))
+	s.requireNoError(s.cluster.Start(t.Context()))
+	s.run(0, "aborted", "abort")
+	for _, database := range append(shards, source) {
+		database.assertNothingInstalled()
+	}
+	source.runSQL("UPDATE shipments SET added = 2")
+}
