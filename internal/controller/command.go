@@ -36,6 +36,7 @@ type Command struct {
 	SetGroups    map[uint32][]string `json:"set_groups,omitempty"`
 	SetWeights   *Weights            `json:"set_weights,omitempty"`
 	SetLagStarts *LagStarts          `json:"set_lag_starts,omitempty"`
+	RaiseEpochs  map[int]uint32      `json:"raise_epochs,omitempty"`
 }
 
 // VerifyRecord is the result of a verify that began in Generation.
@@ -105,5 +106,6 @@ func (c *Command) apply(previous *State) (*State, error) {
 		state.LagStarts = *c.SetLagStarts
 	}
 	maps.Copy(state.Groups, c.SetGroups)
+	state.Epochs, _ = raiseEpochs(state.Epochs, c.RaiseEpochs)
 	return state, nil
 }

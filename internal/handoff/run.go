@@ -51,9 +51,28 @@ type ShardResult struct {
 	Error string `json:"error,omitempty"`
 }
 
-// Preparer is a total table that has work to do before it can be fenced. That work is not part of the stall.
+// Preparer is a total table that has work to do before either side is fenced. That work is not part of the stall.
 type Preparer interface {
-	PrepareHandoff(ctx context.Context) error
+	// PrepareHandoff precedes each attempt to end the epochs of owners.
+	PrepareHandoff(ctx context.Context, owners ...change.Ownership) error
+}
+
+// prepareTransfers sets the err of the transfers that are about to fence, if their preparation fails, and returns it.
+func prepareTransfers(ctx context.Context, topology *change.Topology, transfers []*transfer) error {
+	transfers = slices.DeleteFunc(slices.Clone(transfers), func(t *transfer) bool { return t.err != nil || t.phase != phaseFence })
+	preparer, isPreparer := topology.Total.(Preparer)
+	if !isPreparer || len(transfers) == 0 {
+		return nil
+	}
+	var owners []change.Ownership
+	for _, transfer := range transfers {
+		owners = append(owners, transfer.owner)
+	}
+	err := preparer.PrepareHandoff(ctx, owners...)
+	for _, transfer := range transfers {
+		transfer.err = err
+	}
+	return err
 }
 
 // transfer is the progress of one requested shard.
@@ -91,12 +110,10 @@ func Run(ctx context.Context, topology *change.Topology, request Request) (Resul
 		}
 	}
 	pending := slices.DeleteFunc(slices.Clone(transfers), func(t *transfer) bool { return t.phase == phaseDone })
-	if preparer, isPreparer := topology.Total.(Preparer); isPreparer && len(pending) > 0 && request.ToShards && !request.DryRun {
-		if err := preparer.PrepareHandoff(ctx); err != nil {
-			return result, err
-		}
-	}
 	for attemptCount := 1; len(pending) > 0 && !request.DryRun; attemptCount++ {
+		if prepareTransfers(ctx, topology, pending) != nil {
+			break
+		}
 		runAttempt(ctx, topology, pending)
 		recordEpochs(pending)
 		pending = slices.DeleteFunc(pending, func(t *transfer) bool {

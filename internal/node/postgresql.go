@@ -31,6 +31,9 @@ func (n *node) startPostgreSQL() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.postgres.Close)
+	if n.postgres.Total != nil {
+		n.postgres.Total.SetEpochRecord(n.controller)
+	}
 	if servesRows {
 		n.postgres.Register(n.server)
 		n.startLoop(n.postgres.KeepConnectionsWarm)

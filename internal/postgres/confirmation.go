@@ -18,6 +18,7 @@ import (
 // shard's other store, its peer. Until then the store neither acts as the shard's owner nor becomes it. See journal/review.md.
 //
 // A total table without a fence has never prepared a handoff. Its plain SQL does not wait, and it does not wait for a peer (R18).
+// Any other owner asks the witness if its peer does not answer.
 const (
 	isUnconfirmedCondition = "confirmed_incarnation <> {meta}.get_incarnation()"
 	restartLog             = "SELECT {meta}.restart_log($1)"
@@ -97,7 +98,7 @@ func (s *Store) confirmOwnership(ctx context.Context) (isConfirmed bool, err err
 			var found []shardHistory
 			if found, c.err = peer.readHistories(ctx, "shard = $1", c.own.Shard); len(found) > 0 {
 				c.peer = found[0]
-			} else if !c.own.hasFence {
+			} else if c.err != nil && (!c.own.hasFence || s.witness.confirmsOwner(ctx, s.options.Log, c.own.Ownership)) {
 				c.err = nil
 			}
 		}

@@ -55,7 +55,10 @@ func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []c
 		}
 	}
 	if slices.ContainsFunc(steps, func(step change.Handoff) bool { return step.Kind == change.RecordFence }) {
-		if err := s.prepareFence(ctx); err != nil {
+		if err := s.checkDescription(ctx); err != nil {
+			return nil, err
+		}
+		if err := s.installFence(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -78,21 +81,21 @@ func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []c
 
 var _ handoff.Preparer = (*Store)(nil)
 
-// PrepareHandoff implements handoff.Preparer. It installs the total table's fence, which needs a lock on the table.
-func (s *Store) PrepareHandoff(ctx context.Context) error {
-	err := retryWhileLocked(ctx, func() error { return s.prepareFence(ctx) })
+// PrepareHandoff implements handoff.Preparer. It installs the total table's fence, which needs a lock on the table,
+// and tells the witness.
+func (s *Store) PrepareHandoff(ctx context.Context, owners ...change.Ownership) error {
+	err := retryWhileLocked(ctx, func() error { return s.installFence(ctx) })
 	if hasSQLState(err, lockNotAvailable) {
-		return failure.New(failure.Unavailable, "the fence of %s cannot be installed, because a transaction kept a lock on the table for %s; pg_locks shows it",
-			s.name, lockRetryTimeout)
-	}
-	return err
-}
-
-func (s *Store) prepareFence(ctx context.Context) error {
-	if err := s.checkDescription(ctx); err != nil {
+		return failure.New(failure.Unavailable, "the fence of %s cannot be installed, because a transaction kept a lock "+
+			"on the table for %s; pg_locks shows it", s.name, lockRetryTimeout)
+	} else if err != nil {
 		return err
 	}
-	return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+	return s.witness.recordHandoffs(ctx, owners)
+}
+
+func (s *Store) installFence(ctx context.Context) error {
+	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, _ *binding) error {
 		_, err := connection.Exec(ctx, s.expand("SELECT {meta}.install_fence() FROM {meta}.store WHERE NOT has_fence"))
 		return err
 	})

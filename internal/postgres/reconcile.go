@@ -43,6 +43,7 @@ func (s *Store) ReconcileWithSinks(ctx context.Context, topology *change.Topolog
 		reads.Go(func() { histories[i], _ = store.readHistories(ctx, isConfirmedCondition) })
 	}
 	reads.Wait()
+	s.witness.recordOwners(ctx, stores, histories)
 	s.closeIfHandoffIsLost(ctx, histories[0], slices.Concat(histories[1:]...))
 	for i, store := range stores {
 		var lost []change.Ownership

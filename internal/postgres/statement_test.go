@@ -28,7 +28,6 @@ func TestStatementThatMissesItsRowOnTheWrongSideFails(t *testing.T) {
 	for name, expected := range map[string]string{"partial cutover": pgroute.CodeUnrouted, "full cutover": pgroute.CodeWrongSide} {
 		t.Run(name, func(t *testing.T) {
 			s, account := newShipmentsSplit(t).start(), findShardKey(0, 1)
-			s.assertSQLState(s.shards[0], "DELETE FROM shipments WHERE shipment_id = 1000", pgroute.CodeWrongSide)
 			if s.handOffShard(0, true); expected == pgroute.CodeWrongSide {
 				s.handOff(true)
 			}
@@ -64,6 +63,7 @@ func TestStatementWithoutRowsSucceedsOnTheWriteSide(t *testing.T) {
 	}
 	s.handOff(false)
 	s.exec(s.source, noRows)
+	s.assertSQLState(s.shards[0], noRows, pgroute.CodeWrongSide)
 }
 
 const lockWaiterQuery = "SELECT count(*) > 0 FROM pg_stat_activity WHERE datname = current_database() AND wait_event = "

@@ -72,6 +72,7 @@ type Store struct {
 	// shardStores has, in the total table's store, each store that was opened with it as its Source.
 	shardStores           []atomic.Pointer[Store]
 	confirmationRequested wait.Signal
+	witness               witness
 	workers               sync.WaitGroup
 
 	// lifetime ends at Close.
