@@ -16,6 +16,8 @@ const (
 	quietDuration = 1500 * time.Millisecond
 	// failedRunTimeout bounds the wait for the sinks after a step has failed.
 	failedRunTimeout = 30 * time.Second
+	// damageMessage is logged by a node that finds a damaged file. No fault damages one, so the node itself did.
+	damageMessage = "rebuilding the storage from the other replicas"
 )
 
 // checkResults checks the history and, if the sinks catch up, the final contents of every replica.
@@ -54,6 +56,11 @@ func (r *run) checkResults(ctx context.Context, isComplete bool) {
 	}
 	if err != nil {
 		r.report.addViolation("the final contents were not checked: %v", err)
+	}
+	if r.directory != "" {
+		for _, line := range r.local.FindLogLines(damageMessage) {
+			r.report.addViolation("a node found its storage damaged: %s", line)
+		}
 	}
 	r.report.CheckSeconds = time.Since(started).Seconds()
 	r.Logf("checked %d operations and %d stored rows in %.1fs", r.generator.Log.Len(), r.report.ComparedRowCount, r.report.CheckSeconds)

@@ -199,3 +199,16 @@ func (c *Cluster) ReadLogTail(name string) string {
 	}
 	return strings.TrimSpace(text[max(0, len(text)-logTailBytes):])
 }
+
+// FindLogLines returns the lines in the nodes' logs that contain text.
+func (c *Cluster) FindLogLines(text string) (lines []string) {
+	for _, node := range c.ListNodes() {
+		data, _ := os.ReadFile(node.LogFile) // A node that never ran has no log.
+		for line := range strings.Lines(string(data)) {
+			if strings.Contains(line, text) {
+				lines = append(lines, strings.TrimSpace(line))
+			}
+		}
+	}
+	return lines
+}
