@@ -39,3 +39,7 @@ With 300 clients and 19 nodes, `bench` held 12,400 descriptors, and reached its 
 That was not the only cause: with it fixed the count still rose to 18,300 in 40 s, because every client asked the controllers and splitters for routes and kept those connections.
 With both fixed it hit the limit once more at a load average of 200, when the starved proxy closed connections late; polling each held dial every 20 ms had added to that load.
 The dials now wait without polling, and the proxy accepts only as many connections as the limit leaves room for.
+
+## Handoffs that aborted on a healthy cluster
+Without its retry, the operator test with 1,024 shards failed on a busy machine: 753 shards did not complete the cutover in four attempts. All of them were fenced at once,
+so the work inside the fixed 1 s fence grew with the shard count. A longer fence would break the 2 s bound. The driver now moves 64 shards at a time.

@@ -45,7 +45,7 @@ func (p *probe) GetState(ctx context.Context) (*change.State, error) {
 }
 
 func (p *probe) Handoff(ctx context.Context, steps []change.Handoff) ([]change.Ownership, error) {
-	p.waitUntilUp(ctx, commitLatency)
+	p.waitUntilUp(ctx, commitLatency+time.Duration(len(steps))*p.fixture.stepLatency)
 	p.fixture.beforeStep(steps[0])
 	return p.Store.Handoff(context.WithoutCancel(ctx), steps)
 }
@@ -66,9 +66,13 @@ type fixture struct {
 	stopReaders context.CancelFunc
 	// beforeStep runs just before the old owner commits a call's steps.
 	beforeStep func(first change.Handoff)
+	// stepLatency is the virtual time that each step adds to its call.
+	stepLatency time.Duration
 }
 
-func runWithFixture(t *testing.T, test func(f *fixture)) {
+func runWithFixture(t *testing.T, test func(f *fixture)) { runWithShards(t, shardCount, test) }
+
+func runWithShards(t *testing.T, shardCount int, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{T: t, probes: map[string]*probe{}, beforeStep: func(change.Handoff) {}}
 		t.Cleanup(f.goroutines.Wait)
@@ -101,7 +105,7 @@ func (f *fixture) copyRows() {
 }
 
 func (f *fixture) startSplit() {
-	f.startReaders(shardCount)
+	f.startReaders(len(f.topology.Shards))
 	f.copyRows()
 }
 

@@ -2,6 +2,7 @@ package handoff
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,9 +14,14 @@ import (
 
 const (
 	maxAttemptCount = 4
+	// maxBatchShardCount bounds the shards that are fenced together. The work under a fence grows with their number,
+	// and its timeout does not.
+	maxBatchShardCount = 64
 	// retryDelay lets the writes that an aborted fence held go through before the next fence.
 	retryDelay = 500 * time.Millisecond
 )
+
+var errNotAttempted = errors.New("it was not fenced, because the shards before it could not be moved")
 
 // Request describes a cutover or a rollback.
 type Request struct {
@@ -110,26 +116,47 @@ func Run(ctx context.Context, topology *change.Topology, request Request) (Resul
 		}
 	}
 	pending := slices.DeleteFunc(slices.Clone(transfers), func(t *transfer) bool { return t.phase == phaseDone })
-	for attemptCount := 1; len(pending) > 0 && !request.DryRun; attemptCount++ {
-		if prepareTransfers(ctx, topology, pending) != nil {
-			break
+	if request.DryRun {
+		for _, transfer := range pending {
+			transfer.result.IsMoved = true
 		}
+		return result, nil
+	}
+	moveInBatches(ctx, topology, pending, request.ToShards)
+	for _, shard := range result.Shards {
+		result.MaxStall = max(result.MaxStall, shard.Stall)
+	}
+	return result, summarizeErrors(transfers, failure.Unavailable, "did not complete the handoff")
+}
+
+// moveInBatches stops at a batch that moves no shard, because its cause would stall the writes of the others too.
+func moveInBatches(ctx context.Context, topology *change.Topology, transfers []*transfer, toShards bool) {
+	isStopped := false
+	for batch := range slices.Chunk(transfers, maxBatchShardCount) {
+		if isStopped {
+			for _, transfer := range batch {
+				transfer.err = errNotAttempted
+			}
+			continue
+		}
+		moveBatch(ctx, topology, slices.Clone(batch), toShards)
+		isStopped = !slices.ContainsFunc(batch, func(t *transfer) bool { return t.result.IsMoved })
+	}
+}
+
+func moveBatch(ctx context.Context, topology *change.Topology, pending []*transfer, toShards bool) {
+	for attemptCount := 1; prepareTransfers(ctx, topology, pending) == nil; attemptCount++ {
 		runAttempt(ctx, topology, pending)
 		recordEpochs(pending)
 		pending = slices.DeleteFunc(pending, func(t *transfer) bool {
 			t.result.IsMoved = t.err == nil
-			result.MaxStall = max(result.MaxStall, t.result.Stall)
 			return t.result.IsMoved
 		})
 		if len(pending) == 0 || attemptCount == maxAttemptCount || !wait.Sleep(ctx, retryDelay) {
-			break
+			return
 		}
-		precheck(ctx, topology, pending, request.ToShards)
+		precheck(ctx, topology, pending, toShards)
 	}
-	for _, transfer := range pending {
-		transfer.result.IsMoved = request.DryRun
-	}
-	return result, summarizeErrors(transfers, failure.Unavailable, "did not complete the handoff")
 }
 
 func recordEpochs(transfers []*transfer) {
