@@ -27,7 +27,7 @@ func (n *node) startBackends() error {
 		partitions = n.openSearch.ListSinks()
 	}
 	topology := change.NewTopology(total, shards, partitions)
-	n.startSplitter(topology, n.attachPostgreSQL(topology))
+	n.startSplitter(topology, n.attachOpenSearch(n.attachPostgreSQL(topology)))
 	return nil
 }
 

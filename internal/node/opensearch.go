@@ -6,8 +6,10 @@ import (
 	"os"
 	"strings"
 
+	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/opensearch"
+	"github.com/tablesplit/tablesplit/internal/splitter"
 )
 
 // startOpenSearch connects a splitter or a search node to OpenSearch, if the cluster uses it.
@@ -19,6 +21,7 @@ func (n *node) startOpenSearch() (err error) {
 	options := opensearch.Options{
 		Addresses: settings.Addresses, IndexPrefix: settings.IndexPrefix, Username: settings.Username,
 		Schema: n.schema, ShardCount: n.cluster.Shards, PartitionCount: n.cluster.SearchPartitions,
+		TombstoneAge: n.cluster.TombstoneAge, Version: n.version,
 	}
 	if settings.PasswordFile != "" {
 		password, err := os.ReadFile(n.cluster.ResolvePath(settings.PasswordFile))
@@ -41,4 +44,17 @@ func (n *node) startOpenSearch() (err error) {
 		n.startLoop(func(ctx context.Context) { n.openSearch.CollectTombstonesContinuously(ctx, n.logger) })
 	}
 	return nil
+}
+
+// attachOpenSearch returns hooks with OpenSearch's preflight check, if the cluster uses it.
+func (n *node) attachOpenSearch(hooks splitter.Hooks) splitter.Hooks {
+	if checkOthers := hooks.Check; n.openSearch != nil {
+		hooks.Check = func(ctx context.Context) (findings []admin.Finding) {
+			if checkOthers != nil {
+				findings = checkOthers(ctx)
+			}
+			return append(findings, n.openSearch.Check(ctx))
+		}
+	}
+	return hooks
 }

@@ -19,6 +19,7 @@ import (
 	opensearchgo "github.com/opensearch-project/opensearch-go/v4"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
@@ -43,6 +44,10 @@ type Options struct {
 	Schema      *schema.Schema
 	// ShardCount and PartitionCount are those of the split.
 	ShardCount, PartitionCount int
+	// TombstoneAge is the least time for which a tombstone is kept, so that chunks in flight stay above the floor.
+	// Zero means 10 minutes.
+	TombstoneAge time.Duration
+	Version      *clusterversion.Gate
 }
 
 // Client is the search index in one OpenSearch cluster.
@@ -113,9 +118,10 @@ type object = map[string]any
 
 // errorBody is the error of a request or of a bulk item.
 type errorBody struct {
-	Type     string     `json:"type"`
-	Reason   string     `json:"reason"`
-	CausedBy *errorBody `json:"caused_by"`
+	Type       string      `json:"type"`
+	Reason     string      `json:"reason"`
+	CausedBy   *errorBody  `json:"caused_by"`
+	RootCauses []errorBody `json:"root_cause"`
 }
 
 // responseError is a response with an error status. It wraps the failure.Error that says what callers may do.
@@ -142,6 +148,9 @@ func newResponseError(subject string, status int, body errorBody) *responseError
 	reason := body.Reason
 	for cause := body.CausedBy; cause != nil; cause = cause.CausedBy {
 		reason += ": " + cause.Reason
+	}
+	if body.CausedBy == nil && len(body.RootCauses) > 0 && body.RootCauses[0].Reason != reason {
+		reason += ": " + body.RootCauses[0].Reason
 	}
 	return &responseError{status, body.Type, failure.New(code, "opensearch: %s: status %d %s: %.500s", subject, status, body.Type, reason)}
 }
@@ -198,19 +207,4 @@ func (c *Client) call(ctx context.Context, method, path string, request, respons
 		return fmt.Errorf("opensearch: %s: decode the response: %w", subject, err)
 	}
 	return nil
-}
-
-// createIndex creates an index with one primary shard, unless it exists. It has up to three copies, as the nodes allow.
-func (c *Client) createIndex(ctx context.Context, name string, mappings object) error {
-	settings := object{
-		"number_of_shards": 1, "auto_expand_replicas": "0-2", "refresh_interval": -1, "translog.durability": "request",
-		"mapping.total_fields.limit": 4 * schema.MaxColumnCount,
-		// With segment replication, which a cluster can make its default, a replica lacks acknowledged writes.
-		"replication.type": "DOCUMENT",
-	}
-	err := c.call(ctx, http.MethodPut, "/"+name, object{"settings": settings, "mappings": mappings}, nil)
-	if hasErrorType(err, "resource_already_exists_exception") {
-		return nil
-	}
-	return err
 }

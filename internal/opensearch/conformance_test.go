@@ -3,6 +3,7 @@ package opensearch
 import (
 	"testing"
 
+	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/conformance"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
@@ -25,6 +26,14 @@ func openSink(t *testing.T, options Options) conformance.Sink {
 		},
 		Restart: func() conformance.Sink {
 			require(t, runningServer.Restart(t.Context()))
+			// No supervisor runs here to confirm the partition.
+			state, err := partition.GetState(t.Context())
+			require(t, err)
+			for i := range state.Shards {
+				amendment := change.NewAmendment(&state.Shards[i])
+				amendment.Recovery.IsUnconfirmed = false
+				require(t, partition.Amend(t.Context(), amendment))
+			}
 			return openSink(t, options)
 		},
 	}

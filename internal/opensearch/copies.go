@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -48,60 +47,52 @@ func (c *Client) fetchPrimaryStatus(ctx context.Context, index string) (copyStat
 	return copyStatus{}, failure.New(failure.Unavailable, "opensearch: %s has no started primary", index)
 }
 
-// replicaCountLifetime is how long GetState relies on a count of the replicas.
-const replicaCountLifetime = 2 * time.Second
-
-// replicaCount is the number of started replicas of a partition's index, besides the primary.
-type replicaCount struct {
-	count  int
-	readAt time.Time
+// copyLocations is where the started copies of an index are. Both lists are sorted.
+type copyLocations struct {
+	// replicaNodes has the ids of the nodes with a replica.
+	replicaNodes []string
+	// processes has the ephemeral ids of those nodes and the primary's. A node gets a new one each time that it starts.
+	processes []string
 }
 
-// listReplicaNodes returns the sorted ids of the nodes that hold a started replica of current's index.
-func (p *Partition) listReplicaNodes(ctx context.Context, current *record) ([]string, error) {
+func (p *Partition) locateCopies(ctx context.Context, current *record) (copies copyLocations, err error) {
 	var response struct {
+		Nodes map[string]struct {
+			Process string `json:"ephemeral_id"`
+		}
 		Shards [][]struct {
 			State, Node string
 			Primary     bool
 		}
 	}
-	if err := p.client.call(ctx, http.MethodGet, "/"+current.getIndex()+"/_search_shards?local=true&filter_path=shards", nil, &response); err != nil {
-		return nil, err
+	path := "/" + current.getIndex() + "/_search_shards?local=true&filter_path=shards,nodes.*.ephemeral_id"
+	if err := p.client.call(ctx, http.MethodGet, path, nil, &response); err != nil {
+		return copies, err
 	}
-	var nodes []string
 	for _, held := range slices.Concat(response.Shards...) {
-		if !held.Primary && isStarted(held.State) {
-			nodes = append(nodes, held.Node)
+		if !isStarted(held.State) {
+			continue
+		}
+		if copies.processes = append(copies.processes, response.Nodes[held.Node].Process); !held.Primary {
+			copies.replicaNodes = append(copies.replicaNodes, held.Node)
 		}
 	}
-	slices.Sort(nodes)
-	p.replicas.Store(&replicaCount{len(nodes), time.Now()})
-	return nodes, nil
-}
-
-// refreshReplicaCount keeps ListReplicas current. A deleted index has no replica, and must not prevent a Reset.
-func (p *Partition) refreshReplicaCount(ctx context.Context, current *record) error {
-	if known := p.replicas.Load(); known != nil && time.Since(known.readAt) < replicaCountLifetime {
-		return nil
-	}
-	if _, err := p.listReplicaNodes(ctx, current); !hasErrorType(err, "index_not_found_exception") {
-		return err
-	}
-	return nil
+	slices.Sort(copies.replicaNodes)
+	slices.Sort(copies.processes)
+	p.replicaCount.Store(int64(len(copies.replicaNodes)))
+	return copies, nil
 }
 
 // ListReplicas implements change.Sink. It returns the primary, and the replicas as of the last GetState or Compare.
 func (p *Partition) ListReplicas() []change.Replica {
 	copies := []change.Replica{shardCopy{p, 0}}
-	if known := p.replicas.Load(); known != nil {
-		for index := range known.count {
-			copies = append(copies, shardCopy{p, 1 + index})
-		}
+	for index := range int(p.replicaCount.Load()) {
+		copies = append(copies, shardCopy{p, 1 + index})
 	}
 	return copies
 }
 
-// shardCopy is the primary if index is 0, and otherwise a replica, in the order of listReplicaNodes.
+// shardCopy is the primary if index is 0, and otherwise a replica, in the order of copyLocations.replicaNodes.
 type shardCopy struct {
 	*Partition
 	index int
@@ -119,7 +110,8 @@ func (p shardCopy) findPreference(ctx context.Context, current *record) (string,
 	if p.index == 0 {
 		return "_primary", nil
 	}
-	nodes, err := p.listReplicaNodes(ctx, current)
+	copies, err := p.locateCopies(ctx, current)
+	nodes := copies.replicaNodes
 	if err != nil {
 		return "", err
 	}

@@ -23,10 +23,11 @@ type Partition struct {
 	creating, updating *semaphore.Weighted
 	// cleanAlias is the alias whose predecessors are known to be removed.
 	cleanAlias atomic.Pointer[string]
-	replicas   atomic.Pointer[replicaCount]
+	// replicaCount is the started replicas of the index, besides the primary, as last seen.
+	replicaCount atomic.Int64
 }
 
-var _ change.Sink = (*Partition)(nil)
+var _ change.Recoverable = (*Partition)(nil)
 
 func newPartition(client *Client, number int) *Partition {
 	options := &client.options
@@ -45,7 +46,13 @@ func (p *Partition) GetState(ctx context.Context) (*change.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	return current.state, p.refreshReplicaCount(ctx, current)
+	checked, err := p.checkContinuity(ctx, current)
+	if hasErrorType(err, "index_not_found_exception") {
+		return current.state, nil // A deleted index must not prevent a Reset.
+	} else if err != nil {
+		return nil, err
+	}
+	return checked.state, nil
 }
 
 // WaitState implements change.Sink.

@@ -29,7 +29,8 @@ func (p *Partition) Search(ctx context.Context, q *query.Query) (*query.Result, 
 		return nil, err
 	}
 	var response *searchResponse
-	before, err := shardCopy{p, 0}.read(ctx, func(view view) (needsCommit bool, err error) {
+	shards := q.ListShards(table, p.client.options.ShardCount)
+	before, err := shardCopy{p, 0}.read(ctx, shards, func(view view) (needsCommit bool, err error) {
 		response, err = view.search(ctx, request)
 		return true, err
 	})
@@ -39,7 +40,7 @@ func (p *Partition) Search(ctx context.Context, q *query.Query) (*query.Result, 
 	hits := response.Hits.Hits
 	result := &query.Result{
 		Total: response.Hits.Total.Value, HasMore: len(hits) > q.Limit,
-		IsComplete: query.IsCompleteIn(before.state, q.ListShards(table, p.client.options.ShardCount)),
+		IsComplete: query.IsCompleteIn(before.state, shards),
 	}
 	for i := range hits[:min(len(hits), q.Limit)] {
 		hit, err := p.codec.decodeHit(q, &hits[i].Source)

@@ -3,7 +3,6 @@ package opensearch
 import (
 	"context"
 	"encoding/hex"
-	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -33,7 +32,7 @@ func (p *Partition) Read(ctx context.Context, read *change.Read) (change.ReadRes
 		return change.ReadResult{}, failure.New(failure.Invalid, "search partition %d is not the write side or a copy of key %s", p.number, p.codec.schema.FormatKey(read.Key))
 	}
 	var hits []hit
-	before, err := shardCopy{p, 0}.read(ctx, func(view view) (needsCommit bool, err error) {
+	before, err := shardCopy{p, 0}.read(ctx, []int{number}, func(view view) (needsCommit bool, err error) {
 		response, err := view.search(ctx, object{"query": matchID(formatID(read.Key))})
 		shard := view.state.FindShard(number)
 		if hits = response.Hits.Hits; len(hits) == 0 {
@@ -66,10 +65,14 @@ func (p shardCopy) listDocuments(ctx context.Context, first *record, shards []in
 		"query": matchAll(matchTerm(deletedField, false), object{"terms": object{shardField: shards}}, filter),
 		"sort":  []string{keyField}, "size": pageLength, "track_total_hits": false,
 	}
+	var shownShards []int
+	if needsCommit {
+		shownShards = shards
+	}
 	for after := first; ; {
 		var response *searchResponse
 		var err error
-		_, after, err = p.readAt(ctx, after, func(view view) (_ bool, err error) {
+		_, after, err = p.readAt(ctx, after, shownShards, func(view view) (_ bool, err error) {
 			response, err = view.search(ctx, request)
 			return needsCommit, err
 		})
@@ -102,8 +105,7 @@ func matchKeyRange(keyRange change.KeyRange) object {
 func listSnapshots(shards []int, before, after *record) ([]change.Snapshot, error) {
 	snapshots, err := before.state.ListSnapshots(shards, false)
 	for i := range snapshots {
-		index := slices.IndexFunc(after.Ceilings, func(ceiling change.ShardVersion) bool { return ceiling.Shard == snapshots[i].Shard })
-		snapshots[i].High = after.Ceilings[index].Version
+		snapshots[i].High = after.findCeiling(snapshots[i].Shard).Version
 	}
 	return snapshots, err
 }

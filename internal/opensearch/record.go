@@ -30,6 +30,8 @@ type record struct {
 	// Marker is the latest write of the index's marker by a committed batch. A copy that has it has every committed row.
 	Marker writeID `json:"marker"`
 	Seal   seal    `json:"seal"`
+	// Processes is copyLocations.processes as of the last checkContinuity. Cluster version 1 leaves it empty.
+	Processes []string `json:"processes,omitempty"`
 
 	state *change.State
 	// lastWrite is that of the record itself.
@@ -44,6 +46,10 @@ func (r *record) clone() *record {
 	clone := *r
 	clone.state, clone.Ceilings = r.state.Clone(), slices.Clone(r.Ceilings)
 	return &clone
+}
+
+func (r *record) findCeiling(shard int) *change.ShardVersion {
+	return &r.Ceilings[slices.IndexFunc(r.Ceilings, func(c change.ShardVersion) bool { return c.Shard == shard })]
 }
 
 // raiseCeilings raises the ceilings to the checkpoints of state.

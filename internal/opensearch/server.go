@@ -2,7 +2,6 @@ package opensearch
 
 import (
 	"context"
-	"log/slog"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -10,7 +9,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/query"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rpc"
-	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -18,8 +16,6 @@ const (
 	// readTimeout bounds the wait for a batch whose writer has died. A read outlives its caller and attemptTimeout,
 	// because the transport avoids a silent node only after that.
 	readTimeout = attemptTimeout + 5*time.Second
-	// tombstoneAge is the least time for which a tombstone is kept, so that chunks in flight stay above the floor.
-	tombstoneAge = 10 * time.Minute
 )
 
 func (c *Client) findPartition(group uint32) (*Partition, error) {
@@ -79,22 +75,4 @@ func (c *Client) handleExport(ctx context.Context, request rpc.Request, send fun
 	}
 	result, err := partition.Export(ctx, &scan, func(rows []change.Row) error { return send(wire.Marshal(&change.RowPage{Rows: rows})) })
 	return wire.Marshal(&result), err
-}
-
-// CollectTombstonesContinuously deletes old tombstones until ctx ends. Several nodes may run it at once.
-func (c *Client) CollectTombstonesContinuously(ctx context.Context, logger *slog.Logger) {
-	limits := make([][]change.ShardVersion, len(c.partitions))
-	for wait.Sleep(ctx, tombstoneAge) {
-		for i, partition := range c.partitions {
-			current, err := partition.loadRecord(ctx)
-			if err == nil && limits[i] != nil {
-				err = partition.CollectTombstones(ctx, limits[i])
-			}
-			if err != nil {
-				logger.Warn("tombstone collection failed and will be retried", "partition", i, "error", err)
-				continue
-			}
-			limits[i] = current.Ceilings
-		}
-	}
 }

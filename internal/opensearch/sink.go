@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"slices"
 	"sort"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -14,10 +13,9 @@ import (
 func (p *Partition) Join(ctx context.Context, join *change.Join) (result change.BatchResult, err error) {
 	_, err = p.invalidate(ctx, func(next *record) (err error) {
 		wasJoined := next.state.FindCursor(join.Log) != nil
-		before := slices.Clone(next.state.Shards)
 		result, err = next.state.ApplyJoin(join)
 		// A write from before a gap must not land after the repair, which would not have seen it.
-		if wasJoined || !slices.EqualFunc(before, next.state.Shards, func(a, b change.ShardState) bool { return a.Floor == b.Floor }) {
+		if wasJoined {
 			next.Generation++
 		}
 		return err
@@ -70,6 +68,14 @@ func (p *Partition) CollectTombstones(ctx context.Context, limits []change.Shard
 
 // Apply implements change.Sink.
 func (p *Partition) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {
+	for i := range batch.Records {
+		if record := &batch.Records[i]; record.Kind == change.RecordJump {
+			jump := change.Jump{From: record.GetPreviousPosition(), To: record.Position}
+			if err := p.invalidateLostWrites(ctx, batch, jump); err != nil {
+				return result, err
+			}
+		}
+	}
 	err = p.commit(ctx, nil, func(state *change.State, rows *bulk) (err error) {
 		written := batch
 		if rows == nil {
@@ -107,6 +113,12 @@ func mapLows(snapshots []change.Snapshot) map[int]change.Version {
 
 // Repair implements change.Sink. A row's rank is the patch's snapshot, so it replaces whatever is not newer than that.
 func (p *Partition) Repair(ctx context.Context, patch *change.Patch) error {
+	if len(patch.Completed) > 0 {
+		// GetState finds a restore that has lost the range's earlier patches.
+		if _, err := p.GetState(ctx); err != nil {
+			return err
+		}
+	}
 	ranks := mapLows(patch.Snapshots)
 	return p.commit(ctx, change.ListTargets(patch.Snapshots), func(state *change.State, rows *bulk) error {
 		var rowErr error

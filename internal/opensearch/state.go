@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -142,6 +143,11 @@ func (p *Partition) updateRecord(ctx context.Context, modify func(*record) error
 		next := current.clone()
 		if err := modify(next); err != nil {
 			return next, err
+		}
+		// A write in flight must not land below a new floor.
+		hasEqualFloor := func(a, b change.ShardState) bool { return a.Floor == b.Floor }
+		if !slices.EqualFunc(current.state.Shards, next.state.Shards, hasEqualFloor) {
+			next.Generation = max(next.Generation, current.Generation+1)
 		}
 		if next.raiseCeilings(next.state); next.Generation != current.Generation {
 			if err := p.createGeneration(ctx, next); err != nil {

@@ -91,20 +91,26 @@ func (v view) search(ctx context.Context, request object) (*searchResponse, erro
 // read calls use with a view that has every row committed before the call, and returns the view's record.
 // With needsCommit it also waits for the batches that use may have seen to commit: a copy shows a write before
 // the others have it, so a failover could otherwise take back what a client was shown (R11).
-func (p shardCopy) read(ctx context.Context, use func(view) (needsCommit bool, err error)) (*record, error) {
+// It returns NotReady while one of shownShards may be behind what it has shown (R13).
+func (p shardCopy) read(ctx context.Context, shownShards []int, use func(view) (needsCommit bool, err error)) (*record, error) {
 	before, err := p.loadRecord(ctx)
 	if err == nil {
-		before, _, err = p.readAt(ctx, before, use)
+		before, _, err = p.readAt(ctx, before, shownShards, use)
 	}
 	return before, err
 }
 
 // readAt is read for the rows that loaded has committed. It also returns the record after the read.
-func (p shardCopy) readAt(ctx context.Context, loaded *record, use func(view) (needsCommit bool, err error)) (before, after *record, err error) {
+func (p shardCopy) readAt(
+	ctx context.Context, loaded *record, shownShards []int, use func(view) (needsCommit bool, err error),
+) (before, after *record, err error) {
 	before = loaded
 	// The nodes take turns, so another attempt avoids one that is cut off, or makes the transport avoid it.
 	const maxAttemptCount = 3
 	for attemptCount := 1; ; before, attemptCount = after, attemptCount+1 {
+		if err := before.state.CheckCaughtUp(shownShards...); err != nil {
+			return nil, nil, err
+		}
 		needsCommit, readErr := p.useView(ctx, before, use)
 		if readErr == nil || errors.Is(readErr, errOldMarker) {
 			readErr = cmp.Or(p.checkHistory(ctx, before), readErr)
@@ -113,6 +119,11 @@ func (p shardCopy) readAt(ctx context.Context, loaded *record, use func(view) (n
 			return nil, nil, p.discardIndex(ctx, before, readErr)
 		}
 		after, err = p.loadRecord(ctx)
+		if err == nil && readErr == nil && len(shownShards) > 0 {
+			if after, err = p.checkContinuity(ctx, after); err == nil {
+				err = after.state.CheckCaughtUp(shownShards...)
+			}
+		}
 		if err == nil && readErr == nil && needsCommit && !after.state.HasPassed(after.Ceilings...) {
 			after, err = p.waitForRecord(ctx, after.Ceilings)
 		}
