@@ -26,7 +26,7 @@ type sinkTable struct {
 	mutex    sync.Mutex
 	sinks    []*sinkStatus
 	byName   map[string]*sinkStatus
-	// epochs is the highest epoch that any sink has shown for each shard.
+	// epochs is the higher of each shard's two tables' epochs. It falls if both have lost a handoff.
 	epochs []uint32
 }
 
@@ -73,12 +73,27 @@ func (t *sinkTable) poll(ctx context.Context) {
 			if sink.polledAt, sink.isReachable = start, err == nil; err == nil {
 				sink.state = state
 				for i := range state.Shards {
-					t.epochs[state.Shards[i].Shard] = max(t.epochs[state.Shards[i].Shard], state.Shards[i].Epoch)
+					t.updateEpoch(state.Shards[i].Shard)
 				}
 			}
 		})
 	}
 	polls.Wait()
+}
+
+func (t *sinkTable) updateEpoch(shard int) {
+	epoch := change.InitialEpoch
+	for _, log := range []change.LogID{change.TotalLog, change.LogID(shard)} {
+		if state := t.byName[log.String()].state; state != nil {
+			epoch = max(epoch, state.FindShard(shard).Epoch)
+		}
+	}
+	if epoch < t.epochs[shard] {
+		for _, sink := range t.sinks {
+			sink.mustPass = nil
+		}
+	}
+	t.epochs[shard] = epoch
 }
 
 func (t *sinkTable) getOwner(shard int) *sinkStatus {

@@ -50,6 +50,8 @@ type Patch struct {
 	// Completed is marked as copied for every stale shard in Snapshots. Their Low must then be
 	// no higher than that of the comparison that found the differences.
 	Completed []KeyRange
+	// Revisions, with Completed, is the sink's State.SumRevisions for Snapshots from before that comparison.
+	Revisions uint64
 	// Generation is the sender's Topology.Generation.
 	Generation uint64
 }

@@ -60,6 +60,7 @@ func (c *Chunk) Decode(in *wire.Reader) {
 
 // Encode implements wire.Message.
 func (p *Patch) Encode(out *wire.Writer) {
+	encodeRevisions(out, p.Revisions)
 	wire.EncodeList(out, p.Snapshots)
 	wire.EncodeList(out, p.Rows)
 	wire.EncodeList(out, p.Completed)
@@ -68,6 +69,7 @@ func (p *Patch) Encode(out *wire.Writer) {
 
 // Decode implements wire.Message.
 func (p *Patch) Decode(in *wire.Reader) {
+	p.Revisions = decodeRevisions(in)
 	p.Snapshots = wire.DecodeList(in, p.Snapshots)
 	p.Rows = wire.DecodeList(in, p.Rows)
 	p.Completed = wire.DecodeList(in, p.Completed)

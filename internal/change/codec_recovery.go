@@ -64,3 +64,17 @@ func (a *Amendment) Decode(in *wire.Reader) {
 	a.NewEpoch = uint32(in.Bounded(math.MaxUint32))
 	a.LostPosition = in.Uvarint()
 }
+
+// encodeRevisions starts a message, so that no truncated encoding is a valid one.
+func encodeRevisions(out *wire.Writer, revisions uint64) {
+	if out.Extension("revisions", revisions != 0) {
+		out.Uvarint(revisions)
+	}
+}
+
+func decodeRevisions(in *wire.Reader) uint64 {
+	if in.Extension("revisions") {
+		return in.Uvarint()
+	}
+	return 0
+}

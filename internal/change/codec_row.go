@@ -20,6 +20,7 @@ func (r *Receipt) Decode(in *wire.Reader) {
 
 // Encode implements wire.Message.
 func (r *ReceiptPage) Encode(out *wire.Writer) {
+	encodeRevisions(out, r.Revisions)
 	wire.EncodeList(out, r.Snapshots)
 	wire.EncodeList(out, r.Receipts)
 	out.Bool(r.IsLast)
@@ -28,6 +29,7 @@ func (r *ReceiptPage) Encode(out *wire.Writer) {
 
 // Decode implements wire.Message.
 func (r *ReceiptPage) Decode(in *wire.Reader) {
+	r.Revisions = decodeRevisions(in)
 	r.Snapshots = wire.DecodeList(in, r.Snapshots)
 	r.Receipts = wire.DecodeList(in, r.Receipts)
 	r.IsLast = in.Bool()

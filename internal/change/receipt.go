@@ -70,6 +70,8 @@ type ReceiptPage struct {
 	Receipts  []Receipt
 	// IsLast completes the copy of the receipts for the shards in Snapshots.
 	IsLast bool
+	// Revisions, with IsLast, is the store's State.SumRevisions for Snapshots from before the first page.
+	Revisions uint64
 	// Generation is the sender's Topology.Generation.
 	Generation uint64
 }

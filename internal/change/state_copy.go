@@ -79,6 +79,9 @@ func (s *State) ApplyPatch(patch *Patch, accept func(row *Row, replaces func(sto
 		return err
 	}
 	shards, err := s.admit(patch.Snapshots)
+	if err == nil && len(patch.Completed) > 0 {
+		err = s.checkRevisions(patch.Snapshots, patch.Revisions)
+	}
 	if err != nil {
 		return err
 	}
@@ -113,6 +116,9 @@ func (s *State) ApplyPatch(patch *Patch, accept func(row *Row, replaces func(sto
 // ApplyReceipts admits a page of receipts. The store must keep each one that Supersedes its session's stored receipt, or has none.
 func (s *State) ApplyReceipts(page *ReceiptPage) error {
 	if err := s.CheckGeneration(page.Generation); err != nil {
+		return err
+	}
+	if err := s.checkRevisions(page.Snapshots, page.Revisions); err != nil && page.IsLast {
 		return err
 	}
 	shards, err := s.admit(page.Snapshots)

@@ -56,7 +56,9 @@ func (s *State) ApplyRestart(restart *Restart) []Record {
 	}
 	for i := range s.Shards {
 		recovery := &s.Shards[i].Recovery
-		recovery.Revision, recovery.IsUnconfirmed = restart.Nonce, !mutation.Enabled(mutation.Confirmation)
+		// No handoff follows a finish, so the owner has none to lose and does not need the other table.
+		isFinal := s.Shards[i].Lifecycle.Mode == ModeFinished && s.Owns(&s.Shards[i])
+		recovery.Revision, recovery.IsUnconfirmed = restart.Nonce, !isFinal && !mutation.Enabled(mutation.Confirmation)
 		recovery.IsBlank = recovery.IsBlank || s.Self == TotalLog && isNew
 		recovery.VoidsVerify = recovery.VoidsVerify || restart.IsForced
 	}
@@ -128,6 +130,24 @@ func (s *State) findSharedShard(log LogID) *ShardState {
 		return nil
 	}
 	return s.FindShard(int(max(s.Self, log)))
+}
+
+// SumRevisions returns a number that changes when the store may have lost commits to the shards of snapshots.
+func (s *State) SumRevisions(snapshots []Snapshot) (sum uint64) {
+	for _, snapshot := range snapshots {
+		if shard := s.FindShard(snapshot.Shard); shard != nil {
+			sum += shard.Recovery.Revision
+		}
+	}
+	return sum
+}
+
+// checkRevisions guards the last of several commits, which completes a transfer that the earlier ones are part of.
+func (s *State) checkRevisions(snapshots []Snapshot, expected uint64) error {
+	if s.SumRevisions(snapshots) != expected {
+		return failure.New(failure.BelowFloor, "the store may have lost the earlier commits of the transfer")
+	}
+	return nil
 }
 
 // HasUnconfirmedShard reports whether any shard is unconfirmed.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/lifecycle"
@@ -18,6 +19,7 @@ type Command struct {
 	Event *admin.Event `json:"event,omitempty"`
 
 	RaiseClusterVersion clusterversion.Version `json:"raise_cluster_version,omitempty"`
+	SkipRevisions       uint64                 `json:"skip_revisions,omitempty"`
 
 	BeginOperation   *lifecycle.Operation `json:"begin_operation,omitempty"`
 	AdvanceOperation *lifecycle.Report    `json:"advance_operation,omitempty"`
@@ -59,7 +61,9 @@ func (c *Command) applyOperation(state *State) (voidsVerify bool, err error) {
 // apply returns the state after the command.
 func (c *Command) apply(previous *State) (*State, error) {
 	state := previous.clone()
-	state.Revision++
+	if state.Revision += 1 + c.SkipRevisions; c.SkipRevisions > 0 {
+		state.RevisionJump = change.Jump{From: previous.Revision, To: state.Revision}
+	}
 	state.ClusterVersion = max(state.ClusterVersion, c.RaiseClusterVersion)
 	if c.RecordVerify != nil {
 		if err := state.CheckGeneration(c.RecordVerify.Generation); err != nil {

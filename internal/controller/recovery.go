@@ -1,13 +1,41 @@
 package controller
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 
+	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/clusterversion"
 )
 
-// EncodeRestart returns the first command of a controller that may have lost its last ones (R13).
-func EncodeRestart(isForced bool, _ *clusterversion.Gate) ([]byte, error) {
-	return json.Marshal(Command{ID: rand.Text(), StartGeneration: isForced})
+// EncodeRestart returns the first command of a controller that may have lost its last ones (R13). It makes the revision
+// jump, so that nodes take the State although they have seen later ones, and no lease term is used twice.
+func EncodeRestart(isForced bool, version *clusterversion.Gate) ([]byte, error) {
+	command := Command{ID: rand.Text(), StartGeneration: isForced}
+	if version.IsActive(clusterversion.V2) {
+		command.SkipRevisions = change.MinJump + change.NewRestart(isForced).Nonce
+	}
+	if isForced {
+		command.Event = NewEvent("controller", "recover", "the controller may have lost its last commands")
+	}
+	return json.Marshal(command)
+}
+
+// hasLost reports whether revision, which a node had before s was read, is from commands that the controller has lost.
+func (s *State) hasLost(revision uint64) bool {
+	return revision > s.Revision || s.RevisionJump.Contains(revision)
+}
+
+// continueAbove voids the last verify if a node has seen lost commands, and moves the revision above the node's.
+func (s *Service) continueAbove(ctx context.Context, revision uint64) error {
+	// The local State may only be behind the log.
+	description, err := s.Describe(ctx, 0)
+	if err != nil || !description.State.hasLost(revision) || description.State.GetClusterVersion() < clusterversion.V2 {
+		return err
+	}
+	return s.Submit(ctx, Command{
+		StartGeneration: true, SkipRevisions: change.MinJump + revision - min(revision, description.State.Revision),
+		Event: NewEvent("controller", "recover", "the controller has lost its last commands"),
+	})
 }

@@ -169,6 +169,11 @@ func (s *Service) serveHeartbeat(ctx context.Context, _ string, heartbeat Heartb
 	if err := s.raiseClusterVersion(ctx, current.State); err != nil {
 		return nil, err
 	}
+	if current.State.hasLost(heartbeat.Revision) {
+		if err := s.continueAbove(ctx, heartbeat.Revision); err != nil {
+			return nil, err
+		}
+	}
 	if current.State.Revision <= heartbeat.Revision && !heartbeat.IsStopping {
 		select {
 		case <-changed:

@@ -25,6 +25,8 @@ func GetReaderLease(log change.LogID) string { return "reader/" + log.String() }
 type State struct {
 	// Revision rises with every change.
 	Revision uint64 `json:"revision"`
+	// RevisionJump has the revisions that the last Command.SkipRevisions left out.
+	RevisionJump change.Jump `json:"revision_jump,omitzero"`
 	// ClusterVersion is 0 until it is first raised.
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 	Intent
@@ -66,7 +68,7 @@ func (i *Intent) IsVerified() bool { return i.LastVerify != nil && i.LastVerify.
 // CheckGeneration returns Refused if a verify that began in generation no longer counts.
 func (i *Intent) CheckGeneration(generation uint64) error {
 	if generation != i.Generation {
-		return failure.New(failure.Refused, "a rebuild or abort happened during the verify: run it again")
+		return failure.New(failure.Refused, "a rebuild, recovery or abort happened during the verify: run it again")
 	}
 	return nil
 }

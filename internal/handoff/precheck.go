@@ -128,6 +128,10 @@ func planHandoff(shard int, oldOwner, newOwner *change.State) (machine, error) {
 	epoch := max(oldView.Epoch, newView.Epoch)
 	isMoved, previous := change.OwnerLog(shard, epoch) == newOwner.Self, change.Ownership{Shard: shard, Epoch: epoch - 1}
 	switch {
+	case oldView.Recovery.IsUnconfirmed:
+		return machine{}, oldOwner.CheckConfirmed(oldView)
+	case newView.Recovery.IsUnconfirmed:
+		return machine{}, newOwner.CheckConfirmed(newView)
 	case isMoved && newView.Epoch < epoch:
 		return machine{phase: phaseDeliver, owner: previous}, nil
 	case isMoved && newView.Fence == 0:
@@ -136,6 +140,8 @@ func planHandoff(shard int, oldOwner, newOwner *change.State) (machine, error) {
 		return machine{}, fmt.Errorf("a handoff to %s is in progress", oldOwner.Self)
 	case newOwner.FindCursor(oldOwner.Self) == nil:
 		return machine{}, fmt.Errorf("%s does not follow the log of %s yet; start the split first", newOwner.Self, oldOwner.Self)
+	case oldOwner.Self == change.TotalLog && (oldView.Recovery.VoidsVerify || newView.Recovery.VoidsVerify):
+		return machine{}, fmt.Errorf("a recovery has voided the last verify of %s: run `tablesplit verify`", newOwner.Self)
 	case newView.Stale:
 		return machine{}, fmt.Errorf("%s missed changes and is not repaired yet", newOwner.Self)
 	case !newView.IsComplete():

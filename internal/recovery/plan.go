@@ -54,7 +54,10 @@ func planConfirmation(a, b *table) error {
 		return err
 	}
 	shown := owner.state.GetCheckpoint(owner.shard)
-	if !owner.state.Owns(owner.shard) || owner.shard.Ownership != sink.shard.Ownership || owner.shard.Fence != 0 {
+	isAgreed := owner.state.Owns(owner.shard) && owner.shard.Ownership == sink.shard.Ownership && owner.shard.Fence == 0
+	// No stream feeds a sink that has lost an abort, so it must not show its rows again.
+	hasLostAbort := owner.shard.Lifecycle.Mode == change.ModeStopped && sink.shard.HasRows && !sink.shard.Stale
+	if !isAgreed || hasLostAbort {
 		shown = change.Version{Epoch: findEpochAbove(max(a.shard.Epoch, b.shard.Epoch), a.shard.Shard, owner.state.Self)}
 		a.amendment.NewEpoch, b.amendment.NewEpoch = shown.Epoch, shown.Epoch
 	}

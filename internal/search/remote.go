@@ -97,7 +97,8 @@ func (r *remote) Repair(ctx context.Context, patch *change.Patch) error {
 }
 
 func encodePatch(table *schema.Schema, patch *change.Patch) []byte {
-	projected := change.Patch{Snapshots: patch.Snapshots, Completed: patch.Completed, Generation: patch.Generation}
+	projected := *patch
+	projected.Rows = nil
 	for _, row := range patch.Rows {
 		if row.Deleted {
 			row.Value = nil

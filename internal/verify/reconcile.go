@@ -46,6 +46,7 @@ func (p *patcher) reconcile(ctx context.Context, targets []StaleTarget) error {
 		shards = append(shards, stale.Shards...)
 	}
 	slices.Sort(shards)
+	states := p.readStates(ctx, targets)
 	expected, disputed, err := p.readAnyOwnerReplica(ctx, slices.Compact(shards))
 	if err != nil {
 		return err
@@ -67,15 +68,38 @@ func (p *patcher) reconcile(ctx context.Context, targets []StaleTarget) error {
 	}
 	// These snapshots are the comparison's, so the sink refuses them if it has had another gap since.
 	var completions sync.WaitGroup
-	for _, stale := range targets {
+	for i, stale := range targets {
+		if states[i] == nil {
+			continue
+		}
 		patch := &change.Patch{Completed: []change.KeyRange{p.keyRange}}
 		for _, shard := range stale.Shards {
 			patch.Snapshots = append(patch.Snapshots, expected[shard].snapshot)
 		}
+		patch.Revisions = states[i].SumRevisions(patch.Snapshots)
 		completions.Go(func() { p.applyPatch(ctx, stale.Target, patch) })
 	}
 	completions.Wait()
 	return nil
+}
+
+// readStates returns the state of each target, or nil for one whose failure it has recorded.
+func (p *patcher) readStates(ctx context.Context, targets []StaleTarget) []*change.State {
+	ctx, cancel := context.WithTimeout(ctx, rangejob.CallTimeout)
+	defer cancel()
+	states := make([]*change.State, len(targets))
+	var reads sync.WaitGroup
+	for i, stale := range targets {
+		reads.Go(func() {
+			if state, err := stale.Target.Sink.GetState(ctx); err != nil {
+				p.recordFailure(stale.Target, err)
+			} else {
+				states[i] = state
+			}
+		})
+	}
+	reads.Wait()
+	return states
 }
 
 // readAnyOwnerReplica is readOwnerRange with failover among each owner's replicas.

@@ -175,6 +175,22 @@ func TestRecoveredIndexAndControllerVoidTheVerify(t *testing.T) {
 	s := startRecoverySession(t)
 	s.recoverAfter(config.RoleSearch, []string{"search/0"}, func() { s.insertRound("second", 30) })
 	s.requireRounds(map[string]int{"first": 50, "second": 30})
+
+	s.recoverAfter(config.RoleController, []string{"controller"}, func() {
+		for limit := range 10 {
+			s.run(0, "", fmt.Sprint("throttle --rows-per-second ", 1000+limit))
+		}
+		s.run(0, "", "rebuild search")
+		s.run(0, "", "wait --until copied")
+	})
+	s.run(1, "verify", "cutover")
+	// The nodes have seen later revisions than the survivor's, and must still follow it.
+	s.run(0, "", "pause search")
+	s.run(1, "is paused", "verify")
+	s.run(0, "", "resume search")
+	s.insertRound("third", 30)
+	s.requireRounds(map[string]int{"first": 50, "second": 30, "third": 30})
+	s.run(0, "", "cutover")
 }
 
 func TestGroupsThatAreRestoredFromOldCopiesReuseNoVersion(t *testing.T) {
