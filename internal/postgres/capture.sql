@@ -24,6 +24,31 @@ CREATE TABLE IF NOT EXISTS {meta}.log_progress (
 ALTER TABLE {meta}.log_progress REPLICA IDENTITY FULL;
 INSERT INTO {meta}.log_progress SELECT WHERE NOT EXISTS (SELECT FROM {meta}.log_progress);
 
+-- Takes lock_mode, which is SHARE ROW EXCLUSIVE or ACCESS EXCLUSIVE, or raises lock_not_available. The application's statements
+-- queue behind that request, so it is brief, and made only once the present holders have ended. The first lock delays no
+-- statement, and its wait is long enough to cancel an autovacuum.
+CREATE OR REPLACE FUNCTION {meta}.lock_table(lock_mode text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '2s' AS $body$
+DECLARE
+  holders text[];
+BEGIN
+  LOCK {table} IN SHARE UPDATE EXCLUSIVE MODE;
+  FOR attempt IN 1..25 LOOP
+    SELECT array_agg(virtualtransaction) INTO holders FROM pg_locks
+      WHERE relation = {table_literal}::regclass AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+        AND locktype = 'relation' AND granted AND pid IS DISTINCT FROM pg_backend_pid()
+        AND (mode = 'RowExclusiveLock' OR mode IN ('AccessShareLock', 'RowShareLock') AND lock_mode = 'ACCESS EXCLUSIVE')
+        AND (holders IS NULL OR virtualtransaction = ANY(holders));
+    IF holders IS NULL THEN
+      SET LOCAL lock_timeout = '200ms';
+      EXECUTE format('LOCK %s IN %s MODE', {table_literal}, lock_mode);
+      RETURN;
+    END IF;
+    PERFORM pg_sleep(0.02);
+  END LOOP;
+  RAISE lock_not_available USING MESSAGE = format('an open transaction holds a lock on table %s', {table_literal});
+END
+$body$;
+
 -- The server skips without an error the changes that the publication lacks. The ids reveal a change that was reverted.
 CREATE OR REPLACE FUNCTION {meta}.describe_publication() RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog AS $body$
   SELECT format('%s.%s', r.oid, p.xmin) FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
@@ -59,4 +84,4 @@ BEGIN
   PERFORM {meta}.drop_slot();
 END
 $body$;
-REVOKE ALL ON FUNCTION {meta}.restore_publication, {meta}.resume_stream FROM PUBLIC;
+REVOKE ALL ON FUNCTION {meta}.lock_table, {meta}.restore_publication, {meta}.resume_stream FROM PUBLIC;

@@ -1,9 +1,6 @@
 -- Removes what only format 1 has. log.sql and fence.sql run next, in the same transaction.
 
--- The locks are those of lock_table in log.sql.
-LOCK {table} IN SHARE UPDATE EXCLUSIVE MODE;
-SET LOCAL lock_timeout = '200ms';
-LOCK {table};
+SELECT {meta}.lock_table('ACCESS EXCLUSIVE');
 
 -- The total table's log continues above the versions that are derived from the contents of rows.
 SELECT {meta}.append_marker(CASE WHEN {is_shard} THEN 0 ELSE {first_position} END, '');

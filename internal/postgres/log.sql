@@ -133,16 +133,6 @@ BEGIN
 END
 $body$;
 
--- The first lock delays no application statement, and its wait is long enough to cancel an autovacuum.
--- The application's statements queue behind the second, so that waits only briefly.
-CREATE FUNCTION {meta}.lock_table(lock_mode text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '2s' AS $body$
-BEGIN
-  LOCK {table} IN SHARE UPDATE EXCLUSIVE MODE;
-  SET LOCAL lock_timeout = '200ms';
-  EXECUTE format('LOCK %s IN %s MODE', {table_literal}, lock_mode);
-END
-$body$;
-
 -- Sets the smallest replica identity from which the reader gets whole rows, unless the present one suffices. A delete needs
 -- every key column. An update omits the values in the TOAST table that it leaves unchanged, so those need the whole old row.
 CREATE OR REPLACE FUNCTION {meta}.widen_replica_identity() RETURNS void LANGUAGE plpgsql AS $body$
@@ -179,4 +169,4 @@ CREATE OR REPLACE FUNCTION {meta}.confirm_ownership() RETURNS void LANGUAGE sql 
 $body$;
 
 REVOKE ALL ON FUNCTION {meta}.jump_log, {meta}.lock_head, {meta}.emit_marker, {meta}.append_marker, {meta}.append_anchor, {meta}.emit_probe,
-  {meta}.restart_log, {meta}.confirm_shards, {meta}.lock_table, {meta}.widen_replica_identity, {meta}.restore_capture, {meta}.confirm_ownership FROM PUBLIC;
+  {meta}.restart_log, {meta}.confirm_shards, {meta}.widen_replica_identity, {meta}.restore_capture, {meta}.confirm_ownership FROM PUBLIC;

@@ -130,6 +130,7 @@ func (s *Store) checkDescription(ctx context.Context) error {
 // It returns errDormant once the log has nothing more to deliver.
 func (s *Store) runHeartbeat(ctx context.Context, delivered *atomic.Uint64, requirement standbyRequirement, numberingID string) error {
 	const quietIntervalCount = 5
+	var lastLockFailure time.Time
 	for count := 0; ; count++ {
 		current, err := s.readStandbyRequirement(ctx)
 		if err == nil && current != requirement {
@@ -144,8 +145,10 @@ func (s *Store) runHeartbeat(ctx context.Context, delivered *atomic.Uint64, requ
 		if err == nil {
 			err = logHead{s, s.sinkPool}.execute(ctx, "SELECT {meta}.append_anchor($1, $2)", numberingID, count%quietIntervalCount == 0)
 		}
-		if err == nil {
-			err = logHead{s, s.sinkPool}.execute(ctx, widenReplicaIdentity)
+		if err == nil && time.Since(lastLockFailure) >= lockRetryInterval {
+			if err = (logHead{s, s.sinkPool}).execute(ctx, widenReplicaIdentity); hasSQLState(err, lockNotAvailable) {
+				lastLockFailure = time.Now()
+			}
 		}
 		if err == nil && s.options.Log >= 0 {
 			var state *change.State

@@ -20,8 +20,8 @@ var (
 	format2Script string
 )
 
-// conversionRetryInterval is long, because the application's statements queue behind each request for the table's lock.
-const conversionRetryInterval = 3 * time.Second
+// lockRetryInterval is long, because the application's statements queue behind each request for the table's lock.
+const lockRetryInterval = 3 * time.Second
 
 // formatUpgrade brings a store of format 1 to format 2 in two steps, while its streams run (R19).
 //
@@ -58,7 +58,7 @@ func (u *formatUpgrade) convertOnceActive(ctx context.Context) {
 	}
 	for {
 		err := u.convertIfActive(ctx)
-		if err == nil || !wait.Sleep(ctx, conversionRetryInterval) {
+		if err == nil || !wait.Sleep(ctx, lockRetryInterval) {
 			return
 		}
 		u.store.options.Logger.Warn("cannot convert the metadata to format 2; retrying", "store", u.store.name, "error", err)
