@@ -33,7 +33,7 @@ func (c *Client) PutBatch(ctx context.Context, rows []Row) error {
 	return c.PutBatchEncoded(ctx, encoded)
 }
 
-// PutBatchEncoded is PutBatch for encoded rows, of which it uses Key and Value.
+// PutBatchEncoded is PutBatch for encoded rows, of which it uses Key, Value and OmittedColumns.
 func (c *Client) PutBatchEncoded(ctx context.Context, rows []EncodedRow) error {
 	byteCount := 0
 	for index, row := range rows {
@@ -59,7 +59,11 @@ func (c *Client) PutBatchEncoded(ctx context.Context, rows []EncodedRow) error {
 		isOnShard[shard] = c.owners[shard].isOnShard.Load()
 	}
 	for _, row := range rows {
+		omitted := row.OmittedColumns
 		row = EncodedRow{Shard: c.schema.ComputeShard(row.Key, c.ShardCount()), Key: row.Key, Value: row.Value}
+		if c.router.Routes().AppliesDefaults {
+			row.OmittedColumns = omitted
+		}
 		if isOnShard[row.Shard] {
 			shardRows = append(shardRows, row)
 		} else {

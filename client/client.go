@@ -110,7 +110,7 @@ func (c *Client) ShardCount() int { return len(c.owners) }
 // ParseVersion parses "EPOCH.POSITION".
 func ParseVersion(text string) (Version, error) { return change.ParseVersion(text) }
 
-// EncodeRow returns the encoding of row. A column that row omits is NULL.
+// EncodeRow returns the encoding of row. A column that row omits gets its default, or NULL.
 func (c *Client) EncodeRow(row Row) (EncodedRow, error) {
 	buffers := c.getScratch()
 	defer c.scratch.Put(buffers)
@@ -120,7 +120,7 @@ func (c *Client) EncodeRow(row Row) (EncodedRow, error) {
 	buffers.value = buffers.builder.AppendValue(buffers.value[:0])
 	keyLength := len(buffers.key)
 	encoded := append(append(make([]byte, 0, keyLength+len(buffers.value)), buffers.key...), buffers.value...)
-	return EncodedRow{Key: encoded[:keyLength:keyLength], Value: encoded[keyLength:]}, nil
+	return EncodedRow{Key: encoded[:keyLength:keyLength], Value: encoded[keyLength:], OmittedColumns: buffers.builder.ListOmitted()}, nil
 }
 
 // DecodeRow returns every column of an encoded row. The result does not alias it.

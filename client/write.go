@@ -28,6 +28,7 @@ type WriteOption struct {
 	version        Version
 	hasVersion     bool
 	idempotencyKey string
+	omittedColumns []int
 }
 
 // IfVersion applies the write only if the row has version, and otherwise fails with ErrPreconditionFailed.
@@ -37,6 +38,10 @@ func IfVersion(version Version) WriteOption { return WriteOption{version: versio
 // least five minutes, return the first result instead of being applied again.
 // The key is scoped to the row. An empty key has no effect.
 func IdempotencyKey(key string) WriteOption { return WriteOption{idempotencyKey: key} }
+
+// OmitColumns names, by their indexes in the Schema, the columns that the row of a WriteEncoded did not set.
+// A PostgreSQL table gives them its defaults.
+func OmitColumns(indexes []int) WriteOption { return WriteOption{omittedColumns: indexes} }
 
 // Operation is the kind of an encoded write.
 type Operation = change.Operation
@@ -49,7 +54,7 @@ const (
 	OperationDelete = change.OperationDelete
 )
 
-// Put inserts or replaces a row. A column that row omits becomes NULL.
+// Put inserts or replaces a row. A column that row omits gets its default, or NULL.
 func (c *Client) Put(ctx context.Context, row Row, options ...WriteOption) (Result, error) {
 	return c.writeRow(ctx, OperationPut, row, options)
 }
@@ -84,13 +89,15 @@ func (c *Client) writeRow(ctx context.Context, operation Operation, row Row, opt
 		return Result{}, err
 	}
 	buffers.value = buffers.value[:0]
+	var omitted []int
 	switch operation {
 	case OperationPut, OperationInsert:
-		buffers.value = buffers.builder.AppendValue(buffers.value)
+		buffers.value, omitted = buffers.builder.AppendValue(buffers.value), buffers.builder.ListOmitted()
 	case OperationUpdate:
 		buffers.value = buffers.builder.AppendPatch(buffers.value)
 	}
-	return c.sendWrite(ctx, buffers, change.Write{Operation: operation, Key: buffers.key, Value: buffers.value}, options)
+	write := change.Write{Operation: operation, Key: buffers.key, Value: buffers.value, OmittedColumns: omitted}
+	return c.sendWrite(ctx, buffers, write, options)
 }
 
 // applyOptions sets the condition of write, and its request id if it has an idempotency key.
@@ -102,6 +109,9 @@ func applyOptions(write *change.Write, options []WriteOption) error {
 				return errors.New("the expected version is 0.0, which no row has; use an insert to require that the row is absent")
 			}
 			write.IfVersion = option.version
+		}
+		if option.omittedColumns != nil {
+			write.OmittedColumns = option.omittedColumns
 		}
 		if option.idempotencyKey != "" {
 			idempotencyKey = option.idempotencyKey
@@ -119,6 +129,9 @@ func applyOptions(write *change.Write, options []WriteOption) error {
 func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.Write, options []WriteOption) (Result, error) {
 	if err := errors.Join(applyOptions(&write, options), c.schema.ValidateSize(len(write.Key)+len(write.Value))); err != nil {
 		return Result{}, newInvalidError(err)
+	}
+	if !c.router.Routes().AppliesDefaults {
+		write.OmittedColumns = nil
 	}
 	if c.writeCount.Add(1) == busyWriteCount {
 		go c.router.ConnectAll(context.Background())

@@ -6,6 +6,9 @@ type Row struct {
 	Key, Value []byte
 	Version    Version
 	Deleted    bool
+	// OmittedColumns, in an application's write, are the indexes of the columns that it did not set.
+	// They are sent only to a store that has defaults of its own.
+	OmittedColumns []int
 }
 
 // RowPage is a list of rows in one message.

@@ -43,6 +43,7 @@ func (w *Write) Encode(out *wire.Writer) {
 	out.Bytes(w.Key)
 	out.Bytes(w.Value)
 	w.IfVersion.Encode(out)
+	encodeOmittedColumns(out, w.OmittedColumns)
 }
 
 // Decode implements wire.Message.
@@ -52,6 +53,7 @@ func (w *Write) Decode(in *wire.Reader) {
 	w.Key = in.Bytes()
 	w.Value = in.Bytes()
 	w.IfVersion.Decode(in)
+	w.OmittedColumns = decodeOmittedColumns(in)
 }
 
 // Encode implements wire.Message.
@@ -109,6 +111,7 @@ func (r *Row) Encode(out *wire.Writer) {
 	out.Bytes(r.Value)
 	r.Version.Encode(out)
 	out.Bool(r.Deleted)
+	encodeOmittedColumns(out, r.OmittedColumns)
 }
 
 // Decode implements wire.Message.
@@ -118,6 +121,7 @@ func (r *Row) Decode(in *wire.Reader) {
 	r.Value = in.Bytes()
 	r.Version.Decode(in)
 	r.Deleted = in.Bool()
+	r.OmittedColumns = decodeOmittedColumns(in)
 }
 
 // Encode implements wire.Message.
@@ -128,4 +132,24 @@ func (r *RowPage) Encode(out *wire.Writer) {
 // Decode implements wire.Message.
 func (r *RowPage) Decode(in *wire.Reader) {
 	r.Rows = wire.DecodeList(in, r.Rows)
+}
+
+const omittedExtension = "omitted"
+
+func encodeOmittedColumns(out *wire.Writer, indexes []int) {
+	if out.Extension(omittedExtension, len(indexes) > 0) {
+		out.Int(len(indexes))
+		for _, index := range indexes {
+			out.Int(index)
+		}
+	}
+}
+
+func decodeOmittedColumns(in *wire.Reader) (indexes []int) {
+	if in.Extension(omittedExtension) {
+		for count := in.Int(); len(indexes) < count && in.Err() == nil; {
+			indexes = append(indexes, in.Int())
+		}
+	}
+	return indexes
 }

@@ -33,7 +33,8 @@ func NewKeyedRequestID(idempotencyKey string, write Write) RequestID {
 	scope.String(idempotencyKey)
 	scope.Bytes(write.Key)
 	session := sha256.Sum256(scope.Buffer)
-	write.Request = RequestID{}
+	// A client of the first release does not know the omitted columns, and must compute the same id.
+	write.Request, write.OmittedColumns = RequestID{}, nil
 	return RequestID{Session: [16]byte(session[:16]), Sequence: xxh3.Hash(wire.Marshal(&write)) | keyedSequence}
 }
 

@@ -34,6 +34,8 @@ type Write struct {
 	Value []byte
 	// IfVersion, unless zero, is the version that the row must have.
 	IfVersion Version
+	// OmittedColumns is as in Row.
+	OmittedColumns []int
 }
 
 // Outcome is the definite result of a Write.
@@ -76,7 +78,7 @@ type WriteResult struct {
 	Version Version
 }
 
-// WriteBatch is a list of unconditional puts, of which only Key and Value are used. It has one request id per attempt
+// WriteBatch is a list of unconditional puts, of which only Key, Value and OmittedColumns are used. It has one request id per attempt
 // to write it, which a store records for the shard of every row.
 type WriteBatch struct {
 	Request RequestID

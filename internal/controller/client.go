@@ -78,7 +78,10 @@ func (c *Client) setStateLocked(state *State) (routing.Routes, error) {
 	if state.Revision == 0 {
 		c.addCandidates(groups)
 	}
-	return c.cluster.BuildRoutes(nodes, groups, state.Revision)
+	routes, err := c.cluster.BuildRoutes(nodes, groups, state.Revision)
+	isActive := max(state.ClusterVersion, c.version.GetActive()) >= clusterversion.V2
+	routes.AppliesDefaults = isActive && c.cluster.PostgreSQL != nil
+	return routes, err
 }
 
 // addCandidates adds to the initial groups the nodes that they may have moved to, which only the controller knows.

@@ -93,16 +93,17 @@ func (g *Gateway) servePutRow(e *exchange) error {
 		operation = client.OperationInsert
 	}
 	e.value = e.builder.AppendValue(e.value[:0])
-	return g.sendWrite(e, operation, e.value)
+	return g.sendWrite(e, operation, e.value, e.builder.ListOmitted())
 }
 
 // replaceExistingRow serves a PUT with "If-Match: *" as an update of every column.
 func (g *Gateway) replaceExistingRow(e *exchange) error {
+	omitted := e.builder.ListOmitted()
 	for index, cell := range e.builder.Cells() {
 		e.builder.SetCell(index, cell)
 	}
 	e.value = e.builder.AppendPatch(e.value[:0])
-	err := g.sendWrite(e, client.OperationUpdate, e.value)
+	err := g.sendWrite(e, client.OperationUpdate, e.value, omitted)
 	if errors.Is(err, client.ErrNotFound) {
 		return newPreconditionError("If-Match is * and there is no row")
 	}
@@ -114,7 +115,7 @@ func (g *Gateway) serveUpdateRow(e *exchange) error {
 		return err
 	}
 	e.value = e.builder.AppendPatch(e.value[:0])
-	return g.sendWrite(e, client.OperationUpdate, e.value)
+	return g.sendWrite(e, client.OperationUpdate, e.value, nil)
 }
 
 func (g *Gateway) serveDeleteRow(e *exchange) error {
@@ -122,16 +123,17 @@ func (g *Gateway) serveDeleteRow(e *exchange) error {
 	if err := g.parseKey(e); err != nil {
 		return err
 	}
-	return g.sendWrite(e, client.OperationDelete, nil)
+	return g.sendWrite(e, client.OperationDelete, nil, nil)
 }
 
-func (g *Gateway) sendWrite(e *exchange, operation client.Operation, value []byte) error {
+func (g *Gateway) sendWrite(e *exchange, operation client.Operation, value []byte, omitted []int) error {
 	condition, err := parseCondition(e.request.Header, operation)
 	if err != nil {
 		return err
 	}
 	idempotencyKey := client.IdempotencyKey(e.request.Header.Get("Idempotency-Key"))
-	result, err := g.options.Client.WriteEncoded(e.request.Context(), operation, e.key, value, condition, idempotencyKey)
+	result, err := g.options.Client.WriteEncoded(e.request.Context(), operation, e.key, value,
+		condition, idempotencyKey, client.OmitColumns(omitted))
 	if err != nil {
 		return err
 	}

@@ -48,6 +48,8 @@ type binding struct {
 	*pgtable.Mapping
 	statements
 	messagePrefix, slotName string
+	// mayBeFormat1 means that the store had format 1 when the binding was loaded.
+	mayBeFormat1 bool
 }
 
 func (s *Store) getLockClass() int32 { return int32(crc32.ChecksumIEEE([]byte(s.metadata)) >> 1) }
@@ -166,6 +168,7 @@ func (s *Store) loadMetadataBinding(ctx context.Context, connection *pgx.Conn) (
 	case log != int(s.options.Log) || shardCount != s.options.ShardCount:
 		return nil, failure.New(failure.Halted, "the table configured as %s of %d shards belongs to another store: log %d of %d shards", s.name, s.options.ShardCount, log, shardCount)
 	case version < formatVersion:
+		bound.mayBeFormat1 = true
 		return bound, s.upgrade.begin(ctx, connection)
 	}
 	return bound, nil

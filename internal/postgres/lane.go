@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 )
 
@@ -64,14 +65,22 @@ func (l *lane) submit(queued *queuedRequest) {
 }
 
 // take returns the next group. A second request of a session waits, as it must see the receipt of the first.
+// So does an update of a row whose defaults the server has yet to evaluate.
 func (l *lane) take() (group []*queuedRequest) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	sessions, byteCount := make(map[receiptKey]bool, len(l.queue)), 0
+	awaitsDefaults := map[string]bool{}
 	l.queue = slices.DeleteFunc(l.queue, func(queued *queuedRequest) bool {
 		session := receiptKey{queued.shard, queued.Request.Session}
 		if len(group) == maxGroupRequests || byteCount > maxGroupBytes || sessions[session] && !queued.Request.IsZero() {
 			return false
+		}
+		if queued.Operation == change.OperationUpdate && awaitsDefaults[string(queued.Key)] {
+			return false
+		}
+		if len(queued.OmittedColumns) > 0 {
+			awaitsDefaults[string(queued.Key)] = true
 		}
 		group, byteCount, sessions[session] = append(group, queued), byteCount+len(queued.Value), true
 		return true

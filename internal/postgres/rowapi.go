@@ -125,7 +125,8 @@ func (s *Store) WriteBatch(ctx context.Context, batch *change.WriteBatch) error 
 	}
 	group := &writeGroup{store: s, isBatch: true, lockKey: getSessionLock(batch.Request, batch.Rows[0].Key)}
 	for _, row := range batch.Rows {
-		validated, err := s.newRequest(change.Write{Request: batch.Request, Operation: change.OperationPut, Key: row.Key, Value: row.Value})
+		validated, err := s.newRequest(change.Write{Request: batch.Request, Operation: change.OperationPut,
+			Key: row.Key, Value: row.Value, OmittedColumns: row.OmittedColumns})
 		if err != nil {
 			return err
 		}

@@ -132,6 +132,9 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 		if err := g.ValidateKey(request.Key); err != nil {
 			return err
 		}
+		if err := g.checkPrecision(&request.Write); err != nil {
+			return err
+		}
 		keys = append(keys, request.Key)
 	}
 	batch := &pgx.Batch{}
@@ -259,8 +262,11 @@ func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
 	var inserted, updated, versioned []change.Row
 	var deleted, stored [][]byte
 	receipts := receiptMap{}
-	for i := range g.records {
-		record := &g.records[i]
+	for _, request := range g.requests {
+		if request.recordNumber == 0 {
+			continue
+		}
+		record := &g.records[request.recordNumber-1]
 		if receipt, hasReceipt := record.GetReceipt(); hasReceipt {
 			receipts.add(receipt)
 		}
@@ -268,6 +274,7 @@ func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
 			continue
 		}
 		row := record.ToRow()
+		row.OmittedColumns = request.OmittedColumns
 		_, wasLive := g.values[string(row.Key)]
 		if !row.Deleted {
 			stored = append(stored, row.Key)
@@ -286,7 +293,7 @@ func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
 			versioned = append(versioned, row)
 		}
 	}
-	batch, codec := &pgx.Batch{}, g.NewCodec()
+	batch := &pgx.Batch{}
 	batch.Queue(emitMessage, g.messagePrefix, []byte{messageRequests})
 	timeout := writeLockTimeout
 	if g.isBatch {
@@ -294,9 +301,12 @@ func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
 	}
 	err := g.queueWithTimeout(batch, timeout, func() error {
 		// A deferred constraint must not wait for a lock at the commit, which holds the commit lock.
-		defer batch.Queue("SET CONSTRAINTS ALL IMMEDIATE")
-		return errors.Join(g.queueKeys(batch, g.deleteRows, deleted), queueRowArray(batch, g.updateRows, codec, updated),
-			queueRowArray(batch, g.insertRows, codec, inserted), g.queueKeys(batch, g.requireRows, stored))
+		// The deferred triggers of format 1 must take their positions after the marker.
+		if !g.mayBeFormat1 {
+			defer batch.Queue("SET CONSTRAINTS ALL IMMEDIATE")
+		}
+		return errors.Join(g.queueKeys(batch, g.deleteRows, deleted), g.queueWithDefaults(batch, g.updateRows, g.buildUpdate, updated),
+			g.queueWithDefaults(batch, g.insertRows, g.buildInsert, inserted), g.queueKeys(batch, g.requireRows, stored))
 	})
 	batch.Queue(g.appendMarker, len(g.records), encodeMarkerRecords(g.records)).QueryRow(func(row pgx.Row) error { return row.Scan(base) })
 	g.queueVersions(batch, markerPositions, versioned, nil)

@@ -78,6 +78,8 @@ type Routes struct {
 	Groups map[uint32][]Replica `json:"groups"`
 	// Splitters serve the operator's commands.
 	Splitters []Replica `json:"splitters"`
+	// AppliesDefaults means that the stores take the columns that a write omits, and give them their own defaults.
+	AppliesDefaults bool `json:"applies_defaults,omitempty"`
 	// Revision rises when Groups changes.
 	Revision uint64 `json:"revision"`
 }

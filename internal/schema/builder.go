@@ -16,6 +16,8 @@ type RowBuilder struct {
 	cells  [][]byte
 	isSet  []bool
 	arena  []byte
+	// omitted is the last result of ListOmitted.
+	omitted []int
 }
 
 // NewRowBuilder returns a builder with no column set.
@@ -35,6 +37,21 @@ func (b *RowBuilder) Cells() [][]byte { return b.cells }
 
 // IsSet reports whether the column at index has been set, possibly to NULL.
 func (b *RowBuilder) IsSet(index int) bool { return b.isSet[index] }
+
+// ListOmitted returns the indexes of the columns outside the key that are not set. The caller may retain the result,
+// and must not modify it: consecutive rows with the same columns share it.
+func (b *RowBuilder) ListOmitted() []int {
+	omitted := make([]int, 0, 32)
+	for _, index := range b.schema.valueColumns {
+		if !b.isSet[index] {
+			omitted = append(omitted, index)
+		}
+	}
+	if !slices.Equal(omitted, b.omitted) {
+		b.omitted = append([]int(nil), omitted...)
+	}
+	return b.omitted
+}
 
 // SetCell sets the column at index to a valid cell or nil, without copying it.
 func (b *RowBuilder) SetCell(index int, cell []byte) { b.cells[index], b.isSet[index] = cell, true }

@@ -203,7 +203,7 @@ func (m *importer) appendRow(b *block, builder *schema.RowBuilder) error {
 	if err := m.schema.ValidateSize(len(encoded) - start); err != nil {
 		return err
 	}
-	row := client.EncodedRow{Key: encoded[start:keyEnd], Value: encoded[keyEnd:]}
+	row := client.EncodedRow{Key: encoded[start:keyEnd], Value: encoded[keyEnd:], OmittedColumns: builder.ListOmitted()}
 	writer := m.writers.selectWriter(row.Key)
 	b.encoded, b.rowsByWriter[writer] = encoded, append(b.rowsByWriter[writer], row)
 	return nil

@@ -114,7 +114,7 @@ func (f *csvFormat) checkHeader(table *schema.Schema, options *ImportOptions, li
 		case column.Default != nil:
 			notes.add(line, "the header lacks column %q, so it has its default in every imported row", column.Name)
 		default:
-			notes.add(line, "the header lacks column %q, so it is NULL in every imported row", column.Name)
+			notes.add(line, "the header lacks column %q, so it is NULL in every imported row, unless a PostgreSQL table has a default", column.Name)
 		}
 	}
 	return nil
