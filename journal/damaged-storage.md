@@ -58,4 +58,5 @@ Silent changes by the disk are left to the scrubber. Closing that window needs b
   By its source it does the same for a damaged block during a blob rewrite. Nothing can recover that, so the next start reads the crash report.
 - `DB.Get` returns an empty value and no error for a damaged blob; the error comes from closing the result. A test that did not close it
   made `DB.Close` panic, which was first blamed on the failed open.
+- The random full-disk runs found a nil dereference in Pebble after a blob file fails to finish. A failed write of a data file now never returns to Pebble.
 - By reading: an export of the index sent its pages before it verified their checksums, and the client resumed after them on another replica.

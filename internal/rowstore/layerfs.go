@@ -47,7 +47,7 @@ func (fs *layerFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	}
 	writer := fileWriterPool.Get().(*bufio.Writer)
 	writer.Reset(file)
-	return &bufferedFile{File: file, writer: writer}, nil
+	return &bufferedFile{File: file, writer: writer, engine: fs.engine}, nil
 }
 
 // Remove spares the files outside the layer. Pebble removes an ingested file after linking it, but a replay needs it again.
@@ -66,18 +66,35 @@ var fileWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil,
 type bufferedFile struct {
 	vfs.File
 	writer *bufio.Writer
+	engine *Engine
 }
 
-func (f *bufferedFile) Write(data []byte) (int, error) { return f.writer.Write(data) }
+// checkWrite returns only if err is nil. Otherwise it blocks while OnFatal stops the node, because Pebble 2.1
+// dereferences nil when it cannot finish a blob file.
+func (f *bufferedFile) checkWrite(err error) error {
+	if f.engine.fail(err) != nil {
+		select {}
+	}
+	return nil
+}
 
-func (f *bufferedFile) Sync() error { return errors.Join(f.writer.Flush(), f.File.Sync()) }
+func (f *bufferedFile) Write(data []byte) (int, error) {
+	count, err := f.writer.Write(data)
+	return count, f.checkWrite(err)
+}
 
-func (f *bufferedFile) SyncData() error { return errors.Join(f.writer.Flush(), f.File.SyncData()) }
+func (f *bufferedFile) Sync() error {
+	return f.checkWrite(errors.Join(f.writer.Flush(), f.File.Sync()))
+}
+
+func (f *bufferedFile) SyncData() error {
+	return f.checkWrite(errors.Join(f.writer.Flush(), f.File.SyncData()))
+}
 
 // SyncTo only starts the writeback of what has left the buffer, so it never reports a full sync.
 func (f *bufferedFile) SyncTo(length int64) (bool, error) {
 	_, err := f.File.SyncTo(length)
-	return false, err
+	return false, f.checkWrite(err)
 }
 
 func (f *bufferedFile) Close() error {
@@ -87,5 +104,5 @@ func (f *bufferedFile) Close() error {
 	err := errors.Join(f.writer.Flush(), f.File.Close())
 	fileWriterPool.Put(f.writer)
 	f.writer = nil
-	return err
+	return f.checkWrite(err)
 }

@@ -290,7 +290,7 @@ func captureFatalError(options *Options) func(t *testing.T) error {
 
 func TestFullDiskStopsTheNode(t *testing.T) {
 	t.Parallel()
-	for _, suffix := range []string{".sst", ".segment"} {
+	for _, suffix := range []string{".sst", ".blob", ".segment"} {
 		var isFull atomic.Bool
 		options := newTestOptions(t)
 		options.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -301,7 +301,7 @@ func TestFullDiskStopsTheNode(t *testing.T) {
 		}))
 		waitForFatalError := captureFatalError(&options)
 		replica := openReplica(t, options, change.TotalLog)
-		replica.write(newPut(1, "first"))
+		replica.write(newPut(1, strings.Repeat("stored in a blob file", 20)))
 		isFull.Store(true)
 		replica.RequestFlush()
 		if err := waitForFatalError(t); !strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
