@@ -34,6 +34,7 @@ An empty total table would have been a valid reference, and the repair would hav
 | Simulation, 2 seeds | A shard that had never been a write side counted as erased, and its recovery halted |
 | Simulation, 1 seed | A sink lost a repair's row patches and then took the patch that completes the range. That patch now carries the sink's revision |
 | Simulation, 1 seed | The copy remembered an epoch that both tables had lost, and kept asking the wrong table for rows |
+| Simulation | A reader with one tail missed that a second restore had jumped less far than the first. A sink stayed ahead of the log, and `verify` hung |
 | Real processes | A snapshot looped for ever when the reader's hold was within a jump |
 | Real processes | A log that begins with a jump could not be read |
 | Real processes | A node was ready while it was still a learner, so the next restart left no quorum |

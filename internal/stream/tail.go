@@ -74,6 +74,9 @@ func (r *Reader) runRefillPass(ctx context.Context, backoff *backoff, isExclusiv
 	err = r.store.Tail(passContext, position, func(page change.Page) error {
 		backoff.delay, position = 0, page.Through
 		r.dispatchPage(&page)
+		if isExclusive && len(page.Records) > 0 && page.Through-page.After >= change.MinJump {
+			r.refreshHead(passContext) // No tail waits at the known head to find that the log has lost it.
+		}
 		r.mutex.Lock()
 		r.refillPosition = position
 		r.reviewRefillPass()
