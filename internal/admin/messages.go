@@ -79,6 +79,8 @@ type HandoffRequest struct {
 	DryRun bool  `json:"dry_run"`
 	// ToShards is set by Client.Cutover.
 	ToShards bool `json:"to_shards"`
+	// RelaxConstraints lets a cutover give up the constraints that cannot hold across shards.
+	RelaxConstraints bool `json:"relax_constraints,omitempty"`
 }
 
 // HandoffResult is the outcome of a cutover or rollback in which every requested shard reached the requested side.

@@ -43,5 +43,9 @@ func (a *application) newHandoffCommand(isCutover bool) *cobra.Command {
 	}
 	command.Flags().StringVar(&shards, "shards", "", "the shards to move, such as 0,5-9 (default: all)")
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "only check that it is safe now")
+	if isCutover {
+		command.Flags().BoolVar(&request.RelaxConstraints, "relax-constraints", false,
+			"drop the foreign keys that cannot hold across shards, keeping their definitions, and accept uniqueness per shard")
+	}
 	return command
 }

@@ -65,24 +65,26 @@ func precheck(ctx context.Context, topology *change.Topology, transfers []*trans
 	group.Wait()
 }
 
-// CutoverChecker is a total table with conditions of its own for a cutover. They are checked before the first fence,
+// Checker is a total table with conditions of its own for a handoff. They are checked before each attempt's fence,
 // and so use none of its time.
-type CutoverChecker interface {
-	CheckCutover(ctx context.Context, shards []int) error
+type Checker interface {
+	// CheckHandoff gets the shards that have yet to move in request.Shards, where empty means none.
+	// Unless request.DryRun is set, it may change the stores so that the conditions hold.
+	CheckHandoff(ctx context.Context, request Request) error
 }
 
-func checkCutover(ctx context.Context, topology *change.Topology, transfers []*transfer) error {
-	checker, isChecker := topology.GetStore(change.TotalLog).(CutoverChecker)
+func checkConditions(ctx context.Context, topology *change.Topology, transfers []*transfer, request Request) error {
+	checker, isChecker := topology.GetStore(change.TotalLog).(Checker)
 	if !isChecker {
 		return nil
 	}
-	var shards []int
+	request.Shards = nil
 	for _, transfer := range transfers {
-		if transfer.phase == phaseFence {
-			shards = append(shards, transfer.result.Shard)
+		if transfer.phase == phaseFence && transfer.err == nil {
+			request.Shards = append(request.Shards, transfer.result.Shard)
 		}
 	}
-	if err := checker.CheckCutover(ctx, shards); err != nil {
+	if err := checker.CheckHandoff(ctx, request); err != nil {
 		return failure.New(failure.Refused, "%v", err)
 	}
 	return nil

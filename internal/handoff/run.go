@@ -31,6 +31,8 @@ type Request struct {
 	ToShards bool
 	// DryRun stops after the precheck.
 	DryRun bool
+	// RelaxConstraints lets a cutover give up the constraints that cannot hold across shards.
+	RelaxConstraints bool
 	// CommandGeneration is at least the generation of each command before the verify on which a cutover relies.
 	CommandGeneration uint64
 }
@@ -110,10 +112,8 @@ func Run(ctx context.Context, topology *change.Topology, request Request) (Resul
 	if err := summarizeErrors(transfers, failure.Refused, "cannot be moved now"); err != nil {
 		return result, err
 	}
-	if request.ToShards {
-		if err := checkCutover(ctx, topology, transfers); err != nil {
-			return result, err
-		}
+	if err := checkConditions(ctx, topology, transfers, request); err != nil {
+		return result, err
 	}
 	pending := slices.DeleteFunc(slices.Clone(transfers), func(t *transfer) bool { return t.phase == phaseDone })
 	if request.DryRun {
@@ -122,16 +122,17 @@ func Run(ctx context.Context, topology *change.Topology, request Request) (Resul
 		}
 		return result, nil
 	}
-	moveInBatches(ctx, topology, pending, request.ToShards)
+	code := moveInBatches(ctx, topology, pending, request)
 	for _, shard := range result.Shards {
 		result.MaxStall = max(result.MaxStall, shard.Stall)
 	}
-	return result, summarizeErrors(transfers, failure.Unavailable, "did not complete the handoff")
+	return result, summarizeErrors(transfers, code, "did not complete the handoff")
 }
 
 // moveInBatches stops at a batch that moves no shard, because its cause would stall the writes of the others too.
-func moveInBatches(ctx context.Context, topology *change.Topology, transfers []*transfer, toShards bool) {
-	isStopped := false
+// It returns the code for the shards that it has not moved.
+func moveInBatches(ctx context.Context, topology *change.Topology, transfers []*transfer, request Request) failure.Code {
+	isStopped, code := false, failure.Unavailable
 	for batch := range slices.Chunk(transfers, maxBatchShardCount) {
 		if isStopped {
 			for _, transfer := range batch {
@@ -139,12 +140,16 @@ func moveInBatches(ctx context.Context, topology *change.Topology, transfers []*
 			}
 			continue
 		}
-		moveBatch(ctx, topology, slices.Clone(batch), toShards)
-		isStopped = !slices.ContainsFunc(batch, func(t *transfer) bool { return t.result.IsMoved })
+		if !moveBatch(ctx, topology, slices.Clone(batch), request) {
+			code = failure.Refused
+		}
+		isStopped = code == failure.Refused || !slices.ContainsFunc(batch, func(t *transfer) bool { return t.result.IsMoved })
 	}
+	return code
 }
 
-func moveBatch(ctx context.Context, topology *change.Topology, pending []*transfer, toShards bool) {
+// moveBatch returns false if the Checker refuses another attempt.
+func moveBatch(ctx context.Context, topology *change.Topology, pending []*transfer, request Request) (isAllowed bool) {
 	for attemptCount := 1; prepareTransfers(ctx, topology, pending) == nil; attemptCount++ {
 		runAttempt(ctx, topology, pending)
 		recordEpochs(pending)
@@ -153,10 +158,17 @@ func moveBatch(ctx context.Context, topology *change.Topology, pending []*transf
 			return t.result.IsMoved
 		})
 		if len(pending) == 0 || attemptCount == maxAttemptCount || !wait.Sleep(ctx, retryDelay) {
-			return
+			return true
 		}
-		precheck(ctx, topology, pending, toShards)
+		precheck(ctx, topology, pending, request.ToShards)
+		if err := checkConditions(ctx, topology, pending, request); err != nil {
+			for _, transfer := range pending {
+				transfer.err = err
+			}
+			return false
+		}
 	}
+	return true
 }
 
 func recordEpochs(transfers []*transfer) {

@@ -182,6 +182,8 @@ func (s *Store) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding
 	if bound.Mapping, err = s.loadMapping(ctx, connection); err != nil {
 		return nil, err
 	}
+	// The row API reads in sessions that also run the application's triggers, which must keep their settings.
+	bound.FormatFunction = s.metadata + ".format_value"
 	bound.statements = s.buildStatements(bound.Mapping)
 	return bound, nil
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
@@ -126,7 +125,7 @@ func (w *chunkWriter) write(ctx context.Context, writer *rowWriter, chunk *chang
 
 func loadRows(ctx context.Context, t *transaction, added, replacing []change.Row) error {
 	remainders := t.round(added)
-	data := &copyReader{codec: t.NewCodec(), pending: []byte(pgtable.CopyHeader), rows: added}
+	data := newCopyReader(t.NewCodec(), added)
 	if _, err := t.connection.PgConn().CopyFrom(ctx, data, t.copyIn); err != nil {
 		return cmp.Or(data.err, err)
 	}

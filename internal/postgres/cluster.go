@@ -10,11 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
@@ -112,10 +110,8 @@ func retryWhileLocked(ctx context.Context, step func() error) error {
 
 // Prepare installs every store, unless Check finds a failure. topology has the other sinks, whose history the stores continue.
 func (c *Cluster) Prepare(ctx context.Context, topology *change.Topology) error {
-	for _, finding := range c.Check(ctx) {
-		if finding.Severity == admin.SeverityFailure {
-			return failure.New(failure.Refused, "%s; fix: %s", finding.Message, finding.Fix)
-		}
+	if err := c.CheckStart(ctx); err != nil {
+		return err
 	}
 	var others []*change.State
 	for _, target := range topology.Targets {
@@ -128,7 +124,12 @@ func (c *Cluster) Prepare(ctx context.Context, topology *change.Topology) error 
 		}
 	}
 	return forEachStore(c.stores, func(_ int, store *Store) error {
-		return retryWhileLocked(ctx, func() error { return store.Prepare(ctx, others) })
+		return retryWhileLocked(ctx, func() error {
+			if err := store.Prepare(ctx, others); err != nil {
+				return err
+			}
+			return store.SynchronizeDefinition(ctx)
+		})
 	})
 }
 

@@ -7,14 +7,21 @@ import (
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 )
 
-// copyReader encodes rows as the data of a binary COPY FROM.
+// copyReader encodes rows as the data of a COPY FROM.
 type copyReader struct {
 	codec *pgtable.Codec
 	rows  []change.Row
 	// pending is encoded and not yet read.
-	pending    []byte
-	hasTrailer bool
-	err        error
+	pending []byte
+	trailer string
+	err     error
+}
+
+func newCopyReader(codec *pgtable.Codec, rows []change.Row) *copyReader {
+	if codec.IsText {
+		return &copyReader{codec: codec, rows: rows}
+	}
+	return &copyReader{codec: codec, rows: rows, pending: []byte(pgtable.CopyHeader), trailer: pgtable.CopyTrailer}
 }
 
 func (r *copyReader) Read(buffer []byte) (int, error) {
@@ -24,8 +31,8 @@ func (r *copyReader) Read(buffer []byte) (int, error) {
 			return 0, r.err
 		}
 	}
-	if len(r.rows) == 0 && !r.hasTrailer {
-		r.pending, r.hasTrailer = append(r.pending, pgtable.CopyTrailer...), true
+	if len(r.rows) == 0 {
+		r.pending, r.trailer = append(r.pending, r.trailer...), ""
 	}
 	if len(r.pending) == 0 {
 		return 0, io.EOF

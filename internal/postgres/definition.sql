@@ -12,34 +12,72 @@ CREATE OR REPLACE FUNCTION {meta}.describe_table() RETURNS text LANGUAGE sql STA
   FROM pg_class c WHERE c.oid = to_regclass({table_literal})
 $body$;
 
+-- The result of describe_identities() that the stream expects.
+ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS identities text;
+-- An accepted alteration may have changed rows of which this table is not the write side.
+ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS needs_repair boolean NOT NULL DEFAULT false;
+
+-- A column or a composite's field that is dropped and added again loses its values, and differs only in its number.
+CREATE OR REPLACE FUNCTION {meta}.describe_identities() RETURNS text LANGUAGE plpgsql STABLE AS $body$
+BEGIN
+  RETURN ({used_types} SELECT string_agg(format('%I %s', attname, attnum), ', ' ORDER BY attrelid, attnum) FROM pg_attribute
+    WHERE attrelid = ANY(ARRAY(SELECT typrelid FROM used JOIN pg_type ON oid = type) || to_regclass({table_literal})::oid)
+      AND attnum > 0 AND NOT attisdropped);
+END
+$body$;
+
 -- Returns how the table was altered, or NULL.
 CREATE OR REPLACE FUNCTION {meta}.find_alteration() RETURNS text LANGUAGE plpgsql AS $body$
 DECLARE
   expected {meta}.store := (SELECT store FROM {meta}.store);
   description_now text := coalesce({meta}.describe_table(), 'missing');
+  identities_now text := {meta}.describe_identities();
   file_node_now oid;
   column_versions_now text;
-  enum_labels_now text[] := ARRAY(SELECT DISTINCT e.oid || ' ' || enumlabel FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-    JOIN pg_enum e ON enumtypid IN (t.oid, t.typelem, t.typbasetype) WHERE attrelid = to_regclass({table_literal}) ORDER BY 1);
+  enum_labels_now text[] := ARRAY({used_types}
+    SELECT DISTINCT oid || ' ' || enumlabel FROM used JOIN pg_enum ON enumtypid = type ORDER BY 1);
 BEGIN
   SELECT relfilenode, (SELECT string_agg(xmin::text, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)
     INTO file_node_now, column_versions_now FROM pg_class c WHERE oid = to_regclass({table_literal});
   IF description_now <> expected.description THEN
     RETURN format('was altered from %s to %s', expected.description, description_now);
+  ELSIF identities_now <> expected.identities THEN
+    RETURN 'has a column or a field of a composite type that was replaced, added, renamed or dropped';
   ELSIF file_node_now <> expected.file_node AND column_versions_now <> expected.column_versions THEN
     RETURN 'was rewritten by ALTER TABLE';
   ELSIF NOT enum_labels_now @> expected.enum_labels THEN
     RETURN 'has an enum value that was renamed';
   ELSIF EXISTS (SELECT FROM pg_inherits WHERE inhparent = to_regclass({table_literal})) THEN
     RETURN 'has a child by inheritance, whose rows cannot be split';
-  ELSIF (file_node_now, column_versions_now, enum_labels_now) IS DISTINCT FROM (expected.file_node, expected.column_versions, expected.enum_labels) THEN
-    UPDATE {meta}.store SET file_node = file_node_now, column_versions = column_versions_now, enum_labels = enum_labels_now;
+  ELSIF (file_node_now, column_versions_now, enum_labels_now, identities_now)
+    IS DISTINCT FROM (expected.file_node, expected.column_versions, expected.enum_labels, expected.identities) THEN
+    UPDATE {meta}.store SET file_node = file_node_now, column_versions = column_versions_now, enum_labels = enum_labels_now,
+      identities = identities_now;
   END IF;
   RETURN NULL;
 END
 $body$;
 
-CREATE OR REPLACE FUNCTION {meta}.accept_definition() RETURNS void LANGUAGE sql AS $body$
-  UPDATE {meta}.store SET description = {meta}.describe_table(), file_node = NULL, enum_labels = NULL
+CREATE OR REPLACE FUNCTION {meta}.accept_definition() RETURNS void LANGUAGE plpgsql AS $body$
+DECLARE
+  is_altered boolean := {meta}.find_alteration() IS NOT NULL;
+BEGIN
+  UPDATE {meta}.store SET description = {meta}.describe_table(), file_node = NULL, enum_labels = NULL, identities = NULL,
+    needs_repair = needs_repair OR is_altered;
+  PERFORM {meta}.find_alteration();
+END
 $body$;
 REVOKE ALL ON FUNCTION {meta}.find_alteration, {meta}.accept_definition FROM PUBLIC;
+
+-- See pgtable.Mapping.FormatFunction.
+CREATE OR REPLACE FUNCTION {meta}.format_value(value anyelement) RETURNS text LANGUAGE plpgsql STABLE STRICT {text_settings}
+  AS 'BEGIN RETURN concat(value); END';
+
+-- See relaxed.go.
+CREATE TABLE IF NOT EXISTS {meta}.relaxed_constraint (
+  table_name text,
+  name text,
+  definition text NOT NULL,
+  is_foreign_key boolean NOT NULL,
+  PRIMARY KEY (table_name, name)
+);

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/handoff"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
@@ -39,28 +38,11 @@ func TestShardsKeepUniqueConstraints(t *testing.T) {
 		CREATE TABLE stops (id int CONSTRAINT stop_identity PRIMARY KEY, account_id int NOT NULL, code int CONSTRAINT one_code UNIQUE,
 			rank int CONSTRAINT one_rank UNIQUE DEFERRABLE INITIALLY DEFERRED, period int4range, CONSTRAINT disjoint EXCLUDE USING gist (period WITH &&));
 		INSERT INTO stops SELECT n, n, n, n FROM generate_series(1, 20) n`).start()
-	for _, shard := range s.shards {
-		s.exec(shard, "ALTER TABLE stops ADD CONSTRAINT disjoint EXCLUDE USING gist (period WITH &&)")
-	}
 	s.handOff(true)
 	s.exec(s.shards[0], `INSERT INTO stops TABLE stops ON CONFLICT ON CONSTRAINT stop_identity DO UPDATE SET code = -excluded.code;
 		INSERT INTO stops TABLE stops ON CONFLICT ON CONSTRAINT one_code DO NOTHING;
 		UPDATE stops SET rank = 0; UPDATE stops SET rank = -id`)
 	s.assertConverged()
-}
-
-// waitForCutoverRefusal expects a dry run to be refused for reason. On a busy machine it can first be refused for lag.
-func (s *split) waitForCutoverRefusal(reason string) {
-	s.Helper()
-	s.waitUntil(func() error {
-		err := handoff.Check(s.ctx, s.topology, handoff.Request{ToShards: true})
-		if err == nil {
-			s.Fatalf("the cutover is allowed, expected a refusal with %q", reason)
-		} else if strings.Contains(err.Error(), reason) {
-			return nil
-		}
-		return err
-	})
 }
 
 // A shard that lacked one of these would store other values, show other rows, or accept rows that prevent a rollback.
@@ -143,23 +125,17 @@ func TestCheckRefusesValuesThatAreValidInOneDatabase(t *testing.T) {
 		CREATE TABLE parcels (id int PRIMARY KEY, scan oid, origin regclass, reports report[], dimensions size, feelings mood[])`)
 	problems, err := s.total.Check(s.ctx)
 	requireNoError(t, err)
-	for name, isRefused := range map[string]bool{"scan": true, "origin": true, "reports": true, "dimensions": false, "feelings": false} {
+	for name, isRefused := range map[string]bool{"scan": true, "origin": true, "reports": false, "dimensions": false, "feelings": false} {
 		if strings.Contains(fmt.Sprint(problems), "column "+name+" ") != isRefused {
 			t.Errorf("the problems are %v, expected a refusal of column %s = %t", problems, name, isRefused)
 		}
 	}
 }
 
-// The shard's own collation decides whether its primary key serves the ranges of verify.
-func TestShardWithAnotherCollationGetsScanIndex(t *testing.T) {
-	s := newSplit(t, "parcels", "code", "CREATE TABLE parcels (code text PRIMARY KEY); INSERT INTO parcels SELECT chr(n) FROM generate_series(65, 122) n")
-	if s.queryText(s.source, "SELECT count(*) FROM pg_collation WHERE collname = 'en-x-icu'") == "0" {
-		t.Skip("the server has no ICU")
-	}
-	name := s.queryText(s.shards[0], "SELECT current_database()") + "_icu"
-	s.exec(s.source, "CREATE DATABASE "+name+" TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en'")
-	s.shardURLs[0] = requireServer(t, getSharedServer).GetURL(name)
-	s.shards[0] = s.connect(s.shardURLs[0])
-	s.replaceStores().start().assertConverged()
+// The source needs no such index, but it keeps the shards' side of verify cheap.
+func TestShardWithALinguisticKeyGetsScanIndex(t *testing.T) {
+	s := newSplitInDatabases(t, icuDatabase, icuDatabase, "parcels", "code",
+		"CREATE TABLE parcels (code text PRIMARY KEY); INSERT INTO parcels SELECT chr(n) FROM generate_series(65, 122) n")
+	s.start().assertConverged()
 	s.assertQuery(s.shards[0], `SELECT count(*) FROM pg_indexes WHERE tablename = 'parcels' AND indexdef LIKE '%COLLATE "C"%'`, "1")
 }

@@ -103,6 +103,7 @@ func (s *Store) installFence(ctx context.Context) error {
 
 func (s *Store) applyHandoff(ctx context.Context, t *transaction, shards []int, steps []change.Handoff, next drain) ([]change.Ownership, error) {
 	t.batch.Queue(setLockTimeout+", set_config('idle_in_transaction_session_timeout', '500ms', true)", next.timeout.String())
+	s.guard.queueFenceCheck(t.batch, steps)
 	// A release drains too, because a writer may have found the fence expired.
 	if slices.ContainsFunc(steps, func(step change.Handoff) bool { return step.Kind != change.RecordAbort }) {
 		var drained []int

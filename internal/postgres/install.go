@@ -13,6 +13,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/postgres/pgddl"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 )
 
@@ -41,16 +42,13 @@ func (s *Store) install(ctx context.Context, needsSplit bool) error {
 	if i := slices.IndexFunc(problems, func(problem Problem) bool { return problem.IsBlocking }); i >= 0 {
 		return failure.New(failure.Halted, "%s: %s", s.name, problems[i])
 	}
-	var creation []string
-	if s.options.Log != change.TotalLog {
-		if creation, err = s.planTable(ctx); err != nil {
-			return err
-		}
+	createTable, err := tableDefinition{s}.planCreation(ctx)
+	if err != nil {
+		return err
 	}
 	needsConfirmation := s.hasShardWithHandoff(ctx)
 	return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
-		// Stores in one database share the types that they create, so the lock is the same for all of them.
-		if _, err := connection.Exec(ctx, "BEGIN; SET LOCAL idle_in_transaction_session_timeout = '5s'; SELECT pg_advisory_xact_lock(hashtext('tablesplit'), "+fmt.Sprint(installLock)+")"); err != nil {
+		if _, err := connection.Exec(ctx, pgddl.BeginInstallation); err != nil {
 			return err
 		}
 		if isInstalled, err := s.isInstalled(ctx, connection); isInstalled || err != nil {
@@ -61,7 +59,7 @@ func (s *Store) install(ctx context.Context, needsSplit bool) error {
 				return err
 			}
 		}
-		if _, err := connection.Exec(ctx, strings.Join(creation, ";\n")); err != nil {
+		if err := createTable(connection); err != nil {
 			return err
 		}
 		if err := s.installMetadata(ctx, connection); err != nil {
@@ -102,48 +100,6 @@ func (s *Store) buildTableLock() string {
 	return "SET LOCAL lock_timeout = '200ms'; DO " + pgtable.QuoteLiteral("BEGIN LOCK "+table+"; EXCEPTION WHEN undefined_table THEN END")
 }
 
-// describeTemplate returns the definition that the table of a shard or a combined copy is created from.
-func (s *Store) describeTemplate(ctx context.Context) (table *pgtable.Table, err error) {
-	source := s.options.Source
-	if source == nil {
-		return pgtable.FromDefinition(s.options.Schema.Definition()), nil
-	}
-	err = source.connect(ctx, source.applicationPool, func(connection *pgx.Conn) error {
-		mapping, err := source.loadMapping(ctx, connection)
-		if err == nil {
-			table = mapping.Table
-		}
-		return err
-	})
-	if err == nil && !s.hasLog() {
-		// A combined copy follows many logs at different speeds, so only the whole key is unique in it.
-		table.PrimaryKey = s.options.Schema.Definition().PrimaryKey
-		for i := range table.Indexes {
-			table.Indexes[i].IsUnique = false
-		}
-	}
-	return table, err
-}
-
-func (s *Store) planTable(ctx context.Context) ([]string, error) {
-	table, err := s.describeTemplate(ctx)
-	if err != nil {
-		return nil, err
-	}
-	ranges := map[string]pgtable.SequenceRange{}
-	for _, column := range table.Columns {
-		if column.Sequence != "" && s.hasLog() {
-			if ranges[column.Name], err = s.options.Source.findUnusedRange(ctx, &column, int(s.options.Log)); err != nil {
-				return nil, err
-			}
-		}
-	}
-	schemaName := s.options.SchemaName
-	createSchema := "DO " + pgtable.QuoteLiteral(fmt.Sprintf("BEGIN IF to_regnamespace(%s) IS NULL THEN CREATE SCHEMA %s; END IF; END",
-		pgtable.QuoteLiteral(pgtable.Quote(schemaName)), pgtable.Quote(schemaName)))
-	return append([]string{createSchema}, table.BuildCreateStatements(schemaName, ranges)...), nil
-}
-
 // expandScript replaces the placeholders of the SQL files, and each further pair of strings.
 func (s *Store) expandScript(ctx context.Context, connection *pgx.Conn, script string, pairs ...string) (string, error) {
 	// From version 18, a replica identity must not contain an unpublished generated column.
@@ -160,6 +116,8 @@ func (s *Store) expandScript(ctx context.Context, connection *pgx.Conn, script s
 		"{meta_literal}", pgtable.QuoteLiteral(s.metadata), "{publication_options}", publicationOptions,
 		"{shard_count}", fmt.Sprint(s.options.ShardCount), "{is_shard}", fmt.Sprint(s.options.Log >= 0),
 		"{shard_key}", pgtable.Quote(definition.ShardKey), "{key_names}", "ARRAY["+strings.Join(keyNames, ", ")+"]",
+		"{used_types}", pgtable.BuildUsedTypes("to_regclass("+pgtable.QuoteLiteral(table)+")"),
+		"{text_settings}", pgtable.FormatTextSettings(" SET %s = '%s'"),
 		"{first_position}", fmt.Sprint(s.newState().Head), "{min_jump}", fmt.Sprint(change.MinJump))...), err
 }
 
@@ -183,9 +141,8 @@ func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error
 	if script, err = s.expandScript(ctx, connection, script, "{shard_key_type}", mapping.GetShardKeyType()); err != nil {
 		return err
 	}
-	// The new table's database may have another default collation than the source's.
-	if s.options.Log != change.TotalLog && mapping.Table.NeedsScanIndex() {
-		script += "CREATE INDEX ON " + table + " (" + mapping.Table.BuildScanOrder() + ")"
+	if s.options.Log != change.TotalLog && mapping.CanAddScanIndex() {
+		script += "CREATE INDEX ON " + table + " (" + mapping.BuildScanOrder() + ")"
 	}
 	if _, err := connection.Exec(ctx, script); err != nil {
 		return err

@@ -6,10 +6,9 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 )
 
 // errLoadNotEnded refuses the commit that would complete a table before endLoad has run.
@@ -27,10 +26,16 @@ func (s *Store) requireLoadEnd(ctx context.Context, t *transaction) error {
 	return errLoadNotEnded
 }
 
-// backgroundTask outlives the call that started it.
-type backgroundTask struct {
-	done chan struct{}
-	err  error
+// backgroundTask runs one job at a time. The job outlives the call that started it, and later calls wait for it.
+type backgroundTask struct{ calls singleflight.Group }
+
+func (t *backgroundTask) run(ctx context.Context, job func() error) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case result := <-t.calls.DoChan("", func() (any, error) { return nil, job() }):
+		return result.Err
+	}
 }
 
 // retryAfterLoadEnd runs commit, and if that needs endLoad, runs endLoad and then commit again.
@@ -38,38 +43,16 @@ func (s *Store) retryAfterLoadEnd(ctx context.Context, commit func() error) erro
 	if err := commit(); !errors.Is(err, errLoadNotEnded) {
 		return err
 	}
-	s.mutex.Lock()
-	task := s.loadEnd
-	if task == nil {
-		task = &backgroundTask{done: make(chan struct{})}
-		s.loadEnd = task
-		go func() {
-			task.err = s.endLoad(s.lifetime)
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.loadEnd = nil
-			close(task.done)
-		}()
-	}
-	s.mutex.Unlock()
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-task.done:
-	}
-	if task.err != nil {
-		return task.err
+	if err := s.loadEnd.run(ctx, func() error { return s.endLoad(s.lifetime) }); err != nil {
+		return err
 	}
 	return commit()
 }
 
-// endLoad builds the secondary indexes while the streams continue, and creates a shard's slot.
+// endLoad creates what follows the load while the streams continue, and a shard's slot.
 // A slot that existed during the load would have had to read the WAL of every load on its server.
 func (s *Store) endLoad(ctx context.Context) error {
-	template, err := s.describeTemplate(ctx)
-	if err == nil && len(template.Indexes) > 0 {
-		err = s.createIndexes(ctx, template.Indexes)
-	}
+	err := tableDefinition{s}.synchronize(ctx)
 	if err == nil && s.hasLog() {
 		err = s.ensureSlot(ctx)
 	}
@@ -82,30 +65,16 @@ func (s *Store) endLoad(ctx context.Context) error {
 	})
 }
 
-// createIndexes creates those of indexes that the table lacks.
-func (s *Store) createIndexes(ctx context.Context, indexes []pgtable.Index) error {
-	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-		// Closing the session releases its lock and its setting.
-		defer connection.Close(ctx)
-		var isLocked bool
-		if err := connection.QueryRow(ctx, "SELECT pg_try_advisory_lock($1, $2)", s.getLockClass(), loadLock).Scan(&isLocked); err != nil {
-			return err
-		} else if !isLocked {
-			return failure.New(failure.Unavailable, "another process is building the indexes of %s", s.name)
-		}
-		current, err := pgtable.Describe(ctx, connection, s.options.SchemaName, bound.Table.Name)
-		if err != nil {
-			return err
-		}
-		statements := []string{"SET lock_timeout = 0"}
-		for _, index := range indexes {
-			statements = append(statements, index.BuildCreateStatements(current)...)
-		}
-		for _, statement := range statements {
-			if _, err := connection.Exec(ctx, statement); err != nil {
-				return err
-			}
-		}
-		return nil
+// SynchronizeDefinition gives a loaded shard or combined copy what the source's definition has gained since the load.
+// It leaves a write side alone, whose definition may be the newer one.
+func (s *Store) SynchronizeDefinition(ctx context.Context) error {
+	var isLoaded, isOwner bool
+	err := s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, _ *binding) (err error) {
+		isLoaded, isOwner, err = tableDefinition{s}.readProgress(ctx, connection)
+		return err
 	})
+	if err != nil || !isLoaded || isOwner || s.options.Log == change.TotalLog {
+		return err
+	}
+	return s.synchronization.run(ctx, func() error { return tableDefinition{s}.synchronize(s.lifetime) })
 }

@@ -5,50 +5,73 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/tablesplit/tablesplit/internal/postgres/pgddl"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
-// limitSequences keeps the source's sequences below the shards' ranges, and returns the statements that lift the limits.
-func limitSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) (undo []string, err error) {
-	for _, column := range table.Columns {
-		if column.Sequence == "" {
-			continue
-		}
-		var maximum int64
-		if err := connection.QueryRow(ctx, "SELECT seqmax FROM pg_sequence WHERE seqrelid = $1::text::regclass", column.Sequence).Scan(&maximum); err != nil {
-			return nil, err
-		}
-		if limit := column.GetSequenceLimit(); maximum > limit {
-			if _, err := connection.Exec(ctx, fmt.Sprintf("ALTER SEQUENCE %s MAXVALUE %d", column.Sequence, limit)); err != nil {
-				return nil, err
-			}
-			undo = append(undo, fmt.Sprintf("%s%s MAXVALUE %d", alterSequence, column.Sequence, maximum))
-		}
-	}
-	return undo, nil
-}
-
 const alterSequence = "ALTER SEQUENCE IF EXISTS "
 
-// findUnusedRange returns the values that a new table of shard may issue for a column of s, the total table.
+// limitSequences keeps the source's sequences below the shards' ranges, and returns the statements that lift the limits.
+func limitSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) (undo []string, err error) {
+	sequences, err := pgddl.ReadSequences(ctx, connection, table)
+	for _, sequence := range sequences {
+		if name, limit := sequence.Column.Sequence, sequence.GetLimit(); sequence.Maximum > limit {
+			if _, err := connection.Exec(ctx, fmt.Sprintf("ALTER SEQUENCE %s MAXVALUE %d", name, limit)); err != nil {
+				return nil, err
+			}
+			undo = append(undo, fmt.Sprintf("%s%s MAXVALUE %d", alterSequence, name, sequence.Maximum))
+		}
+	}
+	return undo, err
+}
+
+// findUnusedRange returns the values of a sequence that a new table of shard may issue.
 // An earlier table of a shard may have issued part of the range.
-func (s *Store) findUnusedRange(ctx context.Context, column *pgtable.Column, shard int) (pgtable.SequenceRange, error) {
-	values := column.GetSequenceRange(shard, s.options.ShardCount)
-	if cellType := column.GetCellType(); cellType != schema.Int64 && cellType != schema.Decimal {
+func findUnusedRange(ctx context.Context, total *Store, sequence pgddl.Sequence, shard int) (pgddl.SequenceRange, error) {
+	column, values := sequence.Column, sequence.GetRange(shard, total.options.ShardCount)
+	if cellType := column.GetCellType(false); cellType != schema.Int64 && cellType != schema.Decimal {
 		return values, nil
 	}
-	err := s.connectBound(ctx, s.applicationPool, func(connection *pgx.Conn, bound *binding) error {
+	err := total.connectBound(ctx, total.applicationPool, func(connection *pgx.Conn, bound *binding) error {
 		// The search may scan the table. It is needed only if the limit predates this split, because an earlier one had a cutover.
 		var hadCutover bool
-		err := connection.QueryRow(ctx, s.expand(`SELECT seqmax = $2 AND NOT EXISTS (SELECT FROM {meta}.store, unnest(undo) statement WHERE starts_with(statement, $3))
-			FROM pg_sequence WHERE seqrelid = $1::text::regclass`), column.Sequence, column.GetSequenceLimit(), alterSequence+column.Sequence+" ").Scan(&hadCutover)
+		query := total.expand("SELECT NOT EXISTS (SELECT FROM {meta}.store, unnest(undo) item WHERE starts_with(item, $1))")
+		err := connection.QueryRow(ctx, query, alterSequence+column.Sequence+" ").Scan(&hadCutover)
 		if err != nil || !hadCutover && column.Name != bound.Table.PrimaryKey[0] {
 			return err
 		}
-		query := fmt.Sprintf("SELECT coalesce(max(%[1]s)::int8 + 1, $1) FROM %[2]s WHERE %[1]s BETWEEN $1::int8 AND $2::int8", pgtable.Quote(column.Name), bound.Table.QuotedName())
+		query = fmt.Sprintf("SELECT coalesce(max(%[1]s)::int8 + 1, $1) FROM %[2]s WHERE %[1]s BETWEEN $1::int8 AND $2::int8",
+			pgtable.Quote(column.Name), bound.Table.QuotedName())
 		return connection.QueryRow(ctx, query, values.First, values.Last).Scan(&values.First)
 	})
 	return values, err
+}
+
+// checkSequence returns the problem of dividing a sequence's remaining values among the shards, if there is one.
+func checkSequence(sequence pgddl.Sequence, table *pgtable.Table, role string, shardCount int) []Problem {
+	name, values := sequence.Column.Sequence, sequence.GetRange(0, shardCount)
+	extend := "ALTER SEQUENCE " + name + " AS bigint NO MAXVALUE"
+	problem := Problem{IsBlocking: true,
+		Fix: fmt.Sprintf("ALTER TABLE %s ALTER %s TYPE bigint; %s", table.QuotedName(), pgtable.Quote(sequence.Column.Name), extend)}
+	switch valueCount := (values.Last - values.First + 1) / sequence.Increment; {
+	case !sequence.IsOwned:
+		problem.Message, problem.Fix = "sequence "+name+" belongs to another role", "GRANT "+sequence.Owner+" TO "+pgtable.Quote(role)
+	case sequence.Increment < 0:
+		problem.Message = "sequence " + name + " descends, and the shards issue the values above the source's"
+		problem.Fix = "ALTER SEQUENCE " + name + " INCREMENT 1 NO MAXVALUE RESTART with a value above the column's highest"
+	case sequence.Maximum < sequence.GetLimit():
+		problem.Message = fmt.Sprintf("sequence %s ends at %d, and the shards issue values from %d", name, sequence.Maximum, values.First)
+		problem.Fix = extend
+	case valueCount < 2:
+		problem.Message = fmt.Sprintf("sequence %s is at %d, which leaves no values for %d shards", name, sequence.LastValue, shardCount)
+	case sequence.Column.BaseOID == pgtype.Int2OID || sequence.Column.BaseOID == pgtype.Int4OID:
+		problem.IsBlocking, problem.Message = false, fmt.Sprintf("the source issues values of column %q up to %d, and each shard only %d",
+			sequence.Column.Name, sequence.GetLimit(), valueCount)
+	default:
+		return nil
+	}
+	return []Problem{problem}
 }

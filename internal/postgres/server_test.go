@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -121,9 +122,9 @@ func newPrivateServer(t *testing.T) *testServer {
 }
 
 // createDatabase returns the URL of a new database.
-func (s *testServer) createDatabase(t *testing.T) string {
+func (s *testServer) createDatabase(t *testing.T, options ...string) string {
 	name := fmt.Sprint("test_", s.databaseCount.Add(1))
-	requireNoError(t, s.Exec(t.Context(), "postgres", "CREATE DATABASE "+name))
+	requireNoError(t, s.Exec(t.Context(), "postgres", "CREATE DATABASE "+name+" "+strings.Join(options, " ")))
 	// The tests share max_replication_slots. A slot that is still in use, or whose server has stopped, stays.
 	t.Cleanup(func() {
 		_ = s.Exec(context.Background(), "postgres", "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE NOT active AND database = '"+name+"'")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 )
 
 const (
@@ -69,6 +71,7 @@ func (t *tailSession) run(ctx context.Context) (err error) {
 	config.RuntimeParams["idle_in_transaction_session_timeout"], config.RuntimeParams["lock_timeout"] = "0", "0"
 	// While it skips a large transaction on other tables, the server answers only once per half of this timeout.
 	config.RuntimeParams["wal_sender_timeout"] = silenceTimeout.String()
+	maps.Copy(config.RuntimeParams, pgtable.TextSettings)
 	if t.connection, err = pgconn.ConnectConfig(ctx, &config); err != nil {
 		return err
 	}
@@ -92,7 +95,7 @@ func (t *tailSession) run(ctx context.Context) (err error) {
 func (t *tailSession) startReplication(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
-	arguments := []string{"proto_version '1'", "binary 'true'", "messages 'true'", fmt.Sprintf("publication_names '%s'", t.store.metadata)}
+	arguments := []string{"proto_version '1'", fmt.Sprintf("binary '%t'", !t.decoder.bound.IsText), "messages 'true'", fmt.Sprintf("publication_names '%s'", t.store.metadata)}
 	options := pglogrepl.StartReplicationOptions{Mode: pglogrepl.LogicalReplication, PluginArgs: arguments}
 	if err := pglogrepl.StartReplication(ctx, t.connection, t.bound.slotName, 0, options); err != nil {
 		return err

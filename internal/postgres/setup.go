@@ -3,8 +3,8 @@ package postgres
 import (
 	"cmp"
 	"context"
-	"strings"
 
+	"github.com/tablesplit/tablesplit/internal/postgres/pgddl"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
@@ -16,8 +16,8 @@ func CreateSourceTable(ctx context.Context, url string, definition schema.Defini
 		return err
 	}
 	defer connection.Close(ctx)
-	_, err = connection.Exec(ctx, strings.Join(pgtable.FromDefinition(definition).BuildCreateStatements("public", nil), "; "))
-	return err
+	blueprint := pgddl.NewBlueprint(pgtable.FromDefinition(definition))
+	return (&pgddl.Installer{Blueprint: blueprint, Connection: connection, SchemaName: "public"}).CreateTable(ctx)
 }
 
 // DeriveDefinition reads the schema of an existing table from the catalog.

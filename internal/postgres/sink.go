@@ -19,6 +19,10 @@ func (s *Store) listLogShards(log change.LogID) []int {
 // Join implements change.Sink.
 func (s *Store) Join(ctx context.Context, join *change.Join) (result change.BatchResult, err error) {
 	err = s.update(ctx, s.shards, func(t *transaction) (err error) {
+		// An alteration of every table then costs one repair, not two.
+		if err := (tableDefinition{s}).invalidateIfAltered(ctx, t); err != nil {
+			return err
+		}
 		before := t.state.Clone()
 		result, err = t.state.ApplyJoin(join)
 		// A held row may have been deleted in the gap, and the repair compares only the table.

@@ -172,11 +172,13 @@ func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emi
 	}
 	differ := change.NewDiffer(comparison, emit)
 	var projection []byte
+	var generatedHashes map[string]uint64
 	add := func(row *change.Row) error {
 		if row.Deleted || !differ.Includes(row.Shard) {
 			return nil
 		}
 		fingerprint := change.Fingerprint{Shard: row.Shard, Key: row.Key, Version: row.Version, Hash: change.HashRow(row.Key, row.Value)}
+		fingerprint.Hash ^= generatedHashes[string(row.Key)]
 		if comparison.WithProjection {
 			projection = p.store.options.Schema.AppendProjection(projection[:0], row.Value)
 			fingerprint.ProjectedHash = change.HashRow(row.Key, projection)
@@ -188,6 +190,10 @@ func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emi
 			return nil
 		}
 		if err := v.listSnapshots(comparison.ListShards(), false); err != nil {
+			return err
+		}
+		var err error
+		if generatedHashes, err = readGeneratedHashes(ctx, v, comparison); err != nil {
 			return err
 		}
 		if len(comparison.Keys) == 0 {

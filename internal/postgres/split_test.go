@@ -52,10 +52,10 @@ type split struct {
 }
 
 // newSource returns a split that has only the source's database, in which setup has run.
-func newSource(t *testing.T, server *testServer, setup string) *split {
+func newSource(t *testing.T, server *testServer, setup string, databaseOptions ...string) *split {
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	t.Cleanup(cancel)
-	s := &split{T: t, ctx: ctx, sourceURL: server.createDatabase(t)}
+	s := &split{T: t, ctx: ctx, sourceURL: server.createDatabase(t, databaseOptions...)}
 	s.source = s.connect(s.sourceURL)
 	s.exec(s.source, setup)
 	return s
@@ -67,14 +67,14 @@ func newSplit(t *testing.T, table, shardKey, setup string) *split {
 	return newSource(t, server, setup).openStores(server, table, shardKey)
 }
 
-func (s *split) openStores(shardServer *testServer, table, shardKey string) *split {
+func (s *split) openStores(shardServer *testServer, table, shardKey string, databaseOptions ...string) *split {
 	definition, err := postgres.DeriveDefinition(s.ctx, s.sourceURL, "", table, shardKey)
 	requireNoError(s.T, err)
 	s.schema, err = schema.New(definition)
 	requireNoError(s.T, err)
 	s.table = table
 	for shard := range shardCount {
-		s.shardURLs = append(s.shardURLs, shardServer.createDatabase(s.T))
+		s.shardURLs = append(s.shardURLs, shardServer.createDatabase(s.T, databaseOptions...))
 		s.shards = append(s.shards, s.connect(s.shardURLs[shard]))
 	}
 	return s.replaceStores()
@@ -98,6 +98,7 @@ func (s *split) replaceStores() *split {
 func (s *split) connect(url string) *pgxpool.Pool {
 	config, err := pgxpool.ParseConfig(url)
 	requireNoError(s.T, err)
+	config.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
 	config.MaxConns, config.ShouldPing = 8, func(context.Context, pgxpool.ShouldPingParams) bool { return true }
 	pool, err := pgxpool.NewWithConfig(s.ctx, config)
 	requireNoError(s.T, err)
@@ -206,7 +207,7 @@ func (s *split) waitUntilComplete() {
 func (s *split) handOff(toShards bool) {
 	s.Helper()
 	s.waitUntil(func() error {
-		_, err := handoff.Run(s.ctx, s.topology, handoff.Request{ToShards: toShards, Shards: change.ListShards(shardCount, 0, 1)})
+		_, err := handoff.Run(s.ctx, s.topology, handoff.Request{ToShards: toShards, RelaxConstraints: true})
 		return err
 	})
 }

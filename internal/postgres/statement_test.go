@@ -18,7 +18,7 @@ import (
 func (s *split) handOffShard(shard int, toShards bool) {
 	s.Helper()
 	s.waitUntil(func() error {
-		_, err := handoff.Run(s.ctx, s.topology, handoff.Request{ToShards: toShards, Shards: []int{shard}})
+		_, err := handoff.Run(s.ctx, s.topology, handoff.Request{ToShards: toShards, Shards: []int{shard}, RelaxConstraints: true})
 		return err
 	})
 }

@@ -30,13 +30,7 @@ const (
 )
 
 func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
-	var matches, assignments []string
-	hasKeyModifier := false
-	for _, index := range mapping.Schema.KeyColumns() {
-		hasKeyModifier = hasKeyModifier || mapping.Table.FindColumn(mapping.ColumnNames[index]).TypeModifier >= 0
-		name := pgtable.Quote(mapping.ColumnNames[index])
-		matches = append(matches, fmt.Sprintf("stored.%[1]s = given.%[1]s", name))
-	}
+	var assignments []string
 	for _, index := range mapping.Schema.ValueColumns() {
 		// UPDATE cannot assign a column that is GENERATED ALWAYS AS IDENTITY.
 		if name := mapping.ColumnNames[index]; mapping.Table.FindColumn(name).Identity != "a" {
@@ -48,9 +42,9 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 		update = "UPDATE SET " + strings.Join(assignments, ", ")
 	}
 	pairs := []string{
-		"{table}", mapping.Table.QuotedName(), "{match}", strings.Join(matches, " AND "), "{keys}", mapping.BuildKeySource(),
-		"{columns}", pgtable.QuoteColumns("", mapping.ColumnNames), "{given}", pgtable.QuoteColumns("given.", mapping.ColumnNames),
-		"{record}", "record_send(ROW(" + pgtable.QuoteColumns("stored.", mapping.ColumnNames) + "))", "{update}", update,
+		"{table}", mapping.Table.QuotedName(), "{match}", mapping.BuildMatchCondition("stored", "given"), "{keys}", mapping.BuildKeySource(),
+		"{columns}", pgtable.QuoteColumns("", mapping.WrittenColumnNames), "{given}", pgtable.QuoteColumns("given.", mapping.WrittenColumnNames),
+		"{record}", mapping.BuildRecordExpression("stored"), "{update}", update,
 		"{shard_key}", pgtable.Quote(mapping.Schema.Definition().ShardKey), "{lookup}", mapping.BuildLookupCondition(3), "{rows}", "unnest($1::" + mapping.Table.QuotedName() + "[]) AS given",
 		"{computed_columns}", mapping.Table.BuildComputedColumns(), "{key}", mapping.BuildKeyExpression("stored"),
 	}
@@ -71,7 +65,7 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 		deleteRows: expand(`MERGE INTO {table} stored USING {keys} ON {match} WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN DO NOTHING`),
 		selectRows: expand(`SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} OFFSET 0) found`),
 		// Only a type modifier or a BEFORE row trigger can change a key, so other tables skip the lookups.
-		requireRows: expand(`SELECT {meta}.reject_changed_key() WHERE (` + fmt.Sprint(hasKeyModifier) + ` OR EXISTS
+		requireRows: expand(`SELECT {meta}.reject_changed_key() WHERE (` + fmt.Sprint(mapping.CanChangeKey()) + ` OR EXISTS
 			(SELECT FROM pg_trigger WHERE tgrelid = ` + pgtable.QuoteLiteral(mapping.Table.QuotedName()) + `::regclass AND tgtype & 3 = 3))
 			AND EXISTS (SELECT FROM {keys} WHERE NOT EXISTS (SELECT FROM {table} stored WHERE {match} OFFSET 0))`),
 		selectLiveRows: expand(`SELECT stored.key, stored.xmin, coalesce(epoch, 0), coalesce(position, 0), is_exact IS TRUE, ` + isFormat1Column + `
@@ -80,7 +74,7 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 		lockRows:     expand(lockRows + `) found`),
 		lockFreeRows: expand(lockRows + ` SKIP LOCKED) found`),
 
-		copyIn: expand(`COPY {table} ({columns}) FROM STDIN (FORMAT binary)`),
+		copyIn: mapping.BuildCopyStatement(),
 		readRow: expand(`SELECT encoded, shown_epoch <> 0 OR EXISTS (SELECT FROM {meta}.held_row WHERE key = $2),
 			` + isUnconfirmedColumn + `, ` + standbyRequirementColumn + `,
 			v.key IS NOT NULL, coalesce(v.epoch, 0), coalesce(v.position, 0), ` + isCurrentEntry + ` IS TRUE, ` + isFormat1Column + `, stored.record

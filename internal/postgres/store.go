@@ -63,12 +63,14 @@ type Store struct {
 	// isIncomplete is the state as of this process's last Apply.
 	isIncomplete atomic.Bool
 	// retained is the position of the last Retain.
-	retained    atomic.Uint64
-	lanes       []*lane
-	latencies   latencyWindow
-	chunkPermit chan struct{}
-	barriers    barrierQueue
-	heldRows    *heldRowTable
+	retained                 atomic.Uint64
+	lanes                    []*lane
+	latencies                latencyWindow
+	chunkPermit              chan struct{}
+	barriers                 barrierQueue
+	guard                    handoffGuard
+	loadEnd, synchronization backgroundTask
+	heldRows                 *heldRowTable
 	// shardStores has, in the total table's store, each store that was opened with it as its Source.
 	shardStores           []atomic.Pointer[Store]
 	confirmationRequested wait.Signal
@@ -80,7 +82,6 @@ type Store struct {
 	cancel   context.CancelFunc
 
 	mutex      sync.Mutex
-	loadEnd    *backgroundTask
 	lastSample statisticsSample
 }
 
@@ -144,6 +145,7 @@ func Open(options Options) (*Store, error) {
 	} else if options.Log >= 0 && options.Source != nil {
 		options.Source.shardStores[options.Log].Store(s)
 	}
+	s.guard.store = s
 	s.heldRows = newHeldRowTable(s)
 	s.workers.Go(func() { s.heldRows.retryContinuously(s.lifetime) })
 	if s.hasLog() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/handoff"
 	"github.com/tablesplit/tablesplit/internal/postgres"
 	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/pgroute"
@@ -186,9 +187,9 @@ func TestUserTriggersFireOnce(t *testing.T) {
 	requireNoError(t, err)
 	s.assertQuery(s.source, "SELECT string_agg(note, ' ' ORDER BY shipment_id) FROM shipments WHERE note <> 'loaded'", "CASCADE CASCADED")
 	s.assertConverged()
-	s.waitForCutoverRefusal(`lacks trigger "audit"`)
+	s.waitForCutoverRefusal(`lacks relation public.audit, which trigger "audit" uses`)
 	for _, shard := range s.shards {
-		s.exec(shard, "CREATE TRIGGER audit BEFORE UPDATE ON shipments FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()")
+		s.exec(shard, "ALTER TABLE shipments DISABLE TRIGGER audit")
 	}
 	s.handOff(true)
 	s.exec(s.shards[0], "UPDATE shipments SET note = 'from the shard'")
@@ -198,7 +199,7 @@ func TestUserTriggersFireOnce(t *testing.T) {
 
 func TestCutoverIsRefusedWhileAForeignKeyWouldBeSkipped(t *testing.T) {
 	s := newSplit(t, "shipments", "account_id", shipmentsSetup+"; CREATE TABLE events (shipment_id bigint CONSTRAINT parent REFERENCES shipments ON DELETE CASCADE)").start()
-	s.waitForCutoverRefusal(`lacks constraint "parent"`)
+	s.waitForRefusal(handoff.Request{ToShards: true}, `constraint "parent"`)
 	s.exec(s.source, "UPDATE shipments SET note = 'still the write side'")
 	s.exec(s.source, "ALTER TABLE events DROP CONSTRAINT parent")
 	s.handOff(true)
@@ -209,11 +210,13 @@ func TestCutoverIsRefusedWhileAForeignKeyWouldBeSkipped(t *testing.T) {
 func TestCutoverIsRefusedWhileAnUnvalidatedCheckWouldBeSkipped(t *testing.T) {
 	const addCheck = "ALTER TABLE shipments ADD CONSTRAINT recent CHECK (shipment_id > 100) NOT VALID"
 	s := newSplit(t, "shipments", "account_id", shipmentsSetup+"; "+addCheck).start()
-	s.waitForCutoverRefusal(`lacks constraint "recent"`)
-	for _, shard := range s.shards {
-		s.exec(shard, addCheck)
-	}
+	s.exec(s.shards[0], "ALTER TABLE shipments ADD CONSTRAINT recent CHECK (true)")
+	s.waitForCutoverRefusal(`differs from the source in constraint "recent"`)
+	s.exec(s.shards[0], "ALTER TABLE shipments DROP CONSTRAINT recent")
 	s.handOff(true)
+	for shard, pool := range s.shards {
+		s.assertSQLState(pool, fmt.Sprintf("INSERT INTO shipments VALUES (0, %d)", findShardKey(shard, 0)), "23514")
+	}
 	s.assertConverged()
 }
 
@@ -344,14 +347,17 @@ func TestCheckReportsProblemsWithWorkingFixes(t *testing.T) {
 	for _, problem := range problems {
 		if problem.IsBlocking {
 			messages = append(messages, problem.Message)
+		}
+		if problem.IsBlocking || strings.Contains(problem.Message, "collation") {
 			s.exec(s.source, problem.Fix)
 		}
 	}
-	for _, expected := range []string{"is not logged", "second time", "may be NULL", "collation"} {
+	for _, expected := range []string{"is not logged", "second time", "may be NULL"} {
 		if !strings.Contains(strings.Join(messages, "\n"), expected) {
 			t.Fatalf("the blocking problems are %q, expected one with %q", messages, expected)
 		}
 	}
+	s.assertQuery(s.source, `SELECT count(*) FROM pg_indexes WHERE tablename = 'parcels' AND indexdef LIKE '%"C"%'`, "1")
 	_, err = s.total.Scan(s.ctx, &change.Scan{}, func([]change.Row) error { return nil })
 	requireNoError(t, err)
 	s.assertQuery(s.source, "SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'tablesplit%'", "0")

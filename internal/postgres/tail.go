@@ -115,15 +115,21 @@ func (s *Store) tailSlot(ctx context.Context, delivered *atomic.Uint64, receive 
 
 // checkDescription returns Halted if the table was altered. Logical decoding does not report DDL.
 func (s *Store) checkDescription(ctx context.Context) error {
-	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+	var needsRepair bool
+	err := s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
 		var alteration *string
-		err := connection.QueryRow(ctx, s.expand("SELECT coalesce({meta}.find_alteration(), {meta}.find_capture_fault())")).Scan(&alteration)
+		const query = "SELECT coalesce({meta}.find_alteration(), {meta}.find_capture_fault()), needs_repair FROM {meta}.store"
+		err := connection.QueryRow(ctx, s.expand(query)).Scan(&alteration, &needsRepair)
 		if alteration != nil {
 			s.dropBinding()
 			return failure.New(failure.Halted, "table %s of %s %s. To resume, %s", bound.Table.QuotedName(), s.name, *alteration, s.getResumeAdvice())
 		}
 		return err
 	})
+	if err == nil && needsRepair {
+		return s.update(ctx, s.shards, func(t *transaction) error { return tableDefinition{s}.invalidateIfAltered(ctx, t) })
+	}
+	return err
 }
 
 // runHeartbeat adds markers. The slot is confirmed only at a marker, so even a quiet table gets one every few intervals.

@@ -167,6 +167,6 @@ func queueRowArray(batch *pgx.Batch, statement string, codec *pgtable.Codec, row
 			return describeRow(codec, rows[i].Key, err)
 		}
 	}
-	batch.Queue(statement, array)
+	batch.Queue(statement, codec.BuildArrayArgument(array))
 	return nil
 }

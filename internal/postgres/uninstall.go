@@ -26,6 +26,9 @@ func (s *Store) Uninstall(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := (relaxedConstraints{s}).restoreForeignKeys(ctx); err != nil {
+		return err
+	}
 	return retryWhileLocked(ctx, func() error { return s.dropMetadata(ctx) })
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -119,7 +118,8 @@ func (v *view) requestHigh(ctx context.Context) (high probe, err error) {
 	return head.emitProbe(ctx, status)
 }
 
-const beginRead = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '1min'"
+var beginRead = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '1min'" +
+	pgtable.FormatTextSettings("; SET LOCAL %s = '%s'")
 
 // readUninstalled lets check and export read the user's table without changing its database.
 func (s *Store) readUninstalled(ctx context.Context, v *view, use func(*view) error) ([]change.Snapshot, error) {
@@ -228,8 +228,7 @@ func (v *view) visitRange(ctx context.Context, keyRange change.KeyRange, visit f
 			v.completeRow(&row, versions, live)
 			return visit(&row)
 		}}
-		query := fmt.Sprintf("COPY (SELECT %s FROM %s WHERE %s ORDER BY %s) TO STDOUT (FORMAT binary)", pgtable.QuoteColumns("", v.ColumnNames),
-			v.Table.QuotedName(), v.BuildRangeCondition(part.Start, part.End), v.Table.BuildScanOrder())
+		query := "COPY (" + v.BuildScanQuery(part.Start, part.End) + ") TO STDOUT (FORMAT binary)"
 		if _, err := v.connection.PgConn().CopyTo(ctx, writer, query); err != nil {
 			return err
 		}

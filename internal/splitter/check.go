@@ -39,7 +39,7 @@ func (s *Service) serveCheck(ctx context.Context, _ string, _ admin.Empty) (admi
 		description, err := s.describeNode(ctx, record.Address)
 		return nodeObservation{record, description, err}
 	})
-	findings := []admin.Finding{checkReachability(o, nodes), checkDescriptors(nodes)}
+	findings := []admin.Finding{checkReachability(o, nodes, s.Cluster.PostgreSQL != nil), checkDescriptors(nodes)}
 	if s.Hooks.Check != nil {
 		findings = append(findings, s.Hooks.Check(ctx)...)
 	}
@@ -47,8 +47,12 @@ func (s *Service) serveCheck(ctx context.Context, _ string, _ admin.Empty) (admi
 		sample, err := s.sampleRows(ctx, total)
 		findings = append(findings,
 			s.checkSchema(nodes, err), s.checkDisk(o, nodes), checkRetention(&total.statistics),
-			s.checkSkew(sample, total.statistics.HotShardKeys), estimateDuration(&total.statistics, nodes),
+			s.checkSkew(sample, total.statistics.HotShardKeys),
 		)
+		// A back end that has measured its own speed has a better estimate.
+		if !slices.ContainsFunc(findings, func(finding admin.Finding) bool { return finding.Name == "duration" }) {
+			findings = append(findings, estimateDuration(&total.statistics, nodes))
+		}
 	}
 	hasFailed := slices.ContainsFunc(findings, func(finding admin.Finding) bool { return finding.Severity == admin.SeverityFailure })
 	return admin.CheckResult{HasPassed: !hasFailed, Findings: findings}, nil
@@ -58,7 +62,8 @@ func newFinding(name string, severity admin.Severity, fix, format string, args .
 	return admin.Finding{Name: name, Severity: severity, Message: fmt.Sprintf(format, args...), Fix: fix}
 }
 
-func checkReachability(o *observation, nodes []nodeObservation) admin.Finding {
+// checkReachability leaves PostgreSQL tables to Hooks.Check, which can tell a closed port from a missing privilege.
+func checkReachability(o *observation, nodes []nodeObservation, usesPostgreSQL bool) admin.Finding {
 	var silent []string
 	for _, node := range nodes {
 		if node.err != nil {
@@ -68,7 +73,10 @@ func checkReachability(o *observation, nodes []nodeObservation) admin.Finding {
 	if o.controllerErr != nil {
 		silent = append(silent, "the controller")
 	}
-	for _, store := range o.stores {
+	stores := slices.DeleteFunc(slices.Clone(o.stores), func(store storeObservation) bool {
+		return !store.target.IsProjected && (usesPostgreSQL || store.target.Log == change.NoLog)
+	})
+	for _, store := range stores {
 		if store.err != nil {
 			silent = append(silent, store.target.Name)
 		}
@@ -77,7 +85,7 @@ func checkReachability(o *observation, nodes []nodeObservation) admin.Finding {
 		return newFinding("reachability", admin.SeverityFailure, "start the nodes that are down (`tablesplit cluster up` on a local cluster), and open their ports",
 			"%d parties do not answer: %s", len(silent), strings.Join(silent[:min(len(silent), 6)], ", "))
 	}
-	return newFinding("reachability", admin.SeverityOK, "", "all %d nodes and %d stores answer", len(nodes), len(o.stores))
+	return newFinding("reachability", admin.SeverityOK, "", "all %d nodes and %d stores answer", len(nodes), len(stores))
 }
 
 func (s *Service) checkSchema(nodes []nodeObservation, sampleErr error) admin.Finding {

@@ -44,6 +44,7 @@ func (s *Service) serveHandoff(ctx context.Context, principal string, request ad
 	}
 	outcome, err := handoff.Run(ctx, s.Topology.WithGeneration(state.SplitGeneration), handoff.Request{
 		Shards: request.Shards, ToShards: request.ToShards, DryRun: request.DryRun, CommandGeneration: state.LastGeneration,
+		RelaxConstraints: request.RelaxConstraints,
 	})
 	result.MaxStallSeconds = outcome.MaxStall.Seconds()
 	for _, shard := range outcome.Shards {

@@ -22,8 +22,8 @@ func (s *Service) serveStart(ctx context.Context, principal string, _ admin.Empt
 		if state, err := s.readTotalState(ctx); err != nil || state.CheckGeneration(intent.SplitGeneration) == nil {
 			return admin.Empty{}, s.repeatPreparation(ctx)
 		}
-	} else if intent.GetOperation() == nil {
-		if err := s.requirePassedCheck(ctx); err != nil {
+	} else if intent.GetOperation() == nil && s.Hooks.CheckStart != nil {
+		if err := s.Hooks.CheckStart(ctx); err != nil {
 			return admin.Empty{}, err
 		}
 	}
@@ -36,19 +36,6 @@ func (s *Service) repeatPreparation(ctx context.Context) error {
 		return nil
 	}
 	return s.Hooks.Prepare(ctx)
-}
-
-// requirePassedCheck returns the first failure among the back end's own preflight findings.
-func (s *Service) requirePassedCheck(ctx context.Context) error {
-	if s.Hooks.Check == nil {
-		return nil
-	}
-	for _, finding := range s.Hooks.Check(ctx) {
-		if finding.Severity == admin.SeverityFailure {
-			return failure.New(failure.Refused, "%s; fix: %s", finding.Message, finding.Fix)
-		}
-	}
-	return nil
 }
 
 func (s *Service) serveRebuild(ctx context.Context, principal, name string) (admin.Empty, error) {

@@ -38,6 +38,8 @@ type Options struct {
 type Hooks struct {
 	// Check returns the back end's own preflight findings.
 	Check func(ctx context.Context) []admin.Finding
+	// CheckStart returns Refused for those findings that prevent a start, and not only a cutover.
+	CheckStart func(ctx context.Context) error
 	// Prepare and CleanUp are those of lifecycle.Driver.
 	Prepare func(ctx context.Context) error
 	CleanUp func(ctx context.Context, target change.Target) error

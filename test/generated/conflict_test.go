@@ -25,7 +25,7 @@ func TestOperatorResolvesConflictBetweenShards(t *testing.T) {
 	d.runCommand("start")
 	d.runCommand("wait --until copied")
 	d.runCommand("verify")
-	d.runHandoff("cutover")
+	d.runHandoff("cutover --relax-constraints")
 	d.executeSQL(d.shards[0], fmt.Sprintf("INSERT INTO seats VALUES (70001, %d, 7)", findAccount(0)))
 	d.runCommand("wait --until caught-up")
 	d.executeSQL(d.shards[1], fmt.Sprintf("INSERT INTO seats VALUES (70002, %d, 7)", findAccount(1)))

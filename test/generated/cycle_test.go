@@ -36,7 +36,7 @@ func runCycle(t *testing.T, seed uint64) {
 	a.readInitialRows()
 	d.startNodes(generated.name)
 
-	const cutover = "cutover"
+	const cutover = "cutover --relax-constraints"
 	a.runUnderLoad(loadOptions{movesRows: true, isFilling: true}, func(func()) {
 		d.runCommand("check")
 		d.runCommand("start")

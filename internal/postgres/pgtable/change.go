@@ -36,7 +36,7 @@ var errMalformedChange = errors.New("the message is malformed")
 
 // NewChangeParser returns a parser that needs SetRelation before its first change.
 func (m *Mapping) NewChangeParser() *ChangeParser {
-	return &ChangeParser{codec: m.NewCodec(), relationErr: errMalformedChange, oldFields: make([][]byte, len(m.codecs)), newFields: make([][]byte, len(m.codecs))}
+	return &ChangeParser{codec: m.newLogCodec(), relationErr: errMalformedChange, oldFields: make([][]byte, len(m.codecs)), newFields: make([][]byte, len(m.codecs))}
 }
 
 // SetRelation takes the definition that the table had when the following changes were made.
@@ -111,7 +111,7 @@ func (p *ChangeParser) parseTuple(data []byte, tags string, fields, unchanged []
 		var field []byte
 		kind, isValid := data[0], true
 		switch data = data[1:]; {
-		case kind == pglogrepl.TupleDataTypeBinary, kind == pglogrepl.TupleDataTypeText && index < 0:
+		case kind == pglogrepl.TupleDataTypeBinary, kind == pglogrepl.TupleDataTypeText && (index < 0 || p.codec.IsText):
 			field, data, isValid = CutField(data)
 		case kind == pglogrepl.TupleDataTypeToast && index >= 0 && unchanged != nil && unchanged[index] != nil:
 			field = unchanged[index]

@@ -2,6 +2,8 @@ package pgtable
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
@@ -26,7 +28,17 @@ func (m *Mapping) NewCodec() *Codec {
 	return &Codec{Mapping: m, fields: make([][]byte, len(m.codecs)), cells: make([][]byte, len(m.codecs))}
 }
 
-// AppendRow appends to dst the key and the value of a row, given as one field in binary format per column. A nil field is NULL.
+// newLogCodec returns a Codec that reads the fields of the log, which are all in text format if one is.
+func (m *Mapping) newLogCodec() *Codec {
+	logMapping := *m
+	logMapping.codecs = slices.Clone(m.codecs)
+	for i := range logMapping.codecs {
+		logMapping.codecs[i].isText = m.IsText
+	}
+	return logMapping.NewCodec()
+}
+
+// AppendRow appends to dst the key and the value of a row, given as the fields of BuildSelectList. A nil field is NULL.
 func (c *Codec) AppendRow(dst []byte, fields [][]byte) (grown, key, value []byte, err error) {
 	c.arena = c.arena[:0]
 	for i, field := range fields {
@@ -103,19 +115,26 @@ func (c *Codec) appendField(dst []byte, index int) ([]byte, error) {
 	return dst, nil
 }
 
-// AppendCopyRow appends a row of a binary COPY of ColumnNames.
+// AppendCopyRow appends a row of BuildCopyStatement. Unless IsText is set, the data needs CopyHeader and CopyTrailer.
 func (c *Codec) AppendCopyRow(dst, key, value []byte) (_ []byte, err error) {
-	c.cells, err = c.Schema.DecodeCells(c.cells, key, value)
-	dst = bigEndian.AppendUint16(dst, uint16(len(c.cells)))
+	if c.cells, err = c.Schema.DecodeCells(c.cells, key, value); err == nil && c.IsText {
+		return c.appendTextCopyRow(dst)
+	}
+	dst = bigEndian.AppendUint16(dst, uint16(len(c.WrittenColumnNames)))
 	for i := 0; err == nil && i < len(c.cells); i++ {
-		dst, err = c.appendField(dst, i)
+		if c.codecs[i].Generated == "" {
+			dst, err = c.appendField(dst, i)
+		}
 	}
 	return dst, err
 }
 
-// AppendArrayRow adds a row to an array of the table's row type in binary format, which it starts if array is empty.
+// AppendArrayRow adds a row to an array of the table's row type, which it starts if array is empty.
 func (c *Codec) AppendArrayRow(array, key, value []byte) (_ []byte, err error) {
 	const lengthOffset = 12
+	if c.cells, err = c.Schema.DecodeCells(c.cells, key, value); err == nil && c.IsText {
+		return c.appendTextArrayRow(array)
+	}
 	if len(array) == 0 {
 		// The dimension count, NULL flag, element type (ignored for a user type), length and lower bound.
 		for _, field := range []uint32{1, 0, 0, 0, 1} {
@@ -125,10 +144,68 @@ func (c *Codec) AppendArrayRow(array, key, value []byte) (_ []byte, err error) {
 	bigEndian.PutUint32(array[lengthOffset:], bigEndian.Uint32(array[lengthOffset:])+1)
 	start := len(array)
 	array = bigEndian.AppendUint32(append(array, 0, 0, 0, 0), uint32(len(c.cellIndexes)))
-	c.cells, err = c.Schema.DecodeCells(c.cells, key, value)
 	for i := 0; err == nil && i < len(c.cellIndexes); i++ {
 		array, err = c.appendField(bigEndian.AppendUint32(array, c.Table.Columns[i].TypeOID), c.cellIndexes[i])
 	}
 	bigEndian.PutUint32(array[start:], uint32(len(array)-start-4))
 	return array, err
+}
+
+// BuildArrayArgument returns the query argument for the result of AppendArrayRow. pgx sends a string in text format.
+func (c *Codec) BuildArrayArgument(array []byte) any {
+	if c.IsText {
+		return "{" + string(array) + "}"
+	}
+	return array
+}
+
+// encodeTextField returns the text format of a non-NULL cell. The result is valid until the next call.
+func (c *Codec) encodeTextField(index int) (_ []byte, err error) {
+	if c.arena, err = c.codecs[index].encodeText(c.arena[:0], c.cells[index]); err != nil {
+		return nil, &schema.ColumnError{Column: c.ColumnNames[index], Err: err}
+	}
+	return c.arena, nil
+}
+
+func (c *Codec) appendTextCopyRow(dst []byte) ([]byte, error) {
+	for i, cell := range c.cells {
+		if c.codecs[i].Generated != "" {
+			continue
+		}
+		if cell == nil {
+			dst = append(dst, "\\N\t"...)
+			continue
+		}
+		text, err := c.encodeTextField(i)
+		if err != nil {
+			return dst, err
+		}
+		dst = append(append(dst, copyEscaper.Replace(string(text))...), '\t')
+	}
+	dst[len(dst)-1] = '\n'
+	return dst, nil
+}
+
+var copyEscaper = strings.NewReplacer(`\`, `\\`, "\t", `\t`, "\n", `\n`, "\r", `\r`)
+
+// appendTextArrayRow appends a record literal as a quoted array element, so each character is escaped twice.
+func (c *Codec) appendTextArrayRow(array []byte) ([]byte, error) {
+	if len(array) > 0 {
+		array = append(array, ',')
+	}
+	array = append(array, `"(`...)
+	for position, index := range c.cellIndexes {
+		if position > 0 {
+			array = append(array, ',')
+		}
+		if index < 0 || c.cells[index] == nil {
+			continue
+		}
+		text, err := c.encodeTextField(index)
+		if err != nil {
+			return array, err
+		}
+		array = append(appendEscaped(append(array, `\"`...), text, `"\`, `\\\`), `\"`...)
+	}
+	return append(array, `)"`...), nil
 }

@@ -15,8 +15,8 @@ import (
 
 func newTestMapping(t testing.TB) *Mapping {
 	table := &Table{Name: "t", PrimaryKey: []string{"a"}}
-	for i, oid := range []uint32{pgtype.Int4OID, pgtype.TextOID, pgtype.NumericOID, pgtype.TimestamptzOID, pgtype.JSONBOID, pgtype.Float4OID, pgtype.DateOID, pgtype.Int4ArrayOID} {
-		table.Columns = append(table.Columns, Column{Name: string(rune('a' + i)), TypeOID: oid, BaseOID: oid, HasBinaryIO: true, IsArray: oid == pgtype.Int4ArrayOID})
+	for i, oid := range []uint32{pgtype.Int4OID, pgtype.TextOID, pgtype.NumericOID, pgtype.TimestamptzOID, pgtype.JSONBOID, pgtype.Float4OID, pgtype.DateOID, pgtype.ByteaOID} {
+		table.Columns = append(table.Columns, Column{Name: string(rune('a' + i)), TypeOID: oid, BaseOID: oid, HasBinaryIO: true})
 	}
 	target, err := schema.New(table.DeriveDefinition("b"))
 	if err != nil {
@@ -51,7 +51,7 @@ func TestNumericAgreesWithPgx(t *testing.T) {
 func TestFixedWidthFieldsRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		oid := rapid.SampledFrom([]uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.DateOID, pgtype.TimestampOID}).Draw(t, "oid")
-		codec := cellCodec{&Column{BaseOID: oid}, typeMappings[oid].width}
+		codec := newTestCodec(oid)
 		bits := rapid.OneOf(rapid.Int64(), rapid.SampledFrom([]int64{math.MinInt64, math.MaxInt64})).Draw(t, "bits")
 		field := bigEndian.AppendUint64(nil, uint64(bits))[:codec.width]
 		cell, _, _ := codec.decode(nil, field)
@@ -62,7 +62,7 @@ func TestFixedWidthFieldsRoundTrip(t *testing.T) {
 }
 
 func TestIntegerOutOfRangeIsRefused(t *testing.T) {
-	codec := cellCodec{&Column{BaseOID: pgtype.Int2OID}, 2}
+	codec := newTestCodec(pgtype.Int2OID)
 	for _, value := range []int64{math.MaxInt16 + 1, math.MinInt16 - 1} {
 		if _, err := codec.encode(nil, schema.AppendInt64(nil, value)); err == nil {
 			t.Errorf("%d was encoded as a smallint", value)

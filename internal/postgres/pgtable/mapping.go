@@ -1,211 +1,133 @@
 package pgtable
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
-// Mapping relates a schema to a table with the same columns. It is immutable.
+// Mapping relates a schema to a table with the same columns. It is immutable once it is shared.
+//
+// Only the types in typeMappings have a binary format that is known to be portable. Others may have none, contain OIDs,
+// or reject their own output. Every type has a text format, on which pg_dump relies, so those columns use it.
 type Mapping struct {
 	Table  *Table
 	Schema *schema.Schema
-	// ColumnNames are the schema's columns, in the order of the fields that a Codec reads and writes.
+	// ColumnNames are the schema's columns, in the order of the fields that a Codec reads.
 	ColumnNames []string
-	codecs      []cellCodec
-	// cellIndexes has the schema's index of each table column, or -1 for a generated one.
+	// WrittenColumnNames is ColumnNames without the generated columns, which the schema has if they are in the key.
+	WrittenColumnNames []string
+	// IsText means that some column needs the text format. The log, COPY FROM and an array of rows have one format
+	// for all columns, and so use text then. Queries still return the other columns in binary format.
+	IsText bool
+	// FormatFunction names a SQL function that returns a value's text under TextSettings.
+	// If it is empty, the sessions that run the mapping's SQL must have those settings.
+	FormatFunction string
+
+	codecs []cellCodec
+	keys   []keyColumn
+	// cellIndexes has the schema's index of each table column, or -1 if the schema lacks it.
 	cellIndexes []int
 }
 
-type keyType struct {
-	// parameterType is the type in which a query receives the column's values.
-	parameterType string
-	// encoding is SQL for schema.AppendKeyCell, with %[1]s for the value.
-	encoding   string
-	isShardKey bool
-}
-
-const (
-	int64Encoding     = "int8send((%[1]s)::int8 # (1::int8 << 63))"
-	timestampEncoding = "int8send(floor(extract(epoch FROM %[1]s))::int8 # (1::int8 << 63)) || " +
-		"int4send((extract(microseconds FROM %[1]s)::int4 %% 1000000) * 1000)"
-	dateEncoding = "int8send((%[1]s - date '1970-01-01')::int8 # (1::int8 << 63))"
-)
-
-// addInfinities extends the encoding of a date or a timestamp to the two values that have no arithmetic.
-func addInfinities(cellType schema.Type, encoding string) string {
-	return fmt.Sprintf("CASE %%[1]s WHEN 'infinity' THEN decode('%x', 'hex') WHEN '-infinity' THEN decode('%x', 'hex') ELSE %s END",
-		cellType.EncodeInfinity(1), cellType.EncodeInfinity(-1), encoding)
-}
-
-var (
-	integerKey = keyType{"int8", int64Encoding, true}
-	textKey    = keyType{"text", "convert_to(%[1]s, 'UTF8') || decode('0001', 'hex')", true}
-	keyTypes   = map[uint32]keyType{
-		pgtype.Int2OID: integerKey, pgtype.Int4OID: integerKey, pgtype.Int8OID: integerKey, pgtype.TextOID: textKey, pgtype.VarcharOID: textKey,
-		pgtype.UUIDOID:        {"uuid", "uuid_send(%[1]s)", true},
-		pgtype.BoolOID:        {"bool", "boolsend(%[1]s)", false},
-		pgtype.DateOID:        {"date", addInfinities(schema.Date, dateEncoding), false},
-		pgtype.TimestampOID:   {"timestamp", addInfinities(schema.Timestamp, timestampEncoding), false},
-		pgtype.TimestamptzOID: {"timestamptz", addInfinities(schema.Timestamp, timestampEncoding), false},
-	}
-)
-
-// NewMapping returns an error that names the first difference between the table and the schema, if there is one.
+// NewMapping returns an error with one line for each difference between the table and the schema, if there is any.
 func NewMapping(table *Table, target *schema.Schema) (*Mapping, error) {
 	m := &Mapping{Table: table, Schema: target}
+	var errs []error
 	for i, expected := range target.Columns() {
-		column := table.FindColumn(expected.Name)
-		switch {
-		case column == nil || column.Generated != "":
-			return nil, fmt.Errorf("the schema has column %q, which table %s lacks or generates", expected.Name, table.QuotedName())
-		case column.GetCellType() != expected.Type:
-			return nil, fmt.Errorf("column %q is %s in the schema, but type %s maps to %s", column.Name, expected.Type, column.SQLType, column.GetCellType())
-		case !column.HasBinaryIO:
-			return nil, fmt.Errorf("type %s of column %q has no binary format", column.SQLType, column.Name)
-		case target.IsKeyColumn(i) && keyTypes[column.BaseOID] == keyType{}:
-			return nil, fmt.Errorf("key column %q has type %s; expected an integer, text, varchar, uuid, boolean, date or timestamp", column.Name, column.SQLType)
-		}
-		m.ColumnNames = append(m.ColumnNames, column.Name)
-		m.codecs = append(m.codecs, cellCodec{column, typeMappings[column.BaseOID].width})
+		errs = append(errs, m.addColumn(expected, target.IsKeyColumn(i)))
+	}
+	if opaque := m.ListOpaqueColumns(); len(opaque) > 0 && m.IsText {
+		errs = append(errs, fmt.Errorf("column %q is bytes in the schema, but other columns need the text format, "+
+			"in which type %s maps to %s", opaque[0].Name, opaque[0].SQLType, opaque[0].GetCellType(false)))
 	}
 	for _, column := range table.Columns {
-		index := slices.Index(m.ColumnNames, column.Name)
-		if index < 0 && column.Generated == "" {
-			return nil, fmt.Errorf("table %s has column %q, which the schema lacks", table.QuotedName(), column.Name)
+		index, isInSchema := target.ColumnIndex(column.Name)
+		if !isInSchema {
+			index = -1
+		}
+		if !isInSchema && column.Generated == "" {
+			errs = append(errs, fmt.Errorf("table %s has column %q, which the schema lacks", table.QuotedName(), column.Name))
 		}
 		m.cellIndexes = append(m.cellIndexes, index)
 	}
 	definition := target.Definition()
-	if actual := table.DeriveDefinition(definition.ShardKey).PrimaryKey; len(table.PrimaryKey) == 0 || !slices.Equal(actual, definition.PrimaryKey) {
-		return nil, fmt.Errorf("the schema's primary_key is %v, but table %s has primary key %v", definition.PrimaryKey, table.QuotedName(), table.PrimaryKey)
+	actual := table.DeriveDefinition(definition.ShardKey).PrimaryKey
+	if len(table.PrimaryKey) == 0 || !slices.Equal(actual, definition.PrimaryKey) {
+		errs = append(errs, fmt.Errorf("the schema's primary_key is %v, but table %s has primary key %v",
+			definition.PrimaryKey, table.QuotedName(), table.PrimaryKey))
+	}
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	for _, index := range target.KeyColumns() {
+		m.keys = append(m.keys, keyColumn{cellCodec: m.codecs[index], mapping: m, index: index})
 	}
 	return m, nil
 }
 
-// HasSQLShardKey reports whether SQL can compute the shard, because the shard key's text is the same in PostgreSQL.
-func (m *Mapping) HasSQLShardKey() bool {
-	return keyTypes[m.codecs[m.Schema.ShardKeyColumn()].BaseOID].isShardKey
-}
-
-// GetShardKeyType returns the SQL type in which a query receives the shard key.
-func (m *Mapping) GetShardKeyType() string {
-	return keyTypes[m.codecs[m.Schema.ShardKeyColumn()].BaseOID].parameterType
-}
-
-// BuildKeyExpression returns SQL for the encoded key of the row variable with the given name.
-func (m *Mapping) BuildKeyExpression(row string) string {
-	var parts []string
-	for _, index := range m.Schema.KeyColumns() {
-		parts = append(parts, fmt.Sprintf(keyTypes[m.codecs[index].BaseOID].encoding, row+"."+Quote(m.ColumnNames[index])))
+func (m *Mapping) addColumn(expected schema.Column, isKey bool) error {
+	column := m.Table.FindColumn(expected.Name)
+	if column == nil || column.Generated != "" && !isKey {
+		return fmt.Errorf("the schema has column %q, which table %s lacks or generates", expected.Name, m.Table.QuotedName())
 	}
-	return strings.Join(parts, " || ")
-}
-
-// BuildKeySource returns a FROM item named "given" that has the key columns, from the parameters of BuildKeyArguments.
-func (m *Mapping) BuildKeySource() string {
-	var parameters []string
-	for i, index := range m.Schema.KeyColumns() {
-		parameters = append(parameters, fmt.Sprintf("$%d::%s[]", i+1, keyTypes[m.codecs[index].BaseOID].parameterType))
+	// A column outside the key may be declared as bytes, to get its binary format.
+	if actual := column.GetCellType(isKey); actual != expected.Type && (isKey || expected.Type != schema.Bytes) {
+		return fmt.Errorf("column %q is %s in the schema, but type %s maps to %s",
+			column.Name, expected.Type, column.SQLType, actual)
 	}
-	return "unnest(" + strings.Join(parameters, ", ") + ") AS given(" + QuoteColumns("", m.Schema.Definition().PrimaryKey) + ")"
-}
-
-// BuildKeyArguments returns one array per key column.
-func (m *Mapping) BuildKeyArguments(keys [][]byte) ([]any, error) {
-	columns := make([][]any, len(m.Schema.KeyColumns()))
-	var cells [][]byte
-	for _, key := range keys {
-		var err error
-		if cells, err = m.Schema.DecodeCells(cells, key, nil); err != nil {
-			return nil, err
-		}
-		for i, index := range m.Schema.KeyColumns() {
-			columns[i] = append(columns[i], m.Schema.Columns()[index].Type.DecodeValue(cells[index]))
-		}
-	}
-	arguments := make([]any, len(columns))
-	for i := range columns {
-		arguments[i] = columns[i]
-	}
-	return arguments, nil
-}
-
-// BuildLookupCondition returns a condition on the row named "stored" whose parameters, from number first on,
-// are those of BuildLookupArguments.
-func (m *Mapping) BuildLookupCondition(first int) string {
-	var conditions []string
-	for i, index := range m.Schema.KeyColumns() {
-		conditions = append(conditions, fmt.Sprintf("stored.%s = $%d::%s", Quote(m.ColumnNames[index]), first+i, keyTypes[m.codecs[index].BaseOID].parameterType))
-	}
-	return strings.Join(conditions, " AND ")
-}
-
-// BuildLookupArguments returns the value of each key column.
-func (m *Mapping) BuildLookupArguments(key []byte) ([]any, error) {
-	if err := m.ValidateKey(key); err != nil {
-		return nil, err
-	}
-	arguments, err := m.BuildKeyArguments([][]byte{key})
-	for i := range arguments {
-		arguments[i] = arguments[i].([]any)[0]
-	}
-	return arguments, err
-}
-
-// ValidateKey returns an error for a valid key of the schema that the table cannot store exactly.
-func (m *Mapping) ValidateKey(key []byte) error {
-	var buffer [64]byte
-	cells, err := m.Schema.DecodeCells(make([][]byte, 0, 16), key, nil)
-	if err != nil {
-		return err
-	}
-	for _, index := range m.Schema.KeyColumns() {
-		if _, err := m.codecs[index].encode(buffer[:0], cells[index]); err != nil {
-			return &schema.ColumnError{Column: m.ColumnNames[index], Err: err}
-		}
-		if m.Schema.Columns()[index].Type == schema.Timestamp && bigEndian.Uint32(cells[index][8:])%1000 != 0 {
-			return &schema.ColumnError{Column: m.ColumnNames[index], Err: errors.New("PostgreSQL cannot store a fraction of a microsecond in a key")}
-		}
+	codec := newCellCodec(column, expected.Type, isKey)
+	m.codecs, m.ColumnNames = append(m.codecs, codec), append(m.ColumnNames, column.Name)
+	m.IsText = m.IsText || codec.isText
+	if column.Generated == "" {
+		m.WrittenColumnNames = append(m.WrittenColumnNames, column.Name)
 	}
 	return nil
 }
 
-// BuildRangeCondition returns a condition on the primary key that holds for at least the keys from start through end.
-// A bound takes effect if it is a key, or a key followed by a zero byte.
-func (m *Mapping) BuildRangeCondition(start, end []byte) string {
-	condition := "true"
-	for i, bound := range [][]byte{start, end} {
-		literals, isKey := m.formatLiterals(bound)
-		if !isKey {
-			literals, isKey = m.formatLiterals(bytes.TrimSuffix(bound, []byte{0}))
+// ListOpaqueColumns returns the columns whose cells are the binary format of a type other than bytea.
+func (m *Mapping) ListOpaqueColumns() (columns []*Column) {
+	for _, codec := range m.codecs {
+		if codec.cellType == schema.Bytes && codec.mappedOID == 0 {
+			columns = append(columns, codec.Column)
 		}
-		if !isKey {
-			continue
-		}
-		condition += fmt.Sprintf(" AND (%s) %s (%s)", m.Table.BuildScanOrder(), []string{">=", "<="}[i], strings.Join(literals, ", "))
 	}
-	return condition
+	return columns
 }
 
-// formatLiterals returns the primary key's values in key as SQL, or false if the table cannot have that key.
-func (m *Mapping) formatLiterals(key []byte) (literals []string, isKey bool) {
-	cells, err := m.Schema.DecodeCells(nil, key, nil)
-	if err != nil || m.ValidateKey(key) != nil {
-		return nil, false
+// buildTextExpression returns SQL for the text format of value. A cast to text gives another result for some types.
+func buildTextExpression(formatFunction, value string) string {
+	if formatFunction != "" {
+		return formatFunction + "(" + value + ")"
 	}
-	for _, index := range m.Schema.KeyColumns()[:len(m.Table.PrimaryKey)] {
-		cellType, cell := m.Schema.Columns()[index].Type, cells[index]
-		if cellType.ValidateCell(cell) != nil && cellType.GetInfinitySign(cell) == 0 {
-			return nil, false
+	return fmt.Sprintf("(CASE WHEN num_nulls(%[1]s) = 0 THEN concat(%[1]s) END)", value)
+}
+
+// buildSelectList returns the fields that Codec.AppendRow takes, with prefix before each column's name.
+func (m *Mapping) buildSelectList(prefix, formatFunction string) string {
+	items := make([]string, len(m.codecs))
+	for i, codec := range m.codecs {
+		items[i] = prefix + Quote(codec.Name)
+		if codec.isText {
+			items[i] = buildTextExpression(formatFunction, items[i])
 		}
-		literals = append(literals, QuoteLiteral(string(cellType.AppendText(nil, cell)))+"::"+keyTypes[m.codecs[index].BaseOID].parameterType)
 	}
-	return literals, true
+	return strings.Join(items, ", ")
+}
+
+// BuildRecordExpression returns SQL for the argument of Codec.AppendRecord, from the row variable with the given name.
+func (m *Mapping) BuildRecordExpression(row string) string {
+	return "record_send(ROW(" + m.buildSelectList(row+".", m.FormatFunction) + "))"
+}
+
+// BuildCopyStatement returns the COPY FROM statement for the rows of Codec.AppendCopyRow.
+func (m *Mapping) BuildCopyStatement() string {
+	statement := "COPY " + m.Table.QuotedName() + " (" + QuoteColumns("", m.WrittenColumnNames) + ") FROM STDIN"
+	if m.IsText {
+		return statement
+	}
+	return statement + " (FORMAT binary)"
 }

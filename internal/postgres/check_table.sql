@@ -1,0 +1,48 @@
+-- Follows pgtable.BuildUsedTypes, and selects the Problems of the user's table, whose OID is $1. $2 is the shard key.
+SELECT true, format('table %s %s', c.oid::regclass, text), fix FROM pg_class c, LATERAL (VALUES
+  (relkind <> 'r' OR EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent)),
+    'is not a plain table: partitions, inheritance and views are not supported', 'split a plain table'),
+  (relpersistence <> 'p', 'is not logged', format('ALTER TABLE %s SET LOGGED', c.oid::regclass)),
+  (NOT pg_has_role(relowner, 'USAGE'), 'belongs to another role', format('GRANT %s TO %I', relowner::regrole, current_user)),
+  (row_security_active(c.oid), 'has row security that would hide rows from the copy',
+    format('ALTER ROLE %I BYPASSRLS', current_user)),
+  (EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid), 'has rules', format('DROP RULE ... ON %s', c.oid::regclass))
+) AS problem(is_present, text, fix) WHERE c.oid = $1 AND is_present
+
+UNION ALL SELECT true, format('column %I is a virtual generated column, which REPLICA IDENTITY FULL does not allow', attname),
+  format('ALTER TABLE %s DROP COLUMN %I, and add it again as STORED', attrelid::regclass, attname)
+FROM pg_attribute WHERE attrelid = $1 AND attgenerated = 'v' AND NOT attisdropped
+
+UNION ALL SELECT true, format('publication %I publishes the table without its generated columns, or with a column list, '
+    'which REPLICA IDENTITY FULL does not allow', pubname),
+  format('ALTER PUBLICATION %I: remove the column list, and SET (publish_generated_columns = stored)', pubname)
+FROM pg_publication p WHERE (pubupdate OR pubdelete) AND (
+  EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = $1 AND prattrs IS NOT NULL)
+  OR to_jsonb(p) ->> 'pubgencols' = 'n' AND $1 IN (SELECT relid FROM pg_get_publication_tables(pubname::text))
+    AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = $1 AND attgenerated <> '' AND NOT attisdropped))
+
+UNION ALL SELECT true, format('primary key %I is deferrable, so the log can show two rows with one key', conname),
+  format('ALTER TABLE %s DROP CONSTRAINT %I, ADD CONSTRAINT %2$I %s', conrelid::regclass, conname,
+    regexp_replace(pg_get_constraintdef(oid), ' DEFERRABLE( INITIALLY DEFERRED)?$', ''))
+FROM pg_constraint WHERE conrelid = $1 AND contype = 'p' AND condeferrable
+
+UNION ALL SELECT true,
+  format('shard key %I has a nondeterministic collation, so equal values can belong to different shards', attname),
+  format('ALTER TABLE %s ALTER %I TYPE %s COLLATE "C"', attrelid::regclass, attname, format_type(atttypid, atttypmod))
+FROM pg_attribute JOIN pg_collation ON pg_collation.oid = attcollation
+WHERE attrelid = $1 AND attname = $2::text AND NOT collisdeterministic
+
+UNION ALL SELECT true, format('key column %I is generated, and the log has such columns only from version 18', attname),
+  'upgrade to PostgreSQL 18 or later'
+FROM pg_attribute WHERE attrelid = $1 AND attgenerated = 's' AND current_setting('server_version_num')::int < 180000
+  AND (attname = $2::text OR attnum IN (SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = $1 AND contype = 'p'))
+
+UNION ALL SELECT true, format('column %I contains type %s, and so an OID that means something else in a shard''s database',
+    column_name, min(type::regtype::text)),
+  'store a large object as bytea, a catalog name as text, and another oid as bigint'
+FROM used JOIN pg_type t ON t.oid = type WHERE type < 10000 AND typname ~ '^(oid$|reg)' AND typname <> 'regconfig'
+GROUP BY column_name
+
+UNION ALL SELECT true, format('trigger %I would fire a second time for the rows that the shards send back', tgname),
+  format('ALTER TABLE %s ENABLE TRIGGER %I', tgrelid::regclass, tgname)
+FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal AND tgenabled IN ('A', 'R') AND tgname NOT LIKE 'tablesplit\_%'

@@ -1,0 +1,90 @@
+package pgddl
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
+)
+
+// Sequence fills a column. The source issues its values up to a limit, and the shards divide those above it.
+// The limit is stored only as the source's MAXVALUE, so that it outlasts the split.
+type Sequence struct {
+	// Column is the first column that the sequence fills. Column.Sequence is the sequence's qualified name.
+	Column                    *pgtable.Column
+	Name, Type, Owner         string
+	Increment, Maximum, Cache int64
+	// IsOwned means that the session has the owner's privileges. LastValue is 0 otherwise.
+	IsOwned   bool
+	LastValue int64
+}
+
+// SequenceRange is the values that one table's sequence may issue.
+type SequenceRange struct{ First, Last int64 }
+
+// limitAlignment tells a MAXVALUE that GetLimit chose from one that the user chose.
+const limitAlignment = 1024
+
+// ReadSequences returns the sequences that fill the table's columns.
+func ReadSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) (sequences []Sequence, err error) {
+	for i, column := range table.Columns {
+		isListed := slices.ContainsFunc(sequences, func(other Sequence) bool { return other.Column.Sequence == column.Sequence })
+		if column.Sequence == "" || isListed {
+			continue
+		}
+		s := Sequence{Column: &table.Columns[i]}
+		err := connection.QueryRow(ctx, `SELECT relname::text, seqtypid::regtype::text, relowner::regrole::text,
+			seqincrement, seqmax, seqcache, pg_has_role(relowner, 'USAGE')
+			FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE seqrelid = $1::text::regclass`, column.Sequence).
+			Scan(&s.Name, &s.Type, &s.Owner, &s.Increment, &s.Maximum, &s.Cache, &s.IsOwned)
+		if err == nil && s.IsOwned {
+			err = connection.QueryRow(ctx, "SELECT last_value FROM "+column.Sequence).Scan(&s.LastValue)
+		}
+		if err != nil {
+			return nil, err
+		}
+		sequences = append(sequences, s)
+	}
+	return sequences, nil
+}
+
+// getBounds returns the limit of a sequence that has most of its values left, and the highest value of the column.
+func (s *Sequence) getBounds() (usualLimit, highest int64) {
+	switch s.Column.BaseOID {
+	case pgtype.Int2OID:
+		return 1<<14 - 1, math.MaxInt16
+	case pgtype.Int4OID:
+		return 1<<30 - 1, math.MaxInt32
+	}
+	if digitCount, isBounded := s.Column.GetIntegerDigitCount(); isBounded && digitCount < 16 {
+		highest = int64(math.Pow10(digitCount)) - 1
+		return highest / 2, highest
+	}
+	return 1 << 52, math.MaxInt64 // The shards then stay at or below 2^53, where JSON numbers are exact.
+}
+
+// GetLimit returns the last value that the source may issue: the limit that it has, or else one that leaves it
+// at least a third of the remaining values.
+func (s *Sequence) GetLimit() int64 {
+	usualLimit, highest := s.getBounds()
+	switch {
+	case s.Maximum == usualLimit, s.Maximum > usualLimit && s.Maximum < highest && (s.Maximum+1)%limitAlignment == 0:
+		return s.Maximum
+	case s.LastValue <= usualLimit/2:
+		return usualLimit
+	default:
+		return min(highest, (s.LastValue+(highest-s.LastValue)/2)|(limitAlignment-1))
+	}
+}
+
+// GetRange returns the values that a shard may issue.
+func (s *Sequence) GetRange(shard, shardCount int) SequenceRange {
+	_, highest := s.getBounds()
+	limit := s.GetLimit()
+	span := min(limit, highest-limit) / int64(shardCount)
+	return SequenceRange{First: limit + 1 + int64(shard)*span, Last: limit + int64(shard+1)*span}
+}

@@ -1,0 +1,115 @@
+-- Follows relationsClause, and selects the objects that belong to the table, in the order of creation.
+-- $2 selects the objects of a combined copy instead of a shard's.
+, table_column AS (
+  SELECT a.*, format('ALTER TABLE %s ALTER %I ', name, attname) AS alteration, format(' on column "%s"', attname) AS suffix,
+    pg_get_expr(adbin, adrelid) AS expression
+  FROM relation r JOIN pg_attribute a ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped
+  LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum WHERE level = 0
+), property(name, definition, statement, is_optional, is_in_combined) AS (
+  SELECT 'the type or generation expression' || suffix,
+    concat_ws(' ', format_type(atttypid, atttypmod), CASE WHEN attgenerated <> '' THEN expression END), '', false, false
+    FROM table_column
+  -- Each shard has sequences of its own.
+  UNION ALL SELECT 'DEFAULT' || suffix, 'DEFAULT ' || coalesce(expression, 'NULL'),
+    alteration || coalesce('SET DEFAULT ' || expression, 'DROP DEFAULT'), false, false
+    FROM table_column WHERE attgenerated = '' AND attidentity = '' AND coalesce(expression, '') !~ 'nextval\('
+  UNION ALL SELECT 'a sequence' || suffix, attidentity::text, '', false, false
+    FROM table_column WHERE attidentity <> '' OR expression ~ 'nextval\('
+  UNION ALL SELECT 'NOT NULL' || suffix, is_set::text,
+    alteration || CASE WHEN is_set THEN 'SET' ELSE 'DROP' END || ' NOT NULL', false, true
+    FROM table_column, LATERAL (SELECT attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
+      WHERE conrelid = attrelid AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated)) state(is_set)
+  UNION ALL SELECT 'the storage' || suffix, settings, alteration || settings, true, true FROM table_column,
+    format('SET STORAGE %s, ALTER %I SET COMPRESSION %s',
+      CASE attstorage WHEN 'p' THEN 'PLAIN' WHEN 'm' THEN 'MAIN' WHEN 'e' THEN 'EXTERNAL' ELSE 'EXTENDED' END, attname,
+      CASE attcompression WHEN 'l' THEN 'lz4' WHEN 'p' THEN 'pglz' ELSE 'DEFAULT' END) settings WHERE attlen = -1
+  UNION ALL SELECT 'the storage parameters' || suffix, settings, format('ALTER TABLE %s SET (%s)', name, settings), true,
+    level = 0 FROM relation, LATERAL (SELECT string_agg(format('%I = %L', option_name, option_value), ', ')
+      FROM pg_options_to_table(reloptions)) parameters(settings) WHERE reloptions IS NOT NULL
+  UNION ALL SELECT 'ENABLE ROW LEVEL SECURITY' || suffix, relrowsecurity::text,
+    format('ALTER TABLE %s %s ROW LEVEL SECURITY', name, CASE WHEN relrowsecurity THEN 'ENABLE' ELSE 'DISABLE' END),
+    false, level = 0 FROM relation
+  UNION ALL SELECT 'FORCE ROW LEVEL SECURITY' || suffix, relforcerowsecurity::text,
+    format('ALTER TABLE %s %s FORCE ROW LEVEL SECURITY', name, CASE WHEN NOT relforcerowsecurity THEN 'NO' END),
+    false, false FROM relation
+  -- tablesplit's role must keep the owner's privileges. If it cannot, the source's owner gets grants instead.
+  UNION ALL SELECT 'the owner' || suffix, relowner::regrole::text,
+    CASE WHEN pg_get_userbyid(relowner) <> current_user THEN 'DO ' || quote_literal(format(
+      'BEGIN IF pg_has_role(%L, ''USAGE'') THEN ALTER TABLE %s OWNER TO %1$I; END IF; END', pg_get_userbyid(relowner), name))
+    END, true, false FROM relation
+), secondary_index AS (
+  SELECT r.name AS table_name, r.relkind = 'p' AS is_partitioned, r.level, r.suffix, indexrelid, i.relname,
+    indisunique AND NOT $2 AS is_unique, c.oid AS constraint_oid, format('"{table schema}".%I', i.relname) AS name,
+    concat('CREATE ', CASE WHEN indisunique AND NOT $2 THEN 'UNIQUE ' END, 'INDEX') AS command,
+    substring(pg_get_indexdef(indexrelid) FROM ' (USING .*)$') AS method,
+    CASE WHEN condeferred THEN 'INITIALLY DEFERRED' WHEN condeferrable THEN 'DEFERRABLE' END AS deferrability
+  FROM relation r JOIN pg_index ON indrelid = r.oid AND indisvalid AND NOT indisexclusion AND NOT (indisprimary AND level = 0)
+  JOIN pg_class i ON i.oid = indexrelid AND NOT i.relispartition
+  LEFT JOIN pg_constraint c ON conrelid = r.oid AND conindid = indexrelid AND contype = 'u' AND NOT $2
+)
+SELECT object FROM (
+  SELECT 1 AS rank, r.level, false AS is_in_combined, jsonb_build_object('Name', format('partition "%s"', r.relname),
+    'Phase', 'table', 'Definition', definition, 'Create', ARRAY[format('CREATE TABLE %s %s', r.name, definition)],
+    'Drop', 'DROP TABLE IF EXISTS ' || r.name, 'Address', 'TABLE ' || r.name, 'Comment', obj_description(r.oid, 'pg_class')
+  ) AS object
+  FROM relation r JOIN pg_inherits ON inhrelid = r.oid JOIN relation parent ON parent.oid = inhparent,
+    concat_ws(' ', 'PARTITION OF', parent.name, pg_get_expr(r.relpartbound, r.oid),
+      'PARTITION BY ' || pg_get_partkeydef(r.oid)) definition
+
+  UNION ALL SELECT 2, 0, is_in_combined, jsonb_build_object('Name', name, 'Phase', 'table', 'Definition', definition,
+    'Create', array_remove(ARRAY[statement], NULL), 'IsOptional', is_optional) FROM property
+
+  -- An index on a partitioned table cannot be built concurrently, but it attaches the equal indexes of its partitions.
+  UNION ALL SELECT 3, level, level = 0, jsonb_build_object(
+    'Name', format('%sindex "%s"%s', CASE WHEN is_unique THEN 'unique ' END, relname, suffix), 'IsOptional', NOT is_unique,
+    'Phase', CASE WHEN EXISTS (SELECT FROM relation r JOIN pg_constraint ON conrelid = r.oid
+      WHERE contype = 'f' AND conindid = indexrelid) THEN 'table' ELSE 'indexes' END,
+    'Definition', concat_ws(' ', method, constraint_oid IS NOT NULL, deferrability), 'IndexBuilds', builds,
+    'Create', coalesce(attachments, '{}') || CASE WHEN NOT is_partitioned OR $2 THEN '{}'
+      WHEN constraint_oid IS NULL THEN ARRAY[format('%s %I ON %s %s', command, relname, table_name, method)]
+      ELSE ARRAY[format('ALTER TABLE %s ADD CONSTRAINT %I %s', table_name, relname, pg_get_constraintdef(constraint_oid))] END,
+    'Drop', CASE WHEN constraint_oid IS NULL THEN 'DROP INDEX IF EXISTS ' || name
+      ELSE format('ALTER TABLE IF EXISTS %s DROP CONSTRAINT %I', table_name, relname) END,
+    'Address', 'INDEX ' || name, 'Comment', obj_description(indexrelid, 'pg_class'))
+  FROM secondary_index i, LATERAL (
+    SELECT jsonb_agg(jsonb_build_object('Name', format('"{table schema}".%I', leaf.relname), 'Command', command,
+        'Arguments', format('%I ON %s %s', leaf.relname, r.name, method))),
+      array_agg(format('ALTER TABLE %s ADD UNIQUE USING INDEX %I %s', r.name, leaf.relname, deferrability))
+        FILTER (WHERE constraint_oid IS NOT NULL)
+    FROM (SELECT i.indexrelid WHERE NOT is_partitioned OR $2
+      UNION SELECT relid FROM pg_partition_tree(i.indexrelid) WHERE isleaf AND NOT $2) built(oid)
+    JOIN pg_class leaf USING (oid) JOIN pg_index x ON x.indexrelid = leaf.oid JOIN relation r ON r.oid = x.indrelid
+  ) leaves(builds, attachments)
+
+  -- Sinks skip foreign keys, and an exclusion constraint cannot be built concurrently, so both precede the load.
+  UNION ALL SELECT 4, level, level = 0 AND contype = 'c' AND convalidated, jsonb_build_object(
+    'Name', format('constraint "%s"%s', conname, suffix), 'Phase', CASE WHEN convalidated THEN 'table' ELSE 'cutover' END,
+    'Definition', regexp_replace(definition, ' NOT VALID$', ''),
+    'Create', ARRAY[format('ALTER TABLE %s ADD CONSTRAINT %I %s', name, conname, definition)],
+    'Drop', format('ALTER TABLE IF EXISTS %s DROP CONSTRAINT %I', name, conname),
+    'Address', format('CONSTRAINT %I ON %s', conname, name), 'Comment', obj_description(c.oid, 'pg_constraint'))
+  FROM relation r JOIN pg_constraint c ON conrelid = r.oid AND coninhcount = 0 AND conparentid = 0,
+    replace(pg_get_constraintdef(c.oid), format(' REFERENCES %s(', $1::regclass),
+      format(' REFERENCES %s(', (SELECT name FROM relation WHERE level = 0))) definition
+  WHERE contype IN ('c', 'x', 'f') OR contype = 'n' AND NOT convalidated
+    OR contype = 'u' AND (SELECT indisexclusion FROM pg_index WHERE indexrelid = conindid)
+
+  UNION ALL SELECT 5, level, false, jsonb_build_object('Name', format('trigger "%s"%s', tgname, suffix), 'Phase', 'access',
+    'Definition', definition, 'Create', ARRAY[definition], 'Drop', format('DROP TRIGGER %I ON %s', tgname, name),
+    'Address', format('TRIGGER %I ON %s', tgname, name), 'Comment', obj_description(t.oid, 'pg_trigger'),
+    'IsDisabled', tgenabled = 'D')
+  FROM relation r JOIN pg_trigger t ON tgrelid = r.oid AND NOT tgisinternal AND tgparentid = 0,
+    replace(pg_get_triggerdef(t.oid), format(' ON %s ', r.oid::regclass), format(' ON %s ', name)) definition
+  WHERE tgname NOT LIKE 'tablesplit\_%'
+
+  UNION ALL SELECT 6, level, false, jsonb_build_object('Name', format('policy "%s"%s', polname, suffix), 'Phase', 'access',
+    'Definition', definition, 'Create', ARRAY[definition], 'Drop', format('DROP POLICY %I ON %s', polname, name),
+    'Address', format('POLICY %I ON %s', polname, name), 'Comment', obj_description(p.oid, 'pg_policy'))
+  FROM relation r JOIN pg_policy p ON polrelid = r.oid, concat_ws(' ', format('CREATE POLICY %I ON %s', polname, name),
+    CASE WHEN NOT polpermissive THEN 'AS RESTRICTIVE' END, 'FOR',
+    CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' ELSE 'ALL' END,
+    'TO ' || (SELECT string_agg(role::regrole::text, ', ' ORDER BY pg_get_userbyid(role)) FROM unnest(polroles) role
+      WHERE role <> 0),
+    'USING (' || pg_get_expr(polqual, polrelid) || ')', 'WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')'
+  ) definition
+) objects WHERE is_in_combined OR NOT $2 ORDER BY rank, level, object ->> 'Name' COLLATE "C"

@@ -1,0 +1,35 @@
+-- Follows BuildUsedTypes, and selects the Columns of the table with OID $1.
+SELECT a.attname::text, format_type(a.atttypid, a.atttypmod), a.atttypid, base.modifier, b.oid, format_type(b.oid, -1),
+  CASE b.typtype WHEN 'b' THEN CASE WHEN e.oid IS NULL THEN b.typnamespace::regnamespace::text ELSE 'pg_catalog' END
+    ELSE 'pg_catalog' END,
+  b.typtype = 'e', e.oid IS NOT NULL, coalesce(nullif(e.typbasetype, 0), e.oid, 0), coalesce(e.typdelim::text, ','),
+  -- tsquery rejects its own empty value, and a composite includes the OIDs of its fields' types.
+  NOT EXISTS (SELECT FROM used JOIN pg_type part ON part.oid = type WHERE column_name = a.attname
+    AND (part.typsend = 0 OR part.typreceive = 0 OR typname IN ('tsquery', 'regconfig')
+      OR is_field AND type >= 10000)),
+  a.attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
+    WHERE conrelid = a.attrelid AND contype = 'n' AND conkey = ARRAY[a.attnum] AND NOT convalidated),
+  CASE WHEN a.attcollation <> t.typcollation THEN a.attcollation::regcollation::text ELSE '' END,
+  coalesce(c.collprovider = 'd', false),
+  CASE c.collprovider WHEN 'i' THEN false WHEN 'c' THEN c.collcollate IN ('C', 'POSIX')
+    WHEN 'd' THEN (SELECT datlocprovider = 'b' OR datlocprovider = 'c' AND datcollate IN ('C', 'POSIX')
+      FROM pg_database WHERE datname = current_database())
+    ELSE true END,
+  coalesce(c.collisdeterministic, true),
+  coalesce(pg_get_expr(d.adbin, d.adrelid), ''), a.attgenerated::text, a.attidentity::text,
+  coalesce(CASE WHEN a.attidentity <> '' THEN pg_get_serial_sequence(a.attrelid::regclass::text, a.attname) END,
+    (SELECT min(s.seqrelid::regclass::text) FROM pg_depend p JOIN pg_sequence s ON s.seqrelid = p.refobjid
+      WHERE p.classid = 'pg_attrdef'::regclass AND p.objid = d.oid AND p.refclassid = 'pg_class'::regclass), '')
+FROM pg_attribute a
+JOIN pg_type t ON t.oid = a.atttypid
+CROSS JOIN LATERAL (
+  WITH RECURSIVE chain(type, modifier, depth) AS (
+    SELECT a.atttypid, a.atttypmod, 0
+    UNION ALL SELECT typbasetype, greatest(modifier, typtypmod), depth + 1 FROM chain JOIN pg_type ON pg_type.oid = type
+      WHERE typtype = 'd')
+  SELECT type, modifier FROM chain ORDER BY depth DESC LIMIT 1) base
+JOIN pg_type b ON b.oid = base.type
+LEFT JOIN pg_type e ON e.oid = b.typelem AND b.typinput = 'array_in'::regproc
+LEFT JOIN pg_collation c ON c.oid = a.attcollation
+LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
+WHERE a.attrelid = $1 AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum
