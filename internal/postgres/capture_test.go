@@ -285,20 +285,25 @@ func TestChangesAfterARestoreDoNotReusePositions(t *testing.T) {
 
 // The backup has no fence, and its confirmation does not wait for the shards.
 func TestSourceFromBeforeItsFenceIsClosedOnceAShardAnswers(t *testing.T) {
-	for name, isShardServerDown := range map[string]bool{"at once": false, "later": true} {
+	for name, lateShards := range map[string][]int{"at once": nil, "one shard later": {0}, "all shards later": {0, 1}} {
 		t.Run(name, func(t *testing.T) {
 			s := newTwoServerSplit(t)
 			s.createStandby(s.sourceServer)
 			s.handOff(true)
 			s.exec(s.shards[0], buildUpdate(0, "after cutover"))
-			if isShardServerDown {
-				requireNoError(t, s.shardServer.stop(syscall.SIGQUIT))
+			allowConnections := func(isAllowed bool) {
+				for _, shard := range lateShards {
+					database := s.shards[shard].Config().ConnConfig.Database
+					requireNoError(t, s.shardServer.Exec(s.ctx, "postgres",
+						fmt.Sprintf("ALTER DATABASE %s ALLOW_CONNECTIONS %t", database, isAllowed),
+						"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = '"+database+"'"))
+				}
 			}
+			allowConnections(false)
 			s.failOver(s.sourceServer)
-			s.waitUntil(func() error { _, err := s.total.GetState(s.ctx); return err })
-			if isShardServerDown {
-				requireNoError(t, s.shardServer.start())
-			}
+			const isConfirmed = "SELECT bool_or(confirmed_incarnation = %[1]s.get_incarnation()) FROM %[1]s.ownership"
+			s.waitForQuery(s.source, fmt.Sprintf(isConfirmed, s.getMetadata()), "true")
+			allowConnections(true)
 			s.waitForQuery(s.source, "SELECT bool_or(is_owner) FROM "+s.getMetadata()+".route", "false")
 			s.assertSQLState(s.source, buildUpdate(0, "second write side"), pgroute.CodeWrongSide)
 			s.assertConverged()
@@ -321,5 +326,21 @@ func (s *split) assertStreamedVersionsAreFound() {
 			return nil
 		})
 		requireNoError(s.T, err)
+	}
+}
+
+// Plain SQL leaves neither a version nor a tombstone that could outrank the patch.
+func TestPatchFromBeforeATableWasTheWriteSideIsRejected(t *testing.T) {
+	s, id := newShipmentsSplit(t).start(), findShardKey(0, 1)
+	key, _ := s.encodeRow(map[string]any{"shipment_id": id, "account_id": id})
+	patch, err := s.total.ReadRows(s.ctx, [][]byte{key})
+	requireNoError(t, err)
+	s.handOff(true)
+	s.exec(s.shards[0], "DELETE FROM shipments WHERE shipment_id = $1", id)
+	s.handOff(false)
+	err = s.stores[1].Repair(s.ctx, patch)
+	s.assertQuery(s.shards[0], fmt.Sprint("SELECT count(*) FROM shipments WHERE shipment_id = ", id), "0")
+	if !failure.Is(err, failure.BelowFloor) {
+		t.Fatalf("the patch returned error %v, expected BelowFloor", err)
 	}
 }

@@ -17,8 +17,8 @@ import (
 // backup (R12). So each shard's ownership is valid for one incarnation of the database, and is then confirmed against the
 // shard's other store, its peer. Until then the store neither acts as the shard's owner nor becomes it. See journal/review.md.
 //
-// A total table without a fence has never prepared a handoff. Its plain SQL does not wait, and it does not wait for a peer (R18).
-// Any other owner asks the witness if its peer does not answer.
+// A total table without a fence has never prepared a handoff. Its plain SQL does not wait, and the
+// witness confirms it unless it knows better (R18). Any owner asks the witness if its peer does not answer.
 const (
 	isUnconfirmedCondition = "confirmed_incarnation <> {meta}.get_incarnation()"
 	restartLog             = "SELECT {meta}.restart_log($1)"
@@ -98,7 +98,7 @@ func (s *Store) confirmOwnership(ctx context.Context) (isConfirmed bool, err err
 			var found []shardHistory
 			if found, c.err = peer.readHistories(ctx, "shard = $1", c.own.Shard); len(found) > 0 {
 				c.peer = found[0]
-			} else if c.err != nil && (!c.own.hasFence || s.witness.confirmsOwner(ctx, s.options.Log, c.own.Ownership)) {
+			} else if c.err != nil && s.witness.confirmsOwner(ctx, s.options.Log, &c.own) {
 				c.err = nil
 			}
 		}
@@ -187,7 +187,8 @@ func (s *Store) commitConfirmations(ctx context.Context, confirmations []confirm
 			}
 			if shards, hasLostCommits = append(shards, shard.Shard), hasLostCommits || c.hasLostCommits; c.adoptedEpoch != 0 {
 				s.options.Logger.Warn("the server has lost a handoff; the shard's other table is the write side, and this one will be repaired", "store", s.name, "shard", shard.Shard)
-				t.batch.Queue(s.expand("SELECT {meta}.install_fence()"))
+				// The table may have been taking writes, and none may commit after the change of epoch.
+				t.batch.Queue(s.expand("SELECT {meta}.install_fence(), {meta}.drain_writers($1)"), []int{shard.Shard})
 				shard.Epoch = c.adoptedEpoch
 				forgetLog(t.state.State, shard, s.getPeerLog(shard.Shard))
 			}

@@ -62,20 +62,23 @@ func (s *Store) ReconcileWithSinks(ctx context.Context, topology *change.Topolog
 	}
 }
 
-// closeIfHandoffIsLost repeats the confirmation of a total table without a fence, if that did not wait for a shard which has had a handoff.
+// closeIfHandoffIsLost makes the total table s confirm again each shard that it owns, and whose peer has a later epoch.
+// It comes from a backup without a fence then, and was confirmed while that peer was down.
 func (s *Store) closeIfHandoffIsLost(ctx context.Context, own, peers []shardHistory) {
-	isLost := slices.ContainsFunc(own, func(own shardHistory) bool {
-		return !own.hasFence && slices.ContainsFunc(peers, func(peer shardHistory) bool { return peer.Shard == own.Shard && peer.Epoch > own.Epoch })
-	})
-	if !isLost {
+	batch := &pgx.Batch{}
+	for _, peer := range peers {
+		if slices.ContainsFunc(own, func(own shardHistory) bool { return own.Shard == peer.Shard && own.Epoch < peer.Epoch }) {
+			// The conditions exclude a handoff that is in progress, or has ended since own was read.
+			batch.Queue(s.expand(`UPDATE {meta}.ownership SET confirmed_incarnation = ''
+				WHERE shard = $1 AND epoch < $2 AND is_owner AND fence = 0`), peer.Shard, peer.Epoch)
+		}
+	}
+	if batch.Len() == 0 {
 		return
 	}
-	err := s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
-		_, err := connection.Exec(ctx, s.expand(requireConfirmation))
-		return err
-	})
+	err := s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error { return connection.SendBatch(ctx, batch).Close() })
 	if err != nil && ctx.Err() == nil {
-		s.options.Logger.Warn("the total table has lost a handoff, and cannot be fenced; retrying", "error", err)
+		s.options.Logger.Warn("cannot close a shard whose handoff the total table has lost; retrying", "error", err)
 	}
 	s.confirmationRequested.Notify()
 }

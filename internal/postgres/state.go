@@ -128,6 +128,11 @@ func (b *binding) queueStateWrite(batch *pgx.Batch, stored *storedState) (hasGai
 	}
 	for i, row := range stored.rows {
 		shard := &stored.Shards[i]
+		// Plain SQL left no versions while the store was the owner, so only the floor can stop a patch from before that.
+		if first := (change.Version{Epoch: shard.Epoch}); shard.Epoch != row.ownership.Epoch && !stored.Owns(shard) &&
+			change.OwnerLog(shard.Shard, row.ownership.Epoch) == stored.Self && shard.Floor.Less(first) {
+			shard.Floor = first
+		}
 		shown := row.shown
 		if !shard.Stale && !stored.GetCheckpoint(shard).Less(shown) {
 			shown = change.Version{}

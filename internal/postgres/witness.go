@@ -18,7 +18,7 @@ type EpochRecord interface {
 }
 
 // witness confirms a restarted owner whose peer is down (R18). Each handoff raises the record before its fence, so an
-// owner whose epoch is the recorded one has lost no Release. A witness without a record confirms nothing.
+// owner whose epoch is the recorded one has lost no Release.
 type witness struct {
 	store  *Store
 	record EpochRecord
@@ -83,12 +83,16 @@ func (w witness) raiseEpochs(ctx context.Context, epochs map[int]uint32) error {
 }
 
 // confirmsOwner reports whether the store with the given log is still the owner that it was before its server started.
-func (w witness) confirmsOwner(ctx context.Context, log change.LogID, owner change.Ownership) bool {
-	if w.record == nil || change.OwnerLog(owner.Shard, owner.Epoch) != log || owner.Fence != 0 {
+// A table without a fence knows of no handoff, and needs only that the record does not contradict it.
+func (w witness) confirmsOwner(ctx context.Context, log change.LogID, own *shardHistory) bool {
+	if change.OwnerLog(own.Shard, own.Epoch) != log || own.Fence != 0 {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	epochs, err := w.record.ReadEpochs(ctx)
-	return err == nil && epochs[owner.Shard] == owner.Epoch
+	var epochs map[int]uint32
+	if w.record != nil {
+		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+		defer cancel()
+		epochs, _ = w.record.ReadEpochs(ctx) // After an error every epoch is unknown.
+	}
+	return epochs[own.Shard] == own.Epoch || !own.hasFence && epochs[own.Shard] < own.Epoch
 }
