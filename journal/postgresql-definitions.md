@@ -41,6 +41,9 @@ column-free expressions remain, and `check` warns. An encoding has no such remed
 Sinks write under `session_replication_role = replica`, which skips foreign keys. Firing them would repeat the cascades on the source, but a child row could still be inserted for a parent that a shard had just deleted.
 So a foreign key is dropped. A key that a sequence or a random UUID fills needs no consent: the shards' ranges are disjoint, and asking on nearly every table would teach operators to pass the flag unread.
 
+A foreign key can also appear after the cutover, from a migration or from the first release. Stopping the reverse stream would keep it true but block the rollback, and dropping it needs consent.
+It is added again as `NOT VALID`, which still checks the source's own writes and lets a dump restore.
+
 ## Text format
 
 `pgoutput` has one switch for binary format. `isbn13[]` has a send function and its element has none, so the WAL sender itself fails; `tsquery` rejects its own empty value; a composite carries OIDs.
@@ -48,6 +51,8 @@ A list of bad types would miss the next extension. A table with any type that ta
 
 Text depends on `TimeZone`, `DateStyle` and `IntervalStyle`. Setting them per session would change what the application's triggers and checks compute under the row API,
 so they are set on the replication connection, in read transactions, and on one SQL function.
+
+Rows first went to the server as a text array of the table's row type. That type needs a value for a generated column, and a `NOT NULL` domain rejects the NULL. They are now a JSON array of texts, cast to the base types.
 
 ## Keys that do not sort by bytes
 

@@ -2,9 +2,9 @@
 SELECT is_blocking, message, fix FROM (VALUES
   (current_setting('server_version_num')::int < 160000, true, 'the server has version ' || current_setting('server_version'),
     'upgrade to PostgreSQL 16 or later'),
-  (current_setting('server_encoding') = 'SQL_ASCII', true,
-    'the database has encoding SQL_ASCII, under which the server does not know what its text means',
-    'use a database with any other encoding'),
+  (current_setting('server_encoding') = 'SQL_ASCII', false,
+    'the database has encoding SQL_ASCII, and text that is not UTF-8 stops the copy or the stream',
+    'give the application client_encoding UTF8; correct such a row, and call resume_stream() in the metadata schema'),
   (current_setting('fsync') = 'off', false, 'fsync is off, so a power loss can lose acknowledged writes',
     'ALTER SYSTEM SET fsync = on; SELECT pg_reload_conf()'),
   (NOT has_database_privilege(current_database(), 'CREATE'), true, 'the role cannot create the metadata schema',

@@ -9,18 +9,6 @@ SELECT true, format('table %s %s', c.oid::regclass, text), fix FROM pg_class c, 
   (EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid), 'has rules', format('DROP RULE ... ON %s', c.oid::regclass))
 ) AS problem(is_present, text, fix) WHERE c.oid = $1 AND is_present
 
-UNION ALL SELECT true, format('column %I is a virtual generated column, which REPLICA IDENTITY FULL does not allow', attname),
-  format('ALTER TABLE %s DROP COLUMN %I, and add it again as STORED', attrelid::regclass, attname)
-FROM pg_attribute WHERE attrelid = $1 AND attgenerated = 'v' AND NOT attisdropped
-
-UNION ALL SELECT true, format('publication %I publishes the table without its generated columns, or with a column list, '
-    'which REPLICA IDENTITY FULL does not allow', pubname),
-  format('ALTER PUBLICATION %I: remove the column list, and SET (publish_generated_columns = stored)', pubname)
-FROM pg_publication p WHERE (pubupdate OR pubdelete) AND (
-  EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = $1 AND prattrs IS NOT NULL)
-  OR to_jsonb(p) ->> 'pubgencols' = 'n' AND $1 IN (SELECT relid FROM pg_get_publication_tables(pubname::text))
-    AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = $1 AND attgenerated <> '' AND NOT attisdropped))
-
 UNION ALL SELECT true, format('primary key %I is deferrable, so the log can show two rows with one key', conname),
   format('ALTER TABLE %s DROP CONSTRAINT %I, ADD CONSTRAINT %2$I %s', conrelid::regclass, conname,
     regexp_replace(pg_get_constraintdef(oid), ' DEFERRABLE( INITIALLY DEFERRED)?$', ''))

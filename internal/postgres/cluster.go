@@ -141,6 +141,9 @@ func (c *Cluster) CollectGarbageContinuously(ctx context.Context, tombstoneAge t
 			if err := store.CollectGarbage(storeContext, tombstoneAge); err != nil && ctx.Err() == nil {
 				c.logger.Warn("cannot collect tombstones and receipts", "store", store.name, "error", err)
 			}
+			if store == c.Total {
+				relaxedConstraints{store}.invalidateOrLog(storeContext)
+			}
 			cancel()
 		}
 	}

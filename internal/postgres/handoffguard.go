@@ -36,6 +36,9 @@ func (s *Store) CheckHandoff(ctx context.Context, request handoff.Request) error
 	} else if len(request.Shards) == 0 {
 		return nil
 	}
+	if !request.DryRun {
+		relaxedConstraints{s}.invalidateOrLog(ctx)
+	}
 	return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error { return requireUnaltered(ctx, s, connection) })
 }
 

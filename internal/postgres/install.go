@@ -117,6 +117,7 @@ func (s *Store) expandScript(ctx context.Context, connection *pgx.Conn, script s
 		"{shard_count}", fmt.Sprint(s.options.ShardCount), "{is_shard}", fmt.Sprint(s.options.Log >= 0),
 		"{shard_key}", pgtable.Quote(definition.ShardKey), "{key_names}", "ARRAY["+strings.Join(keyNames, ", ")+"]",
 		"{used_types}", pgtable.BuildUsedTypes("to_regclass("+pgtable.QuoteLiteral(table)+")"),
+		"{full_identity_obstacles}", buildFullIdentityObstacles("to_regclass("+pgtable.QuoteLiteral(table)+")"),
 		"{text_settings}", pgtable.FormatTextSettings(" SET %s = '%s'"),
 		"{first_position}", fmt.Sprint(s.newState().Head), "{min_jump}", fmt.Sprint(change.MinJump))...), err
 }

@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/verify"
@@ -47,14 +48,15 @@ func TestVerifyComparesGeneratedColumns(t *testing.T) {
 
 func TestOtherServerEncodings(t *testing.T) {
 	// In WIN1252 the euro sign is below é, and in UTF-8 above it.
-	for encoding, letters := range map[string]string{"LATIN1": "aéÿ", "WIN1252": "a€é", "EUC_JP": "a亜一"} {
+	for encoding, letters := range map[string]string{"LATIN1": "aéÿ", "WIN1252": "a€é", "EUC_JP": "a亜一", "SQL_ASCII": "a€é"} {
 		t.Run(encoding, func(t *testing.T) {
 			options := "ENCODING '" + encoding + "'"
 			s := newSplitInDatabases(t, options, options, "parcels", "code", fmt.Sprintf(`
 				CREATE TABLE parcels (code text PRIMARY KEY, details jsonb, note text);
 				INSERT INTO parcels SELECT letter || n, to_jsonb(letter), repeat(letter, 900)
-				FROM generate_series(1, 1000) n, string_to_table('%s', NULL) letter`, letters)).start()
-			s.exec(s.source, "UPDATE parcels SET code = reverse(code) WHERE code LIKE '%7'")
+				FROM generate_series(1, 1000) n, string_to_table('%s', ' ') letter`,
+				strings.Join(strings.Split(letters, ""), " "))).start()
+			s.exec(s.source, "UPDATE parcels SET code = code || 'x' WHERE code LIKE '%7'")
 			s.assertConverged()
 			s.handOff(true)
 			s.exec(s.shards[0], "UPDATE parcels SET note = code WHERE code LIKE '%3'")

@@ -140,6 +140,7 @@ DECLARE
   key_index record;
   has_toast_data boolean;
   identity "char";
+  allows_full boolean := NOT EXISTS ({full_identity_obstacles});
 BEGIN
   SELECT relreplident, coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0) > 0 INTO identity, has_toast_data
     FROM pg_class WHERE oid = {table_literal}::regclass;
@@ -147,9 +148,12 @@ BEGIN
     FROM pg_index JOIN pg_class c ON c.oid = indexrelid, LATERAL (SELECT array_agg(attname::text), bool_and(attnotnull AND attgenerated = '')
       FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY(indkey[:indnkeyatts - 1])) columns(names, are_usable)
     WHERE indrelid = {table_literal}::regclass AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL
-      AND are_usable AND names @> {key_names} AND NOT has_toast_data
+      AND are_usable AND names @> {key_names} AND NOT (has_toast_data AND allows_full)
     ORDER BY is_identity DESC, indnkeyatts LIMIT 1;
-  IF identity <> 'f' AND key_index.is_identity IS NOT TRUE THEN
+  IF NOT allows_full AND NOT FOUND THEN
+    RAISE 'table % cannot have REPLICA IDENTITY FULL, and lacks a unique index with its whole key', {table_literal}
+      USING ERRCODE = 'invalid_table_definition';
+  ELSIF NOT (identity = 'f' AND allows_full) AND key_index.is_identity IS NOT TRUE THEN
     PERFORM {meta}.lock_table('ACCESS EXCLUSIVE');
     EXECUTE format('ALTER TABLE %s REPLICA IDENTITY %s', {table_literal}, coalesce('USING INDEX ' || quote_ident(key_index.relname), 'FULL'));
   END IF;

@@ -85,12 +85,13 @@ func TestCheckListsEveryProblemAtOnce(t *testing.T) {
 		CREATE EXTENSION moddatetime; ALTER TABLE shipments ADD updated_at timestamptz;
 		CREATE TRIGGER touch BEFORE UPDATE ON shipments FOR EACH ROW EXECUTE FUNCTION moddatetime(updated_at);
 		CREATE TABLE audit (id bigint);
-		CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (1); RETURN NULL; END $$;
+		CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN 
+			INSERT INTO audit SELECT count(*) FROM public.shipments; RETURN NULL; END $$;
 		CREATE TRIGGER audit AFTER DELETE ON shipments EXECUTE FUNCTION audit()`)
 	shardsURL := shardServer.createDatabase(t)
 	shards, cluster := s.connect(shardsURL), s.openCluster(replaceUser(shardsURL, splitter), shardCount)
 	s.exec(shards, fmt.Sprintf("ALTER DATABASE %s OWNER TO %s", s.queryText(shards, "SELECT current_database()"), splitter))
-	s.assertFailures(cluster, "GRANT SET ON PARAMETER", `" REPLICATION`, "CREATE EXTENSION moddatetime",
+	s.assertFailures(cluster, "GRANT SET ON PARAMETER", `" REPLICATION`, "CREATE EXTENSION moddatetime", "in another schema",
 		`cannot create trigger "touch"`, `public.audit, which trigger "audit" uses`, `shard/0 and 1 more: lacks role "`+application)
 
 	s.exec(shards, fmt.Sprintf(`GRANT SET ON PARAMETER session_replication_role TO %[1]s; ALTER ROLE %[1]s REPLICATION;

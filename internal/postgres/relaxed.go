@@ -57,7 +57,7 @@ func (r relaxedConstraints) add(ctx context.Context, constraints []pgddl.GlobalC
 				ON CONFLICT (table_name, name) DO UPDATE SET definition = $3, is_foreign_key = $4`),
 				constraint.Table, constraint.Name, constraint.Definition, constraint.IsForeignKey)
 			if constraint.IsForeignKey {
-				batch.Queue("ALTER TABLE " + constraint.Table + " DROP CONSTRAINT IF EXISTS " + pgtable.Quote(constraint.Name))
+				batch.Queue(constraint.BuildDropStatement())
 			}
 			return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
 				return connection.SendBatch(ctx, batch).Close()
@@ -69,6 +69,47 @@ func (r relaxedConstraints) add(ctx context.Context, constraints []pgddl.GlobalC
 		s.options.Logger.Warn("relaxed a constraint that cannot hold across shards", "constraint", constraint.String())
 	}
 	return nil
+}
+
+// invalidateForeignKeys marks as NOT VALID the foreign keys that exist although a shard is cut over, because a migration
+// added them later. They still check the source's own writes, but the shards' rows may violate them.
+func (r relaxedConstraints) invalidateForeignKeys(ctx context.Context) error {
+	s := r.store
+	bound, err := s.bind(ctx, s.sinkPool, false)
+	if err != nil {
+		return ignoreNotInstalled(err)
+	}
+	return retryWhileLocked(ctx, func() error {
+		return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+			if isCutOver, err := r.isCutOver(ctx, connection); !isCutOver {
+				return err
+			}
+			constraints, err := r.listUnrelaxed(ctx, connection, bound.Table)
+			for _, constraint := range constraints {
+				if err == nil && constraint.IsValidForeignKey() && constraint.MissingOwner == "" {
+					s.options.Logger.Warn("marking a foreign key NOT VALID, because shards skip it", "constraint", constraint.String())
+					_, err = connection.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; "+
+						constraint.BuildDropStatement()+"; "+constraint.BuildAddStatement())
+				}
+			}
+			return err
+		})
+	})
+}
+
+// invalidateOrLog is invalidateForeignKeys for a caller that must continue either way.
+func (r relaxedConstraints) invalidateOrLog(ctx context.Context) {
+	if err := r.invalidateForeignKeys(ctx); err != nil && ctx.Err() == nil {
+		r.store.options.Logger.Warn("cannot check the foreign keys of the total table", "error", err)
+	}
+}
+
+func (r relaxedConstraints) isCutOver(ctx context.Context, connection *pgx.Conn) (isCutOver bool, err error) {
+	if isInstalled, err := r.store.isInstalled(ctx, connection); !isInstalled {
+		return false, err
+	}
+	err = connection.QueryRow(ctx, r.store.expand("SELECT NOT bool_and(is_owner) FROM {meta}.ownership")).Scan(&isCutOver)
+	return isCutOver, err
 }
 
 // restoreForeignKeys adds the dropped foreign keys again, before their record is removed. They apply to new writes at
@@ -113,10 +154,7 @@ func (r relaxedConstraints) check(ctx context.Context, connection *pgx.Conn, tab
 	if err != nil {
 		return nil, err
 	}
-	isCutOver, err := r.store.isInstalled(ctx, connection)
-	if isCutOver {
-		err = connection.QueryRow(ctx, r.store.expand("SELECT NOT bool_and(is_owner) FROM {meta}.ownership")).Scan(&isCutOver)
-	}
+	isCutOver, err := r.isCutOver(ctx, connection)
 	if err != nil {
 		return nil, err
 	}

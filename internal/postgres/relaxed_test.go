@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/handoff"
 )
@@ -122,4 +123,24 @@ func TestCutoverNeedsConsentToUniquenessPerShard(t *testing.T) {
 func (s *split) abort() {
 	s.stopStreams()
 	s.abortStores(s.stores...)
+}
+
+func TestForeignKeyAddedAfterTheCutoverIsNotLeftValid(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.handOff(true)
+	s.exec(s.source, `CREATE TABLE events (shipment_id bigint CONSTRAINT parent REFERENCES shipments ON DELETE CASCADE);
+		INSERT INTO events SELECT shipment_id FROM shipments`)
+	s.exec(s.shards[0], "DELETE FROM shipments")
+	s.handOff(false)
+	s.assertQuery(s.source, foreignKeysQuery, "parent false")
+}
+
+func TestShardWithAnUnvalidatedCheckCanBeRefilled(t *testing.T) {
+	s := newSplit(t, "shipments", "account_id", shipmentsSetup+"; ALTER TABLE shipments ADD CHECK (shipment_id > 100) NOT VALID")
+	s.start().handOff(true)
+	s.handOff(false)
+	requireNoError(t, s.stores[1].Reset(s.ctx, &change.Reset{Discard: true}))
+	s.assertConverged()
+	s.handOff(true)
+	s.assertSQLState(s.shards[0], fmt.Sprintf("INSERT INTO shipments VALUES (0, %d)", findShardKey(0, 0)), "23514")
 }

@@ -3,9 +3,9 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/tablesplit/tablesplit/internal/postgres/pgddl"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
@@ -65,9 +65,9 @@ func checkSequence(sequence pgddl.Sequence, table *pgtable.Table, role string, s
 	case sequence.Maximum < sequence.GetLimit():
 		problem.Message = fmt.Sprintf("sequence %s ends at %d, and the shards issue values from %d", name, sequence.Maximum, values.First)
 		problem.Fix = extend
-	case valueCount < 2:
+	case valueCount < 2 || sequence.GetLimit() == sequence.LastValue:
 		problem.Message = fmt.Sprintf("sequence %s is at %d, which leaves no values for %d shards", name, sequence.LastValue, shardCount)
-	case sequence.Column.BaseOID == pgtype.Int2OID || sequence.Column.BaseOID == pgtype.Int4OID:
+	case sequence.GetLimit() <= math.MaxInt32:
 		problem.IsBlocking, problem.Message = false, fmt.Sprintf("the source issues values of column %q up to %d, and each shard only %d",
 			sequence.Column.Name, sequence.GetLimit(), valueCount)
 	default:

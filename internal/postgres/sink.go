@@ -6,6 +6,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/postgres/pgddl"
 )
 
 // listLogShards returns the shards whose state a log's records can change.
@@ -115,6 +116,7 @@ func (s *Store) Reset(ctx context.Context, reset *change.Reset) error {
 		if err == nil && reset.Discard {
 			t.markReplicated()
 			t.batch.Queue(s.expand("TRUNCATE {table}, {meta}.row_version", "{table}", t.Table.QuotedName()))
+			t.batch.Queue(pgddl.BuildCutoverReversal(t.Table))
 			s.heldRows.queueShardRemoval(t.batch, s.shards)
 		}
 		return err

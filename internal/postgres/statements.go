@@ -45,7 +45,8 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 		"{table}", mapping.Table.QuotedName(), "{match}", mapping.BuildMatchCondition("stored", "given"), "{keys}", mapping.BuildKeySource(),
 		"{columns}", pgtable.QuoteColumns("", mapping.WrittenColumnNames), "{given}", pgtable.QuoteColumns("given.", mapping.WrittenColumnNames),
 		"{record}", mapping.BuildRecordExpression("stored"), "{update}", update,
-		"{shard_key}", pgtable.Quote(mapping.Schema.Definition().ShardKey), "{lookup}", mapping.BuildLookupCondition(3), "{rows}", "unnest($1::" + mapping.Table.QuotedName() + "[]) AS given",
+		"{shard_key}", pgtable.Quote(mapping.Schema.Definition().ShardKey), "{lookup}", mapping.BuildLookupCondition(3),
+		"{rows}", mapping.BuildRowSource(),
 		"{computed_columns}", mapping.Table.BuildComputedColumns(), "{key}", mapping.BuildKeyExpression("stored"),
 	}
 	expand := func(statement string) string { return s.expand(statement, pairs...) }

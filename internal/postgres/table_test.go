@@ -119,7 +119,7 @@ func TestPartitionsAreRefused(t *testing.T) {
 
 // The shards would pass the limit, and a second split would issue their values again.
 func TestCheckRefusesSequenceThatEndsBelowTheShards(t *testing.T) {
-	s := newSplit(t, "orders", "id", "CREATE TABLE orders (id int PRIMARY KEY, number serial); ALTER TABLE orders ALTER number TYPE bigint")
+	s := newSplit(t, "orders", "id", "CREATE TABLE orders (id int PRIMARY KEY, number bigserial); ALTER SEQUENCE orders_number_seq MAXVALUE 9999 CYCLE")
 	problems, err := s.total.Check(s.ctx)
 	if requireNoError(t, err); len(problems) != 1 || !problems[0].IsBlocking {
 		t.Fatalf("the problems are %v, expected a refusal of the sequence", problems)

@@ -13,7 +13,7 @@ import (
 )
 
 // toastReader supplies the TOAST values that an update left unchanged, and that its WAL record therefore lacks. Such
-// updates exist only from a table's first TOAST value until widen_replica_identity has run.
+// updates exist only from a table's first TOAST value until widen_replica_identity has run, or if it cannot use FULL.
 type toastReader struct {
 	store *Store
 	bound *binding

@@ -162,3 +162,61 @@ func TestIntegerSequencePastABillion(t *testing.T) {
 	}
 	s.assertQuery(s.source, "SELECT count(DISTINCT id) FROM orders WHERE id >= 1500000000", "60")
 }
+
+func TestSequencesStayBelowALowerMaximum(t *testing.T) {
+	s := newSplit(t, "orders", "account_id", `CREATE TABLE orders (id serial PRIMARY KEY, account_id int NOT NULL, number bigserial);
+		ALTER TABLE orders ALTER id TYPE bigint; ALTER SEQUENCE orders_number_seq MAXVALUE 999999`)
+	for range 2 {
+		s.start().exec(s.source, "INSERT INTO orders (account_id) VALUES (1)")
+		s.handOff(true)
+		s.exec(s.shards[1], "INSERT INTO orders (account_id) VALUES ($1)", findShardKey(1, 0))
+		s.assertQuery(s.shards[1], "SELECT max_value <= 999999 FROM pg_sequences WHERE sequencename = 'orders_number_seq'", "true")
+		s.handOff(false)
+		s.abort()
+	}
+	s.assertQuery(s.source, "SELECT (count(DISTINCT id), count(DISTINCT number)) FROM orders", "(4,4)")
+}
+
+func TestGeneratedColumnOfANotNullDomain(t *testing.T) {
+	s := newSplit(t, "shipments", "account_id", shipmentsSetup+`; CREATE DOMAIN amount AS bigint NOT NULL;
+		ALTER TABLE shipments ADD doubled amount GENERATED ALWAYS AS (2 * shipment_id) STORED, ADD price amount DEFAULT 7,
+			ALTER note TYPE varchar(7)`).start()
+	s.exec(s.source, "UPDATE shipments SET note = 'updated'")
+	for note, isAccepted := range map[string]bool{"short": true, "much too long": false} {
+		key, value := s.encodeRow(map[string]any{"shipment_id": 1, "account_id": 1, "note": note, "price": 1})
+		if _, err := s.total.Write(s.ctx, &change.Write{Operation: change.OperationPut, Key: key, Value: value}); (err == nil) != isAccepted {
+			t.Fatalf("the write of note %q returned error %v, expected it to be accepted = %t", note, err, isAccepted)
+		}
+	}
+	s.assertConverged()
+}
+
+// Under REPLICA IDENTITY FULL, each of these would make the application's updates fail.
+func TestColumnsThatCannotBeInTheReplicaIdentity(t *testing.T) {
+	for name, statement := range map[string]string{
+		"virtual column": "ALTER TABLE shipments ADD doubled bigint GENERATED ALWAYS AS (2 * shipment_id) VIRTUAL",
+		"column list":    "CREATE PUBLICATION warehouse FOR TABLE shipments (shipment_id, account_id)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSplit(t, "shipments", "account_id", shipmentsSetup+`; ALTER TABLE shipments ADD rank int DEFAULT 0;
+				UPDATE shipments SET note = (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 400) n) WHERE shipment_id < 9`)
+			if name == "virtual column" && s.queryText(s.source, "SELECT current_setting('server_version_num')::int < 180000") == "true" {
+				statement = strings.Replace(statement, "VIRTUAL", "STORED", 1)
+			}
+			s.exec(s.source, statement)
+			problems, err := s.total.Check(s.ctx)
+			requireNoError(t, err)
+			for _, problem := range problems {
+				if problem.IsBlocking && strings.HasPrefix(problem.Fix, "CREATE UNIQUE INDEX") {
+					s.exec(s.source, problem.Fix)
+				}
+			}
+			requireNoError(t, s.total.Prepare(s.ctx, nil))
+			const writes = "UPDATE shipments SET rank = rank + 1; DELETE FROM shipments WHERE shipment_id % 9 = rank"
+			s.start().exec(s.source, writes)
+			s.handOff(true)
+			s.exec(s.shards[0], writes)
+			s.assertConverged()
+		})
+	}
+}

@@ -92,9 +92,8 @@ WHERE entry.oid >= 16384 AND CASE "Schema" WHEN '' THEN namespace IN (TABLE sear
   ELSE namespace = to_regnamespace(quote_ident("Schema")) END ORDER BY 2`
 
 func findNamedEntries(
-	ctx context.Context, connection *pgx.Conn, functionOID, tableOID uint32, body string,
+	ctx context.Context, connection *pgx.Conn, functionOID, tableOID uint32, names []bodyName,
 ) ([]catalogEntry, error) {
-	names := listBodyNames(body)
 	if len(names) == 0 {
 		return nil, nil
 	}

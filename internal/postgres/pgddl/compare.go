@@ -145,22 +145,36 @@ func (i *Installer) compareEnvironment(ctx context.Context, own []object, expect
 		return nil, err
 	}
 	for _, use := range i.Blueprint.dependencies.relations {
-		var exists bool
-		err := i.Connection.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_class
-			WHERE relname = (parse_ident($3))[1]::name AND relnamespace IN (to_regnamespace($1), to_regnamespace($2)))`,
-			use.schema, pgtable.Quote(i.SchemaName), use.name).Scan(&exists)
+		if slices.ContainsFunc(own, func(user object) bool { return user.Name == use.user && user.IsDisabled }) {
+			continue
+		}
+		missing, err := i.compareRelation(ctx, use)
 		if err != nil {
 			return nil, err
 		}
-		if !exists && !slices.ContainsFunc(own, func(user object) bool { return user.Name == use.user && user.IsDisabled }) {
-			differences = append(differences, Difference{BlocksCutover,
-				fmt.Sprintf("lacks relation %s.%s, which %s uses", use.schema, use.name, use.user),
-				"remove that use from the source, or let each shard reach the source's relation through a foreign table " +
-					"(postgres_fdw); only the split table's rows are copied and rolled back"})
-		}
+		differences = append(differences, missing...)
 	}
 	privileges, err := i.comparePrivileges(ctx, expectsGrants)
 	return append(differences, privileges...), err
+}
+
+func (i *Installer) compareRelation(ctx context.Context, use relationUse) ([]Difference, error) {
+	if source := i.Blueprint.Table; use.isSelf && source.Schema != i.SchemaName {
+		return []Difference{{BlocksCutover, use.user + " names " + source.QuotedName() + ", which is in another schema here",
+			"name the table without its schema in the function, or give each shard a database"}}, nil
+	} else if use.isSelf {
+		return nil, nil
+	}
+	var exists bool
+	err := i.Connection.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_class
+		WHERE relname = (parse_ident($3))[1]::name AND relnamespace IN (to_regnamespace($1), to_regnamespace($2)))`,
+		use.schema, pgtable.Quote(i.SchemaName), use.name).Scan(&exists)
+	if exists || err != nil {
+		return nil, err
+	}
+	return []Difference{{BlocksCutover, fmt.Sprintf("lacks relation %s.%s, which %s uses", use.schema, use.name, use.user),
+		"remove that use from the source, or let each shard reach the source's relation through a foreign table " +
+			"(postgres_fdw); only the split table's rows are copied and rolled back"}}, nil
 }
 
 // Rehearsal is the result of Rehearse.

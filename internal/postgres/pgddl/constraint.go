@@ -71,10 +71,29 @@ func (c GlobalConstraint) String() string {
 	return fmt.Sprintf("constraint %q on %s, %s", c.Name, c.Table, c.Definition)
 }
 
+// IsValidForeignKey reports whether c is a foreign key that the catalog says every row satisfies.
+func (c GlobalConstraint) IsValidForeignKey() bool {
+	return c.IsForeignKey && !strings.HasSuffix(c.Definition, " NOT VALID") && !strings.HasSuffix(c.Definition, " NOT ENFORCED")
+}
+
+// BuildDropStatement returns the statement that drops a foreign key.
+func (c GlobalConstraint) BuildDropStatement() string {
+	return "ALTER TABLE " + c.Table + " DROP CONSTRAINT IF EXISTS " + pgtable.Quote(c.Name)
+}
+
 // BuildAddStatement returns the statement that adds a foreign key again, without a check of the existing rows.
 func (c GlobalConstraint) BuildAddStatement() string {
 	return fmt.Sprintf("ALTER TABLE %s ADD CONSTRAINT %s %s NOT VALID",
 		c.Table, pgtable.Quote(c.Name), strings.TrimSuffix(c.Definition, " NOT VALID"))
+}
+
+// BuildCutoverReversal returns a statement that drops the table's constraints of PhaseCutover, so that it can be loaded again.
+func BuildCutoverReversal(table *pgtable.Table) string {
+	return "DO " + pgtable.QuoteLiteral(fmt.Sprintf(`DECLARE statement text; BEGIN
+		FOR statement IN SELECT format('ALTER TABLE %%s DROP CONSTRAINT %%I', conrelid::regclass, conname) FROM pg_constraint
+			WHERE NOT convalidated AND coalesce(pg_partition_root(conrelid), conrelid) = %d
+				AND obj_description(oid, 'pg_constraint') = '%s'
+		LOOP EXECUTE statement; END LOOP; END`, table.OID, managedComment))
 }
 
 // DigestQuery selects a value that changes with the triggers, constraints, policies, defaults, indexes, partitions and

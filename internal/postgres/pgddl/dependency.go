@@ -16,7 +16,11 @@ type reference struct {
 }
 
 // relationUse is a table, view or sequence that an object of the table needs. It has contents, and so is not created.
-type relationUse struct{ user, schema, name string }
+type relationUse struct {
+	user, schema, name string
+	// isSelf marks a function body that names the split table with its schema, which a shard may not have.
+	isSelf bool
+}
 
 type dependencies struct {
 	// references has each object after those that it depends on.
@@ -176,7 +180,11 @@ func (w *dependencyWalker) visitEntry(ctx context.Context, entry catalogEntry) (
 		return relations, err
 	}
 	// A body is not checked when its function is created, so what it names can follow the function.
-	named, err := findNamedEntries(ctx, w.connection, entry.OID, w.table.OID, body)
+	names := listBodyNames(body)
+	if slices.Contains(names, bodyName{"pg_class", w.table.Schema, w.table.Name}) {
+		relations = append(relations, relationUse{isSelf: true})
+	}
+	named, err := findNamedEntries(ctx, w.connection, entry.OID, w.table.OID, names)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ type Sequence struct {
 	Column                    *pgtable.Column
 	Name, Type, Owner         string
 	Increment, Maximum, Cache int64
+	IsCyclic                  bool
 	// IsOwned means that the session has the owner's privileges. LastValue is 0 otherwise.
 	IsOwned   bool
 	LastValue int64
@@ -26,8 +27,9 @@ type Sequence struct {
 // SequenceRange is the values that one table's sequence may issue.
 type SequenceRange struct{ First, Last int64 }
 
-// limitAlignment tells a MAXVALUE that GetLimit chose from one that the user chose.
-const limitAlignment = 1024
+// A limit that depends on the sequence's state has this remainder, which no power of 2 or 10, nor one less, has.
+// That tells it from a MAXVALUE that the user chose.
+const limitModulus, limitRemainder = 1024, 613
 
 // ReadSequences returns the sequences that fill the table's columns.
 func ReadSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) (sequences []Sequence, err error) {
@@ -38,9 +40,9 @@ func ReadSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Tab
 		}
 		s := Sequence{Column: &table.Columns[i]}
 		err := connection.QueryRow(ctx, `SELECT relname::text, seqtypid::regtype::text, relowner::regrole::text,
-			seqincrement, seqmax, seqcache, pg_has_role(relowner, 'USAGE')
+			seqincrement, seqmax, seqcache, seqcycle, pg_has_role(relowner, 'USAGE')
 			FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE seqrelid = $1::text::regclass`, column.Sequence).
-			Scan(&s.Name, &s.Type, &s.Owner, &s.Increment, &s.Maximum, &s.Cache, &s.IsOwned)
+			Scan(&s.Name, &s.Type, &s.Owner, &s.Increment, &s.Maximum, &s.Cache, &s.IsCyclic, &s.IsOwned)
 		if err == nil && s.IsOwned {
 			err = connection.QueryRow(ctx, "SELECT last_value FROM "+column.Sequence).Scan(&s.LastValue)
 		}
@@ -52,12 +54,12 @@ func ReadSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Tab
 	return sequences, nil
 }
 
-// getBounds returns the limit of a sequence that has most of its values left, and the highest value of the column.
+// getBounds returns the limit of a sequence that has most of its values left, and the highest value of its types.
 func (s *Sequence) getBounds() (usualLimit, highest int64) {
-	switch s.Column.BaseOID {
-	case pgtype.Int2OID:
+	switch {
+	case s.Column.BaseOID == pgtype.Int2OID || s.Type == "smallint":
 		return 1<<14 - 1, math.MaxInt16
-	case pgtype.Int4OID:
+	case s.Column.BaseOID == pgtype.Int4OID || s.Type == "integer":
 		return 1<<30 - 1, math.MaxInt32
 	}
 	if digitCount, isBounded := s.Column.GetIntegerDigitCount(); isBounded && digitCount < 16 {
@@ -67,17 +69,20 @@ func (s *Sequence) getBounds() (usualLimit, highest int64) {
 	return 1 << 52, math.MaxInt64 // The shards then stay at or below 2^53, where JSON numbers are exact.
 }
 
-// GetLimit returns the last value that the source may issue: the limit that it has, or else one that leaves it
-// at least a third of the remaining values.
+// GetLimit returns the last value that the source may issue: the limit that it has, or else one that leaves it at least
+// a third of the remaining values. A result above Maximum means that there is none.
 func (s *Sequence) GetLimit() int64 {
 	usualLimit, highest := s.getBounds()
+	roundDown := func(value int64) int64 { return value - (value+limitModulus-limitRemainder)%limitModulus }
 	switch {
-	case s.Maximum == usualLimit, s.Maximum > usualLimit && s.Maximum < highest && (s.Maximum+1)%limitAlignment == 0:
+	case s.Maximum == usualLimit, s.Maximum%limitModulus == limitRemainder:
 		return s.Maximum
+	case s.Maximum < usualLimit && s.LastValue <= roundDown(s.Maximum/2)/2 && !s.IsCyclic:
+		return roundDown(s.Maximum / 2) // The shards get as many values as the source, and so stay below Maximum.
 	case s.LastValue <= usualLimit/2:
 		return usualLimit
 	default:
-		return min(highest, (s.LastValue+(highest-s.LastValue)/2)|(limitAlignment-1))
+		return max(s.LastValue, roundDown(s.LastValue+(highest-s.LastValue)/2))
 	}
 }
 

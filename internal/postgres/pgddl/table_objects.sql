@@ -63,7 +63,9 @@ SELECT object FROM (
   UNION ALL SELECT 3, level, level = 0, jsonb_build_object(
     'Name', format('%sindex "%s"%s', CASE WHEN is_unique THEN 'unique ' END, relname, suffix), 'IsOptional', NOT is_unique,
     'Phase', CASE WHEN EXISTS (SELECT FROM relation r JOIN pg_constraint ON conrelid = r.oid
-      WHERE contype = 'f' AND conindid = indexrelid) THEN 'table' ELSE 'indexes' END,
+      WHERE contype = 'f' AND conindid = indexrelid)
+      -- With a virtual column, only an index can be the replica identity.
+      OR is_unique AND EXISTS (SELECT FROM table_column WHERE attgenerated = 'v') THEN 'table' ELSE 'indexes' END,
     'Definition', concat_ws(' ', method, constraint_oid IS NOT NULL, deferrability), 'IndexBuilds', builds,
     'Create', coalesce(attachments, '{}') || CASE WHEN NOT is_partitioned OR $2 THEN '{}'
       WHEN constraint_oid IS NULL THEN ARRAY[format('%s %I ON %s %s', command, relname, table_name, method)]

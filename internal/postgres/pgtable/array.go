@@ -3,6 +3,7 @@ package pgtable
 import (
 	"bytes"
 	"errors"
+	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
@@ -115,5 +116,7 @@ func appendArrayElement(dst, value []byte) (_ []byte, err error) {
 	if value[0] == '"' {
 		value, err = schema.UnquoteJSON(nil, value)
 	}
-	return append(appendEscaped(append(dst, '"'), value, `"\`, `\`), '"'), err
+	return append(append(append(dst, '"'), elementEscaper.Replace(string(value))...), '"'), err
 }
+
+var elementEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)

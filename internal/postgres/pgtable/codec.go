@@ -129,10 +129,10 @@ func (c *Codec) AppendCopyRow(dst, key, value []byte) (_ []byte, err error) {
 	return dst, err
 }
 
-// AppendArrayRow adds a row to an array of the table's row type, which it starts if array is empty.
+// AppendArrayRow adds a row to the array for BuildRowSource, which it starts if array is empty.
 func (c *Codec) AppendArrayRow(array, key, value []byte) (_ []byte, err error) {
 	const lengthOffset = 12
-	if c.cells, err = c.Schema.DecodeCells(c.cells, key, value); err == nil && c.IsText {
+	if c.cells, err = c.Schema.DecodeCells(c.cells, key, value); err == nil && c.hasTextRows {
 		return c.appendTextArrayRow(array)
 	}
 	if len(array) == 0 {
@@ -151,10 +151,10 @@ func (c *Codec) AppendArrayRow(array, key, value []byte) (_ []byte, err error) {
 	return array, err
 }
 
-// BuildArrayArgument returns the query argument for the result of AppendArrayRow. pgx sends a string in text format.
+// BuildArrayArgument returns the query argument for the result of AppendArrayRow.
 func (c *Codec) BuildArrayArgument(array []byte) any {
-	if c.IsText {
-		return "{" + string(array) + "}"
+	if c.hasTextRows {
+		return "[" + string(array) + "]"
 	}
 	return array
 }
@@ -188,24 +188,22 @@ func (c *Codec) appendTextCopyRow(dst []byte) ([]byte, error) {
 
 var copyEscaper = strings.NewReplacer(`\`, `\\`, "\t", `\t`, "\n", `\n`, "\r", `\r`)
 
-// appendTextArrayRow appends a record literal as a quoted array element, so each character is escaped twice.
 func (c *Codec) appendTextArrayRow(array []byte) ([]byte, error) {
 	if len(array) > 0 {
 		array = append(array, ',')
 	}
-	array = append(array, `"(`...)
-	for position, index := range c.cellIndexes {
-		if position > 0 {
-			array = append(array, ',')
-		}
-		if index < 0 || c.cells[index] == nil {
+	array = append(array, '[')
+	for index, cell := range c.cells {
+		if cell == nil {
+			array = append(array, "null,"...)
 			continue
 		}
 		text, err := c.encodeTextField(index)
 		if err != nil {
 			return array, err
 		}
-		array = append(appendEscaped(append(array, `\"`...), text, `"\`, `\\\`), `\"`...)
+		array = append(schema.QuoteJSON(array, text), ',')
 	}
-	return append(array, `)"`...), nil
+	array[len(array)-1] = ']'
+	return array, nil
 }

@@ -9,7 +9,8 @@ SELECT a.attname::text, format_type(a.atttypid, a.atttypmod), a.atttypid, base.m
       OR is_field AND type >= 10000)),
   a.attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
     WHERE conrelid = a.attrelid AND contype = 'n' AND conkey = ARRAY[a.attnum] AND NOT convalidated),
-  CASE WHEN a.attcollation <> t.typcollation THEN a.attcollation::regcollation::text ELSE '' END,
+  base.rejects_null,
+  CASE WHEN a.attcollation <> ANY(ARRAY[t.typcollation, b.typcollation]) THEN a.attcollation::regcollation::text ELSE '' END,
   coalesce(c.collprovider = 'd', false),
   CASE c.collprovider WHEN 'i' THEN false WHEN 'c' THEN c.collcollate IN ('C', 'POSIX')
     WHEN 'd' THEN (SELECT datlocprovider = 'b' OR datlocprovider = 'c' AND datcollate IN ('C', 'POSIX')
@@ -23,11 +24,12 @@ SELECT a.attname::text, format_type(a.atttypid, a.atttypmod), a.atttypid, base.m
 FROM pg_attribute a
 JOIN pg_type t ON t.oid = a.atttypid
 CROSS JOIN LATERAL (
-  WITH RECURSIVE chain(type, modifier, depth) AS (
-    SELECT a.atttypid, a.atttypmod, 0
-    UNION ALL SELECT typbasetype, greatest(modifier, typtypmod), depth + 1 FROM chain JOIN pg_type ON pg_type.oid = type
-      WHERE typtype = 'd')
-  SELECT type, modifier FROM chain ORDER BY depth DESC LIMIT 1) base
+  WITH RECURSIVE chain(type, modifier, rejects_null, depth) AS (
+    SELECT a.atttypid, a.atttypmod, false, 0
+    UNION ALL SELECT typbasetype, greatest(modifier, typtypmod), rejects_null OR typnotnull OR EXISTS (
+        SELECT FROM pg_constraint WHERE contypid = type AND pg_get_constraintdef(oid) LIKE '%IS NOT NULL%'), depth + 1
+      FROM chain JOIN pg_type ON pg_type.oid = type WHERE typtype = 'd')
+  SELECT * FROM chain ORDER BY depth DESC LIMIT 1) base
 JOIN pg_type b ON b.oid = base.type
 LEFT JOIN pg_type e ON e.oid = b.typelem AND b.typinput = 'array_in'::regproc
 LEFT JOIN pg_collation c ON c.oid = a.attcollation

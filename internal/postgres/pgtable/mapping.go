@@ -27,8 +27,11 @@ type Mapping struct {
 	// If it is empty, the sessions that run the mapping's SQL must have those settings.
 	FormatFunction string
 
-	codecs []cellCodec
-	keys   []keyColumn
+	// hasTextRows means that an array of rows is a JSON array of their fields' texts, and not of the table's row type.
+	// The row type has NULL for a generated or omitted column, which a domain can reject.
+	hasTextRows bool
+	codecs      []cellCodec
+	keys        []keyColumn
 	// cellIndexes has the schema's index of each table column, or -1 if the schema lacks it.
 	cellIndexes []int
 }
@@ -66,6 +69,8 @@ func NewMapping(table *Table, target *schema.Schema) (*Mapping, error) {
 	for _, index := range target.KeyColumns() {
 		m.keys = append(m.keys, keyColumn{cellCodec: m.codecs[index], mapping: m, index: index})
 	}
+	m.hasTextRows = m.IsText || len(m.ListOpaqueColumns()) == 0 &&
+		slices.ContainsFunc(table.Columns, func(column Column) bool { return column.HasNotNullDomain })
 	return m, nil
 }
 
@@ -121,6 +126,23 @@ func (m *Mapping) buildSelectList(prefix, formatFunction string) string {
 // BuildRecordExpression returns SQL for the argument of Codec.AppendRecord, from the row variable with the given name.
 func (m *Mapping) BuildRecordExpression(row string) string {
 	return "record_send(ROW(" + m.buildSelectList(row+".", m.FormatFunction) + "))"
+}
+
+// BuildRowSource returns a FROM item named "given" with the rows of parameter $1, from Codec.BuildArrayArgument.
+func (m *Mapping) BuildRowSource() string {
+	if !m.hasTextRows {
+		return "unnest($1::" + m.Table.QuotedName() + "[]) AS given"
+	}
+	// A cast to a type with its modifier would cut a value that is too long, which the assignment refuses instead.
+	items := make([]string, len(m.codecs))
+	for i, codec := range m.codecs {
+		items[i] = fmt.Sprintf("(fields ->> %d)::%s", i, codec.BaseType)
+		if codec.Collation != "" {
+			items[i] += " COLLATE " + codec.Collation
+		}
+		items[i] += " AS " + Quote(codec.Name)
+	}
+	return "(SELECT " + strings.Join(items, ", ") + " FROM jsonb_array_elements($1::jsonb) AS fields) AS given"
 }
 
 // BuildCopyStatement returns the COPY FROM statement for the rows of Codec.AppendCopyRow.

@@ -17,7 +17,7 @@ import (
 
 // sortsAsBytes reports whether no collation gives the column the order of its cells, so that they are compared as bytea.
 func (k keyColumn) sortsAsBytes() bool {
-	hasUnicodeOrder := k.mapping.Table.Encoding == "UTF8" || k.mapping.Table.Encoding == "LATIN1"
+	hasUnicodeOrder := slices.Contains([]string{"UTF8", "LATIN1", "SQL_ASCII"}, k.mapping.Table.Encoding)
 	return k.isText || k.IsEnum || k.cellType == schema.String && !hasUnicodeOrder
 }
 

@@ -58,7 +58,9 @@ type Column struct {
 	HasBinaryIO bool
 	// IsNotNull is false for a constraint that is NOT VALID.
 	IsNotNull bool
-	// Collation is the quoted name of a collation other than the type's.
+	// HasNotNullDomain means that NULL is no value of the column's type.
+	HasNotNullDomain bool
+	// Collation is the quoted name of a collation other than that of the type or of its base type.
 	Collation string
 	// HasDefaultCollation means that the column compares as its database does.
 	HasDefaultCollation bool

@@ -128,15 +128,3 @@ func appendTimeText(dst []byte, cellType schema.Type, cell []byte) []byte {
 	}
 	return append(value.AppendFormat(fmt.Appendf(dst, "%04d", year), layout), era...)
 }
-
-// appendEscaped appends text with escape before each of its characters that is in special.
-func appendEscaped(dst, text []byte, special, escape string) []byte {
-	for {
-		index := bytes.IndexAny(text, special)
-		if index < 0 {
-			return append(dst, text...)
-		}
-		dst = append(append(append(dst, text[:index]...), escape...), text[index])
-		text = text[index+1:]
-	}
-}
