@@ -2,16 +2,20 @@ package test
 
 import (
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 )
 
-var shortWorkloads = []string{"late-chunk", "lost-disks", "power-loss", "random"}
+var shortWorkloads = []string{
+	"late-chunk", "lost-disks", "power-loss", "random",
+	"random-commands", "random-full-disk", "random-recover", "random-sql", "random-upgrade",
+}
 
-// runInParallel lets the long set use -parallel. The short set runs one cluster at a time, to fit two cores.
+// runInParallel lets the long set use -parallel. The short set does so only with two cores per cluster.
 func runInParallel(t *testing.T) {
-	if isLong {
+	if isLong || runtime.GOMAXPROCS(0) >= 2*len(shortWorkloads) {
 		t.Parallel()
 	}
 }

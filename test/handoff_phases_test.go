@@ -17,7 +17,9 @@ func TestHandoffPhases(t *testing.T) {
 		workload.TargetSourceLeader, workload.TargetShardNode, workload.TargetSearchNode,
 		workload.TargetReader, workload.TargetCopier, workload.TargetController,
 	}
-	oldOwners := map[workload.StepName]workload.Target{workload.StepCutover: workload.TargetSourceLeader, workload.StepRollback: workload.TargetShardNode}
+	oldOwners := map[workload.StepName]workload.Target{
+		workload.StepCutover: workload.TargetSourceLeader, workload.StepRollback: workload.TargetShardNode,
+	}
 	for _, step := range []workload.StepName{workload.StepCutover, workload.StepRollback} {
 		for _, party := range parties {
 			for _, action := range []workload.Action{workload.ActionKill, workload.ActionPause, workload.ActionPartition} {

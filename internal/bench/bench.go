@@ -93,7 +93,8 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	r.report.ClusterStartSeconds = time.Since(started).Seconds()
-	if r.generator, err = connectClients(ctx, r.config, r.Spec, workload.Partition{Count: 1 + len(r.ClientMachines)}); err != nil {
+	partition := workload.Partition{Count: 1 + len(r.ClientMachines)}
+	if r.generator, err = connectClients(ctx, r.config, r.Spec, partition); err != nil {
 		return nil, err
 	}
 	defer r.generator.close()

@@ -70,10 +70,12 @@ func listServingAddresses(nodes []config.Node) (addresses []string) {
 }
 
 // listSQLTables returns the source and the shards, behind poolers if spec asks for them.
-func (c *clients) listSQLTables(ctx context.Context, cluster *config.Config, spec *workload.Spec) ([]workload.SQLTable, error) {
+func (c *clients) listSQLTables(
+	ctx context.Context, cluster *config.Config, spec *workload.Spec,
+) ([]workload.SQLTable, error) {
 	rules, databases := spec.SQLClients, cluster.PostgreSQL
 	if rules.Pooler && len(databases.LocalServers) == 0 {
-		return nil, errors.New("sql_clients.pooler needs local servers: run your own poolers, and set sql_clients.pooler_port")
+		return nil, errors.New("sql_clients.pooler needs local servers: run your own poolers, and set pooler_port")
 	}
 	var tables []workload.SQLTable
 	for index, database := range append([]config.Database{databases.Source}, databases.Shards...) {
@@ -90,7 +92,8 @@ func (c *clients) listSQLTables(ctx context.Context, cluster *config.Config, spe
 		pool.MaxConns, server.Port = int32(serverPoolSize), cmp.Or(rules.PoolerPort, server.Port)
 		if rules.Pooler || rules.PoolerPort != 0 {
 			// A named statement would stay behind on a server connection that the next transaction does not get.
-			pool.MaxConns, server.DefaultQueryExecMode = int32(computePoolSize(spec.Clients, isShard)), pgx.QueryExecModeCacheDescribe
+			server.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+			pool.MaxConns = int32(computePoolSize(spec.Clients, isShard))
 		}
 		if rules.Pooler {
 			if server.Port, err = c.ensurePooler(ctx, server, serverPoolSize); err != nil {

@@ -94,7 +94,7 @@ func readDiskBytes(pid int) int64 {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), ": ")
 		counters[name], _ = strconv.ParseInt(value, 10, 64)
 	}
-	return counters["write_bytes"] - counters["cancelled_write_bytes"] //nolint:misspell // the kernel's name
+	return counters["write_bytes"] - counters["cancelled_write_bytes"]
 }
 
 // sampleProcesses returns what each role has used so far.

@@ -25,7 +25,9 @@ func runHistoryTests(t *testing.T, table Table, handoffs []Handoff, tests []hist
 
 func TestForcedRecoveryMayLoseOnlyTheAnnouncedWrites(t *testing.T) {
 	table := testTable
-	table.Losses = []Loss{{Side: Total, From: 10, Until: 20, Repaired: 30}, {Side: Shards, From: 50, Until: 60, Repaired: 70}}
+	table.Losses = []Loss{
+		{Side: Total, From: 10, Until: 20, Repaired: 30}, {Side: Shards, From: 50, Until: 60, Repaired: 70},
+	}
 	recordLostPut := func(called time.Duration) func(*recorder) {
 		return func(r *recorder) {
 			r.addWrite(Put, called, called+1, OK, 10)
@@ -47,11 +49,10 @@ func TestForcedRecoveryMayLoseOnlyTheAnnouncedWrites(t *testing.T) {
 			r.addWrite(Put, 12, 13, OK, 11)
 			r.addRead(Owner, 100, 101, Value{}, preloadedPosition)
 		}},
-		{"a sink keeps the lost write", NotLinearizable, func(r *recorder) {
+		{"a sink goes back again after its repair", BackwardRead, func(r *recorder) {
 			recordLostPut(12)(r)
 			r.addRead(Shards, 31, 32, Value{1, 1}, 10)
-			r.addWrite(Patch, 102, 103, OK, 1001)
-			r.addRead(Owner, 104, 105, Value{Last: 6}, 1001)
+			r.addRead(Shards, 33, 34, Value{}, 1000)
 		}},
 	})
 }

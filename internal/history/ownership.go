@@ -52,7 +52,8 @@ func checkOwnership(log *Log, table Table, handoffs []Handoff, anomalies *Anomal
 	for _, write := range log.All() {
 		if write.Kind.IsWrite() && write.GetWriteSide() != Owner {
 			shard := table.ComputeShard(write.Key)
-			if expected := findSettledSide(handoffsByShard[shard], write); expected != Owner && expected != write.GetWriteSide() {
+			expected := findSettledSide(handoffsByShard[shard], write)
+			if expected != Owner && expected != write.GetWriteSide() {
 				anomalies.Add(TwoWriteSides, "key %s in shard %d: %v was answered while the write side was %v",
 					table.FormatKey(write.Key), shard, write, expected)
 			}

@@ -66,9 +66,10 @@ func (p *Pooler) start(ctx context.Context, options PoolerOptions) error {
 	}
 	// Only its owner can enter the directory.
 	settings := fmt.Appendf(nil, poolerSettings, options.ServerPort, port, options.PoolSize)
+	users := fmt.Appendf(nil, "%q %q\n", options.User, options.Password)
 	err = errors.Join(
 		os.WriteFile(filepath.Join(directory, "pgbouncer.ini"), settings, 0o644),
-		os.WriteFile(filepath.Join(directory, "users.txt"), fmt.Appendf(nil, "%q %q\n", options.User, options.Password), 0o644))
+		os.WriteFile(filepath.Join(directory, "users.txt"), users, 0o644))
 	if err == nil && owner != nil {
 		err = os.Chown(directory, int(owner.Uid), int(owner.Gid))
 	}

@@ -86,7 +86,8 @@ func (c *Cluster) newCommand(name string) (*exec.Cmd, error) {
 	attributes := newProcessAttributes(c.options.IsTemporary)
 	server, isServer := c.findServer(name)
 	if !isServer {
-		command := exec.Command(c.getExecutable(name), "node", "--config", c.Config.Path, "--name", name, "--log-file", c.FindNode(name).LogFile)
+		command := exec.Command(c.getExecutable(name),
+			"node", "--config", c.Config.Path, "--name", name, "--log-file", c.FindNode(name).LogFile)
 		command.SysProcAttr = attributes
 		return command, nil
 	}

@@ -64,7 +64,8 @@ type Nemesis struct {
 
 // NeedsNetwork reports whether spec has a fault that acts on the traffic between nodes.
 func NeedsNetwork(spec *workload.Spec) bool {
-	return spec.UsesAction(workload.ActionPartition) || spec.RandomFaults != nil && spec.RandomFaults.MaxInterruption > 0 ||
+	return spec.UsesAction(workload.ActionPartition) ||
+		spec.RandomFaults != nil && spec.RandomFaults.MaxInterruption > 0 ||
 		slices.ContainsFunc(spec.Faults, func(fault workload.Fault) bool { return fault.At != "" })
 }
 
@@ -152,7 +153,9 @@ func (n *Nemesis) runFault(ctx context.Context, fault workload.Fault, nodes []st
 	n.options.Logf("fault ended: %s %v", fault.Action, nodes)
 }
 
-func (n *Nemesis) injectAndUndo(ctx context.Context, fault workload.Fault, nodes []string, onInjected func()) (err error) {
+func (n *Nemesis) injectAndUndo(
+	ctx context.Context, fault workload.Fault, nodes []string, onInjected func(),
+) (err error) {
 	n.exclusion.RLock()
 	defer n.exclusion.RUnlock()
 	if fault.At.FollowsCommand() {

@@ -49,7 +49,9 @@ func TestCutsHoldTrafficUntilRestored(t *testing.T) {
 			listener := listenOnLoopback(t)
 			go func() { _ = server.Serve(listener) }()
 			defer server.Close()
-			network, err := NewNetwork([]config.Node{{Name: "target", Address: "127.0.0.1:0", Listen: listener.Addr().String()}, {Name: "peer", Address: "127.0.0.1:0"}}, 10)
+			network, err := NewNetwork([]config.Node{
+				{Name: "target", Address: "127.0.0.1:0", Listen: listener.Addr().String()}, {Name: "peer", Address: "127.0.0.1:0"},
+			}, 10)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -98,7 +100,9 @@ func TestAbandonedConnectionsKeepNoDescriptorsDuringACut(t *testing.T) {
 		return len(entries)
 	}
 	for _, direction := range []workload.Direction{workload.DirectionBoth, workload.DirectionOutbound} {
-		server := rpc.NewServer(rpc.ServerOptions{Authenticate: func(string) (rpc.Identity, bool) { return rpc.Identity{}, true }})
+		server := rpc.NewServer(rpc.ServerOptions{
+			Authenticate: func(string) (rpc.Identity, bool) { return rpc.Identity{}, true },
+		})
 		listener := listenOnLoopback(t)
 		go func() { _ = server.Serve(listener) }()
 		defer server.Close()

@@ -73,6 +73,8 @@ func drawFault(rules *workload.RandomFaults, source *rand.Rand) (fault workload.
 // maxSkippedResetCount lets an interruption fall after some of a command's stores have been reset.
 const maxSkippedResetCount = 3
 
+var interruptingActions = []workload.Action{workload.ActionKill, workload.ActionPause, workload.ActionPartition}
+
 // scheduleInterruption draws a fault for the splitter that runs the command of the step at index, if it has one.
 func (n *Nemesis) scheduleInterruption(ctx, stepContext context.Context, index int) {
 	rules, step := n.options.Spec.RandomFaults, n.steps[index].Name
@@ -82,7 +84,7 @@ func (n *Nemesis) scheduleInterruption(ctx, stepContext context.Context, index i
 	source := rand.New(rand.NewPCG(n.options.Spec.Seed, math.MaxUint32+uint64(index)))
 	fault := workload.Fault{
 		During: step, At: pickOne(source, nil, workload.CommandPhases), Target: workload.TargetCaller,
-		Action:   pickOne(source, nil, []workload.Action{workload.ActionKill, workload.ActionPause, workload.ActionPartition}),
+		Action:   pickOne(source, nil, interruptingActions),
 		Duration: time.Duration(source.Int64N(int64(rules.MaxInterruption))).Round(time.Millisecond),
 	}
 	if fault.Action == workload.ActionKill {

@@ -29,7 +29,9 @@ type Operator interface {
 // recoverFromSurvivor leaves survivor behind for the fault's duration, destroys the disks of its two peers, and forces
 // their groups to continue from it. No other fault overlaps that part, because the survivor could lose more than the
 // announced writes. Others can begin after onForced, but none takes a disk until every copy is whole again.
-func (n *Nemesis) recoverFromSurvivor(ctx context.Context, fault workload.Fault, survivor string, onForced func()) error {
+func (n *Nemesis) recoverFromSurvivor(
+	ctx context.Context, fault workload.Fault, survivor string, onForced func(),
+) error {
 	role := roleByTarget[fault.Target]
 	peers := slices.DeleteFunc(n.listMembers(fault.Target), func(name string) bool { return name == survivor })
 	if len(peers) != replicaCount-1 {
@@ -71,7 +73,7 @@ func (n *Nemesis) recoverFromSurvivor(ctx context.Context, fault workload.Fault,
 	if err = errors.Join(err, restartPeers()); err != nil {
 		return err
 	}
-	n.options.Logf("forced recovery from %s, which missed %.3fs to %.3fs", survivor, loss.From.Seconds(), loss.Until.Seconds())
+	n.options.Logf("recovered from %s, which missed %.3fs to %.3fs", survivor, loss.From.Seconds(), loss.Until.Seconds())
 	allowOtherFaults()
 	onForced()
 	if err := n.options.Operator.FinishRecovery(ctx); err != nil {

@@ -174,7 +174,9 @@ func (g *Generator) Preload(ctx context.Context) error {
 }
 
 // preloadBatch writes a row for each element of batch, whose buffers it reuses.
-func (g *Generator) preloadBatch(ctx context.Context, codec *rowCodec, firstKey uint32, batch []client.EncodedRow) error {
+func (g *Generator) preloadBatch(
+	ctx context.Context, codec *rowCodec, firstKey uint32, batch []client.EncodedRow,
+) error {
 	if g.sql != nil {
 		return g.sql.preloadRows(ctx, codec, firstKey, len(batch))
 	}

@@ -113,7 +113,8 @@ func (p *lagProber) probeSink(ctx context.Context, shard int, sink history.Copy)
 		case probe := <-p.shards[shard].queues[sink]:
 			if visible, isMeasured := p.waitUntilVisible(ctx, &source, probe, sink); isMeasured {
 				p.mutex.Lock()
-				p.samples = append(p.samples, LagSample{Acknowledged: probe.write.Returned, Visible: visible, Shard: shard, Sink: sink})
+				p.samples = append(p.samples,
+					LagSample{Acknowledged: probe.write.Returned, Visible: visible, Shard: shard, Sink: sink})
 				p.mutex.Unlock()
 			}
 		case <-g.stopping:
@@ -137,7 +138,8 @@ func (p *lagProber) waitUntilVisible(
 			return read.Returned, true
 		}
 		// An absent row has no version, nor has one of SQL clients. The write side tells whether it follows the write.
-		if read.Outcome == history.NotFound || read.Outcome == history.NotReady || read.Outcome == history.OK && g.sql != nil {
+		if read.Outcome == history.NotFound || read.Outcome == history.NotReady ||
+			read.Outcome == history.OK && g.sql != nil {
 			switch current := readCopy(history.Owner); {
 			case read.Outcome != history.NotReady && current.Outcome == read.Outcome && current.Value == read.Value:
 				return read.Returned, true

@@ -48,7 +48,8 @@ func TestLagProbeWaitsForARowAfterADeleteOfUnknownOutcome(t *testing.T) {
 	var firstAnswer atomic.Pointer[[]byte]
 	cluster.SetHook(func(call *clienttest.Call) ([]byte, error) {
 		answer, err := call.Serve()
-		if call.Method == change.MethodRead && call.Group == routing.SearchGroup(0) && readCount.Add(1) <= 1+laggingReadCount {
+		if call.Method == change.MethodRead && call.Group == routing.SearchGroup(0) &&
+			readCount.Add(1) <= 1+laggingReadCount {
 			firstAnswer.CompareAndSwap(nil, &answer)
 			return *firstAnswer.Load(), err
 		}
@@ -61,7 +62,8 @@ func TestLagProbeWaitsForARowAfterADeleteOfUnknownOutcome(t *testing.T) {
 
 	_, isMeasured := generator.lag.waitUntilVisible(t.Context(), new(random), lagProbe{write: put}, history.SearchIndex)
 	if probeCount := readCount.Load() - 1; !isMeasured || probeCount != laggingReadCount+1 {
-		t.Fatalf("isMeasured is %t after %d reads: expected %d, the last with the row", isMeasured, probeCount, laggingReadCount+1)
+		t.Fatalf("isMeasured is %t after %d reads: expected %d, the last with the row",
+			isMeasured, probeCount, laggingReadCount+1)
 	}
 }
 

@@ -66,11 +66,14 @@ func TestSearchThatLacksARowIsReported(t *testing.T) {
 					rows = slices.Insert(rows, 0, StoredRow{Key: key})
 				}
 			}
-			search := &history.Operation{Copy: history.SearchIndex, Outcome: history.OK, Called: searchTime, Returned: searchTime}
+			search := &history.Operation{
+				Copy: history.SearchIndex, Outcome: history.OK, Called: searchTime, Returned: searchTime,
+			}
 			generator.recordSearch(search, dashboardQuery{SortColumn: createdAtColumn}, buildResult(generator.getCodec(), rows))
 			checkedCount := generator.CheckSearches(generator.DescribeTable())
 			examples := generator.Anomalies.ListExamples()
-			isExpected := len(examples) == min(len(test.expected), 1) && strings.Contains(strings.Join(examples, ""), test.expected)
+			isExpected := len(examples) == min(len(test.expected), 1) &&
+				strings.Contains(strings.Join(examples, ""), test.expected)
 			if checkedCount != 1 || !isExpected {
 				t.Fatalf("%d searches were checked, with the anomalies %q: expected %q", checkedCount, examples, test.expected)
 			}
