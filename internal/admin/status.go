@@ -117,6 +117,8 @@ type LogStatus struct {
 	// ReaderNode holds the reader's lease.
 	ReaderNode string `json:"reader_node"`
 	SpoolBytes int64  `json:"spool_bytes"`
+	// TailedCount is the number of records that the reader has read since it started.
+	TailedCount uint64 `json:"tailed_count"`
 	// RetentionMarginSeconds is how long the slowest sink could stand still, at the current write rate,
 	// before the log drops a record that it needs. It is nil while nothing is written.
 	RetentionMarginSeconds *float64 `json:"retention_margin_seconds"`

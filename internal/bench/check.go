@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"maps"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
@@ -92,17 +91,22 @@ func (r *run) settleCluster(ctx context.Context, timeout time.Duration) error {
 		return err
 	}
 	after, err := r.readLogHeads(ctx)
-	if err == nil && !maps.Equal(before, after) {
-		maps.DeleteFunc(after, func(name string, head uint64) bool { return before[name] == head })
-		for name, head := range after {
-			r.generator.Anomalies.Add(history.LogNotQuiet, "the log of %s went from position %d to %d without any client", name, before[name], head)
+	if err != nil {
+		return err
+	}
+	for index, log := range after {
+		// On PostgreSQL a status request itself can move the head, without a record, if the reader is slow to answer.
+		earlier := before[index]
+		if log.Head != earlier.Head && (r.config.PostgreSQL == nil || log.TailedCount > earlier.TailedCount) {
+			r.generator.Anomalies.Add(history.LogNotQuiet, "the log of %s went from position %d to %d without any client",
+				log.Name, earlier.Head, log.Head)
 		}
 	}
-	return err
+	return nil
 }
 
-// readLogHeads waits for a status in which every store answered and no shard is fenced.
-func (r *run) readLogHeads(ctx context.Context) (heads map[string]uint64, err error) {
+// readLogHeads waits for a status in which every store and reader answered, and no shard is fenced.
+func (r *run) readLogHeads(ctx context.Context) (logs []admin.LogStatus, err error) {
 	err = r.retryCommand(ctx, func() error {
 		status, err := r.monitor.fetchStatus(ctx, r.Spec.StepTimeout)
 		for _, sink := range status.Sinks {
@@ -115,11 +119,10 @@ func (r *run) readLogHeads(ctx context.Context) (heads map[string]uint64, err er
 				err = fmt.Errorf("shard %d is still fenced", shard.Shard)
 			}
 		}
-		heads = map[string]uint64{}
-		for _, log := range status.Logs {
-			heads[log.Name] = log.Head
+		if logs = status.Logs; err == nil && !status.IsStreaming {
+			err = fmt.Errorf("not every stream runs: %q", status.Problems)
 		}
 		return err
 	})
-	return heads, err
+	return logs, err
 }

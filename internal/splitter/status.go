@@ -205,7 +205,7 @@ func (s *Service) addLogs(status *admin.Status, o *observation) {
 			log.Head = store.state.Head
 		}
 		if reader := readers[id]; reader != nil {
-			log.SpoolBytes = reader.SpoolBytes
+			log.SpoolBytes, log.TailedCount = reader.SpoolBytes, reader.TailedCount
 			log.RetentionMarginSeconds = estimateRetentionMargin(&store, addReaderLags(status, o, reader, sinkIndexes))
 		} else if o.State.IsStarted {
 			status.IsStreaming = false
