@@ -63,8 +63,15 @@ func (o *operator) ConfirmReplica(ctx context.Context, side history.Copy, node s
 	if side == history.Shards {
 		options.From = client.Shards
 	}
-	_, err = reader.Export(ctx, options, func([]client.EncodedRow) error { return nil })
-	return err
+	for shard := range reader.ShardCount() {
+		options.Shards = []int{shard}
+		_, err := reader.Export(ctx, options, func([]client.EncodedRow) error { return nil })
+		// A copy that is not ready is not the shard's write side.
+		if err != nil && !errors.Is(err, client.ErrNotReady) {
+			return err
+		}
+	}
+	return nil
 }
 
 // FinishRecovery implements nemesis.Operator. It repeats the start, which a recovered controller may have lost.
