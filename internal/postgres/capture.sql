@@ -1,4 +1,5 @@
--- What the change log needs in both formats. The script is idempotent, and harmless to a process that knows only format 1.
+-- What the change log needs in both formats. The script is idempotent, and harmless to a process that knows only format
+-- 1.
 
 -- False in the total table until its first handoff is prepared. Until then its writes need no confirmation (R18).
 ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS has_fence boolean NOT NULL DEFAULT true;
@@ -24,19 +25,22 @@ CREATE TABLE IF NOT EXISTS {meta}.log_progress (
 ALTER TABLE {meta}.log_progress REPLICA IDENTITY FULL;
 INSERT INTO {meta}.log_progress SELECT WHERE NOT EXISTS (SELECT FROM {meta}.log_progress);
 
--- Takes lock_mode, which is SHARE ROW EXCLUSIVE or ACCESS EXCLUSIVE, or raises lock_not_available. The application's statements
--- queue behind that request, so it is brief, and made only once the present holders have ended. The first lock delays no
--- statement, and its wait is long enough to cancel an autovacuum.
-CREATE OR REPLACE FUNCTION {meta}.lock_table(lock_mode text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '2s' AS $body$
+-- Takes lock_mode, which is SHARE ROW EXCLUSIVE or ACCESS EXCLUSIVE, or raises lock_not_available. The application's
+-- statements queue behind that request, so it is brief, and made only once the present holders have ended. The first
+-- lock delays no statement, and its wait is long enough to cancel an autovacuum.
+CREATE OR REPLACE FUNCTION {meta}.lock_table(lock_mode text) RETURNS void
+  LANGUAGE plpgsql SET lock_timeout = '2s' AS $body$
 DECLARE
   holders text[];
 BEGIN
   LOCK {table} IN SHARE UPDATE EXCLUSIVE MODE;
   FOR attempt IN 1..25 LOOP
     SELECT array_agg(virtualtransaction) INTO holders FROM pg_locks
-      WHERE relation = {table_literal}::regclass AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+      WHERE relation = {table_literal}::regclass
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
         AND locktype = 'relation' AND granted AND pid IS DISTINCT FROM pg_backend_pid()
-        AND (mode = 'RowExclusiveLock' OR mode IN ('AccessShareLock', 'RowShareLock') AND lock_mode = 'ACCESS EXCLUSIVE')
+        AND (mode = 'RowExclusiveLock'
+          OR mode IN ('AccessShareLock', 'RowShareLock') AND lock_mode = 'ACCESS EXCLUSIVE')
         AND (holders IS NULL OR virtualtransaction = ANY(holders));
     IF holders IS NULL THEN
       SET LOCAL lock_timeout = '200ms';
@@ -50,7 +54,8 @@ END
 $body$;
 
 -- The server skips without an error the changes that the publication lacks. The ids reveal a change that was reverted.
-CREATE OR REPLACE FUNCTION {meta}.describe_publication() RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog AS $body$
+CREATE OR REPLACE FUNCTION {meta}.describe_publication() RETURNS text
+  LANGUAGE sql STABLE SET search_path = pg_catalog AS $body$
   SELECT format('%s.%s', r.oid, p.xmin) FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
   WHERE pubname = {meta_literal} AND prrelid = to_regclass({table_literal})
 $body$;
@@ -58,8 +63,10 @@ $body$;
 -- Returns how the publication or the fence was altered, or NULL.
 CREATE OR REPLACE FUNCTION {meta}.find_capture_fault() RETURNS text LANGUAGE plpgsql AS $body$
 BEGIN
-  RETURN (SELECT CASE WHEN publication IS DISTINCT FROM {meta}.describe_publication() THEN 'has a publication that was altered or dropped'
-    WHEN has_fence AND NOT {meta}.is_fence_enabled() THEN 'has fence triggers that were disabled or dropped' END FROM {meta}.store);
+  RETURN (SELECT CASE WHEN publication IS DISTINCT FROM {meta}.describe_publication()
+    THEN 'has a publication that was altered or dropped'
+    WHEN has_fence AND NOT {meta}.is_fence_enabled() THEN 'has fence triggers that were disabled or dropped' END
+      FROM {meta}.store);
 END
 $body$;
 
@@ -68,7 +75,8 @@ BEGIN
   IF NOT EXISTS (SELECT FROM {meta}.store WHERE publication = {meta}.describe_publication()) THEN
     DROP PUBLICATION IF EXISTS {meta};
     CREATE PUBLICATION {meta} FOR TABLE {table} {publication_options};
-    EXECUTE format('ALTER PUBLICATION {meta} OWNER TO %s', (SELECT nspowner::regrole FROM pg_namespace WHERE nspname = {meta_literal}));
+    EXECUTE format('ALTER PUBLICATION {meta} OWNER TO %s', (SELECT nspowner::regrole FROM pg_namespace
+      WHERE nspname = {meta_literal}));
     UPDATE {meta}.store SET publication = {meta}.describe_publication();
   END IF;
 END

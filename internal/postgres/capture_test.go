@@ -21,7 +21,8 @@ import (
 // parcelsSetup has the shard key in its primary key, and no TOAST value yet.
 const parcelsSetup = `CREATE TABLE parcels (id int, account_id int, status text, body text, PRIMARY KEY (id, account_id));
 	INSERT INTO parcels SELECT n, n, 'loaded' FROM generate_series(1, 20) n;
-	CREATE FUNCTION build_body(seed int) RETURNS text RETURN (SELECT string_agg(md5(seed || ' ' || i), '') FROM generate_series(1, 400) i)`
+	CREATE FUNCTION build_body(seed int) RETURNS text RETURN (SELECT string_agg(md5(seed || ' ' || i), '')
+	FROM generate_series(1, 400) i)`
 
 const identityQuery = "SELECT relreplident FROM pg_class WHERE relname = 'parcels'"
 
@@ -81,9 +82,15 @@ func (s *split) countRejoins() (count uint64) {
 func TestPlainSQLDoesNoExtraWorkBeforeTheFirstHandoff(t *testing.T) {
 	s := newSplit(t, "parcels", "account_id", parcelsSetup).start()
 	tx := s.begin(s.source, `INSERT INTO parcels VALUES (100, 1); UPDATE parcels SET status = 'held';
-		UPDATE parcels SET account_id = account_id + 1 WHERE id < 5; DELETE FROM parcels WHERE id > 15; SET CONSTRAINTS ALL IMMEDIATE`)
-	s.assertQuery(tx, `SELECT string_agg(DISTINCT coalesce(relnamespace::regnamespace::text, locktype), ' ') FROM pg_locks
-		LEFT JOIN pg_class ON oid = relation WHERE pid = pg_backend_pid() AND (locktype = 'advisory' OR relation >= 16384)`, "public")
+		UPDATE parcels SET account_id = account_id + 1 WHERE id < 5; DELETE FROM parcels
+		WHERE id > 15; SET CONSTRAINTS ALL IMMEDIATE`)
+	s.assertQuery(
+		tx,
+		`SELECT string_agg(DISTINCT coalesce(relnamespace::regnamespace::text, locktype), ' ') FROM pg_locks
+		LEFT JOIN pg_class ON oid = relation WHERE pid = pg_backend_pid() AND (locktype = 'advisory'
+		OR relation >= 16384)`,
+		"public",
+	)
 	requireNoError(t, tx.Commit(s.ctx))
 	s.assertConverged()
 	s.assertQuery(s.source, "SELECT count(*) FROM pg_trigger", "0")
@@ -100,7 +107,10 @@ func TestReplicaIdentityIsTheSmallestThatHasWholeRows(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSplit(t, "parcels", "account_id", parcelsSetup+test.setup).start()
 			s.assertQuery(s.source, identityQuery, test.expected)
-			s.exec(s.source, "UPDATE parcels SET status = 'held'; UPDATE parcels SET account_id = account_id + 1; DELETE FROM parcels WHERE id > 15")
+			s.exec(
+				s.source,
+				"UPDATE parcels SET status = 'held'; UPDATE parcels SET account_id = account_id + 1; DELETE FROM parcels WHERE id > 15",
+			)
 			s.handOff(true)
 			s.exec(s.shards[0], "UPDATE parcels SET status = 'sent'; DELETE FROM parcels WHERE id > 10")
 			s.assertConverged()
@@ -159,7 +169,12 @@ func TestRecordsBeyondTheEstimateKeepTheirOrder(t *testing.T) {
 	records := s.waitForRecords(listRecords, rowCount+1)
 	lastRow, fence := records[rowCount-1], records[rowCount]
 	if fenced.Fence >= lastRow.Position || fence.Kind != change.RecordFence || fence.Position <= lastRow.Position {
-		t.Fatalf("the last row is at %d, and fence %d became %+v, expected it to be displaced behind the row", lastRow.Position, fenced.Fence, fence)
+		t.Fatalf(
+			"the last row is at %d, and fence %d became %+v, expected it to be displaced behind the row",
+			lastRow.Position,
+			fenced.Fence,
+			fence,
+		)
 	}
 	if high := patch.Snapshots[0].High; high.Less(lastRow.Version) || s.getHead() < fence.Position {
 		t.Fatalf("High is %s and the head %d, expected both above position %d", high, s.getHead(), lastRow.Position)
@@ -182,13 +197,20 @@ func TestSnapshotStaysBelowADecodedCommitUntilItIsVisible(t *testing.T) {
 	key, stalledValue := s.encodeRow(map[string]any{"shipment_id": 1, "account_id": 1, "note": "stalled"})
 	patch, err := s.total.ReadRows(s.ctx, [][]byte{key})
 	requireNoError(t, err)
-	if snapshot := patch.Snapshots[0]; !snapshot.Low.Less(records[0].Version) || snapshot.High.Less(records[1].Version) {
-		t.Fatalf("the snapshot is %+v, expected Low below %s and High from %s", snapshot, records[0].Version, records[1].Version)
+	if snapshot := patch.Snapshots[0]; !snapshot.Low.Less(records[0].Version) ||
+		snapshot.High.Less(records[1].Version) {
+		t.Fatalf(
+			"the snapshot is %+v, expected Low below %s and High from %s",
+			snapshot,
+			records[0].Version,
+			records[1].Version,
+		)
 	}
 	s.interruptStandbyWait("pg_cancel_backend")
 	requireNoError(t, <-committed)
 	s.waitUntil(func() error {
-		if patch, err = s.total.ReadRows(s.ctx, [][]byte{key}); err == nil && patch.Snapshots[0].Low.Less(records[1].Version) {
+		if patch, err = s.total.ReadRows(s.ctx, [][]byte{key}); err == nil &&
+			patch.Snapshots[0].Low.Less(records[1].Version) {
 			return fmt.Errorf("the snapshot is %+v, expected Low from %s", patch.Snapshots[0], records[1].Version)
 		}
 		return err
@@ -206,7 +228,11 @@ func TestReaderNeverCountsAsASynchronousStandby(t *testing.T) {
 	s := newSource(t, server, shipmentsSetup).openStores(server, "shipments", "account_id").start()
 	s.exec(s.source, "ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (*)'")
 	requireNoError(t, errors.Join(server.stop(syscall.SIGINT), server.start()))
-	s.waitForQuery(s.source, "SELECT bool_or(active) FROM pg_replication_slots WHERE database = current_database()", "true")
+	s.waitForQuery(
+		s.source,
+		"SELECT bool_or(active) FROM pg_replication_slots WHERE database = current_database()",
+		"true",
+	)
 	finished := make(chan error, 3)
 	for id, level := range []string{"remote_write", "on", "remote_apply"} {
 		go func() {
@@ -238,17 +264,29 @@ func TestFailedSlotCreationTakesNoPositions(t *testing.T) {
 	for range 10 {
 		err = s.total.Retain(s.ctx, 0)
 	}
-	if usedCount := s.getHead() - head; usedCount > 1<<20 || !failure.Is(err, failure.Halted) || !strings.Contains(err.Error(), "wal_level") {
-		t.Fatalf("the attempts took %d positions and returned error %v, expected a few and Halted with the cause", usedCount, err)
+	if usedCount := s.getHead() - head; usedCount > 1<<20 || !failure.Is(err, failure.Halted) ||
+		!strings.Contains(err.Error(), "wal_level") {
+		t.Fatalf(
+			"the attempts took %d positions and returned error %v, expected a few and Halted with the cause",
+			usedCount,
+			err,
+		)
 	}
 }
 
 func TestRestartedSourceServesAloneBeforeTheFirstHandoff(t *testing.T) {
 	s := newTwoServerSplit(t)
 	s.stopStreams()
-	requireNoError(t, errors.Join(s.shardServer.stop(syscall.SIGQUIT), s.sourceServer.stop(syscall.SIGQUIT), s.sourceServer.start()))
+	requireNoError(
+		t,
+		errors.Join(s.shardServer.stop(syscall.SIGQUIT), s.sourceServer.stop(syscall.SIGQUIT), s.sourceServer.start()),
+	)
 	s.exec(s.source, buildUpdate(0, "after restart"))
-	router := pgroute.New("shipments", pgroute.Table{Database: s.source}, []pgroute.Table{{Database: s.shards[0]}, {Database: s.shards[1]}})
+	router := pgroute.New(
+		"shipments",
+		pgroute.Table{Database: s.source},
+		[]pgroute.Table{{Database: s.shards[0]}, {Database: s.shards[1]}},
+	)
 	if rowCount, err := countRows(s.ctx, router, 1, 1); err != nil || rowCount != 20 {
 		t.Fatalf("the router found %d rows with error %v, expected 20", rowCount, err)
 	}
@@ -312,7 +350,8 @@ func TestSourceFromBeforeItsFenceIsClosedOnceAShardAnswers(t *testing.T) {
 	}
 }
 
-// assertStreamedVersionsAreFound needs every row to have been streamed. A row's entry is found only if SQL encodes its key as Go does.
+// assertStreamedVersionsAreFound needs every row to have been streamed. A row's entry is found only if SQL encodes its
+// key as Go does.
 func (s *split) assertStreamedVersionsAreFound() {
 	s.Helper()
 	const firstLogPosition = 1 << 40
@@ -320,7 +359,11 @@ func (s *split) assertStreamedVersionsAreFound() {
 		_, err := shard.Export(s.ctx, &change.Scan{}, func(rows []change.Row) error {
 			for _, row := range rows {
 				if row.Version.Position < firstLogPosition {
-					return fmt.Errorf("row %s has version %s, expected that of a log record", s.schema.FormatKey(row.Key), row.Version)
+					return fmt.Errorf(
+						"row %s has version %s, expected that of a log record",
+						s.schema.FormatKey(row.Key),
+						row.Version,
+					)
 				}
 			}
 			return nil

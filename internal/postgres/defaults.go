@@ -20,7 +20,12 @@ import (
 
 // queueWithDefaults queues rows for statement, and those with omitted columns for the result of build instead.
 // The server evaluates each default, which may be a function or a sequence.
-func (b *binding) queueWithDefaults(batch *pgx.Batch, statement string, build func(omitted []int) string, rows []change.Row) error {
+func (b *binding) queueWithDefaults(
+	batch *pgx.Batch,
+	statement string,
+	build func(omitted []int) string,
+	rows []change.Row,
+) error {
 	getOmitted := func(row *change.Row) string {
 		if len(row.OmittedColumns) == 0 {
 			return ""
@@ -43,7 +48,8 @@ func (b *binding) queueWithDefaults(batch *pgx.Batch, statement string, build fu
 func (b *binding) buildInsert(omitted []int) string {
 	var names []string
 	for index, name := range b.ColumnNames {
-		if (b.Schema.IsKeyColumn(index) || !slices.Contains(omitted, index)) && b.Table.FindColumn(name).Generated == "" {
+		if (b.Schema.IsKeyColumn(index) || !slices.Contains(omitted, index)) &&
+			b.Table.FindColumn(name).Generated == "" {
 			names = append(names, name)
 		}
 	}

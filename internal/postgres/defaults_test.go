@@ -30,14 +30,25 @@ func TestRowAPIRefusesAValueThatTheColumnWouldRound(t *testing.T) {
 		for operation, value := range map[change.Operation][]byte{change.OperationPut: value, change.OperationUpdate: builder.AppendPatch(nil)} {
 			_, err := s.total.Write(s.ctx, &change.Write{Operation: operation, Key: key, Value: value})
 			if test.isRefused && !failure.Is(err, failure.Invalid) || !test.isRefused && err != nil {
-				t.Errorf("operation %d with %v returned error %v, expected a refusal = %t", operation, test.values, err, test.isRefused)
+				t.Errorf(
+					"operation %d with %v returned error %v, expected a refusal = %t",
+					operation,
+					test.values,
+					err,
+					test.isRefused,
+				)
 			}
 		}
 	}
 }
 
 func TestUpdateSeesTheDefaultsOfAConcurrentPut(t *testing.T) {
-	s := newSplit(t, "parcels", "id", "CREATE TABLE parcels (id int PRIMARY KEY, number int DEFAULT 3 + 4, note text)").start()
+	s := newSplit(
+		t,
+		"parcels",
+		"id",
+		"CREATE TABLE parcels (id int PRIMARY KEY, number int DEFAULT 3 + 4, note text)",
+	).start()
 	key, value := s.encodeRow(map[string]any{"id": 1})
 	builder := s.schema.NewRowBuilder()
 	requireNoError(t, builder.SetValues(map[string]any{"note": "patched"}))

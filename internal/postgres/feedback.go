@@ -23,8 +23,8 @@ type anchor struct {
 // slotFeedback tells the server how far the slot may advance.
 //
 // The server counts a replication connection as a standby if synchronous_standby_names matches its name, as * does, and
-// its last status has a flush position. So the status has none, except for the instant in which it moves the slot. The real
-// standbys have the WAL up to there by then, and the other two positions release no commit.
+// its last status has a flush position. So the status has none, except for the instant in which it moves the slot. The
+// real standbys have the WAL up to there by then, and the other two positions release no commit.
 type slotFeedback struct {
 	progress *progressReporter
 	// anchors are not confirmed yet, and in log order.
@@ -34,7 +34,8 @@ type slotFeedback struct {
 }
 
 // awaitStandbys commits, and waits for the standbys, if the server can take the reader for one.
-const awaitStandbys = `SELECT set_config('synchronous_commit', 'on', true), pg_logical_emit_message(true, 'tablesplit', '')
+const awaitStandbys = `SELECT set_config('synchronous_commit', 'on', true),
+	pg_logical_emit_message(true, 'tablesplit', '')
 	WHERE current_setting('synchronous_standby_names') ~* ('\*|' || current_setting('application_name'))`
 
 // addAnchor keeps the anchors bounded by dropping every other one.
@@ -52,7 +53,10 @@ func (f *slotFeedback) addAnchor(added anchor) {
 // It stays before any commit that is not visible, so that the next reader finds that one too.
 func (f *slotFeedback) takeAnchor(ctx context.Context, retained uint64) (lsn pglogrepl.LSN, err error) {
 	visible, err := f.progress.findVisibleLimit(ctx)
-	count := slices.IndexFunc(f.anchors, func(candidate anchor) bool { return candidate.position > min(retained, visible) })
+	count := slices.IndexFunc(
+		f.anchors,
+		func(candidate anchor) bool { return candidate.position > min(retained, visible) },
+	)
 	if count < 0 {
 		count = len(f.anchors)
 	}

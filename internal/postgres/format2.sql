@@ -10,9 +10,11 @@ DROP SEQUENCE {meta}.saved_lastval, {meta}.lastval_needs_grant_to_splitter;
 -- The sequence's file identifies the incarnation, and its value is above every probe so far.
 ALTER SEQUENCE {meta}.position RENAME TO probe;
 UPDATE {meta}.store SET has_fence = {is_shard}
-  OR EXISTS (SELECT FROM {meta}.ownership WHERE epoch > 1 OR fence <> 0 OR confirmed_incarnation <> {meta}.get_incarnation());
+  OR EXISTS (SELECT FROM {meta}.ownership WHERE epoch > 1 OR fence <> 0
+    OR confirmed_incarnation <> {meta}.get_incarnation());
 DO $body$ BEGIN
-  EXECUTE coalesce((SELECT statement FROM {meta}.store, unnest(undo) statement WHERE statement LIKE 'ALTER TABLE % REPLICA IDENTITY %'),
+  EXECUTE coalesce((SELECT statement FROM {meta}.store, unnest(undo) statement
+    WHERE statement LIKE 'ALTER TABLE % REPLICA IDENTITY %'),
     format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', {table_literal}));
 EXCEPTION WHEN undefined_object THEN
   -- The index of the original identity was dropped, so the identity stays FULL.

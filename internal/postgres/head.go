@@ -23,10 +23,10 @@ const (
 // logHead finds the end of a store's log, from any process.
 //
 // Plain SQL leaves nothing but its WAL, so only the reader knows the position of such a change: it counts them, in the
-// order of their commits, from the last marker. A marker is a logical message that declares a position. It leaves enough
-// positions for the changes before it by an estimate from the size of the WAL, which gives the state's Head, a fence
-// and a row API write their positions without the reader. If the estimate is too low, the reader keeps counting and the
-// marker's records are displaced, and a displaced fence is never released.
+// order of their commits, from the last marker. A marker is a logical message that declares a position. It leaves
+// enough positions for the changes before it by an estimate from the size of the WAL, which gives the state's Head, a
+// fence and a row API write their positions without the reader. If the estimate is too low, the reader keeps counting
+// and the marker's records are displaced, and a displaced fence is never released.
 //
 // Nothing that is copied relies on the estimate. A probe is a logical message that the reader answers in the table
 // log_progress, with its exact position and the position through which the commits are visible.
@@ -87,7 +87,8 @@ func (h logHead) callLogFunction(ctx context.Context, call string) (result uint6
 		err = h.connect(ctx, func(connection *pgx.Conn) error {
 			batch := &pgx.Batch{}
 			batch.Queue(setLockTimeout, markerLockTimeout.String())
-			batch.Queue(h.store.expand("SELECT {meta}." + call)).QueryRow(func(row pgx.Row) error { return row.Scan(&result) })
+			batch.Queue(h.store.expand("SELECT {meta}." + call)).
+				QueryRow(func(row pgx.Row) error { return row.Scan(&result) })
 			return connection.SendBatch(ctx, batch).Close()
 		})
 		if !hasSQLState(err, lockNotAvailable) {
@@ -146,7 +147,12 @@ func (h logHead) awaitProbe(ctx context.Context, emitted probe) (position uint64
 			return 0, err
 		}
 	}
-	return 0, failure.New(failure.Unavailable, "the reader of %s is stopped, or over %s behind", h.store.name, readerTimeout)
+	return 0, failure.New(
+		failure.Unavailable,
+		"the reader of %s is stopped, or over %s behind",
+		h.store.name,
+		readerTimeout,
+	)
 }
 
 // refreshVisiblePosition gives the reader a moment to report which of the commits before the call are visible.

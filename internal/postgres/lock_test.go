@@ -9,7 +9,11 @@ func TestFenceInstallationHoldsNoWriteBehindAnOpenTransaction(t *testing.T) {
 	prepared := make(chan error, 1)
 	go func() { prepared <- s.total.PrepareHandoff(s.ctx) }()
 	for range 3 {
-		s.waitForQuery(s.source, "SELECT count(*) > 0 FROM pg_locks WHERE relation = 'shipments'::regclass AND mode = 'ShareUpdateExclusiveLock'", "true")
+		s.waitForQuery(
+			s.source,
+			"SELECT count(*) > 0 FROM pg_locks WHERE relation = 'shipments'::regclass AND mode = 'ShareUpdateExclusiveLock'",
+			"true",
+		)
 		s.exec(s.source, "BEGIN; LOCK shipments IN ROW EXCLUSIVE MODE NOWAIT; COMMIT")
 	}
 	requireNoError(t, open.Commit(s.ctx))

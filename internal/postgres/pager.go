@@ -44,7 +44,13 @@ func (p *pager) checkStart() error {
 }
 
 func (p *pager) newLossError(survivor, delivered uint64) error {
-	return failure.New(failure.Truncated, "the server of %s has lost the commits from position %d through %d", p.log, survivor+1, delivered)
+	return failure.New(
+		failure.Truncated,
+		"the server of %s has lost the commits from position %d through %d",
+		p.log,
+		survivor+1,
+		delivered,
+	)
 }
 
 // emitJump gives a jump a page of its own, unless the tail starts after it.
@@ -76,7 +82,13 @@ func (p *pager) advanceTo(target uint64) error {
 // beginMarker moves to the position before a marker's records. It returns false if the position is above that already.
 func (p *pager) beginMarker(base, head uint64) (isAtBase bool, err error) {
 	if p.position == 0 && base > max(p.page.After, initialHead) {
-		return false, failure.New(failure.Truncated, "log %s starts after position %d, not after %d", p.log, base, p.page.After)
+		return false, failure.New(
+			failure.Truncated,
+			"log %s starts after position %d, not after %d",
+			p.log,
+			base,
+			p.page.After,
+		)
 	}
 	p.marked = head
 	if head-base >= change.MinJump {

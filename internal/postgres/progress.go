@@ -24,7 +24,8 @@ type numbering struct {
 type jump struct{ start, end uint64 }
 
 // isCurrentNumbering is a condition on log_progress. A server start ends a numbering before its jump is recorded.
-const isCurrentNumbering = "numbering IS NOT NULL AND (SELECT incarnation FROM {meta}.log_head) = {meta}.get_incarnation()"
+const isCurrentNumbering = `numbering IS NOT NULL
+	AND (SELECT incarnation FROM {meta}.log_head) = {meta}.get_incarnation()`
 
 // readNumbering first records the jump that a server start requires.
 func (h logHead) readNumbering(ctx context.Context) (current numbering, err error) {
@@ -36,15 +37,22 @@ func (h logHead) readNumbering(ctx context.Context) (current numbering, err erro
 		return current, err
 	}
 	err = h.connect(ctx, func(connection *pgx.Conn) error {
-		rows, _ := connection.Query(ctx, h.store.expand(`SELECT numbering::text, probe, coalesce(lower(jump), 0), coalesce(upper(jump), 0)
-			FROM {meta}.log_progress LEFT JOIN unnest(jumps) jump ON true WHERE `+isCurrentNumbering+" ORDER BY jump"))
+		rows, _ := connection.Query(
+			ctx,
+			h.store.expand(`SELECT numbering::text, probe, coalesce(lower(jump), 0), coalesce(upper(jump), 0)
+			FROM {meta}.log_progress LEFT JOIN unnest(jumps) jump ON true WHERE `+isCurrentNumbering+" ORDER BY jump"),
+		)
 		var next jump
-		_, err := pgx.ForEachRow(rows, []any{&current.id, &current.answeredProbe, &next.start, &next.end}, func() error {
-			if next.end != 0 {
-				current.jumps = append(current.jumps, next)
-			}
-			return nil
-		})
+		_, err := pgx.ForEachRow(
+			rows,
+			[]any{&current.id, &current.answeredProbe, &next.start, &next.end},
+			func() error {
+				if next.end != 0 {
+					current.jumps = append(current.jumps, next)
+				}
+				return nil
+			},
+		)
 		return err
 	})
 	if err == nil && current.id == "" {
@@ -132,7 +140,8 @@ func (r *progressReporter) findVisibleLimit(ctx context.Context) (uint64, error)
 	var runningIDs []uint64
 	err := r.head.connect(ctx, func(connection *pgx.Conn) error {
 		return connection.QueryRow(ctx, `SELECT pg_snapshot_xmax(snapshot)::text::int8,
-			ARRAY(SELECT pg_snapshot_xip(snapshot)::text::int8) FROM pg_current_snapshot() snapshot`).Scan(&nextID, &runningIDs)
+			ARRAY(SELECT pg_snapshot_xip(snapshot)::text::int8)
+			FROM pg_current_snapshot() snapshot`).Scan(&nextID, &runningIDs)
 	})
 	if err != nil {
 		return 0, err
@@ -155,11 +164,19 @@ func (r *progressReporter) findVisibleLimit(ctx context.Context) (uint64, error)
 // writeProgress returns Unavailable if the reader's numbering is no longer the log's.
 func (r *progressReporter) writeProgress(ctx context.Context, progress readerProgress) error {
 	return r.head.connect(ctx, func(connection *pgx.Conn) error {
-		tag, err := connection.Exec(ctx, r.head.store.expand(`UPDATE {meta}.log_progress SET
+		tag, err := connection.Exec(
+			ctx,
+			r.head.store.expand(`UPDATE {meta}.log_progress SET
 			reserved_position = greatest(reserved_position, $2), displaced_position = greatest(displaced_position, $3),
 			visible_position = greatest(visible_position, $4), probe = greatest(probe, $5),
 			probe_position = greatest(probe_position, $6) WHERE numbering::text = $1 AND `+isCurrentNumbering),
-			r.numberingID, progress.reserved, progress.displaced, progress.visible, progress.probe, progress.probePosition)
+			r.numberingID,
+			progress.reserved,
+			progress.displaced,
+			progress.visible,
+			progress.probe,
+			progress.probePosition,
+		)
 		if err == nil && tag.RowsAffected() == 0 {
 			return r.head.newRenumberedError()
 		}

@@ -18,7 +18,11 @@ import (
 func (s *split) handOffShard(shard int, toShards bool) {
 	s.Helper()
 	s.waitUntil(func() error {
-		_, err := handoff.Run(s.ctx, s.topology, handoff.Request{ToShards: toShards, Shards: []int{shard}, RelaxConstraints: true})
+		_, err := handoff.Run(
+			s.ctx,
+			s.topology,
+			handoff.Request{ToShards: toShards, Shards: []int{shard}, RelaxConstraints: true},
+		)
 		return err
 	})
 }
@@ -32,7 +36,13 @@ func TestStatementThatMissesItsRowOnTheWrongSideFails(t *testing.T) {
 				s.handOff(true)
 			}
 			s.stopStreams()
-			s.exec(s.shards[0], fmt.Sprintf("INSERT INTO shipments VALUES (1000, %d); DELETE FROM shipments WHERE shipment_id = %[1]d", account))
+			s.exec(
+				s.shards[0],
+				fmt.Sprintf(
+					"INSERT INTO shipments VALUES (1000, %d); DELETE FROM shipments WHERE shipment_id = %[1]d",
+					account,
+				),
+			)
 			for _, statement := range []string{
 				"DELETE FROM shipments WHERE shipment_id = 1000",
 				buildUpdate(1, "an earlier statement with rows") + "; " + buildRowUpdate(1000, "missed"),
@@ -48,7 +58,11 @@ func TestStatementThatMissesItsRowOnTheWrongSideFails(t *testing.T) {
 func TestStatementWithoutRowsSucceedsOnTheWriteSide(t *testing.T) {
 	const noRows = "DELETE FROM shipments WHERE shipment_id = 1000"
 	s := newShipmentsSplit(t).start()
-	router := pgroute.New("shipments", pgroute.Table{Database: s.source}, []pgroute.Table{{Database: s.shards[0]}, {Database: s.shards[1]}})
+	router := pgroute.New(
+		"shipments",
+		pgroute.Table{Database: s.source},
+		[]pgroute.Table{{Database: s.shards[0]}, {Database: s.shards[1]}},
+	)
 	s.handOffShard(0, true)
 	for shard := range shardCount {
 		requireNoError(t, router.RunTransaction(s.ctx, findShardKey(shard, 0), func(tx pgx.Tx) error {
@@ -59,7 +73,11 @@ func TestStatementWithoutRowsSucceedsOnTheWriteSide(t *testing.T) {
 	s.exec(s.shards[0], noRows)
 	// An upsert fires the statement triggers of both an insert and an update, and only one of them has a row.
 	for range 2 {
-		s.exec(s.source, "INSERT INTO shipments VALUES (2000, $1) ON CONFLICT (shipment_id) DO UPDATE SET note = 'again'", findShardKey(1, 0))
+		s.exec(
+			s.source,
+			"INSERT INTO shipments VALUES (2000, $1) ON CONFLICT (shipment_id) DO UPDATE SET note = 'again'",
+			findShardKey(1, 0),
+		)
 	}
 	s.handOff(false)
 	s.exec(s.source, noRows)
@@ -75,7 +93,10 @@ func TestStatementWhoseSnapshotPredatesTheHandoffFails(t *testing.T) {
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		statement := fmt.Sprintf("DELETE FROM shipments WHERE (SELECT pg_advisory_xact_lock(1) IS NOT NULL) AND account_id = %d", account)
+		statement := fmt.Sprintf(
+			"DELETE FROM shipments WHERE (SELECT pg_advisory_xact_lock(1) IS NOT NULL) AND account_id = %d",
+			account,
+		)
 		if _, err := s.source.Exec(s.ctx, statement); err == nil {
 			t.Error("the statement deleted the rows of the account except the last one, expected an error")
 		}
@@ -145,11 +166,20 @@ func TestLockedRowDelaysOnlyItsOwnWrite(t *testing.T) {
 				result := make(chan error, 1)
 				results[id] = result
 				key, value := s.encodeRow(map[string]any{"shipment_id": id, "account_id": 1, "note": "api"})
-				s.total.WriteAsync(&change.Write{Operation: change.OperationPut, Key: key, Value: value}, func(_ change.WriteResult, err error) { result <- err })
+				s.total.WriteAsync(
+					&change.Write{Operation: change.OperationPut, Key: key, Value: value},
+					func(_ change.WriteResult, err error) { result <- err },
+				)
 			}
 			for id, result := range results {
-				if err := <-result; id != test.id && err != nil || id == test.id && !failure.Is(err, failure.Unavailable) {
-					t.Fatalf("the write of row %d returned error %v, expected Unavailable for row %d alone", id, err, test.id)
+				if err := <-result; id != test.id && err != nil ||
+					id == test.id && !failure.Is(err, failure.Unavailable) {
+					t.Fatalf(
+						"the write of row %d returned error %v, expected Unavailable for row %d alone",
+						id,
+						err,
+						test.id,
+					)
 				}
 			}
 			requireNoError(t, open.Commit(s.ctx))
@@ -165,11 +195,17 @@ func TestRowAPIFindsARowThatPlainSQLReplaces(t *testing.T) {
 	s := newShipmentsSplit(t).start()
 	key, _ := s.encodeRow(map[string]any{"shipment_id": 1, "account_id": 1})
 	for _, operation := range []change.Operation{change.OperationUpdate, change.OperationDelete} {
-		replacement := s.begin(s.source, "DELETE FROM shipments WHERE shipment_id = 1; INSERT INTO shipments VALUES (1, 1, 'replaced')")
+		replacement := s.begin(
+			s.source,
+			"DELETE FROM shipments WHERE shipment_id = 1; INSERT INTO shipments VALUES (1, 1, 'replaced')",
+		)
 		outcomes := make(chan change.Outcome, 1)
 		go func() {
 			for {
-				if result, err := s.total.Write(s.ctx, &change.Write{Operation: operation, Key: key}); !failure.Is(err, failure.Unavailable) {
+				if result, err := s.total.Write(s.ctx, &change.Write{Operation: operation, Key: key}); !failure.Is(
+					err,
+					failure.Unavailable,
+				) {
 					outcomes <- result.Outcome
 					return
 				}

@@ -26,7 +26,11 @@ const isVisibleQuery = `SELECT pg_visible_in_snapshot(
 
 // completeValue returns the whole value of an update by the given transaction, or isSuperseded if a later change, which
 // the log has too, has replaced the row. If it can prove neither, it drops the slot, so that the sinks are repaired.
-func (r toastReader) completeValue(ctx context.Context, update pgtable.Change, transactionID uint32) (value []byte, isSuperseded bool, err error) {
+func (r toastReader) completeValue(
+	ctx context.Context,
+	update pgtable.Change,
+	transactionID uint32,
+) (value []byte, isSuperseded bool, err error) {
 	stored, writerID, err := r.readRowAfter(ctx, update.Key, transactionID)
 	if err != nil || writerID == 0 {
 		return nil, true, err
@@ -52,20 +56,30 @@ func (r toastReader) completeValue(ctx context.Context, update pgtable.Change, t
 	// The writer is a subtransaction of the update, or a later transaction that may have changed only the TOAST values.
 	err = logHead{r.store, r.store.applicationPool}.execute(ctx, "SELECT {meta}.drop_slot()")
 	if err == nil {
-		err = failure.New(failure.Truncated, "the log of %s lacks a TOAST value of row %s", r.store.name, r.bound.Schema.FormatKey(update.Key))
+		err = failure.New(
+			failure.Truncated,
+			"the log of %s lacks a TOAST value of row %s",
+			r.store.name,
+			r.bound.Schema.FormatKey(update.Key),
+		)
 	}
 	return nil, false, err
 }
 
 // readRowAfter returns a row's value and xmin, or 0 if there is no row, once a committed transaction is visible.
-func (r toastReader) readRowAfter(ctx context.Context, key []byte, transactionID uint32) (value []byte, writerID uint32, err error) {
+func (r toastReader) readRowAfter(
+	ctx context.Context,
+	key []byte,
+	transactionID uint32,
+) (value []byte, writerID uint32, err error) {
 	const pollInterval = 10 * time.Millisecond
 	for {
 		var isVisible bool
 		err = r.store.connect(ctx, r.store.applicationPool, func(connection *pgx.Conn) error {
 			batch, keys := &pgx.Batch{}, [][]byte{key}
 			batch.Queue("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
-			batch.Queue(isVisibleQuery, int64(transactionID)).QueryRow(func(row pgx.Row) error { return row.Scan(&isVisible) })
+			batch.Queue(isVisibleQuery, int64(transactionID)).
+				QueryRow(func(row pgx.Row) error { return row.Scan(&isVisible) })
 			values, err := r.bound.queueRowRead(batch, r.bound.selectRows, keys)
 			if err != nil {
 				return err

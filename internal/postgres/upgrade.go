@@ -39,7 +39,8 @@ func (u *formatUpgrade) begin(ctx context.Context, connection *pgx.Conn) error {
 	if s.hasLog() {
 		script += format1Script
 	}
-	const isMissing = "NOT EXISTS (SELECT FROM pg_class WHERE relname = 'log_progress' AND relnamespace = '{meta}'::regnamespace)"
+	const isMissing = `NOT EXISTS (SELECT FROM pg_class
+		WHERE relname = 'log_progress' AND relnamespace = '{meta}'::regnamespace)`
 	if err := u.runScript(ctx, connection, isMissing, script+strings.Join(sharedScripts, "")); err != nil {
 		return err
 	}
@@ -61,7 +62,13 @@ func (u *formatUpgrade) convertOnceActive(ctx context.Context) {
 		if err == nil || !wait.Sleep(ctx, lockRetryInterval) {
 			return
 		}
-		u.store.options.Logger.Warn("cannot convert the metadata to format 2; retrying", "store", u.store.name, "error", err)
+		u.store.options.Logger.Warn(
+			"cannot convert the metadata to format 2; retrying",
+			"store",
+			u.store.name,
+			"error",
+			err,
+		)
 	}
 }
 
@@ -82,7 +89,12 @@ func (u *formatUpgrade) convertIfActive(ctx context.Context) error {
 }
 
 // runScript commits script if condition holds, and still holds under the lock that excludes other processes.
-func (u *formatUpgrade) runScript(ctx context.Context, connection *pgx.Conn, condition, script string, pairs ...string) error {
+func (u *formatUpgrade) runScript(
+	ctx context.Context,
+	connection *pgx.Conn,
+	condition, script string,
+	pairs ...string,
+) error {
 	script, err := u.store.expandScript(ctx, connection, script, pairs...)
 	if err != nil {
 		return err

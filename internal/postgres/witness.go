@@ -24,7 +24,8 @@ type witness struct {
 	record EpochRecord
 }
 
-// SetEpochRecord gives the total table s, and the shards that were opened with it, a witness. Call it before any other method.
+// SetEpochRecord gives the total table s, and the shards that were opened with it, a witness. Call it before any other
+// method.
 func (s *Store) SetEpochRecord(record EpochRecord) {
 	s.witness = witness{s, record}
 	for _, shard := range s.shards {

@@ -57,7 +57,10 @@ func TestRestartedOwnerServesWhileTheOtherServerIsDown(t *testing.T) {
 	s, record := newSplitWithEpochRecord(t)
 	s.handOffShard(0, true)
 	s.waitForEpochs(record, map[int]uint32{0: 2, 1: 1})
-	requireNoError(t, errors.Join(s.shardServer.stop(syscall.SIGQUIT), s.sourceServer.stop(syscall.SIGQUIT), s.sourceServer.start()))
+	requireNoError(
+		t,
+		errors.Join(s.shardServer.stop(syscall.SIGQUIT), s.sourceServer.stop(syscall.SIGQUIT), s.sourceServer.start()),
+	)
 	s.waitForSQLState(s.source, buildUpdate(1, "without the shards"), "")
 	requireNoError(t, errors.Join(s.sourceServer.stop(syscall.SIGQUIT), s.shardServer.start()))
 	s.waitForSQLState(s.shards[0], buildUpdate(0, "without the source"), "")
@@ -78,7 +81,10 @@ func (s *split) waitForEpochs(record *epochRecord, expected map[int]uint32) {
 func TestOwnerThatLostARollbackStaysClosedWhileTheOtherServerIsDown(t *testing.T) {
 	s, record := newSplitWithEpochRecord(t)
 	record.isDown.Store(true)
-	if err := s.total.PrepareHandoff(s.ctx, change.Ownership{Epoch: change.InitialEpoch}); !errors.Is(err, errRecordDown) {
+	if err := s.total.PrepareHandoff(s.ctx, change.Ownership{Epoch: change.InitialEpoch}); !errors.Is(
+		err,
+		errRecordDown,
+	) {
 		t.Fatalf("the cutover's preparation returned error %v, expected that of the record", err)
 	}
 	record.isDown.Store(false)

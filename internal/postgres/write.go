@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
-	"math"
 	"slices"
 	"time"
 
@@ -28,12 +27,16 @@ type request struct {
 }
 
 // errRowLocked holds a request whose row another transaction has locked, or has just replaced.
-var errRowLocked = heldError{failure.New(failure.Unavailable, "another transaction holds a lock that the write needs"), 2 * time.Second}
+var errRowLocked = heldError{
+	failure.New(failure.Unavailable, "another transaction holds a lock that the write needs"),
+	2 * time.Second,
+}
 
 const (
 	// rowLockTimeout is how long a request waits for its row at a time, outside its lane.
 	rowLockTimeout = 250 * time.Millisecond
-	// writeLockTimeout is how long a lane's statements wait for anything else, such as a unique value in an open transaction.
+	// writeLockTimeout is how long a lane's statements wait for anything else, such as a unique value in an open
+	// transaction.
 	writeLockTimeout = 50 * time.Millisecond
 	resetLockTimeout = "SET LOCAL lock_timeout TO DEFAULT"
 )
@@ -47,7 +50,8 @@ type writeGroup struct {
 	lockKey int32
 	// isBatch means that the requests share one request id, and are applied all or none.
 	isBatch bool
-	// waitsForRows means that the group waits for its rows before it takes lockKey. Otherwise a lane's group skips locked rows.
+	// waitsForRows means that the group waits for its rows before it takes lockKey. Otherwise a lane's group skips
+	// locked rows.
 	waitsForRows bool
 	// awaitsApplication is true while the statement in progress can wait only for a lock of the application's.
 	awaitsApplication bool
@@ -65,9 +69,6 @@ type writeGroup struct {
 	lastRecords map[string]int
 }
 
-// pendingVersion stands for the version of a row that an earlier request of the group wrote. No client can know it.
-var pendingVersion = change.Version{Epoch: math.MaxUint32}
-
 // commit applies the group in two round trips: one locks and reads, and one writes and commits.
 func (g *writeGroup) commit(ctx context.Context) error {
 	isSent := false
@@ -76,7 +77,8 @@ func (g *writeGroup) commit(ctx context.Context) error {
 		if err := g.lockAndRead(ctx, connection); err != nil {
 			return err
 		}
-		// A receipt is visible even if its session ended while it waited for a synchronous standby, so a retry commits and waits too.
+		// A receipt is visible even if its session ended while it waited for a synchronous standby, so a retry commits
+		// and waits too.
 		if g.evaluate(); len(g.records) == 0 && !g.hasRetry {
 			return nil
 		}
@@ -103,7 +105,8 @@ func (g *writeGroup) commit(ctx context.Context) error {
 	return err
 }
 
-// queueWithTimeout calls queue. If one of its statements waits longer than timeout for a lock, commit returns errRowLocked.
+// queueWithTimeout calls queue. If one of its statements waits longer than timeout for a lock, commit returns
+// errRowLocked.
 func (g *writeGroup) queueWithTimeout(batch *pgx.Batch, timeout time.Duration, queue func() error) error {
 	setFlag := func(value bool) func(pgconn.CommandTag) error {
 		return func(pgconn.CommandTag) error {
@@ -142,11 +145,13 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 	slices.Sort(shards)
 	slices.SortFunc(keys, slices.Compare)
 	if g.waitsForRows {
-		if err := g.queueWithTimeout(batch, rowLockTimeout, func() error { return g.queueKeys(batch, g.lockRows, keys) }); err != nil {
+		err := g.queueWithTimeout(batch, rowLockTimeout, func() error { return g.queueKeys(batch, g.lockRows, keys) })
+		if err != nil {
 			return err
 		}
 	}
-	batch.Queue(g.lockWriter, g.lockKey, shards).QueryRow(func(row pgx.Row) error { return row.Scan(nil, nil, nil, &g.versionsImports) })
+	batch.Queue(g.lockWriter, g.lockKey, shards).
+		QueryRow(func(row pgx.Row) error { return row.Scan(nil, nil, nil, &g.versionsImports) })
 	// The drain locks keep an owned shard owned, and each later statement sees every change up to the handoff.
 	g.owners = queueOwnerRead(batch, g.readOwners, shards)
 	lockRows := g.lockFreeRows
@@ -156,7 +161,8 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 	if g.values, err = g.queueRowRead(batch, lockRows, keys); err != nil {
 		return err
 	}
-	// That statement also misses a row that was deleted and inserted again after its snapshot. This one has a later snapshot.
+	// That statement also misses a row that was deleted and inserted again after its snapshot. This one has a later
+	// snapshot.
 	if g.live, err = g.queueLiveRowRead(batch, keys); err != nil {
 		return err
 	}
@@ -168,93 +174,6 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 		})
 	})
 	return connection.SendBatch(ctx, batch).Close()
-}
-
-// evaluate gives each request its outcome or error, and lists the log records.
-func (g *writeGroup) evaluate() {
-	state := &change.State{Self: g.store.options.Log}
-	var unconfirmedShards []int
-	for _, owner := range *g.owners {
-		if owner.isUnconfirmed && requiresConfirmation(state.Self, owner.Ownership) {
-			unconfirmedShards = append(unconfirmedShards, owner.Shard)
-		}
-		state.Shards = append(state.Shards, change.ShardState{Ownership: owner.Ownership})
-	}
-	g.records, g.hasRetry, g.lastRecords = g.records[:0], false, make(map[string]int, len(g.requests))
-	for _, request := range g.requests {
-		if request.err = checkOwner(state, state.FindShard(request.shard), state.CheckWrite); slices.Contains(unconfirmedShards, request.shard) {
-			request.err = g.store.newUnconfirmedError(request.shard)
-		}
-		if request.err == nil && g.isBatch && g.isLockedElsewhere(request.Key) {
-			request.err = errRowLocked
-		}
-		if request.err != nil && g.isBatch {
-			return
-		}
-	}
-	for _, request := range g.requests {
-		if request.err != nil {
-			continue
-		}
-		if receipt, found := g.receipts[receiptKey{request.shard, request.Request.Session}]; found && !request.Request.IsZero() {
-			var isRetry bool
-			if isRetry, request.err = receipt.CheckRetry(request.Request); isRetry || request.err != nil {
-				request.result, g.hasRetry = receipt.Result, g.hasRetry || isRetry
-				continue
-			}
-		}
-		record := state.AppendRecord(change.RecordReceipt, state.FindShard(request.shard))
-		if request.err = g.evaluateRow(request, &record); request.err != nil {
-			state.Head--
-			continue
-		}
-		g.records = append(g.records, record)
-		request.result, request.recordNumber = change.WriteResult{Outcome: record.Outcome, Version: record.Version}, len(g.records)
-	}
-}
-
-// isLockedElsewhere reports whether key has a row that the group has not locked.
-func (g *writeGroup) isLockedElsewhere(key []byte) bool {
-	_, isLive := g.live.rows[string(key)]
-	_, isLocked := g.values[string(key)]
-	return isLive && !isLocked
-}
-
-func (g *writeGroup) evaluateRow(request *request, record *change.Record) (err error) {
-	if g.isLockedElsewhere(request.Key) {
-		return errRowLocked
-	}
-	value, isLive := g.values[string(request.Key)]
-	current := g.live.getVersion(request.Key, value)
-	previous, isRepeated := g.lastRecords[string(request.Key)]
-	if isRepeated {
-		value, isLive, current = g.records[previous].Value, g.records[previous].Kind == change.RecordPut, pendingVersion
-	}
-	if !isLive {
-		current = change.Version{}
-	}
-	record.Request, record.Outcome = request.Request, request.Evaluate(current)
-	if request.Operation != change.OperationUpdate {
-		value = request.Value
-	} else if record.Outcome.IsApplied() {
-		if value, err = g.Schema.ApplyPatch(nil, value, request.Value); err != nil {
-			return failure.New(failure.Invalid, "%v", err)
-		}
-		if g.Schema.ValidateSize(len(request.Key)+len(value)) != nil {
-			record.Outcome = change.OutcomeTooLarge
-		}
-	}
-	if !record.Outcome.IsApplied() {
-		return nil
-	}
-	if record.Kind, record.Key, record.Value = change.RecordPut, request.Key, value; record.Outcome == change.OutcomeDeleted {
-		record.Kind, record.Value = change.RecordDelete, nil
-	}
-	if isRepeated {
-		g.records[previous].Kind, g.records[previous].Key = change.RecordReceipt, nil
-	}
-	g.lastRecords[string(request.Key)] = len(g.records)
-	return nil
 }
 
 // buildWrites returns the rest of the transaction. Only the statements after the marker hold the commit lock.
@@ -305,14 +224,27 @@ func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
 		if !g.mayBeFormat1 {
 			defer batch.Queue("SET CONSTRAINTS ALL IMMEDIATE")
 		}
-		return errors.Join(g.queueKeys(batch, g.deleteRows, deleted), g.queueWithDefaults(batch, g.updateRows, g.buildUpdate, updated),
-			g.queueWithDefaults(batch, g.insertRows, g.buildInsert, inserted), g.queueKeys(batch, g.requireRows, stored))
+		return errors.Join(
+			g.queueKeys(batch, g.deleteRows, deleted),
+			g.queueWithDefaults(batch, g.updateRows, g.buildUpdate, updated),
+			g.queueWithDefaults(
+				batch,
+				g.insertRows,
+				g.buildInsert,
+				inserted,
+			),
+			g.queueKeys(batch, g.requireRows, stored),
+		)
 	})
-	batch.Queue(g.appendMarker, len(g.records), encodeMarkerRecords(g.records)).QueryRow(func(row pgx.Row) error { return row.Scan(base) })
+	batch.Queue(g.appendMarker, len(g.records), encodeMarkerRecords(g.records)).
+		QueryRow(func(row pgx.Row) error { return row.Scan(base) })
 	g.queueVersions(batch, markerPositions, versioned, nil)
 	g.queueReceipts(batch, markerPositions, receipts)
 	if latency, isDue := g.store.latencies.takeReport(); isDue {
-		batch.Queue(g.store.expand("UPDATE {meta}.log_head SET write_latency_microseconds = $1, written_at = now()"), latency.Microseconds())
+		batch.Queue(
+			g.store.expand("UPDATE {meta}.log_head SET write_latency_microseconds = $1, written_at = now()"),
+			latency.Microseconds(),
+		)
 	}
 	batch.Queue("COMMIT")
 	return batch, err
