@@ -52,6 +52,7 @@ const (
 // confirmer confirms the tables that its node leads. It runs here, so that no write waits for a splitter.
 type confirmer struct {
 	*node
+	// rows is nil on a node without tables.
 	rows     *rowstore.Engine
 	topology *change.Topology
 	// lastErrors maps the change.LogID of each table that is being confirmed to the error of its last attempt.
@@ -61,7 +62,9 @@ type confirmer struct {
 func (n *node) startConfirmer(rows *rowstore.Engine) {
 	total, shards := n.connectRowStores()
 	n.confirmer = &confirmer{node: n, rows: rows, topology: change.NewTopology(total, shards, nil)}
-	n.startLoop(n.confirmer.run)
+	if rows != nil {
+		n.startLoop(n.confirmer.run)
+	}
 }
 
 func (n *node) connectRowStores() (total change.Store, shards []change.Store) {
@@ -99,17 +102,17 @@ func (c *confirmer) confirmTable(ctx context.Context, log change.LogID) {
 }
 
 // checkReady returns an error until the node's groups have their voters again after a forced recovery, and the
-// tables that it leads are confirmed. c may be nil.
+// tables that it leads are confirmed.
 func (c *confirmer) checkReady() error {
-	if c == nil {
-		return nil
-	}
 	for _, status := range c.host.Status() {
 		// A learner that replaces a voter is one member more.
 		isLearner := slices.Contains(status.Members, replication.Member{Node: c.self.Name, Learner: true})
 		if isLearner && len(status.Members) <= config.ReplicaCount {
 			return fmt.Errorf("the replica of %s is being rebuilt, and does not vote yet", routing.FormatGroup(status.Group))
 		}
+	}
+	if c.rows == nil {
+		return nil
 	}
 	logs := c.rows.ListUnconfirmedTables()
 	if len(logs) == 0 {

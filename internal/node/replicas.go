@@ -46,8 +46,8 @@ func (n *node) startReplicas() error {
 	n.closers = append(n.closers, n.host.Close)
 	if opened.rows != nil {
 		opened.rows.Register(n.server, n.host)
-		n.startConfirmer(opened.rows)
 	}
+	n.startConfirmer(opened.rows)
 	if opened.index != nil {
 		opened.index.Register(n.server, n.host)
 	}
