@@ -70,8 +70,11 @@ func TestShardsServeTheApplicationWithoutManualDDL(t *testing.T) {
 	s.exec(application, fmt.Sprintf(`INSERT INTO parcels (account_id, note, period) VALUES (%[1]d, 'Émile', '[1,5)');
 		INSERT INTO parcels (account_id, note, parent_id) VALUES (%[1]d, 'child', (SELECT max(id) FROM parcels));
 		UPDATE parcels SET weight = 5`, account))
-	s.assertQuery(application, "SELECT (code, signature, words, updated_at IS NOT NULL) FROM parcels WHERE parent_id IS NULL",
-		s.queryText(s.source, "SELECT ('code', compute_signature('Émile'), to_tsvector('plain_words', 'Émile'), true)"))
+	s.assertQuery(
+		application,
+		"SELECT (code, signature, words, updated_at IS NOT NULL) FROM parcels WHERE parent_id IS NULL",
+		s.queryText(s.source, "SELECT ('code', compute_signature('Émile'), to_tsvector('plain_words', 'Émile'), true)"),
+	)
 	s.exec(application, "SELECT nextval('parcel_numbers')")
 	s.assertSQLState(application, "UPDATE parcels SET note = ''", "42501")
 	s.assertSQLState(application, "UPDATE parcels SET weight = 1000", "23514")

@@ -74,7 +74,8 @@ func (c *storeCheck) run(ctx context.Context, connection *pgx.Conn) error {
 // checkReplicationPrivilege asks the server, because a managed service lets a role replicate without the attribute.
 func (c *storeCheck) checkReplicationPrivilege(ctx context.Context, connection *pgx.Conn) error {
 	var hasAttribute bool
-	err := connection.QueryRow(ctx, "SELECT rolsuper OR rolreplication FROM pg_roles WHERE rolname = current_user").Scan(&hasAttribute)
+	err := connection.QueryRow(ctx, "SELECT rolsuper OR rolreplication FROM pg_roles WHERE rolname = current_user").
+		Scan(&hasAttribute)
 	if err != nil || hasAttribute {
 		return err
 	}
@@ -86,8 +87,10 @@ func (c *storeCheck) checkReplicationPrivilege(ctx context.Context, connection *
 	}
 	// Any other cause, such as too few senders, has a problem of its own.
 	if role := pgtable.Quote(config.User); hasSQLState(err, insufficientPrivilege) {
-		c.addBlocking("the role cannot use replication slots (a managed service has a role for that, such as rds_replication)",
-			"ALTER ROLE "+role+" REPLICATION")
+		c.addBlocking(
+			"the role cannot use replication slots (a managed service has a role for that, such as rds_replication)",
+			"ALTER ROLE "+role+" REPLICATION",
+		)
 	}
 	return nil
 }
@@ -102,7 +105,9 @@ func (c *storeCheck) checkSource(ctx context.Context, connection *pgx.Conn) erro
 		return err
 	}
 	query := pgtable.BuildUsedTypes("$1") + tableProblemsQuery
-	if err := c.addAll(pgtable.QueryStructs[Problem](ctx, connection, query, table.OID, definition.ShardKey)); err != nil {
+	if err := c.addAll(
+		pgtable.QueryStructs[Problem](ctx, connection, query, table.OID, definition.ShardKey),
+	); err != nil {
 		return err
 	}
 	c.checkMapping(table)
@@ -114,7 +119,9 @@ func (c *storeCheck) checkSource(ctx context.Context, connection *pgx.Conn) erro
 		return err
 	}
 	for _, sequence := range sequences {
-		c.problems = append(c.problems, checkSequence(sequence, table, connection.Config().User, s.options.ShardCount)...)
+		c.problems = append(
+			c.problems,
+			checkSequence(sequence, table, connection.Config().User, s.options.ShardCount)...)
 	}
 	return c.addAll(relaxedConstraints{s}.check(ctx, connection, table))
 }
@@ -128,7 +135,10 @@ func (c *storeCheck) checkMapping(table *pgtable.Table) {
 	mapping, err := pgtable.NewMapping(table, c.store.options.Schema)
 	if err != nil {
 		for line := range strings.SplitSeq(err.Error(), "\n") {
-			c.addBlocking(line, "make the schema in cluster.yaml match the table; cluster init --postgresql-source derives it")
+			c.addBlocking(
+				line,
+				"make the schema in cluster.yaml match the table; cluster init --postgresql-source derives it",
+			)
 		}
 		return
 	}
@@ -155,10 +165,15 @@ func (c *storeCheck) checkMapping(table *pgtable.Table) {
 func checkBinaryColumns(mapping *pgtable.Mapping) (problems []Problem) {
 	for _, column := range mapping.ListOpaqueColumns() {
 		if !column.HasBinaryIO {
-			problems = append(problems, Problem{BlocksCutover: true,
-				Message: fmt.Sprintf("column %q is bytes in the schema, and some values of type %s have no binary format",
-					column.Name, column.SQLType),
-				Fix: "run `tablesplit abort`, and create the cluster with the schema that cluster init derives from the table"})
+			problems = append(problems, Problem{
+				BlocksCutover: true,
+				Message: fmt.Sprintf(
+					"column %q is bytes in the schema, and some values of type %s have no binary format",
+					column.Name,
+					column.SQLType,
+				),
+				Fix: "run `tablesplit abort`, and create the cluster with the schema that cluster init derives",
+			})
 		}
 	}
 	return problems

@@ -1,6 +1,7 @@
 -- Selects the Problems of a server. $1 is true for a store with a log, and $2 and $3 are the texts of unlimitedWAL.
 SELECT is_blocking, message, fix FROM (VALUES
-  (current_setting('server_version_num')::int < 160000, true, 'the server has version ' || current_setting('server_version'),
+  (current_setting('server_version_num')::int < 160000, true,
+    'the server has version ' || current_setting('server_version'),
     'upgrade to PostgreSQL 16 or later'),
   (current_setting('server_encoding') = 'SQL_ASCII', false,
     'the database has encoding SQL_ASCII, and text that is not UTF-8 stops the copy or the stream',
@@ -9,7 +10,8 @@ SELECT is_blocking, message, fix FROM (VALUES
     'ALTER SYSTEM SET fsync = on; SELECT pg_reload_conf()'),
   (NOT has_database_privilege(current_database(), 'CREATE'), true, 'the role cannot create the metadata schema',
     format('GRANT CREATE ON DATABASE %I TO %I', current_database(), current_user)),
-  (NOT has_parameter_privilege('session_replication_role', 'SET'), true, 'the role cannot skip triggers for replicated rows',
+  (NOT has_parameter_privilege('session_replication_role', 'SET'), true,
+    'the role cannot skip triggers for replicated rows',
     format('GRANT SET ON PARAMETER session_replication_role TO %I', current_user)),
   ($1 AND current_setting('wal_level') <> 'logical', true, 'wal_level is ' || current_setting('wal_level'),
     'ALTER SYSTEM SET wal_level = logical; then restart the server'),

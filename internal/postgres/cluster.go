@@ -108,11 +108,8 @@ func retryWhileLocked(ctx context.Context, step func() error) error {
 	}
 }
 
-// Prepare installs every store, unless Check finds a failure. topology has the other sinks, whose history the stores continue.
+// Prepare installs every store, after CheckStart. topology has the other sinks, whose history the stores continue.
 func (c *Cluster) Prepare(ctx context.Context, topology *change.Topology) error {
-	if err := c.CheckStart(ctx); err != nil {
-		return err
-	}
 	var others []*change.State
 	for _, target := range topology.Targets {
 		if c.Total != nil && target.IsProjected {

@@ -55,7 +55,7 @@ func TestClusterFromConfiguration(t *testing.T) {
 	findings := cluster.Check(s.ctx)
 	if !slices.ContainsFunc(findings, func(finding admin.Finding) bool {
 		return finding.Severity == admin.SeverityFailure && strings.Contains(finding.Message, "exists already")
-	}) || !failure.Is(cluster.Prepare(s.ctx, s.topology), failure.Refused) {
+	}) || !failure.Is(cluster.CheckStart(s.ctx), failure.Refused) {
 		t.Fatalf("the findings are %+v, expected a failure that refuses the start", findings)
 	}
 	stores := slices.Concat(cluster.Shards, cluster.Copies, []*postgres.Store{cluster.Total})

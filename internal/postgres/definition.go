@@ -82,7 +82,8 @@ func (d tableDefinition) synchronize(ctx context.Context) error {
 	}
 	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, _ *binding) error {
 		var isLocked bool
-		err := connection.QueryRow(ctx, "SELECT pg_try_advisory_lock($1, $2)", s.getLockClass(), loadLock).Scan(&isLocked)
+		err := connection.QueryRow(ctx, "SELECT pg_try_advisory_lock($1, $2)", s.getLockClass(), loadLock).
+			Scan(&isLocked)
 		if err == nil && !isLocked {
 			return failure.New(failure.Unavailable, "another process is building the indexes of %s", s.name)
 		}
@@ -104,7 +105,11 @@ func (d tableDefinition) synchronize(ctx context.Context) error {
 }
 
 // compare returns the differences between an installed table and blueprint.
-func (d tableDefinition) compare(ctx context.Context, connection *pgx.Conn, blueprint *pgddl.Blueprint) ([]Problem, error) {
+func (d tableDefinition) compare(
+	ctx context.Context,
+	connection *pgx.Conn,
+	blueprint *pgddl.Blueprint,
+) ([]Problem, error) {
 	isLoaded, isOwner, err := d.readProgress(ctx, connection)
 	if err != nil {
 		return nil, err
@@ -113,7 +118,8 @@ func (d tableDefinition) compare(ctx context.Context, connection *pgx.Conn, blue
 	problems := convertDifferences(differences)
 	for i := range problems {
 		problem := &problems[i]
-		problem.BlocksCutover, problem.IsBlocking = (problem.BlocksCutover || problem.IsBlocking) && d.store.hasLog(), false
+		problem.BlocksCutover, problem.IsBlocking = (problem.BlocksCutover || problem.IsBlocking) &&
+			d.store.hasLog(), false
 		if isOwner {
 			problem.BlocksCutover = false
 			problem.Fix = "the shard is the write side; make the same change on both sides before a rollback"
@@ -140,7 +146,10 @@ func convertDifferences(differences []pgddl.Difference) []Problem {
 // invalidateIfAltered makes the shards that the table holds as a sink incomplete, if resume_stream() has accepted
 // an alteration. That changed its rows without the write side, and only a repair makes them equal again.
 func (d tableDefinition) invalidateIfAltered(ctx context.Context, t *transaction) error {
-	result, err := t.connection.Exec(ctx, d.store.expand("UPDATE {meta}.store SET needs_repair = false WHERE needs_repair"))
+	result, err := t.connection.Exec(
+		ctx,
+		d.store.expand("UPDATE {meta}.store SET needs_repair = false WHERE needs_repair"),
+	)
 	if err != nil || result.RowsAffected() == 0 {
 		return err
 	}

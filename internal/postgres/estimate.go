@@ -19,6 +19,9 @@ const (
 	assumedCoreCount = 2
 	// readsPerRow counts the copy's read of the source, and verify's reads of the source and of a shard.
 	readsPerRow = 3
+	// setupCount counts the steps that take about as long as a check: start's rehearsal, the creation, and the load's
+	// end.
+	setupCount = 3
 )
 
 // durationEstimate projects the time to copy, index and verify the table from the time that a sample takes.
@@ -72,7 +75,7 @@ func (e *durationEstimate) loadSample(ctx context.Context, connection *pgx.Conn,
 }
 
 // listFindings returns the estimate, or nothing if no sample was loaded.
-func (e *durationEstimate) listFindings(shards []*Store) []admin.Finding {
+func (e *durationEstimate) listFindings(shards []*Store, checkDuration time.Duration) []admin.Finding {
 	if e.loadDuration == 0 || e.sampleRowCount == 0 {
 		return nil
 	}
@@ -83,6 +86,7 @@ func (e *durationEstimate) listFindings(shards []*Store) []admin.Finding {
 	coreCount := min(len(shards), assumedCoreCount*len(hosts))
 	sampleDuration := readsPerRow*e.readDuration + e.loadDuration
 	seconds := sampleDuration.Seconds() * float64(e.rowCount) / float64(e.sampleRowCount) / float64(coreCount)
+	seconds += setupCount * max(0, checkDuration-e.readDuration-e.loadDuration).Seconds()
 	return []admin.Finding{{Name: "duration", Severity: admin.SeverityOK, Message: fmt.Sprintf(
 		"about %d rows: an estimated %s to copy, index and verify on %d free cores of the shards' hosts, if disks and "+
 			"network keep up; a sample of %d rows took %s", e.rowCount, time.Duration(1+seconds)*time.Second, coreCount,

@@ -9,8 +9,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 )
 
-// buildFullIdentityObstacles returns a query for what would make the server refuse every update and delete of a published
-// table under REPLICA IDENTITY FULL: a column that one of its publications does not publish.
+// buildFullIdentityObstacles returns a query for what would make the server refuse every update and delete of a
+// published table under REPLICA IDENTITY FULL: a column that one of its publications does not publish.
 func buildFullIdentityObstacles(tableOID string) string {
 	return strings.ReplaceAll(`SELECT format('virtual generated column %I', attname)
     FROM pg_attribute WHERE attrelid = {oid} AND attgenerated = 'v' AND NOT attisdropped
@@ -22,7 +22,8 @@ func buildFullIdentityObstacles(tableOID string) string {
         AND {oid} IN (SELECT relid FROM pg_get_publication_tables(pubname::text)))`, "{oid}", tableOID)
 }
 
-// identityStateQuery selects whether an index of table $1 can identify the key columns $2, and whether it has TOAST data.
+// identityStateQuery selects whether an index of table $1 can identify the key columns $2, and whether it has TOAST
+// data.
 const identityStateQuery = `SELECT EXISTS (SELECT FROM pg_index
     WHERE indrelid = $1 AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL
       AND (SELECT array_agg(attname::text) @> $2 AND bool_and(attnotnull AND attgenerated = '')
@@ -30,24 +31,42 @@ const identityStateQuery = `SELECT EXISTS (SELECT FROM pg_index
   coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0) > 0 FROM pg_class WHERE oid = $1`
 
 // checkReplicaIdentity returns the problem of a table that needs REPLICA IDENTITY FULL and cannot have it.
-func checkReplicaIdentity(ctx context.Context, connection *pgx.Conn, table *pgtable.Table, key []string) ([]Problem, error) {
+func checkReplicaIdentity(
+	ctx context.Context,
+	connection *pgx.Conn,
+	table *pgtable.Table,
+	key []string,
+) ([]Problem, error) {
 	obstacles, err := pgtable.QueryValues[string](ctx, connection, buildFullIdentityObstacles("$1"), table.OID)
 	if len(obstacles) == 0 {
 		return nil, err
 	}
 	var hasKeyIndex, hasToastData bool
-	if err := connection.QueryRow(ctx, identityStateQuery, table.OID, key).Scan(&hasKeyIndex, &hasToastData); err != nil {
+	if err := connection.QueryRow(ctx, identityStateQuery, table.OID, key).
+		Scan(&hasKeyIndex, &hasToastData); err != nil {
 		return nil, err
 	}
 	cause := strings.Join(obstacles, " and ") + " rules out REPLICA IDENTITY FULL, so "
 	switch {
 	case !hasKeyIndex:
-		return []Problem{{IsBlocking: true, Message: cause + "the log needs a unique index with the whole key",
-			Fix: "CREATE UNIQUE INDEX CONCURRENTLY ON " + table.QuotedName() + " (" + pgtable.QuoteColumns("", key) + ")"}}, nil
+		return []Problem{
+			{
+				IsBlocking: true,
+				Message:    cause + "the log needs a unique index with the whole key",
+				Fix: "CREATE UNIQUE INDEX CONCURRENTLY ON " + table.QuotedName() + " (" + pgtable.QuoteColumns(
+					"",
+					key,
+				) + ")",
+			},
+		}, nil
 	case hasToastData:
-		return []Problem{{
-			Message: cause + "an update that keeps a TOAST value costs the stream a query, or a repair if it is made under a savepoint",
-			Fix:     "if such updates are frequent, make the column STORED, or publish every column"}}, nil
+		return []Problem{
+			{
+				Message: cause + "an update that keeps a TOAST value costs the stream a query, " +
+					"or a repair if it is made under a savepoint",
+				Fix: "if such updates are frequent, make the column STORED, or publish every column",
+			},
+		}, nil
 	default:
 		return nil, nil
 	}

@@ -21,7 +21,8 @@ func newSplitInDatabases(t *testing.T, sourceOptions, shardOptions, table, shard
 
 func TestShardsInAnotherLocaleBehaveLikeTheSource(t *testing.T) {
 	s := newSplitInDatabases(t, icuDatabase, "", "people", "account_id", fmt.Sprintf(`
-		CREATE TABLE people (id int, account_id int DEFAULT %d, name text, folded text GENERATED ALWAYS AS (lower(name)) STORED,
+		CREATE TABLE people (id int, account_id int DEFAULT %d, name text,
+			folded text GENERATED ALWAYS AS (lower(name)) STORED,
 			PRIMARY KEY (id, account_id));
 		CREATE UNIQUE INDEX one_name ON people (account_id, lower(name));
 		INSERT INTO people (id, name) VALUES (1, 'ÉMILE'), (2, 'Zoe'), (3, 'adam')`, findShardKey(0, 0))).start()

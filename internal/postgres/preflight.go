@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -19,7 +20,7 @@ import (
 
 // Check returns the preflight findings. It rehearses the creation of each table in a transaction that it rolls back.
 func (c *Cluster) Check(ctx context.Context) (findings []admin.Finding) {
-	estimate := &durationEstimate{}
+	estimate, start := &durationEstimate{}, time.Now()
 	for _, problem := range runPreflight(ctx, c, estimate) {
 		findings = append(findings, problem.toFinding())
 	}
@@ -27,7 +28,7 @@ func (c *Cluster) Check(ctx context.Context) (findings []admin.Finding) {
 		findings = []admin.Finding{{Name: "postgresql", Severity: admin.SeverityOK,
 			Message: fmt.Sprintf("the settings, privileges and definitions of %d tables are supported", len(c.stores))}}
 	}
-	return append(findings, estimate.listFindings(c.Shards)...)
+	return append(findings, estimate.listFindings(c.Shards, time.Since(start))...)
 }
 
 // CheckStart returns Refused with every problem that prevents the installation.
@@ -98,12 +99,14 @@ type serverCapacity struct {
 }
 
 func (c *serverCapacity) read(ctx context.Context, connection *pgx.Conn) error {
-	return connection.QueryRow(ctx, `SELECT current_setting('port') || ' ' || extract(epoch FROM pg_postmaster_start_time()),
+	return connection.QueryRow(ctx, `SELECT current_setting('port') || ' ' || extract(epoch
+		FROM pg_postmaster_start_time()),
 		least(current_setting('max_replication_slots')::int, current_setting('max_wal_senders')::int),
 		(SELECT count(*) FROM pg_replication_slots WHERE slot_name NOT LIKE 'tablesplit\_%') + (SELECT count(*)
 			FROM pg_stat_replication WHERE application_name NOT LIKE 'tablesplit\_%'
 			AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid)),
-		current_setting('max_connections')::int`).Scan(&c.identity, &c.slotLimit, &c.otherSlotCount, &c.connectionLimit)
+		current_setting('max_connections')::int`).
+		Scan(&c.identity, &c.slotLimit, &c.otherSlotCount, &c.connectionLimit)
 }
 
 func getServerAddress(s *Store) string {
@@ -134,17 +137,31 @@ func checkCapacities(c *Cluster, capacities []serverCapacity) [][]Problem {
 		if !isKnown || !store.hasLog() {
 			continue
 		}
-		if needed := slotCounts[capacity.identity] + capacity.otherSlotCount + c.processCount; needed > capacity.slotLimit {
-			problems[index] = append(problems[index], Problem{IsBlocking: true,
-				Message: fmt.Sprintf("the server needs %d replication slots and senders, and allows %d", needed, capacity.slotLimit),
-				Fix: fmt.Sprintf("ALTER SYSTEM SET max_replication_slots = %[1]d; ALTER SYSTEM SET max_wal_senders = %[1]d; "+
-					"then restart the server", needed+4)})
+		needed := slotCounts[capacity.identity] + capacity.otherSlotCount + c.processCount
+		if needed > capacity.slotLimit {
+			problems[index] = append(problems[index], Problem{
+				IsBlocking: true,
+				Message: fmt.Sprintf(
+					"the server needs %d replication slots and senders, and allows %d",
+					needed,
+					capacity.slotLimit,
+				),
+				Fix: fmt.Sprintf(
+					"ALTER SYSTEM SET max_replication_slots = %[1]d; ALTER SYSTEM SET max_wal_senders = %[1]d; "+
+						"then restart the server",
+					needed+4,
+				),
+			})
 		}
-		if needed := connectionCounts[capacity.identity]; needed > capacity.connectionLimit {
+		if needed = connectionCounts[capacity.identity]; needed > capacity.connectionLimit {
 			problems[index] = append(problems[index], Problem{
 				Message: fmt.Sprintf("the splitters and gateways may open %d connections, and the server allows %d",
 					needed, capacity.connectionLimit),
-				Fix: fmt.Sprintf("ALTER SYSTEM SET max_connections to the application's own plus %d; then restart the server", needed)})
+				Fix: fmt.Sprintf(
+					"ALTER SYSTEM SET max_connections to the application's own plus %d; then restart the server",
+					needed,
+				),
+			})
 		}
 	}
 	return problems

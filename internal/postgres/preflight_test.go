@@ -66,8 +66,8 @@ func TestCheckFindsThatTheRoleCannotCreateTheShards(t *testing.T) {
 	cluster := s.openCluster(strings.Replace(replaceUser(server.GetURL(shardDatabase), role), "_0?", "_{shard}?", 1), 1)
 
 	fixes := s.assertFailures(cluster, "permission denied for schema public")
-	if err := cluster.Prepare(s.ctx, s.topology); !failure.Is(err, failure.Refused) {
-		t.Fatalf("Prepare returned error %v, expected Refused", err)
+	if err := cluster.CheckStart(s.ctx); !failure.Is(err, failure.Refused) {
+		t.Fatalf("CheckStart returned error %v, expected Refused", err)
 	}
 	s.assertQuery(s.source, "SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'tablesplit%'", "0")
 	shard := s.connect(server.GetURL(shardDatabase))
@@ -90,9 +90,20 @@ func TestCheckListsEveryProblemAtOnce(t *testing.T) {
 		CREATE TRIGGER audit AFTER DELETE ON shipments EXECUTE FUNCTION audit()`)
 	shardsURL := shardServer.createDatabase(t)
 	shards, cluster := s.connect(shardsURL), s.openCluster(replaceUser(shardsURL, splitter), shardCount)
-	s.exec(shards, fmt.Sprintf("ALTER DATABASE %s OWNER TO %s", s.queryText(shards, "SELECT current_database()"), splitter))
-	s.assertFailures(cluster, "GRANT SET ON PARAMETER", `" REPLICATION`, "CREATE EXTENSION moddatetime", "in another schema",
-		`cannot create trigger "touch"`, `public.audit, which trigger "audit" uses`, `shard/0 and 1 more: lacks role "`+application)
+	s.exec(
+		shards,
+		fmt.Sprintf("ALTER DATABASE %s OWNER TO %s", s.queryText(shards, "SELECT current_database()"), splitter),
+	)
+	s.assertFailures(
+		cluster,
+		"GRANT SET ON PARAMETER",
+		`" REPLICATION`,
+		"CREATE EXTENSION moddatetime",
+		"in another schema",
+		`cannot create trigger "touch"`,
+		`public.audit, which trigger "audit" uses`,
+		`shard/0 and 1 more: lacks role "`+application,
+	)
 
 	s.exec(shards, fmt.Sprintf(`GRANT SET ON PARAMETER session_replication_role TO %[1]s; ALTER ROLE %[1]s REPLICATION;
 		CREATE EXTENSION moddatetime; CREATE ROLE %[2]s LOGIN PASSWORD '%[3]s'`, splitter, application, shardServer.Password))
@@ -112,10 +123,12 @@ func TestRepeatedStartCopiesLaterMigrations(t *testing.T) {
 		BEGIN NEW.note := '%s'; RETURN NEW; END $$;`
 	s := newSource(t, server, shipmentsSetup+"; "+fmt.Sprintf(createFunction, "old")+`
 		CREATE TRIGGER mark BEFORE UPDATE ON shipments FOR EACH ROW EXECUTE FUNCTION mark();
-		CREATE TYPE mood AS ENUM ('calm'); ALTER TABLE shipments ADD feeling mood, ADD CONSTRAINT short CHECK (length(note) < 7)`)
+		CREATE TYPE mood AS ENUM ('calm'); ALTER TABLE shipments ADD feeling mood,
+			ADD CONSTRAINT short CHECK (length(note) < 7)`)
 	cluster := s.openCluster(shardsURL, shardCount)
 	s.start().exec(s.source, fmt.Sprintf(createFunction, "replaced")+`ALTER TABLE shipments DROP CONSTRAINT short;
-		ALTER TYPE mood ADD VALUE 'tense' BEFORE 'calm'; CREATE INDEX by_note ON shipments (note); GRANT ALL ON shipments TO `+role)
+		ALTER TYPE mood ADD VALUE 'tense' BEFORE 'calm'; CREATE INDEX by_note ON shipments (note);
+			GRANT ALL ON shipments TO `+role)
 	s.waitForCutoverRefusal("function public.mark()", `constraint "short"`, "'tense'", role)
 
 	requireNoError(t, cluster.Prepare(s.ctx, s.topology))
@@ -144,7 +157,11 @@ func TestCheckCountsTheSlotsOfDatabasesThatDoNotExistYet(t *testing.T) {
 	server := requireServer(t, getSharedServer)
 	s := newSource(t, server, shipmentsSetup)
 	cluster := s.openCluster(strings.Replace(server.GetURL("absent"), "absent", "absent_{shard}", 1), 128)
-	s.assertFailures(cluster, "the server needs 129 replication slots", "127 more: the database does not exist; CREATE DATABASE")
+	s.assertFailures(
+		cluster,
+		"the server needs 129 replication slots",
+		"127 more: the database does not exist; CREATE DATABASE",
+	)
 }
 
 // A managed service grants replication through a role of its own. The view stands in for its catalog.
@@ -166,11 +183,13 @@ func TestCheckEstimatesTheDurationFromASample(t *testing.T) {
 	server := requireServer(t, getSharedServer)
 	s := newSource(t, server, shipmentsSetup+`;
 		CREATE FUNCTION compute_slowly(id bigint) RETURNS bigint IMMUTABLE LANGUAGE plpgsql AS $$
-			BEGIN PERFORM pg_sleep(0.02) WHERE current_setting('session_replication_role') = 'replica'; RETURN id; END $$;
+			BEGIN PERFORM pg_sleep(0.02) WHERE current_setting('session_replication_role') = 'replica';
+				RETURN id; END $$;
 		CREATE INDEX ON shipments (compute_slowly(shipment_id)); ANALYZE shipments`)
 	findings := fmt.Sprint(s.openCluster(server.createDatabase(t), shardCount).Check(s.ctx))
-	// Each of the two shards needs 2 s for its 100 rows.
-	if !regexp.MustCompile(`about 200 rows: an estimated ([3-9]s|\d\w+s) `).MatchString(findings) {
+	// The sample needs 4 s, and each of the two shards 2 s for its 100 rows.
+	if !regexp.MustCompile(`about 200 rows: an estimated ([3-9]s|\d\w+s) .* took ([4-9]|\d\d)(\.\d+)?s`).
+		MatchString(findings) {
 		t.Fatalf("the findings are %s, expected an estimate above 2 s", findings)
 	}
 }

@@ -76,7 +76,12 @@ func explainFailure(s *Store, err error) Problem {
 	}
 	// Without the database's name, the shards' problems are equal.
 	config := s.sinkPool.Config().ConnConfig
-	problem.Message = strings.Replace(serverError.Message, fmt.Sprintf("database %q", config.Database), "the database", 1)
+	problem.Message = strings.Replace(
+		serverError.Message,
+		fmt.Sprintf("database %q", config.Database),
+		"the database",
+		1,
+	)
 	switch _, isConnectError := errors.AsType[*pgconn.ConnectError](err); {
 	case serverError.Code == "3D000":
 		problem.Fix = "CREATE DATABASE, with the name in the url"

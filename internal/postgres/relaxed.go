@@ -23,12 +23,15 @@ type relaxedConstraints struct{ store *Store }
 // list returns nothing for a store that is not installed.
 func (r relaxedConstraints) list(ctx context.Context, connection *pgx.Conn) ([]pgddl.GlobalConstraint, error) {
 	var exists bool
-	err := connection.QueryRow(ctx, r.store.expand("SELECT to_regclass('{meta}.relaxed_constraint') IS NOT NULL")).Scan(&exists)
+	err := connection.QueryRow(ctx, r.store.expand("SELECT to_regclass('{meta}.relaxed_constraint') IS NOT NULL")).
+		Scan(&exists)
 	if !exists {
 		return nil, err
 	}
 	return pgtable.QueryStructs[pgddl.GlobalConstraint](ctx, connection, r.store.expand(
-		"SELECT table_name, name, definition, is_foreign_key, false, '', '' FROM {meta}.relaxed_constraint ORDER BY 1, 2"))
+		"SELECT table_name, name, definition, is_foreign_key, false, '', '' "+
+			"FROM {meta}.relaxed_constraint ORDER BY 1, 2",
+	))
 }
 
 // listUnrelaxed returns the constraints for which a cutover needs the operator's consent.
@@ -39,7 +42,12 @@ func (r relaxedConstraints) listUnrelaxed(
 	if err != nil {
 		return nil, err
 	}
-	constraints, err := pgddl.ListGlobalConstraints(ctx, connection, table, r.store.options.Schema.Definition().ShardKey)
+	constraints, err := pgddl.ListGlobalConstraints(
+		ctx,
+		connection,
+		table,
+		r.store.options.Schema.Definition().ShardKey,
+	)
 	return slices.DeleteFunc(constraints, func(constraint pgddl.GlobalConstraint) bool {
 		return constraint.IsGenerated || !constraint.IsForeignKey && slices.Contains(relaxed, constraint)
 	}), err
@@ -71,8 +79,8 @@ func (r relaxedConstraints) add(ctx context.Context, constraints []pgddl.GlobalC
 	return nil
 }
 
-// invalidateForeignKeys marks as NOT VALID the foreign keys that exist although a shard is cut over, because a migration
-// added them later. They still check the source's own writes, but the shards' rows may violate them.
+// invalidateForeignKeys marks as NOT VALID the foreign keys that exist although a shard is cut over, because a
+// migration added them later. They still check the source's own writes, but the shards' rows may violate them.
 func (r relaxedConstraints) invalidateForeignKeys(ctx context.Context) error {
 	s := r.store
 	bound, err := s.bind(ctx, s.sinkPool, false)
@@ -87,7 +95,11 @@ func (r relaxedConstraints) invalidateForeignKeys(ctx context.Context) error {
 			constraints, err := r.listUnrelaxed(ctx, connection, bound.Table)
 			for _, constraint := range constraints {
 				if err == nil && constraint.IsValidForeignKey() && constraint.MissingOwner == "" {
-					s.options.Logger.Warn("marking a foreign key NOT VALID, because shards skip it", "constraint", constraint.String())
+					s.options.Logger.Warn(
+						"marking a foreign key NOT VALID, because shards skip it",
+						"constraint",
+						constraint.String(),
+					)
 					_, err = connection.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; "+
 						constraint.BuildDropStatement()+"; "+constraint.BuildAddStatement())
 				}
@@ -108,7 +120,8 @@ func (r relaxedConstraints) isCutOver(ctx context.Context, connection *pgx.Conn)
 	if isInstalled, err := r.store.isInstalled(ctx, connection); !isInstalled {
 		return false, err
 	}
-	err = connection.QueryRow(ctx, r.store.expand("SELECT NOT bool_and(is_owner) FROM {meta}.ownership")).Scan(&isCutOver)
+	err = connection.QueryRow(ctx, r.store.expand("SELECT NOT bool_and(is_owner) FROM {meta}.ownership")).
+		Scan(&isCutOver)
 	return isCutOver, err
 }
 
@@ -142,7 +155,13 @@ func (r relaxedConstraints) restoreForeignKeys(ctx context.Context) error {
 			err = execute("SET LOCAL statement_timeout = '5s'; " + statement)
 		}
 		if err != nil {
-			s.options.Logger.Warn("a foreign key is not fully restored", "remaining_statement", statement, "error", describeCause(err))
+			s.options.Logger.Warn(
+				"a foreign key is not fully restored",
+				"remaining_statement",
+				statement,
+				"error",
+				describeCause(err),
+			)
 		}
 	}
 	return err
@@ -169,8 +188,11 @@ func (r relaxedConstraints) check(ctx context.Context, connection *pgx.Conn, tab
 			return other.Table == constraint.Table && other.Name == constraint.Name
 		})
 		if constraint.IsForeignKey && !isPresent {
-			problems = append(problems, Problem{Message: constraint.String() + ", was dropped for the cutover",
-				Fix: "`tablesplit abort` adds it again; after a full rollback, so does " + constraint.BuildAddStatement()})
+			problems = append(problems, Problem{
+				Message: constraint.String() + ", was dropped for the cutover",
+				Fix: "`tablesplit abort` adds it again; after a full rollback, so does " +
+					constraint.BuildAddStatement(),
+			})
 		}
 	}
 	return problems, err

@@ -56,10 +56,12 @@ func (s *split) waitForCutoverRefusal(reasons ...string) {
 const constrainedSetup = `
 CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts SELECT generate_series(0, 9);
 CREATE TABLE orders (
-  id bigserial CONSTRAINT generated_id PRIMARY KEY, token uuid DEFAULT gen_random_uuid() CONSTRAINT generated_token UNIQUE,
+  id bigserial CONSTRAINT generated_id PRIMARY KEY,
+    token uuid DEFAULT gen_random_uuid() CONSTRAINT generated_token UNIQUE,
   account_id int NOT NULL CONSTRAINT outbound REFERENCES accounts, code int, period int4range,
   replaced_id bigint CONSTRAINT recursive REFERENCES orders, CONSTRAINT local_code UNIQUE (account_id, code),
-  CONSTRAINT covering UNIQUE (code) INCLUDE (account_id) DEFERRABLE, CONSTRAINT disjoint EXCLUDE USING gist (period WITH &&));
+  CONSTRAINT covering UNIQUE (code) INCLUDE (account_id) DEFERRABLE,
+    CONSTRAINT disjoint EXCLUDE USING gist (period WITH &&));
 INSERT INTO orders (account_id) SELECT id FROM accounts;
 CREATE TABLE items (order_id bigint CONSTRAINT inbound REFERENCES orders ON DELETE CASCADE);
 INSERT INTO items SELECT id FROM orders`
@@ -80,7 +82,10 @@ func TestCutoverListsEveryConstraintThatCannotHoldAcrossShards(t *testing.T) {
 	s.runCutover(handoff.Request{RelaxConstraints: true, Shards: []int{0}})
 	s.runCutover(handoff.Request{}) // The consent is durable, but does not cover a later constraint.
 	s.handOff(false)
-	s.exec(s.source, "ALTER TABLE items ADD CONSTRAINT inbound FOREIGN KEY (order_id) REFERENCES orders ON DELETE CASCADE")
+	s.exec(
+		s.source,
+		"ALTER TABLE items ADD CONSTRAINT inbound FOREIGN KEY (order_id) REFERENCES orders ON DELETE CASCADE",
+	)
 	s.waitForRefusal(handoff.Request{ToShards: true}, `"inbound"`)
 }
 
@@ -115,7 +120,12 @@ func TestChildTableOnTheShardsDoesNotReplaceAForeignKey(t *testing.T) {
 }
 
 func TestCutoverNeedsConsentToUniquenessPerShard(t *testing.T) {
-	s := newSplit(t, "stops", "id", "CREATE TABLE stops (id int PRIMARY KEY, rank int CONSTRAINT one_rank UNIQUE DEFERRABLE)")
+	s := newSplit(
+		t,
+		"stops",
+		"id",
+		"CREATE TABLE stops (id int PRIMARY KEY, rank int CONSTRAINT one_rank UNIQUE DEFERRABLE)",
+	)
 	s.start().waitForRefusal(handoff.Request{ToShards: true}, `"one_rank"`)
 }
 
@@ -136,7 +146,12 @@ func TestForeignKeyAddedAfterTheCutoverIsNotLeftValid(t *testing.T) {
 }
 
 func TestShardWithAnUnvalidatedCheckCanBeRefilled(t *testing.T) {
-	s := newSplit(t, "shipments", "account_id", shipmentsSetup+"; ALTER TABLE shipments ADD CHECK (shipment_id > 100) NOT VALID")
+	s := newSplit(
+		t,
+		"shipments",
+		"account_id",
+		shipmentsSetup+"; ALTER TABLE shipments ADD CHECK (shipment_id > 100) NOT VALID",
+	)
 	s.start().handOff(true)
 	s.handOff(false)
 	requireNoError(t, s.stores[1].Reset(s.ctx, &change.Reset{Discard: true}))

@@ -18,7 +18,8 @@ func TestTypesWithoutAPortableBinaryFormat(t *testing.T) {
 			const extensions = "CREATE EXTENSION isn; CREATE EXTENSION seg;"
 			s := newSplit(t, "parcels", "id", extensions+`
 				CREATE TYPE mood AS ENUM ('calm'); CREATE TYPE report AS (feeling mood, note text);
-				CREATE TABLE parcels (id int PRIMARY KEY, value `+columnType+`); INSERT INTO parcels SELECT generate_series(1, 20)`)
+				CREATE TABLE parcels (id int PRIMARY KEY, value `+columnType+`);
+					INSERT INTO parcels SELECT generate_series(1, 20)`)
 			for _, shard := range s.shards {
 				s.exec(shard, extensions)
 			}
@@ -31,7 +32,8 @@ func TestTypesWithoutAPortableBinaryFormat(t *testing.T) {
 
 func TestRowAPIShowsArraysAsJSONAndOtherTypesAsText(t *testing.T) {
 	s := newSplit(t, "parcels", "id", `
-		CREATE TABLE parcels (id int PRIMARY KEY, numbers numeric[], words text[], flags bool[], shifted int[], areas box[],
+		CREATE TABLE parcels (id int PRIMARY KEY, numbers numeric[], words text[], flags bool[], shifted int[],
+			areas box[],
 			moments timestamptz[], span interval, zone text);
 		CREATE FUNCTION record_zone() RETURNS trigger LANGUAGE plpgsql AS $$
 			BEGIN NEW.zone := current_setting('TimeZone'); RETURN NEW; END $$;
@@ -48,13 +50,20 @@ func TestRowAPIShowsArraysAsJSONAndOtherTypesAsText(t *testing.T) {
 	key, value := s.encodeRow(values)
 	_, err := s.total.Write(s.ctx, &change.Write{Operation: change.OperationPut, Key: key, Value: value})
 	requireNoError(t, err)
-	s.assertQuery(s.source, "SELECT concat_ws(' ', numbers[2][1], words[4], words[3] IS NULL, shifted[0], area(areas[2])) FROM parcels",
-		`NaN a "b\ t 7 1`)
+	s.assertQuery(
+		s.source,
+		"SELECT concat_ws(' ', numbers[2][1], words[4], words[3] IS NULL, shifted[0], area(areas[2])) FROM parcels",
+		`NaN a "b\ t 7 1`,
+	)
 	s.waitUntilCaughtUp()
 	values["zone"] = "Asia/Kolkata" // The application's triggers keep the database's settings.
 	_, expected := s.encodeRow(values)
 	for _, index := range []int{0, 1 + s.schema.ComputeShard(key, shardCount)} {
-		if result, err := s.stores[index].Read(s.ctx, &change.Read{Key: key}); err != nil || !bytes.Equal(result.Value, expected) {
+		if result, err := s.stores[index].Read(
+			s.ctx,
+			&change.Read{Key: key},
+		); err != nil ||
+			!bytes.Equal(result.Value, expected) {
 			t.Fatalf("store %d returned %q and error %v, expected %q", index, result.Value, err, expected)
 		}
 	}
@@ -77,14 +86,23 @@ func TestAnyPrimaryKeyNeedsNoExtraIndex(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			insert := "INSERT INTO parcels SELECT " + strings.ReplaceAll(test.value, "%", "%%") +
 				", n, repeat('x', 1500) FROM generate_series(%d, %d) n"
-			s := newSplit(t, "parcels", test.shardKey, fmt.Sprintf(`CREATE SCHEMA util; CREATE EXTENSION ltree SCHEMA util;
+			s := newSplit(
+				t,
+				"parcels",
+				test.shardKey,
+				fmt.Sprintf(`CREATE SCHEMA util; CREATE EXTENSION ltree SCHEMA util;
 				CREATE TYPE kind AS ENUM ('z', 'a', 'M', 'b', 'c', 'd'); CREATE DOMAIN known_kind AS kind;
-				CREATE TABLE parcels (code %s, id int NOT NULL, note text, PRIMARY KEY (%s));`+insert, test.column, test.key, 1, 2500))
+				CREATE TABLE parcels (code %s, id int NOT NULL, note text,
+					PRIMARY KEY (%s));`+insert, test.column, test.key, 1, 2500),
+			)
 			s.start().exec(s.source, fmt.Sprintf(insert, 2501, 2510)+"; DELETE FROM parcels WHERE id % 50 = 0")
 			s.assertConverged()
 			s.assertQuery(s.source, "SELECT count(*) FROM pg_index WHERE indrelid = 'parcels'::regclass", "1")
 			s.handOff(true)
-			s.exec(s.shards[0], "UPDATE parcels SET note = 'updated' WHERE id < 40; DELETE FROM parcels WHERE id % 50 = 1")
+			s.exec(
+				s.shards[0],
+				"UPDATE parcels SET note = 'updated' WHERE id < 40; DELETE FROM parcels WHERE id % 50 = 1",
+			)
 			s.assertRowAPIFindsScannedRow()
 			s.assertConverged()
 		})
@@ -102,13 +120,25 @@ func (s *split) assertRowAPIFindsScannedRow() {
 		})
 		requireNoError(s.T, err)
 		if result, err := store.Read(s.ctx, &change.Read{Key: key}); err != nil || !bytes.Equal(result.Value, value) {
-			s.Fatalf("the read of %s returned %q and error %v, expected %q", s.schema.FormatKey(key), result.Value, err, value)
+			s.Fatalf(
+				"the read of %s returned %q and error %v, expected %q",
+				s.schema.FormatKey(key),
+				result.Value,
+				err,
+				value,
+			)
 		}
 		deleted, err := store.Write(s.ctx, &change.Write{Operation: change.OperationDelete, Key: key})
 		requireNoError(s.T, err)
 		created, err := store.Write(s.ctx, &change.Write{Operation: change.OperationPut, Key: key, Value: value})
 		if err != nil || deleted.Outcome != change.OutcomeDeleted || created.Outcome != change.OutcomeCreated {
-			s.Fatalf("the delete and the put of %s returned %+v, %+v and error %v", s.schema.FormatKey(key), deleted, created, err)
+			s.Fatalf(
+				"the delete and the put of %s returned %+v, %+v and error %v",
+				s.schema.FormatKey(key),
+				deleted,
+				created,
+				err,
+			)
 		}
 	}
 }
@@ -155,7 +185,11 @@ func TestIntegerSequencePastABillion(t *testing.T) {
 		s.start().exec(s.source, "INSERT INTO orders (account_id) SELECT generate_series(1, 10)")
 		s.handOff(true)
 		for shard, pool := range s.shards {
-			s.exec(pool, "INSERT INTO orders (account_id) SELECT $1 FROM generate_series(1, 10)", findShardKey(shard, 0))
+			s.exec(
+				pool,
+				"INSERT INTO orders (account_id) SELECT $1 FROM generate_series(1, 10)",
+				findShardKey(shard, 0),
+			)
 		}
 		s.handOff(false)
 		s.abort()
@@ -164,13 +198,22 @@ func TestIntegerSequencePastABillion(t *testing.T) {
 }
 
 func TestSequencesStayBelowALowerMaximum(t *testing.T) {
-	s := newSplit(t, "orders", "account_id", `CREATE TABLE orders (id serial PRIMARY KEY, account_id int NOT NULL, number bigserial);
-		ALTER TABLE orders ALTER id TYPE bigint; ALTER SEQUENCE orders_number_seq MAXVALUE 999999`)
+	s := newSplit(
+		t,
+		"orders",
+		"account_id",
+		`CREATE TABLE orders (id serial PRIMARY KEY, account_id int NOT NULL, number bigserial);
+		ALTER TABLE orders ALTER id TYPE bigint; ALTER SEQUENCE orders_number_seq MAXVALUE 999999`,
+	)
 	for range 2 {
 		s.start().exec(s.source, "INSERT INTO orders (account_id) VALUES (1)")
 		s.handOff(true)
 		s.exec(s.shards[1], "INSERT INTO orders (account_id) VALUES ($1)", findShardKey(1, 0))
-		s.assertQuery(s.shards[1], "SELECT max_value <= 999999 FROM pg_sequences WHERE sequencename = 'orders_number_seq'", "true")
+		s.assertQuery(
+			s.shards[1],
+			"SELECT max_value <= 999999 FROM pg_sequences WHERE sequencename = 'orders_number_seq'",
+			"true",
+		)
 		s.handOff(false)
 		s.abort()
 	}
@@ -179,12 +222,16 @@ func TestSequencesStayBelowALowerMaximum(t *testing.T) {
 
 func TestGeneratedColumnOfANotNullDomain(t *testing.T) {
 	s := newSplit(t, "shipments", "account_id", shipmentsSetup+`; CREATE DOMAIN amount AS bigint NOT NULL;
-		ALTER TABLE shipments ADD doubled amount GENERATED ALWAYS AS (2 * shipment_id) STORED, ADD price amount DEFAULT 7,
+		ALTER TABLE shipments ADD doubled amount GENERATED ALWAYS AS (2 * shipment_id) STORED,
+			ADD price amount DEFAULT 7,
 			ALTER note TYPE varchar(7)`).start()
 	s.exec(s.source, "UPDATE shipments SET note = 'updated'")
 	for note, isAccepted := range map[string]bool{"short": true, "much too long": false} {
 		key, value := s.encodeRow(map[string]any{"shipment_id": 1, "account_id": 1, "note": note, "price": 1})
-		if _, err := s.total.Write(s.ctx, &change.Write{Operation: change.OperationPut, Key: key, Value: value}); (err == nil) != isAccepted {
+		if _, err := s.total.Write(
+			s.ctx,
+			&change.Write{Operation: change.OperationPut, Key: key, Value: value},
+		); (err == nil) != isAccepted {
 			t.Fatalf("the write of note %q returned error %v, expected it to be accepted = %t", note, err, isAccepted)
 		}
 	}
@@ -199,8 +246,10 @@ func TestColumnsThatCannotBeInTheReplicaIdentity(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSplit(t, "shipments", "account_id", shipmentsSetup+`; ALTER TABLE shipments ADD rank int DEFAULT 0;
-				UPDATE shipments SET note = (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 400) n) WHERE shipment_id < 9`)
-			if name == "virtual column" && s.queryText(s.source, "SELECT current_setting('server_version_num')::int < 180000") == "true" {
+				UPDATE shipments SET note = (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 400) n)
+					WHERE shipment_id < 9`)
+			if name == "virtual column" &&
+				s.queryText(s.source, "SELECT current_setting('server_version_num')::int < 180000") == "true" {
 				statement = strings.Replace(statement, "VIRTUAL", "STORED", 1)
 			}
 			s.exec(s.source, statement)

@@ -88,7 +88,12 @@ type Blueprint struct {
 func NewBlueprint(table *pgtable.Table) *Blueprint { return &Blueprint{Table: table} }
 
 // ReadBlueprint returns the blueprint for the shards of table.
-func ReadBlueprint(ctx context.Context, connection *pgx.Conn, table *pgtable.Table, shardKey string) (*Blueprint, error) {
+func ReadBlueprint(
+	ctx context.Context,
+	connection *pgx.Conn,
+	table *pgtable.Table,
+	shardKey string,
+) (*Blueprint, error) {
 	b := &Blueprint{Table: table}
 	if err := b.readDefinitions(ctx, connection); err != nil {
 		return nil, err
@@ -113,7 +118,12 @@ func ReadBlueprint(ctx context.Context, connection *pgx.Conn, table *pgtable.Tab
 
 // ReadCombinedBlueprint returns the blueprint for a combined copy of table. A combined copy follows many logs
 // at different speeds, so only the whole key is unique in it. No application writes to it.
-func ReadCombinedBlueprint(ctx context.Context, connection *pgx.Conn, table *pgtable.Table, key []string) (*Blueprint, error) {
+func ReadCombinedBlueprint(
+	ctx context.Context,
+	connection *pgx.Conn,
+	table *pgtable.Table,
+	key []string,
+) (*Blueprint, error) {
 	combined := *table
 	combined.PrimaryKey, combined.PrimaryKeyConstraint, combined.PartitionKey = key, "", ""
 	b := &Blueprint{Table: &combined, isCombined: true}

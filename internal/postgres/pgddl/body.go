@@ -74,14 +74,16 @@ func classifyName(preceding, following string) string {
 }
 
 // namedEntriesQuery resolves the bodyNames $3 of function $1 for table $2. The caller's search_path is unknown, so
-// a name without a schema is looked up beside the function and the table, in the function's search_path, and in extensions.
+// a name without a schema is looked up beside the function and the table, in the function's search_path, and in
+// extensions.
 const namedEntriesQuery = `WITH searched AS (
   SELECT pronamespace AS oid FROM pg_proc WHERE oid = $1
   UNION SELECT relnamespace FROM pg_class WHERE oid = $2
   UNION SELECT extnamespace FROM pg_extension
   UNION SELECT to_regnamespace(trim(name)) FROM pg_proc, unnest(proconfig || 'search_path=public'::text) setting,
     string_to_table(substring(setting FROM '^search_path=(.*)'), ',') name WHERE oid = $1)
-SELECT DISTINCT "Catalog", entry.oid FROM jsonb_to_recordset($3::jsonb) AS named("Catalog" text, "Schema" name, "Name" name),
+SELECT DISTINCT "Catalog", entry.oid FROM jsonb_to_recordset($3::jsonb) AS named("Catalog" text, "Schema" name,
+  "Name" name),
 LATERAL (
   SELECT oid, pronamespace FROM pg_proc WHERE "Catalog" = 'pg_proc' AND proname = "Name"
   UNION ALL SELECT oid, relnamespace FROM pg_class WHERE "Catalog" = 'pg_class' AND relname = "Name"

@@ -90,8 +90,11 @@ func (m mismatch) describe() Difference {
 // ListRefusals returns the objects that the server did not create.
 func (i *Installer) ListRefusals() (differences []Difference) {
 	for _, refused := range i.refusals {
-		difference := Difference{BlocksCutover, fmt.Sprintf("cannot create %s: %s", refused.Name, refused.cause.Message),
-			"create what it needs in the database, or remove it from the source"}
+		difference := Difference{
+			BlocksCutover,
+			fmt.Sprintf("cannot create %s: %s", refused.Name, refused.cause.Message),
+			"create what it needs in the database, or remove it from the source",
+		}
 		if refused.Phase == PhaseIndexes || refused.Phase == PhaseTable && !refused.IsOptional {
 			difference.Severity = BlocksStart
 		} else if refused.IsOptional {
@@ -105,7 +108,11 @@ func (i *Installer) ListRefusals() (differences []Difference) {
 				difference.Fix += ", " + pgtable.Quote(cmp.Or(refused.Owner, i.Blueprint.Table.Owner))
 			}
 		} else if refused.cause.Code == insufficientPrivilege && len(refused.Create) > 0 {
-			difference.Fix = "run as a role that may: " + strings.ReplaceAll(refused.Create[0], schemaPlaceholder+".", "")
+			difference.Fix = "run as a role that may: " + strings.ReplaceAll(
+				refused.Create[0],
+				schemaPlaceholder+".",
+				"",
+			)
 		}
 		differences = append(differences, difference)
 	}
@@ -160,8 +167,10 @@ func (i *Installer) compareEnvironment(ctx context.Context, own []object, expect
 
 func (i *Installer) compareRelation(ctx context.Context, use relationUse) ([]Difference, error) {
 	if source := i.Blueprint.Table; use.isSelf && source.Schema != i.SchemaName {
-		return []Difference{{BlocksCutover, use.user + " names " + source.QuotedName() + ", which is in another schema here",
-			"name the table without its schema in the function, or give each shard a database"}}, nil
+		return []Difference{
+			{BlocksCutover, use.user + " names " + source.QuotedName() + ", which is in another schema here",
+				"name the table without its schema in the function, or give each shard a database"},
+		}, nil
 	} else if use.isSelf {
 		return nil, nil
 	}
@@ -172,9 +181,11 @@ func (i *Installer) compareRelation(ctx context.Context, use relationUse) ([]Dif
 	if exists || err != nil {
 		return nil, err
 	}
-	return []Difference{{BlocksCutover, fmt.Sprintf("lacks relation %s.%s, which %s uses", use.schema, use.name, use.user),
-		"remove that use from the source, or let each shard reach the source's relation through a foreign table " +
-			"(postgres_fdw); only the split table's rows are copied and rolled back"}}, nil
+	return []Difference{
+		{BlocksCutover, fmt.Sprintf("lacks relation %s.%s, which %s uses", use.schema, use.name, use.user),
+			"remove that use from the source, or let each shard reach the source's relation through a foreign table " +
+				"(postgres_fdw); only the split table's rows are copied and rolled back"},
+	}, nil
 }
 
 // Rehearsal is the result of Rehearse.
@@ -203,7 +214,8 @@ func (i *Installer) Rehearse(ctx context.Context, loadSample func() error) (rehe
 		return Rehearsal{Differences: append(i.ListRefusals(), environment...)}, err
 	}
 	var hidesRows bool
-	if err := i.Connection.QueryRow(ctx, "SELECT row_security_active($1::text)", i.getTableName()).Scan(&hidesRows); err != nil {
+	if err := i.Connection.QueryRow(ctx, "SELECT row_security_active($1::text)", i.getTableName()).
+		Scan(&hidesRows); err != nil {
 		return rehearsal, err
 	}
 	start, loads := time.Now(), loadSample != nil && !hidesRows && i.joinRefusals(PhaseTable) == nil
@@ -222,8 +234,11 @@ func (i *Installer) Rehearse(ctx context.Context, loadSample func() error) (rehe
 	}
 	rehearsal.Differences, err = i.Compare(ctx, true)
 	if hidesRows {
-		rehearsal.Differences = append(rehearsal.Differences, Difference{BlocksStart,
-			"has row security that would reject the copy", "ALTER ROLE " + pgtable.Quote(i.Connection.Config().User) + " BYPASSRLS"})
+		rehearsal.Differences = append(rehearsal.Differences, Difference{
+			BlocksStart,
+			"has row security that would reject the copy",
+			"ALTER ROLE " + pgtable.Quote(i.Connection.Config().User) + " BYPASSRLS",
+		})
 	}
 	return rehearsal, err
 }

@@ -73,7 +73,8 @@ func (c GlobalConstraint) String() string {
 
 // IsValidForeignKey reports whether c is a foreign key that the catalog says every row satisfies.
 func (c GlobalConstraint) IsValidForeignKey() bool {
-	return c.IsForeignKey && !strings.HasSuffix(c.Definition, " NOT VALID") && !strings.HasSuffix(c.Definition, " NOT ENFORCED")
+	return c.IsForeignKey && !strings.HasSuffix(c.Definition, " NOT VALID") &&
+		!strings.HasSuffix(c.Definition, " NOT ENFORCED")
 }
 
 // BuildDropStatement returns the statement that drops a foreign key.
@@ -87,10 +88,12 @@ func (c GlobalConstraint) BuildAddStatement() string {
 		c.Table, pgtable.Quote(c.Name), strings.TrimSuffix(c.Definition, " NOT VALID"))
 }
 
-// BuildCutoverReversal returns a statement that drops the table's constraints of PhaseCutover, so that it can be loaded again.
+// BuildCutoverReversal returns a statement that drops the table's constraints of PhaseCutover, so that it can be loaded
+// again.
 func BuildCutoverReversal(table *pgtable.Table) string {
 	return "DO " + pgtable.QuoteLiteral(fmt.Sprintf(`DECLARE statement text; BEGIN
-		FOR statement IN SELECT format('ALTER TABLE %%s DROP CONSTRAINT %%I', conrelid::regclass, conname) FROM pg_constraint
+		FOR statement IN SELECT format('ALTER TABLE %%s DROP CONSTRAINT %%I', conrelid::regclass, conname)
+			FROM pg_constraint
 			WHERE NOT convalidated AND coalesce(pg_partition_root(conrelid), conrelid) = %d
 				AND obj_description(oid, 'pg_constraint') = '%s'
 		LOOP EXECUTE statement; END LOOP; END`, table.OID, managedComment))

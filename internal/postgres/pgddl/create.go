@@ -17,7 +17,10 @@ func (i *Installer) buildTableStatements(collation string) []string {
 	for _, sequence := range i.Blueprint.Sequences {
 		if name := pgtable.Quote(i.SchemaName, sequence.Name); sequence.Column.Identity == "" {
 			column := pgtable.Quote(i.SchemaName, table.Name, sequence.Column.Name)
-			statements = append(statements, "CREATE SEQUENCE "+name+" AS "+sequence.Type+" "+i.buildSequenceOptions(sequence))
+			statements = append(
+				statements,
+				"CREATE SEQUENCE "+name+" AS "+sequence.Type+" "+i.buildSequenceOptions(sequence),
+			)
 			ownerships = append(ownerships, "ALTER SEQUENCE "+name+" OWNED BY "+column)
 		}
 	}
@@ -34,7 +37,10 @@ func (i *Installer) buildTableStatements(collation string) []string {
 		}
 		clauses = append(clauses, clause+i.buildValueClause(column))
 	}
-	clauses = append(clauses, cmp.Or(table.PrimaryKeyConstraint, "PRIMARY KEY ("+pgtable.QuoteColumns("", table.PrimaryKey)+")"))
+	clauses = append(
+		clauses,
+		cmp.Or(table.PrimaryKeyConstraint, "PRIMARY KEY ("+pgtable.QuoteColumns("", table.PrimaryKey)+")"),
+	)
 	creation := "CREATE TABLE " + i.getTableName() + " (" + strings.Join(clauses, ", ") + ")"
 	if table.PartitionKey != "" {
 		creation += " PARTITION BY " + table.PartitionKey
@@ -51,7 +57,10 @@ func (i *Installer) buildSequenceOptions(sequence Sequence) string {
 // buildValueClause returns the column's default, identity or generation clause.
 func (i *Installer) buildValueClause(column pgtable.Column) string {
 	sequences := i.Blueprint.Sequences
-	index := slices.IndexFunc(sequences, func(sequence Sequence) bool { return sequence.Column.Sequence == column.Sequence })
+	index := slices.IndexFunc(
+		sequences,
+		func(sequence Sequence) bool { return sequence.Column.Sequence == column.Sequence },
+	)
 	switch {
 	case column.Generated == "v":
 		return " GENERATED ALWAYS AS (" + column.Expression + ") VIRTUAL"
@@ -68,10 +77,16 @@ func (i *Installer) buildValueClause(column pgtable.Column) string {
 		return " DEFAULT " + strings.ReplaceAll(column.Expression, original, pgtable.QuoteLiteral(name))
 	}
 	kind := map[string]string{"a": "ALWAYS", "d": "BY DEFAULT"}[column.Identity]
-	return fmt.Sprintf(" GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)", kind, name, i.buildSequenceOptions(sequences[index]))
+	return fmt.Sprintf(
+		" GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)",
+		kind,
+		name,
+		i.buildSequenceOptions(sequences[index]),
+	)
 }
 
-// buildSchemaStatement creates the table's schema unless it exists. A role can own a table only where it could create one.
+// buildSchemaStatement creates the table's schema unless it exists. A role can own a table only where it could create
+// one.
 func (i *Installer) buildSchemaStatement() string {
 	name := pgtable.Quote(i.SchemaName)
 	grant := ""
@@ -79,8 +94,10 @@ func (i *Installer) buildSchemaStatement() string {
 		grant = fmt.Sprintf("IF to_regrole(%s) IS NOT NULL THEN GRANT ALL ON SCHEMA %s TO %s; END IF;",
 			pgtable.QuoteLiteral(pgtable.Quote(owner)), name, pgtable.Quote(owner))
 	}
-	return "DO " + pgtable.QuoteLiteral(fmt.Sprintf("BEGIN IF to_regnamespace(%s) IS NULL THEN CREATE SCHEMA %s; %s END IF; END",
-		pgtable.QuoteLiteral(name), name, grant))
+	return "DO " + pgtable.QuoteLiteral(
+		fmt.Sprintf("BEGIN IF to_regnamespace(%s) IS NULL THEN CREATE SCHEMA %s; %s END IF; END",
+			pgtable.QuoteLiteral(name), name, grant),
+	)
 }
 
 // listStatements returns the statements that follow the object's IndexBuilds.
@@ -96,6 +113,10 @@ func (o *object) listStatements() []string {
 	if o.NeedsOwner {
 		return append(statements, transfer)
 	}
-	return append(statements, "DO "+pgtable.QuoteLiteral(fmt.Sprintf("BEGIN IF pg_has_role(%s, 'USAGE') THEN %s; END IF; "+
-		"EXCEPTION WHEN insufficient_privilege OR undefined_object THEN END", pgtable.QuoteLiteral(o.Owner), transfer)))
+	return append(
+		statements,
+		"DO "+pgtable.QuoteLiteral(fmt.Sprintf("BEGIN IF pg_has_role(%s, 'USAGE') THEN %s; END IF; "+
+			"EXCEPTION WHEN insufficient_privilege OR undefined_object THEN END",
+			pgtable.QuoteLiteral(o.Owner), transfer)),
+	)
 }

@@ -13,7 +13,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 )
 
-// database is the properties of a database that change how a table in it behaves. It is zero if the source is not PostgreSQL.
+// database is the properties of a database that change how a table in it behaves. It is zero if the source is not
+// PostgreSQL.
 type database struct {
 	Encoding, Provider, Collate, Ctype, Locale, Rules, CollationVersion string
 	Settings                                                            map[string]string
@@ -48,10 +49,12 @@ func (d database) buildCollationOptions() string {
 }
 
 func (d database) hasSameCollation(other database) bool {
-	return d.Provider == "" || normalizeLocale(d.buildCollationOptions()) == normalizeLocale(other.buildCollationOptions())
+	return d.Provider == "" ||
+		normalizeLocale(d.buildCollationOptions()) == normalizeLocale(other.buildCollationOptions())
 }
 
-// planCollation returns a collation like the default of d and the statement that creates it, unless other has that default.
+// planCollation returns a collation like the default of d and the statement that creates it, unless other has that
+// default.
 func (d database) planCollation(other database) (name string, statements []string) {
 	if d.hasSameCollation(other) {
 		return "", nil
@@ -96,7 +99,8 @@ SELECT name FROM tree, regexp_matches(nodes, 'funcid (\d+) [^{}]*:inputcollid (\
 UNION SELECT 'function ' || name
   FROM reference JOIN pg_proc ON oid = CASE catalog WHEN 'pg_proc' THEN to_regprocedure(name) END,
   coalesce(pg_get_function_sqlbody(oid), prosrc) body
-  WHERE $2 AND body ~* '\m((lower|upper|initcap|casefold|regexp_\w+)\s*\(|ilike\M)|~' OR $3 AND body ~* 'to_ts(vector|query)'
+  WHERE $2 AND body ~* '\m((lower|upper|initcap|casefold|regexp_\w+)\s*\(|ilike\M)|~' OR $3
+    AND body ~* 'to_ts(vector|query)'
 UNION SELECT 'extension ' || name FROM reference WHERE catalog = 'pg_extension' AND $2 AND name = 'citext'
 ORDER BY 1`
 
@@ -110,16 +114,26 @@ func (i *Installer) compareDatabase(ctx context.Context, hasTable bool) (differe
 	// A shard must not accept a character that the total table cannot store.
 	isWritten := source.Encoding != "" && !i.Blueprint.isCombined
 	if actual.Encoding != source.Encoding && isWritten {
-		differences = append(differences, Difference{BlocksStart,
-			fmt.Sprintf("has encoding %s, and the source has %s", actual.Encoding, source.Encoding), source.buildAdvice()})
+		differences = append(differences, Difference{
+			BlocksStart,
+			fmt.Sprintf(
+				"has encoding %s, and the source has %s",
+				actual.Encoding,
+				source.Encoding,
+			),
+			source.buildAdvice(),
+		})
 	} else if actual.Encoding != source.Encoding && actual.Encoding != "UTF8" {
 		differences = append(differences,
 			Difference{BlocksStart, "has encoding " + actual.Encoding, "use a database with ENCODING 'UTF8'"})
 	}
 	for _, name := range slices.Sorted(maps.Keys(source.Settings)) {
 		if expected := source.Settings[name]; actual.Settings[name] != expected {
-			difference := Difference{Warning, fmt.Sprintf("has %s %q, and the source has %q", name, actual.Settings[name], expected),
-				fmt.Sprintf("ALTER DATABASE ... SET %s = '%s'", name, expected)}
+			difference := Difference{
+				Warning,
+				fmt.Sprintf("has %s %q, and the source has %q", name, actual.Settings[name], expected),
+				fmt.Sprintf("ALTER DATABASE ... SET %s = '%s'", name, expected),
+			}
 			if name == "lc_monetary" && i.Blueprint.Table.HasMoney {
 				difference.Severity = BlocksStart // The setting decides what the text of an amount means.
 			}
@@ -141,8 +155,17 @@ func (i *Installer) compareLocale(ctx context.Context, actual database) ([]Diffe
 		if source.CollationVersion == actual.CollationVersion {
 			return nil, nil
 		}
-		return []Difference{{Warning, fmt.Sprintf("has collation version %s, and the source has %s, so text can sort differently",
-			actual.CollationVersion, source.CollationVersion), "use the same version of the locale library on all servers"}}, nil
+		return []Difference{
+			{
+				Warning,
+				fmt.Sprintf(
+					"has collation version %s, and the source has %s, so text can sort differently",
+					actual.CollationVersion,
+					source.CollationVersion,
+				),
+				"use the same version of the locale library on all servers",
+			},
+		}, nil
 	}
 	table, err := pgtable.Describe(ctx, i.Connection, i.SchemaName, i.Blueprint.Table.Name)
 	if err != nil {

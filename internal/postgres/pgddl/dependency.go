@@ -42,7 +42,8 @@ const rootsQuery = relationsClause + `SELECT root.* FROM relation r, LATERAL (
   UNION ALL SELECT 'pg_constraint', oid, format('constraint "%s"%s', conname, suffix), 'table'
     FROM pg_constraint WHERE conrelid = r.oid AND contype = 'c' AND coninhcount = 0
   UNION ALL SELECT 'pg_trigger', oid, format('trigger "%s"%s', tgname, suffix), 'access' FROM pg_trigger
-    WHERE tgrelid = r.oid AND NOT tgisinternal AND tgparentid = 0 AND tgenabled <> 'D' AND tgname NOT LIKE 'tablesplit\_%'
+    WHERE tgrelid = r.oid AND NOT tgisinternal AND tgparentid = 0 AND tgenabled <> 'D'
+      AND tgname NOT LIKE 'tablesplit\_%'
   UNION ALL SELECT 'pg_policy', oid, format('policy "%s"%s', polname, suffix), 'access'
     FROM pg_policy WHERE polrelid = r.oid
 ) root(catalog, oid, name, phase) WHERE (phase = 'table' OR $2) AND (root.oid <> r.oid OR level = 0 OR relkind = 'p')
@@ -52,14 +53,16 @@ ORDER BY phase DESC, root.oid`
 // and an implicit object, such as an array type, only on its origin. Entries below 16384 exist in every database.
 const edgesQuery = `WITH edge AS (
   SELECT * FROM pg_depend WHERE classid = $1::text::regclass AND objid = $2
-    AND ($1 <> 'pg_class' OR refclassid <> 'pg_namespace'::regclass) AND ($1 IN ('pg_type', 'pg_proc') OR deptype <> 'i')
+    AND ($1 <> 'pg_class' OR refclassid <> 'pg_namespace'::regclass) AND ($1 IN ('pg_type', 'pg_proc')
+      OR deptype <> 'i')
   UNION ALL SELECT d.* FROM pg_type t JOIN pg_class c ON c.oid = typrelid AND relkind = 'c'
     JOIN pg_depend d ON classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'n'
     WHERE $1 = 'pg_type' AND t.oid = $2)
 SELECT DISTINCT refclassid::regclass::text, refobjid FROM edge WHERE refobjid >= 16384
   AND (deptype IN ('e', 'i') OR NOT EXISTS (SELECT FROM edge WHERE deptype IN ('e', 'i'))) ORDER BY 2`
 
-// entryQuery selects an entry's identity, whether another object creates it, its schema and name, and a function's body.
+// entryQuery selects an entry's identity, whether another object creates it, its schema and name, and a function's
+// body.
 const entryQuery = `SELECT identity,
   EXISTS (SELECT FROM pg_depend WHERE classid = $1::text::regclass AND objid = $2 AND deptype IN ('e', 'i')),
   coalesce(schema, ''), coalesce(name, ''),
@@ -79,7 +82,12 @@ type dependencyWalker struct {
 	visited map[catalogEntry][]relationUse
 }
 
-func findDependencies(ctx context.Context, connection *pgx.Conn, table *pgtable.Table, hasAccess bool) (dependencies, error) {
+func findDependencies(
+	ctx context.Context,
+	connection *pgx.Conn,
+	table *pgtable.Table,
+	hasAccess bool,
+) (dependencies, error) {
 	type root struct {
 		catalogEntry
 		Name  string

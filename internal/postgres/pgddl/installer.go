@@ -98,7 +98,10 @@ func (i *Installer) Apply(ctx context.Context, phase Phase) error {
 		return err
 	}
 	// Without a restrictive policy, a grant would show rows that the source hides.
-	lacksPolicy := slices.ContainsFunc(i.refusals, func(r refusal) bool { return strings.HasPrefix(r.Address, "POLICY ") })
+	lacksPolicy := slices.ContainsFunc(
+		i.refusals,
+		func(r refusal) bool { return strings.HasPrefix(r.Address, "POLICY ") },
+	)
 	if phase != PhaseAccess || lacksPolicy {
 		return nil
 	}

@@ -10,8 +10,8 @@ var castPattern = regexp.MustCompile(`::(?:character varying|double precision|bi
 	`time(?:stamp)? with(?:out)? time zone|` + identifierPattern + `(?:\.` + identifierPattern + `)?)(?:\[\])?`)
 
 // areEquivalent compares two definitions that the catalog functions returned. Parsing such text and printing it again
-// changes it in two ways: "(a AND b) AND c", which BETWEEN leaves, loses its parentheses, and the cast of an array moves
-// to its elements.
+// changes it in two ways: "(a AND b) AND c", which BETWEEN leaves, loses its parentheses, and the cast of an array
+// moves to its elements.
 func areEquivalent(left, right string) bool {
 	return left == right || normalizeDefinition(left) == normalizeDefinition(right)
 }
@@ -48,12 +48,15 @@ func normalizeDefinition(definition string) string {
 			continue
 		}
 		stack = stack[:len(stack)-1]
-		if operator := group.getOperator(); operator != "" && group.first != nil && group.first.getOperator() == operator {
+		if operator := group.getOperator(); operator != "" && group.first != nil &&
+			group.first.getOperator() == operator {
 			group.tokens = slices.Concat(group.first.tokens, group.tokens[1:])
 		}
 		text := strings.Join(group.tokens, " ")
 		// These two kinds of group are what the removed casts leave.
-		if isArray := strings.HasPrefix(text, "ARRAY [") && strings.HasSuffix(text, "]"); len(group.tokens) != 1 && !isArray {
+		if isArray := strings.HasPrefix(text, "ARRAY [") &&
+			strings.HasSuffix(text, "]"); len(group.tokens) != 1 &&
+			!isArray {
 			text = "(" + text + ")"
 		}
 		parent := stack[len(stack)-1]

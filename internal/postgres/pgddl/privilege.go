@@ -136,19 +136,28 @@ func (i *Installer) comparePrivileges(ctx context.Context, expectsGrants bool) (
 	}
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
 		report, role := reports[name], pgtable.Quote(name)
-		createRole := "CREATE ROLE " + role + " with the source's password and memberships (pg_dumpall --roles-only); " +
-			"if the split has started, " + repeatStart
+		createRole := "CREATE ROLE " + role + " with the source's password and memberships " +
+			"(pg_dumpall --roles-only); if the split has started, " + repeatStart
 		switch {
 		case report.isMissing && report.isWriter:
-			differences = append(differences, Difference{BlocksCutover, "lacks role " + role + ", which writes to the table", createRole})
+			differences = append(
+				differences,
+				Difference{BlocksCutover, "lacks role " + role + ", which writes to the table", createRole},
+			)
 		case report.isMissing:
-			differences = append(differences, Difference{Warning, "lacks role " + role + ", which has privileges on the source", createRole})
+			differences = append(
+				differences,
+				Difference{Warning, "lacks role " + role + ", which has privileges on the source", createRole},
+			)
 		case len(report.grants) > 0:
 			differences = append(differences,
 				Difference{BlocksCutover, "role " + role + " lacks " + strings.Join(report.grants, ", "), repeatStart})
 		case len(report.effective) > 0:
-			differences = append(differences, Difference{BlocksCutover, "role " + role + " lacks " + strings.Join(report.effective, ", "),
-				"give the role the attributes, memberships and database privileges that it has on the source"})
+			differences = append(
+				differences,
+				Difference{BlocksCutover, "role " + role + " lacks " + strings.Join(report.effective, ", "),
+					"give the role the attributes, memberships and database privileges that it has on the source"},
+			)
 		}
 	}
 	return differences, err

@@ -21,7 +21,8 @@
     FROM reference JOIN pg_namespace ON oid = CASE catalog WHEN 'pg_namespace' THEN to_regnamespace(name) END,
     aclexplode(coalesce(nspacl, acldefault('n', nspowner))) entry WHERE privilege_type = 'USAGE'
 )
-SELECT jsonb_build_object('Class', class, 'Object', name, 'Column', column_name, 'Type', type, 'IsGrantable', is_grantable,
+SELECT jsonb_build_object('Class', class, 'Object', name, 'Column', column_name, 'Type', type, 'IsGrantable',
+  is_grantable,
   'Role', coalesce(rolname, 'public'), 'IsWriter', grantee IN (
     SELECT grantee FROM table_grant WHERE privilege_type IN ('INSERT', 'UPDATE', 'DELETE')
       AND EXISTS (SELECT FROM login WHERE pg_has_role(login.oid, nullif(grantee, 0), 'MEMBER'))))

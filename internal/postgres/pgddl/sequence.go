@@ -34,7 +34,10 @@ const limitModulus, limitRemainder = 1024, 613
 // ReadSequences returns the sequences that fill the table's columns.
 func ReadSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) (sequences []Sequence, err error) {
 	for i, column := range table.Columns {
-		isListed := slices.ContainsFunc(sequences, func(other Sequence) bool { return other.Column.Sequence == column.Sequence })
+		isListed := slices.ContainsFunc(
+			sequences,
+			func(other Sequence) bool { return other.Column.Sequence == column.Sequence },
+		)
 		if column.Sequence == "" || isListed {
 			continue
 		}

@@ -25,7 +25,8 @@ WITH reference AS (
 
   UNION ALL SELECT phase, position, 'ROUTINE ' || name, catalog, oid, proowner, array_remove(ARRAY[
     pg_get_functiondef(oid),
-    CASE WHEN NOT has_function_privilege('public', oid, 'EXECUTE') THEN format('REVOKE ALL ON ROUTINE %s FROM PUBLIC', name)
+    CASE WHEN NOT has_function_privilege('public', oid, 'EXECUTE')
+      THEN format('REVOKE ALL ON ROUTINE %s FROM PUBLIC', name)
     END], NULL)
   FROM reference JOIN pg_proc ON oid = CASE catalog WHEN 'pg_proc' THEN to_regprocedure(name) END WHERE prokind <> 'a'
 
@@ -40,7 +41,8 @@ WITH reference AS (
   UNION ALL SELECT phase, position, 'TEXT SEARCH DICTIONARY ' || name, catalog, d.oid, dictowner, ARRAY[
     format('CREATE TEXT SEARCH DICTIONARY %s (TEMPLATE = %s.%I%s)', name, tmplnamespace::regnamespace, tmplname,
       ', ' || dictinitoption)]
-  FROM reference JOIN pg_ts_dict d ON catalog = 'pg_ts_dict' AND name = format('%s.%I', dictnamespace::regnamespace, dictname)
+  FROM reference JOIN pg_ts_dict d ON catalog = 'pg_ts_dict'
+    AND name = format('%s.%I', dictnamespace::regnamespace, dictname)
   JOIN pg_ts_template t ON t.oid = dicttemplate
 
   UNION ALL SELECT phase, position, 'TEXT SEARCH CONFIGURATION ' || name, catalog, c.oid, cfgowner,
@@ -49,7 +51,8 @@ WITH reference AS (
         string_agg(mapdict::regdictionary::text, ', ' ORDER BY mapseqno))
       FROM pg_ts_config_map JOIN ts_token_type(cfgparser) ON tokid = maptokentype WHERE mapcfg = c.oid
       GROUP BY alias ORDER BY alias COLLATE "C")
-  FROM reference JOIN pg_ts_config c ON catalog = 'pg_ts_config' AND name = format('%s.%I', cfgnamespace::regnamespace, cfgname)
+  FROM reference JOIN pg_ts_config c ON catalog = 'pg_ts_config'
+    AND name = format('%s.%I', cfgnamespace::regnamespace, cfgname)
   JOIN pg_ts_parser p ON p.oid = cfgparser
 )
 SELECT object || jsonb_build_object('Phase', phase) FROM (
@@ -74,7 +77,8 @@ SELECT object || jsonb_build_object('Phase', phase) FROM (
       coalesce('AFTER ' || quote_literal(previous), 'BEFORE ' || quote_literal(following)))])
   FROM user_type t, LATERAL (
     SELECT enumlabel, row_number() OVER labels, lag(enumlabel) OVER labels, lead(enumlabel) OVER labels
-    FROM pg_enum WHERE enumtypid = t.oid WINDOW labels AS (ORDER BY enumsortorder)) label(enumlabel, rank, previous, following)
+    FROM pg_enum WHERE enumtypid = t.oid WINDOW labels AS (ORDER BY enumsortorder)) label(enumlabel, rank,
+      previous, following)
 
   -- A domain's constraint can call a function that takes the domain, so these have no position and come last.
   UNION ALL SELECT CASE WHEN convalidated THEN phase ELSE 'cutover' END, NULL, 0, jsonb_build_object(

@@ -46,7 +46,8 @@ func (c *cellCodec) appendJSONArray(dst, literal []byte) ([]byte, error) {
 	return dst, nil
 }
 
-// unquoteElement appends the quoted element at the start of literal, and returns its length there, or 0 if it has no end.
+// unquoteElement appends the quoted element at the start of literal, and returns its length there, or 0 if it has no
+// end.
 func unquoteElement(dst, literal []byte) (element []byte, length int) {
 	for index := 1; index < len(literal); index++ {
 		if literal[index] == '"' {
@@ -87,7 +88,8 @@ func (c *cellCodec) appendArrayLiteral(dst, cell []byte) (_ []byte, err error) {
 	case !bytes.HasPrefix(cell, []byte("[")):
 		return dst, errors.New("the value of type " + c.SQLType + " must be a JSON array")
 	}
-	for offset, end := 0, 0; offset < len(cell) && err == nil; offset = end {
+	var end int
+	for offset := 0; offset < len(cell) && err == nil; offset = end {
 		switch end = offset + 1; cell[offset] {
 		case ' ', '\t', '\r', '\n':
 		case '[':

@@ -10,7 +10,8 @@ SELECT a.attname::text, format_type(a.atttypid, a.atttypmod), a.atttypid, base.m
   a.attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
     WHERE conrelid = a.attrelid AND contype = 'n' AND conkey = ARRAY[a.attnum] AND NOT convalidated),
   base.rejects_null,
-  CASE WHEN a.attcollation <> ANY(ARRAY[t.typcollation, b.typcollation]) THEN a.attcollation::regcollation::text ELSE '' END,
+  CASE WHEN a.attcollation <> ANY(ARRAY[t.typcollation, b.typcollation])
+    THEN a.attcollation::regcollation::text ELSE '' END,
   coalesce(c.collprovider = 'd', false),
   CASE c.collprovider WHEN 'i' THEN false WHEN 'c' THEN c.collcollate IN ('C', 'POSIX')
     WHEN 'd' THEN (SELECT datlocprovider = 'b' OR datlocprovider = 'c' AND datcollate IN ('C', 'POSIX')

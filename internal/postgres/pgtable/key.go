@@ -42,8 +42,13 @@ var keyEncodings = map[schema.Type]string{
 
 // addInfinities extends the encoding of a date or a timestamp to the two values that have no arithmetic.
 func addInfinities(cellType schema.Type, encoding string) string {
-	return fmt.Sprintf("CASE %%[1]s WHEN 'infinity' THEN decode('%x', 'hex') WHEN '-infinity' THEN decode('%x', 'hex') "+
-		"ELSE %s END", cellType.EncodeInfinity(1), cellType.EncodeInfinity(-1), encoding)
+	return fmt.Sprintf(
+		"CASE %%[1]s WHEN 'infinity' THEN decode('%x', 'hex') WHEN '-infinity' THEN decode('%x', 'hex') "+
+			"ELSE %s END",
+		cellType.EncodeInfinity(1),
+		cellType.EncodeInfinity(-1),
+		encoding,
+	)
 }
 
 // getParameterType returns the type in which a query receives the column's cells.
@@ -107,7 +112,8 @@ func (m *Mapping) getShardKey() keyColumn {
 	return m.keys[slices.Index(m.Schema.KeyColumns(), m.Schema.ShardKeyColumn())]
 }
 
-// HasSQLShardKey reports whether SQL can compute the shard: equal values have one cast to text, which is the cell's text.
+// HasSQLShardKey reports whether SQL can compute the shard: equal values have one cast to text, which is the cell's
+// text.
 func (m *Mapping) HasSQLShardKey() bool {
 	key := m.getShardKey()
 	return !key.isText && (key.cellType == schema.Int64 || key.cellType == schema.String || key.cellType == schema.UUID)
@@ -121,7 +127,8 @@ func (m *Mapping) GetShardKeyType() string {
 	return "bpchar"
 }
 
-// CanChangeKey reports whether the table itself, without a trigger, can store a row under another key than it was given.
+// CanChangeKey reports whether the table itself, without a trigger, can store a row under another key than it was
+// given.
 func (m *Mapping) CanChangeKey() bool {
 	return slices.ContainsFunc(m.keys, func(key keyColumn) bool {
 		return key.TypeModifier >= 0 || key.isText || key.Generated != ""

@@ -53,7 +53,10 @@ func NewMapping(table *Table, target *schema.Schema) (*Mapping, error) {
 			index = -1
 		}
 		if !isInSchema && column.Generated == "" {
-			errs = append(errs, fmt.Errorf("table %s has column %q, which the schema lacks", table.QuotedName(), column.Name))
+			errs = append(
+				errs,
+				fmt.Errorf("table %s has column %q, which the schema lacks", table.QuotedName(), column.Name),
+			)
 		}
 		m.cellIndexes = append(m.cellIndexes, index)
 	}
@@ -77,7 +80,11 @@ func NewMapping(table *Table, target *schema.Schema) (*Mapping, error) {
 func (m *Mapping) addColumn(expected schema.Column, isKey bool) error {
 	column := m.Table.FindColumn(expected.Name)
 	if column == nil || column.Generated != "" && !isKey {
-		return fmt.Errorf("the schema has column %q, which table %s lacks or generates", expected.Name, m.Table.QuotedName())
+		return fmt.Errorf(
+			"the schema has column %q, which table %s lacks or generates",
+			expected.Name,
+			m.Table.QuotedName(),
+		)
 	}
 	// A column outside the key may be declared as bytes, to get its binary format.
 	if actual := column.GetCellType(isKey); actual != expected.Type && (isKey || expected.Type != schema.Bytes) {

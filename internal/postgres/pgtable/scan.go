@@ -15,7 +15,8 @@ import (
 // collation or in some encodings, for an enum, and for a type in text format. A scan then narrows the range through
 // the index as far as it can, and filters and sorts the rest.
 
-// sortsAsBytes reports whether no collation gives the column the order of its cells, so that they are compared as bytea.
+// sortsAsBytes reports whether no collation gives the column the order of its cells, so that they are compared as
+// bytea.
 func (k keyColumn) sortsAsBytes() bool {
 	hasUnicodeOrder := slices.Contains([]string{"UTF8", "LATIN1", "SQL_ASCII"}, k.mapping.Table.Encoding)
 	return k.isText || k.IsEnum || k.cellType == schema.String && !hasUnicodeOrder
@@ -76,7 +77,8 @@ func (m *Mapping) BuildRangeCondition(start, end []byte) string {
 	low, high := m.decodeBound(start), m.decodeBound(end)
 	conditions, columns := []string{"true"}, m.listPrimaryKeyColumns()
 	if !m.HasRangeIndex() {
-		// Whatever its order, the index finds the rows that equal the bounds' common prefix, and those with given labels.
+		// Whatever its order, the index finds the rows that equal the bounds' common prefix, and those with given
+		// labels.
 		for ; low != nil && high != nil && len(columns) > 1; columns = columns[1:] {
 			column := columns[0]
 			if !bytes.Equal(low[column.index], high[column.index]) || column.hasIndexOrder() {

@@ -28,7 +28,10 @@ func QuoteColumns(prefix string, names []string) string {
 // WithPortableOutput calls use with the settings under which the catalog functions return SQL that means the same
 // in any session: every name outside pg_catalog is qualified, and every constant is exact and unambiguous.
 func WithPortableOutput(ctx context.Context, connection *pgx.Conn, use func() error) error {
-	if _, err := connection.Exec(ctx, "SET search_path = pg_catalog"+FormatTextSettings("; SET %s = '%s'")); err != nil {
+	if _, err := connection.Exec(
+		ctx,
+		"SET search_path = pg_catalog"+FormatTextSettings("; SET %s = '%s'"),
+	); err != nil {
 		return err
 	}
 	err := use()

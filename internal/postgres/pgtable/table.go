@@ -106,8 +106,10 @@ WHERE c.oid = to_regclass($1)`
 // contain, through domains, arrays, ranges and composites. is_field is true within a composite.
 func BuildUsedTypes(tableOID string) string {
 	return `WITH RECURSIVE used(column_name, type, is_field) AS (
-  SELECT attname, atttypid, false FROM pg_attribute WHERE attrelid = ` + tableOID + ` AND attnum > 0 AND NOT attisdropped
-  UNION SELECT column_name, part.type, used.is_field OR part.is_field FROM used JOIN pg_type t ON t.oid = type, LATERAL (
+  SELECT attname, atttypid, false FROM pg_attribute WHERE attrelid = ` + tableOID + ` AND attnum > 0
+    AND NOT attisdropped
+  UNION SELECT column_name, part.type, used.is_field OR part.is_field FROM used
+    JOIN pg_type t ON t.oid = type, LATERAL (
     SELECT greatest(typelem, typbasetype), false
     UNION ALL SELECT rngsubtype, false FROM pg_range WHERE typtype IN ('r', 'm') AND t.oid IN (rngtypid, rngmultitypid)
     UNION ALL SELECT atttypid, true FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped
@@ -121,8 +123,10 @@ func Describe(ctx context.Context, connection *pgx.Conn, schemaName, name string
 }
 
 func (t *Table) load(ctx context.Context, connection *pgx.Conn) error {
-	err := connection.QueryRow(ctx, BuildUsedTypes("to_regclass($1)")+tableQuery, t.QuotedName()).Scan(&t.OID, &t.ArrayOID,
-		&t.PrimaryKey, &t.PrimaryKeyConstraint, &t.PartitionKey, &t.IndexDefinitions, &t.Encoding, &t.Owner, &t.HasMoney)
+	err := connection.QueryRow(ctx, BuildUsedTypes("to_regclass($1)")+tableQuery, t.QuotedName()).
+		Scan(&t.OID, &t.ArrayOID,
+			&t.PrimaryKey, &t.PrimaryKeyConstraint, &t.PartitionKey, &t.IndexDefinitions,
+			&t.Encoding, &t.Owner, &t.HasMoney)
 	if errors.Is(err, pgx.ErrNoRows) {
 		err = fmt.Errorf("table %s %w", t.QuotedName(), ErrNotFound)
 	}
@@ -152,7 +156,10 @@ func (t *Table) DeriveDefinition(shardKey string) schema.Definition {
 	}
 	for _, column := range t.Columns {
 		if isKey := slices.Contains(definition.PrimaryKey, column.Name); isKey || column.Generated == "" {
-			definition.Columns = append(definition.Columns, schema.Column{Name: column.Name, Type: column.GetCellType(isKey)})
+			definition.Columns = append(
+				definition.Columns,
+				schema.Column{Name: column.Name, Type: column.GetCellType(isKey)},
+			)
 		}
 	}
 	return definition

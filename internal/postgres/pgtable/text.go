@@ -16,7 +16,11 @@ import (
 // TextSettings make the text format of every value exact, and the same on every server.
 // Any session parses that text to the same value, so only sessions that read need them.
 var TextSettings = map[string]string{
-	"DateStyle": "ISO", "IntervalStyle": "postgres", "TimeZone": "UTC", "extra_float_digits": "3", "bytea_output": "hex",
+	"DateStyle":          "ISO",
+	"IntervalStyle":      "postgres",
+	"TimeZone":           "UTC",
+	"extra_float_digits": "3",
+	"bytea_output":       "hex",
 }
 
 // FormatTextSettings applies format to the name and the value of each of TextSettings, and concatenates the results.
