@@ -82,6 +82,8 @@ type world struct {
 	keys           [][]byte
 	// isHealed ends all faults.
 	isHealed atomic.Bool
+	// isUpgraded means that the cluster version is the newest.
+	isUpgraded atomic.Bool
 	// readers is indexed by LogID + 1.
 	readers           []*service
 	confirmers        []*service
