@@ -1,13 +1,17 @@
 package compatibility
 
 import (
+	"bytes"
+	"errors"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/localcluster"
 )
 
 func TestVersionWaitsForEveryNodeAndThenRefusesTheFirstRelease(t *testing.T) {
@@ -24,8 +28,7 @@ func TestVersionWaitsForEveryNodeAndThenRefusesTheFirstRelease(t *testing.T) {
 	var status admin.Status
 	waitUntil(t, "only "+last+" is down", operationTimeout, func() bool {
 		status, _ = s.admin.GetStatus(s.ctx) // It fails until a splitter runs.
-		return slices.Equal(status.OutdatedNodes, []string{last}) &&
-			slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.Name == last && !node.IsAlive })
+		return slices.Equal(status.OutdatedNodes, []string{last}) && isDown(status, last)
 	})
 	if status.ClusterVersion != clusterversion.V1 {
 		t.Fatalf("the cluster is at version %d while %s is down, expected 1", status.ClusterVersion, last)
@@ -39,15 +42,34 @@ func TestVersionWaitsForEveryNodeAndThenRefusesTheFirstRelease(t *testing.T) {
 
 	s.stopNode(last)
 	s.installBinary(s.released)
-	for _, message := range []string{"identity.json has format version 2", "the cluster is at version 2"} {
-		requireNoError(s.cluster.StartNode(last))
-		waitUntil(t, "the first release logs "+message, operationTimeout, func() bool {
-			return strings.Contains(s.cluster.ReadLogTail(last), message)
-		})
-		_ = s.cluster.KillNodes(last) // With its data directory, it exits by itself.
-		requireNoError(os.RemoveAll(s.cluster.FindNode(last).DataDirectory))
-	}
+	s.requireReleasedNodeIsRefused(s.cluster.FindNode(last))
 	s.installBinary(executable)
 	requireNoError(s.cluster.Start(s.ctx))
 	s.requireAllCopies()
+}
+
+func (s *releasedSession) requireReleasedNodeIsRefused(node localcluster.Node) {
+	requireNoError(s.cluster.StartNode(node.Name))
+	waitUntil(s.T, "the first release exits", operationTimeout, func() bool { return !s.cluster.IsRunning(node.Name) })
+	if log := s.cluster.ReadLogTail(node.Name); !strings.Contains(log, "identity.json has format version 2") {
+		s.Fatalf("the first release's log ends with %s", log)
+	}
+
+	requireNoError(errors.Join(os.RemoveAll(node.DataDirectory), os.Truncate(node.LogFile, 0)))
+	requireNoError(s.cluster.StartNode(node.Name))
+	waitUntil(s.T, "the heartbeats of the first release are refused", operationTimeout, func() bool {
+		return bytes.Contains(must(os.ReadFile(node.LogFile)), []byte("the controller does not answer")) &&
+			isDown(must(s.admin.GetStatus(s.ctx)), node.Name)
+	})
+	requireNoError(s.cluster.KillNodes(node.Name))
+	// The node logs only its last attempt's error, which may be a timeout. This command has the same handshake.
+	command := exec.CommandContext(s.ctx, s.released, "status", "--config", s.cluster.Config.Path)
+	command.Env = []string{"TABLESPLIT_TOKEN=" + must(s.cluster.Config.ReadNodeToken())}
+	if output, _ := command.CombinedOutput(); !bytes.Contains(output, []byte("the cluster is at version 2")) {
+		s.Errorf("with the node token, the first release prints %s", output)
+	}
+}
+
+func isDown(status admin.Status, name string) bool {
+	return slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.Name == name && !node.IsAlive })
 }
