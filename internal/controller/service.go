@@ -88,7 +88,11 @@ type Service struct {
 func NewService(cluster *config.Config, host *replication.Host, server *rpc.Server, pool *rpc.Pool, logger *slog.Logger) *Service {
 	s := &Service{cluster: cluster, host: host, logger: logger, health: map[string]NodeHealth{}, reconciler: newReconciler(cluster, pool, logger)}
 	server.Handle(methodHeartbeat, rpc.RightNode, rpc.ServeJSON(s.serveHeartbeat))
-	server.Handle(methodSubmit, rpc.RightNode, rpc.ServeJSON(func(ctx context.Context, _ string, command Command) (admin.Empty, error) {
+	server.Handle(methodSubmit, rpc.RightNode, rpc.ServeJSON(func(ctx context.Context, _ string, body json.RawMessage) (admin.Empty, error) {
+		var command Command
+		if err := decodeWhole(body, &command); err != nil {
+			return admin.Empty{}, failure.New(failure.Invalid, "this release cannot decode the command: %v", err)
+		}
 		return admin.Empty{}, s.Submit(ctx, command)
 	}))
 	server.Handle(methodDescribe, rpc.RightNode, rpc.ServeJSON(func(ctx context.Context, _ string, eventCount int) (Description, error) {
