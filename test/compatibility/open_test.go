@@ -95,15 +95,21 @@ func (s *session) requireChangeLogs() {
 	errAtHead := errors.New("at the head")
 	for _, log := range []change.LogID{change.TotalLog, 0, 1} {
 		store := s.connectStore(log)
-		head, recordCount := must(store.GetState(s.ctx)).Head, uint64(0)
+		head, position := must(store.GetState(s.ctx)).Head, uint64(0)
 		err := store.Tail(s.ctx, 0, func(page change.Page) error {
-			if recordCount += uint64(len(page.Records)); page.Through >= head {
+			for _, record := range page.Records {
+				if record.GetPreviousPosition() != position {
+					return fmt.Errorf("the next record is at %d", record.Position)
+				}
+				position = record.Position
+			}
+			if page.Through >= head {
 				return errAtHead
 			}
 			return nil
 		})
-		if !errors.Is(err, errAtHead) || recordCount != head {
-			s.Errorf("log %s has %d readable records, expected %d: %v", log, recordCount, head, err)
+		if !errors.Is(err, errAtHead) || position < head {
+			s.Errorf("log %s is readable through position %d, expected %d: %v", log, position, head, err)
 		}
 	}
 }
