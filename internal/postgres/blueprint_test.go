@@ -28,7 +28,7 @@ func (s *testServer) createRole(t *testing.T, attributes string) string {
 const applicationSetup = `
 CREATE SCHEMA util; CREATE EXTENSION pg_trgm SCHEMA util; CREATE EXTENSION btree_gist; CREATE EXTENSION unaccent;
 CREATE EXTENSION moddatetime; CREATE EXTENSION pgcrypto;
-CREATE COLLATION util.natural_order (provider = icu, locale = 'en-u-kn');
+CREATE COLLATION util.byte_order (locale = 'POSIX');
 CREATE TYPE state AS ENUM ('new', 'held'); CREATE TYPE leg AS (state state, place text);
 CREATE TYPE weights AS RANGE (subtype = float8, subtype_diff = float8mi);
 CREATE DOMAIN grams AS int; CREATE FUNCTION is_light(grams) RETURNS bool IMMUTABLE RETURN $1 < 1000;
@@ -37,7 +37,7 @@ CREATE TEXT SEARCH CONFIGURATION plain_words (COPY = simple);
 ALTER TEXT SEARCH CONFIGURATION plain_words ALTER MAPPING FOR word WITH unaccent, simple;
 CREATE FUNCTION util.next_code() RETURNS text LANGUAGE sql AS $$ SELECT 'code' $$;
 CREATE TABLE parcels (
-  id bigserial, account_id int, code text COLLATE util.natural_order DEFAULT util.next_code(), legs leg[], span weights,
+  id bigserial, account_id int, code text COLLATE util.byte_order DEFAULT util.next_code(), legs leg[], span weights,
   weight light_grams, note text, signature text, updated_at timestamptz, parent_id bigint, period int4range,
   words tsvector GENERATED ALWAYS AS (to_tsvector('plain_words', note)) STORED, PRIMARY KEY (id, account_id),
   CHECK (account_id BETWEEN 0 AND 1000 AND code::varchar IN ('code', 'other')),

@@ -5,15 +5,25 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/verify"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
 const icuDatabase = "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'"
 
+// skipWithoutICU skips a test whose SQL names ICU, if the server was built without it.
+func skipWithoutICU(t *testing.T, sql string) {
+	server := requireServer(t, getSharedServer)
+	if strings.Contains(sql, "icu") && server.Exec(t.Context(), "postgres", `SELECT '' COLLATE "en-x-icu"`) != nil {
+		t.Skip("the server has no ICU")
+	}
+}
+
 // newSplitInDatabases is newSplit with options for CREATE DATABASE.
 func newSplitInDatabases(t *testing.T, sourceOptions, shardOptions, table, shardKey, setup string) *split {
 	t.Parallel()
+	skipWithoutICU(t, sourceOptions)
 	server := requireServer(t, getSharedServer)
 	return newSource(t, server, setup, "TEMPLATE template0", sourceOptions).
 		openStores(server, table, shardKey, "TEMPLATE template0", shardOptions)
@@ -64,4 +74,14 @@ func TestOtherServerEncodings(t *testing.T) {
 			s.assertConverged()
 		})
 	}
+}
+
+func TestInvalidTextUnderSQLASCIIStopsTheStreamUntilItIsCorrected(t *testing.T) {
+	const options = "ENCODING 'SQL_ASCII'"
+	s := newSplitInDatabases(t, options, options, "shipments", "account_id", shipmentsSetup).start()
+	s.exec(s.source, `UPDATE shipments SET note = convert_from('\xe9', 'SQL_ASCII') WHERE shipment_id = 1`)
+	s.waitForMessage(change.TotalLog, "invalid byte sequence")
+	s.exec(s.source, "UPDATE shipments SET note = 'é' WHERE shipment_id < 5")
+	s.exec(s.source, "SELECT "+s.getMetadata()+".resume_stream()")
+	s.assertConverged()
 }

@@ -1,0 +1,45 @@
+package postgres_test
+
+import "testing"
+
+func TestIntegerSequencePastABillion(t *testing.T) {
+	s := newSplit(t, "orders", "account_id", `CREATE TABLE orders (id serial PRIMARY KEY, account_id int NOT NULL);
+		ALTER SEQUENCE orders_id_seq RESTART 1500000000`)
+	for range 2 {
+		s.start().exec(s.source, "INSERT INTO orders (account_id) SELECT generate_series(1, 10)")
+		s.handOff(true)
+		for shard, pool := range s.shards {
+			s.exec(
+				pool,
+				"INSERT INTO orders (account_id) SELECT $1 FROM generate_series(1, 10)",
+				findShardKey(shard, 0),
+			)
+		}
+		s.handOff(false)
+		s.abort()
+	}
+	s.assertQuery(s.source, "SELECT count(DISTINCT id) FROM orders WHERE id >= 1500000000", "60")
+}
+
+func TestSequencesStayBelowALowerMaximum(t *testing.T) {
+	s := newSplit(
+		t,
+		"orders",
+		"account_id",
+		`CREATE TABLE orders (id serial PRIMARY KEY, account_id int NOT NULL, number bigserial);
+		ALTER TABLE orders ALTER id TYPE bigint; ALTER SEQUENCE orders_number_seq MAXVALUE 999999`,
+	)
+	for range 2 {
+		s.start().exec(s.source, "INSERT INTO orders (account_id) VALUES (1)")
+		s.handOff(true)
+		s.exec(s.shards[1], "INSERT INTO orders (account_id) VALUES ($1)", findShardKey(1, 0))
+		s.assertQuery(
+			s.shards[1],
+			"SELECT max_value <= 999999 FROM pg_sequences WHERE sequencename = 'orders_number_seq'",
+			"true",
+		)
+		s.handOff(false)
+		s.abort()
+	}
+	s.assertQuery(s.source, "SELECT (count(DISTINCT id), count(DISTINCT number)) FROM orders", "(4,4)")
+}
