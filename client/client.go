@@ -90,18 +90,28 @@ func NewWithRouter(router *routing.Router, timeout time.Duration) (*Client, erro
 		return nil, fmt.Errorf("decode the cluster's schema: %w", err)
 	}
 	table, err := schema.New(definition)
+	if err == nil {
+		table, err = table.DecodeMigrations(router.Routes().Migrations)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the cluster's schema is not supported by this client: %w", err)
 	}
-	client := &Client{router: router, schema: table, timeout: cmp.Or(timeout, DefaultTimeout), owners: make([]ownerCache, router.Routes().ShardCount)}
+	owners := make([]ownerCache, router.Routes().ShardCount)
+	return (&Client{router: router, timeout: cmp.Or(timeout, DefaultTimeout), owners: owners}).WithSchema(table), nil
+}
+
+// WithSchema returns a Client on the same connections for another revision of the table's schema. A gateway uses it
+// after a migration. An application connects again instead.
+func (c *Client) WithSchema(table *Schema) *Client {
+	client := &Client{router: c.router, schema: table, timeout: c.timeout, owners: c.owners}
 	client.scratch.New = func() any { return &scratch{builder: table.NewRowBuilder()} }
-	return client, nil
+	return client
 }
 
 // Close ends the connections and the calls in progress.
 func (c *Client) Close() { c.router.Pool().Close() }
 
-// Schema returns the table's schema.
+// Schema returns the table's schema as it was at Connect.
 func (c *Client) Schema() *Schema { return c.schema }
 
 // ShardCount returns the number of shards.
@@ -135,7 +145,7 @@ func (c *Client) decodeRow(encoded EncodedRow, isProjection bool) (Row, error) {
 	}
 	row := make(Row, len(cells))
 	for index, column := range c.schema.Columns() {
-		if !isProjection || c.schema.IsProjected(index) {
+		if !c.schema.IsDropped(index) && (!isProjection || c.schema.IsProjected(index)) {
 			row[column.Name] = column.Type.DecodeValue(cells[index])
 		}
 	}

@@ -136,6 +136,9 @@ func (c *Comparison) Encode(out *wire.Writer) {
 	wire.EncodeList(out, c.After)
 	out.Bool(c.IgnoreVersions)
 	out.Bool(c.WithProjection)
+	if out.Extension(revisionExtension, c.SchemaRevision != 0) {
+		out.Int(c.SchemaRevision)
+	}
 }
 
 // Decode implements wire.Message.
@@ -146,6 +149,9 @@ func (c *Comparison) Decode(in *wire.Reader) {
 	c.After = wire.DecodeList(in, c.After)
 	c.IgnoreVersions = in.Bool()
 	c.WithProjection = in.Bool()
+	if c.SchemaRevision = 0; in.Extension(revisionExtension) {
+		c.SchemaRevision = in.Int()
+	}
 }
 
 // Encode implements wire.Message.

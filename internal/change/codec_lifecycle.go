@@ -6,6 +6,7 @@ import "github.com/tablesplit/tablesplit/internal/wire"
 const (
 	generationExtension = "generation"
 	lifecycleExtension  = "lifecycle"
+	revisionExtension   = "revision"
 )
 
 func encodeGeneration(out *wire.Writer, generation uint64) {
@@ -42,10 +43,12 @@ func (l *Lifecycle) Decode(in *wire.Reader) {
 // Encode implements wire.Message.
 func (r *Reset) Encode(out *wire.Writer) {
 	out.Bool(r.Discard)
-	if out.Extension(lifecycleExtension, r.Generation != 0 || r.Action != ActionRefill || len(r.Owners) > 0) {
+	isCommand := r.Generation != 0 || r.Action != ActionRefill || len(r.Owners)+len(r.Migrations) > 0
+	if out.Extension(lifecycleExtension, isCommand) {
 		out.Uvarint(uint64(r.Action))
 		out.Uvarint(r.Generation)
 		wire.EncodeList(out, r.Owners)
+		out.Bytes(r.Migrations)
 	}
 }
 
@@ -55,5 +58,6 @@ func (r *Reset) Decode(in *wire.Reader) {
 		r.Action = Action(in.Bounded(uint64(ActionCancel)))
 		r.Generation = in.Uvarint()
 		r.Owners = wire.DecodeList[Ownership](in, nil)
+		r.Migrations = in.Bytes()
 	}
 }

@@ -78,7 +78,7 @@ func TestCodecsRoundTripAndRejectTruncation(t *testing.T) {
 		for length := range encoded {
 			// Without its last extension, a message is a whole one of version 1.
 			rest := wire.NewReader(encoded[length:])
-			isVersion1 := rest.Extension(omittedExtension) ||
+			isVersion1 := rest.Extension(omittedExtension) || rest.Extension(revisionExtension) ||
 				rest.Extension(generationExtension) || rest.Extension(lifecycleExtension)
 			if wire.Unmarshal(encoded[:length], newMessage(seed)) == nil && !isVersion1 {
 				t.Fatalf("seed %d: %T accepted %d of its %d bytes", seed, message, length, len(encoded))

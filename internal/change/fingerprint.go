@@ -54,6 +54,8 @@ type Comparison struct {
 	IgnoreVersions bool
 	// WithProjection asks a store of whole rows for Fingerprint.ProjectedHash too.
 	WithProjection bool
+	// SchemaRevision is the revision of the schema that a replica in another process needs for that projection.
+	SchemaRevision int
 }
 
 // ListShards returns the shards to read.

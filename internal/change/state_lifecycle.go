@@ -25,7 +25,7 @@ const (
 // may load only some of its shards for a commit.
 type Lifecycle struct {
 	Mode Mode
-	// SplitGeneration is the generation of the last start or abort.
+	// SplitGeneration is the generation of the last start, migration or abort.
 	SplitGeneration uint64
 	// CommandGeneration is the generation of the last command, which may have been cancelled.
 	CommandGeneration uint64
@@ -58,6 +58,8 @@ type Reset struct {
 	Generation uint64
 	// Owners, for ActionStop, is the ownership with which the total table stopped.
 	Owners []Ownership
+	// Migrations, for ActionStart, are those of the schema in which the generation projects its rows.
+	Migrations []byte
 }
 
 // GetLifecycle returns the Lifecycle of the store's shards.
@@ -170,6 +172,15 @@ func (s *State) refillShards(discards bool) error {
 		}
 	}
 	return nil
+}
+
+// DiscardProjection makes every shard of an index incomplete, also during a handoff, in which an index takes no part.
+// The store must delete all its rows and tombstones in the same commit.
+func (s *State) DiscardProjection() {
+	for i := range s.Shards {
+		s.Shards[i].HasRows = false
+		s.invalidate(&s.Shards[i])
+	}
 }
 
 // stopShards empties a sink and moves it to the epochs of owners. Its streams have ended, and may never deliver the

@@ -59,6 +59,9 @@ func (s *State) ApplyRestart(restart *Restart) []Record {
 		// No handoff follows a finish, so the owner has none to lose and does not need the other table.
 		isFinal := s.Shards[i].Lifecycle.Mode == ModeFinished && s.Owns(&s.Shards[i])
 		recovery.Revision, recovery.IsUnconfirmed = restart.Nonce, !isFinal && !mutation.Enabled(mutation.Confirmation)
+		if s.Self >= 0 && s.Shards[i].Lifecycle.Mode == ModeFinished && s.Owns(&s.Shards[i]) {
+			recovery.IsUnconfirmed = false // No handoff can have followed the finish (R18).
+		}
 		recovery.IsBlank = recovery.IsBlank || s.Self == TotalLog && isNew
 		recovery.VoidsVerify = recovery.VoidsVerify || restart.IsForced
 	}

@@ -26,6 +26,8 @@ type Topology struct {
 	Targets []Target
 	// Generation is that of the command that started the split. Every effect on a store carries it (R14).
 	Generation uint64
+	// Migrations is the Reset.Migrations of that command.
+	Migrations []byte
 }
 
 // WithGeneration returns the same stores, for work that belongs to the split that started in generation.

@@ -1,10 +1,13 @@
 package conformance
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
 func newStart(generation uint64) *change.Reset {
@@ -80,6 +83,43 @@ func testRebuildDiscardsOnce(f *sinkFixture) {
 	f.restartIfDurable()
 	f.assertCode(f.Reset(f.ctx, &change.Reset{Discard: true, Generation: 2}), failure.Superseded)
 	f.assertRows(newOldRow(1))
+}
+
+// migrate starts the next generation with one more migration.
+func (f *sinkFixture) migrate(migration schema.Migration) *schema.Schema {
+	next, err := f.Schema.GetLatest().ApplyMigration(migration)
+	f.require(err)
+	f.require(f.Schema.AdoptMigrations(next.EncodeMigrations()))
+	f.generation++
+	start := newStart(f.generation)
+	start.Migrations = next.EncodeMigrations()
+	f.require(f.Reset(f.ctx, start))
+	return next
+}
+
+func testIndexFollowsMigrations(f *sinkFixture) {
+	isIndex, row := f.Schema != nil, newOldRow(1)
+	f.Schema = cmp.Or(f.Schema, schema.Default())
+	f.require(f.commitChunk(wholeTable, joinPosition, row))
+	f.migrate(schema.Migration{Added: []schema.Column{{Name: "priority", Type: schema.Int64, Default: new("3")}}})
+	if f.assertRows(row); !isIndex {
+		return
+	}
+	modes := []schema.SearchMode{schema.SearchEquality}
+	next := f.migrate(schema.Migration{Search: map[string][]schema.SearchMode{"priority": modes, "details": modes}})
+	f.assertAbsent(1, failure.NotReady)
+	changed, builder := newOldRow(2), next.NewRowBuilder()
+	f.require(builder.SetValues(map[string]any{"priority": 9}))
+	var err error
+	changed.Value, err = next.ApplyPatch(nil, changed.Value, builder.AppendPatch(nil))
+	f.require(errors.Join(err, f.commitChunk(wholeTable, joinPosition, row, changed)))
+	f.restartIfDurable()
+	// Every column is projected now.
+	for _, expected := range []change.Row{row, changed} {
+		if result, err := f.Read(f.ctx, &change.Read{Key: expected.Key}); !bytes.Equal(result.Value, expected.Value) {
+			f.Fatalf("the read returned value %q and error %v, expected %q", result.Value, err, expected.Value)
+		}
+	}
 }
 
 // startGeneration starts a split on every store.

@@ -28,6 +28,7 @@ func RunSink(t *testing.T, newSink func(t *testing.T) Sink) {
 		{"StoppedSinkAnswersNothing", testStoppedSinkAnswersNothing},
 		{"EarlierSplitHasNoEffect", testEarlierSplitHasNoEffect},
 		{"RebuildDiscardsOnce", testRebuildDiscardsOnce},
+		{"IndexFollowsMigrations", testIndexFollowsMigrations},
 		{"CompareReturnsMismatchedBuckets", testCompareReturnsMismatchedBuckets},
 		{"CompareReadsRangesAndKeys", testCompareReadsRangesAndKeys},
 		{"OldWritesAfterDeleteAndRestart", testOldWritesAfterDeleteAndRestart},

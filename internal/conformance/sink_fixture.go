@@ -8,6 +8,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
 // Sink is a new, empty sink under test that holds shard 0, and possibly shard 1. It must not be the total table.
@@ -15,6 +16,8 @@ type Sink struct {
 	change.Sink
 	// IsProjected means that the sink stores only the search projection of each row.
 	IsProjected bool
+	// Schema, if set, is the schema with which an index projects the rows that it is given.
+	Schema *schema.Schema
 	// Read, if set, is an application's read of the sink's copy.
 	Read func(ctx context.Context, read *change.Read) (change.ReadResult, error)
 	// CollectTombstones, if set, raises the floor to the checkpoint and deletes the tombstones through it.

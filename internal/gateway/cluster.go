@@ -41,7 +41,7 @@ func (g *Gateway) serveSchema(e *exchange) error {
 	return e.writeJSON(http.StatusOK, struct {
 		schema.Definition
 		ShardCount int `json:"shard_count"`
-	}{g.options.Client.Schema().Definition(), g.options.Client.ShardCount()})
+	}{e.client.Schema().Definition(), g.options.Client.ShardCount()})
 }
 
 func (g *Gateway) serveStatus(e *exchange) error {

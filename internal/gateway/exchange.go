@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
@@ -28,6 +29,7 @@ const (
 // exchange is one request, its response, and the buffers that serve them.
 type exchange struct {
 	gateway       *Gateway
+	client        *client.Client
 	writer        http.ResponseWriter
 	request       *http.Request
 	pathParameter string
@@ -46,9 +48,9 @@ func (p *exchangePool) acquire(g *Gateway, writer http.ResponseWriter, request *
 	e, isReused := p.pool.Get().(*exchange)
 	if !isReused {
 		e = &exchange{gateway: g}
-		if g.options.Client != nil {
-			e.builder = g.options.Client.Schema().NewRowBuilder()
-		}
+	}
+	if current := g.getClient(); current != e.client {
+		e.client, e.builder = current, current.Schema().NewRowBuilder()
 	}
 	e.writer, e.request, e.status, e.hasReadBody = writer, request, http.StatusOK, false
 	return e

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,6 +32,8 @@ type Options struct {
 	Client       *client.Client
 	Admin        StatusSource
 	Authenticate func(token string) (rpc.Identity, bool)
+	// Schema, unless nil, is a schema whose latest revision each request uses instead of that of Client.
+	Schema *client.Schema
 	// MetricsHandler serves /metrics.
 	MetricsHandler http.Handler
 	// CheckReady decides /readyz.
@@ -63,6 +66,20 @@ type Gateway struct {
 	searches   *semaphore.Weighted
 	metrics    *metrics
 	exchanges  exchangePool
+	// client is Options.Client with the last revision of the schema that a request has used.
+	client atomic.Pointer[client.Client]
+}
+
+func (g *Gateway) getClient() *client.Client {
+	if g.options.Schema == nil {
+		return g.options.Client
+	}
+	current, latest := g.client.Load(), g.options.Schema.GetLatest()
+	if current == nil || current.Schema() != latest {
+		current = g.options.Client.WithSchema(latest)
+		g.client.Store(current)
+	}
+	return current
 }
 
 // New returns the handler. Serve it with NewServer, which sets the timeouts.

@@ -19,7 +19,7 @@ func (g *Gateway) getMaxRowBodyBytes() int {
 
 // parseKey sets e.key and the builder's key columns from the path. A key column that the body has set must agree with the path.
 func (g *Gateway) parseKey(e *exchange) (err error) {
-	table, rest := g.options.Client.Schema(), e.pathParameter
+	table, rest := e.client.Schema(), e.pathParameter
 	if strings.Count(rest, "/") != len(table.KeyColumns())-1 {
 		return newInvalidError("the path must be /v1/rows/{%s}, with any \"/\" in a value written as %%2F", strings.Join(table.Definition().PrimaryKey, "}/{"))
 	}
@@ -67,11 +67,11 @@ func (g *Gateway) serveGetRow(e *exchange) (err error) {
 			return err
 		}
 	}
-	row, err := g.options.Client.GetEncoded(e.request.Context(), e.key, client.From(from))
+	row, err := e.client.GetEncoded(e.request.Context(), e.key, client.From(from))
 	if err != nil {
 		return err
 	}
-	table := g.options.Client.Schema()
+	table := e.client.Schema()
 	var storage [32][]byte
 	cells, err := table.DecodeCells(storage[:0], row.Key, row.Value)
 	if err != nil {
@@ -132,7 +132,7 @@ func (g *Gateway) sendWrite(e *exchange, operation client.Operation, value []byt
 		return err
 	}
 	idempotencyKey := client.IdempotencyKey(e.request.Header.Get("Idempotency-Key"))
-	result, err := g.options.Client.WriteEncoded(e.request.Context(), operation, e.key, value,
+	result, err := e.client.WriteEncoded(e.request.Context(), operation, e.key, value,
 		condition, idempotencyKey, client.OmitColumns(omitted))
 	if err != nil {
 		return err

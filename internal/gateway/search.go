@@ -33,5 +33,5 @@ func (g *Gateway) runSearch(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, newAPIError(http.StatusServiceUnavailable, "overloaded", "the gateway is running %d searches; retry later", maxConcurrentSearches)
 	}
 	defer g.searches.Release(1)
-	return g.options.Client.SearchJSON(ctx, body)
+	return g.getClient().SearchJSON(ctx, body)
 }

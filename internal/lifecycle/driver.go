@@ -24,6 +24,11 @@ type Driver struct {
 	Prepare func(ctx context.Context) error
 	// CleanUp removes that from one store, unless the store's mode is not change.ModeStopped. It may be nil.
 	CleanUp func(ctx context.Context, target change.Target) error
+	// AlterTables runs the Script of a migration once, gives every table its columns, and returns Report.Migrations.
+	// It returns Refused only if no table has changed.
+	AlterTables func(ctx context.Context, operation *Operation) (migrations []byte, err error)
+	// CompleteTables then builds the script's indexes, while the streams run again. Refused ends the migration.
+	CompleteTables func(ctx context.Context, operation *Operation) error
 	// Submit passes a Report to Split.Advance.
 	Submit func(ctx context.Context, report Report) error
 }
@@ -34,9 +39,13 @@ func (d *Driver) RunStep(ctx context.Context, operation Operation) {
 	var report Report
 	switch {
 	case operation.Kind == KindStart:
-		report = s.startStores(ctx)
+		report = s.startSplit(ctx)
 	case operation.Kind == KindRebuild:
 		report = s.refillSinks(ctx)
+	case operation.Kind == KindMigrate && !operation.IsDecided:
+		report = s.alterTables(ctx)
+	case operation.Kind == KindMigrate:
+		report = s.completeMigration(ctx)
 	case !operation.IsDecided:
 		report = s.decideAtTotal(ctx)
 	case operation.Kind == KindAbort:
@@ -52,7 +61,7 @@ func (d *Driver) RunStep(ctx context.Context, operation Operation) {
 	}
 }
 
-func (s *step) startStores(ctx context.Context) Report {
+func (s *step) startSplit(ctx context.Context) Report {
 	for attemptCount := 1; s.Prepare != nil; attemptCount++ {
 		err := s.Prepare(ctx)
 		if err == nil {
@@ -62,8 +71,12 @@ func (s *step) startStores(ctx context.Context) Report {
 			return Report{Outcome: OutcomeFailed, Error: err.Error()}
 		}
 	}
+	return s.startStores(ctx)
+}
+
+func (s *step) startStores(ctx context.Context) Report {
 	start := func(ctx context.Context, target change.Target) (Report, error) {
-		return s.resetStore(ctx, target, change.Reset{Action: change.ActionStart})
+		return s.resetStore(ctx, target, change.Reset{Action: change.ActionStart, Migrations: s.Topology.Migrations})
 	}
 	if report := s.retryOnEach(ctx, s.Topology.Targets[:1], start); report.Outcome != OutcomeCompleted {
 		return report

@@ -6,6 +6,7 @@
 package lifecycle
 
 import (
+	"encoding/json"
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -21,6 +22,7 @@ const (
 	KindAbort   Kind = "abort"
 	KindRebuild Kind = "rebuild"
 	KindFinish  Kind = "finish"
+	KindMigrate Kind = "migrate"
 )
 
 // maxFailureCount is the length of Split.Failures.
@@ -34,7 +36,15 @@ type Operation struct {
 	// Targets names the sinks of a rebuild.
 	Targets    []string `json:"targets,omitempty"`
 	Generation uint64   `json:"generation"`
-	// IsDecided means that the total table has committed an abort or a finish, which can then no longer fail.
+	// Script, unless nil, is the SQL of a migration on PostgreSQL. Migrations then follows from its result.
+	Script *string `json:"script,omitempty"`
+	// RestartsStreams means that the migration has changed the schema of a running split.
+	RestartsStreams bool `json:"restarts_streams,omitempty"`
+	// Migrations and SchemaRevision become those of the Split.
+	Migrations     json.RawMessage `json:"migrations,omitempty"`
+	SchemaRevision int             `json:"schema_revision,omitempty"`
+	// IsDecided means that the command can no longer fail: the total table has committed an abort or a finish,
+	// or every table has the columns of a migration.
 	IsDecided bool `json:"decided,omitempty"`
 	// Owners is the total table's ownership at that decision.
 	Owners []change.Ownership `json:"owners,omitempty"`
@@ -56,10 +66,13 @@ type Split struct {
 	// IsStarted means that the streams and the copy run.
 	IsStarted  bool `json:"started"`
 	IsFinished bool `json:"finished,omitempty"`
-	// SplitGeneration is the generation of the last complete start, and so change.Topology.Generation.
+	// SplitGeneration is the generation of the last start or migration, and so change.Topology.Generation.
 	SplitGeneration uint64 `json:"split_generation,omitempty"`
 	// LastGeneration is the highest generation that any command has reserved.
 	LastGeneration uint64 `json:"last_generation,omitempty"`
+	// Migrations is the result of schema.Schema.EncodeMigrations for the current schema, which has SchemaRevision.
+	Migrations     json.RawMessage `json:"migrations,omitempty"`
+	SchemaRevision int             `json:"schema_revision,omitempty"`
 	// Operations ends with the active one. An abort suspends the one before it, which continues if the abort is refused.
 	Operations []Operation `json:"operations,omitempty"`
 	Failures   []Failure   `json:"failures,omitempty"`
@@ -105,18 +118,35 @@ func (s *Split) CheckActive() error {
 	return nil
 }
 
+// FindLostCommand returns the command on which s and the total table disagree, or "". No Operation may be active.
+func (s *Split) FindLostCommand(total change.Lifecycle) Kind {
+	switch isAhead, isStopped := total.SplitGeneration > s.SplitGeneration, total.Mode == change.ModeStopped; {
+	case total.SplitGeneration == 0:
+		return ""
+	case isAhead && !isStopped:
+		return KindStart
+	case isAhead && s.IsStarted, !isStopped && !s.IsStarted:
+		return KindAbort
+	case total.Mode == change.ModeFinished && !s.IsFinished:
+		return KindFinish
+	}
+	return ""
+}
+
 // Begin makes operation the active one, with a generation of at least minGeneration.
 // The caller sets operation.Generation to the LastGeneration that it saw, so a delayed request cannot end a later split.
 // It reports whether the operation voids the last verify.
 func (s *Split) Begin(operation Operation, minGeneration uint64) (voidsVerify bool, err error) {
 	active := s.GetOperation()
-	suspends := operation.Kind == KindAbort && active != nil && (active.Kind == KindStart || active.Kind == KindRebuild)
+	suspends := operation.Kind == KindAbort && active != nil && active.Kind != KindAbort && active.Kind != KindFinish
 	switch {
 	case operation.Generation != s.LastGeneration:
 		return false, failure.New(failure.Unavailable, "another command began first")
 	case active != nil && !suspends:
 		return false, s.CheckIdle()
-	case !s.IsStarted && operation.Kind != KindStart && operation.Kind != KindAbort:
+	case operation.Kind == KindMigrate && operation.SchemaRevision <= s.SchemaRevision:
+		return false, failure.New(failure.Unavailable, "another migration was first")
+	case !s.IsStarted && (operation.Kind == KindRebuild || operation.Kind == KindFinish):
 		return false, failure.New(failure.Refused, "the split is not started")
 	}
 	s.assignGeneration(&operation, minGeneration)
@@ -151,28 +181,36 @@ type Report struct {
 	IsDecided  bool    `json:"decided,omitempty"`
 	Outcome    Outcome `json:"outcome"`
 
-	Error          string             `json:"error,omitempty"`
-	Owners         []change.Ownership `json:"owners,omitempty"`
-	SeenGeneration uint64             `json:"seen_generation,omitempty"`
+	Error  string             `json:"error,omitempty"`
+	Owners []change.Ownership `json:"owners,omitempty"`
+	// Migrations is the result of Operation.Script, unless that has changed no column.
+	Migrations     json.RawMessage `json:"migrations,omitempty"`
+	SeenGeneration uint64          `json:"seen_generation,omitempty"`
+}
+
+// CheckStep returns Superseded unless the active Operation has generation and isDecided.
+func (s *Split) CheckStep(generation uint64, isDecided bool) error {
+	if active := s.GetOperation(); active == nil || active.Generation != generation || active.IsDecided != isDecided {
+		return failure.New(failure.Superseded, "the step of generation %d has ended", generation)
+	}
+	return nil
 }
 
 // Advance applies a Report, and reports whether that voids the last verify.
-// It returns Superseded unless the Report is about the current step of the active Operation.
 func (s *Split) Advance(report *Report) (voidsVerify bool, err error) {
-	active := s.GetOperation()
-	if active == nil || active.Generation != report.Generation || active.IsDecided != report.IsDecided {
-		return false, failure.New(failure.Superseded, "the step of generation %d has ended", report.Generation)
+	if err := s.CheckStep(report.Generation, report.IsDecided); err != nil {
+		return false, err
 	}
 	s.Operations = slices.Clone(s.Operations)
-	active = s.GetOperation()
+	active := s.GetOperation()
 	switch report.Outcome {
 	case OutcomeBlocked:
 		active.LastError = report.Error
 	case OutcomeSuperseded:
 		s.assignGeneration(active, report.SeenGeneration+1)
 	case OutcomeDecided:
-		s.decide(active, report.Owners)
-		return active.Kind == KindAbort, nil
+		s.decide(active, report)
+		return active.Kind == KindAbort || active.RestartsStreams, nil
 	case OutcomeFailed:
 		s.addFailure(active.ID, report.Error)
 		if active.Kind == KindStart && !s.IsStarted {
@@ -184,16 +222,31 @@ func (s *Split) Advance(report *Report) (voidsVerify bool, err error) {
 	case OutcomeCompleted:
 		if s.Operations = s.Operations[:len(s.Operations)-1]; active.Kind == KindStart {
 			s.IsStarted, s.SplitGeneration = true, active.Generation
+		} else if active.RestartsStreams {
+			s.SplitGeneration = active.Generation
 		}
 	}
 	// A verify that began during a rebuild may have read a sink before its reset.
 	return active.Kind == KindRebuild, nil
 }
 
-func (s *Split) decide(active *Operation, owners []change.Ownership) {
-	active.IsDecided, active.Owners, active.LastError = true, owners, ""
+func (s *Split) decide(active *Operation, report *Report) {
+	active.IsDecided, active.Owners, active.LastError = true, report.Owners, ""
 	if active.Kind == KindFinish {
 		s.IsFinished = true
+		return
+	}
+	if active.Kind == KindMigrate {
+		if active.Script != nil {
+			active.Migrations = report.Migrations
+		}
+		if len(active.Migrations) > 0 {
+			s.Migrations, s.SchemaRevision, active.RestartsStreams = active.Migrations, active.SchemaRevision, s.IsStarted
+		}
+		// The stores then reject what the streams and the copy sent with the old schema.
+		if active.RestartsStreams {
+			s.SplitGeneration = active.Generation
+		}
 		return
 	}
 	for _, suspended := range s.Operations[:len(s.Operations)-1] {

@@ -24,7 +24,7 @@ func (n *node) startHTTP() (err error) {
 		CheckReady: n.checkReady, Logger: n.logger,
 	}
 	if n.self.HasRole(config.RoleGateway) {
-		options.Admin = admin.NewClient(n.controller.Router())
+		options.Admin, options.Schema = admin.NewClient(n.controller.Router()), n.schema
 		if options.Client, err = client.NewWithRouter(n.controller.Router(), 0); err != nil {
 			return err
 		}

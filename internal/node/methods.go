@@ -21,7 +21,9 @@ func (n *node) registerNodeMethods() {
 		if !n.isLayoutConfirmed.Load() {
 			return nil, failure.New(failure.Unavailable, "no other node has confirmed the schema of node %s yet", n.self.Name)
 		}
-		return json.Marshal(n.controller.Router().Routes())
+		routes := *n.controller.Router().Routes()
+		routes.Migrations = n.schema.GetLatest().EncodeMigrations()
+		return json.Marshal(routes)
 	})
 	n.server.Handle(routing.MethodLags, rpc.RightRead, func(context.Context, rpc.Request) ([]byte, error) {
 		state, _ := n.controller.GetState()

@@ -18,7 +18,7 @@ func TestConformance(t *testing.T) {
 func openSink(t *testing.T, options Options) conformance.Sink {
 	partition := newClient(t, options).GetPartition(0)
 	return conformance.Sink{
-		Sink: partition, IsProjected: true, Read: partition.Read,
+		Sink: partition, IsProjected: true, Read: partition.Read, Schema: options.Schema,
 		CollectTombstones: func() {
 			current, err := partition.loadRecord(t.Context())
 			require(t, err)

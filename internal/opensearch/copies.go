@@ -146,7 +146,7 @@ func (p shardCopy) Compare(ctx context.Context, comparison *change.Comparison, e
 	for i := 0; i < len(filters) && err == nil; i++ {
 		after, err = p.listDocuments(ctx, after, shards, filters[i], false, func(page []*document) (err error) {
 			for i := 0; i < len(page) && err == nil; i++ {
-				err = differ.Add(p.codec.computeFingerprint(page[i]))
+				err = differ.Add(before.codec.computeFingerprint(page[i]))
 			}
 			return err
 		})

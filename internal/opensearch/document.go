@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
@@ -76,6 +77,23 @@ type document struct {
 type documentCodec struct{ schema *schema.Schema }
 
 func newDocumentCodec(table *schema.Schema) *documentCodec { return &documentCodec{table} }
+
+// derive returns the codec for the revision of the schema that has migrations.
+func (c *documentCodec) derive(migrations []byte) (*documentCodec, error) {
+	if latest := c.schema.GetLatest(); bytes.Equal(latest.EncodeMigrations(), migrations) {
+		return newDocumentCodec(latest), nil
+	}
+	table, err := c.schema.DecodeMigrations(migrations)
+	return newDocumentCodec(table), err
+}
+
+// getStoredName returns the key of a column in document.Row. An added column may have the name of a dropped one.
+func (c *documentCodec) getStoredName(index int) string {
+	if c.schema.IsAdded(index) {
+		return "-" + getFieldName(index)
+	}
+	return c.schema.Columns()[index].Name
+}
 
 // getFieldName does not use the column's name, in which OpenSearch would read a dot as a path.
 func getFieldName(column int) string { return "c" + strconv.Itoa(column) }
@@ -171,12 +189,12 @@ func (c *documentCodec) newDocument(row *change.Row, rank int64) (*document, err
 		if cell == nil || !c.schema.IsProjected(index) {
 			continue
 		}
-		result.Row[column.Name] = formatStoredText(column.Type, cell)
+		result.Row[c.getStoredName(index)] = formatStoredText(column.Type, cell)
 		if hasTerm(column) {
 			result.Terms[getFieldName(index)] = formatCell(column.Type, cell)
 		}
 		if hasFacetText(column) {
-			result.Terms[getFieldName(index)+facetSuffix] = shortenTerm(result.Row[column.Name])
+			result.Terms[getFieldName(index)+facetSuffix] = shortenTerm(result.Row[c.getStoredName(index)])
 		}
 		if column.HasMode(schema.SearchMatch) {
 			for _, word := range query.SplitWords(cell) {
@@ -206,13 +224,13 @@ func (c *documentCodec) decodeRow(stored *document) (change.Row, error) {
 	cells := make([][]byte, len(c.schema.Columns()))
 	for _, index := range c.schema.ValueColumns() {
 		column := c.schema.Columns()[index]
-		if text, isSet := stored.Row[column.Name]; isSet {
+		if text, isSet := stored.Row[c.getStoredName(index)]; isSet {
 			if cells[index], err = parseStoredText(column.Type, text); err != nil {
 				return row, wrapDecodeError(stored, fmt.Errorf("column %s: %w", column.Name, err))
 			}
 		}
 	}
-	row.Value = c.schema.AppendValue(nil, cells)
+	row.Value = c.schema.AppendProjectedCells(nil, cells)
 	return row, nil
 }
 

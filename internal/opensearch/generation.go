@@ -11,7 +11,7 @@ import (
 // so an index that a record names is never created again, empty, after someone has deleted it.
 func (p *Partition) createGeneration(ctx context.Context, next *record) error {
 	if next.IndexGeneration == next.Generation {
-		if err := p.client.createIndex(ctx, next.getIndex(), p.codec.getMappings()); err != nil {
+		if err := p.client.createIndex(ctx, next.getIndex(), next.codec.getMappings()); err != nil {
 			return err
 		}
 		primary, err := p.client.fetchPrimaryStatus(ctx, next.getIndex())

@@ -20,18 +20,16 @@ type aggregation struct {
 
 // Search answers a query over the partition's rows.
 func (p *Partition) Search(ctx context.Context, q *query.Query) (*query.Result, error) {
-	table := p.codec.schema
-	if err := q.Validate(table); err != nil {
-		return nil, err
-	}
-	request, err := p.codec.buildSearch(q)
-	if err != nil {
-		return nil, err
-	}
 	var response *searchResponse
-	shards := q.ListShards(table, p.client.options.ShardCount)
+	shards := q.ListShards(p.codec.schema, p.client.options.ShardCount)
 	before, err := shardCopy{p, 0}.read(ctx, shards, func(view view) (needsCommit bool, err error) {
-		response, err = view.search(ctx, request)
+		if err := q.Validate(view.codec.schema); err != nil {
+			return false, err
+		}
+		request, err := view.codec.buildSearch(q)
+		if err == nil {
+			response, err = view.search(ctx, request)
+		}
 		return true, err
 	})
 	if err != nil {
@@ -43,13 +41,13 @@ func (p *Partition) Search(ctx context.Context, q *query.Query) (*query.Result, 
 		IsComplete: query.IsCompleteIn(before.state, shards),
 	}
 	for i := range hits[:min(len(hits), q.Limit)] {
-		hit, err := p.codec.decodeHit(q, &hits[i].Source)
+		hit, err := before.codec.decodeHit(q, &hits[i].Source)
 		if err != nil {
 			return nil, err
 		}
 		result.Hits = append(result.Hits, hit)
 	}
-	result.Facets, err = p.codec.decodeFacets(q, response.Aggregations)
+	result.Facets, err = before.codec.decodeFacets(q, response.Aggregations)
 	return result, err
 }
 

@@ -47,7 +47,7 @@ func (p *Partition) Read(ctx context.Context, read *change.Read) (change.ReadRes
 	if len(hits) == 0 {
 		return change.ReadResult{}, before.state.FindShard(number).CheckAbsence(read.Key)
 	}
-	row, err := p.codec.decodeRow(&hits[0].Source)
+	row, err := before.codec.decodeRow(&hits[0].Source)
 	if err != nil || row.Deleted {
 		return change.ReadResult{}, err
 	}
@@ -129,7 +129,7 @@ func (p *Partition) Export(ctx context.Context, scan *change.Scan, receive func(
 	after, err := shardCopy{p, 0}.listDocuments(ctx, before, shards, matchKeyRange(scan.Range), true, func(page []*document) (err error) {
 		rows := make([]change.Row, len(page))
 		for i := range page {
-			if rows[i], err = p.codec.decodeRow(page[i]); err != nil {
+			if rows[i], err = before.codec.decodeRow(page[i]); err != nil {
 				return err
 			}
 		}

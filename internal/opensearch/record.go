@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"reflect"
 	"slices"
 	"strconv"
 
@@ -15,6 +16,8 @@ type record struct {
 	FormatVersion int `json:"format_version"`
 	// Layout identifies the schema, the shard count and the partition count.
 	Layout string `json:"layout"`
+	// Migrations are those of the schema that the current index has.
+	Migrations []byte `json:"migrations,omitempty"`
 	// Family starts the names of the partition's indexes. It is random, so a new record never adopts old rows.
 	Family string `json:"family"`
 	// Generation names the alias through which rows are written. It rises whenever writes in flight must no longer land.
@@ -34,6 +37,7 @@ type record struct {
 	Processes []string `json:"processes,omitempty"`
 
 	state *change.State
+	codec *documentCodec
 	// lastWrite is that of the record itself.
 	lastWrite writeID
 }
@@ -63,13 +67,38 @@ func (r *record) raiseCeilings(state *change.State) {
 
 // reset applies a change.Reset. It starts a generation if that invalidates rows.
 func (r *record) reset(reset *change.Reset) error {
+	if reset.Action == change.ActionStart {
+		return r.start(reset)
+	}
 	if !reset.Discard && reset.Action != change.ActionRefill {
 		return r.state.ApplyReset(reset)
 	}
 	if r.Generation++; reset.Discard {
-		r.IndexGeneration, r.Marker, r.Seal = r.Generation, writeID{}, seal{Generation: r.Generation}
+		r.replaceIndex()
 	}
 	return r.state.ApplyReset(reset)
+}
+
+func (r *record) replaceIndex() {
+	r.IndexGeneration, r.Marker, r.Seal = r.Generation, writeID{}, seal{Generation: r.Generation}
+}
+
+// start applies a change.ActionStart, and replaces the index if the start's schema needs other mappings.
+func (r *record) start(reset *change.Reset) error {
+	codec, err := r.codec.derive(reset.Migrations)
+	if err == nil {
+		err = r.state.ApplyReset(reset)
+	}
+	if err != nil {
+		return err
+	}
+	if !reflect.DeepEqual(codec.getMappings(), r.codec.getMappings()) {
+		r.Generation++
+		r.replaceIndex()
+		r.state.DiscardProjection()
+	}
+	r.Migrations, r.codec = reset.Migrations, codec
+	return nil
 }
 
 // announce records that the rows of planned are about to be written.

@@ -66,6 +66,11 @@ func (p *Partition) CollectTombstones(ctx context.Context, limits []change.Shard
 	return p.client.call(ctx, http.MethodPost, "/"+index+"/_delete_by_query?conflicts=proceed&refresh=true", request, nil)
 }
 
+// newWriteCodec has the sender's schema. If that is not the index's, the sender's generation is rejected.
+func (p *Partition) newWriteCodec() *documentCodec {
+	return newDocumentCodec(p.codec.schema.GetLatest())
+}
+
 // Apply implements change.Sink.
 func (p *Partition) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {
 	for i := range batch.Records {
@@ -86,7 +91,7 @@ func (p *Partition) Apply(ctx context.Context, batch *change.Batch) (result chan
 		result, err = state.ApplyBatch(written, func(record *change.Record) {
 			if rows != nil && rowErr == nil && record.IsRow() {
 				row := record.ToRow()
-				rowErr = rows.add(p.codec, &row, row.Version)
+				rowErr = rows.add(p.newWriteCodec(), &row, row.Version)
 			}
 		})
 		return cmp.Or(err, rowErr)
@@ -124,7 +129,7 @@ func (p *Partition) Repair(ctx context.Context, patch *change.Patch) error {
 		var rowErr error
 		err := state.ApplyPatch(patch, func(row *change.Row, _ func(change.Version) bool) {
 			if rows != nil && rowErr == nil {
-				rowErr = rows.add(p.codec, row, ranks[row.Shard])
+				rowErr = rows.add(p.newWriteCodec(), row, ranks[row.Shard])
 			}
 		})
 		return cmp.Or(err, rowErr)
@@ -140,7 +145,7 @@ type chunkWriter struct {
 }
 
 func (w *chunkWriter) Add(row *change.Row) error {
-	return w.rows.add(w.partition.codec, row, row.Version)
+	return w.rows.add(w.partition.newWriteCodec(), row, row.Version)
 }
 
 func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {

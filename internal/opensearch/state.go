@@ -72,6 +72,9 @@ func (p *Partition) loadRecord(ctx context.Context) (*record, error) {
 		if loaded.Layout != p.layout {
 			return nil, failure.New(failure.Halted, "opensearch: the indexes with prefix %q belong to another schema, shard count or partition count; choose another index_prefix", p.client.options.IndexPrefix)
 		}
+		if loaded.codec, err = p.codec.derive(loaded.Migrations); err != nil {
+			return nil, err
+		}
 		loaded.state = &change.State{}
 		return loaded, wire.Unmarshal(loaded.EncodedState, loaded.state)
 	}
@@ -82,6 +85,7 @@ func (p *Partition) create(ctx context.Context) error {
 	created := &record{
 		FormatVersion: formatVersion, Layout: p.layout, Generation: 1, IndexGeneration: 1, Seal: seal{Generation: 1},
 		Family: fmt.Sprintf("%s-%d-%s", options.IndexPrefix, p.number, strings.ToLower(rand.Text()[:8])),
+		codec:  p.codec,
 		state:  change.NewState(change.NoLog, change.ListShards(options.ShardCount, p.number, options.PartitionCount)),
 	}
 	for _, shard := range created.state.Shards {

@@ -70,6 +70,8 @@ type Replica struct {
 
 // Routes is what a client needs to know about a cluster. It says where groups are, not which side owns a shard.
 type Routes struct {
+	// Migrations have changed the table since Schema. Only the answer to MethodRoutes has them.
+	Migrations json.RawMessage `json:"migrations,omitempty"`
 	// Schema is a schema.Definition.
 	Schema               json.RawMessage `json:"schema"`
 	ShardCount           int             `json:"shard_count"`

@@ -180,7 +180,7 @@ func (b *fingerprintBatch) hashRow(batched *batchedRow, stored []byte) error {
 	}
 	batched.Shard, batched.Version, batched.isDeleted, batched.Hash = row.Shard, row.Version, row.Deleted, change.HashRow(row.Key, row.Value)
 	if b.withProjection && !row.Deleted {
-		b.projection = b.engine.options.Schema.AppendProjection(b.projection[:0], row.Value)
+		b.projection = b.engine.options.Schema.GetLatest().AppendProjection(b.projection[:0], row.Value)
 		batched.ProjectedHash = change.HashRow(row.Key, b.projection)
 	}
 	return nil

@@ -178,7 +178,9 @@ func (r *remoteReplica) IsLeader() bool {
 // Compare makes one attempt, so that the caller can turn to another replica if this one is down.
 func (r *remoteReplica) Compare(ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error) (result change.ComparisonResult, err error) {
 	var page change.FingerprintPage
-	call := &streamCall{remote: r.remote, method: methodCompare, request: wire.Marshal(comparison), receive: func(item []byte) error {
+	request := *comparison
+	request.SchemaRevision = r.remote.schema.GetLatest().GetRevision()
+	call := &streamCall{remote: r.remote, method: methodCompare, request: wire.Marshal(&request), receive: func(item []byte) error {
 		if err := wire.Unmarshal(item, &page); err != nil {
 			return err
 		}

@@ -95,6 +95,9 @@ func (t *table) serveStatistics(context.Context, []byte) ([]byte, error) {
 }
 
 func serveCompare(ctx context.Context, t *table, comparison *change.Comparison, send sender) (wire.Message, error) {
+	if revision := comparison.SchemaRevision; t.engine.options.Schema.GetLatest().GetRevision() < revision {
+		return nil, failure.New(failure.Unavailable, "the node does not have revision %d of the schema yet", revision)
+	}
 	for {
 		waitContext, cancel := context.WithTimeout(ctx, pollTimeout)
 		_, err := t.waitForView(waitContext, comparison.After)

@@ -72,6 +72,8 @@ func convertSchemaError(rowSchema *schema.Schema, key []byte, err error) error {
 	code := failure.Invalid
 	if errors.Is(err, schema.ErrTooLarge) {
 		code = failure.TooLarge
+	} else if errors.Is(err, schema.ErrUnknownColumn) {
+		code = failure.Unavailable
 	}
 	return failure.New(code, "row %.200s: %v", rowSchema.FormatKey(key), err)
 }

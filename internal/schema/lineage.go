@@ -17,6 +17,9 @@ type lineage struct {
 // GetRevision returns the number of migrations that led to s.
 func (s *Schema) GetRevision() int { return len(s.migrations) }
 
+// ListMigrations returns those migrations.
+func (s *Schema) ListMigrations() []Migration { return s.migrations }
+
 // GetLatest returns the latest revision that AdoptMigrations has been given.
 func (s *Schema) GetLatest() *Schema { return s.lineage.latest.Load() }
 

@@ -30,13 +30,22 @@ type decodedCommand struct {
 
 func (p *partition) applyCommands(commands []replication.Command, lastIndex uint64) (err error) {
 	decoded := make([]decodedCommand, len(commands))
+	// An attachment is opened before the commands ahead of it are applied, so their starts are followed here.
+	layout, generation := p.layout.Load(), p.getSplitGeneration()
 	for i := range commands {
 		// The leader decoded the command before it proposed it, so a failure here is damage or a newer format.
 		if decoded[i].message, err = decodeCommand(commands[i].Data); err != nil {
 			return fmt.Errorf("decode a command at or before log index %d: %w", lastIndex, err)
 		}
-		if path := commands[i].AttachmentPath; path != "" {
-			if decoded[i].file, err = p.directory.linkSegmentFile(path); err != nil {
+		if reset, isReset := decoded[i].message.(*change.Reset); isReset && reset.Action == change.ActionStart {
+			if next, err := deriveLayout(layout, reset.Migrations); err == nil && reset.Generation > generation {
+				layout, generation = next, reset.Generation
+			}
+		}
+		// A chunk of another generation is rejected, and may have another layout.
+		chunk, isChunk := decoded[i].message.(*change.Chunk)
+		if path := commands[i].AttachmentPath; path != "" && isChunk && chunk.Generation == generation {
+			if decoded[i].file, err = p.directory.linkSegmentFile(path, layout); err != nil {
 				return err
 			}
 			defer decoded[i].file.release()
@@ -61,6 +70,12 @@ func (p *partition) applyCommands(commands []replication.Command, lastIndex uint
 	return p.waitUntil(context.Background(), func() bool { return p.index.countFullMemtables() <= maxFullMemtables })
 }
 
+func (p *partition) getSplitGeneration() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.state.GetLifecycle().SplitGeneration
+}
+
 // applyCommand returns the proposer's answer. A command that fails has changed nothing.
 func (p *partition) applyCommand(command decodedCommand) ([]byte, error) {
 	switch message := command.message.(type) {
@@ -79,11 +94,7 @@ func (p *partition) applyCommand(command decodedCommand) ([]byte, error) {
 			}
 		})
 	case *change.Reset:
-		err := p.state.ApplyReset(message)
-		if err == nil && message.Discard {
-			p.index.dropAll()
-		}
-		return nil, err
+		return nil, p.applyReset(message)
 	case *change.Restart:
 		p.state.ApplyRestart(message)
 	case *change.Amendment:

@@ -106,7 +106,7 @@ func (p *partition) load() (err error) {
 	for _, listedRun := range m.runs {
 		for _, listed := range listedRun {
 			if files[listed.fileNumber] == nil {
-				file, err := d.openSegmentFile(listed.fileNumber)
+				file, err := d.openSegmentFile(listed.fileNumber, m.layout)
 				if err != nil {
 					return err
 				}
@@ -122,6 +122,7 @@ func (p *partition) load() (err error) {
 		return err
 	}
 	p.state, p.appliedIndex, p.durableFiles = &m.state, m.appliedIndex, files
+	p.layout.Store(m.layout)
 	p.durableIndex.Store(m.appliedIndex)
 	p.index, err = p.buildIndex(m, files)
 	return err

@@ -8,11 +8,12 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/priority"
+	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/internal/search/segment"
 )
 
 func (r *remote) NewChunkWriter() change.ChunkWriter {
-	return &chunkWriter{remote: r, buffer: r.chunkBuffers.acquire()}
+	return &chunkWriter{remote: r, buffer: r.chunkBuffers.acquire(r.table.GetLatest())}
 }
 
 // chunkWriter builds a chunk's segments once, for all replicas.
@@ -70,15 +71,18 @@ type chunkBufferPool struct {
 	expiry *time.Timer
 }
 
-func (p *chunkBufferPool) acquire() *chunkBuffer {
+func (p *chunkBufferPool) acquire(table *schema.Schema) *chunkBuffer {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.layout.GetSchema() != table {
+		p.layout = segment.NewLayout(table)
+	}
 	last := len(p.unused) - 1
 	if last < 0 {
 		return &chunkBuffer{builder: p.layout.NewBuilder()}
 	}
 	buffer := p.unused[last]
-	p.unused = p.unused[:last]
+	p.unused, buffer.builder = p.unused[:last], p.layout.ReuseBuilder(buffer.builder)
 	return buffer
 }
 

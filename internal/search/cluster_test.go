@@ -111,8 +111,10 @@ func (c *testCluster) cutPowerAndRestart() {
 func TestSinkConformance(t *testing.T) {
 	t.Parallel()
 	conformance.RunSink(t, func(t *testing.T) conformance.Sink {
-		c := startCluster(t, Options{Schema: schema.Default(), ShardCount: conformance.ShardCount, PartitionCount: 1})
+		table := schema.Default()
+		c := startCluster(t, Options{Schema: table, ShardCount: conformance.ShardCount, PartitionCount: 1})
 		sink := conformance.Sink{Sink: c.sinks[0], IsProjected: true, Read: c.readRow, CollectTombstones: c.collectTombstones}
+		sink.Schema = table
 		sink.Restart = func() conformance.Sink {
 			c.cutPowerAndRestart()
 			return sink

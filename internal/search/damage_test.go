@@ -91,7 +91,8 @@ func TestVerifyFindsAndRepairsAWrongPostingOnEachReplica(t *testing.T) {
 			return result.Total
 		}
 		expectedCount := countHits()
-		file, err := p.directory.createSegmentFile(bytes.NewReader(encodeWithWrongPosting(t, p.engine.layout, rows, q)))
+		file, err := p.directory.createSegmentFile(
+			bytes.NewReader(encodeWithWrongPosting(t, p.engine.layout, rows, q)), p.engine.layout)
 		requireNoError(t, err)
 		requireNoError(t, p.runLocked(func() error {
 			p.index.dropAll()

@@ -65,6 +65,7 @@ const memoryPerWorkspace = 192 << 20
 type Engine struct {
 	options Options
 	limits  limits
+	// layout is that of a partition before its first migration.
 	layout  *segment.Layout
 	metrics *metrics
 	// workspaceSlots and querySlots are semaphores.
@@ -146,16 +147,17 @@ type workspace struct {
 	encoded []byte
 }
 
-func (e *Engine) acquireWorkspace() *workspace {
+func (e *Engine) acquireWorkspace(layout *segment.Layout) *workspace {
 	e.workspaceSlots <- struct{}{}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if last := len(e.workspaces) - 1; last >= 0 {
 		reused := e.workspaces[last]
 		e.workspaces = e.workspaces[:last]
+		reused.builder = layout.ReuseBuilder(reused.builder)
 		return reused
 	}
-	return &workspace{builder: e.layout.NewBuilder()}
+	return &workspace{builder: layout.NewBuilder()}
 }
 
 func (e *Engine) releaseWorkspace(space *workspace) {

@@ -281,7 +281,7 @@ func TestOldViewIgnoresBlocksOfALaterOne(t *testing.T) {
 		t.Fatalf("the later view returned %+v and error %v; expected 7 rows and a block", result, err)
 	}
 	searcher := r.engine.layout.NewSearcher(q)
-	requireNoError(t, r.engine.searchMemtables(searcher, old.memtables, change.ListShards(benchmarkShards, 0, 1)))
+	requireNoError(t, r.engine.searchMemtables(searcher, old, change.ListShards(benchmarkShards, 0, 1)))
 	if result, err := searcher.Finish(); err != nil || result.Total != 6 || !bytes.Equal(result.Hits[1].Key, newShipment(1, 0).Key) {
 		t.Fatalf("the old view returned %+v and error %v; expected its 6 rows", result, err)
 	}

@@ -22,7 +22,6 @@ const segmentSuffix = ".segment"
 type directory struct {
 	fs         vfs.FS
 	path       string
-	layout     *segment.Layout
 	logger     *slog.Logger
 	mappings   *mappingSet
 	lastNumber atomic.Uint64
@@ -65,25 +64,25 @@ func (d *directory) writeFile(path string, contents io.Reader) error {
 }
 
 // createSegmentFile writes and opens a new file.
-func (d *directory) createSegmentFile(contents io.Reader) (*segmentFile, error) {
+func (d *directory) createSegmentFile(contents io.Reader, layout *segment.Layout) (*segmentFile, error) {
 	number := d.lastNumber.Add(1)
 	if err := d.writeFile(d.getSegmentPath(number), contents); err != nil {
 		return nil, err
 	}
-	return d.openNewFile(number)
+	return d.openNewFile(number, layout)
 }
 
 // linkSegmentFile opens a new name for the synced file at source.
-func (d *directory) linkSegmentFile(source string) (*segmentFile, error) {
+func (d *directory) linkSegmentFile(source string, layout *segment.Layout) (*segmentFile, error) {
 	number := d.lastNumber.Add(1)
 	if err := vfs.LinkOrCopy(d.fs, source, d.getSegmentPath(number)); err != nil {
 		return nil, err
 	}
-	return d.openNewFile(number)
+	return d.openNewFile(number, layout)
 }
 
-func (d *directory) openNewFile(number uint64) (*segmentFile, error) {
-	file, err := d.openSegmentFile(number)
+func (d *directory) openNewFile(number uint64, layout *segment.Layout) (*segmentFile, error) {
+	file, err := d.openSegmentFile(number, layout)
 	if err != nil {
 		return nil, errors.Join(err, d.fs.Remove(d.getSegmentPath(number)))
 	}
@@ -91,11 +90,11 @@ func (d *directory) openNewFile(number uint64) (*segmentFile, error) {
 }
 
 // openSegmentFile verifies the file and returns it with one reference.
-func (d *directory) openSegmentFile(number uint64) (*segmentFile, error) {
+func (d *directory) openSegmentFile(number uint64, layout *segment.Layout) (*segmentFile, error) {
 	file := &segmentFile{directory: d, number: number}
 	err := file.mapContents()
 	if err == nil {
-		if file.segments, err = d.layout.Parse(file.data); err != nil {
+		if file.segments, err = layout.Parse(file.data); err != nil {
 			err = errors.Join(err, file.unmapContents())
 		}
 	}

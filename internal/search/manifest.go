@@ -18,6 +18,7 @@ const manifestMagic = "TSIDX001"
 // manifest is, with the files that it lists, the exact state of a partition at one log index.
 // It holds the memtables' rows itself, so it does not depend on a flush.
 type manifest struct {
+	layout       *segment.Layout
 	appliedIndex uint64
 	state        change.State
 	runs         [][]listedSegment
@@ -44,7 +45,10 @@ func (s *listedSegment) Decode(in *wire.Reader) {
 
 // newManifest returns the manifest of a whole view and its files, which are valid as long as the view is.
 func newManifest(whole *view) (*manifest, map[uint64]*segmentFile) {
-	m := &manifest{appliedIndex: whole.appliedIndex, state: *whole.state, runs: make([][]listedSegment, len(whole.runs))}
+	m := &manifest{
+		layout: whole.layout, appliedIndex: whole.appliedIndex, state: *whole.state,
+		runs: make([][]listedSegment, len(whole.runs)),
+	}
 	files := map[uint64]*segmentFile{}
 	for i, parts := range whole.runs {
 		for _, stored := range parts {
@@ -74,7 +78,10 @@ func (p *partition) encodeManifest(m *manifest) []byte {
 		}
 	}
 	out := wire.Writer{Buffer: append(make([]byte, 0, size), manifestMagic...)}
-	out.Uint64(p.engine.layout.GetFingerprint())
+	out.Uint64(m.layout.GetFingerprint())
+	if migrations := m.layout.GetSchema().EncodeMigrations(); out.Extension("migrations", len(migrations) > 0) {
+		out.Bytes(migrations)
+	}
 	out.Int(p.engine.options.ShardCount)
 	out.Int(p.engine.options.PartitionCount)
 	out.Uvarint(m.appliedIndex)
@@ -97,14 +104,20 @@ func (p *partition) decodeManifest(data []byte) (*manifest, error) {
 		return nil, failure.New(failure.Corrupt, "the manifest has checksum %016x; expected %016x", actual, expected)
 	}
 	in, options := wire.NewReader(data[len(manifestMagic):end]), &p.engine.options
-	if in.Uint64() != p.engine.layout.GetFingerprint() {
+	fingerprint := in.Uint64()
+	var migrations []byte
+	if in.Extension("migrations") {
+		migrations = in.Bytes()
+	}
+	layout, err := deriveLayout(p.engine.layout, migrations)
+	if err != nil || fingerprint != layout.GetFingerprint() {
 		return nil, failure.New(failure.Refused, "the index was built for a schema with other columns, types or search modes")
 	}
 	if shardCount, partitionCount := in.Int(), in.Int(); shardCount != options.ShardCount || partitionCount != options.PartitionCount {
 		return nil, failure.New(failure.Refused, "the index was built for %d shards in %d partitions, but the configuration has %d in %d",
 			shardCount, partitionCount, options.ShardCount, options.PartitionCount)
 	}
-	m := &manifest{appliedIndex: in.Uvarint()}
+	m := &manifest{layout: layout, appliedIndex: in.Uvarint()}
 	m.state.Decode(in)
 	for range in.Count(1) {
 		m.runs = append(m.runs, wire.DecodeList[listedSegment](in, nil))

@@ -24,6 +24,7 @@ type memtableBlock struct {
 // memtableSearch adds the memtables of a view to a searcher.
 type memtableSearch struct {
 	engine     *Engine
+	layout     *segment.Layout
 	searcher   *segment.Searcher
 	isSelected *[change.MaxShardCount]bool
 	builtCount int
@@ -37,7 +38,7 @@ func (s *memtableSearch) addMemtable(p partView) error {
 		start, block := number*table.blockRows, table.blocks[number].Load()
 		if end-start == table.blockRows && block == nil && s.builtCount < maxBlocksPerQuery && table.blockMutex.TryLock() {
 			var err error
-			block, err = s.engine.buildBlock(p, start, end)
+			block, err = s.engine.buildBlock(s.layout, p, start, end)
 			table.blocks[number].Store(block)
 			table.blockMutex.Unlock()
 			if s.builtCount++; err != nil {
@@ -88,8 +89,8 @@ func (s *memtableSearch) addBlock(p partView, block *memtableBlock, start, end i
 }
 
 // buildBlock returns a block of p's current rows from start up to end. It has no segment if there are none.
-func (e *Engine) buildBlock(p partView, start, end int) (*memtableBlock, error) {
-	builder := e.blockBuilders.Get().(*segment.Builder)
+func (e *Engine) buildBlock(layout *segment.Layout, p partView, start, end int) (*memtableBlock, error) {
+	builder := layout.ReuseBuilder(e.blockBuilders.Get().(*segment.Builder))
 	defer e.blockBuilders.Put(builder)
 	defer builder.Reset()
 	block := &memtableBlock{}
@@ -102,7 +103,7 @@ func (e *Engine) buildBlock(p partView, start, end int) (*memtableBlock, error) 
 	if len(block.sourceRows) == 0 {
 		return block, nil
 	}
-	segments, err := e.layout.Parse(builder.Finish(make([]byte, 0, builder.GetCellBytes())))
+	segments, err := layout.Parse(builder.Finish(make([]byte, 0, builder.GetCellBytes())))
 	if err != nil {
 		return nil, err
 	}
@@ -110,9 +111,9 @@ func (e *Engine) buildBlock(p partView, start, end int) (*memtableBlock, error) 
 	return block, nil
 }
 
-func (e *Engine) searchMemtables(searcher *segment.Searcher, memtables []partView, shards []int) error {
-	search := memtableSearch{engine: e, searcher: searcher, isSelected: newShardSet(shards)}
-	for _, p := range slices.Backward(memtables) {
+func (e *Engine) searchMemtables(searcher *segment.Searcher, whole *view, shards []int) error {
+	search := memtableSearch{engine: e, layout: whole.layout, searcher: searcher, isSelected: newShardSet(shards)}
+	for _, p := range slices.Backward(whole.memtables) {
 		if err := search.addMemtable(p); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/search/segment"
 )
 
 // flushMemtable moves the oldest full memtable into a new run, and reports whether there was one.
@@ -26,11 +27,16 @@ func (p *partition) runMergeStep() (bool, error) {
 func (p *partition) moveRows(plan func() (sources *view, target *run)) (bool, error) {
 	var sources *view
 	var target *run
-	if err := p.runLocked(func() error { sources, target = plan(); return nil }); err != nil || sources == nil {
+	var layout *segment.Layout
+	if err := p.runLocked(func() error {
+		sources, target = plan()
+		layout = p.layout.Load()
+		return nil
+	}); err != nil || sources == nil {
 		return false, err
 	}
 	defer sources.release()
-	space := p.engine.acquireWorkspace()
+	space := p.engine.acquireWorkspace(layout)
 	defer p.engine.releaseWorkspace(space)
 	if err := readInBulk(func() error {
 		err := p.readSources(sources, space)
@@ -41,7 +47,7 @@ func (p *partition) moveRows(plan func() (sources *view, target *run)) (bool, er
 	}); err != nil {
 		return false, err
 	}
-	file, err := p.directory.createSegmentFile(bytes.NewReader(space.encoded))
+	file, err := p.directory.createSegmentFile(bytes.NewReader(space.encoded), layout)
 	if err != nil {
 		return false, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/fsutil"
+	"github.com/tablesplit/tablesplit/internal/search/segment"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
@@ -36,9 +37,11 @@ type partition struct {
 	// durableFiles has a reference to each file that the manifest lists.
 	durableFiles map[uint64]*segmentFile
 
-	mutex        sync.Mutex
-	state        *change.State
-	index        index
+	mutex sync.Mutex
+	state *change.State
+	index index
+	// layout changes only under the mutex, and may be read without it.
+	layout       atomic.Pointer[segment.Layout]
 	appliedIndex uint64
 	// changed, unless nil, is closed at the next change of the fields above.
 	changed chan struct{}
@@ -50,10 +53,11 @@ func (e *Engine) openPartition(number int) (*partition, error) {
 	options := &e.options
 	p := &partition{
 		engine: e, number: number, index: index{memtableRows: e.limits.memtableRows},
-		directory:   &directory{fs: options.FS, path: options.FS.PathJoin(options.Directory, strconv.Itoa(number)), layout: e.layout, logger: options.Logger, mappings: &e.mappings},
+		directory:   &directory{fs: options.FS, path: options.FS.PathJoin(options.Directory, strconv.Itoa(number)), logger: options.Logger, mappings: &e.mappings},
 		state:       change.NewState(change.NoLog, change.ListShards(options.ShardCount, number, options.PartitionCount)),
 		flushSignal: wait.NewSignal(), mergeSignal: wait.NewSignal(), changeSignal: wait.NewSignal(), checkpointSignal: wait.NewSignal(),
 	}
+	p.layout.Store(e.layout)
 	if err := p.load(); err != nil {
 		return nil, fmt.Errorf("search/%d: %w", number, err)
 	}
@@ -166,7 +170,7 @@ func (p *partition) acquireView() (whole *view, err error) {
 
 func (p *partition) newWholeView() *view {
 	whole := newView(p.index.memtables, p.index.runs)
-	whole.state, whole.appliedIndex = p.state.Clone(), p.appliedIndex
+	whole.state, whole.appliedIndex, whole.layout = p.state.Clone(), p.appliedIndex, p.layout.Load()
 	return whole
 }
 

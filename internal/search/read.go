@@ -84,13 +84,16 @@ func newShardSet(shards []int) *[change.MaxShardCount]bool {
 }
 
 func (p *partition) search(q *query.Query) (result *query.Result, err error) {
-	shards := q.ListShards(p.engine.options.Schema, p.engine.options.ShardCount)
-	searcher := p.engine.layout.NewSearcher(q)
 	err = p.readView(func(whole *view) error {
+		if err := q.Validate(whole.layout.GetSchema()); err != nil {
+			return err
+		}
+		shards := q.ListShards(p.engine.options.Schema, p.engine.options.ShardCount)
+		searcher := whole.layout.NewSearcher(q)
 		if err := whole.state.CheckCaughtUp(shards...); err != nil {
 			return err
 		}
-		if err := p.engine.searchMemtables(searcher, whole.memtables, shards); err != nil {
+		if err := p.engine.searchMemtables(searcher, whole, shards); err != nil {
 			return err
 		}
 		// Good hits found early let later segments skip zones. Recent runs and high keys tend to have the high values.

@@ -63,7 +63,7 @@ func (r *remote) Join(ctx context.Context, join *change.Join) (result change.Bat
 func (r *remote) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {
 	encoder := r.encoders.Get().(*batchEncoder)
 	defer r.encoders.Put(encoder)
-	err = r.callMethod(ctx, methodCommit, encoder.encodeBatch(r.table, batch), &result)
+	err = r.callMethod(ctx, methodCommit, encoder.encodeBatch(r.table.GetLatest(), batch), &result)
 	return result, err
 }
 
@@ -93,7 +93,7 @@ func (e *batchEncoder) encodeBatch(table *schema.Schema, batch *change.Batch) []
 }
 
 func (r *remote) Repair(ctx context.Context, patch *change.Patch) error {
-	return r.callMethod(ctx, methodCommit, encodePatch(r.table, patch), nil)
+	return r.callMethod(ctx, methodCommit, encodePatch(r.table.GetLatest(), patch), nil)
 }
 
 func encodePatch(table *schema.Schema, patch *change.Patch) []byte {

@@ -113,9 +113,6 @@ func (c *call) serveQuery(ctx context.Context) ([]byte, error) {
 	if err := c.startRead(ctx, &q); err != nil {
 		return nil, err
 	}
-	if err := q.Validate(c.engine.options.Schema); err != nil {
-		return nil, err
-	}
 	select {
 	case c.engine.querySlots <- struct{}{}:
 		defer func() { <-c.engine.querySlots }()
@@ -209,7 +206,7 @@ func (c *call) serveCommit(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	checker := rowChecker{table: c.engine.options.Schema}
+	checker := rowChecker{table: c.layout.Load().GetSchema()}
 	switch message := message.(type) {
 	case *change.Batch:
 		for i := range message.Records {
@@ -244,7 +241,7 @@ func (c *call) serveChunk(ctx context.Context) ([]byte, error) {
 		return nil, failure.New(failure.Invalid, "the chunk request has no chunk command")
 	}
 	// A damaged attachment would stop every replica.
-	if _, err := c.engine.layout.Parse(segments); err != nil {
+	if _, err := c.layout.Load().Parse(segments); err != nil {
 		return nil, failure.New(failure.Invalid, "the chunk: %v", err)
 	}
 	if err := c.waitForSnapshots(ctx, chunk.Snapshots); err != nil {

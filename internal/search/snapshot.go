@@ -94,6 +94,7 @@ func (p *partition) Restore(reader io.Reader, appliedIndex uint64) error {
 		p.index.dropAll()
 		p.index, restored = restored, index{}
 		p.state, p.appliedIndex = &m.state, m.appliedIndex
+		p.layout.Store(m.layout)
 		p.publishChange()
 		p.mergeSignal.Notify()
 		return nil
@@ -124,7 +125,7 @@ func (p *partition) receiveSnapshot(reader io.Reader, files map[uint64]*segmentF
 		if section, err = readSection(reader); err != nil {
 			return nil, err
 		}
-		file, err := p.directory.createSegmentFile(section)
+		file, err := p.directory.createSegmentFile(section, m.layout)
 		if err != nil {
 			return nil, err
 		}

@@ -8,15 +8,17 @@ import (
 	"sort"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/search/segment"
 )
 
 // view is an immutable state of some parts. It is created under the partition's mutex, and read without it.
 type view struct {
 	memtables []partView
 	runs      [][]partView
-	// state and appliedIndex are set in a view of the whole partition.
+	// state, appliedIndex and layout are set in a view of the whole partition.
 	state        *change.State
 	appliedIndex uint64
+	layout       *segment.Layout
 }
 
 type partView struct {

@@ -25,7 +25,7 @@ var requiredCommandEvents = []string{
 	"start completed", "abort completed", "abort failed", "rebuild completed", "rebuild failed", "finish completed",
 	"finish failed", "abort superseded", "abort of an unfinished command", "abort during a fence", "cutover", "rollback",
 	"crash of the coordinator", "freeze of the coordinator", "outage of the controller", "Reset rejected as outdated",
-	"ReleaseLog rejected as outdated", "Join rejected as outdated", "Apply rejected as outdated",
+	"ReleaseLog rejected as outdated", "Join rejected as outdated", "Apply rejected as outdated", "migrate completed",
 }
 
 func TestSchedulesWithCommands(t *testing.T) {
@@ -136,7 +136,9 @@ func (w *world) issueCommands() {
 	for !w.isHealed.Load() && w.context.Err() == nil {
 		operation, split := lifecycle.Operation{Kind: lifecycle.KindStart}, w.controller.getSplit()
 		if split.IsStarted || random.IntN(8) == 0 {
-			operation.Kind = choose(random, lifecycle.KindAbort, lifecycle.KindAbort, lifecycle.KindRebuild, lifecycle.KindFinish)
+			operation.Kind = choose(random,
+				lifecycle.KindAbort, lifecycle.KindAbort, lifecycle.KindRebuild, lifecycle.KindFinish, lifecycle.KindMigrate)
+			operation.SchemaRevision = split.SchemaRevision + 1
 			operation.Targets = []string{choose(random, w.nodes...).name}
 			w.waitForFenceAtRandom(random, w.getNode(change.LogID(random.IntN(2)-1)))
 		}

@@ -19,10 +19,12 @@ func countCutOver(status *admin.Status) int {
 	return count
 }
 
+func isOnTotal(shard admin.ShardStatus) bool { return shard.WriteSide == admin.WriteSideTotal }
+
 func derivePhase(status *admin.Status, state *controller.State) admin.Phase {
 	active := state.GetOperation()
 	switch cutOverCount := countCutOver(status); {
-	case state.IsFinished:
+	case state.IsFinished && active == nil && !slices.ContainsFunc(status.Shards, isOnTotal):
 		return admin.PhaseFinished
 	case active != nil && active.Kind == lifecycle.KindAbort:
 		return admin.PhaseAborting
@@ -73,12 +75,16 @@ func suggestNextStep(status *admin.Status, state *controller.State) string {
 		return "Change or delete one row of each conflict on its write side. The held rows then follow by themselves."
 	case !status.Copy.IsComplete:
 		return "Wait for the copy: `tablesplit wait --until copied`."
+	case status.Phase == admin.PhaseFinished:
+		return "The split is finished. The runbook says how to retire the source and tablesplit."
 	case state.LastVerify == nil:
 		return "Run `tablesplit verify`."
 	case !state.IsVerified():
 		return "Run `tablesplit verify --repair`."
 	case status.Phase == admin.PhaseCutOver:
 		return "The shards take the writes. `tablesplit rollback` moves them back."
+	case strings.Contains(status.Cutover.Reason, "--relax-constraints"), strings.Contains(status.Cutover.Reason, "; fix: "):
+		return "Resolve what `tablesplit cutover --dry-run` lists."
 	case !status.Cutover.IsSafe:
 		return "Wait until a cutover is safe: " + status.Cutover.Reason
 	case status.Phase == admin.PhasePartlyCutOver:

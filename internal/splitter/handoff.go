@@ -82,6 +82,8 @@ func (s *Service) checkIntent(state *controller.State, request admin.HandoffRequ
 	switch {
 	case !state.IsStarted:
 		return failure.New(failure.Refused, reasonNotStarted)
+	case !request.ToShards && state.IsFinished:
+		return failure.New(failure.Refused, "the split is finished")
 	case request.ToShards && state.GetOperation() != nil:
 		return state.CheckIdle()
 	case request.ToShards && state.LastVerify == nil:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/backfill"
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/controller"
 	"github.com/tablesplit/tablesplit/internal/handoff"
 	"github.com/tablesplit/tablesplit/internal/stream"
@@ -36,7 +37,10 @@ type job struct {
 func (s *Service) Run(ctx context.Context) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
+	goroutines.Go(func() { s.reissueLostCommands(ctx) })
 	running := map[string]job{}
+	// A job starts after the previous one of its name has ended, and has released its metrics and its slot.
+	ended := map[string]chan struct{}{}
 	for {
 		state, changed := s.Controller.GetState()
 		assigned := s.listJobs(state)
@@ -52,7 +56,15 @@ func (s *Service) Run(ctx context.Context) {
 				jobContext, stop := context.WithCancel(ctx)
 				next.stop, next.splitGeneration = stop, state.SplitGeneration
 				running[name] = next
-				goroutines.Go(func() { next.run(jobContext) })
+				previous, done := ended[name], make(chan struct{})
+				ended[name] = done
+				goroutines.Go(func() {
+					defer close(done)
+					if previous != nil {
+						<-previous
+					}
+					next.run(jobContext)
+				})
 			}
 		}
 		select {
@@ -64,14 +76,13 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 func (s *Service) listJobs(state *controller.State) map[string]job {
-	jobs := map[string]job{}
+	jobs, topology := map[string]job{}, s.getTopology(state)
 	if active := state.GetOperation(); active != nil && state.Leases[controller.CoordinatorLease].Node == s.NodeName {
-		jobs[operationJob] = s.newOperationJob(*active)
+		jobs[operationJob] = s.newOperationJob(topology, *active)
 	}
 	if !state.IsStarted {
 		return jobs
 	}
-	topology := s.Topology.WithGeneration(state.SplitGeneration)
 	jobs[resolverJob] = job{run: func(ctx context.Context) { handoff.RunResolver(ctx, topology) }}
 	if lease := state.Leases[controller.CoordinatorLease]; lease.Node == s.NodeName {
 		jobs[controller.CoordinatorLease] = job{term: lease.Term, run: func(ctx context.Context) {
@@ -125,6 +136,9 @@ func (s *Service) renewLease(ctx context.Context, name string, term uint64) {
 		command := controller.Command{
 			AssignLeases: map[string]string{name: s.NodeName}, StartGeneration: true,
 			Event: controller.NewEvent(s.NodeName, "renew lease", name),
+		}
+		if s.Controller.Version().IsActive(clusterversion.V2) {
+			command.SkipRevisions = change.MinJump // The lost commands may include jumps of the revision.
 		}
 		if err := s.Controller.Submit(ctx, command); err != nil && ctx.Err() == nil {
 			s.Logger.Warn("could not renew a lease", "lease", name, "error", err)

@@ -75,6 +75,27 @@ func (s *Service) serveAbort(ctx context.Context, principal string, _ admin.Empt
 	return admin.Empty{}, s.runOperation(ctx, lifecycle.Operation{Kind: lifecycle.KindAbort}, principal, "")
 }
 
+func (s *Service) serveFinish(ctx context.Context, principal string, _ admin.Empty) (admin.Empty, error) {
+	if _, err := s.requireStarted(ctx); err != nil {
+		return admin.Empty{}, err
+	}
+	state, err := s.readTotalState(ctx)
+	if err != nil {
+		return admin.Empty{}, err
+	}
+	var remaining []int
+	for i := range state.Shards {
+		if shard := &state.Shards[i]; state.Owns(shard) {
+			remaining = append(remaining, shard.Shard)
+		}
+	}
+	if len(remaining) > 0 {
+		return admin.Empty{}, failure.New(failure.Refused,
+			"the total table is still the write side of %s: run `tablesplit cutover` first", admin.DescribeShards(remaining))
+	}
+	return admin.Empty{}, s.runOperation(ctx, lifecycle.Operation{Kind: lifecycle.KindFinish}, principal, "")
+}
+
 func (s *Service) readTotalState(ctx context.Context) (*change.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
@@ -92,7 +113,9 @@ func (s *Service) requireTotalOwnsAll(ctx context.Context) error {
 			moved = append(moved, shard.Shard)
 		}
 	}
-	if len(moved) > 0 {
+	if len(moved) > 0 && state.GetLifecycle().Mode == change.ModeFinished {
+		return state.CheckHandoff(0, false)
+	} else if len(moved) > 0 {
 		return failure.New(failure.Refused, "the total table is not the write side of %s: run `tablesplit rollback` first",
 			admin.DescribeShards(moved))
 	}

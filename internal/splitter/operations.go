@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/controller"
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -21,8 +22,11 @@ const (
 )
 
 // newOperationJob returns the coordinator's job for the current step of operation.
-func (s *Service) newOperationJob(operation lifecycle.Operation) job {
-	driver := &lifecycle.Driver{Topology: s.Topology, Prepare: s.Hooks.Prepare, CleanUp: s.Hooks.CleanUp}
+func (s *Service) newOperationJob(topology *change.Topology, operation lifecycle.Operation) job {
+	driver := &lifecycle.Driver{
+		Topology: topology, Prepare: s.Hooks.Prepare, CleanUp: s.Hooks.CleanUp,
+		AlterTables: s.alterTables, CompleteTables: s.completeTables,
+	}
 	driver.Submit = func(ctx context.Context, report lifecycle.Report) error {
 		command := controller.Command{AdvanceOperation: &report}
 		if report.Outcome == lifecycle.OutcomeFailed {
@@ -51,7 +55,8 @@ func (s *Service) runOperation(ctx context.Context, operation lifecycle.Operatio
 		return err
 	}
 	active := description.State.GetOperation()
-	if active != nil && active.Kind == operation.Kind && slices.Equal(active.Targets, operation.Targets) {
+	if active != nil && active.Kind == operation.Kind && slices.Equal(active.Targets, operation.Targets) &&
+		operation.Kind != lifecycle.KindMigrate {
 		return s.waitForOperation(ctx, active.ID, description.State.FindFailure(active.ID) == nil)
 	}
 	operation.ID, operation.Generation = rand.Text(), description.State.LastGeneration

@@ -43,6 +43,8 @@ type Hooks struct {
 	// Prepare and CleanUp are those of lifecycle.Driver.
 	Prepare func(ctx context.Context) error
 	CleanUp func(ctx context.Context, target change.Target) error
+	// Migrator is nil unless a table is in a SQL database.
+	Migrator Migrator
 	// BeforeHandoff runs before a cutover or a rollback is checked.
 	BeforeHandoff func(ctx context.Context)
 }
@@ -73,6 +75,8 @@ func New(options Options, server *rpc.Server) *Service {
 	server.Handle(admin.MethodHandoff, rpc.RightAdmin, rpc.ServeJSON(s.serveHandoff))
 	server.Handle(admin.MethodRebuild, rpc.RightAdmin, rpc.ServeJSON(s.serveRebuild))
 	server.Handle(admin.MethodAbort, rpc.RightAdmin, rpc.ServeJSON(s.serveAbort))
+	server.Handle(admin.MethodMigrate, rpc.RightAdmin, rpc.ServeJSON(s.serveMigrate))
+	server.Handle(admin.MethodFinish, rpc.RightAdmin, rpc.ServeJSON(s.serveFinish))
 	server.Handle(admin.MethodDrain, rpc.RightAdmin, rpc.ServeJSON(s.serveDrain))
 	server.HandleStream(admin.MethodVerify, rpc.RightAdmin, s.serveVerify)
 	options.Metrics.MustRegister(statusCollector{s})

@@ -47,9 +47,15 @@ func newTaskDispatcher(s *Service, server *rpc.Server) *taskDispatcher {
 		runningCounts: map[string]int{}, failureTimes: map[string]time.Time{},
 	}
 	server.Handle(methodCopyTask, rpc.RightNode, serveTask(d.slotCount, func(ctx context.Context, task backfill.Task) (backfill.Result, error) {
+		if err := s.adoptGeneration(ctx, task.Generation); err != nil {
+			return backfill.Result{}, err
+		}
 		return backfill.RunTask(ctx, s.Topology, task)
 	}))
 	server.Handle(methodVerifyTask, rpc.RightNode, serveTask(d.slotCount, func(ctx context.Context, task verify.Task) (verify.Result, error) {
+		if err := s.adoptGeneration(ctx, task.Generation); err != nil {
+			return verify.Result{}, err
+		}
 		return verify.RunTask(ctx, s.Topology, task)
 	}))
 	return d

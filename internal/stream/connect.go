@@ -68,7 +68,9 @@ func (f *follower) startSink(ctx context.Context, state *change.State) error {
 	if state.GetLifecycle().SplitGeneration >= generation {
 		return state.CheckGeneration(generation)
 	}
-	err := f.target.Sink.Reset(ctx, &change.Reset{Action: change.ActionStart, Generation: generation})
+	err := f.target.Sink.Reset(ctx, &change.Reset{
+		Action: change.ActionStart, Generation: generation, Migrations: f.reader.options.Topology.Migrations,
+	})
 	if failure.Is(err, failure.Superseded) {
 		return errQueueLost // Another reader was first.
 	}

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,6 +16,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
 func startSmallSession(t *testing.T, splitterCount int, usesPostgreSQL bool) *session {
@@ -80,6 +82,21 @@ func TestAbortCompletesByItself(t *testing.T) {
 	}
 	s.runCommands("start", "wait --until copied")
 	s.run(0, "99 rows", "verify")
+}
+
+func TestControllerThatLostTheStartRepeatsIt(t *testing.T) {
+	s := startSmallSession(t, 1, false)
+	s.restartWith(func(directory string) error { return os.CopyFS(directory+".backup", os.DirFS(directory)) })
+	definition := schema.DefaultDefinition()
+	definition.Columns[11].Search = []schema.SearchMode{schema.SearchMatch}
+	s.runCommands("start", "migrate "+s.writeSchema(definition), "wait --until caught-up", "verify", "cutover")
+	s.restartWith(func(directory string) error {
+		return errors.Join(os.RemoveAll(directory), os.Rename(directory+".backup", directory))
+	})
+	s.runCommands("import " + s.writeRows(100))
+	s.waitUntil("every stream runs", func() bool { return s.getStatus().IsStreaming })
+	s.runCommands("wait --until caught-up")
+	s.run(0, "100 rows", "verify")
 }
 
 func TestPausedAbortDoesNotTouchTheNextSplit(t *testing.T) {

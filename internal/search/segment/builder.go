@@ -45,6 +45,14 @@ func (l *Layout) NewBuilder() *Builder {
 	return builder
 }
 
+// ReuseBuilder returns builder, which is empty or nil, if it has this layout, and otherwise a new one.
+func (l *Layout) ReuseBuilder(builder *Builder) *Builder {
+	if builder != nil && builder.layout == l {
+		return builder
+	}
+	return l.NewBuilder()
+}
+
 // Reset discards the rows.
 func (b *Builder) Reset() {
 	b.keys.reset()

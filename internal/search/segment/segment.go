@@ -46,6 +46,11 @@ func NewLayout(table *schema.Schema) *Layout {
 		if layout.parts[index] = chooseParts(column, index == table.KeyColumns()[0]); layout.parts[index] != 0 {
 			layout.indexed = append(layout.indexed, index)
 		}
+		if table.IsAdded(index) && layout.parts[index] == 0 {
+			continue // The segments of the previous revision stay readable.
+		} else if table.IsAdded(index) {
+			description.Int(index)
+		}
 		description.String(string(column.Type))
 		description.Byte(byte(layout.parts[index]))
 	}
@@ -74,6 +79,9 @@ func chooseParts(column schema.Column, isSorted bool) (parts columnParts) {
 	}
 	return parts
 }
+
+// GetSchema returns the schema that the layout is for.
+func (l *Layout) GetSchema() *schema.Schema { return l.table }
 
 // GetFingerprint identifies the layout. Segments of one layout are unreadable with another.
 func (l *Layout) GetFingerprint() uint64 { return l.fingerprint }
@@ -204,13 +212,15 @@ func (s *Segment) GetHeader(row int) change.Row {
 
 // RowReader reconstructs rows from the columns that queries read. Each result is valid until the next call.
 type RowReader struct {
+	layout        *Layout
 	cells         [][]byte
 	buffer, value []byte
 }
 
 // ReadCells returns the cells of row by column, with nil for a column that is not indexed.
 func (r *RowReader) ReadCells(s *Segment, row int) [][]byte {
-	if r.cells == nil {
+	if r.layout != s.layout {
+		r.layout = s.layout
 		r.cells, r.buffer = make([][]byte, len(s.columns)), make([]byte, len(s.columns)*numericCellBytes)
 	}
 	for _, index := range s.layout.indexed {
@@ -221,6 +231,6 @@ func (r *RowReader) ReadCells(s *Segment, row int) [][]byte {
 
 // ReadValue returns the search projection of row.
 func (r *RowReader) ReadValue(s *Segment, row int) []byte {
-	r.value = s.layout.table.AppendValue(r.value[:0], r.ReadCells(s, row))
+	r.value = s.layout.table.AppendProjectedCells(r.value[:0], r.ReadCells(s, row))
 	return r.value
 }
