@@ -110,6 +110,8 @@ func (b *BatchResult) Decode(in *wire.Reader) {
 	b.Cursor = in.Uvarint()
 }
 
+const voidsReceiptsExtension = "voids receipts"
+
 // Encode implements wire.Message.
 func (j *Join) Encode(out *wire.Writer) {
 	encodeLogID(out, j.Log)
@@ -118,6 +120,7 @@ func (j *Join) Encode(out *wire.Writer) {
 	out.Uvarint(j.Position)
 	wire.EncodeList(out, j.Owners)
 	encodeGeneration(out, j.Generation)
+	out.Extension(voidsReceiptsExtension, j.VoidsReceipts)
 }
 
 // Decode implements wire.Message.
@@ -128,6 +131,7 @@ func (j *Join) Decode(in *wire.Reader) {
 	j.Position = in.Uvarint()
 	j.Owners = wire.DecodeList(in, j.Owners)
 	j.Generation = decodeGeneration(in)
+	j.VoidsReceipts = in.Extension(voidsReceiptsExtension)
 }
 
 // Encode implements wire.Message.

@@ -21,6 +21,9 @@ func newMessage(typeIndex int) wire.Message {
 
 // fillValue sets every field by reflection, so a field that is added to a message but not to its codec fails the test.
 func fillValue(random *rand.Rand, value reflect.Value) {
+	if !value.CanSet() {
+		return // an unexported field is not encoded
+	}
 	switch value.Kind() {
 	case reflect.Struct:
 		for i := range value.NumField() {
@@ -79,7 +82,7 @@ func TestCodecsRoundTripAndRejectTruncation(t *testing.T) {
 			// Without its last extension, a message is a whole one of version 1.
 			rest := wire.NewReader(encoded[length:])
 			isVersion1 := rest.Extension(omittedExtension) || rest.Extension(revisionExtension) ||
-				rest.Extension(generationExtension) || rest.Extension(lifecycleExtension)
+				rest.Extension(generationExtension) || rest.Extension(lifecycleExtension) || rest.Extension(voidsReceiptsExtension)
 			if wire.Unmarshal(encoded[:length], newMessage(seed)) == nil && !isVersion1 {
 				t.Fatalf("seed %d: %T accepted %d of its %d bytes", seed, message, length, len(encoded))
 			}

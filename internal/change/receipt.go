@@ -76,3 +76,17 @@ type ReceiptPage struct {
 	// Generation is the sender's Topology.Generation.
 	Generation uint64
 }
+
+func (s *State) voidReceipts(shard *ShardState) {
+	if shard.NeedsReceipts {
+		s.voidedReceipts = append(s.voidedReceipts, shard.Shard)
+	}
+}
+
+// TakeVoidedReceipts returns the shards that got a gap since the last call. The store must delete their receipts in the
+// same commit, before it stores any other. The owner may have lost the writes that they describe, and a retry of
+// such a write must be applied again instead of being answered as saved. The copy then brings the owner's receipts.
+func (s *State) TakeVoidedReceipts() (shards []int) {
+	shards, s.voidedReceipts = s.voidedReceipts, nil
+	return shards
+}

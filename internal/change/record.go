@@ -90,6 +90,8 @@ type Join struct {
 	Position uint64
 	// Owners is the ownership that the log's store had at exactly Position.
 	Owners []Ownership
+	// VoidsReceipts is set from cluster version 2 on. See State.TakeVoidedReceipts.
+	VoidsReceipts bool
 	// Generation is the sender's Topology.Generation.
 	Generation uint64
 }

@@ -23,6 +23,8 @@ type State struct {
 	Shards []ShardState
 	// EchoedChangeCount counts row changes that came back to the store from a log that was not their origin.
 	EchoedChangeCount uint64
+	// voidedReceipts is the result of TakeVoidedReceipts. It is empty between commits.
+	voidedReceipts []int
 	// Jumps has the last jumps of the store's own log, oldest first. It is immutable.
 	Jumps []Jump
 }

@@ -124,6 +124,7 @@ func (s *State) skipToEpoch(shard *ShardState, epoch uint32) {
 	shard.NeedsReceipts = s.Self != NoLog && !s.Owns(shard)
 	if !s.Owns(shard) {
 		s.invalidate(shard)
+		s.voidReceipts(shard)
 	}
 }
 

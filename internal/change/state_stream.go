@@ -119,7 +119,7 @@ func (s *State) ApplyJoin(join *Join) (BatchResult, error) {
 	s.Cursors[i] = Cursor{Log: join.Log, Position: join.Position, ReaderTerm: join.ReaderTerm}
 	for _, owner := range join.Owners {
 		if shard := s.FindShard(owner.Shard); shard != nil {
-			s.joinShard(shard, owner, join.Log)
+			s.joinShard(shard, owner, join)
 		}
 	}
 	return BatchResult{Cursor: join.Position}, nil
@@ -137,8 +137,8 @@ func (s *State) checkReleases(join *Join) error {
 	return nil
 }
 
-func (s *State) joinShard(shard *ShardState, owner Ownership, log LogID) {
-	logIsOwner := OwnerLog(owner.Shard, owner.Epoch) == log
+func (s *State) joinShard(shard *ShardState, owner Ownership, join *Join) {
+	logIsOwner := OwnerLog(owner.Shard, owner.Epoch) == join.Log
 	switch {
 	case owner.Epoch < shard.Epoch, owner.Epoch == shard.Epoch && !logIsOwner:
 		// The sink had the log's last Release of this shard.
@@ -153,7 +153,9 @@ func (s *State) joinShard(shard *ShardState, owner Ownership, log LogID) {
 			shard.Fence = owner.Fence
 		}
 		s.invalidate(shard)
-		shard.NeedsReceipts = s.Self != NoLog
+		if shard.NeedsReceipts = s.Self != NoLog; join.VoidsReceipts {
+			s.voidReceipts(shard)
+		}
 	}
 }
 

@@ -26,6 +26,7 @@ func RunStore(t *testing.T, newStores func(t *testing.T) Stores) {
 		{"AbortAndCutoverExcludeEachOther", testAbortAndCutoverExcludeEachOther},
 		{"OnlyTheCurrentCommandHoldsOrReleasesTheLog", testOnlyTheCurrentCommandHoldsOrReleasesTheLog},
 		{"RetriesSurviveHandoffs", testRetriesSurviveHandoffs},
+		{"RetryOfALostWriteIsAppliedAgain", testRetryOfALostWriteIsAppliedAgain},
 		{"CutoverRebuildAndRollback", testCutoverRebuildAndRollback},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -234,6 +235,35 @@ func testRetriesSurviveHandoffs(f *storeFixture) {
 		f.handOff(0)
 	}
 	insertAndRetryAll()
+	f.assertConverged()
+}
+
+func testRetryOfALostWriteIsAppliedAgain(f *storeFixture) {
+	stopTail := f.startTail()
+	f.insertRows(0, 2)
+	write, shard := newPut(0, 100, 0), f.Shards[0]
+	write.Request = change.RequestID{Session: [16]byte{1}, Sequence: 1}
+	join := func(previous uint64) change.Version {
+		state := f.getState(f.Total)
+		_, err := shard.Join(f.ctx, &change.Join{
+			Log: change.TotalLog, ReaderTerm: 1, Previous: previous, Position: state.Head, Owners: state.ListOwners()[:1],
+			Generation: f.topology.Generation, VoidsReceipts: true,
+		})
+		f.require(err)
+		return change.Version{Epoch: change.InitialEpoch, Position: state.Head}
+	}
+	// The shard has the receipt of a write that the total table lacks, and then rejoins its log.
+	lost := join(0)
+	f.require(shard.AddReceipts(f.ctx, &change.ReceiptPage{
+		Snapshots: []change.Snapshot{{Low: lost, High: lost}}, Generation: f.topology.Generation,
+		Receipts: []change.Receipt{{Request: write.Request, Result: change.WriteResult{Outcome: change.OutcomeUpdated, Version: lost}}},
+	}))
+	f.insertRows(2, 4)
+	join(lost.Position)
+	stopTail()
+	f.startSplit()
+	f.handOff(0)
+	f.write(write, change.OutcomeCreated)
 	f.assertConverged()
 }
 

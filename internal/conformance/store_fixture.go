@@ -83,16 +83,18 @@ func (f *storeFixture) listRows(shards ...int) []change.Row {
 }
 
 // startTail retains the total table's log and tails it until the test ends, as a reader does before the first chunk (R3).
-func (f *storeFixture) startTail() {
+func (f *storeFixture) startTail() (stop func()) {
 	f.require(f.Total.Retain(f.ctx, 0))
 	head := f.getState(f.Total).Head
 	ctx, cancel := context.WithCancel(f.ctx)
 	var tail sync.WaitGroup
-	f.Cleanup(func() {
+	stop = func() {
 		cancel()
 		tail.Wait()
-	})
+	}
+	f.Cleanup(stop)
 	tail.Go(func() { _ = f.Total.Tail(ctx, head, func(change.Page) error { return nil }) })
+	return stop
 }
 
 // startSplit runs every reader and the copy until the test ends, and waits until all stores are complete.

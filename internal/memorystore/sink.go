@@ -3,6 +3,7 @@ package memorystore
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -49,7 +50,14 @@ func (s *Store) storeRecord(record *change.Record) {
 	}
 }
 
+func (s *Store) deleteVoidedReceipts() {
+	for _, shard := range s.state.TakeVoidedReceipts() {
+		maps.DeleteFunc(s.receipts, func(key receiptKey, _ change.Receipt) bool { return key.shard == shard })
+	}
+}
+
 func (s *Store) storeReceipt(receipt change.Receipt) {
+	s.deleteVoidedReceipts()
 	key := receiptKey{receipt.Shard, receipt.Request.Session}
 	if stored, found := s.receipts[key]; !found || receipt.Supersedes(&stored) {
 		s.receipts[key] = receipt

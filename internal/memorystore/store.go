@@ -94,6 +94,7 @@ func (s *Store) readState(ctx context.Context, targets []change.ShardVersion, ac
 func (s *Store) commit(ctx context.Context, targets []change.ShardVersion, action func() error) error {
 	return s.readState(ctx, targets, func() error {
 		defer s.notifyWaiters()
+		defer s.deleteVoidedReceipts()
 		return action()
 	})
 }

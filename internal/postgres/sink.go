@@ -34,6 +34,9 @@ func (s *Store) Join(ctx context.Context, join *change.Join) (result change.Batc
 			}
 		}
 		s.heldRows.queueShardRemoval(t.batch, invalidated)
+		if voided := t.state.TakeVoidedReceipts(); len(voided) > 0 {
+			t.batch.Queue(s.expand("DELETE FROM {meta}.receipt WHERE shard = ANY($1)"), voided)
+		}
 		return err
 	})
 	return result, err

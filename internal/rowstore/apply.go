@@ -24,6 +24,8 @@ type applyScratch struct {
 	lastIndex uint64
 	// isFilling means that the table is a shard whose copy is not complete. It will not evaluate writes soon, so it caches no row.
 	isFilling bool
+	// needsDrain means that lookups must see the current call's batch once the call ends.
+	needsDrain bool
 	// err is the first storage error of the current call.
 	err error
 }
@@ -47,6 +49,7 @@ func (t *table) Apply(commands []replication.Command, lastIndex uint64) error {
 			// The leader decoded the command before it proposed it, and replicas of its release apply it.
 			t.checkStorage(fmt.Errorf("this release cannot decode a command: %w", commands[i].Err))
 		}
+		t.deleteVoidedReceipts()
 		t.floorHold.RecordResult(commands[i].Err)
 	}
 	t.rows.returnBuffers(pooled)
@@ -76,6 +79,10 @@ func (t *table) finishApply(lastIndex uint64) error {
 		}
 	}
 	t.publish()
+	if t.scratch.needsDrain {
+		t.scratch.needsDrain = false
+		return t.drainBuffers()
+	}
 	return t.commitIfFull()
 }
 

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -107,6 +109,7 @@ func (t *table) findReceipt(shard int, session [16]byte) (change.Receipt, bool) 
 
 // putReceipt replaces the receipt of a session. An entry in the map hides, and outlives, an older one in the overflow.
 func (t *table) putReceipt(receipt *change.Receipt) {
+	t.deleteVoidedReceipts()
 	key, entry := splitReceipt(receipt, t.receipts.generation)
 	s := &t.sessions
 	hasRoom := len(s.entries) < s.capacity
@@ -121,26 +124,51 @@ func (t *table) putReceipt(receipt *change.Receipt) {
 	}
 }
 
+func (t *table) deleteVoidedReceipts() {
+	shards := t.state.TakeVoidedReceipts()
+	if len(shards) == 0 {
+		return
+	}
+	isVoided := func(key sessionKey, _ sessionEntry) bool { return slices.Contains(shards, int(key.shard)) }
+	maps.DeleteFunc(t.sessions.entries, isVoided)
+	t.rewriteJournal()
+	// The store does not own these shards, so it looks up no session of theirs before the batch is committed.
+	for age, count := range t.receipts.overflowCounts {
+		for i := 0; i < len(shards) && count > 0; i++ {
+			generation, shard := t.receipts.generation-uint32(age), uint32(shards[i])
+			start := appendOverflowKey(nil, t.id, generation, sessionKey{shard: shard})
+			end := appendOverflowKey(nil, t.id, generation, sessionKey{shard: shard + 1})
+			_ = t.buffers.active.batch.DeleteRange(start, end, nil)
+			t.scratch.needsDrain = true
+		}
+	}
+}
+
 func (t *table) addToJournal(receipt *change.Receipt, generation uint32) {
 	receipt.Encode(&t.sessions.journal)
 	t.sessions.journal.Uvarint(uint64(generation))
 	t.receipts.journaledCount++
 }
 
-// journalReceipts adds the new receipts to the batch. A rewritten journal overwrites the old one's slots.
+// journalReceipts adds the new receipts to the batch.
 func (t *table) journalReceipts() {
-	s := &t.sessions
-	if t.receipts.journaledCount > int64(journalGrowth*len(s.entries)+minJournaledCount) {
-		t.receipts.slotCount, t.receipts.journaledCount, s.journal.Buffer = 0, 0, s.journal.Buffer[:0]
-		for key, entry := range s.entries {
-			receipt := joinReceipt(key, entry)
-			if t.addToJournal(&receipt, entry.generation); len(s.journal.Buffer) >= 32<<10 {
-				t.writeJournalSlot()
-			}
-		}
+	if t.receipts.journaledCount > int64(journalGrowth*len(t.sessions.entries)+minJournaledCount) {
+		t.rewriteJournal()
 	}
-	if len(s.journal.Buffer) > 0 {
+	if len(t.sessions.journal.Buffer) > 0 {
 		t.writeJournalSlot()
+	}
+}
+
+// rewriteJournal overwrites the old journal's slots.
+func (t *table) rewriteJournal() {
+	s := &t.sessions
+	t.receipts.slotCount, t.receipts.journaledCount, s.journal.Buffer = 0, 0, s.journal.Buffer[:0]
+	for key, entry := range s.entries {
+		receipt := joinReceipt(key, entry)
+		if t.addToJournal(&receipt, entry.generation); len(s.journal.Buffer) >= 32<<10 {
+			t.writeJournalSlot()
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/recovery"
 )
@@ -101,7 +102,7 @@ func (f *follower) joinAtHead(
 	options := &f.reader.options
 	join := &change.Join{
 		Log: options.Log, ReaderTerm: options.Term, Previous: previous, Position: logState.Head,
-		Generation: options.Topology.Generation,
+		Generation: options.Topology.Generation, VoidsReceipts: options.Version.IsActive(clusterversion.V2),
 	}
 	for i := range logState.Shards {
 		if shard := &logState.Shards[i]; f.target.Holds(shard.Shard) {

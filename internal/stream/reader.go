@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/recovery"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
@@ -41,6 +42,7 @@ type Options struct {
 	SpoolBytes int64
 	// IsPaused reports whether the operator has paused a sink. It is called before every batch. Nil means never.
 	IsPaused func(targetName string) bool
+	Version  *clusterversion.Gate
 	Logger   *slog.Logger
 	// Metrics has the reader's collector while Run runs. Readers of different logs may share it.
 	Metrics prometheus.Registerer
