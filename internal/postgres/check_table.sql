@@ -1,18 +1,21 @@
 -- Follows pgtable.BuildUsedTypes, and selects the Problems of the user's table, whose OID is $1. $2 is the shard key.
 SELECT true, format('table %s %s', c.oid::regclass, text), fix FROM pg_class c, LATERAL (VALUES
-  (relkind <> 'r' OR EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent)),
-    'is not a plain table: partitions, inheritance and views are not supported', 'split a plain table'),
+  (relkind NOT IN ('r', 'p'), 'is neither a plain nor a partitioned table', 'split a table whose rows are stored in this database'),
+  (c.oid = $1 AND relispartition, 'is a partition', format('split table %s', pg_partition_root(c.oid))),
+  (relkind = 'r' AND NOT relispartition AND EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent)),
+    'uses inheritance, under which no primary key holds', 'split a plain or a partitioned table'),
   (relpersistence <> 'p', 'is not logged', format('ALTER TABLE %s SET LOGGED', c.oid::regclass)),
   (NOT pg_has_role(relowner, 'USAGE'), 'belongs to another role', format('GRANT %s TO %I', relowner::regrole, current_user)),
-  (row_security_active(c.oid), 'has row security that would hide rows from the copy',
+  (c.oid = $1 AND row_security_active(c.oid), 'has row security that would hide rows from the copy',
     format('ALTER ROLE %I BYPASSRLS', current_user)),
   (EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid), 'has rules', format('DROP RULE ... ON %s', c.oid::regclass))
-) AS problem(is_present, text, fix) WHERE c.oid = $1 AND is_present
+) AS problem(is_present, text, fix)
+WHERE c.oid = ANY($1::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree($1::oid))) AND is_present
 
-UNION ALL SELECT true, format('primary key %I is deferrable, so the log can show two rows with one key', conname),
-  format('ALTER TABLE %s DROP CONSTRAINT %I, ADD CONSTRAINT %2$I %s', conrelid::regclass, conname,
-    regexp_replace(pg_get_constraintdef(oid), ' DEFERRABLE( INITIALLY DEFERRED)?$', ''))
-FROM pg_constraint WHERE conrelid = $1 AND contype = 'p' AND condeferrable
+UNION ALL SELECT false, format('primary key %I is deferrable, so updates and deletes that reach a new partition fail '
+    'until a splitter has set its replica identity', conname),
+  'run ALTER TABLE ... REPLICA IDENTITY FULL on each new partition, in the transaction that adds it'
+FROM pg_constraint JOIN pg_partitioned_table ON partrelid = conrelid WHERE conrelid = $1 AND contype = 'p' AND condeferrable
 
 UNION ALL SELECT true,
   format('shard key %I has a nondeterministic collation, so equal values can belong to different shards', attname),
@@ -33,4 +36,5 @@ GROUP BY column_name
 
 UNION ALL SELECT true, format('trigger %I would fire a second time for the rows that the shards send back', tgname),
   format('ALTER TABLE %s ENABLE TRIGGER %I', tgrelid::regclass, tgname)
-FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal AND tgenabled IN ('A', 'R') AND tgname NOT LIKE 'tablesplit\_%'
+FROM pg_trigger WHERE tgrelid = ANY($1::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree($1::oid))) AND tgparentid = 0
+  AND NOT tgisinternal AND tgenabled IN ('A', 'R') AND tgname NOT LIKE 'tablesplit\_%'

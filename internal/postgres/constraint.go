@@ -22,17 +22,20 @@ type constraint struct {
 	IsDeferrable              bool
 }
 
-// constrainedRelations selects the table with OID $1 and its partitions.
-const constrainedRelations = "SELECT $1::oid UNION SELECT relid FROM pg_partition_tree($1::oid)"
+// tableRelations selects the table with OID $1 and its partitions.
+const tableRelations = "SELECT $1::oid UNION SELECT relid FROM pg_partition_tree($1::oid)"
 
 const hasDeferrableConstraintQuery = `SELECT EXISTS (SELECT FROM pg_index
-  WHERE indrelid = ANY(ARRAY(` + constrainedRelations + `)) AND NOT indimmediate)`
+  WHERE indrelid = ANY(ARRAY(` + tableRelations + `)) AND NOT indimmediate)`
+
+// partitionBounds is the name of the constraint that a row violates if the table has no partition for it.
+const partitionBounds = "the bounds of the partitions"
 
 const constraintsQuery = `
 SELECT name, relation::regclass::text, format('(%s) AND (%s)', predicate,
     coalesce(CASE WHEN relation <> $1 THEN pg_get_partition_constraintdef(relation) END, 'true')),
   expressions, operators, nulls_conflict, is_deferrable
-FROM (` + constrainedRelations + `) relations(relation), LATERAL (
+FROM (` + tableRelations + `) relations(relation), LATERAL (
   SELECT format('constraint "%s"', c.relname), coalesce(pg_get_expr(indpred, indrelid), 'true'),
     parts.*, indnullsnotdistinct, NOT indimmediate
   FROM pg_index JOIN pg_class c ON c.oid = indexrelid, LATERAL (
@@ -53,6 +56,11 @@ FROM (` + constrainedRelations + `) relations(relation), LATERAL (
   UNION ALL
   SELECT format('NOT NULL of column "%s"', attname), format('num_nulls(%I) = 1', attname), NULL, NULL, false, false
   FROM pg_attribute WHERE attrelid = relation AND relation = $1 AND attnum > 0 AND attnotnull
+  UNION ALL
+  SELECT '` + partitionBounds + `', format('NOT (%s)', coalesce((SELECT string_agg(coalesce(
+      pg_get_partition_constraintdef(relid), 'true'), ' OR ') FROM pg_partition_tree($1::oid) WHERE isleaf), 'false')),
+    NULL, NULL, false, false
+  FROM pg_class WHERE oid = relation AND relation = $1 AND relkind = 'p'
 ) found(name, predicate, expressions, operators, nulls_conflict, is_deferrable)`
 
 // listConstraints reads the catalog each time, because the application can add a constraint at any moment.

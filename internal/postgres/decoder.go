@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/jackc/pglogrepl"
@@ -15,12 +16,13 @@ import (
 
 // decoder turns pgoutput messages into records. logHead describes the markers and probes among them.
 type decoder struct {
-	store    *Store
-	bound    *binding
-	changes  *pgtable.ChangeParser
-	pages    *pager
-	progress *progressReporter
-	feedback *slotFeedback
+	store      *Store
+	bound      *binding
+	changes    *pgtable.ChangeParser
+	pages      *pager
+	progress   *progressReporter
+	feedback   *slotFeedback
+	partitions partitionChecker
 
 	// epochs has each shard's epoch at the last marker, indexed by shard.
 	epochs []uint32
@@ -33,6 +35,8 @@ type decoder struct {
 	kind          byte
 	// requested are the changes of a row API transaction, until its marker assigns their positions.
 	requested []pgtable.Change
+	// uncommitted are the plain SQL changes to a table with a deferrable primary key.
+	uncommitted pgtable.NetChanges
 }
 
 func (d *decoder) decode(ctx context.Context, data []byte) error {
@@ -42,7 +46,9 @@ func (d *decoder) decode(ctx context.Context, data []byte) error {
 	switch pglogrepl.MessageType(data[0]) {
 	case pglogrepl.MessageTypeInsert, pglogrepl.MessageTypeUpdate, pglogrepl.MessageTypeDelete:
 		return d.decodeChange(ctx, data)
-	case pglogrepl.MessageTypeCommit, pglogrepl.MessageTypeOrigin, pglogrepl.MessageTypeType:
+	case pglogrepl.MessageTypeCommit:
+		return d.uncommitted.Drain(func(changes []pgtable.Change) error { return d.addPlainChanges(ctx, changes) })
+	case pglogrepl.MessageTypeOrigin, pglogrepl.MessageTypeType:
 		return nil
 	case pglogrepl.MessageTypeStreamAbort:
 		// PostgreSQL 18 sends this for a subtransaction of a large aborted transaction, of which it has sent no change.
@@ -97,15 +103,38 @@ func (d *decoder) decodeChange(ctx context.Context, data []byte) error {
 	if d.kind == messageReplicated || d.pages.position == 0 && d.kind != messageRequests {
 		return nil
 	}
+	if isPartOfTable, err := d.partitions.checkRelation(ctx, pgtable.GetRelationID(data), d.transactionID); err != nil {
+		return err
+	} else if !isPartOfTable {
+		return d.dropSlot(ctx, "a change of a partition that was detached or dropped since")
+	}
 	changes, err := d.changes.Parse(data)
-	if err != nil {
+	if errors.Is(err, pgtable.ErrNarrowIdentity) && d.bound.Table.PartitionKey != "" {
+		return d.dropSlot(ctx, "a change of a new partition from before its replica identity was set")
+	} else if err != nil {
 		return d.halt("has a change that cannot be read: "+err.Error(), d.store.getResumeAdvice())
 	}
 	if d.kind == messageRequests {
 		d.requested = append(d.requested, changes...)
 		return nil
 	}
-	return d.addPlainChanges(ctx, changes)
+	if !d.bound.Table.HasDeferrableKey() {
+		return d.addPlainChanges(ctx, changes)
+	}
+	for _, plain := range changes {
+		if err := d.uncommitted.Add(plain); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropSlot makes the sinks rejoin and be repaired, because the log has something that cannot be replayed.
+func (d *decoder) dropSlot(ctx context.Context, cause string) error {
+	if err := (logHead{d.store, d.store.applicationPool}).execute(ctx, "SELECT {meta}.drop_slot()"); err != nil {
+		return err
+	}
+	return failure.New(failure.Truncated, "the log of %s has %s", d.store.name, cause)
 }
 
 func (d *decoder) addPlainChanges(ctx context.Context, changes []pgtable.Change) error {

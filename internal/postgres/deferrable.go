@@ -34,7 +34,7 @@ const otherWritersQuery = `
 WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
 SELECT array_agg(DISTINCT virtualtransaction), coalesce(max(pid), 0),
   EXISTS (SELECT FROM locks WHERE CASE WHEN NOT granted THEN pg_backend_pid() = ANY(pg_blocking_pids(pid)) END)
-FROM locks WHERE mode = 'RowExclusiveLock' AND granted AND relation = ANY(ARRAY(` + constrainedRelations + `))
+FROM locks WHERE mode = 'RowExclusiveLock' AND granted AND relation = ANY(ARRAY(` + tableRelations + `))
   AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
   AND ($3::text[] IS NULL OR virtualtransaction = ANY($3))
   AND virtualtransaction <> ALL(ARRAY(SELECT virtualtransaction FROM locks

@@ -37,7 +37,9 @@ DECLARE
   enum_labels_now text[] := ARRAY({used_types}
     SELECT DISTINCT oid || ' ' || enumlabel FROM used JOIN pg_enum ON enumtypid = type ORDER BY 1);
 BEGIN
-  SELECT relfilenode, (SELECT string_agg(xmin::text, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)
+  -- A partitioned table has no file, and a rewrite changes that of every partition.
+  SELECT (SELECT relfilenode FROM {meta}.list_relations() JOIN pg_class ON oid = relation WHERE relkind = 'r' ORDER BY oid LIMIT 1),
+    (SELECT string_agg(xmin::text, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)
     INTO file_node_now, column_versions_now FROM pg_class c WHERE oid = to_regclass({table_literal});
   IF description_now <> expected.description THEN
     RETURN format('was altered from %s to %s', expected.description, description_now);
@@ -47,7 +49,8 @@ BEGIN
     RETURN 'was rewritten by ALTER TABLE';
   ELSIF NOT enum_labels_now @> expected.enum_labels THEN
     RETURN 'has an enum value that was renamed';
-  ELSIF EXISTS (SELECT FROM pg_inherits WHERE inhparent = to_regclass({table_literal})) THEN
+  ELSIF EXISTS (SELECT FROM pg_inherits JOIN pg_class ON oid = inhparent AND relkind = 'r'
+    WHERE inhparent = to_regclass({table_literal})) THEN
     RETURN 'has a child by inheritance, whose rows cannot be split';
   ELSIF (file_node_now, column_versions_now, enum_labels_now, identities_now)
     IS DISTINCT FROM (expected.file_node, expected.column_versions, expected.enum_labels, expected.identities) THEN
@@ -63,7 +66,9 @@ DECLARE
   is_altered boolean := {meta}.find_alteration() IS NOT NULL;
 BEGIN
   UPDATE {meta}.store SET description = {meta}.describe_table(), file_node = NULL, enum_labels = NULL, identities = NULL,
-    needs_repair = needs_repair OR is_altered;
+    needs_repair = needs_repair OR is_altered, has_unlogged_rows = has_unlogged_rows
+      OR (partition_links <> ARRAY(SELECT link FROM {meta}.list_relations() ORDER BY relation)) IS TRUE;
+  PERFORM {meta}.accept_partitions();
   PERFORM {meta}.find_alteration();
 END
 $body$;

@@ -129,7 +129,8 @@ END
 $body$;
 
 CREATE OR REPLACE FUNCTION {meta}.is_fence_enabled() RETURNS boolean LANGUAGE sql STABLE AS $body$
-  SELECT count(*) = 4 FROM pg_trigger WHERE tgrelid = to_regclass({table_literal}) AND tgname LIKE 'tablesplit\_%' AND tgenabled = 'A'
+  SELECT count(*) FILTER (WHERE link = 'root') = 4 AND bool_and(tgenabled = 'A')
+  FROM {meta}.list_relations() JOIN pg_trigger ON tgrelid = relation WHERE tgname LIKE 'tablesplit\_%'
 $body$;
 
 -- The table lock waits for every transaction that has written without the triggers.
@@ -143,8 +144,15 @@ BEGIN
     -- A WHEN clause is prepared for each statement. These two spare the copy, and each update, a call per row.
     CREATE OR REPLACE TRIGGER tablesplit_insert AFTER INSERT ON {table} FOR EACH ROW
       WHEN (current_setting('tablesplit.writer', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0) EXECUTE FUNCTION {meta}.check_row();
-    CREATE OR REPLACE TRIGGER tablesplit_update AFTER UPDATE ON {table} FOR EACH ROW
-      WHEN (OLD.{shard_key} <> NEW.{shard_key}) EXECUTE FUNCTION {meta}.check_row();
+    IF EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = {table_literal}::regclass) THEN
+      -- A new partition has only the row triggers until fence_partitions() has run.
+      CREATE OR REPLACE TRIGGER tablesplit_update AFTER UPDATE OR DELETE ON {table} FOR EACH ROW
+        WHEN (current_setting('tablesplit.writer', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0)
+        EXECUTE FUNCTION {meta}.check_row();
+    ELSE
+      CREATE OR REPLACE TRIGGER tablesplit_update AFTER UPDATE ON {table} FOR EACH ROW
+        WHEN (OLD.{shard_key} <> NEW.{shard_key}) EXECUTE FUNCTION {meta}.check_row();
+    END IF;
     ALTER TABLE {table} ENABLE ALWAYS TRIGGER tablesplit_insert, ENABLE ALWAYS TRIGGER tablesplit_update;
   ELSE
     CREATE OR REPLACE TRIGGER tablesplit_begin BEFORE INSERT OR UPDATE OR DELETE ON {table} EXECUTE FUNCTION {meta}.begin_statement();
@@ -154,6 +162,7 @@ BEGIN
   CREATE OR REPLACE TRIGGER tablesplit_statement AFTER INSERT OR UPDATE OR DELETE ON {table} EXECUTE FUNCTION {meta}.check_statement();
   CREATE OR REPLACE TRIGGER tablesplit_truncate BEFORE TRUNCATE ON {table} EXECUTE FUNCTION {meta}.check_truncate();
   ALTER TABLE {table} ENABLE ALWAYS TRIGGER tablesplit_statement, ENABLE ALWAYS TRIGGER tablesplit_truncate;
+  PERFORM {meta}.fence_partitions();
   UPDATE {meta}.store SET has_fence = true;
 END
 $body$;
@@ -166,4 +175,5 @@ $body$;
 
 REVOKE ALL ON FUNCTION {meta}.check_unrouted, {meta}.check_statement, {meta}.check_truncate, {meta}.install_fence, {meta}.drain_writers FROM PUBLIC;
 -- These run as the application, and ALTER DEFAULT PRIVILEGES may have removed the usual grant.
-GRANT EXECUTE ON FUNCTION {meta}.compute_shard, {meta}.check_shard, {meta}.check_key, {meta}.normalize_key TO PUBLIC;
+GRANT EXECUTE ON FUNCTION {meta}.compute_shard, {meta}.check_shard, {meta}.check_key, {meta}.normalize_key,
+  {meta}.check_row TO PUBLIC;

@@ -39,11 +39,16 @@ func (s *Store) CheckHandoff(ctx context.Context, request handoff.Request) error
 	if !request.DryRun {
 		relaxedConstraints{s}.invalidateOrLog(ctx)
 	}
-	return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error { return requireUnaltered(ctx, s, connection) })
+	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+		return requireUnaltered(ctx, s, connection, bound)
+	})
 }
 
 // requireUnaltered refuses a new write side whose rows an alteration has changed.
-func requireUnaltered(ctx context.Context, s *Store, connection *pgx.Conn) error {
+func requireUnaltered(ctx context.Context, s *Store, connection *pgx.Conn, bound *binding) error {
+	if err := followPartitions(ctx, s, bound); err != nil {
+		return err
+	}
 	var alteration *string
 	var needsRepair bool
 	err := connection.QueryRow(ctx, s.expand("SELECT {meta}.find_alteration(), needs_repair FROM {meta}.store")).
@@ -78,7 +83,7 @@ func (g *handoffGuard) checkCutover(ctx context.Context, request handoff.Request
 	if err := g.inspectTotal(ctx, plan, request.RelaxConstraints); err != nil {
 		return err
 	}
-	if err := inspectShards(ctx, plan, peers); err != nil {
+	if err := inspectShards(ctx, plan, peers, request.DryRun); err != nil {
 		return err
 	}
 	if reasons := plan.listReasons(request.RelaxConstraints); len(reasons) > 0 {
@@ -138,7 +143,7 @@ func (g *handoffGuard) inspectTotal(ctx context.Context, plan *cutoverPlan, rela
 	})
 }
 
-func inspectShards(ctx context.Context, plan *cutoverPlan, peers []*Store) (err error) {
+func inspectShards(ctx context.Context, plan *cutoverPlan, peers []*Store, isDryRun bool) (err error) {
 	if len(peers) == 0 {
 		return nil
 	}
@@ -147,8 +152,13 @@ func inspectShards(ctx context.Context, plan *cutoverPlan, peers []*Store) (err 
 	}
 	problems := make([][]Problem, len(peers))
 	err = forEachStore(peers, func(index int, peer *Store) error {
-		return peer.connectBound(ctx, peer.sinkPool, func(connection *pgx.Conn, _ *binding) (err error) {
-			if err = requireUnaltered(ctx, peer, connection); err == nil {
+		if !isDryRun {
+			if err := retryWhileLocked(ctx, func() error { return mirrorPartitions(ctx, peer) }); err != nil {
+				return err
+			}
+		}
+		return peer.connectBound(ctx, peer.sinkPool, func(connection *pgx.Conn, bound *binding) (err error) {
+			if err = requireUnaltered(ctx, peer, connection, bound); err == nil {
 				problems[index], err = tableDefinition{peer}.compare(ctx, connection, plan.blueprint)
 			}
 			return err

@@ -48,6 +48,9 @@ func checkReplicaIdentity(
 	}
 	cause := strings.Join(obstacles, " and ") + " rules out REPLICA IDENTITY FULL, so "
 	switch {
+	case table.HasDeferrableKey():
+		return []Problem{{IsBlocking: true, Message: cause + "the log cannot tell apart two rows with one deferrable key",
+			Fix: "make the primary key NOT DEFERRABLE or the column STORED, or publish every column"}}, nil
 	case !hasKeyIndex:
 		return []Problem{
 			{

@@ -31,7 +31,7 @@ var (
 )
 
 // sharedScripts run after metadataScript and captureScript, and on a store of an earlier release. Each is idempotent.
-var sharedScripts = []string{definitionScript, heldRowScript}
+var sharedScripts = []string{partitionScript, definitionScript, heldRowScript}
 
 // install adds the metadata schema and the publication, and creates the table of a shard or a combined copy.
 func (s *Store) install(ctx context.Context, needsSplit bool) error {
@@ -116,6 +116,7 @@ func (s *Store) expandScript(ctx context.Context, connection *pgx.Conn, script s
 		"{meta_literal}", pgtable.QuoteLiteral(s.metadata), "{publication_options}", publicationOptions,
 		"{shard_count}", fmt.Sprint(s.options.ShardCount), "{is_shard}", fmt.Sprint(s.options.Log >= 0),
 		"{shard_key}", pgtable.Quote(definition.ShardKey), "{key_names}", "ARRAY["+strings.Join(keyNames, ", ")+"]",
+		"{shard_key_literal}", pgtable.QuoteLiteral(definition.ShardKey),
 		"{used_types}", pgtable.BuildUsedTypes("to_regclass("+pgtable.QuoteLiteral(table)+")"),
 		"{full_identity_obstacles}", buildFullIdentityObstacles("to_regclass("+pgtable.QuoteLiteral(table)+")"),
 		"{text_settings}", pgtable.FormatTextSettings(" SET %s = '%s'"),
@@ -165,7 +166,7 @@ func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error
 	if s.hasLog() {
 		batch.Queue(s.expand("SELECT {meta}.restore_capture(), {meta}.restore_publication()"))
 	}
-	batch.Queue(s.expand("SELECT {meta}.find_alteration()"))
+	batch.Queue(s.expand("SELECT {meta}.accept_partitions(), {meta}.find_alteration()"))
 	state := change.NewState(s.options.Log, s.shards)
 	for i := range state.Shards {
 		shard := &state.Shards[i]

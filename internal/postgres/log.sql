@@ -135,28 +135,38 @@ $body$;
 
 -- Sets the smallest replica identity from which the reader gets whole rows, unless the present one suffices. A delete needs
 -- every key column. An update omits the values in the TOAST table that it leaves unchanged, so those need the whole old row.
+-- So does a deferrable primary key, under which only their values tell two rows apart. Each partition has an identity
+-- of its own, and a new one is expected to get TOAST values if another has them.
 CREATE OR REPLACE FUNCTION {meta}.widen_replica_identity() RETURNS void LANGUAGE plpgsql AS $body$
 DECLARE
+  leaf record;
   key_index record;
-  has_toast_data boolean;
-  identity "char";
   allows_full boolean := NOT EXISTS ({full_identity_obstacles});
+  needs_full boolean := allows_full AND EXISTS (SELECT FROM {meta}.list_relations()
+      WHERE (SELECT pg_relation_size(nullif(reltoastrelid, 0)) FROM pg_class WHERE oid = relation) > 0)
+    OR EXISTS (SELECT FROM pg_index WHERE indrelid = {table_literal}::regclass AND indisprimary AND NOT indimmediate);
 BEGIN
-  SELECT relreplident, coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0) > 0 INTO identity, has_toast_data
-    FROM pg_class WHERE oid = {table_literal}::regclass;
-  SELECT relname, identity = 'i' AND indisreplident OR identity = 'd' AND indisprimary AS is_identity INTO key_index
-    FROM pg_index JOIN pg_class c ON c.oid = indexrelid, LATERAL (SELECT array_agg(attname::text), bool_and(attnotnull AND attgenerated = '')
-      FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY(indkey[:indnkeyatts - 1])) columns(names, are_usable)
-    WHERE indrelid = {table_literal}::regclass AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL
-      AND are_usable AND names @> {key_names} AND NOT (has_toast_data AND allows_full)
-    ORDER BY is_identity DESC, indnkeyatts LIMIT 1;
-  IF NOT allows_full AND NOT FOUND THEN
-    RAISE 'table % cannot have REPLICA IDENTITY FULL, and lacks a unique index with its whole key', {table_literal}
-      USING ERRCODE = 'invalid_table_definition';
-  ELSIF NOT (identity = 'f' AND allows_full) AND key_index.is_identity IS NOT TRUE THEN
+  FOR leaf IN SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) AS name, relreplident AS identity
+    FROM {meta}.list_relations() JOIN pg_class ON oid = relation WHERE relkind = 'r' AND NOT (relreplident = 'f' AND allows_full)
+  LOOP
+    SELECT relname, leaf.identity = 'i' AND indisreplident OR leaf.identity = 'd' AND indisprimary AS is_identity INTO key_index
+      FROM pg_index JOIN pg_class c ON c.oid = indexrelid, LATERAL (SELECT array_agg(attname::text), bool_and(attnotnull AND attgenerated = '')
+        FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY(indkey[:indnkeyatts - 1])) columns(names, are_usable)
+      WHERE indrelid = leaf.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL
+        AND are_usable AND names @> {key_names} AND NOT needs_full
+      ORDER BY is_identity DESC, indnkeyatts LIMIT 1;
+    IF NOT allows_full AND NOT FOUND THEN
+      RAISE 'table % cannot have REPLICA IDENTITY FULL, and lacks a unique index with its whole key', leaf.name
+        USING ERRCODE = 'invalid_table_definition';
+    END IF;
+    CONTINUE WHEN key_index.is_identity;
     PERFORM {meta}.lock_table('ACCESS EXCLUSIVE');
-    EXECUTE format('ALTER TABLE %s REPLICA IDENTITY %s', {table_literal}, coalesce('USING INDEX ' || quote_ident(key_index.relname), 'FULL'));
-  END IF;
+    UPDATE {meta}.store SET undo = format('ALTER TABLE IF EXISTS %s REPLICA IDENTITY %s', leaf.name, coalesce(
+        (SELECT 'USING INDEX ' || quote_ident(relname) FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+          WHERE indrelid = leaf.oid AND indisreplident), CASE leaf.identity WHEN 'n' THEN 'NOTHING' ELSE 'DEFAULT' END)) || undo
+      WHERE NOT {is_shard} AND leaf.oid <> {table_literal}::regclass;
+    EXECUTE format('ALTER TABLE %s REPLICA IDENTITY %s', leaf.name, coalesce('USING INDEX ' || quote_ident(key_index.relname), 'FULL'));
+  END LOOP;
 END
 $body$;
 

@@ -60,8 +60,8 @@ func updateRows(ctx context.Context, s *Store, shards []int, modify func(*rowWri
 	return err
 }
 
-// isViolation reports whether err comes from a constraint of the table. A value that its domain rejects, or that has
-// no partition, needs a migration and can affect every row, so it stops the stream instead.
+// isViolation reports whether err comes from a constraint of the table. A value that its domain rejects
+// cannot even be sent as a row, so it stops the stream instead.
 func isViolation(err error) bool {
 	const notNullViolation, checkViolation, exclusionViolation = "23502", "23514", "23P01"
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
@@ -69,7 +69,7 @@ func isViolation(err error) bool {
 		return errors.Is(err, errDeferrableViolation)
 	}
 	return hasSQLState(err, uniqueViolation, exclusionViolation, checkViolation, notNullViolation) &&
-		serverError.TableName != "" && serverError.ConstraintName+serverError.ColumnName != ""
+		serverError.TableName != ""
 }
 
 // hasConcurrentWriters reports whether other logs or the application can write to the table during the transaction.

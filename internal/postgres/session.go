@@ -54,10 +54,12 @@ func newTailSession(ctx context.Context, store *Store, bound *binding, after uin
 		return receive(page)
 	}
 	return &tailSession{decoder: decoder{store: store, bound: bound, changes: bound.NewChangeParser(), pages: pages,
-		progress: progress, feedback: &slotFeedback{progress: progress}, epochs: make([]uint32, store.options.ShardCount)}}, nil
+		partitions: partitionChecker{store, bound, map[uint32]bool{}},
+		progress:   progress, feedback: &slotFeedback{progress: progress}, epochs: make([]uint32, store.options.ShardCount)}}, nil
 }
 
 func (t *tailSession) run(ctx context.Context) (err error) {
+	defer t.uncommitted.Reset()
 	// A deposed reader may be paused, and would then never give up the slot.
 	err = t.store.connect(ctx, t.store.sinkPool, func(connection *pgx.Conn) error {
 		_, err := connection.Exec(ctx, terminateSlotUser, t.bound.slotName)
@@ -95,7 +97,7 @@ func (t *tailSession) run(ctx context.Context) (err error) {
 func (t *tailSession) startReplication(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
-	arguments := []string{"proto_version '1'", fmt.Sprintf("binary '%t'", !t.decoder.bound.IsText), "messages 'true'", fmt.Sprintf("publication_names '%s'", t.store.metadata)}
+	arguments := []string{"proto_version '1'", fmt.Sprintf("binary '%t'", !t.bound.IsText), "messages 'true'", fmt.Sprintf("publication_names '%s'", t.store.metadata)}
 	options := pglogrepl.StartReplicationOptions{Mode: pglogrepl.LogicalReplication, PluginArgs: arguments}
 	if err := pglogrepl.StartReplication(ctx, t.connection, t.bound.slotName, 0, options); err != nil {
 		return err

@@ -23,7 +23,8 @@ func (s *Store) SplitRanges(ctx context.Context, targetBytes int) ([]change.KeyR
 		}
 		targetBytes = max(1, targetBytes)
 		rows, _ := v.connection.Query(ctx, fmt.Sprintf(`SELECT key FROM (
-				SELECT key, row_number() OVER (ORDER BY key) - 1 AS n, count(*) OVER () AS total, (SELECT pg_table_size($1::oid) / $2 + 1) AS range_count
+				SELECT key, row_number() OVER (ORDER BY key) - 1 AS n, count(*) OVER () AS total, 
+					(SELECT sum(pg_table_size(oid))::int8 / $2 + 1 FROM (`+tableRelations+`) relations(oid)) AS range_count
 				FROM (SELECT %s AS key FROM %s stored TABLESAMPLE SYSTEM ($3)) keys) sample
 			WHERE n > 0 AND n * range_count / total > (n - 1) * range_count / total ORDER BY key`, v.BuildKeyExpression("stored"), v.Table.QuotedName()),
 			v.Table.OID, targetBytes, min(100, 100*sampledBytesPerRange/float32(targetBytes)))

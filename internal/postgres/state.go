@@ -185,6 +185,12 @@ func (s *Store) readMarkedState(ctx context.Context, timeout time.Duration) (*ch
 	if err := s.connectMetadata(ctx, s.sinkPool, func(*pgx.Conn, *binding) error { return nil }); err != nil {
 		return state, ignoreNotInstalled(err)
 	}
+	// A sink that has passed Head must know of each earlier change of the partitions. The reader reports a fault.
+	if bound, err := s.bind(ctx, s.sinkPool, false); err == nil {
+		if err := followPartitions(ctx, s, bound); err != nil && !failure.Is(err, failure.Halted) {
+			return nil, err
+		}
+	}
 	for {
 		if _, err := (logHead{s, s.sinkPool}).markEnd(ctx, timeout); err != nil {
 			return nil, err

@@ -24,13 +24,15 @@ type statisticsSample struct {
 
 // statisticsQuery reads only the catalog and the server's counters, so it works before the store is installed.
 const statisticsQuery = `
-SELECT CASE WHEN pg_stat_get_live_tuples(oid) > 0 THEN pg_stat_get_live_tuples(oid) ELSE greatest(reltuples, 0)::int8 END,
-  pg_table_size(oid), pg_total_relation_size(oid),
-  pg_stat_get_tuples_inserted(oid) + pg_stat_get_tuples_updated(oid) + pg_stat_get_tuples_deleted(oid),
+SELECT sum(CASE WHEN relkind = 'p' THEN 0 WHEN pg_stat_get_live_tuples(oid) > 0 THEN pg_stat_get_live_tuples(oid)
+    ELSE greatest(reltuples, 0)::int8 END)::int8,
+  sum(pg_table_size(oid))::int8, sum(pg_total_relation_size(oid))::int8,
+  sum(pg_stat_get_tuples_inserted(oid) + pg_stat_get_tuples_updated(oid) + pg_stat_get_tuples_deleted(oid))::int8,
   (pg_current_wal_lsn() - '0/0')::int8,
   coalesce((SELECT max(pg_current_wal_lsn() - restart_lsn)::int8 FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, $2)), 0),
   greatest(pg_size_bytes(current_setting('max_slot_wal_keep_size')), 0)
-FROM pg_class WHERE oid = to_regclass($1)`
+FROM pg_class WHERE oid = ANY(to_regclass($1) || ARRAY(SELECT relid FROM pg_partition_tree(to_regclass($1))))
+HAVING count(*) > 0`
 
 // GetStatistics implements change.Sink. Only an owner's statistics pace the copy, so another store's may be a second old.
 func (s *Store) GetStatistics(ctx context.Context) (change.Statistics, error) {

@@ -106,14 +106,11 @@ func TestShardsKeepSequenceIncrement(t *testing.T) {
 	s.assertQuery(s.shards[0], "SELECT abs(nextval('orders_id_seq') - nextval('orders_id_seq'))", "50")
 }
 
-func TestPartitionsAreRefused(t *testing.T) {
-	t.Parallel()
-	server := requireServer(t, getSharedServer)
-	for _, table := range []string{"events", "events_all"} {
-		s := newSource(t, server, "CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE events_all PARTITION OF events DEFAULT")
-		if err := s.openStores(server, table, "id").total.Prepare(s.ctx, nil); !failure.Is(err, failure.Halted) || !strings.Contains(err.Error(), "partitions") {
-			t.Fatalf("Prepare of %s returned error %v, expected Halted with the cause", table, err)
-		}
+func TestSinglePartitionIsRefused(t *testing.T) {
+	s := newSplit(t, "events_all", "id",
+		"CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE events_all PARTITION OF events DEFAULT")
+	if err := s.total.Prepare(s.ctx, nil); !failure.Is(err, failure.Halted) || !strings.Contains(err.Error(), "is a partition") {
+		t.Fatalf("Prepare returned error %v, expected Halted with the cause", err)
 	}
 }
 
@@ -228,12 +225,12 @@ func TestShardsKeepRowSecurity(t *testing.T) {
 
 func TestCheckRefusesAmbiguousKeys(t *testing.T) {
 	s := newSplit(t, "parcels", "tenant", `
-		CREATE TABLE parcels (id int PRIMARY KEY DEFERRABLE, tenant text NOT NULL);
+		CREATE TABLE parcels (id int PRIMARY KEY, tenant text NOT NULL);
 		DO $$ BEGIN
 			CREATE COLLATION ignores_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
 			ALTER TABLE parcels ALTER tenant TYPE text COLLATE ignores_case;
 		EXCEPTION WHEN feature_not_supported THEN END $$`)
-	expectedCount := s.queryText(s.source, "SELECT 1 + count(*) FROM pg_collation WHERE collname = 'ignores_case'")
+	expectedCount := s.queryText(s.source, "SELECT count(*) FROM pg_collation WHERE collname = 'ignores_case'")
 	problems, err := s.total.Check(s.ctx)
 	requireNoError(t, err)
 	problems = slices.DeleteFunc(problems, func(problem postgres.Problem) bool { return !problem.IsBlocking })

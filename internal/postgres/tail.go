@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +22,8 @@ const (
 	heartbeatInterval   = time.Second
 )
 
-const widenReplicaIdentity = "SELECT {meta}.widen_replica_identity()"
+// extendCapture adapts the table to its first TOAST value, and to new partitions.
+const extendCapture = "SELECT {meta}.widen_replica_identity(), {meta}.fence_partitions()"
 
 // Tail starts another session after these.
 var (
@@ -39,6 +41,12 @@ func (s *Store) Tail(ctx context.Context, after uint64, receive func(change.Page
 	var delivered atomic.Uint64
 	var receiveErr error
 	delivered.Store(after)
+	// The reader's lease makes this the one process that looks after a shard's partitions.
+	ctx, cancel := context.WithCancel(ctx)
+	var mirror sync.WaitGroup
+	mirror.Go(func() { mirrorPartitionsContinuously(ctx, s) })
+	defer mirror.Wait()
+	defer cancel()
 	for {
 		err := s.waitWhileDormant(ctx, delivered.Load())
 		if err == nil {
@@ -68,7 +76,7 @@ func (s *Store) waitWhileDormant(ctx context.Context, position uint64) error {
 				return err
 			}
 			// The copy and the stream can give a shard its first TOAST value.
-			if err := (logHead{s, s.sinkPool}).execute(ctx, widenReplicaIdentity); err != nil && !hasSQLState(err, lockNotAvailable) {
+			if err := (logHead{s, s.sinkPool}).execute(ctx, extendCapture); err != nil && !hasSQLState(err, lockNotAvailable) {
 				return err
 			}
 			if err := s.renewSlot(ctx); err != nil && !hasSQLState(err, lockNotAvailable) {
@@ -117,6 +125,9 @@ func (s *Store) tailSlot(ctx context.Context, delivered *atomic.Uint64, receive 
 func (s *Store) checkDescription(ctx context.Context) error {
 	var needsRepair bool
 	err := s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+		if err := followPartitions(ctx, s, bound); err != nil {
+			return err
+		}
 		var alteration *string
 		const query = "SELECT coalesce({meta}.find_alteration(), {meta}.find_capture_fault()), needs_repair FROM {meta}.store"
 		err := connection.QueryRow(ctx, s.expand(query)).Scan(&alteration, &needsRepair)
@@ -152,7 +163,7 @@ func (s *Store) runHeartbeat(ctx context.Context, delivered *atomic.Uint64, requ
 			err = logHead{s, s.sinkPool}.execute(ctx, "SELECT {meta}.append_anchor($1, $2)", numberingID, count%quietIntervalCount == 0)
 		}
 		if err == nil && time.Since(lastLockFailure) >= lockRetryInterval {
-			if err = (logHead{s, s.sinkPool}).execute(ctx, widenReplicaIdentity); hasSQLState(err, lockNotAvailable) {
+			if err = (logHead{s, s.sinkPool}).execute(ctx, extendCapture); hasSQLState(err, lockNotAvailable) {
 				lastLockFailure = time.Now()
 			}
 		}

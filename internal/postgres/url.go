@@ -48,5 +48,6 @@ func connectToURL(ctx context.Context, address string) (*pgx.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	parsed.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
 	return pgx.ConnectConfig(ctx, parsed.ConnConfig)
 }

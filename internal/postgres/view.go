@@ -70,7 +70,11 @@ func (s *Store) read(ctx context.Context, purpose readPurpose, use func(*view) e
 		if high, err = v.requestHigh(ctx); err != nil {
 			return err
 		}
-		return use(v)
+		if err := use(v); err != nil || purpose == readForMetadata {
+			return err
+		}
+		// Otherwise the rows of a partition that is attached only briefly could be copied, and never repaired.
+		return followPartitions(ctx, s, v.binding)
 	})
 	findHigh := sync.OnceValues(func() (uint64, error) { return head.awaitProbe(ctx, high) })
 	for i := 0; i < len(v.snapshots) && err == nil; i++ {

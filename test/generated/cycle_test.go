@@ -42,6 +42,7 @@ func runCycle(t *testing.T, seed uint64) {
 		d.runCommand("start")
 		d.runCommand("wait --until copied")
 	})
+	changePartitionsBeforeCutover(a, c.Rand)
 	runDisturbance(a, c, fmt.Sprint("shard/", c.IntN(shardCount)), true)
 	a.runUnderLoad(loadOptions{}, func(waitForCommits func()) {
 		d.runCommand("verify")
@@ -49,6 +50,7 @@ func runCycle(t *testing.T, seed uint64) {
 		waitForCommits()
 		d.runHandoff(cutover)
 	})
+	changePartitionsAfterCutover(a, c.Rand)
 	runDisturbance(a, c, "total", false)
 	a.runUnderLoad(loadOptions{}, func(waitForCommits func()) {
 		d.runCommand("verify")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ type application struct {
 	*deployment
 	table   *table
 	writers []*writer
+	// archives are the accounts of the partitions that come and go.
+	archives []*account
 }
 
 // newApplication inserts the first rows into the source's table.
@@ -33,9 +36,8 @@ func newApplication(d *deployment, t *table, seed uint64) *application {
 		w := &writer{index: index, table: t, random: rand.New(rand.NewPCG(seed, uint64(1+index)))}
 		w.router = pgroute.New(t.name, pgroute.Table{Database: d.source.Pool}, shards)
 		for i := range accountsPerWriter {
-			number, owned := index*accountsPerWriter+i, &account{}
-			query := "SELECT " + t.shardKey.buildValue(fmt.Sprint(number)) + "::text"
-			requireNoError(d.T, d.source.QueryRow(d.Context(), query).Scan(&owned.key))
+			number := index*accountsPerWriter + i
+			owned := a.newAccount(number)
 			d.executeSQL(d.source, t.expandName(t.buildInsert(w.random, quoteLiteral(owned.key), number, "NULL")))
 			w.accounts = append(w.accounts, owned)
 		}
@@ -45,10 +47,20 @@ func newApplication(d *deployment, t *table, seed uint64) *application {
 		}
 		a.writers = append(a.writers, w)
 	}
+	for i := range accountsPerWriter {
+		a.archives = append(a.archives, a.newAccount(permanentRowCount+i))
+	}
 	return a
 }
 
-func (a *application) listAccounts() (accounts []*account) {
+func (a *application) newAccount(number int) *account {
+	created, query := &account{}, "SELECT "+a.table.shardKey.buildValue(fmt.Sprint(number))+"::text"
+	requireNoError(a.T, a.source.QueryRow(a.Context(), query).Scan(&created.key))
+	return created
+}
+
+func (a *application) listAccounts() []*account {
+	accounts := slices.Clone(a.archives)
 	for _, w := range a.writers {
 		accounts = append(accounts, w.accounts...)
 	}

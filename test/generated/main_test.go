@@ -18,15 +18,10 @@ import (
 	"github.com/tablesplit/tablesplit/internal/postgres/pgserver"
 )
 
-// unsupportedForms matches the forms that tablesplit refuses, or that need DDL by hand on the shards.
-const unsupportedForms = `database=[^C]|=virtual|exclusion|unvalidated|trigger|billion|primary key=deferrable|` +
-	`key=(text COLLATE [ni]|varchar|citext|char|bytea|numeric|double|real|inet|interval|time$|integer\[|jsonb|ltree)|` +
-	`key=(quantity|stage)|type=(.*ignore_case|citext|tsquery|float_span|address|checkpoint|hstore|ltree|cube|isbn|seg)`
-
 var (
 	firstSeed     = flag.Uint64("first-seed", 1, "the first seed")
 	seedCount     = flag.Uint64("seeds", 3, "the number of seeds")
-	excludedForms = flag.String("exclude", unsupportedForms, "a regular expression for the names of forms to omit")
+	excludedForms = flag.String("exclude", "^$", "a regular expression for the names of forms to omit")
 	requiredForms = flag.String("prefer", "^$", "a regular expression for the names of forms that win every choice")
 	executable    = flag.String("executable", "", "the tablesplit binary (default: built from this checkout)")
 	stepTimeout   = flag.Duration("step-timeout", 3*time.Minute, "the time after which a command or a wait fails")

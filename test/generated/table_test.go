@@ -56,7 +56,7 @@ func quoteLiteral(text string) string { return "'" + strings.ReplaceAll(text, "'
 // table is a generated definition. Every table has these columns, in any order among the generated ones:
 //
 //	account   the shard key
-//	id, part  the rest of the primary key, as functions of number; part is optional
+//	id        the rest of the primary key, with the optional columns part and period; all are functions of number
 //	number    an integer that no other row has, by which transactions find the row
 //	code      NULL, or an integer that no other row has, which the generated constraints enforce
 //	revision  rises with each update
@@ -73,7 +73,12 @@ type table struct {
 	hasUniqueCodes bool
 	// hasImmediateConstraint means that one statement cannot exchange codes.
 	hasImmediateConstraint bool
-	statements             []string
+	hasDeferrableKey       bool
+	// avoidsSavepoints follows the warning of check that an update under a savepoint can cost a repair.
+	avoidsSavepoints bool
+	// partitioning is the name of one of partitionings.
+	partitioning string
+	statements   []string
 }
 
 type keyColumn struct {
@@ -140,6 +145,8 @@ func generateTable(c *chooser) (t *table, alterations []string) {
 	t.shardKey = chooseForm(c, "shard key", shardKeyTypes...)
 	document := chooseForm(c, "document", documentTypes...)
 	t.documentExpression = document.expression
+	partitioning := chooseForm(c, "partitions", partitionings...)
+	t.partitioning = partitioning.name
 	keyDefinitions, primaryKey := t.generateKey(c)
 	definitions := append(keyDefinitions, "account "+t.shardKey.name+" NOT NULL", "number int NOT NULL", "code int",
 		"revision int NOT NULL DEFAULT 0", "document "+document.name, "dropped int")
@@ -148,15 +155,25 @@ func generateTable(c *chooser) (t *table, alterations []string) {
 		t.valueColumns = append(t.valueColumns, column)
 		definitions = append(definitions, column.quotedName+" "+column.name)
 	}
-	if generated := chooseForm(c, "generated", generatedColumns...); generated.sql != "" {
+	// PostgreSQL publishes a table with a virtual column only if an immediate unique index has its whole key.
+	generated := chooseForm(c, "generated", slices.DeleteFunc(slices.Clone(generatedColumns), func(f form) bool {
+		return f.name == "virtual" && (t.hasDeferrableKey || !strings.Contains(primaryKey, "account"))
+	})...)
+	t.avoidsSavepoints = generated.name == "virtual"
+	if generated.sql != "" {
 		definitions = append(definitions, generated.sql)
 	}
 	c.Shuffle(len(definitions), func(i, j int) { definitions[i], definitions[j] = definitions[j], definitions[i] })
 	constraint := chooseForm(c, "constraint", codeConstraints...)
 	t.hasUniqueCodes = constraint.sql != "" && !strings.HasSuffix(constraint.name, "per account")
 	t.hasImmediateConstraint = constraint.sql != "" && !strings.HasPrefix(constraint.name, "deferrable")
+	if t.partitioning != "none" {
+		// A constraint without the partition key can be only on a partition.
+		t.hasUniqueCodes, constraint.sql = false, strings.ReplaceAll(constraint.sql, "@", "first_partition")
+	}
 	t.statements = []string{
-		"CREATE TABLE @ (\n  " + strings.Join(append(definitions, primaryKey), ",\n  ") + ")", constraint.sql,
+		"CREATE TABLE @ (\n  " + strings.Join(append(definitions, primaryKey), ",\n  ") + ") " + partitioning.sql,
+		constraint.sql,
 	}
 	t.addTypeDefinitions()
 	return t, []string{"ALTER TABLE @ DROP dropped", chooseForm(c, "addition", additions...).sql}
@@ -177,6 +194,10 @@ func (t *table) generateKey(c *chooser) (definitions []string, primaryKey string
 		t.keyColumns = append(t.keyColumns, keyColumn{"part", chooseForm(c, "key", repeatingKeyTypes...)})
 		names = append(names, "part")
 	}
+	if t.partitioning != "none" {
+		t.keyColumns = append(t.keyColumns, periodColumn)
+		names = append(names, periodColumn.name)
+	}
 	for _, column := range t.keyColumns {
 		definitions = append(definitions, column.name+" "+column.keyType.name)
 	}
@@ -185,6 +206,7 @@ func (t *table) generateKey(c *chooser) (definitions []string, primaryKey string
 	}
 	c.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	timing := chooseForm(c, "primary key", form{"immediate", ""}, form{"immediate", ""}, form{"deferrable", "DEFERRABLE"})
+	t.hasDeferrableKey = timing.sql != ""
 	return definitions, fmt.Sprintf("PRIMARY KEY (%s) %s", strings.Join(names, ", "), timing.sql)
 }
 
@@ -215,6 +237,15 @@ func (t *table) generateDocument(random *rand.Rand) string {
 		fmt.Sprintf("(SELECT string_agg(md5('%d' || i), '') FROM generate_series(1, 300) i)", random.Uint32()),
 	})
 	return strings.ReplaceAll(t.documentExpression, "#", text)
+}
+
+// buildKeyAssignments takes SQL for a row's new number.
+func (t *table) buildKeyAssignments(number string) string {
+	assignments := "number = " + number
+	for _, key := range t.keyColumns {
+		assignments += ", " + key.name + " = " + key.buildValue(number)
+	}
+	return assignments
 }
 
 // buildInsert takes SQL for the row's account and code.

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -110,7 +109,7 @@ func (w *writer) runTransaction(ctx context.Context, movesRows bool) (bool, erro
 		}
 		for range 1 + w.random.IntN(3) {
 			statement = w.table.expandName(w.generateStatement(own, other))
-			if w.random.IntN(12) == 0 {
+			if w.random.IntN(12) == 0 && !w.table.avoidsSavepoints {
 				statement = "SAVEPOINT undone; " + statement + "; ROLLBACK TO undone"
 			}
 			if _, err := tx.Exec(ctx, statement); err != nil {
@@ -198,11 +197,7 @@ func (w *writer) generateStatement(own, other *account) string {
 	case kind == 5 && isRemovable:
 		return deleteFirst + "; " + w.table.buildInsert(w.random, quoteLiteral(own.key), first, firstCode)
 	case kind == 6 && isRemovable && unusedNumber >= 0:
-		assignments := []string{fmt.Sprint("number = ", unusedNumber)}
-		for _, key := range w.table.keyColumns {
-			assignments = append(assignments, key.name+" = "+key.buildValue(fmt.Sprint(unusedNumber)))
-		}
-		return update(first, strings.Join(assignments, ", "))
+		return update(first, w.table.buildKeyAssignments(fmt.Sprint(unusedNumber)))
 	case kind == 7 && isRemovable:
 		return update(first, "account = "+quoteLiteral(other.key))
 	case kind == 8:
@@ -220,7 +215,14 @@ func (w *writer) generateStatement(own, other *account) string {
 		return updateAll(rotation + " END")
 	case kind == 13:
 		return update(first, "document = "+w.table.generateDocument(w.random))
-	case kind == 14:
+	case kind == 14 && w.table.hasDeferrableKey && isRemovable && second >= permanentRowCount:
+		// The "nulls not distinct" index covers number, and is not deferrable.
+		if w.table.hasImmediateConstraint && (own.rows[first].code == nil || own.rows[second].code == nil) {
+			return update(first, "code = "+unusedCode)
+		}
+		exchanged := fmt.Sprint(first+second, " - number")
+		return fmt.Sprintf("%s AND number IN (%d, %d)", updateAll(w.table.buildKeyAssignments(exchanged)), first, second)
+	case kind == 15:
 		return updateAll(column.quotedName + " = " + column.generateValue(w.random))
 	default:
 		return update(first, column.quotedName+" = "+column.generateValue(w.random))

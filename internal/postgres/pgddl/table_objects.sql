@@ -48,9 +48,9 @@
   LEFT JOIN pg_constraint c ON conrelid = r.oid AND conindid = indexrelid AND contype = 'u' AND NOT $2
 )
 SELECT object FROM (
+  -- An Installer never drops a partition, which may have rows.
   SELECT 1 AS rank, r.level, false AS is_in_combined, jsonb_build_object('Name', format('partition "%s"', r.relname),
-    'Phase', 'table', 'Definition', definition, 'Create', ARRAY[format('CREATE TABLE %s %s', r.name, definition)],
-    'Drop', 'DROP TABLE IF EXISTS ' || r.name, 'Address', 'TABLE ' || r.name, 'Comment', obj_description(r.oid, 'pg_class')
+    'Phase', 'table', 'Definition', definition, 'Create', ARRAY[format('CREATE TABLE %s %s', r.name, definition)]
   ) AS object
   FROM relation r JOIN pg_inherits ON inhrelid = r.oid JOIN relation parent ON parent.oid = inhparent,
     concat_ws(' ', 'PARTITION OF', parent.name, pg_get_expr(r.relpartbound, r.oid),

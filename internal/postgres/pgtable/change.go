@@ -23,52 +23,84 @@ type Change struct {
 // it allocates nothing per column. It is not safe for concurrent use.
 type ChangeParser struct {
 	codec *Codec
-	// cellIndexes has the schema's index of each published column, or -1 for a generated one.
-	cellIndexes []int
-	// relationErr says why the last Relation message does not match the table.
-	relationErr          error
+	// relations has the table, or each partition that has had a change, by OID. relation is that of the current message.
+	relations map[uint32]*publishedRelation
+	relation  *publishedRelation
+	// hasOldValues makes every update a delete and a put, and gives each delete the old row, as NetChanges needs.
+	hasOldValues         bool
 	oldFields, newFields [][]byte
 	changes              [2]Change
 	unchangedColumns     []int
 }
 
-var errMalformedChange = errors.New("the message is malformed")
-
-// NewChangeParser returns a parser that needs SetRelation before its first change.
-func (m *Mapping) NewChangeParser() *ChangeParser {
-	return &ChangeParser{codec: m.newLogCodec(), relationErr: errMalformedChange, oldFields: make([][]byte, len(m.codecs)), newFields: make([][]byte, len(m.codecs))}
+// publishedRelation is the content of a Relation message. Partitions can have their columns in different orders.
+type publishedRelation struct {
+	// cellIndexes has the schema's index of each published column, or -1 for a generated one.
+	cellIndexes []int
+	// err says why the relation does not match the table, and identityErr why its updates and deletes cannot be read.
+	err, identityErr error
 }
 
-// SetRelation takes the definition that the table had when the following changes were made.
-func (p *ChangeParser) SetRelation(relation *pglogrepl.RelationMessage) {
-	p.cellIndexes, p.relationErr = p.cellIndexes[:0], nil
-	matchCount := 0
-	for _, published := range relation.Columns {
+var errMalformedChange = errors.New("the message is malformed")
+
+// ErrNarrowIdentity is wrapped by the error for an update or a delete that does not identify its old row.
+var ErrNarrowIdentity = errors.New("the replica identity lacks")
+
+// NewChangeParser returns a parser that needs SetRelation before a relation's first change.
+func (m *Mapping) NewChangeParser() *ChangeParser {
+	return &ChangeParser{
+		codec: m.newLogCodec(), relations: map[uint32]*publishedRelation{}, hasOldValues: m.Table.HasDeferrableKey(),
+		oldFields: make([][]byte, len(m.codecs)), newFields: make([][]byte, len(m.codecs)),
+	}
+}
+
+// SetRelation takes the definition that a relation had when its following changes were made.
+func (p *ChangeParser) SetRelation(message *pglogrepl.RelationMessage) {
+	relation, matchCount := &publishedRelation{}, 0
+	for _, published := range message.Columns {
 		column, index := p.codec.Table.FindColumn(published.Name), slices.Index(p.codec.ColumnNames, published.Name)
 		if column == nil || column.TypeOID != published.DataType {
-			p.relationErr = fmt.Errorf("column %q was added, renamed or given another type", published.Name)
+			relation.err = fmt.Errorf("column %q was added, renamed or given another type", published.Name)
 		}
-		if p.cellIndexes = append(p.cellIndexes, index); index >= 0 {
-			matchCount++
-			if isInIdentity := published.Flags&1 != 0; !isInIdentity && p.codec.Schema.IsKeyColumn(index) {
-				p.relationErr = fmt.Errorf("the replica identity lacks key column %q", published.Name)
-			}
+		if relation.cellIndexes = append(relation.cellIndexes, index); index < 0 {
+			continue
+		}
+		matchCount++
+		if isInIdentity := published.Flags&1 != 0; !isInIdentity && p.codec.Schema.IsKeyColumn(index) {
+			relation.identityErr = fmt.Errorf("%w key column %q", ErrNarrowIdentity, published.Name)
 		}
 	}
-	if p.relationErr == nil && matchCount != len(p.codec.ColumnNames) {
-		p.relationErr = errors.New("a column was dropped")
+	if p.hasOldValues && message.ReplicaIdentity != 'f' {
+		relation.identityErr = fmt.Errorf("%w the whole row, which a deferrable primary key needs", ErrNarrowIdentity)
 	}
+	if relation.err == nil && matchCount != len(p.codec.ColumnNames) {
+		relation.err = errors.New("a column was dropped")
+	}
+	p.relations[message.RelationID] = relation
+}
+
+// headerBytes is the length of a change's message type and relation OID.
+const headerBytes = 5
+
+// GetRelationID returns the OID of the relation that an Insert, Update or Delete message is about, or 0 if it has none.
+func GetRelationID(message []byte) uint32 {
+	if len(message) < headerBytes {
+		return 0
+	}
+	return bigEndian.Uint32(message[1:])
 }
 
 // Parse returns the changes of one message: two for an update of the key, and otherwise one.
 // The slice is valid until the next call. The keys and values belong to the caller.
 func (p *ChangeParser) Parse(message []byte) ([]Change, error) {
-	const headerBytes = 5 // the message type and the relation's OID
-	if p.relationErr != nil || len(message) < headerBytes {
-		return nil, cmp.Or(p.relationErr, errMalformedChange)
+	if p.relation = p.relations[GetRelationID(message)]; p.relation == nil || len(message) < headerBytes {
+		return nil, errMalformedChange
 	}
 	kind, data, changes := pglogrepl.MessageType(message[0]), message[headerBytes:], p.changes[:0]
-	var oldKey []byte
+	if p.relation.err != nil || p.relation.identityErr != nil && kind != pglogrepl.MessageTypeInsert {
+		return nil, cmp.Or(p.relation.err, p.relation.identityErr)
+	}
+	var oldKey, oldValue []byte
 	var err error
 	p.unchangedColumns = nil
 	// The old tuple is the whole row ('O') or its replica identity ('K'). An update that keeps the identity has none.
@@ -76,8 +108,13 @@ func (p *ChangeParser) Parse(message []byte) ([]Change, error) {
 		if data, err = p.parseTuple(data, "OK", p.oldFields, nil); err != nil {
 			return nil, err
 		}
-		if oldKey, err = p.codec.encodeKey(p.oldFields); err != nil || kind == pglogrepl.MessageTypeDelete {
-			return append(changes, Change{Key: oldKey, IsDelete: true}), err
+		if p.hasOldValues {
+			_, oldKey, oldValue, err = p.codec.AppendRow(nil, p.oldFields)
+		} else {
+			oldKey, err = p.codec.encodeKey(p.oldFields)
+		}
+		if err != nil || kind == pglogrepl.MessageTypeDelete {
+			return append(changes, Change{Key: oldKey, Value: oldValue, IsDelete: true}), err
 		}
 	}
 	unchanged := p.oldFields
@@ -92,19 +129,19 @@ func (p *ChangeParser) Parse(message []byte) ([]Change, error) {
 		size += len(field) + 6
 	}
 	_, key, value, err := p.codec.AppendRow(make([]byte, 0, size), p.newFields)
-	if oldKey != nil && !bytes.Equal(oldKey, key) {
-		changes = append(changes, Change{Key: oldKey, IsDelete: true})
+	if oldKey != nil && (p.hasOldValues || !bytes.Equal(oldKey, key)) {
+		changes = append(changes, Change{Key: oldKey, Value: oldValue, IsDelete: true})
 	}
 	return append(changes, Change{Key: key, Value: value, UnchangedColumns: p.unchangedColumns}), err
 }
 
 // parseTuple fills fields from the tuple at the start of data. An unchanged TOAST value is taken from unchanged, if that has it.
 func (p *ChangeParser) parseTuple(data []byte, tags string, fields, unchanged [][]byte) (rest []byte, err error) {
-	if len(data) < 3 || strings.IndexByte(tags, data[0]) < 0 || int(bigEndian.Uint16(data[1:])) != len(p.cellIndexes) {
+	if len(data) < 3 || strings.IndexByte(tags, data[0]) < 0 || int(bigEndian.Uint16(data[1:])) != len(p.relation.cellIndexes) {
 		return nil, errMalformedChange
 	}
 	data = data[3:]
-	for _, index := range p.cellIndexes {
+	for _, index := range p.relation.cellIndexes {
 		if len(data) == 0 {
 			return nil, errMalformedChange
 		}

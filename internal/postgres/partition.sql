@@ -1,0 +1,129 @@
+-- Follows the partitions of the table. The script is idempotent, and does nothing for a plain table.
+--
+-- The log has the changes of every partition, from the moment that it becomes one. It has no record of the rows that a
+-- partition brings when it is attached, or takes away when it is detached or dropped. Those need a repair (R8).
+
+-- The links of list_relations() at the last follow_partitions().
+ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS partition_links text[];
+-- Rows have come or gone with a partition, and their repair has not started.
+ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS has_unlogged_rows boolean NOT NULL DEFAULT false;
+
+-- Returns the table and its partitions. Unlike pg_partition_tree, it takes no lock. A partition gets a new link each
+-- time that it is attached, and path has the partition and its ancestors.
+CREATE OR REPLACE FUNCTION {meta}.list_relations() RETURNS TABLE (relation regclass, link text, path oid[])
+LANGUAGE sql STABLE AS $body$
+  WITH RECURSIVE tree(relation, link, path) AS (
+    SELECT to_regclass({table_literal}), 'root', '{}'::oid[]
+    UNION ALL SELECT inhrelid::regclass, format('%s %s', inhrelid, i.xmin), path || inhrelid
+    FROM tree JOIN pg_class c ON c.oid = relation AND relkind = 'p'
+    JOIN pg_inherits i ON inhparent = relation AND NOT inhdetachpending)
+  SELECT * FROM tree
+$body$;
+
+-- Returns the partitions that may have had rows when they got one of links. CREATE TABLE ... PARTITION OF writes the
+-- catalog rows of the system columns and of the others in one command, and ATTACH PARTITION updates only the others.
+CREATE OR REPLACE FUNCTION {meta}.list_attached_leaves(links text[]) RETURNS SETOF regclass LANGUAGE sql AS $body$
+  SELECT leaf.relation FROM {meta}.list_relations() leaf WHERE EXISTS (
+      SELECT FROM {meta}.list_relations() added WHERE added.relation = ANY(leaf.path) AND added.link = ANY(links)
+        AND NOT EXISTS (SELECT FROM pg_attribute hidden JOIN pg_attribute declared USING (attrelid)
+          WHERE attrelid = added.relation AND hidden.attnum = -1 AND declared.attnum > 0
+            AND hidden.xmin = declared.xmin AND hidden.cmin = declared.cmin))
+    AND pg_relation_size(leaf.relation) > 0
+$body$;
+
+-- Reports whether a partition has a row of a shard that this table does not own, and that no stream has written.
+-- key_expression is SQL for the encoded key of the row named stored.
+CREATE OR REPLACE FUNCTION {meta}.has_foreign_rows(leaf regclass, key_expression text) RETURNS boolean
+LANGUAGE plpgsql AS $body$
+DECLARE
+  other_shards int[] := ARRAY(SELECT shard FROM {meta}.ownership WHERE NOT is_owner);
+  has_rows boolean := false;
+BEGIN
+  IF other_shards <> '{}' THEN
+    EXECUTE format('SELECT EXISTS (SELECT FROM %s stored WHERE {meta}.compute_shard(%I::text) = ANY($1)
+        AND NOT EXISTS (SELECT FROM {meta}.row_version v WHERE v.key = %s AND v.xmin = stored.xmin))',
+      leaf, {shard_key_literal}, key_expression) INTO has_rows USING other_shards;
+  END IF;
+  RETURN has_rows;
+END
+$body$;
+
+-- Takes the present partitions as known. find_alteration() watches the file of one of them, which may be another now.
+CREATE OR REPLACE FUNCTION {meta}.accept_partitions(links text[] DEFAULT NULL) RETURNS void LANGUAGE sql AS $body$
+  UPDATE {meta}.store SET file_node = NULL,
+    partition_links = coalesce(links, ARRAY(SELECT link FROM {meta}.list_relations() ORDER BY relation))
+$body$;
+
+-- Starts the repairs that the partitions' changes need. Returns why the stream cannot continue, or NULL.
+-- A change takes effect for the shards that this table owns, and is undone for the others.
+CREATE OR REPLACE FUNCTION {meta}.follow_partitions(key_expression text) RETURNS text LANGUAGE plpgsql AS $body$
+DECLARE
+  links text[] := ARRAY(SELECT link FROM {meta}.list_relations() ORDER BY relation);
+  known_links text[];
+  attached regclass[];
+  is_fenced boolean;
+  fault text := (SELECT min(format('has partition %s, which is unlogged or foreign. Detach it, or make it logged', relation))
+    FROM {meta}.list_relations() JOIN pg_class ON oid = relation WHERE relpersistence <> 'p' OR relkind = 'f');
+BEGIN
+  IF EXISTS (SELECT FROM {meta}.store WHERE partition_links = links AND has_unlogged_rows = (fault IS NOT NULL)) THEN
+    RETURN fault;
+  END IF;
+  SELECT partition_links INTO known_links FROM {meta}.store;
+  attached := ARRAY(SELECT {meta}.list_attached_leaves(ARRAY(SELECT unnest(links) EXCEPT SELECT unnest(known_links))));
+  -- A repair would delete those rows, and the partition may be their only copy.
+  fault := coalesce(fault, (SELECT min(format('has partition %s, which was attached with rows of a shard that has '
+    'another write side. Detach it, and insert its rows there', leaf))
+    FROM unnest(attached) leaf WHERE {meta}.has_foreign_rows(leaf, key_expression)));
+  -- The lock holds off handoff steps, and other calls.
+  PERFORM pg_advisory_xact_lock({lock_class}, {commit_lock});
+  IF known_links <> (SELECT partition_links FROM {meta}.store)
+    OR links <> ARRAY(SELECT link FROM {meta}.list_relations() ORDER BY relation) THEN
+    RETURN {meta}.follow_partitions(key_expression);
+  END IF;
+  UPDATE {meta}.store SET has_unlogged_rows = true WHERE attached <> '{}' OR NOT links @> known_links OR fault IS NOT NULL;
+  -- A sink that has a fence takes it as proof that no row has changed, and would skip the repair. The handoff also
+  -- decides whether attached rows are on their write side.
+  is_fenced := EXISTS (SELECT FROM {meta}.ownership WHERE fence <> 0);
+  IF fault IS NOT NULL OR is_fenced AND (SELECT has_unlogged_rows FROM {meta}.store) THEN
+    RETURN fault;
+  END IF;
+  PERFORM {meta}.accept_partitions(links);
+  UPDATE {meta}.store SET has_unlogged_rows = false,
+    needs_repair = needs_repair OR EXISTS (SELECT FROM {meta}.ownership WHERE NOT is_owner) WHERE has_unlogged_rows;
+  IF FOUND AND EXISTS (SELECT FROM {meta}.ownership WHERE is_owner) THEN
+    PERFORM {meta}.drop_slot();
+  END IF;
+  RETURN NULL;
+END
+$body$;
+
+-- A statement that names a partition fires only that partition's statement triggers, and a new one inherits none.
+-- Until this adds them, the inherited row triggers fence its rows. A detached table loses them again.
+CREATE OR REPLACE FUNCTION {meta}.fence_partitions() RETURNS void LANGUAGE plpgsql SET lock_timeout = '200ms' AS $body$
+DECLARE
+  target record;
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = to_regclass({table_literal})) THEN
+    RETURN;
+  END IF;
+  -- Bit 0 of tgtype marks a row trigger.
+  FOR target IN SELECT relation, tgname,
+      replace(pg_get_triggerdef(t.oid), format(' ON %s ', root.identity), format(' ON %s ', relation)) AS definition
+    FROM {meta}.list_relations(), pg_trigger t, pg_identify_object('pg_class'::regclass, tgrelid, 0) root
+    WHERE tgrelid = to_regclass({table_literal}) AND tgname LIKE 'tablesplit\_%' AND tgtype & 1 = 0
+      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname = t.tgname)
+  LOOP
+    PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE');
+    EXECUTE format('%s; ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', target.definition, target.relation, target.tgname);
+  END LOOP;
+  FOR target IN SELECT t.tgrelid::regclass AS relation, t.tgname FROM pg_trigger root
+    JOIN pg_depend ON refclassid = 'pg_proc'::regclass AND refobjid = root.tgfoid AND classid = 'pg_trigger'::regclass
+    JOIN pg_trigger t ON t.oid = objid AND t.tgparentid = 0
+    WHERE root.tgrelid = to_regclass({table_literal}) AND root.tgname LIKE 'tablesplit\_%'
+      AND t.tgrelid <> ALL(ARRAY(SELECT relation::oid FROM {meta}.list_relations()))
+  LOOP
+    EXECUTE format('DROP TRIGGER %I ON %s', target.tgname, target.relation);
+  END LOOP;
+END
+$body$;
+REVOKE ALL ON FUNCTION {meta}.has_foreign_rows, {meta}.accept_partitions, {meta}.follow_partitions, {meta}.fence_partitions FROM PUBLIC;
