@@ -330,6 +330,7 @@ components:
             required: [name, type]
             properties:
               name: {type: string}
+              default: {type: string}
               type: {type: string, enum: [int64, string, uuid, decimal, float64, bool, timestamp, date, bytes, json]}
               search: {type: array, items: {type: string, enum: [equality, facet, prefix, match, range, sort]}}
         primary_key: {type: array, items: {type: string}}

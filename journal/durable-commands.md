@@ -32,3 +32,5 @@ and that of its last command, which a reset must exceed. An abort is decided by 
 - `Cancel` first had the command's own generation. A second coordinator could then not tell a cancelled rebuild from an applied one. Each command now reserves two generations.
 - `start` was to wait for every sink. One dead search node would then block it, which it never did. A reader now starts a sink that missed it.
 - The simulation's first rule, that no reset applies after its command has ended, failed in 5 of 1,554 seeds. An abort had replaced the rebuild, and was about to empty the same store. The rule now allows that case.
+- A controller that is restored to a state before `start` left cut-over shards without a stream. Each splitter now compares it with the total table every 3 s, and repeats the lost command.
+  The test for that failed in about half of its runs: a lost lease term can be 2^33 above the restored one, and each renewal added 1. A renewal now jumps too.

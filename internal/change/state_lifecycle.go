@@ -179,6 +179,13 @@ func (s *State) refillShards(discards bool) error {
 func (s *State) DiscardProjection() {
 	for i := range s.Shards {
 		s.Shards[i].HasRows = false
+	}
+	s.InvalidateCopy()
+}
+
+// InvalidateCopy makes every shard of a sink without a log incomplete, also one that chunks are still filling.
+func (s *State) InvalidateCopy() {
+	for i := range s.Shards {
 		s.invalidate(&s.Shards[i])
 	}
 }

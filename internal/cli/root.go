@@ -104,7 +104,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newCheckCommand(), a.newStartCommand(), a.newStatusCommand(), a.newWaitCommand(), a.newPauseCommand(true), a.newPauseCommand(false),
 		a.newThrottleCommand(), a.newVerifyCommand(), a.newHandoffCommand(true), a.newHandoffCommand(false), a.newRebuildCommand(),
 		a.newAbortCommand(),
-		a.newMigrateCommand(), a.newFinishCommand(), a.newAuditCommand(),
+		a.newMigrateCommand(), a.newFinishCommand(), a.newRetireCommand(), a.newAuditCommand(),
 	)
 	addGroup(groupData, "Move rows:", a.newImportCommand(), a.newExportCommand())
 	return root

@@ -63,6 +63,7 @@ func (n *node) attachPostgreSQL(topology *change.Topology) splitter.Hooks {
 		return nil
 	}
 	hooks := splitter.Hooks{Check: n.postgres.Check, CheckStart: n.postgres.CheckStart, Prepare: prepare, CleanUp: cleanUp}
+	hooks.Migrator = n.postgres.NewMigrator()
 	if total := n.postgres.Total; total != nil {
 		n.startLoop(func(ctx context.Context) { total.ReconcileWithSinksContinuously(ctx, topology) })
 		hooks.BeforeHandoff = func(ctx context.Context) { total.ReconcileWithSinks(ctx, topology) }

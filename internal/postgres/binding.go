@@ -97,7 +97,7 @@ func (s *Store) connectBound(ctx context.Context, pool *pgxpool.Pool, use func(*
 
 // bind returns the store's binding. If the store is not installed, it installs it or returns errNotInstalled.
 func (s *Store) bind(ctx context.Context, pool *pgxpool.Pool, installs bool) (*binding, error) {
-	if bound := s.binding.Load(); bound != nil {
+	if bound := s.binding.Load(); bound != nil && bound.Schema == s.options.Schema.GetLatest() {
 		return bound, nil
 	}
 	var bound *binding
@@ -179,8 +179,16 @@ func (s *Store) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding
 	if err != nil {
 		return nil, err
 	}
-	if bound.Mapping, err = s.loadMapping(ctx, connection); err != nil {
+	table, err := s.describeTable(ctx, connection)
+	var droppedNames []string
+	if err == nil {
+		err = connection.QueryRow(ctx, s.expand("SELECT dropped_columns FROM {meta}.store")).Scan(&droppedNames)
+	}
+	if err != nil {
 		return nil, err
+	}
+	if bound.Mapping, err = pgtable.NewPartialMapping(table, s.options.Schema.GetLatest(), droppedNames); err != nil {
+		return nil, s.newMismatchError(err)
 	}
 	// The row API reads in sessions that also run the application's triggers, which must keep their settings.
 	bound.FormatFunction = s.metadata + ".format_value"
@@ -188,21 +196,31 @@ func (s *Store) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding
 	return bound, nil
 }
 
-func (s *Store) loadMapping(ctx context.Context, connection *pgx.Conn) (*pgtable.Mapping, error) {
+func (s *Store) describeTable(ctx context.Context, connection *pgx.Conn) (*pgtable.Table, error) {
 	table, err := pgtable.Describe(ctx, connection, s.options.SchemaName, s.options.Schema.Definition().Table)
 	if errors.Is(err, pgtable.ErrNotFound) {
 		return nil, failure.New(failure.Halted, "%s: %v", s.name, err)
-	} else if err != nil {
+	}
+	return table, err
+}
+
+func (s *Store) loadMapping(ctx context.Context, connection *pgx.Conn) (*pgtable.Mapping, error) {
+	table, err := s.describeTable(ctx, connection)
+	if err != nil {
 		return nil, err
 	}
-	mapping, err := pgtable.NewMapping(table, s.options.Schema)
+	mapping, err := pgtable.NewMapping(table, s.options.Schema.GetLatest())
 	if err != nil {
-		return nil, failure.New(failure.Halted, "%s: %v. If the table was altered, %s", s.name, err, s.getResumeAdvice())
+		return nil, s.newMismatchError(err)
 	}
 	return mapping, nil
 }
 
+func (s *Store) newMismatchError(err error) error {
+	return failure.New(failure.Halted, "%s: %v. If the table was altered, %s", s.name, err, s.getResumeAdvice())
+}
+
 func (s *Store) getResumeAdvice() string {
 	return s.expand("revert the change or make a change of type in every table of the split, then run SELECT {meta}.resume_stream() " +
-		"in each altered database. To change the columns, run tablesplit abort and start a new split")
+		"in each altered database. After an added or dropped column, run tablesplit migrate instead")
 }

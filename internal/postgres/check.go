@@ -132,7 +132,7 @@ func (c *storeCheck) checkMapping(table *pgtable.Table) {
 		c.addBlocking("table "+name+" has no primary key", "ALTER TABLE "+name+" ADD PRIMARY KEY (...)")
 		return
 	}
-	mapping, err := pgtable.NewMapping(table, c.store.options.Schema)
+	mapping, err := pgtable.NewMapping(table, c.store.options.Schema.GetLatest())
 	if err != nil {
 		for line := range strings.SplitSeq(err.Error(), "\n") {
 			c.addBlocking(

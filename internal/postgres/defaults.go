@@ -49,7 +49,7 @@ func (b *binding) buildInsert(omitted []int) string {
 	var names []string
 	for index, name := range b.ColumnNames {
 		if (b.Schema.IsKeyColumn(index) || !slices.Contains(omitted, index)) &&
-			b.Table.FindColumn(name).Generated == "" {
+			b.GetColumn(index).Generated == "" {
 			names = append(names, name)
 		}
 	}
@@ -62,7 +62,7 @@ func (b *binding) buildUpdate(omitted []int) string {
 	var assignments []string
 	for _, index := range b.Schema.ValueColumns() {
 		switch name := pgtable.Quote(b.ColumnNames[index]); {
-		case b.Table.FindColumn(b.ColumnNames[index]).Identity == "a":
+		case !b.GetColumn(index).IsAssignable():
 		case slices.Contains(omitted, index):
 			assignments = append(assignments, name+" = DEFAULT")
 		default:
@@ -95,7 +95,7 @@ func (b *binding) checkPrecision(write *change.Write) (err error) {
 		if cell == nil || cellType != schema.Timestamp && cellType != schema.Decimal {
 			continue
 		}
-		if column := b.Table.FindColumn(b.ColumnNames[index]); isRounded(column, cell) {
+		if column := b.GetColumn(index); column.Generated == "" && isRounded(column, cell) {
 			reason := "the value has more fractional digits than type " + column.SQLType + " stores; round it first"
 			err = &schema.ColumnError{Column: column.Name, Err: errors.New(reason)}
 		}

@@ -18,19 +18,19 @@ type tableDefinition struct{ store *Store }
 
 // readBlueprint reads the source's present definition.
 func (d tableDefinition) readBlueprint(ctx context.Context) (blueprint *pgddl.Blueprint, err error) {
-	source, definition := d.store.options.Source, d.store.options.Schema.Definition()
+	source, definition := d.store.options.Source, d.store.options.Schema.GetLatest().Definition()
 	if source == nil {
 		return pgddl.NewBlueprint(pgtable.FromDefinition(definition)), nil
 	}
 	err = source.connect(ctx, source.applicationPool, func(connection *pgx.Conn) error {
-		mapping, err := source.loadMapping(ctx, connection)
+		table, err := source.describeTable(ctx, connection)
 		if err != nil {
 			return err
 		}
 		if d.store.hasLog() {
-			blueprint, err = pgddl.ReadBlueprint(ctx, connection, mapping.Table, definition.ShardKey)
+			blueprint, err = pgddl.ReadBlueprint(ctx, connection, table, definition.ShardKey)
 		} else {
-			blueprint, err = pgddl.ReadCombinedBlueprint(ctx, connection, mapping.Table, definition.PrimaryKey)
+			blueprint, err = pgddl.ReadCombinedBlueprint(ctx, connection, table, definition.PrimaryKey)
 		}
 		return err
 	})
@@ -88,6 +88,9 @@ func (d tableDefinition) synchronize(ctx context.Context) error {
 			return failure.New(failure.Unavailable, "another process is building the indexes of %s", s.name)
 		}
 		installer := d.newInstaller(blueprint, connection)
+		if err == nil {
+			_, installer.KeepsPartitions, err = d.readProgress(ctx, connection)
+		}
 		if err == nil {
 			err = installer.Synchronize(ctx)
 		}

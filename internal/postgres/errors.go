@@ -37,11 +37,15 @@ func hasSQLState(err error, prefixes ...string) bool {
 // isRejectedRow reports whether the table refuses a row: a data exception, a constraint, a limit or a trigger's exception.
 func isRejectedRow(err error) bool {
 	_, isColumnError := errors.AsType[*schema.ColumnError](err)
-	return isColumnError || hasSQLState(err, "22", "23", "44", "54", "P0")
+	return isColumnError || hasSQLState(err, "22", "23", "44", "54", "P0") && !isDefinitionChange(err)
 }
 
 // isDefinitionChange reports whether the objects that a binding names may have been altered or dropped.
-func isDefinitionChange(err error) bool { return hasSQLState(err, "42", "3F", "0A", "22P03", "22P04") }
+func isDefinitionChange(err error) bool {
+	// record_in rejects a row in text format that has another number of columns than the table.
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isServerError && serverError.Routine == "record_in" || hasSQLState(err, "42", "3F", "0A", "22P03", "22P04")
+}
 
 func isConnectionError(err error) bool {
 	_, isNetworkError := errors.AsType[net.Error](err)

@@ -116,6 +116,10 @@ func (s *Store) Reset(ctx context.Context, reset *change.Reset) error {
 	}
 	return s.update(ctx, s.shards, func(t *transaction) error {
 		err := t.state.ApplyReset(reset)
+		if err == nil && reset.Action == change.ActionFinish && s.options.Log >= 0 {
+			// No handoff can follow, so a restarted server need not wait for a confirmation (R18).
+			t.batch.Queue(s.expand("UPDATE {meta}.store SET has_fence = false"))
+		}
 		if err == nil && reset.Discard {
 			t.markReplicated()
 			t.batch.Queue(s.expand("TRUNCATE {table}, {meta}.row_version", "{table}", t.Table.QuotedName()))

@@ -181,7 +181,7 @@ func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emi
 		fingerprint := change.Fingerprint{Shard: row.Shard, Key: row.Key, Version: row.Version, Hash: change.HashRow(row.Key, row.Value)}
 		fingerprint.Hash ^= generatedHashes[string(row.Key)]
 		if comparison.WithProjection {
-			projection = p.store.options.Schema.AppendProjection(projection[:0], row.Value)
+			projection = p.store.options.Schema.GetLatest().AppendProjection(projection[:0], row.Value)
 			fingerprint.ProjectedHash = change.HashRow(row.Key, projection)
 		}
 		return differ.Add(fingerprint)

@@ -32,8 +32,7 @@ const (
 func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 	var assignments []string
 	for _, index := range mapping.Schema.ValueColumns() {
-		// UPDATE cannot assign a column that is GENERATED ALWAYS AS IDENTITY.
-		if name := mapping.ColumnNames[index]; mapping.Table.FindColumn(name).Identity != "a" {
+		if name := mapping.ColumnNames[index]; mapping.GetColumn(index).IsAssignable() {
 			assignments = append(assignments, fmt.Sprintf("%[1]s = given.%[1]s", pgtable.Quote(name)))
 		}
 	}

@@ -134,6 +134,9 @@ func (s *Store) checkDescription(ctx context.Context) error {
 		if alteration != nil {
 			s.dropBinding()
 			return failure.New(failure.Halted, "table %s of %s %s. To resume, %s", bound.Table.QuotedName(), s.name, *alteration, s.getResumeAdvice())
+		} else if bound.Mismatch != nil {
+			s.dropBinding()
+			return s.newMismatchError(bound.Mismatch)
 		}
 		return err
 	})

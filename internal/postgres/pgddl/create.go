@@ -25,17 +25,7 @@ func (i *Installer) buildTableStatements(collation string) []string {
 		}
 	}
 	for _, column := range table.Columns {
-		clause := pgtable.Quote(column.Name) + " " + column.SQLType
-		if column.HasDefaultCollation {
-			column.Collation = cmp.Or(collation, column.Collation)
-		}
-		if column.Collation != "" {
-			clause += " COLLATE " + column.Collation
-		}
-		if column.IsNotNull {
-			clause += " NOT NULL"
-		}
-		clauses = append(clauses, clause+i.buildValueClause(column))
+		clauses = append(clauses, buildColumnClause(column, collation)+i.buildValueClause(column))
 	}
 	clauses = append(
 		clauses,
@@ -46,6 +36,20 @@ func (i *Installer) buildTableStatements(collation string) []string {
 		creation += " PARTITION BY " + table.PartitionKey
 	}
 	return slices.Concat(statements, []string{creation}, ownerships)
+}
+
+func buildColumnClause(column pgtable.Column, collation string) string {
+	clause := pgtable.Quote(column.Name) + " " + column.SQLType
+	if column.HasDefaultCollation {
+		column.Collation = cmp.Or(collation, column.Collation)
+	}
+	if column.Collation != "" {
+		clause += " COLLATE " + column.Collation
+	}
+	if column.IsNotNull {
+		clause += " NOT NULL"
+	}
+	return clause
 }
 
 func (i *Installer) buildSequenceOptions(sequence Sequence) string {

@@ -27,6 +27,8 @@ type Installer struct {
 	SchemaName string
 	// SequenceRanges is indexed by pgtable.Column.Sequence. Only CreateTable and Rehearse need it.
 	SequenceRanges map[string]SequenceRange
+	// KeepsPartitions is set on a write side, where dropping a partition would lose rows.
+	KeepsPartitions bool
 
 	refusals []refusal
 }
@@ -120,7 +122,8 @@ func (i *Installer) applyObjects(
 	}
 	for _, mismatch := range findMismatches(expected, actual) {
 		subject := mismatch.getSubject()
-		if subject.Phase != phase || !mismatch.isRepairable() {
+		isKept := i.KeepsPartitions && mismatch.actual != nil && strings.HasPrefix(mismatch.actual.Address, "TABLE ")
+		if isKept || subject.Phase != phase || !mismatch.isRepairable() {
 			continue
 		}
 		var statements []string

@@ -35,8 +35,10 @@ type ChangeParser struct {
 
 // publishedRelation is the content of a Relation message. Partitions can have their columns in different orders.
 type publishedRelation struct {
-	// cellIndexes has the schema's index of each published column, or -1 for a generated one.
+	// cellIndexes has the schema's index of each published column, or -1 for a generated or dropped one.
 	cellIndexes []int
+	// defaultedColumns were added by a later migration, and so have their defaults in the relation's rows.
+	defaultedColumns []int
 	// err says why the relation does not match the table, and identityErr why its updates and deletes cannot be read.
 	err, identityErr error
 }
@@ -56,16 +58,17 @@ func (m *Mapping) NewChangeParser() *ChangeParser {
 
 // SetRelation takes the definition that a relation had when its following changes were made.
 func (p *ChangeParser) SetRelation(message *pglogrepl.RelationMessage) {
-	relation, matchCount := &publishedRelation{}, 0
+	relation, table := &publishedRelation{}, p.codec.Schema
 	for _, published := range message.Columns {
 		column, index := p.codec.Table.FindColumn(published.Name), slices.Index(p.codec.ColumnNames, published.Name)
-		if column == nil || column.TypeOID != published.DataType {
+		if index >= 0 && table.IsDropped(index) && column == nil {
+			index = -1
+		} else if column == nil || column.TypeOID != published.DataType || index < 0 && column.Generated == "" {
 			relation.err = fmt.Errorf("column %q was added, renamed or given another type", published.Name)
 		}
 		if relation.cellIndexes = append(relation.cellIndexes, index); index < 0 {
 			continue
 		}
-		matchCount++
 		if isInIdentity := published.Flags&1 != 0; !isInIdentity && p.codec.Schema.IsKeyColumn(index) {
 			relation.identityErr = fmt.Errorf("%w key column %q", ErrNarrowIdentity, published.Name)
 		}
@@ -73,8 +76,14 @@ func (p *ChangeParser) SetRelation(message *pglogrepl.RelationMessage) {
 	if p.hasOldValues && message.ReplicaIdentity != 'f' {
 		relation.identityErr = fmt.Errorf("%w the whole row, which a deferrable primary key needs", ErrNarrowIdentity)
 	}
-	if relation.err == nil && matchCount != len(p.codec.ColumnNames) {
-		relation.err = errors.New("a column was dropped")
+	for index := range p.codec.ColumnNames {
+		switch {
+		case table.IsDropped(index) || slices.Contains(relation.cellIndexes, index):
+		case table.IsAdded(index):
+			relation.defaultedColumns = append(relation.defaultedColumns, index)
+		case relation.err == nil:
+			relation.err = errors.New("a column was dropped")
+		}
 	}
 	p.relations[message.RelationID] = relation
 }
@@ -102,7 +111,10 @@ func (p *ChangeParser) Parse(message []byte) ([]Change, error) {
 	}
 	var oldKey, oldValue []byte
 	var err error
-	p.unchangedColumns = nil
+	p.unchangedColumns, p.codec.defaultedColumns = nil, p.relation.defaultedColumns
+	for _, index := range p.relation.defaultedColumns {
+		p.oldFields[index], p.newFields[index] = nil, nil
+	}
 	// The old tuple is the whole row ('O') or its replica identity ('K'). An update that keeps the identity has none.
 	if kind == pglogrepl.MessageTypeDelete || len(data) > 0 && data[0] != 'N' {
 		if data, err = p.parseTuple(data, "OK", p.oldFields, nil); err != nil {

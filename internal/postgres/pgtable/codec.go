@@ -21,6 +21,8 @@ type Codec struct {
 	*Mapping
 	fields, cells [][]byte
 	arena         []byte
+	// defaultedColumns are those that AppendRow gives their defaults.
+	defaultedColumns []int
 }
 
 // NewCodec returns a Codec for m.
@@ -51,6 +53,9 @@ func (c *Codec) AppendRow(dst []byte, fields [][]byte) (grown, key, value []byte
 			return dst, nil, nil, &schema.ColumnError{Column: c.ColumnNames[i], Err: err}
 		}
 		c.cells[i] = field
+	}
+	for _, index := range c.defaultedColumns {
+		c.cells[index] = c.Schema.GetDefault(index)
 	}
 	start := len(dst)
 	dst = c.Schema.AppendKey(dst, c.cells)

@@ -26,6 +26,8 @@ type Mapping struct {
 	// FormatFunction names a SQL function that returns a value's text under TextSettings.
 	// If it is empty, the sessions that run the mapping's SQL must have those settings.
 	FormatFunction string
+	// Mismatch is nil unless the table has gained or lost a column that the schema has not yet.
+	Mismatch error
 
 	// hasTextRows means that an array of rows is a JSON array of their fields' texts, and not of the table's row type.
 	// The row type has NULL for a generated or omitted column, which a domain can reject.
@@ -38,10 +40,30 @@ type Mapping struct {
 
 // NewMapping returns an error with one line for each difference between the table and the schema, if there is any.
 func NewMapping(table *Table, target *schema.Schema) (*Mapping, error) {
+	m, err := NewPartialMapping(table, target, nil)
+	if err != nil {
+		return nil, err
+	} else if m.Mismatch != nil {
+		return nil, m.Mismatch
+	}
+	return m, nil
+}
+
+// NewPartialMapping is NewMapping for a table in the middle of a migration. It ignores the table's further columns,
+// and reads those of droppedNames as NULL. Such a Mapping can serve requests, but would lose values in a log.
+func NewPartialMapping(table *Table, target *schema.Schema, droppedNames []string) (*Mapping, error) {
 	m := &Mapping{Table: table, Schema: target}
 	var errs []error
 	for i, expected := range target.Columns() {
-		errs = append(errs, m.addColumn(expected, target.IsKeyColumn(i)))
+		switch {
+		case target.IsDropped(i):
+			m.addDroppedColumn(expected.Name)
+		case slices.Contains(droppedNames, expected.Name):
+			m.addDroppedColumn(expected.Name)
+			m.Mismatch = errors.Join(m.Mismatch, fmt.Errorf("table %s has lost column %q", table.QuotedName(), expected.Name))
+		default:
+			errs = append(errs, m.addColumn(expected, target.IsKeyColumn(i)))
+		}
 	}
 	if opaque := m.ListOpaqueColumns(); len(opaque) > 0 && m.IsText {
 		errs = append(errs, fmt.Errorf("column %q is bytes in the schema, but other columns need the text format, "+
@@ -53,8 +75,8 @@ func NewMapping(table *Table, target *schema.Schema) (*Mapping, error) {
 			index = -1
 		}
 		if !isInSchema && column.Generated == "" {
-			errs = append(
-				errs,
+			m.Mismatch = errors.Join(
+				m.Mismatch,
 				fmt.Errorf("table %s has column %q, which the schema lacks", table.QuotedName(), column.Name),
 			)
 		}
@@ -67,7 +89,7 @@ func NewMapping(table *Table, target *schema.Schema) (*Mapping, error) {
 			definition.PrimaryKey, table.QuotedName(), table.PrimaryKey))
 	}
 	if err := errors.Join(errs...); err != nil {
-		return nil, err
+		return nil, errors.Join(err, m.Mismatch)
 	}
 	for _, index := range target.KeyColumns() {
 		m.keys = append(m.keys, keyColumn{cellCodec: m.codecs[index], mapping: m, index: index})
@@ -76,6 +98,20 @@ func NewMapping(table *Table, target *schema.Schema) (*Mapping, error) {
 		slices.ContainsFunc(table.Columns, func(column Column) bool { return column.HasNotNullDomain })
 	return m, nil
 }
+
+// droppedKind is the Column.Generated of a dropped column. As with a generated one, nothing is written to it.
+const droppedKind = "dropped"
+
+func (m *Mapping) addDroppedColumn(name string) {
+	m.codecs = append(m.codecs, cellCodec{Column: &Column{Name: name, Generated: droppedKind}})
+	m.ColumnNames = append(m.ColumnNames, name)
+}
+
+// GetColumn returns the table's column for the schema's column at index.
+func (m *Mapping) GetColumn(index int) *Column { return m.codecs[index].Column }
+
+// IsAssignable reports whether UPDATE can set the column, which is then neither generated nor dropped.
+func (c *Column) IsAssignable() bool { return c.Generated == "" && c.Identity != "a" }
 
 func (m *Mapping) addColumn(expected schema.Column, isKey bool) error {
 	column := m.Table.FindColumn(expected.Name)
@@ -123,7 +159,9 @@ func (m *Mapping) buildSelectList(prefix, formatFunction string) string {
 	items := make([]string, len(m.codecs))
 	for i, codec := range m.codecs {
 		items[i] = prefix + Quote(codec.Name)
-		if codec.isText {
+		if codec.Generated == droppedKind {
+			items[i] = "NULL::bool"
+		} else if codec.isText {
 			items[i] = buildTextExpression(formatFunction, items[i])
 		}
 	}

@@ -18,6 +18,14 @@ func roundCell(cellType schema.Type, cell []byte) (rounded []byte, isRounded boo
 	}
 }
 
+// roundColumn is roundCell, and removes the value of a dropped column, which the built-in store still has.
+func (c *Codec) roundColumn(index int, cell []byte) (rounded []byte, isChanged bool) {
+	if c.GetColumn(index).Generated == droppedKind {
+		return nil, cell != nil
+	}
+	return roundCell(c.Schema.Columns()[index].Type, cell)
+}
+
 // Round returns a value as PostgreSQL can store it, and a patch that restores the original.
 // The patch is nil, and the value unchanged, if nothing had to be rounded.
 func (c *Codec) Round(key, value []byte) (rounded, remainder []byte) {
@@ -28,7 +36,7 @@ func (c *Codec) Round(key, value []byte) (rounded, remainder []byte) {
 	var isRounded []bool
 	var originals [][]byte
 	for _, index := range c.Schema.ValueColumns() {
-		if cell, isChanged := roundCell(c.Schema.Columns()[index].Type, cells[index]); isChanged {
+		if cell, isChanged := c.roundColumn(index, cells[index]); isChanged {
 			if isRounded == nil {
 				isRounded, originals = make([]bool, len(cells)), make([][]byte, len(cells))
 			}

@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/postgres"
+	"github.com/tablesplit/tablesplit/internal/schema"
+)
+
+func (a *application) newRetireCommand() *cobra.Command {
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use: "retire --yes", Short: "Drop the PostgreSQL slots of a finished split whose nodes are stopped", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if !isConfirmed {
+				return newUsageError("the total table and the index get no change after retire: confirm it with --yes")
+			}
+			settings, err := a.loadConfig()
+			if err != nil {
+				return err
+			}
+			if settings.PostgreSQL == nil {
+				return errors.New("the shards of the built-in store are tablesplit's own nodes, so there is nothing to retire")
+			}
+			table, err := schema.New(settings.Schema)
+			if err = errors.Join(err, requireStoppedNodes(settings)); err != nil {
+				return err
+			}
+			stores, err := postgres.OpenCluster(settings, table, nil, nil, slog.New(slog.DiscardHandler))
+			if err != nil {
+				return err
+			}
+			defer stores.Close()
+			return a.printDone(stores.Retire(command.Context()), "No database has a slot or a publication of tablesplit.")
+		},
+	}
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "confirm that the total table and the index are no longer used")
+	return command
+}
+
+func requireStoppedNodes(settings *config.Config) error {
+	var probes errgroup.Group
+	for _, node := range settings.Nodes {
+		probes.Go(func() error {
+			if connection, err := net.DialTimeout("tcp", node.Address, 2*time.Second); err == nil {
+				return errors.Join(fmt.Errorf("node %s is running: stop every node first", node.Name), connection.Close())
+			}
+			return nil
+		})
+	}
+	return probes.Wait()
+}

@@ -1,0 +1,49 @@
+
+-- What a migration records in the transaction that alters the table. The script is idempotent.
+
+-- Identifies the last SQL that a migration has run on the source.
+ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS script_hash bytea;
+-- The schema has these columns until the controller publishes their migration. Until then they read as NULL.
+ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS dropped_columns text[] NOT NULL DEFAULT '{}';
+
+-- Returns how the table was altered since its definition was accepted, apart from added and dropped columns, or NULL.
+CREATE OR REPLACE FUNCTION {meta}.find_row_alteration(known_columns text[]) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $body$
+DECLARE
+  expected {meta}.store := (SELECT store FROM {meta}.store);
+  table_oid oid := to_regclass({table_literal});
+  primary_key text := (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = table_oid AND contype = 'p');
+  types text := ', ' || left(substr(expected.description, 2), -length(primary_key) - 3) || ', ';
+  numbers text := ', ' || expected.identities || ', ';
+  name text;
+BEGIN
+  IF right(expected.description, length(primary_key)) IS DISTINCT FROM coalesce(primary_key, '') THEN
+    RETURN 'has another primary key';
+  END IF;
+  FOREACH name IN ARRAY known_columns LOOP
+    IF strpos(numbers, format(', %I ', name)) > 0 AND NOT EXISTS (SELECT FROM pg_attribute
+      WHERE attrelid = table_oid AND strpos(numbers, format(', %I %s, ', name, attnum)) > 0 AND CASE WHEN attisdropped
+        THEN NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attname = name)
+        ELSE attname = name AND strpos(types, format(', %I %s%s, ', attname, format_type(atttypid, atttypmod),
+          CASE WHEN attcollation NOT IN (0, '"default"'::regcollation) THEN ' COLLATE ' || attcollation::regcollation END)) > 0 END)
+    THEN
+      RETURN format('has column %I renamed, replaced or with another type', name);
+    END IF;
+  END LOOP;
+  IF expected.file_node <> ALL(SELECT relfilenode FROM {meta}.list_relations() JOIN pg_class ON oid = relation) THEN
+    RETURN 'is rewritten, as by a volatile default';
+  ELSIF EXISTS (SELECT FROM unnest(expected.enum_labels) label JOIN pg_enum ON oid = split_part(label, ' ', 1)::oid
+    WHERE label <> oid || ' ' || enumlabel) THEN
+    RETURN 'has an enum value renamed';
+  END IF;
+  RETURN NULL;
+END
+$body$;
+
+-- Accepts the table's present definition. Unlike resume_stream(), it keeps the slot, so no row is copied again.
+CREATE OR REPLACE FUNCTION {meta}.accept_migration(dropped text[]) RETURNS void LANGUAGE sql AS $body$
+  UPDATE {meta}.store SET description = {meta}.describe_table(), file_node = NULL, enum_labels = NULL, identities = NULL,
+    dropped_columns = coalesce(dropped, '{}');
+  SELECT {meta}.find_alteration();
+$body$;
+REVOKE ALL ON FUNCTION {meta}.accept_migration FROM PUBLIC;

@@ -1,0 +1,189 @@
+package operator
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/config"
+)
+
+func (s *session) writeSQL(text string) string {
+	path := filepath.Join(s.TempDir(), "migration.sql")
+	s.requireNoError(os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+// assertEqualTables compares the source with the shards in SQL alone, in the rows that no load writes.
+func (d sqlDatabase) assertEqualTables(shards []sqlDatabase) {
+	d.Helper()
+	d.runCommands("wait --until caught-up --timeout 90s")
+	const digest = "SELECT sum(hashtext(to_jsonb(t)::text)) FROM shipments t WHERE shipment_id <= 100"
+	sum := d.runSQL(fmt.Sprintf("SELECT (%s)::int8 + (%s)", shards[0].runSQL(digest), shards[1].runSQL(digest)))
+	if expected := d.runSQL(digest); sum != expected {
+		d.Fatalf("the shards have digest %s, expected %s", sum, expected)
+	}
+}
+
+func (d sqlDatabase) assertValue(query, expected string) {
+	d.Helper()
+	if actual := d.runSQL(query); actual != expected {
+		d.Fatalf("%s returns %q, expected %q", query, actual, expected)
+	}
+}
+
+func TestSQLMigrationsInEveryPhase(t *testing.T) {
+	t.Run("plain", func(t *testing.T) { testSQLMigrations(t, "SELECT 1") })
+	t.Run("partitioned", func(t *testing.T) {
+		testSQLMigrations(t, `ALTER TABLE shipments RENAME TO early;
+			CREATE TABLE shipments (LIKE early INCLUDING ALL) PARTITION BY RANGE (shipment_id);
+			ALTER TABLE shipments ATTACH PARTITION early FOR VALUES FROM (0) TO (1000); CREATE TABLE late PARTITION OF shipments DEFAULT`)
+	})
+}
+
+func testSQLMigrations(t *testing.T, setup string) {
+	s, source, shards := startSessionOnPostgreSQL(t)
+	source.runSQL(setup)
+	s.run(0, "Added column note", "migrate "+s.writeSQL("\ufeffALTER TABLE shipments ADD note text;"))
+	stopAndCheck := s.startCheckedLoad()
+	s.runCommands("start", "wait --until caught-up", "verify", "cutover --shards 0")
+
+	// The total table's stream crosses the migration, and the paused copy shows that no row is copied again.
+	s.runCommands("pause copy", "pause total")
+	shards[0].runSQL("UPDATE shipments SET note = 'before' WHERE shipment_id <= 100")
+	path := s.writeSQL(`BEGIN; CREATE TYPE speed AS ENUM ('slow');
+		ALTER TABLE public.shipments ADD speed speed NOT NULL DEFAULT 'slow', ADD seen_at timestamptz DEFAULT now(),
+			ADD tags int[] DEFAULT '{1,2}';
+		CREATE INDEX ON shipments (speed); COMMIT;`)
+	s.run(0, "Added column seen_at", "migrate "+path)
+	s.run(0, "revision 2", "migrate "+path)
+	s.runCommands("migrate "+s.writeSQL("ALTER TYPE speed ADD VALUE 'fast'"), "resume total")
+	shards[0].runSQL("UPDATE shipments SET speed = 'fast', tags = NULL WHERE shipment_id < 50")
+	for id := range 4 {
+		s.callGateway(http.MethodPatch, fmt.Sprintf("/v1/rows/%d/%[1]d", 60+id), `{"speed": "fast"}`)
+	}
+	source.assertEqualTables(shards)
+	source.assertValue("SELECT count(*) FROM shipments WHERE speed = 'fast' AND shipment_id >= 60", "4")
+	for _, database := range append(shards, source) {
+		database.assertValue("SELECT count(*) FROM pg_indexes WHERE tablename = 'shipments' AND indexdef LIKE '%(speed)'", "1")
+	}
+
+	for text, expected := range map[string]string{
+		"ALTER TABLE shipments ADD lot float DEFAULT random()": "is rewritten",
+		"ALTER TABLE shipments RENAME note TO remark":          "column note renamed",
+		"ALTER TABLE shipments DROP note, ADD note text":       "column note renamed, replaced",
+		"ALTER TABLE shipments ALTER note TYPE varchar":        "another type",
+		"ALTER TYPE speed RENAME VALUE 'fast' TO 'quick'":      "enum value renamed",
+		"ALTER TABLE shipments ADD lot int; SELEC":             "syntax error",
+		"CREATE UNIQUE INDEX ON shipments (speed)":             "but not its indexes",
+	} {
+		s.run(1, expected, "migrate "+s.writeSQL(text))
+	}
+	source.assertValue("SELECT count(*) FROM pg_index WHERE NOT indisvalid", "0")
+	s.runCommands("resume copy")
+	s.run(0, "Dropped column carrier", "migrate "+s.writeSQL("ALTER TABLE shipments DROP carrier, DROP tags"))
+	s.runCommands("wait --until caught-up", "rollback")
+	stopAndCheck()
+	source.assertEqualTables(shards)
+}
+
+func TestStreamWaitsForAColumnThatAnotherToolAdded(t *testing.T) {
+	s, source, shards := startSessionOnPostgreSQL(t)
+	waitForAdvice := func() {
+		s.waitUntil("status names the command", func() bool { return strings.Contains(s.run(0, "", "status"), "tablesplit migrate") })
+	}
+	s.runCommands("start", "wait --until caught-up", "pause copy")
+	const addition = "ALTER TABLE shipments ADD priority int NOT NULL DEFAULT 3; ALTER TABLE shipments ALTER priority DROP DEFAULT"
+	source.runSQL(addition + "; UPDATE shipments SET priority = 9 WHERE shipment_id <= 10")
+	waitForAdvice()
+	s.callGateway(http.MethodPatch, "/v1/rows/1/1", `{"status": "held"}`)
+	s.run(1, "without a file", "migrate "+s.writeSQL(addition))
+	s.run(0, "Added column priority", "migrate")
+	source.assertEqualTables(shards)
+
+	// Each shard evaluates now() by itself, so the total table's rows have to be repaired.
+	s.runCommands("resume copy", "verify", "cutover")
+	const timeAddition = "ALTER TABLE shipments ADD seen_at timestamptz DEFAULT now()"
+	for _, shard := range shards {
+		shard.runSQL(timeAddition + "; UPDATE shipments SET seen_at = NULL WHERE shipment_id <= 10")
+	}
+	waitForAdvice()
+	s.run(1, "same change on the source", "migrate")
+	s.run(0, "Added column seen_at", "migrate "+s.writeSQL(timeAddition))
+	source.assertEqualTables(shards)
+	source.assertValue("SELECT count(*) FROM shipments WHERE priority = 9 AND seen_at IS NULL", "10")
+	s.runCommands("verify", "rollback")
+}
+
+func TestInterruptedSQLMigrationAndFinishCompleteUnderLoad(t *testing.T) {
+	s, source, shards := startSessionOnPostgreSQL(t)
+	stopAndCheck := s.startCheckedLoad()
+	s.runCommands("start", "wait --until caught-up", "verify", "cutover --shards 0")
+	columnCount := 0
+	for _, fault := range interruptions {
+		columnCount++
+		name := fmt.Sprint("added", columnCount)
+		path := s.writeSQL("ALTER TABLE shipments ADD " + name + " int DEFAULT 3; CREATE INDEX ON shipments (" + name + ")")
+		s.interruptCommand(fault, "migrate "+path, []string{"search-0", "search-1"}, func() bool { return s.hasColumn(name) })
+		s.callGateway(http.MethodPatch, "/v1/rows/1/1", `{"`+name+`": 9}`)
+	}
+	// A lock on one shard keeps the migration between the source's change and its decision.
+	for _, isKill := range []bool{true, false} {
+		columnCount--
+		name := fmt.Sprint("added", columnCount)
+		unlock := shards[1].holdLock()
+		s.abandonCommand("migrate " + s.writeSQL("ALTER TABLE shipments DROP "+name))
+		s.waitUntil("the source has changed", func() bool {
+			_, err := source.trySQL("SELECT " + name + " FROM shipments")
+			return err != nil
+		})
+		s.interruptCoordinator(s.getStatus().Copy.Node, isKill, unlock)
+	}
+	stopAndCheck()
+	source.assertEqualTables(shards)
+	shards[0].assertValue("SELECT count(*) FROM pg_indexes WHERE indexdef LIKE '%(added_)'", "2")
+	s.interruptFinish(interruption{isKill: true})
+}
+
+func TestFinishedShardsNeedNeitherTablesplitNorTheSource(t *testing.T) {
+	s, source, shards := startSessionOnPostgreSQL(t)
+	s.runCommands("start", "wait --until caught-up", "verify", "cutover")
+	s.run(1, "stop every node", "retire --yes")
+	var nodeNames []string
+	for _, node := range s.cluster.Config.Nodes {
+		nodeNames = append(nodeNames, node.Name)
+	}
+	s.requireNoError(s.cluster.KillNodes(nodeNames...))
+	s.run(1, "is not finished", "retire --yes")
+	s.requireNoError(s.cluster.Start(t.Context()))
+	s.runCommands("finish --yes")
+	shards[0].runSQL("UPDATE shipments SET status = 'fed'")
+	source.assertEqualTables(shards)
+
+	server := s.cluster.ListServers(config.RoleShard)[0]
+	s.requireNoError(s.cluster.KillNodes(append(nodeNames, server)...))
+	s.requireNoError(s.cluster.StartNode(server))
+	s.waitUntil("the server is up", func() bool { _, err := shards[0].trySQL("SELECT 1"); return err == nil })
+	shards[0].runSQL("UPDATE shipments SET status = 'alone'")
+
+	s.runCommands("retire --yes", "retire --yes")
+	for _, database := range append(shards, source) {
+		database.assertValue("SELECT (SELECT count(*) FROM pg_replication_slots) + (SELECT count(*) FROM pg_publication)", "0")
+	}
+	shards[1].runSQL("UPDATE shipments SET status = 'retired'")
+	if _, err := source.trySQL("UPDATE shipments SET status = 'stale route'"); err == nil {
+		t.Fatal("the total table accepts a write")
+	}
+}
+
+// holdLock keeps every ALTER TABLE from its lock until the returned function is called.
+func (d sqlDatabase) holdLock() (unlock func()) {
+	connection := must(pgx.Connect(d.Context(), d.url))
+	must(connection.Exec(d.Context(), "BEGIN; LOCK shipments IN ACCESS SHARE MODE"))
+	return func() { d.requireNoError(connection.Close(d.Context())) }
+}
