@@ -58,3 +58,12 @@ Rows first went to the server as a text array of the table's row type. That type
 
 The protocol's ranges are in byte order, and an index under ICU is not. Covering a byte range with index ranges is unsound with contractions and ignorable characters, and a missed row would be missed by `verify` too.
 A sorted list of keys goes stale under inserts. Such a range is therefore filtered and sorted, after narrowing by the bounds' common prefix and by enum labels. That is right at any size, but quadratic, so a large table still needs the index.
+
+## Virtual columns
+
+The server refuses updates of a published table with a virtual column under `REPLICA IDENTITY FULL`. Such a table keeps a key as its identity, and the reader takes unchanged TOAST values from the table.
+A row written under a savepoint has an `xmin` that the log does not show, so the reader could not tell it from a later update of only the TOAST value, and dropped the slot.
+That was first accepted with a warning. The generated tables then showed that the copy never completed under steady savepoints.
+
+Sending the stored value at once could show a value, then an older one from the log. The age of a TOAST chunk's id says nothing about recent values. So the record is held until the log passes the WAL position of the read,
+and dropped if its key changes before then.

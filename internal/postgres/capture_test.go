@@ -122,12 +122,11 @@ func TestReplicaIdentityIsTheSmallestThatHasWholeRows(t *testing.T) {
 func TestUnchangedTOASTValueIsSuppliedBeforeTheIdentityIsWidened(t *testing.T) {
 	for name, test := range map[string]struct {
 		transactions []string
-		needsRepair  bool
 	}{
 		"last change": {transactions: []string{"UPDATE parcels SET status = 'held', account_id = account_id + id % 2"}},
 		"superseded changes": {transactions: []string{"UPDATE parcels SET status = 'held'", "DELETE FROM parcels WHERE id > 15",
 			"UPDATE parcels SET status = 'sent' WHERE id > 10", "UPDATE parcels SET status = 'lost', body = build_body(-id) WHERE id < 5"}},
-		"subtransaction": {transactions: []string{"BEGIN; SAVEPOINT a; UPDATE parcels SET status = 'held'; COMMIT"}, needsRepair: true},
+		"subtransaction": {transactions: []string{"BEGIN; SAVEPOINT a; UPDATE parcels SET status = 'held'; COMMIT"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSplit(t, "parcels", "account_id", parcelsSetup).start()
@@ -139,7 +138,7 @@ func TestUnchangedTOASTValueIsSuppliedBeforeTheIdentityIsWidened(t *testing.T) {
 			s.startStreams()
 			s.assertConverged()
 			s.waitForQuery(s.source, identityQuery, "f")
-			if rejoinCount := s.countRejoins(); !test.needsRepair && rejoinCount > 0 {
+			if rejoinCount := s.countRejoins(); rejoinCount > 0 {
 				t.Fatalf("the sinks rejoined the log %d times, expected no repair", rejoinCount)
 			}
 		})

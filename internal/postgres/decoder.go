@@ -16,13 +16,14 @@ import (
 
 // decoder turns pgoutput messages into records. logHead describes the markers and probes among them.
 type decoder struct {
-	store      *Store
-	bound      *binding
-	changes    *pgtable.ChangeParser
-	pages      *pager
-	progress   *progressReporter
-	feedback   *slotFeedback
-	partitions partitionChecker
+	store       *Store
+	bound       *binding
+	changes     *pgtable.ChangeParser
+	pages       *pager
+	progress    *progressReporter
+	feedback    *slotFeedback
+	partitions  partitionChecker
+	provisional *provisionalQueue
 
 	// epochs has each shard's epoch at the last marker, indexed by shard.
 	epochs []uint32
@@ -59,6 +60,7 @@ func (d *decoder) decode(ctx context.Context, data []byte) error {
 	case *pglogrepl.BeginMessage:
 		d.commitLSN, d.transactionID, d.kind, d.requested = message.FinalLSN, message.Xid, 0, d.requested[:0]
 		d.progress.addCommit(decodedCommit{message.Xid, d.pages.position})
+		return d.provisional.confirmBefore(message.FinalLSN)
 	case *pglogrepl.RelationMessage:
 		d.changes.SetRelation(message)
 	case *pglogrepl.TruncateMessage:
@@ -100,6 +102,12 @@ func (d *decoder) haltUntilResumed(event, effect string) error {
 }
 
 func (d *decoder) decodeChange(ctx context.Context, data []byte) error {
+	if d.kind == messageReplicated && d.provisional.hasUndecided() {
+		// A repair can write a row without a record in any log, so a replicated change supersedes nothing.
+		if changes, err := d.changes.Parse(data); err != nil || slices.ContainsFunc(changes, d.provisional.isUndecided) {
+			return d.dropSlot(ctx, "an update without its TOAST values, of a row that has since had another write side")
+		}
+	}
 	if d.kind == messageReplicated || d.pages.position == 0 && d.kind != messageRequests {
 		return nil
 	}
@@ -114,6 +122,7 @@ func (d *decoder) decodeChange(ctx context.Context, data []byte) error {
 	} else if err != nil {
 		return d.halt("has a change that cannot be read: "+err.Error(), d.store.getResumeAdvice())
 	}
+	d.provisional.supersede(changes)
 	if d.kind == messageRequests {
 		d.requested = append(d.requested, changes...)
 		return nil
@@ -161,10 +170,17 @@ func (d *decoder) setRow(ctx context.Context, record *change.Record, row pgtable
 		if d.pages.position+stride <= d.pages.page.Through {
 			return nil
 		}
-		var isSuperseded bool
-		row.Value, isSuperseded, err = toastReader{d.store, d.bound}.completeValue(ctx, row, d.transactionID)
+		stored, isSuperseded, err := toastReader{d.store, d.bound}.findUpdatedRow(ctx, row, d.transactionID)
 		if isSuperseded || err != nil {
 			return err
+		}
+		row.Value = stored.value
+		if stored.writerID != d.transactionID {
+			position, err := d.pages.findNextPosition(stride)
+			if err != nil {
+				return err
+			}
+			d.provisional.add(row.Key, position, stored.readLSN)
 		}
 	}
 	record.Kind, record.Key, record.Value = change.RecordPut, row.Key, row.Value

@@ -65,9 +65,8 @@ func checkReplicaIdentity(
 	case hasToastData:
 		return []Problem{
 			{
-				Message: cause + "an update that keeps a TOAST value costs the stream a query, " +
-					"or a repair if it is made under a savepoint",
-				Fix: "if such updates are frequent, make the column STORED, or publish every column",
+				Message: cause + "an update that keeps a TOAST value costs the stream a query",
+				Fix:     "if such updates are frequent, make the column STORED, or publish every column",
 			},
 		}, nil
 	default:

@@ -103,18 +103,26 @@ func (p *pager) beginMarker(base, head uint64) (isAtBase bool, err error) {
 	return isAtBase, p.advanceTo(base)
 }
 
+// findNextPosition returns the position of the next record, after taking the jump that precedes it.
+func (p *pager) findNextPosition(stride uint64) (position uint64, err error) {
+	if len(p.jumps) > 0 && p.position+stride > p.jumps[0].start {
+		err = p.advanceTo(p.jumps[0].start)
+	}
+	return p.position + stride, err
+}
+
+func countRecordBytes(record *change.Record) int { return len(record.Key) + len(record.Value) + 128 }
+
 // addRecord gives record the position that is stride after the last one. A record without a kind only takes it.
 func (p *pager) addRecord(record change.Record, stride uint64) error {
-	if len(p.jumps) > 0 && p.position+stride > p.jumps[0].start {
-		if err := p.advanceTo(p.jumps[0].start); err != nil {
-			return err
-		}
+	position, err := p.findNextPosition(stride)
+	if err != nil {
+		return err
 	}
-	position := p.position + stride
 	if position > p.page.Through && record.Kind != 0 {
 		record.Position, record.Version.Position, record.Origin = position, position, p.log
 		p.page.Records = append(p.page.Records, record)
-		p.pageBytes += len(record.Key) + len(record.Value) + 128
+		p.pageBytes += countRecordBytes(&record)
 	}
 	if err := p.advanceTo(position); err != nil || p.pageBytes < maxPageBytes {
 		return err

@@ -45,7 +45,9 @@ func newTailSession(ctx context.Context, store *Store, bound *binding, after uin
 	}
 	progress := newProgressReporter(head, current)
 	pages := &pager{log: store.options.Log, jumps: current.jumps, page: change.Page{After: after, Through: after}}
-	pages.emit = func(page change.Page) error {
+	provisional := &provisionalQueue{head: head}
+	pages.emit = func(page change.Page) error { return provisional.addPage(ctx, page) }
+	provisional.emit = func(page change.Page) error {
 		if page.Through > pages.marked || pages.displaced > page.After {
 			if err := progress.writeProgress(ctx, readerProgress{reserved: page.Through, displaced: pages.displaced}); err != nil {
 				return err
@@ -54,8 +56,8 @@ func newTailSession(ctx context.Context, store *Store, bound *binding, after uin
 		return receive(page)
 	}
 	return &tailSession{decoder: decoder{store: store, bound: bound, changes: bound.NewChangeParser(), pages: pages,
-		partitions: partitionChecker{store, bound, map[uint32]bool{}},
-		progress:   progress, feedback: &slotFeedback{progress: progress}, epochs: make([]uint32, store.options.ShardCount)}}, nil
+		partitions: partitionChecker{store, bound, map[uint32]bool{}}, provisional: provisional,
+		progress: progress, feedback: &slotFeedback{progress: progress}, epochs: make([]uint32, store.options.ShardCount)}}, nil
 }
 
 func (t *tailSession) run(ctx context.Context) (err error) {
@@ -86,6 +88,9 @@ func (t *tailSession) run(ctx context.Context) (err error) {
 	for t.lastReceived = time.Now(); err == nil; {
 		if err = t.receiveBatch(ctx); err == nil {
 			err = t.pages.flush()
+		}
+		if err == nil {
+			err = t.provisional.requestCommit(ctx)
 		}
 		if err == nil && time.Since(t.lastStatus) >= heartbeatInterval {
 			err = t.confirmSlot(ctx)

@@ -5,9 +5,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
@@ -24,54 +24,42 @@ const isVisibleQuery = `SELECT pg_visible_in_snapshot(
 	(next_id + (($1 - next_id + 2147483648) & 4294967295) - 2147483648)::text::xid8, snapshot)
 	FROM pg_current_snapshot() snapshot, LATERAL (SELECT pg_snapshot_xmax(snapshot)::text::int8) ids(next_id)`
 
-// completeValue returns the whole value of an update by the given transaction, or isSuperseded if a later change, which
-// the log has too, has replaced the row. If it can prove neither, it drops the slot, so that the sinks are repaired.
-func (r toastReader) completeValue(
+// storedRow is a row as the table has it now. value is nil if there is none.
+type storedRow struct {
+	value    []byte
+	writerID uint32
+	// readLSN is the end of the WAL after the read.
+	readLSN pglogrepl.LSN
+}
+
+// findUpdatedRow returns the row that has the values of an update by the given transaction, or isSuperseded if a later
+// change, which the log has too, has replaced it. If the row has another writer, provisionalQueue must decide that.
+func (r toastReader) findUpdatedRow(
 	ctx context.Context,
 	update pgtable.Change,
 	transactionID uint32,
-) (value []byte, isSuperseded bool, err error) {
-	stored, writerID, err := r.readRowAfter(ctx, update.Key, transactionID)
-	if err != nil || writerID == 0 {
-		return nil, true, err
+) (stored storedRow, isSuperseded bool, err error) {
+	if stored, err = r.readRowAfter(ctx, update.Key, transactionID); err != nil || stored.writerID == 0 {
+		return stored, true, err
 	}
 	cells, err := r.bound.Schema.DecodeCells(nil, update.Key, update.Value)
 	if err != nil {
-		return nil, false, err
+		return stored, false, err
 	}
-	storedCells, err := r.bound.Schema.DecodeCells(nil, update.Key, stored)
+	storedCells, err := r.bound.Schema.DecodeCells(nil, update.Key, stored.value)
 	if err != nil {
-		return nil, false, err
+		return stored, false, err
 	}
 	for _, index := range update.UnchangedColumns {
 		cells[index] = storedCells[index]
 	}
 	// A subtransaction's id is above that of its transaction.
-	switch distance := int32(writerID - transactionID); {
-	case distance < 0 || !bytes.Equal(r.bound.Schema.AppendValue(nil, cells), stored):
-		return nil, true, nil
-	case distance == 0:
-		return stored, false, nil
-	}
-	// The writer is a subtransaction of the update, or a later transaction that may have changed only the TOAST values.
-	err = logHead{r.store, r.store.applicationPool}.execute(ctx, "SELECT {meta}.drop_slot()")
-	if err == nil {
-		err = failure.New(
-			failure.Truncated,
-			"the log of %s lacks a TOAST value of row %s",
-			r.store.name,
-			r.bound.Schema.FormatKey(update.Key),
-		)
-	}
-	return nil, false, err
+	hasLowerID := int32(stored.writerID-transactionID) < 0
+	return stored, hasLowerID || !bytes.Equal(r.bound.Schema.AppendValue(nil, cells), stored.value), nil
 }
 
-// readRowAfter returns a row's value and xmin, or 0 if there is no row, once a committed transaction is visible.
-func (r toastReader) readRowAfter(
-	ctx context.Context,
-	key []byte,
-	transactionID uint32,
-) (value []byte, writerID uint32, err error) {
+// readRowAfter returns a row once a committed transaction is visible.
+func (r toastReader) readRowAfter(ctx context.Context, key []byte, transactionID uint32) (stored storedRow, err error) {
 	const pollInterval = 10 * time.Millisecond
 	for {
 		var isVisible bool
@@ -88,16 +76,18 @@ func (r toastReader) readRowAfter(
 			if err != nil {
 				return err
 			}
+			batch.Queue("SELECT pg_current_wal_insert_lsn()::text").
+				QueryRow(func(row pgx.Row) error { return row.Scan(&stored.readLSN) })
 			batch.Queue("COMMIT")
 			err = connection.SendBatch(ctx, batch).Close()
-			value, writerID = values[string(key)], live.rows[string(key)].writerID
+			stored.value, stored.writerID = values[string(key)], live.rows[string(key)].writerID
 			return err
 		})
 		if err == nil && !isVisible {
 			err = wait.SleepOrFail(ctx, pollInterval)
 		}
 		if err != nil || isVisible {
-			return value, writerID, err
+			return stored, err
 		}
 	}
 }

@@ -74,8 +74,6 @@ type table struct {
 	// hasImmediateConstraint means that one statement cannot exchange codes.
 	hasImmediateConstraint bool
 	hasDeferrableKey       bool
-	// avoidsSavepoints follows the warning of check that an update under a savepoint can cost a repair.
-	avoidsSavepoints bool
 	// partitioning is the name of one of partitionings.
 	partitioning string
 	statements   []string
@@ -159,7 +157,6 @@ func generateTable(c *chooser) (t *table, alterations []string) {
 	generated := chooseForm(c, "generated", slices.DeleteFunc(slices.Clone(generatedColumns), func(f form) bool {
 		return f.name == "virtual" && (t.hasDeferrableKey || !strings.Contains(primaryKey, "account"))
 	})...)
-	t.avoidsSavepoints = generated.name == "virtual"
 	if generated.sql != "" {
 		definitions = append(definitions, generated.sql)
 	}

@@ -109,7 +109,7 @@ func (w *writer) runTransaction(ctx context.Context, movesRows bool) (bool, erro
 		}
 		for range 1 + w.random.IntN(3) {
 			statement = w.table.expandName(w.generateStatement(own, other))
-			if w.random.IntN(12) == 0 && !w.table.avoidsSavepoints {
+			if w.random.IntN(12) == 0 {
 				statement = "SAVEPOINT undone; " + statement + "; ROLLBACK TO undone"
 			}
 			if _, err := tx.Exec(ctx, statement); err != nil {
