@@ -34,6 +34,9 @@ const (
 	// undefinedSchema means that a shard is not installed, or that the source was uninstalled during the check.
 	undefinedSchema = "3F000"
 
+	// maxSideErrorCount allows one error from each side, as when abort drops its metadata during the check.
+	maxSideErrorCount = 3
+
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 50 * time.Millisecond
 )
@@ -72,8 +75,8 @@ func (r *Router) RunTransaction(ctx context.Context, shardKey any, body func(pgx
 	}
 	shard := ComputeShard(keyText, len(r.shards))
 	isOnShard := r.isOnShard[shard].Load()
-	// otherSideErr is set once the other side has failed without saying whether it is the write side.
-	var otherSideErr error
+	// sideErrors are the failures that do not say which side is the write side.
+	var sideErrors []error
 	for delay := time.Duration(0); ; delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
 		side := r.source
 		if isOnShard {
@@ -98,14 +101,15 @@ func (r *Router) RunTransaction(ctx context.Context, shardKey any, body func(pgx
 		case normalized != keyText:
 			return r.RunTransaction(ctx, normalized, body)
 		case code == CodeFenced, code == serializationFailure, code == undefinedSchema && !isOnShard:
-		case otherSideErr != nil:
-			return errors.Join(otherSideErr, err)
 		case code == CodeWrongSide, code == undefinedSchema:
 			isOnShard = !isOnShard
 		default:
 			// A side that does not answer uses up ctx, so the next call starts with the other.
-			isOnShard, otherSideErr = !isOnShard, err
+			isOnShard, sideErrors = !isOnShard, append(sideErrors, err)
 			r.isOnShard[shard].Store(isOnShard)
+			if len(sideErrors) == maxSideErrorCount {
+				return errors.Join(sideErrors...)
+			}
 		}
 		if !wait.Sleep(ctx, delay) {
 			return errors.Join(ctx.Err(), err)
