@@ -55,6 +55,12 @@ func confirmShard(ctx context.Context, topology *change.Topology, own *table) er
 	case !other.isConfirmed() && own.state.Self == change.TotalLog:
 		return nil // The shard's attempt confirms both. Two attempts at once would make each other fail.
 	}
+	// The log grows once another shard is confirmed, so only a head that is read after other's cursor proves a loss.
+	if own.findLostPosition(other) > own.state.Head {
+		if own.state, err = ownStore.GetState(ctx); err != nil {
+			return err
+		}
+	}
 	if err := planConfirmation(own, other); err != nil {
 		return err
 	}

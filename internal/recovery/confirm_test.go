@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"context"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -93,5 +94,42 @@ func TestOnlyAFinishedShardRestartsWithoutTheTotalTable(t *testing.T) {
 		if err := state.CheckWrite(&state.Shards[0]); failure.CodeOf(err) != expected {
 			t.Errorf("mode %d: got error %v, expected code %d", mode, err, expected)
 		}
+	}
+}
+
+// slowStore runs beforeRead at the start of GetState.
+type slowStore struct {
+	*memorystore.Store
+	beforeRead func()
+}
+
+func (s slowStore) GetState(ctx context.Context) (*change.State, error) {
+	s.beforeRead()
+	return s.Store.GetState(ctx)
+}
+
+func TestWriteDuringAConfirmationIsNotTakenForALostCommit(t *testing.T) {
+	f := &fixture{T: t, Cluster: memorystore.NewCluster(2, 0, memorystore.Options{
+		ComputeShard: func([]byte) int { return 0 },
+	})}
+	f.Total.RestoreImage(f.Total.TakeImage(), change.NewRestart(false))
+	// The write waits for the confirmation of shard 0. It then moves the cursor of shard 1 too.
+	f.Topology.Shards[1] = slowStore{f.Shards[1], func() {
+		result, err := f.Write(t.Context(), &change.Write{Operation: change.OperationPut, Key: []byte("a")})
+		for failure.Is(err, failure.Unavailable) {
+			result, err = f.Write(t.Context(), &change.Write{Operation: change.OperationPut, Key: []byte("a")})
+		}
+		_, joinErr := f.Shards[1].Join(t.Context(), &change.Join{
+			Log: change.TotalLog, Position: result.Version.Position, Owners: []change.Ownership{{Shard: 1, Epoch: 1}},
+		})
+		if err != nil || joinErr != nil {
+			t.Error(err, joinErr)
+		}
+	}}
+	f.require(ConfirmTable(t.Context(), f.Topology, change.TotalLog))
+	state, err := f.Total.GetState(t.Context())
+	f.require(err)
+	if recovery := state.FindShard(1).Recovery; recovery.VoidsVerify || recovery.IsUnconfirmed || state.Head != 1 {
+		t.Fatalf("the head is %d and shard 1 has %+v: expected a confirmation without a loss", state.Head, recovery)
 	}
 }
