@@ -43,3 +43,12 @@ The dials now wait without polling, and the proxy accepts only as many connectio
 ## Handoffs that aborted on a healthy cluster
 Without its retry, the operator test with 1,024 shards failed on a busy machine: 753 shards did not complete the cutover in four attempts. All of them were fenced at once,
 so the work inside the fixed 1 s fence grew with the shard count. A longer fence would break the 2 s bound. The driver now moves 64 shards at a time.
+
+## Disk bytes per write
+The first version summed `write_bytes` of `/proc/PID/io`, and reported up to 4 MB per write. With large folios the kernel counts the whole folio each time that it is dirtied:
+a 4 KiB `pwrite` and `fdatasync` counted as 435 kB there, and as 4.3 kB at the device. `bench` reads the device's counter, which other processes can inflate.
+
+## What the first sweep found
+- A failed write of a blob file crashed a node inside Pebble.
+- After an ordinary restart of two source replicas, the total table took new writes for lost commits and voided the verify, in 1 of 99 runs. It had read its head before the shard's cursor.
+- One copy exceeded its step timeout on a VM with a load average of 200 on 8 cores. Its chunks kept arriving later than the workload's `tombstone_age` of 1 s. Nothing was changed for that.

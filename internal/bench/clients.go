@@ -17,8 +17,8 @@ import (
 
 const (
 	defaultSQLConnections = 100
-	// A shard gets a part of the source's connections that suffices for the hottest one.
-	shardConnectionDivisor, minShardConnections = 5, 4
+	// A shard gets this multiple of its even share of the connections, which suffices for the hottest one.
+	hotShardFactor, minShardConnections = 8, 4
 )
 
 // clients is one machine's Generator, with the poolers that were started for it.
@@ -87,13 +87,16 @@ func (c *clients) listSQLTables(
 		if err != nil {
 			return nil, err
 		}
-		server, isShard := pool.ConnConfig, index > 0
-		serverPoolSize := computePoolSize(cmp.Or(rules.Connections, defaultSQLConnections), isShard)
+		server, shareCount := pool.ConnConfig, 1
+		if index > 0 {
+			shareCount = spec.Shards
+		}
+		serverPoolSize := computePoolSize(cmp.Or(rules.Connections, defaultSQLConnections), shareCount)
 		pool.MaxConns, server.Port = int32(serverPoolSize), cmp.Or(rules.PoolerPort, server.Port)
 		if rules.Pooler || rules.PoolerPort != 0 {
 			// A named statement would stay behind on a server connection that the next transaction does not get.
 			server.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
-			pool.MaxConns = int32(computePoolSize(spec.Clients, isShard))
+			pool.MaxConns = int32(computePoolSize(spec.Clients, shareCount))
 		}
 		if rules.Pooler {
 			if server.Port, err = c.ensurePooler(ctx, server, serverPoolSize); err != nil {
@@ -108,11 +111,9 @@ func (c *clients) listSQLTables(
 	return tables, nil
 }
 
-func computePoolSize(sourcePoolSize int, isShard bool) int {
-	if isShard {
-		return max(minShardConnections, sourcePoolSize/shardConnectionDivisor)
-	}
-	return sourcePoolSize
+// computePoolSize returns the connections for a database that gets one of shareCount shares of the load.
+func computePoolSize(totalCount, shareCount int) int {
+	return min(totalCount, max(minShardConnections, hotShardFactor*totalCount/shareCount))
 }
 
 func (c *clients) ensurePooler(ctx context.Context, server *pgx.ConnConfig, poolSize int) (port uint16, err error) {

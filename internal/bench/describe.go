@@ -6,10 +6,10 @@ import (
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
 
-func subtractCPU(after, before usageByRole) map[string]float64 {
+func subtractCPU(after, before usageSample) map[string]float64 {
 	difference := map[string]float64{}
-	for role, usage := range after {
-		difference[role] = math.Round((usage.cpuSeconds-before[role].cpuSeconds)*100) / 100
+	for role, seconds := range after.cpuSecondsByRole {
+		difference[role] = math.Round((seconds-before.cpuSecondsByRole[role])*100) / 100
 	}
 	return difference
 }
@@ -38,7 +38,7 @@ func (r *run) describeSteps(line *timeline) {
 
 // describeWriteCosts needs report.Steps to have an element for each step.
 func (t *timeline) describeWriteCosts(m *measurements, report *Report) {
-	var waitUsage resourceUsage
+	var waitUsage nodeUsage
 	var waitWriteCount int64
 	for index, record := range t.steps {
 		usage, writeCount := record.usageAfter.sumNodesSince(record.usageBefore), m.servedWriteCountByStep[index]

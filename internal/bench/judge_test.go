@@ -142,9 +142,9 @@ func TestWriteCostCoversTheNodesInTheWaitSteps(t *testing.T) {
 	s := newScenario()
 	// Of the 7,500 writes of the wait step, 5,000 are served.
 	s.setResponses(history.Put, 20*second, 45*second, 0, history.NotApplied)
-	s.steps[1].usageAfter = usageByRole{"source": {100, 1e9}}
-	s.steps[3].usageBefore = usageByRole{"source": {100, 1e9}}
-	s.steps[3].usageAfter = usageByRole{"source": {101, 1e9 + 15e6}, "shard": {0.5, 5e6}, generatorRole: {7, 7e6}}
+	s.steps[1].usageAfter = usageSample{map[string]float64{"source": 100}, 1e9}
+	s.steps[3].usageBefore = s.steps[1].usageAfter
+	s.steps[3].usageAfter = usageSample{map[string]float64{"source": 101, "shard": 0.5, generatorRole: 7}, 1e9 + 20e6}
 	report := &Report{Steps: make([]StepReport, len(s.steps))}
 	s.describeWriteCosts(s.measure(&s.log, nil), report)
 	if expected := (WriteCost{CPUMicrosecondsPerWrite: 300, DiskBytesPerWrite: 4000}); report.WriteCost != expected {

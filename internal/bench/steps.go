@@ -30,7 +30,7 @@ var errCopiesDiffer = errors.New("the copies differ")
 type stepRecord struct {
 	step workload.Step
 	interval
-	usageBefore, usageAfter usageByRole
+	usageBefore, usageAfter usageSample
 	hasFailed               bool
 	// failures are the attempts of its commands that were refused or failed, and then retried.
 	failures []commandFailure

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tablesplit/tablesplit/internal/localcluster"
 )
 
@@ -16,43 +18,43 @@ const (
 	generatorRole = "bench"
 )
 
-// resourceUsage is what one or more processes have consumed.
-type resourceUsage struct {
-	cpuSeconds float64
-	// diskBytes were written to storage, or are in the page cache and will be.
+// usageSample is what has been used up to some instant.
+type usageSample struct {
+	cpuSecondsByRole map[string]float64
+	// diskBytes were written to the device of a local cluster.
 	diskBytes int64
 }
 
-func (u resourceUsage) add(other resourceUsage) resourceUsage {
-	return resourceUsage{u.cpuSeconds + other.cpuSeconds, u.diskBytes + other.diskBytes}
+// nodeUsage is what all nodes together used in some interval.
+type nodeUsage struct {
+	cpuSeconds float64
+	diskBytes  int64
 }
 
-func (u resourceUsage) subtract(other resourceUsage) resourceUsage {
-	return resourceUsage{u.cpuSeconds - other.cpuSeconds, u.diskBytes - other.diskBytes}
+func (s usageSample) sumNodesSince(earlier usageSample) nodeUsage {
+	sum := nodeUsage{diskBytes: s.diskBytes - earlier.diskBytes}
+	for role, seconds := range s.cpuSecondsByRole {
+		if role != generatorRole {
+			sum.cpuSeconds += seconds - earlier.cpuSecondsByRole[role]
+		}
+	}
+	return sum
 }
 
-func (u resourceUsage) divideByWrites(writeCount int64) WriteCost {
+func (u nodeUsage) add(other nodeUsage) nodeUsage {
+	return nodeUsage{u.cpuSeconds + other.cpuSeconds, u.diskBytes + other.diskBytes}
+}
+
+func (u nodeUsage) divideByWrites(writeCount int64) WriteCost {
 	if writeCount == 0 {
 		return WriteCost{}
 	}
 	return WriteCost{u.cpuSeconds * 1e6 / float64(writeCount), float64(u.diskBytes) / float64(writeCount)}
 }
 
-type usageByRole map[string]resourceUsage
-
-// sumNodesSince returns what all roles except the load generator have used since an earlier sample.
-func (u usageByRole) sumNodesSince(earlier usageByRole) (sum resourceUsage) {
-	for role, usage := range u {
-		if role != generatorRole {
-			sum = sum.add(usage.subtract(earlier[role]))
-		}
-	}
-	return sum
-}
-
 type processUsage struct {
-	resourceUsage
 	role         string
+	cpuSeconds   float64
 	peakRSSBytes int64
 }
 
@@ -75,10 +77,9 @@ func readProcessUsage(pid int) (usage processUsage, ok bool) {
 		ticks, _ := strconv.ParseFloat(field, 64)
 		usage.cpuSeconds += ticks / clockTicksPerSecond
 	}
-	usage.diskBytes = readDiskBytes(pid)
 	for _, pid := range children {
 		if child, ok := readProcessUsage(pid); ok {
-			usage.resourceUsage = usage.add(child.resourceUsage)
+			usage.cpuSeconds += child.cpuSeconds
 		}
 	}
 	kibibytes, _ := strconv.ParseInt(strings.Fields(peak)[0], 10, 64)
@@ -86,21 +87,30 @@ func readProcessUsage(pid int) (usage processUsage, ok bool) {
 	return usage, true
 }
 
-// readDiskBytes covers a process and its exited children. It leaves out files that were deleted before their writeback.
-func readDiskBytes(pid int) int64 {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
-	counters := map[string]int64{}
-	for line := range strings.Lines(string(text)) {
-		name, value, _ := strings.Cut(strings.TrimSpace(line), ": ")
-		counters[name], _ = strconv.ParseInt(value, 10, 64)
+// readDiskBytes returns the bytes that all processes have written to the block device of path, or 0 if it has none.
+// The counters of a process are no use: a small write to a large folio of the page cache counts as the whole folio.
+func readDiskBytes(path string) int64 {
+	const writtenSectorsField, sectorBytes = 6, 512
+	var file unix.Stat_t
+	if unix.Stat(path, &file) != nil {
+		return 0
 	}
-	return counters["write_bytes"] - counters["cancelled_write_bytes"]
+	device := uint64(file.Dev) //nolint:unconvert // The type depends on the platform.
+	text, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
+	fields := strings.Fields(string(text))
+	if len(fields) <= writtenSectorsField {
+		return 0
+	}
+	sectorCount, _ := strconv.ParseInt(fields[writtenSectorsField], 10, 64)
+	return sectorCount * sectorBytes
 }
 
-// sampleProcesses returns what each role has used so far.
-func (m *monitor) sampleProcesses() usageByRole {
+// sampleProcesses returns what has been used so far.
+func (m *monitor) sampleProcesses() usageSample {
+	sample := usageSample{cpuSecondsByRole: map[string]float64{}}
 	roles := map[int]string{os.Getpid(): generatorRole}
 	if m.run.local != nil {
+		sample.diskBytes = readDiskBytes(m.run.config.Path)
 		for _, node := range m.run.local.ListNodes() {
 			roles[node.PID] = strings.Join(node.Roles, "+")
 		}
@@ -113,11 +123,10 @@ func (m *monitor) sampleProcesses() usageByRole {
 			m.usage[pid] = usage
 		}
 	}
-	sums := usageByRole{}
 	for _, usage := range m.usage {
-		sums[usage.role] = sums[usage.role].add(usage.resourceUsage)
+		sample.cpuSecondsByRole[usage.role] += usage.cpuSeconds
 	}
-	return sums
+	return sample
 }
 
 // getPeakRSS returns the highest resident memory of any process of each role.

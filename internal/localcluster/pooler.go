@@ -13,13 +13,14 @@ import (
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
+// poolerSettings avoid SCRAM for clients. Its key derivation would block the pooler's one thread at each connection.
 const poolerSettings = `[databases]
 * = host=127.0.0.1 port=%d
 [pgbouncer]
 listen_addr = 127.0.0.1
 listen_port = %d
 unix_socket_dir =
-auth_type = scram-sha-256
+auth_type = md5
 auth_file = users.txt
 pool_mode = transaction
 default_pool_size = %d
