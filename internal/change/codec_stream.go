@@ -42,10 +42,25 @@ func (r *KeyRange) Decode(in *wire.Reader) {
 	r.End = in.Bytes()
 }
 
+// The encoded kinds of a RecordPut in cluster version 2.
+const (
+	// encodedPutWithColumns is followed by ChangedColumns (uvarint).
+	encodedPutWithColumns RecordKind = 0x80 + iota
+	encodedPutWithPatch
+)
+
 // Encode implements wire.Message.
 func (r *Record) Encode(out *wire.Writer) {
 	out.Uvarint(r.Position)
-	out.Byte(byte(r.Kind))
+	switch {
+	case r.Kind == RecordPut && r.IsPatch:
+		out.Byte(byte(encodedPutWithPatch))
+	case r.Kind == RecordPut && r.ChangedColumns != 0:
+		out.Byte(byte(encodedPutWithColumns))
+		out.Uvarint(r.ChangedColumns)
+	default:
+		out.Byte(byte(r.Kind))
+	}
 	encodeLogID(out, r.Origin)
 	out.Int(r.Shard)
 	r.Version.Encode(out)
@@ -58,7 +73,12 @@ func (r *Record) Encode(out *wire.Writer) {
 // Decode implements wire.Message.
 func (r *Record) Decode(in *wire.Reader) {
 	r.Position = in.Uvarint()
-	if r.Kind = RecordKind(in.Byte()); r.Kind < RecordPut || r.Kind > RecordJump {
+	switch r.Kind, r.ChangedColumns, r.IsPatch = RecordKind(in.Byte()), 0, false; {
+	case r.Kind == encodedPutWithPatch:
+		r.Kind, r.IsPatch = RecordPut, true
+	case r.Kind == encodedPutWithColumns:
+		r.Kind, r.ChangedColumns = RecordPut, in.Uvarint()
+	case r.Kind < RecordPut || r.Kind > RecordJump:
 		in.Fail()
 	}
 	r.Origin = decodeLogID(in)

@@ -48,6 +48,10 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 		*field = []LogID{NoLog, TotalLog, 0, MaxShardCount - 1}[random.IntN(4)]
 	case *RecordKind:
 		*field = RecordPut + *field%RecordJump
+	case *Record:
+		if field.IsPatch = field.IsPatch && field.Kind == RecordPut; field.IsPatch || field.Kind != RecordPut {
+			field.ChangedColumns = 0
+		}
 	case *Handoff:
 		field.Kind = min(field.Kind, RecordAbort)
 	case *Operation:

@@ -38,6 +38,12 @@ type Record struct {
 	// Request is zero for a change without a request id. Otherwise the request's result is Outcome and Version.
 	Request RequestID
 	Outcome Outcome
+	// ChangedColumns, unless 0, is a schema.ColumnSet outside which a RecordPut's row equals the previous one:
+	// that of the key's previous record in the page or batch, or else the row at its start. It needs cluster version 2.
+	ChangedColumns uint64
+	// IsPatch means that a RecordPut's Value is only a schema patch of that previous row.
+	// No log or Sink.Apply has such a record. A sink's client may make one for a store that has the previous row.
+	IsPatch bool
 }
 
 // IsRow reports whether the record changes a row.

@@ -64,7 +64,7 @@ func (n *node) openEngines(fs vfs.FS) (opened engines, err error) {
 		opened.rows, err = rowstore.Open(rowstore.Options{
 			Directory: filepath.Join(n.directory, "rows"), FS: fs, Schema: n.schema, ShardCount: n.cluster.Shards,
 			MemoryBytes: n.memory.rowStoreBytes, OnFatal: n.failStorage, TombstoneAge: n.cluster.TombstoneAge, LogRetention: n.cluster.LogRetention, LogByteLimit: int64(n.cluster.LogLimit),
-			LogReplicatedChanges: n.cluster.LogReplicatedChanges, Logger: n.logger, Metrics: n.metrics,
+			LogReplicatedChanges: n.cluster.LogReplicatedChanges, Logger: n.logger, Metrics: n.metrics, Version: n.version,
 		})
 		if err != nil {
 			return opened, err

@@ -5,10 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/mutation"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/wire"
@@ -16,8 +13,9 @@ import (
 
 // applyScratch is the buffers that one Apply call after another reuses.
 type applyScratch struct {
-	key, value, patched []byte
-	records             []change.Record
+	key, value, patched, delta []byte
+	patcher                    rowPatcher
+	records                    []change.Record
 	// results holds the results of the current call. The proposers keep them, so it is only ever appended to.
 	results wire.Writer
 	// lastIndex is that of the current call.
@@ -151,6 +149,8 @@ func (t *table) applyCommand(command *replication.Command) ([]byte, error) {
 		return decodeAndApply(body, t.applyRaiseFloors)
 	case commandRotateReceipts:
 		return decodeAndApply(body, t.applyRotateReceipts)
+	case commandUpgradeFormat:
+		return decodeAndApply(body, t.upgradeFormat)
 	default:
 		return nil, wire.NewMalformedError("command kind %d is unknown", kind)
 	}
@@ -171,52 +171,4 @@ func (t *table) startResult() *wire.Writer {
 		results.Buffer = make([]byte, 0, 4096)
 	}
 	return results
-}
-
-// putRow stores a row or tombstone in the live layer. previous is the working set's entry for its key, or nil.
-// A new row is likely to be written again soon, so it always enters the row cache.
-func (t *table) putRow(row *change.Row, previous *workingRow, isNew bool) {
-	stored := appendStoredRow(t.scratch.value[:0], row)
-	t.scratch.value = stored
-	t.unsweptCount++
-	*t.hints.getSlot(row.Key) = t.scratch.lastIndex
-	t.buffers.addKey(row.Key)
-	delete(t.unchangedKeys, string(row.Key))
-	switch {
-	case !row.Deleted:
-		t.setKey(rowSpace, row.Key, stored)
-		t.updateSample(row)
-		t.writtenCount, t.writtenBytes = t.writtenCount+1, t.writtenBytes+int64(len(row.Key)+len(row.Value))
-	case mutation.Enabled(mutation.Tombstones):
-		t.deleteKey(rowSpace, row.Key)
-		t.checkStorage(t.engine.base.Delete(appendBaseKey(nil, t.id, t.generation, row.Key), pebble.NoSync))
-		t.namespace, stored = t.engine.lastNamespace.Add(1), nil
-	default:
-		t.setKey(rowSpace, row.Key, stored)
-		t.scratch.key = appendTombstoneKey(t.scratch.key[:0], t.id, row.Shard, row.Version, row.Key)
-		_ = t.buffers.active.batch.Set(t.scratch.key, nil, nil)
-		t.tombstoneCount++
-	}
-	switch {
-	case stored == nil:
-	case t.scratch.isFilling:
-		t.engine.rowCache.Remove(t.namespace, row.Key)
-	case isNew:
-		t.engine.rowCache.Put(t.namespace, row.Key, stored)
-	default:
-		t.engine.rowCache.Offer(t.namespace, row.Key, stored)
-	}
-	if previous != nil {
-		previous.stored, previous.isLive = append(previous.stored[:0], stored...), true
-	}
-}
-
-// countOutcome adjusts the row count for a write's outcome.
-func (t *table) countOutcome(outcome change.Outcome) {
-	switch outcome {
-	case change.OutcomeCreated:
-		t.rowCount++
-	case change.OutcomeDeleted:
-		t.rowCount--
-	}
 }

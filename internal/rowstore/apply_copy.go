@@ -23,7 +23,7 @@ func (t *table) applyChunk(chunk *chunkCommand, path string) error {
 	}
 	t.checkStorage(t.engine.ingestChunk(path))
 	for _, key := range chunk.samples {
-		t.setKey(sampleSpace, key, nil)
+		t.buffers.setKey(sampleSpace, key, nil)
 	}
 	t.rowCount, t.baseRowCount = t.rowCount+int64(chunk.rowCount), t.baseRowCount+int64(chunk.rowCount)
 	t.writtenCount, t.writtenBytes = t.writtenCount+int64(chunk.rowCount), t.writtenBytes+int64(chunk.rowBytes)
@@ -46,7 +46,7 @@ func (t *table) overwriteLiveRows(keys change.KeyRange) error {
 		row := change.Row{Key: iterator.Key()[basePrefixBytes:]}
 		stored, err := iterator.ValueAndErr()
 		if err = errors.Join(err, decodeStoredRow(stored, &row)); err == nil {
-			t.putRow(&row, t.rows.find(row.Key), false)
+			t.putRow(&row, nil, t.rows.find(row.Key), false)
 		}
 		return true, err
 	})
@@ -63,7 +63,7 @@ func (t *table) applyPatch(patch *change.Patch) ([]byte, error) {
 		} else if !stored.Deleted && row.Deleted {
 			t.rowCount--
 		}
-		t.putRow(row, entry, false)
+		t.putRow(row, nil, entry, false)
 	})
 }
 
@@ -71,10 +71,7 @@ func (t *table) applyReset(reset *change.Reset) ([]byte, error) {
 	if err := t.state.ApplyReset(reset); err != nil || !reset.Discard {
 		return nil, err
 	}
-	for _, space := range []keySpace{sampleSpace, tombstoneSpace, rowSpace} {
-		span := getLiveSpan(space, t.id)
-		_ = t.buffers.active.batch.DeleteRange(span.Start, span.End, nil)
-	}
+	t.buffers.deleteAllRows()
 	// A replay still reads the old generation, so collectGarbage deletes it only once this commit is durable.
 	t.generation++
 	t.estimates, t.namespace = estimates{}, t.engine.lastNamespace.Add(1)

@@ -1,7 +1,10 @@
 package rowstore
 
 import (
+	"slices"
+
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -15,6 +18,9 @@ func (t *table) applyBatch(body []byte) ([]byte, error) {
 	if err := in.Finish(); err != nil {
 		return nil, err
 	}
+	if err := t.checkPatches(batch.Records); err != nil {
+		return nil, err
+	}
 	result, err := t.state.ApplyBatch(&batch, t.acceptRecord)
 	if err != nil {
 		return nil, err
@@ -24,10 +30,23 @@ func (t *table) applyBatch(body []byte) ([]byte, error) {
 	return out.Buffer, nil
 }
 
+// checkPatches returns Refused unless the table has the previous version of each row that records has a patch for.
+// A copied range holds exactly the rows at the checkpoint, and only a handoff record can end that within a batch.
+func (t *table) checkPatches(records []change.Record) error {
+	needsWholeRows := t.engine.options.LogReplicatedChanges || slices.ContainsFunc(records, isHandoffRecord)
+	for i := range records {
+		if record := &records[i]; record.IsPatch && (needsWholeRows || !acceptsPatch(&t.state, record)) {
+			return failure.New(failure.Refused, "the record at position %d must have its whole row", record.Position)
+		}
+	}
+	return nil
+}
+
 func (t *table) acceptRecord(record *change.Record) {
-	if record.IsRow() {
-		row := record.ToRow()
-		t.putRow(&row, t.rows.find(record.Key), record.Outcome == change.OutcomeCreated)
+	if record.IsPatch {
+		t.checkStorage(t.patchRow(record))
+	} else if record.IsRow() {
+		t.putRow(new(record.ToRow()), nil, t.rows.find(record.Key), record.Outcome == change.OutcomeCreated)
 	}
 	// A chunk counts the rows of a range that is not copied yet.
 	if record.Outcome != change.OutcomeUpdated && t.state.FindShard(record.Shard).Copied.Contains(record.Key) {

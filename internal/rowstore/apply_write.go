@@ -3,6 +3,7 @@ package rowstore
 import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
 // errHandoffPending refuses a request that met a fence. The service holds such a request until the fence resolves.
@@ -74,6 +75,7 @@ func (t *table) executeWrite(shard *change.ShardState, write *change.Write) (cha
 		}
 	}
 	var record change.Record
+	var patch []byte
 	switch {
 	case outcome == change.OutcomeDeleted:
 		record = t.state.AppendRecord(change.RecordDelete, shard)
@@ -81,6 +83,11 @@ func (t *table) executeWrite(shard *change.ShardState, write *change.Write) (cha
 	case outcome.IsApplied():
 		record = t.state.AppendRecord(change.RecordPut, shard)
 		record.Key, record.Value = write.Key, value
+		if write.Operation == change.OperationUpdate && t.writesDeltas {
+			if record.ChangedColumns = schema.GetPatchedColumns(write.Value); isWorthDelta(write.Value, value) {
+				patch = write.Value
+			}
+		}
 	case write.Request.IsZero():
 		return change.WriteResult{Outcome: outcome}, nil
 	default:
@@ -89,7 +96,7 @@ func (t *table) executeWrite(shard *change.ShardState, write *change.Write) (cha
 	record.Request, record.Outcome = write.Request, outcome
 	t.log.Append(&record)
 	if record.IsRow() {
-		t.putRow(&change.Row{Shard: shard.Shard, Key: record.Key, Value: record.Value, Version: record.Version, Deleted: outcome == change.OutcomeDeleted}, entry, outcome == change.OutcomeCreated)
+		t.putRow(new(record.ToRow()), patch, entry, outcome == change.OutcomeCreated)
 		t.countOutcome(outcome)
 	}
 	receipt, hasRequest := record.GetReceipt()

@@ -88,6 +88,7 @@ func startBenchmarkSource(b *testing.B, load *benchmarkLoad) *testReplica {
 	options.Directory, options.ShardCount, options.MemoryBytes = b.TempDir(), benchmarkShardCount, 1<<30
 	replica := openReplica(b, options, change.TotalLog)
 	b.Cleanup(replica.stop)
+	replica.mustApply(newUpgradeEntry())
 	for load.rowCount < benchmarkRowCount {
 		var batch change.WriteBatch
 		for ; len(batch.Rows) < 1000; load.rowCount++ {

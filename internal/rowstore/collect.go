@@ -199,12 +199,12 @@ func (t *table) deleteTombstones(namespace uint64, labeledKeys [][]byte) error {
 				continue
 			}
 			// A row of more than four times the mean size may stay in the sample.
-			if t.deleteKey(rowSpace, key); int64(getSampleThreshold(key)) < 4*t.getMeanRowBytes() {
-				t.deleteKey(sampleSpace, key)
+			if t.buffers.deleteKey(rowSpace, key); int64(getSampleThreshold(key)) < 4*t.getMeanRowBytes() {
+				t.buffers.deleteKey(sampleSpace, key)
 			}
 		}
 		for _, labeled := range labeledKeys {
-			t.deleteKey(tombstoneSpace, labeled)
+			t.buffers.deleteKey(tombstoneSpace, labeled)
 		}
 		t.tombstoneCount -= int64(len(labeledKeys))
 		t.engine.metrics.collectedTombstones.Add(float64(len(labeledKeys)))

@@ -28,6 +28,7 @@ const (
 	commandCompressedWriteBatch                        // the change.WriteBatch of a commandWriteBatch as a MinLZ block
 	commandRestart                                     // change.Restart
 	commandAmend                                       // change.Amendment
+	commandUpgradeFormat                               // number: deltaFormatVersion
 )
 
 func encodeCommand(kind commandKind, message wire.Message) []byte {

@@ -98,6 +98,7 @@ type fingerprintBatch struct {
 	engine         *Engine
 	differ         *change.Differ
 	withProjection bool
+	cursor         *rowCursor
 	blobBuffers    block.BufferPool
 	yielder        priority.Yielder
 	*batchBuffers
@@ -110,7 +111,7 @@ type batchBuffers struct {
 	deferred []deferredValue
 	// order has the blob file (32 bits) and the index of each deferred value.
 	order []uint64
-	// data has the keys and the handles.
+	// data has the keys, the handles and the deltas.
 	data, projection []byte
 }
 
@@ -120,9 +121,9 @@ type batchedRow struct {
 }
 
 type deferredValue struct {
-	rowIndex int
-	handle   []byte
-	fetcher  pebble.LazyFetcher
+	rowIndex      int
+	handle, delta []byte
+	fetcher       pebble.LazyFetcher
 }
 
 // readRows passes the rows of comparison's keys or range to the Differ.
@@ -142,7 +143,7 @@ func (b *fingerprintBatch) readRows(ctx context.Context, layers *layerSnapshot, 
 	b.blobBuffers.Init(blobBufferCount)
 	defer b.blobBuffers.Release()
 	return layers.useCursor(keyRange, func(cursor *rowCursor) (err error) {
-		if len(comparison.Keys) == 0 {
+		if b.cursor = cursor; len(comparison.Keys) == 0 {
 			err = cursor.visitPositions(addRow)
 		}
 		for i := 0; i < len(comparison.Keys) && err == nil; i++ {
@@ -163,19 +164,22 @@ func (b *fingerprintBatch) add(key []byte, iterator *pebble.Iterator) error {
 	b.rows = append(b.rows, batchedRow{Fingerprint: change.Fingerprint{Key: b.data[len(b.data)-len(key):]}})
 	value := iterator.LazyValue()
 	if value.Fetcher == nil {
-		return b.hashRow(&b.rows[len(b.rows)-1], value.ValueOrHandle)
+		return b.hashRow(&b.rows[len(b.rows)-1], value.ValueOrHandle, b.cursor.delta)
 	}
 	b.order = append(b.order, uint64(value.Fetcher.BlobFileID)<<32|uint64(len(b.deferred)))
-	b.deferred = append(b.deferred, deferredValue{rowIndex: len(b.rows) - 1})
+	b.data = append(b.data, b.cursor.delta...)
+	delta := b.data[len(b.data)-len(b.cursor.delta):]
+	b.deferred = append(b.deferred, deferredValue{rowIndex: len(b.rows) - 1, delta: delta})
 	deferred := &b.deferred[len(b.deferred)-1]
 	value, b.data = value.Clone(b.data, &deferred.fetcher)
 	deferred.handle = value.ValueOrHandle
 	return nil
 }
 
-func (b *fingerprintBatch) hashRow(batched *batchedRow, stored []byte) error {
+func (b *fingerprintBatch) hashRow(batched *batchedRow, stored, delta []byte) error {
 	row := change.Row{Key: batched.Key}
-	if err := decodeStoredRow(stored, &row); err != nil {
+	stored, err := b.cursor.patcher.applyDelta(stored, delta)
+	if err = cmp.Or(err, decodeStoredRow(stored, &row)); err != nil {
 		return b.engine.fail(err)
 	}
 	batched.Shard, batched.Version, batched.isDeleted, batched.Hash = row.Shard, row.Version, row.Deleted, change.HashRow(row.Key, row.Value)
@@ -204,7 +208,7 @@ func (b *fingerprintBatch) flush() error {
 		if err != nil {
 			return b.engine.fail(err)
 		}
-		if err := b.hashRow(&b.rows[deferred.rowIndex], stored); err != nil {
+		if err := b.hashRow(&b.rows[deferred.rowIndex], stored, deferred.delta); err != nil {
 			return err
 		}
 	}

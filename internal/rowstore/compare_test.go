@@ -37,9 +37,13 @@ func TestCompareHashesValuesFromManyBlobFiles(t *testing.T) {
 	t.Parallel()
 	const flushCount, rowCount = 12, compareBatchLength + 500
 	replica := startReplica(t, change.TotalLog)
+	replica.mustApply(newUpgradeEntry())
 	for round := range flushCount + 1 {
 		for id := round; id < rowCount; id += flushCount + 1 {
 			replica.write(newPut(int64(id), strings.Repeat(fmt.Sprintf("%05d", id), 30+id%40)))
+			if round > 0 && id%3 == 0 {
+				replica.write(newUpdate(int64(id-1), "status", fmt.Sprint(id)))
+			}
 			if id%17 == 0 {
 				replica.write(&change.Write{Operation: change.OperationDelete, Key: newKey(0, int64(id))})
 			}

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/integrity"
@@ -50,6 +51,8 @@ type Options struct {
 	LogReplicatedChanges bool
 	// TombstoneAge is how far the floor trails the checkpoint. A chunk that takes longer to arrive may have to be read again.
 	TombstoneAge time.Duration
+	// Version is the cluster version, which decides when the tables start to write deltas.
+	Version *clusterversion.Gate
 	// OnFatal is called once, for corruption or a failed disk write, and must stop the node. The default panics.
 	OnFatal func(error)
 	Logger  *slog.Logger

@@ -15,6 +15,10 @@ import (
 // formatVersion covers the keys and values of both layers, the commands and the snapshot stream.
 const formatVersion = 1
 
+// deltaFormatVersion adds deltaSpace, and change.Record.ChangedColumns in the change log.
+// A table's progress has it from the commandUpgradeFormat that its leader proposes at cluster version 2.
+const deltaFormatVersion = 2
+
 // keySpace is the first byte of a key in the live layer. The group (4 bytes) follows, and then what each space names.
 type keySpace byte
 
@@ -33,6 +37,8 @@ const (
 	tombstoneSpace
 	// rowSpace: row key. The value is a stored row.
 	rowSpace
+	// deltaSpace: row key. The value is the delta of the row in either layer.
+	deltaSpace
 )
 
 const (
@@ -69,7 +75,7 @@ func getLiveSpan(space keySpace, group uint32) pebble.KeyRange {
 // listLiveSpans returns all of a group's keys in the live layer, in order.
 func listLiveSpans(group uint32) []pebble.KeyRange {
 	var spans []pebble.KeyRange
-	for space := progressSpace; space <= rowSpace; space++ {
+	for space := progressSpace; space <= deltaSpace; space++ {
 		spans = append(spans, getLiveSpan(space, group))
 	}
 	return spans

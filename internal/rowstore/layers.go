@@ -81,6 +81,7 @@ func (e *Engine) newLayerOptions(name string, cache *pebble.Cache, beforeFlush f
 	options := &pebble.Options{
 		FS:                 &layerFS{FS: e.options.FS, directory: e.getPath(name), beforeFlush: beforeFlush, engine: e},
 		Cache:              cache,
+		Merger:             deltaMerger,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger:             pebbleLogger{e},
@@ -127,7 +128,10 @@ func splitAtRowSpace(startKey []byte) (pebble.SpanPolicy, []byte, error) {
 	if boundary := []byte{byte(rowSpace)}; bytes.Compare(startKey, boundary) < 0 {
 		return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, boundary, nil
 	}
-	return pebble.SpanPolicy{}, nil, nil
+	if boundary := []byte{byte(deltaSpace)}; bytes.Compare(startKey, boundary) < 0 {
+		return pebble.SpanPolicy{}, boundary, nil
+	}
+	return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, nil, nil
 }
 
 // syncLogsBeforeFlush makes the change logs durable before a flush makes their head positions durable.

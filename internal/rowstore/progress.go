@@ -23,6 +23,8 @@ type progress struct {
 	hold     uint64
 	receipts receiptProgress
 	estimates
+	// writesDeltas means that the table is in deltaFormatVersion.
+	writesDeltas bool
 }
 
 // estimates may differ between replicas. No result depends on them.
@@ -54,6 +56,7 @@ func (p *progress) Encode(out *wire.Writer) {
 	state := p.state
 	state.Shards = nil
 	state.Encode(out)
+	out.Extension("format 2", p.writesDeltas)
 }
 
 func (p *progress) Decode(in *wire.Reader) {
@@ -65,6 +68,15 @@ func (p *progress) Decode(in *wire.Reader) {
 		*counter = int64(in.Bounded(math.MaxInt64))
 	}
 	p.state.Decode(in)
+	p.writesDeltas = in.Extension("format 2")
+}
+
+func (p *progress) upgradeFormat(version *number) ([]byte, error) {
+	if *version != deltaFormatVersion {
+		return nil, wire.NewMalformedError("storage format %d is unknown", *version)
+	}
+	p.writesDeltas = true
+	return nil, nil
 }
 
 // readProgress returns the group's progress as iterator sees it, or nil if there is none.

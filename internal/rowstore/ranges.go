@@ -29,12 +29,12 @@ func isSampled(row *change.Row) bool {
 
 // updateSample adds or removes the key of a live row. A stream write does not know the row's previous size,
 // so a row that shrinks to less than a third may stay in the sample.
-func (t *table) updateSample(row *change.Row) {
+func (b *writeBuffers) updateSample(row *change.Row) {
 	threshold, size := getSampleThreshold(row.Key), len(row.Key)+len(row.Value)
 	if threshold < size {
-		t.setKey(sampleSpace, row.Key, nil)
+		b.setKey(sampleSpace, row.Key, nil)
 	} else if threshold < 3*size {
-		t.deleteKey(sampleSpace, row.Key)
+		b.deleteKey(sampleSpace, row.Key)
 	}
 }
 

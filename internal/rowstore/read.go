@@ -9,45 +9,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 )
 
-// readRow returns the stored row or tombstone of key, and a view that is no newer than the read.
-func (t *table) readRow(key []byte) (row change.Row, current *view, err error) {
-	var stored []byte
-	if stored, _, current, err = t.readUnbuffered(nil, key); current == nil && err == nil {
-		err = t.runExclusively(func() (err error) {
-			var isBuffered bool
-			current = t.view.Load()
-			if stored, isBuffered, err = t.readBuffered(nil, key); !isBuffered && err == nil {
-				lookup := rowLookup{engine: t.engine, group: t.id, progress: &t.progress}
-				stored, _, err = lookup.read(nil, key)
-			}
-			return t.engine.fail(err)
-		})
-	}
-	if row.Key = key; err == nil {
-		err = t.engine.fail(decodeStoredRow(stored, &row))
-	}
-	return row, current, err
-}
-
-// readUnbuffered is rowLookup.read without applyMutex. It returns no view if the row may be only in a write buffer.
-func (t *table) readUnbuffered(dst, key []byte) (stored []byte, isLive bool, current *view, err error) {
-	t.layerMutex.RLock()
-	defer t.layerMutex.RUnlock()
-	current = t.view.Load()
-	if t.isClosed.Load() || t.engine.getFatalError() != nil {
-		return nil, false, nil, t.newClosedError()
-	}
-	if stored, isCached := t.engine.rowCache.Get(dst, current.namespace, key); isCached {
-		return stored, true, current, nil
-	}
-	if t.buffers.mayHaveKey(key) {
-		return nil, false, nil, nil
-	}
-	lookup := rowLookup{engine: t.engine, group: t.id, progress: &current.progress}
-	stored, isLive, err = lookup.read(dst, key)
-	return stored, isLive, current, t.engine.fail(err)
-}
-
 // layerSnapshot is both layers as of one view. Unlike an iterator, it keeps no memtable in memory, so it may stay open for long.
 type layerSnapshot struct {
 	table      *table
@@ -69,19 +30,25 @@ func (s *layerSnapshot) Close() error { return errors.Join(s.live.Close(), s.bas
 type rowCursor struct {
 	*layerSnapshot
 	// base is nil if the table has no base rows.
-	live, base *pebble.Iterator
-	// row is valid until the cursor moves.
+	live, deltas, base *pebble.Iterator
+	// row and delta, which is nil if the current key has none, are valid until the cursor moves.
 	row      change.Row
+	delta    []byte
+	patcher  rowPatcher
 	layerKey []byte
 }
 
 // useCursor calls use with a cursor over keys.
 func (s *layerSnapshot) useCursor(keys change.KeyRange, use func(*rowCursor) error) (err error) {
-	c := &rowCursor{layerSnapshot: s}
+	c := &rowCursor{layerSnapshot: s, patcher: rowPatcher{schema: s.table.engine.options.Schema}}
 	if c.live, err = s.live.NewIter(newIteratorOptions(getLiveSpan(rowSpace, s.table.id), keys)); err != nil {
 		return err
 	}
 	defer closeQuietly(c.live)
+	if c.deltas, err = s.live.NewIter(newIteratorOptions(getLiveSpan(deltaSpace, s.table.id), keys)); err != nil {
+		return err
+	}
+	defer closeQuietly(c.deltas)
 	if s.view.baseRowCount > 0 {
 		if c.base, err = s.base.NewIter(newIteratorOptions(getBaseSpan(s.table.id, s.view.generation), keys)); err != nil {
 			return err
@@ -122,10 +89,13 @@ func (s *layerSnapshot) visitKeys(keys [][]byte, visit func(*change.Row) error) 
 	})
 }
 
-// loadRow sets row from iterator, which is at key.
+// loadRow sets row from iterator, which is at key, and from delta.
 func (c *rowCursor) loadRow(key []byte, iterator *pebble.Iterator) error {
 	c.row.Key = key
 	stored, err := iterator.ValueAndErr()
+	if err == nil {
+		stored, err = c.patcher.applyDelta(stored, c.delta)
+	}
 	if err == nil {
 		err = decodeStoredRow(stored, &c.row)
 	}
@@ -140,9 +110,23 @@ func (c *rowCursor) checkIterators() error {
 	return c.table.engine.fail(err)
 }
 
+// advanceDeltas sets delta to that of key, which is not below the previous call's.
+func (c *rowCursor) advanceDeltas(key []byte) (err error) {
+	for c.delta = nil; c.deltas.Valid(); c.deltas.Next() {
+		if order := bytes.Compare(c.deltas.Key()[livePrefixBytes:], key); order > 0 {
+			return nil
+		} else if order == 0 {
+			c.delta, err = c.deltas.ValueAndErr()
+			return c.table.engine.fail(err)
+		}
+	}
+	return c.table.engine.fail(c.deltas.Error())
+}
+
 // visitPositions calls visit with each row key, in order, and the iterator that is at its row or tombstone.
 func (c *rowCursor) visitPositions(visit func(key []byte, iterator *pebble.Iterator) (bool, error)) error {
 	hasLive, hasBase := c.live.First(), c.base != nil && c.base.First()
+	c.deltas.First()
 	for isChecked := false; hasLive || hasBase; {
 		order := -1
 		if hasLive && hasBase {
@@ -158,7 +142,11 @@ func (c *rowCursor) visitPositions(visit func(key []byte, iterator *pebble.Itera
 		if !hasLive || order > 0 {
 			order, iterator, prefixBytes = 1, c.base, basePrefixBytes
 		}
-		if proceed, err := visit(iterator.Key()[prefixBytes:], iterator); err != nil || !proceed {
+		key := iterator.Key()[prefixBytes:]
+		if err := c.advanceDeltas(key); err != nil {
+			return err
+		}
+		if proceed, err := visit(key, iterator); err != nil || !proceed {
 			return err
 		}
 		if order <= 0 {
@@ -172,7 +160,11 @@ func (c *rowCursor) visitPositions(visit func(key []byte, iterator *pebble.Itera
 }
 
 // seekKey returns the iterator that is at the row or tombstone of key, or nil if there is none.
-func (c *rowCursor) seekKey(key []byte) (*pebble.Iterator, error) {
+func (c *rowCursor) seekKey(key []byte) (_ *pebble.Iterator, err error) {
+	c.layerKey = appendLiveKey(c.layerKey[:0], deltaSpace, c.table.id, key)
+	if c.delta, _, err = seekValue(c.deltas, c.layerKey); err != nil {
+		return nil, c.table.engine.fail(err)
+	}
 	if c.layerKey = appendLiveKey(c.layerKey[:0], rowSpace, c.table.id, key); c.live.SeekPrefixGE(c.layerKey) {
 		return c.live, nil
 	}

@@ -175,7 +175,7 @@ func (t *table) rewriteJournal() {
 func (t *table) writeJournalSlot() {
 	var slot [4]byte
 	binary.BigEndian.PutUint32(slot[:], uint32(t.receipts.slotCount))
-	t.setKey(journalSpace, slot[:], t.sessions.journal.Buffer)
+	t.buffers.setKey(journalSpace, slot[:], t.sessions.journal.Buffer)
 	t.receipts.slotCount++
 	t.sessions.journal.Buffer = t.sessions.journal.Buffer[:0]
 }

@@ -135,8 +135,10 @@ func (t *table) prefetchReceipts() error {
 	s := &t.sessions
 	clear(s.prefetched)
 	entries := make([]sessionEntry, len(s.misses))
-	err := runLookups(len(s.misses), func(index int, _ *[]byte) (err error) {
-		entries[index], err = t.readOverflow(s.misses[index])
+	err := runLookups(len(s.misses), func(start, end int) (err error) {
+		for i := start; i < end && err == nil; i++ {
+			entries[i], err = t.readOverflow(s.misses[i])
+		}
 		return err
 	})
 	for i, key := range s.misses {

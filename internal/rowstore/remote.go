@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/routing"
@@ -19,6 +20,8 @@ type remote struct {
 	schema *schema.Schema
 	// generation is the store's, as last seen. A chunk that was built for another one has to be read again.
 	generation atomic.Uint32
+	// observed says for which rows Apply may send a patch.
+	observed atomic.Pointer[observedState]
 	// scanCount spreads scans over the followers. It starts at random, so that the splitters do not all choose the same one.
 	scanCount atomic.Uint32
 	// lastChunkBytes sizes the next chunk's buffer.
@@ -75,6 +78,7 @@ func (r *remote) WaitState(ctx context.Context, targets []change.ShardVersion) (
 			return nil, err
 		}
 		r.generation.Store(reply.generation)
+		r.observed.Store(&observedState{state: reply.state.Clone(), at: time.Now()})
 		for _, target := range targets {
 			if reply.state.FindShard(target.Shard) == nil {
 				return nil, newForeignShardError(r.group, target.Shard)
@@ -96,11 +100,6 @@ func (r *remote) GetStatistics(ctx context.Context) (statistics change.Statistic
 
 func (r *remote) Join(ctx context.Context, join *change.Join) (result change.BatchResult, err error) {
 	err = r.propose(ctx, commandJoin, join, &result)
-	return result, err
-}
-
-func (r *remote) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {
-	err = r.propose(ctx, commandBatch, batch, &result)
 	return result, err
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/replication"
+	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -48,13 +49,29 @@ func generateSchedule(t *testing.T, seed uint64, entryCount int) *schedule {
 	s.add(newEntry(commandJoin, &change.Join{Log: change.TotalLog, Position: s.position, Owners: s.getState().ListOwners()}))
 	s.add(newEntry(commandReceipts, &change.ReceiptPage{Snapshots: s.listSnapshots(), IsLast: true}))
 	for len(s.entries) < entryCount {
+		if len(s.entries) >= entryCount/8 && !s.reference.writesDeltas {
+			s.add(newUpgradeEntry())
+		}
 		s.readHint()
 		s.addStep()
 		if s.getState().IsComplete() {
+			s.assertEqualReads()
 			assertEqualRows(t, s.reference.listRows(), s.truth)
 		}
 	}
 	return s
+}
+
+// assertEqualReads reads each row by its key, while the last entry's changes are still in a write buffer.
+func (s *schedule) assertEqualReads() {
+	rows := map[string]change.Row{}
+	for id := range int64(scheduleKeyCount) {
+		row, _, err := s.reference.readRow(newKey(0, id))
+		if requireNoError(s.t, err); !row.Deleted {
+			rows[string(row.Key)] = row
+		}
+	}
+	assertEqualRows(s.t, rows, s.truth)
 }
 
 func assertEqualRows(t *testing.T, actual, expected map[string]change.Row) {
@@ -88,6 +105,10 @@ func (s *schedule) pickKey() []byte { return newKey(0, s.random.Int64N(scheduleK
 
 func (s *schedule) pickValue() []byte {
 	return newValue(strings.Repeat(fmt.Sprint(s.random.Uint32()), s.random.IntN(60)))
+}
+
+func (s *schedule) pickPatch() []byte {
+	return newPatch([]string{"status", "carrier", "origin"}[s.random.IntN(3)], fmt.Sprint(s.random.Uint32()))
 }
 
 // readHint reads a few rows. A hint's index may be lower than that of its row, as when an entry is applied during the read.
@@ -138,8 +159,14 @@ func (s *schedule) addStep() {
 func (s *schedule) changeSource() change.Record {
 	record := s.appendSourceRecord(change.RecordDelete)
 	record.Key = s.pickKey()
-	if delete(s.truth, string(record.Key)); s.random.IntN(3) > 0 {
+	if previous, exists := s.truth[string(record.Key)]; exists && s.random.IntN(3) > 0 {
+		patch := s.pickPatch()
+		record.Kind, record.Value = change.RecordPut, applyPatch(s.t, previous.Value, patch)
+		record.ChangedColumns = schema.GetPatchedColumns(patch)
+	} else if s.random.IntN(3) > 0 {
 		record.Kind, record.Value = change.RecordPut, s.pickValue()
+	}
+	if delete(s.truth, string(record.Key)); record.Kind == change.RecordPut {
 		s.truth[string(record.Key)] = change.Row{Key: record.Key, Value: record.Value, Version: record.Version}
 	}
 	return record
@@ -151,7 +178,9 @@ func (s *schedule) appendSourceRecord(kind change.RecordKind) change.Record {
 }
 
 func (s *schedule) stream(records ...change.Record) {
-	page := change.Page{After: records[0].Position - 1, Through: s.position, Records: records}
+	var encoder patchEncoder
+	encoder.encodeRecords(testSchema, s.getState(), records)
+	page := change.Page{After: records[0].Position - 1, Through: s.position, Records: encoder.records}
 	requireNoError(s.t, s.add(testEntry{command: compressCommand(&wire.Writer{}, encodeCommand(commandBatch, &change.Batch{Log: change.TotalLog, Page: page}), commandCompressedBatch)}).Err)
 }
 
@@ -218,7 +247,7 @@ func (s *schedule) addWrite() {
 	row := s.truth[string(write.Key)]
 	switch write.Operation {
 	case change.OperationUpdate:
-		write.Value = newPatch("status", fmt.Sprint(len(s.entries)))
+		write.Value = s.pickPatch()
 		row.Value, _ = testSchema.ApplyPatch(nil, row.Value, write.Value)
 	case change.OperationPut, change.OperationInsert:
 		write.Value = s.pickValue()

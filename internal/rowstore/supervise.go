@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -36,6 +37,7 @@ func (e *Engine) superviseTables(context.Context) error {
 		now, current := time.Now(), t.view.Load()
 		t.superviseFloors(now, current)
 		t.superviseReceipts(now, current)
+		t.superviseFormat()
 	}
 	return nil
 }
@@ -85,6 +87,13 @@ func (t *table) superviseReceipts(now time.Time, current *view) {
 	if now.Sub(s.receiptGenerationAt) >= t.engine.options.receiptWindow && current.countReceipts() > 0 && t.group.IsLeader() {
 		ended := number(s.receiptGeneration)
 		t.proposeUnchecked(commandRotateReceipts, &ended)
+	}
+}
+
+// superviseFormat makes the table write deltas once every node can read them.
+func (t *table) superviseFormat() {
+	if !t.view.Load().writesDeltas && t.engine.options.Version.IsActive(clusterversion.V2) && t.group.IsLeader() {
+		t.proposeUnchecked(commandUpgradeFormat, new(number(deltaFormatVersion)))
 	}
 }
 

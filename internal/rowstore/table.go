@@ -104,14 +104,14 @@ func (t *table) loadState() error {
 	if stored == nil {
 		stored = &progress{state: *t.newState(), hold: noHold}
 	}
-	t.progress, t.namespace, t.buffers.highestKey = *stored, t.engine.lastNamespace.Add(1), nil
+	t.progress, t.namespace = *stored, t.engine.lastNamespace.Add(1)
 	t.hints = t.newHintChecker()
 	// Earlier generations are discarded, and the replay ingests the later ones again.
 	all, current := getAllBaseSpan(t.id), getBaseSpan(t.id, t.generation)
 	if err := deleteSpans(t.engine.base, pebble.KeyRange{Start: all.Start, End: current.Start}, pebble.KeyRange{Start: current.End, End: all.End}); err != nil {
 		return err
 	}
-	if err := t.loadReceipts(); err != nil {
+	if err := errors.Join(t.buffers.loadKeyBounds(), t.loadReceipts()); err != nil {
 		return err
 	}
 	if t.log, err = changelog.Open(t.getLogOptions(t.getPath("log")), t.state.Head); err != nil {

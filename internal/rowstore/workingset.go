@@ -6,9 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -30,7 +28,10 @@ type workingRow struct {
 	key []byte
 	// stored is the row's encoding, or empty if there is neither row nor tombstone.
 	stored []byte
+	// isLive means that the live layer has the row or a delta, so that no chunk changes the row.
 	isLive bool
+	// delta is the change in the write buffers, which a row from the layers may lack.
+	delta []byte
 	// isHinted means that stored came from a rowHint, and need not be loaded.
 	isHinted bool
 }
@@ -144,9 +145,11 @@ func (t *table) prefetchRows(commands []replication.Command) {
 		if row.stored, row.isLive = t.engine.rowCache.Get(row.stored, t.namespace, row.key); row.isLive {
 			continue
 		}
-		var err error
-		row.stored, row.isLive, err = t.readBuffered(row.stored, row.key)
-		if t.checkStorage(err); !row.isLive && bytes.Compare(row.key, t.getHighestKey()) <= 0 {
+		if t.checkStorage(t.buffers.readRow(row)); row.isLive {
+			continue
+		}
+		highestKey, err := t.buffers.getHighestKey(t.generation)
+		if t.checkStorage(err); bytes.Compare(row.key, highestKey) <= 0 {
 			s.misses = append(s.misses, int32(i))
 		}
 	}
@@ -159,25 +162,6 @@ func (t *table) prefetchRows(commands []replication.Command) {
 
 func isChunkCommand(command replication.Command) bool {
 	return len(command.Data) > 0 && commandKind(command.Data[0]) == commandChunk
-}
-
-// getHighestKey returns writeBuffers.highestKey, which it finds in the layers after an open or an ingest.
-func (t *table) getHighestKey() []byte {
-	if t.buffers.highestKey == nil {
-		highest := []byte{}
-		for layer, span := range map[*pebble.DB]pebble.KeyRange{t.engine.live: getLiveSpan(rowSpace, t.id), t.engine.base: getBaseSpan(t.id, t.generation)} {
-			iterator, err := layer.NewIter(newIteratorOptions(span, change.KeyRange{}))
-			if t.checkStorage(err); err != nil {
-				return nil
-			}
-			if iterator.Last() && bytes.Compare(iterator.Key()[len(span.Start):], highest) > 0 {
-				highest = bytes.Clone(iterator.Key()[len(span.Start):])
-			}
-			t.checkStorage(iterator.Close())
-		}
-		t.buffers.highestKey = highest
-	}
-	return t.buffers.highestKey
 }
 
 func (t *table) addReadKeys(kind commandKind, body []byte) {
@@ -212,33 +196,31 @@ func (t *table) addReadKeys(kind commandKind, body []byte) {
 // loadMisses reads the rows that the cache lacks from the layers.
 func (t *table) loadMisses() error {
 	s := &t.rows
-	return runLookups(len(s.misses), func(index int, key *[]byte) (err error) {
-		row, lookup := &s.rows[s.misses[index]], rowLookup{engine: t.engine, group: t.id, progress: &t.progress, key: *key}
-		row.stored, row.isLive, err = lookup.read(row.stored, row.key)
-		*key = lookup.key
+	slices.SortFunc(s.misses, func(a, b int32) int { return bytes.Compare(s.rows[a].key, s.rows[b].key) })
+	return runLookups(len(s.misses), func(start, end int) error {
+		lookup, err := t.openLookup(&t.progress, end-start > 1)
+		if err != nil {
+			return err
+		}
+		defer lookup.close()
+		for i := start; i < end && err == nil; i++ {
+			err = lookup.readRow(&s.rows[s.misses[i]])
+		}
 		return err
 	})
 }
 
-// runLookups calls lookUp for each index below count, on as many goroutines as that is worth. Each has a buffer of its own.
-func runLookups(count int, lookUp func(index int, buffer *[]byte) error) error {
+// runLookups divides the indexes below count into ranges, one for each goroutine that they are worth.
+func runLookups(count int, lookUp func(start, end int) error) error {
 	if count == 0 {
 		return nil
-	}
-	var next atomic.Int32
-	work := func() (err error) {
-		var buffer []byte
-		for index := int(next.Add(1) - 1); index < count && err == nil; index = int(next.Add(1) - 1) {
-			err = lookUp(index, &buffer)
-		}
-		return err
 	}
 	errs := make([]error, max(min(count/lookupsPerWorker, maxLookupWorkers, runtime.GOMAXPROCS(0)), 1))
 	var workers sync.WaitGroup
 	for i := 1; i < len(errs); i++ {
-		workers.Go(func() { errs[i] = work() })
+		workers.Go(func() { errs[i] = lookUp(i*count/len(errs), (i+1)*count/len(errs)) })
 	}
-	errs[0] = work()
+	errs[0] = lookUp(0, count/len(errs))
 	workers.Wait()
 	return errors.Join(errs...)
 }
@@ -246,11 +228,11 @@ func runLookups(count int, lookUp func(index int, buffer *[]byte) error) error {
 // reloadBaseRows updates the working set after an ingest.
 func (t *table) reloadBaseRows() {
 	t.buffers.highestKey = nil
-	lookup := rowLookup{engine: t.engine, group: t.id, progress: &t.progress}
 	for i := range t.rows.rows {
 		if row := &t.rows.rows[i]; !row.isLive {
 			var err error
-			row.stored, err = lookup.readBase(row.stored[:0], row.key)
+			t.scratch.key = appendBaseKey(t.scratch.key[:0], t.id, t.generation, row.key)
+			row.stored, _, err = readValue(t.engine.base, row.stored[:0], t.scratch.key)
 			t.checkStorage(err)
 		}
 	}
@@ -261,31 +243,4 @@ func (t *table) getWorkingRow(key []byte) (*workingRow, change.Row) {
 	entry, row := t.rows.find(key), change.Row{Key: key}
 	t.checkStorage(decodeStoredRow(entry.stored, &row))
 	return entry, row
-}
-
-// rowLookup reads single rows from the layers. Its user holds applyMutex or layerMutex.
-type rowLookup struct {
-	engine   *Engine
-	group    uint32
-	progress *progress
-	key      []byte
-}
-
-// read appends the stored row to dst, and reports whether it is from the live layer.
-func (l *rowLookup) read(dst, key []byte) ([]byte, bool, error) {
-	l.key = appendLiveKey(l.key[:0], rowSpace, l.group, key)
-	dst, isLive, err := readValue(l.engine.live, dst, l.key)
-	if !isLive && err == nil {
-		dst, err = l.readBase(dst, key)
-	}
-	return dst, isLive, err
-}
-
-func (l *rowLookup) readBase(dst, key []byte) ([]byte, error) {
-	if l.progress.baseRowCount == 0 {
-		return dst, nil
-	}
-	l.key = appendBaseKey(l.key[:0], l.group, l.progress.generation, key)
-	dst, _, err := readValue(l.engine.base, dst, l.key)
-	return dst, err
 }

@@ -2,43 +2,48 @@ package rowstore
 
 import (
 	"bytes"
+	"errors"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/zeebo/xxh3"
 
 	"github.com/tablesplit/tablesplit/internal/routing"
-	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-// Inserting into the memtable costs as much as the rest of a write, and each batch also carries the table's progress.
-// So a batch collects many Apply calls, and another goroutine commits it. So a lookup tries the row cache,
-// then the buffers, and then the layers.
 const (
-	// A batch is committed when it has maxCommitBytes or, for a shard, its share of allShardsCommitBytes.
+	// A buffer is committed when it has maxCommitBytes or, for a shard, its share of allShardsCommitBytes.
 	maxCommitBytes       = 2 << 20
 	minCommitBytes       = 32 << 10
 	allShardsCommitBytes = 16 << 20
 	// Both sizes shrink in proportion to an Options.MemoryBytes below fullCommitBudgetBytes.
 	fullCommitBudgetBytes = 384 << 20
-	// maxBacklogFactor is how many times that size a batch may reach while the previous one is being committed.
+	// maxBacklogFactor is how many times that size a buffer may reach while the previous one is being committed.
 	maxBacklogFactor = 4
+	// bufferedRowBytes is the memory of a buffered row besides its data.
+	bufferedRowBytes = 64
 )
 
 // writeBuffer is the changes to the live layer of whole Apply calls.
 type writeBuffer struct {
+	// batch has every change but those in rows, and takes effect before them.
 	batch *pebble.Batch
-	// offsets maps the hash of each row key to its last operation in the batch, and receipts has its overflow receipts.
-	offsets    map[uint64]int
-	receipts   map[sessionKey]sessionEntry
-	highestKey []byte
+	rows  rowBuffer
+	// receipts has the batch's overflow receipts.
+	receipts map[sessionKey]sessionEntry
 }
 
-// writeBuffers is a table's two buffers. The holder of applyMutex fills active, while sealed is committed or idle.
+// writeBuffers is a table's way into the live layer. Inserting into the memtable costs as much as the rest of a write,
+// and each commit also carries the table's progress. So the holder of applyMutex collects many Apply calls in active,
+// while another goroutine commits sealed. A lookup tries the row cache, then the buffers, and then the layers.
 type writeBuffers struct {
-	// mutex guards active, sealed and their offsets against readers that do not hold applyMutex.
+	engine                     *Engine
+	group                      uint32
+	commitBytes, retainedBytes int
+
+	// mutex guards active, sealed and their indexes against readers that do not hold applyMutex.
 	mutex          sync.Mutex
 	active, sealed *writeBuffer
 	// committed, unless nil, is closed when the commit of sealed has ended with commitErr.
@@ -49,49 +54,112 @@ type writeBuffers struct {
 	// highestKey, unless nil, is at or above every row key that is in a layer and not in a buffer.
 	// It saves the lookup for an insert with an ascending key. Views share it, so it is never modified.
 	highestKey []byte
+	// highestDeltaKey is at or above every key that has a delta, and hasDeltas says whether there may be one.
+	highestDeltaKey []byte
+	hasDeltas       atomic.Bool
+
+	patcher    rowPatcher
+	key, delta []byte
 }
 
 func (t *table) createBuffers() {
-	b := &t.buffers
-	// A batch doubles its capacity, so one that is committed on time has twice the commit size. Only the total table
-	// keeps the capacity of a backlog: on a node with many shards, each would keep it after the first stall.
-	retainedBytes := 2 * t.getCommitBytes()
-	if t.id == routing.TotalGroup {
-		retainedBytes *= 2
+	b, options := &t.buffers, &t.engine.options
+	byteCount := min(t.scaleToShards(allShardsCommitBytes, 0), maxCommitBytes)
+	byteCount = byteCount * min(options.MemoryBytes, fullCommitBudgetBytes) / fullCommitBudgetBytes
+	b.engine, b.group, b.patcher.schema, t.scratch.patcher.schema = t.engine, t.id, options.Schema, options.Schema
+	b.commitBytes = 1 << (bits.Len64(uint64(max(byteCount, minCommitBytes))) - 1)
+	// Only the total table keeps the capacity of a backlog: on a node with many shards, each would keep it after one stall.
+	if b.retainedBytes = 2 * b.commitBytes; t.id == routing.TotalGroup {
+		b.retainedBytes *= 2
 	}
 	for _, buffer := range []**writeBuffer{&b.active, &b.sealed} {
-		batch := t.engine.live.NewBatch(pebble.WithMaxRetainedSizeBytes(retainedBytes))
-		*buffer = &writeBuffer{batch: batch, offsets: map[uint64]int{}, receipts: map[sessionKey]sessionEntry{}}
+		batch := t.engine.live.NewBatch(pebble.WithMaxRetainedSizeBytes(b.retainedBytes))
+		*buffer = &writeBuffer{batch: batch, receipts: map[sessionKey]sessionEntry{}}
+		(*buffer).rows.reset(0)
 	}
 }
 
-func (t *table) getCommitBytes() int {
-	// The sizes are powers of two, like the capacities of a batch.
-	byteCount := min(t.scaleToShards(allShardsCommitBytes, 0), maxCommitBytes)
-	byteCount = byteCount * min(t.engine.options.MemoryBytes, fullCommitBudgetBytes) / fullCommitBudgetBytes
-	return 1 << (bits.Len64(uint64(max(byteCount, minCommitBytes))) - 1)
+// loadKeyBounds follows a change of the table's keys that bypassed the buffers, which must be empty.
+func (b *writeBuffers) loadKeyBounds() (err error) {
+	b.highestKey = nil
+	b.highestDeltaKey, err = readLastKey(b.engine.live, getLiveSpan(deltaSpace, b.group))
+	b.hasDeltas.Store(b.highestDeltaKey != nil)
+	return err
+}
+
+// getHighestKey returns highestKey, which it finds in the layers after an open or an ingest.
+func (b *writeBuffers) getHighestKey(generation uint32) ([]byte, error) {
+	if b.highestKey == nil {
+		highest, liveErr := readLastKey(b.engine.live, getLiveSpan(rowSpace, b.group))
+		highestBase, baseErr := readLastKey(b.engine.base, getBaseSpan(b.group, generation))
+		if err := errors.Join(liveErr, baseErr); err != nil {
+			return nil, err
+		}
+		if bytes.Compare(highestBase, highest) > 0 {
+			highest = highestBase
+		}
+		b.highestKey = append([]byte{}, highest...)
+	}
+	return b.highestKey, nil
 }
 
 // setKey and deleteKey add to the active batch. A batch that is not indexed returns no errors.
-func (t *table) setKey(space keySpace, key, value []byte) {
-	t.scratch.key = appendLiveKey(t.scratch.key[:0], space, t.id, key)
-	_ = t.buffers.active.batch.Set(t.scratch.key, value, nil)
+func (b *writeBuffers) setKey(space keySpace, key, value []byte) {
+	b.key = appendLiveKey(b.key[:0], space, b.group, key)
+	_ = b.active.batch.Set(b.key, value, nil)
 }
 
-func (t *table) deleteKey(space keySpace, key []byte) {
-	t.scratch.key = appendLiveKey(t.scratch.key[:0], space, t.id, key)
-	_ = t.buffers.active.batch.Delete(t.scratch.key, nil)
+func (b *writeBuffers) deleteKey(space keySpace, key []byte) {
+	b.key = appendLiveKey(b.key[:0], space, b.group, key)
+	_ = b.active.batch.Delete(b.key, nil)
 }
 
-// addKey notes that the next operation in the active batch is on the row with key.
-func (b *writeBuffers) addKey(key []byte) {
-	if bytes.Compare(key, b.active.highestKey) > 0 {
-		b.active.highestKey = append(b.active.highestKey[:0], key...)
+func (b *writeBuffers) getActiveRow(key []byte) *bufferedRow {
+	row, hash := b.active.rows.findRow(key)
+	if row != nil {
+		return row
 	}
-	hash, offset := xxh3.Hash(key), max(b.active.batch.Len(), batchrepr.HeaderLen)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.active.offsets[hash] = offset
+	return b.active.rows.addRow(key, hash)
+}
+
+// putRow replaces the row and its delta with stored.
+func (b *writeBuffers) putRow(key, stored []byte) {
+	row := b.getActiveRow(key)
+	row.stored, row.delta = b.active.rows.appendBytes(stored), extent{}
+	row.deletesDelta = bytes.Compare(key, b.highestDeltaKey) <= 0
+}
+
+// putDelta applies delta to an existing row. stored is the result, or empty if the caller does not have the row.
+func (b *writeBuffers) putDelta(key, delta, stored []byte) (err error) {
+	row, rows := b.getActiveRow(key), &b.active.rows
+	if row.stored.isEmpty() || !row.delta.isEmpty() {
+		if b.delta, err = composeDeltas(b.delta[:0], rows.getBytes(row.delta), delta); err != nil {
+			return err
+		}
+		if row.delta = rows.appendBytes(b.delta); bytes.Compare(key, b.highestDeltaKey) > 0 {
+			b.highestDeltaKey = append(b.highestDeltaKey[:0], key...)
+			b.hasDeltas.Store(true)
+		}
+	}
+	if len(stored) == 0 {
+		stored, err = b.patcher.applyDelta(rows.getBytes(row.stored), delta)
+	}
+	row.stored = rows.appendBytes(stored)
+	return err
+}
+
+// deleteAllRows deletes every row, delta, tombstone and sample. The buffers must be drained before the next lookup.
+func (b *writeBuffers) deleteAllRows() {
+	for space := sampleSpace; space <= deltaSpace; space++ {
+		span := getLiveSpan(space, b.group)
+		_ = b.active.batch.DeleteRange(span.Start, span.End, nil)
+	}
+	// The keys stay, so that no concurrent reader takes an older row from the layers.
+	for i, row := range b.active.rows.rows {
+		b.active.rows.rows[i] = bufferedRow{key: row.key}
+	}
 }
 
 // mayHaveKey reports whether the live layer may lack a change to the row with key. It does not need applyMutex.
@@ -99,36 +167,32 @@ func (b *writeBuffers) mayHaveKey(key []byte) bool {
 	hash := xxh3.Hash(key)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	_, isActive := b.active.offsets[hash]
-	_, isSealed := b.sealed.offsets[hash]
+	_, isActive := b.active.rows.indexes[hash]
+	_, isSealed := b.sealed.rows.indexes[hash]
 	return isActive || isSealed
 }
 
-// readBuffered appends the stored row of key to dst. If it reports none, the layers are up to date for that key.
-func (t *table) readBuffered(dst, key []byte) ([]byte, bool, error) {
-	hash := xxh3.Hash(key)
-	for _, buffer := range [...]*writeBuffer{t.buffers.active, t.buffers.sealed} {
-		if offset, found := buffer.offsets[hash]; found {
-			reader := batchrepr.Reader(buffer.batch.Repr()[offset:])
-			kind, liveKey, stored, _, err := reader.Next()
-			if err == nil && kind == pebble.InternalKeyKindSet && bytes.Equal(liveKey[livePrefixBytes:], key) {
-				return append(dst, stored...), true, nil
-			}
-			// Another key has the same hash.
-			return dst, false, t.drainBuffers()
+// readRow sets entry.stored and entry.isLive if the buffers have the whole row.
+// Otherwise it sets entry.delta to what the row in the layers may lack.
+func (b *writeBuffers) readRow(entry *workingRow) (err error) {
+	for _, buffer := range [...]*rowBuffer{&b.sealed.rows, &b.active.rows} {
+		switch row, _ := buffer.findRow(entry.key); {
+		case row == nil || err != nil:
+		case !row.stored.isEmpty():
+			entry.stored, entry.isLive = append(entry.stored[:0], buffer.getBytes(row.stored)...), true
+		case entry.isLive:
+			entry.stored, err = b.patcher.updateRow(entry.stored, buffer.getBytes(row.delta))
+		case !row.delta.isEmpty():
+			entry.delta, err = composeDeltas(nil, entry.delta, buffer.getBytes(row.delta))
 		}
 	}
-	return dst, false, nil
+	return err
 }
 
-// commitIfFull starts to commit the active buffer if that is worth it. Like the next functions, it runs between commands.
-func (t *table) commitIfFull() error {
-	b := &t.buffers
-	size := b.active.batch.Len() + len(t.sessions.journal.Buffer)
-	if size < t.getCommitBytes() || b.isCommitting() && size < maxBacklogFactor*t.getCommitBytes() {
-		return nil
-	}
-	return t.startCommit()
+// isFull reports whether a commit is due. journalBytes will be added to the active buffer.
+func (b *writeBuffers) isFull(journalBytes int) bool {
+	size := b.active.batch.Len() + len(b.active.rows.data) + bufferedRowBytes*len(b.active.rows.rows) + journalBytes
+	return size >= b.commitBytes && (!b.isCommitting() || size >= maxBacklogFactor*b.commitBytes)
 }
 
 func (b *writeBuffers) isCommitting() bool {
@@ -140,53 +204,26 @@ func (b *writeBuffers) isCommitting() bool {
 	}
 }
 
-func (t *table) startCommit() error {
-	if err := t.sealBuffer(); err != nil {
-		return err
-	}
-	b := &t.buffers
-	b.committed = make(chan struct{})
-	go func(batch *pebble.Batch, committed chan struct{}) {
-		b.commitErr = t.engine.fail(commitSorted(t.engine.live, batch))
-		close(committed)
-	}(b.sealed.batch, b.committed)
-	return nil
-}
-
-// drainBuffers brings the live layer up to date.
-func (t *table) drainBuffers() error {
-	if t.buffers.isDirty {
-		if err := t.startCommit(); err != nil {
-			return err
-		}
-	}
-	return t.waitForCommit()
-}
-
-// sealBuffer adds the progress to the active buffer, and swaps the buffers.
-func (t *table) sealBuffer() error {
-	if err := t.waitForCommit(); err != nil {
-		return err
-	}
-	b := &t.buffers
-	t.journalReceipts()
-	out := wire.Writer{Buffer: t.scratch.value[:0]}
-	if b.hasNewShards {
-		wire.EncodeList(&out, t.state.Shards)
-		t.setKey(shardSpace, nil, out.Buffer)
-		out.Buffer = out.Buffer[:0]
-	}
-	t.Encode(&out)
-	t.setKey(progressSpace, nil, out.Buffer)
-	t.scratch.value, b.isDirty, b.hasNewShards = out.Buffer, false, false
+// startCommit seals the active buffer and commits it in the background. It follows waitForCommit.
+func (b *writeBuffers) startCommit() {
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	b.active, b.sealed = b.sealed, b.active
-	return nil
+	b.mutex.Unlock()
+	b.committed, b.isDirty, b.hasNewShards = make(chan struct{}), false, false
+	go func(sealed *writeBuffer, committed chan struct{}) {
+		defer close(committed)
+		// Pebble pools this batch, so that the tables share its memory.
+		batch := b.engine.live.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * maxCommitBytes))
+		defer closeQuietly(batch)
+		err := batch.Apply(sealed.batch, nil)
+		if sealed.rows.writeToBatch(batch, b.group); err == nil {
+			err = batch.Commit(pebble.NoSync)
+		}
+		b.commitErr = b.engine.fail(err)
+	}(b.sealed, b.committed)
 }
 
-func (t *table) waitForCommit() error {
-	b := &t.buffers
+func (b *writeBuffers) waitForCommit() error {
 	if b.committed == nil {
 		return nil
 	}
@@ -196,43 +233,12 @@ func (t *table) waitForCommit() error {
 	b.committed = nil
 	b.sealed.batch.Reset()
 	clear(b.sealed.receipts)
-	if b.highestKey != nil && bytes.Compare(b.sealed.highestKey, b.highestKey) > 0 {
-		b.highestKey = bytes.Clone(b.sealed.highestKey)
+	rows := &b.sealed.rows
+	if highest := rows.getBytes(rows.highestKey); b.highestKey != nil && bytes.Compare(highest, b.highestKey) > 0 {
+		b.highestKey = bytes.Clone(highest)
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	clear(b.sealed.offsets)
+	rows.reset(b.retainedBytes)
 	return nil
-}
-
-// runDrained is runExclusively with the live layer up to date, so that a snapshot is in step with the view.
-func (t *table) runDrained(run func() error) error {
-	// Writes then wait only for the commit of what arrives meanwhile.
-	t.commitApplied()
-	return t.runExclusively(func() error {
-		if err := t.drainBuffers(); err != nil {
-			return err
-		}
-		return run()
-	})
-}
-
-// commitApplied returns when the live layer has everything that was applied before the call, or the table is closed or has
-// failed. The caller does not hold applyMutex, so Apply continues meanwhile.
-func (t *table) commitApplied() {
-	b := &t.buffers
-	var committed chan struct{}
-	// The first pass waits for a commit that is running, which startCommit would do under the mutex.
-	for _, startsCommit := range []bool{false, true} {
-		err := t.runExclusively(func() (err error) {
-			if startsCommit && b.isDirty && (b.committed == committed || !b.isCommitting()) {
-				err = t.startCommit()
-			}
-			committed = b.committed
-			return err
-		})
-		if err == nil && committed != nil {
-			<-committed
-		}
-	}
 }

@@ -41,7 +41,13 @@ func (c *coalescer) coalesce(records []change.Record, epochs map[int]uint32, log
 		if previous <= barrier {
 			continue
 		}
-		if superseded := &records[previous]; keepsReceipts && !superseded.Request.IsZero() {
+		superseded := &records[previous]
+		if record.ChangedColumns != 0 && superseded.ChangedColumns != 0 {
+			record.ChangedColumns |= superseded.ChangedColumns
+		} else {
+			record.ChangedColumns = 0
+		}
+		if superseded.ChangedColumns = 0; keepsReceipts && !superseded.Request.IsZero() {
 			superseded.Kind, superseded.Key, superseded.Value = change.RecordReceipt, nil, nil
 		} else {
 			superseded.Kind = 0

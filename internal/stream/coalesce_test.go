@@ -68,6 +68,19 @@ func TestCoalescingPreservesTheStateWhereverASinkCanStop(t *testing.T) {
 	}
 }
 
+func TestCoalescedRecordHasTheColumnsOfAllItsChanges(t *testing.T) {
+	for expected, columnSets := range map[uint64][]uint64{0b1110: {0b0010, 0b1000, 0b0110}, 0: {0b0010, 0, 0b0100}} {
+		var records []change.Record
+		for _, columns := range columnSets {
+			records = append(records, change.Record{Kind: change.RecordPut, Key: []byte{1}, ChangedColumns: columns})
+		}
+		coalesced := new(coalescer).coalesce(records, map[int]uint32{}, 0, false)
+		if len(coalesced) != 1 || coalesced[0].ChangedColumns != expected {
+			t.Errorf("changes to the columns %b became %+v, expected one with %b", columnSets, coalesced, expected)
+		}
+	}
+}
+
 func TestTimelineIsBoundedAndNeverUnderstatesLag(t *testing.T) {
 	const count, interval = 1_000_000, 3 * time.Millisecond
 	var arrivals timeline
