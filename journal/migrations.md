@@ -39,4 +39,4 @@ Logical decoding names columns without their numbers, so a lagging stream could 
 ## Finish
 
 A rollback is decided in 64 shard logs, so no shard can decide `finish`. But every rollback needs the total table to confirm a fence, and so its log can: it refuses to finish
-while it holds a fence, and confirms none afterwards. Retirement is a command for stopped nodes. As a phase of a running cluster, it needed a state in which the total table keeps its rows and answers nothing.
+while it holds a fence, and confirms none afterwards. Retirement is a command for stopped nodes. As a phase of a running cluster, it would need a state in which the total table keeps its rows and answers nothing.

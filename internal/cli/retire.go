@@ -18,7 +18,9 @@ import (
 func (a *application) newRetireCommand() *cobra.Command {
 	var isConfirmed bool
 	command := &cobra.Command{
-		Use: "retire --yes", Short: "Drop the PostgreSQL slots of a finished split whose nodes are stopped", Args: cobra.NoArgs,
+		Use:   "retire --yes",
+		Short: "Drop the PostgreSQL slots of a finished split whose nodes are stopped",
+		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !isConfirmed {
 				return newUsageError("the total table and the index get no change after retire: confirm it with --yes")

@@ -145,7 +145,12 @@ func testAbortAndCutoverExcludeEachOther(f *storeFixture) {
 	afterAbort := f.applyStep(change.RecordFence, open)
 	f.require(f.Total.Reset(f.ctx, newStart(4)))
 	if afterStart := f.applyStep(change.RecordFence, open); afterAbort != open || afterStart != open {
-		f.Fatalf("a fence of the aborted split gave %+v, and %+v in the next split; expected %+v", afterAbort, afterStart, open)
+		f.Fatalf(
+			"a fence of the aborted split gave %+v, and %+v in the next split; expected %+v",
+			afterAbort,
+			afterStart,
+			open,
+		)
 	}
 	f.insertRows(4, 8)
 }

@@ -150,7 +150,10 @@ func (s *step) resetOrCancel(ctx context.Context, target change.Target, reset ch
 	if !failure.Is(refusal, failure.Refused) {
 		return report, refusal
 	}
-	err := target.Sink.Reset(ctx, &change.Reset{Action: change.ActionCancel, Generation: s.operation.getCancelGeneration()})
+	err := target.Sink.Reset(
+		ctx,
+		&change.Reset{Action: change.ActionCancel, Generation: s.operation.getCancelGeneration()},
+	)
 	if err == nil || failure.Is(err, failure.Superseded) {
 		report, err = s.readOutcome(ctx, target, reset.Action)
 	}

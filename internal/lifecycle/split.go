@@ -134,8 +134,8 @@ func (s *Split) FindLostCommand(total change.Lifecycle) Kind {
 }
 
 // Begin makes operation the active one, with a generation of at least minGeneration.
-// The caller sets operation.Generation to the LastGeneration that it saw, so a delayed request cannot end a later split.
-// It reports whether the operation voids the last verify.
+// The caller sets operation.Generation to the LastGeneration that it saw, so a delayed request cannot end a later
+// split. It reports whether the operation voids the last verify.
 func (s *Split) Begin(operation Operation, minGeneration uint64) (voidsVerify bool, err error) {
 	active := s.GetOperation()
 	suspends := operation.Kind == KindAbort && active != nil && active.Kind != KindAbort && active.Kind != KindFinish

@@ -42,7 +42,10 @@ func checkStoredState(ctx context.Context, s *Store, connection *pgx.Conn, check
 
 // beginUnderInstallLock starts a transaction after any installation in progress has ended.
 func beginUnderInstallLock(ctx context.Context, connection *pgx.Conn) error {
-	_, err := connection.Exec(ctx, fmt.Sprintf("BEGIN; SELECT pg_advisory_xact_lock(hashtext('tablesplit'), %d)", installLock))
+	_, err := connection.Exec(
+		ctx,
+		fmt.Sprintf("BEGIN; SELECT pg_advisory_xact_lock(hashtext('tablesplit'), %d)", installLock),
+	)
 	return err
 }
 
@@ -61,7 +64,11 @@ func stopStore(ctx context.Context, s *Store, reset *change.Reset) error {
 			if err := part.ApplyReset(reset); err != nil {
 				return err
 			}
-			batch.Queue(s.expand("UPDATE {meta}.state SET encoded = $2 WHERE shard = $1"), part.Shards[0].Shard, wire.Marshal(part))
+			batch.Queue(
+				s.expand("UPDATE {meta}.state SET encoded = $2 WHERE shard = $1"),
+				part.Shards[0].Shard,
+				wire.Marshal(part),
+			)
 		}
 		if reset.Discard {
 			table := pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table)

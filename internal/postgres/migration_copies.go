@@ -118,15 +118,23 @@ func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error 
 		return err
 	}
 	if _, err := pgtable.NewMapping(after, a.next); err != nil {
-		return failure.New(failure.Halted, "%s: %v; revert that, or migrate with a file that makes the same change on the source",
-			a.store.name, err)
+		return failure.New(
+			failure.Halted,
+			"%s: %v; revert that, or migrate with a file that makes the same change on the source",
+			a.store.name,
+			err,
+		)
 	}
 	return a.commit(ctx, droppedNames)
 }
 
 // repairIfRowsDiffer starts a repair if the user's own alteration has left other values than the source's,
 // as a default of now() does.
-func (a *copyAlteration) repairIfRowsDiffer(ctx context.Context, table *pgtable.Table, ownValues map[string]string) error {
+func (a *copyAlteration) repairIfRowsDiffer(
+	ctx context.Context,
+	table *pgtable.Table,
+	ownValues map[string]string,
+) error {
 	if !a.wasAltered {
 		return nil
 	}

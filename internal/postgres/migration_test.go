@@ -19,7 +19,9 @@ func TestIndexOfAMigrationIsBuiltOnceOnEachPartition(t *testing.T) {
 	t.Parallel()
 	s := newSource(t, requireServer(t, getSharedServer), `CREATE TABLE events (id int, kind int) PARTITION BY RANGE (id);
 		CREATE TABLE early PARTITION OF events FOR VALUES FROM (0) TO (10); CREATE TABLE late PARTITION OF events DEFAULT`)
-	script, err := pgddl.ParseScript("CREATE INDEX ON events (kind); CREATE INDEX by_id ON public.events (id) WHERE kind > 0")
+	script, err := pgddl.ParseScript(
+		"CREATE INDEX ON events (kind); CREATE INDEX by_id ON public.events (id) WHERE kind > 0",
+	)
 	requireNoError(t, err)
 	connection, err := pgx.Connect(s.ctx, s.sourceURL)
 	requireNoError(t, err)
@@ -27,14 +29,21 @@ func TestIndexOfAMigrationIsBuiltOnceOnEachPartition(t *testing.T) {
 	for _, index := range append(script.Indexes, script.Indexes...) {
 		requireNoError(t, index.Build(s.ctx, connection))
 	}
-	s.assertQuery(s.source, "SELECT count(*) FROM pg_index JOIN pg_partition_tree('events') ON relid = indrelid WHERE indisvalid", "6")
+	s.assertQuery(
+		s.source,
+		"SELECT count(*) FROM pg_index JOIN pg_partition_tree('events') ON relid = indrelid WHERE indisvalid",
+		"6",
+	)
 	s.assertQuery(s.source, "SELECT count(*) FROM pg_partition_tree('by_id')", "3")
 }
 
 func TestCombinedCopyOfTheBuiltInStoreFollowsMigrations(t *testing.T) {
 	t.Parallel()
 	s, table := newSource(t, requireServer(t, getSharedServer), "SELECT 1"), schema.Default()
-	settings := &config.Config{Shards: 1, CombinedCopies: []config.CombinedCopy{{Name: "bi", Database: config.Database{URL: s.sourceURL}}}}
+	settings := &config.Config{
+		Shards:         1,
+		CombinedCopies: []config.CombinedCopy{{Name: "bi", Database: config.Database{URL: s.sourceURL}}},
+	}
 	cluster, err := postgres.OpenCluster(settings, table, nil, nil, slog.Default())
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = cluster.Close() })
@@ -71,17 +80,26 @@ func TestCombinedCopyOfTheBuiltInStoreFollowsMigrations(t *testing.T) {
 	migrate(schema.Migration{Dropped: []string{"carrier"}})
 	migrate(schema.Migration{Added: []schema.Column{{Name: "carrier", Type: schema.Int64}}})
 	streamRow(`{"shipment_id": 3, "account_id": 1, "carrier": 7}`)
-	s.assertQuery(s.source, "SELECT string_agg(concat(priority, '/', carrier), ' ' ORDER BY shipment_id) FROM shipments", "3/ 9/ 3/7")
+	s.assertQuery(
+		s.source,
+		"SELECT string_agg(concat(priority, '/', carrier), ' ' ORDER BY shipment_id) FROM shipments",
+		"3/ 9/ 3/7",
+	)
 
 	equalCount := 0
-	_, err = sink.ListReplicas()[0].Compare(s.ctx, &change.Comparison{Expected: []change.ShardBuckets{{}}}, func(page []change.Fingerprint) error {
-		for i, fingerprint := range page {
-			if bytes.Equal(fingerprint.Key, records[i].Key) && fingerprint.Hash == change.HashRow(records[i].Key, records[i].Value) {
-				equalCount++
+	_, err = sink.ListReplicas()[0].Compare(
+		s.ctx,
+		&change.Comparison{Expected: []change.ShardBuckets{{}}},
+		func(page []change.Fingerprint) error {
+			for i, fingerprint := range page {
+				if bytes.Equal(fingerprint.Key, records[i].Key) &&
+					fingerprint.Hash == change.HashRow(records[i].Key, records[i].Value) {
+					equalCount++
+				}
 			}
-		}
-		return nil
-	})
+			return nil
+		},
+	)
 	requireNoError(t, err)
 	// The store's first row still has the dropped value, so that row needs the repair.
 	if state, err := sink.GetState(s.ctx); err != nil || equalCount != 2 || !state.Shards[0].Stale {

@@ -52,7 +52,8 @@ func (s *Service) serveRebuild(ctx context.Context, principal, name string) (adm
 	defer cancel()
 	if err := forEachTarget(targets, func(target change.Target) error {
 		state, err := target.Sink.GetState(checkContext)
-		if err == nil && !slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool { return !state.Owns(&shard) }) {
+		if err == nil &&
+			!slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool { return !state.Owns(&shard) }) {
 			return failure.New(failure.Refused, "it is the write side, so there is nothing to refill it from")
 		}
 		return err

@@ -22,7 +22,12 @@ const maxScriptBytes = 256 << 10
 // holds the lock for a change, so a paused process changes nothing after its migration has ended (R14).
 type Migrator interface {
 	// AlterSource runs script on the source, and returns how the source then differs from current.
-	AlterSource(ctx context.Context, current *schema.Schema, script string, checkCurrent CheckFunc) (schema.Migration, error)
+	AlterSource(
+		ctx context.Context,
+		current *schema.Schema,
+		script string,
+		checkCurrent CheckFunc,
+	) (schema.Migration, error)
 	// AlterCopies gives the other tables the columns of next.
 	AlterCopies(ctx context.Context, next *schema.Schema, checkCurrent CheckFunc) error
 	// BuildIndexes runs the index statements of script, and gives the other tables what the source has besides columns.
@@ -79,7 +84,10 @@ func (s *Service) serveMigrate(
 	}
 	latest := s.Schema.GetLatest()
 	s.waitForRevision(ctx, description.State, latest.GetRevision())
-	return admin.MigrateResult{Revision: latest.GetRevision(), Migrations: latest.ListMigrations()[current.GetRevision():]}, nil
+	return admin.MigrateResult{
+		Revision:   latest.GetRevision(),
+		Migrations: latest.ListMigrations()[current.GetRevision():],
+	}, nil
 }
 
 // planMigration returns nil for a schema file that changes nothing.

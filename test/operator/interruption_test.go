@@ -1,98 +1,20 @@
+//go:build long
+
 package operator
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"net/http"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/jackc/pgx/v5"
 
-	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
-
-// loadCount gives each load its own keys.
-var loadCount atomic.Int64
-
-// startCheckedLoad writes, deletes and reads back rows through a client that keeps its first schema. The returned
-// function stops it, and fails the test unless every request succeeded and each copy has exactly the acknowledged rows.
-func (s *session) startCheckedLoad() (stopAndCheck func()) {
-	const writerCount, keyCount = 4, 50
-	firstID := 1000 * int(loadCount.Add(1))
-	connection, stop, ledger := s.connect(s.cluster.Config), make(chan struct{}), map[int]string{}
-	var mutex sync.Mutex
-	var writers errgroup.Group
-	changeRow := func(id int, status string) (err error) {
-		key, row := client.Row{"shipment_id": id, "account_id": id}, client.Row{"status": status}
-		maps.Copy(row, key)
-		mutex.Lock()
-		_, exists := ledger[id]
-		deletes := exists && rand.IntN(4) == 0
-		if ledger[id] = status; deletes {
-			delete(ledger, id)
-		}
-		mutex.Unlock()
-		switch {
-		case deletes:
-			_, err = connection.Delete(s.Context(), key)
-			return err
-		case exists:
-			_, err = connection.Update(s.Context(), row)
-		default:
-			_, err = connection.Insert(s.Context(), row)
-		}
-		if stored, readErr := connection.Get(s.Context(), key); stored.Row["status"] != status {
-			return errors.Join(err, readErr, fmt.Errorf("row %d is %v, expected status %s", id, stored.Row, status))
-		}
-		return err
-	}
-	for writer := range writerCount {
-		writers.Go(func() error {
-			for count := 0; ; count++ {
-				if err := changeRow(firstID+writer*keyCount+rand.IntN(keyCount), fmt.Sprint(count)); err != nil {
-					return err
-				}
-				select {
-				case <-stop:
-					return nil
-				case <-time.After(5 * time.Millisecond):
-				}
-			}
-		})
-	}
-	return func() {
-		s.Helper()
-		close(stop)
-		s.requireNoError(writers.Wait())
-		s.runCommands("wait --until caught-up", "verify")
-		for _, from := range []string{"total", "shards", "search"} {
-			actual := map[int]string{}
-			for line := range strings.Lines(s.run(0, "", "export --from "+from)) {
-				var row struct {
-					ID     int `json:"shipment_id"`
-					Status string
-				}
-				if s.requireNoError(json.Unmarshal([]byte(line), &row)); row.ID >= firstID {
-					actual[row.ID] = row.Status
-				}
-			}
-			if !maps.Equal(actual, ledger) {
-				s.Errorf("%s has %v, expected %v", from, actual, ledger)
-			}
-		}
-	}
-}
 
 // interruption is a fault of the coordinator in one of the two steps of a migration or a finish.
 type interruption struct{ isKill, isAfterDecision bool }
@@ -161,6 +83,10 @@ func TestInterruptedMigrationCompletesUnderLoad(t *testing.T) {
 func TestInterruptedFinishCompletesUnderLoad(t *testing.T) {
 	for name, fault := range interruptions {
 		t.Run(name, func(t *testing.T) { startSmallSession(t, 2, false).interruptFinish(fault, "shard-0", "shard-1") })
+		t.Run(name+" on PostgreSQL", func(t *testing.T) {
+			s, _, _ := startSessionOnPostgreSQL(t)
+			s.interruptFinish(fault, s.cluster.ListServers(config.RoleShard)...)
+		})
 	}
 }
 
@@ -177,19 +103,38 @@ func (s *session) interruptFinish(fault interruption, blockers ...string) {
 	stopAndCheck()
 }
 
-func TestFinishedShardsRestartWithoutTheSource(t *testing.T) {
-	s := startSmallSession(t, 1, false)
-	s.runCommands("import "+s.writeRows(100), "start", "wait --until caught-up", "verify", "cutover --shards 0")
-	s.run(1, "still the write side of shard 1", "finish --yes")
-	s.run(2, "--yes", "finish")
-	s.runCommands("cutover", "finish --yes", "finish --yes")
-	s.run(1, "the split is finished", "abort")
-	connection := s.connect(s.cluster.Config)
-	s.requireNoError(s.cluster.Stop(t.Context()))
-	for _, node := range s.cluster.Config.ListNodes(config.RoleShard) {
-		s.requireNoError(s.cluster.StartNode(node.Name))
+func TestInterruptedSQLMigrationCompletesUnderLoad(t *testing.T) {
+	s, source, shards := startSessionOnPostgreSQL(t)
+	stopAndCheck := s.startCheckedLoad()
+	s.runCommands("start", "wait --until caught-up", "verify", "cutover --shards 0")
+	columnCount := 0
+	for _, fault := range interruptions {
+		columnCount++
+		name := fmt.Sprint("added", columnCount)
+		path := s.writeSQL("ALTER TABLE shipments ADD " + name + " int DEFAULT 3; CREATE INDEX ON shipments (" + name + ")")
+		s.interruptCommand(fault, "migrate "+path, []string{"search-0", "search-1"}, func() bool { return s.hasColumn(name) })
+		s.callGateway(http.MethodPatch, "/v1/rows/1/1", `{"`+name+`": 9}`)
 	}
-	for id := range 10 {
-		must(connection.Update(t.Context(), client.Row{"shipment_id": id, "account_id": id, "status": "held"}))
+	// A lock on one shard keeps the migration between the source's change and its decision.
+	for _, isKill := range []bool{true, false} {
+		columnCount--
+		name := fmt.Sprint("added", columnCount)
+		unlock := shards[1].holdLock()
+		s.abandonCommand("migrate " + s.writeSQL("ALTER TABLE shipments DROP "+name))
+		s.waitUntil("the source has changed", func() bool {
+			_, err := source.trySQL("SELECT " + name + " FROM shipments")
+			return err != nil
+		})
+		s.interruptCoordinator(s.getStatus().Copy.Node, isKill, unlock)
 	}
+	stopAndCheck()
+	source.assertEqualTables(shards)
+	shards[0].assertValue("SELECT count(*) FROM pg_indexes WHERE indexdef LIKE '%(added_)'", "2")
+}
+
+// holdLock keeps every ALTER TABLE from its lock until the returned function is called.
+func (d sqlDatabase) holdLock() (unlock func()) {
+	connection := must(pgx.Connect(d.Context(), d.url))
+	must(connection.Exec(d.Context(), "BEGIN; LOCK shipments IN ACCESS SHARE MODE"))
+	return func() { d.requireNoError(connection.Close(d.Context())) }
 }

@@ -101,8 +101,15 @@ func TestControllerThatLostTheStartRepeatsIt(t *testing.T) {
 
 func TestPausedAbortDoesNotTouchTheNextSplit(t *testing.T) {
 	s := startSmallSession(t, 3, false)
-	s.runCommands("import "+s.writeRows(100), "cluster drain splitter-1", "cluster drain splitter-2", "start", "wait --until copied",
-		"cluster drain --cancel splitter-1", "cluster drain --cancel splitter-2")
+	s.runCommands(
+		"import "+s.writeRows(100),
+		"cluster drain splitter-1",
+		"cluster drain splitter-2",
+		"start",
+		"wait --until copied",
+		"cluster drain --cancel splitter-1",
+		"cluster drain --cancel splitter-2",
+	)
 	// The silent splitter and the index without a quorum keep splitter-0 inside the abort.
 	s.requireNoError(s.cluster.KillNodes("search-0", "search-1"))
 	s.requireNoError(s.cluster.SignalNode("splitter-2", syscall.SIGSTOP))

@@ -7,10 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/jackc/pgx/v5"
-
-	"github.com/tablesplit/tablesplit/internal/config"
 )
 
 func (s *session) writeSQL(text string) string {
@@ -70,7 +66,10 @@ func testSQLMigrations(t *testing.T, setup string) {
 	source.assertEqualTables(shards)
 	source.assertValue("SELECT count(*) FROM shipments WHERE speed = 'fast' AND shipment_id >= 60", "4")
 	for _, database := range append(shards, source) {
-		database.assertValue("SELECT count(*) FROM pg_indexes WHERE tablename = 'shipments' AND indexdef LIKE '%(speed)'", "1")
+		database.assertValue(
+			"SELECT count(*) FROM pg_indexes WHERE tablename = 'shipments' AND indexdef LIKE '%(speed)'",
+			"1",
+		)
 	}
 
 	for text, expected := range map[string]string{
@@ -95,7 +94,10 @@ func testSQLMigrations(t *testing.T, setup string) {
 func TestStreamWaitsForAColumnThatAnotherToolAdded(t *testing.T) {
 	s, source, shards := startSessionOnPostgreSQL(t)
 	waitForAdvice := func() {
-		s.waitUntil("status names the command", func() bool { return strings.Contains(s.run(0, "", "status"), "tablesplit migrate") })
+		s.waitUntil(
+			"status names the command",
+			func() bool { return strings.Contains(s.run(0, "", "status"), "tablesplit migrate") },
+		)
 	}
 	s.runCommands("start", "wait --until caught-up", "pause copy")
 	const addition = "ALTER TABLE shipments ADD priority int NOT NULL DEFAULT 3; ALTER TABLE shipments ALTER priority DROP DEFAULT"
@@ -118,72 +120,4 @@ func TestStreamWaitsForAColumnThatAnotherToolAdded(t *testing.T) {
 	source.assertEqualTables(shards)
 	source.assertValue("SELECT count(*) FROM shipments WHERE priority = 9 AND seen_at IS NULL", "10")
 	s.runCommands("verify", "rollback")
-}
-
-func TestInterruptedSQLMigrationAndFinishCompleteUnderLoad(t *testing.T) {
-	s, source, shards := startSessionOnPostgreSQL(t)
-	stopAndCheck := s.startCheckedLoad()
-	s.runCommands("start", "wait --until caught-up", "verify", "cutover --shards 0")
-	columnCount := 0
-	for _, fault := range interruptions {
-		columnCount++
-		name := fmt.Sprint("added", columnCount)
-		path := s.writeSQL("ALTER TABLE shipments ADD " + name + " int DEFAULT 3; CREATE INDEX ON shipments (" + name + ")")
-		s.interruptCommand(fault, "migrate "+path, []string{"search-0", "search-1"}, func() bool { return s.hasColumn(name) })
-		s.callGateway(http.MethodPatch, "/v1/rows/1/1", `{"`+name+`": 9}`)
-	}
-	// A lock on one shard keeps the migration between the source's change and its decision.
-	for _, isKill := range []bool{true, false} {
-		columnCount--
-		name := fmt.Sprint("added", columnCount)
-		unlock := shards[1].holdLock()
-		s.abandonCommand("migrate " + s.writeSQL("ALTER TABLE shipments DROP "+name))
-		s.waitUntil("the source has changed", func() bool {
-			_, err := source.trySQL("SELECT " + name + " FROM shipments")
-			return err != nil
-		})
-		s.interruptCoordinator(s.getStatus().Copy.Node, isKill, unlock)
-	}
-	stopAndCheck()
-	source.assertEqualTables(shards)
-	shards[0].assertValue("SELECT count(*) FROM pg_indexes WHERE indexdef LIKE '%(added_)'", "2")
-	s.interruptFinish(interruption{isKill: true})
-}
-
-func TestFinishedShardsNeedNeitherTablesplitNorTheSource(t *testing.T) {
-	s, source, shards := startSessionOnPostgreSQL(t)
-	s.runCommands("start", "wait --until caught-up", "verify", "cutover")
-	s.run(1, "stop every node", "retire --yes")
-	var nodeNames []string
-	for _, node := range s.cluster.Config.Nodes {
-		nodeNames = append(nodeNames, node.Name)
-	}
-	s.requireNoError(s.cluster.KillNodes(nodeNames...))
-	s.run(1, "is not finished", "retire --yes")
-	s.requireNoError(s.cluster.Start(t.Context()))
-	s.runCommands("finish --yes")
-	shards[0].runSQL("UPDATE shipments SET status = 'fed'")
-	source.assertEqualTables(shards)
-
-	server := s.cluster.ListServers(config.RoleShard)[0]
-	s.requireNoError(s.cluster.KillNodes(append(nodeNames, server)...))
-	s.requireNoError(s.cluster.StartNode(server))
-	s.waitUntil("the server is up", func() bool { _, err := shards[0].trySQL("SELECT 1"); return err == nil })
-	shards[0].runSQL("UPDATE shipments SET status = 'alone'")
-
-	s.runCommands("retire --yes", "retire --yes")
-	for _, database := range append(shards, source) {
-		database.assertValue("SELECT (SELECT count(*) FROM pg_replication_slots) + (SELECT count(*) FROM pg_publication)", "0")
-	}
-	shards[1].runSQL("UPDATE shipments SET status = 'retired'")
-	if _, err := source.trySQL("UPDATE shipments SET status = 'stale route'"); err == nil {
-		t.Fatal("the total table accepts a write")
-	}
-}
-
-// holdLock keeps every ALTER TABLE from its lock until the returned function is called.
-func (d sqlDatabase) holdLock() (unlock func()) {
-	connection := must(pgx.Connect(d.Context(), d.url))
-	must(connection.Exec(d.Context(), "BEGIN; LOCK shipments IN ACCESS SHARE MODE"))
-	return func() { d.requireNoError(connection.Close(d.Context())) }
 }

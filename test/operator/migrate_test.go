@@ -50,7 +50,10 @@ func TestMigrationsInEveryPhase(t *testing.T) {
 	s.callGateway(http.MethodPut, "/v1/rows/2/2", `{"priority": null, "details": "two pallets"}`)
 	must(olderClient.Update(t.Context(), client.Row{"shipment_id": 1, "account_id": 1, "status": "held"}))
 	must(olderClient.Put(t.Context(), client.Row{"shipment_id": 3, "account_id": 3, "carrier": "hidden"}))
-	if row, err := olderClient.Get(t.Context(), client.Row{"shipment_id": 1, "account_id": 1}); row.Row["status"] != "held" {
+	if row, err := olderClient.Get(
+		t.Context(),
+		client.Row{"shipment_id": 1, "account_id": 1},
+	); row.Row["status"] != "held" {
 		t.Fatalf("the older client reads %v, error %v", row, err)
 	}
 	s.runCommands("wait --until caught-up --timeout 60s", "resume copy")

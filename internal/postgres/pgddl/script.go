@@ -21,9 +21,11 @@ var (
 	// scriptTokenPattern matches a line comment, a quoted text, the tag of a dollar quote, a word, or one character.
 	scriptTokenPattern = regexp.MustCompile(`(?s)\A(?:--[^\n]*|[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"|` +
 		`\$(?:[\pL_][\pL\pN_]*)?\$|[\pL_][\pL\pN_$]*|.)`)
-	indexPattern = regexp.MustCompile(`(?is)\A(CREATE\s+(?:UNIQUE\s+)?INDEX)\b\s*(?:CONCURRENTLY\s+)?(?:IF\s+NOT\s+EXISTS\s+)?` +
-		`(?:(` + identifierPattern + `)\s*)??\bON\b\s*(?:ONLY\s+)?` +
-		`(` + identifierPattern + `(?:\s*\.\s*` + identifierPattern + `)*)(.*)`)
+	indexPattern = regexp.MustCompile(
+		`(?is)\A(CREATE\s+(?:UNIQUE\s+)?INDEX)\b\s*(?:CONCURRENTLY\s+)?(?:IF\s+NOT\s+EXISTS\s+)?` +
+			`(?:(` + identifierPattern + `)\s*)??\bON\b\s*(?:ONLY\s+)?` +
+			`(` + identifierPattern + `(?:\s*\.\s*` + identifierPattern + `)*)(.*)`,
+	)
 	concurrentDropPattern = regexp.MustCompile(`(?i)\ADROP\s+INDEX\s+CONCURRENTLY\b`)
 	transactionPattern    = regexp.MustCompile(`(?i)\A(?:BEGIN|START\s+TRANSACTION|COMMIT|END)\b`)
 	rollbackPattern       = regexp.MustCompile(`(?i)\A(?:ROLLBACK|ABORT|PREPARE\s+TRANSACTION)\b`)

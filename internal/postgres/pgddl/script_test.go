@@ -31,8 +31,10 @@ func TestStatementsAreSplitOutsideQuotesAndComments(t *testing.T) {
 }
 
 func TestScriptSetsIndexesAside(t *testing.T) {
-	script, err := ParseScript(`BEGIN; create index on t(a); DROP INDEX CONCURRENTLY old; CREATE INDEX CONCURRENTLY ON t (c);
-		CREATE UNIQUE INDEX CONCURRENTLY IF NOT EXISTS "on" ON public."T" USING btree (b); create index carton on only t (d); COMMIT`)
+	script, err := ParseScript(
+		`BEGIN; create index on t(a); DROP INDEX CONCURRENTLY old; CREATE INDEX CONCURRENTLY ON t (c);
+		CREATE UNIQUE INDEX CONCURRENTLY IF NOT EXISTS "on" ON public."T" USING btree (b); create index carton on only t (d); COMMIT`,
+	)
 	expected := Script{Statements: []string{"DROP INDEX old"}, Indexes: []IndexStatement{
 		{"create index", "", "t", "(a)"}, {"CREATE INDEX", "", "t", " (c)"},
 		{"CREATE UNIQUE INDEX", `"on"`, `public."T"`, " USING btree (b)"}, {"create index", "carton", "t", " (d)"},
