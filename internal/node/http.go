@@ -61,11 +61,17 @@ func (n *node) checkReady() error {
 		return nil
 	}
 	for _, status := range n.host.Status() {
+		if status.Restoring {
+			return fmt.Errorf("the replica of %s is being restored from the others", routing.FormatGroup(status.Group))
+		}
 		if status.Recovering {
 			return fmt.Errorf("the replica of %s is recovering, and waits for %v", routing.FormatGroup(status.Group), status.WaitingFor)
 		}
 		if status.Leader == "" {
 			return fmt.Errorf("%s has no leader", routing.FormatGroup(status.Group))
+		}
+		if status.CatchingUp {
+			return fmt.Errorf("the replica of %s is catching up with its leader", routing.FormatGroup(status.Group))
 		}
 	}
 	return n.confirmer.checkReady()

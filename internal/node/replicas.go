@@ -38,7 +38,7 @@ func (n *node) startReplicas() error {
 		IsRebuilding: n.getQuarantine().HasCopies(),
 		CacheBytes:   n.memory.raftCacheBytes, PendingBytes: n.memory.raftPendingBytes,
 		OnFatal: n.failStorage, Logger: n.logger, Metrics: n.metrics,
-		RestartPolicy: restartPolicy{n.controller},
+		RestartPolicy: restartPolicy{n.controller}, Version: n.version,
 	})
 	if err != nil {
 		return err

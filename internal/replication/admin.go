@@ -125,7 +125,7 @@ type RecoveryPlan struct {
 func (p RecoveryPlan) String() string {
 	text := fmt.Sprintf("Group %d would continue from node %s, whose log ends at index %d of term %d. "+
 		"Every acknowledged write after that entry would be lost, and the other replicas would be erased and rebuilt.",
-		p.Survivor.Group, p.Survivor.Node, p.Survivor.LastIndex, p.Survivor.LastTerm)
+		p.Survivor.Group, p.Survivor.Node, p.Survivor.getUsableIndex(), p.Survivor.LastTerm)
 	if len(p.Unreachable) > 0 {
 		text += fmt.Sprintf(" Such writes may exist on %s, which did not answer and must not be serving the group.", strings.Join(p.Unreachable, ", "))
 	}
@@ -143,6 +143,7 @@ func PlanRecovery(ctx context.Context, pool *rpc.Pool, group uint32, addresses [
 	}
 	requests.Wait()
 	var plan RecoveryPlan
+	var partialNode string
 	isReachable := map[string]bool{}
 	for i, statuses := range results {
 		index := slices.IndexFunc(statuses, func(status GroupStatus) bool { return status.Group == group })
@@ -154,9 +155,14 @@ func PlanRecovery(ctx context.Context, pool *rpc.Pool, group uint32, addresses [
 			return RecoveryPlan{}, failure.New(failure.Refused, "group %d is led by node %s and needs no forced recovery", group, status.Leader)
 		}
 		isReachable[status.Node] = true
-		if (entryID{plan.Survivor.LastTerm, plan.Survivor.LastIndex}).isBefore(entryID{status.LastTerm, status.LastIndex}) {
+		if status.Partial {
+			partialNode = status.Node
+		} else if status.hasMoreThan(plan.Survivor) {
 			plan.Survivor, plan.Address = status, addresses[i]
 		}
+	}
+	if plan.Address == "" && partialNode != "" {
+		return plan, newPartialError(group, partialNode)
 	}
 	if plan.Address == "" {
 		return plan, failure.New(failure.Unavailable, "none of %d nodes answered with a replica of group %d", len(addresses), group)

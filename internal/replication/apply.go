@@ -27,6 +27,9 @@ type applier struct {
 	wake         wait.Signal
 	stopped      chan struct{}
 	appliedIndex atomic.Uint64
+	// isSuspended is set while a restorer has the state machine. The entries through skippedIndex then stay in the log.
+	isSuspended  atomic.Bool
+	skippedIndex uint64
 
 	mutex sync.Mutex
 	queue []applyJob
@@ -87,6 +90,27 @@ func (a *applier) applyJobs(jobs []applyJob) {
 		a.failJobs(jobs)
 		return
 	}
+	// The loop needs the acknowledgement urgently only if Raft may be holding entries back.
+	last := jobs[len(jobs)-1]
+	wake := last.hasBacklog
+	if a.isSuspended.Load() {
+		a.skippedIndex = last.response.Entries[len(last.response.Entries)-1].GetIndex()
+		a.failJobs(jobs)
+	} else if byteCount, err := a.executeJobs(jobs); err != nil {
+		return
+	} else if byteCount > maxApplyingBytes/8 {
+		wake = true
+	}
+	g.host.loop.post(wake, func(events *events) {
+		for _, job := range jobs {
+			events.applied = append(events.applied, localMessage{g.replica, job.response})
+		}
+	})
+}
+
+// executeJobs returns the size of the entries. An error stops the host.
+func (a *applier) executeJobs(jobs []applyJob) (int, error) {
+	g := a.group
 	lastIndex, byteCount, err := a.decodeJobs(jobs)
 	if err == nil && lastIndex > a.appliedIndex.Load() {
 		err = g.machine.Apply(a.commands, lastIndex)
@@ -94,18 +118,33 @@ func (a *applier) applyJobs(jobs []applyJob) {
 	if err != nil {
 		g.host.fail(fmt.Errorf("apply entries up to %d of group %d: %w", lastIndex, g.id, err))
 		a.failJobs(jobs)
-		return
+		return 0, err
 	}
 	a.advance(lastIndex)
 	a.completeProposals(jobs)
 	a.commands = clearSlice(a.commands)
-	// The loop needs the acknowledgement urgently only if Raft may be holding entries back.
-	wake := jobs[len(jobs)-1].hasBacklog || byteCount > maxApplyingBytes/8
-	g.host.loop.post(wake, func(events *events) {
-		for _, job := range jobs {
-			events.applied = append(events.applied, localMessage{g.replica, job.response})
-		}
-	})
+	return byteCount, nil
+}
+
+// applyEntries applies committed entries that do not come from Raft. It requires isSuspended.
+func (a *applier) applyEntries(entries []*pb.Entry) error {
+	_, err := a.executeJobs([]applyJob{{response: &pb.Message{Entries: entries}}})
+	return err
+}
+
+// skipThrough treats the entries up to index as empty.
+func (a *applier) skipThrough(index uint64) error {
+	return a.applyEntries([]*pb.Entry{newEntry(index, 0, pb.EntryNormal, nil)})
+}
+
+// resume applies the skipped entries that the state lacks, and ends the suspension.
+func (a *applier) resume(ctx context.Context) error {
+	if err := a.group.visitCommitted(ctx, a.appliedIndex.Load(), a.skippedIndex, a.applyEntries); err != nil {
+		return err
+	}
+	a.isSuspended.Store(false)
+	a.advance(a.skippedIndex)
+	return nil
 }
 
 func (a *applier) advance(index uint64) {
@@ -123,8 +162,8 @@ func (a *applier) decodeJobs(jobs []applyJob) (lastIndex uint64, byteCount int, 
 		for _, entry := range job.response.Entries {
 			lastIndex, byteCount = entry.GetIndex(), byteCount+len(entry.Data)
 			offset := len(a.commands)
-			if lastIndex > applied && entry.GetType() == pb.EntryNormal {
-				if a.commands, err = appendCommands(a.commands, entry.Data); err != nil {
+			if lastIndex > applied {
+				if a.commands, err = appendEntryCommands(a.commands, entry); err != nil {
 					return lastIndex, 0, fmt.Errorf("this release cannot decode the entry: %w", err)
 				}
 				if reference, found := findAttachment(entry); found {
@@ -144,6 +183,13 @@ func (a *applier) decodeJobs(jobs []applyJob) (lastIndex uint64, byteCount int, 
 		}
 	}
 	return lastIndex, byteCount, nil
+}
+
+func appendEntryCommands(commands []Command, entry *pb.Entry) ([]Command, error) {
+	if entry.GetType() != pb.EntryNormal {
+		return commands, nil
+	}
+	return appendCommands(commands, entry.Data)
 }
 
 // Values of applier.offsets for a proposal without commands in the batch.

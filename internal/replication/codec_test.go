@@ -95,7 +95,10 @@ func TestPacketsRoundTrip(t *testing.T) {
 		original := packet{sender: string(g.generateBytes())}
 		for range 1 + g.IntN(4) {
 			if isPing {
-				original.reports = append(original.reports, report{g.Uint32(), role(g.IntN(5)), g.IntN(2) == 0, g.generateNumber(), g.generateNumber()})
+				original.reports = append(original.reports, report{
+					g.Uint32(), role(g.IntN(5)), g.IntN(2) == 0, g.IntN(2) == 0, g.IntN(2) == 0,
+					g.generateNumber(), g.generateNumber(),
+				})
 			} else {
 				original.messages = append(original.messages, g.generateMessage(computeRaftID(original.sender), seed))
 			}

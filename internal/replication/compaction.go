@@ -62,6 +62,7 @@ type logUsage struct {
 	segmentBytes   int64
 	// attachmentBytes counts all logged attachments, and unflushedAttachmentBytes those above a durable index.
 	attachmentBytes, unflushedAttachmentBytes int64
+	summaryBytes                              int64
 }
 
 // findOlderThan returns the last index of r's log that must go for the usage to fall to limit, or the base index.
@@ -79,7 +80,8 @@ func (u logUsage) findOlderThan(r *replica, limit, attachmentBytes int64) uint64
 func (l *loop) measureLogUsage() logUsage {
 	usage := logUsage{currentSegment: l.host.wal.CurrentSegment(), segmentBytes: int64(l.host.options.SegmentBytes)}
 	for _, r := range l.replicas {
-		if len(r.log.attachments) == 0 {
+		_, summaryBytes := r.group.summaries.getExtent()
+		if usage.summaryBytes += summaryBytes; len(r.log.attachments) == 0 {
 			continue
 		}
 		durable := r.group.machine.DurableIndex()
@@ -133,25 +135,32 @@ func (r *replica) compactLog(usage logUsage) {
 		r.flushRequestTick = r.loop.tick + flushRequestTicks
 		r.group.machine.RequestFlush()
 	}
-	liveRetainIndex := uint64(math.MaxUint64)
-	if r.state == raft.StateLeader {
-		liveRetainIndex = r.leadership.liveRetainIndex
-	}
+	r.trimSummaries(usage.summaryBytes > options.RetainLogBytes)
 	overRetention := usage.findOlderThan(r, options.RetainLogBytes, usage.attachmentBytes)
-	target := min(durable, max(
-		r.retainIndex,
-		min(overRetention, liveRetainIndex),
-		usage.findOlderThan(r, catchUpFactor*options.RetainLogBytes, usage.attachmentBytes),
-	))
-	if target > r.log.base.index {
+	overCatchUp := usage.findOlderThan(r, catchUpFactor*options.RetainLogBytes, usage.attachmentBytes)
+	if target := r.chooseCompactionIndex(durable, overRetention, overCatchUp); target > r.log.base.index {
 		base := entryID{term: r.log.getLocation(target).term, index: target}
 		r.writeRecord(record{kind: recordCompact, base: base, baseMembership: r.log.getMembership(target)})
 	}
-	if overRetention > r.log.base.index && len(r.log.attachments) == 0 && r.lastSyncSequence <= r.loop.syncedSequence {
+	isPinned := overRetention > r.log.base.index && !r.group.summaries.isWriting.Load()
+	if isPinned && len(r.log.attachments) == 0 && r.lastSyncSequence <= r.loop.syncedSequence {
 		r.relocateLog()
 	}
 	overFull := usage.findOlderThan(r, fullFactor*options.RetainLogBytes, usage.unflushedAttachmentBytes)
 	r.group.isLogFull.Store(overFull > max(durable, r.log.base.index) && durable < r.log.commit)
+}
+
+// chooseCompactionIndex returns the last entry to remove. The other arguments are the last entries beyond each limit.
+func (r *replica) chooseCompactionIndex(durable, overRetention, overCatchUp uint64) uint64 {
+	if r.log.isRestoring {
+		return min(r.acknowledgedIndex, r.retainIndex, max(durable, overCatchUp))
+	}
+	liveRetainIndex := uint64(math.MaxUint64)
+	if r.state == raft.StateLeader {
+		liveRetainIndex = r.leadership.liveRetainIndex
+	}
+	target := min(durable, max(r.retainIndex, min(overRetention, liveRetainIndex), overCatchUp))
+	return r.limitToSummarized(target, min(target, overCatchUp))
 }
 
 // relocateLog rewrites a small log that cannot be compacted, such as that of a group without a leader.

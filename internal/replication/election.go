@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 )
 
 const (
@@ -53,6 +55,11 @@ func (r *replica) handleTick() {
 	if r.state != raft.StateLeader && r.loop.tick-r.leadership.endTick > electionTicks {
 		r.failProposals()
 	}
+	if r.loggedCommit < r.log.commit && r.log.commit == r.log.getLastIndex() {
+		// The other members compact what this one reports as applied, so it must apply that again after a crash.
+		r.writeRecord(record{kind: recordAppend})
+	}
+	r.tickLag()
 	r.wakeApplier()
 	r.tickReads()
 	if r.loop.tick%pingTicks == 1 {
@@ -74,6 +81,9 @@ func (r *replica) forgetLeader() {
 // scheduleFirstCampaign ranks this node among the voters other than failed, which may be nil.
 func (r *replica) scheduleFirstCampaign(failed *peer) {
 	r.election.campaignTick = r.loop.tick + 1
+	if r.log.isRestoring || r.lagState == lagBehind {
+		r.election.campaignTick += 2 * campaignStaggerTicks
+	}
 	for _, member := range r.membership.members {
 		if member.Node == r.host.options.NodeName {
 			break
@@ -108,23 +118,20 @@ func (r *replica) hasCandidacyExpired() bool {
 func (r *replica) handleRoleChange(state raft.StateType, leaderID uint64) {
 	wasLeader, previousLeader := r.state == raft.StateLeader, r.leader
 	r.state, r.leader = state, r.loop.peers[leaderID]
-	leaderName := ""
 	switch {
 	case state == raft.StateLeader:
-		leaderName = r.host.options.NodeName
 		r.election.candidacyCount = 0
 		r.startLeadership()
 	case state == raft.StateCandidate:
 		r.election.candidacyTime = time.Now()
 		r.postponeCampaign()
 	case r.leader != nil:
-		leaderName = r.leader.name
 		r.election.candidacyCount, r.election.leaderContactTick = 0, r.loop.tick
 		if r.recovery.isTrusted {
 			clear(r.recovery.replies)
 		}
 	}
-	if leaderName == "" && (wasLeader || previousLeader != nil) {
+	if state != raft.StateLeader && r.leader == nil && (wasLeader || previousLeader != nil) {
 		r.election.leaderLossTick = r.loop.tick
 		r.election.campaignTick = max(r.election.campaignTick, r.loop.tick+1)
 	}
@@ -136,26 +143,53 @@ func (r *replica) handleRoleChange(state raft.StateType, leaderID uint64) {
 		r.leadership = leadership{endTick: r.loop.tick}
 		r.election.campaignTick = r.loop.tick + electionTicks
 	}
-	r.group.setLeader(leaderName, state == raft.StateLeader)
+	r.publishLeader()
 	r.retryRead()
+}
+
+// getServingLeader returns the name of the leader, or "" if there is none or it is restoring.
+func (r *replica) getServingLeader() string {
+	if r.state == raft.StateLeader && !r.log.isRestoring {
+		return r.host.options.NodeName
+	}
+	if member := r.findMember(r.leader); r.leader != nil && (member == nil || !member.isRestoring) {
+		return r.leader.name
+	}
+	return ""
+}
+
+func (r *replica) hasServingLeader() bool { return r.getServingLeader() != "" }
+
+func (r *replica) publishLeader() {
+	name := r.getServingLeader()
+	r.group.setLeader(name, name == r.host.options.NodeName)
 }
 
 // sendReports adds this group to the pings of its members.
 func (r *replica) sendReports() {
 	own := report{
 		group: r.id, term: r.log.term, index: r.group.applier.appliedIndex.Load(),
-		isEligible: r.recovery.isTrusted && !r.host.isDraining.Load(),
+		isEligible: r.recovery.isTrusted && !r.group.applier.isSuspended.Load() && !r.host.isDraining.Load(),
+	}
+	if r.log.isRestoring {
+		own.isRestoring, own.index = true, r.group.machine.DurableIndex()
 	}
 	switch {
 	case r.raft == nil:
 		own.role = roleIsolated
 	case r.state == raft.StateLeader:
 		// A leader uses isEligible to say that it has no doubt; see continuity.
-		own.role, own.index, own.isEligible = roleLeader, r.retainIndex, !r.needsRestartCommand()
+		own.role, own.isEligible = roleLeader, !r.needsRestartCommand()
 	case r.state == raft.StateCandidate:
 		own.role = roleCandidate
 	}
 	for _, member := range r.others {
+		if own.role == roleLeader {
+			if own.index = r.retainIndex; member.isRestoring {
+				own.index = r.leadership.redundantIndex
+			}
+			own.isRecipientBehind = member.appliedIndex < r.oldCommits[0] && r.host.options.Version.IsActive(clusterversion.V2)
+		}
 		if member.peer != r.leader {
 			member.peer.pings.enqueue(own.encode)
 		}
@@ -167,12 +201,8 @@ func (r *replica) sendReports() {
 }
 
 func (r *replica) handleReport(sender *peer, p report) {
-	if member := r.findMember(sender); member != nil && r.state == raft.StateLeader {
-		member.isFollowing = p.role == roleFollower && p.term == r.log.term
-		member.isEligible, member.appliedIndex = p.isEligible, p.index
-		if member.isFollowing {
-			member.contactTick = r.loop.tick
-		}
+	if member := r.findMember(sender); member != nil {
+		r.updateMember(member, p)
 	}
 	if sender != r.leader {
 		return
@@ -180,11 +210,28 @@ func (r *replica) handleReport(sender *peer, p report) {
 	switch {
 	case p.role == roleLeader && p.term == r.log.term:
 		r.election.leaderContactTick, r.retainIndex = r.loop.tick, p.index
+		if r.lagState = lagCurrent; p.isRecipientBehind {
+			r.lagState = lagBehind
+		}
 		if p.isEligible {
 			r.continuity = continuity{isCertain: true}
 		}
 	case p.role == roleIsolated, p.term >= r.log.term && (p.role == roleNone || p.role == roleFollower):
 		// The leader has restarted or stepped down, so there is no need to wait for the timeout.
 		r.forgetLeader()
+	}
+}
+
+func (r *replica) updateMember(member *remoteMember, p report) {
+	member.isFollowing = r.state == raft.StateLeader && p.role == roleFollower && p.term == r.log.term
+	if member.isFollowing {
+		member.contactTick = r.loop.tick
+	}
+	if member.isEligible, member.appliedIndex = p.isEligible, p.index; p.role == roleLeader {
+		member.appliedIndex = r.log.commit
+	}
+	if member.isRestoring != p.isRestoring {
+		member.isRestoring = p.isRestoring
+		r.publishLeader()
 	}
 }

@@ -18,6 +18,9 @@ type Group struct {
 	logger  *slog.Logger
 	machine StateMachine
 	applier applier
+	// summaries and exports serve other replicas that are restoring. exports maps an id to an *openExport.
+	summaries *summaryStore
+	exports   sync.Map
 	// replica is set before the group is published and is dereferenced only on the loop.
 	replica *replica
 
@@ -26,10 +29,12 @@ type Group struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
-	isLeader     atomic.Bool
-	isLogFull    atomic.Bool
-	isRestoring  atomic.Bool
-	pendingBytes atomic.Int64
+	isLeader                    atomic.Bool
+	isLogFull                   atomic.Bool
+	isReceivingSnapshot         atomic.Bool
+	pendingBytes, restoredBytes atomic.Int64
+	// isOnlyCopy is meaningful only on the leader; see assessRedundancy.
+	isOnlyCopy atomic.Bool
 	// hasLaggingFollower is meaningful only on the leader; see WaitForFollowers.
 	hasLaggingFollower atomic.Bool
 
@@ -110,4 +115,15 @@ func (g *Group) addWorker() error {
 	}
 	g.workers.Add(1)
 	return nil
+}
+
+// callReplica runs call on the loop, unless the replica has stopped.
+func (g *Group) callReplica(ctx context.Context, call func(*replica) error) error {
+	_, err := callLoop(ctx, g.host.loop, func() (struct{}, error) {
+		if g.replica.isStopped {
+			return struct{}{}, g.newStoppedError()
+		}
+		return struct{}{}, call(g.replica)
+	})
+	return err
 }

@@ -137,7 +137,7 @@ func (h *Host) openReplicas(logs map[uint32]*groupLog) error {
 		var err error
 		if _, wasRemoved := l.tombstones[g.id]; !wasRemoved {
 			_, err = l.startReplica(g, logs[g.id], newInitialMembership(h.options.InitialGroups[g.id]))
-		} else if err = h.closeGroup(g, g.machine.Destroy); err == nil {
+		} else if err = h.closeGroup(g, g.destroyState); err == nil {
 			l.writeTombstone(g.id, recordDestroyed)
 		}
 		if err != nil {
@@ -155,6 +155,8 @@ func (h *Host) registerHandlers() {
 	server.HandleStream(methodFetchAttachment, rpc.RightNode, h.handleFetchAttachment)
 	server.Handle(methodOfferSnapshot, rpc.RightNode, h.handleOfferSnapshot)
 	server.HandleStream(methodFetchSnapshot, rpc.RightNode, h.handleFetchSnapshot)
+	server.Handle(methodFetchBase, rpc.RightNode, h.handleFetchBase)
+	h.registerDonorHandlers()
 	server.Handle(MethodStatus, rpc.RightAdmin, h.handleStatus)
 	server.Handle(MethodChangeMembers, rpc.RightNode, h.handleChangeMembers)
 	server.Handle(MethodDestroyReplica, rpc.RightNode, h.handleDestroyReplica)

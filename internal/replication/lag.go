@@ -2,7 +2,10 @@ package replication
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3"
 
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
@@ -16,7 +19,34 @@ const (
 	// A bulk write waits at most for as long as its bytes take at minBulkBytesPerSecond, and maxBulkDelay.
 	minBulkBytesPerSecond = 256 << 10
 	maxBulkDelay          = 2 * time.Second
+	// A replica is behind if it has not applied what was committed one to two times behindTicks ago.
+	behindTicks = 2 * electionTicks
 )
+
+// lagState is whether a replica could take over without a backlog to apply first. Only a leader can tell.
+type lagState byte
+
+const (
+	lagUnknown lagState = iota
+	lagBehind
+	lagCurrent
+)
+
+// tickLag runs in each tick of every replica.
+func (r *replica) tickLag() {
+	if r.loop.tick%behindTicks == 0 {
+		r.oldCommits = [2]uint64{r.oldCommits[1], r.log.commit}
+	}
+	if r.state == raft.StateLeader && r.group.applier.appliedIndex.Load() >= r.leadership.firstIndex {
+		r.lagState = lagCurrent
+	}
+}
+
+// hasFasterSuccessor reports whether this leader won with a backlog to apply, and another voter has none.
+func (r *replica) hasFasterSuccessor() bool {
+	return r.lagState == lagBehind &&
+		slices.ContainsFunc(r.others, func(member *remoteMember) bool { return !member.Learner && member.caughtUpTicks > 0 })
+}
 
 // memberLag is the leader's record of how a member keeps up.
 type memberLag struct {

@@ -43,6 +43,8 @@ type remoteMember struct {
 	// isStalled admits one empty append, with which Raft detects lost messages.
 	isStalled           bool
 	isReceivingSnapshot bool
+	// Every replica keeps isRestoring and appliedIndex, to choose a donor.
+	isRestoring bool
 }
 
 // leadership is the state of one term as leader.
@@ -53,9 +55,14 @@ type leadership struct {
 	restartIndex uint64
 	// liveRetainIndex is the last entry that every reachable member has or gets by snapshot.
 	liveRetainIndex uint64
-	recentCommits   [lagWindowTicks]uint64
-	ownMatch        uint64
-	ownLag          memberLag
+	// redundantIndex is the last entry that a majority of the voters has, not counting those that are restoring.
+	redundantIndex uint64
+	// commitTick is when the commit index became observedCommit, or the log last had no uncommitted entry.
+	observedCommit uint64
+	commitTick     int64
+	recentCommits  [lagWindowTicks]uint64
+	ownMatch       uint64
+	ownLag         memberLag
 
 	isTransferring bool
 	// transferTick is when the transfer times out, or else when the next one may start.
@@ -74,13 +81,17 @@ func (r *replica) findMember(p *peer) *remoteMember {
 
 func (r *replica) startLeadership() {
 	r.failProposals()
-	r.leadership = leadership{firstIndex: r.log.getLastIndex()}
+	r.leadership = leadership{
+		firstIndex: r.log.getLastIndex(), observedCommit: r.log.commit, commitTick: r.loop.tick,
+	}
+	r.group.isOnlyCopy.Store(false)
 	for i := range r.leadership.recentCommits {
 		r.leadership.recentCommits[i] = r.leadership.firstIndex
 	}
 	for _, member := range r.others {
 		*member = remoteMember{
 			Member: member.Member, peer: member.peer, isReceivingSnapshot: member.isReceivingSnapshot,
+			isRestoring: member.isRestoring, appliedIndex: member.appliedIndex,
 			contactTick: r.loop.tick, readTick: r.loop.tick,
 		}
 	}
@@ -109,6 +120,7 @@ func (r *replica) tickLeader() {
 	r.readProgress()
 	needsBeat := r.assessMembers()
 	r.assessLag()
+	r.assessRedundancy()
 	activeCount := 1
 	for _, member := range r.others {
 		if !member.Learner && r.isActive(member) {
@@ -129,6 +141,7 @@ func (r *replica) tickLeader() {
 	if needsBeat {
 		r.stepLocal(pb.MsgBeat)
 	}
+	r.unblockCommits()
 	r.tickTransfer()
 	r.promoteLearner()
 }
@@ -170,10 +183,13 @@ func (r *replica) assessMembers() (needsBeat bool) {
 	recentCommit := &lead.recentCommits[r.loop.tick%lagWindowTicks]
 	r.retainIndex, lead.liveRetainIndex = r.log.commit, math.MaxUint64
 	for _, member := range r.others {
-		r.retainIndex = min(r.retainIndex, member.match)
+		r.retainIndex = min(r.retainIndex, member.match, member.appliedIndex)
 		member.isFollowing = member.isFollowing && r.isActive(member)
 		if member.peer.isLive() {
 			lead.liveRetainIndex = min(lead.liveRetainIndex, member.probeIndex)
+			if member.isRestoring && member.appliedIndex >= r.log.base.index {
+				lead.liveRetainIndex = min(lead.liveRetainIndex, member.appliedIndex)
+			}
 			isBehind := member.match < r.log.getLastIndex() || member.appliedIndex < r.log.commit
 			if !member.isFollowing || isBehind && !member.hasAdvanced {
 				needsBeat, member.isStalled = true, true
@@ -202,9 +218,12 @@ func (r *replica) tickTransfer() {
 	case r.loop.tick < lead.transferTick:
 	case lead.isTransferring:
 		lead.isTransferring, lead.transferTick = false, r.loop.tick+transferRetryTicks
+		if r.log.isRestoring {
+			lead.transferTick = r.loop.tick
+		}
 		r.raft.TransferLeader(r.host.id) // cancels the transfer
 		r.markDirty()
-	case r.host.isDraining.Load():
+	case r.host.isDraining.Load(), r.log.isRestoring, r.hasFasterSuccessor():
 		r.transferToSuccessor()
 	case lead.ownLag.slowSyncTicks > r.getMaxSlowSyncTicks():
 		if r.transferToSuccessor() {

@@ -10,7 +10,7 @@ import (
 
 // openGroup opens a state machine. The group has no replica yet.
 func (h *Host) openGroup(id uint32) (*Group, error) {
-	g := &Group{id: id, host: h, logger: h.options.Logger.With("group", id)}
+	g := &Group{id: id, host: h, logger: h.options.Logger.With("group", id), summaries: h.openSummaryStore(id)}
 	g.applier.group, g.applier.wake, g.applier.stopped = g, wait.NewSignal(), make(chan struct{})
 	g.ctx, g.cancel = context.WithCancel(h.ctx)
 	machine, err := h.options.OpenStateMachine(g)
@@ -47,7 +47,8 @@ func (l *loop) startReplica(g *Group, log *groupLog, initial membership) (*repli
 			log.hardState = hardState{term: bootstrapID.term, commit: bootstrapID.index}
 		}
 	}
-	if applied := g.applier.appliedIndex.Load(); applied < log.base.index {
+	isRestoring := log.isRestoring || g.isPartial()
+	if applied := g.applier.appliedIndex.Load(); applied < log.base.index && !isRestoring {
 		return nil, failure.New(failure.Corrupt, "the state of group %d is at index %d, but its log in %s starts after %d",
 			g.id, applied, l.host.options.Directory, log.base.index)
 	}
@@ -55,6 +56,9 @@ func (l *loop) startReplica(g *Group, log *groupLog, initial membership) (*repli
 	if isNew {
 		r.writeRecord(record{kind: recordReset, base: log.base, baseMembership: log.baseMembership})
 		delete(l.tombstones, g.id)
+	}
+	if isRestoring {
+		r.startRestore()
 	}
 	l.replicas[g.id] = r
 	g.workers.Go(g.applier.run)
@@ -107,7 +111,7 @@ func (l *loop) destroyReplica(r *replica, reason string) {
 	dropped := r.log.dropped
 	l.batch.calls = append(l.batch.calls, func() {
 		l.host.workers.Go(func() {
-			if err := l.host.closeGroup(g, g.machine.Destroy); err != nil {
+			if err := l.host.closeGroup(g, g.destroyState); err != nil {
 				l.host.fail(fmt.Errorf("destroy the state machine of group %d: %w", g.id, err))
 				return
 			}

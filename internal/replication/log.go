@@ -43,6 +43,8 @@ type groupLog struct {
 	// base is the last compacted entry.
 	base           entryID
 	baseMembership membership
+	// isRestoring means that the state machine may be behind base; see restore.go.
+	isRestoring bool
 	// baseSegment holds the latest record with base and baseMembership.
 	baseSegment uint32
 
@@ -90,6 +92,13 @@ func (l *groupLog) getMembership(index uint64) membership {
 		}
 	}
 	return l.baseMembership
+}
+
+func (l *groupLog) getEntryType(index uint64) pb.EntryType {
+	if slices.ContainsFunc(l.memberships, func(logged membership) bool { return logged.index == index }) {
+		return pb.EntryConfChange
+	}
+	return pb.EntryNormal
 }
 
 func (l *groupLog) getLastMembership() membership { return l.getMembership(l.getLastIndex()) }

@@ -129,21 +129,42 @@ type report struct {
 	role  role
 	// isEligible means that the sender can take over the leadership.
 	isEligible bool
-	term       uint64
-	// index is the lowest match index of all members for roleLeader, and otherwise the applied index.
+	// isRestoring describes the sender. isRecipientBehind is a leader's assessment of the recipient's applied index.
+	isRestoring, isRecipientBehind bool
+	term                           uint64
+	// index is the recipient's retainIndex for roleLeader, and otherwise the applied index.
 	index uint64
+}
+
+// behindFlag and restoringFlag share a report's byte with the role. Both need cluster version 2.
+const behindFlag = 0x40
+
+func encodeFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
 }
 
 func (p report) encode(w *wire.Writer) {
 	w.Uvarint(uint64(p.group))
-	w.Byte(byte(p.role))
+	w.Byte(byte(p.role) | encodeFlag(p.isRestoring, restoringFlag) | encodeFlag(p.isRecipientBehind, behindFlag))
 	w.Bool(p.isEligible)
 	w.Uvarint(p.term)
 	w.Uvarint(p.index)
 }
 
 func decodeReport(r *wire.Reader) report {
-	return report{group: readUint32(r), role: role(r.Bounded(uint64(roleFollower))), isEligible: r.Bool(), term: r.Uvarint(), index: r.Uvarint()}
+	group, flags := readUint32(r), r.Byte()
+	decoded := report{
+		group: group, role: role(flags &^ (restoringFlag | behindFlag)),
+		isRestoring: flags&restoringFlag != 0, isRecipientBehind: flags&behindFlag != 0,
+		isEligible: r.Bool(), term: r.Uvarint(), index: r.Uvarint(),
+	}
+	if decoded.role > roleFollower {
+		r.Fail()
+	}
+	return decoded
 }
 
 type packet struct {

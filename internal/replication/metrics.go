@@ -14,6 +14,7 @@ type metrics struct {
 	sentBytes, sendFailures            prometheus.Counter
 	writtenBytes, attachmentBytes      prometheus.Counter
 	snapshotRestores, snapshotFailures prometheus.Counter
+	restoredBytes                      prometheus.Counter
 	leaders, logBytes, cacheBytes      prometheus.Gauge
 	syncSeconds                        prometheus.Histogram
 }
@@ -37,6 +38,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		attachmentBytes:  newCounter("attachment_bytes", "Bytes written to attachment files."),
 		snapshotRestores: newCounter("snapshot_restores", "Snapshots restored on this node."),
 		snapshotFailures: newCounter("snapshot_failures", "Snapshots that this node failed to deliver."),
+		restoredBytes:    newCounter("restored_bytes", "Bytes that this node's restoring replicas have received."),
 		leaders:          newGauge("leaders", "Groups led by this node."),
 		logBytes:         newGauge("log_bytes", "Size of the retained log segments and attachments."),
 		cacheBytes:       newGauge("cache_bytes", "Size of the cached log entries."),

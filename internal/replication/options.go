@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 )
@@ -46,6 +47,8 @@ type Options struct {
 	InitialGroups map[uint32][]string
 	// RestartPolicy may be nil, if no state machine needs to know that its group may have lost commits.
 	RestartPolicy RestartPolicy
+	// Version is the cluster version. Before version 2, a replica that lacks compacted entries gets a whole snapshot.
+	Version *clusterversion.Gate
 	// OnFatal is called at most once, on its own goroutine, after a storage or
 	// state machine error has stopped the host.
 	OnFatal func(error)
@@ -65,6 +68,11 @@ type Options struct {
 	// RetainLogBytes is how much log is kept for a replica that is down. Four
 	// times as much is kept for one that is catching up. The default is 2 GiB.
 	RetainLogBytes int64
+	// MaxLagBytes is the most log that a commit waits for a follower to receive. A follower that is further behind
+	// skips its backlog, and restores it later. The default is 64 MiB.
+	MaxLagBytes int64
+	// RestoreRoundDuration is Donor.RoundDuration. The default is 5 s.
+	RestoreRoundDuration time.Duration
 	// CacheBytes bounds the synced entries kept in memory. The default is 64 MiB.
 	CacheBytes int64
 	// SlowSyncTimeout is how long a leader's syncs may trail its followers' before it hands
@@ -94,6 +102,8 @@ func (o *Options) applyDefaults() error {
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 16<<20)
 	o.FlushLogBytes = cmp.Or(o.FlushLogBytes, 256<<20)
 	o.RetainLogBytes = cmp.Or(o.RetainLogBytes, 2<<30)
+	o.MaxLagBytes = cmp.Or(o.MaxLagBytes, 64<<20)
+	o.RestoreRoundDuration = cmp.Or(o.RestoreRoundDuration, 5*time.Second)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 64<<20)
 	o.PendingBytes = cmp.Or(o.PendingBytes, 256<<20)
 	o.SlowSyncTimeout = cmp.Or(o.SlowSyncTimeout, 750*time.Millisecond)

@@ -55,6 +55,8 @@ func (g *Group) checkProposal(command []byte) error {
 	case g.pendingBytes.Load() > maxGroupPendingBytes || g.host.pendingBytes.Load() > g.host.options.PendingBytes:
 		return failure.New(failure.Overloaded, "group %d has %d bytes of proposals that are not applied yet, and its node has %d",
 			g.id, g.pendingBytes.Load(), g.host.pendingBytes.Load())
+	case g.isOnlyCopy.Load():
+		return failure.New(failure.Unavailable, "group %d accepts no write until a second replica is restored", g.id)
 	case g.isLogFull.Load():
 		return failure.New(failure.Overloaded, "the log of group %d is full until its state machine flushes", g.id)
 	}

@@ -85,6 +85,9 @@ func (g *Group) completeReads(callbacks []func(error), err error) {
 
 // releaseReads completes the confirmed reads that the applier has reached. g.mutex must be held.
 func (g *Group) releaseReads() {
+	if g.applier.isSuspended.Load() {
+		return
+	}
 	applied := g.applier.appliedIndex.Load()
 	g.confirmedReads = slices.DeleteFunc(g.confirmedReads, func(batch readBatch) bool {
 		if batch.index <= applied {
@@ -147,9 +150,9 @@ func (r *replica) tickReads() {
 	g.mutex.Unlock()
 	switch {
 	case readCount == 0:
-	case r.leader == nil && r.state != raft.StateLeader:
+	case !r.hasServingLeader():
 		r.failReads(g.newNotLeaderError())
-	case r.state != raft.StateLeader && (!r.recovery.isTrusted || g.isRestoring.Load()):
+	case r.state != raft.StateLeader && (!r.recovery.isTrusted || g.isReceivingSnapshot.Load() || g.applier.isSuspended.Load()):
 		r.failReads(failure.New(failure.Unavailable, "the replica of group %d on node %s is catching up", r.id, r.host.options.NodeName))
 	case r.loop.tick-oldestTick > readTimeoutTicks:
 		r.failReads(failure.New(failure.Unavailable, "the replica of group %d on node %s has not caught up within %v",

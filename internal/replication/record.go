@@ -25,6 +25,9 @@ const (
 	recordDestroyed
 )
 
+// restoringFlag is set in the kind of a record with isRestoring. It needs cluster version 2.
+const restoringFlag = 0x80
+
 // record is one atomic change to a group in the write-ahead log.
 type record struct {
 	kind  recordKind
@@ -32,13 +35,14 @@ type record struct {
 	hardState
 	base           entryID
 	baseMembership membership
+	isRestoring    bool
 	entries        []*pb.Entry
 }
 
 func (c *record) hasBase() bool { return c.kind == recordCompact || c.kind == recordReset }
 
 func (c *record) encode(w *wire.Writer, onData func(entry *pb.Entry, offset int)) {
-	w.Byte(byte(c.kind))
+	w.Byte(byte(c.kind) | encodeFlag(c.isRestoring, restoringFlag))
 	w.Uvarint(uint64(c.group))
 	w.Uvarint(c.term)
 	w.Uint64(c.vote)
@@ -52,7 +56,8 @@ func (c *record) encode(w *wire.Writer, onData func(entry *pb.Entry, offset int)
 }
 
 func (c *record) decode(r *wire.Reader, onData func(distance int)) {
-	*c = record{kind: recordKind(r.Byte()), group: readUint32(r)}
+	kind := r.Byte()
+	*c = record{kind: recordKind(kind &^ restoringFlag), isRestoring: kind&restoringFlag != 0, group: readUint32(r)}
 	c.hardState = hardState{term: r.Uvarint(), vote: r.Uint64(), commit: r.Uvarint()}
 	if c.kind < recordAppend || c.kind > recordDestroyed {
 		r.Fail()
@@ -69,7 +74,7 @@ func (l *groupLog) applyRecordHeader(c *record, segment uint32) {
 	l.hardState = c.hardState
 	if c.hasBase() {
 		l.setBase(c.base, c.baseMembership, c.kind == recordReset)
-		l.baseSegment = segment
+		l.baseSegment, l.isRestoring = segment, c.isRestoring
 	}
 }
 

@@ -222,8 +222,11 @@ func (r *replica) checkLogBound() {
 // of a new generation. The other members rebuild from it as learners.
 func (r *replica) forceNewHistory() error {
 	last, self := r.log.getLastID(), r.host.options.NodeName
-	if r.leader != nil || r.group.IsLeader() {
+	if r.hasServingLeader() {
 		return failure.New(failure.Refused, "group %d has a leader and needs no forced recovery", r.id)
+	}
+	if r.group.isPartial() {
+		return newPartialError(r.id, self)
 	}
 	if applied := r.group.applier.appliedIndex.Load(); applied > last.index {
 		return failure.New(failure.Refused, "the log of group %d on node %s ends at %d, before its applied index %d", r.id, self, last.index, applied)
@@ -234,6 +237,10 @@ func (r *replica) forceNewHistory() error {
 		}
 	}
 	r.continuity = continuity{isForced: true}
+	if r.log.isRestoring {
+		// The entries after a gap cannot be applied.
+		r.abandonedIndex = last.index
+	}
 	next := membership{members: []Member{{Node: self}}}
 	for _, member := range listMemberships(r.collectReplies())[0].members {
 		if member.Node != self {
@@ -254,4 +261,9 @@ func (r *replica) forceNewHistory() error {
 	r.stepLocal(pb.MsgForgetLeader)
 	r.group.logger.Warn("forced a new history; entries that only other replicas hold are lost", "last_index", last.index, "last_term", last.term)
 	return nil
+}
+
+func newPartialError(group uint32, node string) error {
+	return failure.New(failure.Refused, "the replica of group %d on node %s is partly restored, so the group cannot "+
+		"continue from it: start another replica, or start all of them with empty disks", group, node)
 }

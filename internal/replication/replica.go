@@ -42,8 +42,15 @@ type replica struct {
 	// dispatchedIndex is the last entry given to the applier, and acknowledgedIndex the last one that it has finished.
 	dispatchedIndex   uint64
 	acknowledgedIndex uint64
-	// retainIndex is the last entry that every member is known to have.
-	retainIndex      uint64
+	// retainIndex is the last entry that no member needs from this replica.
+	retainIndex uint64
+	// loggedCommit is the commit index in the last record.
+	loggedCommit uint64
+	// abandonedIndex is the last entry that a forced recovery gave up while the replica was restoring.
+	abandonedIndex uint64
+	lagState       lagState
+	// oldCommits has the commit index at the last two multiples of behindTicks, the older first.
+	oldCommits       [2]uint64
 	flushRequestTick int64
 	// deferredApplyBytes is what the applier has been given since it was last woken.
 	deferredApplyBytes int64
@@ -69,8 +76,9 @@ func (l *loop) newReplica(group *Group, log *groupLog) *replica {
 	applied := max(log.base.index, min(log.commit, group.applier.appliedIndex.Load()))
 	r := &replica{
 		id: group.id, host: l.host, loop: l, group: group, log: log,
-		dispatchedIndex: applied, acknowledgedIndex: applied,
-		recovery: recovery{nonce: rand.Uint64(), startTime: time.Now(), startTick: l.tick, replies: map[string]*probe{}},
+		dispatchedIndex: applied, acknowledgedIndex: applied, loggedCommit: log.commit,
+		oldCommits: [2]uint64{log.commit, log.commit},
+		recovery:   recovery{nonce: rand.Uint64(), startTime: time.Now(), startTick: l.tick, replies: map[string]*probe{}},
 	}
 	r.setMembership(log.getMembership(applied))
 	group.replica = r

@@ -3,9 +3,7 @@ package replication
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"slices"
 	"time"
 
@@ -17,8 +15,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-// The leader offers a snapshot and the follower pulls it when it has a free
-// slot, so a waiting transfer pins no state. The stream is a snapshotHeader and
+// The leader offers a snapshot. A follower that cannot restore incrementally (see restore.go) pulls it when it has
+// a free slot, so a waiting transfer pins no state. The stream is a snapshotHeader and
 // then chunks, each followed by its checksum.
 const (
 	methodOfferSnapshot = "raft.offer_snapshot"
@@ -49,6 +47,10 @@ func (s *snapshotHeader) Decode(r *wire.Reader) {
 func (r *replica) offerSnapshot(to *peer) {
 	member, g := r.findMember(to), r.group
 	if member == nil || member.isReceivingSnapshot {
+		return
+	}
+	if r.log.isRestoring {
+		r.raft.ReportSnapshot(to.id, raft.SnapshotFailure)
 		return
 	}
 	member.isReceivingSnapshot = true
@@ -89,6 +91,21 @@ func (g *Group) callApplier(call func() error) error {
 	}
 }
 
+// captureState is callApplier for a call that needs a complete state.
+func (g *Group) captureState(capture func() error) error {
+	errRestoring := failure.New(failure.Unavailable, "the replica of group %d on node %s is restoring",
+		g.id, g.host.options.NodeName)
+	if g.applier.isSuspended.Load() {
+		return errRestoring
+	}
+	return g.callApplier(func() error {
+		if g.applier.isSuspended.Load() {
+			return errRestoring
+		}
+		return capture()
+	})
+}
+
 // snapshotRequest is the follower's answer to an offer.
 type snapshotRequest struct {
 	node         string
@@ -113,7 +130,7 @@ func (h *Host) handleFetchSnapshot(ctx context.Context, request rpc.Request, sen
 			return send(wire.Marshal(header))
 		}
 		var snapshot Snapshot
-		if err := g.callApplier(func() (err error) {
+		if err := g.captureState(func() (err error) {
 			snapshot, err = g.machine.OpenSnapshot()
 			return err
 		}); err != nil {
@@ -123,16 +140,19 @@ func (h *Host) handleFetchSnapshot(ctx context.Context, request rpc.Request, sen
 	})
 }
 
-// buildSnapshotHeader fails unless index is committed and the log continues from it.
 func (g *Group) buildSnapshotHeader(ctx context.Context, index uint64) (*snapshotHeader, error) {
-	return callLoop(ctx, g.host.loop, func() (*snapshotHeader, error) {
-		r := g.replica
-		term, err := r.log.getTerm(index)
-		if err != nil || r.state != raft.StateLeader || index > r.log.commit {
-			return nil, failure.New(failure.Unavailable, "node %s does not lead group %d at index %d", g.host.options.NodeName, g.id, index)
-		}
-		return &snapshotHeader{leaderTerm: r.log.term, id: entryID{term: term, index: index}, membership: r.log.getMembership(index)}, nil
-	})
+	return callLoop(ctx, g.host.loop, func() (*snapshotHeader, error) { return g.replica.buildSnapshotHeader(index) })
+}
+
+// buildSnapshotHeader fails unless index is committed and the log continues from it.
+func (r *replica) buildSnapshotHeader(index uint64) (*snapshotHeader, error) {
+	term, err := r.log.getTerm(index)
+	if err != nil || !r.group.IsLeader() || index > r.log.commit {
+		return nil, failure.New(failure.Unavailable, "node %s does not lead group %d at index %d",
+			r.host.options.NodeName, r.id, index)
+	}
+	id := entryID{term: term, index: index}
+	return &snapshotHeader{leaderTerm: r.log.term, id: id, membership: r.log.getMembership(index)}, nil
 }
 
 func (g *Group) sendSnapshot(ctx context.Context, snapshot Snapshot, send func([]byte) error) error {
@@ -161,7 +181,7 @@ func (w *chunkWriter) Write(data []byte) (int, error) {
 		if err := w.ctx.Err(); err != nil {
 			return 0, err
 		}
-		w.buffer = binary.LittleEndian.AppendUint32(append(w.buffer[:0], chunk...), crc32.Checksum(chunk, castagnoli))
+		w.buffer = appendChecksummed(w.buffer[:0], chunk)
 		if err := w.send(w.buffer); err != nil {
 			return 0, err
 		}

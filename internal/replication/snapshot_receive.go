@@ -2,10 +2,8 @@ package replication
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"time"
 
@@ -20,6 +18,9 @@ var errSnapshotNotNeeded = errors.New("the rest of the snapshot is not needed")
 
 func (h *Host) handleOfferSnapshot(ctx context.Context, request rpc.Request) ([]byte, error) {
 	return nil, h.runForPeer(ctx, request.Group, string(request.Body), func(ctx context.Context, g *Group, leader *peer) error {
+		if g.canRestoreIncrementally() || g.applier.isSuspended.Load() {
+			return g.skipLog(ctx, leader)
+		}
 		select {
 		case h.restoreSlots <- struct{}{}:
 			defer func() { <-h.restoreSlots }()
@@ -31,14 +32,17 @@ func (h *Host) handleOfferSnapshot(ctx context.Context, request rpc.Request) ([]
 			return err
 		}
 		// The state machine now holds committed state, which is safe even if Raft rejects the message.
-		_, err := callLoop(ctx, h.loop, func() (struct{}, error) {
-			g.replica.step(&pb.Message{
-				Type: pb.MsgSnap.Enum(), From: new(leader.id), Term: new(header.leaderTerm),
-				Snapshot: buildRaftSnapshot(header.id, header.membership),
-			})
-			return struct{}{}, nil
+		return g.callReplica(ctx, func(r *replica) error {
+			r.stepSnapshot(leader, &header)
+			return nil
 		})
-		return err
+	})
+}
+
+func (r *replica) stepSnapshot(leader *peer, header *snapshotHeader) {
+	r.step(&pb.Message{
+		Type: pb.MsgSnap.Enum(), From: new(leader.id), Term: new(header.leaderTerm),
+		Snapshot: buildRaftSnapshot(header.id, header.membership),
 	})
 }
 
@@ -70,8 +74,8 @@ func (g *Group) restoreSnapshot(ctx context.Context, leader *peer, header *snaps
 		return nil
 	}
 	start := time.Now()
-	g.isRestoring.Store(true)
-	defer g.isRestoring.Store(false)
+	g.isReceivingSnapshot.Store(true)
+	defer g.isReceivingSnapshot.Store(false)
 	if err := g.machine.Restore(reader, header.id.index); err != nil {
 		select {
 		case <-streamEnded:
@@ -110,11 +114,11 @@ func (g *Group) receiveSnapshot(ctx context.Context, leader *peer, headers chan<
 			}
 			return err
 		}
-		end := len(chunk) - crc32.Size
-		if end < 0 || crc32.Checksum(chunk[:end], castagnoli) != binary.LittleEndian.Uint32(chunk[end:]) {
+		data, isValid := stripChecksum(chunk)
+		if !isValid {
 			return failure.New(failure.Corrupt, "checksum mismatch in the snapshot from node %s", leader.name)
 		}
-		_, err := writer.Write(chunk[:end])
+		_, err := writer.Write(data)
 		return err
 	})
 	return err

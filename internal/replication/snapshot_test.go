@@ -8,9 +8,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/replication/replicationtest"
 )
+
+// useFirstVersion selects whole snapshots.
+func useFirstVersion(_ *testNode, options *replication.Options) {
+	options.Version = clusterversion.NewGate(clusterversion.V1, nil)
+}
 
 // truncatingMachine fails its first snapshot in the middle.
 type truncatingMachine struct {
@@ -37,7 +43,7 @@ func TestInterruptedSnapshotIsRetriedUnderLoad(t *testing.T) {
 	t.Parallel()
 	var snapshotCount atomic.Int64
 	c := startCluster(t, replicationtest.Options{
-		NodeCount: 4,
+		NodeCount: 4, Configure: useFirstVersion,
 		OpenStateMachine: func(node *testNode, group *replication.Group) (replication.StateMachine, error) {
 			machine, err := replicationtest.OpenMapMachine(node, group)
 			return truncatingMachine{machine.(*replicationtest.MapMachine), &snapshotCount}, err
@@ -73,7 +79,7 @@ func TestChangeOfLeaderDoesNotRepeatASnapshot(t *testing.T) {
 	var isBlocked atomic.Bool
 	var restoreCount atomic.Int64
 	c := startCluster(t, replicationtest.Options{
-		NodeCount: 4,
+		NodeCount: 4, Configure: useFirstVersion,
 		OpenStateMachine: func(node *testNode, group *replication.Group) (replication.StateMachine, error) {
 			machine, err := replicationtest.OpenMapMachine(node, group)
 			return slowRestoreMachine{machine.(*replicationtest.MapMachine), &isBlocked, &restoreCount}, err

@@ -27,6 +27,11 @@ type GroupStatus struct {
 	Recovering bool `json:"recovering,omitempty"`
 	// Rebuilding marks a recovering replica whose storage is known to lack entries that it acknowledged.
 	Rebuilding bool `json:"rebuilding,omitempty"`
+	// Restoring marks a recovering replica whose state is behind the start of its log. If Partial, the state is unusable.
+	Restoring bool `json:"restoring,omitempty"`
+	Partial   bool `json:"partial,omitempty"`
+	// CatchingUp is true unless the replica is known to have applied nearly everything that is committed.
+	CatchingUp bool `json:"catching_up,omitempty"`
 	// WaitingFor has the voters that a recovering replica has yet to hear from.
 	WaitingFor []string `json:"waiting_for,omitempty"`
 	// Lagging has, on the leader, the members that are unreachable, recovering or behind.
@@ -47,6 +52,22 @@ func (s GroupStatus) IsLeader() bool { return s.Leader == s.Node }
 
 // GetGeneration identifies the replica's history. Only a forced recovery raises it.
 func (s GroupStatus) GetGeneration() uint64 { return s.Term >> generationShift }
+
+// hasMoreThan reports whether a forced recovery keeps more from s than from other.
+func (s GroupStatus) hasMoreThan(other GroupStatus) bool {
+	if s.Restoring || other.Restoring {
+		return s.getUsableIndex() > other.getUsableIndex()
+	}
+	return entryID{other.LastTerm, other.LastIndex}.isBefore(entryID{s.LastTerm, s.LastIndex})
+}
+
+// getUsableIndex returns the last entry that the replica can apply without another one.
+func (s GroupStatus) getUsableIndex() uint64 {
+	if s.AppliedIndex+1 < s.FirstIndex {
+		return s.AppliedIndex
+	}
+	return s.LastIndex
+}
 
 // Status returns the status of each replica, ordered by group. It is empty once the host has stopped.
 func (h *Host) Status() []GroupStatus {
@@ -74,19 +95,19 @@ func (r *replica) countRequests(count int) {
 func (r *replica) buildStatus() GroupStatus {
 	last, committed := r.log.getLastID(), r.log.getMembership(r.log.commit)
 	status := GroupStatus{
-		Group: r.id, Node: r.host.options.NodeName, Recovering: !r.recovery.isTrusted, RequestCount: r.requestCount,
-		Members: slices.Clone(committed.members), MembershipIndex: committed.index,
+		Group: r.id, Node: r.host.options.NodeName, Leader: r.getServingLeader(), RequestCount: r.requestCount,
+		Recovering: !r.recovery.isTrusted || r.group.applier.isSuspended.Load(),
+		Restoring:  r.log.isRestoring, Partial: r.group.isPartial(),
+		CatchingUp: r.lagState != lagCurrent || r.group.isReceivingSnapshot.Load(),
+		Members:    slices.Clone(committed.members), MembershipIndex: committed.index,
 		Term: r.log.term, FirstIndex: r.log.firstIndex, LastIndex: last.index, LastTerm: last.term,
 		CommitIndex: r.log.commit, AppliedIndex: r.group.applier.appliedIndex.Load(),
 	}
-	status.Rebuilding = status.Recovering && r.host.options.IsRebuilding
+	status.Rebuilding = status.Restoring || status.Recovering && r.host.options.IsRebuilding
 	switch {
 	case r.raft == nil:
 		status.WaitingFor = slices.Compact(slices.Sorted(slices.Values(r.listMissingVoters(r.collectReplies()))))
-	case r.leader != nil:
-		status.Leader = r.leader.name
 	case r.state == raft.StateLeader:
-		status.Leader = status.Node
 		for _, member := range r.others {
 			if member.caughtUpTicks == 0 {
 				status.Lagging = append(status.Lagging, member.Node)

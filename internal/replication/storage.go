@@ -2,7 +2,6 @@ package replication
 
 import (
 	"hash/crc32"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -95,16 +94,13 @@ func (r *replica) loadEntry(index uint64) *pb.Entry {
 			r.host.wal.FormatPosition(location.position), index, r.id)})
 	}
 	r.loop.readBytes += len(data) + readCostBytes
-	entryType := pb.EntryNormal
-	if slices.ContainsFunc(r.log.memberships, func(logged membership) bool { return logged.index == index }) {
-		entryType = pb.EntryConfChange
-	}
-	return newEntry(index, location.term, entryType, data)
+	return newEntry(index, location.term, r.log.getEntryType(index), data)
 }
 
 // writeRecord appends c, with the current hard state, to the write-ahead log and applies it to r.log.
 func (r *replica) writeRecord(c record) {
-	c.group, c.hardState = r.id, r.log.hardState
+	c.group, c.hardState, c.isRestoring = r.id, r.log.hardState, c.hasBase() && r.log.isRestoring
+	r.loggedCommit = c.commit
 	var err error
 	r.host.wal.Append(func(w *wire.Writer, origin wal.Position) {
 		r.log.applyRecordHeader(&c, origin.Segment())

@@ -70,8 +70,9 @@ func captureSnapshot(t *testing.T, replica *testReplica) []byte {
 	return buffer.Bytes()
 }
 
-// TestReplayIsDeterministic applies a random log in random batches, with flushes, garbage collection, snapshot restores and
-// power losses at random disk operations. Every result, replayed ones too, and the final contents must be the reference's.
+// TestReplayIsDeterministic applies a random log in random batches, with flushes, garbage collection, snapshot restores,
+// rebuilds and power losses at random disk operations.
+// Every result, replayed ones too, and the final contents must be the reference's.
 func TestReplayIsDeterministic(t *testing.T) {
 	t.Parallel()
 	seedCount, err := strconv.ParseUint(os.Getenv("TABLESPLIT_SEED_COUNT"), 10, 64)
@@ -88,7 +89,11 @@ func TestReplayIsDeterministic(t *testing.T) {
 
 func replaySchedule(t *testing.T, s *schedule, random *rand.Rand) {
 	leader := startReplica(t, 0)
+	leader.engine.stop()
+	leader.engine.workers.Wait()
 	memory, durableIndex, crashCount := vfs.NewCrashableMem(), uint64(0), 0
+	// replayedIndex is the last entry that was ever applied. Its chunks outlast a power loss.
+	var replayedIndex int
 	for ; ; crashCount++ {
 		disk := &crashDisk{MemFS: memory, random: rand.New(rand.NewPCG(random.Uint64(), 2)), remainingCount: 20 + random.IntN(400)}
 		options := newTestOptions(t)
@@ -102,13 +107,13 @@ func replaySchedule(t *testing.T, s *schedule, random *rand.Rand) {
 		if replica.AppliedIndex() < durableIndex {
 			t.Fatalf("the applied index is %d after a power loss, but %d was reported durable", replica.AppliedIndex(), durableIndex)
 		}
-		for int(replica.AppliedIndex()) < len(s.entries) {
+		for int(replica.AppliedIndex()) < len(s.entries) || replica.IsPartial() {
 			reportedIndex := replica.DurableIndex()
 			if disk.getSurvivor() != nil {
 				break
 			}
 			durableIndex = max(durableIndex, reportedIndex)
-			runReplayStep(t, s, replica, leader, random)
+			runReplayStep(t, s, replica, leader, random, &replayedIndex)
 		}
 		if memory = disk.getSurvivor(); memory == nil {
 			assertEqualReplicas(t, replica, s.reference)
@@ -122,10 +127,14 @@ func replaySchedule(t *testing.T, s *schedule, random *rand.Rand) {
 	}
 }
 
-func runReplayStep(t *testing.T, s *schedule, replica, leader *testReplica, random *rand.Rand) {
+func runReplayStep(t *testing.T, s *schedule, replica, leader *testReplica, random *rand.Rand, replayedIndex *int) {
 	applied := int(replica.AppliedIndex())
 	end := min(applied+1+random.IntN([]int{12, 12, 12, 80}[random.IntN(4)]), len(s.entries))
 	switch choice := random.IntN(100); {
+	case replica.IsPartial(), choice >= 90 && int(leader.AppliedIndex()) < end:
+		if runRebuildRound(t, s, replica, leader, random, end) && int(leader.AppliedIndex()) >= *replayedIndex {
+			assertEqualReplicas(t, replica, leader)
+		}
 	case choice < 15:
 		replica.flush()
 	case choice < 45:
@@ -137,6 +146,7 @@ func runReplayStep(t *testing.T, s *schedule, replica, leader *testReplica, rand
 			t.Fatalf("the durable index is %d after a restore of index %d", replica.DurableIndex(), end)
 		}
 	default:
+		*replayedIndex = max(*replayedIndex, end)
 		for i, command := range replica.applyEntries(s.entries[applied:end]...) {
 			if outcome := formatOutcome(&command); outcome != s.outcomes[applied+i] {
 				t.Fatalf("entry %d of kind %d has outcome %s, expected %s", applied+i+1, command.Data[0], outcome, s.outcomes[applied+i])

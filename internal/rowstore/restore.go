@@ -101,8 +101,12 @@ func (t *table) replaceSpans(layer *pebble.DB, spans []pebble.KeyRange, names []
 }
 
 func (t *table) replaceLog() error {
-	fs, staged, target := t.engine.options.FS, t.getStagingPath("log"), t.getPath("log")
-	names, err := fs.List(staged)
+	return linkDirectory(t.engine.options.FS, t.getStagingPath("log"), t.getPath("log"))
+}
+
+// linkDirectory replaces target with links to the files in source.
+func linkDirectory(fs vfs.FS, source, target string) error {
+	names, err := fs.List(source)
 	if err = errors.Join(err, fsutil.Remove(fs, target)); err != nil || len(names) == 0 {
 		return err
 	}
@@ -110,7 +114,7 @@ func (t *table) replaceLog() error {
 		return err
 	}
 	for _, name := range names {
-		if err := vfs.LinkOrCopy(fs, fs.PathJoin(staged, name), fs.PathJoin(target, name)); err != nil {
+		if err := vfs.LinkOrCopy(fs, fs.PathJoin(source, name), fs.PathJoin(target, name)); err != nil {
 			return err
 		}
 	}
@@ -119,7 +123,7 @@ func (t *table) replaceLog() error {
 
 // Restore implements replication.StateMachine.
 func (t *table) Restore(input io.Reader, index uint64) error {
-	if err := t.stageSnapshot(input, index); err != nil {
+	if err := t.stageSnapshot(input, index, 0); err != nil {
 		return errors.Join(fmt.Errorf("receive a snapshot of %s: %w", routing.FormatGroup(t.id), err), fsutil.Remove(t.engine.options.FS, t.getPath("staging")))
 	}
 	return t.runDrained(func() error {
@@ -150,12 +154,16 @@ type stager struct {
 	staged progress
 }
 
-func (t *table) stageSnapshot(input io.Reader, index uint64) (err error) {
+// stageSnapshot continues the table's closed change log, which ends at logHead, unless that is 0.
+func (t *table) stageSnapshot(input io.Reader, index, logHead uint64) (err error) {
 	if err := t.createStaging(); err != nil {
 		return err
 	}
 	s := &stager{table: t}
 	defer func() { err = errors.Join(err, s.closeWriter(), s.closeLog()) }()
+	if err := s.continueLog(logHead); err != nil {
+		return err
+	}
 	var header [sectionHeaderBytes]byte
 	var body []byte
 	for isFirst := true; header[0] != sectionEnd; isFirst = false {
@@ -216,6 +224,19 @@ func (s *stager) addPage(body []byte) error {
 	}
 	s.logHead = s.page.Through
 	return nil
+}
+
+func (s *stager) continueLog(head uint64) (err error) {
+	if head == 0 {
+		return nil
+	}
+	options := s.table.getLogOptions(s.table.getStagingPath("log"))
+	if err := linkDirectory(options.FS, s.table.getPath("log"), options.Directory); err != nil {
+		return err
+	}
+	s.logHead = head
+	s.log, err = changelog.Open(options, head)
+	return err
 }
 
 func (s *stager) restartLog(head uint64) (err error) {

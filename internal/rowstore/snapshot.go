@@ -59,7 +59,7 @@ func (w *sectionWriter) writeSection(kind byte, body []byte) {
 func (s *layerSnapshot) WriteTo(output io.Writer) (int64, error) {
 	w := &sectionWriter{output: output}
 	w.writeSection(sectionFormat, binary.AppendUvarint(nil, formatVersion))
-	s.writeLog(w)
+	s.writeLog(w, 0)
 	for _, span := range listLiveSpans(s.table.id) {
 		s.writeSpan(w, sectionLive, s.live, span)
 	}
@@ -68,10 +68,11 @@ func (s *layerSnapshot) WriteTo(output io.Writer) (int64, error) {
 	return w.byteCount, w.err
 }
 
-// writeLog sends the records that a reader holds. Pages are consecutive, except where the log was truncated meanwhile.
-func (s *layerSnapshot) writeLog(w *sectionWriter) {
+// writeLog sends the records above position after that a reader holds.
+// Pages are consecutive, except where the log was truncated meanwhile.
+func (s *layerSnapshot) writeLog(w *sectionWriter, after uint64) {
 	head := s.view.state.Head
-	for position := s.view.hold; position < head && w.err == nil; {
+	for position := max(s.view.hold, after); position < head && w.err == nil; {
 		start, _ := s.view.log.GetExtent()
 		reader := s.view.log.NewReader(max(position, start))
 		page, err := reader.ReadPage(head)

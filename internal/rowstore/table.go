@@ -58,6 +58,8 @@ type table struct {
 	// requestedIndex is the applied index at the last RequestFlush.
 	requestedIndex atomic.Uint64
 	isClosed       atomic.Bool
+	// rebuild is nil unless the table is partial. The table is closed meanwhile.
+	rebuild atomic.Pointer[rebuild]
 
 	fences     fenceTracker
 	floorHold  change.FloorHold
@@ -79,16 +81,31 @@ func (e *Engine) openTable(group consensus) (*table, error) {
 	defer t.applyMutex.Unlock()
 	err := t.finishReplacement()
 	if err == nil {
-		err = t.loadState()
+		err = loadRebuild(t)
+	}
+	if err == nil && !t.IsPartial() {
+		err = e.attachTable(t)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open %s in %s: %w", routing.FormatGroup(t.id), e.options.Directory, err)
+	}
+	return t, nil
+}
+
+// attachTable loads a new or closed table, and adds it to the engine's background work. The caller holds applyMutex.
+func (e *Engine) attachTable(t *table) error {
+	t.layerMutex.Lock()
+	defer t.layerMutex.Unlock()
+	t.isClosed.Store(false)
+	if err := t.loadState(); err != nil {
+		t.isClosed.Store(true)
+		return err
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.tables[t.id] = t
 	e.flushFinished.Notify()
-	return t, nil
+	return nil
 }
 
 // loadState reads the table's metadata and receipts, opens its log and publishes a view.

@@ -357,7 +357,7 @@ func FuzzRestore(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		replica := startReplica(t, change.TotalLog)
 		// No input of this size has this index.
-		if replica.stageSnapshot(bytes.NewReader(input), 0x1234_5678_9abc_def0) == nil {
+		if replica.stageSnapshot(bytes.NewReader(input), 0x1234_5678_9abc_def0, 0) == nil {
 			t.Fatal("a malformed snapshot was staged")
 		}
 	})

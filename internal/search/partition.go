@@ -31,6 +31,7 @@ type partition struct {
 	flushSignal, mergeSignal, changeSignal, checkpointSignal wait.Signal
 
 	floorHold    change.FloorHold
+	restore      restoreState
 	durableIndex atomic.Uint64
 	// manifestMutex is held while the manifest is replaced, and is taken before mutex.
 	manifestMutex sync.Mutex
@@ -61,6 +62,7 @@ func (e *Engine) openPartition(number int) (*partition, error) {
 	if err := p.load(); err != nil {
 		return nil, fmt.Errorf("search/%d: %w", number, err)
 	}
+	p.restore.isPartial.Store(fsutil.Exists(options.FS, p.directory.getPath(incomingName)))
 	p.ctx, p.stop = context.WithCancelCause(context.Background())
 	p.workers.Go(func() { p.runWorker(p.flushSignal, p.flushMemtable) })
 	p.workers.Go(func() { p.runWorker(p.mergeSignal, p.runMergeStep) })

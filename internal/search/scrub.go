@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
@@ -50,6 +51,9 @@ func (p *partition) scrubSegment(minAge time.Duration) error {
 
 // checkUnmodified must precede each answer that was read from the segments.
 func (p *partition) checkUnmodified() error {
+	if p.IsPartial() {
+		return failure.New(failure.Unavailable, "the replica of search/%d is being restored", p.number)
+	}
 	return p.checkStorage(p.engine.mappings.watch.checkFiles())
 }
 

@@ -79,6 +79,11 @@ func (p *partition) Restore(reader io.Reader, appliedIndex uint64) error {
 	if m.appliedIndex != appliedIndex {
 		return failure.New(failure.Invalid, "the snapshot is at log index %d; expected %d", m.appliedIndex, appliedIndex)
 	}
+	return p.installManifest(m, files)
+}
+
+// installManifest replaces the replica's state, durably. files has m's open files.
+func (p *partition) installManifest(m *manifest, files map[uint64]*segmentFile) error {
 	restored, err := p.buildIndex(m, files)
 	if err != nil {
 		return err
@@ -115,6 +120,18 @@ func (p *partition) receiveSnapshot(reader io.Reader, files map[uint64]*segmentF
 	if err != nil {
 		return nil, err
 	}
+	return m, renumberFiles(m, files, func(uint64) (*segmentFile, error) {
+		section, err := readSection(reader)
+		if err != nil {
+			return nil, err
+		}
+		return p.directory.createSegmentFile(section, m.layout)
+	})
+}
+
+// renumberFiles calls createFile for each file of another replica's manifest, in order of number.
+// It adds the results to files, and gives m their numbers.
+func renumberFiles(m *manifest, files map[uint64]*segmentFile, createFile func(uint64) (*segmentFile, error)) error {
 	listedByFile := map[uint64][]*listedSegment{}
 	for _, listed := range m.runs {
 		for i := range listed {
@@ -122,17 +139,14 @@ func (p *partition) receiveSnapshot(reader io.Reader, files map[uint64]*segmentF
 		}
 	}
 	for _, number := range slices.Sorted(maps.Keys(listedByFile)) {
-		if section, err = readSection(reader); err != nil {
-			return nil, err
-		}
-		file, err := p.directory.createSegmentFile(section, m.layout)
+		file, err := createFile(number)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		files[file.number] = file
 		for _, listed := range listedByFile[number] {
 			listed.fileNumber = file.number
 		}
 	}
-	return m, nil
+	return nil
 }

@@ -45,6 +45,8 @@ type MapState struct {
 	Values map[string]string
 	// HistoryChecksum covers every applied command in order, so that diverged replicas differ for good.
 	HistoryChecksum uint32
+	// IsPartial is set between the two rounds of a restore.
+	IsPartial bool
 }
 
 // OpenMapMachine is a value for Options.OpenStateMachine.
@@ -103,6 +105,9 @@ func (m *MapMachine) DurableIndex() uint64 { return m.durableIndex.Load() }
 func (m *MapMachine) Apply(commands []replication.Command, lastIndex uint64) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.state.IsPartial {
+		return fmt.Errorf("index %d is applied to a partial state", lastIndex)
+	}
 	if lastIndex <= m.state.Index {
 		return fmt.Errorf("index %d is applied after %d", lastIndex, m.state.Index)
 	}
