@@ -14,7 +14,7 @@ DECLARE
   table_oid oid := to_regclass({table_literal});
   primary_key text := (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = table_oid AND contype = 'p');
   types text := ', ' || left(substr(expected.description, 2), -length(primary_key) - 3) || ', ';
-  numbers text := ', ' || expected.identities || ', ';
+  numbers text := concat(', ', expected.identities, ', ');
   name text;
 BEGIN
   IF right(expected.description, length(primary_key)) IS DISTINCT FROM coalesce(primary_key, '') THEN
@@ -28,6 +28,11 @@ BEGIN
           CASE WHEN attcollation NOT IN (0, '"default"'::regcollation) THEN ' COLLATE ' || attcollation::regcollation END)) > 0 END)
     THEN
       RETURN format('has column %I renamed, replaced or with another type', name);
+    ELSIF strpos(numbers, format(', %I ', name)) = 0 AND name <> ALL(expected.dropped_columns) AND NOT {is_shard}
+      AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attname = name)
+    THEN
+      -- resume_stream() has accepted the loss, and with it the column's number.
+      RETURN format('has lost column %I, which may have been renamed', name);
     END IF;
   END LOOP;
   IF expected.file_node <> ALL(SELECT relfilenode FROM {meta}.list_relations() JOIN pg_class ON oid = relation) THEN

@@ -119,5 +119,14 @@ func TestStreamWaitsForAColumnThatAnotherToolAdded(t *testing.T) {
 	s.run(0, "Added column seen_at", "migrate "+s.writeSQL(timeAddition))
 	source.assertEqualTables(shards)
 	source.assertValue("SELECT count(*) FROM shipments WHERE priority = 9 AND seen_at IS NULL", "10")
-	s.runCommands("verify", "rollback")
+
+	// A migration that took the rename for a drop would delete the values on the write sides.
+	resume := "SELECT " + source.runSQL("SELECT nspname FROM pg_namespace WHERE nspname LIKE 'tablesplit%'") +
+		".resume_stream()"
+	source.runSQL("ALTER TABLE shipments RENAME priority TO urgency")
+	s.run(1, "column priority renamed", "migrate")
+	source.runSQL(resume)
+	s.run(1, "may have been renamed", "migrate")
+	source.runSQL("ALTER TABLE shipments RENAME urgency TO priority; " + resume)
+	s.runCommands("wait --until caught-up", "verify", "rollback")
 }
