@@ -28,13 +28,14 @@ const (
 
 // benchmarkLoad generates rows of about 750 bytes that compress about 2:1, and the reference workload's mix of writes.
 type benchmarkLoad struct {
-	random      *rand.Rand
-	text        []byte
-	cells       [][]byte
-	rowCount    int64
-	sequence    uint64
-	recentShare float64
-	shards      [1024]int
+	random        *rand.Rand
+	text          []byte
+	cells         [][]byte
+	rowCount      int64
+	sequence      uint64
+	recentShare   float64
+	hasRandomKeys bool
+	shards        [1024]int
 }
 
 func newBenchmarkLoad(recentShare float64) *benchmarkLoad {
@@ -50,10 +51,17 @@ func newBenchmarkLoad(recentShare float64) *benchmarkLoad {
 	return l
 }
 
+func (l *benchmarkLoad) newKey(id int64) []byte {
+	if l.hasRandomKeys {
+		return newAccountKey(id%1024, int64(uint64(id)*0x9e3779b97f4a7c15))
+	}
+	return newAccountKey(id%1024, id)
+}
+
 func (l *benchmarkLoad) newRow(id int64) change.Row {
 	start := l.random.IntN(len(l.text) - 2000)
 	l.cells[len(l.cells)-1] = l.text[start : start+400+l.random.IntN(650)]
-	return change.Row{Shard: l.shards[id%1024], Key: newAccountKey(id%1024, id), Value: testSchema.AppendValue(nil, l.cells), Version: change.Version{Epoch: 1, Position: 1}}
+	return change.Row{Shard: l.shards[id%1024], Key: l.newKey(id), Value: testSchema.AppendValue(nil, l.cells), Version: change.Version{Epoch: 1, Position: 1}}
 }
 
 func (l *benchmarkLoad) newRequestID() change.RequestID {
@@ -74,18 +82,20 @@ func (l *benchmarkLoad) newWriteCommand() []byte {
 	case choice < 20:
 		id, l.rowCount = l.rowCount, l.rowCount+1
 		write.Operation, write.Value = change.OperationInsert, l.newRow(id).Value
+	case choice < 42:
+		write.Operation, write.Value = change.OperationPut, l.newRow(id).Value
 	case choice < 95:
 		write.Operation, write.Value = change.OperationUpdate, newPatch("status", "delivered")
 	default:
 		write.Operation = change.OperationDelete
 	}
-	write.Key = newAccountKey(id%1024, id)
+	write.Key = l.newKey(id)
 	return appendWriteCommand(nil, l.shards[id%1024], &rowHint{}, wire.Marshal(&write))
 }
 
-func startBenchmarkSource(b *testing.B, load *benchmarkLoad) *testReplica {
+func startBenchmarkSource(b *testing.B, load *benchmarkLoad, memoryBytes int64) *testReplica {
 	options := newTestOptions(b)
-	options.Directory, options.ShardCount, options.MemoryBytes = b.TempDir(), benchmarkShardCount, 1<<30
+	options.Directory, options.ShardCount, options.MemoryBytes = b.TempDir(), benchmarkShardCount, memoryBytes
 	replica := openReplica(b, options, change.TotalLog)
 	b.Cleanup(replica.stop)
 	replica.mustApply(newUpgradeEntry())
@@ -136,7 +146,7 @@ func BenchmarkSource(b *testing.B) {
 	for _, recentShare := range []float64{0.8, 0} {
 		b.Run(fmt.Sprint("recent=", recentShare), func(b *testing.B) {
 			load := newBenchmarkLoad(recentShare)
-			replica := startBenchmarkSource(b, load)
+			replica := startBenchmarkSource(b, load, 1<<30)
 			commands := load.generateWrites(writeCount)
 			b.Run("write", func(b *testing.B) {
 				measureCost(b, writeCount, func() { replica.applyInBatches(commands) })
@@ -162,11 +172,44 @@ func BenchmarkSource(b *testing.B) {
 				measureCost(b, readCount, func() {
 					for range readCount {
 						id := load.random.Int64N(load.rowCount)
-						_, _, err := replica.readRow(newAccountKey(id%1024, id))
+						_, _, err := replica.readRow(load.newKey(id))
 						requireNoError(b, err)
 					}
 				})
 			})
+		})
+	}
+}
+
+// BenchmarkSteadyState measures the load of a table, and then whether a write's cost holds while compactions and
+// garbage collection run. With a quarter of the reference workload's rows and memory, a round stands for five minutes.
+// Run it with -benchtime 1x.
+func BenchmarkSteadyState(b *testing.B) {
+	const roundCount, stepsPerRound, writesPerStep = 6, 20, 150_000
+	for _, keys := range []string{"sequential", "random"} {
+		b.Run(keys, func(b *testing.B) {
+			load := newBenchmarkLoad(0.8)
+			if keys == "random" {
+				load.recentShare, load.hasRandomKeys = 0, true
+			}
+			start := time.Now()
+			replica := startBenchmarkSource(b, load, 280<<20)
+			b.Logf("loaded %.0f rows/s", benchmarkRowCount/time.Since(start).Seconds())
+			for round := range roundCount {
+				b.Run(fmt.Sprint("round=", round), func(b *testing.B) {
+					commands := load.generateWrites(stepsPerRound * writesPerStep)
+					measureCost(b, len(commands), func() {
+						for step := range slices.Chunk(commands, writesPerStep) {
+							snapshots, _ := replica.view.Load().state.ListSnapshots(nil, false)
+							replica.applyInBatches(step)
+							replica.mustApply(newEntry(commandRaiseFloors, new(versionList(change.ListTargets(snapshots)))))
+						}
+					})
+					metrics := replica.engine.live.Metrics()
+					b.ReportMetric(float64(metrics.DiskSpaceUsage())/float64(replica.view.Load().rowCount), "stored-B/row")
+				})
+			}
+			b.Log(replica.engine.live.Metrics())
 		})
 	}
 }
