@@ -26,7 +26,6 @@ const (
 	formatVersion      = 1
 	segmentHeaderBytes = 28
 	frameHeaderBytes   = 16
-	pageBytes          = 4096
 
 	segmentSuffix = ".wal"
 	freeSuffix    = ".free"
@@ -86,12 +85,6 @@ func sealFrame(frame []byte, salt uint64) {
 	binary.LittleEndian.PutUint32(frame[12:], crc32.Checksum(frame[frameHeaderBytes:], castagnoli))
 }
 
-// padToPage appends zeros to data, which is written at offset, up to the end of a page.
-// The kernel would read a page from the disk before it overwrites only its start.
-func padToPage(data []byte, offset uint32) []byte {
-	return append(data, make([]byte, -(int(offset)+len(data))&(pageBytes-1))...)
-}
-
 // decodeFrame returns the payload of the frame at the start of data, or nil if there is no valid frame.
 func decodeFrame(data []byte, salt uint64) []byte {
 	if len(data) < frameHeaderBytes || binary.LittleEndian.Uint64(data) != salt {
@@ -126,9 +119,8 @@ func (l *Log) startSegment(sequence uint32) error {
 	if err != nil {
 		return err
 	}
-	dropCachedPages(file)
 	header := segmentHeader{sequence: sequence, previousEnd: l.writtenEnd, salt: rand.Uint64() | 1}
-	if _, err = file.WriteAt(padToPage(header.encode(), 0), 0); err == nil {
+	if _, err = file.WriteAt(header.encode(), 0); err == nil {
 		err = file.SyncData()
 	}
 	if err == nil {

@@ -225,7 +225,7 @@ func (l *Log) writeFrames(frames []*frame) error {
 			}
 		}
 		sealFrame(next.Buffer, l.header.salt)
-		if _, err := l.file.WriteAt(padToPage(next.Buffer, l.writtenEnd), int64(l.writtenEnd)); err != nil {
+		if _, err := l.file.WriteAt(next.Buffer, int64(l.writtenEnd)); err != nil {
 			return err
 		}
 		if !mutation.Enabled(mutation.Fsync) {
