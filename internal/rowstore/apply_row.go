@@ -55,15 +55,14 @@ func (t *table) putRow(row *change.Row, patch []byte, previous *workingRow, isNe
 }
 
 // patchRow applies a stream's record whose value is a patch, without a lookup in the layers.
-func (t *table) patchRow(record *change.Record) (err error) {
+func (t *table) patchRow(record *change.Record) error {
 	key, patcher := record.Key, &t.scratch.patcher
 	t.recordChange(key)
 	t.scratch.delta = appendDelta(t.scratch.delta[:0], record.Version, record.Value)
 	if previous := t.rows.find(key); previous != nil {
-		if previous.stored, err = patcher.updateRow(previous.stored, t.scratch.delta); err != nil {
+		if err := previous.applyDelta(patcher, t.scratch.delta); err != nil {
 			return err
 		}
-		previous.isLive = true
 	}
 	t.scratch.value, _ = t.engine.rowCache.Get(t.scratch.value[:0], t.namespace, key)
 	stored, err := patcher.applyDelta(t.scratch.value, t.scratch.delta)

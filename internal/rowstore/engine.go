@@ -62,6 +62,8 @@ type Options struct {
 	receiptWindow, blobRewriteAge time.Duration
 	// rowCacheBytes, unless 0, replaces the row cache's share of MemoryBytes in tests.
 	rowCacheBytes int
+	// Tests lower maxBaseFileCount.
+	maxBaseFileCount int
 }
 
 func (o *Options) setDefaults() {
@@ -77,6 +79,7 @@ func (o *Options) setDefaults() {
 	o.TombstoneAge = cmp.Or(o.TombstoneAge, time.Minute)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.blobRewriteAge = cmp.Or(o.blobRewriteAge, 30*time.Second)
+	o.maxBaseFileCount = cmp.Or(o.maxBaseFileCount, defaultMaxBaseFileCount)
 	o.receiptWindow = cmp.Or(o.receiptWindow, change.ReceiptWindow)
 }
 
@@ -127,9 +130,8 @@ func Open(options Options) (*Engine, error) {
 	e.workers.Go(func() { e.runPeriodically(ctx, e.superviseTables) })
 	e.workers.Go(func() { e.runPeriodically(ctx, e.collectGarbage) })
 	e.workers.Go(func() { e.warmPageCache(ctx) })
-	for range hintWorkerCount {
-		e.workers.Go(func() { e.runHintWorker(ctx) })
-	}
+	e.workers.Go(func() { e.runPeriodically(ctx, e.consolidateBaseFiles) })
+	e.workers.Go(func() { e.hintQueue.dispatchWrites(ctx) })
 	return e, nil
 }
 

@@ -2,13 +2,10 @@ package rowstore
 
 import (
 	"bytes"
-	"context"
 	"slices"
-	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -19,11 +16,6 @@ import (
 const (
 	// maxHintBytes is the row size above which replicating the row costs more than reading it.
 	maxHintBytes = 8 << 10
-	// hintWorkerCount is the concurrent reads, which a disk needs more of than the page cache.
-	hintWorkerCount = 16
-	// The writes that wait for a worker may hold 1/hintQueueDivisor of Options.MemoryBytes, with queuedWriteBytes of overhead each.
-	hintQueueDivisor = 32
-	queuedWriteBytes = 1024
 	// writeSlotCount is the size of the total table's hintChecker. Each shard's gets a share of it.
 	// It is above the writes that can be pending, so that a backlog does not invalidate the hints and slow the store further.
 	writeSlotCount = 512 << 10
@@ -35,6 +27,7 @@ const (
 )
 
 // rowHint is a row as of index or later. The zero value is no hint.
+// From deltaFormatVersion on, only the rowPart that its write needs is right.
 type rowHint struct {
 	index  uint64
 	stored []byte
@@ -111,59 +104,50 @@ func (t *table) needsHint(key []byte) bool {
 		!t.engine.rowCache.Has(current.namespace, key)
 }
 
-// hintQueue is the writes whose rows are not read yet.
-type hintQueue struct {
-	// writes has room for as many as byteLimit admits.
-	writes    chan *pendingWrite
-	byteCount atomic.Int64
-	byteLimit int64
-}
-
-func newHintQueue(memoryBytes int64) *hintQueue {
-	byteLimit := memoryBytes / hintQueueDivisor
-	return &hintQueue{writes: make(chan *pendingWrite, byteLimit/queuedWriteBytes+1), byteLimit: byteLimit}
-}
-
-func (w *pendingWrite) getQueuedBytes() int64 { return int64(len(w.body)) + queuedWriteBytes }
-
 // submitWithHint submits the write once a worker has read its row, or at once if that is not needed.
-//
-// A full queue refuses the write. Without a hint, every replica would read its row in Apply, which delays
-// all other writes. With a cold cache that halves the capacity; see journal/replication-recovery.md.
 func (w *pendingWrite) submitWithHint() {
 	if !w.table.needsHint(w.key) {
 		w.submit()
-		return
+	} else if err := w.table.engine.hintQueue.addWrite(w); err != nil {
+		w.reply(nil, err)
 	}
-	queue := w.table.engine.hintQueue
-	if queuedBytes := queue.byteCount.Add(w.getQueuedBytes()) - w.getQueuedBytes(); queuedBytes > queue.byteLimit {
-		queue.byteCount.Add(-w.getQueuedBytes())
-		w.reply(nil, failure.New(failure.Overloaded, "%d bytes of writes wait for their rows to be read; the limit is %d", queuedBytes, queue.byteLimit))
-		return
-	}
-	queue.writes <- w
 }
 
-func (e *Engine) runHintWorker(ctx context.Context) {
-	var buffer []byte
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case w := <-e.hintQueue.writes:
-			e.hintQueue.byteCount.Add(-w.getQueuedBytes())
-			// The row may be cached by now, or the leadership lost.
-			if !w.table.needsHint(w.key) {
-				w.submit()
-				continue
-			}
-			stored, isLive, current, err := w.table.readUnbuffered(buffer[:0], w.key)
-			if current == nil || err != nil || len(stored) > maxHintBytes {
-				w.submit()
-				continue
-			}
-			buffer = stored
-			w.submitHinted(&rowHint{index: current.appliedIndex, stored: stored, isLive: isLive})
+// submitWithHints submits writes, which are in key order, each with a hint if its row is only in the layers.
+func (t *table) submitWithHints(writes []*pendingWrite) {
+	t.layerMutex.RLock()
+	defer t.layerMutex.RUnlock()
+	// A change through the view's index is in a write buffer now, or else in the layers when the lookup opens.
+	current, isOpen := t.view.Load(), !t.isClosed.Load() && t.engine.getFatalError() == nil
+	writes = slices.DeleteFunc(writes, func(w *pendingWrite) bool {
+		// The row may be cached by now, or the leadership lost.
+		needsHint := isOpen && t.needsHint(w.key) && !t.buffers.mayHaveKey(w.key)
+		if !needsHint {
+			w.submit()
+		}
+		return !needsHint
+	})
+	if len(writes) == 0 {
+		return
+	}
+	lookup, err := t.openLookup(&current.progress, len(writes) > 1)
+	if err == nil {
+		defer lookup.close()
+	}
+	buffer := bufferPool.Get().(*wire.Writer)
+	defer bufferPool.Put(buffer)
+	for _, w := range writes {
+		entry := workingRow{key: w.key, stored: buffer.Buffer}
+		if current.writesDeltas {
+			entry.part = w.neededPart
+		}
+		if err == nil {
+			err = lookup.readRow(&entry)
+		}
+		if buffer.Buffer = entry.stored; t.engine.fail(err) != nil || len(entry.stored) > maxHintBytes {
+			w.submit()
+		} else {
+			w.submitHinted(&rowHint{index: current.appliedIndex, stored: entry.stored, isLive: entry.isLive})
 		}
 	}
 }

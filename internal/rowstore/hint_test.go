@@ -1,8 +1,11 @@
 package rowstore
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -88,7 +91,8 @@ func TestFullHintQueueRefusesOnlyWritesThatNeedALookup(t *testing.T) {
 		hintIndex number
 		err       error
 	}
-	replies := make(chan reply, cap(engine.hintQueue.writes)+1)
+	capacity := int(engine.hintQueue.byteLimit/queuedWriteBytes + 1)
+	replies := make(chan reply, capacity+1)
 	sendWrite := func(key []byte) {
 		replica.serveWrite(wire.Marshal(&change.Write{Operation: change.OperationDelete, Key: key}), func(result []byte, err error) {
 			var hintIndex number
@@ -102,7 +106,7 @@ func TestFullHintQueueRefusesOnlyWritesThatNeedALookup(t *testing.T) {
 	for ; len(replies) == 0; queuedCount++ {
 		sendWrite(coldKey)
 	}
-	if refused := <-replies; !failure.Is(refused.err, failure.Overloaded) || queuedCount < cap(engine.hintQueue.writes)/2 {
+	if refused := <-replies; !failure.Is(refused.err, failure.Overloaded) || queuedCount < capacity/2 {
 		t.Fatalf("the reply after %d queued writes is %+v, expected Overloaded from a full queue", queuedCount, refused)
 	}
 	sendWrite(cachedKey)
@@ -112,7 +116,7 @@ func TestFullHintQueueRefusesOnlyWritesThatNeedALookup(t *testing.T) {
 
 	var ctx context.Context
 	ctx, engine.stop = context.WithCancel(t.Context())
-	engine.workers.Go(func() { engine.runHintWorker(ctx) })
+	engine.workers.Go(func() { engine.hintQueue.dispatchWrites(ctx) })
 	for range queuedCount {
 		if answered := <-replies; answered != (reply{hintIndex: number(replica.AppliedIndex())}) {
 			t.Fatalf("the reply to a queued write is %+v, expected a hint of index %d", answered, replica.AppliedIndex())
@@ -120,6 +124,67 @@ func TestFullHintQueueRefusesOnlyWritesThatNeedALookup(t *testing.T) {
 	}
 	if byteCount := engine.hintQueue.byteCount.Load(); byteCount != 0 {
 		t.Errorf("the empty queue counts %d bytes, expected 0", byteCount)
+	}
+}
+
+// recordingLeader is the consensus of a leader that only collects its proposals.
+type recordingLeader struct {
+	hintLeader
+	entries []testEntry
+}
+
+func (l *recordingLeader) ProposeAsync(command []byte, _ func([]byte, error)) {
+	l.entries = append(l.entries, testEntry{command: bytes.Clone(command)})
+}
+
+func TestHintHasOnlyWhatItsWriteNeeds(t *testing.T) {
+	t.Parallel()
+	replica, leader := startReplica(t, change.TotalLog), new(recordingLeader)
+	replica.engine.stop()
+	replica.engine.workers.Wait()
+	replica.group = leader
+	replica.mustApply(newUpgradeEntry())
+	const detailsBytes = 1000
+	var versions []change.Version
+	for id := range int64(4) {
+		replica.write(newPut(id, strings.Repeat("x", detailsBytes)))
+		replica.flush()
+		versions = append(versions, replica.write(newUpdate(id, "status", "held")).Version)
+		replica.engine.rowCache.Remove(replica.namespace, newKey(0, id))
+	}
+	oldValue, value := replica.listRows()[string(newKey(0, 3))].Value, newValue("new")
+	const put, insert, refused = change.OperationPut, change.OperationInsert, change.OutcomePreconditionFailed
+	steps := []struct {
+		write    *change.Write
+		expected change.Outcome
+	}{
+		{&change.Write{Operation: change.OperationDelete, Key: newKey(0, 0)}, change.OutcomeDeleted},
+		{&change.Write{Operation: put, Key: newKey(0, 1), Value: value, IfVersion: versions[1]}, change.OutcomeUpdated},
+		{&change.Write{Operation: put, Key: newKey(0, 2), Value: value, IfVersion: placeholderVersion}, refused},
+		// The refused insert leaves the row to an update, for which its hint is not enough.
+		{&change.Write{Operation: insert, Key: newKey(0, 3), Value: value}, refused},
+		{newUpdate(3, "carrier", "metro"), change.OutcomeUpdated},
+	}
+	replica.mustApply(newUpgradeEntry()) // The next view has the highest key.
+	for _, step := range steps {
+		replica.serveWrite(wire.Marshal(step.write), nil)
+	}
+	replica.submitWithHints(replica.engine.hintQueue.writes)
+	commands := replica.applyEntries(leader.entries...)
+	for i, step := range steps {
+		var hint rowHint
+		var result change.WriteResult
+		_, err := decodeWriteCommand(commands[i].Data[1:], &hint, new(change.Write))
+		requireNoError(t, errors.Join(err, commands[i].Err, wire.Unmarshal(commands[i].Result, &result)))
+		needsValue := step.write.Operation == change.OperationUpdate
+		if result.Outcome != step.expected || len(hint.stored) == 0 || (len(hint.stored) > detailsBytes) != needsValue {
+			t.Errorf("write %d has a hint of %d bytes and outcome %d, expected outcome %d",
+				i, len(hint.stored), result.Outcome, step.expected)
+		}
+	}
+	expected := applyPatch(t, oldValue, newPatch("carrier", "metro"))
+	if actual := replica.listRows()[string(newKey(0, 3))].Value; !bytes.Equal(actual, expected) {
+		t.Errorf("the updated row is %.40q, expected %.40q", actual, expected)
 	}
 }
 

@@ -46,6 +46,8 @@ const (
 	// A key in the base layer is: group (4) | generation (4) | row key. Each Reset with Discard starts a generation.
 	basePrefixBytes     = 8
 	tombstoneLabelBytes = 14
+	// maxTombstoneBytes bounds a stored row without a value.
+	maxTombstoneBytes = 3 * binary.MaxVarintLen64
 )
 
 var identityKey = []byte{0}

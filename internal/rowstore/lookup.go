@@ -11,6 +11,30 @@ import (
 // filterBytesPerRow bounds the Bloom filter bits of a row and of its delta.
 const filterBytesPerRow = 3
 
+// rowPart is how much of a stored row a reader needs.
+type rowPart uint8
+
+const (
+	partWhole rowPart = iota
+	// partVersion lacks the value.
+	partVersion
+	// partExistence also has placeholderVersion for the version of a live row.
+	partExistence
+)
+
+var placeholderVersion = change.Version{Epoch: 1, Position: 1}
+
+func getNeededPart(write *change.Write) rowPart {
+	switch {
+	case write.Operation == change.OperationUpdate:
+		return partWhole
+	case !write.IfVersion.IsZero():
+		return partVersion
+	default:
+		return partExistence
+	}
+}
+
 // rowLookup reads single rows from the layers. It sees the live layer as of its opening,
 // so a row and its delta belong together. Its user holds applyMutex or layerMutex.
 type rowLookup struct {
@@ -68,16 +92,34 @@ func seekValue(iterator *pebble.Iterator, key []byte) ([]byte, bool, error) {
 	return value, true, err
 }
 
-// readRow sets entry.stored to the row in the layers with entry.delta applied, and sets entry.isLive.
-func (l *rowLookup) readRow(entry *workingRow) error {
+// readRow sets entry.stored to entry.part of the row in the layers with entry.delta applied, and sets entry.isLive.
+func (l *rowLookup) readRow(entry *workingRow) (err error) {
+	var stored []byte
 	l.key = appendLiveKey(l.key[:0], rowSpace, l.group, entry.key)
-	stored, isLive, err := seekValue(l.rows, l.key)
-	if !isLive && err == nil {
-		stored, err = l.readBaseRow(entry.key)
+	switch entry.isLive = l.rows.SeekPrefixGE(l.key); {
+	case !entry.isLive:
+		if err = l.rows.Error(); err == nil {
+			stored, err = l.readBaseRow(entry.key)
+		}
+	case entry.part == partExistence && new(l.rows.LazyValue()).Len() > maxTombstoneBytes:
+		// The value may be in a blob file, which is then not read.
+		entry.stored = appendStoredRow(entry.stored[:0], &change.Row{Version: placeholderVersion})
+		return nil
+	default:
+		stored, err = l.rows.ValueAndErr()
 	}
-	if entry.stored, entry.isLive = append(entry.stored[:0], stored...), isLive; err != nil || len(stored) == 0 {
-		return err
+	if entry.stored = append(entry.stored[:0], stored...); err == nil && len(stored) > 0 && entry.part != partExistence {
+		err = l.applyDeltas(entry)
 	}
+	if err == nil && entry.part != partWhole {
+		row := change.Row{Key: entry.key}
+		err = decodeStoredRow(entry.stored, &row)
+		entry.stored = entry.stored[:len(entry.stored)-len(row.Value)]
+	}
+	return err
+}
+
+func (l *rowLookup) applyDeltas(entry *workingRow) (err error) {
 	var delta []byte
 	if l.deltas != nil {
 		l.key = appendLiveKey(l.key[:0], deltaSpace, l.group, entry.key)

@@ -18,9 +18,10 @@ type pendingWrite struct {
 	body    []byte
 	isBatch bool
 	// shards is the distinct shards of the rows, and key is one row's.
-	shards   []int
-	key      []byte
-	rowCount int
+	shards     []int
+	key        []byte
+	rowCount   int
+	neededPart rowPart
 	// start is a time since processStart.
 	start time.Duration
 	reply func([]byte, error)
@@ -42,7 +43,7 @@ func (t *table) serveWrite(body []byte, reply func([]byte, error)) {
 	}
 	pending := &pendingWrite{table: t, key: write.Key, rowCount: 1, start: time.Since(processStart), reply: reply}
 	pending.shards = append(pending.oneShard[:0], t.engine.computeShard(write.Key))
-	pending.body = body
+	pending.body, pending.neededPart = body, getNeededPart(&write)
 	pending.submitWithHint()
 }
 

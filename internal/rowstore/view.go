@@ -75,6 +75,12 @@ func (t *table) waitForView(ctx context.Context, targets []change.ShardVersion) 
 	}
 }
 
+// hasCopied reports whether every shard has the keys from start to end.
+func (v *view) hasCopied(start, end []byte) bool {
+	keys := change.KeyRange{Start: start, End: end}
+	return !slices.ContainsFunc(v.state.Shards, func(shard change.ShardState) bool { return !shard.Copied.Covers(keys) })
+}
+
 func (v *view) countReceipts() int64 {
 	return int64(v.sessionCount) + v.receipts.overflowCounts[0] + v.receipts.overflowCounts[1]
 }

@@ -32,8 +32,24 @@ type workingRow struct {
 	isLive bool
 	// delta is the change in the write buffers, which a row from the layers may lack.
 	delta []byte
+	// part is what the commands need of stored. The rest may be missing.
+	part rowPart
 	// isHinted means that stored came from a rowHint, and need not be loaded.
 	isHinted bool
+}
+
+// applyDelta keeps the entry current after a stream has patched its row.
+func (w *workingRow) applyDelta(patcher *rowPatcher, delta []byte) (err error) {
+	if w.isLive = true; w.part == partWhole {
+		w.stored, err = patcher.updateRow(w.stored, delta)
+		return err
+	}
+	row := change.Row{Key: w.key}
+	if err = decodeStoredRow(w.stored, &row); err == nil && !row.Deleted {
+		row.Version, _, err = decodeDelta(delta)
+		w.stored = appendStoredRow(w.stored[:0], &change.Row{Shard: row.Shard, Version: row.Version})
+	}
+	return err
 }
 
 // workingSet is the rows that one Apply call reads. They are loaded before the first command,
@@ -69,9 +85,13 @@ func (s *workingSet) find(key []byte) *workingRow {
 }
 
 // add returns the key's new entry, or nil if it has one already.
-func (s *workingSet) add(key []byte) *workingRow {
+// A row that several commands read is loaded whole, since a later one may find it unchanged.
+func (s *workingSet) add(key []byte, part rowPart) *workingRow {
 	index, hash := s.locate(key)
 	if index >= 0 {
+		if row := &s.rows[index]; row.part != partWhole {
+			row.part, row.isHinted, row.stored = partWhole, false, row.stored[:0]
+		}
 		return nil
 	}
 	if s.indexes == nil {
@@ -83,8 +103,9 @@ func (s *workingSet) add(key []byte) *workingRow {
 	} else {
 		s.rows = s.rows[:len(s.rows)+1]
 	}
-	s.rows[len(s.rows)-1].key = key
-	return &s.rows[len(s.rows)-1]
+	row := &s.rows[len(s.rows)-1]
+	row.key, row.part = key, part
+	return row
 }
 
 // forgetValues makes every row absent.
@@ -166,6 +187,7 @@ func isChunkCommand(command replication.Command) bool {
 
 func (t *table) addReadKeys(kind commandKind, body []byte) {
 	var rows []change.Row
+	part := partWhole
 	switch kind {
 	case commandWrite:
 		var write change.Write
@@ -174,13 +196,13 @@ func (t *table) addReadKeys(kind commandKind, body []byte) {
 			t.addReadSession(shard, write.Request)
 			// The hint may be of an index within this call. It is right for the first command that reads the key even
 			// so, because only such commands see the entry, and every change to the row before that one replaces it.
-			if row := t.rows.add(write.Key); row != nil && t.hints.isCurrent(write.Key, &hint) {
+			if row := t.rows.add(write.Key, getNeededPart(&write)); row != nil && t.hints.isCurrent(write.Key, &hint) {
 				row.stored, row.isLive, row.isHinted = append(row.stored, hint.stored...), hint.isLive, true
 			}
 		}
 	case commandWriteBatch:
 		if batch := new(change.WriteBatch); wire.Unmarshal(body, batch) == nil {
-			rows = batch.Rows
+			rows, part = batch.Rows, partExistence
 		}
 	case commandPatch:
 		if patch := new(change.Patch); wire.Unmarshal(body, patch) == nil {
@@ -189,7 +211,7 @@ func (t *table) addReadKeys(kind commandKind, body []byte) {
 	default:
 	}
 	for i := range rows {
-		t.rows.add(rows[i].Key)
+		t.rows.add(rows[i].Key, part)
 	}
 }
 
