@@ -3,7 +3,9 @@ package replication
 import (
 	"fmt"
 	"hash/crc32"
+	"slices"
 
+	"github.com/minio/minlz"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tablesplit/tablesplit/internal/wire"
@@ -11,10 +13,35 @@ import (
 
 // The data of a normal entry is empty, or a kind byte, an attachment reference
 // for entryWithAttachment, and then length-prefixed commands.
+// For entryWithCompressedCommands, which needs cluster version 2, those are one MinLZ block.
 const (
-	entryWithCommands   = 1
-	entryWithAttachment = 2
+	entryWithCommands           = 1
+	entryWithAttachment         = 2
+	entryWithCompressedCommands = 3
 )
+
+const (
+	minCompressedEntryBytes = 256
+	maxCompressedEntryBytes = 2 * fullEntryBytes
+	// maxMeanCommandBytes is the size from which proposers compress their commands themselves.
+	maxMeanCommandBytes = 2 << 10
+	// maxCompressionRatio bounds the memory of an Apply call, which Raft limits by the compressed size.
+	maxCompressionRatio = 8
+)
+
+// compressEntry returns data, which has commandCount commands, or if that is worth it, its compressed form in buffer.
+func compressEntry(buffer *wire.Writer, data []byte, commandCount int) []byte {
+	maxBytes := min(maxCompressedEntryBytes, commandCount*maxMeanCommandBytes)
+	if len(data) < minCompressedEntryBytes || len(data) > maxBytes || data[0] != entryWithCommands {
+		return data
+	}
+	buffer.Buffer = slices.Grow(buffer.Buffer[:0], 1+minlz.MaxEncodedLen(len(data)))
+	compressed, err := minlz.AppendEncoded(append(buffer.Buffer, entryWithCompressedCommands), data[1:], minlz.LevelFastest)
+	if err != nil || len(compressed) > len(data)-len(data)/8 || len(data) > maxCompressionRatio*len(compressed) {
+		return data
+	}
+	return compressed
+}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -60,6 +87,12 @@ func appendCommands(commands []Command, data []byte) ([]Command, error) {
 	case entryWithCommands:
 	case entryWithAttachment:
 		new(attachment).Decode(r)
+	case entryWithCompressedCommands:
+		expanded, err := minlz.Decode(nil, r.Rest())
+		if err != nil {
+			return commands, wire.NewMalformedError("decompress the entry: %v", err)
+		}
+		r = wire.NewReader(expanded)
 	default:
 		r.Fail()
 	}

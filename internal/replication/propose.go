@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
@@ -155,8 +156,20 @@ func (r *replica) submitProposals() {
 		if next == nil {
 			return
 		}
-		r.propose(next, &pb.Entry{Data: next.data.Buffer})
+		r.proposeCommands(next)
 	}
+}
+
+var compressionBufferPool = sync.Pool{New: func() any { return new(wire.Writer) }}
+
+func (r *replica) proposeCommands(p *proposal) {
+	data := p.data.Buffer
+	if r.host.options.Version.IsActive(clusterversion.V2) {
+		buffer := compressionBufferPool.Get().(*wire.Writer)
+		defer compressionBufferPool.Put(buffer)
+		data = compressEntry(buffer, data, len(p.callbacks))
+	}
+	r.propose(p, &pb.Entry{Data: data})
 }
 
 // propose appends entry, which Raft copies. Raft must have no pending Ready, so that the entry's index is known.
