@@ -18,8 +18,10 @@ type constraint struct {
 	// Name is for messages. The other strings are SQL for the session that read them.
 	Name, Relation, Predicate string
 	Expressions, Operators    []string
-	NullsConflict             bool
-	IsDeferrable              bool
+	// IdenticalColumns are columns in which two conflicting rows have the same value.
+	IdenticalColumns []string
+	NullsConflict    bool
+	IsDeferrable     bool
 }
 
 // tableRelations selects the table with OID $1 and its partitions.
@@ -34,14 +36,17 @@ const partitionBounds = "the bounds of the partitions"
 const constraintsQuery = `
 SELECT name, relation::regclass::text, format('(%s) AND (%s)', predicate,
     coalesce(CASE WHEN relation <> $1 THEN pg_get_partition_constraintdef(relation) END, 'true')),
-  expressions, operators, nulls_conflict, is_deferrable
+  expressions, operators, identical_columns, nulls_conflict, is_deferrable
 FROM (` + tableRelations + `) relations(relation), LATERAL (
   SELECT format('constraint "%s"', c.relname), coalesce(pg_get_expr(indpred, indrelid), 'true'),
     parts.*, indnullsnotdistinct, NOT indimmediate
   FROM pg_index JOIN pg_class c ON c.oid = indexrelid, LATERAL (
     SELECT array_agg(format('(%s)%s', pg_get_indexdef(indexrelid, n, false),
         ' COLLATE ' || nullif(indcollation[n - 1], 0)::regcollation) ORDER BY n),
-      array_agg(format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) ORDER BY n)
+      array_agg(format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) ORDER BY n),
+      array_agg((SELECT attname::text FROM pg_attribute WHERE attrelid = indrelid AND attnum = indkey[n - 1]))
+        FILTER (WHERE indkey[n - 1] > 0 AND oprname = '='
+          AND NOT EXISTS (SELECT FROM pg_collation WHERE oid = indcollation[n - 1] AND NOT collisdeterministic))
     FROM generate_series(1, indnkeyatts) n JOIN pg_operator o ON o.oid = coalesce(
       (SELECT conexclop[n] FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype <> 'f'),
       -- Strategy 3 of a B-tree is equality.
@@ -50,33 +55,24 @@ FROM (` + tableRelations + `) relations(relation), LATERAL (
   WHERE indrelid = relation AND (indisunique OR indisexclusion) AND indisvalid
     AND (relation = $1 OR NOT c.relispartition)
   UNION ALL
-  SELECT format('constraint "%s"', conname), format('NOT (%s)', pg_get_expr(conbin, conrelid)), NULL, NULL, false, false
+  SELECT format('constraint "%s"', conname), format('NOT (%s)', pg_get_expr(conbin, conrelid)),
+    NULL, NULL, NULL, false, false
   FROM pg_constraint c WHERE conrelid = relation AND contype = 'c' AND (relation = $1 OR coninhcount = 0)
     AND 0 < ALL(conkey) AND to_jsonb(c) -> 'conenforced' IS DISTINCT FROM 'false'
   UNION ALL
-  SELECT format('NOT NULL of column "%s"', attname), format('num_nulls(%I) = 1', attname), NULL, NULL, false, false
+  SELECT format('NOT NULL of column "%s"', attname), format('num_nulls(%I) = 1', attname),
+    NULL, NULL, NULL, false, false
   FROM pg_attribute WHERE attrelid = relation AND relation = $1 AND attnum > 0 AND attnotnull
   UNION ALL
   SELECT '` + partitionBounds + `', format('NOT (%s)', coalesce((SELECT string_agg(coalesce(
       pg_get_partition_constraintdef(relid), 'true'), ' OR ') FROM pg_partition_tree($1::oid) WHERE isleaf), 'false')),
-    NULL, NULL, false, false
+    NULL, NULL, NULL, false, false
   FROM pg_class WHERE oid = relation AND relation = $1 AND relkind = 'p'
-) found(name, predicate, expressions, operators, nulls_conflict, is_deferrable)`
+) found(name, predicate, expressions, operators, identical_columns, nulls_conflict, is_deferrable)`
 
 // listConstraints reads the catalog each time, because the application can add a constraint at any moment.
 func listConstraints(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) ([]constraint, error) {
 	return pgtable.QueryStructs[constraint](ctx, connection, constraintsQuery, table.OID)
-}
-
-// spansShards reports whether two rows with different values in the column shardKey may conflict.
-func (c *constraint) spansShards(shardKey string) bool {
-	for i, expression := range c.Expressions {
-		isShardKey := expression == "("+shardKey+")" || expression == "("+pgtable.Quote(shardKey)+")"
-		if isShardKey && c.Operators[i] == "OPERATOR(pg_catalog.=)" {
-			return false
-		}
-	}
-	return true
 }
 
 // The rows that a conflict query examines. Both have every column of the table, and keep their arguments' order.

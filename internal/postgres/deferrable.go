@@ -54,7 +54,7 @@ func (w *rowWriter) checkDeferrableConstraints(ctx context.Context, rows []chang
 		return err
 	}
 	constraints = slices.DeleteFunc(constraints, func(c constraint) bool { return !c.IsDeferrable })
-	spansShards := func(c constraint) bool { return c.spansShards(w.Schema.Definition().ShardKey) }
+	spansShards := func(c constraint) bool { return !slices.Contains(c.IdenticalColumns, w.Schema.Definition().ShardKey) }
 	if w.hasConcurrentWriters() && slices.ContainsFunc(constraints, spansShards) {
 		if err := w.waitForApplicationWriters(ctx); err != nil {
 			return err

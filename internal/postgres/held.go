@@ -50,8 +50,8 @@ func (h *heldRowTable) queueHold(
 
 // queueCauseUpdate records what blocks each row of causes now.
 func (h *heldRowTable) queueCauseUpdate(batch *pgx.Batch, causes []conflict) {
-	statement := h.store.expand(`UPDATE {meta}.held_row SET violated_constraint = $2, conflicting_key = nullif($3::bytea, '')
-		WHERE key = $1`)
+	statement := h.store.expand(`UPDATE {meta}.held_row
+		SET violated_constraint = $2, conflicting_key = nullif($3::bytea, '') WHERE key = $1`)
 	for _, cause := range causes {
 		batch.Queue(statement, []byte(cause.key), cause.constraint, []byte(cause.otherKey))
 	}
@@ -80,7 +80,8 @@ func (h *heldRowTable) queueBlockerCheck(batch *pgx.Batch, keys [][]byte, isBloc
 // queueVersionRead returns a map that has the version of each of keys that is held, once the batch has run.
 func (h *heldRowTable) queueVersionRead(batch *pgx.Batch, keys [][]byte) map[string]change.Version {
 	versions := map[string]change.Version{}
-	query := h.store.expand("SELECT key, epoch, position FROM {meta}.held_row WHERE " + isAnyRowHeld + " AND key = ANY($1)")
+	query := h.store.expand(
+		"SELECT key, epoch, position FROM {meta}.held_row WHERE " + isAnyRowHeld + " AND key = ANY($1)")
 	batch.Queue(query, keys).Query(func(rows pgx.Rows) error {
 		var key []byte
 		var version change.Version

@@ -74,7 +74,9 @@ func (h *heldRowTable) queueCount(batch *pgx.Batch, count *int64) {
 
 // checkRange returns an error if the snapshot of connection has a held row of shards in keyRange,
 // which an export would omit or show with an old value.
-func (h *heldRowTable) checkRange(ctx context.Context, connection *pgx.Conn, shards []int, keyRange change.KeyRange) error {
+func (h *heldRowTable) checkRange(
+	ctx context.Context, connection *pgx.Conn, shards []int, keyRange change.KeyRange,
+) error {
 	const query = selectHeldRows + " WHERE key >= $1 AND key < $2 AND shard = ANY($3) LIMIT 1"
 	if len(shards) == 0 {
 		shards = h.store.shards

@@ -62,7 +62,8 @@ DECLARE
   known_links text[];
   attached regclass[];
   is_fenced boolean;
-  fault text := (SELECT min(format('has partition %s, which is unlogged or foreign. Detach it, or make it logged', relation))
+  fault text := (
+    SELECT min(format('has partition %s, which is unlogged or foreign. Detach it, or make it logged', relation))
     FROM {meta}.list_relations() JOIN pg_class ON oid = relation WHERE relpersistence <> 'p' OR relkind = 'f');
 BEGIN
   IF EXISTS (SELECT FROM {meta}.store WHERE partition_links = links AND has_unlogged_rows = (fault IS NOT NULL)) THEN
@@ -80,7 +81,8 @@ BEGIN
     OR links <> ARRAY(SELECT link FROM {meta}.list_relations() ORDER BY relation) THEN
     RETURN {meta}.follow_partitions(key_expression);
   END IF;
-  UPDATE {meta}.store SET has_unlogged_rows = true WHERE attached <> '{}' OR NOT links @> known_links OR fault IS NOT NULL;
+  UPDATE {meta}.store SET has_unlogged_rows = true
+    WHERE attached <> '{}' OR NOT links @> known_links OR fault IS NOT NULL;
   -- A sink that has a fence takes it as proof that no row has changed, and would skip the repair. The handoff also
   -- decides whether attached rows are on their write side.
   is_fenced := EXISTS (SELECT FROM {meta}.ownership WHERE fence <> 0);
@@ -126,4 +128,5 @@ BEGIN
   END LOOP;
 END
 $body$;
-REVOKE ALL ON FUNCTION {meta}.has_foreign_rows, {meta}.accept_partitions, {meta}.follow_partitions, {meta}.fence_partitions FROM PUBLIC;
+REVOKE ALL ON FUNCTION {meta}.has_foreign_rows, {meta}.accept_partitions, {meta}.follow_partitions,
+  {meta}.fence_partitions FROM PUBLIC;

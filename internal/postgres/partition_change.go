@@ -58,7 +58,8 @@ func planPartitions(
 	return plan, nil
 }
 
-// changePartitions gives the table of s the expected partitions, which peer has. It locks the table only if they differ.
+// changePartitions gives the table of s the expected partitions, which peer has.
+// It locks the table only if they differ.
 func changePartitions(ctx context.Context, s, peer *Store, expected []pgddl.Partition) error {
 	state, err := s.readState(ctx, s.shards[:1])
 	if err != nil {

@@ -20,7 +20,8 @@ import (
 // those that it needs for the shard's rows. A row that arrives before its partition is held until then.
 type partitionMirror struct{ shard, total *Store }
 
-// mirrorPartitionsContinuously runs the partitionMirror of a shard until ctx ends. For another store it returns at once.
+// mirrorPartitionsContinuously runs the partitionMirror of a shard until ctx ends.
+// For another store it returns at once.
 func mirrorPartitionsContinuously(ctx context.Context, s *Store) {
 	const interval, maxInterval = time.Second, 30 * time.Second
 	for delay := interval; s.options.Log >= 0 && wait.Sleep(ctx, delay); {

@@ -12,7 +12,8 @@ import (
 
 // eventsSetup has a partition with subpartitions, and one with another column order in another schema.
 const eventsSetup = `
-CREATE TABLE events (id int, month int, account_id int NOT NULL, note text, PRIMARY KEY (id, month)) PARTITION BY RANGE (month);
+CREATE TABLE events (id int, month int, account_id int NOT NULL, note text, PRIMARY KEY (id, month))
+  PARTITION BY RANGE (month);
 CREATE INDEX ON events (note);
 CREATE TABLE month_1 PARTITION OF events FOR VALUES FROM (1) TO (2);
 CREATE TABLE month_2 PARTITION OF events FOR VALUES FROM (2) TO (3) PARTITION BY HASH (id);
@@ -26,7 +27,8 @@ INSERT INTO events SELECT n, n % 3 + 1, n % 10, 'loaded' FROM generate_series(1,
 const (
 	createMonth4 = "CREATE TABLE month_4 PARTITION OF events FOR VALUES FROM (4) TO (5); "
 	fillMonth4   = "INSERT INTO events SELECT n, 4, n % 10 FROM generate_series(1, 100) n; "
-	attachMonth4 = `CREATE TABLE month_4 (LIKE events); INSERT INTO month_4 SELECT n, 4, n % 10 FROM generate_series(1, 100) n;
+	attachMonth4 = `CREATE TABLE month_4 (LIKE events);
+		INSERT INTO month_4 SELECT n, 4, n % 10 FROM generate_series(1, 100) n;
 		ALTER TABLE events ATTACH PARTITION month_4 FOR VALUES FROM (4) TO (5); `
 	partitionsQuery = `SELECT string_agg(concat(relname, pg_get_expr(relpartbound, oid)), ' ' ORDER BY relname)
 		FROM pg_class WHERE relispartition AND relkind IN ('r', 'p')`
@@ -58,9 +60,10 @@ func TestPartitionChangesOfTheSourceReachTheShards(t *testing.T) {
 		statements  string
 		needsRepair bool
 	}{
-		"move rows": {"UPDATE events SET month = month % 3 + 1 WHERE id < 100; DELETE FROM other.month_3 WHERE id > 200", false},
-		"create":    {createMonth4 + fillMonth4, false},
-		"rename":    {"ALTER TABLE month_1 RENAME TO january", false},
+		"move rows": {`UPDATE events SET month = month % 3 + 1 WHERE id < 100;
+			DELETE FROM other.month_3 WHERE id > 200`, false},
+		"create": {createMonth4 + fillMonth4, false},
+		"rename": {"ALTER TABLE month_1 RENAME TO january", false},
 		"attach empty": {`CREATE TABLE month_4 (LIKE events);
 			ALTER TABLE events ATTACH PARTITION month_4 FOR VALUES FROM (4) TO (5)`, false},
 		"create and delete": {createMonth4 + fillMonth4 + "DELETE FROM month_4 WHERE id < 50", true},
@@ -92,7 +95,8 @@ func TestPartitionChangesOfTheSourceReachTheShards(t *testing.T) {
 func TestWriteSidesGetNewPartitionOfTheSource(t *testing.T) {
 	s := newEventsSplit(t)
 	s.handOff(true)
-	s.exec(s.source, createMonth4+"CREATE UNIQUE INDEX one_note ON month_4 (account_id, note); GRANT SELECT ON month_4 TO PUBLIC")
+	s.exec(s.source, createMonth4+
+		"CREATE UNIQUE INDEX one_note ON month_4 (account_id, note); GRANT SELECT ON month_4 TO PUBLIC")
 	s.waitForEqualPartitions()
 	insert := fmt.Sprintf("INSERT INTO events VALUES (%%d, 4, %d, 'note')", findShardKey(0, 0))
 	s.exec(s.shards[0], fmt.Sprintf(insert, 1)+"; UPDATE month_4 SET id = 2")
@@ -192,7 +196,8 @@ func TestPartitionsCountTowardsRangesAndStatistics(t *testing.T) {
 
 func TestAbortRestoresPartitions(t *testing.T) {
 	s := newEventsSplit(t)
-	const identities = "SELECT string_agg(DISTINCT relreplident::text, '') FROM pg_class WHERE relispartition AND relkind = 'r'"
+	const identities = `SELECT string_agg(DISTINCT relreplident::text, '')
+		FROM pg_class WHERE relispartition AND relkind = 'r'`
 	s.assertQuery(s.source, identities, "f")
 	s.handOff(true)
 	s.handOff(false)

@@ -85,7 +85,7 @@ func (r *resolution) replaceUnblocked(ctx context.Context, w *rowWriter, candida
 }
 
 // insertFitting inserts the rows that fit, and returns the conflicts of the others. Bisection finds the rows that
-// conflict with each other, and those that violate a constraint which listConstraints omits, such as an unfinished index.
+// conflict with each other, and those that violate a constraint which listConstraints omits: an unfinished index.
 func (r *resolution) insertFitting(ctx context.Context, w *rowWriter, rows []change.Row) ([]conflict, error) {
 	if len(rows) == 0 {
 		return nil, nil

@@ -17,6 +17,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
 	"github.com/tablesplit/tablesplit/internal/postgres"
+	"github.com/tablesplit/tablesplit/internal/postgres/pgserver"
 )
 
 const shardCount = 3
@@ -64,7 +65,8 @@ func createDatabases(t *testing.T, c *chooser) *deployment {
 	requireServer(t)
 	d := &deployment{T: t}
 	options := chooseForm(c, "database", databaseOptions...).sql
-	create := func() string {
+	role := chooseForm(c, "role", form{"superuser", pgserver.User}, form{"documented grants", "splitter"}).sql
+	create := func(creator string) string {
 		name := fmt.Sprint("generated_", databaseCount.Add(1))
 		requireNoError(t, server.Exec(t.Context(), "postgres", "CREATE DATABASE "+name+" TEMPLATE template0 "+options,
 			"ALTER DATABASE "+name+" SET "+pickElement(c.Rand, databaseSettings)))
@@ -73,15 +75,17 @@ func createDatabases(t *testing.T, c *chooser) *deployment {
 				return server.Exec(context.Background(), "postgres", "DROP DATABASE "+name+" (FORCE)")
 			}))
 		})
-		return server.GetURL(name)
+		requireNoError(t, server.Exec(t.Context(), name, "GRANT CREATE ON DATABASE "+name+" TO "+creator,
+			"GRANT CREATE ON SCHEMA public TO application"))
+		return strings.Replace(server.GetURL(name), pgserver.User+":", role+":", 1)
 	}
-	d.source = d.connect("total", config.Database{URL: create(), Schema: "public"})
-	d.combined = d.connect("copy/bi", config.Database{URL: create(), Schema: "public"})
+	d.source = d.connect("total", config.Database{URL: create("application"), Schema: "public"})
+	d.combined = d.connect("copy/bi", config.Database{URL: create(role), Schema: "public"})
 	hasSchemas := c.chooseName("shards", "databases", "schemas") == "schemas"
 	database := config.Database{Schema: "public"}
 	for shard := range shardCount {
 		if shard == 0 || !hasSchemas {
-			database.URL = create()
+			database.URL = create(role)
 		}
 		if hasSchemas {
 			database.Schema = fmt.Sprint("shard_", shard)
@@ -95,6 +99,9 @@ func (d *deployment) connect(name string, database config.Database) *tableCopy {
 	settings, err := pgxpool.ParseConfig(database.URL)
 	requireNoError(d.T, err)
 	settings.MaxConns, settings.ConnConfig.DefaultQueryExecMode = writerCount+2, pgx.QueryExecModeExec
+	if name != "copy/bi" { // A combined copy gets no grants.
+		settings.ConnConfig.User = "application"
+	}
 	maps.Copy(settings.ConnConfig.RuntimeParams, applicationSettings)
 	settings.ConnConfig.RuntimeParams["search_path"] = database.Schema + ", public"
 	pool, err := pgxpool.NewWithConfig(d.Context(), settings)
@@ -171,8 +178,9 @@ func (d *deployment) runCommand(commandLine string) string {
 }
 
 // slowHandoffError matches the refusals that depend on the machine's speed, of which this test asserts nothing.
-var slowHandoffError = regexp.MustCompile(`is more than \S+ behind|the reverse stream from \S+ to \S+ has not started|` +
-	`did not apply the fence within|aborted the fence|stayed open for over|is held back until`)
+var slowHandoffError = regexp.MustCompile(
+	`is more than \S+ behind|the reverse stream from \S+ to \S+ has not started|` +
+		`did not apply the fence within|aborted the fence|stayed open for over|is held back until`)
 
 // runHandoff runs a cutover or a rollback, and repeats it after a slowHandoffError.
 func (d *deployment) runHandoff(commandLine string) {

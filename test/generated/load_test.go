@@ -145,7 +145,8 @@ func (a *application) observeCopy(ctx context.Context, observed *tableCopy, revi
 	var duplicateCount int
 	var current map[int]int
 	err := observed.QueryRow(ctx, a.table.expandName(`SELECT count(code) - count(DISTINCT code),
-		json_object_agg(number, revision) FILTER (WHERE number < $1) FROM @`), permanentRowCount).Scan(&duplicateCount, &current)
+		json_object_agg(number, revision) FILTER (WHERE number < $1) FROM @`), permanentRowCount).
+		Scan(&duplicateCount, &current)
 	if err != nil {
 		return fmt.Errorf("%s: %w", observed.name, err)
 	}
@@ -154,7 +155,8 @@ func (a *application) observeCopy(ctx context.Context, observed *tableCopy, revi
 	}
 	for number, previous := range revisions {
 		if revision, exists := current[number]; !exists || revision < previous {
-			return fmt.Errorf("%s showed revision %d of row %d, and now has the revisions %v", observed.name, previous, number, current)
+			return fmt.Errorf("%s showed revision %d of row %d, and now has the revisions %v",
+				observed.name, previous, number, current)
 		}
 	}
 	for number, revision := range current {

@@ -1,8 +1,9 @@
 // Package generated runs the whole cycle of a split on PostgreSQL tables and transactions that a seed generates.
-// It drives the binary as an operator does, writes with plain SQL through pgroute, and compares the copies in SQL alone.
+// It drives the binary as an operator does, writes plain SQL through pgroute, and compares the copies in SQL alone.
 package generated
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -43,6 +45,8 @@ func TestMain(m *testing.M) {
 	os.Exit(status)
 }
 
+var crashPattern = regexp.MustCompile(`.*(was terminated by signal|PANIC).*(\n.*){0,12}`)
+
 func runWithServer(m *testing.M) (status int, err error) {
 	if _, serverErr = pgserver.FindProgram("initdb"); serverErr != nil {
 		return m.Run(), nil
@@ -54,7 +58,8 @@ func runWithServer(m *testing.M) (status int, err error) {
 	defer os.RemoveAll(directory)
 	if *executable == "" {
 		*executable = filepath.Join(directory, "tablesplit")
-		if output, err := exec.Command("go", "build", "-o", *executable, "../../cmd/tablesplit").CombinedOutput(); err != nil {
+		output, err := exec.Command("go", "build", "-o", *executable, "../../cmd/tablesplit").CombinedOutput()
+		if err != nil {
 			return 0, fmt.Errorf("build: %w\n%s", err, output)
 		}
 	}
@@ -70,14 +75,28 @@ func runWithServer(m *testing.M) (status int, err error) {
 		return 0, err
 	}
 	command, err := server.NewCommand()
+	var log bytes.Buffer
 	if err == nil {
+		command.Stderr = &log
 		err = command.Start()
 	}
 	if err != nil {
 		return 0, err
 	}
-	defer func() { _ = errors.Join(command.Process.Signal(syscall.SIGQUIT), command.Wait()) }()
+	defer func() {
+		_ = errors.Join(command.Process.Signal(syscall.SIGQUIT), command.Wait())
+		if crash := crashPattern.Find(log.Bytes()); crash != nil {
+			err = fmt.Errorf("the server has crashed: %s", crash)
+		}
+	}()
 	if err := retryUntilTimeout(func() error { return server.Exec(context.Background(), "postgres") }); err != nil {
+		return 0, err
+	}
+	login := " LOGIN PASSWORD " + quoteLiteral(server.Password)
+	err = server.Exec(context.Background(), "postgres", "CREATE ROLE application"+login,
+		"CREATE ROLE splitter REPLICATION IN ROLE application"+login,
+		"GRANT SET ON PARAMETER session_replication_role TO splitter")
+	if err != nil {
 		return 0, err
 	}
 	return m.Run(), nil

@@ -14,7 +14,8 @@ var typeDefinitions = []struct{ name, statement string }{
 	{"gist (code", "CREATE EXTENSION btree_gist"},
 	{"ignore_case", "CREATE COLLATION ignore_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false)"},
 	{"natural_order", "CREATE COLLATION natural_order (provider = icu, locale = 'en-u-kn')"},
-	{"stage", `CREATE TYPE stage AS ENUM ('new', 'held', 'égaré', 'a,"b"', ''); ALTER TYPE stage ADD VALUE 'z' BEFORE 'new'`},
+	{"stage", `CREATE TYPE stage AS ENUM ('new', 'held', 'égaré', 'a,"b"', '');
+		ALTER TYPE stage ADD VALUE 'z' BEFORE 'new'`},
 	{"positive", "CREATE DOMAIN positive AS int CHECK (VALUE > 0)"},
 	{"quantity", "CREATE DOMAIN quantity AS positive DEFAULT 1 CHECK (VALUE < 1000000)"},
 	{"short_label", `CREATE DOMAIN short_label AS varchar(40) COLLATE "C"`},
@@ -38,7 +39,8 @@ func defineType(name, literals string) valueType {
 }
 
 const (
-	textLiterals      = " | a | ÉMILE | émile | trailing   | it's | \\N | back\\slash | tab\tand\nnewline | NULL | {\"a\"}"
+	textLiterals = " | a | ÉMILE | émile | trailing   | it's | \\N | back\\slash | " +
+		"tab\tand\nnewline | NULL | {\"a\"}"
 	floatLiterals     = "0 | -0 | NaN | Infinity | -Infinity | 0.1 | 1.17549435e-38 | 3.4e38 | 0.30000000000000004"
 	timestampLiterals = "infinity | -infinity | 2000-01-01 | 1969-12-31 23:59:59.999999 | 0044-03-15 12:00 BC | " +
 		"294276-12-31 00:00 | 2024-03-10 02:30:00.000001"

@@ -140,7 +140,8 @@ func (w *writer) runTransaction(ctx context.Context, movesRows bool) (bool, erro
 func isConflictWithLaggingRow(err error) bool {
 	const uniqueViolation, exclusionViolation, deadlockDetected = "23505", "23P01", "40P01"
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
-	return isServerError && slices.Contains([]string{uniqueViolation, exclusionViolation, deadlockDetected}, serverError.Code)
+	return isServerError &&
+		slices.Contains([]string{uniqueViolation, exclusionViolation, deadlockDetected}, serverError.Code)
 }
 
 // findUnused returns a number that no row has, or -1, and SQL for a code that no row has, which may be NULL.
@@ -162,7 +163,8 @@ func (w *writer) findUnused() (number int, code string) {
 		}
 		return -1
 	}
-	return pickUnused(numbersPerWriter, isUsedNumber), fmt.Sprintf("nullif(%d, -1)", pickUnused(codesPerWriter, isUsedCode))
+	number = pickUnused(numbersPerWriter, isUsedNumber)
+	return number, fmt.Sprintf("nullif(%d, -1)", pickUnused(codesPerWriter, isUsedCode))
 }
 
 func formatCode(code *int) string {
