@@ -1,6 +1,11 @@
 package postgres_test
 
-import "testing"
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+)
 
 // The transaction exceeds logical_decoding_work_mem, and is known to be aborted when the server decodes it.
 // PostgreSQL 18 then sends a Stream Abort message for its subtransaction, although streaming is off.
@@ -12,4 +17,33 @@ func TestLargeAbortedTransactionWithSavepointIsSkipped(t *testing.T) {
 	s.exec(s.source, "UPDATE shipments SET note = 'later'")
 	s.startStreams()
 	s.assertConverged()
+}
+
+// While it creates a slot, the server has no connection for that message, and crashes.
+func TestSlotCreationBesideAbortedTransactions(t *testing.T) {
+	t.Parallel()
+	server := newPrivateServer(t)
+	s := newSource(t, server, shipmentsSetup+"; ALTER ROLE CURRENT_USER SET logical_decoding_work_mem = '64kB'")
+	requireNoError(t, s.openStores(server, "shipments", "account_id").total.Prepare(s.ctx, nil))
+	running, stop := context.WithCancel(s.ctx)
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for writer := 1; writer <= 4; writer++ {
+		statements := fmt.Sprintf(`BEGIN; SAVEPOINT small; DELETE FROM shipments WHERE shipment_id = %[1]d; RELEASE small;
+			SELECT pg_sleep(0.005);
+			INSERT INTO shipments SELECT 1000 * %[1]d + n, 0, repeat('x', 900) FROM generate_series(1, 70) n; ROLLBACK`, writer)
+		writers.Go(func() {
+			for running.Err() == nil {
+				if _, err := s.source.Exec(s.ctx, statements); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	for range 10 {
+		requireNoError(t, s.total.Retain(s.ctx, 0))
+		requireNoError(t, s.total.ReleaseLog(s.ctx))
+	}
 }

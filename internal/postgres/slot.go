@@ -19,6 +19,13 @@ const (
 	dropSlot = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1"
 )
 
+// raiseDecodingMemory precedes the creation of a slot, in its transaction. If that creation reaches the memory limit
+// in an aborted transaction that has a subtransaction, PostgreSQL 18 sends a Stream Abort message through a null
+// pointer, and the whole server restarts. The memory is used only for transactions that are open during the creation.
+const raiseDecodingMemory = `SELECT set_config('logical_decoding_work_mem', '1GB', true)
+	WHERE current_setting('server_version_num')::int >= 180000
+	AND pg_size_bytes(current_setting('logical_decoding_work_mem')) < pg_size_bytes('1GB')`
+
 // Retain implements change.Log. The running Tail of this process confirms the position to the slot.
 // The byte limit is the server's max_slot_wal_keep_size.
 func (s *Store) Retain(ctx context.Context, position uint64) error {
@@ -84,6 +91,7 @@ func (s *Store) renewSlot(ctx context.Context) error {
 	return s.connectForSlot(ctx, func(connection *pgx.Conn, bound *binding) error {
 		temporary := bound.slotName + "_new"
 		batch := &pgx.Batch{}
+		batch.Queue(raiseDecodingMemory)
 		batch.Queue("SELECT pg_create_logical_replication_slot($1, 'pgoutput', temporary => true)", temporary)
 		state := s.queueStateRead(batch, bound.readState, s.shards)
 		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
@@ -130,6 +138,7 @@ func (s *Store) ensureSlot(ctx context.Context) error {
 		batch := &pgx.Batch{}
 		batch.Queue(dropSlot, bound.slotName)
 		batch.Queue(setLockTimeout, "0")
+		batch.Queue(raiseDecodingMemory)
 		batch.Queue("SELECT pg_create_logical_replication_slot($1, 'pgoutput')", bound.slotName)
 		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 			return err
