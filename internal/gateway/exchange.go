@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/schema"
@@ -127,10 +128,15 @@ func (e *exchange) growBody(limit int) error {
 	return nil
 }
 
+func newBudgetError() error {
+	return newAPIError(http.StatusServiceUnavailable, "overloaded",
+		"the gateway's memory for large bodies is in use; retry later")
+}
+
 // reserveBytes takes byteCount from the body budget until the exchange ends.
 func (e *exchange) reserveBytes(byteCount int64) error {
 	if !e.gateway.bodyBudget.TryAcquire(byteCount) {
-		return newAPIError(http.StatusServiceUnavailable, "overloaded", "the gateway's memory for large bodies is in use; retry later")
+		return newBudgetError()
 	}
 	e.reservedBytes += byteCount
 	return nil
@@ -141,9 +147,13 @@ func (e *exchange) writeRows(body []byte) error {
 	if size := int64(cap(body)); size > e.gateway.options.BodyBudgetBytes {
 		return newAPIError(http.StatusRequestEntityTooLarge, "too_large", "the response has %d bytes; ask for fewer rows", len(body))
 	} else if size > smallResponseBytes {
-		if err := e.reserveBytes(size); err != nil {
-			return err
+		// A writer without deadlines does not block either.
+		abort := func() { _ = http.NewResponseController(e.writer).SetWriteDeadline(time.Now()) }
+		reserved := e.gateway.responses.reserveBytes(size, abort)
+		if reserved == nil {
+			return newBudgetError()
 		}
+		defer e.gateway.responses.releaseBytes(reserved)
 	}
 	e.writeBody(http.StatusOK, body)
 	return nil

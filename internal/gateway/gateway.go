@@ -38,7 +38,8 @@ type Options struct {
 	MetricsHandler http.Handler
 	// CheckReady decides /readyz.
 	CheckReady func() error
-	// BodyBudgetBytes limits the memory of all large request and response bodies together. The default is 256 MiB.
+	// BodyBudgetBytes limits the memory of all large request bodies, and that of all large responses.
+	// The default is 256 MiB.
 	BodyBudgetBytes int64
 	Metrics         prometheus.Registerer
 	Logger          *slog.Logger
@@ -63,7 +64,8 @@ type Gateway struct {
 	options    Options
 	routes     []Route
 	bodyBudget *semaphore.Weighted
-	searches   *semaphore.Weighted
+	responses  responseBudget
+	searches   searchLimiter
 	metrics    *metrics
 	exchanges  exchangePool
 	// client is Options.Client with the last revision of the schema that a request has used.
@@ -91,7 +93,7 @@ func New(options Options) *Gateway {
 		options.BodyBudgetBytes = defaultBodyBudgetBytes
 	}
 	g := &Gateway{options: options, bodyBudget: semaphore.NewWeighted(options.BodyBudgetBytes), metrics: newMetrics(options.Metrics)}
-	g.searches = semaphore.NewWeighted(maxConcurrentSearches)
+	g.searches, g.responses.freeBytes = newSearchLimiter(), options.BodyBudgetBytes
 	if options.Client != nil {
 		g.routes = []Route{
 			{"getRow", http.MethodGet, "/v1/rows/{key}", rpc.RightRead, []string{"from"}, g.serveGetRow},

@@ -101,9 +101,12 @@ func TestBodyBudgetRefusesLargeBodiesOnly(t *testing.T) {
 		}
 	}
 	f.expectStatus(200, "PUT"+rowPath, largeBody)
-	if !f.gateway.bodyBudget.TryAcquire(f.gateway.options.BodyBudgetBytes) {
-		t.Fatal("part of the budget was not released")
+	f.expectStatus(200, "GET"+rowPath, "")
+	budgetBytes := f.gateway.options.BodyBudgetBytes
+	if !f.gateway.bodyBudget.TryAcquire(budgetBytes) || f.gateway.responses.freeBytes != budgetBytes {
+		t.Fatal("part of a budget was not released")
 	}
+	f.gateway.responses.freeBytes = 0
 	f.expectStatus(503, "GET"+rowPath, "")
 	f.expectStatus(200, "GET"+rowPath+"?from=search", "")
 }

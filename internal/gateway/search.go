@@ -2,16 +2,20 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tablesplit/tablesplit/internal/query"
 )
 
 const (
-	// maxConcurrentSearches bounds the memory of partial results. Further searches queue for searchQueueTimeout.
-	maxConcurrentSearches = 64
-	searchQueueTimeout    = 5 * time.Second
+	// searchSlotCount is the size of each pool of a searchLimiter. Further searches queue for searchQueueTimeout.
+	searchSlotCount    = 64
+	searchQueueTimeout = 5 * time.Second
+	slowSearchDuration = 250 * time.Millisecond
 )
 
 func (g *Gateway) serveSearch(e *exchange) error {
@@ -19,19 +23,75 @@ func (g *Gateway) serveSearch(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	response, err := g.runSearch(e.request.Context(), body)
+	response, err := g.searches.runSearch(e.request.Context(), func(ctx context.Context) ([]byte, error) {
+		return e.client.SearchJSON(ctx, body)
+	})
 	if err != nil {
 		return err
 	}
 	return e.writeRows(response)
 }
 
-func (g *Gateway) runSearch(ctx context.Context, body []byte) ([]byte, error) {
-	queueCtx, cancel := context.WithTimeout(ctx, searchQueueTimeout)
+// searchLimiter bounds the memory of partial results. A search starts in one pool of slots, and moves to another after
+// slowSearchDuration, so that expensive searches cannot take the slots that cheap ones need.
+// If the second pool is full, the search is canceled, and starts again once it gets a slot there.
+type searchLimiter struct{ initialSlots, slowSlots *semaphore.Weighted }
+
+type searchFunc func(context.Context) ([]byte, error)
+
+var errSearchDeferred = errors.New("no slot for a slow search is free")
+
+func newSearchLimiter() searchLimiter {
+	return searchLimiter{semaphore.NewWeighted(searchSlotCount), semaphore.NewWeighted(searchSlotCount)}
+}
+
+func acquireSearchSlot(ctx context.Context, slots *semaphore.Weighted) error {
+	ctx, cancel := context.WithTimeout(ctx, searchQueueTimeout)
 	defer cancel()
-	if g.searches.Acquire(queueCtx, 1) != nil {
-		return nil, newAPIError(http.StatusServiceUnavailable, "overloaded", "the gateway is running %d searches; retry later", maxConcurrentSearches)
+	if slots.Acquire(ctx, 1) != nil {
+		return newAPIError(http.StatusServiceUnavailable, "overloaded",
+			"the gateway is running at least %d searches; retry later", searchSlotCount)
 	}
-	defer g.searches.Release(1)
-	return g.getClient().SearchJSON(ctx, body)
+	return nil
+}
+
+func (l searchLimiter) runSearch(ctx context.Context, search searchFunc) ([]byte, error) {
+	response, err := l.runFirstAttempt(ctx, search)
+	if !errors.Is(err, errSearchDeferred) {
+		return response, err
+	}
+	if err := acquireSearchSlot(ctx, l.slowSlots); err != nil {
+		return nil, err
+	}
+	defer l.slowSlots.Release(1)
+	return search(ctx)
+}
+
+func (l searchLimiter) runFirstAttempt(ctx context.Context, search searchFunc) ([]byte, error) {
+	if err := acquireSearchSlot(ctx, l.initialSlots); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	hasSlowSlot := make(chan bool, 1)
+	timer := time.AfterFunc(slowSearchDuration, func() {
+		isAcquired := l.slowSlots.TryAcquire(1)
+		if !isAcquired {
+			cancel(errSearchDeferred)
+		}
+		l.initialSlots.Release(1)
+		hasSlowSlot <- isAcquired
+	})
+	defer func() {
+		if timer.Stop() {
+			l.initialSlots.Release(1)
+		} else if <-hasSlowSlot {
+			l.slowSlots.Release(1)
+		}
+	}()
+	response, err := search(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), errSearchDeferred) {
+		return nil, errSearchDeferred
+	}
+	return response, err
 }
