@@ -412,6 +412,12 @@ components:
           type: array
           nullable: true
           items: {type: object, required: [value, share], properties: {value: {type: string}, share: {type: number}}}
+        verification:
+          type: object
+          nullable: true
+          description: The progress of the verification behind the copy, while it has no result.
+          required: [fraction, row_count]
+          properties: {fraction: {type: number}, row_count: {type: integer, format: int64}}
         last_verify:
           type: object
           nullable: true

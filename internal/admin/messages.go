@@ -1,7 +1,11 @@
 // Package admin is the operator's API: its messages and its client. Splitter nodes serve it.
 package admin
 
-import "github.com/tablesplit/tablesplit/internal/clusterversion"
+import (
+	"fmt"
+
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
+)
 
 // The RPC methods, which all take and return JSON.
 const (
@@ -30,7 +34,15 @@ const (
 	UntilCopied Condition = "copied"
 	// UntilCaughtUp holds when every sink is complete and has all that was acknowledged before the call.
 	UntilCaughtUp Condition = "caught-up"
+	// UntilReady is UntilCaughtUp after a passed verify. The wait fails if the verify finds differences.
+	UntilReady Condition = "ready"
 )
+
+// ConditionNames lists the conditions, for messages.
+const ConditionNames = "ready, copied or caught-up"
+
+// IsValid reports whether c is one of the conditions.
+func (c Condition) IsValid() bool { return c == UntilCopied || c == UntilCaughtUp || c == UntilReady }
 
 // PauseRequest pauses or resumes Target: "copy", "search", "total", "shard/N" or "copy/NAME".
 type PauseRequest struct {
@@ -70,6 +82,10 @@ type Difference struct {
 	Target  string `json:"target"`
 	Replica string `json:"replica"`
 	Kind    string `json:"kind"`
+}
+
+func (d Difference) String() string {
+	return fmt.Sprintf("%-12s key %q in %s on %s", d.Kind, d.Key, d.Target, d.Replica)
 }
 
 // HandoffRequest is a cutover or a rollback.

@@ -60,6 +60,8 @@ type Status struct {
 	Logs              []LogStatus          `json:"logs"`
 	Nodes             []NodeStatus         `json:"nodes"`
 	HotShardKeys      []change.HotShardKey `json:"hot_shard_keys"`
+	// Verification is the durable progress of the verification behind the copy, or nil if none is in progress.
+	Verification *VerifyProgress `json:"verification"`
 	// LastVerify is nil if no verify has finished since the last start or rebuild.
 	LastVerify     *VerifySummary         `json:"last_verify"`
 	Cutover        Safety                 `json:"cutover"`

@@ -39,6 +39,8 @@ type Options struct {
 	Topology *change.Topology
 	// Execute runs RunTask on some node, and may fail at any point. Nil runs it in this process.
 	Execute func(ctx context.Context, task Task) (Result, error)
+	// OnCopied gets each range that a task has made durable in every sink. The next task waits for its return.
+	OnCopied func(ctx context.Context, keyRange change.KeyRange)
 	// GetParallelism bounds the concurrent tasks. A task uses one core and up to twice RangeBytes of memory.
 	GetParallelism func() int
 	// IsPaused is called with CopyName and with each Target.Name.
@@ -62,6 +64,7 @@ type Coordinator struct {
 	wake     wait.Signal
 	// timeoutCount is the number of tasks that timed out since the last one that finished.
 	timeoutCount atomic.Int64
+	isIdle       atomic.Bool
 }
 
 // NewCoordinator returns a Coordinator that does nothing until Run.
@@ -69,6 +72,9 @@ func NewCoordinator(options Options) *Coordinator {
 	options.RangeBytes, options.Logger = cmp.Or(options.RangeBytes, defaultRangeBytes), cmp.Or(options.Logger, slog.Default())
 	if options.Execute == nil {
 		options.Execute = func(ctx context.Context, task Task) (Result, error) { return RunTask(ctx, options.Topology, task) }
+	}
+	if options.OnCopied == nil {
+		options.OnCopied = func(context.Context, change.KeyRange) {}
 	}
 	if options.IsPaused == nil {
 		options.IsPaused = func(string) bool { return false }
@@ -94,6 +100,9 @@ func (c *Coordinator) GetPacer() *rangejob.Pacer { return c.pacer }
 // GetProgress returns the progress as of the last poll of the sinks. It does not block.
 func (c *Coordinator) GetProgress() Progress { return c.progress.getProgress() }
 
+// IsIdle reports whether no task runs, and Run saw every sink complete when it last looked for work.
+func (c *Coordinator) IsIdle() bool { return c.isIdle.Load() }
+
 // Refresh polls the sinks and has Run look for work now. After it, GetProgress reflects any earlier Reset.
 func (c *Coordinator) Refresh(ctx context.Context) {
 	c.poll(ctx)
@@ -112,6 +121,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	for {
 		c.poll(ctx)
 		readyCount, waitingCount := c.sinks.countIncomplete()
+		c.isIdle.Store(readyCount+waitingCount == 0)
 		delay := idleInterval
 		if readyCount == 0 {
 			firstReady = time.Time{}

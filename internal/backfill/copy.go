@@ -44,7 +44,9 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 		for i := range rows {
 			yielder.AddRow()
 			row := &rows[i]
-			result.RowCount++
+			if result.RowCount++; result.RowCount%sampleInterval == 0 {
+				result.SampleKeys = append(result.SampleKeys, bytes.Clone(row.Key))
+			}
 			result.ShardRowCounts[row.Shard]++
 			result.ByteCount += int64(len(row.Key) + len(row.Value))
 			for _, index := range indexesByShard[row.Shard] {

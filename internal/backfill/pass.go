@@ -9,6 +9,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/verify"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
@@ -63,8 +64,24 @@ func (p *pass) runTasks(ctx context.Context, tasks []Task) ([]change.KeyRange, e
 			return nil, err
 		}
 		done, remaining = findDone(task, result), append(result.Remaining, remaining...)
+		if task.Kind == TaskCopy && len(done) > 0 && p.sinks.isCopiedEverywhere(done[0], task, result) {
+			for _, part := range splitForVerify(done[0], result) {
+				p.options.OnCopied(ctx, part)
+			}
+		}
 	}
 	return remaining, nil
+}
+
+// splitForVerify divides the range that result covers into even parts of at most about verify.MaxRangeRowCount rows.
+func splitForVerify(done change.KeyRange, result Result) []change.KeyRange {
+	parts := []change.KeyRange{done}
+	partCount := 1 + len(result.SampleKeys)*sampleInterval/verify.MaxRangeRowCount
+	for i := 1; i < partCount; i++ {
+		parts[i-1].End = result.SampleKeys[i*len(result.SampleKeys)/partCount]
+		parts = append(parts, change.KeyRange{Start: parts[i-1].End, End: done.End})
+	}
+	return parts
 }
 
 // findDone returns the part of the task's range that its result covers: nothing, or one range at the start.

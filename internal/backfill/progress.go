@@ -46,6 +46,8 @@ type progressTracker struct {
 	tableRowCount int64
 	// first is the first sample whose fraction was measured by these ranges.
 	first *progressSample
+	// initialCopied has what each incomplete shard held before this Coordinator's first task.
+	initialCopied map[targetShard]change.RangeSet
 	// scanned is the ranges that TaskCopy has read, by shard.
 	scanned []change.RangeSet
 	// involved has the shards that Fraction covers.
@@ -107,7 +109,7 @@ func (t *progressTracker) observeStates(sinks *sinkTable) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.involved == nil {
-		t.involved = map[targetShard]bool{}
+		t.involved, t.initialCopied = map[targetShard]bool{}, map[targetShard]change.RangeSet{}
 	}
 	isComplete, copied := true, 0.0
 	for target, state := range sinks.listStates() {
@@ -123,6 +125,9 @@ func (t *progressTracker) observeStates(sinks *sinkTable) {
 			}
 			if t.involved[id] {
 				copied += t.computeFraction(shard.Copied)
+				if t.ranges == nil {
+					t.initialCopied[id] = shard.Copied
+				}
 			}
 		}
 	}
@@ -162,7 +167,13 @@ func (t *progressTracker) updateRate(now time.Time) {
 	}
 	if t.first == nil {
 		t.first = &sample
-		p.EarlierRowCount = max(p.EarlierRowCount, int64(p.Fraction*t.estimateRowCount())-p.RowCount)
+	}
+	if len(t.initialCopied) > 0 {
+		fractionSum := 0.0
+		for _, copied := range t.initialCopied {
+			fractionSum += t.computeFraction(copied)
+		}
+		p.EarlierRowCount = int64(fractionSum / float64(len(t.initialCopied)) * t.estimateRowCount())
 	}
 	if oldest := t.samples[0]; p.RowCount > oldest.rowCount {
 		p.RowsPerSecond = float64(p.RowCount-oldest.rowCount) / now.Sub(oldest.time).Seconds()

@@ -196,6 +196,18 @@ func (t *sinkTable) planRange(keyRange change.KeyRange) (change.KeyRange, []Task
 	return keyRange, slices.DeleteFunc(tasks, func(task Task) bool { return len(task.Targets) == 0 })
 }
 
+// isCopiedEverywhere reports whether every sink holds done, after task has copied it with result.
+func (t *sinkTable) isCopiedEverywhere(done change.KeyRange, task Task, result Result) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(result.Failures) == 0 && !slices.ContainsFunc(t.sinks, func(sink *sinkStatus) bool {
+		return sink.state == nil || slices.ContainsFunc(sink.state.Shards, func(shard change.ShardState) bool {
+			_, isFilled := slices.BinarySearch(task.Targets[sink.target.Name], shard.Shard)
+			return !isFilled && !shard.Copied.Covers(done)
+		})
+	})
+}
+
 func (t *sinkTable) planReceipts() Task {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -18,6 +18,7 @@ const (
 	minConcurrentCalls  = 2
 	destinationsPerCall = 32
 	slowCallTime        = time.Second
+	sampleInterval      = 8 << 10
 )
 
 // TaskKind says what a Task transfers.
@@ -58,6 +59,8 @@ type Result struct {
 	ByteCount int64 `json:"byte_count"`
 	// ShardRowCounts is TaskCopy's RowCount by shard.
 	ShardRowCounts []int64 `json:"shard_row_counts,omitempty"`
+	// SampleKeys has every sampleInterval-th key that TaskCopy read.
+	SampleKeys [][]byte `json:"sample_keys,omitempty"`
 	// Remaining is the parts of the task's range that did not fit in memory, in key order.
 	Remaining []change.KeyRange `json:"remaining,omitempty"`
 	// Failures maps the name of each target that did not take its rows to the error.

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/history"
 	"github.com/tablesplit/tablesplit/internal/wait"
@@ -70,6 +72,9 @@ func (r *run) runStep(ctx context.Context, step workload.Step) error {
 	case workload.StepCatchUp:
 		return r.waitUntil(ctx, admin.UntilCaughtUp)
 	case workload.StepVerify, workload.StepRepair:
+		if step.Name == workload.StepVerify && isFirstVerifyAfterCopy(r.steps) {
+			return r.waitUntilReady(ctx)
+		}
 		return r.verifyCopies(ctx, step.Name == workload.StepRepair)
 	case workload.StepCutover, workload.StepRollback:
 		return r.moveWriteSide(ctx, step)
@@ -171,6 +176,41 @@ func (r *run) waitForStatus(ctx context.Context, isExpected func(admin.Status) b
 			return err
 		}
 	}
+}
+
+// isFirstVerifyAfterCopy reports whether a copy step precedes the last of steps, with no verify step between them.
+func isFirstVerifyAfterCopy(steps []stepRecord) bool {
+	for _, record := range slices.Backward(steps[:len(steps)-1]) {
+		if name := record.step.Name; name == workload.StepCopy || name == workload.StepVerify {
+			return name == workload.StepCopy
+		}
+	}
+	return false
+}
+
+// waitUntilReady waits for the verification behind the copy. A cluster that is being upgraded has none.
+func (r *run) waitUntilReady(ctx context.Context) error {
+	var hasPassed bool
+	err := r.retryCommand(ctx, func() error {
+		waitErr := r.admin.Wait(ctx, admin.UntilReady)
+		if hasPassed = waitErr == nil; hasPassed {
+			return nil
+		}
+		status, err := r.admin.GetStatus(ctx)
+		switch {
+		case err == nil && status.ClusterVersion < clusterversion.V2:
+			hasPassed, err = r.operator.verifyCopies(ctx, admin.VerifyRequest{}, nil)
+			return err
+		case err == nil && status.LastVerify != nil && !status.LastVerify.HasPassed:
+			r.operator.anomalies.Add(history.VerifyMismatch, "%v", waitErr)
+			return nil
+		}
+		return waitErr
+	})
+	if err == nil && !hasPassed {
+		return errCopiesDiffer
+	}
+	return err
 }
 
 func (r *run) verifyCopies(ctx context.Context, repair bool) error {

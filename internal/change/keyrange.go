@@ -66,6 +66,12 @@ func (s RangeSet) Contains(key []byte) bool {
 // Covers reports whether every key of r is in the set.
 func (s RangeSet) Covers(r KeyRange) bool { return len(s.FindMissing(r)) == 0 }
 
+// Overlaps reports whether any key of r, which must not be empty, is in the set.
+func (s RangeSet) Overlaps(r KeyRange) bool {
+	i := s.search(r.Start)
+	return i < len(s) && r.EndsAfter(s[i].Start)
+}
+
 // FindMissing returns the parts of r that are not in the set.
 func (s RangeSet) FindMissing(r KeyRange) []KeyRange {
 	var missing []KeyRange

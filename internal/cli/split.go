@@ -39,7 +39,7 @@ func (a *application) newStartCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "start", Short: "Start the streams and the copy", Args: cobra.NoArgs,
 		RunE: a.withAdmin(func(ctx context.Context, client *admin.Client, _ []string) error {
-			return a.printDone(client.Start(ctx), "The split is started. Follow it with `tablesplit wait --until copied` or `tablesplit status --watch`.")
+			return a.printDone(client.Start(ctx), "The split is started. Follow it with `tablesplit wait --until ready` or `tablesplit status --watch`.")
 		}),
 	}
 }
@@ -48,10 +48,11 @@ func (a *application) newWaitCommand() *cobra.Command {
 	var until string
 	var timeout time.Duration
 	command := &cobra.Command{
-		Use: "wait --until copied|caught-up", Short: "Block until the copy is complete, or the sinks have caught up", Args: cobra.NoArgs,
+		Use: "wait --until copied|ready|caught-up", Args: cobra.NoArgs,
+		Short: "Block until the copy is complete, or also verified, or the sinks have caught up",
 		PreRunE: func(*cobra.Command, []string) error {
-			if condition := admin.Condition(until); condition != admin.UntilCopied && condition != admin.UntilCaughtUp {
-				return newUsageError("--until is %q, and must be copied or caught-up", until)
+			if !admin.Condition(until).IsValid() {
+				return newUsageError("--until is %q, and must be %s", until, admin.ConditionNames)
 			}
 			if timeout < 0 {
 				return newUsageError("--timeout is %s, and must not be negative", timeout)
@@ -71,7 +72,7 @@ func (a *application) newWaitCommand() *cobra.Command {
 			return a.printDone(err, "The split is %s.", until)
 		}),
 	}
-	command.Flags().StringVar(&until, "until", "", "copied or caught-up")
+	command.Flags().StringVar(&until, "until", "", admin.ConditionNames)
 	command.Flags().DurationVar(&timeout, "timeout", 0, "fail after this long (default: never)")
 	_ = command.MarkFlagRequired("until")
 	return command
@@ -95,6 +96,9 @@ func (a *application) waitWithProgress(ctx context.Context, client *admin.Client
 		}
 		if status, err := client.GetStatus(ctx); err == nil {
 			text := formatCopy(&status.Copy) + ", lag " + formatSeconds(status.MaxLagSeconds)
+			if status.Verification != nil {
+				text += sprintf(", %d rows verified", status.Verification.RowCount)
+			}
 			if len(status.Problems) > 0 {
 				text += "; " + status.Problems[0]
 			}

@@ -70,9 +70,12 @@ func formatStatus(status *admin.Status) string {
 		}
 		add("Hot keys", strings.Join(parts, ", "))
 	}
-	if status.LastVerify == nil {
+	switch progress := status.Verification; {
+	case progress != nil:
+		add("Verify", sprintf("%s %d rows", formatBar(progress.Fraction), progress.RowCount))
+	case status.LastVerify == nil:
 		add("Verify", "not run")
-	} else {
+	default:
 		add("Verify", formatVerifySummary(status.LastVerify)+", "+formatSeconds(status.Time.Sub(status.LastVerify.Time).Seconds())+" ago")
 	}
 	add("Cutover", formatSafety(status.Cutover))

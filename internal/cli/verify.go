@@ -39,7 +39,7 @@ func (a *application) newVerifyCommand() *cobra.Command {
 func formatVerifyResult(result *admin.VerifyResult) string {
 	var lines []string
 	for _, difference := range result.Differences {
-		lines = append(lines, sprintf("%-12s key %q in %s on %s", difference.Kind, difference.Key, difference.Target, difference.Replica))
+		lines = append(lines, difference.String())
 	}
 	if omitted := result.DifferenceCount - int64(len(result.Differences)); omitted > 0 {
 		lines = append(lines, sprintf("... and %d more", omitted))

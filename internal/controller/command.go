@@ -30,6 +30,9 @@ type Command struct {
 	// StartGeneration voids the last verify and those in progress.
 	StartGeneration bool          `json:"start_generation,omitempty"`
 	RecordVerify    *VerifyRecord `json:"record_verify,omitempty"`
+	// BeginVerification starts the verification behind the copy, as a start does, unless there is a valid result.
+	BeginVerification  bool                `json:"begin_verification,omitempty"`
+	RecordVerification *VerificationRecord `json:"record_verification,omitempty"`
 
 	// AssignLeases maps leases to their new nodes.
 	AssignLeases map[string]string   `json:"assign_leases,omitempty"`
@@ -39,12 +42,6 @@ type Command struct {
 	SetWeights   *Weights            `json:"set_weights,omitempty"`
 	SetLagStarts *LagStarts          `json:"set_lag_starts,omitempty"`
 	RaiseEpochs  map[int]uint32      `json:"raise_epochs,omitempty"`
-}
-
-// VerifyRecord is the result of a verify that began in Generation.
-type VerifyRecord struct {
-	Generation uint64              `json:"generation"`
-	Summary    admin.VerifySummary `json:"summary"`
 }
 
 func (c *Command) applyOperation(state *State) (voidsVerify bool, err error) {
@@ -65,18 +62,18 @@ func (c *Command) apply(previous *State) (*State, error) {
 		state.RevisionJump = change.Jump{From: previous.Revision, To: state.Revision}
 	}
 	state.ClusterVersion = max(state.ClusterVersion, c.RaiseClusterVersion)
-	if c.RecordVerify != nil {
-		if err := state.CheckGeneration(c.RecordVerify.Generation); err != nil {
-			return nil, err
-		}
-		state.LastVerify = &c.RecordVerify.Summary
+	if err := c.applyVerifyRecords(state); err != nil {
+		return nil, err
 	}
 	voidsVerify, err := c.applyOperation(state)
 	if err != nil {
 		return nil, err
 	}
 	if c.StartGeneration || voidsVerify {
-		state.Generation, state.LastVerify = state.Generation+1, nil
+		state.voidVerify()
+	}
+	if c.BeginVerification || state.IsStarted && !previous.IsStarted {
+		state.beginVerification()
 	}
 	if c.SetStarted != nil {
 		state.IsStarted = *c.SetStarted

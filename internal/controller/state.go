@@ -13,6 +13,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/lifecycle"
+	"github.com/tablesplit/tablesplit/internal/verify"
 )
 
 // CoordinatorLease names the lease of the splitter that plans the copy.
@@ -55,6 +56,8 @@ type Intent struct {
 	// Generation rises whenever a sink's rows are discarded. A verify counts only for the generation in which it began.
 	Generation uint64               `json:"generation"`
 	LastVerify *admin.VerifySummary `json:"last_verify"`
+	// Verification is the progress of the verification behind the copy, or the details of LastVerify if that is its result.
+	Verification *verify.Checkpoint `json:"verification,omitempty"`
 }
 
 // IsPaused reports whether "copy" or the named sink is paused.

@@ -73,6 +73,8 @@ func suggestNextStep(status *admin.Status, state *controller.State) string {
 		return "Run `tablesplit resume " + strings.Join(state.Paused, "` and `tablesplit resume ") + "`."
 	case hasConflicts(status):
 		return "Change or delete one row of each conflict on its write side. The held rows then follow by themselves."
+	case state.IsVerifying():
+		return "Wait for the copy and its verification: `tablesplit wait --until ready`."
 	case !status.Copy.IsComplete:
 		return "Wait for the copy: `tablesplit wait --until copied`."
 	case status.Phase == admin.PhaseFinished:
@@ -91,6 +93,26 @@ func suggestNextStep(status *admin.Status, state *controller.State) string {
 		return "Run `tablesplit cutover` for the remaining shards, or `tablesplit rollback`."
 	default:
 		return "Run `tablesplit cutover --shards 0` as a canary, or `tablesplit cutover` for all."
+	}
+}
+
+// maxEstimatedFraction keeps a fraction that is based on the table's statistics below 100%.
+const maxEstimatedFraction = 0.99
+
+func addVerification(status *admin.Status, o *observation) {
+	if !o.State.IsVerifying() {
+		return
+	}
+	rowCount, tableRowCount := o.State.Verification.Findings.RowCount, int64(1)
+	for _, store := range o.stores {
+		tableRowCount = max(tableRowCount, store.statistics.RowCount)
+	}
+	fraction := min(float64(rowCount)/float64(tableRowCount), maxEstimatedFraction)
+	status.Verification = &admin.VerifyProgress{Fraction: fraction, RowCount: rowCount}
+	for _, result := range o.reports {
+		if result.VerificationError != "" {
+			addProblem(status, "the verification: %s", result.VerificationError)
+		}
 	}
 }
 

@@ -86,6 +86,8 @@ func (s *Service) checkIntent(state *controller.State, request admin.HandoffRequ
 		return failure.New(failure.Refused, "the split is finished")
 	case request.ToShards && state.GetOperation() != nil:
 		return state.CheckIdle()
+	case request.ToShards && state.IsVerifying():
+		return failure.New(failure.Refused, "a cutover needs a passed verify: run `tablesplit wait --until ready`")
 	case request.ToShards && state.LastVerify == nil:
 		return failure.New(failure.Refused, "a cutover needs a passed `tablesplit verify`")
 	case request.ToShards && !state.IsVerified():

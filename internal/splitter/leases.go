@@ -149,6 +149,7 @@ func (s *Service) renewLease(ctx context.Context, name string, term uint64) {
 func (s *Service) runCoordinator(ctx context.Context, topology *change.Topology) {
 	coordinator := backfill.NewCoordinator(backfill.Options{
 		Topology: topology, Execute: s.executeCopy, GetParallelism: s.tasks.getParallelism,
+		OnCopied:    s.verification.addCopiedRange,
 		IsPaused:    func(name string) bool { return s.getState().IsPaused(name) },
 		GetRowLimit: func() int { return int(s.getState().RowsPerSecondLimit) },
 		GetLag:      func() time.Duration { return s.measureLag(ctx) },
@@ -157,6 +158,9 @@ func (s *Service) runCoordinator(ctx context.Context, topology *change.Topology)
 	s.mutex.Lock()
 	s.coordinator = coordinator
 	s.mutex.Unlock()
+	var verification sync.WaitGroup
+	defer verification.Wait()
+	verification.Go(func() { s.verification.run(ctx, topology, coordinator) })
 	if err := coordinator.Run(ctx); ctx.Err() == nil {
 		s.Logger.Error("the copy stopped", "error", err)
 	}

@@ -22,9 +22,9 @@ func (s *Service) voidVerify(ctx context.Context, reason string) error {
 	return s.submit(ctx, controller.Command{StartGeneration: true}, s.NodeName, "void verify", reason)
 }
 
-// executeCopy voids the last verify before it refills a sink, whatever has emptied that (R13).
+// executeCopy voids the verify before it refills a verified range, whatever has emptied that (R13).
 func (s *Service) executeCopy(ctx context.Context, task backfill.Task) (backfill.Result, error) {
-	if task.Kind == backfill.TaskCopy && s.getState().LastVerify != nil {
+	if task.Kind == backfill.TaskCopy && s.verification.dependsOnRange(task.Range) {
 		names := strings.Join(slices.Sorted(maps.Keys(task.Targets)), ", ")
 		if err := s.voidVerify(ctx, "rows are copied again to "+names); err != nil {
 			return backfill.Result{}, err

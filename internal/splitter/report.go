@@ -27,12 +27,13 @@ type report struct {
 	// Revision is that of the node's controller.State.
 	Revision uint64          `json:"revision"`
 	Readers  []stream.Status `json:"readers"`
-	// Copy is set by the coordinator.
-	Copy *backfill.Progress `json:"copy"`
+	// Copy and VerificationError are set by the coordinator.
+	Copy              *backfill.Progress `json:"copy"`
+	VerificationError string             `json:"verification_error,omitempty"`
 }
 
 func (s *Service) serveReport(context.Context, string, admin.Empty) (*report, error) {
-	result := &report{Node: s.NodeName, Revision: s.getState().Revision}
+	result := &report{Node: s.NodeName, Revision: s.getState().Revision, VerificationError: s.verification.getLastError()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, reader := range s.readers {

@@ -52,7 +52,8 @@ type Hooks struct {
 // Service is the splitter role of one node.
 type Service struct {
 	Options
-	tasks *taskDispatcher
+	tasks        *taskDispatcher
+	verification *verificationRunner
 
 	mutex       sync.Mutex
 	readers     map[change.LogID]*stream.Reader
@@ -62,7 +63,7 @@ type Service struct {
 // New registers the splitter's methods. Run starts its leased work.
 func New(options Options, server *rpc.Server) *Service {
 	s := &Service{Options: options, readers: map[change.LogID]*stream.Reader{}}
-	s.tasks = newTaskDispatcher(s, server)
+	s.tasks, s.verification = newTaskDispatcher(s, server), &verificationRunner{service: s}
 	server.Handle(methodReport, rpc.RightNode, rpc.ServeJSON(s.serveReport))
 	server.Handle(controller.MethodReaderLoads, rpc.RightNode, rpc.ServeJSON(s.serveReaderLoads))
 	server.Handle(admin.MethodStatus, rpc.RightRead, rpc.ServeJSON(s.serveStatus))

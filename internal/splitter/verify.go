@@ -35,6 +35,8 @@ func (s *Service) runVerify(ctx context.Context, principal string, request admin
 	if err := refusePaused(state, s.Topology.Targets); err != nil {
 		return admin.VerifyResult{}, err
 	}
+	s.verification.commandCount.Add(1)
+	defer s.verification.commandCount.Add(-1)
 	var report verify.Report
 	err = s.runWhileValid(ctx, func(current *controller.State) error { return current.CheckGeneration(state.Generation) }, func(ctx context.Context) (err error) {
 		report, err = verify.Run(ctx, verify.Options{
@@ -50,18 +52,35 @@ func (s *Service) runVerify(ctx context.Context, principal string, request admin
 	if err != nil {
 		return admin.VerifyResult{}, err
 	}
-	result := admin.VerifyResult{Differences: []admin.Difference{}, VerifySummary: admin.VerifySummary{
-		Time: time.Now().UTC(), HasPassed: report.HasPassed(), RowCount: report.RowCount,
-		DifferenceCount: report.DifferenceCount, RepairedCount: report.RepairedCount, Seconds: report.Duration.Seconds(),
-	}}
-	for _, difference := range report.Differences {
-		result.Differences = append(result.Differences, admin.Difference{
-			Key: s.Schema.FormatKey(difference.Key), Target: difference.Target, Replica: difference.Replica, Kind: string(difference.Kind),
+	result := admin.VerifyResult{
+		VerifySummary: summarizeReport(report), Differences: s.convertDifferences(report.Differences),
+	}
+	record := &controller.VerifyRecord{Generation: state.Generation, Summary: result.VerifySummary}
+	detail := describeSummary(result.VerifySummary)
+	return result, s.submit(ctx, controller.Command{RecordVerify: record}, principal, "verify", detail)
+}
+
+func summarizeReport(report verify.Report) admin.VerifySummary {
+	return admin.VerifySummary{
+		Time: time.Now().UTC(), HasPassed: report.HasPassed(), Seconds: max(0, report.Duration.Seconds()),
+		RowCount: report.RowCount, DifferenceCount: report.DifferenceCount, RepairedCount: report.RepairedCount,
+	}
+}
+
+func describeSummary(summary admin.VerifySummary) string {
+	return fmt.Sprintf("%d rows, %d differences, %d repaired",
+		summary.RowCount, summary.DifferenceCount, summary.RepairedCount)
+}
+
+func (s *Service) convertDifferences(differences []verify.Difference) []admin.Difference {
+	converted := []admin.Difference{}
+	for _, difference := range differences {
+		converted = append(converted, admin.Difference{
+			Key: s.Schema.FormatKey(difference.Key), Kind: string(difference.Kind),
+			Target: difference.Target, Replica: difference.Replica,
 		})
 	}
-	record := controller.Command{RecordVerify: &controller.VerifyRecord{Generation: state.Generation, Summary: result.VerifySummary}}
-	detail := fmt.Sprintf("%d rows, %d differences, %d repaired", result.RowCount, result.DifferenceCount, result.RepairedCount)
-	return result, s.submit(ctx, record, principal, "verify", detail)
+	return converted
 }
 
 func refusePaused(state *controller.State, targets []change.Target) error {

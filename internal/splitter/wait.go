@@ -1,22 +1,25 @@
 package splitter
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/controller"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
-func (s *Service) serveWait(ctx context.Context, _ string, until admin.Condition) (admin.Empty, error) {
-	if until != admin.UntilCopied && until != admin.UntilCaughtUp {
-		return admin.Empty{}, failure.New(failure.Invalid, "the condition is %q, and must be copied or caught-up", until)
+func (s *Service) serveWait(ctx context.Context, principal string, until admin.Condition) (admin.Empty, error) {
+	if !until.IsValid() {
+		return admin.Empty{}, failure.New(failure.Invalid, "the condition is %q, and must be %s", until, admin.ConditionNames)
 	}
 	if err := s.waitUntilNoOperation(ctx); err != nil {
 		return admin.Empty{}, err
@@ -25,13 +28,74 @@ func (s *Service) serveWait(ctx context.Context, _ string, until admin.Condition
 		return admin.Empty{}, err
 	}
 	return admin.Empty{}, s.runWhileValid(ctx, refuseAborted, func(ctx context.Context) error {
-		if until == admin.UntilCaughtUp {
-			if err := s.waitUntilCaughtUp(ctx); err != nil {
-				return err
+		switch until {
+		case admin.UntilReady:
+			return s.waitUntilReady(ctx, principal)
+		case admin.UntilCaughtUp:
+			return s.waitUntilCaughtUp(ctx)
+		default:
+			return s.waitUntilCopied(ctx)
+		}
+	})
+}
+
+// waitUntilReady returns once a passed verify still counts after every sink has caught up.
+func (s *Service) waitUntilReady(ctx context.Context, principal string) error {
+	// A recovery that is over must void the last verify first.
+	s.newSupervisor().Settle(ctx)
+	for {
+		verified, err := s.waitUntilVerified(ctx, principal)
+		if err == nil {
+			err = s.waitUntilCopied(ctx)
+		}
+		if err == nil {
+			err = s.waitUntilCaughtUp(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		current, err := s.requireStarted(ctx)
+		if err != nil || current.IsVerified() && current.Generation == verified.Generation {
+			return err
+		}
+	}
+}
+
+// waitUntilVerified returns the first State with a passed verify. It starts a verification if the last one is void.
+func (s *Service) waitUntilVerified(ctx context.Context, principal string) (*controller.State, error) {
+	for {
+		state, changed := s.Controller.GetState()
+		switch {
+		case state.IsVerified():
+			return state, nil
+		case state.LastVerify != nil:
+			return nil, s.newDifferenceError(state)
+		case !state.IsVerifying():
+			err := s.Controller.Version().Require(clusterversion.V2, "a verification without `tablesplit verify`")
+			if err = cmp.Or(refuseAborted(state), err); err == nil {
+				err = s.submit(ctx, controller.Command{BeginVerification: true}, principal, "begin verify", "")
+			}
+			if err != nil {
+				return nil, err
 			}
 		}
-		return s.waitUntilCopied(ctx)
-	})
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *Service) newDifferenceError(state *controller.State) error {
+	var list strings.Builder
+	if state.Verification != nil {
+		for _, difference := range s.convertDifferences(state.Verification.Findings.Differences) {
+			list.WriteString("\n" + difference.String())
+		}
+	}
+	return failure.New(failure.Refused, "the last verify found %d differences: run `tablesplit verify --repair`%s",
+		state.LastVerify.DifferenceCount, &list)
 }
 
 func refuseAborted(state *controller.State) error {
@@ -68,8 +132,15 @@ func (s *Service) waitUntilCopied(ctx context.Context) error {
 	}
 }
 
-// waitUntilCaughtUp returns once every sink has passed what either side of each shard had at the call.
 func (s *Service) waitUntilCaughtUp(ctx context.Context) error {
+	if err := s.waitUntilHeadsPassed(ctx); err != nil {
+		return err
+	}
+	return s.waitUntilCopied(ctx)
+}
+
+// waitUntilHeadsPassed returns once every sink has passed what either side of each shard had at the call.
+func (s *Service) waitUntilHeadsPassed(ctx context.Context) error {
 	heads := make([]change.Version, s.Cluster.Shards)
 	var mutex sync.Mutex
 	stores := slices.DeleteFunc(slices.Clone(s.Topology.Targets), func(target change.Target) bool { return target.Log == change.NoLog })

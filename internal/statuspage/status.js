@@ -19,6 +19,7 @@
  * @property {?{name: string, alive: boolean}[]} nodes
  * @property {?{value: string, share: number}[]} hot_shard_keys
  * @property {?{time: string, passed: boolean, row_count: number, difference_count: number}} last_verify
+ * @property {?{row_count: number}} verification
  * @property {Safety} cutover
  * @property {Safety} rollback
  * @property {?string[]} problems
@@ -45,7 +46,7 @@ function renderStatus(status) {
   getElement("problems").hidden = !status.problems?.length;
   getElement("problems").replaceChildren(...(status.problems ?? []).map((problem) => createElement("li", {}, problem)));
   renderCopy(status);
-  renderVerify(status.last_verify);
+  renderVerify(status);
   renderSafety("cutover", status.cutover);
   renderSafety("rollback", status.rollback);
   renderShards(status.shards ?? []);
@@ -90,9 +91,10 @@ function renderVerdict(id, text, className, detail) {
   setText(`${id}-detail`, detail);
 }
 
-/** @param {Status["last_verify"]} verify */
-function renderVerify(verify) {
-  if (!verify) renderVerdict("verify", "None", "", "");
+/** @param {Status} status */
+function renderVerify({ last_verify: verify, verification }) {
+  if (verification) renderVerdict("verify", "Running", "", `${formatCount(verification.row_count)} rows`);
+  else if (!verify) renderVerdict("verify", "None", "", "");
   else if (verify.passed) renderVerdict("verify", "Passed", "good", `${formatCount(verify.row_count)} rows at ${formatTime(verify.time)}`);
   else renderVerdict("verify", "Failed", "bad", `${formatCount(verify.difference_count)} differences at ${formatTime(verify.time)}`);
 }

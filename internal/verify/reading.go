@@ -13,9 +13,9 @@ import (
 
 // A task that receives more fingerprints than these limits splits its range. They are variables for the tests.
 var (
-	maxOwnerFingerprints = 4 * rangeRowCount
+	maxOwnerFingerprints = 4 * MaxRangeRowCount
 	// Where rows are hot, every bucket differs on each of the eight other replicas.
-	maxReplicaFingerprints = 10 * rangeRowCount
+	maxReplicaFingerprints = 10 * MaxRangeRowCount
 )
 
 // bucketRowCount is the rows per digest. With 1% of the rows changed, 15% of the fingerprints are returned.

@@ -1,5 +1,5 @@
 // Package verify reads back what every replica of every sink stores, and compares it with the write side
-// while writes continue. Run coordinates and handles no rows; RunTask compares one key range on any node.
+// while writes continue. Run and Incremental coordinate and handle no rows; RunTask compares one key range on any node.
 package verify
 
 import (
@@ -23,10 +23,11 @@ import (
 const (
 	// MaxListedDifferences is the most differences that a Report or a Result lists. All are counted.
 	MaxListedDifferences = 1000
+	// MaxRangeRowCount is the rows for which a task's range is sized.
+	MaxRangeRowCount = 128 << 10
 
 	defaultTimeout    = 90 * time.Second
 	defaultRangeBytes = 128 << 20
-	rangeRowCount     = 128 << 10
 	// maxTaskCount bounds the concurrent tasks however many splitters there are. Each task scans its range on every
 	// replica of the total table, so more would only wait there, while rows change and attempts time out.
 	maxTaskCount = 16
@@ -83,7 +84,7 @@ func (f *Findings) add(other Findings) {
 	f.ReplicaRowCount += other.ReplicaRowCount
 	f.DifferenceCount += other.DifferenceCount
 	f.RepairedCount += other.RepairedCount
-	f.Differences = append(f.Differences, other.Differences...)
+	f.Differences = slices.Concat(f.Differences, other.Differences)
 	slices.SortFunc(f.Differences, func(a, b Difference) int {
 		if a.IsRepaired != b.IsRepaired {
 			if b.IsRepaired {
@@ -111,8 +112,10 @@ type coordinator struct {
 	// attemptCount is the attempts that are running.
 	attemptCount atomic.Int64
 
-	mutex  sync.Mutex
-	report Report
+	mutex sync.Mutex
+	// verified is the ranges that findings covers.
+	verified change.RangeSet
+	findings Findings
 	// pendingCount of rangeCount ranges are not compared yet.
 	rangeCount, pendingCount int
 }
@@ -120,7 +123,12 @@ type coordinator struct {
 // Run compares every replica of every target with the write side. Differences are in the Report, and are no error.
 // An error means that something could not be read, and the Report is then partial.
 func Run(ctx context.Context, options Options) (Report, error) {
-	start := time.Now()
+	start, c := time.Now(), newCoordinator(options)
+	err := c.verifyRemainder(ctx, context.Context.Err)
+	return Report{Findings: c.findings, Duration: time.Since(start)}, err
+}
+
+func newCoordinator(options Options) *coordinator {
 	c := &coordinator{Options: options}
 	// A task calls every replica of every target, so its duration grows with their number.
 	scale := time.Duration(max(1, len(c.Topology.Targets)/targetsPerTimeout))
@@ -132,34 +140,65 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	if c.Execute == nil {
 		c.Execute = func(ctx context.Context, task Task) (Result, error) { return RunTask(ctx, c.Topology, task) }
 	}
-	err := c.run(ctx)
-	c.report.Duration = time.Since(start)
-	return c.report, err
+	return c
 }
 
-func (c *coordinator) run(ctx context.Context) error {
-	var layout *rangejob.Layout
-	err := c.retry(ctx, func(ctx context.Context, _ time.Duration) error {
-		if err := c.checkComplete(ctx); err != nil {
-			return err
+func (c *coordinator) getProgress() (change.RangeSet, Findings) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.verified, c.findings
+}
+
+// verifyRemainder compares every key that is not verified yet. It calls beforeRange before each range.
+func (c *coordinator) verifyRemainder(ctx context.Context, beforeRange func(context.Context) error) error {
+	var ranges []change.KeyRange
+	err := c.retry(ctx, func(ctx context.Context, _ time.Duration) (err error) {
+		if err = c.checkComplete(ctx); err == nil {
+			ranges, err = c.splitRemainder(ctx)
 		}
-		owners, err := rangejob.FindOwners(ctx, c.Topology)
-		if err != nil {
-			return err
-		}
-		limits := rangejob.RangeLimits{MaxBytes: c.RangeBytes, MaxRowCount: rangeRowCount, Parallelism: min(c.Pacer.GetParallelism(), maxTaskCount)}
-		layout, err = rangejob.SplitTable(ctx, c.Topology, owners, limits)
 		return err
 	})
-	if err != nil {
+	if err != nil || len(ranges) == 0 {
 		return err
 	}
-	c.rangeCount, c.pendingCount = len(layout.Ranges), len(layout.Ranges)
-	if err := c.Pacer.ProcessRanges(ctx, interleaveRanges(layout.Ranges), maxTaskCount, c.verifyRange); err != nil {
+	c.rangeCount, c.pendingCount = len(ranges), len(ranges)
+	process := func(ctx context.Context, keyRange change.KeyRange) (remaining []change.KeyRange, err error) {
+		if err := beforeRange(ctx); err != nil {
+			return nil, err
+		}
+		err = c.retry(ctx, func(ctx context.Context, timeout time.Duration) (err error) {
+			remaining, err = c.verifyRange(ctx, keyRange, timeout)
+			return err
+		})
+		return remaining, err
+	}
+	if err := c.Pacer.ProcessRanges(ctx, interleaveRanges(ranges), maxTaskCount, process); err != nil {
 		return err
 	}
 	// A sink that lost its rows after their range was compared must not pass.
 	return c.checkCompleteOnce(ctx)
+}
+
+// splitRemainder returns the keys that are not verified, in ranges of a task's size.
+func (c *coordinator) splitRemainder(ctx context.Context) (ranges []change.KeyRange, err error) {
+	verified, _ := c.getProgress()
+	if verified.Covers(change.KeyRange{}) {
+		return nil, nil
+	}
+	owners, err := rangejob.FindOwners(ctx, c.Topology)
+	if err != nil {
+		return nil, err
+	}
+	layout, err := rangejob.SplitTable(ctx, c.Topology, owners, rangejob.RangeLimits{
+		MaxBytes: c.RangeBytes, MaxRowCount: MaxRangeRowCount, Parallelism: min(c.Pacer.GetParallelism(), maxTaskCount),
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, keyRange := range layout.Ranges {
+		ranges = append(ranges, verified.FindMissing(keyRange)...)
+	}
+	return ranges, nil
 }
 
 // interleaveRanges returns ranges in the bit-reversed order of their indexes, except that the unbounded one stays last.
@@ -193,27 +232,41 @@ func (c *coordinator) checkComplete(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (c *coordinator) verifyRange(ctx context.Context, keyRange change.KeyRange) ([]change.KeyRange, error) {
-	var result Result
-	err := c.retry(ctx, func(ctx context.Context, timeout time.Duration) (err error) {
-		result, err = c.Execute(ctx, Task{
-			Range: keyRange, Repair: c.Repair, Timeout: timeout, Generation: c.Topology.Generation,
-		})
-		return err
-	})
+// verifyRange runs one task, and returns the parts of keyRange that it left.
+func (c *coordinator) verifyRange(
+	ctx context.Context, keyRange change.KeyRange, timeout time.Duration,
+) ([]change.KeyRange, error) {
+	task := Task{Range: keyRange, Repair: c.Repair, Timeout: timeout, Generation: c.Topology.Generation}
+	result, err := c.Execute(ctx, task)
 	if err != nil {
 		return nil, err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.report.add(result.Findings)
+	if c.findings.add(result.Findings); len(result.Remaining) == 0 {
+		c.verified = c.verified.Add(keyRange)
+	}
 	c.rangeCount += len(result.Remaining)
 	c.pendingCount += len(result.Remaining) - 1
 	if c.OnProgress != nil {
 		fraction := 1 - float64(c.pendingCount)/float64(c.rangeCount)
-		c.OnProgress(Progress{Fraction: fraction, RowCount: c.report.RowCount, DifferenceCount: c.report.DifferenceCount})
+		c.OnProgress(Progress{Fraction: fraction, RowCount: c.findings.RowCount, DifferenceCount: c.findings.DifferenceCount})
 	}
 	return result.Remaining, nil
+}
+
+// runAttempt calls attempt with the current timeout, up to maxTimeout, and doubles a timeout that it exceeds.
+func (c *coordinator) runAttempt(
+	ctx context.Context, maxTimeout time.Duration, attempt func(ctx context.Context, timeout time.Duration) error,
+) error {
+	start, timeout := time.Now(), min(time.Duration(c.attemptTimeout.Load()), maxTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout+executeMargin)
+	defer cancel()
+	err := attempt(ctx, timeout)
+	if err != nil && time.Since(start) >= timeout {
+		c.attemptTimeout.CompareAndSwap(int64(timeout), int64(2*timeout))
+	}
+	return err
 }
 
 // waitForPacer adds one to attemptCount once the pacer's limit allows it. Ranges that started under a higher limit
@@ -239,13 +292,9 @@ func (c *coordinator) retry(ctx context.Context, attempt func(ctx context.Contex
 		if err := c.waitForPacer(ctx); err != nil {
 			return err
 		}
-		start := time.Now()
-		deadline = deadline.Add(start.Sub(queued))
-		timeout := min(time.Duration(c.attemptTimeout.Load()), max(time.Until(deadline), min(firstAttemptTimeout, c.Timeout)))
-		attemptContext, cancel := context.WithTimeout(ctx, timeout+executeMargin)
-		err := attempt(attemptContext, timeout)
+		deadline = deadline.Add(time.Since(queued))
+		err := c.runAttempt(ctx, max(time.Until(deadline), min(firstAttemptTimeout, c.Timeout)), attempt)
 		c.attemptCount.Add(-1)
-		cancel()
 		switch {
 		case err == nil:
 			return nil
@@ -253,8 +302,6 @@ func (c *coordinator) retry(ctx context.Context, attempt func(ctx context.Contex
 			return ctx.Err()
 		case time.Now().After(deadline):
 			return fmt.Errorf("verify did not finish, after retrying for %s: %w", c.Timeout, err)
-		case time.Since(start) >= timeout:
-			c.attemptTimeout.CompareAndSwap(int64(timeout), int64(2*timeout))
 		}
 		if err := wait.SleepOrFail(ctx, delay); err != nil {
 			return err

@@ -1,0 +1,214 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/wait"
+)
+
+const (
+	checkpointInterval = 2 * time.Second
+	// maxCheckpointDifferences keeps a Checkpoint small, because the controller sends it to every node.
+	maxCheckpointDifferences = 20
+	conditionPollInterval    = 20 * time.Millisecond
+)
+
+// Checkpoint is the durable progress of an Incremental.
+type Checkpoint struct {
+	// Verified is the ranges that Findings covers.
+	Verified  change.RangeSet `json:"verified,omitempty"`
+	Findings  Findings        `json:"findings,omitzero"`
+	StartTime time.Time       `json:"start_time,omitzero"`
+}
+
+// IncrementalOptions configures an Incremental. Its own fields are all required.
+type IncrementalOptions struct {
+	Options
+	// Checkpoint is the last one that was saved, or the zero value.
+	Checkpoint Checkpoint
+	// SaveCheckpoint is called with the new progress once per checkpointInterval, until it succeeds.
+	SaveCheckpoint func(context.Context, Checkpoint) error
+	// IsCopyIdle reports whether the copy runs no task, and saw every sink complete at its last poll.
+	IsCopyIdle func() bool
+	// IsPaused prevents new tasks.
+	IsPaused func() bool
+}
+
+// Incremental is the verification that runs behind the copy, while the owner still has each range in memory.
+// It runs the tasks of Run, and takes nothing from the copy but key ranges. The ranges that fail or that it is not
+// told about wait for the end of the copy, so an unreachable replica does not stop that.
+type Incremental struct {
+	options     IncrementalOptions
+	coordinator *coordinator
+	// copiedRanges is unbuffered. stopped is closed when nothing receives from it any more.
+	copiedRanges chan change.KeyRange
+	stopped      chan struct{}
+
+	mutex sync.Mutex
+	// attempted is the ranges that a task may have read.
+	attempted                  change.RangeSet
+	runningCount, successCount int
+	// lastErr is the error of the last task that ended.
+	lastErr error
+}
+
+// NewIncremental returns an Incremental that does nothing until Run.
+func NewIncremental(options IncrementalOptions) *Incremental {
+	if options.Checkpoint.StartTime.IsZero() {
+		options.Checkpoint.StartTime = time.Now().UTC()
+	}
+	c := newCoordinator(options.Options)
+	c.verified, c.findings = options.Checkpoint.Verified, options.Checkpoint.Findings
+	v := &Incremental{
+		options: options, coordinator: c, attempted: c.verified,
+		copiedRanges: make(chan change.KeyRange), stopped: make(chan struct{}),
+	}
+	execute := c.Execute
+	c.Execute = func(ctx context.Context, task Task) (Result, error) {
+		v.recordTaskStart(task.Range)
+		result, err := execute(ctx, task)
+		v.recordTaskEnd(err)
+		return result, err
+	}
+	return v
+}
+
+func (v *Incremental) recordTaskStart(keyRange change.KeyRange) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.attempted, v.runningCount = v.attempted.Add(keyRange), v.runningCount+1
+}
+
+func (v *Incremental) recordTaskEnd(err error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.runningCount, v.lastErr = v.runningCount-1, err; err == nil {
+		v.successCount++
+	}
+}
+
+// HasAttempted reports whether the result may depend on what a sink has held in keyRange.
+// The caller must void the verification before it copies such a range again (R13).
+func (v *Incremental) HasAttempted(keyRange change.KeyRange) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.attempted.Overlaps(keyRange)
+}
+
+// GetLastError returns the failure that is being retried, or nil.
+func (v *Incremental) GetLastError() error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.lastErr
+}
+
+// AddCopiedRange starts a task for a range that every sink holds durably. It waits for a free worker, so that the
+// copy cannot run ahead. While tasks fail or hang, it waits for none and lets only one run at a time.
+func (v *Incremental) AddCopiedRange(ctx context.Context, keyRange change.KeyRange) {
+	for previousSuccessCount := -1; !v.options.IsPaused(); {
+		v.mutex.Lock()
+		if v.successCount == previousSuccessCount && v.lastErr == nil {
+			v.lastErr = fmt.Errorf("no task has ended for %s", rangejob.CallTimeout)
+		}
+		isFailing := v.lastErr != nil && v.runningCount > 0
+		previousSuccessCount = v.successCount
+		v.mutex.Unlock()
+		if isFailing {
+			return
+		}
+		select {
+		case <-time.After(rangejob.CallTimeout):
+			continue
+		case v.copiedRanges <- keyRange:
+		case <-v.stopped:
+		case <-ctx.Done():
+		}
+		return
+	}
+}
+
+// Run returns the final Checkpoint once every key is verified, or the error of ctx. It retries every failure.
+func (v *Incremental) Run(ctx context.Context) (Checkpoint, error) {
+	var saver sync.WaitGroup
+	defer saver.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	saver.Go(func() { v.saveCheckpoints(ctx) })
+	v.followCopy(ctx)
+	for ctx.Err() == nil {
+		err := v.coordinator.verifyRemainder(ctx, func(ctx context.Context) error {
+			return waitUntil(ctx, func() bool { return !v.options.IsPaused() })
+		})
+		if err == nil {
+			return v.getCheckpoint(), nil
+		}
+		wait.Sleep(ctx, retryDelay)
+	}
+	return Checkpoint{}, ctx.Err()
+}
+
+// followCopy verifies the ranges of AddCopiedRange until the copy is complete.
+func (v *Incremental) followCopy(ctx context.Context) {
+	var workers sync.WaitGroup
+	for range maxTaskCount {
+		workers.Go(func() {
+			for {
+				select {
+				case keyRange := <-v.copiedRanges:
+					_ = v.verifyOnce(ctx, keyRange) // verifyRemainder repeats a range that failed.
+				case <-v.stopped:
+					return
+				}
+			}
+		})
+	}
+	// The copy's last poll can precede a reset.
+	for waitUntil(ctx, v.options.IsCopyIdle) == nil && v.coordinator.checkCompleteOnce(ctx) != nil {
+		wait.Sleep(ctx, retryDelay)
+	}
+	close(v.stopped)
+	workers.Wait()
+}
+
+func (v *Incremental) verifyOnce(ctx context.Context, keyRange change.KeyRange) error {
+	var remaining []change.KeyRange
+	c := v.coordinator
+	err := c.runAttempt(ctx, c.Timeout, func(ctx context.Context, timeout time.Duration) (err error) {
+		remaining, err = c.verifyRange(ctx, keyRange, timeout)
+		return err
+	})
+	for _, part := range remaining {
+		err = errors.Join(err, v.verifyOnce(ctx, part))
+	}
+	return err
+}
+
+func (v *Incremental) getCheckpoint() Checkpoint {
+	verified, findings := v.coordinator.getProgress()
+	findings.Differences = findings.Differences[:min(len(findings.Differences), maxCheckpointDifferences)]
+	return Checkpoint{Verified: verified, Findings: findings, StartTime: v.options.Checkpoint.StartTime}
+}
+
+func (v *Incremental) saveCheckpoints(ctx context.Context) {
+	for saved := v.options.Checkpoint.Verified; wait.Sleep(ctx, checkpointInterval); {
+		checkpoint := v.getCheckpoint()
+		isUnsaved := func(keyRange change.KeyRange) bool { return !saved.Covers(keyRange) }
+		if slices.ContainsFunc(checkpoint.Verified, isUnsaved) && v.options.SaveCheckpoint(ctx, checkpoint) == nil {
+			saved = checkpoint.Verified
+		}
+	}
+}
+
+func waitUntil(ctx context.Context, condition func() bool) error {
+	for ctx.Err() == nil && !condition() {
+		wait.Sleep(ctx, conditionPollInterval)
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,58 @@
+package operator
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/localcluster"
+)
+
+func (s *session) assertVerifiedRowCount(expected int64) {
+	s.Helper()
+	s.run(0, "is ready", "wait --until ready")
+	if summary := s.getStatus().LastVerify; summary == nil || !summary.HasPassed || summary.RowCount != expected {
+		s.Fatalf("the last verify is %+v, expected a passed one of %d rows", summary, expected)
+	}
+}
+
+func TestVerificationFollowsTheCopyAndSurvivesARestart(t *testing.T) {
+	const rowCount = 40000
+	s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 4}})
+	s.runCommands("import "+s.writeRows(rowCount), "throttle --rows-per-second 200", "start")
+	getVerifiedRowCount := func() int64 { return s.getStatus().Verification.RowCount }
+	s.waitUntil("rows are verified during the copy", func() bool { return getVerifiedRowCount() > 0 })
+	s.run(1, "wait --until ready", "cutover")
+	s.runCommands("pause copy")
+	savedRowCount := getVerifiedRowCount()
+	s.killRole(config.RoleSplitter)()
+	if actual := getVerifiedRowCount(); actual < savedRowCount {
+		t.Fatalf("%d rows are verified after the restart, expected at least %d", actual, savedRowCount)
+	}
+	s.runCommands("resume copy", "throttle --rows-per-second 0")
+	s.assertVerifiedRowCount(rowCount)
+	if audit := s.run(0, "", "audit"); strings.Contains(audit, "void verify") {
+		t.Fatalf("the verification started again:\n%s", audit)
+	}
+
+	s.runCommands("rebuild shard/1")
+	s.run(1, "needs a passed", "cutover")
+	if phase := s.getStatus().Phase; phase != admin.PhaseCopied {
+		t.Fatalf("the phase after a rebuild is %s, expected %s", phase, admin.PhaseCopied)
+	}
+	s.assertVerifiedRowCount(rowCount)
+	s.runCommands("cutover")
+}
+
+func TestPostgreSQLSplitIsReadyWithoutAVerifyCommand(t *testing.T) {
+	s, source, shards := startSessionOnPostgreSQL(t)
+	s.runCommands("start")
+	s.assertVerifiedRowCount(100)
+	source.assertValue("SELECT count(*) FROM shipments", "100")
+	s.runCommands("rebuild search")
+	// A rewrite of the table fires no trigger, so the fence does not refuse it.
+	shards[0].runSQL("ALTER TABLE shipments ALTER status TYPE text USING 'damaged'")
+	s.run(1, "in shard/0 on primary", "wait --until ready")
+	s.run(1, "found differences", "cutover")
+}
