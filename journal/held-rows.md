@@ -41,3 +41,7 @@ The wait and the lock apply only to a table with several shards and a deferrable
 | Found | Cause |
 |---|---|
 | An `xml` fragment stopped the stream | The sink's database had `xmloption = document`. Sessions now set it. |
+| "replication message not supported" stopped a stream for good, in 1 of 100 seeds | PostgreSQL 18.6 sends Stream Abort under protocol 1, for a subtransaction of an aborted transaction that exceeds `logical_decoding_work_mem`. The first guess, a large subtransaction, did not reproduce it: the parent has to be the large one. |
+| A column named `größe` in a LATIN1 database was refused | The connection that derives the schema did not set `client_encoding`. |
+| The copy never completed, with a virtual column, TOAST values and savepoints | Each such update dropped the slot. |
+| The server crashed in `pg_create_logical_replication_slot` | The same Stream Abort. A core dump showed `pgoutput_stream_abort` calling a null write callback. Slot creation now raises `logical_decoding_work_mem` to 1 GB. No limit at all would trade the crash for running out of memory under a bulk load. |
