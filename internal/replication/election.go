@@ -29,6 +29,9 @@ type election struct {
 	// candidacyCount is the number of terms started since a leader was last known.
 	candidacyCount int64
 	candidacyTime  time.Time
+	// earlyPreVote arrived at earlyPreVoteTick, while the replica still followed a leader.
+	earlyPreVote     *pb.Message
+	earlyPreVoteTick int64
 }
 
 func (r *replica) handleTick() {
@@ -44,10 +47,7 @@ func (r *replica) handleTick() {
 		}
 	default:
 		r.tickRecovery()
-		if !r.isStopped && r.mayCampaign() && r.loop.tick >= r.election.campaignTick && r.membership.isVoter(r.host.options.NodeName) {
-			r.election.campaignTick = r.loop.tick + 2 + rand.Int64N(3)
-			r.stepLocal(pb.MsgHup)
-		}
+		r.campaignIfDue()
 	}
 	if r.isStopped {
 		return
@@ -67,15 +67,30 @@ func (r *replica) handleTick() {
 	}
 }
 
+func (r *replica) campaignIfDue() {
+	isDue := !r.isStopped && r.loop.tick >= r.election.campaignTick
+	if isDue && r.mayCampaign() && r.membership.isVoter(r.host.options.NodeName) {
+		r.election.campaignTick = r.loop.tick + 2 + rand.Int64N(3)
+		r.stepLocal(pb.MsgHup)
+	}
+}
+
 func (r *replica) toleratesSilence(p *peer, silentTicks int64) bool {
 	isLinkIntact := r.host.options.IsLinkIntact
 	return isLinkIntact != nil && silentTicks < intactLinkTicks && isLinkIntact(p.name)
 }
 
 // forgetLeader lets the replica vote for another node, and schedules its own campaign.
+// The first voter in order of preference campaigns at once.
 func (r *replica) forgetLeader() {
 	r.stepLocal(pb.MsgForgetLeader)
 	r.scheduleFirstCampaign(r.leader)
+	r.election.campaignTick--
+	if early := r.election.earlyPreVote; early != nil && r.loop.tick-r.election.earlyPreVoteTick <= pingTicks {
+		r.answerPreVote(early)
+	}
+	r.election.earlyPreVote = nil
+	r.campaignIfDue()
 }
 
 // scheduleFirstCampaign ranks this node among the voters other than failed, which may be nil.
@@ -88,7 +103,7 @@ func (r *replica) scheduleFirstCampaign(failed *peer) {
 		if member.Node == r.host.options.NodeName {
 			break
 		}
-		if !member.Learner && (failed == nil || member.Node != failed.name) {
+		if other := r.findMember(r.loop.getPeer(member.Node)); !member.Learner && other.peer != failed && !other.isRestoring {
 			r.election.campaignTick += campaignStaggerTicks
 		}
 	}
@@ -105,9 +120,26 @@ func (r *replica) handleVoteRequest(m *pb.Message) {
 	if (entryID{term: m.GetLogTerm(), index: m.GetIndex()}).isBefore(r.recovery.bound) {
 		return
 	}
+	switch {
+	case m.GetType() == pb.MsgVote:
+		if r.step(m); r.raft.BasicStatus().GetVote() == m.GetFrom() {
+			r.postponeCampaign()
+		}
+	case r.raft.BasicStatus().Lead == raft.None:
+		r.answerPreVote(m)
+	default:
+		r.election.earlyPreVote, r.election.earlyPreVoteTick = m, r.loop.tick
+		r.step(m)
+	}
+}
+
+// answerPreVote runs without a leader. If the sender cannot win for lack of entries, this replica campaigns at once.
+func (r *replica) answerPreVote(m *pb.Message) {
 	r.step(m)
-	if m.GetType() == pb.MsgVote && r.raft.BasicStatus().GetVote() == m.GetFrom() {
-		r.postponeCampaign()
+	hasLongerLog := entryID{term: m.GetLogTerm(), index: m.GetIndex()}.isBefore(r.log.getLastID())
+	if hasLongerLog && r.raft.BasicStatus().RaftState == raft.StateFollower && r.election.candidacyCount == 0 {
+		r.election.campaignTick = r.loop.tick
+		r.campaignIfDue()
 	}
 }
 
@@ -127,6 +159,7 @@ func (r *replica) handleRoleChange(state raft.StateType, leaderID uint64) {
 		r.postponeCampaign()
 	case r.leader != nil:
 		r.election.candidacyCount, r.election.leaderContactTick = 0, r.loop.tick
+		r.host.watchForExit(r.leader)
 		if r.recovery.isTrusted {
 			clear(r.recovery.replies)
 		}

@@ -50,6 +50,7 @@ type Host struct {
 	pendingBytes atomic.Int64
 	isDraining   atomic.Bool
 	peersByName  sync.Map
+	watchedPeers sync.Map
 
 	groupsMutex sync.RWMutex
 	groups      map[uint32]*Group
@@ -156,6 +157,7 @@ func (h *Host) registerHandlers() {
 	server.Handle(methodOfferSnapshot, rpc.RightNode, h.handleOfferSnapshot)
 	server.HandleStream(methodFetchSnapshot, rpc.RightNode, h.handleFetchSnapshot)
 	server.Handle(methodFetchBase, rpc.RightNode, h.handleFetchBase)
+	server.Handle(methodWatch, rpc.RightNode, handleWatch)
 	h.registerDonorHandlers()
 	server.Handle(MethodStatus, rpc.RightAdmin, h.handleStatus)
 	server.Handle(MethodChangeMembers, rpc.RightNode, h.handleChangeMembers)
