@@ -44,6 +44,15 @@ func (r *replica) chooseBase(follower *peer) uint64 {
 	return index
 }
 
+// mustKeepState reports whether member has to wait for another voter's restore. Its state and that voter's log
+// may be the only copy beside this one.
+func (r *replica) mustKeepState(member *remoteMember) bool {
+	hasState := !member.Learner && !member.isRestoring && member.appliedIndex > bootstrapID.index
+	return hasState && r.group.canRestoreIncrementally() && slices.ContainsFunc(r.others, func(other *remoteMember) bool {
+		return other != member && !other.Learner && other.peer.isLive() && (other.isRestoring || other.isReceivingSnapshot)
+	})
+}
+
 // isFarBehind reports whether member needs more than Options.MaxLagBytes to reach the commit index.
 // The entries of other groups count too, since they share the connection.
 func (r *replica) isFarBehind(member *remoteMember) bool {
@@ -91,7 +100,7 @@ func (r *replica) unblockCommits() {
 }
 
 // assessRedundancy finds the entries that restoring members need not keep. It also stops proposals while
-// the other voters are all restoring, because an acknowledged write would then depend on this disk alone.
+// the other voters all need a restore, because an acknowledged write would then depend on this disk alone.
 func (r *replica) assessRedundancy() {
 	lead := &r.leadership
 	lead.redundantIndex = 0
@@ -104,7 +113,8 @@ func (r *replica) assessRedundancy() {
 		matches = append(matches, lead.ownMatch)
 	}
 	for _, member := range r.others {
-		if !member.Learner && !member.isRestoring {
+		needsRestore := member.isFollowing && member.probeIndex < r.log.base.index
+		if !member.Learner && !member.isRestoring && !needsRestore {
 			matches = append(matches, member.match)
 		}
 	}

@@ -104,13 +104,45 @@ func TestGroupServesThroughRestartsDuringARestore(t *testing.T) {
 	c.requireConvergence(testGroup, c.Nodes...)
 }
 
+func (c testCluster) waitForRefusal() {
+	c.t.Helper()
+	c.WaitUntil("the leader refuses writes", func() bool {
+		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+		defer cancel()
+		_, err := c.Nodes[0].Group(testGroup).Propose(ctx, []byte("k=early"))
+		return err != nil && strings.Contains(err.Error(), "until a second replica is restored")
+	})
+}
+
 func TestOnlyCompleteReplicaAcceptsNoWrite(t *testing.T) {
 	t.Parallel()
 	c, isStalled := startStalledRestores(t, 2)
-	c.WaitUntil("the leader refuses writes", func() bool {
-		_, err := c.Nodes[0].Group(testGroup).Propose(t.Context(), []byte("k=early"))
-		return err != nil && strings.Contains(err.Error(), "until a second replica is restored")
+	c.waitForRefusal()
+	isStalled.Store(false)
+	c.write(testGroup, "k", "late")
+	c.requireConvergence(testGroup, c.Nodes...)
+}
+
+func TestOutdatedReplicaKeepsItsStateWhileAnotherIsRestored(t *testing.T) {
+	t.Parallel()
+	c, isStalled := startStalledRestores(t, 1)
+	if err := c.Nodes[1].Group(testGroup).StateMachine().(stalledRestoreMachine).Flush(); err != nil {
+		t.Fatal(err)
+	}
+	oldDisk, oldIndex := c.Nodes[1].CopyDisk(), getStatus(c.Nodes[0]).LastIndex
+	c.WaitUntil("the leader compacts past the old disk", func() bool {
+		c.fillLog(testGroup, 20)
+		return getStatus(c.Nodes[0]).FirstIndex > oldIndex+1
 	})
+	c.Nodes[1].Stop()
+	c.Nodes[1].FS = oldDisk
+	c.Nodes[1].Start()
+	c.waitForRefusal()
+	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if getStatus(c.Nodes[1]).Restoring {
+			t.Fatal("n1 started a restore while n2 is partial")
+		}
+	}
 	isStalled.Store(false)
 	c.write(testGroup, "k", "late")
 	c.requireConvergence(testGroup, c.Nodes...)

@@ -49,7 +49,7 @@ func (r *replica) offerSnapshot(to *peer) {
 	if member == nil || member.isReceivingSnapshot {
 		return
 	}
-	if r.log.isRestoring {
+	if r.log.isRestoring || r.mustKeepState(member) {
 		r.raft.ReportSnapshot(to.id, raft.SnapshotFailure)
 		return
 	}
@@ -67,6 +67,7 @@ func (r *replica) offerSnapshot(to *peer) {
 		}
 		r.loop.postCall(func() {
 			member.isReceivingSnapshot = false
+			member.isRestoring = member.isRestoring || status == raft.SnapshotFinish && g.canRestoreIncrementally()
 			r.raft.ReportSnapshot(to.id, status)
 			r.markDirty()
 		})

@@ -266,3 +266,53 @@ func TestAbsenceBeyondTheLogCostsOnlyTheChangedRows(t *testing.T) {
 			byteCount, rangeCount, c.writtenBytes.Load())
 	}
 }
+
+// steadyDonor is a replication.Donor without summaries.
+type steadyDonor struct {
+	replication.Export
+	roundDuration time.Duration
+}
+
+func (steadyDonor) NodeName() string { return "donor" }
+
+func (d steadyDonor) RoundDuration() time.Duration { return d.roundDuration }
+
+func (d steadyDonor) Fetch(ctx context.Context, request []byte, receive func([]byte) error) error {
+	return d.Serve(ctx, request, func(item []byte) error { return receive(bytes.Clone(item)) })
+}
+
+func (steadyDonor) ReadSummary(context.Context, uint64) ([]byte, uint64, error) {
+	return nil, 0, failure.New(failure.Truncated, "the summary is deleted")
+}
+
+func (r *testReplica) measureDiskBytes() (byteCount int64) {
+	for _, file := range r.engine.listLayerFiles() {
+		byteCount += file.info.Size()
+	}
+	return byteCount
+}
+
+func TestRebuildFreesTheOutdatedRowsAtItsStart(t *testing.T) {
+	t.Parallel()
+	replica, donor := startReplica(t, change.TotalLog), startReplica(t, change.TotalLog)
+	random := rand.New(rand.NewPCG(4, 4))
+	for id := range int64(rebuildRowCount) {
+		entry := newWriteEntry(0, &change.Write{Operation: change.OperationPut, Key: newKey(0, id), Value: generateValue(random)})
+		if donor.mustApply(entry); id < rebuildRowCount-1 {
+			replica.mustApply(entry)
+		}
+	}
+	replica.flush()
+	fullBytes := replica.measureDiskBytes()
+	opened, err := donor.OpenExport()
+	requireNoError(t, err)
+	defer closeQuietly(opened)
+	requireNoError(t, replica.RunRestoreRound(t.Context(), steadyDonor{opened, 0}))
+	for deadline := time.Now().Add(time.Minute); replica.measureDiskBytes() > fullBytes/4; time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the replica has %d bytes after one range, and had %d when it was complete", replica.measureDiskBytes(), fullBytes)
+		}
+	}
+	requireNoError(t, replica.RunRestoreRound(t.Context(), steadyDonor{opened, time.Hour}))
+	assertEqualRows(t, replica.listRows(), donor.listRows())
+}
