@@ -10,7 +10,7 @@ linters:
     depguard:
       rules:
         protocol:
-          files: ["**/internal/{change,clusterversion,stream,backfill,verify,handoff,lifecycle,recovery,rangejob,failure,mutation,priority,wait,wire}/*.go", "!$test"]
+          files: ["**/internal/{change,clusterversion,stream,backfill,verify,handoff,lifecycle,recovery,rangejob,failure,mutation,admission,wait,wire}/*.go", "!$test"]
           # An allow-list also excludes a new store, and a package that imports one.
           list-mode: lax
           allow:
@@ -21,7 +21,7 @@ linters:
             - github.com/tablesplit/tablesplit/internal/recovery$
             - github.com/tablesplit/tablesplit/internal/failure$
             - github.com/tablesplit/tablesplit/internal/mutation$
-            - github.com/tablesplit/tablesplit/internal/priority$
+            - github.com/tablesplit/tablesplit/internal/admission$
             - github.com/tablesplit/tablesplit/internal/wait$
             - github.com/tablesplit/tablesplit/internal/wire$
           deny:

@@ -59,6 +59,9 @@ func (m *peerMonitor) poll(ctx context.Context, activity Activity) (isServing bo
 	m.mutex.Lock()
 	m.callStart = start
 	m.mutex.Unlock()
+	if !m.IsAffected {
+		activity = Idle
+	}
 	reply, err := m.Call(ctx, []byte{byte(activity)})
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -75,9 +75,12 @@ func (w *Work) Wait(block func() error) error {
 	return w.acquireSlot()
 }
 
-// WrapSender returns send with Wait and AdmitTransfer around each message.
+// WrapSender returns send with Yield, Wait and AdmitTransfer for each message.
 func (w *Work) WrapSender(send func([]byte) error) func([]byte) error {
 	return func(message []byte) error {
+		if err := w.Yield(); err != nil {
+			return err
+		}
 		return w.Wait(func() error {
 			if err := AdmitTransfer(w.ctx, w.ticket.class, len(message)); err != nil {
 				return err

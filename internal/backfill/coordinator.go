@@ -82,7 +82,7 @@ func NewCoordinator(options Options) *Coordinator {
 	if options.GetRowLimit == nil {
 		options.GetRowLimit = func() int { return 0 }
 	}
-	pacer := rangejob.NewPacer(options.Topology, options.GetParallelism, options.GetLag)
+	pacer := rangejob.NewPacer(options.GetParallelism, options.GetLag)
 	pacer.Logger = options.Logger
 	return &Coordinator{
 		options:  options,
@@ -94,7 +94,7 @@ func NewCoordinator(options Options) *Coordinator {
 	}
 }
 
-// GetPacer returns the copy's Pacer, for a verify that follows it.
+// GetPacer returns the copy's Pacer, so that a verify has the same parallelism and lag.
 func (c *Coordinator) GetPacer() *rangejob.Pacer { return c.pacer }
 
 // GetProgress returns the progress as of the last poll of the sinks. It does not block.

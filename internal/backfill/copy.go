@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
 	"github.com/tablesplit/tablesplit/internal/verify"
 	"github.com/tablesplit/tablesplit/internal/wait"
@@ -39,10 +39,12 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 		}
 	}()
 	result := Result{ShardRowCounts: make([]int64, len(task.Owners))}
-	var yielder priority.Yielder
+	work := admission.NewWork(ctx, admission.Bulk)
 	addRows := func(rows []change.Row) error {
 		for i := range rows {
-			yielder.AddRow()
+			if err := work.AddRow(); err != nil {
+				return err
+			}
 			row := &rows[i]
 			if result.RowCount++; result.RowCount%sampleInterval == 0 {
 				result.SampleKeys = append(result.SampleKeys, bytes.Clone(row.Key))
@@ -57,7 +59,13 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 		}
 		return nil
 	}
-	scanned, err := readRange(ctx, topology, task, addRows)
+	scanned, err := readRange(ctx, topology, task, func(rows []change.Row) error {
+		previousBytes := result.ByteCount
+		if err := work.Run(func() error { return addRows(rows) }); err != nil {
+			return err
+		}
+		return admission.AdmitTransfer(ctx, admission.Bulk, int(result.ByteCount-previousBytes))
+	})
 	if err != nil {
 		return Result{}, err
 	}
@@ -74,19 +82,16 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 	return result, nil
 }
 
-// readRange is scanOwners as bulk work. For a refill, it fails if the scanned replica's peers contradict it.
+// readRange is scanOwners. For a refill, it also fails if the scanned replica's peers contradict it.
 func readRange(
 	ctx context.Context, topology *change.Topology, task Task, receive func([]change.Row) error,
 ) (scanned change.ScanResult, err error) {
 	check := verify.NewScanCheck(topology, task.Owners, task.listShards())
-	err = priority.RunBulk(func() (err error) {
-		scanned, err = scanOwners(ctx, topology, task, func(rows []change.Row) error {
-			if task.IsRefill {
-				return errors.Join(check.AddRows(rows), receive(rows))
-			}
-			return receive(rows)
-		})
-		return err
+	scanned, err = scanOwners(ctx, topology, task, func(rows []change.Row) error {
+		if task.IsRefill {
+			return errors.Join(check.AddRows(rows), receive(rows))
+		}
+		return receive(rows)
 	})
 	if err != nil || !task.IsRefill {
 		return scanned, err

@@ -132,8 +132,6 @@ type Statistics struct {
 	LogBytesPerSecond float64       `json:"log_bytes_per_second"`
 	WriteLatencyP99   time.Duration `json:"write_latency_p99"`
 	HotShardKeys      []HotShardKey `json:"hot_shard_keys,omitempty"`
-	// MedianWriteLatencyP99 is the median of WriteLatencyP99 over about the last 10 s.
-	MedianWriteLatencyP99 time.Duration `json:"median_write_latency_p99,omitempty"`
 }
 
 // HotShardKey is a shard key value, as text, with its share of the recent writes.

@@ -3,12 +3,12 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/routing"
@@ -32,7 +32,7 @@ func (n *node) registerNodeMethods() {
 	n.server.Handle(admin.MethodDescribeNode, rpc.RightNode, rpc.ServeJSON(func(context.Context, string, admin.Empty) (admin.NodeDescription, error) {
 		usage, err := vfs.Default.GetDiskUsage(n.directory)
 		return admin.NodeDescription{
-			CoreCount: runtime.NumCPU(), FreeDiskBytes: int64(usage.AvailBytes), LayoutHash: n.cluster.HashLayout(),
+			CoreCount: admission.GetCoreCount(), FreeDiskBytes: int64(usage.AvailBytes), LayoutHash: n.cluster.HashLayout(),
 			SupportedVersion: clusterversion.Newest, DescriptorLimit: n.descriptors.Limit,
 			MaxClientCount:     max(n.descriptors.RPCClientCount, n.descriptors.HTTPConnectionCount),
 			RefusedClientCount: n.server.CountRefusedClients(),

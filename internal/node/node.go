@@ -126,7 +126,7 @@ func (n *node) start() error {
 	n.configureScheduling()
 	n.startLoop(n.limitHeap)
 	n.startLoop(n.limitAllocator)
-	for _, step := range []func() error{n.openDirectory, n.startProfiler, n.startTransport, n.confirmLayout, n.writeIdentity, n.followMigrations, n.startStorage, n.startOpenSearch, n.startPostgreSQL, n.startBackends, n.startHTTP} {
+	for _, step := range []func() error{n.openDirectory, n.startProfiler, n.startTransport, n.startAdmission, n.confirmLayout, n.writeIdentity, n.followMigrations, n.startStorage, n.startOpenSearch, n.startPostgreSQL, n.startBackends, n.startHTTP} {
 		if err := step(); err != nil {
 			return err
 		}

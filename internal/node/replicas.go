@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/controller"
-	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rowstore"
@@ -25,7 +25,7 @@ type engines struct {
 
 // startReplicas opens the node's storage and joins its replication groups.
 func (n *node) startReplicas() error {
-	opened, err := n.openEngines(priority.NewPacedFS(vfs.Default, n.getDiskQueueBytes(), nil))
+	opened, err := n.openEngines(admission.NewPacedFS(vfs.Default, n.getDiskQueueBytes(), nil))
 	if err != nil {
 		return err
 	}

@@ -2,17 +2,6 @@
 
 package priority
 
-import "github.com/cockroachdb/pebble/v2/vfs"
-
-// NewPacedFS has an effect only on Linux.
-func NewPacedFS(fs vfs.FS, _ int, _ *DiskLock) vfs.FS { return fs }
-
-// DiskLock exists only on Linux.
-type DiskLock struct{}
-
-// OpenDiskLock returns nil.
-func OpenDiskLock(string, int) *DiskLock { return nil }
-
 // FavorProcess has an effect only on Linux.
 func FavorProcess() {}
 

@@ -1,3 +1,4 @@
+// Package priority has the settings of a whole process in the Go scheduler and the kernel's. See journal/priority.md.
 package priority
 
 import (
@@ -40,7 +41,7 @@ type processorController struct {
 	// count is GOMAXPROCS. usedCoreSum and peakBulkCount cover the intervals since it could last fall.
 	count, peakBulkCount int
 	usedCoreSum          float64
-	// bulkCount is the running calls of RunBulk. Each gets a processor beyond minCount, so that requests wait for none of them.
+	// bulkCount is the running background work. Each gets a processor beyond minCount, so that requests wait for none of them.
 	bulkCount int
 }
 
@@ -116,6 +117,9 @@ func (c *processorController) stop() {
 	c.minCount = 0
 	c.setCount(c.maxCount)
 }
+
+// AddBulkWork changes the number of goroutines that keep a processor busy with background work.
+func AddBulkWork(delta int) { processors.addBulkWork(delta) }
 
 func (c *processorController) addBulkWork(delta int) {
 	c.mutex.Lock()

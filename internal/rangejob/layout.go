@@ -1,5 +1,5 @@
 // Package rangejob has what the copy and verify share: it splits the table into key ranges,
-// and runs one task per range at a concurrency that yields to the application's writes.
+// and runs one task per range, as many at a time as the nodes admit.
 package rangejob
 
 import (

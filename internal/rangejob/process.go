@@ -4,62 +4,67 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
-// dispatchInterval is how soon a raised limit starts another task.
-const dispatchInterval = 50 * time.Millisecond
+// sampleInterval is how often a job looks at the lag and at its running tasks.
+const sampleInterval = 250 * time.Millisecond
 
 // ProcessFunc handles a key range, and returns the parts of it that are left for later calls.
 type ProcessFunc func(ctx context.Context, keyRange change.KeyRange) (remaining []change.KeyRange, err error)
 
-// ProcessRanges calls process for each range, in the order of pushRanges, with up to GetLimit and maxTaskCount calls at a time.
-// The first error cancels the other calls and is the result. No call outlives ProcessRanges.
+// runningTask is one call of a ProcessFunc.
+type runningTask struct {
+	start     time.Time
+	remaining []change.KeyRange
+}
+
+// ProcessRanges calls process for each range, in the order of pushRanges, with up to GetLimit and maxTaskCount calls
+// at a time. The first error cancels the other calls and is the result. No call outlives ProcessRanges.
 func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, maxTaskCount int, process ProcessFunc) error {
-	defer p.beginJob(ctx, maxTaskCount)()
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	var runningCount atomic.Int64
-	isSaturated := func() bool { return int(runningCount.Load()) >= p.GetLimit() }
-	goroutines.Go(func() { p.adjustContinuously(ctx, isSaturated) })
-
-	// A task's load on the sinks shows only near its end, so the calls at a time grow by at most one per finished call.
-	allowedCount := min(p.GetLimit(), maxTaskCount)
-	stack := pushRanges(nil, ranges)
-	finished := make(chan []change.KeyRange)
-	ticker := time.NewTicker(dispatchInterval)
-	defer ticker.Stop()
-	for ctx.Err() == nil && (len(stack) > 0 || runningCount.Load() > 0) {
-		if p.needsProbe(len(stack)) && runningCount.Load() == 0 && wait.SleepOrFail(ctx, settleTime+sampleInterval) == nil {
-			p.measureBaseline(ctx, true)
+	p.resetLimit(maxTaskCount)
+	goroutines.Go(func() {
+		for wait.Sleep(ctx, sampleInterval) {
+			p.sampleLag()
 		}
-		for len(stack) > 0 && !isSaturated() && int(runningCount.Load()) < allowedCount && !p.needsProbe(len(stack)) {
-			keyRange := stack[len(stack)-1]
-			stack = stack[:len(stack)-1]
-			runningCount.Add(1)
+	})
+
+	stack, running, finished := pushRanges(nil, ranges), map[*runningTask]bool{}, make(chan *runningTask)
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil && len(stack)+len(running) > 0 {
+		for len(stack) > 0 && len(running) < p.GetLimit() {
+			keyRange, task := stack[len(stack)-1], &runningTask{start: time.Now()}
+			stack, running[task] = stack[:len(stack)-1], true
 			goroutines.Go(func() {
-				remaining, err := process(ctx, keyRange)
-				if err != nil {
+				var err error
+				if task.remaining, err = process(ctx, keyRange); err != nil {
 					cancel(err)
 				}
 				select {
-				case finished <- remaining:
+				case finished <- task:
 				case <-ctx.Done():
 				}
 			})
 		}
 		select {
-		case remaining := <-finished:
-			runningCount.Add(-1)
-			allowedCount = min(allowedCount+1, maxTaskCount)
-			stack = pushRanges(stack, remaining)
+		case task := <-finished:
+			delete(running, task)
+			p.recordFinishedTask(time.Since(task.start), maxTaskCount)
+			stack = pushRanges(stack, task.remaining)
 		case <-ticker.C:
+			var durations []time.Duration
+			for task := range running {
+				durations = append(durations, time.Since(task.start))
+			}
+			p.recordRunningTasks(durations)
 		case <-ctx.Done():
 		}
 	}

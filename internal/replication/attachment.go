@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 	"github.com/tablesplit/tablesplit/internal/wire"
@@ -161,6 +162,9 @@ func (h *Host) fetchAttachment(ctx context.Context, source *peer, reference atta
 		var digest attachmentDigest
 		_, err := h.options.Pool.Stream(ctx, h.options.ResolveAddress(source.name), 0, methodFetchAttachment, wire.Marshal(&reference), func(chunk []byte) error {
 			digest.update(chunk)
+			if err := admission.AdmitTransfer(ctx, admission.Bulk, len(chunk)); err != nil {
+				return err
+			}
 			return write(chunk)
 		})
 		if err != nil {
@@ -170,11 +174,12 @@ func (h *Host) fetchAttachment(ctx context.Context, source *peer, reference atta
 	})
 }
 
-func (h *Host) handleFetchAttachment(_ context.Context, request rpc.Request, send func([]byte) error) ([]byte, error) {
+func (h *Host) handleFetchAttachment(ctx context.Context, request rpc.Request, send func([]byte) error) ([]byte, error) {
 	var reference attachment
 	if err := wire.Unmarshal(request.Body, &reference); err != nil {
 		return nil, err
 	}
+	send = admission.NewWork(ctx, admission.Bulk).WrapSender(send)
 	s := h.attachments
 	s.mutex.Lock()
 	source, file := s.proposing[reference], s.files[reference]

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/failure"
 )
 
@@ -179,7 +180,7 @@ func (s *attachmentStore) store(ctx context.Context, reference attachment, produ
 }
 
 func (s *attachmentStore) writeFile(reference attachment, produce func(write func([]byte) error) error) (produceErr, fileErr error) {
-	file, fileErr := s.host.options.FS.Create(s.formatPath(reference), vfs.WriteCategoryUnspecified)
+	file, fileErr := s.host.options.FS.Create(s.formatPath(reference), admission.BulkCategory)
 	if fileErr != nil {
 		return nil, fileErr
 	}

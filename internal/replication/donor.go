@@ -10,8 +10,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
@@ -161,7 +161,9 @@ func serveFetchExport(ctx context.Context, g *Group, request *donorRequest, send
 		opened.mutex.RLock()
 		defer opened.mutex.RUnlock()
 		if opened.export != nil {
-			return priority.RunQueuedBulk(ctx, func() error { return opened.export.Serve(ctx, request.body, send) })
+			return admission.Run(ctx, admission.Urgent, func(work *admission.Work) error {
+				return opened.export.Serve(ctx, request.body, work.WrapSender(send))
+			})
 		}
 	}
 	return failure.New(failure.Unavailable, "node %s has closed the export of group %d", g.host.options.NodeName, g.id)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
@@ -27,6 +28,9 @@ func (g *Group) fetchItems(
 			}
 			g.restoredBytes.Add(int64(len(data)))
 			g.host.metrics.restoredBytes.Add(float64(len(data)))
+			if err := admission.AdmitTransfer(ctx, admission.Urgent, len(data)); err != nil {
+				return err
+			}
 			return receive(data)
 		})
 	return err

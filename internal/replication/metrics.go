@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tablesplit/tablesplit/internal/admission"
 )
 
 type metrics struct {
@@ -51,6 +53,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 
 func (m *metrics) observeSync(byteCount int, duration time.Duration) {
 	m.writtenBytes.Add(float64(byteCount))
+	admission.ObserveSync(duration)
 	m.syncSeconds.Observe(duration.Seconds())
 }
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,9 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/fsutil"
-	"github.com/tablesplit/tablesplit/internal/priority"
 )
 
 // summaryStepsPerFlush sets the bytes of entries in one summary, as a fraction of Options.FlushLogBytes.
@@ -154,9 +155,15 @@ func (g *Group) summarizeEntries(ctx context.Context, after, limit uint64) (summ
 			through += uint64(len(entries))
 		}
 	}
-	err = priority.RunQueuedBulk(ctx, func() error {
-		summary = summarizer.SummarizeCommands(iterateCommands)
-		return readErr
+	err = admission.Run(ctx, admission.Urgent, func(work *admission.Work) (err error) {
+		summary = summarizer.SummarizeCommands(func(yield func(Command) bool) {
+			for command := range iterateCommands {
+				if err = work.AddRow(); err != nil || !yield(command) {
+					return
+				}
+			}
+		})
+		return cmp.Or(readErr, err)
 	})
 	return summary, through, err
 }

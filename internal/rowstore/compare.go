@@ -3,7 +3,6 @@ package rowstore
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -11,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -23,9 +22,6 @@ const (
 	// maxQueuedPages is the fingerprint pages that wait to be sent, about one range's.
 	maxQueuedPages = 32
 )
-
-// getComparisonSlotCount returns how many ranges a table compares at a time while it takes the application's writes.
-func getComparisonSlotCount() int64 { return int64(max(runtime.NumCPU()/4, 1)) }
 
 // sendComparison is compareRows with encoded FingerprintPages. Another goroutine sends them, so that a scan does not
 // hold its slots while it waits for the network.
@@ -74,17 +70,21 @@ func (t *table) compareRows(ctx context.Context, comparison *change.Comparison, 
 		}
 	}
 	// The snapshot is taken before the waits, because each later write is a key that verify has to read again.
-	if len(comparison.Keys) == 0 && t.load.hasRecentWrites() {
-		if err := t.comparisonSlots.Acquire(ctx, 1); err != nil {
-			return change.ComparisonResult{}, err
-		}
-		defer t.comparisonSlots.Release(1)
+	class := admission.Bulk
+	if len(comparison.Keys) > 0 {
+		class = admission.Urgent
 	}
-	differ := change.NewDiffer(comparison, emit)
-	batch := &fingerprintBatch{engine: t.engine, differ: differ, withProjection: comparison.WithProjection, batchBuffers: batchBufferPool.Get().(*batchBuffers)}
+	work := admission.NewWork(ctx, class)
+	differ := change.NewDiffer(comparison, func(page []change.Fingerprint) error {
+		return work.Wait(func() error { return emit(page) })
+	})
+	batch := &fingerprintBatch{
+		engine: t.engine, differ: differ, withProjection: comparison.WithProjection, work: work,
+		batchBuffers: batchBufferPool.Get().(*batchBuffers),
+	}
 	defer batchBufferPool.Put(batch.batchBuffers)
 	defer batch.reset()
-	if err := priority.RunQueuedBulk(ctx, func() error { return batch.readRows(ctx, layers, comparison) }); err != nil {
+	if err := work.Run(func() error { return batch.readRows(ctx, layers, comparison) }); err != nil {
 		return change.ComparisonResult{}, err
 	}
 	result, err := differ.Finish(snapshots)
@@ -100,7 +100,7 @@ type fingerprintBatch struct {
 	withProjection bool
 	cursor         *rowCursor
 	blobBuffers    block.BufferPool
-	yielder        priority.Yielder
+	work           *admission.Work
 	*batchBuffers
 }
 
@@ -129,12 +129,13 @@ type deferredValue struct {
 // readRows passes the rows of comparison's keys or range to the Differ.
 func (b *fingerprintBatch) readRows(ctx context.Context, layers *layerSnapshot, comparison *change.Comparison) error {
 	addRow := func(key []byte, iterator *pebble.Iterator) (bool, error) {
-		b.yielder.AddRow()
+		if err := b.work.AddRow(); err != nil {
+			return false, err
+		}
 		if err := b.add(key, iterator); err != nil || len(b.rows) < compareBatchLength && len(b.data) < compareBatchBytes {
 			return true, err
 		}
-		// The caller repeats a comparison that has timed out, so one that continued would only slow the next.
-		return true, cmp.Or(ctx.Err(), b.flush())
+		return true, b.flush()
 	}
 	keyRange := comparison.Range
 	if len(comparison.Keys) > 0 {
@@ -195,7 +196,9 @@ func (b *fingerprintBatch) flush() error {
 	defer b.reset()
 	slices.Sort(b.order)
 	for i, entry := range b.order {
-		b.yielder.AddRow()
+		if err := b.work.AddRow(); err != nil {
+			return err
+		}
 		deferred := &b.deferred[uint32(entry)]
 		// A file's first value goes through the cache, which then has the file's index for the next batch or range.
 		if i == 0 || b.order[i-1]>>32 != entry>>32 {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/replication/replicationtest"
 	"github.com/tablesplit/tablesplit/internal/routing"
@@ -126,29 +127,24 @@ func TestCompareOfCorruptBlobStopsTheNode(t *testing.T) {
 	}
 }
 
-func TestRangeComparisonWaitsForSlotOnlyDuringWrites(t *testing.T) {
-	t.Parallel()
+// The test is not parallel, because it takes the process's only slot.
+func TestComparisonWaitsForAdmission(t *testing.T) {
 	replica := startReplica(t, change.TotalLog)
 	replica.write(newPut(1, "row"))
-	requireNoError(t, replica.comparisonSlots.Acquire(t.Context(), getComparisonSlotCount()))
-	assertReadsRow := func(comparison change.Comparison) {
-		if fingerprints := replica.listFingerprints(comparison); len(fingerprints) != 1 {
-			t.Fatalf("got %d fingerprints for %+v, expected 1", len(fingerprints), comparison)
-		}
-	}
-	assertReadsRow(change.Comparison{})
-
-	// A write in a future slice stays recent however slowly the test runs.
-	replica.load.slices = &[keptSliceCount]loadSlice{{number: 1 << 40, writeCount: 1}}
-	assertReadsRow(change.Comparison{Keys: [][]byte{newKey(0, 1)}})
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	if _, err := replica.compareRows(ctx, &change.Comparison{}, nil); !errors.Is(err, context.DeadlineExceeded) {
+	admission.Install(admission.NewController(admission.Options{SlotCount: 1}))
+	defer admission.Install(nil)
+	err := admission.Run(t.Context(), admission.Bulk, func(*admission.Work) error {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		_, err := replica.compareRows(ctx, &change.Comparison{}, nil)
+		return err
+	})
+	if !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("a comparison without a free slot returned %v, expected a timeout", err)
 	}
-	replica.comparisonSlots.Release(1)
-	assertReadsRow(change.Comparison{})
-	assertReadsRow(change.Comparison{})
+	if fingerprints := replica.listFingerprints(change.Comparison{}); len(fingerprints) != 1 {
+		t.Fatalf("got %d fingerprints, expected 1", len(fingerprints))
+	}
 }
 
 func TestReaderLearnsTheLeader(t *testing.T) {

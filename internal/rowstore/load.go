@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
 )
 
@@ -14,9 +15,6 @@ const (
 	// The recent load is that of the last loadSliceCount slices, of which the newest is incomplete.
 	loadSliceDuration = 250 * time.Millisecond
 	loadSliceCount    = 5
-	// The tracker keeps loadWindowCount times as many slices, for the median of the windows' p99.
-	loadWindowCount = 8
-	keptSliceCount  = loadWindowCount * loadSliceCount
 	// The latency histogram has 8 buckets per power of two of microseconds, up to about a minute.
 	latencyBucketCount = 8 * 24
 	// One write in keySampleInterval is sampled for hot shard keys, and the last keySampleCount samples are kept.
@@ -36,7 +34,7 @@ type loadSlice struct {
 // loadTracker describes the application's recent writes to a leader.
 type loadTracker struct {
 	mutex      sync.Mutex
-	slices     *[keptSliceCount]loadSlice
+	slices     *[loadSliceCount]loadSlice
 	writeCount int
 	keys       [][]byte
 }
@@ -56,13 +54,14 @@ func getBucketLimit(bucket int) time.Duration {
 // addWrite records a request for rowCount rows, of which key is one. start is a time since processStart.
 func (l *loadTracker) addWrite(key []byte, rowCount int, start time.Duration) {
 	now := time.Since(processStart)
+	admission.ObserveRequest(now - start)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.slices == nil {
-		l.slices = new([keptSliceCount]loadSlice)
+		l.slices = new([loadSliceCount]loadSlice)
 	}
 	number := int64(now / loadSliceDuration)
-	slice := &l.slices[number%keptSliceCount]
+	slice := &l.slices[number%loadSliceCount]
 	if slice.number != number {
 		*slice = loadSlice{number: number}
 	}
@@ -76,19 +75,6 @@ func (l *loadTracker) addWrite(key []byte, rowCount int, start time.Duration) {
 		l.keys[index] = append(l.keys[index][:0], key...)
 	}
 	l.writeCount++
-}
-
-// hasRecentWrites reports whether the table took a write as the leader in about the last second.
-func (l *loadTracker) hasRecentWrites() bool {
-	oldest := int64(time.Since(processStart)/loadSliceDuration) - loadSliceCount
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for i := 0; l.slices != nil && i < keptSliceCount; i++ {
-		if slice := &l.slices[i]; slice.number > oldest && slice.writeCount > 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // computeP99 returns 0 if the slice has no request.
@@ -107,31 +93,18 @@ func (s *loadSlice) computeP99() time.Duration {
 
 // fillLatency sets the write rate and latencies of statistics, as of now, a time since processStart. The caller holds the mutex.
 func (l *loadTracker) fillLatency(statistics *change.Statistics, now time.Duration) {
-	// The newest window is first.
-	var windows [loadWindowCount]loadSlice
+	var window loadSlice
 	for i := range l.slices {
-		slice := &l.slices[i]
-		if age := max(int64(now/loadSliceDuration)-slice.number, 0); age < keptSliceCount {
-			window := &windows[age/loadSliceCount]
+		if slice := &l.slices[i]; int64(now/loadSliceDuration)-slice.number < loadSliceCount {
 			window.writeCount += slice.writeCount
 			for bucket, count := range slice.latencies {
 				window.latencies[bucket] += count
 			}
 		}
 	}
-	if windows[0].writeCount == 0 {
-		return
-	}
-	var latencies []time.Duration
-	for i := range windows {
-		if windows[i].writeCount > 0 {
-			latencies = append(latencies, windows[i].computeP99())
-		}
-	}
-	statistics.WritesPerSecond = float64(windows[0].writeCount) / ((loadSliceCount-1)*loadSliceDuration + now%loadSliceDuration).Seconds()
-	statistics.WriteLatencyP99 = latencies[0]
-	slices.Sort(latencies)
-	statistics.MedianWriteLatencyP99 = latencies[len(latencies)/2]
+	duration := (loadSliceCount-1)*loadSliceDuration + now%loadSliceDuration
+	statistics.WritesPerSecond = float64(window.writeCount) / duration.Seconds()
+	statistics.WriteLatencyP99 = window.computeP99()
 }
 
 // fillLoad sets the fields of statistics that describe the recent writes.

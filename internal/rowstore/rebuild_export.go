@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
@@ -120,7 +119,6 @@ func (e export) sendRange(keys *change.KeyRange, send sender) error {
 	live, base := &tableStream{part: partLiveTable, send: send}, &tableStream{part: partBaseTable, send: send}
 	indexKeys, group := wire.Writer{Buffer: []byte{byte(partIndexKeys)}}, e.table.id
 	var key, stored []byte
-	var yielder priority.Yielder
 	err := e.useCursor(*keys, func(c *rowCursor) error {
 		return c.visitPositions(func(rowKey []byte, iterator *pebble.Iterator) (bool, error) {
 			if err := c.loadRow(rowKey, iterator); err != nil {
@@ -135,7 +133,6 @@ func (e export) sendRange(keys *change.KeyRange, send sender) error {
 				}
 			}
 			stored = appendStoredRow(stored[:0], &c.row)
-			yielder.AddRow()
 			if c.isLive(iterator) {
 				key = appendLiveKey(key[:0], rowSpace, group, rowKey)
 				return true, live.addRow(key, stored)
@@ -207,7 +204,6 @@ func (s *tableStream) Abort() {}
 func (e export) sendRows(keys *keyList, send sender) error {
 	var item wire.Writer
 	var stored []byte
-	var yielder priority.Yielder
 	return e.useCursor(change.KeyRange{}, func(c *rowCursor) error {
 		for i, key := range *keys {
 			iterator, err := c.seekKey(key)
@@ -218,7 +214,6 @@ func (e export) sendRows(keys *keyList, send sender) error {
 			item.Bytes(key)
 			item.Bool(c.isLive(iterator))
 			item.Bytes(stored)
-			yielder.AddRow()
 			if err == nil && (len(item.Buffer) >= exportItemBytes || i == len(*keys)-1) {
 				err, item.Buffer = send(item.Buffer), item.Buffer[:0]
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/wire"
@@ -142,7 +143,7 @@ func (r *rangeReceiver) storeItem(item []byte) error {
 	}
 	if r.files[part] == nil {
 		// Create unlinks the previous range's file, so the layer's link to it stays intact.
-		file, err := e.options.FS.Create(r.getPath(part), vfs.WriteCategoryUnspecified)
+		file, err := e.options.FS.Create(r.getPath(part), admission.UrgentCategory)
 		if err != nil {
 			return e.fail(err)
 		}

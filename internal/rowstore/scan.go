@@ -2,14 +2,15 @@ package rowstore
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -70,7 +71,9 @@ func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) err
 			return result, failure.New(failure.NotReady, "the range of shard %d is not copied yet", snapshot.Shard)
 		}
 	}
-	pages := rowPageWriter{out: bufferPool.Get().(*wire.Writer), pageBytes: rowPageBytes, send: send}
+	// The next send fails once the call has ended.
+	work := admission.NewWork(context.Background(), admission.Bulk)
+	pages := rowPageWriter{out: bufferPool.Get().(*wire.Writer), pageBytes: rowPageBytes, send: work.WrapSender(send)}
 	defer bufferPool.Put(pages.out)
 	if isExport {
 		// An application may read slowly, so an export closes its cursor while it sends.
@@ -81,7 +84,9 @@ func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) err
 		isFinished = true
 		rowCount := 0
 		addRow := func(row *change.Row) (bool, error) {
-			switch {
+			switch err := work.AddRow(); {
+			case err != nil:
+				return false, err
 			case !isIncluded[row.Shard]:
 				return true, nil
 			case scan.MaxBytes != 0 && byteCount >= scan.MaxBytes:
@@ -94,7 +99,7 @@ func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) err
 			byteCount, rowCount = byteCount+len(row.Key)+len(row.Value), rowCount+1
 			return true, pages.add(row)
 		}
-		err = priority.RunBulk(func() error { return layers.visitRows(remaining, addRow) })
+		err = work.Run(func() error { return layers.visitRows(remaining, addRow) })
 		if t.engine.metrics.scannedRows.Add(float64(rowCount)); err == nil {
 			err = pages.flush()
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wire"
@@ -22,12 +23,16 @@ func (t *table) serveRead(ctx context.Context, body []byte) ([]byte, error) {
 	if t.view.Load().state.FindShard(number) == nil {
 		return nil, newForeignShardError(t.id, number)
 	}
+	start := time.Now()
 	if err := t.confirmReadable(ctx, number, read.OwnerOnly); err != nil {
 		return nil, err
 	}
 	row, current, err := t.readRow(read.Key)
 	if err != nil {
 		return nil, err
+	}
+	if read.OwnerOnly {
+		admission.ObserveRequest(time.Since(start))
 	}
 	result := change.ReadResult{Version: row.Version, Value: row.Value}
 	shard := current.state.FindShard(number)

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -66,12 +65,10 @@ type table struct {
 	load       loadTracker
 	supervisor supervisorState
 	collector  collectorState
-	// comparisonSlots has the size getComparisonSlotCount.
-	comparisonSlots *semaphore.Weighted
 }
 
 func (e *Engine) openTable(group consensus) (*table, error) {
-	t := &table{engine: e, id: group.ID(), group: group, comparisonSlots: semaphore.NewWeighted(getComparisonSlotCount())}
+	t := &table{engine: e, id: group.ID(), group: group}
 	if !routing.IsRowStoreGroup(t.id) || t.id != routing.TotalGroup && routing.GetShard(t.id) >= e.options.ShardCount {
 		return nil, fmt.Errorf("%s is not a row store group of a table with %d shards", routing.FormatGroup(t.id), e.options.ShardCount)
 	}

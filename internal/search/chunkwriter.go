@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/internal/search/segment"
 )
@@ -41,10 +41,12 @@ func (w *chunkWriter) Add(row *change.Row) error {
 }
 
 func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
-	_ = priority.RunBulk(func() error {
+	if err := admission.Run(ctx, admission.Bulk, func(*admission.Work) error {
 		w.buffer.finishSegment()
 		return nil
-	})
+	}); err != nil {
+		return err
+	}
 	size := len(w.buffer.segments)
 	body := appendCommand(w.buffer.segments, commandChunk, chunk)
 	body = binary.LittleEndian.AppendUint32(body, uint32(len(body)-size))

@@ -2,11 +2,13 @@ package search
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"slices"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/priority"
 	"github.com/tablesplit/tablesplit/internal/query"
 	"github.com/tablesplit/tablesplit/internal/search/segment"
 	"github.com/tablesplit/tablesplit/internal/wire"
@@ -32,9 +34,9 @@ func (p *partition) readView(read func(whole *view) error) error {
 	return p.checkStorage(guardReads(func() error { return read(whole) }))
 }
 
-// readInBulk is guardReads as bulk work.
+// readInBulk is guardReads as the background work of a merge or a scrub.
 func readInBulk(read func() error) error {
-	return priority.RunBulk(func() error { return guardReads(read) })
+	return admission.NewWork(context.Background(), admission.Compaction).Run(func() error { return guardReads(read) })
 }
 
 // copyRow returns the key's row or tombstone. The caller holds the mutex.
@@ -123,10 +125,8 @@ func (p *partition) scanRows(
 	}
 	var reader segment.RowReader
 	var row change.Row
-	var yielder priority.Yielder
 	verifier := scanVerifier{checksumInterval: p.engine.limits.checksumInterval, checksPostings: isComparison}
 	whole.visitRows(keys, func(c *cursor) bool {
-		yielder.AddRow()
 		if err = verifier.verifyPart(c.parts[0].part); err != nil {
 			return false
 		}
@@ -165,15 +165,17 @@ func (p *partition) exportRows(scan *change.Scan, send func([]byte) error) (resu
 				return failure.New(failure.NotReady, "the range of shard %d is not copied to search/%d yet", snapshot.Shard, p.number)
 			}
 		}
-		page, byteCount := pageWriter{send: send}, 0
-		err := p.scanRows(whole, scan.Range, result.Snapshots, false, func(row *change.Row) bool {
+		work := admission.NewWork(context.Background(), admission.Bulk)
+		page, byteCount := pageWriter{send: work.WrapSender(send)}, 0
+		addRow := func(row *change.Row) bool {
 			if scan.MaxBytes > 0 && byteCount >= scan.MaxBytes {
 				result.Range.End = bytes.Clone(row.Key)
 				return false
 			}
 			byteCount += len(row.Key) + len(row.Value)
-			return page.add(row) == nil
-		})
+			return page.add(row) == nil && work.AddRow() == nil
+		}
+		err := work.Run(func() error { return p.scanRows(whole, scan.Range, result.Snapshots, false, addRow) })
 		if err != nil {
 			return err
 		}
@@ -214,12 +216,15 @@ func newFingerprint(row *change.Row) change.Fingerprint {
 }
 
 func (p *partition) compareRows(comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
-	differ := change.NewDiffer(comparison, emit)
+	work := admission.NewWork(context.Background(), admission.Bulk)
+	differ := change.NewDiffer(comparison, func(page []change.Fingerprint) error {
+		return work.Wait(func() error { return emit(page) })
+	})
 	var snapshots []change.Snapshot
 	var err, addErr error
 	addRow := func(row *change.Row) bool {
 		if addErr == nil && !row.Deleted && differ.Includes(row.Shard) {
-			addErr = differ.Add(newFingerprint(row))
+			addErr = cmp.Or(differ.Add(newFingerprint(row)), work.AddRow())
 		}
 		return addErr == nil
 	}
@@ -228,7 +233,7 @@ func (p *partition) compareRows(comparison *change.Comparison, emit func([]chang
 			if snapshots, err = whole.state.ListSnapshots(comparison.ListShards(), false); err != nil {
 				return err
 			}
-			return readInBulk(func() error { return p.scanRows(whole, comparison.Range, snapshots, true, addRow) })
+			return work.Run(func() error { return p.scanRows(whole, comparison.Range, snapshots, true, addRow) })
 		})
 	} else {
 		var rows []change.Row

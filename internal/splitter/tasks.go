@@ -2,13 +2,13 @@ package splitter
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/backfill"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/routing"
@@ -43,7 +43,7 @@ type taskDispatcher struct {
 
 func newTaskDispatcher(s *Service, server *rpc.Server) *taskDispatcher {
 	d := &taskDispatcher{
-		service: s, slotCount: min(max(min(runtime.NumCPU()/2, int(s.MemoryBytes/minSlotBytes)), 1), maxSlotCount),
+		service: s, slotCount: min(max(min(admission.GetCoreCount()/2, int(s.MemoryBytes/minSlotBytes)), 1), maxSlotCount),
 		runningCounts: map[string]int{}, failureTimes: map[string]time.Time{},
 	}
 	server.Handle(methodCopyTask, rpc.RightNode, serveTask(d.slotCount, func(ctx context.Context, task backfill.Task) (backfill.Result, error) {

@@ -50,7 +50,7 @@ type Options struct {
 	// GetParallelism bounds the concurrent tasks. GetLag returns the largest lag of the sinks that are not paused.
 	GetParallelism func() int
 	GetLag         func() time.Duration
-	// Pacer, if set, replaces GetParallelism and GetLag. Pass the copy's, which knows the write latency before the copy.
+	// Pacer, if set, replaces GetParallelism and GetLag.
 	Pacer *rangejob.Pacer
 	// OnProgress is called after each range, by one goroutine at a time.
 	OnProgress func(Progress)
@@ -109,8 +109,8 @@ func (r *Report) HasPassed() bool { return r.DifferenceCount == r.RepairedCount 
 type coordinator struct {
 	Options
 	attemptTimeout atomic.Int64
-	// attemptCount is the attempts that are running.
-	attemptCount atomic.Int64
+	// attemptCount is the attempts that are running, and successCount those that have succeeded.
+	attemptCount, successCount atomic.Int64
 
 	mutex sync.Mutex
 	// verified is the ranges that findings covers.
@@ -135,7 +135,7 @@ func newCoordinator(options Options) *coordinator {
 	c.Timeout, c.RangeBytes = cmp.Or(c.Timeout, scale*defaultTimeout), cmp.Or(c.RangeBytes, defaultRangeBytes)
 	c.attemptTimeout.Store(int64(scale * firstAttemptTimeout))
 	if c.Pacer == nil {
-		c.Pacer = rangejob.NewPacer(c.Topology, c.GetParallelism, c.GetLag)
+		c.Pacer = rangejob.NewPacer(c.GetParallelism, c.GetLag)
 	}
 	if c.Execute == nil {
 		c.Execute = func(ctx context.Context, task Task) (Result, error) { return RunTask(ctx, c.Topology, task) }
@@ -284,19 +284,23 @@ func (c *coordinator) waitForPacer(ctx context.Context) error {
 	}
 }
 
-// retry calls attempt until it succeeds or has failed for c.Timeout, without the time that it waits for the pacer.
+// retry calls attempt until it succeeds or has failed for c.Timeout, without the time that it waits for
+// the pacer while other attempts succeed.
 func (c *coordinator) retry(ctx context.Context, attempt func(ctx context.Context, timeout time.Duration) error) error {
 	deadline := time.Now().Add(c.Timeout)
 	for delay := retryDelay; ; delay = min(2*delay, 4*retryDelay) {
-		queued := time.Now()
+		queued, successCount := time.Now(), c.successCount.Load()
 		if err := c.waitForPacer(ctx); err != nil {
 			return err
 		}
-		deadline = deadline.Add(time.Since(queued))
+		if c.successCount.Load() > successCount {
+			deadline = deadline.Add(time.Since(queued))
+		}
 		err := c.runAttempt(ctx, max(time.Until(deadline), min(firstAttemptTimeout, c.Timeout)), attempt)
 		c.attemptCount.Add(-1)
 		switch {
 		case err == nil:
+			c.successCount.Add(1)
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()

@@ -381,12 +381,10 @@ func TestFailsAfterTimeout(t *testing.T) {
 	}
 }
 
-// More than two tasks at a time overload the stores, so that writes are slow and none of the tasks answers.
+// More than two tasks at a time overload the stores, so that none of the tasks answers.
 func TestRetriesFollowThePacersLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newCopiedCluster(t)
-		latency := &cluster.Links["total"].WriteLatency
-		latency.Store(int64(time.Millisecond))
 		options := newOptions(cluster)
 		options.GetParallelism = func() int { return 16 }
 		execute, runningCount := options.Execute, atomic.Int64{}
@@ -394,10 +392,8 @@ func TestRetriesFollowThePacersLimit(t *testing.T) {
 			runningCount.Add(1)
 			defer runningCount.Add(-1)
 			if time.Sleep(2 * time.Second); runningCount.Load() > 2 {
-				latency.Store(int64(time.Second))
 				return verify.Result{}, jobtest.Hang(ctx, "")
 			}
-			latency.Store(int64(time.Millisecond))
 			return execute(ctx, task)
 		}
 		report, err := verify.Run(cluster.Context, options)

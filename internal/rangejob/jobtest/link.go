@@ -21,8 +21,6 @@ type Link struct {
 	*memorystore.Store
 	// LacksRowVersions makes comparisons carry no row versions, as those of a database do.
 	LacksRowVersions bool
-	// WriteLatency and MedianWriteLatency are reported as Statistics.WriteLatencyP99 and MedianWriteLatencyP99.
-	WriteLatency, MedianWriteLatency atomic.Int64
 	// ScannedRowCount counts the rows that Scan and ReadRows returned.
 	ScannedRowCount atomic.Int64
 	hook            atomic.Pointer[Hook]
@@ -52,15 +50,6 @@ func (l *Link) GetState(ctx context.Context) (*change.State, error) {
 		return nil, err
 	}
 	return l.Store.GetState(ctx)
-}
-
-// GetStatistics implements change.Sink.
-func (l *Link) GetStatistics(ctx context.Context) (change.Statistics, error) {
-	statistics, err := l.Store.GetStatistics(ctx)
-	if statistics.WriteLatencyP99 = time.Duration(l.WriteLatency.Load()); statistics.WriteLatencyP99 > 0 {
-		statistics.WritesPerSecond, statistics.MedianWriteLatencyP99 = 1000, time.Duration(l.MedianWriteLatency.Load())
-	}
-	return statistics, err
 }
 
 // Apply implements change.Sink.

@@ -1,7 +1,6 @@
-package priority
+package admission
 
 import (
-	"encoding/binary"
 	"errors"
 	"os"
 	"time"
@@ -12,7 +11,7 @@ import (
 // diskLockTimeout is how long a write-back waits for the lock, whose holder may be paused. It then goes ahead without it.
 const diskLockTimeout = 100 * time.Millisecond
 
-// DiskLock makes the processes of one machine write back in turn, by the diskSchedule in its file. It guards no data, so any failure only disables it.
+// DiskLock makes the processes of one machine write back in turn. It guards no data, so any failure only disables it.
 // One goroutine at a time uses it.
 type DiskLock struct {
 	file *os.File
@@ -30,44 +29,8 @@ func OpenDiskLock(path string, slot int) *DiskLock {
 	return &DiskLock{file: file, slot: slot}
 }
 
-// runWriteBack calls writeBack, which sends byteCount bytes to the disk, once the schedule and the lock allow it.
-func (l *DiskLock) runWriteBack(byteCount int64, writeBack func() error) error {
-	if l == nil {
-		return writeBack()
-	}
-	var delay time.Duration
-	l.updateSchedule(func(schedule *diskSchedule, now time.Duration) { delay = schedule.reserve(now, byteCount) })
-	time.Sleep(delay)
-	unlock := l.lock()
-	start := time.Now()
-	err := writeBack()
-	duration := time.Since(start)
-	unlock()
-	if duration > minStall {
-		l.updateSchedule(func(schedule *diskSchedule, now time.Duration) { schedule.addStall(now, duration) })
-	}
-	return err
-}
-
-// updateSchedule applies update to the file's contents. An update that races with another process's may be lost.
-func (l *DiskLock) updateSchedule(update func(schedule *diskSchedule, now time.Duration)) {
-	var schedule diskSchedule
-	data := make([]byte, binary.Size(schedule))
-	// A new file reads as the zero schedule.
-	_, _ = l.file.ReadAt(data, 0)
-	_, _ = binary.Decode(data, binary.LittleEndian, &schedule)
-	stored, now := schedule, time.Duration(time.Now().UnixNano())
-	if !schedule.isPlausible(now) {
-		schedule = diskSchedule{}
-	}
-	if update(&schedule, now); schedule != stored {
-		_, _ = binary.Encode(data, binary.LittleEndian, &schedule)
-		_, _ = l.file.WriteAt(data, 0)
-	}
-}
-
 func (l *DiskLock) lock() (unlock func()) {
-	if l.isStuck() {
+	if l == nil || l.isStuck() {
 		return func() {}
 	}
 	unlock = func() { _ = l.callFcntl(unix.F_OFD_SETLK, unix.F_UNLCK) }

@@ -1,4 +1,4 @@
-package priority
+package admission
 
 import (
 	"errors"

@@ -1,6 +1,7 @@
-package priority
+package admission
 
 import (
+	"context"
 	"errors"
 	"os"
 	"sync"
@@ -12,6 +13,11 @@ import (
 
 // minPacedBytes is the size below which a sync does not wait its turn, so that a manifest's is not delayed.
 const minPacedBytes = 32 << 10
+
+// classesByCategory lacks flushes and logs, which the application's writes wait for.
+var classesByCategory = map[vfs.DiskWriteCategory]Class{
+	BulkCategory: Bulk, UrgentCategory: Urgent, CompactionCategory: Compaction, "pebble-blob-file-rewrite": Compaction,
+}
 
 // pacedFS writes new files back to the disk as they grow, one piece at a time.
 type pacedFS struct {
@@ -40,14 +46,15 @@ func (fs *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil {
 		return nil, err
 	}
-	return &pacedFile{File: file, fs: fs}, nil
+	return &pacedFile{File: file, fs: fs, category: category}, nil
 }
 
 func (fs *pacedFS) Unwrap() vfs.FS { return fs.FS }
 
 type pacedFile struct {
 	vfs.File
-	fs *pacedFS
+	fs       *pacedFS
+	category vfs.DiskWriteCategory
 	// The disk has been sent sentBytes of the file's size.
 	size, sentBytes int64
 	// written, unless nil, delivers the result of the last piece.
@@ -83,13 +90,16 @@ func (f *pacedFile) writeBack(end int64) error {
 	if err := f.finishWriteBack(); err != nil {
 		return err
 	}
+	if class, isBackground := classesByCategory[f.category]; isBackground {
+		_ = admitBytes(context.Background(), resourceDiskWrite, class, int(end-f.sentBytes)) // The context never ends.
+	}
 	f.fs.queueSlot <- struct{}{}
 	start, written := f.sentBytes, make(chan error, 1)
 	f.sentBytes, f.written = end, written
 	go func() {
-		err := f.fs.diskLock.runWriteBack(end-start, func() error {
-			return unix.SyncFileRange(int(f.Fd()), start, end-start, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
-		})
+		unlock := f.fs.diskLock.lock()
+		err := unix.SyncFileRange(int(f.Fd()), start, end-start, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
+		unlock()
 		<-f.fs.queueSlot
 		written <- err
 	}()
