@@ -12,3 +12,6 @@ type DiskLock struct{}
 
 // OpenDiskLock returns nil.
 func OpenDiskLock(string, int) *DiskLock { return nil }
+
+// NewReadaheadFS has an effect only on Linux.
+func NewReadaheadFS(fs vfs.FS, _ int) vfs.FS { return fs }

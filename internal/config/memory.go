@@ -18,6 +18,11 @@ func (n *Node) CountMemoryShares() int {
 	return count
 }
 
+// GetMinMemory returns the least budget that the node keeps under load.
+func (n *Node) GetMinMemory() ByteSize {
+	return BaseMemory + ByteSize(max(n.CountMemoryShares(), 1))*minMemoryPerShare
+}
+
 // validateMemory refuses a budget that the node with the most shares would exceed under load.
 func (c *Config) validateMemory() error {
 	var largest *Node
@@ -29,7 +34,7 @@ func (c *Config) validateMemory() error {
 	if largest == nil {
 		return nil
 	}
-	if minimum := BaseMemory + ByteSize(max(largest.CountMemoryShares(), 1))*minMemoryPerShare; c.Memory < minimum {
+	if minimum := largest.GetMinMemory(); c.Memory < minimum {
 		return newKeyError("memory", "is %s, and must be at least %s for node %s with the roles %v", c.Memory, minimum, largest.Name, largest.Roles)
 	}
 	return nil

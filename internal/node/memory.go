@@ -40,6 +40,7 @@ const (
 
 // memoryBudget is the division of a node's `memory`, in bytes.
 type memoryBudget struct {
+	total config.ByteSize
 	// roleBytes is the share of each of the node's row store, index and splitter.
 	roleBytes int64
 	// rowStoreBytes is the part of the row store's share for its caches and memtables.
@@ -64,6 +65,7 @@ func divideMemory(memory config.ByteSize, self *config.Node, usesCgo bool) memor
 		heapPercent += splitterHeapPercent
 	}
 	return memoryBudget{
+		total:     memory,
 		roleBytes: roleBytes, rowStoreBytes: roleBytes * rowStoreEnginePercent / 100, heapBytes: baseHeapBytes + roleBytes*heapPercent/100,
 		raftCacheBytes: min(int64(memory)/raftCacheDivisor, maxRaftCacheBytes), raftPendingBytes: min(int64(memory)/raftPendingDivisor, maxRaftPendingBytes),
 	}
@@ -94,7 +96,7 @@ func (n *node) limitHeap(ctx context.Context) {
 func (n *node) limitAllocator(ctx context.Context) {
 	configureAllocator()
 	for hasRowStore(n.self) && wait.Sleep(ctx, trimInterval) {
-		if residentBytes, _ := residency.ReadBytes(); residentBytes > int64(n.cluster.Memory)*trimPercent/100 {
+		if residentBytes, _ := residency.ReadBytes(); residentBytes > int64(n.memory.total)*trimPercent/100 {
 			trimAllocator()
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/controller"
@@ -86,7 +88,7 @@ func Run(ctx context.Context, cluster *config.Config, name string, logger *slog.
 	n := &node{
 		cluster: cluster, self: self, directory: cluster.ResolvePath(self.DataDirectory),
 		logger: logger.With("node", name), metrics: prometheus.NewRegistry(), fail: fail,
-		memory: divideMemory(cluster.Memory, self, hasCgo), ctx: ctx,
+		memory: divideMemory(fitToContainer(cluster.Memory, self, os.DirFS("/")), self, hasCgo), ctx: ctx,
 		// The clients of a built-in table reach a gateway by HTTP, and the other nodes by RPC.
 		descriptors: descriptors.ComputeBudget(self.HasRole(config.RoleGateway) && cluster.PostgreSQL == nil),
 	}
@@ -114,7 +116,8 @@ func (n *node) runUntilStopped(ctx context.Context, started chan<- struct{}) err
 		return err
 	}
 	close(started)
-	n.logger.Info("the node is running", "roles", n.self.Roles, "address", n.self.Address, "http_address", n.self.HTTPAddress)
+	n.logger.Info("the node is running", "roles", n.self.Roles, "address", n.self.Address, "http_address", n.self.HTTPAddress,
+		"memory", n.memory.total.String(), "core_count", admission.GetCoreCount())
 	stopHeartbeats := n.startLoop(n.sendHeartbeats)
 	<-ctx.Done()
 	_ = stopHeartbeats()

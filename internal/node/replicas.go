@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/controller"
 	"github.com/tablesplit/tablesplit/internal/replication"
@@ -25,7 +24,7 @@ type engines struct {
 
 // startReplicas opens the node's storage and joins its replication groups.
 func (n *node) startReplicas() error {
-	opened, err := n.openEngines(admission.NewPacedFS(vfs.Default, n.getDiskQueueBytes(), nil))
+	opened, err := n.openEngines(n.newEngineFS())
 	if err != nil {
 		return err
 	}

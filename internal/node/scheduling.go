@@ -35,6 +35,8 @@ const (
 	sourceDiskShareCount = 4
 	// The nodes of a machine together have up to chunkPieceCount pieces of chunks in the disk's queue.
 	chunkPieceCount, chunkPieceBytes = 4, 256 << 10
+	// Scans read ahead into this fraction of the budget.
+	readaheadDivisor, maxReadaheadBytes = 32, 32 << 20
 )
 
 // configureScheduling favors the nodes that the application's writes wait for.
@@ -122,6 +124,12 @@ func (n *node) getDiskQueueBytes() int {
 		share *= sourceDiskShareCount
 	}
 	return min(share, diskQueueBytes/2)
+}
+
+// newEngineFS returns the file system of the row store and the index.
+func (n *node) newEngineFS() vfs.FS {
+	paced := admission.NewPacedFS(vfs.Default, n.getDiskQueueBytes(), nil)
+	return admission.NewReadaheadFS(paced, int(min(n.memory.total/readaheadDivisor, maxReadaheadBytes)))
 }
 
 // newChunkFS returns the file system for chunks. Flushes have another, because they must keep up with the streams.

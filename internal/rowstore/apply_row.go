@@ -47,6 +47,7 @@ func (t *table) putRow(row *change.Row, patch []byte, previous *workingRow, isNe
 	case isNew:
 		t.engine.rowCache.Put(t.namespace, row.Key, stored)
 	default:
+		t.engine.warmer.sampleKey(t, row.Key)
 		t.engine.rowCache.Offer(t.namespace, row.Key, stored)
 	}
 	if previous != nil {
@@ -72,6 +73,8 @@ func (t *table) patchRow(record *change.Record) error {
 	// The buffer comes first: a reader that misses the cache must not find an older row than the cache has shown.
 	if err = t.buffers.putDelta(key, t.scratch.delta, nil); len(stored) > 0 {
 		t.engine.rowCache.Put(t.namespace, key, stored)
+	} else if !t.scratch.isFilling {
+		t.engine.warmer.addPatchedRow(t, key)
 	}
 	return err
 }

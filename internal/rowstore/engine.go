@@ -93,6 +93,7 @@ type Engine struct {
 	ingester  ingester
 	metrics   *metrics
 	hintQueue *hintQueue
+	warmer    *warmer
 	// shardLogBudget is the disk space of all shards' change logs.
 	shardLogBudget *changelog.Budget
 	// lastNamespace is the last row cache namespace given to a table.
@@ -117,7 +118,7 @@ func Open(options Options) (*Engine, error) {
 		return nil, fmt.Errorf("the row store needs a Directory, a Schema and a ShardCount from 1 to %d", change.MaxShardCount)
 	}
 	e := &Engine{
-		options: options, tables: map[uint32]*table{}, hintQueue: newHintQueue(options.MemoryBytes),
+		options: options, tables: map[uint32]*table{}, hintQueue: newHintQueue(options.MemoryBytes), warmer: newWarmer(),
 		flushRequested: wait.NewSignal(), flushFinished: wait.NewSignal(), shardLogBudget: changelog.NewBudget(options.LogByteLimit),
 	}
 	if err := e.openStorage(); err != nil {
@@ -130,6 +131,7 @@ func Open(options Options) (*Engine, error) {
 	e.workers.Go(func() { e.runPeriodically(ctx, e.superviseTables) })
 	e.workers.Go(func() { e.runPeriodically(ctx, e.collectGarbage) })
 	e.workers.Go(func() { e.warmPageCache(ctx) })
+	e.workers.Go(func() { e.warmer.run(ctx) })
 	e.workers.Go(func() { e.runPeriodically(ctx, e.consolidateBaseFiles) })
 	e.workers.Go(func() { e.hintQueue.dispatchWrites(ctx) })
 	return e, nil
