@@ -7,7 +7,7 @@ import (
 	"syscall"
 )
 
-// Budget is the most descriptors that each user may hold. A quarter of Limit is left for the files of the logs, for
+// Budget is the most descriptors that each user may hold. 3/16 of Limit are left for the files of the logs, for
 // files that are being written, and for outgoing connections.
 type Budget struct {
 	Limit int
@@ -26,6 +26,14 @@ func GetLimit() int {
 
 // GetCachedFileCount returns the number of files that each of the row store's two layers may keep open for reading.
 func GetCachedFileCount() int { return GetLimit() / 16 }
+
+// GetIndexFileCount returns the number of files that the search index may keep open for reading.
+func GetIndexFileCount(hasRowStore bool) int {
+	if hasRowStore {
+		return GetCachedFileCount()
+	}
+	return 3 * GetCachedFileCount()
+}
 
 // ComputeBudget divides the limit. With prefersHTTP most of the clients' share goes to HTTP instead of RPC.
 func ComputeBudget(prefersHTTP bool) Budget {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/residency"
+	"github.com/tablesplit/tablesplit/internal/search"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
@@ -45,7 +46,7 @@ type memoryBudget struct {
 	roleBytes int64
 	// rowStoreBytes is the part of the row store's share for its caches and memtables.
 	rowStoreBytes int64
-	// heapBytes is the limit of the Go runtime. It leaves room for what the storage engines allocate or map outside it.
+	// heapBytes is the limit of the Go runtime. It leaves room for what the storage engines allocate outside it.
 	heapBytes                        int64
 	raftCacheBytes, raftPendingBytes int64
 }
@@ -59,7 +60,7 @@ func divideMemory(memory config.ByteSize, self *config.Node, usesCgo bool) memor
 		}
 	}
 	if self.HasRole(config.RoleSearch) {
-		heapPercent += storeHeapPercent
+		heapPercent += storeHeapPercent + search.CachePercent
 	}
 	if self.HasRole(config.RoleSplitter) || heapPercent == 0 {
 		heapPercent += splitterHeapPercent
@@ -96,7 +97,7 @@ func (n *node) limitHeap(ctx context.Context) {
 func (n *node) limitAllocator(ctx context.Context) {
 	configureAllocator()
 	for hasRowStore(n.self) && wait.Sleep(ctx, trimInterval) {
-		if residentBytes, _ := residency.ReadBytes(); residentBytes > int64(n.memory.total)*trimPercent/100 {
+		if residency.ReadBytes() > int64(n.memory.total)*trimPercent/100 {
 			trimAllocator()
 		}
 	}

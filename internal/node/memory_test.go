@@ -7,11 +7,7 @@ import (
 )
 
 func TestSharesFitTheBudget(t *testing.T) {
-	const (
-		executableBytes = 32 << 20
-		// mappedIndexPercent is search's limit on its resident segments.
-		mappedIndexPercent = 25
-	)
+	const executableBytes = 32 << 20
 	for roleMask := 1; roleMask < 1<<len(config.Roles); roleMask++ {
 		self := &config.Node{}
 		for i, role := range config.Roles {
@@ -24,9 +20,6 @@ func TestSharesFitTheBudget(t *testing.T) {
 			totalBytes := executableBytes + budget.heapBytes
 			if hasRowStore(self) {
 				totalBytes += budget.rowStoreBytes
-			}
-			if self.HasRole(config.RoleSearch) {
-				totalBytes += budget.roleBytes * mappedIndexPercent / 100
 			}
 			if totalBytes > int64(memory) {
 				t.Errorf("the roles %v get %d bytes of a budget of %s", self.Roles, totalBytes, memory)

@@ -10,6 +10,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/admin"
 	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/controller"
+	"github.com/tablesplit/tablesplit/internal/descriptors"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rowstore"
@@ -72,8 +73,9 @@ func (n *node) openEngines(fs vfs.FS) (opened engines, err error) {
 	}
 	if n.hasBuiltInIndex() {
 		opened.index, err = search.Open(search.Options{
-			TombstoneAge: n.cluster.TombstoneAge,
-			Directory:    filepath.Join(n.directory, "index"), FS: fs, Schema: n.schema, ShardCount: n.cluster.Shards,
+			TombstoneAge: n.cluster.TombstoneAge, Version: n.version,
+			OpenFileCount: descriptors.GetIndexFileCount(hasRowStore(n.self)),
+			Directory:     filepath.Join(n.directory, "index"), FS: fs, Schema: n.schema, ShardCount: n.cluster.Shards,
 			PartitionCount: n.cluster.SearchPartitions, MemoryBytes: n.memory.roleBytes, OnFatal: n.failStorage, Logger: n.logger, Metrics: n.metrics,
 		})
 		if err != nil {

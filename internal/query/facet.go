@@ -16,6 +16,10 @@ type FacetCounter struct {
 	indexByTerm map[string]int
 	counts      []FacetCount
 	nullCount   int64
+	// successors has, for each of counts, the index that was last added after it, and previous is the last index added.
+	// Each segment adds mostly the same values in the same order, so this predicts a value without a map lookup.
+	successors []int
+	previous   int
 }
 
 // NewFacetCounters returns a counter for each of the query's facets.
@@ -33,16 +37,34 @@ func (c *FacetCounter) Add(cell []byte, count int64) {
 		c.nullCount += count
 		return
 	}
-	term := NewTerm(c.column.Type, cell)
-	if i, exists := c.indexByTerm[string(term)]; exists {
-		c.counts[i].Count += count
-		// Equal decimals can differ in scale. The shortest one represents them, whatever the order of the calls.
-		if len(cell) < len(c.counts[i].Cell) {
-			c.counts[i].Cell = bytes.Clone(cell)
+	if len(c.counts) > 0 {
+		if next := c.successors[c.previous]; bytes.Equal(c.counts[next].Cell, cell) {
+			c.counts[next].Count += count
+			c.previous = next
+			return
 		}
-	} else if len(c.counts) <= MaxFacetValues {
-		c.indexByTerm[string(term)] = len(c.counts)
-		c.counts = append(c.counts, FacetCount{bytes.Clone(cell), count})
+	}
+	term := NewTerm(c.column.Type, cell)
+	i, exists := c.indexByTerm[string(term)]
+	if !exists {
+		if i = len(c.counts); i > MaxFacetValues {
+			return
+		}
+		c.indexByTerm[string(term)] = i
+		c.counts, c.successors = append(c.counts, FacetCount{}), append(c.successors, 0)
+	}
+	// Equal decimals can differ in scale. The shortest one represents them, whatever the order of the calls.
+	if c.counts[i].Count += count; !exists || len(cell) < len(c.counts[i].Cell) {
+		c.counts[i].Cell = bytes.Clone(cell)
+	}
+	c.successors[c.previous], c.previous = i, i
+}
+
+// Merge adds the counts of other.
+func (c *FacetCounter) Merge(other *FacetCounter) {
+	c.nullCount += other.nullCount
+	for _, count := range other.counts {
+		c.Add(count.Cell, count.Count)
 	}
 }
 

@@ -29,7 +29,16 @@ func (t *Tokenizer) Reset(text []byte) { t.text = text }
 
 // NextWord returns the next word, which is valid until the next call, or nil at the end of the text.
 func (t *Tokenizer) NextWord() []byte {
-	text, word, i := t.text, t.folded[:0], 0
+	// Most words need no folding and end at an ASCII separator, so they need no copy.
+	text, end := t.text, 0
+	for end < len(text) && text[end] != 0 && asciiFolded[text[end]] == text[end] {
+		end++
+	}
+	if end > 0 && (end == len(text) || text[end] < utf8.RuneSelf && asciiFolded[text[end]] == 0) {
+		t.text = text[min(end+1, len(text)):]
+		return text[:end]
+	}
+	word, i := append(t.folded[:0], text[:end]...), end
 	for i < len(text) {
 		if folded := asciiFolded[text[i]]; folded != 0 {
 			word = append(word, folded)

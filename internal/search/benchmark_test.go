@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -18,6 +19,8 @@ import (
 
 // The default is about the largest partition of workloads/reference.yaml.
 var benchmarkRows = flag.Int("rows", 2_000_000, "rows in the benchmarks' partition, half of which belong to account 1")
+
+var benchmarkMemory = flag.Int64("memory", 1920, "Options.MemoryBytes of the benchmarks, in MiB")
 
 const (
 	benchmarkChunkRows = 25_000
@@ -69,10 +72,22 @@ func getProcessCPU() time.Duration {
 }
 
 func newFilledReplica(b *testing.B) *testReplica {
-	r := newTestReplica(b, Options{FS: vfs.Default, Directory: b.TempDir(), Schema: shipments, ShardCount: benchmarkShards}, defaultLimits)
-	for first := 0; first < *benchmarkRows; first += benchmarkChunkRows {
-		rows := listShipments(first, benchmarkChunkRows)
-		requireNoError(b, r.commitEntry(r.encodeChunk(change.KeyRange{Start: rows[0].Key, End: newShipment(first+benchmarkChunkRows, 0).Key}, rows)))
+	options := Options{FS: vfs.Default, Directory: b.TempDir(), Schema: shipments, ShardCount: benchmarkShards}
+	options.MemoryBytes = *benchmarkMemory << 20
+	r, chunks := newTestReplica(b, options, defaultLimits), make(chan chan logEntry, runtime.GOMAXPROCS(0))
+	go func() {
+		defer close(chunks)
+		for first := 0; first < *benchmarkRows; first += benchmarkChunkRows {
+			encoded := make(chan logEntry, 1)
+			chunks <- encoded
+			go func() {
+				rows, end := listShipments(first, benchmarkChunkRows), newShipment(first+benchmarkChunkRows, 0).Key
+				encoded <- r.encodeChunk(change.KeyRange{Start: rows[0].Key, End: end}, rows)
+			}()
+		}
+	}()
+	for encoded := range chunks {
+		requireNoError(b, r.commitEntry(<-encoded))
 		clear(r.log)
 	}
 	return r
@@ -106,7 +121,7 @@ func BenchmarkBuildSegment(b *testing.B) {
 				b.Fatal(err)
 			}
 		}
-		encoded = builder.Finish(encoded[:0])
+		encoded = builder.Finish(encoded[:0], segment.FormatV2)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(rows)), "ns/row")
 	b.ReportMetric(float64(len(encoded))/float64(len(rows)), "B/row")
@@ -152,10 +167,15 @@ func BenchmarkRead(b *testing.B) {
 		b.ReportMetric(float64(b.Elapsed())/float64(rowCount), "ns/row")
 	})
 	runQueryBenchmarks(b, r)
+	var usage syscall.Rusage
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	b.Logf("%+v, and the peak resident set is %d MiB", r.measureSize(), usage.Maxrss>>10)
 }
 
 func runQueryBenchmarks(b *testing.B, r *testReplica) {
-	for _, scope := range [][2]string{{"small", `"account_id":900,`}, {"hot", `"account_id":1,`}, {"all", ""}} {
+	for _, scope := range [][2]string{
+		{"small", `"account_id":900,`}, {"medium", `"account_id":2,`}, {"hot", `"account_id":1,`}, {"all", ""},
+	} {
 		for _, form := range [][3]string{
 			{"status", `"status":["status1","status2"]`, "-created_at"},
 			{"range", `"carrier":"carrier1","weight_grams":{"gte":200000}`, "-weight_grams"},
@@ -166,10 +186,12 @@ func runQueryBenchmarks(b *testing.B, r *testReplica) {
 			q, err := query.Parse(shipments, fmt.Appendf(nil, `{"filter":{%s%s},"sort":%q,"facets":["status"]}`, scope[1], form[1], form[2]))
 			requireNoError(b, err)
 			b.Run(scope[0]+"/"+form[0], func(b *testing.B) {
+				start := getProcessCPU()
 				for b.Loop() {
 					_, err := r.search(q)
 					requireNoError(b, err)
 				}
+				b.ReportMetric(float64(getProcessCPU()-start)/float64(b.N), "cpu-ns/op")
 			})
 		}
 	}

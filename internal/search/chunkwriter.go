@@ -27,22 +27,22 @@ type chunkBuffer struct {
 	segments []byte
 }
 
-func (b *chunkBuffer) finishSegment() {
+func (b *chunkBuffer) finishSegment(format segment.Format) {
 	if b.builder.GetRowCount() > 0 {
-		b.segments = b.builder.Finish(b.segments)
+		b.segments = b.builder.Finish(b.segments, format)
 	}
 }
 
 func (w *chunkWriter) Add(row *change.Row) error {
 	if w.buffer.builder.IsFull() {
-		w.buffer.finishSegment()
+		w.buffer.finishSegment(chooseFormat(w.remote.version))
 	}
 	return w.buffer.builder.Add(row)
 }
 
 func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
 	if err := admission.Run(ctx, admission.Bulk, func(*admission.Work) error {
-		w.buffer.finishSegment()
+		w.buffer.finishSegment(chooseFormat(w.remote.version))
 		return nil
 	}); err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 )
 
 // smallLimits makes a few hundred rows go through flushes and several tiers of merges.
+// A query's time slice ends after each segment, so that it starts workers.
 var smallLimits = limits{memtableRows: 16, segmentRows: 100, mergeFanIn: 3, checkpointInterval: time.Hour}
 
 func requireNoError(t testing.TB, err error) {
@@ -82,7 +83,7 @@ func startCluster(t *testing.T, options Options) *testCluster {
 	}
 	c.router = routing.NewRouter(c.Pool, routes)
 	for partition := range groups {
-		c.sinks = append(c.sinks, NewRemote(c.router, partition, options.Schema))
+		c.sinks = append(c.sinks, NewRemote(c.router, partition, options.Schema, options.Version))
 	}
 	c.WaitUntilHealthy()
 	return c

@@ -30,16 +30,18 @@ func encodeWithWrongPosting(t *testing.T, layout *segment.Layout, rows []change.
 			searcher := layout.NewSearcher(q)
 			searcher.AddSegment(segments[0], nil)
 			result, err := searcher.Finish()
+			var reader segment.Reader
+			reader.Select(segments[0])
 			for row := range segments[0].GetRowCount() {
-				stored = append(stored, segments[0].GetHeader(row))
-				stored[row].Value = new(segment.RowReader).ReadValue(segments[0], row)
+				stored = append(stored, reader.GetHeader(row))
+				stored[row].Value = bytes.Clone(reader.ReadValue(row))
 			}
 			hitCount = result.Total
 			return err
 		})
 		return stored, hitCount
 	}
-	intact := builder.Finish(nil)
+	intact := builder.Finish(nil, segment.FormatV1)
 	expectedRows, expectedCount := readSegment(intact)
 	for bit, end := 0, len(intact)-8; bit < 8*end; bit++ {
 		data := bytes.Clone(intact)

@@ -4,7 +4,6 @@ package search
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -14,11 +13,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/descriptors"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/search/block"
 	"github.com/tablesplit/tablesplit/internal/search/segment"
 )
 
@@ -30,8 +32,12 @@ type Options struct {
 	FS                         vfs.FS
 	Schema                     *schema.Schema
 	ShardCount, PartitionCount int
-	// MemoryBytes limits how many segments are built at a time, and how much of the segments stays mapped from the page cache.
+	// MemoryBytes limits how many segments are built at a time, and the cache takes CachePercent of it.
 	MemoryBytes int64
+	// OpenFileCount limits the segment files that stay open. The default is descriptors.GetCachedFileCount.
+	OpenFileCount int
+	// Version selects the formats of new files, which snapshots send to other nodes.
+	Version *clusterversion.Gate
 	// TombstoneAge is how far tombstone collection trails the checkpoint. The default is one minute.
 	TombstoneAge time.Duration
 	// OnFatal, if set, is called on its own goroutine when a storage error stops a replica between two Apply calls.
@@ -47,12 +53,26 @@ type limits struct {
 	mergeFanIn int
 	// checkpointInterval is the longest that a change waits for a manifest, and so bounds the replay after a crash.
 	checkpointInterval time.Duration
-	// checksumInterval is how long a segment counts as intact after its checksum was verified.
-	checksumInterval time.Duration
+	// queryTimeSlice is how long a query runs before it offers its core to others.
+	queryTimeSlice time.Duration
 }
 
 var defaultLimits = limits{
-	memtableRows: 1 << 14, segmentRows: segment.MaxRowCount, mergeFanIn: 8, checkpointInterval: 10 * time.Second, checksumInterval: time.Second,
+	memtableRows: 1 << 14, segmentRows: segment.MaxRowCount, mergeFanIn: 8,
+	checkpointInterval: 10 * time.Second, queryTimeSlice: time.Millisecond,
+}
+
+const (
+	// CachePercent is the share of Options.MemoryBytes for verified blocks of segments, which are on the Go heap.
+	CachePercent       = 35
+	defaultMemoryBytes = 1 << 30
+)
+
+func chooseFormat(version *clusterversion.Gate) segment.Format {
+	if version.IsActive(clusterversion.V2) {
+		return segment.FormatV2
+	}
+	return segment.FormatV1
 }
 
 // maxCoreCount bounds the cores that queries and merges are sized for.
@@ -68,11 +88,12 @@ type Engine struct {
 	// layout is that of a partition before its first migration.
 	layout  *segment.Layout
 	metrics *metrics
-	// workspaceSlots and querySlots are semaphores.
-	workspaceSlots, querySlots chan struct{}
-	blockBuilders              sync.Pool // of *segment.Builder
-	mappings                   mappingSet
-	stop                       context.CancelFunc
+	// workspaceSlots is a semaphore.
+	workspaceSlots chan struct{}
+	scheduler      queryScheduler
+	blockBuilders  sync.Pool // of *segment.Builder
+	cache          *block.Cache
+	openFiles      openFiles
 
 	mutex      sync.Mutex
 	workspaces []*workspace
@@ -92,14 +113,14 @@ func Open(options Options) (*Engine, error) {
 		return nil, fmt.Errorf("create the search directory: %w", err)
 	}
 	coreCount := min(runtime.NumCPU(), maxCoreCount)
-	workspaceCount := max(2, coreCount/2)
-	if options.MemoryBytes > 0 {
-		workspaceCount = max(1, min(workspaceCount, int(options.MemoryBytes/memoryPerWorkspace)))
-	}
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	workspaceCount := max(1, min(max(2, coreCount/2), int(options.MemoryBytes/memoryPerWorkspace)))
 	engine := &Engine{
 		options: options, limits: defaultLimits, layout: segment.NewLayout(options.Schema), partitions: map[int]*partition{},
 		workspaceSlots: make(chan struct{}, workspaceCount),
-		querySlots:     make(chan struct{}, max(2, coreCount/2)),
+		scheduler:      queryScheduler{freeSlotCount: max(2, coreCount/2)},
+		cache:          block.NewCache(options.MemoryBytes * CachePercent / 100),
+		openFiles:      openFiles{limit: cmp.Or(options.OpenFileCount, descriptors.GetCachedFileCount(), 1)},
 	}
 	engine.blockBuilders.New = func() any { return engine.layout.NewBuilder() }
 	engine.metrics = newMetrics(engine)
@@ -108,11 +129,6 @@ func Open(options Options) (*Engine, error) {
 			return nil, err
 		}
 	}
-	engine.mappings.files = map[*segmentFile]func(){}
-	var ctx context.Context
-	ctx, engine.stop = context.WithCancel(context.Background())
-	go engine.limitResidentPages(ctx)
-	go engine.runScrubber(ctx)
 	return engine, nil
 }
 
@@ -132,7 +148,6 @@ func (e *Engine) OpenStateMachine(group *replication.Group) (replication.StateMa
 
 // Close releases the Engine. The replication host, which closes the partitions, must be closed first.
 func (e *Engine) Close() error {
-	e.stop()
 	if e.options.Metrics != nil {
 		e.options.Metrics.Unregister(e.metrics)
 	}
@@ -142,7 +157,6 @@ func (e *Engine) Close() error {
 // workspace is the reusable memory for building one segment.
 type workspace struct {
 	builder *segment.Builder
-	reader  segment.RowReader
 	sources []rowLocation
 	encoded []byte
 }

@@ -2,7 +2,6 @@ package search
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -11,9 +10,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
-
-// segmentChecksumBytes is the end of a segment that determines its contents.
-const segmentChecksumBytes = 8
 
 // export serves one round of another replica's restore. An empty request gets each file's number and digest, and
 // then the manifest. Any other request is the number of a file, and gets its contents.
@@ -36,30 +32,23 @@ func (p *partition) OpenExport() (replication.Export, error) {
 
 // computeDigest identifies the contents without reading them all.
 func (f *segmentFile) computeDigest() []byte {
-	hash, end := xxh3.New(), 0
+	var checksums wire.Writer
 	for _, stored := range f.segments {
-		end += stored.GetByteCount()
-		_, _ = hash.Write(f.data[end-segmentChecksumBytes : end])
+		checksums.Uint64(stored.GetChecksum())
 	}
-	digest := hash.Sum128().Bytes()
+	digest := xxh3.Hash128(checksums.Buffer).Bytes()
 	return digest[:]
 }
 
 func (e *export) Serve(_ context.Context, request []byte, send func([]byte) error) error {
-	var sendErr error // says nothing about this replica's files
-	err := e.partition.checkStorage(guardReads(func() error {
-		data, err := e.readAnswer(request)
+	sendPages := func(data []byte) error {
 		for item := range slices.Chunk(data, exportPageBytes) {
-			if sendErr = send(item); sendErr != nil {
-				break
+			if err := send(item); err != nil {
+				return err
 			}
 		}
-		return err
-	}))
-	return errors.Join(err, sendErr)
-}
-
-func (e *export) readAnswer(request []byte) ([]byte, error) {
+		return nil
+	}
 	if len(request) == 0 {
 		var out wire.Writer
 		out.Int(len(e.files))
@@ -67,17 +56,11 @@ func (e *export) readAnswer(request []byte) ([]byte, error) {
 			out.Uvarint(number)
 			out.Bytes(file.computeDigest())
 		}
-		return append(out.Buffer, e.partition.encodeManifest(e.manifest)...), nil
+		return sendPages(append(out.Buffer, e.partition.encodeManifest(e.manifest)...))
 	}
 	number := wire.NewReader(request).Uvarint()
-	file := e.files[number]
-	if file == nil {
-		return nil, failure.New(failure.Invalid, "the export has no file %d", number)
+	if e.files[number] == nil {
+		return failure.New(failure.Invalid, "the export has no file %d", number)
 	}
-	for _, stored := range file.segments {
-		if err := stored.VerifyChecksum(); err != nil {
-			return nil, err
-		}
-	}
-	return file.data, nil
+	return e.partition.sendFile(e.files[number], sendPages)
 }

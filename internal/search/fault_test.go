@@ -67,7 +67,7 @@ func newReplicaOnDisk(t *testing.T, onFatal func(error)) (*testReplica, string) 
 	return r, r.directory.getSegmentPath(1)
 }
 
-// flipBit changes a file without replacing it, so that a mapping sees the change.
+// flipBit changes a file without replacing it, so that an open descriptor sees the change.
 func flipBit(t *testing.T, path string, offsetFromEnd int) {
 	data, err := os.ReadFile(path)
 	requireNoError(t, err)
@@ -132,11 +132,13 @@ func TestDamageWhileOpenStopsTheReplica(t *testing.T) {
 			return err
 		},
 		"a merge": func(t *testing.T, r *testReplica, path string) error {
-			flipBit(t, path, 9)
-			requireNoError(t, r.streamRows(listShipments(0, 64))) // masks two thirds of the chunk
+			data, err := os.ReadFile(path)
+			requireNoError(t, err)
+			flipBit(t, path, len(data)-bytes.LastIndex(data, []byte(" word"))) // a cell of the last row
+			requireNoError(t, r.streamRows(listShipments(0, 64)))              // masks two thirds of the chunk
 			return r.waitUntil(t.Context(), func() bool { return false })
 		},
-		"a query on a truncated mapping": func(t *testing.T, r *testReplica, path string) error {
+		"a query on a truncated file": func(t *testing.T, r *testReplica, path string) error {
 			requireNoError(t, os.Truncate(path, 0))
 			_, err := r.search(&query.Query{SortColumn: query.KeyOrder, Limit: 10})
 			return err

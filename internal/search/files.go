@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
+	"github.com/tablesplit/tablesplit/internal/search/block"
 	"github.com/tablesplit/tablesplit/internal/search/segment"
 )
 
@@ -23,7 +23,8 @@ type directory struct {
 	fs         vfs.FS
 	path       string
 	logger     *slog.Logger
-	mappings   *mappingSet
+	cache      *block.Cache
+	openFiles  *openFiles
 	lastNumber atomic.Uint64
 
 	// mutex is held while an obsolete file is removed, so that none is after isClosed is set.
@@ -31,13 +32,13 @@ type directory struct {
 	isClosed bool
 }
 
-// segmentFile is a synced file of consecutive segments, mapped into memory. It is deleted with its last reference.
+// segmentFile is a synced file of consecutive segments. It is deleted with its last reference.
 // The index, each view and the last manifest hold references.
 type segmentFile struct {
+	lazyFile
 	directory  *directory
 	number     uint64
-	data       []byte
-	isMapped   bool
+	size       int64
 	segments   []*segment.Segment
 	references atomic.Int32
 }
@@ -89,50 +90,21 @@ func (d *directory) openNewFile(number uint64, layout *segment.Layout) (*segment
 	return file, nil
 }
 
-// openSegmentFile verifies the file and returns it with one reference.
+// openSegmentFile verifies the file's metadata, and returns the file with one reference.
 func (d *directory) openSegmentFile(number uint64, layout *segment.Layout) (*segmentFile, error) {
-	file := &segmentFile{directory: d, number: number}
-	err := file.mapContents()
+	path := d.getSegmentPath(number)
+	file := &segmentFile{lazyFile: lazyFile{fs: d.fs, path: path, set: d.openFiles}, directory: d, number: number}
+	info, err := d.fs.Stat(path)
 	if err == nil {
-		if file.segments, err = layout.Parse(file.data); err != nil {
-			err = errors.Join(err, file.unmapContents())
-		}
+		file.size = info.Size()
+		file.segments, err = layout.Open(&file.lazyFile, file.size, d.cache)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", d.getSegmentPath(number), err)
+		file.close()
+		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
 	file.references.Store(1)
 	return file, nil
-}
-
-func (f *segmentFile) mapContents() error {
-	file, err := f.directory.fs.Open(f.directory.getSegmentPath(f.number))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	if file.Fd() == vfs.InvalidFd || info.Size() == 0 {
-		f.data = make([]byte, info.Size())
-		_, err = io.ReadFull(file, f.data)
-		return err
-	}
-	f.data, err = unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
-	if f.isMapped = err == nil; f.isMapped {
-		f.directory.mappings.add(f)
-	}
-	return err
-}
-
-func (f *segmentFile) unmapContents() error {
-	if !f.isMapped {
-		return nil
-	}
-	f.directory.mappings.remove(f)
-	return unix.Munmap(f.data)
 }
 
 func (f *segmentFile) release() {
@@ -142,14 +114,18 @@ func (f *segmentFile) release() {
 }
 
 func (f *segmentFile) dispose() {
-	d, err := f.directory, f.unmapContents()
+	for _, stored := range f.segments {
+		stored.EvictBlocks()
+	}
+	f.close()
+	d := f.directory
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if !d.isClosed {
-		err = errors.Join(err, d.fs.Remove(d.getSegmentPath(f.number)))
+	if d.isClosed {
+		return
 	}
-	if err != nil {
-		d.logger.Warn("an obsolete segment file stays until the next start", "path", d.getSegmentPath(f.number), "error", err)
+	if err := d.fs.Remove(f.path); err != nil {
+		d.logger.Warn("an obsolete segment file stays until the next start", "path", f.path, "error", err)
 	}
 }
 

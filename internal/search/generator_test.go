@@ -98,7 +98,12 @@ func mustEncode(columnType schema.Type, value any) []byte {
 func (g *generator) newKeyCells(number int) [][]byte {
 	cells := make([][]byte, len(g.table.Columns()))
 	cells[0] = mustEncode(g.table.Columns()[0].Type, fmt.Sprint(number))
-	cells[1] = schema.AppendInt64(nil, int64(number*number%7))
+	// A few tenants have bitmaps as postings, and many have groups.
+	tenant := number * number % 7
+	if number%3 == 0 {
+		tenant = number % 17
+	}
+	cells[1] = schema.AppendInt64(nil, int64(tenant))
 	return cells
 }
 
@@ -150,6 +155,9 @@ func (g *generator) drawRequest() map[string]any {
 		case schema.SearchMatch:
 			filter[name] = map[string]any{"match": pick(g, "PALLET", "pal crate", "über", "a1 a1", "w2", "absent")}
 		}
+	}
+	if g.IntN(3) == 0 {
+		filter["tenant"] = g.drawOperand(1)
 	}
 	if column := pick(g, columns...); column.HasMode(schema.SearchSort) {
 		request["sort"] = pick(g, "", "-") + column.Name

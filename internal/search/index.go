@@ -21,9 +21,13 @@ type index struct {
 	merges    []*merge
 	// hasEmptyParts is set when a part may have lost its last current row.
 	hasEmptyParts bool
-	// prefetched keeps the compiler from removing loads whose values are not needed.
-	prefetched byte
+	// probeOrder is the runs by descending hitCount. It is sorted again after remainingLookups.
+	probeOrder       []*run
+	remainingLookups int
+	reader           segment.Reader
 }
+
+const lookupsPerProbeOrder = 1024
 
 func (x *index) iterateParts(yield func(*part) bool) {
 	for _, p := range x.memtables {
@@ -40,29 +44,42 @@ func (x *index) iterateParts(yield func(*part) bool) {
 	}
 }
 
-// findRow returns the current row or tombstone of key, whose segment.HashKey is hash. It tries recent parts first.
+// findRow returns the current row or tombstone of key, whose segment.HashKey is hash.
 func (x *index) findRow(key []byte, hash uint64) (rowLocation, bool) {
 	for _, p := range slices.Backward(x.memtables) {
 		if row, isFound := p.memtable.findRow(key, hash); isFound && p.isCurrent(row) {
 			return rowLocation{p, row}, true
 		}
 	}
-	candidates := make([]*part, 0, 32)
-	for _, r := range slices.Backward(x.runs) {
-		if i := r.searchPart(key); i < len(r.parts) && bytes.Compare(r.parts[i].segment.GetFirstKey(), key) <= 0 {
-			candidates = append(candidates, r.parts[i])
+	if x.remainingLookups--; x.remainingLookups < 0 {
+		x.sortProbeOrder()
+	}
+	for _, r := range x.probeOrder {
+		i := r.searchPart(key)
+		if i == len(r.parts) || bytes.Compare(r.parts[i].segment.GetFirstKey(), key) > 0 {
+			continue
 		}
-	}
-	// This loop has no branch on what it loads, so its cache misses overlap.
-	for _, p := range candidates {
-		x.prefetched += p.segment.PrefetchKey(hash)
-	}
-	for _, p := range candidates {
-		if row, isFound := p.segment.FindRow(key, hash); isFound && p.isCurrent(row) {
-			return rowLocation{p, row}, true
+		x.reader.Select(r.parts[i].segment)
+		if row, isFound := x.reader.FindRow(key, hash, r.parts[i].masked.rows); isFound {
+			r.hitCount++
+			return rowLocation{r.parts[i], row}, true
 		}
 	}
 	return rowLocation{}, false
+}
+
+// sortProbeOrder shortens lookups. A key has one current row, so a lookup can try the runs in any order and stop there.
+func (x *index) sortProbeOrder() {
+	clear(x.probeOrder)
+	x.probeOrder, x.remainingLookups = append(x.probeOrder[:0], x.runs...), lookupsPerProbeOrder
+	slices.SortStableFunc(x.probeOrder, func(a, b *run) int { return b.hitCount - a.hitCount })
+	for _, r := range x.runs {
+		r.hitCount /= 2
+	}
+}
+
+func (x *index) insertRun(position int, added *run) {
+	x.runs, x.remainingLookups = slices.Insert(x.runs, position, added), 0
 }
 
 func (x *index) mask(location rowLocation) {
@@ -100,7 +117,7 @@ func (x *index) countFullMemtables() int {
 // getVersion returns the version of the key's row or tombstone, or zero.
 func (x *index) getVersion(key []byte) change.Version {
 	if stored, isFound := x.findRow(key, segment.HashKey(key)); isFound {
-		return stored.part.getHeader(stored.row).Version
+		return stored.part.readVersion(&x.reader, stored.row)
 	}
 	return change.Version{}
 }
@@ -108,10 +125,13 @@ func (x *index) getVersion(key []byte) change.Version {
 // addCopiedSegment adds a chunk's segment under the version guard. It visits only the stored rows in the segment's key range.
 func (x *index) addCopiedSegment(copied *part) {
 	firstKey, lastKey := copied.segment.GetFirstKey(), copied.segment.GetLastKey()
-	applyGuard := func(stored *part, row int, key []byte) {
-		if copiedRow, isFound := copied.segment.FindRow(key, segment.HashKey(key)); !isFound {
+	copiedReader := segment.AcquireReader()
+	defer copiedReader.Release()
+	applyGuard := func(stored *part, row int, key []byte, version change.Version) {
+		copiedReader.Select(copied.segment)
+		if copiedRow, isFound := copiedReader.FindRow(key, segment.HashKey(key), nil); !isFound {
 			return
-		} else if change.PassesGuard(copied.getHeader(copiedRow).Version, stored.getHeader(row).Version) {
+		} else if change.PassesGuard(copiedReader.GetVersion(copiedRow), version) {
 			x.mask(rowLocation{stored, row})
 		} else {
 			x.mask(rowLocation{copied, copiedRow})
@@ -120,7 +140,7 @@ func (x *index) addCopiedSegment(copied *part) {
 	for _, p := range x.memtables {
 		for row := range p.memtable.rows {
 			if key := p.memtable.rows[row].Key; bytes.Compare(firstKey, key) <= 0 && bytes.Compare(key, lastKey) <= 0 && p.isCurrent(row) {
-				applyGuard(p, row, key)
+				applyGuard(p, row, key, p.memtable.rows[row].Version)
 			}
 		}
 	}
@@ -130,11 +150,14 @@ func (x *index) addCopiedSegment(copied *part) {
 			if bytes.Compare(p.segment.GetFirstKey(), lastKey) > 0 {
 				break
 			}
-			row, _ := p.segment.SearchKey(firstKey)
-			for ; row < p.segment.GetRowCount() && bytes.Compare(p.segment.GetKey(row), lastKey) <= 0; row++ {
-				if p.isCurrent(row) {
-					applyGuard(p, row, p.segment.GetKey(row))
+			x.reader.Select(p.segment)
+			row, _ := x.reader.SearchKey(firstKey)
+			for row = p.masked.rows.FindAbsent(row); row < p.segment.GetRowCount(); row = p.masked.rows.FindAbsent(row + 1) {
+				key := x.reader.GetKey(row)
+				if bytes.Compare(key, lastKey) > 0 {
+					break
 				}
+				applyGuard(p, row, key, x.reader.GetVersion(row))
 			}
 		}
 		// Chunks are disjoint, so they collect in one run and need no merge.
@@ -153,25 +176,26 @@ func (x *index) insertSegment(added *part, target *run) {
 			return
 		}
 	}
-	x.runs = append(x.runs, &run{parts: []*part{added}})
+	x.insertRun(len(x.runs), &run{parts: []*part{added}})
 }
 
 // collectTombstones removes each tombstone whose version is at most that of its shard in limits.
 func (x *index) collectTombstones(limits map[int]change.Version) {
 	for p := range x.iterateParts {
-		collect := func(row int) bool {
-			if header := p.getHeader(row); header.Deleted && p.isCurrent(row) && !limits[header.Shard].Less(header.Version) {
-				x.mask(rowLocation{p, row})
-			}
-			return p.tombstoneCount > 0
-		}
 		switch {
 		case p.tombstoneCount == 0:
 		case p.segment != nil:
-			p.segment.IterateTombstones(collect)
+			x.reader.Select(p.segment)
+			for row := range p.segment.GetTombstones().IterateRows {
+				if p.isCurrent(row) && !limits[x.reader.GetShard(row)].Less(x.reader.GetVersion(row)) {
+					x.mask(rowLocation{p, row})
+				}
+			}
 		default:
-			for row := range p.memtable.rows {
-				collect(row)
+			for number := range p.memtable.rows {
+				if row := &p.memtable.rows[number]; row.Deleted && p.isCurrent(number) && !limits[row.Shard].Less(row.Version) {
+					x.mask(rowLocation{p, number})
+				}
 			}
 		}
 	}

@@ -7,13 +7,14 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/search/segment"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-// manifestMagic ends with the format version.
-const manifestMagic = "TSIDX001"
+// A manifest's magic ends with the format version. Version 2, which needs cluster version 2, has compact masks.
+const manifestMagicV1, manifestMagicV2 = "TSIDX001", "TSIDX002"
 
 // manifest is, with the files that it lists, the exact state of a partition at one log index.
 // It holds the memtables' rows itself, so it does not depend on a flush.
@@ -32,15 +33,29 @@ type listedSegment struct {
 	masked  segment.Bitset
 }
 
-func (s *listedSegment) Encode(out *wire.Writer) {
-	out.Uvarint(s.fileNumber)
-	out.Int(s.ordinal)
-	s.masked.Encode(out)
+func encodeRun(out *wire.Writer, segments []listedSegment, magic string) {
+	out.Int(len(segments))
+	for _, listed := range segments {
+		out.Uvarint(listed.fileNumber)
+		if out.Int(listed.ordinal); magic == manifestMagicV1 {
+			listed.masked.Encode(out)
+		} else {
+			listed.masked.EncodeCompact(out)
+		}
+	}
 }
 
-func (s *listedSegment) Decode(in *wire.Reader) {
-	s.fileNumber, s.ordinal = in.Uvarint(), in.Int()
-	s.masked.Decode(in)
+func decodeRun(in *wire.Reader, magic string) []listedSegment {
+	segments := make([]listedSegment, in.Count(1))
+	for i := range segments {
+		listed := &segments[i]
+		if listed.fileNumber, listed.ordinal = in.Uvarint(), in.Int(); magic == manifestMagicV1 {
+			listed.masked.Decode(in)
+		} else {
+			listed.masked.DecodeCompact(in)
+		}
+	}
+	return segments
 }
 
 // newManifest returns the manifest of a whole view and its files, which are valid as long as the view is.
@@ -72,12 +87,16 @@ func (p *partition) encodeManifest(m *manifest) []byte {
 	for i := range m.rows {
 		size += len(m.rows[i].Key) + len(m.rows[i].Value) + 16
 	}
+	magic := manifestMagicV1
+	if p.engine.options.Version.IsActive(clusterversion.V2) {
+		magic = manifestMagicV2
+	}
 	for _, listed := range m.runs {
 		for i := range listed {
-			size += 8*len(listed[i].masked) + 16
+			size += min(8*len(listed[i].masked), 2*listed[i].masked.Count()) + 16
 		}
 	}
-	out := wire.Writer{Buffer: append(make([]byte, 0, size), manifestMagic...)}
+	out := wire.Writer{Buffer: append(make([]byte, 0, size), magic...)}
 	out.Uint64(m.layout.GetFingerprint())
 	if migrations := m.layout.GetSchema().EncodeMigrations(); out.Extension("migrations", len(migrations) > 0) {
 		out.Bytes(migrations)
@@ -88,7 +107,7 @@ func (p *partition) encodeManifest(m *manifest) []byte {
 	m.state.Encode(&out)
 	out.Int(len(m.runs))
 	for _, listed := range m.runs {
-		wire.EncodeList(&out, listed)
+		encodeRun(&out, listed, magic)
 	}
 	wire.EncodeList(&out, m.rows)
 	out.Uint64(xxh3.Hash(out.Buffer))
@@ -96,14 +115,15 @@ func (p *partition) encodeManifest(m *manifest) []byte {
 }
 
 func (p *partition) decodeManifest(data []byte) (*manifest, error) {
-	end := len(data) - 8
-	if end < len(manifestMagic) || string(data[:len(manifestMagic)]) != manifestMagic {
-		return nil, failure.New(failure.Corrupt, "the manifest starts with %.8q; expected format %q", data, manifestMagic)
+	end, magic := len(data)-8, string(data[:min(len(data), len(manifestMagicV1))])
+	if end < len(magic) || magic != manifestMagicV1 && magic != manifestMagicV2 {
+		return nil, failure.New(failure.Corrupt, "the manifest starts with %q; expected format %q or %q",
+			magic, manifestMagicV1, manifestMagicV2)
 	}
 	if actual, expected := xxh3.Hash(data[:end]), binary.LittleEndian.Uint64(data[end:]); actual != expected {
 		return nil, failure.New(failure.Corrupt, "the manifest has checksum %016x; expected %016x", actual, expected)
 	}
-	in, options := wire.NewReader(data[len(manifestMagic):end]), &p.engine.options
+	in, options := wire.NewReader(data[len(magic):end]), &p.engine.options
 	fingerprint := in.Uint64()
 	var migrations []byte
 	if in.Extension("migrations") {
@@ -120,7 +140,7 @@ func (p *partition) decodeManifest(data []byte) (*manifest, error) {
 	m := &manifest{layout: layout, appliedIndex: in.Uvarint()}
 	m.state.Decode(in)
 	for range in.Count(1) {
-		m.runs = append(m.runs, wire.DecodeList[listedSegment](in, nil))
+		m.runs = append(m.runs, decodeRun(in, magic))
 	}
 	m.rows = wire.DecodeList[change.Row](in, nil)
 	if err := in.Finish(); err != nil {
@@ -138,7 +158,7 @@ func (p *partition) buildIndex(m *manifest, files map[uint64]*segmentFile) (inde
 	}
 	for _, listedRun := range m.runs {
 		added := &run{}
-		built.runs = append(built.runs, added)
+		built.insertRun(len(built.runs), added)
 		for _, listed := range listedRun {
 			file := files[listed.fileNumber]
 			if file == nil || listed.ordinal >= len(file.segments) {

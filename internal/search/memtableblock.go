@@ -103,7 +103,8 @@ func (e *Engine) buildBlock(layout *segment.Layout, p partView, start, end int) 
 	if len(block.sourceRows) == 0 {
 		return block, nil
 	}
-	segments, err := layout.Parse(builder.Finish(make([]byte, 0, builder.GetCellBytes())))
+	// What FormatV2 adds only saves reads from a file.
+	segments, err := layout.Parse(builder.Finish(make([]byte, 0, builder.GetCellBytes()), segment.FormatV1))
 	if err != nil {
 		return nil, err
 	}

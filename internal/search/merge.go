@@ -41,7 +41,7 @@ func (p *partition) moveRows(plan func() (sources *view, target *run)) (bool, er
 	if err := readInBulk(func() error {
 		err := p.readSources(sources, space)
 		if err == nil {
-			space.encoded = space.builder.Finish(space.encoded[:0])
+			space.encoded = space.builder.Finish(space.encoded[:0], chooseFormat(p.engine.options.Version))
 		}
 		return err
 	}); err != nil {
@@ -77,30 +77,14 @@ func (p *partition) moveRows(plan func() (sources *view, target *run)) (bool, er
 func (p *partition) readSources(sources *view, space *workspace) (err error) {
 	sources.visitRows(change.KeyRange{}, func(c *cursor) bool {
 		source := &c.parts[0]
-		if stored := source.part.segment; stored != nil {
-			header := stored.GetHeader(c.row)
-			err = space.builder.AddCells(&header, space.reader.ReadCells(stored, c.row))
+		if c.reader != nil {
+			header := c.readHeader()
+			err = space.builder.AddCells(&header, c.reader.ReadCells(c.row))
 		} else {
 			err = space.builder.Add(&source.rows[c.row])
 		}
 		space.sources = append(space.sources, rowLocation{source.part, c.row})
 		return err == nil && !space.builder.IsFull() && len(space.sources) < p.engine.limits.segmentRows
 	})
-	if err != nil {
-		return err
-	}
-	// Damaged rows must not get a new, valid checksum.
-	return p.verifyChecksums(sources, change.KeyRange{End: append(bytes.Clone(space.builder.GetLastKey()), 0)})
-}
-
-// verifyChecksums checks the segments of v that overlap keys.
-func (p *partition) verifyChecksums(v *view, keys change.KeyRange) error {
-	for stored := range v.iterateSegments {
-		if keys.EndsAfter(stored.part.segment.GetFirstKey()) && bytes.Compare(keys.Start, stored.part.segment.GetLastKey()) <= 0 {
-			if err := stored.part.verifyChecksum(p.engine.limits.checksumInterval); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return err
 }

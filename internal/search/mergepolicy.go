@@ -67,7 +67,8 @@ func (x *index) startMerges(sizes limits) {
 			for _, r := range inputs {
 				r.isMerging = true
 			}
-			x.runs, x.merges = slices.Insert(x.runs, slices.Index(x.runs, inputs[0]), started.output), append(x.merges, started)
+			x.insertRun(slices.Index(x.runs, inputs[0]), started.output)
+			x.merges = append(x.merges, started)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
@@ -39,8 +40,13 @@ type heldChunk struct {
 
 func newModelTest(t *testing.T, seed uint64, keyCount int, sizes limits) *modelTest {
 	table := newAllTypesSchema([]schema.Type{schema.Int64, schema.String}[seed%2])
+	options := Options{Schema: table, ShardCount: 3}
+	// Half of the seeds evict blocks and close files all the time, and change the formats halfway.
+	if seed%4 >= 2 {
+		options.MemoryBytes, options.OpenFileCount, options.Version = 1, 2, clusterversion.NewGate(clusterversion.V1, nil)
+	}
 	m := &modelTest{
-		testReplica: newTestReplica(t, Options{Schema: table, ShardCount: 3}, sizes),
+		testReplica: newTestReplica(t, options, sizes),
 		generator:   generator{Rand: rand.New(rand.NewPCG(seed, 0)), table: table, shardCount: 3, keyCount: keyCount},
 		owner:       map[string]change.Row{}, isDelivered: map[string]bool{},
 	}
@@ -210,7 +216,10 @@ func TestResultsEqualBruteForceScan(t *testing.T) {
 				keyCount, stepCount, sizes.memtableRows, sizes.segmentRows = 3000, 60, 200, 1500
 			}
 			m := newModelTest(t, seed, keyCount, sizes)
-			for range stepCount {
+			for step := range stepCount {
+				if step == stepCount/2 {
+					requireNoError(t, m.options.Version.Raise(clusterversion.V2))
+				}
 				m.runStep()
 				m.assertContents(3)
 			}
@@ -240,5 +249,6 @@ func TestSelectiveQueriesEqualBruteForceScan(t *testing.T) {
 			filter["words"] = map[string]string{"match": pick(&m.generator, "pallet", "crate über", "w1")}
 		}
 		assertSearch(t, m.table, request, rows, m.search)
+		assertSearch(t, m.table, m.drawRequest(), rows, m.search)
 	}
 }

@@ -2,11 +2,10 @@ package search
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/search/segment"
@@ -17,9 +16,8 @@ type part struct {
 	memtable *memtable
 	segment  *segment.Segment
 	file     *segmentFile
-	// verifiedAt is the time since processStart at which the segment's checksum last held.
-	verifiedAt atomic.Int64
-	// misindexed is the rows with a wrong posting, or nil before verifyPostings.
+	// misindexed is the rows with a wrong posting, or nil before checkSegment, which holds checkMutex.
+	checkMutex sync.Mutex
 	misindexed atomic.Pointer[segment.Bitset]
 
 	// The remaining fields are guarded by the partition's mutex.
@@ -28,8 +26,6 @@ type part struct {
 	currentCount, tombstoneCount int
 	isDropped                    bool
 }
-
-var processStart = time.Now()
 
 // maskedRows is the rows that were replaced, collected or moved to another part. It is copied before a change if a view holds it.
 type maskedRows struct {
@@ -46,8 +42,7 @@ type rowLocation struct {
 func newSegmentPart(file *segmentFile, stored *segment.Segment, masked segment.Bitset) *part {
 	file.references.Add(1)
 	p := &part{segment: stored, file: file, masked: &maskedRows{rows: masked}, currentCount: stored.GetRowCount() - masked.Count()}
-	p.verifiedAt.Store(int64(time.Since(processStart)))
-	for row := range stored.IterateTombstones {
+	for row := range stored.GetTombstones().IterateRows {
 		if !masked.Contains(row) {
 			p.tombstoneCount++
 		}
@@ -57,12 +52,12 @@ func newSegmentPart(file *segmentFile, stored *segment.Segment, masked segment.B
 
 func (p *part) isCurrent(row int) bool { return !p.isDropped && !p.masked.rows.Contains(row) }
 
-// getHeader returns a row, without its value if it is in a segment.
-func (p *part) getHeader(row int) change.Row {
+func (p *part) readVersion(reader *segment.Reader, row int) change.Version {
 	if p.memtable != nil {
-		return p.memtable.rows[row]
+		return p.memtable.rows[row].Version
 	}
-	return p.segment.GetHeader(row)
+	reader.Select(p.segment)
+	return reader.GetVersion(row)
 }
 
 // mask makes a current row invisible to later views.
@@ -72,7 +67,7 @@ func (p *part) mask(row int) {
 	if p.memtable != nil {
 		capacity, isTombstone = cap(p.memtable.rows), p.memtable.rows[row].Deleted
 	} else {
-		capacity, isTombstone = p.segment.GetRowCount(), p.tombstoneCount > 0 && p.segment.IsTombstone(row)
+		capacity, isTombstone = p.segment.GetRowCount(), p.tombstoneCount > 0 && p.segment.GetTombstones().Contains(row)
 	}
 	if row >= 64*len(p.masked.rows) || p.masked.viewCount.Load() > 0 {
 		copied := &maskedRows{rows: segment.NewBitset(capacity)}
@@ -93,24 +88,13 @@ func (p *part) drop() {
 	}
 }
 
-// verifyChecksum checks a segment, unless that was done within interval.
-func (p *part) verifyChecksum(interval time.Duration) error {
-	now := time.Since(processStart)
-	if p.segment == nil || now-time.Duration(p.verifiedAt.Load()) < interval {
-		return nil
-	}
-	if err := p.segment.VerifyChecksum(); err != nil {
-		return fmt.Errorf("read %s: %w", p.file.directory.getSegmentPath(p.file.number), err)
-	}
-	p.verifiedAt.Store(int64(now))
-	return nil
-}
-
 // run is segments with disjoint key ranges, in key order, so a key lookup probes at most one of them.
 type run struct {
 	parts []*part
 	// isMerging marks an input or the output of a merge.
 	isMerging bool
+	// hitCount is the recent key lookups that ended in this run.
+	hitCount int
 }
 
 // searchPart returns the index of the first part whose last key is not below key.

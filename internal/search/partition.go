@@ -13,6 +13,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/fsutil"
+	"github.com/tablesplit/tablesplit/internal/search/block"
 	"github.com/tablesplit/tablesplit/internal/search/segment"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
@@ -54,7 +55,10 @@ func (e *Engine) openPartition(number int) (*partition, error) {
 	options := &e.options
 	p := &partition{
 		engine: e, number: number, index: index{memtableRows: e.limits.memtableRows},
-		directory:   &directory{fs: options.FS, path: options.FS.PathJoin(options.Directory, strconv.Itoa(number)), logger: options.Logger, mappings: &e.mappings},
+		directory: &directory{
+			fs: options.FS, path: options.FS.PathJoin(options.Directory, strconv.Itoa(number)),
+			logger: options.Logger, cache: e.cache, openFiles: &e.openFiles,
+		},
 		state:       change.NewState(change.NoLog, change.ListShards(options.ShardCount, number, options.PartitionCount)),
 		flushSignal: wait.NewSignal(), mergeSignal: wait.NewSignal(), changeSignal: wait.NewSignal(), checkpointSignal: wait.NewSignal(),
 	}
@@ -98,29 +102,32 @@ func (p *partition) fail(err error) {
 	}
 }
 
-// ErrReadPanicked may be damage, or a defect that a query triggers on every replica. The checksums tell at the next start.
-var ErrReadPanicked = failure.New(failure.Corrupt, "a mapped segment file is unreadable")
+// ErrReadPanicked is not damage, because the checksums have matched. A query may trigger it on every replica.
+var ErrReadPanicked = failure.New(failure.Corrupt, "reading a segment has panicked")
 
-// guardReads runs read, and turns a panic into ErrReadPanicked. A mapped file that is damaged,
-// truncated or unreadable after it was opened shows as a memory fault or as an offset out of range.
+// guardReads runs read, and turns a block.ReadError into its error and any other panic into ErrReadPanicked.
 func guardReads(read func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
-		if cause := recover(); cause != nil {
+		switch cause := recover().(type) {
+		case nil:
+		case block.ReadError:
+			err = cause.Unwrap()
+		default:
 			err = fmt.Errorf("%w: %v\n%s", ErrReadPanicked, cause, debug.Stack())
 		}
 	}()
 	return read()
 }
 
-// runLocked runs access under the mutex, unless the replica has stopped.
+// runLocked runs access under the mutex, unless the replica has stopped. A failed read can leave a change half made,
+// so it stops the replica before the mutex is released.
 func (p *partition) runLocked(access func() error) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.ctx.Err() != nil {
 		return context.Cause(p.ctx)
 	}
-	return guardReads(access)
+	return p.checkStorage(guardReads(access))
 }
 
 // publishChange ends a change under the mutex, and wakes those who wait for one.

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/query"
 	"github.com/tablesplit/tablesplit/internal/search/segment"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
@@ -34,22 +32,24 @@ func (p *partition) readView(read func(whole *view) error) error {
 	return p.checkStorage(guardReads(func() error { return read(whole) }))
 }
 
-// readInBulk is guardReads as the background work of a merge or a scrub.
+// readInBulk is guardReads as the background work of a flush or a merge.
 func readInBulk(read func() error) error {
 	return admission.NewWork(context.Background(), admission.Compaction).Run(func() error { return guardReads(read) })
 }
 
 // copyRow returns the key's row or tombstone. The caller holds the mutex.
-func (x *index) copyRow(key []byte, reader *segment.RowReader) (change.Row, bool) {
+func (x *index) copyRow(key []byte) (change.Row, rowLocation, bool) {
 	stored, isFound := x.findRow(key, segment.HashKey(key))
 	if !isFound {
-		return change.Row{}, false
+		return change.Row{}, stored, false
 	}
-	row := stored.part.getHeader(stored.row)
-	if row.Key = key; stored.part.segment != nil {
-		row.Value = bytes.Clone(reader.ReadValue(stored.part.segment, stored.row))
+	if stored.part.memtable != nil {
+		return stored.part.memtable.rows[stored.row], stored, true
 	}
-	return row, true
+	x.reader.Select(stored.part.segment)
+	row := x.reader.GetHeader(stored.row)
+	row.Key, row.Value = key, bytes.Clone(x.reader.ReadValue(stored.row))
+	return row, stored, true
 }
 
 func (p *partition) readRow(read *change.Read) (result change.ReadResult, err error) {
@@ -58,14 +58,14 @@ func (p *partition) readRow(read *change.Read) (result change.ReadResult, err er
 		return result, failure.New(failure.Invalid, "%v", err)
 	}
 	shard := options.Schema.ComputeShard(read.Key, options.ShardCount)
-	err = p.checkStorage(p.runLocked(func() error {
+	err = p.runLocked(func() error {
 		if _, err := p.state.ListSnapshots([]int{shard}, read.OwnerOnly); err != nil {
 			return err
 		}
 		if err := p.state.CheckCaughtUp(shard); err != nil {
 			return err
 		}
-		row, isFound := p.index.copyRow(read.Key, &segment.RowReader{})
+		row, _, isFound := p.index.copyRow(read.Key)
 		if !isFound {
 			return p.state.FindShard(shard).CheckAbsence(read.Key)
 		}
@@ -73,7 +73,7 @@ func (p *partition) readRow(read *change.Read) (result change.ReadResult, err er
 			result = change.ReadResult{Version: row.Version, Value: row.Value}
 		}
 		return nil
-	}))
+	})
 	return result, err
 }
 
@@ -85,70 +85,34 @@ func newShardSet(shards []int) *[change.MaxShardCount]bool {
 	return &set
 }
 
-func (p *partition) search(q *query.Query) (result *query.Result, err error) {
-	err = p.readView(func(whole *view) error {
-		if err := q.Validate(whole.layout.GetSchema()); err != nil {
-			return err
-		}
-		shards := q.ListShards(p.engine.options.Schema, p.engine.options.ShardCount)
-		searcher := whole.layout.NewSearcher(q)
-		if err := whole.state.CheckCaughtUp(shards...); err != nil {
-			return err
-		}
-		if err := p.engine.searchMemtables(searcher, whole, shards); err != nil {
-			return err
-		}
-		// Good hits found early let later segments skip zones. Recent runs and high keys tend to have the high values.
-		segments := slices.Collect(whole.iterateSegments)
-		if q.Descending {
-			slices.Reverse(segments)
-		}
-		for _, stored := range segments {
-			searcher.AddSegment(stored.part.segment, stored.masked.rows)
-		}
-		if result, err = searcher.Finish(); err == nil {
-			result.IsComplete = query.IsCompleteIn(whole.state, shards)
-		}
-		return err
-	})
-	return result, err
-}
-
 // scanRows passes the live rows of shards in keys to receive, in key order, until it returns false.
-// It verifies a segment's checksum before it passes on the first row. With isComparison, it also verifies the postings.
+// With isComparison, it also checks the segments.
 func (p *partition) scanRows(
 	whole *view, keys change.KeyRange, shards []change.Snapshot, isComparison bool, receive func(*change.Row) bool,
-) (err error) {
+) error {
+	if isComparison {
+		if err := whole.checkSegments(keys); err != nil {
+			return err
+		}
+	}
 	var isSelected [change.MaxShardCount]bool
 	for _, snapshot := range shards {
 		isSelected[snapshot.Shard] = true
 	}
-	var reader segment.RowReader
 	var row change.Row
-	verifier := scanVerifier{checksumInterval: p.engine.limits.checksumInterval, checksPostings: isComparison}
 	whole.visitRows(keys, func(c *cursor) bool {
-		if err = verifier.verifyPart(c.parts[0].part); err != nil {
-			return false
-		}
 		if row = c.readHeader(); row.Deleted || !isSelected[row.Shard] {
 			return true
 		}
-		if stored := c.parts[0].part.segment; stored != nil {
-			row.Value = reader.ReadValue(stored, c.row)
+		if c.reader != nil {
+			row.Value = c.reader.ReadValue(c.row)
 		}
 		if isComparison {
 			row.Value = c.parts[0].part.getComparedValue(c.row, row.Value)
 		}
-		if !receive(&row) {
-			keys.End = append(bytes.Clone(row.Key), 0)
-			return false
-		}
-		return true
+		return receive(&row)
 	})
-	if err != nil {
-		return err
-	}
-	return p.verifyChecksums(whole, keys)
+	return nil
 }
 
 func (p *partition) exportRows(scan *change.Scan, send func([]byte) error) (result change.ScanResult, err error) {
@@ -252,17 +216,15 @@ func (p *partition) compareRows(comparison *change.Comparison, emit func([]chang
 
 // copyRows returns the stored rows and tombstones of comparison.Keys, from one snapshot.
 func (p *partition) copyRows(comparison *change.Comparison) (rows []change.Row, snapshots []change.Snapshot, err error) {
-	err = p.checkStorage(p.runLocked(func() error {
-		var reader segment.RowReader
+	err = p.runLocked(func() error {
 		for _, key := range comparison.Keys {
-			if row, isFound := p.index.copyRow(key, &reader); isFound {
-				stored, _ := p.index.findRow(key, segment.HashKey(key))
+			if row, stored, isFound := p.index.copyRow(key); isFound {
 				row.Value = stored.part.getComparedValue(stored.row, row.Value)
 				rows = append(rows, row)
 			}
 		}
 		snapshots, err = p.state.ListSnapshots(comparison.ListShards(), false)
 		return err
-	}))
+	})
 	return rows, snapshots, err
 }

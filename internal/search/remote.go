@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 	"github.com/tablesplit/tablesplit/internal/schema"
@@ -18,13 +19,15 @@ type remote struct {
 	router       *routing.Router
 	group        uint32
 	table        *schema.Schema
+	version      *clusterversion.Gate
 	encoders     sync.Pool // of *batchEncoder
 	chunkBuffers chunkBufferPool
 }
 
 // NewRemote returns the sink of a partition of the index.
-func NewRemote(router *routing.Router, partition int, table *schema.Schema) change.Sink {
-	r := &remote{router: router, group: routing.SearchGroup(partition), table: table, chunkBuffers: chunkBufferPool{layout: segment.NewLayout(table)}}
+func NewRemote(router *routing.Router, partition int, table *schema.Schema, version *clusterversion.Gate) change.Sink {
+	r := &remote{router: router, group: routing.SearchGroup(partition), table: table, version: version}
+	r.chunkBuffers.layout = segment.NewLayout(table)
 	r.encoders.New = func() any { return &batchEncoder{} }
 	return r
 }

@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/query"
 	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
@@ -119,10 +121,10 @@ func (r *testReplica) encodeChunk(keys change.KeyRange, rows []change.Row) logEn
 	buffer := chunkBuffer{builder: r.engine.layout.NewBuilder()}
 	for i := range rows {
 		if requireNoError(r.t, buffer.builder.Add(&rows[i])); buffer.builder.GetRowCount() == r.sizes.segmentRows {
-			buffer.finishSegment()
+			buffer.finishSegment(chooseFormat(r.options.Version))
 		}
 	}
-	buffer.finishSegment()
+	buffer.finishSegment(chooseFormat(r.options.Version))
 	return logEntry{appendCommand(nil, commandChunk, &change.Chunk{Range: keys, Snapshots: r.listSnapshots()}), buffer.segments}
 }
 
@@ -151,6 +153,10 @@ func (r *testReplica) waitUntilIdle() {
 		}
 		return sources == nil && r.index.countFullMemtables() == 0
 	}))
+}
+
+func (p *partition) search(q *query.Query) (*query.Result, error) {
+	return p.runQuery(context.Background(), q)
 }
 
 // listRows returns the live rows, whether or not their ranges are copied.

@@ -57,7 +57,7 @@ func TestRestoreFollowsAChangingDonorAndResumesAfterPowerLosses(t *testing.T) {
 				requireNoError(t, err)
 				requireNoError(t, receiver.RunRestoreRound(t.Context(), localDonor{opened, sendCounts}))
 				requireNoError(t, opened.Close())
-				if receiver.IsPartial() && receiver.checkUnmodified() == nil {
+				if receiver.IsPartial() && receiver.checkRestored() == nil {
 					t.Fatal("the partial replica would answer a query")
 				}
 				if donor.IntN(3) == 0 {

@@ -50,14 +50,14 @@ func (e *Engine) Register(server *rpc.Server, host *replication.Host) {
 		}
 		p := group.StateMachine().(*partition)
 		sendChecked := func(item []byte) error {
-			if err := p.checkUnmodified(); err != nil {
+			if err := p.checkRestored(); err != nil {
 				return err
 			}
 			return send(item)
 		}
 		result, err := serve(&call{partition: p, group: group, body: request.Body, send: sendChecked}, ctx)
 		if err == nil {
-			err = p.checkUnmodified()
+			err = p.checkRestored()
 		}
 		if cause := context.Cause(p.ctx); cause != nil && (errors.Is(err, cause) || failure.Is(err, failure.Corrupt)) {
 			return nil, failure.New(failure.Unavailable, "%v", cause) // the caller tries another replica
@@ -83,6 +83,14 @@ func (e *Engine) Register(server *rpc.Server, host *replication.Host) {
 	handle(methodState, rpc.RightNode, (*call).serveState)
 	handle(methodStatistics, rpc.RightNode, (*call).serveStatistics)
 	handleStream(methodCompare, rpc.RightNode, (*call).serveComparison)
+}
+
+// checkRestored must precede each answer.
+func (p *partition) checkRestored() error {
+	if p.IsPartial() {
+		return failure.New(failure.Unavailable, "the replica of search/%d is being restored", p.number)
+	}
+	return nil
 }
 
 // confirmPassed returns once the replica is current (R11) and has passed targets.
@@ -113,14 +121,8 @@ func (c *call) serveQuery(ctx context.Context) ([]byte, error) {
 	if err := c.startRead(ctx, &q); err != nil {
 		return nil, err
 	}
-	select {
-	case c.engine.querySlots <- struct{}{}:
-		defer func() { <-c.engine.querySlots }()
-	case <-ctx.Done():
-		return nil, failure.New(failure.Overloaded, "search/%d is busy with other queries", c.number)
-	}
 	start := time.Now()
-	result, err := c.search(&q)
+	result, err := c.runQuery(ctx, &q)
 	if err != nil {
 		return nil, err
 	}

@@ -2,15 +2,12 @@ package search
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"slices"
 	"sync"
 
-	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/replication"
 )
@@ -40,23 +37,37 @@ func (s *snapshot) Close() error {
 
 func (s *snapshot) WriteTo(writer io.Writer) (written int64, err error) {
 	m, files := newManifest(s.whole)
-	sections := [][]byte{s.partition.encodeManifest(m)}
-	for _, number := range slices.Sorted(maps.Keys(files)) {
-		sections = append(sections, files[number].data)
+	writeBytes := func(data []byte) error {
+		count, err := writer.Write(data)
+		written += int64(count)
+		return err
 	}
-	var writeErr error // says nothing about this replica's files
-	err = s.partition.checkStorage(guardReads(func() error {
-		if err := s.partition.verifyChecksums(s.whole, change.KeyRange{}); err != nil {
+	encoded := s.partition.encodeManifest(m)
+	err = writeBytes(append(binary.LittleEndian.AppendUint64(nil, uint64(len(encoded))), encoded...))
+	for _, number := range slices.Sorted(maps.Keys(files)) {
+		if err == nil {
+			err = writeBytes(binary.LittleEndian.AppendUint64(nil, uint64(files[number].size)))
+		}
+		if err == nil {
+			err = s.partition.sendFile(files[number], writeBytes)
+		}
+	}
+	return written, err
+}
+
+// sendFile passes each segment of file to send, once all its bytes are verified.
+func (p *partition) sendFile(file *segmentFile, send func([]byte) error) error {
+	buffer := segmentBuffers.Get().(*[]byte)
+	defer segmentBuffers.Put(buffer)
+	for _, stored := range file.segments {
+		if _, err := stored.Load(buffer); err != nil {
+			return p.checkStorage(err)
+		}
+		if err := send(*buffer); err != nil {
 			return err
 		}
-		buffers := make(net.Buffers, 0, 2*len(sections))
-		for _, section := range sections {
-			buffers = append(buffers, binary.LittleEndian.AppendUint64(nil, uint64(len(section))), section)
-		}
-		written, writeErr = buffers.WriteTo(writer)
-		return nil
-	}))
-	return written, errors.Join(err, writeErr)
+	}
+	return nil
 }
 
 // readSection returns the next section. If it is cut short, its checksum fails.

@@ -117,7 +117,7 @@ func (s *session) sendRepairCommands(shard int) {
 	}
 	total, store := s.connectStore(change.TotalLog), s.connectStore(change.LogID(shard))
 	patch := must(total.ReadRows(s.ctx, [][]byte{must(s.table.EncodeRow(newKey(id))).Key}))
-	for _, sink := range []change.Sink{store, search.NewRemote(s.connectAsNode(), shard%s.cluster.Config.SearchPartitions, s.table.Schema())} {
+	for _, sink := range []change.Sink{store, search.NewRemote(s.connectAsNode(), shard%s.cluster.Config.SearchPartitions, s.table.Schema(), nil)} {
 		requireNoError(sink.Repair(s.ctx, patch))
 		// This is a late repeat of the first join, which the sink answers with its cursor.
 		term := must(sink.GetState(s.ctx)).FindCursor(change.TotalLog).ReaderTerm

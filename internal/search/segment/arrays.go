@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-
-	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
 // packedIntegers is an array of offsets from a base, each in the fewest bytes that the largest needs.
@@ -14,18 +12,31 @@ import (
 type packedIntegers struct {
 	base, mask uint64
 	width      int
-	data       []byte
+	data       section
 }
 
-func writeIntegers[T uint32 | uint64](out *wire.Writer, values []T) {
+func writeIntegers[T uint32 | uint64](out sectionWriter, values []T) {
 	var low, high uint64
 	if len(values) > 0 {
-		low, high = uint64(slices.Min(values)), uint64(slices.Max(values))
+		low, high = findBounds(values)
 	}
+	writeBoundedIntegers(out, values, low, high)
+}
+
+func findBounds[T uint32 | uint64](values []T) (uint64, uint64) {
+	low, high := values[0], values[0]
+	for _, value := range values {
+		low, high = min(low, value), max(high, value)
+	}
+	return uint64(low), uint64(high)
+}
+
+// writeBoundedIntegers is writeIntegers for values whose lowest and highest are known.
+func writeBoundedIntegers[T uint32 | uint64](out sectionWriter, values []T, low, high uint64) {
 	width := (bits.Len64(high-low) + 7) / 8
 	out.Uvarint(low)
 	out.Int(width)
-	data := extend(out, len(values)*width+8)
+	data := out.allocateSection(len(values)*width + 8)
 	if width > 0 {
 		for i, value := range values {
 			binary.LittleEndian.PutUint64(data[i*width:], uint64(value)-low)
@@ -34,24 +45,44 @@ func writeIntegers[T uint32 | uint64](out *wire.Writer, values []T) {
 	clear(data[len(values)*width:])
 }
 
-// extend appends size bytes with arbitrary contents and returns them.
-func extend(out *wire.Writer, size int) []byte {
-	start := len(out.Buffer)
-	out.Buffer = slices.Grow(out.Buffer, size)[:start+size]
-	return out.Buffer[start:]
-}
-
-func readIntegers(in *wire.Reader, count int) packedIntegers {
+func parseIntegers(in *sectionParser, count int) packedIntegers {
 	base, width := in.Uvarint(), int(in.Bounded(8))
-	return packedIntegers{base: base, mask: 1<<(8*width) - 1, width: width, data: in.Raw(count*width + 8)}
+	return packedIntegers{base: base, mask: 1<<(8*width) - 1, width: width, data: in.parseSection(count*width + 8)}
 }
 
-func (p *packedIntegers) get(i int) uint64 {
+func (p *packedIntegers) get(r *Reader, i int) uint64 {
+	return p.base + binary.LittleEndian.Uint64(p.data.read(r, i*p.width, 8))&p.mask
+}
+
+// getPair returns elements i and i+1 with one read.
+func (p *packedIntegers) getPair(r *Reader, i int) (int, int) {
+	data := p.data.read(r, i*p.width, p.width+8)
+	first, second := binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[p.width:])
+	return int(p.base + first&p.mask), int(p.base + second&p.mask)
+}
+
+// load returns the elements from start up to end, numbered from 0.
+func (p *packedIntegers) load(r *Reader, start, end int) integerSlice {
+	return integerSlice{p.base, p.mask, p.width, p.data.read(r, start*p.width, (end-start)*p.width+8)}
+}
+
+func (p *packedIntegers) preload(r *Reader, start, end int) {
+	p.data.preload(r, start*p.width, (end-start)*p.width+8)
+}
+
+// integerSlice is packedIntegers in memory, for inner loops.
+type integerSlice struct {
+	base, mask uint64
+	width      int
+	data       []byte
+}
+
+func (p *integerSlice) get(i int) uint64 {
 	return p.base + binary.LittleEndian.Uint64(p.data[i*p.width:])&p.mask
 }
 
 // selectRange returns a word whose bit i says whether element start+i is within [low, low+span], for i below count.
-func (p *packedIntegers) selectRange(start, count int, low, span uint64) (word uint64) {
+func (p *integerSlice) selectRange(start, count int, low, span uint64) (word uint64) {
 	data, width, mask, shift := p.data[start*p.width:], p.width, p.mask, low-p.base
 	for i := count - 1; i >= 0; i-- {
 		_, isOutside := bits.Sub64(span, binary.LittleEndian.Uint64(data[i*width:])&mask-shift, 0)
@@ -73,7 +104,8 @@ func (l *stringList) getCount() int { return len(l.offsets) - 1 }
 
 func (l *stringList) add(value []byte) {
 	if len(value) > cap(l.data)-len(l.data) {
-		l.data = slices.Grow(l.data, len(l.data)+len(value)) // append would grow a large slice by a quarter, and copy it more often
+		// append would grow a large slice by a quarter, and copy it more often.
+		l.data = slices.Grow(l.data, len(l.data)+len(value))
 	}
 	l.data = append(l.data, value...)
 	l.offsets = append(l.offsets, uint32(len(l.data)))
@@ -82,7 +114,7 @@ func (l *stringList) add(value []byte) {
 func (l *stringList) get(i int) []byte { return l.data[l.offsets[i]:l.offsets[i+1]] }
 
 // write leaves the offsets out if all strings have one length.
-func (l *stringList) write(out *wire.Writer) {
+func (l *stringList) write(out sectionWriter) {
 	width := len(l.data) / max(1, l.getCount())
 	isFixed := true
 	for i := 0; i < len(l.offsets) && isFixed; i++ {
@@ -91,9 +123,10 @@ func (l *stringList) write(out *wire.Writer) {
 	out.Int(l.getCount())
 	out.Bool(isFixed)
 	if !isFixed {
-		writeIntegers(out, l.offsets)
+		writeBoundedIntegers(out, l.offsets, 0, uint64(len(l.data)))
 	}
-	out.Bytes(l.data)
+	out.Int(len(l.data))
+	copy(out.allocateSection(len(l.data)), l.data)
 }
 
 // storedStrings is a written stringList.
@@ -101,36 +134,44 @@ type storedStrings struct {
 	count   int
 	width   int // -1 if the lengths differ
 	offsets packedIntegers
-	data    []byte
+	data    section
 }
 
-func readStrings(in *wire.Reader) storedStrings {
+func parseStrings(in *sectionParser) storedStrings {
 	strings := storedStrings{count: in.Int()}
 	if !in.Bool() {
-		strings.width, strings.offsets = -1, readIntegers(in, strings.count+1)
+		strings.width, strings.offsets = -1, parseIntegers(in, strings.count+1)
 	}
-	if strings.data = in.Bytes(); strings.data == nil {
-		strings.data = []byte{} // an empty string is not NULL
-	}
-	if strings.width == 0 {
-		strings.width = len(strings.data) / max(1, strings.count)
+	if strings.data = in.parseSection(in.Int()); strings.width == 0 {
+		strings.width = int(strings.data.size) / max(1, strings.count)
 	}
 	return strings
 }
 
-func (s *storedStrings) get(i int) []byte {
+func (s *storedStrings) get(r *Reader, i int) []byte {
 	if s.width >= 0 {
-		return s.data[i*s.width : (i+1)*s.width]
+		return s.data.read(r, i*s.width, s.width)
 	}
-	return s.data[s.offsets.get(i):s.offsets.get(i+1)]
+	start, end := s.offsets.getPair(r, i)
+	return s.data.read(r, start, end-start)
 }
 
-// search returns the index of the first of the sorted strings that is not below target, and whether it equals target.
-func (s *storedStrings) search(target []byte) (int, bool) {
-	low, high := 0, s.count
+func (s *storedStrings) preload(r *Reader, start, end int) {
+	startOffset, endOffset := start*s.width, end*s.width
+	if s.width < 0 {
+		s.offsets.preload(r, start, end+1)
+		startOffset, endOffset = int(s.offsets.get(r, start)), int(s.offsets.get(r, end))
+	}
+	s.data.preload(r, startOffset, endOffset-startOffset)
+}
+
+// search returns the first index from low up to high whose string is not below target, and whether it equals target.
+// The strings must be sorted.
+func (s *storedStrings) search(r *Reader, target []byte, low, high int) (int, bool) {
+	defer r.blocks.Rewind(r.blocks.GetMark())
 	for low < high {
 		middle := (low + high) / 2
-		switch bytes.Compare(s.get(middle), target) {
+		switch bytes.Compare(s.get(r, middle), target) {
 		case 0:
 			return middle, true
 		case -1:

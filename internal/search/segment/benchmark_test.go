@@ -36,7 +36,7 @@ func BenchmarkPostings(b *testing.B) {
 					builder.add(number, row)
 				}
 				out.Buffer = out.Buffer[:0]
-				builder.write(&out, ordinals, rowCount)
+				builder.write(sectionWriter{&out, &out}, ordinals, rowCount)
 				return len(out.Buffer)
 			})
 		})

@@ -70,12 +70,16 @@ func (b Bitset) subtract(other Bitset) {
 	}
 }
 
+func (b Bitset) trimEmptyWords() Bitset {
+	for len(b) > 0 && b[len(b)-1] == 0 {
+		b = b[:len(b)-1]
+	}
+	return b
+}
+
 // Encode implements wire.Message. An empty set takes one byte.
 func (b *Bitset) Encode(out *wire.Writer) {
-	words := *b
-	for len(words) > 0 && words[len(words)-1] == 0 {
-		words = words[:len(words)-1]
-	}
+	words := b.trimEmptyWords()
 	out.Int(len(words))
 	for _, word := range words {
 		out.Uint64(word)
@@ -90,10 +94,54 @@ func (b *Bitset) Decode(in *wire.Reader) {
 	}
 }
 
-// storedBitset is an encoded Bitset that is read in place.
-type storedBitset []byte
+// EncodeCompact writes the distances between the rows instead of the words, if the set is sparse.
+func (b Bitset) EncodeCompact(out *wire.Writer) {
+	// A distance then takes about one byte.
+	const maxRowsPerWord = 6
+	count := b.Count()
+	isSparse := count <= maxRowsPerWord*len(b)
+	if out.Bool(isSparse); !isSparse {
+		b.Encode(out)
+		return
+	}
+	out.Int(count)
+	previous := 0
+	for row := range b.IterateRows {
+		out.Int(row - previous)
+		previous = row
+	}
+}
 
-func readBitset(in *wire.Reader) storedBitset { return in.Raw(8 * int(in.Bounded(MaxRowCount/64))) }
+// DecodeCompact reads what EncodeCompact wrote.
+func (b *Bitset) DecodeCompact(in *wire.Reader) {
+	if isSparse := in.Bool(); !isSparse {
+		b.Decode(in)
+		return
+	}
+	row := 0
+	*b = nil
+	for range in.Count(1) {
+		row += int(in.Bounded(uint64(MaxRowCount - 1 - row)))
+		*b = append(*b, make(Bitset, countWords(row+1)-len(*b))...)
+		b.Add(row)
+	}
+}
+
+func (b Bitset) writeSection(out sectionWriter) {
+	words := b.trimEmptyWords()
+	out.Int(len(words))
+	data := out.allocateSection(8 * len(words))
+	for i, word := range words {
+		binary.LittleEndian.PutUint64(data[8*i:], word)
+	}
+}
+
+func parseBitset(in *sectionParser) section {
+	return in.parseSection(8 * int(in.Bounded(MaxRowCount/64)))
+}
+
+// storedBitset is the words of a Bitset as bytes.
+type storedBitset []byte
 
 func (s storedBitset) contains(row int) bool { return row>>3 < len(s) && s[row>>3]>>(row&7)&1 != 0 }
 

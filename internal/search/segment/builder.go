@@ -2,10 +2,7 @@ package segment
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
@@ -25,6 +22,9 @@ type Builder struct {
 	columns                   []columnBuffer // in the order of Layout.indexed
 	byteCount                 int
 
+	format                     Format
+	metadata                   wire.Writer
+	groups                     groupsBuilder
 	dictionary                 dictionaryBuilder
 	postings                   postingsBuilder
 	tokenizer                  query.Tokenizer
@@ -113,41 +113,55 @@ func (b *Builder) AddCells(row *change.Row, cells [][]byte) error {
 }
 
 // Finish appends the segment, which must have a row, to dst and resets the Builder.
-func (b *Builder) Finish(dst []byte) []byte {
-	out := wire.Writer{Buffer: dst}
-	out.Raw([]byte(magic))
-	out.Uint64(0)
+func (b *Builder) Finish(dst []byte, format Format) []byte {
+	arrays := &wire.Writer{Buffer: append(dst, format...)}
+	arrays.Uint64(0) // the size
+	out := sectionWriter{arrays, arrays}
+	if b.format, b.metadata.Buffer = format, b.metadata.Buffer[:0]; format == FormatV2 {
+		out.Writer = &b.metadata
+		b.groups.reset(len(b.shards), b.layout.recordBytes)
+	}
 	out.Uint64(b.layout.fingerprint)
 	out.Int(len(b.shards))
 	out.Int(b.byteCount)
-	b.keys.write(&out)
-	writeKeyTable(&out, &b.keys)
-	writeIntegers(&out, b.shards)
-	writeIntegers(&out, b.epochs)
-	writeIntegers(&out, b.positions)
-	b.tombstones.Encode(&out)
+	b.keys.write(out)
+	writeKeyTable(out, &b.keys)
+	writeIntegers(out, b.shards)
+	writeIntegers(out, b.epochs)
+	writeIntegers(out, b.positions)
+	b.tombstones.Encode(out.Writer)
 	for i, index := range b.layout.indexed {
-		b.writeColumn(&out, &b.columns[i], index)
+		b.writeColumn(out, &b.columns[i], index)
 	}
-	binary.LittleEndian.PutUint64(out.Buffer[len(dst)+len(magic):], uint64(len(out.Buffer)-len(dst)+checksumBytes))
-	out.Uint64(xxh3.Hash(out.Buffer[len(dst):]))
+	if format == FormatV2 {
+		out.Bytes(b.keys.get(0))
+		out.Bytes(b.GetLastKey())
+		b.groups.write(out, b.layout.recordBytes)
+	}
 	b.Reset()
-	return out.Buffer
+	return finishEncoding(arrays.Buffer, len(dst), format, b.metadata.Buffer)
 }
 
-func (b *Builder) writeColumn(out *wire.Writer, column *columnBuffer, index int) {
+func (b *Builder) hasGroups() bool { return b.format == FormatV2 && b.layout.recordBytes > 0 }
+
+func (b *Builder) writeColumn(out sectionWriter, column *columnBuffer, index int) {
 	parts := b.layout.parts[index]
 	b.codes = resize(b.codes, len(b.shards))
 	if parts&(hasCodes|hasDictionary) == hasCodes && !b.encodeNumbers(column) {
 		parts |= hasDictionary
 	}
 	out.Byte(byte(parts))
-	column.nulls.Encode(out)
+	column.nulls.writeSection(out)
 	if parts&hasDictionary != 0 {
 		b.writeDictionary(out, column, index)
 	}
 	if parts&hasCodes != 0 {
-		b.writeCodes(out, column.nulls)
+		bounds := b.writeCodes(out, column.nulls)
+		if offset := b.layout.sketchOffsets[index]; b.hasGroups() && offset > 0 {
+			b.groups.setSketches(offset, b.codes, column.nulls, bounds)
+		} else if b.hasGroups() {
+			b.groups.setShardKeys(&b.dictionary.sorted, b.codes)
+		}
 	}
 	if parts&hasCells != 0 {
 		column.cells.write(out)
@@ -170,7 +184,7 @@ func (b *Builder) encodeNumbers(column *columnBuffer) (hasCode bool) {
 }
 
 // writeDictionary writes the terms and their postings, and sets b.codes.
-func (b *Builder) writeDictionary(out *wire.Writer, column *columnBuffer, index int) {
+func (b *Builder) writeDictionary(out sectionWriter, column *columnBuffer, index int) {
 	b.dictionary.reset()
 	b.postings.reset()
 	columnType, needsTerm := b.layout.table.Columns()[index].Type, b.layout.parts[index]&hasCells != 0
@@ -183,14 +197,15 @@ func (b *Builder) writeDictionary(out *wire.Writer, column *columnBuffer, index 
 			b.postings.add(b.dictionary.add(term), row)
 		}
 	}
-	ordinals := b.dictionary.write(out)
+	ordinals := b.dictionary.write(out, b.format)
 	b.postings.write(out, ordinals, len(b.codes))
 	for i, row := range b.postings.rows {
 		b.codes[row] = uint64(ordinals[b.postings.numbers[i]])
 	}
 }
 
-func (b *Builder) writeCodes(out *wire.Writer, nulls Bitset) {
+// writeCodes returns the column's bounds.
+func (b *Builder) writeCodes(out sectionWriter, nulls Bitset) codeRange {
 	// A NULL repeats a neighbour's code, so that it widens neither the array nor, much, its zone.
 	bounds, first := noCodes, nulls.FindAbsent(0)
 	if first >= len(b.codes) {
@@ -202,19 +217,22 @@ func (b *Builder) writeCodes(out *wire.Writer, nulls Bitset) {
 	}
 	b.zoneLows, b.zoneHighs = b.zoneLows[:0], b.zoneHighs[:0]
 	for zone := range slices.Chunk(b.codes, zoneRows) {
-		b.zoneLows, b.zoneHighs = append(b.zoneLows, slices.Min(zone)), append(b.zoneHighs, slices.Max(zone))
+		low, high := findBounds(zone)
+		b.zoneLows, b.zoneHighs = append(b.zoneLows, low), append(b.zoneHighs, high)
 	}
+	low, high := slices.Min(b.zoneLows), slices.Max(b.zoneHighs)
 	if first < len(b.codes) {
-		bounds = codeRange{slices.Min(b.zoneLows), slices.Max(b.zoneHighs)}
+		bounds = codeRange{low, high}
 	}
 	out.Uvarint(bounds.low)
 	out.Uvarint(bounds.high)
-	writeIntegers(out, b.codes)
+	writeBoundedIntegers(out, b.codes, low, high)
 	writeIntegers(out, b.zoneLows)
 	writeIntegers(out, b.zoneHighs)
+	return bounds
 }
 
-func (b *Builder) writeWords(out *wire.Writer, cells *stringList) {
+func (b *Builder) writeWords(out sectionWriter, cells *stringList) {
 	b.dictionary.reset()
 	b.postings.reset()
 	b.lastRows = b.lastRows[:0]
@@ -231,5 +249,5 @@ func (b *Builder) writeWords(out *wire.Writer, cells *stringList) {
 			}
 		}
 	}
-	b.postings.write(out, b.dictionary.write(out), cells.getCount())
+	b.postings.write(out, b.dictionary.write(out, b.format), cells.getCount())
 }

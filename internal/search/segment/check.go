@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"math/bits"
+	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/tablesplit/tablesplit/internal/query"
 )
@@ -12,8 +14,9 @@ import (
 // FindMisindexedRows compares everything that queries read with the rows, and returns the rows that some query would
 // wrongly find or miss. A checksum cannot do that: it also passes for a segment that was built wrong.
 // It returns an error if a row cannot be found by its key, so that not even a newer version would replace it.
+// The segment must be from Parse or Load.
 func (s *Segment) FindMisindexedRows() (Bitset, error) {
-	c := indexChecker{rowCount: s.GetRowCount(), misindexed: NewBitset(s.GetRowCount())}
+	c := indexChecker{reader: &Reader{segment: s}, rowCount: s.GetRowCount(), misindexed: NewBitset(s.GetRowCount())}
 	if err := c.checkKeys(s); err != nil {
 		return nil, err
 	}
@@ -29,6 +32,9 @@ func (s *Segment) FindMisindexedRows() (Bitset, error) {
 			c.checkWords(stored)
 		}
 	}
+	if s.groups.exists() {
+		c.checkGroups(s)
+	}
 	if c.misindexed.Count() == 0 {
 		return nil, nil
 	}
@@ -37,8 +43,10 @@ func (s *Segment) FindMisindexedRows() (Bitset, error) {
 
 // indexChecker derives the expected postings from the cells. It shares no code with Builder, whose output it checks.
 type indexChecker struct {
+	reader     *Reader
 	rowCount   int
 	misindexed Bitset
+	rows       []uint16
 }
 
 func (c *indexChecker) markAllRows() {
@@ -50,15 +58,17 @@ func (c *indexChecker) markAllRows() {
 // checkKeys also checks the key columns, which are not part of a row's value.
 func (c *indexChecker) checkKeys(s *Segment) (err error) {
 	var cells [][]byte
-	buffer := make([]byte, numericCellBytes)
+	r, buffer := c.reader, make([]byte, numericCellBytes)
 	for row := range c.rowCount {
-		key := s.GetKey(row)
+		key := r.GetKey(row)
 		cells, err = s.layout.table.DecodeCells(cells, key, nil)
-		if found, isFound := s.FindRow(key, HashKey(key)); err != nil || !isFound || found != row {
+		found, isFound := r.FindRow(key, HashKey(key), nil)
+		if err != nil || !isFound || found != row ||
+			row == 0 && !bytes.Equal(key, s.firstKey) || row == c.rowCount-1 && !bytes.Equal(key, s.lastKey) {
 			return fmt.Errorf("row %d of the segment cannot be found by its key %x: run `tablesplit rebuild search`", row, key)
 		}
 		for _, index := range s.layout.table.KeyColumns() {
-			if s.layout.parts[index] != 0 && !bytes.Equal(s.columns[index].getCell(row, buffer), cells[index]) {
+			if s.layout.parts[index] != 0 && !bytes.Equal(s.columns[index].getCell(r, row, buffer), cells[index]) {
 				c.misindexed.Add(row)
 			}
 		}
@@ -67,113 +77,164 @@ func (c *indexChecker) checkKeys(s *Segment) (err error) {
 }
 
 func (c *indexChecker) checkZones(stored *column) {
+	zones, nulls := stored.loadZones(c.reader), stored.loadNulls(c.reader)
+	codes := stored.codes.load(c.reader, 0, c.rowCount)
 	for zone := range countZones(c.rowCount) {
-		bounds := stored.getZone(zone).intersect(stored.bounds)
+		bounds := zones.get(zone).intersect(stored.bounds)
 		for row := zone * zoneRows; row < min((zone+1)*zoneRows, c.rowCount); row++ {
-			if code := stored.codes.get(row); (code < bounds.low || code > bounds.high) && !stored.nulls.contains(row) {
+			if code := codes.get(row); (code < bounds.low || code > bounds.high) && !nulls.contains(row) {
 				c.misindexed.Add(row)
 			}
 		}
 	}
+}
+
+// checkDictionary checks that a search finds each term.
+func (c *indexChecker) checkDictionary(terms *dictionary) {
+	r := c.reader
+	isValid := terms.samples.count == 0 || terms.samples.count == countSamples(terms.count)
+	for ordinal := 1; ordinal < terms.count && isValid; ordinal++ {
+		isValid = bytes.Compare(terms.get(r, ordinal-1), terms.get(r, ordinal)) < 0
+	}
+	for i := 0; i < terms.samples.count && isValid; i++ {
+		isValid = bytes.Equal(terms.samples.get(r, i), terms.get(r, (i+1)*sampleInterval))
+	}
+	if !isValid {
+		c.markAllRows()
+	}
+}
+
+// listRows returns the rows of one term, which are valid until the next call. It marks those that are out of order,
+// and all rows for a posting beyond the last one, because only replacing them all removes it.
+func (c *indexChecker) listRows(stored postingList) []uint16 {
+	c.rows = stored.appendRows(c.rows[:0])
+	for i, row := range c.rows {
+		if int(row) >= c.rowCount {
+			c.markAllRows()
+			return nil
+		} else if i > 0 && row <= c.rows[i-1] {
+			c.misindexed.Add(int(row))
+			c.misindexed.Add(int(c.rows[i-1]))
+		}
+	}
+	return c.rows
 }
 
 func (c *indexChecker) checkTerms(stored *column) {
-	c.checkPostings(&stored.terms, &stored.termPostings, func(row int, ordinals []int) []int {
-		if stored.nulls.contains(row) {
-			return ordinals
+	r := c.reader
+	c.checkDictionary(&stored.terms)
+	codes, nulls, listed := stored.codes.load(r, 0, c.rowCount), stored.loadNulls(r), NewBitset(c.rowCount)
+	for ordinal := range stored.terms.count {
+		for _, number := range c.listRows(stored.termPostings.get(r, ordinal)) {
+			row := int(number)
+			if listed.Add(row); codes.get(row) != uint64(ordinal) || nulls.contains(row) {
+				c.misindexed.Add(row)
+			} else if stored.parts&hasCells != 0 &&
+				!bytes.Equal(stored.terms.get(r, ordinal), query.NewTerm(stored.columnType, stored.cells.get(r, row))) {
+				c.misindexed.Add(row)
+			}
 		}
-		ordinal := int(stored.codes.get(row))
-		if stored.parts&hasCells != 0 &&
-			!bytes.Equal(stored.terms.get(ordinal), query.NewTerm(stored.columnType, stored.cells.get(row))) {
+	}
+	for row := listed.FindAbsent(0); row < c.rowCount; row = listed.FindAbsent(row + 1) {
+		if !nulls.contains(row) {
 			c.misindexed.Add(row)
 		}
-		return append(ordinals, ordinal)
-	})
+	}
 }
 
+// checkWords compares two sets for each row by the sums of their hashes: its words, and those whose postings have it.
 func (c *indexChecker) checkWords(stored *column) {
-	ordinalsByWord := make(map[string]int, stored.words.count)
+	r, sums := c.reader, make([]uint64, c.rowCount)
+	c.checkDictionary(&stored.words)
 	for ordinal := range stored.words.count {
-		ordinalsByWord[string(stored.words.get(ordinal))] = ordinal
+		hash := xxh3.Hash(stored.words.get(r, ordinal))
+		for _, row := range c.listRows(stored.wordPostings.get(r, ordinal)) {
+			sums[row] += hash
+		}
 	}
 	var tokenizer query.Tokenizer
-	c.checkPostings(&stored.words, &stored.wordPostings, func(row int, ordinals []int) []int {
-		tokenizer.Reset(stored.getCell(row, nil))
+	var hashes []uint64
+	for row, expected := range sums {
+		tokenizer.Reset(stored.getCell(r, row, nil))
+		hashes = hashes[:0]
 		for word := tokenizer.NextWord(); word != nil; word = tokenizer.NextWord() {
-			if ordinal, exists := ordinalsByWord[string(word)]; exists {
-				ordinals = append(ordinals, ordinal)
-			} else {
-				c.misindexed.Add(row)
-			}
+			hashes = append(hashes, xxh3.Hash(word))
 		}
-		return ordinals
-	})
-}
-
-// checkPostings compares the rows of each term with the terms of each row, which appendOrdinals returns.
-func (c *indexChecker) checkPostings(terms *storedStrings, stored *postings, appendOrdinals func(int, []int) []int) {
-	cursors := make([]postingCursor, terms.count)
-	for ordinal := range cursors {
-		if ordinal > 0 && bytes.Compare(terms.get(ordinal-1), terms.get(ordinal)) >= 0 {
-			c.markAllRows()
+		if sumDistinct(hashes) != expected {
+			c.misindexed.Add(row)
 		}
-		data := stored.get(ordinal)
-		cursors[ordinal] = postingCursor{data: data, isBitmap: len(data) == stored.bitmapBytes}
-	}
-	var ordinals []int
-	for row := range c.rowCount {
-		ordinals = appendOrdinals(row, ordinals[:0])
-		for _, ordinal := range ordinals {
-			// A row can have a word twice.
-			if cursor := &cursors[ordinal]; int(cursor.nextRow) <= row && !c.advanceCursor(cursor, row) {
-				c.misindexed.Add(row)
-			}
-		}
-	}
-	for ordinal := range cursors {
-		c.advanceCursor(&cursors[ordinal], MaxRowCount)
 	}
 }
 
-// postingCursor is the part of one term's postings from nextRow on. For a list, data shrinks with it.
-type postingCursor struct {
-	data     []byte
-	nextRow  int32
-	isBitmap bool
+// sumDistinct may reorder hashes.
+func sumDistinct(hashes []uint64) (sum uint64) {
+	var seen, repeated uint64
+	for _, hash := range hashes {
+		repeated, seen = repeated|seen&(1<<(hash&63)), seen|1<<(hash&63)
+	}
+	if repeated != 0 {
+		slices.Sort(hashes)
+		hashes = slices.Compact(hashes)
+	}
+	for _, hash := range hashes {
+		sum += hash
+	}
+	return sum
 }
 
-// advanceCursor reports whether the postings have row, the next one with the term. The rows that it skips lack the term.
-func (c *indexChecker) advanceCursor(cursor *postingCursor, row int) bool {
-	start := int(cursor.nextRow)
-	cursor.nextRow = int32(row + 1)
-	if cursor.isBitmap {
-		for end := min(row, 8*len(cursor.data)); start < end; start++ {
-			if word := storedBitset(cursor.data).getWord(start>>6) >> (start & 63); word == 0 {
-				start |= 63
-			} else if start += bits.TrailingZeros64(word); start < end {
-				c.markExtraRow(start)
-			}
-		}
-		return storedBitset(cursor.data).contains(row)
-	}
-	for len(cursor.data) >= 2 {
-		listed := int(binary.LittleEndian.Uint16(cursor.data))
-		if listed > row {
-			break
-		}
-		if cursor.data = cursor.data[2:]; listed == row {
-			return true
-		}
-		c.markExtraRow(listed)
-	}
-	return false
-}
-
-// markExtraRow marks every row for a posting beyond the last one, because only replacing them all removes it.
-func (c *indexChecker) markExtraRow(row int) {
-	if row >= c.rowCount {
+// checkGroups compares the groups with the shard key's postings, and their sketches with the codes.
+func (c *indexChecker) checkGroups(s *Segment) {
+	r := c.reader
+	records, isValid := c.collectRecords(s)
+	if !isValid {
 		c.markAllRows()
-	} else {
-		c.misindexed.Add(row)
+		return
 	}
+	for index, offset := range s.layout.sketchOffsets {
+		if offset == 0 {
+			continue
+		}
+		stored := &s.columns[index]
+		codes, nulls, scale := stored.codes.load(r, 0, c.rowCount), stored.loadNulls(r), newSketchScale(stored.bounds)
+		for start := 0; start < len(records); start += s.layout.recordBytes {
+			row, expected := int(binary.LittleEndian.Uint16(records[start:])), byte(nullSketch)
+			if row >= c.rowCount {
+				return // checkTerms has marked all rows for the same posting.
+			} else if !nulls.contains(row) {
+				expected = scale.computeSketch(codes.get(row))
+			}
+			if records[start+offset] != expected {
+				c.misindexed.Add(row)
+			}
+		}
+	}
+}
+
+// collectRecords returns the records of all groups, and whether a lookup finds exactly the rows of each term.
+func (c *indexChecker) collectRecords(s *Segment) ([]byte, bool) {
+	r, stored, recordBytes := c.reader, &s.columns[s.layout.table.ShardKeyColumn()], s.layout.recordBytes
+	collected, ordinal := make([]byte, 0, c.rowCount*recordBytes), 0
+	for span := range s.groups.firstTerms.count {
+		data := s.groups.readSpan(r, span)
+		if term, _, _ := cutGroup(data, recordBytes); len(data) == 0 || !bytes.Equal(term, s.groups.firstTerms.get(r, span)) {
+			return nil, false
+		}
+		for ; len(data) > 0; ordinal++ {
+			term, records, rest := cutGroup(data, recordBytes)
+			if data = rest; ordinal == stored.terms.count || !bytes.Equal(term, stored.terms.get(r, ordinal)) {
+				return nil, false
+			}
+			rows, count := stored.termPostings.get(r, ordinal), len(records)/recordBytes
+			if count > 0 && (rows.isBitmap || len(rows.data) != rowNumberBytes*count) {
+				return nil, false
+			}
+			for i := range count {
+				if [rowNumberBytes]byte(records[i*recordBytes:]) != [rowNumberBytes]byte(rows.data[i*rowNumberBytes:]) {
+					return nil, false
+				}
+			}
+			collected = append(collected, records...)
+		}
+	}
+	return collected, ordinal == stored.terms.count
 }

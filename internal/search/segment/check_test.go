@@ -10,7 +10,7 @@ func parseDrawnRows(t testing.TB, random *rand.Rand, rowCount int) *Segment {
 	for i := 3; i < len(rows); i += 17 {
 		rows[i].Deleted = true
 	}
-	segments, err := layout.Parse(encodeRows(t, layout.NewBuilder(), rows))
+	segments, err := layout.Parse(encodeRows(t, layout.NewBuilder(), rows, FormatV2))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -25,7 +25,7 @@ func TestEveryFlippedPostingBitMarksARow(t *testing.T) {
 			t.Fatalf("an intact segment of %d rows has %d misindexed rows: %v", rowCount, rows.Count(), err)
 		}
 		for index := range s.columns {
-			for _, data := range [][]byte{s.columns[index].termPostings.data, s.columns[index].wordPostings.data} {
+			for _, data := range [][]byte{s.columns[index].termPostings.data.window, s.columns[index].wordPostings.data.window} {
 				for range min(len(data), 1+20_000/rowCount) {
 					bit := random.IntN(8 * len(data))
 					data[bit/8] ^= 1 << (bit % 8)
@@ -36,6 +36,28 @@ func TestEveryFlippedPostingBitMarksARow(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestEveryFlippedBitOfAGroupMarksARow(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	s := parseDrawnRows(t, random, 200)
+	if !s.groups.exists() {
+		t.Fatal("the segment has no groups")
+	}
+	for data := s.groups.data.window; len(data) > 0; {
+		term, records, rest := cutGroup(data, layout.recordBytes)
+		for _, field := range [][]byte{term, records} {
+			for i := range field {
+				bit := byte(1) << random.IntN(8)
+				field[i] ^= bit
+				if rows, err := s.FindMisindexedRows(); rows.Count() == 0 || err != nil {
+					t.Fatalf("byte %d of %x marks no row: %v", i, field, err)
+				}
+				field[i] ^= bit
+			}
+		}
+		data = rest
 	}
 }
 
@@ -55,7 +77,7 @@ func BenchmarkFindMisindexedRows(b *testing.B) {
 	rows, s := drawRows(random, rowCount), parseDrawnRows(b, random, rowCount)
 	for name, run := range map[string]func(){
 		"check": func() { _, _ = s.FindMisindexedRows() },
-		"build": func() { encodeRows(b, builder, rows) },
+		"build": func() { encodeRows(b, builder, rows, FormatV2) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -1,12 +1,13 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
 	"github.com/tablesplit/tablesplit/internal/query"
 	"github.com/tablesplit/tablesplit/internal/schema"
-	"github.com/tablesplit/tablesplit/internal/wire"
+	"github.com/tablesplit/tablesplit/internal/search/block"
 )
 
 // columnParts says which structures a stored column has.
@@ -23,19 +24,24 @@ const (
 	hasWords
 )
 
-const zoneRows = 256
+const (
+	zoneRows     = 256
+	wordsPerZone = zoneRows / 64
+)
 
 // column is the stored form of one indexed column.
 type column struct {
 	parts      columnParts
 	columnType schema.Type
-	nulls      storedBitset
+	// nulls is a storedBitset, which is empty if no row is NULL.
+	nulls section
 
 	codes, zoneLows, zoneHighs packedIntegers
 	// bounds covers the codes of all rows that are not NULL. It is empty if there are none.
 	bounds codeRange
 
-	terms, cells, words        storedStrings
+	terms, words               dictionary
+	cells                      storedStrings
 	termPostings, wordPostings postings
 }
 
@@ -52,23 +58,23 @@ func (r codeRange) intersect(other codeRange) codeRange {
 
 func countZones(rowCount int) int { return (rowCount + zoneRows - 1) / zoneRows }
 
-func readColumn(in *wire.Reader, columnType schema.Type, rowCount int) column {
-	c := column{parts: columnParts(in.Byte()), columnType: columnType, nulls: readBitset(in)}
+func parseColumn(in *sectionParser, format Format, columnType schema.Type, rowCount int) column {
+	c := column{parts: columnParts(in.Byte()), columnType: columnType, nulls: parseBitset(in)}
 	if c.parts&hasDictionary != 0 {
-		c.terms = readStrings(in)
-		c.termPostings = readPostings(in, c.terms.count, rowCount)
+		c.terms = parseDictionary(in, format)
+		c.termPostings = parsePostings(in, c.terms.count, rowCount)
 	}
 	if c.parts&hasCodes != 0 {
 		c.bounds = codeRange{in.Uvarint(), in.Uvarint()}
-		c.codes = readIntegers(in, rowCount)
-		c.zoneLows, c.zoneHighs = readIntegers(in, countZones(rowCount)), readIntegers(in, countZones(rowCount))
+		c.codes = parseIntegers(in, rowCount)
+		c.zoneLows, c.zoneHighs = parseIntegers(in, countZones(rowCount)), parseIntegers(in, countZones(rowCount))
 	}
 	if c.parts&hasCells != 0 {
-		c.cells = readStrings(in)
+		c.cells = parseStrings(in)
 	}
 	if c.parts&hasWords != 0 {
-		c.words = readStrings(in)
-		c.wordPostings = readPostings(in, c.words.count, rowCount)
+		c.words = parseDictionary(in, format)
+		c.wordPostings = parsePostings(in, c.words.count, rowCount)
 	}
 	return c
 }
@@ -98,9 +104,9 @@ func encodeNumber(cell []byte) (uint64, bool) {
 }
 
 // decodeTerm returns the term of code, for which it may use buffer, of numericCellBytes.
-func (c *column) decodeTerm(code uint64, buffer []byte) []byte {
+func (c *column) decodeTerm(r *Reader, code uint64, buffer []byte) []byte {
 	if c.parts&hasDictionary != 0 {
-		return c.terms.get(int(code))
+		return c.terms.get(r, int(code))
 	}
 	if c.columnType != schema.Timestamp {
 		return binary.BigEndian.AppendUint64(buffer[:0], code)
@@ -113,40 +119,45 @@ func (c *column) decodeTerm(code uint64, buffer []byte) []byte {
 }
 
 // getCell returns the row's cell, for which it may use buffer, of numericCellBytes.
-func (c *column) getCell(row int, buffer []byte) []byte {
+func (c *column) getCell(r *Reader, row int, buffer []byte) []byte {
 	switch {
-	case c.nulls.contains(row):
+	case c.nulls.size > 0 && c.isNull(r, row):
 		return nil
 	case c.parts&hasCells != 0:
-		return c.cells.get(row)
+		return c.cells.get(r, row)
 	default:
-		return c.decodeTerm(c.codes.get(row), buffer)
+		return c.decodeTerm(r, c.codes.get(r, row), buffer)
 	}
 }
 
 // searchCode returns the lowest code whose term is not below term, and whether that term equals it.
-func (c *column) searchCode(term []byte) (uint64, bool) {
+func (c *column) searchCode(r *Reader, term []byte) (uint64, bool) {
 	if c.parts&hasDictionary == 0 {
 		return encodeNumber(term)
 	}
-	ordinal, isFound := c.terms.search(term)
+	ordinal, isFound := c.terms.findTerm(r, term)
 	return uint64(ordinal), isFound
 }
 
 // findCodes returns the codes of the terms in the interval.
-func (c *column) findCodes(terms interval) codeRange {
+func (c *column) findCodes(r *Reader, terms interval) codeRange {
 	codes := c.bounds
+	var code uint64
+	var isFound bool
 	if terms.lower.Cell != nil {
-		code, isFound := c.searchCode(terms.lower.Cell)
+		code, isFound = c.searchCode(r, terms.lower.Cell)
+		low := code
 		if isFound && terms.lower.IsExclusive {
-			if code++; code == 0 {
+			if low++; low == 0 {
 				return noCodes
 			}
 		}
-		codes.low = max(codes.low, code)
+		codes.low = max(codes.low, low)
 	}
 	if terms.upper.Cell != nil && !codes.isEmpty() {
-		code, isFound := c.searchCode(terms.upper.Cell)
+		if terms.lower.Cell == nil || !bytes.Equal(terms.lower.Cell, terms.upper.Cell) {
+			code, isFound = c.searchCode(r, terms.upper.Cell)
+		}
 		if !isFound || terms.upper.IsExclusive {
 			if code == 0 {
 				return noCodes
@@ -158,8 +169,38 @@ func (c *column) findCodes(terms interval) codeRange {
 	return codes
 }
 
-func (c *column) getZone(zone int) codeRange {
-	return codeRange{c.zoneLows.get(zone), c.zoneHighs.get(zone)}
+func (c *column) isNull(r *Reader, row int) bool {
+	return row>>3 < int(c.nulls.size) && c.nulls.read(r, row>>3, 1)[0]>>(row&7)&1 != 0
+}
+
+func (c *column) loadNulls(r *Reader) storedBitset { return c.nulls.readAll(r) }
+
+// zoneMap has the lowest and highest code of each zone.
+type zoneMap struct{ lows, highs integerSlice }
+
+func (c *column) loadZones(r *Reader) zoneMap {
+	zoneCount := countZones(r.segment.GetRowCount())
+	return zoneMap{c.zoneLows.load(r, 0, zoneCount), c.zoneHighs.load(r, 0, zoneCount)}
+}
+
+func (z *zoneMap) get(zone int) codeRange { return codeRange{z.lows.get(zone), z.highs.get(zone)} }
+
+// preloadTerms reads all terms at once, if that costs less than a block for each of rowCount calls of getCell.
+func (c *column) preloadTerms(r *Reader, rowCount int) {
+	const maxPreloadedBytes = 4 << 20
+	if c.parts&(hasDictionary|hasCells) == hasDictionary && int(c.terms.data.size) <= min(rowCount*block.Size, maxPreloadedBytes) {
+		c.terms.preload(r, 0, c.terms.count)
+	}
+}
+
+// preloadRows reads what getCell needs of the rows from start up to end, apart from the terms.
+func (c *column) preloadRows(r *Reader, start, end int) {
+	nullsStart, nullsEnd := min(start/8, int(c.nulls.size)), min((end+7)/8, int(c.nulls.size))
+	if c.nulls.preload(r, nullsStart, nullsEnd-nullsStart); c.parts&hasCells != 0 {
+		c.cells.preload(r, start, end)
+	} else {
+		c.codes.preload(r, start, end)
+	}
 }
 
 // interval is a range whose bounds hold terms.

@@ -6,15 +6,45 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-const initialSlotCount = 1024
+const (
+	initialSlotCount = 1024
+	sampleInterval   = 256
+)
+
+// dictionary is sorted, distinct terms.
+type dictionary struct {
+	storedStrings
+	// samples has the term after each sampleInterval terms, so that a search reads few blocks. FormatV1 has none.
+	samples storedStrings
+}
+
+func countSamples(termCount int) int { return max(0, termCount-1) / sampleInterval }
+
+func parseDictionary(in *sectionParser, format Format) dictionary {
+	parsed := dictionary{storedStrings: parseStrings(in)}
+	if format == FormatV2 {
+		parsed.samples = parseStrings(in)
+	}
+	return parsed
+}
+
+// findTerm returns the ordinal of the first term that is not below target, and whether it equals target.
+func (d *dictionary) findTerm(r *Reader, target []byte) (int, bool) {
+	if d.samples.count == 0 {
+		return d.search(r, target, 0, d.count)
+	}
+	sample, isFound := d.samples.search(r, target, 0, d.samples.count)
+	if end := min((sample+1)*sampleInterval, d.count); !isFound {
+		return d.search(r, target, sample*sampleInterval, end)
+	}
+	return (sample + 1) * sampleInterval, true
+}
 
 // dictionaryBuilder numbers distinct terms in order of first appearance, and then sorts them.
 type dictionaryBuilder struct {
-	terms, sorted stringList
+	terms, sorted, samples stringList
 	// slots is an open-addressing table. A slot holds 32 bits of the hash above the term's number plus one.
 	slots, spareSlots     []uint64
 	entries, spareEntries []sortEntry
@@ -70,7 +100,7 @@ func (d *dictionaryBuilder) growTable() {
 }
 
 // write writes the sorted terms, and returns the ordinal of each term's number.
-func (d *dictionaryBuilder) write(out *wire.Writer) []uint32 {
+func (d *dictionaryBuilder) write(out sectionWriter, format Format) []uint32 {
 	d.sortTerms()
 	d.sorted.reset()
 	d.ordinals = resize(d.ordinals, len(d.entries))
@@ -79,6 +109,13 @@ func (d *dictionaryBuilder) write(out *wire.Writer) []uint32 {
 		d.ordinals[entry.number] = uint32(ordinal)
 	}
 	d.sorted.write(out)
+	if format == FormatV2 {
+		d.samples.reset()
+		for i := range countSamples(len(d.entries)) {
+			d.samples.add(d.sorted.get((i + 1) * sampleInterval))
+		}
+		d.samples.write(out)
+	}
 	return d.ordinals
 }
 

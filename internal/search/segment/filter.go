@@ -24,6 +24,8 @@ type filter struct {
 	codes []codeRange
 	// cost is that of evaluating the filter through postings.
 	cost int
+	// verdicts is by sketch.
+	verdicts [nullSketch + 1]verdict
 }
 
 func newFilter(table *schema.Schema, condition *query.Condition) *filter {
@@ -96,28 +98,39 @@ func isOrdered(a, b []byte, isStrict bool) bool {
 	return order < 0 || order == 0 && !isStrict
 }
 
-// prepare translates the filter into the codes of s, and reports whether any row can match.
-func (f *filter) prepare(s *Segment) bool {
-	c := &s.columns[f.column]
-	f.codes, f.cost = f.codes[:0], 0
+// prepare translates the filter into the codes of r's segment, and reports whether any row can match.
+func (f *filter) prepare(r *Reader) bool {
+	c := &r.segment.columns[f.column]
+	f.codes = f.codes[:0]
 	for _, word := range f.words {
-		ordinal, isFound := c.words.search(word)
+		ordinal, isFound := c.words.findTerm(r, word)
 		if !isFound {
 			return false
 		}
 		f.codes = append(f.codes, codeRange{uint64(ordinal), uint64(ordinal)})
-		f.cost += c.wordPostings.estimateCost(f.codes[len(f.codes)-1])
 	}
 	for _, terms := range f.intervals {
-		if codes := c.findCodes(terms); !codes.isEmpty() {
-			if f.codes = append(f.codes, codes); c.parts&hasDictionary != 0 {
-				f.cost += c.termPostings.estimateCost(codes)
-			} else {
-				f.cost = math.MaxInt
-			}
+		if codes := c.findCodes(r, terms); !codes.isEmpty() {
+			f.codes = append(f.codes, codes)
 		}
 	}
-	return len(f.codes) > 0 || f.matchesNull && len(c.nulls) > 0
+	return len(f.codes) > 0 || f.matchesNull && c.nulls.size > 0
+}
+
+// estimateCost sets the cost of the prepared filter.
+func (f *filter) estimateCost(r *Reader) {
+	c := &r.segment.columns[f.column]
+	f.cost = 0
+	for _, codes := range f.codes {
+		switch {
+		case f.words != nil:
+			f.cost += c.wordPostings.estimateCost(r, codes)
+		case c.parts&hasDictionary != 0:
+			f.cost += c.termPostings.estimateCost(r, codes)
+		default:
+			f.cost = math.MaxInt
+		}
+	}
 }
 
 // isSparse reports whether the prepared filter's rows are few, and all in lists of term postings.
@@ -126,27 +139,14 @@ func (f *filter) isSparse(s *Segment) bool {
 	return f.words == nil && !f.matchesNull && f.cost <= countWords(s.GetRowCount())/8
 }
 
-// matchesRow evaluates the prepared filter on one row of s.
-func (f *filter) matchesRow(s *Segment, row int) bool {
-	c := &s.columns[f.column]
-	switch {
-	case f.words != nil:
-		return !slices.ContainsFunc(f.codes, func(word codeRange) bool { return !c.wordPostings.contains(int(word.low), row) })
-	case c.nulls.contains(row):
-		return f.matchesNull
-	default:
-		code := c.codes.get(row)
-		return slices.ContainsFunc(f.codes, func(codes codeRange) bool { return codes.low <= code && code <= codes.high })
-	}
-}
-
 // apply removes from matched, which has matchedCount rows, those that fail the prepared filter.
-func (f *filter) apply(s *Segment, matched, scratch Bitset, matchedCount int) {
-	c := &s.columns[f.column]
+func (f *filter) apply(r *Reader, matched, scratch Bitset, matchedCount int) {
+	c, mark := &r.segment.columns[f.column], r.blocks.GetMark()
+	defer r.blocks.Rewind(mark)
 	if f.words != nil {
 		for _, codes := range f.codes {
 			clear(scratch)
-			c.wordPostings.addTo(scratch, int(codes.low))
+			c.wordPostings.get(r, int(codes.low)).addTo(scratch)
 			matched.intersect(scratch)
 		}
 		return
@@ -154,48 +154,74 @@ func (f *filter) apply(s *Segment, matched, scratch Bitset, matchedCount int) {
 	clear(scratch)
 	usesPostings := f.cost < matchedCount*len(f.codes)
 	for _, codes := range f.codes {
-		if !usesPostings {
-			c.scanCodes(scratch, matched, codes, s.GetRowCount())
-			continue
-		}
-		for ordinal := codes.low; ordinal <= codes.high; ordinal++ {
-			c.termPostings.addTo(scratch, int(ordinal))
+		switch r.blocks.Rewind(mark); {
+		case codes == c.bounds:
+			copy(scratch, matched)
+		case usesPostings:
+			for _, rows := range c.termPostings.iterateRange(r, codes) {
+				rows.addTo(scratch)
+			}
+		default:
+			c.scanCodes(r, scratch, matched, codes)
 		}
 	}
 	if f.matchesNull {
-		c.nulls.addTo(scratch)
+		c.loadNulls(r).addTo(scratch)
 	} else {
-		c.nulls.removeFrom(scratch)
+		c.loadNulls(r).removeFrom(scratch)
 	}
 	matched.intersect(scratch)
 }
 
+// getZoneWords returns the part of b that has the rows of zone.
+func (b Bitset) getZoneWords(zone int) Bitset {
+	return b[zone*wordsPerZone : min((zone+1)*wordsPerZone, len(b))]
+}
+
 // scanCodes adds to target at least those candidates whose code is in codes, and no row whose code is not.
-func (c *column) scanCodes(target, candidates Bitset, codes codeRange, rowCount int) {
-	const wordsPerZone, denseWordRows = zoneRows / 64, 32
-	span := codes.high - codes.low
-	for zone := range countZones(rowCount) {
-		bounds := c.getZone(zone)
+// It reads only the zones that have a candidate and are partly within codes.
+func (c *column) scanCodes(r *Reader, target, candidates Bitset, codes codeRange) {
+	// The codes of one read stay in the processor's cache.
+	const maxZonesPerRead = 64
+	zones, zoneCount, firstUnread := c.loadZones(r), countZones(r.segment.GetRowCount()), 0
+	for zone := range zoneCount {
+		bounds, words := zones.get(zone), candidates.getZoneWords(zone)
 		overlap := bounds.intersect(codes)
-		if overlap.isEmpty() {
+		if overlap == bounds {
+			copy(target.getZoneWords(zone), words)
+		}
+		if overlap == bounds || overlap.isEmpty() || len(words.trimEmptyWords()) == 0 {
+			c.scanZones(r, target, candidates, codes, firstUnread, zone)
+			firstUnread = zone + 1
+		} else if zone-firstUnread == maxZonesPerRead {
+			c.scanZones(r, target, candidates, codes, firstUnread, zone)
+			firstUnread = zone
+		}
+	}
+	c.scanZones(r, target, candidates, codes, firstUnread, zoneCount)
+}
+
+// scanZones is scanCodes for all zones from start up to end.
+func (c *column) scanZones(r *Reader, target, candidates Bitset, codes codeRange, start, end int) {
+	const denseWordRows = 32
+	if start == end {
+		return
+	}
+	defer r.blocks.Rewind(r.blocks.GetMark())
+	rowCount := min(end*zoneRows, r.segment.GetRowCount()) - start*zoneRows
+	loaded, span := c.codes.load(r, start*zoneRows, start*zoneRows+rowCount), codes.high-codes.low
+	target = target[start*wordsPerZone:]
+	for i, word := range candidates[start*wordsPerZone:][:countWords(rowCount)] {
+		if bits.OnesCount64(word) >= denseWordRows {
+			target[i] |= loaded.selectRange(i<<6, min(64, rowCount-i<<6), codes.low, span)
 			continue
 		}
-		for i := zone * wordsPerZone; i < min((zone+1)*wordsPerZone, len(candidates)); i++ {
-			word := candidates[i]
-			switch {
-			case overlap == bounds:
-				target[i] |= word
-			case bits.OnesCount64(word) >= denseWordRows:
-				target[i] |= c.codes.selectRange(i<<6, min(64, rowCount-i<<6), codes.low, span)
-			default:
-				var selected uint64
-				for ; word != 0; word &= word - 1 {
-					bit := bits.TrailingZeros64(word)
-					_, isOutside := bits.Sub64(span, c.codes.get(i<<6+bit)-codes.low, 0)
-					selected |= (isOutside ^ 1) << bit
-				}
-				target[i] |= selected
-			}
+		var selected uint64
+		for ; word != 0; word &= word - 1 {
+			bit := bits.TrailingZeros64(word)
+			_, isOutside := bits.Sub64(span, loaded.get(i<<6+bit)-codes.low, 0)
+			selected |= (isOutside ^ 1) << (bit & 63)
 		}
+		target[i] |= selected
 	}
 }

@@ -6,58 +6,61 @@ import (
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-// keyTable is an open-addressing table from a key to its row. A 4-byte slot is 0, or a 16-bit tag of the key's hash above the row.
-// A lookup of an absent key usually reads one cache line, and that of a present key one more.
-type keyTable []byte
+// The key table is an open-addressing table from a key to its row. A slot is 0, or a 16-bit tag of the key's hash above
+// the row. A lookup of an absent key usually reads one block, and that of a present key one more.
+const (
+	slotBytes = 4
+	// probeBytes is the size and alignment of a lookup's reads.
+	probeBytes = 128
+)
 
-const slotBytes = 4
-
-// HashKey returns the hash that Segment.FindRow takes.
+// HashKey returns the hash that Reader.FindRow takes.
 func HashKey(key []byte) uint64 { return xxh3.Hash(key) }
 
 // computeTableSize leaves a third of the slots empty.
 func computeTableSize(keyCount int) int { return slotBytes * (keyCount*3/2 + 1) }
 
-// locate returns the offset of the first slot to probe, and the tag.
-func (t keyTable) locate(hash uint64) (int, uint32) {
-	index, _ := bits.Mul64(hash, uint64(len(t)/slotBytes))
+// locateSlot returns the offset of the first slot to probe, and the tag.
+func locateSlot(tableSize int, hash uint64) (int, uint32) {
+	index, _ := bits.Mul64(hash, uint64(tableSize/slotBytes))
 	return slotBytes * int(index), max(1, uint32(uint16(hash)))
 }
 
-func (t keyTable) findRow(keys *storedStrings, key []byte, hash uint64) (int, bool) {
-	offset, tag := t.locate(hash)
-	// The bound matters only for a damaged table without an empty slot.
-	for range len(t) / slotBytes {
-		slot := binary.LittleEndian.Uint32(t[offset:])
-		if slot == 0 {
-			break
+// FindRow returns the row with key, whose HashKey is hash, unless it is in excluded.
+func (r *Reader) FindRow(key []byte, hash uint64, excluded Bitset) (int, bool) {
+	table := &r.segment.keyTable
+	size := int(table.size)
+	offset, tag := locateSlot(size, hash)
+	// The bound matters only for a malformed table without an empty slot.
+	for remainingBytes := size; remainingBytes > 0; {
+		slots := table.read(r, offset, min(probeBytes-offset%probeBytes, size-offset))
+		if offset, remainingBytes = offset+len(slots), remainingBytes-len(slots); offset == size {
+			offset = 0
 		}
-		if row := int(uint16(slot)); slot>>16 == tag && bytes.Equal(keys.get(row), key) {
-			return row, true
+		for ; len(slots) >= slotBytes; slots = slots[slotBytes:] {
+			slot := binary.LittleEndian.Uint32(slots)
+			if slot == 0 {
+				return 0, false
+			}
+			if row := int(uint16(slot)); slot>>16 == tag && !excluded.Contains(row) && bytes.Equal(r.GetKey(row), key) {
+				return row, true
+			}
 		}
-		offset = t.advance(offset)
 	}
 	return 0, false
 }
 
-func (t keyTable) advance(offset int) int {
-	if offset += slotBytes; offset < len(t) {
-		return offset
-	}
-	return 0
-}
-
-func writeKeyTable(out *wire.Writer, keys *stringList) {
-	table := keyTable(extend(out, computeTableSize(keys.getCount())))
+func writeKeyTable(out sectionWriter, keys *stringList) {
+	table := out.allocateSection(computeTableSize(keys.getCount()))
 	clear(table)
 	for row := range keys.getCount() {
-		offset, tag := table.locate(HashKey(keys.get(row)))
+		offset, tag := locateSlot(len(table), HashKey(keys.get(row)))
 		for binary.LittleEndian.Uint32(table[offset:]) != 0 {
-			offset = table.advance(offset)
+			if offset += slotBytes; offset == len(table) {
+				offset = 0
+			}
 		}
 		binary.LittleEndian.PutUint32(table[offset:], tag<<16|uint32(row))
 	}

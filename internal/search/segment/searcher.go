@@ -10,18 +10,27 @@ import (
 )
 
 // Searcher evaluates one query over segments and single rows, whose keys must be distinct.
+// Like a Reader, it panics with a block.ReadError.
 type Searcher struct {
-	layout   *Layout
-	query    *query.Query
-	filters  []*filter
-	counters []query.FacetCounter
+	layout  *Layout
+	query   *query.Query
+	reader  *Reader
+	filters []*filter
+	// groupFilter is the one of filters that lists values of the shard key, or nil.
+	groupFilter *filter
 	// shardKey is the only value that the shard key can have, or nil. It rejects a single row before that is decoded.
 	shardKey []byte
+
+	counters []query.FacetCounter
 	total    int64
 	// hits is the best rows so far in order, at most one more than the query's limit.
 	hits []candidate
+	// inheritedWorstHit is getWorstHit of the Searcher that this one was forked from.
+	inheritedWorstHit *query.Position
 
 	matched, scratch Bitset
+	list             rowList
+	groups           [][]byte
 	counts           []int32
 	ranked           []rankedRow
 	cells            [][]byte
@@ -31,15 +40,42 @@ type Searcher struct {
 
 // NewSearcher returns a Searcher for q, which must have passed Validate.
 func (l *Layout) NewSearcher(q *query.Query) *Searcher {
-	searcher := &Searcher{layout: l, query: q, counters: q.NewFacetCounters(l.table)}
+	s := &Searcher{layout: l, query: q, reader: AcquireReader(), counters: q.NewFacetCounters(l.table)}
 	for i := range q.Conditions {
 		condition := &q.Conditions[i]
-		searcher.filters = append(searcher.filters, newFilter(l.table, condition))
-		if condition.Column == l.table.ShardKeyColumn() && condition.Operator == query.OperatorIn && len(condition.Values) == 1 {
-			searcher.shardKey = condition.Values[0]
+		s.filters = append(s.filters, newFilter(l.table, condition))
+		if condition.Column != l.table.ShardKeyColumn() || condition.Operator != query.OperatorIn {
+			continue
+		}
+		if len(condition.Values) <= maxGroupCount {
+			s.groupFilter = s.filters[i]
+		}
+		if len(condition.Values) == 1 {
+			s.shardKey = condition.Values[0]
 		}
 	}
-	return searcher
+	return s
+}
+
+// Fork returns a Searcher with which another goroutine can search other segments. Merge adds its matches.
+func (s *Searcher) Fork() *Searcher {
+	forked := s.layout.NewSearcher(s.query)
+	if worst := s.getWorstHit(); worst != nil {
+		forked.inheritedWorstHit = new(*worst)
+	}
+	return forked
+}
+
+// Merge adds the matches of a Searcher that Fork returned, and ends it.
+func (s *Searcher) Merge(forked *Searcher) {
+	s.total += forked.total
+	for i := range s.counters {
+		s.counters[i].Merge(&forked.counters[i])
+	}
+	for i := 0; i < len(forked.hits) && s.offerHit(forked.hits[i]); {
+		i++
+	}
+	forked.reader.Release()
 }
 
 // AddRow searches a live, projected row, which must stay unchanged until Finish.
@@ -55,54 +91,40 @@ func (s *Searcher) AddRow(row *change.Row) (err error) {
 			return nil
 		}
 	}
-	s.addMatch(candidate{Position: query.Position{Key: row.Key}, single: row}, func(column int) []byte { return s.cells[column] })
-	return nil
-}
-
-// addMatch counts and offers one matching row, whose Term it sets.
-func (s *Searcher) addMatch(hit candidate, getCell func(column int) []byte) {
 	s.total++
 	for i, column := range s.query.Facets {
-		s.counters[i].Add(getCell(column), 1)
+		s.counters[i].Add(s.cells[column], 1)
 	}
+	hit := candidate{Position: query.Position{Key: row.Key}, single: row}
 	if column := s.query.SortColumn; column != query.KeyOrder {
-		hit.Term = query.NewTerm(s.layout.table.Columns()[column].Type, getCell(column))
+		hit.Term = query.NewTerm(s.layout.table.Columns()[column].Type, s.cells[column])
 	}
 	if s.query.After == nil || s.query.ComparePositions(*s.query.After, hit.Position) < 0 {
 		s.offerHit(hit)
 	}
-}
-
-// addSparseRows checks the few rows of the first filter one by one, which costs less than a pass over a Bitset.
-func (s *Searcher) addSparseRows(segment *Segment, excluded Bitset) {
-	first := s.filters[0]
-	for _, codes := range first.codes {
-		for ordinal := codes.low; ordinal <= codes.high; ordinal++ {
-			for row := range segment.columns[first.column].termPostings.iterateList(int(ordinal)) {
-				if excluded.Contains(row) || segment.IsTombstone(row) ||
-					slices.ContainsFunc(s.filters[1:], func(f *filter) bool { return !f.matchesRow(segment, row) }) {
-					continue
-				}
-				hit := candidate{Position: query.Position{Key: segment.GetKey(row)}, segment: segment, row: row}
-				s.addMatch(hit, func(column int) []byte { return segment.columns[column].getCell(row, s.buffer[:]) })
-			}
-		}
-	}
+	return nil
 }
 
 // AddSegment searches the rows of segment that are not in excluded. The segment must stay readable until Finish.
 func (s *Searcher) AddSegment(segment *Segment, excluded Bitset) {
-	for i := range s.filters {
-		if !s.filters[i].prepare(segment) {
+	r := s.reader
+	if r.Select(segment); s.addGroups(excluded) {
+		return
+	}
+	for _, f := range s.filters {
+		if !f.prepare(r) {
 			return
 		}
 	}
+	for _, f := range s.filters {
+		f.estimateCost(r)
+	}
 	slices.SortFunc(s.filters, func(a, b *filter) int { return cmp.Compare(a.cost, b.cost) })
 	if len(s.filters) > 0 && s.filters[0].isSparse(segment) {
-		s.addSparseRows(segment, excluded)
+		s.addSparseRows(excluded)
 		return
 	}
-	matchedCount := s.matchRows(segment, excluded)
+	matchedCount := s.matchRows(excluded)
 	if matchedCount == 0 {
 		return
 	}
@@ -110,74 +132,40 @@ func (s *Searcher) AddSegment(segment *Segment, excluded Bitset) {
 	for i, column := range s.query.Facets {
 		s.countFacet(&s.counters[i], &segment.columns[column], matchedCount)
 	}
-	s.collectHits(segment)
+	s.collectHits(nil)
 }
 
 // matchRows sets s.matched to the rows that pass the prepared filters, and returns their number.
-func (s *Searcher) matchRows(segment *Segment, excluded Bitset) int {
-	rowCount := segment.GetRowCount()
+func (s *Searcher) matchRows(excluded Bitset) int {
+	rowCount := s.reader.segment.GetRowCount()
 	s.matched, s.scratch = resize(s.matched, countWords(rowCount)), resize(s.scratch, countWords(rowCount))
 	for i := range s.matched {
 		s.matched[i] = ^uint64(0)
 	}
 	s.matched[len(s.matched)-1] >>= 64*len(s.matched) - rowCount
 	s.matched.subtract(excluded)
-	segment.tombstones.removeFrom(s.matched)
+	s.matched.subtract(s.reader.segment.tombstones)
 	matchedCount := s.matched.Count()
 	for i := 0; i < len(s.filters) && matchedCount > 0; i++ {
-		s.filters[i].apply(segment, s.matched, s.scratch, matchedCount)
+		s.filters[i].apply(s.reader, s.matched, s.scratch, matchedCount)
 		matchedCount = s.matched.Count()
 	}
 	return matchedCount
 }
 
-func (s *Searcher) countFacet(counter *query.FacetCounter, c *column, matchedCount int) {
-	// Reading a row's code and counting it costs about twice a row of a scan.
-	const rowCost = 2
-	if c.parts&hasCells != 0 || matchedCount < c.terms.count/8 {
-		for row := range s.matched.IterateRows {
-			counter.Add(c.getCell(row, nil), 1)
-		}
-		return
-	}
-	s.counts = resize(s.counts, c.terms.count)
-	if !c.bounds.isEmpty() && c.termPostings.estimateCost(c.bounds) < rowCost*matchedCount {
-		for ordinal := range s.counts {
-			s.counts[ordinal] = int32(c.termPostings.countIn(s.matched, ordinal))
-		}
-	} else {
-		clear(s.counts)
-		copy(s.scratch, s.matched)
-		c.nulls.removeFrom(s.scratch)
-		counts, codes := s.counts, c.codes
-		for row := range s.scratch.IterateRows {
-			counts[codes.get(row)]++
-		}
-	}
-	nullCount := matchedCount
-	for ordinal, count := range s.counts {
-		if count > 0 {
-			counter.Add(c.terms.get(ordinal), int64(count))
-			nullCount -= int(count)
-		}
-	}
-	counter.Add(nil, int64(nullCount))
-}
-
-// Finish returns the result, which aliases nothing that was added. The caller sets IsComplete.
+// Finish ends the Searcher and returns the result, which aliases nothing that was added. The caller sets IsComplete.
 func (s *Searcher) Finish() (result *query.Result, err error) {
+	defer s.reader.Release()
 	result = &query.Result{Total: s.total, HasMore: len(s.hits) > s.query.Limit}
-	var reader RowReader
-	for _, hit := range s.hits[:min(len(s.hits), s.query.Limit)] {
-		var row change.Row
-		if hit.single != nil {
-			row = *hit.single
+	for _, best := range s.hits[:min(len(s.hits), s.query.Limit)] {
+		hit := query.Hit{Position: best.Position}
+		if best.single != nil {
+			hit.Value, hit.Version = bytes.Clone(best.single.Value), best.single.Version
 		} else {
-			row = hit.segment.GetHeader(hit.row)
-			row.Value = reader.ReadValue(hit.segment, hit.row)
+			s.reader.Select(best.segment)
+			hit.Value, hit.Version = bytes.Clone(s.reader.ReadValue(best.row)), s.reader.GetVersion(best.row)
 		}
-		position := query.Position{Term: hit.Term, Key: bytes.Clone(row.Key)}
-		result.Hits = append(result.Hits, query.Hit{Position: position, Value: bytes.Clone(row.Value), Version: row.Version})
+		result.Hits = append(result.Hits, hit)
 	}
 	result.Facets, err = query.ListFacets(s.counters)
 	return result, err

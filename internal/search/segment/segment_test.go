@@ -15,6 +15,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/query"
 	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/search/block"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -50,28 +51,81 @@ func drawRows(random *rand.Rand, rowCount int) (rows []change.Row) {
 	return rows
 }
 
-func encodeRows(t testing.TB, builder *Builder, rows []change.Row) []byte {
+func encodeRows(t testing.TB, builder *Builder, rows []change.Row, format Format) []byte {
 	for i := range rows {
 		if err := builder.Add(&rows[i]); err != nil {
 			t.Fatal(err)
 		}
 	}
-	return builder.Finish(nil)
+	return builder.Finish(nil, format)
+}
+
+var formats = []Format{FormatV1, FormatV2}
+
+type memoryFile struct{ *bytes.Reader }
+
+func (memoryFile) GetPath() string { return "memory" }
+
+// openEncoded opens data as a file, behind a cache of a few blocks.
+func openEncoded(data []byte) ([]*Segment, error) {
+	return layout.Open(memoryFile{bytes.NewReader(data)}, int64(len(data)), block.NewCache(0))
+}
+
+func TestFormatV1HasTheBytesOfTheFirstRelease(t *testing.T) {
+	const expected uint64 = 0x102dae7940fb77b // of release 0.1.0's encoding of these rows
+	data := encodeRows(t, layout.NewBuilder(), drawRows(rand.New(rand.NewPCG(1, 0)), 5000), FormatV1)
+	if actual := xxh3.Hash(data); actual != expected {
+		t.Fatalf("the segment has hash %#x; expected %#x", actual, expected)
+	}
+}
+
+func TestCompactBitsetRoundTrips(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 200 {
+		rowCount := 1 + random.IntN(MaxRowCount)
+		expected := NewBitset(rowCount)
+		for range random.IntN(1 << random.IntN(15)) {
+			expected.Add(random.IntN(rowCount))
+		}
+		var out wire.Writer
+		expected.EncodeCompact(&out)
+		var actual Bitset
+		in := wire.NewReader(out.Buffer)
+		actual.DecodeCompact(in)
+		if in.Finish() != nil || !slices.Equal(actual, expected.trimEmptyWords()) || len(out.Buffer) > 3*expected.Count()+4 {
+			t.Fatalf("%d of %d rows took %d bytes, and decoded as %d", expected.Count(), rowCount, len(out.Buffer), actual.Count())
+		}
+	}
 }
 
 func TestRowsRoundTripAtEverySize(t *testing.T) {
+	for _, format := range formats {
+		t.Run(string(format)+" in memory", func(t *testing.T) { assertRoundTrips(t, format, layout.Parse) })
+		t.Run(string(format)+" in a file", func(t *testing.T) { assertRoundTrips(t, format, openEncoded) })
+	}
+}
+
+func assertRoundTrips(t *testing.T, format Format, parse func([]byte) ([]*Segment, error)) {
 	builder := layout.NewBuilder()
 	for seed, rowCount := range []int{MaxRowCount, 1, 63, 64, 65, zoneRows, zoneRows + 1, 5000} {
 		rows := drawRows(rand.New(rand.NewPCG(uint64(seed), 0)), rowCount)
-		segments, err := layout.Parse(encodeRows(t, builder, rows))
+		segments, err := parse(encodeRows(t, builder, rows, format))
 		if err != nil {
 			t.Fatal(err)
 		}
-		var reader RowReader
+		var reader Reader
+		// The first third is read row by row, and the rest preloaded.
+		preloadedEnd := rowCount / 3
 		for number, expected := range rows {
-			row, isFound := segments[0].FindRow(expected.Key, HashKey(expected.Key))
-			actual := segments[0].GetHeader(row)
-			if actual.Value = reader.ReadValue(segments[0], row); !isFound || !bytes.Equal(wire.Marshal(&actual), wire.Marshal(&expected)) {
+			if number <= rowCount/3 {
+				reader.Select(segments[0])
+			}
+			if number == preloadedEnd {
+				preloadedEnd = reader.Preload(number, rowCount)
+			}
+			row, isFound := reader.FindRow(expected.Key, HashKey(expected.Key), nil)
+			actual := reader.GetHeader(row)
+			if actual.Value = reader.ReadValue(row); !isFound || !bytes.Equal(wire.Marshal(&actual), wire.Marshal(&expected)) {
 				t.Fatalf("row %d of %d is %+v; expected %+v", number, rowCount, actual, expected)
 			}
 		}
@@ -106,11 +160,17 @@ func TestDictionaryIsSorted(t *testing.T) {
 		slices.SortFunc(expected, bytes.Compare)
 		expected = slices.CompactFunc(expected, bytes.Equal)
 		var out wire.Writer
-		dictionary.write(&out)
-		terms := readStrings(wire.NewReader(out.Buffer))
+		dictionary.write(sectionWriter{&out, &out}, FormatV2)
+		terms := parseDictionary(newResidentParser(wire.NewReader(out.Buffer)), FormatV2)
 		for i, term := range expected {
-			if terms.count != len(expected) || !bytes.Equal(terms.get(i), term) {
-				t.Fatalf("seed %d: term %d of %d is %x; expected %x of %d", seed, i, terms.count, terms.get(i), term, len(expected))
+			for _, target := range [][]byte{term, append(bytes.Clone(term), 0)} {
+				ordinal, isFound := terms.findTerm(&Reader{}, target)
+				if index, exists := slices.BinarySearchFunc(expected, target, bytes.Compare); ordinal != index || isFound != exists {
+					t.Fatalf("seed %d: %x has ordinal %d (%t); expected %d (%t)", seed, target, ordinal, isFound, index, exists)
+				}
+			}
+			if terms.count != len(expected) || !bytes.Equal(terms.get(nil, i), term) {
+				t.Fatalf("seed %d: term %d of %d is %x; expected %x of %d", seed, i, terms.count, terms.get(nil, i), term, len(expected))
 			}
 		}
 	}
@@ -124,27 +184,36 @@ func TestBuilderRefusesUnsortedKeys(t *testing.T) {
 }
 
 func TestParseDetectsEveryChangedByte(t *testing.T) {
-	data := encodeRows(t, layout.NewBuilder(), drawRows(rand.New(rand.NewPCG(1, 0)), 5))
-	for i := range data {
-		damaged := bytes.Clone(data)
-		damaged[i] ^= 0x10
-		_, damagedErr := layout.Parse(damaged)
-		if _, err := layout.Parse(data[:max(1, i)]); !failure.Is(damagedErr, failure.Corrupt) || !failure.Is(err, failure.Corrupt) {
-			t.Fatalf("a change and a cut at byte %d returned %v and %v; expected Corrupt", i, damagedErr, err)
+	for _, format := range formats {
+		data := encodeRows(t, layout.NewBuilder(), drawRows(rand.New(rand.NewPCG(1, 0)), 40), format)
+		for i := range data {
+			damaged := bytes.Clone(data)
+			damaged[i] ^= 0x10
+			_, damagedErr := layout.Parse(damaged)
+			_, err := layout.Parse(data[:max(1, i)])
+			if !failure.Is(damagedErr, failure.Corrupt) || !failure.Is(err, failure.Corrupt) {
+				t.Fatalf("a change and a cut at byte %d of %s returned %v and %v; expected Corrupt", i, format, damagedErr, err)
+			}
 		}
 	}
 }
 
 // FuzzParse gives its input a valid size and checksum, so that it reaches the sections.
 func FuzzParse(f *testing.F) {
-	f.Add(encodeRows(f, layout.NewBuilder(), drawRows(rand.New(rand.NewPCG(1, 0)), 3)))
+	for _, format := range formats {
+		f.Add(encodeRows(f, layout.NewBuilder(), drawRows(rand.New(rand.NewPCG(1, 0)), 3), format))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if data = bytes.Clone(data); len(data) >= headerBytes+checksumBytes {
-			binary.LittleEndian.PutUint64(data[len(magic):], uint64(len(data)))
-			binary.LittleEndian.PutUint64(data[len(data)-checksumBytes:], xxh3.Hash(data[:len(data)-checksumBytes]))
+		if data = bytes.Clone(data); len(data) >= headerBytes+trailerBytes {
+			binary.LittleEndian.PutUint64(data[magicBytes:], uint64(len(data)))
+			encoded, end := encoding{format: Format(data[:magicBytes]), size: len(data)}, len(data)-checksumBytes
+			start, _ := encoded.findCheckedStart(data)
+			binary.LittleEndian.PutUint64(data[end:], xxh3.Hash(data[start:end]))
 		}
-		if _, err := layout.Parse(data); err != nil && !failure.Is(err, failure.Corrupt) {
-			t.Fatalf("Parse returned %v; expected Corrupt", err)
+		for _, parse := range []func([]byte) ([]*Segment, error){layout.Parse, openEncoded} {
+			if _, err := parse(data); err != nil && !failure.Is(err, failure.Corrupt) {
+				t.Fatalf("parsing returned %v; expected Corrupt", err)
+			}
 		}
 	})
 }

@@ -1,0 +1,60 @@
+package search
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/failure"
+)
+
+// runSlices runs a query of sliceCount slices, each a millisecond of virtual time.
+func runSlices(ctx context.Context, s *queryScheduler, sliceCount int) error {
+	ticket, err := s.startQuery(ctx)
+	defer s.endQuery(ticket)
+	for remaining := sliceCount; err == nil && remaining > 0; remaining-- {
+		if time.Sleep(time.Millisecond); remaining > 1 {
+			err = s.endSlice(ctx, ticket)
+		}
+	}
+	return err
+}
+
+func TestExpensiveQueriesAtFiveTimesCapacityDoNotDelayCheapOnes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const slotCount, expensiveSlices, queryCount, interval = 2, 500, 400, 50 * time.Millisecond
+		s := &queryScheduler{freeSlotCount: slotCount}
+		ctx, cancel := context.WithCancel(t.Context())
+		var queries sync.WaitGroup
+		var finishedCount, refusedCount atomic.Int64
+		for range queryCount {
+			queries.Go(func() {
+				if err := runSlices(ctx, s, expensiveSlices); err == nil {
+					finishedCount.Add(1)
+				} else if failure.Is(err, failure.Overloaded) {
+					refusedCount.Add(1)
+				}
+			})
+			queries.Go(func() {
+				start := time.Now()
+				if err := runSlices(ctx, s, 3); err != nil || time.Since(start) > 15*time.Millisecond {
+					t.Errorf("a query of 3 ms took %s, with error %v", time.Since(start), err)
+				}
+			})
+			time.Sleep(interval)
+		}
+		capacity := slotCount * queryCount * interval.Milliseconds() / expensiveSlices
+		pendingCount := queryCount - finishedCount.Load() - refusedCount.Load()
+		if finishedCount.Load() < capacity/2 || pendingCount > 2*maxOlderQueries {
+			t.Errorf("%d queries finished and %d are pending, with a capacity of %d", finishedCount.Load(), pendingCount, capacity)
+		}
+		cancel()
+		if queries.Wait(); s.freeSlotCount != slotCount || len(s.waiting) != 0 {
+			t.Errorf("%d slots are free and %d queries wait after all have ended", s.freeSlotCount, len(s.waiting))
+		}
+	})
+}
