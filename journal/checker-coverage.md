@@ -22,6 +22,9 @@ The sweep needs each key's writes in order, and SQL returns no version.
 
 Clients that only use `pgroute` found nothing in the first release, because it checks the side before the statement. Statements sent directly on an outdated route gave 105 anomalies in 11,276 operations.
 
+With 300 clients and 64 shards on 8 cores, the backlog from the copy never cleared. Each request got its connection just before its timeout, was interrupted, and so closed the connection.
+A transaction now has at least a second once it has a connection. PgBouncer also checks clients by MD5 instead of SCRAM; with that and smaller pools the p99 before the split fell from 877 to 83 ms (one run each).
+
 ## What a forced recovery may lose
 Finding the exact cut would need the Raft index of each write. Instead the fault confirms that the survivor is current just before it kills it, so the interval of doubt starts a few milliseconds before the real one.
 Writes answered in it become writes of unknown outcome, which the checker already handles. A refused write becomes one too, because its resend has no receipt and can then apply.
@@ -50,5 +53,5 @@ a 4 KiB `pwrite` and `fdatasync` counted as 435 kB there, and as 4.3 kB at the d
 
 ## What the first sweep found
 - A failed write of a blob file crashed a node inside Pebble.
-- After an ordinary restart of two source replicas, the total table took new writes for lost commits and voided the verify, in 1 of 99 runs. It had read its head before the shard's cursor.
+- After an ordinary restart of two source replicas, the total table took new writes for lost commits and voided the verify, in 1 of 100 runs. It had read its head before the shard's cursor.
 - One copy exceeded its step timeout on a VM with a load average of 200 on 8 cores. Its chunks kept arriving later than the workload's `tombstone_age` of 1 s. Nothing was changed for that.

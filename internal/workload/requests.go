@@ -124,7 +124,7 @@ func (g *Generator) sendRead(ctx context.Context, reader *client.Client, read hi
 	read.Called = g.GetElapsed()
 	var row client.EncodedRow
 	var err error
-	if g.sql != nil && read.Copy == history.Owner && reader != g.checker {
+	if g.sql != nil && read.Kind == history.Read {
 		row, err = g.sql.readRow(ctx, codec, &read)
 	} else {
 		row, err = reader.GetEncoded(ctx, key, client.From(copyNames[read.Copy]))

@@ -126,7 +126,7 @@ func (d *sqlDriver) drawFirstAttempt(writeID uint32) firstAttempt {
 
 // sendWrite sets the Version and Copy of write, and returns the error that the row API has for its outcome.
 func (d *sqlDriver) sendWrite(ctx context.Context, codec *rowCodec, write *history.Operation) error {
-	ctx, cancel := context.WithTimeout(ctx, d.spec.ClientTimeout)
+	ctx, cancel := context.WithTimeout(ctx, d.spec.ClientTimeout+minTransactionTime)
 	defer cancel()
 	arguments := d.listArguments(codec, write.Kind, write.Key, write.Value.Last)
 	account, attempt := codec.keys.GetAccountID(write.Key), d.drawFirstAttempt(write.Value.Last)
@@ -151,7 +151,7 @@ func (d *sqlDriver) sendWrite(ctx context.Context, codec *rowCodec, write *histo
 
 // readRow returns the write side's row in the row API's encoding, without a version.
 func (d *sqlDriver) readRow(ctx context.Context, codec *rowCodec, read *history.Operation) (client.EncodedRow, error) {
-	ctx, cancel := context.WithTimeout(ctx, d.spec.ClientTimeout)
+	ctx, cancel := context.WithTimeout(ctx, d.spec.ClientTimeout+minTransactionTime)
 	defer cancel()
 	var values [][]any
 	account := codec.keys.GetAccountID(read.Key)

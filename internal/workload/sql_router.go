@@ -18,7 +18,12 @@ import (
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
-const fenceRetryDelay = 10 * time.Millisecond
+const (
+	fenceRetryDelay = 10 * time.Millisecond
+	// minTransactionTime is left to a transaction that gets its connection just before its timeout. An interrupted one
+	// costs the connection, so without this a backlog would use all its time to reconnect, and never clear.
+	minTransactionTime = time.Second
+)
 
 // SQLClients replaces the row API with plain SQL for the preload, the writes and the reads of the write side.
 type SQLClients struct {
@@ -52,12 +57,40 @@ type sqlSide struct {
 // begunSideKey is the context key of a **sqlSide, in which Begin notes the side that pgroute chose.
 type begunSideKey struct{}
 
-// Begin implements pgroute.Table's Database.
+// Begin implements pgroute.Table's Database. ctx must have a deadline.
 func (s *sqlSide) Begin(ctx context.Context) (pgx.Tx, error) {
 	if begun, isAwaited := ctx.Value(begunSideKey{}).(**sqlSide); isAwaited {
 		*begun = s
 	}
-	return s.pool.Begin(ctx)
+	deadline, _ := ctx.Deadline()
+	acquireContext, cancel := context.WithDeadline(ctx, deadline.Add(-minTransactionTime))
+	defer cancel()
+	connection, err := s.pool.Acquire(acquireContext)
+	if err != nil {
+		return nil, err
+	}
+	tx, err := connection.Begin(ctx)
+	if err != nil {
+		connection.Release()
+		return nil, err
+	}
+	return pooledTransaction{tx, connection}, nil
+}
+
+// pooledTransaction releases its connection when it ends.
+type pooledTransaction struct {
+	pgx.Tx
+	connection *pgxpool.Conn
+}
+
+func (t pooledTransaction) Commit(ctx context.Context) error {
+	defer t.connection.Release()
+	return t.Tx.Commit(ctx)
+}
+
+func (t pooledTransaction) Rollback(ctx context.Context) error {
+	defer t.connection.Release()
+	return t.Tx.Rollback(ctx)
 }
 
 // sqlSides is the source, followed by the shards.
@@ -128,7 +161,7 @@ func (r *sqlRouter) runTransaction(
 			if side = r.sides[0]; r.isOnShard[shard].Load() == (attempt == lastKnownSide) {
 				side = r.sides[1+shard]
 			}
-			err = pgx.BeginFunc(ctx, side.pool, runBody)
+			err = pgx.BeginFunc(ctx, side, runBody)
 		}
 		// A server that is shutting down can send FATAL after it has committed.
 		refusal, isRefused := errors.AsType[*pgconn.PgError](err)
