@@ -74,7 +74,7 @@ func (t *table) patchRow(record *change.Record) error {
 	if err = t.buffers.putDelta(key, t.scratch.delta, nil); len(stored) > 0 {
 		t.engine.rowCache.Put(t.namespace, key, stored)
 	} else if !t.scratch.isFilling {
-		t.engine.warmer.sampleKey(t, key)
+		t.engine.warmer.addPatchedRow(t, key)
 	}
 	return err
 }

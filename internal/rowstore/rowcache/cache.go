@@ -144,9 +144,7 @@ func (c *Cache) store(namespace uint64, key, value []byte, addsUnknownKey bool) 
 		}
 		entry.isReused = false
 	}
-	isKnown := entry != nil || *slot&^offsetMask == hash&^offsetMask && (*slot&offsetMask)*entryAlignment+ringBytes > p.start
-	// The slot now names no entry, but records the key.
-	*slot = hash&^offsetMask | (p.start/entryAlignment - 1)
+	isKnown := p.recordKey(slot, hash) || entry != nil
 	if size > ringBytes/4 || !isKnown && !addsUnknownKey && p.end-p.start > ringBytes/2 {
 		return
 	}
@@ -160,6 +158,23 @@ func (c *Cache) store(namespace uint64, key, value []byte, addsUnknownKey bool) 
 	copy(entry.getData()[copy(entry.getData(), key):], value)
 	*slot = hash&^offsetMask | p.end/entryAlignment
 	p.end += size
+}
+
+// Remember is Offer without a value. It reports whether the key is not cached, and was offered recently.
+func (c *Cache) Remember(namespace uint64, key []byte) bool {
+	hash := xxh3.HashSeed(key, namespace)
+	p := &c.partitions[hash%partitionCount]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	slot, entry := p.find(hash, namespace, key)
+	return entry == nil && p.recordKey(slot, hash)
+}
+
+// recordKey makes slot name no entry, but the key with hash. It reports whether slot had a recent record of that key.
+func (p *partition) recordKey(slot *uint64, hash uint64) bool {
+	isKnown := *slot&^offsetMask == hash&^offsetMask && (*slot&offsetMask)*entryAlignment+uint64(len(p.ring)) > p.start
+	*slot = hash&^offsetMask | (p.start/entryAlignment - 1)
+	return isKnown
 }
 
 // prefault touches the next part of the ring in the background. The first touch of a huge page
