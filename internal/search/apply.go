@@ -51,12 +51,16 @@ func (p *partition) applyCommands(commands []replication.Command, lastIndex uint
 			defer decoded[i].file.release()
 		}
 	}
+	if err := p.prefetcher.prefetchKeys(p, decoded); err != nil {
+		return err
+	}
 	var needsFlush bool
 	err = p.runLocked(func() error {
 		for i := range commands {
 			commands[i].Result, commands[i].Err = p.applyCommand(decoded[i])
 			p.floorHold.RecordResult(commands[i].Err)
 		}
+		p.prefetcher.addDiskReads(p.index.reader.TakeDiskReadCount())
 		p.appliedIndex = lastIndex
 		p.publishChange()
 		needsFlush = p.index.countFullMemtables() > maxFullMemtables

@@ -39,10 +39,13 @@ func readPrefix(key []byte) uint64 {
 	return binary.BigEndian.Uint64(padded[:])
 }
 
+// searchPartViews returns the index of the first part of a run whose last key is not below key.
+func searchPartViews(parts []partView, key []byte) int {
+	return sort.Search(len(parts), func(i int) bool { return bytes.Compare(parts[i].part.segment.GetLastKey(), key) >= 0 })
+}
+
 func newRunCursor(parts []partView, keys change.KeyRange, reader *segment.Reader) *cursor {
-	first := sort.Search(len(parts), func(i int) bool {
-		return bytes.Compare(parts[i].part.segment.GetLastKey(), keys.Start) >= 0
-	})
+	first := searchPartViews(parts, keys.Start)
 	end := sort.Search(len(parts), func(i int) bool { return !keys.EndsAfter(parts[i].part.segment.GetFirstKey()) })
 	c := &cursor{parts: parts[first:max(first, end)], keys: keys, reader: reader}
 	c.enterSegment()

@@ -33,6 +33,7 @@ type partition struct {
 
 	floorHold    change.FloorHold
 	restore      restoreState
+	prefetcher   keyPrefetcher
 	durableIndex atomic.Uint64
 	// manifestMutex is held while the manifest is replaced, and is taken before mutex.
 	manifestMutex sync.Mutex

@@ -1,16 +1,22 @@
 package block
 
+import "time"
+
 const (
 	recentBlockCount = 8
 	minArenaBytes    = 4 << 10
 	// maxRetainedBytes is the largest arena that outlives a Reset.
 	maxRetainedBytes = 4 << 20
+	// A block from the page cache takes a few microseconds.
+	minDiskLatency = 50 * time.Microsecond
 )
 
 // Reader copies bytes of Sources into an arena of its own. The zero value is ready for use by one goroutine.
 type Reader struct {
 	// BypassesCache is for bulk work, which reads each block once and must not evict what queries use.
 	BypassesCache bool
+	// DiskReadCount counts the reads of a single block that took as long as a disk does.
+	DiskReadCount int
 
 	arena     []byte
 	usedBytes int
@@ -71,7 +77,10 @@ func (r *Reader) readRecentBlock(source *Source, number int) {
 	slot := tag % recentBlockCount
 	contents := r.recentBlocks[slot][:min(Size, source.size-number*Size)]
 	r.recentTags[slot] = 0 // A failed read leaves unverified bytes in the slot.
-	source.readBlocks(contents, number)
+	start := time.Now()
+	if source.readBlocks(contents, number); time.Since(start) >= minDiskLatency {
+		r.DiskReadCount++
+	}
 	if r.recentTags[slot] = tag; !r.BypassesCache {
 		source.cache.offerBlock(tag, contents, singleBlockWeight)
 	}

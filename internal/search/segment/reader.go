@@ -49,6 +49,12 @@ func (r *Reader) Release() {
 	readerPool.Put(r)
 }
 
+// TakeDiskReadCount returns the number of small reads that have waited for the disk since the last call.
+func (r *Reader) TakeDiskReadCount() (count int) {
+	count, r.blocks.DiskReadCount = r.blocks.DiskReadCount, 0
+	return count
+}
+
 // Select makes s the segment to read.
 func (r *Reader) Select(s *Segment) {
 	r.segment = s
