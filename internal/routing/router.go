@@ -34,6 +34,8 @@ type Router struct {
 	routes  atomic.Pointer[Routes]
 	leaders sync.Map // group to address
 	seeds   []string
+	// outages maps a group with failing calls to a channel that is closed when one of them gets an answer.
+	outages sync.Map
 	// lastRefresh is in Unix nanoseconds.
 	lastRefresh atomic.Int64
 }
@@ -147,10 +149,15 @@ func (r *Router) Retry(ctx context.Context, group uint32, attempt func(address s
 		return false, failure.New(failure.Invalid, "the cluster has no %s", FormatGroup(group))
 	}
 	var waited time.Duration
+	// Each shortcut is taken once, so that a call that fails for a reason of its own still backs off.
+	mayWakeEarly, mayFollowAtOnce, firstAddress := true, true, address
 	for attemptCount := 1; ; attemptCount++ {
 		if err = attempt(address); !failure.IsTransient(err) {
 			if attemptCount > 1 {
 				r.leaders.Store(group, address)
+				if ended, found := r.outages.LoadAndDelete(group); found {
+					close(ended.(chan struct{}))
+				}
 			}
 			return isUnknown, err
 		}
@@ -163,15 +170,26 @@ func (r *Router) Retry(ctx context.Context, group uint32, attempt func(address s
 			address = r.findNext(group, address)
 		}
 		if last.Code == failure.Overloaded {
-			if !r.sleep(ctx, overloadDelay/2+rand.N(overloadDelay/2)) {
+			if !r.sleep(ctx, overloadDelay/2+rand.N(overloadDelay/2), nil) {
 				return isUnknown, newExpiredError(group, last, isUnknown)
 			}
 			overloadDelay = min(2*overloadDelay, maxOverloadDelay)
+		} else if mayFollowAtOnce && attemptCount > 2 && address == last.Leader && address != firstAddress {
+			mayFollowAtOnce = false
 		} else if attemptCount > 2 || ctx.Err() != nil {
 			// The first redirects are followed at once.
 			waited += delay
-			if !r.sleep(ctx, computeRetryDelay(delay, waited)) {
+			var ended chan struct{}
+			if mayWakeEarly {
+				ended = r.watchOutage(group)
+			}
+			if !r.sleep(ctx, computeRetryDelay(delay, waited), ended) {
 				return isUnknown, newExpiredError(group, last, isUnknown)
+			}
+			select {
+			case <-ended:
+				address, mayWakeEarly = r.GetLeader(group), false
+			default:
 			}
 			if delay = min(2*delay, maxRetryDelay); delay == maxRetryDelay {
 				r.startRefresh(attemptCount)
@@ -188,8 +206,16 @@ func computeRetryDelay(delay, delaySum time.Duration) time.Duration {
 	return delay + rand.N(maxOutageJitter)
 }
 
-func (r *Router) sleep(ctx context.Context, delay time.Duration) bool {
+func (r *Router) watchOutage(group uint32) chan struct{} {
+	ended, _ := r.outages.LoadOrStore(group, make(chan struct{}))
+	return ended.(chan struct{})
+}
+
+// sleep returns true after delay, or as soon as wake is closed.
+func (r *Router) sleep(ctx context.Context, delay time.Duration, wake <-chan struct{}) bool {
 	select {
+	case <-wake:
+		return true
 	case <-ctx.Done():
 		return false
 	case <-r.pool.Done():

@@ -85,3 +85,28 @@ func TestRetrySlowsDownOnlyAfterTheDurationOfAFailover(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitingCallsGoToTheNewLeaderOnceOneHasFoundIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const electionDuration, callCount = 300 * time.Millisecond, 20
+		router, start, endTimes := newTestRouter(t), time.Now(), make(chan time.Duration)
+		for i := range callCount {
+			go func() {
+				time.Sleep(time.Duration(i) * 7 * time.Millisecond)
+				_, _ = router.Retry(t.Context(), TotalGroup, func(address string) error {
+					if address != "c" || time.Since(start) < electionDuration {
+						return failure.New(failure.Unavailable, "no leader")
+					}
+					return nil
+				})
+				endTimes <- time.Since(start)
+			}()
+		}
+		first := <-endTimes
+		for range callCount - 1 {
+			if next := <-endTimes; next != first {
+				t.Errorf("a call ended after %v, expected %v like the first", next, first)
+			}
+		}
+	})
+}
