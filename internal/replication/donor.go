@@ -34,7 +34,9 @@ type donorRequest struct {
 	generation     uint64
 	after, through uint64
 	exportID       uint64
-	body           []byte
+	// isOverdue is restorePlan.isOverdue.
+	isOverdue bool
+	body      []byte
 }
 
 func (d *donorRequest) Encode(w *wire.Writer) {
@@ -43,13 +45,14 @@ func (d *donorRequest) Encode(w *wire.Writer) {
 	w.Uvarint(d.after)
 	w.Uvarint(d.through)
 	w.Uint64(d.exportID)
+	w.Bool(d.isOverdue)
 	w.Bytes(d.body)
 }
 
 func (d *donorRequest) Decode(r *wire.Reader) {
 	*d = donorRequest{
 		node: r.String(), generation: r.Uvarint(), after: r.Uvarint(), through: r.Uvarint(),
-		exportID: r.Uint64(), body: r.Bytes(),
+		exportID: r.Uint64(), isOverdue: r.Bool(), body: r.Bytes(),
 	}
 }
 
@@ -160,6 +163,9 @@ func serveFetchExport(ctx context.Context, g *Group, request *donorRequest, send
 		opened := value.(*openExport)
 		opened.mutex.RLock()
 		defer opened.mutex.RUnlock()
+		if opened.export != nil && request.isOverdue {
+			return opened.export.Serve(ctx, request.body, send)
+		}
 		if opened.export != nil {
 			return admission.Run(ctx, admission.Urgent, func(work *admission.Work) error {
 				return opened.export.Serve(ctx, request.body, work.WrapSender(send))

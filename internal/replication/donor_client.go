@@ -28,8 +28,10 @@ func (g *Group) fetchItems(
 			}
 			g.restoredBytes.Add(int64(len(data)))
 			g.host.metrics.restoredBytes.Add(float64(len(data)))
-			if err := admission.AdmitTransfer(ctx, admission.Urgent, len(data)); err != nil {
-				return err
+			if !request.isOverdue {
+				if err := admission.AdmitTransfer(ctx, admission.Urgent, len(data)); err != nil {
+					return err
+				}
 			}
 			return receive(data)
 		})
@@ -77,7 +79,7 @@ func (d *remoteDonor) Index() uint64 { return d.index }
 func (d *remoteDonor) RoundDuration() time.Duration { return d.group.host.options.RestoreRoundDuration }
 
 func (d *remoteDonor) Fetch(ctx context.Context, body []byte, receive func([]byte) error) error {
-	request := donorRequest{generation: d.plan.generation, exportID: d.exportID, body: body}
+	request := donorRequest{generation: d.plan.generation, exportID: d.exportID, isOverdue: d.plan.isOverdue, body: body}
 	return d.group.fetchItems(ctx, d.node, methodFetchExport, request, receive)
 }
 

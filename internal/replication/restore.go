@@ -78,6 +78,19 @@ type restorer struct {
 	donor          *peer
 	hasDonorFailed bool
 	roundCount     int
+	backlog        backlogTrend
+}
+
+// backlogTrend tells whether a restore is losing ground to the writes. Admission may slow a restore, but one that
+// fetches changed rows more slowly than they change would never end. Its next round therefore bypasses admission.
+type backlogTrend struct {
+	entryCount uint64
+	isGrowing  bool
+}
+
+// addRound takes the number of the donor's entries whose changes the round had no time to fetch.
+func (b *backlogTrend) addRound(entryCount uint64) {
+	b.entryCount, b.isGrowing = entryCount, b.entryCount > 0 && entryCount >= b.entryCount
 }
 
 // restorePlan is the loop's view of the gap.
@@ -88,6 +101,8 @@ type restorePlan struct {
 	abandonedIndex uint64
 	// donors has the reachable members with a complete state, the leader last.
 	donors []*peer
+	// isOverdue exempts the round from admission; see backlogTrend.
+	isOverdue bool
 }
 
 func (r *replica) planRestore() restorePlan {
@@ -201,7 +216,14 @@ func (s *restorer) runRound(ctx context.Context, plan *restorePlan) error {
 		return ctx.Err()
 	}
 	s.chooseDonor(plan.donors)
-	err := s.group.useDonor(ctx, s.donor, plan, s.machine.RunRestoreRound)
+	plan.isOverdue = s.backlog.isGrowing
+	err := s.group.useDonor(ctx, s.donor, plan, func(ctx context.Context, donor Donor) error {
+		err := s.machine.RunRestoreRound(ctx, donor)
+		if _, isSummarizer := s.machine.(Summarizer); isSummarizer && err == nil {
+			s.backlog.addRound(donor.Index() - s.machine.DurableIndex())
+		}
+		return err
+	})
 	if !s.machine.IsPartial() {
 		s.group.applier.advance(s.machine.AppliedIndex())
 	}
