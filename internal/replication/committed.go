@@ -15,7 +15,8 @@ type committedBatch struct {
 	locations []entryLocation
 }
 
-// visitCommitted passes the entries in (after, through] to visit, in batches. The error is Truncated if one is compacted.
+// visitCommitted passes the entries in (after, through] to visit, in batches.
+// The error is Truncated if one is compacted.
 func (g *Group) visitCommitted(ctx context.Context, after, through uint64, visit func([]*pb.Entry) error) error {
 	for after < through {
 		entries, err := g.readCommitted(ctx, after, through)

@@ -16,7 +16,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-// The methods that a restoring replica calls on any complete one. Each takes a donorRequest and sends checksummed items.
+// The methods that a restoring replica calls on any complete one.
+// Each takes a donorRequest and sends checksummed items.
 const (
 	// methodFetchEntries sends the entries in (after, through].
 	methodFetchEntries = "raft.fetch_entries"
@@ -83,7 +84,9 @@ func (h *Host) registerDonorHandlers() {
 	}
 }
 
-func (h *Host) serveDonorRequest(ctx context.Context, call rpc.Request, send func([]byte) error, serve donorHandler) error {
+func (h *Host) serveDonorRequest(
+	ctx context.Context, call rpc.Request, send func([]byte) error, serve donorHandler,
+) error {
 	var request donorRequest
 	if err := wire.Unmarshal(call.Body, &request); err != nil {
 		return err
@@ -91,8 +94,8 @@ func (h *Host) serveDonorRequest(ctx context.Context, call rpc.Request, send fun
 	return h.runForPeer(ctx, call.Group, request.node, func(ctx context.Context, g *Group, _ *peer) error {
 		if err := g.callReplica(ctx, func(r *replica) error {
 			if r.raft == nil || r.log.term>>generationShift != request.generation {
-				return failure.New(failure.Unavailable, "the replica of group %d on node %s has not joined generation %d",
-					r.id, h.options.NodeName, request.generation)
+				return failure.New(failure.Unavailable,
+					"the replica of group %d on node %s has not joined generation %d", r.id, h.options.NodeName, request.generation)
 			}
 			return nil
 		}); err != nil {

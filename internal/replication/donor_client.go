@@ -24,7 +24,8 @@ func (g *Group) fetchItems(
 		func(item []byte) error {
 			data, isValid := stripChecksum(item)
 			if !isValid {
-				return failure.New(failure.Unavailable, "checksum mismatch in the answer of node %s to %s", donor.name, method)
+				return failure.New(failure.Unavailable, "checksum mismatch in the answer of node %s to %s", donor.name,
+					method)
 			}
 			g.restoredBytes.Add(int64(len(data)))
 			g.host.metrics.restoredBytes.Add(float64(len(data)))
@@ -46,14 +47,16 @@ func (g *Group) useDonor(
 	defer cancel()
 	var roundErr error
 	hasRun := false
-	err := g.fetchItems(ctx, node, methodOpenExport, donorRequest{generation: plan.generation}, func(item []byte) error {
+	request := donorRequest{generation: plan.generation}
+	err := g.fetchItems(ctx, node, methodOpenExport, request, func(item []byte) error {
 		in := wire.NewReader(item)
 		donor := &remoteDonor{group: g, node: node, plan: plan, exportID: in.Uvarint(), index: in.Uvarint()}
 		if err := in.Finish(); err != nil {
 			return err
 		}
 		if donor.index < plan.baseIndex {
-			return failure.New(failure.Unavailable, "its state is at index %d, expected %d or later", donor.index, plan.baseIndex)
+			return failure.New(failure.Unavailable, "its state is at index %d, expected %d or later", donor.index,
+				plan.baseIndex)
 		}
 		hasRun, roundErr = true, runRound(ctx, donor)
 		return errRoundFinished
@@ -79,7 +82,12 @@ func (d *remoteDonor) Index() uint64 { return d.index }
 func (d *remoteDonor) RoundDuration() time.Duration { return d.group.host.options.RestoreRoundDuration }
 
 func (d *remoteDonor) Fetch(ctx context.Context, body []byte, receive func([]byte) error) error {
-	request := donorRequest{generation: d.plan.generation, exportID: d.exportID, isOverdue: d.plan.isOverdue, body: body}
+	request := donorRequest{
+		generation: d.plan.generation,
+		exportID:   d.exportID,
+		isOverdue:  d.plan.isOverdue,
+		body:       body,
+	}
 	return d.group.fetchItems(ctx, d.node, methodFetchExport, request, receive)
 }
 

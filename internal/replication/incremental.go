@@ -44,7 +44,8 @@ type Donor interface {
 	RoundDuration() time.Duration
 	// Fetch passes request to Export.Serve, and each item that it sends to receive. An item is valid during the call.
 	Fetch(ctx context.Context, request []byte, receive func([]byte) error) error
-	// ReadSummary returns a summary that covers at least the entries in (after, through], where after < through <= Index.
+	// ReadSummary returns a summary that covers at least the entries in (after, through],
+	// where after < through <= Index.
 	// The error is Truncated if no reachable replica has one.
 	ReadSummary(ctx context.Context, after uint64) (summary []byte, through uint64, err error)
 }

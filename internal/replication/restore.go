@@ -35,7 +35,8 @@ func (g *Group) isPartial() bool {
 // skipLog continues the log at an entry that leader chooses, and starts a restorer unless one is running.
 func (g *Group) skipLog(ctx context.Context, leader *peer) error {
 	options := &g.host.options
-	body, err := options.Pool.Call(ctx, options.ResolveAddress(leader.name), g.id, methodFetchBase, []byte(options.NodeName))
+	body, err := options.Pool.Call(ctx, options.ResolveAddress(leader.name), g.id, methodFetchBase,
+		[]byte(options.NodeName))
 	if err != nil {
 		return err
 	}
@@ -110,7 +111,8 @@ func (r *replica) planRestore() restorePlan {
 		baseIndex: r.log.base.index, generation: r.log.term >> generationShift, abandonedIndex: r.abandonedIndex,
 	}
 	for _, member := range r.others {
-		if member.peer != r.leader && member.peer.isLive() && !member.isRestoring && member.appliedIndex >= plan.baseIndex {
+		if member.peer != r.leader && member.peer.isLive() && !member.isRestoring &&
+			member.appliedIndex >= plan.baseIndex {
 			plan.donors = append(plan.donors, member.peer)
 		}
 	}

@@ -9,14 +9,16 @@ import (
 )
 
 const (
-	// methodFetchBase takes a node name, and returns the snapshotHeader of the entry at which that node's log continues.
+	// methodFetchBase takes a node name, and returns the snapshotHeader of the entry at which that node's
+	// log continues.
 	methodFetchBase = "raft.fetch_base"
 	// skipAfterTicks is how long commits wait for a follower that is far behind before it skips its backlog.
 	skipAfterTicks = 2
 )
 
 func (h *Host) handleFetchBase(ctx context.Context, request rpc.Request) (body []byte, err error) {
-	err = h.runForPeer(ctx, request.Group, string(request.Body), func(ctx context.Context, g *Group, follower *peer) error {
+	node := string(request.Body)
+	err = h.runForPeer(ctx, request.Group, node, func(ctx context.Context, g *Group, follower *peer) error {
 		header, err := callLoop(ctx, h.loop, func() (*snapshotHeader, error) {
 			return g.replica.buildSnapshotHeader(g.replica.chooseBase(follower))
 		})
@@ -48,9 +50,11 @@ func (r *replica) chooseBase(follower *peer) uint64 {
 // may be the only copy beside this one.
 func (r *replica) mustKeepState(member *remoteMember) bool {
 	hasState := !member.Learner && !member.isRestoring && member.appliedIndex > bootstrapID.index
-	return hasState && r.group.canRestoreIncrementally() && slices.ContainsFunc(r.others, func(other *remoteMember) bool {
-		return other != member && !other.Learner && other.peer.isLive() && (other.isRestoring || other.isReceivingSnapshot)
-	})
+	return hasState && r.group.canRestoreIncrementally() &&
+		slices.ContainsFunc(r.others, func(other *remoteMember) bool {
+			isRestoring := other.isRestoring || other.isReceivingSnapshot
+			return other != member && !other.Learner && other.peer.isLive() && isRestoring
+		})
 }
 
 // isFarBehind reports whether member needs more than Options.MaxLagBytes to reach the commit index.

@@ -180,7 +180,8 @@ func failOverWithBacklog(t *testing.T) (c testCluster, isBlocked *atomic.Bool) {
 	c.requireConvergence(testGroup, c.Nodes...)
 	isBlocked.Store(true)
 	for i := range 4 {
-		if _, err := c.Nodes[0].Group(testGroup).ProposeAttachment(t.Context(), fmt.Append(nil, i), make([]byte, 1<<20)); err != nil {
+		leader := c.Nodes[0].Group(testGroup)
+		if _, err := leader.ProposeAttachment(t.Context(), fmt.Append(nil, i), make([]byte, 1<<20)); err != nil {
 			t.Fatal(err)
 		}
 	}

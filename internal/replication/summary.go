@@ -182,7 +182,8 @@ func (r *replica) limitToSummarized(target, overLimit uint64) uint64 {
 		limit := r.dispatchedIndex
 		g.workers.Go(func() {
 			defer g.summaries.isWriting.Store(false)
-			if err := g.writeSummaries(covered, limit); err != nil && g.ctx.Err() == nil && !failure.Is(err, failure.Truncated) {
+			err := g.writeSummaries(covered, limit)
+			if err != nil && g.ctx.Err() == nil && !failure.Is(err, failure.Truncated) {
 				g.logger.Warn("could not summarize the log for an absent member", "error", err)
 			}
 		})

@@ -122,7 +122,9 @@ func encodeExportRequest(kind exportRequestKind, message wire.Message) []byte {
 	return append([]byte{byte(kind)}, wire.Marshal(message)...)
 }
 
-func fetchMessage(ctx context.Context, donor replication.Donor, kind exportRequestKind, request, answer wire.Message) error {
+func fetchMessage(
+	ctx context.Context, donor replication.Donor, kind exportRequestKind, request, answer wire.Message,
+) error {
 	return donor.Fetch(ctx, encodeExportRequest(kind, request), func(item []byte) error {
 		return wire.Unmarshal(bytes.Clone(item), answer)
 	})

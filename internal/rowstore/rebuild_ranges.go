@@ -50,7 +50,9 @@ func (r *rebuild) copyRanges(ctx context.Context, donor replication.Donor) error
 }
 
 // planRanges sends parts of missing to planned, and at least one.
-func planRanges(ctx context.Context, donor replication.Donor, missing []change.KeyRange, planned chan<- change.KeyRange) error {
+func planRanges(
+	ctx context.Context, donor replication.Donor, missing []change.KeyRange, planned chan<- change.KeyRange,
+) error {
 	deadline := time.Now().Add(donor.RoundDuration())
 	targetBytes := uint64(donor.RoundDuration().Seconds() * rangeBytesPerSecond)
 	for _, remaining := range missing {

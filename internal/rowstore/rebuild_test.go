@@ -46,7 +46,8 @@ func (d *scheduleDonor) RoundDuration() time.Duration {
 func (d *scheduleDonor) Fetch(ctx context.Context, request []byte, receive func([]byte) error) error {
 	if plan := new(planRequest); request[0] == byte(exportPlan) && wire.Unmarshal(request[1:], plan) == nil {
 		// The schedule has too few rows for the sample to split them.
-		if end := newKey(0, int64(d.drawNumber(scheduleKeyCount))); plan.Contains(end) && !bytes.Equal(end, plan.Start) {
+		end := newKey(0, int64(d.drawNumber(scheduleKeyCount)))
+		if plan.Contains(end) && !bytes.Equal(end, plan.Start) {
 			return receive(wire.Marshal(&rangeList{{Start: plan.Start, End: end}}))
 		}
 	}
@@ -156,7 +157,11 @@ func startRebuildCluster(t *testing.T) *rebuildCluster {
 
 // writeRandomRow puts, patches or deletes one of the first keyCount rows.
 func (c *rebuildCluster) writeRandomRow(ctx context.Context, random *rand.Rand, keyCount int64) {
-	write := &change.Write{Operation: change.OperationPut, Key: newKey(0, random.Int64N(keyCount)), Value: generateValue(random)}
+	write := &change.Write{
+		Operation: change.OperationPut,
+		Key:       newKey(0, random.Int64N(keyCount)),
+		Value:     generateValue(random),
+	}
 	if choice := random.IntN(10); choice == 0 {
 		write.Operation, write.Value = change.OperationDelete, nil
 	} else if choice == 1 {
@@ -237,7 +242,8 @@ func TestRebuildOutlastsTheLogAndResumesAfterRestarts(t *testing.T) {
 	c.assertEqualTotalTables()
 	t.Logf("copied %d ranges during %d bytes of writes", rangeCount, writtenBytes)
 	if writtenBytes < 10*rebuildLogBytes {
-		t.Fatalf("the rebuild lasted for %d bytes of writes, expected ten times the log's %d", writtenBytes, rebuildLogBytes)
+		t.Fatalf("the rebuild lasted for %d bytes of writes, expected ten times the log's %d", writtenBytes,
+			rebuildLogBytes)
 	}
 	if limit := int64(70 + 3*rebuildWorkerCount); rangeCount > limit {
 		t.Fatalf("the rebuild copied %d ranges, expected at most %d if it resumes", rangeCount, limit)
@@ -297,7 +303,8 @@ func TestRebuildFreesTheOutdatedRowsAtItsStart(t *testing.T) {
 	replica, donor := startReplica(t, change.TotalLog), startReplica(t, change.TotalLog)
 	random := rand.New(rand.NewPCG(4, 4))
 	for id := range int64(rebuildRowCount) {
-		entry := newWriteEntry(0, &change.Write{Operation: change.OperationPut, Key: newKey(0, id), Value: generateValue(random)})
+		entry := newWriteEntry(0,
+			&change.Write{Operation: change.OperationPut, Key: newKey(0, id), Value: generateValue(random)})
 		if donor.mustApply(entry); id < rebuildRowCount-1 {
 			replica.mustApply(entry)
 		}
@@ -310,7 +317,8 @@ func TestRebuildFreesTheOutdatedRowsAtItsStart(t *testing.T) {
 	requireNoError(t, replica.RunRestoreRound(t.Context(), steadyDonor{opened, 0}))
 	for deadline := time.Now().Add(time.Minute); replica.measureDiskBytes() > fullBytes/4; time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("the replica has %d bytes after one range, and had %d when it was complete", replica.measureDiskBytes(), fullBytes)
+			t.Fatalf("the replica has %d bytes after one range, and had %d when it was complete",
+				replica.measureDiskBytes(), fullBytes)
 		}
 	}
 	requireNoError(t, replica.RunRestoreRound(t.Context(), steadyDonor{opened, time.Hour}))

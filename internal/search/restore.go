@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	// incomingName is the directory of the received files, each named by its digest. It exists while the replica is partial.
+	// incomingName is the directory of the received files, each named by its digest.
+	// It exists while the replica is partial.
 	incomingName       = "incoming"
 	restoreWorkerCount = 4
 	// maxDonorWait bounds the wait for a donor that is down.
@@ -50,7 +51,8 @@ func (p *partition) RunRestoreRound(ctx context.Context, donor replication.Donor
 	s, start := &p.restore, time.Now()
 	if donor.NodeName() != s.donorName {
 		if time.Since(s.progressTime) < min(s.duration, maxDonorWait) {
-			return failure.New(failure.Unavailable, "search/%d waits for node %s, whose files it has", p.number, s.donorName)
+			return failure.New(failure.Unavailable, "search/%d waits for node %s, whose files it has", p.number,
+				s.donorName)
 		}
 		s.donorName, s.duration = donor.NodeName(), 0
 	}

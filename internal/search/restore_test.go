@@ -41,7 +41,9 @@ func TestRestoreFollowsAChangingDonorAndResumesAfterPowerLosses(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			donor := newModelTest(t, seed, 3000, smallLimits)
-			requireNoError(t, donor.commitEntry(donor.encodeChunk(change.KeyRange{}, donor.listOwnerRows(change.KeyRange{}.Contains))))
+			requireNoError(
+				t,
+				donor.commitEntry(donor.encodeChunk(change.KeyRange{}, donor.listOwnerRows(change.KeyRange{}.Contains))))
 			for range 100 {
 				donor.writeRows()
 			}
