@@ -11,8 +11,15 @@ import (
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-// applyScratch is the buffers that one Apply call after another reuses.
-type applyScratch struct {
+// applier executes a table's commands. It belongs to the holder of applyMutex.
+type applier struct {
+	*table
+	rows  workingSet
+	hints hintChecker
+	// unchangedKeys is the keys whose tombstones are being collected, less those that were written since.
+	unchangedKeys map[string]struct{}
+
+	// One Apply call after another reuses these buffers.
 	key, value, patched, delta []byte
 	patcher                    rowPatcher
 	records                    []change.Record
@@ -35,122 +42,126 @@ func (t *table) Apply(commands []replication.Command, lastIndex uint64) error {
 	if err := t.engine.getFatalError(); err != nil {
 		return err
 	}
+	return t.applier.applyCommands(commands, lastIndex)
+}
+
+func (a *applier) applyCommands(commands []replication.Command, lastIndex uint64) error {
 	start := time.Now()
-	t.scratch.lastIndex, t.scratch.isFilling = lastIndex, t.id != routing.TotalGroup && !t.state.IsComplete()
+	a.lastIndex, a.isFilling = lastIndex, a.id != routing.TotalGroup && !a.state.IsComplete()
 	defer releaseBuffers(expandWriteBatches(commands))
-	pooled := t.rows.borrowBuffers()
-	t.prefetchRows(commands)
-	t.checkStorage(t.prefetchReceipts())
-	for i := 0; i < len(commands) && t.scratch.err == nil; i++ {
-		commands[i].Result, commands[i].Err = t.applyCommand(&commands[i])
+	pooled := a.rows.borrowBuffers()
+	a.prefetchRows(commands)
+	a.checkStorage(a.sessions.prefetchReceipts())
+	for i := 0; i < len(commands) && a.err == nil; i++ {
+		commands[i].Result, commands[i].Err = a.applyCommand(&commands[i])
 		if errors.Is(commands[i].Err, wire.ErrMalformed) {
 			// The leader decoded the command before it proposed it, and replicas of its release apply it.
-			t.checkStorage(fmt.Errorf("this release cannot decode a command: %w", commands[i].Err))
+			a.checkStorage(fmt.Errorf("this release cannot decode a command: %w", commands[i].Err))
 		}
-		t.deleteVoidedReceipts()
-		t.floorHold.RecordResult(commands[i].Err)
+		a.deleteVoidedReceipts()
+		a.floorHold.RecordResult(commands[i].Err)
 	}
-	t.rows.returnBuffers(pooled)
-	if t.scratch.err == nil {
-		t.checkStorage(t.finishApply(lastIndex))
+	a.rows.returnBuffers(pooled)
+	if a.err == nil {
+		a.checkStorage(a.finishApply(lastIndex))
 	}
-	t.engine.metrics.applySeconds.Observe(time.Since(start).Seconds())
-	if t.scratch.err != nil {
-		return t.engine.fail(fmt.Errorf("apply through index %d of %s: %w", lastIndex, routing.FormatGroup(t.id), t.scratch.err))
+	a.engine.metrics.applySeconds.Observe(time.Since(start).Seconds())
+	if a.err != nil {
+		return a.engine.fail(fmt.Errorf("apply through index %d of %s: %w", lastIndex, routing.FormatGroup(a.id), a.err))
 	}
 	return nil
 }
 
-func (t *table) finishApply(lastIndex uint64) error {
-	t.appliedIndex, t.buffers.isDirty = lastIndex, true
-	previous := t.view.Load()
-	if previous.state.Head != t.state.Head {
-		t.log.Publish()
+func (a *applier) finishApply(lastIndex uint64) error {
+	a.appliedIndex, a.buffers.isDirty = lastIndex, true
+	previous := a.view.Load()
+	if previous.state.Head != a.state.Head {
+		a.log.Publish()
 	}
-	if previous.namespace != t.namespace {
+	if previous.namespace != a.namespace {
 		// A reader must see the removal of the rows and the new view together.
-		t.layerMutex.Lock()
-		defer t.layerMutex.Unlock()
-		t.buffers.hasNewShards = true
-		if err := t.drainBuffers(); err != nil {
+		a.layerMutex.Lock()
+		defer a.layerMutex.Unlock()
+		a.buffers.hasNewShards = true
+		if err := a.drainBuffers(); err != nil {
 			return err
 		}
 	}
-	t.publish()
-	if t.scratch.needsDrain {
-		t.scratch.needsDrain = false
-		return t.drainBuffers()
+	a.publish()
+	if a.needsDrain {
+		a.needsDrain = false
+		return a.drainBuffers()
 	}
-	return t.commitIfFull()
+	return a.commitIfFull()
 }
 
 // checkStorage makes the current Apply call fail if err is not nil.
-func (t *table) checkStorage(err error) {
-	if t.scratch.err == nil {
-		t.scratch.err = err
+func (a *applier) checkStorage(err error) {
+	if a.err == nil {
+		a.err = err
 	}
 }
 
 // applyCommand returns the command's own outcome. Storage errors go to checkStorage.
-func (t *table) applyCommand(command *replication.Command) ([]byte, error) {
+func (a *applier) applyCommand(command *replication.Command) ([]byte, error) {
 	if len(command.Data) == 0 {
 		return nil, wire.NewMalformedError("the command is empty")
 	}
 	body := command.Data[1:]
 	switch kind := commandKind(command.Data[0]); kind {
 	case commandWrite:
-		return t.applyWrite(body)
+		return a.applyWrite(body)
 	case commandWriteBatch:
-		return decodeAndApply(body, t.applyWriteBatch)
+		return decodeAndApply(body, a.applyWriteBatch)
 	case commandBatch:
-		return t.applyBatch(body)
+		return a.applyBatch(body)
 	case commandCompressedBatch:
-		return t.applyCompressedBatch(body)
+		return a.applyCompressedBatch(body)
 	case commandCompressedWriteBatch:
 		return nil, wire.NewMalformedError("the write batch of %d bytes cannot be decompressed", len(body))
 	case commandJoin:
 		return decodeAndApply(body, func(join *change.Join) ([]byte, error) {
-			result, err := t.state.ApplyJoin(join)
+			result, err := a.state.ApplyJoin(join)
 			return wire.Marshal(&result), err
 		})
 	case commandChunk:
-		return decodeAndApply(body, func(chunk *chunkCommand) ([]byte, error) { return nil, t.applyChunk(chunk, command.AttachmentPath) })
+		return decodeAndApply(body, func(chunk *chunkCommand) ([]byte, error) { return nil, a.applyChunk(chunk, command.AttachmentPath) })
 	case commandPatch:
-		return decodeAndApply(body, t.applyPatch)
+		return decodeAndApply(body, a.applyPatch)
 	case commandReset:
-		return decodeAndApply(body, t.applyReset)
+		return decodeAndApply(body, a.applyReset)
 	case commandReceipts:
-		return decodeAndApply(body, t.applyReceipts)
+		return decodeAndApply(body, a.applyReceipts)
 	case commandHandoff:
-		return decodeAndApply(body, t.applyHandoff)
+		return decodeAndApply(body, a.applyHandoff)
 	case commandRelease:
-		return decodeAndApply(body, t.applyRelease)
+		return decodeAndApply(body, a.applyRelease)
 	case commandRestart:
 		return decodeAndApply(body, func(restart *change.Restart) ([]byte, error) {
-			return t.appendRecords(t.state.ApplyRestart(restart), nil)
+			return a.appendRecords(a.state.ApplyRestart(restart), nil)
 		})
 	case commandAmend:
 		return decodeAndApply(body, func(amendment *change.Amendment) ([]byte, error) {
-			return t.appendRecords(t.state.ApplyAmendment(amendment))
+			return a.appendRecords(a.state.ApplyAmendment(amendment))
 		})
 	case commandHold:
 		return decodeAndApply(body, func(position *number) ([]byte, error) {
-			check := t.state.CheckRetain
+			check := a.state.CheckRetain
 			if *position == noHold {
-				check = t.state.CheckReleaseLog
+				check = a.state.CheckReleaseLog
 			}
 			if err := check(); err != nil {
 				return nil, err
 			}
-			t.hold = uint64(*position)
+			a.hold = uint64(*position)
 			return nil, nil
 		})
 	case commandRaiseFloors:
-		return decodeAndApply(body, t.applyRaiseFloors)
+		return decodeAndApply(body, a.applyRaiseFloors)
 	case commandRotateReceipts:
-		return decodeAndApply(body, t.applyRotateReceipts)
+		return decodeAndApply(body, a.sessions.rotateGeneration)
 	case commandUpgradeFormat:
-		return decodeAndApply(body, t.upgradeFormat)
+		return decodeAndApply(body, a.upgradeFormat)
 	default:
 		return nil, wire.NewMalformedError("command kind %d is unknown", kind)
 	}
@@ -165,8 +176,8 @@ func decodeAndApply[T any, P messagePointer[T]](body []byte, apply func(P) ([]by
 }
 
 // startResult returns a Writer for a result of up to 32 bytes, which needs no allocation of its own.
-func (t *table) startResult() *wire.Writer {
-	results := &t.scratch.results
+func (a *applier) startResult() *wire.Writer {
+	results := &a.results
 	if results.Buffer = results.Buffer[len(results.Buffer):]; cap(results.Buffer) < 32 {
 		results.Buffer = make([]byte, 0, 4096)
 	}

@@ -4,25 +4,25 @@ import (
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-func (t *table) applyHandoff(steps *handoffList) ([]byte, error) {
+func (a *applier) applyHandoff(steps *handoffList) ([]byte, error) {
 	for _, step := range *steps {
-		if t.state.FindShard(step.Shard) == nil {
-			return nil, newForeignShardError(t.id, step.Shard)
+		if a.state.FindShard(step.Shard) == nil {
+			return nil, newForeignShardError(a.id, step.Shard)
 		}
 	}
 	owners := make(ownershipList, len(*steps))
 	for i, step := range *steps {
-		if record, ok := t.state.ApplyHandoff(step); ok {
-			t.log.Append(&record)
+		if record, ok := a.state.ApplyHandoff(step); ok {
+			a.log.Append(&record)
 		}
-		owners[i] = t.state.FindShard(step.Shard).Ownership
+		owners[i] = a.state.FindShard(step.Shard).Ownership
 	}
 	return wire.Marshal(&owners), nil
 }
 
-func (t *table) applyRelease(released *ownershipList) ([]byte, error) {
+func (a *applier) applyRelease(released *ownershipList) ([]byte, error) {
 	for _, owner := range *released {
-		t.state.ApplyRelease(owner)
+		a.state.ApplyRelease(owner)
 	}
 	return nil, nil
 }

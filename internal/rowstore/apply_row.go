@@ -8,47 +8,47 @@ import (
 )
 
 // recordChange ends the hints and the collection of the row with key.
-func (t *table) recordChange(key []byte) {
-	*t.hints.getSlot(key) = t.scratch.lastIndex
-	delete(t.unchangedKeys, string(key))
+func (a *applier) recordChange(key []byte) {
+	*a.hints.getSlot(key) = a.lastIndex
+	delete(a.unchangedKeys, string(key))
 }
 
 // putRow stores a row or tombstone in the live layer. previous is the working set's entry for its key, or nil.
 // patch, unless nil, makes row of the stored row, and is stored in its place.
 // A new row is likely to be written again soon, so it always enters the row cache.
-func (t *table) putRow(row *change.Row, patch []byte, previous *workingRow, isNew bool) {
-	stored := appendStoredRow(t.scratch.value[:0], row)
-	t.scratch.value = stored
-	t.recordChange(row.Key)
+func (a *applier) putRow(row *change.Row, patch []byte, previous *workingRow, isNew bool) {
+	stored := appendStoredRow(a.value[:0], row)
+	a.value = stored
+	a.recordChange(row.Key)
 	switch {
 	case !row.Deleted:
-		t.buffers.updateSample(row)
-		t.writtenCount, t.writtenBytes = t.writtenCount+1, t.writtenBytes+int64(len(row.Key)+len(row.Value))
+		a.buffers.updateSample(row)
+		a.writtenCount, a.writtenBytes = a.writtenCount+1, a.writtenBytes+int64(len(row.Key)+len(row.Value))
 	case mutation.Enabled(mutation.Tombstones):
-		t.buffers.deleteKey(rowSpace, row.Key)
-		t.checkStorage(t.engine.base.Delete(appendBaseKey(nil, t.id, t.generation, row.Key), pebble.NoSync))
-		t.namespace, stored = t.engine.lastNamespace.Add(1), nil
+		a.buffers.deleteKey(rowSpace, row.Key)
+		a.checkStorage(a.engine.base.Delete(appendBaseKey(nil, a.id, a.generation, row.Key), pebble.NoSync))
+		a.namespace, stored = a.engine.lastNamespace.Add(1), nil
 	default:
-		t.scratch.key = appendTombstoneKey(t.scratch.key[:0], t.id, row.Shard, row.Version, row.Key)
-		t.buffers.setKey(tombstoneSpace, t.scratch.key[livePrefixBytes:], nil)
-		t.tombstoneCount++
+		a.key = appendTombstoneKey(a.key[:0], a.id, row.Shard, row.Version, row.Key)
+		a.buffers.setKey(tombstoneSpace, a.key[livePrefixBytes:], nil)
+		a.tombstoneCount++
 	}
 	if patch == nil {
-		t.buffers.putRow(row.Key, stored)
-		t.unsweptCount++
+		a.buffers.putRow(row.Key, stored)
+		a.unsweptCount++
 	} else {
-		t.scratch.delta = appendDelta(t.scratch.delta[:0], row.Version, patch)
-		t.checkStorage(t.buffers.putDelta(row.Key, t.scratch.delta, stored))
+		a.delta = appendDelta(a.delta[:0], row.Version, patch)
+		a.checkStorage(a.buffers.putDelta(row.Key, a.delta, stored))
 	}
 	switch {
 	case stored == nil:
-	case t.scratch.isFilling:
-		t.engine.rowCache.Remove(t.namespace, row.Key)
+	case a.isFilling:
+		a.engine.rowCache.Remove(a.namespace, row.Key)
 	case isNew:
-		t.engine.rowCache.Put(t.namespace, row.Key, stored)
+		a.engine.rowCache.Put(a.namespace, row.Key, stored)
 	default:
-		t.engine.warmer.sampleKey(t, row.Key)
-		t.engine.rowCache.Offer(t.namespace, row.Key, stored)
+		a.engine.warmer.sampleKey(a.table, row.Key)
+		a.engine.rowCache.Offer(a.namespace, row.Key, stored)
 	}
 	if previous != nil {
 		previous.stored, previous.isLive = append(previous.stored[:0], stored...), true
@@ -56,25 +56,25 @@ func (t *table) putRow(row *change.Row, patch []byte, previous *workingRow, isNe
 }
 
 // patchRow applies a stream's record whose value is a patch, without a lookup in the layers.
-func (t *table) patchRow(record *change.Record) error {
-	key, patcher := record.Key, &t.scratch.patcher
-	t.recordChange(key)
-	t.scratch.delta = appendDelta(t.scratch.delta[:0], record.Version, record.Value)
-	if previous := t.rows.find(key); previous != nil {
-		if err := previous.applyDelta(patcher, t.scratch.delta); err != nil {
+func (a *applier) patchRow(record *change.Record) error {
+	key, patcher := record.Key, &a.patcher
+	a.recordChange(key)
+	a.delta = appendDelta(a.delta[:0], record.Version, record.Value)
+	if previous := a.rows.find(key); previous != nil {
+		if err := previous.applyDelta(patcher, a.delta); err != nil {
 			return err
 		}
 	}
-	t.scratch.value, _ = t.engine.rowCache.Get(t.scratch.value[:0], t.namespace, key)
-	stored, err := patcher.applyDelta(t.scratch.value, t.scratch.delta)
+	a.value, _ = a.engine.rowCache.Get(a.value[:0], a.namespace, key)
+	stored, err := patcher.applyDelta(a.value, a.delta)
 	if err != nil {
 		return err
 	}
 	// The buffer comes first: a reader that misses the cache must not find an older row than the cache has shown.
-	if err = t.buffers.putDelta(key, t.scratch.delta, nil); len(stored) > 0 {
-		t.engine.rowCache.Put(t.namespace, key, stored)
-	} else if !t.scratch.isFilling {
-		t.engine.warmer.addPatchedRow(t, key)
+	if err = a.buffers.putDelta(key, a.delta, nil); len(stored) > 0 {
+		a.engine.rowCache.Put(a.namespace, key, stored)
+	} else if !a.isFilling {
+		a.engine.warmer.addPatchedRow(a.table, key)
 	}
 	return err
 }

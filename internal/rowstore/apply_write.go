@@ -23,34 +23,34 @@ func (t *table) checkWrite(state *change.State, number int) (*change.ShardState,
 	return shard, err
 }
 
-func (t *table) applyWrite(body []byte) ([]byte, error) {
+func (a *applier) applyWrite(body []byte) ([]byte, error) {
 	var write change.Write
 	number, err := decodeWriteCommand(body, &rowHint{}, &write)
 	if err != nil {
 		return nil, err
 	}
-	shard, err := t.checkWrite(&t.state, number)
+	shard, err := a.checkWrite(&a.state, number)
 	if err != nil {
 		return nil, err
 	}
-	result, isRetry, err := t.checkRetry(number, write.Request)
+	result, isRetry, err := a.checkRetry(number, write.Request)
 	if err == nil && !isRetry {
-		result, err = t.executeWrite(shard, &write)
+		result, err = a.executeWrite(shard, &write)
 	}
 	if err != nil {
 		return nil, err
 	}
-	out := t.startResult()
+	out := a.startResult()
 	result.Encode(out)
 	return out.Buffer, nil
 }
 
 // checkRetry returns the first result of a request that was already applied to shard.
-func (t *table) checkRetry(shard int, request change.RequestID) (change.WriteResult, bool, error) {
+func (a *applier) checkRetry(shard int, request change.RequestID) (change.WriteResult, bool, error) {
 	if request.IsZero() {
 		return change.WriteResult{}, false, nil
 	}
-	receipt, found := t.findReceipt(shard, request.Session)
+	receipt, found := a.sessions.findReceipt(shard, request.Session)
 	if !found {
 		return change.WriteResult{}, false, nil
 	}
@@ -59,18 +59,18 @@ func (t *table) checkRetry(shard int, request change.RequestID) (change.WriteRes
 }
 
 // executeWrite evaluates a new write, and stores its row, log record and receipt.
-func (t *table) executeWrite(shard *change.ShardState, write *change.Write) (change.WriteResult, error) {
-	entry, stored := t.getWorkingRow(write.Key)
+func (a *applier) executeWrite(shard *change.ShardState, write *change.Write) (change.WriteResult, error) {
+	entry, stored := a.getWorkingRow(write.Key)
 	if stored.Deleted {
 		stored.Version = change.Version{}
 	}
 	outcome, value := write.Evaluate(stored.Version), write.Value
 	if outcome.IsApplied() && write.Operation == change.OperationUpdate {
 		var err error
-		if value, err = t.engine.options.Schema.ApplyPatch(t.scratch.patched[:0], stored.Value, write.Value); err != nil {
-			return change.WriteResult{}, failure.New(failure.Invalid, "the patch does not apply to row %s: %v", t.engine.options.Schema.FormatKey(write.Key), err)
+		if value, err = a.engine.options.Schema.ApplyPatch(a.patched[:0], stored.Value, write.Value); err != nil {
+			return change.WriteResult{}, failure.New(failure.Invalid, "the patch does not apply to row %s: %v", a.engine.options.Schema.FormatKey(write.Key), err)
 		}
-		if t.scratch.patched = value; t.engine.options.Schema.ValidateSize(len(write.Key)+len(value)) != nil {
+		if a.patched = value; a.engine.options.Schema.ValidateSize(len(write.Key)+len(value)) != nil {
 			outcome = change.OutcomeTooLarge
 		}
 	}
@@ -78,12 +78,12 @@ func (t *table) executeWrite(shard *change.ShardState, write *change.Write) (cha
 	var patch []byte
 	switch {
 	case outcome == change.OutcomeDeleted:
-		record = t.state.AppendRecord(change.RecordDelete, shard)
+		record = a.state.AppendRecord(change.RecordDelete, shard)
 		record.Key = write.Key
 	case outcome.IsApplied():
-		record = t.state.AppendRecord(change.RecordPut, shard)
+		record = a.state.AppendRecord(change.RecordPut, shard)
 		record.Key, record.Value = write.Key, value
-		if write.Operation == change.OperationUpdate && t.writesDeltas {
+		if write.Operation == change.OperationUpdate && a.writesDeltas {
 			if record.ChangedColumns = schema.GetPatchedColumns(write.Value); isWorthDelta(write.Value, value) {
 				patch = write.Value
 			}
@@ -91,22 +91,22 @@ func (t *table) executeWrite(shard *change.ShardState, write *change.Write) (cha
 	case write.Request.IsZero():
 		return change.WriteResult{Outcome: outcome}, nil
 	default:
-		record = t.state.AppendRecord(change.RecordReceipt, shard)
+		record = a.state.AppendRecord(change.RecordReceipt, shard)
 	}
 	record.Request, record.Outcome = write.Request, outcome
-	t.log.Append(&record)
+	a.log.Append(&record)
 	if record.IsRow() {
-		t.putRow(new(record.ToRow()), patch, entry, outcome == change.OutcomeCreated)
-		t.countOutcome(outcome)
+		a.putRow(new(record.ToRow()), patch, entry, outcome == change.OutcomeCreated)
+		a.countOutcome(outcome)
 	}
 	receipt, hasRequest := record.GetReceipt()
 	if hasRequest {
-		t.putReceipt(&receipt)
+		a.putReceipt(&receipt)
 	}
 	return receipt.Result, nil
 }
 
-func (t *table) applyWriteBatch(batch *change.WriteBatch) ([]byte, error) {
+func (a *applier) applyWriteBatch(batch *change.WriteBatch) ([]byte, error) {
 	// pending has each shard of the batch, with nil if an earlier attempt wrote its rows.
 	pending := map[int]*change.ShardState{}
 	for i := range batch.Rows {
@@ -114,11 +114,11 @@ func (t *table) applyWriteBatch(batch *change.WriteBatch) ([]byte, error) {
 		if _, isChecked := pending[number]; isChecked {
 			continue
 		}
-		shard, err := t.checkWrite(&t.state, number)
+		shard, err := a.checkWrite(&a.state, number)
 		if err != nil {
 			return nil, err
 		}
-		_, isRetry, err := t.checkRetry(number, batch.Request)
+		_, isRetry, err := a.checkRetry(number, batch.Request)
 		if err != nil {
 			return nil, err
 		}
@@ -130,7 +130,7 @@ func (t *table) applyWriteBatch(batch *change.WriteBatch) ([]byte, error) {
 		row := &batch.Rows[i]
 		if shard := pending[row.Shard]; shard != nil {
 			// A put cannot fail.
-			_, _ = t.executeWrite(shard, &change.Write{Request: batch.Request, Operation: change.OperationPut, Key: row.Key, Value: row.Value})
+			_, _ = a.executeWrite(shard, &change.Write{Request: batch.Request, Operation: change.OperationPut, Key: row.Key, Value: row.Value})
 		}
 	}
 	return nil, nil

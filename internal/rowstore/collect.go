@@ -23,10 +23,11 @@ const (
 	sweepRate = 20_000
 )
 
-// collectorState belongs to the goroutine of collectGarbage.
-type collectorState struct {
-	// generation is the lowest that may have base rows.
-	generation uint32
+// collector deletes a table's garbage. It belongs to the goroutine of collectGarbage.
+type collector struct {
+	*table
+	// oldestGeneration is the lowest that may have base rows.
+	oldestGeneration uint32
 	// collected is the durable progress below whose floors no tombstone is left.
 	collected *progress
 	// sweepKey is the row key at which a sweep continues, or nil if none runs.
@@ -35,7 +36,7 @@ type collectorState struct {
 
 // collection is the tombstones of one table that one round deletes.
 type collection struct {
-	table     *table
+	collector *collector
 	namespace uint64
 	// labeledKeys is keys of tombstoneSpace without their prefix.
 	labeledKeys [][]byte
@@ -47,17 +48,17 @@ func (e *Engine) collectGarbage(ctx context.Context) error {
 	var collections []collection
 	remainingCount, hasSwept := maxCollectedCount, false
 	for _, t := range tables {
-		current := t.view.Load()
-		found, err := t.findTombstones(current, remainingCount)
-		err = errors.Join(err, t.deleteOldGenerations(current), t.deleteBaseRows(current, found, tombstoneLabelBytes))
+		c, current := &t.collector, t.view.Load()
+		found, err := c.findTombstones(current, remainingCount)
+		err = errors.Join(err, c.deleteOldGenerations(current), c.deleteBaseRows(current, found, tombstoneLabelBytes))
 		if !hasSwept && err == nil {
-			hasSwept, err = t.sweepBaseRows(current)
+			hasSwept, err = c.sweepBaseRows(current)
 		}
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
 		if remainingCount -= len(found); len(found) > 0 {
-			collections = append(collections, collection{t, current.namespace, found})
+			collections = append(collections, collection{c, current.namespace, found})
 		}
 	}
 	if len(collections) == 0 {
@@ -68,7 +69,7 @@ func (e *Engine) collectGarbage(ctx context.Context) error {
 	}
 	for _, c := range collections {
 		for step := range slices.Chunk(c.labeledKeys, collectionStepCount) {
-			if err := c.table.deleteTombstones(c.namespace, step); err != nil || ctx.Err() != nil {
+			if err := c.collector.deleteTombstones(c.namespace, step); err != nil || ctx.Err() != nil {
 				return err
 			}
 		}
@@ -77,9 +78,9 @@ func (e *Engine) collectGarbage(ctx context.Context) error {
 }
 
 // runIfUnchanged calls run under applyMutex, unless the table was closed, reset or restored since namespace.
-func (t *table) runIfUnchanged(namespace uint64, run func() error) error {
-	err := t.runExclusively(func() error {
-		if t.namespace != namespace {
+func (c *collector) runIfUnchanged(namespace uint64, run func() error) error {
+	err := c.runExclusively(func() error {
+		if c.namespace != namespace {
 			return nil
 		}
 		return run()
@@ -91,48 +92,48 @@ func (t *table) runIfUnchanged(namespace uint64, run func() error) error {
 }
 
 // deleteBaseKeys commits deletions to the base layer, once the lookups that began before the call have ended.
-func (t *table) deleteBaseKeys(namespace uint64, batch *pebble.Batch) error {
-	return t.runIfUnchanged(namespace, func() error {
-		t.layerMutex.Lock()
-		defer t.layerMutex.Unlock()
+func (c *collector) deleteBaseKeys(namespace uint64, batch *pebble.Batch) error {
+	return c.runIfUnchanged(namespace, func() error {
+		c.layerMutex.Lock()
+		defer c.layerMutex.Unlock()
 		return batch.Commit(pebble.NoSync)
 	})
 }
 
-func (t *table) deleteOldGenerations(current *view) error {
-	if t.collector.generation >= current.generation {
+func (c *collector) deleteOldGenerations(current *view) error {
+	if c.oldestGeneration >= current.generation {
 		return nil
 	}
-	if t.durable.Load().generation < current.generation {
-		t.RequestFlush()
+	if c.durable.Load().generation < current.generation {
+		c.RequestFlush()
 		return nil
 	}
-	t.collector.generation = current.generation
-	batch := t.engine.base.NewBatch()
+	c.oldestGeneration = current.generation
+	batch := c.engine.base.NewBatch()
 	defer closeQuietly(batch)
-	_ = batch.DeleteRange(getAllBaseSpan(t.id).Start, getBaseSpan(t.id, current.generation).Start, nil)
-	return errors.Join(t.deleteBaseKeys(current.namespace, batch), t.engine.flush(t.engine.base))
+	_ = batch.DeleteRange(getAllBaseSpan(c.id).Start, getBaseSpan(c.id, current.generation).Start, nil)
+	return errors.Join(c.deleteBaseKeys(current.namespace, batch), c.engine.flush(c.engine.base))
 }
 
 // findTombstones returns up to limit labeled keys of tombstones at or below the durable floors.
-func (t *table) findTombstones(current *view, limit int) (found [][]byte, err error) {
-	durable := t.durable.Load()
+func (c *collector) findTombstones(current *view, limit int) (found [][]byte, err error) {
+	durable := c.durable.Load()
 	// A view from before the durable floor may predate the chunk with a tombstone's base row, which would then stay.
 	if current.tombstoneCount <= 0 || limit <= 0 || current.appliedIndex < durable.appliedIndex {
 		return nil, nil
 	}
 	if !hasEqualFloors(durable, &current.progress) {
-		t.RequestFlush()
+		c.RequestFlush()
 	}
-	if durable.generation != current.generation || durable == t.collector.collected {
+	if durable.generation != current.generation || durable == c.collected {
 		return nil, nil
 	}
 	// The previous round's deletions must be visible, or they would be counted again.
-	t.commitApplied()
+	c.commitApplied()
 	for _, shard := range durable.state.Shards {
 		end := change.Version{Epoch: shard.Floor.Epoch, Position: shard.Floor.Position + 1}
-		span := pebble.KeyRange{Start: appendTombstoneKey(nil, t.id, shard.Shard, change.Version{}, nil), End: appendTombstoneKey(nil, t.id, shard.Shard, end, nil)}
-		err = visitSpan(t.engine.live, span, func(iterator *pebble.Iterator) (bool, error) {
+		span := pebble.KeyRange{Start: appendTombstoneKey(nil, c.id, shard.Shard, change.Version{}, nil), End: appendTombstoneKey(nil, c.id, shard.Shard, end, nil)}
+		err = visitSpan(c.engine.live, span, func(iterator *pebble.Iterator) (bool, error) {
 			found = append(found, bytes.Clone(iterator.Key()[livePrefixBytes:]))
 			return len(found) < limit, nil
 		})
@@ -140,7 +141,7 @@ func (t *table) findTombstones(current *view, limit int) (found [][]byte, err er
 			return found, err
 		}
 	}
-	t.collector.collected = durable
+	c.collected = durable
 	return found, nil
 }
 
@@ -149,18 +150,18 @@ func hasEqualFloors(a, b *progress) bool {
 }
 
 // deleteBaseRows deletes the base rows of keys, each of which follows labelBytes and has a durable live key.
-func (t *table) deleteBaseRows(current *view, keys [][]byte, labelBytes int) error {
+func (c *collector) deleteBaseRows(current *view, keys [][]byte, labelBytes int) error {
 	if current.baseRowCount == 0 {
 		return nil
 	}
 	var baseKey []byte
 	for step := range slices.Chunk(keys, collectionStepCount) {
-		batch := t.engine.base.NewBatch()
+		batch := c.engine.base.NewBatch()
 		for _, key := range step {
-			baseKey = appendBaseKey(baseKey[:0], t.id, current.generation, key[labelBytes:])
+			baseKey = appendBaseKey(baseKey[:0], c.id, current.generation, key[labelBytes:])
 			_ = batch.Delete(baseKey, nil)
 		}
-		if err := errors.Join(t.deleteBaseKeys(current.namespace, batch), batch.Close()); err != nil {
+		if err := errors.Join(c.deleteBaseKeys(current.namespace, batch), batch.Close()); err != nil {
 			return err
 		}
 	}
@@ -169,47 +170,47 @@ func (t *table) deleteBaseRows(current *view, keys [][]byte, labelBytes int) err
 
 // deleteTombstones deletes each of the tombstones that no later change has replaced.
 // It looks them up without applyMutex, while putRow removes from unchangedKeys the keys that are written meanwhile.
-func (t *table) deleteTombstones(namespace uint64, labeledKeys [][]byte) error {
+func (c *collector) deleteTombstones(namespace uint64, labeledKeys [][]byte) error {
 	unchanged := make(map[string]struct{}, len(labeledKeys))
 	for _, labeled := range labeledKeys {
 		unchanged[string(labeled[tombstoneLabelBytes:])] = struct{}{}
 	}
-	_ = t.runIfUnchanged(namespace, func() error {
-		t.unchangedKeys = unchanged
+	_ = c.runIfUnchanged(namespace, func() error {
+		c.applier.unchangedKeys = unchanged
 		return nil
 	})
-	t.commitApplied()
+	c.commitApplied()
 	var current [][]byte
 	var key, stored []byte
 	for _, labeled := range labeledKeys {
 		row := change.Row{Key: labeled[tombstoneLabelBytes:]}
-		key = appendLiveKey(key[:0], rowSpace, t.id, row.Key)
+		key = appendLiveKey(key[:0], rowSpace, c.id, row.Key)
 		var err error
-		stored, _, err = readValue(t.engine.live, stored[:0], key)
+		stored, _, err = readValue(c.engine.live, stored[:0], key)
 		if err = errors.Join(err, decodeStoredRow(stored, &row)); err != nil {
 			return err
 		}
-		if key = appendTombstoneKey(key[:0], t.id, row.Shard, row.Version, row.Key); row.Deleted && bytes.Equal(key[livePrefixBytes:], labeled) {
+		if key = appendTombstoneKey(key[:0], c.id, row.Shard, row.Version, row.Key); row.Deleted && bytes.Equal(key[livePrefixBytes:], labeled) {
 			current = append(current, row.Key)
 		}
 	}
-	return t.runIfUnchanged(namespace, func() error {
+	return c.runIfUnchanged(namespace, func() error {
 		for _, key := range current {
 			if _, isUnchanged := unchanged[string(key)]; !isUnchanged {
 				continue
 			}
 			// A row of more than four times the mean size may stay in the sample.
-			if t.buffers.deleteKey(rowSpace, key); int64(getSampleThreshold(key)) < 4*t.getMeanRowBytes() {
-				t.buffers.deleteKey(sampleSpace, key)
+			if c.buffers.deleteKey(rowSpace, key); int64(getSampleThreshold(key)) < 4*c.getMeanRowBytes() {
+				c.buffers.deleteKey(sampleSpace, key)
 			}
 		}
 		for _, labeled := range labeledKeys {
-			t.buffers.deleteKey(tombstoneSpace, labeled)
+			c.buffers.deleteKey(tombstoneSpace, labeled)
 		}
-		t.tombstoneCount -= int64(len(labeledKeys))
-		t.engine.metrics.collectedTombstones.Add(float64(len(labeledKeys)))
-		t.unchangedKeys, t.buffers.isDirty = nil, true
-		t.publish()
-		return t.commitIfFull()
+		c.tombstoneCount -= int64(len(labeledKeys))
+		c.engine.metrics.collectedTombstones.Add(float64(len(labeledKeys)))
+		c.applier.unchangedKeys, c.buffers.isDirty = nil, true
+		c.publish()
+		return c.commitIfFull()
 	})
 }

@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -17,16 +18,12 @@ func (t *table) startCommit() error {
 	if err := t.buffers.waitForCommit(); err != nil {
 		return err
 	}
-	t.journalReceipts()
-	out := wire.Writer{Buffer: t.scratch.value[:0]}
+	t.sessions.journalReceipts()
 	if t.buffers.hasNewShards {
-		wire.EncodeList(&out, t.state.Shards)
-		t.buffers.setKey(shardSpace, nil, out.Buffer)
-		out.Buffer = out.Buffer[:0]
+		shards := list[change.ShardState, *change.ShardState](t.state.Shards)
+		t.buffers.setKey(shardSpace, nil, wire.Marshal(&shards))
 	}
-	t.Encode(&out)
-	t.buffers.setKey(progressSpace, nil, out.Buffer)
-	t.scratch.value = out.Buffer
+	t.buffers.setKey(progressSpace, nil, wire.Marshal(&t.progress))
 	t.buffers.startCommit()
 	return nil
 }

@@ -36,13 +36,13 @@ func compressWriteBatch(command []byte) []byte {
 	return command
 }
 
-func (t *table) applyCompressedBatch(body []byte) ([]byte, error) {
+func (a *applier) applyCompressedBatch(body []byte) ([]byte, error) {
 	buffer := bufferPool.Get().(*wire.Writer)
 	defer bufferPool.Put(buffer)
 	if err := decompressBatch(buffer, body); err != nil {
 		return nil, err
 	}
-	return t.applyBatch(buffer.Buffer)
+	return a.applyBatch(buffer.Buffer)
 }
 
 func decompressBatch(buffer *wire.Writer, body []byte) (err error) {

@@ -72,7 +72,7 @@ func TestDeltasWaitForClusterVersion2(t *testing.T) {
 	replica := &testReplica{table: c.getTable(c.Nodes[0], change.TotalLog), t: t}
 	checkUpdate := func(expectedCount int) {
 		for _, node := range c.Nodes {
-			c.getTable(node, change.TotalLog).superviseFormat()
+			c.getTable(node, change.TotalLog).supervisor.superviseFormat()
 		}
 		result, err := c.write(c.ctx, change.TotalLog, newUpdate(1, "status", "held"))
 		requireNoError(t, err)

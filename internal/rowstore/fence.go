@@ -30,6 +30,8 @@ type heldRequest struct {
 
 // fenceTracker is a replica's state for the unresolved fences.
 type fenceTracker struct {
+	table *table
+
 	mutex     sync.Mutex
 	held      []heldRequest
 	heldBytes int64
@@ -58,15 +60,14 @@ func (f *fenceTracker) sleepUnlessFenced(duration time.Duration) {
 
 // holdRequest calls request.resume when the fence has resolved or the deadline has passed.
 // It returns false, and does not call it, if the deadline has passed already or too many requests are held.
-func (t *table) holdRequest(request heldRequest) bool {
-	f := &t.fences
+func (f *fenceTracker) holdRequest(request heldRequest) bool {
 	request.byteCount += heldOverheadBytes
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch {
-	case t.isClosed.Load(), time.Now().After(request.deadline), f.heldBytes+request.byteCount > t.scaleToShards(maxHeldBytes, maxHeldBytes/8):
+	case f.table.isClosed.Load(), time.Now().After(request.deadline), f.heldBytes+request.byteCount > f.table.scaleToShards(maxHeldBytes, maxHeldBytes/8):
 		return false
-	case !t.view.Load().state.FindShard(request.shard).IsUnresolved():
+	case !f.table.view.Load().state.FindShard(request.shard).IsUnresolved():
 		go request.resume()
 	default:
 		f.held, f.heldBytes = append(f.held, request), f.heldBytes+request.byteCount
@@ -75,24 +76,23 @@ func (t *table) holdRequest(request heldRequest) bool {
 }
 
 // updateFences resumes the requests whose fences have resolved, and starts to supervise the others. It follows a new view.
-func (t *table) updateFences() {
-	f := &t.fences
+func (f *fenceTracker) updateFences() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if t.resumeRequests(true) && !f.isSupervised {
+	if f.resumeRequests(true) && !f.isSupervised {
 		f.isSupervised = true
 		if f.fenced != nil {
 			close(f.fenced)
 			f.fenced = nil
 		}
-		go t.superviseFences()
+		go f.superviseFences()
 	}
 }
 
 // resumeRequests resumes the requests that need not wait any longer, and reports whether a fence remains.
 // The caller holds the tracker's mutex.
-func (t *table) resumeRequests(isLeader bool) bool {
-	f, state, now, isClosed := &t.fences, &t.view.Load().state, time.Now(), t.isClosed.Load()
+func (f *fenceTracker) resumeRequests(isLeader bool) bool {
+	state, now, isClosed := &f.table.view.Load().state, time.Now(), f.table.isClosed.Load()
 	var resumed []func()
 	f.held = slices.DeleteFunc(f.held, func(request heldRequest) bool {
 		if state.FindShard(request.shard).IsUnresolved() && now.Before(request.deadline) && (isLeader || !request.needsLeader) && !isClosed {
@@ -112,8 +112,7 @@ func (t *table) resumeRequests(isLeader bool) bool {
 }
 
 // noteFenceRequests starts the timeout of each shard that steps are about to fence.
-func (t *table) noteFenceRequests(steps handoffList, current *view) {
-	f := &t.fences
+func (f *fenceTracker) noteFenceRequests(steps handoffList, current *view) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.requestedAt == nil {
@@ -128,18 +127,17 @@ func (t *table) noteFenceRequests(steps handoffList, current *view) {
 
 // superviseFences runs while there is a fence. The leader aborts one after change.FenceTimeout (R9). A new leader aborts
 // at once a fence that its predecessor proposed, because the election has already used up the time.
-func (t *table) superviseFences() {
-	f := &t.fences
+func (f *fenceTracker) superviseFences() {
 	for {
 		time.Sleep(fencePollInterval)
-		isLeader := t.group.IsLeader()
+		isLeader := f.table.group.IsLeader()
 		f.mutex.Lock()
-		if f.isSupervised = t.resumeRequests(isLeader); !f.isSupervised {
+		if f.isSupervised = f.resumeRequests(isLeader); !f.isSupervised {
 			f.mutex.Unlock()
 			return
 		}
 		var aborts handoffList
-		state := &t.view.Load().state
+		state := &f.table.view.Load().state
 		for i := range state.Shards {
 			shard := &state.Shards[i]
 			mayAbort := shard.Fence != 0 && state.Owns(shard) && !shard.Recovery.IsUnconfirmed
@@ -149,7 +147,7 @@ func (t *table) superviseFences() {
 		}
 		f.mutex.Unlock()
 		if isLeader && len(aborts) > 0 {
-			t.proposeUnchecked(commandHandoff, &aborts)
+			f.table.proposeUnchecked(commandHandoff, &aborts)
 		}
 	}
 }

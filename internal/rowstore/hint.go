@@ -58,7 +58,7 @@ type hintChecker struct {
 	checkCount, refusalCount int
 }
 
-func (t *table) newHintChecker() hintChecker {
+func newHintChecker(t *table) hintChecker {
 	maxSlotCount := min(writeSlotCount, t.engine.options.MemoryBytes>>11)
 	slots := make([]uint64, t.scaleToShards(maxSlotCount, 256))
 	return hintChecker{floor: t.appliedIndex, slots: slots, minSlotCount: len(slots), maxSlotCount: int(maxSlotCount)}

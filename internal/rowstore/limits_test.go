@@ -49,7 +49,7 @@ func TestHeldShardLogCanUseTheWholeLimitOfItsNode(t *testing.T) {
 	defer replica.stop()
 	hold := number(0)
 	replica.mustApply(newEntry(commandHold, &hold))
-	requireNoError(t, replica.truncateLog())
+	requireNoError(t, replica.supervisor.truncateLog())
 	log, value := replica.view.Load().log, make([]byte, 1<<10)
 	for position := range uint64(2 * options.LogByteLimit >> 10) {
 		_, _ = rand.Read(value)

@@ -205,8 +205,8 @@ func (r *rebuild) installMetadata() error {
 		return err
 	}
 	for _, step := range []func() error{
-		func() error { return t.replaceSpans(e.live, listMetadataSpans(t.id), names, "live-") },
-		t.replaceLog,
+		func() error { return t.staging.replaceSpans(e.live, listMetadataSpans(t.id), names, "live-") },
+		t.staging.replaceLog,
 		func() error { return fsutil.Remove(e.options.FS, t.getPath("staging")) },
 		r.deleteCheckpoint,
 	} {

@@ -23,7 +23,7 @@ const rangeBytesPerSecond = 8 << 20
 // copyRanges copies missing ranges from donor, until there is none or the round ends.
 func (r *rebuild) copyRanges(ctx context.Context, donor replication.Donor) error {
 	missing := r.copied.FindMissing(change.KeyRange{})
-	if err := r.table.engine.fail(errors.Join(r.clearRanges(missing), r.table.createStaging())); err != nil {
+	if err := r.table.engine.fail(errors.Join(r.clearRanges(missing), r.table.staging.createDirectory())); err != nil {
 		return err
 	}
 	workers, ctx := errgroup.WithContext(ctx)
@@ -108,7 +108,7 @@ type rangeReceiver struct {
 }
 
 func (r *rangeReceiver) getPath(part exportPart) string {
-	return r.table.getStagingPath(fmt.Sprintf("range-%d-%d.sst", r.worker, part))
+	return r.table.staging.getPath(fmt.Sprintf("range-%d-%d.sst", r.worker, part))
 }
 
 func (r *rangeReceiver) copyRange(ctx context.Context, donor replication.Donor, keys change.KeyRange) error {

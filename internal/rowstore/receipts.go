@@ -3,7 +3,6 @@ package rowstore
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -45,7 +44,13 @@ type sessionEntry struct {
 	outcome            change.Outcome
 }
 
-type receiptIndex struct {
+// receiptStore is a table's receipts. It belongs to the holder of applyMutex.
+type receiptStore struct {
+	*receiptProgress
+	buffers      *writeBuffers
+	checkStorage func(error)
+	key, value   []byte
+
 	entries  map[sessionKey]sessionEntry
 	capacity int
 	// filters is of the current and of the previous generation.
@@ -75,197 +80,124 @@ func (p *receiptProgress) isExpired(entry sessionEntry) bool {
 	return entry.generation+1 < p.generation
 }
 
-func (t *table) loadReceipts() error {
-	t.sessions = receiptIndex{
+// newReceiptStore returns an empty store, for which loadReceipts must be called.
+func newReceiptStore(t *table) receiptStore {
+	return receiptStore{
+		receiptProgress: &t.receipts, buffers: &t.buffers, checkStorage: t.applier.checkStorage,
 		prefetched: map[sessionKey]sessionEntry{}, entries: map[sessionKey]sessionEntry{},
 		capacity: int(t.scaleToShards(min(maxSessionCount, t.engine.options.MemoryBytes>>12), minSessionCount)),
 	}
-	if err := t.loadFilters(); err != nil {
+}
+
+func (s *receiptStore) loadReceipts() error {
+	if err := s.loadFilters(); err != nil {
 		return err
 	}
-	span := getLiveSpan(journalSpace, t.id)
-	span.End = binary.BigEndian.AppendUint32(bytes.Clone(span.Start), uint32(t.receipts.slotCount))
-	return visitSpan(t.engine.live, span, func(iterator *pebble.Iterator) (bool, error) {
+	span := getLiveSpan(journalSpace, s.buffers.group)
+	span.End = binary.BigEndian.AppendUint32(bytes.Clone(span.Start), uint32(s.slotCount))
+	return visitSpan(s.buffers.engine.live, span, func(iterator *pebble.Iterator) (bool, error) {
 		value, err := iterator.ValueAndErr()
 		for in := wire.NewReader(value); err == nil && in.Len() > 0; err = in.Err() {
 			var receipt change.Receipt
 			receipt.Decode(in)
-			if key, entry := splitReceipt(&receipt, uint32(in.Bounded(math.MaxUint32))); !t.receipts.isExpired(entry) {
-				t.sessions.entries[key] = entry
+			if key, entry := splitReceipt(&receipt, uint32(in.Bounded(math.MaxUint32))); !s.isExpired(entry) {
+				s.entries[key] = entry
 			}
 		}
 		return true, err
 	})
 }
 
-func (t *table) findReceipt(shard int, session [16]byte) (change.Receipt, bool) {
+func (s *receiptStore) findReceipt(shard int, session [16]byte) (change.Receipt, bool) {
 	key := sessionKey{session, uint32(shard)}
-	entry, found := t.sessions.entries[key]
+	entry, found := s.entries[key]
 	if !found {
-		entry = t.findOverflow(key)
+		entry = s.findOverflow(key)
 	}
-	return joinReceipt(key, entry), entry.sequence != 0 && !t.receipts.isExpired(entry)
+	return joinReceipt(key, entry), entry.sequence != 0 && !s.isExpired(entry)
 }
 
 // putReceipt replaces the receipt of a session. An entry in the map hides, and outlives, an older one in the overflow.
-func (t *table) putReceipt(receipt *change.Receipt) {
-	t.deleteVoidedReceipts()
-	key, entry := splitReceipt(receipt, t.receipts.generation)
-	s := &t.sessions
+func (s *receiptStore) putReceipt(receipt *change.Receipt) {
+	key, entry := splitReceipt(receipt, s.generation)
 	hasRoom := len(s.entries) < s.capacity
 	if !hasRoom {
 		_, hasRoom = s.entries[key]
 	}
 	if hasRoom {
 		s.entries[key] = entry
-		t.addToJournal(receipt, entry.generation)
+		s.addToJournal(receipt, entry.generation)
 	} else {
-		t.putOverflow(receipt)
+		s.putOverflow(receipt)
 	}
 }
 
-func (t *table) deleteVoidedReceipts() {
-	shards := t.state.TakeVoidedReceipts()
-	if len(shards) == 0 {
-		return
-	}
+// deleteShards deletes the receipts of shards, and reports whether the write buffers must be drained for that.
+func (s *receiptStore) deleteShards(shards []int) (needsDrain bool) {
 	isVoided := func(key sessionKey, _ sessionEntry) bool { return slices.Contains(shards, int(key.shard)) }
-	maps.DeleteFunc(t.sessions.entries, isVoided)
-	t.rewriteJournal()
+	maps.DeleteFunc(s.entries, isVoided)
+	s.rewriteJournal()
 	// The store does not own these shards, so it looks up no session of theirs before the batch is committed.
-	for age, count := range t.receipts.overflowCounts {
+	for age, count := range s.overflowCounts {
 		for i := 0; i < len(shards) && count > 0; i++ {
-			generation, shard := t.receipts.generation-uint32(age), uint32(shards[i])
-			start := appendOverflowKey(nil, t.id, generation, sessionKey{shard: shard})
-			end := appendOverflowKey(nil, t.id, generation, sessionKey{shard: shard + 1})
-			_ = t.buffers.active.batch.DeleteRange(start, end, nil)
-			t.scratch.needsDrain = true
+			generation, shard := s.generation-uint32(age), uint32(shards[i])
+			start := appendOverflowKey(nil, s.buffers.group, generation, sessionKey{shard: shard})
+			end := appendOverflowKey(nil, s.buffers.group, generation, sessionKey{shard: shard + 1})
+			_ = s.buffers.active.batch.DeleteRange(start, end, nil)
+			needsDrain = true
 		}
 	}
+	return needsDrain
 }
 
-func (t *table) addToJournal(receipt *change.Receipt, generation uint32) {
-	receipt.Encode(&t.sessions.journal)
-	t.sessions.journal.Uvarint(uint64(generation))
-	t.receipts.journaledCount++
+func (s *receiptStore) addToJournal(receipt *change.Receipt, generation uint32) {
+	receipt.Encode(&s.journal)
+	s.journal.Uvarint(uint64(generation))
+	s.journaledCount++
 }
 
 // journalReceipts adds the new receipts to the batch.
-func (t *table) journalReceipts() {
-	if t.receipts.journaledCount > int64(journalGrowth*len(t.sessions.entries)+minJournaledCount) {
-		t.rewriteJournal()
+func (s *receiptStore) journalReceipts() {
+	if s.journaledCount > int64(journalGrowth*len(s.entries)+minJournaledCount) {
+		s.rewriteJournal()
 	}
-	if len(t.sessions.journal.Buffer) > 0 {
-		t.writeJournalSlot()
+	if len(s.journal.Buffer) > 0 {
+		s.writeJournalSlot()
 	}
 }
 
 // rewriteJournal overwrites the old journal's slots.
-func (t *table) rewriteJournal() {
-	s := &t.sessions
-	t.receipts.slotCount, t.receipts.journaledCount, s.journal.Buffer = 0, 0, s.journal.Buffer[:0]
+func (s *receiptStore) rewriteJournal() {
+	s.slotCount, s.journaledCount, s.journal.Buffer = 0, 0, s.journal.Buffer[:0]
 	for key, entry := range s.entries {
 		receipt := joinReceipt(key, entry)
-		if t.addToJournal(&receipt, entry.generation); len(s.journal.Buffer) >= 32<<10 {
-			t.writeJournalSlot()
+		if s.addToJournal(&receipt, entry.generation); len(s.journal.Buffer) >= 32<<10 {
+			s.writeJournalSlot()
 		}
 	}
 }
 
-func (t *table) writeJournalSlot() {
+func (s *receiptStore) writeJournalSlot() {
 	var slot [4]byte
-	binary.BigEndian.PutUint32(slot[:], uint32(t.receipts.slotCount))
-	t.buffers.setKey(journalSpace, slot[:], t.sessions.journal.Buffer)
-	t.receipts.slotCount++
-	t.sessions.journal.Buffer = t.sessions.journal.Buffer[:0]
+	binary.BigEndian.PutUint32(slot[:], uint32(s.slotCount))
+	s.buffers.setKey(journalSpace, slot[:], s.journal.Buffer)
+	s.slotCount++
+	s.journal.Buffer = s.journal.Buffer[:0]
 }
 
-func (t *table) applyReceipts(page *change.ReceiptPage) ([]byte, error) {
-	if err := t.state.ApplyReceipts(page); err != nil {
-		return nil, err
-	}
-	for i := range page.Receipts {
-		receipt := &page.Receipts[i]
-		if stored, found := t.findReceipt(receipt.Shard, receipt.Request.Session); !found || receipt.Supersedes(&stored) {
-			t.putReceipt(receipt)
-		}
-	}
-	return nil, nil
-}
-
-func (t *table) applyRotateReceipts(ended *number) ([]byte, error) {
-	r := &t.receipts
-	if *ended != number(r.generation) {
+func (s *receiptStore) rotateGeneration(ended *number) ([]byte, error) {
+	if *ended != number(s.generation) {
 		return nil, nil
 	}
-	if r.overflowCounts[1] > 0 {
-		_ = t.buffers.active.batch.DeleteRange(appendLivePrefix(nil, overflowSpace, t.id), appendOverflowKey(nil, t.id, r.generation, sessionKey{}), nil)
+	if s.overflowCounts[1] > 0 {
+		_ = s.buffers.active.batch.DeleteRange(appendLivePrefix(nil, overflowSpace, s.buffers.group), appendOverflowKey(nil, s.buffers.group, s.generation, sessionKey{}), nil)
 	}
-	r.generation, r.overflowCounts = r.generation+1, [2]int64{0, r.overflowCounts[0]}
-	t.sessions.filters = [2]overflowFilter{nil, t.sessions.filters[0]}
-	for key, entry := range t.sessions.entries {
-		if r.isExpired(entry) {
-			delete(t.sessions.entries, key)
+	s.generation, s.overflowCounts = s.generation+1, [2]int64{0, s.overflowCounts[0]}
+	s.filters = [2]overflowFilter{nil, s.filters[0]}
+	for key, entry := range s.entries {
+		if s.isExpired(entry) {
+			delete(s.entries, key)
 		}
 	}
 	return nil, nil
-}
-
-const receiptPageLength = 8192
-
-// scanReceipts passes the receipts of shards, which the table must own, to receive.
-// A session can have several, of which the receiver keeps the one that supersedes the others.
-func (t *table) scanReceipts(shards []int, receive func(*change.ReceiptPage) error) error {
-	var page change.ReceiptPage
-	var isIncluded [change.MaxShardCount]bool
-	var inMemory []change.Receipt
-	var overflow *pebble.Iterator
-	err := t.runDrained(func() (err error) {
-		if page.Snapshots, err = t.state.ListSnapshots(shards, true); err != nil {
-			return err
-		}
-		for _, snapshot := range page.Snapshots {
-			isIncluded[snapshot.Shard] = true
-		}
-		for key, entry := range t.sessions.entries {
-			if isIncluded[key.shard] {
-				inMemory = append(inMemory, joinReceipt(key, entry))
-			}
-		}
-		overflow, err = t.engine.live.NewIter(newIteratorOptions(getLiveSpan(overflowSpace, t.id), change.KeyRange{}))
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	defer closeQuietly(overflow)
-	add := func(receipt change.Receipt) error {
-		if page.Receipts = append(page.Receipts, receipt); len(page.Receipts) < receiptPageLength {
-			return nil
-		}
-		defer func() { page.Receipts = page.Receipts[:0] }()
-		return receive(&page)
-	}
-	for _, receipt := range inMemory {
-		if err := add(receipt); err != nil {
-			return err
-		}
-	}
-	for isValid := overflow.First(); isValid; isValid = overflow.Next() {
-		var receipt change.Receipt
-		if err := wire.Unmarshal(overflow.Value(), &receipt); err != nil {
-			return t.engine.fail(fmt.Errorf("a stored receipt: %w", err))
-		}
-		if !isIncluded[receipt.Shard] {
-			continue
-		}
-		if err := add(receipt); err != nil {
-			return err
-		}
-	}
-	if err := t.engine.fail(overflow.Error()); err != nil {
-		return err
-	}
-	page.IsLast = true
-	return receive(&page)
 }

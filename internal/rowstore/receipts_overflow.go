@@ -39,7 +39,7 @@ func (f overflowFilter) mayHave(hash uint64) bool {
 	return *word&mask == mask
 }
 
-func (s *receiptIndex) addToFilter(age int, hash uint64) {
+func (s *receiptStore) addToFilter(age int, hash uint64) {
 	if s.filters[age] == nil {
 		s.filters[age] = make(overflowFilter, 2*s.capacity)
 	}
@@ -47,7 +47,7 @@ func (s *receiptIndex) addToFilter(age int, hash uint64) {
 	*word |= mask
 }
 
-func (s *receiptIndex) mayHaveOverflowed(key sessionKey) bool {
+func (s *receiptStore) mayHaveOverflowed(key sessionKey) bool {
 	if s.filters[0] == nil && s.filters[1] == nil {
 		return false
 	}
@@ -56,14 +56,13 @@ func (s *receiptIndex) mayHaveOverflowed(key sessionKey) bool {
 }
 
 // loadFilters builds the filters from the stored keys. It gives up on one that they would saturate anyway.
-func (t *table) loadFilters() error {
-	s := &t.sessions
-	for age, count := range t.receipts.overflowCounts {
+func (s *receiptStore) loadFilters() error {
+	for age, count := range s.overflowCounts {
 		if count > 32*int64(s.capacity) {
 			s.filters[age] = overflowFilter{^uint64(0)}
-		} else if generation := t.receipts.generation - uint32(age); count > 0 {
-			span := pebble.KeyRange{Start: appendOverflowKey(nil, t.id, generation, sessionKey{}), End: appendOverflowKey(nil, t.id, generation+1, sessionKey{})}
-			if err := visitSpan(t.engine.live, span, func(iterator *pebble.Iterator) (bool, error) {
+		} else if generation := s.generation - uint32(age); count > 0 {
+			span := pebble.KeyRange{Start: appendOverflowKey(nil, s.buffers.group, generation, sessionKey{}), End: appendOverflowKey(nil, s.buffers.group, generation+1, sessionKey{})}
+			if err := visitSpan(s.buffers.engine.live, span, func(iterator *pebble.Iterator) (bool, error) {
 				s.addToFilter(age, xxh3.Hash(iterator.Key()[overflowLabelBytes:]))
 				return true, nil
 			}); err != nil {
@@ -74,40 +73,40 @@ func (t *table) loadFilters() error {
 	return nil
 }
 
-func (t *table) putOverflow(receipt *change.Receipt) {
-	key, entry := splitReceipt(receipt, t.receipts.generation)
-	t.buffers.active.receipts[key] = entry
-	t.receipts.overflowCounts[0]++
-	t.sessions.addToFilter(0, hashSession(key))
-	out := wire.Writer{Buffer: t.scratch.value[:0]}
+func (s *receiptStore) putOverflow(receipt *change.Receipt) {
+	key, entry := splitReceipt(receipt, s.generation)
+	s.buffers.active.receipts[key] = entry
+	s.overflowCounts[0]++
+	s.addToFilter(0, hashSession(key))
+	out := wire.Writer{Buffer: s.value[:0]}
 	receipt.Encode(&out)
-	t.scratch.key = appendOverflowKey(t.scratch.key[:0], t.id, entry.generation, key)
-	_ = t.buffers.active.batch.Set(t.scratch.key, out.Buffer, nil)
+	s.value, s.key = out.Buffer, appendOverflowKey(s.key[:0], s.buffers.group, entry.generation, key)
+	_ = s.buffers.active.batch.Set(s.key, out.Buffer, nil)
 }
 
 // findOverflow returns the session's entry, or a zero entry.
-func (t *table) findOverflow(key sessionKey) sessionEntry {
-	if !t.sessions.mayHaveOverflowed(key) {
+func (s *receiptStore) findOverflow(key sessionKey) sessionEntry {
+	if !s.mayHaveOverflowed(key) {
 		return sessionEntry{}
 	}
-	for _, overflow := range [...]map[sessionKey]sessionEntry{t.buffers.active.receipts, t.buffers.sealed.receipts, t.sessions.prefetched} {
+	for _, overflow := range [...]map[sessionKey]sessionEntry{s.buffers.active.receipts, s.buffers.sealed.receipts, s.prefetched} {
 		if entry, found := overflow[key]; found {
 			return entry
 		}
 	}
-	entry, err := t.readOverflow(key)
-	t.checkStorage(err)
+	entry, err := s.readOverflow(key)
+	s.checkStorage(err)
 	return entry
 }
 
 // readOverflow returns the session's entry in the live layer, or a zero entry.
-func (t *table) readOverflow(key sessionKey) (sessionEntry, error) {
-	for age, filter := range t.sessions.filters {
+func (s *receiptStore) readOverflow(key sessionKey) (sessionEntry, error) {
+	for age, filter := range s.filters {
 		if !filter.mayHave(hashSession(key)) {
 			continue
 		}
-		generation := t.receipts.generation - uint32(age)
-		value, found, err := readValue(t.engine.live, nil, appendOverflowKey(make([]byte, 0, 32), t.id, generation, key))
+		generation := s.generation - uint32(age)
+		value, found, err := readValue(s.buffers.engine.live, nil, appendOverflowKey(make([]byte, 0, 32), s.buffers.group, generation, key))
 		if err != nil {
 			return sessionEntry{}, err
 		}
@@ -122,22 +121,21 @@ func (t *table) readOverflow(key sessionKey) (sessionEntry, error) {
 }
 
 // addReadSession notes a session whose receipt this Apply call will look for in the overflow.
-func (t *table) addReadSession(shard int, request change.RequestID) {
-	if key := (sessionKey{request.Session, uint32(shard)}); !request.IsZero() && t.sessions.mayHaveOverflowed(key) {
-		if _, found := t.sessions.entries[key]; !found {
-			t.sessions.misses = append(t.sessions.misses, key)
+func (s *receiptStore) addReadSession(shard int, request change.RequestID) {
+	if key := (sessionKey{request.Session, uint32(shard)}); !request.IsZero() && s.mayHaveOverflowed(key) {
+		if _, found := s.entries[key]; !found {
+			s.misses = append(s.misses, key)
 		}
 	}
 }
 
 // prefetchReceipts reads the noted sessions' receipts in parallel. The write buffers do not change until the call ends.
-func (t *table) prefetchReceipts() error {
-	s := &t.sessions
+func (s *receiptStore) prefetchReceipts() error {
 	clear(s.prefetched)
 	entries := make([]sessionEntry, len(s.misses))
 	err := runLookups(len(s.misses), func(start, end int) (err error) {
 		for i := start; i < end && err == nil; i++ {
-			entries[i], err = t.readOverflow(s.misses[i])
+			entries[i], err = s.readOverflow(s.misses[i])
 		}
 		return err
 	})

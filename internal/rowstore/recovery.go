@@ -25,9 +25,9 @@ func (e *Engine) ListUnconfirmedTables() []change.LogID {
 	return logs
 }
 
-func (t *table) appendRecords(records []change.Record, err error) ([]byte, error) {
+func (a *applier) appendRecords(records []change.Record, err error) ([]byte, error) {
 	for i := range records {
-		t.log.Append(&records[i])
+		a.log.Append(&records[i])
 	}
 	return nil, err
 }

@@ -2,15 +2,12 @@ package rowstore
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,105 +19,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-// A table is replaced by building its sstables and log in a staging directory, and then creating a marker file there.
-// From then on finishReplacement can run any number of times, so it also runs when the table is next opened.
-const (
-	stagingMarker   = "COMPLETE"
-	stagedFileBytes = 64 << 20
-)
-
-func (t *table) getStagingPath(name string) string {
-	return t.engine.options.FS.PathJoin(t.getPath("staging"), name)
-}
-
-func (t *table) createStaging() error {
-	if err := fsutil.Remove(t.engine.options.FS, t.getPath("staging")); err != nil {
-		return err
-	}
-	return fsutil.CreateDirectory(t.engine.options.FS, t.getStagingPath("log"))
-}
-
-func (t *table) commitStaging() error {
-	fs := t.engine.options.FS
-	if err := fsutil.SyncDirectory(fs, t.getPath("staging")); err != nil {
-		return err
-	}
-	marker, err := fs.Create(t.getStagingPath(stagingMarker), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(marker.Sync(), marker.Close(), fsutil.SyncDirectory(fs, t.getPath("staging")))
-}
-
-// finishReplacement replaces the table's data with a complete staging directory, and deletes an incomplete one.
-func (t *table) finishReplacement() error {
-	e, fs := t.engine, t.engine.options.FS
-	if !fsutil.Exists(fs, t.getPath("staging")) {
-		return nil
-	}
-	names, err := fs.List(t.getPath("staging"))
-	if err != nil {
-		return err
-	}
-	if slices.Contains(names, stagingMarker) {
-		if err := errors.Join(
-			t.replaceSpans(e.live, listLiveSpans(t.id), names, "live-"),
-			t.replaceSpans(e.base, []pebble.KeyRange{getAllBaseSpan(t.id)}, names, "base-"),
-			t.replaceLog(),
-			// The live layer's new progress depends on base rows that were ingested after it.
-			e.record.Save(),
-		); err != nil {
-			return err
-		}
-		if err := fsutil.Remove(fs, t.getStagingPath(stagingMarker)); err != nil {
-			return err
-		}
-	}
-	return fsutil.Remove(fs, t.getPath("staging"))
-}
-
-// replaceSpans durably replaces spans with the staged sstables whose names have prefix.
-func (t *table) replaceSpans(layer *pebble.DB, spans []pebble.KeyRange, names []string, prefix string) error {
-	if err := deleteSpans(layer, spans...); err != nil {
-		return err
-	}
-	// Keys that were deleted only in the memtable need the flush too.
-	if err := t.engine.flush(layer); err != nil {
-		return err
-	}
-	var paths []string
-	for _, name := range names {
-		if strings.HasPrefix(name, prefix) {
-			paths = append(paths, t.getStagingPath(name))
-		}
-	}
-	if len(paths) == 0 {
-		return nil
-	}
-	return layer.Ingest(context.Background(), paths)
-}
-
-func (t *table) replaceLog() error {
-	return linkDirectory(t.engine.options.FS, t.getStagingPath("log"), t.getPath("log"))
-}
-
-// linkDirectory replaces target with links to the files in source.
-func linkDirectory(fs vfs.FS, source, target string) error {
-	names, err := fs.List(source)
-	if err = errors.Join(err, fsutil.Remove(fs, target)); err != nil || len(names) == 0 {
-		return err
-	}
-	if err := fsutil.CreateDirectory(fs, target); err != nil {
-		return err
-	}
-	for _, name := range names {
-		if err := vfs.LinkOrCopy(fs, fs.PathJoin(source, name), fs.PathJoin(target, name)); err != nil {
-			return err
-		}
-	}
-	return fsutil.SyncDirectory(fs, target)
-}
-
 // Restore implements replication.StateMachine.
 func (t *table) Restore(input io.Reader, index uint64) error {
 	if err := t.stageSnapshot(input, index, 0); err != nil {
@@ -129,7 +27,7 @@ func (t *table) Restore(input io.Reader, index uint64) error {
 	return t.runDrained(func() error {
 		t.layerMutex.Lock()
 		defer t.layerMutex.Unlock()
-		for _, step := range []func() error{t.log.Close, t.commitStaging, t.finishReplacement, t.loadState} {
+		for _, step := range []func() error{t.log.Close, t.staging.markComplete, t.staging.finishReplacement, t.loadState} {
 			if err := step(); err != nil {
 				return t.engine.fail(err)
 			}
@@ -156,7 +54,7 @@ type stager struct {
 
 // stageSnapshot continues the table's closed change log, which ends at logHead, unless that is 0.
 func (t *table) stageSnapshot(input io.Reader, index, logHead uint64) (err error) {
-	if err := t.createStaging(); err != nil {
+	if err := t.staging.createDirectory(); err != nil {
 		return err
 	}
 	s := &stager{table: t}
@@ -230,7 +128,7 @@ func (s *stager) continueLog(head uint64) (err error) {
 	if head == 0 {
 		return nil
 	}
-	options := s.table.getLogOptions(s.table.getStagingPath("log"))
+	options := s.table.getLogOptions(s.table.staging.getPath("log"))
 	if err := linkDirectory(options.FS, s.table.getPath("log"), options.Directory); err != nil {
 		return err
 	}
@@ -240,7 +138,7 @@ func (s *stager) continueLog(head uint64) (err error) {
 }
 
 func (s *stager) restartLog(head uint64) (err error) {
-	options := s.table.getLogOptions(s.table.getStagingPath("log"))
+	options := s.table.getLogOptions(s.table.staging.getPath("log"))
 	if err := errors.Join(s.closeLog(), fsutil.Remove(options.FS, options.Directory)); err != nil {
 		return err
 	}
@@ -284,7 +182,7 @@ func (s *stager) createWriter(kind byte) error {
 		layer = "base"
 	}
 	s.fileCount++
-	file, err := s.table.engine.options.FS.Create(s.table.getStagingPath(fmt.Sprintf("%s-%d.sst", layer, s.fileCount)), vfs.WriteCategoryUnspecified)
+	file, err := s.table.engine.options.FS.Create(s.table.staging.getPath(fmt.Sprintf("%s-%d.sst", layer, s.fileCount)), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -93,7 +93,7 @@ func (t *table) proposeHandoff(command []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	t.noteFenceRequests(steps, t.view.Load())
+	t.fences.noteFenceRequests(steps, t.view.Load())
 	return t.group.Propose(ctx, command)
 }
 

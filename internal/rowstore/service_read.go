@@ -59,7 +59,7 @@ func (t *table) confirmReadable(ctx context.Context, shard int, ownerOnly bool) 
 			return err
 		}
 		resumed := make(chan struct{})
-		if !t.holdRequest(heldRequest{shard: shard, deadline: deadline, resume: func() { close(resumed) }}) {
+		if !t.fences.holdRequest(heldRequest{shard: shard, deadline: deadline, resume: func() { close(resumed) }}) {
 			return err
 		}
 		select {

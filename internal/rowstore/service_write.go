@@ -122,7 +122,7 @@ func (w *pendingWrite) submitHinted(hint *rowHint) {
 	state := &t.view.Load().state
 	for i := 0; i < len(w.shards) && err == nil; i++ {
 		_, err = t.checkWrite(state, w.shards[i])
-		if errors.Is(err, errHandoffPending) && t.holdRequest(heldRequest{
+		if errors.Is(err, errHandoffPending) && t.fences.holdRequest(heldRequest{
 			shard: w.shards[i], byteCount: int64(len(w.body)), deadline: processStart.Add(w.start + holdTimeout), needsLeader: true, resume: w.submit,
 		}) {
 			return

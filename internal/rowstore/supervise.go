@@ -12,8 +12,9 @@ import (
 // floorStepsPerAge is how many times per Options.TombstoneAge the floors are raised.
 const floorStepsPerAge = 4
 
-// supervisorState belongs to the goroutine of superviseTables. Every replica keeps it, so a new leader need not start over.
-type supervisorState struct {
+// supervisor belongs to the goroutine of superviseTables. Every replica runs it, so a new leader need not start over.
+type supervisor struct {
+	*table
 	// checkpoints is the table's recent views, oldest first.
 	checkpoints []timedView
 	// receiptGeneration is the generation that this replica first saw at receiptGenerationAt.
@@ -29,32 +30,32 @@ type timedView struct {
 // superviseTables does what depends on the clock: it truncates logs and, on a leader, raises floors and expires receipts.
 func (e *Engine) superviseTables(context.Context) error {
 	for _, t := range e.listTables() {
-		if err := t.truncateLog(); err != nil {
+		if err := t.supervisor.truncateLog(); err != nil {
 			return err
 		}
 		// A quiet table's buffer would otherwise miss every flush.
 		t.commitApplied()
 		now, current := time.Now(), t.view.Load()
-		t.superviseFloors(now, current)
-		t.superviseReceipts(now, current)
-		t.superviseFormat()
+		t.supervisor.superviseFloors(now, current)
+		t.supervisor.superviseReceipts(now, current)
+		t.supervisor.superviseFormat()
 	}
 	return nil
 }
 
-func (t *table) truncateLog() error {
-	t.layerMutex.RLock()
-	defer t.layerMutex.RUnlock()
-	if t.isClosed.Load() {
+func (s *supervisor) truncateLog() error {
+	s.layerMutex.RLock()
+	defer s.layerMutex.RUnlock()
+	if s.isClosed.Load() {
 		return nil
 	}
-	current := t.view.Load()
+	current := s.view.Load()
 	return current.log.Truncate(current.hold)
 }
 
 // superviseFloors raises the floors to the checkpoints of Options.TombstoneAge ago, if there are tombstones to collect.
-func (t *table) superviseFloors(now time.Time, current *view) {
-	s, age := &t.supervisor, t.engine.options.TombstoneAge
+func (s *supervisor) superviseFloors(now time.Time, current *view) {
+	age := s.engine.options.TombstoneAge
 	if len(s.checkpoints) == 0 || now.Sub(s.checkpoints[len(s.checkpoints)-1].at) >= age/floorStepsPerAge {
 		s.checkpoints = append(s.checkpoints, timedView{current, now})
 	}
@@ -63,7 +64,7 @@ func (t *table) superviseFloors(now time.Time, current *view) {
 		return
 	}
 	s.checkpoints = s.checkpoints[1:]
-	if current.tombstoneCount <= 0 || !t.group.IsLeader() || t.floorHold.IsActive(now, age) {
+	if current.tombstoneCount <= 0 || !s.group.IsLeader() || s.floorHold.IsActive(now, age) {
 		return
 	}
 	var limits versionList
@@ -74,26 +75,25 @@ func (t *table) superviseFloors(now time.Time, current *view) {
 		}
 	}
 	if len(limits) > 0 {
-		t.proposeUnchecked(commandRaiseFloors, &limits)
+		s.proposeUnchecked(commandRaiseFloors, &limits)
 	}
 }
 
 // superviseReceipts ends a generation of receipts once it has lasted a whole window on this replica's monotonic clock.
-func (t *table) superviseReceipts(now time.Time, current *view) {
-	s := &t.supervisor
+func (s *supervisor) superviseReceipts(now time.Time, current *view) {
 	if s.receiptGenerationAt.IsZero() || s.receiptGeneration != current.receipts.generation {
 		s.receiptGeneration, s.receiptGenerationAt = current.receipts.generation, now
 	}
-	if now.Sub(s.receiptGenerationAt) >= t.engine.options.receiptWindow && current.countReceipts() > 0 && t.group.IsLeader() {
+	if now.Sub(s.receiptGenerationAt) >= s.engine.options.receiptWindow && current.countReceipts() > 0 && s.group.IsLeader() {
 		ended := number(s.receiptGeneration)
-		t.proposeUnchecked(commandRotateReceipts, &ended)
+		s.proposeUnchecked(commandRotateReceipts, &ended)
 	}
 }
 
 // superviseFormat makes the table write deltas once every node can read them.
-func (t *table) superviseFormat() {
-	if !t.view.Load().writesDeltas && t.engine.options.Version.IsActive(clusterversion.V2) && t.group.IsLeader() {
-		t.proposeUnchecked(commandUpgradeFormat, new(number(deltaFormatVersion)))
+func (s *supervisor) superviseFormat() {
+	if !s.view.Load().writesDeltas && s.engine.options.Version.IsActive(clusterversion.V2) && s.group.IsLeader() {
+		s.proposeUnchecked(commandUpgradeFormat, new(number(deltaFormatVersion)))
 	}
 }
 

@@ -38,7 +38,7 @@ func TestFloorsAreHeldAfterALateChunk(t *testing.T) {
 	}
 	start := time.Now()
 	for ageCount := range 10 {
-		replica.superviseFloors(start.Add(time.Duration(ageCount)*replica.engine.options.TombstoneAge), replica.view.Load())
+		replica.supervisor.superviseFloors(start.Add(time.Duration(ageCount)*replica.engine.options.TombstoneAge), replica.view.Load())
 		if isHeld := ageCount < 8; isHeld != (leader.proposalCount == 0) {
 			t.Fatalf("%d tombstone ages after the late chunk, the leader has proposed %d raises", ageCount, leader.proposalCount)
 		}

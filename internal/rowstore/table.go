@@ -40,13 +40,9 @@ type table struct {
 	log *changelog.Log
 	// namespace identifies the table's entries in the row cache. It changes when rows are removed in bulk.
 	namespace uint64
-	sessions  receiptIndex
+	sessions  receiptStore
 	buffers   writeBuffers
-	rows      workingSet
-	hints     hintChecker
-	// unchangedKeys is the keys whose tombstones are being collected, less those that were written since.
-	unchangedKeys map[string]struct{}
-	scratch       applyScratch
+	applier   applier
 
 	// layerMutex is read-locked across a lookup of both layers that does not hold applyMutex.
 	// Whoever deletes base rows locks it first, so no lookup pairs an old live layer with a new base layer.
@@ -61,10 +57,11 @@ type table struct {
 	rebuild atomic.Pointer[rebuild]
 
 	fences     fenceTracker
+	staging    stagingArea
 	floorHold  change.FloorHold
 	load       loadTracker
-	supervisor supervisorState
-	collector  collectorState
+	supervisor supervisor
+	collector  collector
 }
 
 func (e *Engine) openTable(group consensus) (*table, error) {
@@ -73,10 +70,13 @@ func (e *Engine) openTable(group consensus) (*table, error) {
 		return nil, fmt.Errorf("%s is not a row store group of a table with %d shards", routing.FormatGroup(t.id), e.options.ShardCount)
 	}
 	t.durable.Store(&progress{})
-	t.createBuffers()
+	t.buffers.initialize(t)
+	t.applier = applier{table: t, patcher: rowPatcher{schema: e.options.Schema}}
+	t.fences.table, t.supervisor.table, t.collector.table = t, t, t
+	t.staging = stagingArea{engine: e, group: t.id, directory: t.getPath("staging"), logDirectory: t.getPath("log")}
 	t.applyMutex.Lock()
 	defer t.applyMutex.Unlock()
-	err := t.finishReplacement()
+	err := t.staging.finishReplacement()
 	if err == nil {
 		err = loadRebuild(t)
 	}
@@ -119,13 +119,13 @@ func (t *table) loadState() error {
 		stored = &progress{state: *t.newState(), hold: noHold}
 	}
 	t.progress, t.namespace = *stored, t.engine.lastNamespace.Add(1)
-	t.hints = t.newHintChecker()
+	t.applier.hints, t.sessions = newHintChecker(t), newReceiptStore(t)
 	// Earlier generations are discarded, and the replay ingests the later ones again.
 	all, current := getAllBaseSpan(t.id), getBaseSpan(t.id, t.generation)
 	if err := deleteSpans(t.engine.base, pebble.KeyRange{Start: all.Start, End: current.Start}, pebble.KeyRange{Start: current.End, End: all.End}); err != nil {
 		return err
 	}
-	if err := errors.Join(t.buffers.loadKeyBounds(), t.loadReceipts()); err != nil {
+	if err := errors.Join(t.buffers.loadKeyBounds(), t.sessions.loadReceipts()); err != nil {
 		return err
 	}
 	if t.log, err = changelog.Open(t.getLogOptions(t.getPath("log")), t.state.Head); err != nil {
@@ -211,13 +211,13 @@ func (t *table) Destroy() error {
 	if err := t.Close(); err != nil {
 		return err
 	}
-	if err := t.createStaging(); err != nil {
+	if err := t.staging.createDirectory(); err != nil {
 		return err
 	}
-	if err := t.commitStaging(); err != nil {
+	if err := t.staging.markComplete(); err != nil {
 		return err
 	}
-	return t.finishReplacement()
+	return t.staging.finishReplacement()
 }
 
 // runExclusively calls run under applyMutex, unless the table is closed.

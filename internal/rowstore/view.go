@@ -39,7 +39,7 @@ func (t *table) publish() {
 		close(previous.replaced)
 	}
 	if hasNewShards || t.isClosed.Load() {
-		t.updateFences()
+		t.fences.updateFences()
 	}
 }
 

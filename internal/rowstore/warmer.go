@@ -101,7 +101,7 @@ func (r warmRequest) cacheRow() error {
 func (r warmRequest) cacheIfUnchanged(row *change.Row, index uint64) error {
 	t, stored := r.table, appendStoredRow(nil, row)
 	return t.runExclusively(func() error {
-		if r.namespace == t.namespace && index >= max(t.hints.floor, *t.hints.getSlot(r.key)) {
+		if r.namespace == t.namespace && index >= max(t.applier.hints.floor, *t.applier.hints.getSlot(r.key)) {
 			t.engine.rowCache.Put(t.namespace, r.key, stored)
 		}
 		return nil

@@ -2,22 +2,14 @@ package rowstore
 
 import (
 	"bytes"
-	"errors"
-	"runtime"
-	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/replication"
-	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
 const (
-	// lookupsPerWorker is the number of lookups on disk that is worth one more goroutine.
-	lookupsPerWorker = 8
-	maxLookupWorkers = 16
 	// The working set keeps buffers between Apply calls up to these sizes.
 	maxRetainedRows     = 4096
 	maxRetainedRowBytes = 4096
@@ -142,127 +134,4 @@ func (s *workingSet) reset() {
 	}
 	s.rows = s.rows[:0]
 	clear(s.indexes)
-}
-
-// prefetchRows loads every row that commands will read. A malformed command fails when it is applied.
-func (t *table) prefetchRows(commands []replication.Command) {
-	// A chunk changes rows without putRow, so it ends every earlier hint. That includes the hints of its own call:
-	// reloadBaseRows needs this replica's isLive, and the leader may have collected a tombstone that is still here.
-	if slices.ContainsFunc(commands, isChunkCommand) {
-		t.hints.floor = t.scratch.lastIndex
-	}
-	for i := range commands {
-		if len(commands[i].Data) > 0 {
-			t.addReadKeys(commandKind(commands[i].Data[0]), commands[i].Data[1:])
-		}
-	}
-	s := &t.rows
-	s.misses = s.misses[:0]
-	for i := range s.rows {
-		row := &s.rows[i]
-		if row.isHinted {
-			continue
-		}
-		if row.stored, row.isLive = t.engine.rowCache.Get(row.stored, t.namespace, row.key); row.isLive {
-			continue
-		}
-		if t.checkStorage(t.buffers.readRow(row)); row.isLive {
-			continue
-		}
-		highestKey, err := t.buffers.getHighestKey(t.generation)
-		if t.checkStorage(err); bytes.Compare(row.key, highestKey) <= 0 {
-			s.misses = append(s.misses, int32(i))
-		}
-	}
-	if len(s.rows) > 0 {
-		t.engine.metrics.cacheHits.Add(float64(len(s.rows) - len(s.misses)))
-		t.engine.metrics.cacheMisses.Add(float64(len(s.misses)))
-		t.checkStorage(t.loadMisses())
-	}
-}
-
-func isChunkCommand(command replication.Command) bool {
-	return len(command.Data) > 0 && commandKind(command.Data[0]) == commandChunk
-}
-
-func (t *table) addReadKeys(kind commandKind, body []byte) {
-	var rows []change.Row
-	part := partWhole
-	switch kind {
-	case commandWrite:
-		var write change.Write
-		var hint rowHint
-		if shard, err := decodeWriteCommand(body, &hint, &write); err == nil {
-			t.addReadSession(shard, write.Request)
-			// The hint may be of an index within this call. It is right for the first command that reads the key even
-			// so, because only such commands see the entry, and every change to the row before that one replaces it.
-			if row := t.rows.add(write.Key, getNeededPart(&write)); row != nil && t.hints.isCurrent(write.Key, &hint) {
-				row.stored, row.isLive, row.isHinted = append(row.stored, hint.stored...), hint.isLive, true
-			}
-		}
-	case commandWriteBatch:
-		if batch := new(change.WriteBatch); wire.Unmarshal(body, batch) == nil {
-			rows, part = batch.Rows, partExistence
-		}
-	case commandPatch:
-		if patch := new(change.Patch); wire.Unmarshal(body, patch) == nil {
-			rows = patch.Rows
-		}
-	default:
-	}
-	for i := range rows {
-		t.rows.add(rows[i].Key, part)
-	}
-}
-
-// loadMisses reads the rows that the cache lacks from the layers.
-func (t *table) loadMisses() error {
-	s := &t.rows
-	slices.SortFunc(s.misses, func(a, b int32) int { return bytes.Compare(s.rows[a].key, s.rows[b].key) })
-	return runLookups(len(s.misses), func(start, end int) error {
-		lookup, err := t.openLookup(&t.progress, end-start > 1)
-		if err != nil {
-			return err
-		}
-		defer lookup.close()
-		for i := start; i < end && err == nil; i++ {
-			err = lookup.readRow(&s.rows[s.misses[i]])
-		}
-		return err
-	})
-}
-
-// runLookups divides the indexes below count into ranges, one for each goroutine that they are worth.
-func runLookups(count int, lookUp func(start, end int) error) error {
-	if count == 0 {
-		return nil
-	}
-	errs := make([]error, max(min(count/lookupsPerWorker, maxLookupWorkers, runtime.GOMAXPROCS(0)), 1))
-	var workers sync.WaitGroup
-	for i := 1; i < len(errs); i++ {
-		workers.Go(func() { errs[i] = lookUp(i*count/len(errs), (i+1)*count/len(errs)) })
-	}
-	errs[0] = lookUp(0, count/len(errs))
-	workers.Wait()
-	return errors.Join(errs...)
-}
-
-// reloadBaseRows updates the working set after an ingest.
-func (t *table) reloadBaseRows() {
-	t.buffers.highestKey = nil
-	for i := range t.rows.rows {
-		if row := &t.rows.rows[i]; !row.isLive {
-			var err error
-			t.scratch.key = appendBaseKey(t.scratch.key[:0], t.id, t.generation, row.key)
-			row.stored, _, err = readValue(t.engine.base, row.stored[:0], t.scratch.key)
-			t.checkStorage(err)
-		}
-	}
-}
-
-// getWorkingRow returns the entry of a prefetched key, and its row, which aliases the entry.
-func (t *table) getWorkingRow(key []byte) (*workingRow, change.Row) {
-	entry, row := t.rows.find(key), change.Row{Key: key}
-	t.checkStorage(decodeStoredRow(entry.stored, &row))
-	return entry, row
 }

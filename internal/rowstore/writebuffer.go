@@ -62,11 +62,11 @@ type writeBuffers struct {
 	key, delta []byte
 }
 
-func (t *table) createBuffers() {
-	b, options := &t.buffers, &t.engine.options
+func (b *writeBuffers) initialize(t *table) {
+	options := &t.engine.options
 	byteCount := min(t.scaleToShards(allShardsCommitBytes, 0), maxCommitBytes)
 	byteCount = byteCount * min(options.MemoryBytes, fullCommitBudgetBytes) / fullCommitBudgetBytes
-	b.engine, b.group, b.patcher.schema, t.scratch.patcher.schema = t.engine, t.id, options.Schema, options.Schema
+	b.engine, b.group, b.patcher.schema = t.engine, t.id, options.Schema
 	b.commitBytes = 1 << (bits.Len64(uint64(max(byteCount, minCommitBytes))) - 1)
 	// Only the total table keeps the capacity of a backlog: on a node with many shards, each would keep it after one stall.
 	if b.retainedBytes = 2 * b.commitBytes; t.id == routing.TotalGroup {
