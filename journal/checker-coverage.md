@@ -23,7 +23,8 @@ The sweep needs each key's writes in order, and SQL returns no version.
 Clients that only use `pgroute` found nothing in the first release, because it checks the side before the statement. Statements sent directly on an outdated route gave 105 anomalies in 11,276 operations.
 
 With 300 clients and 64 shards on 8 cores, the backlog from the copy never cleared. Each request got its connection just before its timeout, was interrupted, and so closed the connection.
-A transaction now has at least a second once it has a connection. PgBouncer also checks clients by MD5 instead of SCRAM; with that and smaller pools the p99 before the split fell from 877 to 83 ms (one run each).
+Leaving a transaction one second once it has a connection did not help: writes still stopped for tens of seconds, probably because it then timed out in PgBouncer's queue. In a run with 10 s they did not stop, though that machine served less than the 2,000 writes/s offered.
+PgBouncer also checks clients by MD5 instead of SCRAM; with that and smaller pools the p99 before the split fell from 877 to 83 ms (one run each).
 
 ## What a forced recovery may lose
 Finding the exact cut would need the Raft index of each write. Instead the fault confirms that the survivor is current just before it kills it, so the interval of doubt starts a few milliseconds before the real one.
