@@ -52,21 +52,6 @@ func (a *applier) overwriteLiveRows(keys change.KeyRange) error {
 	})
 }
 
-func (a *applier) applyPatch(patch *change.Patch) ([]byte, error) {
-	return nil, a.state.ApplyPatch(patch, func(row *change.Row, replaces func(change.Version) bool) {
-		entry, stored := a.getWorkingRow(row.Key)
-		if !replaces(stored.Version) {
-			return
-		}
-		if stored.Deleted && !row.Deleted {
-			a.rowCount++
-		} else if !stored.Deleted && row.Deleted {
-			a.rowCount--
-		}
-		a.putRow(row, nil, entry, false)
-	})
-}
-
 func (a *applier) applyReset(reset *change.Reset) ([]byte, error) {
 	if err := a.state.ApplyReset(reset); err != nil || !reset.Discard {
 		return nil, err

@@ -160,6 +160,47 @@ func TestPatchBesideAHandoffRecordIsRefused(t *testing.T) {
 	}
 }
 
+// Row 0 is wrong and row 1 is missing. Row 2 is replaced after the repair has read it.
+func TestRepairCorrectsTheRowBelowALaterDelta(t *testing.T) {
+	t.Parallel()
+	for _, isFlushed := range []bool{false, true} {
+		options := newTestOptions(t)
+		options.FS = vfs.NewMem()
+		replica, version := startCopiedShard(t, options, 1), change.Version{Epoch: 1, Position: 1}
+		repair := &change.Patch{Snapshots: []change.Snapshot{{Low: version, High: version}}}
+		for id := range int64(3) {
+			repair.Rows = append(repair.Rows, change.Row{Key: newKey(0, id), Value: newValue("right"), Version: version})
+		}
+		streamPut := func(key, value []byte, isPatch bool) {
+			version.Position++
+			replica.mustApply(newEntry(commandBatch, &change.Batch{Log: change.TotalLog, Page: change.Page{
+				After: version.Position - 1, Through: version.Position, Records: []change.Record{{
+					Position: version.Position, Kind: change.RecordPut, Origin: change.TotalLog, Version: version,
+					Key: key, Value: value, IsPatch: isPatch,
+				}},
+			}}))
+		}
+		expected := map[string]change.Row{}
+		for id, row := range repair.Rows {
+			if id == 2 {
+				row.Value = newValue("newer")
+				streamPut(row.Key, row.Value, false)
+			}
+			for _, patch := range [][]byte{newPatch("status", "held"), newPatch("carrier", "metro")} {
+				if isFlushed {
+					replica.flush()
+				}
+				streamPut(row.Key, patch, true)
+				row.Value, row.Version = applyPatch(t, row.Value, patch), version
+			}
+			expected[string(row.Key)] = row
+		}
+		replica.mustApply(newEntry(commandPatch, repair))
+		assertEqualRows(t, replica.listRows(), expected)
+		replica.stop()
+	}
+}
+
 // A read that paired one version's row with a later row's delta would return a value that no write produced.
 func TestConcurrentReadsPairEachRowWithItsOwnDelta(t *testing.T) {
 	t.Parallel()

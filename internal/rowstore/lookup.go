@@ -22,7 +22,10 @@ const (
 	partExistence
 )
 
-var placeholderVersion = change.Version{Epoch: 1, Position: 1}
+var (
+	placeholderVersion = change.Version{Epoch: 1, Position: 1}
+	placeholderRow     = appendStoredRow(nil, &change.Row{Version: placeholderVersion})
+)
 
 func getNeededPart(write *change.Write) rowPart {
 	switch {
@@ -93,22 +96,9 @@ func seekValue(iterator *pebble.Iterator, key []byte) ([]byte, bool, error) {
 }
 
 // readRow sets entry.stored to entry.part of the row in the layers with entry.delta applied, and sets entry.isLive.
-func (l *rowLookup) readRow(entry *workingRow) (err error) {
-	var stored []byte
-	l.key = appendLiveKey(l.key[:0], rowSpace, l.group, entry.key)
-	switch entry.isLive = l.rows.SeekPrefixGE(l.key); {
-	case !entry.isLive:
-		if err = l.rows.Error(); err == nil {
-			stored, err = l.readBaseRow(entry.key)
-		}
-	case entry.part == partExistence && new(l.rows.LazyValue()).Len() > maxTombstoneBytes:
-		// The value may be in a blob file, which is then not read.
-		entry.stored = appendStoredRow(entry.stored[:0], &change.Row{Version: placeholderVersion})
-		return nil
-	default:
-		stored, err = l.rows.ValueAndErr()
-	}
-	if entry.stored = append(entry.stored[:0], stored...); err == nil && len(stored) > 0 && entry.part != partExistence {
+func (l *rowLookup) readRow(entry *workingRow) error {
+	err := l.readUnpatchedRow(entry)
+	if err == nil && len(entry.stored) > 0 && entry.part != partExistence {
 		err = l.applyDeltas(entry)
 	}
 	if err == nil && entry.part != partWhole {
@@ -119,13 +109,36 @@ func (l *rowLookup) readRow(entry *workingRow) (err error) {
 	return err
 }
 
-func (l *rowLookup) applyDeltas(entry *workingRow) (err error) {
-	var delta []byte
+func (l *rowLookup) readUnpatchedRow(entry *workingRow) (err error) {
+	var stored []byte
+	l.key = appendLiveKey(l.key[:0], rowSpace, l.group, entry.key)
+	switch entry.isLive = l.rows.SeekPrefixGE(l.key); {
+	case !entry.isLive:
+		if err = l.rows.Error(); err == nil {
+			stored, err = l.readBaseRow(entry.key)
+		}
+	case entry.part == partExistence && new(l.rows.LazyValue()).Len() > maxTombstoneBytes:
+		// The value may be in a blob file, which is then not read.
+		stored = placeholderRow
+	default:
+		stored, err = l.rows.ValueAndErr()
+	}
+	entry.stored = append(entry.stored[:0], stored...)
+	return err
+}
+
+// readDelta returns the delta in the live layer, which is valid until the next read, or nil.
+func (l *rowLookup) readDelta(key []byte) (delta []byte, err error) {
 	if l.deltas != nil {
-		l.key = appendLiveKey(l.key[:0], deltaSpace, l.group, entry.key)
+		l.key = appendLiveKey(l.key[:0], deltaSpace, l.group, key)
 		delta, _, err = seekValue(l.deltas, l.key)
 	}
-	for _, delta := range [...][]byte{delta, entry.delta} {
+	return delta, err
+}
+
+func (l *rowLookup) applyDeltas(entry *workingRow) error {
+	storedDelta, err := l.readDelta(entry.key)
+	for _, delta := range [...][]byte{storedDelta, entry.delta} {
 		if len(delta) > 0 && err == nil {
 			entry.stored, err = l.patcher.updateRow(entry.stored, delta)
 			entry.isLive = true

@@ -11,13 +11,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
-const (
-	// stateRefreshInterval is how often a sender asks a store that lacks ranges which ones it has.
-	stateRefreshInterval = time.Second
-	// One update in 1<<wholeRowBits is sent as a whole row. A repair skips a row that has changed since it was read,
-	// so nothing else would correct a wrong row that changes all the time.
-	wholeRowBits = 6
-)
+// stateRefreshInterval is how often a sender asks a store that lacks ranges which ones it has.
+const stateRefreshInterval = time.Second
 
 // observedState is a store's state as a sender last saw it. state is nil after the store has refused patches.
 type observedState struct {
@@ -46,9 +41,7 @@ func (e *patchEncoder) encodeRecords(rowSchema *schema.Schema, state *change.Sta
 	e.records, e.patches = append(e.records[:0], records...), e.patches[:0]
 	for i := range e.records {
 		record := &e.records[i]
-		// The multiplier is 2^64 divided by the golden ratio, which spreads the whole rows evenly over any set of positions.
-		isWhole := (record.Position*0x9e3779b97f4a7c15)>>(64-wholeRowBits) == 0
-		if record.Kind != change.RecordPut || record.ChangedColumns == 0 || isWhole || !acceptsPatch(state, record) {
+		if record.Kind != change.RecordPut || record.ChangedColumns == 0 || !acceptsPatch(state, record) {
 			continue
 		}
 		patches, err := rowSchema.ExtractPatch(e.patches, record.Value, record.ChangedColumns)
