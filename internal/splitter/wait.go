@@ -136,7 +136,11 @@ func (s *Service) waitUntilCaughtUp(ctx context.Context) error {
 	if err := s.waitUntilHeadsPassed(ctx); err != nil {
 		return err
 	}
-	return s.waitUntilCopied(ctx)
+	if err := s.waitUntilCopied(ctx); err != nil {
+		return err
+	}
+	// A chunk or a patch can complete its range with rows that are still held.
+	return s.waitUntilHeadsPassed(ctx)
 }
 
 // waitUntilHeadsPassed returns once every sink has passed what either side of each shard had at the call.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tablesplit/tablesplit/pgroute"
 )
@@ -61,4 +62,37 @@ func TestOperatorResolvesConflictBetweenShards(t *testing.T) {
 	d.runCommand("verify")
 	d.runHandoff("rollback")
 	d.executeSQL(d.source, "REINDEX TABLE seats")
+}
+
+func TestCaughtUpIncludesRowsThatTheCopyHolds(t *testing.T) {
+	t.Parallel()
+	d := createDatabases(t, &chooser{Rand: rand.New(rand.NewPCG(0, 0))})
+	d.executeSQL(d.source, fmt.Sprintf(`CREATE TABLE seats (id int, account int, PRIMARY KEY (id, account));
+		INSERT INTO seats VALUES (1, %d)`, findAccount(0)))
+	d.startNodes("seats")
+	d.runCommand("start")
+	d.runCommand("wait --until copied")
+	d.executeSQL(d.shards[0], "ALTER TABLE seats ADD CONSTRAINT large_id CHECK (id > 1) NOT VALID")
+	d.runCommand("pause copy")
+	rebuilt, waited := make(chan error, 1), make(chan error, 1)
+	go func() {
+		_, err := d.tryCommand("rebuild shard/0")
+		rebuilt <- err
+	}()
+	requireNoError(t, retryUntilTimeout(func() error {
+		return d.shards[0].QueryRow(t.Context(), "SELECT WHERE NOT EXISTS (TABLE seats)").Scan()
+	}))
+	go func() {
+		_, err := d.tryCommand("wait --until caught-up --timeout 6s")
+		waited <- err
+	}()
+	time.Sleep(time.Second) // The wait passes the logs' heads while no row is held.
+	d.runCommand("resume copy")
+	requireNoError(t, <-rebuilt)
+	if err := <-waited; err == nil {
+		t.Fatal("the wait succeeded, although shard 0 holds back its row")
+	}
+	d.executeSQL(d.shards[0], "ALTER TABLE seats DROP CONSTRAINT large_id")
+	d.runCommand("wait --until caught-up")
+	requireNoError(t, d.shards[0].QueryRow(t.Context(), "SELECT FROM seats").Scan())
 }
