@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/descriptors"
 	"github.com/tablesplit/tablesplit/internal/query"
 	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/internal/search/segment"
@@ -73,7 +74,7 @@ func getProcessCPU() time.Duration {
 
 func newFilledReplica(b *testing.B) *testReplica {
 	options := Options{FS: vfs.Default, Directory: b.TempDir(), Schema: shipments, ShardCount: benchmarkShards}
-	options.MemoryBytes = *benchmarkMemory << 20
+	options.MemoryBytes, options.OpenFileCount = *benchmarkMemory<<20, descriptors.GetIndexFileCount(false)
 	r, chunks := newTestReplica(b, options, defaultLimits), make(chan chan logEntry, runtime.GOMAXPROCS(0))
 	go func() {
 		defer close(chunks)

@@ -13,6 +13,8 @@ const (
 	// A query is refused after maxOverloadSlices if maxOlderQueries wait, and proportionally sooner if more do.
 	// That bounds the memory of partial results, and refuses the expensive queries first.
 	maxOlderQueries, maxOverloadSlices = 64, 16
+	// A node is busy while busyQueryCount queries have each had longQuerySlices.
+	busyQueryCount, longQuerySlices = 2, 8
 )
 
 var errQueriesOverloaded = failure.New(failure.Overloaded, "the search node is busy with other queries")
@@ -21,11 +23,12 @@ var errQueriesOverloaded = failure.New(failure.Overloaded, "the search node is b
 // known beforehand, so the slices go in turn to the query that has had the fewest, which keeps cheap queries fast under
 // any load of expensive ones, and to the oldest, which lets expensive ones finish under overload.
 type queryScheduler struct {
-	mutex         sync.Mutex
-	freeSlotCount int
-	waiting       []*queryTicket
-	lastNumber    uint64
-	prefersOldest bool
+	mutex          sync.Mutex
+	freeSlotCount  int
+	waiting        []*queryTicket
+	lastNumber     uint64
+	prefersOldest  bool
+	longQueryCount int
 }
 
 // queryTicket is one query's state in a queryScheduler.
@@ -73,7 +76,9 @@ func (t *queryTicket) waitForSlot(ctx context.Context) error {
 // endSlice returns once the query may run for another time slice.
 func (s *queryScheduler) endSlice(ctx context.Context, ticket *queryTicket) error {
 	s.mutex.Lock()
-	ticket.sliceCount++
+	if ticket.sliceCount++; ticket.sliceCount == longQuerySlices {
+		s.longQueryCount++
+	}
 	olderCount := 0
 	for _, other := range s.waiting {
 		if other.number < ticket.number {
@@ -93,11 +98,20 @@ func (s *queryScheduler) endSlice(ctx context.Context, ticket *queryTicket) erro
 func (s *queryScheduler) endQuery(ticket *queryTicket) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if ticket.sliceCount >= longQuerySlices {
+		s.longQueryCount--
+	}
 	if ticket.hasSlot {
 		s.grantSlot()
 	} else {
 		s.dequeueTicket(ticket)
 	}
+}
+
+func (s *queryScheduler) isBusy() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.longQueryCount >= busyQueryCount
 }
 
 func (s *queryScheduler) dequeueTicket(ticket *queryTicket) {

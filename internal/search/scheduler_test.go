@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/query"
+	"github.com/tablesplit/tablesplit/internal/routing"
 )
 
 // runSlices runs a query of sliceCount slices, each a millisecond of virtual time.
@@ -53,8 +55,32 @@ func TestExpensiveQueriesAtFiveTimesCapacityDoNotDelayCheapOnes(t *testing.T) {
 			t.Errorf("%d queries finished and %d are pending, with a capacity of %d", finishedCount.Load(), pendingCount, capacity)
 		}
 		cancel()
-		if queries.Wait(); s.freeSlotCount != slotCount || len(s.waiting) != 0 {
+		if queries.Wait(); s.freeSlotCount != slotCount || len(s.waiting) != 0 || s.longQueryCount != 0 {
 			t.Errorf("%d slots are free and %d queries wait after all have ended", s.freeSlotCount, len(s.waiting))
 		}
 	})
+}
+
+func TestClientMovesFromABusyReplicaWithoutAnError(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, Options{Schema: shipments, ShardCount: benchmarkShards, PartitionCount: 1})
+	c.joinTotalLog()
+	c.completeCopy(0)
+	busy := c.Nodes[0]
+	s := &getPartition(busy).engine.scheduler
+	for range busyQueryCount {
+		ticket, err := s.startQuery(c.ctx)
+		requireNoError(t, err)
+		for range longQuerySlices {
+			requireNoError(t, s.endSlice(c.ctx, ticket))
+		}
+		s.returnSlot()
+	}
+	for range 100 {
+		_, err := query.Search(c.ctx, c.router, shipments, &query.Query{SortColumn: query.KeyOrder})
+		requireNoError(t, err)
+	}
+	if c.router.GetLeader(routing.SearchGroup(0)) == busy.Address {
+		t.Fatal("the client still asks the busy replica")
+	}
 }

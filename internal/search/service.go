@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -116,7 +117,13 @@ func (c *call) startRead(ctx context.Context, request wire.Message) error {
 	return c.group.ConfirmRead(ctx)
 }
 
+// serveQuery on a busy node declines some queries. A client then asks the next replica at once, and stays there, so the
+// clients spread over the replicas until none is busier than the others. A light load stays with one replica's cache.
 func (c *call) serveQuery(ctx context.Context) ([]byte, error) {
+	const declinedShare = 0.3
+	if c.engine.scheduler.isBusy() && rand.Float64() < declinedShare {
+		return nil, failure.New(failure.Unavailable, "this replica of search/%d is busy with other queries", c.number)
+	}
 	var q query.Query
 	if err := c.startRead(ctx, &q); err != nil {
 		return nil, err
