@@ -10,9 +10,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-// maxFullMemtables is how many memtables may wait for a flush before Apply does.
-const maxFullMemtables = 4
-
 // Apply implements replication.StateMachine.
 func (p *partition) Apply(commands []replication.Command, lastIndex uint64) error {
 	if err := p.applyCommands(commands, lastIndex); err != nil {
@@ -63,7 +60,7 @@ func (p *partition) applyCommands(commands []replication.Command, lastIndex uint
 		p.prefetcher.addDiskReads(p.index.reader.TakeDiskReadCount())
 		p.appliedIndex = lastIndex
 		p.publishChange()
-		needsFlush = p.index.countFullMemtables() > maxFullMemtables
+		needsFlush = p.index.hasFlushBacklog()
 		return nil
 	})
 	if err != nil || !needsFlush {
@@ -71,7 +68,7 @@ func (p *partition) applyCommands(commands []replication.Command, lastIndex uint
 	}
 	start := time.Now()
 	defer func() { p.engine.metrics.stallSeconds.Add(time.Since(start).Seconds()) }()
-	return p.waitUntil(context.Background(), func() bool { return p.index.countFullMemtables() <= maxFullMemtables })
+	return p.waitUntil(context.Background(), func() bool { return !p.index.hasFlushBacklog() })
 }
 
 func (p *partition) getSplitGeneration() uint64 {

@@ -73,7 +73,7 @@ func getProcessCPU() time.Duration {
 }
 
 func newFilledReplica(b *testing.B) *testReplica {
-	options := Options{FS: vfs.Default, Directory: b.TempDir(), Schema: shipments, ShardCount: benchmarkShards}
+	options := Options{FS: &countingFS{FS: vfs.Default}, Directory: b.TempDir(), Schema: shipments, ShardCount: benchmarkShards}
 	options.MemoryBytes, options.OpenFileCount = *benchmarkMemory<<20, descriptors.GetIndexFileCount(false)
 	r, chunks := newTestReplica(b, options, defaultLimits), make(chan chan logEntry, runtime.GOMAXPROCS(0))
 	go func() {
@@ -134,6 +134,8 @@ func BenchmarkStream(b *testing.B) {
 		b.Run(fmt.Sprint("recent=", recentShare), func(b *testing.B) {
 			r := newFilledReplica(b)
 			entries := r.encodeChanges(b.N, recentShare)
+			writtenBytes := &r.options.FS.(*countingFS).writtenBytes
+			writtenBytes.Store(0)
 			b.ResetTimer()
 			start := getProcessCPU()
 			for _, entry := range entries {
@@ -141,6 +143,7 @@ func BenchmarkStream(b *testing.B) {
 			}
 			r.waitUntilIdle()
 			b.ReportMetric(float64(getProcessCPU()-start)/float64(b.N), "cpu-ns/change")
+			b.ReportMetric(float64(writtenBytes.Load())/float64(b.N), "B/change")
 			size := r.measureSize()
 			b.ReportMetric(float64(size.runCount), "runs")
 			b.ReportMetric(float64(size.diskBytes)/float64(size.rowCount), "B/row")

@@ -9,14 +9,17 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/fsutil"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const manifestName = "manifest"
 
-// runCheckpointer writes a manifest on request, and otherwise one checkpointInterval after a change.
+// runCheckpointer writes a manifest on request, and otherwise one checkpointInterval after a change. It then waits up to
+// twice as long again for a flush, after which the manifest has almost no rows of a memtable to hold.
 func (p *partition) runCheckpointer() {
 	changed := p.changeSignal
-	var due <-chan time.Time
+	var flushed wait.Signal
+	var due, overdue <-chan time.Time
 	for {
 		select {
 		case <-p.ctx.Done():
@@ -25,9 +28,16 @@ func (p *partition) runCheckpointer() {
 			changed, due = nil, time.After(p.engine.limits.checkpointInterval)
 			continue
 		case <-due:
+			flushed, overdue = p.flushedSignal, time.After(2*p.engine.limits.checkpointInterval)
+			if len(flushed) > 0 {
+				<-flushed // an earlier flush
+			}
+			continue
+		case <-flushed:
+		case <-overdue:
 		case <-p.checkpointSignal:
 		}
-		changed, due = p.changeSignal, nil
+		changed, flushed, due, overdue = p.changeSignal, nil, nil, nil
 		p.mergeSignal.Notify() // changes that fill no memtable can still leave a segment mostly masked
 		if err := p.writeCheckpoint(); err != nil {
 			p.fail(err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 
@@ -94,13 +95,24 @@ func (c *cursor) readHeader() change.Row {
 	return c.parts[0].rows[c.row]
 }
 
-// sortRows returns a memtable's current rows from start up to end that are in keys, in key order.
-func (p *partView) sortRows(start, end int, keys change.KeyRange) (sorted []prefixedRow) {
-	for row := start; row < end; row++ {
-		if key := p.rows[row].Key; !p.masked.rows.Contains(row) && keys.Contains(key) {
-			sorted = append(sorted, prefixedRow{readPrefix(key), row})
+// selectRows returns a memtable's current rows from start up to end that are in keys.
+func (p *partView) selectRows(start, end int, keys change.KeyRange) (selected []prefixedRow) {
+	low, high := readPrefix(keys.Start), uint64(math.MaxUint64)
+	if len(keys.End) > 0 {
+		high = readPrefix(keys.End)
+	}
+	for i, prefix := range p.part.memtable.prefixes[start:end] {
+		if row := start + i; prefix-low <= high-low && !p.masked.rows.Contains(row) &&
+			(low < prefix && prefix < high || keys.Contains(p.rows[row].Key)) {
+			selected = append(selected, prefixedRow{prefix, row})
 		}
 	}
+	return selected
+}
+
+// sortRows is selectRows in key order.
+func (p *partView) sortRows(start, end int, keys change.KeyRange) []prefixedRow {
+	sorted := p.selectRows(start, end, keys)
 	slices.SortFunc(sorted, func(a, b prefixedRow) int {
 		if a.prefix != b.prefix {
 			return cmp.Compare(a.prefix, b.prefix)

@@ -51,14 +51,14 @@ type limits struct {
 	memtableRows, segmentRows int
 	// mergeFanIn is how many runs of similar size are merged into one.
 	mergeFanIn int
-	// checkpointInterval is the longest that a change waits for a manifest, and so bounds the replay after a crash.
+	// A change waits for a manifest for one to three times checkpointInterval, which bounds the replay after a crash.
 	checkpointInterval time.Duration
 	// queryTimeSlice is how long a query runs before it offers its core to others.
 	queryTimeSlice time.Duration
 }
 
 var defaultLimits = limits{
-	memtableRows: 1 << 14, segmentRows: segment.MaxRowCount, mergeFanIn: 8,
+	memtableRows: maxMemtableRows, segmentRows: segment.MaxRowCount, mergeFanIn: 8,
 	checkpointInterval: 10 * time.Second, queryTimeSlice: time.Millisecond,
 }
 
@@ -122,6 +122,7 @@ func Open(options Options) (*Engine, error) {
 		cache:          block.NewCache(options.MemoryBytes * CachePercent / 100),
 		openFiles:      openFiles{limit: cmp.Or(options.OpenFileCount, descriptors.GetCachedFileCount(), 1)},
 	}
+	engine.limits.memtableRows = computeMemtableRows(options.MemoryBytes, options.PartitionCount)
 	engine.blockBuilders.New = func() any { return engine.layout.NewBuilder() }
 	engine.metrics = newMetrics(engine)
 	if options.Metrics != nil {

@@ -44,10 +44,10 @@ func TestNewFormatsWaitForTheClusterVersion(t *testing.T) {
 	}
 }
 
-// countingFS counts the reads and the descriptors of the files that are opened for reading.
+// countingFS counts reads, open files and written bytes.
 type countingFS struct {
 	vfs.FS
-	readCount, openCount atomic.Int64
+	readCount, openCount, writtenBytes atomic.Int64
 }
 
 type countingFile struct {
@@ -62,6 +62,17 @@ func (fs *countingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 	}
 	fs.openCount.Add(1)
 	return countingFile{file, fs}, nil
+}
+
+func (fs *countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	fs.openCount.Add(1)
+	return countingFile{file, fs}, err
+}
+
+func (f countingFile) Write(data []byte) (int, error) {
+	f.fs.writtenBytes.Add(int64(len(data)))
+	return f.File.Write(data)
 }
 
 func (f countingFile) ReadAt(target []byte, offset int64) (int, error) {

@@ -114,6 +114,12 @@ func (x *index) countFullMemtables() int {
 	return len(x.memtables)
 }
 
+// hasFlushBacklog reports whether so many memtables wait for a flush that Apply must wait too.
+func (x *index) hasFlushBacklog() bool {
+	const maxFullMemtables = 4
+	return x.countFullMemtables()*max(x.memtableRows, minMemtableRows) > maxFullMemtables*minMemtableRows
+}
+
 // getVersion returns the version of the key's row or tombstone, or zero.
 func (x *index) getVersion(key []byte) change.Version {
 	if stored, isFound := x.findRow(key, segment.HashKey(key)); isFound {
@@ -137,11 +143,11 @@ func (x *index) addCopiedSegment(copied *part) {
 			x.mask(rowLocation{copied, copiedRow})
 		}
 	}
+	keys := change.KeyRange{Start: firstKey, End: append(bytes.Clone(lastKey), 0)}
 	for _, p := range x.memtables {
-		for row := range p.memtable.rows {
-			if key := p.memtable.rows[row].Key; bytes.Compare(firstKey, key) <= 0 && bytes.Compare(key, lastKey) <= 0 && p.isCurrent(row) {
-				applyGuard(p, row, key, p.memtable.rows[row].Version)
-			}
+		current := partView{part: p, masked: p.masked, rows: p.memtable.rows}
+		for _, selected := range current.selectRows(0, len(current.rows), keys) {
+			applyGuard(p, selected.row, current.rows[selected.row].Key, current.rows[selected.row].Version)
 		}
 	}
 	var target *run

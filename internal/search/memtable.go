@@ -10,13 +10,25 @@ import (
 )
 
 const (
-	arenaBlockBytes  = 64 << 10
-	maxMemtableBytes = 8 << 20
+	arenaBlockBytes = 64 << 10
+	// A memtable is also full at maxMeanRowBytes for each row of its capacity, but not below minMemtableBytes.
+	maxMeanRowBytes, minMemtableBytes = 192, 8 << 20
+	minMemtableRows, maxMemtableRows  = 16 << 10, 60 << 10
+	// The partitions' active memtables take about memtablePercent of the memory, at memtableRowBytes with their blocks.
+	memtablePercent, memtableRowBytes = 10, 400
 )
+
+// computeMemtableRows uses the memory that there is, because each factor of mergeFanIn saves a rewrite of every change.
+func computeMemtableRows(memoryBytes int64, partitionCount int) int {
+	rowCount := memoryBytes * memtablePercent / 100 / int64(partitionCount) / memtableRowBytes
+	return int(min(max(rowCount, minMemtableRows), maxMemtableRows))
+}
 
 // memtable holds recent rows and tombstones in order of arrival. It only grows, so a view keeps a prefix of rows.
 type memtable struct {
 	rows []change.Row
+	// prefixes has readPrefix of each row's key. It has its full length from the start, so that views can read it.
+	prefixes []uint64
 	// slots is an open-addressing table from a key to its latest row: 16 bits of the hash above the row's number plus one.
 	slots     []uint32
 	arena     []byte
@@ -30,15 +42,16 @@ type memtable struct {
 
 // newMemtable returns a memtable for fewer than 65,536 rows.
 func newMemtable(capacity int) *memtable {
-	blockRows := max(4, capacity/blocksPerMemtable)
+	blockRows := min(max(4, capacity/minBlocksPerMemtable), maxBlockRows)
 	return &memtable{
 		rows: make([]change.Row, 0, capacity), slots: make([]uint32, 2<<bits.Len(uint(capacity-1))),
-		blocks: make([]atomic.Pointer[memtableBlock], capacity/blockRows+1), blockRows: blockRows,
+		prefixes: make([]uint64, capacity),
+		blocks:   make([]atomic.Pointer[memtableBlock], capacity/blockRows+1), blockRows: blockRows,
 	}
 }
 
 func (m *memtable) isFull() bool {
-	return len(m.rows) == cap(m.rows) || m.byteCount >= maxMemtableBytes
+	return len(m.rows) == cap(m.rows) || m.byteCount >= max(minMemtableBytes, maxMeanRowBytes*cap(m.rows))
 }
 
 // findSlot returns the slot of key, or the empty one where it belongs.
@@ -65,6 +78,7 @@ func (m *memtable) add(row change.Row, hash uint64) {
 	m.arena = append(append(m.arena, row.Key...), row.Value...)
 	stored := m.arena[len(m.arena)-size:]
 	row.Key, row.Value = stored[:len(row.Key)], stored[len(row.Key):]
+	m.prefixes[len(m.rows)] = readPrefix(row.Key)
 	m.rows, m.byteCount = append(m.rows, row), m.byteCount+size
 	*m.findSlot(row.Key, hash) = uint32(hash>>48)<<16 | uint32(len(m.rows))
 }

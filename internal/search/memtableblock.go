@@ -1,6 +1,7 @@
 package search
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -8,7 +9,7 @@ import (
 )
 
 const (
-	blocksPerMemtable = 16
+	maxBlockRows, minBlocksPerMemtable = 1024, 16
 	// maxBlocksPerQuery bounds what one query spends on building blocks for later ones.
 	maxBlocksPerQuery = 2
 )
@@ -17,8 +18,9 @@ const (
 // Queries build blocks and search them instead of scanning those rows, so a replica without queries has none.
 type memtableBlock struct {
 	segment *segment.Segment
-	// sourceRows has the memtable's row for each of the segment's.
-	sourceRows []int
+	// segmentRows has the segment's row for each of the consecutive rows that is in included.
+	segmentRows []uint16
+	included    segment.Bitset
 }
 
 // memtableSearch adds the memtables of a view to a searcher.
@@ -28,6 +30,7 @@ type memtableSearch struct {
 	searcher   *segment.Searcher
 	isSelected *[change.MaxShardCount]bool
 	builtCount int
+	excluded   [maxBlockRows / 64]uint64
 }
 
 // addMemtable goes from the newest rows to the oldest. A search for the latest rows then finds its hits at once.
@@ -45,7 +48,7 @@ func (s *memtableSearch) addMemtable(p partView) error {
 				return err
 			}
 		}
-		if block == nil || !s.addBlock(p, block, start, end) {
+		if block == nil || end-start < table.blockRows || !s.addBlock(p, block, start) {
 			if err := s.addRows(p, start, end); err != nil {
 				return err
 			}
@@ -67,25 +70,23 @@ func (s *memtableSearch) addRows(p partView, start, end int) error {
 }
 
 // addBlock searches block, and returns false instead if it lacks one of p's current rows because it comes from a later view.
-func (s *memtableSearch) addBlock(p partView, block *memtableBlock, start, end int) bool {
-	missingCount := 0
-	for number := start; number < end; number++ {
-		if !p.masked.rows.Contains(number) {
-			missingCount++
+func (s *memtableSearch) addBlock(p partView, block *memtableBlock, start int) bool {
+	excluded := segment.Bitset(s.excluded[:])
+	clear(excluded)
+	for i, included := range block.included {
+		rowCount := min(64, len(block.segmentRows)-64*i)
+		current := ^p.masked.rows.GetWordAt(start+64*i) & (1<<rowCount - 1)
+		if current&^included != 0 {
+			return false
+		}
+		for masked := included &^ current; masked != 0; masked &= masked - 1 {
+			excluded.Add(int(block.segmentRows[64*i+bits.TrailingZeros64(masked)]))
 		}
 	}
-	excluded := segment.NewBitset(len(block.sourceRows))
-	for row, number := range block.sourceRows {
-		if number >= end || p.masked.rows.Contains(number) {
-			excluded.Add(row)
-		} else {
-			missingCount--
-		}
+	if block.segment != nil {
+		s.searcher.AddSegment(block.segment, excluded[:(block.segment.GetRowCount()+63)/64])
 	}
-	if missingCount == 0 && block.segment != nil {
-		s.searcher.AddSegment(block.segment, excluded)
-	}
-	return missingCount == 0
+	return true
 }
 
 // buildBlock returns a block of p's current rows from start up to end. It has no segment if there are none.
@@ -93,14 +94,15 @@ func (e *Engine) buildBlock(layout *segment.Layout, p partView, start, end int) 
 	builder := layout.ReuseBuilder(e.blockBuilders.Get().(*segment.Builder))
 	defer e.blockBuilders.Put(builder)
 	defer builder.Reset()
-	block := &memtableBlock{}
-	for _, sorted := range p.sortRows(start, end, change.KeyRange{}) {
+	block := &memtableBlock{segmentRows: make([]uint16, end-start), included: segment.NewBitset(end - start)}
+	for row, sorted := range p.sortRows(start, end, change.KeyRange{}) {
 		if err := builder.Add(&p.rows[sorted.row]); err != nil {
 			return nil, err
 		}
-		block.sourceRows = append(block.sourceRows, sorted.row)
+		block.segmentRows[sorted.row-start] = uint16(row)
+		block.included.Add(sorted.row - start)
 	}
-	if len(block.sourceRows) == 0 {
+	if builder.GetRowCount() == 0 {
 		return block, nil
 	}
 	// What FormatV2 adds only saves reads from a file.

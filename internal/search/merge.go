@@ -9,12 +9,16 @@ import (
 
 // flushMemtable moves the oldest full memtable into a new run, and reports whether there was one.
 func (p *partition) flushMemtable() (bool, error) {
-	return p.moveRows(func() (*view, *run) {
+	hasFlushed, err := p.moveRows(func() (*view, *run) {
 		if p.index.countFullMemtables() == 0 {
 			return nil, nil
 		}
 		return newView(p.index.memtables[:1], nil), nil
 	})
+	if hasFlushed {
+		p.flushedSignal.Notify()
+	}
+	return hasFlushed, err
 }
 
 // runMergeStep builds one segment from others, and reports whether there was one to build.

@@ -29,7 +29,7 @@ type partition struct {
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 	// Each of these wakes a worker.
-	flushSignal, mergeSignal, changeSignal, checkpointSignal wait.Signal
+	flushSignal, mergeSignal, changeSignal, checkpointSignal, flushedSignal wait.Signal
 
 	floorHold    change.FloorHold
 	restore      restoreState
@@ -61,7 +61,8 @@ func (e *Engine) openPartition(number int) (*partition, error) {
 			logger: options.Logger, cache: e.cache, openFiles: &e.openFiles,
 		},
 		state:       change.NewState(change.NoLog, change.ListShards(options.ShardCount, number, options.PartitionCount)),
-		flushSignal: wait.NewSignal(), mergeSignal: wait.NewSignal(), changeSignal: wait.NewSignal(), checkpointSignal: wait.NewSignal(),
+		flushSignal: wait.NewSignal(), mergeSignal: wait.NewSignal(), changeSignal: wait.NewSignal(),
+		checkpointSignal: wait.NewSignal(), flushedSignal: wait.NewSignal(),
 	}
 	p.layout.Store(e.layout)
 	if err := p.load(); err != nil {

@@ -22,6 +22,16 @@ func (b Bitset) Contains(row int) bool { return row>>6 < len(b) && b[row>>6]>>(r
 // Add puts row in the set.
 func (b Bitset) Add(row int) { b[row>>6] |= 1 << (row & 63) }
 
+// GetWordAt returns the bits of the 64 rows from start on.
+func (b Bitset) GetWordAt(start int) (word uint64) {
+	if i := start >> 6; i < len(b) {
+		if word = b[i] >> (start & 63); i+1 < len(b) {
+			word |= b[i+1] << (64 - start&63)
+		}
+	}
+	return word
+}
+
 // Count returns the number of rows in the set.
 func (b Bitset) Count() (count int) {
 	for _, word := range b {
