@@ -1,6 +1,7 @@
 package search
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/query"
 )
+
+var searchRate = flag.Float64("searches", 200, "searches per second on all 8 partitions in BenchmarkDashboard")
 
 // drawDashboardQuery returns one of the forms of the reference workload. scope is empty or a filter on the account.
 func drawDashboardQuery(b *testing.B, random *rand.Rand, scope string) *query.Query {
@@ -31,7 +34,7 @@ func drawDashboardQuery(b *testing.B, random *rand.Rand, scope string) *query.Qu
 func BenchmarkDashboard(b *testing.B) { runDashboard(b, newFilledReplica(b)) }
 
 func runDashboard(b *testing.B, r *testReplica) {
-	const accountsPerSecond, allPerSecond = 22.5, 20
+	accountsPerSecond, allPerSecond := *searchRate*0.9/8, *searchRate*0.1
 	random, due := rand.New(rand.NewPCG(1, 1)), time.Now()
 	var searches sync.WaitGroup
 	var mutex sync.Mutex

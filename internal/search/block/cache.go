@@ -35,10 +35,11 @@ func NewCache(byteCount int64) *Cache {
 	return &Cache{sets: make([]cacheSet, max(1, byteCount/(wayCount*Size)))}
 }
 
+// findSet gives adjacent blocks adjacent sets, which the processor prefetches.
 func (c *Cache) findSet(tag uint64) *cacheSet {
-	const goldenRatio = 0x9e3779b97f4a7c15
-	index, _ := bits.Mul64(tag*goldenRatio, uint64(len(c.sets)))
-	return &c.sets[index]
+	const goldenRatio, adjacentCount = 0x9e3779b97f4a7c15, 32
+	first, _ := bits.Mul64(tag/adjacentCount*goldenRatio, uint64(len(c.sets)))
+	return &c.sets[uint32(first+tag%adjacentCount)%uint32(len(c.sets))]
 }
 
 // copyBlock fills target from the block's bytes at offset, and reports whether the block is cached.
@@ -77,7 +78,7 @@ func (c *Cache) offerBlock(tag uint64, contents []byte, weight uint8) {
 	if set.blocks[way] == nil {
 		set.blocks[way] = new([Size]byte)
 	}
-	set.tags[way] = tag
+	set.tags[way], set.referenced = tag, set.referenced|1<<way
 	copy(set.blocks[way][:], contents)
 }
 

@@ -157,6 +157,9 @@ func (b *Builder) writeColumn(out sectionWriter, column *columnBuffer, index int
 	}
 	if parts&hasCodes != 0 {
 		bounds := b.writeCodes(out, column.nulls)
+		if parts&hasDictionary != 0 {
+			writeSlices(out, b.codes, countSlices(b.format, b.dictionary.sorted.getCount()))
+		}
 		if offset := b.layout.sketchOffsets[index]; b.hasGroups() && offset > 0 {
 			b.groups.setSketches(offset, b.codes, column.nulls, bounds)
 		} else if b.hasGroups() {

@@ -27,6 +27,7 @@ func (s *Segment) FindMisindexedRows() (Bitset, error) {
 		}
 		if stored.parts&hasDictionary != 0 {
 			c.checkTerms(stored)
+			c.checkSlices(stored)
 		}
 		if stored.parts&hasWords != 0 {
 			c.checkWords(stored)
@@ -83,6 +84,19 @@ func (c *indexChecker) checkZones(stored *column) {
 		bounds := zones.get(zone).intersect(stored.bounds)
 		for row := zone * zoneRows; row < min((zone+1)*zoneRows, c.rowCount); row++ {
 			if code := codes.get(row); (code < bounds.low || code > bounds.high) && !nulls.contains(row) {
+				c.misindexed.Add(row)
+			}
+		}
+	}
+}
+
+func (c *indexChecker) checkSlices(stored *column) {
+	codes, nulls := stored.codes.load(c.reader, 0, c.rowCount), stored.loadNulls(c.reader)
+	data, size := stored.slices.readAll(c.reader), computeBitmapSize(c.rowCount)
+	for slice := range len(data) / size {
+		bitmap := data[slice*size:]
+		for row := range c.rowCount {
+			if (bitmap[row>>3]>>(row&7)^byte(codes.get(row)>>slice))&1 != 0 && !nulls.contains(row) {
 				c.misindexed.Add(row)
 			}
 		}

@@ -61,6 +61,29 @@ func TestEveryFlippedBitOfAGroupMarksARow(t *testing.T) {
 	}
 }
 
+func TestEveryFlippedBitOfASliceMarksItsRow(t *testing.T) {
+	const rowCount = 128
+	status, _ := table.ColumnIndex("status")
+	rows := drawRows(rand.New(rand.NewPCG(1, 0)), rowCount)
+	for i := range rows {
+		cells, _ := table.DecodeCells(nil, rows[i].Key, rows[i].Value)
+		cells[status] = []byte{byte('a' + i%11)}
+		rows[i].Value = table.AppendValue(nil, cells)
+	}
+	segments, err := layout.Parse(encodeRows(t, layout.NewBuilder(), rows, FormatV2))
+	if err != nil {
+		t.Fatal(err)
+	}
+	data := segments[0].columns[status].slices.window
+	for bit := range 4 * rowCount {
+		data[bit/8] ^= 1 << (bit % 8)
+		if marked, err := segments[0].FindMisindexedRows(); marked.Count() != 1 || !marked.Contains(bit%rowCount) {
+			t.Fatalf("bit %d marks %d rows: %v", bit, marked.Count(), err)
+		}
+		data[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
 func TestRowOutsideItsColumnBoundsIsMarked(t *testing.T) {
 	s := parseDrawnRows(t, rand.New(rand.NewPCG(1, 0)), 100)
 	weight, _ := table.ColumnIndex("weight_grams")

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -39,6 +38,7 @@ type column struct {
 	codes, zoneLows, zoneHighs packedIntegers
 	// bounds covers the codes of all rows that are not NULL. It is empty if there are none.
 	bounds codeRange
+	slices section
 
 	terms, words               dictionary
 	cells                      storedStrings
@@ -68,6 +68,7 @@ func parseColumn(in *sectionParser, format Format, columnType schema.Type, rowCo
 		c.bounds = codeRange{in.Uvarint(), in.Uvarint()}
 		c.codes = parseIntegers(in, rowCount)
 		c.zoneLows, c.zoneHighs = parseIntegers(in, countZones(rowCount)), parseIntegers(in, countZones(rowCount))
+		c.slices = in.parseSection(countSlices(format, c.terms.count) * computeBitmapSize(rowCount))
 	}
 	if c.parts&hasCells != 0 {
 		c.cells = parseStrings(in)
@@ -155,7 +156,9 @@ func (c *column) findCodes(r *Reader, terms interval) codeRange {
 		codes.low = max(codes.low, low)
 	}
 	if terms.upper.Cell != nil && !codes.isEmpty() {
-		if terms.lower.Cell == nil || !bytes.Equal(terms.lower.Cell, terms.upper.Cell) {
+		if terms.lower.Cell != nil && c.parts&hasDictionary != 0 {
+			code, isFound = c.terms.findNearbyTerm(r, terms.upper.Cell, int(code))
+		} else {
 			code, isFound = c.searchCode(r, terms.upper.Cell)
 		}
 		if !isFound || terms.upper.IsExclusive {

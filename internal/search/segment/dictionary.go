@@ -16,7 +16,8 @@ const (
 // dictionary is sorted, distinct terms.
 type dictionary struct {
 	storedStrings
-	// samples has the term after each sampleInterval terms, so that a search reads few blocks. FormatV1 has none.
+	// samples has the term after each sampleInterval terms, so that a search reads one or two blocks.
+	// It is resident, and empty in FormatV1.
 	samples storedStrings
 }
 
@@ -25,7 +26,7 @@ func countSamples(termCount int) int { return max(0, termCount-1) / sampleInterv
 func parseDictionary(in *sectionParser, format Format) dictionary {
 	parsed := dictionary{storedStrings: parseStrings(in)}
 	if format == FormatV2 {
-		parsed.samples = parseStrings(in)
+		parsed.samples = parseStrings(newResidentParser(in.Reader))
 	}
 	return parsed
 }
@@ -40,6 +41,20 @@ func (d *dictionary) findTerm(r *Reader, target []byte) (int, bool) {
 		return d.search(r, target, sample*sampleInterval, end)
 	}
 	return (sample + 1) * sampleInterval, true
+}
+
+// findNearbyTerm is findTerm among the terms from first on. The end of a narrow interval is one of the next few.
+func (d *dictionary) findNearbyTerm(r *Reader, target []byte, first int) (uint64, bool) {
+	const nearbyTermCount = 4
+	for ordinal := first; ordinal < first+nearbyTermCount; ordinal++ {
+		if ordinal == d.count {
+			return uint64(ordinal), false
+		} else if order := bytes.Compare(d.get(r, ordinal), target); order >= 0 {
+			return uint64(ordinal), order == 0
+		}
+	}
+	ordinal, isFound := d.findTerm(r, target)
+	return uint64(ordinal), isFound
 }
 
 // dictionaryBuilder numbers distinct terms in order of first appearance, and then sorts them.
@@ -114,7 +129,7 @@ func (d *dictionaryBuilder) write(out sectionWriter, format Format) []uint32 {
 		for i := range countSamples(len(d.entries)) {
 			d.samples.add(d.sorted.get((i + 1) * sampleInterval))
 		}
-		d.samples.write(out)
+		d.samples.write(sectionWriter{out.Writer, out.Writer})
 	}
 	return d.ordinals
 }

@@ -17,14 +17,18 @@ func (s *Searcher) countFacet(counter *query.FacetCounter, c *column, matchedCou
 	r := s.reader
 	defer r.blocks.Rewind(r.blocks.GetMark())
 	s.counts = resize(s.counts, c.terms.count)
-	if !c.bounds.isEmpty() && c.termPostings.estimateCost(r, c.bounds) < rowCost*matchedCount {
+	copy(s.scratch, s.matched)
+	c.loadNulls(r).removeFrom(s.scratch)
+	switch {
+	case c.slices.size > 0:
+		s.secondScratch = resize(s.secondScratch, len(s.matched))
+		countBySlices(s.counts, c.slices.readAll(r), s.scratch, s.secondScratch)
+	case !c.bounds.isEmpty() && c.termPostings.estimateCost(r, c.bounds) < rowCost*matchedCount:
 		for ordinal, rows := range c.termPostings.iterateRange(r, c.bounds) {
 			s.counts[ordinal] = int32(rows.countIn(s.matched))
 		}
-	} else {
+	default:
 		clear(s.counts)
-		copy(s.scratch, s.matched)
-		c.loadNulls(r).removeFrom(s.scratch)
 		counts, codes := s.counts, c.codes.load(r, 0, r.segment.GetRowCount())
 		for row := range s.scratch.IterateRows {
 			counts[codes.get(row)]++

@@ -29,6 +29,7 @@ type Searcher struct {
 	inheritedWorstHit *query.Position
 
 	matched, scratch Bitset
+	secondScratch    Bitset
 	list             rowList
 	groups           [][]byte
 	counts           []int32
