@@ -30,10 +30,12 @@ const (
 
 const (
 	// Chunks are mostly scanned, and the live layer is mostly read by key.
-	liveBlockBytes  = 16 << 10
-	chunkBlockBytes = 32 << 10
-	tableFormat     = sstable.TableFormatPebblev7
-	filterPolicy    = bloom.FilterPolicy(10)
+	liveBlockBytes  = 8 << 10
+	chunkBlockBytes = 16 << 10
+	// maxBlobReferenceDepth is the number of blob files in one key range from which a compaction rewrites their values.
+	maxBlobReferenceDepth = 300
+	tableFormat           = sstable.TableFormatPebblev7
+	filterPolicy          = bloom.FilterPolicy(10)
 )
 
 // newTableWriterOptions returns the format of the sstables that are built for ingestion.
@@ -61,7 +63,8 @@ func (e *Engine) openLayers() (err error) {
 	live.Experimental.SpanPolicyFunc = splitAtRowSpace
 	live.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, RewriteMinimumAge: e.options.blobRewriteAge, TargetGarbageRatio: 0.4,
+			Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: maxBlobReferenceDepth,
+			RewriteMinimumAge: e.options.blobRewriteAge, TargetGarbageRatio: 0.4,
 		}
 	}
 	if e.live, err = e.record.OpenDatabase("live", live, integrity.SaveAtEachSync); err != nil {
@@ -88,7 +91,7 @@ func (e *Engine) newLayerOptions(name string, cache *pebble.Cache, beforeFlush f
 		MaxOpenFiles:       min(16<<10, descriptors.GetCachedFileCount()),
 		BytesPerSync:       1 << 20,
 
-		L0CompactionThreshold:      8,
+		L0CompactionThreshold:      16,
 		L0StopWritesThreshold:      64,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/4, 1), 4) },
 		EventListener: &pebble.EventListener{
