@@ -1,13 +1,10 @@
 package rowstore
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/admission"
@@ -15,13 +12,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-const (
-	// A fingerprintBatch ends at compareBatchLength rows, or at compareBatchBytes of keys.
-	compareBatchLength = 16 << 10
-	compareBatchBytes  = 1 << 20
-	// maxQueuedPages is the fingerprint pages that wait to be sent, about one range's.
-	maxQueuedPages = 32
-)
+// maxQueuedPages is the fingerprint pages that wait to be sent, about one range's.
+const maxQueuedPages = 32
 
 // sendComparison is compareRows with encoded FingerprintPages. Another goroutine sends them, so that a scan does not
 // hold its slots while it waits for the network.
@@ -78,13 +70,10 @@ func (t *table) compareRows(ctx context.Context, comparison *change.Comparison, 
 	differ := change.NewDiffer(comparison, func(page []change.Fingerprint) error {
 		return work.Wait(func() error { return emit(page) })
 	})
-	batch := &fingerprintBatch{
-		engine: t.engine, differ: differ, withProjection: comparison.WithProjection, work: work,
-		batchBuffers: batchBufferPool.Get().(*batchBuffers),
-	}
-	defer batchBufferPool.Put(batch.batchBuffers)
-	defer batch.reset()
-	if err := work.Run(func() error { return batch.readRows(ctx, layers, comparison) }); err != nil {
+	batch := fingerprintBatchPool.Get().(*fingerprintBatch)
+	defer fingerprintBatchPool.Put(batch)
+	batch.work = work
+	if err := work.Run(func() error { return batch.readRows(layers, comparison, differ) }); err != nil {
 		return change.ComparisonResult{}, err
 	}
 	result, err := differ.Finish(snapshots)
@@ -92,59 +81,37 @@ func (t *table) compareRows(ctx context.Context, comparison *change.Comparison, 
 	return result, err
 }
 
-// fingerprintBatch hashes consecutive rows. A range that is written often has its values in dozens of blob files, and Pebble
-// keeps the current block of only five. So the batch defers those values, and fetches them file by file.
+// fingerprintBatch hashes a batch of deferredRows.
 type fingerprintBatch struct {
-	engine         *Engine
-	differ         *change.Differ
-	withProjection bool
-	cursor         *rowCursor
-	blobBuffers    block.BufferPool
-	work           *admission.Work
-	*batchBuffers
+	deferredRows
+	rows       []hashedRow
+	projection []byte
 }
 
-var batchBufferPool = sync.Pool{New: func() any { return new(batchBuffers) }}
+var fingerprintBatchPool = sync.Pool{New: func() any { return new(fingerprintBatch) }}
 
-type batchBuffers struct {
-	rows     []batchedRow
-	deferred []deferredValue
-	// order has the blob file (32 bits) and the index of each deferred value.
-	order []uint64
-	// data has the keys, the handles and the deltas.
-	data, projection []byte
-}
-
-type batchedRow struct {
+type hashedRow struct {
 	change.Fingerprint
 	isDeleted bool
 }
 
-type deferredValue struct {
-	rowIndex      int
-	handle, delta []byte
-	fetcher       pebble.LazyFetcher
-}
-
-// readRows passes the rows of comparison's keys or range to the Differ.
-func (b *fingerprintBatch) readRows(ctx context.Context, layers *layerSnapshot, comparison *change.Comparison) error {
+// readRows passes the rows of comparison's keys or range to differ.
+func (b *fingerprintBatch) readRows(layers *layerSnapshot, comparison *change.Comparison, differ *change.Differ) error {
+	b.rows = b.rows[:0]
+	b.receive = func(index int, row *change.Row) { b.rows[index] = b.hashRow(row, comparison.WithProjection) }
 	addRow := func(key []byte, iterator *pebble.Iterator) (bool, error) {
-		if err := b.work.AddRow(); err != nil {
-			return false, err
-		}
-		if err := b.add(key, iterator); err != nil || len(b.rows) < compareBatchLength && len(b.data) < compareBatchBytes {
+		b.rows = append(b.rows, hashedRow{})
+		if _, err := b.addRow(key, iterator); err != nil || !b.isFull() {
 			return true, err
 		}
-		return true, b.flush()
+		return true, b.flushBatch(differ)
 	}
 	keyRange := comparison.Range
 	if len(comparison.Keys) > 0 {
 		keyRange = change.KeyRange{}
 	}
-	b.blobBuffers.Init(blobBufferCount)
-	defer b.blobBuffers.Release()
-	return layers.useCursor(keyRange, func(cursor *rowCursor) (err error) {
-		if b.cursor = cursor; len(comparison.Keys) == 0 {
+	return b.useCursor(layers, keyRange, func(cursor *rowCursor) (err error) {
+		if len(comparison.Keys) == 0 {
 			err = cursor.visitPositions(addRow)
 		}
 		for i := 0; i < len(comparison.Keys) && err == nil; i++ {
@@ -156,76 +123,30 @@ func (b *fingerprintBatch) readRows(ctx context.Context, layers *layerSnapshot, 
 		if err != nil {
 			return err
 		}
-		return b.flush()
+		return b.flushBatch(differ)
 	})
 }
 
-func (b *fingerprintBatch) add(key []byte, iterator *pebble.Iterator) error {
-	b.data = append(b.data, key...)
-	b.rows = append(b.rows, batchedRow{Fingerprint: change.Fingerprint{Key: b.data[len(b.data)-len(key):]}})
-	value := iterator.LazyValue()
-	if value.Fetcher == nil {
-		return b.hashRow(&b.rows[len(b.rows)-1], value.ValueOrHandle, b.cursor.delta)
+func (b *fingerprintBatch) hashRow(row *change.Row, withProjection bool) hashedRow {
+	hashed := hashedRow{isDeleted: row.Deleted, Fingerprint: change.Fingerprint{
+		Shard: row.Shard, Key: row.Key, Version: row.Version, Hash: change.HashRow(row.Key, row.Value),
+	}}
+	if withProjection && !row.Deleted {
+		b.projection = b.cursor.patcher.schema.GetLatest().AppendProjection(b.projection[:0], row.Value)
+		hashed.ProjectedHash = change.HashRow(row.Key, b.projection)
 	}
-	b.order = append(b.order, uint64(value.Fetcher.BlobFileID)<<32|uint64(len(b.deferred)))
-	b.data = append(b.data, b.cursor.delta...)
-	delta := b.data[len(b.data)-len(b.cursor.delta):]
-	b.deferred = append(b.deferred, deferredValue{rowIndex: len(b.rows) - 1, delta: delta})
-	deferred := &b.deferred[len(b.deferred)-1]
-	value, b.data = value.Clone(b.data, &deferred.fetcher)
-	deferred.handle = value.ValueOrHandle
-	return nil
+	return hashed
 }
 
-func (b *fingerprintBatch) hashRow(batched *batchedRow, stored, delta []byte) error {
-	row := change.Row{Key: batched.Key}
-	stored, err := b.cursor.patcher.applyDelta(stored, delta)
-	if err = cmp.Or(err, decodeStoredRow(stored, &row)); err != nil {
-		return b.engine.fail(err)
-	}
-	batched.Shard, batched.Version, batched.isDeleted, batched.Hash = row.Shard, row.Version, row.Deleted, change.HashRow(row.Key, row.Value)
-	if b.withProjection && !row.Deleted {
-		b.projection = b.engine.options.Schema.GetLatest().AppendProjection(b.projection[:0], row.Value)
-		batched.ProjectedHash = change.HashRow(row.Key, b.projection)
-	}
-	return nil
-}
-
-// flush passes the live rows to the Differ in key order, and empties the batch. The iterators of add must still be open.
-func (b *fingerprintBatch) flush() error {
-	defer b.reset()
-	slices.Sort(b.order)
-	for i, entry := range b.order {
-		if err := b.work.AddRow(); err != nil {
-			return err
-		}
-		deferred := &b.deferred[uint32(entry)]
-		// A file's first value goes through the cache, which then has the file's index for the next batch or range.
-		if i == 0 || b.order[i-1]>>32 != entry>>32 {
-			setBlobBuffers(&deferred.fetcher, nil)
-		} else {
-			setBlobBuffers(&deferred.fetcher, &b.blobBuffers)
-		}
-		value := pebble.LazyValue{ValueOrHandle: deferred.handle, Fetcher: &deferred.fetcher}
-		stored, _, err := value.Value(nil)
-		if err != nil {
-			return b.engine.fail(err)
-		}
-		if err := b.hashRow(&b.rows[deferred.rowIndex], stored, deferred.delta); err != nil {
-			return err
+// flushBatch passes the live rows to differ in key order, and empties the batch.
+func (b *fingerprintBatch) flushBatch(differ *change.Differ) error {
+	err := b.fetchValues()
+	for i := 0; i < len(b.rows) && err == nil; i++ {
+		if row := &b.rows[i]; !row.isDeleted && differ.Includes(row.Shard) {
+			err = differ.Add(row.Fingerprint)
 		}
 	}
-	for i := range b.rows {
-		if row := &b.rows[i]; !row.isDeleted && b.differ.Includes(row.Shard) {
-			if err := b.differ.Add(row.Fingerprint); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (b *batchBuffers) reset() {
-	clear(b.deferred)
-	b.rows, b.deferred, b.order, b.data = b.rows[:0], b.deferred[:0], b.order[:0], b.data[:0]
+	b.startBatch()
+	b.rows = b.rows[:0]
+	return err
 }

@@ -36,7 +36,7 @@ func (r *testReplica) listFingerprints(comparison change.Comparison) (fingerprin
 // Neighboring rows are in different blob files, in sstables, in the memtable or deleted, and they fill more than one batch.
 func TestCompareHashesValuesFromManyBlobFiles(t *testing.T) {
 	t.Parallel()
-	const flushCount, rowCount = 12, compareBatchLength + 500
+	const flushCount, rowCount = 12, maxDeferredCount + 500
 	replica := startReplica(t, change.TotalLog)
 	replica.mustApply(newUpgradeEntry())
 	for round := range flushCount + 1 {
@@ -59,11 +59,17 @@ func TestCompareHashesValuesFromManyBlobFiles(t *testing.T) {
 	rows := replica.listRows()
 	var expected []change.Fingerprint
 	for _, key := range slices.Sorted(maps.Keys(rows)) {
-		row := rows[key]
+		// A scan shares its code with a comparison, and a read by key does not.
+		row, _, err := replica.readRow([]byte(key))
+		requireNoError(t, err)
+		assertEqualRows(t, map[string]change.Row{key: rows[key]}, map[string]change.Row{key: row})
 		expected = append(expected, change.Fingerprint{
 			Key: row.Key, Version: row.Version, Hash: change.HashRow(row.Key, row.Value),
 			ProjectedHash: change.HashRow(row.Key, testSchema.AppendProjection(nil, row.Value)),
 		})
+	}
+	if deletedCount := (rowCount + 16) / 17; len(rows) != rowCount-deletedCount {
+		t.Fatalf("the scan has %d rows, expected %d", len(rows), rowCount-deletedCount)
 	}
 	var keys [][]byte
 	for id := range int64(rowCount + 10) {
@@ -76,7 +82,7 @@ func TestCompareHashesValuesFromManyBlobFiles(t *testing.T) {
 	}
 }
 
-// openBlobReplica returns a table of 1,000 rows whose values fill about 60 blocks of one blob file.
+// openBlobReplica returns a table of 1,000 rows whose values fill about 120 blocks of one blob file.
 func openBlobReplica(t *testing.T, options Options) *testReplica {
 	options.MemoryBytes = 128 << 20
 	replica := openReplica(t, options, change.TotalLog)
@@ -88,7 +94,7 @@ func openBlobReplica(t *testing.T, options Options) *testReplica {
 }
 
 // It fails if a new version of Pebble has no field for setBlobBuffers.
-func TestCompareBypassesTheBlockCache(t *testing.T) {
+func TestCompareAndScanBypassTheBlockCache(t *testing.T) {
 	t.Parallel()
 	options := newTestOptions(t)
 	options.FS = vfs.NewMem()
@@ -97,10 +103,16 @@ func TestCompareBypassesTheBlockCache(t *testing.T) {
 	countBlocks := func() int64 { return replica.engine.live.Metrics().BlockCache.Count }
 	initialCount := countBlocks()
 	replica.listFingerprints(change.Comparison{})
-	comparedCount := countBlocks() - initialCount
-	replica.listRows()
-	if scannedCount := countBlocks() - initialCount; comparedCount > 20 || scannedCount < 50 {
-		t.Fatalf("a comparison cached %d blocks and a scan %d, expected at most 20 and at least 50", comparedCount, scannedCount)
+	rows := replica.listRows()
+	scannedCount := countBlocks() - initialCount
+	for key := range rows {
+		replica.engine.rowCache.Remove(replica.namespace, []byte(key))
+		_, _, err := replica.readRow([]byte(key))
+		requireNoError(t, err)
+	}
+	if readCount := countBlocks() - initialCount; scannedCount > 20 || readCount < 100 {
+		t.Fatalf("a comparison and a scan cached %d blocks, and reads by key %d; expected at most 20 and at least 100",
+			scannedCount, readCount)
 	}
 }
 

@@ -2,10 +2,13 @@ package rowstore
 
 import (
 	"bytes"
+	"context"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
 )
 
@@ -69,7 +72,8 @@ func (t *table) splitRanges(targetBytes int64) (rangeList, error) {
 	}
 	defer closeQuietly(layers)
 	ranges, byteCount = rangeList{{}}, 0
-	err = layers.visitRows(change.KeyRange{}, func(row *change.Row) (bool, error) {
+	work := admission.NewWork(context.Background(), admission.Urgent)
+	err = layers.visitRows(work, change.KeyRange{}, math.MaxInt, func(row *change.Row) (bool, error) {
 		addKey(row.Key, int64(len(row.Key)+len(row.Value)))
 		return true, nil
 	})

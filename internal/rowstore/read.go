@@ -58,18 +58,6 @@ func (s *layerSnapshot) useCursor(keys change.KeyRange, use func(*rowCursor) err
 	return use(c)
 }
 
-// visitRows calls visit with each live row in keys, in order, until it returns false or an error.
-func (s *layerSnapshot) visitRows(keys change.KeyRange, visit func(*change.Row) (bool, error)) error {
-	return s.useCursor(keys, func(c *rowCursor) error {
-		return c.visitPositions(func(key []byte, iterator *pebble.Iterator) (bool, error) {
-			if err := c.loadRow(key, iterator); err != nil || c.row.Deleted {
-				return true, err
-			}
-			return visit(&c.row)
-		})
-	})
-}
-
 // visitKeys calls visit with the row or tombstone of each key. An absent row is a tombstone of version zero.
 func (s *layerSnapshot) visitKeys(keys [][]byte, visit func(*change.Row) error) error {
 	return s.useCursor(change.KeyRange{}, func(c *rowCursor) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/fsutil"
 	"github.com/tablesplit/tablesplit/internal/replication"
@@ -101,7 +102,8 @@ func (r *testReplica) listRows() map[string]change.Row {
 	requireNoError(r.t, err)
 	defer closeQuietly(layers)
 	rows := map[string]change.Row{}
-	requireNoError(r.t, layers.visitRows(change.KeyRange{}, func(row *change.Row) (bool, error) {
+	work := admission.NewWork(r.t.Context(), admission.Bulk)
+	requireNoError(r.t, layers.visitRows(work, change.KeyRange{}, math.MaxInt, func(row *change.Row) (bool, error) {
 		rows[string(row.Key)] = change.Row{Shard: row.Shard, Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value), Version: row.Version}
 		return true, nil
 	}))

@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -75,18 +76,17 @@ func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) err
 	work := admission.NewWork(context.Background(), admission.Bulk)
 	pages := rowPageWriter{out: bufferPool.Get().(*wire.Writer), pageBytes: rowPageBytes, send: work.WrapSender(send)}
 	defer bufferPool.Put(pages.out)
+	readaheadBytes := cmp.Or(scan.MaxBytes, math.MaxInt) / 4
 	if isExport {
 		// An application may read slowly, so an export closes its cursor while it sends.
-		pages.pageBytes = math.MaxInt
+		pages.pageBytes, readaheadBytes = math.MaxInt, min(readaheadBytes, exportPageBytes/4)
 	}
 	byteCount := 0
 	for remaining, isFinished := scan.Range, false; !isFinished && err == nil; {
 		isFinished = true
 		rowCount := 0
 		addRow := func(row *change.Row) (bool, error) {
-			switch err := work.AddRow(); {
-			case err != nil:
-				return false, err
+			switch {
 			case !isIncluded[row.Shard]:
 				return true, nil
 			case scan.MaxBytes != 0 && byteCount >= scan.MaxBytes:
@@ -99,7 +99,7 @@ func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) err
 			byteCount, rowCount = byteCount+len(row.Key)+len(row.Value), rowCount+1
 			return true, pages.add(row)
 		}
-		err = work.Run(func() error { return layers.visitRows(remaining, addRow) })
+		err = work.Run(func() error { return layers.visitRows(work, remaining, readaheadBytes, addRow) })
 		if t.engine.metrics.scannedRows.Add(float64(rowCount)); err == nil {
 			err = pages.flush()
 		}

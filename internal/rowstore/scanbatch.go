@@ -1,0 +1,67 @@
+package rowstore
+
+import (
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tablesplit/tablesplit/internal/admission"
+	"github.com/tablesplit/tablesplit/internal/change"
+)
+
+// scanBatchDivisor is Options.MemoryBytes divided by the most that one scan holds of values.
+const scanBatchDivisor = 256
+
+// scanBatch puts the rows of a batch of deferredRows back in key order.
+type scanBatch struct {
+	deferredRows
+	rows      []change.Row
+	rowValues []byte
+}
+
+var scanBatchPool = sync.Pool{New: func() any { return new(scanBatch) }}
+
+// visitRows calls visit with each live row in keys, in order, until it returns false or an error.
+// It reads up to about readaheadBytes beyond the last row that it visits.
+func (s *layerSnapshot) visitRows(
+	work *admission.Work, keys change.KeyRange, readaheadBytes int, visit func(*change.Row) (bool, error),
+) error {
+	readaheadBytes = min(readaheadBytes, int(s.table.engine.options.MemoryBytes/scanBatchDivisor))
+	b := scanBatchPool.Get().(*scanBatch)
+	defer scanBatchPool.Put(b)
+	b.work, b.receive, b.rows, b.rowValues = work, b.storeRow, b.rows[:0], b.rowValues[:0]
+	return b.useCursor(s, keys, func(cursor *rowCursor) error {
+		byteCount, proceed := 0, true
+		err := cursor.visitPositions(func(key []byte, iterator *pebble.Iterator) (bool, error) {
+			b.rows = append(b.rows, change.Row{})
+			rowBytes, err := b.addRow(key, iterator)
+			// A row that waits for no earlier value is visited at once, while it is in the CPU's cache.
+			if byteCount += rowBytes; err == nil && (len(b.values) == 0 || b.isFull() || byteCount >= readaheadBytes) {
+				byteCount = 0
+				proceed, err = b.visitBatch(visit)
+			}
+			return proceed, err
+		})
+		if err == nil && proceed {
+			_, err = b.visitBatch(visit)
+		}
+		return err
+	})
+}
+
+func (b *scanBatch) storeRow(index int, row *change.Row) {
+	b.rows[index], b.rowValues = *row, append(b.rowValues, row.Value...)
+	b.rows[index].Value = b.rowValues[len(b.rowValues)-len(row.Value):]
+}
+
+func (b *scanBatch) visitBatch(visit func(*change.Row) (bool, error)) (proceed bool, err error) {
+	proceed, err = true, b.fetchValues()
+	for i := 0; i < len(b.rows) && proceed && err == nil; i++ {
+		if !b.rows[i].Deleted {
+			proceed, err = visit(&b.rows[i])
+		}
+	}
+	b.startBatch()
+	b.rows, b.rowValues = b.rows[:0], b.rowValues[:0]
+	return proceed, err
+}
