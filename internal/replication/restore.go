@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/clusterversion"
@@ -19,7 +20,11 @@ import (
 //   - leads only to pass its log on to a complete replica, and accepts no proposal.
 //
 // See journal/replica-restore.md.
-const restoreRetryDelay = 100 * time.Millisecond
+const (
+	restoreRetryDelay = 100 * time.Millisecond
+	// followerTimeout is how long a restore waits for a follower to reach the base, before it burdens the leader.
+	followerTimeout = 500 * time.Millisecond
+)
 
 // canRestoreIncrementally is false for the state machines and cluster versions that need a snapshot instead.
 func (g *Group) canRestoreIncrementally() bool {
@@ -75,10 +80,11 @@ func (r *replica) startRestore() {
 type restorer struct {
 	group   *Group
 	machine IncrementalStateMachine
-	// donor is the node of the last round, which is used again unless hasDonorFailed.
+	// donor is the node of the last round.
 	donor          *peer
 	hasDonorFailed bool
 	roundCount     int
+	startTime      time.Time
 	backlog        backlogTrend
 }
 
@@ -102,6 +108,8 @@ type restorePlan struct {
 	abandonedIndex uint64
 	// donors has the reachable members with a complete state, the leader last.
 	donors []*peer
+	// hasLateFollower means that a follower would be a donor if it had applied baseIndex.
+	hasLateFollower bool
 	// isOverdue exempts the round from admission; see backlogTrend.
 	isOverdue bool
 }
@@ -111,8 +119,11 @@ func (r *replica) planRestore() restorePlan {
 		baseIndex: r.log.base.index, generation: r.log.term >> generationShift, abandonedIndex: r.abandonedIndex,
 	}
 	for _, member := range r.others {
-		if member.peer != r.leader && member.peer.isLive() && !member.isRestoring &&
-			member.appliedIndex >= plan.baseIndex {
+		switch {
+		case member.peer == r.leader || !member.peer.isLive() || member.isRestoring:
+		case member.appliedIndex < plan.baseIndex:
+			plan.hasLateFollower = true
+		default:
 			plan.donors = append(plan.donors, member.peer)
 		}
 	}
@@ -123,14 +134,15 @@ func (r *replica) planRestore() restorePlan {
 }
 
 func (s *restorer) run() {
-	g, start, startBytes := s.group, time.Now(), s.group.restoredBytes.Load()
+	g, startBytes := s.group, s.group.restoredBytes.Load()
+	s.startTime = time.Now()
 	g.logger.Info("restoring the replica beside its log", "applied_index", s.machine.AppliedIndex())
 	for lastMessage := ""; g.ctx.Err() == nil; {
 		isFinished, err := s.runStep(g.ctx)
 		if isFinished {
 			g.host.metrics.snapshotRestores.Inc()
 			g.logger.Info("restored the replica", "index", s.machine.AppliedIndex(), "rounds", s.roundCount,
-				"bytes", g.restoredBytes.Load()-startBytes, "duration", time.Since(start).String())
+				"bytes", g.restoredBytes.Load()-startBytes, "duration", time.Since(s.startTime).String())
 			return
 		}
 		if err != nil && wait.Sleep(g.ctx, restoreRetryDelay) && err.Error() != lastMessage {
@@ -155,6 +167,8 @@ func (s *restorer) runStep(ctx context.Context) (isFinished bool, err error) {
 		return s.resumeApplier(ctx)
 	case !isPartial && applied < plan.abandonedIndex:
 		return false, s.group.applier.skipThrough(plan.abandonedIndex)
+	case plan.hasLateFollower && time.Since(s.startTime) < followerTimeout:
+		return false, wait.SleepOrFail(ctx, tickInterval)
 	case len(plan.donors) == 0:
 		return false, failure.New(failure.Unavailable, "no replica with a complete state is reachable")
 	case !isPartial:
@@ -237,13 +251,13 @@ func (s *restorer) runRound(ctx context.Context, plan *restorePlan) error {
 }
 
 func (s *restorer) chooseDonor(donors []*peer) {
+	// A Summarizer loses nothing by a change of donor, so it returns to a follower as soon as there is one.
+	_, isSummarizer := s.machine.(Summarizer)
 	next := 0
-	for i, donor := range donors {
-		if donor == s.donor {
-			if next = i; s.hasDonorFailed {
-				next++
-			}
-		}
+	if previous := slices.Index(donors, s.donor); s.hasDonorFailed {
+		next = previous + 1
+	} else if !isSummarizer {
+		next = max(previous, 0)
 	}
 	s.donor = donors[next%len(donors)]
 }
