@@ -25,6 +25,7 @@ type engines struct {
 
 // startReplicas opens the node's storage and joins its replication groups.
 func (n *node) startReplicas() error {
+	startExitHelper()
 	opened, err := n.openEngines(n.newEngineFS())
 	if err != nil {
 		return err
