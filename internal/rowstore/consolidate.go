@@ -8,40 +8,56 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
 	// defaultMaxBaseFileCount is the number of files in the base layer above which small ones are merged.
-	defaultMaxBaseFileCount = 1024
+	defaultMaxBaseFileCount = 2048
 	// maxMergedBytes bounds the input of one merge. It is below the target size of the files in the last level.
 	maxMergedBytes = 24 << 20
 	minMergedCount = 4
-	// fullMergeRate is the bytes per second at which files are merged when there are fullRateFactor times too many.
-	// Below that the rate falls with the square of the count, so that a table of moderate size is hardly rewritten.
-	fullMergeRate  = 32 << 20
-	fullRateFactor = 8
+	// The bytes per second at which files are merged rise with the square of the excess files, up to fullExcessFactor
+	// times the limit. A table of moderate size is thus hardly rewritten.
+	minMergeRate, maxMergeRate = 256 << 10, 32 << 20
+	fullExcessFactor           = 2
 )
 
-// consolidateBaseFiles merges one run of small files in the base layer, if that has too many. Each chunk of each shard
-// is ingested as a file of the last level, where Pebble rewrites a file only if a newer one overlaps it.
-func (e *Engine) consolidateBaseFiles(ctx context.Context) error {
+// consolidator merges small files in the base layer. Each chunk of each shard is ingested as a file
+// of the last level, where Pebble rewrites a file only if a newer one overlaps it.
+type consolidator struct {
+	engine *Engine
+	// writtenBytes is the cost of the merge that started at mergedAt.
+	// Pending deletions can extend a merge far beyond the chosen files.
+	writtenBytes uint64
+	mergedAt     time.Time
+}
+
+func (c *consolidator) isMergeDue(fileCount int) bool {
+	limit := c.engine.options.maxBaseFileCount
+	share := min(float64(fileCount-limit)/float64(fullExcessFactor*limit), 1)
+	rate := max(maxMergeRate*share*share, minMergeRate)
+	return fileCount > limit && rate*time.Since(c.mergedAt).Seconds() >= float64(c.writtenBytes)
+}
+
+// mergeSmallFiles merges one run of files, if that is due.
+func (c *consolidator) mergeSmallFiles(ctx context.Context) error {
+	e := c.engine
+	before := e.base.Metrics().Total()
+	if !c.isMergeDue(int(before.TablesCount)) {
+		return nil
+	}
 	levels, err := e.base.SSTables()
 	if err != nil {
 		return err
 	}
 	files := levels[len(levels)-1]
-	if len(files) <= e.options.maxBaseFileCount {
-		return nil
-	}
 	// A chunk that arrived within a merged file's range would make Pebble rewrite that file.
 	views := map[string]*view{}
 	for _, t := range e.listTables() {
 		current := t.view.Load()
 		views[string(appendBaseKey(nil, t.id, current.generation, nil))] = current
 	}
-	run, byteCount := findLongestRun(files, func(previous, next *pebble.SSTableInfo) bool {
+	run := findLongestRun(files, func(previous, next *pebble.SSTableInfo) bool {
 		end, start := previous.Largest.UserKey, next.Smallest.UserKey
 		if min(len(end), len(start)) <= basePrefixBytes || !bytes.HasPrefix(start, end[:basePrefixBytes]) {
 			return false
@@ -52,18 +68,18 @@ func (e *Engine) consolidateBaseFiles(ctx context.Context) error {
 	if len(run) < minMergedCount {
 		return nil
 	}
+	c.mergedAt = time.Now()
 	if err := e.mergeBaseFiles(ctx, run); err != nil && ctx.Err() == nil {
 		return err
 	}
-	share := min(float64(len(files))/float64(fullRateFactor*e.options.maxBaseFileCount), 1)
-	wait.Sleep(ctx, time.Duration(float64(byteCount)/(fullMergeRate*share*share)*float64(time.Second)))
+	c.writtenBytes = e.base.Metrics().Total().TableBytesCompacted - before.TableBytesCompacted
 	return nil
 }
 
 // findLongestRun returns the most consecutive files that can be joined and have at most maxMergedBytes.
 func findLongestRun(
 	files []pebble.SSTableInfo, canJoin func(previous, next *pebble.SSTableInfo) bool,
-) (longest []pebble.SSTableInfo, longestBytes uint64) {
+) (longest []pebble.SSTableInfo) {
 	start, byteCount := 0, uint64(0)
 	for i := range files {
 		if i > 0 && !canJoin(&files[i-1], &files[i]) {
@@ -73,10 +89,10 @@ func findLongestRun(
 			byteCount -= files[start].Size
 		}
 		if run := files[start : i+1]; len(run) > len(longest) {
-			longest, longestBytes = run, byteCount
+			longest = run
 		}
 	}
-	return longest, longestBytes
+	return longest
 }
 
 // mergeBaseFiles compacts a new file that overlaps all of files. That file deletes a shortened and an extended row key.

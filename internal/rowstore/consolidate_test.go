@@ -36,7 +36,7 @@ func TestSmallChunksAreMergedExceptAcrossAMissingOne(t *testing.T) {
 		if count := replica.engine.base.Metrics().Total().TablesCount; count != expectedCount {
 			t.Fatalf("the base layer has %d files, expected %d", count, expectedCount)
 		}
-		requireNoError(t, replica.engine.consolidateBaseFiles(t.Context()))
+		requireNoError(t, (&consolidator{engine: replica.engine}).mergeSmallFiles(t.Context()))
 		assertEqualRows(t, replica.listRows(), expected)
 	}
 }

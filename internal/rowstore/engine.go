@@ -132,7 +132,7 @@ func Open(options Options) (*Engine, error) {
 	e.workers.Go(func() { e.runPeriodically(ctx, e.collectGarbage) })
 	e.workers.Go(func() { e.warmPageCache(ctx) })
 	e.workers.Go(func() { e.warmer.run(ctx) })
-	e.workers.Go(func() { e.runPeriodically(ctx, e.consolidateBaseFiles) })
+	e.workers.Go(func() { e.runPeriodically(ctx, (&consolidator{engine: e}).mergeSmallFiles) })
 	e.workers.Go(func() { e.hintQueue.dispatchWrites(ctx) })
 	return e, nil
 }
