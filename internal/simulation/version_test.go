@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -24,9 +25,7 @@ func hasExtension(encoded []byte) bool {
 // raiseVersion ends the upgrade. Each schedule starts with stores that may run the first release, and keeps them until
 // its first command or recovery, which then meets the states and the delayed messages of version 1.
 func (w *world) raiseVersion() {
-	if !w.isUpgraded.Swap(true) {
-		w.count("rise of the cluster version")
-	}
+	_ = w.version.Raise(clusterversion.Newest) // Its persist function cannot fail.
 }
 
 // checkVersion reports a call that a store of the first release would not understand, or a state that it could not load.
@@ -35,7 +34,7 @@ func (w *world) checkVersion(n *node, method string, argument []byte) {
 	if w.controller.getSplit().LastGeneration > 0 {
 		w.raiseVersion()
 	}
-	if err != nil || w.isUpgraded.Load() {
+	if err != nil || w.version.IsActive(clusterversion.Newest) {
 		return
 	}
 	name, _, _ := strings.Cut(method, " ")

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/memorystore"
 )
 
@@ -82,8 +83,7 @@ type world struct {
 	keys           [][]byte
 	// isHealed ends all faults.
 	isHealed atomic.Bool
-	// isUpgraded means that the cluster version is the newest.
-	isUpgraded atomic.Bool
+	version  *clusterversion.Gate
 	// readers is indexed by LogID + 1.
 	readers           []*service
 	confirmers        []*service
@@ -102,6 +102,10 @@ type world struct {
 
 func newWorld(ctx context.Context, seed uint64, profile profile, spoolDirectory string) *world {
 	w := &world{seed: seed, profile: profile, spoolDirectory: spoolDirectory, start: time.Now(), context: ctx, counts: map[string]int{}}
+	w.version = clusterversion.NewGate(clusterversion.V1, func(clusterversion.Version) error {
+		w.count("rise of the cluster version")
+		return nil
+	})
 	w.cluster = memorystore.NewCluster(profile.shardCount, profile.partitionCount, memorystore.Options{
 		ComputeShard:          func(key []byte) int { return int(key[0]-'a') % profile.shardCount },
 		AppendProjection:      func(dst, value []byte) []byte { return append(dst, project(value)...) },
