@@ -112,11 +112,16 @@ type rebuildCluster struct {
 	// rangeCount counts the ranges that rebuilds have started to store. Each waits for writes while isPaced is set.
 	rangeCount atomic.Int64
 	isPaced    atomic.Bool
+	// pacedBytes is writtenBytes, but stands still while isRestarting is set, and the rebuild with it.
+	pacedBytes   atomic.Int64
+	isRestarting atomic.Bool
 }
 
-func generateValue(random *rand.Rand) []byte {
+func generateValue(random *rand.Rand) []byte { return generateValueOfSize(random, rebuildRowBytes) }
+
+func generateValueOfSize(random *rand.Rand, byteCount int) []byte {
 	var text strings.Builder
-	for text.Len() < rebuildRowBytes {
+	for text.Len() < byteCount {
 		fmt.Fprintf(&text, "%016x", random.Uint64())
 	}
 	return newValue(text.String())
@@ -129,7 +134,8 @@ func startRebuildCluster(t *testing.T) *rebuildCluster {
 		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "range-") {
 			pacing.Lock()
 			defer pacing.Unlock()
-			for target := c.writtenBytes.Load() + rebuildLogBytes/4; c.isPaced.Load() && c.writtenBytes.Load() < target; {
+			target := c.pacedBytes.Load() + rebuildLogBytes/4
+			for c.isPaced.Load() && c.pacedBytes.Load() < target {
 				time.Sleep(time.Millisecond)
 			}
 			c.rangeCount.Add(1)
@@ -166,9 +172,23 @@ func (c *rebuildCluster) writeRandomRow(ctx context.Context, random *rand.Rand, 
 		write.Operation, write.Value = change.OperationDelete, nil
 	} else if choice == 1 {
 		write.Operation, write.Value = change.OperationUpdate, newPatch("status", fmt.Sprint(random.Uint32()))
+	} else if choice < 5 {
+		// One large row fills the log in few writes.
+		write.Key, write.Value = newKey(0, 0), generateValueOfSize(random, 48*rebuildRowBytes)
 	}
 	if _, err := c.write(ctx, change.TotalLog, write); err == nil {
-		c.writtenBytes.Add(int64(len(write.Value)))
+		if c.writtenBytes.Add(int64(len(write.Value))); !c.isRestarting.Load() {
+			c.pacedBytes.Add(int64(len(write.Value)))
+		}
+	}
+}
+
+// waitWhileCopying waits for isDone, with a new timeout after each range.
+func (c *rebuildCluster) waitWhileCopying(isDone func() bool) {
+	c.t.Helper()
+	for !isDone() {
+		previousCount := c.rangeCount.Load()
+		c.WaitUntil("the rebuild advances", func() bool { return isDone() || c.rangeCount.Load() > previousCount })
 	}
 }
 
@@ -214,7 +234,7 @@ func TestRebuildOutlastsTheLogAndResumesAfterRestarts(t *testing.T) {
 	defer stopWriters()
 	for writer := range uint64(8) {
 		writers.Go(func() {
-			for random := rand.New(rand.NewPCG(writer, 2)); !isStopping.Load(); time.Sleep(5 * time.Millisecond) {
+			for random := rand.New(rand.NewPCG(writer, 2)); !isStopping.Load(); time.Sleep(50 * time.Millisecond) {
 				c.writeRandomRow(c.ctx, random, rebuildRowCount+1000)
 			}
 		})
@@ -226,17 +246,20 @@ func TestRebuildOutlastsTheLogAndResumesAfterRestarts(t *testing.T) {
 	c.rangeCount.Store(0)
 	receiver.Start()
 	startBytes := c.writtenBytes.Load()
-	// The table has about 60 ranges. The donor, the leader and the receiver each restart after 14 more.
+	// The table has about 55 ranges. The donor, the leader and the receiver each restart after 14 more.
 	for i, node := range []*replicationtest.Node{c.Nodes[1], c.Nodes[0], receiver} {
-		c.WaitUntil("the rebuild advances", func() bool { return c.rangeCount.Load() >= int64(14*(i+1)) })
+		c.waitWhileCopying(func() bool { return c.rangeCount.Load() >= int64(14*(i+1)) })
 		if status := c.getTotalStatus(receiver); !status.Partial || !status.Recovering {
 			t.Fatalf("the receiver has status %+v before restart %d", status, i)
 		}
+		// The receiver can stop only when its ranges have ended.
+		c.isRestarting.Store(node != receiver)
 		c.stopNode(node)
 		node.Start()
 		c.WaitUntil(node.Name+" follows a leader", func() bool { return c.getTotalStatus(node).Leader != "" })
+		c.isRestarting.Store(false)
 	}
-	c.WaitUntil("the rebuild ends", func() bool { return !c.getTotalStatus(receiver).Recovering })
+	c.waitWhileCopying(func() bool { return !c.getTotalStatus(receiver).Recovering })
 	writtenBytes, rangeCount := c.writtenBytes.Load()-startBytes, c.rangeCount.Load()
 	stopWriters()
 	c.assertEqualTotalTables()
