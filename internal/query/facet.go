@@ -31,7 +31,15 @@ func (q *Query) NewFacetCounters(table *schema.Schema) []FacetCounter {
 	return counters
 }
 
-// Add counts rows with cell, which it does not retain. It stops taking new values once GetFacet is bound to fail.
+// ReserveValues prepares an empty counter for about valueCount values.
+func (c *FacetCounter) ReserveValues(valueCount int) {
+	if valueCount = min(valueCount, MaxFacetValues) + 1; len(c.counts) == 0 {
+		c.indexByTerm = make(map[string]int, valueCount)
+		c.counts, c.successors = make([]FacetCount, 0, valueCount), make([]int, 0, valueCount)
+	}
+}
+
+// Add counts rows with cell, which it does not retain. It stops taking new values once ListFacets is bound to fail.
 func (c *FacetCounter) Add(cell []byte, count int64) {
 	if cell == nil {
 		c.nullCount += count
@@ -68,32 +76,32 @@ func (c *FacetCounter) Merge(other *FacetCounter) {
 	}
 }
 
-// GetFacet returns the counts, highest first and then by value. It returns TooLarge for more than MaxFacetValues values.
-func (c *FacetCounter) GetFacet() (Facet, error) {
-	if len(c.counts) > MaxFacetValues {
-		return Facet{}, failure.New(failure.TooLarge, "facet %q has more than %d distinct values among the matching rows; narrow the filter", c.column.Name, MaxFacetValues)
-	}
-	counts := slices.Clone(c.counts)
-	if c.nullCount > 0 {
-		counts = append(counts, FacetCount{Count: c.nullCount})
-	}
-	slices.SortFunc(counts, func(a, b FacetCount) int {
-		if a.Count != b.Count {
-			return cmp.Compare(b.Count, a.Count)
+// ListUnsortedFacets ends the counters, and returns their counts or, for more than MaxFacetValues values, TooLarge.
+func ListUnsortedFacets(counters []FacetCounter) (facets []Facet, err error) {
+	for _, c := range counters {
+		if len(c.counts) > MaxFacetValues {
+			return nil, failure.New(failure.TooLarge,
+				"facet %q has more than %d distinct values among the matching rows; narrow the filter",
+				c.column.Name, MaxFacetValues)
 		}
-		return c.column.Type.CompareCells(a.Cell, b.Cell)
-	})
-	return Facet{Column: c.index, Counts: counts}, nil
-}
-
-// ListFacets returns GetFacet of each counter.
-func ListFacets(counters []FacetCounter) (facets []Facet, err error) {
-	for i := range counters {
-		facet, err := counters[i].GetFacet()
-		if err != nil {
-			return nil, err
+		if c.nullCount > 0 {
+			c.counts = append(c.counts, FacetCount{Count: c.nullCount})
 		}
-		facets = append(facets, facet)
+		facets = append(facets, Facet{Column: c.index, Counts: c.counts})
 	}
 	return facets, nil
+}
+
+// ListFacets is ListUnsortedFacets with the highest counts first, and equal ones by value.
+func ListFacets(counters []FacetCounter) ([]Facet, error) {
+	facets, err := ListUnsortedFacets(counters)
+	for i, facet := range facets {
+		slices.SortFunc(facet.Counts, func(a, b FacetCount) int {
+			if a.Count != b.Count {
+				return cmp.Compare(b.Count, a.Count)
+			}
+			return counters[i].column.Type.CompareCells(a.Cell, b.Cell)
+		})
+	}
+	return facets, err
 }

@@ -108,7 +108,7 @@ type Result struct {
 	Hits []Hit
 	// HasMore reports whether a matching row follows Hits.
 	HasMore bool
-	// Facets has one entry for each of Query.Facets.
+	// Facets has one entry for each of Query.Facets. A partition need not sort their counts.
 	Facets []Facet
 	// IsComplete is false while a shard that the query can match is not fully copied.
 	IsComplete bool

@@ -129,9 +129,9 @@ func TestFacetOverTheLimitIsRefused(t *testing.T) {
 	for i := range MaxFacetValues {
 		counter.Add(fmt.Append(nil, i), 1)
 	}
-	_, atLimit := counter.GetFacet()
+	_, atLimit := ListFacets([]FacetCounter{counter})
 	counter.Add([]byte("one more"), 1)
-	if _, overLimit := counter.GetFacet(); atLimit != nil || !failure.Is(overLimit, failure.TooLarge) {
+	if _, overLimit := ListFacets([]FacetCounter{counter}); atLimit != nil || !failure.Is(overLimit, failure.TooLarge) {
 		t.Fatalf("the errors at and over the limit are %v and %v", atLimit, overLimit)
 	}
 }

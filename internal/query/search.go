@@ -63,6 +63,7 @@ func (q *Query) MergeResults(table *schema.Schema, results []Result) (merged *Re
 		merged.HasMore = merged.HasMore || result.HasMore
 		merged.IsComplete = merged.IsComplete && result.IsComplete
 		for i, facet := range result.Facets {
+			counters[i].ReserveValues(len(facet.Counts))
 			for _, count := range facet.Counts {
 				counters[i].Add(count.Cell, count.Count)
 			}

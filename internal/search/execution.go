@@ -15,7 +15,7 @@ import (
 // runQuery answers q from one view of the partition.
 func (p *partition) runQuery(ctx context.Context, q *query.Query) (result *query.Result, err error) {
 	scheduler := &p.engine.scheduler
-	ticket, err := scheduler.startQuery(ctx)
+	ticket, err := scheduler.startQuery(ctx, q)
 	defer scheduler.endQuery(ticket)
 	if err != nil {
 		return nil, err

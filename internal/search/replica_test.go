@@ -156,7 +156,11 @@ func (r *testReplica) waitUntilIdle() {
 }
 
 func (p *partition) search(q *query.Query) (*query.Result, error) {
-	return p.runQuery(context.Background(), q)
+	result, err := p.runQuery(context.Background(), q)
+	if err != nil {
+		return nil, err
+	}
+	return q.MergeResults(p.layout.Load().GetSchema(), []query.Result{*result})
 }
 
 // listRows returns the live rows, whether or not their ranges are copied.

@@ -3,10 +3,13 @@ package search
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/query"
 )
 
 const (
@@ -15,13 +18,14 @@ const (
 	maxOlderQueries, maxOverloadSlices = 64, 16
 	// A node is busy while busyQueryCount queries have each had longQuerySlices.
 	busyQueryCount, longQuerySlices = 2, 8
+	formCount                       = 4093
 )
 
 var errQueriesOverloaded = failure.New(failure.Overloaded, "the search node is busy with other queries")
 
-// queryScheduler shares a node's slots, one per core that queries may use, in time slices. The cost of a query is not
-// known beforehand, so the slices go in turn to the query that has had the fewest, which keeps cheap queries fast under
-// any load of expensive ones, and to the oldest, which lets expensive ones finish under overload.
+// queryScheduler shares a node's slots, one per core that queries may use, in time slices. They go in turn to the query
+// that seems cheapest, which keeps cheap queries fast under any load of expensive ones, and to the oldest, which lets
+// expensive ones finish under overload.
 type queryScheduler struct {
 	mutex          sync.Mutex
 	freeSlotCount  int
@@ -29,22 +33,46 @@ type queryScheduler struct {
 	lastNumber     uint64
 	prefersOldest  bool
 	longQueryCount int
+	// meanRunTimes is a moving average for each value of hashForm.
+	meanRunTimes [formCount]time.Duration
 }
 
 // queryTicket is one query's state in a queryScheduler.
 type queryTicket struct {
 	number     uint64
+	form       int
 	sliceCount int
+	runTime    time.Duration
+	sliceStart time.Time
 	// hasSlot is guarded by the scheduler's mutex, and granted gets a value when it is set during a wait.
 	hasSlot bool
 	granted chan struct{}
 }
 
+// hashForm is equal for queries that differ only in their values.
+func hashForm(q *query.Query) int {
+	const factor = 131
+	hash := q.SortColumn - query.KeyOrder
+	for i := range q.Conditions {
+		hash = (hash*factor + 2*q.Conditions[i].Column + 1) & math.MaxInt32
+	}
+	for _, column := range q.Facets {
+		hash = (hash*factor + 2*column + 2) & math.MaxInt32
+	}
+	return hash % formCount
+}
+
+// estimateCost needs both terms. The cost of one form depends on the values, and shows only as the query runs.
+// But a slice lasts for at least one segment, so the first slices of expensive queries alone can fill the slots.
+func (s *queryScheduler) estimateCost(ticket *queryTicket) time.Duration {
+	return s.meanRunTimes[ticket.form] + ticket.runTime
+}
+
 // startQuery waits for a slot. The caller must call endQuery, also after an error.
-func (s *queryScheduler) startQuery(ctx context.Context) (*queryTicket, error) {
+func (s *queryScheduler) startQuery(ctx context.Context, q *query.Query) (*queryTicket, error) {
 	s.mutex.Lock()
 	s.lastNumber++
-	ticket := &queryTicket{number: s.lastNumber, hasSlot: s.freeSlotCount > 0}
+	ticket := &queryTicket{number: s.lastNumber, form: hashForm(q), sliceStart: time.Now(), hasSlot: s.freeSlotCount > 0}
 	if ticket.hasSlot {
 		s.freeSlotCount--
 		s.mutex.Unlock()
@@ -65,7 +93,7 @@ func (s *queryScheduler) enqueueTicket(ticket *queryTicket) {
 func (t *queryTicket) waitForSlot(ctx context.Context) error {
 	select {
 	case <-t.granted:
-		if ctx.Err() == nil {
+		if t.sliceStart = time.Now(); ctx.Err() == nil {
 			return nil
 		}
 	case <-ctx.Done():
@@ -76,6 +104,7 @@ func (t *queryTicket) waitForSlot(ctx context.Context) error {
 // endSlice returns once the query may run for another time slice.
 func (s *queryScheduler) endSlice(ctx context.Context, ticket *queryTicket) error {
 	s.mutex.Lock()
+	ticket.runTime, ticket.sliceStart = ticket.runTime+time.Since(ticket.sliceStart), time.Time{}
 	if ticket.sliceCount++; ticket.sliceCount == longQuerySlices {
 		s.longQueryCount++
 	}
@@ -98,6 +127,10 @@ func (s *queryScheduler) endSlice(ctx context.Context, ticket *queryTicket) erro
 func (s *queryScheduler) endQuery(ticket *queryTicket) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// A query that ends while it waits has not shown its whole cost.
+	if mean := &s.meanRunTimes[ticket.form]; !ticket.sliceStart.IsZero() {
+		*mean += (ticket.runTime + time.Since(ticket.sliceStart) - *mean) / 8
+	}
 	if ticket.sliceCount >= longQuerySlices {
 		s.longQueryCount--
 	}
@@ -125,10 +158,10 @@ func (s *queryScheduler) grantSlot() {
 		return
 	}
 	next := slices.MinFunc(s.waiting, func(a, b *queryTicket) int {
-		if s.prefersOldest || a.sliceCount == b.sliceCount {
+		if s.prefersOldest {
 			return cmp.Compare(a.number, b.number)
 		}
-		return a.sliceCount - b.sliceCount
+		return cmp.Compare(s.estimateCost(a), s.estimateCost(b))
 	})
 	s.dequeueTicket(next)
 	next.hasSlot, s.prefersOldest = true, !s.prefersOldest

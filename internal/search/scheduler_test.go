@@ -15,7 +15,7 @@ import (
 
 // runSlices runs a query of sliceCount slices, each a millisecond of virtual time.
 func runSlices(ctx context.Context, s *queryScheduler, sliceCount int) error {
-	ticket, err := s.startQuery(ctx)
+	ticket, err := s.startQuery(ctx, &query.Query{})
 	defer s.endQuery(ticket)
 	for remaining := sliceCount; err == nil && remaining > 0; remaining-- {
 		if time.Sleep(time.Millisecond); remaining > 1 {
@@ -61,6 +61,29 @@ func TestExpensiveQueriesAtFiveTimesCapacityDoNotDelayCheapOnes(t *testing.T) {
 	})
 }
 
+func TestQueriesWithALongFirstSliceDoNotStarveAnotherForm(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const longSlice = 20 * time.Millisecond
+		s := &queryScheduler{freeSlotCount: 2}
+		runQuery := func(q *query.Query, duration time.Duration) {
+			ticket, _ := s.startQuery(t.Context(), q)
+			time.Sleep(duration)
+			s.endQuery(ticket)
+		}
+		var queries sync.WaitGroup
+		for range 200 {
+			queries.Go(func() { runQuery(&query.Query{Facets: []int{4}}, longSlice) })
+			time.Sleep(longSlice / 10)
+		}
+		start := time.Now()
+		if runQuery(&query.Query{}, 0); time.Since(start) > 2*longSlice {
+			t.Errorf("the cheap query waited for %s", time.Since(start))
+		}
+		queries.Wait()
+	})
+}
+
 func TestClientMovesFromABusyReplicaWithoutAnError(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, Options{Schema: shipments, ShardCount: benchmarkShards, PartitionCount: 1})
@@ -69,7 +92,7 @@ func TestClientMovesFromABusyReplicaWithoutAnError(t *testing.T) {
 	busy := c.Nodes[0]
 	s := &getPartition(busy).engine.scheduler
 	for range busyQueryCount {
-		ticket, err := s.startQuery(c.ctx)
+		ticket, err := s.startQuery(c.ctx, &query.Query{})
 		requireNoError(t, err)
 		for range longQuerySlices {
 			requireNoError(t, s.endSlice(c.ctx, ticket))

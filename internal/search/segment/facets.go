@@ -58,6 +58,7 @@ func (s *Searcher) countListedFacet(counter *query.FacetCounter, index int) {
 func (s *Searcher) addCounts(counter *query.FacetCounter, c *column, rowCount int) {
 	terms := c.terms.storedStrings
 	terms.preload(s.reader, 0, terms.count)
+	counter.ReserveValues(min(rowCount, terms.count))
 	for ordinal, count := range s.counts {
 		if count > 0 {
 			counter.Add(terms.get(s.reader, ordinal), int64(count))

@@ -168,6 +168,6 @@ func (s *Searcher) Finish() (result *query.Result, err error) {
 		}
 		result.Hits = append(result.Hits, hit)
 	}
-	result.Facets, err = query.ListFacets(s.counters)
+	result.Facets, err = query.ListUnsortedFacets(s.counters)
 	return result, err
 }
