@@ -60,6 +60,7 @@ func Generate(options GenerateOptions) (*Config, error) {
 	if c.PostgreSQL = options.PostgreSQL; c.PostgreSQL != nil {
 		c.Nodes = slices.DeleteFunc(c.Nodes, hasRowStoreRole)
 	}
+	c.scaleSearchPartitions()
 	c.applyDefaults()
 	if err := cmp.Or(c.validateSettings(), validateSchema("schema.", c.Schema)); err != nil {
 		return nil, err
@@ -81,6 +82,20 @@ func Generate(options GenerateOptions) (*Config, error) {
 		return nil, err
 	}
 	return c, c.Save()
+}
+
+// scaleSearchPartitions raises the default for a cluster whose search nodes it would leave idle or unevenly filled.
+func (c *Config) scaleSearchPartitions() {
+	const largeClusterPartitions = 32
+	nodeCount := 0
+	for i := range c.Nodes {
+		if c.Nodes[i].HasRole(RoleSearch) {
+			nodeCount++
+		}
+	}
+	if c.SearchPartitions == 0 && c.OpenSearch == nil && nodeCount > 2*defaultSearchPartitions {
+		c.SearchPartitions = min(c.Shards, largeClusterPartitions)
+	}
 }
 
 // fileSet holds generated files by their paths in the configuration, until that is known to be valid.
