@@ -55,6 +55,13 @@ func (n *node) configureScheduling() {
 	default:
 		priority.DemoteProcess(splitterNiceValue)
 	}
+	// A goroutine that reads from the disk holds its processor without using a core, so a node needs all processors
+	// unless a neighbor has a use for the cores.
+	if !slices.ContainsFunc(neighbors, func(node config.Node) bool {
+		return node.Name != n.self.Name && node.CountMemoryShares() > 0
+	}) {
+		return
+	}
 	n.startLoop(func(ctx context.Context) { priority.AdjustProcessors(ctx, processors) })
 }
 

@@ -22,9 +22,11 @@ const (
 	hintQueueDivisor = 32
 	queuedWriteBytes = 1024
 	// The queue collects writes for hintInterval while it gets at least minCollectedRate per second over hintRateWindow.
-	hintInterval     = 1500 * time.Microsecond
-	minCollectedRate = 1500
-	hintRateWindow   = 100 * time.Millisecond
+	hintInterval = 1500 * time.Microsecond
+	// A backlog is divided among all workers, in batches of up to backlogBatchLength.
+	backlogBatchLength = 64
+	minCollectedRate   = 1500
+	hintRateWindow     = 100 * time.Millisecond
 	// hintBatchDuration is about how long one worker reads. Reads from the disk thus run in parallel.
 	hintBatchDuration = 500 * time.Microsecond
 )
@@ -92,8 +94,12 @@ func (q *hintQueue) startWorkers(workers *errgroup.Group, writes []*pendingWrite
 	slices.SortStableFunc(writes, func(a, b *pendingWrite) int {
 		return cmp.Or(cmp.Compare(a.table.id, b.table.id), bytes.Compare(a.key, b.key))
 	})
+	// On a busy node the time per row includes the waits to be scheduled. Batches of one row would add more of those,
+	// and a backlog would never end.
+	maxCount := int(hintBatchDuration.Nanoseconds() / max(q.lookupNanoseconds.Load(), 1))
+	maxCount = max(maxCount, min(len(writes)/hintWorkerCount, backlogBatchLength))
 	for len(writes) > 0 {
-		count, maxCount := 1, int(hintBatchDuration.Nanoseconds()/max(q.lookupNanoseconds.Load(), 1))
+		count := 1
 		for count < min(maxCount, len(writes)) && writes[count].table == writes[0].table {
 			count++
 		}
