@@ -37,11 +37,12 @@ const (
 	// Each episode of congestion multiplies the ceiling by decreaseFactor. The nth interval without congestion raises it
 	// by n times increaseStep, so it stays near the rate that was too high for a while, and then rises fast.
 	decreaseFactor = 0.8
-	increaseStep   = 0.004
+	increaseStep   = 0.002
 	// maxPressure bounds the effect of one interval.
 	maxPressure = 4
-	// The recent use is a peak that decays by useDecay per interval.
-	useDecay = 0.9
+	// The recent use is a peak that decays by useDecay per interval. It outlasts the gaps between a node's tasks, so that
+	// the next one does not start without a limit.
+	useDecay = 0.99
 	// Up to negligibleFactor times the least Bulk rate, work has no measurable effect on the application.
 	negligibleFactor = 4
 )
@@ -55,7 +56,7 @@ type limiter struct {
 
 	mutex sync.Mutex
 	// ceiling is the estimate of the highest harmless rate. rate falls far below it while congestion lasts, so that
-	// the queues drain, and then doubles per interval. Both may be infinite.
+	// the queues drain, and then doubles per interval. Both soon overflow to infinity without congestion.
 	rate, ceiling float64
 	// debt is what was admitted beyond rate, as of debtTime. It is negative after a pause.
 	debt     float64
@@ -152,17 +153,15 @@ func (l *limiter) adjust(pressure float64, elapsed time.Duration) Activity {
 }
 
 func (l *limiter) decreaseLocked(pressure float64) {
-	if l.uncongestedCount > 0 {
+	if l.uncongestedCount > 0 && l.recentUse > l.minRates[Bulk] {
 		l.ceiling = max(decreaseFactor*min(l.ceiling, l.recentUse), l.minRates[Bulk])
 	}
-	l.rate = max(min(decreaseFactor*l.rate, l.ceiling)/(pressure*pressure), l.minRates[Bulk])
+	l.rate = max(min(decreaseFactor*l.rate, l.ceiling, l.recentUse)/(pressure*pressure), l.minRates[Bulk])
 	l.uncongestedCount = 0
 }
 
 func (l *limiter) increaseLocked() {
 	l.uncongestedCount++
 	l.ceiling *= 1 + increaseStep*float64(l.uncongestedCount)
-	if l.rate = min(2*l.rate, l.ceiling); l.rate == l.ceiling && l.rate > 2*l.recentUse {
-		l.rate, l.ceiling = math.Inf(1), math.Inf(1)
-	}
+	l.rate = min(2*l.rate, l.ceiling)
 }

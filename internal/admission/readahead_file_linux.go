@@ -11,6 +11,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const (
+	// minRunBytes is the consecutive reads that tell a scan from lookups. Pebble also calls Prefetch for a sorted batch
+	// of lookups, whose blocks must enter the page cache, and which would use a small part of each window.
+	minRunBytes = 24 << 10
+	// An entry of readaheadFile.runs is an offset above runLengthBits of length.
+	runLengthBits = 16
+)
+
 // readaheadFile is an immutable file of a readaheadFS.
 type readaheadFile struct {
 	vfs.File
@@ -19,6 +27,8 @@ type readaheadFile struct {
 	// hasWindows spares a lookup the mutex while nothing scans the file.
 	hasWindows atomic.Bool
 	reads      sync.WaitGroup
+	// runs is a hash table of the offsets at which recent reads ended, each with the consecutive bytes read before it.
+	runs [31]atomic.Int64
 
 	// mapping, which is nil if mmap has failed, serves only mincore. No page of it is touched.
 	mapOnce sync.Once
@@ -27,11 +37,12 @@ type readaheadFile struct {
 
 // Prefetch also starts the following window once length has grown to windowBytes, so that a long scan never waits.
 func (f *readaheadFile) Prefetch(offset, length int64) error {
-	f.mapOnce.Do(func() {
-		if info, err := f.Stat(); err == nil {
-			f.mapping, _ = unix.Mmap(int(f.Fd()), 0, int(info.Size()), unix.PROT_NONE, unix.MAP_SHARED)
-		}
-	})
+	if existing := f.fs.acquireWindow(f, offset); existing != nil {
+		f.fs.releaseWindow(existing, false)
+	} else if f.getRunBytes(offset) < minRunBytes {
+		return nil
+	}
+	f.mapOnce.Do(f.createMapping)
 	if f.mapping == nil || f.fs.isUnsupported.Load() {
 		return f.File.Prefetch(offset, length)
 	}
@@ -51,6 +62,12 @@ func (f *readaheadFile) Prefetch(offset, length int64) error {
 	return nil
 }
 
+func (f *readaheadFile) createMapping() {
+	if info, err := f.Stat(); err == nil {
+		f.mapping, _ = unix.Mmap(int(f.Fd()), 0, int(info.Size()), unix.PROT_NONE, unix.MAP_SHARED)
+	}
+}
+
 // isCached reports whether the page cache has all of [start, end), which is at most a window.
 func (f *readaheadFile) isCached(start, end int64) bool {
 	pageBytes := int64(os.Getpagesize())
@@ -62,7 +79,17 @@ func (f *readaheadFile) isCached(start, end int64) bool {
 	return errno == 0 && !slices.ContainsFunc(states[:pageCount], func(state byte) bool { return state&1 == 0 })
 }
 
+// getRunBytes returns how many consecutive bytes before end were just read, up to minRunBytes.
+func (f *readaheadFile) getRunBytes(end int64) int64 {
+	if run := f.runs[uint64(end)%uint64(len(f.runs))].Load(); run>>runLengthBits == end {
+		return run % (1 << runLengthBits)
+	}
+	return 0
+}
+
 func (f *readaheadFile) ReadAt(data []byte, offset int64) (int, error) {
+	end, runBytes := offset+int64(len(data)), f.getRunBytes(offset)+int64(len(data))
+	f.runs[uint64(end)%uint64(len(f.runs))].Store(end<<runLengthBits | min(runBytes, minRunBytes))
 	copiedCount := 0
 	for copiedCount < len(data) {
 		count := f.copyFromWindow(data[copiedCount:], offset+int64(copiedCount))

@@ -23,7 +23,7 @@ const (
 )
 
 // readaheadFS keeps sequential reads out of the page cache, where they would evict what the application reads.
-// Pebble calls Prefetch only for a scan or a compaction. Unless the page cache has those bytes, they are read with
+// Pebble calls Prefetch in a scan or a compaction. Unless the page cache has those bytes, they are read with
 // O_DIRECT into a window, from which ReadAt copies them. Whatever no window has, or fails to get, is read as usual.
 type readaheadFS struct {
 	vfs.FS

@@ -22,19 +22,20 @@ func openUncachedFile(t *testing.T, fs vfs.FS) (*readaheadFile, []byte) {
 	file, err := fs.Open(path, vfs.RandomReadsOption)
 	requireNoError(t, err)
 	requireNoError(t, errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)))
-	return file.(*readaheadFile), contents
+	opened := file.(*readaheadFile)
+	opened.mapOnce.Do(opened.createMapping)
+	return opened, contents
 }
 
 func TestScanLeavesNothingInThePageCache(t *testing.T) {
 	const blockBytes = 9001
 	file, expected := openUncachedFile(t, NewReadaheadFS(vfs.Default, 4*windowBytes))
 	defer file.Close()
-	requireNoError(t, file.Prefetch(0, blockBytes))
-	if file.reads.Wait(); file.fs.isUnsupported.Load() || file.isCached(windowBytes, windowBytes+1) {
+	if _, err := readDirect(file.Fd(), file.fs.freeBuffers[0], 0); err != nil || file.isCached(0, 1) {
 		t.Skip("the file system of the temporary directory has no O_DIRECT, or is in memory")
 	}
 	actual := make([]byte, len(expected))
-	for offset, prefetchedEnd := 0, 0; offset < len(actual); offset += blockBytes {
+	for offset, prefetchedEnd := 0, minRunBytes+blockBytes; offset < len(actual); offset += blockBytes {
 		if offset+blockBytes >= prefetchedEnd {
 			requireNoError(t, file.Prefetch(int64(offset), windowBytes))
 			prefetchedEnd = offset + windowBytes
@@ -45,15 +46,30 @@ func TestScanLeavesNothingInThePageCache(t *testing.T) {
 	if !bytes.Equal(actual, expected) {
 		t.Fatal("the scan returned other bytes than the file has")
 	}
-	for offset := int64(0); offset < int64(len(expected)); offset += directAlignment {
+	for offset := int64(2 * minRunBytes); offset < int64(len(expected)); offset += directAlignment {
 		if file.isCached(offset, offset+1) {
 			t.Fatalf("the page at offset %d is cached", offset)
 		}
 	}
-	_, err := file.ReadAt(actual[:blockBytes], 0)
-	requireNoError(t, errors.Join(err, file.Prefetch(0, blockBytes)))
-	if !file.isCached(0, blockBytes) || file.hasWindows.Load() {
-		t.Fatal("a lookup's block is not cached, or a scan reads it from the disk again")
+	_, err := file.ReadAt(actual, 0)
+	requireNoError(t, err)
+	_, err = file.ReadAt(actual[:minRunBytes], 0)
+	if requireNoError(t, errors.Join(err, file.Prefetch(minRunBytes, windowBytes))); file.hasWindows.Load() {
+		t.Fatal("a scan reads cached pages from the disk")
+	}
+}
+
+func TestSortedLookupsReadOnlyTheirBlocks(t *testing.T) {
+	const strideBytes = 32 * directAlignment
+	file, contents := openUncachedFile(t, NewReadaheadFS(vfs.Default, 4*windowBytes))
+	defer file.Close()
+	block := make([]byte, directAlignment)
+	for offset := int64(0); offset+strideBytes < int64(len(contents)); offset += strideBytes {
+		requireNoError(t, file.Prefetch(offset, windowBytes))
+		_, err := file.ReadAt(block, offset)
+		if requireNoError(t, err); file.hasWindows.Load() {
+			t.Fatalf("the lookup at offset %d has read a window", offset)
+		}
 	}
 }
 
@@ -67,8 +83,9 @@ func TestConcurrentScansReadRightBytesWithTooFewWindows(t *testing.T) {
 			for range 100 {
 				_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 				offset := random.IntN(len(contents))
-				err := file.Prefetch(int64(offset), windowBytes>>random.IntN(3))
+				var err error
 				for end := offset + random.IntN(2*windowBytes); offset < end && err == nil; {
+					_ = file.Prefetch(int64(offset), windowBytes>>random.IntN(3))
 					var count int
 					block := make([]byte, 1+random.IntN(70_000))
 					count, err = file.ReadAt(block, int64(offset))
