@@ -6,12 +6,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/localcluster"
 )
 
 func (a *application) newClusterUpCommand() *cobra.Command {
 	var creation creationFlags
 	var store backendChoice
+	var shardNodeCount uint
 	command := &cobra.Command{
 		Use: "up --dir DIR", Short: "Create or restart a local cluster, and return once it serves", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -19,7 +21,11 @@ func (a *application) newClusterUpCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			cluster, err := localcluster.Up(command.Context(), localcluster.Options{GenerateOptions: options, StartsPostgreSQL: store.isExternal})
+			local := localcluster.Options{GenerateOptions: options, StartsPostgreSQL: store.isExternal}
+			if shardNodeCount > 0 {
+				local.NodeCounts = map[config.Role]int{config.RoleShard: int(shardNodeCount)}
+			}
+			cluster, err := localcluster.Up(command.Context(), local)
 			if err != nil {
 				return err
 			}
@@ -35,6 +41,8 @@ func (a *application) newClusterUpCommand() *cobra.Command {
 	}
 	creation.register(command)
 	addStoreFlag(command, &store)
+	command.Flags().UintVar(&shardNodeCount, "shard-nodes", 0,
+		"the `count` of nodes or PostgreSQL servers that hold the shards (default: by the machine's size)")
 	command.MarkFlagsMutuallyExclusive("store", "postgresql-source")
 	return command
 }

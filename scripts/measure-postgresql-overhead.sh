@@ -1,0 +1,183 @@
+#!/usr/bin/env bash
+# Measures what a split costs the application: the peak rate of single-row transactions, and their WAL, on a server of
+# the split and on a clone of it without tablesplit, alternately. docs/postgresql-performance.md has the results.
+#
+# Usage: scripts/measure-postgresql-overhead.sh [streaming] [fenced] [shard]
+# Needs Linux, and tablesplit, PostgreSQL 18 and pgbouncer on PATH.
+set -euo pipefail
+# shellcheck source=scripts/postgresql-common.sh
+source "$(dirname "$0")/postgresql-common.sh"
+
+phases=" ${*:-streaming fenced shard} "
+run_count="${RUN_COUNT:-3}"
+run_seconds="${RUN_SECONDS:-8}"
+# The measured server has these cores to itself.
+server_cores="${SERVER_CORES:-2}"
+shards_per_server="${SHARDS_PER_SERVER:-8}"
+# PREPARED=1 replaces the 300 pooled clients with 32 direct ones that prepare their statements.
+is_prepared="${PREPARED:-0}"
+# ROUTED=1 sends check_key with each statement to the server of the split, as pgroute's RunBatch does.
+is_routed="${ROUTED:-0}"
+# This many rows in 10,000 have a TOAST value.
+toast_rate="${TOAST_RATE:-0}"
+rows_per_account=2000
+taskset --cpu-list --pid "$server_cores-$(($(nproc) - 1))" $$ >/dev/null
+
+get_port() { sed -E 's|.*:([0-9]+)/.*|\1|' <<<"$1"; }
+replace_port() { sed -E "s|:[0-9]+/|:$2/|" <<<"$1"; }
+shard_expression="('x' || left(encode(sha256(account::text::bytea), 'hex'), 8))::bit(32)::int8 % $shard_count"
+
+# The accounts cover all shards but one, whose cutover leaves the source fenced and with the whole load.
+load_rows() {
+	IFS='|' read -r canary_shard account_count < <(run_sql "$source_url" --command \
+		"SELECT $shard_expression, min(account) FROM generate_series(0, 9999) account GROUP BY 1 ORDER BY 2 DESC LIMIT 1")
+	run_sql "$source_url" <<-SQL
+		INSERT INTO shipments SELECT n * $account_count + account, account, 'created', 'carrier-' || n % 12, 'origin',
+		  'destination', 'RV' || n * $account_count + account, 'pallet of mixed freight', n, now(), now(),
+		  CASE WHEN random() * 10000 >= $toast_rate THEN repeat(md5(n::text), 19)
+		    ELSE (SELECT string_agg(md5((n + part)::text), '') FROM generate_series(1, 125) part) END
+		FROM generate_series(1, $rows_per_account) n, generate_series(0, $account_count - 1) account;
+	SQL
+	create_indexes "$source_url"
+	run_sql "$source_url" --command "VACUUM ANALYZE shipments"
+}
+
+# write_load_script FILE ACCOUNT_EXPRESSION IS_ROUTED writes 20 transactions: 4 inserts, 15 updates and a delete.
+# The accounts' shares fall off like 1/rank, and 80% of the updates change an account's newest 5% of rows.
+write_load_script() {
+	local statement step
+	for step in $(seq 20); do
+		if ((step == 20)); then
+			statement="DELETE FROM shipments WHERE shipment_id = :id AND account_id = :account;"
+		elif ((step % 5 == 4)); then
+			printf '%s\n' "\\set account $2" '\set id random(1000000000, 1000000000000000000)'
+			statement="INSERT INTO shipments VALUES (:id, :account, 'created', 'carrier-1', 'origin', 'destination',
+				'RV' || :id, 'pallet of mixed freight', 1, now(), now(), '$(printf '%0608d' 0)');"
+		else
+			printf '%s\n' "\\set account $2" "\\set id :account + $account_count * random( \\" \
+				"CASE WHEN random(1, 5) > 1 THEN $((rows_per_account * 95 / 100)) ELSE 1 END, $rows_per_account)"
+			statement="UPDATE shipments SET status = 'in_transit', updated_at = now()
+				WHERE shipment_id = :id AND account_id = :account;"
+		fi
+		if (($3)); then
+			printf '%s\n' '\startpipeline' "SELECT $metadata.check_key(:account);" "$statement" '\endpipeline'
+		else
+			echo "$statement"
+		fi
+	done >"$1"
+}
+
+# start_pooler PORT SERVER_PORT POOL_SIZE starts two processes that share the port.
+start_pooler() {
+	echo "\"tablesplit\" \"$PGPASSWORD\"" >"$clone_directory/users.txt"
+	printf '%s\n' '[databases]' "* = host=127.0.0.1 port=$2" '[pgbouncer]' 'listen_addr = 127.0.0.1' "listen_port = $1" \
+		'so_reuseport = 1' 'unix_socket_dir =' 'auth_type = md5' "auth_file = $clone_directory/users.txt" \
+		'pool_mode = transaction' "default_pool_size = $((($3 + 1) / 2))" 'max_client_conn = 400' >"$clone_directory/$1.ini"
+	for _ in 1 2; do
+		"${as_server_user[@]}" pgbouncer --quiet "$clone_directory/$1.ini" &
+		background_pids+=($!)
+	done
+}
+
+# start_clone starts a copy of the server of server_urls, and removes tablesplit from it.
+start_clone() {
+	clone_directory="$directory/clone"
+	rm -rf "$clone_directory"
+	install -d -m 700 -o "$server_user" "$clone_directory"
+	"${as_server_user[@]}" pg_basebackup --dbname "${server_urls[0]}" --pgdata "$clone_directory/data" --checkpoint fast
+	"${as_server_user[@]}" postgres -D "$clone_directory/data" -p "$clone_port" 2>"$clone_directory/log" &
+	background_pids+=($!)
+	until pg_isready --quiet --host 127.0.0.1 --port "$clone_port"; do kill -0 $! && sleep 0.1; done
+	for url in "${server_urls[@]}"; do
+		run_sql "$(replace_port "$url" "$clone_port")" --command "SET client_min_messages = warning;
+			DROP PUBLICATION $metadata; DROP SCHEMA $metadata CASCADE; ALTER TABLE shipments REPLICA IDENTITY DEFAULT"
+	done
+}
+
+# pin_server URL CPU_LIST
+pin_server() {
+	local server_pid pid
+	server_pid="$(run_sql "$1" --command "SELECT split_part(pg_read_file('postmaster.pid'), E'\n', 1)")"
+	for pid in "$server_pid" $(pgrep --parent "$server_pid"); do
+		taskset --cpu-list --pid "$2" "$pid" >/dev/null 2>&1 || true # A backend may have exited.
+	done
+}
+
+# run_load SERVER_PORT POOLER_PORT IS_ROUTED SECONDS prints the transactions per second and the WAL bytes of each.
+# The time ends when the server has decoded them all, so that a WAL sender without CPU time does not look cheap.
+run_load() {
+	local url first_lsn last_lsn load_end index pids=() database_count=${#server_urls[@]}
+	local port=$2 client_count=300 protocol=extended
+	((is_prepared == 0)) || port=$1 client_count=32 protocol=prepared
+	url="$(replace_port "${server_urls[0]}" "$1")"
+	first_lsn="$(run_sql "$url" --command "SELECT pg_current_wal_lsn() - '0/0'")"
+	for index in "${!server_urls[@]}"; do
+		pgbench --no-vacuum --protocol "$protocol" --client $(((client_count + index) / database_count)) --time "$4" \
+			--jobs $((1 + 1 / database_count)) --file "$directory/load-$index-$3.sql" \
+			"$(replace_port "${server_urls[index]}" "$port")" >"$clone_directory/load-$index.log" &
+		pids+=($!)
+	done
+	for pid in "${pids[@]}"; do wait "$pid"; done
+	load_end="$(get_time)"
+	last_lsn="$(run_sql "$url" --command "SELECT pg_current_wal_flush_lsn() - '0/0'")"
+	wait_for_condition "$url" "SELECT bool_and(sent_lsn - '0/0' >= $last_lsn) IS NOT FALSE FROM pg_stat_replication"
+	awk -v share="$(calculate 4 "$4 / ($4 + $(get_time) - $load_end)")" -v bytes=$((last_lsn - first_lsn)) '
+		/actually processed/ { count += 20 * $NF } /^tps/ { rate += 20 * $3 }
+		END { printf "%.0f %.0f\n", rate * share, bytes / count }' "$clone_directory"/load-*.log
+}
+
+# measure_server NAME compares the server of server_urls with its clone. account_expressions has one entry per URL.
+measure_server() {
+	local port result plain_rate plain_bytes rate bytes load_end index
+	port="$(get_port "${server_urls[0]}")"
+	for index in "${!server_urls[@]}"; do
+		write_load_script "$directory/load-$index-0.sql" "${account_expressions[index]}" 0
+		write_load_script "$directory/load-$index-1.sql" "${account_expressions[index]}" 1
+		[ -z "${SETUP_SQL:-}" ] || run_sql "${server_urls[index]}" --set "metadata=$metadata" <<<"$SETUP_SQL"
+	done
+	# Full-page images would hide a difference in the WAL, and a checkpoint or a vacuum would hit only one of a pair.
+	printf 'ALTER SYSTEM SET %s;\n' 'full_page_writes = off' 'autovacuum = off' | run_sql "${server_urls[0]}"
+	run_sql "${server_urls[0]}" --command "SELECT pg_reload_conf()" >/dev/null
+	start_clone
+	start_pooler $((clone_port + 1)) "$clone_port" $((32 / ${#server_urls[@]}))
+	start_pooler $((clone_port + 2)) "$port" $((32 / ${#server_urls[@]}))
+	pin_server "${server_urls[0]}" "0-$((server_cores - 1))"
+	pin_server "$(replace_port "${server_urls[0]}" "$clone_port")" "0-$((server_cores - 1))"
+	for run in $(seq 0 "$run_count"); do
+		result="$(run_load "$clone_port" $((clone_port + 1)) 0 $((run ? run_seconds : 2)))"
+		read -r plain_rate plain_bytes <<<"$result"
+		result="$(run_load "$port" $((clone_port + 2)) "$is_routed" $((run ? run_seconds : 2)))"
+		read -r rate bytes <<<"$result"
+		load_end="$(get_time)"
+		tablesplit wait --until caught-up >/dev/null 2>&1
+		((run == 0)) || echo "$1: $rate of $plain_rate transactions/s ($(calculate 2 "$rate / $plain_rate")), $bytes of" \
+			"$plain_bytes WAL bytes ($(calculate 2 "$bytes / $plain_bytes")), caught up in $(calculate 1 "$(get_time) - $load_end") s"
+	done
+	pin_server "${server_urls[0]}" "$(taskset --cpu-list --pid $$ | sed 's/.* //')"
+	stop_background_processes
+	tablesplit verify >"$directory/verify.log" 2>&1 || { cat "$directory/verify.log" >&2; exit 1; }
+}
+
+# The clone and the two poolers listen on this loopback port and the next two.
+clone_port="${CLONE_PORT:-15432}"
+start_cluster --shard-nodes $((shard_count / shards_per_server))
+load_rows
+tablesplit start >/dev/null
+tablesplit wait --until ready >/dev/null 2>&1
+metadata="$(run_sql "$source_url" --command "SELECT pubname FROM pg_publication")"
+server_urls=("$source_url") account_expressions=("random_zipfian(0, $((account_count - 1)), 1.001)")
+[[ "$phases" != *" streaming "* ]] || measure_server streaming
+tablesplit cutover --shards "$canary_shard" >/dev/null
+[[ "$phases" != *" fenced "* ]] || measure_server fenced
+[[ "$phases" == *" shard "* ]] || exit 0
+
+tablesplit cutover >/dev/null
+server_urls=() account_expressions=()
+for shard in "${!shard_urls[@]}"; do
+	[ "$(get_port "${shard_urls[shard]}")" == "$(get_port "${shard_urls[(canary_shard + 1) % shard_count]}")" ] || continue
+	server_urls+=("${shard_urls[shard]}")
+	account_expressions+=("$(run_sql "${shard_urls[shard]}" --command "SELECT 'CASE ' ||
+		string_agg(DISTINCT 'WHEN random(0, 1) = 0 THEN ' || account_id, ' ') || ' ELSE ' || min(account_id) || ' END'
+		FROM shipments")")
+done
+measure_server shard

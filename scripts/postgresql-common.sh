@@ -1,0 +1,49 @@
+# shellcheck shell=bash
+# What the PostgreSQL benchmarks share: a temporary local cluster, which is removed when the script exits.
+shopt -s inherit_errexit
+
+shard_count=64
+directory="$(mktemp -d)"
+background_pids=()
+# PostgreSQL and PgBouncer refuse to run as root.
+server_user="$(id -un)" as_server_user=()
+if ((EUID == 0)); then
+	server_user=nobody as_server_user=(setpriv --reuid nobody --regid "$(id -g nobody)" --clear-groups)
+fi
+
+stop_background_processes() {
+	((${#background_pids[@]} > 0)) || return 0
+	kill "${background_pids[@]}" 2>/dev/null || true
+	wait "${background_pids[@]}" 2>/dev/null || true
+	background_pids=()
+}
+
+clean_up() {
+	stop_background_processes
+	tablesplit cluster down --dir "$directory" >/dev/null 2>&1 || true
+	rm -rf "$directory"
+}
+trap clean_up EXIT
+
+run_sql() { psql --no-psqlrc --quiet --tuples-only --no-align --set ON_ERROR_STOP=1 --dbname "$1" "${@:2}"; }
+get_time() { date +%s.%N; }
+calculate() { awk "BEGIN { printf \"%.$1f\", $2 }"; }
+
+wait_for_condition() {
+	run_sql "$1" --command "DO \$\$ BEGIN WHILE NOT ($2) LOOP PERFORM pg_sleep(0.02); COMMIT; END LOOP; END \$\$"
+}
+
+# start_cluster passes its arguments to `cluster up`, and sets source_url and shard_urls.
+start_cluster() {
+	tablesplit cluster up --dir "$directory" --store postgresql --shards "$shard_count" "$@" >/dev/null
+	export TABLESPLIT_CONFIG="$directory/cluster.yaml" PGPASSWORD
+	PGPASSWORD="$(cat "$directory/postgresql-0.password")"
+	mapfile -t urls < <(grep -o 'postgresql://.*' "$TABLESPLIT_CONFIG")
+	source_url="${urls[0]}"
+	shard_urls=("${urls[@]:1}")
+}
+
+create_indexes() {
+	run_sql "$1" --command "CREATE INDEX ON shipments (account_id, created_at);
+		CREATE INDEX ON shipments (tracking_number); CREATE INDEX ON shipments (status, updated_at)"
+}
