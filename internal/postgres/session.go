@@ -33,6 +33,7 @@ type tailSession struct {
 	decoder
 	connection               *pgconn.PgConn
 	lastStatus, lastReceived time.Time
+	batcher                  senderBatcher
 }
 
 // newTailSession returns a session that passes the pages after a position to receive, each once it is reserved.
@@ -76,6 +77,7 @@ func (t *tailSession) run(ctx context.Context) (err error) {
 	// While it skips a large transaction on other tables, the server answers only once per half of this timeout.
 	config.RuntimeParams["wal_sender_timeout"] = silenceTimeout.String()
 	maps.Copy(config.RuntimeParams, pgtable.TextSettings)
+	maps.Copy(config.RuntimeParams, pausedSenderSettings)
 	if t.connection, err = pgconn.ConnectConfig(ctx, &config); err != nil {
 		return err
 	}
@@ -183,10 +185,16 @@ func (t *tailSession) handleMessage(ctx context.Context, message pgproto3.Backen
 func (t *tailSession) handleKeepalive(data []byte) error {
 	keepalive, err := pglogrepl.ParsePrimaryKeepaliveMessage(data)
 	t.feedback.received = max(t.feedback.received, keepalive.ServerWALEnd)
-	if err != nil || !keepalive.ReplyRequested {
+	switch {
+	case err != nil:
 		return err
+	case keepalive.ReplyRequested:
+		return t.feedback.sendStatus(t.connection.Conn(), 0, false)
+	case t.batcher.addKeepalive(keepalive.ServerTime):
+		return t.feedback.sendStatus(pausingWriter{t.connection.Conn()}, 0, false)
+	default:
+		return nil
 	}
-	return t.feedback.sendStatus(t.connection.Conn(), 0, false)
 }
 
 func (t *tailSession) confirmSlot(ctx context.Context) error {
