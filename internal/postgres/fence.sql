@@ -10,19 +10,54 @@ CREATE OR REPLACE FUNCTION {meta}.normalize_key(shard_key text) RETURNS text LAN
 -- Makes a handoff conflict with FOR KEY SHARE. A confirmation does not, so no prepared transaction can delay one.
 CREATE UNIQUE INDEX ON {meta}.ownership (shard, epoch, fence);
 
--- Raises an error unless this table is the shard's open write side. The drain locks keep it so until the transaction ends.
+-- A query in a trigger costs a good part of a single-row statement. So a session reads a shard's ownership once, and
+-- keeps this token in a setting as proof that the shard was open. Every change of the ownership replaces the token.
+-- One that closes a shard holds its drain lock until it commits, so no session can pair the new token with the old row.
+CREATE SEQUENCE {meta}.ownership_token;
+GRANT SELECT ON {meta}.ownership_token TO PUBLIC;
+
+-- nextval would replace the session's lastval(), and random() would advance its seed.
+CREATE FUNCTION {meta}.randomize_sequence(target regclass) RETURNS int8 LANGUAGE sql
+  RETURN setval(target, 1 + (uuid_hash_extended(gen_random_uuid(), 0) & ((1::int8 << 62) - 1)));
+SELECT {meta}.randomize_sequence('{meta}.ownership_token');
+
+CREATE FUNCTION {meta}.replace_token() RETURNS trigger LANGUAGE plpgsql AS $body$
+BEGIN
+  PERFORM {meta}.randomize_sequence('{meta}.ownership_token');
+  RETURN NULL;
+END
+$body$;
+CREATE TRIGGER replace_token AFTER UPDATE ON {meta}.ownership EXECUTE FUNCTION {meta}.replace_token();
+ALTER TABLE {meta}.ownership ENABLE ALWAYS TRIGGER replace_token;
+
+-- A server start ends every session, and a restored dump has another OID. Above read committed a snapshot can be older
+-- than the session's proof, so no proof is kept for those levels.
+CREATE FUNCTION {meta}.get_token() RETURNS text LANGUAGE sql RETURN current_setting('transaction_isolation')
+  || to_hex(pg_sequence_last_value('{meta}.ownership_token') # '{meta}.ownership_token'::regclass::oid::int8);
+
+-- Takes the drain locks, which hold off a handoff of the shard until the transaction ends. Returns true.
+CREATE FUNCTION {meta}.lock_shard(shard int) RETURNS boolean LANGUAGE sql
+  RETURN pg_advisory_xact_lock_shared({lock_class}, {drain_lock}) IS NOT NULL
+    AND ({is_shard} OR pg_advisory_xact_lock_shared({lock_class}, {first_shard_lock} + shard) IS NOT NULL);
+
+-- Is check_shard without a query, but returns false or NULL unless the session has a proof.
+CREATE FUNCTION {meta}.is_known_open(shard int) RETURNS boolean LANGUAGE sql
+  RETURN {meta}.lock_shard(shard) AND current_setting('{meta}.open_' || shard::text, true) = {meta}.get_token();
+
+-- Raises an error unless this table is the shard's open write side, which it then stays until the transaction ends.
 CREATE OR REPLACE FUNCTION {meta}.check_shard(checked_shard int) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
   owner {meta}.ownership;
-  is_locked boolean := pg_advisory_xact_lock_shared({lock_class}, {drain_lock}) IS NOT NULL
-    AND pg_advisory_xact_lock_shared({lock_class}, {first_shard_lock} + checked_shard) IS NOT NULL;
+  -- A statement in a trigger must leave no proof for the outer one, whose snapshot is older.
+  keeps_proof boolean := {meta}.lock_shard(checked_shard) AND pg_trigger_depth() <= 1;
 BEGIN
   IF current_setting('transaction_isolation') = 'read committed' THEN
     SELECT * INTO owner FROM {meta}.ownership WHERE shard = checked_shard;
   ELSE
     -- The snapshot may predate a handoff, in which case the row lock raises a serialization failure.
     SELECT * INTO owner FROM {meta}.ownership WHERE shard = checked_shard FOR KEY SHARE;
+    keeps_proof := false;
   END IF;
   IF owner.is_owner IS NOT TRUE THEN
     RAISE 'table % is not the write side of shard %', {table_literal}, checked_shard
@@ -32,29 +67,76 @@ BEGIN
       RAISE 'the database was restarted or restored, and tablesplit has not yet confirmed that table % is the write side of shard %',
         {table_literal}, checked_shard USING ERRCODE = 'TS002', HINT = 'Retry the transaction. The confirmation needs a splitter or a gateway.';
     END IF;
+    -- The total table may still get its fence, and a finished shard never does again.
+    keeps_proof := keeps_proof AND {is_shard};
   ELSIF owner.fence <> 0 THEN
     IF clock_timestamp() < owner.fence_expires_at THEN
       RAISE 'shard % of table % is fenced for a handoff', checked_shard, {table_literal}
         USING ERRCODE = 'TS002', HINT = 'Retry the transaction.';
     END IF;
-    -- nextval would replace the session's lastval(), and random() would advance its seed.
-    PERFORM setval('{meta}.overrun_count', 1 + (uuid_hash_extended(gen_random_uuid(), 0) & ((1::int8 << 62) - 1)));
+    PERFORM {meta}.randomize_sequence('{meta}.overrun_count');
+    keeps_proof := false;
   END IF;
-  RETURN true;
+  RETURN NOT keeps_proof OR set_config('{meta}.open_' || checked_shard, {meta}.get_token(), false) IS NOT NULL;
 END
 $body$;
 
 -- Routes the rest of the transaction to the key's shard. Its statements then need not match a row.
 CREATE OR REPLACE FUNCTION {meta}.check_key(shard_key text) RETURNS boolean LANGUAGE plpgsql AS $body$
+DECLARE
+  key_text text := {meta}.normalize_key(shard_key);
+  shard int := {meta}.compute_shard(key_text);
 BEGIN
-  RETURN {meta}.check_shard({meta}.compute_shard({meta}.normalize_key(shard_key))) AND set_config('{meta}.is_routed', 'on', true) = 'on';
+  -- The prefix tells an empty key from a setting that has been reset.
+  IF set_config('{meta}.routed_key', '=' || key_text, true) IS NOT NULL AND {meta}.is_known_open(shard) THEN
+    RETURN true;
+  END IF;
+  RETURN {meta}.check_shard(shard);
+END
+$body$;
+
+-- Raises an error for a statement in whose snapshot the shards had another write side, if one of them no longer has.
+CREATE FUNCTION {meta}.reject_gained_shards(shards int[]) RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  IF EXISTS (SELECT FROM {meta}.ownership WHERE is_owner AND shard = ANY(shards)) THEN
+    RAISE 'table % became the write side of a shard during the statement', {table_literal}
+      USING ERRCODE = 'TS002', HINT = 'Retry the transaction.';
+  END IF;
+END
+$body$;
+
+-- Is check_shard for a statement that has run. A checked_shard of NULL stands for any shard of the table.
+-- This function and its callers are STABLE, so that it reads the ownership in the statement's own snapshot.
+CREATE FUNCTION {meta}.check_snapshot(checked_shard int) RETURNS void
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+DECLARE
+  other_shards int[];
+  is_open boolean;
+BEGIN
+  IF checked_shard IS NOT NULL THEN
+    is_open := {meta}.check_shard(checked_shard);
+    PERFORM {meta}.reject_gained_shards(ARRAY[shard]) FROM {meta}.ownership WHERE shard = checked_shard AND NOT is_owner;
+    RETURN;
+  END IF;
+  SELECT array_agg(shard) FILTER (WHERE NOT is_owner), count(*) = 0 INTO other_shards, is_open FROM {meta}.ownership
+    WHERE NOT is_owner OR fence <> 0 OR confirmed_incarnation <> (SELECT {meta}.get_incarnation());
+  IF NOT is_open THEN
+    PERFORM {meta}.reject_gained_shards(other_shards);
+    IF cardinality(other_shards) < {shard_count} THEN
+      RAISE 'the statement changed no row, and table % is the write side of only some shards', {table_literal}
+        USING ERRCODE = 'TS004', HINT = 'Start the transaction with SELECT {meta}.check_key(SHARD_KEY::text).';
+    END IF;
+    PERFORM {meta}.check_snapshot(shard) FROM {meta}.ownership ORDER BY shard;
+  END IF;
 END
 $body$;
 
 -- tablesplit's own statements check the ownership themselves. Those of the user's triggers, which they may fire, do not.
-CREATE FUNCTION {meta}.check_row() RETURNS trigger LANGUAGE plpgsql AS $body$
+-- PL/pgSQL prepares an expression again in each transaction that reaches it, so the common cases return early.
+CREATE FUNCTION {meta}.check_row() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
 DECLARE
-  is_checked boolean;
+  key_text text COLLATE "C";
+  shard int;
 BEGIN
   IF current_setting('tablesplit.writer', true) = 'on' AND pg_trigger_depth() = 1 THEN
     RETURN NULL;
@@ -62,58 +144,41 @@ BEGIN
     IF {is_shard} THEN
       RAISE 'the shard key of table % cannot change after cutover', {table_literal} USING ERRCODE = 'TS003';
     END IF;
-    is_checked := {meta}.check_shard({meta}.compute_shard(OLD.{shard_key}::text));
+    PERFORM {meta}.check_snapshot({meta}.compute_shard(OLD.{shard_key}::text));
   END IF;
-  is_checked := {meta}.check_shard({meta}.compute_shard(coalesce(NEW.{shard_key}, OLD.{shard_key})::text))
-    AND set_config('{meta}.has_row', 'on', true) = 'on';
+  key_text := coalesce(NEW.{shard_key}, OLD.{shard_key})::text;
+  IF current_setting('{meta}.routed_key', true) = '=' || key_text THEN
+    RETURN NULL;
+  END IF;
+  shard := {meta}.compute_shard(key_text);
+  IF ({is_shard} OR set_config('{meta}.has_row', 'on', true) IS NOT NULL) AND {meta}.is_known_open(shard) THEN
+    RETURN NULL;
+  END IF;
+  PERFORM {meta}.check_snapshot(coalesce(shard, -1));
   RETURN NULL;
 END
 $body$;
 
-CREATE FUNCTION {meta}.begin_statement() RETURNS trigger LANGUAGE plpgsql AS $body$
-DECLARE
-  ignored text := set_config('{meta}.has_row', 'off', true);
+CREATE FUNCTION {meta}.begin_statement() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
 BEGIN
+  IF current_setting('{meta}.has_row', true) = 'on' THEN
+    PERFORM set_config('{meta}.has_row', 'off', true);
+  END IF;
   RETURN NULL;
-END
-$body$;
-
--- Checks a statement in whose snapshot other_shards had another write side, so that their rows may have been behind.
-CREATE FUNCTION {meta}.check_unrouted(other_shards int[], has_row boolean) RETURNS boolean LANGUAGE plpgsql AS $body$
-BEGIN
-  IF other_shards IS NOT NULL THEN
-    IF EXISTS (SELECT FROM {meta}.ownership WHERE is_owner AND shard = ANY(other_shards)) THEN
-      RAISE 'table % became the write side of a shard during the statement', {table_literal}
-        USING ERRCODE = 'TS002', HINT = 'Retry the transaction.';
-    ELSIF NOT has_row AND EXISTS (SELECT FROM {meta}.ownership WHERE is_owner) THEN
-      RAISE 'the statement changed no row, and table % is the write side of only some shards', {table_literal}
-        USING ERRCODE = 'TS004', HINT = 'Start the transaction with SELECT {meta}.check_key(SHARD_KEY::text).';
-    END IF;
-  END IF;
-  IF NOT has_row THEN
-    PERFORM {meta}.check_shard(shard) FROM {meta}.ownership ORDER BY shard;
-  END IF;
-  RETURN true;
 END
 $body$;
 
 -- A statement on the wrong side can miss a row that the write side has, and then fires no row trigger.
--- The function is STABLE so that it reads the ownership in the statement's own snapshot.
-CREATE FUNCTION {meta}.check_statement() RETURNS trigger
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
-DECLARE
-  other_shards int[];
-  is_open boolean;
+-- A shard's updates and deletes fire none either, so it takes the drain lock here.
+CREATE FUNCTION {meta}.check_statement() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
 BEGIN
-  IF current_setting('tablesplit.writer', true) = 'on' OR current_setting('{meta}.is_routed', true) = 'on' THEN
+  IF NOT {is_shard} AND current_setting('{meta}.has_row', true) = 'on'
+    OR current_setting('{meta}.routed_key', true) <> '' THEN
+    RETURN NULL;
+  ELSIF current_setting('tablesplit.writer', true) = 'on' OR {is_shard} AND {meta}.is_known_open({log}) THEN
     RETURN NULL;
   END IF;
-  SELECT array_agg(shard) FILTER (WHERE NOT is_owner), count(*) = 0 INTO other_shards, is_open FROM {meta}.ownership
-    WHERE NOT is_owner OR fence <> 0 OR confirmed_incarnation <> (SELECT {meta}.get_incarnation());
-  -- A shard's updates and deletes fire no row trigger, so it takes the drain locks here.
-  IF {is_shard} OR NOT is_open THEN
-    is_open := {meta}.check_unrouted(other_shards, NOT {is_shard} AND current_setting('{meta}.has_row', true) IS NOT DISTINCT FROM 'on');
-  END IF;
+  PERFORM {meta}.check_snapshot(CASE WHEN {is_shard} THEN {log} END);
   RETURN NULL;
 END
 $body$;
@@ -169,11 +234,12 @@ $body$;
 
 -- Waits for the open transactions that have written to shards, or to any shard if that is NULL, and holds off new ones.
 CREATE OR REPLACE FUNCTION {meta}.drain_writers(shards int[]) RETURNS void LANGUAGE sql AS $body$
-  SELECT pg_advisory_xact_lock({lock_class}, {drain_lock}) WHERE shards IS NULL;
+  SELECT pg_advisory_xact_lock({lock_class}, {drain_lock}) WHERE shards IS NULL OR {is_shard};
   SELECT count(pg_advisory_xact_lock({lock_class}, {first_shard_lock} + shard)) FROM unnest(shards) shard;
 $body$;
 
-REVOKE ALL ON FUNCTION {meta}.check_unrouted, {meta}.check_statement, {meta}.check_truncate, {meta}.install_fence, {meta}.drain_writers FROM PUBLIC;
+REVOKE ALL ON FUNCTION {meta}.reject_gained_shards, {meta}.check_statement, {meta}.check_truncate, {meta}.install_fence,
+  {meta}.drain_writers FROM PUBLIC;
 -- These run as the application, and ALTER DEFAULT PRIVILEGES may have removed the usual grant.
 GRANT EXECUTE ON FUNCTION {meta}.compute_shard, {meta}.check_shard, {meta}.check_key, {meta}.normalize_key,
-  {meta}.check_row TO PUBLIC;
+  {meta}.check_row, {meta}.check_snapshot, {meta}.get_token, {meta}.lock_shard, {meta}.is_known_open TO PUBLIC;

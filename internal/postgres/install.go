@@ -116,7 +116,7 @@ func (s *Store) expandScript(ctx context.Context, connection *pgx.Conn, script s
 		"{meta_literal}", pgtable.QuoteLiteral(s.metadata), "{publication_options}", publicationOptions,
 		"{shard_count}", fmt.Sprint(s.options.ShardCount), "{is_shard}", fmt.Sprint(s.options.Log >= 0),
 		"{shard_key}", pgtable.Quote(definition.ShardKey), "{key_names}", "ARRAY["+strings.Join(keyNames, ", ")+"]",
-		"{shard_key_literal}", pgtable.QuoteLiteral(definition.ShardKey),
+		"{shard_key_literal}", pgtable.QuoteLiteral(definition.ShardKey), "{log}", fmt.Sprint(int(s.options.Log)),
 		"{used_types}", pgtable.BuildUsedTypes("to_regclass("+pgtable.QuoteLiteral(table)+")"),
 		"{full_identity_obstacles}", buildFullIdentityObstacles("to_regclass("+pgtable.QuoteLiteral(table)+")"),
 		"{text_settings}", pgtable.FormatTextSettings(" SET %s = '%s'"),

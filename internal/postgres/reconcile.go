@@ -76,7 +76,14 @@ func (s *Store) closeIfHandoffIsLost(ctx context.Context, own, peers []shardHist
 	if batch.Len() == 0 {
 		return
 	}
-	err := s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error { return connection.SendBatch(ctx, batch).Close() })
+	err := s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
+			return err
+		}
+		// The update has not waited for a drain, so a session may have found a shard open since the last token.
+		_, err := connection.Exec(ctx, s.expand("UPDATE {meta}.ownership SET fence = fence WHERE false"))
+		return err
+	})
 	if err != nil && ctx.Err() == nil {
 		s.options.Logger.Warn("cannot close a shard whose handoff the total table has lost; retrying", "error", err)
 	}
