@@ -3,6 +3,7 @@
 package pgroute
 
 import (
+	"cmp"
 	"context"
 	"database/sql/driver"
 	"errors"
@@ -31,7 +32,7 @@ const (
 
 const (
 	serializationFailure = "40001"
-	// undefinedSchema means that a shard is not installed, or that the source was uninstalled during the check.
+	// undefinedSchema means that a shard is not installed, or that the source was uninstalled since the last check.
 	undefinedSchema = "3F000"
 
 	// maxSideErrorCount allows one error from each side, as when abort drops its metadata during the check.
@@ -51,17 +52,36 @@ type Table struct {
 	Schema string
 }
 
+// side is a Table with the name of its metadata schema.
+type side struct {
+	Table
+	metadata string
+}
+
 // Router remembers the last known write side of each shard. It is safe for concurrent use.
 type Router struct {
-	name      string
-	source    Table
-	shards    []Table
+	source    side
+	shards    []side
 	isOnShard []atomic.Bool
+	// isInstalled is whether the source had its metadata schema at the last check.
+	isInstalled atomic.Bool
 }
 
 // New returns a router for the table with the given name. shards is in shard order.
 func New(name string, source Table, shards []Table) *Router {
-	return &Router{name: name, source: source, shards: shards, isOnShard: make([]atomic.Bool, len(shards))}
+	newSide := func(table Table) side { return side{table, GetMetadataSchema(cmp.Or(table.Schema, "public"), name)} }
+	router := &Router{source: newSide(source), isOnShard: make([]atomic.Bool, len(shards))}
+	for _, shard := range shards {
+		router.shards = append(router.shards, newSide(shard))
+	}
+	return router
+}
+
+func (r *Router) getSide(shard int, isOnShard bool) side {
+	if isOnShard {
+		return r.shards[shard]
+	}
+	return r.source
 }
 
 // RunTransaction runs body in a transaction on the write side of shardKey, and commits it unless body returns an error.
@@ -73,23 +93,23 @@ func (r *Router) RunTransaction(ctx context.Context, shardKey any, body func(pgx
 	if err != nil {
 		return err
 	}
+	return r.runOnWriteSide(ctx, keyText, func(tx pgx.Tx, _ Table) error { return body(tx) })
+}
+
+func (r *Router) runOnWriteSide(ctx context.Context, keyText string, body func(pgx.Tx, Table) error) error {
 	shard := ComputeShard(keyText, len(r.shards))
 	isOnShard := r.isOnShard[shard].Load()
 	// sideErrors are the failures that do not say which side is the write side.
 	var sideErrors []error
 	for delay := time.Duration(0); ; delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
-		side := r.source
-		if isOnShard {
-			side = r.shards[shard]
-		}
-		hasStarted, normalized := false, keyText
-		err := pgx.BeginFunc(ctx, side.Database, func(tx pgx.Tx) error {
-			if err := r.checkSide(ctx, tx, side, &normalized, isOnShard); err != nil || normalized != keyText {
+		target, hasStarted, normalized := r.getSide(shard, isOnShard), false, keyText
+		err := pgx.BeginFunc(ctx, target.Database, func(tx pgx.Tx) error {
+			if err := r.checkSide(ctx, tx, target.metadata, &normalized, isOnShard); err != nil || normalized != keyText {
 				return err
 			}
 			hasStarted = true
 			r.isOnShard[shard].Store(isOnShard)
-			return body(tx)
+			return body(tx, target.Table)
 		})
 		var code string
 		if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
@@ -99,8 +119,10 @@ func (r *Router) RunTransaction(ctx context.Context, shardKey any, body func(pgx
 		case hasStarted:
 			return err
 		case normalized != keyText:
-			return r.RunTransaction(ctx, normalized, body)
-		case code == CodeFenced, code == serializationFailure, code == undefinedSchema && !isOnShard:
+			return r.runOnWriteSide(ctx, normalized, body)
+		case code == CodeFenced, code == serializationFailure:
+		case code == undefinedSchema && !isOnShard:
+			r.isInstalled.Store(false)
 		case code == CodeWrongSide, code == undefinedSchema:
 			isOnShard = !isOnShard
 		default:
@@ -130,17 +152,14 @@ func formatShardKey(shardKey any) (string, error) {
 // checkSide routes the transaction to the key's shard, which holds off a handoff until the transaction ends.
 // The server computes the shard itself, so a wrong list of shards cannot send a read to a table that lacks the rows.
 // If the key's type has another text for the value, as for a UUID in upper case, checkSide only stores that in keyText.
-func (r *Router) checkSide(ctx context.Context, tx pgx.Tx, side Table, keyText *string, isOnShard bool) error {
-	if side.Schema == "" {
-		side.Schema = "public"
-	}
-	metadata := GetMetadataSchema(side.Schema, r.name)
-	if !isOnShard {
+func (r *Router) checkSide(ctx context.Context, tx pgx.Tx, metadata string, keyText *string, isOnShard bool) error {
+	if !isOnShard && !r.isInstalled.Load() {
 		// Before start and after abort the source has no fence, and is the write side.
 		var isInstalled bool
 		if err := tx.QueryRow(ctx, "SELECT to_regnamespace($1) IS NOT NULL", metadata).Scan(&isInstalled); err != nil || !isInstalled {
 			return err
 		}
+		r.isInstalled.Store(true)
 	}
 	query := fmt.Sprintf("SELECT key, CASE WHEN key = $1 THEN %[1]s.check_key(key) END FROM %[1]s.normalize_key($1) key", metadata)
 	return tx.QueryRow(ctx, query, *keyText).Scan(keyText, nil)

@@ -9,7 +9,7 @@ import { setTimeout } from "node:timers/promises";
 const WRONG_SIDE = "TS001";
 const FENCED = "TS002";
 const SERIALIZATION_FAILURE = "40001";
-/** A shard is not installed yet, or the source was uninstalled during the check. */
+/** A shard is not installed yet, or the source was uninstalled since the last check. */
 const UNDEFINED_SCHEMA = "3F000";
 /** Each side may fail once without saying which is the write side, as when abort drops its metadata. */
 const MAX_SIDE_ERROR_COUNT = 3;
@@ -67,6 +67,7 @@ export class Router {
     this.shards = shards;
     this.timeoutMs = timeoutMs;
     this.isOnShard = shards.map(() => false);
+    this.isInstalled = false;
   }
 
   /**
@@ -97,6 +98,7 @@ export class Router {
         const code = /** @type {{code: string}} */ (error).code;
         const isWrongSide = code === WRONG_SIDE || (code === UNDEFINED_SCHEMA && isOnShard);
         const isSideError = ![WRONG_SIDE, FENCED, SERIALIZATION_FAILURE, UNDEFINED_SCHEMA].includes(code);
+        if (code === UNDEFINED_SCHEMA) this.isInstalled = false;
         sideErrorCount += Number(isSideError);
         if (hasStarted || sideErrorCount === MAX_SIDE_ERROR_COUNT || performance.now() > deadline) throw error;
         if (isWrongSide || isSideError) isOnShard = this.isOnShard[shard] = !isOnShard;
@@ -112,10 +114,11 @@ export class Router {
    */
   async #checkSide(client, side, keyText) {
     const metadata = getMetadataSchema(side.schema ?? "public", this.tableName);
-    if (side === this.source) {
+    if (side === this.source && !this.isInstalled) {
       // Before start and after abort the source has no metadata, and is the write side.
       const { rows } = await client.query("SELECT to_regnamespace($1) IS NOT NULL AS is_installed", [metadata]);
       if (!rows[0].is_installed) return keyText;
+      this.isInstalled = true;
     }
     const check = `CASE WHEN key = $1 THEN ${metadata}.check_key(key) END`;
     return (await client.query(`SELECT key, ${check} FROM ${metadata}.normalize_key($1) key`, [keyText])).rows[0].key;

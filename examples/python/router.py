@@ -17,7 +17,7 @@ import psycopg
 WRONG_SIDE = "TS001"
 FENCED = "TS002"
 SERIALIZATION_FAILURE = "40001"
-# A shard is not installed yet, or the source was uninstalled during the check.
+# A shard is not installed yet, or the source was uninstalled since the last check.
 UNDEFINED_SCHEMA = "3F000"
 # Each side may fail once without saying which is the write side, as when abort drops its metadata.
 MAX_SIDE_ERROR_COUNT = 3
@@ -54,6 +54,7 @@ class Router:
         self._shards = shards
         self._timeout_seconds = timeout_seconds
         self._is_on_shard = [False] * len(shards)
+        self._is_installed = False
 
     def run_transaction(self, shard_key: int | str, body: Callable[[Connection], Result]) -> Result:
         """Calls `body` at most once, in a transaction on the write side of `shard_key`, and commits unless it raises.
@@ -80,6 +81,8 @@ class Router:
             except psycopg.Error as error:
                 is_wrong_side = error.sqlstate == WRONG_SIDE or (error.sqlstate == UNDEFINED_SCHEMA and is_on_shard)
                 is_side_error = error.sqlstate not in (WRONG_SIDE, FENCED, SERIALIZATION_FAILURE, UNDEFINED_SCHEMA)
+                if error.sqlstate == UNDEFINED_SCHEMA:
+                    self._is_installed = False
                 side_error_count += is_side_error
                 if has_started or side_error_count == MAX_SIDE_ERROR_COUNT or time.monotonic() > deadline:
                     raise
@@ -93,11 +96,12 @@ class Router:
         """Returns the key's own text. If that is `key_text`, no handoff of its shard overlaps the transaction."""
         metadata = get_metadata_schema(side.schema, self._table_name)
         cursor = connection.cursor(row_factory=psycopg.rows.tuple_row)
-        if side is self._source:
+        if side is self._source and not self._is_installed:
             # Before start and after abort the source has no metadata, and is the write side.
             [(is_installed,)] = cursor.execute("SELECT to_regnamespace(%s) IS NOT NULL", [metadata], prepare=False)
             if not is_installed:
                 return key_text
+            self._is_installed = True
         query = (
             f"SELECT key, CASE WHEN key = %(key)s THEN {metadata}.check_key(key) END"
             f" FROM {metadata}.normalize_key(%(key)s) key"

@@ -139,3 +139,44 @@ func TestRouterAcceptsAnySpellingOfTheKey(t *testing.T) {
 		}))
 	}
 }
+
+// transactionCounter counts the transactions that take more than one round trip.
+type transactionCounter struct {
+	*pgxpool.Pool
+	count *int
+}
+
+func (c transactionCounter) Begin(ctx context.Context) (pgx.Tx, error) {
+	*c.count++
+	return c.Pool.Begin(ctx)
+}
+
+func TestRouterRunsABatchOnceAndInOneRoundTrip(t *testing.T) {
+	s := newSplit(t, "counters", "id", "CREATE TABLE counters (id int PRIMARY KEY, value int); INSERT INTO counters VALUES (1, 0)")
+	var transactionCount, expected int
+	newTable := func(pool *pgxpool.Pool) pgroute.Table {
+		return pgroute.Table{Database: transactionCounter{pool, &transactionCount}}
+	}
+	increment := func(router *pgroute.Router) {
+		t.Helper()
+		var value int
+		err := router.RunBatch(s.ctx, 1, func(batch *pgx.Batch, _ pgroute.Table) {
+			batch.Queue("UPDATE counters SET value = value + 1")
+			batch.Queue("SELECT value FROM counters").QueryRow(func(row pgx.Row) error { return row.Scan(&value) })
+		})
+		if expected++; err != nil || value != expected {
+			t.Fatalf("the batch read value %d with error %v, expected %d", value, err, expected)
+		}
+	}
+	source, shards := newTable(s.source), []pgroute.Table{newTable(s.shards[0]), newTable(s.shards[1])}
+	router := pgroute.New(s.table, source, shards)
+	for _, step := range []func(){func() {}, func() { s.start() }, func() { s.handOff(true) }, func() { s.handOff(false) }} {
+		step()
+		increment(pgroute.New(s.table, source, shards))
+		increment(router)
+		transactionCount = 0
+		if increment(router); transactionCount > 0 {
+			t.Fatalf("a batch on a known route began %d transactions, expected none", transactionCount)
+		}
+	}
+}

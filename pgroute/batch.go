@@ -1,0 +1,98 @@
+package pgroute
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/wait"
+)
+
+const (
+	// requireUninstalled raises invalidText once the metadata schema $1 exists. Before that there is no function to call.
+	requireUninstalled = "SELECT ('the router will retry with schema ' || to_regnamespace($1))::int"
+	invalidText        = "22P02"
+
+	maxRedirectCount = 8
+	// A refusal costs the server about as much as a write, and during a handoff every waiting write retries.
+	minBatchRetryDelay = 50 * time.Millisecond
+	maxBatchRetryDelay = 200 * time.Millisecond
+)
+
+type batchSender interface {
+	SendBatch(ctx context.Context, batch *pgx.Batch) pgx.BatchResults
+}
+
+// RunBatch is RunTransaction for statements that do not depend on each other's results. It takes one round trip
+// instead of four, if the side's Database has a SendBatch method.
+//
+// queue adds the statements for a side, and their callbacks, to batch. It can be called again for another side, but the
+// statements run at most once. They must not begin or end a transaction.
+func (r *Router) RunBatch(ctx context.Context, shardKey any, queue func(batch *pgx.Batch, side Table)) error {
+	keyText, err := formatShardKey(shardKey)
+	if err != nil {
+		return err
+	}
+	if isFinal, err := r.sendToWriteSide(ctx, keyText, queue); isFinal {
+		return err
+	}
+	return r.runOnWriteSide(ctx, keyText, func(tx pgx.Tx, side Table) error {
+		batch := &pgx.Batch{}
+		queue(batch, side)
+		return tx.SendBatch(ctx, batch).Close()
+	})
+}
+
+// sendToWriteSide follows the sides' refusals. It returns false if nothing has run and it does not know how to go on:
+// a side is down, or keyText is not the key's own text and so names another shard.
+func (r *Router) sendToWriteSide(
+	ctx context.Context, keyText string, queue func(*pgx.Batch, Table),
+) (isFinal bool, err error) {
+	shard := ComputeShard(keyText, len(r.shards))
+	for delay, redirectCount := minBatchRetryDelay, 0; redirectCount < maxRedirectCount; {
+		isOnShard := r.isOnShard[shard].Load()
+		target, isInstalled := r.getSide(shard, isOnShard), isOnShard || r.isInstalled.Load()
+		sender, canSend := target.Database.(batchSender)
+		if !canSend {
+			break
+		}
+		// The check and the statements are one implicit transaction, which ends at the first error.
+		batch := &pgx.Batch{}
+		if isInstalled {
+			batch.Queue("SELECT "+target.metadata+".check_key($1)", keyText)
+		} else {
+			batch.Queue(requireUninstalled, target.metadata)
+		}
+		queue(batch, target.Table)
+		results := sender.SendBatch(ctx, batch)
+		if _, err = results.Exec(); err == nil {
+			return true, results.Close()
+		}
+		_ = results.Close() // It repeats err.
+		switch refusal, isRefused := errors.AsType[*pgconn.PgError](err); {
+		case !isRefused || refusal.SeverityUnlocalized != "ERROR":
+			// A side that does not answer uses up ctx, so the next attempt starts with the other.
+			r.isOnShard[shard].Store(!isOnShard)
+			_, isConnectError := errors.AsType[*pgconn.ConnectError](err)
+			return !isConnectError, err
+		case refusal.Code == invalidText && !isInstalled:
+			r.isInstalled.Store(true)
+			continue
+		case refusal.Code == CodeWrongSide:
+			r.isOnShard[shard].Store(!isOnShard)
+			if redirectCount++; redirectCount%2 == 1 {
+				continue
+			}
+		case refusal.Code != CodeFenced:
+			return false, err
+		}
+		if !wait.Sleep(ctx, delay) {
+			return true, errors.Join(ctx.Err(), err)
+		}
+		delay = min(2*delay, maxBatchRetryDelay)
+	}
+	return false, err
+}
