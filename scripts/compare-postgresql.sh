@@ -1,32 +1,28 @@
 #!/usr/bin/env bash
 # Splits one PostgreSQL table into 64 shards under plain SQL load, with PostgreSQL's own logical replication (native)
-# or with tablesplit. Both get the same servers, rows and load. docs/postgresql.md has the method and the results.
+# or with tablesplit. Both get the same servers, rows and load. docs/postgresql-performance.md has the method and the results.
 #
-# Usage: scripts/compare-postgresql.sh native|tablesplit
-# Needs tablesplit and PostgreSQL 18 on PATH, and about 5 GB under $TMPDIR per million rows.
+# With scans, it only times three ways to read a range of the table.
+#
+# Usage: scripts/compare-postgresql.sh native|tablesplit|scans
+# Needs tablesplit, PostgreSQL 18 and pgbouncer on PATH, and about 5 GB under $TMPDIR per million rows.
 set -euo pipefail
 
 system="${1:-}"
 row_count="${ROW_COUNT:-3000000}"
 copy_write_rate="${COPY_WRITE_RATE:-40000}"
-read -ra write_rates <<<"${WRITE_RATES:-20000 40000 80000 160000}"
+read -ra write_rates <<<"${WRITE_RATES-20000 40000 80000}"
 step_seconds="${STEP_SECONDS:-15}"
-shard_count=64
-writes_per_transaction=20
-[[ "$system" == native || "$system" == tablesplit ]] || { echo "usage: $0 native|tablesplit" >&2; exit 2; }
+# An empty cgroup, in which the source is limited to a quarter of the table's size, page cache included.
+source_cgroup="${SOURCE_CGROUP:-}"
+# HEAP_ORDER='random()' stores the rows out of key order.
+heap_order="${HEAP_ORDER:-id}"
+pooler_port="${POOLER_PORT:-15433}"
+writes_per_script=5
+[[ "$system" =~ ^(native|tablesplit|scans)$ ]] || { echo "usage: $0 native|tablesplit|scans" >&2; exit 2; }
 
-directory="$(mktemp -d)"
-load_pid=
-clean_up() {
-	[ -z "$load_pid" ] || kill "$load_pid" 2>/dev/null || true
-	tablesplit cluster down --dir "$directory" >/dev/null 2>&1 || true
-	rm -rf "$directory"
-}
-trap clean_up EXIT
-
-run_sql() { psql --no-psqlrc --quiet --tuples-only --no-align --set ON_ERROR_STOP=1 --dbname "$1" "${@:2}"; }
-get_time() { date +%s.%N; }
-calculate() { awk "BEGIN { printf \"%.$1f\", $2 }"; }
+# shellcheck source=scripts/postgresql-common.sh
+source "$(dirname "$0")/postgresql-common.sh"
 
 # run_on_shards FUNCTION calls FUNCTION SHARD URL for all shards at once.
 run_on_shards() {
@@ -38,28 +34,29 @@ run_on_shards() {
 	for pid in "${pids[@]}"; do wait "$pid"; done
 }
 
-wait_for_condition() { run_sql "$1" --command "DO \$\$ BEGIN WHILE NOT ($2) LOOP PERFORM pg_sleep(0.1); COMMIT; END LOOP; END \$\$"; }
-
 start_servers() {
-	tablesplit cluster up --dir "$directory" --store postgresql --shards "$shard_count" >/dev/null
+	start_cluster
 	if [ "$system" == native ]; then
 		# It needs two slots and two workers per shard while it copies.
 		for data_directory in "$directory"/postgresql/*/; do
 			printf '%s\n' max_{replication_slots,wal_senders,worker_processes,logical_replication_workers,active_replication_origins}" = 160" \
 				>>"$data_directory/postgresql.auto.conf"
 		done
-		tablesplit cluster down --dir "$directory" >/dev/null
-		tablesplit cluster up --dir "$directory" >/dev/null
 	fi
-	export TABLESPLIT_CONFIG="$directory/cluster.yaml" PGPASSWORD
-	PGPASSWORD="$(cat "$directory/postgresql-0.password")"
-	mapfile -t urls < <(grep -o 'postgresql://.*' "$TABLESPLIT_CONFIG")
-	source_url="${urls[0]}"
-	shard_urls=("${urls[@]:1}")
+	local source_directory="$directory/postgresql/postgresql-source" server_pid pid
+	[ -z "$source_cgroup" ] || echo "shared_buffers = 128MB" >>"$source_directory/postgresql.auto.conf"
+	tablesplit cluster down --dir "$directory" >/dev/null
+	tablesplit cluster up --dir "$directory" >/dev/null
+	server_pid="$(head -1 "$source_directory/postmaster.pid")"
+	for pid in "$server_pid" $(pgrep --parent "$server_pid"); do
+		[ -z "$source_cgroup" ] || echo "$pid" >"$source_cgroup/cgroup.procs"
+	done
+	start_pooler "$pooler_port" "$(get_port "$source_url")" 64
 }
 
 # The rows average 750 bytes, and the sizes of the 100,000 accounts fall off like 1/rank.
 load_rows() {
+	local pids=()
 	run_sql "$source_url" <<-'SQL'
 		CREATE FUNCTION make_row(id int8) RETURNS shipments LANGUAGE sql STABLE AS $$
 		  SELECT id, floor(100000 ^ ((hashint8(id) & 1048575) / 1048576.0::float8))::int8, 'created', 'carrier-' || id % 12, 'origin-' || id % 200,
@@ -67,40 +64,45 @@ load_rows() {
 		    repeat(md5(id::text), 4 + (hashint8(id) & 31))
 		$$;
 	SQL
-	run_on_shards insert_part
-	run_sql "$source_url" --command "CREATE SEQUENCE new_id START $((row_count + 1)) INCREMENT 4" --command "VACUUM ANALYZE shipments" --command CHECKPOINT
+	if [ "$heap_order" == id ]; then
+		for part in $(seq 0 7); do
+			insert_rows $((part * row_count / 8 + 1)) $(((part + 1) * row_count / 8)) &
+			pids+=($!)
+		done
+		wait "${pids[@]}"
+	else
+		insert_rows 1 "$row_count"
+	fi
+	create_indexes "$source_url"
+	run_sql "$source_url" --command "CREATE SEQUENCE new_id START $((row_count + 1))" --command "VACUUM ANALYZE shipments" --command CHECKPOINT
 	run_on_shards run_checkpoint
 }
 
 run_checkpoint() { run_sql "$2" --command CHECKPOINT; }
 
-insert_part() {
+insert_rows() {
 	run_sql "$source_url" --command "INSERT INTO shipments SELECT (make_row(id)).*
-		FROM generate_series($(($1 * row_count / shard_count + 1)), $((($1 + 1) * row_count / shard_count))) id"
+		FROM (SELECT id FROM generate_series($1, $2) id ORDER BY $heap_order) ids"
 }
 
-# Each transaction has 15 updates, 1 delete and 4 inserts. 80% of the transactions change the newest 5% of the loaded rows.
+# Each write is a transaction: 20% inserts, 75% updates and 5% deletes. 80% of the updates change the newest 5% of the rows.
 write_load_script() {
-	cat >"$directory/load.sql" <<-SQL
-		\set id CASE WHEN random(1, 100) <= 80 THEN random($((row_count * 95 / 100)), $row_count) ELSE random(2000, $row_count) END
-		\set old_id random(1, $row_count)
-		\startpipeline
-		UPDATE shipments SET status = 'in_transit', weight_grams = weight_grams + 1, updated_at = now()
-		  WHERE shipment_id = ANY(ARRAY(SELECT :id::int8 - 101 * n FROM generate_series(0, 14) n));
-		DELETE FROM shipments WHERE shipment_id = :old_id;
-		INSERT INTO shipments SELECT (make_row(first + n)).* FROM nextval('new_id') first, generate_series(0, 3) n;
-		\endpipeline
-	SQL
+	local update="\\set id random(CASE WHEN random(1, 5) > 1 THEN $((row_count * 95 / 100)) ELSE 1 END, $row_count)
+		UPDATE shipments SET status = 'in_transit', updated_at = now() WHERE shipment_id = :id;"
+	printf '%s\n' "$update" "$update" "$update" '\if random(1, 4) > 1' "$update" '\else' "\\set id random(1, $row_count)" \
+		'DELETE FROM shipments WHERE shipment_id = :id;' '\endif' '\set account random_zipfian(1, 100000, 1.001)' \
+		"INSERT INTO shipments VALUES (nextval('new_id'), :account, 'created', 'carrier-1', 'origin', 'destination',
+		'RV' || lastval(), 'pallet of mixed freight', 1, now(), now(), '$(printf '%0608d' 0)');" >"$directory/load.sql"
 }
 
 # start_load RATE SECONDS
 start_load() {
-	pgbench --no-vacuum --protocol prepared --client 32 --jobs 4 --max-tries 5 --latency-limit 1000 --file "$directory/load.sql" \
-		--rate $(($1 / writes_per_transaction)) --time "$2" "$source_url" >"$directory/load.log" 2>&1 &
-	load_pid=$!
+	pgbench --no-vacuum --protocol extended --client 300 --jobs 4 --latency-limit 1000 --file "$directory/load.sql" \
+		--rate $(($1 / writes_per_script)) --time "$2" "$(replace_port "$source_url" "$pooler_port")" >"$directory/load.log" 2>&1 &
+	load_pid=$! background_pids+=($!)
 }
 
-count_writes() { run_sql "$source_url" --command "SELECT (last_value - $row_count) / 4 * $writes_per_transaction FROM new_id"; }
+count_writes() { run_sql "$source_url" --command "SELECT (last_value - $row_count) * $writes_per_script FROM new_id"; }
 
 prepare_native_shard() {
 	run_sql "$source_url" --command "CREATE PUBLICATION shard_$1 FOR TABLE shipments WHERE (hashint8(account_id) & $((shard_count - 1)) = $1)"
@@ -111,6 +113,7 @@ copy_native_shard() {
 	run_sql "$2" --command "SET client_min_messages = warning" \
 		--command "CREATE SUBSCRIPTION shard_$1 CONNECTION '$source_url&password=$PGPASSWORD' PUBLICATION shard_$1 WITH (binary = true)"
 	wait_for_condition "$2" "SELECT bool_and(srsubstate IN ('s', 'r')) FROM pg_subscription_rel"
+	create_indexes "$2"
 }
 
 # A probe is one transaction with rows for every shard. The lag is the time until the last shard shows it.
@@ -141,14 +144,14 @@ measure_step() {
 stop_load() {
 	kill "$load_pid" 2>/dev/null || true
 	wait "$load_pid" || true
-	load_pid=
+	unset 'background_pids[-1]'
 }
 
 digest_query="SELECT count(*), coalesce(sum(hashtext(s::text)), 0) FROM shipments s"
 print_digest() { run_sql "$2" --command "$digest_query"; }
 
 compare_rows() {
-	probe_number=$((probe_number + 1))
+	probe_number=$((${probe_number:-0} + 1))
 	run_sql "$source_url" --command "INSERT INTO shipments (shipment_id, account_id) SELECT -$probe_number, generate_series(1, 2000)"
 	run_on_shards wait_for_probe
 	local expected actual
@@ -158,11 +161,40 @@ compare_rows() {
 	echo "$system: the shards have the same ${expected%|*} rows as the source"
 }
 
+limit_source_memory() {
+	local limit_file="$source_cgroup/memory.max"
+	[ -f "$limit_file" ] || limit_file="$source_cgroup/memory.limit_in_bytes"
+	run_sql "$source_url" --command "SELECT pg_total_relation_size('shipments') / 4" >"$limit_file"
+}
+
+# time_scan NAME SETTINGS CLAUSES
+time_scan() {
+	local start count
+	start="$(get_time)"
+	count="$(run_sql "$source_url" --command "SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; $2" \
+		--command "COPY (SELECT * FROM shipments WHERE $3) TO STDOUT" | wc -l)"
+	echo "$1: $(calculate 0 "$count / ($(get_time) - $start)") rows/s"
+}
+
+compare_scans() {
+	local rows=$((row_count / 32)) blocks keys
+	blocks="$(run_sql "$source_url" --command "SELECT pg_relation_size('shipments') / 8192 / 32")"
+	for part in 1 11 21; do
+		keys="shipment_id BETWEEN $((part * rows)) AND $((part * rows + rows)) ORDER BY shipment_id, account_id"
+		time_scan "index order" "SET enable_bitmapscan = off" "$keys"
+		keys="shipment_id BETWEEN $((part * rows + rows)) AND $((part * rows + 2 * rows)) ORDER BY shipment_id, account_id"
+		time_scan "bitmap and sort" "SET enable_indexscan = off; SET work_mem = '128MB'" "$keys"
+		time_scan "physical order" "" "ctid BETWEEN '($(((part + 4) * blocks)),0)' AND '($(((part + 5) * blocks)),0)'"
+	done
+}
+
 start_servers
 load_rows
+[ -z "$source_cgroup" ] || limit_source_memory
+[ "$system" != scans ] || { compare_scans; exit; }
 write_load_script
 if [ "$system" == native ]; then
-	pg_dump --schema-only --table shipments "$source_url" >"$directory/table.sql"
+	pg_dump --schema-only --table shipments "$source_url" | grep -v '^CREATE INDEX' >"$directory/table.sql"
 	run_on_shards prepare_native_shard
 fi
 
@@ -180,8 +212,8 @@ echo "$system: copied $row_count rows in $seconds s, $(calculate 0 "$row_count /
 	"with $(calculate 0 "($(count_writes) - $first_count) / $seconds") of $copy_write_rate writes/s served"
 if [ "$system" == tablesplit ]; then
 	start="$(get_time)"
-	tablesplit verify >/dev/null 2>&1
-	echo "$system: verified in $(calculate 2 "$(get_time) - $start") s"
+	tablesplit wait --until ready >/dev/null 2>&1
+	echo "$system: verified $(calculate 2 "$(get_time) - $start") s later"
 fi
 stop_load
 

@@ -10,7 +10,8 @@ source "$(dirname "$0")/postgresql-common.sh"
 
 phases=" ${*:-streaming fenced shard} "
 run_count="${RUN_COUNT:-3}"
-run_seconds="${RUN_SECONDS:-8}"
+slice_count="${SLICE_COUNT:-3}"
+slice_seconds="${SLICE_SECONDS:-2}"
 # The measured server has these cores to itself.
 server_cores="${SERVER_CORES:-2}"
 shards_per_server="${SHARDS_PER_SERVER:-8}"
@@ -23,8 +24,6 @@ toast_rate="${TOAST_RATE:-0}"
 rows_per_account=2000
 taskset --cpu-list --pid "$server_cores-$(($(nproc) - 1))" $$ >/dev/null
 
-get_port() { sed -E 's|.*:([0-9]+)/.*|\1|' <<<"$1"; }
-replace_port() { sed -E "s|:[0-9]+/|:$2/|" <<<"$1"; }
 shard_expression="('x' || left(encode(sha256(account::text::bytea), 'hex'), 8))::bit(32)::int8 % $shard_count"
 
 # The accounts cover all shards but one, whose cutover leaves the source fenced and with the whole load.
@@ -65,18 +64,6 @@ write_load_script() {
 			echo "$statement"
 		fi
 	done >"$1"
-}
-
-# start_pooler PORT SERVER_PORT POOL_SIZE starts two processes that share the port.
-start_pooler() {
-	echo "\"tablesplit\" \"$PGPASSWORD\"" >"$clone_directory/users.txt"
-	printf '%s\n' '[databases]' "* = host=127.0.0.1 port=$2" '[pgbouncer]' 'listen_addr = 127.0.0.1' "listen_port = $1" \
-		'so_reuseport = 1' 'unix_socket_dir =' 'auth_type = md5' "auth_file = $clone_directory/users.txt" \
-		'pool_mode = transaction' "default_pool_size = $((($3 + 1) / 2))" 'max_client_conn = 400' >"$clone_directory/$1.ini"
-	for _ in 1 2; do
-		"${as_server_user[@]}" pgbouncer --quiet "$clone_directory/$1.ini" &
-		background_pids+=($!)
-	done
 }
 
 # start_clone starts a copy of the server of server_urls, and removes tablesplit from it.
@@ -126,9 +113,19 @@ run_load() {
 		END { printf "%.0f %.0f\n", rate * share, bytes / count }' "$clone_directory"/load-*.log
 }
 
+# read_cpu_times URL prints the CPU nanoseconds of the server's WAL senders, tablesplit's other sessions, and the rest.
+read_cpu_times() {
+	run_sql "$1" --field-separator ' ' --command "SELECT sum(time) FILTER (WHERE is_sender),
+		sum(time) FILTER (WHERE is_own AND NOT is_sender), sum(time) FILTER (WHERE NOT is_own)
+		FROM pg_stat_activity, LATERAL (SELECT backend_type = 'walsender', application_name LIKE 'tablesplit_%',
+			split_part(pg_read_file('/proc/' || pid || '/schedstat', true), ' ', 1)::int8) process(is_sender, is_own, time)"
+}
+
+compute_means() { awk '{ rate += $1; bytes += $2 } END { printf "%.0f %.0f\n", rate / NR, bytes / NR }' "$1"; }
+
 # measure_server NAME compares the server of server_urls with its clone. account_expressions has one entry per URL.
 measure_server() {
-	local port result plain_rate plain_bytes rate bytes load_end index
+	local port first_times plain_rate plain_bytes rate bytes load_end index
 	port="$(get_port "${server_urls[0]}")"
 	for index in "${!server_urls[@]}"; do
 		write_load_script "$directory/load-$index-0.sql" "${account_expressions[index]}" 0
@@ -144,15 +141,23 @@ measure_server() {
 	pin_server "${server_urls[0]}" "0-$((server_cores - 1))"
 	pin_server "$(replace_port "${server_urls[0]}" "$clone_port")" "0-$((server_cores - 1))"
 	for run in $(seq 0 "$run_count"); do
-		result="$(run_load "$clone_port" $((clone_port + 1)) 0 $((run ? run_seconds : 2)))"
-		read -r plain_rate plain_bytes <<<"$result"
-		result="$(run_load "$port" $((clone_port + 2)) "$is_routed" $((run ? run_seconds : 2)))"
-		read -r rate bytes <<<"$result"
+		# A machine's speed drifts within seconds, so each run alternates too. Run 0 is the warm-up.
+		((run != 1)) || first_times="$(read_cpu_times "${server_urls[0]}")"
+		rm -f "$directory"/{plain,split}.txt
+		for _ in $(seq $((run ? slice_count : 1))); do
+			run_load "$clone_port" $((clone_port + 1)) 0 "$slice_seconds" >>"$directory/plain.txt"
+			run_load "$port" $((clone_port + 2)) "$is_routed" "$slice_seconds" >>"$directory/split.txt"
+		done
+		read -r plain_rate plain_bytes < <(compute_means "$directory/plain.txt")
+		read -r rate bytes < <(compute_means "$directory/split.txt")
 		load_end="$(get_time)"
 		tablesplit wait --until caught-up >/dev/null 2>&1
 		((run == 0)) || echo "$1: $rate of $plain_rate transactions/s ($(calculate 2 "$rate / $plain_rate")), $bytes of" \
 			"$plain_bytes WAL bytes ($(calculate 2 "$bytes / $plain_bytes")), caught up in $(calculate 1 "$(get_time) - $load_end") s"
 	done
+	((is_prepared)) || echo "$first_times $(read_cpu_times "${server_urls[0]}")" | awk -v name="$1" '{
+		printf "%s: WAL senders add %.1f%% to the CPU time of the application, and other sessions %.1f%%\n",
+			name, 100 * ($4 - $1) / ($6 - $3), 100 * ($5 - $2) / ($6 - $3) }'
 	pin_server "${server_urls[0]}" "$(taskset --cpu-list --pid $$ | sed 's/.* //')"
 	stop_background_processes
 	tablesplit verify >"$directory/verify.log" 2>&1 || { cat "$directory/verify.log" >&2; exit 1; }

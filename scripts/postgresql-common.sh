@@ -47,3 +47,18 @@ create_indexes() {
 	run_sql "$1" --command "CREATE INDEX ON shipments (account_id, created_at);
 		CREATE INDEX ON shipments (tracking_number); CREATE INDEX ON shipments (status, updated_at)"
 }
+
+get_port() { sed -E 's|.*:([0-9]+)/.*|\1|' <<<"$1"; }
+replace_port() { sed -E "s|:[0-9]+/|:$2/|" <<<"$1"; }
+
+# start_pooler PORT SERVER_PORT POOL_SIZE starts two processes that share the port.
+start_pooler() {
+	echo "\"tablesplit\" \"$PGPASSWORD\"" >"$directory/users.txt"
+	printf '%s\n' '[databases]' "* = host=127.0.0.1 port=$2" '[pgbouncer]' 'listen_addr = 127.0.0.1' "listen_port = $1" \
+		'so_reuseport = 1' 'unix_socket_dir =' 'auth_type = md5' "auth_file = $directory/users.txt" \
+		'pool_mode = transaction' "default_pool_size = $((($3 + 1) / 2))" 'max_client_conn = 400' >"$directory/$1.ini"
+	for _ in 1 2; do
+		"${as_server_user[@]}" pgbouncer --quiet "$directory/$1.ini" &
+		background_pids+=($!)
+	done
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -19,13 +20,15 @@ const (
 	defaultSQLConnections = 100
 	// A shard gets this multiple of its even share of the connections, which suffices for the hottest one.
 	hotShardFactor, minShardConnections = 8, 4
+	// writesPerPooler leaves PgBouncer, which has one thread, mostly idle.
+	writesPerPooler = 6000
 )
 
 // clients is one machine's Generator, with the poolers that were started for it.
 type clients struct {
 	*workload.Generator
 	// poolers has an entry per server port.
-	poolers map[uint16]*localcluster.Pooler
+	poolers map[uint16][]*localcluster.Pooler
 }
 
 func connectClients(
@@ -39,7 +42,7 @@ func connectClients(
 	if err != nil {
 		return nil, err
 	}
-	c := &clients{poolers: map[uint16]*localcluster.Pooler{}}
+	c := &clients{poolers: map[uint16][]*localcluster.Pooler{}}
 	endpoints := workload.Endpoints{
 		Client:       client.Options{Addresses: listServingAddresses(cluster.Nodes), Token: token, TLS: tlsConfig},
 		IsPostgreSQL: cluster.PostgreSQL != nil,
@@ -99,8 +102,18 @@ func (c *clients) listSQLTables(
 			pool.MaxConns = int32(computePoolSize(spec.Clients, shareCount))
 		}
 		if rules.Pooler {
-			if server.Port, err = c.ensurePooler(ctx, server, serverPoolSize); err != nil {
+			poolerCount := 1 + int(spec.WritesPerSecond)/writesPerPooler
+			if index > 0 {
+				poolerCount = 1 + poolerCount/len(databases.LocalServers)
+			}
+			poolers, err := c.ensurePoolers(ctx, server, poolerCount, (serverPoolSize+poolerCount-1)/poolerCount)
+			if err != nil {
 				return nil, err
+			}
+			var connectionCount atomic.Uint32
+			pool.BeforeConnect = func(_ context.Context, connection *pgx.ConnConfig) error {
+				connection.Port = poolers[int(connectionCount.Add(1))%len(poolers)].Port
+				return nil
 			}
 		}
 		for _, fallback := range server.Fallbacks {
@@ -116,24 +129,28 @@ func computePoolSize(totalCount, shareCount int) int {
 	return min(totalCount, max(minShardConnections, hotShardFactor*totalCount/shareCount))
 }
 
-func (c *clients) ensurePooler(ctx context.Context, server *pgx.ConnConfig, poolSize int) (port uint16, err error) {
-	if c.poolers[server.Port] == nil {
+func (c *clients) ensurePoolers(
+	ctx context.Context, server *pgx.ConnConfig, poolerCount, poolSize int,
+) ([]*localcluster.Pooler, error) {
+	for len(c.poolers[server.Port]) < poolerCount {
 		pooler, err := localcluster.StartPooler(ctx, localcluster.PoolerOptions{
 			ServerPort: server.Port, User: server.User, Password: server.Password, PoolSize: poolSize,
 		})
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		c.poolers[server.Port] = pooler
+		c.poolers[server.Port] = append(c.poolers[server.Port], pooler)
 	}
-	return c.poolers[server.Port].Port, nil
+	return c.poolers[server.Port], nil
 }
 
 func (c *clients) close() {
 	if c.Generator != nil {
 		c.Close()
 	}
-	for _, pooler := range c.poolers {
-		pooler.Stop()
+	for _, poolers := range c.poolers {
+		for _, pooler := range poolers {
+			pooler.Stop()
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,11 +27,16 @@ type sqlDriver struct {
 	routers []*sqlRouter
 	// writeCount is the number of statements that have changed a row.
 	writeCount atomic.Uint64
+	// keyLocks stand in for the row's lock if the reply follows the commit, as that of a batch does.
+	keyLocks [1 << 18]sync.Mutex
 }
 
 func connectSQLDriver(ctx context.Context, spec *Spec, clientCount int, tables []SQLTable) (*sqlDriver, error) {
 	if len(tables) == 0 {
 		return nil, errors.New("sql_clients needs a cluster on PostgreSQL: pass --store postgresql")
+	}
+	if spec.SQLClients.Batches && (len(spec.Faults) > 0 || spec.RandomFaults != nil) {
+		return nil, errors.New("sql_clients.batches cannot order a write with an unknown outcome: omit it or the faults")
 	}
 	driver := &sqlDriver{spec: spec, schema: schema.Default()}
 	tableName := driver.schema.Definition().Table
@@ -95,11 +101,22 @@ func (d *sqlDriver) getSourceTable() pgx.Identifier {
 	return pgx.Identifier{d.sides[0].schema, d.schema.Definition().Table}
 }
 
+// requireEmptyTable also gives an empty table its secondary indexes.
 func (d *sqlDriver) requireEmptyTable(ctx context.Context) error {
 	var hasRows bool
 	err := d.sides[0].pool.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+d.getSourceTable().Sanitize()+")").Scan(&hasRows)
 	if hasRows {
 		return errTableNotEmpty
+	}
+	for _, columns := range d.spec.SQLClients.Indexes {
+		var names []string
+		for _, column := range columns {
+			names = append(names, pgx.Identifier{column}.Sanitize())
+		}
+		if err == nil {
+			statement := fmt.Sprintf("CREATE INDEX ON %s (%s)", d.getSourceTable().Sanitize(), strings.Join(names, ", "))
+			_, err = d.sides[0].pool.Exec(ctx, statement)
+		}
 	}
 	return err
 }
@@ -130,13 +147,19 @@ func (d *sqlDriver) sendWrite(ctx context.Context, codec *rowCodec, write *histo
 	defer cancel()
 	arguments := d.listArguments(codec, write.Kind, write.Key, write.Value.Last)
 	account, attempt := codec.keys.GetAccountID(write.Key), d.drawFirstAttempt(write.Value.Last)
-	isUnknown, err := d.routers[write.Client].runTransaction(ctx, account, attempt, func(side *sqlSide, tx pgx.Tx) error {
-		tag, err := tx.Exec(ctx, side.statements[write.Kind], arguments...)
-		if write.Copy, write.Version = side.copy, 0; err == nil && tag.RowsAffected() > 0 {
+	if d.spec.SQLClients.Batches {
+		lock := &d.keyLocks[int(write.Key)%len(d.keyLocks)]
+		lock.Lock()
+		defer lock.Unlock()
+	}
+	statement := sqlStatement{write.Kind, account, arguments, func(side *sqlSide, rows pgx.Rows) error {
+		rows.Close()
+		if write.Copy, write.Version = side.copy, 0; rows.Err() == nil && rows.CommandTag().RowsAffected() > 0 {
 			write.Version = history.PreloadedVersion + history.Version(d.writeCount.Add(1))
 		}
-		return err
-	})
+		return rows.Err()
+	}}
+	isUnknown, err := d.runStatement(ctx, d.routers[write.Client], attempt, statement)
 	switch hasChangedRow := write.Version != 0; {
 	case isUnknown && hasChangedRow:
 		return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
@@ -154,14 +177,12 @@ func (d *sqlDriver) readRow(ctx context.Context, codec *rowCodec, read *history.
 	ctx, cancel := context.WithTimeout(ctx, d.spec.ClientTimeout+minTransactionTime)
 	defer cancel()
 	var values [][]any
-	account := codec.keys.GetAccountID(read.Key)
-	_, err := d.routers[read.Client].runTransaction(ctx, account, noDirectAttempt, func(side *sqlSide, tx pgx.Tx) error {
-		rows, err := tx.Query(ctx, side.statements[history.Read], d.listArguments(codec, history.Read, read.Key, 0)...)
-		if err == nil {
-			values, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) ([]any, error) { return row.Values() })
-		}
+	account, arguments := codec.keys.GetAccountID(read.Key), d.listArguments(codec, history.Read, read.Key, 0)
+	statement := sqlStatement{history.Read, account, arguments, func(_ *sqlSide, rows pgx.Rows) (err error) {
+		values, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) ([]any, error) { return row.Values() })
 		return err
-	})
+	}}
+	_, err := d.runStatement(ctx, d.routers[read.Client], noDirectAttempt, statement)
 	if err != nil {
 		return client.EncodedRow{}, err
 	} else if len(values) == 0 {

@@ -22,7 +22,7 @@ const (
 	fenceRetryDelay = 10 * time.Millisecond
 	// minTransactionTime is left to a transaction that gets its connection just before its timeout. An interrupted one
 	// costs the connection, so without this a backlog would use all its time to reconnect, and never clear.
-	minTransactionTime = time.Second
+	minTransactionTime = 10 * time.Second
 )
 
 // SQLClients replaces the row API with plain SQL for the preload, the writes and the reads of the write side.
@@ -37,6 +37,10 @@ type SQLClients struct {
 	DirectShare float64 `yaml:"direct_share"`
 	// StaleShare is the fraction of the writes that first go to the other side in that way, as on an outdated route.
 	StaleShare float64 `yaml:"stale_share"`
+	// Batches sends each transaction in one round trip, with pgroute's RunBatch.
+	Batches bool `yaml:"batches"`
+	// Indexes has the columns of each secondary index that the table gets before the preload.
+	Indexes [][]string `yaml:"indexes"`
 }
 
 // SQLTable is how SQL clients reach the table on one side.
@@ -62,10 +66,7 @@ func (s *sqlSide) Begin(ctx context.Context) (pgx.Tx, error) {
 	if begun, isAwaited := ctx.Value(begunSideKey{}).(**sqlSide); isAwaited {
 		*begun = s
 	}
-	deadline, _ := ctx.Deadline()
-	acquireContext, cancel := context.WithDeadline(ctx, deadline.Add(-minTransactionTime))
-	defer cancel()
-	connection, err := s.pool.Acquire(acquireContext)
+	connection, err := s.acquireConnection(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -75,6 +76,13 @@ func (s *sqlSide) Begin(ctx context.Context) (pgx.Tx, error) {
 		return nil, err
 	}
 	return pooledTransaction{tx, connection}, nil
+}
+
+func (s *sqlSide) acquireConnection(ctx context.Context) (*pgxpool.Conn, error) {
+	deadline, _ := ctx.Deadline()
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(-minTransactionTime))
+	defer cancel()
+	return s.pool.Acquire(ctx)
 }
 
 // pooledTransaction releases its connection when it ends.
