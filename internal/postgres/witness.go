@@ -3,10 +3,9 @@ package postgres
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/wait"
+	"github.com/tablesplit/tablesplit/internal/failure"
 )
 
 // EpochRecord durably keeps, outside PostgreSQL, the highest epoch that each shard may have reached.
@@ -19,45 +18,51 @@ type EpochRecord interface {
 
 // witness confirms a restarted owner whose peer is down (R18). Each handoff raises the record before its fence, so an
 // owner whose epoch is the recorded one has lost no Release.
-type witness struct {
-	store  *Store
-	record EpochRecord
-}
+type witness struct{ record EpochRecord }
 
 // SetEpochRecord gives the total table s, and the shards that were opened with it, a witness. Call it before any other
 // method.
 func (s *Store) SetEpochRecord(record EpochRecord) {
-	s.witness = witness{s, record}
+	s.witness = witness{record}
 	for _, shard := range s.shards {
 		s.getPeer(shard).witness = s.witness
 	}
 }
 
-// recordHandoffs raises the record to the epochs that follow owners.
-//
-// A rollback must work without the record. It then goes ahead, and the record is raised as soon as it answers.
+// recordHandoffs raises the record to the epochs that follow owners. No handoff may go ahead without that: the old
+// owner, restored while the new one is down, would find its own epoch in the record and reopen.
 func (w witness) recordHandoffs(ctx context.Context, owners []change.Ownership) error {
+	if w.record == nil {
+		return nil
+	}
 	epochs := map[int]uint32{}
 	for _, owner := range owners {
 		epochs[owner.Shard] = owner.Epoch + 1
 	}
 	err := w.raiseEpochs(ctx, epochs)
+	var recorded map[int]uint32
 	if err == nil {
-		return nil
+		// A process that has yet to learn of cluster version 2 raises nothing, although another may have.
+		recorded, err = w.readEpochs(ctx)
 	}
-	if slices.ContainsFunc(owners, isOwnedByTotal) {
-		return fmt.Errorf("record the cutover in the controller: %w", err)
-	}
-	s := w.store
-	s.workers.Go(func() {
-		for w.raiseEpochs(s.lifetime, epochs) != nil && wait.Sleep(s.lifetime, confirmRetryInterval) {
+	for shard, epoch := range recorded {
+		if epoch < epochs[shard] {
+			err = failure.New(failure.Unavailable, "shard %d has epoch %d, expected %d", shard, epoch, epochs[shard])
 		}
-	})
+	}
+	if err != nil {
+		return fmt.Errorf("record the handoff in the controller: %w", err)
+	}
 	return nil
 }
 
-func isOwnedByTotal(owner change.Ownership) bool {
-	return change.OwnerLog(owner.Shard, owner.Epoch) == change.TotalLog
+func (w witness) readEpochs(ctx context.Context) (map[int]uint32, error) {
+	if w.record == nil {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	return w.record.ReadEpochs(ctx)
 }
 
 // recordOwners adds the epochs that no handoff has recorded. histories has the confirmed shards of each of stores.
@@ -89,11 +94,6 @@ func (w witness) confirmsOwner(ctx context.Context, log change.LogID, own *shard
 	if change.OwnerLog(own.Shard, own.Epoch) != log || own.Fence != 0 {
 		return false
 	}
-	var epochs map[int]uint32
-	if w.record != nil {
-		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-		defer cancel()
-		epochs, _ = w.record.ReadEpochs(ctx) // After an error every epoch is unknown.
-	}
+	epochs, _ := w.readEpochs(ctx) // After an error every epoch is unknown.
 	return epochs[own.Shard] == own.Epoch || !own.hasFence && epochs[own.Shard] < own.Epoch
 }

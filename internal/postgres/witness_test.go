@@ -11,6 +11,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/handoff"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
@@ -91,11 +92,14 @@ func TestOwnerThatLostARollbackStaysClosedWhileTheOtherServerIsDown(t *testing.T
 	s.handOff(true)
 	s.createStandby(s.shardServer)
 	record.isDown.Store(true)
+	if _, err := handoff.Run(s.ctx, s.topology, handoff.Request{}); err == nil {
+		t.Fatal("the rollback succeeded without the record, expected an error")
+	}
+	s.exec(s.shards[0], buildUpdate(0, "still the write side"))
+	record.isDown.Store(false)
 	s.handOff(false)
 	s.exec(s.source, buildUpdate(0, "after rollback"))
 	requireNoError(t, s.sourceServer.stop(syscall.SIGQUIT))
-	record.isDown.Store(false)
-	s.waitForEpochs(record, map[int]uint32{0: 3, 1: 3})
 
 	s.failOver(s.shardServer)
 	readCount := record.readCount.Load()
