@@ -32,6 +32,20 @@ type Sink interface {
 	ListReplicas() []Replica
 }
 
+// PolledSink is a Sink for which the end of its own log is costly to find.
+type PolledSink interface {
+	// PollState is GetState with a Head that may be old, and with any fence that has expired but is not yet aborted.
+	PollState(ctx context.Context) (*State, error)
+}
+
+// PollState returns the state of sink to a caller that asks often, and needs only its cursors, epochs and ranges.
+func PollState(ctx context.Context, sink Sink) (*State, error) {
+	if polled, isPolled := sink.(PolledSink); isPolled {
+		return polled.PollState(ctx)
+	}
+	return sink.GetState(ctx)
+}
+
 // ChunkWriter builds one chunk for one sink. It is not safe for concurrent use.
 type ChunkWriter interface {
 	// Add appends a live row, in key order. It does not retain the row.
@@ -122,6 +136,8 @@ type Statistics struct {
 	// HeldRowCount is the number of rows that a ConstrainedSink holds back, and HeldRows its ListHeldRows.
 	HeldRowCount int64     `json:"held_row_count,omitempty"`
 	HeldRows     []HeldRow `json:"held_rows,omitempty"`
+	// Problem completes a sentence about the store, if it works but needs the operator.
+	Problem string `json:"problem,omitempty"`
 	// LogStart is the position after which the log has every record.
 	LogStart     uint64        `json:"log_start"`
 	LogBytes     int64         `json:"log_bytes"`

@@ -31,7 +31,9 @@ func RunResolver(ctx context.Context, topology *change.Topology) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for wait.Sleep(ctx, resolverInterval) {
-		totalState, err := readState(ctx, topology, change.TotalLog)
+		pollContext, cancel := context.WithTimeout(ctx, callTimeout)
+		totalState, err := change.PollState(pollContext, topology.Total)
+		cancel()
 		if err != nil {
 			continue
 		}

@@ -6,6 +6,9 @@ ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS has_fence boolean NOT NULL DEF
 -- The result of describe_publication() that the stream expects.
 ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS publication text;
 
+-- The server counts the streams' rows together with the application's writes.
+ALTER TABLE {meta}.state ADD COLUMN IF NOT EXISTS replicated_row_count int8 NOT NULL DEFAULT 0;
+
 -- What the reader knows and SQL cannot compute. See head.go.
 CREATE TABLE IF NOT EXISTS {meta}.log_progress (
   -- Identifies the slot and the jumps, which determine every record's position. NULL while the slot is being created.

@@ -93,7 +93,7 @@ func TestPlainSQLDoesNoExtraWorkBeforeTheFirstHandoff(t *testing.T) {
 	)
 	requireNoError(t, tx.Commit(s.ctx))
 	s.assertConverged()
-	s.assertQuery(s.source, "SELECT count(*) FROM pg_trigger", "0")
+	s.assertQuery(s.source, "SELECT count(*) FROM pg_trigger WHERE tgrelid = 'parcels'::regclass", "0")
 	s.assertQuery(s.source, identityQuery, "d")
 }
 

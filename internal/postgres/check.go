@@ -149,14 +149,10 @@ func (c *storeCheck) checkMapping(table *pgtable.Table) {
 		c.addBlocking(fmt.Sprintf("shard key %q may be NULL", shardKey),
 			"ALTER TABLE "+name+" ALTER "+pgtable.Quote(shardKey)+" SET NOT NULL")
 	}
-	if !mapping.HasRangeIndex() && !table.FindColumn(table.PrimaryKey[0]).IsEnum {
-		problem := Problem{Fix: "for a large table, put another column first in the primary key",
-			Message: "the primary key's type or collation does not sort by bytes, so the copy and verify can read " +
-				"the whole table for each range, which is slow above a few gigabytes"}
-		if mapping.CanAddScanIndex() {
-			problem.Fix = "CREATE INDEX CONCURRENTLY ON " + name + " (" + mapping.BuildScanOrder() + ")"
-		}
-		c.problems = append(c.problems, problem)
+	if !mapping.HasRangeIndex() && !mapping.HasOrderedPrimaryKey() && !mapping.CanAddScanIndex() {
+		c.problems = append(c.problems, Problem{Fix: "for a large table, put another column first in the primary key",
+			Message: "the primary key's type does not sort by bytes, so verify can read every shard " +
+				"in full for each range, which is slow above a few gigabytes"})
 	}
 	c.problems = append(c.problems, checkBinaryColumns(mapping)...)
 }

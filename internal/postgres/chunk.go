@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -71,14 +72,18 @@ func (w *chunkWriter) Close() {
 }
 
 func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
-	s := w.store
+	s, byteCount := w.store, 0
 	for _, row := range w.rows {
+		byteCount += len(row.Key) + len(row.Value)
 		hasSnapshot := slices.ContainsFunc(chunk.Snapshots, func(snapshot change.Snapshot) bool { return snapshot.Shard == row.Shard })
 		if !hasSnapshot || !chunk.Range.Contains(row.Key) {
 			return failure.New(failure.Invalid, "row %s of shard %d is outside the chunk", s.options.Schema.FormatKey(row.Key), row.Shard)
 		}
 	}
 	if err := s.waitUntilPassed(ctx, change.ListTargets(chunk.Snapshots)); err != nil {
+		return err
+	}
+	if err := admitBytes(ctx, s, nil, byteCount); err != nil {
 		return err
 	}
 	return s.retryAfterLoadEnd(ctx, func() error {
@@ -89,7 +94,11 @@ func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		return updateRows(ctx, s, s.shards, func(writer *rowWriter) error { return w.write(ctx, writer, chunk) })
+		err := updateRows(ctx, s, s.shards, func(writer *rowWriter) error { return w.write(ctx, writer, chunk) })
+		if errors.Is(err, errLoadNotEnded) && s.hasLog() && s.options.Source != nil {
+			endOtherLoads(s, chunk.Range)
+		}
+		return err
 	})
 }
 

@@ -24,6 +24,8 @@ type decoder struct {
 	feedback    *slotFeedback
 	partitions  partitionChecker
 	provisional *provisionalQueue
+	keys        *keyRecorder
+	lookups     *lookupBudget
 
 	// epochs has each shard's epoch at the last marker, indexed by shard.
 	epochs []uint32
@@ -81,6 +83,9 @@ func (d *decoder) decodeMessage(ctx context.Context, kind byte, content []byte) 
 		err = d.decodeMarker(ctx, content)
 	} else if kind == messageProbe && len(content) == 8 {
 		d.probe = max(d.probe, binary.BigEndian.Uint64(content))
+	}
+	if err == nil && kind != messageReplicated && kind != messageRequests {
+		err = d.keys.flushKeys(ctx)
 	}
 	// A probe before the first marker is answered at that marker.
 	if err == nil && d.pages.position != 0 {
@@ -153,6 +158,7 @@ func (d *decoder) addPlainChanges(ctx context.Context, changes []pgtable.Change)
 		if change.OwnerLog(record.Shard, record.Version.Epoch) != d.store.options.Log || record.Version.Epoch == 0 {
 			return d.haltUntilResumed("has a change that bypassed the fence triggers", "it enables them again")
 		}
+		d.keys.addChange(plain)
 		if err := d.setRow(ctx, &record, plain, plainStride); err != nil {
 			return err
 		}
@@ -171,8 +177,14 @@ func (d *decoder) setRow(ctx context.Context, record *change.Record, row pgtable
 			return nil
 		}
 		stored, isSuperseded, err := toastReader{d.store, d.bound}.findUpdatedRow(ctx, row, d.transactionID)
-		if isSuperseded || err != nil {
+		if err != nil {
 			return err
+		}
+		d.lookups.addLookup(isSuperseded, stored.writerID == d.transactionID)
+		if isSuperseded && stored.epoch != d.epochs[record.Shard] {
+			return d.dropSlot(ctx, "an update without its TOAST values, of a row that has since had another write side")
+		} else if isSuperseded {
+			return nil
 		}
 		row.Value = stored.value
 		if stored.writerID != d.transactionID {

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -173,6 +174,14 @@ func readGeneratedHashes(ctx context.Context, v *view, comparison *change.Compar
 	}
 	if len(names) == 0 {
 		return nil, nil
+	}
+	if v.usesKeyDirectory && len(comparison.Keys) == 0 {
+		hashes := map[string]uint64{}
+		return hashes, v.store.keys.visitKeys(ctx, v, comparison.Range, func(keys [][]byte) error {
+			page, err := readGeneratedHashes(ctx, v, &change.Comparison{Keys: keys})
+			maps.Copy(hashes, page)
+			return err
+		})
 	}
 	query := fmt.Sprintf(`SELECT %s, substr(sha256(convert_to(ROW(%s)::text, 'UTF8')), 1, 8) FROM %s stored WHERE `,
 		v.BuildKeyExpression("stored"), pgtable.QuoteColumns("stored.", names), v.Table.QuotedName())

@@ -2,7 +2,8 @@
 
 -- convert_to is only stable, and the planner does not inline a function that claims more than its body.
 CREATE OR REPLACE FUNCTION {meta}.compute_shard(shard_key text) RETURNS int LANGUAGE sql STABLE
-  RETURN (('x' || left(encode(sha256(convert_to(shard_key, 'UTF8')), 'hex'), 8))::bit(32)::int8 % {shard_count})::int;
+  RETURN CASE WHEN 256 % {shard_count} = 0 THEN get_byte(sha256(convert_to(shard_key, 'UTF8')), 3) % {shard_count}
+    ELSE (('x' || left(encode(sha256(convert_to(shard_key, 'UTF8')), 'hex'), 8))::bit(32)::int8 % {shard_count})::int END;
 
 -- Returns the text from which the shard is computed, for any text that SQL accepts as the key.
 CREATE OR REPLACE FUNCTION {meta}.normalize_key(shard_key text) RETURNS text LANGUAGE sql STABLE RETURN shard_key::{shard_key_type}::text;

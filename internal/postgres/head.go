@@ -112,7 +112,7 @@ func (h logHead) emitProbe(ctx context.Context, status headStatus) (emitted prob
 
 // pollProbe returns the status in which the probe is answered, or false if there is none within timeout.
 func (h logHead) pollProbe(ctx context.Context, emitted probe, timeout time.Duration) (headStatus, bool, error) {
-	const minPollInterval, maxPollInterval = time.Millisecond, 50 * time.Millisecond
+	const minPollInterval, maxPollInterval = 3 * time.Millisecond, 50 * time.Millisecond
 	if emitted.number == 0 {
 		return headStatus{Marker: emitted.position, ProbePosition: emitted.position, IsExact: true}, true, nil
 	}

@@ -31,7 +31,7 @@ var (
 )
 
 // sharedScripts run after metadataScript and captureScript, and on a store of an earlier release. Each is idempotent.
-var sharedScripts = []string{partitionScript, definitionScript, heldRowScript, migrationScript}
+var sharedScripts = []string{partitionScript, definitionScript, heldRowScript, migrationScript, keyDirectoryScript}
 
 // install adds the metadata schema and the publication, and creates the table of a shard or a combined copy.
 func (s *Store) install(ctx context.Context, needsSplit bool) error {

@@ -49,11 +49,36 @@ func (s *Store) retryAfterLoadEnd(ctx context.Context, commit func() error) erro
 	return commit()
 }
 
+// endOtherLoads starts endLoad on each other shard that lacks only lastRange. A task commits its chunks a few at a
+// time, and the shards would otherwise build their indexes one after another.
+func endOtherLoads(s *Store, lastRange change.KeyRange) {
+	for _, shard := range s.options.Source.shards {
+		other := s.options.Source.getPeer(shard)
+		if other == nil || other == s || !other.isLoadEnding.CompareAndSwap(false, true) {
+			continue
+		}
+		// The shard's own last chunk repeats a call that fails.
+		other.workers.Go(func() {
+			state, err := other.readState(other.lifetime, other.shards)
+			if err == nil && !state.IsComplete() && state.Shards[0].Copied.Add(lastRange).Covers(change.KeyRange{}) {
+				_ = other.loadEnd.run(other.lifetime, func() error { return other.endLoad(other.lifetime) })
+			}
+		})
+	}
+}
+
 // endLoad creates what follows the load while the streams continue, and a shard's slot.
 // A slot that existed during the load would have had to read the WAL of every load on its server.
 func (s *Store) endLoad(ctx context.Context) error {
-	err := tableDefinition{s}.synchronize(ctx)
-	if err == nil && s.hasLog() {
+	var isLoaded bool
+	err := s.connectMetadata(ctx, s.sinkPool, func(connection *pgx.Conn, _ *binding) (err error) {
+		isLoaded, _, err = tableDefinition{s}.readProgress(ctx, connection)
+		return err
+	})
+	if err != nil || isLoaded {
+		return err
+	}
+	if err = (tableDefinition{s}).synchronize(ctx); err == nil && s.hasLog() {
 		err = s.ensureSlot(ctx)
 	}
 	if err != nil {

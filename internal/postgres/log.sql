@@ -134,7 +134,8 @@ END
 $body$;
 
 -- Sets the smallest replica identity from which the reader gets whole rows, unless the present one suffices. A delete needs
--- every key column. An update omits the values in the TOAST table that it leaves unchanged, so those need the whole old row.
+-- every key column. An update omits the values in the TOAST table that it leaves unchanged, so those need the whole old row,
+-- unless they are under 2% of the table and the reader, which then looks them up, has not set tablesplit.needs_full.
 -- So does a deferrable primary key, under which only their values tell two rows apart. Each partition has an identity
 -- of its own, and a new one is expected to get TOAST values if another has them.
 CREATE OR REPLACE FUNCTION {meta}.widen_replica_identity() RETURNS void LANGUAGE plpgsql AS $body$
@@ -142,8 +143,9 @@ DECLARE
   leaf record;
   key_index record;
   allows_full boolean := NOT EXISTS ({full_identity_obstacles});
-  needs_full boolean := allows_full AND EXISTS (SELECT FROM {meta}.list_relations()
-      WHERE (SELECT pg_relation_size(nullif(reltoastrelid, 0)) FROM pg_class WHERE oid = relation) > 0)
+  needs_full boolean := allows_full AND (current_setting('tablesplit.needs_full', true) IS NOT DISTINCT FROM 'true'
+      OR EXISTS (SELECT FROM {meta}.list_relations() WHERE (SELECT
+        50 * pg_relation_size(nullif(reltoastrelid, 0)) > relpages * 8192::int8 FROM pg_class WHERE oid = relation)))
     OR EXISTS (SELECT FROM pg_index WHERE indrelid = {table_literal}::regclass AND indisprimary AND NOT indimmediate);
 BEGIN
   FOR leaf IN SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) AS name, relreplident AS identity

@@ -48,7 +48,11 @@ func newTailSession(ctx context.Context, store *Store, bound *binding, after uin
 	pages := &pager{log: store.options.Log, jumps: current.jumps, page: change.Page{After: after, Through: after}}
 	provisional := &provisionalQueue{head: head}
 	pages.emit = func(page change.Page) error { return provisional.addPage(ctx, page) }
+	keys := &keyRecorder{head: head, isEnabled: store.keys.isKeptFor(bound)}
 	provisional.emit = func(page change.Page) error {
+		if err := keys.flushKeys(ctx); err != nil {
+			return err
+		}
 		if page.Through > pages.marked || pages.displaced > page.After {
 			if err := progress.writeProgress(ctx, readerProgress{reserved: page.Through, displaced: pages.displaced}); err != nil {
 				return err
@@ -58,6 +62,7 @@ func newTailSession(ctx context.Context, store *Store, bound *binding, after uin
 	}
 	return &tailSession{decoder: decoder{store: store, bound: bound, changes: bound.NewChangeParser(), pages: pages,
 		partitions: partitionChecker{store, bound, map[uint32]bool{}}, provisional: provisional,
+		keys: keys, lookups: &lookupBudget{},
 		progress: progress, feedback: &slotFeedback{progress: progress}, epochs: make([]uint32, store.options.ShardCount)}}, nil
 }
 

@@ -67,7 +67,7 @@ func (s *Store) scan(ctx context.Context, scan *change.Scan, ownerOnly bool, rec
 	if ownerOnly {
 		purpose = readForCopy
 	}
-	result.Snapshots, err = s.read(ctx, purpose, func(v *view) error {
+	result.Snapshots, err = s.readRange(ctx, purpose, &scan.Range, func(v *view) error {
 		if err := v.listSnapshots(scan.Shards, ownerOnly); err != nil {
 			return err
 		}
@@ -186,7 +186,11 @@ func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emi
 		}
 		return differ.Add(fingerprint)
 	}
-	snapshots, err := p.store.read(ctx, readForComparison, func(v *view) error {
+	var keyRange *change.KeyRange
+	if len(comparison.Keys) == 0 && len(comparison.Expected) > 0 {
+		keyRange = &comparison.Range
+	}
+	snapshots, err := p.store.readRange(ctx, readForComparison, keyRange, func(v *view) error {
 		if len(comparison.Expected) == 0 {
 			return nil
 		}

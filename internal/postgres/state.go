@@ -38,9 +38,10 @@ func (s *Store) buildMetadataStatements() metadataStatements {
 	readState := s.expand(`SELECT shard, encoded, (SELECT position FROM {meta}.log_head), shown_epoch, shown_position, ` +
 		isUnconfirmedColumn + ` FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard`)
 	return metadataStatements{
-		readState:  readState,
-		lockState:  readState + " FOR NO KEY UPDATE",
-		writeState: s.expand(`UPDATE {meta}.state SET encoded = $2, shown_epoch = $3, shown_position = $4 WHERE shard = $1`),
+		readState: readState,
+		lockState: readState + " FOR NO KEY UPDATE",
+		writeState: s.expand(`UPDATE {meta}.state SET encoded = $2, shown_epoch = $3, shown_position = $4,
+			replicated_row_count = replicated_row_count + $5 WHERE shard = $1`),
 		readOwners: s.expand(`SELECT shard, epoch, fence, ` + isExpiredCondition + `, ` + isUnconfirmedCondition + `
 			FROM {meta}.ownership WHERE shard = ANY($1) ORDER BY shard`),
 		writeOwnership: s.expand(`UPDATE {meta}.ownership SET epoch = $2, is_owner = $3, fence = $4,
@@ -67,6 +68,8 @@ type storedState struct {
 	// requiresConfirmation is an error, unless allowsUnconfirmed is set.
 	unconfirmedShards []int
 	allowsUnconfirmed bool
+	// replicatedRowCount is what the transaction adds to the column of that name, in any one row.
+	replicatedRowCount int
 }
 
 // encodeShardState returns the row for state.Shards[index]. A shard's row has the cursor in that shard's log.
@@ -138,7 +141,8 @@ func (b *binding) queueStateWrite(batch *pgx.Batch, stored *storedState) (hasGai
 			shown = change.Version{}
 		}
 		if encoded := encodeShardState(stored.State, i, row.echoedCount+addedEchoes); !bytes.Equal(encoded, row.encoded) || row.shown.Epoch != 0 {
-			batch.Queue(b.writeState, shard.Shard, encoded, shown.Epoch, shown.Position)
+			batch.Queue(b.writeState, shard.Shard, encoded, shown.Epoch, shown.Position, stored.replicatedRowCount)
+			stored.replicatedRowCount = 0
 		}
 		if addedEchoes = 0; shard.Ownership != row.ownership {
 			batch.Queue(b.writeOwnership, shard.Shard, shard.Epoch, stored.Owns(shard), shard.Fence, change.FenceTimeout)
@@ -173,6 +177,11 @@ func (s *Store) readState(ctx context.Context, shards []int) (state *change.Stat
 // GetState implements change.Sink.
 func (s *Store) GetState(ctx context.Context) (*change.State, error) {
 	return s.readMarkedState(ctx, probeTimeout)
+}
+
+// PollState implements change.PolledSink.
+func (s *Store) PollState(ctx context.Context) (*change.State, error) {
+	return s.readState(ctx, s.shards)
 }
 
 // readMarkedState returns the state with a Head from logHead.markEnd, to which it passes timeout.

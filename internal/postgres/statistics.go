@@ -10,6 +10,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const rateInterval = time.Second
@@ -34,7 +35,23 @@ SELECT sum(CASE WHEN relkind = 'p' THEN 0 WHEN pg_stat_get_live_tuples(oid) > 0 
 FROM pg_class WHERE oid = ANY(to_regclass($1) || ARRAY(SELECT relid FROM pg_partition_tree(to_regclass($1))))
 HAVING count(*) > 0`
 
-// GetStatistics implements change.Sink. Only an owner's statistics pace the copy, so another store's may be a second old.
+// SampleRatesContinuously reads the stores' counters until ctx ends, so that GetStatistics has a recent sample from
+// which to compute its rates. It leaves out a shard that is not installed, whose database need not exist.
+func (c *Cluster) SampleRatesContinuously(ctx context.Context) {
+	const sampleInterval = 3 * rateInterval
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, sampleInterval) {
+		_ = forEachStore(c.stores, func(_ int, store *Store) (err error) { // status reports a store's error.
+			ctx, cancel := context.WithTimeout(ctx, sampleInterval)
+			defer cancel()
+			if store == c.Total || store.hasLog() && store.metadataBinding.Load() != nil {
+				_, err = store.GetStatistics(ctx)
+			}
+			return err
+		})
+	}
+}
+
+// GetStatistics implements change.Sink. The statistics of a store that owns no shard may be a second old.
 func (s *Store) GetStatistics(ctx context.Context) (change.Statistics, error) {
 	s.mutex.Lock()
 	sample := s.lastSample
@@ -46,7 +63,7 @@ func (s *Store) GetStatistics(ctx context.Context) (change.Statistics, error) {
 	if ignoreNotInstalled(err) != nil {
 		return change.Statistics{}, err
 	}
-	var writeCount, walBytes, latency int64
+	var writeCount, replicatedCount, walBytes, latency int64
 	sample.HeldRowCount, sample.HeldRows = 0, nil
 	isOwner, batch := s.options.Log == change.TotalLog, &pgx.Batch{}
 	batch.Queue(statisticsQuery, pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table), s.metadata).Query(func(rows pgx.Rows) error {
@@ -55,7 +72,8 @@ func (s *Store) GetStatistics(ctx context.Context) (change.Statistics, error) {
 	})
 	if err == nil {
 		batch.Queue(s.expand(`SELECT CASE WHEN written_at > now() - interval '2s' THEN write_latency_microseconds ELSE 0 END,
-			EXISTS (SELECT FROM {meta}.ownership WHERE is_owner) FROM {meta}.log_head`)).QueryRow(func(row pgx.Row) error { return row.Scan(&latency, &isOwner) })
+			EXISTS (SELECT FROM {meta}.ownership WHERE is_owner), (SELECT sum(replicated_row_count)::int8 FROM {meta}.state)
+			FROM {meta}.log_head`)).QueryRow(func(row pgx.Row) error { return row.Scan(&latency, &isOwner, &replicatedCount) })
 		s.heldRows.queueCount(batch, &sample.HeldRowCount)
 	}
 	if err := s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error { return connection.SendBatch(ctx, batch).Close() }); err != nil {
@@ -66,7 +84,11 @@ func (s *Store) GetStatistics(ctx context.Context) (change.Statistics, error) {
 			return change.Statistics{}, err
 		}
 	}
-	now := time.Now()
+	now, problem := time.Now(), s.upgrade.problem.Load()
+	if sample.Problem = ""; problem != nil {
+		sample.Problem = *problem
+	}
+	writeCount -= replicatedCount
 	sample.WriteLatencyP99 = time.Duration(latency) * time.Microsecond
 	if elapsed := now.Sub(sample.rateTime); !isOwner {
 		sample.expiry, sample.rateTime, sample.WritesPerSecond, sample.LogBytesPerSecond = now.Add(rateInterval), time.Time{}, 0, 0

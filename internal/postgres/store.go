@@ -62,6 +62,8 @@ type Store struct {
 	upgrade                  formatUpgrade
 	// isIncomplete is the state as of this process's last Apply.
 	isIncomplete atomic.Bool
+	// isLoadEnding is set by the first endOtherLoads.
+	isLoadEnding atomic.Bool
 	// retained is the position of the last Retain.
 	retained                 atomic.Uint64
 	lanes                    []*lane
@@ -71,6 +73,9 @@ type Store struct {
 	guard                    handoffGuard
 	loadEnd, synchronization backgroundTask
 	heldRows                 *heldRowTable
+	orphans                  orphanSweep
+	keys                     keyDirectory
+	standbys                 standbyReader
 	// shardStores has, in the total table's store, each store that was opened with it as its Source.
 	shardStores           []atomic.Pointer[Store]
 	confirmationRequested wait.Signal
@@ -88,6 +93,7 @@ type Store struct {
 var _ interface {
 	change.Store
 	change.ExclusiveLog
+	change.PolledSink
 } = (*Store)(nil)
 
 const (
@@ -118,7 +124,7 @@ const conditionalSettings = `SELECT set_config(name, value, false) FROM (VALUES
 func Open(options Options) (*Store, error) {
 	options.SchemaName, options.Logger = cmp.Or(options.SchemaName, "public"), cmp.Or(options.Logger, slog.Default())
 	s := &Store{options: options, name: options.Log.String(), shards: change.ListShards(options.ShardCount, 0, 1), chunkPermit: make(chan struct{}, 1)}
-	s.upgrade.store = s
+	s.upgrade.store, s.keys.store = s, s
 	s.barriers.permit = semaphore.NewWeighted(1)
 	s.metadata = pgroute.GetMetadataSchema(options.SchemaName, options.Schema.Definition().Table)
 	connectionLimit, laneCount := totalConnectionLimit, min(totalLaneCount, options.ShardCount)
@@ -136,6 +142,11 @@ func Open(options Options) (*Store, error) {
 	}
 	if s.sinkPool, err = s.newPool(connectionLimit, map[string]string{"session_replication_role": "replica"}); err != nil {
 		s.applicationPool.Close()
+		return nil, err
+	}
+	if err := s.standbys.open(s); err != nil {
+		s.applicationPool.Close()
+		s.sinkPool.Close()
 		return nil, err
 	}
 	s.outages = getOutageTracker(&s.sinkPool.Config().ConnConfig.Config)
@@ -183,6 +194,7 @@ func (s *Store) newPool(connectionLimit int, settings map[string]string) (pool *
 func (s *Store) Close() {
 	s.cancel()
 	s.workers.Wait()
+	s.standbys.close()
 	s.applicationPool.Close()
 	s.sinkPool.Close()
 }

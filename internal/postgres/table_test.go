@@ -344,9 +344,9 @@ func TestCheckReportsProblemsWithWorkingFixes(t *testing.T) {
 	for _, problem := range problems {
 		if problem.IsBlocking {
 			messages = append(messages, problem.Message)
-		}
-		if problem.IsBlocking || strings.Contains(problem.Message, "collation") {
 			s.exec(s.source, problem.Fix)
+		} else if strings.Contains(problem.Fix, "CREATE INDEX") {
+			t.Fatalf("check advises %q, expected no extra index", problem.Fix)
 		}
 	}
 	for _, expected := range []string{"is not logged", "second time", "may be NULL"} {
@@ -354,7 +354,6 @@ func TestCheckReportsProblemsWithWorkingFixes(t *testing.T) {
 			t.Fatalf("the blocking problems are %q, expected one with %q", messages, expected)
 		}
 	}
-	s.assertQuery(s.source, `SELECT count(*) FROM pg_indexes WHERE tablename = 'parcels' AND indexdef LIKE '%"C"%'`, "1")
 	_, err = s.total.Scan(s.ctx, &change.Scan{}, func([]change.Row) error { return nil })
 	requireNoError(t, err)
 	s.assertQuery(s.source, "SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'tablesplit%'", "0")

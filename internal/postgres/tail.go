@@ -22,8 +22,9 @@ const (
 	heartbeatInterval   = time.Second
 )
 
-// extendCapture adapts the table to its first TOAST value, and to new partitions.
-const extendCapture = "SELECT {meta}.widen_replica_identity(), {meta}.fence_partitions()"
+// extendCapture adapts the table to TOAST values, and to new partitions. $1 asks for REPLICA IDENTITY FULL.
+const extendCapture = `SELECT {meta}.widen_replica_identity(), {meta}.fence_partitions()
+	FROM set_config('tablesplit.needs_full', $1::bool::text, true)`
 
 // Tail starts another session after these.
 var (
@@ -76,7 +77,7 @@ func (s *Store) waitWhileDormant(ctx context.Context, position uint64) error {
 				return err
 			}
 			// The copy and the stream can give a shard its first TOAST value.
-			if err := (logHead{s, s.sinkPool}).execute(ctx, extendCapture); err != nil && !hasSQLState(err, lockNotAvailable) {
+			if err := (logHead{s, s.sinkPool}).execute(ctx, extendCapture, false); err != nil && !hasSQLState(err, lockNotAvailable) {
 				return err
 			}
 			if err := s.renewSlot(ctx); err != nil && !hasSQLState(err, lockNotAvailable) {
@@ -117,7 +118,7 @@ func (s *Store) tailSlot(ctx context.Context, delivered *atomic.Uint64, receive 
 	}
 	group.Go(func() error { return session.run(ctx) })
 	group.Go(func() error { return session.progress.answerProbes(ctx) })
-	group.Go(func() error { return s.runHeartbeat(ctx, delivered, requirement, session.progress.numberingID) })
+	group.Go(func() error { return s.runHeartbeat(ctx, delivered, requirement, session) })
 	return group.Wait()
 }
 
@@ -148,7 +149,7 @@ func (s *Store) checkDescription(ctx context.Context) error {
 
 // runHeartbeat adds markers. The slot is confirmed only at a marker, so even a quiet table gets one every few intervals.
 // It returns errDormant once the log has nothing more to deliver.
-func (s *Store) runHeartbeat(ctx context.Context, delivered *atomic.Uint64, requirement standbyRequirement, numberingID string) error {
+func (s *Store) runHeartbeat(ctx context.Context, delivered *atomic.Uint64, requirement standbyRequirement, session *tailSession) error {
 	const quietIntervalCount = 5
 	var lastLockFailure time.Time
 	for count := 0; ; count++ {
@@ -163,10 +164,11 @@ func (s *Store) runHeartbeat(ctx context.Context, delivered *atomic.Uint64, requ
 			err = s.abortExpiredFences(ctx)
 		}
 		if err == nil {
-			err = logHead{s, s.sinkPool}.execute(ctx, "SELECT {meta}.append_anchor($1, $2)", numberingID, count%quietIntervalCount == 0)
+			err = logHead{s, s.sinkPool}.execute(ctx, "SELECT {meta}.append_anchor($1, $2)", session.progress.numberingID, count%quietIntervalCount == 0)
 		}
 		if err == nil && time.Since(lastLockFailure) >= lockRetryInterval {
-			if err = (logHead{s, s.sinkPool}).execute(ctx, extendCapture); hasSQLState(err, lockNotAvailable) {
+			err = logHead{s, s.sinkPool}.execute(ctx, extendCapture, session.lookups.isExhausted.Load())
+			if hasSQLState(err, lockNotAvailable) {
 				lastLockFailure = time.Now()
 			}
 		}

@@ -3,6 +3,7 @@ package postgres
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -13,10 +14,37 @@ import (
 )
 
 // toastReader supplies the TOAST values that an update left unchanged, and that its WAL record therefore lacks. Such
-// updates exist only from a table's first TOAST value until widen_replica_identity has run, or if it cannot use FULL.
+// updates exist in a table that has few TOAST values, or that cannot use REPLICA IDENTITY FULL.
 type toastReader struct {
 	store *Store
 	bound *binding
+}
+
+const (
+	// lookupCost allows 300 lookups a second, which take about a tenth of the reader's time.
+	lookupCost = time.Second / 300
+	// A row whose lookups are all superseded reaches no sink, so few of those are allowed.
+	supersededLookupCost = time.Second
+	maxLookupDebt        = 3 * time.Second
+)
+
+// lookupBudget decides when a toastReader's lookups cost more than logging every old row would.
+type lookupBudget struct {
+	// paidTime is when the lookups so far are paid for.
+	paidTime    time.Time
+	isExhausted atomic.Bool
+}
+
+func (b *lookupBudget) addLookup(isSuperseded, hasOwnWriter bool) {
+	cost := lookupCost
+	if isSuperseded {
+		cost = supersededLookupCost
+	}
+	debt := max(time.Until(b.paidTime), 0) + cost
+	// A provisional record would cost a repair if the reader were far behind.
+	if b.paidTime = time.Now().Add(debt); debt > maxLookupDebt || !isSuperseded && !hasOwnWriter {
+		b.isExhausted.Store(true)
+	}
 }
 
 // isVisibleQuery takes the low 32 bits of the id of a committed transaction.
@@ -28,6 +56,8 @@ const isVisibleQuery = `SELECT pg_visible_in_snapshot(
 type storedRow struct {
 	value    []byte
 	writerID uint32
+	// epoch is that of the row's shard.
+	epoch uint32
 	// readLSN is the end of the WAL after the read.
 	readLSN pglogrepl.LSN
 }
@@ -76,8 +106,9 @@ func (r toastReader) readRowAfter(ctx context.Context, key []byte, transactionID
 			if err != nil {
 				return err
 			}
-			batch.Queue("SELECT pg_current_wal_insert_lsn()::text").
-				QueryRow(func(row pgx.Row) error { return row.Scan(&stored.readLSN) })
+			const query = "SELECT pg_current_wal_insert_lsn()::text, epoch FROM {meta}.ownership WHERE shard = $1"
+			batch.Queue(r.store.expand(query), r.store.computeShard(key)).
+				QueryRow(func(row pgx.Row) error { return row.Scan(&stored.readLSN, &stored.epoch) })
 			batch.Queue("COMMIT")
 			err = connection.SendBatch(ctx, batch).Close()
 			stored.value, stored.writerID = values[string(key)], live.rows[string(key)].writerID

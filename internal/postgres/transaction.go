@@ -135,6 +135,7 @@ func (t *transaction) queueRows(rows []change.Row, deletesFirst bool) error {
 		}
 	}
 	t.markReplicated()
+	t.state.replicatedRowCount += len(deleted) + len(live)
 	if err := t.queueKeys(t.batch, t.deleteRows, deleted); err != nil {
 		return err
 	}

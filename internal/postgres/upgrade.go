@@ -31,6 +31,8 @@ const lockRetryInterval = 3 * time.Second
 type formatUpgrade struct {
 	store     *Store
 	isWaiting atomic.Bool
+	// problem describes the last attempt at the second step, if it failed.
+	problem atomic.Pointer[string]
 }
 
 // begin takes the first step if necessary, and the second in the background.
@@ -57,18 +59,11 @@ func (u *formatUpgrade) convertOnceActive(ctx context.Context) {
 	if u.store.options.Version.WaitUntilActive(ctx, clusterversion.V2) != nil {
 		return
 	}
-	for {
-		err := u.convertIfActive(ctx)
-		if err == nil || !wait.Sleep(ctx, lockRetryInterval) {
-			return
-		}
-		u.store.options.Logger.Warn(
-			"cannot convert the metadata to format 2; retrying",
-			"store",
-			u.store.name,
-			"error",
-			err,
-		)
+	defer u.problem.Store(nil)
+	for err := u.convertIfActive(ctx); err != nil && ctx.Err() == nil; err = u.convertIfActive(ctx) {
+		u.store.options.Logger.Warn("cannot convert the metadata to format 2; retrying", "store", u.store.name, "error", err)
+		u.problem.Store(new("still has the previous release's triggers, because their removal fails: " + err.Error()))
+		wait.Sleep(ctx, lockRetryInterval)
 	}
 }
 

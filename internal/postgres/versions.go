@@ -139,6 +139,9 @@ func (s *Store) CollectGarbage(ctx context.Context, tombstoneAge time.Duration) 
 	if _, err := s.bind(ctx, s.sinkPool, false); err != nil {
 		return ignoreNotInstalled(err)
 	}
+	if err := s.orphans.markOrphans(ctx, s); err != nil {
+		return err
+	}
 	for count := tombstonesPerTransaction; count == tombstonesPerTransaction; {
 		err := s.update(ctx, s.shards, func(t *transaction) error {
 			rows, _ := t.connection.Query(ctx, s.expand(`SELECT key, shard, epoch, position FROM {meta}.row_version

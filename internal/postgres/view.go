@@ -27,6 +27,8 @@ type view struct {
 	// visiblePosition and displacedPosition are those of the table log_progress.
 	visiblePosition, displacedPosition uint64
 	isFormat1                          bool
+	// usesKeyDirectory means that ranges are read through the keyDirectory.
+	usesKeyDirectory bool
 }
 
 // readPurpose says what a read needs besides the rows.
@@ -51,6 +53,13 @@ const viewProgressQuery = `SELECT CASE WHEN has_had_slot THEN visible_position E
 // Logged is not visible, so the WAL position says nothing about a snapshot. Low is the visible position that the
 // snapshot itself sees, and High is the answer to a probe that was emitted after the snapshot was taken.
 func (s *Store) read(ctx context.Context, purpose readPurpose, use func(*view) error) ([]change.Snapshot, error) {
+	return s.readRange(ctx, purpose, nil, use)
+}
+
+// readRange is read for a view that will visit keyRange, unless that is nil.
+func (s *Store) readRange(
+	ctx context.Context, purpose readPurpose, keyRange *change.KeyRange, use func(*view) error,
+) ([]change.Snapshot, error) {
 	v, head := &view{store: s, purpose: purpose}, logHead{s, s.sinkPool}
 	var err error
 	if v.binding, err = s.bind(ctx, s.sinkPool, false); errors.Is(err, errNotInstalled) {
@@ -58,12 +67,18 @@ func (s *Store) read(ctx context.Context, purpose readPurpose, use func(*view) e
 	} else if err == nil && purpose != readForMetadata && s.hasLog() {
 		err = head.refreshVisiblePosition(ctx, purpose != readForExport)
 	}
+	// An export may run without the reader, which keeps the directory current.
+	if err == nil && keyRange != nil && len(keyRange.Start)+len(keyRange.End) > 0 && purpose != readForExport {
+		if v.usesKeyDirectory = s.keys.isKeptFor(v.binding) && !v.HasRangeIndex(); v.usesKeyDirectory {
+			err = s.keys.ensureBuilt(ctx, v.binding)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	var high probe
-	err = s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) (err error) {
-		if err := v.begin(ctx, connection); err != nil {
+	readSnapshot := func(connection *pgx.Conn, primary *primaryStatus) (err error) {
+		if err := v.begin(ctx, connection, primary); err != nil {
 			return err
 		}
 		// Any later position is an upper bound. The earliest spares the sinks a wait.
@@ -75,7 +90,12 @@ func (s *Store) read(ctx context.Context, purpose readPurpose, use func(*view) e
 		}
 		// Otherwise the rows of a partition that is attached only briefly could be copied, and never repaired.
 		return followPartitions(ctx, s, v.binding)
-	})
+	}
+	if keyRange != nil && !v.usesKeyDirectory {
+		err = s.standbys.connect(ctx, readSnapshot)
+	} else {
+		err = s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error { return readSnapshot(connection, nil) })
+	}
 	findHigh := sync.OnceValues(func() (uint64, error) { return head.awaitProbe(ctx, high) })
 	for i := 0; i < len(v.snapshots) && err == nil; i++ {
 		if snapshot := &v.snapshots[i]; v.state.Owns(v.state.FindShard(snapshot.Shard)) {
@@ -86,20 +106,30 @@ func (s *Store) read(ctx context.Context, purpose readPurpose, use func(*view) e
 	return v.snapshots, err
 }
 
-// begin takes the snapshot, and reads the state from it.
-func (v *view) begin(ctx context.Context, connection *pgx.Conn) error {
+// begin takes the snapshot, and reads the state from it. primary is nil unless connection is to a standby.
+func (v *view) begin(ctx context.Context, connection *pgx.Conn, primary *primaryStatus) error {
 	// TRUNCATE empties the table for older snapshots too, so the lock comes before the snapshot.
 	if _, err := connection.Exec(ctx, beginRead+"; LOCK "+v.Table.QuotedName()+" IN ACCESS SHARE MODE"); err != nil {
 		return err
 	}
-	s, batch := v.store, &pgx.Batch{}
-	v.connection, v.state = connection, s.queueStateRead(batch, v.readState, s.shards)
+	s, batch, readState := v.store, &pgx.Batch{}, v.readState
+	if primary != nil {
+		readState = primary.bindIncarnation(s, readState)
+	}
+	v.connection, v.state = connection, s.queueStateRead(batch, readState, s.shards)
+	if v.usesKeyDirectory {
+		batch.Queue(s.expand("SELECT " + hasKeyDirectory)).
+			QueryRow(func(row pgx.Row) error { return row.Scan(&v.usesKeyDirectory) })
+	}
 	var requirement standbyRequirement
 	batch.Queue(s.expand(viewProgressQuery)).QueryRow(func(row pgx.Row) error {
 		return row.Scan(&v.visiblePosition, &v.displacedPosition, &v.isFormat1, &requirement)
 	})
 	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 		return err
+	}
+	if primary != nil {
+		requirement = primary.requirement
 	}
 	return s.waitForStandby(ctx, requirement)
 }
@@ -206,6 +236,7 @@ func (v *view) visitRange(ctx context.Context, keyRange change.KeyRange, visit f
 	for _, snapshot := range v.snapshots {
 		isIncluded[snapshot.Shard] = true
 	}
+	unpacedBytes := 0
 	for part, isLast := keyRange, false; !isLast; part = (change.KeyRange{Start: part.End, End: keyRange.End}) {
 		var versions versionMap
 		if isLast = true; v.scanVersions != "" {
@@ -225,20 +256,38 @@ func (v *view) visitRange(ctx context.Context, keyRange change.KeyRange, visit f
 			return err
 		}
 		var row change.Row
-		writer := &copyWriter{codec: v.NewCodec(), receive: func(key, value []byte) error {
+		err = v.scanRows(ctx, part, func(key, value []byte) error {
+			if unpacedBytes += len(key) + len(value); unpacedBytes >= pacingUnitBytes {
+				if err := admitBytes(ctx, v.store, v.state.State, unpacedBytes); err != nil {
+					return err
+				}
+				unpacedBytes = 0
+			}
 			if row.Key, row.Value, row.Shard = key, value, v.store.computeShard(key); !isIncluded[row.Shard] || !part.Contains(key) {
 				return nil
 			}
 			v.completeRow(&row, versions, live)
 			return visit(&row)
-		}}
-		query := "COPY (" + v.BuildScanQuery(part.Start, part.End) + ") TO STDOUT (FORMAT binary)"
-		if _, err := v.connection.PgConn().CopyTo(ctx, writer, query); err != nil {
+		})
+		if err != nil {
 			return err
 		}
-		if !writer.isComplete() {
-			return failure.New(failure.Corrupt, "the COPY data of %s is malformed", v.store.name)
-		}
+	}
+	return nil
+}
+
+// scanRows passes at least the rows in keyRange to receive, in key order.
+func (v *view) scanRows(ctx context.Context, keyRange change.KeyRange, receive func(key, value []byte) error) error {
+	if v.usesKeyDirectory {
+		return v.store.keys.visitRows(ctx, v, keyRange, receive)
+	}
+	writer := &copyWriter{codec: v.NewCodec(), receive: receive}
+	query := "COPY (" + v.BuildScanQuery(keyRange.Start, keyRange.End) + ") TO STDOUT (FORMAT binary)"
+	if _, err := v.connection.PgConn().CopyTo(ctx, writer, query); err != nil {
+		return err
+	}
+	if !writer.isComplete() {
+		return failure.New(failure.Corrupt, "the COPY data of %s is malformed", v.store.name)
 	}
 	return nil
 }

@@ -42,7 +42,7 @@ type Layout struct {
 
 // FindOwners returns the write side of each shard, as the total table knows it. A handoff can outdate the result.
 func FindOwners(ctx context.Context, topology *change.Topology) ([]change.LogID, error) {
-	state, err := topology.Total.GetState(ctx)
+	state, err := change.PollState(ctx, topology.Total)
 	if err != nil {
 		return nil, fmt.Errorf("read the ownership from the total table: %w", err)
 	}

@@ -162,6 +162,9 @@ func addSinks(status *admin.Status, o *observation) {
 		} else {
 			sink.IsComplete = store.state.IsComplete()
 			addHeldRows(status, &sink)
+			if store.statistics.Problem != "" {
+				o.storeProblems.add("%s %s", sink.Name, store.statistics.Problem)
+			}
 			status.EchoedChangeCount += store.state.EchoedChangeCount
 		}
 		status.WritesPerSecond += store.statistics.WritesPerSecond

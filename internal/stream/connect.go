@@ -125,7 +125,7 @@ func (f *follower) joinAtHead(
 func (f *follower) hasCursorMoved(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, cursorCheckTimeout)
 	defer cancel()
-	state, err := f.target.Sink.GetState(ctx)
+	state, err := change.PollState(ctx, f.target.Sink)
 	if err != nil {
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -52,6 +53,27 @@ func TestSplitContinuesOnReleasedPostgreSQLAndOpenSearch(t *testing.T) {
 			s.requireNoRecopy()
 		})
 	}
+}
+
+func TestStatusShowsAConversionThatFails(t *testing.T) {
+	s := startReleased(t, true)
+	s.splitTable()
+	connection := must(pgx.Connect(s.ctx, must(s.cluster.Config.ResolveURL(s.cluster.Config.PostgreSQL.Source))))
+	must(connection.Exec(s.ctx, "BEGIN; LOCK samples IN ACCESS SHARE MODE"))
+	for _, node := range s.cluster.Config.Nodes {
+		requireNoError(s.cluster.KillNodes(node.Name))
+	}
+	s.installBinary(executable)
+	requireNoError(s.cluster.Start(s.ctx))
+	hasProblem := func(expected bool) func() bool {
+		return func() bool {
+			status, err := s.admin.GetStatus(s.ctx)
+			return err == nil && strings.Contains(strings.Join(status.Problems, "\n"), "release's triggers") == expected
+		}
+	}
+	waitUntil(t, "status shows the conversion's error", operationTimeout, hasProblem(true))
+	requireNoError(connection.Close(s.ctx))
+	waitUntil(t, "the conversion succeeds", operationTimeout, hasProblem(false))
 }
 
 func TestClusterUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {

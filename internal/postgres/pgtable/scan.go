@@ -130,6 +130,9 @@ func (m *Mapping) decodeBound(bound []byte) [][]byte {
 // can read the whole table.
 func (m *Mapping) HasRangeIndex() bool { return m.keys[0].hasIndexOrder() || m.hasScanIndex() }
 
+// HasOrderedPrimaryKey reports whether the primary key's own index can narrow a range.
+func (m *Mapping) HasOrderedPrimaryKey() bool { return m.keys[0].hasIndexOrder() || m.keys[0].IsEnum }
+
 func (m *Mapping) hasScanIndex() bool {
 	unquote := strings.NewReplacer(`"`, "").Replace
 	return slices.ContainsFunc(m.Table.IndexDefinitions, func(definition string) bool {
