@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
@@ -22,7 +20,7 @@ const (
 	hintQueueDivisor = 32
 	queuedWriteBytes = 1024
 	// The queue collects writes for hintInterval while it gets at least minCollectedRate per second over hintRateWindow.
-	hintInterval = 1500 * time.Microsecond
+	hintInterval = time.Millisecond
 	// A backlog is divided among all workers, in batches of up to backlogBatchLength.
 	backlogBatchLength = 64
 	minCollectedRate   = 1500
@@ -68,15 +66,25 @@ func (q *hintQueue) addWrite(w *pendingWrite) error {
 
 // dispatchWrites passes the queued writes to workers until ctx ends.
 func (q *hintQueue) dispatchWrites(ctx context.Context) {
-	var workers errgroup.Group
-	workers.SetLimit(hintWorkerCount)
+	// The workers persist, because a new goroutine would grow its stack in every lookup.
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	batches := make(chan []*pendingWrite)
+	defer close(batches)
+	for range hintWorkerCount {
+		workers.Go(func() {
+			for batch := range batches {
+				q.submitBatch(batch)
+			}
+		})
+	}
 	windowStart, writeCount, isBusy := time.Now(), 0, false
 	for q.added.Wait(ctx); ctx.Err() == nil; q.added.Wait(ctx) {
 		q.mutex.Lock()
 		writes := q.writes
 		q.writes = make([]*pendingWrite, 0, len(writes))
 		q.mutex.Unlock()
-		q.startWorkers(&workers, writes)
+		q.sendBatches(batches, writes)
 		writeCount += len(writes)
 		if elapsed := time.Since(windowStart); elapsed >= hintRateWindow {
 			isBusy = float64(writeCount) >= minCollectedRate*elapsed.Seconds()
@@ -86,11 +94,10 @@ func (q *hintQueue) dispatchWrites(ctx context.Context) {
 			time.Sleep(hintInterval)
 		}
 	}
-	_ = workers.Wait() // The workers return no errors.
 }
 
-// startWorkers divides writes into batches of one table each. It blocks while all workers are busy.
-func (q *hintQueue) startWorkers(workers *errgroup.Group, writes []*pendingWrite) {
+// sendBatches divides writes into batches of one table each. It blocks while all workers are busy.
+func (q *hintQueue) sendBatches(batches chan<- []*pendingWrite, writes []*pendingWrite) {
 	slices.SortStableFunc(writes, func(a, b *pendingWrite) int {
 		return cmp.Or(cmp.Compare(a.table.id, b.table.id), bytes.Compare(a.key, b.key))
 	})
@@ -103,18 +110,18 @@ func (q *hintQueue) startWorkers(workers *errgroup.Group, writes []*pendingWrite
 		for count < min(maxCount, len(writes)) && writes[count].table == writes[0].table {
 			count++
 		}
-		batch := writes[:count]
+		batches <- writes[:count]
 		writes = writes[count:]
-		workers.Go(func() error {
-			for _, w := range batch {
-				q.byteCount.Add(-w.getQueuedBytes())
-			}
-			start := time.Now()
-			batch[0].table.submitWithHints(batch)
-			// A lost update only delays the average.
-			mean := q.lookupNanoseconds.Load()
-			q.lookupNanoseconds.Store(mean + (time.Since(start).Nanoseconds()/int64(len(batch))-mean)/8)
-			return nil
-		})
 	}
+}
+
+func (q *hintQueue) submitBatch(batch []*pendingWrite) {
+	for _, w := range batch {
+		q.byteCount.Add(-w.getQueuedBytes())
+	}
+	start := time.Now()
+	batch[0].table.submitWithHints(batch)
+	// A lost update only delays the average.
+	mean := q.lookupNanoseconds.Load()
+	q.lookupNanoseconds.Store(mean + (time.Since(start).Nanoseconds()/int64(len(batch))-mean)/8)
 }
