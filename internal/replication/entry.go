@@ -35,8 +35,8 @@ func compressEntry(buffer *wire.Writer, data []byte, commandCount int) []byte {
 	if len(data) < minCompressedEntryBytes || len(data) > maxBytes || data[0] != entryWithCommands {
 		return data
 	}
-	buffer.Buffer = slices.Grow(buffer.Buffer[:0], 1+minlz.MaxEncodedLen(len(data)))
-	compressed, err := minlz.AppendEncoded(append(buffer.Buffer, entryWithCompressedCommands), data[1:], minlz.LevelFastest)
+	buffer.Buffer = slices.Grow(append(buffer.Buffer[:0], entryWithCompressedCommands), minlz.MaxEncodedLen(len(data)))
+	compressed, err := minlz.AppendEncoded(buffer.Buffer, data[1:], minlz.LevelFastest)
 	if err != nil || len(compressed) > len(data)-len(data)/8 || len(data) > maxCompressionRatio*len(compressed) {
 		return data
 	}

@@ -24,9 +24,11 @@ func TestCompressedEntryHasTheSameCommands(t *testing.T) {
 		}
 		entry := compressEntry(&buffer, data.Buffer, len(expected))
 		commands, err := appendCommands(nil, entry)
-		isEqual := slices.EqualFunc(commands, expected, func(c Command, e []byte) bool { return bytes.Equal(c.Data, e) })
+		isEqual := slices.EqualFunc(commands, expected, func(c Command, e []byte) bool {
+			return bytes.Equal(c.Data, e)
+		})
 		if err != nil || !isEqual || entry[0] != expectedKind {
-			t.Errorf("with %d repeats, the entry has kind %d and %d commands, and error %v; expected kind %d and equal commands",
+			t.Errorf("%d repeats: kind %d, %d commands and error %v; expected kind %d and equal commands",
 				repeatCount, entry[0], len(commands), err, expectedKind)
 		}
 		if _, err := appendCommands(nil, entry[:len(entry)-1]); err == nil {

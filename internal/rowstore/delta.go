@@ -93,7 +93,7 @@ func (p *rowPatcher) updateRow(stored, delta []byte) ([]byte, error) {
 	return append(stored[:0], patched...), err
 }
 
-// deltaMerger has the default merger's name, because Pebble opens no store or sstable that was written with another name.
+// deltaMerger has the default merger's name, because Pebble opens no store or sstable written with another name.
 // Format 1 has no merge operand, so the default's behavior is never needed.
 var deltaMerger = &pebble.Merger{
 	Name: pebble.DefaultMerger.Name,

@@ -57,7 +57,7 @@ func TestUpdateOfAWideRowFlushesOnlyItsColumns(t *testing.T) {
 			expected[string(update.Key)] = change.Row{Value: value, Version: replica.write(update).Version}
 		}
 		if byteCount := flushAndCountBytes() - previousBytes; byteCount > insertedBytes/10 {
-			t.Errorf("the updates flushed %d bytes, expected under a tenth of the inserts' %d", byteCount, insertedBytes)
+			t.Errorf("the updates flushed %d bytes, expected under a tenth of %d", byteCount, insertedBytes)
 		}
 		assertEqualRows(t, replica.listRows(), expected)
 	}
@@ -82,7 +82,7 @@ func TestDeltasWaitForClusterVersion2(t *testing.T) {
 		columns := replica.listRecords(result.Version.Position - 1)[0].ChangedColumns
 		count := countKeys(t, replica.engine.live, getLiveSpan(deltaSpace, replica.id))
 		if count != expectedCount || (columns != 0) != (expectedCount > 0) {
-			t.Fatalf("the update left %d deltas and a record with columns %x, expected %d deltas", count, columns, expectedCount)
+			t.Fatalf("%d deltas, and a record with columns %x; expected %d deltas", count, columns, expectedCount)
 		}
 	}
 	// The first update may share a write buffer with the row.
@@ -97,7 +97,8 @@ func TestSenderWithAnOutdatedStateFallsBackToWholeRows(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, nil, nil)
 	sender, other := c.topology.GetStore(0).(*remote), NewRemote(c.router, 0, testSchema)
-	_, err := sender.Join(c.ctx, &change.Join{Log: change.TotalLog, Position: 1, Owners: []change.Ownership{{Epoch: 1}}})
+	join := &change.Join{Log: change.TotalLog, Position: 1, Owners: []change.Ownership{{Epoch: 1}}}
+	_, err := sender.Join(c.ctx, join)
 	requireNoError(t, err)
 	row := change.Row{Key: newKey(0, 1), Value: newValue(strings.Repeat("x", 500))}
 	row.Version = change.Version{Epoch: 1, Position: 1}
@@ -110,7 +111,7 @@ func TestSenderWithAnOutdatedStateFallsBackToWholeRows(t *testing.T) {
 	requireNoError(t, err)
 
 	replica := c.getTable(c.Nodes[0], 0)
-	sendUpdate := func(status string, expectedDeltaCount int) {
+	sendUpdate := func(status string, expectedCount int) {
 		row.Value = applyPatch(t, row.Value, newPatch("status", status))
 		row.Version.Position++
 		position := row.Version.Position
@@ -130,8 +131,8 @@ func TestSenderWithAnOutdatedStateFallsBackToWholeRows(t *testing.T) {
 		_, err = replica.waitForView(c.ctx, []change.ShardVersion{{Version: row.Version}})
 		requireNoError(t, err)
 		replica.commitApplied()
-		if count := countKeys(t, replica.engine.live, getLiveSpan(deltaSpace, replica.id)); count != expectedDeltaCount {
-			t.Fatalf("the shard has %d deltas, expected %d", count, expectedDeltaCount)
+		if count := countKeys(t, replica.engine.live, getLiveSpan(deltaSpace, replica.id)); count != expectedCount {
+			t.Fatalf("the shard has %d deltas, expected %d", count, expectedCount)
 		}
 	}
 	sendUpdate("held", 1)
@@ -149,8 +150,9 @@ func TestPatchBesideAHandoffRecordIsRefused(t *testing.T) {
 	records := []change.Record{
 		{Position: 2, Kind: change.RecordSkip, Origin: change.TotalLog, Version: change.Version{Epoch: 3, Position: 2}},
 		{
-			Position: 3, Kind: change.RecordPut, Origin: change.TotalLog, Version: change.Version{Epoch: 3, Position: 3},
-			Key: newKey(0, 0), Value: newPatch("status", "held"), IsPatch: true,
+			Position: 3, Kind: change.RecordPut, Origin: change.TotalLog,
+			Version: change.Version{Epoch: 3, Position: 3},
+			Key:     newKey(0, 0), Value: newPatch("status", "held"), IsPatch: true,
 		},
 	}
 	batch := &change.Batch{Log: change.TotalLog, Page: change.Page{After: 1, Through: 3, Records: records}}
@@ -169,7 +171,8 @@ func TestRepairCorrectsTheRowBelowALaterDelta(t *testing.T) {
 		replica, version := startCopiedShard(t, options, 1), change.Version{Epoch: 1, Position: 1}
 		repair := &change.Patch{Snapshots: []change.Snapshot{{Low: version, High: version}}}
 		for id := range int64(3) {
-			repair.Rows = append(repair.Rows, change.Row{Key: newKey(0, id), Value: newValue("right"), Version: version})
+			row := change.Row{Key: newKey(0, id), Value: newValue("right"), Version: version}
+			repair.Rows = append(repair.Rows, row)
 		}
 		streamPut := func(key, value []byte, isPatch bool) {
 			version.Position++

@@ -19,7 +19,7 @@ const (
 	// The queued writes may hold 1/hintQueueDivisor of Options.MemoryBytes, with queuedWriteBytes of overhead each.
 	hintQueueDivisor = 32
 	queuedWriteBytes = 1024
-	// The queue collects writes for hintInterval while it gets at least minCollectedRate per second over hintRateWindow.
+	// The queue collects writes for hintInterval from minCollectedRate per second on, measured over hintRateWindow.
 	hintInterval = time.Millisecond
 	// A backlog is divided among all workers, in batches of up to backlogBatchLength.
 	backlogBatchLength = 64

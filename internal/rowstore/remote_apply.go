@@ -36,7 +36,7 @@ type patchEncoder struct {
 
 var patchEncoderPool = sync.Pool{New: func() any { return new(patchEncoder) }}
 
-// encodeRecords sets e.records to a copy of records, with a patch wherever a store in state accepts one and gains from it.
+// encodeRecords sets e.records to a copy of records, with a patch wherever a store in state accepts one and it pays.
 func (e *patchEncoder) encodeRecords(rowSchema *schema.Schema, state *change.State, records []change.Record) {
 	e.records, e.patches = append(e.records[:0], records...), e.patches[:0]
 	for i := range e.records {

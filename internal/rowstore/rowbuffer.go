@@ -15,7 +15,7 @@ type extent struct{ start, end uint32 }
 
 func (e extent) isEmpty() bool { return e.start == e.end }
 
-// bufferedRow is the net change to one key. The commit stores delta if there is one, and otherwise stored, if there is one.
+// bufferedRow is the net change to one key. The commit stores the first of delta and stored that is not empty.
 type bufferedRow struct {
 	key extent
 	// stored is the whole row or tombstone, which includes delta. It is empty if the writer did not have the row.

@@ -68,7 +68,7 @@ func (b *writeBuffers) initialize(t *table) {
 	byteCount = byteCount * min(options.MemoryBytes, fullCommitBudgetBytes) / fullCommitBudgetBytes
 	b.engine, b.group, b.patcher.schema = t.engine, t.id, options.Schema
 	b.commitBytes = 1 << (bits.Len64(uint64(max(byteCount, minCommitBytes))) - 1)
-	// Only the total table keeps the capacity of a backlog: on a node with many shards, each would keep it after one stall.
+	// Only the total table keeps the capacity of a backlog: each of a node's many shards would keep it after one stall.
 	if b.retainedBytes = 2 * b.commitBytes; t.id == routing.TotalGroup {
 		b.retainedBytes *= 2
 	}

@@ -19,7 +19,8 @@ func checkEquivalentPatches(t *testing.T, table *schema.Schema, value, older, ne
 	composed, composeErr := schema.ComposePatches(nil, older, newer)
 	columns := schema.GetPatchedColumns(older) | schema.GetPatchedColumns(newer)
 	extracted, extractErr := table.ExtractPatch(nil, expected, columns)
-	if err := errors.Join(middleErr, expectedErr, composeErr, extractErr); err != nil || !bytes.Equal(composed, extracted) {
+	err := errors.Join(middleErr, expectedErr, composeErr, extractErr)
+	if err != nil || !bytes.Equal(composed, extracted) {
 		t.Fatalf("the composed patch is %x and the extracted one %x, with error %v", composed, extracted, err)
 	}
 	for _, version := range [][]byte{value, middle, expected} {
