@@ -6,6 +6,7 @@
 #
 # OUTPUT_DIRECTORY gets NODE.log for each node, and usage.txt with lines of "UNIX_TIME COUNTER VALUE". The counters are cumulative:
 # cpu/NODE, cpu/COMMAND, and host/{busy,iowait,steal} in ticks of 10 ms, and net/INTERFACE/{in,out} and disk/DEVICE/{read,write} in bytes.
+# peak_rss/NODE is the most memory that a node has had resident, and filesystem/used the space in use on / now, in bytes.
 set -euo pipefail
 if [ $# -ne 4 ]; then
 	echo "usage: $0 EXECUTABLE CONFIG HOST OUTPUT_DIRECTORY" >&2
@@ -30,6 +31,13 @@ while sleep 1; do
 		BEGIN { count = split(pairs, fields, " "); for (i = 1; i < count; i += 2) names[fields[i]] = fields[i + 1] }
 		NF == 52 && $14 + $15 >= 100 { gsub(/^\(|[\/)].*/, "", $2); ticks[$1 in names ? names[$1] : $2] += $14 + $15 }
 		END { for (name in ticks) print now, "cpu/" name, ticks[name] }'
+	set -- $names_by_pid
+	while [ $# -gt 0 ]; do
+		awk -v now="$now" -v role="$2" '$1 == "VmHWM:" { printf "%s peak_rss/%s %.0f\n", now, role, $2 * 1024 }' \
+			"/proc/$1/status" 2>/dev/null || true
+		shift 2
+	done
+	echo "$now filesystem/used $(($(stat -f -c '(%b - %f) * %S' /)))"
 	awk -v now="$now" '
 		function emit(name, value) { if (value > 0) printf "%s %s %.0f\n", now, name, value }
 		FILENAME == "/proc/stat" && $1 == "cpu" { emit("host/busy", $2 + $3 + $4 + $7 + $8); emit("host/iowait", $6); emit("host/steal", $9) }

@@ -33,6 +33,9 @@ type Options struct {
 	ConfigPath string
 	// ClientMachines are the addresses of ServeClients processes that share the load with this one. They need ConfigPath.
 	ClientMachines []string
+	// CheckerPort, unless 0, is the port of a ServeClients process on each host of the cluster.
+	// It reads that host's replicas in the final comparison, so that the rows need not cross the network.
+	CheckerPort uint16
 	// Local has the Executable and Environment of a fresh cluster's nodes.
 	Local localcluster.Options
 	// IgnoresTimeBounds judges only correctness, for a machine that is too small or too busy for the offered load.
@@ -173,6 +176,9 @@ func (r *run) preload(ctx context.Context) error {
 	}
 	if status.Phase != admin.PhaseIdle {
 		return fmt.Errorf("the cluster is in phase %s: bench needs one whose split has not started", status.Phase)
+	}
+	if r.Spec.HasGeneratedRows {
+		return r.generator.RequireGeneratedRows(ctx)
 	}
 	if err := r.generator.RequireEmptyTable(ctx); err != nil {
 		return err

@@ -2,7 +2,9 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/admin"
@@ -28,6 +30,7 @@ func (r *run) checkResults(ctx context.Context, isComplete bool) {
 		timeout = min(timeout, failedRunTimeout)
 	}
 	err := r.settleCluster(ctx, timeout)
+	isSettled := err == nil
 	// The final reads must follow every machine's last write on the merged clock as well.
 	_ = wait.SleepOrFail(ctx, r.getClockError())
 	table := r.generator.DescribeTable()
@@ -39,20 +42,22 @@ func (r *run) checkResults(ctx context.Context, isComplete bool) {
 	}
 	var model *history.Model
 	model, r.report.Statistics = history.Check(r.generator.Log, table, r.handoffs, r.generator.Anomalies)
-	r.report.CheckedSearchCount = r.generator.CheckSearches(table)
-	if err == nil {
-		copies := []history.Copy{history.Total}
-		if r.isStarted {
-			copies = history.Sinks[:]
-		}
-		r.report.ComparedRowCount, err = r.generator.CompareReplicas(ctx, model, copies, r.config.SearchPartitions, r.listRowIdentifiers())
+	r.Logf("checked the history in %.1fs, with %d anomalies", time.Since(started).Seconds(), r.generator.Anomalies.Count())
+	if err == nil && r.isStarted {
+		err = r.generator.SendFinalSearches(ctx, model)
+	}
+	var searchCheck sync.WaitGroup
+	searchCheck.Go(func() { r.report.CheckedSearchCount = r.generator.CheckSearches(table, model) })
+	if isSettled {
+		var comparisonErr error
+		r.report.ComparedRowCount, comparisonErr = r.compareReplicas(ctx, model)
+		err = errors.Join(err, comparisonErr)
+		r.Logf("read the replicas after %.1fs", time.Since(started).Seconds())
 	}
 	if err := r.mergeAnomalies(ctx); err != nil {
 		r.report.addViolation("%v", err)
 	}
-	if err == nil && r.isStarted {
-		err = r.generator.CompareFinalSearches(ctx, model)
-	}
+	searchCheck.Wait()
 	if err != nil {
 		r.report.addViolation("the final contents were not checked: %v", err)
 	}

@@ -55,6 +55,8 @@ func (r *run) describeMeasurements(m *measurements) {
 	for index := range report.Steps {
 		step, during := &report.Steps[index], &m.byStep[index]
 		step.Writes, step.Reads, step.Searches = during[writeClass].summarize(), during[readClass].summarize(), during[searchClass].summarize()
+		step.AccountSearches = m.accountSearchesByStep[index].summarize()
+		step.GlobalSearches = m.globalSearchesByStep[index].summarize()
 		step.Lag = m.lagByStep[index].summarize()
 	}
 	if len(r.steps) > 0 {

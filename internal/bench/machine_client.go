@@ -2,15 +2,22 @@ package bench
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/config"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/history"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 	"github.com/tablesplit/tablesplit/internal/wait"
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
+
+// closeTimeout bounds the last call to each client machine. One that misses it exits when its lease expires.
+const closeTimeout = 2 * time.Second
 
 // machineClient is the coordinator's connection to another client machine.
 type machineClient struct {
@@ -20,6 +27,46 @@ type machineClient struct {
 	hasJoined bool
 	progress  atomic.Pointer[workload.Progress]
 	offset    clockOffset
+}
+
+func newMachineClient(cluster *config.Config, address string, partition workload.Partition) (*machineClient, error) {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return nil, err
+	}
+	token, err := cluster.ReadAdminToken()
+	if err != nil {
+		return nil, err
+	}
+	settings, err := deriveMachineTLS(token)
+	if err != nil {
+		return nil, err
+	}
+	pool := rpc.NewPool(rpc.PoolOptions{Caller: generatorRole, Token: token, TLS: settings})
+	return &machineClient{pool: pool, address: address, partition: partition}, nil
+}
+
+func (m *machineClient) joinRun(ctx context.Context, spec *workload.Spec) error {
+	request := joinRequest{ProtocolVersion: machineProtocolVersion, RunID: rand.Text(), Spec: spec, Partition: m.partition}
+	_, err := methodJoin.call(ctx, m, request)
+	m.hasJoined = err == nil
+	return err
+}
+
+// close ends the machine's process if it has joined, also after ctx has ended.
+func (m *machineClient) close(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+	defer cancel()
+	defer m.pool.Close()
+	if body, err := encodeMessage(struct{}{}); err == nil && m.hasJoined {
+		// The machine may exit before its reply is sent, so the call is not repeated.
+		_, _ = m.pool.Call(ctx, m.address, 0, string(methodClose), body)
+	}
+}
+
+func (m *machineClient) mergeAnomalies(ctx context.Context, local *history.Anomalies) error {
+	result, err := methodAnomalies.call(ctx, m, struct{}{})
+	local.Merge(result.Counts, result.Examples)
+	return err
 }
 
 // retryCall repeats call while it is lost in transit, until attempts have failed in quick succession for machineTimeout.
@@ -88,17 +135,17 @@ func (m *machineClient) mergeHistory(ctx context.Context, local *workload.Genera
 }
 
 // identifyRows implements workload.RowIdentifier. The replica no longer changes, so a repeated export skips the rows already visited.
-func (m *machineClient) identifyRows(ctx context.Context, export workload.Export, visit func([]workload.StoredRow) error) error {
+func (m *machineClient) identifyRows(ctx context.Context, export workload.Export, visit func([]history.StoredRow) error) error {
 	body, err := encodeMessage(export)
 	if err != nil {
 		return err
 	}
+	var rows []history.StoredRow
 	visitedCount := 0
 	return m.retryCall(ctx, methodExport, func() error {
 		remainingSkipCount := visitedCount
-		_, err := m.pool.Stream(ctx, m.address, 0, methodExport, body, func(page []byte) error {
-			rows, err := decodeMessage[[]workload.StoredRow](page)
-			if err != nil {
+		_, err := m.pool.Stream(ctx, m.address, 0, methodExport, body, func(page []byte) (err error) {
+			if rows, err = decodeRowPage(rows[:0], page); err != nil {
 				return err
 			}
 			skipCount := min(remainingSkipCount, len(rows))

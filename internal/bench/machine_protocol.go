@@ -17,7 +17,7 @@ import (
 )
 
 // machineProtocolVersion changes with the messages, and with the derivation of keys and rows from the seed.
-const machineProtocolVersion = 2
+const machineProtocolVersion = 3
 
 const (
 	// machineTimeout is how long the coordinator repeats a call that gets no answer.
@@ -44,7 +44,7 @@ const (
 	methodOperations machineMethod[int, []history.Operation]    = "bench.operations"
 	methodAnomalies  machineMethod[struct{}, anomaliesResult]   = "bench.anomalies"
 	methodClose      machineMethod[struct{}, struct{}]          = "bench.close"
-	// methodExport takes a workload.Export, and streams pages of workload.StoredRow.
+	// methodExport takes a workload.Export, and streams pages from appendRowPage.
 	methodExport = "bench.export"
 )
 

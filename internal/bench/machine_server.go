@@ -113,12 +113,9 @@ func (s *machineServer) registerMethods() {
 		if err != nil {
 			return nil, err
 		}
-		return nil, convertToFinal(session.generator.IdentifyRows(ctx, export, func(rows []workload.StoredRow) error {
-			page, err := encodeMessage(rows)
-			if err != nil {
-				return err
-			}
-			return send(page)
+		return nil, convertToFinal(session.generator.IdentifyRows(ctx, export, func(rows []history.StoredRow) error {
+			session.leaseTimer.Reset(coordinatorTimeout)
+			return send(appendRowPage(make([]byte, 0, 3*len(rows)), rows))
 		}))
 	})
 }

@@ -2,19 +2,13 @@ package bench
 
 import (
 	"context"
-	"crypto/rand"
 	"math"
-	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tablesplit/tablesplit/internal/rpc"
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
-
-// closeTimeout bounds the last call to each client machine. One that misses it exits when its lease expires.
-const closeTimeout = 2 * time.Second
 
 // forEachMachine calls visit for the other client machines concurrently, and returns the first error.
 func (r *run) forEachMachine(ctx context.Context, visit func(context.Context, *machineClient) error) error {
@@ -27,40 +21,21 @@ func (r *run) forEachMachine(ctx context.Context, visit func(context.Context, *m
 
 // joinMachines gives each of Options.ClientMachines its partition. This process has partition 0.
 func (r *run) joinMachines(ctx context.Context) error {
-	token, err := r.config.ReadAdminToken()
-	if err != nil {
-		return err
-	}
-	settings, err := deriveMachineTLS(token)
-	if err != nil {
-		return err
-	}
 	for index, address := range r.ClientMachines {
-		if _, _, err := net.SplitHostPort(address); err != nil {
+		partition := workload.Partition{Index: index + 1, Count: len(r.ClientMachines) + 1}
+		machine, err := newMachineClient(r.config, address, partition)
+		if err != nil {
 			return err
 		}
-		r.machines = append(r.machines, &machineClient{
-			pool:    rpc.NewPool(rpc.PoolOptions{Caller: generatorRole, Token: token, TLS: settings}),
-			address: address, partition: workload.Partition{Index: index + 1, Count: len(r.ClientMachines) + 1},
-		})
+		r.machines = append(r.machines, machine)
 	}
 	// A failed join does not cancel the others, so that every machine that joins is closed again.
-	return r.forEachMachine(ctx, func(_ context.Context, m *machineClient) error {
-		_, err := methodJoin.call(ctx, m, joinRequest{ProtocolVersion: machineProtocolVersion, RunID: rand.Text(), Spec: r.Spec, Partition: m.partition})
-		m.hasJoined = err == nil
-		return err
-	})
+	return r.forEachMachine(ctx, func(_ context.Context, m *machineClient) error { return m.joinRun(ctx, r.Spec) })
 }
 
 func (r *run) closeMachines(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
-	defer cancel()
 	_ = r.forEachMachine(ctx, func(ctx context.Context, m *machineClient) error {
-		defer m.pool.Close()
-		if body, err := encodeMessage(struct{}{}); err == nil && m.hasJoined {
-			// The machine may exit before its reply is sent, so the call is not repeated.
-			_, _ = m.pool.Call(ctx, m.address, 0, string(methodClose), body)
-		}
+		m.close(ctx)
 		return nil
 	})
 }
@@ -140,19 +115,9 @@ func (r *run) getClockError() (bound time.Duration) {
 	return bound
 }
 
-func (r *run) listRowIdentifiers() []workload.RowIdentifier {
-	identifiers := []workload.RowIdentifier{r.generator.IdentifyRows}
-	for _, machine := range r.machines {
-		identifiers = append(identifiers, machine.identifyRows)
-	}
-	return identifiers
-}
-
 // mergeAnomalies adds what the other machines found in single responses and exported rows.
 func (r *run) mergeAnomalies(ctx context.Context) error {
 	return r.forEachMachine(ctx, func(ctx context.Context, m *machineClient) error {
-		result, err := methodAnomalies.call(ctx, m, struct{}{})
-		r.generator.Anomalies.Merge(result.Counts, result.Examples)
-		return err
+		return m.mergeAnomalies(ctx, r.generator.Anomalies)
 	})
 }

@@ -99,12 +99,13 @@ type measurements struct {
 	all    latencies
 	byStep []latencies
 	// untilReady has the first copy and verify, with or without faults.
-	untilReady                      latencies
-	accountSearches, globalSearches histogram
-	maxHandoffStall                 time.Duration
-	servedWriteCount                int64
-	servedWriteCountByStep          []int64
-	writeSeries, lagSeries          maximumSeries
+	untilReady                                  latencies
+	accountSearches, globalSearches             histogram
+	accountSearchesByStep, globalSearchesByStep []histogram
+	maxHandoffStall                             time.Duration
+	servedWriteCount                            int64
+	servedWriteCountByStep                      []int64
+	writeSeries, lagSeries                      maximumSeries
 
 	lag             histogram
 	lagByStep       []histogram
@@ -122,6 +123,7 @@ type measurements struct {
 func (t *timeline) measure(log *history.Log, samples []workload.LagSample) *measurements {
 	m := &measurements{byStep: make([]latencies, len(t.steps)), lagByStep: make([]histogram, len(t.steps)), lagBySink: map[history.Copy]*histogram{}}
 	m.servedWriteCountByStep, m.judgedByBulkPeriod = make([]int64, len(t.steps)), map[string]*latencies{}
+	m.accountSearchesByStep, m.globalSearchesByStep = make([]histogram, len(t.steps)), make([]histogram, len(t.steps))
 	periods := t.listBulkPeriods()
 	for _, period := range periods {
 		if period != "" {
@@ -162,8 +164,10 @@ func (t *timeline) addOperation(m *measurements, operation *history.Operation, b
 		t.addWrite(m, span, index, isServed)
 	} else if class == searchClass && operation.Key == workload.AllAccounts {
 		m.globalSearches.add(latency)
+		m.globalSearchesByStep[index].add(latency)
 	} else if class == searchClass {
 		m.accountSearches.add(latency)
+		m.accountSearchesByStep[index].add(latency)
 	}
 	var period string
 	if span.start <= step.end {

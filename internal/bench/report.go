@@ -93,14 +93,16 @@ type Latency struct {
 
 // StepReport has the figures of the requests that were scheduled during one step.
 type StepReport struct {
-	Name         string  `json:"name"`
-	StartSeconds float64 `json:"start_seconds"`
-	Seconds      float64 `json:"seconds"`
-	RetryCount   int     `json:"retry_count"`
-	Writes       Latency `json:"writes"`
-	Reads        Latency `json:"reads"`
-	Searches     Latency `json:"searches"`
-	Lag          Latency `json:"lag"`
+	Name            string  `json:"name"`
+	StartSeconds    float64 `json:"start_seconds"`
+	Seconds         float64 `json:"seconds"`
+	RetryCount      int     `json:"retry_count"`
+	Writes          Latency `json:"writes"`
+	Reads           Latency `json:"reads"`
+	Searches        Latency `json:"searches"`
+	AccountSearches Latency `json:"account_searches"`
+	GlobalSearches  Latency `json:"global_searches"`
+	Lag             Latency `json:"lag"`
 	// CPUSeconds is by role, with "bench" for the load generator.
 	CPUSeconds map[string]float64 `json:"cpu_seconds_by_role"`
 	WriteCost

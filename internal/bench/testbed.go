@@ -33,8 +33,8 @@ func (t *testbed) open(ctx context.Context, options Options) (err error) {
 	}
 	if options.ConfigPath != "" {
 		err = t.attachCluster(options)
-	} else if len(options.ClientMachines) > 0 {
-		err = errors.New("client machines need a running cluster: pass --config")
+	} else if len(options.ClientMachines) > 0 || options.CheckerPort != 0 {
+		err = errors.New("checkers and client machines need a running cluster: pass --config")
 	} else {
 		err = t.createCluster(ctx, options)
 	}

@@ -63,8 +63,10 @@ func (a *application) newBenchCommand() *cobra.Command {
 	backends.register(command)
 	command.Flags().StringSliceVar(&options.ClientMachines, "client-machines", nil, "share the load with the --client-listen processes at these `addresses`")
 	command.Flags().StringVar(&listenAddress, "client-listen", "", "run a share of the clients of one other bench process, which connects to this `address`")
+	command.Flags().Uint16Var(&options.CheckerPort, "checker-port", 0,
+		"read each replica's final contents through a --client-listen process on this `port` of its own host")
 	command.MarkFlagsOneRequired("workload", "client-listen")
-	for _, name := range []string{"workload", "report", "seed", "ignore-time-bounds", "client-machines", "old-binary"} {
+	for _, name := range []string{"workload", "report", "seed", "ignore-time-bounds", "client-machines", "checker-port", "old-binary"} {
 		command.MarkFlagsMutuallyExclusive("client-listen", name)
 	}
 	return command

@@ -45,7 +45,8 @@ func (s *Statistics) add(other Statistics) {
 // each copy must end with. For each key with a write of Unknown outcome, or one that a Loss concerns,
 // log must hold an Owner read that was called after the key's last write returned.
 func Check(log *Log, table Table, handoffs []Handoff, anomalies *Anomalies) (*Model, Statistics) {
-	model, partitions := newModel(table, log), partitionLog(log)
+	partitions := partitionLog(log)
+	model := newModel(table, log, partitions[:])
 	checkers := make([]keyChecker, runtime.GOMAXPROCS(0))
 	for index := range checkers {
 		checkers[index] = keyChecker{table: table, model: model, anomalies: anomalies}

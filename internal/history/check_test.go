@@ -204,7 +204,7 @@ func TestComparisonClassifiesFinalContents(t *testing.T) {
 			model, _ := Check(&r.log, testTable, nil, &anomalies)
 			comparison := model.NewComparison("copy", &anomalies)
 			for _, stored := range test.rows {
-				comparison.AddRow("node", stored.key, stored.value, NewVersion(1, stored.position))
+				comparison.AddRows("node", []StoredRow{{stored.key, stored.value, NewVersion(1, stored.position)}})
 			}
 			comparison.Finish()
 			requireKinds(t, &anomalies, test.expected)

@@ -145,10 +145,7 @@ func (c *keyChecker) recordFinalState() {
 		}
 		state = register{present: read.Outcome == OK, value: read.Value, version: read.Version}
 	}
-	c.model.set(c.key, state)
-	if c.hasOpaqueVersions {
-		c.model.ignoreVersion(c.key)
-	}
+	c.model.setRow(c.key, state, c.hasOpaqueVersions)
 }
 
 func (c *keyChecker) findFinalRead() *Operation {

@@ -19,22 +19,13 @@ func (s IndexSpan) Covers(called, returned time.Duration) bool {
 	return s.From < called && returned < s.Until
 }
 
-// VisitIndexSpans passes every IndexSpan of log to one of the visitors, which run concurrently.
+// VisitIndexSpans passes every IndexSpan of the keys with operations to one of the visitors, which run concurrently.
 func VisitIndexSpans(log *Log, table Table, visitors []func(IndexSpan)) {
 	partitions := partitionLog(log)
 	forEachPartition(len(visitors), func(worker int, partition uint32) {
-		visit, nextKey := visitors[worker], partition
-		visitUntouchedKeys := func(end uint32) {
-			for ; nextKey < min(end, table.PreloadedCount); nextKey += partitionCount {
-				visit(IndexSpan{Key: nextKey, From: -never, Until: never})
-			}
-		}
 		for key, operations := range groupByKey(log, partitions[partition], table.ClockError) {
-			visitUntouchedKeys(key)
-			visitKeySpans(&table, key, operations, visit)
-			nextKey = key + partitionCount
+			visitKeySpans(&table, key, operations, visitors[worker])
 		}
-		visitUntouchedKeys(table.PreloadedCount)
 	})
 }
 

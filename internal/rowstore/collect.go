@@ -196,7 +196,8 @@ func (c *collector) deleteTombstones(namespace uint64, labeledKeys [][]byte) err
 	}
 	return c.runIfUnchanged(namespace, func() error {
 		for _, key := range current {
-			if _, isUnchanged := unchanged[string(key)]; !isUnchanged {
+			// A generated row cannot be deleted from the base layer, so its tombstone stays.
+			if _, isUnchanged := unchanged[string(key)]; !isUnchanged || hasGeneratedRows(c.id, c.generation) {
 				continue
 			}
 			// A row of more than four times the mean size may stay in the sample.

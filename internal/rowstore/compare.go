@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/admission"
@@ -99,7 +98,7 @@ type hashedRow struct {
 func (b *fingerprintBatch) readRows(layers *layerSnapshot, comparison *change.Comparison, differ *change.Differ) error {
 	b.rows = b.rows[:0]
 	b.receive = func(index int, row *change.Row) { b.rows[index] = b.hashRow(row, comparison.WithProjection) }
-	addRow := func(key []byte, iterator *pebble.Iterator) (bool, error) {
+	addRow := func(key []byte, iterator rowIterator) (bool, error) {
 		b.rows = append(b.rows, hashedRow{})
 		if _, err := b.addRow(key, iterator); err != nil || !b.isFull() {
 			return true, err
@@ -115,7 +114,7 @@ func (b *fingerprintBatch) readRows(layers *layerSnapshot, comparison *change.Co
 			err = cursor.visitPositions(addRow)
 		}
 		for i := 0; i < len(comparison.Keys) && err == nil; i++ {
-			var iterator *pebble.Iterator
+			var iterator rowIterator
 			if iterator, err = cursor.seekKey(comparison.Keys[i]); iterator != nil {
 				_, err = addRow(comparison.Keys[i], iterator)
 			}

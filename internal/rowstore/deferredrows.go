@@ -70,7 +70,7 @@ func (d *deferredRows) copyBytes(data []byte) []byte {
 }
 
 // addRow adds the cursor's current row, which is at iterator, and returns its size without the delta.
-func (d *deferredRows) addRow(key []byte, iterator *pebble.Iterator) (byteCount int, err error) {
+func (d *deferredRows) addRow(key []byte, iterator rowIterator) (byteCount int, err error) {
 	if err := d.work.AddRow(); err != nil {
 		return 0, err
 	}

@@ -46,9 +46,10 @@ type rowLookup struct {
 	hasBaseRows       bool
 	options           pebble.IterOptions
 	// deltas is nil if the table has none, and base until it is needed.
-	rows, deltas, base *pebble.Iterator
-	patcher            rowPatcher
-	key                []byte
+	rows, deltas *pebble.Iterator
+	base         rowIterator
+	patcher      rowPatcher
+	key          []byte
 }
 
 var lookupPool = sync.Pool{New: func() any { return new(rowLookup) }}
@@ -77,17 +78,20 @@ func (l *rowLookup) close() {
 	if l.deltas == l.rows {
 		l.deltas = nil
 	}
-	for _, iterator := range [...]*pebble.Iterator{l.rows, l.deltas, l.base} {
+	for _, iterator := range [...]*pebble.Iterator{l.rows, l.deltas} {
 		if iterator != nil {
 			closeQuietly(iterator)
 		}
+	}
+	if l.base != nil {
+		closeQuietly(l.base)
 	}
 	l.engine, l.rows, l.deltas, l.base = nil, nil, nil, nil
 	lookupPool.Put(l)
 }
 
 // seekValue returns the value of key, which is valid until iterator moves, and reports whether there is one.
-func seekValue(iterator *pebble.Iterator, key []byte) ([]byte, bool, error) {
+func seekValue(iterator rowIterator, key []byte) ([]byte, bool, error) {
 	if !iterator.SeekPrefixGE(key) {
 		return nil, false, iterator.Error()
 	}
@@ -153,7 +157,7 @@ func (l *rowLookup) readBaseRow(key []byte) (stored []byte, err error) {
 		return nil, nil
 	}
 	if l.base == nil {
-		if l.base, err = l.engine.base.NewIter(&l.options); err != nil {
+		if l.base, err = openBaseIterator(l.engine.base, l.group, l.generation, &l.options); err != nil {
 			return nil, err
 		}
 	}

@@ -29,8 +29,9 @@ func (s *layerSnapshot) Close() error { return errors.Join(s.live.Close(), s.bas
 // rowCursor reads the rows of a layerSnapshot, bypassing the row cache.
 type rowCursor struct {
 	*layerSnapshot
+	live, deltas *pebble.Iterator
 	// base is nil if the table has no base rows.
-	live, deltas, base *pebble.Iterator
+	base rowIterator
 	// row and delta, which is nil if the current key has none, are valid until the cursor moves.
 	row      change.Row
 	delta    []byte
@@ -50,7 +51,8 @@ func (s *layerSnapshot) useCursor(keys change.KeyRange, use func(*rowCursor) err
 	}
 	defer closeQuietly(c.deltas)
 	if s.view.baseRowCount > 0 {
-		if c.base, err = s.base.NewIter(newIteratorOptions(getBaseSpan(s.table.id, s.view.generation), keys)); err != nil {
+		options := newIteratorOptions(getBaseSpan(s.table.id, s.view.generation), keys)
+		if c.base, err = openBaseIterator(s.base, s.table.id, s.view.generation, options); err != nil {
 			return err
 		}
 		defer closeQuietly(c.base)
@@ -78,7 +80,7 @@ func (s *layerSnapshot) visitKeys(keys [][]byte, visit func(*change.Row) error) 
 }
 
 // loadRow sets row from iterator, which is at key, and from delta.
-func (c *rowCursor) loadRow(key []byte, iterator *pebble.Iterator) error {
+func (c *rowCursor) loadRow(key []byte, iterator rowIterator) error {
 	c.row.Key = key
 	stored, err := iterator.ValueAndErr()
 	if err == nil {
@@ -112,7 +114,7 @@ func (c *rowCursor) advanceDeltas(key []byte) (err error) {
 }
 
 // visitPositions calls visit with each row key, in order, and the iterator that is at its row or tombstone.
-func (c *rowCursor) visitPositions(visit func(key []byte, iterator *pebble.Iterator) (bool, error)) error {
+func (c *rowCursor) visitPositions(visit func(key []byte, iterator rowIterator) (bool, error)) error {
 	hasLive, hasBase := c.live.First(), c.base != nil && c.base.First()
 	c.deltas.First()
 	for isChecked := false; hasLive || hasBase; {
@@ -126,7 +128,7 @@ func (c *rowCursor) visitPositions(visit func(key []byte, iterator *pebble.Itera
 			}
 			isChecked = true
 		}
-		iterator, prefixBytes := c.live, livePrefixBytes
+		iterator, prefixBytes := rowIterator(c.live), livePrefixBytes //nolint:unconvert // See generatedrows.go.
 		if !hasLive || order > 0 {
 			order, iterator, prefixBytes = 1, c.base, basePrefixBytes
 		}
@@ -148,7 +150,7 @@ func (c *rowCursor) visitPositions(visit func(key []byte, iterator *pebble.Itera
 }
 
 // seekKey returns the iterator that is at the row or tombstone of key, or nil if there is none.
-func (c *rowCursor) seekKey(key []byte) (_ *pebble.Iterator, err error) {
+func (c *rowCursor) seekKey(key []byte) (_ rowIterator, err error) {
 	c.layerKey = appendLiveKey(c.layerKey[:0], deltaSpace, c.table.id, key)
 	if c.delta, _, err = seekValue(c.deltas, c.layerKey); err != nil {
 		return nil, c.table.engine.fail(err)

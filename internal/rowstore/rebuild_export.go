@@ -120,7 +120,7 @@ func (e export) sendRange(keys *change.KeyRange, send sender) error {
 	indexKeys, group := wire.Writer{Buffer: []byte{byte(partIndexKeys)}}, e.table.id
 	var key, stored []byte
 	err := e.useCursor(*keys, func(c *rowCursor) error {
-		return c.visitPositions(func(rowKey []byte, iterator *pebble.Iterator) (bool, error) {
+		return c.visitPositions(func(rowKey []byte, iterator rowIterator) (bool, error) {
 			if err := c.loadRow(rowKey, iterator); err != nil {
 				return false, err
 			}
@@ -148,7 +148,7 @@ func (e export) sendRange(keys *change.KeyRange, send sender) error {
 }
 
 // isLive reports whether the row at iterator, which may be nil, has changed since a chunk stored it.
-func (c *rowCursor) isLive(iterator *pebble.Iterator) bool {
+func (c *rowCursor) isLive(iterator rowIterator) bool {
 	return iterator == c.live || iterator != nil && len(c.delta) > 0
 }
 

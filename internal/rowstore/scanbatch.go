@@ -3,8 +3,6 @@ package rowstore
 import (
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
 )
@@ -32,7 +30,7 @@ func (s *layerSnapshot) visitRows(
 	b.work, b.receive, b.rows, b.rowValues = work, b.storeRow, b.rows[:0], b.rowValues[:0]
 	return b.useCursor(s, keys, func(cursor *rowCursor) error {
 		byteCount, proceed := 0, true
-		err := cursor.visitPositions(func(key []byte, iterator *pebble.Iterator) (bool, error) {
+		err := cursor.visitPositions(func(key []byte, iterator rowIterator) (bool, error) {
 			b.rows = append(b.rows, change.Row{})
 			rowBytes, err := b.addRow(key, iterator)
 			// A row that waits for no earlier value is visited at once, while it is in the CPU's cache.

@@ -117,6 +117,9 @@ func (t *table) loadState() error {
 	}
 	if stored == nil {
 		stored = &progress{state: *t.newState(), hold: noHold}
+		if err := addGeneratedRows(t, stored); err != nil {
+			return err
+		}
 	}
 	t.progress, t.namespace = *stored, t.engine.lastNamespace.Add(1)
 	t.applier.hints, t.sessions = newHintChecker(t), newReceiptStore(t)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -14,8 +15,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/history"
 )
 
-// exportPartRows is the number of rows in one export of a range of the total table.
-const exportPartRows = 500_000
+// One export covers totalExportKeys keys of the total table, or a partition's share of indexExportKeys.
+const totalExportKeys, indexExportKeys = 500_000, 16_000_000
 
 // ReadUnknownKeys reads, from the write side, each key with a write that is in doubt. Call it after Stop.
 func (g *Generator) ReadUnknownKeys(ctx context.Context, table history.Table) error {
@@ -45,63 +46,66 @@ type Export struct {
 	Options client.ExportOptions
 }
 
-// StoredRow is an exported row whose columns are those that the writes in Value produce.
-type StoredRow struct {
-	Key     uint32
-	Value   history.Value
-	Version history.Version
-}
+// RowIdentifier is Generator.IdentifyRows on some machine.
+type RowIdentifier func(ctx context.Context, export Export, visit func([]history.StoredRow) error) error
 
-// RowIdentifier is Generator.IdentifyRows on some client machine.
-type RowIdentifier func(ctx context.Context, export Export, visit func([]StoredRow) error) error
-
-// plannedExport is an Export that starts at fraction of the replica that comparison checks.
-type plannedExport struct {
+// PlannedExport is an Export that starts at fraction of the replica that comparison checks.
+type PlannedExport struct {
 	Export
 	comparison *history.Comparison
 	fraction   float64
 }
 
-// CompareReplicas exports every replica of the given copies through identifiers,
-// compares it with model, and returns the number of rows that it compared.
-func (g *Generator) CompareReplicas(ctx context.Context, model *history.Model, copies []history.Copy, searchPartitionCount int, identifiers []RowIdentifier) (int64, error) {
+// FinalComparison compares every replica of some copies with a model.
+type FinalComparison struct {
+	// Exports advance through all replicas together. One after the other, a single host's bandwidth would be the limit.
+	Exports     []PlannedExport
+	comparisons []*history.Comparison
+	rowCount    atomic.Int64
+}
+
+// PlanComparison returns the comparison of copies with model. Run each of its Exports once, and then call Finish.
+func (g *Generator) PlanComparison(
+	model *history.Model, copies []history.Copy, searchPartitionCount int,
+) (*FinalComparison, error) {
 	reader, err := g.connectExporter()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	var rowCount atomic.Int64
-	var comparisons []*history.Comparison
-	var planned []plannedExport
+	c := &FinalComparison{}
+	for _, from := range copies {
+		exportsByRank, err := g.planExports(reader, from, model.CountKeys(), searchPartitionCount)
+		if err != nil {
+			return nil, err
+		}
+		for rank, exports := range exportsByRank {
+			comparison := model.NewComparison(fmt.Sprintf("%v (replica %d of each group)", from, rank), g.Anomalies)
+			c.comparisons = append(c.comparisons, comparison)
+			for index, options := range exports {
+				fraction := float64(index) / float64(len(exports))
+				c.Exports = append(c.Exports, PlannedExport{Export{From: from, Options: options}, comparison, fraction})
+			}
+		}
+	}
+	slices.SortStableFunc(c.Exports, func(a, b PlannedExport) int { return cmp.Compare(a.fraction, b.fraction) })
+	return c, nil
+}
+
+// RunExports compares the rows of exports, which it spreads over identifiers. It is safe for concurrent use.
+func (c *FinalComparison) RunExports(ctx context.Context, exports []PlannedExport, identifiers []RowIdentifier) error {
 	group, ctx := errgroup.WithContext(ctx)
 	idle := make(chan RowIdentifier, len(identifiers)*max(2, runtime.GOMAXPROCS(0)/2))
 	for index := range cap(idle) {
 		idle <- identifiers[index%len(identifiers)]
 	}
 	group.SetLimit(cap(idle))
-	for _, from := range copies {
-		exportsByRank, err := g.planExports(reader, from, model.CountKeys(), searchPartitionCount)
-		if err != nil {
-			return 0, err
-		}
-		for rank, exports := range exportsByRank {
-			comparison := model.NewComparison(fmt.Sprintf("%v (replica %d of each group)", from, rank), g.Anomalies)
-			comparisons = append(comparisons, comparison)
-			for index, options := range exports {
-				planned = append(planned, plannedExport{Export{From: from, Options: options}, comparison, float64(index) / float64(len(exports))})
-			}
-		}
-	}
-	// All replicas advance together. One after the other, a single host's bandwidth would be the limit.
-	slices.SortStableFunc(planned, func(a, b plannedExport) int { return cmp.Compare(a.fraction, b.fraction) })
-	for _, export := range planned {
+	for _, export := range exports {
 		group.Go(func() error {
 			identifyRows := <-idle
 			defer func() { idle <- identifyRows }()
-			if err := identifyRows(ctx, export.Export, func(rows []StoredRow) error {
-				for _, row := range rows {
-					export.comparison.AddRow(export.Options.Replica, row.Key, row.Value, row.Version)
-				}
-				rowCount.Add(int64(len(rows)))
+			if err := identifyRows(ctx, export.Export, func(rows []history.StoredRow) error {
+				export.comparison.AddRows(export.Options.Replica, rows)
+				c.rowCount.Add(int64(len(rows)))
 				return nil
 			}); err != nil {
 				return fmt.Errorf("export %v from %s: %w", export.From, export.Options.Replica, err)
@@ -109,16 +113,19 @@ func (g *Generator) CompareReplicas(ctx context.Context, model *history.Model, c
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return rowCount.Load(), err
+	return group.Wait()
+}
+
+// CountRows returns the number of rows that have been compared.
+func (c *FinalComparison) CountRows() int64 { return c.rowCount.Load() }
+
+// Finish reports the rows that a replica lacks.
+func (c *FinalComparison) Finish() {
+	var workers sync.WaitGroup
+	for _, comparison := range c.comparisons {
+		workers.Go(comparison.Finish)
 	}
-	for _, comparison := range comparisons {
-		group.Go(func() error {
-			comparison.Finish()
-			return nil
-		})
-	}
-	return rowCount.Load(), group.Wait()
+	workers.Wait()
 }
 
 // planExports returns, for each rank in the groups' replica lists, exports that cover the whole copy.
@@ -131,9 +138,9 @@ func (g *Generator) planExports(reader *client.Client, from history.Copy, keyCou
 	} else {
 		codec := g.getCodec()
 		defer g.codecs.Put(codec)
-		groupCount, partRows := 1, uint32(exportPartRows)
+		groupCount, partRows := 1, uint32(totalExportKeys)
 		if from == history.SearchIndex {
-			groupCount, partRows = searchPartitionCount, keyCount+1
+			groupCount, partRows = searchPartitionCount, indexExportKeys
 		}
 		ranges := []client.KeyRange{{}}
 		for _, shipmentID := range g.keys.SplitShipmentIDs(keyCount, int(keyCount/partRows)) {
@@ -171,14 +178,14 @@ func (g *Generator) planExports(reader *client.Client, from history.Copy, keyCou
 
 // IdentifyRows passes the rows of export to visit, in pages that are valid until it returns.
 // A row that no write produced, or that is in the wrong shard, goes to Anomalies instead.
-func (g *Generator) IdentifyRows(ctx context.Context, export Export, visit func([]StoredRow) error) error {
+func (g *Generator) IdentifyRows(ctx context.Context, export Export, visit func([]history.StoredRow) error) error {
 	reader, err := g.connectExporter()
 	if err != nil {
 		return err
 	}
 	codec, options := g.getCodec(), export.Options
 	defer g.codecs.Put(codec)
-	var rows []StoredRow
+	var rows []history.StoredRow
 	_, err = reader.Export(ctx, options, func(page []client.EncodedRow) error {
 		rows = rows[:0]
 		for index := range page {
@@ -189,7 +196,7 @@ func (g *Generator) IdentifyRows(ctx context.Context, export Export, visit func(
 			case export.From == history.Shards && !slices.Contains(options.Shards, codec.schema.ComputeShard(page[index].Key, g.spec.Shards)):
 				g.Anomalies.Add(history.ExtraRow, "shard %v on %s holds key %s of another shard", options.Shards, options.Replica, g.keys.FormatKey(key))
 			default:
-				rows = append(rows, StoredRow{Key: key, Value: value, Version: g.convertRowVersion(value, page[index].Version)})
+				rows = append(rows, history.StoredRow{Key: key, Value: value, Version: g.convertRowVersion(value, page[index].Version)})
 			}
 		}
 		return visit(rows)

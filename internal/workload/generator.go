@@ -63,7 +63,8 @@ type Generator struct {
 
 	mutex       sync.Mutex
 	errorCounts map[string]int
-	searches    []*searchRecord
+	// searches has those of the load, and finalSearches those after it.
+	searches, finalSearches []*searchRecord
 	// mergedKeyCount is above every key of the merged partitions.
 	mergedKeyCount uint32
 }
@@ -264,16 +265,13 @@ func (g *Generator) classifyError(kind history.Kind, err error) history.Outcome 
 
 // DescribeTable returns the key space of Log.
 func (g *Generator) DescribeTable() history.Table {
-	// The shard depends only on the account, so one hash per account serves every key.
-	codec, shards := g.getCodec(), make([]int, g.spec.Accounts.Count+1)
+	codec := g.getCodec()
 	defer g.codecs.Put(codec)
-	for account := range shards {
-		shards[account] = codec.schema.ComputeShard(codec.encodeIDs(0, int64(account)), g.spec.Shards)
-	}
+	shards := codec.listAccountShards()
 	return history.Table{
 		PreloadedCount: uint32(g.spec.Rows), KeyCount: g.countKeys(), FormatKey: g.keys.FormatKey,
 		HasOpaqueVersions: g.sql != nil,
-		ComputeShard:      func(key uint32) int { return shards[g.keys.GetAccountID(key)] },
+		ComputeShard:      func(key uint32) int { return int(shards[g.keys.GetAccountID(key)]) },
 	}
 }
 

@@ -17,6 +17,9 @@ const (
 	sparseRunBits = 10
 	sparseGapBits = 20
 
+	// accountBucketCount is a power of two, so that the bounds of the buckets are exact.
+	accountBucketCount = 1 << 15
+
 	idMask = 1<<63 - 1
 	// Multiplication by an odd constant permutes the integers modulo 2^63.
 	idMultiplier        = 0x9e3779b97f4a7c15
@@ -29,6 +32,8 @@ type KeySpace struct {
 	distribution string
 	hotShare     float64
 	accountCDF   []float64
+	// firstRanks has the index in accountCDF at which each of accountBucketCount equal parts of the distribution starts.
+	firstRanks [accountBucketCount + 1]int32
 }
 
 // NewKeySpace returns the key space of spec.
@@ -38,7 +43,11 @@ func NewKeySpace(spec *Spec) *KeySpace {
 		sum += math.Pow(float64(rank+1), -spec.Accounts.Zipf)
 		cdf[rank] = sum
 	}
-	return &KeySpace{seed: spec.Seed, distribution: spec.KeyDistribution, hotShare: spec.Accounts.HotShare, accountCDF: cdf}
+	k := &KeySpace{seed: spec.Seed, distribution: spec.KeyDistribution, hotShare: spec.Accounts.HotShare, accountCDF: cdf}
+	for bucket := range k.firstRanks {
+		k.firstRanks[bucket] = int32(sort.SearchFloat64s(cdf, float64(bucket)/accountBucketCount*sum))
+	}
+	return k
 }
 
 // GetShipmentID returns the shipment_id of key.
@@ -62,7 +71,11 @@ func (k *KeySpace) GetAccountID(key uint32) int64 {
 	if random.nextFloat() < k.hotShare {
 		return 1
 	}
-	return int64(sort.SearchFloat64s(k.accountCDF, random.nextFloat()*k.accountCDF[len(k.accountCDF)-1]) + 1)
+	quantile := random.nextFloat()
+	bucket := int(quantile * accountBucketCount)
+	first, last := k.firstRanks[bucket], k.firstRanks[bucket+1]
+	offset := sort.SearchFloat64s(k.accountCDF[first:last], quantile*k.accountCDF[len(k.accountCDF)-1])
+	return int64(first) + int64(offset) + 1
 }
 
 // FindKey returns the index of a primary key, or false if no index maps to it.

@@ -37,7 +37,7 @@ const (
 	maxWeightGrams  = 500_000
 	// preloadInterval is the time between the created_at values of preloaded rows.
 	preloadInterval = time.Second
-	// detailsRunBytes is the length of the random runs in details, each of which appears twice.
+	// detailsRunBytes is the length of the random runs in details, between which Spec.Compressibility adds repetitions.
 	detailsRunBytes = 48
 	statusCount     = 8
 )
@@ -94,6 +94,15 @@ func (r *rowCodec) encodeIDs(shipmentID, accountID int64) []byte {
 	return r.key
 }
 
+// listAccountShards returns the shard of each account_id. It depends on nothing else, so one hash serves every key.
+func (r *rowCodec) listAccountShards() []uint16 {
+	shards := make([]uint16, r.spec.Accounts.Count+1)
+	for account := range shards {
+		shards[account] = uint16(r.schema.ComputeShard(r.encodeIDs(0, int64(account)), r.spec.Shards))
+	}
+	return shards
+}
+
 func (r *rowCodec) encodePatch(key, writeID uint32) []byte {
 	r.arena = r.arena[:0]
 	r.fillPatchedCells(key, writeID)
@@ -107,13 +116,21 @@ func (r *rowCodec) encodeValue(key uint32, value history.Value) []byte {
 	return r.value
 }
 
-// pickSkewed returns one of values, the earlier ones more often.
+// pickSkewedIndex returns an index below count, the lower ones more often.
+func pickSkewedIndex(source *random, count int) int {
+	return min(source.nextBelow(count), source.nextBelow(count))
+}
+
 func pickSkewed(source *random, values []string) string {
-	return values[min(source.nextBelow(len(values)), source.nextBelow(len(values)))]
+	return values[pickSkewedIndex(source, len(values))]
+}
+
+func (r *rowCodec) getStatusIndex(key, writeID uint32) int {
+	return pickSkewedIndex(new(newRandom(r.spec.Seed, uint64(key), uint64(writeID)<<1|1)), statusCount)
 }
 
 func (r *rowCodec) getStatus(key, writeID uint32) string {
-	return pickSkewed(new(newRandom(r.spec.Seed, uint64(key), uint64(writeID)<<1|1)), statuses)
+	return statuses[r.getStatusIndex(key, writeID)]
 }
 
 func (r *rowCodec) getTimestamp(key, writeID uint32) time.Time {
@@ -156,19 +173,22 @@ func (r *rowCodec) fillCells(key uint32, value history.Value, isProjection bool)
 	normal := 2 * (source.nextFloat() + source.nextFloat() + source.nextFloat() - 1.5)
 	rowBytes := float64(r.spec.RowBytes.Mean) * math.Exp(rowSizeSigma*normal-rowSizeSigma*rowSizeSigma/2)
 	if length := min(int(rowBytes), r.spec.RowBytes.Max) - indexedRowBytes; length > 0 {
-		r.setCell(detailsColumn, appendDetails(r.arena, &source, length))
+		r.setCell(detailsColumn, appendDetails(r.arena, &source, length, r.spec.Compressibility))
 	}
 }
 
-// appendDetails appends length bytes of text that LZ compressors halve.
-func appendDetails(buffer []byte, source *random, length int) []byte {
+// appendDetails appends length bytes of text, of which an LZ compressor can remove the fraction compressibility.
+func appendDetails(buffer []byte, source *random, length int, compressibility float64) []byte {
+	repeatedBytes := int(math.Round(detailsRunBytes * compressibility / (1 - compressibility)))
 	end := len(buffer) + length
 	for len(buffer) < end {
 		for range detailsRunBytes / 8 {
 			// Each byte is one of the 64 characters from '0'.
 			buffer = binary.LittleEndian.AppendUint64(buffer, source.next()&0x3f3f3f3f3f3f3f3f+0x3030303030303030)
 		}
-		buffer = append(buffer, buffer[len(buffer)-detailsRunBytes:]...)
+		for remaining := repeatedBytes; remaining > 0; remaining -= detailsRunBytes {
+			buffer = append(buffer, buffer[len(buffer)-detailsRunBytes:][:min(remaining, detailsRunBytes)]...)
+		}
 	}
 	return buffer[:end]
 }

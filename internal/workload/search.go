@@ -45,7 +45,7 @@ func (g *Generator) issueSearch(ctx context.Context, next request) {
 // recordSearch logs each hit as an observation of the index, and keeps a complete result for CheckSearches.
 func (g *Generator) recordSearch(search *history.Operation, drawn dashboardQuery, result *query.Result) {
 	record := &searchRecord{Query: drawn, Called: search.Called, Returned: search.Returned}
-	problem := g.readResult(record, result, func(row StoredRow) {
+	problem := g.readResult(record, result, func(row history.StoredRow) {
 		_, hit := g.Log.Append()
 		*hit = *search
 		hit.Kind, hit.Key, hit.Value, hit.Version = history.Hit, row.Key, row.Value, row.Version
@@ -66,7 +66,7 @@ func (g *Generator) reportSearchProblem(record *searchRecord, problem string) {
 }
 
 // readResult fills in record, visits each hit, and describes how result contradicts its query, if it does.
-func (g *Generator) readResult(record *searchRecord, result *query.Result, visit func(StoredRow)) (problem string) {
+func (g *Generator) readResult(record *searchRecord, result *query.Result, visit func(history.StoredRow)) (problem string) {
 	codec := g.getCodec()
 	defer g.codecs.Put(codec)
 	record.HitKeys = make([]uint32, 0, len(result.Hits))
@@ -83,7 +83,7 @@ func (g *Generator) readResult(record *searchRecord, result *query.Result, visit
 		}
 		record.HitKeys = append(record.HitKeys, key)
 		record.LastSortCell = append(record.LastSortCell[:0], codec.decoded[record.Query.SortColumn]...)
-		visit(StoredRow{Key: key, Value: value, Version: g.convertRowVersion(value, hit.Version)})
+		visit(history.StoredRow{Key: key, Value: value, Version: g.convertRowVersion(value, hit.Version)})
 	}
 	var facetTotal int64
 	for _, facet := range result.Facets {

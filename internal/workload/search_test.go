@@ -12,7 +12,7 @@ import (
 )
 
 // buildResult returns the self-consistent result of an unfiltered search of an index that holds rows, in sort order.
-func buildResult(codec *rowCodec, rows []StoredRow) *query.Result {
+func buildResult(codec *rowCodec, rows []history.StoredRow) *query.Result {
 	result := &query.Result{IsComplete: true, Total: int64(len(rows)), Facets: []query.Facet{{Column: statusColumn}}}
 	for _, row := range rows {
 		key := bytes.Clone(codec.encodeKey(row.Key))
@@ -60,17 +60,20 @@ func TestSearchThatLacksARowIsReported(t *testing.T) {
 				_, record := generator.Log.Append()
 				*record = operation
 			}
-			var rows []StoredRow
+			var rows []history.StoredRow
 			for key := range uint32(testRowCount) {
 				if key != test.omittedKey {
-					rows = slices.Insert(rows, 0, StoredRow{Key: key})
+					rows = slices.Insert(rows, 0, history.StoredRow{Key: key})
 				}
 			}
 			search := &history.Operation{
 				Copy: history.SearchIndex, Outcome: history.OK, Called: searchTime, Returned: searchTime,
 			}
 			generator.recordSearch(search, dashboardQuery{SortColumn: createdAtColumn}, buildResult(generator.getCodec(), rows))
-			checkedCount := generator.CheckSearches(generator.DescribeTable())
+			table := generator.DescribeTable()
+			table.KeyCount = insertedKey + 1
+			model, _ := history.Check(generator.Log, table, nil, new(history.Anomalies))
+			checkedCount := generator.CheckSearches(table, model)
 			examples := generator.Anomalies.ListExamples()
 			isExpected := len(examples) == min(len(test.expected), 1) &&
 				strings.Contains(strings.Join(examples, ""), test.expected)

@@ -9,17 +9,9 @@ import (
 const (
 	// recentDivisor makes the newest 5% of the keys the recent ones.
 	recentDivisor = 20
-	keyBlockBits  = 18
 	keyRingSize   = 1024
 	maxPickCount  = 4
 )
-
-// keyHint is the highest acknowledged version of a key, shifted left by one, and
-// whether it is a delete. It only steers the load; the checker never uses it.
-type keyHint uint64
-
-func (h keyHint) getVersion() history.Version { return history.Version(h >> 1) }
-func (h keyHint) isDeleted() bool             { return h&1 != 0 }
 
 // keyRing holds the most recently added keys.
 type keyRing struct {
@@ -40,7 +32,7 @@ type keySelection struct {
 	partition Partition
 	// keyCount is the number of the partition's keys that have been used.
 	keyCount atomic.Uint32
-	hints    [1 << (32 - keyBlockBits)]atomic.Pointer[[1 << keyBlockBits]atomic.Uint64]
+	hints    keyHints
 	// deleted is a queue of keys to reinsert.
 	deleted chan uint32
 	// written has recently written keys, and watched the keys that sink reads return to.
@@ -53,36 +45,16 @@ func newKeySelection(spec *Spec, partition Partition) *keySelection {
 	return selection
 }
 
-func (s *keySelection) findHint(key uint32) *atomic.Uint64 {
-	index := key / uint32(s.partition.Count)
-	block := &s.hints[index>>keyBlockBits]
-	if block.Load() == nil {
-		block.CompareAndSwap(nil, new([1 << keyBlockBits]atomic.Uint64))
-	}
-	return &block.Load()[index%(1<<keyBlockBits)]
-}
-
-func (s *keySelection) getHint(key uint32) keyHint { return keyHint(s.findHint(key).Load()) }
-
 // recordWrite notes the outcome of write.
 func (s *keySelection) recordWrite(write *history.Operation) {
-	hint, isDelete := s.findHint(write.Key), write.Kind == history.Delete
-	if write.Outcome == history.Unknown && isDelete {
-		hint.Or(1)
-	}
-	if write.Outcome != history.OK {
+	if s.hints.recordWrite(write); write.Outcome != history.OK {
 		return
 	}
-	next := uint64(write.Version) << 1
-	if isDelete {
-		next |= 1
+	if write.Kind == history.Delete {
 		select {
 		case s.deleted <- write.Key:
 		default:
 		}
-	}
-	for current := hint.Load(); current < next && !hint.CompareAndSwap(current, next); {
-		current = hint.Load()
 	}
 	s.written.add(write.Key)
 }
@@ -113,7 +85,7 @@ func (s *keySelection) pickKey(source *random) uint32 {
 	}
 	for attempt := 1; ; attempt++ {
 		key := uint32(s.partition.getOwned(count - 1 - source.nextBelow(span)))
-		if attempt == maxPickCount || !s.getHint(key).isDeleted() {
+		if attempt == maxPickCount || !s.hints.getHint(key).isDeleted() {
 			return key
 		}
 	}
@@ -139,7 +111,7 @@ func (s *keySelection) planWrite(source *random, write *history.Operation) {
 	if write.Key, isHot = s.pickHotKey(source); !isHot {
 		write.Key = s.pickKey(source)
 	}
-	hint := s.getHint(write.Key)
+	hint := s.hints.getHint(write.Key)
 	// Of the updates, 30% replace the row. A fifth of all are conditional where a version is known.
 	switch {
 	case isHot && hint.isDeleted():

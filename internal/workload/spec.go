@@ -21,6 +21,7 @@ type Spec struct {
 	Rows               int           `yaml:"rows"`
 	Shards             int           `yaml:"shards"`
 	RowBytes           RowBytes      `yaml:"row_bytes"`
+	Compressibility    float64       `yaml:"compressibility"`
 	Accounts           Accounts      `yaml:"accounts"`
 	KeyDistribution    string        `yaml:"key_distribution"`
 	Clients            int           `yaml:"clients"`
@@ -34,6 +35,8 @@ type Spec struct {
 	Steps              []Step        `yaml:"steps"`
 	Faults             []Fault       `yaml:"faults"`
 
+	// HasGeneratedRows means that the source computes its first Rows rows, so that nothing is preloaded.
+	HasGeneratedRows bool `yaml:"generated_rows"`
 	// Baseline is how long the load runs before the first step.
 	Baseline time.Duration `yaml:"baseline"`
 	// StepTimeout bounds each step.
@@ -106,6 +109,7 @@ func NewDefaultSpec() Spec {
 		Rows:               8_000_000,
 		Shards:             64,
 		RowBytes:           RowBytes{Mean: 750, Max: 4096},
+		Compressibility:    0.5,
 		Accounts:           Accounts{Count: 100_000, Zipf: 1.1},
 		KeyDistribution:    SequentialKeys,
 		Clients:            300,

@@ -45,6 +45,9 @@ func (s *Spec) Validate() error {
 	requireRange(&p, "shards", s.Shards, 1, maxShards)
 	requireRange(&p, "row_bytes.max", s.RowBytes.Max, 1, 1<<24)
 	requireRange(&p, "row_bytes.mean", s.RowBytes.Mean, 1, s.RowBytes.Max)
+	requireRange(&p, "compressibility", s.Compressibility, 0, 0.95)
+	p.require(!s.HasGeneratedRows || s.Rows > 0 && s.KeyDistribution != RandomKeys && s.SQLClients == nil,
+		"generated_rows needs rows above 0, a key_distribution other than random, and no sql_clients")
 	requireRange(&p, "accounts.count", s.Accounts.Count, 1, maxAccounts)
 	requireRange(&p, "accounts.zipf", s.Accounts.Zipf, 0, 10)
 	requireOneOf(&p, "key_distribution", s.KeyDistribution, []string{SequentialKeys, SparseKeys, RandomKeys})
