@@ -2,9 +2,7 @@ package replication
 
 import (
 	"context"
-	"hash/crc32"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/admission"
@@ -30,19 +28,42 @@ func (g *Group) ProposeAttachment(ctx context.Context, command, data []byte) ([]
 	if len(data) > MaxAttachmentBytes {
 		return nil, failure.New(failure.TooLarge, "the attachment has %d bytes; the limit is %d", len(data), MaxAttachmentBytes)
 	}
+	// The followers read data from memory while the leader is still writing its file.
+	reference, unregister := g.host.attachments.proposing.register(data)
+	defer unregister()
+	offer := attachmentOffer{leader: g.host.options.NodeName, reference: reference}
+	return g.proposeOffer(ctx, command, offer, func() error {
+		return g.host.attachments.store(ctx, reference, func(write func([]byte) error) error { return write(data) })
+	})
+}
+
+// ProposeRemoteAttachment is ProposeAttachment for a file that every replica fetches from another node.
+func (g *Group) ProposeRemoteAttachment(ctx context.Context, command []byte, remote RemoteAttachment) ([]byte, error) {
+	// The caller can propose remote again, and no two entries may share a file.
+	reference := newAttachment(remote.reference.size, remote.reference.checksum)
+	offer := attachmentOffer{leader: g.host.options.NodeName, reference: reference, remote: &remote}
+	return g.proposeOffer(ctx, command, offer, func() error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(g.ctx, cancel)()
+		return g.host.fetchAttachmentAs(ctx, methodFetchRemoteAttachment, remote, reference)
+	})
+}
+
+func (g *Group) proposeOffer(
+	ctx context.Context, command []byte, offer attachmentOffer, storeLocally func() error,
+) ([]byte, error) {
 	if err := g.checkProposal(command); err != nil {
 		return nil, err
 	}
 	if err := g.addWorker(); err != nil {
 		return nil, err
 	}
-	store := g.host.attachments
-	reference, unregister := store.registerProposal(data, g.host.instance)
-	err := g.distributeAttachment(ctx, reference, data)
+	store, reference := g.host.attachments, offer.reference
+	err := g.distributeAttachment(ctx, offer, storeLocally)
 	if err == nil {
 		store.retain(reference)
 	}
-	unregister()
 	g.workers.Done()
 	if err != nil {
 		return nil, failure.New(failure.Unavailable, "store the attachment of group %d: %v", g.id, err)
@@ -55,42 +76,37 @@ func (g *Group) ProposeAttachment(ctx context.Context, command, data []byte) ([]
 	})
 }
 
-// proposingData is an attachment that followers read from memory while the leader is still writing its file.
-type proposingData struct {
-	mutex sync.RWMutex
-	// data is nil once the proposer may reuse it, by which time the file is complete.
-	data []byte
+// attachmentOffer tells a follower to fetch an attachment from remote or, if that is nil, from leader.
+type attachmentOffer struct {
+	leader    string
+	reference attachment
+	remote    *RemoteAttachment
 }
 
-func (s *attachmentStore) registerProposal(data []byte, origin uint64) (reference attachment, unregister func()) {
-	reference = attachment{origin: origin, size: uint64(len(data)), checksum: crc32.Checksum(data, castagnoli)}
-	source := &proposingData{data: data}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.sequence++
-	reference.sequence = s.sequence
-	s.proposing[reference] = source
-	return reference, func() {
-		source.mutex.Lock()
-		source.data = nil
-		source.mutex.Unlock()
-		s.mutex.Lock()
-		delete(s.proposing, reference)
-		s.mutex.Unlock()
+func (o *attachmentOffer) Encode(w *wire.Writer) {
+	w.String(o.leader)
+	if o.reference.Encode(w); o.remote != nil {
+		o.remote.Encode(w)
 	}
 }
 
-// distributeAttachment writes the local file while the followers fetch theirs.
-// A follower that misses it fetches it when the entry arrives.
-func (g *Group) distributeAttachment(ctx context.Context, reference attachment, data []byte) error {
+func (o *attachmentOffer) Decode(r *wire.Reader) {
+	o.leader = r.String()
+	if o.reference.Decode(r); r.Len() > 0 {
+		o.remote = new(RemoteAttachment)
+		o.remote.Decode(r)
+	}
+}
+
+// distributeAttachment calls storeLocally while the followers fetch their files.
+// A follower that misses it fetches it from the leader when the entry arrives.
+func (g *Group) distributeAttachment(ctx context.Context, offer attachmentOffer, storeLocally func() error) error {
 	h := g.host
 	g.mutex.Lock()
 	followers, neededCount := slices.Clone(g.followers), g.voterCount/2
 	g.mutex.Unlock()
 	followers = slices.DeleteFunc(followers, func(p *peer) bool { return !p.isLive() || p.offerCount.Load() >= maxOffersPerPeer })
-	body := wire.Writer{}
-	body.String(h.options.NodeName)
-	reference.Encode(&body)
+	body := wire.Marshal(&offer)
 	results := make(chan error, len(followers))
 	for _, follower := range followers {
 		follower.offerCount.Add(1)
@@ -98,11 +114,11 @@ func (g *Group) distributeAttachment(ctx context.Context, reference attachment, 
 			defer follower.offerCount.Add(-1)
 			ctx, cancel := watchPeer(g.ctx, follower)
 			defer cancel()
-			_, err := h.options.Pool.Call(ctx, h.options.ResolveAddress(follower.name), g.id, methodOfferAttachment, body.Buffer)
+			_, err := h.options.Pool.Call(ctx, h.options.ResolveAddress(follower.name), g.id, methodOfferAttachment, body)
 			results <- err
 		}()
 	}
-	if err := h.attachments.store(ctx, reference, func(write func([]byte) error) error { return write(data) }); err != nil {
+	if err := storeLocally(); err != nil {
 		return err
 	}
 	var timeout <-chan time.Time
@@ -125,15 +141,15 @@ func (g *Group) distributeAttachment(ctx context.Context, reference attachment, 
 }
 
 func (h *Host) handleOfferAttachment(ctx context.Context, request rpc.Request) ([]byte, error) {
-	r := wire.NewReader(request.Body)
-	sender := r.String()
-	var reference attachment
-	reference.Decode(r)
-	if err := r.Finish(); err != nil {
+	var offer attachmentOffer
+	if err := wire.Unmarshal(request.Body, &offer); err != nil {
 		return nil, err
 	}
-	return nil, h.runForPeer(ctx, request.Group, sender, func(ctx context.Context, _ *Group, leader *peer) error {
-		return h.fetchAttachment(ctx, leader, reference)
+	return nil, h.runForPeer(ctx, request.Group, offer.leader, func(ctx context.Context, _ *Group, leader *peer) error {
+		if offer.remote != nil {
+			return h.fetchAttachmentAs(ctx, methodFetchRemoteAttachment, *offer.remote, offer.reference)
+		}
+		return h.fetchAttachment(ctx, leader, offer.reference)
 	})
 }
 
@@ -158,9 +174,17 @@ func (h *Host) runForPeer(ctx context.Context, group uint32, sender string, work
 }
 
 func (h *Host) fetchAttachment(ctx context.Context, source *peer, reference attachment) error {
+	return h.fetchAttachmentAs(ctx, methodFetchAttachment, RemoteAttachment{source.name, reference}, reference)
+}
+
+// fetchAttachmentAs stores source as reference.
+func (h *Host) fetchAttachmentAs(
+	ctx context.Context, method string, source RemoteAttachment, reference attachment,
+) error {
+	address, request := h.options.ResolveAddress(source.node), wire.Marshal(&source.reference)
 	return h.attachments.store(ctx, reference, func(write func([]byte) error) error {
 		var digest attachmentDigest
-		_, err := h.options.Pool.Stream(ctx, h.options.ResolveAddress(source.name), 0, methodFetchAttachment, wire.Marshal(&reference), func(chunk []byte) error {
+		_, err := h.options.Pool.Stream(ctx, address, 0, method, request, func(chunk []byte) error {
 			digest.update(chunk)
 			if err := admission.AdmitTransfer(ctx, admission.Bulk, len(chunk)); err != nil {
 				return err
@@ -170,7 +194,7 @@ func (h *Host) fetchAttachment(ctx context.Context, source *peer, reference atta
 		if err != nil {
 			return err
 		}
-		return digest.check(reference, "the attachment from node "+source.name)
+		return digest.check(reference, "the attachment from node "+source.node)
 	})
 }
 
@@ -181,26 +205,17 @@ func (h *Host) handleFetchAttachment(ctx context.Context, request rpc.Request, s
 	}
 	send = admission.NewWork(ctx, admission.Bulk).WrapSender(send)
 	s := h.attachments
+	sentBytes, err := s.proposing.sendPrefix(reference, send)
+	if err != nil || uint64(sentBytes) == reference.size {
+		return nil, err
+	}
 	s.mutex.Lock()
-	source, file := s.proposing[reference], s.files[reference]
+	file := s.files[reference]
 	isSynced := file != nil && file.isSynced
 	s.mutex.Unlock()
-	if source == nil && !isSynced {
-		return nil, failure.New(failure.Unavailable, "node %s does not have attachment %s", h.options.NodeName, reference.formatName())
-	}
-	sentBytes := 0
-	if source != nil {
-		chunk := chunkPool.Get().(*[chunkBytes]byte)
-		defer chunkPool.Put(chunk)
-		for count := source.copyAt(chunk[:], 0); count > 0; count = source.copyAt(chunk[:], sentBytes) {
-			if err := send(chunk[:count]); err != nil {
-				return nil, err
-			}
-			sentBytes += count
-		}
-	}
-	if uint64(sentBytes) == reference.size {
-		return nil, nil
+	if !isSynced {
+		return nil, failure.New(failure.Unavailable, "node %s does not have attachment %s",
+			h.options.NodeName, reference.formatName())
 	}
 	return nil, s.readFile(reference, func(chunk []byte) error {
 		skipped := min(sentBytes, len(chunk))
@@ -209,11 +224,4 @@ func (h *Host) handleFetchAttachment(ctx context.Context, request rpc.Request, s
 		}
 		return send(chunk[skipped:])
 	})
-}
-
-// copyAt copies instead of lending the data, so that a stalled follower cannot block the proposer.
-func (d *proposingData) copyAt(chunk []byte, offset int) int {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	return copy(chunk, d.data[min(offset, len(d.data)):])
 }

@@ -42,13 +42,12 @@ type attachmentStore struct {
 	directory vfs.File
 	mutex     sync.Mutex
 	files     map[attachment]*attachmentFile
-	proposing map[attachment]*proposingData
-	sequence  uint64
+	proposing memoryAttachments
 }
 
 // openAttachmentStore deletes the files that no log refers to, and checks that the others exist.
 func openAttachmentStore(h *Host, path string, logs map[uint32]*groupLog) (*attachmentStore, error) {
-	s := &attachmentStore{host: h, path: path, files: map[attachment]*attachmentFile{}, proposing: map[attachment]*proposingData{}}
+	s := &attachmentStore{host: h, path: path, files: map[attachment]*attachmentFile{}}
 	fs, isReferenced := h.options.FS, map[string]bool{}
 	for group, log := range logs {
 		for _, logged := range log.attachments {

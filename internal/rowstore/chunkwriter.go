@@ -11,6 +11,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -134,7 +135,13 @@ func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
 	if generation := w.remote.generation.Load(); generation != w.command.generation {
 		return newGenerationError(w.command.generation, generation)
 	}
-	_, err = w.remote.router.Call(ctx, w.remote.group, methodChunk, request)
+	method := methodChunk
+	if server := replication.FindAttachmentServer(ctx); server != nil && w.tableBytes > 0 {
+		attachment, withdraw := server.Publish(request[:w.tableBytes])
+		defer withdraw()
+		method, request = methodRemoteChunk, append(wire.Marshal(&attachment), request[w.tableBytes:len(request)-4]...)
+	}
+	_, err = w.remote.router.Call(ctx, w.remote.group, method, request)
 	return err
 }
 

@@ -16,6 +16,7 @@ import (
 const (
 	methodPropose      = "rowstore.propose"       // a command; its result
 	methodChunk        = "rowstore.chunk"         // an sstable, a command and the command's length (4); nothing
+	methodRemoteChunk  = "rowstore.remote.chunk"  // replication.RemoteAttachment and a command; nothing
 	methodWaitState    = "rowstore.wait_state"    // versionList; stateReply, which may not have passed the versions
 	methodStatistics   = "rowstore.statistics"    // nothing; change.Statistics as JSON
 	methodSplitRanges  = "rowstore.split_ranges"  // number; rangeList
@@ -47,6 +48,7 @@ func (e *Engine) Register(server *rpc.Server, host *replication.Host) {
 
 	s.handleAsync(methodPropose, rpc.RightNode, (*table).servePropose)
 	s.handle(methodChunk, rpc.RightNode, (*table).serveChunk)
+	s.handle(methodRemoteChunk, rpc.RightNode, (*table).serveRemoteChunk)
 	s.handle(methodWaitState, rpc.RightNode, (*table).serveWaitState)
 	s.handle(methodStatistics, rpc.RightNode, (*table).serveStatistics)
 	handleRead(s, methodTail, rpc.RightNode, serveTail)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -109,4 +110,19 @@ func (t *table) serveChunk(ctx context.Context, body []byte) ([]byte, error) {
 		return t.group.Propose(ctx, command)
 	}
 	return t.group.ProposeAttachment(ctx, command, attachment)
+}
+
+// serveRemoteChunk takes a replication.RemoteAttachment that a chunk command follows.
+func (t *table) serveRemoteChunk(ctx context.Context, body []byte) ([]byte, error) {
+	var attachment replication.RemoteAttachment
+	in := wire.NewReader(body)
+	attachment.Decode(in)
+	command := in.Rest()
+	if err := in.Finish(); err != nil || len(command) == 0 || commandKind(command[0]) != commandChunk {
+		return nil, failure.New(failure.Invalid, "the chunk request of %d bytes does not end with a chunk command", len(body))
+	}
+	if err := wire.Unmarshal(command[1:], new(chunkCommand)); err != nil {
+		return nil, err
+	}
+	return t.group.ProposeRemoteAttachment(ctx, command, attachment)
 }

@@ -103,10 +103,6 @@ func serveCompare(ctx context.Context, t *table, comparison *change.Comparison, 
 	if revision := comparison.SchemaRevision; t.engine.options.Schema.GetLatest().GetRevision() < revision {
 		return nil, failure.New(failure.Unavailable, "the node does not have revision %d of the schema yet", revision)
 	}
-	// A replica can have passed comparison.After, and still lack a chunk that its group has committed.
-	if _, err := t.confirmView(ctx); err != nil {
-		return nil, err
-	}
 	for {
 		waitContext, cancel := context.WithTimeout(ctx, pollTimeout)
 		_, err := t.waitForView(waitContext, comparison.After)

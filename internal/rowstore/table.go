@@ -12,6 +12,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rowstore/changelog"
 )
@@ -24,6 +25,7 @@ type consensus interface {
 	ProposeAsync(command []byte, done func(result []byte, err error))
 	Propose(ctx context.Context, command []byte) ([]byte, error)
 	ProposeAttachment(ctx context.Context, command, attachment []byte) ([]byte, error)
+	ProposeRemoteAttachment(ctx context.Context, command []byte, remote replication.RemoteAttachment) ([]byte, error)
 	ConfirmRead(ctx context.Context) error
 	WaitForFollowers(ctx context.Context, byteCount int)
 }

@@ -10,7 +10,9 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/backfill"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/replication"
 	"github.com/tablesplit/tablesplit/internal/routing"
 	"github.com/tablesplit/tablesplit/internal/rpc"
 	"github.com/tablesplit/tablesplit/internal/verify"
@@ -46,9 +48,13 @@ func newTaskDispatcher(s *Service, server *rpc.Server) *taskDispatcher {
 		service: s, slotCount: min(max(min(admission.GetCoreCount()/2, int(s.MemoryBytes/minSlotBytes)), 1), maxSlotCount),
 		runningCounts: map[string]int{}, failureTimes: map[string]time.Time{},
 	}
+	attachments := replication.NewAttachmentServer(s.NodeName, server)
 	server.Handle(methodCopyTask, rpc.RightNode, serveTask(d.slotCount, func(ctx context.Context, task backfill.Task) (backfill.Result, error) {
 		if err := s.adoptGeneration(ctx, task.Generation); err != nil {
 			return backfill.Result{}, err
+		}
+		if s.Controller.Version().IsActive(clusterversion.V2) {
+			ctx = replication.WithAttachmentServer(ctx, attachments)
 		}
 		return backfill.RunTask(ctx, s.Topology, task)
 	}))
