@@ -2,7 +2,6 @@ package verify
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -17,7 +16,9 @@ const (
 	checkpointInterval = 2 * time.Second
 	// maxCheckpointDifferences keeps a Checkpoint small, because the controller sends it to every node.
 	maxCheckpointDifferences = 20
-	conditionPollInterval    = 20 * time.Millisecond
+	// probeInterval is the least time between two attempts while tasks fail.
+	probeInterval         = time.Second
+	conditionPollInterval = 20 * time.Millisecond
 )
 
 // Checkpoint is the durable progress of an Incremental.
@@ -42,8 +43,8 @@ type IncrementalOptions struct {
 }
 
 // Incremental is the verification that runs behind the copy, while the owner still has each range in memory.
-// It runs the tasks of Run, and takes nothing from the copy but key ranges. The ranges that fail or that it is not
-// told about wait for the end of the copy, so an unreachable replica does not stop that.
+// It runs the tasks of Run, and takes nothing from the copy but key ranges. While a replica is unreachable, the copy
+// continues and its ranges are deferred. The ranges that it is not told about wait for the end of the copy.
 type Incremental struct {
 	options     IncrementalOptions
 	coordinator *coordinator
@@ -53,7 +54,9 @@ type Incremental struct {
 
 	mutex sync.Mutex
 	// attempted is the ranges that a task may have read.
-	attempted                  change.RangeSet
+	attempted change.RangeSet
+	// deferred is the copied ranges that failed or were not tried, oldest first.
+	deferred                   []change.KeyRange
 	runningCount, successCount int
 	// lastErr is the error of the last task that ended.
 	lastErr error
@@ -109,20 +112,10 @@ func (v *Incremental) GetLastError() error {
 	return v.lastErr
 }
 
-// AddCopiedRange starts a task for a range that every sink holds durably. It waits for a free worker, so that the
-// copy cannot run ahead. While tasks fail or hang, it waits for none and lets only one run at a time.
+// AddCopiedRange verifies a range that every sink holds durably. It waits for a free worker, so that the copy cannot
+// run ahead, unless tasks fail or hang.
 func (v *Incremental) AddCopiedRange(ctx context.Context, keyRange change.KeyRange) {
-	for previousSuccessCount := -1; !v.options.IsPaused(); {
-		v.mutex.Lock()
-		if v.successCount == previousSuccessCount && v.lastErr == nil {
-			v.lastErr = fmt.Errorf("no task has ended for %s", rangejob.CallTimeout)
-		}
-		isFailing := v.lastErr != nil && v.runningCount > 0
-		previousSuccessCount = v.successCount
-		v.mutex.Unlock()
-		if isFailing {
-			return
-		}
+	for successCount := -1; !v.options.IsPaused() && v.isProgressing(&successCount); {
 		select {
 		case <-time.After(rangejob.CallTimeout):
 			continue
@@ -131,6 +124,57 @@ func (v *Incremental) AddCopiedRange(ctx context.Context, keyRange change.KeyRan
 		case <-ctx.Done():
 		}
 		return
+	}
+	v.deferRanges(keyRange)
+}
+
+// isProgressing reports whether the last task succeeded, and any since *successCount, which it updates.
+func (v *Incremental) isProgressing(successCount *int) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.successCount == *successCount && v.lastErr == nil {
+		v.lastErr = fmt.Errorf("no task has ended for %s", rangejob.CallTimeout)
+	}
+	*successCount = v.successCount
+	return v.lastErr == nil
+}
+
+func (v *Incremental) deferRanges(ranges ...change.KeyRange) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.deferred = append(v.deferred, ranges...)
+}
+
+// takeDeferredRange lets only one task run at a time while tasks fail.
+func (v *Incremental) takeDeferredRange() (keyRange change.KeyRange, isFound bool) {
+	isPaused := v.options.IsPaused()
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if isPaused || len(v.deferred) == 0 || v.lastErr != nil && v.runningCount > 0 {
+		return keyRange, false
+	}
+	keyRange, v.deferred = v.deferred[0], v.deferred[1:]
+	return keyRange, true
+}
+
+// resubmitDeferredRanges competes with the copy's tasks for the workers, until stopped is closed.
+func (v *Incremental) resubmitDeferredRanges() {
+	for {
+		delay := retryDelay
+		if keyRange, isFound := v.takeDeferredRange(); isFound {
+			select {
+			case v.copiedRanges <- keyRange:
+			case <-v.stopped:
+			}
+			if delay = 0; v.GetLastError() != nil {
+				delay = probeInterval
+			}
+		}
+		select {
+		case <-time.After(delay):
+		case <-v.stopped:
+			return
+		}
 	}
 }
 
@@ -162,13 +206,14 @@ func (v *Incremental) followCopy(ctx context.Context) {
 			for {
 				select {
 				case keyRange := <-v.copiedRanges:
-					_ = v.verifyOnce(ctx, keyRange) // verifyRemainder repeats a range that failed.
+					v.verifyOrDefer(ctx, keyRange)
 				case <-v.stopped:
 					return
 				}
 			}
 		})
 	}
+	workers.Go(v.resubmitDeferredRanges)
 	// The copy's last poll can precede a reset.
 	for waitUntil(ctx, v.options.IsCopyIdle) == nil && v.coordinator.checkCompleteOnce(ctx) != nil {
 		wait.Sleep(ctx, retryDelay)
@@ -177,17 +222,16 @@ func (v *Incremental) followCopy(ctx context.Context) {
 	workers.Wait()
 }
 
-func (v *Incremental) verifyOnce(ctx context.Context, keyRange change.KeyRange) error {
+func (v *Incremental) verifyOrDefer(ctx context.Context, keyRange change.KeyRange) {
 	var remaining []change.KeyRange
 	c := v.coordinator
-	err := c.runAttempt(ctx, c.Timeout, func(ctx context.Context, timeout time.Duration) (err error) {
+	if err := c.runAttempt(ctx, c.Timeout, func(ctx context.Context, timeout time.Duration) (err error) {
 		remaining, err = c.verifyRange(ctx, keyRange, timeout)
 		return err
-	})
-	for _, part := range remaining {
-		err = errors.Join(err, v.verifyOnce(ctx, part))
+	}); err != nil {
+		remaining = []change.KeyRange{keyRange}
 	}
-	return err
+	v.deferRanges(remaining...)
 }
 
 func (v *Incremental) getCheckpoint() Checkpoint {

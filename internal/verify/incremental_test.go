@@ -11,6 +11,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/backfill"
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
 	"github.com/tablesplit/tablesplit/internal/rangejob/jobtest"
 	"github.com/tablesplit/tablesplit/internal/verify"
@@ -183,6 +184,27 @@ func TestPausedVerificationReadsNoRow(t *testing.T) {
 			t.Fatalf("isComplete=%t with %d verified rows, expected true and 0", p.IsComplete(), p.verifiedRowCount.Load())
 		}
 		p.isPaused.Store(false)
+		assertEveryReplicaRead(t, p.waitForReport())
+	})
+}
+
+func TestDeferredRangesAreVerifiedBeforeTheCopyEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPipeline(t)
+		p.copyDelay = time.Second
+		p.Links["shard/1"].SetHook(func(_ context.Context, method string) error {
+			if method == "replica-2" {
+				return failure.New(failure.Unavailable, "injected")
+			}
+			return nil
+		})
+		p.startCoordinator()
+		time.Sleep(20 * time.Second)
+		p.Links["shard/1"].SetHook(nil)
+		time.Sleep(5 * time.Second)
+		if backlog := p.copier.GetProgress().RowCount - p.verifiedRowCount.Load(); p.IsComplete() || backlog > copyRangeRowCount {
+			t.Fatalf("isComplete=%t with %d unverified rows, expected false and at most one range", p.IsComplete(), backlog)
+		}
 		assertEveryReplicaRead(t, p.waitForReport())
 	})
 }

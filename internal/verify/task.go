@@ -20,6 +20,10 @@ import (
 // the more rows change meanwhile and have to be read again by key.
 const maxConcurrentReads = 64
 
+// maxReplicaRetryCount is how often a task reads a replica again after a transient error, such as an election.
+// Repeating the task would read its hundreds of other replicas again too.
+const maxReplicaRetryCount = 4
+
 // Task compares one range on every replica.
 type Task struct {
 	// Generation is the coordinator's change.Topology.Generation.
@@ -65,6 +69,9 @@ func compareRange(ctx context.Context, topology *change.Topology, task Task) (Fi
 	for _, replica := range c.listReplicas() {
 		group.Go(func() error {
 			found, rowCount, err := c.compareReplica(groupContext, replica, expected, budget)
+			for i := 0; i < maxReplicaRetryCount && failure.IsTransient(err) && wait.Sleep(groupContext, retryDelay); i++ {
+				found, rowCount, err = c.compareReplica(groupContext, replica, expected, budget)
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			suspects = append(suspects, found...)
