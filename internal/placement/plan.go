@@ -9,8 +9,14 @@ import (
 	"github.com/tablesplit/tablesplit/internal/replication"
 )
 
-// maxIncomingReplicas bounds the replicas that one node receives at a time.
-const maxIncomingReplicas = 4
+const (
+	// maxIncomingReplicas bounds the replicas that one node receives at a time.
+	maxIncomingReplicas = 4
+	// A replica's cost is its stored bytes plus a fixed part, which falls to minFixedCost as the groups of its role grow
+	// to sizeThresholdBytes in all. A small table is thus spread by number, and a large one by size early in its copy.
+	sizeThresholdBytes = 32 << 30
+	minFixedCost       = 16 << 20
+)
 
 // Node is a process that can hold replicas.
 type Node struct {
@@ -52,8 +58,11 @@ type groupState struct {
 type planner struct {
 	nodes      map[string]Node
 	candidates []string
-	// The counts anticipate the end of the moves in progress.
-	replicaCounts, incomingCounts map[string]int
+	// costs has the sum of each node's replica costs, and anticipates the end of the moves in progress.
+	costs          map[string]int64
+	incomingCounts map[string]int
+	// tolerance is the difference in cost for which no replica moves.
+	fixedCost, tolerance int64
 
 	steps    []Step
 	problems []string
@@ -62,7 +71,7 @@ type planner struct {
 // planRole returns at most one step per group, and a description of each replica that cannot be replaced.
 // Replicas and leaders are balanced only if isComplete, which says that groups has every group of the role.
 func planRole(nodes []Node, role string, groups []groupState, isComplete bool) ([]Step, []string) {
-	p := &planner{nodes: map[string]Node{}, replicaCounts: map[string]int{}, incomingCounts: map[string]int{}}
+	p := &planner{nodes: map[string]Node{}, costs: map[string]int64{}, incomingCounts: map[string]int{}}
 	for _, node := range nodes {
 		if slices.Contains(node.Roles, role) && !node.IsLeaving {
 			p.nodes[node.Name] = node
@@ -72,9 +81,10 @@ func planRole(nodes []Node, role string, groups []groupState, isComplete bool) (
 		}
 	}
 	slices.Sort(p.candidates)
+	p.setCostScale(groups)
 	for _, group := range groups {
 		for _, member := range group.status.Members {
-			p.replicaCounts[member.Node]++
+			p.costs[member.Node] += p.getCost(group)
 			if member.Learner {
 				p.incomingCounts[member.Node]++
 			}
@@ -92,6 +102,8 @@ func planRole(nodes []Node, role string, groups []groupState, isComplete bool) (
 	if !isComplete {
 		return p.steps, p.problems
 	}
+	// The neighbors of a large replica move, which copies less at a time than moving that replica.
+	slices.SortStableFunc(settled, func(a, b groupState) int { return cmp.Compare(p.getCost(a), p.getCost(b)) })
 	for _, group := range settled {
 		p.moveReplica(group)
 	}
@@ -103,6 +115,18 @@ func planRole(nodes []Node, role string, groups []groupState, isComplete bool) (
 	}
 	return p.steps, p.problems
 }
+
+func (p *planner) setCostScale(groups []groupState) {
+	var groupBytes, replicaBytes int64
+	for _, group := range groups {
+		groupBytes += group.status.StoredBytes
+		replicaBytes += group.status.StoredBytes * int64(group.ReplicaCount)
+	}
+	p.fixedCost = max(minFixedCost, sizeThresholdBytes-groupBytes)
+	p.tolerance = p.fixedCost/2 + replicaBytes/int64(max(1, len(p.nodes)))*tolerancePercent/100
+}
+
+func (p *planner) getCost(group groupState) int64 { return p.fixedCost + group.status.StoredBytes }
 
 func (g groupState) listNodes() []string {
 	names := make([]string, len(g.status.Members))
@@ -145,7 +169,7 @@ func (p *planner) repairGroup(group groupState) bool {
 	}
 	if hasSurplus {
 		surplus := p.findSurplus(group)
-		p.replicaCounts[surplus]--
+		p.costs[surplus] -= p.getCost(group)
 		// The remaining members must be able to carry the group, unless they are to be replaced too.
 		isNeeded := slices.ContainsFunc(group.status.Lagging, func(name string) bool { return name != surplus && !p.isLeaving(name) })
 		if !hasLearner && !isNeeded {
@@ -168,7 +192,7 @@ func (p *planner) repairGroup(group groupState) bool {
 }
 
 func (p *planner) addReplica(group groupState, target string) {
-	p.replicaCounts[target]++
+	p.costs[target] += p.getCost(group)
 	p.incomingCounts[target]++
 	p.addStep(group, replication.AddMember, target)
 }
@@ -201,7 +225,7 @@ func (p *planner) countHosts() int {
 
 // compareFit orders nodes from the best to the worst companion of members.
 func (p *planner) compareFit(a, b string, members []string) int {
-	return cmp.Or(p.scoreSharing(a, members).compare(p.scoreSharing(b, members)), p.replicaCounts[a]-p.replicaCounts[b])
+	return cmp.Or(p.scoreSharing(a, members).compare(p.scoreSharing(b, members)), cmp.Compare(p.costs[a], p.costs[b]))
 }
 
 // findTarget returns the live node outside excluded that fits members best, or "".
@@ -231,7 +255,7 @@ func (p *planner) findSurplus(group groupState) string {
 	return slices.MaxFunc(candidates, func(a, b string) int { return cmp.Or(rankRemoval(a)-rankRemoval(b), p.compareFit(a, b, names)) })
 }
 
-// moveReplica starts a move that separates failure domains, or evens out the replica counts without joining any.
+// moveReplica starts a move that separates failure domains, or evens out the nodes' costs without joining any.
 func (p *planner) moveReplica(group groupState) {
 	names := group.listNodes()
 	sources := slices.Clone(names)
@@ -243,8 +267,8 @@ func (p *planner) moveReplica(group groupState) {
 			continue
 		}
 		separation := p.scoreSharing(source, remaining).compare(p.scoreSharing(target, remaining))
-		if separation > 0 || separation == 0 && p.replicaCounts[source] > p.replicaCounts[target]+1 {
-			p.replicaCounts[source]--
+		if separation > 0 || separation == 0 && p.costs[source] > p.costs[target]+p.getCost(group)+p.tolerance {
+			p.costs[source] -= p.getCost(group)
 			p.addReplica(group, target)
 			return
 		}

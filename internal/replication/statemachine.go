@@ -44,6 +44,13 @@ type StateMachine interface {
 	Destroy() error
 }
 
+// SizedStateMachine is a StateMachine whose replicas are placed by size.
+type SizedStateMachine interface {
+	StateMachine
+	// EstimateStoredBytes is called like DurableIndex.
+	EstimateStoredBytes() int64
+}
+
 // Snapshot is an immutable view of a state machine. WriteTo runs concurrently
 // with later Apply calls.
 type Snapshot interface {

@@ -38,6 +38,8 @@ type GroupStatus struct {
 	Lagging []string `json:"lagging,omitempty"`
 	// RequestCount is the number of commands and reads that this replica has submitted since it was opened.
 	RequestCount uint64 `json:"request_count"`
+	// StoredBytes is the result of SizedStateMachine, or 0.
+	StoredBytes int64 `json:"stored_bytes,omitempty"`
 
 	Term         uint64 `json:"term"`
 	FirstIndex   uint64 `json:"first_index"`
@@ -102,6 +104,9 @@ func (r *replica) buildStatus() GroupStatus {
 		Members:    slices.Clone(committed.members), MembershipIndex: committed.index,
 		Term: r.log.term, FirstIndex: r.log.firstIndex, LastIndex: last.index, LastTerm: last.term,
 		CommitIndex: r.log.commit, AppliedIndex: r.group.applier.appliedIndex.Load(),
+	}
+	if machine, isSized := r.group.machine.(SizedStateMachine); isSized {
+		status.StoredBytes = machine.EstimateStoredBytes()
 	}
 	status.Rebuilding = status.Restoring || status.Recovering && r.host.options.IsRebuilding
 	switch {

@@ -4,13 +4,19 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 )
 
+// EstimateStoredBytes implements replication.SizedStateMachine. It returns the uncompressed size of the live rows.
+func (t *table) EstimateStoredBytes() int64 {
+	current := t.view.Load()
+	return max(current.rowCount, 0) * current.getMeanRowBytes()
+}
+
 func (t *table) getStatistics() (change.Statistics, error) {
 	current, e := t.view.Load(), t.engine
 	statistics := change.Statistics{
 		RowCount: max(current.rowCount, 0), TombstoneCount: max(current.tombstoneCount, 0), ReceiptCount: current.countReceipts(),
 		LogByteLimit: current.log.EstimateByteLimit(), LogRetention: e.options.LogRetention,
 	}
-	statistics.RowBytes = statistics.RowCount * current.getMeanRowBytes()
+	statistics.RowBytes = t.EstimateStoredBytes()
 	statistics.LogStart, statistics.LogBytes = current.log.GetExtent()
 	t.fillLoad(&statistics)
 	if recordCount := current.state.Head - min(statistics.LogStart, current.state.Head); recordCount > 0 {
