@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -184,9 +185,18 @@ func (c *Coordinator) runPass(ctx context.Context) error {
 	background.Go(func() { c.refineProgressRanges(ctx, owners, layout) })
 	pass := &pass{Coordinator: c, layout: layout}
 	receipts.Go(func() { pass.copyReceipts(ctx) })
-	err = c.pacer.ProcessRanges(ctx, layout.Ranges, math.MaxInt, pass.processRange)
+	err = c.pacer.ProcessRanges(ctx, orderRanges(layout.Ranges), math.MaxInt, pass.processRange)
 	receipts.Wait()
 	return err
+}
+
+// orderRanges puts the last tenth of the ranges first, in descending order. With ascending keys they have the most
+// writes and take several times longer to read, so the pass would otherwise end with a few slow tasks.
+func orderRanges(ranges []change.KeyRange) []change.KeyRange {
+	oldCount := len(ranges) * 9 / 10
+	ordered := slices.Concat(ranges[oldCount:], ranges[:oldCount])
+	slices.Reverse(ordered[:len(ranges)-oldCount])
+	return ordered
 }
 
 // refineProgressRanges splits a table of few ranges again, so that the progress of a slow pass moves within a range.

@@ -23,6 +23,7 @@ const commitRetryDelay = 100 * time.Millisecond
 
 // copyRange scans the task's range once, and commits one chunk to each destination.
 func copyRange(ctx context.Context, topology *change.Topology, task Task, destinations []*destination) (Result, error) {
+	refreshSinks(ctx, destinations)
 	writers := make([]change.ChunkWriter, len(destinations))
 	indexesByShard := make([][]int, len(task.Owners))
 	for i, d := range destinations {
@@ -80,6 +81,17 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 	})
 	result.Remaining = change.RangeSet{scanned.Range}.FindMissing(task.Range)
 	return result, nil
+}
+
+// refreshSinks makes this node learn of a sink's reset, after which that would refuse a chunk in its earlier format.
+func refreshSinks(ctx context.Context, destinations []*destination) {
+	ctx, cancel := context.WithTimeout(ctx, slowCallTime)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, d := range destinations {
+		calls.Go(func() { _, _ = d.target.Sink.GetState(ctx) }) // The commit reports a sink that does not answer.
+	}
+	calls.Wait()
 }
 
 // readRange is scanOwners. For a refill, it also fails if the scanned replica's peers contradict it.

@@ -15,7 +15,7 @@ import (
 
 const (
 	// More destinations have smaller chunks, so a task makes more calls at a time for the same bytes in flight.
-	minConcurrentCalls  = 2
+	minConcurrentCalls  = 16
 	destinationsPerCall = 32
 	slowCallTime        = time.Second
 	sampleInterval      = 8 << 10
@@ -133,7 +133,7 @@ func (t *Task) listShards() []int {
 }
 
 // forEachDestination calls apply for each destination that has not failed, and records its error.
-// It spreads the calls over time, because each is an fsync on three nodes and a burst of them delays the
+// It bounds the concurrent calls, because each is an fsync on three nodes and a burst of them delays the
 // application's. A call that takes over slowCallTime no longer counts, so a dead sink does not hold up the others.
 func forEachDestination(destinations []*destination, apply func(index int, d *destination) error) {
 	var calls sync.WaitGroup

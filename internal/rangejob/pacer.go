@@ -15,9 +15,10 @@ const (
 	decreaseFactor   = 0.7
 	decreaseInterval = 2 * time.Second
 	// No further task starts while a sink lags by highLag. A lag above outageLag is an outage, which that does not end.
-	highLag         = 1500 * time.Millisecond
-	outageLag       = 10 * time.Second
-	maxInitialLimit = 48
+	highLag   = 1500 * time.Millisecond
+	outageLag = 10 * time.Second
+	// More tasks at the start would queue at the source together, while the later stages have no work.
+	maxInitialLimit = 12
 )
 
 // Pacer limits the number of concurrent tasks. It does not protect the application: each node does that by admitting

@@ -82,8 +82,8 @@ func TestConcurrencyRisesOnlyAsTasksFinish(t *testing.T) {
 			}
 			return taskDuration
 		})
-		if first, second := startedCounts[0].Load(), startedCounts[1].Load(); first != 48 || second != 96 {
-			t.Fatalf("the first two rounds had %d and %d tasks, expected 48 and 96", first, second)
+		if first, second := startedCounts[0].Load(), startedCounts[1].Load(); first != 12 || second != 24 {
+			t.Fatalf("the first two rounds had %d and %d tasks, expected 12 and 24", first, second)
 		}
 	})
 }

@@ -14,3 +14,6 @@ var InterleaveRanges = interleaveRanges
 
 // MaxTaskCount exports maxTaskCount.
 const MaxTaskCount = maxTaskCount
+
+// MaxQueuedRangeCount exports maxQueuedRangeCount.
+const MaxQueuedRangeCount = maxQueuedRangeCount

@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	checkpointInterval = 2 * time.Second
+	// maxQueuedRangeCount lets the copy continue for some seconds while one replica admits no work.
+	maxQueuedRangeCount = 2 * maxTaskCount
+	checkpointInterval  = 2 * time.Second
 	// maxCheckpointDifferences keeps a Checkpoint small, because the controller sends it to every node.
 	maxCheckpointDifferences = 20
 	// probeInterval is the least time between two attempts while tasks fail.
@@ -48,7 +50,7 @@ type IncrementalOptions struct {
 type Incremental struct {
 	options     IncrementalOptions
 	coordinator *coordinator
-	// copiedRanges is unbuffered. stopped is closed when nothing receives from it any more.
+	// stopped is closed when nothing receives from copiedRanges any more.
 	copiedRanges chan change.KeyRange
 	stopped      chan struct{}
 
@@ -71,7 +73,7 @@ func NewIncremental(options IncrementalOptions) *Incremental {
 	c.verified, c.findings = options.Checkpoint.Verified, options.Checkpoint.Findings
 	v := &Incremental{
 		options: options, coordinator: c, attempted: c.verified,
-		copiedRanges: make(chan change.KeyRange), stopped: make(chan struct{}),
+		copiedRanges: make(chan change.KeyRange, maxQueuedRangeCount), stopped: make(chan struct{}),
 	}
 	execute := c.Execute
 	c.Execute = func(ctx context.Context, task Task) (Result, error) {
@@ -112,8 +114,8 @@ func (v *Incremental) GetLastError() error {
 	return v.lastErr
 }
 
-// AddCopiedRange verifies a range that every sink holds durably. It waits for a free worker, so that the copy cannot
-// run ahead, unless tasks fail or hang.
+// AddCopiedRange verifies a range that every sink holds durably. It waits while the queue is full, so that the copy
+// cannot run ahead, unless tasks fail or hang.
 func (v *Incremental) AddCopiedRange(ctx context.Context, keyRange change.KeyRange) {
 	for successCount := -1; !v.options.IsPaused() && v.isProgressing(&successCount); {
 		select {
@@ -198,6 +200,14 @@ func (v *Incremental) Run(ctx context.Context) (Checkpoint, error) {
 	return Checkpoint{}, ctx.Err()
 }
 
+// isIdle reports whether the copy is idle, and no range waits for a worker.
+func (v *Incremental) isIdle() bool {
+	isCopyIdle := v.options.IsCopyIdle()
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return isCopyIdle && len(v.copiedRanges)+len(v.deferred) == 0
+}
+
 // followCopy verifies the ranges of AddCopiedRange until the copy is complete.
 func (v *Incremental) followCopy(ctx context.Context) {
 	var workers sync.WaitGroup
@@ -215,21 +225,22 @@ func (v *Incremental) followCopy(ctx context.Context) {
 	}
 	workers.Go(v.resubmitDeferredRanges)
 	// The copy's last poll can precede a reset.
-	for waitUntil(ctx, v.options.IsCopyIdle) == nil && v.coordinator.checkCompleteOnce(ctx) != nil {
+	for waitUntil(ctx, v.isIdle) == nil && v.coordinator.checkCompleteOnce(ctx) != nil {
 		wait.Sleep(ctx, retryDelay)
 	}
 	close(v.stopped)
 	workers.Wait()
 }
 
+// verifyOrDefer has a long timeout, because a task that waits for a busy replica has already read all the others.
 func (v *Incremental) verifyOrDefer(ctx context.Context, keyRange change.KeyRange) {
-	var remaining []change.KeyRange
-	c := v.coordinator
-	if err := c.runAttempt(ctx, c.Timeout, func(ctx context.Context, timeout time.Duration) (err error) {
-		remaining, err = c.verifyRange(ctx, keyRange, timeout)
-		return err
-	}); err != nil {
-		remaining = []change.KeyRange{keyRange}
+	remaining := []change.KeyRange{keyRange}
+	if c := v.coordinator; !v.options.IsPaused() {
+		ctx, cancel := context.WithTimeout(ctx, c.Timeout+executeMargin)
+		defer cancel()
+		if parts, err := c.verifyRange(ctx, keyRange, c.Timeout); err == nil {
+			remaining = parts
+		}
 	}
 	v.deferRanges(remaining...)
 }

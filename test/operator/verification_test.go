@@ -1,6 +1,9 @@
 package operator
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -55,4 +58,20 @@ func TestPostgreSQLSplitIsReadyWithoutAVerifyCommand(t *testing.T) {
 	shards[0].runSQL("ALTER TABLE shipments ALTER status TYPE text USING 'damaged'")
 	s.run(1, "in shard/0 on primary", "wait --until ready")
 	s.run(1, "found differences", "cutover")
+}
+
+func TestSplitAfterAnAbortScansEachRowOnce(t *testing.T) {
+	const rowCount = 1000
+	s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2}})
+	rows := []byte("shipment_id,account_id,details\n")
+	for id := range rowCount {
+		rows = fmt.Appendf(rows, "%d,%[1]d,%s\n", id, strings.Repeat("x", 20<<10))
+	}
+	path := filepath.Join(t.TempDir(), "rows.csv")
+	s.requireNoError(os.WriteFile(path, rows, 0o600))
+	s.runCommands("import "+path, "start", "wait --until copied", "abort", "start")
+	s.assertVerifiedRowCount(rowCount)
+	if progress := s.getStatus().Copy; progress.RecopiedRowCount != 0 {
+		t.Fatalf("the progress is %+v, expected no recopied row", progress)
+	}
 }
