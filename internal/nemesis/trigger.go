@@ -66,7 +66,7 @@ type frameInspector struct {
 }
 
 func (i *frameInspector) inspectRequest(frame rpc.Frame) {
-	if bytes.HasSuffix(frame.Method, []byte(".chunk")) {
+	if bytes.HasSuffix(frame.Method, []byte("chunk")) {
 		i.network.waitForLink(i.caller, i.node, true)
 	}
 	if i.network.trigger.Load() == nil {

@@ -16,7 +16,7 @@ import (
 const (
 	methodPropose      = "rowstore.propose"       // a command; its result
 	methodChunk        = "rowstore.chunk"         // an sstable, a command and the command's length (4); nothing
-	methodRemoteChunk  = "rowstore.remote.chunk"  // replication.RemoteAttachment and a command; nothing
+	methodRemoteChunk  = "rowstore.remote_chunk"  // replication.RemoteAttachment and a command; nothing
 	methodWaitState    = "rowstore.wait_state"    // versionList; stateReply, which may not have passed the versions
 	methodStatistics   = "rowstore.statistics"    // nothing; change.Statistics as JSON
 	methodSplitRanges  = "rowstore.split_ranges"  // number; rangeList
