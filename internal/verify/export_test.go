@@ -12,8 +12,8 @@ func LimitFingerprints(t *testing.T, count int) {
 // InterleaveRanges exports interleaveRanges.
 var InterleaveRanges = interleaveRanges
 
-// MaxTaskCount exports maxTaskCount.
-const MaxTaskCount = maxTaskCount
+// MinTaskLimit and MaxTaskLimit export minTaskLimit and maxTaskLimit.
+const MinTaskLimit, MaxTaskLimit = minTaskLimit, maxTaskLimit
 
 // MaxQueuedRangeCount exports maxQueuedRangeCount.
 const MaxQueuedRangeCount = maxQueuedRangeCount
