@@ -3,6 +3,7 @@ package workload
 import (
 	"bytes"
 	"math"
+	"sort"
 	"testing"
 	"time"
 
@@ -51,17 +52,37 @@ func TestRowsAreIdentifiedAfterAPatch(t *testing.T) {
 	}
 }
 
-func TestRowsHaveTheRequestedSizeAndCompressByHalf(t *testing.T) {
+func TestRowsHaveTheRequestedSizeAndCompressibility(t *testing.T) {
 	const rowCount = 20_000
-	codec := newTestCodec(NewDefaultSpec())
-	var details []byte
-	byteCount := 0
-	for key := range uint32(rowCount) {
-		byteCount += len(codec.encodeKey(key)) + len(codec.encodeValue(key, history.Value{}))
-		details = append(details, codec.cells[detailsColumn]...)
+	for _, compressibility := range []float64{0, 0.25, NewDefaultSpec().Compressibility, 0.9} {
+		spec := NewDefaultSpec()
+		spec.Compressibility = compressibility
+		codec := newTestCodec(spec)
+		var details []byte
+		byteCount := 0
+		for key := range uint32(rowCount) {
+			byteCount += len(codec.encodeKey(key)) + len(codec.encodeValue(key, history.Value{}))
+			details = append(details, codec.cells[detailsColumn]...)
+		}
+		requireNear(t, "the mean row size", float64(byteCount)/rowCount, 750, 15)
+		removedShare := 1 - float64(len(snappy.Encode(nil, details)))/float64(len(details))
+		// Each repetition costs a few bytes, and a row starts with a random run.
+		requireNear(t, "the share of details that compression removes", removedShare, max(compressibility-0.07, 0), 0.02)
 	}
-	requireNear(t, "the mean row size", float64(byteCount)/rowCount, 750, 15)
-	requireNear(t, "the compression ratio of details", float64(len(details))/float64(len(snappy.Encode(nil, details))), 2, 0.25)
+}
+
+func TestAccountsAreTheQuantilesOfTheirDistribution(t *testing.T) {
+	for _, accounts := range []Accounts{{Count: 1}, {Count: 7}, {Count: 1 << 15}, {Count: 100_000, Zipf: 1.1}} {
+		keys := NewKeySpace(&Spec{Seed: 1, Accounts: accounts})
+		for key := range uint32(100_000) {
+			source := newRandom(1, uint64(key), accountStream)
+			source.next()
+			expected := 1 + sort.SearchFloat64s(keys.accountCDF, source.nextFloat()*keys.accountCDF[accounts.Count-1])
+			if actual := keys.GetAccountID(key); actual != int64(expected) {
+				t.Fatalf("key %d has account %d of %+v: expected %d", key, actual, accounts, expected)
+			}
+		}
+	}
 }
 
 func TestSelectionFollowsTheWorkload(t *testing.T) {
