@@ -159,14 +159,12 @@ func (c *Coordinator) recordError(err error) {
 
 // runPass visits each range once. What a sink fails to take is left for the next pass.
 func (c *Coordinator) runPass(ctx context.Context) error {
-	splitContext, cancel := context.WithTimeout(ctx, taskTimeout)
-	defer cancel()
 	limits := rangejob.RangeLimits{MaxBytes: c.options.RangeBytes, MaxRowCount: maxRangeRowCount, Parallelism: min(c.pacer.GetParallelism(), maxOccupiedWorkers)}
 	owners := c.sinks.listNeededOwners()
 	if len(owners) == 0 {
 		return nil
 	}
-	layout, err := rangejob.SplitTable(splitContext, c.options.Topology, owners, limits)
+	layout, err := rangejob.SplitTable(ctx, c.options.Topology, owners, limits)
 	if err != nil {
 		return err
 	}
@@ -175,7 +173,7 @@ func (c *Coordinator) runPass(ctx context.Context) error {
 
 	var background, receipts sync.WaitGroup
 	defer background.Wait()
-	ctx, cancel = context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() {
 		for wait.Sleep(ctx, busyInterval) {

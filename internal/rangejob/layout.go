@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +20,9 @@ const (
 	rangesPerWorker = 2
 	// defaultRowBytes is the mean row size assumed for a store without statistics.
 	defaultRowBytes = 512
+	// A store samples its rows for the split points, so their timeout rises by a second per splitBytesPerSecond.
+	minSplitTimeout     = 2 * CallTimeout
+	splitBytesPerSecond = 1 << 30
 )
 
 // RangeLimits bounds the size of one range.
@@ -55,6 +59,8 @@ func FindOwners(ctx context.Context, topology *change.Topology) ([]change.LogID,
 
 // getStatistics returns the statistics of each distinct store in logs.
 func getStatistics(ctx context.Context, topology *change.Topology, logs []change.LogID) ([]change.LogID, []change.Statistics, error) {
+	ctx, cancel := context.WithTimeout(ctx, minSplitTimeout)
+	defer cancel()
 	logs = slices.Compact(slices.Sorted(slices.Values(logs)))
 	statistics := make([]change.Statistics, len(logs))
 	var group errgroup.Group
@@ -70,6 +76,7 @@ func getStatistics(ctx context.Context, topology *change.Topology, logs []change
 }
 
 // SplitTable splits the rows of owners, which must not be empty, at the split points of the largest one.
+// It sets its own timeouts.
 func SplitTable(ctx context.Context, topology *change.Topology, owners []change.LogID, limits RangeLimits) (*Layout, error) {
 	logs, statistics, err := getStatistics(ctx, topology, owners)
 	if err != nil {
@@ -99,6 +106,8 @@ func SplitTable(ctx context.Context, topology *change.Topology, owners []change.
 	if sample.RowBytes > 0 {
 		targetBytes = max(1, int(float64(targetBytes)*float64(sample.RowBytes)/float64(tableBytes)))
 	}
+	ctx, cancel := context.WithTimeout(ctx, minSplitTimeout+time.Duration(sample.RowBytes/splitBytesPerSecond)*time.Second)
+	defer cancel()
 	if layout.Ranges, err = topology.GetStore(logs[largest]).SplitRanges(ctx, targetBytes); err != nil {
 		return nil, fmt.Errorf("split %s into ranges: %w", logs[largest], err)
 	}

@@ -114,6 +114,19 @@ func TestInterleaveRangesKeepsEveryRangeAndSeparatesNeighbors(t *testing.T) {
 	}
 }
 
+func TestInterleavedProgressOfALargeTableIsFewRanges(t *testing.T) {
+	var ranges []change.KeyRange
+	for i := range 10_000 {
+		ranges = append(ranges, change.KeyRange{Start: jobtest.FormatKey(i), End: jobtest.FormatKey(i + 1)})
+	}
+	var verified change.RangeSet
+	for i, keyRange := range verify.InterleaveRanges(ranges) {
+		if verified = verified.Add(keyRange); len(verified) > 16 {
+			t.Fatalf("the first %d ranges form a set of %d, expected at most 16", i+1, len(verified))
+		}
+	}
+}
+
 func TestTaskCountIsBoundedInLargeCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newCopiedCluster(t)

@@ -157,9 +157,13 @@ func (c *coordinator) getProgress() (change.RangeSet, Findings) {
 // verifyRemainder compares every key that is not verified yet. It calls beforeRange before each range.
 func (c *coordinator) verifyRemainder(ctx context.Context, beforeRange func(context.Context) error) error {
 	var ranges []change.KeyRange
-	err := c.retry(ctx, func(ctx context.Context, _ time.Duration) (err error) {
-		if err = c.checkComplete(ctx); err == nil {
-			ranges, err = c.splitRemainder(ctx)
+	err := c.retry(ctx, func(attemptContext context.Context, _ time.Duration) error {
+		if err := c.checkComplete(attemptContext); err != nil {
+			return err
+		}
+		owners, err := rangejob.FindOwners(attemptContext, c.Topology)
+		if err == nil {
+			ranges, err = c.splitRemainder(ctx, owners)
 		}
 		return err
 	})
@@ -185,14 +189,10 @@ func (c *coordinator) verifyRemainder(ctx context.Context, beforeRange func(cont
 }
 
 // splitRemainder returns the keys that are not verified, in ranges of a task's size.
-func (c *coordinator) splitRemainder(ctx context.Context) (ranges []change.KeyRange, err error) {
+func (c *coordinator) splitRemainder(ctx context.Context, owners []change.LogID) (ranges []change.KeyRange, err error) {
 	verified, _ := c.getProgress()
 	if verified.Covers(change.KeyRange{}) {
 		return nil, nil
-	}
-	owners, err := rangejob.FindOwners(ctx, c.Topology)
-	if err != nil {
-		return nil, err
 	}
 	layout, err := rangejob.SplitTable(ctx, c.Topology, owners, rangejob.RangeLimits{
 		MaxBytes: c.RangeBytes, MaxRowCount: MaxRangeRowCount, Parallelism: min(c.Pacer.GetParallelism(), minTaskLimit),
@@ -206,21 +206,22 @@ func (c *coordinator) splitRemainder(ctx context.Context) (ranges []change.KeyRa
 	return ranges, nil
 }
 
-// interleaveRanges returns ranges in the bit-reversed order of their indexes, except that the unbounded one stays last.
-// Ranges that are written often are neighbors and cost several times more to read, so they should not run together.
+// interleaveRanges divides ranges into 16 sections, and takes one range from each in turn, in bit-reversed order.
+// The last range stays last. Ranges that are written often are neighbors and cost several times more to read, so they
+// should not run together. The verified keys still form few ranges, however large the table is.
 func interleaveRanges(ranges []change.KeyRange) []change.KeyRange {
-	if len(ranges) < 2 {
-		return ranges
-	}
-	boundedCount := uint(len(ranges) - 1)
-	bitCount := bits.Len(boundedCount)
-	interleaved := make([]change.KeyRange, 0, len(ranges))
-	for counter := range uint(1) << bitCount {
-		if index := bits.Reverse(counter) >> (bits.UintSize - bitCount); index < boundedCount {
-			interleaved = append(interleaved, ranges[index])
+	const sectionBits, sectionCount = 4, 1 << 4
+	interleaved, last := make([]change.KeyRange, 0, len(ranges)), len(ranges)-1
+	sectionLength := (last + sectionCount - 1) / sectionCount
+	for offset := range sectionLength {
+		for counter := range uint8(sectionCount) {
+			section := int(bits.Reverse8(counter) >> (8 - sectionBits))
+			if index := section*sectionLength + offset; index < last {
+				interleaved = append(interleaved, ranges[index])
+			}
 		}
 	}
-	return append(interleaved, ranges[boundedCount])
+	return append(interleaved, ranges[last])
 }
 
 func (c *coordinator) checkCompleteOnce(ctx context.Context) error {
