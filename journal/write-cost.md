@@ -1,0 +1,110 @@
+# The storage cost of a write
+
+## Problem
+A write of the reference workload cost about 8.2 kB of disk writes and 300 µs of CPU over all nodes. The targets are 4 kB and 170 µs.
+This entry is about the row store's part. **Storage alone meets neither:** disk writes fell to 5.7 kB, and the change in CPU is within the noise.
+
+## Method
+| Name | What it is |
+|---|---|
+| Full rate | `tablesplit bench` on 32 AMD EPYC vCPUs: the reference with 2.5 million rows, and the steps copy, verify, wait 12 s, cutover, wait 12 s. Three runs of each commit, alternately |
+| Quarter scale | The same on 8 vCPUs: 2 million rows, 12,000 writes/s, 100 clients, 16 shards, `memory: 640MiB`, waits of 30 s, with profiles. One run each |
+| One replica | `go test ./internal/rowstore -run xxx -bench SteadyState -benchtime 1x` on 8 vCPUs, three variants at a time. A round is 3 million writes, without hints |
+
+Disk bytes are the block device's. CPU times differ by 10 to 20% between equal runs, and bytes by about 3%.
+
+## Roofline
+42.5% of the writes carry a whole row, since 30% of the updates replace theirs. 52.5% are patches of two columns, and 5% deletes. A row compresses to 430 B.
+With the key and the request id a write has about 220 B of information, so six replicas need **1.3 kB**, before any index or garbage collection.
+
+Per write over all replicas, at quarter scale before the cutover. A µs is 2,600 cycles.
+
+| Stage | Least bytes | Bytes: before, after | System calls | Least µs | µs: before, after |
+|---|---|---|---|---|---|
+| Raft logs of the write side | 660 | 1,599, 851 | 0.15: a write and a sync per round | 3.5 | 7.3, 8.2 |
+| Raft logs of the sink | 660 | 1,290, 655 | 0.03 | 0.6 | 2.6, 1.3 |
+| The page that each sync writes again | 0 | 350, 365 | | | |
+| Change logs | 0, if they were the Raft logs | 1,287, 1,284 | 0.02 | 2 | 6.6, 5.0 |
+| Flushes and compactions | 0, if the logs were the store | About 3,600, 2,000 | 0.1 | 5 | 25.9, 15.6 |
+| Memtable inserts | | | | 4 | 9.3, 7.5 |
+| Apply | | | | 6 | 22.3, 20.3 |
+| Lookups, 0.3 per write with the reads | | | 0.5 | 3 | 18.8, 18.6 |
+| Row store | 1,320 | 8,100, 5,200 | | 24 | 93, 76 |
+| All nodes, with the index | | 9,138, 6,215 | 5.8 reads and writes | | 265, 234 |
+
+Pebble's bytes are the remainder of the device's. The system calls of the single stages and the least times are estimates: 46 µs per sync, 1 GB/s for compression,
+and 100 ns for each of about ten cache misses in Apply and seven in an insert. The profile is flat and bound by memory latency. Even free storage would leave about 160 µs.
+
+## What each change gains
+| Change | Measured | Result |
+|---|---|---|
+| Deltas in Pebble and to the sinks | Quarter scale | 9,138 to 6,814 B before the cutover, and 10,630 to 8,292 after it. Flushes and compactions 26 to 16 µs, and lookups 19 to 23 µs. With random keys: 13,430 to 9,471 B, and 409 to 368 µs |
+| Hints without the old value unless the write is a patch, and compressed Raft entries | Quarter scale, together | The write side's logs 1,590 to 851 B, and 2,825 to 1,328 B with random keys |
+| Lookups in key order on one iterator, with the last level's filters | Loads with random keys | 2 million reference rows: 69,000 to 112,000 rows/s. 8 million narrow rows, with 8 KiB blocks too: 63,000 to 167,000 rows/s |
+| Hints in batches | Quarter scale; one replica | Lookups 23.5 to 18.6 µs. A batch of 8 costs 21 to 39 µs per row, and single lookups 25 to 54 µs. At 1.5 ms it raised write p99 from 6.5 to 9.5 ms in one run, so the interval is 1 ms |
+| Level 0 compacts at 8 sublevels instead of 4 | One replica, with values separated from 128 B too | 793 to 738 B, as the mean of six rounds, at equal CPU |
+| Values are rewritten at 300 blob files per range instead of 100 | `BenchmarkValuePlacement`, random keys | 1,330 to 1,130 B per row, with equal scans. No limit saved 25% on one replica, but leaves the locality of a scan unbounded |
+| Blocks of 8 KiB instead of 16 in the live layer | One replica | 2 to 14% less CPU per write, and half the bytes per miss. A scan in the page cache takes 1.56 µs per row instead of 1.32. 4 KiB gained nothing more |
+| Blocks of 16 KiB instead of 32 in chunks | Not alone | Loading such a block was a quarter of the lookups after a cutover |
+| The copy's scan fetches values file by file | One replica | Random keys: 1.8 to 2.7 µs per row before, 1.1 to 1.7 after. Sequential keys: no change |
+
+At full rate, with the first four changes (`6304d17` against `a638525`):
+
+| Commit | `disk_bytes_per_write` | `cpu_microseconds_per_write` | Write p99 before the split, ms | Valid |
+|---|---|---|---|---|
+| Before | 8,369, 8,018, 8,201 | 332, 304, 271 | 9.4, 8.3, 7.5 | The third |
+| After | 5,652, 5,643, 5,785 | 296, 300, 272 | 8.8, 8.6, 8.1 | The third |
+
+The invalid runs missed the p99 guard while the host withheld 50 to 400 s of CPU. None had an anomaly.
+
+## Deltas
+| Question | Chosen | Alternatives, not built |
+|---|---|---|
+| Where a delta is | A key space of its own, with Pebble's merge operator | On the row's key, a compaction would fold it in and write the whole row again. A key per column needs a range scan per lookup |
+| How a sink gets it | The record has the set of changed columns, and the sender extracts them | A patch relative to the last whole row needs no merge, but every replica must then choose the same whole rows, which a rebuild does not |
+| Proof of the previous version | The key is in a copied range, which the sink checks when it applies the batch | Accepting deltas ahead of the chunk is right in a first copy, and wrong after a gap |
+
+A repair skips a row that has changed since it was read, which was right while every change was a whole row. The first version sent one update in 64 whole to make up for that.
+Now the repair puts its row below the later delta.
+
+## A row written once
+Commit `bebdb72` has a prototype in which the log is the value store and Pebble holds pointers. It collects the oldest file at 40% garbage. Figures are per whole row and replica,
+in rounds 2 to 4 of `BenchmarkValuePlacement`, and for a scan of 300,000 rows.
+
+| Keys | Values in | Disk bytes | CPU, µs | Warm scan, µs | Cold scan, µs |
+|---|---|---|---|---|---|
+| Sequential | Log and Pebble | 1,008 to 1,121 | 10.9 to 12.7 | 3.3 | 14.4 |
+| | The log only | 616 to 928 | 10.4 to 14.7 | 7.2 | 23.7 |
+| Random | Log and Pebble | 1,162 to 1,824 | 16.4 to 27.8 | 1.9; 6.9 in another run | 4.4; 26 in another run |
+| | The log only | 617 to 746 | 12.8 to 19.2 | 8.0 | 37.3 |
+
+That would save about 900 B of the reference's 5,700, and no CPU, because collection looks up every row. It was rejected for the scan. A blob file is sorted, so a scan reads each block once.
+The log is in the order of the writes, so a scan reads one block of 21 rows for each row. The user's table is larger than memory, and the copy and each verify scan all of it.
+
+## Tried and rejected
+- **Dropping a Raft log segment from the page cache before its reuse** (`65eb4c6`). `/proc/PID/io` charged 2 MB per commit, because zeroing a segment leaves large folios.
+  The device wrote no more for that, so the change corrected only the counter, and cost 4 µs per write.
+- **`O_DIRECT` for the Raft log.** A write and a sync took 44 to 58 µs of CPU instead of 64 to 109 in a C loop. That is 1 to 3 µs per write, and a follower's catch-up would read the disk on the Raft loop.
+- **Huffman coding after MinLZ.** On synthetic blocks it saved 17% at 680 MB/s. For the change log that is 220 B for 2 µs, and CPU is what limits the split.
+- **A goroutine per batch of hints** spent 2 to 3 µs per write on growing its stack.
+- **Two calls of `Get`** cost as much as one iterator for a row and its delta, and are not atomic.
+- **A base level of a quarter of the size** wrote no less.
+
+Not built: deltas in the change log, which a reader that falls behind would have to expand by a lookup per record, at versions that may be gone; and followers that drop the records which
+the reader has passed. The latter would save up to 850 B, but the retained log would have one copy.
+
+## Settings measured alone
+| Setting | With | Without | Decision |
+|---|---|---|---|
+| The unexported Pebble field in `setBlobBuffers`: 8 concurrent comparisons, five times each, alternately | 155 to 192 ns per row | 269 to 307 ns | Kept, and scans use it too |
+
+The allocator, with 40,000 rows of 32 KB and `memory: 1GiB` on 8 vCPUs, two runs each:
+
+| `mallopt` thresholds | `malloc_trim` | Peak RSS of source; shard, MiB | CPU per write, ms |
+|---|---|---|---|
+| No | No | 905, 896; 958, 967 | 5.3, 5.3 |
+| Yes | No | 851, 827; 939, 915 | 4.3, 4.8 |
+| No | Yes | 911, 906; 911, 905 | 4.5, 4.6 |
+| Yes | Yes | 807, 837; 906, 903 | 4.4, 4.6 |
+
+Both are kept. The thresholds save 60 MiB on the source, the trim holds the shards at its 88% of the budget, and neither costs CPU. Arenas grow with the core count: see [memory-budget.md](memory-budget.md).
