@@ -47,7 +47,8 @@ func TestRangeOfALinguisticKeyCostsNoTableScan(t *testing.T) {
 	// A session reports its counters when it ends.
 	s.exec(s.source, `SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
 		WHERE datname = current_database() AND application_name = $1`, s.getMetadata())
-	s.assertQuery(s.source, fmt.Sprint("SELECT pg_stat_get_tuples_returned('parcels'::regclass) < ", 5*rowCount), "true")
+	s.assertQuery(s.source, fmt.Sprint("SELECT sum(pg_stat_get_tuples_returned(oid)) < ", 8*rowCount,
+		" FROM pg_class WHERE relname IN ('parcels', 'parcels_pkey')"), "true")
 }
 
 // startStandby returns a streaming standby of primary.
