@@ -126,6 +126,10 @@ func (d *sqlDriver) preloadRows(ctx context.Context, codec *rowCodec, firstKey u
 		return d.listArguments(codec, history.Insert, firstKey+uint32(index), 0), nil
 	})
 	_, err := d.sides[0].pool.CopyFrom(ctx, d.getSourceTable(), listColumnNames(), rows)
+	if err == nil && int(firstKey)+count == d.spec.Rows {
+		// Without statistics the server plans each statement as a bitmap scan.
+		_, err = d.sides[0].pool.Exec(ctx, "ANALYZE "+d.getSourceTable().Sanitize())
+	}
 	return err
 }
 
