@@ -1,6 +1,7 @@
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo development)
 LDFLAGS := -X github.com/tablesplit/tablesplit/internal/cli.version=$(VERSION)
 RELEASE := tablesplit-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+PACKAGES ?= ./...
 LINTER := .tools/golangci-lint-v2.15.0
 
 .PHONY: build test lint demo release fixture clean
@@ -10,7 +11,7 @@ build:
 
 # Several packages start whole clusters, so a package gets 4 cores to itself.
 test:
-	go test -p $$(( ($$(nproc) + 3) / 4 )) -timeout 60m ./...
+	go test -p $$(( ($$(nproc) + 3) / 4 )) -timeout 60m $(TESTFLAGS) $(PACKAGES)
 
 lint: $(LINTER)
 	go build ./...
