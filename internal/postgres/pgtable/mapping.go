@@ -179,13 +179,16 @@ func (m *Mapping) BuildRowSource() string {
 		return "unnest($1::" + m.Table.QuotedName() + "[]) AS given"
 	}
 	// A cast to a type with its modifier would cut a value that is too long, which the assignment refuses instead.
-	items := make([]string, len(m.codecs))
+	var items []string
 	for i, codec := range m.codecs {
-		items[i] = fmt.Sprintf("(fields ->> %d)::%s", i, codec.BaseType)
-		if codec.Collation != "" {
-			items[i] += " COLLATE " + codec.Collation
+		if codec.Generated == droppedKind {
+			continue
 		}
-		items[i] += " AS " + Quote(codec.Name)
+		item := fmt.Sprintf("(fields ->> %d)::%s", i, codec.BaseType)
+		if codec.Collation != "" {
+			item += " COLLATE " + codec.Collation
+		}
+		items = append(items, item+" AS "+Quote(codec.Name))
 	}
 	return "(SELECT " + strings.Join(items, ", ") + " FROM jsonb_array_elements($1::jsonb) AS fields) AS given"
 }
