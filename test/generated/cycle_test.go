@@ -42,6 +42,10 @@ func runCycle(t *testing.T, seed uint64) {
 		d.runCommand("start")
 		d.runCommand("wait --until copied")
 	})
+	migratesEarly := c.chooseName("migration phase", "before cutover", "after cutover") == "before cutover"
+	if migratesEarly {
+		migrateTable(a, c)
+	}
 	changePartitionsBeforeCutover(a, c.Rand)
 	runDisturbance(a, c, fmt.Sprint("shard/", c.IntN(shardCount)), true)
 	a.runUnderLoad(loadOptions{}, func(waitForCommits func()) {
@@ -50,6 +54,9 @@ func runCycle(t *testing.T, seed uint64) {
 		waitForCommits()
 		d.runHandoff(cutover)
 	})
+	if !migratesEarly {
+		migrateTable(a, c)
+	}
 	changePartitionsAfterCutover(a, c.Rand)
 	runDisturbance(a, c, "total", false)
 	a.runUnderLoad(loadOptions{}, func(waitForCommits func()) {

@@ -1,0 +1,41 @@
+package generated
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// migrateTable drops a generated column, adds one of any type, or both. Either can change the format in which
+// tablesplit sends the table's rows. No writer runs meanwhile, because a migration changes every row's digest.
+func migrateTable(a *application, c *chooser) {
+	t, kind := a.table, c.chooseName("migration", "none", "drop", "add", "drop and add")
+	runMigration := func(statements string) {
+		path := filepath.Join(a.TempDir(), "migration.sql")
+		t.statements = append(t.statements, statements)
+		requireNoError(a.T, os.WriteFile(path, []byte(t.expandName(statements)), 0o600))
+		a.runCommand("migrate " + path)
+		a.runCommand("wait --until copied")
+		a.readInitialRows()
+		a.compareCopies()
+	}
+	if strings.HasPrefix(kind, "drop") {
+		runMigration("ALTER TABLE @ DROP " + t.valueColumns[0].quotedName)
+		t.valueColumns = t.valueColumns[1:]
+	}
+	if strings.HasSuffix(kind, "add") {
+		column := valueColumn{"migrated", chooseForm(c, "type", valueTypes...)}
+		statements := "ALTER TABLE @ ADD migrated " + column.name
+		if value := column.generateValue(c.Rand); value != "NULL" {
+			statements += " DEFAULT E" + strings.ReplaceAll(value, `\`, `\\`)
+		}
+		for _, definition := range slices.Backward(typeDefinitions) {
+			if strings.Contains(statements, definition.name) && !slices.Contains(t.statements, definition.statement) {
+				statements = definition.statement + "; " + statements
+			}
+		}
+		runMigration(statements)
+		t.valueColumns = append(t.valueColumns, column)
+	}
+}
