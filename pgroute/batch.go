@@ -53,7 +53,7 @@ func (r *Router) sendToWriteSide(
 ) (isFinal bool, err error) {
 	shard := ComputeShard(keyText, len(r.shards))
 	for delay, redirectCount := minBatchRetryDelay, 0; redirectCount < maxRedirectCount; {
-		isOnShard := r.isOnShard[shard].Load()
+		isOnShard := r.isOnShard[shard].Load() || !r.hasSource()
 		target, isInstalled := r.getSide(shard, isOnShard), isOnShard || r.isInstalled.Load()
 		sender, canSend := target.Database.(batchSender)
 		if !canSend {

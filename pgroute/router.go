@@ -68,6 +68,7 @@ type Router struct {
 }
 
 // New returns a router for the table with the given name. shards is in shard order.
+// After `tablesplit finish`, source may be the zero Table, and the router then uses only the shards.
 func New(name string, source Table, shards []Table) *Router {
 	newSide := func(table Table) side { return side{table, GetMetadataSchema(cmp.Or(table.Schema, "public"), name)} }
 	router := &Router{source: newSide(source), isOnShard: make([]atomic.Bool, len(shards))}
@@ -76,6 +77,8 @@ func New(name string, source Table, shards []Table) *Router {
 	}
 	return router
 }
+
+func (r *Router) hasSource() bool { return r.source.Database != nil }
 
 func (r *Router) getSide(shard int, isOnShard bool) side {
 	if isOnShard {
@@ -102,6 +105,7 @@ func (r *Router) runOnWriteSide(ctx context.Context, keyText string, body func(p
 	// sideErrors are the failures that do not say which side is the write side.
 	var sideErrors []error
 	for delay := time.Duration(0); ; delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
+		isOnShard = isOnShard || !r.hasSource()
 		target, hasStarted, normalized := r.getSide(shard, isOnShard), false, keyText
 		err := pgx.BeginFunc(ctx, target.Database, func(tx pgx.Tx) error {
 			if err := r.checkSide(ctx, tx, target.metadata, &normalized, isOnShard); err != nil || normalized != keyText {

@@ -60,7 +60,10 @@ async function runOnSide(side, body) {
 
 /** Remembers the last known write side of each shard. */
 export class Router {
-  /** @param {string} tableName @param {Table} source @param {Table[]} shards @param {number} [timeoutMs] */
+  /**
+   * After `tablesplit finish`, source may be null, and the router then uses only the shards.
+   * @param {string} tableName @param {Table|null} source @param {Table[]} shards @param {number} [timeoutMs]
+   */
   constructor(tableName, source, shards, timeoutMs = 30000) {
     this.tableName = tableName;
     this.source = source;
@@ -82,7 +85,7 @@ export class Router {
     let [isOnShard, normalized] = [this.isOnShard[shard], keyText];
     let sideErrorCount = 0;
     for (let delayMs = 1; ; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
-      const side = isOnShard ? this.shards[shard] : this.source;
+      const side = isOnShard || this.source === null ? this.shards[shard] : this.source;
       let hasStarted = false;
       try {
         const outcome = await runOnSide(side, async (client) => {

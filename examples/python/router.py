@@ -46,9 +46,14 @@ def get_metadata_schema(schema: str, table_name: str) -> str:
 
 
 class Router:
-    """Remembers the last known write side of each shard. Threads may share it."""
+    """Remembers the last known write side of each shard. Threads may share it.
 
-    def __init__(self, table_name: str, source: Table, shards: Sequence[Table], timeout_seconds: float = 30) -> None:
+    After `tablesplit finish`, `source` may be None, and the router then uses only the shards.
+    """
+
+    def __init__(
+        self, table_name: str, source: Table | None, shards: Sequence[Table], timeout_seconds: float = 30
+    ) -> None:
         self._table_name = table_name
         self._source = source
         self._shards = shards
@@ -68,7 +73,7 @@ class Router:
         delay_seconds = 0.001
         side_error_count = 0
         while True:
-            side = self._shards[shard] if is_on_shard else self._source
+            side = self._shards[shard] if is_on_shard or self._source is None else self._source
             has_started = False
             try:
                 with side.connect() as connection, connection.transaction():

@@ -128,6 +128,26 @@ func TestRouterNeedsOnlyTheWriteSide(t *testing.T) {
 	}
 }
 
+func TestRouterWithoutASourceUsesOnlyTheShards(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.handOff(true)
+	shard := &stoppableDatabase{pool: s.shards[0], isDown: true}
+	router := pgroute.New("shipments", pgroute.Table{}, []pgroute.Table{{Database: shard}, {Database: s.shards[1]}})
+	account := findShardKey(0, 0)
+	if _, err := countRows(s.ctx, router, account, account); !errors.Is(err, pgconn.ErrConnClosed) {
+		t.Fatalf("with the shard down, the router returned error %v, expected the shard's", err)
+	}
+	shard.isDown = false
+	if rowCount, err := countRows(s.ctx, router, account, account); err != nil || rowCount != 20 {
+		t.Fatalf("the router found %d rows with error %v, expected 20", rowCount, err)
+	}
+	account = findShardKey(1, 0)
+	requireNoError(t, router.RunBatch(s.ctx, account, func(batch *pgx.Batch, _ pgroute.Table) {
+		batch.Queue("DELETE FROM shipments WHERE account_id = $1", account)
+	}))
+	s.assertQuery(s.shards[1], fmt.Sprint("SELECT count(*) FROM shipments WHERE account_id = ", account), "0")
+}
+
 func TestRouterAcceptsAnySpellingOfTheKey(t *testing.T) {
 	s := newSplit(t, "tenants", "id", "CREATE TABLE tenants (id uuid PRIMARY KEY); INSERT INTO tenants SELECT md5(n::text)::uuid FROM generate_series(1, 16) n").start()
 	s.handOff(true)
