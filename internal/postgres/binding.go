@@ -221,6 +221,6 @@ func (s *Store) newMismatchError(err error) error {
 }
 
 func (s *Store) getResumeAdvice() string {
-	return s.expand("revert the change or make a change of type in every table of the split, then run SELECT {meta}.resume_stream() " +
-		"in each altered database. After an added or dropped column, run tablesplit migrate instead")
+	return s.expand("run tablesplit migrate after an added or dropped column. Otherwise revert the change, or make a " +
+		"change of type in every table of the split, and then run SELECT {meta}.resume_stream() in each altered database")
 }

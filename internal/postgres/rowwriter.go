@@ -122,8 +122,9 @@ func (w *rowWriter) writeRows(ctx context.Context, rows []change.Row) error {
 }
 
 // flushAndCheck runs the queued writes of rows, and then the checks that the server omits.
-// The writes' table lock keeps a constraint from being added before the commit.
+// The writes' table lock keeps a column or a constraint from being added before the commit.
 func (w *rowWriter) flushAndCheck(ctx context.Context, rows []change.Row) error {
+	queueColumnCheck(w.transaction, w.store)
 	var isDeferrable bool
 	w.batch.Queue(hasDeferrableConstraintQuery, w.Table.OID).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&isDeferrable) })

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 )
 
@@ -99,6 +100,23 @@ func (t *transaction) markReplicated() {
 		t.batch.Queue(emitMessage, t.messagePrefix, []byte{messageReplicated})
 	}
 	t.needsMessage = false
+}
+
+const unknownColumnQuery = `SELECT min(attname::text) FROM pg_attribute
+	WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND attname::text <> ALL($2::text[])`
+
+// queueColumnCheck fails t if the table has a column that no migration has added to the schema yet. The rows that t
+// writes would get that column's present default, which need not be their value on the write side.
+// t must hold a lock on the table.
+func queueColumnCheck(t *transaction, s *Store) {
+	t.batch.Queue(unknownColumnQuery, t.Table.OID, t.WrittenColumnNames).QueryRow(func(row pgx.Row) error {
+		var name *string
+		if err := row.Scan(&name); name == nil {
+			return err
+		}
+		return failure.New(failure.Halted, "the table of %s has the new column %q. To resume, run tablesplit migrate",
+			s.name, *name)
+	})
 }
 
 // round replaces the values of rows with what the table can store, and returns their remainders.

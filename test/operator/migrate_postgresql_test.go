@@ -91,6 +91,22 @@ func testSQLMigrations(t *testing.T, setup string) {
 	source.assertEqualTables(shards)
 }
 
+func TestReplicatedRowDoesNotGetTheSinksDefaultForANewColumn(t *testing.T) {
+	s, source, shards := startSessionOnPostgreSQL(t)
+	s.runCommands("start", "wait --until ready", "cutover")
+	shards[0].runSQL("CREATE TABLE saved AS TABLE shipments; DELETE FROM shipments")
+	s.runCommands("wait --until caught-up")
+	source.runSQL("ALTER TABLE shipments ADD seen_at timestamptz DEFAULT now()")
+	rowCount := source.runSQL("SELECT count(*) FROM shipments")
+	shards[0].runSQL("INSERT INTO shipments TABLE saved")
+	s.waitUntil("the total table has taken or refused the rows", func() bool {
+		return source.runSQL("SELECT count(*) FROM shipments") != rowCount ||
+			strings.Contains(s.run(0, "", "status"), `has the new column "seen_at"`)
+	})
+	s.run(0, "Added column seen_at", "migrate")
+	source.assertEqualTables(shards)
+}
+
 func TestStreamWaitsForAColumnThatAnotherToolAdded(t *testing.T) {
 	s, source, shards := startSessionOnPostgreSQL(t)
 	waitForAdvice := func() {
