@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// migrateTable drops a generated column, adds one of any type, or both. Either can change the format in which
+// migrateTable drops a column, adds one of any type, or both. Either can change the format in which
 // tablesplit sends the table's rows. No writer runs meanwhile, because a migration changes every row's digest.
 func migrateTable(a *application, c *chooser) {
 	t, kind := a.table, c.chooseName("migration", "none", "drop", "add", "drop and add")
@@ -25,7 +25,11 @@ func migrateTable(a *application, c *chooser) {
 		t.valueColumns = t.valueColumns[1:]
 	}
 	if strings.HasSuffix(kind, "add") {
-		column := valueColumn{"migrated", chooseForm(c, "type", valueTypes...)}
+		// PostgreSQL rewrites the table for a domain with a constraint, which a migration refuses.
+		types := slices.DeleteFunc(slices.Clone(valueTypes), func(v valueType) bool {
+			return v.name == "positive" || v.name == "quantity"
+		})
+		column := valueColumn{"migrated", chooseForm(c, "type", types...)}
 		statements := "ALTER TABLE @ ADD migrated " + column.name
 		if value := column.generateValue(c.Rand); value != "NULL" {
 			statements += " DEFAULT E" + strings.ReplaceAll(value, `\`, `\\`)
