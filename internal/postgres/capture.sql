@@ -56,10 +56,20 @@ BEGIN
 END
 $body$;
 
+-- A deferrable primary key is no replica identity, so a new partition has none, and the server would refuse every update
+-- and delete that could reach it. Those are therefore published by a second publication, which lists the partitions
+-- that have an identity. See publish_partitions().
+CREATE OR REPLACE FUNCTION {meta}.needs_leaf_publication() RETURNS boolean LANGUAGE sql STABLE AS $body$
+  SELECT EXISTS (SELECT FROM pg_partitioned_table JOIN pg_index ON indrelid = partrelid
+    WHERE partrelid = to_regclass({table_literal}) AND indisprimary AND NOT indimmediate)
+$body$;
+
 -- The server skips without an error the changes that the publication lacks. The ids reveal a change that was reverted.
 CREATE OR REPLACE FUNCTION {meta}.describe_publication() RETURNS text
   LANGUAGE sql STABLE SET search_path = pg_catalog AS $body$
-  SELECT format('%s.%s', r.oid, p.xmin) FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
+  SELECT format('%s.%s', r.oid, p.xmin) || CASE WHEN {meta}.needs_leaf_publication()
+      THEN (SELECT '.' || xmin FROM pg_publication WHERE pubname = '{meta}_leaves') ELSE '' END
+  FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
   WHERE pubname = {meta_literal} AND prrelid = to_regclass({table_literal})
 $body$;
 
@@ -74,12 +84,20 @@ END
 $body$;
 
 CREATE OR REPLACE FUNCTION {meta}.restore_publication() RETURNS void LANGUAGE plpgsql AS $body$
+DECLARE
+  owner regrole := (SELECT nspowner FROM pg_namespace WHERE nspname = {meta_literal});
 BEGIN
   IF NOT EXISTS (SELECT FROM {meta}.store WHERE publication = {meta}.describe_publication()) THEN
-    DROP PUBLICATION IF EXISTS {meta};
+    DROP PUBLICATION IF EXISTS {meta}, {meta}_leaves;
     CREATE PUBLICATION {meta} FOR TABLE {table} {publication_options};
-    EXECUTE format('ALTER PUBLICATION {meta} OWNER TO %s', (SELECT nspowner::regrole FROM pg_namespace
-      WHERE nspname = {meta_literal}));
+    EXECUTE format('ALTER PUBLICATION {meta} OWNER TO %s', owner);
+    IF {meta}.needs_leaf_publication() THEN
+      CREATE PUBLICATION {meta}_leaves {publication_options};
+      ALTER PUBLICATION {meta} SET (publish = 'insert, truncate');
+      ALTER PUBLICATION {meta}_leaves SET (publish = 'update, delete');
+      EXECUTE format('ALTER PUBLICATION {meta}_leaves OWNER TO %s', owner);
+      PERFORM {meta}.publish_partitions();
+    END IF;
     UPDATE {meta}.store SET publication = {meta}.describe_publication();
   END IF;
 END

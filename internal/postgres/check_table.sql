@@ -12,11 +12,6 @@ SELECT true, format('table %s %s', c.oid::regclass, text), fix FROM pg_class c, 
 ) AS problem(is_present, text, fix)
 WHERE c.oid = ANY($1::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree($1::oid))) AND is_present
 
-UNION ALL SELECT false, format('primary key %I is deferrable, so updates and deletes that reach a new partition fail '
-    'until a splitter has set its replica identity', conname),
-  'run ALTER TABLE ... REPLICA IDENTITY FULL on each new partition, in the transaction that adds it'
-FROM pg_constraint JOIN pg_partitioned_table ON partrelid = conrelid WHERE conrelid = $1 AND contype = 'p' AND condeferrable
-
 UNION ALL SELECT true,
   format('shard key %I has a nondeterministic collation, so equal values can belong to different shards', attname),
   format('ALTER TABLE %s ALTER %I TYPE %s COLLATE "C"', attrelid::regclass, attname, format_type(atttypid, atttypmod))

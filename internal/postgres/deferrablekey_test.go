@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -29,4 +30,25 @@ func TestRowsExchangeDeferrablePrimaryKeys(t *testing.T) {
 		s.handOff(true)
 	}
 	s.assertConverged()
+}
+
+func TestNewPartitionUnderADeferrableKeyTakesUpdatesAtOnce(t *testing.T) {
+	s := newSplit(t, "events", "account_id", strings.Replace(eventsSetup, "(id, month)", "(id, month) DEFERRABLE", 1))
+	s.start().exec(s.source, createMonth4+"UPDATE events SET note = 'beside an empty partition'")
+	s.waitForResult(s.source, "SELECT count(*) FROM "+s.getMetadata()+".list_unpublished_leaves()", "0")
+	s.exec(s.source, fillMonth4+"DELETE FROM events WHERE id % 5 = 0")
+	s.assertConverged()
+	if count := s.countRejoinsOfAllLogs(); count > 0 {
+		t.Fatalf("the sinks rejoined %d times for a partition that was created in advance", count)
+	}
+
+	for index, owner := range []database{s.source, s.shards[0]} {
+		statements := fmt.Sprintf(`CREATE TABLE month_%[1]d PARTITION OF events FOR VALUES FROM (%[1]d) TO (%[1]d + 1);
+			INSERT INTO events SELECT n, %[1]d, %[2]d FROM generate_series(1, 20) n;
+			UPDATE events SET note = 'in month %[1]d'; DELETE FROM events WHERE id = %[1]d; `, 6+index, findShardKey(0, 0))
+		s.assertSQLState(owner, statements+"SELECT "+s.getMetadata()+".require_published_partitions()", "55000")
+		s.exec(owner, statements)
+		s.assertConverged()
+		s.handOff(true)
+	}
 }

@@ -45,6 +45,8 @@ func queueOwnerRead(batch *pgx.Batch, statement string, shards []int) *[]ownerRo
 	return owners
 }
 
+func isFence(step change.Handoff) bool { return step.Kind == change.RecordFence }
+
 // Handoff implements change.Store. A fence that has expired admits writes at once, and gets its RecordAbort
 // from the next process that sees it.
 func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []change.Ownership, err error) {
@@ -54,7 +56,7 @@ func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []c
 			return nil, failure.New(failure.Invalid, "store %s does not hold shard %d", s.name, step.Shard)
 		}
 	}
-	if slices.ContainsFunc(steps, func(step change.Handoff) bool { return step.Kind == change.RecordFence }) {
+	if slices.ContainsFunc(steps, isFence) {
 		if err := s.checkDescription(ctx); err != nil {
 			return nil, err
 		}
@@ -113,6 +115,9 @@ func (s *Store) applyHandoff(ctx context.Context, t *transaction, shards []int, 
 		t.batch.Queue(s.expand(drainWriters), drained)
 	}
 	s.queueHeadLock(t)
+	if slices.ContainsFunc(steps, isFence) {
+		t.batch.Queue(s.expand("SELECT {meta}.require_published_partitions() WHERE {meta}.needs_leaf_publication()"))
+	}
 	stored := queueOwnerRead(t.batch, t.readOwners, shards)
 	if err := t.flush(ctx); err != nil {
 		return nil, err

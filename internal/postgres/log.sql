@@ -138,7 +138,9 @@ $body$;
 -- unless they are under 2% of the table and the reader, which then looks them up, has not set tablesplit.needs_full.
 -- So does a deferrable primary key, under which only their values tell two rows apart. Each partition has an identity
 -- of its own, and a new one is expected to get TOAST values if another has them.
-CREATE OR REPLACE FUNCTION {meta}.widen_replica_identity() RETURNS void LANGUAGE plpgsql AS $body$
+-- The table's lock does not cover a partition that was detached meanwhile, hence the lock_timeout.
+CREATE OR REPLACE FUNCTION {meta}.widen_replica_identity() RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '200ms' AS $body$
 DECLARE
   leaf record;
   key_index record;
@@ -169,6 +171,9 @@ BEGIN
       WHERE NOT {is_shard} AND leaf.oid <> {table_literal}::regclass;
     EXECUTE format('ALTER TABLE %s REPLICA IDENTITY %s', leaf.name, coalesce('USING INDEX ' || quote_ident(key_index.relname), 'FULL'));
   END LOOP;
+  IF {meta}.publish_partitions() THEN
+    UPDATE {meta}.store SET has_unlogged_rows = true WHERE EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
+  END IF;
 END
 $body$;
 

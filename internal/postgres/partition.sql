@@ -48,6 +48,49 @@ BEGIN
 END
 $body$;
 
+-- Returns the partitions whose updates and deletes the log lacks. One that is empty may have had rows if it was vacuumed.
+CREATE OR REPLACE FUNCTION {meta}.list_unpublished_leaves() RETURNS TABLE (leaf regclass, is_used boolean)
+LANGUAGE sql AS $body$
+  SELECT relation, pg_relation_size(relation) > 0 OR reltuples >= 0
+  FROM pg_publication p, {meta}.list_relations() JOIN pg_class c ON c.oid = relation
+  WHERE pubname = '{meta}_leaves' AND relkind = 'r' AND relpersistence = 'p'
+    AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = relation)
+$body$;
+
+-- Makes the second publication, if there is one, list the partitions that have their replica identity.
+-- Reports whether the log may lack a change of one that it added.
+CREATE OR REPLACE FUNCTION {meta}.publish_partitions() RETURNS boolean
+LANGUAGE plpgsql SET lock_timeout = '200ms' AS $body$
+DECLARE
+  target record;
+  lacks_changes boolean := false;
+BEGIN
+  PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE') WHERE EXISTS (SELECT FROM {meta}.list_unpublished_leaves());
+  FOR target IN SELECT leaf, is_used FROM {meta}.list_unpublished_leaves() JOIN pg_class ON oid = leaf
+    WHERE relreplident = 'f'
+  LOOP
+    EXECUTE format('ALTER PUBLICATION {meta}_leaves ADD TABLE %s', target.leaf);
+    lacks_changes := lacks_changes OR target.is_used;
+  END LOOP;
+  FOR target IN SELECT prrelid::regclass AS detached FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
+    WHERE pubname = '{meta}_leaves' AND prrelid NOT IN (SELECT relation FROM {meta}.list_relations())
+  LOOP
+    EXECUTE format('ALTER PUBLICATION {meta}_leaves DROP TABLE %s', target.detached);
+  END LOOP;
+  RETURN lacks_changes;
+END
+$body$;
+
+-- A fence promises that the log has every earlier change.
+CREATE OR REPLACE FUNCTION {meta}.require_published_partitions() RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  IF EXISTS (SELECT FROM {meta}.list_unpublished_leaves() WHERE is_used)
+    OR (SELECT has_unlogged_rows FROM {meta}.store) THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'a new partition has changes that the log lacks';
+  END IF;
+END
+$body$;
+
 -- Takes the present partitions as known. find_alteration() watches the file of one of them, which may be another now.
 CREATE OR REPLACE FUNCTION {meta}.accept_partitions(links text[] DEFAULT NULL) RETURNS void LANGUAGE sql AS $body$
   UPDATE {meta}.store SET file_node = NULL,
@@ -66,6 +109,9 @@ DECLARE
     SELECT min(format('has partition %s, which is unlogged or foreign. Detach it, or make it logged', relation))
     FROM {meta}.list_relations() JOIN pg_class ON oid = relation WHERE relpersistence <> 'p' OR relkind = 'f');
 BEGIN
+  IF EXISTS (SELECT FROM {meta}.list_unpublished_leaves() WHERE is_used) THEN
+    PERFORM {meta}.widen_replica_identity();
+  END IF;
   IF EXISTS (SELECT FROM {meta}.store WHERE partition_links = links AND has_unlogged_rows = (fault IS NOT NULL)) THEN
     RETURN fault;
   END IF;
@@ -129,4 +175,4 @@ BEGIN
 END
 $body$;
 REVOKE ALL ON FUNCTION {meta}.has_foreign_rows, {meta}.accept_partitions, {meta}.follow_partitions,
-  {meta}.fence_partitions FROM PUBLIC;
+  {meta}.publish_partitions, {meta}.fence_partitions FROM PUBLIC;

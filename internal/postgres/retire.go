@@ -34,7 +34,7 @@ func (c *Cluster) Retire(ctx context.Context) error {
 				batch := &pgx.Batch{}
 				batch.Queue(terminateSlotUser, bound.slotName)
 				batch.Queue(dropSlot, bound.slotName)
-				batch.Queue(store.expand("DROP PUBLICATION IF EXISTS {meta}"))
+				batch.Queue(store.expand("DROP PUBLICATION IF EXISTS " + allPublications))
 				return connection.SendBatch(ctx, batch).Close()
 			})
 		})

@@ -28,6 +28,9 @@ const (
 	silenceTimeout   = 20 * time.Second
 )
 
+// allPublications includes the one that exists only if needs_leaf_publication() holds.
+const allPublications = "{meta}, {meta}_leaves"
+
 // tailSession is one replication connection.
 type tailSession struct {
 	decoder
@@ -109,7 +112,14 @@ func (t *tailSession) run(ctx context.Context) (err error) {
 func (t *tailSession) startReplication(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
-	arguments := []string{"proto_version '1'", fmt.Sprintf("binary '%t'", !t.bound.IsText), "messages 'true'", fmt.Sprintf("publication_names '%s'", t.store.metadata)}
+	publications := t.store.metadata
+	if table := t.bound.Table; table.PartitionKey != "" && table.HasDeferrableKey() {
+		publications = t.store.expand(allPublications)
+	}
+	arguments := []string{
+		"proto_version '1'", fmt.Sprintf("binary '%t'", !t.bound.IsText), "messages 'true'",
+		fmt.Sprintf("publication_names '%s'", publications),
+	}
 	options := pglogrepl.StartReplicationOptions{Mode: pglogrepl.LogicalReplication, PluginArgs: arguments}
 	if err := pglogrepl.StartReplication(ctx, t.connection, t.bound.slotName, 0, options); err != nil {
 		return err

@@ -62,7 +62,8 @@ func (s *Store) dropMetadata(ctx context.Context) error {
 		// After a cutover the table may hold values from the shards' ranges, so the sequences keep their limits.
 		undo = slices.DeleteFunc(undo, func(statement string) bool { return hadCutover && strings.HasPrefix(statement, alterSequence) })
 		_, err = connection.Exec(ctx, s.buildTableLock()+
-			s.expand("; DROP PUBLICATION IF EXISTS {meta}; DROP SCHEMA {meta} CASCADE; ")+strings.Join(append(undo, "COMMIT"), "; "))
+			s.expand("; DROP PUBLICATION IF EXISTS "+allPublications+"; DROP SCHEMA {meta} CASCADE; ")+
+			strings.Join(append(undo, "COMMIT"), "; "))
 		return err
 	})
 }

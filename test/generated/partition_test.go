@@ -43,9 +43,6 @@ func (t *table) buildBound(period int) string {
 func addPartition(a *application, random *rand.Rand, period int, isCutOver bool) {
 	name := fmt.Sprint("period_", period)
 	creation := "CREATE TABLE " + name + " PARTITION OF @ " + a.table.buildBound(period)
-	if a.table.hasDeferrableKey {
-		creation += "; ALTER TABLE " + name + " REPLICA IDENTITY FULL" // check advises this.
-	}
 	a.executeSQL(a.source, a.table.expandName(creation))
 	for _, shard := range a.shards {
 		if isCutOver {
