@@ -54,8 +54,11 @@ BEGIN
     RETURN 'has a child by inheritance, whose rows cannot be split';
   ELSIF (file_node_now, column_versions_now, enum_labels_now, identities_now)
     IS DISTINCT FROM (expected.file_node, expected.column_versions, expected.enum_labels, expected.identities) THEN
+    -- A migration may have accepted a newer definition since this function read the catalog.
     UPDATE {meta}.store SET file_node = file_node_now, column_versions = column_versions_now, enum_labels = enum_labels_now,
-      identities = identities_now;
+      identities = identities_now
+    WHERE (description, file_node, column_versions, enum_labels, identities) IS NOT DISTINCT FROM
+      (expected.description, expected.file_node, expected.column_versions, expected.enum_labels, expected.identities);
   END IF;
   RETURN NULL;
 END

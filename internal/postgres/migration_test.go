@@ -37,6 +37,24 @@ func TestIndexOfAMigrationIsBuiltOnceOnEachPartition(t *testing.T) {
 	s.assertQuery(s.source, "SELECT count(*) FROM pg_partition_tree('by_id')", "3")
 }
 
+// A reader that records a new enum value has read the columns before the migration commits.
+func TestConcurrentDefinitionCheckDoesNotUndoAMigration(t *testing.T) {
+	s := newSplit(t, "orders", "id", "CREATE TYPE stage AS ENUM ('new'); CREATE TABLE orders (id int PRIMARY KEY, stage stage)")
+	requireNoError(t, s.total.Prepare(s.ctx, nil))
+	s.exec(s.source, "ALTER TYPE stage ADD VALUE 'paid'")
+	migration := s.begin(s.source, "ALTER TABLE orders ADD note text; SELECT "+s.getMetadata()+".accept_migration(NULL)")
+	check, checkErr := "SELECT coalesce("+s.getMetadata()+".find_alteration(), 'unaltered')", make(chan error)
+	go func() {
+		_, err := s.source.Exec(s.ctx, check)
+		checkErr <- err
+	}()
+	s.waitForResult(s.source,
+		"SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'transactionid'", "1")
+	requireNoError(t, migration.Commit(s.ctx))
+	requireNoError(t, <-checkErr)
+	s.assertQuery(s.source, check, "unaltered")
+}
+
 func TestCombinedCopyOfTheBuiltInStoreFollowsMigrations(t *testing.T) {
 	t.Parallel()
 	s, table := newSource(t, requireServer(t, getSharedServer), "SELECT 1"), schema.Default()
