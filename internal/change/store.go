@@ -76,7 +76,7 @@ type RaftReplica interface {
 type Log interface {
 	// Tail calls receive with consecutive pages after the given position, until it or ctx returns an error.
 	// It may collect records for some milliseconds, but not while a shard is fenced. receive may retain the page.
-	// Tail returns Truncated if the log no longer has the next record.
+	// An empty page says that the log is readable. Tail returns Truncated if the log no longer has the next record.
 	Tail(ctx context.Context, after uint64, receive func(Page) error) error
 	// Retain asks the log to keep the records after position, up to its byte limit. The last call stands.
 	// A reader starts with position 0, which holds whatever the log has, and every record after the call.

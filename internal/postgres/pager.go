@@ -131,10 +131,15 @@ func (p *pager) addRecord(record change.Record, stride uint64) error {
 }
 
 func (p *pager) flush() error {
-	page := p.page
-	if page.Through == page.After {
+	if p.page.Through == p.page.After {
 		return nil
 	}
+	return p.emitPage()
+}
+
+// emitPage is flush, also for an empty page.
+func (p *pager) emitPage() error {
+	page := p.page
 	p.page, p.pageBytes = change.Page{After: page.Through, Through: page.Through}, 0
 	return p.emit(page)
 }

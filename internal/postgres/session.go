@@ -37,6 +37,8 @@ type tailSession struct {
 	connection               *pgconn.PgConn
 	lastStatus, lastReceived time.Time
 	batcher                  senderBatcher
+	// startLSN is the end of the WAL when the session began, and 0 once it has decoded a later commit.
+	startLSN pglogrepl.LSN
 }
 
 // newTailSession returns a session that passes the pages after a position to receive, each once it is reserved.
@@ -97,7 +99,7 @@ func (t *tailSession) run(ctx context.Context) (err error) {
 	err = t.pages.checkStart()
 	for t.lastReceived = time.Now(); err == nil; {
 		if err = t.receiveBatch(ctx); err == nil {
-			err = t.pages.flush()
+			err = t.flushPage()
 		}
 		if err == nil {
 			err = t.provisional.requestCommit(ctx)
@@ -109,9 +111,22 @@ func (t *tailSession) run(ctx context.Context) (err error) {
 	return err
 }
 
+// flushPage emits even an empty page once the session has passed whatever stopped its predecessor.
+func (t *tailSession) flushPage() error {
+	if t.startLSN == 0 || t.commitLSN < t.startLSN {
+		return t.pages.flush()
+	}
+	t.startLSN = 0
+	return t.pages.emitPage()
+}
+
 func (t *tailSession) startReplication(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
+	system, err := pglogrepl.IdentifySystem(ctx, t.connection)
+	if t.startLSN = system.XLogPos; err != nil {
+		return err
+	}
 	publications := t.store.metadata
 	if table := t.bound.Table; table.PartitionKey != "" && table.HasDeferrableKey() {
 		publications = t.store.expand(allPublications)

@@ -49,7 +49,7 @@ func (s *Store) Tail(ctx context.Context, after uint64, receive func(change.Page
 	defer mirror.Wait()
 	defer cancel()
 	for {
-		err := s.waitWhileDormant(ctx, delivered.Load())
+		err := s.waitWhileDormant(ctx, delivered.Load(), receive)
 		if err == nil {
 			err = s.tailSlot(ctx, &delivered, func(page change.Page) error {
 				receiveErr = receive(page)
@@ -65,14 +65,15 @@ func (s *Store) Tail(ctx context.Context, after uint64, receive func(change.Page
 	}
 }
 
-func (s *Store) waitWhileDormant(ctx context.Context, position uint64) error {
+func (s *Store) waitWhileDormant(ctx context.Context, position uint64, receive func(change.Page) error) error {
 	// The random start spreads the shards' renewals over the interval.
 	for lastRenewal := time.Now().Add(-rand.N(slotRenewalInterval)); ; {
 		state, err := s.readState(ctx, s.shards)
 		if err != nil || !isDormant(state, position) {
 			return err
 		}
-		if time.Since(lastRenewal) >= slotRenewalInterval && needsSlot(state) {
+		isRenewing := time.Since(lastRenewal) >= slotRenewalInterval
+		if isRenewing && needsSlot(state) {
 			if err := s.checkDescription(ctx); err != nil {
 				return err
 			}
@@ -84,6 +85,11 @@ func (s *Store) waitWhileDormant(ctx context.Context, position uint64) error {
 				return err
 			}
 			lastRenewal = time.Now()
+		}
+		if isRenewing {
+			if err := receive(change.Page{After: position, Through: position}); err != nil {
+				return err
+			}
 		}
 		if err := wait.SleepOrFail(ctx, dormantPollInterval); err != nil {
 			return err
