@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tablesplit/tablesplit/client"
@@ -91,6 +92,7 @@ func (c *clients) listSQLTables(
 			return nil, err
 		}
 		server, shareCount := pool.ConnConfig, 1
+		server.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 		if index > 0 {
 			shareCount = spec.Shards
 		}
