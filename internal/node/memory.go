@@ -18,8 +18,9 @@ const (
 	// baseHeapBytes is the part of config.BaseMemory for the Go heap. The rest is for the executable and thread stacks.
 	baseHeapBytes = 64 << 20
 	// The row store, the index and the splitter each get an equal share of the remainder, and use these parts of it.
-	rowStoreEnginePercent = 58
-	storeHeapPercent      = 30
+	rowStoreEnginePercent = 66
+	rowStoreHeapPercent   = 22
+	indexHeapPercent      = 30
 	splitterHeapPercent   = 80
 	// pebbleHeapPercent is the part of the row store's share that moves to the Go heap in a build without cgo.
 	pebbleHeapPercent = 30
@@ -55,12 +56,12 @@ func divideMemory(memory config.ByteSize, self *config.Node, usesCgo bool) memor
 	roleBytes := int64(memory-config.BaseMemory) / int64(max(self.CountMemoryShares(), 1))
 	heapPercent := int64(0)
 	if hasRowStore(self) {
-		if heapPercent += storeHeapPercent; !usesCgo {
+		if heapPercent += rowStoreHeapPercent; !usesCgo {
 			heapPercent += pebbleHeapPercent
 		}
 	}
 	if self.HasRole(config.RoleSearch) {
-		heapPercent += storeHeapPercent + search.CachePercent
+		heapPercent += indexHeapPercent + search.CachePercent
 	}
 	if self.HasRole(config.RoleSplitter) || heapPercent == 0 {
 		heapPercent += splitterHeapPercent

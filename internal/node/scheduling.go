@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"net"
+	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +27,8 @@ const (
 	minSourceProcessorCount, minProcessorCount = 4, 2
 	// The total table's leader must work off the backlog of a slow sync within milliseconds, so it gets more headroom.
 	maxSourceUtilization, maxUtilization = 0.7, 0.88
+	// diskWaitProcessorCount is about the lookups that wait for the disk at a time.
+	diskWaitProcessorCount = 4
 	// A node may use bulkShareCount times its even share of a machine's cores for background work.
 	bulkShareCount = 3
 	// The round trips to remotePeerCount machines tell this machine's network queue from another's.
@@ -55,11 +59,14 @@ func (n *node) configureScheduling() {
 	default:
 		priority.DemoteProcess(splitterNiceValue)
 	}
-	// A goroutine that reads from the disk holds its processor without using a core, so a node needs all processors
-	// unless a neighbor has a use for the cores.
+	// A goroutine that reads from the disk holds its processor without using a core. So a node that has its machine
+	// to itself gets more processors than cores, unless those would exhaust a CPU quota.
 	if !slices.ContainsFunc(neighbors, func(node config.Node) bool {
 		return node.Name != n.self.Name && node.CountMemoryShares() > 0
 	}) {
+		if coreCount := admission.GetCoreCount(); coreCount == runtime.NumCPU() && os.Getenv("GOMAXPROCS") == "" {
+			runtime.GOMAXPROCS(coreCount + diskWaitProcessorCount)
+		}
 		return
 	}
 	n.startLoop(func(ctx context.Context) { priority.AdjustProcessors(ctx, processors) })

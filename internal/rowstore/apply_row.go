@@ -47,7 +47,10 @@ func (a *applier) putRow(row *change.Row, patch []byte, previous *workingRow, is
 	case isNew:
 		a.engine.rowCache.Put(a.namespace, row.Key, stored)
 	default:
-		a.engine.warmer.sampleKey(a.table, row.Key)
+		// The leader has just looked up the row of its own write.
+		if previous == nil || !a.group.IsLeader() {
+			a.engine.warmer.sampleKey(a.table, row.Key)
+		}
 		a.engine.rowCache.Offer(a.namespace, row.Key, stored)
 	}
 	if previous != nil {

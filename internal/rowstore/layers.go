@@ -22,9 +22,9 @@ import (
 // The shares of Options.MemoryBytes. Up to memtableCount memtables of the live layer exist at once, usually two, and the
 // block cache uses what they leave. The rest is for recent log records, receipts and the C allocator's fragmentation.
 const (
-	rowCachePercent   = 42
+	rowCachePercent   = 56
 	blockCachePercent = 5
-	memtablePercent   = 6
+	memtablePercent   = 5
 	memtableCount     = 4
 )
 
