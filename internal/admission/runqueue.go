@@ -11,8 +11,8 @@ import (
 const (
 	// The kernel's count includes threads that have just gone to sleep, so a core is idle up to this many per core.
 	maxRunnablePerCore = 1.2
-	// A quantum waits for at most maxPauseCount pauses, which bounds the slowdown under another program's load.
-	maxPauseCount = 4
+	// A quantum waits for about maxWait at most, which bounds the slowdown under another program's load.
+	maxWait       = 4 * time.Millisecond
 	pauseDuration = time.Millisecond
 )
 
@@ -48,7 +48,7 @@ func (q *RunQueue) isFull() bool {
 }
 
 func (q *RunQueue) waitForIdleCore() {
-	for pauseCount := 0; q != nil && pauseCount < maxPauseCount && q.isFull(); pauseCount++ {
+	for start := time.Now(); q != nil && time.Since(start) < maxWait && q.isFull(); {
 		time.Sleep(pauseDuration)
 	}
 }

@@ -49,7 +49,7 @@ func TestSlotGoesToUrgentAndThenOlderWork(t *testing.T) {
 func TestWorkPausesOnlyWhileTheRunQueueIsFull(t *testing.T) {
 	for text, expected := range map[string]time.Duration{
 		"90.01 80.02 70.03 10/4000 123456\n": 0,
-		"0.01 0.02 0.03 11/4000 123456\n":    4 * maxPauseCount * pauseDuration,
+		"0.01 0.02 0.03 11/4000 123456\n":    4 * maxWait,
 		"":                                   0,
 	} {
 		runWithNode(t, func(t *testing.T, node *testNode) {
