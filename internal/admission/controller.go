@@ -70,7 +70,7 @@ func NewController(options Options) *Controller {
 	}
 	c := &Controller{options: options, slots: slotQueue{freeCount: max(options.SlotCount, 1)}, runQueue: options.RunQueue}
 	for limited := range resourceCount {
-		c.limiters[limited] = newLimiter(limited)
+		c.limiters[limited] = newLimiter(limited, c.slots.freeCount)
 	}
 	for kind := range signalCount {
 		c.signals[kind].minAllowance = minAllowances[kind]

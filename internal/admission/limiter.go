@@ -43,14 +43,16 @@ const (
 	// The recent use is a peak that decays by useDecay per interval. It outlasts the gaps between a node's tasks, so that
 	// the next one does not start without a limit.
 	useDecay = 0.99
-	// Up to negligibleFactor times the least Bulk rate, work has no measurable effect on the application.
-	negligibleFactor = 4
+	// The ceiling is at least minCeilingFactor times the least Bulk rate for each slot of the node.
+	// Up to negligibleFactor times that, work has no measurable effect on the application.
+	minCeilingFactor, negligibleFactor = 2, 1.25
 )
 
 // limiter is a token bucket for one resource. It knows nothing of the resource's capacity: it is unlimited until
 // there is congestion, and then starts from the measured use.
 type limiter struct {
-	minRates [classCount]float64
+	minRates   [classCount]float64
+	minCeiling float64
 	// turns has a mutex per class, whose waiters are served in order.
 	turns [classCount]chan struct{}
 
@@ -67,8 +69,9 @@ type limiter struct {
 	uncongestedCount    int
 }
 
-func newLimiter(limited resource) *limiter {
+func newLimiter(limited resource, slotCount int) *limiter {
 	l := &limiter{minRates: minRates[limited], rate: math.Inf(1), ceiling: math.Inf(1), uncongestedCount: 1}
+	l.minCeiling = minCeilingFactor * l.minRates[Bulk] * float64(slotCount)
 	for class := range l.turns {
 		l.turns[class] = make(chan struct{}, 1)
 	}
@@ -141,7 +144,7 @@ func (l *limiter) adjust(pressure float64, elapsed time.Duration) Activity {
 	activity := Busy
 	if jobUse == 0 && len(l.turns[Bulk])+len(l.turns[Urgent]) == 0 {
 		activity = Idle
-	} else if min(jobUse/elapsed.Seconds(), l.rate) <= negligibleFactor*l.minRates[Bulk] {
+	} else if min(jobUse/elapsed.Seconds(), l.rate) <= negligibleFactor*l.minCeiling {
 		activity = Throttled
 	}
 	if pressure > 1 {
@@ -154,7 +157,7 @@ func (l *limiter) adjust(pressure float64, elapsed time.Duration) Activity {
 
 func (l *limiter) decreaseLocked(pressure float64) {
 	if l.uncongestedCount > 0 && l.recentUse > l.minRates[Bulk] {
-		l.ceiling = max(decreaseFactor*min(l.ceiling, l.recentUse), l.minRates[Bulk])
+		l.ceiling = max(decreaseFactor*min(l.ceiling, l.recentUse), l.minCeiling)
 	}
 	l.rate = max(min(decreaseFactor*l.rate, l.ceiling, l.recentUse)/(pressure*pressure), l.minRates[Bulk])
 	l.uncongestedCount = 0

@@ -16,7 +16,7 @@ type RemoteThrottle struct {
 
 // NewRemoteThrottle returns a RemoteThrottle whose rate is unlimited until EndInterval lowers it.
 func NewRemoteThrottle() *RemoteThrottle {
-	return &RemoteThrottle{signal{minAllowance: minAllowances[signalRequest]}, newLimiter(resourceNetwork), Idle}
+	return &RemoteThrottle{signal{minAllowance: minAllowances[signalRequest]}, newLimiter(resourceNetwork, 1), Idle}
 }
 
 // AdmitBytes waits until the rate allows byteCount more bytes.

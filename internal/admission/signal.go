@@ -18,10 +18,10 @@ const (
 
 var signalNames = [signalCount]string{"request", "log_sync", "round_trip"}
 
-// minAllowances is how far each delay may always rise above its baseline. A request's is half of what the latency guard
-// allows. The other two protect the streams and the leaderships, whose bounds are far looser.
+// minAllowances is how far each delay may always rise above its baseline. The latency guard allows a request 10 ms.
+// The other two protect the streams and the leaderships, whose bounds are far looser.
 var minAllowances = [signalCount]time.Duration{
-	signalRequest: 5 * time.Millisecond, signalSync: 100 * time.Millisecond, signalRoundTrip: 50 * time.Millisecond,
+	signalRequest: 6 * time.Millisecond, signalSync: 100 * time.Millisecond, signalRoundTrip: 50 * time.Millisecond,
 }
 
 const (
@@ -30,72 +30,75 @@ const (
 	softDelayLimit = 35 * time.Millisecond
 	// A delay above overloadDelay is a backlog, and no baseline excuses it.
 	overloadDelay = 500 * time.Millisecond
+	// As for a p99, slowShare of the delays may exceed the target. What is unused is saved up for creditIntervalCount
+	// intervals, because slow requests come in bursts on any host.
+	slowShare           = 0.01
+	creditIntervalCount = 2 * windowLength
 
-	// The idle baseline covers longWindow intervals, and the throttled baseline shortWindow.
-	longWindow  = int(10 * time.Second / adjustInterval)
-	shortWindow = int(time.Second / adjustInterval)
+	// A window has the intervals of one second. The idle baseline is the median of idleWindowCount windows.
+	windowLength    = int(time.Second / adjustInterval)
+	idleWindowCount = 9
 	// throttledBaselineLifetime is the number of intervals after which the throttled baseline is measured again.
-	throttledBaselineLifetime = int(30 * time.Second / adjustInterval)
+	throttledBaselineLifetime = 30 * windowLength
 )
 
-// signal turns one kind of delay into a pressure: the p99 of an interval divided by its target.
-// The target follows the baseline, which is the delay without background work.
+// signal turns one kind of delay into a pressure, which is above 1 while there is congestion.
+// The delay's target follows its baseline, which is the delay without background work.
 type signal struct {
 	minAllowance time.Duration
 	histogram    histogram
+	// slowCredit is the number of delays that may still exceed the target.
+	slowCredit float64
 
-	// recent has the p99 of the last intervals with an observation, and idle that of the last ones without a job.
-	recent, idle []time.Duration
-	// throttledBaseline, unless 0, is a delay that persisted for shortWindow intervals although the jobs were throttled.
-	// It has another cause, such as more requests or a noisy host, and would otherwise stop the jobs for good.
-	throttledBaseline                    time.Duration
-	throttledCount, throttledBaselineAge int
+	// window has the p99 of the last intervals with an observation, and windowActivity is their highest activity.
+	window         []time.Duration
+	windowActivity Activity
+	// idleDelays has the p90 of each of the last windows without a job.
+	idleDelays   []time.Duration
+	idleBaseline time.Duration
+	// throttledBaseline, unless 0, is the p90 of a window in which the jobs were throttled throughout. That delay has
+	// another cause, such as more requests or a noisy host, and would otherwise stop the jobs for good.
+	throttledBaseline    time.Duration
+	throttledBaselineAge int
 	// delay is the last interval's p99, or 0 if it had no observation.
 	delay, target time.Duration
 }
 
 // measurePressure ends an interval in which the jobs that can affect this node had the given activity.
 func (s *signal) measurePressure(activity Activity) float64 {
-	if s.delay = s.histogram.takeP99(); s.delay == 0 {
-		return 0
-	}
-	s.recent = appendToWindow(s.recent, s.delay)
-	if activity == Idle {
-		s.idle = appendToWindow(s.idle, s.delay)
-	}
-	s.updateThrottledBaseline(activity)
-	baseline := max(min(computeP90(s.idle), computeP90(s.recent)), s.throttledBaseline)
+	baseline := max(s.idleBaseline, s.throttledBaseline)
 	allowance := max(s.minAllowance, baseline/4, min(baseline/2, softDelayLimit-baseline))
 	s.target = min(baseline+allowance, overloadDelay)
-	return float64(s.delay) / float64(s.target)
-}
-
-func (s *signal) updateThrottledBaseline(activity Activity) {
-	current := computeP90(s.recent[max(0, len(s.recent)-shortWindow):])
-	if s.throttledCount++; activity == Busy {
-		s.throttledCount = 0
-	}
-	s.throttledBaselineAge++
-	switch {
-	case s.throttledCount >= shortWindow && activity == Throttled:
-		s.throttledBaseline, s.throttledBaselineAge = current, 0
-	case current < s.throttledBaseline/2 || s.throttledBaselineAge > throttledBaselineLifetime:
-		s.throttledBaseline = 0
-	}
-}
-
-func appendToWindow(window []time.Duration, delay time.Duration) []time.Duration {
-	return append(window[max(0, len(window)+1-longWindow):], delay)
-}
-
-func computeP90(delays []time.Duration) time.Duration {
-	if len(delays) == 0 {
+	var totalCount, slowCount uint32
+	if s.delay, totalCount, slowCount = s.histogram.takeCounts(s.target); totalCount == 0 {
 		return 0
 	}
-	var buffer [longWindow]time.Duration
-	sorted := append(buffer[:0], delays...)
-	slices.Sort(sorted)
-	return sorted[len(sorted)*9/10]
+	s.updateBaselines(activity)
+	pressure, allowedCount := float64(s.delay)/float64(s.target), slowShare*float64(totalCount)
+	s.slowCredit = min(s.slowCredit+allowedCount, allowedCount*float64(creditIntervalCount)) - float64(slowCount)
+	if s.slowCredit >= 0 {
+		return min(pressure, 1)
+	}
+	s.slowCredit = 0
+	return pressure
+}
+
+func (s *signal) updateBaselines(activity Activity) {
+	s.window, s.windowActivity = append(s.window, s.delay), max(s.windowActivity, activity)
+	if s.throttledBaselineAge++; len(s.window) < windowLength {
+		return
+	}
+	slices.Sort(s.window)
+	switch p90 := s.window[windowLength*9/10]; {
+	case s.windowActivity == Idle:
+		s.idleDelays = append(s.idleDelays[max(0, len(s.idleDelays)+1-idleWindowCount):], p90)
+		s.idleBaseline, s.throttledBaseline = slices.Sorted(slices.Values(s.idleDelays))[len(s.idleDelays)/2], 0
+	case s.windowActivity == Throttled:
+		s.throttledBaseline, s.throttledBaselineAge = p90, 0
+	case p90 < s.throttledBaseline/2 || s.throttledBaselineAge > throttledBaselineLifetime:
+		s.throttledBaseline = 0
+	}
+	s.window, s.windowActivity = s.window[:0], Idle
 }
 
 // histogram has 8 buckets per power of two of microseconds, up to about a minute.
@@ -107,19 +110,23 @@ func (h *histogram) add(delay time.Duration) {
 	h[min(8*shift+int(microseconds>>shift), len(h)-1)].Add(1)
 }
 
-// takeP99 empties the histogram. It returns the upper bound of the p99's bucket, or 0 without observations.
-func (h *histogram) takeP99() time.Duration {
+// takeCounts empties the histogram. Each delay counts as the upper bound of its bucket, and as slow above target.
+func (h *histogram) takeCounts(target time.Duration) (p99 time.Duration, totalCount, slowCount uint32) {
 	var counts [len(h)]uint32
-	var totalCount, slowerCount uint32
 	for bucket := range h {
 		counts[bucket] = h[bucket].Swap(0)
 		totalCount += counts[bucket]
 	}
+	var slowerCount uint32
 	for bucket, count := range slices.Backward(counts[:]) {
-		if slowerCount += count; slowerCount > totalCount/100 {
-			shift := max(bucket/8-1, 0)
-			return time.Duration((bucket-8*shift+1)<<shift) * time.Microsecond
+		shift := max(bucket/8-1, 0)
+		delay := time.Duration((bucket-8*shift+1)<<shift) * time.Microsecond
+		if slowerCount += count; p99 == 0 && slowerCount > totalCount/100 {
+			p99 = delay
+		}
+		if delay > target {
+			slowCount = slowerCount
 		}
 	}
-	return 0
+	return p99, totalCount, slowCount
 }
