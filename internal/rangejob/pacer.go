@@ -13,7 +13,7 @@ const (
 	durationCount   = 16
 	// A slow task multiplies the limit by decreaseFactor, once per decreaseInterval.
 	decreaseFactor   = 0.7
-	decreaseInterval = 2 * time.Second
+	decreaseInterval = 4 * time.Second
 	// No further task starts while a sink lags by highLag. A lag above outageLag is an outage, which that does not end.
 	highLag   = 1500 * time.Millisecond
 	outageLag = 10 * time.Second
@@ -31,11 +31,11 @@ type Pacer struct {
 	getParallelism func() int
 	getLag         func() time.Duration
 
-	mutex        sync.Mutex
-	limit        float64
-	isLagging    bool
-	durations    []time.Duration
-	lastDecrease time.Time
+	mutex                    sync.Mutex
+	limit                    float64
+	isLagging                bool
+	durations                []time.Duration
+	lastDecrease, lastFinish time.Time
 }
 
 // NewPacer returns a Pacer whose limit is at most getParallelism(), or 1 if that is nil.
@@ -88,7 +88,7 @@ func (p *Pacer) recordFinishedTask(duration time.Duration, maxTaskCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.durations = append(p.durations[max(0, len(p.durations)+1-durationCount):], duration)
-	if !p.isSlowLocked(duration) {
+	if p.lastFinish = time.Now(); !p.isSlowLocked(duration) {
 		p.limit = min(p.limit+1, maxLimit)
 	}
 }
@@ -99,6 +99,10 @@ func (p *Pacer) recordRunningTasks(durations []time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(durations) == 0 || p.limit <= 1 || time.Since(p.lastDecrease) < decreaseInterval {
+		return
+	}
+	// While tasks finish, the previous decrease takes effect first.
+	if len(durations) > int(p.limit) && time.Since(p.lastFinish) < minSlowDuration {
 		return
 	}
 	if median := durations[len(durations)/2]; p.isSlowLocked(median) {

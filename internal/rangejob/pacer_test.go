@@ -61,9 +61,9 @@ func TestPacerRunsFewerTasksWhileNodesAdmitNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer, start := rangejob.NewPacer(func() int { return parallelism }, nil), time.Now()
 		stalledLimit := make(chan int, 1)
-		time.AfterFunc(39*time.Second, func() { stalledLimit <- pacer.GetLimit() })
+		time.AfterFunc(49*time.Second, func() { stalledLimit <- pacer.GetLimit() })
 		concurrency := runTasks(t, pacer, func(int64) time.Duration {
-			return max(time.Second, 40*time.Second-time.Since(start))
+			return max(time.Second, 50*time.Second-time.Since(start))
 		})
 		if limit := <-stalledLimit; limit != 1 || concurrency < 0.9*parallelism {
 			t.Fatalf("the limit was %d in the stall, and %.1f tasks ran afterwards", limit, concurrency)
