@@ -23,7 +23,7 @@ type IncrementalStateMachine interface {
 // Export is an immutable view of a donor's state machine. Serve runs concurrently with itself and with Apply.
 type Export interface {
 	Index() uint64
-	// Serve answers a Donor.Fetch. send does not retain its argument.
+	// Serve answers a Donor.Fetch. send does not retain its argument, and is not safe for concurrent use.
 	Serve(ctx context.Context, request []byte, send func([]byte) error) error
 	Close() error
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -169,35 +170,53 @@ type tableStream struct {
 	part   exportPart
 	send   sender
 	writer *sstable.Writer
-	item   []byte
+	// mutex guards item, because writer calls Write on a goroutine of its own, which must not send.
+	mutex sync.Mutex
+	item  []byte
 }
 
 func (s *tableStream) addRow(key, stored []byte) error {
 	if s.writer == nil {
-		s.writer, s.item = sstable.NewWriter(s, newTableWriterOptions()), []byte{byte(s.part)}
+		s.item = []byte{byte(s.part)}
+		s.writer = sstable.NewWriter(s, newTableWriterOptions())
 	}
-	return s.writer.Set(key, stored)
+	if err := s.writer.Set(key, stored); err != nil {
+		return err
+	}
+	return s.sendItem(exportItemBytes)
+}
+
+// sendItem sends what has been written, if the item is larger than minBytes.
+func (s *tableStream) sendItem(minBytes int) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	item := s.item
+	if len(item) <= minBytes {
+		return nil
+	}
+	s.item = item[:1]
+	return s.send(item)
 }
 
 func (s *tableStream) close() error {
 	if s.writer == nil {
 		return nil
 	}
-	return s.writer.Close()
+	if err := s.writer.Close(); err != nil {
+		return err
+	}
+	return s.sendItem(1)
 }
 
 // Write, Finish and Abort implement objstorage.Writable.
 func (s *tableStream) Write(data []byte) error {
-	if s.item = append(s.item, data...); len(s.item) < exportItemBytes {
-		return nil
-	}
-	return s.Finish()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.item = append(s.item, data...)
+	return nil
 }
 
-func (s *tableStream) Finish() error {
-	defer func() { s.item = s.item[:1] }()
-	return s.send(s.item)
-}
+func (s *tableStream) Finish() error { return nil }
 
 func (s *tableStream) Abort() {}
 

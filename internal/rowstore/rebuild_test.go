@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -346,4 +347,23 @@ func TestRebuildFreesTheOutdatedRowsAtItsStart(t *testing.T) {
 	}
 	requireNoError(t, replica.RunRestoreRound(t.Context(), steadyDonor{opened, time.Hour}))
 	assertEqualRows(t, replica.listRows(), donor.listRows())
+}
+
+func TestExportSendsOnlyOnTheGoroutineOfItsRequest(t *testing.T) {
+	t.Parallel()
+	donor, random := startReplica(t, change.TotalLog), rand.New(rand.NewPCG(5, 5))
+	for id := range int64(1000) {
+		write := &change.Write{Operation: change.OperationPut, Key: newKey(0, id), Value: generateValue(random)}
+		donor.mustApply(newWriteEntry(0, write))
+	}
+	opened, err := donor.OpenExport()
+	requireNoError(t, err)
+	defer closeQuietly(opened)
+	request := encodeExportRequest(exportRange, &change.KeyRange{})
+	requireNoError(t, opened.Serve(t.Context(), request, func([]byte) error {
+		if stack := string(debug.Stack()); !strings.Contains(stack, t.Name()) {
+			t.Errorf("an item is sent by another goroutine:\n%s", stack)
+		}
+		return nil
+	}))
 }
