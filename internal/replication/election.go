@@ -29,6 +29,9 @@ type election struct {
 	// candidacyCount is the number of terms started since a leader was last known.
 	candidacyCount int64
 	candidacyTime  time.Time
+	// exitedLeader is the leader whose process was last seen to exit, at exitTick.
+	exitedLeader *peer
+	exitTick     int64
 	// earlyPreVote arrived at earlyPreVoteTick, while the replica still followed a leader.
 	earlyPreVote     *pb.Message
 	earlyPreVoteTick int64

@@ -49,7 +49,14 @@ func (l *loop) handleExit(p *peer) {
 	for _, r := range l.replicas {
 		if r.leader == p && !r.toleratesSilence(p, 0) {
 			r.group.logger.Info("the leader's process has exited", "leader", p.name)
+			r.election.exitedLeader, r.election.exitTick = p, l.tick
 			r.forgetLeader()
 		}
 	}
+}
+
+// hasJustExited reports whether p's messages are from before its exit. They come on another connection, and would
+// make the replica follow p again and ignore the election.
+func (r *replica) hasJustExited(p *peer) bool {
+	return p == r.election.exitedLeader && r.loop.tick-r.election.exitTick < disconnectedTicks
 }

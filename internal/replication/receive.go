@@ -36,6 +36,9 @@ func (r *replica) handleRaftMessage(sender *peer, m *pb.Message) {
 		}
 		return
 	}
+	if isFromLeader(m) && r.hasJustExited(sender) {
+		return
+	}
 	if isFromLeader(m) && m.GetTerm() >= r.log.term {
 		r.election.leaderContactTick = r.loop.tick
 	}
