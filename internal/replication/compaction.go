@@ -153,7 +153,7 @@ func (r *replica) compactLog(usage logUsage) {
 // chooseCompactionIndex returns the last entry to remove. The other arguments are the last entries beyond each limit.
 func (r *replica) chooseCompactionIndex(durable, overRetention, overCatchUp uint64) uint64 {
 	if r.log.isRestoring {
-		return min(r.acknowledgedIndex, r.retainIndex, max(durable, overCatchUp))
+		return min(r.acknowledgedIndex, r.retainIndex, max(durable, min(overCatchUp, r.group.roundIndex.Load())))
 	}
 	liveRetainIndex := uint64(math.MaxUint64)
 	if r.state == raft.StateLeader {

@@ -79,7 +79,7 @@ func (d *remoteDonor) NodeName() string { return d.node.name }
 
 func (d *remoteDonor) Index() uint64 { return d.index }
 
-func (d *remoteDonor) RoundDuration() time.Duration { return d.group.host.options.RestoreRoundDuration }
+func (d *remoteDonor) RoundDuration() time.Duration { return d.plan.roundDuration }
 
 func (d *remoteDonor) Fetch(ctx context.Context, body []byte, receive func([]byte) error) error {
 	request := donorRequest{

@@ -85,19 +85,7 @@ type restorer struct {
 	hasDonorFailed bool
 	roundCount     int
 	startTime      time.Time
-	backlog        backlogTrend
-}
-
-// backlogTrend tells whether a restore is losing ground to the writes. Admission may slow a restore, but one that
-// fetches changed rows more slowly than they change would never end. Its next round therefore bypasses admission.
-type backlogTrend struct {
-	entryCount uint64
-	isGrowing  bool
-}
-
-// addRound takes the number of the donor's entries whose changes the round had no time to fetch.
-func (b *backlogTrend) addRound(entryCount uint64) {
-	b.entryCount, b.isGrowing = entryCount, b.entryCount > 0 && entryCount >= b.entryCount
+	pace           restorePace
 }
 
 // restorePlan is the loop's view of the gap.
@@ -110,8 +98,9 @@ type restorePlan struct {
 	donors []*peer
 	// hasLateFollower means that a follower would be a donor if it had applied baseIndex.
 	hasLateFollower bool
-	// isOverdue exempts the round from admission; see backlogTrend.
-	isOverdue bool
+	// isOverdue and roundDuration are those of restorePace.
+	isOverdue     bool
+	roundDuration time.Duration
 }
 
 func (r *replica) planRestore() restorePlan {
@@ -135,7 +124,7 @@ func (r *replica) planRestore() restorePlan {
 
 func (s *restorer) run() {
 	g, startBytes := s.group, s.group.restoredBytes.Load()
-	s.startTime = time.Now()
+	s.startTime, s.pace.roundDuration = time.Now(), g.host.options.RestoreRoundDuration
 	g.logger.Info("restoring the replica beside its log", "applied_index", s.machine.AppliedIndex())
 	for lastMessage := ""; g.ctx.Err() == nil; {
 		isFinished, err := s.runStep(g.ctx)
@@ -232,13 +221,19 @@ func (s *restorer) runRound(ctx context.Context, plan *restorePlan) error {
 		return ctx.Err()
 	}
 	s.chooseDonor(plan.donors)
-	plan.isOverdue = s.backlog.isGrowing
+	start := time.Now()
+	plan.isOverdue, plan.roundDuration = s.pace.isOverdue, s.pace.roundDuration
 	err := s.group.useDonor(ctx, s.donor, plan, func(ctx context.Context, donor Donor) error {
-		err := s.machine.RunRestoreRound(ctx, donor)
-		if _, isSummarizer := s.machine.(Summarizer); isSummarizer && err == nil {
-			s.backlog.addRound(donor.Index() - s.machine.DurableIndex())
+		s.group.roundIndex.Store(donor.Index())
+		if err := s.machine.RunRestoreRound(ctx, donor); err != nil {
+			return err
 		}
-		return err
+		var backlogCount uint64
+		if _, isSummarizer := s.machine.(Summarizer); isSummarizer {
+			backlogCount = donor.Index() - s.machine.DurableIndex()
+		}
+		s.pace.addRound(time.Since(start), backlogCount)
+		return nil
 	})
 	if !s.machine.IsPartial() {
 		s.group.applier.advance(s.machine.AppliedIndex())

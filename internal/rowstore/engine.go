@@ -62,6 +62,8 @@ type Options struct {
 	receiptWindow, blobRewriteAge time.Duration
 	// rowCacheBytes, unless 0, replaces the row cache's share of MemoryBytes in tests.
 	rowCacheBytes int
+	// rebuildRangeBytes, unless 0, replaces the constant in tests.
+	rebuildRangeBytes uint64
 	// Tests lower maxBaseFileCount.
 	maxBaseFileCount int
 }

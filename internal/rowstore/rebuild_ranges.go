@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-// A range has rangeBytesPerSecond of rows per second of a round, so that a worker copies several in each.
-const rangeBytesPerSecond = 8 << 20
+// A worker copies several ranges of rebuildRangeBytes in a round.
+const rebuildRangeBytes = 40 << 20
 
 // copyRanges copies missing ranges from donor, until there is none or the round ends.
 func (r *rebuild) copyRanges(ctx context.Context, donor replication.Donor) error {
@@ -30,7 +31,7 @@ func (r *rebuild) copyRanges(ctx context.Context, donor replication.Donor) error
 	planned := make(chan change.KeyRange)
 	workers.Go(func() error {
 		defer close(planned)
-		return planRanges(ctx, donor, missing, planned)
+		return r.planRanges(ctx, donor, missing, planned)
 	})
 	var mutex sync.Mutex
 	for worker := range rebuildWorkerCount {
@@ -50,11 +51,11 @@ func (r *rebuild) copyRanges(ctx context.Context, donor replication.Donor) error
 }
 
 // planRanges sends parts of missing to planned, and at least one.
-func planRanges(
+func (r *rebuild) planRanges(
 	ctx context.Context, donor replication.Donor, missing []change.KeyRange, planned chan<- change.KeyRange,
 ) error {
 	deadline := time.Now().Add(donor.RoundDuration())
-	targetBytes := uint64(donor.RoundDuration().Seconds() * rangeBytesPerSecond)
+	targetBytes := cmp.Or(r.table.engine.options.rebuildRangeBytes, rebuildRangeBytes)
 	for _, remaining := range missing {
 		for hasMore := true; hasMore; {
 			var parts rangeList

@@ -144,7 +144,7 @@ func startRebuildCluster(t *testing.T) *rebuildCluster {
 		return nil
 	}
 	c.testCluster = startCluster(t, func(options *Options) {
-		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(paceRanges))
+		options.FS, options.rebuildRangeBytes = errorfs.Wrap(options.FS, errorfs.InjectorFunc(paceRanges)), 3*sampleBytes
 	}, func(_ *replicationtest.Node, options *replication.Options) {
 		options.SegmentBytes, options.FlushLogBytes, options.RetainLogBytes = 16<<10, 64<<10, rebuildLogBytes/4
 		c.registries = append(c.registries, prometheus.NewRegistry())
@@ -334,6 +334,7 @@ func TestRebuildFreesTheOutdatedRowsAtItsStart(t *testing.T) {
 		}
 	}
 	replica.flush()
+	replica.engine.options.rebuildRangeBytes = sampleBytes
 	fullBytes := replica.measureDiskBytes()
 	opened, err := donor.OpenExport()
 	requireNoError(t, err)
@@ -361,7 +362,7 @@ func TestExportSendsOnlyOnTheGoroutineOfItsRequest(t *testing.T) {
 	defer closeQuietly(opened)
 	request := encodeExportRequest(exportRange, &change.KeyRange{})
 	requireNoError(t, opened.Serve(t.Context(), request, func([]byte) error {
-		if stack := string(debug.Stack()); !strings.Contains(stack, t.Name()) {
+		if stack := string(debug.Stack()); !strings.Contains(stack, "testing.tRunner") {
 			t.Errorf("an item is sent by another goroutine:\n%s", stack)
 		}
 		return nil
