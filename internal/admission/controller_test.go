@@ -132,6 +132,19 @@ func TestRateSettlesWithinTheLatencyGuard(t *testing.T) {
 	}
 }
 
+func TestSlowRequestsJustBeforeAJobAreNotItsBaseline(t *testing.T) {
+	runWithNode(t, func(t *testing.T, node *testNode) {
+		node.setLatency(60 * time.Millisecond)
+		node.startRequests(node.startController())
+		node.latencyModel.Store(new(func(busySlots float64) time.Duration {
+			return idleLatency + time.Duration(busySlots*float64(5*time.Millisecond))
+		}))
+		time.Sleep(6 * time.Second)
+		node.startTasks(Bulk)
+		node.expectBusySlots(t, time.Second, 10*time.Second, 0.5, 2)
+	})
+}
+
 func TestLatencyWithAnotherCauseDoesNotStopTasks(t *testing.T) {
 	runWithNode(t, func(t *testing.T, node *testNode) {
 		node.startRequests(node.startController())

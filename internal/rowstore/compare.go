@@ -35,6 +35,7 @@ func (t *table) sendComparison(ctx context.Context, comparison *change.Compariso
 		return err
 	})
 	group.Go(func() error {
+		send := admission.NewWork(ctx, getComparisonClass(comparison)).WrapSender(send)
 		for page := range pages {
 			if err := send(page.Buffer); err != nil {
 				return err
@@ -45,6 +46,14 @@ func (t *table) sendComparison(ctx context.Context, comparison *change.Compariso
 	})
 	err = group.Wait()
 	return result, err
+}
+
+// getComparisonClass favors a comparison by key, since more of its rows change while it waits.
+func getComparisonClass(comparison *change.Comparison) admission.Class {
+	if len(comparison.Keys) > 0 {
+		return admission.Urgent
+	}
+	return admission.Bulk
 }
 
 // compareRows runs a Differ over the table's own storage.
@@ -61,11 +70,7 @@ func (t *table) compareRows(ctx context.Context, comparison *change.Comparison, 
 		}
 	}
 	// The snapshot is taken before the waits, because each later write is a key that verify has to read again.
-	class := admission.Bulk
-	if len(comparison.Keys) > 0 {
-		class = admission.Urgent
-	}
-	work := admission.NewWork(ctx, class)
+	work := admission.NewWork(ctx, getComparisonClass(comparison))
 	differ := change.NewDiffer(comparison, func(page []change.Fingerprint) error {
 		return work.Wait(func() error { return emit(page) })
 	})
