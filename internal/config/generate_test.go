@@ -12,7 +12,8 @@ func TestSearchPartitionsFollowTheClusterSize(t *testing.T) {
 			hosts = append(hosts, Host{Name: fmt.Sprint("db", i)})
 		}
 		nodes := must(LayOutHostNodes(hosts, HostLayout{DefaultBasePort, "data"}))
-		generated := must(Generate(GenerateOptions{Directory: t.TempDir(), TLS: true, Nodes: nodes, SearchPartitions: test.given}))
+		options := GenerateOptions{Directory: t.TempDir(), TLS: true, Nodes: nodes, SearchPartitions: test.given}
+		generated := must(Generate(options))
 		if actual := must(Load(generated.Path)).SearchPartitions; actual != test.expected {
 			t.Errorf("%+v has %d partitions", test, actual)
 		}

@@ -34,7 +34,8 @@ func TestUnreadResponsesFailNoWriteAndYieldToLaterReads(t *testing.T) {
 		connection, err := net.Dial("tcp", listener.Addr().String())
 		if err == nil {
 			defer connection.Close()
-			_, err = io.WriteString(connection, "GET"+rowPath+" HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer write\r\n\r\n")
+			_, err = io.WriteString(connection,
+				"GET"+rowPath+" HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer write\r\n\r\n")
 		}
 		if err == nil {
 			_, err = connection.Read(make([]byte, 1))

@@ -34,7 +34,8 @@ func TestSlowSearchesLeaveSlotsForFastOnes(t *testing.T) {
 			})
 			time.Sleep(50 * time.Millisecond)
 			start := time.Now()
-			if _, err := limiter.runSearch(t.Context(), newTimedSearch(fastDuration)); err != nil || time.Since(start) > fastDuration {
+			_, err := limiter.runSearch(t.Context(), newTimedSearch(fastDuration))
+			if err != nil || time.Since(start) > fastDuration {
 				t.Errorf("a search of %s took %s, with error %v", fastDuration, time.Since(start), err)
 				break
 			}

@@ -73,7 +73,8 @@ func getProcessCPU() time.Duration {
 }
 
 func newFilledReplica(b *testing.B) *testReplica {
-	options := Options{FS: &countingFS{FS: vfs.Default}, Directory: b.TempDir(), Schema: shipments, ShardCount: benchmarkShards}
+	fs := &countingFS{FS: vfs.Default}
+	options := Options{FS: fs, Directory: b.TempDir(), Schema: shipments, ShardCount: benchmarkShards}
 	options.MemoryBytes, options.OpenFileCount = *benchmarkMemory<<20, descriptors.GetIndexFileCount(false)
 	r, chunks := newTestReplica(b, options, defaultLimits), make(chan chan logEntry, runtime.GOMAXPROCS(0))
 	go func() {

@@ -2,22 +2,24 @@ package search
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"sync"
 
+	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
 )
 
 // segmentBuffers holds the *[]byte into which whole segments are loaded.
 var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// checkSegments precedes a comparison of keys, which itself reads neither postings nor key tables. It compares a segment's
-// postings with its rows the first time, and later verifies all its checksums in the range that has its first key.
-func (v *view) checkSegments(keys change.KeyRange) error {
+// checkSegments precedes a comparison of keys, which itself reads neither postings nor key tables. The first time, it
+// compares a segment's postings with its rows. Later it verifies all its checksums in the range with its first key.
+func (v *view) checkSegments(work *admission.Work, keys change.KeyRange) error {
 	for stored := range v.iterateSegments {
 		firstKey, lastKey := stored.part.segment.GetFirstKey(), stored.part.segment.GetLastKey()
 		if keys.EndsAfter(firstKey) && bytes.Compare(keys.Start, lastKey) <= 0 {
-			if err := stored.part.checkSegment(keys.Contains(firstKey)); err != nil {
+			if err := cmp.Or(stored.part.checkSegment(keys.Contains(firstKey)), work.Yield()); err != nil {
 				return err
 			}
 		}

@@ -14,8 +14,8 @@ import (
 
 const manifestName = "manifest"
 
-// runCheckpointer writes a manifest on request, and otherwise one checkpointInterval after a change. It then waits up to
-// twice as long again for a flush, after which the manifest has almost no rows of a memtable to hold.
+// runCheckpointer writes a manifest on request, and otherwise one checkpointInterval after a change. It then waits
+// up to twice as long again for a flush, after which the manifest has almost no rows of a memtable to hold.
 func (p *partition) runCheckpointer() {
 	changed := p.changeSignal
 	var flushed wait.Signal

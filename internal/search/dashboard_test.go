@@ -29,8 +29,8 @@ func drawDashboardQuery(b *testing.B, random *rand.Rand, scope string) *query.Qu
 	return q
 }
 
-// BenchmarkDashboard offers one replica the searches that each of 8 partitions gets in the reference workload, in an open
-// loop. Run it with -benchtime 1000x.
+// BenchmarkDashboard offers one replica the searches that each of 8 partitions gets in the reference workload,
+// in an open loop. Run it with -benchtime 1000x.
 func BenchmarkDashboard(b *testing.B) { runDashboard(b, newFilledReplica(b)) }
 
 func runDashboard(b *testing.B, r *testReplica) {

@@ -38,8 +38,9 @@ func TestNewFormatsWaitForTheClusterVersion(t *testing.T) {
 		requireNoError(t, snapshot.Close())
 		segmentCount := bytes.Count(sent.Bytes(), []byte(segment.FormatV2))
 		hasManifest := bytes.Contains(sent.Bytes(), []byte(manifestMagicV2))
-		if isNew := version == clusterversion.V2; hasManifest != isNew || isNew && segmentCount < 2 || !isNew && segmentCount > 0 {
-			t.Fatalf("at version %d a snapshot has %d new segments, and a new manifest: %t", version, segmentCount, hasManifest)
+		isNew := version == clusterversion.V2
+		if hasManifest != isNew || isNew && segmentCount < 2 || !isNew && segmentCount > 0 {
+			t.Fatalf("version %d sends %d new segments, and a new manifest: %t", version, segmentCount, hasManifest)
 		}
 	}
 }
@@ -89,7 +90,8 @@ func TestQueryForOneAccountReadsEachSegmentOnceWithBoundedDescriptors(t *testing
 	t.Parallel()
 	const chunkCount, chunkRows, openFileCount = 6, 10_000, 3
 	fs := &countingFS{FS: vfs.NewMem()}
-	options := Options{FS: fs, Schema: shipments, ShardCount: benchmarkShards, MemoryBytes: 1, OpenFileCount: openFileCount}
+	options := Options{FS: fs, Schema: shipments, ShardCount: benchmarkShards}
+	options.MemoryBytes, options.OpenFileCount = 1, openFileCount
 	r, rows := newTestReplica(t, options, defaultLimits), listShipments(0, chunkCount*chunkRows+1)
 	for first := 0; first < chunkCount*chunkRows; first += chunkRows {
 		keys := change.KeyRange{Start: rows[first].Key, End: rows[first+chunkRows].Key}

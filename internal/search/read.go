@@ -86,15 +86,10 @@ func newShardSet(shards []int) *[change.MaxShardCount]bool {
 }
 
 // scanRows passes the live rows of shards in keys to receive, in key order, until it returns false.
-// With isComparison, it also checks the segments.
+// With isComparison, their values are those of getComparedValue.
 func (p *partition) scanRows(
 	whole *view, keys change.KeyRange, shards []change.Snapshot, isComparison bool, receive func(*change.Row) bool,
 ) error {
-	if isComparison {
-		if err := whole.checkSegments(keys); err != nil {
-			return err
-		}
-	}
 	var isSelected [change.MaxShardCount]bool
 	for _, snapshot := range shards {
 		isSelected[snapshot.Shard] = true
@@ -197,7 +192,12 @@ func (p *partition) compareRows(comparison *change.Comparison, emit func([]chang
 			if snapshots, err = whole.state.ListSnapshots(comparison.ListShards(), false); err != nil {
 				return err
 			}
-			return work.Run(func() error { return p.scanRows(whole, comparison.Range, snapshots, true, addRow) })
+			return work.Run(func() error {
+				if err := whole.checkSegments(work, comparison.Range); err != nil {
+					return err
+				}
+				return p.scanRows(whole, comparison.Range, snapshots, true, addRow)
+			})
 		})
 	} else {
 		var rows []change.Row

@@ -52,7 +52,8 @@ func TestExpensiveQueriesAtFiveTimesCapacityDoNotDelayCheapOnes(t *testing.T) {
 		capacity := slotCount * queryCount * interval.Milliseconds() / expensiveSlices
 		pendingCount := queryCount - finishedCount.Load() - refusedCount.Load()
 		if finishedCount.Load() < capacity/2 || pendingCount > 2*maxOlderQueries {
-			t.Errorf("%d queries finished and %d are pending, with a capacity of %d", finishedCount.Load(), pendingCount, capacity)
+			t.Errorf("%d queries finished and %d are pending, with a capacity of %d",
+				finishedCount.Load(), pendingCount, capacity)
 		}
 		cancel()
 		if queries.Wait(); s.freeSlotCount != slotCount || len(s.waiting) != 0 || s.longQueryCount != 0 {

@@ -230,7 +230,8 @@ func (c *indexChecker) collectRecords(s *Segment) ([]byte, bool) {
 	collected, ordinal := make([]byte, 0, c.rowCount*recordBytes), 0
 	for span := range s.groups.firstTerms.count {
 		data := s.groups.readSpan(r, span)
-		if term, _, _ := cutGroup(data, recordBytes); len(data) == 0 || !bytes.Equal(term, s.groups.firstTerms.get(r, span)) {
+		firstTerm, _, _ := cutGroup(data, recordBytes)
+		if len(data) == 0 || !bytes.Equal(firstTerm, s.groups.firstTerms.get(r, span)) {
 			return nil, false
 		}
 		for ; len(data) > 0; ordinal++ {

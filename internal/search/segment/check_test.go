@@ -24,8 +24,8 @@ func TestEveryFlippedPostingBitMarksARow(t *testing.T) {
 		if rows, err := s.FindMisindexedRows(); rows.Count() != 0 || err != nil {
 			t.Fatalf("an intact segment of %d rows has %d misindexed rows: %v", rowCount, rows.Count(), err)
 		}
-		for index := range s.columns {
-			for _, data := range [][]byte{s.columns[index].termPostings.data.window, s.columns[index].wordPostings.data.window} {
+		for index, stored := range s.columns {
+			for _, data := range [][]byte{stored.termPostings.data.window, stored.wordPostings.data.window} {
 				for range min(len(data), 1+20_000/rowCount) {
 					bit := random.IntN(8 * len(data))
 					data[bit/8] ^= 1 << (bit % 8)

@@ -191,7 +191,8 @@ func (z *zoneMap) get(zone int) codeRange { return codeRange{z.lows.get(zone), z
 // preloadTerms reads all terms at once, if that costs less than a block for each of rowCount calls of getCell.
 func (c *column) preloadTerms(r *Reader, rowCount int) {
 	const maxPreloadedBytes = 4 << 20
-	if c.parts&(hasDictionary|hasCells) == hasDictionary && int(c.terms.data.size) <= min(rowCount*block.Size, maxPreloadedBytes) {
+	needsTerms := c.parts&(hasDictionary|hasCells) == hasDictionary
+	if needsTerms && int(c.terms.data.size) <= min(rowCount*block.Size, maxPreloadedBytes) {
 		c.terms.preload(r, 0, c.terms.count)
 	}
 }

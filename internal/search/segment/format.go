@@ -187,11 +187,12 @@ func (l *Layout) parseSegment(encoded encoding, checked, data []byte) (*Segment,
 		return nil, nil, failure.New(failure.Corrupt, "the segment has checksum %016x; expected %016x",
 			actual, encoded.checksum)
 	}
-	in := &sectionParser{Reader: wire.NewReader(checked[min(headerBytes, end):end]), isInline: true, data: data, arraysEnd: end}
+	in := &sectionParser{isInline: encoded.format == FormatV1, data: data, nextOffset: headerBytes}
 	var checksums []byte
-	if encoded.format == FormatV2 {
-		in.Reader, in.isInline = wire.NewReader(checked[:len(checked)-trailerBytes]), false
-		in.nextOffset, in.arraysEnd = headerBytes, encoded.size-len(checked)
+	if in.isInline {
+		in.Reader, in.arraysEnd = wire.NewReader(checked[headerBytes:end]), end
+	} else {
+		in.Reader, in.arraysEnd = wire.NewReader(checked[:len(checked)-trailerBytes]), encoded.size-len(checked)
 		checksums = in.Raw(block.ComputeChecksumsSize(in.arraysEnd))
 	}
 	if in.Uint64() != l.fingerprint {

@@ -66,7 +66,8 @@ func chooseParts(column schema.Column, isSorted bool) (parts columnParts) {
 		case mode == schema.SearchMatch:
 			parts |= hasWords
 		// Zones find a value in a sorted column as fast as postings do.
-		case isNumeric && (mode == schema.SearchRange || mode == schema.SearchSort || mode == schema.SearchEquality && isSorted):
+		case isNumeric && mode == schema.SearchEquality && isSorted,
+			isNumeric && (mode == schema.SearchRange || mode == schema.SearchSort):
 			parts |= hasCodes
 		default:
 			parts |= hasCodes | hasDictionary

@@ -125,7 +125,7 @@ func (r *Reader) GetHeader(row int) change.Row {
 	}
 }
 
-// ReadCells reconstructs the cells of row from the columns that queries read, with nil for a column that is not indexed.
+// ReadCells reconstructs the cells of row from the columns that queries read, with nil for those not indexed.
 // The result is valid until the next call.
 func (r *Reader) ReadCells(row int) [][]byte {
 	s := r.segment

@@ -3,9 +3,10 @@
 // A segment holds up to 65,536 rows and tombstones in key order, so a row number has 16 bits and a set of rows is at
 // most 8 KiB. Its contents are:
 //
-//	schema fingerprint (8) | row count | cell bytes | keys | key table | shards | epochs | positions | tombstones | columns
+//	schema fingerprint (8) | row count | cell bytes | keys | key table |
+//	shards | epochs | positions | tombstones | columns
 //
-// FormatV2 adds the first and last key and the groups. format.go has the framing.
+// FormatV2 adds the outer keys, the groups, bit slices and samples of dictionaries. format.go has the framing.
 package segment
 
 import (

@@ -93,7 +93,8 @@ func TestCompactBitsetRoundTrips(t *testing.T) {
 		in := wire.NewReader(out.Buffer)
 		actual.DecodeCompact(in)
 		if in.Finish() != nil || !slices.Equal(actual, expected.trimEmptyWords()) || len(out.Buffer) > 3*expected.Count()+4 {
-			t.Fatalf("%d of %d rows took %d bytes, and decoded as %d", expected.Count(), rowCount, len(out.Buffer), actual.Count())
+			t.Fatalf("%d of %d rows took %d bytes, and decoded as %d",
+				expected.Count(), rowCount, len(out.Buffer), actual.Count())
 		}
 	}
 }
@@ -165,12 +166,14 @@ func TestDictionaryIsSorted(t *testing.T) {
 		for i, term := range expected {
 			for _, target := range [][]byte{term, append(bytes.Clone(term), 0)} {
 				ordinal, isFound := terms.findTerm(&Reader{}, target)
-				if index, exists := slices.BinarySearchFunc(expected, target, bytes.Compare); ordinal != index || isFound != exists {
+				index, exists := slices.BinarySearchFunc(expected, target, bytes.Compare)
+				if ordinal != index || isFound != exists {
 					t.Fatalf("seed %d: %x has ordinal %d (%t); expected %d (%t)", seed, target, ordinal, isFound, index, exists)
 				}
 			}
 			if terms.count != len(expected) || !bytes.Equal(terms.get(nil, i), term) {
-				t.Fatalf("seed %d: term %d of %d is %x; expected %x of %d", seed, i, terms.count, terms.get(nil, i), term, len(expected))
+				t.Fatalf("seed %d: term %d of %d is %x; expected %x of %d",
+					seed, i, terms.count, terms.get(nil, i), term, len(expected))
 			}
 		}
 	}
