@@ -57,7 +57,7 @@ func (p *partition) applyCommands(commands []replication.Command, lastIndex uint
 			commands[i].Result, commands[i].Err = p.applyCommand(decoded[i])
 			p.floorHold.RecordResult(commands[i].Err)
 		}
-		p.prefetcher.addDiskReads(p.index.reader.TakeDiskReadCount())
+		p.prefetcher.addDiskReads(p.index.reader.TakeDiskUsage().ReadCount)
 		p.appliedIndex = lastIndex
 		p.publishChange()
 		needsFlush = p.index.hasFlushBacklog()

@@ -88,12 +88,12 @@ type Engine struct {
 	// layout is that of a partition before its first migration.
 	layout  *segment.Layout
 	metrics *metrics
-	// workspaceSlots is a semaphore.
-	workspaceSlots chan struct{}
-	scheduler      queryScheduler
-	blockBuilders  sync.Pool // of *segment.Builder
-	cache          *block.Cache
-	openFiles      openFiles
+	// workspaceSlots and diskWorkerSlots are semaphores.
+	workspaceSlots, diskWorkerSlots chan struct{}
+	scheduler                       queryScheduler
+	blockBuilders                   sync.Pool // of *segment.Builder
+	cache                           *block.Cache
+	openFiles                       openFiles
 
 	mutex      sync.Mutex
 	workspaces []*workspace
@@ -117,10 +117,11 @@ func Open(options Options) (*Engine, error) {
 	workspaceCount := max(1, min(max(2, coreCount/2), int(options.MemoryBytes/memoryPerWorkspace)))
 	engine := &Engine{
 		options: options, limits: defaultLimits, layout: segment.NewLayout(options.Schema), partitions: map[int]*partition{},
-		workspaceSlots: make(chan struct{}, workspaceCount),
-		scheduler:      queryScheduler{freeSlotCount: max(2, coreCount/2)},
-		cache:          block.NewCache(options.MemoryBytes * CachePercent / 100),
-		openFiles:      openFiles{limit: cmp.Or(options.OpenFileCount, descriptors.GetCachedFileCount(), 1)},
+		workspaceSlots:  make(chan struct{}, workspaceCount),
+		diskWorkerSlots: make(chan struct{}, maxDiskWorkerCount),
+		scheduler:       queryScheduler{freeSlotCount: max(2, coreCount/2)},
+		cache:           block.NewCache(options.MemoryBytes * CachePercent / 100),
+		openFiles:       openFiles{limit: cmp.Or(options.OpenFileCount, descriptors.GetCachedFileCount(), 1)},
 	}
 	engine.limits.memtableRows = computeMemtableRows(options.MemoryBytes, options.PartitionCount)
 	engine.blockBuilders.New = func() any { return engine.layout.NewBuilder() }

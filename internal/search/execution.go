@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,11 +34,11 @@ func (p *partition) runQuery(ctx context.Context, q *query.Query) (result *query
 			return err
 		}
 		// Good hits found early let later segments skip zones. Recent runs and high keys tend to have the high values.
-		execution := queryExecution{scheduler: scheduler, ticket: ticket, timeSlice: p.engine.limits.queryTimeSlice}
+		execution := queryExecution{engine: p.engine, ticket: ticket, searcher: searcher}
 		if execution.segments = slices.Collect(whole.iterateSegments); q.Descending {
 			slices.Reverse(execution.segments)
 		}
-		if err := execution.searchSegments(ctx, searcher); err != nil {
+		if err := execution.searchSegments(ctx); err != nil {
 			return err
 		}
 		if result, err = searcher.Finish(); err == nil {
@@ -48,74 +49,105 @@ func (p *partition) runQuery(ctx context.Context, q *query.Query) (result *query
 	return result, err
 }
 
+// maxDiskWorkerCount is the reads that a node's queries add to the disk's queue, beyond one for each slot.
+const maxDiskWorkerCount = 32
+
 // queryExecution searches the segments of a view in time slices. A query that outlasts its first slice also borrows the
-// node's idle slots, each for a worker with a Searcher of its own.
+// node's idle slots, each for a worker with a Searcher of its own. While it mostly waits for the disk, it starts further
+// workers, which need no slot for as long as they mostly wait too.
 type queryExecution struct {
-	scheduler *queryScheduler
+	engine    *Engine
 	ticket    *queryTicket
-	timeSlice time.Duration
+	searcher  *segment.Searcher
 	segments  []*partView
 	nextIndex atomic.Int64
 	workers   errgroup.Group
-	// idleSearchers has the Searchers of the workers that have returned their slots.
-	idleSearchers chan *segment.Searcher
+
+	mutex sync.Mutex
+	// finished has the Searchers of the workers that have ended.
+	finished []*segment.Searcher
 }
 
-func (e *queryExecution) searchSegments(ctx context.Context, searcher *segment.Searcher) error {
+func (e *queryExecution) searchSegments(ctx context.Context) error {
 	// After an error or a panic, too, no worker may outlive the view.
 	defer func() {
 		e.nextIndex.Store(int64(len(e.segments)))
 		_ = e.workers.Wait()
 	}()
-	e.idleSearchers = make(chan *segment.Searcher, maxCoreCount)
-	for e.runSlice(searcher) {
-		if err := e.scheduler.endSlice(ctx, e.ticket); err != nil {
+	diskWorkerCount := 0
+	for hasMore, isDiskBound := e.runSlice(e.searcher); hasMore; hasMore, isDiskBound = e.runSlice(e.searcher) {
+		e.mergeFinished()
+		if err := e.engine.scheduler.endSlice(ctx, e.ticket); err != nil {
 			return err
 		}
-		for range len(e.segments) - int(e.nextIndex.Load()) - 1 {
-			if !e.scheduler.borrowSlot() {
-				break
-			}
-			e.startWorker(searcher)
+		// The number grows gradually, because one slow read can also be a preemption.
+		if diskWorkerCount = min(2*diskWorkerCount+2, maxDiskWorkerCount); !isDiskBound {
+			diskWorkerCount = 0
 		}
+		e.startWorkers(diskWorkerCount)
 	}
 	if err := e.workers.Wait(); err != nil {
 		return err
 	}
-	for len(e.idleSearchers) > 0 {
-		searcher.Merge(<-e.idleSearchers)
-	}
+	e.mergeFinished()
 	return nil
 }
 
-// runSlice searches segments for one time slice, and reports whether some may remain.
-func (e *queryExecution) runSlice(searcher *segment.Searcher) bool {
-	for start, hasTime := time.Now(), true; hasTime; hasTime = time.Since(start) < e.timeSlice {
+// runSlice searches segments for one time slice.
+func (e *queryExecution) runSlice(searcher *segment.Searcher) (hasMore, isDiskBound bool) {
+	for start := time.Now(); ; {
 		index := int(e.nextIndex.Add(1)) - 1
 		if index >= len(e.segments) {
-			return false
+			return false, false
 		}
 		searcher.AddSegment(e.segments[index].part.segment, e.segments[index].masked.rows)
+		if elapsed := time.Since(start); elapsed >= e.engine.limits.queryTimeSlice {
+			return true, searcher.TakeDiskWaitTime() > elapsed/2
+		}
 	}
-	return true
 }
 
-// startWorker uses a borrowed slot until the segments end or another query needs it.
-func (e *queryExecution) startWorker(parent *segment.Searcher) {
-	var searcher *segment.Searcher
-	select {
-	case searcher = <-e.idleSearchers:
-	default:
-		searcher = parent.Fork()
+// startWorkers starts one for each idle slot, and then up to diskWorkerCount without a slot.
+func (e *queryExecution) startWorkers(diskWorkerCount int) {
+	scheduler, diskSlots := &e.engine.scheduler, e.engine.diskWorkerSlots
+	remainingCount := len(e.segments) - int(e.nextIndex.Load()) - 1
+	for ; remainingCount > 0 && scheduler.borrowSlot(); remainingCount-- {
+		e.startWorker(func(bool) bool { return !scheduler.hasWaitingQuery() }, scheduler.returnSlot)
 	}
+	for range min(remainingCount, diskWorkerCount) {
+		select {
+		case diskSlots <- struct{}{}:
+			e.startWorker(func(isDiskBound bool) bool { return isDiskBound }, func() { <-diskSlots })
+		default:
+			return
+		}
+	}
+}
+
+// startWorker searches until the segments end, or mayContinue returns false after a slice.
+func (e *queryExecution) startWorker(mayContinue func(isDiskBound bool) bool, releaseSlot func()) {
+	searcher := e.searcher.Fork()
 	e.workers.Go(func() error {
-		defer e.scheduler.returnSlot()
+		defer releaseSlot()
 		return guardReads(func() error {
 			for isNeeded := true; isNeeded; {
-				isNeeded = e.runSlice(searcher) && !e.scheduler.hasWaitingQuery()
+				hasMore, isDiskBound := e.runSlice(searcher)
+				isNeeded = hasMore && mayContinue(isDiskBound)
 			}
-			e.idleSearchers <- searcher
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			e.finished = append(e.finished, searcher)
 			return nil
 		})
 	})
+}
+
+func (e *queryExecution) mergeFinished() {
+	e.mutex.Lock()
+	finished := e.finished
+	e.finished = nil
+	e.mutex.Unlock()
+	for _, searcher := range finished {
+		e.searcher.Merge(searcher)
+	}
 }

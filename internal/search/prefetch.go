@@ -70,7 +70,6 @@ func listChangedKeys(commands []decodedCommand) (keys [][]byte) {
 func (v *view) lookUpKeys(keys [][]byte) int {
 	reader := segment.AcquireReader()
 	defer reader.Release()
-	reader.TakeDiskReadCount() // of its previous user
 	for _, key := range keys {
 		hash := segment.HashKey(key)
 		for _, parts := range v.runs {
@@ -84,5 +83,5 @@ func (v *view) lookUpKeys(keys [][]byte) int {
 			}
 		}
 	}
-	return reader.TakeDiskReadCount()
+	return reader.TakeDiskUsage().ReadCount
 }

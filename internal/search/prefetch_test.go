@@ -9,11 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/query"
 )
 
 const diskLatency = time.Millisecond
 
-// uncachedFS delays the first read at each offset, as a disk behind an empty page cache does. It is for one file.
+// uncachedFS delays the first read at each offset, as a disk behind an empty page cache does.
 type uncachedFS struct {
 	vfs.FS
 	cachedOffsets sync.Map
@@ -21,18 +22,19 @@ type uncachedFS struct {
 
 type uncachedFile struct {
 	vfs.File
-	fs *uncachedFS
+	fs   *uncachedFS
+	name string
 }
 
 func (fs *uncachedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(name, options...)
-	return uncachedFile{file, fs}, err
+	return uncachedFile{file, fs, name}, err
 }
 
 func (f uncachedFile) ReadAt(target []byte, offset int64) (int, error) {
-	if _, isCached := f.fs.cachedOffsets.Load(offset); !isCached {
+	if _, isCached := f.fs.cachedOffsets.Load([2]any{f.name, offset}); !isCached {
 		time.Sleep(diskLatency)
-		f.fs.cachedOffsets.Store(offset, true)
+		f.fs.cachedOffsets.Store([2]any{f.name, offset}, true)
 	}
 	return f.File.ReadAt(target, offset)
 }
@@ -54,6 +56,29 @@ func TestLookupsOfABatchWaitForTheDiskInParallel(t *testing.T) {
 		requireNoError(t, r.streamRows(changes))
 		if elapsed := time.Since(start); elapsed > changeCount*diskLatency/5 || r.measureSize().rowCount != rowCount {
 			t.Fatalf("%d changes took %s, and left %d rows", changeCount, elapsed, r.measureSize().rowCount)
+		}
+	})
+}
+
+func TestQueryWaitsForTheDiskInParallelBeyondItsSlots(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const chunkCount, chunkRows = 200, 100
+		options := Options{FS: &uncachedFS{FS: vfs.NewMem()}, Schema: shipments, ShardCount: benchmarkShards}
+		options.OpenFileCount = chunkCount
+		r, rows := newTestReplica(t, options, smallLimits), listShipments(0, chunkCount*chunkRows+1)
+		r.engine.scheduler.freeSlotCount = 1
+		for first := 0; first < chunkCount*chunkRows; first += chunkRows {
+			keys := change.KeyRange{Start: rows[first].Key, End: rows[first+chunkRows].Key}
+			requireNoError(t, r.commitEntry(r.encodeChunk(keys, rows[first:first+chunkRows])))
+		}
+		q, err := query.Parse(shipments, []byte(`{"filter": {"tracking_number": {"prefix": "RV"}}}`))
+		requireNoError(t, err)
+		start := time.Now()
+		result, err := r.search(q)
+		requireNoError(t, err)
+		if elapsed := time.Since(start); elapsed > chunkCount*diskLatency/5 || result.Total != chunkCount*chunkRows {
+			t.Fatalf("the query found %d rows in %s", result.Total, elapsed)
 		}
 	})
 }

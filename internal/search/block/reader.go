@@ -7,16 +7,21 @@ const (
 	minArenaBytes    = 4 << 10
 	// maxRetainedBytes is the largest arena that outlives a Reset.
 	maxRetainedBytes = 4 << 20
-	// A block from the page cache takes a few microseconds.
-	minDiskLatency = 50 * time.Microsecond
+	// A read has waited for the disk if it takes minDiskLatency more than maxCopyTime for each block.
+	minDiskLatency, maxCopyTime = 50 * time.Microsecond, 2 * time.Microsecond
 )
+
+// DiskUsage sums the reads that the page cache has not served.
+type DiskUsage struct {
+	ReadCount int
+	WaitTime  time.Duration
+}
 
 // Reader copies bytes of Sources into an arena of its own. The zero value is ready for use by one goroutine.
 type Reader struct {
 	// BypassesCache is for bulk work, which reads each block once and must not evict what queries use.
 	BypassesCache bool
-	// DiskReadCount counts the reads of a single block that took as long as a disk does.
-	DiskReadCount int
+	DiskUsage     DiskUsage
 
 	arena     []byte
 	usedBytes int
@@ -69,6 +74,15 @@ func (r *Reader) ReadBytes(source *Source, offset, size int) []byte {
 	return target
 }
 
+func (r *Reader) readTimed(source *Source, target []byte, first int) {
+	start := time.Now()
+	source.readBlocks(target, first)
+	if elapsed := time.Since(start); elapsed >= minDiskLatency+maxCopyTime*time.Duration(countBlocks(len(target))) {
+		r.DiskUsage.ReadCount++
+		r.DiskUsage.WaitTime += elapsed
+	}
+}
+
 func (r *Reader) readRecentBlock(source *Source, number int) {
 	if r.recentBlocks == nil {
 		r.recentBlocks = new([recentBlockCount][Size]byte)
@@ -77,10 +91,7 @@ func (r *Reader) readRecentBlock(source *Source, number int) {
 	slot := tag % recentBlockCount
 	contents := r.recentBlocks[slot][:min(Size, source.size-number*Size)]
 	r.recentTags[slot] = 0 // A failed read leaves unverified bytes in the slot.
-	start := time.Now()
-	if source.readBlocks(contents, number); time.Since(start) >= minDiskLatency {
-		r.DiskReadCount++
-	}
+	r.readTimed(source, contents, number)
 	if r.recentTags[slot] = tag; !r.BypassesCache {
 		source.cache.offerBlock(tag, contents, singleBlockWeight)
 	}
@@ -100,7 +111,7 @@ func (r *Reader) readAdjacentBlocks(source *Source, first, end int) []byte {
 			continue
 		}
 		if firstMiss < number {
-			source.readBlocks(sliceBlocks(firstMiss, number), firstMiss)
+			r.readTimed(source, sliceBlocks(firstMiss, number), firstMiss)
 		}
 		for missed := firstMiss; missed < number; missed++ {
 			source.cache.offerBlock(source.firstTag+uint64(missed), sliceBlocks(missed, missed+1), adjacentBlockWeight)

@@ -32,7 +32,7 @@ var readerPool = sync.Pool{New: func() any { return &Reader{} }}
 // AcquireReader returns a Reader that uses the cache.
 func AcquireReader() *Reader {
 	r := readerPool.Get().(*Reader)
-	r.blocks.BypassesCache = false
+	r.blocks.BypassesCache, r.blocks.DiskUsage = false, block.DiskUsage{}
 	return r
 }
 
@@ -49,10 +49,10 @@ func (r *Reader) Release() {
 	readerPool.Put(r)
 }
 
-// TakeDiskReadCount returns the number of small reads that have waited for the disk since the last call.
-func (r *Reader) TakeDiskReadCount() (count int) {
-	count, r.blocks.DiskReadCount = r.blocks.DiskReadCount, 0
-	return count
+// TakeDiskUsage returns the reads that have waited for the disk since the last call, or since AcquireReader.
+func (r *Reader) TakeDiskUsage() (usage block.DiskUsage) {
+	usage, r.blocks.DiskUsage = r.blocks.DiskUsage, block.DiskUsage{}
+	return usage
 }
 
 // Select makes s the segment to read.

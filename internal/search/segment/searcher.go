@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/query"
@@ -78,6 +79,9 @@ func (s *Searcher) Merge(forked *Searcher) {
 	}
 	forked.reader.Release()
 }
+
+// TakeDiskWaitTime returns how long the Searcher has waited for the disk since the last call.
+func (s *Searcher) TakeDiskWaitTime() time.Duration { return s.reader.TakeDiskUsage().WaitTime }
 
 // AddRow searches a live, projected row, which must stay unchanged until Finish.
 func (s *Searcher) AddRow(row *change.Row) (err error) {
