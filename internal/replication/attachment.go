@@ -16,7 +16,8 @@ const (
 	methodFetchAttachment = "raft.fetch_attachment"
 
 	// stragglerTimeout is how long a proposal waits for the other followers once a majority has the file.
-	stragglerTimeout = 250 * time.Millisecond
+	// A follower that misses it fetches its files from the leader one at a time, and so falls further behind.
+	stragglerTimeout = 2 * time.Second
 	maxOffersPerPeer = 128
 )
 
