@@ -75,3 +75,11 @@ func TestSplitAfterAnAbortScansEachRowOnce(t *testing.T) {
 		t.Fatalf("the progress is %+v, expected no recopied row", progress)
 	}
 }
+
+// The source's reader can be on a node that runs no statement between an abort and the next start.
+func TestPostgreSQLSplitStartsRightAfterAnAbort(t *testing.T) {
+	s, _, _ := startSessionOnPostgreSQL(t)
+	for range 5 {
+		s.runCommands("start", "wait --until ready --timeout 60s", "abort")
+	}
+}
