@@ -12,8 +12,8 @@ func LimitFingerprints(t *testing.T, count int) {
 // InterleaveRanges exports interleaveRanges.
 var InterleaveRanges = interleaveRanges
 
-// MinTaskLimit and MaxTaskLimit export minTaskLimit and maxTaskLimit.
-const MinTaskLimit, MaxTaskLimit = minTaskLimit, maxTaskLimit
+// MaxTaskCount exports maxTaskCount.
+const MaxTaskCount = maxTaskCount
 
 // MaxQueuedRangeCount exports maxQueuedRangeCount.
 const MaxQueuedRangeCount = maxQueuedRangeCount

@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxQueuedRangeCount lets the copy continue for some seconds while one replica admits no work.
-	maxQueuedRangeCount = 32
+	maxQueuedRangeCount = 2 * maxTaskCount
 	checkpointInterval  = 2 * time.Second
 	// maxCheckpointDifferences keeps a Checkpoint small, because the controller sends it to every node.
 	maxCheckpointDifferences = 20
@@ -211,7 +211,7 @@ func (v *Incremental) isIdle() bool {
 // followCopy verifies the ranges of AddCopiedRange until the copy is complete.
 func (v *Incremental) followCopy(ctx context.Context) {
 	var workers sync.WaitGroup
-	for range v.coordinator.getTaskLimit() {
+	for range maxTaskCount {
 		workers.Go(func() {
 			for {
 				select {

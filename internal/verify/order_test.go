@@ -131,7 +131,7 @@ func TestTaskCountIsBoundedInLargeCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newCopiedCluster(t)
 		options := newOptions(cluster)
-		options.RangeBytes, options.GetParallelism = 2*jobtest.ValueBytes, func() int { return 1000 }
+		options.RangeBytes, options.GetParallelism = 5*jobtest.ValueBytes, func() int { return 100 }
 		var mutex sync.Mutex
 		execute, runningCount, peakCount := options.Execute, 0, 0
 		addRunning := func(delta int) {
@@ -147,8 +147,8 @@ func TestTaskCountIsBoundedInLargeCluster(t *testing.T) {
 			return execute(ctx, task)
 		}
 		report, err := verify.Run(cluster.Context, options)
-		if err != nil || report.RowCount != rowCount || peakCount != verify.MaxTaskLimit {
-			t.Fatalf("got error %v and %d rows with up to %d tasks, expected %d tasks", err, report.RowCount, peakCount, verify.MaxTaskLimit)
+		if err != nil || report.RowCount != rowCount || peakCount != verify.MaxTaskCount {
+			t.Fatalf("got error %v and %d rows with up to %d tasks, expected %d tasks", err, report.RowCount, peakCount, verify.MaxTaskCount)
 		}
 	})
 }

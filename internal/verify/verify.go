@@ -28,10 +28,9 @@ const (
 
 	defaultTimeout    = 90 * time.Second
 	defaultRangeBytes = 128 << 20
-	// Each task scans its range on every replica of the total table, so more concurrent ones would mostly wait there.
-	// A task also waits for the slowest of all nodes, so a larger cluster runs one per parallelismPerTask.
-	minTaskLimit, maxTaskLimit = 16, 64
-	parallelismPerTask         = 4
+	// maxTaskCount bounds the concurrent tasks however many splitters there are. Each task scans its range on every
+	// replica of the total table, so more would only wait there, while rows change and attempts time out.
+	maxTaskCount = 16
 	// firstAttemptTimeout doubles whenever an attempt exceeds it, for all later ranges too.
 	firstAttemptTimeout = 10 * time.Second
 	// targetsPerTimeout is the number of targets that the default timeouts allow for.
@@ -144,10 +143,6 @@ func newCoordinator(options Options) *coordinator {
 	return c
 }
 
-func (c *coordinator) getTaskLimit() int {
-	return min(max(c.Pacer.GetParallelism()/parallelismPerTask, minTaskLimit), maxTaskLimit)
-}
-
 func (c *coordinator) getProgress() (change.RangeSet, Findings) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -181,7 +176,7 @@ func (c *coordinator) verifyRemainder(ctx context.Context, beforeRange func(cont
 		})
 		return remaining, err
 	}
-	if err := c.Pacer.ProcessRanges(ctx, interleaveRanges(ranges), c.getTaskLimit(), process); err != nil {
+	if err := c.Pacer.ProcessRanges(ctx, interleaveRanges(ranges), maxTaskCount, process); err != nil {
 		return err
 	}
 	// A sink that lost its rows after their range was compared must not pass.
@@ -195,7 +190,7 @@ func (c *coordinator) splitRemainder(ctx context.Context, owners []change.LogID)
 		return nil, nil
 	}
 	layout, err := rangejob.SplitTable(ctx, c.Topology, owners, rangejob.RangeLimits{
-		MaxBytes: c.RangeBytes, MaxRowCount: MaxRangeRowCount, Parallelism: min(c.Pacer.GetParallelism(), minTaskLimit),
+		MaxBytes: c.RangeBytes, MaxRowCount: MaxRangeRowCount, Parallelism: min(c.Pacer.GetParallelism(), maxTaskCount),
 	})
 	if err != nil {
 		return nil, err
