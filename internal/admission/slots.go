@@ -10,12 +10,14 @@ import (
 
 // ticket is the position of one Work in the slotQueue, which it keeps across its waits.
 type ticket struct {
-	class    Class
+	class Class
+	// pinCount is the calls of Work.RunPinned in progress.
+	pinCount int
 	sequence uint64
 }
 
 func compareTickets(a, b ticket) int {
-	return cmp.Or(cmp.Compare(b.class, a.class), cmp.Compare(a.sequence, b.sequence))
+	return cmp.Or(cmp.Compare(b.class, a.class), b.pinCount-a.pinCount, cmp.Compare(a.sequence, b.sequence))
 }
 
 type slotWaiter struct {

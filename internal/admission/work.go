@@ -10,6 +10,8 @@ const (
 	quantum = 750 * time.Microsecond
 	// maxQuantumCost keeps a quantum that was preempted, or that waited for a stalled disk, from causing a long pause.
 	maxQuantumCost = 10 * time.Millisecond
+	// maxPinDuration is how long Bulk work in RunPinned waits before it gets the rates of Urgent work.
+	maxPinDuration = 2 * time.Second
 	// The clock is read once per clockRowCount rows.
 	clockRowCount = 64
 )
@@ -22,9 +24,9 @@ type Work struct {
 	controller *Controller
 	ticket     ticket
 
-	hasSlot      bool
-	rowCount     int
-	quantumStart time.Time
+	hasSlot                bool
+	rowCount               int
+	quantumStart, pinStart time.Time
 	// unchargedTime is the part of the current quantum before quantumStart.
 	unchargedTime time.Duration
 }
@@ -82,7 +84,7 @@ func (w *Work) WrapSender(send func([]byte) error) func([]byte) error {
 			return err
 		}
 		return w.Wait(func() error {
-			if err := AdmitTransfer(w.ctx, w.ticket.class, len(message)); err != nil {
+			if err := AdmitTransfer(w.ctx, w.getRateClass(), len(message)); err != nil {
 				return err
 			}
 			return send(message)
@@ -103,19 +105,43 @@ func (w *Work) Yield() error {
 	if !w.hasSlot || w.unchargedTime+time.Since(w.quantumStart) < quantum {
 		return w.ctx.Err()
 	}
-	if w.controller.slots.hasWaiterBefore(w.ticket) {
-		w.releaseSlot()
-		if err := w.acquireSlot(); err != nil {
-			return err
-		}
+	if err := w.yieldSlot(); err != nil {
+		return err
 	}
 	return w.startQuantum()
+}
+
+func (w *Work) yieldSlot() error {
+	if !w.hasSlot || !w.controller.slots.hasWaiterBefore(w.ticket) {
+		return nil
+	}
+	w.releaseSlot()
+	return w.acquireSlot()
+}
+
+// RunPinned calls compute, a short part of Run that pins memory which the application needs, as an open iterator does.
+// To pause there for long would do more harm than to finish, so it goes before Work that pins nothing.
+func (w *Work) RunPinned(compute func() error) error {
+	if err := w.yieldSlot(); err != nil {
+		return err
+	}
+	w.pinStart = time.Now()
+	w.ticket.pinCount++
+	defer func() { w.ticket.pinCount-- }()
+	return compute()
+}
+
+func (w *Work) getRateClass() Class {
+	if w.ticket.pinCount > 0 && time.Since(w.pinStart) > maxPinDuration {
+		return max(w.ticket.class, Urgent)
+	}
+	return w.ticket.class
 }
 
 // startQuantum pays for the previous quantum. It keeps the slot while it waits, so that no newer Work starts.
 func (w *Work) startQuantum() error {
 	w.unchargedTime += time.Since(w.quantumStart)
-	err := w.controller.limiters[resourceTime].charge(w.ctx, w.ticket.class, w.takeCost())
+	err := w.controller.limiters[resourceTime].charge(w.ctx, w.getRateClass(), w.takeCost())
 	w.controller.runQueue.waitForIdleCore()
 	w.quantumStart = time.Now()
 	return err

@@ -110,14 +110,10 @@ func (b *fingerprintBatch) readRows(layers *layerSnapshot, comparison *change.Co
 		}
 		return true, b.flushBatch(differ)
 	}
-	keyRange := comparison.Range
-	if len(comparison.Keys) > 0 {
-		keyRange = change.KeyRange{}
+	if len(comparison.Keys) == 0 {
+		return b.visitRange(layers, comparison.Range, addRow, func() (bool, error) { return true, b.flushBatch(differ) })
 	}
-	return b.useCursor(layers, keyRange, func(cursor *rowCursor) (err error) {
-		if len(comparison.Keys) == 0 {
-			err = cursor.visitPositions(addRow)
-		}
+	return b.useCursor(layers, change.KeyRange{}, func(cursor *rowCursor) (err error) {
 		for i := 0; i < len(comparison.Keys) && err == nil; i++ {
 			var iterator rowIterator
 			if iterator, err = cursor.seekKey(comparison.Keys[i]); iterator != nil {

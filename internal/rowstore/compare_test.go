@@ -82,6 +82,41 @@ func TestCompareHashesValuesFromManyBlobFiles(t *testing.T) {
 	}
 }
 
+func TestSlowScanReleasesFlushedMemtablesAndKeepsItsSnapshot(t *testing.T) {
+	t.Parallel()
+	const rowCount = 4 * ageCheckRowCount
+	replica := startReplica(t, change.TotalLog)
+	writeRows := func(details string) {
+		for id := range int64(rowCount) {
+			replica.write(newPut(id, details))
+		}
+	}
+	writeRows("old")
+	expected, actual := replica.listRows(), map[string]change.Row{}
+	layers, err := replica.openLayerSnapshot()
+	requireNoError(t, err)
+	defer closeQuietly(layers)
+	var zombieCounts []int64
+	work := admission.NewWork(t.Context(), admission.Bulk)
+	requireNoError(t, layers.visitRows(work, change.KeyRange{}, 1, func(row *change.Row) (bool, error) {
+		if len(actual) == 0 {
+			// Pebble counts one memtable that it keeps for reuse as a zombie too.
+			for range 2 {
+				writeRows("new")
+				replica.flush()
+			}
+			time.Sleep(maxCursorAge)
+		}
+		actual[string(row.Key)] = change.Row{Value: bytes.Clone(row.Value), Version: row.Version}
+		zombieCounts = append(zombieCounts, replica.engine.live.Metrics().MemTable.ZombieCount)
+		return true, nil
+	}))
+	assertEqualRows(t, actual, expected)
+	if len(zombieCounts) != rowCount || slices.Min(zombieCounts) >= zombieCounts[0] {
+		t.Fatalf("the counts of flushed memtables at each of %d rows are %v, expected a decrease", rowCount, zombieCounts)
+	}
+}
+
 // openBlobReplica returns a table of 1,000 rows whose values fill about 120 blocks of one blob file.
 func openBlobReplica(t *testing.T, options Options) *testReplica {
 	options.MemoryBytes = 128 << 20

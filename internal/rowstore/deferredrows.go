@@ -1,8 +1,10 @@
 package rowstore
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -15,6 +17,14 @@ import (
 const (
 	maxDeferredCount = 16 << 10
 	maxDeferredBytes = 1 << 20
+)
+
+const (
+	// maxCursorAge is when a scan replaces its cursor. An iterator keeps the memtables that are flushed meanwhile, and
+	// Pebble takes their size from the block cache. A few throttled scans would leave the lookups no cache at all.
+	maxCursorAge = 400 * time.Millisecond
+	// The age is checked once per ageCheckRowCount rows.
+	ageCheckRowCount = 64
 )
 
 // deferredRows reads a batch of a cursor's rows. A range that is written often has its values in hundreds of blob files,
@@ -47,12 +57,40 @@ func (d *deferredRows) useCursor(layers *layerSnapshot, keys change.KeyRange, us
 	defer func() {
 		d.blobBuffers.Release()
 		d.startBatch()
-		d.cursor, d.work, d.receive = nil, nil, nil
+		d.cursor = nil
 	}()
-	return layers.useCursor(keys, func(cursor *rowCursor) error {
-		d.cursor = cursor
-		return use(cursor)
+	return d.work.RunPinned(func() error {
+		return layers.useCursor(keys, func(cursor *rowCursor) error {
+			d.cursor = cursor
+			return use(cursor)
+		})
 	})
+}
+
+// visitRange calls add for each row key in keys, and endBatch before it closes a cursor, until either returns false.
+func (d *deferredRows) visitRange(
+	layers *layerSnapshot, keys change.KeyRange,
+	add func(key []byte, iterator rowIterator) (bool, error), endBatch func() (bool, error),
+) (err error) {
+	for proceed, hasMoreRows := true, true; proceed && hasMoreRows && err == nil; {
+		hasMoreRows = false
+		err = d.useCursor(layers, keys, func(cursor *rowCursor) error {
+			openedAt, rowCount := time.Now(), 0
+			err := cursor.visitPositions(func(key []byte, iterator rowIterator) (_ bool, err error) {
+				if rowCount++; rowCount%ageCheckRowCount == 0 && time.Since(openedAt) > maxCursorAge {
+					keys.Start, hasMoreRows = bytes.Clone(key), true
+					return false, nil
+				}
+				proceed, err = add(key, iterator)
+				return proceed, err
+			})
+			if err == nil && proceed {
+				proceed, err = endBatch()
+			}
+			return err
+		})
+	}
+	return err
 }
 
 func (d *deferredRows) startBatch() {

@@ -28,23 +28,20 @@ func (s *layerSnapshot) visitRows(
 	b := scanBatchPool.Get().(*scanBatch)
 	defer scanBatchPool.Put(b)
 	b.work, b.receive, b.rows, b.rowValues = work, b.storeRow, b.rows[:0], b.rowValues[:0]
-	return b.useCursor(s, keys, func(cursor *rowCursor) error {
-		byteCount, proceed := 0, true
-		err := cursor.visitPositions(func(key []byte, iterator rowIterator) (bool, error) {
-			b.rows = append(b.rows, change.Row{})
-			rowBytes, err := b.addRow(key, iterator)
-			// A row that waits for no earlier value is visited at once, while it is in the CPU's cache.
-			if byteCount += rowBytes; err == nil && (len(b.values) == 0 || b.isFull() || byteCount >= readaheadBytes) {
-				byteCount = 0
-				proceed, err = b.visitBatch(visit)
-			}
-			return proceed, err
-		})
-		if err == nil && proceed {
-			_, err = b.visitBatch(visit)
+	byteCount := 0
+	endBatch := func() (bool, error) {
+		byteCount = 0
+		return b.visitBatch(visit)
+	}
+	return b.visitRange(s, keys, func(key []byte, iterator rowIterator) (bool, error) {
+		b.rows = append(b.rows, change.Row{})
+		rowBytes, err := b.addRow(key, iterator)
+		// A row that waits for no earlier value is visited at once, while it is in the CPU's cache.
+		if byteCount += rowBytes; err == nil && (len(b.values) == 0 || b.isFull() || byteCount >= readaheadBytes) {
+			return endBatch()
 		}
-		return err
-	})
+		return true, err
+	}, endBatch)
 }
 
 func (b *scanBatch) storeRow(index int, row *change.Row) {
