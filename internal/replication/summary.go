@@ -31,8 +31,8 @@ type summaryFile struct {
 	byteCount      int64
 }
 
-// summaryStore has the summaries of the entries that a group compacted while a member lacked them. They are some
-// fifty times smaller than the entries, and let that member fetch only what changed. A group whose members are all
+// summaryStore has the summaries of the entries that a group compacted while a member lacked them. They are
+// much smaller than the entries, and let that member fetch only what changed. A group whose members are all
 // current writes none. The files are not synced: without one, the member copies the whole state.
 type summaryStore struct {
 	fs        vfs.FS
