@@ -23,11 +23,7 @@ command=$3
 shift 3
 cd /
 
-start_server() {
-	# A killed server counts as running until its parent has reaped it.
-	for _ in {1..100}; do if pg_ctl status >/dev/null; then sleep 0.1; else break; fi; done
-	pg_ctl --silent --log "$PGDATA/server.log" start </dev/null
-}
+start_server() { pg_ctl --silent --log "$PGDATA/server.log" start </dev/null; }
 set_standby_names() { psql -qAt -h "$1" -c "ALTER SYSTEM SET synchronous_standby_names = '$2'" -c 'SELECT pg_reload_conf()'; }
 
 case $command in
@@ -37,6 +33,7 @@ create)
 	printf '%s\n' "listen_addresses = '*'" "unix_socket_directories = ''" 'wal_level = logical' 'wal_keep_size = 512MB' \
 		'max_slot_wal_keep_size = 2GB' 'max_replication_slots = 100' 'max_wal_senders = 100' 'max_connections = 1000' \
 		'shared_buffers = 1GB' 'log_min_messages = log' >>"$PGDATA/postgresql.conf"
+	sync "$PGDATA"/*.conf
 	start_server
 	for database in "$@"; do createdb "$database"; done
 	;;
