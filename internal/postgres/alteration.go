@@ -130,11 +130,32 @@ func (a *alteration) planMigration(
 			return migration, errors.New("the SQL both adds and drops columns: run it as two migrations")
 		}
 	}
+	if err := a.requireKnownSequences(ctx, table, migration.Added); err != nil {
+		return migration, err
+	}
 	next, err := current.ApplyMigration(migration)
 	if err == nil {
 		_, err = pgtable.NewMapping(table, next)
 	}
 	return migration, err
+}
+
+// requireKnownSequences refuses a new use of a sequence, because the shards get their ranges only with their tables.
+func (a *alteration) requireKnownSequences(ctx context.Context, table *pgtable.Table, added []schema.Column) error {
+	if !a.isInstalled {
+		return nil
+	}
+	sequences, err := pgddl.ReadSequences(ctx, a.connection, table)
+	for _, column := range table.Columns {
+		isAdded := slices.ContainsFunc(added, func(other schema.Column) bool { return other.Name == column.Name })
+		if slices.ContainsFunc(sequences, func(sequence pgddl.Sequence) bool {
+			return sequence.Column.Sequence == column.Sequence && (isAdded || sequence.Maximum != sequence.GetLimit())
+		}) {
+			return fmt.Errorf("column %q uses sequence %s, which a migration cannot divide among the shards: "+
+				"leave out or drop that default", column.Name, column.Sequence)
+		}
+	}
+	return err
 }
 
 func (a *alteration) commit(ctx context.Context, droppedNames []string) error {

@@ -95,6 +95,9 @@ func (d tableDefinition) synchronize(ctx context.Context) error {
 		if err == nil {
 			err = installer.Synchronize(ctx)
 		}
+		if isOwner := installer.KeepsPartitions; err == nil && isOwner {
+			err = installer.PrepareCutover(ctx)
+		}
 		if err == nil {
 			_, err = connection.Exec(ctx, "SELECT pg_advisory_unlock($1, $2)", s.getLockClass(), loadLock)
 		}

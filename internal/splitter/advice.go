@@ -47,6 +47,13 @@ func derivePhase(status *admin.Status, state *controller.State) admin.Phase {
 	}
 }
 
+const (
+	fixProblemsAdvice   = "Fix the problems first: the runbook has a section for each."
+	readerProblemPrefix = "the reader of "
+)
+
+func isReaderProblem(problem string) bool { return strings.HasPrefix(problem, readerProblemPrefix) }
+
 func suggestNextStep(status *admin.Status, state *controller.State) string {
 	isUnreachable := slices.ContainsFunc(status.Sinks, func(sink admin.SinkStatus) bool { return sink.Error != "" })
 	var deadNodes []string
@@ -62,13 +69,15 @@ func suggestNextStep(status *admin.Status, state *controller.State) string {
 	case len(status.Nodes) == 0:
 		return "Start a majority of the controller nodes again."
 	case isUnreachable:
-		return "Fix the problems first: the runbook has a section for each."
+		return fixProblemsAdvice
 	case state.GetOperation() != nil:
 		return "Wait: " + describeOperation(state.GetOperation()) + "."
 	case status.Phase == admin.PhaseIdle:
 		return "Run `tablesplit check`, then `tablesplit start`."
 	case !state.IsStarted:
 		return "Run `tablesplit start`: shards take writes, and no stream carries them to the total table."
+	case slices.ContainsFunc(status.Problems, isReaderProblem):
+		return fixProblemsAdvice
 	case len(state.Paused) > 0:
 		return "Run `tablesplit resume " + strings.Join(state.Paused, "` and `tablesplit resume ") + "`."
 	case hasConflicts(status):

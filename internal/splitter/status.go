@@ -233,7 +233,7 @@ func (s *Service) addLogs(status *admin.Status, o *observation) {
 func addReaderLags(status *admin.Status, o *observation, reader *stream.Status, sinkIndexes map[string]int) uint64 {
 	if reader.LastError != "" {
 		status.IsStreaming = false
-		o.storeProblems.add("the reader of %s: %s", reader.Log, reader.LastError)
+		o.storeProblems.add(readerProblemPrefix+"%s: %s", reader.Log, reader.LastError)
 	}
 	lowest, recorded := reader.Head, o.State.LagStarts.ComputeLags(status.Time)
 	for _, progress := range reader.Sinks {

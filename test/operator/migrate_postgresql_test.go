@@ -72,14 +72,23 @@ func testSQLMigrations(t *testing.T, setup string) {
 		)
 	}
 
+	s.runCommands("migrate " + s.writeSQL("ALTER TABLE shipments ADD CONSTRAINT is_known CHECK (note <> '?') NOT VALID"))
+	shards[0].assertValue(
+		"SELECT count(*) FROM pg_constraint WHERE conname = 'is_known' AND conrelid = 'shipments'::regclass", "1")
+
+	useSequence := func(column string) string {
+		return "CREATE SEQUENCE lots; ALTER TABLE shipments ALTER " + column + " SET DEFAULT nextval('lots')"
+	}
 	for text, expected := range map[string]string{
-		"ALTER TABLE shipments ADD lot float DEFAULT random()": "is rewritten",
-		"ALTER TABLE shipments RENAME note TO remark":          "column note renamed",
-		"ALTER TABLE shipments DROP note, ADD note text":       "column note renamed, replaced",
-		"ALTER TABLE shipments ALTER note TYPE varchar":        "another type",
-		"ALTER TYPE speed RENAME VALUE 'fast' TO 'quick'":      "enum value renamed",
-		"ALTER TABLE shipments ADD lot int; SELEC":             "syntax error",
-		"CREATE UNIQUE INDEX ON shipments (speed)":             "but not its indexes",
+		"ALTER TABLE shipments ADD lot float DEFAULT random()":     "is rewritten",
+		"ALTER TABLE shipments RENAME note TO remark":              "column note renamed",
+		"ALTER TABLE shipments DROP note, ADD note text":           "column note renamed, replaced",
+		"ALTER TABLE shipments ALTER note TYPE varchar":            "another type",
+		"ALTER TYPE speed RENAME VALUE 'fast' TO 'quick'":          "enum value renamed",
+		"ALTER TABLE shipments ADD lot int; " + useSequence("lot"): "cannot divide",
+		useSequence("weight_grams"):                                "cannot divide",
+		"ALTER TABLE shipments ADD lot int; SELEC":                 "syntax error",
+		"CREATE UNIQUE INDEX ON shipments (speed)":                 "but not its indexes",
 	} {
 		s.run(1, expected, "migrate "+s.writeSQL(text))
 	}
@@ -110,10 +119,10 @@ func TestReplicatedRowDoesNotGetTheSinksDefaultForANewColumn(t *testing.T) {
 func TestStreamWaitsForAColumnThatAnotherToolAdded(t *testing.T) {
 	s, source, shards := startSessionOnPostgreSQL(t)
 	waitForAdvice := func() {
-		s.waitUntil(
-			"status names the command",
-			func() bool { return strings.Contains(s.run(0, "", "status"), "tablesplit migrate") },
-		)
+		s.waitUntil("status names the command", func() bool {
+			status := s.run(0, "", "status")
+			return strings.Contains(status, "tablesplit migrate") && strings.Contains(status, "Fix the problems first")
+		})
 	}
 	s.runCommands("start", "wait --until caught-up", "pause copy")
 	const addition = "ALTER TABLE shipments ADD priority int NOT NULL DEFAULT 3; ALTER TABLE shipments ALTER priority DROP DEFAULT"
