@@ -66,4 +66,6 @@ Not measured: a fast network, a table larger than memory, and the rate of a sear
 - **A fixed round length does not converge on a starved machine.** In 2 of 280 random-fault runs, with a log of 4 MiB and rounds of 30 ms on a host
   with a load of 110 on 8 cores, a restore took 300 rounds and ended only with the writes. No run had an anomaly. Rounds now lengthen when overhead dominates
   or the backlog grows, and the replica keeps the entries after its current round.
+  Those two seeds were then run on two cores of a loaded machine. The longest restore took 142 rounds and 141 s before the change, and 9 rounds and 25 s after it.
+  One run after the change still timed out, with no restore running: its streams kept falling behind the change log.
 - Admission's floor of half a core can be below the cost of the changed rows, so a growing backlog bypasses it. That was found by reading, not in a run.
