@@ -42,12 +42,11 @@ type Options struct {
 }
 
 // Controller sets the rates of a node's background work from the delays that the work can cause: the latency of
-// requests here and on affected peers, the log's sync, and the round trip through this machine's network queue.
-// It does not ask which resource is short. Each rate falls from its own measured use, so the one that matters falls too.
+// requests here and on affected peers, the log's sync, and the round trip through this machine's network queue. It does
+// not ask which resource is short. Each rate falls from its own measured use, so the one that matters falls too.
 type Controller struct {
 	options  Options
 	slots    slotQueue
-	runQueue *RunQueue
 	limiters [resourceCount]*limiter
 	peers    []*peerMonitor
 
@@ -68,7 +67,7 @@ func NewController(options Options) *Controller {
 	if options.OnSlotUse == nil {
 		options.OnSlotUse = func(int) {}
 	}
-	c := &Controller{options: options, slots: slotQueue{freeCount: max(options.SlotCount, 1)}, runQueue: options.RunQueue}
+	c := &Controller{options: options, slots: slotQueue{freeCount: max(options.SlotCount, 1)}}
 	for limited := range resourceCount {
 		c.limiters[limited] = newLimiter(limited, c.slots.freeCount)
 	}

@@ -126,7 +126,8 @@ func TestRateSettlesWithinTheLatencyGuard(t *testing.T) {
 			// The baseline must not drift up to the latency that the tasks cause.
 			node.expectBusySlots(t, time.Minute, 10*time.Second, 0.5*capacity, capacity)
 			if slowCount.Load()*100 > stepCount.Load() {
-				t.Fatalf("%d of %d steps were above the guard at capacity %v", slowCount.Load(), stepCount.Load(), capacity)
+				t.Fatalf("%d of %d steps were above the guard at capacity %v",
+					slowCount.Load(), stepCount.Load(), capacity)
 			}
 		})
 	}

@@ -8,7 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// diskLockTimeout is how long a write-back waits for the lock, whose holder may be paused. It then goes ahead without it.
+// diskLockTimeout is how long a write-back waits for the lock, whose holder may be paused. It then goes ahead without
+// it.
 const diskLockTimeout = 100 * time.Millisecond
 
 // DiskLock makes the processes of one machine write back in turn. It guards no data, so any failure only disables it.

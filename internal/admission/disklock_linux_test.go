@@ -27,7 +27,8 @@ func TestDiskLockExcludesItsSlotAndSurvivesAPausedHolder(t *testing.T) {
 	start := time.Now()
 	waiter.lock()()
 	if elapsed := time.Since(start); elapsed < diskLockTimeout || !waiter.isStuck() {
-		t.Fatalf("the waiter went ahead after %v, expected after %v and with its request pending", elapsed, diskLockTimeout)
+		t.Fatalf("the waiter went ahead after %v, expected after %v and with its request pending",
+			elapsed, diskLockTimeout)
 	}
 	waiter.lock()()
 	expectHeld("after the waiter's timeout", 0, true)

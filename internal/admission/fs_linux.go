@@ -33,10 +33,10 @@ type pacedFS struct {
 	removedCount atomic.Int32
 }
 
-// NewPacedFS returns an FS whose created files together have at most pieceBytes in the disk's queue. Otherwise a flush or
-// a chunk queues megabytes at its sync, and every commit on that disk waits behind them. Files must be written in order.
-// Files that are opened instead of created, as the write-ahead log's are, are not paced. fs must be the operating system's.
-// Unless diskLock is nil, each piece is written under it.
+// NewPacedFS returns an FS whose created files together have at most pieceBytes in the disk's queue. Otherwise a flush
+// or a chunk queues megabytes at its sync, and every commit on that disk waits behind them. Files must be written in
+// order. Files that are opened instead of created, as the write-ahead log's are, are not paced. fs must be the
+// operating system's. Unless diskLock is nil, each piece is written under it.
 func NewPacedFS(fs vfs.FS, pieceBytes int, diskLock *DiskLock) vfs.FS {
 	return &pacedFS{FS: fs, pieceBytes: int64(pieceBytes), diskLock: diskLock, queueSlot: make(chan struct{}, 1)}
 }
@@ -71,8 +71,11 @@ func (f *pacedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.writePieces(data, offset, f.File.WriteAt)
 }
 
-// writePieces makes no write that crosses the end of a piece. The kernel would cache it in one large page, and write that back whole.
-func (f *pacedFile) writePieces(data []byte, offset int64, write func([]byte, int64) (int, error)) (writtenCount int, err error) {
+// writePieces makes no write that crosses the end of a piece. The kernel would cache it in one large page, and write
+// that back whole.
+func (f *pacedFile) writePieces(
+	data []byte, offset int64, write func([]byte, int64) (int, error),
+) (writtenCount int, err error) {
 	for writtenCount < len(data) && err == nil {
 		var count int
 		rest := data[writtenCount:]
@@ -98,7 +101,8 @@ func (f *pacedFile) writeBack(end int64) error {
 	f.sentBytes, f.written = end, written
 	go func() {
 		unlock := f.fs.diskLock.lock()
-		err := unix.SyncFileRange(int(f.Fd()), start, end-start, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
+		err := unix.SyncFileRange(int(f.Fd()), start, end-start,
+			unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
 		unlock()
 		<-f.fs.queueSlot
 		written <- err
@@ -110,7 +114,8 @@ func (f *pacedFile) writeBack(end int64) error {
 func (f *pacedFile) finishWriteBack() error {
 	if f.written != nil {
 		// A kernel or a sandbox may lack the system call.
-		if err := <-f.written; !errors.Is(err, unix.ENOSYS) && !errors.Is(err, unix.EPERM) && !errors.Is(err, unix.EINVAL) {
+		err := <-f.written
+		if !errors.Is(err, unix.ENOSYS) && !errors.Is(err, unix.EPERM) && !errors.Is(err, unix.EINVAL) {
 			f.err = os.NewSyscallError("sync_file_range", err)
 		}
 		f.written = nil

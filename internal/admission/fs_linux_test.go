@@ -97,8 +97,11 @@ func (f *failingFile) Fd() uintptr {
 
 func TestFailedWriteBackFailsEveryLaterSync(t *testing.T) {
 	const pieceBytes = 64 << 10
-	for name, byteCount := range map[string]int{"last piece": minPacedBytes, "whole piece": pieceBytes, "earlier piece": 3 * pieceBytes} {
-		file, err := NewPacedFS(vfs.Default, pieceBytes, nil).Create(filepath.Join(t.TempDir(), "file"), vfs.WriteCategoryUnspecified)
+	for name, byteCount := range map[string]int{
+		"last piece": minPacedBytes, "whole piece": pieceBytes, "earlier piece": 3 * pieceBytes,
+	} {
+		fs := NewPacedFS(vfs.Default, pieceBytes, nil)
+		file, err := fs.Create(filepath.Join(t.TempDir(), "file"), vfs.WriteCategoryUnspecified)
 		requireNoError(t, err)
 		paced := file.(*pacedFile)
 		paced.File = &failingFile{File: paced.File}

@@ -34,14 +34,14 @@ const (
 	// recheckInterval is how soon a waiter notices a higher rate.
 	recheckInterval = 10 * time.Millisecond
 
-	// Each episode of congestion multiplies the ceiling by decreaseFactor. The nth interval without congestion raises it
-	// by n times increaseStep, so it stays near the rate that was too high for a while, and then rises fast.
+	// Each episode of congestion multiplies the ceiling by decreaseFactor. The nth interval without congestion raises
+	// it by n times increaseStep, so it stays near the rate that was too high for a while, and then rises fast.
 	decreaseFactor = 0.8
 	increaseStep   = 0.002
 	// maxPressure bounds the effect of one interval.
 	maxPressure = 4
-	// The recent use is a peak that decays by useDecay per interval. It outlasts the gaps between a node's tasks, so that
-	// the next one does not start without a limit.
+	// The recent use is a peak that decays by useDecay per interval. It outlasts the gaps between a node's tasks, so
+	// that the next one does not start without a limit.
 	useDecay = 0.99
 	// The ceiling is at least minCeilingFactor times the least Bulk rate for each slot of the node.
 	// Up to negligibleFactor times that, work has no measurable effect on the application.

@@ -88,7 +88,8 @@ func (fs *readaheadFS) addWindow(file *readaheadFile, start, end int64) {
 		return
 	}
 	added := &window{
-		file: file, start: start, end: end, buffer: fs.freeBuffers[last], filled: make(chan struct{}), referenceCount: 2,
+		file: file, start: start, end: end, buffer: fs.freeBuffers[last],
+		filled: make(chan struct{}), referenceCount: 2,
 	}
 	fs.freeBuffers, added.element = fs.freeBuffers[:last], fs.windows.PushBack(added)
 	file.windows = append(file.windows, added)
@@ -108,7 +109,8 @@ func (fs *readaheadFS) addWindow(file *readaheadFile, start, end int64) {
 
 // readDirect opens the file again, because O_DIRECT on descriptor would apply to the lookups too.
 func readDirect(descriptor uintptr, buffer []byte, offset int64) (int, error) {
-	direct, err := unix.Open("/proc/self/fd/"+strconv.Itoa(int(descriptor)), unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+	path := "/proc/self/fd/" + strconv.Itoa(int(descriptor))
+	direct, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, err
 	}

@@ -91,7 +91,8 @@ func TestConcurrentScansReadRightBytesWithTooFewWindows(t *testing.T) {
 					count, err = file.ReadAt(block, int64(offset))
 					expected := contents[offset:min(offset+len(block), len(contents))]
 					if !bytes.Equal(block[:count], expected) || (count < len(block)) != errors.Is(err, io.EOF) {
-						t.Errorf("a read of %d bytes at %d returned %d bytes that differ: %v", len(block), offset, count, err)
+						t.Errorf("a read of %d bytes at %d returned %d bytes that differ: %v",
+							len(block), offset, count, err)
 						return
 					}
 					offset += count

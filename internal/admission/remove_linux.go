@@ -22,7 +22,8 @@ const (
 
 func (fs *pacedFS) Remove(name string) error {
 	info, err := os.Lstat(name)
-	if err != nil || !info.Mode().IsRegular() || info.Size() <= shrinkStepBytes || fs.removedCount.Load() >= maxRemovedCount {
+	if err != nil || !info.Mode().IsRegular() || info.Size() <= shrinkStepBytes ||
+		fs.removedCount.Load() >= maxRemovedCount {
 		return fs.FS.Remove(name)
 	}
 	file, err := os.OpenFile(name, os.O_WRONLY, 0)
@@ -48,7 +49,8 @@ func (fs *pacedFS) Remove(name string) error {
 	return nil
 }
 
-// isLastReference reports whether file has no name, and nothing else has it open or mapped. A write lease requires the latter.
+// isLastReference reports whether file has no name, and nothing else has it open or mapped. A write lease requires the
+// latter.
 func isLastReference(file *os.File) bool {
 	info, err := file.Stat()
 	if err != nil || info.Sys().(*syscall.Stat_t).Nlink != 0 {

@@ -142,7 +142,7 @@ func (w *Work) getRateClass() Class {
 func (w *Work) startQuantum() error {
 	w.unchargedTime += time.Since(w.quantumStart)
 	err := w.controller.limiters[resourceTime].charge(w.ctx, w.getRateClass(), w.takeCost())
-	w.controller.runQueue.waitForIdleCore()
+	w.controller.options.RunQueue.waitForIdleCore()
 	w.quantumStart = time.Now()
 	return err
 }

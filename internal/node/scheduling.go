@@ -121,7 +121,9 @@ func listAdmissionPeers(
 			}
 			peers = append(peers, admission.Peer{
 				IsAffected: isAffected, IsRemote: isRemote,
-				Call: func(ctx context.Context, request []byte) ([]byte, error) { return poll(ctx, other.Name, request) },
+				Call: func(ctx context.Context, request []byte) ([]byte, error) {
+					return poll(ctx, other.Name, request)
+				},
 			})
 		}
 	}

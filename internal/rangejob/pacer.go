@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// A task is slow once it has run for minSlowDuration, and for twice as long as the fastest of the last durationCount.
+	// A task is slow once it has run for minSlowDuration, and for twice as long as the fastest of the last
+	// durationCount.
 	minSlowDuration = CallTimeout * 4 / 5
 	durationCount   = 16
 	// A slow task multiplies the limit by decreaseFactor, once per decreaseInterval.
@@ -107,6 +108,7 @@ func (p *Pacer) recordRunningTasks(durations []time.Duration) {
 	}
 	if median := durations[len(durations)/2]; p.isSlowLocked(median) {
 		p.limit, p.lastDecrease = max(p.limit*decreaseFactor, 1), time.Now()
-		p.Logger.Info("the copy or verify runs fewer tasks", "task_limit", int(p.limit), "task_duration", median.String())
+		p.Logger.Info("the copy or verify runs fewer tasks",
+			"task_limit", int(p.limit), "task_duration", median.String())
 	}
 }

@@ -91,7 +91,8 @@ func TestConcurrencyRisesOnlyAsTasksFinish(t *testing.T) {
 func TestProcessRangesEndsAtTheFirstError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		expected, callCount := errors.New("injected"), atomic.Int64{}
-		err := rangejob.NewPacer(func() int { return 2 }, nil).ProcessRanges(t.Context(), make([]change.KeyRange, 10), math.MaxInt,
+		pacer := rangejob.NewPacer(func() int { return 2 }, nil)
+		err := pacer.ProcessRanges(t.Context(), make([]change.KeyRange, 10), math.MaxInt,
 			func(ctx context.Context, _ change.KeyRange) ([]change.KeyRange, error) {
 				if callCount.Add(1) == 2 {
 					return nil, expected

@@ -24,7 +24,9 @@ type runningTask struct {
 
 // ProcessRanges calls process for each range, in the order of pushRanges, with up to GetLimit and maxTaskCount calls
 // at a time. The first error cancels the other calls and is the result. No call outlives ProcessRanges.
-func (p *Pacer) ProcessRanges(ctx context.Context, ranges []change.KeyRange, maxTaskCount int, process ProcessFunc) error {
+func (p *Pacer) ProcessRanges(
+	ctx context.Context, ranges []change.KeyRange, maxTaskCount int, process ProcessFunc,
+) error {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -9,11 +9,13 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 )
 
-// startPatchedShard returns a cluster whose shard 0 has copied one row, and a function that streams a patch of that row.
+// startPatchedShard returns a cluster whose shard 0 has copied one row, and a function that streams a patch of that
+// row.
 func startPatchedShard(t *testing.T) (c *testCluster, row *change.Row, sendPatch func()) {
 	c = startCluster(t, nil, nil)
 	sender := c.topology.GetStore(0)
-	_, err := sender.Join(c.ctx, &change.Join{Log: change.TotalLog, Position: 1, Owners: []change.Ownership{{Epoch: 1}}})
+	owners := []change.Ownership{{Epoch: 1}}
+	_, err := sender.Join(c.ctx, &change.Join{Log: change.TotalLog, Position: 1, Owners: owners})
 	requireNoError(t, err)
 	row = &change.Row{Key: newKey(0, 1), Value: newValue(strings.Repeat("x", 500))}
 	row.Version = change.Version{Epoch: 1, Position: 1}
