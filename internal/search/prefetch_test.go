@@ -14,7 +14,7 @@ import (
 
 const diskLatency = time.Millisecond
 
-// uncachedFS delays the first read at each offset, as a disk behind an empty page cache does.
+// uncachedFS delays the first read of each range, as a disk behind an empty page cache does.
 type uncachedFS struct {
 	vfs.FS
 	cachedOffsets sync.Map
@@ -32,9 +32,9 @@ func (fs *uncachedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 }
 
 func (f uncachedFile) ReadAt(target []byte, offset int64) (int, error) {
-	if _, isCached := f.fs.cachedOffsets.Load([2]any{f.name, offset}); !isCached {
+	if _, isCached := f.fs.cachedOffsets.Load([3]any{f.name, offset, len(target)}); !isCached {
 		time.Sleep(diskLatency)
-		f.fs.cachedOffsets.Store([2]any{f.name, offset}, true)
+		f.fs.cachedOffsets.Store([3]any{f.name, offset, len(target)}, true)
 	}
 	return f.File.ReadAt(target, offset)
 }
