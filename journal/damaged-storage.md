@@ -47,8 +47,8 @@ It never supports a delete. The first copy is not confirmed: that would triple t
 Its effect on the time to ready was not measured. A wrong posting changes the row's fingerprint instead of stopping the replica, because a chunk's segment is the same on all three.
 The blocks that queries build from a memtable are not checked.
 
-A query cannot verify the checksums of all its segments, and a `stat` per file would cost about a thousand system calls per partition at full size. One inotify read per answer covers writes by other programs.
-Silent changes by the disk are left to the scrubber. Closing that window needs block checksums and `pread` instead of the mapping.
+A query cannot verify the checksums of all its segments, and a `stat` per file would cost about a thousand system calls per partition at full size. One inotify read per answer covered writes by other programs.
+Silent changes by the disk were left to a scrubber, so searches could be wrong until it came by. [Block checksums](search-scaling.md) have replaced both.
 
 ## What the seeded test found
 

@@ -53,6 +53,6 @@ With 50 million narrow rows, a search node's index is about three times the defa
 | 903ab29 | 1.33, of which 0.68 mapped | 2.26, and 2.35 at 16% steal | 177, 692, and 92, 165 |
 
 It was reverted. It missed the budget too, and a large index would always pay its cost, to unmap pages that stay in the page cache either way. That the excess at 50 million is mapped pages is inferred from the smaller run.
-The fix is to read segments through a bounded cache instead of mapping them, which was not built.
+The fix was to read segments through a bounded cache instead of mapping them: see [search-scaling.md](search-scaling.md).
 
 The budget is not derived from a cgroup's limit: several nodes may share one, and the page cache counts toward it.

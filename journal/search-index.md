@@ -64,5 +64,7 @@ The last row leaves out the build, about 1 µs per change on the replica that se
 so facets use postings earlier; that was not measured by itself. A smaller memtable was rejected on paper: it adds a merge tier on every replica.
 
 ## Not measured
+[search-scaling.md](search-scaling.md) has the later measurements at full size, and replaces the mapped files and the overlapped probes.
+
 - The key lookup with 20 million rows: the benchmark's set-up ran into its timeout. The cost follows the number of runs, which grows by at most seven for each factor of eight in rows.
 - An index larger than the page cache. A lookup then needs the key tables (6 B per row) in memory to avoid a read per run.
