@@ -71,9 +71,6 @@ func (a *alteration) runOnce(ctx context.Context, statements []string) error {
 }
 
 func (a *alteration) describeTable(ctx context.Context) (*pgtable.Table, map[string]string, error) {
-	if _, err := a.connection.Exec(ctx, pgtable.FormatTextSettings("SET LOCAL %s = '%s';")); err != nil {
-		return nil, nil, err
-	}
 	table, err := pgtable.Describe(
 		ctx,
 		a.connection,

@@ -158,7 +158,7 @@ def migrate_during_canary(rehearsal: Rehearsal) -> None:
     rehearsal.run_command("cutover --shards 0 --relax-constraints")
     rehearsal.compare_copies()
     rehearsal.run_migration(
-        """ALTER TABLE orders ADD COLUMN priority int NOT NULL DEFAULT 3;
+        """ALTER TABLE orders ADD COLUMN priority int NOT NULL DEFAULT 3, ADD seen_at timestamptz DEFAULT now();
         ALTER TYPE order_status ADD VALUE 'returned' BEFORE 'shipped';
         CREATE INDEX ON orders (priority);"""
     )

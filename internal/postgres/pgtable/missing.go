@@ -10,17 +10,20 @@ import (
 
 // ReadMissingValues returns, by column name, the text of the value that ADD COLUMN gave to the rows that existed then.
 // A column without an entry has NULL in them. The result differs from the default if that was changed since, or is an
-// expression such as now(). The session must have TextSettings.
+// expression such as now().
 func (t *Table) ReadMissingValues(ctx context.Context, connection *pgx.Conn) (map[string]string, error) {
-	rows, _ := connection.Query(ctx, `SELECT attname::text, (attmissingval::text::text[])[1] FROM pg_attribute
-		WHERE attrelid IN (SELECT $1::oid UNION SELECT relid FROM pg_partition_tree($1::oid)) AND atthasmissing`, t.OID)
+	const query = `SELECT attname::text, (attmissingval::text::text[])[1] FROM pg_attribute
+		WHERE attrelid IN (SELECT $1::oid UNION SELECT relid FROM pg_partition_tree($1::oid)) AND atthasmissing`
 	values := map[string]string{}
-	var name, text string
-	_, err := pgx.ForEachRow(rows, []any{&name, &text}, func() error {
-		values[name] = text
-		return nil
+	return values, WithPortableOutput(ctx, connection, func() error {
+		var name, text string
+		rows, _ := connection.Query(ctx, query, t.OID)
+		_, err := pgx.ForEachRow(rows, []any{&name, &text}, func() error {
+			values[name] = text
+			return nil
+		})
+		return err
 	})
-	return values, err
 }
 
 // PlanMigration returns the migration that gives current the columns of the table.
