@@ -25,9 +25,9 @@ var minAllowances = [signalCount]time.Duration{
 }
 
 const (
-	// A delay may rise by half up to softDelayLimit, which leaves the client a margin below the guard's 50 ms,
+	// A delay may rise by half up to softDelayLimit, which leaves the network half of the guard's 50 ms,
 	// and by a quarter beyond it.
-	softDelayLimit = 35 * time.Millisecond
+	softDelayLimit = 25 * time.Millisecond
 	// A delay above overloadDelay is a backlog, and no baseline excuses it.
 	overloadDelay = 500 * time.Millisecond
 	// As for a p99, slowShare of the delays may exceed the target. What is unused is saved up for creditIntervalCount
