@@ -36,7 +36,8 @@ func TestSourceWithGeneratedRowsIsSplit(t *testing.T) {
 
 func TestGeneratedRowsNeedTheBenchmarkBuild(t *testing.T) {
 	cluster, _ := startCluster(t)
-	_, err := bench.Run(t.Context(), bench.Options{Spec: parseWorkload(t, generatedWorkload), ConfigPath: cluster.Config.Path})
+	spec := parseWorkload(t, generatedWorkload)
+	_, err := bench.Run(t.Context(), bench.Options{Spec: spec, ConfigPath: cluster.Config.Path})
 	if err == nil || !strings.Contains(err.Error(), "-tags generatedrows") {
 		t.Fatalf("the error is %v: expected one that names the build tag", err)
 	}
@@ -70,7 +71,8 @@ func TestCheckerOnTheHostFindsWrongRows(t *testing.T) {
 		IgnoresTimeBounds: true, Logf: func(string, ...any) { alterRows() }, // the first line follows the preload
 	})
 	requireNoError(t, err)
-	if counts := report.AnomalyCounts; len(counts) != 2 || counts[history.CorruptRow] != 3 || counts[history.LostWrite] != 6 {
+	counts := report.AnomalyCounts
+	if len(counts) != 2 || counts[history.CorruptRow] != 3 || counts[history.LostWrite] != 6 {
 		t.Fatalf("the anomalies are %v: expected one corrupt and two missing rows on each of three replicas", counts)
 	}
 	requireNoError(t, checker.Wait())

@@ -135,7 +135,9 @@ func (m *machineClient) mergeHistory(ctx context.Context, local *workload.Genera
 }
 
 // identifyRows implements workload.RowIdentifier. The replica no longer changes, so a repeated export skips the rows already visited.
-func (m *machineClient) identifyRows(ctx context.Context, export workload.Export, visit func([]history.StoredRow) error) error {
+func (m *machineClient) identifyRows(
+	ctx context.Context, export workload.Export, visit func([]history.StoredRow) error,
+) error {
 	body, err := encodeMessage(export)
 	if err != nil {
 		return err

@@ -66,7 +66,9 @@ func (a *application) newBenchCommand() *cobra.Command {
 	command.Flags().Uint16Var(&options.CheckerPort, "checker-port", 0,
 		"read each replica's final contents through a --client-listen process on this `port` of its own host")
 	command.MarkFlagsOneRequired("workload", "client-listen")
-	for _, name := range []string{"workload", "report", "seed", "ignore-time-bounds", "client-machines", "checker-port", "old-binary"} {
+	for _, name := range []string{
+		"workload", "report", "seed", "ignore-time-bounds", "client-machines", "checker-port", "old-binary",
+	} {
 		command.MarkFlagsMutuallyExclusive("client-listen", name)
 	}
 	return command

@@ -104,7 +104,8 @@ func (c *Comparison) checkRow(replica string, row *StoredRow) {
 	default:
 		return
 	}
-	c.anomalies.Add(kind, "%s on %s ends with key %s in shard %d as %+v at version %v, but %s: expected %+v at version %v%s",
+	c.anomalies.Add(kind,
+		"%s on %s ends with key %s in shard %d as %+v at version %v, but %s: expected %+v at version %v%s",
 		c.name, replica, model.table.FormatKey(key), model.table.ComputeShard(key), row.Value, row.Version,
 		expectation, expected, expectedVersion, model.describeWrite(key, row.Value.Last))
 }

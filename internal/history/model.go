@@ -52,7 +52,7 @@ func newModel(table Table, log *Log, partitions [][]uint64) *Model {
 	return m
 }
 
-// HasOperations reports whether the history says anything about key. Otherwise key has had its initial state throughout.
+// HasOperations reports whether the history says anything about key. If not, key never left its initial state.
 func (m *Model) HasOperations(key uint32) bool {
 	return key < m.table.KeyCount && m.recordedKeys[key/64]&(1<<(key%64)) != 0
 }

@@ -196,7 +196,8 @@ func (g *Generator) IdentifyRows(ctx context.Context, export Export, visit func(
 			case export.From == history.Shards && !slices.Contains(options.Shards, codec.schema.ComputeShard(page[index].Key, g.spec.Shards)):
 				g.Anomalies.Add(history.ExtraRow, "shard %v on %s holds key %s of another shard", options.Shards, options.Replica, g.keys.FormatKey(key))
 			default:
-				rows = append(rows, history.StoredRow{Key: key, Value: value, Version: g.convertRowVersion(value, page[index].Version)})
+				version := g.convertRowVersion(value, page[index].Version)
+				rows = append(rows, history.StoredRow{Key: key, Value: value, Version: version})
 			}
 		}
 		return visit(rows)

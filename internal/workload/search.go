@@ -66,7 +66,9 @@ func (g *Generator) reportSearchProblem(record *searchRecord, problem string) {
 }
 
 // readResult fills in record, visits each hit, and describes how result contradicts its query, if it does.
-func (g *Generator) readResult(record *searchRecord, result *query.Result, visit func(history.StoredRow)) (problem string) {
+func (g *Generator) readResult(
+	record *searchRecord, result *query.Result, visit func(history.StoredRow),
+) (problem string) {
 	codec := g.getCodec()
 	defer g.codecs.Put(codec)
 	record.HitKeys = make([]uint32, 0, len(result.Hits))

@@ -83,3 +83,22 @@ func TestSearchThatLacksARowIsReported(t *testing.T) {
 		})
 	}
 }
+
+func TestFinalSearchMustEqualTheModel(t *testing.T) {
+	for surplusCount, expectedAnomalyCount := range map[int]int{-1: 1, 0: 0, 1: 1} {
+		generator, _ := startGenerator(t)
+		rows := make([]history.StoredRow, testRowCount+surplusCount)
+		for index := range rows {
+			rows[index].Key = uint32(max(testRowCount-1-index, 0))
+		}
+		record := &searchRecord{Query: dashboardQuery{SortColumn: createdAtColumn}}
+		problem := generator.readResult(record, buildResult(generator.getCodec(), rows), func(history.StoredRow) {})
+		generator.finalSearches = []*searchRecord{record}
+		table := generator.DescribeTable()
+		model, _ := history.Check(generator.Log, table, nil, generator.Anomalies)
+		if generator.CheckSearches(table, model); problem != "" || generator.Anomalies.Count() != expectedAnomalyCount {
+			t.Errorf("a result with %d rows too many has the problem %q and the anomalies %q: expected %d anomalies",
+				surplusCount, problem, generator.Anomalies.ListExamples(), expectedAnomalyCount)
+		}
+	}
+}
