@@ -116,7 +116,7 @@ func (r *run) retryCommand(ctx context.Context, command func() error) error {
 			firstFailure = now
 			r.Logf("%v is retried after: %v", record.step, err)
 		}
-		lastDisturbance := firstFailure
+		lastDisturbance := max(firstFailure, r.Spec.ExternalFaults)
 		for _, event := range r.listFaults() {
 			if lastDisturbance = max(lastDisturbance, event.End); event.End == 0 {
 				lastDisturbance = now

@@ -41,6 +41,8 @@ type Spec struct {
 	Baseline time.Duration `yaml:"baseline"`
 	// StepTimeout bounds each step.
 	StepTimeout time.Duration `yaml:"step_timeout"`
+	// ExternalFaults is the time from the start of the load during which another program injects faults.
+	ExternalFaults time.Duration `yaml:"external_faults"`
 	// ClientTimeout bounds each request, with the client's own retries.
 	ClientTimeout time.Duration `yaml:"client_timeout"`
 	// ResendShare is the fraction of writes that are repeated with their idempotency key.

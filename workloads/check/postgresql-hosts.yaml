@@ -14,6 +14,7 @@ searches_per_second: 10
 sql_clients: {connections: 40, direct_share: 0.4, stale_share: 0.1}
 client_timeout: 3s
 step_timeout: 3m
+external_faults: 330s
 steps:
   - {throttle: 8000}
   - copy
