@@ -58,11 +58,6 @@ func (b *bulk) add(codec *documentCodec, row *change.Row, rank change.Version) e
 // writeBulk makes items durable and searchable on every copy, and returns the marker's last write. It fails if target's alias does not exist,
 // and with errLostWrites if the index lacks writes that target has committed.
 func (c *Client) writeBulk(ctx context.Context, target *record, items []bulkItem) (writeID, error) {
-	return c.writeItems(ctx, target, items, "true")
-}
-
-// writeItems is writeBulk. refresh is the request parameter of that name.
-func (c *Client) writeItems(ctx context.Context, target *record, items []bulkItem, refresh string) (writeID, error) {
 	for backoff := minBackoff; ; {
 		var body []byte
 		count := 0
@@ -70,7 +65,7 @@ func (c *Client) writeItems(ctx context.Context, target *record, items []bulkIte
 			body = fmt.Appendf(append(body, items[count].lines...), `,"%s":%d,"%s":%d}`+"\n", generationField, target.Generation, basisField, items[count].basis)
 		}
 		body = append(body, `{"index":{"_id":"`+markerID+`"}}`+"\n{}\n"...)
-		marker, rejected, err := c.sendBulk(ctx, target, body, items[:count], refresh)
+		marker, rejected, err := c.sendBulk(ctx, target, body, items[:count])
 		if err == nil {
 			if items, backoff = items[count:], minBackoff; len(items) == 0 {
 				return marker, nil
@@ -93,12 +88,9 @@ type itemResult struct {
 }
 
 // sendBulk sends one request of items and the marker. A transient error comes with the items to send again, in a new slice.
-func (c *Client) sendBulk(
-	ctx context.Context, target *record, body []byte, items []bulkItem, refresh string,
-) (marker writeID, rejected []bulkItem, err error) {
+func (c *Client) sendBulk(ctx context.Context, target *record, body []byte, items []bulkItem) (marker writeID, rejected []bulkItem, err error) {
 	var response struct{ Items []struct{ Index itemResult } }
-	path := fmt.Sprintf("/%s/_bulk?require_alias=true&refresh=%s", target.getAlias(), refresh) +
-		"&filter_path=items.*._id,items.*.status,items.*.error,items.*._seq_no,items.*._primary_term"
+	path := "/" + target.getAlias() + "/_bulk?require_alias=true&refresh=true&filter_path=items.*._id,items.*.status,items.*.error,items.*._seq_no,items.*._primary_term"
 	if err := c.call(ctx, http.MethodPost, path, body, &response); err != nil {
 		return marker, append(rejected, items...), err
 	}

@@ -10,7 +10,7 @@ import (
 // createIndex creates an index with one primary shard, unless it exists. It has up to three copies, as the nodes allow.
 func (c *Client) createIndex(ctx context.Context, name string, mappings object) error {
 	settings := object{
-		"number_of_shards": 1, "auto_expand_replicas": "0-2", "refresh_interval": "700ms", "translog.durability": "request",
+		"number_of_shards": 1, "auto_expand_replicas": "0-2", "refresh_interval": -1, "translog.durability": "request",
 		"mapping.total_fields.limit": 4 * schema.MaxColumnCount,
 		// With segment replication, which a cluster can make its default, a replica lacks acknowledged writes.
 		"replication.type": "DOCUMENT",

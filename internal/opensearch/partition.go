@@ -21,10 +21,6 @@ type Partition struct {
 	layout string
 	// creating and updating keep this process's own calls from conflicting with each other. Correctness needs neither.
 	creating, updating *semaphore.Weighted
-	// lastStored is the result of this process's last updateRecord.
-	lastStored atomic.Pointer[record]
-	// writing limits the bulk requests in flight. Requests for the state queue behind them in OpenSearch.
-	writing *semaphore.Weighted
 	// cleanAlias is the alias whose predecessors are known to be removed.
 	cleanAlias atomic.Pointer[string]
 	// replicaCount is the started replicas of the index, besides the primary, as last seen.
@@ -41,7 +37,6 @@ func newPartition(client *Client, number int) *Partition {
 		client: client, number: number, codec: newDocumentCodec(options.Schema),
 		layout:   fmt.Sprintf("%d/%d/%x", options.ShardCount, options.PartitionCount, xxh3.Hash(columns)),
 		creating: semaphore.NewWeighted(1), updating: semaphore.NewWeighted(1),
-		writing: semaphore.NewWeighted(maxConcurrentRequests),
 	}
 }
 

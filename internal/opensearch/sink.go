@@ -194,7 +194,7 @@ func (p *Partition) commit(ctx context.Context, after []change.ShardVersion, tra
 		if err := p.removeOldGenerations(ctx, admitted); err != nil || len(rows.items) == 0 {
 			return err
 		}
-		marker, writeErr := p.writeRows(ctx, admitted, rows.items)
+		marker, writeErr := p.client.writeBulk(ctx, admitted, rows.items)
 		if isDamage(writeErr) {
 			return p.discardIndex(ctx, admitted, writeErr)
 		} else if writeErr != nil && !hasErrorType(writeErr, "index_not_found_exception") {

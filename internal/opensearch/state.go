@@ -124,8 +124,7 @@ func (p *Partition) create(ctx context.Context) error {
 // storeRecord writes next under condition, and returns false if that does not hold.
 func (p *Partition) storeRecord(ctx context.Context, next *record, condition string) (bool, error) {
 	next.EncodedState = wire.Marshal(next.state)
-	path := fmt.Sprintf("/%s/_doc/%d?%s", p.client.getStateIndex(), p.number, condition)
-	err := p.client.call(ctx, http.MethodPut, path, next, &next.lastWrite)
+	err := p.client.call(ctx, http.MethodPut, fmt.Sprintf("/%s/_doc/%d?%s", p.client.getStateIndex(), p.number, condition), next, nil)
 	if hasStatus(err, http.StatusConflict) {
 		return false, nil
 	}
@@ -135,24 +134,18 @@ func (p *Partition) storeRecord(ctx context.Context, next *record, condition str
 // updateRecord applies modify to the current record and stores it, again if another writer intervenes.
 // It stores an unchanged record too: a primary returns a record before its replicas have it, so only the result
 // of updateRecord is sure to survive a failover. Whatever removes or writes rows must act on such a result.
-func (p *Partition) updateRecord(ctx context.Context, modify func(*record) error) (_ *record, err error) {
-	outdated := p.lastStored.Load()
+func (p *Partition) updateRecord(ctx context.Context, modify func(*record) error) (*record, error) {
 	if err := p.updating.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer p.updating.Release(1)
-	// A call that had to wait starts from its predecessor's record, which saves a read if nobody has replaced it.
-	for current := p.lastStored.Load(); ; outdated = current {
-		isReused := current != outdated
-		if !isReused {
-			if current, err = p.loadRecord(ctx); err != nil {
-				return nil, err
-			}
+	for {
+		current, err := p.loadRecord(ctx)
+		if err != nil {
+			return nil, err
 		}
 		next := current.clone()
-		if err := modify(next); err != nil && isReused {
-			continue
-		} else if err != nil {
+		if err := modify(next); err != nil {
 			return next, err
 		}
 		// A write in flight must not land below a new floor.
@@ -161,17 +154,11 @@ func (p *Partition) updateRecord(ctx context.Context, modify func(*record) error
 			next.Generation = max(next.Generation, current.Generation+1)
 		}
 		if next.raiseCeilings(next.state); next.Generation != current.Generation {
-			if isReused {
-				continue
-			}
 			if err := p.createGeneration(ctx, next); err != nil {
 				return nil, err
 			}
 		}
 		isStored, err := p.storeRecord(ctx, next, fmt.Sprintf("if_seq_no=%d&if_primary_term=%d", current.lastWrite.SequenceNumber, current.lastWrite.PrimaryTerm))
-		if isStored {
-			p.lastStored.Store(next.clone())
-		}
 		if err != nil || isStored {
 			return next, err
 		}
