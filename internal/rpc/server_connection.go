@@ -143,8 +143,7 @@ func (c *serverConnection) readRequestBody(ctx context.Context, frame header) ([
 			return nil, err
 		}
 		defer c.server.clientBodyBudget.Release(int64(frame.bodyBytes))
-		_ = c.writer.conn.SetReadDeadline(time.Now().Add(clientBodyTimeout))
-		defer func() { _ = c.writer.conn.SetReadDeadline(time.Time{}) }()
+		defer time.AfterFunc(clientBodyTimeout, c.writer.close).Stop()
 	}
 	return readBody(c.reader, c.writer.codec, frame, nil)
 }
