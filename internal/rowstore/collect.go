@@ -47,6 +47,11 @@ func (e *Engine) collectGarbage(ctx context.Context) error {
 	tables := e.listTables()
 	var collections []collection
 	remainingCount, hasSwept := maxCollectedCount, false
+	if e.ingester.isCopyRunning() {
+		// A file of deletions spans the ranges that are still missing. Later chunks would then
+		// enter the base layer above it, and be compacted again and again.
+		remainingCount, hasSwept = 0, true
+	}
 	for _, t := range tables {
 		c, current := &t.collector, t.view.Load()
 		found, err := c.findTombstones(current, remainingCount)

@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,5 +39,32 @@ func TestSmallChunksAreMergedExceptAcrossAMissingOne(t *testing.T) {
 		}
 		requireNoError(t, (&consolidator{engine: replica.engine}).mergeSmallFiles(t.Context()))
 		assertEqualRows(t, replica.listRows(), expected)
+	}
+}
+
+func TestBaseRowsAreDeletedOnlyOnceTheCopyHasStopped(t *testing.T) {
+	t.Parallel()
+	s := &schedule{t: t, reference: startReplica(t, 0), position: 1}
+	replica := s.reference
+	replica.engine.stop()
+	replica.engine.workers.Wait()
+	s.add(newEntry(commandJoin, &change.Join{Log: change.TotalLog, Position: 1, Owners: s.getState().ListOwners()}))
+	for id := range int64(minCopyChunkCount) {
+		row := change.Row{Key: newKey(0, id), Value: newValue("copied"), Version: change.Version{Epoch: 1, Position: 1}}
+		chunk := &change.Chunk{Range: change.KeyRange{Start: row.Key, End: newKey(0, id+1)}, Snapshots: s.listSnapshots()}
+		replica.mustApply(newChunkEntry(t, replica.id, 0, chunk, []change.Row{row}))
+	}
+	deletion := s.appendSourceRecord(change.RecordDelete)
+	deletion.Key = newKey(0, 1)
+	s.stream(deletion)
+	s.add(newEntry(commandRaiseFloors, &versionList{{Version: deletion.Version}}))
+	replica.flush()
+	// A time in the future stays recent however slowly the test runs.
+	for i, age := range []time.Duration{-time.Hour, copyIdleTimeout} {
+		replica.engine.ingester.lastChunkAt = time.Now().Add(-age)
+		requireNoError(t, replica.engine.collectGarbage(t.Context()))
+		if count := replica.view.Load().tombstoneCount; count != int64(1-i) {
+			t.Fatalf("%d tombstones are left %s after the last chunk, expected %d", count, age, 1-i)
+		}
 	}
 }
