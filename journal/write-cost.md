@@ -57,6 +57,22 @@ At full rate, with the first four changes (`6304d17` against `a638525`):
 
 The invalid runs missed the p99 guard while the host withheld 50 to 400 s of CPU. None had an anomaly.
 
+## Thirty minutes
+One run before the cutover on 8 vCPUs, with 1.2 million rows, 6,000 writes/s, 16 shards, `memory: 416MiB` and `log_limit: 128MiB`. The low rate and the small memtables make each write cost more than above.
+
+| Three minutes up to minute | 3 | 6 | 9 | 12 | 15 | 18 | 21 | 24 | 27 | 30 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| CPU per write, µs | 430 | 467 | 468 | 472 | 467 | 464 | 482 | 496 | 465 | 447 |
+| Disk writes per write, kB | 7.8 | 8.4 | 8.8 | 9.9 | 9.2 | 10.4 | 10.6 | 12.5 | 9.9 | 9.7 |
+| A source node's files, MiB | 933 | 1,134 | 1,343 | 1,548 | 1,734 | 1,286 | 1,491 | 1,690 | 1,905 | 2,058 |
+
+CPU holds within 20%. **Disk writes do not:** they end 24% higher, and peak 60% higher. The inserts more than double the table meanwhile, so its size per row does not grow.
+
+## Files of the base layer
+Each chunk of each shard is a file, and Pebble merges none in its last level. A node now merges neighbors once it has over 2,048. With 20 million narrow rows and all 64 shards on one node,
+the count peaked at 2,204 and ended at 440. It fell by 1,900 within 10 s, and again while it was below the limit, so deletions of base rows had made Pebble rewrite the whole layer.
+A split of a billion rows showed the same: 18 to 42 sorted runs in the base layer, and more compaction debt than data. A node therefore deletes no base row while chunks arrive. That last change was not measured.
+
 ## Deltas
 | Question | Chosen | Alternatives, not built |
 |---|---|---|
