@@ -54,7 +54,8 @@ type ownerReply struct {
 // callOwner sends an idempotent request to the write side of shard, to which key belongs.
 func (c *Client) callOwner(ctx context.Context, shard int, key []byte, method string, body []byte) (reply ownerReply, err error) {
 	owner := &c.owners[shard]
-	for redirectCount, delay := 0, minRedirectDelay; ; redirectCount++ {
+	backoff := wait.Backoff{MinDelay: minRedirectDelay, MaxDelay: maxRedirectDelay}
+	for redirectCount := 0; ; redirectCount++ {
 		reply.isOnShard = owner.isOnShard.Load()
 		started := time.Now()
 		var isUnknown bool
@@ -79,11 +80,8 @@ func (c *Client) callOwner(ctx context.Context, shard int, key []byte, method st
 		if epoch := failure.From(err).Epoch; epoch != 0 {
 			owner.isOnShard.Store(change.OwnerLog(shard, epoch) != change.TotalLog)
 		}
-		if redirectCount >= immediateRedirectCount {
-			if !wait.Sleep(ctx, delay) {
-				return reply, fmt.Errorf("neither side accepted the request for shard %d in time: %w", shard, err)
-			}
-			delay = min(2*delay, maxRedirectDelay)
+		if redirectCount >= immediateRedirectCount && !backoff.Sleep(ctx) {
+			return reply, fmt.Errorf("neither side accepted the request for shard %d in time: %w", shard, err)
 		}
 	}
 }

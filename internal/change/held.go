@@ -52,7 +52,7 @@ func WaitUntilStored(ctx context.Context, sink Sink, timeout time.Duration, targ
 	const minPollInterval, maxPollInterval = 5 * time.Millisecond, 200 * time.Millisecond
 	var heldErr error
 	start := time.Now()
-	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+	for backoff := (wait.Backoff{MinDelay: minPollInterval, MaxDelay: maxPollInterval}); ; {
 		rows, err := ListHeldRows(ctx, sink)
 		if err != nil && heldErr != nil && ctx.Err() != nil {
 			return heldErr
@@ -66,7 +66,7 @@ func WaitUntilStored(ctx context.Context, sink Sink, timeout time.Duration, targ
 			return err
 		}
 		heldErr = fmt.Errorf("%s, and is held back until that is corrected on the write side", rows[index])
-		if time.Since(start) >= timeout || !wait.Sleep(ctx, interval) {
+		if time.Since(start) >= timeout || !backoff.Sleep(ctx) {
 			return heldErr
 		}
 	}

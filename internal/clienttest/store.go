@@ -2,6 +2,7 @@ package clienttest
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/query"
 	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/rowapi"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -39,18 +41,18 @@ func (c *Cluster) findReceipt(shard int, request change.RequestID) (result chang
 }
 
 func (c *Cluster) applyWrite(shard int, write change.Write) (_ change.WriteResult, err error) {
-	current := c.rows[string(write.Key)]
-	result := change.WriteResult{Outcome: write.Evaluate(current.Version), Version: change.Version{Epoch: c.epochs[shard], Position: c.position + 1}}
-	if result.Outcome == change.OutcomeDeleted {
+	record, err := rowapi.EvaluateWrite(c.Schema, &write, c.rows[string(write.Key)], nil)
+	if err = cmp.Or(rowapi.ValidateWrite(c.Schema, &write), err); err != nil {
+		return change.WriteResult{}, err
+	}
+	version := change.Version{Epoch: c.epochs[shard], Position: c.position + 1}
+	result := change.WriteResult{Outcome: record.Outcome, Version: version}
+	switch record.Kind {
+	case change.RecordDelete:
 		delete(c.rows, string(write.Key))
-	} else if result.Outcome.IsApplied() {
-		if write.Operation == change.OperationUpdate {
-			write.Value, err = c.Schema.ApplyPatch(nil, current.Value, write.Value)
-		}
-		if err != nil || c.Schema.Validate(write.Key, write.Value) != nil {
-			return result, failure.New(failure.Invalid, "the row is invalid")
-		}
-		c.rows[string(write.Key)] = change.Row{Shard: shard, Key: bytes.Clone(write.Key), Value: bytes.Clone(write.Value), Version: result.Version}
+	case change.RecordPut:
+		key, value := bytes.Clone(write.Key), bytes.Clone(record.Value)
+		c.rows[string(key)] = change.Row{Shard: shard, Key: key, Value: value, Version: version}
 	}
 	c.position++
 	c.receipts[receiptKey{shard, write.Request.Session}] = change.Receipt{Request: write.Request, Result: result}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rowapi"
 )
 
 // runAsOwner runs action on the shard of key if check passes. It holds the request while check returns Unavailable.
@@ -39,17 +40,9 @@ func (s *Store) Write(ctx context.Context, write *change.Write) (result change.W
 				return err
 			}
 		}
-		var current change.Version
-		if row, _ := s.replicas[0].get(write.Key); !row.Deleted {
-			current = row.Version
-		}
-		record := s.state.AppendRecord(change.RecordReceipt, shard)
-		record.Request, record.Outcome = write.Request, write.Evaluate(current)
-		if record.Outcome == change.OutcomeDeleted {
-			record.Kind, record.Key = change.RecordDelete, write.Key
-		} else if record.Outcome.IsApplied() {
-			record.Kind, record.Key, record.Value = change.RecordPut, write.Key, write.Value
-		}
+		stored, _ := s.replicas[0].get(write.Key)
+		record, _ := rowapi.EvaluateWrite(nil, write, stored, nil) // Only a patch can fail.
+		rowapi.AssignPosition(s.state, shard, &record)
 		s.storeRecord(&record)
 		s.appendToLog(record)
 		s.notifyWaiters()

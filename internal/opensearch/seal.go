@@ -85,11 +85,11 @@ func (p *Partition) createSeal(ctx context.Context, current *record) (seal, erro
 
 // waitForEarlierWrites returns once every copy has all writes through sequenceNumber. Concurrent writes finish in any order.
 func (p *Partition) waitForEarlierWrites(ctx context.Context, current *record, sequenceNumber int64) error {
-	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+	for backoff := (wait.Backoff{MinDelay: minPollInterval, MaxDelay: maxPollInterval}); ; {
 		if primary, err := p.client.fetchPrimaryStatus(ctx, current.getIndex()); err != nil || primary.Progress.GlobalCheckpoint >= sequenceNumber {
 			return err
 		}
-		if err := wait.SleepOrFail(ctx, interval); err != nil {
+		if err := wait.SleepOrFail(ctx, backoff.NextDelay()); err != nil {
 			return err
 		}
 	}

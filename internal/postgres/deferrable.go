@@ -75,7 +75,7 @@ func (w *rowWriter) waitForApplicationWriters(ctx context.Context) error {
 	var writers []string
 	var waitErr error
 	unblockedAt := time.Now()
-	for interval := time.Millisecond; ; interval = min(2*interval, maxPollInterval) {
+	for backoff := (wait.Backoff{MinDelay: time.Millisecond, MaxDelay: maxPollInterval}); ; {
 		var processID int
 		var isBlocking bool
 		err := w.connection.QueryRow(ctx, otherWritersQuery, w.Table.OID, w.getLockKey(sinkWriterLock), writers).
@@ -91,7 +91,7 @@ func (w *rowWriter) waitForApplicationWriters(ctx context.Context) error {
 		}
 		waitErr = failure.New(failure.Unavailable, "%s cannot check a deferrable constraint until a transaction that "+
 			"has written to the table ends; its process id is %d, or 0 if it is prepared", w.store.name, processID)
-		if time.Since(unblockedAt) > yieldTimeout || !wait.Sleep(ctx, interval) {
+		if time.Since(unblockedAt) > yieldTimeout || !backoff.Sleep(ctx) {
 			return waitErr
 		}
 	}

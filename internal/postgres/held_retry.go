@@ -38,7 +38,7 @@ func (h *heldRowTable) requestRetry() { h.retryRequested.Notify() }
 func (h *heldRowTable) retryContinuously(ctx context.Context) {
 	for h.retryRequested.Wait(ctx) {
 		isLogged := false
-		for interval := minHeldRetryInterval; ctx.Err() == nil; interval = min(2*interval, maxHeldRetryInterval) {
+		for backoff := (wait.Backoff{MinDelay: minHeldRetryInterval, MaxDelay: maxHeldRetryInterval}); ctx.Err() == nil; {
 			start := time.Now()
 			h.isRetrying.Store(false)
 			wasEmpty, err := h.retry(ctx)
@@ -55,8 +55,8 @@ func (h *heldRowTable) retryContinuously(ctx context.Context) {
 			}
 			select {
 			case <-h.retryRequested:
-				interval = minHeldRetryInterval
-			case <-time.After(interval):
+				backoff.Reset()
+			case <-time.After(backoff.NextDelay()):
 			case <-ctx.Done():
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rowapi"
 	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
@@ -73,17 +74,8 @@ func (s *Store) newRequest(write change.Write) (request, error) {
 	if err != nil {
 		return request{}, err
 	}
-	switch write.Operation {
-	case change.OperationPut, change.OperationInsert:
-		err = s.options.Schema.Validate(write.Key, write.Value)
-	case change.OperationUpdate:
-		err = s.options.Schema.ValidatePatch(write.Value)
-	case change.OperationDelete:
-	default:
-		err = errors.New("the operation is unknown")
-	}
-	if err != nil {
-		return request{}, newInvalidError(err)
+	if err := rowapi.ValidateWrite(s.options.Schema, &write); err != nil {
+		return request{}, err
 	}
 	return request{Write: write, shard: shard}, nil
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rowapi"
 )
 
 // pendingVersion stands for the version of a row that an earlier request of the group wrote. No client can know it.
@@ -23,10 +23,8 @@ func (g *writeGroup) evaluate() {
 	}
 	g.records, g.hasRetry, g.lastRecords = g.records[:0], false, make(map[string]int, len(g.requests))
 	for _, request := range g.requests {
-		if request.err = checkOwner(state, state.FindShard(request.shard), state.CheckWrite); slices.Contains(
-			unconfirmedShards,
-			request.shard,
-		) {
+		request.err = checkOwner(state, state.FindShard(request.shard), state.CheckWrite)
+		if slices.Contains(unconfirmedShards, request.shard) {
 			request.err = g.store.newUnconfirmedError(request.shard)
 		}
 		if request.err == nil && g.isBatch && g.isLockedElsewhere(request.Key) {
@@ -48,18 +46,14 @@ func (g *writeGroup) evaluate() {
 				continue
 			}
 		}
-		record := state.AppendRecord(change.RecordReceipt, state.FindShard(request.shard))
-		if request.err = g.evaluateRow(request, &record); request.err != nil {
-			state.Head--
+		var record change.Record
+		if record, request.err = g.evaluateRow(request); request.err != nil {
 			continue
 		}
+		rowapi.AssignPosition(state, state.FindShard(request.shard), &record)
 		g.records = append(g.records, record)
-		request.result, request.recordNumber = change.WriteResult{
-			Outcome: record.Outcome,
-			Version: record.Version,
-		}, len(
-			g.records,
-		)
+		request.result = change.WriteResult{Outcome: record.Outcome, Version: record.Version}
+		request.recordNumber = len(g.records)
 	}
 }
 
@@ -70,40 +64,24 @@ func (g *writeGroup) isLockedElsewhere(key []byte) bool {
 	return isLive && !isLocked
 }
 
-func (g *writeGroup) evaluateRow(request *request, record *change.Record) (err error) {
+func (g *writeGroup) evaluateRow(request *request) (change.Record, error) {
 	if g.isLockedElsewhere(request.Key) {
-		return errRowLocked
+		return change.Record{}, errRowLocked
 	}
 	value, isLive := g.values[string(request.Key)]
-	current := g.live.getVersion(request.Key, value)
-	previous, isRepeated := g.lastRecords[string(request.Key)]
+	stored := change.Row{Value: value, Version: g.live.getVersion(request.Key, value), Deleted: !isLive}
+	index, isRepeated := g.lastRecords[string(request.Key)]
 	if isRepeated {
-		value, isLive, current = g.records[previous].Value, g.records[previous].Kind == change.RecordPut, pendingVersion
+		previous := &g.records[index]
+		stored = change.Row{Value: previous.Value, Version: pendingVersion, Deleted: previous.Kind != change.RecordPut}
 	}
-	if !isLive {
-		current = change.Version{}
-	}
-	record.Request, record.Outcome = request.Request, request.Evaluate(current)
-	if request.Operation != change.OperationUpdate {
-		value = request.Value
-	} else if record.Outcome.IsApplied() {
-		if value, err = g.Schema.ApplyPatch(nil, value, request.Value); err != nil {
-			return failure.New(failure.Invalid, "%v", err)
-		}
-		if g.Schema.ValidateSize(len(request.Key)+len(value)) != nil {
-			record.Outcome = change.OutcomeTooLarge
-		}
-	}
-	if !record.Outcome.IsApplied() {
-		return nil
-	}
-	record.Kind, record.Key, record.Value = change.RecordPut, request.Key, value
-	if record.Outcome == change.OutcomeDeleted {
-		record.Kind, record.Value = change.RecordDelete, nil
+	record, err := rowapi.EvaluateWrite(g.Schema, &request.Write, stored, nil)
+	if err != nil || !record.IsRow() {
+		return record, err
 	}
 	if isRepeated {
-		g.records[previous].Kind, g.records[previous].Key = change.RecordReceipt, nil
+		g.records[index].Kind, g.records[index].Key = change.RecordReceipt, nil
 	}
 	g.lastRecords[string(request.Key)] = len(g.records)
-	return nil
+	return record, nil
 }

@@ -3,6 +3,7 @@ package rowstore
 import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rowapi"
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
@@ -61,39 +62,22 @@ func (a *applier) checkRetry(shard int, request change.RequestID) (change.WriteR
 // executeWrite evaluates a new write, and stores its row, log record and receipt.
 func (a *applier) executeWrite(shard *change.ShardState, write *change.Write) (change.WriteResult, error) {
 	entry, stored := a.getWorkingRow(write.Key)
-	if stored.Deleted {
-		stored.Version = change.Version{}
+	record, err := rowapi.EvaluateWrite(a.engine.options.Schema, write, stored, a.patched[:0])
+	outcome := record.Outcome
+	if err != nil || !record.IsRow() && write.Request.IsZero() {
+		return change.WriteResult{Outcome: outcome}, err
 	}
-	outcome, value := write.Evaluate(stored.Version), write.Value
-	if outcome.IsApplied() && write.Operation == change.OperationUpdate {
-		var err error
-		if value, err = a.engine.options.Schema.ApplyPatch(a.patched[:0], stored.Value, write.Value); err != nil {
-			return change.WriteResult{}, failure.New(failure.Invalid, "the patch does not apply to row %s: %v", a.engine.options.Schema.FormatKey(write.Key), err)
-		}
-		if a.patched = value; a.engine.options.Schema.ValidateSize(len(write.Key)+len(value)) != nil {
-			outcome = change.OutcomeTooLarge
-		}
-	}
-	var record change.Record
+	rowapi.AssignPosition(&a.state, shard, &record)
 	var patch []byte
-	switch {
-	case outcome == change.OutcomeDeleted:
-		record = a.state.AppendRecord(change.RecordDelete, shard)
-		record.Key = write.Key
-	case outcome.IsApplied():
-		record = a.state.AppendRecord(change.RecordPut, shard)
-		record.Key, record.Value = write.Key, value
-		if write.Operation == change.OperationUpdate && a.writesDeltas {
-			if record.ChangedColumns = schema.GetPatchedColumns(write.Value); isWorthDelta(write.Value, value) {
-				patch = write.Value
-			}
+	if record.IsRow() && write.Operation == change.OperationUpdate {
+		a.patched = record.Value
+		if a.writesDeltas {
+			record.ChangedColumns = schema.GetPatchedColumns(write.Value)
 		}
-	case write.Request.IsZero():
-		return change.WriteResult{Outcome: outcome}, nil
-	default:
-		record = a.state.AppendRecord(change.RecordReceipt, shard)
+		if a.writesDeltas && isWorthDelta(write.Value, record.Value) {
+			patch = write.Value
+		}
 	}
-	record.Request, record.Outcome = write.Request, outcome
 	a.log.Append(&record)
 	if record.IsRow() {
 		a.putRow(new(record.ToRow()), patch, entry, outcome == change.OutcomeCreated)

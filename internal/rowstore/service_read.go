@@ -8,6 +8,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/rowapi"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -16,7 +17,7 @@ func (t *table) serveRead(ctx context.Context, body []byte) ([]byte, error) {
 	if err := wire.Unmarshal(body, &read); err != nil {
 		return nil, err
 	}
-	if err := convertSchemaError(t.engine.options.Schema, read.Key, t.engine.options.Schema.ValidateKey(read.Key)); err != nil {
+	if err := rowapi.ConvertSchemaError(t.engine.options.Schema, read.Key, t.engine.options.Schema.ValidateKey(read.Key)); err != nil {
 		return nil, err
 	}
 	number := t.engine.computeShard(read.Key)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/rowapi"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -35,7 +35,7 @@ func (t *table) serveWrite(body []byte, reply func([]byte, error)) {
 	write.Decode(in)
 	err := in.Finish()
 	if err == nil {
-		err = validateWrite(t.engine.options.Schema, &write)
+		err = rowapi.ValidateWrite(t.engine.options.Schema, &write)
 	}
 	if err != nil {
 		reply(nil, err)
@@ -45,38 +45,6 @@ func (t *table) serveWrite(body []byte, reply func([]byte, error)) {
 	pending.shards = append(pending.oneShard[:0], t.engine.computeShard(write.Key))
 	pending.body, pending.neededPart = body, getNeededPart(&write)
 	pending.submitWithHint()
-}
-
-func validateWrite(rowSchema *schema.Schema, write *change.Write) error {
-	var err error
-	switch write.Operation {
-	case change.OperationPut, change.OperationInsert:
-		err = rowSchema.Validate(write.Key, write.Value)
-	case change.OperationUpdate:
-		if err = rowSchema.ValidateKey(write.Key); err == nil {
-			err = rowSchema.ValidatePatch(write.Value)
-		}
-	case change.OperationDelete:
-		if err = rowSchema.ValidateKey(write.Key); err == nil && len(write.Value) > 0 {
-			err = errors.New("a delete has a value")
-		}
-	default:
-		return failure.New(failure.Invalid, "write operation %d is unknown", write.Operation)
-	}
-	return convertSchemaError(rowSchema, write.Key, err)
-}
-
-func convertSchemaError(rowSchema *schema.Schema, key []byte, err error) error {
-	if err == nil {
-		return nil
-	}
-	code := failure.Invalid
-	if errors.Is(err, schema.ErrTooLarge) {
-		code = failure.TooLarge
-	} else if errors.Is(err, schema.ErrUnknownColumn) {
-		code = failure.Unavailable
-	}
-	return failure.New(code, "row %.200s: %v", rowSchema.FormatKey(key), err)
 }
 
 func (t *table) serveWriteBatch(ctx context.Context, body []byte) ([]byte, error) {
@@ -93,7 +61,7 @@ func (t *table) serveWriteBatch(ctx context.Context, body []byte) ([]byte, error
 	var isListed [change.MaxShardCount]bool
 	for i := range batch.Rows {
 		row := &batch.Rows[i]
-		if err := convertSchemaError(t.engine.options.Schema, row.Key, t.engine.options.Schema.Validate(row.Key, row.Value)); err != nil {
+		if err := rowapi.ConvertSchemaError(t.engine.options.Schema, row.Key, t.engine.options.Schema.Validate(row.Key, row.Value)); err != nil {
 			return nil, err
 		}
 		if row.Shard = t.engine.computeShard(row.Key); !isListed[row.Shard] {
