@@ -66,7 +66,7 @@ One run before the cutover on 8 vCPUs, with 1.2 million rows, 6,000 writes/s, 16
 | Disk writes per write, kB | 7.8 | 8.4 | 8.8 | 9.9 | 9.2 | 10.4 | 10.6 | 12.5 | 9.9 | 9.7 |
 | A source node's files, MiB | 933 | 1,134 | 1,343 | 1,548 | 1,734 | 1,286 | 1,491 | 1,690 | 1,905 | 2,058 |
 
-CPU holds within 20%. **Disk writes do not:** they end 24% higher, and peak 60% higher. The inserts more than double the table meanwhile, so its size per row does not grow.
+CPU holds within 20%. **Disk writes do not:** they end 24% higher, and peak 60% higher. The inserts more than double the table meanwhile, so its size per row hardly grows.
 
 ## Files of the base layer
 Each chunk of each shard is a file, and Pebble merges none in its last level. A node now merges neighbors once it has over 2,048. With 20 million narrow rows and all 64 shards on one node,
