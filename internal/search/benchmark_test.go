@@ -165,7 +165,7 @@ func BenchmarkRead(b *testing.B) {
 		}
 		for first := 0; b.Loop(); first = (first + benchmarkChunkRows) % *benchmarkRows {
 			comparison.Range = change.KeyRange{Start: newShipment(first, 0).Key, End: newShipment(first+benchmarkChunkRows, 0).Key}
-			result, err := r.compareRows(comparison, func([]change.Fingerprint) error { return nil })
+			result, err := r.compareRows(b.Context(), comparison, func([]change.Fingerprint) error { return nil })
 			requireNoError(b, err)
 			rowCount += result.RowCount
 		}

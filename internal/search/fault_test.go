@@ -120,7 +120,7 @@ func TestDamageWhileOpenStopsTheReplica(t *testing.T) {
 	for name, read := range map[string]func(t *testing.T, r *testReplica, path string) error{
 		"a comparison checks bytes that it does not decode": func(t *testing.T, r *testReplica, path string) error {
 			flipBit(t, path, 9) // padding
-			_, err := r.compareRows(&change.Comparison{}, func([]change.Fingerprint) error { return nil })
+			_, err := r.compareRows(t.Context(), &change.Comparison{}, func([]change.Fingerprint) error { return nil })
 			return err
 		},
 		"a snapshot": func(t *testing.T, r *testReplica, path string) error {

@@ -110,7 +110,9 @@ func (p *partition) scanRows(
 	return nil
 }
 
-func (p *partition) exportRows(scan *change.Scan, send func([]byte) error) (result change.ScanResult, err error) {
+func (p *partition) exportRows(
+	ctx context.Context, scan *change.Scan, send func([]byte) error,
+) (result change.ScanResult, err error) {
 	err = p.readView(func(whole *view) error {
 		result.Range = scan.Range
 		if result.Snapshots, err = whole.state.ListSnapshots(scan.Shards, false); err != nil {
@@ -124,7 +126,7 @@ func (p *partition) exportRows(scan *change.Scan, send func([]byte) error) (resu
 				return failure.New(failure.NotReady, "the range of shard %d is not copied to search/%d yet", snapshot.Shard, p.number)
 			}
 		}
-		work := admission.NewWork(context.Background(), admission.Bulk)
+		work := admission.NewWork(ctx, admission.Bulk)
 		page, byteCount := pageWriter{send: work.WrapSender(send)}, 0
 		addRow := func(row *change.Row) bool {
 			if scan.MaxBytes > 0 && byteCount >= scan.MaxBytes {
@@ -174,8 +176,11 @@ func newFingerprint(row *change.Row) change.Fingerprint {
 	return change.Fingerprint{Shard: row.Shard, Key: row.Key, Version: row.Version, Hash: hash, ProjectedHash: hash}
 }
 
-func (p *partition) compareRows(comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
-	work := admission.NewWork(context.Background(), admission.Bulk)
+// compareRows ends with ctx. It can wait behind merges for minutes, and its view keeps every file that they replace.
+func (p *partition) compareRows(
+	ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error,
+) (change.ComparisonResult, error) {
+	work := admission.NewWork(ctx, admission.Bulk)
 	differ := change.NewDiffer(comparison, func(page []change.Fingerprint) error {
 		return work.Wait(func() error { return emit(page) })
 	})

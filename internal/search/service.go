@@ -151,7 +151,7 @@ func (c *call) serveExport(ctx context.Context) ([]byte, error) {
 	if err := c.startRead(ctx, &scan); err != nil {
 		return nil, err
 	}
-	result, err := c.exportRows(&scan, c.send)
+	result, err := c.exportRows(ctx, &scan, c.send)
 	return wire.Marshal(&result), err
 }
 
@@ -163,7 +163,7 @@ func (c *call) serveComparison(ctx context.Context) ([]byte, error) {
 	if err := c.confirmPassed(ctx, comparison.After); err != nil {
 		return nil, err
 	}
-	result, err := c.compareRows(&comparison, func(fingerprints []change.Fingerprint) error {
+	result, err := c.compareRows(ctx, &comparison, func(fingerprints []change.Fingerprint) error {
 		return c.send(wire.Marshal(&change.FingerprintPage{Fingerprints: fingerprints}))
 	})
 	return wire.Marshal(&result), err
