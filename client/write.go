@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
+	"github.com/tablesplit/tablesplit/internal/schema"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -29,7 +31,10 @@ type WriteOption struct {
 	hasVersion     bool
 	idempotencyKey string
 	omittedColumns []int
+	identity       []byte
 }
+
+func (o WriteOption) hasIdempotencyKey() bool { return o.idempotencyKey != "" }
 
 // IfVersion applies the write only if the row has version, and otherwise fails with ErrPreconditionFailed.
 func IfVersion(version Version) WriteOption { return WriteOption{version: version, hasVersion: true} }
@@ -42,6 +47,10 @@ func IdempotencyKey(key string) WriteOption { return WriteOption{idempotencyKey:
 // OmitColumns names, by their indexes in the Schema, the columns that the row of a WriteEncoded did not set.
 // A PostgreSQL table gives them its defaults.
 func OmitColumns(indexes []int) WriteOption { return WriteOption{omittedColumns: indexes} }
+
+// EncodedIdentity gives a WriteEncoded with an idempotency key the result of Schema.EncodeJSONIdentity,
+// by which a repeat is recognized after a migration.
+func EncodedIdentity(identity []byte) WriteOption { return WriteOption{identity: identity} }
 
 // Operation is the kind of an encoded write.
 type Operation = change.Operation
@@ -90,11 +99,17 @@ func (c *Client) writeRow(ctx context.Context, operation Operation, row Row, opt
 	}
 	buffers.value = buffers.value[:0]
 	var omitted []int
+	form := schema.FormValue
 	switch operation {
 	case OperationPut, OperationInsert:
 		buffers.value, omitted = buffers.builder.AppendValue(buffers.value), buffers.builder.ListOmitted()
 	case OperationUpdate:
-		buffers.value = buffers.builder.AppendPatch(buffers.value)
+		buffers.value, form = buffers.builder.AppendPatch(buffers.value), schema.FormPatch
+	}
+	if operation != OperationDelete && slices.ContainsFunc(options, WriteOption.hasIdempotencyKey) {
+		if identity := c.schema.EncodeValuesIdentity(row, form); identity != nil {
+			options = append(slices.Clip(options), EncodedIdentity(identity))
+		}
 	}
 	write := change.Write{Operation: operation, Key: buffers.key, Value: buffers.value, OmittedColumns: omitted}
 	return c.sendWrite(ctx, buffers, write, options)
@@ -102,7 +117,7 @@ func (c *Client) writeRow(ctx context.Context, operation Operation, row Row, opt
 
 // applyOptions sets the condition of write, and its request id if it has an idempotency key.
 func applyOptions(write *change.Write, options []WriteOption) error {
-	idempotencyKey := ""
+	idempotencyKey, identity := "", write.Value
 	for _, option := range options {
 		if option.hasVersion {
 			if option.version.IsZero() {
@@ -113,7 +128,10 @@ func applyOptions(write *change.Write, options []WriteOption) error {
 		if option.omittedColumns != nil {
 			write.OmittedColumns = option.omittedColumns
 		}
-		if option.idempotencyKey != "" {
+		if option.identity != nil {
+			identity = option.identity
+		}
+		if option.hasIdempotencyKey() {
 			idempotencyKey = option.idempotencyKey
 		}
 	}
@@ -121,7 +139,9 @@ func applyOptions(write *change.Write, options []WriteOption) error {
 		return fmt.Errorf("the idempotency key has %d bytes; the limit is %d", len(idempotencyKey), MaxIdempotencyKeyBytes)
 	}
 	if idempotencyKey != "" {
-		write.Request = change.NewKeyedRequestID(idempotencyKey, *write)
+		identified := *write
+		identified.Value = identity
+		write.Request = change.NewKeyedRequestID(idempotencyKey, identified)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
 // getMaxRowBodyBytes leaves room for column names, and for JSON's \uXXXX escapes of non-ASCII text.
@@ -43,17 +44,20 @@ func (g *Gateway) parseKey(e *exchange) (err error) {
 	return nil
 }
 
-// parseRow reads the body and the key into the builder.
-func (g *Gateway) parseRow(e *exchange) error {
+// parseRow reads the body and the key into the builder, and returns the identity of a write with an idempotency key.
+func (g *Gateway) parseRow(e *exchange, form schema.WriteForm) (identity []byte, err error) {
 	body, err := e.readBody(g.getMaxRowBodyBytes())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	e.builder.Reset()
 	if err := e.builder.SetJSONObject(body); err != nil {
-		return newInvalidError("the body must be a JSON object of columns: %v", err)
+		return nil, newInvalidError("the body must be a JSON object of columns: %v", err)
 	}
-	return g.parseKey(e)
+	if e.request.Header.Get("Idempotency-Key") != "" {
+		identity = e.client.Schema().EncodeJSONIdentity(body, form)
+	}
+	return identity, g.parseKey(e)
 }
 
 func (g *Gateway) serveGetRow(e *exchange) (err error) {
@@ -82,28 +86,33 @@ func (g *Gateway) serveGetRow(e *exchange) (err error) {
 }
 
 func (g *Gateway) servePutRow(e *exchange) error {
-	if err := g.parseRow(e); err != nil {
-		return err
-	}
 	if e.request.Header.Get("If-Match") == "*" {
 		return g.replaceExistingRow(e)
+	}
+	identity, err := g.parseRow(e, schema.FormValue)
+	if err != nil {
+		return err
 	}
 	operation := client.OperationPut
 	if e.request.Header.Get("If-None-Match") == "*" {
 		operation = client.OperationInsert
 	}
 	e.value = e.builder.AppendValue(e.value[:0])
-	return g.sendWrite(e, operation, e.value, e.builder.ListOmitted())
+	return g.sendWrite(e, operation, e.value, identity, e.builder.ListOmitted())
 }
 
 // replaceExistingRow serves a PUT with "If-Match: *" as an update of every column.
 func (g *Gateway) replaceExistingRow(e *exchange) error {
+	identity, err := g.parseRow(e, schema.FormReplacement)
+	if err != nil {
+		return err
+	}
 	omitted := e.builder.ListOmitted()
 	for index, cell := range e.builder.Cells() {
 		e.builder.SetCell(index, cell)
 	}
 	e.value = e.builder.AppendPatch(e.value[:0])
-	err := g.sendWrite(e, client.OperationUpdate, e.value, omitted)
+	err = g.sendWrite(e, client.OperationUpdate, e.value, identity, omitted)
 	if errors.Is(err, client.ErrNotFound) {
 		return newPreconditionError("If-Match is * and there is no row")
 	}
@@ -111,11 +120,12 @@ func (g *Gateway) replaceExistingRow(e *exchange) error {
 }
 
 func (g *Gateway) serveUpdateRow(e *exchange) error {
-	if err := g.parseRow(e); err != nil {
+	identity, err := g.parseRow(e, schema.FormPatch)
+	if err != nil {
 		return err
 	}
 	e.value = e.builder.AppendPatch(e.value[:0])
-	return g.sendWrite(e, client.OperationUpdate, e.value, nil)
+	return g.sendWrite(e, client.OperationUpdate, e.value, identity, nil)
 }
 
 func (g *Gateway) serveDeleteRow(e *exchange) error {
@@ -123,17 +133,17 @@ func (g *Gateway) serveDeleteRow(e *exchange) error {
 	if err := g.parseKey(e); err != nil {
 		return err
 	}
-	return g.sendWrite(e, client.OperationDelete, nil, nil)
+	return g.sendWrite(e, client.OperationDelete, nil, nil, nil)
 }
 
-func (g *Gateway) sendWrite(e *exchange, operation client.Operation, value []byte, omitted []int) error {
+func (g *Gateway) sendWrite(e *exchange, operation client.Operation, value, identity []byte, omitted []int) error {
 	condition, err := parseCondition(e.request.Header, operation)
 	if err != nil {
 		return err
 	}
 	idempotencyKey := client.IdempotencyKey(e.request.Header.Get("Idempotency-Key"))
 	result, err := e.client.WriteEncoded(e.request.Context(), operation, e.key, value,
-		condition, idempotencyKey, client.OmitColumns(omitted))
+		condition, idempotencyKey, client.EncodedIdentity(identity), client.OmitColumns(omitted))
 	if err != nil {
 		return err
 	}
