@@ -39,6 +39,9 @@ func TestMutationsAreReported(t *testing.T) {
 			if report.IsValid || count == 0 {
 				t.Fatalf("expected one of %v, and the violations are %q", test.expected, report.Violations)
 			}
+			if test.workload == "late-chunk" && report.AnomalyCounts[history.VerifyMismatch] == 0 {
+				t.Fatal("the verification behind the copy passed, although late chunks took effect")
+			}
 			if err := os.RemoveAll(report.LogDirectory); err != nil {
 				t.Error(err)
 			}
