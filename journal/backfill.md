@@ -46,4 +46,4 @@ The limit on concurrent tasks follows the owners' write p99 and the lag, by mult
 
 ## Overlapping verify with the copy
 Not built. Both jobs are limited by the same latency budget, so an overlap could gain only the idle tail of the copy, about
-one task's duration. It would also verify the first ranges longer before the cutover. This was reasoned, not measured.
+one task's duration. It would also verify the first ranges longer before the cutover. This was reasoned, not measured, and it was [built later](verification-behind-the-copy.md).

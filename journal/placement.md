@@ -15,7 +15,7 @@ Leaders and shard readers were spread by count. A shard with half of the writes 
 | Hysteresis | A weight rises after three 5 s samples a quarter above it, and falls after 5 minutes. Moves start at a gain of a tenth of the mean load, and then run to a local optimum. Each lowers the sum of squared loads, so fixed weights cannot cycle | A moving average: it changes every second, so no threshold rules out a cycle |
 | Handoffs | The splitter takes a 3 s hold at the controller and renews it each second. The first call waits up to 0.5 s for earlier moves | A flag in the heartbeat: heartbeats are 300 ms apart, and a handoff takes 100 ms |
 | Controller failover | Weights are saved in the controller's state when they change. A new leader continues from them, after 15 s in which a handoff renews its hold | Weights only in memory: see below |
-| Replicas | Still by count | A move copies the hottest shard's data while it is hottest |
+| Replicas | By count, and [later by size](copy-speed.md#placement-by-size) | A move copies the hottest shard's data while it is hottest |
 
 ## Measurements
 
