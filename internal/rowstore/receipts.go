@@ -58,6 +58,8 @@ type receiptStore struct {
 	// misses is the sessions to prefetch from the overflow, and prefetched is the result, with a zero entry for none.
 	misses     []sessionKey
 	prefetched map[sessionKey]sessionEntry
+	// voidedShards has the shards whose stored overflow the current Apply call deletes once it ends.
+	voidedShards []int
 	// journal is the changes to entries that are not committed yet.
 	journal wire.Writer
 }
@@ -137,7 +139,8 @@ func (s *receiptStore) deleteShards(shards []int) (needsDrain bool) {
 	isVoided := func(key sessionKey, _ sessionEntry) bool { return slices.Contains(shards, int(key.shard)) }
 	maps.DeleteFunc(s.entries, isVoided)
 	s.rewriteJournal()
-	// The store does not own these shards, so it looks up no session of theirs before the batch is committed.
+	maps.DeleteFunc(s.buffers.active.receipts, isVoided)
+	s.voidedShards = append(s.voidedShards, shards...)
 	for age, count := range s.overflowCounts {
 		for i := 0; i < len(shards) && count > 0; i++ {
 			generation, shard := s.generation-uint32(age), uint32(shards[i])

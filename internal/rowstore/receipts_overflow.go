@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
@@ -89,6 +90,9 @@ func (s *receiptStore) findOverflow(key sessionKey) sessionEntry {
 	if !s.mayHaveOverflowed(key) {
 		return sessionEntry{}
 	}
+	if slices.Contains(s.voidedShards, int(key.shard)) {
+		return s.buffers.active.receipts[key]
+	}
 	for _, overflow := range [...]map[sessionKey]sessionEntry{s.buffers.active.receipts, s.buffers.sealed.receipts, s.prefetched} {
 		if entry, found := overflow[key]; found {
 			return entry
@@ -132,6 +136,7 @@ func (s *receiptStore) addReadSession(shard int, request change.RequestID) {
 // prefetchReceipts reads the noted sessions' receipts in parallel. The write buffers do not change until the call ends.
 func (s *receiptStore) prefetchReceipts() error {
 	clear(s.prefetched)
+	s.voidedShards = nil
 	entries := make([]sessionEntry, len(s.misses))
 	err := runLookups(len(s.misses), func(start, end int) (err error) {
 		for i := start; i < end && err == nil; i++ {
