@@ -54,9 +54,9 @@ func (g *Group) useDonor(
 		if err := in.Finish(); err != nil {
 			return err
 		}
-		if donor.index < plan.baseIndex {
-			return failure.New(failure.Unavailable, "its state is at index %d, expected %d or later", donor.index,
-				plan.baseIndex)
+		// The applier never repeats an entry, and a partial state may have been opened with an index above the base.
+		if minIndex := max(plan.baseIndex, g.applier.appliedIndex.Load()); donor.index < minIndex {
+			return failure.New(failure.Unavailable, "its state is at index %d, expected %d or later", donor.index, minIndex)
 		}
 		hasRun, roundErr = true, runRound(ctx, donor)
 		return errRoundFinished
