@@ -56,12 +56,10 @@ func (s *State) ApplyRestart(restart *Restart) []Record {
 	}
 	for i := range s.Shards {
 		recovery := &s.Shards[i].Recovery
-		// No handoff follows a finish, so the owner has none to lose and does not need the other table.
-		isFinal := s.Shards[i].Lifecycle.Mode == ModeFinished && s.Owns(&s.Shards[i])
+		// No rollback follows a finish, so a shard has no handoff to lose and does not need the total table (R18).
+		// The total table can lose one: the cutover of a shard that it has taken back in a recovery.
+		isFinal := s.Self != TotalLog && s.Shards[i].Lifecycle.Mode == ModeFinished && s.Owns(&s.Shards[i])
 		recovery.Revision, recovery.IsUnconfirmed = restart.Nonce, !isFinal && !mutation.Enabled(mutation.Confirmation)
-		if s.Self >= 0 && s.Shards[i].Lifecycle.Mode == ModeFinished && s.Owns(&s.Shards[i]) {
-			recovery.IsUnconfirmed = false // No handoff can have followed the finish (R18).
-		}
 		recovery.IsBlank = recovery.IsBlank || s.Self == TotalLog && isNew
 		recovery.VoidsVerify = recovery.VoidsVerify || restart.IsForced
 	}

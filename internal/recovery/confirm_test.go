@@ -133,3 +133,17 @@ func TestWriteDuringAConfirmationIsNotTakenForALostCommit(t *testing.T) {
 		t.Fatalf("the head is %d and shard 1 has %+v: expected a confirmation without a loss", state.Head, recovery)
 	}
 }
+
+// The total table takes a shard back from a store that has lost its data. It can then lose the next cutover.
+func TestRestartedTotalTableOfAFinishedSplitWaitsForTheShard(t *testing.T) {
+	state := change.NewState(change.TotalLog, []int{0})
+	state.Head, state.Shards[0].Epoch, state.Shards[0].Lifecycle.Mode = 1, 3, change.ModeFinished
+	fence := change.Handoff{Kind: change.RecordFence, Ownership: state.Shards[0].Ownership}
+	if _, isApplied := state.Clone().ApplyHandoff(fence); !isApplied {
+		t.Fatal("the total table refuses the cutover")
+	}
+	state.ApplyRestart(change.NewRestart(false))
+	if err := state.CheckWrite(&state.Shards[0]); !failure.Is(err, failure.Unavailable) {
+		t.Fatalf("got error %v, expected Unavailable", err)
+	}
+}
