@@ -64,7 +64,7 @@ func (s *supervisor) superviseFloors(now time.Time, current *view) {
 		return
 	}
 	s.checkpoints = s.checkpoints[1:]
-	if current.tombstoneCount <= 0 || !s.group.IsLeader() || s.floorHold.IsActive(now, age) {
+	if s.floorHold.IsActive(&current.state, now, age) || current.tombstoneCount <= 0 || !s.group.IsLeader() {
 		return
 	}
 	var limits versionList

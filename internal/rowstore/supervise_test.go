@@ -18,8 +18,8 @@ func (g *countingLeader) IsLeader() bool { return true }
 
 func (g *countingLeader) ProposeAsync([]byte, func([]byte, error)) { g.proposalCount++ }
 
-func TestFloorsAreHeldAfterALateChunk(t *testing.T) {
-	t.Parallel()
+// rejectLateChunk returns an incomplete shard with tombstones, whose leader has just rejected a chunk below its floor.
+func rejectLateChunk(t *testing.T) (*schedule, *countingLeader) {
 	s := &schedule{t: t, reference: startReplica(t, 0), position: 1}
 	replica, leader := s.reference, &countingLeader{}
 	replica.engine.stop()
@@ -36,7 +36,32 @@ func TestFloorsAreHeldAfterALateChunk(t *testing.T) {
 	if err := s.add(lateChunk).Err; !failure.Is(err, failure.BelowFloor) {
 		t.Fatalf("the late chunk returned %v, expected BelowFloor", err)
 	}
-	start := time.Now()
+	return s, leader
+}
+
+func TestFloorsAreHeldUntilASlowCopyIsComplete(t *testing.T) {
+	t.Parallel()
+	s, leader := rejectLateChunk(t)
+	replica, now := s.reference, time.Now()
+	for range 100 {
+		now = now.Add(replica.engine.options.TombstoneAge)
+		replica.supervisor.superviseFloors(now, replica.view.Load())
+	}
+	if leader.proposalCount > 0 {
+		t.Fatalf("the leader has proposed %d raises while the chunk was read again, expected 0", leader.proposalCount)
+	}
+	requireNoError(t, s.add(newChunkEntry(t, replica.id, 0, &change.Chunk{Snapshots: s.listSnapshots()}, nil)).Err)
+	replica.supervisor.superviseFloors(now.Add(replica.engine.options.TombstoneAge), replica.view.Load())
+	if leader.proposalCount == 0 {
+		t.Fatal("the leader has proposed no raise after the copy")
+	}
+}
+
+func TestFloorsAreHeldAfterALateChunk(t *testing.T) {
+	t.Parallel()
+	s, leader := rejectLateChunk(t)
+	replica, start := s.reference, time.Now()
+	requireNoError(t, s.add(newChunkEntry(t, replica.id, 0, &change.Chunk{Snapshots: s.listSnapshots()}, nil)).Err)
 	for ageCount := range 10 {
 		replica.supervisor.superviseFloors(start.Add(time.Duration(ageCount)*replica.engine.options.TombstoneAge), replica.view.Load())
 		if isHeld := ageCount < 8; isHeld != (leader.proposalCount == 0) {

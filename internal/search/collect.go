@@ -24,7 +24,8 @@ func (p *partition) runCollector(group *replication.Group) {
 		if history = append(history, p.listCheckpoints()); len(history) <= collectionsPerAge {
 			continue
 		}
-		if group.IsLeader() && p.measureSize().tombstoneCount > 0 && !p.floorHold.IsActive(time.Now(), p.engine.options.TombstoneAge) {
+		isHeld := p.floorHold.IsActive(p.copyState(), time.Now(), p.engine.options.TombstoneAge)
+		if !isHeld && group.IsLeader() && p.measureSize().tombstoneCount > 0 {
 			group.ProposeAsync(appendCommand(nil, commandCollect, &history[0]), func([]byte, error) {}) // the next tick covers a failure
 		}
 		history = history[1:]
