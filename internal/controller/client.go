@@ -29,6 +29,8 @@ type Client struct {
 	cluster *config.Config
 	router  *routing.Router
 	version *clusterversion.Gate
+	// verifyRevision is Heartbeat.VerifyRevision.
+	verifyRevision uint64
 
 	mutex     sync.Mutex
 	state     *State
@@ -140,6 +142,7 @@ func (c *Client) acceptState(state *State) error {
 func (c *Client) SendHeartbeat(ctx context.Context, heartbeat Heartbeat) error {
 	current, _ := c.GetState()
 	heartbeat.Revision, heartbeat.SupportedVersion = current.Revision, clusterversion.Newest
+	heartbeat.VerifyRevision = c.verifyRevision
 	state, err := call[*State](ctx, c, methodHeartbeat, heartbeat)
 	if err != nil {
 		return err

@@ -38,6 +38,8 @@ const (
 type Heartbeat struct {
 	Node     config.Node `json:"node"`
 	Revision uint64      `json:"revision"`
+	// VerifyRevision is what the node's VerifyRevisionFile had at its start.
+	VerifyRevision uint64 `json:"verify_revision,omitempty"`
 	// Leads lists the groups that the node leads.
 	Leads []uint32 `json:"leads"`
 	// IsStopping gives up the node's leases before it exits.
@@ -173,8 +175,11 @@ func (s *Service) serveHeartbeat(ctx context.Context, _ string, heartbeat Heartb
 	if err := s.raiseClusterVersion(ctx, current.State); err != nil {
 		return nil, err
 	}
-	if current.State.hasLost(heartbeat.Revision) {
-		if err := s.continueAbove(ctx, heartbeat.Revision); err != nil {
+	for _, revision := range []uint64{heartbeat.Revision, heartbeat.VerifyRevision} {
+		if !current.State.hasLost(revision) {
+			continue
+		}
+		if err := s.continueAbove(ctx, revision); err != nil {
 			return nil, err
 		}
 	}

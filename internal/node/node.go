@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -168,6 +169,10 @@ func (n *node) startTransport() error {
 	n.addCloser(n.pool.Close)
 	if n.controller, err = controller.NewClient(n.cluster, n.pool, n.version); err != nil {
 		return err
+	}
+	if n.self.HasRole(config.RoleSplitter) {
+		file := n.controller.OpenVerifyRevisionFile(filepath.Join(n.directory, "verify-revision"))
+		n.startLoop(func(ctx context.Context) { file.Run(ctx, n.logger) })
 	}
 	layout := n.controller.Router().Routes().ComputeLayout()
 	layout.SettingsHash = n.cluster.HashLayout()
