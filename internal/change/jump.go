@@ -35,6 +35,17 @@ func (s *State) HasLost(position uint64) bool {
 	return position > s.Head || slices.ContainsFunc(s.Jumps, func(jump Jump) bool { return jump.Contains(position) })
 }
 
+// CountPositionsAfter returns the number of positions above after that the store's log has used, without its Jumps.
+func (s *State) CountPositionsAfter(after uint64) uint64 {
+	count := s.Head - min(after, s.Head)
+	for _, jump := range s.Jumps {
+		if after < jump.To {
+			count -= min(count, jump.To-1-max(jump.From, after))
+		}
+	}
+	return count
+}
+
 // appendJump moves the head of the store's log to position.
 func (s *State) appendJump(position uint64) Record {
 	jump := Jump{From: s.Head, To: position}

@@ -19,7 +19,7 @@ func (t *table) getStatistics() (change.Statistics, error) {
 	statistics.RowBytes = t.EstimateStoredBytes()
 	statistics.LogStart, statistics.LogBytes = current.log.GetExtent()
 	t.fillLoad(&statistics)
-	if recordCount := current.state.Head - min(statistics.LogStart, current.state.Head); recordCount > 0 {
+	if recordCount := current.state.CountPositionsAfter(statistics.LogStart); recordCount > 0 {
 		statistics.LogBytesPerSecond = statistics.WritesPerSecond * float64(statistics.LogBytes) / float64(recordCount)
 	}
 	liveSpan, baseSpan := getLiveSpan(rowSpace, t.id), getAllBaseSpan(t.id)

@@ -268,7 +268,7 @@ func estimateRetentionMargin(store *storeObservation, lowestCursor uint64) *floa
 	if store.state == nil || statistics.LogBytesPerSecond <= 0 || statistics.LogByteLimit <= 0 {
 		return nil
 	}
-	head := float64(store.state.Head)
-	heldShare := max(0, head-float64(lowestCursor)) / max(1, head-float64(statistics.LogStart))
+	recordCount := max(1, store.state.CountPositionsAfter(statistics.LogStart))
+	heldShare := float64(store.state.CountPositionsAfter(lowestCursor)) / float64(recordCount)
 	return new(max(0, float64(statistics.LogByteLimit)-heldShare*float64(statistics.LogBytes)) / statistics.LogBytesPerSecond)
 }
