@@ -87,7 +87,11 @@ func TestCodecsRoundTripAndRejectTruncation(t *testing.T) {
 			rest := wire.NewReader(encoded[length:])
 			isVersion1 := rest.Extension(omittedExtension) || rest.Extension(revisionExtension) ||
 				rest.Extension(generationExtension) || rest.Extension(lifecycleExtension) || rest.Extension(voidsReceiptsExtension)
-			if wire.Unmarshal(encoded[:length], newMessage(seed)) == nil && !isVersion1 {
+			prefix := newMessage(seed)
+			if wire.Unmarshal(encoded[:length], prefix) != nil {
+				continue
+			}
+			if !isVersion1 || !bytes.Equal(wire.Marshal(prefix), encoded[:length]) {
 				t.Fatalf("seed %d: %T accepted %d of its %d bytes", seed, message, length, len(encoded))
 			}
 		}

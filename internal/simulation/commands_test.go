@@ -199,7 +199,8 @@ func (w *world) checkResetIsCurrent(n *node, reset *change.Reset) {
 	}[reset.Action]
 	isPending := func(operation lifecycle.Operation) bool {
 		// An abort that has replaced a rebuild empties the store anyway.
-		return operation.Kind == kind || operation.Kind == lifecycle.KindAbort && operation.IsDecided
+		isReplaced := kind == lifecycle.KindRebuild && operation.Kind == lifecycle.KindAbort && operation.IsDecided
+		return operation.Kind == kind || isReplaced
 	}
 	if isDestructive && reset.Generation != 0 && !slices.ContainsFunc(w.controller.getSplit().Operations, isPending) {
 		w.reportViolation("promise 1: %s applied %+v after its command had ended", n.name, *reset)
