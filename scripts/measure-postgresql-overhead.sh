@@ -113,12 +113,11 @@ run_load() {
 		END { printf "%.0f %.0f\n", rate * share, bytes / count }' "$clone_directory"/load-*.log
 }
 
-# read_cpu_times URL prints the CPU nanoseconds of the server's WAL senders, tablesplit's other sessions, and the rest.
+# read_cpu_times URL prints the CPU nanoseconds of the server's WAL senders, and of all processes but tablesplit's.
 read_cpu_times() {
-	run_sql "$1" --field-separator ' ' --command "SELECT sum(time) FILTER (WHERE is_sender),
-		sum(time) FILTER (WHERE is_own AND NOT is_sender), sum(time) FILTER (WHERE NOT is_own)
-		FROM pg_stat_activity, LATERAL (SELECT backend_type = 'walsender', application_name LIKE 'tablesplit_%',
-			split_part(pg_read_file('/proc/' || pid || '/schedstat', true), ' ', 1)::int8) process(is_sender, is_own, time)"
+	run_sql "$1" --field-separator ' ' --command "SELECT sum(time) FILTER (WHERE backend_type = 'walsender'),
+		sum(time) FILTER (WHERE application_name NOT LIKE 'tablesplit_%') FROM pg_stat_activity,
+		CAST(split_part(pg_read_file('/proc/' || pid || '/schedstat', true), ' ', 1) AS int8) process(time)"
 }
 
 compute_means() { awk '{ rate += $1; bytes += $2 } END { printf "%.0f %.0f\n", rate / NR, bytes / NR }' "$1"; }
@@ -156,8 +155,7 @@ measure_server() {
 			"$plain_bytes WAL bytes ($(calculate 2 "$bytes / $plain_bytes")), caught up in $(calculate 1 "$(get_time) - $load_end") s"
 	done
 	((is_prepared)) || echo "$first_times $(read_cpu_times "${server_urls[0]}")" | awk -v name="$1" '{
-		printf "%s: WAL senders add %.1f%% to the CPU time of the application, and other sessions %.1f%%\n",
-			name, 100 * ($4 - $1) / ($6 - $3), 100 * ($5 - $2) / ($6 - $3) }'
+		printf "%s: WAL senders add %.1f%% to the CPU time\n", name, 100 * ($3 - $1) / ($4 - $2) }'
 	pin_server "${server_urls[0]}" "$(taskset --cpu-list --pid $$ | sed 's/.* //')"
 	stop_background_processes
 	tablesplit verify >"$directory/verify.log" 2>&1 || { cat "$directory/verify.log" >&2; exit 1; }
