@@ -83,6 +83,7 @@ func (r *Router) sendToWriteSide(
 			continue
 		case refusal.Code == CodeWrongSide:
 			r.isOnShard[shard].Store(!isOnShard)
+			r.refreshRoutes(ctx, shard)
 			if redirectCount++; redirectCount%2 == 1 {
 				continue
 			}

@@ -65,6 +65,8 @@ type Router struct {
 	isOnShard []atomic.Bool
 	// isInstalled is whether the source had its metadata schema at the last check.
 	isInstalled atomic.Bool
+	// lastRouteRead is nil before the first refreshRoutes.
+	lastRouteRead atomic.Pointer[time.Time]
 }
 
 // New returns a router for the table with the given name. shards is in shard order.
@@ -127,7 +129,10 @@ func (r *Router) runOnWriteSide(ctx context.Context, keyText string, body func(p
 		case code == CodeFenced, code == serializationFailure:
 		case code == undefinedSchema && !isOnShard:
 			r.isInstalled.Store(false)
-		case code == CodeWrongSide, code == undefinedSchema:
+		case code == CodeWrongSide:
+			isOnShard = !isOnShard
+			r.refreshRoutes(ctx, shard)
+		case code == undefinedSchema:
 			isOnShard = !isOnShard
 		default:
 			// A side that does not answer uses up ctx, so the next call starts with the other.

@@ -4,6 +4,7 @@ rows: 2000000
 writes_per_second: 40000
 sql_clients:
   pooler: true
+  connections: 64
   batches: true
   direct_share: 0.9
   stale_share: 0.001

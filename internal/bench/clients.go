@@ -103,6 +103,10 @@ func (c *clients) listSQLTables(
 			server.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
 			pool.MaxConns = int32(computePoolSize(spec.Clients, shareCount))
 		}
+		if rules.Batches {
+			// At such a workload's rate, connecting to every shard at the cutover would take longer than the handoff.
+			pool.MinConns = min(pool.MaxConns, minShardConnections)
+		}
 		if rules.Pooler {
 			poolerCount := 1 + int(spec.WritesPerSecond)/writesPerPooler
 			if index > 0 {

@@ -24,6 +24,7 @@ auth_type = md5
 auth_file = users.txt
 pool_mode = transaction
 default_pool_size = %d
+min_pool_size = 4
 max_client_conn = 10000
 server_login_retry = 1
 log_connections = 0

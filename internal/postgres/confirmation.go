@@ -20,7 +20,7 @@ import (
 // A total table without a fence has never prepared a handoff. Its plain SQL does not wait, and the
 // witness confirms it unless it knows better (R18). Any owner asks the witness if its peer does not answer.
 const (
-	isUnconfirmedCondition = "confirmed_incarnation <> {meta}.get_incarnation()"
+	isUnconfirmedCondition = "confirmed_incarnation <> (SELECT {meta}.get_incarnation())"
 	restartLog             = "SELECT {meta}.restart_log($1)"
 	// requireConfirmation closes a total table that comes from a backup taken before its first handoff.
 	requireConfirmation = `UPDATE {meta}.ownership SET confirmed_incarnation = '' FROM {meta}.store WHERE NOT has_fence;

@@ -18,7 +18,14 @@ import (
 type tableDefinition struct{ store *Store }
 
 // readBlueprint reads the source's present definition.
-func (d tableDefinition) readBlueprint(ctx context.Context) (blueprint *pgddl.Blueprint, err error) {
+func (d tableDefinition) readBlueprint(ctx context.Context) (*pgddl.Blueprint, error) {
+	if source := d.store.options.Source; source != nil && d.store.hasLog() {
+		return source.blueprints.shareRead(ctx, func() (*pgddl.Blueprint, error) { return d.queryBlueprint(ctx) })
+	}
+	return d.queryBlueprint(ctx)
+}
+
+func (d tableDefinition) queryBlueprint(ctx context.Context) (blueprint *pgddl.Blueprint, err error) {
 	source, definition := d.store.options.Source, d.store.options.Schema.GetLatest().Definition()
 	if source == nil {
 		return pgddl.NewBlueprint(pgtable.FromDefinition(definition)), nil

@@ -200,3 +200,15 @@ func TestRouterRunsABatchOnceAndInOneRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+func TestRouterLearnsEveryRouteFromOneRefusal(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.handOff(true)
+	shards := []pgroute.Table{{Database: s.shards[0]}, {Database: s.shards[1]}}
+	router := pgroute.New(s.table, pgroute.Table{Database: s.source}, shards)
+	_, err := countRows(s.ctx, router, findShardKey(0, 0), 0)
+	requireNoError(t, err)
+	if side, err := router.GetLastKnownSide(findShardKey(1, 0)); err != nil || side != shards[1] {
+		t.Fatalf("the other shard's side is %v with error %v, expected the shard", side, err)
+	}
+}

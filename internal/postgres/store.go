@@ -70,6 +70,7 @@ type Store struct {
 	latencies                latencyWindow
 	chunkPermit              chan struct{}
 	barriers                 barrierQueue
+	blueprints               blueprintQueue
 	guard                    handoffGuard
 	loadEnd, synchronization backgroundTask
 	heldRows                 *heldRowTable
@@ -125,7 +126,7 @@ func Open(options Options) (*Store, error) {
 	options.SchemaName, options.Logger = cmp.Or(options.SchemaName, "public"), cmp.Or(options.Logger, slog.Default())
 	s := &Store{options: options, name: options.Log.String(), shards: change.ListShards(options.ShardCount, 0, 1), chunkPermit: make(chan struct{}, 1)}
 	s.upgrade.store, s.keys.store = s, s
-	s.barriers.permit = semaphore.NewWeighted(1)
+	s.barriers.permit, s.blueprints.permit = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	s.metadata = pgroute.GetMetadataSchema(options.SchemaName, options.Schema.Definition().Table)
 	connectionLimit, laneCount := totalConnectionLimit, min(totalLaneCount, options.ShardCount)
 	if options.Log >= 0 {

@@ -53,7 +53,8 @@ func (r *sqlRouter) runBatch(ctx context.Context, attempt firstAttempt, statemen
 			Query(func(rows pgx.Rows) error { return statement.receive(side, rows) })
 	}
 	if attempt != noDirectAttempt {
-		if r.isOnShard[shard].Load() == (attempt == lastKnownSide) {
+		known, _ := r.router.GetLastKnownSide(statement.account) // An integer is a valid key.
+		if (known.Database != side) == (attempt == lastKnownSide) {
 			side = r.sides[1+shard]
 		}
 		batch := &pgx.Batch{}
@@ -62,14 +63,10 @@ func (r *sqlRouter) runBatch(ctx context.Context, attempt firstAttempt, statemen
 			return err
 		}
 	}
-	err := r.router.RunBatch(ctx, statement.account, func(batch *pgx.Batch, table pgroute.Table) {
+	return r.router.RunBatch(ctx, statement.account, func(batch *pgx.Batch, table pgroute.Table) {
 		side = table.Database.(*sqlSide)
 		queue(batch)
 	})
-	if err == nil {
-		r.isOnShard[shard].Store(side.copy == history.Shards)
-	}
-	return err
 }
 
 // SendBatch lets pgroute's RunBatch take one round trip. ctx must have a deadline.

@@ -1,0 +1,46 @@
+package pgroute
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+const (
+	routeReadInterval = 200 * time.Millisecond
+	routeReadTimeout  = 2 * time.Second
+)
+
+// GetLastKnownSide returns the table that the router would try first for shardKey. An INSERT, UPDATE or DELETE can go
+// there without the check's cost, because the fence refuses it on the wrong side. Repeat it with RunBatch after an
+// error with CodeWrongSide, CodeFenced or CodeUnrouted. A SELECT is not refused, and may return old rows.
+func (r *Router) GetLastKnownSide(shardKey any) (Table, error) {
+	keyText, err := formatShardKey(shardKey)
+	shard := ComputeShard(keyText, len(r.shards))
+	return r.getSide(shard, r.isOnShard[shard].Load()).Table, err
+}
+
+// refreshRoutes reads the other shards' sides from the source, after a side has refused refusedShard. Shards move
+// together, and each router would otherwise cause a refusal for each. The result is only where to try first.
+func (r *Router) refreshRoutes(ctx context.Context, refusedShard int) {
+	previous := r.lastRouteRead.Load()
+	isDue := previous == nil || time.Since(*previous) > routeReadInterval
+	if !r.hasSource() || !isDue || !r.lastRouteRead.CompareAndSwap(previous, new(time.Now())) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, routeReadTimeout)
+	defer cancel()
+	_ = pgx.BeginFunc(ctx, r.source.Database, func(tx pgx.Tx) error {
+		var shard int
+		var isOnShard bool
+		rows, _ := tx.Query(ctx, "SELECT shard, NOT is_owner FROM "+r.source.metadata+".route WHERE shard <> $1", refusedShard)
+		_, err := pgx.ForEachRow(rows, []any{&shard, &isOnShard}, func() error {
+			if shard < len(r.isOnShard) {
+				r.isOnShard[shard].Store(isOnShard)
+			}
+			return nil
+		})
+		return err
+	})
+}
