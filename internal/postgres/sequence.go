@@ -38,9 +38,8 @@ func findUnusedRange(
 	shard int,
 ) (pgddl.SequenceRange, error) {
 	column, values := sequence.Column, sequence.GetRange(shard, total.options.ShardCount)
-	if cellType := column.GetCellType(false); cellType != schema.Int64 && cellType != schema.Decimal {
-		return values, nil
-	}
+	cellType := column.GetCellType(false)
+	isNumber := cellType == schema.Int64 || cellType == schema.Decimal
 	err := total.connectBound(ctx, total.applicationPool, func(connection *pgx.Conn, bound *binding) error {
 		// The search may scan the table. It is needed only if the limit predates this split, because an earlier one had
 		// a cutover.
@@ -49,13 +48,19 @@ func findUnusedRange(
 			"SELECT NOT EXISTS (SELECT FROM {meta}.store, unnest(undo) item WHERE starts_with(item, $1))",
 		)
 		err := connection.QueryRow(ctx, query, alterSequence+column.Sequence+" ").Scan(&hadCutover)
-		if err != nil || !hadCutover && column.Name != bound.Table.PrimaryKey[0] {
+		if err != nil || !hadCutover && (!isNumber || column.Name != bound.Table.PrimaryKey[0]) {
 			return err
+		}
+		number, from := pgtable.Quote(column.Name), bound.Table.QuotedName()
+		if !isNumber {
+			// The value is one of the column's runs of digits, as in 'INV-' || nextval(...).
+			const runs = `(SELECT regexp_matches(%s::text COLLATE "C", '[0-9]+', 'g') FROM %s) runs (digits)`
+			number, from = "digits[1]::numeric", fmt.Sprintf(runs, number, from)
 		}
 		query = fmt.Sprintf(
 			"SELECT coalesce(max(%[1]s)::int8 + 1, $1) FROM %[2]s WHERE %[1]s BETWEEN $1::int8 AND $2::int8",
-			pgtable.Quote(column.Name),
-			bound.Table.QuotedName(),
+			number,
+			from,
 		)
 		return connection.QueryRow(ctx, query, values.First, values.Last).Scan(&values.First)
 	})

@@ -136,6 +136,7 @@ func TestSequencesStayUniqueInASecondSplit(t *testing.T) {
 		s.abortStores(s.stores...)
 	}
 	s.assertQuery(s.source, "SELECT count(DISTINCT number) FROM orders", "2")
+	s.assertQuery(s.source, "SELECT count(DISTINCT split_part(code, '-', 6)) FROM orders", "2")
 }
 
 // The fence's triggers use a sequence, and drivers implement "last insert id" with lastval.
