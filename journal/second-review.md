@@ -1,0 +1,64 @@
+# The second review
+
+A reader who wrote none of the code judged the tests changed since the first release (16ef26f), the new code of the
+built-in stores and the protocol, and the caveats in `README.md` and `docs/`.
+
+## Changed and deleted tests
+
+121 files were compared with the first release, including the checkers in `bench`, `workload` and `history`.
+
+| Test | Verdict |
+|---|---|
+| Codec truncation | **Too lenient; tightened.** A prefix may decode, because fields are appended, but must now encode to the same bytes |
+| Simulation: a reset after a decided abort | **Too lenient; tightened.** Only a rebuild's reset is exempt. That of `finish` was too |
+| Handoff retries in `test/generated` | Accepted, as a new test. It repeats aborted handoffs, so it proves nothing about those. The operator tests do not repeat them |
+| Downgrade | As strict: the exit, the refused heartbeats, the node shown as down, and the exact message |
+| PostgreSQL restore and fence tests with `PrepareHandoff` | Accepted: there is no fence before the first cutover. `TestRestoredDumpFromBeforeStartLeavesOneWriteSide` remains |
+| `log_not_quiet` on PostgreSQL | Accepted: it needs a record from the tail. The built-in store's check is unchanged |
+| Versions of preloaded rows on PostgreSQL | Accepted: they are hashes by design. The contents are still compared |
+| Chain of the stored log | Stricter: it checks every link |
+| `TestIdleReaderOnlyChecksCursors` | Accepted: R13 needs the reads, and the test bounds their kind and number |
+| Snapshot tests at version 1 | The same assertions. `restore_test.go` covers version 2 |
+| `TestTwoNodes` | Stricter: `realtime=false` strengthens a precondition |
+| Deleted tests | Each has a successor, or tested code that admission control replaced |
+| Checkers | As strict. The p99 and search checks are stricter, and a forced recovery excuses only the keys concerned |
+
+## Defects
+
+Each test failed before its fix.
+
+| Defect | Fix | Test |
+|---|---|---|
+| After `finish`, a total table restored from before the cutover took writes beside the shards | Only a finished *shard* skips the comparison | `TestRestartedTotalTableOfAFinishedSplitWaitsForTheShard` |
+| A replica that voided receipts and got them again in one batch dropped some, so a retry could apply twice | They are kept however entries are batched | `TestReceiptsCopiedAfterAGapAreKeptHoweverEntriesAreBatched` |
+| A search replica that crashed as it installed a restore could then take an older state, and skip entries | A donor must have reached the applied index | `TestRestoreTakesNoStateFromBeforeTheAppliedIndex` |
+| A controller restored in a stopped cluster kept an outdated verify, and allowed a cutover | Splitters keep the verify's revision on disk | `TestControllerRestoredInAStoppedClusterVoidsItsVerify` |
+| A second split issued a text column's sequence values again | Its runs of digits are searched | `TestSequencesStayUniqueInASecondSplit` |
+| The log rate and retention margin counted the positions of a jump | They are left out | `TestLogRateIgnoresThePositionsOfAJump` |
+| A slow copy could be rejected below the floor without end | See below | `TestFloorsAreHeldUntilASlowCopyIsComplete` |
+
+The last was a livelock. A rejection held the floor for 8 times `tombstone_age`. At 1 s that is less than the copier's longest backoff of 10 s,
+so the floor moved again before each retry. Doubling the hold has no good moment to reset it. Collecting nothing during any copy lets tombstones grow for
+days in the usual case too. So a rejection now holds the floor until the sink is copied. `TestFloorsAreHeldAfterALateChunk` completes its copy first for that reason.
+
+Nothing was found in row deltas (with restores, migrations, collection, repairs and chunks), their use of Pebble's merger, a restoring replica's acknowledgements,
+log jumps, verification behind the copy, direct reads, the search segments' query path or the client poller.
+
+## Left
+
+- A finished shard that is restored from a backup serves without a comparison, even if the total table has taken it back since.
+- Verify treats a later write as replacing its row. A delta does not, so one run can miss a corrupt column of a row that is updated constantly.
+- PostgreSQL and OpenSearch sinks keep tombstones for a fixed time, 5 and 80 minutes during a copy, and have no hold.
+
+## Caveats
+
+These could be prevented under default settings, and remain:
+
+| Caveat | Effect |
+|---|---|
+| Row API versions on PostgreSQL start again after an abort | An `If-Match` kept from the earlier split can match another write |
+| A default that encodes a sequence value other than as its own run of decimal digits | A second split after a cutover can issue it again |
+| `lag_seconds` stands still while the controller is down | The metric is too low; no data is affected |
+
+The others are outside tablesplit's control, or follow from an operator's explicit choice: a PostgreSQL backup or standby from before the first cutover has no fence;
+plain SQL can read a sink that has failed over, or span keys during a partial cutover; a forced recovery loses writes; a client with an old schema replaces whole rows.
