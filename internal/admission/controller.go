@@ -34,9 +34,10 @@ func GetCoreCount() int { return coreCount }
 // Options configures a Controller. Only SlotCount is required.
 type Options struct {
 	// SlotCount is the number of calls of Work.Run that may execute at a time.
-	SlotCount int
-	RunQueue  *RunQueue
-	Peers     []Peer
+	SlotCount  int
+	RunQueue   *RunQueue
+	StealMeter *StealMeter
+	Peers      []Peer
 	// OnSlotUse is called with 1 when a slot is taken, and with -1 when it is released.
 	OnSlotUse func(delta int)
 }
@@ -135,6 +136,9 @@ func (c *Controller) measurePressureLocked() float64 {
 	activity := Busy
 	for activity > Idle && time.Since(c.activityTimes[activity]) > reportLifetime {
 		activity--
+	}
+	if time.Since(c.requestTime) < pollTimeout {
+		c.signals[signalRequest].targetFactor = c.options.StealMeter.measureTargetFactor()
 	}
 	if c.requestPressure = c.signals[signalRequest].measurePressure(activity); c.requestPressure > 0 {
 		c.requestTime = time.Now()

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,7 @@ type testNode struct {
 	ctx        context.Context
 	goroutines sync.WaitGroup
 	rowCount   atomic.Int64
+	stealMeter *StealMeter
 	// latencyModel returns the request latency at the number of busy slots.
 	latencyModel atomic.Pointer[func(busySlots float64) time.Duration]
 }
@@ -46,7 +48,7 @@ func (n *testNode) setLatency(latency time.Duration) {
 }
 
 func (n *testNode) startController(peers ...Peer) *Controller {
-	controller := NewController(Options{SlotCount: slotCount, Peers: peers})
+	controller := NewController(Options{SlotCount: slotCount, Peers: peers, StealMeter: n.stealMeter})
 	n.goroutines.Go(func() { controller.Run(n.ctx) })
 	Install(controller)
 	return controller
@@ -101,7 +103,9 @@ func TestRunningTasksYieldToABacklogAndResume(t *testing.T) {
 			node.expectBusySlots(t, 0, time.Second, 0.99*slotCount, 1.01*slotCount)
 			node.setLatency(time.Second)
 			node.expectBusySlots(t, 100*time.Millisecond, 100*time.Millisecond, 0, minRate+0.05)
-			node.expectBusySlots(t, 0, time.Minute, 0.9*minRate, 1.1*minRate)
+			node.expectBusySlots(t, 0, 1500*time.Millisecond, 0.9*minRate, 1.1*minRate)
+			lastingRate := max(minRate, slotCount*minCeilings[resourceTime])
+			node.expectBusySlots(t, time.Second, time.Minute, 0.9*lastingRate, 1.1*lastingRate)
 			node.setLatency(idleLatency)
 			node.expectBusySlots(t, time.Second, time.Second, 0.9*slotCount, 1.01*slotCount)
 		})
@@ -152,6 +156,36 @@ func TestLatencyWithAnotherCauseDoesNotStopTasks(t *testing.T) {
 		node.startTasks(Bulk)
 		node.setLatency(60 * time.Millisecond)
 		node.expectBusySlots(t, 0, time.Minute, 0.85*slotCount, slotCount)
+	})
+}
+
+// stolenMachine is /proc/stat of a machine that loses a fifth of its time from start on.
+type stolenMachine struct{ start time.Time }
+
+func (m stolenMachine) ReadAt(data []byte, _ int64) (int, error) {
+	stealTicks := max(time.Since(m.start).Milliseconds(), 0) / 5
+	return copy(data, fmt.Sprintf("cpu  %d 0 0 0 0 0 0 %d 0 0\n", time.Now().UnixMilli()-stealTicks, stealTicks)), nil
+}
+
+// Stalls of 100 ms begin with the steal time, and end too often for a throttled baseline.
+func TestStealTimeDoesNotStarveTasks(t *testing.T) {
+	runWithNode(t, func(t *testing.T, node *testNode) {
+		node.stealMeter = &StealMeter{file: stolenMachine{time.Now().Add(10 * time.Second)}}
+		node.startRequests(node.startController())
+		node.latencyModel.Store(new(func(float64) time.Duration {
+			return []time.Duration{60 * time.Millisecond, idleLatency, idleLatency}[time.Now().UnixMilli()/100%3]
+		}))
+		node.startTasks(Bulk)
+		node.expectBusySlots(t, 0, 10*time.Second, 0.85*slotCount, 1.01*slotCount)
+	})
+}
+
+func TestOverloadBeforeAJobDoesNotStarveIt(t *testing.T) {
+	runWithNode(t, func(t *testing.T, node *testNode) {
+		node.setLatency(time.Second)
+		node.startRequests(node.startController())
+		node.startTasks(Bulk)
+		node.expectBusySlots(t, 0, 5*time.Second, 0.9*slotCount, 1.01*slotCount)
 	})
 }
 

@@ -28,6 +28,9 @@ var minRates = [resourceCount][classCount]float64{
 	resourceNetwork:   {Bulk: 2 << 20, Urgent: 32 << 20, Compaction: 32 << 20},
 }
 
+// minCeilings is, for each slot of a node, what it always gets back between two episodes of congestion.
+var minCeilings = [resourceCount]float64{resourceTime: 0.06, resourceDiskWrite: 10 << 20, resourceNetwork: 10 << 20}
+
 const (
 	// burstDuration is how much unused rate a limiter saves up. It covers a timer that fires late.
 	burstDuration = 4 * time.Millisecond
@@ -43,16 +46,18 @@ const (
 	// The recent use is a peak that decays by useDecay per interval. It outlasts the gaps between a node's tasks, so
 	// that the next one does not start without a limit.
 	useDecay = 0.99
-	// The ceiling is at least minCeilingFactor times the least Bulk rate for each slot of the node.
-	// Up to negligibleFactor times that, work has no measurable effect on the application.
-	minCeilingFactor, negligibleFactor = 2, 1.25
+	// Up to negligibleFactor times the least Bulk rate for each slot, work has no measurable effect on the application.
+	negligibleFactor = 2.5
+	// A queue that background work has caused drains within drainIntervalCount intervals at the least rate.
+	// Longer congestion has another cause, and the rate returns to the least ceiling.
+	drainIntervalCount = int(2 * time.Second / adjustInterval)
 )
 
 // limiter is a token bucket for one resource. It knows nothing of the resource's capacity: it is unlimited until
 // there is congestion, and then starts from the measured use.
 type limiter struct {
-	minRates   [classCount]float64
-	minCeiling float64
+	minRates                   [classCount]float64
+	minCeiling, negligibleRate float64
 	// turns has a mutex per class, whose waiters are served in order.
 	turns [classCount]chan struct{}
 
@@ -64,14 +69,15 @@ type limiter struct {
 	debt     float64
 	debtTime time.Time
 	// intervalUse is since the last call of adjust, and totalUse since the start.
-	intervalUse         [classCount]float64
-	totalUse, recentUse float64
-	uncongestedCount    int
+	intervalUse                      [classCount]float64
+	totalUse, recentUse              float64
+	congestedCount, uncongestedCount int
 }
 
 func newLimiter(limited resource, slotCount int) *limiter {
 	l := &limiter{minRates: minRates[limited], rate: math.Inf(1), ceiling: math.Inf(1), uncongestedCount: 1}
-	l.minCeiling = minCeilingFactor * l.minRates[Bulk] * float64(slotCount)
+	l.minCeiling = minCeilings[limited] * float64(slotCount)
+	l.negligibleRate = negligibleFactor * l.minRates[Bulk] * float64(slotCount)
 	for class := range l.turns {
 		l.turns[class] = make(chan struct{}, 1)
 	}
@@ -144,7 +150,7 @@ func (l *limiter) adjust(pressure float64, elapsed time.Duration) Activity {
 	activity := Busy
 	if jobUse == 0 && len(l.turns[Bulk])+len(l.turns[Urgent]) == 0 {
 		activity = Idle
-	} else if min(jobUse/elapsed.Seconds(), l.rate) <= negligibleFactor*l.minCeiling {
+	} else if min(jobUse/elapsed.Seconds(), l.rate) <= l.negligibleRate {
 		activity = Throttled
 	}
 	if pressure > 1 {
@@ -160,11 +166,13 @@ func (l *limiter) decreaseLocked(pressure float64) {
 		l.ceiling = max(decreaseFactor*min(l.ceiling, l.recentUse), l.minCeiling)
 	}
 	l.rate = max(min(decreaseFactor*l.rate, l.ceiling, l.recentUse)/(pressure*pressure), l.minRates[Bulk])
-	l.uncongestedCount = 0
+	if l.congestedCount, l.uncongestedCount = l.congestedCount+1, 0; l.congestedCount > drainIntervalCount {
+		l.rate = l.minCeiling
+	}
 }
 
 func (l *limiter) increaseLocked() {
-	l.uncongestedCount++
+	l.congestedCount, l.uncongestedCount = 0, l.uncongestedCount+1
 	l.ceiling *= 1 + increaseStep*float64(l.uncongestedCount)
 	l.rate = min(2*l.rate, l.ceiling)
 }

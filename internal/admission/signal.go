@@ -28,7 +28,9 @@ const (
 	// A delay may rise by half up to softDelayLimit, which leaves the network half of the guard's 50 ms,
 	// and by a quarter beyond it.
 	softDelayLimit = 25 * time.Millisecond
-	// A delay above overloadDelay is a backlog, and no baseline excuses it.
+	// A baseline above guardLimit has lost the guard already, and may double.
+	guardLimit = 50 * time.Millisecond
+	// A delay above overloadDelay is a backlog, unless the delay without any job was half as long.
 	overloadDelay = 500 * time.Millisecond
 	// As for a p99, slowShare of the delays may exceed the target. What is unused is saved up for creditIntervalCount
 	// intervals, because slow requests come in bursts on any host.
@@ -49,6 +51,8 @@ type signal struct {
 	histogram    histogram
 	// slowCredit is the number of delays that may still exceed the target.
 	slowCredit float64
+	// targetFactor, if above 1, raises the target for a known cause other than background work.
+	targetFactor float64
 
 	// window has the p99 of the last intervals with an observation, and windowActivity is their highest activity.
 	window         []time.Duration
@@ -68,7 +72,11 @@ type signal struct {
 func (s *signal) measurePressure(activity Activity) float64 {
 	baseline := max(s.idleBaseline, s.throttledBaseline)
 	allowance := max(s.minAllowance, baseline/4, min(baseline/2, softDelayLimit-baseline))
-	s.target = min(baseline+allowance, overloadDelay)
+	if baseline > guardLimit {
+		allowance = baseline
+	}
+	s.target = time.Duration(float64(baseline+allowance) * max(s.targetFactor, 1))
+	s.target = min(s.target, max(overloadDelay, 2*s.idleBaseline))
 	var totalCount, slowCount uint32
 	if s.delay, totalCount, slowCount = s.histogram.takeCounts(s.target); totalCount == 0 {
 		return 0

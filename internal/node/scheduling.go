@@ -82,7 +82,7 @@ func (n *node) startAdmission() error {
 	}
 	controller := admission.NewController(admission.Options{
 		SlotCount: slotCount, RunQueue: admission.OpenRunQueue(), OnSlotUse: priority.AddBulkWork,
-		Peers: listAdmissionPeers(n.cluster.Nodes, *n.self, n.pollAdmission),
+		Peers: listAdmissionPeers(n.cluster.Nodes, *n.self, n.pollAdmission), StealMeter: admission.OpenStealMeter(),
 	})
 	n.server.HandleAsync(methodPollAdmission, rpc.RightNode, func(request rpc.Request, reply func([]byte, error)) {
 		reply(controller.ServePoll(request.Body), nil)
