@@ -113,6 +113,10 @@ func parseDefault(column Column) ([]byte, error) {
 	if column.Default == nil {
 		return nil, nil
 	}
+	sign := map[string]int{"infinity": 1, "-infinity": -1}[*column.Default]
+	if cell := column.Type.EncodeInfinity(sign); sign != 0 && cell != nil {
+		return slices.Clip(cell), nil
+	}
 	cell, err := column.Type.ParseText([]byte{}, []byte(*column.Default))
 	return slices.Clip(bytes.Clone(cell)), err
 }

@@ -3,9 +3,13 @@ package generated
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
+
+// distantYearPattern matches a time outside the years 1 to 9999, which a migration refuses as a default.
+var distantYearPattern = regexp.MustCompile(`^'\d{5,}-| BC'$`)
 
 // migrateTable drops a column, adds one of any type, or both. Either can change the format in which
 // tablesplit sends the table's rows. No writer runs meanwhile, because a migration changes every row's digest.
@@ -31,7 +35,7 @@ func migrateTable(a *application, c *chooser) {
 		})
 		column := valueColumn{"migrated", chooseForm(c, "type", types...)}
 		statements := "ALTER TABLE @ ADD migrated " + column.name
-		if value := column.generateValue(c.Rand); value != "NULL" {
+		if value := column.generateValue(c.Rand); value != "NULL" && !distantYearPattern.MatchString(value) {
 			statements += " DEFAULT E" + strings.ReplaceAll(value, `\`, `\\`)
 		}
 		for _, definition := range slices.Backward(typeDefinitions) {

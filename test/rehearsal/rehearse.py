@@ -160,6 +160,7 @@ def migrate_during_canary(rehearsal: Rehearsal) -> None:
     rehearsal.run_migration(
         """ALTER TABLE orders ADD COLUMN priority int NOT NULL DEFAULT 3, ADD seen_at timestamptz DEFAULT now();
         ALTER TYPE order_status ADD VALUE 'returned' BEFORE 'shipped';
+        ALTER TABLE orders ADD valid_until date DEFAULT 'infinity';
         CREATE INDEX ON orders (priority);"""
     )
     rehearsal.use_column("priority", 3)
