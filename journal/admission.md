@@ -31,6 +31,21 @@ The row store and the copy changed between the runs too, so the sequence ranks c
 - Its baseline was the p90 of the last 10 s. In `bench` those include the end of the preload, whose batches take 50 ms. One run of the reference load with 5 million rows on 32 cores had a p99 of 47 ms against 12 before the split, probably for these two reasons.
 - Any interval whose p99 passed the target counted as congestion. On a quiet VM many do with no job, so `cold-cache.sh` ran at 14,600 rows/s (with a fixed `GOMAXPROCS`). With a credit of 1% slow requests it ran at 25,500, at the same p99.
 
+- It starved under steal time. With 500,000 rows on 32 cores, six runs gave 19,000 to 144,000 rows/s as the steal fell from 7 cores to 1, and only one was valid. Stalls came too often for the rate to recover, and ended too soon for a new baseline.
+  Steal time now raises the target, a baseline above 50 ms may double, and the least rate lasts 2 s. The figures in this entry are from before that change.
+
+## Process-wide settings
+Single runs of the reference load on 32 cores. None was valid, so these do not settle much.
+
+| Setting | With | Without | Decision |
+|---|---|---|---|
+| `GOMAXPROCS` follows the load | 6.4 cores before the split, 11.8 after the copy | 7.9 and 14.9 | Kept where stores share a machine. Removed elsewhere, because a disk read holds a processor without using CPU |
+| Nice values, switched every second within one noisy run | Write p90 15 ms | 24 ms | Kept |
+| The source's short time slice, likewise | 15 ms | 17 ms | Kept, although the gain is not clear |
+
+On a quiet host a copy of 4 million rows, with a fixed `GOMAXPROCS`, had a write p99 of 31 ms and a read p99 of 11. That points to the disk's queue under chunk writes, and is open.
+On a source host of its own, the pause for an idle core holds verify to one core even while latency is under its target. Whether that host needs the pause was not measured.
+
 ## Page cache
 `scripts/cold-cache.sh` on one VM, in this order. Only the first run's contents were checked.
 
