@@ -2,7 +2,7 @@
 
 The hosts are VMs of 8 cores, and the source is capped at 3 GiB. Single hosts lost up to 5 cores to other VMs, so these runs rank causes and prove no small gain.
 Each series repeated `copy, verify, abort` on one table, with a test build that changed its settings each time. Every verification that ended passed.
-No series reached the end of `bench`'s own checks, so **none of these is a valid run**.
+No series reached the end of `bench`'s own checks, so **none of these is a valid run**. The history on 25 hosts was checked, and had no anomaly.
 
 ## Roofline
 | Stage | Per row | Limit |
@@ -15,6 +15,8 @@ No series reached the end of `bench`'s own checks, so **none of these is a valid
 The CPU is from a profile of 4 million rows on an overloaded 32-core machine. **It was not reduced.** Its largest avoidable part is about 2 µs for the shards' reads through Pebble's block cache, which an iterator cannot bypass.
 
 ## Results at 40,000 writes/s
+All had 16 commits per task.
+
 | Hosts, rows | Split | Settings | Copy, then verification (s) | Rows/s to ready |
 |---|---|---|---|---|
 | 12, 16 million | 1 | Default | 25.5, 31.1 | 283,000 |
@@ -24,6 +26,7 @@ The CPU is from a profile of 4 million rows on an overloaded 32-core machine. **
 | | 3 | The same, with chunks through the leaders | 34.4, 28.1 | 224,000 |
 | | 4 | Default | 18.1, 62.6 | 174,000 |
 | | 5 | As 2 | 65.5, 24.3 | 156,000 |
+| | 6 | As 3, with other load on the workers at its end | 107.5, 25.7 | 105,000 |
 
 **The targets of 400,000 and 700,000 rows/s are missed.** The copy alone reaches 630,000 and 930,000. The source's leader is the limit, and more workers do not raise it.
 The rate also falls as the table ages: by split 5 there had been as many writes as rows, and the leader took 3.4 µs or more per row instead of 2. The user's table gets 6% of that in 30 minutes, but it is old from the start.
@@ -43,11 +46,11 @@ Fewer copy tasks did not feed the leader better. Not built: reading that replica
 
 | Change | Effect |
 |---|---|
-| 16 commits per task | A task's commits took 1.3 to 2.4 s at the median, instead of 7.4 to 9.5 |
+| 16 commits per task | A task's commits took 1.3 to 2.4 s at the median, instead of 7.4 to 9.5. **Reverted to 2.** On single, overloaded 8-core hosts whose nodes admitted little, 9 of 12 runs recopied rows with 16, and 3 of 11 with 2. The probable cause is a commit's timeout of 10 s, which does not know that it is throttled |
 | 12 tasks at the start | The first ranges were durable within 4 s, instead of 4 to 12 |
 | The newest tenth first | Not measured by itself. Those ranges took up to four times as long to scan, and came last |
 | Replicas fetch a shard's chunk from the splitter | On 22 workers, the busiest sent 1.8 and 1.7 times the mean instead of 2.6. The number of hops is the same. The index's chunks still pass through its leaders, which parse them first |
-| A proposal waits 2 s for the last follower, not 0.25 | A follower that missed it fetched each later file in turn, and failed verify tasks in 7 of 18 splits. Afterwards that happened once in 8 |
+| A proposal waits 2 s for the last follower, not 0.25 | A follower that missed it fetched each later file in turn, and failed verify tasks in 8 of 18 splits. Afterwards that happened once in 8 |
 | A task reads its sinks' states first | After an abort, each splitter built its first chunks for the old generation. Two such splits scanned 17.6 and 13.6 million rows of 10 million |
 
 ## Placement by size

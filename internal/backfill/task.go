@@ -15,7 +15,7 @@ import (
 
 const (
 	// More destinations have smaller chunks, so a task makes more calls at a time for the same bytes in flight.
-	minConcurrentCalls  = 16
+	minConcurrentCalls  = 2
 	destinationsPerCall = 32
 	slowCallTime        = time.Second
 	sampleInterval      = 8 << 10
