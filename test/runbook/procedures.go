@@ -19,6 +19,8 @@ func (o *operator) listProcedures() map[string]func() {
 	return map[string]func(){
 		"rolling-restart":    o.restartEachNode,
 		"majority-down":      o.restartMajority,
+		"long-absence":       func() { o.returnOutdatedNodes(false) },
+		"old-disks":          func() { o.returnOutdatedNodes(true) },
 		"damaged-file":       o.damageFile,
 		"drain":              o.drainDeadNode,
 		"recover-source":     func() { o.recoverGroups("source", "total") },
@@ -50,6 +52,46 @@ func (o *operator) restartMajority() {
 	nodes := o.listNodes(chooseOne(o.random, "", "source", "shard", "search"))[o.random.IntN(2):]
 	killNodes(nodes...)
 	o.faultCount++
+	startNodes(nodes...)
+}
+
+// returnOutdatedNodes restarts one node of each role with a state from before several commands. With isRunning, the
+// nodes take part in those commands, and are then restored from backups.
+func (o *operator) returnOutdatedNodes(isRunning bool) {
+	var nodes []*node
+	for _, role := range []string{"source", "shard", "search", "controller", "splitter"} {
+		nodes = append(nodes, chooseOne(o.random, o.listNodes(role)...))
+	}
+	killNodes(nodes...)
+	o.faultCount++
+	if isRunning {
+		for _, n := range nodes {
+			requireNoError(os.CopyFS(n.dataDirectory+".backup", os.DirFS(n.dataDirectory)))
+		}
+		startNodes(nodes...)
+		o.waitForNodes(nodes...)
+	}
+	added := &column{name: fmt.Sprint("missed_", isRunning), isIndexed: o.random.IntN(2) == 0, isMigrating: true}
+	o.table.runExclusively(func() { o.table.columns = append(o.table.columns, added) })
+	for _, command := range slices.Concat(
+		[]string{"cutover", "migrate " + o.writeSchema(o.table.formatSchema()), "rollback"},
+		chooseOne(o.random, nil, []string{"abort", "start"}, []string{"rebuild shard/1", "rebuild search"}),
+	) {
+		o.repeatCommand(command)
+		o.waitForWrites(1500)
+	}
+	o.table.runExclusively(func() { added.isMigrating = false })
+	o.waitForWrites(1500)
+	if isRunning {
+		wipeNodes(nodes...)
+		for _, n := range nodes {
+			requireNoError(os.Rename(n.dataDirectory+".backup", n.dataDirectory))
+		}
+	}
+	// The first attempt to catch up is interrupted.
+	startNodes(nodes...)
+	time.Sleep(time.Duration(300+o.random.IntN(1500)) * time.Millisecond)
+	killNodes(nodes...)
 	startNodes(nodes...)
 }
 
