@@ -68,6 +68,10 @@ One run before the cutover on 8 vCPUs, with 1.2 million rows, 6,000 writes/s, 16
 
 CPU holds within 20%. **Disk writes do not:** they end 24% higher, and peak 60% higher. The inserts more than double the table meanwhile, so its size per row hardly grows.
 
+## Random keys at full rate
+At quarter scale every write was served through the split, also before these changes. At full rate that is not shown. In one run of `workloads/shapes/random-keys.yaml` at `ca79e08`,
+the table loaded at 102,000 rows/s, and the copy had not ended when a timeout stopped it after 235 s. The host withheld 16% of the CPU. The cause, and whether the writes were served, were not recorded.
+
 ## Files of the base layer
 Each chunk of each shard is a file, and Pebble merges none in its last level. A node now merges neighbors once it has over 2,048. With 20 million narrow rows and all 64 shards on one node,
 the count peaked at 2,204 and ended at 440. It fell by 1,900 within 10 s, and again while it was below the limit, so deletions of base rows had made Pebble rewrite the whole layer.
