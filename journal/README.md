@@ -1,39 +1,100 @@
 # Journal
 
-One file per key decision, with the options, numbers, failures and wrong guesses.
+One file per key decision, with the options, numbers, failures and wrong guesses. An entry describes the code and the
+package paths of its time. The [manual](../README.md#documentation) describes the present.
+
+## The protocol and its commands
 
 | File | Subject |
 |---|---|
 | [protocol.md](protocol.md) | One ordered history per shard, and one state machine for every store |
-| [transport.md](transport.md) | Framed TCP instead of gRPC |
-| [replication-recovery.md](replication-recovery.md) | Recovering from an empty or old disk (R12), and from a total power loss |
-| [replication-cpu.md](replication-cpu.md) | The CPU cost of replication |
-| [row-storage.md](row-storage.md) | Row storage |
-| [search-index.md](search-index.md) | The search index's layout |
 | [stream-reader.md](stream-reader.md) | The reader: one queue per sink, and batches on a common tick |
-| [placement.md](placement.md) | Balancing leaders and readers by load |
 | [backfill.md](backfill.md) | The copy: ranges, failures and pacing |
 | [verify.md](verify.md) | Verify under load |
+| [verification-behind-the-copy.md](verification-behind-the-copy.md) | Verification behind the copy |
+| [durable-commands.md](durable-commands.md) | Durable, fenced commands |
+| [migrations.md](migrations.md) | Schema migrations and finish |
+| [cluster-version.md](cluster-version.md) | The cluster version |
+
+## Replication and recovery
+
+| File | Subject |
+|---|---|
+| [replication-recovery.md](replication-recovery.md) | Recovering from an empty or old disk (R12), and from a total power loss |
+| [replica-restore.md](replica-restore.md) | Restoring a replica at any size (R17) |
+| [failover.md](failover.md) | Failover after a crash, and the start after a power loss |
+| [liveness.md](liveness.md) | Lagging followers, slow and cold leaders, and a hot shard's log |
+| [forced-recovery.md](forced-recovery.md) | Stores that come back without their last commits |
+| [damaged-storage.md](damaged-storage.md) | Damaged storage |
+| [placement.md](placement.md) | Balancing leaders and readers by load |
+
+## Storage and search
+
+| File | Subject |
+|---|---|
+| [row-storage.md](row-storage.md) | Row storage |
+| [write-cost.md](write-cost.md) | The storage cost of a write |
+| [search-index.md](search-index.md) | The search index's layout |
+| [search-scaling.md](search-scaling.md) | Reading the index through a cache, and searching it at full size |
+| [memory-budget.md](memory-budget.md) | Keeping a node within its memory budget |
+
+## Clients and operators
+
+| File | Subject |
+|---|---|
+| [transport.md](transport.md) | Framed TCP instead of gRPC |
 | [client-and-formats.md](client-and-formats.md) | Row formats, client retries, import and export |
+| [client-poller.md](client-poller.md) | One wake-up for many client connections |
+| [abandoned-requests.md](abandoned-requests.md) | Abandoned requests and excess connections |
+| [import-dialects.md](import-dialects.md) | Import: the text formats of databases |
+| [lag-display.md](lag-display.md) | Lag and progress as the operator sees them |
+
+## PostgreSQL and OpenSearch
+
+| File | Subject |
+|---|---|
 | [postgresql.md](postgresql.md) | Positions, versions and the fence on PostgreSQL |
+| [postgresql-capture.md](postgresql-capture.md) | Capture from the WAL alone |
+| [postgresql-definitions.md](postgresql-definitions.md) | Shards that behave like the source |
+| [partitions.md](partitions.md) | Partitioned tables and deferrable keys |
+| [held-rows.md](held-rows.md) | Rows that violate a sink's constraints |
 | [lost-commits.md](lost-commits.md) | PostgreSQL servers that come back without their last commits |
 | [opensearch.md](opensearch.md) | OpenSearch without transactions |
-| [review.md](review.md) | The code read against its libraries, and the unsafe defaults |
-| [user-review.md](user-review.md) | The command line, transfers and the API, used from the documents |
-| [independent-check.md](independent-check.md) | The promises, their evidence, and what the independent check found |
-| [checker.md](checker.md) | The history checker |
-| [simulation.md](simulation.md) | Simulating the real code in virtual time |
-| [soak.md](soak.md) | Two hours of handoffs and faults |
-| [memory-budget.md](memory-budget.md) | Keeping a node within its memory budget |
+
+## Speed
+
+| File | Subject |
+|---|---|
 | [baseline.md](baseline.md) | The baseline |
 | [speed.md](speed.md) | Speed of the whole split |
 | [gains.md](gains.md) | The gain over the baseline, and of each change by itself |
+| [copy-speed.md](copy-speed.md) | From start to ready: hops, stages and placement |
 | [priority.md](priority.md) | Keeping the copy out of the write latency |
+| [admission.md](admission.md) | Admission at each node |
 | [overload.md](overload.md) | Why overload fed itself |
+| [replication-cpu.md](replication-cpu.md) | The CPU cost of replication |
 | [long-runs.md](long-runs.md) | Steady load and a cold cache |
 | [scaling.md](scaling.md) | Separate machines: one history from several clients, and the bottlenecks |
-| [liveness.md](liveness.md) | Lagging followers, slow and cold leaders, and a hot shard's log |
+
+## Checks and reviews
+
+| File | Subject |
+|---|---|
+| [checker.md](checker.md) | The history checker |
+| [checker-coverage.md](checker-coverage.md) | Checking plain SQL, forced recoveries and interrupted commands |
+| [simulation.md](simulation.md) | Simulating the real code in virtual time |
+| [fault-runs.md](fault-runs.md) | Fault runs of the first release |
+| [soak.md](soak.md) | Two hours of handoffs and faults |
+| [independent-check.md](independent-check.md) | The promises, their evidence, and what the independent check found |
+| [review.md](review.md) | The code read against its libraries, and the unsafe defaults |
+| [second-review.md](second-review.md) | The second review |
+| [user-review.md](user-review.md) | The command line, transfers and the API, used from the documents |
 | [intermittent-tests.md](intermittent-tests.md) | Intermittent test failures and their causes |
+
+## Bugs
+
+| File | Subject |
+|---|---|
 | [bugs-backfill.md](bugs-backfill.md) | Bugs found in the copy, verify and the OpenSearch sink |
 | [bugs-bench.md](bugs-bench.md) | Bugs found by the fault runs on real processes |
 | [bugs-replication.md](bugs-replication.md) | Bugs in replication |

@@ -1,9 +1,9 @@
 # The independent check
 
-A model helper that wrote none of the product listed the promises from the requirements, the README and every page of `docs/`, read the newest code,
+A model that wrote none of the product listed the promises from the requirements, the README and every page of `docs/`, read the newest code,
 and ran new workloads with new seeds. *Runs* below means that `bench` checked the promise in every run of [the results](#results).
 *HTTP* means that `test/httpcheck` did. A named test was not run again for this check unless the results say so.
-Other model helpers repeated the check on later code: see [the second check](#the-second-check) and [the third](#the-third-check). The table of promises covers all three.
+Other models repeated the check on later code: see [the second check](#the-second-check) and [the third](#the-third-check). The table of promises covers all three.
 The third ran the default test set, which has nearly all the named tests. Rows marked † are new since the second.
 
 ## Promises
@@ -45,7 +45,7 @@ The third ran the default test set, which has nearly all the named tests. Rows m
 | No balancing move starts during a handoff | Deployment | `operator.TestHotShardGetsItsOwnLeaderAndReaderNodesButNotDuringHandoffs` |
 | Every port checks token and right; tokens rotate live; limits give a clear refusal | Configuration, HTTP API | `operator.TestEveryPortChecksTokenAndRight`, `TestTokensRotateLive`, `gateway.TestIncompleteAndOversizedRequestsAreRefused` |
 | A node stays within `memory`, whatever the row count | Configuration | **False** as a limit: nodes reached 671 MiB with 128 MiB, and 2.7 GB with 1 GiB. The docs now call it a budget |
-| No promise depends on clocks | Guarantees | Not checked here. Another helper ran with skewed clocks; no committed test does |
+| No promise depends on clocks | Guarantees | Not checked here. One run on separate machines had skewed clocks; no committed test does |
 | The same promises on PostgreSQL, with fences on plain SQL and after restarts | PostgreSQL | Runs and HTTP; `postgres.TestRowAPIBesidePlainSQL`, `TestRestartedOwnerWaitsForTheOtherTable`. No run partitions a server or cuts its power |
 | The same promises on OpenSearch | OpenSearch | `opensearch.Test*`; `postgresql-opensearch.yaml`, which injects no fault into OpenSearch itself. **The lag bound does not hold** for it on 8 cores |
 | A leader with a slow disk hands over, and batches wait for a slow follower | Replication | `hosts-slow-disks.yaml`; `replication.TestLeaderWithASlowDiskHandsOver`, `TestBulkWritesWaitOnlyForAFollowerThatMakesProgress` |

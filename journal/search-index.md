@@ -58,7 +58,7 @@ The figures are from `BenchmarkSearchMemtable` (8,192 rows) on an 8-core virtual
 |---|---|---|
 | None | 95 to 148 µs | 0.5 to 4.7 ms |
 | Compare the shard key before decoding, and go newest first | 39 to 80 µs | 0.6 to 3.0 ms: no clear gain, except under a sort by update time |
-| A query builds an in-memory segment for up to two blocks of 1,024 rows, which later queries search | 32 to 41 µs | 0.10 to 0.32 ms, against 0.9 to 2.5 ms in the same session |
+| A query builds an in-memory segment for up to two blocks of 1,024 rows, which later queries search | 32 to 41 µs | 0.10 to 0.32 ms, against 0.9 to 2.5 ms in the same series of runs |
 
 The last row leaves out the build, about 1 µs per change on the replica that serves queries. The same commit costs a bitmap by its words instead of its bytes,
 so facets use postings earlier; that was not measured by itself. A smaller memtable was rejected on paper: it adds a merge tier on every replica.

@@ -15,7 +15,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/config"
 )
 
-// Spec is a workload file. docs/bench.md describes each key.
+// Spec is a workload file. docs/workloads.md describes each key.
 type Spec struct {
 	Seed               uint64        `yaml:"seed"`
 	Rows               int           `yaml:"rows"`
