@@ -6,7 +6,7 @@ single-row updates and wrote 2.1 times the WAL; a slot alone keeps 0.93. The sam
 a prepared transaction held the commit lock through a restart, and each failed slot creation skipped 2^34 positions until the table refused writes.
 
 The constraints were that positions fit OpenSearch's 48 bits and rise per record, that a fence and a row API write get theirs without a reader,
-and that a running split keeps its cursors. **Nothing here is timed yet**: the machine was shared, with load averages of 100 to 400.
+and that a running split keeps its cursors. postgresql-speed.md has the timings, and what they changed.
 
 ## Positions
 Only the last option was built.
