@@ -50,11 +50,15 @@ func (p *exchangePool) acquire(g *Gateway, writer http.ResponseWriter, request *
 	if !isReused {
 		e = &exchange{gateway: g}
 	}
-	if current := g.getClient(); current != e.client {
-		e.client, e.builder = current, current.Schema().NewRowBuilder()
-	}
+	e.useLatestSchema()
 	e.writer, e.request, e.status, e.hasReadBody = writer, request, http.StatusOK, false
 	return e
+}
+
+func (e *exchange) useLatestSchema() {
+	if current := e.gateway.getClient(); current != e.client {
+		e.client, e.builder = current, current.Schema().NewRowBuilder()
+	}
 }
 
 func (p *exchangePool) release(e *exchange) {

@@ -34,6 +34,8 @@ type Options struct {
 	Authenticate func(token string) (rpc.Identity, bool)
 	// Schema, unless nil, is a schema whose latest revision each request uses instead of that of Client.
 	Schema *client.Schema
+	// RefreshSchema, unless nil, returns once Schema has every migration that was complete before the call.
+	RefreshSchema func(ctx context.Context) error
 	// MetricsHandler serves /metrics.
 	MetricsHandler http.Handler
 	// CheckReady decides /readyz.

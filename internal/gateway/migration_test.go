@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -8,13 +9,44 @@ import (
 	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
-func TestRepeatAfterMigrationReturnsTheFirstResult(t *testing.T) {
+func newMigratingFixture(t *testing.T) *fixture {
 	table, err := schema.New(schema.DefaultDefinition())
 	if err != nil {
 		t.Fatal(err)
 	}
 	f := newFixture(t, table)
 	f.gateway.options.Schema = table
+	return f
+}
+
+func (f *fixture) adoptMigration(migration schema.Migration) *schema.Schema {
+	next, err := f.gateway.options.Schema.GetLatest().ApplyMigration(migration)
+	if err == nil {
+		err = next.AdoptMigrations(next.EncodeMigrations())
+	}
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return next
+}
+
+func TestUnknownColumnIsInvalidOnlyInTheCurrentSchema(t *testing.T) {
+	f := newMigratingFixture(t)
+	const body = `{"status": "held", "note": "fragile"}`
+	f.gateway.options.RefreshSchema = func(context.Context) error { return nil }
+	f.expectStatus(400, "PUT"+rowPath, body)
+	f.gateway.options.RefreshSchema = func(context.Context) error { return context.DeadlineExceeded }
+	f.expectStatus(503, "PUT"+rowPath, body)
+	f.expectStatus(201, "PUT"+rowPath, `{"status": "new"}`)
+	f.gateway.options.RefreshSchema = func(context.Context) error {
+		f.adoptMigration(schema.Migration{Added: []schema.Column{{Name: "note", Type: schema.String}}})
+		return nil
+	}
+	f.expectStatus(200, "PUT"+rowPath, body)
+}
+
+func TestRepeatAfterMigrationReturnsTheFirstResult(t *testing.T) {
+	f := newMigratingFixture(t)
 	firstResults := map[string]any{}
 	compareResult := func(idempotencyKey string, result any) {
 		if first, exists := firstResults[idempotencyKey]; !exists {
@@ -24,13 +56,11 @@ func TestRepeatAfterMigrationReturnsTheFirstResult(t *testing.T) {
 		}
 	}
 	for _, migration := range []schema.Migration{
-		{Added: []schema.Column{{Name: "note", Type: schema.Bool}}},
-		{Dropped: []string{"note"}},
 		{Added: []schema.Column{{Name: "note", Type: schema.String}}},
 		{Added: []schema.Column{{Name: "priority", Type: schema.Int64, Default: new("3")}}},
 		{Dropped: []string{"carrier"}},
 		{Dropped: []string{"note"}},
-		{Added: []schema.Column{{Name: "carrier", Type: schema.String, Default: new("c")}}},
+		{Added: []schema.Column{{Name: "route", Type: schema.String, Default: new("c")}}},
 	} {
 		// These are first sent before any migration.
 		const path, original = " /v1/rows/3/7", `{"account_id": 7, "carrier": "c"}`
@@ -38,16 +68,7 @@ func TestRepeatAfterMigrationReturnsTheFirstResult(t *testing.T) {
 		compareResult("b", f.expectStatus(200, "PATCH"+path, original, "Idempotency-Key: b"))
 		compareResult("c", f.expectStatus(200, "PUT"+path, original, "Idempotency-Key: c", "If-Match: *"))
 
-		next, err := table.GetLatest().ApplyMigration(migration)
-		if err == nil {
-			err = table.AdoptMigrations(next.EncodeMigrations())
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		if next.GetRevision() < 3 {
-			continue
-		}
+		next := f.adoptMigration(migration)
 		const body = `{"status": "held", "carrier": "c", "note": "fragile"}`
 		compareResult("put", f.expectStatus(201, "PUT"+rowPath, body, "Idempotency-Key: put"))
 		compareResult("patch", f.expectStatus(200, "PATCH"+rowPath, body, "Idempotency-Key: patch"))

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -51,7 +52,17 @@ func (g *Gateway) parseRow(e *exchange, form schema.WriteForm) (identity []byte,
 		return nil, err
 	}
 	e.builder.Reset()
-	if err := e.builder.SetJSONObject(body); err != nil {
+	err = e.builder.SetJSONObject(body)
+	if errors.Is(err, schema.ErrNoColumn) && g.options.RefreshSchema != nil {
+		// This gateway may have missed a migration, and another one may already have saved the write.
+		if refreshErr := g.options.RefreshSchema(e.request.Context()); refreshErr != nil {
+			return nil, newUnavailableError(fmt.Errorf("%w, unless a migration has added it: %w", err, refreshErr))
+		}
+		e.useLatestSchema()
+		e.builder.Reset()
+		err = e.builder.SetJSONObject(body)
+	}
+	if err != nil {
 		return nil, newInvalidError("the body must be a JSON object of columns: %v", err)
 	}
 	if e.request.Header.Get("Idempotency-Key") != "" {

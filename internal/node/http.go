@@ -25,6 +25,7 @@ func (n *node) startHTTP() (err error) {
 	}
 	if n.self.HasRole(config.RoleGateway) {
 		options.Admin, options.Schema = admin.NewClient(n.controller.Router()), n.schema
+		options.RefreshSchema = n.newSchemaRefresher()
 		if options.Client, err = client.NewWithRouter(n.controller.Router(), 0); err != nil {
 			return err
 		}

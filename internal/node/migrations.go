@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tablesplit/tablesplit/internal/fsutil"
 )
@@ -56,6 +58,25 @@ func (n *node) followMigrations() error {
 		}
 	})
 	return nil
+}
+
+// newSchemaRefresher returns gateway.Options.RefreshSchema. Invalid requests call it too, so few calls run at once.
+func (n *node) newSchemaRefresher() func(context.Context) error {
+	const maxCallCount, timeout = 4, 2 * time.Second
+	calls := semaphore.NewWeighted(maxCallCount)
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if err := calls.Acquire(ctx, 1); err != nil {
+			return fmt.Errorf("wait for the controller: %w", err)
+		}
+		defer calls.Release(1)
+		description, err := n.controller.Describe(ctx, 0)
+		if err != nil {
+			return fmt.Errorf("read the controller's schema: %w", err)
+		}
+		return n.schema.AdoptMigrations(description.State.Migrations)
+	}
 }
 
 func storeMigrations(path string, migrations []byte) error {

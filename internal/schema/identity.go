@@ -1,5 +1,7 @@
 package schema
 
+import "slices"
+
 // WriteForm is how a write encodes the columns that it names.
 type WriteForm int
 
@@ -20,7 +22,7 @@ const (
 func (s *Schema) EncodeJSONIdentity(object []byte, form WriteForm) []byte {
 	return s.encodeIdentity(form, func(b *RowBuilder) {
 		_ = VisitJSONMembers(object, func(name, value []byte) error {
-			s.setOldestColumn(string(name), func(index int) error { return b.SetJSON(index, value) })
+			_ = b.SetJSON(s.findAnyColumn(string(name)), value) // Only a dropped column's value can be invalid.
 			return nil
 		})
 	})
@@ -30,7 +32,7 @@ func (s *Schema) EncodeJSONIdentity(object []byte, form WriteForm) []byte {
 func (s *Schema) EncodeValuesIdentity(values map[string]any, form WriteForm) []byte {
 	return s.encodeIdentity(form, func(b *RowBuilder) {
 		for name, value := range values {
-			s.setOldestColumn(name, func(index int) error { return b.SetValue(index, value) })
+			_ = b.SetValue(s.findAnyColumn(name), value)
 		}
 	})
 }
@@ -52,11 +54,10 @@ func (s *Schema) encodeIdentity(form WriteForm, setColumns func(*RowBuilder)) []
 	return builder.AppendPatch([]byte{})
 }
 
-// setOldestColumn calls setCell for each column that has had name, until the type of one accepts the value.
-func (s *Schema) setOldestColumn(name string, setCell func(index int) error) {
-	for index := range s.definition.Columns {
-		if s.definition.Columns[index].Name == name && setCell(index) == nil {
-			return
-		}
+// findAnyColumn returns the index of a current or dropped column.
+func (s *Schema) findAnyColumn(name string) int {
+	if index, exists := s.indexByName[name]; exists {
+		return index
 	}
+	return slices.IndexFunc(s.definition.Columns, func(column Column) bool { return column.Name == name })
 }

@@ -115,6 +115,9 @@ func (s *Schema) AppendRowJSON(dst []byte, cells [][]byte, isProjection bool) []
 	return append(dst, '}')
 }
 
+// ErrNoColumn is the error for a JSON member that names no column of this revision.
+var ErrNoColumn = errors.New("no column")
+
 var errDuplicateColumn = errors.New("given twice")
 
 // SetJSONObject sets the columns named by the members of a JSON object.
@@ -127,7 +130,7 @@ func (b *RowBuilder) SetJSONObject(object []byte) error {
 		if !exists && b.schema.isDroppedName(string(name)) {
 			return nil
 		} else if !exists {
-			return fmt.Errorf("table %q has no column %s", b.schema.definition.Table, QuoteExcerpt(name))
+			return fmt.Errorf("table %q has %w %s", b.schema.definition.Table, ErrNoColumn, QuoteExcerpt(name))
 		}
 		if b.isSet[index] {
 			return b.schema.newColumnError(index, errDuplicateColumn)

@@ -82,6 +82,9 @@ func (s *Schema) PlanMigration(target Definition) (migration Migration, err erro
 	}
 	for targetIndex, column := range target.Columns {
 		switch index, exists := s.indexByName[column.Name]; {
+		case !exists && s.isDroppedName(column.Name):
+			// A writer that has missed both migrations would store its values in the dropped column.
+			return migration, fmt.Errorf("a migration has dropped a column %q: give the new one another name", column.Name)
 		case !exists:
 			migration.Added = append(migration.Added, column)
 		case column.Type != current.Columns[index].Type:

@@ -98,3 +98,11 @@ func isListening(address string) bool {
 	connection, err := net.Dial("tcp", address)
 	return err == nil && connection.Close() == nil
 }
+
+func TestMigrationRefusesTheNameOfADroppedColumn(t *testing.T) {
+	s, definition := startSmallSession(t, 2, false), schema.DefaultDefinition()
+	definition.Columns = slices.DeleteFunc(definition.Columns, func(c schema.Column) bool { return c.Name == "carrier" })
+	s.run(0, "Dropped column carrier", "migrate "+s.writeSchema(definition))
+	// A writer with the earlier schema would store its values in the dropped column.
+	s.run(1, "another name", "migrate "+s.writeSchema(schema.DefaultDefinition()))
+}

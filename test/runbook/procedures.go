@@ -198,7 +198,7 @@ func (o *operator) abortAndStart() {
 	o.repeatCommand("throttle --rows-per-second 0")
 }
 
-// migrateColumns reuses a dropped column's name, whose values must not return.
+// migrateColumns adds a column, drops it and adds another, which must not have the first one's values.
 func (o *operator) migrateColumns(name string, isIndexed bool) {
 	first := &column{name: name, defaultValue: "first", isIndexed: isIndexed}
 	o.addColumn(first)
@@ -206,7 +206,8 @@ func (o *operator) migrateColumns(name string, isIndexed bool) {
 	o.runWithFault(func() { o.repeatCommand("migrate " + o.writeSchema(o.table.formatSchema(first))) })
 	o.table.runExclusively(func() { o.table.columns = o.table.columns[:len(o.table.columns)-1] })
 	o.waitForWrites(300)
-	o.addColumn(&column{name: name, defaultValue: chooseOne[any](o.random, nil, "second"), isIndexed: isIndexed})
+	defaultValue := chooseOne[any](o.random, nil, "second")
+	o.addColumn(&column{name: name + "_2", defaultValue: defaultValue, isIndexed: isIndexed})
 }
 
 func (o *operator) addColumn(added *column) {

@@ -9,7 +9,7 @@ import (
 	"sync"
 )
 
-// column is a string column outside the key. One that is dropped and added again is another column.
+// column is a string column outside the key.
 type column struct {
 	name         string
 	defaultValue any
