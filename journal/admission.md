@@ -25,6 +25,7 @@ The row store and the copy changed between the runs too, so the sequence ranks c
 | That | Verify ran one task at a time | Tasks that waited for the pacer's limit counted as slow, and lowered it further | One decrease takes effect before the next |
 | That, on quieter hosts | Collapsed after 20 s, at the least rates, with more CPU per write and 100 MiB more memory | **A paused scan's iterator pins flushed memtables, and Pebble takes their size from the block cache.** Yielding made the backlog permanent. This was inferred, and not seen in a cache metric | A cursor is replaced after 400 ms, and finishes its batch at a higher rate after 2 s |
 | That | Every write served, none over 0.23 s, 273,000 rows/s | | |
+| That, twice more, the second time with capped workers | 100,000 rows/s with no write over 0.31 s; 93,000 with writes of up to 6.4 s | Not found. The source's followers lost 1.3 cores each in the second | |
 
 ## The controller's mistakes
 - The first version lifted a limit as soon as the use was under half of it. A node's use comes in bursts, so most bursts ran unlimited. The limit now outlasts the gaps.
@@ -32,7 +33,9 @@ The row store and the copy changed between the runs too, so the sequence ranks c
 - Any interval whose p99 passed the target counted as congestion. On a quiet VM many do with no job, so `cold-cache.sh` ran at 14,600 rows/s (with a fixed `GOMAXPROCS`). With a credit of 1% slow requests it ran at 25,500, at the same p99.
 
 - It starved under steal time. With 500,000 rows on 32 cores, six runs gave 19,000 to 144,000 rows/s as the steal fell from 7 cores to 1, and only one was valid. Stalls came too often for the rate to recover, and ended too soon for a new baseline.
-  Steal time now raises the target, a baseline above 50 ms may double, and the least rate lasts 2 s. The figures in this entry are from before that change.
+  Steal time now raises the target, a baseline above 50 ms may double, and the least rate lasts 2 s. The other figures in this entry are from before that change.
+  After it, `workloads/small.yaml` on two cores gave 4,700 rows/s against 5,800 at 16ef26f. One `cold-cache.sh` gave 25,200 rows/s at a p99 of 35 ms, against 24,600 at 17.7 before it with about the same steal.
+  Its baseline was 10.3 ms instead of 6.3, but the change may give up the guard at a few percent of steal.
 
 ## Process-wide settings
 Single runs of the reference load on 32 cores. None was valid, so these do not settle much.
