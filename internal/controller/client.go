@@ -39,11 +39,13 @@ type Client struct {
 	changed chan struct{}
 	// firstOfferTime is when the controller first sent a State.
 	firstOfferTime time.Time
+	// lastContactTime is when the controller last answered a heartbeat, or else when the node started.
+	lastContactTime time.Time
 }
 
 // NewClient returns a Client, whose Router has the configuration's routes until the controller sends newer ones.
 func NewClient(cluster *config.Config, pool *rpc.Pool, version *clusterversion.Gate) (*Client, error) {
-	c := &Client{cluster: cluster, version: version, changed: make(chan struct{})}
+	c := &Client{cluster: cluster, version: version, changed: make(chan struct{}), lastContactTime: time.Now()}
 	routes, err := c.setStateLocked(&State{})
 	c.router = routing.NewRouter(pool, routes)
 	return c, err
@@ -147,6 +149,9 @@ func (c *Client) SendHeartbeat(ctx context.Context, heartbeat Heartbeat) error {
 	if err != nil {
 		return err
 	}
+	c.mutex.Lock()
+	c.lastContactTime = time.Now()
+	c.mutex.Unlock()
 	return c.acceptState(state)
 }
 

@@ -59,7 +59,7 @@ func (c *Command) applyOperation(state *State) (voidsVerify bool, err error) {
 func (c *Command) apply(previous *State) (*State, error) {
 	state := previous.clone()
 	if state.Revision += 1 + c.SkipRevisions; c.SkipRevisions > 0 {
-		state.RevisionJump = change.Jump{From: previous.Revision, To: state.Revision}
+		state.addRevisionJump(change.Jump{From: previous.Revision, To: state.Revision}, c.StartGeneration)
 	}
 	state.ClusterVersion = max(state.ClusterVersion, c.RaiseClusterVersion)
 	if err := c.applyVerifyRecords(state); err != nil {

@@ -26,6 +26,20 @@ func (l LagStarts) ComputeLags(now time.Time) routing.Lags {
 	return lags
 }
 
+// ComputeLags returns the present lags. Without the controller the node cannot learn that a stream has stopped,
+// so every sink may lag by the time since their last contact.
+func (c *Client) ComputeLags() routing.Lags {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	lags := c.state.LagStarts.ComputeLags(now)
+	mayBeStarted := c.state.IsStarted || c.state.Revision == 0
+	if elapsed := now.Sub(c.lastContactTime); mayBeStarted && elapsed > nodeTimeout+lagResolution {
+		lags[routing.AllSinks] = max(lags[routing.AllSinks], elapsed)
+	}
+	return lags
+}
+
 // SinkLag is a reader's measurement of one sink.
 type SinkLag struct {
 	Lag time.Duration `json:"lag"`

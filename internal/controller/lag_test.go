@@ -2,6 +2,7 @@ package controller
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -29,4 +30,20 @@ func TestLagOutlivesItsReaderAndEndsWhenTheSinkCatchesUp(t *testing.T) {
 			t.Fatalf("after step %d the lags are %v", index, lags)
 		}
 	}
+}
+
+func TestLagGrowsWhileTheControllerIsUnreachable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, state := newTestClient(t), &State{Revision: 1}
+		state.IsStarted = true
+		if err := client.acceptState(state); err != nil {
+			t.Fatal(err)
+		}
+		for _, expected := range []time.Duration{0, time.Minute, 2 * time.Minute} {
+			if lag := client.ComputeLags().FindMax("search"); lag != expected {
+				t.Fatalf("the lag is %s, expected %s", lag, expected)
+			}
+			time.Sleep(time.Minute)
+		}
+	})
 }

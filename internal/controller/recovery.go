@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/clusterversion"
@@ -24,7 +25,24 @@ func EncodeRestart(isForced bool, version *clusterversion.Gate) ([]byte, error) 
 
 // hasLost reports whether revision, which a node had before s was read, is from commands that the controller has lost.
 func (s *State) hasLost(revision uint64) bool {
-	return revision > s.Revision || s.RevisionJump.Contains(revision)
+	return revision > s.Revision || s.RevisionJump.Contains(revision) ||
+		slices.ContainsFunc(s.EarlierRevisionJumps, func(jump change.Jump) bool { return jump.Contains(revision) })
+}
+
+// addRevisionJump keeps the earlier jumps unless voidsVerify is set, because the controller may restart several times
+// before a node reports a lost revision.
+func (s *State) addRevisionJump(jump change.Jump, voidsVerify bool) {
+	const maxEarlierJumpCount = 64
+	var earlier []change.Jump
+	if !voidsVerify && s.RevisionJump != (change.Jump{}) {
+		earlier = append(slices.Clone(s.EarlierRevisionJumps), s.RevisionJump)
+	}
+	if len(earlier) > maxEarlierJumpCount {
+		// Merging the two oldest can void a valid verify, but never keeps an outdated one.
+		earlier[1].From = earlier[0].From
+		earlier = earlier[1:]
+	}
+	s.RevisionJump, s.EarlierRevisionJumps = jump, earlier
 }
 
 // continueAbove voids the last verify if a node has seen lost commands, and moves the revision above the node's.

@@ -28,6 +28,8 @@ type State struct {
 	Revision uint64 `json:"revision"`
 	// RevisionJump has the revisions that the last Command.SkipRevisions left out.
 	RevisionJump change.Jump `json:"revision_jump,omitzero"`
+	// EarlierRevisionJumps has the jumps before that one, oldest first, back to the last Command.StartGeneration.
+	EarlierRevisionJumps []change.Jump `json:"earlier_revision_jumps,omitempty"`
 	// ClusterVersion is 0 until it is first raised.
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 	Intent

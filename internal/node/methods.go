@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,8 +25,7 @@ func (n *node) registerNodeMethods() {
 		return json.Marshal(routes)
 	})
 	n.server.Handle(routing.MethodLags, rpc.RightRead, func(context.Context, rpc.Request) ([]byte, error) {
-		state, _ := n.controller.GetState()
-		return json.Marshal(state.LagStarts.ComputeLags(time.Now()))
+		return json.Marshal(n.controller.ComputeLags())
 	})
 	n.server.Handle(admin.MethodDescribeNode, rpc.RightNode, rpc.ServeJSON(func(context.Context, string, admin.Empty) (admin.NodeDescription, error) {
 		usage, err := vfs.Default.GetDiskUsage(n.directory)
