@@ -52,7 +52,8 @@ func (r *Router) sendToWriteSide(
 	ctx context.Context, keyText string, queue func(*pgx.Batch, Table),
 ) (isFinal bool, err error) {
 	shard := ComputeShard(keyText, len(r.shards))
-	for delay, redirectCount := minBatchRetryDelay, 0; redirectCount < maxRedirectCount; {
+	backoff := wait.Backoff{MinDelay: minBatchRetryDelay, MaxDelay: maxBatchRetryDelay}
+	for redirectCount := 0; redirectCount < maxRedirectCount; {
 		isOnShard := r.isOnShard[shard].Load() || !r.hasSource()
 		target, isInstalled := r.getSide(shard, isOnShard), isOnShard || r.isInstalled.Load()
 		sender, canSend := target.Database.(batchSender)
@@ -90,10 +91,9 @@ func (r *Router) sendToWriteSide(
 		case refusal.Code != CodeFenced:
 			return false, err
 		}
-		if !wait.Sleep(ctx, delay) {
+		if !backoff.Sleep(ctx) {
 			return true, errors.Join(ctx.Err(), err)
 		}
-		delay = min(2*delay, maxBatchRetryDelay)
 	}
 	return false, err
 }

@@ -106,7 +106,8 @@ func (r *Router) runOnWriteSide(ctx context.Context, keyText string, body func(p
 	isOnShard := r.isOnShard[shard].Load()
 	// sideErrors are the failures that do not say which side is the write side.
 	var sideErrors []error
-	for delay := time.Duration(0); ; delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
+	backoff := wait.Backoff{MinDelay: minRetryDelay, MaxDelay: maxRetryDelay}
+	for delay := time.Duration(0); ; delay = backoff.NextDelay() {
 		isOnShard = isOnShard || !r.hasSource()
 		target, hasStarted, normalized := r.getSide(shard, isOnShard), false, keyText
 		err := pgx.BeginFunc(ctx, target.Database, func(tx pgx.Tx) error {

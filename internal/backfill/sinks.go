@@ -10,6 +10,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/change"
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -36,7 +37,7 @@ type sinkStatus struct {
 	state       *change.State
 	polledAt    time.Time
 	isReachable bool
-	backoff     time.Duration
+	backoff     wait.Backoff
 	retryAt     time.Time
 	// exceededTimeout is the longest commit timeout that the sink has exceeded since its last success.
 	exceededTimeout time.Duration
@@ -47,7 +48,7 @@ type sinkStatus struct {
 func newSinkTable(topology *change.Topology, isPaused func(string) bool) *sinkTable {
 	table := &sinkTable{isPaused: isPaused, byName: map[string]*sinkStatus{}, epochs: make([]uint32, len(topology.Shards))}
 	for i := range topology.Targets {
-		sink := &sinkStatus{target: &topology.Targets[i]}
+		sink := &sinkStatus{target: &topology.Targets[i], backoff: wait.Backoff{MinDelay: minBackoff, MaxDelay: maxBackoff}}
 		table.sinks, table.byName[sink.target.Name] = append(table.sinks, sink), sink
 	}
 	for shard := range table.epochs {
@@ -230,8 +231,7 @@ func (t *sinkTable) recordFailure(name string, err error) {
 	if time.Now().Before(sink.retryAt) {
 		return
 	}
-	sink.backoff = min(max(2*sink.backoff, minBackoff), maxBackoff)
-	sink.retryAt, sink.mustPass = time.Now().Add(sink.backoff), nil
+	sink.retryAt, sink.mustPass = time.Now().Add(sink.backoff.NextDelay()), nil
 	if failure.Is(err, failure.BelowFloor) || failure.Is(err, failure.NeedsRepair) {
 		return
 	}
@@ -247,7 +247,8 @@ func (t *sinkTable) recordSuccess(name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	sink := t.byName[name]
-	sink.backoff, sink.exceededTimeout = 0, 0
+	sink.backoff.Reset()
+	sink.exceededTimeout = 0
 }
 
 func (t *sinkTable) recordTimeout(name string, timeout time.Duration) {

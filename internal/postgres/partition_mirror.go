@@ -23,14 +23,14 @@ type partitionMirror struct{ shard, total *Store }
 // mirrorPartitionsContinuously runs the partitionMirror of a shard until ctx ends.
 // For another store it returns at once.
 func mirrorPartitionsContinuously(ctx context.Context, s *Store) {
-	const interval, maxInterval = time.Second, 30 * time.Second
-	for delay := interval; s.options.Log >= 0 && wait.Sleep(ctx, delay); {
+	// A change that the server refuses takes the table's lock too.
+	backoff := wait.Backoff{MinDelay: time.Second, MaxDelay: 30 * time.Second}
+	for s.options.Log >= 0 && backoff.Sleep(ctx) {
 		err := mirrorPartitions(ctx, s)
 		if err == nil || failure.IsTransient(err) {
-			delay = interval
+			backoff.Reset()
 		} else if ctx.Err() == nil {
 			s.options.Logger.Warn("cannot give a table the other side's partitions; retrying", "store", s.name, "error", err)
-			delay = min(2*delay, maxInterval) // A change that the server refuses takes the table's lock too.
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/wait"
 )
 
 const (
@@ -144,10 +145,12 @@ func (r *Router) CallTracked(ctx context.Context, group uint32, method string, b
 
 // Retry is CallTracked for any kind of attempt on a replica's address.
 func (r *Router) Retry(ctx context.Context, group uint32, attempt func(address string) error) (isUnknown bool, err error) {
-	address, delay, overloadDelay := r.GetLeader(group), minRetryDelay, minOverloadDelay
+	address := r.GetLeader(group)
 	if address == "" {
 		return false, failure.New(failure.Invalid, "the cluster has no %s", FormatGroup(group))
 	}
+	backoff := wait.Backoff{MinDelay: minRetryDelay, MaxDelay: maxRetryDelay}
+	overloadBackoff := wait.Backoff{MinDelay: minOverloadDelay, MaxDelay: maxOverloadDelay}
 	var waited time.Duration
 	// Each shortcut is taken once, so that a call that fails for a reason of its own still backs off.
 	mayWakeEarly, mayFollowAtOnce, firstAddress := true, true, address
@@ -170,14 +173,14 @@ func (r *Router) Retry(ctx context.Context, group uint32, attempt func(address s
 			address = r.findNext(group, address)
 		}
 		if last.Code == failure.Overloaded {
-			if !r.sleep(ctx, overloadDelay/2+rand.N(overloadDelay/2), nil) {
+			if delay := overloadBackoff.NextDelay(); !r.sleep(ctx, delay/2+rand.N(delay/2), nil) {
 				return isUnknown, newExpiredError(group, last, isUnknown)
 			}
-			overloadDelay = min(2*overloadDelay, maxOverloadDelay)
 		} else if mayFollowAtOnce && attemptCount > 2 && address == last.Leader && address != firstAddress {
 			mayFollowAtOnce = false
 		} else if attemptCount > 2 || ctx.Err() != nil {
 			// The first redirects are followed at once.
+			delay := backoff.NextDelay()
 			waited += delay
 			var ended chan struct{}
 			if mayWakeEarly {
@@ -191,7 +194,7 @@ func (r *Router) Retry(ctx context.Context, group uint32, attempt func(address s
 				address, mayWakeEarly = r.GetLeader(group), false
 			default:
 			}
-			if delay = min(2*delay, maxRetryDelay); delay == maxRetryDelay {
+			if 2*delay >= maxRetryDelay {
 				r.startRefresh(attemptCount)
 			}
 		}

@@ -50,7 +50,7 @@ func (f *follower) reportError(ctx context.Context, err error) {
 
 // run returns only when ctx ends or the reader is superseded.
 func (f *follower) run(ctx context.Context) error {
-	for backoff := (backoff{}); ctx.Err() == nil; backoff.wait(ctx) {
+	for backoff := newBackoff(); ctx.Err() == nil; backoff.Sleep(ctx) {
 		connection, interrupt := context.WithCancelCause(ctx)
 		f.reader.mutex.Lock()
 		f.interrupt = interrupt
@@ -61,7 +61,7 @@ func (f *follower) run(ctx context.Context) error {
 		}
 		for err == nil && f.waitForBatch(connection) {
 			if err = f.sendBatch(connection); err == nil {
-				backoff.delay = 0
+				backoff.Reset()
 			}
 		}
 		if failure.Is(err, failure.Superseded) {

@@ -150,7 +150,7 @@ func (r *Reader) Run(ctx context.Context) error {
 
 // retry repeats a call to the log's store until it succeeds or ctx ends.
 func (r *Reader) retry(ctx context.Context, operation string, call func(context.Context) error) {
-	for backoff := (backoff{}); ctx.Err() == nil; backoff.wait(ctx) {
+	for backoff := newBackoff(); ctx.Err() == nil; backoff.Sleep(ctx) {
 		err := backoff.callWithTimeout(ctx, call)
 		r.reportError(ctx, &r.lastError, operation, err)
 		if err == nil {

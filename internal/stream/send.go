@@ -80,7 +80,7 @@ func (f *follower) decodeBlocks() error {
 
 // applyBatch repeats Apply until the sink's cursor is at the batch's end. It never skips a record, whatever the error.
 func (f *follower) applyBatch(ctx context.Context, batch change.Batch, byteCount int64) error {
-	for backoff := (backoff{}); ctx.Err() == nil; f.waitUntilResumed(ctx) {
+	for backoff := newBackoff(); ctx.Err() == nil; f.waitUntilResumed(ctx) {
 		var result change.BatchResult
 		err := backoff.callWithTimeout(ctx, func(ctx context.Context) (err error) {
 			result, err = f.target.Sink.Apply(ctx, &batch)
@@ -101,7 +101,7 @@ func (f *follower) applyBatch(ctx context.Context, batch change.Batch, byteCount
 		}
 		if err != nil {
 			f.reportError(ctx, err)
-			backoff.wait(ctx)
+			backoff.Sleep(ctx)
 		}
 		if failure.Is(err, failure.Halted) && !f.isPaused() && f.canExtendBatch(byteCount) {
 			clear(f.epochs) // The sink has not reached the epochs that coalescing this batch recorded.

@@ -13,12 +13,12 @@ const refillDistanceRatio = 4
 
 // tailHead is the one tail of a healthy stream. It feeds every follower whose queue reaches the head.
 func (r *Reader) tailHead(ctx context.Context) {
-	for backoff := (backoff{}); ctx.Err() == nil; backoff.wait(ctx) {
+	for backoff := newBackoff(); ctx.Err() == nil; backoff.Sleep(ctx) {
 		r.mutex.Lock()
 		position := r.head
 		r.mutex.Unlock()
 		err := r.store.Tail(ctx, position, func(page change.Page) error {
-			backoff.delay = 0
+			backoff.Reset()
 			r.dispatchPage(&page)
 			r.limitMemory(ctx, r.options.MemoryBytes)
 			return nil
@@ -37,7 +37,7 @@ func (r *Reader) refreshHeadIfTruncated(ctx context.Context, err error) {
 // refillDetachedFollowers runs one temporary tail, shared by the followers whose queues end before the head:
 // after a restart of the reader, or after their queues overflowed.
 func (r *Reader) refillDetachedFollowers(ctx context.Context) {
-	for backoff := (backoff{}); ctx.Err() == nil; {
+	for backoff := newBackoff(); ctx.Err() == nil; {
 		isNeeded, _ := r.runRefillPass(ctx, &backoff, false)
 		if !isNeeded {
 			r.detachedChanged.Wait(ctx)
@@ -48,7 +48,7 @@ func (r *Reader) refillDetachedFollowers(ctx context.Context) {
 // tailExclusively replaces tailHead and refillDetachedFollowers for a log that serves one Tail at a time.
 // The tail rewinds to the lowest follower, and the others wait until it is back at the head.
 func (r *Reader) tailExclusively(ctx context.Context) {
-	for backoff := (backoff{}); ctx.Err() == nil; {
+	for backoff := newBackoff(); ctx.Err() == nil; {
 		_, err := r.runRefillPass(ctx, &backoff, true)
 		r.refreshHeadIfTruncated(ctx, err)
 	}
@@ -72,7 +72,8 @@ func (r *Reader) runRefillPass(ctx context.Context, backoff *backoff, isExclusiv
 		return false, nil
 	}
 	err = r.store.Tail(passContext, position, func(page change.Page) error {
-		backoff.delay, position = 0, page.Through
+		backoff.Reset()
+		position = page.Through
 		r.dispatchPage(&page)
 		if isExclusive && len(page.Records) > 0 && page.Through-page.After >= change.MinJump {
 			r.refreshHead(passContext) // No tail waits at the known head to find that the log has lost it.
@@ -93,7 +94,7 @@ func (r *Reader) runRefillPass(ctx context.Context, backoff *backoff, isExclusiv
 	} else {
 		r.reportError(ctx, &r.lastError, "tail the log", err)
 	}
-	backoff.wait(ctx)
+	backoff.Sleep(ctx)
 	return true, err
 }
 

@@ -289,7 +289,8 @@ func (c *coordinator) waitForPacer(ctx context.Context) error {
 // the pacer while other attempts succeed.
 func (c *coordinator) retry(ctx context.Context, attempt func(ctx context.Context, timeout time.Duration) error) error {
 	deadline := time.Now().Add(c.Timeout)
-	for delay := retryDelay; ; delay = min(2*delay, 4*retryDelay) {
+	backoff := wait.Backoff{MinDelay: retryDelay, MaxDelay: 4 * retryDelay}
+	for {
 		queued, successCount := time.Now(), c.successCount.Load()
 		if err := c.waitForPacer(ctx); err != nil {
 			return err
@@ -308,7 +309,7 @@ func (c *coordinator) retry(ctx context.Context, attempt func(ctx context.Contex
 		case time.Now().After(deadline):
 			return fmt.Errorf("verify did not finish, after retrying for %s: %w", c.Timeout, err)
 		}
-		if err := wait.SleepOrFail(ctx, delay); err != nil {
+		if err := wait.SleepOrFail(ctx, backoff.NextDelay()); err != nil {
 			return err
 		}
 	}
