@@ -54,25 +54,25 @@ func (r *run) describeMeasurements(m *measurements) {
 	report := r.report
 	for index := range report.Steps {
 		step, during := &report.Steps[index], &m.byStep[index]
-		step.Writes, step.Reads, step.Searches = during[writeClass].summarize(), during[readClass].summarize(), during[searchClass].summarize()
-		step.AccountSearches = m.accountSearchesByStep[index].summarize()
-		step.GlobalSearches = m.globalSearchesByStep[index].summarize()
-		step.Lag = m.lagByStep[index].summarize()
+		step.Writes, step.Reads, step.Searches = summarizeLatency(&during[writeClass]), summarizeLatency(&during[readClass]), summarizeLatency(&during[searchClass])
+		step.AccountSearches = summarizeLatency(&m.accountSearchesByStep[index])
+		step.GlobalSearches = summarizeLatency(&m.globalSearchesByStep[index])
+		step.Lag = summarizeLatency(&m.lagByStep[index])
 	}
 	if len(r.steps) > 0 {
 		report.BaselineWriteP99, report.BaselineReadP99 = report.Steps[0].Writes.P99, report.Steps[0].Reads.P99
 		report.AchievedWritesPerSecond = float64(m.servedWriteCount) / (r.loadEnd - r.steps[0].start).Seconds()
 	}
-	report.CopyWriteP99, report.CopyReadP99 = m.untilReady[writeClass].summarize().P99, m.untilReady[readClass].summarize().P99
-	report.Writes, report.Reads, report.Lag = m.all[writeClass].summarize(), m.all[readClass].summarize(), m.lag.summarize()
-	report.AccountSearches, report.GlobalSearches = m.accountSearches.summarize(), m.globalSearches.summarize()
-	report.SearchP99 = m.all[searchClass].summarize().P99
-	report.MaxLagSeconds, report.MaxWriteStallSeconds = m.lag.max.Seconds(), m.all[writeClass].max.Seconds()
+	report.CopyWriteP99, report.CopyReadP99 = summarizeLatency(&m.untilReady[writeClass]).P99, summarizeLatency(&m.untilReady[readClass]).P99
+	report.Writes, report.Reads, report.Lag = summarizeLatency(&m.all[writeClass]), summarizeLatency(&m.all[readClass]), summarizeLatency(&m.lag)
+	report.AccountSearches, report.GlobalSearches = summarizeLatency(&m.accountSearches), summarizeLatency(&m.globalSearches)
+	report.SearchP99 = summarizeLatency(&m.all[searchClass]).P99
+	report.MaxLagSeconds, report.MaxWriteStallSeconds = m.lag.Max.Seconds(), m.all[writeClass].Max.Seconds()
 	report.MaxHandoffStallSeconds, report.MaxSinkRecoverySeconds = m.maxHandoffStall.Seconds(), m.maxSinkRecovery.Seconds()
 	report.MaxWriteBySecond, report.MaxLagBySecond = m.writeSeries, m.lagSeries
 	report.LagBySink = map[string]Latency{}
 	for sink, lag := range m.lagBySink {
-		report.LagBySink[sink.String()] = lag.summarize()
+		report.LagBySink[sink.String()] = summarizeLatency(lag)
 	}
 	report.OperationCount, report.ErrorCounts = r.generator.Log.Len(), r.generator.CountErrors()
 }

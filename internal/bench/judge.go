@@ -47,7 +47,7 @@ func (t *timeline) judgeTimeBounds(m *measurements, report *Report) {
 		if count := m.unservedCounts[class]; count > 0 {
 			report.addTimeViolation("%d %s requests were not served", count, name)
 		}
-		if median := m.judgedTail[class].getQuantile(0.5); median > maxTailMedian {
+		if median := m.judgedTail[class].GetQuantile(0.5); median > maxTailMedian {
 			report.addTimeViolation("the run ends with a backlog: the median %s latency of its last second is %v", name, median)
 		}
 	}
@@ -55,17 +55,17 @@ func (t *timeline) judgeTimeBounds(m *measurements, report *Report) {
 		report.addTimeViolation("the lag of shard %d in %v was %v for a write at %.1fs: the bound is %v",
 			worst.Shard, worst.Sink, (worst.Visible - worst.Acknowledged).Round(time.Millisecond), worst.Acknowledged.Seconds(), maxLag)
 	}
-	if stall := m.judged[writeClass].max; stall > maxWriteStall {
+	if stall := m.judged[writeClass].Max; stall > maxWriteStall {
 		report.addTimeViolation("a write scheduled at %.1fs took %v: the bound is %v", m.worstWrite.Scheduled.Seconds(), stall.Round(time.Millisecond), maxWriteStall)
 	}
 	for _, class := range []requestClass{writeClass, readClass} {
 		if len(m.byStep) == 0 {
 			break
 		}
-		baseline := m.byStep[0][class].getQuantile(0.99)
+		baseline := m.byStep[0][class].GetQuantile(0.99)
 		bound := max(2*baseline, baseline+p99Allowance)
 		for period, during := range m.judgedByBulkPeriod {
-			if p99 := during[class].getQuantile(0.99); p99 > bound || p99 >= maxP99 {
+			if p99 := during[class].GetQuantile(0.99); p99 > bound || p99 >= maxP99 {
 				report.addTimeViolation("%s p99 %s is %v: the baseline of %v allows %v", classNames[class], period, p99, baseline, min(bound, maxP99))
 			}
 		}

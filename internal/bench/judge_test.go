@@ -2,8 +2,6 @@ package bench
 
 import (
 	"errors"
-	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -149,22 +147,5 @@ func TestWriteCostCoversTheNodesInTheWaitSteps(t *testing.T) {
 	s.describeWriteCosts(s.measure(&s.log, nil), report)
 	if expected := (WriteCost{CPUMicrosecondsPerWrite: 300, DiskBytesPerWrite: 4000}); report.WriteCost != expected {
 		t.Fatalf("the cost is %+v: expected %+v", report.WriteCost, expected)
-	}
-}
-
-func TestQuantilesAreTightUpperBounds(t *testing.T) {
-	source := rand.New(rand.NewPCG(1, 1))
-	var counted histogram
-	durations := make([]time.Duration, 10_000)
-	for index := range durations {
-		durations[index] = time.Duration(1+source.Int64N(1<<source.IntN(26))) * time.Microsecond
-		counted.add(durations[index])
-	}
-	slices.Sort(durations)
-	for _, rank := range []int{100, 5000, 7500, 9900, 10_000} {
-		exact, actual := durations[rank-1], counted.getQuantile(float64(rank)/10_000)
-		if actual < exact || actual > exact+exact/100+time.Microsecond {
-			t.Errorf("rank %d is %v: expected %v, or up to 1%% more", rank, actual, exact)
-		}
 	}
 }

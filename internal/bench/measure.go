@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/histogram"
 	"github.com/tablesplit/tablesplit/internal/history"
 	"github.com/tablesplit/tablesplit/internal/workload"
 )
@@ -28,7 +29,7 @@ var bulkSteps = []workload.StepName{
 }
 
 // latencies has a histogram for each requestClass.
-type latencies [classCount]histogram
+type latencies [classCount]histogram.Histogram
 
 // maximumSeries has the longest duration of each second of a run, in milliseconds.
 type maximumSeries []float64
@@ -100,16 +101,16 @@ type measurements struct {
 	byStep []latencies
 	// untilReady has the first copy and verify, with or without faults.
 	untilReady                                  latencies
-	accountSearches, globalSearches             histogram
-	accountSearchesByStep, globalSearchesByStep []histogram
+	accountSearches, globalSearches             histogram.Histogram
+	accountSearchesByStep, globalSearchesByStep []histogram.Histogram
 	maxHandoffStall                             time.Duration
 	servedWriteCount                            int64
 	servedWriteCountByStep                      []int64
 	writeSeries, lagSeries                      maximumSeries
 
-	lag             histogram
-	lagByStep       []histogram
-	lagBySink       map[history.Copy]*histogram
+	lag             histogram.Histogram
+	lagByStep       []histogram.Histogram
+	lagBySink       map[history.Copy]*histogram.Histogram
 	maxSinkRecovery time.Duration
 
 	// The remaining fields leave out whatever overlaps an exemption.
@@ -121,9 +122,9 @@ type measurements struct {
 }
 
 func (t *timeline) measure(log *history.Log, samples []workload.LagSample) *measurements {
-	m := &measurements{byStep: make([]latencies, len(t.steps)), lagByStep: make([]histogram, len(t.steps)), lagBySink: map[history.Copy]*histogram{}}
+	m := &measurements{byStep: make([]latencies, len(t.steps)), lagByStep: make([]histogram.Histogram, len(t.steps)), lagBySink: map[history.Copy]*histogram.Histogram{}}
 	m.servedWriteCountByStep, m.judgedByBulkPeriod = make([]int64, len(t.steps)), map[string]*latencies{}
-	m.accountSearchesByStep, m.globalSearchesByStep = make([]histogram, len(t.steps)), make([]histogram, len(t.steps))
+	m.accountSearchesByStep, m.globalSearchesByStep = make([]histogram.Histogram, len(t.steps)), make([]histogram.Histogram, len(t.steps))
 	periods := t.listBulkPeriods()
 	for _, period := range periods {
 		if period != "" {
@@ -159,36 +160,36 @@ func (t *timeline) addOperation(m *measurements, operation *history.Operation, b
 		return
 	}
 	latency, step := span.end-span.start, &t.steps[index]
-	m.all[class].add(latency)
+	m.all[class].Add(latency)
 	if class == writeClass {
 		t.addWrite(m, span, index, isServed)
 	} else if class == searchClass && operation.Key == workload.AllAccounts {
-		m.globalSearches.add(latency)
-		m.globalSearchesByStep[index].add(latency)
+		m.globalSearches.Add(latency)
+		m.globalSearchesByStep[index].Add(latency)
 	} else if class == searchClass {
-		m.accountSearches.add(latency)
-		m.accountSearchesByStep[index].add(latency)
+		m.accountSearches.Add(latency)
+		m.accountSearchesByStep[index].Add(latency)
 	}
 	var period string
 	if span.start <= step.end {
 		period = bulkPeriods[index]
-		m.byStep[index][class].add(latency)
+		m.byStep[index][class].Add(latency)
 	}
 	if period == periodUntilReady {
-		m.untilReady[class].add(latency)
+		m.untilReady[class].Add(latency)
 	}
 	if !isJudged {
 		return
 	}
-	if class == writeClass && latency > m.judged[class].max {
+	if class == writeClass && latency > m.judged[class].Max {
 		m.worstWrite = *operation
 	}
-	m.judged[class].add(latency)
+	m.judged[class].Add(latency)
 	switch {
 	case period != "":
-		m.judgedByBulkPeriod[period][class].add(latency)
+		m.judgedByBulkPeriod[period][class].Add(latency)
 	case span.start >= t.loadEnd-tailDuration:
-		m.judgedTail[class].add(latency)
+		m.judgedTail[class].Add(latency)
 	}
 }
 
@@ -210,15 +211,15 @@ func (t *timeline) addWrite(m *measurements, span interval, index int, isServed 
 func (t *timeline) addLagSample(m *measurements, sample workload.LagSample) {
 	span := interval{sample.Acknowledged, sample.Visible}
 	lag := span.end - span.start
-	m.lag.add(lag)
+	m.lag.Add(lag)
 	m.lagSeries.add(span)
 	if index := t.findStep(span.start); index >= 0 {
-		m.lagByStep[index].add(lag)
+		m.lagByStep[index].Add(lag)
 	}
 	if m.lagBySink[sample.Sink] == nil {
-		m.lagBySink[sample.Sink] = &histogram{}
+		m.lagBySink[sample.Sink] = &histogram.Histogram{}
 	}
-	m.lagBySink[sample.Sink].add(lag)
+	m.lagBySink[sample.Sink].Add(lag)
 	for _, suspended := range t.suspensions {
 		if lag > maxLag && suspended.resumed != 0 && suspended.covers(sample.Sink, sample.Shard) && suspended.overlaps(span) {
 			m.maxSinkRecovery = max(m.maxSinkRecovery, span.end-suspended.resumed)

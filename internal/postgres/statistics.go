@@ -2,13 +2,13 @@ package postgres
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/histogram"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
 	"github.com/tablesplit/tablesplit/internal/wait"
 )
@@ -109,27 +109,23 @@ func (s *Store) GetStatistics(ctx context.Context) (change.Statistics, error) {
 type latencyWindow struct {
 	mutex     sync.Mutex
 	start     time.Time
-	latencies []time.Duration
+	latencies histogram.Histogram
 }
 
 func (w *latencyWindow) add(latency time.Duration) {
-	const maxLength = 4096
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.latencies) < maxLength {
-		w.latencies = append(w.latencies, latency)
-	}
+	w.latencies.Add(latency)
 }
 
 // takeReport returns the 99th percentile and starts a new window, unless the present one is too short.
 func (w *latencyWindow) takeReport() (latency time.Duration, isDue bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.latencies) == 0 || time.Since(w.start) < rateInterval/2 {
+	if w.latencies.Count == 0 || time.Since(w.start) < rateInterval/2 {
 		return 0, false
 	}
-	slices.Sort(w.latencies)
-	latency = w.latencies[(len(w.latencies)-1)*99/100]
-	w.start, w.latencies = time.Now(), w.latencies[:0]
+	latency, w.start = w.latencies.GetQuantile(0.99), time.Now()
+	w.latencies.Reset()
 	return latency, true
 }

@@ -13,7 +13,7 @@ func TestWriteLatencyIgnoresOldSlices(t *testing.T) {
 	for number, latency := range map[int64]time.Duration{newest - 1: time.Second, newest: time.Millisecond} {
 		slice := &tracker.slices[number%loadSliceCount]
 		*slice = loadSlice{number: number, writeCount: 100}
-		slice.latencies[getLatencyBucket(latency)] = 100
+		slice.latencies.Add(latency)
 	}
 	for age, expected := range map[int]time.Duration{0: time.Second, loadSliceCount - 1: time.Millisecond, loadSliceCount: 0} {
 		var statistics change.Statistics

@@ -273,11 +273,3 @@ func TestTimersBoundTombstonesReceiptsAndTheLog(t *testing.T) {
 		t.Fatalf("a tail of the expired log returned %v", err)
 	}
 }
-
-func TestLatencyBucketsBoundTheirLatencies(t *testing.T) {
-	for latency := time.Microsecond; latency < time.Minute; latency += latency/7 + time.Microsecond {
-		if limit := getBucketLimit(getLatencyBucket(latency)); limit < latency || limit > latency+latency/8+time.Microsecond {
-			t.Fatalf("latency %s is in a bucket with limit %s", latency, limit)
-		}
-	}
-}
