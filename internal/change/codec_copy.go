@@ -2,6 +2,7 @@ package change
 
 import (
 	"github.com/tablesplit/tablesplit/internal/wire"
+	"slices"
 )
 
 // Encode implements wire.Message.
@@ -92,16 +93,30 @@ func (f *Fingerprint) Decode(in *wire.Reader) {
 	f.Version.Decode(in)
 	f.Hash = in.Uint64()
 	f.ProjectedHash = in.Uint64()
+	f.ColumnHashes = "" // They follow the page.
 }
+
+const columnHashesExtension = "column hashes"
 
 // Encode implements wire.Message.
 func (f *FingerprintPage) Encode(out *wire.Writer) {
 	wire.EncodeList(out, f.Fingerprints)
+	hasColumnHashes := slices.ContainsFunc(f.Fingerprints, func(row Fingerprint) bool { return row.ColumnHashes != "" })
+	if out.Extension(columnHashesExtension, hasColumnHashes) {
+		for i := range f.Fingerprints {
+			out.String(string(f.Fingerprints[i].ColumnHashes))
+		}
+	}
 }
 
 // Decode implements wire.Message.
 func (f *FingerprintPage) Decode(in *wire.Reader) {
 	f.Fingerprints = wire.DecodeList(in, f.Fingerprints)
+	if in.Extension(columnHashesExtension) {
+		for i := range f.Fingerprints {
+			f.Fingerprints[i].ColumnHashes = ColumnHashes(in.String())
+		}
+	}
 }
 
 // Encode implements wire.Message.

@@ -38,6 +38,8 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 		}
 	case reflect.Bool:
 		value.SetBool(random.IntN(2) == 0)
+	case reflect.String:
+		value.SetString("abc"[:random.IntN(4)])
 	case reflect.Int:
 		value.SetInt(random.Int64N(MaxShardCount))
 	default:
@@ -86,6 +88,7 @@ func TestCodecsRoundTripAndRejectTruncation(t *testing.T) {
 			// Without its last extension, a message is a whole one of version 1.
 			rest := wire.NewReader(encoded[length:])
 			isVersion1 := rest.Extension(omittedExtension) || rest.Extension(revisionExtension) ||
+				rest.Extension(columnHashesExtension) ||
 				rest.Extension(generationExtension) || rest.Extension(lifecycleExtension) || rest.Extension(voidsReceiptsExtension)
 			prefix := newMessage(seed)
 			if wire.Unmarshal(encoded[:length], prefix) != nil {

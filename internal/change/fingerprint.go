@@ -16,6 +16,8 @@ type Fingerprint struct {
 	Hash uint64
 	// ProjectedHash is HashRow of the value's search projection, if Comparison.WithProjection asked for it.
 	ProjectedHash uint64
+	// ColumnHashes is empty except in a comparison by keys, on a store that applies updates column by column.
+	ColumnHashes ColumnHashes
 }
 
 // FingerprintPage is a list of fingerprints in one message.

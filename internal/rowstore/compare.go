@@ -8,6 +8,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func (t *table) sendComparison(ctx context.Context, comparison *change.Compariso
 		result, err = t.compareRows(ctx, comparison, func(fingerprints []change.Fingerprint) error {
 			page := bufferPool.Get().(*wire.Writer)
 			page.Buffer = page.Buffer[:0]
-			wire.EncodeList(page, fingerprints)
+			(&change.FingerprintPage{Fingerprints: fingerprints}).Encode(page)
 			select {
 			case pages <- page:
 				return nil
@@ -77,6 +78,7 @@ func (t *table) compareRows(ctx context.Context, comparison *change.Comparison, 
 	batch := fingerprintBatchPool.Get().(*fingerprintBatch)
 	defer fingerprintBatchPool.Put(batch)
 	batch.work = work
+	batch.hashesColumns = len(comparison.Keys) > 0 && t.engine.options.Version.IsActive(clusterversion.V2)
 	if err := work.Run(func() error { return batch.readRows(layers, comparison, differ) }); err != nil {
 		return change.ComparisonResult{}, err
 	}
@@ -90,6 +92,9 @@ type fingerprintBatch struct {
 	deferredRows
 	rows       []hashedRow
 	projection []byte
+	// hashesColumns asks for Fingerprint.ColumnHashes, and cells is the buffer for them.
+	hashesColumns bool
+	cells         [][]byte
 }
 
 var fingerprintBatchPool = sync.Pool{New: func() any { return new(fingerprintBatch) }}
@@ -134,6 +139,13 @@ func (b *fingerprintBatch) hashRow(row *change.Row, withProjection bool) hashedR
 	if withProjection && !row.Deleted {
 		b.projection = b.cursor.patcher.schema.GetLatest().AppendProjection(b.projection[:0], row.Value)
 		hashed.ProjectedHash = change.HashRow(row.Key, b.projection)
+	}
+	if b.hashesColumns && !row.Deleted {
+		var err error
+		if b.cells, err = b.cursor.patcher.schema.GetLatest().DecodeCells(b.cells, row.Key, row.Value); err != nil {
+			clear(b.cells) // A malformed row then differs in its key columns, which are never NULL.
+		}
+		hashed.ColumnHashes = change.HashColumns(b.cells)
 	}
 	return hashed
 }

@@ -76,6 +76,11 @@ func TestCompareHashesValuesFromManyBlobFiles(t *testing.T) {
 		keys = append(keys, newKey(0, id))
 	}
 	for _, keys := range [][][]byte{nil, keys} {
+		for i := 0; i < len(expected) && keys != nil; i++ {
+			cells, err := testSchema.DecodeCells(nil, expected[i].Key, rows[string(expected[i].Key)].Value)
+			requireNoError(t, err)
+			expected[i].ColumnHashes = change.HashColumns(cells)
+		}
 		if actual := replica.listFingerprints(change.Comparison{Keys: keys, WithProjection: true}); !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("with %d keys, the %d fingerprints are not those of the %d rows", len(keys), len(actual), len(expected))
 		}

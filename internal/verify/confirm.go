@@ -32,7 +32,11 @@ func (c *comparer) confirm(ctx context.Context, suspects []suspect) ([]suspect, 
 		var open []suspect
 		for _, s := range suspects {
 			observed := later.observe(s.shard, s.key)
-			switch verdict := s.judge(observed); {
+			verdict := s.judge(observed)
+			if verdict == superseded && round > 1 { // The reads of a range, before round 1, have no column hashes.
+				verdict = s.compareColumns(observed)
+			}
+			switch {
 			case verdict == consistent:
 			case verdict == inconsistent && round > 1, round == maxRoundCount:
 				confirmed = append(confirmed, s)

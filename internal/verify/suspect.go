@@ -23,6 +23,8 @@ type suspect struct {
 	shard            int
 	key              []byte
 	expected, actual observation
+	// unexplainedColumns is the columns that have differed in every round of compareColumns.
+	unexplainedColumns []int
 }
 
 type verdict int
@@ -34,6 +36,8 @@ const (
 	inconclusive
 	// inconsistent means that no sequence of writes explains the difference.
 	inconsistent
+	// superseded means that the replica showed a version between those of the reference, so no row hash is comparable.
+	superseded
 )
 
 // judge decides on a suspect, given a read of the reference that is no older than the replica's.
@@ -55,9 +59,27 @@ func (s *suspect) judge(later observation) verdict {
 		return inconclusive
 	case after != nil && !s.view.ignoreVersions && !actual.Version.Less(after.Version):
 		return inconsistent
+	case after != nil && after.ColumnHashes != "" && !s.view.isProjected:
+		return superseded
 	default:
 		return consistent
 	}
+}
+
+// compareColumns decides on a superseded row. A delta leaves the other columns as they are, corrupt or not,
+// so a column remains in doubt for as long as it is constant in the reference and different in the replica.
+func (s *suspect) compareColumns(later observation) verdict {
+	if s.expected.row == nil {
+		return consistent // The whole row was inserted since.
+	}
+	columns := s.actual.row.ColumnHashes.ListUnexplainedColumns(s.expected.row.ColumnHashes, later.row.ColumnHashes)
+	if s.unexplainedColumns != nil {
+		columns = slices.DeleteFunc(columns, func(index int) bool { return !slices.Contains(s.unexplainedColumns, index) })
+	}
+	if s.unexplainedColumns = columns; len(columns) == 0 {
+		return consistent
+	}
+	return inconclusive
 }
 
 // isVersionInWindow reports whether the replica's row claims a change between the reference's read and its own.
