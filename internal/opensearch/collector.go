@@ -12,17 +12,15 @@ import (
 
 const (
 	defaultTombstoneAge = 10 * time.Minute
-	// fillingAgeFactor lengthens the age in a partition that is being copied or repaired. With a short age, each chunk
-	// could otherwise arrive below the floor.
+	// fillingAgeFactor lengthens the age in a partition that is being copied or repaired.
+	// Each collection fails the chunks that are being written.
 	fillingAgeFactor = 8
 )
 
 // collector deletes one partition's tombstones.
 type collector struct {
 	partition *Partition
-	// limits is the partition's ceilings as of roundCount rounds ago.
-	limits     []change.ShardVersion
-	roundCount int
+	schedule  change.FloorSchedule
 }
 
 // CollectTombstonesContinuously deletes the tombstones that are older than Options.TombstoneAge, until ctx ends.
@@ -30,28 +28,33 @@ type collector struct {
 func (c *Client) CollectTombstonesContinuously(ctx context.Context, logger *slog.Logger) {
 	collectors := make([]collector, len(c.partitions))
 	for i, partition := range c.partitions {
-		collectors[i].partition = partition
+		collectors[i].partition, collectors[i].schedule.IsShared = partition, true
 	}
-	for wait.Sleep(ctx, cmp.Or(c.options.TombstoneAge, defaultTombstoneAge)) {
+	tombstoneAge := cmp.Or(c.options.TombstoneAge, defaultTombstoneAge)
+	for wait.Sleep(ctx, tombstoneAge) {
 		for i := range collectors {
-			if err := collectors[i].runRound(ctx); err != nil && ctx.Err() == nil {
+			if err := collectors[i].runRound(ctx, tombstoneAge); err != nil && ctx.Err() == nil {
 				logger.Warn("tombstone collection failed and will be retried", "partition", i, "error", err)
 			}
 		}
 	}
 }
 
-func (c *collector) runRound(ctx context.Context) error {
+func (c *collector) runRound(ctx context.Context, tombstoneAge time.Duration) error {
 	current, err := c.partition.loadRecord(ctx)
-	if c.roundCount++; err != nil || !current.state.IsComplete() && c.roundCount < fillingAgeFactor {
+	if err != nil {
 		return err
 	}
+	if !current.state.IsComplete() {
+		tombstoneAge *= fillingAgeFactor
+	}
+	limits := c.schedule.TakeDueLimits(current.state, current.Ceilings, time.Now(), tombstoneAge)
+	if limits == nil {
+		return nil
+	}
 	statistics, err := c.partition.GetStatistics(ctx)
-	if err == nil && statistics.TombstoneCount > 0 && c.limits != nil {
-		err = c.partition.CollectTombstones(ctx, c.limits)
+	if err != nil || statistics.TombstoneCount == 0 {
+		return err
 	}
-	if err == nil {
-		c.limits, c.roundCount = current.Ceilings, 0
-	}
-	return err
+	return c.partition.CollectTombstones(ctx, limits)
 }

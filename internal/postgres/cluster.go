@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -132,10 +133,14 @@ func (c *Cluster) Prepare(ctx context.Context, topology *change.Topology) error 
 
 // CollectGarbageContinuously runs CollectGarbage on every store until ctx ends.
 func (c *Cluster) CollectGarbageContinuously(ctx context.Context, tombstoneAge time.Duration) {
+	schedules := make([]change.FloorSchedule, len(c.stores))
+	for i := range schedules {
+		schedules[i].IsShared = true
+	}
 	for wait.Sleep(ctx, min(collectionInterval, tombstoneAge)) {
-		for _, store := range c.stores {
+		for i, store := range c.stores {
 			storeContext, cancel := context.WithTimeout(ctx, collectionInterval)
-			if err := store.CollectGarbage(storeContext, tombstoneAge); err != nil && ctx.Err() == nil {
+			if err := collectDueGarbage(storeContext, store, &schedules[i], tombstoneAge); err != nil && ctx.Err() == nil {
 				c.logger.Warn("cannot collect tombstones and receipts", "store", store.name, "error", err)
 			}
 			if store == c.Total {
@@ -144,4 +149,17 @@ func (c *Cluster) CollectGarbageContinuously(ctx context.Context, tombstoneAge t
 			cancel()
 		}
 	}
+}
+
+// collectDueGarbage runs CollectGarbage, for no tombstone unless schedule is due. Each tombstone has its own time,
+// so the schedule's limits are not needed.
+func collectDueGarbage(ctx context.Context, store *Store, schedule *change.FloorSchedule, age time.Duration) error {
+	state, err := store.readState(ctx, store.shards)
+	if err != nil {
+		return err
+	}
+	if schedule.TakeDueLimits(state, nil, time.Now(), age) == nil {
+		age = math.MaxInt64
+	}
+	return store.CollectGarbage(ctx, age)
 }

@@ -59,7 +59,7 @@ func (a *applier) applyCommands(commands []replication.Command, lastIndex uint64
 			a.checkStorage(fmt.Errorf("this release cannot decode a command: %w", commands[i].Err))
 		}
 		a.deleteVoidedReceipts()
-		a.floorHold.RecordResult(commands[i].Err)
+		a.floorSchedule.Hold.RecordResult(commands[i].Err)
 	}
 	a.rows.returnBuffers(pooled)
 	if a.err == nil {

@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/change"
@@ -9,22 +10,12 @@ import (
 	"github.com/tablesplit/tablesplit/internal/wire"
 )
 
-// floorStepsPerAge is how many times per Options.TombstoneAge the floors are raised.
-const floorStepsPerAge = 4
-
 // supervisor belongs to the goroutine of superviseTables. Every replica runs it, so a new leader need not start over.
 type supervisor struct {
 	*table
-	// checkpoints is the table's recent views, oldest first.
-	checkpoints []timedView
 	// receiptGeneration is the generation that this replica first saw at receiptGenerationAt.
 	receiptGeneration   uint32
 	receiptGenerationAt time.Time
-}
-
-type timedView struct {
-	*view
-	at time.Time
 }
 
 // superviseTables does what depends on the clock: it truncates logs and, on a leader, raises floors and expires receipts.
@@ -55,25 +46,13 @@ func (s *supervisor) truncateLog() error {
 
 // superviseFloors raises the floors to the checkpoints of Options.TombstoneAge ago, if there are tombstones to collect.
 func (s *supervisor) superviseFloors(now time.Time, current *view) {
-	age := s.engine.options.TombstoneAge
-	if len(s.checkpoints) == 0 || now.Sub(s.checkpoints[len(s.checkpoints)-1].at) >= age/floorStepsPerAge {
-		s.checkpoints = append(s.checkpoints, timedView{current, now})
-	}
-	old := s.checkpoints[0]
-	if now.Sub(old.at) < age {
+	due := s.floorSchedule.TakeDueLimits(&current.state, nil, now, s.engine.options.TombstoneAge)
+	if due == nil || current.tombstoneCount <= 0 || !s.group.IsLeader() {
 		return
 	}
-	s.checkpoints = s.checkpoints[1:]
-	if s.floorHold.IsActive(&current.state, now, age) || current.tombstoneCount <= 0 || !s.group.IsLeader() {
-		return
-	}
-	var limits versionList
-	for i := range old.state.Shards {
-		shard := &old.state.Shards[i]
-		if checkpoint := old.state.GetCheckpoint(shard); current.state.Shards[i].Floor.Less(checkpoint) {
-			limits = append(limits, change.ShardVersion{Shard: shard.Shard, Version: checkpoint})
-		}
-	}
+	limits := versionList(slices.DeleteFunc(due, func(limit change.ShardVersion) bool {
+		return !current.state.FindShard(limit.Shard).Floor.Less(limit.Version)
+	}))
 	if len(limits) > 0 {
 		s.proposeUnchecked(commandRaiseFloors, &limits)
 	}

@@ -24,7 +24,7 @@ func rejectLateChunk(t *testing.T) (*schedule, *countingLeader) {
 	replica, leader := s.reference, &countingLeader{}
 	replica.engine.stop()
 	replica.engine.workers.Wait()
-	replica.group, replica.supervisor.checkpoints = leader, nil
+	replica.group, replica.floorSchedule = leader, change.FloorSchedule{}
 	s.add(newEntry(commandJoin, &change.Join{Log: change.TotalLog, Position: s.position, Owners: s.getState().ListOwners()}))
 	lateChunk := newChunkEntry(t, replica.id, 0, &change.Chunk{Snapshots: s.listSnapshots()}, nil)
 	for id := range int64(2) {

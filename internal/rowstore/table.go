@@ -58,12 +58,12 @@ type table struct {
 	// rebuild is nil unless the table is partial. The table is closed meanwhile.
 	rebuild atomic.Pointer[rebuild]
 
-	fences     fenceTracker
-	staging    stagingArea
-	floorHold  change.FloorHold
-	load       loadTracker
-	supervisor supervisor
-	collector  collector
+	fences        fenceTracker
+	staging       stagingArea
+	floorSchedule change.FloorSchedule
+	load          loadTracker
+	supervisor    supervisor
+	collector     collector
 }
 
 func (e *Engine) openTable(group consensus) (*table, error) {

@@ -55,7 +55,7 @@ func (p *partition) applyCommands(commands []replication.Command, lastIndex uint
 	err = p.runLocked(func() error {
 		for i := range commands {
 			commands[i].Result, commands[i].Err = p.applyCommand(decoded[i])
-			p.floorHold.RecordResult(commands[i].Err)
+			p.floorSchedule.Hold.RecordResult(commands[i].Err)
 		}
 		p.prefetcher.addDiskReads(p.index.reader.TakeDiskUsage().ReadCount)
 		p.appliedIndex = lastIndex

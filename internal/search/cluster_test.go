@@ -97,7 +97,7 @@ func (c *testCluster) readRow(ctx context.Context, read *change.Read) (result ch
 // collectTombstones raises each floor of partition 0 to its checkpoint.
 func (c *testCluster) collectTombstones() {
 	_, leader := c.WaitForLeader(routing.SearchGroup(0))
-	checkpoints := leader.StateMachine().(*partition).listCheckpoints()
+	checkpoints := versionList(leader.StateMachine().(*partition).copyState().ListCheckpoints())
 	requireNoError(c.t, c.sinks[0].(*remote).callMethod(c.ctx, methodCommit, appendCommand(nil, commandCollect, &checkpoints), nil))
 }
 

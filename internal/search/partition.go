@@ -31,10 +31,10 @@ type partition struct {
 	// Each of these wakes a worker.
 	flushSignal, mergeSignal, changeSignal, checkpointSignal, flushedSignal wait.Signal
 
-	floorHold    change.FloorHold
-	restore      restoreState
-	prefetcher   keyPrefetcher
-	durableIndex atomic.Uint64
+	floorSchedule change.FloorSchedule
+	restore       restoreState
+	prefetcher    keyPrefetcher
+	durableIndex  atomic.Uint64
 	// manifestMutex is held while the manifest is replaced, and is taken before mutex.
 	manifestMutex sync.Mutex
 	// durableFiles has a reference to each file that the manifest lists.
