@@ -47,18 +47,10 @@ log jumps, verification behind the copy, direct reads, the search segments' quer
 ## Left
 
 - A finished shard that is restored from a backup serves without a comparison, even if the total table has taken it back since.
-- Verify treats a later write as replacing its row. A delta does not, so one run can miss a corrupt column of a row that is updated constantly.
-- PostgreSQL and OpenSearch sinks keep tombstones for a fixed time, 5 and 80 minutes during a copy, and have no hold.
 
 ## Caveats
 
-These could be prevented under default settings, and remain:
-
-| Caveat | Effect |
-|---|---|
-| Row API versions on PostgreSQL start again after an abort | An `If-Match` kept from the earlier split can match another write |
-| A default that encodes a sequence value other than as its own run of decimal digits | A second split after a cutover can issue it again |
-| `lag_seconds` stands still while the controller is down | The metric is too low; no data is affected |
+Those that could be prevented under default settings are [removed](preventable-caveats.md).
 
 The others are outside tablesplit's control, or follow from an operator's explicit choice: a PostgreSQL backup or standby from before the first cutover has no fence;
 plain SQL can read a sink that has failed over, or span keys during a partial cutover; a forced recovery loses writes; a client with an old schema replaces whole rows.

@@ -5,6 +5,8 @@ ALTER TABLE {meta}.log_head
   ADD writer xid8, ADD marked_at timestamptz NOT NULL DEFAULT now(),
   -- Whether the table owned a shard at the last marker. If not, no plain SQL change can follow that marker.
   ADD is_owner boolean NOT NULL DEFAULT (NOT {is_shard}),
+  -- Whether lock_head has skipped its random number of positions.
+  ADD has_random_offset boolean NOT NULL DEFAULT false,
   -- The end of the WAL at the last marker, the transactions that were open then, and an LSN before the start of each.
   ADD lsn pg_lsn, ADD open_ids xid8[], ADD open_lsns pg_lsn[];
 UPDATE {meta}.log_head SET lsn = pg_current_wal_insert_lsn();
@@ -58,6 +60,12 @@ BEGIN
   IF head.is_owner THEN
     head.position := {meta}.get_last_position();
     head.position := head.position + 4096 + least(greatest(end_lsn - start_lsn, 0) / 16, ((1::int8 << 48) - head.position) >> 16)::int8;
+    -- An abort leaves no record of the versions that were issued, and a client may keep one. The offset gives it a chance
+    -- of about 2^-31 to match a later write. Together with the estimate it is shorter than a jump.
+    IF NOT head.has_random_offset THEN
+      head.position := head.position + floor(random() * (2 ^ 32 - 2 ^ 24))::int8;
+      UPDATE {meta}.log_head SET has_random_offset = true;
+    END IF;
     head.position := head.position + head.position % 2;
   END IF;
   -- A snapshot does not list the open transactions from its xmax on.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgddl"
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
-	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
 const alterSequence = "ALTER SEQUENCE IF EXISTS "
@@ -19,7 +19,7 @@ const alterSequence = "ALTER SEQUENCE IF EXISTS "
 func limitSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) (undo []string, err error) {
 	sequences, err := pgddl.ReadSequences(ctx, connection, table)
 	for _, sequence := range sequences {
-		if name, limit := sequence.Column.Sequence, sequence.GetLimit(); sequence.Maximum > limit {
+		if name, limit := sequence.Column.Sequence, sequence.ChooseLimit(); sequence.Maximum > limit {
 			if _, err := connection.Exec(ctx, fmt.Sprintf("ALTER SEQUENCE %s MAXVALUE %d", name, limit)); err != nil {
 				return nil, err
 			}
@@ -38,29 +38,29 @@ func findUnusedRange(
 	shard int,
 ) (pgddl.SequenceRange, error) {
 	column, values := sequence.Column, sequence.GetRange(shard, total.options.ShardCount)
-	cellType := column.GetCellType(false)
-	isNumber := cellType == schema.Int64 || cellType == schema.Decimal
+	if sequence.IsEncoded && sequence.IsCyclic {
+		return values, nil // It repeats its values by design.
+	}
 	err := total.connectBound(ctx, total.applicationPool, func(connection *pgx.Conn, bound *binding) error {
-		// The search may scan the table. It is needed only if the limit predates this split, because an earlier one had
-		// a cutover.
-		var hadCutover bool
+		// The search may scan the table. It is needed only if this split has kept the limit of an earlier one.
+		var isLimitReused bool
 		query := total.expand(
 			"SELECT NOT EXISTS (SELECT FROM {meta}.store, unnest(undo) item WHERE starts_with(item, $1))",
 		)
-		err := connection.QueryRow(ctx, query, alterSequence+column.Sequence+" ").Scan(&hadCutover)
-		if err != nil || !hadCutover && (!isNumber || column.Name != bound.Table.PrimaryKey[0]) {
+		err := connection.QueryRow(ctx, query, alterSequence+column.Sequence+" ").Scan(&isLimitReused)
+		if err != nil || !isLimitReused && (sequence.IsEncoded || column.Name != bound.Table.PrimaryKey[0]) {
 			return err
 		}
-		number, from := pgtable.Quote(column.Name), bound.Table.QuotedName()
-		if !isNumber {
-			// The value is one of the column's runs of digits, as in 'INV-' || nextval(...).
-			const runs = `(SELECT regexp_matches(%s::text COLLATE "C", '[0-9]+', 'g') FROM %s) runs (digits)`
-			number, from = "digits[1]::numeric", fmt.Sprintf(runs, number, from)
+		if sequence.IsEncoded {
+			const format = "the shards of an earlier split may have issued any value of sequence %[1]s above %[2]d, " +
+				"and column %[3]q does not show which; fix: abort, then ALTER SEQUENCE %[1]s AS bigint NO MAXVALUE " +
+				"RESTART above those values"
+			return failure.New(failure.Halted, format, column.Sequence, sequence.Maximum, column.Name)
 		}
 		query = fmt.Sprintf(
 			"SELECT coalesce(max(%[1]s)::int8 + 1, $1) FROM %[2]s WHERE %[1]s BETWEEN $1::int8 AND $2::int8",
-			number,
-			from,
+			pgtable.Quote(column.Name),
+			bound.Table.QuotedName(),
 		)
 		return connection.QueryRow(ctx, query, values.First, values.Last).Scan(&values.First)
 	})

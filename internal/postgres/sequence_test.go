@@ -1,6 +1,9 @@
 package postgres_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestIntegerSequencePastABillion(t *testing.T) {
 	s := newSplit(t, "orders", "account_id", `CREATE TABLE orders (id serial PRIMARY KEY, account_id int NOT NULL);
@@ -42,4 +45,25 @@ func TestSequencesStayBelowALowerMaximum(t *testing.T) {
 		s.abort()
 	}
 	s.assertQuery(s.source, "SELECT (count(DISTINCT id), count(DISTINCT number)) FROM orders", "(4,4)")
+}
+
+func TestEncodedSequenceValuesStayUniqueInLaterSplits(t *testing.T) {
+	s := newSplit(t, "orders", "account_id", `CREATE SEQUENCE codes; CREATE SEQUENCE numbers AS integer;
+		CREATE TABLE orders (id bigserial PRIMARY KEY, account_id int NOT NULL,
+			code text DEFAULT to_hex(nextval('codes')), number bigint DEFAULT -nextval('numbers'))`)
+	for range 3 {
+		s.start().handOff(true)
+		s.exec(s.shards[0], "INSERT INTO orders (account_id) VALUES ($1)", findShardKey(0, 0))
+		s.handOff(false)
+		s.abort()
+	}
+	s.assertQuery(s.source, "SELECT (count(*), count(DISTINCT code), count(DISTINCT number)) FROM orders", "(3,3,3)")
+}
+
+func TestEncodedSequenceWithoutUnusedValuesIsRefused(t *testing.T) {
+	s := newSplit(t, "orders", "account_id", `CREATE SEQUENCE codes AS integer MAXVALUE 1073741823 START 500000000;
+		CREATE TABLE orders (id bigint PRIMARY KEY, account_id int NOT NULL, code text DEFAULT to_hex(nextval('codes')))`)
+	if err := s.stores[1].Prepare(s.ctx, nil); err == nil || !strings.Contains(err.Error(), "an earlier split") {
+		t.Fatalf("got error %v, expected a refusal of sequence codes", err)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/tablesplit/tablesplit/internal/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/schema"
 )
 
 // Sequence fills a column. The source issues its values up to a limit, and the shards divide those above it.
@@ -19,6 +20,8 @@ type Sequence struct {
 	Name, Type, Owner         string
 	Increment, Maximum, Cache int64
 	IsCyclic                  bool
+	// IsEncoded means that a column stores something other than the number itself, so the rows do not show the values.
+	IsEncoded bool
 	// IsOwned means that the session has the owner's privileges. LastValue is 0 otherwise.
 	IsOwned   bool
 	LastValue int64
@@ -43,9 +46,15 @@ func ReadSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Tab
 		}
 		s := Sequence{Column: &table.Columns[i]}
 		err := connection.QueryRow(ctx, `SELECT relname::text, seqtypid::regtype::text, relowner::regrole::text,
-			seqincrement, seqmax, seqcache, seqcycle, pg_has_role(relowner, 'USAGE')
-			FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE seqrelid = $1::text::regclass`, column.Sequence).
-			Scan(&s.Name, &s.Type, &s.Owner, &s.Increment, &s.Maximum, &s.Cache, &s.IsCyclic, &s.IsOwned)
+			seqincrement, seqmax, seqcache, seqcycle, pg_has_role(relowner, 'USAGE'),
+			EXISTS (SELECT FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
+				WHERE adrelid = $2 AND refobjid = seqrelid
+					AND pg_get_expr(adbin, adrelid) !~ '^[(]?nextval[(][^()]*[)]([)]::[a-z]+)?$')
+			FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE seqrelid = $1::text::regclass`, column.Sequence, table.OID).
+			Scan(&s.Name, &s.Type, &s.Owner, &s.Increment, &s.Maximum, &s.Cache, &s.IsCyclic, &s.IsOwned, &s.IsEncoded)
+		if cellType := column.GetCellType(false); cellType != schema.Int64 && cellType != schema.Decimal {
+			s.IsEncoded = true
+		}
 		if err == nil && s.IsOwned {
 			err = connection.QueryRow(ctx, "SELECT last_value FROM "+column.Sequence).Scan(&s.LastValue)
 		}
@@ -76,17 +85,32 @@ func (s *Sequence) getBounds() (usualLimit, highest int64) {
 // a third of the remaining values. A result above Maximum means that there is none.
 func (s *Sequence) GetLimit() int64 {
 	usualLimit, highest := s.getBounds()
-	roundDown := func(value int64) int64 { return value - (value+limitModulus-limitRemainder)%limitModulus }
 	switch {
 	case s.Maximum == usualLimit, s.Maximum%limitModulus == limitRemainder:
 		return s.Maximum
-	case s.Maximum < usualLimit && s.LastValue <= roundDown(s.Maximum/2)/2 && !s.IsCyclic:
-		return roundDown(s.Maximum / 2) // The shards get as many values as the source, and so stay below Maximum.
+	case s.Maximum < usualLimit && s.LastValue <= roundLimit(s.Maximum/2)/2 && !s.IsCyclic:
+		return roundLimit(s.Maximum / 2) // The shards get as many values as the source, and so stay below Maximum.
 	case s.LastValue <= usualLimit/2:
 		return usualLimit
 	default:
-		return max(s.LastValue, roundDown(s.LastValue+(highest-s.LastValue)/2))
+		return max(s.LastValue, roundLimit(s.LastValue+(highest-s.LastValue)/2))
 	}
+}
+
+// roundLimit rounds value down to one with limitRemainder.
+func roundLimit(value int64) int64 { return value - (value+limitModulus-limitRemainder)%limitModulus }
+
+// ChooseLimit returns the limit for a new split. If the sequence has the limit of an earlier one, whose shards may have
+// issued any value above it, that limit is halved: the new shards then divide values that no table has issued.
+// A small sequence keeps its limit if the rows show its values, and so does one that has used a quarter of it.
+func (s *Sequence) ChooseLimit() int64 {
+	const minLargeLimit = 1 << 40
+	limit := s.GetLimit()
+	halved := roundLimit(limit / 2)
+	if limit == s.Maximum && !s.IsCyclic && s.LastValue <= halved/2 && (s.IsEncoded || halved >= minLargeLimit) {
+		return halved
+	}
+	return limit
 }
 
 // GetRange returns the values that a shard may issue.
