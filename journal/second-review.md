@@ -1,6 +1,6 @@
 # The second review
 
-A reader who wrote none of the code judged the tests changed since the first release (16ef26f), the new code of the
+A model that wrote none of the code judged the tests changed since the first release (16ef26f), the new code of the
 built-in stores and the protocol, and the caveats in `README.md` and `docs/`.
 
 ## Changed and deleted tests

@@ -1,5 +1,5 @@
 // Package search is the built-in search index: a replicated state machine for each partition, its RPC service,
-// and the change.Sink through which the splitter feeds it. docs/search.md describes it.
+// and the change.Sink through which the splitter feeds it. docs/search-index.md describes it.
 package search
 
 import (
