@@ -58,7 +58,8 @@ func (b *bulk) add(codec *documentCodec, row *change.Row, rank change.Version) e
 // writeBulk makes items durable and searchable on every copy, and returns the marker's last write. It fails if target's alias does not exist,
 // and with errLostWrites if the index lacks writes that target has committed.
 func (c *Client) writeBulk(ctx context.Context, target *record, items []bulkItem) (writeID, error) {
-	for backoff := minBackoff; ; {
+	backoff := wait.Backoff{MinDelay: minBackoff, MaxDelay: maxBackoff}
+	for {
 		var body []byte
 		count := 0
 		for ; count < len(items) && len(body) < maxBulkBytes; count++ {
@@ -67,15 +68,16 @@ func (c *Client) writeBulk(ctx context.Context, target *record, items []bulkItem
 		body = append(body, `{"index":{"_id":"`+markerID+`"}}`+"\n{}\n"...)
 		marker, rejected, err := c.sendBulk(ctx, target, body, items[:count])
 		if err == nil {
-			if items, backoff = items[count:], minBackoff; len(items) == 0 {
+			backoff.Reset()
+			if items = items[count:]; len(items) == 0 {
 				return marker, nil
 			}
 			continue
 		}
-		if !failure.IsTransient(err) || !wait.Sleep(ctx, backoff) {
+		if !failure.IsTransient(err) || !backoff.Sleep(ctx) {
 			return marker, err
 		}
-		items, backoff = append(rejected, items[count:]...), min(2*backoff, maxBackoff)
+		items = append(rejected, items[count:]...)
 	}
 }
 

@@ -167,12 +167,13 @@ func (p *Partition) updateRecord(ctx context.Context, modify func(*record) error
 
 // waitForRecord returns the record once its state has passed targets.
 func (p *Partition) waitForRecord(ctx context.Context, targets []change.ShardVersion) (*record, error) {
-	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+	backoff := wait.Backoff{MinDelay: minPollInterval, MaxDelay: maxPollInterval}
+	for {
 		current, err := p.loadRecord(ctx)
 		if err != nil || current.state.HasPassed(targets...) {
 			return current, err
 		}
-		if !wait.Sleep(ctx, interval) {
+		if !backoff.Sleep(ctx) {
 			return nil, failure.New(failure.Unavailable, "opensearch: partition %d has not caught up: %v", p.number, ctx.Err())
 		}
 	}
