@@ -7,19 +7,14 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/admission"
 	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/failure"
 	"github.com/tablesplit/tablesplit/internal/rangejob"
 	"github.com/tablesplit/tablesplit/internal/verify"
-	"github.com/tablesplit/tablesplit/internal/wait"
 )
-
-const commitRetryDelay = 100 * time.Millisecond
 
 // copyRange scans the task's range once, and commits one chunk to each destination.
 func copyRange(ctx context.Context, topology *change.Topology, task Task, destinations []*destination) (Result, error) {
@@ -73,9 +68,7 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 	forEachDestination(destinations, func(i int, d *destination) error {
 		// A slow target holds only its own chunk in memory.
 		defer func() { writers[i].Close(); writers[i] = nil }()
-		ctx, cancel := context.WithTimeout(ctx, task.CommitTimeout)
-		defer cancel()
-		return commitChunk(ctx, writers[i], &change.Chunk{
+		return commitChunk(ctx, d.target.Sink, writers[i], task.CommitTimeout, &change.Chunk{
 			Range: scanned.Range, Snapshots: rangejob.FilterSnapshots(scanned.Snapshots, d.shards), Generation: task.Generation,
 		})
 	})
@@ -109,16 +102,6 @@ func readRange(
 		return scanned, err
 	}
 	return scanned, check.Confirm(ctx, scanned)
-}
-
-func commitChunk(ctx context.Context, writer change.ChunkWriter, chunk *change.Chunk) error {
-	for {
-		err := writer.Commit(ctx, chunk)
-		isRetryable := failure.IsTransient(err) || failure.Is(err, failure.Behind)
-		if !isRetryable || !wait.Sleep(ctx, commitRetryDelay) {
-			return err
-		}
-	}
 }
 
 // scanOwners passes the rows of the task's shards to receive in key order, whichever stores own them.

@@ -138,7 +138,7 @@ func (p *pass) divideAmongOwners(task Task, maxBytes int) map[change.LogID]int {
 func (p *pass) execute(ctx context.Context, task Task) (Result, error) {
 	start := time.Now()
 	task.CommitTimeout, task.Generation = p.sinks.getCommitTimeout(task), p.options.Topology.Generation
-	taskContext, cancel := context.WithTimeout(ctx, taskTimeout<<min(p.timeoutCount.Load(), 4)+task.CommitTimeout)
+	taskContext, cancel := context.WithTimeout(ctx, taskTimeout<<min(p.timeoutCount.Load(), 4)+task.sumCommitTimeouts())
 	defer cancel()
 	result, err := p.options.Execute(taskContext, task)
 	if err != nil {

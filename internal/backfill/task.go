@@ -49,6 +49,7 @@ type Task struct {
 	// MaxBytes bounds what TaskCopy reads from each owner. An owner without an entry is not bounded.
 	MaxBytes map[change.LogID]int `json:"max_bytes,omitempty"`
 	// CommitTimeout is how long the task waits for one target to commit. Zero means rangejob.CallTimeout.
+	// TaskCopy waits up to maxCommitTimeoutCount times as long for a target that is only slow.
 	CommitTimeout time.Duration `json:"commit_timeout,omitempty"`
 }
 
