@@ -57,6 +57,9 @@ func (g *Group) proposeOffer(
 	if err := g.checkProposal(command); err != nil {
 		return nil, err
 	}
+	if err := g.waitForAdmission(ctx, offer.reference.size); err != nil {
+		return nil, err
+	}
 	if err := g.addWorker(); err != nil {
 		return nil, err
 	}

@@ -43,6 +43,8 @@ type attachmentStore struct {
 	mutex     sync.Mutex
 	files     map[attachment]*attachmentFile
 	proposing memoryAttachments
+	// spaceCheckTimes maps a node name to the time.Time at which it last admitted an attachment.
+	spaceCheckTimes sync.Map
 }
 
 // openAttachmentStore deletes the files that no log refers to, and checks that the others exist.

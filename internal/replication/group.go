@@ -33,6 +33,7 @@ type Group struct {
 	isLogFull                   atomic.Bool
 	isReceivingSnapshot         atomic.Bool
 	pendingBytes, restoredBytes atomic.Int64
+	restoreCredit               restoreCredit
 	// roundIndex is the donor's index in the last round of a restore. The state needs the entries after it.
 	roundIndex atomic.Uint64
 	// isOnlyCopy is meaningful only on the leader; see assessRedundancy.

@@ -152,6 +152,7 @@ func (h *Host) registerHandlers() {
 	server := h.options.Server
 	server.HandleAsync(methodMessages, rpc.RightNode, h.newPacketHandler(false))
 	server.HandleAsync(methodPing, rpc.RightNode, h.newPacketHandler(true))
+	server.Handle(methodAdmitAttachment, rpc.RightNode, h.handleAdmitAttachment)
 	server.Handle(methodOfferAttachment, rpc.RightNode, h.handleOfferAttachment)
 	server.HandleStream(methodFetchAttachment, rpc.RightNode, h.handleFetchAttachment)
 	server.Handle(methodOfferSnapshot, rpc.RightNode, h.handleOfferSnapshot)
