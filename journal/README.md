@@ -56,10 +56,12 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [postgresql.md](postgresql.md) | Positions, versions and the fence on PostgreSQL |
 | [postgresql-capture.md](postgresql-capture.md) | Capture from the WAL alone |
 | [postgresql-definitions.md](postgresql-definitions.md) | Shards that behave like the source |
+| [postgresql-speed.md](postgresql-speed.md) | What a split costs PostgreSQL |
 | [partitions.md](partitions.md) | Partitioned tables and deferrable keys |
 | [held-rows.md](held-rows.md) | Rows that violate a sink's constraints |
 | [lost-commits.md](lost-commits.md) | PostgreSQL servers that come back without their last commits |
 | [opensearch.md](opensearch.md) | OpenSearch without transactions |
+| [first-release-postgresql.md](first-release-postgresql.md) | PostgreSQL figures of the first release |
 
 ## Speed
 
@@ -75,6 +77,7 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [replication-cpu.md](replication-cpu.md) | The CPU cost of replication |
 | [long-runs.md](long-runs.md) | Steady load and a cold cache |
 | [scaling.md](scaling.md) | Separate machines: one history from several clients, and the bottlenecks |
+| [copy-backpressure.md](copy-backpressure.md) | Backpressure on the copy |
 
 ## Checks and reviews
 
@@ -86,10 +89,12 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [fault-runs.md](fault-runs.md) | Fault runs of the first release |
 | [soak.md](soak.md) | Two hours of handoffs and faults |
 | [independent-check.md](independent-check.md) | The promises, their evidence, and what the independent check found |
+| [postgresql-check.md](postgresql-check.md) | Independent check of the PostgreSQL and OpenSearch back ends |
 | [review.md](review.md) | The code read against its libraries, and the unsafe defaults |
 | [second-review.md](second-review.md) | The second review |
 | [user-review.md](user-review.md) | The command line, transfers and the API, used from the documents |
 | [intermittent-tests.md](intermittent-tests.md) | Intermittent test failures and their causes |
+| [preventable-caveats.md](preventable-caveats.md) | Removing the last preventable caveats |
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs one server of a PostgreSQL pair with a synchronous standby, for failover tests on separate machines.
-# docs/bench.md has the procedure. The servers use the password in PGPASSWORD, without TLS: use a private network.
+# docs/testing.md has the procedure. The servers use the password in PGPASSWORD, without TLS: use a private network.
 #
 # usage: postgresql-server.sh DATA_DIRECTORY PORT COMMAND
 #   create DATABASE...  creates and starts a primary with those databases
