@@ -42,14 +42,27 @@ func (o *operator) runSplit() {
 			continue
 		}
 		o.repeatCommand(chooseOne(o.random, "cutover", "rollback", "cutover --shards 0,3", "rollback --shards 1,3"))
-		log.Print("procedure ", names[index])
-		procedures[names[index]]()
-		o.procedureCount++
-		o.waitForNodes(o.nodes...)
-		o.waitForWrites(300)
-		o.verifyCopies()
+		o.runProcedure(names[index], procedures[names[index]])
 	}
-	o.finishSplit()
+	o.runProcedure("finish", o.finishSplit)
+
+	procedures["migrate"] = func() { o.migrateColumns("finished", true) }
+	namesWithoutHandoff := []string{
+		"recover-source", "recover-shards", "recover-search", "recover-controller",
+		"migrate", "paused-sink", "splitters-down", "majority-down",
+	}
+	for _, index := range o.random.Perm(len(namesWithoutHandoff))[:4] {
+		o.runProcedure(namesWithoutHandoff[index], procedures[namesWithoutHandoff[index]])
+	}
+}
+
+func (o *operator) runProcedure(name string, procedure func()) {
+	log.Print("procedure ", name)
+	procedure()
+	o.procedureCount++
+	o.waitForNodes(o.nodes...)
+	o.waitForWrites(300)
+	o.verifyCopies()
 }
 
 // verifyCopies checks the result of the verification behind the copy, and then that of a new one.
@@ -126,6 +139,4 @@ func (o *operator) finishSplit() {
 	startNodes(o.listNodes("shard")...)
 	o.waitForWrites(1000)
 	startNodes(others...)
-	o.waitForNodes(o.nodes...)
-	o.verifyCopies()
 }
