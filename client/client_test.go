@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/client"
-	"github.com/tablesplit/tablesplit/internal/clienttest"
-	"github.com/tablesplit/tablesplit/internal/query"
-	"github.com/tablesplit/tablesplit/internal/schema"
-	"github.com/tablesplit/tablesplit/internal/wire"
+	"github.com/tablesplit/tablesplit/internal/harness/clienttest"
+	"github.com/tablesplit/tablesplit/internal/protocol/wire"
+	"github.com/tablesplit/tablesplit/internal/table/query"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 const shardCount = 4
@@ -140,7 +140,7 @@ func TestClientImportsNoServerPackage(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	expectError(t, nil, err)
 	allowed := map[string]bool{"github.com/zeebo/xxh3": true, "github.com/klauspost/cpuid/v2": true}
-	for _, name := range strings.Fields("client internal/change internal/clusterversion internal/failure internal/mutation internal/query internal/routing internal/rpc internal/schema internal/wait internal/wire") {
+	for _, name := range strings.Fields("client internal/protocol/change internal/protocol/clusterversion internal/protocol/failure internal/protocol/mutation internal/table/query internal/cluster/routing internal/cluster/rpc internal/table/schema internal/system/wait internal/protocol/wire") {
 		allowed["github.com/tablesplit/tablesplit/"+name] = true
 	}
 	for _, dependency := range strings.Fields(string(output)) {

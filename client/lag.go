@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 )
 
 const (

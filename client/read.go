@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/routing"
-	"github.com/tablesplit/tablesplit/internal/wire"
+	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
 
 // Copy names a copy of the table.

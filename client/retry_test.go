@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/client"
-	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/clienttest"
-	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/harness/clienttest"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
 var (

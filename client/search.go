@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tablesplit/tablesplit/internal/query"
-	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/table/query"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 // Query is a search of the index.

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"sync"
 
-	"github.com/tablesplit/tablesplit/internal/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
 // sessionPool issues request ids. A session has one write in flight at a time.

@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/tablesplit/tablesplit/internal/wait"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 const (

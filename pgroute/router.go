@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/tablesplit/tablesplit/internal/wait"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 // The SQLSTATE codes of the fence. A transaction that gets one has not been applied.

@@ -4,11 +4,11 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
-// The router is tested against real servers in internal/postgres.
+// The router is tested against real servers in internal/backend/postgres.
 func TestComputeShardAgreesWithTheStores(t *testing.T) {
 	table := schema.Default()
 	for account := int64(-100); account < 100; account++ {

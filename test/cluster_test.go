@@ -12,11 +12,11 @@ import (
 	"testing"
 
 	"github.com/tablesplit/tablesplit/client"
-	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/bench"
-	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
-	"github.com/tablesplit/tablesplit/internal/workload"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/harness/bench"
+	"github.com/tablesplit/tablesplit/internal/harness/workload"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
 const tinyWorkload = "{rows: 1000, shards: 4, clients: 4, writes_per_second: 200, reads_per_second: 50, searches_per_second: 5, baseline: 200ms, steps: [copy, verify, cutover]}"

@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"github.com/tablesplit/tablesplit/client"
-	"github.com/tablesplit/tablesplit/internal/bench"
-	"github.com/tablesplit/tablesplit/internal/history"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
-	"github.com/tablesplit/tablesplit/internal/workload"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/harness/bench"
+	"github.com/tablesplit/tablesplit/internal/harness/history"
+	"github.com/tablesplit/tablesplit/internal/harness/workload"
 )
 
 // Tombstones are collected during this run, which must not uncover the generated rows below them.

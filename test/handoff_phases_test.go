@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/tablesplit/tablesplit/internal/workload"
+	"github.com/tablesplit/tablesplit/internal/harness/workload"
 )
 
 func init() { isLong = true }

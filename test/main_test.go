@@ -15,11 +15,11 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tablesplit/tablesplit/internal/bench"
-	"github.com/tablesplit/tablesplit/internal/firstrelease"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
-	"github.com/tablesplit/tablesplit/internal/postgres/pgserver"
-	"github.com/tablesplit/tablesplit/internal/workload"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgserver"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/harness/bench"
+	"github.com/tablesplit/tablesplit/internal/harness/firstrelease"
+	"github.com/tablesplit/tablesplit/internal/harness/workload"
 )
 
 var (

@@ -6,9 +6,9 @@ import (
 	"os"
 	"testing"
 
-	"github.com/tablesplit/tablesplit/internal/history"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
-	"github.com/tablesplit/tablesplit/internal/mutation"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/harness/history"
+	"github.com/tablesplit/tablesplit/internal/protocol/mutation"
 )
 
 // TestMutationsAreReported breaks one mechanism at a time in the nodes. The clients'

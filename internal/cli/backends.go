@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
-	"github.com/tablesplit/tablesplit/internal/opensearch/localserver"
-	"github.com/tablesplit/tablesplit/internal/postgres"
+	"github.com/tablesplit/tablesplit/internal/backend/opensearch/localserver"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
 )
 
 // backendChoice is a flag that is either builtin or the name of an outside system.

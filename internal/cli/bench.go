@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/bench"
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/workload"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/harness/bench"
+	"github.com/tablesplit/tablesplit/internal/harness/workload"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
 func (a *application) newBenchCommand() *cobra.Command {

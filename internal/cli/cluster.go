@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
 func (a *application) newClusterCommand() *cobra.Command {

@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/tablesplit/tablesplit/internal/bench"
-	"github.com/tablesplit/tablesplit/internal/workload"
+	"github.com/tablesplit/tablesplit/internal/harness/bench"
+	"github.com/tablesplit/tablesplit/internal/harness/workload"
 )
 
 // demoWorkload is the main job at a size that two cores finish in about a minute.

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tablesplit/tablesplit/client"
-	"github.com/tablesplit/tablesplit/internal/transfer"
+	"github.com/tablesplit/tablesplit/internal/cli/transfer"
 )
 
 func (a *application) newExportCommand() *cobra.Command {

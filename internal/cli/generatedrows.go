@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/tablesplit/tablesplit/internal/rowstore"
-	"github.com/tablesplit/tablesplit/internal/workload"
+	"github.com/tablesplit/tablesplit/internal/backend/rowstore"
+	"github.com/tablesplit/tablesplit/internal/harness/workload"
 )
 
 // A benchmark build gives the total table the rows of the workload file in workload.GeneratedRowsVariable.

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tablesplit/tablesplit/client"
-	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/transfer"
+	"github.com/tablesplit/tablesplit/internal/cli/transfer"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
 // transferTimeout is how long an import or export waits for a store that does not answer.

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/replication"
-	"github.com/tablesplit/tablesplit/internal/routing"
-	"github.com/tablesplit/tablesplit/internal/wait"
+	"github.com/tablesplit/tablesplit/internal/cluster/replication"
+	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 func (a *application) newClusterDrainCommand() *cobra.Command {

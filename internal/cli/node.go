@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"gopkg.in/natefinch/lumberjack.v2"
 
-	"github.com/tablesplit/tablesplit/internal/node"
+	"github.com/tablesplit/tablesplit/internal/server/node"
 )
 
 // The limits of --log-file.

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/postgres"
-	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 func (a *application) newRetireCommand() *cobra.Command {

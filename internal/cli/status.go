@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/clusterversion"
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/wait"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/clusterversion"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
 func TestVersionWaitsForEveryNodeAndThenRefusesTheFirstRelease(t *testing.T) {

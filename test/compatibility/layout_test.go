@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 )
 
 // The first release's greeting has no layout, so the caller has to ask for it.

@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/client"
-	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
-	"github.com/tablesplit/tablesplit/internal/routing"
-	"github.com/tablesplit/tablesplit/internal/rowstore"
-	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/backend/rowstore"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
 const operationTimeout = 3 * time.Minute

@@ -12,12 +12,12 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/firstrelease"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
-	"github.com/tablesplit/tablesplit/internal/opensearch/localserver"
-	"github.com/tablesplit/tablesplit/internal/postgres/pgserver"
+	"github.com/tablesplit/tablesplit/internal/backend/opensearch/localserver"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgserver"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/harness/firstrelease"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
 var buildReleased = sync.OnceValues(func() (string, error) {

@@ -18,16 +18,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/controller"
-	"github.com/tablesplit/tablesplit/internal/replication"
-	"github.com/tablesplit/tablesplit/internal/routing"
-	"github.com/tablesplit/tablesplit/internal/rowstore"
-	"github.com/tablesplit/tablesplit/internal/rpc"
-	"github.com/tablesplit/tablesplit/internal/schema"
-	"github.com/tablesplit/tablesplit/internal/search"
-	"github.com/tablesplit/tablesplit/internal/wire"
+	"github.com/tablesplit/tablesplit/internal/backend/rowstore"
+	"github.com/tablesplit/tablesplit/internal/backend/search"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/cluster/controller"
+	"github.com/tablesplit/tablesplit/internal/cluster/replication"
+	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
+	"github.com/tablesplit/tablesplit/internal/protocol/wire"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 // The number of command kinds in rowstore/command.go and search/command.go, which number them from 1.

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
 )
 
-// The row store's stamp is inside Pebble, so internal/rowstore tests it.
+// The row store's stamp is inside Pebble, so internal/backend/rowstore tests it.
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	for _, format := range []struct{ node, pattern, stamp, unknownStamp, message string }{
 		{"source-0", "cluster.yaml", "format_version: 1", "format_version: 9", "format_version: is 9, and this release reads version 1"},

@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/routing"
+	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
 var (
@@ -23,7 +23,7 @@ var (
 )
 
 // fileKinds is every kind of file and directory of a node. The receipts are in the live layer.
-// The spool is an unlinked file, which internal/stream damages.
+// The spool is an unlinked file, which internal/split/stream damages.
 var fileKinds = []string{
 	"rows/base/MANIFEST-*", "index/*/*.segment", "raft/wal/*.wal", "rows/base",
 	"rows/live/MANIFEST-*", "rows/live/*.sst", "rows/live/*.blob", "rows/base/*.sst", "rows/*/OPTIONS-*",

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/client"
-	"github.com/tablesplit/tablesplit/internal/change"
-	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/routing"
-	"github.com/tablesplit/tablesplit/internal/rowstore"
-	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/backend/rowstore"
+	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
 const probeTimeout = 5 * time.Second

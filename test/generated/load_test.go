@@ -12,7 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tablesplit/tablesplit/internal/wait"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 

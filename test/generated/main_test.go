@@ -16,8 +16,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tablesplit/tablesplit/internal/loopback"
-	"github.com/tablesplit/tablesplit/internal/postgres/pgserver"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgserver"
+	"github.com/tablesplit/tablesplit/internal/system/loopback"
 )
 
 var (

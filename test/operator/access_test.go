@@ -10,11 +10,11 @@ import (
 
 	"github.com/getkin/kin-openapi/openapi3"
 
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/failure"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
-	"github.com/tablesplit/tablesplit/internal/routing"
-	"github.com/tablesplit/tablesplit/internal/rpc"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
 // getExpectedRight states the policy independently of the servers. A method that it does not list is for nodes only.
@@ -37,7 +37,7 @@ func getExpectedRight(method string) rpc.Right {
 func listMethods() []string {
 	var methods []string
 	pattern := regexp.MustCompile(`(?m)^\s*(?:const )?[mM]ethod\w* += "(\w+\.\w+)"`)
-	for _, path := range must(filepath.Glob("../../internal/*/*.go")) {
+	for _, path := range must(filepath.Glob("../../internal/*/*/*.go")) {
 		for _, match := range pattern.FindAllSubmatch(must(os.ReadFile(path)), -1) {
 			methods = append(methods, string(match[1]))
 		}

@@ -19,8 +19,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
 )
 
 func startBenchmarkCluster(b *testing.B) *config.Config {

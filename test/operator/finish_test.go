@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/tablesplit/tablesplit/client"
-	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
 )
 
 func TestFinishedShardsRestartWithoutTheSource(t *testing.T) {

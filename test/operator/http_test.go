@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/tablesplit/tablesplit/internal/config"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
 )
 
 func (s *session) getGatewayURL() string {

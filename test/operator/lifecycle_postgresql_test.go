@@ -6,9 +6,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/postgres/pgserver"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgserver"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
 // countInstalledObjects counts what tablesplit adds to a database.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
 )
 
 const alertsPath, dashboardPath = "../../deploy/alerts.yaml", "../../deploy/grafana-dashboard.json"

@@ -13,10 +13,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
-	"github.com/tablesplit/tablesplit/internal/opensearch/localserver"
-	"github.com/tablesplit/tablesplit/internal/schema"
+	"github.com/tablesplit/tablesplit/internal/backend/opensearch/localserver"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 const openSearchPassword = "pass: word#1"

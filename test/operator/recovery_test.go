@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/tablesplit/tablesplit/client"
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
 )
 
 // recoverySession is a verified split whose rows each name, in their status, the round that wrote them.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
 )
 
 func TestStatusPageInBrowser(t *testing.T) {

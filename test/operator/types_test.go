@@ -14,10 +14,10 @@ import (
 	"testing"
 
 	"github.com/tablesplit/tablesplit/client"
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
-	"github.com/tablesplit/tablesplit/internal/schema"
-	"github.com/tablesplit/tablesplit/internal/schema/schematest"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
+	"github.com/tablesplit/tablesplit/internal/table/schema/schematest"
 )
 
 // tableModel is the expected contents of the table, as cells by encoded key.

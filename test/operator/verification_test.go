@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tablesplit/tablesplit/internal/admin"
-	"github.com/tablesplit/tablesplit/internal/config"
-	"github.com/tablesplit/tablesplit/internal/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
 func (s *session) assertVerifiedRowCount(expected int64) {

@@ -1,0 +1,165 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
+)
+
+// alteration is the transaction that migrates one table.
+type alteration struct {
+	store       *Store
+	connection  *pgx.Conn
+	isInstalled bool
+	// wasAltered means that someone else has altered the table since its definition was accepted.
+	wasAltered, hasRunScript bool
+}
+
+func (a *alteration) begin(ctx context.Context, checkCurrent checkFunc) (err error) {
+	if _, err := a.connection.Exec(ctx, pgddl.BeginInstallation); err != nil {
+		return err
+	}
+	if err := checkCurrent(ctx); err != nil {
+		return err
+	}
+	if a.isInstalled, err = a.store.isInstalled(ctx, a.connection); !a.isInstalled {
+		return err
+	}
+	return a.connection.QueryRow(ctx, a.store.expand("SELECT {meta}.find_alteration() IS NOT NULL")).Scan(&a.wasAltered)
+}
+
+func (a *alteration) runOnce(ctx context.Context, statements []string) error {
+	const advice = "if the source already has the change, run `tablesplit migrate` without a file"
+	if len(statements) == 0 {
+		return nil
+	} else if !a.isInstalled {
+		return errors.New("the table differs from the schema, as `tablesplit check` shows; " + advice)
+	}
+	text := strings.Join(statements, ";\n")
+	hash := sha256.Sum256([]byte(text))
+	result, err := a.connection.Exec(ctx,
+		a.store.expand("UPDATE {meta}.store SET script_hash = $1 WHERE script_hash IS DISTINCT FROM $1"), hash[:])
+	if a.hasRunScript = result.RowsAffected() > 0; !a.hasRunScript {
+		return err
+	}
+	var partitions []string
+	listPartitions := a.store.expand("SELECT ARRAY(SELECT link FROM {meta}.list_relations())")
+	if err := a.connection.QueryRow(ctx, listPartitions).Scan(&partitions); err != nil {
+		return err
+	}
+	if _, err = a.connection.Exec(ctx, limitAlteration+";\n"+text); a.wasAltered && hasSQLState(err, "42") {
+		return fmt.Errorf("%w; %s", err, advice)
+	} else if err != nil {
+		return err
+	}
+	var keepsPartitions bool
+	if err := a.connection.QueryRow(ctx, listPartitions+" @> $1", partitions).Scan(&keepsPartitions); !keepsPartitions {
+		return cmp.Or(err, errors.New("a migration cannot remove a partition: drop or detach it on each write side"))
+	}
+	_, err = a.connection.Exec(ctx, "SET LOCAL statement_timeout = 0")
+	return err
+}
+
+func (a *alteration) describeTable(ctx context.Context) (*pgtable.Table, map[string]string, error) {
+	table, err := pgtable.Describe(
+		ctx,
+		a.connection,
+		a.store.options.SchemaName,
+		a.store.options.Schema.Definition().Table,
+	)
+	if err != nil {
+		return nil, nil, err
+	}
+	missingValues, err := table.ReadMissingValues(ctx, a.connection)
+	return table, missingValues, err
+}
+
+// findRowAlteration returns how the values in the columns of known may have changed without a log record, or "".
+func (a *alteration) findRowAlteration(ctx context.Context, known *schema.Schema) (description string, err error) {
+	var names []string
+	for _, column := range known.Definition().Columns {
+		names = append(names, column.Name)
+	}
+	if a.isInstalled {
+		query := a.store.expand("SELECT coalesce({meta}.find_row_alteration($1), '')")
+		err = a.connection.QueryRow(ctx, query, names).Scan(&description)
+	}
+	return description, err
+}
+
+func (a *alteration) planMigration(
+	ctx context.Context,
+	current *schema.Schema,
+) (migration schema.Migration, err error) {
+	table, missingValues, err := a.describeTable(ctx)
+	if err != nil {
+		return migration, err
+	}
+	if description, err := a.findRowAlteration(ctx, current); err != nil {
+		return migration, err
+	} else if description != "" {
+		return migration, fmt.Errorf(
+			"table %s %s, and a migration cannot change existing values",
+			table.QuotedName(),
+			description,
+		)
+	}
+	if migration, err = table.PlanMigration(current, missingValues); err != nil {
+		return migration, err
+	}
+	for _, added := range migration.Added {
+		// The log identifies a column by its name, and may still have values of the dropped one.
+		if slices.ContainsFunc(current.Columns(), func(column schema.Column) bool { return column.Name == added.Name }) {
+			return migration, fmt.Errorf("a migration has dropped a column %q: give the new one another name", added.Name)
+		}
+		// A process that still has the old columns notices the change by their count.
+		if a.hasRunScript && len(migration.Dropped) > 0 {
+			return migration, errors.New("the SQL both adds and drops columns: run it as two migrations")
+		}
+	}
+	if err := a.requireKnownSequences(ctx, table, migration.Added); err != nil {
+		return migration, err
+	}
+	next, err := current.ApplyMigration(migration)
+	if err == nil {
+		_, err = pgtable.NewMapping(table, next)
+	}
+	return migration, err
+}
+
+// requireKnownSequences refuses a new use of a sequence, because the shards get their ranges only with their tables.
+func (a *alteration) requireKnownSequences(ctx context.Context, table *pgtable.Table, added []schema.Column) error {
+	if !a.isInstalled {
+		return nil
+	}
+	sequences, err := pgddl.ReadSequences(ctx, a.connection, table)
+	for _, column := range table.Columns {
+		isAdded := slices.ContainsFunc(added, func(other schema.Column) bool { return other.Name == column.Name })
+		if slices.ContainsFunc(sequences, func(sequence pgddl.Sequence) bool {
+			return sequence.Column.Sequence == column.Sequence && (isAdded || sequence.Maximum != sequence.GetLimit())
+		}) {
+			return fmt.Errorf("column %q uses sequence %s, which a migration cannot divide among the shards: "+
+				"leave out or drop that default", column.Name, column.Sequence)
+		}
+	}
+	return err
+}
+
+func (a *alteration) commit(ctx context.Context, droppedNames []string) error {
+	batch := &pgx.Batch{}
+	if a.isInstalled {
+		batch.Queue(a.store.expand("SELECT {meta}.accept_migration($1)"), droppedNames)
+	}
+	batch.Queue("COMMIT")
+	return a.connection.SendBatch(ctx, batch).Close()
+}

@@ -1,0 +1,64 @@
+package postgres_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/split/handoff"
+)
+
+const (
+	nestedTypesSetup = `
+CREATE TYPE mood AS ENUM ('calm'); CREATE DOMAIN known_mood AS mood; CREATE TYPE size AS ENUM ('small');
+CREATE TYPE sizes AS RANGE (subtype = size); CREATE TYPE dimensions AS (width int, height int);
+CREATE TABLE parcels (id int PRIMARY KEY, %s)`
+	replaceNote = "ALTER TABLE shipments DROP COLUMN note, ADD COLUMN note text"
+)
+
+// Each of these changes the stored values, and leaves the names and types of the columns as they were.
+func TestAlterationThatKeepsTheColumnListIsNoticed(t *testing.T) {
+	for name, test := range map[string]struct{ column, alteration string }{
+		"replaced column": {"note text DEFAULT 'secret'", "ALTER TABLE parcels DROP note, ADD note text"},
+		"array of domain": {"note known_mood[] DEFAULT '{calm}'", "ALTER TYPE mood RENAME VALUE 'calm' TO 'quiet'"},
+		"range of enum":   {"note sizes DEFAULT '[small,)'", "ALTER TYPE size RENAME VALUE 'small' TO 'tiny'"},
+		"replaced field": {"note dimensions DEFAULT '(1,2)'",
+			"ALTER TYPE dimensions DROP ATTRIBUTE height, ADD ATTRIBUTE height int"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSplit(t, "parcels", "id", fmt.Sprintf(nestedTypesSetup, test.column)+
+				"; INSERT INTO parcels SELECT generate_series(1, 20); ALTER TABLE parcels ALTER note DROP DEFAULT").start()
+			s.exec(s.source, test.alteration)
+			if _, err := s.total.Handoff(s.ctx, fenceStep); err == nil {
+				t.Fatal("the altered table accepted a fence")
+			}
+			s.waitForMessage(change.TotalLog, "resume_stream()")
+		})
+	}
+}
+
+func TestErasedValuesStayErasedAfterResume(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.exec(s.source, replaceNote)
+	s.waitForMessage(change.TotalLog, "resume_stream()")
+	s.exec(s.source, "SELECT "+s.getMetadata()+".resume_stream()")
+	s.assertConverged()
+	s.handOff(true)
+	s.assertQuery(s.shards[0], "SELECT count(note) FROM shipments", "0")
+}
+
+func TestAlteredSinkIsRepairedBeforeItBecomesTheWriteSide(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	resume := "SELECT " + s.getMetadata() + ".resume_stream()"
+	s.exec(s.shards[0], replaceNote)
+	s.waitForCutoverRefusal("resume_stream()")
+	s.exec(s.shards[0], resume)
+	s.handOff(true)
+	s.assertQuery(s.shards[0], "SELECT bool_and(note IS NOT NULL) FROM shipments", "true")
+
+	s.exec(s.source, replaceNote)
+	s.waitForRefusal(handoff.Request{}, "resume_stream()")
+	s.exec(s.source, resume)
+	s.handOff(false)
+	s.assertQuery(s.source, "SELECT count(note) FROM shipments", "200")
+}

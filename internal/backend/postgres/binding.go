@@ -1,0 +1,226 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// formatVersion is the version of the metadata schema and of the logical messages.
+const formatVersion = 2
+
+// The second keys of a store's advisory locks. They are taken in the order lane, drain, shard, commit.
+const (
+	installLock = iota
+	// drainLock is shared by each writer that the fence has checked, and exclusive to drain all shards at once.
+	drainLock
+	// commitLock orders the markers. PostgreSQL releases it only when the marker's transaction is visible.
+	commitLock
+	loadLock
+	slotLock
+	firstLaneLock
+	// firstShardLock plus a shard is like drainLock, for that shard alone.
+	firstShardLock = 1024
+)
+
+var errNotInstalled = errors.New("the metadata schema is not installed")
+
+func ignoreNotInstalled(err error) error {
+	if errors.Is(err, errNotInstalled) {
+		return nil
+	}
+	return err
+}
+
+// binding is what a process knows about an installed store. It is immutable.
+type binding struct {
+	*pgtable.Mapping
+	statements
+	messagePrefix, slotName string
+	// mayBeFormat1 means that the store had format 1 when the binding was loaded.
+	mayBeFormat1 bool
+}
+
+func (s *Store) getLockClass() int32 { return int32(crc32.ChecksumIEEE([]byte(s.metadata)) >> 1) }
+
+// expand replaces {meta}, {slot_name}, {lock_class} and the lock names in a statement, and each further pair of strings.
+func (s *Store) expand(statement string, pairs ...string) string {
+	// A slot's name is unique in its server. The database's OID is not stored, because a restored dump has another.
+	slotName := "('" + s.metadata + "_' || (SELECT oid FROM pg_database WHERE datname = current_database()))"
+	return strings.NewReplacer(append(pairs, "{meta}", s.metadata, "{slot_name}", slotName, "{lock_class}", fmt.Sprint(s.getLockClass()),
+		"{drain_lock}", fmt.Sprint(drainLock), "{commit_lock}", fmt.Sprint(commitLock),
+		"{first_shard_lock}", fmt.Sprint(firstShardLock))...).Replace(statement)
+}
+
+// connect runs use on a connection of pool, and classifies its error.
+func (s *Store) connect(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn) error) error {
+	pooled, err := s.outages.acquire(ctx, pool)
+	if err == nil {
+		err = use(pooled.Conn())
+		err = cmp.Or(takeInterruptedWait(pooled.Conn().PgConn()), err)
+		if session := pooled.Conn().PgConn(); !session.IsClosed() && !session.IsBusy() && session.TxStatus() != 'I' {
+			_, _ = pooled.Exec(ctx, "ROLLBACK") // If this fails, Release closes the connection.
+		}
+		pooled.Release()
+	}
+	if isConnectionError(err) && ctx.Err() == nil && !hasSQLState(err, "25P03") {
+		pool.Reset() // The idle connections to a restarted server are dead too.
+	}
+	return s.classify(ctx, err)
+}
+
+// connectBound is connect for an installed store. It installs the store first if necessary.
+func (s *Store) connectBound(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn, *binding) error) error {
+	bound, err := s.bind(ctx, pool, true)
+	if err != nil {
+		return err
+	}
+	return s.connect(ctx, pool, func(connection *pgx.Conn) error {
+		if _, isRegistered := connection.TypeMap().TypeForOID(bound.Table.ArrayOID); !isRegistered {
+			// pgtable.Codec encodes the array of rows, so pgx has to send the bytes as they are.
+			connection.TypeMap().RegisterType(&pgtype.Type{Name: "rows", OID: bound.Table.ArrayOID, Codec: pgtype.ByteaCodec{}})
+		}
+		return use(connection, bound)
+	})
+}
+
+// bind returns the store's binding. If the store is not installed, it installs it or returns errNotInstalled.
+func (s *Store) bind(ctx context.Context, pool *pgxpool.Pool, installs bool) (*binding, error) {
+	if bound := s.binding.Load(); bound != nil && bound.Schema == s.options.Schema.GetLatest() {
+		return bound, nil
+	}
+	var bound *binding
+	load := func(connection *pgx.Conn) (err error) {
+		bound, err = s.loadBinding(ctx, connection)
+		return err
+	}
+	err := s.connect(ctx, pool, load)
+	if installs && errors.Is(err, errNotInstalled) {
+		// The row API needs the total table's metadata also without a split.
+		isRowAPI := pool == s.applicationPool
+		err = s.install(ctx, s.options.CheckSplit != nil && (!isRowAPI || s.options.Log != change.TotalLog))
+		if err == nil {
+			err = s.connect(ctx, pool, load)
+		} else if state := s.newState(); isRowAPI && failure.Is(err, failure.Superseded) {
+			err = state.CheckRead(&state.Shards[0])
+		}
+	}
+	if err == nil {
+		s.binding.Store(bound)
+	}
+	return bound, err
+}
+
+// dropBinding makes the next call read the catalog again, on new connections without the old prepared statements.
+func (s *Store) dropBinding() {
+	if cmp.Or(s.binding.Swap(nil), s.metadataBinding.Swap(nil)) != nil {
+		s.applicationPool.Reset()
+		s.sinkPool.Reset()
+	}
+}
+
+func (s *Store) isInstalled(ctx context.Context, connection *pgx.Conn) (isInstalled bool, err error) {
+	err = connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1)", s.metadata).Scan(&isInstalled)
+	return isInstalled, err
+}
+
+// connectMetadata is connectBound with a binding that has no Mapping and only the metadataStatements, and so works
+// whatever has become of the table's columns. It returns errNotInstalled instead of installing the store.
+func (s *Store) connectMetadata(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn, *binding) error) error {
+	return s.connect(ctx, pool, func(connection *pgx.Conn) (err error) {
+		bound := s.metadataBinding.Load()
+		if bound == nil {
+			if bound, err = s.loadMetadataBinding(ctx, connection); err != nil {
+				return err
+			}
+			s.metadataBinding.Store(bound)
+		}
+		return use(connection, bound)
+	})
+}
+
+func (s *Store) loadMetadataBinding(ctx context.Context, connection *pgx.Conn) (*binding, error) {
+	if isInstalled, err := s.isInstalled(ctx, connection); err != nil {
+		return nil, err
+	} else if !isInstalled {
+		return nil, errNotInstalled
+	}
+	bound := &binding{statements: statements{metadataStatements: s.buildMetadataStatements()}}
+	var version, log, shardCount int
+	err := connection.QueryRow(ctx, s.expand("SELECT format_version, log, shard_count, message_prefix, {slot_name} FROM {meta}.store")).
+		Scan(&version, &log, &shardCount, &bound.messagePrefix, &bound.slotName)
+	switch {
+	case err != nil:
+		return nil, err
+	case version > formatVersion:
+		return nil, failure.New(failure.Halted, "schema %s of %s has format version %d; this release reads versions 1 to %d", s.metadata, s.name, version, formatVersion)
+	case log != int(s.options.Log) || shardCount != s.options.ShardCount:
+		return nil, failure.New(failure.Halted, "the table configured as %s of %d shards belongs to another store: log %d of %d shards", s.name, s.options.ShardCount, log, shardCount)
+	case version < formatVersion:
+		bound.mayBeFormat1 = true
+		return bound, s.upgrade.begin(ctx, connection)
+	}
+	return bound, nil
+}
+
+func (s *Store) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding, error) {
+	bound, err := s.loadMetadataBinding(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	table, err := s.describeTable(ctx, connection)
+	var droppedNames []string
+	if err == nil {
+		err = connection.QueryRow(ctx, s.expand("SELECT dropped_columns FROM {meta}.store")).Scan(&droppedNames)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if bound.Mapping, err = pgtable.NewPartialMapping(table, s.options.Schema.GetLatest(), droppedNames); err != nil {
+		return nil, s.newMismatchError(err)
+	}
+	// The row API reads in sessions that also run the application's triggers, which must keep their settings.
+	bound.FormatFunction = s.metadata + ".format_value"
+	bound.statements = s.buildStatements(bound.Mapping)
+	return bound, nil
+}
+
+func (s *Store) describeTable(ctx context.Context, connection *pgx.Conn) (*pgtable.Table, error) {
+	table, err := pgtable.Describe(ctx, connection, s.options.SchemaName, s.options.Schema.Definition().Table)
+	if errors.Is(err, pgtable.ErrNotFound) {
+		return nil, failure.New(failure.Halted, "%s: %v", s.name, err)
+	}
+	return table, err
+}
+
+func (s *Store) loadMapping(ctx context.Context, connection *pgx.Conn) (*pgtable.Mapping, error) {
+	table, err := s.describeTable(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	mapping, err := pgtable.NewMapping(table, s.options.Schema.GetLatest())
+	if err != nil {
+		return nil, s.newMismatchError(err)
+	}
+	return mapping, nil
+}
+
+func (s *Store) newMismatchError(err error) error {
+	return failure.New(failure.Halted, "%s: %v. If the table was altered, %s", s.name, err, s.getResumeAdvice())
+}
+
+func (s *Store) getResumeAdvice() string {
+	return s.expand("run tablesplit migrate after an added or dropped column. Otherwise revert the change, or make a " +
+		"change of type in every table of the split, and then run SELECT {meta}.resume_stream() in each altered database")
+}

@@ -1,0 +1,227 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+// A server that has started cannot tell whether it has its latest commits: it may be a promoted standby or a restored
+// backup (R12). So each shard's ownership is valid for one incarnation of the database, and is then confirmed against the
+// shard's other store, its peer. Until then the store neither acts as the shard's owner nor becomes it. See journal/review.md.
+//
+// A total table without a fence has never prepared a handoff. Its plain SQL does not wait, and the
+// witness confirms it unless it knows better (R18). Any owner asks the witness if its peer does not answer.
+const (
+	isUnconfirmedCondition = "confirmed_incarnation <> (SELECT {meta}.get_incarnation())"
+	restartLog             = "SELECT {meta}.restart_log($1)"
+	// requireConfirmation closes a total table that comes from a backup taken before its first handoff.
+	requireConfirmation = `UPDATE {meta}.ownership SET confirmed_incarnation = '' FROM {meta}.store WHERE NOT has_fence;
+		SELECT {meta}.install_fence()`
+	confirmRetryInterval = 100 * time.Millisecond
+	peerTimeout          = 2 * time.Second
+)
+
+// requiresConfirmation reports whether a store is the shard's owner, or may be about to become it.
+func requiresConfirmation(log change.LogID, owner change.Ownership) bool {
+	return log != change.NoLog && (change.OwnerLog(owner.Shard, owner.Epoch) == log || owner.Fence != 0)
+}
+
+func (s *Store) newUnconfirmedError(shard int) error {
+	s.confirmationRequested.Notify()
+	return heldError{failure.New(failure.Unavailable, "the server of %s has restarted, and the write side of shard %d is not yet confirmed with the shard's other table",
+		s.name, shard), holdTimeout}
+}
+
+// checkCaughtUp returns an error while a sink may lack rows that it showed before its server started.
+func (s *Store) checkCaughtUp(shard int, isUnconfirmed, isBehind bool) error {
+	switch {
+	case isUnconfirmed && s.hasLog():
+		return s.newUnconfirmedError(shard)
+	case isBehind:
+		return failure.New(failure.NotReady, "the copy of shard %d in %s has not caught up with the write side yet: its server has restarted, "+
+			"or a constraint holds the row back", shard, s.name)
+	}
+	return nil
+}
+
+func (s *Store) confirmContinuously() {
+	for s.confirmationRequested.Wait(s.lifetime) {
+		for isLogged := false; ; {
+			isConfirmed, err := s.confirmOwnership(s.lifetime)
+			if isConfirmed || !wait.Sleep(s.lifetime, confirmRetryInterval) {
+				break
+			}
+			if err != nil && !isLogged {
+				s.options.Logger.Warn("cannot confirm the write side after a server start; retrying", "store", s.name, "error", err)
+				isLogged = true
+			}
+		}
+	}
+}
+
+// confirmation is the outcome of comparing one shard with its peer.
+type confirmation struct {
+	own, peer shardHistory
+	// hasLostCommits means that the peer has seen commits that the store lacks.
+	hasLostCommits bool
+	// adoptedEpoch, unless 0, is the epoch in which the peer owns the shard, which the store has to learn.
+	adoptedEpoch uint32
+	err          error
+}
+
+func runInParallel(confirmations []confirmation, action func(index int, c *confirmation)) {
+	var group sync.WaitGroup
+	for i := range confirmations {
+		group.Go(func() { action(i, &confirmations[i]) })
+	}
+	group.Wait()
+}
+
+// confirmOwnership confirms the shards whose peers answer, and reports whether none is left.
+func (s *Store) confirmOwnership(ctx context.Context) (isConfirmed bool, err error) {
+	before, err := s.readHistories(ctx, isUnconfirmedCondition)
+	if err != nil || len(before) == 0 {
+		return err == nil, err
+	}
+	confirmations := make([]confirmation, len(before))
+	runInParallel(confirmations, func(i int, c *confirmation) {
+		c.own = before[i]
+		if peer := s.getPeer(c.own.Shard); peer != nil {
+			var found []shardHistory
+			if found, c.err = peer.readHistories(ctx, "shard = $1", c.own.Shard); len(found) > 0 {
+				c.peer = found[0]
+			} else if c.err != nil && s.witness.confirmsOwner(ctx, s.options.Log, &c.own) {
+				c.err = nil
+			}
+		}
+	})
+	// The peers' answers are valid only for the shards that were unconfirmed and unchanged the whole time.
+	after, err := s.readHistories(ctx, isUnconfirmedCondition)
+	if err != nil {
+		return false, err
+	}
+	confirmations = slices.DeleteFunc(confirmations, func(c confirmation) bool {
+		return !slices.ContainsFunc(after, func(own shardHistory) bool {
+			return own.Ownership == c.own.Ownership && own.incarnation == c.own.incarnation
+		})
+	})
+	runInParallel(confirmations, func(_ int, c *confirmation) {
+		if c.own.head, c.own.jumpStart, c.own.jumpEnd = after[0].head, after[0].jumpStart, after[0].jumpEnd; c.err == nil {
+			c.err = s.reconcileWithPeer(ctx, c)
+		}
+	})
+	confirmations = slices.DeleteFunc(confirmations, func(c confirmation) bool {
+		if c.err != nil && err == nil {
+			err = fmt.Errorf("shard %d: %w", c.own.Shard, c.err)
+		}
+		return c.err != nil
+	})
+	return false, errors.Join(err, s.commitConfirmations(ctx, confirmations))
+}
+
+// reconcileWithPeer decides which store owns the shard, and changes the peer so that no message in flight can overturn that.
+func (s *Store) reconcileWithPeer(ctx context.Context, c *confirmation) error {
+	own, peer, log := &c.own, &c.peer, s.options.Log
+	c.hasLostCommits = own.hasLost(peer.cursor)
+	isOwner, isOwnerForPeer := change.OwnerLog(own.Shard, own.Epoch) == log, change.OwnerLog(own.Shard, peer.Epoch) == log
+	switch {
+	case peer.Epoch == own.Epoch && isOwner && peer.Fence != 0:
+		// The store may have lost a Release that is still on its way to the peer.
+		return s.changePeer(ctx, peer, func(state *change.State, shard *change.ShardState) { forgetLog(state, shard, log) })
+	case peer.Epoch <= own.Epoch:
+		return nil
+	case !isOwnerForPeer:
+		c.hasLostCommits, c.adoptedEpoch = true, peer.Epoch
+		return nil
+	case peer.Epoch == own.Epoch+1 && own.Fence == peer.releasedFence && own.Fence != 0 && !c.hasLostCommits:
+		return nil // The store has everything but the Release, which the resolver delivers.
+	case !peer.IsComplete():
+		return failure.New(failure.Halted, "%s has lost the handoff that started epoch %d, and the other table is incomplete: restore a later backup", s.name, peer.Epoch)
+	default:
+		// The store has lost the handoff that made it the owner, so the peer has the newer rows and takes the shard back.
+		c.hasLostCommits, c.adoptedEpoch = true, peer.Epoch+1
+		return s.changePeer(ctx, peer, func(_ *change.State, shard *change.ShardState) { shard.Epoch, shard.Fence = c.adoptedEpoch, 0 })
+	}
+}
+
+// forgetLog makes a sink reject the log's batches and any Release, until it has joined the log again and is repaired.
+func forgetLog(state *change.State, shard *change.ShardState, log change.LogID) {
+	state.Cursors = slices.DeleteFunc(state.Cursors, func(cursor change.Cursor) bool { return cursor.Log == log })
+	shard.Fence, shard.Copied, shard.Stale = 0, nil, shard.HasRows
+}
+
+// changePeer commits modify at the peer, unless its ownership is no longer the expected one.
+func (s *Store) changePeer(ctx context.Context, expected *shardHistory, modify func(*change.State, *change.ShardState)) error {
+	peer := s.getPeer(expected.Shard)
+	return peer.updateMetadata(ctx, []int{expected.Shard}, func(t *transaction) error {
+		shard := &t.state.Shards[0]
+		if shard.Ownership != expected.Ownership || shard.IsComplete() != expected.IsComplete() {
+			return failure.New(failure.Unavailable, "the state of %s changed during the confirmation", peer.name)
+		}
+		modify(t.state.State, shard)
+		return nil
+	})
+}
+
+func (s *Store) commitConfirmations(ctx context.Context, confirmations []confirmation) error {
+	if len(confirmations) == 0 {
+		return nil
+	}
+	err := s.connectMetadata(ctx, s.sinkPool, s.newUpdate(ctx, s.shards, true, func(t *transaction) error {
+		var shards []int
+		var sinkCursor uint64
+		hasLostCommits := false
+		for _, c := range confirmations {
+			index := slices.Index(s.shards, c.own.Shard)
+			shard := &t.state.Shards[index]
+			if !slices.Contains(t.state.unconfirmedShards, shard.Shard) || shard.Ownership != c.own.Ownership {
+				continue
+			}
+			if shards, hasLostCommits = append(shards, shard.Shard), hasLostCommits || c.hasLostCommits; c.adoptedEpoch != 0 {
+				s.options.Logger.Warn("the server has lost a handoff; the shard's other table is the write side, and this one will be repaired", "store", s.name, "shard", shard.Shard)
+				// The table may have been taking writes, and none may commit after the change of epoch.
+				t.batch.Queue(s.expand("SELECT {meta}.install_fence(), {meta}.drain_writers($1)"), []int{shard.Shard})
+				shard.Epoch = c.adoptedEpoch
+				forgetLog(t.state.State, shard, s.getPeerLog(shard.Shard))
+			}
+			// Whatever the store showed as a sink is in the owner's log by now.
+			if epoch := max(c.peer.Epoch, c.adoptedEpoch); epoch != 0 && change.OwnerLog(shard.Shard, epoch) != s.options.Log {
+				t.state.rows[index].shown = change.Version{Epoch: epoch, Position: c.peer.head}
+			}
+			sinkCursor = max(sinkCursor, c.peer.cursor)
+		}
+		if hasLostCommits {
+			t.batch.Queue(s.expand(restartLog), sinkCursor)
+		}
+		if len(shards) > 0 {
+			t.batch.Queue(s.expand("SELECT {meta}.confirm_shards($1, $2)"), shards, confirmations[0].own.incarnation)
+		}
+		return nil
+	}))
+	if err == nil {
+		runInParallel(confirmations, func(_ int, c *confirmation) { s.advanceOwnerLog(ctx, c) })
+	}
+	return err
+}
+
+// advanceOwnerLog makes the owner's reader send a batch even if its log is idle. The reader then finds a cursor that has
+// gone back. If this fails, the owner's next write has the same effect.
+func (s *Store) advanceOwnerLog(ctx context.Context, c *confirmation) {
+	if c.peer.Epoch == 0 || change.OwnerLog(c.own.Shard, max(c.own.Epoch, c.adoptedEpoch)) == s.options.Log {
+		return // confirm_shards has advanced the store's own log.
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	_ = s.getPeer(c.own.Shard).updateMetadata(ctx, []int{c.own.Shard}, func(t *transaction) error {
+		t.batch.Queue(t.appendMarker, plainStride, []byte{})
+		return nil
+	})
+}

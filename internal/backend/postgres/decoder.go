@@ -1,0 +1,287 @@
+package postgres
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pglogrepl"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/protocol/wire"
+)
+
+// decoder turns pgoutput messages into records. logHead describes the markers and probes among them.
+type decoder struct {
+	store       *Store
+	bound       *binding
+	changes     *pgtable.ChangeParser
+	pages       *pager
+	progress    *progressReporter
+	feedback    *slotFeedback
+	partitions  partitionChecker
+	provisional *provisionalQueue
+	keys        *keyRecorder
+	lookups     *lookupBudget
+
+	// epochs has each shard's epoch at the last marker, indexed by shard.
+	epochs []uint32
+	// probe is the highest probe so far.
+	probe uint64
+
+	// The remaining fields describe the current transaction.
+	commitLSN     pglogrepl.LSN
+	transactionID uint32
+	kind          byte
+	// requested are the changes of a row API transaction, until its marker assigns their positions.
+	requested []pgtable.Change
+	// uncommitted are the plain SQL changes to a table with a deferrable primary key.
+	uncommitted pgtable.NetChanges
+}
+
+func (d *decoder) decode(ctx context.Context, data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	switch pglogrepl.MessageType(data[0]) {
+	case pglogrepl.MessageTypeInsert, pglogrepl.MessageTypeUpdate, pglogrepl.MessageTypeDelete:
+		return d.decodeChange(ctx, data)
+	case pglogrepl.MessageTypeCommit:
+		return d.uncommitted.Drain(func(changes []pgtable.Change) error { return d.addPlainChanges(ctx, changes) })
+	case pglogrepl.MessageTypeOrigin, pglogrepl.MessageTypeType:
+		return nil
+	case pglogrepl.MessageTypeStreamAbort:
+		// PostgreSQL 18 sends this for a subtransaction of a large aborted transaction, of which it has sent no change.
+		return nil
+	}
+	parsed, err := pglogrepl.Parse(data)
+	switch message := parsed.(type) {
+	case *pglogrepl.BeginMessage:
+		d.commitLSN, d.transactionID, d.kind, d.requested = message.FinalLSN, message.Xid, 0, d.requested[:0]
+		d.progress.addCommit(decodedCommit{message.Xid, d.pages.position})
+		return d.provisional.confirmBefore(message.FinalLSN)
+	case *pglogrepl.RelationMessage:
+		d.changes.SetRelation(message)
+	case *pglogrepl.TruncateMessage:
+		if d.kind != messageReplicated && d.pages.position != 0 {
+			return d.haltUntilResumed("was truncated", "the sinks are then repaired to match the table")
+		}
+	case *pglogrepl.LogicalDecodingMessage:
+		if message.Transactional && message.Prefix == d.bound.messagePrefix && len(message.Content) > 0 {
+			return d.decodeMessage(ctx, message.Content[0], message.Content[1:])
+		}
+	}
+	return err
+}
+
+func (d *decoder) decodeMessage(ctx context.Context, kind byte, content []byte) (err error) {
+	d.kind = kind
+	if kind == messageMarker {
+		err = d.decodeMarker(ctx, content)
+	} else if kind == messageProbe && len(content) == 8 {
+		d.probe = max(d.probe, binary.BigEndian.Uint64(content))
+	}
+	if err == nil && kind != messageReplicated && kind != messageRequests {
+		err = d.keys.flushKeys(ctx)
+	}
+	// A probe before the first marker is answered at that marker.
+	if err == nil && d.pages.position != 0 {
+		d.progress.addProbe(d.probe, d.pages.position, d.pages.displaced)
+	}
+	return err
+}
+
+// halt delivers the records before the event, and returns Halted.
+func (d *decoder) halt(event, advice string) error {
+	if err := d.pages.flush(); err != nil {
+		return err
+	}
+	return failure.New(failure.Halted, "table %s of %s %s. To resume, %s", d.bound.Table.QuotedName(), d.store.name, event, advice)
+}
+
+func (d *decoder) haltUntilResumed(event, effect string) error {
+	return d.halt(event, "run SELECT "+d.store.metadata+".resume_stream() in its database; "+effect)
+}
+
+func (d *decoder) decodeChange(ctx context.Context, data []byte) error {
+	if d.kind == messageReplicated && d.provisional.hasUndecided() {
+		// A repair can write a row without a record in any log, so a replicated change supersedes nothing.
+		if changes, err := d.changes.Parse(data); err != nil || slices.ContainsFunc(changes, d.provisional.isUndecided) {
+			return d.dropSlot(ctx, "an update without its TOAST values, of a row that has since had another write side")
+		}
+	}
+	if d.kind == messageReplicated || d.pages.position == 0 && d.kind != messageRequests {
+		return nil
+	}
+	if isPartOfTable, err := d.partitions.checkRelation(ctx, pgtable.GetRelationID(data), d.transactionID); err != nil {
+		return err
+	} else if !isPartOfTable {
+		return d.dropSlot(ctx, "a change of a partition that was detached or dropped since")
+	}
+	changes, err := d.changes.Parse(data)
+	if errors.Is(err, pgtable.ErrNarrowIdentity) && d.bound.Table.PartitionKey != "" {
+		return d.dropSlot(ctx, "a change of a new partition from before its replica identity was set")
+	} else if err != nil {
+		return d.halt("has a change that cannot be read: "+err.Error(), d.store.getResumeAdvice())
+	}
+	d.provisional.supersede(changes)
+	if d.kind == messageRequests {
+		d.requested = append(d.requested, changes...)
+		return nil
+	}
+	if !d.bound.Table.HasDeferrableKey() {
+		return d.addPlainChanges(ctx, changes)
+	}
+	for _, plain := range changes {
+		if err := d.uncommitted.Add(plain); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropSlot makes the sinks rejoin and be repaired, because the log has something that cannot be replayed.
+func (d *decoder) dropSlot(ctx context.Context, cause string) error {
+	if err := (logHead{d.store, d.store.applicationPool}).execute(ctx, "SELECT {meta}.drop_slot()"); err != nil {
+		return err
+	}
+	return failure.New(failure.Truncated, "the log of %s has %s", d.store.name, cause)
+}
+
+func (d *decoder) addPlainChanges(ctx context.Context, changes []pgtable.Change) error {
+	for _, plain := range changes {
+		record := change.Record{Shard: d.store.computeShard(plain.Key)}
+		record.Version.Epoch = d.epochs[record.Shard]
+		if change.OwnerLog(record.Shard, record.Version.Epoch) != d.store.options.Log || record.Version.Epoch == 0 {
+			return d.haltUntilResumed("has a change that bypassed the fence triggers", "it enables them again")
+		}
+		d.keys.addChange(plain)
+		if err := d.setRow(ctx, &record, plain, plainStride); err != nil {
+			return err
+		}
+		if err := d.pages.addRecord(record, plainStride); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setRow makes record, which takes the position after stride, the put or the delete of row. It leaves record as it is
+// if row lacks values and is not needed: it precedes the tail's start, or a later change has replaced it.
+func (d *decoder) setRow(ctx context.Context, record *change.Record, row pgtable.Change, stride uint64) (err error) {
+	if len(row.UnchangedColumns) > 0 {
+		if d.pages.position+stride <= d.pages.page.Through {
+			return nil
+		}
+		stored, isSuperseded, err := toastReader{d.store, d.bound}.findUpdatedRow(ctx, row, d.transactionID)
+		if err != nil {
+			return err
+		}
+		d.lookups.addLookup(isSuperseded, stored.writerID == d.transactionID)
+		if isSuperseded && stored.epoch != d.epochs[record.Shard] {
+			return d.dropSlot(ctx, "an update without its TOAST values, of a row that has since had another write side")
+		} else if isSuperseded {
+			return nil
+		}
+		row.Value = stored.value
+		if stored.writerID != d.transactionID {
+			position, err := d.pages.findNextPosition(stride)
+			if err != nil {
+				return err
+			}
+			d.provisional.add(row.Key, position, stored.readLSN)
+		}
+	}
+	record.Kind, record.Key, record.Value = change.RecordPut, row.Key, row.Value
+	if row.IsDelete {
+		record.Kind = change.RecordDelete
+	}
+	return nil
+}
+
+// encodeMarkerRecords returns the payload of append_marker. The records take consecutive positions.
+// A record with a key stands for the transaction's change to that row, whose value is in the WAL already.
+func encodeMarkerRecords(records []change.Record) []byte {
+	out := wire.Writer{Buffer: []byte{}}
+	for _, record := range records {
+		record.Value = nil
+		record.Encode(&out)
+	}
+	return out.Buffer
+}
+
+func (d *decoder) decodeMarker(ctx context.Context, content []byte) error {
+	const positionBytes = 16
+	payloadOffset := positionBytes + 4*len(d.store.shards)
+	if len(content) < payloadOffset {
+		return failure.New(failure.Corrupt, "a marker in the log of %s has only %d bytes", d.store.name, len(content))
+	}
+	base, head := binary.BigEndian.Uint64(content), binary.BigEndian.Uint64(content[8:])
+	isAtBase, err := d.pages.beginMarker(base, head)
+	if err != nil {
+		return err
+	}
+	if isAtBase {
+		d.feedback.addAnchor(anchor{d.commitLSN, base})
+	}
+	for i, shard := range d.store.shards {
+		d.epochs[shard] = binary.BigEndian.Uint32(content[positionBytes+4*i:])
+	}
+	hasHandoff, err := d.addMarkerRecords(ctx, content[payloadOffset:], !isAtBase)
+	if err == nil {
+		err = d.pages.advanceTo(head)
+	}
+	if err == nil {
+		// What remains was changed by the user's triggers.
+		err = d.addPlainChanges(ctx, d.requested)
+	}
+	d.requested = slices.Delete(d.requested, 0, len(d.requested))
+	if err != nil || !hasHandoff {
+		return err
+	}
+	return d.pages.flush()
+}
+
+// addMarkerRecords leaves in d.requested the last change of each key that has no record in payload.
+func (d *decoder) addMarkerRecords(ctx context.Context, payload []byte, isDisplaced bool) (hasHandoff bool, err error) {
+	// The last change to a key stands. It differs from the request if the user's triggers or the column types altered the row.
+	lastIndexes := make(map[string]int, len(d.requested))
+	for i, requested := range d.requested {
+		lastIndexes[string(requested.Key)] = i
+	}
+	for in := wire.NewReader(payload); in.Len() > 0; {
+		var record change.Record
+		if record.Decode(in); in.Err() != nil {
+			return false, failure.New(failure.Corrupt, "the marker at position %d of log %s is malformed", d.pages.position, d.store.name)
+		}
+		if record.IsRow() {
+			index, isChanged := lastIndexes[string(record.Key)]
+			delete(lastIndexes, string(record.Key))
+			record.Kind, record.Key, record.Value = change.RecordReceipt, nil, nil
+			if isChanged {
+				err = d.setRow(ctx, &record, d.requested[index], 1)
+			}
+		}
+		if isDisplaced {
+			d.pages.displaced = d.pages.position + 1
+		}
+		if err == nil {
+			err = d.pages.addRecord(record, 1)
+		}
+		if err != nil {
+			return false, err
+		}
+		hasHandoff = hasHandoff || record.IsHandoff()
+	}
+	remaining := d.requested[:0]
+	for i, requested := range d.requested {
+		if index, isRemaining := lastIndexes[string(requested.Key)]; isRemaining && index == i {
+			remaining = append(remaining, requested)
+		}
+	}
+	d.requested = remaining
+	return hasHandoff, nil
+}

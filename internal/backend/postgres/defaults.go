@@ -1,0 +1,123 @@
+package postgres
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/split/rangejob"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
+)
+
+// queueWithDefaults queues rows for statement, and those with omitted columns for the result of build instead.
+// The server evaluates each default, which may be a function or a sequence.
+func (b *binding) queueWithDefaults(
+	batch *pgx.Batch,
+	statement string,
+	build func(omitted []int) string,
+	rows []change.Row,
+) error {
+	getOmitted := func(row *change.Row) string {
+		if len(row.OmittedColumns) == 0 {
+			return ""
+		}
+		return fmt.Sprint(row.OmittedColumns)
+	}
+	for _, group := range rangejob.GroupBy(rows, getOmitted) {
+		groupStatement := statement
+		if omitted := group[0].OmittedColumns; len(omitted) > 0 {
+			groupStatement = build(omitted)
+		}
+		if err := queueRowArray(batch, groupStatement, b.NewCodec(), group); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// buildInsert returns insertRows without the omitted columns.
+func (b *binding) buildInsert(omitted []int) string {
+	var names []string
+	for index, name := range b.ColumnNames {
+		if (b.Schema.IsKeyColumn(index) || !slices.Contains(omitted, index)) &&
+			b.GetColumn(index).Generated == "" {
+			names = append(names, name)
+		}
+	}
+	return fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s", b.Table.QuotedName(),
+		pgtable.QuoteColumns("", names), pgtable.QuoteColumns("given.", names), b.expandFragments("{rows}"))
+}
+
+// buildUpdate returns updateRows with DEFAULT for the omitted columns.
+func (b *binding) buildUpdate(omitted []int) string {
+	var assignments []string
+	for _, index := range b.Schema.ValueColumns() {
+		switch name := pgtable.Quote(b.ColumnNames[index]); {
+		case !b.GetColumn(index).IsAssignable():
+		case slices.Contains(omitted, index):
+			assignments = append(assignments, name+" = DEFAULT")
+		default:
+			assignments = append(assignments, name+" = given."+name)
+		}
+	}
+	if len(assignments) == 0 {
+		return b.updateRows
+	}
+	return b.expandFragments("MERGE INTO {table} stored USING {rows} ON {match} ") +
+		"WHEN MATCHED THEN UPDATE SET " + strings.Join(assignments, ", ") + " WHEN NOT MATCHED THEN DO NOTHING"
+}
+
+// checkPrecision returns an error if the table would round a time or a decimal of a valid write. The client gets no row
+// back, and so could not notice that.
+func (b *binding) checkPrecision(write *change.Write) (err error) {
+	value := write.Value
+	switch write.Operation {
+	case change.OperationDelete:
+		return nil
+	case change.OperationUpdate:
+		nulls := b.Schema.AppendValue(nil, make([][]byte, len(b.Schema.Columns())))
+		if value, err = b.Schema.ApplyPatch(nil, nulls, value); err != nil {
+			return err
+		}
+	}
+	cells, err := b.Schema.DecodeCells(nil, write.Key, value)
+	for index := 0; index < len(cells) && err == nil; index++ {
+		cellType, cell := b.Schema.Columns()[index].Type, cells[index]
+		if cell == nil || cellType != schema.Timestamp && cellType != schema.Decimal {
+			continue
+		}
+		if column := b.GetColumn(index); column.Generated == "" && isRounded(column, cell) {
+			reason := "the value has more fractional digits than type " + column.SQLType + " stores; round it first"
+			err = &schema.ColumnError{Column: column.Name, Err: errors.New(reason)}
+		}
+	}
+	return err
+}
+
+// isRounded takes a timestamp or a decimal.
+func isRounded(column *pgtable.Column, cell []byte) bool {
+	if column.BaseOID == pgtype.NumericOID {
+		// The modifier is 4 plus the scale, in 11 bits with a sign.
+		scale := int((column.TypeModifier - 4) << 21 >> 21)
+		integer, fraction, _ := bytes.Cut(cell, []byte("."))
+		excess := slices.Concat(integer, fraction)
+		excess = excess[min(max(len(integer)+scale, 0), len(excess)):]
+		return column.TypeModifier >= 0 && bytes.ContainsAny(excess, "123456789")
+	}
+	const maxDigitCount, nanosecondDigitCount = 6, 9
+	digitCount := maxDigitCount
+	if column.TypeModifier >= 0 {
+		digitCount = int(column.TypeModifier)
+	}
+	unit := uint32(math.Pow10(nanosecondDigitCount - digitCount))
+	return schema.Timestamp.GetInfinitySign(cell) == 0 && binary.BigEndian.Uint32(cell[8:])%unit != 0
+}

@@ -1,0 +1,98 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+// PostgreSQL enforces a deferrable unique or exclusion constraint with a trigger. It does not fire under
+// session_replication_role = replica, and only a superuser can change that. So a sink checks its own rows after it
+// has written them. A query sees no uncommitted row, and each kind of concurrent writer needs its own argument:
+//
+//   - An application that writes later finds the sink's index entry, and its own trigger waits for the outcome.
+//   - An application that wrote earlier has a lock on the table, and the sink waits for the end of its transaction.
+//   - Another log's transaction checks too, and deferrableCheckLock orders the two checks and commits.
+const (
+	// sinkWriterLock is shared by the transactions of rowWriter, to tell them from the application's in pg_locks.
+	sinkWriterLock = iota
+	deferrableCheckLock
+)
+
+// errDeferrableViolation is the violation of a constraint that the server does not check for a sink.
+var errDeferrableViolation = errors.New("a row violates a deferrable constraint")
+
+// otherWritersQuery returns the transactions that may have written to the table with OID $1, without those that
+// have the advisory lock $2, and restricted to $3 unless that is NULL. It also returns the process id of one of them,
+// and whether a session waits for the current one.
+const otherWritersQuery = `
+WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
+SELECT array_agg(DISTINCT virtualtransaction), coalesce(max(pid), 0),
+  EXISTS (SELECT FROM locks WHERE CASE WHEN NOT granted THEN pg_backend_pid() = ANY(pg_blocking_pids(pid)) END)
+FROM locks WHERE mode = 'RowExclusiveLock' AND granted AND relation = ANY(ARRAY(` + tableRelations + `))
+  AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+  AND ($3::text[] IS NULL OR virtualtransaction = ANY($3))
+  AND virtualtransaction <> ALL(ARRAY(SELECT virtualtransaction FROM locks
+    WHERE locktype = 'advisory' AND objsubid = 1 AND (classid::int8 << 32 | objid::int8) = $2))`
+
+// getLockKey returns an advisory lock's key in the one-argument form, which the store's other locks do not use.
+func (w *rowWriter) getLockKey(lock int64) int64 { return int64(w.store.getLockClass())<<32 | lock }
+
+// checkDeferrableConstraints returns errDeferrableViolation if one of rows, which are written, conflicts with another.
+func (w *rowWriter) checkDeferrableConstraints(ctx context.Context, rows []change.Row) error {
+	rows, _ = partitionRows(rows, func(row *change.Row) bool { return !row.Deleted })
+	if len(rows) == 0 {
+		return nil
+	}
+	constraints, err := listConstraints(ctx, w.connection, w.Table)
+	if err != nil {
+		return err
+	}
+	constraints = slices.DeleteFunc(constraints, func(c constraint) bool { return !c.IsDeferrable })
+	spansShards := func(c constraint) bool { return !slices.Contains(c.IdenticalColumns, w.Schema.Definition().ShardKey) }
+	if w.hasConcurrentWriters() && slices.ContainsFunc(constraints, spansShards) {
+		if err := w.waitForApplicationWriters(ctx); err != nil {
+			return err
+		}
+		w.batch.Queue("SELECT pg_advisory_xact_lock($1::int8)", w.getLockKey(deferrableCheckLock))
+	}
+	conflicts, err := queryConflicts(ctx, w.transaction, constraints, storedRows, rows)
+	if err == nil && len(conflicts) > 0 {
+		return errDeferrableViolation
+	}
+	return err
+}
+
+// waitForApplicationWriters waits for the end of the application's transactions that have written to the table.
+// The deadlock detector cannot see this wait, so it fails once it has blocked another session for yieldTimeout.
+func (w *rowWriter) waitForApplicationWriters(ctx context.Context) error {
+	const yieldTimeout, maxPollInterval = 100 * time.Millisecond, 50 * time.Millisecond
+	var writers []string
+	var waitErr error
+	unblockedAt := time.Now()
+	for backoff := (wait.Backoff{MinDelay: time.Millisecond, MaxDelay: maxPollInterval}); ; {
+		var processID int
+		var isBlocking bool
+		err := w.connection.QueryRow(ctx, otherWritersQuery, w.Table.OID, w.getLockKey(sinkWriterLock), writers).
+			Scan(&writers, &processID, &isBlocking)
+		if err != nil && waitErr != nil && ctx.Err() != nil {
+			return waitErr
+		}
+		if err != nil || len(writers) == 0 {
+			return err
+		}
+		if !isBlocking {
+			unblockedAt = time.Now()
+		}
+		waitErr = failure.New(failure.Unavailable, "%s cannot check a deferrable constraint until a transaction that "+
+			"has written to the table ends; its process id is %d, or 0 if it is prepared", w.store.name, processID)
+		if time.Since(unblockedAt) > yieldTimeout || !backoff.Sleep(ctx) {
+			return waitErr
+		}
+	}
+}

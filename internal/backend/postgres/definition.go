@@ -1,0 +1,219 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// tableDefinition keeps the table of a shard or a combined copy defined like the source's.
+type tableDefinition struct{ store *Store }
+
+// readBlueprint reads the source's present definition.
+func (d tableDefinition) readBlueprint(ctx context.Context) (*pgddl.Blueprint, error) {
+	if source := d.store.options.Source; source != nil && d.store.hasLog() {
+		return source.blueprints.shareRead(ctx, func() (*pgddl.Blueprint, error) { return d.queryBlueprint(ctx) })
+	}
+	return d.queryBlueprint(ctx)
+}
+
+func (d tableDefinition) queryBlueprint(ctx context.Context) (blueprint *pgddl.Blueprint, err error) {
+	source, definition := d.store.options.Source, d.store.options.Schema.GetLatest().Definition()
+	if source == nil {
+		return pgddl.NewBlueprint(pgtable.FromDefinition(definition)), nil
+	}
+	err = source.connect(ctx, source.applicationPool, func(connection *pgx.Conn) error {
+		table, err := source.describeTable(ctx, connection)
+		if err != nil {
+			return err
+		}
+		if d.store.hasLog() {
+			blueprint, err = pgddl.ReadBlueprint(ctx, connection, table, definition.ShardKey)
+		} else {
+			blueprint, err = pgddl.ReadCombinedBlueprint(ctx, connection, table, definition.PrimaryKey)
+		}
+		return err
+	})
+	return blueprint, err
+}
+
+func (d tableDefinition) newInstaller(blueprint *pgddl.Blueprint, connection *pgx.Conn) *pgddl.Installer {
+	return &pgddl.Installer{Blueprint: blueprint, Connection: connection, SchemaName: d.store.options.SchemaName,
+		SequenceRanges: map[string]pgddl.SequenceRange{}}
+}
+
+// planCreation reads from the source what the table needs. The result creates it within pgddl.BeginInstallation.
+func (d tableDefinition) planCreation(ctx context.Context) (create func(*pgx.Conn) error, err error) {
+	s, source := d.store, d.store.options.Source
+	if s.options.Log == change.TotalLog {
+		return func(*pgx.Conn) error { return nil }, nil
+	}
+	if source != nil && s.hasLog() {
+		// Its installation sets the limits of its sequences, from which the shard's ranges follow.
+		if _, err := source.bind(ctx, source.sinkPool, true); err != nil {
+			return nil, err
+		}
+	}
+	blueprint, err := d.readBlueprint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	installer := d.newInstaller(blueprint, nil)
+	for _, sequence := range blueprint.Sequences {
+		values, err := findUnusedRange(ctx, source, sequence, int(s.options.Log))
+		if err != nil {
+			return nil, err
+		}
+		installer.SequenceRanges[sequence.Column.Sequence] = values
+	}
+	return func(connection *pgx.Conn) error {
+		installer.Connection = connection
+		return installer.CreateTable(ctx)
+	}, nil
+}
+
+// synchronize gives the table the source's indexes, triggers, policies and grants, and whatever the source has gained
+// since the table was created. The streams continue meanwhile.
+func (d tableDefinition) synchronize(ctx context.Context) error {
+	s := d.store
+	blueprint, err := d.readBlueprint(ctx)
+	if err != nil {
+		return err
+	}
+	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, _ *binding) error {
+		var isLocked bool
+		err := connection.QueryRow(ctx, "SELECT pg_try_advisory_lock($1, $2)", s.getLockClass(), loadLock).
+			Scan(&isLocked)
+		if err == nil && !isLocked {
+			return failure.New(failure.Unavailable, "another process is building the indexes of %s", s.name)
+		}
+		installer := d.newInstaller(blueprint, connection)
+		if err == nil {
+			_, installer.KeepsPartitions, err = d.readProgress(ctx, connection)
+		}
+		if err == nil {
+			err = installer.Synchronize(ctx)
+		}
+		if isOwner := installer.KeepsPartitions; err == nil && isOwner {
+			err = installer.PrepareCutover(ctx)
+		}
+		if err == nil {
+			_, err = connection.Exec(ctx, "SELECT pg_advisory_unlock($1, $2)", s.getLockClass(), loadLock)
+		}
+		if err != nil {
+			_ = connection.Close(ctx) // That releases the lock.
+		}
+		for _, refused := range installer.ListRefusals() {
+			s.options.Logger.Warn(refused.Message, "store", s.name, "fix", refused.Fix)
+		}
+		return err
+	})
+}
+
+// compare returns the differences between an installed table and blueprint.
+func (d tableDefinition) compare(
+	ctx context.Context,
+	connection *pgx.Conn,
+	blueprint *pgddl.Blueprint,
+) ([]Problem, error) {
+	isLoaded, isOwner, err := d.readProgress(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	differences, err := d.newInstaller(blueprint, connection).Compare(ctx, isLoaded)
+	problems := convertDifferences(differences)
+	for i := range problems {
+		problem := &problems[i]
+		problem.BlocksCutover, problem.IsBlocking = (problem.BlocksCutover || problem.IsBlocking) &&
+			d.store.hasLog(), false
+		if isOwner {
+			problem.BlocksCutover = false
+			problem.Fix = "the shard is the write side; make the same change on both sides before a rollback"
+		}
+	}
+	return problems, err
+}
+
+func (d tableDefinition) readProgress(ctx context.Context, connection *pgx.Conn) (isLoaded, isOwner bool, err error) {
+	const query = "SELECT is_loaded, EXISTS (SELECT FROM {meta}.ownership WHERE is_owner) FROM {meta}.store"
+	err = connection.QueryRow(ctx, d.store.expand(query)).Scan(&isLoaded, &isOwner)
+	return isLoaded, isOwner, err
+}
+
+func convertDifferences(differences []pgddl.Difference) []Problem {
+	problems := make([]Problem, len(differences))
+	for i, difference := range differences {
+		problems[i] = Problem{IsBlocking: difference.Severity == pgddl.BlocksStart,
+			BlocksCutover: difference.Severity == pgddl.BlocksCutover, Message: difference.Message, Fix: difference.Fix}
+	}
+	return problems
+}
+
+// invalidateIfAltered makes the shards that the table holds as a sink incomplete, if resume_stream() has accepted
+// an alteration. That changed its rows without the write side, and only a repair makes them equal again.
+func (d tableDefinition) invalidateIfAltered(ctx context.Context, t *transaction) error {
+	result, err := t.connection.Exec(
+		ctx,
+		d.store.expand("UPDATE {meta}.store SET needs_repair = false WHERE needs_repair"),
+	)
+	if err != nil || result.RowsAffected() == 0 {
+		return err
+	}
+	return t.state.ApplyReset(&change.Reset{})
+}
+
+// readGeneratedHashes returns a hash of the stored generated columns of each row of a comparison, by key. Rows do not
+// carry those columns, because each table computes its own, and so verify has to compare the results.
+func readGeneratedHashes(ctx context.Context, v *view, comparison *change.Comparison) (map[string]uint64, error) {
+	if v.binding == nil {
+		return nil, nil
+	}
+	var names []string
+	for _, column := range v.Table.Columns {
+		if column.Generated == "s" && !slices.Contains(v.ColumnNames, column.Name) {
+			names = append(names, column.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil, nil
+	}
+	if v.usesKeyDirectory && len(comparison.Keys) == 0 {
+		hashes := map[string]uint64{}
+		return hashes, v.store.keys.visitKeys(ctx, v, comparison.Range, func(keys [][]byte) error {
+			page, err := readGeneratedHashes(ctx, v, &change.Comparison{Keys: keys})
+			maps.Copy(hashes, page)
+			return err
+		})
+	}
+	query := fmt.Sprintf(`SELECT %s, substr(sha256(convert_to(ROW(%s)::text, 'UTF8')), 1, 8) FROM %s stored WHERE `,
+		v.BuildKeyExpression("stored"), pgtable.QuoteColumns("stored.", names), v.Table.QuotedName())
+	// The bounds are in the text, so the statement must not enter the connection's cache.
+	arguments := []any{pgx.QueryExecModeDescribeExec}
+	if len(comparison.Keys) == 0 {
+		query += v.BuildRangeCondition(comparison.Range.Start, comparison.Range.End)
+	} else {
+		query = fmt.Sprintf("SELECT found.* FROM %s, LATERAL (%s%s OFFSET 0) found",
+			v.BuildKeySource(), query, v.BuildMatchCondition("stored", "given"))
+		keys, err := v.BuildKeyArguments(comparison.Keys)
+		if err != nil {
+			return nil, err
+		}
+		arguments = keys
+	}
+	hashes := map[string]uint64{}
+	var key, digest []byte
+	rows, _ := v.connection.Query(ctx, query, arguments...) // ForEachRow returns the error.
+	_, err := pgx.ForEachRow(rows, []any{&key, &digest}, func() error {
+		hashes[string(key)] = change.HashRow(key, digest)
+		return nil
+	})
+	return hashes, err
+}

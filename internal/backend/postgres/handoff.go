@@ -1,0 +1,169 @@
+package postgres
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/split/handoff"
+)
+
+// drain is one wait for the open transactions, during which new writers queue.
+type drain struct {
+	// isPerShard leaves out the transactions that have written only to other shards.
+	isPerShard bool
+	timeout    time.Duration
+}
+
+// The first wait is short, because a queued writer can hold a lock that an open transaction needs, and both proceed
+// only when the wait is given up. Per shard that is common if transactions span shards, hence the wait for all of them.
+var (
+	fullDrains    = []drain{{false, 100 * time.Millisecond}, {false, 500 * time.Millisecond}}
+	partialDrains = []drain{{true, 100 * time.Millisecond}, {false, 100 * time.Millisecond}, {true, 400 * time.Millisecond}}
+)
+
+// ownerRow is a row of the readOwners statement.
+type ownerRow struct {
+	change.Ownership
+	isExpired, isUnconfirmed bool
+}
+
+func queueOwnerRead(batch *pgx.Batch, statement string, shards []int) *[]ownerRow {
+	owners := new([]ownerRow)
+	batch.Queue(statement, shards).Query(func(rows pgx.Rows) error {
+		var owner ownerRow
+		_, err := pgx.ForEachRow(rows, []any{&owner.Shard, &owner.Epoch, &owner.Fence, &owner.isExpired, &owner.isUnconfirmed}, func() error {
+			*owners = append(*owners, owner)
+			return nil
+		})
+		return err
+	})
+	return owners
+}
+
+func isFence(step change.Handoff) bool { return step.Kind == change.RecordFence }
+
+// Handoff implements change.Store. A fence that has expired admits writes at once, and gets its RecordAbort
+// from the next process that sees it.
+func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []change.Ownership, err error) {
+	shards := make([]int, len(steps))
+	for i, step := range steps {
+		if shards[i] = step.Shard; !slices.Contains(s.shards, step.Shard) {
+			return nil, failure.New(failure.Invalid, "store %s does not hold shard %d", s.name, step.Shard)
+		}
+	}
+	if slices.ContainsFunc(steps, isFence) {
+		if err := s.checkDescription(ctx); err != nil {
+			return nil, err
+		}
+		if err := s.installFence(ctx); err != nil {
+			return nil, err
+		}
+	}
+	drains := fullDrains
+	if len(shards) < len(s.shards) {
+		drains = partialDrains
+	}
+	for _, next := range drains {
+		err = s.updateMetadata(ctx, shards, func(t *transaction) (err error) {
+			owners, err = s.applyHandoff(ctx, t, shards, steps, next)
+			return err
+		})
+		if !hasSQLState(err, lockNotAvailable) {
+			return owners, err
+		}
+	}
+	return nil, failure.New(failure.Unavailable, "a transaction that writes to %s stayed open for over %s, so the step was not taken; pg_stat_activity shows it",
+		s.name, drains[len(drains)-1].timeout)
+}
+
+var _ handoff.Preparer = (*Store)(nil)
+
+// PrepareHandoff implements handoff.Preparer. It installs the total table's fence, which needs a lock on the table,
+// and tells the witness.
+func (s *Store) PrepareHandoff(ctx context.Context, owners ...change.Ownership) error {
+	err := retryWhileLocked(ctx, func() error { return s.installFence(ctx) })
+	if hasSQLState(err, lockNotAvailable) {
+		return failure.New(failure.Unavailable, "the fence of %s cannot be installed, because a transaction kept a lock "+
+			"on the table for %s; pg_locks shows it", s.name, lockRetryTimeout)
+	} else if err != nil {
+		return err
+	}
+	return s.witness.recordHandoffs(ctx, owners)
+}
+
+func (s *Store) installFence(ctx context.Context) error {
+	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, _ *binding) error {
+		_, err := connection.Exec(ctx, s.expand("SELECT {meta}.install_fence() FROM {meta}.store WHERE NOT has_fence"))
+		return err
+	})
+}
+
+func (s *Store) applyHandoff(ctx context.Context, t *transaction, shards []int, steps []change.Handoff, next drain) ([]change.Ownership, error) {
+	t.batch.Queue(setLockTimeout+", set_config('idle_in_transaction_session_timeout', '500ms', true)", next.timeout.String())
+	s.guard.queueFenceCheck(t.batch, steps)
+	// A release drains too, because a writer may have found the fence expired.
+	if slices.ContainsFunc(steps, func(step change.Handoff) bool { return step.Kind != change.RecordAbort }) {
+		var drained []int
+		if next.isPerShard {
+			drained = slices.Sorted(slices.Values(shards))
+		}
+		t.batch.Queue(s.expand(drainWriters), drained)
+	}
+	s.queueHeadLock(t)
+	if slices.ContainsFunc(steps, isFence) {
+		t.batch.Queue(s.expand("SELECT {meta}.require_published_partitions() WHERE {meta}.needs_leaf_publication()"))
+	}
+	stored := queueOwnerRead(t.batch, t.readOwners, shards)
+	if err := t.flush(ctx); err != nil {
+		return nil, err
+	}
+	apply := func(step change.Handoff) {
+		if record, isApplied := t.state.ApplyHandoff(step); isApplied {
+			t.markerRecords = append(t.markerRecords, record)
+		}
+	}
+	for _, owner := range *stored {
+		if owner.isExpired {
+			apply(change.Handoff{Kind: change.RecordAbort, Ownership: owner.Ownership})
+		}
+	}
+	owners := make([]change.Ownership, len(steps))
+	for i, step := range steps {
+		apply(step)
+		owners[i] = t.state.FindShard(step.Shard).Ownership
+	}
+	return owners, nil
+}
+
+const drainWriters = "SELECT {meta}.drain_writers($1)"
+
+// queueHeadLock takes the commit lock, and sets the state's Head to the position before the transaction's marker.
+func (s *Store) queueHeadLock(t *transaction) {
+	t.needsMarker = true
+	t.batch.Queue(s.expand("SELECT {meta}.lock_head()")).QueryRow(func(row pgx.Row) error { return row.Scan(&t.state.Head) })
+}
+
+// abortExpiredFences commits RecordAbort for each fence that has expired.
+func (s *Store) abortExpiredFences(ctx context.Context) error {
+	var steps []change.Handoff
+	err := s.connectMetadata(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+		batch := &pgx.Batch{}
+		owners := queueOwnerRead(batch, bound.readOwners, s.shards)
+		err := connection.SendBatch(ctx, batch).Close()
+		for _, owner := range *owners {
+			if owner.isExpired {
+				steps = append(steps, change.Handoff{Kind: change.RecordAbort, Ownership: owner.Ownership})
+			}
+		}
+		return err
+	})
+	if err == nil && len(steps) > 0 {
+		_, err = s.Handoff(ctx, steps)
+	}
+	return err
+}

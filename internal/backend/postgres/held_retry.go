@@ -1,0 +1,139 @@
+package postgres
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+const (
+	minHeldRetryInterval, maxHeldRetryInterval = 10 * time.Millisecond, time.Second
+	// heldRetryIdleFactor limits the retries to a third of the time, however many rows are held.
+	heldRetryIdleFactor = 2
+)
+
+// FindHeldRowsContinuously makes this process retry the held rows of every store, until ctx ends.
+func (c *Cluster) FindHeldRowsContinuously(ctx context.Context) {
+	const interval = 2 * time.Second
+	for wait.Sleep(ctx, interval) {
+		// The store's streams get the same error, and report it.
+		_ = forEachStore(c.stores, func(_ int, store *Store) error {
+			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+			defer cancel()
+			_, err := store.heldRows.listOldest(ctx)
+			return err
+		})
+	}
+}
+
+func (h *heldRowTable) requestRetry() { h.retryRequested.Notify() }
+
+// retryContinuously stores held rows as soon as they fit, until ctx ends. While there are any it polls, because
+// the application or another process can remove the conflicting row, and a migration can drop the constraint.
+func (h *heldRowTable) retryContinuously(ctx context.Context) {
+	for h.retryRequested.Wait(ctx) {
+		isLogged := false
+		for backoff := (wait.Backoff{MinDelay: minHeldRetryInterval, MaxDelay: maxHeldRetryInterval}); ctx.Err() == nil; {
+			start := time.Now()
+			h.isRetrying.Store(false)
+			wasEmpty, err := h.retry(ctx)
+			if wasEmpty {
+				break
+			}
+			h.isRetrying.Store(true)
+			if err != nil && !isLogged && ctx.Err() == nil {
+				h.store.options.Logger.Warn("cannot store held rows; retrying", "store", h.store.name, "error", err)
+			}
+			isLogged = err != nil
+			if err == nil {
+				wait.Sleep(ctx, heldRetryIdleFactor*time.Since(start))
+			}
+			select {
+			case <-h.retryRequested:
+				backoff.Reset()
+			case <-time.After(backoff.NextDelay()):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// retry stores the held rows that fit now. It plans without a lock, so a lasting conflict does not delay the streams.
+func (h *heldRowTable) retry(ctx context.Context) (wasEmpty bool, err error) {
+	s := h.store
+	var plan *resolution
+	var shards []int
+	recorded := map[string]conflict{}
+	err = h.connectIfInstalled(ctx, func(connection *pgx.Conn, bound *binding) error {
+		err := connection.QueryRow(ctx, s.expand("SELECT ARRAY(SELECT DISTINCT shard FROM {meta}.held_row)")).Scan(&shards)
+		if err != nil || len(shards) == 0 {
+			return err
+		}
+		reader := &transaction{binding: bound, connection: connection, batch: &pgx.Batch{}, roundsRows: !s.hasLog()}
+		plan, err = planResolution(ctx, reader, h.readPages(ctx, connection, shards, recorded))
+		return err
+	})
+	if err != nil || plan == nil {
+		return err == nil, err
+	}
+	state, err := s.readState(ctx, shards)
+	if err != nil {
+		return false, err
+	}
+	isAllBlocked := len(plan.blocked) == plan.candidateCount
+	if isAllBlocked && len(listChangedCauses(plan, recorded)) == 0 && len(listOwnedShards(state)) == 0 {
+		return false, nil
+	}
+	return false, s.update(ctx, shards, func(t *transaction) error {
+		w := newRowWriter(s, t, true)
+		if err := h.removeObsoleteRows(ctx, t); err != nil {
+			return err
+		}
+		// The rows that were held since the plan are candidates too. Without them, a busy cycle might never close.
+		if err := plan.storeUnblocked(ctx, w, h.readPages(ctx, t.connection, shards, recorded)); err != nil {
+			return err
+		}
+		h.queueCauseUpdate(t.batch, listChangedCauses(plan, recorded))
+		return nil
+	})
+}
+
+func listChangedCauses(plan *resolution, recorded map[string]conflict) (changed []conflict) {
+	for key, cause := range plan.blocked {
+		if cause != recorded[key] {
+			changed = append(changed, cause)
+		}
+	}
+	return changed
+}
+
+func listOwnedShards(state *change.State) []change.ShardState {
+	return slices.DeleteFunc(slices.Clone(state.Shards), func(shard change.ShardState) bool { return !state.Owns(&shard) })
+}
+
+// removeObsoleteRows deletes the rows that were held before the store became their shard's owner, since they could
+// overwrite the application's writes. No handoff allows that. It happens when the write side is restored from a backup
+// that predates its handoff, and this store takes the shard back.
+func (h *heldRowTable) removeObsoleteRows(ctx context.Context, t *transaction) error {
+	if !h.store.hasLog() {
+		return nil
+	}
+	statement := h.store.expand("DELETE FROM {meta}.held_row WHERE shard = $1 AND since_epoch < $2 RETURNING key")
+	for _, shard := range t.state.Shards {
+		t.batch.Queue(statement, shard.Shard, shard.Epoch).Query(func(rows pgx.Rows) error {
+			var key []byte
+			_, err := pgx.ForEachRow(rows, []any{&key}, func() error {
+				h.store.options.Logger.Warn("the write side has lost a change that was held back; the previous version stays",
+					"store", h.store.name, "key", t.Schema.FormatKey(key))
+				return nil
+			})
+			return err
+		})
+	}
+	return t.flush(ctx)
+}

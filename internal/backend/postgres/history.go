@@ -1,0 +1,78 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+// shardHistory is how far one store's history of a shard reaches.
+type shardHistory struct {
+	change.ShardState
+	// cursor is the store's position in its peer's log, and head is the last position of its own.
+	cursor, head uint64
+	// jumpStart and jumpEnd are the half-open range of positions that its log last jumped over.
+	jumpStart, jumpEnd uint64
+	// releasedFence is the fence that ended the previous epoch.
+	releasedFence uint64
+	incarnation   string
+	hasFence      bool
+}
+
+// hasLost reports whether a sink's cursor in the store's log proves that the store has lost commits.
+// The decoder finds every other loss.
+func (h *shardHistory) hasLost(cursor uint64) bool {
+	return cursor > h.head || h.jumpStart <= cursor && cursor < h.jumpEnd
+}
+
+// readHistories returns the histories of the shards that satisfy condition. It returns none if the store is not installed.
+func (s *Store) readHistories(ctx context.Context, condition string, arguments ...any) (histories []shardHistory, err error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	err = s.connectMetadata(ctx, cmp.Or(s.lastPool.Load(), s.applicationPool), func(connection *pgx.Conn, _ *binding) error {
+		// Another process may have uninstalled the store.
+		if isInstalled, err := s.isInstalled(ctx, connection); !isInstalled {
+			return err
+		}
+		rows, _ := connection.Query(ctx, s.expand(`SELECT shard, encoded, released_fence, {meta}.get_last_position(),
+			coalesce(lower(jump), 0), coalesce(upper(jump), 0), {meta}.get_incarnation(), (SELECT has_fence FROM {meta}.store)
+			FROM {meta}.ownership JOIN {meta}.state USING (shard), {meta}.log_head WHERE `+condition), arguments...)
+		histories, err = pgx.CollectRows(rows, s.scanHistory)
+		return err
+	})
+	return histories, ignoreNotInstalled(err)
+}
+
+func (s *Store) scanHistory(row pgx.CollectableRow) (history shardHistory, err error) {
+	var encoded []byte
+	if err := row.Scan(&history.Shard, &encoded, &history.releasedFence, &history.head, &history.jumpStart, &history.jumpEnd, &history.incarnation, &history.hasFence); err != nil {
+		return history, err
+	}
+	state, err := s.decodeShardState(history.Shard, encoded)
+	if err != nil {
+		return history, err
+	}
+	history.ShardState = state.Shards[0]
+	if cursor := state.FindCursor(s.getPeerLog(history.Shard)); cursor != nil {
+		history.cursor = cursor.Position
+	}
+	return history, nil
+}
+
+func (s *Store) getPeerLog(shard int) change.LogID {
+	if s.options.Log == change.TotalLog {
+		return change.LogID(shard)
+	}
+	return change.TotalLog
+}
+
+// getPeer returns the shard's other store, or nil if none was opened.
+func (s *Store) getPeer(shard int) *Store {
+	if s.options.Log == change.TotalLog {
+		return s.shardStores[shard].Load()
+	}
+	return s.options.Source
+}

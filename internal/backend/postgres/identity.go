@@ -1,0 +1,75 @@
+package postgres
+
+import (
+	"context"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+)
+
+// buildFullIdentityObstacles returns a query for what would make the server refuse every update and delete of a
+// published table under REPLICA IDENTITY FULL: a column that one of its publications does not publish.
+func buildFullIdentityObstacles(tableOID string) string {
+	return strings.ReplaceAll(`SELECT format('virtual generated column %I', attname)
+    FROM pg_attribute WHERE attrelid = {oid} AND attgenerated = 'v' AND NOT attisdropped
+  UNION ALL SELECT format('publication %I, which leaves out a column,', pubname)
+    FROM pg_publication p WHERE (pubupdate OR pubdelete) AND (
+      EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = {oid} AND prattrs IS NOT NULL)
+      OR to_jsonb(p) ->> 'pubgencols' = 'n'
+        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = {oid} AND attgenerated <> '' AND NOT attisdropped)
+        AND {oid} IN (SELECT relid FROM pg_get_publication_tables(pubname::text)))`, "{oid}", tableOID)
+}
+
+// identityStateQuery selects whether an index of table $1 can identify the key columns $2, and whether it has TOAST
+// data.
+const identityStateQuery = `SELECT EXISTS (SELECT FROM pg_index
+    WHERE indrelid = $1 AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL
+      AND (SELECT array_agg(attname::text) @> $2 AND bool_and(attnotnull AND attgenerated = '')
+        FROM pg_attribute WHERE attrelid = $1 AND attnum = ANY(indkey[:indnkeyatts - 1]))),
+  coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0) > 0 FROM pg_class WHERE oid = $1`
+
+// checkReplicaIdentity returns the problem of a table that needs REPLICA IDENTITY FULL and cannot have it.
+func checkReplicaIdentity(
+	ctx context.Context,
+	connection *pgx.Conn,
+	table *pgtable.Table,
+	key []string,
+) ([]Problem, error) {
+	obstacles, err := pgtable.QueryValues[string](ctx, connection, buildFullIdentityObstacles("$1"), table.OID)
+	if len(obstacles) == 0 {
+		return nil, err
+	}
+	var hasKeyIndex, hasToastData bool
+	if err := connection.QueryRow(ctx, identityStateQuery, table.OID, key).
+		Scan(&hasKeyIndex, &hasToastData); err != nil {
+		return nil, err
+	}
+	cause := strings.Join(obstacles, " and ") + " rules out REPLICA IDENTITY FULL, so "
+	switch {
+	case table.HasDeferrableKey():
+		return []Problem{{IsBlocking: true, Message: cause + "the log cannot tell apart two rows with one deferrable key",
+			Fix: "make the primary key NOT DEFERRABLE or the column STORED, or publish every column"}}, nil
+	case !hasKeyIndex:
+		return []Problem{
+			{
+				IsBlocking: true,
+				Message:    cause + "the log needs a unique index with the whole key",
+				Fix: "CREATE UNIQUE INDEX CONCURRENTLY ON " + table.QuotedName() + " (" + pgtable.QuoteColumns(
+					"",
+					key,
+				) + ")",
+			},
+		}, nil
+	case hasToastData:
+		return []Problem{
+			{
+				Message: cause + "an update that keeps a TOAST value costs the stream a query",
+				Fix:     "if such updates are frequent, make the column STORED, or publish every column",
+			},
+		}, nil
+	default:
+		return nil, nil
+	}
+}

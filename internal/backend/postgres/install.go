@@ -1,0 +1,208 @@
+package postgres
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+var (
+	//go:embed metadata.sql
+	metadataScript string
+	//go:embed definition.sql
+	definitionScript string
+	//go:embed capture.sql
+	captureScript string
+	//go:embed log.sql
+	logScript string
+	//go:embed fence.sql
+	fenceScript string
+)
+
+// sharedScripts run after metadataScript and captureScript, and on a store of an earlier release. Each is idempotent.
+var sharedScripts = []string{partitionScript, definitionScript, heldRowScript, migrationScript, keyDirectoryScript}
+
+// install adds the metadata schema and the publication, and creates the table of a shard or a combined copy.
+func (s *Store) install(ctx context.Context, needsSplit bool) error {
+	problems, err := s.Check(ctx)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(problems, func(problem Problem) bool { return problem.IsBlocking }); i >= 0 {
+		return failure.New(failure.Halted, "%s: %s", s.name, problems[i])
+	}
+	createTable, err := tableDefinition{s}.planCreation(ctx)
+	if err != nil {
+		return err
+	}
+	needsConfirmation := s.hasShardWithHandoff(ctx)
+	return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
+		if _, err := connection.Exec(ctx, pgddl.BeginInstallation); err != nil {
+			return err
+		}
+		if isInstalled, err := s.isInstalled(ctx, connection); isInstalled || err != nil {
+			return err
+		}
+		if needsSplit {
+			if err := s.options.CheckSplit(ctx); err != nil {
+				return err
+			}
+		}
+		if err := createTable(connection); err != nil {
+			return err
+		}
+		if err := s.installMetadata(ctx, connection); err != nil {
+			return err
+		}
+		if needsConfirmation {
+			if _, err := connection.Exec(ctx, s.expand(requireConfirmation)); err != nil {
+				return err
+			}
+		}
+		_, err := connection.Exec(ctx, "COMMIT")
+		return err
+	})
+}
+
+// hasShardWithHandoff reports whether a total table that is not installed comes from a backup that predates the split.
+// A shard that does not answer is left out, because its database need not exist before the split starts.
+func (s *Store) hasShardWithHandoff(ctx context.Context) bool {
+	var hasHandoff atomic.Bool
+	var reads sync.WaitGroup
+	for shard := range s.shardStores {
+		if peer := s.getPeer(shard); peer != nil {
+			reads.Go(func() {
+				if histories, _ := peer.readHistories(ctx, "epoch > $1", change.InitialEpoch); len(histories) > 0 {
+					hasHandoff.Store(true)
+				}
+			})
+		}
+	}
+	reads.Wait()
+	return hasHandoff.Load()
+}
+
+// buildTableLock returns SQL that takes the strongest lock first, because raising a lock could deadlock with the application.
+// The application's statements queue behind the request, so it waits only briefly.
+func (s *Store) buildTableLock() string {
+	table := pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table)
+	return "SET LOCAL lock_timeout = '200ms'; DO " + pgtable.QuoteLiteral("BEGIN LOCK "+table+"; EXCEPTION WHEN undefined_table THEN END")
+}
+
+// expandScript replaces the placeholders of the SQL files, and each further pair of strings.
+func (s *Store) expandScript(ctx context.Context, connection *pgx.Conn, script string, pairs ...string) (string, error) {
+	// From version 18, a replica identity must not contain an unpublished generated column.
+	var publicationOptions string
+	err := connection.QueryRow(ctx, `SELECT CASE WHEN current_setting('server_version_num')::int >= 180000
+		THEN 'WITH (publish_generated_columns = stored)' ELSE '' END`).Scan(&publicationOptions)
+	definition := s.options.Schema.Definition()
+	var keyNames []string
+	for _, name := range definition.PrimaryKey {
+		keyNames = append(keyNames, pgtable.QuoteLiteral(name))
+	}
+	table := pgtable.Quote(s.options.SchemaName, definition.Table)
+	return s.expand(script, append(pairs, "{table}", table, "{table_literal}", pgtable.QuoteLiteral(table),
+		"{meta_literal}", pgtable.QuoteLiteral(s.metadata), "{publication_options}", publicationOptions,
+		"{shard_count}", fmt.Sprint(s.options.ShardCount), "{is_shard}", fmt.Sprint(s.options.Log >= 0),
+		"{shard_key}", pgtable.Quote(definition.ShardKey), "{key_names}", "ARRAY["+strings.Join(keyNames, ", ")+"]",
+		"{shard_key_literal}", pgtable.QuoteLiteral(definition.ShardKey), "{log}", fmt.Sprint(int(s.options.Log)),
+		"{used_types}", pgtable.BuildUsedTypes("to_regclass("+pgtable.QuoteLiteral(table)+")"),
+		"{full_identity_obstacles}", buildFullIdentityObstacles("to_regclass("+pgtable.QuoteLiteral(table)+")"),
+		"{text_settings}", pgtable.FormatTextSettings(" SET %s = '%s'"),
+		"{first_position}", fmt.Sprint(s.newState().Head), "{min_jump}", fmt.Sprint(change.MinJump))...), err
+}
+
+func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error {
+	mapping, err := s.loadMapping(ctx, connection)
+	if err != nil {
+		return err
+	}
+	var identity string
+	table := mapping.Table.QuotedName()
+	err = connection.QueryRow(ctx, `SELECT CASE relreplident WHEN 'd' THEN 'DEFAULT' WHEN 'n' THEN 'NOTHING' WHEN 'f' THEN 'FULL' ELSE coalesce('USING INDEX ' || (SELECT quote_ident(i.relname)
+		FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid = $1 AND indisreplident), 'NOTHING') END FROM pg_class WHERE oid = $1`,
+		mapping.Table.OID).Scan(&identity)
+	if err != nil {
+		return err
+	}
+	script, undo := metadataScript+captureScript+strings.Join(sharedScripts, ""), []string{"DROP TABLE IF EXISTS " + table}
+	if s.hasLog() {
+		script += logScript + fenceScript
+	}
+	if script, err = s.expandScript(ctx, connection, script, "{shard_key_type}", mapping.GetShardKeyType()); err != nil {
+		return err
+	}
+	if s.options.Log != change.TotalLog && mapping.CanAddScanIndex() {
+		script += "CREATE INDEX ON " + table + " (" + mapping.BuildScanOrder() + ")"
+	}
+	if _, err := connection.Exec(ctx, script); err != nil {
+		return err
+	}
+	if s.options.Log == change.TotalLog {
+		// The first lock delays no statement of the application. Its calls of nextval queue behind a sequence's lock.
+		if _, err := connection.Exec(ctx, "LOCK "+table+" IN SHARE UPDATE EXCLUSIVE MODE; SET LOCAL lock_timeout = '200ms'"); err != nil {
+			return err
+		}
+		if undo, err = limitSequences(ctx, connection, mapping.Table); err != nil {
+			return err
+		}
+		undo = append(undo, "ALTER TABLE IF EXISTS "+table+" REPLICA IDENTITY "+identity)
+	}
+	batch := &pgx.Batch{}
+	batch.Queue(s.expand("INSERT INTO {meta}.store (format_version, log, shard_count, description, is_loaded, undo, has_fence) "+
+		"VALUES ($1, $2, $3, {meta}.describe_table(), $4, $5, $6)"),
+		formatVersion, int(s.options.Log), s.options.ShardCount, s.options.Log == change.TotalLog, undo, s.options.Log >= 0)
+	if s.hasLog() {
+		batch.Queue(s.expand("SELECT {meta}.restore_capture(), {meta}.restore_publication()"))
+	}
+	batch.Queue(s.expand("SELECT {meta}.accept_partitions(), {meta}.find_alteration()"))
+	state := change.NewState(s.options.Log, s.shards)
+	for i := range state.Shards {
+		shard := &state.Shards[i]
+		batch.Queue(s.expand("INSERT INTO {meta}.state VALUES ($1, $2)"), shard.Shard, encodeShardState(state, i, 0))
+		batch.Queue(s.expand("INSERT INTO {meta}.ownership VALUES ($1, $2, $3)"), shard.Shard, shard.Epoch, state.Owns(shard))
+	}
+	return connection.SendBatch(ctx, batch).Close()
+}
+
+// Prepare installs the store, and continues the history that other sinks remember from before an Uninstall:
+// the log resumes above their cursors, and the total table's shards in their epochs.
+func (s *Store) Prepare(ctx context.Context, others []*change.State) error {
+	if err := s.upgrade.convertIfActive(ctx); err != nil {
+		return err
+	}
+	return s.update(ctx, s.shards, func(t *transaction) error {
+		t.batch.Queue("SELECT pg_advisory_xact_lock($1, $2)", s.getLockClass(), commitLock)
+		t.batch.Queue(s.expand("SELECT position FROM {meta}.log_head")).QueryRow(func(row pgx.Row) error { return row.Scan(&t.state.Head) })
+		if err := t.flush(ctx); err != nil {
+			return err
+		}
+		head := t.state.Head
+		for _, other := range others {
+			if cursor := other.FindCursor(s.options.Log); cursor != nil {
+				head = max(head, cursor.Position)
+			}
+			for _, known := range other.Shards {
+				shard := t.state.FindShard(known.Shard)
+				if s.options.Log == change.TotalLog && shard.Epoch == change.InitialEpoch && change.OwnerLog(known.Shard, known.Epoch) == change.TotalLog {
+					shard.Epoch = known.Epoch
+				}
+			}
+		}
+		if head > t.state.Head {
+			t.batch.Queue(s.expand("UPDATE {meta}.log_head SET position = $1 FROM {meta}.store WHERE NOT has_had_slot AND format_version > 1"), head+head%2)
+		}
+		return nil
+	})
+}

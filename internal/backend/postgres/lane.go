@@ -1,0 +1,163 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+const (
+	// totalLaneCount lanes keep the commit lock busy. With more, each write waits for more fsyncs. See journal/review.md.
+	totalLaneCount   = 3
+	maxGroupRequests = 1024
+	maxGroupBytes    = 4 << 20
+	maxQueueLength   = 16384
+	// groupInterval is the least time between a lane's transactions, whose fixed cost is that of about 20 rows.
+	groupInterval = 10 * time.Millisecond
+	groupTimeout  = 30 * time.Second
+	// conflictAttempts is how often a group is evaluated before a unique violation counts as the write's own.
+	conflictAttempts = 3
+)
+
+type queuedRequest struct {
+	request
+	queuedAt time.Time
+	done     func(*request)
+}
+
+// lane commits the concurrent writes to some shards in groups, one at a time.
+//
+// A group never waits for a row that plain SQL has locked. Such a request is held and submitted again. One of them at a
+// time, the waiter, queues for its lock outside the lane, so that a row which is rarely free is written too.
+type lane struct {
+	store *Store
+	index int
+
+	mutex     sync.Mutex
+	queue     []*queuedRequest
+	isRunning bool
+	hasWaiter atomic.Bool
+}
+
+func (l *lane) submit(queued *queuedRequest) {
+	if queued.needsWaiter {
+		l.startWaiter(queued)
+		return
+	}
+	l.mutex.Lock()
+	if len(l.queue) >= maxQueueLength {
+		l.mutex.Unlock()
+		queued.err = failure.New(failure.Overloaded, "%d writes are queued for %s", maxQueueLength, l.store.name)
+		queued.done(&queued.request)
+		return
+	}
+	defer l.mutex.Unlock()
+	if l.queue = append(l.queue, queued); !l.isRunning {
+		l.isRunning = true
+		go l.run()
+	}
+}
+
+// take returns the next group. A second request of a session waits, as it must see the receipt of the first.
+// So does an update of a row whose defaults the server has yet to evaluate.
+func (l *lane) take() (group []*queuedRequest) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	sessions, byteCount := make(map[receiptKey]bool, len(l.queue)), 0
+	awaitsDefaults := map[string]bool{}
+	l.queue = slices.DeleteFunc(l.queue, func(queued *queuedRequest) bool {
+		session := receiptKey{queued.shard, queued.Request.Session}
+		if len(group) == maxGroupRequests || byteCount > maxGroupBytes || sessions[session] && !queued.Request.IsZero() {
+			return false
+		}
+		if queued.Operation == change.OperationUpdate && awaitsDefaults[string(queued.Key)] {
+			return false
+		}
+		if len(queued.OmittedColumns) > 0 {
+			awaitsDefaults[string(queued.Key)] = true
+		}
+		group, byteCount, sessions[session] = append(group, queued), byteCount+len(queued.Value), true
+		return true
+	})
+	l.isRunning = len(group) > 0
+	return group
+}
+
+func (l *lane) run() {
+	for group := l.take(); len(group) > 0; group = l.take() {
+		start := time.Now()
+		requests := make([]*request, len(group))
+		for i, queued := range group {
+			requests[i] = &queued.request
+		}
+		l.commitRequests(requests, false)
+		l.store.latencies.add(time.Since(group[0].queuedAt))
+		for _, queued := range group {
+			if errors.Is(queued.err, errRowLocked) {
+				l.startWaiter(queued)
+			} else {
+				queued.done(&queued.request)
+			}
+		}
+		time.Sleep(groupInterval - time.Since(start))
+	}
+}
+
+func (l *lane) commitRequests(requests []*request, waitsForRows bool) {
+	ctx, cancel := context.WithTimeout(l.store.lifetime, groupTimeout)
+	defer cancel()
+	lockKey := int32(firstLaneLock + l.index)
+	l.store.commitGroup(ctx, &writeGroup{store: l.store, requests: requests, lockKey: lockKey, waitsForRows: waitsForRows})
+}
+
+// startWaiter finishes a held request as the lane's waiter, or with its present error if there is one already.
+func (l *lane) startWaiter(queued *queuedRequest) {
+	if !l.hasWaiter.CompareAndSwap(false, true) {
+		queued.done(&queued.request)
+		return
+	}
+	go func() {
+		l.commitRequests([]*request{&queued.request}, true)
+		l.hasWaiter.Store(false)
+		queued.done(&queued.request)
+	}()
+}
+
+// commitGroup sets each request's result or error. A row that the table rejects, or that meets a lock, fails only its own request.
+func (s *Store) commitGroup(ctx context.Context, group *writeGroup) {
+	var err error
+	for range conflictAttempts {
+		if err = group.commit(ctx); !isUniqueViolation(err) && !isDefinitionChange(err) && !hasSQLState(err, rolledBackClass) {
+			break
+		}
+	}
+	isLocked := errors.Is(err, errRowLocked)
+	if half := len(group.requests) / 2; (isRejectedRow(err) || isLocked) && !group.isBatch && half > 0 {
+		for _, requests := range [][]*request{group.requests[:half], group.requests[half:]} {
+			s.commitGroup(ctx, &writeGroup{store: s, requests: requests, lockKey: group.lockKey})
+		}
+		return
+	}
+	if err == nil {
+		if slices.ContainsFunc(*group.owners, func(owner ownerRow) bool { return owner.isExpired }) {
+			_ = s.abortExpiredFences(ctx) // The held requests come back and try again.
+		}
+		return
+	}
+	switch {
+	case isRejectedRow(err):
+		err = failure.New(failure.Invalid, "the table rejects the row: %s", describeCause(err))
+	case !failure.Is(err, failure.OutcomeUnknown) && !failure.IsTransient(err):
+		err = failure.New(failure.Unavailable, "%v", err)
+	}
+	for _, request := range group.requests {
+		request.err = err
+		request.needsWaiter = request.needsWaiter || isLocked && !group.waitsForRows
+	}
+}

@@ -1,0 +1,94 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/wire"
+)
+
+// An abort must work on any store: one whose table was altered or dropped, and a shard whose ownership can no longer be
+// confirmed because the source is already released. So this file uses only the state table, and never installs.
+
+// readStateParts returns the rows of the state table, or none if the store is not installed. suffix ends the query.
+func readStateParts(ctx context.Context, s *Store, connection *pgx.Conn, suffix string) ([]*change.State, error) {
+	if isInstalled, err := s.isInstalled(ctx, connection); !isInstalled {
+		return nil, err
+	}
+	query := s.expand("SELECT shard, encoded FROM {meta}.state ORDER BY shard ") + suffix
+	rows, _ := connection.Query(ctx, query)
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (*change.State, error) {
+		var shard int
+		var encoded []byte
+		if err := row.Scan(&shard, &encoded); err != nil {
+			return nil, err
+		}
+		return s.decodeShardState(shard, encoded)
+	})
+}
+
+// checkStoredState returns the result of check on the state of the store's first shard, or nil if it is not installed.
+func checkStoredState(ctx context.Context, s *Store, connection *pgx.Conn, check func(*change.State) error) error {
+	parts, err := readStateParts(ctx, s, connection, "LIMIT 1")
+	if len(parts) == 0 {
+		return err
+	}
+	return check(parts[0])
+}
+
+// beginUnderInstallLock starts a transaction after any installation in progress has ended.
+func beginUnderInstallLock(ctx context.Context, connection *pgx.Conn) error {
+	_, err := connection.Exec(
+		ctx,
+		fmt.Sprintf("BEGIN; SELECT pg_advisory_xact_lock(hashtext('tablesplit'), %d)", installLock),
+	)
+	return err
+}
+
+// stopStore commits a change.ActionStop.
+func stopStore(ctx context.Context, s *Store, reset *change.Reset) error {
+	return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+		if err := beginUnderInstallLock(ctx, connection); err != nil {
+			return err
+		}
+		parts, err := readStateParts(ctx, s, connection, "FOR UPDATE")
+		if len(parts) == 0 {
+			return err
+		}
+		batch := &pgx.Batch{}
+		for _, part := range parts {
+			if err := part.ApplyReset(reset); err != nil {
+				return err
+			}
+			batch.Queue(
+				s.expand("UPDATE {meta}.state SET encoded = $2 WHERE shard = $1"),
+				part.Shards[0].Shard,
+				wire.Marshal(part),
+			)
+		}
+		if reset.Discard {
+			table := pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table)
+			batch.Queue("DO " + pgtable.QuoteLiteral("BEGIN TRUNCATE "+table+"; EXCEPTION WHEN undefined_table THEN END"))
+			batch.Queue(s.expand("TRUNCATE {meta}.row_version"))
+			s.heldRows.queueShardRemoval(batch, s.shards)
+		} else if err := requireConfirmed(ctx, s, connection); err != nil {
+			return err
+		}
+		batch.Queue("COMMIT")
+		return connection.SendBatch(ctx, batch).Close()
+	})
+}
+
+// requireConfirmed returns an error while the store may have lost a handoff.
+func requireConfirmed(ctx context.Context, s *Store, connection *pgx.Conn) error {
+	var shard *int
+	query := s.expand("SELECT min(shard) FROM {meta}.ownership WHERE " + isUnconfirmedCondition)
+	if err := connection.QueryRow(ctx, query).Scan(&shard); shard == nil {
+		return err
+	}
+	return s.newUnconfirmedError(*shard)
+}

@@ -1,0 +1,105 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+// errLoadNotEnded refuses the commit that would complete a table before endLoad has run.
+var errLoadNotEnded = errors.New("the secondary indexes are not built yet")
+
+// requireLoadEnd returns errLoadNotEnded if the transaction completes the table's first load.
+func (s *Store) requireLoadEnd(ctx context.Context, t *transaction) error {
+	if slices.ContainsFunc(t.state.Shards, func(shard change.ShardState) bool { return !shard.Copied.Covers(change.KeyRange{}) }) {
+		return nil
+	}
+	var isLoaded bool
+	if err := t.connection.QueryRow(ctx, s.expand("SELECT is_loaded FROM {meta}.store")).Scan(&isLoaded); err != nil || isLoaded {
+		return err
+	}
+	return errLoadNotEnded
+}
+
+// backgroundTask runs one job at a time. The job outlives the call that started it, and later calls wait for it.
+type backgroundTask struct{ calls singleflight.Group }
+
+func (t *backgroundTask) run(ctx context.Context, job func() error) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case result := <-t.calls.DoChan("", func() (any, error) { return nil, job() }):
+		return result.Err
+	}
+}
+
+// retryAfterLoadEnd runs commit, and if that needs endLoad, runs endLoad and then commit again.
+func (s *Store) retryAfterLoadEnd(ctx context.Context, commit func() error) error {
+	if err := commit(); !errors.Is(err, errLoadNotEnded) {
+		return err
+	}
+	if err := s.loadEnd.run(ctx, func() error { return s.endLoad(s.lifetime) }); err != nil {
+		return err
+	}
+	return commit()
+}
+
+// endOtherLoads starts endLoad on each other shard that lacks only lastRange. A task commits its chunks a few at a
+// time, and the shards would otherwise build their indexes one after another.
+func endOtherLoads(s *Store, lastRange change.KeyRange) {
+	for _, shard := range s.options.Source.shards {
+		other := s.options.Source.getPeer(shard)
+		if other == nil || other == s || !other.isLoadEnding.CompareAndSwap(false, true) {
+			continue
+		}
+		// The shard's own last chunk repeats a call that fails.
+		other.workers.Go(func() {
+			state, err := other.readState(other.lifetime, other.shards)
+			if err == nil && !state.IsComplete() && state.Shards[0].Copied.Add(lastRange).Covers(change.KeyRange{}) {
+				_ = other.loadEnd.run(other.lifetime, func() error { return other.endLoad(other.lifetime) })
+			}
+		})
+	}
+}
+
+// endLoad creates what follows the load while the streams continue, and a shard's slot.
+// A slot that existed during the load would have had to read the WAL of every load on its server.
+func (s *Store) endLoad(ctx context.Context) error {
+	var isLoaded bool
+	err := s.connectMetadata(ctx, s.sinkPool, func(connection *pgx.Conn, _ *binding) (err error) {
+		isLoaded, _, err = tableDefinition{s}.readProgress(ctx, connection)
+		return err
+	})
+	if err != nil || isLoaded {
+		return err
+	}
+	if err = (tableDefinition{s}).synchronize(ctx); err == nil && s.hasLog() {
+		err = s.ensureSlot(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+		_, err := connection.Exec(ctx, s.expand("UPDATE {meta}.store SET is_loaded = true"))
+		return err
+	})
+}
+
+// SynchronizeDefinition gives a loaded shard or combined copy what the source's definition has gained since the load.
+// It leaves a write side alone, whose definition may be the newer one.
+func (s *Store) SynchronizeDefinition(ctx context.Context) error {
+	var isLoaded, isOwner bool
+	err := s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, _ *binding) (err error) {
+		isLoaded, isOwner, err = tableDefinition{s}.readProgress(ctx, connection)
+		return err
+	})
+	if err != nil || !isLoaded || isOwner || s.options.Log == change.TotalLog {
+		return err
+	}
+	return s.synchronization.run(ctx, func() error { return tableDefinition{s}.synchronize(s.lifetime) })
+}

@@ -1,0 +1,125 @@
+package postgres
+
+import (
+	"context"
+	_ "embed"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
+)
+
+//go:embed migration.sql
+var migrationScript string
+
+// The application's statements queue behind ALTER TABLE, both while it waits for its lock and while it holds it.
+const limitAlteration = "SET LOCAL lock_timeout = '200ms'; SET LOCAL statement_timeout = '1500ms'; " +
+	"SET LOCAL idle_in_transaction_session_timeout = '1s'"
+
+// checkFunc returns an error if a migration has ended, and a paused process must change nothing more (R14).
+type checkFunc = func(context.Context) error
+
+// Migrator changes the tables of a Cluster. The user's SQL runs only on the source. The other tables follow its
+// catalog, as they did when they were created, so they get the same value for now() and need not have its schema's
+// name.
+type Migrator struct{ cluster *Cluster }
+
+// NewMigrator returns the Migrator of c.
+func (c *Cluster) NewMigrator() Migrator { return Migrator{c} }
+
+// connectToSource calls use with a session that has the role's own settings, as the user's psql would.
+// A server error that a retry cannot avoid becomes Refused.
+func (m Migrator) connectToSource(ctx context.Context, use func(*pgx.Conn) error) error {
+	connection, err := connectToURL(ctx, m.cluster.Total.options.URL)
+	if err != nil {
+		return m.cluster.Total.classify(ctx, err)
+	}
+	defer connection.Close(ctx)
+	switch err = use(connection); {
+	case !failure.Is(err, failure.Internal) || ctx.Err() != nil:
+		return err
+	case hasSQLState(err, "57014"):
+		return failure.New(
+			failure.Refused,
+			"the SQL would block the application for over 1.5 s, as when it reads every row: %v",
+			err,
+		)
+	case isConnectionError(err), hasSQLState(err, lockNotAvailable, rolledBackClass):
+		return m.cluster.Total.classify(ctx, err)
+	}
+	return failure.New(failure.Refused, "the source: %s", describeError(err))
+}
+
+// AlterSource runs the statements of text, unless the last migration ran the same, and returns how the source's
+// columns then differ from current. With a Refused error nothing has changed.
+func (m Migrator) AlterSource(
+	ctx context.Context, current *schema.Schema, text string, checkCurrent checkFunc,
+) (migration schema.Migration, err error) {
+	source := m.cluster.Total
+	script, err := pgddl.ParseScript(text)
+	if err != nil {
+		return migration, failure.New(failure.Refused, "%v", err)
+	}
+	// The streams wait from the source's change until the last table's, so all must be reachable.
+	if err := forEachStore(m.cluster.stores, func(_ int, store *Store) error {
+		return store.connect(ctx, store.sinkPool, func(connection *pgx.Conn) error { return connection.Ping(ctx) })
+	}); err != nil {
+		return migration, err
+	}
+	if len(script.Statements) > 0 {
+		// The metadata records the script, also before a start.
+		if _, err := source.bind(ctx, source.applicationPool, true); failure.IsTransient(err) {
+			return migration, err
+		}
+	}
+	err = retryWhileLocked(ctx, func() error {
+		return m.connectToSource(ctx, func(connection *pgx.Conn) (err error) {
+			a := alteration{store: source, connection: connection}
+			if err := a.begin(ctx, checkCurrent); err != nil {
+				return err
+			}
+			if err := a.runOnce(ctx, script.Statements); err != nil {
+				return err
+			}
+			if migration, err = a.planMigration(ctx, current); err != nil {
+				return err
+			}
+			return a.commit(ctx, migration.Dropped)
+		})
+	})
+	return migration, err
+}
+
+// BuildIndexes builds the indexes of text on the source, and gives each loaded table whatever the source has gained.
+func (m Migrator) BuildIndexes(ctx context.Context, text string, checkCurrent checkFunc) error {
+	script, err := pgddl.ParseScript(text)
+	if err != nil {
+		return err
+	}
+	err = m.connectToSource(ctx, func(connection *pgx.Conn) error {
+		// A session that waited for the lock would hold a snapshot, for which the build in progress waits.
+		var isLocked bool
+		err := connection.QueryRow(ctx, `SELECT pg_try_advisory_lock($1, $2) FROM set_config('idle_session_timeout', '5s', false) a,
+			set_config('statement_timeout', '0', false) b, set_config('lock_timeout', '0', false) c`,
+			m.cluster.Total.getLockClass(), loadLock).
+			Scan(&isLocked)
+		if err == nil && !isLocked {
+			return failure.New(failure.Unavailable, "another process is building the indexes of the source")
+		} else if err == nil {
+			err = checkCurrent(ctx)
+		}
+		for i := 0; i < len(script.Indexes) && err == nil; i++ {
+			err = script.Indexes[i].Build(ctx, connection)
+		}
+		return err
+	})
+	if err == nil {
+		err = m.synchronizeCopies(ctx)
+	}
+	if err != nil && !failure.IsTransient(err) && !failure.Is(err, failure.Superseded) {
+		return failure.New(failure.Refused, "every table has the columns of the migration, but not its indexes: %v", err)
+	}
+	return err
+}

@@ -1,0 +1,166 @@
+package postgres
+
+import (
+	"context"
+	"encoding/hex"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
+)
+
+// AlterCopies gives each installed shard and combined copy the source's types, and the columns of next.
+// It returns Halted if a table has other columns as well.
+func (m Migrator) AlterCopies(ctx context.Context, next *schema.Schema, checkCurrent checkFunc) error {
+	missingValues, err := m.readMissingValues(ctx, next)
+	if err != nil {
+		return err
+	}
+	return forEachStore(slices.Concat(m.cluster.Shards, m.cluster.Copies), func(_ int, store *Store) (err error) {
+		blueprint := pgddl.NewBlueprint(pgtable.FromDefinition(next.Definition()))
+		if m.cluster.Total != nil {
+			if blueprint, err = (tableDefinition{store}).readBlueprint(ctx); err != nil {
+				return err
+			}
+		}
+		err = retryWhileLocked(ctx, func() error {
+			return store.connect(ctx, store.sinkPool, func(connection *pgx.Conn) error {
+				a := copyAlteration{
+					alteration: alteration{store: store, connection: connection}, next: next, missingValues: missingValues,
+					installer: tableDefinition{store}.newInstaller(blueprint, connection),
+				}
+				return a.run(ctx, checkCurrent)
+			})
+		})
+		if err != nil || m.cluster.Total != nil || len(getLastMigration(next).Dropped) == 0 {
+			return err
+		}
+		// The built-in store keeps a dropped column's values. A repair stores them as remainders, which verify needs.
+		return ignoreNotInstalled(store.updateMetadata(ctx, store.shards, func(t *transaction) error {
+			t.state.InvalidateCopy()
+			return nil
+		}))
+	})
+}
+
+func getLastMigration(table *schema.Schema) (last schema.Migration) {
+	if migrations := table.ListMigrations(); len(migrations) > 0 {
+		last = migrations[len(migrations)-1]
+	}
+	return last
+}
+
+// readMissingValues is pgtable.Table.ReadMissingValues of the source, which may be the built-in store.
+func (m Migrator) readMissingValues(ctx context.Context, next *schema.Schema) (values map[string]string, err error) {
+	if source := m.cluster.Total; source != nil {
+		err = source.connect(ctx, source.sinkPool, func(connection *pgx.Conn) (err error) {
+			if _, err = connection.Exec(ctx, "BEGIN"); err == nil {
+				_, values, err = (&alteration{store: source, connection: connection}).describeTable(ctx)
+			}
+			return err
+		})
+		return values, err
+	}
+	values = map[string]string{}
+	for index, column := range next.Columns() {
+		switch cell := next.GetDefault(index); {
+		case cell == nil || next.IsDropped(index):
+		case column.Type == schema.Bytes:
+			values[column.Name] = `\x` + hex.EncodeToString(cell)
+		default:
+			values[column.Name] = string(column.Type.AppendText(nil, cell))
+		}
+	}
+	return values, nil
+}
+
+// copyAlteration is the alteration of a table that follows the source.
+type copyAlteration struct {
+	alteration
+	installer     *pgddl.Installer
+	next          *schema.Schema
+	missingValues map[string]string
+}
+
+func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error {
+	if err := a.begin(ctx, checkCurrent); err != nil || !a.isInstalled {
+		return err
+	}
+	if err := a.installer.CreateTypes(ctx); err != nil {
+		return err
+	}
+	if _, err := a.connection.Exec(ctx, "COMMIT"); err != nil {
+		return err
+	}
+	if err := a.begin(ctx, checkCurrent); err != nil {
+		return err
+	}
+	before, ownValues, err := a.describeTable(ctx)
+	if err == nil {
+		err = a.repairIfRowsDiffer(ctx, before, ownValues)
+	}
+	if err == nil {
+		_, err = a.connection.Exec(ctx, limitAlteration)
+	}
+	if err != nil {
+		return err
+	}
+	droppedNames := getLastMigration(a.next).Dropped
+	if err := a.installer.AlterColumns(ctx, before, a.missingValues, droppedNames); err != nil {
+		return err
+	}
+	after, _, err := a.describeTable(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := pgtable.NewMapping(after, a.next); err != nil {
+		return failure.New(
+			failure.Halted,
+			"%s: %v; revert that, or migrate with a file that makes the same change on the source",
+			a.store.name,
+			err,
+		)
+	}
+	return a.commit(ctx, droppedNames)
+}
+
+// repairIfRowsDiffer starts a repair if the user's own alteration has left other values than the source's,
+// as a default of now() does.
+func (a *copyAlteration) repairIfRowsDiffer(
+	ctx context.Context,
+	table *pgtable.Table,
+	ownValues map[string]string,
+) error {
+	if !a.wasAltered {
+		return nil
+	}
+	description, err := a.findRowAlteration(ctx, a.next)
+	differs := func(column schema.Column) bool {
+		own, hasOwn := ownValues[column.Name]
+		expected, hasExpected := a.missingValues[column.Name]
+		return table.FindColumn(column.Name) != nil && (own != expected || hasOwn != hasExpected)
+	}
+	if description != "" || slices.ContainsFunc(getLastMigration(a.next).Added, differs) {
+		_, err = a.connection.Exec(ctx, a.store.expand("SELECT {meta}.resume_stream()"))
+	}
+	return err
+}
+
+// synchronizeCopies includes the write sides, unlike a repeated start. A table that is still loading follows by itself.
+func (m Migrator) synchronizeCopies(ctx context.Context) error {
+	return forEachStore(slices.Concat(m.cluster.Shards, m.cluster.Copies), func(_ int, store *Store) error {
+		var isLoaded bool
+		err := store.connectMetadata(ctx, store.sinkPool, func(connection *pgx.Conn, _ *binding) (err error) {
+			isLoaded, _, err = tableDefinition{store}.readProgress(ctx, connection)
+			return err
+		})
+		if !isLoaded {
+			return ignoreNotInstalled(err)
+		}
+		return tableDefinition{store}.synchronize(ctx)
+	})
+}

@@ -1,0 +1,145 @@
+package postgres
+
+import (
+	"cmp"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+const (
+	maxPageBytes = 4 << 20
+	// plainStride is the distance between the positions of plain SQL changes.
+	plainStride = 2
+)
+
+// pager gives records their positions, and collects those after the tail's start into pages. It starts at a marker and
+// takes the same jumps each time, so a record has the same position in every replay.
+type pager struct {
+	log  change.LogID
+	emit func(change.Page) error
+	// jumps are those that position has not reached.
+	jumps []jump
+	// position is that of the last record or marker, or 0 before the first marker.
+	position uint64
+	// marked is the highest position that a marker has declared, and displaced that of the last displaced record.
+	marked, displaced uint64
+	page              change.Page
+	pageBytes         int
+}
+
+// checkStart returns Truncated if the tail starts among positions that the server has lost. It takes the jumps that
+// start there, because a new slot does not have the marker before them.
+func (p *pager) checkStart() error {
+	for _, next := range p.jumps {
+		if after := p.page.Through; next.start < after && after < next.end {
+			return p.newLossError(next.start, after)
+		} else if after == next.start {
+			if err := p.emitJump(next); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *pager) newLossError(survivor, delivered uint64) error {
+	return failure.New(
+		failure.Truncated,
+		"the server of %s has lost the commits from position %d through %d",
+		p.log,
+		survivor+1,
+		delivered,
+	)
+}
+
+// emitJump gives a jump a page of its own, unless the tail starts after it.
+func (p *pager) emitJump(next jump) error {
+	if p.page.Through >= next.end {
+		return nil
+	}
+	p.page.Through = max(p.page.Through, next.start)
+	if err := p.flush(); err != nil {
+		return err
+	}
+	p.page.Through = next.end
+	return p.flush()
+}
+
+// advanceTo raises the position to at least target.
+func (p *pager) advanceTo(target uint64) error {
+	p.position = max(p.position, target)
+	for ; len(p.jumps) > 0 && p.jumps[0].start <= p.position; p.jumps = p.jumps[1:] {
+		if err := p.emitJump(p.jumps[0]); err != nil {
+			return err
+		}
+		p.position = max(p.position, p.jumps[0].end)
+	}
+	p.page.Through = max(p.page.Through, p.position)
+	return nil
+}
+
+// beginMarker moves to the position before a marker's records. It returns false if the position is above that already.
+func (p *pager) beginMarker(base, head uint64) (isAtBase bool, err error) {
+	if p.position == 0 && base > max(p.page.After, initialHead) {
+		return false, failure.New(
+			failure.Truncated,
+			"log %s starts after position %d, not after %d",
+			p.log,
+			base,
+			p.page.After,
+		)
+	}
+	p.marked = head
+	if head-base >= change.MinJump {
+		// Format 1 logs each jump as a marker, whose base can be above the last position that survived.
+		survivor := cmp.Or(p.position, base)
+		if survivor < p.page.Through && p.page.Through < head {
+			return false, p.newLossError(survivor, p.page.Through)
+		}
+		return false, p.emitJump(jump{survivor, head})
+	}
+	isAtBase = p.position <= base
+	return isAtBase, p.advanceTo(base)
+}
+
+// findNextPosition returns the position of the next record, after taking the jump that precedes it.
+func (p *pager) findNextPosition(stride uint64) (position uint64, err error) {
+	if len(p.jumps) > 0 && p.position+stride > p.jumps[0].start {
+		err = p.advanceTo(p.jumps[0].start)
+	}
+	return p.position + stride, err
+}
+
+func countRecordBytes(record *change.Record) int { return len(record.Key) + len(record.Value) + 128 }
+
+// addRecord gives record the position that is stride after the last one. A record without a kind only takes it.
+func (p *pager) addRecord(record change.Record, stride uint64) error {
+	position, err := p.findNextPosition(stride)
+	if err != nil {
+		return err
+	}
+	if position > p.page.Through && record.Kind != 0 {
+		record.Position, record.Version.Position, record.Origin = position, position, p.log
+		p.page.Records = append(p.page.Records, record)
+		p.pageBytes += countRecordBytes(&record)
+	}
+	if err := p.advanceTo(position); err != nil || p.pageBytes < maxPageBytes {
+		return err
+	}
+	return p.flush()
+}
+
+func (p *pager) flush() error {
+	if p.page.Through == p.page.After {
+		return nil
+	}
+	return p.emitPage()
+}
+
+// emitPage is flush, also for an empty page.
+func (p *pager) emitPage() error {
+	page := p.page
+	p.page, p.pageBytes = change.Page{After: page.Through, Through: page.Through}, 0
+	return p.emit(page)
+}

@@ -1,0 +1,225 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// partitionPlan is how a table's partitions have to change. Its lists have each parent before its children.
+type partitionPlan struct {
+	actual []pgddl.Partition
+	// added and renamed are expected partitions, and removed are actual ones.
+	added, renamed, removed []pgddl.Partition
+}
+
+func (p *partitionPlan) isEmpty() bool { return len(p.added)+len(p.renamed)+len(p.removed) == 0 }
+
+// planPartitions compares the table with expected. A table that the application may use only gains partitions.
+func planPartitions(
+	ctx context.Context, connection *pgx.Conn, bound *binding, state *change.State, expected []pgddl.Partition,
+) (plan partitionPlan, err error) {
+	if plan.actual, err = pgddl.ListPartitions(ctx, connection, bound.Table.OID); err != nil {
+		return plan, err
+	}
+	isSinkOnly := state.Self >= 0 && !state.Owns(&state.Shards[0]) && state.Shards[0].Fence == 0
+	fitsExpected := "false"
+	for _, partition := range expected {
+		if found := pgddl.FindPartition(plan.actual, partition.Path); found == nil {
+			plan.added = append(plan.added, partition)
+		} else if isSinkOnly && found.Name != partition.Name {
+			plan.renamed = append(plan.renamed, partition)
+		}
+		if partition.IsLeaf {
+			fitsExpected += " OR " + partition.Condition
+		}
+	}
+	for _, partition := range plan.actual {
+		if !isSinkOnly || pgddl.FindPartition(expected, partition.Path) != nil ||
+			partition.ParentPath != "" && pgddl.FindPartition(expected, partition.ParentPath) == nil {
+			continue
+		}
+		var awaitsRepair bool
+		query := fmt.Sprintf("SELECT EXISTS (SELECT FROM %s WHERE (%s) IS NOT TRUE)", partition.QuotedName, fitsExpected)
+		if err := connection.QueryRow(ctx, query, pgx.QueryExecModeExec).Scan(&awaitsRepair); err != nil {
+			return plan, err
+		} else if !awaitsRepair {
+			plan.removed = append(plan.removed, partition)
+		}
+	}
+	return plan, nil
+}
+
+// changePartitions gives the table of s the expected partitions, which peer has.
+// It locks the table only if they differ.
+func changePartitions(ctx context.Context, s, peer *Store, expected []pgddl.Partition) error {
+	state, err := s.readState(ctx, s.shards[:1])
+	if err != nil {
+		return err
+	}
+	var plan partitionPlan
+	err = s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) (err error) {
+		plan, err = planPartitions(ctx, connection, bound, state, expected)
+		return err
+	})
+	if err != nil || plan.isEmpty() {
+		return err
+	}
+	var blueprint *pgddl.Blueprint
+	err = peer.connectBound(ctx, peer.sinkPool, func(connection *pgx.Conn, bound *binding) (err error) {
+		blueprint, err = pgddl.ReadBlueprint(ctx, connection, bound.Table, bound.Schema.Definition().ShardKey)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.update(ctx, s.shards, func(t *transaction) error {
+		c := &partitionChange{transaction: t, store: s, installer: tableDefinition{s}.newInstaller(blueprint, t.connection)}
+		return c.apply(ctx, expected)
+	})
+}
+
+// partitionChange is a transaction that changes the partitions and keeps every row, with its version. The rows that
+// are in the way go to the table moved_row and back: those of a removed partition, and those that a default partition
+// took before their own existed.
+type partitionChange struct {
+	*transaction
+	partitionPlan
+	store     *Store
+	installer *pgddl.Installer
+}
+
+func (c *partitionChange) execute(ctx context.Context, statements ...string) error {
+	_, err := c.connection.Exec(ctx, strings.Join(statements, ";\n"))
+	return err
+}
+
+func (c *partitionChange) apply(ctx context.Context, expected []pgddl.Partition) (err error) {
+	// An earlier change by the user must get its repair before accept_partitions takes this one as harmless.
+	var fault *string
+	c.markReplicated()
+	c.batch.Queue(c.store.expand("SELECT {meta}.lock_table('ACCESS EXCLUSIVE')"))
+	queueColumnCheck(c.transaction, c.store)
+	c.batch.Queue(c.store.expand(followPartitionsQuery), c.BuildKeyExpression("stored")).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&fault) })
+	if err := c.flush(ctx); err != nil {
+		return err
+	} else if fault != nil {
+		return failure.New(failure.Halted, "the table of %s %s", c.store.name, *fault)
+	}
+	if c.partitionPlan, err = planPartitions(ctx, c.connection, c.binding, c.state.State, expected); err != nil {
+		return err
+	}
+	if err := c.execute(ctx, c.listRemovalStatements()...); err != nil {
+		return err
+	}
+	if err := c.createPartitions(ctx); err != nil {
+		return err
+	}
+	return c.execute(ctx, c.expandFragments(`
+		SELECT {meta}.widen_replica_identity(), {meta}.fence_partitions(), {meta}.accept_partitions();
+		INSERT INTO {table} ({columns}) OVERRIDING SYSTEM VALUE SELECT {columns} FROM {meta}.moved_row;
+		UPDATE {meta}.row_version SET shard = shard WHERE key IN (SELECT tablesplit_key FROM {meta}.moved_row);
+		DROP TABLE {meta}.moved_row`))
+}
+
+// buildMove returns the statements that move the rows of partition that satisfy condition to moved_row.
+func (c *partitionChange) buildMove(partition *pgddl.Partition, condition string) string {
+	return c.expandFragments(`INSERT INTO {meta}.moved_row SELECT {columns},
+		(SELECT v.key FROM {meta}.row_version v WHERE v.key = {key} AND `+isCurrentEntry+`)`) +
+		fmt.Sprintf(" FROM %[1]s stored WHERE %[2]s; DELETE FROM %[1]s WHERE %[2]s", partition.QuotedName, condition)
+}
+
+// listRemovalStatements frees the bounds and the names that the expected partitions need.
+func (c *partitionChange) listRemovalStatements() []string {
+	statements := []string{c.expandFragments(`SELECT {meta}.widen_replica_identity();
+		CREATE UNLOGGED TABLE {meta}.moved_row AS SELECT {columns}, NULL::bytea AS tablesplit_key FROM {table} WITH NO DATA`)}
+	for _, removed := range c.removed {
+		statements = append(statements, c.buildMove(&removed, "true"),
+			"ALTER TABLE "+c.getParentName(&removed)+" DETACH PARTITION "+removed.QuotedName, "DROP TABLE "+removed.QuotedName)
+		c.actual = slices.DeleteFunc(c.actual, func(p pgddl.Partition) bool { return p.Path == removed.Path })
+	}
+	// Two partitions can exchange their names.
+	var finalRenames []string
+	for index, renamed := range c.renamed {
+		found := pgddl.FindPartition(c.actual, renamed.Path)
+		schemaPrefix, temporary := pgtable.Quote(found.SchemaName)+".", fmt.Sprint("tablesplit_renamed_", index)
+		statements = append(statements, "ALTER TABLE "+found.QuotedName+" RENAME TO "+temporary)
+		finalRenames = append(finalRenames, "ALTER TABLE "+schemaPrefix+temporary+" RENAME TO "+pgtable.Quote(renamed.Name))
+		found.QuotedName = schemaPrefix + pgtable.Quote(renamed.Name)
+	}
+	return append(statements, finalRenames...)
+}
+
+// getParentName returns the quoted name that the parent of partition has in this table, or nothing if it is missing.
+func (c *partitionChange) getParentName(partition *pgddl.Partition) string {
+	if partition.ParentPath == "" {
+		return c.Table.QuotedName()
+	} else if parent := pgddl.FindPartition(c.actual, partition.ParentPath); parent != nil {
+		return parent.QuotedName
+	}
+	return ""
+}
+
+// createPartitions skips a partition whose bound overlaps that of one that has to stay. It returns the server's error
+// if the transaction would then change nothing.
+func (c *partitionChange) createPartitions(ctx context.Context) error {
+	const invalidObjectDefinition = "42P17"
+	var names []string
+	var overlapErr error
+	for _, added := range c.added {
+		if c.getParentName(&added) == "" {
+			continue
+		}
+		err := runInSavepoint(ctx, c.transaction, func() error { return c.createPartition(ctx, added) })
+		if hasSQLState(err, invalidObjectDefinition) {
+			overlapErr = failure.New(failure.Refused, "%s: %s", c.store.name, describeError(err))
+		} else if err != nil {
+			return err
+		} else if c.actual[len(c.actual)-1].Name == added.Name {
+			names = append(names, added.Name)
+		}
+	}
+	if overlapErr != nil && len(names)+len(c.removed)+len(c.renamed) == 0 {
+		return overlapErr
+	}
+	err := c.installer.CompletePartitions(ctx, names)
+	for _, refused := range c.installer.ListRefusals() {
+		c.store.options.Logger.Warn(refused.Message, "store", c.store.name, "fix", refused.Fix)
+	}
+	return err
+}
+
+// freeNameQuery returns $2, with a number if a relation in schema $1 has that name, as a detached partition does.
+const freeNameQuery = `SELECT candidate FROM generate_series(0, 1000) number,
+	LATERAL (SELECT CASE number WHEN 0 THEN $2 ELSE format('%s_%s', left($2, 40), number) END) named(candidate)
+	WHERE to_regclass(format('%I.%I', $1::text, candidate)) IS NULL LIMIT 1`
+
+func (c *partitionChange) createPartition(ctx context.Context, added pgddl.Partition) error {
+	schemaName := c.store.options.SchemaName
+	if err := c.connection.QueryRow(ctx, freeNameQuery, schemaName, added.Name).Scan(&added.Name); err != nil {
+		return err
+	}
+	added.QuotedName = pgtable.Quote(schemaName, added.Name)
+	var statements []string
+	for _, sibling := range c.actual {
+		if sibling.IsDefault && sibling.ParentPath == added.ParentPath {
+			statements = append(statements, c.buildMove(&sibling, added.Condition))
+		}
+	}
+	creation := fmt.Sprintf("CREATE TABLE %[1]s PARTITION OF %[2]s %[3]s; ALTER TABLE %[1]s OWNER TO %[4]s",
+		added.QuotedName, c.getParentName(&added), added.Definition, pgtable.Quote(c.Table.Owner))
+	err := c.execute(ctx, append(statements, creation)...)
+	if err == nil {
+		c.actual = append(c.actual, added)
+	}
+	return err
+}

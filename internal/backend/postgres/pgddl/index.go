@@ -1,0 +1,66 @@
+package pgddl
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+)
+
+// indexedTable is a table that an IndexStatement builds an index on.
+type indexedTable struct {
+	SchemaName, Name string
+	IsRoot, IsLeaf   bool
+}
+
+// Build creates the index without blocking writes, unless it exists. It continues an interrupted call. A partitioned
+// table cannot be indexed concurrently, so its partitions come first, and its own index then adopts theirs.
+func (s IndexStatement) Build(ctx context.Context, connection *pgx.Conn) error {
+	tables, err := pgtable.QueryStructs[indexedTable](ctx, connection, `
+		SELECT nspname::text AS schema_name, relname::text AS name, c.oid = root AS is_root, relkind <> 'p' AS is_leaf
+		FROM CAST($1::text AS regclass) root, pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+		WHERE c.oid IN (SELECT root UNION SELECT relid FROM pg_partition_tree(root) WHERE isleaf) ORDER BY is_root`, s.Table)
+	for i := 0; i < len(tables) && err == nil; i++ {
+		err = s.buildOn(ctx, connection, tables[i])
+	}
+	return err
+}
+
+func (s IndexStatement) buildOn(ctx context.Context, connection *pgx.Conn, table indexedTable) error {
+	// The server would give an unnamed index another name in each attempt.
+	prefix := strings.ToValidUTF8(table.Name[:min(len(table.Name), 48)], "")
+	name := pgtable.Quote(fmt.Sprintf("%s_%08x_idx", prefix, crc32.ChecksumIEEE(fmt.Append(nil, s, table.Name))))
+	if table.IsRoot {
+		name = cmp.Or(s.Name, name)
+	}
+	arguments := " IF NOT EXISTS " + name + " ON " + pgtable.Quote(table.SchemaName, table.Name) + s.Definition
+	if !table.IsLeaf {
+		_, err := connection.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; "+s.Command+arguments)
+		return err
+	}
+	qualifiedName := pgtable.Quote(table.SchemaName) + "." + name
+	if err := dropIfInvalid(ctx, connection, qualifiedName); err != nil {
+		return err
+	}
+	if _, err := connection.Exec(ctx, s.Command+" CONCURRENTLY"+arguments); err != nil {
+		return errors.Join(err, dropIfInvalid(ctx, connection, qualifiedName))
+	}
+	return nil
+}
+
+// dropIfInvalid drops what a failed build has left, which would slow every write and may reject some.
+func dropIfInvalid(ctx context.Context, connection *pgx.Conn, name string) error {
+	var isInvalid bool
+	const query = "SELECT EXISTS (SELECT FROM pg_index WHERE indexrelid = to_regclass($1) AND NOT indisvalid)"
+	err := connection.QueryRow(ctx, query, name).Scan(&isInvalid)
+	if isInvalid {
+		_, err = connection.Exec(ctx, "DROP INDEX CONCURRENTLY "+name)
+	}
+	return err
+}

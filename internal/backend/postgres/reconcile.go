@@ -1,0 +1,146 @@
+package postgres
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+const reconcileInterval = 2 * time.Second
+
+// ReconcileWithSinksContinuously runs ReconcileWithSinks until ctx ends.
+func (s *Store) ReconcileWithSinksContinuously(ctx context.Context, topology *change.Topology) {
+	for wait.Sleep(ctx, reconcileInterval) {
+		s.ReconcileWithSinks(ctx, topology)
+	}
+}
+
+// ReconcileWithSinks finds commits that both of a shard's tables have lost, and that the search index or a combined copy
+// has. Such a sink would skip every later change, so the owner continues above its epoch and its cursor, and all sinks
+// are repaired. s is the total table. A store that does not answer is left for the next call.
+//
+// Call it before a handoff, which could otherwise start the lost epoch a second time.
+func (s *Store) ReconcileWithSinks(ctx context.Context, topology *change.Topology) {
+	const isConfirmedCondition = "NOT " + isUnconfirmedCondition
+	// Until the streams start, the sinks may have the history from before an abort, which Prepare continues.
+	if started, _ := s.readHistories(ctx, "(SELECT has_had_slot FROM {meta}.store)"); len(started) == 0 {
+		return
+	}
+	// The sinks are read first, so they are ahead of the tables only after a loss.
+	epochs, cursors := readSinkProgress(ctx, topology)
+	stores, histories := []*Store{s}, make([][]shardHistory, 1+len(s.shards))
+	for _, shard := range s.shards {
+		stores = append(stores, s.getPeer(shard))
+	}
+	var reads sync.WaitGroup
+	for i, store := range stores {
+		reads.Go(func() { histories[i], _ = store.readHistories(ctx, isConfirmedCondition) })
+	}
+	reads.Wait()
+	s.witness.recordOwners(ctx, stores, histories)
+	s.closeIfHandoffIsLost(ctx, histories[0], slices.Concat(histories[1:]...))
+	for i, store := range stores {
+		var lost []change.Ownership
+		for _, own := range histories[i] {
+			peers := histories[1+store.getPeerLog(own.Shard)]
+			isPeerBehind := func(peer shardHistory) bool { return peer.Shard == own.Shard && peer.Epoch <= own.Epoch }
+			if epochs[own.Shard] > own.Epoch && change.OwnerLog(own.Shard, own.Epoch) == store.options.Log && slices.ContainsFunc(peers, isPeerBehind) {
+				lost = append(lost, own.Ownership)
+			}
+		}
+		if cursor := cursors[store.options.Log]; len(lost) > 0 || len(histories[i]) > 0 && cursor > histories[i][0].head {
+			if err := store.continueAbove(ctx, lost, epochs, cursor); err != nil && ctx.Err() == nil {
+				s.options.Logger.Warn("cannot continue above a sink that has lost commits; retrying", "store", store.name, "error", err)
+			}
+		}
+	}
+}
+
+// closeIfHandoffIsLost makes the total table s confirm again each shard that it owns, and whose peer has a later epoch.
+// It comes from a backup without a fence then, and was confirmed while that peer was down.
+func (s *Store) closeIfHandoffIsLost(ctx context.Context, own, peers []shardHistory) {
+	batch := &pgx.Batch{}
+	for _, peer := range peers {
+		if slices.ContainsFunc(own, func(own shardHistory) bool { return own.Shard == peer.Shard && own.Epoch < peer.Epoch }) {
+			// The conditions exclude a handoff that is in progress, or has ended since own was read.
+			batch.Queue(s.expand(`UPDATE {meta}.ownership SET confirmed_incarnation = ''
+				WHERE shard = $1 AND epoch < $2 AND is_owner AND fence = 0`), peer.Shard, peer.Epoch)
+		}
+	}
+	if batch.Len() == 0 {
+		return
+	}
+	err := s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
+			return err
+		}
+		// The update has not waited for a drain, so a session may have found a shard open since the last token.
+		_, err := connection.Exec(ctx, s.expand("UPDATE {meta}.ownership SET fence = fence WHERE false"))
+		return err
+	})
+	if err != nil && ctx.Err() == nil {
+		s.options.Logger.Warn("cannot close a shard whose handoff the total table has lost; retrying", "error", err)
+	}
+	s.confirmationRequested.Notify()
+}
+
+// readSinkProgress returns the highest epoch of each shard and the highest cursor in each log, over the sinks without a log.
+func readSinkProgress(ctx context.Context, topology *change.Topology) (epochs map[int]uint32, cursors map[change.LogID]uint64) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	states := make([]*change.State, len(topology.Targets))
+	var reads sync.WaitGroup
+	for i, target := range topology.Targets {
+		if target.Log == change.NoLog {
+			reads.Go(func() {
+				if state, err := target.Sink.GetState(ctx); err == nil {
+					states[i] = state
+				}
+			})
+		}
+	}
+	reads.Wait()
+	epochs, cursors = map[int]uint32{}, map[change.LogID]uint64{}
+	for _, state := range slices.DeleteFunc(states, func(state *change.State) bool { return state == nil }) {
+		for _, shard := range state.Shards {
+			epochs[shard.Shard] = max(epochs[shard.Shard], shard.Epoch)
+		}
+		for _, cursor := range state.Cursors {
+			cursors[cursor.Log] = max(cursors[cursor.Log], cursor.Position)
+		}
+	}
+	return epochs, cursors
+}
+
+// continueAbove moves each of lost to the store's next epoch above its entry in epochs, and the log above cursor.
+func (s *Store) continueAbove(ctx context.Context, lost []change.Ownership, epochs map[int]uint32, cursor uint64) error {
+	return s.updateMetadata(ctx, s.shards, func(t *transaction) error {
+		var shards []int
+		for _, owner := range lost {
+			// A sink can have a Release before it is visible here. The state's lock has waited for that transaction.
+			if shard := t.state.FindShard(owner.Shard); shard.Ownership == owner {
+				shard.Epoch, shard.Fence = owner.Epoch+(epochs[owner.Shard]-owner.Epoch)/2*2+2, 0
+				shards = append(shards, owner.Shard)
+			}
+		}
+		if len(lost) > 0 && len(shards) == 0 {
+			return nil
+		}
+		// No write that has read the old epoch may commit after this transaction.
+		t.batch.Queue(setLockTimeout, fullDrains[len(fullDrains)-1].timeout.String())
+		t.batch.Queue(s.expand(drainWriters), []int(nil))
+		s.queueHeadLock(t)
+		if err := t.flush(ctx); err != nil || len(shards) == 0 && cursor <= t.state.Head {
+			return err
+		}
+		s.options.Logger.Warn("a sink has commits that both tables have lost; the sinks will be repaired", "store", s.name, "shards_with_lost_handoff", shards)
+		t.batch.Queue(s.expand(restartLog), cursor)
+		return nil
+	})
+}

@@ -1,0 +1,221 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/rowapi"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
+)
+
+const (
+	// A request is held for up to holdTimeout while its shard is in a handoff.
+	holdTimeout       = change.FenceTimeout + 250*time.Millisecond
+	holdRetryInterval = 10 * time.Millisecond
+	// A store that awaits a release holds a request only briefly, because an abort may be slow to reach it.
+	nonOwnerHoldTimeout = 200 * time.Millisecond
+)
+
+// heldError marks the Unavailable of a handoff.
+type heldError struct {
+	error
+	timeout time.Duration
+}
+
+func (e heldError) Unwrap() error { return e.error }
+
+// checkOwner wraps check's Unavailable in a heldError.
+func checkOwner(state *change.State, shard *change.ShardState, check func(*change.ShardState) error) error {
+	err := check(shard)
+	switch {
+	case !failure.Is(err, failure.Unavailable):
+		return err
+	case state.Owns(shard):
+		return heldError{err, holdTimeout}
+	default:
+		return heldError{err, nonOwnerHoldTimeout}
+	}
+}
+
+func isHeld(err error, start time.Time) bool {
+	held, isHeldError := errors.AsType[heldError](err)
+	return isHeldError && time.Since(start) < held.timeout
+}
+
+// validateKey returns the shard of a key that the store can hold.
+func (s *Store) validateKey(key []byte) (shard int, err error) {
+	if err := s.options.Schema.ValidateKey(key); err != nil {
+		return 0, newInvalidError(err)
+	}
+	if shard = s.computeShard(key); s.options.Log >= 0 && shard != int(s.options.Log) {
+		return 0, failure.New(failure.Invalid, "store %s does not hold shard %d", s.name, shard)
+	}
+	return shard, nil
+}
+
+func newInvalidError(err error) error {
+	if errors.Is(err, schema.ErrTooLarge) {
+		return failure.New(failure.TooLarge, "%v", err)
+	} else if errors.Is(err, schema.ErrUnknownColumn) {
+		return failure.New(failure.Unavailable, "%v", err)
+	}
+	return failure.New(failure.Invalid, "%v", err)
+}
+
+func (s *Store) newRequest(write change.Write) (request, error) {
+	shard, err := s.validateKey(write.Key)
+	if err != nil {
+		return request{}, err
+	}
+	if err := rowapi.ValidateWrite(s.options.Schema, &write); err != nil {
+		return request{}, err
+	}
+	return request{Write: write, shard: shard}, nil
+}
+
+// WriteAsync applies an application's write without blocking, and calls done with its result.
+func (s *Store) WriteAsync(write *change.Write, done func(change.WriteResult, error)) {
+	validated, err := s.newRequest(*write)
+	if err != nil {
+		done(change.WriteResult{}, err)
+		return
+	}
+	start, lane := time.Now(), s.lanes[validated.shard%len(s.lanes)]
+	queued := &queuedRequest{request: validated, queuedAt: start}
+	queued.done = func(finished *request) {
+		if isHeld(finished.err, start) {
+			queued.queuedAt = time.Now()
+			time.AfterFunc(holdRetryInterval, func() { lane.submit(queued) })
+		} else {
+			done(finished.result, finished.err)
+		}
+	}
+	lane.submit(queued)
+}
+
+// Write is WriteAsync for a caller that waits.
+func (s *Store) Write(ctx context.Context, write *change.Write) (change.WriteResult, error) {
+	finished := make(chan request, 1)
+	s.WriteAsync(write, func(result change.WriteResult, err error) { finished <- request{result: result, err: err} })
+	select {
+	case request := <-finished:
+		return request.result, request.err
+	case <-ctx.Done():
+		return change.WriteResult{}, failure.New(failure.OutcomeUnknown, "%v", ctx.Err())
+	}
+}
+
+// WriteBatch applies an application's batch of puts in one transaction.
+func (s *Store) WriteBatch(ctx context.Context, batch *change.WriteBatch) error {
+	if len(batch.Rows) == 0 {
+		return nil
+	}
+	group := &writeGroup{store: s, isBatch: true, lockKey: getSessionLock(batch.Request, batch.Rows[0].Key)}
+	for _, row := range batch.Rows {
+		validated, err := s.newRequest(change.Write{Request: batch.Request, Operation: change.OperationPut,
+			Key: row.Key, Value: row.Value, OmittedColumns: row.OmittedColumns})
+		if err != nil {
+			return err
+		}
+		group.requests = append(group.requests, &validated)
+	}
+	for start := time.Now(); ; {
+		s.commitGroup(ctx, group)
+		index := slices.IndexFunc(group.requests, func(request *request) bool { return request.err != nil })
+		if index < 0 {
+			return nil
+		}
+		if err := group.requests[index].err; !isHeld(err, start) || !wait.Sleep(ctx, holdRetryInterval) {
+			return err
+		}
+	}
+}
+
+// Read answers an application's read.
+func (s *Store) Read(ctx context.Context, read *change.Read) (result change.ReadResult, err error) {
+	shard, err := s.validateKey(read.Key)
+	if err != nil {
+		return result, err
+	}
+	for start := time.Now(); ; {
+		var found readResult
+		err = s.connectBound(ctx, s.applicationPool, func(connection *pgx.Conn, bound *binding) (err error) {
+			found, err = s.readRow(ctx, connection, bound, shard, read, false)
+			return err
+		})
+		if err == nil {
+			if err = s.waitForStandby(ctx, found.requirement); err == nil {
+				return found.ReadResult, nil
+			}
+		}
+		if isDefinitionChange(err) {
+			return result, failure.New(failure.Unavailable, "%v", err)
+		}
+		if !isHeld(err, start) || !wait.Sleep(ctx, holdRetryInterval) {
+			return result, err
+		}
+	}
+}
+
+type readResult struct {
+	change.ReadResult
+	requirement standbyRequirement
+}
+
+func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *binding, number int, read *change.Read, isLocked bool) (result readResult, err error) {
+	arguments, err := bound.BuildLookupArguments(read.Key)
+	if err != nil {
+		return result, newInvalidError(err)
+	}
+	var encodedState, record []byte
+	var isBehind, isUnconfirmed, hasEntry, isEntryCurrent, isFormat1 bool
+	var entry change.Version
+	batch := &pgx.Batch{}
+	if isLocked {
+		batch.Queue("SELECT pg_advisory_xact_lock_shared($1, $2)", s.getLockClass(), commitLock)
+	}
+	batch.Queue(bound.readRow, append([]any{number, read.Key}, arguments...)...).QueryRow(func(row pgx.Row) error {
+		return row.Scan(&encodedState, &isBehind, &isUnconfirmed, &result.requirement,
+			&hasEntry, &entry.Epoch, &entry.Position, &isEntryCurrent, &isFormat1, &record)
+	})
+	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
+		return result, err
+	}
+	state, err := s.decodeShardState(number, encodedState)
+	if err != nil {
+		return result, err
+	}
+	shard := &state.Shards[0]
+	if isUnconfirmed && requiresConfirmation(state.Self, shard.Ownership) {
+		return result, s.newUnconfirmedError(number)
+	}
+	if read.OwnerOnly {
+		// A release can be logged, and open the new owner, before it is visible here. It holds the commit lock until then.
+		if state.Owns(shard) && shard.Fence != 0 && !isLocked {
+			return s.readRow(ctx, connection, bound, number, read, true)
+		}
+		if err := checkOwner(state, shard, state.CheckRead); err != nil {
+			return result, err
+		}
+	} else if err := s.checkCaughtUp(number, isUnconfirmed, isBehind); err != nil {
+		return result, err
+	}
+	switch {
+	case record == nil && !hasEntry:
+		return result, shard.CheckAbsence(read.Key)
+	case record == nil:
+		return result, nil
+	case !isEntryCurrent:
+		entry = change.Version{}
+	}
+	_, _, result.Value, err = bound.NewCodec().AppendRecord(make([]byte, 0, len(record)), record)
+	result.Version = resolveVersion(entry, isFormat1, read.Key, result.Value)
+	return result, err
+}

@@ -1,0 +1,159 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// rowWriter stores the replicated rows of one transaction, and leaves the table satisfying its constraints.
+//
+// Rows that were valid on their write sides can conflict in a sink: coalescing reorders them, a transaction arrives
+// in parts, and the shards' logs arrive in any order. Two shards can also take the same value. The sink cannot tell
+// these apart, so it holds back every conflicting row until it fits, and carries on with the others.
+type rowWriter struct {
+	*transaction
+	store *Store
+	// checkpoints has each locked shard's checkpoint before the transaction.
+	checkpoints map[int]change.Version
+	// resolvesConflicts is false in the first attempt, which runs no conflict query and fails at a violation.
+	resolvesConflicts bool
+	// hasHeldRow means that the transaction holds a row, and hasChangedBlocker that it may let one be stored.
+	hasHeldRow, hasChangedBlocker bool
+}
+
+func newRowWriter(s *Store, t *transaction, resolvesConflicts bool) *rowWriter {
+	w := &rowWriter{transaction: t, store: s, checkpoints: map[int]change.Version{}, resolvesConflicts: resolvesConflicts}
+	for i := range t.state.Shards {
+		w.checkpoints[t.state.Shards[i].Shard] = t.state.GetCheckpoint(&t.state.Shards[i])
+	}
+	if w.hasConcurrentWriters() {
+		t.batch.Queue("SELECT pg_advisory_xact_lock_shared($1::int8)", w.getLockKey(sinkWriterLock))
+	}
+	return w
+}
+
+// updateRows is Store.update for a transaction that stores replicated rows. It can call modify twice.
+func updateRows(ctx context.Context, s *Store, shards []int, modify func(*rowWriter) error) error {
+	var w *rowWriter
+	attempt := func(resolvesConflicts bool) error {
+		return s.update(ctx, shards, func(t *transaction) error {
+			w = newRowWriter(s, t, resolvesConflicts)
+			return modify(w)
+		})
+	}
+	err := attempt(false)
+	if isViolation(err) {
+		err = attempt(true)
+	}
+	// After an error the commit may still have happened.
+	if w != nil && (w.hasHeldRow || w.hasChangedBlocker) {
+		s.heldRows.requestRetry()
+	}
+	return err
+}
+
+// isViolation reports whether err comes from a constraint of the table. A value that its domain rejects
+// cannot even be sent as a row, so it stops the stream instead.
+func isViolation(err error) bool {
+	const notNullViolation, checkViolation, exclusionViolation = "23502", "23514", "23P01"
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	if !isServerError {
+		return errors.Is(err, errDeferrableViolation)
+	}
+	return hasSQLState(err, uniqueViolation, exclusionViolation, checkViolation, notNullViolation) &&
+		serverError.TableName != ""
+}
+
+// hasConcurrentWriters reports whether other logs or the application can write to the table during the transaction.
+func (w *rowWriter) hasConcurrentWriters() bool { return len(w.store.shards) > 1 }
+
+// storeChanges stores or holds rows and tombstones with distinct keys. They replace the held rows of those keys.
+func (w *rowWriter) storeChanges(ctx context.Context, rows []change.Row) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	w.store.heldRows.queueBlockerCheck(w.batch, listKeys(rows), &w.hasChangedBlocker)
+	var candidates []change.Row
+	if w.resolvesConflicts {
+		rows, candidates = partitionRows(rows, func(row *change.Row) bool { return row.Deleted })
+	}
+	w.store.heldRows.queueRemoval(w.batch, rows)
+	if err := w.writeRows(ctx, rows); err != nil {
+		return err
+	}
+	return w.storeOrHold(ctx, candidates)
+}
+
+// storeChunk stores or holds the live rows of a chunk. load writes them all, faster than storeChanges would.
+// A held row is as new as the checkpoint, so a chunk never replaces it.
+func (w *rowWriter) storeChunk(ctx context.Context, rows []change.Row, load func() error) error {
+	if !w.resolvesConflicts {
+		if err := load(); err != nil {
+			return err
+		}
+		return w.flushAndCheck(ctx, rows)
+	}
+	held := w.store.heldRows.queueVersionRead(w.batch, listKeys(rows))
+	if err := w.flush(ctx); err != nil {
+		return err
+	}
+	rows, _ = partitionRows(rows, func(row *change.Row) bool { return held[string(row.Key)].IsZero() })
+	return w.storeOrHold(ctx, rows)
+}
+
+// writeRows writes rows and tombstones, and returns an error for which isViolation holds if they do not all fit.
+func (w *rowWriter) writeRows(ctx context.Context, rows []change.Row) error {
+	written := rows
+	if w.roundsRows {
+		written = slices.Clone(rows) // A row that is held later needs its exact value.
+	}
+	if err := w.queueRows(written, false); err != nil {
+		return err
+	}
+	return w.flushAndCheck(ctx, rows)
+}
+
+// flushAndCheck runs the queued writes of rows, and then the checks that the server omits.
+// The writes' table lock keeps a column or a constraint from being added before the commit.
+func (w *rowWriter) flushAndCheck(ctx context.Context, rows []change.Row) error {
+	queueColumnCheck(w.transaction, w.store)
+	var isDeferrable bool
+	w.batch.Queue(hasDeferrableConstraintQuery, w.Table.OID).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&isDeferrable) })
+	if err := w.flush(ctx); err != nil || !isDeferrable {
+		return err
+	}
+	return w.checkDeferrableConstraints(ctx, rows)
+}
+
+// storeOrHold stores those of the live rows in candidates that fit, and holds the others.
+func (w *rowWriter) storeOrHold(ctx context.Context, candidates []change.Row) error {
+	if len(candidates) == 0 {
+		return nil
+	}
+	pages := func(visit func([]change.Row) error) error { return visit(candidates) }
+	plan, err := planResolution(ctx, w.transaction, pages)
+	if err != nil {
+		return err
+	}
+	if err := plan.storeUnblocked(ctx, w, pages); err != nil {
+		return err
+	}
+	_, blocked := plan.splitRows(candidates)
+	// A process of cluster version 1 would hand a shard to this table without its held rows.
+	if len(blocked) > 0 && !w.store.options.Version.IsActive(clusterversion.V2) {
+		return failure.New(failure.Halted, "%s rejects row %s, which violates %s, until every node is upgraded",
+			w.store.name, w.Schema.FormatKey(blocked[0].Key), plan.blocked[string(blocked[0].Key)].constraint)
+	}
+	w.hasHeldRow = w.hasHeldRow || len(blocked) > 0
+	w.store.heldRows.queueHold(w.batch, blocked, plan.blocked, w.checkpoints)
+	return nil
+}

@@ -1,0 +1,116 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+const alterSequence = "ALTER SEQUENCE IF EXISTS "
+
+// limitSequences keeps the source's sequences below the shards' ranges, and returns the statements that lift the
+// limits.
+func limitSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) (undo []string, err error) {
+	sequences, err := pgddl.ReadSequences(ctx, connection, table)
+	for _, sequence := range sequences {
+		if name, limit := sequence.Column.Sequence, sequence.ChooseLimit(); sequence.Maximum > limit {
+			if _, err := connection.Exec(ctx, fmt.Sprintf("ALTER SEQUENCE %s MAXVALUE %d", name, limit)); err != nil {
+				return nil, err
+			}
+			undo = append(undo, fmt.Sprintf("%s%s MAXVALUE %d", alterSequence, name, sequence.Maximum))
+		}
+	}
+	return undo, err
+}
+
+// findUnusedRange returns the values of a sequence that a new table of shard may issue.
+// An earlier table of a shard may have issued part of the range.
+func findUnusedRange(
+	ctx context.Context,
+	total *Store,
+	sequence pgddl.Sequence,
+	shard int,
+) (pgddl.SequenceRange, error) {
+	column, values := sequence.Column, sequence.GetRange(shard, total.options.ShardCount)
+	if sequence.IsEncoded && sequence.IsCyclic {
+		return values, nil // It repeats its values by design.
+	}
+	err := total.connectBound(ctx, total.applicationPool, func(connection *pgx.Conn, bound *binding) error {
+		// The search may scan the table. It is needed only if this split has kept the limit of an earlier one.
+		var isLimitReused bool
+		query := total.expand(
+			"SELECT NOT EXISTS (SELECT FROM {meta}.store, unnest(undo) item WHERE starts_with(item, $1))",
+		)
+		err := connection.QueryRow(ctx, query, alterSequence+column.Sequence+" ").Scan(&isLimitReused)
+		if err != nil || !isLimitReused && (sequence.IsEncoded || column.Name != bound.Table.PrimaryKey[0]) {
+			return err
+		}
+		if sequence.IsEncoded {
+			const format = "the shards of an earlier split may have issued any value of sequence %[1]s above %[2]d, " +
+				"and column %[3]q does not show which; fix: abort, then ALTER SEQUENCE %[1]s AS bigint NO MAXVALUE " +
+				"RESTART above those values"
+			return failure.New(failure.Halted, format, column.Sequence, sequence.Maximum, column.Name)
+		}
+		query = fmt.Sprintf(
+			"SELECT coalesce(max(%[1]s)::int8 + 1, $1) FROM %[2]s WHERE %[1]s BETWEEN $1::int8 AND $2::int8",
+			pgtable.Quote(column.Name),
+			bound.Table.QuotedName(),
+		)
+		return connection.QueryRow(ctx, query, values.First, values.Last).Scan(&values.First)
+	})
+	return values, err
+}
+
+// checkSequence returns the problem of dividing a sequence's remaining values among the shards, if there is one.
+func checkSequence(sequence pgddl.Sequence, table *pgtable.Table, role string, shardCount int) []Problem {
+	name, values := sequence.Column.Sequence, sequence.GetRange(0, shardCount)
+	extend := "ALTER SEQUENCE " + name + " AS bigint NO MAXVALUE"
+	problem := Problem{
+		IsBlocking: true,
+		Fix: fmt.Sprintf(
+			"ALTER TABLE %s ALTER %s TYPE bigint; %s",
+			table.QuotedName(),
+			pgtable.Quote(sequence.Column.Name),
+			extend,
+		),
+	}
+	switch valueCount := (values.Last - values.First + 1) / sequence.Increment; {
+	case !sequence.IsOwned:
+		problem.Message = "sequence " + name + " belongs to another role"
+		problem.Fix = "GRANT " + sequence.Owner + " TO " + pgtable.Quote(role)
+	case sequence.Increment < 0:
+		problem.Message = "sequence " + name + " descends, and the shards issue the values above the source's"
+		problem.Fix = "ALTER SEQUENCE " + name + " INCREMENT 1 NO MAXVALUE RESTART above the highest value"
+	case sequence.Maximum < sequence.GetLimit():
+		problem.Message = fmt.Sprintf(
+			"sequence %s ends at %d, and the shards issue values from %d",
+			name,
+			sequence.Maximum,
+			values.First,
+		)
+		problem.Fix = extend
+	case valueCount < 2 || sequence.GetLimit() == sequence.LastValue:
+		problem.Message = fmt.Sprintf(
+			"sequence %s is at %d, which leaves no values for %d shards",
+			name,
+			sequence.LastValue,
+			shardCount,
+		)
+	case sequence.GetLimit() <= math.MaxInt32:
+		problem.IsBlocking, problem.Message = false, fmt.Sprintf(
+			"the source issues values of column %q up to %d, and each shard only %d",
+			sequence.Column.Name,
+			sequence.GetLimit(),
+			valueCount,
+		)
+	default:
+		return nil
+	}
+	return []Problem{problem}
+}

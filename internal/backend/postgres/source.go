@@ -1,0 +1,217 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// SplitRanges implements change.Source. It takes the bounds from a sample of the table's blocks.
+func (s *Store) SplitRanges(ctx context.Context, targetBytes int) ([]change.KeyRange, error) {
+	const sampledBytesPerRange = 32 * 8192
+	ranges := []change.KeyRange{{}}
+	_, err := s.read(ctx, readForMetadata, func(v *view) error {
+		if v.binding == nil {
+			return nil
+		}
+		targetBytes = max(1, targetBytes)
+		rows, _ := v.connection.Query(ctx, fmt.Sprintf(`SELECT key FROM (
+				SELECT key, row_number() OVER (ORDER BY key) - 1 AS n, count(*) OVER () AS total, 
+					(SELECT sum(pg_table_size(oid))::int8 / $2 + 1 FROM (`+tableRelations+`) relations(oid)) AS range_count
+				FROM (SELECT %s AS key FROM %s stored TABLESAMPLE SYSTEM ($3)) keys) sample
+			WHERE n > 0 AND n * range_count / total > (n - 1) * range_count / total ORDER BY key`, v.BuildKeyExpression("stored"), v.Table.QuotedName()),
+			v.Table.OID, targetBytes, min(100, 100*sampledBytesPerRange/float32(targetBytes)))
+		bounds, err := pgx.CollectRows(rows, pgx.RowTo[[]byte])
+		for _, bound := range bounds {
+			ranges[len(ranges)-1].End = bound
+			ranges = append(ranges, change.KeyRange{Start: bound})
+		}
+		return err
+	})
+	return ranges, err
+}
+
+var errScanLimit = errors.New("the scan has reached its byte limit")
+
+// Scan implements change.Source.
+func (s *Store) Scan(ctx context.Context, scan *change.Scan, receive func([]change.Row) error) (change.ScanResult, error) {
+	return s.scan(ctx, scan, true, receive)
+}
+
+// Export is Scan for a store that need not be the owner. It returns NotReady for a range that is not copied.
+func (s *Store) Export(ctx context.Context, scan *change.Scan, receive func([]change.Row) error) (change.ScanResult, error) {
+	return s.scan(ctx, scan, false, receive)
+}
+
+func (s *Store) scan(ctx context.Context, scan *change.Scan, ownerOnly bool, receive func([]change.Row) error) (result change.ScanResult, err error) {
+	const pageBytes = 256 << 10
+	var page []change.Row
+	var receiveErr error
+	arena, byteCount := make([]byte, 0, pageBytes), 0
+	flush := func() error {
+		if len(page) > 0 {
+			receiveErr = receive(page)
+		}
+		page, arena = page[:0], arena[:0]
+		return receiveErr
+	}
+	result.Range = scan.Range
+	purpose := readForExport
+	if ownerOnly {
+		purpose = readForCopy
+	}
+	result.Snapshots, err = s.readRange(ctx, purpose, &scan.Range, func(v *view) error {
+		if err := v.listSnapshots(scan.Shards, ownerOnly); err != nil {
+			return err
+		}
+		for _, snapshot := range v.snapshots {
+			isBehind := slices.ContainsFunc(v.state.rows, func(row stateRow) bool { return row.ownership.Shard == snapshot.Shard && row.shown.Epoch != 0 })
+			if err := s.checkCaughtUp(snapshot.Shard, slices.Contains(v.state.unconfirmedShards, snapshot.Shard), isBehind); err != nil {
+				return err
+			}
+			if !v.state.FindShard(snapshot.Shard).Copied.Covers(scan.Range) {
+				return failure.New(failure.NotReady, "the range of shard %d is not copied yet", snapshot.Shard)
+			}
+		}
+		if !ownerOnly && v.binding != nil && v.scanVersions != "" {
+			if err := s.heldRows.checkRange(ctx, v.connection, scan.Shards, scan.Range); err != nil {
+				return err
+			}
+		}
+		err := v.visitRange(ctx, scan.Range, func(row *change.Row) error {
+			if scan.MaxBytes > 0 && byteCount >= scan.MaxBytes {
+				result.Range.End = bytes.Clone(row.Key)
+				return errScanLimit
+			}
+			size := len(row.Key) + len(row.Value)
+			if byteCount += size; len(arena)+size > pageBytes && flush() != nil {
+				return errScanLimit
+			}
+			start, middle := len(arena), len(arena)+len(row.Key)
+			arena = append(append(arena, row.Key...), row.Value...)
+			page = append(page, change.Row{Shard: row.Shard, Key: arena[start:middle], Value: arena[middle:], Version: row.Version})
+			return nil
+		})
+		if errors.Is(err, errScanLimit) {
+			return nil
+		}
+		return err
+	})
+	if err == nil {
+		err = flush()
+	}
+	return result, err
+}
+
+// ReadRows implements change.Source. The patch has a snapshot for each shard of keys, or for all shards if there are no keys.
+func (s *Store) ReadRows(ctx context.Context, keys [][]byte) (_ *change.Patch, err error) {
+	shards := make([]int, len(keys))
+	for i, key := range keys {
+		shards[i] = s.computeShard(key)
+	}
+	slices.Sort(shards)
+	patch := &change.Patch{}
+	patch.Snapshots, err = s.read(ctx, readForCopy, func(v *view) (err error) {
+		if err = v.listSnapshots(slices.Compact(shards), true); err == nil {
+			patch.Rows, err = v.readKeys(ctx, keys)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return patch, nil
+}
+
+// ScanReceipts implements change.Source. Only the row API writes receipts, and always with a marker, so the state's Head bounds them.
+func (s *Store) ScanReceipts(ctx context.Context, shards []int, receive func(*change.ReceiptPage) error) error {
+	const pageLength = 16384
+	page := &change.ReceiptPage{}
+	_, err := s.read(ctx, readForMetadata, func(v *view) (err error) {
+		if page.Snapshots, err = v.state.ListSnapshots(shards, true); err != nil || v.selectReceipts == "" {
+			return err
+		}
+		if len(shards) == 0 {
+			shards = s.shards
+		}
+		rows, _ := v.connection.Query(ctx, s.expand("SELECT "+receiptColumns+" FROM {meta}.receipt WHERE shard = ANY($1)"), shards)
+		return scanReceipts(rows, func(receipt change.Receipt) (err error) {
+			if page.Receipts = append(page.Receipts, receipt); len(page.Receipts) == pageLength {
+				err, page.Receipts = receive(page), page.Receipts[:0]
+			}
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	page.IsLast = true
+	return receive(page)
+}
+
+// primary is the one replica that is read back. Standbys are the server's own concern.
+type primary struct{ store *Store }
+
+// ListReplicas implements change.Sink.
+func (s *Store) ListReplicas() []change.Replica { return []change.Replica{primary{s}} }
+
+func (primary) Name() string { return "primary" }
+
+func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
+	if err := p.store.waitUntilPassed(ctx, comparison.After); err != nil {
+		return change.ComparisonResult{}, err
+	}
+	if err := p.store.heldRows.waitForTransientHolds(ctx, comparison.Keys); err != nil {
+		return change.ComparisonResult{}, err
+	}
+	differ := change.NewDiffer(comparison, emit)
+	var projection []byte
+	var generatedHashes map[string]uint64
+	add := func(row *change.Row) error {
+		if row.Deleted || !differ.Includes(row.Shard) {
+			return nil
+		}
+		fingerprint := change.Fingerprint{Shard: row.Shard, Key: row.Key, Version: row.Version, Hash: change.HashRow(row.Key, row.Value)}
+		fingerprint.Hash ^= generatedHashes[string(row.Key)]
+		if comparison.WithProjection {
+			projection = p.store.options.Schema.GetLatest().AppendProjection(projection[:0], row.Value)
+			fingerprint.ProjectedHash = change.HashRow(row.Key, projection)
+		}
+		return differ.Add(fingerprint)
+	}
+	var keyRange *change.KeyRange
+	if len(comparison.Keys) == 0 && len(comparison.Expected) > 0 {
+		keyRange = &comparison.Range
+	}
+	snapshots, err := p.store.readRange(ctx, readForComparison, keyRange, func(v *view) error {
+		if len(comparison.Expected) == 0 {
+			return nil
+		}
+		if err := v.listSnapshots(comparison.ListShards(), false); err != nil {
+			return err
+		}
+		var err error
+		if generatedHashes, err = readGeneratedHashes(ctx, v, comparison); err != nil {
+			return err
+		}
+		if len(comparison.Keys) == 0 {
+			return v.visitRange(ctx, comparison.Range, add)
+		}
+		rows, err := v.readKeys(ctx, comparison.Keys)
+		for i := 0; err == nil && i < len(rows); i++ {
+			err = add(&rows[i])
+		}
+		return err
+	})
+	if err != nil {
+		return change.ComparisonResult{}, err
+	}
+	return differ.Finish(snapshots)
+}

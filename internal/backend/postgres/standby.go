@@ -1,0 +1,89 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// A commit is in the log before the synchronous standby has it, and becomes visible without the standby if its wait is
+// cancelled. A failover loses such a commit, so a store shows what it has read only after a later commit of its own,
+// a barrier, has reached the standby (R11).
+
+// standbyRequirement identifies the start of a server whose commits wait for a standby. It is empty for any other server.
+type standbyRequirement string
+
+const (
+	standbyRequirementColumn = `CASE WHEN current_setting('synchronous_standby_names') <> '' AND current_setting('synchronous_commit') <> 'local'
+		THEN extract(epoch FROM pg_postmaster_start_time())::text ELSE '' END`
+	// Only a transaction that has written WAL waits for the standby.
+	commitBarrier = "SELECT " + standbyRequirementColumn + " FROM pg_logical_emit_message(true, 'tablesplit', '')"
+	// interruptedWaitKey is in a connection's CustomData after the server has reported an interrupted wait.
+	interruptedWaitKey = "interrupted wait"
+)
+
+var errInterruptedWait = errors.New("the commit's wait for the synchronous standby was interrupted")
+
+// recordInterruptedWait handles a notice. After a cancelled wait the server reports success, with only a warning.
+func recordInterruptedWait(connection *pgconn.PgConn, notice *pgconn.Notice) {
+	if notice.Routine == "SyncRepWaitForLSN" {
+		connection.CustomData()[interruptedWaitKey] = true
+	}
+}
+
+// takeInterruptedWait returns errInterruptedWait if a wait was interrupted since the last call.
+func takeInterruptedWait(connection *pgconn.PgConn) error {
+	if connection.CustomData()[interruptedWaitKey] == nil {
+		return nil
+	}
+	delete(connection.CustomData(), interruptedWaitKey)
+	return errInterruptedWait
+}
+
+// barrierQueue lets concurrent readers share a barrier.
+type barrierQueue struct {
+	startedCount atomic.Uint64
+	// permit guards the number and the result of the last barrier that succeeded.
+	permit          *semaphore.Weighted
+	lastNumber      uint64
+	lastRequirement standbyRequirement
+}
+
+func (s *Store) readStandbyRequirement(ctx context.Context) (requirement standbyRequirement, err error) {
+	err = s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+		return connection.QueryRow(ctx, "SELECT "+standbyRequirementColumn).Scan(&requirement)
+	})
+	return requirement, err
+}
+
+// waitForStandby returns once the standby has everything that was read with requirement before the call.
+func (s *Store) waitForStandby(ctx context.Context, requirement standbyRequirement) error {
+	if requirement == "" {
+		return nil
+	}
+	q := &s.barriers
+	earlierCount := q.startedCount.Load()
+	if err := q.permit.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer q.permit.Release(1)
+	if q.lastNumber <= earlierCount {
+		number := q.startedCount.Add(1)
+		var current standbyRequirement
+		err := s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error { return connection.QueryRow(ctx, commitBarrier).Scan(&current) })
+		if err != nil {
+			return err
+		}
+		q.lastNumber, q.lastRequirement = number, current
+	}
+	if q.lastRequirement != requirement {
+		return failure.New(failure.Unavailable, "the server of %s or its synchronous_standby_names changed during the read", s.name)
+	}
+	return nil
+}

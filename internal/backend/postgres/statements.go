@@ -1,0 +1,104 @@
+package postgres
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+)
+
+// statements is the SQL that runs once per batch or request.
+type statements struct {
+	metadataStatements
+	// expandFragments replaces the placeholders of buildStatements in a statement that depends on more than the binding.
+	expandFragments func(statement string) string
+
+	// These take an array of the table's row type.
+	mergeRows, insertRows, updateRows string
+	// These take pgtable.Mapping.BuildKeyArguments.
+	deleteRows, selectRows, selectLiveRows, lockRows, lockFreeRows, requireRows string
+
+	copyIn, readRow                             string
+	selectVersions, scanVersions, writeVersions string
+	selectReceipts, writeReceipts               string
+	lockWriter                                  string
+}
+
+const (
+	// A base of NULL stands for the one that the transaction's last marker returned.
+	baseExpression = "coalesce($1::int8, current_setting('tablesplit.base', true)::int8)"
+)
+
+func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
+	var assignments []string
+	for _, index := range mapping.Schema.ValueColumns() {
+		if name := mapping.ColumnNames[index]; mapping.GetColumn(index).IsAssignable() {
+			assignments = append(assignments, fmt.Sprintf("%[1]s = given.%[1]s", pgtable.Quote(name)))
+		}
+	}
+	update := "DO NOTHING"
+	if len(assignments) > 0 {
+		update = "UPDATE SET " + strings.Join(assignments, ", ")
+	}
+	pairs := []string{
+		"{table}", mapping.Table.QuotedName(), "{match}", mapping.BuildMatchCondition("stored", "given"), "{keys}", mapping.BuildKeySource(),
+		"{columns}", pgtable.QuoteColumns("", mapping.WrittenColumnNames), "{given}", pgtable.QuoteColumns("given.", mapping.WrittenColumnNames),
+		"{record}", mapping.BuildRecordExpression("stored"), "{update}", update,
+		"{shard_key}", pgtable.Quote(mapping.Schema.Definition().ShardKey), "{lookup}", mapping.BuildLookupCondition(3),
+		"{rows}", mapping.BuildRowSource(),
+		"{computed_columns}", mapping.Table.BuildComputedColumns(), "{key}", mapping.BuildKeyExpression("stored"),
+	}
+	expand := func(statement string) string { return s.expand(statement, pairs...) }
+	// Locking a row of a shard that is owned elsewhere could deadlock with its stream.
+	const lockRows = `SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} AND
+		((SELECT bool_and(is_owner) FROM {meta}.ownership) OR {meta}.compute_shard(given.{shard_key}::text) = ANY(ARRAY(SELECT shard FROM {meta}.ownership WHERE is_owner)))
+		FOR NO KEY UPDATE`
+	// WHEN NOT MATCHED makes the join an outer one, which keeps the table on the inner side.
+	return statements{
+		metadataStatements: s.buildMetadataStatements(),
+		expandFragments:    expand,
+
+		mergeRows: expand(`MERGE INTO {table} stored USING {rows} ON {match} WHEN MATCHED THEN {update}
+			WHEN NOT MATCHED THEN INSERT ({columns}) OVERRIDING SYSTEM VALUE VALUES ({given})`),
+		insertRows: expand(`INSERT INTO {table} ({columns}) OVERRIDING SYSTEM VALUE SELECT {given} FROM {rows}`),
+		updateRows: expand(`MERGE INTO {table} stored USING {rows} ON {match} WHEN MATCHED THEN {update} WHEN NOT MATCHED THEN DO NOTHING`),
+		deleteRows: expand(`MERGE INTO {table} stored USING {keys} ON {match} WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN DO NOTHING`),
+		selectRows: expand(`SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} OFFSET 0) found`),
+		// Only a type modifier or a BEFORE row trigger can change a key, so other tables skip the lookups.
+		requireRows: expand(`SELECT {meta}.reject_changed_key() WHERE (` + fmt.Sprint(mapping.CanChangeKey()) + ` OR EXISTS
+			(SELECT FROM pg_trigger WHERE tgrelid = ` + pgtable.QuoteLiteral(mapping.Table.QuotedName()) + `::regclass AND tgtype & 3 = 3))
+			AND EXISTS (SELECT FROM {keys} WHERE NOT EXISTS (SELECT FROM {table} stored WHERE {match} OFFSET 0))`),
+		selectLiveRows: expand(`SELECT stored.key, stored.xmin, coalesce(epoch, 0), coalesce(position, 0), is_exact IS TRUE, ` + isFormat1Column + `
+			FROM (SELECT found.* FROM {keys}, LATERAL (SELECT {key} AS key, stored.xmin FROM {table} stored WHERE {match} OFFSET 0) found) stored
+			LEFT JOIN {meta}.row_version v ON v.key = stored.key AND ` + isCurrentEntry),
+		lockRows:     expand(lockRows + `) found`),
+		lockFreeRows: expand(lockRows + ` SKIP LOCKED) found`),
+
+		copyIn: mapping.BuildCopyStatement(),
+		readRow: expand(`SELECT encoded, shown_epoch <> 0 OR EXISTS (SELECT FROM {meta}.held_row WHERE key = $2),
+			` + isUnconfirmedColumn + `, ` + standbyRequirementColumn + `,
+			v.key IS NOT NULL, coalesce(v.epoch, 0), coalesce(v.position, 0), ` + isCurrentEntry + ` IS TRUE, ` + isFormat1Column + `, stored.record
+			FROM {meta}.state LEFT JOIN {meta}.row_version v ON v.key = $2
+			LEFT JOIN (SELECT {record} AS record, stored.xmin FROM {table} stored WHERE {lookup} OFFSET 0) stored ON true WHERE state.shard = $1`),
+
+		selectVersions: expand(`SELECT key, epoch, position, is_exact, remainder FROM {meta}.row_version WHERE key = ANY($1)`),
+		scanVersions:   expand(`SELECT key, epoch, position, is_exact, remainder FROM {meta}.row_version WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3`),
+		writeVersions: expand(`INSERT INTO {meta}.row_version
+			SELECT (SELECT ` + baseExpression + `) + position, epoch, CASE WHEN is_deleted THEN now() END, shard, true, key, remainder
+			FROM unnest($2::bytea[], $3::int[], $4::int8[], $5::int8[], $6::bool[], $7::bytea[]) AS given(key, shard, epoch, position, is_deleted, remainder)
+			ON CONFLICT (key) DO UPDATE SET position = excluded.position, epoch = excluded.epoch, deleted_at = excluded.deleted_at,
+			is_exact = true, remainder = excluded.remainder`),
+
+		selectReceipts: expand(`SELECT found.* FROM unnest($1::int[], $2::bytea[]) AS given(shard, session), LATERAL
+			(SELECT ` + receiptColumns + ` FROM {meta}.receipt r WHERE r.shard = given.shard AND r.session = given.session OFFSET 0) found`),
+		writeReceipts: expand(`INSERT INTO {meta}.receipt AS stored
+			SELECT sequence, (SELECT ` + baseExpression + `) + position, epoch, now(), outcome, shard, session
+			FROM unnest($2::int[], $3::bytea[], $4::int8[], $5::int[], $6::int8[], $7::int8[]) AS given(shard, session, sequence, outcome, epoch, position)
+			ON CONFLICT (shard, session) DO UPDATE SET sequence = excluded.sequence, position = excluded.position, epoch = excluded.epoch,
+			written_at = now(), outcome = excluded.outcome WHERE (stored.epoch, stored.position) < (excluded.epoch, excluded.position)`),
+
+		lockWriter: expand(`SELECT pg_advisory_xact_lock({lock_class}, $1), pg_advisory_xact_lock_shared({lock_class}, {drain_lock}),
+			(SELECT count(pg_advisory_xact_lock_shared({lock_class}, {first_shard_lock} + shard)) FROM unnest($2::int[]) shard), versions_imports
+			FROM {meta}.log_head`),
+	}
+}

@@ -1,0 +1,202 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+const (
+	dormantPollInterval = 200 * time.Millisecond
+	slotRenewalInterval = 5 * time.Second
+	heartbeatInterval   = time.Second
+)
+
+// extendCapture adapts the table to TOAST values, and to new partitions. $1 asks for REPLICA IDENTITY FULL.
+const extendCapture = `SELECT {meta}.widen_replica_identity(), {meta}.fence_partitions()
+	FROM set_config('tablesplit.needs_full', $1::bool::text, true)`
+
+// Tail starts another session after these.
+var (
+	errDormant            = errors.New("the log is dormant")
+	errRequirementChanged = errors.New("the standby requirement has changed")
+)
+
+// isDormant reports whether a shard's log has no record after position, and can get none without a handoff.
+func isDormant(state *change.State, position uint64) bool {
+	return state.Self >= 0 && !state.Owns(&state.Shards[0]) && state.Head <= max(position, initialHead)
+}
+
+// Tail implements change.Log. A WAL sender reads the WAL of its whole server, so a dormant log has none.
+func (s *Store) Tail(ctx context.Context, after uint64, receive func(change.Page) error) error {
+	var delivered atomic.Uint64
+	var receiveErr error
+	delivered.Store(after)
+	// The reader's lease makes this the one process that looks after a shard's partitions.
+	ctx, cancel := context.WithCancel(ctx)
+	var mirror sync.WaitGroup
+	mirror.Go(func() { mirrorPartitionsContinuously(ctx, s) })
+	defer mirror.Wait()
+	defer cancel()
+	for {
+		err := s.waitWhileDormant(ctx, delivered.Load(), receive)
+		if err == nil {
+			err = s.tailSlot(ctx, &delivered, func(page change.Page) error {
+				receiveErr = receive(page)
+				delivered.Store(page.Through)
+				return receiveErr
+			})
+		}
+		if receiveErr != nil {
+			return receiveErr
+		} else if !errors.Is(err, errDormant) && !errors.Is(err, errRequirementChanged) {
+			return s.classify(ctx, err)
+		}
+	}
+}
+
+func (s *Store) waitWhileDormant(ctx context.Context, position uint64, receive func(change.Page) error) error {
+	// The random start spreads the shards' renewals over the interval.
+	for lastRenewal := time.Now().Add(-rand.N(slotRenewalInterval)); ; {
+		state, err := s.readState(ctx, s.shards)
+		if err != nil || !isDormant(state, position) {
+			return err
+		}
+		isRenewing := time.Since(lastRenewal) >= slotRenewalInterval
+		if isRenewing && needsSlot(state) {
+			if err := s.checkDescription(ctx); err != nil {
+				return err
+			}
+			// The copy and the stream can give a shard its first TOAST value.
+			if err := (logHead{s, s.sinkPool}).execute(ctx, extendCapture, false); err != nil && !hasSQLState(err, lockNotAvailable) {
+				return err
+			}
+			if err := s.renewSlot(ctx); err != nil && !hasSQLState(err, lockNotAvailable) {
+				return err
+			}
+			lastRenewal = time.Now()
+		}
+		if isRenewing {
+			if err := receive(change.Page{After: position, Through: position}); err != nil {
+				return err
+			}
+		}
+		if err := wait.SleepOrFail(ctx, dormantPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Store) tailSlot(ctx context.Context, delivered *atomic.Uint64, receive func(change.Page) error) error {
+	if err := s.checkDescription(ctx); err != nil {
+		return err
+	}
+	if err := s.ensureSlot(ctx); err != nil {
+		return err
+	}
+	bound, err := s.bind(ctx, s.sinkPool, true)
+	if err != nil {
+		return err
+	}
+	requirement, err := s.readStandbyRequirement(ctx)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	session, err := newTailSession(ctx, s, bound, delivered.Load(), func(page change.Page) error {
+		if err := s.waitForStandby(ctx, requirement); err != nil {
+			return err
+		}
+		return receive(page)
+	})
+	if err != nil {
+		return errors.Join(err, group.Wait())
+	}
+	group.Go(func() error { return session.run(ctx) })
+	group.Go(func() error { return session.progress.answerProbes(ctx) })
+	group.Go(func() error { return s.runHeartbeat(ctx, delivered, requirement, session) })
+	return group.Wait()
+}
+
+// checkDescription returns Halted if the table was altered. Logical decoding does not report DDL.
+func (s *Store) checkDescription(ctx context.Context) error {
+	var needsRepair bool
+	err := s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+		if err := followPartitions(ctx, s, bound); err != nil {
+			return err
+		}
+		var alteration *string
+		var messagePrefix string
+		const query = `SELECT coalesce({meta}.find_alteration(), {meta}.find_capture_fault()), needs_repair, message_prefix
+			FROM {meta}.store`
+		err := connection.QueryRow(ctx, s.expand(query)).Scan(&alteration, &needsRepair, &messagePrefix)
+		if err == nil && messagePrefix != bound.messagePrefix {
+			// The binding is from before an abort, and its reader would ignore every marker.
+			s.dropBinding()
+			return failure.New(failure.Unavailable, "the metadata schema of %s was installed again", s.name)
+		}
+		if alteration != nil {
+			s.dropBinding()
+			return failure.New(failure.Halted, "table %s of %s %s. To resume, %s", bound.Table.QuotedName(), s.name, *alteration, s.getResumeAdvice())
+		} else if bound.Mismatch != nil {
+			s.dropBinding()
+			return s.newMismatchError(bound.Mismatch)
+		}
+		return err
+	})
+	if err == nil && needsRepair {
+		return s.update(ctx, s.shards, func(t *transaction) error { return tableDefinition{s}.invalidateIfAltered(ctx, t) })
+	}
+	return err
+}
+
+// runHeartbeat adds markers. The slot is confirmed only at a marker, so even a quiet table gets one every few intervals.
+// It returns errDormant once the log has nothing more to deliver.
+func (s *Store) runHeartbeat(ctx context.Context, delivered *atomic.Uint64, requirement standbyRequirement, session *tailSession) error {
+	const quietIntervalCount = 5
+	var lastLockFailure time.Time
+	for count := 0; ; count++ {
+		current, err := s.readStandbyRequirement(ctx)
+		if err == nil && current != requirement {
+			return errRequirementChanged
+		}
+		if err == nil {
+			err = s.checkDescription(ctx)
+		}
+		if err == nil {
+			err = s.abortExpiredFences(ctx)
+		}
+		if err == nil {
+			err = logHead{s, s.sinkPool}.execute(ctx, "SELECT {meta}.append_anchor($1, $2)", session.progress.numberingID, count%quietIntervalCount == 0)
+		}
+		if err == nil && time.Since(lastLockFailure) >= lockRetryInterval {
+			err = logHead{s, s.sinkPool}.execute(ctx, extendCapture, session.lookups.isExhausted.Load())
+			if hasSQLState(err, lockNotAvailable) {
+				lastLockFailure = time.Now()
+			}
+		}
+		if err == nil && s.options.Log >= 0 {
+			var state *change.State
+			if state, err = s.readState(ctx, s.shards); err == nil && isDormant(state, delivered.Load()) {
+				return errDormant
+			}
+		}
+		// The replication connection notices an unreachable server by itself.
+		if err != nil && !failure.IsTransient(err) {
+			return err
+		}
+		if err := wait.SleepOrFail(ctx, heartbeatInterval); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+// toastReader supplies the TOAST values that an update left unchanged, and that its WAL record therefore lacks. Such
+// updates exist in a table that has few TOAST values, or that cannot use REPLICA IDENTITY FULL.
+type toastReader struct {
+	store *Store
+	bound *binding
+}
+
+const (
+	// lookupCost allows 300 lookups a second, which take about a tenth of the reader's time.
+	lookupCost = time.Second / 300
+	// A row whose lookups are all superseded reaches no sink, so few of those are allowed.
+	supersededLookupCost = time.Second
+	maxLookupDebt        = 3 * time.Second
+)
+
+// lookupBudget decides when a toastReader's lookups cost more than logging every old row would.
+type lookupBudget struct {
+	// paidTime is when the lookups so far are paid for.
+	paidTime    time.Time
+	isExhausted atomic.Bool
+}
+
+func (b *lookupBudget) addLookup(isSuperseded, hasOwnWriter bool) {
+	cost := lookupCost
+	if isSuperseded {
+		cost = supersededLookupCost
+	}
+	debt := max(time.Until(b.paidTime), 0) + cost
+	// A provisional record would cost a repair if the reader were far behind.
+	if b.paidTime = time.Now().Add(debt); debt > maxLookupDebt || !isSuperseded && !hasOwnWriter {
+		b.isExhausted.Store(true)
+	}
+}
+
+// isVisibleQuery takes the low 32 bits of the id of a committed transaction.
+const isVisibleQuery = `SELECT pg_visible_in_snapshot(
+	(next_id + (($1 - next_id + 2147483648) & 4294967295) - 2147483648)::text::xid8, snapshot)
+	FROM pg_current_snapshot() snapshot, LATERAL (SELECT pg_snapshot_xmax(snapshot)::text::int8) ids(next_id)`
+
+// storedRow is a row as the table has it now. value is nil if there is none.
+type storedRow struct {
+	value    []byte
+	writerID uint32
+	// epoch is that of the row's shard.
+	epoch uint32
+	// readLSN is the end of the WAL after the read.
+	readLSN pglogrepl.LSN
+}
+
+// findUpdatedRow returns the row that has the values of an update by the given transaction, or isSuperseded if a later
+// change, which the log has too, has replaced it. If the row has another writer, provisionalQueue must decide that.
+func (r toastReader) findUpdatedRow(
+	ctx context.Context,
+	update pgtable.Change,
+	transactionID uint32,
+) (stored storedRow, isSuperseded bool, err error) {
+	if stored, err = r.readRowAfter(ctx, update.Key, transactionID); err != nil || stored.writerID == 0 {
+		return stored, true, err
+	}
+	cells, err := r.bound.Schema.DecodeCells(nil, update.Key, update.Value)
+	if err != nil {
+		return stored, false, err
+	}
+	storedCells, err := r.bound.Schema.DecodeCells(nil, update.Key, stored.value)
+	if err != nil {
+		return stored, false, err
+	}
+	for _, index := range update.UnchangedColumns {
+		cells[index] = storedCells[index]
+	}
+	// A subtransaction's id is above that of its transaction.
+	hasLowerID := int32(stored.writerID-transactionID) < 0
+	return stored, hasLowerID || !bytes.Equal(r.bound.Schema.AppendValue(nil, cells), stored.value), nil
+}
+
+// readRowAfter returns a row once a committed transaction is visible.
+func (r toastReader) readRowAfter(ctx context.Context, key []byte, transactionID uint32) (stored storedRow, err error) {
+	const pollInterval = 10 * time.Millisecond
+	for {
+		var isVisible bool
+		err = r.store.connect(ctx, r.store.applicationPool, func(connection *pgx.Conn) error {
+			batch, keys := &pgx.Batch{}, [][]byte{key}
+			batch.Queue("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+			batch.Queue(isVisibleQuery, int64(transactionID)).
+				QueryRow(func(row pgx.Row) error { return row.Scan(&isVisible) })
+			values, err := r.bound.queueRowRead(batch, r.bound.selectRows, keys)
+			if err != nil {
+				return err
+			}
+			live, err := r.bound.queueLiveRowRead(batch, keys)
+			if err != nil {
+				return err
+			}
+			const query = "SELECT pg_current_wal_insert_lsn()::text, epoch FROM {meta}.ownership WHERE shard = $1"
+			batch.Queue(r.store.expand(query), r.store.computeShard(key)).
+				QueryRow(func(row pgx.Row) error { return row.Scan(&stored.readLSN, &stored.epoch) })
+			batch.Queue("COMMIT")
+			err = connection.SendBatch(ctx, batch).Close()
+			stored.value, stored.writerID = values[string(key)], live.rows[string(key)].writerID
+			return err
+		})
+		if err == nil && !isVisible {
+			err = wait.SleepOrFail(ctx, pollInterval)
+		}
+		if err != nil || isVisible {
+			return stored, err
+		}
+	}
+}

@@ -1,0 +1,260 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// request is an application's write, or one row of a batch.
+type request struct {
+	change.Write
+	shard  int
+	result change.WriteResult
+	err    error
+	// recordNumber is 1 plus the index of the request's log record, or 0 if it adds none.
+	recordNumber int
+	// needsWaiter means that the request's own statement met a lock, and so would delay any group that it joins.
+	needsWaiter bool
+}
+
+// errRowLocked holds a request whose row another transaction has locked, or has just replaced.
+var errRowLocked = heldError{
+	failure.New(failure.Unavailable, "another transaction holds a lock that the write needs"),
+	2 * time.Second,
+}
+
+const (
+	// rowLockTimeout is how long a request waits for its row at a time, outside its lane.
+	rowLockTimeout = 250 * time.Millisecond
+	// writeLockTimeout is how long a lane's statements wait for anything else, such as a unique value in an open
+	// transaction.
+	writeLockTimeout = 50 * time.Millisecond
+	resetLockTimeout = "SET LOCAL lock_timeout TO DEFAULT"
+)
+
+// writeGroup is the requests that commit in one transaction.
+type writeGroup struct {
+	*binding
+	store    *Store
+	requests []*request
+	// lockKey serializes the transactions that could have the same request.
+	lockKey int32
+	// isBatch means that the requests share one request id, and are applied all or none.
+	isBatch bool
+	// waitsForRows means that the group waits for its rows before it takes lockKey. Otherwise a lane's group skips
+	// locked rows.
+	waitsForRows bool
+	// awaitsApplication is true while the statement in progress can wait only for a lock of the application's.
+	awaitsApplication bool
+
+	owners          *[]ownerRow
+	values          map[string][]byte
+	live            *liveRows
+	receipts        receiptMap
+	versionsImports bool
+
+	records []change.Record
+	// hasRetry means that a request gets its result from a receipt.
+	hasRetry bool
+	// lastRecords has the index of the last record that changes each key.
+	lastRecords map[string]int
+}
+
+// commit applies the group in two round trips: one locks and reads, and one writes and commits.
+func (g *writeGroup) commit(ctx context.Context) error {
+	isSent := false
+	err := g.store.connectBound(ctx, g.store.applicationPool, func(connection *pgx.Conn, bound *binding) error {
+		g.binding, g.awaitsApplication = bound, false
+		if err := g.lockAndRead(ctx, connection); err != nil {
+			return err
+		}
+		// A receipt is visible even if its session ended while it waited for a synchronous standby, so a retry commits
+		// and waits too.
+		if g.evaluate(); len(g.records) == 0 && !g.hasRetry {
+			return nil
+		}
+		var base uint64
+		batch, err := g.buildWrites(&base)
+		if err != nil {
+			return err
+		}
+		isSent = true
+		err = connection.SendBatch(ctx, batch).Close()
+		for _, request := range g.requests {
+			if request.recordNumber > 0 {
+				request.result.Version.Position = base + uint64(request.recordNumber)
+			}
+		}
+		return err
+	})
+	if isSent && (isConnectionError(err) || err != nil && ctx.Err() != nil) {
+		return failure.New(failure.OutcomeUnknown, "%v", err)
+	}
+	if g.awaitsApplication && hasSQLState(err, lockNotAvailable) {
+		return errRowLocked
+	}
+	return err
+}
+
+// queueWithTimeout calls queue. If one of its statements waits longer than timeout for a lock, commit returns
+// errRowLocked.
+func (g *writeGroup) queueWithTimeout(batch *pgx.Batch, timeout time.Duration, queue func() error) error {
+	setFlag := func(value bool) func(pgconn.CommandTag) error {
+		return func(pgconn.CommandTag) error {
+			g.awaitsApplication = value
+			return nil
+		}
+	}
+	batch.Queue(setLockTimeout, timeout.String()).Exec(setFlag(true))
+	err := queue()
+	batch.Queue(resetLockTimeout).Exec(setFlag(false))
+	return err
+}
+
+func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err error) {
+	var keys, sessions [][]byte
+	var shards, sessionShards []int
+	for _, request := range g.requests {
+		request.result, request.err, request.recordNumber = change.WriteResult{}, nil, 0
+		isNewShard := !slices.Contains(shards, request.shard)
+		if isNewShard {
+			shards = append(shards, request.shard)
+		}
+		if !request.Request.IsZero() && (isNewShard || !g.isBatch) {
+			sessions, sessionShards = append(sessions, request.Request.Session[:]), append(sessionShards, request.shard)
+		}
+		if err := g.ValidateKey(request.Key); err != nil {
+			return err
+		}
+		if err := g.checkPrecision(&request.Write); err != nil {
+			return err
+		}
+		keys = append(keys, request.Key)
+	}
+	batch := &pgx.Batch{}
+	batch.Queue("BEGIN")
+	slices.Sort(shards)
+	slices.SortFunc(keys, slices.Compare)
+	if g.waitsForRows {
+		err := g.queueWithTimeout(batch, rowLockTimeout, func() error { return g.queueKeys(batch, g.lockRows, keys) })
+		if err != nil {
+			return err
+		}
+	}
+	batch.Queue(g.lockWriter, g.lockKey, shards).
+		QueryRow(func(row pgx.Row) error { return row.Scan(nil, nil, nil, &g.versionsImports) })
+	// The drain locks keep an owned shard owned, and each later statement sees every change up to the handoff.
+	g.owners = queueOwnerRead(batch, g.readOwners, shards)
+	lockRows := g.lockFreeRows
+	if g.isBatch {
+		lockRows = g.lockRows
+	}
+	if g.values, err = g.queueRowRead(batch, lockRows, keys); err != nil {
+		return err
+	}
+	// That statement also misses a row that was deleted and inserted again after its snapshot. This one has a later
+	// snapshot.
+	if g.live, err = g.queueLiveRowRead(batch, keys); err != nil {
+		return err
+	}
+	g.receipts = receiptMap{}
+	batch.Queue(g.selectReceipts, sessionShards, sessions).Query(func(rows pgx.Rows) error {
+		return scanReceipts(rows, func(receipt change.Receipt) error {
+			g.receipts.add(receipt)
+			return nil
+		})
+	})
+	return connection.SendBatch(ctx, batch).Close()
+}
+
+// buildWrites returns the rest of the transaction. Only the statements after the marker hold the commit lock.
+func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
+	var inserted, updated, versioned []change.Row
+	var deleted, stored [][]byte
+	receipts := receiptMap{}
+	for _, request := range g.requests {
+		if request.recordNumber == 0 {
+			continue
+		}
+		record := &g.records[request.recordNumber-1]
+		if receipt, hasReceipt := record.GetReceipt(); hasReceipt {
+			receipts.add(receipt)
+		}
+		if !record.IsRow() {
+			continue
+		}
+		row := record.ToRow()
+		row.OmittedColumns = request.OmittedColumns
+		_, wasLive := g.values[string(row.Key)]
+		if !row.Deleted {
+			stored = append(stored, row.Key)
+		}
+		switch {
+		case row.Deleted && wasLive:
+			deleted = append(deleted, row.Key)
+		case wasLive:
+			updated = append(updated, row)
+		case !row.Deleted:
+			// A row that appeared since the read makes this a unique violation, and the group is evaluated again.
+			inserted = append(inserted, row)
+		}
+		// Before the log starts, a newly imported row is like any row that predates the split.
+		if !g.isBatch || g.versionsImports || wasLive {
+			versioned = append(versioned, row)
+		}
+	}
+	batch := &pgx.Batch{}
+	batch.Queue(emitMessage, g.messagePrefix, []byte{messageRequests})
+	timeout := writeLockTimeout
+	if g.isBatch {
+		timeout = errRowLocked.timeout
+	}
+	err := g.queueWithTimeout(batch, timeout, func() error {
+		// A deferred constraint must not wait for a lock at the commit, which holds the commit lock.
+		// The deferred triggers of format 1 must take their positions after the marker.
+		if !g.mayBeFormat1 {
+			defer batch.Queue("SET CONSTRAINTS ALL IMMEDIATE")
+		}
+		return errors.Join(
+			g.queueKeys(batch, g.deleteRows, deleted),
+			g.queueWithDefaults(batch, g.updateRows, g.buildUpdate, updated),
+			g.queueWithDefaults(
+				batch,
+				g.insertRows,
+				g.buildInsert,
+				inserted,
+			),
+			g.queueKeys(batch, g.requireRows, stored),
+		)
+	})
+	batch.Queue(g.appendMarker, len(g.records), encodeMarkerRecords(g.records)).
+		QueryRow(func(row pgx.Row) error { return row.Scan(base) })
+	g.queueVersions(batch, markerPositions, versioned, nil)
+	g.queueReceipts(batch, markerPositions, receipts)
+	if latency, isDue := g.store.latencies.takeReport(); isDue {
+		batch.Queue(
+			g.store.expand("UPDATE {meta}.log_head SET write_latency_microseconds = $1, written_at = now()"),
+			latency.Microseconds(),
+		)
+	}
+	batch.Queue("COMMIT")
+	return batch, err
+}
+
+// getSessionLock returns an advisory lock key for a batch. It is negative, and so is not a lane's.
+func getSessionLock(id change.RequestID, firstKey []byte) int32 {
+	identity := firstKey
+	if !id.IsZero() {
+		identity = id.Session[:]
+	}
+	return int32(crc32.ChecksumIEEE(identity) | 1<<31)
+}

@@ -1,0 +1,70 @@
+package rowstore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+func TestSmallChunksAreMergedExceptAcrossAMissingOne(t *testing.T) {
+	t.Parallel()
+	const chunkCount, missingID = 60, 20
+	options := newTestOptions(t)
+	options.FS, options.maxBaseFileCount = vfs.NewMem(), 4
+	replica := openReplica(t, options, 0)
+	defer replica.stop()
+	replica.engine.stop()
+	replica.engine.workers.Wait()
+	join := &change.Join{Log: change.TotalLog, Position: 1, Owners: []change.Ownership{{Epoch: 1}}}
+	replica.mustApply(newEntry(commandJoin, join))
+	expected, version := map[string]change.Row{}, change.Version{Epoch: 1, Position: 1}
+	for id := range int64(chunkCount) {
+		if id == missingID {
+			continue
+		}
+		row := change.Row{Key: newKey(0, id), Value: newValue("copied"), Version: version}
+		chunk := &change.Chunk{
+			Range:     change.KeyRange{Start: row.Key, End: newKey(0, id+1)},
+			Snapshots: []change.Snapshot{{Low: version, High: version}},
+		}
+		replica.mustApply(newChunkEntry(t, replica.id, 0, chunk, []change.Row{row}))
+		expected[string(row.Key)] = row
+	}
+	for _, expectedCount := range []int64{chunkCount - 1, missingID + 1, 2} {
+		if count := replica.engine.base.Metrics().Total().TablesCount; count != expectedCount {
+			t.Fatalf("the base layer has %d files, expected %d", count, expectedCount)
+		}
+		requireNoError(t, (&consolidator{engine: replica.engine}).mergeSmallFiles(t.Context()))
+		assertEqualRows(t, replica.listRows(), expected)
+	}
+}
+
+func TestBaseRowsAreDeletedOnlyOnceTheCopyHasStopped(t *testing.T) {
+	t.Parallel()
+	s := &schedule{t: t, reference: startReplica(t, 0), position: 1}
+	replica := s.reference
+	replica.engine.stop()
+	replica.engine.workers.Wait()
+	s.add(newEntry(commandJoin, &change.Join{Log: change.TotalLog, Position: 1, Owners: s.getState().ListOwners()}))
+	for id := range int64(minCopyChunkCount) {
+		row := change.Row{Key: newKey(0, id), Value: newValue("copied"), Version: change.Version{Epoch: 1, Position: 1}}
+		chunk := &change.Chunk{Range: change.KeyRange{Start: row.Key, End: newKey(0, id+1)}, Snapshots: s.listSnapshots()}
+		replica.mustApply(newChunkEntry(t, replica.id, 0, chunk, []change.Row{row}))
+	}
+	deletion := s.appendSourceRecord(change.RecordDelete)
+	deletion.Key = newKey(0, 1)
+	s.stream(deletion)
+	s.add(newEntry(commandRaiseFloors, &versionList{{Version: deletion.Version}}))
+	replica.flush()
+	// A time in the future stays recent however slowly the test runs.
+	for i, age := range []time.Duration{-time.Hour, copyIdleTimeout} {
+		replica.engine.ingester.lastChunkAt = time.Now().Add(-age)
+		requireNoError(t, replica.engine.collectGarbage(t.Context()))
+		if count := replica.view.Load().tombstoneCount; count != int64(1-i) {
+			t.Fatalf("%d tombstones are left %s after the last chunk, expected %d", count, age, 1-i)
+		}
+	}
+}

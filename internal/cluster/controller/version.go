@@ -1,0 +1,51 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+)
+
+// GetClusterVersion returns the version that the controller has committed.
+func (s *State) GetClusterVersion() clusterversion.Version {
+	return max(s.ClusterVersion, clusterversion.V1)
+}
+
+// ListOutdatedNodes returns the nodes that keep the cluster below clusterversion.Newest: those that run an older
+// release, and those that may, because they are down. A node that has never run in this cluster counts only until it
+// times out, so a new cluster does not wait for all of its configured nodes.
+func (d *Description) ListOutdatedNodes(cluster *config.Config) []string {
+	if d.State.GetClusterVersion() >= clusterversion.Newest {
+		return nil
+	}
+	var outdated []string
+	for _, node := range d.State.ListNodes(cluster) {
+		health := d.Health[node.Name]
+		_, hasRun := d.State.Nodes[node.Name]
+		if health.IsAlive() && health.SupportedVersion < clusterversion.Newest || !health.IsAlive() && hasRun {
+			outdated = append(outdated, node.Name)
+		}
+	}
+	return outdated
+}
+
+// raiseClusterVersion commits clusterversion.Newest if no node is outdated.
+func (s *Service) raiseClusterVersion(ctx context.Context, state *State) error {
+	if state.GetClusterVersion() >= clusterversion.Newest {
+		return nil
+	}
+	s.mutex.Lock()
+	outdated := (&Description{State: state, Health: s.health}).ListOutdatedNodes(s.cluster)
+	s.mutex.Unlock()
+	if len(outdated) > 0 {
+		return nil
+	}
+	detail := fmt.Sprintf("version %d", clusterversion.Newest)
+	// Concurrent heartbeats submit the same ID, so the audit log gets one event.
+	return s.Submit(ctx, Command{
+		ID: "cluster " + detail, RaiseClusterVersion: clusterversion.Newest,
+		Event: NewEvent("controller", "raise cluster version", detail),
+	})
+}

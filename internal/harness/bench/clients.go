@@ -1,0 +1,162 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/harness/workload"
+)
+
+const (
+	defaultSQLConnections = 100
+	// A shard gets this multiple of its even share of the connections, which suffices for the hottest one.
+	hotShardFactor, minShardConnections = 8, 4
+	// writesPerPooler leaves PgBouncer, which has one thread, mostly idle.
+	writesPerPooler = 6000
+)
+
+// clients is one machine's Generator, with the poolers that were started for it.
+type clients struct {
+	*workload.Generator
+	// poolers has an entry per server port.
+	poolers map[uint16][]*localcluster.Pooler
+}
+
+func connectClients(
+	ctx context.Context, cluster *config.Config, spec *workload.Spec, partition workload.Partition,
+) (*clients, error) {
+	token, err := cluster.ReadAdminToken()
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := cluster.LoadClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	c := &clients{poolers: map[uint16][]*localcluster.Pooler{}}
+	endpoints := workload.Endpoints{
+		Client:       client.Options{Addresses: listServingAddresses(cluster.Nodes), Token: token, TLS: tlsConfig},
+		IsPostgreSQL: cluster.PostgreSQL != nil,
+	}
+	if endpoints.IsPostgreSQL && spec.SQLClients != nil {
+		endpoints.SQLTables, err = c.listSQLTables(ctx, cluster, spec)
+	}
+	if err == nil {
+		c.Generator, err = workload.NewGenerator(ctx, spec, partition, endpoints)
+	}
+	if err != nil {
+		c.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// listServingAddresses returns the nodes that can serve rows. During an outage a client asks each of its addresses
+// for new routes, so any other address would cost every client one more connection.
+func listServingAddresses(nodes []config.Node) (addresses []string) {
+	servingRoles := []config.Role{config.RoleSource, config.RoleShard, config.RoleSearch, config.RoleGateway}
+	for _, node := range nodes {
+		if slices.ContainsFunc(servingRoles, node.HasRole) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
+// listSQLTables returns the source and the shards, behind poolers if spec asks for them.
+func (c *clients) listSQLTables(
+	ctx context.Context, cluster *config.Config, spec *workload.Spec,
+) ([]workload.SQLTable, error) {
+	rules, databases := spec.SQLClients, cluster.PostgreSQL
+	if rules.Pooler && len(databases.LocalServers) == 0 {
+		return nil, errors.New("sql_clients.pooler needs local servers: run your own poolers, and set pooler_port")
+	}
+	var tables []workload.SQLTable
+	for index, database := range append([]config.Database{databases.Source}, databases.Shards...) {
+		url, err := cluster.ResolveURL(database)
+		if err != nil {
+			return nil, err
+		}
+		pool, err := pgxpool.ParseConfig(url)
+		if err != nil {
+			return nil, err
+		}
+		server, shareCount := pool.ConnConfig, 1
+		server.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+		if index > 0 {
+			shareCount = spec.Shards
+		}
+		serverPoolSize := computePoolSize(cmp.Or(rules.Connections, defaultSQLConnections), shareCount)
+		pool.MaxConns, server.Port = int32(serverPoolSize), cmp.Or(rules.PoolerPort, server.Port)
+		if rules.Pooler || rules.PoolerPort != 0 {
+			// A named statement would stay behind on a server connection that the next transaction does not get.
+			server.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+			pool.MaxConns = int32(computePoolSize(spec.Clients, shareCount))
+		}
+		if rules.Batches {
+			// At such a workload's rate, connecting to every shard at the cutover would take longer than the handoff.
+			pool.MinConns = min(pool.MaxConns, minShardConnections)
+		}
+		if rules.Pooler {
+			poolerCount := 1 + int(spec.WritesPerSecond)/writesPerPooler
+			if index > 0 {
+				poolerCount = 1 + poolerCount/len(databases.LocalServers)
+			}
+			poolers, err := c.ensurePoolers(ctx, server, poolerCount, (serverPoolSize+poolerCount-1)/poolerCount)
+			if err != nil {
+				return nil, err
+			}
+			var connectionCount atomic.Uint32
+			pool.BeforeConnect = func(_ context.Context, connection *pgx.ConnConfig) error {
+				connection.Port = poolers[int(connectionCount.Add(1))%len(poolers)].Port
+				return nil
+			}
+		}
+		for _, fallback := range server.Fallbacks {
+			fallback.Port = cmp.Or(rules.PoolerPort, fallback.Port)
+		}
+		tables = append(tables, workload.SQLTable{Pool: pool, Schema: database.Schema})
+	}
+	return tables, nil
+}
+
+// computePoolSize returns the connections for a database that gets one of shareCount shares of the load.
+func computePoolSize(totalCount, shareCount int) int {
+	return min(totalCount, max(minShardConnections, hotShardFactor*totalCount/shareCount))
+}
+
+func (c *clients) ensurePoolers(
+	ctx context.Context, server *pgx.ConnConfig, poolerCount, poolSize int,
+) ([]*localcluster.Pooler, error) {
+	for len(c.poolers[server.Port]) < poolerCount {
+		pooler, err := localcluster.StartPooler(ctx, localcluster.PoolerOptions{
+			ServerPort: server.Port, User: server.User, Password: server.Password, PoolSize: poolSize,
+		})
+		if err != nil {
+			return nil, err
+		}
+		c.poolers[server.Port] = append(c.poolers[server.Port], pooler)
+	}
+	return c.poolers[server.Port], nil
+}
+
+func (c *clients) close() {
+	if c.Generator != nil {
+		c.Close()
+	}
+	for _, poolers := range c.poolers {
+		for _, pooler := range poolers {
+			pooler.Stop()
+		}
+	}
+}

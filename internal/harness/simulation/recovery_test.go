@@ -1,0 +1,173 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/harness/memorystore"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/split/recovery"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+// firstRecoverySeed starts the seeds whose schedules have forced recoveries besides their other faults.
+const firstRecoverySeed = 1 << 32
+
+// image is a store's contents at one time.
+type image struct {
+	*memorystore.Image
+	at time.Duration
+}
+
+func (w *world) takeImage(n *node) image { return image{n.store.TakeImage(), time.Since(w.start)} }
+
+var requiredRecoveryEvents = []string{
+	"recovery of the total table", "recovery of a shard", "recovery of a search partition", "restart without a loss",
+	"repeated recovery", "recovery of both tables", "recovery that loses a handoff", "recovery during a fence",
+	"recovery that loses writes", "skipped epoch", "voided verify", "rise of the cluster version",
+}
+
+func TestSchedulesWithForcedRecoveries(t *testing.T) {
+	checkSeeds(t, firstRecoverySeed+*firstSeed, *seedCount, requiredRecoveryEvents)
+}
+
+// startRecoveryServices starts what each table's leader runs, and the supervisor.
+func (w *world) startRecoveryServices() {
+	for log := change.TotalLog; int(log) < w.profile.shardCount; log++ {
+		confirm := func(ctx context.Context, topology *change.Topology, _ uint64) {
+			for wait.Sleep(ctx, 20*time.Millisecond) {
+				if state, err := w.getNode(log).store.GetState(ctx); err == nil && state.HasUnconfirmedShard() {
+					if err := recovery.ConfirmTable(ctx, topology, log); failure.Is(err, failure.Halted) {
+						w.restoreLaterImages()
+					}
+				}
+			}
+		}
+		w.confirmers = append(w.confirmers, w.startService("leader of "+log.String(), confirm))
+	}
+	w.startService("supervisor", func(ctx context.Context, topology *change.Topology, _ uint64) {
+		voidVerify := func(context.Context, string) error {
+			w.count("voided verify")
+			return nil
+		}
+		supervisor := recovery.Supervisor{Topology: topology, VoidVerify: voidVerify, Logger: slog.New(slog.DiscardHandler)}
+		supervisor.Run(ctx)
+	})
+}
+
+// injectRecoveries restores stores from earlier images until the faults end.
+func (w *world) injectRecoveries() {
+	random := w.newRandom("recoveries")
+	sleep := func() bool {
+		limit := choose(random, 10*time.Millisecond, 300*time.Millisecond, 2*time.Second)
+		return wait.Sleep(w.context, drawDuration(random, limit)) && !w.isHealed.Load()
+	}
+	for sleep() {
+		nodes := []*node{choose(random, w.nodes...)}
+		if nodes[0].target.Log >= 0 && random.IntN(3) == 0 {
+			nodes = append(nodes, w.getNode(change.TotalLog))
+		}
+		w.waitForFenceAtRandom(random, nodes[0])
+		var images []image
+		for _, n := range nodes {
+			images = append(images, w.takeImage(n))
+		}
+		if random.IntN(5) == 0 {
+			w.count("restart without a loss")
+			w.restoreImages(random, nodes, nil)
+			continue
+		}
+		for restoreCount := 0; (restoreCount == 0 || random.IntN(3) == 0) && sleep(); restoreCount++ {
+			w.waitForFenceAtRandom(random, nodes[0])
+			if w.restoreImages(random, nodes, images); restoreCount > 0 {
+				w.count("repeated recovery")
+			}
+			if random.IntN(3) == 0 && wait.Sleep(w.context, drawDuration(random, 30*time.Millisecond)) {
+				choose(random, w.confirmers...).freeze(drawDuration(random, maxFaultLength/4))
+			}
+		}
+	}
+}
+
+// waitForFenceAtRandom sometimes waits up to a second for a handoff at n, which lasts only milliseconds.
+func (w *world) waitForFenceAtRandom(random *rand.Rand, n *node) {
+	isFenced := func(shard change.ShardState) bool { return shard.Fence != 0 }
+	for range choose(random, 0, 0, 500) {
+		state, err := n.store.GetState(w.context)
+		if err != nil || slices.ContainsFunc(state.Shards, isFenced) || w.isHealed.Load() {
+			return
+		}
+		wait.Sleep(w.context, maxHealthyDelay)
+	}
+}
+
+// restoreImages restores each node from its image. Without images the nodes restart as they are.
+func (w *world) restoreImages(random *rand.Rand, nodes []*node, images []image) {
+	w.raiseVersion()
+	for i, n := range nodes {
+		current := w.takeImage(n)
+		restart := &change.Restart{Nonce: random.Uint64N(change.MinJump), IsForced: images != nil && random.IntN(2) == 0}
+		if images == nil {
+			n.store.RestoreImage(current.Image, restart)
+			continue
+		}
+		before, after := current.State, images[i].State
+		events := map[string]bool{
+			"recovery of the total table": n.target.Log == change.TotalLog, "recovery of a shard": n.target.Log >= 0,
+			"recovery of a search partition": n.target.Log == change.NoLog, "recovery of both tables": i > 0,
+			"recovery that loses writes": after.Head < before.Head,
+		}
+		for j, shard := range after.Shards {
+			if before.Shards[j].Epoch > shard.Epoch {
+				events["recovery that loses a handoff"] = true
+			}
+			if before.Shards[j].Fence != 0 || shard.Fence != 0 {
+				events["recovery during a fence"] = true
+			}
+		}
+		for event, hasOccurred := range events {
+			if hasOccurred {
+				w.count(event)
+			}
+		}
+		w.mutex.Lock()
+		w.losses = append(w.losses, loss{node: n, image: images[i], at: current.at, isOnlyCopy: map[int]bool{}})
+		n.replaced = append(n.replaced, current)
+		w.mutex.Unlock()
+		n.store.RestoreImage(images[i].Image, restart)
+		w.trace(func() string { return fmt.Sprintf("%s goes from %+v to %+v", n.name, before, after) })
+		w.observe(n)
+	}
+}
+
+// restoreLaterImages follows the advice of a recovery that has halted, because neither table of a shard is complete.
+func (w *world) restoreLaterImages() {
+	for shard := range w.profile.shardCount {
+		isCopied := func(held image) bool { return held.State.FindShard(shard).Copied.Covers(change.KeyRange{}) }
+		tables := []*node{w.getNode(change.TotalLog), w.getNode(change.LogID(shard))}
+		if slices.ContainsFunc(tables, func(n *node) bool { return isCopied(w.takeImage(n)) }) {
+			continue
+		}
+		var latest image
+		var owner *node
+		w.mutex.Lock()
+		for _, n := range tables {
+			for _, replaced := range n.replaced {
+				if isCopied(replaced) && replaced.at >= latest.at {
+					latest, owner = replaced, n
+				}
+			}
+		}
+		w.mutex.Unlock()
+		if owner != nil {
+			w.count("halted recovery")
+			w.restoreImages(w.newRandom(fmt.Sprint("operator", time.Since(w.start))), []*node{owner}, []image{latest})
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
+	"github.com/tablesplit/tablesplit/internal/server/gateway"
+)
+
+// startHTTP serves the probes and metrics and, on a gateway, the API.
+func (n *node) startHTTP() (err error) {
+	options := gateway.Options{
+		Authenticate: n.tokens.authenticate, Metrics: n.metrics, MetricsHandler: promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}),
+		CheckReady: n.checkReady, Logger: n.logger,
+	}
+	if n.self.HasRole(config.RoleGateway) {
+		options.Admin, options.Schema = admin.NewClient(n.controller.Router()), n.schema
+		options.RefreshSchema = n.newSchemaRefresher()
+		if options.Client, err = client.NewWithRouter(n.controller.Router(), 0); err != nil {
+			return err
+		}
+	}
+	listener, err := net.Listen("tcp", n.self.GetHTTPListenAddress())
+	if err != nil {
+		return err
+	}
+	if n.tls != nil {
+		listener = tls.NewListener(listener, &tls.Config{Certificates: n.tls.Certificates, MinVersion: n.tls.MinVersion})
+	}
+	server := gateway.NewServer(gateway.New(options), n.descriptors.HTTPConnectionCount)
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			n.fail(fmt.Errorf("serve %s: %w", listener.Addr(), err))
+		}
+	}()
+	n.httpServer = server
+	n.closers = append(n.closers, server.Close)
+	return nil
+}
+
+// checkReady returns nil once the node has reached the controller and each of its replicas has caught up with a leader.
+func (n *node) checkReady() error {
+	if state, _ := n.controller.GetState(); state.Revision == 0 {
+		return errors.New("the node has not reached the controller yet")
+	}
+	if n.openSearch != nil && n.self.HasRole(config.RoleSearch) {
+		if err := n.openSearch.CheckReady(context.Background()); err != nil {
+			return err
+		}
+	}
+	if n.host == nil {
+		return nil
+	}
+	for _, status := range n.host.Status() {
+		if status.Restoring {
+			return fmt.Errorf("the replica of %s is being restored from the others", routing.FormatGroup(status.Group))
+		}
+		if status.Recovering {
+			return fmt.Errorf("the replica of %s is recovering, and waits for %v", routing.FormatGroup(status.Group), status.WaitingFor)
+		}
+		if status.Leader == "" {
+			return fmt.Errorf("%s has no leader", routing.FormatGroup(status.Group))
+		}
+		if status.CatchingUp {
+			return fmt.Errorf("the replica of %s is catching up with its leader", routing.FormatGroup(status.Group))
+		}
+	}
+	return n.confirmer.checkReady()
+}

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/server/splitter"
+)
+
+const defaultPostgreSQLTombstoneAge = 5 * time.Minute
+
+// startPostgreSQL opens the PostgreSQL stores on a splitter, and on a gateway that serves the row API from them.
+func (n *node) startPostgreSQL() (err error) {
+	servesRows := n.cluster.PostgreSQL != nil && n.self.HasRole(config.RoleGateway)
+	splits := n.self.HasRole(config.RoleSplitter) && (n.cluster.PostgreSQL != nil || len(n.cluster.CombinedCopies) > 0)
+	if !servesRows && !splits {
+		return nil
+	}
+	checkSplit := func(ctx context.Context) error {
+		description, err := n.controller.Describe(ctx, 0)
+		if err != nil {
+			return err
+		}
+		return description.State.CheckActive()
+	}
+	if n.postgres, err = postgres.OpenCluster(n.cluster, n.schema, n.version, checkSplit, n.logger); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.postgres.Close)
+	if n.postgres.Total != nil {
+		n.postgres.Total.SetEpochRecord(n.controller)
+	}
+	if servesRows {
+		n.postgres.Register(n.server)
+		n.startLoop(n.postgres.KeepConnectionsWarm)
+	}
+	if splits {
+		n.startLoop(n.postgres.SampleRatesContinuously)
+		n.startLoop(n.postgres.FindHeldRowsContinuously)
+		n.startLoop(func(ctx context.Context) {
+			n.postgres.CollectGarbageContinuously(ctx, cmp.Or(n.cluster.TombstoneAge, defaultPostgreSQLTombstoneAge))
+		})
+	}
+	return nil
+}
+
+// attachPostgreSQL adds the combined copies to topology, and returns the steps that PostgreSQL adds to the operator's commands.
+func (n *node) attachPostgreSQL(topology *change.Topology) splitter.Hooks {
+	if n.postgres == nil {
+		return splitter.Hooks{}
+	}
+	for i, combined := range n.cluster.CombinedCopies {
+		topology.AddCombinedCopy(combined.Name, n.postgres.Copies[i])
+	}
+	prepare := func(ctx context.Context) error { return n.postgres.Prepare(ctx, topology) }
+	cleanUp := func(ctx context.Context, target change.Target) error {
+		if store, isPostgreSQL := target.Sink.(*postgres.Store); isPostgreSQL {
+			return store.Uninstall(ctx)
+		}
+		return nil
+	}
+	hooks := splitter.Hooks{Check: n.postgres.Check, CheckStart: n.postgres.CheckStart, Prepare: prepare, CleanUp: cleanUp}
+	hooks.Migrator = n.postgres.NewMigrator()
+	if total := n.postgres.Total; total != nil {
+		n.startLoop(func(ctx context.Context) { total.ReconcileWithSinksContinuously(ctx, topology) })
+		hooks.BeforeHandoff = func(ctx context.Context) { total.ReconcileWithSinks(ctx, topology) }
+	}
+	return hooks
+}

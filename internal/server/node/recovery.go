@@ -1,0 +1,125 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/backend/rowstore"
+	"github.com/tablesplit/tablesplit/internal/backend/search"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/cluster/controller"
+	"github.com/tablesplit/tablesplit/internal/cluster/replication"
+	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/split/recovery"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+// restartPolicy implements replication.RestartPolicy.
+type restartPolicy struct{ controller *controller.Client }
+
+// IsReady waits for the controller if the disk has version 1, which an empty or old one has in any cluster.
+func (p restartPolicy) IsReady(group uint32) bool {
+	if config.GetGroupRole(group) == config.RoleController || p.controller.Version().IsActive(clusterversion.V2) {
+		return true
+	}
+	state, _ := p.controller.GetState()
+	return state.Revision > 0
+}
+
+func (p restartPolicy) BuildCommand(group uint32, isForced bool) ([]byte, error) {
+	err := p.controller.Version().Require(clusterversion.V2, "cluster recover")
+	switch config.GetGroupRole(group) {
+	case config.RoleController:
+		return controller.EncodeRestart(isForced, p.controller.Version())
+	case config.RoleSearch:
+		return search.EncodeRestart(change.NewRestart(isForced)), err
+	default:
+		return rowstore.EncodeRestart(change.NewRestart(isForced)), err
+	}
+}
+
+const (
+	confirmationInterval = 20 * time.Millisecond
+	// A confirmation that keeps failing is retried at maxConfirmationDelay, and is logged after confirmationWarningDelay.
+	maxConfirmationDelay, confirmationWarningDelay = 250 * time.Millisecond, 5 * time.Second
+)
+
+// confirmer confirms the tables that its node leads. It runs here, so that no write waits for a splitter.
+type confirmer struct {
+	*node
+	// rows is nil on a node without tables.
+	rows     *rowstore.Engine
+	topology *change.Topology
+	// lastErrors maps the change.LogID of each table that is being confirmed to the error of its last attempt.
+	lastErrors sync.Map
+}
+
+func (n *node) startConfirmer(rows *rowstore.Engine) {
+	total, shards := n.connectRowStores()
+	n.confirmer = &confirmer{node: n, rows: rows, topology: change.NewTopology(total, shards, nil)}
+	if rows != nil {
+		n.startLoop(n.confirmer.run)
+	}
+}
+
+func (n *node) connectRowStores() (total change.Store, shards []change.Store) {
+	router := n.controller.Router()
+	for shard := range n.cluster.Shards {
+		shards = append(shards, rowstore.NewRemote(router, change.LogID(shard), n.schema))
+	}
+	return rowstore.NewRemote(router, change.TotalLog, n.schema), shards
+}
+
+func (c *confirmer) run(ctx context.Context) {
+	var tables sync.WaitGroup
+	defer tables.Wait()
+	for wait.Sleep(ctx, confirmationInterval) {
+		for _, log := range c.rows.ListUnconfirmedTables() {
+			if _, isRunning := c.lastErrors.LoadOrStore(log, nil); !isRunning {
+				tables.Go(func() { c.confirmTable(ctx, log) })
+			}
+		}
+	}
+}
+
+func (c *confirmer) confirmTable(ctx context.Context, log change.LogID) {
+	defer c.lastErrors.Delete(log)
+	for start, isLogged := time.Now(), false; ; {
+		err := recovery.ConfirmTable(ctx, c.topology, log)
+		if err == nil || !wait.Sleep(ctx, min(confirmationInterval+time.Since(start)/10, maxConfirmationDelay)) {
+			return
+		}
+		if c.lastErrors.Store(log, err); !isLogged && time.Since(start) > confirmationWarningDelay {
+			c.logger.Warn("cannot confirm the write side after a restart; retrying", "table", log.String(), "error", err)
+			isLogged = true
+		}
+	}
+}
+
+// checkReady returns an error until the node's groups have their voters again after a forced recovery, and the
+// tables that it leads are confirmed.
+func (c *confirmer) checkReady() error {
+	for _, status := range c.host.Status() {
+		// A learner that replaces a voter is one member more.
+		isLearner := slices.Contains(status.Members, replication.Member{Node: c.self.Name, Learner: true})
+		if isLearner && len(status.Members) <= config.ReplicaCount {
+			return fmt.Errorf("the replica of %s is being rebuilt, and does not vote yet", routing.FormatGroup(status.Group))
+		}
+	}
+	if c.rows == nil {
+		return nil
+	}
+	logs := c.rows.ListUnconfirmedTables()
+	if len(logs) == 0 {
+		return nil
+	}
+	if cause, _ := c.lastErrors.Load(logs[0]); cause != nil {
+		return fmt.Errorf("%s has restarted, and cannot confirm the write side: %w", logs[0], cause.(error))
+	}
+	return fmt.Errorf("%s has restarted, and is confirming the write side", logs[0])
+}

@@ -1,0 +1,34 @@
+package splitter
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tablesplit/tablesplit/internal/cluster/controller"
+	"github.com/tablesplit/tablesplit/internal/split/backfill"
+	"github.com/tablesplit/tablesplit/internal/split/recovery"
+)
+
+func (s *Service) newSupervisor() *recovery.Supervisor {
+	voidVerify := func(ctx context.Context, name string) error {
+		return s.voidVerify(ctx, name+" is affected by a recovery from lost commits")
+	}
+	return &recovery.Supervisor{Topology: s.Topology, VoidVerify: voidVerify, Logger: s.Logger}
+}
+
+func (s *Service) voidVerify(ctx context.Context, reason string) error {
+	return s.submit(ctx, controller.Command{StartGeneration: true}, s.NodeName, "void verify", reason)
+}
+
+// executeCopy voids the verify before it refills a verified range, whatever has emptied that (R13).
+func (s *Service) executeCopy(ctx context.Context, task backfill.Task) (backfill.Result, error) {
+	if task.Kind == backfill.TaskCopy && s.verification.dependsOnRange(task.Range) {
+		names := strings.Join(slices.Sorted(maps.Keys(task.Targets)), ", ")
+		if err := s.voidVerify(ctx, "rows are copied again to "+names); err != nil {
+			return backfill.Result{}, err
+		}
+	}
+	return s.tasks.executeCopy(ctx, task)
+}

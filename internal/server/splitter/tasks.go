@@ -1,0 +1,124 @@
+package splitter
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tablesplit/tablesplit/internal/cluster/replication"
+	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/split/backfill"
+	"github.com/tablesplit/tablesplit/internal/split/verify"
+	"github.com/tablesplit/tablesplit/internal/system/admission"
+)
+
+const (
+	methodCopyTask   = "splitter.copy_task"
+	methodVerifyTask = "splitter.verify_task"
+	// A copy task holds about one range in memory, and the tasks share half of the node's budget.
+	maxSlotCount    = 4
+	rangesPerBudget = 2 * maxSlotCount
+	// minSlotBytes is the budget per task, whose chunk writers need about 30 MiB however small its range is.
+	minSlotBytes = 64 << 20
+	// maxRangeBytes keeps a range that is all in one shard within the limit of an attachment.
+	maxRangeBytes = 160 << 20
+	// failedNodePenalty is how long a splitter that did not answer gets no task while another can.
+	failedNodePenalty = 3 * time.Second
+)
+
+// taskDispatcher runs range tasks on this node, and sends a coordinator's tasks to the least busy splitter.
+type taskDispatcher struct {
+	service   *Service
+	slotCount int
+
+	mutex sync.Mutex
+	// runningCounts and failureTimes are keyed by node name.
+	runningCounts map[string]int
+	failureTimes  map[string]time.Time
+}
+
+func newTaskDispatcher(s *Service, server *rpc.Server) *taskDispatcher {
+	d := &taskDispatcher{
+		service: s, slotCount: min(max(min(admission.GetCoreCount()/2, int(s.MemoryBytes/minSlotBytes)), 1), maxSlotCount),
+		runningCounts: map[string]int{}, failureTimes: map[string]time.Time{},
+	}
+	attachments := replication.NewAttachmentServer(s.NodeName, server)
+	server.Handle(methodCopyTask, rpc.RightNode, serveTask(d.slotCount, func(ctx context.Context, task backfill.Task) (backfill.Result, error) {
+		if err := s.adoptGeneration(ctx, task.Generation); err != nil {
+			return backfill.Result{}, err
+		}
+		if s.Controller.Version().IsActive(clusterversion.V2) {
+			ctx = replication.WithAttachmentServer(ctx, attachments)
+		}
+		return backfill.RunTask(ctx, s.Topology, task)
+	}))
+	server.Handle(methodVerifyTask, rpc.RightNode, serveTask(d.slotCount, func(ctx context.Context, task verify.Task) (verify.Result, error) {
+		if err := s.adoptGeneration(ctx, task.Generation); err != nil {
+			return verify.Result{}, err
+		}
+		return verify.RunTask(ctx, s.Topology, task)
+	}))
+	return d
+}
+
+// serveTask runs at most slotCount tasks at a time, however many coordinators send them.
+func serveTask[Task, Result any](slotCount int, run func(context.Context, Task) (Result, error)) func(context.Context, rpc.Request) ([]byte, error) {
+	slots := semaphore.NewWeighted(int64(slotCount))
+	return rpc.ServeJSON(func(ctx context.Context, _ string, task Task) (result Result, err error) {
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return result, err
+		}
+		defer slots.Release(1)
+		return run(ctx, task)
+	})
+}
+
+func (d *taskDispatcher) executeCopy(ctx context.Context, task backfill.Task) (backfill.Result, error) {
+	return rpc.CallJSON[backfill.Result](task, func(body []byte) ([]byte, error) { return d.dispatch(ctx, methodCopyTask, body) })
+}
+
+func (d *taskDispatcher) executeVerify(ctx context.Context, task verify.Task) (verify.Result, error) {
+	return rpc.CallJSON[verify.Result](task, func(body []byte) ([]byte, error) { return d.dispatch(ctx, methodVerifyTask, body) })
+}
+
+// getParallelism assumes that the other splitters are as large as this one.
+func (d *taskDispatcher) getParallelism() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.slotCount * len(d.listUsableLocked())
+}
+
+// listUsableLocked returns at least this node.
+func (d *taskDispatcher) listUsableLocked() []routing.Replica {
+	s := d.service
+	nodes := s.getState().Nodes
+	usable := slices.DeleteFunc(slices.Clone(s.Controller.Router().Routes().Splitters), func(splitter routing.Replica) bool {
+		return nodes[splitter.Name].IsDraining || time.Since(d.failureTimes[splitter.Name]) < failedNodePenalty
+	})
+	if len(usable) == 0 {
+		return []routing.Replica{{Name: s.NodeName, Address: s.Controller.ResolveAddress(s.NodeName)}}
+	}
+	return usable
+}
+
+func (d *taskDispatcher) dispatch(ctx context.Context, method string, body []byte) ([]byte, error) {
+	d.mutex.Lock()
+	chosen := slices.MinFunc(d.listUsableLocked(), func(a, b routing.Replica) int { return d.runningCounts[a.Name] - d.runningCounts[b.Name] })
+	d.runningCounts[chosen.Name]++
+	d.mutex.Unlock()
+	// Stream tolerates a longer silence than Call, so a busy node does not lose its task.
+	result, err := d.service.getPool().Stream(ctx, chosen.Address, 0, method, body, nil)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.runningCounts[chosen.Name]--
+	if failure.IsTransient(err) && ctx.Err() == nil {
+		d.failureTimes[chosen.Name] = time.Now()
+	}
+	return result, err
+}

@@ -1,0 +1,93 @@
+package splitter
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/cluster/controller"
+	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
+	"github.com/tablesplit/tablesplit/internal/split/verify"
+)
+
+func (s *Service) serveVerify(ctx context.Context, request rpc.Request, send func([]byte) error) ([]byte, error) {
+	return rpc.ServeJSON(func(ctx context.Context, principal string, request admin.VerifyRequest) (admin.VerifyResult, error) {
+		return s.runVerify(ctx, principal, request, func(progress verify.Progress) {
+			if item, err := json.Marshal(admin.VerifyProgress{Fraction: progress.Fraction, RowCount: progress.RowCount}); err == nil {
+				// A failed send means that the caller is gone, which also ends ctx.
+				_ = send(item)
+			}
+		})
+	})(ctx, request)
+}
+
+func (s *Service) runVerify(ctx context.Context, principal string, request admin.VerifyRequest, onProgress func(verify.Progress)) (admin.VerifyResult, error) {
+	// A recovery that is over must void the verify before this one, and not this one.
+	s.newSupervisor().Settle(ctx)
+	state, coordinator, err := s.requireCoordinator(ctx)
+	if err != nil {
+		return admin.VerifyResult{}, err
+	}
+	if err := refusePaused(state, s.Topology.Targets); err != nil {
+		return admin.VerifyResult{}, err
+	}
+	s.verification.commandCount.Add(1)
+	defer s.verification.commandCount.Add(-1)
+	var report verify.Report
+	err = s.runWhileValid(ctx, func(current *controller.State) error { return current.CheckGeneration(state.Generation) }, func(ctx context.Context) (err error) {
+		report, err = verify.Run(ctx, verify.Options{
+			Topology: s.Topology.WithGeneration(state.SplitGeneration), Repair: request.Repair,
+			Execute: s.tasks.executeVerify, Pacer: coordinator.GetPacer(), OnProgress: onProgress,
+		})
+		if err != nil && ctx.Err() == nil {
+			// verify.Run has retried already, so the client must not.
+			return failure.New(failure.Refused, "verify could not read every copy: %v", err)
+		}
+		return err
+	})
+	if err != nil {
+		return admin.VerifyResult{}, err
+	}
+	result := admin.VerifyResult{
+		VerifySummary: summarizeReport(report), Differences: s.convertDifferences(report.Differences),
+	}
+	record := &controller.VerifyRecord{Generation: state.Generation, Summary: result.VerifySummary}
+	detail := describeSummary(result.VerifySummary)
+	return result, s.submit(ctx, controller.Command{RecordVerify: record}, principal, "verify", detail)
+}
+
+func summarizeReport(report verify.Report) admin.VerifySummary {
+	return admin.VerifySummary{
+		Time: time.Now().UTC(), HasPassed: report.HasPassed(), Seconds: max(0, report.Duration.Seconds()),
+		RowCount: report.RowCount, DifferenceCount: report.DifferenceCount, RepairedCount: report.RepairedCount,
+	}
+}
+
+func describeSummary(summary admin.VerifySummary) string {
+	return fmt.Sprintf("%d rows, %d differences, %d repaired",
+		summary.RowCount, summary.DifferenceCount, summary.RepairedCount)
+}
+
+func (s *Service) convertDifferences(differences []verify.Difference) []admin.Difference {
+	converted := []admin.Difference{}
+	for _, difference := range differences {
+		converted = append(converted, admin.Difference{
+			Key: s.Schema.FormatKey(difference.Key), Kind: string(difference.Kind),
+			Target: difference.Target, Replica: difference.Replica,
+		})
+	}
+	return converted
+}
+
+func refusePaused(state *controller.State, targets []change.Target) error {
+	for _, target := range targets {
+		if state.IsPaused(target.Name) {
+			return failure.New(failure.Refused, "%s is paused: resume it first", target.Name)
+		}
+	}
+	return nil
+}

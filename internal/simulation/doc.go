@@ -1,8 +1,0 @@
-// Package simulation runs the real stream, backfill, verify and handoff code on in-memory stores, in virtual time,
-// under seeded faults, and checks the four promises. It has only tests.
-//
-//	go test ./internal/simulation                                  # the default seeds
-//	go test ./internal/simulation -first-seed 5000 -seed-count 100000 -timeout 0
-//	go test ./internal/simulation -run TestSchedules -seed 17 -v   # replays one seed and prints its trace
-//	go test ./internal/simulation -tags mutation -run Mutation     # each broken mechanism must be detected
-package simulation

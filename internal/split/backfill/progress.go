@@ -1,0 +1,194 @@
+package backfill
+
+import (
+	"bytes"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+const (
+	// rateWindow is the period over which the rate is measured.
+	rateWindow = 5 * time.Second
+	// progressRangeCount is the number of equal ranges by which Fraction is measured, if a pass has fewer.
+	progressRangeCount = 500
+	// minMeasuredFraction is the progress from which the rows read so far predict the rest better than the statistics.
+	minMeasuredFraction = 0.05
+)
+
+// Progress describes the copy. The counts start at 0 with each Coordinator; the other fields come from the sinks.
+type Progress struct {
+	// IsComplete means that every sink was complete when it last answered.
+	IsComplete bool `json:"is_complete"`
+	// Fraction is the copied part of the shards that were incomplete since all were last complete.
+	Fraction float64 `json:"fraction"`
+	// RowCount and ByteCount are what was read from the owners, each row once however many sinks took it.
+	RowCount  int64 `json:"row_count"`
+	ByteCount int64 `json:"byte_count"`
+	// EarlierRowCount estimates the rows that were copied before this Coordinator started.
+	EarlierRowCount int64 `json:"earlier_row_count"`
+	// RecopiedRowCount is the part of RowCount that patched a gap, or whose range had been scanned before.
+	RecopiedRowCount int64   `json:"recopied_row_count"`
+	RowsPerSecond    float64 `json:"rows_per_second"`
+	// ETA is the estimated remaining time, or 0 if it is unknown.
+	ETA time.Duration `json:"eta"`
+	// LastError is the latest failure, until the copy is complete. It is being retried.
+	LastError string `json:"last_error,omitempty"`
+}
+
+type progressTracker struct {
+	mutex    sync.Mutex
+	progress Progress
+	// ranges divides the table evenly, and tableRowCount estimates its rows.
+	ranges        []change.KeyRange
+	tableRowCount int64
+	// first is the first sample whose fraction was measured by these ranges.
+	first *progressSample
+	// initialCopied has what each incomplete shard held before this Coordinator's first task.
+	initialCopied map[targetShard]change.RangeSet
+	// scanned is the ranges that TaskCopy has read, by shard.
+	scanned []change.RangeSet
+	// involved has the shards that Fraction covers.
+	involved map[targetShard]bool
+	samples  []progressSample
+}
+
+type targetShard struct{ target, shard int }
+
+type progressSample struct {
+	time     time.Time
+	rowCount int64
+	fraction float64
+}
+
+func (t *progressTracker) getProgress() Progress {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.progress
+}
+
+func (t *progressTracker) setRanges(ranges []change.KeyRange, tableRowCount int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.ranges, t.tableRowCount, t.first = ranges, tableRowCount, nil
+}
+
+// recordError reports whether err differs from the previous one.
+func (t *progressTracker) recordError(err error) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isNew := t.progress.LastError != err.Error()
+	t.progress.LastError = err.Error()
+	return isNew
+}
+
+func (t *progressTracker) recordResult(task Task, result Result) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.progress.RowCount += result.RowCount
+	t.progress.ByteCount += result.ByteCount
+	if task.Kind != TaskCopy {
+		t.progress.RecopiedRowCount += result.RowCount
+		return
+	}
+	for _, done := range findDone(task, result) {
+		for _, shard := range task.listShards() {
+			missing := t.scanned[shard].FindMissing(done)
+			isFirstScan := len(missing) == 1 && bytes.Equal(missing[0].Start, done.Start) && bytes.Equal(missing[0].End, done.End)
+			if !isFirstScan {
+				t.progress.RecopiedRowCount += result.ShardRowCounts[shard]
+			}
+			t.scanned[shard] = t.scanned[shard].Add(done)
+		}
+	}
+}
+
+func (t *progressTracker) observeStates(sinks *sinkTable) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.involved == nil {
+		t.involved, t.initialCopied = map[targetShard]bool{}, map[targetShard]change.RangeSet{}
+	}
+	isComplete, copied := true, 0.0
+	for target, state := range sinks.listStates() {
+		if state == nil {
+			isComplete = false
+			continue
+		}
+		for i := range state.Shards {
+			shard := &state.Shards[i]
+			id := targetShard{target, shard.Shard}
+			if !shard.IsComplete() {
+				isComplete, t.involved[id] = false, true
+			}
+			if t.involved[id] {
+				copied += t.computeFraction(shard.Copied)
+				if t.ranges == nil {
+					t.initialCopied[id] = shard.Copied
+				}
+			}
+		}
+	}
+	p := &t.progress
+	if p.IsComplete = isComplete; isComplete {
+		p.Fraction, p.RowsPerSecond, p.ETA, p.LastError = 1, 0, 0, ""
+		t.involved, t.samples, t.first = nil, nil, nil
+		return
+	}
+	p.Fraction = copied / float64(max(1, len(t.involved)))
+	t.updateRate(time.Now())
+}
+
+// computeFraction returns the share of the ranges that lie within copied.
+func (t *progressTracker) computeFraction(copied change.RangeSet) float64 {
+	rangeCount := 0
+	for _, done := range copied {
+		first := sort.Search(len(t.ranges), func(i int) bool { return bytes.Compare(t.ranges[i].Start, done.Start) >= 0 })
+		end := sort.Search(len(t.ranges), func(i int) bool {
+			return len(done.End) > 0 && (len(t.ranges[i].End) == 0 || bytes.Compare(t.ranges[i].End, done.End) > 0)
+		})
+		rangeCount += max(0, end-first)
+	}
+	return float64(rangeCount) / float64(max(1, len(t.ranges)))
+}
+
+func (t *progressTracker) updateRate(now time.Time) {
+	p := &t.progress
+	sample := progressSample{now, p.RowCount, p.Fraction}
+	t.samples = append(t.samples, sample)
+	for len(t.samples) > 2 && now.Sub(t.samples[1].time) > rateWindow {
+		t.samples = t.samples[1:]
+	}
+	p.RowsPerSecond, p.ETA = 0, 0
+	if len(t.ranges) == 0 {
+		return
+	}
+	if t.first == nil {
+		t.first = &sample
+	}
+	if len(t.initialCopied) > 0 {
+		fractionSum := 0.0
+		for _, copied := range t.initialCopied {
+			fractionSum += t.computeFraction(copied)
+		}
+		p.EarlierRowCount = int64(fractionSum / float64(len(t.initialCopied)) * t.estimateRowCount())
+	}
+	if oldest := t.samples[0]; p.RowCount > oldest.rowCount {
+		p.RowsPerSecond = float64(p.RowCount-oldest.rowCount) / now.Sub(oldest.time).Seconds()
+		p.ETA = time.Duration((1 - p.Fraction) * t.estimateRowCount() / p.RowsPerSecond * float64(time.Second))
+	}
+}
+
+// estimateRowCount returns the rows that a Fraction of 1 stands for.
+func (t *progressTracker) estimateRowCount() float64 {
+	if measured := t.progress.Fraction - t.first.fraction; measured >= minMeasuredFraction {
+		return float64(t.progress.RowCount-t.first.rowCount) / measured
+	}
+	shards := map[int]bool{}
+	for id := range t.involved {
+		shards[id.shard] = true
+	}
+	return float64(t.tableRowCount) * float64(len(shards)) / float64(len(t.scanned))
+}

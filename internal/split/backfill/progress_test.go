@@ -1,0 +1,27 @@
+package backfill_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/harness/jobtest"
+)
+
+func TestChunksOfRunningTasksDoNotCountAsAnEarlierCoordinators(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := jobtest.NewCluster(t, rowCount)
+		cluster.StartReaders()
+		cluster.Links["shard/0"].SetHook(func(_ context.Context, method string) error {
+			if method == "Commit" {
+				time.Sleep(3 * time.Second)
+			}
+			return nil
+		})
+		coordinator, _ := startCoordinator(cluster, newOptions(cluster))
+		if progress := waitUntilComplete(cluster, coordinator); progress.EarlierRowCount+progress.RowCount != rowCount {
+			t.Fatalf("the progress is %+v, expected %d rows in all", progress, rowCount)
+		}
+	})
+}

@@ -1,0 +1,260 @@
+// Package lifecycle runs the operator's commands that change several stores (R14).
+//
+// Split is the state machine in which the controller keeps each command until it is complete. Driver performs a
+// command's next step on any node. The stores reject an outdated step by its generation, so a Driver may crash,
+// stall or run twice at once.
+package lifecycle
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// Kind is the name of a command.
+type Kind string
+
+// The commands.
+const (
+	KindStart   Kind = "start"
+	KindAbort   Kind = "abort"
+	KindRebuild Kind = "rebuild"
+	KindFinish  Kind = "finish"
+	KindMigrate Kind = "migrate"
+)
+
+// maxFailureCount is the length of Split.Failures.
+const maxFailureCount = 8
+
+// Operation is a command that is not complete.
+type Operation struct {
+	// ID is unique, and stays the same when Generation is renewed.
+	ID   string `json:"id"`
+	Kind Kind   `json:"kind"`
+	// Targets names the sinks of a rebuild.
+	Targets    []string `json:"targets,omitempty"`
+	Generation uint64   `json:"generation"`
+	// Script, unless nil, is the SQL of a migration on PostgreSQL. Migrations then follows from its result.
+	Script *string `json:"script,omitempty"`
+	// RestartsStreams means that the migration has changed the schema of a running split.
+	RestartsStreams bool `json:"restarts_streams,omitempty"`
+	// Migrations and SchemaRevision become those of the Split.
+	Migrations     json.RawMessage `json:"migrations,omitempty"`
+	SchemaRevision int             `json:"schema_revision,omitempty"`
+	// IsDecided means that the command can no longer fail: the total table has committed an abort or a finish,
+	// or every table has the columns of a migration.
+	IsDecided bool `json:"decided,omitempty"`
+	// Owners is the total table's ownership at that decision.
+	Owners []change.Ownership `json:"owners,omitempty"`
+	// LastError is the failure that the Driver is retrying, if any.
+	LastError string `json:"last_error,omitempty"`
+}
+
+// getCancelGeneration is reserved with Generation, so a store's state tells a cancelled command from an applied one.
+func (o *Operation) getCancelGeneration() uint64 { return o.Generation + 1 }
+
+// Failure is the reason for which the Operation with ID was given up.
+type Failure struct {
+	ID      string `json:"id"`
+	Message string `json:"message"`
+}
+
+// Split is the durable state of the commands. Its slices are immutable, so a copy of the struct is a snapshot.
+type Split struct {
+	// IsStarted means that the streams and the copy run.
+	IsStarted  bool `json:"started"`
+	IsFinished bool `json:"finished,omitempty"`
+	// SplitGeneration is the generation of the last start or migration, and so change.Topology.Generation.
+	SplitGeneration uint64 `json:"split_generation,omitempty"`
+	// LastGeneration is the highest generation that any command has reserved.
+	LastGeneration uint64 `json:"last_generation,omitempty"`
+	// Migrations is the result of schema.Schema.EncodeMigrations for the current schema, which has SchemaRevision.
+	Migrations     json.RawMessage `json:"migrations,omitempty"`
+	SchemaRevision int             `json:"schema_revision,omitempty"`
+	// Operations ends with the active one. An abort suspends the one before it, which continues if the abort is refused.
+	Operations []Operation `json:"operations,omitempty"`
+	Failures   []Failure   `json:"failures,omitempty"`
+}
+
+// GetOperation returns the active Operation, or nil.
+func (s *Split) GetOperation() *Operation {
+	if len(s.Operations) == 0 {
+		return nil
+	}
+	return &s.Operations[len(s.Operations)-1]
+}
+
+// FindOperation returns the unfinished Operation with id, or nil.
+func (s *Split) FindOperation(id string) *Operation {
+	if i := slices.IndexFunc(s.Operations, func(operation Operation) bool { return operation.ID == id }); i >= 0 {
+		return &s.Operations[i]
+	}
+	return nil
+}
+
+// FindFailure returns a Refused error if the Operation with id has failed.
+func (s *Split) FindFailure(id string) error {
+	if i := slices.IndexFunc(s.Failures, func(failed Failure) bool { return failed.ID == id }); i >= 0 {
+		return failure.New(failure.Refused, "%s", s.Failures[i].Message)
+	}
+	return nil
+}
+
+// CheckIdle returns Refused while an Operation is active.
+func (s *Split) CheckIdle() error {
+	if active := s.GetOperation(); active != nil {
+		return failure.New(failure.Refused, "`tablesplit %s` is not complete yet: see `tablesplit status`", active.Kind)
+	}
+	return nil
+}
+
+// CheckActive returns Superseded unless a split is running or starting.
+func (s *Split) CheckActive() error {
+	if active := s.GetOperation(); !s.IsStarted && (active == nil || active.Kind != KindStart) {
+		return failure.New(failure.Superseded, "no split is running")
+	}
+	return nil
+}
+
+// FindLostCommand returns the command on which s and the total table disagree, or "". No Operation may be active.
+func (s *Split) FindLostCommand(total change.Lifecycle) Kind {
+	switch isAhead, isStopped := total.SplitGeneration > s.SplitGeneration, total.Mode == change.ModeStopped; {
+	case total.SplitGeneration == 0:
+		return ""
+	case isAhead && !isStopped:
+		return KindStart
+	case isAhead && s.IsStarted, !isStopped && !s.IsStarted:
+		return KindAbort
+	case total.Mode == change.ModeFinished && !s.IsFinished:
+		return KindFinish
+	}
+	return ""
+}
+
+// Begin makes operation the active one, with a generation of at least minGeneration.
+// The caller sets operation.Generation to the LastGeneration that it saw, so a delayed request cannot end a later
+// split. It reports whether the operation voids the last verify.
+func (s *Split) Begin(operation Operation, minGeneration uint64) (voidsVerify bool, err error) {
+	active := s.GetOperation()
+	suspends := operation.Kind == KindAbort && active != nil && active.Kind != KindAbort && active.Kind != KindFinish
+	switch {
+	case operation.Generation != s.LastGeneration:
+		return false, failure.New(failure.Unavailable, "another command began first")
+	case active != nil && !suspends:
+		return false, s.CheckIdle()
+	case operation.Kind == KindMigrate && operation.SchemaRevision <= s.SchemaRevision:
+		return false, failure.New(failure.Unavailable, "another migration was first")
+	case !s.IsStarted && (operation.Kind == KindRebuild || operation.Kind == KindFinish):
+		return false, failure.New(failure.Refused, "the split is not started")
+	}
+	s.assignGeneration(&operation, minGeneration)
+	s.Operations = append(slices.Clip(s.Operations), operation)
+	return operation.Kind == KindRebuild, nil
+}
+
+func (s *Split) assignGeneration(operation *Operation, minGeneration uint64) {
+	operation.Generation, operation.LastError = max(s.LastGeneration+1, minGeneration), ""
+	s.LastGeneration = operation.getCancelGeneration()
+}
+
+// Outcome is how a step ended.
+type Outcome string
+
+const (
+	// OutcomeCompleted ends the Operation.
+	OutcomeCompleted Outcome = "completed"
+	// OutcomeDecided sets Operation.IsDecided.
+	OutcomeDecided Outcome = "decided"
+	// OutcomeFailed ends the Operation with Report.Error. A start is undone first, by an abort with the same ID.
+	OutcomeFailed Outcome = "failed"
+	// OutcomeBlocked sets Operation.LastError. The step continues.
+	OutcomeBlocked Outcome = "blocked"
+	// OutcomeSuperseded repeats the step with a generation above Report.SeenGeneration.
+	OutcomeSuperseded Outcome = "superseded"
+)
+
+// Report is a Driver's result for the step with Generation and IsDecided.
+type Report struct {
+	Generation uint64  `json:"generation"`
+	IsDecided  bool    `json:"decided,omitempty"`
+	Outcome    Outcome `json:"outcome"`
+
+	Error  string             `json:"error,omitempty"`
+	Owners []change.Ownership `json:"owners,omitempty"`
+	// Migrations is the result of Operation.Script, unless that has changed no column.
+	Migrations     json.RawMessage `json:"migrations,omitempty"`
+	SeenGeneration uint64          `json:"seen_generation,omitempty"`
+}
+
+// CheckStep returns Superseded unless the active Operation has generation and isDecided.
+func (s *Split) CheckStep(generation uint64, isDecided bool) error {
+	if active := s.GetOperation(); active == nil || active.Generation != generation || active.IsDecided != isDecided {
+		return failure.New(failure.Superseded, "the step of generation %d has ended", generation)
+	}
+	return nil
+}
+
+// Advance applies a Report, and reports whether that voids the last verify.
+func (s *Split) Advance(report *Report) (voidsVerify bool, err error) {
+	if err := s.CheckStep(report.Generation, report.IsDecided); err != nil {
+		return false, err
+	}
+	s.Operations = slices.Clone(s.Operations)
+	active := s.GetOperation()
+	switch report.Outcome {
+	case OutcomeBlocked:
+		active.LastError = report.Error
+	case OutcomeSuperseded:
+		s.assignGeneration(active, report.SeenGeneration+1)
+	case OutcomeDecided:
+		s.decide(active, report)
+		return active.Kind == KindAbort || active.RestartsStreams, nil
+	case OutcomeFailed:
+		s.addFailure(active.ID, report.Error)
+		if active.Kind == KindStart && !s.IsStarted {
+			active.Kind = KindAbort
+			s.assignGeneration(active, 0)
+		} else {
+			s.Operations = s.Operations[:len(s.Operations)-1]
+		}
+	case OutcomeCompleted:
+		if s.Operations = s.Operations[:len(s.Operations)-1]; active.Kind == KindStart {
+			s.IsStarted, s.SplitGeneration = true, active.Generation
+		} else if active.RestartsStreams {
+			s.SplitGeneration = active.Generation
+		}
+	}
+	// A verify that began during a rebuild may have read a sink before its reset.
+	return active.Kind == KindRebuild, nil
+}
+
+func (s *Split) decide(active *Operation, report *Report) {
+	active.IsDecided, active.Owners, active.LastError = true, report.Owners, ""
+	if active.Kind == KindFinish {
+		s.IsFinished = true
+		return
+	}
+	if active.Kind == KindMigrate {
+		if active.Script != nil {
+			active.Migrations = report.Migrations
+		}
+		if len(active.Migrations) > 0 {
+			s.Migrations, s.SchemaRevision, active.RestartsStreams = active.Migrations, active.SchemaRevision, s.IsStarted
+		}
+		// The stores then reject what the streams and the copy sent with the old schema.
+		if active.RestartsStreams {
+			s.SplitGeneration = active.Generation
+		}
+		return
+	}
+	for _, suspended := range s.Operations[:len(s.Operations)-1] {
+		s.addFailure(suspended.ID, "the split was aborted")
+	}
+	s.IsStarted, s.IsFinished, s.Operations = false, false, []Operation{*active}
+}
+
+func (s *Split) addFailure(id, message string) {
+	s.Failures = slices.Concat(s.Failures[max(0, len(s.Failures)+1-maxFailureCount):], []Failure{{id, message}})
+}

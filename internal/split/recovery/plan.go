@@ -1,0 +1,113 @@
+// Package recovery brings the stores of a split to agree again after one may have lost its last commits (R13).
+//
+// Each step is a change.Amendment, which is a compare-and-set, so the code here may crash, stall or run twice at once.
+package recovery
+
+import (
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// table is one of a shard's two tables as it was read, with the amendment that is planned for it.
+type table struct {
+	state     *change.State
+	shard     *change.ShardState
+	amendment *change.Amendment
+}
+
+func newTable(state *change.State, shard int) *table {
+	found := state.FindShard(shard)
+	return &table{state: state, shard: found, amendment: change.NewAmendment(found)}
+}
+
+func (t *table) isConfirmed() bool { return !t.shard.Recovery.IsUnconfirmed }
+
+// awaitsRelease reports whether the table may open at any moment, because other has released the shard to it.
+func (t *table) awaitsRelease(other *table) bool {
+	return t.isConfirmed() && t.shard.Fence != 0 && !t.state.Owns(t.shard) && other.shard.Epoch == t.shard.Epoch+1
+}
+
+// findLostPosition returns the highest position that other has seen of the table's log, if the log lost it, or 0.
+func (t *table) findLostPosition(other *table) (position uint64) {
+	if t.isConfirmed() {
+		return 0
+	}
+	if cursor := other.state.FindCursor(t.state.Self); cursor != nil && t.state.HasLost(cursor.Position) {
+		position = cursor.Position
+	}
+	// PeerHead may lie in the jump that its own confirmation caused, so only a later jump proves a loss.
+	head, jumps := other.shard.Recovery.PeerHead, t.state.Jumps
+	if head > t.state.Head || len(jumps) > 0 && jumps[len(jumps)-1].Contains(head) {
+		position = max(position, head)
+	}
+	return position
+}
+
+// planConfirmation fills in the amendments that confirm a shard's two tables, at least one of which is unconfirmed.
+//
+// Tables that agree stay as they are. Otherwise a handoff was lost or was under way, and any of its messages may still
+// arrive. Both then skip to an epoch above all of those, and the one that is not its owner is repaired.
+func planConfirmation(a, b *table) error {
+	a.amendment.LostPosition, b.amendment.LostPosition = a.findLostPosition(b), b.findLostPosition(a)
+	owner, sink, err := chooseOwner(a, b)
+	if err != nil {
+		return err
+	}
+	shown := owner.state.GetCheckpoint(owner.shard)
+	isAgreed := owner.state.Owns(owner.shard) && owner.shard.Ownership == sink.shard.Ownership && owner.shard.Fence == 0
+	// No stream feeds a sink that has lost an abort, so it must not show its rows again.
+	hasLostAbort := owner.shard.Lifecycle.Mode == change.ModeStopped && sink.shard.HasRows && !sink.shard.Stale
+	if !isAgreed || hasLostAbort {
+		shown = change.Version{Epoch: findEpochAbove(max(a.shard.Epoch, b.shard.Epoch), a.shard.Shard, owner.state.Self)}
+		a.amendment.NewEpoch, b.amendment.NewEpoch = shown.Epoch, shown.Epoch
+	}
+	owner.amendment.Recovery.Shown = change.Version{}
+	if !sink.isConfirmed() {
+		sink.amendment.Recovery.Shown = shown
+	}
+	a.confirmWith(b)
+	b.confirmWith(a)
+	return nil
+}
+
+func (t *table) confirmWith(other *table) {
+	// A table with a fence is one epoch behind until it gets the Release.
+	hasLostHandoff := other.shard.Epoch > t.shard.Epoch+1 || other.shard.Epoch > t.shard.Epoch && t.shard.Fence == 0
+	recovery := &t.amendment.Recovery
+	recovery.IsUnconfirmed, recovery.IsBlank, recovery.PeerHead = false, false, other.state.Head
+	recovery.VoidsVerify = recovery.VoidsVerify || hasLostHandoff || t.amendment.LostPosition != 0
+	if lost := other.amendment.LostPosition; lost != 0 {
+		recovery.PeerHead = max(recovery.PeerHead, lost+change.MinJump)
+	}
+}
+
+// chooseOwner returns the owner of the higher epoch, unless that table lacks the rows with which the epoch began.
+func chooseOwner(a, b *table) (owner, sink *table, err error) {
+	shard, epoch := a.shard.Shard, max(a.shard.Epoch, b.shard.Epoch)
+	if owner, sink = a, b; change.OwnerLog(shard, epoch) != a.state.Self {
+		owner, sink = b, a
+	}
+	isErased := owner.shard.Recovery.IsBlank && owner.amendment.LostPosition != 0 && sink.shard.HasRows
+	switch {
+	case sink.isConfirmed() && sink.state.Owns(sink.shard):
+		// The higher epoch is from a history that an earlier recovery gave up.
+		return sink, owner, nil
+	case owner.shard.Epoch == epoch && !isErased:
+		return owner, sink, nil
+	case sink.amendment.IsCopied:
+		return sink, owner, nil
+	case owner.amendment.IsCopied && !isErased:
+		return owner, sink, nil
+	}
+	return nil, nil, failure.New(failure.Halted,
+		"%s has lost the rows of shard %d in epoch %d, and the copy in %s is incomplete: restore a later copy of %[1]s",
+		owner.state.Self, shard, epoch, sink.state.Self)
+}
+
+// findEpochAbove returns the first epoch above epoch in which log owns shard.
+func findEpochAbove(epoch uint32, shard int, log change.LogID) uint32 {
+	if change.OwnerLog(shard, epoch) == log {
+		return epoch + 2
+	}
+	return epoch + 1
+}

@@ -1,0 +1,116 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+// A sink without a log refuses reads until the supervisor has confirmed it, so it is polled more often than a table.
+const sinkPollInterval, tablePollInterval = 250 * time.Millisecond, time.Second
+
+const settleInterval, settleTimeout = 50 * time.Millisecond, 10 * time.Second
+
+// Supervisor does the parts of a recovery that no write waits for. Any number may run.
+type Supervisor struct {
+	Topology *change.Topology
+	// VoidVerify durably voids the last verify and those in progress.
+	VoidVerify func(ctx context.Context, targetName string) error
+	Logger     *slog.Logger
+}
+
+// Run polls every store until ctx ends.
+func (s *Supervisor) Run(ctx context.Context) {
+	s.visitTargets(func(target *change.Target) { s.pollTarget(ctx, target) })
+}
+
+// Settle does the supervisor's work until no recovery is left that would void a verify, or for at most settleTimeout.
+func (s *Supervisor) Settle(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	for {
+		var mutex sync.Mutex
+		var states []*change.State
+		s.visitTargets(func(target *change.Target) {
+			if state, err := readState(ctx, target.Sink); err == nil {
+				_ = s.recoverTarget(ctx, target, state) // The next round shows what is left.
+				mutex.Lock()
+				defer mutex.Unlock()
+				states = append(states, state)
+			}
+		})
+		if !hasPendingRecovery(states) || !wait.Sleep(ctx, settleInterval) {
+			return
+		}
+	}
+}
+
+func hasPendingRecovery(states []*change.State) bool {
+	jumps := map[change.LogID][]change.Jump{}
+	for _, state := range states {
+		jumps[state.Self] = state.Jumps
+	}
+	isLost := func(cursor change.Cursor) bool {
+		return slices.ContainsFunc(jumps[cursor.Log], func(jump change.Jump) bool { return jump.Contains(cursor.Position) })
+	}
+	isPending := func(shard change.ShardState) bool { return shard.Recovery.IsUnconfirmed || shard.Recovery.VoidsVerify }
+	return slices.ContainsFunc(states, func(state *change.State) bool {
+		return slices.ContainsFunc(state.Cursors, isLost) || slices.ContainsFunc(state.Shards, isPending)
+	})
+}
+
+func (s *Supervisor) visitTargets(visit func(*change.Target)) {
+	var visits sync.WaitGroup
+	for i, target := range s.Topology.Targets {
+		if _, isRecoverable := target.Sink.(change.Recoverable); isRecoverable {
+			visits.Go(func() { visit(&s.Topology.Targets[i]) })
+		}
+	}
+	visits.Wait()
+}
+
+func (s *Supervisor) pollTarget(ctx context.Context, target *change.Target) {
+	interval := tablePollInterval
+	if target.Log == change.NoLog {
+		interval = sinkPollInterval
+	}
+	for isFailing := false; ctx.Err() == nil; wait.Sleep(ctx, interval) {
+		state, err := readState(ctx, target.Sink)
+		if err != nil {
+			continue // The streams report a store that does not answer.
+		}
+		if err = s.recoverTarget(ctx, target, state); err != nil && !isFailing && ctx.Err() == nil {
+			s.Logger.Info("a step of a recovery failed and will be retried", "sink", target.Name, "error", err)
+		}
+		isFailing = err != nil
+	}
+}
+
+func (s *Supervisor) recoverTarget(ctx context.Context, target *change.Target, state *change.State) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*attemptTimeout)
+	defer cancel()
+	var confirmErr error
+	if target.Log == change.NoLog && state.HasUnconfirmedShard() {
+		confirmErr = confirmSink(ctx, s.Topology, target.Sink, state)
+	}
+	// An amendment of an unconfirmed shard would make its confirmation fail.
+	marked := slices.DeleteFunc(slices.Clone(state.Shards), func(shard change.ShardState) bool {
+		return !shard.Recovery.VoidsVerify || shard.Recovery.IsUnconfirmed
+	})
+	if len(marked) == 0 {
+		return confirmErr
+	}
+	err := s.VoidVerify(ctx, target.Name)
+	for i := 0; i < len(marked) && err == nil; i++ {
+		amendment := change.NewAmendment(&marked[i])
+		amendment.Recovery.VoidsVerify = false
+		err = amend(ctx, target.Sink, amendment)
+	}
+	return errors.Join(confirmErr, err)
+}

@@ -1,0 +1,78 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+// errQueueLost means that the follower must read the sink's cursor again and refill its queue from there.
+var errQueueLost = errors.New("the queue no longer continues from the sink's cursor")
+
+// follower feeds one sink.
+type follower struct {
+	reader *Reader
+	target change.Target
+	wakeup wait.Signal
+
+	// The reader's mutex guards this group.
+	queue
+	urgency urgency
+	// cursor is the sink's durable position, or 0 while unknown.
+	cursor uint64
+	// interrupt ends the batch in flight, whose records the log may have lost.
+	interrupt context.CancelCauseFunc
+	// regression is the last cursor from which the sink went back, and when the sink had reached it.
+	regression arrival
+	// hasGap means that the log lacks the record after gapPosition.
+	hasGap                       bool
+	gapPosition                  uint64
+	lastError                    string
+	rejoinCount, overflowCount   uint64
+	appliedCount, coalescedCount uint64
+
+	// Only the follower's goroutine uses this group.
+	// epochs has, for each shard, an epoch that the sink is known to have reached.
+	epochs    map[int]uint32
+	sentAt    time.Time
+	blocks    []*block
+	records   []change.Record
+	coalescer coalescer
+}
+
+func (f *follower) reportError(ctx context.Context, err error) {
+	f.reader.reportError(ctx, &f.lastError, "feed "+f.target.Name, err)
+}
+
+// run returns only when ctx ends or the reader is superseded.
+func (f *follower) run(ctx context.Context) error {
+	for backoff := newBackoff(); ctx.Err() == nil; backoff.Sleep(ctx) {
+		connection, interrupt := context.WithCancelCause(ctx)
+		f.reader.mutex.Lock()
+		f.interrupt = interrupt
+		f.reader.mutex.Unlock()
+		err := backoff.callWithTimeout(ctx, f.connect)
+		if err == nil {
+			f.reportError(ctx, nil)
+		}
+		for err == nil && f.waitForBatch(connection) {
+			if err = f.sendBatch(connection); err == nil {
+				backoff.Reset()
+			}
+		}
+		if failure.Is(err, failure.Superseded) {
+			return err
+		}
+		if !errors.Is(err, errQueueLost) {
+			f.reportError(ctx, err)
+		}
+		f.reader.mutex.Lock()
+		f.discardQueue()
+		f.reader.mutex.Unlock()
+	}
+	return context.Cause(ctx)
+}

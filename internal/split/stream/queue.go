@@ -1,0 +1,170 @@
+package stream
+
+import (
+	"sync"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/wire"
+)
+
+// recordOverheadBytes bounds the encoding of a record's fields other than Key and Value, for usual positions.
+const recordOverheadBytes = 64
+
+// block is consecutive encoded records of one follower. They are copies, so a lagging follower keeps no page alive.
+type block struct {
+	// after is the position before the first record.
+	after uint64
+	// buffer is nil once the block is in the spool at extent.
+	buffer *wire.Writer
+	extent extent
+	// isSpilling means that a spill is reading buffer, and isRemoved that the block left its queue in the meantime.
+	isSpilling, isRemoved bool
+}
+
+var bufferPool = sync.Pool{New: func() any { return new(wire.Writer) }}
+
+func recycleBuffer(buffer *wire.Writer) {
+	if cap(buffer.Buffer) <= 2*maxBlockBytes {
+		buffer.Buffer = buffer.Buffer[:0]
+		bufferPool.Put(buffer)
+	}
+}
+
+// queue holds all of a follower's records after its batch in flight, through position queuedThrough.
+type queue struct {
+	// spooled precedes buffered. Only the last buffered block grows.
+	spooled, buffered           []*block
+	spooledBytes, bufferedBytes int64
+	queuedThrough               uint64
+	// isConnected is false while the sink's cursor is unknown and the queue is empty.
+	isConnected bool
+	// isOverflowed stops the queue from growing until it has drained to resumeBytes.
+	isOverflowed bool
+	resumeBytes  int64
+}
+
+func (q *queue) continuesAt(page *change.Page) bool {
+	return q.isConnected && !q.isOverflowed && page.After <= q.queuedThrough && q.queuedThrough < page.Through &&
+		(!page.IsJump() || page.After == q.queuedThrough)
+}
+
+// The methods below need the reader's mutex.
+
+func (f *follower) needsRefill() bool {
+	return f.isConnected && !f.isOverflowed && f.queuedThrough < f.reader.head
+}
+
+func (f *follower) addBufferedBytes(byteCount int) {
+	f.bufferedBytes += int64(byteCount)
+	f.reader.memoryBytes += int64(byteCount)
+}
+
+func (f *follower) enqueue(record *change.Record) {
+	if f.target.Log == change.NoLog && record.Kind == change.RecordReceipt {
+		return
+	}
+	recordBytes := len(record.Key) + len(record.Value) + recordOverheadBytes
+	if len(f.buffered) == 0 || len(f.buffered[len(f.buffered)-1].buffer.Buffer)+recordBytes > f.reader.blockBytes || f.buffered[len(f.buffered)-1].isSpilling {
+		f.buffered = append(f.buffered, &block{after: record.GetPreviousPosition(), buffer: bufferPool.Get().(*wire.Writer)})
+	}
+	buffer := f.buffered[len(f.buffered)-1].buffer
+	previousLength := len(buffer.Buffer)
+	record.Encode(buffer)
+	f.addBufferedBytes(len(buffer.Buffer) - previousLength)
+	if record.IsHandoff() || f.bufferedBytes >= f.reader.computeBatchLimit() {
+		f.raiseUrgency(urgencyImmediate)
+	}
+}
+
+// removeOldestBlock returns nil if the queue is empty. The caller must pass the block to freeBlock.
+func (f *follower) removeOldestBlock() *block {
+	var oldest *block
+	switch {
+	case len(f.spooled) > 0:
+		oldest, f.spooled[0], f.spooled = f.spooled[0], nil, f.spooled[1:]
+		f.spooledBytes -= int64(oldest.extent.length)
+	case len(f.buffered) > 0:
+		oldest, f.buffered[0], f.buffered = f.buffered[0], nil, f.buffered[1:]
+		f.addBufferedBytes(-len(oldest.buffer.Buffer))
+		oldest.isRemoved = true
+	}
+	return oldest
+}
+
+// computeBatchLimit divides half of MemoryBytes equally and lends the other half to whoever needs it,
+// so that one hot shard among a thousand still gets large batches.
+func (r *Reader) computeBatchLimit() int64 {
+	return min(max((r.options.MemoryBytes/2-r.inFlightBytes)/8, r.minBatchBytes), maxBatchBytes)
+}
+
+// takeBlocks moves the blocks of the next batch from the queue to f.blocks, and returns the batch's last position and its size.
+func (f *follower) takeBlocks() (through uint64, byteCount int64) {
+	queuedBytes := f.spooledBytes + f.bufferedBytes
+	for limit := min(f.reader.computeBatchLimit(), queuedBytes); byteCount < limit; byteCount = queuedBytes - f.spooledBytes - f.bufferedBytes {
+		f.blocks = append(f.blocks, f.removeOldestBlock())
+	}
+	f.urgency = urgencyImmediate
+	switch {
+	case len(f.spooled) > 0:
+		return f.spooled[0].after, byteCount
+	case len(f.buffered) > 0:
+		return f.buffered[0].after, byteCount
+	default:
+		f.urgency = urgencyNone
+		return f.queuedThrough, byteCount
+	}
+}
+
+// freeBlock recycles the memory and the spool slots of a block that has left its queue.
+func (r *Reader) freeBlock(removed *block) {
+	r.spool.free(removed.extent)
+	if removed.buffer != nil && !removed.isSpilling {
+		recycleBuffer(removed.buffer)
+	}
+}
+
+// discardQueue empties the queue and disconnects the follower.
+func (f *follower) discardQueue() {
+	for oldest := f.removeOldestBlock(); oldest != nil; oldest = f.removeOldestBlock() {
+		f.reader.freeBlock(oldest)
+	}
+	f.queue, f.urgency = queue{}, urgencyNone
+	if f.interrupt != nil {
+		f.interrupt(errQueueLost)
+	}
+}
+
+// overflow stops the queue from growing, and drops the newer half of its buffered blocks, which the log has too.
+// It keeps the oldest one, so that a record that is larger than the memory limit still gets through.
+func (f *follower) overflow() {
+	for keptBytes := f.bufferedBytes / 2; f.bufferedBytes > keptBytes && len(f.buffered) > 1; {
+		last := len(f.buffered) - 1
+		newest := f.buffered[last]
+		f.buffered[last], f.buffered = nil, f.buffered[:last]
+		f.addBufferedBytes(-len(newest.buffer.Buffer))
+		f.queuedThrough, newest.isRemoved = newest.after, true
+		f.reader.freeBlock(newest)
+	}
+	if !f.isOverflowed {
+		f.overflowCount++
+	}
+	f.isOverflowed, f.resumeBytes = true, (f.spooledBytes+f.bufferedBytes)/2
+	f.raiseUrgency(urgencyImmediate)
+}
+
+// resumeIfDrained lets an overflowed queue grow again, from the log.
+func (f *follower) resumeIfDrained() {
+	if f.isOverflowed && f.spooledBytes+f.bufferedBytes <= f.resumeBytes {
+		f.isOverflowed = false
+		f.reader.reportDetachment()
+	}
+}
+
+// discardLostQueues disconnects each follower whose queue ends in commits that the log has lost (R13).
+func (r *Reader) discardLostQueues(isLost func(position uint64) bool) {
+	for _, follower := range r.followers {
+		if follower.isConnected && isLost(follower.queuedThrough) {
+			follower.discardQueue()
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package verify_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/harness/jobtest"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/split/verify"
+)
+
+// hotRowStore updates one row before each comparison. The row has a column that every update changes,
+// and a constant one, which is corrupt in corruptReplica.
+type hotRowStore struct {
+	change.Store
+	cluster        *jobtest.Cluster
+	keyNumber      int
+	corruptReplica string
+}
+
+type hotRowReplica struct {
+	change.Replica
+	store hotRowStore
+}
+
+func (s hotRowStore) ListReplicas() []change.Replica {
+	replicas := s.Store.ListReplicas()
+	for i, replica := range replicas {
+		replicas[i] = hotRowReplica{replica, s}
+	}
+	return replicas
+}
+
+func (r hotRowReplica) Compare(
+	ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error,
+) (change.ComparisonResult, error) {
+	r.store.cluster.Put(r.store.keyNumber, 0)
+	time.Sleep(time.Second)
+	return r.Replica.Compare(ctx, comparison, func(page []change.Fingerprint) error {
+		for i := range page {
+			row, constantCell := &page[i], []byte("intact")
+			if string(row.Key) == string(jobtest.FormatKey(r.store.keyNumber)) && r.Name() == r.store.corruptReplica {
+				row.Hash, constantCell = row.Hash+1, []byte("corrupt")
+			}
+			if len(comparison.Keys) > 0 {
+				row.ColumnHashes = change.HashColumns([][]byte{fmt.Append(nil, row.Version), constantCell})
+			}
+		}
+		return emit(page)
+	})
+}
+
+func TestFindsACorruptColumnOfARowThatChangesBetweenAllReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newCopiedCluster(t)
+		keyNumber, topology := findQuietKey(cluster, 1, 0), *cluster.Topology
+		topology.Targets = slices.Clone(topology.Targets)
+		topology.Total = hotRowStore{topology.Total, cluster, keyNumber, ""}
+		index := slices.IndexFunc(topology.Targets, func(target change.Target) bool { return target.Name == "shard/1" })
+		topology.Targets[0].Sink = topology.Total
+		topology.Targets[index].Sink = hotRowStore{topology.Shards[1], cluster, keyNumber, "replica-0"}
+		result, err := verify.RunTask(cluster.Context, &topology, verify.Task{})
+		cluster.Require(err)
+		report := verify.Report{Findings: result.Findings}
+		assertOnlyDifference(t, report, jobtest.FormatKey(keyNumber), "shard/1", 0, verify.KindCorrupt)
+	})
+}

@@ -1,0 +1,133 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/split/rangejob"
+)
+
+// requiredVoteCount is how many replicas of the owner must hold a row before a patch spreads it. A patch overwrites
+// and deletes rows of the same version, so one from a damaged replica would destroy an intact copy (R15).
+const requiredVoteCount = 2
+
+// corroborate removes from patch the rows that too few of the owner's replicas hold, and returns their keys.
+// Either the patch came from a damaged replica, or the rows were inserted or deleted since it was read.
+func (c *comparer) corroborate(ctx context.Context, owner change.LogID, patch *change.Patch) ([][]byte, error) {
+	replicas := c.candidates[owner]
+	if len(replicas) < requiredVoteCount || len(patch.Rows) == 0 {
+		return nil, nil
+	}
+	comparison := &change.Comparison{After: change.ListTargets(patch.Snapshots)}
+	snapshots := make([]change.Snapshot, len(c.owners))
+	for _, snapshot := range patch.Snapshots {
+		comparison.Expected = append(comparison.Expected, change.ShardBuckets{Shard: snapshot.Shard})
+		snapshots[snapshot.Shard] = snapshot
+	}
+	for i := range patch.Rows {
+		comparison.Keys = append(comparison.Keys, patch.Rows[i].Key)
+	}
+	ctx, cancel := context.WithTimeout(ctx, rangejob.CallTimeout)
+	defer cancel()
+	answers := startReads(ctx, replicas, comparison, len(c.owners))
+
+	kind := digestKind{ignoreVersions: !c.topology.GetStore(owner).HasRowVersions()}
+	voteCounts, answerCount := make([]int, len(patch.Rows)), 0
+	var lastErr error
+	for i := 0; i < len(replicas) && slices.Min(voteCounts) < requiredVoteCount; i++ {
+		answer := <-answers
+		if answer.err != nil {
+			lastErr = answer.err
+			continue
+		}
+		answerCount++
+		for j := range patch.Rows {
+			row := &patch.Rows[j]
+			if kind.supports(answer.reading[row.Shard].find(row.Key), row, snapshots[row.Shard]) {
+				voteCounts[j]++
+			}
+		}
+	}
+	if answerCount < requiredVoteCount {
+		return nil, fmt.Errorf("confirm a patch with %d replicas of %s: %w", requiredVoteCount, owner, lastErr)
+	}
+	var confirmed []change.Row
+	var disputed [][]byte
+	for i, row := range patch.Rows {
+		if voteCounts[i] >= requiredVoteCount {
+			confirmed = append(confirmed, row)
+		} else {
+			disputed = append(disputed, row.Key)
+		}
+	}
+	patch.Rows = confirmed
+	return disputed, nil
+}
+
+// supports reports whether a replica's fingerprint, or nil for no row, agrees with a row that was read at snapshot.
+// A later write supports a live row, which the stream is about to replace. A hot row would otherwise never be confirmed.
+func (k digestKind) supports(actual *change.Fingerprint, row *change.Row, snapshot change.Snapshot) bool {
+	if actual == nil || row.Deleted {
+		return actual == nil && row.Deleted
+	}
+	return k.matches(&change.Fingerprint{Version: row.Version, Hash: change.HashRow(row.Key, row.Value)}, actual) ||
+		!k.ignoreVersions && snapshot.Low.Less(actual.Version) && row.Version.Less(actual.Version)
+}
+
+type replicaAnswer struct {
+	reading reading
+	err     error
+}
+
+// startReads reads all replicas at once, so that one that is paused delays only a decision that needs it.
+func startReads(
+	ctx context.Context, replicas []change.Replica, comparison *change.Comparison, shardCount int,
+) <-chan replicaAnswer {
+	answers := make(chan replicaAnswer, len(replicas))
+	for _, replica := range replicas {
+		go func() {
+			collected, _, err := readReplica(ctx, replica, comparison, shardCount, nil)
+			answers <- replicaAnswer{collected, err}
+		}()
+	}
+	return answers
+}
+
+// findDisputedKeys returns the keys of shards for which another replica of owner differs from expected, the reading of
+// the reference. A target that shares a damaged reference's mistake would otherwise count as reconciled.
+func (c *comparer) findDisputedKeys(
+	ctx context.Context, owner change.LogID, shards []int, expected reading,
+) (disputed []suspect, err error) {
+	replicas := c.candidates[owner]
+	if len(replicas) < requiredVoteCount {
+		return nil, nil
+	}
+	err = tryReplicas(ctx, len(replicas)-1, func(ctx context.Context, offset int) (err error) {
+		disputed, err = c.compareOwnerReplica(ctx, owner, c.referenceIndex+1+offset, shards, expected)
+		return err
+	})
+	return disputed, err
+}
+
+// compareOwnerReplica returns the keys for which the owner's replica at index differs, other than by a later version.
+func (c *comparer) compareOwnerReplica(
+	ctx context.Context, owner change.LogID, index int, shards []int, expected reading,
+) ([]suspect, error) {
+	target := &change.Target{Name: owner.String(), Log: owner, Sink: c.topology.GetStore(owner)}
+	view := c.newReplicaView(target, c.candidates[owner][index%len(c.candidates[owner])], shards)
+	suspects, _, err := c.compareReplica(ctx, view, expected, newFingerprintBudget(maxReplicaFingerprints))
+	return slices.DeleteFunc(suspects, isExplainedByStream), err
+}
+
+// isExplainedByStream reports whether the suspect's row is above the reference's snapshot, and so is current.
+func isExplainedByStream(s suspect) bool {
+	return s.actual.row != nil && s.view.hasVersions && s.isVersionInWindow()
+}
+
+func newDisagreementError(owner change.LogID, keys [][]byte) error {
+	return failure.New(failure.Unavailable, "no %d replicas of %s agree on %d keys, such as %x, so they are not patched",
+		requiredVoteCount, owner, len(keys), keys[0])
+}

@@ -1,0 +1,172 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/split/rangejob"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+const (
+	// maxRepairCount is how often a key is patched. A patch does not replace a row that claims a version between
+	// the patch's snapshot and the sink's checkpoint, but the next patch has a newer snapshot.
+	maxRepairCount = 3
+	// maxRepairRetryCount delays of retryDelay cover a leader election.
+	maxRepairRetryCount = 8
+	// A patch has about patchBytes of rows. The first one, whose rows are of unknown size, has firstPatchKeyCount.
+	patchBytes         = 2 << 20
+	firstPatchKeyCount = 32
+	maxPatchKeyCount   = 8192
+)
+
+// repairWithRetries repeats repair after a transient error. Repeating the task would leave the rows that are already patched out of the report.
+func (c *comparer) repairWithRetries(ctx context.Context, confirmed []suspect) ([]suspect, error) {
+	for retryCount := 0; ; retryCount++ {
+		unrepaired, err := c.repair(ctx, confirmed)
+		if !failure.IsTransient(err) || retryCount == maxRepairRetryCount || !wait.Sleep(ctx, retryDelay) {
+			return unrepaired, err
+		}
+	}
+}
+
+// repair patches the confirmed suspects, and returns those that still differ when they are read back.
+// It skips keys on which the owner's replicas disagree, because the patch might come from the wrong one.
+func (c *comparer) repair(ctx context.Context, confirmed []suspect) ([]suspect, error) {
+	var skipped, pending []suspect
+	for _, same := range rangejob.GroupBy(confirmed, getKeyString) {
+		if slices.ContainsFunc(same, func(s suspect) bool { return c.isWriteSide(&s) }) {
+			skipped = append(skipped, same...)
+		} else {
+			pending = append(pending, same...)
+		}
+	}
+	for attempt := 0; attempt < maxRepairCount && len(pending) > 0; attempt++ {
+		patcher := &patcher{comparer: c, timeout: rangejob.CallTimeout}
+		if err := patcher.patchSuspects(ctx, pending); err != nil {
+			return nil, err
+		}
+		for i := range pending {
+			if err := patcher.failures[pending[i].view.target]; err != nil {
+				return nil, err
+			}
+		}
+		var err error
+		if pending, err = c.recheck(ctx, pending); err != nil {
+			return nil, err
+		}
+	}
+	return append(skipped, pending...), nil
+}
+
+// patcher copies rows by key from their owners to targets. A target that fails is skipped from then on.
+type patcher struct {
+	*comparer
+	// timeout bounds each patch.
+	timeout  time.Duration
+	mutex    sync.Mutex
+	failures map[*change.Target]error
+	// rowCount and byteCount are what was read from the owners.
+	rowCount, byteCount int64
+}
+
+func (p *patcher) recordFailure(target *change.Target, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.failures == nil {
+		p.failures = map[*change.Target]error{}
+	}
+	p.failures[target] = err
+}
+
+func (p *patcher) hasFailed(target *change.Target) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.failures[target] != nil
+}
+
+// patchSuspects reads each key once and patches the targets that have it wrong. It returns only the owners' errors.
+func (p *patcher) patchSuspects(ctx context.Context, suspects []suspect) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReads)
+	for owner, owned := range rangejob.GroupBy(suspects, p.getOwner) {
+		group.Go(func() error { return p.patchFromOwner(ctx, owner, owned) })
+	}
+	return group.Wait()
+}
+
+func (p *patcher) patchFromOwner(ctx context.Context, owner change.LogID, suspects []suspect) error {
+	targetsByKey := map[string][]*change.Target{}
+	for i := range suspects {
+		key, target := string(suspects[i].key), suspects[i].view.target
+		if !slices.Contains(targetsByKey[key], target) {
+			targetsByKey[key] = append(targetsByKey[key], target)
+		}
+	}
+	keys, _ := listKeys(suspects)
+	for keyCount := firstPatchKeyCount; len(keys) > 0; {
+		keyCount = min(keyCount, len(keys))
+		byteCount := 0
+		for round, pending := 0, keys[:keyCount]; len(pending) > 0; round++ {
+			if round == maxRoundCount {
+				return newDisagreementError(owner, pending)
+			}
+			// The store spreads its reads over its replicas, so another round reaches an intact one.
+			patch, err := p.topology.GetStore(owner).ReadRows(ctx, pending)
+			if err != nil {
+				return fmt.Errorf("read rows from %s: %w", owner, err)
+			}
+			if pending, err = p.corroborate(ctx, owner, patch); err != nil {
+				return err
+			}
+			byteCount += p.distributePatch(ctx, patch, targetsByKey)
+		}
+		keys = keys[keyCount:]
+		keyCount = max(1, min(patchBytes*keyCount/max(1, byteCount), 8*keyCount, maxPatchKeyCount))
+	}
+	return nil
+}
+
+// distributePatch gives each target its rows of patch, and returns the size of all rows.
+func (p *patcher) distributePatch(
+	ctx context.Context, patch *change.Patch, targetsByKey map[string][]*change.Target,
+) (byteCount int) {
+	rowsByTarget := map[*change.Target][]change.Row{}
+	for _, row := range patch.Rows {
+		byteCount += len(row.Key) + len(row.Value)
+		for _, target := range targetsByKey[string(row.Key)] {
+			rowsByTarget[target] = append(rowsByTarget[target], row)
+		}
+	}
+	p.mutex.Lock()
+	p.rowCount, p.byteCount = p.rowCount+int64(len(patch.Rows)), p.byteCount+int64(byteCount)
+	p.mutex.Unlock()
+	var patches sync.WaitGroup
+	for i := range p.topology.Targets {
+		if target := &p.topology.Targets[i]; len(rowsByTarget[target]) > 0 {
+			own := &change.Patch{Snapshots: rangejob.FilterSnapshots(patch.Snapshots, target.Shards), Rows: rowsByTarget[target]}
+			patches.Go(func() { p.applyPatch(ctx, target, own) })
+		}
+	}
+	patches.Wait()
+	return byteCount
+}
+
+func (p *patcher) applyPatch(ctx context.Context, target *change.Target, patch *change.Patch) {
+	if p.hasFailed(target) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.timeout)
+	defer cancel()
+	patch.Generation = p.topology.Generation
+	if err := target.Sink.Repair(ctx, patch); err != nil {
+		p.recordFailure(target, fmt.Errorf("patch %s: %w", target.Name, err))
+	}
+}

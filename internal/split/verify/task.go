@@ -1,0 +1,156 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/split/rangejob"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+// maxConcurrentReads bounds the replicas that one task reads at a time. The longer the reads take together,
+// the more rows change meanwhile and have to be read again by key.
+const maxConcurrentReads = 64
+
+// maxReplicaRetryCount is how often a task reads a replica again after a transient error, such as an election.
+// Repeating the task would read its hundreds of other replicas again too.
+const maxReplicaRetryCount = 4
+
+// Task compares one range on every replica.
+type Task struct {
+	// Generation is the coordinator's change.Topology.Generation.
+	Generation uint64          `json:"generation,omitempty"`
+	Range      change.KeyRange `json:"range"`
+	Repair     bool            `json:"repair"`
+	// Timeout, unless 0, bounds the task.
+	Timeout time.Duration `json:"timeout"`
+}
+
+// Result is the outcome of a Task.
+type Result struct {
+	Findings
+	// Remaining, if not empty, is the task's range in parts, because it did not fit in memory.
+	Remaining []change.KeyRange `json:"remaining,omitempty"`
+}
+
+// RunTask runs a Task. It is idempotent.
+func RunTask(ctx context.Context, topology *change.Topology, task Task) (Result, error) {
+	if task.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, task.Timeout)
+		defer cancel()
+	}
+	findings, err := compareRange(ctx, topology.WithGeneration(task.Generation), task)
+	if overflow, ok := errors.AsType[*overflowError](err); ok {
+		return Result{Remaining: overflow.split(task.Range)}, nil
+	}
+	return Result{Findings: findings}, err
+}
+
+func compareRange(ctx context.Context, topology *change.Topology, task Task) (Findings, error) {
+	c, expected, err := readCurrentOwners(ctx, topology, task.Range)
+	if err != nil {
+		return Findings{}, err
+	}
+	findings := Findings{RowCount: expected.countRows(), ReplicaRowCount: expected.countRows()}
+	var suspects []suspect
+	var mutex sync.Mutex
+	budget := newFingerprintBudget(maxReplicaFingerprints)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReads)
+	for _, replica := range c.listReplicas() {
+		group.Go(func() error {
+			found, rowCount, err := c.compareReplica(groupContext, replica, expected, budget)
+			for i := 0; i < maxReplicaRetryCount && failure.IsTransient(err) && wait.Sleep(groupContext, retryDelay); i++ {
+				found, rowCount, err = c.compareReplica(groupContext, replica, expected, budget)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			suspects = append(suspects, found...)
+			findings.ReplicaRowCount += int64(rowCount)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return Findings{}, err
+	}
+	confirmed, err := c.confirm(ctx, suspects)
+	if err != nil {
+		return Findings{}, err
+	}
+	if confirmed, err = c.blameReference(ctx, confirmed); err != nil {
+		return Findings{}, err
+	}
+	unrepaired := confirmed
+	if task.Repair {
+		if unrepaired, err = c.repairWithRetries(ctx, confirmed); err != nil {
+			return Findings{}, err
+		}
+	}
+	findings.add(c.describeDifferences(confirmed, unrepaired))
+	return findings, nil
+}
+
+// readCurrentOwners finds the owners and reads their fingerprints, again if a handoff intervenes.
+func readCurrentOwners(ctx context.Context, topology *change.Topology, keyRange change.KeyRange) (*comparer, reading, error) {
+	for {
+		owners, err := rangejob.FindOwners(ctx, topology)
+		if err != nil {
+			return nil, nil, err
+		}
+		c := newComparer(topology, keyRange, owners)
+		expected, err := c.readOwnerRange(ctx, change.ListShards(len(owners), 0, 1), newFingerprintBudget(maxOwnerFingerprints))
+		if !failure.Is(err, failure.WrongOwner) || wait.SleepOrFail(ctx, recheckDelay) != nil {
+			return c, expected, err
+		}
+	}
+}
+
+// listReplicas returns every replica of every target, without the shards for which it is the reference.
+func (c *comparer) listReplicas() []*replicaView {
+	var views []*replicaView
+	for i := range c.topology.Targets {
+		target := &c.topology.Targets[i]
+		replicas, isOwner := c.candidates[target.Log]
+		if !isOwner {
+			replicas = target.Sink.ListReplicas()
+		}
+		for index, replica := range replicas {
+			shards := target.Shards
+			if isOwner && index == c.referenceIndex%len(replicas) {
+				shards = slices.DeleteFunc(slices.Clone(shards), func(shard int) bool { return c.owners[shard] == target.Log })
+			}
+			if len(shards) > 0 {
+				views = append(views, c.newReplicaView(target, replica, shards))
+			}
+		}
+	}
+	// The longest reads start first.
+	slices.SortStableFunc(views, func(a, b *replicaView) int { return len(b.shards) - len(a.shards) })
+	return views
+}
+
+// checkCopied returns NotReady unless the target has copied keyRange for all its shards.
+func checkCopied(ctx context.Context, target *change.Target, keyRange change.KeyRange) error {
+	state, err := target.Sink.GetState(ctx)
+	if err != nil {
+		return fmt.Errorf("read the state of %s: %w", target.Name, err)
+	}
+	if len(target.Sink.ListReplicas()) == 0 {
+		return failure.New(failure.NotReady, "%s has no replica to read", target.Name)
+	}
+	for i := range state.Shards {
+		if shard := &state.Shards[i]; !shard.Copied.Covers(keyRange) {
+			return failure.New(failure.NotReady, "%s has not finished copying shard %d", target.Name, shard.Shard)
+		}
+	}
+	return nil
+}
