@@ -1,4 +1,4 @@
-# The reference load on a source that has a quarter of its data in memory: see docs/scaling.md.
+# The reference load on a source that has a quarter of its data in memory: see docs/larger-than-memory.md.
 # Kill the source's leader in the short wait step.
 rows: 16000000
 baseline: 20s
