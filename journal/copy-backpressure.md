@@ -20,7 +20,10 @@ Only the choices were built. The others were rejected by reasoning.
 ## Results
 In virtual time, with commits of 35 s, a table of 400 rows took 1,200 scanned rows before and takes 400 now.
 A local split of 300,000 rows with random keys, throttled to 25,000 rows/s, lost a shard node's disk after 5 s. It recopied no row and had no anomaly.
-**Neither failure was reproduced at its own size.**
+**The failure at 1.2 billion rows was not run again.**
+
+**`shapes/random-keys.yaml` is still slow.** With 3 million rows at full rate, on a shared 32-core machine with a load average near 90, the run was stopped after 230 s with its copy unfinished.
+So the timeouts were not its only cause.
 
 Left open:
 - A sink that fails repeatedly still gets one gap in its copied set per failure, until the next pass.
