@@ -32,7 +32,7 @@ func (a *alteration) begin(ctx context.Context, checkCurrent checkFunc) (err err
 	if err := checkCurrent(ctx); err != nil {
 		return err
 	}
-	if a.isInstalled, err = a.store.isInstalled(ctx, a.connection); !a.isInstalled {
+	if a.isInstalled, err = a.store.catalog.isInstalled(ctx, a.connection); !a.isInstalled {
 		return err
 	}
 	return a.connection.QueryRow(ctx, a.store.expand("SELECT {meta}.find_alteration() IS NOT NULL")).Scan(&a.wasAltered)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"strings"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -63,30 +64,19 @@ func (s *Store) expand(statement string, pairs ...string) string {
 		"{first_shard_lock}", fmt.Sprint(firstShardLock))...).Replace(statement)
 }
 
-// connect runs use on a connection of pool, and classifies its error.
-func (s *Store) connect(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn) error) error {
-	pooled, err := s.outages.acquire(ctx, pool)
-	if err == nil {
-		err = use(pooled.Conn())
-		err = cmp.Or(takeInterruptedWait(pooled.Conn().PgConn()), err)
-		if session := pooled.Conn().PgConn(); !session.IsClosed() && !session.IsBusy() && session.TxStatus() != 'I' {
-			_, _ = pooled.Exec(ctx, "ROLLBACK") // If this fails, Release closes the connection.
-		}
-		pooled.Release()
-	}
-	if isConnectionError(err) && ctx.Err() == nil && !hasSQLState(err, "25P03") {
-		pool.Reset() // The idle connections to a restarted server are dead too.
-	}
-	return s.classify(ctx, err)
+// binder loads a store's bindings, and caches them until the schema or the table's definition changes.
+type binder struct {
+	store                    *Store
+	binding, metadataBinding atomic.Pointer[binding]
 }
 
 // connectBound is connect for an installed store. It installs the store first if necessary.
-func (s *Store) connectBound(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn, *binding) error) error {
-	bound, err := s.bind(ctx, pool, true)
+func (b *binder) connectBound(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn, *binding) error) error {
+	bound, err := b.bind(ctx, pool, true)
 	if err != nil {
 		return err
 	}
-	return s.connect(ctx, pool, func(connection *pgx.Conn) error {
+	return b.store.pools.connect(ctx, pool, func(connection *pgx.Conn) error {
 		if _, isRegistered := connection.TypeMap().TypeForOID(bound.Table.ArrayOID); !isRegistered {
 			// pgtable.Codec encodes the array of rows, so pgx has to send the bytes as they are.
 			connection.TypeMap().RegisterType(&pgtype.Type{Name: "rows", OID: bound.Table.ArrayOID, Codec: pgtype.ByteaCodec{}})
@@ -96,67 +86,64 @@ func (s *Store) connectBound(ctx context.Context, pool *pgxpool.Pool, use func(*
 }
 
 // bind returns the store's binding. If the store is not installed, it installs it or returns errNotInstalled.
-func (s *Store) bind(ctx context.Context, pool *pgxpool.Pool, installs bool) (*binding, error) {
-	if bound := s.binding.Load(); bound != nil && bound.Schema == s.options.Schema.GetLatest() {
+func (b *binder) bind(ctx context.Context, pool *pgxpool.Pool, installs bool) (*binding, error) {
+	s := b.store
+	if bound := b.binding.Load(); bound != nil && bound.Schema == s.options.Schema.GetLatest() {
 		return bound, nil
 	}
 	var bound *binding
 	load := func(connection *pgx.Conn) (err error) {
-		bound, err = s.loadBinding(ctx, connection)
+		bound, err = b.loadBinding(ctx, connection)
 		return err
 	}
-	err := s.connect(ctx, pool, load)
+	err := s.pools.connect(ctx, pool, load)
 	if installs && errors.Is(err, errNotInstalled) {
 		// The row API needs the total table's metadata also without a split.
-		isRowAPI := pool == s.applicationPool
-		err = s.install(ctx, s.options.CheckSplit != nil && (!isRowAPI || s.options.Log != change.TotalLog))
+		isRowAPI := pool == s.pools.application
+		err = s.installer.install(ctx, s.options.CheckSplit != nil && (!isRowAPI || s.options.Log != change.TotalLog))
 		if err == nil {
-			err = s.connect(ctx, pool, load)
-		} else if state := s.newState(); isRowAPI && failure.Is(err, failure.Superseded) {
+			err = s.pools.connect(ctx, pool, load)
+		} else if state := s.states.newState(); isRowAPI && failure.Is(err, failure.Superseded) {
 			err = state.CheckRead(&state.Shards[0])
 		}
 	}
 	if err == nil {
-		s.binding.Store(bound)
+		b.binding.Store(bound)
 	}
 	return bound, err
 }
 
 // dropBinding makes the next call read the catalog again, on new connections without the old prepared statements.
-func (s *Store) dropBinding() {
-	if cmp.Or(s.binding.Swap(nil), s.metadataBinding.Swap(nil)) != nil {
-		s.applicationPool.Reset()
-		s.sinkPool.Reset()
+func (b *binder) dropBinding() {
+	if cmp.Or(b.binding.Swap(nil), b.metadataBinding.Swap(nil)) != nil {
+		b.store.pools.application.Reset()
+		b.store.pools.sink.Reset()
 	}
-}
-
-func (s *Store) isInstalled(ctx context.Context, connection *pgx.Conn) (isInstalled bool, err error) {
-	err = connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1)", s.metadata).Scan(&isInstalled)
-	return isInstalled, err
 }
 
 // connectMetadata is connectBound with a binding that has no Mapping and only the metadataStatements, and so works
 // whatever has become of the table's columns. It returns errNotInstalled instead of installing the store.
-func (s *Store) connectMetadata(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn, *binding) error) error {
-	return s.connect(ctx, pool, func(connection *pgx.Conn) (err error) {
-		bound := s.metadataBinding.Load()
+func (b *binder) connectMetadata(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn, *binding) error) error {
+	return b.store.pools.connect(ctx, pool, func(connection *pgx.Conn) (err error) {
+		bound := b.metadataBinding.Load()
 		if bound == nil {
-			if bound, err = s.loadMetadataBinding(ctx, connection); err != nil {
+			if bound, err = b.loadMetadataBinding(ctx, connection); err != nil {
 				return err
 			}
-			s.metadataBinding.Store(bound)
+			b.metadataBinding.Store(bound)
 		}
 		return use(connection, bound)
 	})
 }
 
-func (s *Store) loadMetadataBinding(ctx context.Context, connection *pgx.Conn) (*binding, error) {
-	if isInstalled, err := s.isInstalled(ctx, connection); err != nil {
+func (b *binder) loadMetadataBinding(ctx context.Context, connection *pgx.Conn) (*binding, error) {
+	s := b.store
+	if isInstalled, err := s.catalog.isInstalled(ctx, connection); err != nil {
 		return nil, err
 	} else if !isInstalled {
 		return nil, errNotInstalled
 	}
-	bound := &binding{statements: statements{metadataStatements: s.buildMetadataStatements()}}
+	bound := &binding{statements: statements{metadataStatements: b.buildMetadataStatements()}}
 	var version, log, shardCount int
 	err := connection.QueryRow(ctx, s.expand("SELECT format_version, log, shard_count, message_prefix, {slot_name} FROM {meta}.store")).
 		Scan(&version, &log, &shardCount, &bound.messagePrefix, &bound.slotName)
@@ -174,12 +161,13 @@ func (s *Store) loadMetadataBinding(ctx context.Context, connection *pgx.Conn) (
 	return bound, nil
 }
 
-func (s *Store) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding, error) {
-	bound, err := s.loadMetadataBinding(ctx, connection)
+func (b *binder) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding, error) {
+	s := b.store
+	bound, err := b.loadMetadataBinding(ctx, connection)
 	if err != nil {
 		return nil, err
 	}
-	table, err := s.describeTable(ctx, connection)
+	table, err := s.catalog.describeTable(ctx, connection)
 	var droppedNames []string
 	if err == nil {
 		err = connection.QueryRow(ctx, s.expand("SELECT dropped_columns FROM {meta}.store")).Scan(&droppedNames)
@@ -192,28 +180,8 @@ func (s *Store) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding
 	}
 	// The row API reads in sessions that also run the application's triggers, which must keep their settings.
 	bound.FormatFunction = s.metadata + ".format_value"
-	bound.statements = s.buildStatements(bound.Mapping)
+	bound.statements = b.buildStatements(bound.Mapping)
 	return bound, nil
-}
-
-func (s *Store) describeTable(ctx context.Context, connection *pgx.Conn) (*pgtable.Table, error) {
-	table, err := pgtable.Describe(ctx, connection, s.options.SchemaName, s.options.Schema.Definition().Table)
-	if errors.Is(err, pgtable.ErrNotFound) {
-		return nil, failure.New(failure.Halted, "%s: %v", s.name, err)
-	}
-	return table, err
-}
-
-func (s *Store) loadMapping(ctx context.Context, connection *pgx.Conn) (*pgtable.Mapping, error) {
-	table, err := s.describeTable(ctx, connection)
-	if err != nil {
-		return nil, err
-	}
-	mapping, err := pgtable.NewMapping(table, s.options.Schema.GetLatest())
-	if err != nil {
-		return nil, s.newMismatchError(err)
-	}
-	return mapping, nil
 }
 
 func (s *Store) newMismatchError(err error) error {

@@ -32,7 +32,9 @@ var (
 // Check returns the problems of the store's server, and for the total table those of the table. It changes nothing.
 func (s *Store) Check(ctx context.Context) ([]Problem, error) {
 	check := storeCheck{store: s}
-	err := s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error { return check.run(ctx, connection) })
+	err := s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
+		return check.run(ctx, connection)
+	})
 	return check.problems, err
 }
 
@@ -184,7 +186,7 @@ func (c *storeCheck) checkTarget(ctx context.Context, connection *pgx.Conn) erro
 	if err != nil {
 		return err
 	}
-	switch isInstalled, err := s.isInstalled(ctx, connection); {
+	switch isInstalled, err := s.catalog.isInstalled(ctx, connection); {
 	case err != nil:
 		return err
 	case exists && !isInstalled:

@@ -80,17 +80,17 @@ func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
 			return failure.New(failure.Invalid, "row %s of shard %d is outside the chunk", s.options.Schema.FormatKey(row.Key), row.Shard)
 		}
 	}
-	if err := s.waitUntilPassed(ctx, change.ListTargets(chunk.Snapshots)); err != nil {
+	if err := s.states.waitUntilPassed(ctx, change.ListTargets(chunk.Snapshots)); err != nil {
 		return err
 	}
 	if err := admitBytes(ctx, s, nil, byteCount); err != nil {
 		return err
 	}
-	return s.retryAfterLoadEnd(ctx, func() error {
+	return s.loader.retryAfterLoadEnd(ctx, func() error {
 		// Chunks take turns for the state's lock. Here they wait without a connection, and the stream gets every other turn.
 		select {
-		case s.chunkPermit <- struct{}{}:
-			defer func() { <-s.chunkPermit }()
+		case s.loader.chunkPermit <- struct{}{}:
+			defer func() { <-s.loader.chunkPermit }()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -109,7 +109,7 @@ func (w *chunkWriter) write(ctx context.Context, writer *rowWriter, chunk *chang
 	if isNew, err := t.state.ApplyChunk(chunk); !isNew {
 		return err
 	}
-	if err := w.store.requireLoadEnd(ctx, t); err != nil {
+	if err := w.store.loader.requireLoadEnd(ctx, t); err != nil {
 		return err
 	}
 	start, end := getBounds(chunk.Range)

@@ -34,28 +34,37 @@ func requiresConfirmation(log change.LogID, owner change.Ownership) bool {
 	return log != change.NoLog && (change.OwnerLog(owner.Shard, owner.Epoch) == log || owner.Fence != 0)
 }
 
-func (s *Store) newUnconfirmedError(shard int) error {
-	s.confirmationRequested.Notify()
+// ownershipConfirmer compares a store's history of each shard with the peer's, and recovers from lost commits.
+type ownershipConfirmer struct {
+	store *Store
+	// requested wakes confirmContinuously. It is nil in a store without a log.
+	requested wait.Signal
+	witness   witness
+}
+
+func (o *ownershipConfirmer) newUnconfirmedError(shard int) error {
+	o.requested.Notify()
 	return heldError{failure.New(failure.Unavailable, "the server of %s has restarted, and the write side of shard %d is not yet confirmed with the shard's other table",
-		s.name, shard), holdTimeout}
+		o.store.name, shard), holdTimeout}
 }
 
 // checkCaughtUp returns an error while a sink may lack rows that it showed before its server started.
-func (s *Store) checkCaughtUp(shard int, isUnconfirmed, isBehind bool) error {
+func (o *ownershipConfirmer) checkCaughtUp(shard int, isUnconfirmed, isBehind bool) error {
 	switch {
-	case isUnconfirmed && s.hasLog():
-		return s.newUnconfirmedError(shard)
+	case isUnconfirmed && o.store.hasLog():
+		return o.newUnconfirmedError(shard)
 	case isBehind:
 		return failure.New(failure.NotReady, "the copy of shard %d in %s has not caught up with the write side yet: its server has restarted, "+
-			"or a constraint holds the row back", shard, s.name)
+			"or a constraint holds the row back", shard, o.store.name)
 	}
 	return nil
 }
 
-func (s *Store) confirmContinuously() {
-	for s.confirmationRequested.Wait(s.lifetime) {
+func (o *ownershipConfirmer) confirmContinuously() {
+	s := o.store
+	for o.requested.Wait(s.lifetime) {
 		for isLogged := false; ; {
-			isConfirmed, err := s.confirmOwnership(s.lifetime)
+			isConfirmed, err := o.confirmOwnership(s.lifetime)
 			if isConfirmed || !wait.Sleep(s.lifetime, confirmRetryInterval) {
 				break
 			}
@@ -86,25 +95,25 @@ func runInParallel(confirmations []confirmation, action func(index int, c *confi
 }
 
 // confirmOwnership confirms the shards whose peers answer, and reports whether none is left.
-func (s *Store) confirmOwnership(ctx context.Context) (isConfirmed bool, err error) {
-	before, err := s.readHistories(ctx, isUnconfirmedCondition)
+func (o *ownershipConfirmer) confirmOwnership(ctx context.Context) (isConfirmed bool, err error) {
+	before, err := o.readHistories(ctx, isUnconfirmedCondition)
 	if err != nil || len(before) == 0 {
 		return err == nil, err
 	}
 	confirmations := make([]confirmation, len(before))
 	runInParallel(confirmations, func(i int, c *confirmation) {
 		c.own = before[i]
-		if peer := s.getPeer(c.own.Shard); peer != nil {
+		if peer := o.store.peers.getPeer(c.own.Shard); peer != nil {
 			var found []shardHistory
-			if found, c.err = peer.readHistories(ctx, "shard = $1", c.own.Shard); len(found) > 0 {
+			if found, c.err = peer.confirmer.readHistories(ctx, "shard = $1", c.own.Shard); len(found) > 0 {
 				c.peer = found[0]
-			} else if c.err != nil && s.witness.confirmsOwner(ctx, s.options.Log, &c.own) {
+			} else if c.err != nil && o.witness.confirmsOwner(ctx, o.store.options.Log, &c.own) {
 				c.err = nil
 			}
 		}
 	})
 	// The peers' answers are valid only for the shards that were unconfirmed and unchanged the whole time.
-	after, err := s.readHistories(ctx, isUnconfirmedCondition)
+	after, err := o.readHistories(ctx, isUnconfirmedCondition)
 	if err != nil {
 		return false, err
 	}
@@ -115,7 +124,7 @@ func (s *Store) confirmOwnership(ctx context.Context) (isConfirmed bool, err err
 	})
 	runInParallel(confirmations, func(_ int, c *confirmation) {
 		if c.own.head, c.own.jumpStart, c.own.jumpEnd = after[0].head, after[0].jumpStart, after[0].jumpEnd; c.err == nil {
-			c.err = s.reconcileWithPeer(ctx, c)
+			c.err = o.reconcileWithPeer(ctx, c)
 		}
 	})
 	confirmations = slices.DeleteFunc(confirmations, func(c confirmation) bool {
@@ -124,18 +133,18 @@ func (s *Store) confirmOwnership(ctx context.Context) (isConfirmed bool, err err
 		}
 		return c.err != nil
 	})
-	return false, errors.Join(err, s.commitConfirmations(ctx, confirmations))
+	return false, errors.Join(err, o.commitConfirmations(ctx, confirmations))
 }
 
 // reconcileWithPeer decides which store owns the shard, and changes the peer so that no message in flight can overturn that.
-func (s *Store) reconcileWithPeer(ctx context.Context, c *confirmation) error {
-	own, peer, log := &c.own, &c.peer, s.options.Log
+func (o *ownershipConfirmer) reconcileWithPeer(ctx context.Context, c *confirmation) error {
+	own, peer, log := &c.own, &c.peer, o.store.options.Log
 	c.hasLostCommits = own.hasLost(peer.cursor)
 	isOwner, isOwnerForPeer := change.OwnerLog(own.Shard, own.Epoch) == log, change.OwnerLog(own.Shard, peer.Epoch) == log
 	switch {
 	case peer.Epoch == own.Epoch && isOwner && peer.Fence != 0:
 		// The store may have lost a Release that is still on its way to the peer.
-		return s.changePeer(ctx, peer, func(state *change.State, shard *change.ShardState) { forgetLog(state, shard, log) })
+		return o.changePeer(ctx, peer, func(state *change.State, shard *change.ShardState) { forgetLog(state, shard, log) })
 	case peer.Epoch <= own.Epoch:
 		return nil
 	case !isOwnerForPeer:
@@ -144,11 +153,13 @@ func (s *Store) reconcileWithPeer(ctx context.Context, c *confirmation) error {
 	case peer.Epoch == own.Epoch+1 && own.Fence == peer.releasedFence && own.Fence != 0 && !c.hasLostCommits:
 		return nil // The store has everything but the Release, which the resolver delivers.
 	case !peer.IsComplete():
-		return failure.New(failure.Halted, "%s has lost the handoff that started epoch %d, and the other table is incomplete: restore a later backup", s.name, peer.Epoch)
+		return failure.New(failure.Halted, "%s has lost the handoff that started epoch %d, "+
+			"and the other table is incomplete: restore a later backup", o.store.name, peer.Epoch)
 	default:
 		// The store has lost the handoff that made it the owner, so the peer has the newer rows and takes the shard back.
 		c.hasLostCommits, c.adoptedEpoch = true, peer.Epoch+1
-		return s.changePeer(ctx, peer, func(_ *change.State, shard *change.ShardState) { shard.Epoch, shard.Fence = c.adoptedEpoch, 0 })
+		return o.changePeer(ctx, peer,
+			func(_ *change.State, shard *change.ShardState) { shard.Epoch, shard.Fence = c.adoptedEpoch, 0 })
 	}
 }
 
@@ -159,9 +170,11 @@ func forgetLog(state *change.State, shard *change.ShardState, log change.LogID) 
 }
 
 // changePeer commits modify at the peer, unless its ownership is no longer the expected one.
-func (s *Store) changePeer(ctx context.Context, expected *shardHistory, modify func(*change.State, *change.ShardState)) error {
-	peer := s.getPeer(expected.Shard)
-	return peer.updateMetadata(ctx, []int{expected.Shard}, func(t *transaction) error {
+func (o *ownershipConfirmer) changePeer(
+	ctx context.Context, expected *shardHistory, modify func(*change.State, *change.ShardState),
+) error {
+	peer := o.store.peers.getPeer(expected.Shard)
+	return peer.states.updateMetadata(ctx, []int{expected.Shard}, func(t *transaction) error {
 		shard := &t.state.Shards[0]
 		if shard.Ownership != expected.Ownership || shard.IsComplete() != expected.IsComplete() {
 			return failure.New(failure.Unavailable, "the state of %s changed during the confirmation", peer.name)
@@ -171,11 +184,12 @@ func (s *Store) changePeer(ctx context.Context, expected *shardHistory, modify f
 	})
 }
 
-func (s *Store) commitConfirmations(ctx context.Context, confirmations []confirmation) error {
+func (o *ownershipConfirmer) commitConfirmations(ctx context.Context, confirmations []confirmation) error {
+	s := o.store
 	if len(confirmations) == 0 {
 		return nil
 	}
-	err := s.connectMetadata(ctx, s.sinkPool, s.newUpdate(ctx, s.shards, true, func(t *transaction) error {
+	err := s.binder.connectMetadata(ctx, s.pools.sink, s.states.newUpdate(ctx, s.shards, true, func(t *transaction) error {
 		var shards []int
 		var sinkCursor uint64
 		hasLostCommits := false
@@ -190,7 +204,7 @@ func (s *Store) commitConfirmations(ctx context.Context, confirmations []confirm
 				// The table may have been taking writes, and none may commit after the change of epoch.
 				t.batch.Queue(s.expand("SELECT {meta}.install_fence(), {meta}.drain_writers($1)"), []int{shard.Shard})
 				shard.Epoch = c.adoptedEpoch
-				forgetLog(t.state.State, shard, s.getPeerLog(shard.Shard))
+				forgetLog(t.state.State, shard, s.peers.getPeerLog(shard.Shard))
 			}
 			// Whatever the store showed as a sink is in the owner's log by now.
 			if epoch := max(c.peer.Epoch, c.adoptedEpoch); epoch != 0 && change.OwnerLog(shard.Shard, epoch) != s.options.Log {
@@ -207,20 +221,20 @@ func (s *Store) commitConfirmations(ctx context.Context, confirmations []confirm
 		return nil
 	}))
 	if err == nil {
-		runInParallel(confirmations, func(_ int, c *confirmation) { s.advanceOwnerLog(ctx, c) })
+		runInParallel(confirmations, func(_ int, c *confirmation) { o.advanceOwnerLog(ctx, c) })
 	}
 	return err
 }
 
 // advanceOwnerLog makes the owner's reader send a batch even if its log is idle. The reader then finds a cursor that has
 // gone back. If this fails, the owner's next write has the same effect.
-func (s *Store) advanceOwnerLog(ctx context.Context, c *confirmation) {
-	if c.peer.Epoch == 0 || change.OwnerLog(c.own.Shard, max(c.own.Epoch, c.adoptedEpoch)) == s.options.Log {
+func (o *ownershipConfirmer) advanceOwnerLog(ctx context.Context, c *confirmation) {
+	if c.peer.Epoch == 0 || change.OwnerLog(c.own.Shard, max(c.own.Epoch, c.adoptedEpoch)) == o.store.options.Log {
 		return // confirm_shards has advanced the store's own log.
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	_ = s.getPeer(c.own.Shard).updateMetadata(ctx, []int{c.own.Shard}, func(t *transaction) error {
+	_ = o.store.peers.getPeer(c.own.Shard).states.updateMetadata(ctx, []int{c.own.Shard}, func(t *transaction) error {
 		t.batch.Queue(t.appendMarker, plainStride, []byte{})
 		return nil
 	})

@@ -145,7 +145,7 @@ func (d *decoder) decodeChange(ctx context.Context, data []byte) error {
 
 // dropSlot makes the sinks rejoin and be repaired, because the log has something that cannot be replayed.
 func (d *decoder) dropSlot(ctx context.Context, cause string) error {
-	if err := (logHead{d.store, d.store.applicationPool}).execute(ctx, "SELECT {meta}.drop_slot()"); err != nil {
+	if err := (logHead{d.store, d.store.pools.application}).execute(ctx, "SELECT {meta}.drop_slot()"); err != nil {
 		return err
 	}
 	return failure.New(failure.Truncated, "the log of %s has %s", d.store.name, cause)

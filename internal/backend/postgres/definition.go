@@ -30,8 +30,8 @@ func (d tableDefinition) queryBlueprint(ctx context.Context) (blueprint *pgddl.B
 	if source == nil {
 		return pgddl.NewBlueprint(pgtable.FromDefinition(definition)), nil
 	}
-	err = source.connect(ctx, source.applicationPool, func(connection *pgx.Conn) error {
-		table, err := source.describeTable(ctx, connection)
+	err = source.pools.connect(ctx, source.pools.application, func(connection *pgx.Conn) error {
+		table, err := source.catalog.describeTable(ctx, connection)
 		if err != nil {
 			return err
 		}
@@ -58,7 +58,7 @@ func (d tableDefinition) planCreation(ctx context.Context) (create func(*pgx.Con
 	}
 	if source != nil && s.hasLog() {
 		// Its installation sets the limits of its sequences, from which the shard's ranges follow.
-		if _, err := source.bind(ctx, source.sinkPool, true); err != nil {
+		if _, err := source.binder.bind(ctx, source.pools.sink, true); err != nil {
 			return nil, err
 		}
 	}
@@ -88,7 +88,7 @@ func (d tableDefinition) synchronize(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, _ *binding) error {
+	return s.binder.connectBound(ctx, s.pools.sink, func(connection *pgx.Conn, _ *binding) error {
 		var isLocked bool
 		err := connection.QueryRow(ctx, "SELECT pg_try_advisory_lock($1, $2)", s.getLockClass(), loadLock).
 			Scan(&isLocked)

@@ -84,7 +84,8 @@ func describeCause(err error) string {
 }
 
 // classify gives an error of an idempotent operation its failure.Code.
-func (s *Store) classify(ctx context.Context, err error) error {
+func (p *connectionPools) classify(ctx context.Context, err error) error {
+	s := p.store
 	switch {
 	case failure.CodeOf(err) != failure.Internal:
 		return err
@@ -93,7 +94,7 @@ func (s *Store) classify(ctx context.Context, err error) error {
 	case isConnectionError(err), hasSQLState(err, rolledBackClass, "53", "55", "25006"):
 		return &causedError{cause: err, coded: failure.New(failure.Unavailable, "%s: %s", s.name, describeError(err))}
 	case isDefinitionChange(err):
-		s.dropBinding()
+		s.binder.dropBinding()
 		return &causedError{cause: err, coded: failure.New(failure.Halted, "%s: %s; tablesplit check reports what differs", s.name, describeError(err))}
 	case isRejectedRow(err):
 		return &causedError{cause: err, coded: failure.New(failure.Halted,

@@ -35,8 +35,8 @@ type durationEstimate struct {
 }
 
 func (e *durationEstimate) readSample(ctx context.Context, source *Store) error {
-	return source.connect(ctx, source.applicationPool, func(connection *pgx.Conn) error {
-		mapping, err := source.loadMapping(ctx, connection)
+	return source.pools.connect(ctx, source.pools.application, func(connection *pgx.Conn) error {
+		mapping, err := source.catalog.loadMapping(ctx, connection)
 		if err != nil {
 			return err
 		}
@@ -81,7 +81,7 @@ func (e *durationEstimate) listFindings(shards []*Store, checkDuration time.Dura
 	}
 	hosts := map[string]bool{}
 	for _, shard := range shards {
-		hosts[shard.sinkPool.Config().ConnConfig.Host] = true
+		hosts[shard.pools.sink.Config().ConnConfig.Host] = true
 	}
 	coreCount := min(len(shards), assumedCoreCount*len(hosts))
 	sampleDuration := readsPerRow*e.readDuration + e.loadDuration

@@ -57,10 +57,10 @@ func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []c
 		}
 	}
 	if slices.ContainsFunc(steps, isFence) {
-		if err := s.checkDescription(ctx); err != nil {
+		if err := s.tailer.checkDescription(ctx); err != nil {
 			return nil, err
 		}
-		if err := s.installFence(ctx); err != nil {
+		if err := s.fence.installFence(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -69,8 +69,8 @@ func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []c
 		drains = partialDrains
 	}
 	for _, next := range drains {
-		err = s.updateMetadata(ctx, shards, func(t *transaction) (err error) {
-			owners, err = s.applyHandoff(ctx, t, shards, steps, next)
+		err = s.states.updateMetadata(ctx, shards, func(t *transaction) (err error) {
+			owners, err = s.fence.applyHandoff(ctx, t, shards, steps, next)
 			return err
 		})
 		if !hasSQLState(err, lockNotAvailable) {
@@ -86,24 +86,31 @@ var _ handoff.Preparer = (*Store)(nil)
 // PrepareHandoff implements handoff.Preparer. It installs the total table's fence, which needs a lock on the table,
 // and tells the witness.
 func (s *Store) PrepareHandoff(ctx context.Context, owners ...change.Ownership) error {
-	err := retryWhileLocked(ctx, func() error { return s.installFence(ctx) })
+	err := retryWhileLocked(ctx, func() error { return s.fence.installFence(ctx) })
 	if hasSQLState(err, lockNotAvailable) {
 		return failure.New(failure.Unavailable, "the fence of %s cannot be installed, because a transaction kept a lock "+
 			"on the table for %s; pg_locks shows it", s.name, lockRetryTimeout)
 	} else if err != nil {
 		return err
 	}
-	return s.witness.recordHandoffs(ctx, owners)
+	return s.confirmer.witness.recordHandoffs(ctx, owners)
 }
 
-func (s *Store) installFence(ctx context.Context) error {
-	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, _ *binding) error {
+// writeFence installs the fence triggers, and applies the steps of a handoff.
+type writeFence struct{ store *Store }
+
+func (f *writeFence) installFence(ctx context.Context) error {
+	s := f.store
+	return s.binder.connectBound(ctx, s.pools.sink, func(connection *pgx.Conn, _ *binding) error {
 		_, err := connection.Exec(ctx, s.expand("SELECT {meta}.install_fence() FROM {meta}.store WHERE NOT has_fence"))
 		return err
 	})
 }
 
-func (s *Store) applyHandoff(ctx context.Context, t *transaction, shards []int, steps []change.Handoff, next drain) ([]change.Ownership, error) {
+func (f *writeFence) applyHandoff(
+	ctx context.Context, t *transaction, shards []int, steps []change.Handoff, next drain,
+) ([]change.Ownership, error) {
+	s := f.store
 	t.batch.Queue(setLockTimeout+", set_config('idle_in_transaction_session_timeout', '500ms', true)", next.timeout.String())
 	s.guard.queueFenceCheck(t.batch, steps)
 	// A release drains too, because a writer may have found the fence expired.
@@ -114,7 +121,7 @@ func (s *Store) applyHandoff(ctx context.Context, t *transaction, shards []int, 
 		}
 		t.batch.Queue(s.expand(drainWriters), drained)
 	}
-	s.queueHeadLock(t)
+	s.states.queueHeadLock(t)
 	if slices.ContainsFunc(steps, isFence) {
 		t.batch.Queue(s.expand("SELECT {meta}.require_published_partitions() WHERE {meta}.needs_leaf_publication()"))
 	}
@@ -143,15 +150,18 @@ func (s *Store) applyHandoff(ctx context.Context, t *transaction, shards []int, 
 const drainWriters = "SELECT {meta}.drain_writers($1)"
 
 // queueHeadLock takes the commit lock, and sets the state's Head to the position before the transaction's marker.
-func (s *Store) queueHeadLock(t *transaction) {
+func (st *stateTable) queueHeadLock(t *transaction) {
 	t.needsMarker = true
-	t.batch.Queue(s.expand("SELECT {meta}.lock_head()")).QueryRow(func(row pgx.Row) error { return row.Scan(&t.state.Head) })
+	t.batch.Queue(st.store.expand("SELECT {meta}.lock_head()")).QueryRow(func(row pgx.Row) error {
+		return row.Scan(&t.state.Head)
+	})
 }
 
 // abortExpiredFences commits RecordAbort for each fence that has expired.
-func (s *Store) abortExpiredFences(ctx context.Context) error {
+func (f *writeFence) abortExpiredFences(ctx context.Context) error {
+	s := f.store
 	var steps []change.Handoff
-	err := s.connectMetadata(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+	err := s.binder.connectMetadata(ctx, s.pools.sink, func(connection *pgx.Conn, bound *binding) error {
 		batch := &pgx.Batch{}
 		owners := queueOwnerRead(batch, bound.readOwners, s.shards)
 		err := connection.SendBatch(ctx, batch).Close()

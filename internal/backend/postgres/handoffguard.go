@@ -39,7 +39,7 @@ func (s *Store) CheckHandoff(ctx context.Context, request handoff.Request) error
 	if !request.DryRun {
 		relaxedConstraints{s}.invalidateOrLog(ctx)
 	}
-	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+	return s.binder.connectBound(ctx, s.pools.sink, func(connection *pgx.Conn, bound *binding) error {
 		return requireUnaltered(ctx, s, connection, bound)
 	})
 }
@@ -72,7 +72,7 @@ type cutoverPlan struct {
 func (g *handoffGuard) checkCutover(ctx context.Context, request handoff.Request) error {
 	var peers []*Store
 	for _, shard := range request.Shards {
-		if peer := g.store.getPeer(shard); peer != nil {
+		if peer := g.store.peers.getPeer(shard); peer != nil {
 			peers = append(peers, peer)
 		}
 	}
@@ -94,7 +94,7 @@ func (g *handoffGuard) checkCutover(ctx context.Context, request handoff.Request
 	}
 	err := forEachStore(peers, func(_ int, peer *Store) error {
 		return retryWhileLocked(ctx, func() error {
-			return peer.connect(ctx, peer.sinkPool, func(connection *pgx.Conn) error {
+			return peer.pools.connect(ctx, peer.pools.sink, func(connection *pgx.Conn) error {
 				return tableDefinition{peer}.newInstaller(plan.blueprint, connection).PrepareCutover(ctx)
 			})
 		})
@@ -122,7 +122,7 @@ func buildMigrationWait(s *Store) string {
 
 func (g *handoffGuard) inspectTotal(ctx context.Context, plan *cutoverPlan, relaxes bool) error {
 	s := g.store
-	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+	return s.binder.connectBound(ctx, s.pools.sink, func(connection *pgx.Conn, bound *binding) error {
 		_, err := connection.Exec(ctx, "BEGIN; SET LOCAL lock_timeout = '500ms'; "+buildMigrationWait(s)+"; COMMIT")
 		if hasSQLState(err, lockNotAvailable) {
 			return failure.New(failure.Refused, "an open transaction has altered or locked table %s; pg_locks shows it",
@@ -157,7 +157,7 @@ func inspectShards(ctx context.Context, plan *cutoverPlan, peers []*Store, isDry
 				return err
 			}
 		}
-		return peer.connectBound(ctx, peer.sinkPool, func(connection *pgx.Conn, bound *binding) (err error) {
+		return peer.binder.connectBound(ctx, peer.pools.sink, func(connection *pgx.Conn, bound *binding) (err error) {
 			if err = requireUnaltered(ctx, peer, connection, bound); err == nil {
 				problems[index], err = tableDefinition{peer}.compare(ctx, connection, plan.blueprint)
 			}

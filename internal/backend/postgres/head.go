@@ -62,7 +62,7 @@ const headStatusQuery = `SELECT position, {meta}.get_last_position(), probe, pro
 	incarnation <> {meta}.get_incarnation() FROM {meta}.log_head, {meta}.log_progress, {meta}.store`
 
 func (h logHead) connect(ctx context.Context, use func(*pgx.Conn) error) error {
-	return h.store.connect(ctx, h.pool, use)
+	return h.store.pools.connect(ctx, h.pool, use)
 }
 
 func (h logHead) execute(ctx context.Context, statement string, arguments ...any) error {

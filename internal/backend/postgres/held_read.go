@@ -28,12 +28,12 @@ func (s *Store) ListHeldRows(ctx context.Context) ([]change.HeldRow, error) {
 	return s.heldRows.listOldest(ctx)
 }
 
-// connectIfInstalled is Store.connectBound that does nothing for a store that is not installed.
+// connectIfInstalled is binder.connectBound that does nothing for a store that is not installed.
 func (h *heldRowTable) connectIfInstalled(ctx context.Context, use func(*pgx.Conn, *binding) error) error {
-	if _, err := h.store.bind(ctx, h.store.sinkPool, false); err != nil {
+	if _, err := h.store.binder.bind(ctx, h.store.pools.sink, false); err != nil {
 		return ignoreNotInstalled(err)
 	}
-	return h.store.connectBound(ctx, h.store.sinkPool, use)
+	return h.store.binder.connectBound(ctx, h.store.pools.sink, use)
 }
 
 // queryHeldRows runs a query that has the columns of selectHeldRows.

@@ -81,7 +81,7 @@ func (h *heldRowTable) retry(ctx context.Context) (wasEmpty bool, err error) {
 	if err != nil || plan == nil {
 		return err == nil, err
 	}
-	state, err := s.readState(ctx, shards)
+	state, err := s.states.readState(ctx, shards)
 	if err != nil {
 		return false, err
 	}
@@ -89,7 +89,7 @@ func (h *heldRowTable) retry(ctx context.Context) (wasEmpty bool, err error) {
 	if isAllBlocked && len(listChangedCauses(plan, recorded)) == 0 && len(listOwnedShards(state)) == 0 {
 		return false, nil
 	}
-	return false, s.update(ctx, shards, func(t *transaction) error {
+	return false, s.states.update(ctx, shards, func(t *transaction) error {
 		w := newRowWriter(s, t, true)
 		if err := h.removeObsoleteRows(ctx, t); err != nil {
 			return err

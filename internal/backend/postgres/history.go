@@ -3,6 +3,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
@@ -29,50 +30,61 @@ func (h *shardHistory) hasLost(cursor uint64) bool {
 }
 
 // readHistories returns the histories of the shards that satisfy condition. It returns none if the store is not installed.
-func (s *Store) readHistories(ctx context.Context, condition string, arguments ...any) (histories []shardHistory, err error) {
+func (o *ownershipConfirmer) readHistories(
+	ctx context.Context, condition string, arguments ...any,
+) (histories []shardHistory, err error) {
+	s := o.store
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	err = s.connectMetadata(ctx, cmp.Or(s.lastPool.Load(), s.applicationPool), func(connection *pgx.Conn, _ *binding) error {
+	pool := cmp.Or(s.pools.last.Load(), s.pools.application)
+	err = s.binder.connectMetadata(ctx, pool, func(connection *pgx.Conn, _ *binding) error {
 		// Another process may have uninstalled the store.
-		if isInstalled, err := s.isInstalled(ctx, connection); !isInstalled {
+		if isInstalled, err := s.catalog.isInstalled(ctx, connection); !isInstalled {
 			return err
 		}
 		rows, _ := connection.Query(ctx, s.expand(`SELECT shard, encoded, released_fence, {meta}.get_last_position(),
 			coalesce(lower(jump), 0), coalesce(upper(jump), 0), {meta}.get_incarnation(), (SELECT has_fence FROM {meta}.store)
 			FROM {meta}.ownership JOIN {meta}.state USING (shard), {meta}.log_head WHERE `+condition), arguments...)
-		histories, err = pgx.CollectRows(rows, s.scanHistory)
+		histories, err = pgx.CollectRows(rows, o.scanHistory)
 		return err
 	})
 	return histories, ignoreNotInstalled(err)
 }
 
-func (s *Store) scanHistory(row pgx.CollectableRow) (history shardHistory, err error) {
+func (o *ownershipConfirmer) scanHistory(row pgx.CollectableRow) (history shardHistory, err error) {
 	var encoded []byte
 	if err := row.Scan(&history.Shard, &encoded, &history.releasedFence, &history.head, &history.jumpStart, &history.jumpEnd, &history.incarnation, &history.hasFence); err != nil {
 		return history, err
 	}
-	state, err := s.decodeShardState(history.Shard, encoded)
+	state, err := o.store.states.decodeShardState(history.Shard, encoded)
 	if err != nil {
 		return history, err
 	}
 	history.ShardState = state.Shards[0]
-	if cursor := state.FindCursor(s.getPeerLog(history.Shard)); cursor != nil {
+	if cursor := state.FindCursor(o.store.peers.getPeerLog(history.Shard)); cursor != nil {
 		history.cursor = cursor.Position
 	}
 	return history, nil
 }
 
-func (s *Store) getPeerLog(shard int) change.LogID {
-	if s.options.Log == change.TotalLog {
+// peerSet finds the other store of each of a store's shards.
+type peerSet struct {
+	store *Store
+	// shardStores has, in the total table's store, each store that was opened with it as its Source.
+	shardStores []atomic.Pointer[Store]
+}
+
+func (p *peerSet) getPeerLog(shard int) change.LogID {
+	if p.store.options.Log == change.TotalLog {
 		return change.LogID(shard)
 	}
 	return change.TotalLog
 }
 
 // getPeer returns the shard's other store, or nil if none was opened.
-func (s *Store) getPeer(shard int) *Store {
-	if s.options.Log == change.TotalLog {
-		return s.shardStores[shard].Load()
+func (p *peerSet) getPeer(shard int) *Store {
+	if p.store.options.Log == change.TotalLog {
+		return p.shardStores[shard].Load()
 	}
-	return s.options.Source
+	return p.store.options.Source
 }

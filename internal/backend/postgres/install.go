@@ -33,8 +33,12 @@ var (
 // sharedScripts run after metadataScript and captureScript, and on a store of an earlier release. Each is idempotent.
 var sharedScripts = []string{partitionScript, definitionScript, heldRowScript, migrationScript, keyDirectoryScript}
 
+// storeInstaller creates and drops a store's objects in its database.
+type storeInstaller struct{ store *Store }
+
 // install adds the metadata schema and the publication, and creates the table of a shard or a combined copy.
-func (s *Store) install(ctx context.Context, needsSplit bool) error {
+func (in *storeInstaller) install(ctx context.Context, needsSplit bool) error {
+	s := in.store
 	problems, err := s.Check(ctx)
 	if err != nil {
 		return err
@@ -46,12 +50,12 @@ func (s *Store) install(ctx context.Context, needsSplit bool) error {
 	if err != nil {
 		return err
 	}
-	needsConfirmation := s.hasShardWithHandoff(ctx)
-	return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
+	needsConfirmation := in.hasShardWithHandoff(ctx)
+	return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
 		if _, err := connection.Exec(ctx, pgddl.BeginInstallation); err != nil {
 			return err
 		}
-		if isInstalled, err := s.isInstalled(ctx, connection); isInstalled || err != nil {
+		if isInstalled, err := s.catalog.isInstalled(ctx, connection); isInstalled || err != nil {
 			return err
 		}
 		if needsSplit {
@@ -62,7 +66,7 @@ func (s *Store) install(ctx context.Context, needsSplit bool) error {
 		if err := createTable(connection); err != nil {
 			return err
 		}
-		if err := s.installMetadata(ctx, connection); err != nil {
+		if err := in.installMetadata(ctx, connection); err != nil {
 			return err
 		}
 		if needsConfirmation {
@@ -77,13 +81,13 @@ func (s *Store) install(ctx context.Context, needsSplit bool) error {
 
 // hasShardWithHandoff reports whether a total table that is not installed comes from a backup that predates the split.
 // A shard that does not answer is left out, because its database need not exist before the split starts.
-func (s *Store) hasShardWithHandoff(ctx context.Context) bool {
+func (in *storeInstaller) hasShardWithHandoff(ctx context.Context) bool {
 	var hasHandoff atomic.Bool
 	var reads sync.WaitGroup
-	for shard := range s.shardStores {
-		if peer := s.getPeer(shard); peer != nil {
+	for shard := range in.store.peers.shardStores {
+		if peer := in.store.peers.getPeer(shard); peer != nil {
 			reads.Go(func() {
-				if histories, _ := peer.readHistories(ctx, "epoch > $1", change.InitialEpoch); len(histories) > 0 {
+				if histories, _ := peer.confirmer.readHistories(ctx, "epoch > $1", change.InitialEpoch); len(histories) > 0 {
 					hasHandoff.Store(true)
 				}
 			})
@@ -95,13 +99,16 @@ func (s *Store) hasShardWithHandoff(ctx context.Context) bool {
 
 // buildTableLock returns SQL that takes the strongest lock first, because raising a lock could deadlock with the application.
 // The application's statements queue behind the request, so it waits only briefly.
-func (s *Store) buildTableLock() string {
-	table := pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table)
+func (in *storeInstaller) buildTableLock() string {
+	table := pgtable.Quote(in.store.options.SchemaName, in.store.options.Schema.Definition().Table)
 	return "SET LOCAL lock_timeout = '200ms'; DO " + pgtable.QuoteLiteral("BEGIN LOCK "+table+"; EXCEPTION WHEN undefined_table THEN END")
 }
 
 // expandScript replaces the placeholders of the SQL files, and each further pair of strings.
-func (s *Store) expandScript(ctx context.Context, connection *pgx.Conn, script string, pairs ...string) (string, error) {
+func (in *storeInstaller) expandScript(
+	ctx context.Context, connection *pgx.Conn, script string, pairs ...string,
+) (string, error) {
+	s := in.store
 	// From version 18, a replica identity must not contain an unpublished generated column.
 	var publicationOptions string
 	err := connection.QueryRow(ctx, `SELECT CASE WHEN current_setting('server_version_num')::int >= 180000
@@ -120,11 +127,12 @@ func (s *Store) expandScript(ctx context.Context, connection *pgx.Conn, script s
 		"{used_types}", pgtable.BuildUsedTypes("to_regclass("+pgtable.QuoteLiteral(table)+")"),
 		"{full_identity_obstacles}", buildFullIdentityObstacles("to_regclass("+pgtable.QuoteLiteral(table)+")"),
 		"{text_settings}", pgtable.FormatTextSettings(" SET %s = '%s'"),
-		"{first_position}", fmt.Sprint(s.newState().Head), "{min_jump}", fmt.Sprint(change.MinJump))...), err
+		"{first_position}", fmt.Sprint(s.states.newState().Head), "{min_jump}", fmt.Sprint(change.MinJump))...), err
 }
 
-func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error {
-	mapping, err := s.loadMapping(ctx, connection)
+func (in *storeInstaller) installMetadata(ctx context.Context, connection *pgx.Conn) error {
+	s := in.store
+	mapping, err := s.catalog.loadMapping(ctx, connection)
 	if err != nil {
 		return err
 	}
@@ -140,7 +148,7 @@ func (s *Store) installMetadata(ctx context.Context, connection *pgx.Conn) error
 	if s.hasLog() {
 		script += logScript + fenceScript
 	}
-	if script, err = s.expandScript(ctx, connection, script, "{shard_key_type}", mapping.GetShardKeyType()); err != nil {
+	if script, err = in.expandScript(ctx, connection, script, "{shard_key_type}", mapping.GetShardKeyType()); err != nil {
 		return err
 	}
 	if s.options.Log != change.TotalLog && mapping.CanAddScanIndex() {
@@ -182,7 +190,7 @@ func (s *Store) Prepare(ctx context.Context, others []*change.State) error {
 	if err := s.upgrade.convertIfActive(ctx); err != nil {
 		return err
 	}
-	return s.update(ctx, s.shards, func(t *transaction) error {
+	return s.states.update(ctx, s.shards, func(t *transaction) error {
 		t.batch.Queue("SELECT pg_advisory_xact_lock($1, $2)", s.getLockClass(), commitLock)
 		t.batch.Queue(s.expand("SELECT position FROM {meta}.log_head")).QueryRow(func(row pgx.Row) error { return row.Scan(&t.state.Head) })
 		if err := t.flush(ctx); err != nil {

@@ -58,8 +58,8 @@ func (d *keyDirectory) isKeptFor(bound *binding) bool {
 func (d *keyDirectory) ensureBuilt(ctx context.Context, bound *binding) error {
 	s := d.store
 	return d.build.run(ctx, func() error {
-		ctx, head := s.lifetime, logHead{s, s.applicationPool}
-		return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+		ctx, head := s.lifetime, logHead{s, s.pools.application}
+		return s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
 			var isNeeded bool
 			isNeededQuery := s.expand("SELECT " + canUseKeyDirectory + " AND NOT " + hasKeyDirectory)
 			if err := connection.QueryRow(ctx, isNeededQuery).Scan(&isNeeded); !isNeeded {

@@ -97,7 +97,7 @@ func (l *lane) run() {
 			requests[i] = &queued.request
 		}
 		l.commitRequests(requests, false)
-		l.store.latencies.add(time.Since(group[0].queuedAt))
+		l.store.rowAPI.latencies.add(time.Since(group[0].queuedAt))
 		for _, queued := range group {
 			if errors.Is(queued.err, errRowLocked) {
 				l.startWaiter(queued)
@@ -113,7 +113,8 @@ func (l *lane) commitRequests(requests []*request, waitsForRows bool) {
 	ctx, cancel := context.WithTimeout(l.store.lifetime, groupTimeout)
 	defer cancel()
 	lockKey := int32(firstLaneLock + l.index)
-	l.store.commitGroup(ctx, &writeGroup{store: l.store, requests: requests, lockKey: lockKey, waitsForRows: waitsForRows})
+	l.store.rowAPI.commitGroup(ctx,
+		&writeGroup{store: l.store, requests: requests, lockKey: lockKey, waitsForRows: waitsForRows})
 }
 
 // startWaiter finishes a held request as the lane's waiter, or with its present error if there is one already.
@@ -130,7 +131,7 @@ func (l *lane) startWaiter(queued *queuedRequest) {
 }
 
 // commitGroup sets each request's result or error. A row that the table rejects, or that meets a lock, fails only its own request.
-func (s *Store) commitGroup(ctx context.Context, group *writeGroup) {
+func (r *rowService) commitGroup(ctx context.Context, group *writeGroup) {
 	var err error
 	for range conflictAttempts {
 		if err = group.commit(ctx); !isUniqueViolation(err) && !isDefinitionChange(err) && !hasSQLState(err, rolledBackClass) {
@@ -140,13 +141,13 @@ func (s *Store) commitGroup(ctx context.Context, group *writeGroup) {
 	isLocked := errors.Is(err, errRowLocked)
 	if half := len(group.requests) / 2; (isRejectedRow(err) || isLocked) && !group.isBatch && half > 0 {
 		for _, requests := range [][]*request{group.requests[:half], group.requests[half:]} {
-			s.commitGroup(ctx, &writeGroup{store: s, requests: requests, lockKey: group.lockKey})
+			r.commitGroup(ctx, &writeGroup{store: r.store, requests: requests, lockKey: group.lockKey})
 		}
 		return
 	}
 	if err == nil {
 		if slices.ContainsFunc(*group.owners, func(owner ownerRow) bool { return owner.isExpired }) {
-			_ = s.abortExpiredFences(ctx) // The held requests come back and try again.
+			_ = r.store.fence.abortExpiredFences(ctx) // The held requests come back and try again.
 		}
 		return
 	}

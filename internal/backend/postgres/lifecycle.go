@@ -16,7 +16,7 @@ import (
 
 // readStateParts returns the rows of the state table, or none if the store is not installed. suffix ends the query.
 func readStateParts(ctx context.Context, s *Store, connection *pgx.Conn, suffix string) ([]*change.State, error) {
-	if isInstalled, err := s.isInstalled(ctx, connection); !isInstalled {
+	if isInstalled, err := s.catalog.isInstalled(ctx, connection); !isInstalled {
 		return nil, err
 	}
 	query := s.expand("SELECT shard, encoded FROM {meta}.state ORDER BY shard ") + suffix
@@ -27,7 +27,7 @@ func readStateParts(ctx context.Context, s *Store, connection *pgx.Conn, suffix 
 		if err := row.Scan(&shard, &encoded); err != nil {
 			return nil, err
 		}
-		return s.decodeShardState(shard, encoded)
+		return s.states.decodeShardState(shard, encoded)
 	})
 }
 
@@ -51,7 +51,7 @@ func beginUnderInstallLock(ctx context.Context, connection *pgx.Conn) error {
 
 // stopStore commits a change.ActionStop.
 func stopStore(ctx context.Context, s *Store, reset *change.Reset) error {
-	return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+	return s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
 		if err := beginUnderInstallLock(ctx, connection); err != nil {
 			return err
 		}
@@ -90,5 +90,5 @@ func requireConfirmed(ctx context.Context, s *Store, connection *pgx.Conn) error
 	if err := connection.QueryRow(ctx, query).Scan(&shard); shard == nil {
 		return err
 	}
-	return s.newUnconfirmedError(*shard)
+	return s.confirmer.newUnconfirmedError(*shard)
 }

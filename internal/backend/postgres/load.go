@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/singleflight"
@@ -14,13 +15,25 @@ import (
 // errLoadNotEnded refuses the commit that would complete a table before endLoad has run.
 var errLoadNotEnded = errors.New("the secondary indexes are not built yet")
 
+// tableLoader serializes the chunks of a table's load, and completes the table's definition after the last one.
+type tableLoader struct {
+	store *Store
+	// isIncomplete is the state as of this process's last Apply.
+	isIncomplete atomic.Bool
+	// isLoadEnding is set by the first endOtherLoads.
+	isLoadEnding             atomic.Bool
+	chunkPermit              chan struct{}
+	loadEnd, synchronization backgroundTask
+}
+
 // requireLoadEnd returns errLoadNotEnded if the transaction completes the table's first load.
-func (s *Store) requireLoadEnd(ctx context.Context, t *transaction) error {
+func (l *tableLoader) requireLoadEnd(ctx context.Context, t *transaction) error {
 	if slices.ContainsFunc(t.state.Shards, func(shard change.ShardState) bool { return !shard.Copied.Covers(change.KeyRange{}) }) {
 		return nil
 	}
 	var isLoaded bool
-	if err := t.connection.QueryRow(ctx, s.expand("SELECT is_loaded FROM {meta}.store")).Scan(&isLoaded); err != nil || isLoaded {
+	if err := t.connection.QueryRow(ctx, l.store.expand("SELECT is_loaded FROM {meta}.store")).
+		Scan(&isLoaded); err != nil || isLoaded {
 		return err
 	}
 	return errLoadNotEnded
@@ -39,11 +52,11 @@ func (t *backgroundTask) run(ctx context.Context, job func() error) error {
 }
 
 // retryAfterLoadEnd runs commit, and if that needs endLoad, runs endLoad and then commit again.
-func (s *Store) retryAfterLoadEnd(ctx context.Context, commit func() error) error {
+func (l *tableLoader) retryAfterLoadEnd(ctx context.Context, commit func() error) error {
 	if err := commit(); !errors.Is(err, errLoadNotEnded) {
 		return err
 	}
-	if err := s.loadEnd.run(ctx, func() error { return s.endLoad(s.lifetime) }); err != nil {
+	if err := l.loadEnd.run(ctx, func() error { return l.endLoad(l.store.lifetime) }); err != nil {
 		return err
 	}
 	return commit()
@@ -53,15 +66,15 @@ func (s *Store) retryAfterLoadEnd(ctx context.Context, commit func() error) erro
 // time, and the shards would otherwise build their indexes one after another.
 func endOtherLoads(s *Store, lastRange change.KeyRange) {
 	for _, shard := range s.options.Source.shards {
-		other := s.options.Source.getPeer(shard)
-		if other == nil || other == s || !other.isLoadEnding.CompareAndSwap(false, true) {
+		other := s.options.Source.peers.getPeer(shard)
+		if other == nil || other == s || !other.loader.isLoadEnding.CompareAndSwap(false, true) {
 			continue
 		}
 		// The shard's own last chunk repeats a call that fails.
 		other.workers.Go(func() {
-			state, err := other.readState(other.lifetime, other.shards)
+			state, err := other.states.readState(other.lifetime, other.shards)
 			if err == nil && !state.IsComplete() && state.Shards[0].Copied.Add(lastRange).Covers(change.KeyRange{}) {
-				_ = other.loadEnd.run(other.lifetime, func() error { return other.endLoad(other.lifetime) })
+				_ = other.loader.loadEnd.run(other.lifetime, func() error { return other.loader.endLoad(other.lifetime) })
 			}
 		})
 	}
@@ -69,9 +82,10 @@ func endOtherLoads(s *Store, lastRange change.KeyRange) {
 
 // endLoad creates what follows the load while the streams continue, and a shard's slot.
 // A slot that existed during the load would have had to read the WAL of every load on its server.
-func (s *Store) endLoad(ctx context.Context) error {
+func (l *tableLoader) endLoad(ctx context.Context) error {
+	s := l.store
 	var isLoaded bool
-	err := s.connectMetadata(ctx, s.sinkPool, func(connection *pgx.Conn, _ *binding) (err error) {
+	err := s.binder.connectMetadata(ctx, s.pools.sink, func(connection *pgx.Conn, _ *binding) (err error) {
 		isLoaded, _, err = tableDefinition{s}.readProgress(ctx, connection)
 		return err
 	})
@@ -79,27 +93,27 @@ func (s *Store) endLoad(ctx context.Context) error {
 		return err
 	}
 	if err = (tableDefinition{s}).synchronize(ctx); err == nil && s.hasLog() {
-		err = s.ensureSlot(ctx)
+		err = s.slot.ensureSlot(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+	return s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
 		_, err := connection.Exec(ctx, s.expand("UPDATE {meta}.store SET is_loaded = true"))
 		return err
 	})
 }
 
-// SynchronizeDefinition gives a loaded shard or combined copy what the source's definition has gained since the load.
-// It leaves a write side alone, whose definition may be the newer one.
-func (s *Store) SynchronizeDefinition(ctx context.Context) error {
+// synchronizeDefinition implements Store.SynchronizeDefinition.
+func (l *tableLoader) synchronizeDefinition(ctx context.Context) error {
+	s := l.store
 	var isLoaded, isOwner bool
-	err := s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, _ *binding) (err error) {
+	err := s.binder.connectBound(ctx, s.pools.sink, func(connection *pgx.Conn, _ *binding) (err error) {
 		isLoaded, isOwner, err = tableDefinition{s}.readProgress(ctx, connection)
 		return err
 	})
 	if err != nil || !isLoaded || isOwner || s.options.Log == change.TotalLog {
 		return err
 	}
-	return s.synchronization.run(ctx, func() error { return tableDefinition{s}.synchronize(s.lifetime) })
+	return l.synchronization.run(ctx, func() error { return tableDefinition{s}.synchronize(s.lifetime) })
 }

@@ -34,7 +34,7 @@ func (c *Cluster) NewMigrator() Migrator { return Migrator{c} }
 func (m Migrator) connectToSource(ctx context.Context, use func(*pgx.Conn) error) error {
 	connection, err := connectToURL(ctx, m.cluster.Total.options.URL)
 	if err != nil {
-		return m.cluster.Total.classify(ctx, err)
+		return m.cluster.Total.pools.classify(ctx, err)
 	}
 	defer connection.Close(ctx)
 	switch err = use(connection); {
@@ -47,7 +47,7 @@ func (m Migrator) connectToSource(ctx context.Context, use func(*pgx.Conn) error
 			err,
 		)
 	case isConnectionError(err), hasSQLState(err, lockNotAvailable, rolledBackClass):
-		return m.cluster.Total.classify(ctx, err)
+		return m.cluster.Total.pools.classify(ctx, err)
 	}
 	return failure.New(failure.Refused, "the source: %s", describeError(err))
 }
@@ -64,13 +64,13 @@ func (m Migrator) AlterSource(
 	}
 	// The streams wait from the source's change until the last table's, so all must be reachable.
 	if err := forEachStore(m.cluster.stores, func(_ int, store *Store) error {
-		return store.connect(ctx, store.sinkPool, func(connection *pgx.Conn) error { return connection.Ping(ctx) })
+		return store.pools.connect(ctx, store.pools.sink, func(connection *pgx.Conn) error { return connection.Ping(ctx) })
 	}); err != nil {
 		return migration, err
 	}
 	if len(script.Statements) > 0 {
 		// The metadata records the script, also before a start.
-		if _, err := source.bind(ctx, source.applicationPool, true); failure.IsTransient(err) {
+		if _, err := source.binder.bind(ctx, source.pools.application, true); failure.IsTransient(err) {
 			return migration, err
 		}
 	}

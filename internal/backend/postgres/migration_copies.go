@@ -28,7 +28,7 @@ func (m Migrator) AlterCopies(ctx context.Context, next *schema.Schema, checkCur
 			}
 		}
 		err = retryWhileLocked(ctx, func() error {
-			return store.connect(ctx, store.sinkPool, func(connection *pgx.Conn) error {
+			return store.pools.connect(ctx, store.pools.sink, func(connection *pgx.Conn) error {
 				a := copyAlteration{
 					alteration: alteration{store: store, connection: connection}, next: next, missingValues: missingValues,
 					installer: tableDefinition{store}.newInstaller(blueprint, connection),
@@ -40,7 +40,7 @@ func (m Migrator) AlterCopies(ctx context.Context, next *schema.Schema, checkCur
 			return err
 		}
 		// The built-in store keeps a dropped column's values. A repair stores them as remainders, which verify needs.
-		return ignoreNotInstalled(store.updateMetadata(ctx, store.shards, func(t *transaction) error {
+		return ignoreNotInstalled(store.states.updateMetadata(ctx, store.shards, func(t *transaction) error {
 			t.state.InvalidateCopy()
 			return nil
 		}))
@@ -57,7 +57,7 @@ func getLastMigration(table *schema.Schema) (last schema.Migration) {
 // readMissingValues is pgtable.Table.ReadMissingValues of the source, which may be the built-in store.
 func (m Migrator) readMissingValues(ctx context.Context, next *schema.Schema) (values map[string]string, err error) {
 	if source := m.cluster.Total; source != nil {
-		err = source.connect(ctx, source.sinkPool, func(connection *pgx.Conn) (err error) {
+		err = source.pools.connect(ctx, source.pools.sink, func(connection *pgx.Conn) (err error) {
 			if _, err = connection.Exec(ctx, "BEGIN"); err == nil {
 				_, values, err = (&alteration{store: source, connection: connection}).describeTable(ctx)
 			}
@@ -154,7 +154,7 @@ func (a *copyAlteration) repairIfRowsDiffer(
 func (m Migrator) synchronizeCopies(ctx context.Context) error {
 	return forEachStore(slices.Concat(m.cluster.Shards, m.cluster.Copies), func(_ int, store *Store) error {
 		var isLoaded bool
-		err := store.connectMetadata(ctx, store.sinkPool, func(connection *pgx.Conn, _ *binding) (err error) {
+		err := store.binder.connectMetadata(ctx, store.pools.sink, func(connection *pgx.Conn, _ *binding) (err error) {
 			isLoaded, _, err = tableDefinition{store}.readProgress(ctx, connection)
 			return err
 		})

@@ -26,7 +26,7 @@ type orphanSweep struct {
 func (o *orphanSweep) markOrphans(ctx context.Context, s *Store) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+	return s.binder.connectBound(ctx, s.pools.sink, func(connection *pgx.Conn, bound *binding) error {
 		for start := time.Now(); ; {
 			err := o.markPage(ctx, s, connection, bound)
 			if err != nil || len(o.lastKey) == 0 || time.Since(start) > orphanSweepDuration {

@@ -60,7 +60,7 @@ func admitBytes(ctx context.Context, store *Store, state *change.State, byteCoun
 	} else if !store.hasLog() {
 		return nil
 	}
-	pacer, _ := serverPacers.LoadOrStore(store.outages, &serverPacer{})
+	pacer, _ := serverPacers.LoadOrStore(store.pools.outages, &serverPacer{})
 	return pacer.(*serverPacer).admitBytes(ctx, store, byteCount)
 }
 
@@ -98,7 +98,7 @@ func (p *serverPacer) measureUntilIdle(store *Store, throttle *admission.RemoteT
 		}
 		start, delay := time.Now(), time.Duration(0)
 		ctx, cancel := context.WithTimeout(store.lifetime, maxProbeDelay)
-		err := store.connect(ctx, store.applicationPool, func(connection *pgx.Conn) (err error) {
+		err := store.pools.connect(ctx, store.pools.application, func(connection *pgx.Conn) (err error) {
 			if count%intervalsPerClientCheck == 0 {
 				err = connection.QueryRow(ctx, hasClientQuery).Scan(&hasClient)
 			}

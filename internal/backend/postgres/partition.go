@@ -22,7 +22,7 @@ func followPartitions(ctx context.Context, s *Store, bound *binding) error {
 	if bound.Table.PartitionKey == "" {
 		return nil
 	}
-	return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
+	return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
 		var fault *string
 		err := connection.QueryRow(ctx, s.expand(followPartitionsQuery), bound.BuildKeyExpression("stored")).Scan(&fault)
 		if fault == nil {
@@ -68,7 +68,7 @@ func (c partitionChecker) checkRelation(ctx context.Context, relation, transacti
 }
 
 func queryCondition(ctx context.Context, s *Store, query string, arguments ...any) (result bool, err error) {
-	err = s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
+	err = s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
 		return connection.QueryRow(ctx, query, arguments...).Scan(&result)
 	})
 	return result, err

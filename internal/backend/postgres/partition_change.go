@@ -61,12 +61,12 @@ func planPartitions(
 // changePartitions gives the table of s the expected partitions, which peer has.
 // It locks the table only if they differ.
 func changePartitions(ctx context.Context, s, peer *Store, expected []pgddl.Partition) error {
-	state, err := s.readState(ctx, s.shards[:1])
+	state, err := s.states.readState(ctx, s.shards[:1])
 	if err != nil {
 		return err
 	}
 	var plan partitionPlan
-	err = s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) (err error) {
+	err = s.binder.connectBound(ctx, s.pools.sink, func(connection *pgx.Conn, bound *binding) (err error) {
 		plan, err = planPartitions(ctx, connection, bound, state, expected)
 		return err
 	})
@@ -74,14 +74,14 @@ func changePartitions(ctx context.Context, s, peer *Store, expected []pgddl.Part
 		return err
 	}
 	var blueprint *pgddl.Blueprint
-	err = peer.connectBound(ctx, peer.sinkPool, func(connection *pgx.Conn, bound *binding) (err error) {
+	err = peer.binder.connectBound(ctx, peer.pools.sink, func(connection *pgx.Conn, bound *binding) (err error) {
 		blueprint, err = pgddl.ReadBlueprint(ctx, connection, bound.Table, bound.Schema.Definition().ShardKey)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return s.update(ctx, s.shards, func(t *transaction) error {
+	return s.states.update(ctx, s.shards, func(t *transaction) error {
 		c := &partitionChange{transaction: t, store: s, installer: tableDefinition{s}.newInstaller(blueprint, t.connection)}
 		return c.apply(ctx, expected)
 	})

@@ -38,7 +38,7 @@ func mirrorPartitionsContinuously(ctx context.Context, s *Store) {
 // mirrorPartitions runs the partitionMirror of shard once.
 func mirrorPartitions(ctx context.Context, shard *Store) error {
 	m := partitionMirror{shard, shard.options.Source}
-	bound, err := shard.bind(ctx, shard.sinkPool, false)
+	bound, err := shard.binder.bind(ctx, shard.pools.sink, false)
 	if err != nil || m.total == nil || bound.Table.PartitionKey == "" {
 		return ignoreNotInstalled(err)
 	}
@@ -50,11 +50,11 @@ func mirrorPartitions(ctx context.Context, shard *Store) error {
 }
 
 func listPartitions(ctx context.Context, s *Store) (partitions []pgddl.Partition, err error) {
-	bound, err := s.bind(ctx, s.sinkPool, false)
+	bound, err := s.binder.bind(ctx, s.pools.sink, false)
 	if err != nil {
 		return nil, err
 	}
-	err = s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) (err error) {
+	err = s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) (err error) {
 		partitions, err = pgddl.ListPartitions(ctx, connection, bound.Table.OID)
 		return err
 	})

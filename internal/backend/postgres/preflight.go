@@ -66,7 +66,7 @@ func runPreflight(ctx context.Context, c *Cluster, estimate *durationEstimate) [
 		} else if store.options.Log == 0 {
 			check.estimate = estimate
 		}
-		err := store.connect(ctx, store.applicationPool, func(connection *pgx.Conn) error {
+		err := store.pools.connect(ctx, store.pools.application, func(connection *pgx.Conn) error {
 			if err := capacities[index].read(ctx, connection); err != nil {
 				return err
 			}
@@ -110,7 +110,7 @@ func (c *serverCapacity) read(ctx context.Context, connection *pgx.Conn) error {
 }
 
 func getServerAddress(s *Store) string {
-	config := s.sinkPool.Config().ConnConfig
+	config := s.pools.sink.Config().ConnConfig
 	return net.JoinHostPort(config.Host, strconv.Itoa(int(config.Port)))
 }
 
@@ -126,7 +126,7 @@ func checkCapacities(c *Cluster, capacities []serverCapacity) [][]Problem {
 	slotCounts, connectionCounts := map[string]int{}, map[string]int{}
 	for _, store := range c.stores {
 		identity := byAddress[getServerAddress(store)].identity
-		connectionCounts[identity] += c.processCount * int(store.sinkPool.Config().MaxConns+1)
+		connectionCounts[identity] += c.processCount * int(store.pools.sink.Config().MaxConns+1)
 		if store.hasLog() {
 			slotCounts[identity]++
 		}

@@ -75,7 +75,7 @@ func explainFailure(s *Store, err error) Problem {
 		return problem
 	}
 	// Without the database's name, the shards' problems are equal.
-	config := s.sinkPool.Config().ConnConfig
+	config := s.pools.sink.Config().ConnConfig
 	problem.Message = strings.Replace(
 		serverError.Message,
 		fmt.Sprintf("database %q", config.Database),

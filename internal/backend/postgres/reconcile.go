@@ -29,42 +29,43 @@ func (s *Store) ReconcileWithSinksContinuously(ctx context.Context, topology *ch
 func (s *Store) ReconcileWithSinks(ctx context.Context, topology *change.Topology) {
 	const isConfirmedCondition = "NOT " + isUnconfirmedCondition
 	// Until the streams start, the sinks may have the history from before an abort, which Prepare continues.
-	if started, _ := s.readHistories(ctx, "(SELECT has_had_slot FROM {meta}.store)"); len(started) == 0 {
+	if started, _ := s.confirmer.readHistories(ctx, "(SELECT has_had_slot FROM {meta}.store)"); len(started) == 0 {
 		return
 	}
 	// The sinks are read first, so they are ahead of the tables only after a loss.
 	epochs, cursors := readSinkProgress(ctx, topology)
 	stores, histories := []*Store{s}, make([][]shardHistory, 1+len(s.shards))
 	for _, shard := range s.shards {
-		stores = append(stores, s.getPeer(shard))
+		stores = append(stores, s.peers.getPeer(shard))
 	}
 	var reads sync.WaitGroup
 	for i, store := range stores {
-		reads.Go(func() { histories[i], _ = store.readHistories(ctx, isConfirmedCondition) })
+		reads.Go(func() { histories[i], _ = store.confirmer.readHistories(ctx, isConfirmedCondition) })
 	}
 	reads.Wait()
-	s.witness.recordOwners(ctx, stores, histories)
-	s.closeIfHandoffIsLost(ctx, histories[0], slices.Concat(histories[1:]...))
+	s.confirmer.witness.recordOwners(ctx, stores, histories)
+	s.confirmer.closeIfHandoffIsLost(ctx, histories[0], slices.Concat(histories[1:]...))
 	for i, store := range stores {
 		var lost []change.Ownership
 		for _, own := range histories[i] {
-			peers := histories[1+store.getPeerLog(own.Shard)]
+			peers := histories[1+store.peers.getPeerLog(own.Shard)]
 			isPeerBehind := func(peer shardHistory) bool { return peer.Shard == own.Shard && peer.Epoch <= own.Epoch }
 			if epochs[own.Shard] > own.Epoch && change.OwnerLog(own.Shard, own.Epoch) == store.options.Log && slices.ContainsFunc(peers, isPeerBehind) {
 				lost = append(lost, own.Ownership)
 			}
 		}
 		if cursor := cursors[store.options.Log]; len(lost) > 0 || len(histories[i]) > 0 && cursor > histories[i][0].head {
-			if err := store.continueAbove(ctx, lost, epochs, cursor); err != nil && ctx.Err() == nil {
+			if err := store.confirmer.continueAbove(ctx, lost, epochs, cursor); err != nil && ctx.Err() == nil {
 				s.options.Logger.Warn("cannot continue above a sink that has lost commits; retrying", "store", store.name, "error", err)
 			}
 		}
 	}
 }
 
-// closeIfHandoffIsLost makes the total table s confirm again each shard that it owns, and whose peer has a later epoch.
+// closeIfHandoffIsLost makes the total table confirm again each shard that it owns, and whose peer has a later epoch.
 // It comes from a backup without a fence then, and was confirmed while that peer was down.
-func (s *Store) closeIfHandoffIsLost(ctx context.Context, own, peers []shardHistory) {
+func (o *ownershipConfirmer) closeIfHandoffIsLost(ctx context.Context, own, peers []shardHistory) {
+	s := o.store
 	batch := &pgx.Batch{}
 	for _, peer := range peers {
 		if slices.ContainsFunc(own, func(own shardHistory) bool { return own.Shard == peer.Shard && own.Epoch < peer.Epoch }) {
@@ -76,7 +77,7 @@ func (s *Store) closeIfHandoffIsLost(ctx context.Context, own, peers []shardHist
 	if batch.Len() == 0 {
 		return
 	}
-	err := s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+	err := s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
 		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 			return err
 		}
@@ -87,7 +88,7 @@ func (s *Store) closeIfHandoffIsLost(ctx context.Context, own, peers []shardHist
 	if err != nil && ctx.Err() == nil {
 		s.options.Logger.Warn("cannot close a shard whose handoff the total table has lost; retrying", "error", err)
 	}
-	s.confirmationRequested.Notify()
+	o.requested.Notify()
 }
 
 // readSinkProgress returns the highest epoch of each shard and the highest cursor in each log, over the sinks without a log.
@@ -119,8 +120,11 @@ func readSinkProgress(ctx context.Context, topology *change.Topology) (epochs ma
 }
 
 // continueAbove moves each of lost to the store's next epoch above its entry in epochs, and the log above cursor.
-func (s *Store) continueAbove(ctx context.Context, lost []change.Ownership, epochs map[int]uint32, cursor uint64) error {
-	return s.updateMetadata(ctx, s.shards, func(t *transaction) error {
+func (o *ownershipConfirmer) continueAbove(
+	ctx context.Context, lost []change.Ownership, epochs map[int]uint32, cursor uint64,
+) error {
+	s := o.store
+	return s.states.updateMetadata(ctx, s.shards, func(t *transaction) error {
 		var shards []int
 		for _, owner := range lost {
 			// A sink can have a Release before it is visible here. The state's lock has waited for that transaction.
@@ -135,7 +139,7 @@ func (s *Store) continueAbove(ctx context.Context, lost []change.Ownership, epoc
 		// No write that has read the old epoch may commit after this transaction.
 		t.batch.Queue(setLockTimeout, fullDrains[len(fullDrains)-1].timeout.String())
 		t.batch.Queue(s.expand(drainWriters), []int(nil))
-		s.queueHeadLock(t)
+		s.states.queueHeadLock(t)
 		if err := t.flush(ctx); err != nil || len(shards) == 0 && cursor <= t.state.Head {
 			return err
 		}

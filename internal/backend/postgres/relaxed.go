@@ -67,7 +67,7 @@ func (r relaxedConstraints) add(ctx context.Context, constraints []pgddl.GlobalC
 			if constraint.IsForeignKey {
 				batch.Queue(constraint.BuildDropStatement())
 			}
-			return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
+			return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
 				return connection.SendBatch(ctx, batch).Close()
 			})
 		})
@@ -83,12 +83,12 @@ func (r relaxedConstraints) add(ctx context.Context, constraints []pgddl.GlobalC
 // migration added them later. They still check the source's own writes, but the shards' rows may violate them.
 func (r relaxedConstraints) invalidateForeignKeys(ctx context.Context) error {
 	s := r.store
-	bound, err := s.bind(ctx, s.sinkPool, false)
+	bound, err := s.binder.bind(ctx, s.pools.sink, false)
 	if err != nil {
 		return ignoreNotInstalled(err)
 	}
 	return retryWhileLocked(ctx, func() error {
-		return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+		return s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
 			if isCutOver, err := r.isCutOver(ctx, connection); !isCutOver {
 				return err
 			}
@@ -117,7 +117,7 @@ func (r relaxedConstraints) invalidateOrLog(ctx context.Context) {
 }
 
 func (r relaxedConstraints) isCutOver(ctx context.Context, connection *pgx.Conn) (isCutOver bool, err error) {
-	if isInstalled, err := r.store.isInstalled(ctx, connection); !isInstalled {
+	if isInstalled, err := r.store.catalog.isInstalled(ctx, connection); !isInstalled {
 		return false, err
 	}
 	err = connection.QueryRow(ctx, r.store.expand("SELECT NOT bool_and(is_owner) FROM {meta}.ownership")).
@@ -131,12 +131,12 @@ func (r relaxedConstraints) restoreForeignKeys(ctx context.Context) error {
 	const duplicateObject = "42710"
 	s := r.store
 	var relaxed []pgddl.GlobalConstraint
-	err := s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) (err error) {
+	err := s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) (err error) {
 		relaxed, err = r.list(ctx, connection)
 		return err
 	})
 	execute := func(statements string) error {
-		return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
+		return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
 			_, err := connection.Exec(ctx, statements)
 			return err
 		})

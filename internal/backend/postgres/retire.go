@@ -20,17 +20,17 @@ func (c *Cluster) Retire(ctx context.Context) error {
 		return nil
 	}
 	err := forEachStore(c.Shards, func(_ int, store *Store) error {
-		return store.connect(ctx, store.applicationPool, func(connection *pgx.Conn) error {
+		return store.pools.connect(ctx, store.pools.application, func(connection *pgx.Conn) error {
 			parts, err := readStateParts(ctx, store, connection, "")
 			if err != nil {
 				return err
 			}
-			return requireFinished(append(parts, store.newState())[0])
+			return requireFinished(append(parts, store.states.newState())[0])
 		})
 	})
 	retire := func(_ int, store *Store) error {
 		return retryWhileLocked(ctx, func() error {
-			return store.connectMetadata(ctx, store.applicationPool, func(connection *pgx.Conn, bound *binding) error {
+			return store.binder.connectMetadata(ctx, store.pools.application, func(connection *pgx.Conn, bound *binding) error {
 				batch := &pgx.Batch{}
 				batch.Queue(terminateSlotUser, bound.slotName)
 				batch.Queue(dropSlot, bound.slotName)

@@ -49,8 +49,16 @@ func isHeld(err error, start time.Time) bool {
 	return isHeldError && time.Since(start) < held.timeout
 }
 
+// rowService serves the row API from one store. The single writes of a shard share one lane.
+type rowService struct {
+	store     *Store
+	lanes     []*lane
+	latencies latencyWindow
+}
+
 // validateKey returns the shard of a key that the store can hold.
-func (s *Store) validateKey(key []byte) (shard int, err error) {
+func (r *rowService) validateKey(key []byte) (shard int, err error) {
+	s := r.store
 	if err := s.options.Schema.ValidateKey(key); err != nil {
 		return 0, newInvalidError(err)
 	}
@@ -69,25 +77,25 @@ func newInvalidError(err error) error {
 	return failure.New(failure.Invalid, "%v", err)
 }
 
-func (s *Store) newRequest(write change.Write) (request, error) {
-	shard, err := s.validateKey(write.Key)
+func (r *rowService) newRequest(write change.Write) (request, error) {
+	shard, err := r.validateKey(write.Key)
 	if err != nil {
 		return request{}, err
 	}
-	if err := rowapi.ValidateWrite(s.options.Schema, &write); err != nil {
+	if err := rowapi.ValidateWrite(r.store.options.Schema, &write); err != nil {
 		return request{}, err
 	}
 	return request{Write: write, shard: shard}, nil
 }
 
-// WriteAsync applies an application's write without blocking, and calls done with its result.
-func (s *Store) WriteAsync(write *change.Write, done func(change.WriteResult, error)) {
-	validated, err := s.newRequest(*write)
+// writeAsync implements Store.WriteAsync.
+func (r *rowService) writeAsync(write *change.Write, done func(change.WriteResult, error)) {
+	validated, err := r.newRequest(*write)
 	if err != nil {
 		done(change.WriteResult{}, err)
 		return
 	}
-	start, lane := time.Now(), s.lanes[validated.shard%len(s.lanes)]
+	start, lane := time.Now(), r.lanes[validated.shard%len(r.lanes)]
 	queued := &queuedRequest{request: validated, queuedAt: start}
 	queued.done = func(finished *request) {
 		if isHeld(finished.err, start) {
@@ -100,10 +108,10 @@ func (s *Store) WriteAsync(write *change.Write, done func(change.WriteResult, er
 	lane.submit(queued)
 }
 
-// Write is WriteAsync for a caller that waits.
-func (s *Store) Write(ctx context.Context, write *change.Write) (change.WriteResult, error) {
+// write implements Store.Write.
+func (r *rowService) write(ctx context.Context, write *change.Write) (change.WriteResult, error) {
 	finished := make(chan request, 1)
-	s.WriteAsync(write, func(result change.WriteResult, err error) { finished <- request{result: result, err: err} })
+	r.writeAsync(write, func(result change.WriteResult, err error) { finished <- request{result: result, err: err} })
 	select {
 	case request := <-finished:
 		return request.result, request.err
@@ -112,14 +120,14 @@ func (s *Store) Write(ctx context.Context, write *change.Write) (change.WriteRes
 	}
 }
 
-// WriteBatch applies an application's batch of puts in one transaction.
-func (s *Store) WriteBatch(ctx context.Context, batch *change.WriteBatch) error {
+// writeBatch implements Store.WriteBatch.
+func (r *rowService) writeBatch(ctx context.Context, batch *change.WriteBatch) error {
 	if len(batch.Rows) == 0 {
 		return nil
 	}
-	group := &writeGroup{store: s, isBatch: true, lockKey: getSessionLock(batch.Request, batch.Rows[0].Key)}
+	group := &writeGroup{store: r.store, isBatch: true, lockKey: getSessionLock(batch.Request, batch.Rows[0].Key)}
 	for _, row := range batch.Rows {
-		validated, err := s.newRequest(change.Write{Request: batch.Request, Operation: change.OperationPut,
+		validated, err := r.newRequest(change.Write{Request: batch.Request, Operation: change.OperationPut,
 			Key: row.Key, Value: row.Value, OmittedColumns: row.OmittedColumns})
 		if err != nil {
 			return err
@@ -127,7 +135,7 @@ func (s *Store) WriteBatch(ctx context.Context, batch *change.WriteBatch) error 
 		group.requests = append(group.requests, &validated)
 	}
 	for start := time.Now(); ; {
-		s.commitGroup(ctx, group)
+		r.commitGroup(ctx, group)
 		index := slices.IndexFunc(group.requests, func(request *request) bool { return request.err != nil })
 		if index < 0 {
 			return nil
@@ -138,20 +146,21 @@ func (s *Store) WriteBatch(ctx context.Context, batch *change.WriteBatch) error 
 	}
 }
 
-// Read answers an application's read.
-func (s *Store) Read(ctx context.Context, read *change.Read) (result change.ReadResult, err error) {
-	shard, err := s.validateKey(read.Key)
+// read implements Store.Read.
+func (r *rowService) read(ctx context.Context, read *change.Read) (result change.ReadResult, err error) {
+	s := r.store
+	shard, err := r.validateKey(read.Key)
 	if err != nil {
 		return result, err
 	}
 	for start := time.Now(); ; {
 		var found readResult
-		err = s.connectBound(ctx, s.applicationPool, func(connection *pgx.Conn, bound *binding) (err error) {
-			found, err = s.readRow(ctx, connection, bound, shard, read, false)
+		err = s.binder.connectBound(ctx, s.pools.application, func(connection *pgx.Conn, bound *binding) (err error) {
+			found, err = r.readRow(ctx, connection, bound, shard, read, false)
 			return err
 		})
 		if err == nil {
-			if err = s.waitForStandby(ctx, found.requirement); err == nil {
+			if err = s.barriers.waitForStandby(ctx, found.requirement); err == nil {
 				return found.ReadResult, nil
 			}
 		}
@@ -169,7 +178,10 @@ type readResult struct {
 	requirement standbyRequirement
 }
 
-func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *binding, number int, read *change.Read, isLocked bool) (result readResult, err error) {
+func (r *rowService) readRow(
+	ctx context.Context, connection *pgx.Conn, bound *binding, number int, read *change.Read, isLocked bool,
+) (result readResult, err error) {
+	s := r.store
 	arguments, err := bound.BuildLookupArguments(read.Key)
 	if err != nil {
 		return result, newInvalidError(err)
@@ -188,23 +200,23 @@ func (s *Store) readRow(ctx context.Context, connection *pgx.Conn, bound *bindin
 	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 		return result, err
 	}
-	state, err := s.decodeShardState(number, encodedState)
+	state, err := s.states.decodeShardState(number, encodedState)
 	if err != nil {
 		return result, err
 	}
 	shard := &state.Shards[0]
 	if isUnconfirmed && requiresConfirmation(state.Self, shard.Ownership) {
-		return result, s.newUnconfirmedError(number)
+		return result, s.confirmer.newUnconfirmedError(number)
 	}
 	if read.OwnerOnly {
 		// A release can be logged, and open the new owner, before it is visible here. It holds the commit lock until then.
 		if state.Owns(shard) && shard.Fence != 0 && !isLocked {
-			return s.readRow(ctx, connection, bound, number, read, true)
+			return r.readRow(ctx, connection, bound, number, read, true)
 		}
 		if err := checkOwner(state, shard, state.CheckRead); err != nil {
 			return result, err
 		}
-	} else if err := s.checkCaughtUp(number, isUnconfirmed, isBehind); err != nil {
+	} else if err := s.confirmer.checkCaughtUp(number, isUnconfirmed, isBehind); err != nil {
 		return result, err
 	}
 	switch {

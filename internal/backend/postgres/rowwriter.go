@@ -40,11 +40,11 @@ func newRowWriter(s *Store, t *transaction, resolvesConflicts bool) *rowWriter {
 	return w
 }
 
-// updateRows is Store.update for a transaction that stores replicated rows. It can call modify twice.
+// updateRows is stateTable.update for a transaction that stores replicated rows. It can call modify twice.
 func updateRows(ctx context.Context, s *Store, shards []int, modify func(*rowWriter) error) error {
 	var w *rowWriter
 	attempt := func(resolvesConflicts bool) error {
-		return s.update(ctx, shards, func(t *transaction) error {
+		return s.states.update(ctx, shards, func(t *transaction) error {
 			w = newRowWriter(s, t, resolvesConflicts)
 			return modify(w)
 		})

@@ -41,7 +41,7 @@ func findUnusedRange(
 	if sequence.IsEncoded && sequence.IsCyclic {
 		return values, nil // It repeats its values by design.
 	}
-	err := total.connectBound(ctx, total.applicationPool, func(connection *pgx.Conn, bound *binding) error {
+	err := total.binder.connectBound(ctx, total.pools.application, func(connection *pgx.Conn, bound *binding) error {
 		// The search may scan the table. It is needed only if this split has kept the limit of an earlier one.
 		var isLimitReused bool
 		query := total.expand(

@@ -75,17 +75,18 @@ func (c *Cluster) KeepConnectionsWarm(ctx context.Context) {
 	for wait.Sleep(ctx, interval) {
 		for _, store := range append([]*Store{c.Total}, c.Shards...) {
 			storeContext, cancel := context.WithTimeout(ctx, interval)
-			_ = store.prepareRowStatements(storeContext) // A request would get the same error, and report it.
+			_ = store.rowAPI.prepareRowStatements(storeContext) // A request would get the same error, and report it.
 			cancel()
 		}
 	}
 }
 
-func (s *Store) prepareRowStatements(ctx context.Context) error {
-	if _, err := s.bind(ctx, s.applicationPool, false); err != nil {
+func (r *rowService) prepareRowStatements(ctx context.Context) error {
+	s := r.store
+	if _, err := s.binder.bind(ctx, s.pools.application, false); err != nil {
 		return err
 	}
-	return s.connectBound(ctx, s.applicationPool, func(connection *pgx.Conn, b *binding) error {
+	return s.binder.connectBound(ctx, s.pools.application, func(connection *pgx.Conn, b *binding) error {
 		for _, statement := range []string{b.lockWriter, b.readOwners, b.lockFreeRows, b.selectLiveRows, b.selectReceipts, emitMessage,
 			b.deleteRows, b.updateRows, b.insertRows, b.requireRows, b.appendMarker, b.writeVersions, b.writeReceipts, b.readRow} {
 			if _, err := connection.Prepare(ctx, statement, statement); err != nil {

@@ -44,7 +44,7 @@ type tailSession struct {
 // newTailSession returns a session that passes the pages after a position to receive, each once it is reserved.
 func newTailSession(ctx context.Context, store *Store, bound *binding, after uint64, receive func(change.Page) error) (*tailSession, error) {
 	// Scans can occupy the sink's pool for seconds.
-	head := logHead{store, store.applicationPool}
+	head := logHead{store, store.pools.application}
 	current, err := head.readNumbering(ctx)
 	if err != nil {
 		return nil, err
@@ -74,14 +74,14 @@ func newTailSession(ctx context.Context, store *Store, bound *binding, after uin
 func (t *tailSession) run(ctx context.Context) (err error) {
 	defer t.uncommitted.Reset()
 	// A deposed reader may be paused, and would then never give up the slot.
-	err = t.store.connect(ctx, t.store.sinkPool, func(connection *pgx.Conn) error {
+	err = t.store.pools.connect(ctx, t.store.pools.sink, func(connection *pgx.Conn) error {
 		_, err := connection.Exec(ctx, terminateSlotUser, t.bound.slotName)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	config := t.store.applicationPool.Config().ConnConfig.Config
+	config := t.store.pools.application.Config().ConnConfig.Config
 	config.RuntimeParams["replication"] = "database"
 	config.RuntimeParams["idle_in_transaction_session_timeout"], config.RuntimeParams["lock_timeout"] = "0", "0"
 	// While it skips a large transaction on other tables, the server answers only once per half of this timeout.
@@ -147,14 +147,15 @@ func (t *tailSession) startReplication(ctx context.Context) error {
 	return err
 }
 
-func (s *Store) getPageInterval() time.Duration {
+func (l *logTailer) getPageInterval() time.Duration {
+	s := l.store
 	incompleteCount := 0
-	for i := range s.shardStores {
-		if shard := s.shardStores[i].Load(); shard != nil && shard.isIncomplete.Load() {
+	for i := range s.peers.shardStores {
+		if shard := s.peers.shardStores[i].Load(); shard != nil && shard.loader.isIncomplete.Load() {
 			incompleteCount++
 		}
 	}
-	if 2*incompleteCount > len(s.shardStores) {
+	if 2*incompleteCount > len(s.peers.shardStores) {
 		return copyPageInterval
 	}
 	return pageInterval
@@ -179,7 +180,7 @@ func (t *tailSession) receiveBatch(ctx context.Context) error {
 			return nil
 		}
 		if err == nil && isFirst {
-			err = t.connection.Conn().SetReadDeadline(time.Now().Add(t.store.getPageInterval()))
+			err = t.connection.Conn().SetReadDeadline(time.Now().Add(t.store.tailer.getPageInterval()))
 		}
 		if err == nil {
 			err = t.handleMessage(ctx, message)
@@ -228,7 +229,7 @@ func (t *tailSession) handleKeepalive(data []byte) error {
 }
 
 func (t *tailSession) confirmSlot(ctx context.Context) error {
-	confirmed, err := t.feedback.takeAnchor(ctx, t.store.retained.Load())
+	confirmed, err := t.feedback.takeAnchor(ctx, t.store.slot.retained.Load())
 	if err != nil {
 		return err
 	}

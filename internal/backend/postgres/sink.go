@@ -19,7 +19,7 @@ func (s *Store) listLogShards(log change.LogID) []int {
 
 // Join implements change.Sink.
 func (s *Store) Join(ctx context.Context, join *change.Join) (result change.BatchResult, err error) {
-	err = s.update(ctx, s.shards, func(t *transaction) (err error) {
+	err = s.states.update(ctx, s.shards, func(t *transaction) (err error) {
 		// An alteration of every table then costs one repair, not two.
 		if err := (tableDefinition{s}).invalidateIfAltered(ctx, t); err != nil {
 			return err
@@ -64,7 +64,7 @@ func (s *Store) Apply(ctx context.Context, batch *change.Batch) (result change.B
 		if err != nil {
 			return err
 		}
-		s.isIncomplete.Store(!w.state.IsComplete())
+		s.loader.isIncomplete.Store(!w.state.IsComplete())
 		w.queueReceipts(w.batch, absolutePositions, receipts)
 		return w.storeChanges(ctx, rows)
 	})
@@ -73,10 +73,10 @@ func (s *Store) Apply(ctx context.Context, batch *change.Batch) (result change.B
 
 // Repair implements change.Sink.
 func (s *Store) Repair(ctx context.Context, patch *change.Patch) error {
-	if err := s.waitUntilPassed(ctx, change.ListTargets(patch.Snapshots)); err != nil {
+	if err := s.states.waitUntilPassed(ctx, change.ListTargets(patch.Snapshots)); err != nil {
 		return err
 	}
-	return s.retryAfterLoadEnd(ctx, func() error {
+	return s.loader.retryAfterLoadEnd(ctx, func() error {
 		return updateRows(ctx, s, s.shards, func(w *rowWriter) error { return applyPatch(ctx, w, patch) })
 	})
 }
@@ -97,7 +97,7 @@ func applyPatch(ctx context.Context, w *rowWriter, patch *change.Patch) error {
 		}
 	})
 	if err == nil {
-		err = w.store.requireLoadEnd(ctx, w.transaction)
+		err = w.store.loader.requireLoadEnd(ctx, w.transaction)
 	}
 	if err == nil {
 		err = w.storeChanges(ctx, rows)
@@ -114,7 +114,7 @@ func (s *Store) Reset(ctx context.Context, reset *change.Reset) error {
 	if reset.Action == change.ActionStop {
 		return stopStore(ctx, s, reset)
 	}
-	return s.update(ctx, s.shards, func(t *transaction) error {
+	return s.states.update(ctx, s.shards, func(t *transaction) error {
 		err := t.state.ApplyReset(reset)
 		if err == nil && reset.Action == change.ActionFinish && s.options.Log >= 0 {
 			// No handoff can follow, so a restarted server need not wait for a confirmation (R18).
@@ -132,10 +132,10 @@ func (s *Store) Reset(ctx context.Context, reset *change.Reset) error {
 
 // AddReceipts implements change.Store.
 func (s *Store) AddReceipts(ctx context.Context, page *change.ReceiptPage) error {
-	if err := s.waitUntilPassed(ctx, change.ListTargets(page.Snapshots)); err != nil {
+	if err := s.states.waitUntilPassed(ctx, change.ListTargets(page.Snapshots)); err != nil {
 		return err
 	}
-	return s.update(ctx, s.shards, func(t *transaction) error {
+	return s.states.update(ctx, s.shards, func(t *transaction) error {
 		receipts := receiptMap{}
 		for _, receipt := range page.Receipts {
 			receipts.add(receipt)
@@ -151,7 +151,7 @@ func (s *Store) DeliverRelease(ctx context.Context, released []change.Ownership)
 	for i, owner := range released {
 		shards[i] = owner.Shard
 	}
-	return s.update(ctx, shards, func(t *transaction) error {
+	return s.states.update(ctx, shards, func(t *transaction) error {
 		for _, owner := range released {
 			t.state.ApplyRelease(owner)
 		}

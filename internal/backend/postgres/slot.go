@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -26,21 +27,27 @@ const raiseDecodingMemory = `SELECT set_config('logical_decoding_work_mem', '1GB
 	WHERE current_setting('server_version_num')::int >= 180000
 	AND pg_size_bytes(current_setting('logical_decoding_work_mem')) < pg_size_bytes('1GB')`
 
-// Retain implements change.Log. The running Tail of this process confirms the position to the slot.
-// The byte limit is the server's max_slot_wal_keep_size.
-func (s *Store) Retain(ctx context.Context, position uint64) error {
-	s.retained.Store(position)
+// replicationSlot creates, renews and drops the slot that retains a store's log.
+type replicationSlot struct {
+	store *Store
+	// retained is the position of the last Retain.
+	retained atomic.Uint64
+}
+
+// retain implements Store.Retain.
+func (r *replicationSlot) retain(ctx context.Context, position uint64) error {
+	r.retained.Store(position)
 	if position > 0 {
 		return nil
 	}
-	state, err := s.readState(ctx, s.shards)
+	state, err := r.store.states.readState(ctx, r.store.shards)
 	if err != nil {
 		return err
 	}
 	if err := state.CheckRetain(); err != nil || !needsSlot(state) {
 		return err
 	}
-	return s.ensureSlot(ctx)
+	return r.ensureSlot(ctx)
 }
 
 // needsSlot reports whether the store is an owner, or is complete enough to become one.
@@ -49,9 +56,10 @@ func needsSlot(state *change.State) bool {
 }
 
 // connectForSlot is connectBound within withSlotLock.
-func (s *Store) connectForSlot(ctx context.Context, use func(*pgx.Conn, *binding) error) error {
-	return s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
-		return s.withSlotLock(ctx, connection, func() error {
+func (r *replicationSlot) connectForSlot(ctx context.Context, use func(*pgx.Conn, *binding) error) error {
+	s := r.store
+	return s.binder.connectBound(ctx, s.pools.sink, func(connection *pgx.Conn, bound *binding) error {
+		return r.withSlotLock(ctx, connection, func() error {
 			if err := checkStoredState(ctx, s, connection, (*change.State).CheckRetain); err != nil {
 				return err
 			}
@@ -61,9 +69,11 @@ func (s *Store) connectForSlot(ctx context.Context, use func(*pgx.Conn, *binding
 }
 
 // withSlotLock calls use with a lock that keeps other sessions from creating, replacing or dropping the slot.
-func (s *Store) withSlotLock(ctx context.Context, connection *pgx.Conn, use func() error) error {
+func (r *replicationSlot) withSlotLock(ctx context.Context, connection *pgx.Conn, use func() error) error {
 	// The timeout frees the lock of a paused process.
-	if _, err := connection.Exec(ctx, fmt.Sprintf("SET idle_session_timeout = '%s'; SELECT pg_advisory_lock(%d, %d)", stalledClientTimeout, s.getLockClass(), slotLock)); err != nil {
+	lock := fmt.Sprintf("SET idle_session_timeout = '%s'; SELECT pg_advisory_lock(%d, %d)",
+		stalledClientTimeout, r.store.getLockClass(), slotLock)
+	if _, err := connection.Exec(ctx, lock); err != nil {
 		return err
 	}
 	err := use()
@@ -78,8 +88,8 @@ var renewalPermit = make(chan struct{}, 1)
 
 // renewSlot moves a dormant log's slot to the end of the WAL. pg_replication_slot_advance would read all that WAL,
 // so it copies a new temporary slot instead. The log is never without a slot, whenever the shard becomes an owner.
-func (s *Store) renewSlot(ctx context.Context) error {
-	if err := s.ensureSlot(ctx); err != nil {
+func (r *replicationSlot) renewSlot(ctx context.Context) error {
+	if err := r.ensureSlot(ctx); err != nil {
 		return err
 	}
 	select {
@@ -88,17 +98,17 @@ func (s *Store) renewSlot(ctx context.Context) error {
 		return nil // The caller has to keep polling, and renews again later.
 	}
 	defer func() { <-renewalPermit }()
-	return s.connectForSlot(ctx, func(connection *pgx.Conn, bound *binding) error {
+	return r.connectForSlot(ctx, func(connection *pgx.Conn, bound *binding) error {
 		temporary := bound.slotName + "_new"
 		batch := &pgx.Batch{}
 		batch.Queue(raiseDecodingMemory)
 		batch.Queue("SELECT pg_create_logical_replication_slot($1, 'pgoutput', temporary => true)", temporary)
-		state := s.queueStateRead(batch, bound.readState, s.shards)
+		state := r.store.states.queueStateRead(batch, bound.readState, r.store.shards)
 		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 			return err
 		}
 		batch = &pgx.Batch{}
-		if isDormant(state.State, s.retained.Load()) {
+		if isDormant(state.State, r.retained.Load()) {
 			batch.Queue(terminateSlotUser, bound.slotName)
 			batch.Queue(dropSlot, bound.slotName)
 			batch.Queue("SELECT pg_copy_logical_replication_slot($1, $2, false)", temporary, bound.slotName)
@@ -109,8 +119,9 @@ func (s *Store) renewSlot(ctx context.Context) error {
 }
 
 // ensureSlot creates the slot, or replaces one that the server has invalidated. A failure takes no position.
-func (s *Store) ensureSlot(ctx context.Context) error {
-	return s.connectForSlot(ctx, func(connection *pgx.Conn, bound *binding) error {
+func (r *replicationSlot) ensureSlot(ctx context.Context) error {
+	s := r.store
+	return r.connectForSlot(ctx, func(connection *pgx.Conn, bound *binding) error {
 		var isUsable, isNumbered, isUnlimited, isLogical, hasHadSlot bool
 		err := connection.QueryRow(ctx, s.expand(`SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost'),
 			numbering IS NOT NULL, current_setting('max_slot_wal_keep_size') = '-1', current_setting('wal_level') = 'logical', has_had_slot
@@ -172,12 +183,12 @@ func waitForWriters(ctx context.Context, connection *pgx.Conn, tableOID uint32) 
 	}
 }
 
-// ReleaseLog implements change.Log by dropping the slot. The server may still be running the statements of a stopped
-// reader: it waits for one that creates the slot, and terminates a WAL sender.
-func (s *Store) ReleaseLog(ctx context.Context) error {
-	s.retained.Store(0)
+// releaseLog implements Store.ReleaseLog.
+func (r *replicationSlot) releaseLog(ctx context.Context) error {
+	s := r.store
+	r.retained.Store(0)
 	return retryWhileLocked(ctx, func() error {
-		return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
+		return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
 			var slotName string
 			if err := connection.QueryRow(ctx, s.expand("SELECT {slot_name}")).Scan(&slotName); err != nil {
 				return err
@@ -185,7 +196,7 @@ func (s *Store) ReleaseLog(ctx context.Context) error {
 			batch := &pgx.Batch{}
 			batch.Queue(terminateSlotUser, slotName)
 			batch.Queue(dropSlot, slotName)
-			return s.withSlotLock(ctx, connection, func() error {
+			return r.withSlotLock(ctx, connection, func() error {
 				if err := checkStoredState(ctx, s, connection, (*change.State).CheckReleaseLog); err != nil {
 					return err
 				}

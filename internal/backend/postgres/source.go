@@ -17,7 +17,7 @@ import (
 func (s *Store) SplitRanges(ctx context.Context, targetBytes int) ([]change.KeyRange, error) {
 	const sampledBytesPerRange = 32 * 8192
 	ranges := []change.KeyRange{{}}
-	_, err := s.read(ctx, readForMetadata, func(v *view) error {
+	_, err := s.views.read(ctx, readForMetadata, func(v *view) error {
 		if v.binding == nil {
 			return nil
 		}
@@ -42,15 +42,17 @@ var errScanLimit = errors.New("the scan has reached its byte limit")
 
 // Scan implements change.Source.
 func (s *Store) Scan(ctx context.Context, scan *change.Scan, receive func([]change.Row) error) (change.ScanResult, error) {
-	return s.scan(ctx, scan, true, receive)
+	return s.views.scan(ctx, scan, true, receive)
 }
 
 // Export is Scan for a store that need not be the owner. It returns NotReady for a range that is not copied.
 func (s *Store) Export(ctx context.Context, scan *change.Scan, receive func([]change.Row) error) (change.ScanResult, error) {
-	return s.scan(ctx, scan, false, receive)
+	return s.views.scan(ctx, scan, false, receive)
 }
 
-func (s *Store) scan(ctx context.Context, scan *change.Scan, ownerOnly bool, receive func([]change.Row) error) (result change.ScanResult, err error) {
+func (r *viewReader) scan(
+	ctx context.Context, scan *change.Scan, ownerOnly bool, receive func([]change.Row) error,
+) (result change.ScanResult, err error) {
 	const pageBytes = 256 << 10
 	var page []change.Row
 	var receiveErr error
@@ -67,13 +69,14 @@ func (s *Store) scan(ctx context.Context, scan *change.Scan, ownerOnly bool, rec
 	if ownerOnly {
 		purpose = readForCopy
 	}
-	result.Snapshots, err = s.readRange(ctx, purpose, &scan.Range, func(v *view) error {
+	result.Snapshots, err = r.readRange(ctx, purpose, &scan.Range, func(v *view) error {
 		if err := v.listSnapshots(scan.Shards, ownerOnly); err != nil {
 			return err
 		}
 		for _, snapshot := range v.snapshots {
 			isBehind := slices.ContainsFunc(v.state.rows, func(row stateRow) bool { return row.ownership.Shard == snapshot.Shard && row.shown.Epoch != 0 })
-			if err := s.checkCaughtUp(snapshot.Shard, slices.Contains(v.state.unconfirmedShards, snapshot.Shard), isBehind); err != nil {
+			if err := r.store.confirmer.checkCaughtUp(snapshot.Shard,
+				slices.Contains(v.state.unconfirmedShards, snapshot.Shard), isBehind); err != nil {
 				return err
 			}
 			if !v.state.FindShard(snapshot.Shard).Copied.Covers(scan.Range) {
@@ -81,7 +84,7 @@ func (s *Store) scan(ctx context.Context, scan *change.Scan, ownerOnly bool, rec
 			}
 		}
 		if !ownerOnly && v.binding != nil && v.scanVersions != "" {
-			if err := s.heldRows.checkRange(ctx, v.connection, scan.Shards, scan.Range); err != nil {
+			if err := r.store.heldRows.checkRange(ctx, v.connection, scan.Shards, scan.Range); err != nil {
 				return err
 			}
 		}
@@ -118,7 +121,7 @@ func (s *Store) ReadRows(ctx context.Context, keys [][]byte) (_ *change.Patch, e
 	}
 	slices.Sort(shards)
 	patch := &change.Patch{}
-	patch.Snapshots, err = s.read(ctx, readForCopy, func(v *view) (err error) {
+	patch.Snapshots, err = s.views.read(ctx, readForCopy, func(v *view) (err error) {
 		if err = v.listSnapshots(slices.Compact(shards), true); err == nil {
 			patch.Rows, err = v.readKeys(ctx, keys)
 		}
@@ -134,7 +137,7 @@ func (s *Store) ReadRows(ctx context.Context, keys [][]byte) (_ *change.Patch, e
 func (s *Store) ScanReceipts(ctx context.Context, shards []int, receive func(*change.ReceiptPage) error) error {
 	const pageLength = 16384
 	page := &change.ReceiptPage{}
-	_, err := s.read(ctx, readForMetadata, func(v *view) (err error) {
+	_, err := s.views.read(ctx, readForMetadata, func(v *view) (err error) {
 		if page.Snapshots, err = v.state.ListSnapshots(shards, true); err != nil || v.selectReceipts == "" {
 			return err
 		}
@@ -165,7 +168,7 @@ func (s *Store) ListReplicas() []change.Replica { return []change.Replica{primar
 func (primary) Name() string { return "primary" }
 
 func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
-	if err := p.store.waitUntilPassed(ctx, comparison.After); err != nil {
+	if err := p.store.states.waitUntilPassed(ctx, comparison.After); err != nil {
 		return change.ComparisonResult{}, err
 	}
 	if err := p.store.heldRows.waitForTransientHolds(ctx, comparison.Keys); err != nil {
@@ -190,7 +193,7 @@ func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emi
 	if len(comparison.Keys) == 0 && len(comparison.Expected) > 0 {
 		keyRange = &comparison.Range
 	}
-	snapshots, err := p.store.readRange(ctx, readForComparison, keyRange, func(v *view) error {
+	snapshots, err := p.store.views.readRange(ctx, readForComparison, keyRange, func(v *view) error {
 		if len(comparison.Expected) == 0 {
 			return nil
 		}

@@ -48,6 +48,7 @@ func takeInterruptedWait(connection *pgconn.PgConn) error {
 
 // barrierQueue lets concurrent readers share a barrier.
 type barrierQueue struct {
+	store        *Store
 	startedCount atomic.Uint64
 	// permit guards the number and the result of the last barrier that succeeded.
 	permit          *semaphore.Weighted
@@ -55,19 +56,19 @@ type barrierQueue struct {
 	lastRequirement standbyRequirement
 }
 
-func (s *Store) readStandbyRequirement(ctx context.Context) (requirement standbyRequirement, err error) {
-	err = s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+func (q *barrierQueue) readStandbyRequirement(ctx context.Context) (requirement standbyRequirement, err error) {
+	err = q.store.pools.connect(ctx, q.store.pools.sink, func(connection *pgx.Conn) error {
 		return connection.QueryRow(ctx, "SELECT "+standbyRequirementColumn).Scan(&requirement)
 	})
 	return requirement, err
 }
 
 // waitForStandby returns once the standby has everything that was read with requirement before the call.
-func (s *Store) waitForStandby(ctx context.Context, requirement standbyRequirement) error {
+func (q *barrierQueue) waitForStandby(ctx context.Context, requirement standbyRequirement) error {
+	s := q.store
 	if requirement == "" {
 		return nil
 	}
-	q := &s.barriers
 	earlierCount := q.startedCount.Load()
 	if err := q.permit.Acquire(ctx, 1); err != nil {
 		return err
@@ -76,7 +77,9 @@ func (s *Store) waitForStandby(ctx context.Context, requirement standbyRequireme
 	if q.lastNumber <= earlierCount {
 		number := q.startedCount.Add(1)
 		var current standbyRequirement
-		err := s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error { return connection.QueryRow(ctx, commitBarrier).Scan(&current) })
+		err := s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
+			return connection.QueryRow(ctx, commitBarrier).Scan(&current)
+		})
 		if err != nil {
 			return err
 		}

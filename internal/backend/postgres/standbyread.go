@@ -46,7 +46,7 @@ func (p *primaryStatus) bindIncarnation(store *Store, statement string) string {
 
 func (r *standbyReader) open(store *Store) (err error) {
 	r.store = store
-	config := store.sinkPool.Config()
+	config := store.pools.sink.Config()
 	first := config.ConnConfig
 	isOtherHost := func(other *pgconn.FallbackConfig) bool { return other.Host != first.Host || other.Port != first.Port }
 	if slices.ContainsFunc(first.Fallbacks, isOtherHost) {
@@ -67,7 +67,7 @@ func (r *standbyReader) connect(ctx context.Context, use func(*pgx.Conn, *primar
 	s := r.store
 	if failed := r.lastFailure.Load(); r.pool != nil && (failed == nil || time.Since(*failed) > standbyRetryDelay) {
 		var status primaryStatus
-		err := s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+		err := s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
 			const query = "SELECT {meta}.get_incarnation(), pg_current_wal_flush_lsn()::text, " + standbyRequirementColumn
 			return connection.QueryRow(ctx, s.expand(query)).Scan(&status.incarnation, &status.flushedLSN, &status.requirement)
 		})
@@ -81,11 +81,11 @@ func (r *standbyReader) connect(ctx context.Context, use func(*pgx.Conn, *primar
 				r.recordFailure(ctx, err) // The caller's next attempt reads the primary.
 			}
 			_, _ = pooled.Exec(ctx, "ROLLBACK") // The pool closes a connection that is still in a transaction.
-			return s.classify(ctx, err)
+			return s.pools.classify(ctx, err)
 		}
 		r.recordFailure(ctx, err)
 	}
-	return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error { return use(connection, nil) })
+	return s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error { return use(connection, nil) })
 }
 
 func (r *standbyReader) recordFailure(ctx context.Context, err error) {

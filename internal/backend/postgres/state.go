@@ -34,7 +34,8 @@ type metadataStatements struct {
 	appendMarker                     string
 }
 
-func (s *Store) buildMetadataStatements() metadataStatements {
+func (b *binder) buildMetadataStatements() metadataStatements {
+	s := b.store
 	readState := s.expand(`SELECT shard, encoded, (SELECT position FROM {meta}.log_head), shown_epoch, shown_position, ` +
 		isUnconfirmedColumn + ` FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard`)
 	return metadataStatements{
@@ -84,17 +85,21 @@ func encodeShardState(state *change.State, index int, echoedCount uint64) []byte
 	return wire.Marshal(&part)
 }
 
+// stateTable reads and updates a store's change.State. It caches nothing, because other processes write it too.
+type stateTable struct{ store *Store }
+
 // decodeShardState returns the state in a shard's row of the state table. It has that one shard.
-func (s *Store) decodeShardState(shard int, encoded []byte) (*change.State, error) {
+func (st *stateTable) decodeShardState(shard int, encoded []byte) (*change.State, error) {
 	state := &change.State{}
 	if err := wire.Unmarshal(encoded, state); err != nil || len(state.Shards) != 1 {
-		return nil, failure.New(failure.Corrupt, "the state of shard %d in %s is malformed", shard, s.name)
+		return nil, failure.New(failure.Corrupt, "the state of shard %d in %s is malformed", shard, st.store.name)
 	}
 	return state, nil
 }
 
 // queueStateRead queues readState or lockState. The result is filled in when the batch has run.
-func (s *Store) queueStateRead(batch *pgx.Batch, statement string, shards []int) *storedState {
+func (st *stateTable) queueStateRead(batch *pgx.Batch, statement string, shards []int) *storedState {
+	s := st.store
 	stored := &storedState{State: &change.State{Self: s.options.Log}}
 	batch.Queue(statement, shards).Query(func(rows pgx.Rows) error {
 		var shard int
@@ -102,13 +107,13 @@ func (s *Store) queueStateRead(batch *pgx.Batch, statement string, shards []int)
 		var shown change.Version
 		var isUnconfirmed bool
 		_, err := pgx.ForEachRow(rows, []any{&shard, &encoded, &stored.Head, &shown.Epoch, &shown.Position, &isUnconfirmed}, func() error {
-			part, err := s.decodeShardState(shard, encoded)
+			part, err := st.decodeShardState(shard, encoded)
 			if err != nil {
 				return err
 			}
 			if isUnconfirmed {
 				if !stored.allowsUnconfirmed && requiresConfirmation(s.options.Log, part.Shards[0].Ownership) {
-					return s.newUnconfirmedError(shard)
+					return s.confirmer.newUnconfirmedError(shard)
 				}
 				stored.unconfirmedShards = append(stored.unconfirmedShards, shard)
 			}
@@ -152,7 +157,8 @@ func (b *binding) queueStateWrite(batch *pgx.Batch, stored *storedState) (hasGai
 	return hasGainedShard
 }
 
-func (s *Store) newState() *change.State {
+func (st *stateTable) newState() *change.State {
+	s := st.store
 	state := change.NewState(s.options.Log, s.shards)
 	state.Head = initialHead
 	if s.options.Log == change.TotalLog {
@@ -162,52 +168,53 @@ func (s *Store) newState() *change.State {
 }
 
 // readState returns the state of shards, with the last marker as its Head. It does not install the store.
-func (s *Store) readState(ctx context.Context, shards []int) (state *change.State, err error) {
-	err = s.connectMetadata(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+func (st *stateTable) readState(ctx context.Context, shards []int) (state *change.State, err error) {
+	err = st.store.binder.connectMetadata(ctx, st.store.pools.sink, func(connection *pgx.Conn, bound *binding) error {
 		batch := &pgx.Batch{}
-		state = s.queueStateRead(batch, bound.readState, shards).State
+		state = st.queueStateRead(batch, bound.readState, shards).State
 		return connection.SendBatch(ctx, batch).Close()
 	})
 	if errors.Is(err, errNotInstalled) {
-		return s.newState(), nil
+		return st.newState(), nil
 	}
 	return state, err
 }
 
 // GetState implements change.Sink.
 func (s *Store) GetState(ctx context.Context) (*change.State, error) {
-	return s.readMarkedState(ctx, probeTimeout)
+	return s.states.readMarkedState(ctx, probeTimeout)
 }
 
 // PollState implements change.PolledSink.
 func (s *Store) PollState(ctx context.Context) (*change.State, error) {
-	return s.readState(ctx, s.shards)
+	return s.states.readState(ctx, s.shards)
 }
 
 // readMarkedState returns the state with a Head from logHead.markEnd, to which it passes timeout.
-func (s *Store) readMarkedState(ctx context.Context, timeout time.Duration) (*change.State, error) {
-	state, err := s.readState(ctx, s.shards)
+func (st *stateTable) readMarkedState(ctx context.Context, timeout time.Duration) (*change.State, error) {
+	s := st.store
+	state, err := st.readState(ctx, s.shards)
 	isOwned := func(shard change.ShardState) bool { return state.Owns(&shard) }
 	if err != nil || !slices.ContainsFunc(state.Shards, isOwned) {
 		return state, err
 	}
-	if err := s.connectMetadata(ctx, s.sinkPool, func(*pgx.Conn, *binding) error { return nil }); err != nil {
+	if err := s.binder.connectMetadata(ctx, s.pools.sink, func(*pgx.Conn, *binding) error { return nil }); err != nil {
 		return state, ignoreNotInstalled(err)
 	}
 	// A sink that has passed Head must know of each earlier change of the partitions. The reader reports a fault.
-	if bound, err := s.bind(ctx, s.sinkPool, false); err == nil {
+	if bound, err := s.binder.bind(ctx, s.pools.sink, false); err == nil {
 		if err := followPartitions(ctx, s, bound); err != nil && !failure.Is(err, failure.Halted) {
 			return nil, err
 		}
 	}
 	for {
-		if _, err := (logHead{s, s.sinkPool}).markEnd(ctx, timeout); err != nil {
+		if _, err := (logHead{s, s.pools.sink}).markEnd(ctx, timeout); err != nil {
 			return nil, err
 		}
 		var owners *[]ownerRow
-		err = s.connectMetadata(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+		err = s.binder.connectMetadata(ctx, s.pools.sink, func(connection *pgx.Conn, bound *binding) error {
 			batch := &pgx.Batch{}
-			state = s.queueStateRead(batch, bound.readState, s.shards).State
+			state = st.queueStateRead(batch, bound.readState, s.shards).State
 			owners = queueOwnerRead(batch, bound.readOwners, s.shards)
 			return connection.SendBatch(ctx, batch).Close()
 		})
@@ -218,7 +225,7 @@ func (s *Store) readMarkedState(ctx context.Context, timeout time.Duration) (*ch
 		}) {
 			return state, err
 		}
-		if err := s.abortExpiredFences(ctx); err != nil {
+		if err := s.fence.abortExpiredFences(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -226,22 +233,22 @@ func (s *Store) readMarkedState(ctx context.Context, timeout time.Duration) (*ch
 
 // WaitState implements change.Sink.
 func (s *Store) WaitState(ctx context.Context, targets []change.ShardVersion) (*change.State, error) {
-	if err := s.waitUntilPassed(ctx, targets); err != nil {
+	if err := s.states.waitUntilPassed(ctx, targets); err != nil {
 		return nil, err
 	}
 	// A handoff to this store waits here, and must not depend on the reader of this store's own log.
-	return s.readMarkedState(ctx, probeTimeout/20)
+	return s.states.readMarkedState(ctx, probeTimeout/20)
 }
 
 // waitUntilPassed polls, because another process applies the streams.
-func (s *Store) waitUntilPassed(ctx context.Context, targets []change.ShardVersion) error {
+func (st *stateTable) waitUntilPassed(ctx context.Context, targets []change.ShardVersion) error {
 	const minPollInterval, maxPollInterval = 2 * time.Millisecond, 50 * time.Millisecond
-	shards := []int{s.shards[0]} // Its row has the cursor in the total table's log.
+	shards := []int{st.store.shards[0]} // Its row has the cursor in the total table's log.
 	for _, target := range targets {
 		shards = append(shards, target.Shard)
 	}
 	for start := time.Now(); len(targets) > 0; {
-		state, err := s.readState(ctx, shards)
+		state, err := st.readState(ctx, shards)
 		if err != nil || state.HasPassed(targets...) {
 			return err
 		}

@@ -29,7 +29,7 @@ const (
 	baseExpression = "coalesce($1::int8, current_setting('tablesplit.base', true)::int8)"
 )
 
-func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
+func (b *binder) buildStatements(mapping *pgtable.Mapping) statements {
 	var assignments []string
 	for _, index := range mapping.Schema.ValueColumns() {
 		if name := mapping.ColumnNames[index]; mapping.GetColumn(index).IsAssignable() {
@@ -48,14 +48,14 @@ func (s *Store) buildStatements(mapping *pgtable.Mapping) statements {
 		"{rows}", mapping.BuildRowSource(),
 		"{computed_columns}", mapping.Table.BuildComputedColumns(), "{key}", mapping.BuildKeyExpression("stored"),
 	}
-	expand := func(statement string) string { return s.expand(statement, pairs...) }
+	expand := func(statement string) string { return b.store.expand(statement, pairs...) }
 	// Locking a row of a shard that is owned elsewhere could deadlock with its stream.
 	const lockRows = `SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} AND
 		((SELECT bool_and(is_owner) FROM {meta}.ownership) OR {meta}.compute_shard(given.{shard_key}::text) = ANY(ARRAY(SELECT shard FROM {meta}.ownership WHERE is_owner)))
 		FOR NO KEY UPDATE`
 	// WHEN NOT MATCHED makes the join an outer one, which keeps the table on the inner side.
 	return statements{
-		metadataStatements: s.buildMetadataStatements(),
+		metadataStatements: b.buildMetadataStatements(),
 		expandFragments:    expand,
 
 		mergeRows: expand(`MERGE INTO {table} stored USING {rows} ON {match} WHEN MATCHED THEN {update}

@@ -43,7 +43,7 @@ func (c *Cluster) SampleRatesContinuously(ctx context.Context) {
 		_ = forEachStore(c.stores, func(_ int, store *Store) (err error) { // status reports a store's error.
 			ctx, cancel := context.WithTimeout(ctx, sampleInterval)
 			defer cancel()
-			if store == c.Total || store.hasLog() && store.metadataBinding.Load() != nil {
+			if store == c.Total || store.hasLog() && store.binder.metadataBinding.Load() != nil {
 				_, err = store.GetStatistics(ctx)
 			}
 			return err
@@ -51,15 +51,23 @@ func (c *Cluster) SampleRatesContinuously(ctx context.Context) {
 	}
 }
 
-// GetStatistics implements change.Sink. The statistics of a store that owns no shard may be a second old.
-func (s *Store) GetStatistics(ctx context.Context) (change.Statistics, error) {
-	s.mutex.Lock()
-	sample := s.lastSample
-	s.mutex.Unlock()
+// statisticsSampler computes a store's rates from successive samples of the server's counters.
+type statisticsSampler struct {
+	store      *Store
+	mutex      sync.Mutex
+	lastSample statisticsSample
+}
+
+// getStatistics implements Store.GetStatistics.
+func (r *statisticsSampler) getStatistics(ctx context.Context) (change.Statistics, error) {
+	s := r.store
+	r.mutex.Lock()
+	sample := r.lastSample
+	r.mutex.Unlock()
 	if time.Now().Before(sample.expiry) {
 		return sample.Statistics, nil
 	}
-	_, err := s.bind(ctx, s.sinkPool, false)
+	_, err := s.binder.bind(ctx, s.pools.sink, false)
 	if ignoreNotInstalled(err) != nil {
 		return change.Statistics{}, err
 	}
@@ -76,7 +84,9 @@ func (s *Store) GetStatistics(ctx context.Context) (change.Statistics, error) {
 			FROM {meta}.log_head`)).QueryRow(func(row pgx.Row) error { return row.Scan(&latency, &isOwner, &replicatedCount) })
 		s.heldRows.queueCount(batch, &sample.HeldRowCount)
 	}
-	if err := s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error { return connection.SendBatch(ctx, batch).Close() }); err != nil {
+	if err := s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
+		return connection.SendBatch(ctx, batch).Close()
+	}); err != nil {
 		return change.Statistics{}, err
 	}
 	if sample.HeldRowCount > 0 {
@@ -99,9 +109,9 @@ func (s *Store) GetStatistics(ctx context.Context) (change.Statistics, error) {
 		}
 		sample.rateTime, sample.writeCount, sample.walBytes = now, writeCount, walBytes
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.lastSample = sample
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lastSample = sample
 	return sample.Statistics, nil
 }
 

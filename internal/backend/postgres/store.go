@@ -6,20 +6,15 @@ package postgres
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
-	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 	"github.com/tablesplit/tablesplit/pgroute"
@@ -47,48 +42,40 @@ type Options struct {
 }
 
 // Store is one table. It connects, and installs its metadata schema, when it is first needed.
+// It has the configuration and the lifetime. Each component owns its mutable state, and reaches the others through it.
 type Store struct {
 	options Options
 	name    string
 	// metadata is the name of the metadata schema and of the publication.
 	metadata string
 	shards   []int
-	// applicationPool writes as an application does. sinkPool's sessions skip the user's triggers and foreign keys.
-	applicationPool, sinkPool *pgxpool.Pool
-	outages                   *outageTracker
-	// lastPool is the pool that connected last. Reads of the metadata use it, so that a process opens only the pool that it needs.
-	lastPool                 atomic.Pointer[pgxpool.Pool]
-	binding, metadataBinding atomic.Pointer[binding]
-	upgrade                  formatUpgrade
-	// isIncomplete is the state as of this process's last Apply.
-	isIncomplete atomic.Bool
-	// isLoadEnding is set by the first endOtherLoads.
-	isLoadEnding atomic.Bool
-	// retained is the position of the last Retain.
-	retained                 atomic.Uint64
-	lanes                    []*lane
-	latencies                latencyWindow
-	chunkPermit              chan struct{}
-	barriers                 barrierQueue
-	blueprints               blueprintQueue
-	guard                    handoffGuard
-	loadEnd, synchronization backgroundTask
-	heldRows                 *heldRowTable
-	orphans                  orphanSweep
-	keys                     keyDirectory
-	standbys                 standbyReader
-	// shardStores has, in the total table's store, each store that was opened with it as its Source.
-	shardStores           []atomic.Pointer[Store]
-	confirmationRequested wait.Signal
-	witness               witness
-	workers               sync.WaitGroup
 
+	pools      connectionPools
+	binder     binder
+	catalog    catalogReader
+	states     stateTable
+	installer  storeInstaller
+	confirmer  ownershipConfirmer
+	peers      peerSet
+	fence      writeFence
+	loader     tableLoader
+	rowAPI     rowService
+	slot       replicationSlot
+	tailer     logTailer
+	views      viewReader
+	barriers   barrierQueue
+	statistics statisticsSampler
+	blueprints blueprintQueue
+	guard      handoffGuard
+	heldRows   *heldRowTable
+	orphans    orphanSweep
+	keys       keyDirectory
+	upgrade    formatUpgrade
+
+	workers sync.WaitGroup
 	// lifetime ends at Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
-
-	mutex      sync.Mutex
-	lastSample statisticsSample
 }
 
 var _ interface {
@@ -124,8 +111,12 @@ const conditionalSettings = `SELECT set_config(name, value, false) FROM (VALUES
 // Open returns a Store without connecting.
 func Open(options Options) (*Store, error) {
 	options.SchemaName, options.Logger = cmp.Or(options.SchemaName, "public"), cmp.Or(options.Logger, slog.Default())
-	s := &Store{options: options, name: options.Log.String(), shards: change.ListShards(options.ShardCount, 0, 1), chunkPermit: make(chan struct{}, 1)}
-	s.upgrade.store, s.keys.store = s, s
+	s := &Store{options: options, name: options.Log.String(), shards: change.ListShards(options.ShardCount, 0, 1)}
+	s.pools.store, s.binder.store, s.catalog.store, s.states.store = s, s, s, s
+	s.installer.store, s.upgrade.store, s.loader.store = s, s, s
+	s.confirmer.store, s.peers.store, s.fence.store, s.slot.store, s.tailer.store = s, s, s, s, s
+	s.rowAPI.store, s.views.store, s.keys.store, s.barriers.store, s.statistics.store = s, s, s, s, s
+	s.loader.chunkPermit = make(chan struct{}, 1)
 	s.barriers.permit, s.blueprints.permit = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	s.metadata = pgroute.GetMetadataSchema(options.SchemaName, options.Schema.Definition().Table)
 	connectionLimit, laneCount := totalConnectionLimit, min(totalLaneCount, options.ShardCount)
@@ -135,69 +126,46 @@ func Open(options Options) (*Store, error) {
 		s.name = "the combined copy"
 	}
 	for index := range laneCount {
-		s.lanes = append(s.lanes, &lane{store: s, index: index})
+		s.rowAPI.lanes = append(s.rowAPI.lanes, &lane{store: s, index: index})
 	}
 	var err error
-	if s.applicationPool, err = s.newPool(connectionLimit, nil); err != nil {
+	if s.pools.application, err = s.pools.newPool(connectionLimit, nil); err != nil {
 		return nil, err
 	}
-	if s.sinkPool, err = s.newPool(connectionLimit, map[string]string{"session_replication_role": "replica"}); err != nil {
-		s.applicationPool.Close()
+	if s.pools.sink, err = s.pools.newPool(connectionLimit,
+		map[string]string{"session_replication_role": "replica"}); err != nil {
+		s.pools.application.Close()
 		return nil, err
 	}
-	if err := s.standbys.open(s); err != nil {
-		s.applicationPool.Close()
-		s.sinkPool.Close()
+	if err := s.views.standbys.open(s); err != nil {
+		s.pools.application.Close()
+		s.pools.sink.Close()
 		return nil, err
 	}
-	s.outages = getOutageTracker(&s.sinkPool.Config().ConnConfig.Config)
+	s.pools.outages = getOutageTracker(&s.pools.sink.Config().ConnConfig.Config)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	if options.Log == change.TotalLog {
-		s.shardStores = make([]atomic.Pointer[Store], options.ShardCount)
+		s.peers.shardStores = make([]atomic.Pointer[Store], options.ShardCount)
 	} else if options.Log >= 0 && options.Source != nil {
-		options.Source.shardStores[options.Log].Store(s)
+		options.Source.peers.shardStores[options.Log].Store(s)
 	}
 	s.guard.store = s
 	s.heldRows = newHeldRowTable(s)
 	s.workers.Go(func() { s.heldRows.retryContinuously(s.lifetime) })
 	if s.hasLog() {
-		s.confirmationRequested = wait.NewSignal()
-		s.workers.Go(s.confirmContinuously)
+		s.confirmer.requested = wait.NewSignal()
+		s.workers.Go(s.confirmer.confirmContinuously)
 	}
 	return s, nil
-}
-
-func (s *Store) newPool(connectionLimit int, settings map[string]string) (pool *pgxpool.Pool, err error) {
-	config, err := parseURL(s.options.URL)
-	if err != nil {
-		return nil, fmt.Errorf("the URL of %s: %w", s.name, err)
-	}
-	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = int32(connectionLimit), 30*time.Second, 10*time.Second
-	config.PingTimeout, config.MaxConnLifetimeJitter = connectTimeout, config.MaxConnLifetime
-	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, connectTimeout)
-	config.ConnConfig.RuntimeParams["application_name"] = s.metadata
-	maps.Copy(config.ConnConfig.RuntimeParams, sessionSettings)
-	maps.Copy(config.ConnConfig.RuntimeParams, settings)
-	config.ConnConfig.OnNotice = recordInterruptedWait
-	config.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
-		s.lastPool.Store(pool)
-		s.confirmationRequested.Notify() // A restart ends all the old connections.
-		results, err := connection.PgConn().Exec(ctx, "SELECT current_setting('tablesplit.writer', true); "+conditionalSettings).ReadAll()
-		if err == nil && string(results[0].Rows[0][0]) != "on" {
-			return failure.New(failure.Halted, "%s: the session lacks its startup parameters; connect to the server itself, not to a pooler", s.name)
-		}
-		return err
-	}
-	return pgxpool.NewWithConfig(context.Background(), config)
 }
 
 // Close ends the store's connections. No call may be in progress.
 func (s *Store) Close() {
 	s.cancel()
 	s.workers.Wait()
-	s.standbys.close()
-	s.applicationPool.Close()
-	s.sinkPool.Close()
+	s.views.standbys.close()
+	s.pools.application.Close()
+	s.pools.sink.Close()
 }
 
 // HasRowVersions implements change.Source. A change made with plain SQL gets its position only when it is decoded.

@@ -37,21 +37,24 @@ func isDormant(state *change.State, position uint64) bool {
 	return state.Self >= 0 && !state.Owns(&state.Shards[0]) && state.Head <= max(position, initialHead)
 }
 
-// Tail implements change.Log. A WAL sender reads the WAL of its whole server, so a dormant log has none.
-func (s *Store) Tail(ctx context.Context, after uint64, receive func(change.Page) error) error {
+// logTailer runs one tailSession after another, each with its heartbeat, unless the log is dormant.
+type logTailer struct{ store *Store }
+
+// tail implements Store.Tail.
+func (l *logTailer) tail(ctx context.Context, after uint64, receive func(change.Page) error) error {
 	var delivered atomic.Uint64
 	var receiveErr error
 	delivered.Store(after)
 	// The reader's lease makes this the one process that looks after a shard's partitions.
 	ctx, cancel := context.WithCancel(ctx)
 	var mirror sync.WaitGroup
-	mirror.Go(func() { mirrorPartitionsContinuously(ctx, s) })
+	mirror.Go(func() { mirrorPartitionsContinuously(ctx, l.store) })
 	defer mirror.Wait()
 	defer cancel()
 	for {
-		err := s.waitWhileDormant(ctx, delivered.Load(), receive)
+		err := l.waitWhileDormant(ctx, delivered.Load(), receive)
 		if err == nil {
-			err = s.tailSlot(ctx, &delivered, func(page change.Page) error {
+			err = l.tailSlot(ctx, &delivered, func(page change.Page) error {
 				receiveErr = receive(page)
 				delivered.Store(page.Through)
 				return receiveErr
@@ -60,28 +63,30 @@ func (s *Store) Tail(ctx context.Context, after uint64, receive func(change.Page
 		if receiveErr != nil {
 			return receiveErr
 		} else if !errors.Is(err, errDormant) && !errors.Is(err, errRequirementChanged) {
-			return s.classify(ctx, err)
+			return l.store.pools.classify(ctx, err)
 		}
 	}
 }
 
-func (s *Store) waitWhileDormant(ctx context.Context, position uint64, receive func(change.Page) error) error {
+func (l *logTailer) waitWhileDormant(ctx context.Context, position uint64, receive func(change.Page) error) error {
+	s := l.store
 	// The random start spreads the shards' renewals over the interval.
 	for lastRenewal := time.Now().Add(-rand.N(slotRenewalInterval)); ; {
-		state, err := s.readState(ctx, s.shards)
+		state, err := s.states.readState(ctx, s.shards)
 		if err != nil || !isDormant(state, position) {
 			return err
 		}
 		isRenewing := time.Since(lastRenewal) >= slotRenewalInterval
 		if isRenewing && needsSlot(state) {
-			if err := s.checkDescription(ctx); err != nil {
+			if err := l.checkDescription(ctx); err != nil {
 				return err
 			}
 			// The copy and the stream can give a shard its first TOAST value.
-			if err := (logHead{s, s.sinkPool}).execute(ctx, extendCapture, false); err != nil && !hasSQLState(err, lockNotAvailable) {
+			if err := (logHead{s, s.pools.sink}).execute(ctx, extendCapture, false); err != nil &&
+				!hasSQLState(err, lockNotAvailable) {
 				return err
 			}
-			if err := s.renewSlot(ctx); err != nil && !hasSQLState(err, lockNotAvailable) {
+			if err := s.slot.renewSlot(ctx); err != nil && !hasSQLState(err, lockNotAvailable) {
 				return err
 			}
 			lastRenewal = time.Now()
@@ -97,24 +102,25 @@ func (s *Store) waitWhileDormant(ctx context.Context, position uint64, receive f
 	}
 }
 
-func (s *Store) tailSlot(ctx context.Context, delivered *atomic.Uint64, receive func(change.Page) error) error {
-	if err := s.checkDescription(ctx); err != nil {
+func (l *logTailer) tailSlot(ctx context.Context, delivered *atomic.Uint64, receive func(change.Page) error) error {
+	s := l.store
+	if err := l.checkDescription(ctx); err != nil {
 		return err
 	}
-	if err := s.ensureSlot(ctx); err != nil {
+	if err := s.slot.ensureSlot(ctx); err != nil {
 		return err
 	}
-	bound, err := s.bind(ctx, s.sinkPool, true)
+	bound, err := s.binder.bind(ctx, s.pools.sink, true)
 	if err != nil {
 		return err
 	}
-	requirement, err := s.readStandbyRequirement(ctx)
+	requirement, err := s.barriers.readStandbyRequirement(ctx)
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	session, err := newTailSession(ctx, s, bound, delivered.Load(), func(page change.Page) error {
-		if err := s.waitForStandby(ctx, requirement); err != nil {
+		if err := s.barriers.waitForStandby(ctx, requirement); err != nil {
 			return err
 		}
 		return receive(page)
@@ -124,14 +130,15 @@ func (s *Store) tailSlot(ctx context.Context, delivered *atomic.Uint64, receive 
 	}
 	group.Go(func() error { return session.run(ctx) })
 	group.Go(func() error { return session.progress.answerProbes(ctx) })
-	group.Go(func() error { return s.runHeartbeat(ctx, delivered, requirement, session) })
+	group.Go(func() error { return l.runHeartbeat(ctx, delivered, requirement, session) })
 	return group.Wait()
 }
 
 // checkDescription returns Halted if the table was altered. Logical decoding does not report DDL.
-func (s *Store) checkDescription(ctx context.Context) error {
+func (l *logTailer) checkDescription(ctx context.Context) error {
+	s := l.store
 	var needsRepair bool
-	err := s.connectBound(ctx, s.sinkPool, func(connection *pgx.Conn, bound *binding) error {
+	err := s.binder.connectBound(ctx, s.pools.sink, func(connection *pgx.Conn, bound *binding) error {
 		if err := followPartitions(ctx, s, bound); err != nil {
 			return err
 		}
@@ -142,52 +149,58 @@ func (s *Store) checkDescription(ctx context.Context) error {
 		err := connection.QueryRow(ctx, s.expand(query)).Scan(&alteration, &needsRepair, &messagePrefix)
 		if err == nil && messagePrefix != bound.messagePrefix {
 			// The binding is from before an abort, and its reader would ignore every marker.
-			s.dropBinding()
+			s.binder.dropBinding()
 			return failure.New(failure.Unavailable, "the metadata schema of %s was installed again", s.name)
 		}
 		if alteration != nil {
-			s.dropBinding()
+			s.binder.dropBinding()
 			return failure.New(failure.Halted, "table %s of %s %s. To resume, %s", bound.Table.QuotedName(), s.name, *alteration, s.getResumeAdvice())
 		} else if bound.Mismatch != nil {
-			s.dropBinding()
+			s.binder.dropBinding()
 			return s.newMismatchError(bound.Mismatch)
 		}
 		return err
 	})
 	if err == nil && needsRepair {
-		return s.update(ctx, s.shards, func(t *transaction) error { return tableDefinition{s}.invalidateIfAltered(ctx, t) })
+		return s.states.update(ctx, s.shards, func(t *transaction) error {
+			return tableDefinition{s}.invalidateIfAltered(ctx, t)
+		})
 	}
 	return err
 }
 
 // runHeartbeat adds markers. The slot is confirmed only at a marker, so even a quiet table gets one every few intervals.
 // It returns errDormant once the log has nothing more to deliver.
-func (s *Store) runHeartbeat(ctx context.Context, delivered *atomic.Uint64, requirement standbyRequirement, session *tailSession) error {
+func (l *logTailer) runHeartbeat(
+	ctx context.Context, delivered *atomic.Uint64, requirement standbyRequirement, session *tailSession,
+) error {
+	s := l.store
 	const quietIntervalCount = 5
 	var lastLockFailure time.Time
 	for count := 0; ; count++ {
-		current, err := s.readStandbyRequirement(ctx)
+		current, err := s.barriers.readStandbyRequirement(ctx)
 		if err == nil && current != requirement {
 			return errRequirementChanged
 		}
 		if err == nil {
-			err = s.checkDescription(ctx)
+			err = l.checkDescription(ctx)
 		}
 		if err == nil {
-			err = s.abortExpiredFences(ctx)
+			err = s.fence.abortExpiredFences(ctx)
 		}
 		if err == nil {
-			err = logHead{s, s.sinkPool}.execute(ctx, "SELECT {meta}.append_anchor($1, $2)", session.progress.numberingID, count%quietIntervalCount == 0)
+			err = logHead{s, s.pools.sink}.execute(ctx, "SELECT {meta}.append_anchor($1, $2)",
+				session.progress.numberingID, count%quietIntervalCount == 0)
 		}
 		if err == nil && time.Since(lastLockFailure) >= lockRetryInterval {
-			err = logHead{s, s.sinkPool}.execute(ctx, extendCapture, session.lookups.isExhausted.Load())
+			err = logHead{s, s.pools.sink}.execute(ctx, extendCapture, session.lookups.isExhausted.Load())
 			if hasSQLState(err, lockNotAvailable) {
 				lastLockFailure = time.Now()
 			}
 		}
 		if err == nil && s.options.Log >= 0 {
 			var state *change.State
-			if state, err = s.readState(ctx, s.shards); err == nil && isDormant(state, delivered.Load()) {
+			if state, err = s.states.readState(ctx, s.shards); err == nil && isDormant(state, delivered.Load()) {
 				return errDormant
 			}
 		}

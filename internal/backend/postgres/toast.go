@@ -93,7 +93,7 @@ func (r toastReader) readRowAfter(ctx context.Context, key []byte, transactionID
 	const pollInterval = 10 * time.Millisecond
 	for {
 		var isVisible bool
-		err = r.store.connect(ctx, r.store.applicationPool, func(connection *pgx.Conn) error {
+		err = r.store.pools.connect(ctx, r.store.pools.application, func(connection *pgx.Conn) error {
 			batch, keys := &pgx.Batch{}, [][]byte{key}
 			batch.Queue("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
 			batch.Queue(isVisibleQuery, int64(transactionID)).

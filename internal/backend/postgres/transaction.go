@@ -43,25 +43,28 @@ type transaction struct {
 }
 
 // update locks the state of shards, calls modify, and commits the state and what modify queued.
-func (s *Store) update(ctx context.Context, shards []int, modify func(*transaction) error) error {
-	return s.connectBound(ctx, s.sinkPool, s.newUpdate(ctx, shards, false, modify))
+func (st *stateTable) update(ctx context.Context, shards []int, modify func(*transaction) error) error {
+	return st.store.binder.connectBound(ctx, st.store.pools.sink, st.newUpdate(ctx, shards, false, modify))
 }
 
 // updateMetadata is update through connectMetadata, for a transaction that does not touch the table's rows.
-func (s *Store) updateMetadata(ctx context.Context, shards []int, modify func(*transaction) error) error {
-	return s.connectMetadata(ctx, s.sinkPool, s.newUpdate(ctx, shards, false, modify))
+func (st *stateTable) updateMetadata(ctx context.Context, shards []int, modify func(*transaction) error) error {
+	return st.store.binder.connectMetadata(ctx, st.store.pools.sink, st.newUpdate(ctx, shards, false, modify))
 }
 
 // newUpdate returns the function that runs an update's transaction. Only a confirmation sets allowsUnconfirmed.
-func (s *Store) newUpdate(ctx context.Context, shards []int, allowsUnconfirmed bool, modify func(*transaction) error) func(*pgx.Conn, *binding) error {
+func (st *stateTable) newUpdate(
+	ctx context.Context, shards []int, allowsUnconfirmed bool, modify func(*transaction) error,
+) func(*pgx.Conn, *binding) error {
+	s := st.store
 	return func(connection *pgx.Conn, bound *binding) error {
 		t := &transaction{binding: bound, connection: connection, batch: &pgx.Batch{}, needsMessage: s.hasLog(), roundsRows: !s.hasLog()}
 		t.batch.Queue("BEGIN")
-		t.state = s.queueStateRead(t.batch, bound.lockState, shards)
+		t.state = st.queueStateRead(t.batch, bound.lockState, shards)
 		t.state.allowsUnconfirmed = allowsUnconfirmed
 		if err := t.flush(ctx); err != nil {
 			if hasSQLState(err, lockNotAvailable) {
-				s.terminateStalledSessions(ctx, connection)
+				s.pools.terminateStalledSessions(ctx, connection)
 			}
 			return err
 		}
@@ -74,17 +77,6 @@ func (s *Store) newUpdate(ctx context.Context, shards []int, allowsUnconfirmed b
 		}
 		t.batch.Queue("COMMIT")
 		return t.flush(ctx)
-	}
-}
-
-// terminateStalledSessions ends the store's writing sessions whose process stopped in the middle of a statement,
-// where idle_in_transaction_session_timeout does not apply.
-func (s *Store) terminateStalledSessions(ctx context.Context, connection *pgx.Conn) {
-	_, err := connection.Exec(ctx, `ROLLBACK; SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-		WHERE datname = current_database() AND usename = session_user AND application_name = current_setting('application_name')
-		AND backend_xid IS NOT NULL AND wait_event_type = 'Client' AND state_change < now() - interval '3s'`)
-	if err != nil {
-		s.options.Logger.Warn("cannot end stalled sessions", "store", s.name, "error", err)
 	}
 }
 

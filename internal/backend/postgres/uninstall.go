@@ -16,8 +16,8 @@ import (
 // Uninstall removes the slot, the publication, the triggers and the metadata schema. It drops a table that the store created.
 // It returns Superseded unless an abort has stopped the store, so a paused process cannot remove a later split (R14).
 func (s *Store) Uninstall(ctx context.Context) error {
-	defer s.dropBinding()
-	err := s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
+	defer s.binder.dropBinding()
+	err := s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
 		return checkStoredState(ctx, s, connection, requireStopped)
 	})
 	if err == nil {
@@ -29,7 +29,7 @@ func (s *Store) Uninstall(ctx context.Context) error {
 	if err := (relaxedConstraints{s}).restoreForeignKeys(ctx); err != nil {
 		return err
 	}
-	return retryWhileLocked(ctx, func() error { return s.dropMetadata(ctx) })
+	return retryWhileLocked(ctx, func() error { return s.installer.dropMetadata(ctx) })
 }
 
 func requireStopped(state *change.State) error {
@@ -39,8 +39,9 @@ func requireStopped(state *change.State) error {
 	return nil
 }
 
-func (s *Store) dropMetadata(ctx context.Context) error {
-	return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
+func (in *storeInstaller) dropMetadata(ctx context.Context) error {
+	s := in.store
+	return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
 		if err := beginUnderInstallLock(ctx, connection); err != nil {
 			return err
 		}
@@ -61,7 +62,7 @@ func (s *Store) dropMetadata(ctx context.Context) error {
 		}
 		// After a cutover the table may hold values from the shards' ranges, so the sequences keep their limits.
 		undo = slices.DeleteFunc(undo, func(statement string) bool { return hadCutover && strings.HasPrefix(statement, alterSequence) })
-		_, err = connection.Exec(ctx, s.buildTableLock()+
+		_, err = connection.Exec(ctx, in.buildTableLock()+
 			s.expand("; DROP PUBLICATION IF EXISTS "+allPublications+"; DROP SCHEMA {meta} CASCADE; ")+
 			strings.Join(append(undo, "COMMIT"), "; "))
 		return err

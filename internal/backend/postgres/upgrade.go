@@ -70,7 +70,7 @@ func (u *formatUpgrade) convertOnceActive(ctx context.Context) {
 // convertIfActive takes the second step if the store has format 1 and the cluster version allows it.
 func (u *formatUpgrade) convertIfActive(ctx context.Context) error {
 	s := u.store
-	bound, err := s.bind(ctx, s.applicationPool, false)
+	bound, err := s.binder.bind(ctx, s.pools.application, false)
 	if err != nil || !s.options.Version.IsActive(clusterversion.V2) {
 		return ignoreNotInstalled(err)
 	}
@@ -78,7 +78,7 @@ func (u *formatUpgrade) convertIfActive(ctx context.Context) error {
 	if s.hasLog() {
 		script = format2Script + logScript + fenceScript + "SELECT {meta}.restore_capture(); " + script
 	}
-	return s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
+	return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
 		return u.runScript(ctx, connection, isFormat1Column, script, "{shard_key_type}", bound.GetShardKeyType())
 	})
 }
@@ -90,7 +90,7 @@ func (u *formatUpgrade) runScript(
 	condition, script string,
 	pairs ...string,
 ) error {
-	script, err := u.store.expandScript(ctx, connection, script, pairs...)
+	script, err := u.store.installer.expandScript(ctx, connection, script, pairs...)
 	if err != nil {
 		return err
 	}

@@ -136,14 +136,14 @@ func describeRow(codec *pgtable.Codec, key []byte, err error) error {
 // It does not install the store.
 func (s *Store) CollectGarbage(ctx context.Context, tombstoneAge time.Duration) error {
 	const tombstonesPerTransaction = 10000
-	if _, err := s.bind(ctx, s.sinkPool, false); err != nil {
+	if _, err := s.binder.bind(ctx, s.pools.sink, false); err != nil {
 		return ignoreNotInstalled(err)
 	}
 	if err := s.orphans.markOrphans(ctx, s); err != nil {
 		return err
 	}
 	for count := tombstonesPerTransaction; count == tombstonesPerTransaction; {
-		err := s.update(ctx, s.shards, func(t *transaction) error {
+		err := s.states.update(ctx, s.shards, func(t *transaction) error {
 			rows, _ := t.connection.Query(ctx, s.expand(`SELECT key, shard, epoch, position FROM {meta}.row_version
 				WHERE deleted_at <= now() - $1::interval ORDER BY deleted_at LIMIT $2 FOR UPDATE SKIP LOCKED`), tombstoneAge, tombstonesPerTransaction)
 			var row change.Row
@@ -163,7 +163,7 @@ func (s *Store) CollectGarbage(ctx context.Context, tombstoneAge time.Duration) 
 			return err
 		}
 	}
-	return s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error {
+	return s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
 		_, err := connection.Exec(ctx, s.expand(`DELETE FROM {meta}.receipt WHERE ctid = ANY(ARRAY(
 			SELECT ctid FROM {meta}.receipt WHERE written_at < now() - $1::interval FOR UPDATE SKIP LOCKED))`), change.ReceiptWindow+time.Minute)
 		return err

@@ -48,22 +48,29 @@ const (
 const viewProgressQuery = `SELECT CASE WHEN has_had_slot THEN visible_position ELSE position END, displaced_position,
 	format_version = 1, ` + standbyRequirementColumn + ` FROM {meta}.log_head, {meta}.log_progress, {meta}.store`
 
+// viewReader opens a store's views, on the primary or on a standby.
+type viewReader struct {
+	store    *Store
+	standbys standbyReader
+}
+
 // read calls use with a snapshot that is at least as new as the call, and returns the view's snapshots. It does not install the store.
 //
 // Logged is not visible, so the WAL position says nothing about a snapshot. Low is the visible position that the
 // snapshot itself sees, and High is the answer to a probe that was emitted after the snapshot was taken.
-func (s *Store) read(ctx context.Context, purpose readPurpose, use func(*view) error) ([]change.Snapshot, error) {
-	return s.readRange(ctx, purpose, nil, use)
+func (r *viewReader) read(ctx context.Context, purpose readPurpose, use func(*view) error) ([]change.Snapshot, error) {
+	return r.readRange(ctx, purpose, nil, use)
 }
 
 // readRange is read for a view that will visit keyRange, unless that is nil.
-func (s *Store) readRange(
+func (r *viewReader) readRange(
 	ctx context.Context, purpose readPurpose, keyRange *change.KeyRange, use func(*view) error,
 ) ([]change.Snapshot, error) {
-	v, head := &view{store: s, purpose: purpose}, logHead{s, s.sinkPool}
+	s := r.store
+	v, head := &view{store: s, purpose: purpose}, logHead{s, s.pools.sink}
 	var err error
-	if v.binding, err = s.bind(ctx, s.sinkPool, false); errors.Is(err, errNotInstalled) {
-		return s.readUninstalled(ctx, v, use)
+	if v.binding, err = s.binder.bind(ctx, s.pools.sink, false); errors.Is(err, errNotInstalled) {
+		return r.readUninstalled(ctx, v, use)
 	} else if err == nil && purpose != readForMetadata && s.hasLog() {
 		err = head.refreshVisiblePosition(ctx, purpose != readForExport)
 	}
@@ -92,9 +99,9 @@ func (s *Store) readRange(
 		return followPartitions(ctx, s, v.binding)
 	}
 	if keyRange != nil && !v.usesKeyDirectory {
-		err = s.standbys.connect(ctx, readSnapshot)
+		err = r.standbys.connect(ctx, readSnapshot)
 	} else {
-		err = s.connect(ctx, s.sinkPool, func(connection *pgx.Conn) error { return readSnapshot(connection, nil) })
+		err = s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error { return readSnapshot(connection, nil) })
 	}
 	findHigh := sync.OnceValues(func() (uint64, error) { return head.awaitProbe(ctx, high) })
 	for i := 0; i < len(v.snapshots) && err == nil; i++ {
@@ -116,7 +123,7 @@ func (v *view) begin(ctx context.Context, connection *pgx.Conn, primary *primary
 	if primary != nil {
 		readState = primary.bindIncarnation(s, readState)
 	}
-	v.connection, v.state = connection, s.queueStateRead(batch, readState, s.shards)
+	v.connection, v.state = connection, s.states.queueStateRead(batch, readState, s.shards)
 	if v.usesKeyDirectory {
 		batch.Queue(s.expand("SELECT " + hasKeyDirectory)).
 			QueryRow(func(row pgx.Row) error { return row.Scan(&v.usesKeyDirectory) })
@@ -131,12 +138,12 @@ func (v *view) begin(ctx context.Context, connection *pgx.Conn, primary *primary
 	if primary != nil {
 		requirement = primary.requirement
 	}
-	return s.waitForStandby(ctx, requirement)
+	return s.barriers.waitForStandby(ctx, requirement)
 }
 
 // requestHigh returns a probe whose answer is the snapshot's High, if the read needs one.
 func (v *view) requestHigh(ctx context.Context) (high probe, err error) {
-	head := logHead{v.store, v.store.applicationPool}
+	head := logHead{v.store, v.store.pools.application}
 	isOwned := func(shard change.ShardState) bool { return v.state.Owns(&shard) }
 	if v.purpose == readForMetadata || !slices.ContainsFunc(v.state.Shards, isOwned) {
 		return high, nil
@@ -156,27 +163,29 @@ var beginRead = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL idle
 	pgtable.FormatTextSettings("; SET LOCAL %s = '%s'")
 
 // readUninstalled lets check and export read the user's table without changing its database.
-func (s *Store) readUninstalled(ctx context.Context, v *view, use func(*view) error) ([]change.Snapshot, error) {
-	v.state = &storedState{State: s.newState()}
+func (r *viewReader) readUninstalled(ctx context.Context, v *view, use func(*view) error) ([]change.Snapshot, error) {
+	s := r.store
+	v.state = &storedState{State: s.states.newState()}
 	v.visiblePosition = v.state.Head
 	if s.options.Log != change.TotalLog {
 		err := use(v)
 		return v.snapshots, err
 	}
-	err := s.connect(ctx, s.applicationPool, func(connection *pgx.Conn) error {
-		mapping, err := s.loadMapping(ctx, connection)
+	err := s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
+		mapping, err := s.catalog.loadMapping(ctx, connection)
 		if err != nil {
 			return err
 		}
 		if _, err := connection.Exec(ctx, beginRead); err != nil {
 			return err
 		}
-		if isInstalled, err := s.isInstalled(ctx, connection); err != nil {
+		if isInstalled, err := s.catalog.isInstalled(ctx, connection); err != nil {
 			return err
 		} else if isInstalled {
 			return failure.New(failure.Unavailable, "%s was installed during the read", s.name)
 		}
-		v.connection, v.binding = connection, &binding{Mapping: mapping, statements: statements{selectRows: s.buildStatements(mapping).selectRows}}
+		v.connection, v.binding = connection,
+			&binding{Mapping: mapping, statements: statements{selectRows: s.binder.buildStatements(mapping).selectRows}}
 		return use(v)
 	})
 	return v.snapshots, err

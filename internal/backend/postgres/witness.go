@@ -23,9 +23,9 @@ type witness struct{ record EpochRecord }
 // SetEpochRecord gives the total table s, and the shards that were opened with it, a witness. Call it before any other
 // method.
 func (s *Store) SetEpochRecord(record EpochRecord) {
-	s.witness = witness{record}
+	s.confirmer.witness = witness{record}
 	for _, shard := range s.shards {
-		s.getPeer(shard).witness = s.witness
+		s.peers.getPeer(shard).confirmer.witness = s.confirmer.witness
 	}
 }
 

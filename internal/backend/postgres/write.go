@@ -72,7 +72,7 @@ type writeGroup struct {
 // commit applies the group in two round trips: one locks and reads, and one writes and commits.
 func (g *writeGroup) commit(ctx context.Context) error {
 	isSent := false
-	err := g.store.connectBound(ctx, g.store.applicationPool, func(connection *pgx.Conn, bound *binding) error {
+	err := g.store.binder.connectBound(ctx, g.store.pools.application, func(connection *pgx.Conn, bound *binding) error {
 		g.binding, g.awaitsApplication = bound, false
 		if err := g.lockAndRead(ctx, connection); err != nil {
 			return err
@@ -240,7 +240,7 @@ func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
 		QueryRow(func(row pgx.Row) error { return row.Scan(base) })
 	g.queueVersions(batch, markerPositions, versioned, nil)
 	g.queueReceipts(batch, markerPositions, receipts)
-	if latency, isDue := g.store.latencies.takeReport(); isDue {
+	if latency, isDue := g.store.rowAPI.latencies.takeReport(); isDue {
 		batch.Queue(
 			g.store.expand("UPDATE {meta}.log_head SET write_latency_microseconds = $1, written_at = now()"),
 			latency.Microseconds(),

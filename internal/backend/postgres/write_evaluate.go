@@ -25,7 +25,7 @@ func (g *writeGroup) evaluate() {
 	for _, request := range g.requests {
 		request.err = checkOwner(state, state.FindShard(request.shard), state.CheckWrite)
 		if slices.Contains(unconfirmedShards, request.shard) {
-			request.err = g.store.newUnconfirmedError(request.shard)
+			request.err = g.store.confirmer.newUnconfirmedError(request.shard)
 		}
 		if request.err == nil && g.isBatch && g.isLockedElsewhere(request.Key) {
 			request.err = errRowLocked
