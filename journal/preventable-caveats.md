@@ -11,4 +11,11 @@
 | A second restart made a restored controller forget its first revision jump | It keeps the jumps until the verify is voided | |
 | A slow copy into PostgreSQL or OpenSearch could be rejected below the floor without end | All four sinks share `change.FloorSchedule`. These two hold their floors while the copied ranges do not change | Holding after a rejection, as the built-in stores do: any splitter commits chunks and any collects, so it would need a new stored field |
 
-The source of a patch is still corroborated by a later version of its row, without comparing columns.
+## A patch of a hot row
+
+Any later version of a row counted as a replica's vote for a patch, so a repair could spread one replica's corrupt column. Now each column must
+be equal to the patch's, or change between two reads of that replica. Such a change is above the patch's snapshot, so the stream replaces the column.
+The splitter hashes the patch's columns with its own schema, which needs no new wire field. Round N of a disputed key reads each replica up to N more times, at most 6,
+with doubling delays. Requiring one version does not end for a hot row, and comparing only the replicas with each other proves nothing about the patch.
+
+A repair's comparison of ranges has no column hashes. It can still overlook a sink that already shares the reference's corrupt column of a hot row.

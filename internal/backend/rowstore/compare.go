@@ -10,6 +10,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/system/admission"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 // maxQueuedPages is the fingerprint pages that wait to be sent, about one range's.
@@ -141,13 +142,18 @@ func (b *fingerprintBatch) hashRow(row *change.Row, withProjection bool) hashedR
 		hashed.ProjectedHash = change.HashRow(row.Key, b.projection)
 	}
 	if b.hashesColumns && !row.Deleted {
-		var err error
-		if b.cells, err = b.cursor.patcher.schema.GetLatest().DecodeCells(b.cells, row.Key, row.Value); err != nil {
-			clear(b.cells) // A malformed row then differs in its key columns, which are never NULL.
-		}
-		hashed.ColumnHashes = change.HashColumns(b.cells)
+		hashed.ColumnHashes, b.cells = hashColumns(b.cursor.patcher.schema, row, b.cells)
 	}
 	return hashed
+}
+
+// hashColumns reuses the storage of cells, and returns it.
+func hashColumns(tableSchema *schema.Schema, row *change.Row, cells [][]byte) (change.ColumnHashes, [][]byte) {
+	cells, err := tableSchema.GetLatest().DecodeCells(cells, row.Key, row.Value)
+	if err != nil {
+		clear(cells) // A malformed row then differs in its key columns, which are never NULL.
+	}
+	return change.HashColumns(cells), cells
 }
 
 // flushBatch passes the live rows to differ in key order, and empties the batch.

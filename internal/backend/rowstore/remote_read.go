@@ -107,6 +107,13 @@ func (r *remote) ReadRows(ctx context.Context, keys [][]byte) (*change.Patch, er
 	return &patch, nil
 }
 
+var _ change.ColumnHasher = (*remote)(nil)
+
+func (r *remote) HashRowColumns(row *change.Row) change.ColumnHashes {
+	hashes, _ := hashColumns(r.schema, row, nil)
+	return hashes
+}
+
 func (r *remote) ScanReceipts(ctx context.Context, shards []int, receive func(*change.ReceiptPage) error) error {
 	var page change.ReceiptPage
 	return r.streamFromFollower(ctx, methodScanReceipts, (*shardList)(&shards), new(shardList), func(item []byte) error {

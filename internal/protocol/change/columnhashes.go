@@ -12,6 +12,12 @@ const columnHashBytes = 4
 // that no write between them has changed.
 type ColumnHashes string
 
+// ColumnHasher is a Store whose replicas return ColumnHashes.
+type ColumnHasher interface {
+	// HashRowColumns returns what a replica that holds the live row would return.
+	HashRowColumns(row *Row) ColumnHashes
+}
+
 // HashColumns returns the hashes of a row's cells, of which a nil one is NULL.
 func HashColumns(cells [][]byte) ColumnHashes {
 	hashes := make([]byte, len(cells)*columnHashBytes)

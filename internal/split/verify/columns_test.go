@@ -69,3 +69,60 @@ func TestFindsACorruptColumnOfARowThatChangesBetweenAllReads(t *testing.T) {
 		assertOnlyDifference(t, report, jobtest.FormatKey(keyNumber), "shard/1", 0, verify.KindCorrupt)
 	})
 }
+
+// damagedSource reads its first corruptReadCount patches from a replica whose constant column is corrupt.
+type damagedSource struct {
+	hotRowStore
+	corruptReadCount int
+}
+
+var corruptValue = jobtest.FormatValue(-7)
+
+func (s *damagedSource) ReadRows(ctx context.Context, keys [][]byte) (*change.Patch, error) {
+	patch, err := s.Store.ReadRows(ctx, keys)
+	if s.corruptReadCount--; err == nil && s.corruptReadCount >= 0 {
+		patch.Rows[0].Value = corruptValue
+	}
+	return patch, err
+}
+
+func (s *damagedSource) HashRowColumns(row *change.Row) change.ColumnHashes {
+	constantCell := []byte("intact")
+	if slices.Equal(row.Value, corruptValue) {
+		constantCell = []byte("corrupt")
+	}
+	return change.HashColumns([][]byte{fmt.Append(nil, row.Version), constantCell})
+}
+
+// patchRecorder keeps the rows of the patches that a sink receives.
+type patchRecorder struct {
+	hotRowStore
+	rows []change.Row
+}
+
+func (r *patchRecorder) Repair(ctx context.Context, patch *change.Patch) error {
+	r.rows = append(r.rows, patch.Rows...)
+	return r.Store.Repair(ctx, patch)
+}
+
+func TestRepairDoesNotSpreadACorruptColumnOfAHotRow(t *testing.T) {
+	for corruptReadCount, expectsPatch := range map[int]bool{0: true, 8: true, 1 << 30: false} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newCopiedCluster(t)
+			keyNumber, topology := findQuietKey(cluster, 1, 0), *cluster.Topology
+			topology.Targets = slices.Clone(topology.Targets)
+			topology.Total = &damagedSource{hotRowStore{topology.Total, cluster, keyNumber, ""}, corruptReadCount}
+			sink := &patchRecorder{hotRowStore: hotRowStore{topology.Shards[1], cluster, keyNumber, "replica-0"}}
+			index := slices.IndexFunc(topology.Targets, func(target change.Target) bool { return target.Log == 1 })
+			topology.Targets[0].Sink, topology.Targets[index].Sink = topology.Total, sink
+			_, err := verify.RunTask(cluster.Context, &topology, verify.Task{Repair: true})
+			time.Sleep(time.Minute) // The read of the third replica outlasts the vote.
+			if slices.ContainsFunc(sink.rows, func(row change.Row) bool { return slices.Equal(row.Value, corruptValue) }) {
+				t.Fatalf("with %d corrupt reads, the sink received the corrupt row", corruptReadCount)
+			}
+			if (len(sink.rows) > 0) != expectsPatch || (err == nil) != expectsPatch {
+				t.Fatalf("with %d corrupt reads, got %d patched rows and error %v", corruptReadCount, len(sink.rows), err)
+			}
+		})
+	}
+}

@@ -15,26 +15,19 @@ import (
 const requiredVoteCount = 2
 
 // corroborate removes from patch the rows that too few of the owner's replicas hold, and returns their keys.
-// Either the patch came from a damaged replica, or the rows were inserted or deleted since it was read.
-func (c *comparer) corroborate(ctx context.Context, owner change.LogID, patch *change.Patch) ([][]byte, error) {
+// Either the patch came from a damaged replica, or the rows were written since it was read.
+// rereadCount is how often a replica may be read again to explain a column that differs.
+func (c *comparer) corroborate(
+	ctx context.Context, owner change.LogID, patch *change.Patch, rereadCount int,
+) ([][]byte, error) {
 	replicas := c.candidates[owner]
 	if len(replicas) < requiredVoteCount || len(patch.Rows) == 0 {
 		return nil, nil
 	}
-	comparison := &change.Comparison{After: change.ListTargets(patch.Snapshots)}
-	snapshots := make([]change.Snapshot, len(c.owners))
-	for _, snapshot := range patch.Snapshots {
-		comparison.Expected = append(comparison.Expected, change.ShardBuckets{Shard: snapshot.Shard})
-		snapshots[snapshot.Shard] = snapshot
-	}
-	for i := range patch.Rows {
-		comparison.Keys = append(comparison.Keys, patch.Rows[i].Key)
-	}
 	ctx, cancel := context.WithTimeout(ctx, rangejob.CallTimeout)
 	defer cancel()
-	answers := startReads(ctx, replicas, comparison, len(c.owners))
+	answers := newPatchVote(c.topology.GetStore(owner), patch, len(c.owners), rereadCount).startReads(ctx, replicas)
 
-	kind := digestKind{ignoreVersions: !c.topology.GetStore(owner).HasRowVersions()}
 	voteCounts, answerCount := make([]int, len(patch.Rows)), 0
 	var lastErr error
 	for i := 0; i < len(replicas) && slices.Min(voteCounts) < requiredVoteCount; i++ {
@@ -44,9 +37,8 @@ func (c *comparer) corroborate(ctx context.Context, owner change.LogID, patch *c
 			continue
 		}
 		answerCount++
-		for j := range patch.Rows {
-			row := &patch.Rows[j]
-			if kind.supports(answer.reading[row.Shard].find(row.Key), row, snapshots[row.Shard]) {
+		for j, isSupported := range answer.votes {
+			if isSupported {
 				voteCounts[j]++
 			}
 		}
@@ -65,35 +57,6 @@ func (c *comparer) corroborate(ctx context.Context, owner change.LogID, patch *c
 	}
 	patch.Rows = confirmed
 	return disputed, nil
-}
-
-// supports reports whether a replica's fingerprint, or nil for no row, agrees with a row that was read at snapshot.
-// A later write supports a live row, which the stream is about to replace. A hot row would otherwise never be confirmed.
-func (k digestKind) supports(actual *change.Fingerprint, row *change.Row, snapshot change.Snapshot) bool {
-	if actual == nil || row.Deleted {
-		return actual == nil && row.Deleted
-	}
-	return k.matches(&change.Fingerprint{Version: row.Version, Hash: change.HashRow(row.Key, row.Value)}, actual) ||
-		!k.ignoreVersions && snapshot.Low.Less(actual.Version) && row.Version.Less(actual.Version)
-}
-
-type replicaAnswer struct {
-	reading reading
-	err     error
-}
-
-// startReads reads all replicas at once, so that one that is paused delays only a decision that needs it.
-func startReads(
-	ctx context.Context, replicas []change.Replica, comparison *change.Comparison, shardCount int,
-) <-chan replicaAnswer {
-	answers := make(chan replicaAnswer, len(replicas))
-	for _, replica := range replicas {
-		go func() {
-			collected, _, err := readReplica(ctx, replica, comparison, shardCount, nil)
-			answers <- replicaAnswer{collected, err}
-		}()
-	}
-	return answers
 }
 
 // findDisputedKeys returns the keys of shards for which another replica of owner differs from expected, the reading of

@@ -123,7 +123,7 @@ func (p *patcher) patchFromOwner(ctx context.Context, owner change.LogID, suspec
 			if err != nil {
 				return fmt.Errorf("read rows from %s: %w", owner, err)
 			}
-			if pending, err = p.corroborate(ctx, owner, patch); err != nil {
+			if pending, err = p.corroborate(ctx, owner, patch, min(round, maxRereadCount)); err != nil {
 				return err
 			}
 			byteCount += p.distributePatch(ctx, patch, targetsByKey)
