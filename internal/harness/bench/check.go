@@ -125,7 +125,7 @@ func (r *run) readLogHeads(ctx context.Context) (logs []admin.LogStatus, err err
 			}
 		}
 		if logs = status.Logs; err == nil && !status.IsStreaming {
-			err = fmt.Errorf("not every stream runs: %q", status.Problems)
+			err = fmt.Errorf("in the status check after the last step, not every stream runs: %q", status.Problems)
 		}
 		return err
 	})
