@@ -54,3 +54,37 @@ Those that could be prevented under default settings are [removed](preventable-c
 
 The others are outside tablesplit's control, or follow from an operator's explicit choice: a PostgreSQL backup or standby from before the first cutover has no fence;
 plain SQL can read a sink that has failed over, or span keys during a partial cutover; a forced recovery loses writes; a client with an old schema replaces whole rows.
+
+## Later changes
+
+Another model, which wrote none of them, judged the tests and checkers changed after 2871fd0, and four earlier changes.
+
+| Test | Verdict |
+|---|---|
+| `TestRunningTasksYieldToABacklogAndResume` | **Too lenient; tightened.** It took its bound from the product's constant, and left one second unmeasured. It now has the documented 6% and no gap. The weaker behaviour is by design: under a lasting backlog, bulk work stays at 2% of a core for only 2 s, and then gets 6% per slot |
+| Migrations that `test/generated` leaves out | **Tightened.** The refusals are documented, but no test asserted them. `TestSQLMigrationsInEveryPhase` now does, for a year above 9999, a year BC and a domain with a constraint |
+| `external_faults` | Accepted. It extends only how long a command is repeated, by a stated time. Each failure is still a missed time bound, and no history check changes. With `--ignore-time-bounds` such a run says nothing about recovery time |
+| `TestFloorsAreHeldAfterALateChunk` | As strict: the same bound on both sides, and the new test covers the incomplete copy |
+| `TestRepeatAfterMigrationReturnsTheFirstResult`, and the runbook's `migrateColumns` | Accepted. They no longer reuse a dropped column's name, which `migrate` refuses. `TestMigrationRefusesTheNameOfADroppedColumn` asserts that |
+| Codec truncation, and `TestCompareHashesValuesFromManyBlobFiles` | As strict: they cover the column hashes |
+| The two deleted histogram tests | `TestQuantilesAreTightUpperBounds` moved with the shared type, and keeps the tighter bound of 1% |
+| `TestWriteLatencyIgnoresOldSlices`, and `bench`'s judge | The same assertions and bounds |
+| The runbook's procedures, the rehearsal, the sequence and lag tests | Only additions |
+| Paths after the move of the packages | As strict. The access test's pattern still matches each file with an RPC method |
+
+### A stream that did not run, without a problem
+
+In 16 of 800 runs `bench` printed `cutover is retried after: not every stream runs: []`. No cutover was refused: the
+final status check records its retries under the last step. The controller balances the shards' readers once their load has been
+higher for 15 s. A new reader has no error and has not read its sinks' cursors yet, so `status` had `streaming: false` and no problem.
+Polling `status` every 3 ms showed that state once in a run without faults, 100 ms after a `balance readers` event. `status` now names the stream.
+`bench` still counts such a retry as a missed time bound.
+
+### PostgreSQL
+
+The capture, feedback, TOAST and fence code was read against pgx's receive path, pglogrepl's messages, and an older version of
+PostgreSQL's `syncrep.c`. The server's other behaviour was judged without its source.
+
+One wrong result was found by reading, and not reproduced. The reader skips an update without its TOAST values if the row has changed again.
+With `synchronous_commit = off` that later change is visible before it is flushed, and a page that ends at a marker is delivered without a commit
+that would flush it. A crash of the server then leaves the sinks without either update. The fix is to write the reader's progress before such a page.

@@ -89,6 +89,10 @@ func testSQLMigrations(t *testing.T, setup string) {
 		useSequence("weight_grams"):                                "cannot divide",
 		"ALTER TABLE shipments ADD lot int; SELEC":                 "syntax error",
 		"CREATE UNIQUE INDEX ON shipments (speed)":                 "but not its indexes",
+
+		"ALTER TABLE shipments ADD lot date DEFAULT '10000-01-01'":                          "is not a date",
+		"ALTER TABLE shipments ADD lot timestamptz DEFAULT '0044-03-15 BC'":                 "is not a timestamp",
+		"CREATE DOMAIN count AS int CHECK (VALUE > 0); ALTER TABLE shipments ADD lot count": "is rewritten",
 	} {
 		s.run(1, expected, "migrate "+s.writeSQL(text))
 	}

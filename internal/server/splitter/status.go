@@ -250,7 +250,7 @@ func addReaderLags(status *admin.Status, o *observation, reader *stream.Status, 
 		}
 		if status.IsStreaming = status.IsStreaming && progress.IsConnected; progress.IsConnected {
 			lowest = min(lowest, progress.Cursor)
-		} else if sink.Error == "" && !progress.IsPaused {
+		} else if isRunning := reader.Term != 0; isRunning && sink.Error == "" && !progress.IsPaused {
 			o.storeProblems.add("the stream from %s to %s is connecting", reader.Log, sink.Name)
 		}
 		shards := o.stores[index].target.Shards

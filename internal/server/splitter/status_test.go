@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/split/stream"
 )
@@ -16,7 +17,9 @@ func TestStatusNamesAStreamThatIsConnecting(t *testing.T) {
 	}
 	observed := observation{stores: []storeObservation{{}}}
 	observed.State = &controller.State{}
-	reader := stream.Status{Log: 0, Sinks: []stream.SinkStatus{{Name: "total"}}}
+	reader := stream.Status{Log: 0, Term: 1, Sinks: []stream.SinkStatus{{Name: "total"}}}
+	addReaderLags(&status, &observed, &reader, map[string]int{"total": 0})
+	reader.Log, reader.Term = change.TotalLog, 0 // A log without a reader has a problem of its own.
 	addReaderLags(&status, &observed, &reader, map[string]int{"total": 0})
 	observed.storeProblems.appendTo(&status)
 	expected := []string{"the stream from shard/0 to total is connecting"}

@@ -104,8 +104,9 @@ func TestRunningTasksYieldToABacklogAndResume(t *testing.T) {
 			node.setLatency(time.Second)
 			node.expectBusySlots(t, 100*time.Millisecond, 100*time.Millisecond, 0, minRate+0.05)
 			node.expectBusySlots(t, 0, 1500*time.Millisecond, 0.9*minRate, 1.1*minRate)
-			lastingRate := max(minRate, slotCount*minCeilings[resourceTime])
-			node.expectBusySlots(t, time.Second, time.Minute, 0.9*lastingRate, 1.1*lastingRate)
+			lastingRate := max(minRate, 0.06*slotCount) // docs/admission.md promises 6% of a core for each slot.
+			node.expectBusySlots(t, 0, time.Second, 0.9*minRate, 1.1*lastingRate)
+			node.expectBusySlots(t, 0, time.Minute, 0.9*lastingRate, 1.1*lastingRate)
 			node.setLatency(idleLatency)
 			node.expectBusySlots(t, time.Second, time.Second, 0.9*slotCount, 1.01*slotCount)
 		})
