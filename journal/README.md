@@ -78,6 +78,7 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [long-runs.md](long-runs.md) | Steady load and a cold cache |
 | [scaling.md](scaling.md) | Separate machines: one history from several clients, and the bottlenecks |
 | [first-release-scaling.md](first-release-scaling.md) | Runs of the first release on separate machines |
+| [full-size.md](full-size.md) | A split of 1.2 billion rows |
 | [copy-backpressure.md](copy-backpressure.md) | Backpressure on the copy |
 
 ## Checks and reviews

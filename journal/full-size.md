@@ -1,0 +1,54 @@
+# A split of 1.2 billion rows
+
+## Problem
+The largest run had 100 million rows, and everything beyond was a projection. The VMs at hand have 25 GB of free disk, and the source needs about 100 GB even with narrow rows.
+`bench` would have needed 19 GB for its model and 10 GB for its hints, hours for the preload, and a terabyte through the clients for the final comparison.
+[docs/capacity.md](../docs/capacity.md) has the results. Every figure is from one run.
+
+## A source without a disk
+| Option | Outcome |
+|---|---|
+| A separate fake store behind the interfaces of `change` | Rejected: the writes, the log and the fence would not be the product's |
+| A file system that computes sstables | Rejected: the offsets of compressed blocks need one pass over all rows, and a lookup would rebuild a block or a file |
+| The base layer's iterator computes the rows | Chosen. `rowIterator` is an alias of Pebble's iterator in a normal build, so that pays nothing. The tagged build also writes the key sample and the last row, and keeps tombstones |
+
+With 4 million narrow rows on one machine, three verifies cost the source's nodes 9.6, 7.0 and 6.9 CPU-seconds with stored rows, and 16.6, 14.2 and 14.0 with computed ones.
+A quarter of the computation is the search for the account. It was left so, because stored rows would cost disk reads instead.
+
+## Scaling the checker
+| Part | Before | Now |
+|---|---|---|
+| Model | 16 B per key | A bitmap with ranks, and rows only for keys with an operation |
+| Versions of the other rows | One per key | A sum of hashes per 4,096 keys, on which the copies must agree. It names a block instead of a key |
+| The generator's hints | 8 B per key | A map of the written keys |
+| Final comparison | Every row crosses the network to a client machine | Each host checks its own replicas, and sends 1 to 3 B per row |
+| Searches | Two passes over all keys, with shared counters | One pass, beside the comparison |
+
+Digests of whole blocks on each host would have sent less. They were rejected because naming a lost key would need a second pass.
+The check took 66 s for 100 million rows, on a noisy source host, and 146 s for 300 million. The workers finish in a fifth of that, and the rest is each source host reading all rows.
+
+## The hosts
+22 workers cannot hold three replicas of 85 B in the shards and 138 B in the index, which is 800 GB. A VM's disk does not grow with its cores, so the runs have 48 to 51 workers of 4 cores.
+Steal time of up to 2.4 cores on the client VMs gave the first run a write p99 of 177 ms before the split. Later runs gave the quietest VMs to the source's leader and the clients.
+
+## The runs
+| Rows, commit | Result |
+|---|---|
+| 100 million, 026dd8b or just before | 928,000 rows/s. The copy ran in bursts of 2.6 million rows/s, and waited for verification at 1.05 million |
+| 300 million, 8848e09 | Valid, at 748,000 rows/s. A worker was destroyed and drained 54 s later, and its replicas were restored within 32 s. Thirteen checksum errors in those restores were a race in the donor, which is fixed |
+| 1.2 billion, af1004b | **Failed** after 8 minutes: see below |
+| 1.2 billion, 1d1cad6 with 845c279 | Ended at 19% of the copy, when a client VM was lost |
+
+Wrong guess: that the cap of 16 tasks limited verification. With 47 it ran at 1.15 million rows/s instead of 1.05, on another leader, and the change was reverted.
+The limit is the source's leader. With 5.9 of 8 cores busy it had more than 9 runnable threads in about nine samples of ten, so admission's pause for an idle core was nearly always on.
+It left verify one of its four slots, although the write p99 of 14 to 24 ms was under its target of 31. Without verification the copy ran at 4.4 million rows/s.
+
+## The failed attempt
+A worker was destroyed at 150 million rows, and drained 42 s later. Verification needs every replica, so it stopped holding the copy back, and all rows were copied after 7 minutes. Four things gave way at that rate.
+
+| Evidence | Cause | Change |
+|---|---|---|
+| Three shard restores had not ended after 290 s | They shared one donor, which sent about 11 MB/s against 18 MB/s of new chunks | [Backpressure](copy-backpressure.md), after these runs |
+| Some search nodes kept up to 6 GB of replaced segments and reached 2,390 MiB. Two workers filled their disks | Comparisons ignored their cancellation, and kept their views while they waited behind merges. This was inferred from the code, and from the space returning when the merges ended | A scan ends with its call |
+| The shards' base layer had up to 59 sublevels, and 7 GB of compaction debt for 6 GB of rows | Flushed deletions spanned all keys, so chunks could not go to the last level | No base row is deleted during a copy. The next run had a read amplification of 1 |
+| Searches took 1.1 s on average on one node, against 18 ms on another | With 32 partitions a chunk has 12,000 rows. Beyond 1,024 segments each replica rewrites about 80% of all rows, and that node fell behind | None |
