@@ -83,7 +83,8 @@ Polling `status` every 3 ms showed that state once in a run without faults, 100 
 ### PostgreSQL
 
 The capture, feedback, TOAST and fence code was read against pgx's receive path, pglogrepl's messages, and an older version of
-PostgreSQL's `syncrep.c`. The server's other behaviour was judged without its source.
+PostgreSQL's `syncrep.c`. Excerpts confirmed where a slot resumes, what a shutdown waits for, and how an unchanged TOAST value is sent.
+The server's other behaviour was judged without its source.
 
 One wrong result was found by reading, and not reproduced. The reader skips an update without its TOAST values if the row has changed again.
 With `synchronous_commit = off` that later change is visible before it is flushed, and a page that ends at a marker is delivered without a commit
