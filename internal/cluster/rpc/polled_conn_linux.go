@@ -67,8 +67,10 @@ func (c *polledConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *polledConn) Write(data []byte) (writtenCount int, err error) {
-	for count := 0; err == nil && writtenCount < len(data); writtenCount += count {
+	for err == nil && writtenCount < len(data) {
+		var count int
 		count, err = c.transfer(c.writable, unix.Write, data[writtenCount:])
+		writtenCount += count
 	}
 	return writtenCount, err
 }
