@@ -32,7 +32,7 @@ demo:
 release:
 	rm -rf dist/$(RELEASE)
 	go build -trimpath -ldflags '$(LDFLAGS)' -o dist/$(RELEASE)/tablesplit ./cmd/tablesplit
-	cp -R README.md CHANGELOG.md api deploy docs workloads dist/$(RELEASE)/
+	cp -R README.md CHANGELOG.md api deploy docs journal workloads dist/$(RELEASE)/
 	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
 	rm -rf dist/$(RELEASE)
 

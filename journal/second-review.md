@@ -86,6 +86,6 @@ The capture, feedback, TOAST and fence code was read against pgx's receive path,
 PostgreSQL's `syncrep.c`. Excerpts confirmed where a slot resumes, what a shutdown waits for, and how an unchanged TOAST value is sent.
 The server's other behaviour was judged without its source.
 
-One wrong result was found by reading, and not reproduced. The reader skips an update without its TOAST values if the row has changed again.
+One wrong result was found by reading. The reader skipped an update without its TOAST values if the row has changed again.
 With `synchronous_commit = off` that later change is visible before it is flushed, and a page that ends at a marker is delivered without a commit
-that would flush it. A crash of the server then leaves the sinks without either update. The fix is to write the reader's progress before such a page.
+that would flush it. A crash of the server then leaves the sinks without either update. The reader now commits after each such skip.

@@ -72,7 +72,7 @@ func describeMigration(result *admin.MigrateResult) string {
 	}
 	lines = append(lines, fmt.Sprintf("Every copy has revision %d of the schema.", result.Revision))
 	if len(result.Migrations) > 0 {
-		lines = append(lines, "Run `tablesplit wait --until copied` and `tablesplit verify` before the next cutover.")
+		lines = append(lines, "Run `tablesplit wait --until ready` before the next cutover.")
 	}
 	return strings.Join(lines, "\n")
 }

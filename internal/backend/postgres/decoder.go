@@ -184,7 +184,8 @@ func (d *decoder) setRow(ctx context.Context, record *change.Record, row pgtable
 		if isSuperseded && stored.epoch != d.epochs[record.Shard] {
 			return d.dropSlot(ctx, "an update without its TOAST values, of a row that has since had another write side")
 		} else if isSuperseded {
-			return nil
+			// The later change may be an asynchronous commit, which a crash would lose. This commit flushes it.
+			return d.progress.writeProgress(ctx, readerProgress{})
 		}
 		row.Value = stored.value
 		if stored.writerID != d.transactionID {

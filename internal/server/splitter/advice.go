@@ -87,7 +87,7 @@ func suggestNextStep(status *admin.Status, state *controller.State) string {
 	case !status.Copy.IsComplete:
 		return "Wait for the copy: `tablesplit wait --until copied`."
 	case status.Phase == admin.PhaseFinished:
-		return "The split is finished. The runbook says how to retire the source and tablesplit."
+		return "The split is finished. On PostgreSQL, the runbook says how to retire the source and tablesplit."
 	case state.LastVerify == nil:
 		return "Run `tablesplit verify`."
 	case !state.IsVerified():
