@@ -23,7 +23,7 @@ A local split of 300,000 rows with random keys, throttled to 25,000 rows/s, lost
 **The failure at 1.2 billion rows was not run again.**
 
 **`shapes/random-keys.yaml` is still slow.** With 3 million rows at full rate, on a shared 32-core machine with a load average near 90, the run was stopped after 230 s with its copy unfinished.
-So the timeouts were not its only cause.
+So the timeouts were not its only cause. [write-cost.md](write-cost.md#the-block-caches-locks) has another.
 
 Left open:
 - A sink that fails repeatedly still gets one gap in its copied set per failure, until the next pass.

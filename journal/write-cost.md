@@ -72,6 +72,37 @@ CPU holds within 20%. **Disk writes do not:** they end 24% higher, and peak 60% 
 At quarter scale every write was served through the split, also before these changes. At full rate that is not shown. In one run of `workloads/shapes/random-keys.yaml` at `ca79e08`,
 the table loaded at 102,000 rows/s, and the copy had not ended when a timeout stopped it after 235 s. The host withheld 16% of the CPU. The cause, and whether the writes were served, were not recorded.
 
+### The block cache's locks
+Six single runs looked for the cause, with 1 million rows, `steps: [copy, verify]` and `timeout 70`, on 32 cores that other tests shared. `memory: 512MiB` stands in for a larger table.
+
+| Build | Memory | Load average | Copy | Notes |
+|---|---|---|---|---|
+| Before the change | 2 GiB | 110 to 160 | 26.5 s and 21.6 s | In the second, writes were behind before the split, and the scans began after about 12 s |
+| Before the change | 2 GiB | 78 | 4.3 s | Valid, at 114,000 rows/s to ready |
+| Before the change | 512 MiB | 56 | 90% after 40 s | The leader's p99 stayed near 0.4 s, and it served about 34,000 writes/s, later fewer |
+| The same with a block profile and the two trials below | 512 MiB | Not recorded; up to 15% steal | 28.3 s | The same backlog |
+| 16ef26f | 512 MiB | Not recorded | 5.7 s | Valid, at 84,000 rows/s to ready |
+
+Both first guesses were wrong. In the valid run a scan took about 2 µs of slot time per row, and the slow runs at 512 MiB read almost nothing from the disk.
+Admission did hold the copy near its least rates, but rightly: the leader's hint queue was full and refused writes.
+Its 16 workers used only 1.3 to 1.9 cores, because **over 90% of the time that they were blocked in a batch was on the locks of Pebble's block cache**.
+128 workers for 5 s at a time made the latency worse, and 24 processors did not end the backlog either.
+
+`pebble.NewCache` makes 4 shards per processor, but only 4 in all if each would be under 4 MiB. At 512 MiB the cache had shrunk from 73 to 63 MiB since 16ef26f, just under that limit for 4 processors.
+At 2 GiB it has 317 MiB. That gave 16 shards to a source node that opens it at 4 processors, and 4 shards from 20 processors on. These counts are computed, and were not read from the nodes.
+`newBlockCache` now makes at least 32, or as many of 4 MiB as fit. Smaller shards might not hold a filter block.
+
+Pebble alone, with 16 goroutines that get random rows of 700 B among 400,000, a cache of 63 MiB and 8 processors, three times alternately:
+
+| Shards | Thousand lookups/s |
+|---|---|
+| 4 | 174, 185, 167 |
+| 15 | 351, 365, 310 |
+| 32 | 471, 432, 416 |
+
+**No split was run after the change, and the slow copy of 3 million rows at 2 GiB was not profiled.** That it has the same cause is an inference, and there the shards only double.
+A lookup also takes more of these locks than at 16ef26f, for the delta and for twice the sublevels in level 0. Restoring `L0CompactionThreshold` to 8 is the next thing to try.
+
 ## Files of the base layer
 Each chunk of each shard is a file, and Pebble merges none in its last level. A node now merges neighbors once it has over 2,048. With 20 million narrow rows and all 64 shards on one node,
 the count peaked at 2,204 and ended at 440. It fell by 1,900 within 10 s, and again while it was below the limit, so deletions of base rows had made Pebble rewrite the whole layer.

@@ -52,7 +52,8 @@ func (e *Engine) openLayers() (err error) {
 	}
 	memtableBytes := min(max(e.options.MemoryBytes*memtablePercent/100, 1<<20), 1<<30)
 	// Pebble charges memtables to the block cache.
-	cache := pebble.NewCache(e.options.MemoryBytes*blockCachePercent/100 + memtableCount*memtableBytes)
+	cacheBytes := e.options.MemoryBytes*blockCachePercent/100 + memtableCount*memtableBytes
+	cache := newBlockCache(cacheBytes, runtime.GOMAXPROCS(0))
 	defer cache.Unref()
 
 	live := e.newLayerOptions("live", cache, e.syncLogsBeforeFlush)
