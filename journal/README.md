@@ -70,6 +70,8 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [baseline.md](baseline.md) | The baseline |
 | [speed.md](speed.md) | Speed of the whole split |
 | [gains.md](gains.md) | The gain over the baseline, and of each change by itself |
+| [first-release-performance.md](first-release-performance.md) | Runs of the first release on one machine |
+| [one-machine.md](one-machine.md) | Runs on one machine after the first release, and beside it |
 | [copy-speed.md](copy-speed.md) | From start to ready: hops, stages and placement |
 | [priority.md](priority.md) | Keeping the copy out of the write latency |
 | [admission.md](admission.md) | Admission at each node |
