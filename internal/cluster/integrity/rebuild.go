@@ -114,7 +114,7 @@ func (r *Rebuild) checkPeers(survey groupSurvey) error {
 		voterCount++
 		if status, hasAnswered := survey.statuses[member.Node]; member.Node == r.NodeName {
 			continue
-		} else if hasAnswered && isIntact(status) {
+		} else if hasAnswered && (isIntact(status) || r.hasIntactDonor(survey, status)) {
 			intactCount++
 		} else {
 			unavailable = append(unavailable, member.Node)
@@ -129,6 +129,16 @@ func (r *Rebuild) checkPeers(survey groupSurvey) error {
 // isIntact also accepts a replica that has restarted with its storage, because it waits to hear from the damaged node.
 func isIntact(status replication.GroupStatus) bool {
 	return !status.Recovering || len(status.WaitingFor) > 0 && !status.Rebuilding && status.LastIndex > 1
+}
+
+// hasIntactDonor reports whether another peer has every entry that a restarted replica lacks. If that peer has yet to
+// hear from the damaged node, the replica cannot catch up before the rebuild starts.
+func (r *Rebuild) hasIntactDonor(survey groupSurvey, status replication.GroupStatus) bool {
+	return !status.Rebuilding && status.LastIndex > 1 &&
+		slices.ContainsFunc(survey.members, func(member replication.Member) bool {
+			donor := survey.statuses[member.Node]
+			return member.Node != r.NodeName && !member.Learner && isIntact(donor) && donor.ReachesBoundOf(status)
+		})
 }
 
 func (r *Rebuild) checkOwnReplica(survey groupSurvey) error {

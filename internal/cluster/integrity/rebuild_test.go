@@ -16,6 +16,8 @@ func TestRebuildStartsOnlyWhileThePeersHoldEveryCommittedEntry(t *testing.T) {
 	restarted := status{Members: members, LastIndex: 9, Recovering: true, WaitingFor: []string{"a"}}
 	empty, rebuilding, catchingUp := restarted, restarted, restarted
 	empty.LastIndex, rebuilding.Rebuilding, catchingUp.WaitingFor = 1, true, nil
+	behindPeer := status{Members: members, LastIndex: 7, Recovering: true, BoundIndex: 9}
+	behindDamagedNode := status{Members: members, LastIndex: 7, Recovering: true, BoundIndex: 10}
 	replaced := status{Members: []replication.Member{{Node: "b"}, {Node: "c"}, {Node: "d"}}, MembershipIndex: 5}
 	forced := status{Members: []replication.Member{{Node: "b"}, {Node: "a", Learner: true}}, Term: 1 << 32}
 	for name, test := range map[string]struct {
@@ -26,6 +28,8 @@ func TestRebuildStartsOnlyWhileThePeersHoldEveryCommittedEntry(t *testing.T) {
 		"both have restarted":            {[]status{restarted, restarted}, true},
 		"the node was replaced":          {[]status{replaced, restarted}, true},
 		"a forced recovery kept one":     {[]status{forced, rebuilding}, true},
+		"one is behind the other":        {[]status{restarted, behindPeer}, true},
+		"both are behind the node":       {[]status{restarted, behindDamagedNode}, false},
 		"none answers":                   {nil, false},
 		"one is down":                    {[]status{serving}, false},
 		"one has an empty disk":          {[]status{serving, empty}, false},

@@ -34,6 +34,10 @@ type GroupStatus struct {
 	CatchingUp bool `json:"catching_up,omitempty"`
 	// WaitingFor has the voters that a recovering replica has yet to hear from.
 	WaitingFor []string `json:"waiting_for,omitempty"`
+	// BoundTerm and BoundIndex are the end of the most complete log that a recovering replica was told of,
+	// or 0 while it has yet to hear from a voter.
+	BoundTerm  uint64 `json:"bound_term,omitempty"`
+	BoundIndex uint64 `json:"bound_index,omitempty"`
 	// Lagging has, on the leader, the members that are unreachable, recovering or behind.
 	Lagging []string `json:"lagging,omitempty"`
 	// RequestCount is the number of commands and reads that this replica has submitted since it was opened.
@@ -61,6 +65,12 @@ func (s GroupStatus) hasMoreThan(other GroupStatus) bool {
 		return s.getUsableIndex() > other.getUsableIndex()
 	}
 	return entryID{other.LastTerm, other.LastIndex}.isBefore(entryID{s.LastTerm, s.LastIndex})
+}
+
+// ReachesBoundOf reports whether the recovering replica can catch up from the log of s alone.
+func (s GroupStatus) ReachesBoundOf(recovering GroupStatus) bool {
+	bound := entryID{recovering.BoundTerm, recovering.BoundIndex}
+	return bound.index > 0 && !entryID{s.LastTerm, s.LastIndex}.isBefore(bound)
 }
 
 // getUsableIndex returns the last entry that the replica can apply without another one.
@@ -103,6 +113,7 @@ func (r *replica) buildStatus() GroupStatus {
 		CatchingUp: r.lagState != lagCurrent || r.group.isReceivingSnapshot.Load(),
 		Members:    slices.Clone(committed.members), MembershipIndex: committed.index,
 		Term: r.log.term, FirstIndex: r.log.firstIndex, LastIndex: last.index, LastTerm: last.term,
+		BoundTerm: r.recovery.bound.term, BoundIndex: r.recovery.bound.index,
 		CommitIndex: r.log.commit, AppliedIndex: r.group.applier.appliedIndex.Load(),
 	}
 	if machine, isSized := r.group.machine.(SizedStateMachine); isSized {
