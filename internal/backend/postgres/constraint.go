@@ -25,15 +25,15 @@ type constraint struct {
 }
 
 // tableRelations selects the table with OID $1 and its partitions.
-const tableRelations = "SELECT $1::oid UNION SELECT relid FROM pg_partition_tree($1::oid)"
+var tableRelations = "SELECT relid FROM " + pgtable.BuildPartitionTree("$1::oid")
 
-const hasDeferrableConstraintQuery = `SELECT EXISTS (SELECT FROM pg_index
+var hasDeferrableConstraintQuery = `SELECT EXISTS (SELECT FROM pg_index
   WHERE indrelid = ANY(ARRAY(` + tableRelations + `)) AND NOT indimmediate)`
 
 // partitionBounds is the name of the constraint that a row violates if the table has no partition for it.
 const partitionBounds = "the bounds of the partitions"
 
-const constraintsQuery = `
+var constraintsQuery = `
 SELECT name, relation::regclass::text, format('(%s) AND (%s)', predicate,
     coalesce(CASE WHEN relation <> $1 THEN pg_get_partition_constraintdef(relation) END, 'true')),
   expressions, operators, identical_columns, nulls_conflict, is_deferrable
@@ -65,14 +65,15 @@ FROM (` + tableRelations + `) relations(relation), LATERAL (
   FROM pg_attribute WHERE attrelid = relation AND relation = $1 AND attnum > 0 AND attnotnull
   UNION ALL
   SELECT '` + partitionBounds + `', format('NOT (%s)', coalesce((SELECT string_agg(coalesce(
-      pg_get_partition_constraintdef(relid), 'true'), ' OR ') FROM pg_partition_tree($1::oid) WHERE isleaf), 'false')),
+      pg_get_partition_constraintdef(relid), 'true'), ' OR ')
+      FROM ` + pgtable.BuildPartitionTree("$1::oid") + ` WHERE isleaf), 'false')),
     NULL, NULL, NULL, false, false
   FROM pg_class WHERE oid = relation AND relation = $1 AND relkind = 'p'
 ) found(name, predicate, expressions, operators, identical_columns, nulls_conflict, is_deferrable)`
 
 // listConstraints reads the catalog each time, because the application can add a constraint at any moment.
 func listConstraints(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) ([]constraint, error) {
-	return pgtable.QueryStructs[constraint](ctx, connection, constraintsQuery, table.OID)
+	return pgtable.QueryWithTableLock[constraint](ctx, connection, constraintsQuery, table.OID)
 }
 
 // The rows that a conflict query examines. Both have every column of the table, and keep their arguments' order.

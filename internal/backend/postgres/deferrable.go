@@ -30,7 +30,7 @@ var errDeferrableViolation = errors.New("a row violates a deferrable constraint"
 // otherWritersQuery returns the transactions that may have written to the table with OID $1, without those that
 // have the advisory lock $2, and restricted to $3 unless that is NULL. It also returns the process id of one of them,
 // and whether a session waits for the current one.
-const otherWritersQuery = `
+var otherWritersQuery = `
 WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
 SELECT array_agg(DISTINCT virtualtransaction), coalesce(max(pid), 0),
   EXISTS (SELECT FROM locks WHERE CASE WHEN NOT granted THEN pg_backend_pid() = ANY(pg_blocking_pids(pid)) END)

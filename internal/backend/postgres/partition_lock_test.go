@@ -30,3 +30,21 @@ func TestListingPartitionsLocksTheTableFirst(t *testing.T) {
 	requireNoError(t, alteration.Commit(s.ctx))
 	requireNoError(t, listing.Wait())
 }
+
+func TestStatisticsHoldNoPartitionWhileTheyWaitForTheTable(t *testing.T) {
+	t.Parallel()
+	s := newSplit(t, "events", "account_id", eventsSetup)
+	_, err := s.total.GetStatistics(s.ctx)
+	requireNoError(t, err)
+	alteration := s.begin(s.source, "LOCK ONLY events")
+	var reading errgroup.Group
+	reading.Go(func() error {
+		_, err := s.total.GetStatistics(s.ctx)
+		return err
+	})
+	s.waitForResult(s.source,
+		"SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'relation'", "1")
+	s.exec(alteration, "LOCK events NOWAIT")
+	requireNoError(t, alteration.Commit(s.ctx))
+	requireNoError(t, reading.Wait())
+}

@@ -24,7 +24,7 @@ type statisticsSample struct {
 }
 
 // statisticsQuery reads only the catalog and the server's counters, so it works before the store is installed.
-const statisticsQuery = `
+var statisticsQuery = `
 SELECT sum(CASE WHEN relkind = 'p' THEN 0 WHEN pg_stat_get_live_tuples(oid) > 0 THEN pg_stat_get_live_tuples(oid)
     ELSE greatest(reltuples, 0)::int8 END)::int8,
   sum(pg_table_size(oid))::int8, sum(pg_total_relation_size(oid))::int8,
@@ -32,7 +32,7 @@ SELECT sum(CASE WHEN relkind = 'p' THEN 0 WHEN pg_stat_get_live_tuples(oid) > 0 
   (pg_current_wal_lsn() - '0/0')::int8,
   coalesce((SELECT max(pg_current_wal_lsn() - restart_lsn)::int8 FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, $2)), 0),
   greatest(pg_size_bytes(current_setting('max_slot_wal_keep_size')), 0)
-FROM pg_class WHERE oid = ANY(to_regclass($1) || ARRAY(SELECT relid FROM pg_partition_tree(to_regclass($1))))
+FROM pg_class WHERE oid = ANY(ARRAY(SELECT relid FROM ` + pgtable.BuildPartitionTree("to_regclass($1)") + `))
 HAVING count(*) > 0`
 
 // SampleRatesContinuously reads the stores' counters until ctx ends, so that GetStatistics has a recent sample from

@@ -35,10 +35,10 @@ const schemaPlaceholder = `"{table schema}"`
 const managedComment = "Created by tablesplit"
 
 // relationsClause defines relation: the table with OID $1 and its partitions, named with schemaPlaceholder.
-const relationsClause = `WITH relation AS (
+var relationsClause = `WITH relation AS (
   SELECT c.*, tree.level, format('` + schemaPlaceholder + `.%I', relname) AS name,
     CASE WHEN tree.level > 0 THEN format(' of partition "%s"', relname) ELSE '' END AS suffix
-  FROM (SELECT $1::oid, 0 UNION SELECT relid, level FROM pg_partition_tree($1::oid)) tree(oid, level)
+  FROM ` + pgtable.BuildPartitionTree("$1::oid") + `(oid)
   JOIN pg_class c USING (oid)) `
 
 var (

@@ -25,7 +25,7 @@ type GlobalConstraint struct {
 
 // globalConstraintsQuery takes the name of the shard key as $2. A unique or exclusion index holds across shards if it
 // compares the shard key for equality, and a foreign key if it leads to a row of the table with the same shard key.
-const globalConstraintsQuery = relationsClause + `, foreign_key AS (
+var globalConstraintsQuery = relationsClause + `, foreign_key AS (
   SELECT c.* FROM pg_constraint c WHERE contype = 'f' AND conparentid = 0
     AND ARRAY[conrelid, confrelid] && ARRAY(SELECT oid FROM relation)
     AND NOT (conrelid = $1 AND confrelid = $1 AND EXISTS (SELECT FROM unnest(conkey, confkey) pair(own, referenced)
@@ -101,7 +101,7 @@ func BuildCutoverReversal(table *pgtable.Table) string {
 
 // DigestQuery selects a value that changes with the triggers, constraints, policies, defaults, indexes, partitions and
 // grants of the table with OID $1. It is much cheaper than a Blueprint.
-const DigestQuery = relationsClause + `SELECT sum(hashtextextended(part, 0))::text FROM relation r, LATERAL (
+var DigestQuery = relationsClause + `SELECT sum(hashtextextended(part, 0))::text FROM relation r, LATERAL (
   SELECT concat_ws(' ', r.oid, relacl, relowner, relrowsecurity, relforcerowsecurity)
   UNION ALL SELECT concat_ws(' ', attnum, attnotnull, attacl) FROM pg_attribute WHERE attrelid = r.oid AND attnum > 0
   UNION ALL SELECT concat_ws(' ', t.oid, t.xmin, p.xmin) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid

@@ -80,7 +80,7 @@ func (d database) buildAdvice() string {
 // localeUsesQuery names what takes its locale from the database, whatever the collations of the table's columns.
 // $2 is true if the default collation differs from the source's, and $3 if LC_CTYPE does. $4 is the references.
 // An expression tree records the collation of each call, and 100 is the OID of the default.
-const localeUsesQuery = relationsClause + `, reference AS (
+var localeUsesQuery = relationsClause + `, reference AS (
   SELECT item ->> 'Catalog' AS catalog, item ->> 'Identity' AS name FROM jsonb_array_elements($4::jsonb) item
 ), tree(name, nodes) AS (
   SELECT part.* FROM relation r, LATERAL (

@@ -34,7 +34,7 @@ type catalogEntry struct {
 }
 
 // rootsQuery selects the catalog entries of the table with OID $1, with the Name and the Phase of their objects.
-const rootsQuery = relationsClause + `SELECT root.* FROM relation r, LATERAL (
+var rootsQuery = relationsClause + `SELECT root.* FROM relation r, LATERAL (
   SELECT 'pg_class', r.oid, 'a column', 'table'
   UNION ALL SELECT 'pg_attrdef', oid, 'a default', 'table' FROM pg_attrdef WHERE adrelid = r.oid AND level = 0
   UNION ALL SELECT 'pg_class', oid, format('index "%s"%s', relname, suffix), 'table'

@@ -42,15 +42,8 @@ FROM tree JOIN pg_class USING (oid) WHERE path <> '' ORDER BY path`
 // ListPartitions returns the partitions of the table with the given OID, each after its parent.
 func ListPartitions(ctx context.Context, connection *pgx.Conn, tableOID uint32) (partitions []Partition, err error) {
 	err = pgtable.WithPortableOutput(ctx, connection, func() error {
-		// pg_get_partition_constraintdef locks a partition before its parent, which could deadlock with the user's DDL.
-		const lockTable = "DO $$BEGIN EXECUTE format('LOCK ONLY %%s IN ACCESS SHARE MODE', %d::oid::regclass); END$$"
-		batch := &pgx.Batch{}
-		batch.Queue(fmt.Sprintf(lockTable, tableOID))
-		batch.Queue(partitionsQuery, tableOID).Query(func(rows pgx.Rows) (err error) {
-			partitions, err = pgx.CollectRows(rows, pgx.RowToStructByPos[Partition])
-			return err
-		})
-		return connection.SendBatch(ctx, batch).Close()
+		partitions, err = pgtable.QueryWithTableLock[Partition](ctx, connection, partitionsQuery, tableOID)
+		return err
 	})
 	return partitions, err
 }

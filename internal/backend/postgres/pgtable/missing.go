@@ -12,8 +12,8 @@ import (
 // A column without an entry has NULL in them. The result differs from the default if that was changed since, or is an
 // expression such as now().
 func (t *Table) ReadMissingValues(ctx context.Context, connection *pgx.Conn) (map[string]string, error) {
-	const query = `SELECT attname::text, (attmissingval::text::text[])[1] FROM pg_attribute
-		WHERE attrelid IN (SELECT $1::oid UNION SELECT relid FROM pg_partition_tree($1::oid)) AND atthasmissing`
+	query := `SELECT attname::text, (attmissingval::text::text[])[1] FROM pg_attribute
+		WHERE attrelid IN (SELECT relid FROM ` + BuildPartitionTree("$1::oid") + `) AND atthasmissing`
 	values := map[string]string{}
 	return values, WithPortableOutput(ctx, connection, func() error {
 		var name, text string
