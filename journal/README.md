@@ -44,7 +44,7 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 |---|---|
 | [transport.md](transport.md) | Framed TCP instead of gRPC |
 | [client-and-formats.md](client-and-formats.md) | Row formats, client retries, import and export |
-| [client-poller.md](client-poller.md) | One wake-up for many client connections |
+| [client-poller.md](client-poller.md) | One wake-up for many client connections, and why it was removed |
 | [abandoned-requests.md](abandoned-requests.md) | Abandoned requests and excess connections |
 | [import-dialects.md](import-dialects.md) | Import: the text formats of databases |
 | [lag-display.md](lag-display.md) | Lag and progress as the operator sees them |

@@ -24,8 +24,14 @@ The threshold counts connections. By requests, one client that waits for each an
 | µs per write after it | 363, 326, 352 | 354, 319, 352 |
 | Median write before the cutover, ms | 12.3, 5.0, 8.8 | 7.5, 5.8, 9.1 |
 
-The source nodes save about 15% in each pair, but all ranges overlap, so the gain is not proven. It is kept because the source's leader is the one process that cannot be scaled out.
+The source nodes save about 15% in each pair, but all ranges overlap, so the gain is not proven. It was kept at first because the source's leader is the one process that cannot be scaled out.
 It costs a write about 0.5 ms.
 
 ## Wrong guess
 The shard nodes were expected to gain most, since each is idle between requests. They gain 1 to 5%. Their cost is per group and round: 64 groups make an entry for every two or three writes.
+
+## Removed
+The poller is commit c8e4edc, and was reverted. Under the race detector `TestStalledServerDropsAbandonedCalls` hung once: a request lay unread while the poller waited.
+The likely cause is a lost wake-up. Arming the nested instance wakes nobody if its entry is still on the ready list, which only an `epoll_wait` clears.
+In a cluster the next packet of any client ends such a wait, so no run showed it. One more check after arming would fix it, but a gain that is not proven does not pay for that risk.
+The figures of fd6f272, 22b3b12, ad1536c and d98086f were measured with the poller.

@@ -56,7 +56,6 @@ type Server struct {
 	// flushers take the accepted connections in turn.
 	flushers      [flusherCount]flusher
 	acceptedCount atomic.Uint64
-	poller        *poller
 
 	connectionSlots, clientSlots *semaphore.Weighted
 	refusedClientCount           atomic.Int64
@@ -77,8 +76,6 @@ func NewServer(options ServerOptions) *Server {
 	server.server = server
 	server.handlers.Store(&map[string][]handler{})
 	server.ctx, server.cancel = context.WithCancel(context.Background())
-	server.poller = newPoller()
-	server.running.Go(func() { server.poller.run(server.ctx) })
 	for i := range server.flushers {
 		server.flushers[i].wake = make(chan struct{}, 1)
 		server.running.Go(func() { server.flushers[i].run(server.ctx) })
@@ -125,9 +122,6 @@ func (s *Server) Close() {
 	s.cancel()
 	s.mutex.Unlock()
 	s.running.Wait()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.poller.close()
 }
 
 // Reauthenticate closes the connections whose tokens were revoked or changed.
@@ -156,11 +150,6 @@ func (s *Server) serveConnection(conn net.Conn) {
 	}
 	if err != nil {
 		return
-	}
-	if connection.hasClientSlot {
-		s.poller.adopt(connection.writer.socket)
-		defer connection.writer.close()
-		context.AfterFunc(ctx, connection.writer.close)
 	}
 	s.mutex.Lock()
 	s.connections[connection] = struct{}{}

@@ -143,7 +143,8 @@ func (c *serverConnection) readRequestBody(ctx context.Context, frame header) ([
 			return nil, err
 		}
 		defer c.server.clientBodyBudget.Release(int64(frame.bodyBytes))
-		defer time.AfterFunc(clientBodyTimeout, c.writer.close).Stop()
+		_ = c.writer.conn.SetReadDeadline(time.Now().Add(clientBodyTimeout))
+		defer func() { _ = c.writer.conn.SetReadDeadline(time.Time{}) }()
 	}
 	return readBody(c.reader, c.writer.codec, frame, nil)
 }
