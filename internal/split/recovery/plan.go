@@ -94,10 +94,13 @@ func chooseOwner(a, b *table) (owner, sink *table, err error) {
 		return sink, owner, nil
 	case owner.shard.Epoch == epoch && !isErased:
 		return owner, sink, nil
-	case sink.amendment.IsCopied:
+	case sink.shard.IsComplete():
 		return sink, owner, nil
 	case owner.amendment.IsCopied && !isErased:
 		return owner, sink, nil
+	case sink.amendment.IsCopied:
+		// It lacks receipts and may apply a retry again, so it is chosen only as the last copy of the rows.
+		return sink, owner, nil
 	}
 	return nil, nil, failure.New(failure.Halted,
 		"%s has lost the rows of shard %d in epoch %d, and the copy in %s is incomplete: restore a later copy of %[1]s",
