@@ -3,12 +3,13 @@ package client
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 )
 
 func TestEveryCallGetsAtLeast99PercentOfTheTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &Client{timeout: time.Second}
 		for range 100 {
 			time.Sleep(3 * time.Millisecond)

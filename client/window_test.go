@@ -5,10 +5,12 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 )
 
 func TestWindowQueuesWritesAfterAFailureAndOpensAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var window sendWindow
 		started := make(chan int, 16)
 		startWrite := func(ctx context.Context, number int) {

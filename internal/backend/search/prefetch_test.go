@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/table/query"
 )
@@ -41,7 +42,7 @@ func (f uncachedFile) ReadAt(target []byte, offset int64) (int, error) {
 
 func TestLookupsOfABatchWaitForTheDiskInParallel(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const rowCount, changeCount = 60_000, 100
 		options := Options{FS: &uncachedFS{FS: vfs.NewMem()}, Schema: shipments, ShardCount: benchmarkShards}
 		r := newTestReplica(t, options, defaultLimits)
@@ -62,7 +63,7 @@ func TestLookupsOfABatchWaitForTheDiskInParallel(t *testing.T) {
 
 func TestQueryWaitsForTheDiskInParallelBeyondItsSlots(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const chunkCount, chunkRows = 200, 100
 		options := Options{FS: &uncachedFS{FS: vfs.NewMem()}, Schema: shipments, ShardCount: benchmarkShards}
 		options.OpenFileCount = chunkCount

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/table/query"
 )
@@ -27,7 +27,7 @@ func runSlices(ctx context.Context, s *queryScheduler, sliceCount int) error {
 
 func TestExpensiveQueriesAtFiveTimesCapacityDoNotDelayCheapOnes(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const slotCount, expensiveSlices, queryCount, interval = 2, 500, 400, 50 * time.Millisecond
 		s := &queryScheduler{freeSlotCount: slotCount}
 		ctx, cancel := context.WithCancel(t.Context())
@@ -64,7 +64,7 @@ func TestExpensiveQueriesAtFiveTimesCapacityDoNotDelayCheapOnes(t *testing.T) {
 
 func TestQueriesWithALongFirstSliceDoNotStarveAnotherForm(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const longSlice = 20 * time.Millisecond
 		s := &queryScheduler{freeSlotCount: 2}
 		runQuery := func(q *query.Query, duration time.Duration) {

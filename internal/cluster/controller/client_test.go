@@ -3,11 +3,11 @@ package controller
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 )
 
 // newTestClient has a configuration in which node old, the only initial member of every group, was replaced by node new.
@@ -33,7 +33,7 @@ func TestMovedGroupsHaveRoutesBeforeTheFirstState(t *testing.T) {
 }
 
 func TestRecordedControllerAddressWinsOnlyAfterTheTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		client := newTestClient(t)
 		state := &State{
 			Revision: 7, Groups: map[uint32][]string{routing.ControllerGroup: {"new"}},

@@ -2,8 +2,9 @@ package controller
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 )
 
 func TestLagOutlivesItsReaderAndEndsWhenTheSinkCatchesUp(t *testing.T) {
@@ -33,7 +34,7 @@ func TestLagOutlivesItsReaderAndEndsWhenTheSinkCatchesUp(t *testing.T) {
 }
 
 func TestLagGrowsWhileTheControllerIsUnreachable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		client, state := newTestClient(t), &State{Revision: 1}
 		state.IsStarted = true
 		if err := client.acceptState(state); err != nil {

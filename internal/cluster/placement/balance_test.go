@@ -5,8 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 )
 
 // trafficModel feeds Meters and Balance once per simulated second. Any item may run on any node.
@@ -121,7 +122,7 @@ func TestNothingMovesBeforeEveryItemIsMeasured(t *testing.T) {
 }
 
 func TestHoldWaitsForMovesAndBlocksThemUntilItExpires(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var gate Gate
 		moveCount, start := 0, time.Now()
 		move := func() { moveCount++ }

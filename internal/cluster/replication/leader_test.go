@@ -2,12 +2,13 @@ package replication
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 )
 
 func TestBulkDelayIsBoundedByTheBatchSize(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var g Group
 		g.isLeader.Store(true)
 		g.hasLaggingFollower.Store(true)

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
@@ -63,7 +63,7 @@ func TestRetryNeverForgetsAnUnknownOutcome(t *testing.T) {
 }
 
 func TestRetrySlowsDownOnlyAfterTheDurationOfAFailover(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const outageDuration = time.Minute
 		start, previous, lateCount := time.Now(), time.Now(), 0
 		_, err := newTestRouter(t).Retry(t.Context(), TotalGroup, func(string) error {
@@ -87,7 +87,7 @@ func TestRetrySlowsDownOnlyAfterTheDurationOfAFailover(t *testing.T) {
 }
 
 func TestWaitingCallsGoToTheNewLeaderOnceOneHasFoundIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const electionDuration, callCount = 300 * time.Millisecond, 20
 		router, start, endTimes := newTestRouter(t), time.Now(), make(chan time.Duration)
 		for i := range callCount {

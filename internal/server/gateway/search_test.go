@@ -5,9 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -19,7 +19,7 @@ func newTimedSearch(duration time.Duration) searchFunc {
 }
 
 func TestSlowSearchesLeaveSlotsForFastOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const fastDuration = 3 * time.Millisecond
 		limiter := newSearchLimiter()
 		var searches sync.WaitGroup
@@ -50,7 +50,7 @@ func TestSlowSearchesLeaveSlotsForFastOnes(t *testing.T) {
 }
 
 func TestStalledIndexFailsNoSearch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		limiter, stallEnd := newSearchLimiter(), time.Now().Add(2*time.Second)
 		var searches sync.WaitGroup
 		for range 5 * searchSlotCount {

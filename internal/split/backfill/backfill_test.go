@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/harness/jobtest"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
@@ -44,7 +44,7 @@ func waitUntilComplete(cluster *jobtest.Cluster, coordinator *backfill.Coordinat
 }
 
 func TestScansEachRowOnceForAllSinks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, rowCount)
 		coordinator, _ := startCoordinator(cluster, newOptions(cluster))
 		// One sink joins late.
@@ -62,7 +62,7 @@ func TestScansEachRowOnceForAllSinks(t *testing.T) {
 }
 
 func TestCopiesEmptyTable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, 0)
 		cluster.StartReaders()
 		coordinator, _ := startCoordinator(cluster, newOptions(cluster))
@@ -73,7 +73,7 @@ func TestCopiesEmptyTable(t *testing.T) {
 }
 
 func TestCopiesReceipts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, 10)
 		write := &change.Write{Request: change.RequestID{Sequence: 1}, Operation: change.OperationInsert, Key: jobtest.FormatKey(10), Value: jobtest.FormatValue(0)}
 		first, err := cluster.Stores.Write(cluster.Context, write)
@@ -89,7 +89,7 @@ func TestCopiesReceipts(t *testing.T) {
 }
 
 func TestResumesAfterRestartWithoutRecopying(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, rowCount)
 		cluster.StartReaders()
 		var isPaused atomic.Bool
@@ -127,7 +127,7 @@ func TestFailedSinkDoesNotStopOthers(t *testing.T) {
 	}
 	for name, hook := range map[string]jobtest.Hook{"dead": hangOn(""), "stalled stream": hangOn("Apply"), "stalled commit": hangOn("Commit"), "paused": nil} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				cluster := jobtest.NewCluster(t, rowCount)
 				stopReaders := cluster.StartReaders()
 				time.Sleep(time.Second)
@@ -156,7 +156,7 @@ func TestFailedSinkDoesNotStopOthers(t *testing.T) {
 }
 
 func TestWaitsForSinkWithLongCommits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, rangeRowCount/2)
 		cluster.StartReaders()
 		cluster.Links["shard/1"].SetHook(func(ctx context.Context, method string) error {
@@ -173,7 +173,7 @@ func TestWaitsForSinkWithLongCommits(t *testing.T) {
 
 func TestConvergesWhileTasksFailAndTombstonesAreCollected(t *testing.T) {
 	for seed := range uint64(5) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			cluster := jobtest.NewCluster(t, rowCount)
 			cluster.StartReaders()
 			stopWrites := cluster.StartWrites(seed, rowCount+100)
@@ -217,7 +217,7 @@ func TestRebuildsFromEitherSide(t *testing.T) {
 		"search from both sides": {[]int{0}, "search/0"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				cluster := jobtest.NewCluster(t, rowCount)
 				cluster.StartReaders()
 				options := newOptions(cluster)
@@ -247,7 +247,7 @@ func TestRebuildsFromEitherSide(t *testing.T) {
 func TestGapTransfersOnlyWhatDiffers(t *testing.T) {
 	for name, cutShards := range map[string][]int{"forward": nil, "reverse": {0, 1, 2, 3}, "mixed": {1}} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				cluster := jobtest.NewCluster(t, rowCount)
 				stopReaders := cluster.StartReaders()
 				coordinator, _ := startCoordinator(cluster, newOptions(cluster))
@@ -287,7 +287,7 @@ func TestGapTransfersOnlyWhatDiffers(t *testing.T) {
 
 // The second gap hides a change that the reconciliation in flight has not seen, so its completion must be refused.
 func TestSecondGapDuringReconciliation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, 100)
 		stopReaders := cluster.StartReaders()
 		coordinator, _ := startCoordinator(cluster, newOptions(cluster))
@@ -320,7 +320,7 @@ func TestSecondGapDuringReconciliation(t *testing.T) {
 }
 
 func TestThrottleCapsTheRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, rowCount)
 		cluster.StartReaders()
 		var rowLimit atomic.Int64
@@ -343,7 +343,7 @@ func TestThrottleCapsTheRate(t *testing.T) {
 }
 
 func TestRunTaskRejectsUnknownTasks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, 1)
 		owners, targets := []change.LogID{-1, -1, -1, -1}, map[string][]int{"shard/0": {0}}
 		for _, task := range []backfill.Task{

@@ -3,15 +3,15 @@ package backfill_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/harness/jobtest"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 func TestThrottledCommitsRecopyNoRow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const tableRowCount = 2 * rangeRowCount
 		cluster := jobtest.NewCluster(t, tableRowCount)
 		cluster.StartReaders()

@@ -5,9 +5,9 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/harness/jobtest"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
@@ -28,7 +28,7 @@ func TestRebuildDoesNotSpreadTheDamageOfOneReplica(t *testing.T) {
 		for replica := range jobtest.ReplicaCount {
 			for _, target := range []string{"total", "shard/1"} {
 				t.Run(fmt.Sprintf("%s in replica %d to %s", name, replica, target), func(t *testing.T) {
-					synctest.Test(t, func(t *testing.T) { rebuildFromDamagedOwner(t, target, replica, damage) })
+					bubble.Test(t, func(t *testing.T) { rebuildFromDamagedOwner(t, target, replica, damage) })
 				})
 			}
 		}

@@ -3,9 +3,9 @@ package backfill_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/harness/jobtest"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/split/verify"
@@ -27,7 +27,7 @@ func (s largeStore) SplitRanges(ctx context.Context, targetBytes int) ([]change.
 }
 
 func TestCopyAndVerifyWaitForTheSplitPointsOfALargeTable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, rowCount)
 		cluster.Topology.Total = largeStore{cluster.Topology.Total}
 		cluster.StartReaders()

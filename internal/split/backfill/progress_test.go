@@ -3,14 +3,14 @@ package backfill_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/harness/jobtest"
 )
 
 func TestChunksOfRunningTasksDoNotCountAsAnEarlierCoordinators(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, rowCount)
 		cluster.StartReaders()
 		cluster.Links["shard/0"].SetHook(func(_ context.Context, method string) error {

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/harness/memorystore"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/split/backfill"
@@ -73,7 +74,7 @@ type fixture struct {
 func runWithFixture(t *testing.T, test func(f *fixture)) { runWithShards(t, shardCount, test) }
 
 func runWithShards(t *testing.T, shardCount int, test func(f *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := &fixture{T: t, probes: map[string]*probe{}, beforeStep: func(change.Handoff) {}}
 		t.Cleanup(f.goroutines.Wait)
 		f.cluster = memorystore.NewCluster(shardCount, 1, memorystore.Options{ComputeShard: func(key []byte) int { return int(key[0]) }})

@@ -3,9 +3,9 @@ package lifecycle
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/harness/memorystore"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
@@ -23,7 +23,7 @@ func (s slowSink) Reset(ctx context.Context, reset *change.Reset) error {
 }
 
 func TestRebuildOutlastsASlowSink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 		defer cancel()
 		topology, split := memorystore.NewCluster(1, 1, memorystore.Options{}).Topology, &Split{IsStarted: true}

@@ -6,9 +6,9 @@ import (
 	"math"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/harness/jobtest"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/split/rangejob"
@@ -47,7 +47,7 @@ func TestPacerFollowsLagAndIgnoresConstantDuration(t *testing.T) {
 		"high lag":           {200 * time.Millisecond, 3 * time.Second, 1},
 		"lag of a dead sink": {200 * time.Millisecond, time.Minute, parallelism},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			pacer := rangejob.NewPacer(func() int { return parallelism }, func() time.Duration { return test.lag })
 			concurrency := runTasks(t, pacer, func(int64) time.Duration { return test.duration })
 			if concurrency < 0.9*test.expected || concurrency > test.expected {
@@ -58,7 +58,7 @@ func TestPacerFollowsLagAndIgnoresConstantDuration(t *testing.T) {
 }
 
 func TestPacerRunsFewerTasksWhileNodesAdmitNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		pacer, start := rangejob.NewPacer(func() int { return parallelism }, nil), time.Now()
 		stalledLimit := make(chan int, 1)
 		time.AfterFunc(49*time.Second, func() { stalledLimit <- pacer.GetLimit() })
@@ -72,7 +72,7 @@ func TestPacerRunsFewerTasksWhileNodesAdmitNothing(t *testing.T) {
 }
 
 func TestConcurrencyRisesOnlyAsTasksFinish(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const taskDuration = 5 * time.Second
 		var startedCounts [2]atomic.Int64
 		start := time.Now()
@@ -89,7 +89,7 @@ func TestConcurrencyRisesOnlyAsTasksFinish(t *testing.T) {
 }
 
 func TestProcessRangesEndsAtTheFirstError(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		expected, callCount := errors.New("injected"), atomic.Int64{}
 		pacer := rangejob.NewPacer(func() int { return 2 }, nil)
 		err := pacer.ProcessRanges(t.Context(), make([]change.KeyRange, 10), math.MaxInt,

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/harness/memorystore"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
@@ -73,7 +74,7 @@ type fixture struct {
 }
 
 func runWithFixture(t *testing.T, options memorystore.Options, test func(f *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		options.ComputeShard = func(key []byte) int { return int(key[0] - '0') }
 		f := &fixture{T: t, cluster: memorystore.NewCluster(2, 1, options), probes: map[string]*probe{}}
 		for i, store := range f.cluster.ListStores() {

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/harness/jobtest"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/split/verify"
@@ -55,7 +55,7 @@ func (r hotRowReplica) Compare(
 }
 
 func TestFindsACorruptColumnOfARowThatChangesBetweenAllReads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := newCopiedCluster(t)
 		keyNumber, topology := findQuietKey(cluster, 1, 0), *cluster.Topology
 		topology.Targets = slices.Clone(topology.Targets)
@@ -107,7 +107,7 @@ func (r *patchRecorder) Repair(ctx context.Context, patch *change.Patch) error {
 
 func TestRepairDoesNotSpreadACorruptColumnOfAHotRow(t *testing.T) {
 	for corruptReadCount, expectsPatch := range map[int]bool{0: true, 8: true, 1 << 30: false} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			cluster := newCopiedCluster(t)
 			keyNumber, topology := findQuietKey(cluster, 1, 0), *cluster.Topology
 			topology.Targets = slices.Clone(topology.Targets)

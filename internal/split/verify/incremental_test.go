@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/harness/jobtest"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
@@ -92,7 +92,7 @@ func assertEveryReplicaRead(t *testing.T, report verify.Report) {
 }
 
 func TestSlowVerificationKeepsTheCopyFromRunningAhead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := newPipeline(t)
 		p.verifyDelay = 3 * time.Second
 		p.afterCopy = func(change.KeyRange) {
@@ -112,7 +112,7 @@ func TestVerificationBehindTheCopyFindsDamageOnEveryReplica(t *testing.T) {
 	for _, target := range []string{"total", "shard/1", "search/1"} {
 		for replica := range jobtest.ReplicaCount {
 			t.Run(fmt.Sprint(target, " ", replica), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					p := newPipeline(t)
 					key := jobtest.FormatKey(findQuietKey(p.Cluster, 1, busyKeyCount))
 					p.afterCopy = func(copied change.KeyRange) {
@@ -132,7 +132,7 @@ func TestVerificationBehindTheCopyFindsDamageOnEveryReplica(t *testing.T) {
 }
 
 func TestVerificationContinuesFromItsCheckpoint(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := newPipeline(t)
 		key := jobtest.FormatKey(findQuietKey(p.Cluster, 1, 0))
 		p.copyDelay, p.afterCopy = time.Second, func(change.KeyRange) { p.Links["shard/1"].RemoveRow(2, key) }
@@ -155,7 +155,7 @@ func TestVerificationContinuesFromItsCheckpoint(t *testing.T) {
 }
 
 func TestUnreachableReplicaDelaysTheVerificationAndNotTheCopy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := newPipeline(t)
 		p.Links["shard/1"].SetHook(func(ctx context.Context, method string) error {
 			if method == "replica-2" {
@@ -176,7 +176,7 @@ func TestUnreachableReplicaDelaysTheVerificationAndNotTheCopy(t *testing.T) {
 }
 
 func TestPausedVerificationReadsNoRow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := newPipeline(t)
 		p.isPaused.Store(true)
 		p.startCoordinator()
@@ -189,7 +189,7 @@ func TestPausedVerificationReadsNoRow(t *testing.T) {
 }
 
 func TestDeferredRangesAreVerifiedBeforeTheCopyEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := newPipeline(t)
 		p.copyDelay = time.Second
 		p.Links["shard/1"].SetHook(func(_ context.Context, method string) error {

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/harness/jobtest"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/split/verify"
@@ -60,7 +60,7 @@ func (r raftReplica) Compare(ctx context.Context, comparison *change.Comparison,
 
 func TestLeaderIsComparedButIsNotTheReference(t *testing.T) {
 	for leaderIndex := range jobtest.ReplicaCount {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			cluster := newCopiedCluster(t)
 			store := installRaftStore(cluster, func() int { return leaderIndex })
 			// The missing row is read again from the reference.
@@ -82,7 +82,7 @@ func TestBlamesTheOwnersReplicaWhileTheLeaderChanges(t *testing.T) {
 	for replica := range jobtest.ReplicaCount {
 		for offset := range jobtest.ReplicaCount {
 			t.Run(fmt.Sprint(replica, " ", offset), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					cluster := newCopiedCluster(t)
 					var callCount atomic.Int64
 					installRaftStore(cluster, func() int { return (offset + int(callCount.Add(1))) % jobtest.ReplicaCount })
@@ -128,7 +128,7 @@ func TestInterleavedProgressOfALargeTableIsFewRanges(t *testing.T) {
 }
 
 func TestTaskCountIsBoundedInLargeCluster(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := newCopiedCluster(t)
 		options := newOptions(cluster)
 		options.RangeBytes, options.GetParallelism = 5*jobtest.ValueBytes, func() int { return 100 }

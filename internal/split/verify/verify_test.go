@@ -8,9 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/harness/jobtest"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
@@ -70,7 +70,7 @@ func findQuietKey(cluster *jobtest.Cluster, shard, first int) int {
 }
 
 func TestReadsEveryReplica(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := newCopiedCluster(t)
 		options := newOptions(cluster)
 		var progress verify.Progress
@@ -89,7 +89,7 @@ func TestReadsEveryReplica(t *testing.T) {
 func TestNoFalseAlarmUnderLoad(t *testing.T) {
 	for _, mode := range []string{"versions", "no owner versions", "no versions"} {
 		t.Run(mode, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				cluster := jobtest.NewCluster(t, rowCount)
 				for name, link := range cluster.Links {
 					link.LacksRowVersions = mode == "no versions" || mode == "no owner versions" && !strings.HasPrefix(name, "search")
@@ -181,7 +181,7 @@ func assertOnlyDifference(t *testing.T, report verify.Report, key []byte, target
 func TestFindsAndRepairsPlantedRows(t *testing.T) {
 	for _, target := range []string{"shard/1", "search/1", "total"} {
 		t.Run(target, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				cluster := newCopiedCluster(t)
 				if target == "total" {
 					cluster.HandOff(1)
@@ -208,7 +208,7 @@ func TestFindsAndRepairsPlantedRows(t *testing.T) {
 }
 
 func TestReportsARepairWhoseReadBackFailsOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := newCopiedCluster(t)
 		link, key := cluster.Links["shard/1"], jobtest.FormatKey(findQuietKey(cluster, 1, 0))
 		link.RemoveRow(0, key)
@@ -236,7 +236,7 @@ func TestBlamesTheOwnersReplicaAndDoesNotSpreadItsRow(t *testing.T) {
 	for replica := range jobtest.ReplicaCount {
 		for _, fault := range plantedFaults {
 			t.Run(fmt.Sprint(replica, " ", fault.name), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					cluster := newCopiedCluster(t)
 					cluster.StartWrites(3, busyKeyCount)
 					key, link := jobtest.FormatKey(busyKeyCount), cluster.Links["total"]
@@ -257,7 +257,7 @@ func TestBlamesTheOwnersReplicaAndDoesNotSpreadItsRow(t *testing.T) {
 // The planted version is one that the log reaches between the owner's read and the replica's, so it looks like lag.
 func TestFindsRowWhoseVersionLooksConcurrent(t *testing.T) {
 	for _, isDeleted := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			cluster := newCopiedCluster(t)
 			keyNumber, link := findQuietKey(cluster, 1, busyKeyCount), cluster.Links["shard/1"]
 			key := jobtest.FormatKey(keyNumber)
@@ -283,7 +283,7 @@ func TestFindsRowWhoseVersionLooksConcurrent(t *testing.T) {
 }
 
 func TestFindsDifferencesWithoutRowVersions(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := jobtest.NewCluster(t, rowCount)
 		for _, link := range cluster.Links {
 			link.LacksRowVersions = true
@@ -309,7 +309,7 @@ func TestFindsDifferencesWithoutRowVersions(t *testing.T) {
 
 func TestSplitsRangesWhenEverythingDiffers(t *testing.T) {
 	verify.LimitFingerprints(t, 150)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := newCopiedCluster(t)
 		link, differenceCount := cluster.Links["shard/0"], int64(0)
 		for _, row := range link.ListRows(0) {
@@ -369,7 +369,7 @@ func TestFailsAfterTimeout(t *testing.T) {
 		},
 	} {
 		t.Run(expected, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				cluster := newCopiedCluster(t)
 				breakCluster(cluster)
 				report, err := verify.Run(cluster.Context, newOptions(cluster))
@@ -383,7 +383,7 @@ func TestFailsAfterTimeout(t *testing.T) {
 
 // More than two tasks at a time overload the stores, so that none of the tasks answers.
 func TestRetriesFollowThePacersLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := newCopiedCluster(t)
 		options := newOptions(cluster)
 		options.GetParallelism = func() int { return 16 }
@@ -404,7 +404,7 @@ func TestRetriesFollowThePacersLimit(t *testing.T) {
 }
 
 func TestRetriesFailedAndUnansweredTasks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster := newCopiedCluster(t)
 		options := newOptions(cluster)
 		execute, callCount := options.Execute, atomic.Int64{}

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -32,7 +32,7 @@ type testNode struct {
 }
 
 func runWithNode(t *testing.T, test func(*testing.T, *testNode)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		node := &testNode{ctx: ctx}
 		defer Install(nil)

@@ -3,12 +3,13 @@ package wait
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 )
 
 func TestSleepEndsWithItsContext(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 		defer cancel()
 		start := time.Now()
@@ -20,7 +21,7 @@ func TestSleepEndsWithItsContext(t *testing.T) {
 }
 
 func TestSignalMergesNotifications(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		signal, start := NewSignal(), time.Now()
 		signal.Notify()
 		signal.Notify()
