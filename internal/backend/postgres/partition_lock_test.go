@@ -32,7 +32,6 @@ func TestListingPartitionsLocksTheTableFirst(t *testing.T) {
 }
 
 func TestStatisticsHoldNoPartitionWhileTheyWaitForTheTable(t *testing.T) {
-	t.Parallel()
 	s := newSplit(t, "events", "account_id", eventsSetup)
 	_, err := s.total.GetStatistics(s.ctx)
 	requireNoError(t, err)
