@@ -25,7 +25,7 @@ A quarter of the computation is the search for the account. It was left so, beca
 | Searches | Two passes over all keys, with shared counters | One pass, beside the comparison |
 
 Digests of whole blocks on each host would have sent less. They were rejected because naming a lost key would need a second pass.
-The check took 66 s for 100 million rows, on a noisy source host, and 146 s for 300 million. The workers finish in a fifth of that, and the rest is each source host reading all rows.
+The check took 66 s for 100 million rows, on a noisy source host, 146 s for 300 million, and 497 s for 1.2 billion. Each source host has to read all rows, which sets that time.
 
 ## The hosts
 22 workers cannot hold three replicas of 85 B in the shards and 138 B in the index, which is 800 GB. A VM's disk does not grow with its cores, so the runs have 48 to 51 workers of 4 cores.
@@ -38,6 +38,7 @@ Steal time of up to 2.4 cores on the client VMs gave the first run a write p99 o
 | 300 million, 8848e09 | Valid, at 748,000 rows/s. A worker was destroyed and drained 54 s later, and its replicas were restored within 32 s. Thirteen checksum errors in those restores were a race in the donor, which is fixed |
 | 1.2 billion, af1004b | **Failed** after 8 minutes: see below |
 | 1.2 billion, 1d1cad6 with 845c279 | Ended at 19% of the copy, when a client VM was lost |
+| 1.2 billion, the same binary | Copied and checked with no anomaly, but stopped before it was ready: see below |
 
 Wrong guess: that the cap of 16 tasks limited verification. With 47 it ran at 1.15 million rows/s instead of 1.05, on another leader, and the change was reverted.
 The limit is the source's leader. With 5.9 of 8 cores busy it had more than 9 runnable threads in about nine samples of ten, so admission's pause for an idle core was nearly always on.
@@ -52,3 +53,21 @@ A worker was destroyed at 150 million rows, and drained 42 s later. Verification
 | Some search nodes kept up to 6 GB of replaced segments and reached 2,390 MiB. Two workers filled their disks | Comparisons ignored their cancellation, and kept their views while they waited behind merges. This was inferred from the code, and from the space returning when the merges ended | A scan ends with its call |
 | The shards' base layer had up to 59 sublevels, and 7 GB of compaction debt for 6 GB of rows | Flushed deletions spanned all keys, so chunks could not go to the last level | No base row is deleted during a copy. The next run had a read amplification of 1 |
 | Searches took 1.1 s on average on one node, against 18 ms on another | With 32 partitions a chunk has 12,000 rows. Beyond 1,024 segments each replica rewrites about 80% of all rows, and that node fell behind | None |
+
+## The last attempt
+The worker was destroyed at 5% of the copy and drained at once, on purpose, because the restores' convergence was not fixed yet. So this run does not show that the failure above is gone.
+
+| Time from the start | Event |
+|---|---|
+| 0 to 5 minutes | Verification ran at about 900,000 rows/s |
+| 10 to 20 minutes | It ran at 400,000 to 600,000. The leader's process rose from 3.8 to 4.6 cores. The first guess was steal time, but that stayed under 0.3 of a core. Its live layer, which reached 5.5 GB, is the next guess; no profile was taken |
+| 21 minutes | A second worker's VM was lost, which went unnoticed for 4 minutes. The copy ran free and ended at 23 minutes. After the drain, index replicas of 4.9 GB were restored in 24 and 30 s, and shards of 1.5 GB in 37 to 44 s |
+| 30 minutes | With 820 million rows verified, the machine time for a further 13 minutes was not available. `bench` was cut off from the splitters, so that its step failed, the load ended and the checks ran |
+| After that | Verification ran at over 2 million rows/s without load. It then stood still for 3 minutes while the final comparison's exports ran, and was at 85% when the workers were released |
+
+## Left open
+- No cutover or rollback was run with 1.2 billion rows, and no run waited for `replace_after`.
+- Whether a source host of its own needs the pause for an idle core.
+- Search p99. The workers lost 0.3 of a core to other VMs on average and up to 1, and a search for all accounts waits for the slowest of 32 partitions. With 300 million rows, the p99 inside ten search nodes was under 51 ms.
+- Exports can starve verification, probably because a slot goes to the oldest work, and a worker's store has one slot.
+- `bench` has no way to end a step early and still check the run, and the loss of one client machine discards the whole history.
