@@ -69,7 +69,7 @@ One run before the cutover on 8 vCPUs, with 1.2 million rows, 6,000 writes/s, 16
 CPU holds within 20%. **Disk writes do not:** they end 24% higher, and peak 60% higher. The inserts more than double the table meanwhile, so its size per row hardly grows.
 
 ## Random keys at full rate
-At quarter scale every write was served through the split, also before these changes. At full rate that is not shown. In one run of `workloads/shapes/random-keys.yaml` at `ca79e08`,
+At quarter scale every write was served through the split, also before these changes. At full rate that was shown only [after the block cache got more shards](#beside-the-first-release). In one run of `workloads/shapes/random-keys.yaml` at `ca79e08`,
 the table loaded at 102,000 rows/s, and the copy had not ended when a timeout stopped it after 235 s. The host withheld 16% of the CPU. The cause, and whether the writes were served, were not recorded.
 
 ### The block cache's locks
@@ -100,8 +100,28 @@ Pebble alone, with 16 goroutines that get random rows of 700 B among 400,000, a 
 | 15 | 351, 365, 310 |
 | 32 | 471, 432, 416 |
 
-**No split was run after the change, and the slow copy of 3 million rows at 2 GiB was not profiled.** That it has the same cause is an inference, and there the shards only double.
+**The slow copy of 3 million rows at 2 GiB was not profiled.** That it has the same cause is an inference, and there the shards only double.
 A lookup also takes more of these locks than at 16ef26f, for the delta and for twice the sublevels in level 0. Restoring `L0CompactionThreshold` to 8 is the next thing to try.
+
+### Beside the first release
+`16ef26f` and `d98086f`, which adds the cache shards, ran alternately on a VM with 32 AMD EPYC vCPUs that ran nothing else, on a shared host. They had 3 million rows, `steps: [copy, verify]`,
+the default memory, no warm-up and `timeout 115`. [The manual](../docs/performance.md#random-keys) has the command. The runs are in order, and each p99 is given before the split, then from start to ready.
+
+| Commit | Valid | Anomalies | Rows/s to ready | Copy, s | Verify, s | Write p99, ms | Read p99, ms | Longest write, ms | Writes/s | CPU s per million rows | Steal time, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `16ef26f` | Timed out | Not checked | | 57.8 | | | | | | | 637 |
+| `d98086f` | No | 0 | 94,229 | 22.2 | 9.7 | 11.1, 85.5 | 7.6, 42.8 | 168 | 39,990 | 184 | 184 |
+| `16ef26f` | Yes | 0 | 162,039 | 12.0 | 6.5 | 8.4, 17.3 | 6.5, 11.4 | 33 | 39,995 | 110 | 35 |
+| `d98086f` | Yes | 0 | 184,228 | 12.0 | 4.3 | 10.0, 13.5 | 7.1, 9.1 | 34 | 39,990 | 100 | 0.5 |
+| `16ef26f` | Yes | 0 | 181,985 | 9.9 | 6.6 | 7.9, 11.7 | 6.3, 8.4 | 26 | 39,993 | 104 | 1.0 |
+| `d98086f` | Yes | 0 | 176,088 | 13.7 | 3.4 | 10.3, 13.4 | 7.2, 8.4 | 28 | 39,991 | 108 | 1.7 |
+
+The first run timed out at 71% of the verification. Its progress lines counted 1,558,507 writes at 39% of the copy, 2,529,498 at 86%, and 3,136,039 at the end: about 79,000 per line, at intervals of 2 s or more.
+The second run had two violations, both of the p99 guard, which allowed 22.3 ms for writes and 17.6 ms for reads.
+
+**The copy of over 230 s did not recur, and no gain over the first release is shown.** In the three runs with under 2 s of steal time, `d98086f` copied more slowly (12.0 and 13.7 s against 9.9),
+verified faster (4.3 and 3.4 s against 6.6), and had a write p99 about 2 ms higher before the split. Both commits were much slower with high steal time.
+The parent of `d98086f` was not run, so these runs do not separate the gain of the cache shards from that of an idle machine.
 
 ## Files of the base layer
 Each chunk of each shard is a file, and Pebble merges none in its last level. A node now merges neighbors once it has over 2,048. With 20 million narrow rows and all 64 shards on one node,
