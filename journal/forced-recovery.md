@@ -58,3 +58,13 @@ and range filters would still fail, so `check` reports the setting instead.
 
 ## Left
 A sink keeps the receipts of lost writes. A retry within their window, after a repair, a verify and a handoff to that sink, gets the lost result.
+
+## Receipts of lost writes
+A sink kept the receipts of writes that their owner had lost. As the next write side it answered a retry of such a write as saved. It now deletes a shard's receipts at a gap, and the copy brings the owner's.
+Deleting them with the copy's first page was rejected, because two copiers could then complete a shard with pages missing.
+
+That change opened a second fault, which the simulation found in seed 4294968990, and only under the race detector's scheduling (132 of 240 replays). A sink's rows were repaired before its receipts, and a second forced recovery made it the write side, so a retry was applied twice.
+A recovery now prefers a table that has its receipts (0 of 100 replays). A table without them is still chosen if it is the last copy of the rows.
+
+Of 12,000 seeds after that change one fails, 4294972126, as it does before it. The total table is erased while a shard's copy is incomplete, so the recovery halts and asks for a later copy.
+The simulated operator takes the erased table for a complete one, and restores nothing. That gap in the simulation is open.

@@ -21,7 +21,7 @@ const (
 	comfortableLogDuration = 5 * time.Minute
 	// diskFactor is the space that a replica needs per stored byte, with room for compaction and superseded rows.
 	diskFactor = 2
-	// indexBytesPerRow and copyBytesPerCoreSecond are rounded from docs/performance.md.
+	// indexBytesPerRow and copyBytesPerCoreSecond are rounded from docs/search-index.md.
 	indexBytesPerRow       = 150
 	copyBytesPerCoreSecond = 8e6
 )
