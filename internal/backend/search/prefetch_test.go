@@ -41,7 +41,6 @@ func (f uncachedFile) ReadAt(target []byte, offset int64) (int, error) {
 }
 
 func TestLookupsOfABatchWaitForTheDiskInParallel(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		const rowCount, changeCount = 60_000, 100
 		options := Options{FS: &uncachedFS{FS: vfs.NewMem()}, Schema: shipments, ShardCount: benchmarkShards}
@@ -62,7 +61,6 @@ func TestLookupsOfABatchWaitForTheDiskInParallel(t *testing.T) {
 }
 
 func TestQueryWaitsForTheDiskInParallelBeyondItsSlots(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		const chunkCount, chunkRows = 200, 100
 		options := Options{FS: &uncachedFS{FS: vfs.NewMem()}, Schema: shipments, ShardCount: benchmarkShards}

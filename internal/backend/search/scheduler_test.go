@@ -26,7 +26,6 @@ func runSlices(ctx context.Context, s *queryScheduler, sliceCount int) error {
 }
 
 func TestExpensiveQueriesAtFiveTimesCapacityDoNotDelayCheapOnes(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		const slotCount, expensiveSlices, queryCount, interval = 2, 500, 400, 50 * time.Millisecond
 		s := &queryScheduler{freeSlotCount: slotCount}
@@ -63,7 +62,6 @@ func TestExpensiveQueriesAtFiveTimesCapacityDoNotDelayCheapOnes(t *testing.T) {
 }
 
 func TestQueriesWithALongFirstSliceDoNotStarveAnotherForm(t *testing.T) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		const longSlice = 20 * time.Millisecond
 		s := &queryScheduler{freeSlotCount: 2}

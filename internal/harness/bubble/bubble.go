@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 )
 
-// Test is synctest.Test.
+// Test is synctest.Test. t must not be parallel, because under the race detector the whole process gets one thread.
 func Test(t *testing.T, run func(*testing.T)) {
 	t.Helper()
 	defer limitThreads()()
