@@ -76,6 +76,33 @@ or more of their CPU time to other guests. *Valid* ignores the time bounds. No r
 | All hosts lose power for 6 s | Writes took over 2 s for 27 s, and the run did not serve 50,893 |
 | A rollback 4 s after all splitters restarted, and 28 s after a source host did | **Writes took over 2 s for 20 s.** Reads slowed too, and no leader of the source changed. A one-way partition of a follower began 12 s into it. The cause is unknown; the other rollbacks without a power loss had no such stall |
 
+## The repeat, on 1dc5385
+
+No run had an anomaly. Five Deltas runs and two of `httpcheck` had not ended on the slowest machines, and are left out.
+Some seeds ran on two machines, and count as failed if either run did.
+
+| Runs | Valid | Faults | Checked operations |
+|---|---|---|---|
+| Sweep, seeds 6001 to 6100 | 797 of 800 | 9,424 | 46.2 million |
+| `test/generated`, seeds 6001 to 6200; seed 4185 again | 199 of 200; 150 of 150 | | |
+| `test/damage`, seeds 1296 to 1395 | 100 of 100 | 100 | |
+| Deltas | 45 of 45 | 494 | 13.8 million |
+| Runbook | 25 of 25, with 320 procedures | 538 | 3.0 million |
+| `test/httpcheck` | 8 of 8 | 55 | 1.9 million |
+| Hosts | 1 of 1 | 4 | 10.1 million |
+
+In Hosts, writes took over 2 s only after six hosts lost power, for 17 s. Write p99 rose from 68 ms to 118 ms until
+ready. Seeds 4059 and 51015 each passed once on a less loaded machine, which does not explain their failures.
+
+These failures are open.
+
+| Failure | What is known |
+|---|---|
+| `random-recover`, seed 6090: after a forced recovery of the total table, `verify` got no answer from the survivor for 90 s, and a cutover timed out | Writes continued, with a longest stall of 3.1 s, and a later verify passed. Three further clusters ran on that machine. The seed passed on another |
+| `random-full-disk`, seed 6081: a shard node exited when its disk filled | It could not write its log. 1,294 further attempts with stderr on a pipe had no exit |
+| `random-upgrade`, seed 6064: a node that was restored from a backup lacked two sstables, and exited | That is documented for damage during an upgrade. The guess is that `bench` copied the files before the process had stopped. The seed passed on another machine |
+| Generated seed 6111: `migrate` failed with `invalid input syntax for ISBN number: "NULL"` | Not examined: the test's SQL or the product |
+
 ## Promises
 
 *Runs* means Sweep, Deltas and Hosts.
@@ -98,7 +125,7 @@ or more of their CPU time to other guests. *Valid* ignores the time bounds. No r
 | An empty or old disk catches up before it answers, in resumable rounds | R12, R17 | Runs; Runbook, which interrupts the catch-up |
 | A forced recovery loses only the announced writes | R13 | `random-recover`; Runbook, also after `finish` |
 | Commands can be repeated, and complete by themselves | R14 | `random-commands`; Runbook |
-| A damaged file or a full disk causes no wrong answer, and the node recovers by itself | R15 | `test/damage`; `random-full-disk`; Runbook. The recovery **was false** once |
+| A damaged file or a full disk causes no wrong answer, and the node recovers by itself | R15 | `test/damage`; `random-full-disk`; Runbook. The recovery **was false** for one damaged file and one full disk |
 | Verification raises no false alarm, and finds differences | Copy and verify | Runs; Runbook after each procedure; one run with the `tombstones` mutation |
 | Search totals, hits and facets are exact | Search | Runs; Runbook |
 | 16ef26f upgrades one node at a time under load | R19 | `random-upgrade`; Deltas; Runbook |
