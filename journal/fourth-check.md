@@ -101,7 +101,7 @@ These failures are open.
 | `random-recover`, seed 6090: after a forced recovery of the total table, `verify` got no answer from the survivor for 90 s, and a cutover timed out | Writes continued, with a longest stall of 3.1 s, and a later verify passed. Three further clusters ran on that machine. The seed passed on another |
 | `random-full-disk`, seed 6081: a shard node exited when its disk filled | It could not write its log. 1,294 further attempts with stderr on a pipe had no exit |
 | `random-upgrade`, seed 6064: a node that was restored from a backup lacked two sstables, and exited | That is documented for damage during an upgrade. The guess is that `bench` copied the files before the process had stopped. The seed passed on another machine |
-| Generated seed 6111: `migrate` failed with `invalid input syntax for ISBN number: "NULL"` | Not examined: the test's SQL or the product |
+| Generated seed 6111: `migrate` failed with `invalid input syntax for ISBN number: "NULL"` | By reading, the test's mistake: its default is an array with `NULL`, in a database where it has set `array_nulls = off` |
 
 ## Promises
 
