@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -93,15 +94,26 @@ func (h *lossyHistory) listCandidates(now time.Duration) []rowState {
 	return h.states[h.findSurvivor(len(h.states)-1, now):]
 }
 
+// listExecutions returns a key's executions in the order of time. Two of one instant can be recorded in either order,
+// so their versions decide.
+func (w *world) listExecutions(keyIndex int) (executions []*execution) {
+	for i := range w.executions {
+		if w.executions[i].write.keyIndex == keyIndex {
+			executions = append(executions, &w.executions[i])
+		}
+	}
+	sort.SliceStable(executions, func(i, j int) bool {
+		a, b := executions[i], executions[j]
+		return a.at < b.at || a.at == b.at && a.result.Version.Less(b.result.Version)
+	})
+	return executions
+}
+
 // buildLossyHistory checks that each write saw the latest state, unless the loss of that was announced.
 func (w *world) buildLossyHistory(keyIndex int) *lossyHistory {
 	history := &lossyHistory{world: w, states: []rowState{{}}, executions: []*execution{nil}}
 	previous := map[*writeRecord]*execution{}
-	for i := range w.executions {
-		e := &w.executions[i]
-		if e.write.keyIndex != keyIndex {
-			continue
-		}
+	for _, e := range w.listExecutions(keyIndex) {
 		if first := previous[e.write]; first != nil && !w.mayBeLost(first, e.at) {
 			w.reportViolation("promise 1: write %s of key %s was applied at %s and at %s",
 				e.write.Value, e.write.Key, first.result.Version, e.result.Version)
