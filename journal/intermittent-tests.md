@@ -59,3 +59,8 @@ No failure in 21 minutes of loops on three such machines, from 24a70fc with the 
 | Each other package | 29 to 54 |
 
 So few runs cannot exclude a rare failure. Tests of `rpc`, `gateway` and `client` on real sockets still assume that no thread starves for 700 ms.
+
+## Two failures at a load average of 200
+- `TestRewoundLogCostsRepair` rewound the log's head by hand, but kept the incarnation, which every real restore changes. Under load the new markers passed the sinks' cursors before the reader compared them, so nothing was repaired.
+  With 40 processes at once only 18 runs passed in a minute. With the incarnation changed, 80 of 80 pass within 25 s. The test no longer reaches the branch for a head below a cursor.
+- Simulation seed 4294968506 failed once, and in none of 120 replays. Two writes of one instant had been recorded in the reverse of their log's order. The checker now orders such writes by version, so it cannot see an inversion within one instant.

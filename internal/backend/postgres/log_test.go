@@ -117,7 +117,8 @@ func TestReleaseLogWaitsForSlotCreation(t *testing.T) {
 	s.assertQuery(s.source, "SELECT count(*) FROM pg_replication_slots", "0")
 }
 
-// TestRewoundLogCostsRepair leaves the source as a restore from a backup does: without its slot, and with an older position.
+// TestRewoundLogCostsRepair leaves the source as a restore from a backup does: without its slot, with an older
+// position, and with the metadata of another incarnation.
 func TestRewoundLogCostsRepair(t *testing.T) {
 	s := newShipmentsSplit(t).start()
 	head := s.getHead()
@@ -126,7 +127,7 @@ func TestRewoundLogCostsRepair(t *testing.T) {
 	s.stopStreams()
 	requireNoError(t, s.total.ReleaseLog(s.ctx))
 	s.exec(s.source, fmt.Sprintf(`SET LOCAL tablesplit.writer = 'on'; UPDATE shipments SET note = 'loaded'; DELETE FROM %[1]s.row_version;
-		UPDATE %[1]s.log_head SET position = %d;
+		UPDATE %[1]s.log_head SET position = %d, incarnation = '';
 		UPDATE %[1]s.log_progress SET reserved_position = 0, visible_position = 0, probe_position = 0`, s.getMetadata(), head))
 	s.startStreams()
 	s.exec(s.source, "DELETE FROM shipments WHERE shipment_id < 10")
