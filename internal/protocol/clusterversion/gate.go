@@ -21,9 +21,10 @@ const (
 	// V1 is that of release 0.1.0, which does not announce a version.
 	V1 Version = iota + 1
 	V2
+	V3
 
 	// Newest is the highest version that this binary supports.
-	Newest = V2
+	Newest = V3
 )
 
 // Gate is one process's knowledge of the cluster version. It can be behind the controller's, and never ahead.
