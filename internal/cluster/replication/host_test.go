@@ -147,7 +147,7 @@ func TestWipedReplicaIsRebuiltFromSnapshot(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, replicationtest.Options{Configure: useSmallLog})
 	c.fillLog(testGroup, 200)
-	c.WaitUntil("the log is compacted", func() bool { return getStatus(c.Nodes[0]).FirstIndex > 2 })
+	c.compactAllLogs()
 	c.Nodes[2].Wipe()
 	c.Nodes[2].Start()
 	c.requireConvergence(testGroup, c.Nodes...)

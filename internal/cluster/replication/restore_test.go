@@ -3,6 +3,7 @@ package replication_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -28,6 +29,16 @@ func (m stalledRestoreMachine) RunRestoreRound(ctx context.Context, donor replic
 	return m.MapMachine.RunRestoreRound(ctx, donor)
 }
 
+// compactAllLogs writes until no replica has the first entries. Any donor that had them would replay them to a wiped
+// node, which would then restore no state.
+func (c testCluster) compactAllLogs() {
+	c.t.Helper()
+	c.WaitUntil("every replica compacts its log", func() bool {
+		c.fillLog(testGroup, 20)
+		return !slices.ContainsFunc(c.Nodes, func(node *testNode) bool { return getStatus(node).FirstIndex <= 10 })
+	})
+}
+
 // startStalledRestores wipes the last wipedCount nodes, and returns once they are partial.
 func startStalledRestores(t *testing.T, wipedCount int) (testCluster, *atomic.Bool) {
 	isStalled := new(atomic.Bool)
@@ -38,10 +49,7 @@ func startStalledRestores(t *testing.T, wipedCount int) (testCluster, *atomic.Bo
 			return stalledRestoreMachine{machine.(*replicationtest.MapMachine), isStalled}, err
 		},
 	})
-	c.WaitUntil("the leader compacts its log", func() bool {
-		c.fillLog(testGroup, 20)
-		return getStatus(c.Nodes[0]).FirstIndex > 10
-	})
+	c.compactAllLogs()
 	c.WaitUntilHealthy()
 	isStalled.Store(true)
 	for _, node := range c.Nodes[len(c.Nodes)-wipedCount:] {
