@@ -154,11 +154,9 @@ func (b *binder) loadMetadataBinding(ctx context.Context, connection *pgx.Conn) 
 		return nil, failure.New(failure.Halted, "schema %s of %s has format version %d; this release reads versions 1 to %d", s.metadata, s.name, version, formatVersion)
 	case log != int(s.options.Log) || shardCount != s.options.ShardCount:
 		return nil, failure.New(failure.Halted, "the table configured as %s of %d shards belongs to another store: log %d of %d shards", s.name, s.options.ShardCount, log, shardCount)
-	case version < formatVersion:
-		bound.mayBeFormat1 = true
-		return bound, s.upgrade.begin(ctx, connection)
 	}
-	return bound, nil
+	bound.mayBeFormat1 = version < formatVersion
+	return bound, s.upgrade.begin(ctx, connection)
 }
 
 func (b *binder) loadBinding(ctx context.Context, connection *pgx.Conn) (*binding, error) {

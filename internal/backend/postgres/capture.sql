@@ -1,32 +1,30 @@
 -- What the change log needs in both formats. The script is idempotent, and harmless to a process that knows only format
 -- 1.
 
--- False in the total table until its first handoff is prepared. Until then its writes need no confirmation (R18).
-ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS has_fence boolean NOT NULL DEFAULT true;
--- The result of describe_publication() that the stream expects.
-ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS publication text;
+CREATE OR REPLACE FUNCTION {meta}.reject_changed_key() RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  RAISE 'a trigger or a key column''s length or precision would store the row under another key, or not at all';
+END
+$body$;
 
--- The server counts the streams' rows together with the application's writes.
-ALTER TABLE {meta}.state ADD COLUMN IF NOT EXISTS replicated_row_count int8 NOT NULL DEFAULT 0;
-
--- What the reader knows and SQL cannot compute. See head.go.
-CREATE TABLE IF NOT EXISTS {meta}.log_progress (
-  -- Identifies the slot and the jumps, which determine every record's position. NULL while the slot is being created.
-  numbering uuid DEFAULT gen_random_uuid(),
-  -- No position lies strictly between the bounds of one of these.
-  jumps int8range[] NOT NULL DEFAULT '{}',
-  -- No sink has a position that is above both this one and the last marker's.
-  reserved_position int8 NOT NULL DEFAULT 0,
-  -- The position of the last record that could not have the one that its marker declared.
-  displaced_position int8 NOT NULL DEFAULT 0,
-  -- Every change through this position is visible.
-  visible_position int8 NOT NULL DEFAULT 0,
-  -- The highest probe that the reader has decoded, and the position that it had reached.
-  probe int8 NOT NULL DEFAULT 0,
-  probe_position int8 NOT NULL DEFAULT 0
-) WITH (fillfactor = 10);
-ALTER TABLE {meta}.log_progress REPLICA IDENTITY FULL;
-INSERT INTO {meta}.log_progress SELECT WHERE NOT EXISTS (SELECT FROM {meta}.log_progress);
+-- The next slot starts after a gap, so the sinks rejoin and are repaired.
+CREATE OR REPLACE FUNCTION {meta}.drop_slot() RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  FOR attempt IN 1..100 LOOP
+    BEGIN
+      PERFORM pg_stat_clear_snapshot();
+      PERFORM pg_terminate_backend(pid) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+        WHERE slot_name = {slot_name} AND backend_type = 'walsender';
+      PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = {slot_name};
+      RETURN;
+    EXCEPTION WHEN object_in_use THEN
+      PERFORM pg_sleep(0.02);
+    END;
+  END LOOP;
+  RAISE 'replication slot % is still in use', {slot_name};
+END
+$body$;
+REVOKE ALL ON FUNCTION {meta}.drop_slot FROM PUBLIC;
 
 -- Takes lock_mode, which is SHARE ROW EXCLUSIVE or ACCESS EXCLUSIVE, or raises lock_not_available. The application's
 -- statements queue behind that request, so it is brief, and made only once the present holders have ended. The first

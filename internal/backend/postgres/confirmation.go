@@ -100,6 +100,9 @@ func (o *ownershipConfirmer) confirmOwnership(ctx context.Context) (isConfirmed 
 	if err != nil || len(before) == 0 {
 		return err == nil, err
 	}
+	if err := o.store.upgrade.repeatAfterRestore(ctx); err != nil {
+		return false, err
+	}
 	confirmations := make([]confirmation, len(before))
 	runInParallel(confirmations, func(i int, c *confirmation) {
 		c.own = before[i]

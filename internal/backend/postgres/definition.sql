@@ -1,8 +1,5 @@
 -- Detects changes of the table's definition, which logical decoding does not report. The script is idempotent.
 
--- Format 1 also described the replica identity, the triggers and the publication.
-UPDATE {meta}.store SET description = regexp_replace(description, ', replica identity ., \d+ fence triggers, publication \S+$', '');
-
 CREATE OR REPLACE FUNCTION {meta}.describe_table() RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog AS $body$
   SELECT format('(%s), %s',
     (SELECT string_agg(format('%I %s%s', attname, format_type(atttypid, atttypmod),
@@ -11,11 +8,6 @@ CREATE OR REPLACE FUNCTION {meta}.describe_table() RETURNS text LANGUAGE sql STA
     (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p'))
   FROM pg_class c WHERE c.oid = to_regclass({table_literal})
 $body$;
-
--- The result of describe_identities() that the stream expects.
-ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS identities text;
--- An accepted alteration may have changed rows of which this table is not the write side.
-ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS needs_repair boolean NOT NULL DEFAULT false;
 
 -- A column or a composite's field that is dropped and added again loses its values, and differs only in its number.
 CREATE OR REPLACE FUNCTION {meta}.describe_identities() RETURNS text LANGUAGE plpgsql STABLE AS $body$

@@ -1,48 +1,23 @@
 -- The fence of a table that can be a write side. A shard has its triggers from the start, and the total table from its first handoff on.
+-- The script is idempotent.
 
 -- convert_to is only stable, and the planner does not inline a function that claims more than its body.
 CREATE OR REPLACE FUNCTION {meta}.compute_shard(shard_key text) RETURNS int LANGUAGE sql STABLE
   RETURN CASE WHEN 256 % {shard_count} = 0 THEN get_byte(sha256(convert_to(shard_key, 'UTF8')), 3) % {shard_count}
     ELSE (('x' || left(encode(sha256(convert_to(shard_key, 'UTF8')), 'hex'), 8))::bit(32)::int8 % {shard_count})::int END;
 
--- Returns the text from which the shard is computed, for any text that SQL accepts as the key.
-CREATE OR REPLACE FUNCTION {meta}.normalize_key(shard_key text) RETURNS text LANGUAGE sql STABLE RETURN shard_key::{shard_key_type}::text;
-
--- Makes a handoff conflict with FOR KEY SHARE. A confirmation does not, so no prepared transaction can delay one.
-CREATE UNIQUE INDEX ON {meta}.ownership (shard, epoch, fence);
-
--- A query in a trigger costs a good part of a single-row statement. So a session reads a shard's ownership once, and
--- keeps this token in a setting as proof that the shard was open. Every change of the ownership replaces the token.
--- One that closes a shard holds its drain lock until it commits, so no session can pair the new token with the old row.
-CREATE SEQUENCE {meta}.ownership_token;
-GRANT SELECT ON {meta}.ownership_token TO PUBLIC;
-
--- nextval would replace the session's lastval(), and random() would advance its seed.
-CREATE FUNCTION {meta}.randomize_sequence(target regclass) RETURNS int8 LANGUAGE sql
-  RETURN setval(target, 1 + (uuid_hash_extended(gen_random_uuid(), 0) & ((1::int8 << 62) - 1)));
-SELECT {meta}.randomize_sequence('{meta}.ownership_token');
-
-CREATE FUNCTION {meta}.replace_token() RETURNS trigger LANGUAGE plpgsql AS $body$
-BEGIN
-  PERFORM {meta}.randomize_sequence('{meta}.ownership_token');
-  RETURN NULL;
-END
-$body$;
-CREATE TRIGGER replace_token AFTER UPDATE ON {meta}.ownership EXECUTE FUNCTION {meta}.replace_token();
-ALTER TABLE {meta}.ownership ENABLE ALWAYS TRIGGER replace_token;
-
 -- A server start ends every session, and a restored dump has another OID. Above read committed a snapshot can be older
 -- than the session's proof, so no proof is kept for those levels.
-CREATE FUNCTION {meta}.get_token() RETURNS text LANGUAGE sql RETURN current_setting('transaction_isolation')
+CREATE OR REPLACE FUNCTION {meta}.get_token() RETURNS text LANGUAGE sql RETURN current_setting('transaction_isolation')
   || to_hex(pg_sequence_last_value('{meta}.ownership_token') # '{meta}.ownership_token'::regclass::oid::int8);
 
 -- Takes the drain locks, which hold off a handoff of the shard until the transaction ends. Returns true.
-CREATE FUNCTION {meta}.lock_shard(shard int) RETURNS boolean LANGUAGE sql
+CREATE OR REPLACE FUNCTION {meta}.lock_shard(shard int) RETURNS boolean LANGUAGE sql
   RETURN pg_advisory_xact_lock_shared({lock_class}, {drain_lock}) IS NOT NULL
     AND ({is_shard} OR pg_advisory_xact_lock_shared({lock_class}, {first_shard_lock} + shard) IS NOT NULL);
 
 -- Is check_shard without a query, but returns false or NULL unless the session has a proof.
-CREATE FUNCTION {meta}.is_known_open(shard int) RETURNS boolean LANGUAGE sql
+CREATE OR REPLACE FUNCTION {meta}.is_known_open(shard int) RETURNS boolean LANGUAGE sql
   RETURN {meta}.lock_shard(shard) AND current_setting('{meta}.open_' || shard::text, true) = {meta}.get_token();
 
 -- Raises an error unless this table is the shard's open write side, which it then stays until the transaction ends.
@@ -97,7 +72,7 @@ END
 $body$;
 
 -- Raises an error for a statement in whose snapshot the shards had another write side, if one of them no longer has.
-CREATE FUNCTION {meta}.reject_gained_shards(shards int[]) RETURNS void LANGUAGE plpgsql AS $body$
+CREATE OR REPLACE FUNCTION {meta}.reject_gained_shards(shards int[]) RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
   IF EXISTS (SELECT FROM {meta}.ownership WHERE is_owner AND shard = ANY(shards)) THEN
     RAISE 'table % became the write side of a shard during the statement', {table_literal}
@@ -108,7 +83,7 @@ $body$;
 
 -- Is check_shard for a statement that has run. A checked_shard of NULL stands for any shard of the table.
 -- This function and its callers are STABLE, so that it reads the ownership in the statement's own snapshot.
-CREATE FUNCTION {meta}.check_snapshot(checked_shard int) RETURNS void
+CREATE OR REPLACE FUNCTION {meta}.check_snapshot(checked_shard int) RETURNS void
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
   other_shards int[];
@@ -134,7 +109,7 @@ $body$;
 
 -- tablesplit's own statements check the ownership themselves. Those of the user's triggers, which they may fire, do not.
 -- PL/pgSQL prepares an expression again in each transaction that reaches it, so the common cases return early.
-CREATE FUNCTION {meta}.check_row() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
+CREATE OR REPLACE FUNCTION {meta}.check_row() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
 DECLARE
   key_text text COLLATE "C";
   shard int;
@@ -160,7 +135,7 @@ BEGIN
 END
 $body$;
 
-CREATE FUNCTION {meta}.begin_statement() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
+CREATE OR REPLACE FUNCTION {meta}.begin_statement() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
 BEGIN
   IF current_setting('{meta}.has_row', true) = 'on' THEN
     PERFORM set_config('{meta}.has_row', 'off', true);
@@ -171,7 +146,7 @@ $body$;
 
 -- A statement on the wrong side can miss a row that the write side has, and then fires no row trigger.
 -- A shard's updates and deletes fire none either, so it takes the drain lock here.
-CREATE FUNCTION {meta}.check_statement() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
+CREATE OR REPLACE FUNCTION {meta}.check_statement() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
 BEGIN
   IF NOT {is_shard} AND current_setting('{meta}.has_row', true) = 'on'
     OR current_setting('{meta}.routed_key', true) <> '' THEN

@@ -1,4 +1,4 @@
--- Removes what only format 1 has. log.sql and fence.sql run next, in the same transaction.
+-- Removes what only format 1 has. log_tables.sql, log.sql and fence.sql run next, in the same transaction.
 
 SELECT {meta}.lock_table('ACCESS EXCLUSIVE');
 

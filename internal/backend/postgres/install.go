@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	_ "embed"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,24 +13,9 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
-
-var (
-	//go:embed metadata.sql
-	metadataScript string
-	//go:embed definition.sql
-	definitionScript string
-	//go:embed capture.sql
-	captureScript string
-	//go:embed log.sql
-	logScript string
-	//go:embed fence.sql
-	fenceScript string
-)
-
-// sharedScripts run after metadataScript and captureScript, and on a store of an earlier release. Each is idempotent.
-var sharedScripts = []string{partitionScript, definitionScript, heldRowScript, migrationScript, keyDirectoryScript}
 
 // storeInstaller creates and drops a store's objects in its database.
 type storeInstaller struct{ store *Store }
@@ -119,7 +103,7 @@ func (in *storeInstaller) expandScript(
 		keyNames = append(keyNames, pgtable.QuoteLiteral(name))
 	}
 	table := pgtable.Quote(s.options.SchemaName, definition.Table)
-	return s.expand(script, append(pairs, "{table}", table, "{table_literal}", pgtable.QuoteLiteral(table),
+	pairs = append(pairs, "{table}", table, "{table_literal}", pgtable.QuoteLiteral(table),
 		"{meta_literal}", pgtable.QuoteLiteral(s.metadata), "{publication_options}", publicationOptions,
 		"{shard_count}", fmt.Sprint(s.options.ShardCount), "{is_shard}", fmt.Sprint(s.options.Log >= 0),
 		"{shard_key}", pgtable.Quote(definition.ShardKey), "{key_names}", "ARRAY["+strings.Join(keyNames, ", ")+"]",
@@ -127,7 +111,8 @@ func (in *storeInstaller) expandScript(
 		"{used_types}", pgtable.BuildUsedTypes("to_regclass("+pgtable.QuoteLiteral(table)+")"),
 		"{full_identity_obstacles}", buildFullIdentityObstacles("to_regclass("+pgtable.QuoteLiteral(table)+")"),
 		"{text_settings}", pgtable.FormatTextSettings(" SET %s = '%s'"),
-		"{first_position}", fmt.Sprint(s.states.newState().Head), "{min_jump}", fmt.Sprint(change.MinJump))...), err
+		"{first_position}", fmt.Sprint(s.states.newState().Head), "{min_jump}", fmt.Sprint(change.MinJump))
+	return s.expand(script, append(pairs, bodyTag, chooseBodyTag(pairs))...), err
 }
 
 func (in *storeInstaller) installMetadata(ctx context.Context, connection *pgx.Conn) error {
@@ -144,10 +129,11 @@ func (in *storeInstaller) installMetadata(ctx context.Context, connection *pgx.C
 	if err != nil {
 		return err
 	}
-	script, undo := metadataScript+captureScript+strings.Join(sharedScripts, ""), []string{"DROP TABLE IF EXISTS " + table}
+	script, undo := metadataScript+tablesScript+heldRowScript, []string{"DROP TABLE IF EXISTS " + table}
 	if s.hasLog() {
-		script += logScript + fenceScript
+		script += logTablesScript
 	}
+	script += s.buildFunctionScript(formatVersion)
 	if script, err = in.expandScript(ctx, connection, script, "{shard_key_type}", mapping.GetShardKeyType()); err != nil {
 		return err
 	}
@@ -181,7 +167,13 @@ func (in *storeInstaller) installMetadata(ctx context.Context, connection *pgx.C
 		batch.Queue(s.expand("INSERT INTO {meta}.state VALUES ($1, $2)"), shard.Shard, encodeShardState(state, i, 0))
 		batch.Queue(s.expand("INSERT INTO {meta}.ownership VALUES ($1, $2, $3)"), shard.Shard, shard.Epoch, state.Owns(shard))
 	}
-	return connection.SendBatch(ctx, batch).Close()
+	if err := connection.SendBatch(ctx, batch).Close(); err != nil || !s.options.Version.IsActive(clusterversion.V3) {
+		return err
+	}
+	if script, err = in.expandScript(ctx, connection, buildDeferredScript()); err == nil {
+		_, err = connection.Exec(ctx, script)
+	}
+	return err
 }
 
 // Prepare installs the store, and continues the history that other sinks remember from before an Uninstall:

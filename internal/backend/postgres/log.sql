@@ -1,15 +1,5 @@
 -- The change log of a table that can be a write side. head.go explains how positions are assigned.
-
-ALTER TABLE {meta}.log_head
-  -- The transaction that moved the head last, and when the head was last known to be current.
-  ADD writer xid8, ADD marked_at timestamptz NOT NULL DEFAULT now(),
-  -- Whether the table owned a shard at the last marker. If not, no plain SQL change can follow that marker.
-  ADD is_owner boolean NOT NULL DEFAULT (NOT {is_shard}),
-  -- Whether lock_head has skipped its random number of positions.
-  ADD has_random_offset boolean NOT NULL DEFAULT false,
-  -- The end of the WAL at the last marker, the transactions that were open then, and an LSN before the start of each.
-  ADD lsn pg_lsn, ADD open_ids xid8[], ADD open_lsns pg_lsn[];
-UPDATE {meta}.log_head SET lsn = pg_current_wal_insert_lsn();
+-- The script is idempotent.
 
 -- No sink has a higher position, unless commits were lost.
 CREATE OR REPLACE FUNCTION {meta}.get_last_position() RETURNS int8 LANGUAGE sql STABLE AS $body$
@@ -18,7 +8,7 @@ $body$;
 
 -- Continues the log above sink_cursor, and above the positions of commits that may have been lost (R13).
 -- The length is random, so that two restores of one backup do not continue with the same positions.
-CREATE FUNCTION {meta}.jump_log(sink_cursor int8) RETURNS void LANGUAGE plpgsql AS $body$
+CREATE OR REPLACE FUNCTION {meta}.jump_log(sink_cursor int8) RETURNS void LANGUAGE plpgsql AS $body$
 DECLARE
   first_position int8;
   last_position int8;
@@ -77,7 +67,7 @@ BEGIN
 END
 $body$;
 
-CREATE FUNCTION {meta}.emit_marker(base int8, head int8, payload bytea) RETURNS void LANGUAGE plpgsql AS $body$
+CREATE OR REPLACE FUNCTION {meta}.emit_marker(base int8, head int8, payload bytea) RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
   IF head >= 1::int8 << 48 THEN
     RAISE 'the log of table % has used all of its 2^48 positions', {table_literal};

@@ -1,4 +1,4 @@
--- The metadata of every store. {meta} is the metadata schema, and {table} is the user's table.
+-- The metadata of every store, in the schema {meta}. The script runs once. See scripts.go.
 CREATE SCHEMA {meta};
 
 -- Numbers the probes of the log. See head.go.
@@ -96,31 +96,6 @@ SELECT nextval({meta_literal} || '.overrun_count');
 -- A publication FOR ALL TABLES includes these two, which have no primary key, and would make their updates fail.
 ALTER TABLE {meta}.store REPLICA IDENTITY FULL;
 ALTER TABLE {meta}.log_head REPLICA IDENTITY FULL;
-
-CREATE FUNCTION {meta}.reject_changed_key() RETURNS void LANGUAGE plpgsql AS $body$
-BEGIN
-  RAISE 'a trigger or a key column''s length or precision would store the row under another key, or not at all';
-END
-$body$;
-
--- The next slot starts after a gap, so the sinks rejoin and are repaired.
-CREATE FUNCTION {meta}.drop_slot() RETURNS void LANGUAGE plpgsql AS $body$
-BEGIN
-  FOR attempt IN 1..100 LOOP
-    BEGIN
-      PERFORM pg_stat_clear_snapshot();
-      PERFORM pg_terminate_backend(pid) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
-        WHERE slot_name = {slot_name} AND backend_type = 'walsender';
-      PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = {slot_name};
-      RETURN;
-    EXCEPTION WHEN object_in_use THEN
-      PERFORM pg_sleep(0.02);
-    END;
-  END LOOP;
-  RAISE 'replication slot % is still in use', {slot_name};
-END
-$body$;
-REVOKE ALL ON FUNCTION {meta}.drop_slot FROM PUBLIC;
 
 -- For applications that route their own SQL.
 CREATE VIEW {meta}.route AS SELECT shard, epoch, is_owner FROM {meta}.ownership;

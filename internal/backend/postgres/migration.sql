@@ -1,11 +1,6 @@
 
 -- What a migration records in the transaction that alters the table. The script is idempotent.
 
--- Identifies the last SQL that a migration has run on the source.
-ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS script_hash bytea;
--- The schema has these columns until the controller publishes their migration. Until then they read as NULL.
-ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS dropped_columns text[] NOT NULL DEFAULT '{}';
-
 -- Returns how the table was altered since its definition was accepted, apart from added and dropped columns, or NULL.
 CREATE OR REPLACE FUNCTION {meta}.find_row_alteration(known_columns text[]) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $body$

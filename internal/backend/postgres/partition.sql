@@ -3,11 +3,6 @@
 -- The log has the changes of every partition, from the moment that it becomes one. It has no record of the rows that a
 -- partition brings when it is attached, or takes away when it is detached or dropped. Those need a repair (R8).
 
--- The links of list_relations() at the last follow_partitions().
-ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS partition_links text[];
--- Rows have come or gone with a partition, and their repair has not started.
-ALTER TABLE {meta}.store ADD COLUMN IF NOT EXISTS has_unlogged_rows boolean NOT NULL DEFAULT false;
-
 -- Returns the table and its partitions. Unlike pg_partition_tree, it takes no lock. A partition gets a new link each
 -- time that it is attached, and path has the partition and its ancestors.
 CREATE OR REPLACE FUNCTION {meta}.list_relations() RETURNS TABLE (relation regclass, link text, path oid[])

@@ -1,0 +1,2 @@
+-- Changes that lock the user's table, or that a process of an earlier release cannot work with. The script runs in the
+-- background once cluster version 3 is active, on a store of format 2 that may have no log. It is idempotent.
