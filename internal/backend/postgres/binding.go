@@ -49,6 +49,8 @@ type binding struct {
 	*pgtable.Mapping
 	statements
 	messagePrefix, slotName string
+	// fingerprint is the result of selectFingerprint from before the catalog was read.
+	fingerprint string
 	// mayBeFormat1 means that the store had format 1 when the binding was loaded.
 	mayBeFormat1 bool
 }
@@ -72,10 +74,45 @@ type binder struct {
 
 // connectBound is connect for an installed store. It installs the store first if necessary.
 func (b *binder) connectBound(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn, *binding) error) error {
-	bound, err := b.bind(ctx, pool, true)
-	if err != nil {
-		return err
+	return b.connectChecked(ctx, pool, true, use)
+}
+
+// bind returns the store's binding. If the store is not installed, it installs it or returns errNotInstalled.
+func (b *binder) bind(ctx context.Context, pool *pgxpool.Pool, installs bool) (bound *binding, err error) {
+	err = b.connectChecked(ctx, pool, installs, func(_ *pgx.Conn, current *binding) error {
+		bound = current
+		return nil
+	})
+	return bound, err
+}
+
+// connectChecked calls use, at most once, with a binding that has passed checkBinding during the call.
+func (b *binder) connectChecked(
+	ctx context.Context, pool *pgxpool.Pool, installs bool, use func(*pgx.Conn, *binding) error,
+) error {
+	const maxAttemptCount = 3
+	for attemptCount := 1; ; attemptCount++ {
+		bound, err := b.getCachedBinding(ctx, pool, installs)
+		if err != nil {
+			return err
+		}
+		isStale := false
+		err = b.connectWithBinding(ctx, pool, bound, func(connection *pgx.Conn, bound *binding) error {
+			if err := b.checkBinding(ctx, connection, bound); err != nil {
+				isStale = errors.Is(err, errStaleBinding)
+				return err
+			}
+			return use(connection, bound)
+		})
+		if !isStale || attemptCount == maxAttemptCount {
+			return err
+		}
 	}
+}
+
+func (b *binder) connectWithBinding(
+	ctx context.Context, pool *pgxpool.Pool, bound *binding, use func(*pgx.Conn, *binding) error,
+) error {
 	return b.store.pools.connect(ctx, pool, func(connection *pgx.Conn) error {
 		if _, isRegistered := connection.TypeMap().TypeForOID(bound.Table.ArrayOID); !isRegistered {
 			// pgtable.Codec encodes the array of rows, so pgx has to send the bytes as they are.
@@ -85,8 +122,8 @@ func (b *binder) connectBound(ctx context.Context, pool *pgxpool.Pool, use func(
 	})
 }
 
-// bind returns the store's binding. If the store is not installed, it installs it or returns errNotInstalled.
-func (b *binder) bind(ctx context.Context, pool *pgxpool.Pool, installs bool) (*binding, error) {
+// getCachedBinding is bind without checkBinding, so its result may be stale.
+func (b *binder) getCachedBinding(ctx context.Context, pool *pgxpool.Pool, installs bool) (*binding, error) {
 	s := b.store
 	if bound := b.binding.Load(); bound != nil && bound.Schema == s.options.Schema.GetLatest() {
 		return bound, nil
@@ -107,8 +144,11 @@ func (b *binder) bind(ctx context.Context, pool *pgxpool.Pool, installs bool) (*
 			err = state.CheckRead(&state.Shards[0])
 		}
 	}
+	// A binding that replaces a stale one without dropBinding would run on that one's prepared statements.
 	if err == nil {
-		b.binding.Store(bound)
+		if previous := b.binding.Swap(bound); previous != nil && previous.fingerprint != bound.fingerprint {
+			b.resetPools()
+		}
 	}
 	return bound, err
 }
@@ -116,9 +156,13 @@ func (b *binder) bind(ctx context.Context, pool *pgxpool.Pool, installs bool) (*
 // dropBinding makes the next call read the catalog again, on new connections without the old prepared statements.
 func (b *binder) dropBinding() {
 	if cmp.Or(b.binding.Swap(nil), b.metadataBinding.Swap(nil)) != nil {
-		b.store.pools.application.Reset()
-		b.store.pools.sink.Reset()
+		b.resetPools()
 	}
+}
+
+func (b *binder) resetPools() {
+	b.store.pools.application.Reset()
+	b.store.pools.sink.Reset()
 }
 
 // connectMetadata is connectBound with a binding that has no Mapping and only the metadataStatements, and so works
@@ -165,11 +209,12 @@ func (b *binder) loadBinding(ctx context.Context, connection *pgx.Conn) (*bindin
 	if err != nil {
 		return nil, err
 	}
-	table, err := s.catalog.describeTable(ctx, connection)
+	query := s.expand("SELECT ({fingerprint}), message_prefix, dropped_columns FROM {meta}.store", "{fingerprint}", b.buildFingerprintQuery())
 	var droppedNames []string
-	if err == nil {
-		err = connection.QueryRow(ctx, s.expand("SELECT dropped_columns FROM {meta}.store")).Scan(&droppedNames)
+	if err := connection.QueryRow(ctx, query).Scan(&bound.fingerprint, &bound.messagePrefix, &droppedNames); err != nil {
+		return nil, err
 	}
+	table, err := s.catalog.describeTable(ctx, connection)
 	if err != nil {
 		return nil, err
 	}

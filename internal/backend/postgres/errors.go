@@ -47,6 +47,13 @@ func isDefinitionChange(err error) bool {
 	return isServerError && serverError.Routine == "record_in" || hasSQLState(err, "42", "3F", "0A", "22P03", "22P04")
 }
 
+// mayDependOnBinding reports whether err is a definite failure of a statement or of a row's conversion.
+func mayDependOnBinding(err error) bool {
+	_, isServerError := errors.AsType[*pgconn.PgError](err)
+	_, isColumnError := errors.AsType[*schema.ColumnError](err)
+	return (isServerError || isColumnError) && !failure.IsTransient(err)
+}
+
 func isConnectionError(err error) bool {
 	_, isNetworkError := errors.AsType[net.Error](err)
 	_, isConnectError := errors.AsType[*pgconn.ConnectError](err)

@@ -155,7 +155,7 @@ func (r *rowService) read(ctx context.Context, read *change.Read) (result change
 	}
 	for start := time.Now(); ; {
 		var found readResult
-		err = s.binder.connectBound(ctx, s.pools.application, func(connection *pgx.Conn, bound *binding) (err error) {
+		err = s.binder.connectRowAPI(ctx, func(connection *pgx.Conn, bound *binding) (err error) {
 			found, err = r.readRow(ctx, connection, bound, shard, read, false)
 			return err
 		})
@@ -197,6 +197,7 @@ func (r *rowService) readRow(
 		return row.Scan(&encodedState, &isBehind, &isUnconfirmed, &result.requirement,
 			&hasEntry, &entry.Epoch, &entry.Position, &isEntryCurrent, &isFormat1, &record)
 	})
+	s.binder.queueBindingCheck(batch, bound)
 	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 		return result, err
 	}

@@ -125,6 +125,7 @@ func (w *rowWriter) writeRows(ctx context.Context, rows []change.Row) error {
 // The writes' table lock keeps a column or a constraint from being added before the commit.
 func (w *rowWriter) flushAndCheck(ctx context.Context, rows []change.Row) error {
 	queueColumnCheck(w.transaction, w.store)
+	w.store.binder.queueBindingCheck(w.batch, w.binding)
 	var isDeferrable bool
 	w.batch.Queue(hasDeferrableConstraintQuery, w.Table.OID).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&isDeferrable) })

@@ -21,7 +21,7 @@ type statements struct {
 	copyIn, readRow                             string
 	selectVersions, scanVersions, writeVersions string
 	selectReceipts, writeReceipts               string
-	lockWriter                                  string
+	lockWriter, selectFingerprint               string
 }
 
 const (
@@ -57,6 +57,7 @@ func (b *binder) buildStatements(mapping *pgtable.Mapping) statements {
 	return statements{
 		metadataStatements: b.buildMetadataStatements(),
 		expandFragments:    expand,
+		selectFingerprint:  b.buildFingerprintQuery(),
 
 		mergeRows: expand(`MERGE INTO {table} stored USING {rows} ON {match} WHEN MATCHED THEN {update}
 			WHEN NOT MATCHED THEN INSERT ({columns}) OVERRIDING SYSTEM VALUE VALUES ({given})`),

@@ -143,15 +143,8 @@ func (l *logTailer) checkDescription(ctx context.Context) error {
 			return err
 		}
 		var alteration *string
-		var messagePrefix string
-		const query = `SELECT coalesce({meta}.find_alteration(), {meta}.find_capture_fault()), needs_repair, message_prefix
-			FROM {meta}.store`
-		err := connection.QueryRow(ctx, s.expand(query)).Scan(&alteration, &needsRepair, &messagePrefix)
-		if err == nil && messagePrefix != bound.messagePrefix {
-			// The binding is from before an abort, and its reader would ignore every marker.
-			s.binder.dropBinding()
-			return failure.New(failure.Unavailable, "the metadata schema of %s was installed again", s.name)
-		}
+		const query = "SELECT coalesce({meta}.find_alteration(), {meta}.find_capture_fault()), needs_repair FROM {meta}.store"
+		err := connection.QueryRow(ctx, s.expand(query)).Scan(&alteration, &needsRepair)
 		if alteration != nil {
 			s.binder.dropBinding()
 			return failure.New(failure.Halted, "table %s of %s %s. To resume, %s", bound.Table.QuotedName(), s.name, *alteration, s.getResumeAdvice())

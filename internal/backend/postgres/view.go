@@ -123,6 +123,7 @@ func (v *view) begin(ctx context.Context, connection *pgx.Conn, primary *primary
 	if primary != nil {
 		readState = primary.bindIncarnation(s, readState)
 	}
+	s.binder.queueBindingCheck(batch, v.binding)
 	v.connection, v.state = connection, s.states.queueStateRead(batch, readState, s.shards)
 	if v.usesKeyDirectory {
 		batch.Queue(s.expand("SELECT " + hasKeyDirectory)).

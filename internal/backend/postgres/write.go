@@ -72,7 +72,7 @@ type writeGroup struct {
 // commit applies the group in two round trips: one locks and reads, and one writes and commits.
 func (g *writeGroup) commit(ctx context.Context) error {
 	isSent := false
-	err := g.store.binder.connectBound(ctx, g.store.pools.application, func(connection *pgx.Conn, bound *binding) error {
+	err := g.store.binder.connectRowAPI(ctx, func(connection *pgx.Conn, bound *binding) error {
 		g.binding, g.awaitsApplication = bound, false
 		if err := g.lockAndRead(ctx, connection); err != nil {
 			return err
@@ -166,6 +166,7 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 	if g.live, err = g.queueLiveRowRead(batch, keys); err != nil {
 		return err
 	}
+	g.store.binder.queueBindingCheck(batch, g.binding)
 	g.receipts = receiptMap{}
 	batch.Queue(g.selectReceipts, sessionShards, sessions).Query(func(rows pgx.Rows) error {
 		return scanReceipts(rows, func(receipt change.Receipt) error {

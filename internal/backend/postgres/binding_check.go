@@ -1,0 +1,69 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// Another process can abort the split and start a new one, and the user can alter the table. Neither makes a statement
+// fail for certain: a column of another type is decoded to other values, and a message with an old prefix is ignored.
+// So a binding is compared with the database before each use. A transaction that converts rows repeats the comparison
+// while it holds the table's lock.
+
+var errStaleBinding = failure.New(failure.Unavailable, "the table was altered, or its metadata schema was replaced")
+
+// buildFingerprintQuery returns a query for a text that changes with the installation, and with any column's definition.
+// It takes no lock on the table.
+func (b *binder) buildFingerprintQuery() string {
+	s := b.store
+	table := pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table)
+	return s.expand(`SELECT concat_ws(' ', message_prefix, {slot_name}, table_oid,
+		ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 ORDER BY attnum))
+		FROM {meta}.store, CAST(to_regclass({table_literal}) AS oid) AS table_oid`, "{table_literal}", pgtable.QuoteLiteral(table))
+}
+
+// queueBindingCheck makes batch fail with errStaleBinding unless bound describes the database.
+func (b *binder) queueBindingCheck(batch *pgx.Batch, bound *binding) {
+	batch.Queue(bound.selectFingerprint).QueryRow(func(row pgx.Row) error { return b.compareFingerprint(row, bound) })
+}
+
+// checkBinding returns errStaleBinding unless bound describes the database.
+func (b *binder) checkBinding(ctx context.Context, connection *pgx.Conn, bound *binding) error {
+	return b.compareFingerprint(connection.QueryRow(ctx, bound.selectFingerprint), bound)
+}
+
+func (b *binder) compareFingerprint(row pgx.Row, bound *binding) error {
+	var fingerprint string
+	if err := row.Scan(&fingerprint); !isDefinitionChange(err) && (err != nil || fingerprint == bound.fingerprint) {
+		return err
+	}
+	// Concurrent requests find the same binding stale, and must not drop its successor.
+	if b.binding.Load() == bound {
+		b.dropBinding()
+	}
+	return errStaleBinding
+}
+
+// connectRowAPI is connectBound without the round trip of the first check, for a use that calls queueBindingCheck and
+// can be repeated. A stale binding can also make use fail before that check.
+func (b *binder) connectRowAPI(ctx context.Context, use func(*pgx.Conn, *binding) error) error {
+	pool := b.store.pools.application
+	bound, err := b.getCachedBinding(ctx, pool, true)
+	if err != nil {
+		return err
+	}
+	if err = b.connectWithBinding(ctx, pool, bound, use); !errors.Is(err, errStaleBinding) && !mayDependOnBinding(err) {
+		return err
+	}
+	if current, bindErr := b.bind(ctx, pool, true); bindErr != nil {
+		return bindErr
+	} else if current != bound {
+		return b.connectWithBinding(ctx, pool, current, use)
+	}
+	return err
+}
