@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -21,6 +22,8 @@ const (
 	minBatchRetryDelay = 50 * time.Millisecond
 	maxBatchRetryDelay = 200 * time.Millisecond
 )
+
+var errNotSent = errors.New("pgroute: no connection was acquired for the batch")
 
 type batchSender interface {
 	SendBatch(ctx context.Context, batch *pgx.Batch) pgx.BatchResults
@@ -68,15 +71,18 @@ func (r *Router) sendToWriteSide(
 			batch.Queue(requireUninstalled, target.metadata)
 		}
 		queue(batch, target.Table)
-		results := sender.SendBatch(ctx, batch)
-		if _, err = results.Exec(); err == nil {
-			return true, results.Close()
+		var hasPassedCheck bool
+		if hasPassedCheck, err = r.sendCheckedBatch(ctx, keyText, isOnShard, sender, batch); hasPassedCheck {
+			return true, err
 		}
-		_ = results.Close() // It repeats err.
 		switch refusal, isRefused := errors.AsType[*pgconn.PgError](err); {
+		case errors.Is(err, errNotSent):
+			return false, err
 		case !isRefused || refusal.SeverityUnlocalized != "ERROR":
-			// A side that does not answer uses up ctx, so the next attempt starts with the other.
-			r.isOnShard[shard].Store(!isOnShard)
+			// The side's other pooled connections have probably failed too, so the next batch starts with the other side.
+			if isInstalled && ctx.Err() == nil {
+				r.isOnShard[shard].Store(!isOnShard)
+			}
 			_, isConnectError := errors.AsType[*pgconn.ConnectError](err)
 			return !isConnectError, err
 		case refusal.Code == invalidText && !isInstalled:
@@ -96,4 +102,27 @@ func (r *Router) sendToWriteSide(
 		}
 	}
 	return false, err
+}
+
+// sendCheckedBatch sends a batch whose first statement is the side check. Only the wait for a connection ends when the
+// other side turns out to be the write side, because a batch that was sent may have committed before the handoff.
+func (r *Router) sendCheckedBatch(
+	ctx context.Context, keyText string, isOnShard bool, sender batchSender, batch *pgx.Batch,
+) (hasPassedCheck bool, err error) {
+	acquireContext, stopWatching := r.watchOtherSide(ctx, keyText, isOnShard)
+	defer stopWatching()
+	if pool, isPool := sender.(*pgxpool.Pool); isPool {
+		connection, err := pool.Acquire(acquireContext)
+		if err != nil {
+			return false, errors.Join(errNotSent, err)
+		}
+		defer connection.Release()
+		sender = connection
+	}
+	results := sender.SendBatch(ctx, batch)
+	if _, err := results.Exec(); err != nil {
+		_ = results.Close() // It repeats err.
+		return false, err
+	}
+	return true, results.Close()
 }

@@ -102,6 +102,19 @@ func (r *Router) RunTransaction(ctx context.Context, shardKey any, body func(pgx
 }
 
 func (r *Router) runOnWriteSide(ctx context.Context, keyText string, body func(pgx.Tx, Table) error) error {
+	tx, target, err := r.beginOnWriteSide(ctx, keyText)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = tx.Rollback(ctx) }() // It does nothing after Commit.
+	if err := body(tx, target); err != nil {
+		return err
+	}
+	return tx.Commit(ctx)
+}
+
+// beginOnWriteSide returns a transaction that has passed checkSide, and its side.
+func (r *Router) beginOnWriteSide(ctx context.Context, keyText string) (pgx.Tx, Table, error) {
 	shard := ComputeShard(keyText, len(r.shards))
 	isOnShard := r.isOnShard[shard].Load()
 	// sideErrors are the failures that do not say which side is the write side.
@@ -109,24 +122,23 @@ func (r *Router) runOnWriteSide(ctx context.Context, keyText string, body func(p
 	backoff := wait.Backoff{MinDelay: minRetryDelay, MaxDelay: maxRetryDelay}
 	for delay := time.Duration(0); ; delay = backoff.NextDelay() {
 		isOnShard = isOnShard || !r.hasSource()
-		target, hasStarted, normalized := r.getSide(shard, isOnShard), false, keyText
-		err := pgx.BeginFunc(ctx, target.Database, func(tx pgx.Tx) error {
-			if err := r.checkSide(ctx, tx, target.metadata, &normalized, isOnShard); err != nil || normalized != keyText {
-				return err
-			}
-			hasStarted = true
-			r.isOnShard[shard].Store(isOnShard)
-			return body(tx, target.Table)
-		})
+		attemptContext, stopWatching := r.watchOtherSide(ctx, keyText, isOnShard)
+		tx, normalized, err := r.beginOnSide(attemptContext, keyText, isOnShard)
+		if err == nil && normalized != keyText {
+			_ = tx.Rollback(attemptContext)
+		}
+		stopWatching()
 		var code string
 		if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
 			code = serverError.Code
 		}
 		switch {
-		case hasStarted:
-			return err
-		case normalized != keyText:
-			return r.runOnWriteSide(ctx, normalized, body)
+		case err == nil && normalized == keyText:
+			return tx, r.getSide(shard, isOnShard).Table, nil
+		case err == nil:
+			return r.beginOnWriteSide(ctx, normalized)
+		case errors.Is(context.Cause(attemptContext), errWrongSide):
+			isOnShard = !isOnShard
 		case code == CodeFenced, code == serializationFailure:
 		case code == undefinedSchema && !isOnShard:
 			r.isInstalled.Store(false)
@@ -136,17 +148,33 @@ func (r *Router) runOnWriteSide(ctx context.Context, keyText string, body func(p
 		case code == undefinedSchema:
 			isOnShard = !isOnShard
 		default:
-			// A side that does not answer uses up ctx, so the next call starts with the other.
 			isOnShard, sideErrors = !isOnShard, append(sideErrors, err)
-			r.isOnShard[shard].Store(isOnShard)
 			if len(sideErrors) == maxSideErrorCount {
-				return errors.Join(sideErrors...)
+				return nil, Table{}, errors.Join(sideErrors...)
 			}
 		}
 		if !wait.Sleep(ctx, delay) {
-			return errors.Join(ctx.Err(), err)
+			return nil, Table{}, errors.Join(ctx.Err(), err)
 		}
 	}
+}
+
+// beginOnSide begins a transaction and runs checkSide in it. If normalized is keyText, the side is the write side.
+func (r *Router) beginOnSide(ctx context.Context, keyText string, isOnShard bool) (tx pgx.Tx, normalized string, err error) {
+	shard := ComputeShard(keyText, len(r.shards))
+	target := r.getSide(shard, isOnShard)
+	if tx, err = target.Database.Begin(ctx); err != nil {
+		return nil, "", err
+	}
+	normalized = keyText
+	if err := r.checkSide(ctx, tx, target.metadata, &normalized, isOnShard); err != nil {
+		_ = tx.Rollback(ctx)
+		return nil, "", err
+	}
+	if normalized == keyText {
+		r.isOnShard[shard].Store(isOnShard)
+	}
+	return tx, normalized, nil
 }
 
 // formatShardKey returns the text of the value that shardKey has in SQL, which need not be what its String method returns.

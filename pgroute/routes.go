@@ -2,6 +2,7 @@ package pgroute
 
 import (
 	"context"
+	"regexp"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -10,15 +11,38 @@ import (
 const (
 	routeReadInterval = 200 * time.Millisecond
 	routeReadTimeout  = 2 * time.Second
+	sideLookupTimeout = 10 * time.Second
+)
+
+var (
+	// canonicalKey matches the text that PostgreSQL prints for an integer or a UUID. 32 digits would spell both.
+	canonicalKey = regexp.MustCompile(`^(0|-?[1-9]\d{0,30}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})$`)
+	// typeDependentKey matches every input of the number types and of uuid, and the padded inputs of char(n).
+	typeDependentKey = regexp.MustCompile(`(?i)^[\s\v]*[+-]?[\d.][\da-fox_.+\s\v-]*$|^\{?[\da-f-]{32,39}\}?$| $`)
 )
 
 // GetLastKnownSide returns the table that the router would try first for shardKey. An INSERT, UPDATE or DELETE can go
 // there without the check's cost, because the fence refuses it on the wrong side. Repeat it with RunBatch after an
 // error with CodeWrongSide, CodeFenced or CodeUnrouted. A SELECT is not refused, and may return old rows.
+//
+// The shard of a string such as "042" or an upper-case UUID depends on the column's type. For those it queries the
+// write side, for at most 10 s.
 func (r *Router) GetLastKnownSide(shardKey any) (Table, error) {
 	keyText, err := formatShardKey(shardKey)
-	shard := ComputeShard(keyText, len(r.shards))
-	return r.getSide(shard, r.isOnShard[shard].Load()).Table, err
+	if err != nil {
+		return Table{}, err
+	}
+	if canonicalKey.MatchString(keyText) || !typeDependentKey.MatchString(keyText) {
+		shard := ComputeShard(keyText, len(r.shards))
+		return r.getSide(shard, r.isOnShard[shard].Load() || !r.hasSource()).Table, nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), sideLookupTimeout)
+	defer cancel()
+	tx, target, err := r.beginOnWriteSide(ctx, keyText)
+	if err == nil {
+		_ = tx.Rollback(ctx)
+	}
+	return target, err
 }
 
 // refreshRoutes reads the other shards' sides from the source, after a side has refused refusedShard. Shards move

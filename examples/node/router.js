@@ -4,7 +4,7 @@
 // tries the other. It keeps no session state, so it works through a pooler in transaction mode.
 
 import { createHash } from "node:crypto";
-import { setTimeout } from "node:timers/promises";
+import { setTimeout as sleep } from "node:timers/promises";
 
 const WRONG_SIDE = "TS001";
 const FENCED = "TS002";
@@ -14,10 +14,14 @@ const UNDEFINED_SCHEMA = "3F000";
 /** Each side may fail once without saying which is the write side, as when abort drops its metadata. */
 const MAX_SIDE_ERROR_COUNT = 3;
 const MAX_RETRY_DELAY_MS = 50;
+/** After this time without a response from one side, the router tries the other too. */
+const PROBE_DELAY_MS = 500;
 
 /**
  * @typedef {import("pg").PoolClient} Client
  * @typedef {{pool: import("pg").Pool, schema?: string}} Table The table on one side.
+ * @typedef {{isOnShard: boolean, client?: Client, normalized?: string, error?: any}} Outcome
+ *   An open transaction that has run the side check, or an error.
  */
 
 /** @param {string} shardKey @param {number} shardCount @returns {number} */
@@ -32,30 +36,29 @@ export function getMetadataSchema(schema, tableName) {
   return `tablesplit_${readable.slice(0, 24)}_${digest.slice(0, 8)}`;
 }
 
+/** A lost connection fails the query and also emits an event, which would end the process without a listener. */
+function ignoreError() {}
+
+/** @param {Client} client @param {boolean} isBroken @returns {void} */
+function releaseClient(client, isBroken) {
+  client.off("error", ignoreError);
+  client.release(isBroken);
+}
+
+/** @param {Client} client @returns {Promise<void>} */
+async function rollBackAndRelease(client) {
+  releaseClient(client, await client.query("ROLLBACK").then(() => false, () => true));
+}
+
 /**
- * Runs body in a transaction, and commits unless it throws.
- * @template Result
- * @param {Table} side @param {(client: Client) => Promise<Result>} body @returns {Promise<Result>}
+ * Returns the first of the attempts' outcomes, or undefined after PROBE_DELAY_MS.
+ * @param {Iterable<Promise<Outcome>>} attempts @returns {Promise<Outcome|undefined>}
  */
-async function runOnSide(side, body) {
-  const client = await side.pool.connect();
-  /** A lost connection fails the query and also emits an event, which would end the process without a listener. */
-  const ignoreError = () => {};
-  let isBroken = false;
-  client.on("error", ignoreError);
-  try {
-    await client.query("BEGIN");
-    const result = await body(client);
-    // COMMIT of a failed transaction raises no error.
-    if ((await client.query("COMMIT")).command !== "COMMIT") throw new Error("the transaction was rolled back");
-    return result;
-  } catch (error) {
-    await client.query("ROLLBACK").catch(() => (isBroken = true));
-    throw error;
-  } finally {
-    client.off("error", ignoreError);
-    client.release(isBroken);
-  }
+function waitForOutcome(attempts) {
+  /** @type {NodeJS.Timeout} */
+  let timer;
+  const timeout = new Promise((resolve) => (timer = setTimeout(resolve, PROBE_DELAY_MS)));
+  return Promise.race([...attempts, timeout]).finally(() => clearTimeout(timer));
 }
 
 /** Remembers the last known write side of each shard. */
@@ -79,36 +82,72 @@ export class Router {
    * @param {string|number|bigint} shardKey @param {(client: Client) => Promise<Result>} body @returns {Promise<Result>}
    */
   async runTransaction(shardKey, body) {
-    const keyText = String(shardKey);
-    const shard = computeShard(keyText, this.shards.length);
-    const deadline = performance.now() + this.timeoutMs;
-    let [isOnShard, normalized] = [this.isOnShard[shard], keyText];
-    let sideErrorCount = 0;
-    for (let delayMs = 1; ; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
-      const side = isOnShard || this.source === null ? this.shards[shard] : this.source;
-      let hasStarted = false;
-      try {
-        const outcome = await runOnSide(side, async (client) => {
-          normalized = await this.#checkSide(client, side, keyText);
-          if (normalized !== keyText) return null;
-          hasStarted = true;
-          this.isOnShard[shard] = isOnShard;
-          return { result: await body(client) };
-        });
-        if (outcome === null) break;
-        return outcome.result;
-      } catch (error) {
-        const code = /** @type {{code: string}} */ (error).code;
-        const isWrongSide = code === WRONG_SIDE || (code === UNDEFINED_SCHEMA && isOnShard);
-        const isSideError = ![WRONG_SIDE, FENCED, SERIALIZATION_FAILURE, UNDEFINED_SCHEMA].includes(code);
-        if (code === UNDEFINED_SCHEMA) this.isInstalled = false;
-        sideErrorCount += Number(isSideError);
-        if (hasStarted || sideErrorCount === MAX_SIDE_ERROR_COUNT || performance.now() > deadline) throw error;
-        if (isWrongSide || isSideError) isOnShard = this.isOnShard[shard] = !isOnShard;
-      }
-      await setTimeout(delayMs);
+    if (shardKey === null || shardKey === undefined) throw new TypeError(`shardKey is ${shardKey}`);
+    const client = await this.#beginOnWriteSide(String(shardKey), performance.now() + this.timeoutMs);
+    let result;
+    try {
+      result = await body(client);
+      // COMMIT of a failed transaction raises no error.
+      if ((await client.query("COMMIT")).command !== "COMMIT") throw new Error("the transaction was rolled back");
+    } catch (error) {
+      await rollBackAndRelease(client);
+      throw error;
     }
-    return this.runTransaction(normalized, body);
+    releaseClient(client, false);
+    return result;
+  }
+
+  /** @param {string} keyText @param {number} deadline @returns {Promise<Client>} */
+  async #beginOnWriteSide(keyText, deadline) {
+    const shard = computeShard(keyText, this.shards.length);
+    let isOnShard = this.isOnShard[shard];
+    let sideErrorCount = 0;
+    /** @type {Map<boolean, Promise<Outcome>>} The attempts in progress, by isOnShard. */
+    const attempts = new Map();
+    try {
+      for (let delayMs = 1; ; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
+        isOnShard ||= this.source === null;
+        if (!attempts.has(isOnShard)) attempts.set(isOnShard, this.#beginOnSide(shard, isOnShard, keyText));
+        const outcome = await waitForOutcome(attempts.values());
+        if (outcome === undefined) {
+          if (performance.now() > deadline) throw new Error(`no write side responded within ${this.timeoutMs} ms`);
+          isOnShard = !isOnShard;
+          continue;
+        }
+        const { client, normalized = keyText, error } = outcome;
+        isOnShard = outcome.isOnShard;
+        if (normalized !== keyText) return this.#beginOnWriteSide(normalized, deadline);
+        attempts.delete(isOnShard);
+        if (client) {
+          this.isOnShard[shard] = isOnShard;
+          return client;
+        }
+        const isWrongSide = error.code === WRONG_SIDE || (error.code === UNDEFINED_SCHEMA && isOnShard);
+        const isSideError = ![WRONG_SIDE, FENCED, SERIALIZATION_FAILURE, UNDEFINED_SCHEMA].includes(error.code);
+        if (error.code === UNDEFINED_SCHEMA) this.isInstalled = false;
+        // A failed probe must not end the wait for a slow write side.
+        sideErrorCount += Number(isSideError && attempts.size === 0);
+        if (sideErrorCount === MAX_SIDE_ERROR_COUNT || performance.now() > deadline) throw error;
+        if (isWrongSide || isSideError) isOnShard = !isOnShard;
+        await sleep(delayMs);
+      }
+    } finally {
+      for (const attempt of attempts.values()) attempt.then(({ client }) => client && rollBackAndRelease(client));
+    }
+  }
+
+  /** @param {number} shard @param {boolean} isOnShard @param {string} keyText @returns {Promise<Outcome>} */
+  async #beginOnSide(shard, isOnShard, keyText) {
+    const side = isOnShard || this.source === null ? this.shards[shard] : this.source;
+    let client;
+    try {
+      client = (await side.pool.connect()).on("error", ignoreError);
+      await client.query("BEGIN");
+      return { isOnShard, client, normalized: await this.#checkSide(client, side, keyText) };
+    } catch (error) {
+      if (client) await rollBackAndRelease(client);
+      return { isOnShard, error };
+    }
   }
 
   /**

@@ -4,15 +4,22 @@ It needs psycopg 3 and no connection to tablesplit: the wrong side refuses a tra
 the other. It keeps no session state, so it works through a pooler in transaction mode.
 """
 
+import contextvars
 import hashlib
+import operator
 import re
+import threading
 import time
 from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from contextlib import AbstractContextManager, ExitStack, suppress
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any, TypeVar
+from uuid import UUID
 
 import psycopg
+from psycopg.pq import TransactionStatus
 
 WRONG_SIDE = "TS001"
 FENCED = "TS002"
@@ -22,6 +29,8 @@ UNDEFINED_SCHEMA = "3F000"
 # Each side may fail once without saying which is the write side, as when abort drops its metadata.
 MAX_SIDE_ERROR_COUNT = 3
 MAX_RETRY_DELAY_SECONDS = 0.05
+# After this time without a response from one side, the router tries the other too.
+PROBE_DELAY_SECONDS = 0.5
 
 Result = TypeVar("Result")
 Connection = psycopg.Connection[Any]
@@ -29,10 +38,35 @@ Connection = psycopg.Connection[Any]
 
 @dataclass(frozen=True)
 class Table:
-    """The table on one side. `connect` is usually the `connection` method of a psycopg_pool.ConnectionPool."""
+    """The table on one side. `connect` is usually the `connection` method of a psycopg_pool.ConnectionPool.
+
+    The router calls it on another thread, so that a side which does not respond cannot block the caller.
+    """
 
     connect: Callable[[], AbstractContextManager[Connection]]
     schema: str = "public"
+
+
+@dataclass(frozen=True)
+class _Transaction:
+    """An open transaction that has run the side check. Leaving `exit_stack` commits it and releases `connection`."""
+
+    exit_stack: ExitStack
+    connection: Connection
+    normalized_key: str
+
+
+def _discard_attempt(attempt: Future[_Transaction]) -> None:
+    if attempt.exception() is None:
+        with suppress(psycopg.Error):
+            attempt.result().exit_stack.close()
+
+
+def _format_shard_key(shard_key: int | str | UUID | Decimal) -> str:
+    """Returns the text of the value that `shard_key` has in SQL. `str` would return the name of an enum member."""
+    if isinstance(shard_key, str):
+        return str.__str__(shard_key)
+    return str(shard_key if isinstance(shard_key, (UUID, Decimal)) else int(operator.index(shard_key)))
 
 
 def compute_shard(shard_key: str, shard_count: int) -> int:
@@ -61,41 +95,86 @@ class Router:
         self._is_on_shard = [False] * len(shards)
         self._is_installed = False
 
-    def run_transaction(self, shard_key: int | str, body: Callable[[Connection], Result]) -> Result:
+    def run_transaction(self, shard_key: int | str | UUID | Decimal, body: Callable[[Connection], Result]) -> Result:
         """Calls `body` at most once, in a transaction on the write side of `shard_key`, and commits unless it raises.
 
-        `body` must keep to the rows of `shard_key`.
+        `body` must keep to the rows of `shard_key`. A transaction that is not committed always ends in an exception,
+        also after `psycopg.Rollback`, or after an SQL error that `body` has caught.
         """
-        key_text = str(shard_key)
+        transaction = self._begin_on_write_side(_format_shard_key(shard_key), time.monotonic() + self._timeout_seconds)
+        with transaction.exit_stack:
+            try:
+                result = body(transaction.connection)
+            except psycopg.Rollback as error:
+                rollback = error
+                raise
+            # psycopg raises no error for the COMMIT of a failed transaction, and sends none on a lost connection.
+            if transaction.connection.info.transaction_status in (TransactionStatus.INERROR, TransactionStatus.UNKNOWN):
+                raise psycopg.errors.InFailedSqlTransaction("the transaction was rolled back")
+            return result
+        raise rollback  # psycopg has suppressed it.
+
+    def _begin_on_write_side(self, key_text: str, deadline: float) -> _Transaction:
         shard = compute_shard(key_text, len(self._shards))
         is_on_shard = self._is_on_shard[shard]
-        deadline = time.monotonic() + self._timeout_seconds
         delay_seconds = 0.001
         side_error_count = 0
-        while True:
-            side = self._shards[shard] if is_on_shard or self._source is None else self._source
-            has_started = False
+        # The attempts in progress, by is_on_shard.
+        attempts: dict[bool, Future[_Transaction]] = {}
+        try:
+            while True:
+                side = self._shards[shard] if is_on_shard or self._source is None else self._source
+                is_on_shard = side is not self._source
+                if is_on_shard not in attempts:
+                    attempts[is_on_shard] = self._start_attempt(side, key_text)
+                if not wait(attempts.values(), PROBE_DELAY_SECONDS, FIRST_COMPLETED).done:
+                    if time.monotonic() > deadline:
+                        raise psycopg.OperationalError(f"no write side responded within {self._timeout_seconds} s")
+                    is_on_shard = not is_on_shard
+                    continue
+                is_on_shard = next(key for key, attempt in attempts.items() if attempt.done())
+                try:
+                    transaction = attempts[is_on_shard].result()
+                    break
+                except psycopg.Error as error:
+                    del attempts[is_on_shard]
+                    is_wrong_side = error.sqlstate == WRONG_SIDE or (error.sqlstate == UNDEFINED_SCHEMA and is_on_shard)
+                    is_side_error = error.sqlstate not in (WRONG_SIDE, FENCED, SERIALIZATION_FAILURE, UNDEFINED_SCHEMA)
+                    if error.sqlstate == UNDEFINED_SCHEMA:
+                        self._is_installed = False
+                    # A failed probe must not end the wait for a slow write side.
+                    side_error_count += is_side_error and not attempts
+                    if side_error_count == MAX_SIDE_ERROR_COUNT or time.monotonic() > deadline:
+                        raise
+                    if is_wrong_side or is_side_error:
+                        is_on_shard = not is_on_shard
+                time.sleep(delay_seconds)
+                delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
+            if transaction.normalized_key == key_text:
+                del attempts[is_on_shard]
+                self._is_on_shard[shard] = is_on_shard
+                return transaction
+        finally:
+            for attempt in attempts.values():
+                attempt.add_done_callback(_discard_attempt)
+        return self._begin_on_write_side(transaction.normalized_key, deadline)
+
+    def _start_attempt(self, side: Table, key_text: str) -> Future[_Transaction]:
+        """Begins a transaction on `side` and runs the side check, on a thread that does not delay the program's exit."""
+        attempt: Future[_Transaction] = Future()
+
+        def begin_transaction() -> None:
             try:
-                with side.connect() as connection, connection.transaction():
-                    normalized = self._check_side(connection, side, key_text)
-                    if normalized != key_text:
-                        break
-                    has_started = True
-                    self._is_on_shard[shard] = is_on_shard
-                    return body(connection)
-            except psycopg.Error as error:
-                is_wrong_side = error.sqlstate == WRONG_SIDE or (error.sqlstate == UNDEFINED_SCHEMA and is_on_shard)
-                is_side_error = error.sqlstate not in (WRONG_SIDE, FENCED, SERIALIZATION_FAILURE, UNDEFINED_SCHEMA)
-                if error.sqlstate == UNDEFINED_SCHEMA:
-                    self._is_installed = False
-                side_error_count += is_side_error
-                if has_started or side_error_count == MAX_SIDE_ERROR_COUNT or time.monotonic() > deadline:
-                    raise
-                if is_wrong_side or is_side_error:
-                    is_on_shard = self._is_on_shard[shard] = not is_on_shard
-            time.sleep(delay_seconds)
-            delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
-        return self.run_transaction(normalized, body)
+                with ExitStack() as stack:
+                    connection = stack.enter_context(side.connect())
+                    stack.enter_context(connection.transaction())
+                    normalized_key = self._check_side(connection, side, key_text)
+                    attempt.set_result(_Transaction(stack.pop_all(), connection, normalized_key))
+            except BaseException as error:
+                attempt.set_exception(error)
+
+        threading.Thread(target=contextvars.copy_context().run, args=[begin_transaction], daemon=True).start()
+        return attempt
 
     def _check_side(self, connection: Connection, side: Table, key_text: str) -> str:
         """Returns the key's own text. If that is `key_text`, no handoff of its shard overlaps the transaction."""
@@ -112,4 +191,5 @@ class Router:
             f" FROM {metadata}.normalize_key(%(key)s) key"
         )
         [(normalized, _)] = cursor.execute(query, {"key": key_text}, prepare=False)
-        return str(normalized)
+        # Under the client encoding SQL_ASCII, psycopg returns text as bytes.
+        return normalized.decode() if isinstance(normalized, bytes) else str(normalized)

@@ -81,18 +81,23 @@ func startPoolers(t *testing.T, cluster *config.Config) (urls []string) {
 	return urls
 }
 
-func TestRoutersLoseNoWriteWithStaleRoutesAndDuringHandoffs(t *testing.T) {
+func startCluster(t *testing.T, shardCount int) (cluster *localcluster.Cluster, executable string) {
 	const requirements = "command -v initdb && command -v pgbouncer && /usr/bin/python3 -c 'import psycopg_pool' && " +
 		"cd ../../examples/node && npm ls pg"
 	if output, err := exec.Command("sh", "-c", requirements).CombinedOutput(); err != nil {
 		t.Skipf("needs PostgreSQL, PgBouncer, psycopg_pool, and `npm ci` in examples/node: %s", output)
 	}
 	options := localcluster.Options{Executable: filepath.Join(t.TempDir(), "tablesplit"), StartsPostgreSQL: true, IsTemporary: true}
-	options.Directory, options.Shards = t.TempDir(), 3
+	options.Directory, options.Shards = t.TempDir(), shardCount
 	must(exec.Command("chmod", "711", filepath.Dir(options.Directory)).Output())
 	must(exec.Command("go", "build", "-o", options.Executable, "../../cmd/tablesplit").Output())
-	cluster := must(localcluster.Up(t.Context(), options))
+	cluster = must(localcluster.Up(t.Context(), options))
 	t.Cleanup(func() { _ = cluster.Stop(context.Background()) })
+	return cluster, options.Executable
+}
+
+func TestRoutersLoseNoWriteWithStaleRoutesAndDuringHandoffs(t *testing.T) {
+	cluster, executable := startCluster(t, 3)
 	urls := startPoolers(t, cluster.Config)
 
 	// The busy applications write during each command. The idle ones then have the routes from before it.
@@ -115,7 +120,7 @@ func TestRoutersLoseNoWriteWithStaleRoutesAndDuringHandoffs(t *testing.T) {
 			})
 		}
 		arguments := append(strings.Fields(commandLine), "--config", cluster.Config.Path)
-		output, err := exec.CommandContext(ctx, options.Executable, arguments...).CombinedOutput()
+		output, err := exec.CommandContext(ctx, executable, arguments...).CombinedOutput()
 		stopWriters()
 		for _, a := range idle {
 			writers.Go(a.addGrams)

@@ -1,0 +1,66 @@
+"""Usage: failures.py SILENT_URL SHARD_URL, after a cutover to one shard."""
+
+import enum
+import sys
+import unittest
+from pathlib import Path
+
+import psycopg
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(Path(__file__).parents[3] / "examples" / "python"))
+from router import Router, Table
+
+SILENT_URL, SHARD_URL = sys.argv[1:]
+SILENT, SHARD = Table(lambda: psycopg.connect(SILENT_URL)), Table(lambda: psycopg.connect(SHARD_URL))
+INSERT = "INSERT INTO shipments (shipment_id, account_id) VALUES (%s, 7)"
+
+
+def count_rows(connection, shipment_id):
+    return connection.execute("SELECT count(*) FROM shipments WHERE shipment_id = %s", [shipment_id]).fetchone()[0]
+
+
+class RouterTest(unittest.TestCase):
+    router = Router("shipments", None, [SHARD])
+
+    def assert_rolled_back(self, shipment_id, expected_error, end_body):
+        calls = []
+
+        def insert_row(connection):
+            calls.append(connection.execute(INSERT, [shipment_id]))
+            if len(calls) == 1:
+                end_body(connection)
+
+        with self.assertRaises(expected_error):
+            self.router.run_transaction(7, insert_row)
+        self.assertEqual(len(calls), 1)
+        self.assertEqual(self.router.run_transaction(7, lambda connection: count_rows(connection, shipment_id)), 0)
+
+    def test_caught_error_is_reported(self):
+        for statement in ("SELECT 1 / 0", "SELECT pg_terminate_backend(pg_backend_pid())"):
+            with self.subTest(statement):
+                self.assert_rolled_back(1, psycopg.Error, lambda c: self.assertRaises(psycopg.Error, c.execute, statement))
+
+    def test_rollback_is_not_retried(self):
+        def raise_rollback(_):
+            raise psycopg.Rollback()
+
+        self.assert_rolled_back(2, psycopg.Rollback, raise_rollback)
+
+    def test_key_is_its_sql_value(self):
+        account = enum.Enum("Account", {"FIRST": "7"}, type=str).FIRST
+        router = Router("shipments", None, [Table(lambda: psycopg.connect(SHARD_URL, client_encoding="SQL_ASCII"))])
+        self.assertEqual(self.router.run_transaction(account, lambda connection: count_rows(connection, 3)), 0)
+        self.assertEqual(router.run_transaction(7, lambda connection: count_rows(connection, 3)), 0)
+        self.assertRaises(TypeError, self.router.run_transaction, None, print)
+
+    def test_silent_source_is_left(self):
+        Router("shipments", SILENT, [SHARD]).run_transaction(7, lambda connection: connection.execute(INSERT, [4]))
+        self.assertEqual(self.router.run_transaction(7, lambda connection: count_rows(connection, 4)), 1)
+
+    def test_silent_write_side_times_out(self):
+        router = Router("shipments", SILENT, [SILENT], timeout_seconds=1)
+        self.assertRaisesRegex(psycopg.OperationalError, "no write side responded", router.run_transaction, 7, print)
+
+
+unittest.main(argv=sys.argv[:1])
