@@ -60,6 +60,8 @@ type receivedCall struct {
 	id      uint32
 	handler *handler
 	reply   func([]byte, error)
+	// isAwaited is false for a one-way message.
+	isAwaited bool
 }
 
 // backlog holds a connection's calls while more input is waiting behind them.

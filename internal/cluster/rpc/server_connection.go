@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
@@ -26,6 +27,8 @@ type serverConnection struct {
 	hasClientSlot bool
 	// backlog belongs to readRequests.
 	backlog backlog
+	// waitingResultBytes is the size of the results in reserveResult.
+	waitingResultBytes atomic.Int64
 
 	mutex   sync.Mutex
 	cancels map[uint32]context.CancelFunc
@@ -105,7 +108,7 @@ func (c *serverConnection) readRequest(ctx context.Context, frame header) error 
 		return err
 	}
 	request := Request{Group: frame.group, Body: body, Principal: c.identity.Name}
-	if call := (receivedCall{request, callID, found, reply}); isCall {
+	if call := (receivedCall{request, callID, found, reply, isCall}); isCall {
 		c.backlog.add(call)
 	} else {
 		c.startCall(ctx, &call)
@@ -114,7 +117,7 @@ func (c *serverConnection) readRequest(ctx context.Context, frame header) error 
 }
 
 func (c *serverConnection) startCall(ctx context.Context, call *receivedCall) {
-	request, callID, found, reply := call.Request, call.id, call.handler, call.reply
+	request, callID, found, reply, isAwaited := call.Request, call.id, call.handler, call.reply, call.isAwaited
 	if found.async != nil {
 		found.async(request, reply)
 		return
@@ -132,8 +135,16 @@ func (c *serverConnection) startCall(ctx context.Context, call *receivedCall) {
 		if err != nil && ctx.Err() != nil && failure.Is(err, failure.Internal) {
 			err = failure.New(failure.OutcomeUnknown, "the request was interrupted: %v", err)
 		}
+		hasResult := err == nil && isAwaited
+		if hasResult {
+			err = c.reserveResult(ctx, len(result))
+		}
 		c.cancelRequest(callID)
-		reply(result, err)
+		if hasResult && err == nil {
+			c.writer.enqueueReserved(kindResult, callID, 0, "", result)
+		} else {
+			reply(nil, err)
+		}
 	})
 }
 

@@ -34,16 +34,20 @@ func (c *sharedConnection) call(ctx context.Context, group uint32, method string
 	if err := checkAwaited(ctx, method); err != nil {
 		return nil, err
 	}
+	if err := c.reserveRequest(ctx, len(body)); err != nil {
+		return nil, err
+	}
 	c.mutex.Lock()
 	if c.pending == nil {
 		c.mutex.Unlock()
+		c.socket.writer.releaseWindow(getWindowShare(len(body)))
 		return nil, failure.New(failure.Unavailable, "the connection to %s is closed", c.peer.address)
 	}
 	c.lastCallID++
 	callID, answers := c.lastCallID, answerChannels.Get().(chan answer)
 	c.pending[callID] = answers
 	c.mutex.Unlock()
-	c.socket.writer.enqueue(kindCall, callID, group, method, body)
+	c.socket.writer.enqueueReserved(kindCall, callID, group, method, body)
 	select {
 	case received := <-answers:
 		answerChannels.Put(answers)

@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
@@ -30,19 +32,38 @@ type frameWriter struct {
 	// A frame of write can pass those of enqueue, so each of the two announces the cluster version.
 	writtenVersion clusterversion.Version
 
+	windowOnce sync.Once
+	window     *semaphore.Weighted
+
 	mutex         sync.Mutex
 	queued, spare []byte
+	// reservedBytes is the bodies in queued that hold a share of window. They do not count toward maxQueuedBytes.
+	reservedBytes int
+	reservedShare int64
 	isFlushing    bool
 	queuedVersion clusterversion.Version
 }
 
 func (w *frameWriter) enqueue(kind frameKind, callID, group uint32, method string, body []byte) {
+	w.enqueueFrame(kind, callID, group, method, body, 0)
+}
+
+// enqueueReserved is enqueue after reserveWindow.
+func (w *frameWriter) enqueueReserved(kind frameKind, callID, group uint32, method string, body []byte) {
+	w.enqueueFrame(kind, callID, group, method, body, getWindowShare(len(body)))
+}
+
+func (w *frameWriter) enqueueFrame(kind frameKind, callID, group uint32, method string, body []byte, share int64) {
 	w.mutex.Lock()
 	queued, err := w.link.appendAnnouncement(w.queued, &w.queuedVersion)
-	if err != nil || len(queued) > maxQueuedBytes {
+	if err != nil || len(queued)-w.reservedBytes > maxQueuedBytes {
 		w.mutex.Unlock()
+		w.releaseWindow(share)
 		w.close()
 		return
+	}
+	if share > 0 {
+		w.reservedBytes, w.reservedShare = w.reservedBytes+len(body), w.reservedShare+share
 	}
 	w.queued = append(appendHeader(queued, kind, callID, group, method, len(body)), body...)
 	start := !w.isFlushing
@@ -92,7 +113,8 @@ func (w *frameWriter) writeQueued(maxBytes int) {
 		w.mutex.Unlock()
 		return
 	}
-	w.queued = w.spare[:0]
+	w.releaseWindow(w.reservedShare)
+	w.queued, w.reservedBytes, w.reservedShare = w.spare[:0], 0, 0
 	if w.spare = nil; cap(buffer) <= maxIdleBufferBytes {
 		// Only the next writeQueued, which needs socketMutex, takes it.
 		w.spare = buffer
