@@ -40,9 +40,14 @@ func (p *Partition) Search(ctx context.Context, q *query.Query) (*query.Result, 
 		Total: response.Hits.Total.Value, HasMore: len(hits) > q.Limit,
 		IsComplete: query.IsCompleteIn(before.state, shards),
 	}
+	hitBytes := 0
 	for i := range hits[:min(len(hits), q.Limit)] {
 		hit, err := before.codec.decodeHit(q, &hits[i].Source)
 		if err != nil {
+			return nil, err
+		}
+		hitBytes += hit.GetByteCount()
+		if err := query.CheckHitBytes(hitBytes); err != nil {
 			return nil, err
 		}
 		result.Hits = append(result.Hits, hit)

@@ -189,6 +189,11 @@ func (g *Gateway) authorize(e *exchange, route *Route) error {
 		e.writer.Header().Set("WWW-Authenticate", `Bearer realm="tablesplit"`)
 		return newAPIError(http.StatusUnauthorized, "unauthenticated", "the request needs the header \"Authorization: Bearer TOKEN\" with a valid token")
 	}
+	// The listener requests no client certificate, and no node uses this API.
+	if identity.Right == rpc.RightNode && e.request.TLS != nil {
+		e.writer.Header().Set("WWW-Authenticate", `Bearer realm="tablesplit"`)
+		return newAPIError(http.StatusUnauthorized, "unauthenticated", "a node token is not accepted over HTTPS; use a read, write or admin token")
+	}
 	if route != nil && identity.Right < route.Right {
 		return newAPIError(http.StatusForbidden, "forbidden", "token %q has the %s right; %s needs %s", identity.Name, identity.Right, route.Name, route.Right)
 	}

@@ -19,7 +19,7 @@ const (
 )
 
 func (g *Gateway) serveSearch(e *exchange) error {
-	body, err := e.readBody(query.MaxRequestBytes)
+	body, err := e.readBody(query.GetMaxBodyBytes(e.client.Schema()))
 	if err != nil {
 		return err
 	}

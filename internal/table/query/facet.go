@@ -16,6 +16,7 @@ type FacetCounter struct {
 	indexByTerm map[string]int
 	counts      []FacetCount
 	nullCount   int64
+	termBytes   int
 	// successors has, for each of counts, the index that was last added after it, and previous is the last index added.
 	// Each segment adds mostly the same values in the same order, so this predicts a value without a map lookup.
 	successors []int
@@ -55,9 +56,10 @@ func (c *FacetCounter) Add(cell []byte, count int64) {
 	term := NewTerm(c.column.Type, cell)
 	i, exists := c.indexByTerm[string(term)]
 	if !exists {
-		if i = len(c.counts); i > MaxFacetValues {
+		if i = len(c.counts); i > MaxFacetValues || c.termBytes > MaxResultBytes {
 			return
 		}
+		c.termBytes += len(term)
 		c.indexByTerm[string(term)] = i
 		c.counts, c.successors = append(c.counts, FacetCount{}), append(c.successors, 0)
 	}
@@ -76,9 +78,14 @@ func (c *FacetCounter) Merge(other *FacetCounter) {
 	}
 }
 
-// ListUnsortedFacets ends the counters, and returns their counts or, for more than MaxFacetValues values, TooLarge.
+// ListUnsortedFacets ends the counters, and returns their counts, or TooLarge beyond MaxFacetValues or
+// MaxResultBytes.
 func ListUnsortedFacets(counters []FacetCounter) (facets []Facet, err error) {
+	termBytes := 0
 	for _, c := range counters {
+		if termBytes += c.termBytes; termBytes > MaxResultBytes {
+			return nil, failure.New(failure.TooLarge, "the facets' values have more than %d bytes; narrow the filter", MaxResultBytes)
+		}
 		if len(c.counts) > MaxFacetValues {
 			return nil, failure.New(failure.TooLarge,
 				"facet %q has more than %d distinct values among the matching rows; narrow the filter",

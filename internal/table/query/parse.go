@@ -17,11 +17,15 @@ const maxRequestDepth = schema.MaxJSONDepth + 3
 // Parse returns the query in the body of POST /v1/search. An empty body matches every row.
 // Its errors are Invalid or TooLarge, and name the cause.
 func Parse(table *schema.Schema, body []byte) (*Query, error) {
-	if len(body) > MaxRequestBytes {
+	p := parser{table: table, query: &Query{SortColumn: KeyOrder, Limit: DefaultLimit}}
+	var err error
+	if len(body) <= GetMaxBodyBytes(table) {
+		err = p.parseRequest(bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff"))))
+	}
+	if len(body)-len(p.cursor) > MaxRequestBytes {
 		return nil, failure.New(failure.TooLarge, "the search request has %d bytes; the limit is %d", len(body), MaxRequestBytes)
 	}
-	p := parser{table: table, query: &Query{SortColumn: KeyOrder, Limit: DefaultLimit}}
-	if err := p.parseRequest(bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff")))); err != nil {
+	if err != nil {
 		return nil, failure.New(failure.Invalid, "%v", err)
 	}
 	if err := p.query.Validate(table); err != nil {

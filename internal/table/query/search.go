@@ -73,6 +73,13 @@ func (q *Query) MergeResults(table *schema.Schema, results []Result) (merged *Re
 	if len(merged.Hits) > q.Limit {
 		merged.Hits, merged.HasMore = merged.Hits[:q.Limit], true
 	}
+	hitBytes := 0
+	for i := range merged.Hits {
+		hitBytes += merged.Hits[i].GetByteCount()
+	}
+	if err := CheckHitBytes(hitBytes); err != nil {
+		return nil, err
+	}
 	merged.Facets, err = ListFacets(counters)
 	return merged, err
 }

@@ -34,25 +34,27 @@ func compareRanks(a, b rankedRow) int {
 
 // getWorstHit returns the position that a row must precede to be a hit, or nil while there is room.
 func (s *Searcher) getWorstHit() *query.Position {
-	if len(s.hits) <= s.query.Limit {
+	if len(s.hits) <= s.query.Limit && s.termBytes <= query.MaxResultBytes {
 		return s.inheritedWorstHit
 	}
-	return &s.hits[s.query.Limit].Position
+	return &s.hits[len(s.hits)-1].Position
 }
 
 // offerHit inserts hit, with a copy of its position, unless enough rows precede it. It reports whether it did.
 func (s *Searcher) offerHit(hit candidate) bool {
-	if worst := s.getWorstHit(); worst != nil {
-		if s.query.ComparePositions(*worst, hit.Position) < 0 {
-			return false
-		}
-		s.hits = s.hits[:min(len(s.hits), s.query.Limit)]
+	if worst := s.getWorstHit(); worst != nil && s.query.ComparePositions(*worst, hit.Position) < 0 {
+		return false
 	}
 	i, _ := slices.BinarySearchFunc(s.hits, hit.Position, func(c candidate, position query.Position) int {
 		return s.query.ComparePositions(c.Position, position)
 	})
 	hit.Term, hit.Key = bytes.Clone(hit.Term), bytes.Clone(hit.Key)
-	s.hits = slices.Insert(s.hits, i, hit)
+	s.hits, s.termBytes = slices.Insert(s.hits, i, hit), s.termBytes+len(hit.Term)
+	// The hit that exceeds the byte limit stays, so that Finish fails if it is on the page.
+	for last := len(s.hits) - 1; last > s.query.Limit || s.termBytes-len(s.hits[last].Term) > query.MaxResultBytes; last-- {
+		s.termBytes -= len(s.hits[last].Term)
+		s.hits = slices.Delete(s.hits, last, last+1)
+	}
 	return true
 }
 

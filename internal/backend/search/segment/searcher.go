@@ -26,6 +26,8 @@ type Searcher struct {
 	total    int64
 	// hits is the best rows so far in order, at most one more than the query's limit.
 	hits []candidate
+	// termBytes is the size of the terms in hits. Without the last hit it is at most query.MaxResultBytes.
+	termBytes int
 	// inheritedWorstHit is getWorstHit of the Searcher that this one was forked from.
 	inheritedWorstHit *query.Position
 
@@ -162,6 +164,7 @@ func (s *Searcher) matchRows(excluded Bitset) int {
 func (s *Searcher) Finish() (result *query.Result, err error) {
 	defer s.reader.Release()
 	result = &query.Result{Total: s.total, HasMore: len(s.hits) > s.query.Limit}
+	hitBytes := 0
 	for _, best := range s.hits[:min(len(s.hits), s.query.Limit)] {
 		hit := query.Hit{Position: best.Position}
 		if best.single != nil {
@@ -169,6 +172,10 @@ func (s *Searcher) Finish() (result *query.Result, err error) {
 		} else {
 			s.reader.Select(best.segment)
 			hit.Value, hit.Version = bytes.Clone(s.reader.ReadValue(best.row)), s.reader.GetVersion(best.row)
+		}
+		hitBytes += hit.GetByteCount()
+		if err := query.CheckHitBytes(hitBytes); err != nil {
+			return nil, err
 		}
 		result.Hits = append(result.Hits, hit)
 	}
