@@ -130,7 +130,7 @@ func (s *State) ApplyReset(reset *Reset) (err error) {
 		next.Mode, next.SplitGeneration = ModeStopped, reset.Generation
 		err = s.stopShards(reset.Owners)
 	case ActionFinish:
-		next.Mode, err = ModeFinished, s.checkFinish()
+		next.Mode, err = ModeFinished, s.CheckFinish()
 	case ActionCancel:
 	}
 	if err != nil {
@@ -217,8 +217,8 @@ func (s *State) stopShards(owners []Ownership) error {
 	return nil
 }
 
-// checkFinish returns an error unless a table knows that every shard's store is its write side for good.
-func (s *State) checkFinish() error {
+// CheckFinish returns an error unless a table knows that every shard's store is its write side for good.
+func (s *State) CheckFinish() error {
 	for i := range s.Shards {
 		if err := s.checkSettled(&s.Shards[i], LogID(s.Shards[i].Shard)); err != nil {
 			return err

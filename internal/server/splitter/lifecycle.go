@@ -13,13 +13,15 @@ import (
 // The checks in this file only give an early and clear refusal. The stores decide when the command reaches them.
 
 func (s *Service) serveStart(ctx context.Context, principal string, _ admin.Empty) (admin.Empty, error) {
-	description, err := s.Controller.Describe(ctx, 0)
+	intent, err := s.repeatLostMigrations(ctx)
 	if err != nil {
 		return admin.Empty{}, err
 	}
-	if intent := description.State; intent.IsStarted {
+	if intent.IsStarted {
 		// A new generation is needed only if the controller has lost a start or an abort that the stores have seen.
-		if state, err := s.readTotalState(ctx); err != nil || state.CheckGeneration(intent.SplitGeneration) == nil {
+		states := s.pollStates(ctx)
+		if total := states[0]; total == nil || total.CheckGeneration(intent.SplitGeneration) == nil &&
+			intent.FindLostCommand(states, s.Cluster.Shards) != lifecycle.KindStart {
 			return admin.Empty{}, s.repeatPreparation(ctx)
 		}
 	} else if intent.GetOperation() == nil && s.Hooks.CheckStart != nil {

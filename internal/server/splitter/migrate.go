@@ -68,7 +68,8 @@ func (s *Service) serveMigrate(
 			return result, err
 		}
 	}
-	if err := s.Schema.AdoptMigrations(s.getState().Migrations); err != nil {
+	// A history that diverged from that of a node would stop the node.
+	if _, err := s.repeatLostMigrations(ctx); err != nil {
 		return result, err
 	}
 	current := s.Schema.GetLatest()
@@ -170,15 +171,25 @@ func (s *Service) waitForRevision(ctx context.Context, state *controller.State, 
 	defer cancel()
 	mapParallel(state.ListNodes(s.Cluster), func(node controller.NodeRecord) error {
 		for {
-			body, err := s.getPool().Call(ctx, node.Address, 0, routing.MethodRoutes, nil)
-			var routes routing.Routes
-			if err != nil || json.Unmarshal(body, &routes) != nil {
+			migrations, err := s.fetchMigrations(ctx, node)
+			if err != nil {
 				return err
 			}
-			known, err := s.Schema.DecodeMigrations(routes.Migrations)
+			known, err := s.Schema.DecodeMigrations(migrations)
 			if err != nil || known.GetRevision() >= revision || !wait.Sleep(ctx, pollInterval/5) {
 				return err
 			}
 		}
 	})
+}
+
+// fetchMigrations returns the encoded migrations of the latest schema that node has.
+func (s *Service) fetchMigrations(ctx context.Context, node controller.NodeRecord) ([]byte, error) {
+	body, err := s.getPool().Call(ctx, node.Address, 0, routing.MethodRoutes, nil)
+	if err != nil {
+		return nil, err
+	}
+	var routes routing.Routes
+	err = json.Unmarshal(body, &routes)
+	return routes.Migrations, err
 }

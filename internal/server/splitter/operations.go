@@ -28,6 +28,18 @@ func (s *Service) newOperationJob(topology *change.Topology, operation lifecycle
 		AlterTables: s.alterTables, CompleteTables: s.completeTables,
 	}
 	driver.Submit = func(ctx context.Context, report lifecycle.Report) error {
+		if report.Outcome == lifecycle.OutcomeSuperseded {
+			description, err := s.Controller.Describe(ctx, 0)
+			if err != nil {
+				return err
+			}
+			// A command from before the controller lost commands must not be renewed to act on a later split (R14).
+			state := description.State
+			if report.Generation < state.RevisionJump.To && report.SeenGeneration > state.LastGeneration {
+				report.Outcome = lifecycle.OutcomeFailed
+				report.Error = "the stores have seen a later command, which the controller has lost: check `tablesplit status`"
+			}
+		}
 		command := controller.Command{AdvanceOperation: &report}
 		if report.Outcome == lifecycle.OutcomeFailed {
 			command.Event = controller.NewEvent(s.NodeName, string(operation.Kind)+" failed", report.Error)

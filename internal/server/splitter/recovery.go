@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/split/backfill"
 	"github.com/tablesplit/tablesplit/internal/split/recovery"
 )
@@ -23,8 +24,14 @@ func (s *Service) voidVerify(ctx context.Context, reason string) error {
 }
 
 // executeCopy voids the verify before it refills a verified range, whatever has emptied that (R13).
+// It does so too before it repairs a PostgreSQL table, which keeps no change.Recovery to report lost commits.
 func (s *Service) executeCopy(ctx context.Context, task backfill.Task) (backfill.Result, error) {
-	if task.Kind == backfill.TaskCopy && s.verification.dependsOnRange(task.Range) {
+	repairsUnrecoverable := task.Kind == backfill.TaskReconcile &&
+		slices.ContainsFunc(s.Topology.Targets, func(target change.Target) bool {
+			_, isRecoverable := target.Sink.(change.Recoverable)
+			return !isRecoverable && task.Targets[target.Name] != nil
+		})
+	if (task.Kind == backfill.TaskCopy || repairsUnrecoverable) && s.verification.dependsOnRange(task.Range) {
 		names := strings.Join(slices.Sorted(maps.Keys(task.Targets)), ", ")
 		if err := s.voidVerify(ctx, "rows are copied again to "+names); err != nil {
 			return backfill.Result{}, err

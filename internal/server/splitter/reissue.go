@@ -6,34 +6,102 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
-const reissueInterval = 3 * time.Second
+const (
+	reissueInterval = 3 * time.Second
+	reissueDetail   = "repeated after a recovery"
+)
 
-// reissueLostCommands repeats a command that a recovery of the controller or of the total table has lost (R13).
+// reissueLostCommands repeats a command that a recovery of the controller or of a store has lost (R13).
 // Otherwise the streams could stay stopped while shards take writes, or while copies answer.
 func (s *Service) reissueLostCommands(ctx context.Context) {
 	for wait.Sleep(ctx, reissueInterval) {
 		intent := s.getState()
-		if intent.Revision == 0 || intent.GetOperation() != nil {
+		// Without a split, no lease is assigned.
+		hasOtherCoordinator := intent.IsStarted && intent.Leases[controller.CoordinatorLease].Node != s.NodeName
+		if intent.Revision == 0 || hasOtherCoordinator || intent.GetOperation() != nil {
 			continue
 		}
-		// The controller refuses this generation if a command has begun since intent.
-		operation := lifecycle.Operation{ID: rand.Text(), Generation: intent.LastGeneration}
-		if latest := s.Schema.GetLatest(); latest.GetRevision() > intent.SchemaRevision {
-			operation.Kind = lifecycle.KindMigrate
-			operation.Migrations, operation.SchemaRevision = latest.EncodeMigrations(), latest.GetRevision()
-		} else if state, err := s.readTotalState(ctx); err == nil {
-			operation.Kind = intent.FindLostCommand(state.GetLifecycle())
+		if err := s.reissueLostCommand(ctx, intent); err != nil && ctx.Err() == nil {
+			s.Logger.Info("a command was not repeated", "error", err)
 		}
+	}
+}
+
+func (s *Service) reissueLostCommand(ctx context.Context, intent *controller.State) error {
+	// The migrations come first, because a start would let the streams project rows with the older schema.
+	operation := s.findLostMigrations(ctx, intent)
+	if operation == nil {
+		states := s.pollStates(ctx)
+		operation = &lifecycle.Operation{Kind: intent.FindLostCommand(states, s.Cluster.Shards)}
 		if operation.Kind == "" {
-			continue
+			return nil
 		}
-		begin := controller.Command{BeginOperation: &operation}
-		if err := s.submit(ctx, begin, s.NodeName, string(operation.Kind), "repeated after a recovery"); err != nil {
-			s.Logger.Info("a command was not repeated", "command", operation.Kind, "error", err)
+		// Without metadata on the source, nothing proves that the shards belong to it.
+		isFirstStart := operation.Kind == lifecycle.KindStart && !intent.IsStarted && states[0].GetLifecycle().SplitGeneration == 0
+		if isFirstStart && s.Hooks.CheckStart != nil {
+			if err := s.Hooks.CheckStart(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	// The controller refuses this generation if a command has begun since intent.
+	operation.ID, operation.Generation = rand.Text(), intent.LastGeneration
+	return s.submit(ctx, controller.Command{BeginOperation: operation}, s.NodeName, string(operation.Kind), reissueDetail)
+}
+
+// pollStates returns the state of each target, or nil for one that does not answer.
+func (s *Service) pollStates(ctx context.Context) []*change.State {
+	ctx, cancel := context.WithTimeout(ctx, reissueInterval)
+	defer cancel()
+	return mapParallel(s.Topology.Targets, func(target change.Target) *change.State {
+		state, err := change.PollState(ctx, target.Sink)
+		if err != nil {
+			return nil
+		}
+		return state
+	})
+}
+
+// findLostMigrations returns the operation that gives the controller the migrations which only nodes have, or nil.
+func (s *Service) findLostMigrations(ctx context.Context, intent *controller.State) *lifecycle.Operation {
+	ctx, cancel := context.WithTimeout(ctx, reissueInterval)
+	defer cancel()
+	_ = s.Schema.AdoptMigrations(intent.Migrations) // The node stops at the same error.
+	mapParallel(intent.ListNodes(s.Cluster), func(node controller.NodeRecord) error {
+		migrations, err := s.fetchMigrations(ctx, node)
+		if err != nil {
+			return err
+		}
+		return s.Schema.AdoptMigrations(migrations) // A node whose history diverges from the controller's stops.
+	})
+	latest := s.Schema.GetLatest()
+	if latest.GetRevision() <= intent.SchemaRevision {
+		return nil
+	}
+	return &lifecycle.Operation{
+		Kind: lifecycle.KindMigrate, Migrations: latest.EncodeMigrations(), SchemaRevision: latest.GetRevision(),
+	}
+}
+
+// repeatLostMigrations returns the controller's state once that has an active command, or every node's migrations.
+func (s *Service) repeatLostMigrations(ctx context.Context) (*controller.State, error) {
+	for {
+		description, err := s.Controller.Describe(ctx, 0)
+		if err != nil {
+			return nil, err
+		}
+		intent := description.State
+		operation := s.findLostMigrations(ctx, intent)
+		if operation == nil || intent.GetOperation() != nil {
+			return intent, nil
+		}
+		if err := s.runOperation(ctx, *operation, s.NodeName, reissueDetail); err != nil {
+			return nil, err
 		}
 	}
 }

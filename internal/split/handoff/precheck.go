@@ -95,6 +95,10 @@ func precheckShard(ctx context.Context, topology *change.Topology, totalState *c
 	if err != nil {
 		return machine{}, err
 	}
+	// A restored total table may have lost a finish that the shard has.
+	if !toShards && shardState.GetLifecycle().Mode == change.ModeFinished {
+		return machine{}, shardState.CheckHandoff(topology.Generation, toShards)
+	}
 	oldOwner, newOwner := shardState, totalState
 	if toShards {
 		oldOwner, newOwner = totalState, shardState

@@ -118,21 +118,6 @@ func (s *Split) CheckActive() error {
 	return nil
 }
 
-// FindLostCommand returns the command on which s and the total table disagree, or "". No Operation may be active.
-func (s *Split) FindLostCommand(total change.Lifecycle) Kind {
-	switch isAhead, isStopped := total.SplitGeneration > s.SplitGeneration, total.Mode == change.ModeStopped; {
-	case total.SplitGeneration == 0:
-		return ""
-	case isAhead && !isStopped:
-		return KindStart
-	case isAhead && s.IsStarted, !isStopped && !s.IsStarted:
-		return KindAbort
-	case total.Mode == change.ModeFinished && !s.IsFinished:
-		return KindFinish
-	}
-	return ""
-}
-
 // Begin makes operation the active one, with a generation of at least minGeneration.
 // The caller sets operation.Generation to the LastGeneration that it saw, so a delayed request cannot end a later
 // split. It reports whether the operation voids the last verify.
