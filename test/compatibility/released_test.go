@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/harness/firstrelease"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
@@ -24,7 +26,21 @@ var buildReleased = sync.OnceValues(func() (string, error) {
 	return firstrelease.Build(context.Background(), filepath.Dir(executable))
 })
 
-// releasedSession is a cluster that the first release created. Its nodes start through a symbolic link, as installed
+// releases builds the binary of each earlier cluster version.
+var releases = map[clusterversion.Version]func() (string, error){
+	clusterversion.V1: buildReleased,
+	clusterversion.V2: sync.OnceValues(func() (string, error) {
+		return firstrelease.BuildCommit(context.Background(), firstrelease.SecondCommit, filepath.Dir(executable))
+	}),
+}
+
+func forEachRelease(t *testing.T, test func(*testing.T, clusterversion.Version)) {
+	for version := clusterversion.V1; version < clusterversion.Newest; version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { test(t, version) })
+	}
+}
+
+// releasedSession is a cluster that an earlier release created. Its nodes start through a symbolic link, as installed
 // ones do, so that a restart can change their binary.
 type releasedSession struct {
 	*session
@@ -38,9 +54,14 @@ func makeSharedDirectory(t *testing.T) string {
 	return directory
 }
 
-// startReleased starts a cluster on the built-in stores or, with isExternal, on PostgreSQL and OpenSearch.
+// startReleased is startRelease for the first release.
 func startReleased(t *testing.T, isExternal bool) *releasedSession {
-	s := &releasedSession{released: must(buildReleased()), installed: filepath.Join(t.TempDir(), "tablesplit")}
+	return startRelease(t, clusterversion.V1, isExternal)
+}
+
+// startRelease starts a cluster on the built-in stores or, with isExternal, on PostgreSQL and OpenSearch.
+func startRelease(t *testing.T, version clusterversion.Version, isExternal bool) *releasedSession {
+	s := &releasedSession{released: must(releases[version]()), installed: filepath.Join(t.TempDir(), "tablesplit")}
 	s.installBinary(s.released)
 	options := localcluster.Options{
 		GenerateOptions: config.GenerateOptions{
@@ -69,12 +90,12 @@ func (s *releasedSession) installBinary(path string) {
 	requireNoError(errors.Join(os.RemoveAll(s.installed), os.Symlink(path, s.installed)))
 }
 
-// runReleased runs a command of the first release, and returns its output.
+// runReleased runs a command of the earlier release, and returns its output.
 func (s *releasedSession) runReleased(arguments ...string) []byte {
 	s.Helper()
 	output, err := exec.CommandContext(s.ctx, s.released, append(arguments, "--config", s.cluster.Config.Path)...).Output()
 	if exit, hasFailed := errors.AsType[*exec.ExitError](err); hasFailed {
-		s.Fatalf("the first release's %q: %v: %s%s", arguments, err, output, exit.Stderr)
+		s.Fatalf("the earlier release's %q: %v: %s%s", arguments, err, output, exit.Stderr)
 	}
 	return must(output, err)
 }
@@ -113,6 +134,6 @@ func (s *session) requireRunningNodes() {
 
 func (s *session) hasRaisedVersion() bool {
 	return slices.ContainsFunc(must(s.admin.ListEvents(s.ctx)), func(event admin.Event) bool {
-		return event.Action == "raise cluster version"
+		return event.Action == "raise cluster version" && event.Detail == fmt.Sprint("version ", clusterversion.Newest)
 	})
 }

@@ -14,18 +14,23 @@ import (
 
 	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
 var seedCount = flag.Uint64("seeds", 1, "the number of node orders in which a cluster is upgraded")
 
-// PostgreSQL's and OpenSearch's files depend on the server's version, so the first release writes them in each run.
+// PostgreSQL's and OpenSearch's files depend on the server's version, so the earlier release writes them in each run.
 func TestSplitContinuesOnReleasedPostgreSQLAndOpenSearch(t *testing.T) {
+	forEachRelease(t, testSplitContinuesOnPostgreSQLAndOpenSearch)
+}
+
+func testSplitContinuesOnPostgreSQLAndOpenSearch(t *testing.T, version clusterversion.Version) {
 	for name, cutOverShards := range map[string]string{
 		"before cutover": "", "after partial cutover": "0-1", "after cutover": "0-3",
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startReleased(t, true)
+			s := startRelease(t, version, true)
 			s.splitTable()
 			if cutOverShards != "" {
 				s.runReleased("cutover", "--shards", cutOverShards)
@@ -77,10 +82,14 @@ func TestStatusShowsAConversionThatFails(t *testing.T) {
 }
 
 func TestClusterUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
+	forEachRelease(t, testUpgradeUnderLoad)
+}
+
+func testUpgradeUnderLoad(t *testing.T, version clusterversion.Version) {
 	for name, isExternal := range map[string]bool{"built-in": false, "PostgreSQL and OpenSearch": true} {
 		for seed := range *seedCount {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
-				s := startReleased(t, isExternal)
+				s := startRelease(t, version, isExternal)
 				s.splitTable()
 				s.runReleased("cutover", "--shards", "0-1")
 				s.runReleased("pause", "copy")
@@ -92,10 +101,10 @@ func TestClusterUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 				s.requireAllCopies()
 				s.requireNoRecopy()
 				s.requireRunningNodes()
-				// This command is an application on the first release's client package.
+				// This command is an application on the earlier release's client package.
 				exportedCount := bytes.Count(s.runReleased("export", "--from", "shards", "--format", "jsonl"), []byte("\n"))
 				if exportedCount != len(s.expected.Rows) {
-					t.Errorf("the first release's client exports %d rows, expected %d", exportedCount, len(s.expected.Rows))
+					t.Errorf("the earlier release's client exports %d rows, expected %d", exportedCount, len(s.expected.Rows))
 				}
 				t.Logf("%d writes, and 4 checked reads for each", clients.writeCount.Load())
 			})
@@ -112,14 +121,15 @@ func (s *releasedSession) upgradeNodes(random *rand.Rand, clients *load) {
 		if s.hasRaisedVersion() {
 			s.Fatalf("the cluster version rose with %d of %d nodes upgraded", upgradedCount, len(nodes))
 		}
-		// A splitter of the first release reports no version.
+		// A splitter of the first release reports no version, and one of the second lists no node of its own release.
 		status := must(s.admin.GetStatus(s.ctx))
-		if status.ClusterVersion > 0 && !slices.Contains(status.OutdatedNodes, nodes[index].Name) {
+		isReported := status.ClusterVersion == clusterversion.V1 || len(status.OutdatedNodes) > 0
+		if isReported && !slices.Contains(status.OutdatedNodes, nodes[index].Name) {
 			s.Fatalf("status has the outdated nodes %v, expected %s among them", status.OutdatedNodes, nodes[index].Name)
 		}
 		binaries := []string{executable}
 		if upgradedCount < len(nodes)-1 && random.IntN(4) == 0 {
-			// Until the version rises, a node can return to the first release.
+			// Until the version rises, a node can return to the earlier release.
 			binaries = append(binaries, s.released, executable)
 		}
 		for _, binary := range binaries {

@@ -1,4 +1,4 @@
-// Package firstrelease builds the first release from the repository's history, for tests of upgrades and mixed versions.
+// Package firstrelease builds the earlier releases from the repository's history, for tests of upgrades and mixed versions.
 package firstrelease
 
 import (
@@ -14,10 +14,18 @@ import (
 // Commit is the first release, which has cluster version 1.
 const Commit = "16ef26f494b466b9999fad247319f3a5d01a9443"
 
-// Build writes the release's binary into outputDirectory and returns its path.
-// The working directory must be inside a clone that has Commit.
+// SecondCommit is the second release, which has cluster version 2.
+const SecondCommit = "d7954b1520ff1cfe89a8b349a21833e293454a3d"
+
+// Build is BuildCommit for the first release.
 func Build(ctx context.Context, outputDirectory string) (string, error) {
-	executable, err := filepath.Abs(filepath.Join(outputDirectory, "tablesplit-"+Commit[:7]))
+	return BuildCommit(ctx, Commit, outputDirectory)
+}
+
+// BuildCommit writes the binary of a release into outputDirectory and returns its path.
+// The working directory must be inside a clone that has commit.
+func BuildCommit(ctx context.Context, commit, outputDirectory string) (string, error) {
+	executable, err := filepath.Abs(filepath.Join(outputDirectory, "tablesplit-"+commit[:7]))
 	if err != nil {
 		return "", err
 	}
@@ -26,8 +34,8 @@ func Build(ctx context.Context, outputDirectory string) (string, error) {
 		return "", err
 	}
 	defer os.RemoveAll(sourceDirectory)
-	if err := extractSource(ctx, sourceDirectory); err != nil {
-		return "", fmt.Errorf("extract commit %s (in a shallow clone, run `git fetch --unshallow`): %w", Commit, err)
+	if err := extractSource(ctx, commit, sourceDirectory); err != nil {
+		return "", fmt.Errorf("extract commit %s (in a shallow clone, run `git fetch --unshallow`): %w", commit, err)
 	}
 	// With -trimpath, the build cache serves every later build, although each has another source directory.
 	_, err = runCommand(ctx, sourceDirectory, "go", "build", "-trimpath", "-buildvcs=false", "-race=false",
@@ -35,13 +43,13 @@ func Build(ctx context.Context, outputDirectory string) (string, error) {
 	return executable, err
 }
 
-func extractSource(ctx context.Context, sourceDirectory string) error {
+func extractSource(ctx context.Context, commit, sourceDirectory string) error {
 	root, err := runCommand(ctx, "", "git", "rev-parse", "--show-toplevel")
 	if err != nil {
 		return err
 	}
 	path := filepath.Join(sourceDirectory, "source.zip")
-	if _, err := runCommand(ctx, root, "git", "archive", "--output", path, Commit); err != nil {
+	if _, err := runCommand(ctx, root, "git", "archive", "--output", path, commit); err != nil {
 		return err
 	}
 	archive, err := zip.OpenReader(path)
