@@ -15,7 +15,8 @@ func (s *State) GetClusterVersion() clusterversion.Version {
 
 // ListOutdatedNodes returns the nodes that keep the cluster below clusterversion.Newest: those that run an older
 // release, and those that may, because they are down. A node that has never run in this cluster counts only until it
-// times out, so a new cluster does not wait for all of its configured nodes.
+// times out, so a new cluster does not wait for all of its configured nodes. Nor does a drained node that is down count:
+// a group may need a forced recovery, and so the new version, before that node can be removed.
 func (d *Description) ListOutdatedNodes(cluster *config.Config) []string {
 	if d.State.GetClusterVersion() >= clusterversion.Newest {
 		return nil
@@ -24,7 +25,8 @@ func (d *Description) ListOutdatedNodes(cluster *config.Config) []string {
 	for _, node := range d.State.ListNodes(cluster) {
 		health := d.Health[node.Name]
 		_, hasRun := d.State.Nodes[node.Name]
-		if health.IsAlive() && health.SupportedVersion < clusterversion.Newest || !health.IsAlive() && hasRun {
+		mayReturn := hasRun && !node.IsDraining
+		if health.IsAlive() && health.SupportedVersion < clusterversion.Newest || !health.IsAlive() && mayReturn {
 			outdated = append(outdated, node.Name)
 		}
 	}

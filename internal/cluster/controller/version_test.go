@@ -10,6 +10,7 @@ import (
 func TestVersionWaitsForEachNodeThatMayRunAnOlderRelease(t *testing.T) {
 	node, newest := config.Node{Name: "a"}, clusterversion.Newest
 	hasRun, removed := map[string]NodeRecord{"a": {Node: node}}, map[string]NodeRecord{"a": {Node: node, IsRemoved: true}}
+	drained := map[string]NodeRecord{"a": {Node: node, IsDraining: true}}
 	for name, test := range map[string]struct {
 		records    map[string]NodeRecord
 		health     NodeHealth
@@ -19,6 +20,8 @@ func TestVersionWaitsForEachNodeThatMayRunAnOlderRelease(t *testing.T) {
 		"first release":             {hasRun, NodeHealth{HasReported: true}, true},
 		"down":                      {hasRun, NodeHealth{SupportedVersion: newest, Silence: nodeTimeout}, true},
 		"stopping":                  {hasRun, NodeHealth{SupportedVersion: newest, IsStopping: true}, true},
+		"drained and down":          {drained, NodeHealth{Silence: nodeTimeout}, false},
+		"drained and running":       {drained, NodeHealth{HasReported: true}, true},
 		"removed":                   {removed, NodeHealth{Silence: nodeTimeout}, false},
 		"unknown to the controller": {nil, NodeHealth{}, true},
 		"never started":             {nil, NodeHealth{Silence: nodeTimeout}, false},

@@ -60,7 +60,8 @@ func (g *Gate) IsActive(version Version) bool { return g.GetActive() >= version 
 func (g *Gate) Require(version Version, operation string) error {
 	if active := g.GetActive(); active < version {
 		return failure.New(failure.Refused,
-			"%s needs cluster version %d, and the cluster is at version %d: upgrade the nodes that `tablesplit status` lists",
+			"%s needs cluster version %d, and the cluster is at version %d: upgrade the nodes that `tablesplit status` lists, "+
+				"and drain those that are gone for good",
 			operation, version, active)
 	}
 	return nil
