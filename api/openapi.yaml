@@ -353,7 +353,7 @@ components:
       properties:
         time: {type: string, format: date-time}
         table: {type: string}
-        phase: {type: string, enum: [idle, starting, aborting, copying, copied, ready, lagging, partly-cut-over, cut-over, finished]}
+        phase: {type: string, enum: [idle, starting, aborting, copying, copied, ready, lagging, partly-cut-over, cut-over, finished, unknown]}
         next_step: {type: string}
         copy:
           type: object

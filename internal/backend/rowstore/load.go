@@ -19,6 +19,8 @@ const (
 	keySampleInterval = 16
 	keySampleCount    = 1024
 	hotKeyCount       = 5
+	// maxKeySampleAge keeps an earlier load out of the shares when writes are too rare to replace its samples.
+	maxKeySampleAge = 10 * time.Second
 )
 
 var processStart = time.Now()
@@ -29,12 +31,17 @@ type loadSlice struct {
 	latencies  histogram.Histogram
 }
 
+type keySample struct {
+	key  []byte
+	time time.Duration
+}
+
 // loadTracker describes the application's recent writes to a leader.
 type loadTracker struct {
 	mutex      sync.Mutex
 	slices     *[loadSliceCount]loadSlice
 	writeCount int
-	keys       [][]byte
+	keys       []keySample
 }
 
 // addWrite records a request for rowCount rows, of which key is one. start is a time since processStart.
@@ -57,9 +64,9 @@ func (l *loadTracker) addWrite(key []byte, rowCount int, start time.Duration) {
 	if l.writeCount%keySampleInterval == 0 {
 		index := l.writeCount / keySampleInterval % keySampleCount
 		if index == len(l.keys) {
-			l.keys = append(l.keys, nil)
+			l.keys = append(l.keys, keySample{})
 		}
-		l.keys[index] = append(l.keys[index][:0], key...)
+		l.keys[index] = keySample{key: append(l.keys[index].key[:0], key...), time: now}
 	}
 	l.writeCount++
 }
@@ -86,9 +93,20 @@ func (t *table) fillLoad(statistics *change.Statistics) {
 	if l.slices == nil {
 		return
 	}
-	if l.fillLatency(statistics, time.Since(processStart)); statistics.WritesPerSecond > 0 {
-		statistics.HotShardKeys = t.listHotShardKeys(l.keys)
+	now := time.Since(processStart)
+	if l.fillLatency(statistics, now); statistics.WritesPerSecond > 0 {
+		statistics.HotShardKeys = t.listHotShardKeys(l.listRecentKeys(now))
 	}
+}
+
+// listRecentKeys returns the samples of at most maxKeySampleAge before now. The caller holds the mutex.
+func (l *loadTracker) listRecentKeys(now time.Duration) (keys [][]byte) {
+	for _, sample := range l.keys {
+		if now-sample.time <= maxKeySampleAge {
+			keys = append(keys, sample.key)
+		}
+	}
+	return keys
 }
 
 func (t *table) listHotShardKeys(keys [][]byte) []change.HotShardKey {

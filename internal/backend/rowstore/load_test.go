@@ -23,3 +23,14 @@ func TestWriteLatencyIgnoresOldSlices(t *testing.T) {
 		}
 	}
 }
+
+func TestHotKeysIgnoreOldSamples(t *testing.T) {
+	var tracker loadTracker
+	tracker.addWrite([]byte("key"), 1, 0)
+	now := time.Since(processStart)
+	for age, expectedCount := range map[time.Duration]int{0: 1, 30 * time.Second: 0} {
+		if keys := tracker.listRecentKeys(tracker.keys[0].time + age); len(keys) != expectedCount {
+			t.Errorf("%s after a write at %s the samples are %q, expected %d", age, now, keys, expectedCount)
+		}
+	}
+}

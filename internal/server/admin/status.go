@@ -25,6 +25,8 @@ const (
 	PhaseReady Phase = "ready"
 	// PhaseLagging is PhaseReady while a stream is stopped, or a sink is more than 5 s behind.
 	PhaseLagging Phase = "lagging"
+	// PhaseUnknown has a shard of which neither table answers, or a controller that has never answered.
+	PhaseUnknown Phase = "unknown"
 	// PhasePartlyCutOver has write sides on both the total table and the shards.
 	PhasePartlyCutOver Phase = "partly-cut-over"
 	// PhaseCutOver has every write side on the shards.

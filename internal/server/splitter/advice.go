@@ -21,6 +21,10 @@ func countCutOver(status *admin.Status) int {
 
 func isOnTotal(shard admin.ShardStatus) bool { return shard.WriteSide == admin.WriteSideTotal }
 
+func hasUnknownWriteSide(status *admin.Status) bool {
+	return slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return shard.WriteSide == admin.WriteSideUnknown })
+}
+
 func derivePhase(status *admin.Status, state *controller.State) admin.Phase {
 	active := state.GetOperation()
 	switch cutOverCount := countCutOver(status); {
@@ -32,6 +36,8 @@ func derivePhase(status *admin.Status, state *controller.State) admin.Phase {
 		return admin.PhaseStarting
 	case cutOverCount == len(status.Shards):
 		return admin.PhaseCutOver
+	case state.Revision == 0, state.IsStarted && hasUnknownWriteSide(status):
+		return admin.PhaseUnknown
 	case cutOverCount > 0:
 		return admin.PhasePartlyCutOver
 	case !state.IsStarted:

@@ -40,6 +40,9 @@ func (s *Service) serveCheck(ctx context.Context, _ string, _ admin.Empty) (admi
 		return nodeObservation{record, description, err}
 	})
 	findings := []admin.Finding{checkReachability(o, nodes, s.Cluster.PostgreSQL != nil), checkDescriptors(nodes)}
+	if shortage := describeReplicaShortage(s.Cluster, o.State); shortage != "" {
+		findings = append(findings, newFinding("replicas", admin.SeverityFailure, replicaShortageFix, "%s", shortage))
+	}
 	if s.Hooks.Check != nil {
 		findings = append(findings, s.Hooks.Check(ctx)...)
 	}

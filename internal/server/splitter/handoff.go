@@ -105,6 +105,8 @@ func (s *Service) assessHandoff(ctx context.Context, o *observation, status *adm
 	switch cutOverCount := countCutOver(status); {
 	case toShards && cutOverCount == len(status.Shards):
 		return admin.Safety{Reason: "every shard is cut over"}
+	case hasUnknownWriteSide(status):
+		return admin.Safety{Reason: "neither table of a shard answers"}
 	case !toShards && cutOverCount == 0:
 		return admin.Safety{Reason: "no shard is cut over"}
 	case toShards && o.controllerErr != nil:

@@ -107,6 +107,9 @@ func (s *Service) addNodes(status *admin.Status, o *observation) {
 			replicaCounts[member]++
 		}
 	}
+	if shortage := describeReplicaShortage(s.Cluster, o.State); shortage != "" {
+		addProblem(status, "%s: %s", shortage, replicaShortageFix)
+	}
 	leaseCounts := map[string]int{}
 	if o.State.IsStarted {
 		for _, lease := range o.State.Leases {
