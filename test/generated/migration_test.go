@@ -34,7 +34,7 @@ func migrateTable(a *application, c *chooser) {
 			return v.name == "positive" || v.name == "quantity"
 		})
 		column := valueColumn{"migrated", chooseForm(c, "type", types...)}
-		statements := "ALTER TABLE @ ADD migrated " + column.name
+		statements := "ALTER TABLE @ ADD " + column.buildColumn(column.quotedName)
 		if value := column.generateValue(c.Rand); value != "NULL" && !distantYearPattern.MatchString(value) {
 			statements += " DEFAULT E" + strings.ReplaceAll(value, `\`, `\\`)
 		}

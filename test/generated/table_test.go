@@ -151,7 +151,7 @@ func generateTable(c *chooser) (t *table, alterations []string) {
 	for _, index := range c.Perm(len(columnNames))[:3+c.IntN(8)] {
 		column := valueColumn{quoteName(columnNames[index]), chooseForm(c, "type", valueTypes...)}
 		t.valueColumns = append(t.valueColumns, column)
-		definitions = append(definitions, column.quotedName+" "+column.name)
+		definitions = append(definitions, column.buildColumn(column.quotedName))
 	}
 	// PostgreSQL publishes a table with a virtual column only if an immediate unique index has its whole key.
 	generated := chooseForm(c, "generated", slices.DeleteFunc(slices.Clone(generatedColumns), func(f form) bool {

@@ -1,6 +1,9 @@
 package generated
 
-import "strings"
+import (
+	"fmt"
+	"strings"
+)
 
 // typeDefinitions has the statement that creates each type outside pg_catalog, after those that it uses.
 // A table gets the ones whose name occurs in its definition.
@@ -32,6 +35,19 @@ type valueType struct {
 }
 
 func (v valueType) getName() string { return v.name }
+
+// buildColumn returns the definition of a column of the type, with the constraint that check asks for, if any.
+func (v valueType) buildColumn(quotedName string) string {
+	condition, isNeeded := map[string]string{
+		"xml": "#::text = concat(#)",
+		"seg": "CASE WHEN num_nulls(#) = 0 THEN record_image_eq(ROW(#::seg), ROW(concat(#)::seg)) END",
+	}[v.name]
+	if !isNeeded {
+		return quotedName + " " + v.name
+	}
+	return fmt.Sprintf("%s %s CONSTRAINT tablesplit_exact_%x CHECK (%s)",
+		quotedName, v.name, quotedName, strings.ReplaceAll(condition, "#", quotedName))
+}
 
 // defineType takes literals that are separated by " | ".
 func defineType(name, literals string) valueType {

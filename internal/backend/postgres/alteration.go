@@ -114,6 +114,10 @@ func (a *alteration) planMigration(
 			description,
 		)
 	}
+	check := tableCheck{store: a.store, connection: a.connection, acceptsUnvalidated: true}
+	if err := check.requireNoProblem(ctx); err != nil {
+		return migration, err
+	}
 	if migration, err = table.PlanMigration(current, missingValues); err != nil {
 		return migration, err
 	}

@@ -105,6 +105,8 @@ $body$;
 -- The sinks rejoin and are repaired.
 CREATE OR REPLACE FUNCTION {meta}.resume_stream() RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
+  -- Without its fence, the table may have taken writes for a shard of which it is a sink.
+  UPDATE {meta}.store SET needs_repair = true WHERE has_fence AND NOT {meta}.is_fence_enabled();
   PERFORM {meta}.restore_capture();
   PERFORM {meta}.restore_publication();
   PERFORM {meta}.accept_definition();

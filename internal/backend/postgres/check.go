@@ -106,10 +106,7 @@ func (c *storeCheck) checkSource(ctx context.Context, connection *pgx.Conn) erro
 	} else if err != nil {
 		return err
 	}
-	query := pgtable.BuildUsedTypes("$1") + tableProblemsQuery
-	if err := c.addAll(
-		pgtable.QueryStructs[Problem](ctx, connection, query, table.OID, definition.ShardKey),
-	); err != nil {
+	if err := c.addAll(tableCheck{store: s, connection: connection}.listProblems(ctx, table)); err != nil {
 		return err
 	}
 	c.checkMapping(table)

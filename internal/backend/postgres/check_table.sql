@@ -10,7 +10,7 @@ SELECT true, format('table %s %s', c.oid::regclass, text), fix FROM pg_class c, 
     format('ALTER ROLE %I BYPASSRLS', current_user)),
   (EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid), 'has rules', format('DROP RULE ... ON %s', c.oid::regclass))
 ) AS problem(is_present, text, fix)
-WHERE c.oid = ANY($1::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree($1::oid))) AND is_present
+WHERE c.oid = ANY(ARRAY(SELECT relid FROM {partition_tree})) AND is_present
 
 UNION ALL SELECT true,
   format('shard key %I has a nondeterministic collation, so equal values can belong to different shards', attname),
@@ -29,7 +29,8 @@ UNION ALL SELECT true, format('column %I contains type %s, and so an OID that me
 FROM used JOIN pg_type t ON t.oid = type WHERE type < 10000 AND typname ~ '^(oid$|reg)' AND typname <> 'regconfig'
 GROUP BY column_name
 
-UNION ALL SELECT true, format('trigger %I would fire a second time for the rows that the shards send back', tgname),
+UNION ALL SELECT true, format('trigger %I would fire a second time for the replicated rows', tgname),
   format('ALTER TABLE %s ENABLE TRIGGER %I', tgrelid::regclass, tgname)
-FROM pg_trigger WHERE tgrelid = ANY($1::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree($1::oid))) AND tgparentid = 0
+FROM pg_trigger t WHERE tgrelid = ANY(ARRAY(SELECT relid FROM {partition_tree}))
   AND NOT tgisinternal AND tgenabled IN ('A', 'R') AND tgname NOT LIKE 'tablesplit\_%'
+  AND NOT EXISTS (SELECT FROM pg_trigger parent WHERE parent.oid = t.tgparentid AND parent.tgenabled IN ('A', 'R'))

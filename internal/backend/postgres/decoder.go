@@ -64,7 +64,7 @@ func (d *decoder) decode(ctx context.Context, data []byte) error {
 		d.progress.addCommit(decodedCommit{message.Xid, d.pages.position})
 		return d.provisional.confirmBefore(message.FinalLSN)
 	case *pglogrepl.RelationMessage:
-		d.changes.SetRelation(message)
+		return d.decodeRelation(ctx, message)
 	case *pglogrepl.TruncateMessage:
 		if d.kind != messageReplicated && d.pages.position != 0 {
 			return d.haltUntilResumed("was truncated", "the sinks are then repaired to match the table")

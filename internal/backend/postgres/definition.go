@@ -2,9 +2,6 @@ package postgres
 
 import (
 	"context"
-	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -168,52 +165,4 @@ func (d tableDefinition) invalidateIfAltered(ctx context.Context, t *transaction
 		return err
 	}
 	return t.state.ApplyReset(&change.Reset{})
-}
-
-// readGeneratedHashes returns a hash of the stored generated columns of each row of a comparison, by key. Rows do not
-// carry those columns, because each table computes its own, and so verify has to compare the results.
-func readGeneratedHashes(ctx context.Context, v *view, comparison *change.Comparison) (map[string]uint64, error) {
-	if v.binding == nil {
-		return nil, nil
-	}
-	var names []string
-	for _, column := range v.Table.Columns {
-		if column.Generated == "s" && !slices.Contains(v.ColumnNames, column.Name) {
-			names = append(names, column.Name)
-		}
-	}
-	if len(names) == 0 {
-		return nil, nil
-	}
-	if v.usesKeyDirectory && len(comparison.Keys) == 0 {
-		hashes := map[string]uint64{}
-		return hashes, v.store.keys.visitKeys(ctx, v, comparison.Range, func(keys [][]byte) error {
-			page, err := readGeneratedHashes(ctx, v, &change.Comparison{Keys: keys})
-			maps.Copy(hashes, page)
-			return err
-		})
-	}
-	query := fmt.Sprintf(`SELECT %s, substr(sha256(convert_to(ROW(%s)::text, 'UTF8')), 1, 8) FROM %s stored WHERE `,
-		v.BuildKeyExpression("stored"), pgtable.QuoteColumns("stored.", names), v.Table.QuotedName())
-	// The bounds are in the text, so the statement must not enter the connection's cache.
-	arguments := []any{pgx.QueryExecModeDescribeExec}
-	if len(comparison.Keys) == 0 {
-		query += v.BuildRangeCondition(comparison.Range.Start, comparison.Range.End)
-	} else {
-		query = fmt.Sprintf("SELECT found.* FROM %s, LATERAL (%s%s OFFSET 0) found",
-			v.BuildKeySource(), query, v.BuildMatchCondition("stored", "given"))
-		keys, err := v.BuildKeyArguments(comparison.Keys)
-		if err != nil {
-			return nil, err
-		}
-		arguments = keys
-	}
-	hashes := map[string]uint64{}
-	var key, digest []byte
-	rows, _ := v.connection.Query(ctx, query, arguments...) // ForEachRow returns the error.
-	_, err := pgx.ForEachRow(rows, []any{&key, &digest}, func() error {
-		hashes[string(key)] = change.HashRow(key, digest)
-		return nil
-	})
-	return hashes, err
 }

@@ -123,7 +123,7 @@ func (f *writeFence) applyHandoff(
 	}
 	s.states.queueHeadLock(t)
 	if slices.ContainsFunc(steps, isFence) {
-		t.batch.Queue(s.expand("SELECT {meta}.require_published_partitions() WHERE {meta}.needs_leaf_publication()"))
+		t.batch.Queue(s.expand("SELECT {meta}.require_published_partitions()"))
 	}
 	stored := queueOwnerRead(t.batch, t.readOwners, shards)
 	if err := t.flush(ctx); err != nil {

@@ -39,26 +39,46 @@ func (s *Store) CheckHandoff(ctx context.Context, request handoff.Request) error
 	if !request.DryRun {
 		relaxedConstraints{s}.invalidateOrLog(ctx)
 	}
-	return s.binder.connectBound(ctx, s.pools.sink, func(connection *pgx.Conn, bound *binding) error {
+	err := s.binder.connectBound(ctx, s.pools.sink, func(connection *pgx.Conn, bound *binding) error {
 		return requireUnaltered(ctx, s, connection, bound)
+	})
+	if err != nil {
+		return err
+	}
+	return forEachStore(s.guard.listPeers(request), func(_ int, peer *Store) error {
+		return peer.pools.connect(ctx, peer.pools.sink, func(connection *pgx.Conn) error {
+			return tableCheck{store: peer, connection: connection}.requireNoProblem(ctx)
+		})
 	})
 }
 
-// requireUnaltered refuses a new write side whose rows an alteration has changed.
+// listPeers returns the stores of the request's shards.
+func (g *handoffGuard) listPeers(request handoff.Request) (peers []*Store) {
+	for _, shard := range request.Shards {
+		if peer := g.store.peers.getPeer(shard); peer != nil {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// requireUnaltered refuses a new write side whose rows an alteration has changed, or whose changes could not be captured.
 func requireUnaltered(ctx context.Context, s *Store, connection *pgx.Conn, bound *binding) error {
 	if err := followPartitions(ctx, s, bound); err != nil {
 		return err
 	}
 	var alteration *string
 	var needsRepair bool
-	err := connection.QueryRow(ctx, s.expand("SELECT {meta}.find_alteration(), needs_repair FROM {meta}.store")).
-		Scan(&alteration, &needsRepair)
+	const query = "SELECT coalesce({meta}.find_alteration(), {meta}.find_capture_fault()), needs_repair FROM {meta}.store"
+	err := connection.QueryRow(ctx, s.expand(query)).Scan(&alteration, &needsRepair)
 	if alteration != nil {
 		return failure.New(failure.Refused, "the table of %s %s. To continue, %s", s.name, *alteration, s.getResumeAdvice())
 	} else if needsRepair {
 		return failure.New(failure.Refused, "the table of %s was altered, and is not repaired yet", s.name)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return tableCheck{store: s, connection: connection}.requireNoProblem(ctx)
 }
 
 // cutoverPlan is what the guard has found on the total table.
@@ -70,12 +90,7 @@ type cutoverPlan struct {
 }
 
 func (g *handoffGuard) checkCutover(ctx context.Context, request handoff.Request) error {
-	var peers []*Store
-	for _, shard := range request.Shards {
-		if peer := g.store.peers.getPeer(shard); peer != nil {
-			peers = append(peers, peer)
-		}
-	}
+	peers := g.listPeers(request)
 	if len(peers) == 0 && !request.RelaxConstraints {
 		return nil
 	}
@@ -132,6 +147,9 @@ func (g *handoffGuard) inspectTotal(ctx context.Context, plan *cutoverPlan, rela
 		}
 		g.tableOID.Store(bound.Table.OID)
 		if err := connection.QueryRow(ctx, pgddl.DigestQuery, bound.Table.OID).Scan(&plan.digest); err != nil {
+			return err
+		}
+		if err := (tableCheck{store: s, connection: connection}).requireNoProblem(ctx); err != nil {
 			return err
 		}
 		plan.problems.add(s.name, checkBinaryColumns(bound.Mapping))

@@ -2,12 +2,14 @@ package postgres
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
 // keyDirectoryScript is idempotent. A crash empties the tables, and also ends the numbering that they are valid for.
@@ -76,6 +78,9 @@ func (d *keyDirectory) ensureBuilt(ctx context.Context, bound *binding) error {
 			if err := connection.QueryRow(ctx, isNeededQuery).Scan(&isNeeded); err != nil || !isNeeded {
 				return err
 			}
+			if err := d.requireReadableKeys(ctx, connection, bound); err != nil {
+				return err
+			}
 			batch := &pgx.Batch{}
 			batch.Queue(s.expand("WITH removed AS (DELETE FROM {meta}.key_directory) DELETE FROM {meta}.key_block"))
 			batch.Queue(s.expand(fillKeyDirectory, "{key}", bound.BuildKeyExpression("stored"),
@@ -84,6 +89,17 @@ func (d *keyDirectory) ensureBuilt(ctx context.Context, bound *binding) error {
 			return connection.SendBatch(ctx, batch).Close()
 		})
 	})
+}
+
+// requireReadableKeys returns Halted if a lookup by key misses a row, which visitRows would take for a deleted one.
+func (d *keyDirectory) requireReadableKeys(ctx context.Context, connection *pgx.Conn, bound *binding) error {
+	keys, err := pgtable.QueryValues[[]byte](ctx, connection, fmt.Sprintf("SELECT %s FROM %s stored WHERE NOT %s LIMIT 1",
+		bound.BuildKeyExpression("stored"), bound.Table.QuotedName(), bound.BuildLookupCheck()))
+	if len(keys) == 0 {
+		return err
+	}
+	return failure.New(failure.Halted, "a lookup by key does not find row %s of %s. Run REINDEX TABLE CONCURRENTLY %s; "+
+		"if that does not help, the key's text format is inexact", bound.Schema.FormatKey(keys[0]), d.store.name, bound.Table.QuotedName())
 }
 
 // findReaderPosition returns a position of 0 if the log can have no plain SQL change that the reader has yet to see.

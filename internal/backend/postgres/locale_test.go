@@ -61,12 +61,18 @@ func TestOtherServerEncodings(t *testing.T) {
 	// In WIN1252 the euro sign is below é, and in UTF-8 above it.
 	for encoding, letters := range map[string]string{"LATIN1": "aéÿ", "WIN1252": "a€é", "EUC_JP": "a亜一", "SQL_ASCII": "a€é"} {
 		t.Run(encoding, func(t *testing.T) {
-			options := "ENCODING '" + encoding + "'"
+			options, constraints := "ENCODING '"+encoding+"'", ""
+			if encoding == "EUC_JP" {
+				for _, name := range []string{"code", "details", "note"} {
+					constraints += fmt.Sprintf(`, CONSTRAINT tablesplit_exact_%[1]s
+						CHECK (convert_from(convert_to(concat(%[1]s), 'UTF8'), 'UTF8') COLLATE "C" = concat(%[1]s))`, name)
+				}
+			}
 			s := newSplitInDatabases(t, options, options, "parcels", "code", fmt.Sprintf(`
-				CREATE TABLE parcels (code text PRIMARY KEY, details jsonb, note text);
+				CREATE TABLE parcels (code text PRIMARY KEY, details jsonb, note text%s);
 				INSERT INTO parcels SELECT letter || n, to_jsonb(letter), repeat(letter, 900)
 				FROM generate_series(1, 1000) n, string_to_table('%s', ' ') letter`,
-				strings.Join(strings.Split(letters, ""), " "))).start()
+				constraints, strings.Join(strings.Split(letters, ""), " "))).start()
 			s.exec(s.source, "UPDATE parcels SET code = code || 'x' WHERE code LIKE '%7'")
 			s.assertConverged()
 			s.handOff(true)

@@ -30,7 +30,7 @@ BEGIN
       RETURN format('has lost column %I, which may have been renamed', name);
     END IF;
   END LOOP;
-  IF expected.file_node <> ALL(SELECT relfilenode FROM {meta}.list_relations() JOIN pg_class ON oid = relation) THEN
+  IF {meta}.has_replaced_file((SELECT file_nodes FROM {meta}.accepted_storage), {meta}.list_file_nodes()) THEN
     RETURN 'is rewritten, as by a volatile default';
   ELSIF EXISTS (SELECT FROM unnest(expected.enum_labels) label JOIN pg_enum ON oid = split_part(label, ' ', 1)::oid
     WHERE label <> oid || ' ' || enumlabel) THEN
@@ -40,10 +40,14 @@ BEGIN
 END
 $body$;
 
--- Accepts the table's present definition. Unlike resume_stream(), it keeps the slot, so no row is copied again.
+-- Accepts the table's present definition. Unlike resume_stream(), it keeps the slot if the log can be replayed under that
+-- definition. The log names its columns, so the values of one that was added and dropped in between would go to another
+-- of that name. And the records that the reader has passed on lack the values of a column that was generated.
 CREATE OR REPLACE FUNCTION {meta}.accept_migration(dropped text[]) RETURNS void LANGUAGE sql AS $body$
-  UPDATE {meta}.store SET description = {meta}.describe_table(), file_node = NULL, enum_labels = NULL, identities = NULL,
-    dropped_columns = coalesce(dropped, '{}');
-  SELECT {meta}.find_alteration();
+  SELECT {meta}.drop_slot() WHERE EXISTS (SELECT FROM {meta}.ownership WHERE is_owner)
+    AND ({meta}.has_dropped_expression() OR EXISTS (SELECT FROM pg_attribute, {meta}.accepted_storage
+      WHERE attrelid = to_regclass({table_literal}) AND attisdropped AND attnum > column_count));
+  UPDATE {meta}.store SET dropped_columns = coalesce(dropped, '{}');
+  SELECT {meta}.record_definition();
 $body$;
 REVOKE ALL ON FUNCTION {meta}.accept_migration FROM PUBLIC;

@@ -43,20 +43,11 @@ type partitionChecker struct {
 
 // checkRelation reports whether the relation that a committed transaction has changed is still a part of the table.
 func (c partitionChecker) checkRelation(ctx context.Context, relation, transactionID uint32) (bool, error) {
-	const pollInterval = 10 * time.Millisecond
 	if c.bound.Table.PartitionKey == "" || c.isKnown[relation] {
 		return true, nil
 	}
-	for {
-		isVisible, err := queryCondition(ctx, c.store, isVisibleQuery, int64(transactionID))
-		if isVisible {
-			break
-		} else if err == nil {
-			err = wait.SleepOrFail(ctx, pollInterval)
-		}
-		if err != nil {
-			return false, err
-		}
+	if err := waitUntilVisible(ctx, c.store, transactionID); err != nil {
+		return false, err
 	}
 	if err := followPartitions(ctx, c.store, c.bound); err != nil {
 		return false, err
@@ -65,6 +56,20 @@ func (c partitionChecker) checkRelation(ctx context.Context, relation, transacti
 	isKnown, err := queryCondition(ctx, c.store, c.store.expand(query), relation)
 	c.isKnown[relation] = isKnown
 	return isKnown, err
+}
+
+// waitUntilVisible returns once queries see a transaction that the reader has decoded.
+func waitUntilVisible(ctx context.Context, s *Store, transactionID uint32) error {
+	const pollInterval = 10 * time.Millisecond
+	for {
+		isVisible, err := queryCondition(ctx, s, isVisibleQuery, int64(transactionID))
+		if isVisible || err != nil {
+			return err
+		}
+		if err := wait.SleepOrFail(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func queryCondition(ctx context.Context, s *Store, query string, arguments ...any) (result bool, err error) {

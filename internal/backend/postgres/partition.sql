@@ -31,7 +31,7 @@ $body$;
 CREATE OR REPLACE FUNCTION {meta}.has_foreign_rows(leaf regclass, key_expression text) RETURNS boolean
 LANGUAGE plpgsql AS $body$
 DECLARE
-  other_shards int[] := ARRAY(SELECT shard FROM {meta}.ownership WHERE NOT is_owner);
+  other_shards int[] := ARRAY(SELECT generate_series(0, {shard_count} - 1) EXCEPT SELECT shard FROM {meta}.ownership WHERE is_owner);
   has_rows boolean := false;
 BEGIN
   IF other_shards <> '{}' THEN
@@ -76,20 +76,69 @@ BEGIN
 END
 $body$;
 
+-- Returns the partitions on which the server allows SET UNLOGGED. One that has its first file has always been logged.
+CREATE OR REPLACE FUNCTION {meta}.list_unguarded_leaves() RETURNS TABLE (leaf regclass, is_rewritten boolean)
+LANGUAGE sql AS $body$
+  SELECT relation, relfilenode <> c.oid FROM {meta}.list_relations() JOIN pg_class c ON c.oid = relation
+  WHERE link <> 'root' AND relkind = 'r' AND relpersistence = 'p' AND NOT EXISTS (
+    SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = '{meta}_logged' AND prrelid = relation)
+$body$;
+
+-- Neither the log nor the catalog shows what was written between SET UNLOGGED and SET LOGGED. The server refuses that
+-- for a table that a publication names, so one that publishes nothing names each partition. A partition that was
+-- rewritten before it is added needs a repair. Any other can wait while it is locked, as it is by a vacuum.
+CREATE OR REPLACE FUNCTION {meta}.guard_partitions() RETURNS void LANGUAGE plpgsql AS $body$
+DECLARE
+  had_guard boolean;
+  target record;
+  detached regclass[] := ARRAY(SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
+    WHERE pubname = '{meta}_logged' EXCEPT SELECT relation FROM {meta}.list_relations());
+BEGIN
+  IF detached = '{}' AND NOT EXISTS (SELECT FROM {meta}.list_unguarded_leaves())
+    AND (SELECT has_partition_guard FROM {meta}.accepted_storage) THEN
+    RETURN;
+  END IF;
+  LOCK ONLY {table} IN ACCESS SHARE MODE;
+  PERFORM pg_advisory_xact_lock(hashtextextended('{meta}_logged', 0));
+  SELECT has_partition_guard INTO had_guard FROM {meta}.accepted_storage;
+  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '{meta}_logged') THEN
+    CREATE PUBLICATION {meta}_logged WITH (publish = '');
+  END IF;
+  FOR target IN SELECT * FROM {meta}.list_unguarded_leaves() LOOP
+    BEGIN
+      EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE %s', target.leaf, CASE WHEN NOT target.is_rewritten THEN 'NOWAIT' END);
+      UPDATE {meta}.store SET has_unlogged_rows = true WHERE had_guard AND EXISTS (SELECT FROM {meta}.ownership WHERE is_owner)
+        AND (SELECT relfilenode <> oid FROM pg_class WHERE oid = target.leaf);
+      EXECUTE format('ALTER PUBLICATION {meta}_logged ADD TABLE %s', target.leaf);
+    EXCEPTION WHEN lock_not_available OR syntax_error_or_access_rule_violation OR invalid_parameter_value THEN
+      IF target.is_rewritten AND EXISTS (SELECT FROM {meta}.list_unguarded_leaves() WHERE leaf = target.leaf) THEN
+        RAISE;
+      END IF;
+    END;
+  END LOOP;
+  FOR target IN SELECT unnest(detached) AS leaf LOOP
+    BEGIN
+      EXECUTE format('LOCK ONLY %1$s IN SHARE UPDATE EXCLUSIVE MODE NOWAIT; ALTER PUBLICATION {meta}_logged DROP TABLE %1$s', target.leaf);
+    EXCEPTION WHEN lock_not_available OR syntax_error_or_access_rule_violation THEN
+    END;
+  END LOOP;
+  UPDATE {meta}.accepted_storage SET has_partition_guard = true WHERE NOT has_partition_guard;
+END
+$body$;
+
 -- A fence promises that the log has every earlier change.
 CREATE OR REPLACE FUNCTION {meta}.require_published_partitions() RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
   IF EXISTS (SELECT FROM {meta}.list_unpublished_leaves() WHERE is_used)
-    OR (SELECT has_unlogged_rows FROM {meta}.store) THEN
+    OR EXISTS (SELECT FROM {meta}.list_unguarded_leaves() WHERE is_rewritten) OR (SELECT has_unlogged_rows FROM {meta}.store) THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'a new partition has changes that the log lacks';
   END IF;
 END
 $body$;
 
--- Takes the present partitions as known. find_alteration() watches the file of one of them, which may be another now.
+-- Takes the present partitions as known.
 CREATE OR REPLACE FUNCTION {meta}.accept_partitions(links text[] DEFAULT NULL) RETURNS void LANGUAGE sql AS $body$
-  UPDATE {meta}.store SET file_node = NULL,
-    partition_links = coalesce(links, ARRAY(SELECT link FROM {meta}.list_relations() ORDER BY relation))
+  UPDATE {meta}.store SET partition_links = coalesce(links, ARRAY(SELECT link FROM {meta}.list_relations() ORDER BY relation))
 $body$;
 
 -- Starts the repairs that the partitions' changes need. Returns why the stream cannot continue, or NULL.
@@ -104,6 +153,7 @@ DECLARE
     SELECT min(format('has partition %s, which is unlogged or foreign. Detach it, or make it logged', relation))
     FROM {meta}.list_relations() JOIN pg_class ON oid = relation WHERE relpersistence <> 'p' OR relkind = 'f');
 BEGIN
+  PERFORM {meta}.guard_partitions();
   IF EXISTS (SELECT FROM {meta}.list_unpublished_leaves() WHERE is_used) THEN
     PERFORM {meta}.widen_replica_identity();
   END IF;
@@ -170,4 +220,4 @@ BEGIN
 END
 $body$;
 REVOKE ALL ON FUNCTION {meta}.has_foreign_rows, {meta}.accept_partitions, {meta}.follow_partitions,
-  {meta}.publish_partitions, {meta}.fence_partitions FROM PUBLIC;
+  {meta}.publish_partitions, {meta}.guard_partitions, {meta}.fence_partitions FROM PUBLIC;

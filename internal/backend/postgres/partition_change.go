@@ -108,6 +108,7 @@ func (c *partitionChange) apply(ctx context.Context, expected []pgddl.Partition)
 	c.markReplicated()
 	c.batch.Queue(c.store.expand("SELECT {meta}.lock_table('ACCESS EXCLUSIVE')"))
 	queueColumnCheck(c.transaction, c.store)
+	queueTriggerCheck(c.transaction, c.store)
 	c.batch.Queue(c.store.expand(followPartitionsQuery), c.BuildKeyExpression("stored")).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&fault) })
 	if err := c.flush(ctx); err != nil {

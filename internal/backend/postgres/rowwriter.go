@@ -126,6 +126,7 @@ func (w *rowWriter) writeRows(ctx context.Context, rows []change.Row) error {
 func (w *rowWriter) flushAndCheck(ctx context.Context, rows []change.Row) error {
 	queueColumnCheck(w.transaction, w.store)
 	w.store.binder.queueBindingCheck(w.batch, w.binding)
+	queueTriggerCheck(w.transaction, w.store)
 	var isDeferrable bool
 	w.batch.Queue(hasDeferrableConstraintQuery, w.Table.OID).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&isDeferrable) })

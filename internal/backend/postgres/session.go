@@ -28,8 +28,12 @@ const (
 	silenceTimeout   = 20 * time.Second
 )
 
-// allPublications includes the one that exists only if needs_leaf_publication() holds.
-const allPublications = "{meta}, {meta}_leaves"
+const (
+	// streamedPublications includes the one that exists only if needs_leaf_publication() holds.
+	streamedPublications = "{meta}, {meta}_leaves"
+	// allPublications also includes that of guard_partitions().
+	allPublications = streamedPublications + ", {meta}_logged"
+)
 
 // tailSession is one replication connection.
 type tailSession struct {
@@ -129,7 +133,7 @@ func (t *tailSession) startReplication(ctx context.Context) error {
 	}
 	publications := t.store.metadata
 	if table := t.bound.Table; table.PartitionKey != "" && table.HasDeferrableKey() {
-		publications = t.store.expand(allPublications)
+		publications = t.store.expand(streamedPublications)
 	}
 	arguments := []string{
 		"proto_version '1'", fmt.Sprintf("binary '%t'", !t.bound.IsText), "messages 'true'",

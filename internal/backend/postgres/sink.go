@@ -109,6 +109,10 @@ func applyPatch(ctx context.Context, w *rowWriter, patch *change.Patch) error {
 	return err
 }
 
+// acceptTruncation records the table's new files. With a column grant, the change would otherwise look like a rewrite.
+const acceptTruncation = "DO $$ BEGIN UPDATE {meta}.accepted_storage SET file_nodes = NULL FROM (SELECT FROM {meta}.store " +
+	"FOR NO KEY UPDATE) locked; PERFORM {meta}.find_alteration(); END $$"
+
 // Reset implements change.Sink.
 func (s *Store) Reset(ctx context.Context, reset *change.Reset) error {
 	if reset.Action == change.ActionStop {
@@ -123,6 +127,7 @@ func (s *Store) Reset(ctx context.Context, reset *change.Reset) error {
 		if err == nil && reset.Discard {
 			t.markReplicated()
 			t.batch.Queue(s.expand("TRUNCATE {table}, {meta}.row_version", "{table}", t.Table.QuotedName()))
+			t.batch.Queue(s.expand(acceptTruncation))
 			t.batch.Queue(pgddl.BuildCutoverReversal(t.Table))
 			s.heldRows.queueShardRemoval(t.batch, s.shards)
 		}

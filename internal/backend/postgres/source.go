@@ -160,12 +160,24 @@ func (s *Store) ScanReceipts(ctx context.Context, shards []int, receive func(*ch
 }
 
 // primary is the one replica that is read back. Standbys are the server's own concern.
-type primary struct{ store *Store }
+type primary struct {
+	store *Store
+	// usesStoredHashes adds the storedHashes to the fingerprints.
+	usesStoredHashes bool
+}
 
 // ListReplicas implements change.Sink.
-func (s *Store) ListReplicas() []change.Replica { return []change.Replica{primary{s}} }
+func (s *Store) ListReplicas() []change.Replica { return []change.Replica{primary{store: s}} }
 
 func (primary) Name() string { return "primary" }
+
+// CompareStored implements change.ServerHashedReplica.
+func (p primary) CompareStored(
+	ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error,
+) (change.ComparisonResult, error) {
+	p.usesStoredHashes = true
+	return p.Compare(ctx, comparison, emit)
+}
 
 func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
 	if err := p.store.states.waitUntilPassed(ctx, comparison.After); err != nil {
@@ -176,13 +188,17 @@ func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emi
 	}
 	differ := change.NewDiffer(comparison, emit)
 	var projection []byte
-	var generatedHashes map[string]uint64
+	var hashes storedHashes
 	add := func(row *change.Row) error {
 		if row.Deleted || !differ.Includes(row.Shard) {
 			return nil
 		}
 		fingerprint := change.Fingerprint{Shard: row.Shard, Key: row.Key, Version: row.Version, Hash: change.HashRow(row.Key, row.Value)}
-		fingerprint.Hash ^= generatedHashes[string(row.Key)]
+		storedHash, err := hashes.takeHash(p.store, row.Key)
+		if err != nil {
+			return err
+		}
+		fingerprint.Hash ^= storedHash
 		if comparison.WithProjection {
 			projection = p.store.options.Schema.GetLatest().AppendProjection(projection[:0], row.Value)
 			fingerprint.ProjectedHash = change.HashRow(row.Key, projection)
@@ -201,8 +217,10 @@ func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emi
 			return err
 		}
 		var err error
-		if generatedHashes, err = readGeneratedHashes(ctx, v, comparison); err != nil {
-			return err
+		if p.usesStoredHashes {
+			if hashes, err = readStoredHashes(ctx, v, comparison); err != nil {
+				return err
+			}
 		}
 		if len(comparison.Keys) == 0 {
 			return v.visitRange(ctx, comparison.Range, add)
@@ -213,6 +231,9 @@ func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emi
 		}
 		return err
 	})
+	if err == nil {
+		err = hashes.requireAllTaken(p.store)
+	}
 	if err != nil {
 		return change.ComparisonResult{}, err
 	}

@@ -20,6 +20,7 @@ func TestTypesWithoutAPortableBinaryFormat(t *testing.T) {
 				CREATE TYPE mood AS ENUM ('calm'); CREATE TYPE report AS (feeling mood, note text);
 				CREATE TABLE parcels (id int PRIMARY KEY, value `+columnType+`);
 					INSERT INTO parcels SELECT generate_series(1, 20)`)
+			s.applyCheckFixes()
 			for _, shard := range s.shards {
 				s.exec(shard, extensions)
 			}

@@ -72,6 +72,14 @@ type RaftReplica interface {
 	IsLeader() bool
 }
 
+// ServerHashedReplica is a Replica whose rows are converted when they are read.
+type ServerHashedReplica interface {
+	Replica
+	// CompareStored is Compare with hashes that also cover what the database server computes from the stored rows.
+	// They are comparable only among the tables of one split.
+	CompareStored(ctx context.Context, comparison *Comparison, emit func([]Fingerprint) error) (ComparisonResult, error)
+}
+
 // Log is a store's change log.
 type Log interface {
 	// Tail calls receive with consecutive pages after the given position, until it or ctx returns an error.

@@ -105,7 +105,11 @@ func readReplica(ctx context.Context, replica change.Replica, comparison *change
 		collected[expected.Shard] = &shardReading{}
 	}
 	var overflow error
-	result, err := replica.Compare(ctx, comparison, func(page []change.Fingerprint) error {
+	compare := replica.Compare
+	if hashed, isServerHashed := replica.(change.ServerHashedReplica); isServerHashed {
+		compare = hashed.CompareStored
+	}
+	result, err := compare(ctx, comparison, func(page []change.Fingerprint) error {
 		if err := collected.addPage(page); err != nil {
 			return err
 		}

@@ -7,6 +7,10 @@ SELECT a.attname::text, format_type(a.atttypid, a.atttypmod), a.atttypid, base.m
   NOT EXISTS (SELECT FROM used JOIN pg_type part ON part.oid = type WHERE column_name = a.attname
     AND (part.typsend = 0 OR part.typreceive = 0 OR typname IN ('tsquery', 'regconfig')
       OR is_field AND type >= 10000)),
+  coalesce((SELECT min(typname::text) FROM used JOIN pg_type part ON part.oid = type
+    WHERE column_name = a.attname AND typtype = 'b' AND typname IN ('xml', 'seg')), ''),
+  b.oid >= 10000 AND b.typtype = 'b' AND EXISTS (SELECT FROM pg_opclass JOIN pg_am m ON m.oid = opcmethod
+    WHERE opcintype = b.oid AND opcdefault AND amname = 'btree'),
   a.attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
     WHERE conrelid = a.attrelid AND contype = 'n' AND conkey = ARRAY[a.attnum] AND NOT convalidated),
   base.rejects_null,

@@ -21,7 +21,8 @@ type keyColumn struct {
 }
 
 const (
-	timestampEncoding = "int8send(floor(extract(epoch FROM %[1]s))::int8 # (1::int8 << 63)) || " +
+	// extract rounds the epoch of the last years, so its floor can be the next second.
+	timestampEncoding = "int8send((extract(epoch FROM %[1]s) - extract(second FROM %[1]s) %% 1)::int8 # (1::int8 << 63)) || " +
 		"int4send((extract(microseconds FROM %[1]s)::int4 %% 1000000) * 1000)"
 	dateEncoding = "int8send((%[1]s - date '1970-01-01')::int8 # (1::int8 << 63))"
 	// The spaces keep replace from matching digits of two bytes, and decode ignores them.

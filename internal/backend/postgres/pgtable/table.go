@@ -56,6 +56,10 @@ type Column struct {
 	Delimiter  string
 	// HasBinaryIO means that another database accepts the binary format of every value.
 	HasBinaryIO bool
+	// LossyType is the name of a type within the column whose output omits a part of some values, or empty.
+	LossyType string
+	// HasExtensionEquality means that the column's base type is not built in, and has a default equality operator.
+	HasExtensionEquality bool
 	// IsNotNull is false for a constraint that is NOT VALID.
 	IsNotNull bool
 	// HasNotNullDomain means that NULL is no value of the column's type.

@@ -1,0 +1,109 @@
+package pgtable
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/tablesplit/tablesplit/internal/table/schema"
+)
+
+// A value reaches a copy as the UTF-8 output of its type, which is all that logical decoding provides. For a few types
+// and encodings, two stored values have the same output. Only the server can tell such a value from its copy.
+
+// lossyEncodings have several byte sequences that convert to one UTF-8 text.
+var lossyEncodings = []string{"EUC_JP", "EUC_TW", "EUC_JIS_2004"}
+
+// RoundTripCheck is a condition on a column whose values can change on their way to a copy.
+type RoundTripCheck struct {
+	ColumnName string
+	// Cause completes the sentence "a copy can change the column's values, because".
+	Cause string
+	// Condition is SQL that is false for a value that would change.
+	Condition string
+}
+
+// ListRoundTripChecks returns a check for each column that is known to admit a value that a copy would change.
+// keyNames is the primary key with the shard key.
+func (t *Table) ListRoundTripChecks(keyNames []string) (checks []RoundTripCheck) {
+	for i := range t.Columns {
+		column := &t.Columns[i]
+		isKey := slices.Contains(keyNames, column.Name)
+		if column.Generated != "" && !isKey {
+			continue
+		}
+		var causes, conditions []string
+		if cause, condition := column.buildTypeCheck(isKey); condition != "" {
+			causes, conditions = append(causes, cause), append(conditions, "("+condition+")")
+		}
+		if slices.Contains(lossyEncodings, t.Encoding) && column.canContainText() {
+			causes = append(causes, "encoding "+t.Encoding+" has several codes for one Unicode character")
+			conditions = append(conditions, fmt.Sprintf(
+				`convert_from(convert_to(concat(%[1]s), 'UTF8'), 'UTF8') COLLATE "C" = concat(%[1]s)`, Quote(column.Name)))
+		}
+		if len(conditions) > 0 {
+			checks = append(checks, RoundTripCheck{column.Name, strings.Join(causes, ", and "), strings.Join(conditions, " AND ")})
+		}
+	}
+	return checks
+}
+
+func (c *Column) canContainText() bool {
+	cellType := c.GetCellType(false)
+	return cellType == schema.String || cellType == schema.JSON
+}
+
+// buildTypeCheck returns empty strings unless the column's type is known to lose information.
+func (c *Column) buildTypeCheck(isKey bool) (cause, condition string) {
+	name := Quote(c.Name)
+	switch {
+	case c.BaseOID == pgtype.XMLOID:
+		return "the output of type xml omits a declaration and a leading line feed",
+			fmt.Sprintf("%[1]s::text = concat(%[1]s)", name)
+	case c.LossyType != "":
+		return "the output of type " + c.LossyType + " omits a part of some values",
+			c.buildRoundTripComparison("record_image_eq")
+	case c.BaseOID == pgtype.BPCharOID && c.TypeModifier < 0 && isKey:
+		return "a key of type bpchar without a length loses its trailing spaces",
+			fmt.Sprintf("octet_length(%[1]s) = octet_length(%[1]s::text)", name)
+	}
+	return "", ""
+}
+
+// buildRoundTripComparison returns SQL that compares the column with the value that its own output parses to.
+func (c *Column) buildRoundTripComparison(recordFunction string) string {
+	return fmt.Sprintf("CASE WHEN num_nulls(%[2]s) = 0 THEN %[1]s(ROW(%[2]s::%[3]s), ROW(concat(%[2]s)::%[3]s)) END",
+		recordFunction, Quote(c.Name), c.BaseType)
+}
+
+// BuildStoredHash returns SQL for 8 bytes that the server computes from the stored columns of a row, without a Codec.
+// Its session must have TextSettings. The result is the same in every table of a split that has the same row.
+func (m *Mapping) BuildStoredHash() string {
+	var items []string
+	roundTrips := []string{"true"}
+	for _, check := range m.Table.ListRoundTripChecks(m.Schema.Definition().PrimaryKey) {
+		roundTrips = append(roundTrips, check.Condition)
+	}
+	// The tables can have their columns in different orders.
+	for _, column := range slices.SortedFunc(slices.Values(m.Table.Columns), func(a, b Column) int { return strings.Compare(a.Name, b.Name) }) {
+		if column.Generated != "s" && !slices.Contains(m.ColumnNames, column.Name) {
+			continue
+		}
+		if items = append(items, Quote(column.Name)); column.HasExtensionEquality && column.Generated == "" {
+			roundTrips = append(roundTrips, column.buildRoundTripComparison("record_eq"))
+		}
+	}
+	return fmt.Sprintf("substr(sha256(convert_to(ROW(%s, (%s) IS NOT FALSE)::text, 'UTF8')), 1, 8)",
+		strings.Join(items, ", "), strings.Join(roundTrips, " AND "))
+}
+
+// BuildLookupCheck returns the condition that a lookup by its encoded key finds the row named stored.
+func (m *Mapping) BuildLookupCheck() string {
+	match := m.joinKeyColumns(" AND ", func(_ int, key keyColumn) string {
+		name := Quote(key.Name)
+		return key.buildEquality("found."+name, key.buildValue(key.buildCell("stored."+name, m.FormatFunction)))
+	})
+	return fmt.Sprintf("EXISTS (SELECT FROM %s found WHERE %s OFFSET 0)", m.Table.QuotedName(), match)
+}
