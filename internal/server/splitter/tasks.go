@@ -14,6 +14,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/backfill"
+	"github.com/tablesplit/tablesplit/internal/split/rangejob"
 	"github.com/tablesplit/tablesplit/internal/split/verify"
 	"github.com/tablesplit/tablesplit/internal/system/admission"
 )
@@ -49,7 +50,7 @@ func newTaskDispatcher(s *Service, server *rpc.Server) *taskDispatcher {
 		runningCounts: map[string]int{}, failureTimes: map[string]time.Time{},
 	}
 	attachments := replication.NewAttachmentServer(s.NodeName, server)
-	server.Handle(methodCopyTask, rpc.RightNode, serveTask(d.slotCount, func(ctx context.Context, task backfill.Task) (backfill.Result, error) {
+	server.HandleStream(methodCopyTask, rpc.RightNode, serveTask(d.slotCount, func(ctx context.Context, task backfill.Task) (backfill.Result, error) {
 		if err := s.adoptGeneration(ctx, task.Generation); err != nil {
 			return backfill.Result{}, err
 		}
@@ -58,7 +59,7 @@ func newTaskDispatcher(s *Service, server *rpc.Server) *taskDispatcher {
 		}
 		return backfill.RunTask(ctx, s.Topology, task)
 	}))
-	server.Handle(methodVerifyTask, rpc.RightNode, serveTask(d.slotCount, func(ctx context.Context, task verify.Task) (verify.Result, error) {
+	server.HandleStream(methodVerifyTask, rpc.RightNode, serveTask(d.slotCount, func(ctx context.Context, task verify.Task) (verify.Result, error) {
 		if err := s.adoptGeneration(ctx, task.Generation); err != nil {
 			return verify.Result{}, err
 		}
@@ -68,15 +69,22 @@ func newTaskDispatcher(s *Service, server *rpc.Server) *taskDispatcher {
 }
 
 // serveTask runs at most slotCount tasks at a time, however many coordinators send them.
-func serveTask[Task, Result any](slotCount int, run func(context.Context, Task) (Result, error)) func(context.Context, rpc.Request) ([]byte, error) {
+// It sends an empty item for each rangejob.ReportProgress.
+func serveTask[Task, Result any](
+	slotCount int, run func(context.Context, Task) (Result, error),
+) func(context.Context, rpc.Request, func([]byte) error) ([]byte, error) {
 	slots := semaphore.NewWeighted(int64(slotCount))
-	return rpc.ServeJSON(func(ctx context.Context, _ string, task Task) (result Result, err error) {
+	serve := rpc.ServeJSON(func(ctx context.Context, _ string, task Task) (result Result, err error) {
 		if err := slots.Acquire(ctx, 1); err != nil {
 			return result, err
 		}
 		defer slots.Release(1)
 		return run(ctx, task)
 	})
+	return func(ctx context.Context, request rpc.Request, send func([]byte) error) ([]byte, error) {
+		// A send fails only on a closed connection, which also ends ctx.
+		return serve(rangejob.WithProgressHandler(ctx, func() { _ = send(nil) }), request)
+	}
 }
 
 func (d *taskDispatcher) executeCopy(ctx context.Context, task backfill.Task) (backfill.Result, error) {
@@ -113,7 +121,10 @@ func (d *taskDispatcher) dispatch(ctx context.Context, method string, body []byt
 	d.runningCounts[chosen.Name]++
 	d.mutex.Unlock()
 	// Stream tolerates a longer silence than Call, so a busy node does not lose its task.
-	result, err := d.service.getPool().Stream(ctx, chosen.Address, 0, method, body, nil)
+	result, err := d.service.getPool().Stream(ctx, chosen.Address, 0, method, body, func([]byte) error {
+		rangejob.ReportProgress(ctx)
+		return nil
+	})
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.runningCounts[chosen.Name]--

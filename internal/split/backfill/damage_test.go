@@ -1,15 +1,20 @@
 package backfill_test
 
 import (
+	"context"
 	"fmt"
 	"reflect"
 	"slices"
+	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/harness/jobtest"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/split/backfill"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 // damages change one row in one replica. deleted is a row that the table no longer has.
@@ -79,4 +84,61 @@ func rebuildFromDamagedOwner(
 	owner.RemoveRow(replica, deleted.Key)
 	waitUntilComplete(cluster, coordinator)
 	cluster.AssertConverged()
+}
+
+// A copied range gets deltas, so a corrupt column that is in the sink when its range completes stays there.
+func TestRebuildDoesNotCompleteWithACorruptRowThatChangesBetweenReads(t *testing.T) {
+	for kind, isDiscarded := range map[backfill.TaskKind]bool{backfill.TaskCopy: true, backfill.TaskReconcile: false} {
+		t.Run(string(kind), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) { rebuildWithChangingRow(t, kind, isDiscarded) })
+		})
+	}
+}
+
+func rebuildWithChangingRow(t *testing.T, kind backfill.TaskKind, isDiscarded bool) {
+	cluster := jobtest.NewCluster(t, rangeRowCount)
+	cluster.StartReaders()
+	coordinator, stop := startCoordinator(cluster, newOptions(cluster))
+	waitUntilComplete(cluster, coordinator)
+	stop()
+	owner, target := cluster.Links["total"], cluster.Links["shard/1"]
+	corrupt := target.ListRows(0)[0]
+	corrupt.Value = jobtest.FormatValue(-7)
+	keyNumber, err := strconv.Atoi(string(corrupt.Key))
+	cluster.Require(err)
+	for replica := range jobtest.ReplicaCount {
+		target.PlantRow(replica, corrupt)
+	}
+	cluster.Require(target.Reset(cluster.Context, &change.Reset{Discard: isDiscarded}))
+
+	// The replica that is read first has the corrupt row, which is written before the second one is read.
+	var readCount atomic.Int32
+	owner.SetHook(func(_ context.Context, method string) error {
+		var replica int
+		if _, err := fmt.Sscanf(method, "replica-%d", &replica); err != nil && method != "Scan" {
+			return nil
+		}
+		if count := readCount.Add(1); count == 1 {
+			owner.PlantRow(replica, corrupt)
+		} else if count == 2 {
+			cluster.Put(keyNumber, 1)
+		}
+		return nil
+	})
+	target.SetHook(func(ctx context.Context, method string) error {
+		if method == "Apply" {
+			return wait.SleepOrFail(ctx, 500*time.Millisecond)
+		}
+		return nil
+	})
+	result, err := backfill.RunTask(cluster.Context, cluster.Topology, backfill.Task{
+		Kind: kind, IsRefill: true, Targets: map[string][]int{"shard/1": {1}},
+		Owners: slices.Repeat([]change.LogID{change.TotalLog}, jobtest.ShardCount),
+	})
+	if cluster.Require(err); !cluster.IsComplete() {
+		t.Fatalf("the task did not complete the range: %v", result.Failures)
+	}
+	if stored := target.ListRows(0)[0]; slices.Equal(stored.Value, corrupt.Value) {
+		t.Fatalf("the range is complete, and row %s is corrupt", stored.Key)
+	}
 }

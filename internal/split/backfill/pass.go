@@ -110,8 +110,9 @@ func (p *pass) runThrottledTask(ctx context.Context, task Task) (Result, error) 
 	if task.Kind == TaskCopy {
 		task.MaxBytes = p.divideAmongOwners(task, maxBytes)
 	}
+	start := time.Now()
 	result, err := p.execute(ctx, task)
-	p.throttle.correctReservation(reservedRowCount, int(result.RowCount))
+	p.throttle.recordTask(reservedRowCount, int(result.RowCount), time.Since(start))
 	return result, err
 }
 

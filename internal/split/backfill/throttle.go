@@ -5,13 +5,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/split/rangejob"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 const (
-	// throttledTasksPerSecond sizes the tasks of a throttled copy, so that its rate is even from second to second.
-	throttledTasksPerSecond = 2
-	throttleInterval        = 10 * time.Millisecond
+	// A throttled task gets the rows of at least minTaskDuration, which keeps the rate even from second to second.
+	minTaskDuration  = 500 * time.Millisecond
+	throttleInterval = 10 * time.Millisecond
 )
 
 // throttle caps the rows read per second. It is a token bucket without burst whose rate can change at any time.
@@ -22,6 +23,9 @@ type throttle struct {
 	// debt is the rows that were reserved and that the elapsed time has not yet paid for.
 	debt      float64
 	updatedAt time.Time
+	// A task gets the rows of lastTaskDuration. One range's tasks run one after another, so smaller ones would stay
+	// below the limit, and might never overtake the inserts at the end of the table.
+	lastTaskDuration time.Duration
 }
 
 // reserve waits until a task may start, and returns how many of rowCount rows it may read.
@@ -49,14 +53,16 @@ func (t *throttle) tryReserve(limit, rowCount int) (int, bool) {
 	if t.debt > 0 {
 		return 0, false
 	}
-	rowCount = min(rowCount, max(1, limit/throttledTasksPerSecond))
+	duration := min(max(t.lastTaskDuration, minTaskDuration), rangejob.CallTimeout)
+	rowCount = max(1, int(min(float64(rowCount), float64(limit)*duration.Seconds())))
 	t.debt = float64(rowCount)
 	return rowCount, true
 }
 
-// correctReservation replaces the reserved row count with the actual one.
-func (t *throttle) correctReservation(reserved, actual int) {
+// recordTask replaces the reserved row count with the actual one.
+func (t *throttle) recordTask(reserved, actual int, duration time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.debt += float64(actual - reserved)
+	t.lastTaskDuration = duration
 }

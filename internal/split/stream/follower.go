@@ -42,6 +42,8 @@ type follower struct {
 	blocks    []*block
 	records   []change.Record
 	coalescer coalescer
+	// lastApplyDuration is that of the last Apply that succeeded.
+	lastApplyDuration time.Duration
 }
 
 func (f *follower) reportError(ctx context.Context, err error) {

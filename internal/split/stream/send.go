@@ -80,8 +80,12 @@ func (f *follower) decodeBlocks() error {
 
 // applyBatch repeats Apply until the sink's cursor is at the batch's end. It never skips a record, whatever the error.
 func (f *follower) applyBatch(ctx context.Context, batch change.Batch, byteCount int64) error {
-	for backoff := newBackoff(); ctx.Err() == nil; f.waitUntilResumed(ctx) {
+	backoff := newBackoff()
+	// A slow sink with a backlog would otherwise lose the work of its first attempts at every batch.
+	backoff.timeout = max(backoff.timeout, 2*f.lastApplyDuration)
+	for ; ctx.Err() == nil; f.waitUntilResumed(ctx) {
 		var result change.BatchResult
+		start := time.Now()
 		err := backoff.callWithTimeout(ctx, func(ctx context.Context) (err error) {
 			result, err = f.target.Sink.Apply(ctx, &batch)
 			return err
@@ -90,6 +94,7 @@ func (f *follower) applyBatch(ctx context.Context, batch change.Batch, byteCount
 			return err
 		}
 		if err == nil {
+			f.lastApplyDuration = time.Since(start)
 			f.advanceCursor(result.Cursor)
 			switch {
 			case result.Cursor == batch.Through:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/harness/jobtest"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/split/verify"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 // hotRowStore updates one row before each comparison. The row has a column that every update changes,
@@ -54,15 +56,19 @@ func (r hotRowReplica) Compare(
 	})
 }
 
+func addCorruptHotRow(cluster *jobtest.Cluster, topology *change.Topology, keyNumber int) {
+	topology.Targets = slices.Clone(topology.Targets)
+	topology.Total = hotRowStore{topology.Total, cluster, keyNumber, ""}
+	index := slices.IndexFunc(topology.Targets, func(target change.Target) bool { return target.Name == "shard/1" })
+	topology.Targets[0].Sink = topology.Total
+	topology.Targets[index].Sink = hotRowStore{topology.Shards[1], cluster, keyNumber, "replica-0"}
+}
+
 func TestFindsACorruptColumnOfARowThatChangesBetweenAllReads(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		cluster := newCopiedCluster(t)
 		keyNumber, topology := findQuietKey(cluster, 1, 0), *cluster.Topology
-		topology.Targets = slices.Clone(topology.Targets)
-		topology.Total = hotRowStore{topology.Total, cluster, keyNumber, ""}
-		index := slices.IndexFunc(topology.Targets, func(target change.Target) bool { return target.Name == "shard/1" })
-		topology.Targets[0].Sink = topology.Total
-		topology.Targets[index].Sink = hotRowStore{topology.Shards[1], cluster, keyNumber, "replica-0"}
+		addCorruptHotRow(cluster, &topology, keyNumber)
 		result, err := verify.RunTask(cluster.Context, &topology, verify.Task{})
 		cluster.Require(err)
 		report := verify.Report{Findings: result.Findings}
@@ -125,4 +131,23 @@ func TestRepairDoesNotSpreadACorruptColumnOfAHotRow(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestVerifyFinishesWhileEveryReadIsSlow(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		cluster := newCopiedCluster(t)
+		keyNumber, topology := findQuietKey(cluster, 1, 0), *cluster.Topology
+		addCorruptHotRow(cluster, &topology, keyNumber)
+		for _, link := range cluster.Links {
+			link.SetHook(func(ctx context.Context, method string) error {
+				if strings.HasPrefix(method, "replica-") {
+					return wait.SleepOrFail(ctx, 3*time.Second)
+				}
+				return nil
+			})
+		}
+		report, err := verify.Run(cluster.Context, verify.Options{Topology: &topology})
+		cluster.Require(err)
+		assertOnlyDifference(t, report, jobtest.FormatKey(keyNumber), "shard/1", 0, verify.KindCorrupt)
+	})
 }

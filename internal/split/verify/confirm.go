@@ -25,10 +25,12 @@ const (
 func (c *comparer) confirm(ctx context.Context, suspects []suspect) ([]suspect, error) {
 	var confirmed []suspect
 	for round := 1; len(suspects) > 0; round++ {
+		rangejob.ReportProgress(ctx)
 		later, err := c.readOwnerKeys(ctx, suspects)
 		if err != nil {
 			return nil, err
 		}
+		rangejob.ReportProgress(ctx)
 		var open []suspect
 		for _, s := range suspects {
 			observed := later.observe(s.shard, s.key)

@@ -76,12 +76,21 @@ func (c *comparer) findDisputedKeys(
 }
 
 // compareOwnerReplica returns the keys for which the owner's replica at index differs, other than by a later version.
+//
+// A later version does not confirm the columns of expected's row, and a delta would leave a corrupt one in the sink.
+// So this raises the snapshots of expected to those versions. A sink then applies them before it completes the range,
+// and until then it accepts only whole rows.
 func (c *comparer) compareOwnerReplica(
 	ctx context.Context, owner change.LogID, index int, shards []int, expected reading,
 ) ([]suspect, error) {
 	target := &change.Target{Name: owner.String(), Log: owner, Sink: c.topology.GetStore(owner)}
 	view := c.newReplicaView(target, c.candidates[owner][index%len(c.candidates[owner])], shards)
 	suspects, _, err := c.compareReplica(ctx, view, expected, newFingerprintBudget(maxReplicaFingerprints))
+	for _, s := range suspects {
+		if snapshot := s.expected.snapshot; isExplainedByStream(s) && snapshot.High.Less(s.actual.row.Version) {
+			snapshot.High = s.actual.row.Version
+		}
+	}
 	return slices.DeleteFunc(suspects, isExplainedByStream), err
 }
 

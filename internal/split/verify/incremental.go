@@ -236,7 +236,7 @@ func (v *Incremental) followCopy(ctx context.Context) {
 func (v *Incremental) verifyOrDefer(ctx context.Context, keyRange change.KeyRange) {
 	remaining := []change.KeyRange{keyRange}
 	if c := v.coordinator; !v.options.IsPaused() {
-		ctx, cancel := context.WithTimeout(ctx, c.Timeout+executeMargin)
+		ctx, cancel := rangejob.WithStallTimeout(ctx, c.Timeout+executeMargin)
 		defer cancel()
 		if parts, err := c.verifyRange(ctx, keyRange, c.Timeout); err == nil {
 			remaining = parts

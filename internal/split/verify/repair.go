@@ -25,9 +25,11 @@ const (
 	patchBytes         = 2 << 20
 	firstPatchKeyCount = 32
 	maxPatchKeyCount   = 8192
+	// maxPatchBytes keeps a patch within one replicated command, if its rows are larger than the earlier ones.
+	maxPatchBytes = 2 * patchBytes
 )
 
-// repairWithRetries repeats repair after a transient error. Repeating the task would leave the rows that are already patched out of the report.
+// repairWithRetries repeats repair after a transient error. Repeating the task would read the whole range again.
 func (c *comparer) repairWithRetries(ctx context.Context, confirmed []suspect) ([]suspect, error) {
 	for retryCount := 0; ; retryCount++ {
 		unrepaired, err := c.repair(ctx, confirmed)
@@ -151,12 +153,27 @@ func (p *patcher) distributePatch(
 	var patches sync.WaitGroup
 	for i := range p.topology.Targets {
 		if target := &p.topology.Targets[i]; len(rowsByTarget[target]) > 0 {
-			own := &change.Patch{Snapshots: rangejob.FilterSnapshots(patch.Snapshots, target.Shards), Rows: rowsByTarget[target]}
-			patches.Go(func() { p.applyPatch(ctx, target, own) })
+			patches.Go(func() {
+				for _, rows := range splitRowsByBytes(rowsByTarget[target]) {
+					p.applyPatch(ctx, target, &change.Patch{Snapshots: rangejob.FilterSnapshots(patch.Snapshots, target.Shards), Rows: rows})
+				}
+			})
 		}
 	}
 	patches.Wait()
 	return byteCount
+}
+
+// splitRowsByBytes returns parts of at most maxPatchBytes, or of one row.
+func splitRowsByBytes(rows []change.Row) (parts [][]change.Row) {
+	start, byteCount := 0, 0
+	for i := range rows {
+		rowBytes := len(rows[i].Key) + len(rows[i].Value)
+		if byteCount += rowBytes; byteCount > maxPatchBytes && i > start {
+			parts, start, byteCount = append(parts, rows[start:i]), i, rowBytes
+		}
+	}
+	return append(parts, rows[start:])
 }
 
 func (p *patcher) applyPatch(ctx context.Context, target *change.Target, patch *change.Patch) {

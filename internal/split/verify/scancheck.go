@@ -41,7 +41,7 @@ func (s *ScanCheck) AddRows(rows []change.Row) error {
 }
 
 // Confirm returns an error unless two replicas of each owner hold the rows. The caller then repeats the scan,
-// which the store sends to another replica.
+// which the store sends to another replica. It raises result.Snapshots in place, as compareOwnerReplica explains.
 func (s *ScanCheck) Confirm(ctx context.Context, result change.ScanResult) error {
 	var shards []int
 	for _, snapshot := range result.Snapshots {
@@ -55,7 +55,11 @@ func (s *ScanCheck) Confirm(ctx context.Context, result change.ScanResult) error
 			group.Go(func() error { return c.confirmScan(ctx, owner, owned, s.scanned) })
 		}
 	}
-	return group.Wait()
+	err := group.Wait()
+	for i, snapshot := range result.Snapshots {
+		result.Snapshots[i] = s.scanned[snapshot.Shard].snapshot
+	}
+	return err
 }
 
 func (c *comparer) confirmScan(ctx context.Context, owner change.LogID, shards []int, scanned reading) error {

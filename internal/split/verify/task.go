@@ -30,13 +30,15 @@ type Task struct {
 	Generation uint64          `json:"generation,omitempty"`
 	Range      change.KeyRange `json:"range"`
 	Repair     bool            `json:"repair"`
-	// Timeout, unless 0, bounds the task.
+	// Timeout, unless 0, bounds each step of the task: a read of the reference, or of all other replicas.
 	Timeout time.Duration `json:"timeout"`
 }
 
 // Result is the outcome of a Task.
 type Result struct {
 	Findings
+	// HasTotalDifference means that the total table still differs from a shard that is the write side.
+	HasTotalDifference bool `json:"has_total_difference,omitempty"`
 	// Remaining, if not empty, is the task's range in parts, because it did not fit in memory.
 	Remaining []change.KeyRange `json:"remaining,omitempty"`
 }
@@ -45,21 +47,25 @@ type Result struct {
 func RunTask(ctx context.Context, topology *change.Topology, task Task) (Result, error) {
 	if task.Timeout > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, task.Timeout)
+		ctx, cancel = rangejob.WithStallTimeout(ctx, task.Timeout)
 		defer cancel()
 	}
-	findings, err := compareRange(ctx, topology.WithGeneration(task.Generation), task)
+	result, err := compareRange(ctx, topology.WithGeneration(task.Generation), task)
 	if overflow, ok := errors.AsType[*overflowError](err); ok {
 		return Result{Remaining: overflow.split(task.Range)}, nil
 	}
-	return Result{Findings: findings}, err
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("%w (%w)", err, context.Cause(ctx))
+	}
+	return result, err
 }
 
-func compareRange(ctx context.Context, topology *change.Topology, task Task) (Findings, error) {
+func compareRange(ctx context.Context, topology *change.Topology, task Task) (Result, error) {
 	c, expected, err := readCurrentOwners(ctx, topology, task.Range)
 	if err != nil {
-		return Findings{}, err
+		return Result{}, err
 	}
+	rangejob.ReportProgress(ctx)
 	findings := Findings{RowCount: expected.countRows(), ReplicaRowCount: expected.countRows()}
 	var suspects []suspect
 	var mutex sync.Mutex
@@ -80,23 +86,24 @@ func compareRange(ctx context.Context, topology *change.Topology, task Task) (Fi
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return Findings{}, err
+		return Result{}, err
 	}
 	confirmed, err := c.confirm(ctx, suspects)
 	if err != nil {
-		return Findings{}, err
+		return Result{}, err
 	}
 	if confirmed, err = c.blameReference(ctx, confirmed); err != nil {
-		return Findings{}, err
+		return Result{}, err
 	}
 	unrepaired := confirmed
 	if task.Repair {
 		if unrepaired, err = c.repairWithRetries(ctx, confirmed); err != nil {
-			return Findings{}, err
+			return Result{}, err
 		}
 	}
 	findings.add(c.describeDifferences(confirmed, unrepaired))
-	return findings, nil
+	isInTotal := func(s suspect) bool { return s.view.target.Log == change.TotalLog && !c.isWriteSide(&s) }
+	return Result{Findings: findings, HasTotalDifference: slices.ContainsFunc(unrepaired, isInTotal)}, nil
 }
 
 // readCurrentOwners finds the owners and reads their fingerprints, again if a handoff intervenes.

@@ -97,10 +97,31 @@ func (f *Findings) add(other Findings) {
 	f.Differences = slices.Clone(f.Differences[:min(len(f.Differences), MaxListedDifferences)])
 }
 
+// addRepaired counts as repaired those differences of earlier, a comparison of the same range, that f lacks. A task that
+// fails after a patch returns no findings, and its repetition no longer finds those rows.
+func (f *Findings) addRepaired(earlier Findings) {
+	missingCount := earlier.DifferenceCount - f.DifferenceCount
+	if missingCount <= 0 {
+		return
+	}
+	repaired := Findings{DifferenceCount: missingCount, RepairedCount: missingCount}
+	for _, difference := range earlier.Differences {
+		isListed := slices.ContainsFunc(f.Differences, func(other Difference) bool {
+			return bytes.Equal(other.Key, difference.Key) && other.Target == difference.Target && other.Replica == difference.Replica
+		})
+		if difference.IsRepaired = true; !isListed && int64(len(repaired.Differences)) < missingCount {
+			repaired.Differences = append(repaired.Differences, difference)
+		}
+	}
+	f.add(repaired)
+}
+
 // Report is the result of a verify that read every replica.
 type Report struct {
 	Findings
-	Duration time.Duration `json:"duration"`
+	// HasTotalDifference is that of any Result.
+	HasTotalDifference bool          `json:"has_total_difference,omitempty"`
+	Duration           time.Duration `json:"duration"`
 }
 
 // HasPassed reports whether every replica now matches the write side.
@@ -114,8 +135,9 @@ type coordinator struct {
 
 	mutex sync.Mutex
 	// verified is the ranges that findings covers.
-	verified change.RangeSet
-	findings Findings
+	verified           change.RangeSet
+	findings           Findings
+	hasTotalDifference bool
 	// pendingCount of rangeCount ranges are not compared yet.
 	rangeCount, pendingCount int
 }
@@ -125,7 +147,7 @@ type coordinator struct {
 func Run(ctx context.Context, options Options) (Report, error) {
 	start, c := time.Now(), newCoordinator(options)
 	err := c.verifyRemainder(ctx, context.Context.Err)
-	return Report{Findings: c.findings, Duration: time.Since(start)}, err
+	return Report{Findings: c.findings, HasTotalDifference: c.hasTotalDifference, Duration: time.Since(start)}, err
 }
 
 func newCoordinator(options Options) *coordinator {
@@ -170,11 +192,18 @@ func (c *coordinator) verifyRemainder(ctx context.Context, beforeRange func(cont
 		if err := beforeRange(ctx); err != nil {
 			return nil, err
 		}
-		err = c.retry(ctx, func(ctx context.Context, timeout time.Duration) (err error) {
-			remaining, err = c.verifyRange(ctx, keyRange, timeout)
-			return err
-		})
-		return remaining, err
+		result, err := c.executeWithRetries(ctx, keyRange, false)
+		if err == nil && c.Repair && result.DifferenceCount > 0 {
+			found := result.Findings
+			if result, err = c.executeWithRetries(ctx, keyRange, true); len(result.Remaining) == 0 {
+				result.addRepaired(found)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		c.recordResult(keyRange, result)
+		return result.Remaining, nil
 	}
 	if err := c.Pacer.ProcessRanges(ctx, interleaveRanges(ranges), maxTaskCount, process); err != nil {
 		return err
@@ -233,27 +262,39 @@ func (c *coordinator) checkComplete(ctx context.Context) error {
 	return group.Wait()
 }
 
-// verifyRange runs one task, and returns the parts of keyRange that it left.
+func (c *coordinator) executeWithRetries(ctx context.Context, keyRange change.KeyRange, repairs bool) (result Result, err error) {
+	err = c.retry(ctx, func(ctx context.Context, timeout time.Duration) (err error) {
+		result, err = c.Execute(ctx, Task{Range: keyRange, Repair: repairs, Timeout: timeout, Generation: c.Topology.Generation})
+		return err
+	})
+	return result, err
+}
+
+// verifyRange runs one task without a repair, and returns the parts of keyRange that it left.
 func (c *coordinator) verifyRange(
 	ctx context.Context, keyRange change.KeyRange, timeout time.Duration,
 ) ([]change.KeyRange, error) {
-	task := Task{Range: keyRange, Repair: c.Repair, Timeout: timeout, Generation: c.Topology.Generation}
-	result, err := c.Execute(ctx, task)
+	result, err := c.Execute(ctx, Task{Range: keyRange, Timeout: timeout, Generation: c.Topology.Generation})
 	if err != nil {
 		return nil, err
 	}
+	c.recordResult(keyRange, result)
+	return result.Remaining, nil
+}
+
+func (c *coordinator) recordResult(keyRange change.KeyRange, result Result) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.findings.add(result.Findings); len(result.Remaining) == 0 {
 		c.verified = c.verified.Add(keyRange)
 	}
+	c.hasTotalDifference = c.hasTotalDifference || result.HasTotalDifference
 	c.rangeCount += len(result.Remaining)
 	c.pendingCount += len(result.Remaining) - 1
 	if c.OnProgress != nil {
 		fraction := 1 - float64(c.pendingCount)/float64(c.rangeCount)
 		c.OnProgress(Progress{Fraction: fraction, RowCount: c.findings.RowCount, DifferenceCount: c.findings.DifferenceCount})
 	}
-	return result.Remaining, nil
 }
 
 // runAttempt calls attempt with the current timeout, up to maxTimeout, and doubles a timeout that it exceeds.
@@ -261,7 +302,7 @@ func (c *coordinator) runAttempt(
 	ctx context.Context, maxTimeout time.Duration, attempt func(ctx context.Context, timeout time.Duration) error,
 ) error {
 	start, timeout := time.Now(), min(time.Duration(c.attemptTimeout.Load()), maxTimeout)
-	ctx, cancel := context.WithTimeout(ctx, timeout+executeMargin)
+	ctx, cancel := rangejob.WithStallTimeout(ctx, timeout+executeMargin)
 	defer cancel()
 	err := attempt(ctx, timeout)
 	if err != nil && time.Since(start) >= timeout {
