@@ -204,7 +204,8 @@ BEGIN
   CREATE OR REPLACE TRIGGER tablesplit_truncate BEFORE TRUNCATE ON {table} EXECUTE FUNCTION {meta}.check_truncate();
   ALTER TABLE {table} ENABLE ALWAYS TRIGGER tablesplit_statement, ENABLE ALWAYS TRIGGER tablesplit_truncate;
   PERFORM {meta}.fence_partitions();
-  UPDATE {meta}.store SET has_fence = true;
+  -- In a shard, false means that the split is finished.
+  UPDATE {meta}.store SET has_fence = true WHERE NOT {is_shard};
 END
 $body$;
 

@@ -9,9 +9,8 @@ DROP FUNCTION {meta}.take_value, {meta}.check_move, {meta}.enable_fence, {meta}.
 DROP SEQUENCE {meta}.saved_lastval, {meta}.lastval_needs_grant_to_splitter;
 -- The sequence's file identifies the incarnation, and its value is above every probe so far.
 ALTER SEQUENCE {meta}.position RENAME TO probe;
-UPDATE {meta}.store SET has_fence = {is_shard}
-  OR EXISTS (SELECT FROM {meta}.ownership WHERE epoch > 1 OR fence <> 0
-    OR confirmed_incarnation <> {meta}.get_incarnation());
+UPDATE {meta}.store SET has_fence = EXISTS (SELECT FROM {meta}.ownership WHERE epoch > 1 OR fence <> 0
+  OR confirmed_incarnation <> {meta}.get_incarnation()) WHERE NOT {is_shard};
 DO $body$ BEGIN
   EXECUTE coalesce((SELECT statement FROM {meta}.store, unnest(undo) statement
     WHERE statement LIKE 'ALTER TABLE % REPLICA IDENTITY %'),

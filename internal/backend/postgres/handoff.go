@@ -107,6 +107,19 @@ func (f *writeFence) installFence(ctx context.Context) error {
 	})
 }
 
+// queueFenceTriggerCheck fails a transaction unless the table has its triggers. It must follow the commit lock, because the
+// conversion to format 2 holds that lock while it removes the triggers of a total table that has never had a fence record.
+func (f *writeFence) queueFenceTriggerCheck(batch *pgx.Batch) {
+	s := f.store
+	batch.Queue(s.expand("SELECT {meta}.is_fence_enabled()")).QueryRow(func(row pgx.Row) error {
+		var isEnabled bool
+		if err := row.Scan(&isEnabled); err != nil || isEnabled {
+			return err
+		}
+		return failure.New(failure.Unavailable, "the fence triggers of %s were removed during the handoff", s.name)
+	})
+}
+
 func (f *writeFence) applyHandoff(
 	ctx context.Context, t *transaction, shards []int, steps []change.Handoff, next drain,
 ) ([]change.Ownership, error) {
@@ -123,6 +136,7 @@ func (f *writeFence) applyHandoff(
 	}
 	s.states.queueHeadLock(t)
 	if slices.ContainsFunc(steps, isFence) {
+		f.queueFenceTriggerCheck(t.batch)
 		t.batch.Queue(s.expand("SELECT {meta}.require_published_partitions()"))
 	}
 	stored := queueOwnerRead(t.batch, t.readOwners, shards)

@@ -178,7 +178,8 @@ $body$;
 CREATE OR REPLACE FUNCTION {meta}.restore_capture() RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
   PERFORM {meta}.widen_replica_identity();
-  PERFORM {meta}.install_fence() FROM {meta}.store WHERE has_fence;
+  PERFORM {meta}.install_fence() FROM {meta}.store
+    WHERE has_fence OR {is_shard} OR EXISTS (SELECT FROM {meta}.ownership WHERE NOT is_owner);
 END
 $body$;
 

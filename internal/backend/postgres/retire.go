@@ -35,6 +35,8 @@ func (c *Cluster) Retire(ctx context.Context) error {
 				batch.Queue(terminateSlotUser, bound.slotName)
 				batch.Queue(dropSlot, bound.slotName)
 				batch.Queue(store.expand("DROP PUBLICATION IF EXISTS " + allPublications))
+				// A late conversion to format 2 by the previous release may have reverted this step of the finish.
+				batch.Queue(store.expand("UPDATE {meta}.store SET has_fence = false WHERE log >= 0"))
 				return connection.SendBatch(ctx, batch).Close()
 			})
 		})
