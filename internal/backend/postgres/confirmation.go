@@ -110,6 +110,7 @@ func (o *ownershipConfirmer) confirmOwnership(ctx context.Context) (isConfirmed 
 			var found []shardHistory
 			if found, c.err = peer.confirmer.readHistories(ctx, "shard = $1", c.own.Shard); len(found) > 0 {
 				c.peer = found[0]
+				c.err = o.ignoreAbortedPeer(ctx, c)
 			} else if c.err != nil && o.witness.confirmsOwner(ctx, o.store.options.Log, &c.own) {
 				c.err = nil
 			}

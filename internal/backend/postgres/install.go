@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
@@ -34,7 +34,10 @@ func (in *storeInstaller) install(ctx context.Context, needsSplit bool) error {
 	if err != nil {
 		return err
 	}
-	needsConfirmation := in.hasShardWithHandoff(ctx)
+	needsConfirmation, err := in.hasShardWithHandoff(ctx)
+	if err != nil {
+		return err
+	}
 	return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
 		if _, err := connection.Exec(ctx, pgddl.BeginInstallation); err != nil {
 			return err
@@ -65,20 +68,28 @@ func (in *storeInstaller) install(ctx context.Context, needsSplit bool) error {
 
 // hasShardWithHandoff reports whether a total table that is not installed comes from a backup that predates the split.
 // A shard that does not answer is left out, because its database need not exist before the split starts.
-func (in *storeInstaller) hasShardWithHandoff(ctx context.Context) bool {
+func (in *storeInstaller) hasShardWithHandoff(ctx context.Context) (bool, error) {
 	var hasHandoff atomic.Bool
-	var reads sync.WaitGroup
+	var reads errgroup.Group
 	for shard := range in.store.peers.shardStores {
 		if peer := in.store.peers.getPeer(shard); peer != nil {
-			reads.Go(func() {
-				if histories, _ := peer.confirmer.readHistories(ctx, "epoch > $1", change.InitialEpoch); len(histories) > 0 {
+			reads.Go(func() error {
+				histories, _ := peer.confirmer.readHistories(ctx, "epoch > $1", change.InitialEpoch)
+				if len(histories) == 0 {
+					return nil
+				}
+				isAborted, err := in.store.confirmer.witness.isAborted(ctx, &histories[0])
+				if err == nil && !isAborted {
 					hasHandoff.Store(true)
 				}
+				return err
 			})
 		}
 	}
-	reads.Wait()
-	return hasHandoff.Load()
+	if err := reads.Wait(); !hasHandoff.Load() {
+		return false, err
+	}
+	return true, nil
 }
 
 // buildTableLock returns SQL that takes the strongest lock first, because raising a lock could deadlock with the application.

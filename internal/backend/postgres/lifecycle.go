@@ -72,8 +72,11 @@ func stopStore(ctx context.Context, s *Store, reset *change.Reset) error {
 		}
 		if reset.Discard {
 			table := pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table)
-			batch.Queue("DO " + pgtable.QuoteLiteral("BEGIN TRUNCATE "+table+"; EXCEPTION WHEN undefined_table THEN END"))
-			batch.Queue(s.expand("TRUNCATE {meta}.row_version"))
+			// A reader of the table must not keep the store answering. Uninstall drops the rows in that case.
+			for _, name := range []string{table, s.metadata + ".row_version"} {
+				batch.Queue("DO " + pgtable.QuoteLiteral("BEGIN SET LOCAL lock_timeout = '500ms'; TRUNCATE "+name+
+					"; EXCEPTION WHEN undefined_table OR lock_not_available THEN END"))
+			}
 			s.heldRows.queueShardRemoval(batch, s.shards)
 		} else if err := requireConfirmed(ctx, s, connection); err != nil {
 			return err

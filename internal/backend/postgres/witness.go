@@ -6,6 +6,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 )
 
 // EpochRecord durably keeps, outside PostgreSQL, the highest epoch that each shard may have reached.
@@ -18,14 +19,18 @@ type EpochRecord interface {
 
 // witness confirms a restarted owner whose peer is down (R18). Each handoff raises the record before its fence, so an
 // owner whose epoch is the recorded one has lost no Release.
-type witness struct{ record EpochRecord }
+type witness struct {
+	record EpochRecord
+	// readSplit is nil in a shard.
+	readSplit func(context.Context) (*lifecycle.Split, error)
+}
 
 // SetEpochRecord gives the total table s, and the shards that were opened with it, a witness. Call it before any other
 // method.
 func (s *Store) SetEpochRecord(record EpochRecord) {
-	s.confirmer.witness = witness{record}
+	s.confirmer.witness.record = record
 	for _, shard := range s.shards {
-		s.peers.getPeer(shard).confirmer.witness = s.confirmer.witness
+		s.peers.getPeer(shard).confirmer.witness.record = record
 	}
 }
 
@@ -89,11 +94,12 @@ func (w witness) raiseEpochs(ctx context.Context, epochs map[int]uint32) error {
 }
 
 // confirmsOwner reports whether the store with the given log is still the owner that it was before its server started.
-// A table without a fence knows of no handoff, and needs only that the record does not contradict it.
+// A table without a fence knows of no handoff, and needs only that the record does not contradict it,
+// or is from a split that has been aborted.
 func (w witness) confirmsOwner(ctx context.Context, log change.LogID, own *shardHistory) bool {
 	if change.OwnerLog(own.Shard, own.Epoch) != log || own.Fence != 0 {
 		return false
 	}
 	epochs, _ := w.readEpochs(ctx) // After an error every epoch is unknown.
-	return epochs[own.Shard] == own.Epoch || !own.hasFence && epochs[own.Shard] < own.Epoch
+	return epochs[own.Shard] == own.Epoch || !own.hasFence && (epochs[own.Shard] < own.Epoch || w.hasNoSplit(ctx))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/server/splitter"
+	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 )
 
 const defaultPostgreSQLTombstoneAge = 5 * time.Minute
@@ -20,12 +21,19 @@ func (n *node) startPostgreSQL() (err error) {
 	if !servesRows && !splits {
 		return nil
 	}
-	checkSplit := func(ctx context.Context) error {
+	readSplit := func(ctx context.Context) (*lifecycle.Split, error) {
 		description, err := n.controller.Describe(ctx, 0)
+		if err != nil {
+			return nil, err
+		}
+		return &description.State.Split, nil
+	}
+	checkSplit := func(ctx context.Context) error {
+		split, err := readSplit(ctx)
 		if err != nil {
 			return err
 		}
-		return description.State.CheckActive()
+		return split.CheckActive()
 	}
 	if n.postgres, err = postgres.OpenCluster(n.cluster, n.schema, n.version, checkSplit, n.logger); err != nil {
 		return err
@@ -33,6 +41,7 @@ func (n *node) startPostgreSQL() (err error) {
 	n.closers = append(n.closers, n.postgres.Close)
 	if n.postgres.Total != nil {
 		n.postgres.Total.SetEpochRecord(n.controller)
+		n.postgres.Total.SetSplitReader(readSplit)
 	}
 	if servesRows {
 		n.postgres.Register(n.server)

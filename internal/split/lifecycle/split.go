@@ -118,6 +118,19 @@ func (s *Split) CheckActive() error {
 	return nil
 }
 
+// HasAborted reports whether shard, the state of a shard's own store, is from a split that an abort has ended.
+func (s *Split) HasAborted(shard *change.ShardState) bool {
+	// A later generation is from a split that a restored controller does not know.
+	if s.IsStarted || s.LastGeneration == 0 || shard.Lifecycle.SplitGeneration > s.SplitGeneration {
+		return false
+	}
+	// A total table that had lost its handoffs can decide an abort that the shard then refuses.
+	active := s.GetOperation()
+	return active == nil || active.Kind != KindAbort || slices.ContainsFunc(active.Owners, func(owner change.Ownership) bool {
+		return owner.Shard == shard.Shard && owner.Epoch >= shard.Epoch
+	})
+}
+
 // Begin makes operation the active one, with a generation of at least minGeneration.
 // The caller sets operation.Generation to the LastGeneration that it saw, so a delayed request cannot end a later
 // split. It reports whether the operation voids the last verify.

@@ -1,0 +1,60 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
+)
+
+// An abort removes the total table's metadata without waiting for the shards, and the row API installs it again in the
+// initial epoch. A shard with a later epoch then looks like proof that the total table comes from an old backup, although
+// its rows are the outdated ones. Only the controller can tell the two cases apart.
+
+// SetSplitReader gives the total table s access to the controller's current state. Call it before any other method.
+func (s *Store) SetSplitReader(readSplit func(context.Context) (*lifecycle.Split, error)) {
+	s.confirmer.witness.readSplit = readSplit
+}
+
+// isAborted reports whether peer, which was read before the call, is what is left of a shard of an aborted split.
+func (w witness) isAborted(ctx context.Context, peer *shardHistory) (bool, error) {
+	if isStopped := peer.Lifecycle.Mode == change.ModeStopped; isStopped || w.readSplit == nil {
+		return isStopped, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	split, err := w.readSplit(ctx)
+	switch {
+	case err == nil:
+		return split.HasAborted(&peer.ShardState), nil
+	case change.OwnerLog(peer.Shard, peer.Epoch) != change.TotalLog:
+		return false, nil // The total table must not stay open beside a write side.
+	default:
+		return false, fmt.Errorf("ask the controller whether the split of shard %d was aborted: %w", peer.Shard, err)
+	}
+}
+
+// hasNoSplit reports whether the controller answers that no split is started.
+func (w witness) hasNoSplit(ctx context.Context) bool {
+	if w.readSplit == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	split, err := w.readSplit(ctx)
+	return err == nil && !split.IsStarted
+}
+
+// ignoreAbortedPeer clears c.peer if the total table was installed after the abort of that peer's split.
+func (o *ownershipConfirmer) ignoreAbortedPeer(ctx context.Context, c *confirmation) error {
+	isInSplit := c.own.Lifecycle.SplitGeneration != 0 && c.own.Lifecycle.Mode != change.ModeStopped
+	if o.store.options.Log != change.TotalLog || isInSplit || c.own.Epoch != change.InitialEpoch || c.peer.Epoch <= c.own.Epoch {
+		return nil
+	}
+	isAborted, err := o.witness.isAborted(ctx, &c.peer)
+	if isAborted {
+		c.peer = shardHistory{}
+	}
+	return err
+}

@@ -1,0 +1,89 @@
+package postgres_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
+)
+
+// abortedSplit has had a cutover and a rollback, and an abort has released its source but no shard.
+type abortedSplit struct {
+	*twoServerSplit
+	// controllerState is nil while the controller is down.
+	controllerState atomic.Pointer[lifecycle.Split]
+	stopShard       *change.Reset
+}
+
+func newAbortedSplit(t *testing.T) *abortedSplit {
+	t.Parallel()
+	s := &abortedSplit{twoServerSplit: &twoServerSplit{sourceServer: newPrivateServer(t), shardServer: newPrivateServer(t)}}
+	s.split = newSource(t, s.sourceServer, shipmentsSetup).openStores(s.shardServer, "shipments", "account_id")
+	s.total.SetEpochRecord(&epochRecord{epochs: map[int]uint32{}})
+	s.controllerState.Store(&lifecycle.Split{IsStarted: true})
+	s.total.SetSplitReader(func(context.Context) (*lifecycle.Split, error) {
+		if state := s.controllerState.Load(); state != nil {
+			return state, nil
+		}
+		return nil, errRecordDown
+	})
+	s.start().handOff(true)
+	s.handOff(false)
+	s.stopStreams()
+	state, err := s.total.GetState(s.ctx)
+	requireNoError(t, err)
+	s.stopShard = &change.Reset{Action: change.ActionStop, Generation: 1, Discard: true, Owners: state.ListOwners()}
+	abort := lifecycle.Operation{Kind: lifecycle.KindAbort, Generation: 1, IsDecided: true, Owners: state.ListOwners()}
+	s.controllerState.Store(&lifecycle.Split{LastGeneration: 2, Operations: []lifecycle.Operation{abort}})
+	s.abortStores(s.total)
+	return s
+}
+
+func (s *abortedSplit) waitUntilSourceServes() {
+	s.Helper()
+	for id := range 10 {
+		s.waitUntil(func() error {
+			_, err := s.putNote(s.ctx, id+1, "row API")
+			if err != nil && !failure.Is(err, failure.Unavailable) {
+				s.Fatal(err)
+			}
+			return err
+		})
+	}
+	s.exec(s.source, "UPDATE shipments SET note = 'plain SQL'")
+	s.assertQuery(s.source, "SELECT count(*) FROM pg_trigger WHERE tgrelid = 'shipments'::regclass", "0")
+}
+
+func (s *abortedSplit) restartSource() {
+	requireNoError(s.T, errors.Join(s.sourceServer.stop(syscall.SIGINT), s.sourceServer.start()))
+}
+
+func TestShardOfAnAbortedSplitDoesNotBecomeTheWriteSide(t *testing.T) {
+	s := newAbortedSplit(t)
+	requireNoError(t, s.stores[1].Reset(s.ctx, s.stopShard))
+	decided := s.controllerState.Swap(nil)
+	if _, err := s.putNote(s.ctx, 1, "without the controller"); !failure.Is(err, failure.Unavailable) {
+		t.Fatalf("the write returned error %v, expected Unavailable", err)
+	}
+	s.exec(s.source, "UPDATE shipments SET note = 'without the controller'")
+	s.controllerState.Store(decided)
+	s.waitUntilSourceServes()
+	s.restartSource()
+	s.waitUntilSourceServes()
+	requireNoError(t, s.stores[2].Reset(s.ctx, s.stopShard))
+}
+
+func TestAbortedSourceServesWithoutTheShardsServer(t *testing.T) {
+	s := newAbortedSplit(t)
+	s.abortStores(s.stores[1:]...)
+	s.controllerState.Store(&lifecycle.Split{LastGeneration: 2})
+	s.waitUntilSourceServes()
+	requireNoError(t, s.shardServer.stop(syscall.SIGINT))
+	s.restartSource()
+	s.waitUntilSourceServes()
+}

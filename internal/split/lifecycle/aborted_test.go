@@ -1,0 +1,28 @@
+package lifecycle
+
+import (
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+func TestHasAbortedNeedsADecisionThatCoversTheShard(t *testing.T) {
+	shard := &change.ShardState{Ownership: change.Ownership{Shard: 1, Epoch: 3}, Lifecycle: change.Lifecycle{SplitGeneration: 5}}
+	newAbort := func(owners ...change.Ownership) Split {
+		return Split{SplitGeneration: 5, LastGeneration: 8, Operations: []Operation{{Kind: KindAbort, Owners: owners}}}
+	}
+	for name, test := range map[string]struct {
+		split    Split
+		expected bool
+	}{
+		"running":                          {Split{IsStarted: true, SplitGeneration: 5, LastGeneration: 6}, false},
+		"decided abort":                    {newAbort(shard.Ownership), true},
+		"completed abort":                  {Split{SplitGeneration: 5, LastGeneration: 8}, true},
+		"abort in an earlier epoch":        {newAbort(change.Ownership{Shard: 1, Epoch: 1}), false},
+		"controller from before the split": {Split{SplitGeneration: 1, LastGeneration: 4}, false},
+	} {
+		if actual := test.split.HasAborted(shard); actual != test.expected {
+			t.Errorf("%s: HasAborted returned %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
