@@ -52,7 +52,14 @@ type ownerReply struct {
 }
 
 // callOwner sends an idempotent request to the write side of shard, to which key belongs.
-func (c *Client) callOwner(ctx context.Context, shard int, key []byte, method string, body []byte) (reply ownerReply, err error) {
+func (c *Client) callOwner(ctx context.Context, shard int, key []byte, method string, body []byte) (ownerReply, error) {
+	return c.callOwnerInWindow(ctx, shard, key, method, body, nil)
+}
+
+// callOwnerInWindow is callOwner that reports each failed attempt to slot, unless that is nil.
+func (c *Client) callOwnerInWindow(
+	ctx context.Context, shard int, key []byte, method string, body []byte, slot *windowSlot,
+) (reply ownerReply, err error) {
 	owner := &c.owners[shard]
 	backoff := wait.Backoff{MinDelay: minRedirectDelay, MaxDelay: maxRedirectDelay}
 	for redirectCount := 0; ; redirectCount++ {
@@ -65,8 +72,9 @@ func (c *Client) callOwner(ctx context.Context, shard int, key []byte, method st
 				return errOwnerChanged
 			}
 			reply.body, err = c.router.Pool().Call(ctx, address, group, method, body)
-			if method == change.MethodWrite && failure.IsTransient(err) {
-				owner.window.narrow()
+			// A caller that gives up on a locked row is no sign that the store is failing.
+			if slot != nil && failure.IsTransient(err) && ctx.Err() == nil {
+				slot.recordFailure(err)
 			}
 			if failure.IsTransient(err) && !failure.Is(err, failure.Overloaded) && time.Since(started) > probeDelay {
 				c.startProbe(shard, key, !reply.isOnShard)

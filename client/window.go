@@ -4,6 +4,8 @@ import (
 	"container/list"
 	"context"
 	"sync"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
 // sendWindow limits a shard's concurrent writes after a failed attempt, and until the backlog is gone.
@@ -75,5 +77,28 @@ func (w *sendWindow) admitWaiters() {
 	for w.waiters.Len() > 0 && w.activeCount < w.limit {
 		w.activeCount++
 		close(w.waiters.Remove(w.waiters.Front()).(chan struct{}))
+	}
+}
+
+// windowSlot is the share of a sendWindow that one write has acquired.
+type windowSlot struct {
+	window     *sendWindow
+	isReleased bool
+}
+
+// recordFailure takes the transient error of an attempt. A store that refuses only this row, as for a lock, has answered.
+// The write then retries outside the window, where it delays no other.
+func (s *windowSlot) recordFailure(err error) {
+	if failure.IsRowUnavailable(err) {
+		s.release(true)
+	} else {
+		s.window.narrow()
+	}
+}
+
+func (s *windowSlot) release(isAnswered bool) {
+	if !s.isReleased {
+		s.isReleased = true
+		s.window.release(isAnswered)
 	}
 }

@@ -172,8 +172,9 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 	write.Encode(&request)
 	buffers.request = request.Buffer
 
-	reply, err := c.callOwner(ctx, shard, write.Key, change.MethodWrite, request.Buffer)
-	window.release(err == nil)
+	slot := windowSlot{window: window}
+	reply, err := c.callOwnerInWindow(ctx, shard, write.Key, change.MethodWrite, request.Buffer, &slot)
+	slot.release(err == nil)
 	if err != nil {
 		return Result{}, classifyWriteError(ctx, err, reply.isUnknown)
 	}

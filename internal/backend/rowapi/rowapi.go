@@ -34,13 +34,14 @@ func ConvertSchemaError(table *schema.Schema, key []byte, err error) error {
 	if err == nil {
 		return nil
 	}
+	const format = "row %.200s: %v"
 	code := failure.Invalid
 	if errors.Is(err, schema.ErrTooLarge) {
 		code = failure.TooLarge
 	} else if errors.Is(err, schema.ErrUnknownColumn) {
-		code = failure.Unavailable
+		return failure.NewRowUnavailable(format, table.FormatKey(key), err)
 	}
-	return failure.New(code, "row %.200s: %v", table.FormatKey(key), err)
+	return failure.New(code, format, table.FormatKey(key), err)
 }
 
 // EvaluateWrite returns the log record of a write that is not a retry, without its shard, position and version.

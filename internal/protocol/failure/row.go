@@ -1,0 +1,20 @@
+package failure
+
+import "errors"
+
+// rowSpecificEpoch marks an Unavailable of NewRowUnavailable. Earlier releases ignore the Epoch of that code, and would
+// reject another code or field.
+const rowSpecificEpoch = 1
+
+// NewRowUnavailable returns an Unavailable that concerns only the request's own row, from a store that serves others.
+func NewRowUnavailable(format string, args ...any) *Error {
+	err := New(Unavailable, format, args...)
+	err.Epoch = rowSpecificEpoch
+	return err
+}
+
+// IsRowUnavailable reports whether err comes from NewRowUnavailable.
+func IsRowUnavailable(err error) bool {
+	coded, isCoded := errors.AsType[*Error](err)
+	return isCoded && coded.Code == Unavailable && coded.Epoch == rowSpecificEpoch
+}
