@@ -50,7 +50,8 @@ type binding struct {
 	statements
 	messagePrefix, slotName string
 	// fingerprint is the result of selectFingerprint from before the catalog was read.
-	fingerprint string
+	fingerprint  string
+	scalarChecks []pgtable.ScalarCheck
 	// mayBeFormat1 means that the store had format 1 when the binding was loaded.
 	mayBeFormat1 bool
 }
@@ -224,7 +225,8 @@ func (b *binder) loadBinding(ctx context.Context, connection *pgx.Conn) (*bindin
 	// The row API reads in sessions that also run the application's triggers, which must keep their settings.
 	bound.FormatFunction = s.metadata + ".format_value"
 	bound.statements = b.buildStatements(bound.Mapping)
-	return bound, nil
+	bound.scalarChecks, err = bound.ListScalarChecks(ctx, connection)
+	return bound, err
 }
 
 func (s *Store) newMismatchError(err error) error {

@@ -19,12 +19,14 @@ import (
 )
 
 // queueWithDefaults queues rows for statement, and those with omitted columns for the result of build instead.
-// The server evaluates each default, which may be a function or a sequence.
+// The server evaluates each default, which may be a function or a sequence. reportSkip gets the rows of a statement that
+// changed only some of them.
 func (b *binding) queueWithDefaults(
 	batch *pgx.Batch,
 	statement string,
 	build func(omitted []int) string,
 	rows []change.Row,
+	reportSkip func([]change.Row),
 ) error {
 	getOmitted := func(row *change.Row) string {
 		if len(row.OmittedColumns) == 0 {
@@ -40,6 +42,7 @@ func (b *binding) queueWithDefaults(
 		if err := queueRowArray(batch, groupStatement, b.NewCodec(), group); err != nil {
 			return err
 		}
+		onShortRowCount(batch, len(group), func() { reportSkip(group) })
 	}
 	return nil
 }
@@ -69,6 +72,28 @@ func (b *binding) buildUpdate(omitted []int) string {
 			assignments = append(assignments, name+" = given."+name)
 		}
 	}
+	return b.buildAssigningUpdate(assignments)
+}
+
+// buildPatch returns updateRows without the omitted columns, so that a trigger for UPDATE OF one of them does not fire.
+func (b *binding) buildPatch(omitted []int) string {
+	var assignments, unchanged []string
+	for _, index := range b.Schema.ValueColumns() {
+		switch name := pgtable.Quote(b.ColumnNames[index]); {
+		case !b.GetColumn(index).IsAssignable():
+		case slices.Contains(omitted, index):
+			unchanged = []string{name + " = stored." + name}
+		default:
+			assignments = append(assignments, name+" = given."+name)
+		}
+	}
+	if len(assignments) == 0 {
+		assignments = unchanged // The row's version counts only if the transaction has written the row.
+	}
+	return b.buildAssigningUpdate(assignments)
+}
+
+func (b *binding) buildAssigningUpdate(assignments []string) string {
 	if len(assignments) == 0 {
 		return b.updateRows
 	}
@@ -76,20 +101,8 @@ func (b *binding) buildUpdate(omitted []int) string {
 		"WHEN MATCHED THEN UPDATE SET " + strings.Join(assignments, ", ") + " WHEN NOT MATCHED THEN DO NOTHING"
 }
 
-// checkPrecision returns an error if the table would round a time or a decimal of a valid write. The client gets no row
-// back, and so could not notice that.
-func (b *binding) checkPrecision(write *change.Write) (err error) {
-	value := write.Value
-	switch write.Operation {
-	case change.OperationDelete:
-		return nil
-	case change.OperationUpdate:
-		nulls := b.Schema.AppendValue(nil, make([][]byte, len(b.Schema.Columns())))
-		if value, err = b.Schema.ApplyPatch(nil, nulls, value); err != nil {
-			return err
-		}
-	}
-	cells, err := b.Schema.DecodeCells(nil, write.Key, value)
+// checkPrecision returns an error if the table would round a time or a decimal among cells.
+func (b *binding) checkPrecision(cells [][]byte) (err error) {
 	for index := 0; index < len(cells) && err == nil; index++ {
 		cellType, cell := b.Schema.Columns()[index].Type, cells[index]
 		if cell == nil || cellType != schema.Timestamp && cellType != schema.Decimal {

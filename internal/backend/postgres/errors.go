@@ -55,6 +55,9 @@ func mayDependOnBinding(err error) bool {
 }
 
 func isConnectionError(err error) bool {
+	if isRaised(err) {
+		return false
+	}
 	_, isNetworkError := errors.AsType[net.Error](err)
 	_, isConnectError := errors.AsType[*pgconn.ConnectError](err)
 	// The session has ended, and a commit that was in progress may be durable.

@@ -21,7 +21,7 @@ const (
 	// groupInterval is the least time between a lane's transactions, whose fixed cost is that of about 20 rows.
 	groupInterval = 10 * time.Millisecond
 	groupTimeout  = 30 * time.Second
-	// conflictAttempts is how often a group is evaluated before a unique violation counts as the write's own.
+	// conflictAttempts is how often a group is evaluated before its requests are tried apart.
 	conflictAttempts = 3
 )
 
@@ -130,17 +130,32 @@ func (l *lane) startWaiter(queued *queuedRequest) {
 	}()
 }
 
+// mayPassOnRetry reports whether err can come from a concurrent transaction that has ended.
+func mayPassOnRetry(err error) bool {
+	return isUniqueViolation(err) || isDefinitionChange(err) && !failure.Is(err, failure.Invalid) || hasSQLState(err, rolledBackClass)
+}
+
 // commitGroup sets each request's result or error. A row that the table rejects, or that meets a lock, fails only its own request.
 func (r *rowService) commitGroup(ctx context.Context, group *writeGroup) {
 	var err error
 	for range conflictAttempts {
-		if err = group.commit(ctx); !isUniqueViolation(err) && !isDefinitionChange(err) && !hasSQLState(err, rolledBackClass) {
+		if err = group.commit(ctx); !mayPassOnRetry(err) {
 			break
 		}
 	}
-	isLocked := errors.Is(err, errRowLocked)
-	if half := len(group.requests) / 2; (isRejectedRow(err) || isLocked) && !group.isBatch && half > 0 {
-		for _, requests := range [][]*request{group.requests[:half], group.requests[half:]} {
+	if (group.isBatch || len(group.requests) == 1) && isUniqueViolation(err) && group.hasLostInsertRace(ctx, err) {
+		err = errRowLocked
+	} else if isRejectedRow(err) && !failure.Is(err, failure.Invalid) {
+		err = newRejection(err)
+	} else if group.awaitsApplication && isRetryRequest(err) {
+		err = failure.NewRowUnavailable("%s", describeCause(err))
+	}
+	isLocked, partSize := errors.Is(err, errRowLocked), (len(group.requests)+1)/2
+	if errors.Is(err, errInterference) {
+		partSize = 1
+	}
+	if (failure.Is(err, failure.Invalid) || failure.IsRowUnavailable(err)) && !group.isBatch && len(group.requests) > 1 {
+		for requests := range slices.Chunk(group.requests, partSize) {
 			r.commitGroup(ctx, &writeGroup{store: r.store, requests: requests, lockKey: group.lockKey})
 		}
 		return
@@ -151,10 +166,7 @@ func (r *rowService) commitGroup(ctx context.Context, group *writeGroup) {
 		}
 		return
 	}
-	switch {
-	case isRejectedRow(err):
-		err = failure.New(failure.Invalid, "the table rejects the row: %s", describeCause(err))
-	case !failure.Is(err, failure.OutcomeUnknown) && !failure.IsTransient(err):
+	if !failure.Is(err, failure.Invalid) && !failure.IsTransient(err) {
 		err = failure.New(failure.Unavailable, "%v", err)
 	}
 	for _, request := range group.requests {

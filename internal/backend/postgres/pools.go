@@ -37,7 +37,7 @@ func (p *connectionPools) newPool(connectionLimit int, settings map[string]strin
 	config.ConnConfig.RuntimeParams["application_name"] = s.metadata
 	maps.Copy(config.ConnConfig.RuntimeParams, sessionSettings)
 	maps.Copy(config.ConnConfig.RuntimeParams, settings)
-	config.ConnConfig.OnNotice = recordInterruptedWait
+	config.ConnConfig.OnNotice, config.PrepareConn = recordInterruptedWait, refreshCommitLevel
 	config.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
 		p.last.Store(pool)
 		s.confirmer.requested.Notify() // A restart ends all the old connections.

@@ -72,7 +72,7 @@ func newInvalidError(err error) error {
 	if errors.Is(err, schema.ErrTooLarge) {
 		return failure.New(failure.TooLarge, "%v", err)
 	} else if errors.Is(err, schema.ErrUnknownColumn) {
-		return failure.New(failure.Unavailable, "%v", err)
+		return failure.NewRowUnavailable("%v", err)
 	}
 	return failure.New(failure.Invalid, "%v", err)
 }

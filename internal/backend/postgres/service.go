@@ -88,7 +88,8 @@ func (r *rowService) prepareRowStatements(ctx context.Context) error {
 	}
 	return s.binder.connectBound(ctx, s.pools.application, func(connection *pgx.Conn, b *binding) error {
 		for _, statement := range []string{b.lockWriter, b.readOwners, b.lockFreeRows, b.selectLiveRows, b.selectReceipts, emitMessage,
-			b.deleteRows, b.updateRows, b.insertRows, b.requireRows, b.appendMarker, b.writeVersions, b.writeReceipts, b.readRow} {
+			b.deleteRows, b.updateRows, b.insertRows, b.requireRows, b.appendMarker, b.writeVersions, b.writeReceipts, b.readRow,
+			triggerStatusQuery} {
 			if _, err := connection.Prepare(ctx, statement, statement); err != nil {
 				return err
 			}

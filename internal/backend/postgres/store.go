@@ -103,10 +103,9 @@ var sessionSettings = map[string]string{
 	"xmloption": "content", "array_nulls": "on",
 }
 
-// conditionalSettings override synchronous_commit = off, and the transaction_timeout that exists from version 17.
-const conditionalSettings = `SELECT set_config(name, value, false) FROM (VALUES
-	('synchronous_commit', 'on', current_setting('synchronous_commit') = 'off'),
-	('transaction_timeout', '0', current_setting('transaction_timeout', true) <> '0')) AS setting(name, value, applies) WHERE applies`
+// conditionalSettings override the transaction_timeout that exists from version 17.
+const conditionalSettings = `SELECT set_config('transaction_timeout', '0', false)
+	WHERE current_setting('transaction_timeout', true) IS NOT NULL`
 
 // Open returns a Store without connecting.
 func Open(options Options) (*Store, error) {

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -24,11 +23,13 @@ type request struct {
 	recordNumber int
 	// needsWaiter means that the request's own statement met a lock, and so would delay any group that it joins.
 	needsWaiter bool
+	// insertRaceCount is the number of calls of hasLostInsertRace.
+	insertRaceCount int
 }
 
 // errRowLocked holds a request whose row another transaction has locked, or has just replaced.
 var errRowLocked = heldError{
-	failure.New(failure.Unavailable, "another transaction holds a lock that the write needs"),
+	failure.NewRowUnavailable("another transaction holds a lock that the write needs"),
 	2 * time.Second,
 }
 
@@ -61,6 +62,11 @@ type writeGroup struct {
 	live            *liveRows
 	receipts        receiptMap
 	versionsImports bool
+	triggers        triggerStatus
+
+	// segments has the applied requests' changes in order. The keys within a segment are distinct.
+	segments    [][]rowChange
+	segmentKeys map[string]bool
 
 	records []change.Record
 	// hasRetry means that a request gets its result from a receipt.
@@ -69,11 +75,12 @@ type writeGroup struct {
 	lastRecords map[string]int
 }
 
-// commit applies the group in two round trips: one locks and reads, and one writes and commits.
+// commit applies the group in two round trips: one locks and reads, and one writes and commits. If the table has
+// triggers, the commit takes a third.
 func (g *writeGroup) commit(ctx context.Context) error {
 	isSent := false
 	err := g.store.binder.connectRowAPI(ctx, func(connection *pgx.Conn, bound *binding) error {
-		g.binding, g.awaitsApplication = bound, false
+		g.binding, g.awaitsApplication, g.segments = bound, false, nil
 		if err := g.lockAndRead(ctx, connection); err != nil {
 			return err
 		}
@@ -83,12 +90,25 @@ func (g *writeGroup) commit(ctx context.Context) error {
 			return nil
 		}
 		var base uint64
-		batch, err := g.buildWrites(&base)
-		if err != nil {
-			return err
+		var counts rowCounts
+		batch := &pgx.Batch{}
+		batch.Queue(emitMessage, g.messagePrefix, []byte{messageRequests})
+		timeout := writeLockTimeout
+		if g.isBatch {
+			timeout = errRowLocked.timeout
 		}
-		isSent = true
-		err = connection.SendBatch(ctx, batch).Close()
+		err := g.queueWithTimeout(batch, timeout, func() error { return g.queueChanges(batch, &counts) })
+		if err == nil && g.triggers.hasTriggers {
+			err, batch = g.runTriggers(ctx, connection, batch, &counts), &pgx.Batch{}
+		}
+		if err == nil {
+			g.queueCommit(batch, &base)
+			isSent = true
+			err = connection.SendBatch(ctx, batch).Close()
+		}
+		if g.awaitsApplication && isRowFault(err) {
+			return newRejection(err)
+		}
 		for _, request := range g.requests {
 			if request.recordNumber > 0 {
 				request.result.Version.Position = base + uint64(request.recordNumber)
@@ -135,13 +155,13 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 		if err := g.ValidateKey(request.Key); err != nil {
 			return err
 		}
-		if err := g.checkPrecision(&request.Write); err != nil {
-			return err
-		}
 		keys = append(keys, request.Key)
 	}
 	batch := &pgx.Batch{}
 	batch.Queue("BEGIN")
+	if err := g.queueValueChecks(batch, g.requests); err != nil {
+		return err
+	}
 	slices.Sort(shards)
 	slices.SortFunc(keys, slices.Compare)
 	if g.waitsForRows {
@@ -167,6 +187,7 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 		return err
 	}
 	g.store.binder.queueBindingCheck(batch, g.binding)
+	g.queueTriggerStatus(batch, &g.triggers)
 	g.receipts = receiptMap{}
 	batch.Queue(g.selectReceipts, sessionShards, sessions).Query(func(rows pgx.Rows) error {
 		return scanReceipts(rows, func(receipt change.Receipt) error {
@@ -177,66 +198,20 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 	return connection.SendBatch(ctx, batch).Close()
 }
 
-// buildWrites returns the rest of the transaction. Only the statements after the marker hold the commit lock.
-func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
-	var inserted, updated, versioned []change.Row
-	var deleted, stored [][]byte
+// queueCommit queues what follows the rows' statements. Only the statements after the marker hold the commit lock.
+func (g *writeGroup) queueCommit(batch *pgx.Batch, base *uint64) {
+	var versioned []change.Row
 	receipts := receiptMap{}
-	for _, request := range g.requests {
-		if request.recordNumber == 0 {
-			continue
-		}
-		record := &g.records[request.recordNumber-1]
+	for i := range g.records {
+		record := &g.records[i]
 		if receipt, hasReceipt := record.GetReceipt(); hasReceipt {
 			receipts.add(receipt)
 		}
-		if !record.IsRow() {
-			continue
-		}
-		row := record.ToRow()
-		row.OmittedColumns = request.OmittedColumns
-		_, wasLive := g.values[string(row.Key)]
-		if !row.Deleted {
-			stored = append(stored, row.Key)
-		}
-		switch {
-		case row.Deleted && wasLive:
-			deleted = append(deleted, row.Key)
-		case wasLive:
-			updated = append(updated, row)
-		case !row.Deleted:
-			// A row that appeared since the read makes this a unique violation, and the group is evaluated again.
-			inserted = append(inserted, row)
-		}
 		// Before the log starts, a newly imported row is like any row that predates the split.
-		if !g.isBatch || g.versionsImports || wasLive {
-			versioned = append(versioned, row)
+		if _, wasLive := g.values[string(record.Key)]; record.IsRow() && (!g.isBatch || g.versionsImports || wasLive) {
+			versioned = append(versioned, record.ToRow())
 		}
 	}
-	batch := &pgx.Batch{}
-	batch.Queue(emitMessage, g.messagePrefix, []byte{messageRequests})
-	timeout := writeLockTimeout
-	if g.isBatch {
-		timeout = errRowLocked.timeout
-	}
-	err := g.queueWithTimeout(batch, timeout, func() error {
-		// A deferred constraint must not wait for a lock at the commit, which holds the commit lock.
-		// The deferred triggers of format 1 must take their positions after the marker.
-		if !g.mayBeFormat1 {
-			defer batch.Queue("SET CONSTRAINTS ALL IMMEDIATE")
-		}
-		return errors.Join(
-			g.queueKeys(batch, g.deleteRows, deleted),
-			g.queueWithDefaults(batch, g.updateRows, g.buildUpdate, updated),
-			g.queueWithDefaults(
-				batch,
-				g.insertRows,
-				g.buildInsert,
-				inserted,
-			),
-			g.queueKeys(batch, g.requireRows, stored),
-		)
-	})
 	batch.Queue(g.appendMarker, len(g.records), encodeMarkerRecords(g.records)).
 		QueryRow(func(row pgx.Row) error { return row.Scan(base) })
 	g.queueVersions(batch, markerPositions, versioned, nil)
@@ -248,7 +223,6 @@ func (g *writeGroup) buildWrites(base *uint64) (*pgx.Batch, error) {
 		)
 	}
 	batch.Queue("COMMIT")
-	return batch, err
 }
 
 // getSessionLock returns an advisory lock key for a batch. It is negative, and so is not a lane's.

@@ -47,7 +47,10 @@ func (g *writeGroup) evaluate() {
 			}
 		}
 		var record change.Record
-		if record, request.err = g.evaluateRow(request); request.err != nil {
+		if record, request.err = g.evaluateRow(request); request.err != nil && g.isBatch {
+			g.records, g.hasRetry = g.records[:0], false
+			return
+		} else if request.err != nil {
 			continue
 		}
 		rowapi.AssignPosition(state, state.FindShard(request.shard), &record)
@@ -79,6 +82,13 @@ func (g *writeGroup) evaluateRow(request *request) (change.Record, error) {
 	if err != nil || !record.IsRow() {
 		return record, err
 	}
+	if record.Outcome == change.OutcomeUpdated {
+		if record.Value, err = g.keepIdentityValues(&request.Write, stored.Value, record.Value); err != nil {
+			return record, err
+		}
+	}
+	g.addChange(request, &record, !stored.Deleted)
+	// The log has only the last change of a key.
 	if isRepeated {
 		g.records[index].Kind, g.records[index].Key = change.RecordReceipt, nil
 	}

@@ -35,6 +35,16 @@ func GetPatchedColumns(patch []byte) (columns ColumnSet) {
 	return columns
 }
 
+// ListPatchedColumns returns the indexes of the columns that a valid patch sets.
+func ListPatchedColumns(patch []byte) (indexes []int) {
+	for len(patch) > 0 {
+		var index int
+		index, _, patch, _ = cutPatchEntry(patch)
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
 // ComposePatches appends the patch that has the effect of older and then newer. dst must not overlap them.
 func ComposePatches(dst, older, newer []byte) ([]byte, error) {
 	for len(older) > 0 || len(newer) > 0 {

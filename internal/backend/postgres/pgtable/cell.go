@@ -171,7 +171,7 @@ func (c *cellCodec) encode(dst, cell []byte) ([]byte, error) {
 		return append(dst, buffer[8-c.width:]...), nil
 	case pgtype.Float4OID:
 		value := schema.DecodeFloat64(cell)
-		if math.IsInf(float64(float32(value)), 0) && !math.IsInf(value, 0) {
+		if stored := float64(float32(value)); math.IsInf(stored, 0) && !math.IsInf(value, 0) || stored == 0 && value != 0 {
 			return dst, fmt.Errorf("%g is out of range for type %s", value, c.SQLType)
 		}
 		return bigEndian.AppendUint32(dst, math.Float32bits(float32(value))), nil

@@ -1,0 +1,34 @@
+package postgres_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+func TestSessionsFollowAReloadedCommitLevelExceptOff(t *testing.T) {
+	t.Parallel()
+	server := newPrivateServer(t)
+	const setup = "CREATE TABLE parcels (id int PRIMARY KEY, level text DEFAULT current_setting('synchronous_commit'))"
+	s := newSource(t, server, setup).openStores(server, "parcels", "id")
+	key, value := s.encodeRow(map[string]any{"id": 1})
+	readWriteLevel := func() string {
+		_, err := s.total.Write(s.ctx, &change.Write{Operation: change.OperationPut, Key: key, Value: value, OmittedColumns: []int{1}})
+		requireNoError(t, err)
+		return s.queryText(s.source, "SELECT level FROM parcels")
+	}
+	for _, step := range [][2]string{{"local", "local"}, {"off", "on"}, {"remote_apply", "remote_apply"}} {
+		configured, expected := step[0], step[1]
+		readWriteLevel()
+		requireNoError(t, server.Exec(s.ctx, "postgres", "ALTER SYSTEM SET synchronous_commit = "+configured, "SELECT pg_reload_conf()"))
+		s.waitUntil(func() error {
+			if level := readWriteLevel(); level == "off" {
+				t.Fatal("a write committed with synchronous_commit = off")
+			} else if level != expected {
+				return fmt.Errorf("a write has commit level %s, expected %s", level, expected)
+			}
+			return nil
+		})
+	}
+}

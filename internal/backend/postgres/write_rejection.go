@@ -1,0 +1,79 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/pgroute"
+)
+
+// These limit how often a unique violation without a conflicting row counts as a race. A trigger or a default that
+// causes the conflict does so every time, and so do two rows of a batch that conflict with each other.
+const maxInsertRaceCount, maxBatchInsertRaceCount = 50, 3
+
+// newRejection returns the error for a write that the table refuses because of its own values.
+func newRejection(cause error) error {
+	return &causedError{cause: cause, coded: failure.New(failure.Invalid, "the table rejects the row: %s", describeCause(cause))}
+}
+
+// isRaised reports whether err comes from a RAISE statement, whose SQLSTATE says nothing about the server.
+func isRaised(err error) bool {
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isServerError && serverError.Routine == "exec_stmt_raise"
+}
+
+// isRetryRequest reports whether err is a conflict between transactions, or a trigger's request for another attempt.
+func isRetryRequest(err error) bool {
+	return hasSQLState(err, rolledBackClass, lockNotAvailable, pgroute.CodeFenced)
+}
+
+// isRowFault reports whether an error of the statement that writes a row would recur. Types and triggers can use any
+// SQLSTATE, so it lists those that do not depend on the row.
+func isRowFault(err error) bool {
+	const readOnly, dataCorrupted, indexCorrupted = "25006", "XX001", "XX002"
+	if _, isServerError := errors.AsType[*pgconn.PgError](err); !isServerError || isRetryRequest(err) {
+		return false
+	}
+	return isRaised(err) || !isConnectionError(err) && !hasSQLState(err, "53", "55", "58", readOnly, dataCorrupted, indexCorrupted)
+}
+
+// hasLostInsertRace reports whether violation comes from a row with the request's own key, which plain SQL inserted
+// after the group's read. That row may be gone again, so the evidence is that no row with another key conflicts.
+func (g *writeGroup) hasLostInsertRace(ctx context.Context, violation error) (hasLost bool) {
+	var inserted []change.Row
+	for _, row := range slices.Concat(g.segments...) {
+		if !row.wasLive {
+			inserted = append(inserted, row.Row)
+		}
+	}
+	serverError, _ := errors.AsType[*pgconn.PgError](violation)
+	first := g.requests[0]
+	first.insertRaceCount++
+	if len(inserted) == 0 || first.insertRaceCount > maxInsertRaceCount ||
+		len(g.requests) > 1 && first.insertRaceCount > maxBatchInsertRaceCount {
+		return false
+	}
+	err := g.store.binder.connectBound(ctx, g.store.pools.application, func(connection *pgx.Conn, bound *binding) error {
+		err := connection.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_index JOIN pg_class ON oid = indexrelid
+			WHERE indrelid = ANY(ARRAY(`+tableRelations+`)) AND relname = $2::text)`, bound.Table.OID, serverError.ConstraintName).Scan(&hasLost)
+		if !hasLost {
+			return err
+		}
+		constraints, err := listConstraints(ctx, connection, bound.Table)
+		if err != nil {
+			return err
+		}
+		constraints = slices.DeleteFunc(constraints, func(c constraint) bool { return len(c.Expressions) == 0 })
+		t := &transaction{binding: bound, connection: connection, batch: &pgx.Batch{}}
+		conflicts, err := queryConflicts(ctx, t, constraints, proposedRows, inserted)
+		hasLost = len(conflicts) == 0
+		return err
+	})
+	return hasLost && err == nil || failure.IsTransient(err)
+}
