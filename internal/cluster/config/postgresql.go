@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -120,10 +121,14 @@ func (c *Config) validatePostgreSQL() error {
 		if err != nil || parsed.Scheme != "postgresql" && parsed.Scheme != "postgres" {
 			return newKeyError(keys[i]+".url", "must be of the form postgresql://USER@HOST:PORT/DATABASE")
 		}
-		if _, hasPassword := parsed.User.Password(); hasPassword || parsed.Query().Has("password") {
+		// ParseQuery drops a pair with a semicolon or an invalid escape, which a password can have.
+		hasParameter := func(name string) bool {
+			return parsed.Query().Has(name) || regexp.MustCompile(`(^|[&;])`+name+`=`).MatchString(parsed.RawQuery)
+		}
+		if _, hasPassword := parsed.User.Password(); hasPassword || hasParameter("password") {
 			return newKeyError(keys[i]+".url", "must not contain a password: use password_file")
 		}
-		if parsed.Query().Has("sslpassword") {
+		if hasParameter("sslpassword") {
 			return newKeyError(keys[i]+".url", "must not contain sslpassword: set PGSSLPASSWORD for the nodes")
 		}
 		isSame := func(other *Database) bool {

@@ -129,10 +129,15 @@ func (s *Server) Reauthenticate() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for connection := range s.connections {
-		if identity, ok := s.options.Authenticate(connection.token); !ok || identity != connection.identity {
+		if !s.isAuthenticated(connection) {
 			connection.writer.close()
 		}
 	}
+}
+
+func (s *Server) isAuthenticated(connection *serverConnection) bool {
+	identity, ok := s.options.Authenticate(connection.token)
+	return ok && identity == connection.identity
 }
 
 // CountRefusedClients returns the number of connections that exceeded MaxClientCount.
@@ -154,7 +159,10 @@ func (s *Server) serveConnection(conn net.Conn) {
 	s.mutex.Lock()
 	s.connections[connection] = struct{}{}
 	s.mutex.Unlock()
-	connection.readRequests(ctx)
+	// A Reauthenticate during the handshake has not seen the connection.
+	if s.isAuthenticated(connection) {
+		connection.readRequests(ctx)
+	}
 	s.mutex.Lock()
 	delete(s.connections, connection)
 	s.mutex.Unlock()
