@@ -16,6 +16,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
@@ -63,6 +64,8 @@ type Client struct {
 	scratch       sync.Pool
 	sharedTimeout atomic.Pointer[timeoutContext]
 	lags          lagCache
+	// clusterVersion is the version at Connect.
+	clusterVersion clusterversion.Version
 }
 
 // Connect reads the schema and the routes from the first address that answers.
@@ -97,13 +100,16 @@ func NewWithRouter(router *routing.Router, timeout time.Duration) (*Client, erro
 		return nil, fmt.Errorf("the cluster's schema is not supported by this client: %w", err)
 	}
 	owners := make([]ownerCache, router.Routes().ShardCount)
-	return (&Client{router: router, timeout: cmp.Or(timeout, DefaultTimeout), owners: owners}).WithSchema(table), nil
+	client := &Client{
+		router: router, timeout: cmp.Or(timeout, DefaultTimeout), owners: owners, clusterVersion: router.Routes().ClusterVersion,
+	}
+	return client.WithSchema(table), nil
 }
 
 // WithSchema returns a Client on the same connections for another revision of the table's schema. A gateway uses it
 // after a migration. An application connects again instead.
 func (c *Client) WithSchema(table *Schema) *Client {
-	client := &Client{router: c.router, schema: table, timeout: c.timeout, owners: c.owners}
+	client := &Client{router: c.router, schema: table, timeout: c.timeout, owners: c.owners, clusterVersion: c.clusterVersion}
 	client.scratch.New = func() any { return &scratch{builder: table.NewRowBuilder()} }
 	return client
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
@@ -46,6 +47,7 @@ type ExportResult struct {
 // it returns. It reads one store after another, each in key order from one
 // snapshot. If a replica fails, it resumes on another after the last row, and the
 // Positions then span both snapshots. An error from visit is returned unchanged.
+// It returns ErrNotReady if a store lacks a column of the Schema because of a migration.
 func (c *Client) Export(ctx context.Context, options ExportOptions, visit func(page []EncodedRow) error) (ExportResult, error) {
 	var result ExportResult
 	shardsByGroup := map[uint32][]int{}
@@ -67,9 +69,14 @@ func (c *Client) Export(ctx context.Context, options ExportOptions, visit func(p
 			groups = append(groups, group)
 		}
 	}
+	scan := change.Scan{Range: options.Range}
+	if c.clusterVersion >= clusterversion.V3 {
+		scan.Columns = c.schema.ListShownColumns(options.From == Search)
+	}
 	for _, group := range groups {
+		scan.Shards = shardsByGroup[group]
 		export := groupExport{client: c, group: group, replica: options.Replica, visit: visit}
-		snapshots, err := export.scanRange(ctx, change.Scan{Range: options.Range, Shards: shardsByGroup[group]})
+		snapshots, err := export.scanRange(ctx, scan)
 		if result.RowCount += export.rowCount; err != nil {
 			return result, err
 		}

@@ -1,13 +1,16 @@
 package operator
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 func TestImportAndExportCommands(t *testing.T) {
@@ -37,5 +40,18 @@ func TestImportAndExportCommands(t *testing.T) {
 	s.run(1, "not ready", "export --from shards --output "+output)
 	if contents := string(must(os.ReadFile(output))); !strings.HasSuffix(contents, "\n3,8,,,,,,,1200,,,\n") || len(must(os.ReadDir(directory))) != 2 {
 		t.Fatalf("the export is %q, among %v", contents, must(os.ReadDir(directory)))
+	}
+}
+
+func TestExportOfTheIndexFailsAfterAMigrationRemovesOneOfItsColumns(t *testing.T) {
+	s, definition := startSmallSession(t, 2, false), schema.DefaultDefinition()
+	s.runCommands("import "+s.writeRows(100), "start", "wait --until copied")
+	olderClient := s.connect(s.cluster.Config)
+	index, _ := schema.Default().ColumnIndex("status")
+	definition.Columns[index].Search = nil
+	s.runCommands("migrate "+s.writeSchema(definition), "wait --until ready", "export --from search")
+	_, err := olderClient.Export(t.Context(), client.ExportOptions{From: client.Search}, func([]client.EncodedRow) error { return nil })
+	if !errors.Is(err, client.ErrNotReady) || !strings.Contains(err.Error(), `"status"`) {
+		t.Fatalf("Export with the previous schema returned %v, expected ErrNotReady with the column's name", err)
 	}
 }

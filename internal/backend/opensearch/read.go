@@ -116,6 +116,9 @@ func (p *Partition) Export(ctx context.Context, scan *change.Scan, receive func(
 	if err != nil {
 		return change.ScanResult{}, err
 	}
+	if err := before.codec.schema.CheckShownColumns(scan.Columns, true); err != nil {
+		return change.ScanResult{}, failure.New(failure.NotReady, "%v", err)
+	}
 	snapshots, err := before.state.ListSnapshots(scan.Shards, false)
 	if err != nil {
 		return change.ScanResult{}, err

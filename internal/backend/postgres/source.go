@@ -42,17 +42,31 @@ var errScanLimit = errors.New("the scan has reached its byte limit")
 
 // Scan implements change.Source.
 func (s *Store) Scan(ctx context.Context, scan *change.Scan, receive func([]change.Row) error) (change.ScanResult, error) {
-	return s.views.scan(ctx, scan, true, receive)
+	return s.views.scan(ctx, scan, nil, receive)
 }
 
 // Export is Scan for a store that need not be the owner. It returns NotReady for a range that is not copied.
 func (s *Store) Export(ctx context.Context, scan *change.Scan, receive func([]change.Row) error) (change.ScanResult, error) {
-	return s.views.scan(ctx, scan, false, receive)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := &exportWatchdog{store: s}
+	go func() { cancel(watchdog.waitForFailure(ctx)) }()
+	result, err := s.views.scan(ctx, scan, watchdog, func(rows []change.Row) error {
+		watchdog.progress.Add(1)
+		defer watchdog.progress.Add(1)
+		return receive(rows)
+	})
+	if cause := context.Cause(ctx); err != nil && failure.Is(cause, failure.Unavailable) {
+		err = cause
+	}
+	return result, err
 }
 
+// scan is Export with a watchdog, and Scan without one.
 func (r *viewReader) scan(
-	ctx context.Context, scan *change.Scan, ownerOnly bool, receive func([]change.Row) error,
+	ctx context.Context, scan *change.Scan, watchdog *exportWatchdog, receive func([]change.Row) error,
 ) (result change.ScanResult, err error) {
+	ownerOnly := watchdog == nil
 	const pageBytes = 256 << 10
 	var page []change.Row
 	var receiveErr error
@@ -70,6 +84,13 @@ func (r *viewReader) scan(
 		purpose = readForCopy
 	}
 	result.Snapshots, err = r.readRange(ctx, purpose, &scan.Range, func(v *view) error {
+		if watchdog != nil && v.binding != nil {
+			watchdog.watchSession(v.connection)
+			defer watchdog.session.Store(nil)
+			if err := v.checkShownColumns(scan.Columns); err != nil {
+				return failure.New(failure.NotReady, "%s: %v", r.store.name, err)
+			}
+		}
 		if err := v.listSnapshots(scan.Shards, ownerOnly); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -115,8 +116,7 @@ func (r *viewReader) readRange(
 
 // begin takes the snapshot, and reads the state from it. primary is nil unless connection is to a standby.
 func (v *view) begin(ctx context.Context, connection *pgx.Conn, primary *primaryStatus) error {
-	// TRUNCATE empties the table for older snapshots too, so the lock comes before the snapshot.
-	if _, err := connection.Exec(ctx, beginRead+"; LOCK "+v.Table.QuotedName()+" IN ACCESS SHARE MODE"); err != nil {
+	if err := beginLockedRead(ctx, connection, v.Table); err != nil {
 		return err
 	}
 	s, batch, readState := v.store, &pgx.Batch{}, v.readState
@@ -160,8 +160,18 @@ func (v *view) requestHigh(ctx context.Context) (high probe, err error) {
 	return head.emitProbe(ctx, status)
 }
 
-var beginRead = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '1min'" +
-	pgtable.FormatTextSettings("; SET LOCAL %s = '%s'")
+var (
+	setLocalTextSettings = pgtable.FormatTextSettings("; SET LOCAL %s = '%s'")
+	beginRead            = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '1min'" +
+		setLocalTextSettings
+)
+
+// beginLockedRead locks the table before the snapshot is taken, because TRUNCATE or a rewrite empties the table for
+// older snapshots.
+func beginLockedRead(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) error {
+	_, err := connection.Exec(ctx, beginRead+"; LOCK "+table.QuotedName()+" IN ACCESS SHARE MODE")
+	return err
+}
 
 // readUninstalled lets check and export read the user's table without changing its database.
 func (r *viewReader) readUninstalled(ctx context.Context, v *view, use func(*view) error) ([]change.Snapshot, error) {
@@ -177,7 +187,14 @@ func (r *viewReader) readUninstalled(ctx context.Context, v *view, use func(*vie
 		if err != nil {
 			return err
 		}
-		if _, err := connection.Exec(ctx, beginRead); err != nil {
+		if err := beginLockedRead(ctx, connection, mapping.Table); err != nil {
+			return err
+		}
+		// The table can have been altered before the lock was granted.
+		if mapping, err = s.catalog.loadMapping(ctx, connection); err != nil {
+			return err
+		}
+		if _, err := connection.Exec(ctx, setLocalTextSettings); err != nil { // loadMapping has reset them.
 			return err
 		}
 		if isInstalled, err := s.catalog.isInstalled(ctx, connection); err != nil {
@@ -195,6 +212,16 @@ func (r *viewReader) readUninstalled(ctx context.Context, v *view, use func(*vie
 func (v *view) listSnapshots(shards []int, ownerOnly bool) (err error) {
 	v.snapshots, err = v.state.ListSnapshots(shards, ownerOnly)
 	return err
+}
+
+// checkShownColumns also refuses a column that the table has lost in a migration which the schema lacks so far.
+func (v *view) checkShownColumns(columns []int) error {
+	for index, column := range v.Schema.Columns() {
+		if slices.Contains(columns, index) && v.Table.FindColumn(column.Name) == nil {
+			return fmt.Errorf("a migration has dropped column %q", column.Name)
+		}
+	}
+	return v.Schema.CheckShownColumns(columns, false)
 }
 
 // getLow returns the snapshot's Low for a shard.

@@ -114,6 +114,9 @@ func (p *partition) exportRows(
 	ctx context.Context, scan *change.Scan, send func([]byte) error,
 ) (result change.ScanResult, err error) {
 	err = p.readView(func(whole *view) error {
+		if err := whole.layout.GetSchema().CheckShownColumns(scan.Columns, true); err != nil {
+			return failure.New(failure.NotReady, "search/%d: %v", p.number, err)
+		}
 		result.Range = scan.Range
 		if result.Snapshots, err = whole.state.ListSnapshots(scan.Shards, false); err != nil {
 			return err

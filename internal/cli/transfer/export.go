@@ -72,12 +72,7 @@ func Export(ctx context.Context, source Source, output io.Writer, options Export
 
 func newRowEncoder(table *schema.Schema, output io.Writer, options ExportOptions) (rowEncoder, error) {
 	isProjection := options.From == client.Search
-	var columns []int
-	for index := range table.Columns() {
-		if !table.IsDropped(index) && (!isProjection || table.IsProjected(index)) {
-			columns = append(columns, index)
-		}
-	}
+	columns := table.ListShownColumns(isProjection)
 	switch options.Format {
 	case FormatJSONLines:
 		return &jsonEncoder{lineBuffer: lineBuffer{output: output}, schema: table, isProjection: isProjection}, nil

@@ -4,6 +4,8 @@ package routing
 import (
 	"encoding/json"
 	"strconv"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
 // MethodRoutes takes nothing and returns Routes as JSON. Every node serves it.
@@ -72,6 +74,8 @@ type Replica struct {
 type Routes struct {
 	// Migrations have changed the table since Schema. Only the answer to MethodRoutes has them.
 	Migrations json.RawMessage `json:"migrations,omitempty"`
+	// ClusterVersion is the active version. Only the answer to MethodRoutes has it, and not from a node before version 3.
+	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 	// Schema is a schema.Definition.
 	Schema               json.RawMessage `json:"schema"`
 	ShardCount           int             `json:"shard_count"`

@@ -28,6 +28,9 @@ type Scan struct {
 	Shards []int
 	// MaxBytes, unless 0, ends the scan early once it has returned that many bytes.
 	MaxBytes int
+	// Columns has the indexes of the columns that an export shows. A store that lacks one returns NotReady.
+	// It is empty before cluster version 3.
+	Columns []int
 }
 
 // ScanResult describes a finished Scan.

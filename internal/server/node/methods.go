@@ -22,6 +22,7 @@ func (n *node) registerNodeMethods() {
 		}
 		routes := *n.controller.Router().Routes()
 		routes.Migrations = n.schema.GetLatest().EncodeMigrations()
+		routes.ClusterVersion = n.version.GetActive()
 		return json.Marshal(routes)
 	})
 	n.server.Handle(routing.MethodLags, rpc.RightRead, func(context.Context, rpc.Request) ([]byte, error) {
