@@ -65,7 +65,19 @@ func (a *application) newImportCommand() *cobra.Command {
 		Long: "Import inserts or replaces the rows of FILE, or of standard input if FILE is -. It detects the format and the separator.\n" +
 			"It stops at the first bad row, after saving the rows before it. --from-line continues there.",
 		Args: cobra.ExactArgs(1),
-		RunE: a.withClient(func(ctx context.Context, rows *client.Client, args []string) error {
+		RunE: a.withAdmin(func(ctx context.Context, operator *admin.Client, args []string) error {
+			rows, err := client.NewWithRouter(operator.Router(), transferTimeout)
+			if err != nil {
+				return err
+			}
+			if options.DryRun && operator.Router().Routes().AppliesDefaults {
+				a.logf("note: a dry run does not reach PostgreSQL, which can still reject a row for a constraint or a column's size")
+			}
+			sinks := sinkProgress{}
+			options.GetLag = func(ctx context.Context) (time.Duration, error) {
+				status, err := operator.GetStatus(ctx)
+				return sinks.findPacingLag(status.Sinks, time.Now()), err
+			}
 			options.DecimalMark = map[string]byte{"point": '.', "comma": ','}[decimalMark]
 			return a.runImport(ctx, rows, args[0], options, skipBadRows)
 		}),
@@ -136,7 +148,7 @@ func (a *application) runImport(ctx context.Context, rows *client.Client, path s
 	if options.DryRun {
 		verb = "Validated"
 	}
-	if err != nil && result.RowCount > 0 && !options.DryRun {
+	if err != nil && (result.RowCount > 0 || result.SentLine > result.ResumeLine) && !options.DryRun {
 		return fmt.Errorf("%s: %w (saved rows: %d; %s)", name, err, result.RowCount, formatResumeAdvice(result))
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", name, err)

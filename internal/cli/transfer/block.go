@@ -42,10 +42,13 @@ type block struct {
 	firstLine, endLine int
 	readErr            error
 
-	parsed         chan struct{}
-	encoded        []byte
-	rowsByWriter   [writerCount][]client.EncodedRow
-	badRows        []*RowError
+	parsed        chan struct{}
+	encoded       []byte
+	rowsByWriter  [writerCount][]client.EncodedRow
+	linesByWriter [writerCount][]int
+	badRows       []*RowError
+	// fatalErr ends the import even with OnBadRow.
+	fatalErr       error
 	notes          *noteSet
 	marks          markEvidence
 	openArrayCount int
@@ -68,31 +71,37 @@ type blockReader struct {
 	pending []byte
 	line    int
 	isFinal bool
-	// isDecoded means that the input is in a named encoding that cannot represent U+FFFD.
-	isDecoded bool
+	// decodedFrom names the input's encoding unless that is UTF-8. Its decoder replaces invalid bytes with U+FFFD.
+	decodedFrom string
 }
 
 // newBlockReader reads the start of input into pending.
 func newBlockReader(ctx context.Context, input io.Reader, encodingName string, maxRecordBytes int) (*blockReader, error) {
 	var decoder transform.Transformer = transform.Nop
-	isDecoded := false
+	reader := &blockReader{maxRecordBytes: maxRecordBytes, line: 1}
 	if encodingName != "" {
 		encoding, err := htmlindex.Get(encodingName)
 		if err != nil {
 			return nil, fmt.Errorf("encoding %q is unknown; expected a name such as windows-1252 or shift_jis", encodingName)
 		}
 		if encoding != unicode.UTF8 { // its decoder would replace invalid bytes silently
-			_, err := encoding.NewEncoder().String("\ufffd")
-			decoder, isDecoded = encoding.NewDecoder(), err != nil
+			decoder, reader.decodedFrom = encoding.NewDecoder(), "--encoding "+encodingName
 		}
 	}
-	reader := &blockReader{input: transform.NewReader(bufio.NewReaderSize(input, 256<<10), unicode.BOMOverride(decoder)), maxRecordBytes: maxRecordBytes, line: 1}
-	reader.isDecoded = isDecoded
+	buffered := bufio.NewReaderSize(input, 256<<10)
+	reader.input = transform.NewReader(buffered, unicode.BOMOverride(decoder))
 	// A read from a terminal or an idle pipe cannot be interrupted, so it runs beside the wait for ctx.
 	filled := make(chan error, 1)
 	go func() {
-		var err error
-		reader.pending, err = reader.fill(nil, sampleBytes)
+		mark, err := buffered.Peek(2)
+		if string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff" {
+			reader.decodedFrom = "UTF-16"
+		}
+		if err == nil || errors.Is(err, io.EOF) {
+			reader.pending, err = reader.fill(nil, sampleBytes)
+		} else {
+			err = fmt.Errorf("read the input: %w", err)
+		}
 		filled <- err
 	}()
 	select {
@@ -161,12 +170,21 @@ func countLines(data []byte) int {
 	return count
 }
 
+// countInnerLines counts the line ends inside a record.
+func countInnerLines(record []byte) int { return countLines(bytes.TrimRight(record, "\r\n")) }
+
+// fatalError is a bad record that leaves open where the next row starts, or what the fields of later rows mean.
+type fatalError struct{ error }
+
+func (e *fatalError) Unwrap() error { return e.error }
+
 // parseBlock encodes the rows of b. Without OnBadRow it stops at the first bad row.
 func (m *importer) parseBlock(b *block) {
 	defer close(b.parsed)
 	b.encoded, b.badRows, b.notes, b.marks = slices.Grow(b.encoded[:0], len(b.data)), nil, &noteSet{}, markEvidence{}
+	b.fatalErr = nil
 	for writer := range b.rowsByWriter {
-		b.rowsByWriter[writer] = b.rowsByWriter[writer][:0]
+		b.rowsByWriter[writer], b.linesByWriter[writer] = b.rowsByWriter[writer][:0], b.linesByWriter[writer][:0]
 	}
 	parser := &rowParser{schema: m.schema, options: &m.options, builder: m.schema.NewRowBuilder(), notes: b.notes, marks: &b.marks, line: b.firstLine}
 	defer func() { b.openArrayCount, b.endLine = parser.openArrayCount, parser.line }()
@@ -175,15 +193,20 @@ func (m *importer) parseBlock(b *block) {
 		record := b.data[start:end]
 		parser.builder.Reset()
 		isRow, err := m.format.parseRecord(parser, record)
+		if _, isFatal := errors.AsType[*fatalError](err); isFatal &&
+			(errors.Is(err, errReorderedHeader) || parser.line+countInnerLines(record) >= m.options.FromLine) {
+			b.fatalErr = newRecordError(parser.line, record, err)
+			return
+		}
 		if parser.line < m.options.FromLine {
 			err = nil
-		} else if isRow && m.isDecoded && bytes.Contains(record, []byte("\ufffd")) {
-			err = fmt.Errorf("the row has bytes that are invalid in --encoding %s", m.options.Encoding)
+		} else if isRow && m.decodedFrom != "" && bytes.Contains(record, []byte("\ufffd")) {
+			err = fmt.Errorf("the row has bytes that are invalid in %s, or U+FFFD, which is read only from UTF-8", m.decodedFrom)
 		} else if isRow && err == nil {
-			err = m.appendRow(b, parser.builder)
+			err = m.appendRow(b, parser.builder, parser.line)
 		}
 		if err != nil {
-			if b.badRows = append(b.badRows, newRowError(parser.line, err)); m.options.OnBadRow == nil {
+			if b.badRows = append(b.badRows, newRecordError(parser.line, record, err)); m.options.OnBadRow == nil {
 				return
 			}
 		}
@@ -192,7 +215,7 @@ func (m *importer) parseBlock(b *block) {
 	}
 }
 
-func (m *importer) appendRow(b *block, builder *schema.RowBuilder) error {
+func (m *importer) appendRow(b *block, builder *schema.RowBuilder, line int) error {
 	start := len(b.encoded)
 	encoded, err := builder.AppendKey(b.encoded)
 	if err != nil {
@@ -206,7 +229,17 @@ func (m *importer) appendRow(b *block, builder *schema.RowBuilder) error {
 	row := client.EncodedRow{Key: encoded[start:keyEnd], Value: encoded[keyEnd:], OmittedColumns: builder.ListOmitted()}
 	writer := m.writers.selectWriter(row.Key)
 	b.encoded, b.rowsByWriter[writer] = encoded, append(b.rowsByWriter[writer], row)
+	b.linesByWriter[writer] = append(b.linesByWriter[writer], line)
 	return nil
+}
+
+// newRecordError is newRowError that also names the last line of a record with several.
+func newRecordError(line int, record []byte, err error) *RowError {
+	rowError := newRowError(line, err)
+	if count := countInnerLines(record); count > 0 {
+		rowError.Err = fmt.Errorf("%w; the record continues through line %d", rowError.Err, line+count)
+	}
+	return rowError
 }
 
 func newRowError(line int, err error) *RowError {
@@ -216,7 +249,7 @@ func newRowError(line int, err error) *RowError {
 	} else if fieldError, isFieldError := errors.AsType[*RowError](err); isFieldError {
 		rowError = fieldError
 	}
-	if errors.Is(err, schema.ErrInvalidUTF8) {
+	if errors.Is(err, schema.ErrInvalidUTF8) && rowError.Line == 0 {
 		rowError.Err = fmt.Errorf("%w; name the file's encoding with --encoding, such as windows-1252", rowError.Err)
 	}
 	rowError.Line = line

@@ -27,6 +27,7 @@ func needsFormulaGuard(text []byte) bool {
 type csvEncoder struct {
 	lineBuffer
 	schema       *schema.Schema
+	matcher      columnMatcher
 	columns      []int
 	isRawText    bool
 	guardedCount int64
@@ -35,6 +36,7 @@ type csvEncoder struct {
 
 func newCSVEncoder(table *schema.Schema, columns []int, output io.Writer, isRawText bool) *csvEncoder {
 	encoder := &csvEncoder{lineBuffer: lineBuffer{output: output}, schema: table, columns: columns, isRawText: isRawText}
+	encoder.matcher = newColumnMatcher(table)
 	for _, index := range columns {
 		encoder.data = append(appendCSVField(encoder.data, []byte(table.Columns()[index].Name)), ',')
 	}
@@ -68,10 +70,7 @@ func (e *csvEncoder) writeRow(cells [][]byte) error {
 	return e.endLine()
 }
 
-func (e *csvEncoder) isColumnName(text []byte) bool {
-	_, exists := e.schema.ColumnIndex(string(bytes.TrimPrefix(text, []byte("\ufeff"))))
-	return exists
-}
+func (e *csvEncoder) isColumnName(text []byte) bool { return e.matcher.findColumn(text) >= 0 }
 
 func (e *csvEncoder) finish(result *ExportResult) error {
 	result.GuardedFormulaCount = e.guardedCount

@@ -23,7 +23,7 @@ func findCSVHeader(reader *blockReader, table *schema.Schema, options *ImportOpt
 	matcher := newColumnMatcher(table)
 	var closest *csvFormat
 	closestLine := 0
-	for range maxPreambleLines {
+	for range maxPreambleLines + 1 {
 		if len(reader.pending) == 0 {
 			break
 		}
@@ -41,7 +41,7 @@ func findCSVHeader(reader *blockReader, table *schema.Schema, options *ImportOpt
 			reader.discard(best.measureRecord(reader.pending, true))
 			best.isEscaped = options.Escapes == EscapesBackslash
 			best.collectEvidence(table, reader.pending, reader.isFinal)
-			return best, nil
+			return best, best.checkEnclosure()
 		}
 		length := measureLine(reader.pending)
 		if len(bytes.Trim(reader.pending[:length], ",;\t| \r\n")) > 0 {
@@ -59,7 +59,7 @@ func findCSVHeader(reader *blockReader, table *schema.Schema, options *ImportOpt
 }
 
 func matchHeader(reader *blockReader, matcher columnMatcher, separator byte) *csvFormat {
-	format := &csvFormat{csvSyntax: csvSyntax{separator: separator, isHeaderQuoted: true}}
+	format := &csvFormat{csvSyntax: csvSyntax{separator: separator, isHeaderQuoted: true}, matcher: matcher}
 	length := format.measureRecord(reader.pending, reader.isFinal)
 	format.hasCRLF = bytes.HasSuffix(reader.pending[:length], []byte("\r\n"))
 	format.header = bytes.Clone(bytes.TrimSpace(reader.pending[:length]))
@@ -69,6 +69,9 @@ func matchHeader(reader *blockReader, matcher columnMatcher, separator byte) *cs
 		if index >= 0 {
 			format.matchCount++
 			format.requiredCount = position + 1
+		}
+		if len(name) > 0 {
+			format.namedCount = position + 1
 		}
 		format.isPadded = format.isPadded || (position > 0 && len(name) > 0 && !field.isQuoted && field.text[0] == ' ')
 		format.isHeaderQuoted = format.isHeaderQuoted && field.isQuoted

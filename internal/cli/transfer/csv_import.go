@@ -20,6 +20,11 @@ type csvFormat struct {
 	matchCount int
 	// requiredCount is the number of fields through the last one that has a column.
 	requiredCount int
+	// namedCount is the number of fields through the last one that has a name.
+	namedCount int
+	// rowWidth is the lowest number of fields, at least namedCount, of a row in the sample, or 0.
+	rowWidth int
+	matcher  columnMatcher
 	// isPadded means that the header has spaces after its separators, so spaces around fields are layout.
 	isPadded bool
 	evidence csvEvidence
@@ -27,8 +32,38 @@ type csvFormat struct {
 
 func (f *csvFormat) parseRecord(p *rowParser, record []byte) (bool, error) {
 	isRow, err := f.parseFields(p, record)
+	if !isRow {
+		return false, nil
+	}
+	if columns := f.matchSecondHeader(p, err != nil); columns == nil {
+		err = f.explainError(p, record, err)
+	} else if !f.hasColumns(columns) {
+		return true, &fatalError{errReorderedHeader}
+	} else {
+		p.notes.add(p.line, noteRepeatedHeader, "header")
+		return false, nil
+	}
+	last := p.fields[len(p.fields)-1]
+	switch {
+	case err != nil && countInnerLines(record) > 0 && (hasSyntaxError(p.fields) || len(p.fields) != max(len(f.names), f.rowWidth)):
+		err = &fatalError{err}
+	case err == nil && !last.isQuoted && !isLineEnd(record[len(record)-1]):
+		p.notes.add(p.line, "the last row has no line end; check that the %s is not truncated", "input")
+	}
+	return true, err
+}
+
+func isLineEnd(character byte) bool { return character == '\n' || character == '\r' }
+
+// explainError adds the advice about escapes to an error that they can cause.
+func (f *csvFormat) explainError(p *rowParser, record []byte, err error) error {
 	if err == nil || p.options.Escapes != "" || f.evidence.isRFC4180 {
-		return isRow, err
+		return err
+	}
+	if hasSyntaxError(p.fields) && f.resemblesTextFormat() {
+		rowError := newRowError(p.line, err)
+		rowError.Err = fmt.Errorf("%w; if a database wrote the file as text, pass --escapes %s", rowError.Err, EscapesBackslash)
+		return rowError
 	}
 	// An escaped separator, quote or line end makes a record malformed, or moves its values to other columns.
 	_, isColumnError := errors.AsType[*schema.ColumnError](err)
@@ -36,18 +71,15 @@ func (f *csvFormat) parseRecord(p *rowParser, record []byte) (bool, error) {
 	if slices.ContainsFunc(p.fields, endsInBackslash) || !isColumnError && bytes.IndexByte(record, '\\') >= 0 {
 		rowError := newRowError(p.line, err)
 		rowError.Err = fmt.Errorf("%w; if backslashes are escapes, pass --escapes %s", rowError.Err, EscapesBackslash)
-		return true, rowError
+		return rowError
 	}
-	return isRow, err
+	return err
 }
 
 func (f *csvFormat) parseFields(p *rowParser, record []byte) (bool, error) {
-	p.fields = f.splitRecord(p.fields[:0], record)
+	p.fields, p.record = f.splitRecord(p.fields[:0], record), record
 	if f.holdsNoRow(p, record) {
 		return false, nil
-	}
-	if f.isReorderedHeader(p) {
-		return true, errReorderedHeader
 	}
 	for position, field := range p.fields {
 		if err := f.checkField(p, position, field); err != nil {
@@ -56,6 +88,9 @@ func (f *csvFormat) parseFields(p *rowParser, record []byte) (bool, error) {
 	}
 	if len(p.fields) < f.requiredCount {
 		return true, &RowError{Column: f.names[len(p.fields)], Err: fmt.Errorf("the row ends after %d fields, and the header has %d", len(p.fields), len(f.names))}
+	}
+	if err := f.checkRowWidth(p); err != nil {
+		return true, err
 	}
 	isEmptyNull := f.isHeaderQuoted && p.options.NullText == "" && !f.isEscaped && !f.usesBackslashNull(p.options) &&
 		f.quotesEveryField(p)
@@ -78,12 +113,12 @@ func (f *csvFormat) parseFields(p *rowParser, record []byte) (bool, error) {
 // quotesEveryField recognizes a writer that quotes even numbers and missing values, so that its quotes carry no meaning.
 func (f *csvFormat) quotesEveryField(p *rowParser) bool {
 	hasFixedWidthColumn := slices.ContainsFunc(f.columns, func(index int) bool { return index >= 0 && p.schema.Columns()[index].Type.Width() != 0 })
-	return hasFixedWidthColumn && !slices.ContainsFunc(p.fields, func(field csvField) bool { return !field.isQuoted })
+	return hasFixedWidthColumn && f.quotesEveryValue(p)
 }
 
 // holdsNoRow recognizes an empty row, a closing code fence, and the repeated header of concatenated files.
 func (f *csvFormat) holdsNoRow(p *rowParser, record []byte) bool {
-	hasTextKey := !slices.ContainsFunc(p.schema.KeyColumns(), func(index int) bool { return !isTextual(p.schema.Columns()[index].Type) })
+	hasTextKey := hasOnlyTextKeys(p.schema)
 	hasValue := slices.ContainsFunc(p.fields, func(field csvField) bool {
 		return field.err != nil || (field.isQuoted && hasTextKey) || len(bytes.TrimSpace(field.text)) > 0
 	})
@@ -92,29 +127,67 @@ func (f *csvFormat) holdsNoRow(p *rowParser, record []byte) bool {
 	}
 	trimmed := bytes.TrimSpace(record)
 	if bytes.Equal(bytes.TrimPrefix(trimmed, []byte("\ufeff")), f.header) {
-		p.notes.add(p.line, "skipped a repetition of the %s", "header")
+		p.notes.add(p.line, noteRepeatedHeader, "header")
 		return true
 	}
 	return isCodeFence(trimmed)
 }
 
-var errReorderedHeader = errors.New("the row is a second header with the columns in another order; import each file by itself")
+const noteRepeatedHeader = "skipped a repetition of the %s"
 
-// isReorderedHeader recognizes the header of a concatenated file whose text values would go to the wrong columns.
-func (f *csvFormat) isReorderedHeader(p *rowParser) bool {
-	if len(p.fields) != len(f.names) || p.fields[0].isQuoted != f.isHeaderQuoted {
-		return false
-	}
-	var positions []int
-	for _, field := range p.fields {
-		name := bytes.TrimSpace(bytes.TrimPrefix(field.text, []byte("\ufeff")))
-		position := slices.IndexFunc(f.names, func(other string) bool { return other == string(name) })
-		if position < 0 || slices.Contains(positions, position) {
-			return false
+var errReorderedHeader = errors.New("the row is a second header with other columns or another order; import each file by itself")
+
+func hasOnlyTextKeys(table *schema.Schema) bool {
+	return !slices.ContainsFunc(table.KeyColumns(), func(index int) bool { return !isTextual(table.Columns()[index].Type) })
+}
+
+// matchSecondHeader returns the column index of each field if the record is the header of a concatenated file, and
+// otherwise nil. A record that is also a valid row needs more evidence.
+func (f *csvFormat) matchSecondHeader(p *rowParser, isBadRow bool) (columns []int) {
+	if !isBadRow {
+		// export quotes only the first field of a row that would read as a header.
+		isExportedRow := p.fields[0].isQuoted && !f.isHeaderQuoted && !f.quotesEveryValue(p)
+		first := slices.IndexFunc(p.fields, func(field csvField) bool { return !isBlankField(field) })
+		if !hasOnlyTextKeys(p.schema) || isExportedRow || first < 0 || !f.isName(p.fields[first]) {
+			return nil
 		}
-		positions = append(positions, position)
 	}
-	return !slices.IsSorted(positions)
+	matchCount, nameCount := 0, 0
+	for _, field := range p.fields {
+		index := f.matcher.findColumn(getHeaderName(field))
+		if index >= 0 && !slices.Contains(columns, index) {
+			matchCount++
+		}
+		if columns = append(columns, index); f.isName(field) {
+			nameCount++
+		}
+	}
+	isKeyMissing := slices.ContainsFunc(p.schema.KeyColumns(), func(index int) bool { return !slices.Contains(columns, index) })
+	hasMostlyNames := 2*nameCount > len(p.fields)
+	if matchCount >= 2 && (!isKeyMissing && hasMostlyNames || isBadRow && (!isKeyMissing || hasMostlyNames)) {
+		return columns
+	}
+	return nil
+}
+
+func (f *csvFormat) quotesEveryValue(p *rowParser) bool {
+	return !slices.ContainsFunc(p.fields, func(field csvField) bool { return !field.isQuoted })
+}
+
+func getHeaderName(field csvField) []byte {
+	return bytes.TrimSpace(bytes.TrimPrefix(field.text, []byte("\ufeff")))
+}
+
+// isName reports whether field names a column of the table or of the first header.
+func (f *csvFormat) isName(field csvField) bool {
+	name := getHeaderName(field)
+	return f.matcher.findColumn(name) >= 0 || slices.Contains(f.names, string(name))
+}
+
+// hasColumns reports whether a header with the given columns maps every field as the first one does.
+func (f *csvFormat) hasColumns(columns []int) bool {
+	return len(columns) >= f.requiredCount && slices.Equal(columns[:f.requiredCount], f.columns[:f.requiredCount]) &&
+		!slices.ContainsFunc(columns[f.requiredCount:], func(index int) bool { return index >= 0 })
 }
 
 // isTextual reports whether the empty string is a value of the type.
@@ -126,6 +199,11 @@ func isTextual(columnType schema.Type) bool {
 func (f *csvFormat) checkField(p *rowParser, position int, field csvField) error {
 	if field.err != nil {
 		return field.err
+	}
+	// The value of an ignored field does not matter, but its quotes can enclose other fields and rows.
+	if position < len(f.columns) && f.columns[position] < 0 && p.options.Escapes == "" &&
+		bytes.IndexByte(field.text, f.separator) >= 0 && f.mayHaveTextQuotes(field, p.record) {
+		return newTwoReadingsError(field)
 	}
 	if (position < len(f.names) && f.names[position] != "") || len(bytes.TrimSpace(field.text)) == 0 {
 		return nil
@@ -144,15 +222,21 @@ func (f *csvFormat) setField(p *rowParser, index int, field csvField) error {
 		text = bytes.TrimSpace(text)
 	}
 	if !field.isQuoted {
+		if string(text) == backslashNull {
+			p.marks.nullMarker.setIfUnset(text, p.line)
+		}
 		if isNull, err := f.isNull(p.options, column.Type, text); err != nil {
 			return p.newColumnError(index, err)
 		} else if isNull {
+			if len(text) == 0 && isTextual(column.Type) && f.isAssumedCSV(p.options) {
+				p.marks.assumedCSV.setIfUnset(text, p.line)
+			}
 			p.builder.SetCell(index, nil)
 			return nil
 		}
 	}
 	if p.options.Escapes == "" && (isTextual(column.Type) || column.Type == schema.JSON) {
-		if err := f.checkOneReading(field); err != nil {
+		if err := f.checkOneReading(p, column, field); err != nil {
 			return p.newColumnError(index, err)
 		}
 	}
@@ -181,7 +265,7 @@ func (f *csvFormat) setField(p *rowParser, index int, field csvField) error {
 	case !field.isQuoted && string(text) == wordNull:
 		p.notes.add(p.line, "kept NULL as text in column %q; pass --null NULL if it means no value", column.Name)
 	}
-	if !p.options.RawText && f.separator != '\t' && len(text) > 0 && text[0] == formulaGuard && needsFormulaGuard(text) {
+	if !p.options.RawText && hasFormulaGuard(text) {
 		p.notes.add(p.line, "removed the apostrophe that guards a formula in column %q; --raw-text keeps it", column.Name)
 		text = text[1:]
 	}

@@ -8,8 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"runtime"
-	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,10 +63,13 @@ type ImportOptions struct {
 	IgnoreUnknownColumns bool
 	// DryRun reads and validates, and writes nothing.
 	DryRun bool
-	// OnBadRow, if set, receives each bad row, and the import continues. Otherwise the first one ends it.
+	// OnBadRow, if set, receives each bad row, and the import continues if it can tell where the next row starts.
+	// Otherwise the first one ends it.
 	OnBadRow func(*RowError)
-	// OnProgress may be nil. It and OnBadRow are called from one goroutine.
+	// OnProgress may be nil. It and OnBadRow are never called concurrently.
 	OnProgress func(rowCount, byteCount int64)
+	// GetLag, unless nil, returns the highest lag of the sinks that the import must not outrun.
+	GetLag func(ctx context.Context) (time.Duration, error)
 
 	// blockBytes lets tests put block boundaries everywhere.
 	blockBytes int
@@ -114,14 +118,31 @@ type importer struct {
 	writers *writerSet
 	notes   *noteSet
 	marks   markEvidence
-	// isDecoded means that U+FFFD in the text stands for bytes that are invalid in the named encoding.
-	isDecoded bool
+	// decodedFrom is that of the blockReader.
+	decodedFrom string
+	// reread is a second reader of the whole input, or nil for a pipe. isValidated means that it has been used.
+	reread      io.Reader
+	isValidated bool
+
+	// reportMutex guards badRowCount and the callbacks in options.
+	reportMutex sync.Mutex
+	badRowCount int64
+}
+
+type seekableInput interface {
+	io.ReaderAt
+	io.Seeker
 }
 
 // Import upserts the rows of input. Of several rows with one key the last wins.
 // If a bad row ends it, the rows before that row are saved, and the error is a *RowError.
 func Import(ctx context.Context, destination Destination, input io.Reader, options ImportOptions) (ImportResult, error) {
 	m := &importer{options: options, schema: destination.Schema(), notes: &noteSet{}}
+	if file, isFile := input.(seekableInput); isFile && !options.DryRun {
+		if offset, err := file.Seek(0, io.SeekCurrent); err == nil {
+			m.reread = io.NewSectionReader(file, offset, math.MaxInt64-offset)
+		}
+	}
 	reader, err := newBlockReader(ctx, input, options.Encoding, getMaxRecordBytes(m.schema))
 	if err == nil {
 		m.format, err = detectFormat(reader, m.schema, &m.options, m.notes)
@@ -130,26 +151,71 @@ func Import(ctx context.Context, destination Destination, input io.Reader, optio
 		return ImportResult{}, err
 	}
 
-	m.isDecoded = reader.isDecoded
+	m.decodedFrom = reader.decodedFrom
 	writing, writeCtx := errgroup.WithContext(ctx)
-	m.writers = startWriters(writeCtx, writing, destination, options.DryRun)
 	readCtx, stopReading := context.WithCancel(writeCtx)
 	defer stopReading()
+	m.writers = startWriters(writeCtx, writing, destination, &m.options, reader.line, func(badRow *RowError) bool {
+		isSkipped := m.reportBadRow(badRow)
+		if !isSkipped {
+			stopReading()
+		}
+		return isSkipped
+	})
 	blocks := make(chan *block, min(runtime.GOMAXPROCS(0), maxParserCount))
 	go m.readBlocks(readCtx, reader, blocks)
-	badRowCount, err := m.dispatchBlocks(readCtx, blocks)
+	err = m.dispatchBlocks(readCtx, blocks)
 	m.writers.close()
 	if writeErr := writing.Wait(); writeErr != nil {
 		err = writeErr
+	} else if m.writers.rejectedRow != nil {
+		err = m.writers.rejectedRow
 	}
-	result := ImportResult{RowCount: m.writers.savedRowCount.Load(), BadRowCount: badRowCount, Notes: m.notes.list()}
+	result := ImportResult{RowCount: m.writers.savedRowCount.Load(), BadRowCount: m.badRowCount, Notes: m.notes.list()}
 	if err != nil {
-		result.ResumeLine, result.SentLine = max(options.FromLine, slices.Min(m.writers.savedLines[:])), m.writers.sentLine
-		if m.marks.checkConflict() != nil { // the rows since the ambiguous number may be saved with wrong values
-			result.ResumeLine = min(result.ResumeLine, m.marks.assumedPoint.line)
+		result.ResumeLine, result.SentLine = max(options.FromLine, m.writers.getResumeLine()), m.writers.sentLine
+		if conflict, hasConflict := errors.AsType[*conflictError](m.marks.checkConflict()); hasConflict {
+			result.ResumeLine = min(result.ResumeLine, conflict.line)
 		}
 	}
 	return result, err
+}
+
+// reportBadRow returns false if badRow ends the import.
+func (m *importer) reportBadRow(badRow *RowError) (isSkipped bool) {
+	m.reportMutex.Lock()
+	defer m.reportMutex.Unlock()
+	if m.badRowCount++; m.options.OnBadRow != nil {
+		m.options.OnBadRow(badRow)
+	}
+	return m.options.OnBadRow != nil
+}
+
+func (m *importer) reportProgress(byteCount int64) {
+	m.reportMutex.Lock()
+	defer m.reportMutex.Unlock()
+	if m.options.OnProgress != nil {
+		m.options.OnProgress(m.writers.savedRowCount.Load(), byteCount)
+	}
+}
+
+// checkAssumptions returns an error if the input contradicts how a value with two readings was read. Before the first
+// such value is saved, it validates the whole input if it can read that twice.
+func (m *importer) checkAssumptions(ctx context.Context) error {
+	if err := m.marks.checkConflict(); err != nil || m.isValidated || m.options.DryRun || !m.marks.hasAssumption() {
+		return err
+	} else if m.reread == nil {
+		return m.marks.checkPointEvidence(&m.options)
+	}
+	options := m.options
+	options.DryRun, options.OnBadRow = true, func(*RowError) {}
+	options.OnProgress = func(_, byteCount int64) { m.reportProgress(byteCount) }
+	_, err := Import(ctx, m.writers.destination, m.reread, options)
+	m.isValidated = true
+	if _, isConflict := errors.AsType[*conflictError](err); isConflict {
+		return err
+	}
+	return nil // The import itself reaches any other error.
 }
 
 // getMaxRecordBytes leaves room for escapes, hexadecimal digits and column names.
@@ -176,7 +242,7 @@ func (m *importer) readBlocks(ctx context.Context, reader *blockReader, blocks c
 	}
 }
 
-func (m *importer) dispatchBlocks(ctx context.Context, blocks <-chan *block) (badRowCount int64, err error) {
+func (m *importer) dispatchBlocks(ctx context.Context, blocks <-chan *block) error {
 	var byteCount int64
 	openArrayCount := 0
 	for {
@@ -186,32 +252,29 @@ func (m *importer) dispatchBlocks(ctx context.Context, blocks <-chan *block) (ba
 		case <-ctx.Done():
 		}
 		if next == nil && openArrayCount > 0 {
-			return badRowCount, cmp.Or(ctx.Err(), errUnclosedArray)
+			return cmp.Or(ctx.Err(), errUnclosedArray)
 		} else if next == nil {
-			return badRowCount, ctx.Err()
+			return cmp.Or(ctx.Err(), m.marks.checkPointEvidence(&m.options))
 		}
 		<-next.parsed
-		badRows, readErr := next.badRows, next.readErr
+		badRows, endErr := next.badRows, cmp.Or(next.fatalErr, next.readErr)
 		byteCount, openArrayCount = byteCount+int64(len(next.data)), openArrayCount+next.openArrayCount
 		m.notes.merge(next.notes)
 		m.marks.add(next.marks)
-		if err := m.marks.checkConflict(); err != nil {
-			return badRowCount, err
+		if err := m.checkAssumptions(ctx); err != nil {
+			return err
 		}
 		if err := m.writers.submit(ctx, next); err != nil {
-			return badRowCount, err
+			return err
 		}
 		for _, badRow := range badRows {
-			if badRowCount++; m.options.OnBadRow == nil {
-				return badRowCount, badRow
+			if !m.reportBadRow(badRow) {
+				return badRow
 			}
-			m.options.OnBadRow(badRow)
 		}
-		if readErr != nil {
-			return badRowCount, readErr
+		if endErr != nil {
+			return cmp.Or(m.marks.checkPointEvidence(&m.options), endErr)
 		}
-		if m.options.OnProgress != nil {
-			m.options.OnProgress(m.writers.savedRowCount.Load(), byteCount)
-		}
+		m.reportProgress(byteCount)
 	}
 }

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -66,6 +67,9 @@ func (f *jsonFormat) parseRecord(p *rowParser, record []byte) (bool, error) {
 		return false, nil
 	}
 	if err := schema.ValidateJSON(object, schema.MaxJSONDepth+1); err != nil {
+		if f.lineEnd == 0 && bytes.IndexByte(object[1:], '{') >= 0 && !json.Valid(object) {
+			return true, &fatalError{err}
+		}
 		return true, err
 	}
 	var unknownNames [][]byte
@@ -88,6 +92,11 @@ func (f *jsonFormat) parseRecord(p *rowParser, record []byte) (bool, error) {
 	}
 	if err != nil {
 		return true, err
+	}
+	for index, column := range p.schema.Columns() {
+		if !p.builder.IsSet(index) && !p.schema.IsDropped(index) {
+			p.notes.add(p.line, "a row that lacks column %q gets its default, or NULL", column.Name)
+		}
 	}
 	for _, name := range unknownNames {
 		p.notes.add(p.line, noteUnknownColumn, string(name))

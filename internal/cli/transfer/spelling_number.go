@@ -21,6 +21,8 @@ type rowParser struct {
 	line    int
 	fields  []csvField
 	text    []byte
+	// record is the CSV record that fields are from.
+	record []byte
 	// openArrayCount is the opening minus the closing brackets between JSON rows.
 	openArrayCount int
 }
@@ -44,6 +46,8 @@ func (p *rowParser) setSpelledValue(index int, text []byte) error {
 var (
 	// ambiguousNumber has one mark that can be a decimal mark or a thousands separator.
 	ambiguousNumber = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}[.,]\d{3}$`)
+	// roundedNumber is how a spreadsheet saves a number of minRoundedDigits or more.
+	roundedNumber = regexp.MustCompile(`^-?\d\.\d{1,5}E\+(?:1[1-9]|[2-9]\d)$`)
 	// groupedInteger has groups of three digits, or of two as in India.
 	groupedInteger   = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(?:[., ']\d{3}|,\d\d)*[., ']\d{3}$`)
 	numberCharacters = strings.NewReplacer("\u2212", "-", "\u2019", "'", "\u00a0", " ", "\u2007", " ", "\u2009", " ", "\u202f", " ")
@@ -57,16 +61,29 @@ func (p *rowParser) setNumber(index int, text []byte, decimalMark byte) error {
 	columnType := p.schema.Columns()[index].Type
 	mayBeGrouped := (decimalMark == ',' || (decimalMark == 0 && p.options.Separator == ';')) && bytes.IndexByte(text, '.') >= 0
 	if !mayBeGrouped && p.builder.SetText(index, text) == nil {
-		if decimalMark == 0 && len(text) > 4 && text[len(text)-4] == '.' && p.marks.assumedPoint.line == 0 && ambiguousNumber.Match(text) {
-			p.marks.assumedPoint = numberAtLine{string(text), p.line}
+		if columnType == schema.Decimal && bytes.IndexByte(text, 'E') >= 0 && roundedNumber.Match(text) {
+			return p.newRoundingError(index, text)
+		}
+		if decimalMark == 0 && bytes.IndexByte(text, '.') >= 0 {
+			if len(text) > 4 && text[len(text)-4] == '.' && ambiguousNumber.Match(text) {
+				p.marks.assumedPoint.setIfUnset(text, p.line)
+				p.marks.ambiguousFraction.setIfUnset(text, p.line)
+			} else {
+				p.marks.decimalPoint.setIfUnset(text, p.line)
+			}
 		}
 		return nil
 	}
 	number := moveSign(numberCharacters.Replace(width.Fold.String(string(text))))
-	isInferred, isAmbiguous := decimalMark == 0, ambiguousNumber.MatchString(number) && strings.Contains(number, ".")
+	isInferred, isAmbiguous := decimalMark == 0, ambiguousNumber.MatchString(number)
 	if isInferred {
 		if decimalMark = p.inferDecimalMark(number, columnType); decimalMark == 0 {
-			return p.newColumnError(index, fmt.Errorf("%q has either a decimal mark or a thousands separator; pass --decimal-mark point or --decimal-mark comma", text))
+			// If the user then chooses the comma, the numbers that were read with a point are wrong.
+			if strings.Contains(number, ",") || !strings.HasSuffix(number, "000") {
+				p.marks.decimalComma.setIfUnset(text, p.line)
+			}
+			return fmt.Errorf("%q can have a thousands separator or a decimal mark in column %q; %s",
+				text, p.schema.Columns()[index].Name, decimalMarkAdvice)
 		}
 	}
 	integer, fraction, hasFraction := strings.Cut(number, string(decimalMark))
@@ -85,12 +102,24 @@ func (p *rowParser) setNumber(index int, text []byte, decimalMark byte) error {
 	} else if p.builder.SetText(index, []byte(number)) != nil {
 		return p.newColumnError(index, fmt.Errorf("%s is not a number of type %s", schema.QuoteExcerpt(text), columnType))
 	}
-	if found := (numberAtLine{string(text), p.line}); isInferred && decimalMark == ',' {
-		p.marks.add(markEvidence{decimalComma: found})
-	} else if isInferred && isAmbiguous {
-		p.marks.add(markEvidence{assumedPoint: found})
+	switch {
+	case !isInferred:
+	case decimalMark == ',':
+		if p.marks.decimalComma.setIfUnset(text, p.line); isAmbiguous {
+			p.marks.assumedComma.setIfUnset(text, p.line)
+		}
+	case isAmbiguous:
+		if p.marks.assumedPoint.setIfUnset(text, p.line); hasFraction {
+			p.marks.ambiguousFraction.setIfUnset(text, p.line)
+		}
+	case hasFraction:
+		p.marks.decimalPoint.setIfUnset(text, p.line)
 	}
 	return nil
+}
+
+func (p *rowParser) newRoundingError(index int, text []byte) error {
+	return p.newColumnError(index, fmt.Errorf("%s may have been rounded by a spreadsheet; save the column with all its digits", schema.QuoteExcerpt(text)))
 }
 
 // moveSign rewrites the negative numbers of accounting, (12) and 12-.
@@ -120,7 +149,10 @@ func (p *rowParser) inferDecimalMark(number string, columnType schema.Type) byte
 	case !ambiguousNumber.MatchString(number):
 		return mark
 	case mark == '.' && p.options.Separator != ';':
-		return mark // locales with a decimal comma separate fields with semicolons
+		if columnType == schema.Int64 {
+			return 0
+		}
+		return mark // markEvidence checks this against the other numbers
 	case columnType == schema.Int64 && (!strings.HasSuffix(number, "000") || p.options.Separator == ','):
 		return otherMark
 	default:
@@ -136,7 +168,7 @@ func (p *rowParser) setInteger(index int, text []byte, number string) error {
 		return p.newColumnError(index, fmt.Errorf("%s is not an integer", schema.QuoteExcerpt(text)))
 	}
 	if strings.ContainsAny(number, "eE") && len(integer) >= minRoundedDigits {
-		return p.newColumnError(index, fmt.Errorf("%s may have been rounded by a spreadsheet; save the column with all its digits", schema.QuoteExcerpt(text)))
+		return p.newRoundingError(index, text)
 	}
 	return p.builder.SetText(index, integer)
 }

@@ -2,13 +2,16 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"hash/maphash"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
 const (
@@ -26,17 +29,30 @@ const (
 type writerSet struct {
 	destination   Destination
 	isDryRun      bool
-	seed          maphash.Seed
+	pacer         *lagPacer
 	queues        [writerCount]chan *block
 	savedRowCount atomic.Int64
+	// reportRejection receives a row that the store refuses, and returns false if that ends the import.
+	reportRejection func(*RowError) bool
+	sentLine        int
+
+	mutex sync.Mutex
 	// Each writer has saved its rows before savedLines[writer], out of those before sentLine.
-	savedLines [writerCount]int
-	sentLine   int
+	savedLines  [writerCount]int
+	rejectedRow *RowError
+	// changed is closed and replaced at each change of savedLines or rejectedRow.
+	changed chan struct{}
 }
 
-func startWriters(ctx context.Context, group *errgroup.Group, destination Destination, isDryRun bool) *writerSet {
-	set := &writerSet{destination: destination, isDryRun: isDryRun, seed: maphash.MakeSeed()}
+func startWriters(
+	ctx context.Context, group *errgroup.Group, destination Destination, options *ImportOptions, firstLine int, reportRejection func(*RowError) bool,
+) *writerSet {
+	set := &writerSet{
+		destination: destination, isDryRun: options.DryRun, pacer: newLagPacer(options.GetLag), reportRejection: reportRejection,
+		changed: make(chan struct{}),
+	}
 	for writer := range set.queues {
+		set.savedLines[writer] = firstLine
 		set.queues[writer] = make(chan *block, queuedBlockCount)
 		group.Go(func() error { return set.runWriter(ctx, writer) })
 	}
@@ -44,11 +60,12 @@ func startWriters(ctx context.Context, group *errgroup.Group, destination Destin
 }
 
 // selectWriter keeps each shard on one writer if there are enough shards, which makes for larger requests after a cutover.
+// The rows of one shard key, which a foreign key can link, always stay in order.
 func (s *writerSet) selectWriter(key []byte) int {
 	if shardCount := s.destination.ShardCount(); shardCount >= writerCount {
 		return s.destination.Schema().ComputeShard(key, shardCount) % writerCount
 	}
-	return int(maphash.Bytes(s.seed, key) % writerCount)
+	return s.destination.Schema().ComputeShard(key, writerCount)
 }
 
 // submit passes ownership of a parsed block to the writers.
@@ -71,23 +88,65 @@ func (s *writerSet) close() {
 	}
 }
 
+// getResumeLine returns the line before which every row is saved. The writers have ended.
+func (s *writerSet) getResumeLine() int {
+	if s.rejectedRow != nil {
+		return s.rejectedRow.Line
+	}
+	return slices.Min(s.savedLines[:])
+}
+
+// update runs change under the mutex, and wakes the waiting writers.
+func (s *writerSet) update(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// errImportEnded stops a writer whose remaining rows follow rejectedRow.
+var errImportEnded = errors.New("an earlier row was rejected")
+
+// waitForEarlierRows returns once every writer has saved its rows before line. With line 0 it does not wait.
+func (s *writerSet) waitForEarlierRows(ctx context.Context, line int) error {
+	for {
+		s.mutex.Lock()
+		hasEnded, savedLine, changed := s.rejectedRow != nil, slices.Min(s.savedLines[:]), s.changed
+		s.mutex.Unlock()
+		if hasEnded {
+			return errImportEnded
+		} else if savedLine >= line {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
 // runWriter saves the rows of all the blocks that queued up during its previous batch.
 func (s *writerSet) runWriter(ctx context.Context, writer int) error {
 	queue := s.queues[writer]
 	var rows []client.EncodedRow
+	var lines []int
 	var held []*block
 	for first := range queue {
-		rows, held = rows[:0], append(held[:0], first)
+		rows, lines, held = rows[:0], lines[:0], append(held[:0], first)
 		for range len(queue) {
 			held = append(held, <-queue)
 		}
 		for _, b := range held {
-			rows = append(rows, b.rowsByWriter[writer]...)
+			rows, lines = append(rows, b.rowsByWriter[writer]...), append(lines, b.linesByWriter[writer]...)
 		}
-		if err := s.saveRows(ctx, rows); err != nil {
+		if err := s.saveRows(ctx, writer, rows, lines); errors.Is(err, errImportEnded) {
+			return nil
+		} else if err != nil {
 			return err
 		}
-		s.savedLines[writer] = held[len(held)-1].endLine
+		s.update(func() { s.savedLines[writer] = held[len(held)-1].endLine })
 		for _, b := range held {
 			b.release()
 		}
@@ -95,7 +154,11 @@ func (s *writerSet) runWriter(ctx context.Context, writer int) error {
 	return nil
 }
 
-func (s *writerSet) saveRows(ctx context.Context, rows []client.EncodedRow) error {
+func (s *writerSet) saveRows(ctx context.Context, writer int, rows []client.EncodedRow, lines []int) error {
+	if s.isDryRun {
+		s.savedRowCount.Add(int64(len(rows)))
+		return nil
+	}
 	for len(rows) > 0 {
 		count, byteCount := 0, 0
 		for ; count < min(len(rows), maxBatchRowCount); count++ {
@@ -103,13 +166,49 @@ func (s *writerSet) saveRows(ctx context.Context, rows []client.EncodedRow) erro
 				break
 			}
 		}
-		if !s.isDryRun {
-			if err := s.destination.PutBatchEncoded(ctx, rows[:count]); err != nil {
-				return fmt.Errorf("save a batch of %d rows: %w", count, err)
-			}
+		if err := s.saveBatch(ctx, writer, rows[:count], lines[:count]); err != nil {
+			return err
 		}
-		s.savedRowCount.Add(int64(count))
-		rows = rows[count:]
+		rows, lines = rows[count:], lines[count:]
+	}
+	return nil
+}
+
+// isRejection reports whether the store refused a row of the batch. Other shards may have saved their parts of it.
+func isRejection(err error) bool {
+	return errors.Is(err, client.ErrInvalid) || failure.Is(err, failure.Invalid) || failure.Is(err, failure.TooLarge)
+}
+
+// saveBatch bisects a batch that the store rejects, as a PostgreSQL table does for a constraint.
+func (s *writerSet) saveBatch(ctx context.Context, writer int, rows []client.EncodedRow, lines []int) error {
+	s.update(func() { s.savedLines[writer] = lines[0] })
+	if err := s.waitForEarlierRows(ctx, 0); err != nil {
+		return err
+	}
+	putRows := func() error { return s.destination.PutBatchEncoded(ctx, rows) }
+	err := s.pacer.run(ctx, rows, putRows)
+	if half := len(rows) / 2; isRejection(err) && half > 0 {
+		if err := s.saveBatch(ctx, writer, rows[:half], lines[:half]); err != nil {
+			return err
+		}
+		return s.saveBatch(ctx, writer, rows[half:], lines[half:])
+	} else if isRejection(err) {
+		// The row can depend on an earlier one of another writer, through a foreign key or a unique value.
+		if err := s.waitForEarlierRows(ctx, lines[0]); err != nil {
+			return err
+		}
+		err = putRows()
+	}
+	switch {
+	case err == nil:
+		s.savedRowCount.Add(int64(len(rows)))
+	case !isRejection(err):
+		return fmt.Errorf("save a batch of %d rows: %w", len(rows), err)
+	default:
+		if badRow := (&RowError{Line: lines[0], Err: err}); !s.reportRejection(badRow) {
+			s.update(func() { s.rejectedRow = badRow })
+			return errImportEnded
+		}
 	}
 	return nil
 }
