@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
@@ -64,8 +64,6 @@ type Client struct {
 	scratch       sync.Pool
 	sharedTimeout atomic.Pointer[timeoutContext]
 	lags          lagCache
-	// clusterVersion is the version at Connect.
-	clusterVersion clusterversion.Version
 }
 
 // Connect reads the schema and the routes from the first address that answers.
@@ -101,7 +99,7 @@ func NewWithRouter(router *routing.Router, timeout time.Duration) (*Client, erro
 	}
 	owners := make([]ownerCache, router.Routes().ShardCount)
 	client := &Client{
-		router: router, timeout: cmp.Or(timeout, DefaultTimeout), owners: owners, clusterVersion: router.Routes().ClusterVersion,
+		router: router, timeout: cmp.Or(timeout, DefaultTimeout), owners: owners,
 	}
 	return client.WithSchema(table), nil
 }
@@ -109,7 +107,8 @@ func NewWithRouter(router *routing.Router, timeout time.Duration) (*Client, erro
 // WithSchema returns a Client on the same connections for another revision of the table's schema. A gateway uses it
 // after a migration. An application connects again instead.
 func (c *Client) WithSchema(table *Schema) *Client {
-	client := &Client{router: c.router, schema: table, timeout: c.timeout, owners: c.owners, clusterVersion: c.clusterVersion}
+	client := &Client{router: c.router, schema: table, timeout: c.timeout, owners: c.owners}
+	client.lags.requestedAt = time.Now()
 	client.scratch.New = func() any { return &scratch{builder: table.NewRowBuilder()} }
 	return client
 }
@@ -151,7 +150,7 @@ func (c *Client) decodeRow(encoded EncodedRow, isProjection bool) (Row, error) {
 	}
 	row := make(Row, len(cells))
 	for index, column := range c.schema.Columns() {
-		if !c.schema.IsDropped(index) && (!isProjection || c.schema.IsProjected(index)) {
+		if !c.schema.IsDropped(index) && (!isProjection || c.schema.IsProjected(index) && !slices.Contains(encoded.OmittedColumns, index)) {
 			row[column.Name] = column.Type.DecodeValue(cells[index])
 		}
 	}

@@ -70,7 +70,7 @@ func (c *Client) Export(ctx context.Context, options ExportOptions, visit func(p
 		}
 	}
 	scan := change.Scan{Range: options.Range}
-	if c.clusterVersion >= clusterversion.V3 {
+	if c.router.Routes().ClusterVersion >= clusterversion.V3 {
 		scan.Columns = c.schema.ListShownColumns(options.From == Search)
 	}
 	for _, group := range groups {
@@ -127,7 +127,7 @@ func (e *groupExport) scanRange(ctx context.Context, scan change.Scan) ([]change
 	if err != nil {
 		return nil, err
 	}
-	e.lag = e.client.lags.getLag(ctx, e.client.router, e.group, routing.FormatGroup(e.group))
+	e.lag, _ = e.client.lags.getLag(ctx, e.client.router, e.group, routing.FormatGroup(e.group))
 	after, err := e.scanWithRetries(ctx, scan, e.receivePage)
 	if err != nil || !e.hasResumed {
 		return after.Snapshots, err

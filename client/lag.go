@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 )
 
@@ -14,33 +16,63 @@ const (
 	lagRequestTimeout  = 250 * time.Millisecond
 )
 
-// lagCache keeps the sinks' lags, so that at most one search or export per lagRefreshInterval asks for them.
+// lagCache keeps the sinks' lags, so that about one request per lagRefreshInterval asks for them.
 type lagCache struct {
-	mutex       sync.Mutex
-	lags        routing.Lags
+	requests singleflight.Group
+
+	mutex sync.Mutex
+	lags  routing.Lags
+	// requestedAt is when the request that returned lags was sent, or the client's creation while lags is nil.
 	requestedAt time.Time
+	// group is the one whose leader returned lags.
+	group uint32
 }
 
-// getLag returns the lag of a copy. It asks the node that has just answered for group, and otherwise uses the last answer.
-func (l *lagCache) getLag(ctx context.Context, router *routing.Router, group uint32, sinkName string) time.Duration {
+// getLag returns the lag of a copy. If the last answer is outdated, it asks the leader of group. If that fails, the
+// result is not isMeasured, and includes the age of the last answer, in which the copy's stream may have stopped.
+func (l *lagCache) getLag(ctx context.Context, router *routing.Router, group uint32, sinkName string) (lag time.Duration, isMeasured bool) {
+	if lag, isMeasured = l.getCachedLag(sinkName); isMeasured {
+		return lag, true
+	}
+	address := router.GetLeader(group)
+	select {
+	case <-ctx.Done():
+	case <-l.requests.DoChan(address, func() (any, error) { return nil, l.refreshLags(context.WithoutCancel(ctx), router, address, group) }):
+	}
+	return l.getCachedLag(sinkName)
+}
+
+func (l *lagCache) getCachedLag(sinkName string) (lag time.Duration, isMeasured bool) {
 	l.mutex.Lock()
-	lags, isDue := l.lags, time.Since(l.requestedAt) >= lagRefreshInterval
-	if isDue {
-		l.requestedAt = time.Now()
+	defer l.mutex.Unlock()
+	if age := time.Since(l.requestedAt); l.lags == nil || age >= lagRefreshInterval {
+		return l.lags.FindMax(sinkName) + age, false
 	}
-	l.mutex.Unlock()
-	if !isDue {
-		return lags.FindMax(sinkName)
+	return l.lags.FindMax(sinkName), true
+}
+
+// getSearchGroup returns the partition whose leader is likeliest to answer.
+func (l *lagCache) getSearchGroup() uint32 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if routing.IsSearchGroup(l.group) {
+		return l.group
 	}
+	return routing.SearchGroup(0)
+}
+
+func (l *lagCache) refreshLags(ctx context.Context, router *routing.Router, address string, group uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, lagRequestTimeout)
 	defer cancel()
-	var current routing.Lags
-	body, err := router.Pool().Call(ctx, router.GetLeader(group), 0, routing.MethodLags, nil)
-	if err != nil || json.Unmarshal(body, &current) != nil {
-		return lags.FindMax(sinkName)
+	current, requestedAt := routing.Lags{}, time.Now()
+	body, err := router.Pool().Call(ctx, address, 0, routing.MethodLags, nil)
+	if err == nil {
+		err = json.Unmarshal(body, &current)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.lags = current
-	return current.FindMax(sinkName)
+	if err == nil && !requestedAt.Before(l.requestedAt) {
+		l.lags, l.requestedAt, l.group = current, requestedAt, group
+	}
+	return err
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
 
@@ -76,6 +77,7 @@ func (c *Client) Get(ctx context.Context, key Row, options ...ReadOption) (Recor
 }
 
 // GetEncoded is Get in the Schema's encoding. The result's Key aliases key.
+// From Search, its OmittedColumns are the indexed columns of the Schema that the index lacks because of a migration.
 func (c *Client) GetEncoded(ctx context.Context, key []byte, options ...ReadOption) (EncodedRow, error) {
 	buffers := c.getScratch()
 	defer c.scratch.Put(buffers)
@@ -84,7 +86,11 @@ func (c *Client) GetEncoded(ctx context.Context, key []byte, options ...ReadOpti
 
 func (c *Client) sendRead(ctx context.Context, buffers *scratch, key []byte, from Copy) (EncodedRow, error) {
 	request := wire.Writer{Buffer: buffers.request[:0]}
-	(&change.Read{Key: key, OwnerOnly: from == ""}).Encode(&request)
+	read := change.Read{Key: key, OwnerOnly: from == ""}
+	if from == Search && c.router.Routes().ClusterVersion >= clusterversion.V3 {
+		read.ExpectedColumns = c.schema.ListShownColumns(true)
+	}
+	read.Encode(&request)
 	buffers.request = request.Buffer
 	shard := c.schema.ComputeShard(key, c.ShardCount())
 
@@ -112,5 +118,5 @@ func (c *Client) sendRead(ctx context.Context, buffers *scratch, key []byte, fro
 	if result.Version.IsZero() {
 		return EncodedRow{}, ErrNotFound
 	}
-	return EncodedRow{Shard: shard, Key: key, Value: result.Value, Version: result.Version}, nil
+	return EncodedRow{Shard: shard, Key: key, Value: result.Value, Version: result.Version, OmittedColumns: result.AbsentColumns}, nil
 }

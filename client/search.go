@@ -70,7 +70,7 @@ func (c *Client) Search(ctx context.Context, request Query) (SearchResult, error
 	result := SearchResult{Total: found.Total, Cursor: parsed.FormatCursor(found), Complete: found.IsComplete, Lag: found.Lag}
 	result.Facets = map[string][]FacetCount{}
 	for _, hit := range found.Hits {
-		row, err := c.decodeRow(EncodedRow{Key: hit.Key, Value: hit.Value}, true)
+		row, err := c.decodeRow(EncodedRow{Key: hit.Key, Value: hit.Value, OmittedColumns: found.AbsentColumns}, true)
 		if err != nil {
 			return SearchResult{}, err
 		}
@@ -110,11 +110,15 @@ func (c *Client) runQuery(ctx context.Context, body []byte) (*query.Query, *quer
 	}
 	ctx, cancel := c.limitDuration(ctx)
 	defer cancel()
+	// The lag is read first, because the index may catch up right after a partition has answered.
+	lag, isMeasured := c.lags.getLag(ctx, c.router, c.lags.getSearchGroup(), string(Search))
 	found, err := query.Search(ctx, c.router, c.schema, parsed)
 	if err != nil {
 		return nil, nil, classifyReadError(ctx, err)
 	}
-	found.Lag = c.lags.getLag(ctx, c.router, found.Group, string(Search))
+	if found.Lag = lag; !isMeasured {
+		found.Lag, _ = c.lags.getLag(ctx, c.router, found.Group, string(Search))
+	}
 	return parsed, found, nil
 }
 

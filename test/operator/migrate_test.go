@@ -106,3 +106,19 @@ func TestMigrationRefusesTheNameOfADroppedColumn(t *testing.T) {
 	// A writer with the earlier schema would store its values in the dropped column.
 	s.run(1, "another name", "migrate "+s.writeSchema(schema.DefaultDefinition()))
 }
+
+func TestIndexDoesNotShowNullForAColumnThatItLacks(t *testing.T) {
+	s, definition := startSmallSession(t, 2, false), schema.DefaultDefinition()
+	olderClient, key := s.connect(s.cluster.Config), client.Row{"shipment_id": 1, "account_id": 1}
+	must(olderClient.Put(t.Context(), client.Row{"shipment_id": 1, "account_id": 1, "status": "held"}))
+	definition.Columns[slices.IndexFunc(definition.Columns, func(c schema.Column) bool { return c.Name == "status" })].Search = nil
+	s.runCommands("start", "migrate "+s.writeSchema(definition), "wait --until ready")
+	for name, record := range map[string]client.Record{
+		"read":   must(olderClient.Get(t.Context(), key, client.From(client.Search))),
+		"search": must(olderClient.Search(t.Context(), client.Query{})).Hits[0],
+	} {
+		if value, isPresent := record.Row["status"]; isPresent {
+			t.Errorf("the %s has status %v, expected no such column", name, value)
+		}
+	}
+}

@@ -19,7 +19,26 @@ var (
 	errMissingAlias = errors.New("the index or its alias does not exist")
 )
 
-func isDamage(err error) bool { return errors.Is(err, errLateWrite) || errors.Is(err, errLostWrites) }
+func isDamage(err error) bool {
+	return errors.Is(err, errLateWrite) || errors.Is(err, errLostWrites) || errors.Is(err, errMissingAlias)
+}
+
+// checkAlias returns errMissingAlias if the cluster manager does not know current's alias.
+func (p *Partition) checkAlias(ctx context.Context, current *record) error {
+	indexes, err := p.listIndexes(ctx)
+	if _, exists := indexes[current.getIndex()].Aliases[current.getAlias()]; err == nil && !exists {
+		return errMissingAlias
+	}
+	return err
+}
+
+// checkIndex returns nil if current's alias exists and its index has not been restored.
+func (p *Partition) checkIndex(ctx context.Context, current *record) error {
+	if err := p.checkAlias(ctx, current); err != nil {
+		return err
+	}
+	return p.checkHistory(ctx, current)
+}
 
 // checkHistory returns errLostWrites if the index was restored at any time before the call.
 // The marker does not show that once later writes have passed it, or if the state was restored too.
@@ -34,12 +53,10 @@ func (p *Partition) checkHistory(ctx context.Context, current *record) error {
 // discardIndexWithoutAlias handles a write that did not find current's alias. A node's cluster state may be old,
 // so the cluster manager decides. It always returns an error.
 func (p *Partition) discardIndexWithoutAlias(ctx context.Context, current *record, writeErr error) error {
-	indexes, err := p.listIndexes(ctx, current)
-	if err != nil {
-		return err
-	}
-	if _, exists := indexes[current.getIndex()].Aliases[current.getAlias()]; exists {
+	if err := p.checkAlias(ctx, current); err == nil {
 		return failure.New(failure.Unavailable, "%v", writeErr)
+	} else if !isDamage(err) {
+		return err
 	}
 	return p.discardIndex(ctx, current, errMissingAlias)
 }

@@ -134,10 +134,22 @@ func (c *documentCodec) getMappings() object {
 
 // formatTerm returns the keyword of a query term, in the same byte order: a string itself, and otherwise hexadecimal digits.
 func formatTerm(columnType schema.Type, term []byte) string {
+	return shortenTerm(formatWholeTerm(columnType, term))
+}
+
+func formatWholeTerm(columnType schema.Type, term []byte) string {
 	if columnType == schema.String {
-		return shortenTerm(string(term))
+		return string(term)
 	}
-	return shortenTerm(hex.EncodeToString(term))
+	return hex.EncodeToString(term)
+}
+
+// parseTerm is the inverse of formatWholeTerm.
+func parseTerm(columnType schema.Type, keyword string) ([]byte, error) {
+	if columnType == schema.String {
+		return append([]byte{}, keyword...), nil
+	}
+	return hex.AppendDecode([]byte{}, []byte(keyword))
 }
 
 func formatCell(columnType schema.Type, cell []byte) string {
@@ -170,6 +182,10 @@ func formatStoredText(columnType schema.Type, cell []byte) string {
 func parseStoredText(columnType schema.Type, text string) ([]byte, error) {
 	if digits, isRaw := strings.CutPrefix(text, rawTimePrefix); isRaw && isTime(columnType) && len(digits) == 2*columnType.Width() {
 		return hex.DecodeString(digits)
+	}
+	// The cell of these types is the text. PostgreSQL accepts some that ParseText does not, such as deeper JSON.
+	if columnType == schema.JSON || columnType == schema.String {
+		return append([]byte{}, text...), nil
 	}
 	return columnType.ParseText(nil, []byte(text))
 }

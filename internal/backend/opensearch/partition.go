@@ -25,6 +25,8 @@ type Partition struct {
 	cleanAlias atomic.Pointer[string]
 	// replicaCount is the started replicas of the index, besides the primary, as last seen.
 	replicaCount atomic.Int64
+	// stalledCeilings are the last ceilings that a read has waited for in vain.
+	stalledCeilings atomic.Pointer[[]change.ShardVersion]
 }
 
 var _ change.Recoverable = (*Partition)(nil)
@@ -48,8 +50,11 @@ func (p *Partition) GetState(ctx context.Context) (*change.State, error) {
 	}
 	checked, err := p.checkContinuity(ctx, current)
 	if hasErrorType(err, "index_not_found_exception") {
-		return current.state, nil // A deleted index must not prevent a Reset.
-	} else if err != nil {
+		// An idle partition has no write that would find the loss. A failure here must not prevent a Reset.
+		_ = p.discardIndexWithoutAlias(ctx, current, err)
+		checked, err = p.loadRecord(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return checked.state, nil

@@ -2,6 +2,7 @@ package opensearch
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
@@ -38,7 +39,7 @@ func (p *Partition) Search(ctx context.Context, q *query.Query) (*query.Result, 
 	hits := response.Hits.Hits
 	result := &query.Result{
 		Total: response.Hits.Total.Value, HasMore: len(hits) > q.Limit,
-		IsComplete: query.IsCompleteIn(before.state, shards),
+		IsComplete: query.IsCompleteIn(before.state, shards), AbsentColumns: before.codec.schema.SelectUnprojected(q.ExpectedColumns),
 	}
 	hitBytes := 0
 	for i := range hits[:min(len(hits), q.Limit)] {
@@ -73,7 +74,7 @@ func (c *documentCodec) buildSearch(q *query.Query) (object, error) {
 		}
 		order, after = []any{object{getTermField(q.SortColumn): object{"order": direction, "missing": "_last"}}}, []any{nil}
 		if q.After != nil && q.After.Term != nil {
-			after[0] = formatTerm(c.schema.Columns()[q.SortColumn].Type, q.After.Term)
+			after[0] = formatSortTerm(c.schema.Columns()[q.SortColumn].Type, q.After.Term)
 		}
 	}
 	aggregations := object{}
@@ -83,7 +84,7 @@ func (c *documentCodec) buildSearch(q *query.Query) (object, error) {
 			field += facetSuffix
 		}
 		// An index has one primary shard, so the counts are exact.
-		aggregations[getFieldName(index)] = object{"terms": object{"field": field, "size": query.MaxFacetValues + 1}}
+		aggregations[getFieldName(index)] = object{"terms": object{"field": field, "size": getMaxBucketCount(c.schema.Columns()[index]) + 1}}
 		aggregations[getFieldName(index)+"_null"] = object{"missing": object{"field": field}}
 	}
 	// One more hit than the limit tells whether there is a next page.
@@ -147,8 +148,28 @@ func (c *documentCodec) decodeHit(q *query.Query, stored *document) (query.Hit, 
 	if err != nil {
 		return hit, wrapDecodeError(stored, err)
 	}
-	hit.Term = query.NewTerm(c.schema.Columns()[q.SortColumn].Type, cells[q.SortColumn])
-	return hit, nil
+	// Hits are merged and resumed in the order in which OpenSearch has sorted them, which is that of the shortened terms.
+	if columnType, cell := c.schema.Columns()[q.SortColumn].Type, cells[q.SortColumn]; cell != nil {
+		hit.Term, err = parseTerm(columnType, formatCell(columnType, cell))
+	}
+	return hit, err
+}
+
+// formatSortTerm returns the keyword of a cursor's term. Only a cursor of an earlier release has one that is not shortened.
+func formatSortTerm(columnType schema.Type, term []byte) string {
+	if keyword := formatWholeTerm(columnType, term); len(keyword) <= maxTermBytes+hex.EncodedLen(sha256.Size) {
+		return keyword
+	}
+	return formatTerm(columnType, term)
+}
+
+// getMaxBucketCount returns the buckets that a facet may need. A decimal has one for each scale in which it is stored.
+func getMaxBucketCount(column schema.Column) int {
+	const defaultMaxBuckets = 65535
+	if hasFacetText(column) {
+		return defaultMaxBuckets
+	}
+	return query.MaxFacetValues
 }
 
 func (c *documentCodec) decodeFacets(q *query.Query, aggregations map[string]aggregation) ([]query.Facet, error) {
@@ -156,7 +177,7 @@ func (c *documentCodec) decodeFacets(q *query.Query, aggregations map[string]agg
 	for i, index := range q.Facets {
 		column := c.schema.Columns()[index]
 		buckets := aggregations[getFieldName(index)].Buckets
-		if len(buckets) > query.MaxFacetValues {
+		if len(buckets) > getMaxBucketCount(column) {
 			return nil, failure.New(failure.TooLarge, "facet %q has more than %d distinct values among the matching rows; narrow the filter", column.Name, query.MaxFacetValues)
 		}
 		for _, bucket := range buckets {
@@ -175,9 +196,9 @@ func parseFacetKey(column schema.Column, key string) ([]byte, error) {
 	switch {
 	case len(key) > maxTermBytes:
 		return nil, failure.New(failure.TooLarge, "facet %q has a value longer than OpenSearch can index", column.Name)
-	case column.Type == schema.String || hasFacetText(column):
-		return append([]byte{}, key...), nil
+	case hasFacetText(column):
+		return []byte(key), nil
 	default:
-		return hex.AppendDecode([]byte{}, []byte(key))
+		return parseTerm(column.Type, key)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -184,5 +185,84 @@ func TestValuesAboveTheTermLimit(t *testing.T) {
 	}
 	if _, err := partition.Search(t.Context(), &query.Query{SortColumn: query.KeyOrder, Facets: []int{1}}); !failure.Is(err, failure.TooLarge) {
 		t.Errorf("a facet of a shortened value returned %v, expected TooLarge", err)
+	}
+}
+
+// newPartitionWithValues returns a partition whose row with id i has values[i] in column.
+func newPartitionWithValues(t *testing.T, table *schema.Schema, column int, values []string) *Partition {
+	partition, _ := newCopiedPartition(t, table)
+	batch := &change.Batch{Log: change.TotalLog, Page: change.Page{After: 1, Through: uint64(1 + len(values))}}
+	for id, value := range values {
+		cells := make([][]byte, len(table.Columns()))
+		cells[0], cells[column] = schema.AppendInt64(nil, int64(id)), []byte(value)
+		row := &change.Row{Key: table.AppendKey(nil, cells), Value: table.AppendValue(nil, cells), Version: newVersion(uint64(2 + id))}
+		batch.Records = append(batch.Records, newBatch(row).Records...)
+	}
+	_, err := partition.Apply(t.Context(), batch)
+	require(t, err)
+	return partition
+}
+
+func TestPagingOverLongValuesReturnsEachRowOnce(t *testing.T) {
+	table, values := newSampleSchema(t), make([]string, 10)
+	for id := range values {
+		values[id] = strings.Repeat("a", maxTermBytes+1000) + strconv.Itoa(id)
+	}
+	partition, counts := newPartitionWithValues(t, table, 1, values), map[string]int{}
+	for q, hasMore := (&query.Query{SortColumn: 1, Limit: 3}), true; hasMore; {
+		page, err := partition.Search(t.Context(), q)
+		require(t, err)
+		page, err = q.MergeResults(table, []query.Result{*page})
+		require(t, err)
+		for _, hit := range page.Hits {
+			if counts[string(hit.Key)]++; counts[string(hit.Key)] > 1 {
+				t.Fatalf("key %s is on two pages", table.FormatKey(hit.Key))
+			}
+		}
+		hasMore, q.After = page.HasMore, &page.Hits[len(page.Hits)-1].Position
+	}
+	if len(counts) != len(values) {
+		t.Fatalf("the pages have %d rows, expected %d", len(counts), len(values))
+	}
+}
+
+func TestFacetLimitCountsEqualDecimalsOnce(t *testing.T) {
+	var values []string
+	for number := range query.MaxFacetValues/2 + 1 {
+		values = append(values, strconv.Itoa(number)+".5", strconv.Itoa(number)+".50")
+	}
+	const decimalColumn = 3
+	partition := newPartitionWithValues(t, newSampleSchema(t), decimalColumn, values)
+	result, err := partition.Search(t.Context(), &query.Query{SortColumn: query.KeyOrder, Facets: []int{decimalColumn}})
+	if require(t, err); len(result.Facets[0].Counts) != len(values)/2 {
+		t.Fatalf("the facet has %d values, expected %d", len(result.Facets[0].Counts), len(values)/2)
+	}
+}
+
+func newJSONSchema(t *testing.T) *schema.Schema {
+	table, err := schema.New(schema.Definition{Table: "samples", PrimaryKey: []string{"id"}, ShardKey: "id", Columns: []schema.Column{
+		{Name: "id", Type: schema.Int64}, {Name: "indexed", Type: schema.JSON, Search: []schema.SearchMode{schema.SearchEquality}},
+		{Name: "unindexed", Type: schema.JSON},
+	}})
+	require(t, err)
+	return table
+}
+
+func TestSearchReturnsJSONThatOnlyPostgreSQLAccepts(t *testing.T) {
+	value := strings.Repeat("[", schema.MaxJSONDepth+1) + strings.Repeat("]", schema.MaxJSONDepth+1)
+	partition := newPartitionWithValues(t, newJSONSchema(t), 1, []string{value})
+	result, err := partition.Search(t.Context(), &query.Query{SortColumn: query.KeyOrder, Limit: 1})
+	if require(t, err); !bytes.Contains(result.Hits[0].Value, []byte(value)) {
+		t.Fatalf("the hit is %q, expected it to contain %q", result.Hits[0].Value, value)
+	}
+}
+
+func TestReadsNameTheExpectedColumnsThatTheIndexLacks(t *testing.T) {
+	partition, columns := newPartitionWithValues(t, newJSONSchema(t), 1, []string{"1"}), []int{1, 2, 3}
+	found, err := partition.Search(t.Context(), &query.Query{SortColumn: query.KeyOrder, Limit: 1, ExpectedColumns: columns})
+	require(t, err)
+	row, err := partition.Read(t.Context(), &change.Read{Key: found.Hits[0].Key, ExpectedColumns: columns})
+	if require(t, err); !slices.Equal(found.AbsentColumns, columns[1:]) || !slices.Equal(row.AbsentColumns, columns[1:]) {
+		t.Fatalf("AbsentColumns is %v in the search and %v in the read, expected %v", found.AbsentColumns, row.AbsentColumns, columns[1:])
 	}
 }

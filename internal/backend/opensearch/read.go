@@ -51,7 +51,8 @@ func (p *Partition) Read(ctx context.Context, read *change.Read) (change.ReadRes
 	if err != nil || row.Deleted {
 		return change.ReadResult{}, err
 	}
-	return change.ReadResult{Version: row.Version, Value: row.Value}, nil
+	absentColumns := before.codec.schema.SelectUnprojected(read.ExpectedColumns)
+	return change.ReadResult{Version: row.Version, Value: row.Value, AbsentColumns: absentColumns}, nil
 }
 
 func (p *Partition) newResetError() error {

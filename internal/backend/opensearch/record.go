@@ -18,7 +18,7 @@ type record struct {
 	Layout string `json:"layout"`
 	// Migrations are those of the schema that the current index has.
 	Migrations []byte `json:"migrations,omitempty"`
-	// Family starts the names of the partition's indexes. It is random, so a new record never adopts old rows.
+	// Family starts the name of the current index. Each index has its own, so a new or restored record never adopts old rows.
 	Family string `json:"family"`
 	// Generation names the alias through which rows are written. It rises whenever writes in flight must no longer land.
 	Generation int `json:"generation"`
@@ -35,6 +35,9 @@ type record struct {
 	Seal   seal    `json:"seal"`
 	// Processes is copyLocations.processes as of the last checkContinuity. Cluster version 1 leaves it empty.
 	Processes []string `json:"processes,omitempty"`
+	// OverlapTerm, unless 0, is at most the primary term in which a committed row may have lost to an uncommitted one.
+	// A failover since then may have taken back both, until the checkpoints pass Ceilings. Cluster version 2 drops it.
+	OverlapTerm int64 `json:"overlap_term,omitempty"`
 
 	state *change.State
 	codec *documentCodec
@@ -81,6 +84,25 @@ func (r *record) reset(reset *change.Reset) error {
 
 func (r *record) replaceIndex() {
 	r.IndexGeneration, r.Marker, r.Seal = r.Generation, writeID{}, seal{Generation: r.Generation}
+	for i := range r.Ceilings {
+		r.Ceilings[i].Version = change.Version{}
+	}
+}
+
+func (r *record) raiseMarker(marker writeID) {
+	if r.Marker.isBefore(marker) {
+		r.Marker = marker
+	}
+}
+
+// recordOverlap follows the commit of items, which were written after admitted was stored.
+func (r *record) recordOverlap(admitted *record, items []bulkItem) {
+	for _, ceiling := range r.Ceilings {
+		isInShard := func(item bulkItem) bool { return item.shard == ceiling.Shard }
+		if r.OverlapTerm == 0 && !r.state.HasPassed(ceiling) && slices.ContainsFunc(items, isInShard) {
+			r.OverlapTerm = max(1, admitted.Marker.PrimaryTerm)
+		}
+	}
 }
 
 // start applies a change.ActionStart, and replaces the index if the start's schema needs other mappings.

@@ -36,7 +36,9 @@ func (p *Partition) invalidate(ctx context.Context, modify func(*record) error) 
 		before = next.clone()
 		return modify(next)
 	})
-	if before != nil && hasErrorType(err, "index_not_found_exception") {
+	if isDamage(err) {
+		return nil, p.discardIndex(ctx, next, err)
+	} else if before != nil && hasErrorType(err, "index_not_found_exception") {
 		return nil, p.discardIndexWithoutAlias(ctx, before, err)
 	} else if err != nil {
 		return nil, err
@@ -188,7 +190,9 @@ func (p *Partition) commit(ctx context.Context, after []change.ShardVersion, tra
 			}
 			return nil
 		})
-		if err != nil {
+		if isDamage(err) {
+			return p.discardIndex(ctx, admitted, err)
+		} else if err != nil {
 			return err
 		}
 		if err := p.removeOldGenerations(ctx, admitted); err != nil || len(rows.items) == 0 {
@@ -207,12 +211,14 @@ func (p *Partition) commit(ctx context.Context, after []change.ShardVersion, tra
 			if writeErr != nil {
 				return writeErr
 			}
-			if next.Marker.isBefore(marker) {
-				next.Marker = marker
-			}
-			return transition(next.state, nil)
+			next.raiseMarker(marker)
+			err := transition(next.state, nil)
+			next.recordOverlap(admitted, rows.items)
+			return err
 		})
-		if hasErrorType(err, "index_not_found_exception") {
+		if isDamage(err) {
+			return p.discardIndex(ctx, committed, err)
+		} else if hasErrorType(err, "index_not_found_exception") {
 			return p.discardIndexWithoutAlias(ctx, admitted, err)
 		}
 		if err != nil || committed.getAlias() == admitted.getAlias() {

@@ -84,7 +84,7 @@ func (p *Partition) create(ctx context.Context) error {
 	options := &p.client.options
 	created := &record{
 		FormatVersion: formatVersion, Layout: p.layout, Generation: 1, IndexGeneration: 1, Seal: seal{Generation: 1},
-		Family: fmt.Sprintf("%s-%d-%s", options.IndexPrefix, p.number, strings.ToLower(rand.Text()[:8])),
+		Family: p.getFamilyPrefix() + strings.ToLower(rand.Text()[:familyIDLength]),
 		codec:  p.codec,
 		state:  change.NewState(change.NoLog, change.ListShards(options.ShardCount, p.number, options.PartitionCount)),
 	}
@@ -134,6 +134,7 @@ func (p *Partition) storeRecord(ctx context.Context, next *record, condition str
 // updateRecord applies modify to the current record and stores it, again if another writer intervenes.
 // It stores an unchanged record too: a primary returns a record before its replicas have it, so only the result
 // of updateRecord is sure to survive a failover. Whatever removes or writes rows must act on such a result.
+// An error for which isDamage holds comes with the damaged record.
 func (p *Partition) updateRecord(ctx context.Context, modify func(*record) error) (*record, error) {
 	if err := p.updating.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -154,9 +155,16 @@ func (p *Partition) updateRecord(ctx context.Context, modify func(*record) error
 			next.Generation = max(next.Generation, current.Generation+1)
 		}
 		if next.raiseCeilings(next.state); next.Generation != current.Generation {
-			if err := p.createGeneration(ctx, next); err != nil {
-				return nil, err
+			if err := p.advanceGeneration(ctx, current, next); err != nil {
+				// Another writer's generation removes current's alias on purpose.
+				if latest, loadErr := p.loadRecord(ctx); loadErr == nil && latest.Generation != current.Generation {
+					continue
+				}
+				return current, err
 			}
+		}
+		if next.state.HasPassed(next.Ceilings...) {
+			next.OverlapTerm = 0
 		}
 		isStored, err := p.storeRecord(ctx, next, fmt.Sprintf("if_seq_no=%d&if_primary_term=%d", current.lastWrite.SequenceNumber, current.lastWrite.PrimaryTerm))
 		if err != nil || isStored {

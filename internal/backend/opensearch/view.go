@@ -125,7 +125,10 @@ func (p shardCopy) readAt(
 			}
 		}
 		if err == nil && readErr == nil && needsCommit && !after.state.HasPassed(after.Ceilings...) {
-			after, err = p.waitForRecord(ctx, after.Ceilings)
+			after, err = p.waitUntilDurable(ctx, after)
+		}
+		if err == nil && hasErrorType(readErr, "index_not_found_exception") && after.getIndex() == before.getIndex() {
+			return nil, nil, p.discardIndexWithoutAlias(ctx, after, readErr)
 		}
 		// The read is repeated after a reset, a failover, or a seal whose late writes it did not look for.
 		if err != nil || after.getIndex() == before.getIndex() && after.Marker.PrimaryTerm == before.Marker.PrimaryTerm && after.Seal.Generation == before.Seal.Generation {

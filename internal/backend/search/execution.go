@@ -43,6 +43,7 @@ func (p *partition) runQuery(ctx context.Context, q *query.Query) (result *query
 		}
 		if result, err = searcher.Finish(); err == nil {
 			result.IsComplete = query.IsCompleteIn(whole.state, shards)
+			result.AbsentColumns = whole.layout.GetSchema().SelectUnprojected(q.ExpectedColumns)
 		}
 		return err
 	})

@@ -71,6 +71,7 @@ func (p *partition) readRow(read *change.Read) (result change.ReadResult, err er
 		}
 		if !row.Deleted {
 			result = change.ReadResult{Version: row.Version, Value: row.Value}
+			result.AbsentColumns = p.layout.Load().GetSchema().SelectUnprojected(read.ExpectedColumns)
 		}
 		return nil
 	})

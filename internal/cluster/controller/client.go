@@ -83,8 +83,9 @@ func (c *Client) setStateLocked(state *State) (routing.Routes, error) {
 		c.addCandidates(groups)
 	}
 	routes, err := c.cluster.BuildRoutes(nodes, groups, state.Revision)
-	isActive := max(state.ClusterVersion, c.version.GetActive()) >= clusterversion.V2
-	routes.AppliesDefaults = isActive && c.cluster.PostgreSQL != nil
+	version := max(state.ClusterVersion, c.version.GetActive())
+	routes.AppliesDefaults = version >= clusterversion.V2 && c.cluster.PostgreSQL != nil
+	routes.ClusterVersion = version
 	return routes, err
 }
 

@@ -5,6 +5,7 @@ package clienttest
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -38,6 +39,7 @@ type Cluster struct {
 
 	mutex    sync.Mutex
 	hook     func(*Call) ([]byte, error)
+	lags     routing.Lags
 	epochs   []uint32
 	position uint64
 	rows     map[string]change.Row
@@ -52,7 +54,7 @@ func Authenticate(token string) (rpc.Identity, bool) {
 
 // Start returns a cluster that serves until the test ends.
 func Start(t testing.TB, table *schema.Schema, shardCount int) *Cluster {
-	c := &Cluster{Schema: table, rows: map[string]change.Row{}, receipts: map[receiptKey]change.Receipt{}}
+	c := &Cluster{Schema: table, lags: routing.Lags{}, rows: map[string]change.Row{}, receipts: map[receiptKey]change.Receipt{}}
 	var replicas []routing.Replica
 	var listeners []net.Listener
 	for index := range 2 {
@@ -76,6 +78,7 @@ func Start(t testing.TB, table *schema.Schema, shardCount int) *Cluster {
 		c.addHandler(server, replicas[index].Name, change.MethodRead, rpc.RightRead, c.serveRead)
 		c.addHandler(server, replicas[index].Name, change.MethodExport, rpc.RightRead, c.serveExport)
 		c.addHandler(server, replicas[index].Name, query.MethodQuery, rpc.RightRead, c.serveQuery)
+		server.Handle(routing.MethodLags, rpc.RightRead, c.serveLags)
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Close)
 	}
@@ -111,6 +114,22 @@ func (c *Cluster) SetHook(hook func(*Call) ([]byte, error)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.hook = hook
+}
+
+// SetLags sets the lags that the nodes report. With nil, their request fails.
+func (c *Cluster) SetLags(lags routing.Lags) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lags = lags
+}
+
+func (c *Cluster) serveLags(context.Context, rpc.Request) ([]byte, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lags == nil {
+		return nil, errors.New("the lags are not set")
+	}
+	return json.Marshal(c.lags)
 }
 
 // HandOff moves the write side of shard to the other store.

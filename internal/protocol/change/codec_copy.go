@@ -22,12 +22,7 @@ func (s *Snapshot) Decode(in *wire.Reader) {
 // Encode implements wire.Message.
 func (s *Scan) Encode(out *wire.Writer) {
 	// The extension comes first, so that no truncated encoding is a valid one.
-	if out.Extension("columns", len(s.Columns) > 0) {
-		out.Int(len(s.Columns))
-		for _, index := range s.Columns {
-			out.Int(index)
-		}
-	}
+	EncodeColumns(out, "columns", s.Columns)
 	s.Range.Encode(out)
 	EncodeShards(out, s.Shards)
 	out.Int(s.MaxBytes)
@@ -35,11 +30,7 @@ func (s *Scan) Encode(out *wire.Writer) {
 
 // Decode implements wire.Message.
 func (s *Scan) Decode(in *wire.Reader) {
-	if s.Columns = nil; in.Extension("columns") {
-		for range in.Count(1) {
-			s.Columns = append(s.Columns, in.Int())
-		}
-	}
+	s.Columns = DecodeColumns(in, "columns")
 	s.Range.Decode(in)
 	s.Shards = DecodeShards(in)
 	s.MaxBytes = in.Int()

@@ -84,24 +84,28 @@ func (w *WriteBatch) Decode(in *wire.Reader) {
 func (r *Read) Encode(out *wire.Writer) {
 	out.Bytes(r.Key)
 	out.Bool(r.OwnerOnly)
+	EncodeColumns(out, ExpectedColumnsExtension, r.ExpectedColumns)
 }
 
 // Decode implements wire.Message.
 func (r *Read) Decode(in *wire.Reader) {
 	r.Key = in.Bytes()
 	r.OwnerOnly = in.Bool()
+	r.ExpectedColumns = DecodeColumns(in, ExpectedColumnsExtension)
 }
 
 // Encode implements wire.Message.
 func (r *ReadResult) Encode(out *wire.Writer) {
 	r.Version.Encode(out)
 	out.Bytes(r.Value)
+	EncodeColumns(out, AbsentColumnsExtension, r.AbsentColumns)
 }
 
 // Decode implements wire.Message.
 func (r *ReadResult) Decode(in *wire.Reader) {
 	r.Version.Decode(in)
 	r.Value = in.Bytes()
+	r.AbsentColumns = DecodeColumns(in, AbsentColumnsExtension)
 }
 
 // Encode implements wire.Message.
@@ -136,8 +140,18 @@ func (r *RowPage) Decode(in *wire.Reader) {
 
 const omittedExtension = "omitted"
 
+// The extensions of Read.ExpectedColumns and ReadResult.AbsentColumns, and of their equivalents in a search.
+const ExpectedColumnsExtension, AbsentColumnsExtension = "expected columns", "absent columns"
+
 func encodeOmittedColumns(out *wire.Writer, indexes []int) {
-	if out.Extension(omittedExtension, len(indexes) > 0) {
+	EncodeColumns(out, omittedExtension, indexes)
+}
+
+func decodeOmittedColumns(in *wire.Reader) []int { return DecodeColumns(in, omittedExtension) }
+
+// EncodeColumns appends the extension called name, unless indexes is empty.
+func EncodeColumns(out *wire.Writer, name string, indexes []int) {
+	if out.Extension(name, len(indexes) > 0) {
 		out.Int(len(indexes))
 		for _, index := range indexes {
 			out.Int(index)
@@ -145,8 +159,9 @@ func encodeOmittedColumns(out *wire.Writer, indexes []int) {
 	}
 }
 
-func decodeOmittedColumns(in *wire.Reader) (indexes []int) {
-	if in.Extension(omittedExtension) {
+// DecodeColumns reads what EncodeColumns wrote.
+func DecodeColumns(in *wire.Reader, name string) (indexes []int) {
+	if in.Extension(name) {
 		for count := in.Int(); len(indexes) < count && in.Err() == nil; {
 			indexes = append(indexes, in.Int())
 		}

@@ -93,7 +93,7 @@ func (g *Gateway) serveGetRow(e *exchange) (err error) {
 		return err
 	}
 	e.setETag(row.Version)
-	return e.writeRows(table.AppendRowJSON(slices.Grow(e.response[:0], len(row.Value)+1024), cells, from == client.Search))
+	return e.writeRows(table.AppendRowJSON(slices.Grow(e.response[:0], len(row.Value)+1024), cells, from == client.Search, row.OmittedColumns...))
 }
 
 func (g *Gateway) servePutRow(e *exchange) error {

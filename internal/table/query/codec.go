@@ -1,6 +1,9 @@
 package query
 
-import "github.com/tablesplit/tablesplit/internal/protocol/wire"
+import (
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/wire"
+)
 
 // encodeCell keeps NULL and the empty string apart, which wire.Writer.Bytes does not.
 func encodeCell(out *wire.Writer, cell []byte) {
@@ -34,6 +37,7 @@ func (q *Query) Encode(out *wire.Writer) {
 	for _, column := range q.Facets {
 		out.Int(column)
 	}
+	change.EncodeColumns(out, change.ExpectedColumnsExtension, q.ExpectedColumns)
 }
 
 // Decode implements wire.Message. The result has yet to pass Validate.
@@ -52,6 +56,7 @@ func (q *Query) Decode(in *wire.Reader) {
 	for range in.Bounded(MaxFacetCount) {
 		q.Facets = append(q.Facets, in.Int())
 	}
+	q.ExpectedColumns = change.DecodeColumns(in, change.ExpectedColumnsExtension)
 }
 
 // Encode implements wire.Message.
@@ -126,6 +131,7 @@ func (r *Result) Encode(out *wire.Writer) {
 	out.Bool(r.HasMore)
 	wire.EncodeList(out, r.Facets)
 	out.Bool(r.IsComplete)
+	change.EncodeColumns(out, change.AbsentColumnsExtension, r.AbsentColumns)
 }
 
 // Decode implements wire.Message.
@@ -133,5 +139,6 @@ func (r *Result) Decode(in *wire.Reader) {
 	*r = Result{
 		Total: int64(in.Uvarint()), Hits: wire.DecodeList[Hit](in, nil), HasMore: in.Bool(),
 		Facets: wire.DecodeList[Facet](in, nil), IsComplete: in.Bool(),
+		AbsentColumns: change.DecodeColumns(in, change.AbsentColumnsExtension),
 	}
 }

@@ -42,6 +42,8 @@ type Query struct {
 	After *Position
 	// Facets is the columns whose values are counted.
 	Facets []int
+	// ExpectedColumns are those that the index holds according to the caller's schema.
+	ExpectedColumns []int
 }
 
 // Operator is the kind of a Condition.
@@ -112,6 +114,8 @@ type Result struct {
 	Facets []Facet
 	// IsComplete is false while a shard that the query can match is not fully copied.
 	IsComplete bool
+	// AbsentColumns are the Query.ExpectedColumns that a partition does not hold, because of a migration.
+	AbsentColumns []int
 	// Lag is that of the whole index, and Group is a partition that answered. Partitions send neither.
 	Lag   time.Duration
 	Group uint32

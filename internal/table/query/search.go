@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -27,6 +28,9 @@ func Search(ctx context.Context, router *routing.Router, table *schema.Schema, q
 	slices.Sort(partitions)
 	partitions = slices.Compact(partitions)
 
+	if routes.ClusterVersion >= clusterversion.V3 {
+		q.ExpectedColumns = table.ListShownColumns(true)
+	}
 	body, results := wire.Marshal(q), make([]Result, len(partitions))
 	calls, ctx := errgroup.WithContext(ctx)
 	for i, partition := range partitions {
@@ -60,6 +64,7 @@ func (q *Query) MergeResults(table *schema.Schema, results []Result) (merged *Re
 		}
 		merged.Total += result.Total
 		merged.Hits = append(merged.Hits, result.Hits...)
+		merged.AbsentColumns = append(merged.AbsentColumns, result.AbsentColumns...)
 		merged.HasMore = merged.HasMore || result.HasMore
 		merged.IsComplete = merged.IsComplete && result.IsComplete
 		for i, facet := range result.Facets {
@@ -93,7 +98,7 @@ func (q *Query) AppendResultJSON(dst []byte, table *schema.Schema, result *Resul
 		if cells, err = table.DecodeCells(cells, hit.Key, hit.Value); err != nil {
 			return nil, err
 		}
-		dst = table.AppendRowJSON(append(appendComma(dst, i), `{"row":`...), cells, true)
+		dst = table.AppendRowJSON(append(appendComma(dst, i), `{"row":`...), cells, true, result.AbsentColumns...)
 		dst = append(dst, `,"version":"`+hit.Version.String()+`"}`...)
 	}
 	dst = append(dst, `],"facets":{`...)

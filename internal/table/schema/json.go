@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // jsonTextPrefix starts the wrapper {"$json":"TEXT"}, which carries a json cell
@@ -102,10 +103,11 @@ func (t Type) AppendJSON(dst, cell []byte) []byte {
 
 // AppendRowJSON appends cells as a JSON object on one line. With isProjection it
 // leaves out the columns that the search index does not hold.
-func (s *Schema) AppendRowJSON(dst []byte, cells [][]byte, isProjection bool) []byte {
+// It always leaves out absentColumns.
+func (s *Schema) AppendRowJSON(dst []byte, cells [][]byte, isProjection bool, absentColumns ...int) []byte {
 	separator := byte('{')
 	for index, column := range s.definition.Columns {
-		if isProjection && !s.IsProjected(index) || s.IsDropped(index) {
+		if isProjection && !s.IsProjected(index) || s.IsDropped(index) || slices.Contains(absentColumns, index) {
 			continue
 		}
 		dst = append(QuoteJSON(append(dst, separator), []byte(column.Name)), ':')

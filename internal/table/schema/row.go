@@ -191,6 +191,16 @@ func (s *Schema) IsProjected(index int) bool {
 	return s.isKey[index] || len(s.definition.Columns[index].Search) > 0
 }
 
+// SelectUnprojected returns those of indexes, which may come from a later revision, that the search index does not hold.
+func (s *Schema) SelectUnprojected(indexes []int) (unprojected []int) {
+	for _, index := range indexes {
+		if index >= len(s.widths) || !s.isShown(index, true) {
+			unprojected = append(unprojected, index)
+		}
+	}
+	return unprojected
+}
+
 // AppendProjection appends value with the columns that have no search mode set
 // to NULL. This is what the search index stores. It is idempotent.
 func (s *Schema) AppendProjection(dst, value []byte) []byte {
