@@ -8,7 +8,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -176,4 +178,25 @@ func TestRestoredAbortLeavesTheNextSplitRunning(t *testing.T) {
 	s.deleteRowEverywhere()
 	s.runCommands("wait --until caught-up", "rollback")
 	s.run(0, "99 rows", "verify")
+}
+
+func TestAbortedClusterLeavesTheSplitOfAnotherClusterAlone(t *testing.T) {
+	first := startSmallSession(t, 1, true)
+	first.runCommands("import "+first.writeRows(100), "start", "abort")
+	databases := *first.cluster.Config.PostgreSQL
+	databases.LocalServers, databases.Shards = nil, slices.Clone(databases.Shards)
+	for _, database := range []*config.Database{&databases.Source, &databases.Shards[0], &databases.Shards[1]} {
+		database.PasswordFile = first.cluster.Config.ResolvePath(database.PasswordFile)
+	}
+	second := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2, PostgreSQL: &databases}})
+	second.runCommands("start", "wait --until ready")
+	// The first cluster compares itself with the stores every 3 s.
+	time.Sleep(7 * time.Second)
+	if events := first.run(0, "abort", "audit"); strings.Contains(events, "repeated after a recovery") {
+		t.Fatalf("the aborted cluster repeated a command:\n%s", events)
+	}
+	first.run(1, "another cluster", "abort")
+	first.run(1, "another cluster", "start")
+	second.runCommands("cutover", "rollback", "abort")
+	first.runCommands("start", "wait --until ready")
 }

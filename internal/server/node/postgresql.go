@@ -77,6 +77,25 @@ func (n *node) attachPostgreSQL(topology *change.Topology) splitter.Hooks {
 	if total := n.postgres.Total; total != nil {
 		n.startLoop(func(ctx context.Context) { total.ReconcileWithSinksContinuously(ctx, topology) })
 		hooks.BeforeHandoff = func(ctx context.Context) { total.ReconcileWithSinks(ctx, topology) }
+		hooks.RenewClaim = func(ctx context.Context) error { return total.RenewClaim(ctx, n.listAddresses()) }
+		hooks.CheckClaim = func(ctx context.Context, maxAge time.Duration) error {
+			return total.CheckClaim(ctx, n.listAddresses(), maxAge)
+		}
+		hooks.Prepare = func(ctx context.Context) error {
+			if err := prepare(ctx); err != nil {
+				return err
+			}
+			return hooks.RenewClaim(ctx)
+		}
 	}
 	return hooks
+}
+
+// listAddresses returns the RPC address of each node of the cluster.
+func (n *node) listAddresses() (addresses []string) {
+	state, _ := n.controller.GetState()
+	for _, record := range state.ListNodes(n.cluster) {
+		addresses = append(addresses, record.Address)
+	}
+	return addresses
 }

@@ -38,6 +38,7 @@ func (s *Service) Run(ctx context.Context) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	goroutines.Go(func() { s.reissueLostCommands(ctx) })
+	goroutines.Go(func() { s.renewClaimContinuously(ctx) })
 	running := map[string]job{}
 	// A job starts after the previous one of its name has ended, and has released its metrics and its slot.
 	ended := map[string]chan struct{}{}

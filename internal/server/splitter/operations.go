@@ -63,6 +63,9 @@ func (s *Service) runOperation(ctx context.Context, operation lifecycle.Operatio
 	if err == nil {
 		err = s.Controller.Version().Require(clusterversion.V2, string(operation.Kind))
 	}
+	if err == nil {
+		err = s.checkClaim(ctx, description.State, claimTimeout)
+	}
 	if err != nil {
 		return err
 	}

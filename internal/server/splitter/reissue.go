@@ -3,6 +3,7 @@ package splitter
 import (
 	"context"
 	"crypto/rand"
+	"math"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
@@ -48,6 +49,9 @@ func (s *Service) reissueLostCommand(ctx context.Context, intent *controller.Sta
 				return err
 			}
 		}
+	}
+	if err := s.checkClaim(ctx, intent, math.MaxInt64); err != nil {
+		return err
 	}
 	// The controller refuses this generation if a command has begun since intent.
 	operation.ID, operation.Generation = rand.Text(), intent.LastGeneration

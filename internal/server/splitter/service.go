@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -43,6 +44,9 @@ type Hooks struct {
 	// Prepare and CleanUp are those of lifecycle.Driver.
 	Prepare func(ctx context.Context) error
 	CleanUp func(ctx context.Context, target change.Target) error
+	// RenewClaim and CheckClaim are nil unless other clusters can reach the source.
+	RenewClaim func(ctx context.Context) error
+	CheckClaim func(ctx context.Context, maxAge time.Duration) error
 	// Migrator is nil unless a table is in a SQL database.
 	Migrator Migrator
 	// BeforeHandoff runs before a cutover or a rollback is checked.

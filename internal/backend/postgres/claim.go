@@ -1,0 +1,55 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// claimScript creates the table in which the source names the cluster that splits it. A cluster is known by the
+// addresses of its nodes, because they outlive a restore of its controller.
+const claimScript = `
+CREATE TABLE IF NOT EXISTS {meta}.cluster_claim (
+  is_singleton boolean PRIMARY KEY DEFAULT true,
+  addresses text[] NOT NULL,
+  renewed_at timestamptz NOT NULL
+);
+`
+
+// ignoreMissingClaim returns nil if err says that the store has no claim, or not yet the table for one.
+func ignoreMissingClaim(err error) error {
+	const undefinedTable, undefinedSchema = "42P01", "3F000"
+	if errors.Is(err, pgx.ErrNoRows) || hasSQLState(err, undefinedTable, undefinedSchema) {
+		return nil
+	}
+	return err
+}
+
+// RenewClaim records that the cluster whose nodes have addresses splits the table. It does not install the store.
+func (s *Store) RenewClaim(ctx context.Context, addresses []string) error {
+	return s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
+		_, err := connection.Exec(ctx, s.expand(`INSERT INTO {meta}.cluster_claim (addresses, renewed_at) VALUES ($1, now())
+			ON CONFLICT (is_singleton) DO UPDATE SET addresses = $1, renewed_at = now()`), addresses)
+		return ignoreMissingClaim(err)
+	})
+}
+
+// CheckClaim returns Refused if a cluster with none of addresses has renewed its claim within maxAge.
+func (s *Store) CheckClaim(ctx context.Context, addresses []string, maxAge time.Duration) error {
+	var claimed []string
+	var ageSeconds float64
+	err := s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
+		row := connection.QueryRow(ctx, s.expand("SELECT addresses, extract(epoch FROM now() - renewed_at)::float8 FROM {meta}.cluster_claim"))
+		return ignoreMissingClaim(row.Scan(&claimed, &ageSeconds))
+	})
+	isOwn := slices.ContainsFunc(claimed, func(address string) bool { return slices.Contains(addresses, address) })
+	if err != nil || len(claimed) == 0 || isOwn || ageSeconds > maxAge.Seconds() {
+		return err
+	}
+	return failure.New(failure.Refused, "another cluster, with a node at %s, is splitting this table: run the command there", claimed[0])
+}
