@@ -2,6 +2,7 @@ package opensearch
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -15,6 +16,11 @@ import (
 // all the time can. So the record names the processes that hold the index, and is trusted while one of them does.
 func (p *Partition) checkContinuity(ctx context.Context, current *record) (*record, error) {
 	copies, err := p.locateCopies(ctx, current)
+	if err == nil && len(copies.processes) == 0 && errors.Is(p.checkAlias(ctx, current), errMissingAlias) {
+		// An idle partition has no write that would find the loss. A failure here must not prevent a Reset.
+		_ = p.discardIndex(ctx, current, errMissingAlias)
+		return p.loadRecord(ctx)
+	}
 	isUnchanged := len(copies.processes) == 0 || slices.Equal(copies.processes, current.Processes)
 	if err != nil || isUnchanged || !p.client.options.Version.IsActive(clusterversion.V2) {
 		return current, err

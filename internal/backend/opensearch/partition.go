@@ -50,11 +50,8 @@ func (p *Partition) GetState(ctx context.Context) (*change.State, error) {
 	}
 	checked, err := p.checkContinuity(ctx, current)
 	if hasErrorType(err, "index_not_found_exception") {
-		// An idle partition has no write that would find the loss. A failure here must not prevent a Reset.
-		_ = p.discardIndexWithoutAlias(ctx, current, err)
-		checked, err = p.loadRecord(ctx)
-	}
-	if err != nil {
+		return current.state, nil // A deleted index must not prevent a Reset.
+	} else if err != nil {
 		return nil, err
 	}
 	return checked.state, nil
