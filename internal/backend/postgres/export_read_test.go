@@ -65,7 +65,9 @@ func (s *split) openThroughProxy(isForwarded func(data []byte) bool) *split {
 	forward := func(to, from net.Conn) {
 		context.AfterFunc(s.Context(), func() { _ = to.Close() })
 		_, _ = io.Copy(filteredWriter{to, isForwarded}, from)
-		_ = to.Close()
+		if isForwarded(nil) {
+			_ = to.Close()
+		}
 	}
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
