@@ -1,10 +1,11 @@
 // @ts-check
 
 const REFRESH_INTERVAL_MS = 1000;
-/** A status that waits for an unreachable node takes up to 3 s. */
 const STALE_AFTER_MS = 4000;
+/** The key in sessionStorage that carries the refusal of a token across a reload. */
+const REFUSAL_KEY = "tablesplit.refusal";
 
-let hasSchema = false;
+let shownSchemaText = "";
 let refreshTimer = 0;
 
 /** @param {string} message An empty message hides the banner. */
@@ -23,16 +24,24 @@ function selectView(isSignedIn) {
 /** Shows the current status and schedules the next refresh, until the token is removed or refused. */
 async function refreshStatus() {
   if (sessionStorage.getItem(TOKEN_KEY) === null) {
+    showConnectionError(sessionStorage.getItem(REFUSAL_KEY) ?? "");
+    sessionStorage.removeItem(REFUSAL_KEY);
     selectView(false);
     return;
   }
-  const staleTimer = setTimeout(showConnectionError, STALE_AFTER_MS, "The status is not current: the gateway does not answer.");
+  let delayCause = "the gateway does not answer";
+  const staleTimer = setTimeout(() => {
+    // The error of the previous refresh is more specific.
+    if (getElement("connection-error").hidden) showConnectionError(`The status is not current: ${delayCause}.`);
+  }, STALE_AFTER_MS);
   try {
-    if (!hasSchema) {
-      const schema = /** @type {Schema} */ (JSON.parse(await requestText("v1/schema")));
+    const schemaText = await requestText("v1/schema");
+    delayCause = "the gateway is waiting for a splitter or a store";
+    if (schemaText !== shownSchemaText) {
+      const schema = /** @type {Schema} */ (JSON.parse(schemaText));
       setText("hot-keys-title", `Hottest ${schema.shard_key} values, by share of writes`);
       buildSearchForm(schema);
-      hasSchema = true;
+      shownSchemaText = schemaText;
     }
     renderStatus(JSON.parse(await requestText("v1/status")));
     selectView(true);
@@ -40,8 +49,10 @@ async function refreshStatus() {
   } catch (error) {
     if (error instanceof APIError && error.status === 401) {
       sessionStorage.removeItem(TOKEN_KEY);
-      showConnectionError("The token was refused.");
-      selectView(false);
+      sessionStorage.setItem(REFUSAL_KEY, "The token was refused.");
+      // A reload removes everything that the token has read.
+      if (shownSchemaText === "") refreshStatus();
+      else location.reload();
       return;
     }
     showConnectionError(`The status is not current: ${/** @type {Error} */ (error).message}. Retrying.`);
@@ -58,6 +69,7 @@ getElement("sign-in").onsubmit = (event) => {
   // A header value must be Latin-1, and a token is ASCII.
   sessionStorage.setItem(TOKEN_KEY, input.value.trim().replace(/[^ -~]/g, "?"));
   input.value = "";
+  showConnectionError("");
   refreshStatus();
 };
 

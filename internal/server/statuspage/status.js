@@ -53,7 +53,8 @@ function renderStatus(status) {
   renderHotKeys(status.hot_shard_keys ?? []);
   renderSinks(status);
   const events = (status.events ?? []).map((event) => createRow([formatTime(event.time), event.principal, event.action, event.detail ?? ""]));
-  getElement("events").replaceChildren(...(events.length ? events.reverse() : [createRow(["No events yet."])]));
+  const noEventsText = status.nodes?.length ? "No events yet." : "The events are unknown while the controller does not answer.";
+  getElement("events").replaceChildren(...(events.length ? events.reverse() : [createRow([noEventsText])]));
 
   const now = Date.now();
   samples = samples.filter((sample) => now - sample.time <= MAX_CHART_WINDOW_MS);
@@ -81,7 +82,9 @@ function renderCopy({ copy, phase }) {
   setText("copy-summary", summary);
   getElement("copy-progress").setAttribute("value", String(fraction));
   const throttle = copy.rows_per_second_limit > 0 ? `, throttled to ${formatCount(copy.rows_per_second_limit)} rows/s` : "";
-  setText("copy-detail", `${formatCount(copy.copied_row_count)} rows copied${throttle}`);
+  // The count of a complete copy is lost with the splitter that made it.
+  const isCountUnknown = copy.complete && copy.copied_row_count === 0;
+  setText("copy-detail", isCountUnknown ? "" : `${formatCount(copy.copied_row_count)} rows copied${throttle}`);
 }
 
 /** @param {string} id @param {string} text @param {string} className @param {string} detail */
