@@ -33,7 +33,8 @@ type batchSender interface {
 // instead of four, if the side's Database has a SendBatch method.
 //
 // queue adds the statements for a side, and their callbacks, to batch. It can be called again for another side, but the
-// statements run at most once. They must not begin or end a transaction.
+// statements run at most once. They must not begin or end a transaction. The callbacks can run after the commit, so
+// an error from one does not mean that the statements were rolled back.
 func (r *Router) RunBatch(ctx context.Context, shardKey any, queue func(batch *pgx.Batch, side Table)) error {
 	keyText, err := formatShardKey(shardKey)
 	if err != nil {

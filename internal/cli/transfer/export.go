@@ -110,10 +110,29 @@ type jsonEncoder struct {
 	lineBuffer
 	schema       *schema.Schema
 	isProjection bool
+	text         []byte
+}
+
+func (e *jsonEncoder) hasHexLikeBase64(cells [][]byte) bool {
+	for index, cell := range cells {
+		if e.schema.Columns()[index].Type == schema.Bytes {
+			if e.text = schema.Bytes.AppendJSON(e.text[:0], cell); !isBase64InJSON(e.text) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (e *jsonEncoder) writeRow(cells [][]byte) error {
-	e.data = e.schema.AppendRowJSON(e.data, cells, e.isProjection)
+	start := len(e.data)
+	if e.data = e.schema.AppendRowJSON(e.data, cells, e.isProjection); e.hasHexLikeBase64(cells) {
+		escaped, err := escapeHexLikeBase64(e.schema, e.data[start:])
+		if err != nil {
+			return err
+		}
+		e.data = append(e.data[:start], escaped...)
+	}
 	return e.endLine()
 }
 

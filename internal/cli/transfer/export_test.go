@@ -53,6 +53,14 @@ func TestRowThatEqualsTheHeaderRoundTrips(t *testing.T) {
 	checkRoundTrip(t, table, 0)
 }
 
+func TestBase64WithOnlyHexadecimalDigitsRoundTrips(t *testing.T) {
+	table, row := newNotes(t), `{"id":"a","note":"0123456789abcdef","data":"0123456789abcdef"}`
+	if _, err := Import(t.Context(), table, strings.NewReader(row), ImportOptions{Bytes: BytesBase64}); err != nil {
+		t.Fatal(err)
+	}
+	checkRoundTrip(t, table, 0)
+}
+
 func TestCSVIsStandardAndGuardsFormulas(t *testing.T) {
 	table := newOrders(t)
 	input := header + "1,=1+1,-1,\n2,'=1+1,,\n3,-5,,\n4,@SUM(A1),,\n5,\"\t+x\",,\n6,O'Hara,,\n"

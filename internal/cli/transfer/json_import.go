@@ -119,7 +119,7 @@ func (p *rowParser) setJSONValue(index int, value []byte) (err error) {
 		return p.newColumnError(index, err)
 	}
 	if columnType == schema.Bytes {
-		return p.setBytes(index, p.text, true)
+		return p.setBytes(index, p.text, isBase64InJSON(value))
 	}
 	if text := bytes.TrimSpace(p.text); len(text) > 0 {
 		return p.setSpelledValue(index, text)

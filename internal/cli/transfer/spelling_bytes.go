@@ -27,13 +27,34 @@ var hexText = regexp.MustCompile(`^(?:0[xX])?(?:(?:[0-9a-f]{2})+|(?:[0-9A-F]{2})
 // its runs of zero bytes. Below it, a JSON string is base64, which the HTTP API and export write.
 const minJSONHexLength = 16
 
-// setBytes sets a bytes column from a CSV field or, with isJSON, from a JSON string.
-func (p *rowParser) setBytes(index int, text []byte, isJSON bool) error {
+// isBase64InJSON reports whether a JSON value, with its quotes and escapes, is read as base64 without an option.
+func isBase64InJSON(value []byte) bool {
+	text := bytes.Trim(value, `" `)
+	return len(text) < minJSONHexLength || bytes.Contains(text, []byte("AAA")) || !hexText.Match(text)
+}
+
+// escapeHexLikeBase64 writes the first character of each of the row's other bytes values as an escape. The JSON value
+// stays the same.
+func escapeHexLikeBase64(table *schema.Schema, row []byte) (escaped []byte, err error) {
+	rest := row
+	err = schema.VisitJSONMembers(row, func(name, value []byte) error {
+		var before []byte
+		before, rest, _ = bytes.Cut(rest, value)
+		if index, _ := table.ColumnIndex(string(name)); table.Columns()[index].Type == schema.Bytes && !isBase64InJSON(value) {
+			value = fmt.Appendf(nil, `"\u%04x%s`, value[1], value[2:])
+		}
+		escaped = append(append(escaped, before...), value...)
+		return nil
+	})
+	return append(escaped, rest...), err
+}
+
+// setBytes sets a bytes column from a CSV field or a JSON string. isExported is the result of isBase64InJSON.
+func (p *rowParser) setBytes(index int, text []byte, isExported bool) error {
 	if p.options.Bytes == BytesRaw {
 		return p.builder.SetText(index, schema.AppendHexText(nil, text))
 	}
 	text = bytes.TrimSpace(text)
-	isExported := isJSON && (len(text) < minJSONHexLength || bytes.Contains(text, []byte("AAA")))
 	switch {
 	case bytes.HasPrefix(text, []byte(`\x`)):
 	case p.options.Bytes == BytesHex:
