@@ -171,7 +171,7 @@ func (c *Coordinator) runPass(ctx context.Context) error {
 	c.progress.setRanges(layout.Ranges, layout.RowCount)
 	c.progress.observeStates(c.sinks)
 
-	var background, receipts sync.WaitGroup
+	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -182,10 +182,13 @@ func (c *Coordinator) runPass(ctx context.Context) error {
 	})
 	background.Go(func() { c.refineProgressRanges(ctx, owners, layout) })
 	pass := &pass{Coordinator: c, layout: layout}
-	receipts.Go(func() { pass.copyReceipts(ctx) })
-	err = c.pacer.ProcessRanges(ctx, orderRanges(layout.Ranges), math.MaxInt, pass.processRange)
-	receipts.Wait()
-	return err
+	pass.copyReceipts(ctx)
+	background.Go(func() {
+		for wait.Sleep(ctx, busyInterval) {
+			pass.copyReceipts(ctx)
+		}
+	})
+	return c.pacer.ProcessRanges(ctx, orderRanges(layout.Ranges), math.MaxInt, pass.processRange)
 }
 
 // orderRanges puts the last tenth of the ranges first, in descending order. With ascending keys they have the most

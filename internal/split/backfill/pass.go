@@ -173,4 +173,5 @@ func (p *pass) copyReceipts(ctx context.Context) {
 		p.recordError(err)
 		wait.Sleep(ctx, taskRetryDelay)
 	}
+	p.poll(ctx)
 }

@@ -178,6 +178,8 @@ func (t *sinkTable) planRange(keyRange change.KeyRange) (change.KeyRange, []Task
 			missing := shard.Copied.FindMissing(keyRange)
 			switch {
 			case len(missing) == 0:
+			case shard.NeedsReceipts:
+				// A recovery may make any table with all rows the write side, so the receipts come first.
 			case !bytes.Equal(missing[0].Start, keyRange.Start):
 				keyRange.End = missing[0].Start
 			default:
