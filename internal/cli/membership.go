@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
-	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -72,8 +70,6 @@ func (a *application) newClusterRemoveCommand() *cobra.Command {
 	}
 }
 
-const survivorTimeout = 15 * time.Second
-
 func (a *application) newClusterRecoverCommand() *cobra.Command {
 	var isConfirmed bool
 	command := &cobra.Command{
@@ -81,21 +77,11 @@ func (a *application) newClusterRecoverCommand() *cobra.Command {
 		Short: "Continue a group that waits for a lost replica; this can lose acknowledged writes",
 		RunE: a.withAdmin(func(ctx context.Context, client *admin.Client, args []string) error {
 			router := client.Router()
-			for group, replicas := range router.Routes().Groups {
+			for group := range router.Routes().Groups {
 				if routing.FormatGroup(group) != args[0] {
 					continue
 				}
-				var addresses []string
-				for _, replica := range replicas {
-					addresses = append(addresses, replica.Address)
-				}
-				plan, err := replication.PlanRecovery(ctx, router.Pool(), group, addresses)
-				// The survivor may have been started only a moment ago.
-				for deadline := time.Now().Add(survivorTimeout); failure.IsTransient(err) && time.Now().Before(deadline); {
-					if err = wait.SleepOrFail(ctx, statusInterval); err == nil {
-						plan, err = replication.PlanRecovery(ctx, router.Pool(), group, addresses)
-					}
-				}
+				plan, err := a.planRecovery(ctx, router, group)
 				if err != nil {
 					return err
 				}

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,7 +20,7 @@ const (
 	MethodChangeMembers = "raft.change_members"
 	// MethodDestroyReplica takes the leader's GroupStatus; see DestroyReplica.
 	MethodDestroyReplica = "raft.destroy_replica"
-	// MethodForceRecovery has no body; see ForceRecovery.
+	// MethodForceRecovery has no body, or RecoveryPlan.EmptyMembers; see ForceRecovery.
 	MethodForceRecovery = "raft.force_recovery"
 
 	statusTimeout = 3 * time.Second
@@ -102,14 +103,20 @@ func (h *Host) handleDestroyReplica(ctx context.Context, request rpc.Request) ([
 }
 
 func (h *Host) handleForceRecovery(ctx context.Context, request rpc.Request) ([]byte, error) {
-	return h.callReplica(ctx, request, nil, func(r *replica, done func([]byte, error)) {
-		if err := r.forceNewHistory(); err != nil {
-			done(nil, err)
-			return
-		}
-		r.handleReady()
-		h.loop.batch.calls = append(h.loop.batch.calls, func() { done(nil, nil) })
-	})
+	if len(request.Body) > 0 {
+		return h.restartEmptyGroup(ctx, request)
+	}
+	return h.callReplica(ctx, request, nil, (*replica).forceRecovery)
+}
+
+// forceRecovery calls done once the new history is durable.
+func (r *replica) forceRecovery(done func([]byte, error)) {
+	if err := r.forceNewHistory(); err != nil {
+		done(nil, err)
+		return
+	}
+	r.handleReady()
+	r.loop.batch.calls = append(r.loop.batch.calls, func() { done(nil, nil) })
 }
 
 // RecoveryPlan says what a forced recovery keeps and what it may lose.
@@ -119,10 +126,16 @@ type RecoveryPlan struct {
 	Address  string      `json:"address"`
 	// Unreachable has the members whose logs could not be compared.
 	Unreachable []string `json:"unreachable"`
+	// EmptyMembers, unless nil, are the members with which a group without any replica starts again.
+	EmptyMembers []string `json:"empty_members,omitempty"`
 }
 
 // String is the warning for the operator.
 func (p RecoveryPlan) String() string {
+	if p.EmptyMembers != nil {
+		return fmt.Sprintf("No node has a replica of group %d. It would start empty on %s, and whatever only it held would be lost.",
+			p.Survivor.Group, strings.Join(p.EmptyMembers, ", "))
+	}
 	text := fmt.Sprintf("Group %d would continue from node %s, whose log ends at index %d of term %d. "+
 		"Every acknowledged write after that entry would be lost, and the other replicas would be erased and rebuilt.",
 		p.Survivor.Group, p.Survivor.Node, p.Survivor.getUsableIndex(), p.Survivor.LastTerm)
@@ -132,14 +145,22 @@ func (p RecoveryPlan) String() string {
 	return text
 }
 
+// ErrNoReplica means that a group can only start again empty; see RecoveryPlan.EmptyMembers.
+var ErrNoReplica = failure.New(failure.Refused, "no node has a replica of the group")
+
 // PlanRecovery asks the nodes at addresses for their replicas of group and changes nothing. It refuses if the group has a leader.
-func PlanRecovery(ctx context.Context, pool *rpc.Pool, group uint32, addresses []string) (RecoveryPlan, error) {
+// The group may have moved to the nodes at otherAddresses, whose replicas count unless they are empty.
+// The error is ErrNoReplica if every node has answered without one.
+func PlanRecovery(ctx context.Context, pool *rpc.Pool, group uint32, addresses []string, otherAddresses ...string) (RecoveryPlan, error) {
+	memberCount := len(addresses)
+	addresses = slices.Concat(addresses, otherAddresses)
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	results := make([][]GroupStatus, len(addresses))
+	errs := make([]error, len(addresses))
 	var requests sync.WaitGroup
 	for i, address := range addresses {
-		requests.Go(func() { results[i], _ = FetchStatus(ctx, pool, address) })
+		requests.Go(func() { results[i], errs[i] = FetchStatus(ctx, pool, address) })
 	}
 	requests.Wait()
 	var plan RecoveryPlan
@@ -147,7 +168,7 @@ func PlanRecovery(ctx context.Context, pool *rpc.Pool, group uint32, addresses [
 	isReachable := map[string]bool{}
 	for i, statuses := range results {
 		index := slices.IndexFunc(statuses, func(status GroupStatus) bool { return status.Group == group })
-		if index < 0 {
+		if index < 0 || i >= memberCount && !statuses[index].HasHistory() {
 			continue
 		}
 		status := statuses[index]
@@ -164,8 +185,11 @@ func PlanRecovery(ctx context.Context, pool *rpc.Pool, group uint32, addresses [
 	if plan.Address == "" && partialNode != "" {
 		return plan, newPartialError(group, partialNode)
 	}
+	if err := errors.Join(errs...); plan.Address == "" && err != nil {
+		return plan, failure.New(failure.Unavailable, "none of %d nodes answered with a replica of group %d: %v", len(addresses), group, err)
+	}
 	if plan.Address == "" {
-		return plan, failure.New(failure.Unavailable, "none of %d nodes answered with a replica of group %d", len(addresses), group)
+		return plan, ErrNoReplica
 	}
 	for _, member := range plan.Survivor.Members {
 		if !isReachable[member.Node] {
@@ -178,6 +202,9 @@ func PlanRecovery(ctx context.Context, pool *rpc.Pool, group uint32, addresses [
 // ForceRecovery carries out plan. It is the only way to continue a group that
 // waits for a lost replica, and it can lose acknowledged writes.
 func ForceRecovery(ctx context.Context, pool *rpc.Pool, plan RecoveryPlan) error {
+	if plan.EmptyMembers != nil {
+		return callJSON(ctx, pool, plan.Address, plan.Survivor.Group, MethodForceRecovery, plan.EmptyMembers)
+	}
 	_, err := pool.Call(ctx, plan.Address, plan.Survivor.Group, MethodForceRecovery, nil)
 	return err
 }

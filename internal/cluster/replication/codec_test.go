@@ -39,6 +39,10 @@ func (g generator) generateMembership() membership {
 	for range g.IntN(5) {
 		generated.members = append(generated.members, Member{Node: string(g.generateBytes()), Learner: g.IntN(2) == 0})
 	}
+	for range g.IntN(3) {
+		id := entryID{g.generateNumber(), g.generateNumber()}
+		generated.branches = append(generated.branches, branch{id, g.generateNumber(), g.Uint64(), g.generateNumber()})
+	}
 	return generated
 }
 
@@ -54,7 +58,7 @@ func (g generator) generateMessage(from, to uint64) message {
 	case kindProbe, kindProbeReply:
 		m.probe = &probe{
 			nonce: g.Uint64(), term: g.generateNumber(), last: entryID{g.generateNumber(), g.generateNumber()}, isTrusted: g.IntN(2) == 0,
-			committed: g.generateMembership(), logged: g.generateMembership(),
+			committed: g.generateMembership(), logged: g.generateMembership(), commit: g.generateNumber(),
 		}
 	case kindResetProgress:
 	}

@@ -120,7 +120,7 @@ func (l *loop) compactLogs() {
 	}
 	for group, stored := range l.tombstones {
 		if stored.segment < limit {
-			l.writeTombstone(group, stored.kind)
+			l.writeTombstone(group, stored.kind, stored.isMember)
 		}
 	}
 	l.releasedBelow = limit
@@ -177,10 +177,14 @@ func (r *replica) relocateLog() {
 	r.relocationSequence = r.lastSyncSequence
 }
 
-func (l *loop) writeTombstone(group uint32, kind recordKind) {
+func (l *loop) writeTombstone(group uint32, kind recordKind, isMember bool) {
+	c := record{kind: kind, group: group}
+	if isMember {
+		c.term = bootstrapID.term
+	}
 	l.host.wal.Append(func(w *wire.Writer, origin wal.Position) {
-		(&record{kind: kind, group: group}).encode(w, nil)
-		l.tombstones[group] = tombstone{kind: kind, segment: origin.Segment()}
+		c.encode(w, nil)
+		l.tombstones[group] = tombstone{kind: kind, segment: origin.Segment(), isMember: isMember}
 	})
 	l.getSyncBatch()
 }

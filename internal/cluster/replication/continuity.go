@@ -8,9 +8,10 @@ import (
 // RestartPolicy makes the command that tells a state machine that its group may have lost commits (R13).
 // Its methods run on the Raft loop, and must not block.
 type RestartPolicy interface {
-	// IsReady reports whether BuildCommand can be called. Until then, a replica that needs the command does not campaign.
+	// IsReady reports whether a replica that needs the command may campaign. A forced recovery does not ask.
 	IsReady(group uint32) bool
 	// BuildCommand returns an error if the cluster has no such command yet. A forced recovery then fails with it.
+	// A leader serves without the command, keeps its doubt, and calls again.
 	BuildCommand(group uint32, isForced bool) ([]byte, error)
 }
 
@@ -30,8 +31,13 @@ func (r *replica) needsRestartCommand() bool {
 	return !r.continuity.isCertain && r.host.options.RestartPolicy != nil
 }
 
+// awaitsRestartCommand reports whether a leader has to commit the command before it serves.
+func (r *replica) awaitsRestartCommand() bool {
+	return r.needsRestartCommand() && !r.leadership.isRestartDeferred
+}
+
 func (r *replica) mayCampaign() bool {
-	return r.recovery.isTrusted && (!r.needsRestartCommand() || r.host.options.RestartPolicy.IsReady(r.id))
+	return r.recovery.isTrusted && (!r.needsRestartCommand() || r.continuity.isForced || r.host.options.RestartPolicy.IsReady(r.id))
 }
 
 func (r *replica) noteProbe(sender *peer, request *probe) {
@@ -53,11 +59,17 @@ func (r *replica) submitRestartCommand() {
 		return
 	}
 	if lead := &r.leadership; lead.restartIndex == 0 {
-		if command, err := r.host.options.RestartPolicy.BuildCommand(r.id, r.continuity.isForced); err == nil {
-			p := newProposal(nil)
-			p.data.Bytes(command)
-			r.propose(p, &pb.Entry{Data: p.data.Buffer})
+		if lead.isTransferring {
+			return // Raft would drop the command.
 		}
+		command, err := r.host.options.RestartPolicy.BuildCommand(r.id, r.continuity.isForced)
+		if lead.isRestartDeferred = err != nil; err != nil {
+			return
+		}
+		r.proposeBranch()
+		p := newProposal(nil)
+		p.data.Bytes(command)
+		r.propose(p, &pb.Entry{Data: p.data.Buffer})
 		lead.restartIndex = r.log.getLastIndex()
 	}
 	if r.log.commit >= r.leadership.restartIndex {

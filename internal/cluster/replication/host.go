@@ -139,7 +139,7 @@ func (h *Host) openReplicas(logs map[uint32]*groupLog) error {
 		if _, wasRemoved := l.tombstones[g.id]; !wasRemoved {
 			_, err = l.startReplica(g, logs[g.id], newInitialMembership(h.options.InitialGroups[g.id]))
 		} else if err = h.closeGroup(g, g.destroyState); err == nil {
-			l.writeTombstone(g.id, recordDestroyed)
+			l.writeTombstone(g.id, recordDestroyed, l.tombstones[g.id].isMember)
 		}
 		if err != nil {
 			return err

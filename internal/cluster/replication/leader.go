@@ -53,6 +53,8 @@ type leadership struct {
 	firstIndex uint64
 	// restartIndex is the entry with the restart command, or 0; see continuity.
 	restartIndex uint64
+	// isRestartDeferred means that the cluster version has no restart command yet.
+	isRestartDeferred bool
 	// liveRetainIndex is the last entry that every reachable member has or gets by snapshot.
 	liveRetainIndex uint64
 	// redundantIndex is the last entry that a majority of the voters has, not counting those that are restoring.
@@ -101,7 +103,7 @@ func (r *replica) startLeadership() {
 }
 
 func (r *replica) hasCommittedInTerm() bool {
-	return r.state == raft.StateLeader && r.log.commit >= r.leadership.firstIndex && !r.needsRestartCommand()
+	return r.state == raft.StateLeader && r.log.commit >= r.leadership.firstIndex && !r.awaitsRestartCommand()
 }
 
 // admitEmptyAppend suppresses appends that only carry the commit index, which
@@ -144,6 +146,10 @@ func (r *replica) tickLeader() {
 	r.unblockCommits()
 	r.tickTransfer()
 	r.promoteLearner()
+	r.proposeFirstBranch()
+	if r.leadership.isRestartDeferred {
+		r.markDirty()
+	}
 }
 
 func (r *replica) isActive(member *remoteMember) bool {
@@ -251,7 +257,7 @@ func (r *replica) transferToSuccessor() bool {
 	if r.leadership.isTransferring {
 		return true
 	}
-	if r.needsRestartCommand() {
+	if r.awaitsRestartCommand() {
 		return false // Raft drops the proposals of a leader that is handing over.
 	}
 	var successor *remoteMember

@@ -71,42 +71,65 @@ func (l *loop) startReplica(g *Group, log *groupLog, initial membership) (*repli
 // handleUnknownGroup creates an empty replica for a leader that counts this
 // node as a member, or for a recovering member that waits to hear from it.
 func (l *loop) handleUnknownGroup(sender *peer, m message) {
-	_, wasRemoved := l.tombstones[m.group]
+	stored, hasTombstone := l.tombstones[m.group]
+	wasRemoved := hasTombstone && !stored.isMember
 	isInvited := m.kind == kindRaft && isFromLeader(m.raft) ||
 		m.kind == kindProbe && !wasRemoved && !m.probe.isTrusted && m.probe.logged.isVoter(l.host.options.NodeName)
-	if !isInvited || l.inTransition[m.group] {
-		return
+	if isInvited && l.mayCreateReplica(m.group) {
+		l.createReplica(m.group, membership{}, func(r *replica) {
+			r.recovery.contact = sender
+			r.group.logger.Info("created a replica", "invited_by", sender.name)
+		})
 	}
-	l.inTransition[m.group] = true
+}
+
+func (l *loop) mayCreateReplica(group uint32) bool {
+	mayHold := l.host.options.MayHoldGroup
+	return !l.inTransition[group] && (mayHold == nil || mayHold(group))
+}
+
+// createReplica opens the state machine beside the loop, and then calls onStart on the loop.
+func (l *loop) createReplica(group uint32, initial membership, onStart func(*replica)) {
+	l.inTransition[group] = true
 	l.host.workers.Go(func() {
-		g, err := l.host.openGroup(m.group)
+		g, err := l.host.openGroup(group)
 		if err != nil {
 			l.host.fail(err)
 			return
 		}
 		l.postCall(func() {
 			delete(l.inTransition, g.id)
-			r, err := l.startReplica(g, nil, membership{})
+			r, err := l.startReplica(g, nil, initial)
 			if err != nil {
 				panic(storageError{err})
 			}
-			r.recovery.contact = sender
-			g.logger.Info("created a replica", "invited_by", sender.name)
+			onStart(r)
 		})
 	})
 }
 
-// destroyReplica deletes r's state after a tombstone is durable, so that a crash leaves no partial replica.
+// destroyReplica deletes a replica that only a leader may create again.
 func (l *loop) destroyReplica(r *replica, reason string) {
+	r.group.logger.Info("destroying the replica", "reason", reason)
+	l.deleteReplica(r, false)
+}
+
+// discardReplica leaves a member as if its disk were empty.
+func (l *loop) discardReplica(r *replica, reason string) {
+	r.group.logger.Warn("discarding the replica's state, which the other replicas will replace", "reason", reason)
+	l.deleteReplica(r, true)
+}
+
+// deleteReplica deletes r's state after a tombstone is durable, so that a crash leaves no partial replica.
+func (l *loop) deleteReplica(r *replica, isMember bool) {
 	g := r.group
-	g.logger.Info("destroying the replica", "reason", reason)
 	r.stop()
 	delete(l.replicas, r.id)
 	l.host.groupsMutex.Lock()
 	delete(l.host.groups, r.id)
 	l.host.groupsMutex.Unlock()
 	l.inTransition[r.id] = true
-	l.writeTombstone(r.id, recordDestroying)
+	l.writeTombstone(r.id, recordDestroying, isMember)
 	r.log.truncateSuffix(r.log.firstIndex)
 	dropped := r.log.dropped
 	l.batch.calls = append(l.batch.calls, func() {
@@ -117,7 +140,7 @@ func (l *loop) destroyReplica(r *replica, reason string) {
 			}
 			l.host.attachments.release(dropped)
 			l.postCall(func() {
-				l.writeTombstone(g.id, recordDestroyed)
+				l.writeTombstone(g.id, recordDestroyed, isMember)
 				delete(l.inTransition, g.id)
 			})
 		})

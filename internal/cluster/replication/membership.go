@@ -27,6 +27,8 @@ func computeRaftID(node string) uint64 { return xxh3.HashString(node)>>2 + 2 }
 type membership struct {
 	index   uint64
 	members []Member
+	// branches has the last ones of the history, oldest first; see divergence.go.
+	branches []branch
 }
 
 func newInitialMembership(nodes []string) membership {
@@ -44,13 +46,19 @@ func (m *membership) Encode(w *wire.Writer) {
 		w.String(member.Node)
 		w.Bool(member.Learner)
 	}
+	if w.Extension("branches", len(m.branches) > 0) {
+		wire.EncodeList(w, m.branches)
+	}
 }
 
 func (m *membership) Decode(r *wire.Reader) {
 	m.index = r.Uvarint()
-	m.members = nil
+	m.members, m.branches = nil, nil
 	for range r.Count(2) {
 		m.members = append(m.members, Member{Node: r.String(), Learner: r.Bool()})
+	}
+	if r.Extension("branches") {
+		m.branches = wire.DecodeList[branch](r, nil)
 	}
 }
 

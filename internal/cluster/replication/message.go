@@ -1,13 +1,16 @@
 package replication
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
 
-// A packet is protocolVersion, the sender's node name, and then messages or, for a ping, reports.
+// A packet is protocolVersion, the sender's node name, from cluster version 3 the recipient's Raft ID, and then messages
+// or, for a ping, reports.
 const protocolVersion = 1
 
 type messageKind byte
@@ -38,6 +41,8 @@ type probe struct {
 	isTrusted bool
 	committed membership
 	logged    membership
+	// commit is the commit index, or 0 before cluster version 3.
+	commit uint64
 	// isAfterVoteExpiry is not encoded. The receiver sets it if no vote of an earlier process can still count.
 	isAfterVoteExpiry bool
 }
@@ -50,12 +55,18 @@ func (p *probe) Encode(w *wire.Writer) {
 	w.Bool(p.isTrusted)
 	p.committed.Encode(w)
 	p.logged.Encode(w)
+	if w.Extension("commit", p.commit != 0) {
+		w.Uvarint(p.commit)
+	}
 }
 
 func (p *probe) Decode(r *wire.Reader) {
 	*p = probe{nonce: r.Uint64(), term: r.Uvarint(), last: entryID{term: r.Uvarint(), index: r.Uvarint()}, isTrusted: r.Bool()}
 	p.committed.Decode(r)
 	p.logged.Decode(r)
+	if r.Extension("commit") {
+		p.commit = r.Uvarint()
+	}
 }
 
 func (m message) encode(w *wire.Writer) {
@@ -179,6 +190,16 @@ func encodePacketHeader(sender string) []byte {
 	return w.Buffer
 }
 
+// appendRecipient returns header with the recipient, whose address may meanwhile belong to another node.
+func appendRecipient(header []byte, recipient string) []byte {
+	w := wire.Writer{Buffer: slices.Clone(header)}
+	w.Extension("recipient", true)
+	w.Uint64(computeRaftID(recipient))
+	return w.Buffer
+}
+
+var errWrongRecipient = failure.New(failure.Unavailable, "the packet is addressed to another node")
+
 // decodePacket decodes a packet addressed to Raft ID to. The result aliases data.
 func decodePacket(data []byte, to uint64, isPing bool) (packet, error) {
 	r := wire.NewReader(data)
@@ -186,6 +207,9 @@ func decodePacket(data []byte, to uint64, isPing bool) (packet, error) {
 		return packet{}, failure.New(failure.Invalid, "replication protocol version %d is not supported; expected %d", version, protocolVersion)
 	}
 	decoded := packet{sender: r.String()}
+	if r.Extension("recipient") && r.Uint64() != to && r.Err() == nil {
+		return packet{}, errWrongRecipient
+	}
 	from := computeRaftID(decoded.sender)
 	for r.Len() > 0 && r.Err() == nil {
 		if isPing {

@@ -45,6 +45,8 @@ type Options struct {
 	// It must be equal on those members. An entry is ignored if it does not name
 	// this node or if Directory has a record of the group.
 	InitialGroups map[uint32][]string
+	// MayHoldGroup, unless nil, limits the groups for which another node can create a replica here. It must not block.
+	MayHoldGroup func(group uint32) bool
 	// RestartPolicy may be nil, if no state machine needs to know that its group may have lost commits.
 	RestartPolicy RestartPolicy
 	// Version is the cluster version. Before version 2, a replica that lacks compacted entries gets a whole snapshot.

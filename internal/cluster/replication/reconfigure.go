@@ -50,7 +50,7 @@ func (r *replica) applyMembership(next membership) {
 			r.changeRaftMember(pb.ConfChangeRemoveNode, computeRaftID(member.Node))
 		}
 	}
-	if r.state == raft.StateLeader {
+	if r.state == raft.StateLeader && !slices.Equal(previous.members, next.members) {
 		r.stepLocal(pb.MsgBeat)
 		r.group.logger.Info("membership changed", "members", next.members)
 	}
@@ -74,7 +74,7 @@ func (r *replica) canChangeMembership() bool {
 }
 
 func (r *replica) proposeMembership(members []Member, done func([]byte, error)) {
-	next := membership{members: members}
+	next := membership{members: members, branches: r.membership.branches}
 	r.propose(&proposal{callbacks: []func([]byte, error){done}}, next.buildEntry())
 	r.markDirty()
 }

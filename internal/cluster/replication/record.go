@@ -82,6 +82,8 @@ func (l *groupLog) applyRecordHeader(c *record, segment uint32) {
 type tombstone struct {
 	kind    recordKind
 	segment uint32
+	// isMember means that only the replica's state was discarded. Its record has a term, which earlier releases ignore.
+	isMember bool
 }
 
 // storedState is the result of replaying the write-ahead log.
@@ -102,7 +104,7 @@ func (s *storedState) replayRecords(records []byte, position wal.Position) error
 		}
 		if c.kind >= recordDestroying {
 			delete(s.logs, c.group)
-			s.tombstones[c.group] = tombstone{kind: c.kind, segment: position.Segment()}
+			s.tombstones[c.group] = tombstone{kind: c.kind, segment: position.Segment(), isMember: c.term != 0}
 			continue
 		}
 		delete(s.tombstones, c.group)

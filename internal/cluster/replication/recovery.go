@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
@@ -28,6 +29,8 @@ type recovery struct {
 	replies   map[string]*probe
 	bound     entryID
 	isTrusted bool
+	// isStateInPeerLog means that another log has the entries by which the state is ahead of this replica's log.
+	isStateInPeerLog bool
 }
 
 const (
@@ -51,10 +54,17 @@ func (r *replica) isSupersededBy(term uint64) bool {
 }
 
 func (r *replica) buildProbe(nonce uint64) *probe {
-	return &probe{
+	own := &probe{
 		nonce: nonce, term: r.log.term, last: r.log.getLastID(), isTrusted: r.recovery.isTrusted,
 		committed: r.log.getMembership(r.log.commit), logged: r.log.getLastMembership(),
 	}
+	if r.host.options.Version.IsActive(clusterversion.V3) {
+		own.commit = r.log.commit
+	}
+	if r.isAheadOfLog() {
+		own.last = entryID{term: unknownTerm, index: r.group.applier.appliedIndex.Load()}
+	}
+	return own
 }
 
 // tickRecovery runs while the replica has no leader.
@@ -65,12 +75,15 @@ func (r *replica) tickRecovery() {
 	} else {
 		r.evaluateReplies()
 	}
+	if r.isStopped {
+		return
+	}
 	age := r.loop.tick - max(r.recovery.startTick, r.election.leaderLossTick)
 	if len(r.membership.members) == 0 && age > orphanTicks && !r.hasHistory() {
 		r.loop.destroyReplica(r, "no leader has sent it any state")
 		return
 	}
-	if r.isStopped || (age+period-1)%period != 0 {
+	if (age+period-1)%period != 0 {
 		return
 	}
 	request := message{kind: kindProbe, probe: r.buildProbe(r.recovery.nonce)}
@@ -108,9 +121,14 @@ func (r *replica) isRemovedBy(committed membership) bool {
 	return len(committed.members) > 0 && committed.findMember(r.host.options.NodeName) < 0 && committed.index >= r.log.getLastMembership().index
 }
 
-// collectReplies returns the replies, and the replica's own state, that belong to its history.
-// A replica without a history takes the latest one.
+// collectReplies returns the replies, and the replica's own state, that belong to the group's history.
 func (r *replica) collectReplies() map[string]*probe {
+	return blankOverruledReplies(r.collectGenerationReplies())
+}
+
+// collectGenerationReplies returns the replies, and the replica's own state, that belong to its generation.
+// A replica without a history takes the latest one.
+func (r *replica) collectGenerationReplies() map[string]*probe {
 	generation := r.log.term >> generationShift
 	if !r.hasHistory() {
 		for _, reply := range r.recovery.replies {
@@ -172,10 +190,24 @@ func (r *replica) listMissingVoters(replies map[string]*probe) []string {
 // evaluateReplies ends the isolation if it can. Until a leader is known, later
 // replies replace the bound, as they would after another restart.
 func (r *replica) evaluateReplies() {
+	if r.hasAbandonedHistory() {
+		r.loop.discardReplica(r, "its disk is from a history that the group has abandoned")
+		return
+	}
 	replies := r.collectReplies()
 	memberships := listMemberships(replies)
-	if len(memberships[0].members) == 0 || len(r.listMissingVoters(replies)) > 0 {
+	isOverruled := replies[r.host.options.NodeName] == blankReply
+	if isOverruled || len(memberships[0].members) == 0 || len(r.listMissingVoters(replies)) > 0 {
 		return
+	}
+	if r.isAheadOfLog() {
+		r.resolveTruncatedLog(replies, memberships[0])
+		return
+	}
+	for node, reply := range replies {
+		if reply.isAheadOfLog() && memberships[0].isVoter(node) {
+			return
+		}
 	}
 	r.recovery.bound = computeBound(replies, memberships)
 	if r.raft == nil {
@@ -204,7 +236,7 @@ func computeBound(replies map[string]*probe, memberships []membership) (bound en
 	}
 	for _, candidate := range memberships {
 		for _, member := range candidate.members {
-			if reply := replies[member.Node]; reply != nil && !member.Learner && bound.isBefore(reply.last) {
+			if reply := replies[member.Node]; reply != nil && !member.Learner && !reply.isAheadOfLog() && bound.isBefore(reply.last) {
 				bound = reply.last
 			}
 		}
@@ -241,7 +273,7 @@ func (r *replica) forceNewHistory() error {
 		// The entries after a gap cannot be applied.
 		r.abandonedIndex = last.index
 	}
-	next := membership{members: []Member{{Node: self}}}
+	next := membership{members: []Member{{Node: self}}, branches: r.log.getLastMembership().branches}
 	for _, member := range listMemberships(r.collectReplies())[0].members {
 		if member.Node != self {
 			next.members = append(next.members, Member{Node: member.Node, Learner: true})

@@ -59,6 +59,25 @@ func (s GroupStatus) IsLeader() bool { return s.Leader == s.Node }
 // GetGeneration identifies the replica's history. Only a forced recovery raises it.
 func (s GroupStatus) GetGeneration() uint64 { return s.Term >> generationShift }
 
+// HasHistory is false for a replica that has no entry and no state.
+func (s GroupStatus) HasHistory() bool { return max(s.LastIndex, s.AppliedIndex) > bootstrapID.index }
+
+// HasMember reports whether node is among Members.
+func (s GroupStatus) HasMember(node string) bool {
+	return slices.ContainsFunc(s.Members, func(member Member) bool { return member.Node == node })
+}
+
+// Supersedes reports whether s, from a node that is not among the members of stale, shows that those members must not
+// continue the group: they have no history, or the group has later members that can elect a leader without them.
+func (s GroupStatus) Supersedes(stale GroupStatus) bool {
+	if stale.HasMember(s.Node) || !s.HasHistory() {
+		return false
+	}
+	newCount := len(slices.DeleteFunc(slices.Clone(s.Members), func(member Member) bool { return stale.HasMember(member.Node) }))
+	isLater := cmp.Or(cmp.Compare(s.GetGeneration(), stale.GetGeneration()), cmp.Compare(s.MembershipIndex, stale.MembershipIndex)) > 0
+	return !stale.HasHistory() || isLater && 2*newCount > len(s.Members)
+}
+
 // hasMoreThan reports whether a forced recovery keeps more from s than from other.
 func (s GroupStatus) hasMoreThan(other GroupStatus) bool {
 	if s.Restoring || other.Restoring {

@@ -2,11 +2,13 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -118,9 +120,13 @@ func (q *sendQueue) flush() {
 
 func (h *Host) runSender(node, method string, q *sendQueue) {
 	header := encodePacketHeader(h.options.NodeName)
+	addressedHeader := appendRecipient(header, node)
 	var buffer []byte
 	// The pool ends a write to a peer that has stopped answering.
 	send := func(packet []byte) error {
+		if h.options.Version.IsActive(clusterversion.V3) {
+			header = addressedHeader
+		}
 		return h.options.Pool.Send(h.ctx, h.options.ResolveAddress(node), method, header, packet)
 	}
 	context.AfterFunc(h.ctx, q.wake.Notify)
@@ -145,10 +151,10 @@ func (h *Host) runSender(node, method string, q *sendQueue) {
 func (h *Host) newPacketHandler(isPing bool) func(rpc.Request, func([]byte, error)) {
 	return func(request rpc.Request, reply func([]byte, error)) {
 		decoded, err := decodePacket(request.Body, h.id, isPing)
-		if err != nil {
-			h.options.Logger.Warn("dropped a malformed replication packet", "principal", request.Principal, "error", err)
-		} else {
+		if err == nil {
 			h.loop.post(true, func(events *events) { events.packets = append(events.packets, decoded) })
+		} else if !errors.Is(err, errWrongRecipient) {
+			h.options.Logger.Warn("dropped a malformed replication packet", "principal", request.Principal, "error", err)
 		}
 		reply(nil, err)
 	}
