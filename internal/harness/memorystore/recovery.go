@@ -28,6 +28,7 @@ func (s *Store) TakeImage() *Image {
 }
 
 // RestoreImage loses every commit since image and applies restart, as a forced recovery does.
+// With a nil restart the store does not notice the loss.
 func (s *Store) RestoreImage(image *Image, restart *change.Restart) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -38,6 +39,9 @@ func (s *Store) RestoreImage(image *Image, restart *change.Restart) {
 		for _, row := range image.rows {
 			replica.set(row)
 		}
+	}
+	if restart == nil {
+		return
 	}
 	for _, record := range s.state.ApplyRestart(restart) {
 		s.appendToLog(record)

@@ -37,6 +37,14 @@ func TestSchedulesWithForcedRecoveries(t *testing.T) {
 	checkSeeds(t, firstRecoverySeed+*firstSeed, *seedCount, requiredRecoveryEvents)
 }
 
+// Each seed restores a store to its empty state. An index then gets a delayed Join from before, or a log would issue
+// positions again. In the last one the total table is erased while a shard's copy is incomplete.
+func TestSchedulesThatRestoreAnEmptyStore(t *testing.T) {
+	for _, seed := range []uint64{4295930640, 4295931677, 4295946624, 4295951214, 4294972126} {
+		checkSeeds(t, seed, 1, nil)
+	}
+}
+
 // startRecoveryServices starts what each table's leader runs, and the supervisor.
 func (w *world) startRecoveryServices() {
 	for log := change.TotalLog; int(log) < w.profile.shardCount; log++ {
@@ -113,6 +121,7 @@ func (w *world) restoreImages(random *rand.Rand, nodes []*node, images []image) 
 	for i, n := range nodes {
 		current := w.takeImage(n)
 		restart := &change.Restart{Nonce: random.Uint64N(change.MinJump), IsForced: images != nil && random.IntN(2) == 0}
+		restart.HasNoExemption = true
 		if images == nil {
 			n.store.RestoreImage(current.Image, restart)
 			continue
@@ -149,7 +158,11 @@ func (w *world) restoreImages(random *rand.Rand, nodes []*node, images []image) 
 // restoreLaterImages follows the advice of a recovery that has halted, because neither table of a shard is complete.
 func (w *world) restoreLaterImages() {
 	for shard := range w.profile.shardCount {
-		isCopied := func(held image) bool { return held.State.FindShard(shard).Copied.Covers(change.KeyRange{}) }
+		isCopied := func(held image) bool {
+			// A total table that was erased has the ranges of a new one, and none of the rows.
+			state := held.State.FindShard(shard)
+			return state.Copied.Covers(change.KeyRange{}) && !state.Recovery.IsBlank
+		}
 		tables := []*node{w.getNode(change.TotalLog), w.getNode(change.LogID(shard))}
 		if slices.ContainsFunc(tables, func(n *node) bool { return isCopied(w.takeImage(n)) }) {
 			continue

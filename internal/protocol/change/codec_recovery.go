@@ -25,6 +25,7 @@ func (r *Recovery) Encode(out *wire.Writer) {
 	out.Uvarint(r.PeerHead)
 	out.Uvarint(r.JumpEnds[0])
 	out.Uvarint(r.JumpEnds[1])
+	out.Extension("uncompared", r.IsUncompared)
 }
 
 // Decode implements wire.Message.
@@ -36,16 +37,20 @@ func (r *Recovery) Decode(in *wire.Reader) {
 	r.Shown.Decode(in)
 	r.PeerHead = in.Uvarint()
 	r.JumpEnds = [2]uint64{in.Uvarint(), in.Uvarint()}
+	r.IsUncompared = in.Extension("uncompared")
 }
 
 // Encode implements wire.Message.
 func (r *Restart) Encode(out *wire.Writer) {
+	out.Extension("no_exemption", r.HasNoExemption)
 	out.Uvarint(r.Nonce)
 	out.Bool(r.IsForced)
 }
 
 // Decode implements wire.Message.
-func (r *Restart) Decode(in *wire.Reader) { *r = Restart{Nonce: in.Uvarint(), IsForced: in.Bool()} }
+func (r *Restart) Decode(in *wire.Reader) {
+	*r = Restart{HasNoExemption: in.Extension("no_exemption"), Nonce: in.Uvarint(), IsForced: in.Bool()}
+}
 
 // Encode implements wire.Message.
 func (a *Amendment) Encode(out *wire.Writer) {

@@ -23,6 +23,9 @@ type Recovery struct {
 	// IsUnconfirmed means that the store may have lost commits, and has not been compared with the shard's tables since.
 	// It serves no request for the shard. A table also takes nothing from the other one, so its ownership stays as it is.
 	IsUnconfirmed bool
+	// IsUncompared means that a finished shard serves after a restart, although the total table has not answered since.
+	// It takes nothing from that table. It needs cluster version 3.
+	IsUncompared bool
 	// IsBlank means that the total table had no history at all when it became unconfirmed.
 	IsBlank bool
 	// VoidsVerify means that commits were lost, and that the last verify has yet to be voided for it.
@@ -41,6 +44,9 @@ type Restart struct {
 	Nonce uint64
 	// IsForced means that the operator has accepted a loss.
 	IsForced bool
+	// HasNoExemption means that a new log jumps too, and that an empty index and a finished shard become unconfirmed too.
+	// It needs cluster version 3.
+	HasNoExemption bool
 }
 
 // NewRestart returns a Restart with a new Nonce.
@@ -51,24 +57,33 @@ func NewRestart(isForced bool) *Restart {
 // ApplyRestart makes every shard unconfirmed, and returns the records to add to the store's log.
 func (s *State) ApplyRestart(restart *Restart) []Record {
 	isNew := s.Head == 0 && len(s.Cursors) == 0
-	if isNew && s.Self == NoLog {
+	if restart.HasNoExemption {
+		isNew = s.CountPositionsAfter(0) == uint64(len(s.Jumps)) && len(s.Cursors) == 0
+	} else if isNew && s.Self == NoLog {
 		return nil
 	}
 	for i := range s.Shards {
 		recovery := &s.Shards[i].Recovery
-		// No rollback follows a finish, so a shard has no handoff to lose and does not need the total table (R18).
-		// The total table can lose one: the cutover of a shard that it has taken back in a recovery.
-		isFinal := s.Self != TotalLog && s.Shards[i].Lifecycle.Mode == ModeFinished && s.Owns(&s.Shards[i])
+		isFinal := !restart.HasNoExemption && s.IsFinalOwner(&s.Shards[i])
 		recovery.Revision, recovery.IsUnconfirmed = restart.Nonce, !isFinal && !mutation.Enabled(mutation.Confirmation)
+		recovery.IsUncompared = false
 		recovery.IsBlank = recovery.IsBlank || s.Self == TotalLog && isNew
 		recovery.VoidsVerify = recovery.VoidsVerify || restart.IsForced
 	}
-	// A new log starts at position 1. If it only looks new, its confirmation makes it jump.
-	if isNew || s.Self == NoLog || mutation.Enabled(mutation.Jump) {
+	// A log that only looks new has issued its first positions before.
+	if isNew && !restart.HasNoExemption || s.Self == NoLog || mutation.Enabled(mutation.Jump) {
 		return nil
 	}
 	return []Record{s.appendJump(s.Head + MinJump + restart.Nonce%MinJump)}
 }
+
+// IsFinalOwner reports whether the store is the write side of a finished split's shard, which no rollback follows.
+func (s *State) IsFinalOwner(shard *ShardState) bool {
+	return s.Self != TotalLog && shard.Lifecycle.Mode == ModeFinished && s.Owns(shard)
+}
+
+// NeedsComparison reports whether the shard is unconfirmed or uncompared.
+func (r Recovery) NeedsComparison() bool { return r.IsUnconfirmed || r.IsUncompared }
 
 // Amendment is a compare-and-set of one shard's state, from outside the streams.
 type Amendment struct {
@@ -160,6 +175,14 @@ func (s *State) HasUnconfirmedShard() bool {
 // CheckConfirmed returns Unavailable while the shard is unconfirmed. shard may be nil.
 func (s *State) CheckConfirmed(shard *ShardState) error {
 	if shard == nil || !shard.Recovery.IsUnconfirmed {
+		return nil
+	}
+	return s.checkCompared(shard)
+}
+
+// checkCompared returns Unavailable while the shard is unconfirmed or uncompared. shard may be nil.
+func (s *State) checkCompared(shard *ShardState) error {
+	if shard == nil || !shard.Recovery.NeedsComparison() {
 		return nil
 	}
 	return failure.New(failure.Unavailable, "%s has restarted, and waits for %s to confirm the write side of shard %d",

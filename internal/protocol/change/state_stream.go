@@ -23,7 +23,7 @@ func (s *State) ApplyBatch(batch *Batch, accept func(*Record)) (BatchResult, err
 	if cursor.Position < batch.After {
 		return BatchResult{}, failure.New(failure.Gap, "the batch of log %s starts after %d, but the cursor is %d", batch.Log, batch.After, cursor.Position)
 	}
-	if err := cmp.Or(s.CheckConfirmed(s.findSharedShard(batch.Log)), batch.checkJumps(cursor.Position)); err != nil {
+	if err := cmp.Or(s.checkCompared(s.findSharedShard(batch.Log)), batch.checkJumps(cursor.Position)); err != nil {
 		return BatchResult{}, err
 	}
 	cursor.ReaderTerm = batch.ReaderTerm
@@ -109,7 +109,7 @@ func (s *State) ApplyJoin(join *Join) (BatchResult, error) {
 		return BatchResult{}, failure.New(failure.Unavailable,
 			"the join at position %d of log %s precedes a recovery", join.Position, join.Log)
 	}
-	if err := cmp.Or(s.CheckConfirmed(shared), s.checkReleases(join)); err != nil {
+	if err := cmp.Or(s.checkCompared(shared), s.checkReleases(join)); err != nil {
 		return BatchResult{}, err
 	}
 	s.clearPassedShown()

@@ -33,7 +33,7 @@ func ConfirmTable(ctx context.Context, topology *change.Topology, log change.Log
 	errs := make([]error, len(state.Shards))
 	var attempts sync.WaitGroup
 	for i, shard := range state.Shards {
-		if shard.Recovery.IsUnconfirmed {
+		if shard.Recovery.NeedsComparison() {
 			attempts.Go(func() { errs[i] = confirmShard(ctx, topology, newTable(state, shard.Shard)) })
 		}
 	}
@@ -50,9 +50,14 @@ func confirmShard(ctx context.Context, topology *change.Topology, own *table) er
 	}
 	other := newTable(otherState, own.shard.Shard)
 	switch {
+	case own.shard.Recovery.IsUncompared:
+		if own, err = resumeComparison(ctx, topology, own, other); err != nil || own.isConfirmed() {
+			return err
+		}
+		return confirmShard(ctx, topology, own)
 	case other.awaitsRelease(own):
 		return otherStore.DeliverRelease(ctx, []change.Ownership{own.shard.Ownership})
-	case !other.isConfirmed() && own.state.Self == change.TotalLog:
+	case !other.isCompared() && own.state.Self == change.TotalLog:
 		return nil // The shard's attempt confirms both. Two attempts at once would make each other fail.
 	}
 	// The log grows once another shard is confirmed, so only a head that is read after other's cursor proves a loss.
@@ -80,23 +85,41 @@ func confirmShard(ctx context.Context, topology *change.Topology, own *table) er
 type ownerReader struct {
 	topology *change.Topology
 	total    *change.State
+	totalErr error
 }
 
-// readOwner returns the confirmed write side of shard, as of some time after the reader was created.
-func (r *ownerReader) readOwner(ctx context.Context, shard int) (owner *table, err error) {
-	if r.total == nil {
-		if r.total, err = readState(ctx, r.topology.Total); err != nil {
-			return nil, err
+func (r *ownerReader) readTable(ctx context.Context, log change.LogID, shard int) (*table, error) {
+	if log == change.TotalLog && r.total == nil && r.totalErr == nil {
+		r.total, r.totalErr = readState(ctx, r.topology.Total)
+	}
+	state, err := r.total, r.totalErr
+	if log != change.TotalLog {
+		state, err = readState(ctx, r.topology.Shards[shard])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return newTable(state, shard), nil
+}
+
+// readOwner returns the confirmed write side of a shard, as of some time after the reader was created.
+// It starts with the owner in seen, and needs the other table only if that one is not the write side.
+func (r *ownerReader) readOwner(ctx context.Context, seen change.Ownership) (*table, error) {
+	var firstErr error
+	expected := change.OwnerLog(seen.Shard, seen.Epoch)
+	for _, log := range []change.LogID{expected, change.GetOtherTable(expected, seen.Shard)} {
+		owner, err := r.readTable(ctx, log, seen.Shard)
+		if err == nil {
+			err = owner.state.CheckRead(owner.shard)
+		}
+		if err == nil {
+			return owner, nil
+		}
+		if firstErr == nil || failure.Is(firstErr, failure.WrongOwner) {
+			firstErr = err
 		}
 	}
-	if owner = newTable(r.total, shard); !r.total.Owns(owner.shard) {
-		state, err := readState(ctx, r.topology.Shards[shard])
-		if err != nil {
-			return nil, err
-		}
-		owner = newTable(state, shard)
-	}
-	return owner, owner.state.CheckRead(owner.shard)
+	return nil, firstErr
 }
 
 func readState(ctx context.Context, sink change.Sink) (*change.State, error) {

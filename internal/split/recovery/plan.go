@@ -22,6 +22,8 @@ func newTable(state *change.State, shard int) *table {
 
 func (t *table) isConfirmed() bool { return !t.shard.Recovery.IsUnconfirmed }
 
+func (t *table) isCompared() bool { return !t.shard.Recovery.NeedsComparison() }
+
 // awaitsRelease reports whether the table may open at any moment, because other has released the shard to it.
 func (t *table) awaitsRelease(other *table) bool {
 	return t.isConfirmed() && t.shard.Fence != 0 && !t.state.Owns(t.shard) && other.shard.Epoch == t.shard.Epoch+1
@@ -89,7 +91,7 @@ func chooseOwner(a, b *table) (owner, sink *table, err error) {
 	}
 	isErased := owner.shard.Recovery.IsBlank && owner.amendment.LostPosition != 0 && sink.shard.HasRows
 	switch {
-	case sink.isConfirmed() && sink.state.Owns(sink.shard):
+	case sink.isConfirmed() && sink.state.Owns(sink.shard) && sink.hasAbandonedHistoryOf(owner):
 		// The higher epoch is from a history that an earlier recovery gave up.
 		return sink, owner, nil
 	case owner.shard.Epoch == epoch && !isErased:

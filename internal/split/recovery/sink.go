@@ -17,10 +17,7 @@ func confirmSink(ctx context.Context, topology *change.Topology, sink change.Sin
 		if !shard.Recovery.IsUnconfirmed {
 			continue
 		}
-		owner, err := owners.readOwner(ctx, shard.Shard)
-		if owners.total == nil {
-			return err
-		}
+		owner, err := owners.readOwner(ctx, shard.Ownership)
 		if err == nil {
 			amendment := change.NewAmendment(shard)
 			amendment.Recovery.IsUnconfirmed, amendment.Recovery.Shown = false, owner.state.GetCheckpoint(owner.shard)
@@ -38,6 +35,10 @@ func ReadStateAbove(ctx context.Context, store change.Store, seenPosition uint64
 	recoverable, isRecoverable := store.(change.Recoverable)
 	if err != nil || !isRecoverable || seenPosition <= state.Head {
 		return state, err
+	}
+	state = state.Clone()
+	if err := suspendUnrestartedShards(ctx, recoverable, state); err != nil {
+		return nil, err
 	}
 	amendment := change.NewAmendment(&state.Shards[0])
 	amendment.LostPosition = seenPosition
@@ -77,8 +78,11 @@ func PrepareRejoin(ctx context.Context, topology *change.Topology, target *chang
 
 // skipAbove moves a write side that is behind the epoch that a sink has seen to an epoch above it.
 func skipAbove(ctx context.Context, owners *ownerReader, seen change.Ownership) error {
-	owner, err := owners.readOwner(ctx, seen.Shard)
+	owner, err := owners.readOwner(ctx, seen)
 	if err != nil || owner.shard.Epoch >= seen.Epoch {
+		return err
+	}
+	if err := owners.checkOtherTable(ctx, owner); err != nil {
 		return err
 	}
 	owner.amendment.NewEpoch = findEpochAbove(seen.Epoch, seen.Shard, owner.state.Self)

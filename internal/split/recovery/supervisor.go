@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -23,6 +24,9 @@ type Supervisor struct {
 	// VoidVerify durably voids the last verify and those in progress.
 	VoidVerify func(ctx context.Context, targetName string) error
 	Logger     *slog.Logger
+
+	// total is the last polled state of the total table.
+	total atomic.Pointer[change.State]
 }
 
 // Run polls every store until ctx ends.
@@ -92,11 +96,32 @@ func (s *Supervisor) pollTarget(ctx context.Context, target *change.Target) {
 	}
 }
 
+// checkOwners compares the polled state of a shard's store with the total table's, and suspends an outdated owner.
+func (s *Supervisor) checkOwners(ctx context.Context, state *change.State) error {
+	if state.Self == change.TotalLog {
+		s.total.Store(state)
+		return nil
+	}
+	totalState, shard := s.total.Load(), int(state.Self)
+	if totalState == nil {
+		return nil
+	}
+	switch own, total := newTable(state, shard), newTable(totalState, shard); {
+	case own.isOutdatedOwner(total):
+		return suspendOutdatedOwner(ctx, s.Topology, state.Self, shard)
+	case total.isOutdatedOwner(own):
+		return suspendOutdatedOwner(ctx, s.Topology, change.TotalLog, shard)
+	}
+	return nil
+}
+
 func (s *Supervisor) recoverTarget(ctx context.Context, target *change.Target, state *change.State) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*attemptTimeout)
 	defer cancel()
 	var confirmErr error
-	if target.Log == change.NoLog && state.HasUnconfirmedShard() {
+	if target.Log != change.NoLog {
+		confirmErr = s.checkOwners(ctx, state)
+	} else if state.HasUnconfirmedShard() {
 		confirmErr = confirmSink(ctx, s.Topology, target.Sink, state)
 	}
 	// An amendment of an unconfirmed shard would make its confirmation fail.

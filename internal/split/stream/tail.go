@@ -71,6 +71,9 @@ func (r *Reader) runRefillPass(ctx context.Context, backoff *backoff, isExclusiv
 	if !isNeeded && !isExclusive {
 		return false, nil
 	}
+	if isNeeded && isExclusive {
+		r.refreshHead(passContext) // A log that was restored to its empty state has lost the known head without a jump.
+	}
 	err = r.store.Tail(passContext, position, func(page change.Page) error {
 		backoff.Reset()
 		position = page.Through

@@ -1,0 +1,32 @@
+package recovery
+
+import (
+	"context"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+// ServeUncompared opens the unconfirmed store of a finished shard whose total table has failed (R18).
+// recordedEpoch is the highest epoch that the total table is known to have reached for it. A store below that has been
+// restored from before a recovery in which the total table took the shard back, and goes on waiting.
+func ServeUncompared(ctx context.Context, topology *change.Topology, shard int, recordedEpoch uint32) error {
+	tables := ownerReader{topology: topology}
+	own, err := tables.readTable(ctx, change.LogID(shard), shard)
+	if err != nil || own.isConfirmed() || !own.state.IsFinalOwner(own.shard) || own.shard.Epoch < recordedEpoch {
+		return err
+	}
+	own.amendment.Recovery.IsUnconfirmed, own.amendment.Recovery.IsUncompared = false, true
+	return amend(ctx, topology.Shards[shard], own.amendment)
+}
+
+// resumeComparison makes an uncompared table unconfirmed again, once the other table has shown that it can commit.
+func resumeComparison(ctx context.Context, topology *change.Topology, own, other *table) (*table, error) {
+	if err := amend(ctx, topology.GetStore(other.state.Self), change.NewAmendment(other.shard)); err != nil {
+		return nil, err
+	}
+	own.amendment.Recovery.IsUnconfirmed, own.amendment.Recovery.IsUncompared = true, false
+	if err := amend(ctx, topology.GetStore(own.state.Self), own.amendment); err != nil {
+		return nil, err
+	}
+	return (&ownerReader{topology: topology}).readTable(ctx, own.state.Self, own.shard.Shard)
+}
