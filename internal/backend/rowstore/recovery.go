@@ -17,12 +17,23 @@ func (r *remote) Amend(ctx context.Context, amendment *change.Amendment) error {
 // ListUnconfirmedTables returns the tables that this node leads and that have an unconfirmed shard.
 func (e *Engine) ListUnconfirmedTables() []change.LogID {
 	var logs []change.LogID
-	for _, t := range e.listTables() {
-		if state := &t.view.Load().state; t.group.IsLeader() && state.HasUnconfirmedShard() {
+	for _, state := range e.ListLedStates() {
+		if state.HasUnconfirmedShard() {
 			logs = append(logs, state.Self)
 		}
 	}
 	return logs
+}
+
+// ListLedStates returns the applied state of each table that this node leads. The caller must not modify them.
+func (e *Engine) ListLedStates() []*change.State {
+	var states []*change.State
+	for _, t := range e.listTables() {
+		if t.group.IsLeader() {
+			states = append(states, &t.view.Load().state)
+		}
+	}
+	return states
 }
 
 func (a *applier) appendRecords(records []change.Record, err error) ([]byte, error) {

@@ -39,7 +39,8 @@ type State struct {
 	Groups    map[uint32][]string `json:"groups"`
 	Weights   Weights             `json:"weights"`
 	LagStarts LagStarts           `json:"lag_starts,omitempty"`
-	// Epochs has the highest epoch that each PostgreSQL shard may have reached, where that is known. The map is immutable.
+	// Epochs has the highest epoch that each PostgreSQL shard, or shard of a finished split, may have reached, where that
+	// is known. The map is immutable.
 	Epochs map[int]uint32 `json:"epochs,omitempty"`
 }
 

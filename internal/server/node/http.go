@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/server/gateway"
@@ -50,8 +52,9 @@ func (n *node) startHTTP() (err error) {
 
 // checkReady returns nil once the node has reached the controller and each of its replicas has caught up with a leader.
 func (n *node) checkReady() error {
-	if state, _ := n.controller.GetState(); state.Revision == 0 {
-		return errors.New("the node has not reached the controller yet")
+	state, _ := n.controller.GetState()
+	if state.Revision == 0 {
+		return n.explainMissingController()
 	}
 	if n.openSearch != nil && n.self.HasRole(config.RoleSearch) {
 		if err := n.openSearch.CheckReady(context.Background()); err != nil {
@@ -61,7 +64,14 @@ func (n *node) checkReady() error {
 	if n.host == nil {
 		return nil
 	}
-	for _, status := range n.host.Status() {
+	statuses := n.host.Status()
+	for group, members := range state.ListGroups(n.cluster) {
+		hasReplica := slices.ContainsFunc(statuses, func(status replication.GroupStatus) bool { return status.Group == group })
+		if !hasReplica && slices.Contains(members, n.self.Name) {
+			return fmt.Errorf("the node is a member of %s, and has no replica of it yet", routing.FormatGroup(group))
+		}
+	}
+	for _, status := range statuses {
 		if status.Restoring {
 			return fmt.Errorf("the replica of %s is being restored from the others", routing.FormatGroup(status.Group))
 		}
@@ -69,7 +79,7 @@ func (n *node) checkReady() error {
 			return fmt.Errorf("the replica of %s is recovering, and waits for %v", routing.FormatGroup(status.Group), status.WaitingFor)
 		}
 		if status.Leader == "" {
-			return fmt.Errorf("%s has no leader", routing.FormatGroup(status.Group))
+			return n.campaignGate.explainMissingLeader(status.Group)
 		}
 		if status.CatchingUp {
 			return fmt.Errorf("the replica of %s is catching up with its leader", routing.FormatGroup(status.Group))

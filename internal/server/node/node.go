@@ -50,6 +50,8 @@ type node struct {
 	memory    memoryBudget
 	version   *clusterversion.Gate
 	confirmer *confirmer
+	// campaignGate is nil on a node without replicas.
+	campaignGate *campaignGate
 
 	// ctx ends when the node is told to stop.
 	ctx               context.Context

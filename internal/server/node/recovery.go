@@ -15,31 +15,25 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
-	"github.com/tablesplit/tablesplit/internal/split/recovery"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 // restartPolicy implements replication.RestartPolicy.
-type restartPolicy struct{ controller *controller.Client }
+type restartPolicy struct{ *campaignGate }
 
-// IsReady waits for the controller if the disk has version 1, which an empty or old one has in any cluster.
-func (p restartPolicy) IsReady(group uint32) bool {
-	if config.GetGroupRole(group) == config.RoleController || p.controller.Version().IsActive(clusterversion.V2) {
-		return true
-	}
-	state, _ := p.controller.GetState()
-	return state.Revision > 0
-}
+func (p restartPolicy) IsReady(group uint32) bool { return p.checkCampaign(group) == nil }
 
 func (p restartPolicy) BuildCommand(group uint32, isForced bool) ([]byte, error) {
 	err := p.controller.Version().Require(clusterversion.V2, "cluster recover")
+	restart := change.NewRestart(isForced)
+	restart.HasNoExemption = p.version.IsActive(clusterversion.V3)
 	switch config.GetGroupRole(group) {
 	case config.RoleController:
 		return controller.EncodeRestart(isForced, p.controller.Version())
 	case config.RoleSearch:
-		return search.EncodeRestart(change.NewRestart(isForced)), err
+		return search.EncodeRestart(restart), err
 	default:
-		return rowstore.EncodeRestart(change.NewRestart(isForced)), err
+		return rowstore.EncodeRestart(restart), err
 	}
 }
 
@@ -64,6 +58,7 @@ func (n *node) startConfirmer(rows *rowstore.Engine) {
 	n.confirmer = &confirmer{node: n, rows: rows, topology: change.NewTopology(total, shards, nil)}
 	if rows != nil {
 		n.startLoop(n.confirmer.run)
+		n.startLoop(n.confirmer.recordFinishedEpochs)
 	}
 }
 
@@ -79,9 +74,12 @@ func (c *confirmer) run(ctx context.Context) {
 	var tables sync.WaitGroup
 	defer tables.Wait()
 	for wait.Sleep(ctx, confirmationInterval) {
-		for _, log := range c.rows.ListUnconfirmedTables() {
-			if _, isRunning := c.lastErrors.LoadOrStore(log, nil); !isRunning {
-				tables.Go(func() { c.confirmTable(ctx, log) })
+		for _, state := range c.rows.ListLedStates() {
+			if !slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool { return shard.Recovery.NeedsComparison() }) {
+				continue
+			}
+			if _, isRunning := c.lastErrors.LoadOrStore(state.Self, nil); !isRunning {
+				tables.Go(func() { c.confirmTable(ctx, state.Self) })
 			}
 		}
 	}
@@ -90,7 +88,7 @@ func (c *confirmer) run(ctx context.Context) {
 func (c *confirmer) confirmTable(ctx context.Context, log change.LogID) {
 	defer c.lastErrors.Delete(log)
 	for start, isLogged := time.Now(), false; ; {
-		err := recovery.ConfirmTable(ctx, c.topology, log)
+		err := c.attemptConfirmation(ctx, log)
 		if err == nil || !wait.Sleep(ctx, min(confirmationInterval+time.Since(start)/10, maxConfirmationDelay)) {
 			return
 		}

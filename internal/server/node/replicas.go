@@ -30,6 +30,7 @@ func (n *node) startReplicas() error {
 	if err != nil {
 		return err
 	}
+	n.campaignGate = &campaignGate{node: n}
 	n.host, err = replication.Open(replication.Options{
 		NodeName: n.self.Name, Directory: filepath.Join(n.directory, "raft"), FS: n.newChunkFS(), Server: n.server, Pool: n.pool,
 		ResolveAddress: n.controller.ResolveAddress, InitialGroups: n.cluster.GetInitialGroups(),
@@ -39,12 +40,14 @@ func (n *node) startReplicas() error {
 		IsRebuilding: n.getQuarantine().HasCopies(),
 		CacheBytes:   n.memory.raftCacheBytes, PendingBytes: n.memory.raftPendingBytes,
 		OnFatal: n.failStorage, Logger: n.logger, Metrics: n.metrics,
-		RestartPolicy: restartPolicy{n.controller}, Version: n.version,
+		RestartPolicy: restartPolicy{n.campaignGate}, Version: n.version,
+		MayHoldGroup: func(group uint32) bool { return n.self.HasRole(config.GetGroupRole(group)) },
 	})
 	if err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.host.Close)
+	n.startLoop(n.campaignGate.run)
 	if opened.rows != nil {
 		opened.rows.Register(n.server, n.host)
 	}

@@ -1,0 +1,244 @@
+package operator
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/cluster/replication"
+	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
+)
+
+// probeReadiness returns the status code and the body of the node's /readyz, or 0 without a response.
+func (s *recoverySession) probeReadiness(name string) (int, string) {
+	address := s.cluster.Config.GetHTTPURL(must(s.cluster.Config.FindNode(name))) + "/readyz"
+	request := must(http.NewRequestWithContext(s.Context(), http.MethodGet, address, nil))
+	request.Header.Set("Authorization", "Bearer "+must(s.cluster.Config.ReadAdminToken()))
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(body)
+}
+
+// requireUnready waits until the node's /readyz names reason, and fails if it succeeds first.
+func (s *recoverySession) requireUnready(name, reason string) {
+	s.Helper()
+	s.waitUntil(name+" reports "+reason, func() bool {
+		code, body := s.probeReadiness(name)
+		if code == http.StatusOK {
+			s.Fatalf("%s is ready, expected %q", name, reason)
+		}
+		return strings.Contains(body, reason)
+	})
+}
+
+func (s *recoverySession) startNamedNodes(names ...string) {
+	s.Helper()
+	for _, name := range names {
+		s.require(s.cluster.StartNode(name))
+	}
+}
+
+func (s *recoverySession) eraseNodes(names ...string) {
+	s.Helper()
+	s.require(s.cluster.KillNodes(names...))
+	for _, name := range names {
+		s.require(os.RemoveAll(s.cluster.FindNode(name).DataDirectory))
+	}
+}
+
+// fetchReplicas returns the node's replicas, and false if it does not answer.
+func (s *recoverySession) fetchReplicas(name string) ([]replication.GroupStatus, bool) {
+	pool := rpc.NewPool(rpc.PoolOptions{Token: must(s.cluster.Config.ReadAdminToken())})
+	defer pool.Close()
+	ctx, cancel := context.WithTimeout(s.Context(), 5*time.Second)
+	defer cancel()
+	statuses, err := replication.FetchStatus(ctx, pool, must(s.cluster.Config.FindNode(name)).Address)
+	return statuses, err == nil
+}
+
+// startMovedSession returns 50 rows in a cluster whose groups of roles have moved from the nodes 0 to 2 to the nodes 3 to 5.
+func startMovedSession(t *testing.T, roles ...config.Role) (s *recoverySession, drained, members []string) {
+	counts := map[config.Role]int{config.RoleShard: 3, config.RoleSplitter: 1}
+	for _, role := range roles {
+		counts[role] = 6
+	}
+	s = &recoverySession{session: startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 1}, NodeCounts: counts})}
+	s.insertRound("first", 50)
+	for _, role := range roles {
+		names := s.listNodeNames(role)
+		drained, members = append(drained, names[:3]...), append(members, names[3:]...)
+	}
+	for _, option := range []string{" --detach", ""} {
+		for _, name := range drained {
+			s.run(0, "", "cluster drain "+name+option)
+		}
+	}
+	return s, drained, members
+}
+
+func TestEmptySourceAndControllerWaitForTheShards(t *testing.T) {
+	s := startRecoverySession(t)
+	s.run(0, "", "cutover")
+	emptied := slices.Concat(s.listNodeNames(config.RoleController), s.listNodeNames(config.RoleSource))
+	s.require(s.cluster.Stop(t.Context()))
+	s.eraseNodes(emptied...)
+	s.startNamedNodes(emptied...)
+	s.waitUntil("the total table has a leader that waits for the shards", func() bool {
+		return slices.ContainsFunc(s.listNodeNames(config.RoleSource), func(name string) bool {
+			statuses, _ := s.fetchReplicas(name)
+			if len(statuses) == 0 || !statuses[0].IsLeader() || statuses[0].AppliedIndex < statuses[0].LastIndex {
+				return false
+			}
+			s.requireUnready(name, "the write side")
+			return true
+		})
+	})
+	s.require(s.cluster.Start(t.Context()))
+	s.requireWriteSide(s.connect(s.cluster.Config), client.Shards)
+	s.runCommands("start", "wait --until caught-up --timeout 60s")
+	s.requireRows(map[string]int{"first": 50})
+}
+
+func TestDrainedNodesWithEmptyDisksFormNoGroup(t *testing.T) {
+	s, drained, members := startMovedSession(t, config.RoleController, config.RoleSource)
+	requireNoLeader := func() (replicaCount int) {
+		for _, name := range drained {
+			statuses, hasAnswered := s.fetchReplicas(name)
+			if slices.ContainsFunc(statuses, replication.GroupStatus.IsLeader) {
+				t.Fatalf("the drained node %s leads a group: %+v", name, statuses)
+			}
+			if replicaCount += len(statuses); !hasAnswered {
+				replicaCount++
+			}
+		}
+		return replicaCount
+	}
+	// No running controller can destroy the empty replicas before their election.
+	s.require(s.cluster.KillNodes(members...))
+	s.eraseNodes(drained...)
+	s.startNamedNodes(drained...)
+	s.requireUnready(drained[0], "may have a later replica")
+	for start := time.Now(); time.Since(start) < 2*time.Second; time.Sleep(100 * time.Millisecond) {
+		requireNoLeader()
+	}
+	s.startNamedNodes(members...)
+	s.waitUntil("the empty replicas are destroyed", func() bool { return requireNoLeader() == 0 })
+	s.require(s.cluster.Start(t.Context()))
+	if count := strings.Count(s.run(0, "", "export --from total"), "\n"); count != 50 {
+		t.Fatalf("the total table has %d rows, expected 50", count)
+	}
+}
+
+func TestMovedGroupWithoutReplicasIsUnreadyUntilItIsRecovered(t *testing.T) {
+	s, _, members := startMovedSession(t, config.RoleSearch)
+	s.runCommands("start", "wait --until caught-up")
+	s.eraseNodes(members...)
+	s.startNamedNodes(members...)
+	s.requireUnready(members[0], "has no replica of it")
+	s.run(1, "would start empty", "cluster recover search/0")
+	s.run(0, "continues from node", "cluster recover search/0 --accept-data-loss")
+	s.require(s.cluster.Start(t.Context()))
+	s.run(0, "", "wait --until caught-up --timeout 60s")
+	s.requireRows(map[string]int{"first": 50})
+}
+
+func TestRecoveryWithoutAControllerFindsAMovedReplica(t *testing.T) {
+	s, drained, members := startMovedSession(t, config.RoleSource)
+	s.require(s.cluster.Stop(t.Context()))
+	s.startNamedNodes(append(drained, members[0])...)
+	s.waitUntil("the nodes answer", func() bool {
+		_, hasAnswered := s.fetchReplicas(drained[0])
+		return hasAnswered
+	})
+	s.run(1, "would continue from node "+members[0], "cluster recover total")
+}
+
+func TestNodeAtAnotherNodesFormerAddressKeepsRunning(t *testing.T) {
+	s := startRecoverySession(t)
+	s.require(s.cluster.KillNodes("source-2", "shard-2"))
+	source, shard := must(s.cluster.Config.FindNode("source-2")), must(s.cluster.Config.FindNode("shard-2"))
+	source.Address, shard.Address = shard.Address, source.Address
+	s.require(s.cluster.Config.Save())
+	s.startNamedNodes("source-2")
+	isReady := func() bool {
+		if !s.cluster.IsRunning("source-2") {
+			t.Fatalf("source-2 has exited: %s", s.cluster.ReadLogTail("source-2"))
+		}
+		code, _ := s.probeReadiness("source-2")
+		return code == http.StatusOK
+	}
+	// The shards' leaders send a heartbeat to a silent member every 500 ms.
+	for start := time.Now(); time.Since(start) < 2*time.Second; time.Sleep(100 * time.Millisecond) {
+		isReady()
+	}
+	s.waitUntil("source-2 is ready", isReady)
+}
+
+// startTakenBackSession returns a finished split whose shards have a backup, and were then erased and taken back.
+func startTakenBackSession(t *testing.T) *recoverySession {
+	s := startRecoverySession(t)
+	s.runCommands("cutover", "finish --yes")
+	s.editDisks(backUpDisk, config.RoleShard)
+	s.editDisks(os.RemoveAll, config.RoleShard)
+	s.insertRound("second", 30)
+	s.runCommands("wait --until caught-up --timeout 60s", "verify")
+	return s
+}
+
+func TestRestoredFinishedShardIsNoSecondWriteSide(t *testing.T) {
+	s := startTakenBackSession(t)
+	// The controller knows the total table's epoch, so the shards wait although that table is down.
+	s.require(s.cluster.KillNodes(slices.Concat(s.listNodeNames(config.RoleSource), s.listNodeNames(config.RoleShard))...))
+	for _, name := range s.listNodeNames(config.RoleShard) {
+		s.require(restoreDisk(s.cluster.FindNode(name).DataDirectory))
+		s.startNamedNodes(name)
+	}
+	s.waitUntil("a shard's leader cannot confirm the write side", func() bool {
+		readyCount, isWaiting := 0, false
+		for _, name := range s.listNodeNames(config.RoleShard) {
+			code, body := s.probeReadiness(name)
+			if isWaiting = isWaiting || strings.Contains(body, "cannot confirm the write side"); code == http.StatusOK {
+				readyCount++
+			}
+		}
+		if readyCount == 3 {
+			t.Fatal("the restored shards serve, although the total table has taken them back")
+		}
+		return isWaiting
+	})
+	s.require(s.cluster.Start(t.Context()))
+	s.requireWriteSide(s.connect(s.cluster.Config), client.Total)
+	s.run(0, "", "wait --until caught-up --timeout 60s")
+	s.requireRows(map[string]int{"first": 50, "second": 30})
+}
+
+func TestRestoredFinishedShardReplaysNoHandoff(t *testing.T) {
+	s := startTakenBackSession(t)
+	s.runCommands("cutover", "wait --until caught-up --timeout 60s", "pause search")
+	s.editDisks(restoreDisk, config.RoleShard)
+	s.requireWriteSide(s.connect(s.cluster.Config), client.Total)
+	s.runCommands("resume search", "wait --until caught-up --timeout 60s")
+	s.requireRows(map[string]int{"first": 50, "second": 30})
+}
+
+func TestIndexRecoversWithoutTheTotalTable(t *testing.T) {
+	s := startRecoverySession(t)
+	s.runCommands("cutover", "finish --yes", "wait --until caught-up --timeout 60s")
+	s.require(s.cluster.KillNodes(slices.Concat(s.listNodeNames(config.RoleSource), s.listNodeNames(config.RoleSearch))...))
+	s.startNamedNodes(s.listNodeNames(config.RoleSearch)...)
+	if count := strings.Count(s.run(0, "", "export --from search"), "\n"); count != s.rowCount {
+		t.Fatalf("the index has %d rows, expected %d", count, s.rowCount)
+	}
+}
