@@ -111,6 +111,21 @@ func TestEmptySourceAndControllerWaitForTheShards(t *testing.T) {
 	s.requireRows(map[string]int{"first": 50})
 }
 
+func TestEmptyTablesDoNotEraseTheIndex(t *testing.T) {
+	s := startRecoverySession(t)
+	emptied := slices.Concat(s.listNodeNames(config.RoleSource), s.listNodeNames(config.RoleShard))
+	s.eraseNodes(emptied...)
+	s.startNamedNodes(emptied...)
+	s.waitUntil("the supervisor refuses to confirm the tables", func() bool {
+		return len(s.cluster.FindLogLines("both tables have lost the rows")) > 0
+	})
+	if count := strings.Count(s.run(0, "", "export --from search"), "\n"); count != s.rowCount {
+		t.Fatalf("the index has %d rows, expected %d", count, s.rowCount)
+	}
+	s.runCommands("rebuild search", "wait --until caught-up --timeout 60s")
+	s.insertRound("second", 30)
+}
+
 func TestDrainedNodesWithEmptyDisksFormNoGroup(t *testing.T) {
 	s, drained, members := startMovedSession(t, config.RoleController, config.RoleSource)
 	requireNoLeader := func() (replicaCount int) {

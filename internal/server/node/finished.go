@@ -18,20 +18,21 @@ const (
 	epochRecordInterval       = 250 * time.Millisecond
 )
 
-// attemptConfirmation is recovery.ConfirmTable, after which a finished shard serves even if the total table fails.
+// attemptConfirmation is compareTables, after which a finished shard serves even if the total table fails.
 func (c *confirmer) attemptConfirmation(ctx context.Context, log change.LogID) error {
 	isWaiting := slices.ContainsFunc(c.rows.ListLedStates(), func(state *change.State) bool {
 		return state.Self == log && state.IsFinalOwner(&state.Shards[0]) && state.HasUnconfirmedShard()
 	})
 	if !isWaiting || !c.version.IsActive(clusterversion.V3) {
-		return recovery.ConfirmTable(ctx, c.topology, log)
+		return c.compareTables(ctx, log)
 	}
 	totalContext, cancel := context.WithTimeout(ctx, finishedComparisonTimeout)
 	defer cancel()
 	var totalEpoch uint32
 	total, err := c.topology.Total.GetState(totalContext)
 	if err == nil {
-		if totalEpoch, err = total.FindShard(int(log)).Epoch, recovery.ConfirmTable(ctx, c.topology, log); err == nil {
+		totalEpoch = total.FindShard(int(log)).Epoch
+		if err = c.compareTables(ctx, log); err == nil {
 			return nil
 		}
 	}

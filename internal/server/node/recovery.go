@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/split/recovery"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -97,6 +99,22 @@ func (c *confirmer) confirmTable(ctx context.Context, log change.LogID) {
 			isLogged = true
 		}
 	}
+}
+
+var errEmptyTables = errors.New("the total table is empty and the shard is incomplete. A splitter lets them continue unless " +
+	"the index or a combined copy has rows: then restore a table, or give the rows up with `tablesplit rebuild`")
+
+// compareTables leaves a running split's empty tables to the recovery.Supervisor.
+func (c *confirmer) compareTables(ctx context.Context, log change.LogID) error {
+	return recovery.ConfirmTableWithCheck(ctx, c.topology, log, func(context.Context, int) error {
+		switch state, _ := c.controller.GetState(); {
+		case state.Revision == 0:
+			return errNoController
+		case state.IsStarted:
+			return errEmptyTables
+		}
+		return nil
+	})
 }
 
 // checkReady returns an error until the node's groups have their voters again after a forced recovery, and the

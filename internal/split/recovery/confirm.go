@@ -23,7 +23,15 @@ func amend(ctx context.Context, sink change.Sink, amendment *change.Amendment) e
 }
 
 // ConfirmTable makes one attempt to confirm each unconfirmed shard of the table with log against the shard's other table.
+// topology must have every sink.
 func ConfirmTable(ctx context.Context, topology *change.Topology, log change.LogID) error {
+	return ConfirmTableWithCheck(ctx, topology, log, func(ctx context.Context, shard int) error {
+		return checkSinksAreEmpty(ctx, topology, shard)
+	})
+}
+
+// ConfirmTableWithCheck is ConfirmTable for a topology that has only the tables.
+func ConfirmTableWithCheck(ctx context.Context, topology *change.Topology, log change.LogID, check EmptinessCheck) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	state, err := topology.GetStore(log).GetState(ctx)
@@ -34,14 +42,14 @@ func ConfirmTable(ctx context.Context, topology *change.Topology, log change.Log
 	var attempts sync.WaitGroup
 	for i, shard := range state.Shards {
 		if shard.Recovery.NeedsComparison() {
-			attempts.Go(func() { errs[i] = confirmShard(ctx, topology, newTable(state, shard.Shard)) })
+			attempts.Go(func() { errs[i] = confirmShard(ctx, topology, newTable(state, shard.Shard), check) })
 		}
 	}
 	attempts.Wait()
 	return errors.Join(errs...)
 }
 
-func confirmShard(ctx context.Context, topology *change.Topology, own *table) error {
+func confirmShard(ctx context.Context, topology *change.Topology, own *table, check EmptinessCheck) error {
 	otherLog := change.GetOtherTable(own.state.Self, own.shard.Shard)
 	ownStore, otherStore := topology.GetStore(own.state.Self), topology.GetStore(otherLog)
 	otherState, err := otherStore.GetState(ctx)
@@ -54,7 +62,7 @@ func confirmShard(ctx context.Context, topology *change.Topology, own *table) er
 		if own, err = resumeComparison(ctx, topology, own, other); err != nil || own.isConfirmed() {
 			return err
 		}
-		return confirmShard(ctx, topology, own)
+		return confirmShard(ctx, topology, own, check)
 	case other.awaitsRelease(own):
 		return otherStore.DeliverRelease(ctx, []change.Ownership{own.shard.Ownership})
 	case !other.isCompared() && own.state.Self == change.TotalLog:
@@ -68,6 +76,11 @@ func confirmShard(ctx context.Context, topology *change.Topology, own *table) er
 	}
 	if err := planConfirmation(own, other); err != nil {
 		return err
+	}
+	if own.opensEmpty(other) || other.opensEmpty(own) {
+		if err := check(ctx, own.shard.Shard); err != nil {
+			return err
+		}
 	}
 	// The first step proves that own did not change while other was read, and makes every earlier attempt fail.
 	// own stays unconfirmed until the last step, so the two tables never serve on different plans.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -84,15 +85,17 @@ func (s *Supervisor) pollTarget(ctx context.Context, target *change.Target) {
 	if target.Log == change.NoLog {
 		interval = sinkPollInterval
 	}
-	for isFailing := false; ctx.Err() == nil; wait.Sleep(ctx, interval) {
+	for isFailing, isHalted := false, false; ctx.Err() == nil; wait.Sleep(ctx, interval) {
 		state, err := readState(ctx, target.Sink)
 		if err != nil {
 			continue // The streams report a store that does not answer.
 		}
-		if err = s.recoverTarget(ctx, target, state); err != nil && !isFailing && ctx.Err() == nil {
+		if err = s.recoverTarget(ctx, target, state); failure.Is(err, failure.Halted) && !isHalted {
+			s.Logger.Error("a recovery needs the operator", "sink", target.Name, "error", err)
+		} else if err != nil && !isFailing && ctx.Err() == nil {
 			s.Logger.Info("a step of a recovery failed and will be retried", "sink", target.Name, "error", err)
 		}
-		isFailing = err != nil
+		isFailing, isHalted = err != nil, failure.Is(err, failure.Halted)
 	}
 }
 
@@ -120,7 +123,7 @@ func (s *Supervisor) recoverTarget(ctx context.Context, target *change.Target, s
 	defer cancel()
 	var confirmErr error
 	if target.Log != change.NoLog {
-		confirmErr = s.checkOwners(ctx, state)
+		confirmErr = errors.Join(s.checkOwners(ctx, state), s.confirmBlankShards(ctx, state))
 	} else if state.HasUnconfirmedShard() {
 		confirmErr = confirmSink(ctx, s.Topology, target.Sink, state)
 	}

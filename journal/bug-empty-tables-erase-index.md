@@ -1,0 +1,14 @@
+# Two emptied tables erased the last copy of their rows
+
+- **Found by:** a model that reviewed [the guard](bug-empty-source-hosts-erase-shards.md) for other triggers.
+- **Symptom:** With the source and shard nodes on empty disks, the total table served without rows, and the index was
+  repaired to match.
+- **Cause:** Two erased tables agree with each other, as those of a new cluster do. Nothing asked the sinks without a
+  log.
+- **Fix:** During a split, a blank total table whose shard is incomplete becomes the write side only through the
+  supervisor, which first reads the index and the combined copies (`split/recovery/erased.go`). If one has rows of the
+  shard, it stays unavailable until a table is restored, or `rebuild` gives those rows up.
+- **Rejected:** Refusing only the repair, for a cursor that lies in the log's first jump. The table would have answered
+  404 meanwhile, and after one write it looks like a restored backup.
+- **Test:** `TestEmptyTablesDoNotEraseTheIndex`.
+- **Cost:** A total table that never had a row needs the controller after a restart.
