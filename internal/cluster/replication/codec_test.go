@@ -59,6 +59,7 @@ func (g generator) generateMessage(from, to uint64) message {
 		m.probe = &probe{
 			nonce: g.Uint64(), term: g.generateNumber(), last: entryID{g.generateNumber(), g.generateNumber()}, isTrusted: g.IntN(2) == 0,
 			committed: g.generateMembership(), logged: g.generateMembership(), commit: g.generateNumber(),
+			isInRecoveringMajority: g.IntN(2) == 0,
 		}
 	case kindResetProgress:
 	}

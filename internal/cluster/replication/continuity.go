@@ -42,6 +42,9 @@ func (r *replica) mayCampaign() bool {
 
 func (r *replica) noteProbe(sender *peer, request *probe) {
 	c := &r.continuity
+	if request.isInRecoveringMajority && r.membership.isVoter(sender.name) {
+		r.noteRecoveringMajority(sender, request.nonce)
+	}
 	if request.isTrusted || r.state == raft.StateLeader || !r.membership.isVoter(sender.name) {
 		return
 	}
@@ -50,6 +53,41 @@ func (r *replica) noteProbe(sender *peer, request *probe) {
 	}
 	if c.recoveringNodes[sender.name] = true; len(c.recoveringNodes) > r.membership.countVoters()/2 {
 		c.isCertain = false
+	}
+}
+
+// noteRecoveringMajority acts once for each process of sender, which nonce identifies.
+// A leader that was paused meanwhile cannot know what that majority has committed and lost.
+func (r *replica) noteRecoveringMajority(sender *peer, nonce uint64) {
+	if r.recovery.notedNonces[sender.name] == nonce {
+		return
+	}
+	r.recovery.notedNonces[sender.name] = nonce
+	if r.state == raft.StateLeader && r.continuity.isCertain && r.host.options.RestartPolicy != nil {
+		r.stepDown("stepping down, because a majority has restarted")
+	}
+	r.continuity.isCertain = false
+}
+
+func (r *replica) isInRecoveringMajority() bool {
+	if r.raft != nil {
+		return false
+	}
+	for _, reply := range r.recovery.replies {
+		if reply.isInRecoveringMajority {
+			return true
+		}
+	}
+	otherCount := len(r.continuity.recoveringNodes)
+	return otherCount > 0 && otherCount+1 > r.membership.countVoters()/2
+}
+
+// announceRecoveringMajority precedes the end of the isolation, so a leader has the probe before any acknowledgement.
+func (r *replica) announceRecoveringMajority() {
+	if own := r.buildProbe(r.recovery.nonce); own.isInRecoveringMajority {
+		for node := range r.recovery.replies {
+			r.send(r.loop.getPeer(node), message{kind: kindProbe, probe: own})
+		}
 	}
 }
 

@@ -43,3 +43,21 @@ func TestRestartCommandPrecedesEveryReadAfterAMajorityHasRestarted(t *testing.T)
 		}
 	}
 }
+
+func TestLeaderThatOutlivesTheRestartOfBothFollowersCommitsTheRestartCommand(t *testing.T) {
+	t.Parallel()
+	policy := &stampingPolicy{}
+	c := startCluster(t, replicationtest.Options{Configure: func(_ *testNode, options *replication.Options) {
+		// Like a paused leader, this one does not notice the followers' absence.
+		options.RestartPolicy, options.IsLinkIntact = policy, func(string) bool { return true }
+	}})
+	c.write(testGroup, "k", "v")
+	policy.phase.Store(1)
+	for _, node := range c.Nodes[1:] {
+		node.Stop()
+	}
+	for _, node := range c.Nodes[1:] {
+		node.Start()
+	}
+	c.requireValue(c.Nodes[0], "restart", "1")
+}

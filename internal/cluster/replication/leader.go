@@ -130,14 +130,7 @@ func (r *replica) tickLeader() {
 		}
 	}
 	if activeCount <= r.membership.countVoters()/2 {
-		r.group.logger.Info("stepping down without a quorum", "term", r.log.term)
-		// The first check clears Raft's activity flags, so the second one fails.
-		r.stepLocal(pb.MsgCheckQuorum)
-		r.stepLocal(pb.MsgCheckQuorum)
-		r.failProposals()
-		// Followers that still hear this node need not wait for the next ping.
-		r.handleReady()
-		r.sendReports()
+		r.stepDown("stepping down without a quorum")
 		return
 	}
 	if needsBeat {
@@ -150,6 +143,17 @@ func (r *replica) tickLeader() {
 	if r.leadership.isRestartDeferred {
 		r.markDirty()
 	}
+}
+
+func (r *replica) stepDown(logMessage string) {
+	r.group.logger.Info(logMessage, "term", r.log.term)
+	// The first check clears Raft's activity flags, so the second one fails.
+	r.stepLocal(pb.MsgCheckQuorum)
+	r.stepLocal(pb.MsgCheckQuorum)
+	r.failProposals()
+	// Followers that still hear this node need not wait for the next ping.
+	r.handleReady()
+	r.sendReports()
 }
 
 func (r *replica) isActive(member *remoteMember) bool {

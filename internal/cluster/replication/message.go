@@ -43,6 +43,8 @@ type probe struct {
 	logged    membership
 	// commit is the commit index, or 0 before cluster version 3.
 	commit uint64
+	// isInRecoveringMajority means that the sender has seen a majority recover, itself included. It needs cluster version 3.
+	isInRecoveringMajority bool
 	// isAfterVoteExpiry is not encoded. The receiver sets it if no vote of an earlier process can still count.
 	isAfterVoteExpiry bool
 }
@@ -58,6 +60,7 @@ func (p *probe) Encode(w *wire.Writer) {
 	if w.Extension("commit", p.commit != 0) {
 		w.Uvarint(p.commit)
 	}
+	w.Extension("recovering_majority", p.isInRecoveringMajority)
 }
 
 func (p *probe) Decode(r *wire.Reader) {
@@ -67,6 +70,7 @@ func (p *probe) Decode(r *wire.Reader) {
 	if r.Extension("commit") {
 		p.commit = r.Uvarint()
 	}
+	p.isInRecoveringMajority = r.Extension("recovering_majority")
 }
 
 func (m message) encode(w *wire.Writer) {

@@ -31,6 +31,8 @@ type recovery struct {
 	isTrusted bool
 	// isStateInPeerLog means that another log has the entries by which the state is ahead of this replica's log.
 	isStateInPeerLog bool
+	// notedNonces has, by node, the nonce of the last probe that reported a recovering majority.
+	notedNonces map[string]uint64
 }
 
 const (
@@ -59,7 +61,7 @@ func (r *replica) buildProbe(nonce uint64) *probe {
 		committed: r.log.getMembership(r.log.commit), logged: r.log.getLastMembership(),
 	}
 	if r.host.options.Version.IsActive(clusterversion.V3) {
-		own.commit = r.log.commit
+		own.commit, own.isInRecoveringMajority = r.log.commit, r.isInRecoveringMajority()
 	}
 	if r.isAheadOfLog() {
 		own.last = entryID{term: unknownTerm, index: r.group.applier.appliedIndex.Load()}
@@ -211,6 +213,7 @@ func (r *replica) evaluateReplies() {
 	}
 	r.recovery.bound = computeBound(replies, memberships)
 	if r.raft == nil {
+		r.announceRecoveringMajority()
 		for _, reply := range replies {
 			r.log.term = max(r.log.term, reply.term)
 		}

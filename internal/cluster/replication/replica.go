@@ -78,7 +78,10 @@ func (l *loop) newReplica(group *Group, log *groupLog) *replica {
 		id: group.id, host: l.host, loop: l, group: group, log: log,
 		dispatchedIndex: applied, acknowledgedIndex: applied, loggedCommit: log.commit,
 		oldCommits: [2]uint64{log.commit, log.commit},
-		recovery:   recovery{nonce: rand.Uint64(), startTime: time.Now(), startTick: l.tick, replies: map[string]*probe{}},
+		recovery: recovery{
+			nonce: rand.Uint64(), startTime: time.Now(), startTick: l.tick,
+			replies: map[string]*probe{}, notedNonces: map[string]uint64{},
+		},
 	}
 	r.setMembership(log.getMembership(applied))
 	group.replica = r
