@@ -137,10 +137,13 @@ func (c *Cluster) CollectGarbageContinuously(ctx context.Context, tombstoneAge t
 	for i := range schedules {
 		schedules[i].IsShared = true
 	}
+	receipts := make([]receiptCollector, len(c.stores))
 	for wait.Sleep(ctx, min(collectionInterval, tombstoneAge)) {
 		for i, store := range c.stores {
 			storeContext, cancel := context.WithTimeout(ctx, collectionInterval)
-			if err := collectDueGarbage(storeContext, store, &schedules[i], tombstoneAge); err != nil && ctx.Err() == nil {
+			err := errors.Join(receipts[i].collectReceipts(storeContext, store, time.Now),
+				collectDueGarbage(storeContext, store, &schedules[i], tombstoneAge))
+			if err != nil && ctx.Err() == nil {
 				c.logger.Warn("cannot collect tombstones and receipts", "store", store.name, "error", err)
 			}
 			if store == c.Total {

@@ -132,7 +132,7 @@ func describeRow(codec *pgtable.Codec, key []byte, err error) error {
 	return fmt.Errorf("row %s: %w", codec.Schema.FormatKey(key), err)
 }
 
-// CollectGarbage deletes expired receipts, and the tombstones older than tombstoneAge, raising the floor over them (R4).
+// CollectGarbage deletes the tombstones older than tombstoneAge, raising the floor over them (R4).
 // It does not install the store.
 func (s *Store) CollectGarbage(ctx context.Context, tombstoneAge time.Duration) error {
 	const tombstonesPerTransaction = 10000
@@ -163,11 +163,7 @@ func (s *Store) CollectGarbage(ctx context.Context, tombstoneAge time.Duration) 
 			return err
 		}
 	}
-	return s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
-		_, err := connection.Exec(ctx, s.expand(`DELETE FROM {meta}.receipt WHERE ctid = ANY(ARRAY(
-			SELECT ctid FROM {meta}.receipt WHERE written_at < now() - $1::interval FOR UPDATE SKIP LOCKED))`), change.ReceiptWindow+time.Minute)
-		return err
-	})
+	return nil
 }
 
 const enableImportVersions = "UPDATE {meta}.log_head SET versions_imports = true WHERE NOT versions_imports"
