@@ -23,6 +23,10 @@ const (
 	deadTicks = 30
 )
 
+// A dial gets twice the duration of the previous one, within these bounds. With a fixed timeout, the abandoned
+// handshakes of many callers can keep a slow server too busy to complete any.
+const minDialTimeout, maxDialTimeout = 2 * time.Second, 16 * time.Second
+
 var errSilent = errors.New("the server does not answer")
 
 // peer is a Pool's connections to one server.
@@ -33,9 +37,10 @@ type peer struct {
 	// hasHeard is set by each answer, and hasSent by each one-way message. The monitor clears them.
 	hasHeard, hasSent atomic.Bool
 
-	mutex       sync.Mutex
-	dialing     *dialAttempt
-	silentTicks int
+	mutex            sync.Mutex
+	dialing          *dialAttempt
+	lastDialDuration time.Duration
+	silentTicks      int
 	// lifetime is that of all exclusive connections.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -98,9 +103,9 @@ func (p *peer) startDialLocked() *dialAttempt {
 	if p.silentTicks >= suspectTicks {
 		attempt.suspect()
 	}
+	start, timeout := time.Now(), max(minDialTimeout, 2*p.lastDialDuration)
 	go func() {
-		// A short attempt is repeated sooner after a partition heals than the kernel would repeat its SYN.
-		ctx, cancel := context.WithTimeout(p.pool.ctx, 2*time.Second)
+		ctx, cancel := context.WithTimeout(p.pool.ctx, timeout)
 		defer cancel()
 		socket, err := p.pool.dialForCalls(ctx, p.pool.ctx, p.address)
 		p.mutex.Lock()
@@ -113,7 +118,7 @@ func (p *peer) startDialLocked() *dialAttempt {
 		if err == nil || failure.Is(err, failure.Unauthenticated) {
 			p.silentTicks = 0
 		}
-		p.dialing, attempt.err = nil, err
+		p.dialing, p.lastDialDuration, attempt.err = nil, time.Since(start), err
 		close(attempt.done)
 	}()
 	return attempt

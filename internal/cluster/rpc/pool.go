@@ -157,7 +157,7 @@ func (p *Pool) dialForCalls(ctx, lifetime context.Context, address string) (*cli
 // dial connects for as long as lifetime lasts. ctx limits only the handshake.
 func (p *Pool) dial(ctx, lifetime context.Context, address string) (*clientSocket, error) {
 	lifetime, closeSocket := context.WithCancel(lifetime)
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, maxDialTimeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, closeSocket)
 	socket := &clientSocket{close: closeSocket}
@@ -179,7 +179,9 @@ func (p *Pool) dial(ctx, lifetime context.Context, address string) (*clientSocke
 }
 
 func (p *Pool) connect(lifetime context.Context, address string, socket *clientSocket) error {
-	raw, err := new(net.Dialer).DialContext(lifetime, "tcp", address)
+	// A short attempt is repeated sooner after a partition heals than the kernel would repeat its SYN.
+	dialer := net.Dialer{Timeout: minDialTimeout}
+	raw, err := dialer.DialContext(lifetime, "tcp", address)
 	if err != nil {
 		return err
 	}
