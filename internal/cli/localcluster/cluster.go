@@ -60,10 +60,9 @@ type Cluster struct {
 	options Options
 	ports   loopback.PortAllocator
 
-	mutex sync.Mutex
-	nodes []Node
-	// exited has a channel for each child of this process, closed once it has been reaped.
-	exited        map[string]chan struct{}
+	mutex         sync.Mutex
+	nodes         []Node
+	children      map[string]*child
 	upgradedNodes []string
 }
 
@@ -163,7 +162,7 @@ func (c *Cluster) loadNodes() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read %s: %w", c.Config.ResolvePath(NodesFileName), err)
 	}
-	c.exited = map[string]chan struct{}{}
+	c.children = map[string]*child{}
 	configuredNodes := slices.Clone(c.Config.Nodes)
 	for _, server := range c.listServers() {
 		configuredNodes = append(configuredNodes, config.Node{Name: server.Name, Roles: []config.Role{serverRolePrefix + server.Role}, DataDirectory: server.DataDirectory})
@@ -211,11 +210,11 @@ func (c *Cluster) FindNode(name string) Node {
 }
 
 // recordProcess sets a node's process id and rewrites nodes.json.
-func (c *Cluster) recordProcess(name string, pid int, exited chan struct{}) error {
+func (c *Cluster) recordProcess(name string, pid int, started *child) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.nodes[slices.IndexFunc(c.nodes, func(node Node) bool { return node.Name == name })].PID = pid
-	c.exited[name] = exited
+	c.children[name] = started
 	data, err := json.MarshalIndent(c.nodes, "", "  ")
 	if err != nil {
 		return err

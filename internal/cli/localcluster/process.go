@@ -58,16 +58,21 @@ func (c *Cluster) StartNode(name string) error {
 		return err
 	}
 	command.Stdout, command.Stderr = outputFile, outputFile
+	if _, isServer := c.findServer(name); c.options.IsTemporary && !isServer {
+		command.Stderr = outputRelay(outputFile.Name())
+	}
 	command.Env = append(os.Environ(), c.options.Environment...)
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start node %s: %w", name, err)
 	}
-	exited := make(chan struct{})
-	go func() {
-		_ = command.Wait()
-		close(exited)
-	}()
-	return c.recordProcess(name, command.Process.Pid, exited)
+	return c.recordProcess(name, command.Process.Pid, watchChild(command))
+}
+
+// findChild returns nil for a node that another process has started, or that was killed.
+func (c *Cluster) findChild(name string) *child {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.children[name]
 }
 
 // findDirectoryOwner returns the process that runs on the node's data directory, however it was started.
@@ -77,16 +82,8 @@ func findDirectoryOwner(node Node) (pid int, isLocked bool) {
 
 // IsRunning reports whether the node's process still exists: the one that was last started, or the one that Open found.
 func (c *Cluster) IsRunning(name string) bool {
-	c.mutex.Lock()
-	exited := c.exited[name]
-	c.mutex.Unlock()
-	if exited != nil {
-		select {
-		case <-exited:
-			return false
-		default:
-			return true
-		}
+	if started := c.findChild(name); started != nil {
+		return !started.hasExited()
 	}
 	node := c.FindNode(name)
 	if pid, _ := findDirectoryOwner(node); pid > 0 && pid == node.PID {
@@ -184,6 +181,7 @@ func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) error {
 }
 
 // ReadLogTail returns the end of a node's log and output or, if it has one, the start of its panic.
+// For a node that has exited by itself, the end has the exit status or the signal.
 func (c *Cluster) ReadLogTail(name string) string {
 	text := ""
 	for _, path := range slices.Compact([]string{c.FindNode(name).LogFile, c.getOutputPath(name)}) {
@@ -193,6 +191,9 @@ func (c *Cluster) ReadLogTail(name string) string {
 			return err.Error()
 		}
 		text += "\n" + strings.TrimSpace(string(data))
+	}
+	if started := c.findChild(name); started != nil && started.hasExited() {
+		text += "\n" + started.state.String()
 	}
 	if start := max(strings.LastIndex(text, "\npanic: "), strings.LastIndex(text, "\nfatal error: ")); start >= 0 {
 		return strings.TrimSpace(text[start:min(len(text), start+logTailBytes)])

@@ -14,12 +14,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
-const (
-	// backupAge is how long a node runs between its backup and the kill of a restore fault.
-	backupAge = time.Second
-	// stopDelay lets the threads of a signalled process finish their system calls.
-	stopDelay = 20 * time.Millisecond
-)
+// backupAge is how long a node runs between its backup and the kill of a restore fault.
+const backupAge = time.Second
 
 func (p *processControl) wipeNodes(nodes []string) (undo func() error, err error) {
 	p.diskMutex.Lock()
@@ -60,12 +56,7 @@ func (p *processControl) restoreNodes(ctx context.Context, nodes []string, onPau
 	defer p.diskMutex.Unlock()
 	resume, err := p.pauseNodes(nodes)
 	onPaused()
-	time.Sleep(stopDelay)
-	for _, name := range nodes {
-		directory := p.cluster.FindNode(name).DataDirectory
-		err = errors.Join(err, copyDirectory(directory+".backup", directory))
-	}
-	err = errors.Join(err, resume())
+	err = errors.Join(err, p.backUpNodes(nodes), resume())
 	wait.Sleep(ctx, backupAge)
 
 	undo, killErr := p.killNodes(nodes)
@@ -76,6 +67,18 @@ func (p *processControl) restoreNodes(ctx context.Context, nodes []string, onPau
 		}
 	}
 	return undo, err
+}
+
+// backUpNodes copies the data directories of paused nodes. It holds the mutex, because an upgrade or the end of
+// a kill would otherwise run a node while its files are copied.
+func (p *processControl) backUpNodes(nodes []string) (err error) {
+	defer p.lock()()
+	for _, name := range nodes {
+		p.cluster.WaitUntilPaused(name)
+		directory := p.cluster.FindNode(name).DataDirectory
+		err = errors.Join(err, copyDirectory(directory+".backup", directory))
+	}
+	return err
 }
 
 // copyDirectory copies the tree at source, which may not exist, to a new directory.
