@@ -32,10 +32,10 @@ func (n *limitedNode) Write(data []byte) (int, error) {
 	return n.output.Write(data)
 }
 
-func (n *limitedNode) hasFailedToWrite() bool {
+func (n *limitedNode) hasLogged(text string) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return strings.Contains(n.output.String(), syscall.EFBIG.Error())
+	return strings.Contains(n.output.String(), text)
 }
 
 func (n *limitedNode) isStopped() bool {
@@ -58,7 +58,7 @@ func (s *session) startOnFullDisk(name string) *limitedNode {
 		node.hasExited = true
 	}()
 	s.Cleanup(func() { waitUntil(s.T, name+" is killed", node.isStopped) })
-	waitUntil(s.T, name+" reports the full disk", node.hasFailedToWrite)
+	waitUntil(s.T, name+" reports the full disk", func() bool { return node.hasLogged(syscall.EFBIG.Error()) })
 	return node
 }
 
@@ -70,15 +70,21 @@ func TestNodeOnAFullDisk(t *testing.T) {
 		requireNoError(t, node.process.Signal(syscall.SIGTERM))
 		waitUntil(t, "the node exits", node.isStopped)
 	})
-	t.Run("starts once space is freed", func(t *testing.T) {
+	t.Run("deletes unlisted segments and starts once space is freed", func(t *testing.T) {
 		s := f.restoreData(t)
+		const unlistedName = "index/0/99999999.segment"
+		requireNoError(t, os.WriteFile(s.getPath(name, unlistedName), []byte("part of a merge"), 0o600))
 		node := s.startOnFullDisk(name)
+		waitUntil(t, "the node deletes "+unlistedName, func() bool { return !s.hasFile(name, unlistedName) })
 		setFileSizeLimit(t, node.process.Pid, unix.RLIM_INFINITY)
 		for _, other := range nodeNames[1:] {
 			requireNoError(t, s.cluster.StartNode(other))
 		}
 		reader := s.newProbe(f.routes, name)
 		waitUntil(t, "the node answers", func() bool { return reader.checkSearches() == nil })
+		if node.hasLogged("damaged") {
+			t.Fatal("the node deleted a file that it needs")
+		}
 	})
 	t.Run("continues once space is freed", func(t *testing.T) {
 		s := f.restoreData(t)

@@ -48,15 +48,23 @@ func (fs blobCheckingFS) Open(path string, options ...vfs.OpenOption) (vfs.File,
 }
 
 func checkBlobFooter(fs vfs.FS, path string) error {
+	return readBlobFile(fs, path, func(*blob.FileReader) error { return nil })
+}
+
+func readBlobFile(fs vfs.FS, path string, read func(*blob.FileReader) error) error {
 	file, err := fs.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	readable, err := sstable.NewSimpleReadable(file)
-	if err == nil {
-		// The reader holds nothing but the file.
-		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	if err != nil {
+		return err
 	}
-	return err
+	// The reader holds nothing but the file.
+	reader, err := blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	if err != nil {
+		return err
+	}
+	return read(reader)
 }

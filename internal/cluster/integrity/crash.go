@@ -10,8 +10,8 @@ import (
 
 const crashReportName = "crash.log"
 
-// corruptionFrame is in the stack of the panic with which Pebble 2.1 ends the rewrite of a blob file with a damaged
-// block. That runs on one of Pebble's goroutines, where nothing can recover it.
+// corruptionFrame is in the stack of the panic with which Pebble 2.1 reports damage to a blob file that arose after
+// this package's checks. That may run on one of Pebble's goroutines, where nothing can recover it.
 const corruptionFrame = "pebble/v2.(*DB).reportCorruption("
 
 // WatchCrashes marks the storage as damaged if the previous process crashed over corruption, which would otherwise

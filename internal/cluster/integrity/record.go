@@ -111,8 +111,9 @@ func (r *Record) OpenDatabase(name string, options *pebble.Options, policy SaveP
 			return nil, err
 		}
 	}
+	checkBlobRewrites(path, options)
 	options.FS = &manifestFS{FS: blobCheckingFS{options.FS}, record: r, name: name, policy: policy}
-	return pebble.Open(path, options)
+	return openPebble(path, options)
 }
 
 // checkManifest compares a database's current manifest with the Record, and then records all of it.

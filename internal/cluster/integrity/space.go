@@ -23,7 +23,8 @@ const (
 )
 
 // WaitForSpace returns once directory has room for the stores to open.
-func WaitForSpace(ctx context.Context, fs vfs.FS, directory string, logger *slog.Logger) error {
+// If there is none at first, it calls reclaim, which deletes the files that the stores no longer need.
+func WaitForSpace(ctx context.Context, fs vfs.FS, directory string, reclaim func() error, logger *slog.Logger) error {
 	for isFirst := true; ; isFirst = false {
 		err := checkSpace(fs, directory)
 		if !IsDiskFull(err) {
@@ -31,6 +32,9 @@ func WaitForSpace(ctx context.Context, fs vfs.FS, directory string, logger *slog
 		}
 		if isFirst {
 			logger.Error("the disk is full; the node continues once space is freed", "error", err)
+			if err := reclaim(); err != nil {
+				logger.Warn("could not delete the node's unused files", "error", err)
+			}
 		}
 		if err := wait.SleepOrFail(ctx, pollInterval); err != nil {
 			return err

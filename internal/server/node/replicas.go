@@ -76,18 +76,22 @@ func (n *node) openEngines(fs vfs.FS) (opened engines, err error) {
 		n.closers = append(n.closers, opened.rows.Close)
 	}
 	if n.hasBuiltInIndex() {
-		opened.index, err = search.Open(search.Options{
-			TombstoneAge: n.cluster.TombstoneAge, Version: n.version,
-			OpenFileCount: descriptors.GetIndexFileCount(hasRowStore(n.self)),
-			Directory:     filepath.Join(n.directory, "index"), FS: fs, Schema: n.schema, ShardCount: n.cluster.Shards,
-			PartitionCount: n.cluster.SearchPartitions, MemoryBytes: n.memory.roleBytes, OnFatal: n.failStorage, Logger: n.logger, Metrics: n.metrics,
-		})
+		opened.index, err = search.Open(n.newIndexOptions(fs))
 		if err != nil {
 			return opened, err
 		}
 		n.closers = append(n.closers, opened.index.Close)
 	}
 	return opened, nil
+}
+
+func (n *node) newIndexOptions(fs vfs.FS) search.Options {
+	return search.Options{
+		Directory: filepath.Join(n.directory, "index"), FS: fs, Schema: n.schema, Version: n.version,
+		ShardCount: n.cluster.Shards, PartitionCount: n.cluster.SearchPartitions, TombstoneAge: n.cluster.TombstoneAge,
+		MemoryBytes: n.memory.roleBytes, OpenFileCount: descriptors.GetIndexFileCount(hasRowStore(n.self)),
+		OnFatal: n.failStorage, Logger: n.logger, Metrics: n.metrics,
+	}
 }
 
 func (n *node) openStateMachine(opened engines, group *replication.Group) (replication.StateMachine, error) {

@@ -14,16 +14,9 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/cluster/integrity"
 	"github.com/tablesplit/tablesplit/internal/cluster/replication"
-	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
-const (
-	peerStatusTimeout = time.Second
-	// minProcessLifetime limits the rate of restarts whose cause persists.
-	minProcessLifetime = time.Second
-)
-
-var processStart = time.Now()
+const peerStatusTimeout = time.Second
 
 // ErrRestart means that the node recovers from its failure in a new process. A store that has failed cannot be closed.
 var ErrRestart = errors.New("the node restarts")
@@ -50,7 +43,7 @@ func (n *node) startStorage() error {
 			return !n.self.HasRole(config.GetGroupRole(group))
 		}),
 	}
-	if err := integrity.WaitForSpace(n.ctx, vfs.Default, n.directory, n.logger); err != nil {
+	if err := integrity.WaitForSpace(n.ctx, vfs.Default, n.directory, n.reclaimSpace, n.logger); err != nil {
 		return err
 	}
 	if err := rebuild.Quarantine.WatchCrashes(); err != nil {
@@ -69,6 +62,14 @@ func (n *node) startStorage() error {
 	})
 	n.hasKnownFormats.Store(true)
 	return nil
+}
+
+func (n *node) reclaimSpace() error {
+	// Damaged storage may have lost only its manifest, and may be the last copy.
+	if !n.hasBuiltInIndex() || n.getQuarantine().IsMarked() {
+		return nil
+	}
+	return search.ReclaimSpace(n.newIndexOptions(vfs.Default))
 }
 
 // fetchPeerStatuses returns the replicas of the nodes that share a role with this one.
@@ -108,7 +109,7 @@ func (n *node) handleFailure(ctx context.Context, cause error) error {
 	default:
 		return cause
 	}
-	if !wait.Sleep(ctx, minProcessLifetime-time.Since(processStart)) {
+	if ctx.Err() != nil {
 		return cause
 	}
 	return fmt.Errorf("%w: %w", ErrRestart, cause)
