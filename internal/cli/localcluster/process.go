@@ -142,9 +142,8 @@ func (c *Cluster) StopNode(ctx context.Context, name string) error {
 	return nil
 }
 
-// Stop stops every node at once.
+// Stop stops every node at once. Their ports stay reserved for a restart, until the Cluster is garbage collected.
 func (c *Cluster) Stop(ctx context.Context) error {
-	defer c.ports.Release()
 	nodes := c.ListNodes()
 	errs := make([]error, len(nodes))
 	var stops sync.WaitGroup
