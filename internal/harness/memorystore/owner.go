@@ -32,8 +32,14 @@ func (s *Store) runAsOwner(ctx context.Context, key []byte, check func(*change.S
 
 // Write applies an application's write. OperationUpdate replaces the whole value.
 // It returns WrongOwner unless the store is the write side, and blocks while the shard is fenced.
-func (s *Store) Write(ctx context.Context, write *change.Write) (result change.WriteResult, err error) {
+func (s *Store) Write(ctx context.Context, write *change.Write) (change.WriteResult, error) {
+	return s.WriteWithHook(ctx, write, func() {})
+}
+
+// WriteWithHook is Write that calls onEvaluate under the store's lock, so the calls are in the order of the writes.
+func (s *Store) WriteWithHook(ctx context.Context, write *change.Write, onEvaluate func()) (result change.WriteResult, err error) {
 	err = s.runAsOwner(ctx, write.Key, s.state.CheckWrite, func(shard *change.ShardState) error {
+		onEvaluate()
 		if receipt, found := s.receipts[receiptKey{shard.Shard, write.Request.Session}]; found && !write.Request.IsZero() {
 			if isRetry, err := receipt.CheckRetry(write.Request); isRetry || err != nil {
 				result = receipt.Result

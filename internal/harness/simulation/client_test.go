@@ -92,10 +92,11 @@ func (c *client) attempt(ctx context.Context, record *writeRecord, n *node) (cha
 	defer cancel()
 	w := c.world
 	return sendWrite(ctx, w.newLink(c.process, n), "Write "+string(record.Key), wire.Marshal(&record.Write), func(ctx context.Context) (change.WriteResult, error) {
-		result, err := n.store.Write(ctx, &record.Write)
+		var sequence int64
+		result, err := n.store.WriteWithHook(ctx, &record.Write, func() { sequence = w.evaluationCount.Add(1) })
 		if err == nil {
 			w.mutex.Lock()
-			w.recordExecution(record, n, result)
+			w.recordExecution(record, n, result, sequence)
 			record.storeResults = append(record.storeResults, result)
 			w.mutex.Unlock()
 		}

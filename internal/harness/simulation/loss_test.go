@@ -2,8 +2,8 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -24,13 +24,19 @@ type execution struct {
 	result change.WriteResult
 	node   *node
 	at     time.Duration
+	// sequence is the order in which the stores evaluated the writes.
+	sequence int64
 }
 
 // recordExecution ignores a result that repeats an earlier one. The caller holds the world's mutex.
-func (w *world) recordExecution(write *writeRecord, n *node, result change.WriteResult) {
+func (w *world) recordExecution(write *writeRecord, n *node, result change.WriteResult, sequence int64) {
 	if !slices.Contains(write.storeResults, result) {
-		w.executions = append(w.executions, execution{write, result, n, time.Since(w.start)})
+		w.executions = append(w.executions, execution{write, result, n, time.Since(w.start), sequence})
+		return
 	}
+	// A repeat of the same instant may have been recorded before the evaluation that it repeats.
+	i := slices.IndexFunc(w.executions, func(e execution) bool { return e.write == write && e.result == result })
+	w.executions[i].sequence = min(w.executions[i].sequence, sequence)
 }
 
 // mayBeLost reports whether a recovery before now has announced the loss of e: one of the store that acknowledged it,
@@ -94,18 +100,14 @@ func (h *lossyHistory) listCandidates(now time.Duration) []rowState {
 	return h.states[h.findSurvivor(len(h.states)-1, now):]
 }
 
-// listExecutions returns a key's executions in the order of time. Two of one instant can be recorded in either order,
-// so their versions decide.
+// listExecutions returns a key's executions in the order of their evaluation. Two of one instant can be recorded in either.
 func (w *world) listExecutions(keyIndex int) (executions []*execution) {
 	for i := range w.executions {
 		if w.executions[i].write.keyIndex == keyIndex {
 			executions = append(executions, &w.executions[i])
 		}
 	}
-	sort.SliceStable(executions, func(i, j int) bool {
-		a, b := executions[i], executions[j]
-		return a.at < b.at || a.at == b.at && a.result.Version.Less(b.result.Version)
-	})
+	slices.SortFunc(executions, func(a, b *execution) int { return cmp.Compare(a.sequence, b.sequence) })
 	return executions
 }
 

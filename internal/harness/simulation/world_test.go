@@ -83,7 +83,9 @@ type world struct {
 	keys           [][]byte
 	// isHealed ends all faults.
 	isHealed atomic.Bool
-	version  *clusterversion.Gate
+	// evaluationCount is the last execution.sequence.
+	evaluationCount atomic.Int64
+	version         *clusterversion.Gate
 	// readers is indexed by LogID + 1.
 	readers           []*service
 	confirmers        []*service
