@@ -25,7 +25,8 @@ func (d *Description) ListOutdatedNodes(cluster *config.Config) []string {
 	for _, node := range d.State.ListNodes(cluster) {
 		health := d.Health[node.Name]
 		_, hasRun := d.State.Nodes[node.Name]
-		mayReturn := hasRun && !node.IsDraining
+		// Only other nodes enforce the version, and a gateway reaches PostgreSQL without them.
+		mayReturn := hasRun && (!node.IsDraining || cluster.PostgreSQL != nil && node.HasRole(config.RoleGateway))
 		if health.IsAlive() && health.SupportedVersion < clusterversion.Newest || !health.IsAlive() && mayReturn {
 			outdated = append(outdated, node.Name)
 		}

@@ -32,3 +32,14 @@ func TestVersionWaitsForEachNodeThatMayRunAnOlderRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestVersionWaitsForADrainedGatewayOfPostgreSQL(t *testing.T) {
+	node := config.Node{Name: "a", Roles: []config.Role{config.RoleGateway}}
+	description := Description{
+		State:  &State{Nodes: map[string]NodeRecord{"a": {Node: node, IsDraining: true}}},
+		Health: map[string]NodeHealth{"a": {Silence: nodeTimeout}},
+	}
+	if len(description.ListOutdatedNodes(&config.Config{Nodes: []config.Node{node}, PostgreSQL: &config.PostgreSQL{}})) == 0 {
+		t.Fatal("the version rises, although the silent gateway may still write in the earlier format")
+	}
+}
