@@ -58,14 +58,8 @@ type sqlSide struct {
 	statements map[history.Kind]string
 }
 
-// begunSideKey is the context key of a **sqlSide, in which Begin notes the side that pgroute chose.
-type begunSideKey struct{}
-
 // Begin implements pgroute.Table's Database. ctx must have a deadline.
 func (s *sqlSide) Begin(ctx context.Context) (pgx.Tx, error) {
-	if begun, isAwaited := ctx.Value(begunSideKey{}).(**sqlSide); isAwaited {
-		*begun = s
-	}
 	connection, err := s.acquireConnection(ctx)
 	if err != nil {
 		return nil, err
@@ -75,7 +69,7 @@ func (s *sqlSide) Begin(ctx context.Context) (pgx.Tx, error) {
 		connection.Release()
 		return nil, err
 	}
-	return pooledTransaction{tx, connection}, nil
+	return pooledTransaction{tx, connection, s}, nil
 }
 
 func (s *sqlSide) acquireConnection(ctx context.Context) (*pgxpool.Conn, error) {
@@ -89,6 +83,7 @@ func (s *sqlSide) acquireConnection(ctx context.Context) (*pgxpool.Conn, error) 
 type pooledTransaction struct {
 	pgx.Tx
 	connection *pgxpool.Conn
+	side       *sqlSide
 }
 
 func (t pooledTransaction) Commit(ctx context.Context) error {
@@ -155,10 +150,10 @@ func (r *sqlRouter) runTransaction(
 ) (isUnknown bool, err error) {
 	shard := pgroute.ComputeShard(strconv.FormatInt(account, 10), len(r.isOnShard))
 	var side *sqlSide
-	ctx = context.WithValue(ctx, begunSideKey{}, &side)
 	for ; ; attempt = noDirectAttempt {
 		isCommitting := false
 		runBody := func(tx pgx.Tx) error {
+			side = tx.(pooledTransaction).side
 			err := body(side, tx)
 			isCommitting = err == nil
 			return err
