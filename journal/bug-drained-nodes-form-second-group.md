@@ -10,6 +10,8 @@
   the controller lists is silent. An empty controller needs an answer from every controller node that the configuration
   or any running node knows. The controller then deletes the leaderless replicas, as before.
 - **Rejected:** A cluster id. An empty node has none, and would have to ask the same nodes for it.
-- **Test:** `TestDrainedNodesWithEmptyDisksFormNoGroup`.
+- **Old disks:** Without a controller, a replica with a history waits while two other nodes of its role are silent. For the
+  controller's own group that would block every start beside two stopped, drained nodes, so there only answers count.
+- **Tests:** `TestDrainedNodesWithEmptyDisksFormNoGroup`, `TestOldDiskWithoutAControllerWaitsWhileItsGroupMayHaveMoved`.
 - **Cost:** One round of status requests, of at most 1 s, before the first election after a majority has restarted. A
   new cluster needs every configured controller node once.

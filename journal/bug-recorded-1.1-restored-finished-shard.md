@@ -9,5 +9,5 @@
 - **Verdict:** Fixed while the total table or the controller is reachable. With both down, a restored shard cannot be
   told from a restarted one, which has to serve. Its writes are then lost at the comparison.
 - **Test:** `TestRestoredFinishedShardIsNoSecondWriteSide`.
-- **Cost:** Cluster version 3. With the source down, a finished shard whose majority has restarted serves 1 s later, and
+- **Cost:** Cluster version 3. With the source down, a finished shard whose majority has restarted serves 1 s later (2 s without the controller), and
   its writes pause for a few commits when the source returns.

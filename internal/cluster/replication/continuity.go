@@ -36,6 +36,10 @@ func (r *replica) awaitsRestartCommand() bool {
 	return r.needsRestartCommand() && !r.leadership.isRestartDeferred
 }
 
+func (r *replica) hasUnappliedRestartCommand() bool {
+	return r.state == raft.StateLeader && (r.awaitsRestartCommand() || r.group.applier.appliedIndex.Load() < r.leadership.restartIndex)
+}
+
 func (r *replica) mayCampaign() bool {
 	return r.recovery.isTrusted && (!r.needsRestartCommand() || r.continuity.isForced || r.host.options.RestartPolicy.IsReady(r.id))
 }

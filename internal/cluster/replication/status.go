@@ -129,7 +129,7 @@ func (r *replica) buildStatus() GroupStatus {
 		Group: r.id, Node: r.host.options.NodeName, Leader: r.getServingLeader(), RequestCount: r.requestCount,
 		Recovering: !r.recovery.isTrusted || r.group.applier.isSuspended.Load(),
 		Restoring:  r.log.isRestoring, Partial: r.group.isPartial(),
-		CatchingUp: r.lagState != lagCurrent || r.group.isReceivingSnapshot.Load(),
+		CatchingUp: r.lagState != lagCurrent || r.group.isReceivingSnapshot.Load() || r.hasUnappliedRestartCommand(),
 		Members:    slices.Clone(committed.members), MembershipIndex: committed.index,
 		Term: r.log.term, FirstIndex: r.log.firstIndex, LastIndex: last.index, LastTerm: last.term,
 		BoundTerm: r.recovery.bound.term, BoundIndex: r.recovery.bound.index,

@@ -36,8 +36,16 @@ func (c *confirmer) attemptConfirmation(ctx context.Context, log change.LogID) e
 			return nil
 		}
 	}
+	return errors.Join(err, recovery.ServeUncompared(ctx, c.topology, int(log), max(totalEpoch, c.readRecordedEpoch(ctx, int(log)))))
+}
+
+// readRecordedEpoch returns the controller's epoch of shard, as last known if the controller does not answer.
+func (c *confirmer) readRecordedEpoch(ctx context.Context, shard int) uint32 {
+	ctx, cancel := context.WithTimeout(ctx, finishedComparisonTimeout)
+	defer cancel()
+	_, _ = c.controller.Describe(ctx, 0) // It updates the state.
 	state, _ := c.controller.GetState()
-	return errors.Join(err, recovery.ServeUncompared(ctx, c.topology, int(log), max(totalEpoch, state.Epochs[int(log)])))
+	return state.Epochs[shard]
 }
 
 // recordFinishedEpochs tells the controller the epochs of a finished split's total table, until ctx ends.

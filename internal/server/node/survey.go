@@ -120,6 +120,8 @@ func (s *nodeSurvey) checkPlacement(own replication.GroupStatus) error {
 	}
 	var required []string
 	switch published := s.state.Groups[own.Group]; {
+	case own.Group != routing.ControllerGroup && s.state.Revision == 0 && (!own.HasHistory() || s.hasSilentMajority(own)):
+		return errNoController
 	case own.HasHistory():
 		// The controller may be the one with the old disk, so a node that is no longer configured does not count.
 		if !slices.ContainsFunc(published, own.HasMember) {
@@ -133,8 +135,6 @@ func (s *nodeSurvey) checkPlacement(own replication.GroupStatus) error {
 		for _, node := range s.cluster.ListNodes(config.RoleController) {
 			required = append(required, node.Name)
 		}
-	case s.state.Revision == 0:
-		return errNoController
 	default:
 		required = published
 	}
@@ -144,6 +144,15 @@ func (s *nodeSurvey) checkPlacement(own replication.GroupStatus) error {
 		}
 	}
 	return nil
+}
+
+// hasSilentMajority reports whether the silent nodes outside own's members could be a majority of the group.
+func (s *nodeSurvey) hasSilentMajority(own replication.GroupStatus) bool {
+	silent := slices.DeleteFunc(s.cluster.ListNodes(config.GetGroupRole(own.Group)), func(node config.Node) bool {
+		_, hasAnswered := s.statuses[node.Name]
+		return hasAnswered || own.HasMember(node.Name)
+	})
+	return 2*len(silent) > config.ReplicaCount
 }
 
 // checkFirstVersion returns nil if the cluster is known to be at version 1, which has no restart command.
