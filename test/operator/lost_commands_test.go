@@ -200,3 +200,13 @@ func TestAbortedClusterLeavesTheSplitOfAnotherClusterAlone(t *testing.T) {
 	second.runCommands("cutover", "rollback", "abort")
 	first.runCommands("start", "wait --until ready")
 }
+
+func TestVerifyThatOnlyStoresKnowToBeVoidAllowsNoCutover(t *testing.T) {
+	s := startSmallSession(t, 1, false)
+	s.runCommands("import "+s.writeRows(100), "start", "wait --until ready")
+	restoreNodes := s.backUpNodes(config.RoleController, config.RoleSplitter)
+	s.runCommands("rebuild shard/0", "wait --until copied", "wait --until caught-up")
+	restoreNodes()
+	s.runCommands("wait --until caught-up")
+	s.run(1, "needs a passed", "cutover")
+}

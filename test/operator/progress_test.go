@@ -147,3 +147,33 @@ func TestStatusPageSearchesWholeDaysAndShowsJSONAsStored(t *testing.T) {
 	defer func() { _ = s.cluster.SignalNode(gateway, syscall.SIGCONT) }()
 	b.waitFor(`$("#connection-error").textContent.includes("the gateway does not answer")`)
 }
+
+func TestProgressOfUnevenRowsAPausedCopyAndARebuild(t *testing.T) {
+	const rowCount = 20000
+	s := startSmallSession(t, 1, false)
+	rows := []byte("shipment_id,account_id,details\n")
+	for id := range rowCount {
+		rows = fmt.Appendf(rows, "%d,%d,%0*d\n", id, id%97, 500*(id/(rowCount*3/4)), 1)
+	}
+	path := filepath.Join(t.TempDir(), "rows.csv")
+	s.requireNoError(os.WriteFile(path, rows, 0o600))
+	s.runCommands("import "+path, "throttle --rows-per-second 400", "start")
+	var progress admin.CopyStatus
+	s.waitUntil("3,000 rows are copied", func() bool {
+		progress = s.getStatus().Copy
+		return progress.CopiedRowCount >= 3000
+	})
+	if math.Abs(progress.Fraction-float64(progress.CopiedRowCount)/rowCount) > 0.05 {
+		t.Errorf("the progress is %+v, expected the fraction of the %d rows", progress, rowCount)
+	}
+
+	s.runCommands("pause copy")
+	s.killRole(config.RoleSplitter)()
+	s.waitUntil("the paused copy shows its rows", func() bool {
+		progress = s.getStatus().Copy
+		return progress.Fraction > 0 && progress.CopiedRowCount > 0
+	})
+
+	s.runCommands("throttle --rows-per-second 0", "resume copy", "wait --until copied", "rebuild search", "wait --until copied")
+	s.waitUntil("the count is that of the rebuild", func() bool { return s.getStatus().Copy.CopiedRowCount <= rowCount })
+}

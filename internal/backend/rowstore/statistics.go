@@ -16,7 +16,7 @@ func (t *table) getStatistics() (change.Statistics, error) {
 		RowCount: max(current.rowCount, 0), TombstoneCount: max(current.tombstoneCount, 0), ReceiptCount: current.countReceipts(),
 		LogByteLimit: current.log.EstimateByteLimit(), LogRetention: e.options.LogRetention,
 	}
-	statistics.RowBytes = t.EstimateStoredBytes()
+	statistics.RowBytes, statistics.IsRowCountExact = t.EstimateStoredBytes(), true
 	statistics.LogStart, statistics.LogBytes = current.log.GetExtent()
 	t.fillLoad(&statistics)
 	if recordCount := current.state.CountPositionsAfter(statistics.LogStart); recordCount > 0 {

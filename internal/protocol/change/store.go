@@ -141,6 +141,8 @@ type Statistics struct {
 	FreeDiskBytes  int64 `json:"free_disk_bytes"`
 	TombstoneCount int64 `json:"tombstone_count"`
 	ReceiptCount   int64 `json:"receipt_count"`
+	// IsRowCountExact means that RowCount is not an estimate.
+	IsRowCountExact bool `json:"row_count_exact,omitempty"`
 	// HeldRowCount is the number of rows that a ConstrainedSink holds back, and HeldRows its ListHeldRows.
 	HeldRowCount int64     `json:"held_row_count,omitempty"`
 	HeldRows     []HeldRow `json:"held_rows,omitempty"`

@@ -172,10 +172,8 @@ func (n *node) startTransport() error {
 	if n.controller, err = controller.NewClient(n.cluster, n.pool, n.version); err != nil {
 		return err
 	}
-	if n.self.HasRole(config.RoleSplitter) {
-		file := n.controller.OpenVerifyRevisionFile(filepath.Join(n.directory, "verify-revision"))
-		n.startLoop(func(ctx context.Context) { file.Run(ctx, n.logger) })
-	}
+	file := n.controller.OpenVerifyRevisionFile(filepath.Join(n.directory, "verify-revision"))
+	n.startLoop(func(ctx context.Context) { file.Run(ctx, n.logger) })
 	layout := n.controller.Router().Routes().ComputeLayout()
 	layout.SettingsHash = n.cluster.HashLayout()
 	n.pool.SetLayout(layout)

@@ -137,7 +137,8 @@ func addCopy(status *admin.Status, o *observation) {
 	for _, result := range o.reports {
 		if result.Copy != nil && result.Node == progress.Node {
 			progress.Fraction, progress.RowsPerSecond, progress.ETASeconds = result.Copy.Fraction, result.Copy.RowsPerSecond, result.Copy.ETA.Seconds()
-			progress.CopiedRowCount, progress.RecopiedRowCount = result.Copy.EarlierRowCount+result.Copy.RowCount, result.Copy.RecopiedRowCount
+			progress.CopiedRowCount = result.Copy.EarlierRowCount + result.Copy.RowCount - result.Copy.CompletedRowCount
+			progress.RecopiedRowCount = result.Copy.RecopiedRowCount
 			if result.Copy.LastError != "" {
 				addProblem(status, "the copy: %s", result.Copy.LastError)
 			}

@@ -132,6 +132,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 		switch {
 		case readyCount+waitingCount == 0:
 		case c.options.IsPaused(CopyName):
+			c.measurePausedProgress(ctx)
 			delay = busyInterval
 		case readyCount == 0:
 			delay = min(max(joinInterval, time.Since(lastProgress)/10), busyInterval)
@@ -170,6 +171,7 @@ func (c *Coordinator) runPass(ctx context.Context) error {
 	}
 	c.progress.setRanges(layout.Ranges, layout.RowCount)
 	c.progress.observeStates(c.sinks)
+	c.progress.beginPass(layout.ExactRowCount)
 
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -209,5 +211,18 @@ func (c *Coordinator) refineProgressRanges(ctx context.Context, owners []change.
 	limits := rangejob.RangeLimits{MaxBytes: layout.RangeBytes, MaxRowCount: rowCount}
 	if finer, err := rangejob.SplitTable(ctx, c.options.Topology, owners, limits); err == nil {
 		c.progress.setRanges(finer.Ranges, finer.RowCount)
+	}
+}
+
+// measurePausedProgress gives the progress its ranges if the copy has been paused since before this Coordinator.
+func (c *Coordinator) measurePausedProgress(ctx context.Context) {
+	owners := c.sinks.listNeededOwners()
+	if c.progress.hasRanges() || len(owners) == 0 {
+		return
+	}
+	limits := rangejob.RangeLimits{MaxBytes: c.options.RangeBytes, MaxRowCount: maxRangeRowCount}
+	if layout, err := rangejob.SplitTable(ctx, c.options.Topology, owners, limits); err == nil {
+		c.progress.setRanges(layout.Ranges, layout.RowCount)
+		c.refineProgressRanges(ctx, owners, layout)
 	}
 }

@@ -16,6 +16,7 @@ const (
 	progressRangeCount = 500
 	// minMeasuredFraction is the progress from which the rows read so far predict the rest better than the statistics.
 	minMeasuredFraction = 0.05
+	errorAge            = 10 * time.Second
 )
 
 // Progress describes the copy. The counts start at 0 with each Coordinator; the other fields come from the sinks.
@@ -29,12 +30,14 @@ type Progress struct {
 	ByteCount int64 `json:"byte_count"`
 	// EarlierRowCount estimates the rows that were copied before this Coordinator started.
 	EarlierRowCount int64 `json:"earlier_row_count"`
+	// CompletedRowCount is the part of RowCount from the copies that were complete before the latest one began.
+	CompletedRowCount int64 `json:"completed_row_count,omitempty"`
 	// RecopiedRowCount is the part of RowCount that patched a gap, or whose range had been scanned before.
 	RecopiedRowCount int64   `json:"recopied_row_count"`
 	RowsPerSecond    float64 `json:"rows_per_second"`
 	// ETA is the estimated remaining time, or 0 if it is unknown.
 	ETA time.Duration `json:"eta"`
-	// LastError is the latest failure, until the copy is complete. It is being retried.
+	// LastError is the latest failure, until the copy is complete or has advanced for errorAge without one. It is being retried.
 	LastError string `json:"last_error,omitempty"`
 }
 
@@ -44,6 +47,13 @@ type progressTracker struct {
 	// ranges divides the table evenly, and tableRowCount estimates its rows.
 	ranges        []change.KeyRange
 	tableRowCount int64
+	// exactRowCount is the table's rows while one pass reads each of them once, and otherwise 0.
+	// The ranges have equal bytes, so they misstate the progress in rows if the rows' sizes vary with the key.
+	exactRowCount    int64
+	isFractionOfRows bool
+	// areSinksEmpty means that no involved shard has a copied range, or rows to repair.
+	areSinksEmpty bool
+	errorTime     time.Time
 	// first is the first sample whose fraction was measured by these ranges.
 	first *progressSample
 	// initialCopied has what each incomplete shard held before this Coordinator's first task.
@@ -75,12 +85,28 @@ func (t *progressTracker) setRanges(ranges []change.KeyRange, tableRowCount int6
 	t.ranges, t.tableRowCount, t.first = ranges, tableRowCount, nil
 }
 
+// beginPass takes the Layout.ExactRowCount of a pass.
+func (t *progressTracker) beginPass(exactRowCount int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.exactRowCount, t.isFractionOfRows = 0, false
+	if t.areSinksEmpty && t.progress.RowCount == t.progress.CompletedRowCount {
+		t.exactRowCount = exactRowCount
+	}
+}
+
+func (t *progressTracker) hasRanges() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.ranges != nil
+}
+
 // recordError reports whether err differs from the previous one.
 func (t *progressTracker) recordError(err error) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isNew := t.progress.LastError != err.Error()
-	t.progress.LastError = err.Error()
+	t.progress.LastError, t.errorTime = err.Error(), time.Now()
 	return isNew
 }
 
@@ -89,6 +115,10 @@ func (t *progressTracker) recordResult(task Task, result Result) {
 	defer t.mutex.Unlock()
 	t.progress.RowCount += result.RowCount
 	t.progress.ByteCount += result.ByteCount
+	t.updateRowFraction()
+	if result.RowCount > 0 && time.Since(t.errorTime) > errorAge {
+		t.progress.LastError = ""
+	}
 	if task.Kind != TaskCopy {
 		t.progress.RecopiedRowCount += result.RowCount
 		return
@@ -111,7 +141,9 @@ func (t *progressTracker) observeStates(sinks *sinkTable) {
 	if t.involved == nil {
 		t.involved, t.initialCopied = map[targetShard]bool{}, map[targetShard]change.RangeSet{}
 	}
-	isComplete, copied := true, 0.0
+	t.areSinksEmpty = true
+	wasIdle := len(t.involved) == 0
+	isComplete, copied, minFraction := true, 0.0, 1.0
 	for target, state := range sinks.listStates() {
 		if state == nil {
 			isComplete = false
@@ -124,7 +156,9 @@ func (t *progressTracker) observeStates(sinks *sinkTable) {
 				isComplete, t.involved[id] = false, true
 			}
 			if t.involved[id] {
-				copied += t.computeFraction(shard.Copied)
+				t.areSinksEmpty = t.areSinksEmpty && len(shard.Copied) == 0 && !shard.Stale
+				fraction := t.computeFraction(shard.Copied)
+				copied, minFraction = copied+fraction, min(minFraction, fraction)
 				if t.ranges == nil {
 					t.initialCopied[id] = shard.Copied
 				}
@@ -132,13 +166,27 @@ func (t *progressTracker) observeStates(sinks *sinkTable) {
 		}
 	}
 	p := &t.progress
+	if wasIdle && len(t.involved) > 0 {
+		p.CompletedRowCount, p.EarlierRowCount, t.exactRowCount = p.RowCount, 0, 0
+	}
 	if p.IsComplete = isComplete; isComplete {
 		p.Fraction, p.RowsPerSecond, p.ETA, p.LastError = 1, 0, 0, ""
 		t.involved, t.samples, t.first = nil, nil, nil
 		return
 	}
 	p.Fraction = copied / float64(max(1, len(t.involved)))
+	// A sink that is paused or failing does not get the rows that are read.
+	const maxFractionSpread = 0.1
+	t.isFractionOfRows = t.exactRowCount > 0 && t.countInvolvedShards() == len(t.scanned) && p.Fraction-minFraction < maxFractionSpread
+	t.updateRowFraction()
 	t.updateRate(time.Now())
+}
+
+func (t *progressTracker) updateRowFraction() {
+	const maxIncompleteFraction = 0.99
+	if p := &t.progress; t.isFractionOfRows && !p.IsComplete {
+		p.Fraction = min(float64(p.RowCount-p.CompletedRowCount)/float64(t.exactRowCount), maxIncompleteFraction)
+	}
 }
 
 // computeFraction returns the share of the ranges that lie within copied.
@@ -186,9 +234,13 @@ func (t *progressTracker) estimateRowCount() float64 {
 	if measured := t.progress.Fraction - t.first.fraction; measured >= minMeasuredFraction {
 		return float64(t.progress.RowCount-t.first.rowCount) / measured
 	}
+	return float64(t.tableRowCount) * float64(t.countInvolvedShards()) / float64(len(t.scanned))
+}
+
+func (t *progressTracker) countInvolvedShards() int {
 	shards := map[int]bool{}
 	for id := range t.involved {
 		shards[id.shard] = true
 	}
-	return float64(t.tableRowCount) * float64(len(shards)) / float64(len(t.scanned))
+	return len(shards)
 }

@@ -25,3 +25,28 @@ func TestChunksOfRunningTasksDoNotCountAsAnEarlierCoordinators(t *testing.T) {
 		}
 	})
 }
+
+func TestErrorClearsOnceTheCopyAdvances(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		cluster := jobtest.NewCluster(t, rowCount)
+		cluster.StartReaders()
+		cluster.Links["shard/0"].SetHook(func(_ context.Context, method string) error {
+			if method == "Commit" {
+				return context.DeadlineExceeded
+			}
+			return nil
+		})
+		options := newOptions(cluster)
+		options.GetRowLimit = func() int { return rowCount / 100 }
+		coordinator, _ := startCoordinator(cluster, options)
+		time.Sleep(10 * time.Second)
+		if progress := coordinator.GetProgress(); progress.LastError == "" {
+			t.Fatalf("the progress is %+v, expected an error", progress)
+		}
+		cluster.Links["shard/0"].SetHook(nil)
+		time.Sleep(30 * time.Second)
+		if progress := coordinator.GetProgress(); progress.LastError != "" || progress.IsComplete {
+			t.Fatalf("the progress is %+v, expected an incomplete copy without an error", progress)
+		}
+	})
+}

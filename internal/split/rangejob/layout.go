@@ -40,6 +40,8 @@ type Layout struct {
 	RangeBytes, MeanRowBytes int
 	// RowCount is the estimated number of rows in all ranges.
 	RowCount int64
+	// ExactRowCount is that number if one store has all the rows and counts them, and otherwise 0.
+	ExactRowCount int64
 	// StoreBytes is the estimated size of each owner's rows.
 	StoreBytes map[change.LogID]int64
 }
@@ -96,6 +98,9 @@ func SplitTable(ctx context.Context, topology *change.Topology, owners []change.
 	sample := statistics[largest]
 	if sample.RowCount > 0 && sample.RowBytes > 0 {
 		layout.MeanRowBytes = int(max(1, sample.RowBytes/sample.RowCount))
+	}
+	if len(logs) == 1 && sample.IsRowCountExact {
+		layout.ExactRowCount = sample.RowCount
 	}
 	// The total table also has the rows of the shards that it does not own.
 	tableBytes := max(shardBytes, sample.RowBytes, 1)
