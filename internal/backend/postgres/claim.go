@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -12,12 +13,15 @@ import (
 )
 
 // claimScript creates the table in which the source names the cluster that splits it. A cluster is known by the
-// addresses of its nodes, because they outlive a restore of its controller.
+// addresses of its nodes, because they outlive a restore of its controller. The claim also has the schema's
+// migrations and the definition that they start from, for a cluster whose nodes are all restored.
 const claimScript = `
 CREATE TABLE IF NOT EXISTS {meta}.cluster_claim (
   is_singleton boolean PRIMARY KEY DEFAULT true,
   addresses text[] NOT NULL,
-  renewed_at timestamptz NOT NULL
+  renewed_at timestamptz NOT NULL,
+  definition bytea NOT NULL,
+  migrations bytea
 );
 `
 
@@ -31,12 +35,25 @@ func ignoreMissingClaim(err error) error {
 }
 
 // RenewClaim records that the cluster whose nodes have addresses splits the table. It does not install the store.
+// The claim and this process both end with the longer of their histories of migrations.
 func (s *Store) RenewClaim(ctx context.Context, addresses []string) error {
-	return s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
-		_, err := connection.Exec(ctx, s.expand(`INSERT INTO {meta}.cluster_claim (addresses, renewed_at) VALUES ($1, now())
-			ON CONFLICT (is_singleton) DO UPDATE SET addresses = $1, renewed_at = now()`), addresses)
-		return ignoreMissingClaim(err)
+	table := s.options.Schema
+	definition, err := json.Marshal(table.Definition())
+	if err != nil {
+		return err
+	}
+	migrations := table.GetLatest().EncodeMigrations()
+	err = s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
+		row := connection.QueryRow(ctx, s.expand(`INSERT INTO {meta}.cluster_claim AS claim VALUES (true, $1, now(), $2, $3)
+			ON CONFLICT (is_singleton) DO UPDATE SET addresses = $1, renewed_at = now(), definition = $2, migrations = CASE
+				WHEN claim.definition = $2 AND length(claim.migrations) > coalesce(length($3), 0) THEN claim.migrations ELSE $3 END
+			RETURNING migrations`), addresses, definition, migrations)
+		return ignoreMissingClaim(row.Scan(&migrations))
 	})
+	if err != nil {
+		return err
+	}
+	return table.AdoptMigrations(migrations)
 }
 
 // CheckClaim returns Refused if a cluster with none of addresses has renewed its claim within maxAge.

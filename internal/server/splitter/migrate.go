@@ -143,8 +143,11 @@ func (s *Service) alterTables(ctx context.Context, operation *lifecycle.Operatio
 		}
 		return nil, err
 	}
-	current := s.Schema.GetLatest()
-	migration, err := migrator.AlterSource(ctx, current, *operation.Script, checkCurrent)
+	current, script := s.Schema.GetLatest(), *operation.Script
+	if s.isFromBeforeRecovery(operation) {
+		script = ""
+	}
+	migration, err := migrator.AlterSource(ctx, current, script, checkCurrent)
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +165,23 @@ func (s *Service) alterTables(ctx context.Context, operation *lifecycle.Operatio
 }
 
 func (s *Service) completeTables(ctx context.Context, operation *lifecycle.Operation) error {
-	return s.Hooks.Migrator.BuildIndexes(ctx, *operation.Script, s.newStepCheck(operation))
+	if err := s.renewClaim(ctx); err != nil {
+		return err
+	}
+	if !s.isFromBeforeRecovery(operation) {
+		return s.Hooks.Migrator.BuildIndexes(ctx, *operation.Script, s.newStepCheck(operation))
+	}
+	if err := s.Hooks.Migrator.BuildIndexes(ctx, "", s.newStepCheck(operation)); err != nil {
+		return err
+	}
+	return failure.New(failure.Refused,
+		"the controller was recovered during the migration, so its SQL was not repeated: check the table, and run what it lacks")
+}
+
+// isFromBeforeRecovery reports whether the controller may have lost the end of operation, and later migrations.
+// Its script could then undo those.
+func (s *Service) isFromBeforeRecovery(operation *lifecycle.Operation) bool {
+	return operation.Generation < s.getState().RevisionJump.To
 }
 
 // waitForRevision waits, up to propagationTimeout, until each node that answers has that revision of the schema.

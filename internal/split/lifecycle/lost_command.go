@@ -18,10 +18,15 @@ func (s *Split) FindLostCommand(states []*change.State, shardCount int) Kind {
 	isInSplit := func(store change.Lifecycle) bool {
 		return store.SplitGeneration != 0 && store.Mode != change.ModeStopped
 	}
+	isInLaterSplit := func(store change.Lifecycle) bool { return isAhead(store) && isInSplit(store) }
 	switch isTotalAhead := total.SplitGeneration > s.SplitGeneration; {
 	case isTotalAhead && isInSplit(total):
 		return KindStart
 	case isTotalAhead && s.IsStarted:
+		return KindAbort
+	case s.IsStarted && hasLifecycle(states, isAhead) && !slices.Contains(states, nil) && !slices.ContainsFunc(tables, hasMovedShard) &&
+		!hasLifecycle(states, isInLaterSplit):
+		// On PostgreSQL an abort removes the tables' lifecycles, so only the index remembers it.
 		return KindAbort
 	case s.IsStarted && hasLifecycle(states, isAhead):
 		// That store rejects the streams. A start discards no row, whichever command was lost.
@@ -30,7 +35,7 @@ func (s *Split) FindLostCommand(states []*change.State, shardCount int) Kind {
 		return KindFinish
 	case s.IsStarted:
 		return ""
-	case hasLifecycle(tables, func(store change.Lifecycle) bool { return isAhead(store) && isInSplit(store) }):
+	case hasLifecycle(tables, isInLaterSplit):
 		// The shard may be a write side.
 		return KindStart
 	case isInSplit(total), hasLifecycle(states, isInSplit) && !slices.Contains(tables, nil):
@@ -58,4 +63,11 @@ func (s *Split) hasLostFinish(tables []*change.State) bool {
 // hasLifecycle reports whether a store that has answered matches.
 func hasLifecycle(states []*change.State, matches func(change.Lifecycle) bool) bool {
 	return slices.ContainsFunc(states, func(state *change.State) bool { return state != nil && matches(state.GetLifecycle()) })
+}
+
+// hasMovedShard reports whether a table knows of a shard whose write side is not the total table.
+func hasMovedShard(table *change.State) bool {
+	return slices.ContainsFunc(table.Shards, func(shard change.ShardState) bool {
+		return change.OwnerLog(shard.Shard, shard.Epoch) != change.TotalLog
+	})
 }

@@ -1,0 +1,8 @@
+# Nodes restored from before two migrations never served again
+
+- **Found by:** a model that tested the operator's commands.
+- **Symptom:** On PostgreSQL, the row API answered 503 and the streams stayed stopped.
+- **Cause:** Only the nodes had the history of migrations.
+- **Fix:** The source's `cluster_claim` keeps it too. The coordinator adopts it, and repeats the migration.
+- **Test:** `TestRestoredNodesAdoptTheMigrationsOfTheSource`.
+- **Cost:** The recovery takes up to 13 s.
