@@ -28,7 +28,7 @@ func (w witness) isAborted(ctx context.Context, peer *shardHistory) (bool, error
 	switch {
 	case err == nil:
 		return split.HasAborted(&peer.ShardState), nil
-	case change.OwnerLog(peer.Shard, peer.Epoch) != change.TotalLog:
+	case change.OwnerLog(peer.Shard, peer.Epoch) != change.TotalLog && (!peer.isUnconfirmed || !peer.hasFence):
 		return false, nil // The total table must not stay open beside a write side.
 	default:
 		return false, fmt.Errorf("ask the controller whether the split of shard %d was aborted: %w", peer.Shard, err)
@@ -46,13 +46,12 @@ func (w witness) hasNoSplit(ctx context.Context) bool {
 	return err == nil && !split.IsStarted
 }
 
-// ignoreAbortedPeer clears c.peer if the total table was installed after the abort of that peer's split.
+// ignoreAbortedPeer clears c.peer if it is a shard of an earlier split.
 func (o *ownershipConfirmer) ignoreAbortedPeer(ctx context.Context, c *confirmation) error {
-	isInSplit := c.own.Lifecycle.SplitGeneration != 0 && c.own.Lifecycle.Mode != change.ModeStopped
-	if o.store.options.Log != change.TotalLog || isInSplit || c.own.Epoch != change.InitialEpoch || c.peer.Epoch <= c.own.Epoch {
+	if o.store.options.Log != change.TotalLog {
 		return nil
 	}
-	isAborted, err := o.witness.isAborted(ctx, &c.peer)
+	isAborted, err := o.witness.isObsolete(ctx, &c.own, &c.peer)
 	if isAborted {
 		c.peer = shardHistory{}
 	}

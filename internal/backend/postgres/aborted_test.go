@@ -87,3 +87,32 @@ func TestAbortedSourceServesWithoutTheShardsServer(t *testing.T) {
 	s.restartSource()
 	s.waitUntilSourceServes()
 }
+
+func TestShardBackupOfAnAbortedSplitIsRemoved(t *testing.T) {
+	for name, hasSecondSplit := range map[string]bool{"no split": false, "second split": true} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := newSplitWithEpochRecord(t)
+			s.handOff(true)
+			s.createBackup(s.shardServer)
+			s.handOff(false)
+			s.abort()
+			for _, store := range s.stores {
+				store.Close()
+			}
+			s.replaceStores().total.SetSplitReader(func(context.Context) (*lifecycle.Split, error) {
+				return &lifecycle.Split{IsStarted: hasSecondSplit, LastGeneration: 2}, nil
+			})
+			s.exec(s.source, "UPDATE shipments SET note = 'after abort'")
+			if hasSecondSplit {
+				s.start().stopStreams()
+			}
+			s.startOldCopy(s.shardServer)
+			for shard, pool := range s.shards {
+				s.waitUntil(func() error { _, err := s.stores[1+shard].GetState(s.ctx); return err })
+				s.waitForQuery(pool, "SELECT to_regclass('shipments')", "")
+			}
+			s.start().assertConverged()
+			s.assertNote(s.source, 0, "after abort")
+		})
+	}
+}

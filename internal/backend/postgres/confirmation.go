@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
@@ -22,8 +24,8 @@ import (
 const (
 	isUnconfirmedCondition = "confirmed_incarnation <> (SELECT {meta}.get_incarnation())"
 	restartLog             = "SELECT {meta}.restart_log($1)"
-	// requireConfirmation closes a total table that comes from a backup taken before its first handoff.
-	requireConfirmation = `UPDATE {meta}.ownership SET confirmed_incarnation = '' FROM {meta}.store WHERE NOT has_fence;
+	// requireConfirmation closes a new store that comes from a backup taken before its first handoff.
+	requireConfirmation = `UPDATE {meta}.ownership SET confirmed_incarnation = '';
 		SELECT {meta}.install_fence()`
 	confirmRetryInterval = 100 * time.Millisecond
 	peerTimeout          = 2 * time.Second
@@ -113,6 +115,10 @@ func (o *ownershipConfirmer) confirmOwnership(ctx context.Context) (isConfirmed 
 				c.err = o.ignoreAbortedPeer(ctx, c)
 			} else if c.err != nil && o.witness.confirmsOwner(ctx, o.store.options.Log, &c.own) {
 				c.err = nil
+				return
+			}
+			if c.err == nil {
+				c.err = o.checkSameSplit(ctx, c)
 			}
 		}
 	})
@@ -160,11 +166,30 @@ func (o *ownershipConfirmer) reconcileWithPeer(ctx context.Context, c *confirmat
 		return failure.New(failure.Halted, "%s has lost the handoff that started epoch %d, "+
 			"and the other table is incomplete: restore a later backup", o.store.name, peer.Epoch)
 	default:
+		if err := o.checkShardIsAbandoned(ctx, peer); err != nil {
+			return err
+		}
 		// The store has lost the handoff that made it the owner, so the peer has the newer rows and takes the shard back.
 		c.hasLostCommits, c.adoptedEpoch = true, peer.Epoch+1
 		return o.changePeer(ctx, peer,
 			func(_ *change.State, shard *change.ShardState) { shard.Epoch, shard.Fence = c.adoptedEpoch, 0 })
 	}
+}
+
+// checkShardIsAbandoned keeps the total table of a finished split from taking a shard back without the operator's consent.
+// A later copy of the shard's database needs no confirmation, and so would become a second write side.
+func (o *ownershipConfirmer) checkShardIsAbandoned(ctx context.Context, peer *shardHistory) error {
+	s := o.store
+	if s.options.Log == change.TotalLog || peer.Lifecycle.Mode != change.ModeFinished {
+		return nil
+	}
+	return s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
+		if isAbandoned, err := flagAbandoned.isSet(ctx, s, connection); isAbandoned || err != nil {
+			return err
+		}
+		return failure.New(failure.Halted, "%s has lost its cutover, and the split is finished: restore a later backup. If none "+
+			"will ever be started, SELECT %s.abandon_shard() in its database makes the total table the write side", s.name, s.metadata)
+	})
 }
 
 // forgetLog makes a sink reject the log's batches and any Release, until it has joined the log again and is repaired.
@@ -206,7 +231,7 @@ func (o *ownershipConfirmer) commitConfirmations(ctx context.Context, confirmati
 			if shards, hasLostCommits = append(shards, shard.Shard), hasLostCommits || c.hasLostCommits; c.adoptedEpoch != 0 {
 				s.options.Logger.Warn("the server has lost a handoff; the shard's other table is the write side, and this one will be repaired", "store", s.name, "shard", shard.Shard)
 				// The table may have been taking writes, and none may commit after the change of epoch.
-				t.batch.Queue(s.expand("SELECT {meta}.install_fence(), {meta}.drain_writers($1)"), []int{shard.Shard})
+				t.batch.Queue(t.closeShards, []int{shard.Shard})
 				shard.Epoch = c.adoptedEpoch
 				forgetLog(t.state.State, shard, s.peers.getPeerLog(shard.Shard))
 			}

@@ -3,6 +3,9 @@ package postgres_test
 import (
 	"testing"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
@@ -34,4 +37,32 @@ func TestResumeRestoresTheFenceOfAMovedShard(t *testing.T) {
 	s.exec(s.source, s.buildFenceRemoval())
 	s.exec(s.source, "SELECT "+s.getMetadata()+".resume_stream()")
 	s.assertSQLState(s.source, buildUpdate(0, "second write side"), pgroute.CodeWrongSide)
+}
+
+func TestStoreIsInstalledInTheFormatOfTheClusterVersion(t *testing.T) {
+	s := newShipmentsSplit(t)
+	version := s.installInFormat1(s.sourceURL, change.TotalLog, nil)
+	readFormat := "SELECT format_version FROM " + s.getMetadata() + ".store"
+	s.assertQuery(s.source, readFormat, "1")
+	s.exec(s.source, buildUpdate(0, "format 1"))
+	requireNoError(t, version.Raise(clusterversion.Newest))
+	s.waitForQuery(s.source, readFormat, "2")
+	s.start().handOff(true)
+	s.assertConverged()
+}
+
+func TestConversionKeepsAShardFinished(t *testing.T) {
+	s := newShipmentsSplit(t)
+	version := s.installInFormat1(s.shardURLs[0], 0, s.total)
+	s.exec(s.shards[0], "UPDATE "+s.getMetadata()+".store SET has_fence = false") // As the finish does.
+	requireNoError(t, version.Raise(clusterversion.Newest))
+	s.waitForQuery(s.shards[0], "SELECT format_version FROM "+s.getMetadata()+".store", "2")
+	s.assertQuery(s.shards[0], "SELECT has_fence FROM "+s.getMetadata()+".store", "false")
+}
+
+func (s *split) installInFormat1(url string, log change.LogID, source *postgres.Store) *clusterversion.Gate {
+	version := clusterversion.NewGate(clusterversion.V1, func(clusterversion.Version) error { return nil })
+	store := openStore(s.T, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount, Log: log, Source: source, Version: version})
+	s.waitUntil(func() error { return store.Prepare(s.ctx, nil) })
+	return version
 }

@@ -58,6 +58,9 @@ func (d tableDefinition) planCreation(ctx context.Context) (create func(*pgx.Con
 		if _, err := source.binder.bind(ctx, source.pools.sink, true); err != nil {
 			return nil, err
 		}
+		if err := source.installer.completeInstallation(ctx); err != nil {
+			return nil, err
+		}
 	}
 	blueprint, err := d.readBlueprint(ctx)
 	if err != nil {

@@ -24,15 +24,18 @@ CREATE OR REPLACE FUNCTION {meta}.is_known_open(shard int) RETURNS boolean LANGU
 CREATE OR REPLACE FUNCTION {meta}.check_shard(checked_shard int) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
-  owner {meta}.ownership;
+  owner record;
   -- A statement in a trigger must leave no proof for the outer one, whose snapshot is older.
   keeps_proof boolean := {meta}.lock_shard(checked_shard) AND pg_trigger_depth() <= 1;
 BEGIN
-  IF current_setting('transaction_isolation') = 'read committed' THEN
-    SELECT * INTO owner FROM {meta}.ownership WHERE shard = checked_shard;
-  ELSE
-    -- The snapshot may predate a handoff, in which case the row lock raises a serialization failure.
-    SELECT * INTO owner FROM {meta}.ownership WHERE shard = checked_shard FOR KEY SHARE;
+  SELECT ctid, * INTO owner FROM {meta}.ownership WHERE shard = checked_shard;
+  IF current_setting('transaction_isolation') <> 'read committed' THEN
+    -- The snapshot may predate a handoff. currtid2 returns the row's last committed version. A row lock would detect
+    -- that too, but fails in a read-only transaction, and overlapping ones starve the update that aborts a fence.
+    IF currtid2('{meta}.ownership', owner.ctid) <> owner.ctid THEN
+      RAISE 'the state of shard % of table % changed after the snapshot of the transaction', checked_shard, {table_literal}
+        USING ERRCODE = 'serialization_failure', HINT = 'Retry the transaction.';
+    END IF;
     keeps_proof := false;
   END IF;
   IF owner.is_owner IS NOT TRUE THEN
@@ -50,7 +53,7 @@ BEGIN
       RAISE 'shard % of table % is fenced for a handoff', checked_shard, {table_literal}
         USING ERRCODE = 'TS002', HINT = 'Retry the transaction.';
     END IF;
-    PERFORM {meta}.randomize_sequence('{meta}.overrun_count');
+    PERFORM {meta}.randomize_sequence('{meta}.overrun_count') WHERE current_setting('transaction_read_only') = 'off';
     keeps_proof := false;
   END IF;
   RETURN NOT keeps_proof OR set_config('{meta}.open_' || checked_shard, {meta}.get_token(), false) IS NOT NULL;
@@ -99,11 +102,17 @@ BEGIN
   IF NOT is_open THEN
     PERFORM {meta}.reject_gained_shards(other_shards);
     IF cardinality(other_shards) < {shard_count} THEN
-      RAISE 'the statement changed no row, and table % is the write side of only some shards', {table_literal}
+      RAISE 'the statement changed no row or rows of several shard keys, and table % is the write side of only some shards', {table_literal}
         USING ERRCODE = 'TS004', HINT = 'Start the transaction with SELECT {meta}.check_key(SHARD_KEY::text).';
     END IF;
     PERFORM {meta}.check_snapshot(shard) FROM {meta}.ownership ORDER BY shard;
   END IF;
+END
+$body$;
+
+CREATE OR REPLACE FUNCTION {meta}.reject_shard_key_change() RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  RAISE 'the shard key of table % cannot change after cutover', {table_literal} USING ERRCODE = 'TS003';
 END
 $body$;
 
@@ -112,13 +121,14 @@ $body$;
 CREATE OR REPLACE FUNCTION {meta}.check_row() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
 DECLARE
   key_text text COLLATE "C";
+  seen text COLLATE "C";
   shard int;
 BEGIN
   IF current_setting('tablesplit.writer', true) = 'on' AND pg_trigger_depth() = 1 THEN
     RETURN NULL;
   ELSIF OLD.{shard_key} <> NEW.{shard_key} THEN
     IF {is_shard} THEN
-      RAISE 'the shard key of table % cannot change after cutover', {table_literal} USING ERRCODE = 'TS003';
+      PERFORM {meta}.reject_shard_key_change();
     END IF;
     PERFORM {meta}.check_snapshot({meta}.compute_shard(OLD.{shard_key}::text));
   END IF;
@@ -127,28 +137,82 @@ BEGIN
     RETURN NULL;
   END IF;
   shard := {meta}.compute_shard(key_text);
-  IF ({is_shard} OR set_config('{meta}.has_row', 'on', true) IS NOT NULL) AND {meta}.is_known_open(shard) THEN
+  IF {meta}.is_known_open(shard) IS NOT TRUE THEN
+    PERFORM {meta}.check_snapshot(coalesce(shard, -1));
+  END IF;
+  IF {is_shard} THEN
     RETURN NULL;
   END IF;
-  PERFORM {meta}.check_snapshot(coalesce(shard, -1));
+  -- has_row is 'off' before an unrouted statement's first row, then has that row's shard key, and is 'on' after a second one.
+  seen := current_setting('{meta}.has_row', true);
+  IF seen = 'off' THEN
+    seen := set_config('{meta}.has_row', '=' || key_text, true);
+  ELSIF starts_with(seen, '=') AND seen <> '=' || key_text AND TG_OP <> 'INSERT' THEN
+    -- The statement's condition spans shard keys, so it may have missed a row of a shard that has another write side.
+    PERFORM {meta}.check_snapshot(NULL), set_config('{meta}.has_row', 'on', true);
+  END IF;
   RETURN NULL;
 END
 $body$;
 
+-- Raises an error if the total table is the write side of no shard.
+CREATE OR REPLACE FUNCTION {meta}.check_any_shard() RETURNS void
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+BEGIN
+  PERFORM {meta}.check_snapshot(0) WHERE NOT EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
+  PERFORM set_config('{meta}.owns_a_shard', {meta}.get_token(), false);
+END
+$body$;
+
+-- Takes the drain lock before any row lock, as check_key does. In the other order, a writer could hold a row and wait
+-- behind a handoff, which waits for a transaction that needs the row.
+-- It also refuses a statement on the wrong side before outdated rows can make it fail with another error.
 CREATE OR REPLACE FUNCTION {meta}.begin_statement() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
 BEGIN
-  IF current_setting('{meta}.has_row', true) = 'on' THEN
-    PERFORM set_config('{meta}.has_row', 'off', true);
+  IF current_setting('{meta}.routed_key', true) <> '' OR current_setting('tablesplit.writer', true) = 'on' THEN
+    RETURN NULL;
+  ELSIF {is_shard} THEN
+    IF {meta}.is_known_open({log}) IS NOT TRUE THEN
+      PERFORM {meta}.check_snapshot({log});
+    END IF;
+  ELSIF (set_config('{meta}.has_row', 'off', true) IS NOT NULL
+    AND pg_advisory_xact_lock_shared({lock_class}, {drain_lock}) IS NOT NULL
+    AND current_setting('{meta}.owns_a_shard', true) = {meta}.get_token()) IS NOT TRUE THEN
+    PERFORM {meta}.check_any_shard();
   END IF;
   RETURN NULL;
+END
+$body$;
+
+-- After a partial cutover only the row tells whether the total table is its write side. This checks that ahead of the
+-- constraints and the user's triggers. The shard key of a new row is NULL here if it is a generated column.
+-- In a shard it compares the shard keys, because a row that moves to another partition fires no AFTER UPDATE trigger.
+CREATE OR REPLACE FUNCTION {meta}.begin_row() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
+DECLARE
+  shard int;
+BEGIN
+  IF {is_shard} THEN
+    IF OLD.{shard_key} <> NEW.{shard_key} THEN
+      PERFORM {meta}.reject_shard_key_change();
+    END IF;
+  ELSIF (current_setting('{meta}.routed_key', true) <> '' OR current_setting('tablesplit.writer', true) = 'on') IS NOT TRUE THEN
+    shard := {meta}.compute_shard(coalesce(OLD.{shard_key}, NEW.{shard_key})::text);
+    IF shard IS NOT NULL AND {meta}.is_known_open(shard) IS NOT TRUE THEN
+      PERFORM {meta}.check_snapshot(shard);
+    END IF;
+  END IF;
+  IF TG_OP = 'DELETE' THEN
+    RETURN OLD;
+  END IF;
+  RETURN NEW;
 END
 $body$;
 
 -- A statement on the wrong side can miss a row that the write side has, and then fires no row trigger.
--- A shard's updates and deletes fire none either, so it takes the drain lock here.
+-- A shard's updates and deletes fire none either.
 CREATE OR REPLACE FUNCTION {meta}.check_statement() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
 BEGIN
-  IF NOT {is_shard} AND current_setting('{meta}.has_row', true) = 'on'
+  IF NOT {is_shard} AND current_setting('{meta}.has_row', true) NOT IN ('', 'off')
     OR current_setting('{meta}.routed_key', true) <> '' THEN
     RETURN NULL;
   ELSIF current_setting('tablesplit.writer', true) = 'on' OR {is_shard} AND {meta}.is_known_open({log}) THEN
@@ -171,7 +235,28 @@ $body$;
 
 CREATE OR REPLACE FUNCTION {meta}.is_fence_enabled() RETURNS boolean LANGUAGE sql STABLE AS $body$
   SELECT count(*) FILTER (WHERE link = 'root') = 4 AND bool_and(tgenabled = 'A')
-  FROM {meta}.list_relations() JOIN pg_trigger ON tgrelid = relation WHERE tgname LIKE 'tablesplit\_%'
+  FROM {meta}.list_relations() JOIN pg_trigger ON tgrelid = relation
+  WHERE tgname IN ('tablesplit_statement', 'tablesplit_truncate', 'tablesplit_insert', 'tablesplit_update', 'tablesplit_row')
+    OR tgname = 'tablesplit_begin' AND NOT {is_shard}
+$body$;
+
+-- Adds the triggers that only make the fence act earlier. An earlier release would copy one of them to the shards, so
+-- they wait for deferred.sql. Triggers fire in the order of their names: the old row is checked before the user's
+-- triggers, and the new row after most of them, because they may set its shard key.
+CREATE OR REPLACE FUNCTION {meta}.install_early_checks() RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE');
+  IF {is_shard} THEN
+    CREATE OR REPLACE TRIGGER tablesplit_begin BEFORE INSERT OR UPDATE OR DELETE ON {table} EXECUTE FUNCTION {meta}.begin_statement();
+    IF EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = {table_literal}::regclass) THEN
+      CREATE OR REPLACE TRIGGER tablesplit_new_row BEFORE UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION {meta}.begin_row();
+    END IF;
+  ELSE
+    CREATE OR REPLACE TRIGGER "!tablesplit_old_row" BEFORE UPDATE OR DELETE ON {table} FOR EACH ROW EXECUTE FUNCTION {meta}.begin_row();
+    CREATE OR REPLACE TRIGGER tablesplit_new_row BEFORE INSERT ON {table} FOR EACH ROW EXECUTE FUNCTION {meta}.begin_row();
+  END IF;
+  PERFORM {meta}.fence_partitions();
+END
 $body$;
 
 -- The table lock waits for every transaction that has written without the triggers.
@@ -204,6 +289,7 @@ BEGIN
   CREATE OR REPLACE TRIGGER tablesplit_truncate BEFORE TRUNCATE ON {table} EXECUTE FUNCTION {meta}.check_truncate();
   ALTER TABLE {table} ENABLE ALWAYS TRIGGER tablesplit_statement, ENABLE ALWAYS TRIGGER tablesplit_truncate;
   PERFORM {meta}.fence_partitions();
+  PERFORM {meta}.install_early_checks() FROM {meta}.applied_script WHERE name = 'deferred';
   -- In a shard, false means that the split is finished.
   UPDATE {meta}.store SET has_fence = true WHERE NOT {is_shard};
 END
@@ -216,7 +302,8 @@ CREATE OR REPLACE FUNCTION {meta}.drain_writers(shards int[]) RETURNS void LANGU
 $body$;
 
 REVOKE ALL ON FUNCTION {meta}.reject_gained_shards, {meta}.check_statement, {meta}.check_truncate, {meta}.install_fence,
-  {meta}.drain_writers FROM PUBLIC;
+  {meta}.install_early_checks, {meta}.drain_writers FROM PUBLIC;
 -- These run as the application, and ALTER DEFAULT PRIVILEGES may have removed the usual grant.
 GRANT EXECUTE ON FUNCTION {meta}.compute_shard, {meta}.check_shard, {meta}.check_key, {meta}.normalize_key,
-  {meta}.check_row, {meta}.check_snapshot, {meta}.get_token, {meta}.lock_shard, {meta}.is_known_open TO PUBLIC;
+  {meta}.check_row, {meta}.check_snapshot, {meta}.get_token, {meta}.lock_shard, {meta}.is_known_open,
+  {meta}.begin_row, {meta}.check_any_shard, {meta}.reject_shard_key_change TO PUBLIC;

@@ -12,9 +12,8 @@ ALTER SEQUENCE {meta}.position RENAME TO probe;
 UPDATE {meta}.store SET has_fence = EXISTS (SELECT FROM {meta}.ownership WHERE epoch > 1 OR fence <> 0
   OR confirmed_incarnation <> {meta}.get_incarnation()) WHERE NOT {is_shard};
 DO $body$ BEGIN
-  EXECUTE coalesce((SELECT statement FROM {meta}.store, unnest(undo) statement
-    WHERE statement LIKE 'ALTER TABLE % REPLICA IDENTITY %'),
-    format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', {table_literal}));
+  EXECUTE format('ALTER TABLE %s REPLICA IDENTITY %s', {table_literal}, coalesce(
+    (SELECT min(substring(statement FROM {identity_pattern})) FROM {meta}.store, unnest(undo) statement), 'DEFAULT'));
 EXCEPTION WHEN undefined_object THEN
   -- The index of the original identity was dropped, so the identity stays FULL.
 END $body$;

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -64,8 +65,10 @@ func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []c
 			return nil, err
 		}
 	}
+	defer s.pools.watchStateLocks(ctx, shards)()
 	drains := fullDrains
-	if len(shards) < len(s.shards) {
+	isPerShard := len(shards) < len(s.shards) && (!slices.ContainsFunc(steps, isFence) || !s.fence.needsFullDrain.Swap(false))
+	if isPerShard {
 		drains = partialDrains
 	}
 	for _, next := range drains {
@@ -77,6 +80,7 @@ func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []c
 			return owners, err
 		}
 	}
+	s.fence.needsFullDrain.Store(isPerShard)
 	return nil, failure.New(failure.Unavailable, "a transaction that writes to %s stayed open for over %s, so the step was not taken; pg_stat_activity shows it",
 		s.name, drains[len(drains)-1].timeout)
 }
@@ -86,6 +90,9 @@ var _ handoff.Preparer = (*Store)(nil)
 // PrepareHandoff implements handoff.Preparer. It installs the total table's fence, which needs a lock on the table,
 // and tells the witness.
 func (s *Store) PrepareHandoff(ctx context.Context, owners ...change.Ownership) error {
+	if err := retryWhileLocked(ctx, func() error { return s.installer.completeInstallation(ctx) }); err != nil {
+		return err
+	}
 	err := retryWhileLocked(ctx, func() error { return s.fence.installFence(ctx) })
 	if hasSQLState(err, lockNotAvailable) {
 		return failure.New(failure.Unavailable, "the fence of %s cannot be installed, because a transaction kept a lock "+
@@ -97,12 +104,25 @@ func (s *Store) PrepareHandoff(ctx context.Context, owners ...change.Ownership) 
 }
 
 // writeFence installs the fence triggers, and applies the steps of a handoff.
-type writeFence struct{ store *Store }
+type writeFence struct {
+	store *Store
+	// needsFullDrain makes the fence after failed partialDrains use fullDrains. An unrouted statement takes its shard's
+	// lock only after the row's, so a queue on one row can block every drain of that shard alone.
+	needsFullDrain atomic.Bool
+}
 
 func (f *writeFence) installFence(ctx context.Context) error {
 	s := f.store
 	return s.binder.connectBound(ctx, s.pools.sink, func(connection *pgx.Conn, _ *binding) error {
-		_, err := connection.Exec(ctx, s.expand("SELECT {meta}.install_fence() FROM {meta}.store WHERE NOT has_fence"))
+		var isNeeded bool
+		query := s.expand("SELECT NOT has_fence AND log < 0 FROM {meta}.store")
+		if err := connection.QueryRow(ctx, query).Scan(&isNeeded); !isNeeded {
+			return err
+		}
+		if err := beginInRunningSplit(ctx, s, connection); err != nil {
+			return err
+		}
+		_, err := connection.Exec(ctx, s.expand("SELECT {meta}.install_fence(); COMMIT"))
 		return err
 	})
 }
@@ -132,7 +152,7 @@ func (f *writeFence) applyHandoff(
 		if next.isPerShard {
 			drained = slices.Sorted(slices.Values(shards))
 		}
-		t.batch.Queue(s.expand(drainWriters), drained)
+		t.batch.Queue(s.expand(drainWithTimeLimit), drained)
 	}
 	s.states.queueHeadLock(t)
 	if slices.ContainsFunc(steps, isFence) {

@@ -2,6 +2,8 @@ package postgres
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +27,8 @@ type handoffGuard struct {
 	// digests has, by shard, the result of pgddl.DigestQuery from before the last comparison that passed.
 	digests  sync.Map
 	tableOID atomic.Uint32
+	// droppedKeys has the foreign keys that the cutover in progress has dropped, as its keys.
+	droppedKeys sync.Map
 }
 
 var _ handoff.Checker = (*Store)(nil)
@@ -81,6 +85,20 @@ func requireUnaltered(ctx context.Context, s *Store, connection *pgx.Conn, bound
 	return tableCheck{store: s, connection: connection}.requireNoProblem(ctx)
 }
 
+// EndCutover implements handoff.Checker.
+func (s *Store) EndCutover(ctx context.Context, hasMovedShard bool) error {
+	var errs []error
+	for stored := range s.guard.droppedKeys.Range {
+		s.guard.droppedKeys.Delete(stored)
+		if key, _ := stored.(pgddl.GlobalConstraint); !hasMovedShard {
+			if err := (relaxedConstraints{s}).restoreForeignKey(ctx, key); err != nil {
+				errs = append(errs, fmt.Errorf("%s, stays dropped: %w; `tablesplit check` prints its SQL", key, err))
+			}
+		}
+	}
+	return errors.Join(errs...)
+}
+
 // cutoverPlan is what the guard has found on the total table.
 type cutoverPlan struct {
 	digest    string
@@ -120,6 +138,9 @@ func (g *handoffGuard) checkCutover(ctx context.Context, request handoff.Request
 	if len(plan.unrelaxed) > 0 {
 		if err := (relaxedConstraints{g.store}).add(ctx, plan.unrelaxed); err != nil {
 			return err
+		}
+		for _, key := range selectForeignKeys(plan.unrelaxed) {
+			g.droppedKeys.Store(key, nil)
 		}
 		request.RelaxConstraints = false
 		return g.checkCutover(ctx, request) // Dropping a foreign key has changed the digest.

@@ -21,6 +21,9 @@ type shardHistory struct {
 	releasedFence uint64
 	incarnation   string
 	hasFence      bool
+	isUnconfirmed bool
+	// createdAt is the store's entry in shard_creation, or 0.
+	createdAt int64
 }
 
 // hasLost reports whether a sink's cursor in the store's log proves that the store has lost commits.
@@ -43,7 +46,8 @@ func (o *ownershipConfirmer) readHistories(
 			return err
 		}
 		rows, _ := connection.Query(ctx, s.expand(`SELECT shard, encoded, released_fence, {meta}.get_last_position(),
-			coalesce(lower(jump), 0), coalesce(upper(jump), 0), {meta}.get_incarnation(), (SELECT has_fence FROM {meta}.store)
+			coalesce(lower(jump), 0), coalesce(upper(jump), 0), {meta}.get_incarnation(), (SELECT has_fence FROM {meta}.store),
+			`+isUnconfirmedCondition+`, coalesce((SELECT created_at FROM {meta}.shard_creation c WHERE c.shard = state.shard), 0)
 			FROM {meta}.ownership JOIN {meta}.state USING (shard), {meta}.log_head WHERE `+condition), arguments...)
 		histories, err = pgx.CollectRows(rows, o.scanHistory)
 		return err
@@ -53,7 +57,8 @@ func (o *ownershipConfirmer) readHistories(
 
 func (o *ownershipConfirmer) scanHistory(row pgx.CollectableRow) (history shardHistory, err error) {
 	var encoded []byte
-	if err := row.Scan(&history.Shard, &encoded, &history.releasedFence, &history.head, &history.jumpStart, &history.jumpEnd, &history.incarnation, &history.hasFence); err != nil {
+	if err := row.Scan(&history.Shard, &encoded, &history.releasedFence, &history.head, &history.jumpStart, &history.jumpEnd, &history.incarnation, &history.hasFence,
+		&history.isUnconfirmed, &history.createdAt); err != nil {
 		return history, err
 	}
 	state, err := o.store.states.decodeShardState(history.Shard, encoded)

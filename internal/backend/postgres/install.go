@@ -34,11 +34,15 @@ func (in *storeInstaller) install(ctx context.Context, needsSplit bool) error {
 	if err != nil {
 		return err
 	}
-	needsConfirmation, err := in.hasShardWithHandoff(ctx)
+	hasLostHandoff := in.hasShardWithHandoff
+	if s.options.Log >= 0 {
+		hasLostHandoff = in.isOwnerForTotal
+	}
+	needsConfirmation, err := hasLostHandoff(ctx)
 	if err != nil {
 		return err
 	}
-	return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
+	err = s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
 		if _, err := connection.Exec(ctx, pgddl.BeginInstallation); err != nil {
 			return err
 		}
@@ -56,14 +60,69 @@ func (in *storeInstaller) install(ctx context.Context, needsSplit bool) error {
 		if err := in.installMetadata(ctx, connection); err != nil {
 			return err
 		}
+		if err := in.recordShardCreation(ctx, connection, needsConfirmation); err != nil {
+			return err
+		}
 		if needsConfirmation {
 			if _, err := connection.Exec(ctx, s.expand(requireConfirmation)); err != nil {
+				return err
+			}
+		}
+		// An earlier release would not complete the installation after a crash.
+		if !s.options.Version.IsActive(clusterversion.V3) {
+			if err := in.limitSequencesOnce(ctx, connection); err != nil {
 				return err
 			}
 		}
 		_, err := connection.Exec(ctx, "COMMIT")
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	s.confirmer.requested.Notify()
+	return in.completeInstallation(ctx)
+}
+
+// completeInstallation limits the total table's sequences, unless that is done. It must precede the creation of a shard,
+// and a handoff. The application locks the table and its sequences in either order, so under load the installation's
+// own transaction would never get both locks.
+func (in *storeInstaller) completeInstallation(ctx context.Context) error {
+	s := in.store
+	return ignoreNotInstalled(s.binder.connectMetadata(ctx, s.pools.application, func(connection *pgx.Conn, _ *binding) error {
+		if isNeeded, err := flagNeedsSequenceLimits.isSet(ctx, s, connection); !isNeeded {
+			return err
+		}
+		err := beginUnderInstallLock(ctx, connection)
+		if err == nil {
+			err = checkStoredState(ctx, s, connection, (*change.State).CheckRetain)
+		}
+		if err == nil {
+			err = in.limitSequencesOnce(ctx, connection)
+		}
+		if err == nil {
+			_, err = connection.Exec(ctx, "COMMIT")
+		}
+		return err
+	}))
+}
+
+func (in *storeInstaller) limitSequencesOnce(ctx context.Context, connection *pgx.Conn) error {
+	s := in.store
+	// The application's calls of nextval queue behind a sequence's lock.
+	deleted, err := connection.Exec(ctx, s.expand("SET LOCAL lock_timeout = '200ms'; "+flagNeedsSequenceLimits.buildDelete()))
+	if err != nil || deleted.RowsAffected() == 0 {
+		return err
+	}
+	table, err := s.catalog.describeTable(ctx, connection)
+	if err != nil {
+		return err
+	}
+	undo, err := limitSequences(ctx, connection, table)
+	if err == nil {
+		_, err = connection.Exec(ctx, s.expand("UPDATE {meta}.store SET undo = undo || $1::text[]"), undo)
+	}
+	return err
 }
 
 // hasShardWithHandoff reports whether a total table that is not installed comes from a backup that predates the split.
@@ -90,6 +149,17 @@ func (in *storeInstaller) hasShardWithHandoff(ctx context.Context) (bool, error)
 		return false, err
 	}
 	return true, nil
+}
+
+// isOwnerForTotal reports whether the total table has released its shard to a store that is not installed, which then
+// comes from a backup that predates the split.
+func (in *storeInstaller) isOwnerForTotal(ctx context.Context) (bool, error) {
+	total := in.store.options.Source
+	if total == nil {
+		return false, nil
+	}
+	histories, err := total.confirmer.readHistories(ctx, "shard = $1 AND NOT ownership.is_owner", int(in.store.options.Log))
+	return len(histories) > 0, err
 }
 
 // buildTableLock returns SQL that takes the strongest lock first, because raising a lock could deadlock with the application.
@@ -121,6 +191,7 @@ func (in *storeInstaller) expandScript(
 		"{shard_key_literal}", pgtable.QuoteLiteral(definition.ShardKey), "{log}", fmt.Sprint(int(s.options.Log)),
 		"{used_types}", pgtable.BuildUsedTypes("to_regclass("+pgtable.QuoteLiteral(table)+")"),
 		"{full_identity_obstacles}", buildFullIdentityObstacles("to_regclass("+pgtable.QuoteLiteral(table)+")"),
+		"{identity_pattern}", pgtable.QuoteLiteral(identityPattern),
 		"{text_settings}", pgtable.FormatTextSettings(" SET %s = '%s'"),
 		"{first_position}", fmt.Sprint(s.states.newState().Head), "{min_jump}", fmt.Sprint(change.MinJump))
 	return s.expand(script, append(pairs, bodyTag, chooseBodyTag(pairs))...), err
@@ -144,8 +215,11 @@ func (in *storeInstaller) installMetadata(ctx context.Context, connection *pgx.C
 	if s.hasLog() {
 		script += logTablesScript
 	}
-	script += s.buildFunctionScript(formatVersion)
-	if script, err = in.expandScript(ctx, connection, script, "{shard_key_type}", mapping.GetShardKeyType()); err != nil {
+	format, pairs := formatVersion, []string{"{shard_key_type}", mapping.GetShardKeyType()}
+	if !s.options.Version.IsActive(clusterversion.V2) {
+		format, script, pairs = 1, s.buildFirstReleaseScript(), append(pairs, s.listFirstReleasePairs(mapping)...)
+	}
+	if script, err = in.expandScript(ctx, connection, script+s.buildFunctionScript(format), pairs...); err != nil {
 		return err
 	}
 	if s.options.Log != change.TotalLog && mapping.CanAddScanIndex() {
@@ -155,19 +229,17 @@ func (in *storeInstaller) installMetadata(ctx context.Context, connection *pgx.C
 		return err
 	}
 	if s.options.Log == change.TotalLog {
-		// The first lock delays no statement of the application. Its calls of nextval queue behind a sequence's lock.
-		if _, err := connection.Exec(ctx, "LOCK "+table+" IN SHARE UPDATE EXCLUSIVE MODE; SET LOCAL lock_timeout = '200ms'"); err != nil {
+		// The first lock delays no statement of the application.
+		if _, err := connection.Exec(ctx, "LOCK "+table+" IN SHARE UPDATE EXCLUSIVE MODE; SET LOCAL lock_timeout = '200ms'; "+
+			s.expand(flagNeedsSequenceLimits.buildInsert())); err != nil {
 			return err
 		}
-		if undo, err = limitSequences(ctx, connection, mapping.Table); err != nil {
-			return err
-		}
-		undo = append(undo, "ALTER TABLE IF EXISTS "+table+" REPLICA IDENTITY "+identity)
+		undo = []string{"ALTER TABLE IF EXISTS " + table + " REPLICA IDENTITY " + identity}
 	}
 	batch := &pgx.Batch{}
 	batch.Queue(s.expand("INSERT INTO {meta}.store (format_version, log, shard_count, description, is_loaded, undo, has_fence) "+
 		"VALUES ($1, $2, $3, {meta}.describe_table(), $4, $5, $6)"),
-		formatVersion, int(s.options.Log), s.options.ShardCount, s.options.Log == change.TotalLog, undo, s.options.Log >= 0)
+		format, int(s.options.Log), s.options.ShardCount, s.options.Log == change.TotalLog, undo, s.options.Log >= 0 || format == 1)
 	if s.hasLog() {
 		batch.Queue(s.expand("SELECT {meta}.restore_capture(), {meta}.restore_publication()"))
 	}

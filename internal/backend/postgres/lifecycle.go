@@ -49,14 +49,35 @@ func beginUnderInstallLock(ctx context.Context, connection *pgx.Conn) error {
 	return err
 }
 
+// beginInRunningSplit is beginUnderInstallLock for a change of the user's table that an abort has to reverse. It fails
+// once an abort has stopped the store, which takes the same lock, and also if the row API has installed it again since.
+func beginInRunningSplit(ctx context.Context, s *Store, connection *pgx.Conn) error {
+	err := beginUnderInstallLock(ctx, connection)
+	if err == nil {
+		err = checkStoredState(ctx, s, connection, (*change.State).CheckRetain)
+	}
+	if err != nil || s.options.CheckSplit == nil {
+		return err
+	}
+	return s.options.CheckSplit(ctx)
+}
+
 // stopStore commits a change.ActionStop.
 func stopStore(ctx context.Context, s *Store, reset *change.Reset) error {
+	return stopStoreIf(ctx, s, reset, func(*pgx.Conn) (bool, error) { return true, nil })
+}
+
+// stopStoreIf is stopStore that does nothing unless condition holds within its transaction.
+func stopStoreIf(ctx context.Context, s *Store, reset *change.Reset, condition func(*pgx.Conn) (bool, error)) error {
 	return s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
 		if err := beginUnderInstallLock(ctx, connection); err != nil {
 			return err
 		}
 		parts, err := readStateParts(ctx, s, connection, "FOR UPDATE")
 		if len(parts) == 0 {
+			return err
+		}
+		if holds, err := condition(connection); !holds {
 			return err
 		}
 		batch := &pgx.Batch{}
@@ -75,7 +96,7 @@ func stopStore(ctx context.Context, s *Store, reset *change.Reset) error {
 			// A reader of the table must not keep the store answering. Uninstall drops the rows in that case.
 			for _, name := range []string{table, s.metadata + ".row_version"} {
 				batch.Queue("DO " + pgtable.QuoteLiteral("BEGIN SET LOCAL lock_timeout = '500ms'; TRUNCATE "+name+
-					"; EXCEPTION WHEN undefined_table OR lock_not_available THEN END"))
+					"; EXCEPTION WHEN undefined_table OR lock_not_available OR deadlock_detected THEN END"))
 			}
 			s.heldRows.queueShardRemoval(batch, s.shards)
 		} else if err := requireConfirmed(ctx, s, connection); err != nil {

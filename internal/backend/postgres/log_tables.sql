@@ -14,7 +14,7 @@ UPDATE {meta}.log_head SET lsn = pg_current_wal_insert_lsn();
 -- Returns the text from which the shard is computed, for any text that SQL accepts as the key.
 CREATE OR REPLACE FUNCTION {meta}.normalize_key(shard_key text) RETURNS text LANGUAGE sql STABLE RETURN shard_key::{shard_key_type}::text;
 
--- Makes a handoff conflict with FOR KEY SHARE. A confirmation does not, so no prepared transaction can delay one.
+-- The previous release's check_shard needs a handoff to conflict with FOR KEY SHARE.
 CREATE UNIQUE INDEX ON {meta}.ownership (shard, epoch, fence);
 
 -- A query in a trigger costs a good part of a single-row statement. So a session reads a shard's ownership once, and

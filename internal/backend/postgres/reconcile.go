@@ -12,12 +12,24 @@ import (
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
-const reconcileInterval = 2 * time.Second
+const reconcileInterval, slowSinkTimeout = 2 * time.Second, time.Minute
 
 // ReconcileWithSinksContinuously runs ReconcileWithSinks until ctx ends.
 func (s *Store) ReconcileWithSinksContinuously(ctx context.Context, topology *change.Topology) {
+	// A slow sink must be compared too, without delaying the comparison of the others.
+	lacksSink := wait.NewSignal()
+	var slowComparison sync.WaitGroup
+	defer slowComparison.Wait()
+	slowComparison.Go(func() {
+		for lacksSink.Wait(ctx) {
+			s.reconcileWithin(ctx, topology, slowSinkTimeout)
+		}
+	})
 	for wait.Sleep(ctx, reconcileInterval) {
-		s.ReconcileWithSinks(ctx, topology)
+		start := time.Now()
+		if s.ReconcileWithSinks(ctx, topology); time.Since(start) >= peerTimeout {
+			lacksSink.Notify()
+		}
 	}
 }
 
@@ -27,13 +39,20 @@ func (s *Store) ReconcileWithSinksContinuously(ctx context.Context, topology *ch
 //
 // Call it before a handoff, which could otherwise start the lost epoch a second time.
 func (s *Store) ReconcileWithSinks(ctx context.Context, topology *change.Topology) {
+	s.reconcileWithin(ctx, topology, peerTimeout)
+}
+
+// reconcileWithin is ReconcileWithSinks for the sinks that answer within sinkTimeout.
+func (s *Store) reconcileWithin(ctx context.Context, topology *change.Topology, sinkTimeout time.Duration) {
 	const isConfirmedCondition = "NOT " + isUnconfirmedCondition
 	// Until the streams start, the sinks may have the history from before an abort, which Prepare continues.
 	if started, _ := s.confirmer.readHistories(ctx, "(SELECT has_had_slot FROM {meta}.store)"); len(started) == 0 {
 		return
 	}
 	// The sinks are read first, so they are ahead of the tables only after a loss.
-	epochs, cursors := readSinkProgress(ctx, topology)
+	sinkContext, cancel := context.WithTimeout(ctx, sinkTimeout)
+	defer cancel()
+	epochs, cursors := readSinkProgress(sinkContext, topology)
 	stores, histories := []*Store{s}, make([][]shardHistory, 1+len(s.shards))
 	for _, shard := range s.shards {
 		stores = append(stores, s.peers.getPeer(shard))
@@ -93,8 +112,6 @@ func (o *ownershipConfirmer) closeIfHandoffIsLost(ctx context.Context, own, peer
 
 // readSinkProgress returns the highest epoch of each shard and the highest cursor in each log, over the sinks without a log.
 func readSinkProgress(ctx context.Context, topology *change.Topology) (epochs map[int]uint32, cursors map[change.LogID]uint64) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
 	states := make([]*change.State, len(topology.Targets))
 	var reads sync.WaitGroup
 	for i, target := range topology.Targets {

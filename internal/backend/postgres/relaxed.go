@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -29,7 +30,7 @@ func (r relaxedConstraints) list(ctx context.Context, connection *pgx.Conn) ([]p
 		return nil, err
 	}
 	return pgtable.QueryStructs[pgddl.GlobalConstraint](ctx, connection, r.store.expand(
-		"SELECT table_name, name, definition, is_foreign_key, false, '', '' "+
+		"SELECT table_name, name, definition, is_foreign_key, false, '', '', '' "+
 			"FROM {meta}.relaxed_constraint ORDER BY 1, 2",
 	))
 }
@@ -53,30 +54,54 @@ func (r relaxedConstraints) listUnrelaxed(
 	}), err
 }
 
-// add records the constraints, and drops the foreign keys among them. Each has a transaction of its own, which waits
-// only briefly for its locks, because the application's statements queue behind it.
+// add records the constraints, and drops the foreign keys among them: all of them or none.
 func (r relaxedConstraints) add(ctx context.Context, constraints []pgddl.GlobalConstraint) error {
 	s := r.store
+	var statements string
+	foreignKeys := selectForeignKeys(constraints)
 	for _, constraint := range constraints {
-		err := retryWhileLocked(ctx, func() error {
-			batch := &pgx.Batch{}
-			batch.Queue("SELECT set_config('lock_timeout', '200ms', true)")
-			batch.Queue(s.expand(`INSERT INTO {meta}.relaxed_constraint VALUES ($1, $2, $3, $4)
-				ON CONFLICT (table_name, name) DO UPDATE SET definition = $3, is_foreign_key = $4`),
-				constraint.Table, constraint.Name, constraint.Definition, constraint.IsForeignKey)
-			if constraint.IsForeignKey {
-				batch.Queue(constraint.BuildDropStatement())
-			}
-			return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
-				return connection.SendBatch(ctx, batch).Close()
-			})
-		})
-		if err != nil {
-			return err
-		}
-		s.options.Logger.Warn("relaxed a constraint that cannot hold across shards", "constraint", constraint.String())
+		statements += r.buildRecord(constraint)
 	}
-	return nil
+	for _, key := range foreignKeys {
+		statements += key.BuildDropStatement() + "; "
+	}
+	err := retryWhileLocked(ctx, func() error {
+		return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
+			if err := beginInRunningSplit(ctx, s, connection); err != nil {
+				return err
+			}
+			// The application's statements queue behind the requests for the tables' locks, so those share one time limit.
+			lockTimeout := fmt.Sprintf("SET LOCAL lock_timeout = %d; ", max(400/(len(foreignKeys)+1), 20))
+			_, err := connection.Exec(ctx, lockTimeout+statements+"COMMIT")
+			return err
+		})
+	})
+	if hasSQLState(err, lockNotAvailable) {
+		return failure.New(failure.Refused, "no foreign key was dropped, because a transaction kept a lock on a table of "+
+			"one of them for %s; pg_locks shows it. The keys are %s", lockRetryTimeout, foreignKeys)
+	} else if err == nil {
+		s.options.Logger.Warn("relaxed the constraints that cannot hold across shards", "constraints", fmt.Sprint(constraints))
+	}
+	return err
+}
+
+func selectForeignKeys(constraints []pgddl.GlobalConstraint) []pgddl.GlobalConstraint {
+	return slices.DeleteFunc(slices.Clone(constraints), func(c pgddl.GlobalConstraint) bool { return !c.IsForeignKey })
+}
+
+// expandFor is Store.expand with the constraint's {table_name}, {name} and {definition} as literals.
+func (r relaxedConstraints) expandFor(constraint pgddl.GlobalConstraint, statement string) string {
+	return r.store.expand(statement, "{table_name}", pgtable.QuoteLiteral(constraint.Table), "{name}", pgtable.QuoteLiteral(constraint.Name),
+		"{definition}", pgtable.QuoteLiteral(constraint.Definition), "{is_foreign_key}", fmt.Sprint(constraint.IsForeignKey))
+}
+
+// buildRecord returns the statements that record a constraint that still exists.
+func (r relaxedConstraints) buildRecord(constraint pgddl.GlobalConstraint) string {
+	return r.expandFor(constraint, `INSERT INTO {meta}.relaxed_constraint VALUES ({table_name}, {name}, {definition}, {is_foreign_key})
+		ON CONFLICT (table_name, name) DO UPDATE SET definition = excluded.definition, is_foreign_key = excluded.is_foreign_key;
+		INSERT INTO {meta}.relaxed_comment SELECT {table_name}, conname, obj_description(oid, 'pg_constraint')
+			FROM pg_constraint WHERE conrelid = to_regclass({table_name}) AND conname = {name}
+		ON CONFLICT (table_name, name) DO UPDATE SET comment = excluded.comment; `)
 }
 
 // invalidateForeignKeys marks as NOT VALID the foreign keys that exist although a shard is cut over, because a
@@ -100,7 +125,7 @@ func (r relaxedConstraints) invalidateForeignKeys(ctx context.Context) error {
 						"constraint",
 						constraint.String(),
 					)
-					_, err = connection.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; "+
+					_, err = connection.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; "+r.buildRecord(constraint)+
 						constraint.BuildDropStatement()+"; "+constraint.BuildAddStatement())
 				}
 			}
@@ -123,48 +148,6 @@ func (r relaxedConstraints) isCutOver(ctx context.Context, connection *pgx.Conn)
 	err = connection.QueryRow(ctx, r.store.expand("SELECT NOT bool_and(is_owner) FROM {meta}.ownership")).
 		Scan(&isCutOver)
 	return isCutOver, err
-}
-
-// restoreForeignKeys adds the dropped foreign keys again, before their record is removed. They apply to new writes at
-// once. One stays NOT VALID if a row violates it, or if checking the rows would take long.
-func (r relaxedConstraints) restoreForeignKeys(ctx context.Context) error {
-	const duplicateObject = "42710"
-	s := r.store
-	var relaxed []pgddl.GlobalConstraint
-	err := s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) (err error) {
-		relaxed, err = r.list(ctx, connection)
-		return err
-	})
-	execute := func(statements string) error {
-		return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
-			_, err := connection.Exec(ctx, statements)
-			return err
-		})
-	}
-	for _, constraint := range relaxed {
-		if !constraint.IsForeignKey {
-			continue
-		}
-		statement := constraint.BuildAddStatement()
-		err := retryWhileLocked(ctx, func() error { return execute("SET LOCAL lock_timeout = '200ms'; " + statement) })
-		if failure.IsTransient(err) || ctx.Err() != nil {
-			return err
-		}
-		if err == nil || hasSQLState(err, duplicateObject) {
-			statement = "ALTER TABLE " + constraint.Table + " VALIDATE CONSTRAINT " + pgtable.Quote(constraint.Name)
-			err = execute("SET LOCAL statement_timeout = '5s'; " + statement)
-		}
-		if err != nil {
-			s.options.Logger.Warn(
-				"a foreign key is not fully restored",
-				"remaining_statement",
-				statement,
-				"error",
-				describeCause(err),
-			)
-		}
-	}
-	return err
 }
 
 // check returns a problem for each constraint that cannot hold across shards, and for each dropped foreign key.
@@ -204,6 +187,10 @@ func checkConstraintOwners(constraints []pgddl.GlobalConstraint, role string) (p
 			problems = append(problems, Problem{BlocksCutover: true,
 				Message: "the role cannot drop " + constraint.String(),
 				Fix:     "GRANT " + constraint.MissingOwner + " TO " + pgtable.Quote(role)})
+		}
+		if constraint.MissingGrant != "" {
+			problems = append(problems, Problem{BlocksCutover: true,
+				Message: "after an abort, the role could not restore " + constraint.String(), Fix: constraint.MissingGrant})
 		}
 	}
 	return problems

@@ -1,17 +1,21 @@
 package postgres_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
@@ -244,5 +248,80 @@ func TestRestoredDumpFromBeforeCutoverLeavesOneWriteSide(t *testing.T) {
 	s.exec(s.source, "TRUNCATE shipments")
 	s.waitForMessage(change.TotalLog, "was truncated")
 	s.exec(s.source, resume)
+	s.assertConverged()
+}
+
+func TestSourceWithoutAFenceClosesAShardWhenItJoinsTheNewOwner(t *testing.T) {
+	s := newShipmentsSplit(t)
+	s.waitUntil(func() error {
+		_, err := s.total.Join(s.ctx, &change.Join{Log: 0, ReaderTerm: 1, Position: 2, Owners: []change.Ownership{{Shard: 0, Epoch: 2}}})
+		return err
+	})
+	s.assertSQLState(s.source, buildUpdate(0, "second write side"), pgroute.CodeWrongSide)
+}
+
+func TestTotalTableTakesOverFromAnEmptyShard(t *testing.T) {
+	for name, isFinished := range map[string]bool{"running split": false, "finished split": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newShipmentsSplit(t).start()
+			s.handOff(true)
+			s.exec(s.shards[0], buildUpdate(0, "after cutover"))
+			s.assertConverged()
+			s.stopStreams()
+			for _, store := range s.stores {
+				if isFinished {
+					requireNoError(t, store.Reset(s.ctx, &change.Reset{Action: change.ActionFinish, Generation: 1}))
+				}
+				store.Close()
+			}
+			s.shardURLs[0] = requireServer(t, getSharedServer).createDatabase(t)
+			s.shards[0] = s.connect(s.shardURLs[0])
+			s.replaceStores().waitUntil(func() error { return s.stores[1].Prepare(s.ctx, nil) })
+			s.startStreams()
+			isOwner := "SELECT is_owner FROM " + s.getMetadata() + ".route WHERE shard = 0"
+			if isFinished {
+				// The shard's first database would serve at once if it came back.
+				time.Sleep(2 * time.Second)
+				s.assertQuery(s.source, isOwner, "false")
+				s.exec(s.shards[0], "SELECT "+s.getMetadata()+".abandon_shard()")
+			}
+			s.waitForQuery(s.source, isOwner, "true")
+			s.assertConverged()
+			s.assertNote(s.shards[0], 0, "after cutover")
+		})
+	}
+}
+
+// slowStateSink takes batches at once, and needs over 2 s to report its state while isSlow is set.
+type slowStateSink struct {
+	change.Sink
+	isSlow *atomic.Bool
+}
+
+func (s slowStateSink) GetState(ctx context.Context) (*change.State, error) {
+	if s.isSlow.Load() && !wait.Sleep(ctx, 2100*time.Millisecond) {
+		return nil, ctx.Err()
+	}
+	return s.Sink.GetState(ctx)
+}
+
+func TestSlowSinkIsRepairedAfterBothServersLoseAHandoff(t *testing.T) {
+	s, isSlow := newTwoServerSplit(t), &atomic.Bool{}
+	s.createBackup(s.sourceServer)
+	s.createBackup(s.shardServer)
+	s.handOff(true)
+	s.exec(s.shards[0], buildUpdate(0, "lost"))
+	s.assertConverged()
+	s.stopStreams()
+	combined := &s.topology.Targets[len(s.topology.Targets)-1]
+	combined.Sink = slowStateSink{combined.Sink, isSlow}
+	isSlow.Store(true)
+	requireNoError(t, s.shardServer.stop(syscall.SIGQUIT))
+	s.startOldCopy(s.sourceServer)
+	directory := s.shardServer.Directory
+	requireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".old", directory), s.shardServer.start()))
+	s.startStreams()
+	s.waitForQuery(s.source, "SELECT min(epoch) FROM "+s.getMetadata()+".route", "3")
+	isSlow.Store(false)
 	s.assertConverged()
 }

@@ -32,6 +32,7 @@ func (c *Cluster) Retire(ctx context.Context) error {
 		return retryWhileLocked(ctx, func() error {
 			return store.binder.connectMetadata(ctx, store.pools.application, func(connection *pgx.Conn, bound *binding) error {
 				batch := &pgx.Batch{}
+				batch.Queue(store.expand(flagRetired.buildInsert()))
 				batch.Queue(terminateSlotUser, bound.slotName)
 				batch.Queue(dropSlot, bound.slotName)
 				batch.Queue(store.expand("DROP PUBLICATION IF EXISTS " + allPublications))
@@ -51,4 +52,12 @@ func (c *Cluster) Retire(ctx context.Context) error {
 		return failure.New(failure.CodeOf(err), "the shards are retired, but the source may still have its slot: %v", err)
 	}
 	return nil
+}
+
+// refuseRetired keeps a node that is started after Retire from creating a slot that no reader can use.
+func refuseRetired(ctx context.Context, s *Store, connection *pgx.Conn) error {
+	if isRetired, err := flagRetired.isSet(ctx, s, connection); !isRetired {
+		return err
+	}
+	return failure.New(failure.Halted, "%s is retired, and has no change log: stop the tablesplit nodes", s.name)
 }

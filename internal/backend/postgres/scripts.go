@@ -36,6 +36,10 @@ var (
 	format1Script string
 	//go:embed format2.sql
 	format2Script string
+	//go:embed lifecycle.sql
+	lifecycleScript string
+	//go:embed privileges.sql
+	privilegesScript string
 	//go:embed deferred.sql
 	deferredScript string
 )
@@ -61,13 +65,13 @@ func chooseBodyTag(texts []string) string {
 
 // buildFunctionScript returns the function scripts for a store of format. log.sql and fence.sql need format 2.
 func (s *Store) buildFunctionScript(format int) string {
-	script := strings.Join(sharedScripts, "")
+	script := lifecycleScript + strings.Join(sharedScripts, "")
 	if s.hasLog() && format == 1 {
 		script += format1Script
 	} else if s.hasLog() {
 		script += logScript + fenceScript
 	}
-	return buildRevisionUpdate(getFunctionScriptName(format)) + script
+	return buildRevisionUpdate(getFunctionScriptName(format)) + script + privilegesScript
 }
 
 func getFunctionScriptName(format int) string { return fmt.Sprint("functions of format ", format) }

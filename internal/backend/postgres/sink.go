@@ -156,6 +156,7 @@ func (s *Store) DeliverRelease(ctx context.Context, released []change.Ownership)
 	for i, owner := range released {
 		shards[i] = owner.Shard
 	}
+	defer s.pools.watchStateLocks(ctx, shards)()
 	return s.states.update(ctx, shards, func(t *transaction) error {
 		for _, owner := range released {
 			t.state.ApplyRelease(owner)

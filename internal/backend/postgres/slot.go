@@ -63,6 +63,9 @@ func (r *replicationSlot) connectForSlot(ctx context.Context, use func(*pgx.Conn
 			if err := checkStoredState(ctx, s, connection, (*change.State).CheckRetain); err != nil {
 				return err
 			}
+			if err := refuseRetired(ctx, s, connection); err != nil {
+				return err
+			}
 			return use(connection, bound)
 		})
 	})

@@ -31,7 +31,7 @@ const (
 type metadataStatements struct {
 	readState, lockState, writeState string
 	readOwners, writeOwnership       string
-	appendMarker                     string
+	appendMarker, closeShards        string
 }
 
 func (b *binder) buildMetadataStatements() metadataStatements {
@@ -48,6 +48,7 @@ func (b *binder) buildMetadataStatements() metadataStatements {
 		writeOwnership: s.expand(`UPDATE {meta}.ownership SET epoch = $2, is_owner = $3, fence = $4,
 			fence_expires_at = clock_timestamp() + $5, released_fence = CASE WHEN epoch = $2 THEN released_fence ELSE fence END,
 			overrun_count = (SELECT last_value FROM {meta}.overrun_count) WHERE shard = $1`),
+		closeShards:  s.expand("SELECT {meta}.install_fence(), {meta}.drain_writers($1)"),
 		appendMarker: s.expand(`SELECT set_config('tablesplit.base', {meta}.append_marker($1, $2)::text, true)::int8`),
 	}
 }
@@ -136,10 +137,14 @@ func (b *binding) queueStateWrite(batch *pgx.Batch, stored *storedState) (hasGai
 	}
 	for i, row := range stored.rows {
 		shard := &stored.Shards[i]
+		hasLostShard := change.OwnerLog(shard.Shard, row.ownership.Epoch) == stored.Self && !stored.Owns(shard)
 		// Plain SQL left no versions while the store was the owner, so only the floor can stop a patch from before that.
-		if first := (change.Version{Epoch: shard.Epoch}); shard.Epoch != row.ownership.Epoch && !stored.Owns(shard) &&
-			change.OwnerLog(shard.Shard, row.ownership.Epoch) == stored.Self && shard.Floor.Less(first) {
+		if first := (change.Version{Epoch: shard.Epoch}); hasLostShard && shard.Floor.Less(first) {
 			shard.Floor = first
+		}
+		// A table that was restored from before its fence can learn of a handoff by joining the new owner's log.
+		if hasLostShard && row.ownership.Fence == 0 {
+			batch.Queue(b.closeShards, []int{shard.Shard})
 		}
 		shown := row.shown
 		if !shard.Stale && !stored.GetCheckpoint(shard).Less(shown) {

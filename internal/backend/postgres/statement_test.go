@@ -46,11 +46,12 @@ func TestStatementThatMissesItsRowOnTheWrongSideFails(t *testing.T) {
 			for _, statement := range []string{
 				"DELETE FROM shipments WHERE shipment_id = 1000",
 				buildUpdate(1, "an earlier statement with rows") + "; " + buildRowUpdate(1000, "missed"),
-				fmt.Sprintf("INSERT INTO shipments VALUES (%d, %[1]d) ON CONFLICT DO NOTHING", account),
 				"MERGE INTO shipments USING (VALUES (1000)) given(id) ON shipment_id = id WHEN MATCHED THEN DELETE",
 			} {
 				s.assertSQLState(s.source, statement, expected)
 			}
+			// The row that an insert skips names its shard.
+			s.assertSQLState(s.source, fmt.Sprintf("INSERT INTO shipments VALUES (%d, %[1]d) ON CONFLICT DO NOTHING", account), pgroute.CodeWrongSide)
 		})
 	}
 }

@@ -67,7 +67,8 @@ func (b *binder) buildStatements(mapping *pgtable.Mapping) statements {
 		selectRows: expand(`SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} OFFSET 0) found`),
 		// Only a type modifier or a BEFORE row trigger can change a key, so other tables skip the lookups.
 		requireRows: expand(`SELECT {meta}.reject_changed_key() WHERE (` + fmt.Sprint(mapping.CanChangeKey()) + ` OR EXISTS
-			(SELECT FROM pg_trigger WHERE tgrelid = ` + pgtable.QuoteLiteral(mapping.Table.QuotedName()) + `::regclass AND tgtype & 3 = 3))
+			(SELECT FROM pg_trigger WHERE tgrelid = ` + pgtable.QuoteLiteral(mapping.Table.QuotedName()) + `::regclass AND tgtype & 3 = 3
+				AND tgname !~ '^!?tablesplit_'))
 			AND EXISTS (SELECT FROM {keys} WHERE NOT EXISTS (SELECT FROM {table} stored WHERE {match} OFFSET 0))`),
 		selectLiveRows: expand(`SELECT stored.key, stored.xmin, coalesce(epoch, 0), coalesce(position, 0), is_exact IS TRUE, ` + isFormat1Column + `
 			FROM (SELECT found.* FROM {keys}, LATERAL (SELECT {key} AS key, stored.xmin FROM {table} stored WHERE {match} OFFSET 0) found) stored

@@ -2,13 +2,11 @@ package postgres
 
 import (
 	"context"
-	_ "embed"
-	"errors"
-	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
@@ -29,7 +27,7 @@ func (s *Store) Uninstall(ctx context.Context) error {
 	if err := (relaxedConstraints{s}).restoreForeignKeys(ctx); err != nil {
 		return err
 	}
-	return retryWhileLocked(ctx, func() error { return s.installer.dropMetadata(ctx) })
+	return s.installer.dropMetadata(ctx)
 }
 
 func requireStopped(state *change.State) error {
@@ -39,9 +37,39 @@ func requireStopped(state *change.State) error {
 	return nil
 }
 
+// dropFenceTriggers drops the functions of the triggers, and so also those on a partition that was detached.
+const dropFenceTriggers = `DO $$ DECLARE name regproc; BEGIN
+	FOR name IN SELECT oid FROM pg_proc
+		WHERE pronamespace = '{meta}'::regnamespace AND prorettype = 'trigger'::regtype AND proname <> 'replace_token'
+	LOOP EXECUTE format('DROP FUNCTION %s CASCADE', name); END LOOP; END $$; `
+
+// dropMetadata takes each lock that the application needs in a transaction of its own. The application locks the
+// sequences, the table and the metadata in any order, so under load no transaction would get two of them.
 func (in *storeInstaller) dropMetadata(ctx context.Context) error {
 	s := in.store
-	return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
+	dropPublications := s.expand("DROP PUBLICATION IF EXISTS " + allPublications + "; ")
+	dropSchema := s.expand("DROP SCHEMA {meta} CASCADE; ")
+	if s.options.Log != change.TotalLog {
+		return in.commitIfStopped(ctx, in.buildTableLock()+"; "+dropPublications+dropSchema+"DROP TABLE IF EXISTS "+
+			pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table)+"; "+pgddl.SharedObjectRemoval, nil)
+	}
+	err := in.commitIfStopped(ctx, "", func(plan undoPlan) string { return plan.sequences })
+	if err == nil {
+		err = in.commitIfStopped(ctx, in.buildTableLock()+"; "+dropPublications+s.expand(dropFenceTriggers),
+			func(plan undoPlan) string { return plan.identities })
+	}
+	if err != nil {
+		return err
+	}
+	// A routed transaction takes the drain lock before any lock on the metadata.
+	return in.commitIfStopped(ctx, s.expand("SELECT pg_advisory_xact_lock({lock_class}, {drain_lock}); ")+dropSchema, nil)
+}
+
+// commitIfStopped commits statements, and then the result of selectUndo unless that is nil.
+// It does nothing if the store is not installed.
+func (in *storeInstaller) commitIfStopped(ctx context.Context, statements string, selectUndo func(undoPlan) string) error {
+	s := in.store
+	commit := func(connection *pgx.Conn) error {
 		if err := beginUnderInstallLock(ctx, connection); err != nil {
 			return err
 		}
@@ -52,19 +80,16 @@ func (in *storeInstaller) dropMetadata(ctx context.Context) error {
 		if err := requireStopped(parts[0]); err != nil {
 			return err
 		}
-		var undo []string
-		var hadCutover bool
-		err = connection.QueryRow(ctx, s.expand("SELECT undo, EXISTS (SELECT FROM {meta}.ownership WHERE epoch > 1) FROM {meta}.store")).Scan(&undo, &hadCutover)
-		if errors.Is(err, pgx.ErrNoRows) {
-			return nil
-		} else if err != nil {
-			return err
+		undo := ""
+		if selectUndo != nil {
+			plan, err := readUndoPlan(ctx, s, connection)
+			if err != nil {
+				return err
+			}
+			undo = selectUndo(plan)
 		}
-		// After a cutover the table may hold values from the shards' ranges, so the sequences keep their limits.
-		undo = slices.DeleteFunc(undo, func(statement string) bool { return hadCutover && strings.HasPrefix(statement, alterSequence) })
-		_, err = connection.Exec(ctx, in.buildTableLock()+
-			s.expand("; DROP PUBLICATION IF EXISTS "+allPublications+"; DROP SCHEMA {meta} CASCADE; ")+
-			strings.Join(append(undo, "COMMIT"), "; "))
+		_, err = connection.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; "+statements+undo+"COMMIT")
 		return err
-	})
+	}
+	return retryWhileLocked(ctx, func() error { return s.pools.connect(ctx, s.pools.application, commit) })
 }

@@ -48,6 +48,7 @@ func (n *node) startPostgreSQL() (err error) {
 		n.startLoop(n.postgres.KeepConnectionsWarm)
 	}
 	if splits {
+		n.startLoop(n.postgres.TerminateStalledSessionsContinuously)
 		n.startLoop(n.postgres.SampleRatesContinuously)
 		n.startLoop(n.postgres.FindHeldRowsContinuously)
 		n.startLoop(func(ctx context.Context) {

@@ -40,6 +40,7 @@ func (s *Service) newOperationJob(topology *change.Topology, operation lifecycle
 				report.Error = "the stores have seen a later command, which the controller has lost: check `tablesplit status`"
 			}
 		}
+		report.AdoptsColumns = operation.Kind == lifecycle.KindAbort && s.Controller.Version().IsActive(clusterversion.V3)
 		command := controller.Command{AdvanceOperation: &report}
 		if report.Outcome == lifecycle.OutcomeFailed {
 			command.Event = controller.NewEvent(s.NodeName, string(operation.Kind)+" failed", report.Error)

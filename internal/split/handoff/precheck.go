@@ -16,6 +16,8 @@ const (
 	callTimeout = 3 * time.Second
 	// catchUpTimeout defines "nearly caught up". It is well below confirmTimeout.
 	catchUpTimeout = 500 * time.Millisecond
+	// restorationTimeout limits Checker.EndCutover.
+	restorationTimeout = 20 * time.Second
 )
 
 // Check returns nil if the request is safe now, and otherwise a Refused error with the reason. It changes nothing.
@@ -71,6 +73,23 @@ type Checker interface {
 	// CheckHandoff gets the shards that have yet to move in request.Shards, where empty means none.
 	// Unless request.DryRun is set, it may change the stores so that the conditions hold.
 	CheckHandoff(ctx context.Context, request Request) error
+	// EndCutover follows a cutover that may relax constraints. Unless hasMovedShard, it restores them.
+	EndCutover(ctx context.Context, hasMovedShard bool) error
+}
+
+// endCutover returns runErr, with the description of whatever the Checker could not restore.
+func endCutover(ctx context.Context, topology *change.Topology, result Result, runErr error) error {
+	checker, isChecker := topology.Total.(Checker)
+	if !isChecker {
+		return runErr
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), restorationTimeout)
+	defer cancel()
+	hasMovedShard := runErr == nil || slices.ContainsFunc(result.Shards, func(shard ShardResult) bool { return shard.IsMoved })
+	if err := checker.EndCutover(ctx, hasMovedShard); err != nil {
+		return failure.New(failure.CodeOf(runErr), "%v\n%v", runErr, err)
+	}
+	return runErr
 }
 
 func checkConditions(ctx context.Context, topology *change.Topology, transfers []*transfer, request Request) error {

@@ -96,6 +96,14 @@ type transfer struct {
 // If some shards are still not moved after several attempts, it returns Unavailable, and the Result says which.
 // Repeating a request is harmless.
 func Run(ctx context.Context, topology *change.Topology, request Request) (Result, error) {
+	result, err := moveShards(ctx, topology, request)
+	if request.ToShards && request.RelaxConstraints && !request.DryRun {
+		err = endCutover(ctx, topology, result, err)
+	}
+	return result, err
+}
+
+func moveShards(ctx context.Context, topology *change.Topology, request Request) (Result, error) {
 	shards, err := request.listShards(len(topology.Shards))
 	if err != nil {
 		return Result{}, err

@@ -26,3 +26,28 @@ func TestHasAbortedNeedsADecisionThatCoversTheShard(t *testing.T) {
 		}
 	}
 }
+
+func TestAbortAdoptsTheColumnsOfAnInterruptedMigration(t *testing.T) {
+	split := &Split{IsStarted: true}
+	for _, operation := range []Operation{
+		{ID: "migration", Kind: KindMigrate, Script: new("ALTER TABLE loads ADD priority int"), SchemaRevision: 1},
+		{ID: "abort", Kind: KindAbort},
+	} {
+		operation.Generation = split.LastGeneration
+		if _, err := split.Begin(operation, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for active := split.GetOperation(); active != nil; active = split.GetOperation() {
+		report := Report{Generation: active.Generation, IsDecided: active.IsDecided, Outcome: OutcomeCompleted, AdoptsColumns: true}
+		if !active.IsDecided {
+			report.Outcome, report.Migrations = OutcomeDecided, []byte("[{}]")
+		}
+		if _, err := split.Advance(&report); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if split.IsStarted || split.SchemaRevision != 1 || split.FindFailure("migration") == nil {
+		t.Fatalf("the state is %+v, expected a stopped split with SchemaRevision 1 and a failed migration", split)
+	}
+}

@@ -184,6 +184,9 @@ type Report struct {
 	// Migrations is the result of Operation.Script, unless that has changed no column.
 	Migrations     json.RawMessage `json:"migrations,omitempty"`
 	SeenGeneration uint64          `json:"seen_generation,omitempty"`
+	// AdoptsColumns makes the decision of an abort give the schema the columns that a suspended migration has left on the
+	// source. It needs clusterversion.V3.
+	AdoptsColumns bool `json:"adopts_columns,omitempty"`
 }
 
 // CheckStep returns Superseded unless the active Operation has generation and isDecided.
@@ -247,10 +250,17 @@ func (s *Split) decide(active *Operation, report *Report) {
 		}
 		return
 	}
+	operations := []Operation{*active}
 	for _, suspended := range s.Operations[:len(s.Operations)-1] {
 		s.addFailure(suspended.ID, "the split was aborted")
+		// The source may have committed the script. A migration with an empty one follows the source's catalog.
+		if report.AdoptsColumns && suspended.Script != nil && !suspended.IsDecided {
+			adoption := Operation{ID: active.ID + "/columns", Kind: KindMigrate, Script: new(""), SchemaRevision: suspended.SchemaRevision}
+			s.assignGeneration(&adoption, 0)
+			operations = []Operation{adoption, *active}
+		}
 	}
-	s.IsStarted, s.IsFinished, s.Operations = false, false, []Operation{*active}
+	s.IsStarted, s.IsFinished, s.Operations = false, false, operations
 }
 
 func (s *Split) addFailure(id, message string) {

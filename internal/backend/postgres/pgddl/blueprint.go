@@ -67,6 +67,8 @@ type object struct {
 	// Owner is set for an object outside the table. A function with NeedsOwner runs with its owner's privileges.
 	Owner      string
 	NeedsOwner bool
+	// IsPart marks an enum's value. A surplus one is a difference whoever created it, and cannot be dropped.
+	IsPart bool
 	// IsDisabled is true for a trigger that does not fire.
 	IsDisabled bool
 }

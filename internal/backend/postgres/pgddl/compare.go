@@ -37,7 +37,7 @@ func (m mismatch) getSubject() *object { return cmp.Or(m.expected, m.actual) }
 
 // isRepairable is false for an object that someone else created, and for a property that no statement sets.
 func (m mismatch) isRepairable() bool {
-	if m.expected != nil && slices.Equal(m.expected.Create, []string{""}) {
+	if m.expected != nil && slices.Equal(m.expected.Create, []string{""}) || m.expected == nil && m.actual.IsPart {
 		return false
 	}
 	return m.actual == nil || m.actual.Address == "" || m.actual.Comment == managedComment
@@ -58,7 +58,7 @@ func findMismatches(expected, actual []object) (mismatches []mismatch) {
 		}
 	}
 	for _, candidate := range actual {
-		if unmatched[candidate.Name] != nil && candidate.Comment == managedComment && !candidate.IsDisabled {
+		if unmatched[candidate.Name] != nil && (candidate.Comment == managedComment || candidate.IsPart) && !candidate.IsDisabled {
 			if candidate.Phase == PhaseCutover {
 				candidate.Phase = PhaseTable // Only its creation has to wait.
 			}
@@ -140,7 +140,8 @@ func (i *Installer) Compare(ctx context.Context, isLoaded bool) ([]Difference, e
 			differences = append(differences, mismatch.describe())
 		}
 	}
-	environment, err := i.compareEnvironment(ctx, own, isLoaded && len(i.refusals) == 0)
+	lacksObject := slices.ContainsFunc(i.refusals, func(refused refusal) bool { return !refused.IsOptional })
+	environment, err := i.compareEnvironment(ctx, own, isLoaded && !lacksObject)
 	return append(differences, environment...), err
 }
 

@@ -21,6 +21,8 @@ type GlobalConstraint struct {
 	MissingOwner string
 	// ObjectName is the name of the constraint's object, if it belongs to the table or to one of its partitions.
 	ObjectName string
+	// MissingGrant has the statements that let the session add the foreign key, unless it can.
+	MissingGrant string
 }
 
 // globalConstraintsQuery takes the name of the shard key as $2. A unique or exclusion index holds across shards if it
@@ -32,11 +34,15 @@ var globalConstraintsQuery = relationsClause + `, foreign_key AS (
       JOIN pg_attribute ON attrelid = $1 AND attnum = own WHERE own = referenced AND attname = $2::text)))
 SELECT conrelid::regclass::text, conname::text, pg_get_constraintdef(f.oid), true, false,
   CASE WHEN pg_has_role(t.relowner, 'USAGE') THEN '' ELSE t.relowner::regrole::text END,
-  coalesce((SELECT format('constraint "%s"%s', conname, suffix) FROM relation WHERE oid = conrelid), '')
-FROM foreign_key f JOIN pg_class t ON t.oid = conrelid
+  coalesce((SELECT format('constraint "%s"%s', conname, suffix) FROM relation WHERE oid = conrelid), ''),
+  CASE WHEN has_schema_privilege(referenced.relnamespace, 'USAGE')
+      AND (SELECT bool_and(has_column_privilege(confrelid, attnum, 'REFERENCES')) FROM unnest(confkey) attnum) THEN ''
+    ELSE format('GRANT USAGE ON SCHEMA %s TO %3$I; GRANT REFERENCES ON %2$s TO %3$I',
+      referenced.relnamespace::regnamespace, confrelid::regclass, current_user) END
+FROM foreign_key f JOIN pg_class t ON t.oid = conrelid JOIN pg_class referenced ON referenced.oid = confrelid
 UNION ALL SELECT indrelid::regclass::text, i.relname::text,
   coalesce(pg_get_constraintdef(c.oid), 'UNIQUE ' || substring(pg_get_indexdef(indexrelid) FROM ' USING \S+ (.*)$')),
-  false, coalesce(is_generated, false), '', ''
+  false, coalesce(is_generated, false), '', '', ''
 FROM relation r JOIN pg_index ON indrelid = r.oid AND (indisunique OR indisexclusion) AND indisready
 JOIN pg_class i ON i.oid = indexrelid AND NOT i.relispartition
 LEFT JOIN pg_constraint c ON conrelid = r.oid AND conindid = indexrelid AND contype <> 'f', LATERAL (
@@ -105,7 +111,7 @@ var DigestQuery = relationsClause + `SELECT sum(hashtextextended(part, 0))::text
   SELECT concat_ws(' ', r.oid, relacl, relowner, relrowsecurity, relforcerowsecurity)
   UNION ALL SELECT concat_ws(' ', attnum, attnotnull, attacl) FROM pg_attribute WHERE attrelid = r.oid AND attnum > 0
   UNION ALL SELECT concat_ws(' ', t.oid, t.xmin, p.xmin) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
-    WHERE tgrelid = r.oid AND tgname NOT LIKE 'tablesplit\_%'
+    WHERE tgrelid = r.oid AND tgname !~ '^!?tablesplit_'
   UNION ALL SELECT concat_ws(' ', oid, xmin) FROM pg_policy WHERE polrelid = r.oid
   UNION ALL SELECT oid::text FROM pg_constraint WHERE conrelid = r.oid AND contype <> 't'
   UNION ALL SELECT oid::text FROM pg_attrdef WHERE adrelid = r.oid

@@ -149,6 +149,8 @@ func (i *Installer) comparePrivileges(ctx context.Context, expectsGrants bool) (
 				differences,
 				Difference{Warning, "lacks role " + role + ", which has privileges on the source", createRole},
 			)
+		case slices.Contains(report.effective, "OWNERSHIP"):
+			differences = append(differences, i.describeMissingOwnership(name))
 		case len(report.grants) > 0:
 			differences = append(differences,
 				Difference{BlocksCutover, "role " + role + " lacks " + strings.Join(report.grants, ", "), repeatStart})
@@ -161,4 +163,18 @@ func (i *Installer) comparePrivileges(ctx context.Context, expectsGrants bool) (
 		}
 	}
 	return differences, err
+}
+
+// describeMissingOwnership is for a role that row security exempts on the source, as the table's owner or its member.
+func (i *Installer) describeMissingOwnership(role string) Difference {
+	owner := i.Blueprint.Table.Owner
+	fix := fmt.Sprintf("GRANT USAGE, CREATE ON SCHEMA %s TO %s", pgtable.Quote(i.SchemaName), pgtable.Quote(owner))
+	for _, member := range []string{i.Connection.Config().User, role} {
+		if member != owner {
+			fix += "; GRANT " + pgtable.Quote(owner) + " TO " + pgtable.Quote(member)
+		}
+	}
+	return Difference{BlocksCutover,
+		"role " + pgtable.Quote(role) + " does not own the table as it does on the source, so row security would apply to it",
+		fix + "; if the split has started, " + repeatStart}
 }

@@ -33,7 +33,7 @@ FROM login, relation r, LATERAL (
   SELECT 'TABLE', name, type FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) type
     WHERE has_table_privilege(login.oid, r.oid, type)
   UNION ALL VALUES ('SCHEMA', '"{table schema}"', 'USAGE'), ('DATABASE', '', 'CONNECT'), ('ROLE', '', 'LOGIN')
-  UNION ALL SELECT 'ROLE', name, 'BYPASSRLS'
+  UNION ALL SELECT 'ROLE', name, CASE WHEN rolbypassrls THEN 'BYPASSRLS' ELSE 'OWNERSHIP' END
     WHERE relrowsecurity AND (rolbypassrls OR NOT relforcerowsecurity AND pg_has_role(login.oid, relowner, 'USAGE'))
 ) effective(class, object, type) WHERE level = 0
 ORDER BY 1

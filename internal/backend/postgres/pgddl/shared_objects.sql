@@ -73,7 +73,7 @@ SELECT object || jsonb_build_object('Phase', phase) FROM (
   FROM reference JOIN pg_extension ON catalog = 'pg_extension' AND name = quote_ident(extname)
 
   UNION ALL SELECT phase, position, rank, jsonb_build_object('Name', format('value %L of type %s', enumlabel, name),
-    'Definition', previous, 'Create', ARRAY[format('ALTER TYPE %s ADD VALUE IF NOT EXISTS %L %s', name, enumlabel,
+    'IsPart', true, 'Definition', previous, 'Create', ARRAY[format('ALTER TYPE %s ADD VALUE IF NOT EXISTS %L %s', name, enumlabel,
       coalesce('AFTER ' || quote_literal(previous), 'BEFORE ' || quote_literal(following)))])
   FROM user_type t, LATERAL (
     SELECT enumlabel, row_number() OVER labels, lag(enumlabel) OVER labels, lead(enumlabel) OVER labels

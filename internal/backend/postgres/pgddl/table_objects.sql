@@ -33,9 +33,14 @@
     format('ALTER TABLE %s %s FORCE ROW LEVEL SECURITY', name, CASE WHEN NOT relforcerowsecurity THEN 'NO' END),
     false, false FROM relation
   -- tablesplit's role must keep the owner's privileges. If it cannot, the source's owner gets grants instead.
+  -- A new owner needs CREATE on the table's schema, which the documented set-up grants only to tablesplit's role.
   UNION ALL SELECT 'the owner' || suffix, relowner::regrole::text,
     CASE WHEN pg_get_userbyid(relowner) <> current_user THEN 'DO ' || quote_literal(format(
-      'BEGIN IF pg_has_role(%L, ''USAGE'') THEN ALTER TABLE %s OWNER TO %1$I; END IF; END', pg_get_userbyid(relowner), name))
+      'BEGIN IF pg_has_role(%L, ''USAGE'') THEN ALTER TABLE %s OWNER TO %1$I; END IF; '
+      'EXCEPTION WHEN insufficient_privilege THEN CREATE SCHEMA tablesplit_transfer; GRANT CREATE ON SCHEMA tablesplit_transfer TO %1$I; '
+      'ALTER TABLE %2$s SET SCHEMA tablesplit_transfer; ALTER TABLE tablesplit_transfer.%3$I OWNER TO %1$I; '
+      'ALTER TABLE tablesplit_transfer.%3$I SET SCHEMA "{table schema}"; DROP SCHEMA tablesplit_transfer; END',
+      pg_get_userbyid(relowner), name, relname))
     END, true, false FROM relation
 ), secondary_index AS (
   SELECT r.name AS table_name, r.relkind = 'p' AS is_partitioned, r.level, r.suffix, indexrelid, i.relname,
@@ -102,7 +107,7 @@ SELECT object FROM (
     'IsDisabled', tgenabled = 'D')
   FROM relation r JOIN pg_trigger t ON tgrelid = r.oid AND NOT tgisinternal AND tgparentid = 0,
     replace(pg_get_triggerdef(t.oid), format(' ON %s ', r.oid::regclass), format(' ON %s ', name)) definition
-  WHERE tgname NOT LIKE 'tablesplit\_%'
+  WHERE tgname !~ '^!?tablesplit_'
 
   UNION ALL SELECT 6, level, false, jsonb_build_object('Name', format('policy "%s"%s', polname, suffix), 'Phase', 'access',
     'Definition', definition, 'Create', ARRAY[definition], 'Drop', format('DROP POLICY %I ON %s', polname, name),

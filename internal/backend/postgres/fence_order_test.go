@@ -1,0 +1,104 @@
+package postgres_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/pgroute"
+)
+
+func TestWrongSideRefusesAWriteBeforeItsOutdatedRowsCan(t *testing.T) {
+	s := newSplit(t, "shipments", "account_id", shipmentsSetup+`; ALTER TABLE shipments ADD CHECK (note <> 'constraint');
+		CREATE FUNCTION reject() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE $$rejected$$; END';
+		CREATE TRIGGER a_rejection BEFORE UPDATE ON shipments FOR EACH ROW WHEN (NEW.note = 'trigger') EXECUTE FUNCTION reject()`).start()
+	insert := fmt.Sprintf("INSERT INTO shipments VALUES (%d, %[1]d)", findShardKey(0, 1))
+	statements := []string{insert, buildUpdate(0, "constraint"), buildUpdate(0, "trigger")}
+	assertRefused := func(side database) {
+		t.Helper()
+		for _, statement := range statements {
+			s.assertSQLState(side, statement, pgroute.CodeWrongSide)
+		}
+	}
+	s.handOffShard(0, true)
+	assertRefused(s.source)
+	statements = append(statements, "UPDATE shipments SET note = note::int")
+	s.handOff(true)
+	assertRefused(s.source)
+	s.handOff(false)
+	assertRefused(s.shards[0])
+	s.assertSQLState(s.source, insert, "23505")
+}
+
+// A statement that held a row without the drain lock could wait behind a handoff that waits for the row's next writer.
+func TestStatementTakesTheDrainLockBeforeItsRow(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.handOffShard(0, true)
+	for shard, side := range append(s.shards[:1:1], s.source) {
+		holder, updated := s.begin(side, buildUpdate(shard, "first")), make(chan error, 1)
+		go func() {
+			_, err := side.Exec(s.ctx, buildUpdate(shard, "second"))
+			updated <- err
+		}()
+		const isWaiter = "'transactionid' AND query LIKE 'UPDATE shipments%'"
+		s.waitForQuery(side, lockWaiterQuery+isWaiter, "true")
+		s.assertQuery(side, lockWaiterQuery+isWaiter+" AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory')", "true")
+		requireNoError(t, holder.Commit(s.ctx))
+		requireNoError(t, <-updated)
+	}
+}
+
+func (s *split) buildKeyCheck(shard int) string {
+	return fmt.Sprintf("SELECT %s.check_key('%d')", s.getMetadata(), findShardKey(shard, 0))
+}
+
+func TestReadOnlyTransactionIsRouted(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	var stale []database
+	for _, level := range []string{"REPEATABLE READ", "SERIALIZABLE"} {
+		setMode := "SET TRANSACTION ISOLATION LEVEL " + level + ", READ ONLY; "
+		s.exec(s.source, setMode+s.buildKeyCheck(0))
+		stale = append(stale, s.begin(s.source, setMode+"SELECT 1"))
+	}
+	s.handOff(true)
+	for _, tx := range stale {
+		s.assertSQLState(tx, s.buildKeyCheck(0), "40001")
+	}
+}
+
+func TestTransactionsThatPassAnExpiredFenceDoNotDelayItsAbort(t *testing.T) {
+	s := newShipmentsSplit(t)
+	var owners []change.Ownership
+	s.waitUntil(func() (err error) { owners, err = s.total.Handoff(s.ctx, fenceStep); return err })
+	s.waitForSQLState(s.source, "SET TRANSACTION READ ONLY; "+s.buildKeyCheck(0), "")
+	s.begin(s.source, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; "+s.buildKeyCheck(0))
+	s.exec(s.source, "SELECT FROM "+s.getMetadata()+".ownership FOR UPDATE NOWAIT")
+	if owner := s.commitStep(change.RecordAbort, owners[0]); owner.Fence != 0 {
+		t.Fatalf("the ownership is %+v, expected no fence", owner)
+	}
+}
+
+func TestShardKeyCannotChangeWithThePartition(t *testing.T) {
+	s := newSplit(t, "loads", "account", `CREATE TABLE loads (id int PRIMARY KEY, account int NOT NULL) PARTITION BY LIST (id);
+		CREATE TABLE first PARTITION OF loads FOR VALUES IN (1); CREATE TABLE second PARTITION OF loads DEFAULT`).start()
+	s.handOff(true)
+	account := findShardKey(0, 0)
+	s.exec(s.shards[0], "INSERT INTO loads VALUES (1, $1)", account)
+	s.assertSQLState(s.shards[0], fmt.Sprint("UPDATE loads SET id = 2, account = ", findShardKey(0, account+1)), pgroute.CodeShardKeyChange)
+	s.exec(s.shards[0], "UPDATE loads SET id = 2")
+}
+
+func TestStatementThatSpansShardKeysFailsAfterAPartialCutover(t *testing.T) {
+	s, account := newShipmentsSplit(t).start(), findShardKey(1, 0)
+	s.handOffShard(0, true)
+	s.stopStreams()
+	s.exec(s.source, "INSERT INTO shipments VALUES (1000, $1, 'new'), (1001, $2, 'new')", account, findShardKey(1, account+1))
+	s.exec(s.shards[0], "INSERT INTO shipments VALUES (1002, $1, 'new')", findShardKey(0, 0))
+	const updateNewRows = "UPDATE shipments SET note = 'seen' WHERE note = 'new'"
+	s.assertSQLState(s.source, updateNewRows, pgroute.CodeUnrouted)
+	s.exec(s.source, buildRowUpdate(1000, "new")+"; "+buildRowUpdate(1001, "new"))
+	s.startStreams()
+	s.handOff(false)
+	s.exec(s.source, updateNewRows)
+	s.assertQuery(s.source, "SELECT count(*) FROM shipments WHERE note = 'seen'", "3")
+}

@@ -1,0 +1,31 @@
+package postgres
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// storeFlag is a durable condition of a store.
+type storeFlag string
+
+const (
+	// flagNeedsSequenceLimits is set between the two transactions of the total table's installation.
+	flagNeedsSequenceLimits storeFlag = "needs sequence limits"
+	flagRetired             storeFlag = "retired"
+	// flagAbandoned is set by abandon_shard().
+	flagAbandoned storeFlag = "abandoned"
+)
+
+func (f storeFlag) isSet(ctx context.Context, s *Store, connection *pgx.Conn) (isSet bool, err error) {
+	err = connection.QueryRow(ctx, s.expand("SELECT EXISTS (SELECT FROM {meta}.flag WHERE name = $1)"), string(f)).Scan(&isSet)
+	return isSet, err
+}
+
+func (f storeFlag) buildInsert() string {
+	return "INSERT INTO {meta}.flag VALUES ('" + string(f) + "') ON CONFLICT DO NOTHING"
+}
+
+func (f storeFlag) buildDelete() string {
+	return "DELETE FROM {meta}.flag WHERE name = '" + string(f) + "'"
+}

@@ -1,0 +1,16 @@
+-- The records of start, abort and retire. The script is idempotent.
+
+-- Has a row for each of the storeFlag constants that is set.
+CREATE TABLE IF NOT EXISTS {meta}.flag (name text PRIMARY KEY);
+
+-- The comments of the foreign keys in {meta}.relaxed_constraint.
+CREATE TABLE IF NOT EXISTS {meta}.relaxed_comment (table_name text, name text, comment text, PRIMARY KEY (table_name, name));
+
+-- The operator's consent that the total table of a finished split takes over from this shard, which has lost its cutover.
+CREATE OR REPLACE FUNCTION {meta}.abandon_shard() RETURNS void LANGUAGE sql AS $body$
+  INSERT INTO {meta}.flag VALUES ('abandoned') ON CONFLICT DO NOTHING
+$body$;
+REVOKE ALL ON FUNCTION {meta}.abandon_shard FROM PUBLIC;
+
+-- When this split first created each shard, in microseconds by the source's clock. See obsolete.go.
+CREATE TABLE IF NOT EXISTS {meta}.shard_creation (shard int PRIMARY KEY, created_at int8 NOT NULL);

@@ -1,0 +1,78 @@
+package postgres
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// A backup can bring back a table of an earlier split, whose epochs cannot be compared with those of the present one.
+// So both tables record when their split first created the shard. That creation found the shard's database empty,
+// which proves that the split of any earlier shard had ended.
+
+// recordShardCreation runs in the transaction that installs a shard. isOwner means that the total table has released the
+// shard, so that another copy of its database may have the newest rows and must not become obsolete.
+func (in *storeInstaller) recordShardCreation(ctx context.Context, connection *pgx.Conn, isOwner bool) error {
+	s, total := in.store, in.store.options.Source
+	if s.options.Log < 0 || total == nil || !s.options.Version.IsActive(clusterversion.V3) {
+		return nil
+	}
+	var createdAt *int64
+	err := total.binder.connectMetadata(ctx, total.pools.sink, func(connection *pgx.Conn, _ *binding) error {
+		return connection.QueryRow(ctx, total.expand(`WITH created AS (INSERT INTO {meta}.shard_creation
+				SELECT $1, extract(epoch FROM now()) * 1e6 WHERE NOT $2 ON CONFLICT DO NOTHING RETURNING *)
+			SELECT max(created_at) FROM (TABLE created UNION TABLE {meta}.shard_creation) entries WHERE shard = $1`),
+			s.shards[0], isOwner).Scan(&createdAt)
+	})
+	if err == nil && createdAt != nil {
+		_, err = connection.Exec(ctx, s.expand("INSERT INTO {meta}.shard_creation VALUES ($1, $2)"), s.shards[0], createdAt)
+	}
+	return err
+}
+
+// isObsolete reports whether shard is from a split that ended before total, which is zero if it is not installed.
+func (w witness) isObsolete(ctx context.Context, total, shard *shardHistory) (bool, error) {
+	if shard.createdAt < total.createdAt {
+		return true, nil
+	}
+	isInSplit := total.Lifecycle.SplitGeneration != 0 && total.Lifecycle.Mode != change.ModeStopped
+	if isInSplit || total.Epoch > change.InitialEpoch || shard.Epoch <= change.InitialEpoch {
+		return false, nil
+	}
+	return w.isAborted(ctx, shard)
+}
+
+// checkSameSplit returns an error if c compares the tables of two splits. It removes a shard of the earlier one, as that
+// split's abort did. A running split then creates it again.
+func (o *ownershipConfirmer) checkSameSplit(ctx context.Context, c *confirmation) error {
+	s, total, shard := o.store, &c.own, &c.peer
+	if s.options.Log != change.TotalLog {
+		total, shard = shard, total
+	}
+	if total.createdAt != 0 && total.createdAt < shard.createdAt && shard.Epoch > change.InitialEpoch && shard.Epoch <= total.Epoch {
+		return failure.New(failure.Halted, "the source is from an earlier split than the shard: restore a later backup of it")
+	}
+	if s.options.Log == change.TotalLog || s.options.Source == nil {
+		return nil
+	}
+	if isObsolete, err := s.options.Source.confirmer.witness.isObsolete(ctx, total, shard); !isObsolete {
+		return err
+	}
+	stop := &change.Reset{Action: change.ActionStop, Discard: true, Generation: shard.Lifecycle.CommandGeneration + 1,
+		Owners: []change.Ownership{{Shard: shard.Shard, Epoch: shard.Epoch | 1}}}
+	err := stopStoreIf(ctx, s, stop, func(connection *pgx.Conn) (isSame bool, err error) {
+		err = connection.QueryRow(ctx, s.expand("SELECT {meta}.get_incarnation() = $1"), shard.incarnation).Scan(&isSame)
+		return isSame, err
+	})
+	if err == nil {
+		err = s.Uninstall(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return failure.New(failure.Unavailable, "%s came from a backup of an aborted split, and was removed", s.name)
+}

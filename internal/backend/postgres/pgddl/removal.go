@@ -1,0 +1,34 @@
+package pgddl
+
+// SharedObjectRemoval drops the types, functions and other objects that Installers have created in the database for
+// tables that are gone. If anything still depends on one of them it drops none, because another table may also use
+// them in a function's body, of which the catalog has no record.
+const SharedObjectRemoval = `DO $$
+DECLARE
+  statement text;
+  has_dropped boolean := true;
+  is_used boolean;
+BEGIN
+  WHILE has_dropped LOOP
+    SELECT false, false INTO has_dropped, is_used;
+    FOR statement IN SELECT CASE type WHEN 'domain constraint'
+        THEN (SELECT format('ALTER DOMAIN %s DROP CONSTRAINT %I', contypid::regtype, conname) FROM pg_constraint WHERE oid = objoid)
+        ELSE format('DROP %s %s', type, identity) END
+      FROM (SELECT * FROM pg_description WHERE description = '` + managedComment + `' OFFSET 0) managed,
+        pg_identify_object(classoid, objoid, objsubid)
+      WHERE type IN ('type', 'domain constraint', 'function', 'procedure', 'cast', 'operator', 'collation',
+        'text search dictionary', 'text search configuration')
+    LOOP
+      BEGIN
+        EXECUTE statement;
+        has_dropped := true;
+      EXCEPTION WHEN dependent_objects_still_exist OR syntax_error_or_access_rule_violation THEN
+        is_used := true;
+      END;
+    END LOOP;
+  END LOOP;
+  IF is_used THEN
+    RAISE dependent_objects_still_exist;
+  END IF;
+EXCEPTION WHEN dependent_objects_still_exist THEN
+END $$; `

@@ -1,0 +1,89 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+var errHandoffBegun = failure.New(failure.Refused, "a shard is cut over, or in a handoff")
+
+// restoreForeignKeys adds the dropped foreign keys again for an abort. It fails while one cannot be added, because the
+// abort would delete its only record.
+func (r relaxedConstraints) restoreForeignKeys(ctx context.Context) error {
+	s := r.store
+	var relaxed []pgddl.GlobalConstraint
+	err := s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) (err error) {
+		relaxed, err = r.list(ctx, connection)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var refusals []error
+	for _, key := range selectForeignKeys(relaxed) {
+		if err := r.restoreForeignKey(ctx, key); failure.IsTransient(err) || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		} else if err != nil {
+			refusals = append(refusals, failure.New(failure.Halted, "cannot restore a foreign key with %s: %s. Remove the cause; "+
+				"or add the key yourself, and run %s", key.BuildAddStatement(), describeCause(err),
+				r.expandFor(key, "DELETE FROM {meta}.relaxed_constraint WHERE table_name = {table_name} AND name = {name}")))
+		}
+	}
+	if len(refusals) > 0 {
+		wait.Sleep(ctx, lockRetryInterval) // The abort tries again at once, and each attempt locks the table.
+	}
+	return errors.Join(refusals...)
+}
+
+// restoreForeignKey adds a dropped key again, which applies to new writes at once. It stays NOT VALID if it was, if a row
+// violates it, or if checking the rows would take long.
+func (r relaxedConstraints) restoreForeignKey(ctx context.Context, key pgddl.GlobalConstraint) error {
+	s := r.store
+	if !qualifiedNameForm.MatchString(key.Table) || !foreignKeyForm.MatchString(key.Definition) {
+		return failure.New(failure.Halted, "its record is not the definition of a foreign key")
+	}
+	err := retryWhileLocked(ctx, func() error {
+		return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error { return r.addForeignKey(ctx, connection, key) })
+	})
+	if err != nil || !key.IsValidForeignKey() {
+		return err
+	}
+	validation := "ALTER TABLE " + key.Table + " VALIDATE CONSTRAINT " + pgtable.Quote(key.Name)
+	err = s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
+		_, err := connection.Exec(ctx, "SET LOCAL statement_timeout = '5s'; "+validation)
+		return err
+	})
+	if err != nil {
+		s.options.Logger.Warn("a foreign key is not fully restored", "remaining_statement", validation, "error", describeCause(err))
+	}
+	return nil
+}
+
+func (r relaxedConstraints) addForeignKey(ctx context.Context, connection *pgx.Conn, key pgddl.GlobalConstraint) error {
+	if err := beginUnderInstallLock(ctx, connection); err != nil {
+		return err
+	}
+	var comment *string
+	var isOpen bool
+	err := connection.QueryRow(ctx, r.store.expand(`SELECT bool_and(is_owner AND fence = 0),
+		(SELECT comment FROM {meta}.relaxed_comment WHERE table_name = $1 AND name = $2) FROM {meta}.ownership`),
+		key.Table, key.Name).Scan(&isOpen, &comment)
+	if err != nil {
+		return err
+	} else if !isOpen {
+		return errHandoffBegun
+	}
+	statements := "DO " + pgtable.QuoteLiteral("BEGIN "+key.BuildAddStatement()+"; EXCEPTION WHEN duplicate_object THEN END")
+	if comment != nil {
+		statements += "; COMMENT ON CONSTRAINT " + pgtable.Quote(key.Name) + " ON " + key.Table + " IS " + pgtable.QuoteLiteral(*comment)
+	}
+	_, err = connection.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; "+statements+"; COMMIT")
+	return err
+}

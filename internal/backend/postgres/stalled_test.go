@@ -1,0 +1,114 @@
+package postgres_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+// beginAsProcess runs statements in an open transaction, in a session that looks like one of tablesplit.
+func (s *split) beginAsProcess(url, statements string) *pgx.Conn {
+	connection, err := pgx.Connect(s.ctx, url)
+	requireNoError(s.T, err)
+	s.Cleanup(func() { _ = connection.PgConn().Conn().Close() })
+	s.exec(connection, "SET application_name = "+s.getMetadata()+"; BEGIN; "+statements)
+	return connection
+}
+
+func TestSessionThatIsCutOffInAPipelineLosesItsLocks(t *testing.T) {
+	t.Parallel()
+	server := requireServer(t, getSharedServer)
+	s := newSource(t, server, shipmentsSetup)
+	cluster := s.openCluster(server.createDatabase(t), shardCount)
+	pipeline := s.beginAsProcess(s.sourceURL, buildRowUpdate(1, "abandoned")).PgConn().StartPipeline(s.ctx)
+	pipeline.SendQueryParams("SELECT 1", nil, nil, nil, nil)
+	requireNoError(t, pipeline.Flush())
+	var watcher sync.WaitGroup
+	watcher.Go(func() { cluster.TerminateStalledSessionsContinuously(t.Context()) })
+	t.Cleanup(watcher.Wait)
+	s.exec(s.source, "SET LOCAL lock_timeout = '1min'; "+buildRowUpdate(1, "application"))
+}
+
+func TestReleaseIsDeliveredPastAPausedProcess(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.stopStreams()
+	s.beginAsProcess(s.shardURLs[0], "SELECT FROM "+s.getMetadata()+".state FOR NO KEY UPDATE")
+	var err error
+	for range 10 { // A busy machine can delay the termination past a lock timeout.
+		if err = s.stores[1].DeliverRelease(s.ctx, []change.Ownership{{Shard: 0, Epoch: 2}}); err == nil {
+			return
+		}
+	}
+	t.Fatal(err)
+}
+
+// startCuttingProxy returns the address of a proxy to server. It passes a pipeline for which shouldCut returns true
+// without its final Sync message, and then nothing on that connection, not even the close.
+func startCuttingProxy(t *testing.T, server *testServer, shouldCut func() bool) string {
+	const syncMessage = "S\x00\x00\x00\x04"
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	forward := func(client net.Conn) {
+		upstream, err := net.Dial("tcp", fmt.Sprint("127.0.0.1:", server.Port))
+		if err != nil {
+			_ = client.Close()
+			return
+		}
+		defer upstream.Close()
+		go func() {
+			defer client.Close()
+			_, _ = io.Copy(client, upstream)
+		}()
+		for buffer := make([]byte, 1<<16); err == nil; {
+			var byteCount int
+			byteCount, err = client.Read(buffer)
+			if head, hasSync := strings.CutSuffix(string(buffer[:byteCount]), syncMessage); hasSync && shouldCut() {
+				_, _ = io.WriteString(upstream, head)
+				<-t.Context().Done()
+				return
+			}
+			_, _ = upstream.Write(buffer[:byteCount])
+		}
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go forward(client)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestFenceOfALostProcessReleasesTheWriters(t *testing.T) {
+	const countDrainLocks = `SELECT count(*) FROM pg_locks JOIN pg_database ON oid = database
+		WHERE datname = current_database() AND locktype = 'advisory' AND mode = 'ExclusiveLock' AND objid IN (1, 1024)`
+	s, server := newShipmentsSplit(t), requireServer(t, getSharedServer)
+	requireNoError(t, s.total.PrepareHandoff(s.ctx))
+	ctx, loseProcess := context.WithCancel(s.ctx)
+	address := startCuttingProxy(t, server, func() (isDrained bool) {
+		if _ = s.source.QueryRow(ctx, "SELECT ("+countDrainLocks+") > 0").Scan(&isDrained); isDrained {
+			loseProcess()
+		}
+		return isDrained
+	})
+	url := strings.Replace(s.sourceURL, fmt.Sprint("127.0.0.1:", server.Port), address, 1)
+	store := openStore(t, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount, Log: change.TotalLog})
+	var driver sync.WaitGroup
+	driver.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = store.Handoff(t.Context(), fenceStep)
+		}
+	})
+	t.Cleanup(driver.Wait)
+	<-ctx.Done()
+	s.exec(s.source, "SET LOCAL lock_timeout = '30s'; "+buildUpdate(1, "application"))
+}
