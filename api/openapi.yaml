@@ -201,7 +201,7 @@ paths:
     get:
       operationId: getReadiness
       x-right: read
-      summary: Report that the node has reached the controller and that its replicas have leaders
+      summary: Report that each of the node's replicas votes, is complete and is at most about 2 s behind
       responses:
         "200": {$ref: "#/components/responses/OK"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
@@ -314,7 +314,7 @@ components:
               required: [value, count]
               properties: {value: {nullable: true}, count: {type: integer, format: int64}}
         cursor: {type: string, nullable: true, description: Null on the last page.}
-        complete: {type: boolean, description: False until the copy has filled the index.}
+        complete: {type: boolean, description: False while a shard that the filter can match is being copied or repaired.}
         lag_seconds: {type: number, description: "The age of the oldest change that the index may lack, or 0 if that is under about 2 s."}
     Schema:
       type: object
