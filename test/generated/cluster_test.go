@@ -56,6 +56,8 @@ type deployment struct {
 	source, combined *tableCopy
 	shards           []*tableCopy
 	cluster          *localcluster.Cluster
+	// settingUpdates give each database one of databaseSettings, and settingResets reverse them.
+	settingUpdates, settingResets []string
 }
 
 var databaseCount atomic.Int32
@@ -68,8 +70,10 @@ func createDatabases(t *testing.T, c *chooser) *deployment {
 	role := chooseForm(c, "role", form{"superuser", pgserver.User}, form{"documented grants", "splitter"}).sql
 	create := func(creator string) string {
 		name := fmt.Sprint("generated_", databaseCount.Add(1))
-		requireNoError(t, server.Exec(t.Context(), "postgres", "CREATE DATABASE "+name+" TEMPLATE template0 "+options,
-			"ALTER DATABASE "+name+" SET "+pickElement(c.Rand, databaseSettings)))
+		update := "ALTER DATABASE " + name + " SET " + pickElement(c.Rand, databaseSettings)
+		d.settingUpdates = append(d.settingUpdates, update)
+		d.settingResets = append(d.settingResets, "ALTER DATABASE "+name+" RESET ALL")
+		requireNoError(t, server.Exec(t.Context(), "postgres", "CREATE DATABASE "+name+" TEMPLATE template0 "+options, update))
 		t.Cleanup(func() {
 			requireNoError(t, retryUntilTimeout(func() error {
 				return server.Exec(context.Background(), "postgres", "DROP DATABASE "+name+" (FORCE)")
@@ -183,8 +187,11 @@ var slowHandoffError = regexp.MustCompile(
 		`did not apply the fence within|aborted the fence|stayed open for over|is held back until`)
 
 // runHandoff runs a cutover or a rollback, and repeats it after a slowHandoffError.
+// A cutover needs equal settings in the databases. The sessions that are open keep theirs.
 func (d *deployment) runHandoff(commandLine string) {
 	d.Helper()
+	requireNoError(d.T, server.Exec(d.Context(), "postgres", d.settingResets...))
+	defer func() { requireNoError(d.T, server.Exec(d.Context(), "postgres", d.settingUpdates...)) }()
 	requireNoError(d.T, retryUntilTimeout(func() error {
 		output, err := d.tryCommand(commandLine)
 		if err != nil && !slowHandoffError.MatchString(output) {

@@ -18,6 +18,8 @@ func migrateTable(a *application, c *chooser) {
 	runMigration := func(statements string) {
 		path := filepath.Join(a.TempDir(), "migration.sql")
 		t.statements = append(t.statements, statements)
+		// The file runs under the database's settings, as it would in psql.
+		statements = "SET LOCAL array_nulls = on; SET LOCAL xmloption = content; " + statements
 		requireNoError(a.T, os.WriteFile(path, []byte(t.expandName(statements)), 0o600))
 		a.runCommand("migrate " + path)
 		a.runCommand("wait --until copied")

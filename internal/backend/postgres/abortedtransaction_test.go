@@ -2,9 +2,12 @@ package postgres_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"sync"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // The transaction exceeds logical_decoding_work_mem, and is known to be aborted when the server decodes it.
@@ -46,4 +49,34 @@ func TestSlotCreationBesideAbortedTransactions(t *testing.T) {
 		requireNoError(t, s.total.Retain(s.ctx, 0))
 		requireNoError(t, s.total.ReleaseLog(s.ctx))
 	}
+}
+
+var abortedMegabytes = flag.Int("aborted-megabytes", 8, "the size of the transaction that aborts during a slot's creation")
+
+// A slot's creation waits twice for the open transactions, and decodes what is logged during the second wait.
+// No memory limit is above every transaction, so the server has to spill this one instead of keeping or discarding it.
+func TestSlotCreationSpillsAnAbortedTransaction(t *testing.T) {
+	t.Parallel()
+	server := newPrivateServer(t)
+	s := newSource(t, server, shipmentsSetup).openStores(server, "shipments", "account_id")
+	requireNoError(t, s.total.Prepare(s.ctx, nil))
+	const assignID = "SELECT pg_current_xact_id()"
+	awaited := s.begin(s.source, assignID)
+	var creation errgroup.Group
+	creation.Go(func() error { return s.total.Retain(s.ctx, 0) })
+	for waitIndex := range 2 {
+		s.waitForResult(s.source,
+			"SELECT count(*) FROM pg_locks WHERE NOT granted AND transactionid = '"+s.queryText(awaited, assignID)+"'", "1")
+		previous := awaited
+		if waitIndex == 0 {
+			awaited = s.begin(s.source, assignID)
+		} else {
+			s.exec(s.source, fmt.Sprintf(`BEGIN; SAVEPOINT small; DELETE FROM shipments WHERE shipment_id = 1; RELEASE small;
+				SELECT count(pg_logical_emit_message(true, '', repeat('x', 1 << 20))) FROM generate_series(1, %d); ROLLBACK`,
+				*abortedMegabytes))
+		}
+		requireNoError(t, previous.Commit(s.ctx))
+	}
+	requireNoError(t, creation.Wait())
+	s.assertQuery(s.source, "SELECT spill_count > 0 FROM pg_stat_replication_slots", "true")
 }

@@ -25,6 +25,8 @@ func TestShardsGetTheSameDefaultsUnderAnySettings(t *testing.T) {
 			END LOOP; END $$`).start()
 	const insert = "INSERT INTO parcels VALUES ($1)"
 	s.exec(s.source, insert, findShardKey(0, 0))
+	s.waitForCutoverRefusal("DateStyle", "IntervalStyle", "TimeZone", "standard_conforming_strings")
+	s.exec(s.source, "ALTER DATABASE "+s.queryText(s.source, "SELECT current_database()")+" RESET ALL")
 	s.handOff(true)
 	s.exec(s.shards[0], insert, findShardKey(0, 100))
 	s.assertQuery(s.shards[0], "SELECT string_agg(DISTINCT (day, span, ratio, moment AT TIME ZONE 'UTC', path, feeling)::text, ' ') FROM parcels",

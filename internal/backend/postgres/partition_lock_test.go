@@ -47,3 +47,23 @@ func TestStatisticsHoldNoPartitionWhileTheyWaitForTheTable(t *testing.T) {
 	requireNoError(t, alteration.Commit(s.ctx))
 	requireNoError(t, reading.Wait())
 }
+
+func TestIndexBuildHoldsNoPartitionWhileItWaitsForAnother(t *testing.T) {
+	t.Parallel()
+	s := newSource(t, requireServer(t, getSharedServer), eventsSetup)
+	connection, err := pgx.Connect(s.ctx, s.sourceURL)
+	requireNoError(t, err)
+	script, err := pgddl.ParseScript("CREATE INDEX ON events (account_id)")
+	requireNoError(t, err)
+	alteration := s.begin(s.source, "LOCK other.month_3")
+	var build errgroup.Group
+	build.Go(func() error {
+		defer connection.Close(s.ctx)
+		return script.Indexes[0].Build(s.ctx, connection)
+	})
+	s.waitForResult(s.source,
+		"SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'", "1")
+	s.exec(alteration, "LOCK ONLY events NOWAIT")
+	requireNoError(t, alteration.Commit(s.ctx))
+	requireNoError(t, build.Wait())
+}

@@ -42,7 +42,7 @@ func (p *connectionPools) newPool(connectionLimit int, settings map[string]strin
 		p.last.Store(pool)
 		s.confirmer.requested.Notify() // A restart ends all the old connections.
 		results, err := connection.PgConn().Exec(ctx,
-			"SELECT current_setting('tablesplit.writer', true); "+conditionalSettings).ReadAll()
+			"SELECT current_setting('tablesplit.writer', true); "+conditionalSettings+"; "+s.buildSearchPathUpdate()).ReadAll()
 		if err == nil && string(results[0].Rows[0][0]) != "on" {
 			return failure.New(failure.Halted,
 				"%s: the session lacks its startup parameters; connect to the server itself, not to a pooler", s.name)

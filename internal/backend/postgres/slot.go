@@ -20,12 +20,12 @@ const (
 	dropSlot = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1"
 )
 
-// raiseDecodingMemory precedes the creation of a slot, in its transaction. If that creation reaches the memory limit
-// in an aborted transaction that has a subtransaction, PostgreSQL 18 sends a Stream Abort message through a null
-// pointer, and the whole server restarts. The memory is used only for transactions that are open during the creation.
-const raiseDecodingMemory = `SELECT set_config('logical_decoding_work_mem', '1GB', true)
-	WHERE current_setting('server_version_num')::int >= 180000
-	AND pg_size_bytes(current_setting('logical_decoding_work_mem')) < pg_size_bytes('1GB')`
+// disableEarlyAbortCheck precedes the creation of a slot, in its transaction. If that creation reaches
+// logical_decoding_work_mem in an aborted transaction that has a subtransaction, PostgreSQL 18 discards the transaction,
+// sends a Stream Abort message through a null pointer, and the whole server restarts. With this setting it never checks
+// for an abort, and spills each change to disk. That affects only the transactions that are open during the creation.
+const disableEarlyAbortCheck = `SELECT set_config('debug_logical_replication_streaming', 'immediate', true)
+	WHERE current_setting('server_version_num')::int >= 180000`
 
 // replicationSlot creates, renews and drops the slot that retains a store's log.
 type replicationSlot struct {
@@ -104,7 +104,7 @@ func (r *replicationSlot) renewSlot(ctx context.Context) error {
 	return r.connectForSlot(ctx, func(connection *pgx.Conn, bound *binding) error {
 		temporary := bound.slotName + "_new"
 		batch := &pgx.Batch{}
-		batch.Queue(raiseDecodingMemory)
+		batch.Queue(disableEarlyAbortCheck)
 		batch.Queue("SELECT pg_create_logical_replication_slot($1, 'pgoutput', temporary => true)", temporary)
 		state := r.store.states.queueStateRead(batch, bound.readState, r.store.shards)
 		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
@@ -152,7 +152,7 @@ func (r *replicationSlot) ensureSlot(ctx context.Context) error {
 		batch := &pgx.Batch{}
 		batch.Queue(dropSlot, bound.slotName)
 		batch.Queue(setLockTimeout, "0")
-		batch.Queue(raiseDecodingMemory)
+		batch.Queue(disableEarlyAbortCheck)
 		batch.Queue("SELECT pg_create_logical_replication_slot($1, 'pgoutput')", bound.slotName)
 		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 			return err
@@ -175,7 +175,7 @@ func waitForWriters(ctx context.Context, connection *pgx.Conn, tableOID uint32) 
 	for {
 		err := connection.QueryRow(ctx, `SELECT array_agg(virtualtransaction) FROM pg_locks
 			WHERE mode = 'RowExclusiveLock' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-			AND (relation = $1 OR relation IN (SELECT relid FROM pg_partition_tree($1)))
+			AND relation = ANY(ARRAY(`+tableRelations+`))
 			AND ($2::text[] IS NULL OR virtualtransaction = ANY($2))`, tableOID, writers).Scan(&writers)
 		if err != nil || len(writers) == 0 {
 			return err

@@ -7,6 +7,7 @@ import (
 	"context"
 	_ "embed"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -83,6 +84,7 @@ type Blueprint struct {
 	// sharedObjects exist without the table. Both lists are in the order of creation.
 	sharedObjects, tableObjects []object
 	privileges                  []privilege
+	settings                    []roleSetting
 	isCombined                  bool
 }
 
@@ -113,7 +115,10 @@ func ReadBlueprint(
 		if b.Sequences, err = ReadSequences(ctx, connection, table); err != nil {
 			return err
 		}
-		b.privileges, err = b.readPrivileges(ctx, connection)
+		if b.privileges, err = b.readPrivileges(ctx, connection); err != nil {
+			return err
+		}
+		b.settings, err = b.readRoleSettings(ctx, connection)
 		return err
 	})
 }
@@ -161,5 +166,7 @@ func (b *Blueprint) querySharedObjects(ctx context.Context, connection *pgx.Conn
 }
 
 func (b *Blueprint) queryTableObjects(ctx context.Context, connection *pgx.Conn, tableOID uint32) ([]object, error) {
-	return pgtable.QueryValues[object](ctx, connection, relationsClause+tableObjectsQuery, tableOID, b.isCombined)
+	query := strings.NewReplacer("{trigger_clones}", triggerClones, "{is_trigger_enabled}", isTriggerEnabled,
+		"{index_tree}", pgtable.BuildPartitionTree("i.indexrelid")).Replace(tableObjectsQuery)
+	return pgtable.QueryValues[object](ctx, connection, relationsClause+query, tableOID, b.isCombined)
 }

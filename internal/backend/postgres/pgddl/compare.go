@@ -170,7 +170,8 @@ func (i *Installer) compareRelation(ctx context.Context, use relationUse) ([]Dif
 	if source := i.Blueprint.Table; use.isSelf && source.Schema != i.SchemaName {
 		return []Difference{
 			{BlocksCutover, use.user + " names " + source.QuotedName() + ", which is in another schema here",
-				"name the table without its schema in the function, or give each shard a database"},
+				"name the table without its schema, in a function that has a quoted body and sets no search_path, " +
+					"or give each shard a database"},
 		}, nil
 	} else if use.isSelf {
 		return nil, nil

@@ -111,6 +111,9 @@ func (i *Installer) compareDatabase(ctx context.Context, hasTable bool) (differe
 	if err != nil {
 		return nil, err
 	}
+	if differences, err = i.compareRoleSettings(ctx); err != nil {
+		return nil, err
+	}
 	// A shard must not accept a character that the total table cannot store.
 	isWritten := source.Encoding != "" && !i.Blueprint.isCombined
 	if actual.Encoding != source.Encoding && isWritten {
@@ -131,13 +134,15 @@ func (i *Installer) compareDatabase(ctx context.Context, hasTable bool) (differe
 		if expected := source.Settings[name]; actual.Settings[name] != expected {
 			difference := Difference{
 				Warning,
-				fmt.Sprintf("has %s %q, and the source has %q", name, actual.Settings[name], expected),
+				describeSettingDifference(name, actual.Settings[name], expected),
 				fmt.Sprintf("ALTER DATABASE ... SET %s = '%s'", name, expected),
 			}
 			if name == "lc_monetary" && i.Blueprint.Table.HasMoney {
 				difference.Severity = BlocksStart // The setting decides what the text of an amount means.
 			}
-			differences = append(differences, difference)
+			if !hasMessage(differences, difference.Message) {
+				differences = append(differences, difference)
+			}
 		}
 	}
 	if source.Provider == "" || !hasTable {

@@ -18,7 +18,7 @@ type reference struct {
 // relationUse is a table, view or sequence that an object of the table needs. It has contents, and so is not created.
 type relationUse struct {
 	user, schema, name string
-	// isSelf marks a function body that names the split table with its schema, which a shard may not have.
+	// isSelf marks a function that finds the split table in the source's schema, which a shard may not have.
 	isSelf bool
 }
 
@@ -33,6 +33,27 @@ type catalogEntry struct {
 	OID     uint32
 }
 
+// triggerClones is a FROM item with the trigger t and its clones, on the relations that have rows.
+const triggerClones = `(WITH RECURSIVE clone AS (SELECT t.oid, t.tgrelid, t.tgenabled
+      UNION ALL SELECT c.oid, c.tgrelid, c.tgenabled FROM clone JOIN pg_inherits ON inhparent = clone.tgrelid
+      JOIN pg_trigger c ON c.tgrelid = inhrelid AND c.tgparentid = clone.oid)
+    SELECT tgenabled, relname FROM clone JOIN pg_class ON pg_class.oid = tgrelid WHERE relkind <> 'p') clone`
+
+// isTriggerEnabled holds if the trigger t fires on any relation. Each partition can enable or disable its own clone.
+const isTriggerEnabled = `coalesce((SELECT bool_or(tgenabled <> 'D') FROM ` + triggerClones + `), t.tgenabled <> 'D')`
+
+// typeExtrasQuery selects the user's casts and operators between the types of table $1, or between one of them and a
+// built-in type. The application's statements use them, although nothing of the table depends on them.
+var typeExtrasQuery = pgtable.BuildUsedTypes("$1") + `, own_type(oid) AS (
+  SELECT type FROM used UNION SELECT typarray FROM used JOIN pg_type ON oid = type WHERE typarray <> 0)
+SELECT catalog, oid FROM (
+  SELECT 'pg_cast', oid, ARRAY[castsource, casttarget] FROM pg_cast WHERE oid >= 16384
+  UNION ALL SELECT 'pg_operator', oid, ARRAY[oprleft, oprright] FROM pg_operator WHERE oid >= 16384 AND oprcode <> 0
+) entry(catalog, oid, types)
+WHERE types && ARRAY(TABLE own_type) AND 16384 > ALL(SELECT unnest(types) EXCEPT TABLE own_type)
+  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog::regclass AND objid = entry.oid AND deptype IN ('e', 'i'))
+ORDER BY oid`
+
 // rootsQuery selects the catalog entries of the table with OID $1, with the Name and the Phase of their objects.
 var rootsQuery = relationsClause + `SELECT root.* FROM relation r, LATERAL (
   SELECT 'pg_class', r.oid, 'a column', 'table'
@@ -41,8 +62,8 @@ var rootsQuery = relationsClause + `SELECT root.* FROM relation r, LATERAL (
     FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = r.oid AND NOT relispartition
   UNION ALL SELECT 'pg_constraint', oid, format('constraint "%s"%s', conname, suffix), 'table'
     FROM pg_constraint WHERE conrelid = r.oid AND contype = 'c' AND coninhcount = 0
-  UNION ALL SELECT 'pg_trigger', oid, format('trigger "%s"%s', tgname, suffix), 'access' FROM pg_trigger
-    WHERE tgrelid = r.oid AND NOT tgisinternal AND tgparentid = 0 AND tgenabled <> 'D'
+  UNION ALL SELECT 'pg_trigger', oid, format('trigger "%s"%s', tgname, suffix), 'access' FROM pg_trigger t
+    WHERE tgrelid = r.oid AND NOT tgisinternal AND tgparentid = 0 AND ` + isTriggerEnabled + `
       AND tgname !~ '^!?tablesplit_'
   UNION ALL SELECT 'pg_policy', oid, format('policy "%s"%s', polname, suffix), 'access'
     FROM pg_policy WHERE polrelid = r.oid
@@ -61,13 +82,14 @@ const edgesQuery = `WITH edge AS (
 SELECT DISTINCT refclassid::regclass::text, refobjid FROM edge WHERE refobjid >= 16384
   AND (deptype IN ('e', 'i') OR NOT EXISTS (SELECT FROM edge WHERE deptype IN ('e', 'i'))) ORDER BY 2`
 
-// entryQuery selects an entry's identity, whether another object creates it, its schema and name, and a function's
-// body.
+// entryQuery selects an entry's identity, whether another object creates it, its schema and name, a function's
+// body, and whether that function sets its search_path.
 const entryQuery = `SELECT identity,
   EXISTS (SELECT FROM pg_depend WHERE classid = $1::text::regclass AND objid = $2 AND deptype IN ('e', 'i')),
   coalesce(schema, ''), coalesce(name, ''),
-  coalesce((SELECT prosrc FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-    WHERE $1 = 'pg_proc' AND p.oid = $2 AND lanname IN ('sql', 'plpgsql')), '')
+  coalesce((SELECT coalesce(pg_get_function_sqlbody(p.oid), prosrc) FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+    WHERE $1 = 'pg_proc' AND p.oid = $2 AND lanname IN ('sql', 'plpgsql')), ''),
+  EXISTS (SELECT FROM pg_proc, unnest(proconfig) setting WHERE $1 = 'pg_proc' AND oid = $2 AND setting ^@ 'search_path=')
 FROM pg_identify_object($1::text::regclass, $2, 0)`
 
 // dependencyWalker searches pg_depend depth first.
@@ -117,8 +139,19 @@ func findDependencies(
 			}
 		}
 	}
+	if hasAccess {
+		err = walker.visitTypeExtras(ctx)
+	}
 	found.references = walker.references
-	return found, nil
+	return found, err
+}
+
+func (w *dependencyWalker) visitTypeExtras(ctx context.Context) error {
+	entries, err := pgtable.QueryStructs[catalogEntry](ctx, w.connection, typeExtrasQuery, w.table.OID)
+	if w.phase = PhaseAccess; err == nil {
+		_, err = w.visitAll(ctx, entries)
+	}
+	return err
 }
 
 func (w *dependencyWalker) visitRoot(ctx context.Context, root catalogEntry, phase Phase) ([]relationUse, error) {
@@ -164,9 +197,9 @@ func (w *dependencyWalker) visitAll(ctx context.Context, entries []catalogEntry)
 
 func (w *dependencyWalker) visitEntry(ctx context.Context, entry catalogEntry) ([]relationUse, error) {
 	var identity, schemaName, name, body string
-	var isImplicit bool
+	var isImplicit, hasSearchPath bool
 	err := w.connection.QueryRow(ctx, entryQuery, entry.Catalog, entry.OID).
-		Scan(&identity, &isImplicit, &schemaName, &name, &body)
+		Scan(&identity, &isImplicit, &schemaName, &name, &body, &hasSearchPath)
 	isOwnSequence := func(column pgtable.Column) bool { return column.Sequence == identity }
 	switch {
 	case err != nil || entry.Catalog == "pg_class" && slices.ContainsFunc(w.table.Columns, isOwnSequence):
@@ -189,7 +222,8 @@ func (w *dependencyWalker) visitEntry(ctx context.Context, entry catalogEntry) (
 	}
 	// A body is not checked when its function is created, so what it names can follow the function.
 	names := listBodyNames(body)
-	if slices.Contains(names, bodyName{"pg_class", w.table.Schema, w.table.Name}) {
+	if slices.Contains(names, bodyName{"pg_class", w.table.Schema, w.table.Name}) ||
+		hasSearchPath && slices.Contains(names, bodyName{"pg_class", "", w.table.Name}) {
 		relations = append(relations, relationUse{isSelf: true})
 	}
 	named, err := findNamedEntries(ctx, w.connection, entry.OID, w.table.OID, names)

@@ -25,7 +25,8 @@ func (s IndexStatement) Build(ctx context.Context, connection *pgx.Conn) error {
 	tables, err := pgtable.QueryStructs[indexedTable](ctx, connection, `
 		SELECT nspname::text AS schema_name, relname::text AS name, c.oid = root AS is_root, relkind <> 'p' AS is_leaf
 		FROM CAST($1::text AS regclass) root, pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-		WHERE c.oid IN (SELECT root UNION SELECT relid FROM pg_partition_tree(root) WHERE isleaf) ORDER BY is_root`, s.Table)
+		WHERE c.oid IN (SELECT root UNION SELECT relid FROM `+pgtable.BuildPartitionTree("root")+` WHERE isleaf)
+		ORDER BY is_root`, s.Table)
 	for i := 0; i < len(tables) && err == nil; i++ {
 		err = s.buildOn(ctx, connection, tables[i])
 	}

@@ -58,7 +58,9 @@ WITH reference AS (
 SELECT object || jsonb_build_object('Phase', phase) FROM (
   SELECT phase, position, 0 AS rank, jsonb_build_object('Name', identified.type || ' ' || identified.identity,
     'Definition', CASE WHEN catalog = 'pg_proc' THEN statements[1]
-      WHEN statement.oid NOT IN (SELECT oid FROM user_type WHERE typtype = 'e') THEN statements::text END,
+      WHEN statement.oid NOT IN (SELECT oid FROM user_type WHERE typtype IN ('e', 'd')) THEN statements::text
+      ELSE (SELECT concat_ws(' ', format_type(typbasetype, typtypmod), nullif(typcollation, 0)::regcollation)
+        FROM user_type WHERE user_type.oid = statement.oid AND typtype = 'd') END,
     'Create', statements, 'Address', address, 'Comment', obj_description(oid, catalog), 'Owner', pg_get_userbyid(owner),
     'NeedsOwner', (SELECT prosecdef FROM pg_proc WHERE catalog = 'pg_proc' AND pg_proc.oid = statement.oid)) AS object
   FROM statement, pg_identify_object(catalog::regclass, oid, 0) identified
@@ -79,6 +81,24 @@ SELECT object || jsonb_build_object('Phase', phase) FROM (
     SELECT enumlabel, row_number() OVER labels, lag(enumlabel) OVER labels, lead(enumlabel) OVER labels
     FROM pg_enum WHERE enumtypid = t.oid WINDOW labels AS (ORDER BY enumsortorder)) label(enumlabel, rank,
       previous, following)
+
+  UNION ALL SELECT phase, position, 1, jsonb_build_object('Name', kind || ' of type ' || name, 'Definition', clause,
+    'Create', ARRAY[format('ALTER DOMAIN %s %s', name, clause)])
+  FROM user_type, LATERAL (VALUES ('DEFAULT', coalesce('SET DEFAULT ' || pg_get_expr(typdefaultbin, 0), 'DROP DEFAULT')),
+    ('NOT NULL', CASE WHEN typnotnull THEN 'SET' ELSE 'DROP' END || ' NOT NULL')) property(kind, clause) WHERE typtype = 'd'
+
+  UNION ALL SELECT phase, position, 0, jsonb_build_object('Name', lower(kind) || ' ' || name, 'Definition', definition,
+    'Create', ARRAY[definition], 'Drop', format('DROP %s %s', kind, name), 'Address', kind || ' ' || name,
+    'Comment', obj_description(oid, catalog))
+  FROM reference, LATERAL (
+    SELECT 'CAST', oid, format('CREATE CAST %s %s%s', name,
+      CASE castmethod WHEN 'f' THEN 'WITH FUNCTION ' || castfunc::regprocedure WHEN 'i' THEN 'WITH INOUT' ELSE 'WITHOUT FUNCTION' END,
+      CASE castcontext WHEN 'i' THEN ' AS IMPLICIT' WHEN 'a' THEN ' AS ASSIGNMENT' END)
+    FROM pg_cast WHERE catalog = 'pg_cast' AND oid >= 16384
+    UNION ALL SELECT 'OPERATOR', oid, format('CREATE OPERATOR %s.%s (%s)', oprnamespace::regnamespace, oprname, concat_ws(', ',
+      'FUNCTION = ' || oprcode, 'LEFTARG = ' || nullif(oprleft, 0)::regtype, 'RIGHTARG = ' || oprright::regtype))
+    FROM pg_operator WHERE catalog = 'pg_operator' AND oid >= 16384 AND oprcode <> 0
+  ) entry(kind, oid, definition) WHERE (pg_identify_object(catalog::regclass, oid, 0)).identity = name
 
   -- A domain's constraint can call a function that takes the domain, so these have no position and come last.
   UNION ALL SELECT CASE WHEN convalidated THEN phase ELSE 'cutover' END, NULL, 0, jsonb_build_object(

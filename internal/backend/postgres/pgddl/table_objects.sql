@@ -42,6 +42,30 @@
       'ALTER TABLE tablesplit_transfer.%3$I SET SCHEMA "{table schema}"; DROP SCHEMA tablesplit_transfer; END',
       pg_get_userbyid(relowner), name, relname))
     END, true, false FROM relation
+), user_trigger AS (
+  SELECT t.oid, tgname, tgrelid, tgenabled, name, level, suffix, {is_trigger_enabled} AS is_enabled,
+    replace(pg_get_triggerdef(t.oid), format(' ON %s ', r.oid::regclass), format(' ON %s ', name)) AS definition
+  FROM relation r JOIN pg_trigger t ON tgrelid = r.oid AND NOT tgisinternal AND tgparentid = 0
+  WHERE tgname !~ '^!?tablesplit_'
+), disabled_clone AS (
+  SELECT t.oid AS trigger_oid, tgname, relname, is_enabled,
+    format('ALTER TABLE "{table schema}".%I DISABLE TRIGGER %I', relname, tgname) AS statement
+  FROM user_trigger t, LATERAL {trigger_clones} WHERE clone.tgenabled = 'D'
+), column_override AS (
+  -- What a partition's column has instead of its parent's.
+  SELECT format('%s on column "%s"%s', kind, a.attname, r.suffix) AS name, level, clause, reversal,
+    format('ALTER TABLE %s ALTER %I ', r.name, a.attname) AS alteration
+  FROM relation r JOIN pg_inherits ON inhrelid = r.oid
+  JOIN pg_attribute a ON a.attrelid = r.oid AND a.attnum > 0 AND NOT a.attisdropped
+  JOIN pg_attribute parent ON parent.attrelid = inhparent AND parent.attname = a.attname,
+  LATERAL (SELECT (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE a.atthasdef AND adrelid = r.oid AND adnum = a.attnum),
+    (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE parent.atthasdef AND adrelid = inhparent AND adnum = parent.attnum)
+    OFFSET 0) defaults(own, inherited),
+  LATERAL (SELECT 'NOT NULL', 'SET NOT NULL', 'DROP NOT NULL' WHERE a.attnotnull AND NOT parent.attnotnull
+      AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = r.oid AND contype = 'n' AND conkey = ARRAY[a.attnum] AND NOT convalidated)
+    UNION ALL SELECT 'DEFAULT', coalesce('SET DEFAULT ' || own, 'DROP DEFAULT'), coalesce('SET DEFAULT ' || inherited, 'DROP DEFAULT')
+    WHERE own IS DISTINCT FROM inherited AND a.attgenerated = '' AND concat(own, inherited) !~ 'nextval\('
+  ) override(kind, clause, reversal)
 ), secondary_index AS (
   SELECT r.name AS table_name, r.relkind = 'p' AS is_partitioned, r.level, r.suffix, indexrelid, i.relname,
     indisunique AND NOT $2 AS is_unique, c.oid AS constraint_oid, format('"{table schema}".%I', i.relname) AS name,
@@ -64,6 +88,11 @@ SELECT object FROM (
   UNION ALL SELECT 2, 0, is_in_combined, jsonb_build_object('Name', name, 'Phase', 'table', 'Definition', definition,
     'Create', array_remove(ARRAY[statement], NULL), 'IsOptional', is_optional) FROM property
 
+  -- The comment lets an Installer revert an override that the source no longer has.
+  UNION ALL SELECT 2, level, false, jsonb_build_object('Name', name, 'Phase', 'table', 'Definition', clause,
+    'Create', ARRAY[alteration || clause], 'Drop', alteration || reversal, 'Comment', 'Created by tablesplit')
+  FROM column_override
+
   -- An index on a partitioned table cannot be built concurrently, but it attaches the equal indexes of its partitions.
   UNION ALL SELECT 3, level, level = 0, jsonb_build_object(
     'Name', format('%sindex "%s"%s', CASE WHEN is_unique THEN 'unique ' END, relname, suffix), 'IsOptional', NOT is_unique,
@@ -84,7 +113,7 @@ SELECT object FROM (
       array_agg(format('ALTER TABLE %s ADD UNIQUE USING INDEX %I %s', r.name, leaf.relname, deferrability))
         FILTER (WHERE constraint_oid IS NOT NULL)
     FROM (SELECT i.indexrelid WHERE NOT is_partitioned OR $2
-      UNION SELECT relid FROM pg_partition_tree(i.indexrelid) WHERE isleaf AND NOT $2) built(oid)
+      UNION SELECT relid FROM {index_tree} WHERE isleaf AND NOT $2) built(oid)
     JOIN pg_class leaf USING (oid) JOIN pg_index x ON x.indexrelid = leaf.oid JOIN relation r ON r.oid = x.indrelid
   ) leaves(builds, attachments)
 
@@ -102,12 +131,15 @@ SELECT object FROM (
     OR contype = 'u' AND (SELECT indisexclusion FROM pg_index WHERE indexrelid = conindid)
 
   UNION ALL SELECT 5, level, false, jsonb_build_object('Name', format('trigger "%s"%s', tgname, suffix), 'Phase', 'access',
-    'Definition', definition, 'Create', ARRAY[definition], 'Drop', format('DROP TRIGGER %I ON %s', tgname, name),
-    'Address', format('TRIGGER %I ON %s', tgname, name), 'Comment', obj_description(t.oid, 'pg_trigger'),
-    'IsDisabled', tgenabled = 'D')
-  FROM relation r JOIN pg_trigger t ON tgrelid = r.oid AND NOT tgisinternal AND tgparentid = 0,
-    replace(pg_get_triggerdef(t.oid), format(' ON %s ', r.oid::regclass), format(' ON %s ', name)) definition
-  WHERE tgname !~ '^!?tablesplit_'
+    'Definition', array_to_string(statements, '; '), 'Create', statements, 'Drop', format('DROP TRIGGER %I ON %s', tgname, name),
+    'Address', format('TRIGGER %I ON %s', tgname, name), 'Comment', obj_description(oid, 'pg_trigger'),
+    'IsDisabled', NOT is_enabled)
+  FROM user_trigger t, array_prepend(definition,
+    ARRAY(SELECT statement FROM disabled_clone WHERE trigger_oid = t.oid ORDER BY relname)) statements
+
+  -- A new partition gets only the objects that are named after it.
+  UNION ALL SELECT 6, 0, false, jsonb_build_object('Phase', 'access', 'Create', ARRAY[statement], 'IsDisabled', NOT is_enabled,
+    'Name', format('DISABLE TRIGGER "%s" of partition "%s"', tgname, relname)) FROM disabled_clone
 
   UNION ALL SELECT 6, level, false, jsonb_build_object('Name', format('policy "%s"%s', polname, suffix), 'Phase', 'access',
     'Definition', definition, 'Create', ARRAY[definition], 'Drop', format('DROP POLICY %I ON %s', polname, name),

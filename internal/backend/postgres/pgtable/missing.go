@@ -12,7 +12,7 @@ import (
 // A column without an entry has NULL in them. The result differs from the default if that was changed since, or is an
 // expression such as now().
 func (t *Table) ReadMissingValues(ctx context.Context, connection *pgx.Conn) (map[string]string, error) {
-	query := `SELECT attname::text, (attmissingval::text::text[])[1] FROM pg_attribute
+	query := `SELECT attname::text, array_to_string(attmissingval, '') FROM pg_attribute
 		WHERE attrelid IN (SELECT relid FROM ` + BuildPartitionTree("$1::oid") + `) AND atthasmissing`
 	values := map[string]string{}
 	return values, WithPortableOutput(ctx, connection, func() error {

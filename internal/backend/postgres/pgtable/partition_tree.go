@@ -10,13 +10,13 @@ import (
 // The application's DDL locks a table before its partitions. pg_partition_tree keeps a lock on each partition but none
 // on the table, so a query that then locks the table could make that DDL fail with a deadlock.
 
-// BuildPartitionTree returns a FROM item named tree, with the relid, level and isleaf of the table whose OID is the
-// expression root, and of each of its partitions. Unlike pg_partition_tree, it takes no lock.
+// BuildPartitionTree returns a FROM item named tree, with the relid, level and isleaf of the table or index whose OID
+// is the expression root, and of each of its partitions. Unlike pg_partition_tree, it takes no lock.
 func BuildPartitionTree(root string) string {
 	return `(WITH RECURSIVE member(relid, level, isleaf) AS (
-  SELECT oid, 0, relkind <> 'p' FROM pg_class WHERE oid = ` + root + `
+  SELECT oid, 0, relkind NOT IN ('p', 'I') FROM pg_class WHERE oid = ` + root + `
   UNION ALL
-  SELECT child.oid, level + 1, child.relkind <> 'p' FROM member
+  SELECT child.oid, level + 1, child.relkind NOT IN ('p', 'I') FROM member
   JOIN pg_inherits ON inhparent = relid AND NOT inhdetachpending
   JOIN pg_class child ON child.oid = inhrelid AND child.relispartition) TABLE member) tree`
 }

@@ -28,14 +28,14 @@ func QuoteColumns(prefix string, names []string) string {
 // WithPortableOutput calls use with the settings under which the catalog functions return SQL that means the same
 // in any session: every name outside pg_catalog is qualified, and every constant is exact and unambiguous.
 func WithPortableOutput(ctx context.Context, connection *pgx.Conn, use func() error) error {
-	if _, err := connection.Exec(
-		ctx,
-		"SET search_path = pg_catalog"+FormatTextSettings("; SET %s = '%s'"),
-	); err != nil {
+	results, err := connection.PgConn().Exec(ctx,
+		"SHOW search_path; SET search_path = pg_catalog"+FormatTextSettings("; SET %s = '%s'")).ReadAll()
+	if err != nil {
 		return err
 	}
-	err := use()
-	_, resetErr := connection.Exec(ctx, "RESET search_path"+FormatTextSettings("; RESET %[1]s"))
+	err = use()
+	restoration := "SELECT set_config('search_path', " + QuoteLiteral(string(results[0].Rows[0][0])) + ", false)"
+	_, resetErr := connection.Exec(ctx, restoration+FormatTextSettings("; RESET %[1]s"))
 	return cmp.Or(err, resetErr)
 }
 

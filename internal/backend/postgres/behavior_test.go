@@ -1,0 +1,114 @@
+package postgres_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/split/handoff"
+)
+
+const countingTriggerSetup = `;
+CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE sql %s;
+CREATE FUNCTION set_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note := public.count_rows(); RETURN NEW; END';
+CREATE TRIGGER set_note BEFORE INSERT ON shipments FOR EACH ROW EXECUTE FUNCTION set_note()`
+
+func (s *split) synchronizeShards() {
+	s.Helper()
+	for _, store := range s.stores[1:] {
+		s.waitUntil(func() error { return store.SynchronizeDefinition(s.ctx) })
+	}
+}
+
+func TestTriggerOfARowAPIWriteReadsTheShardInItsOwnSchema(t *testing.T) {
+	s, _ := newMigratableSplit(t, shipmentsSetup+fmt.Sprintf(countingTriggerSetup, "AS 'SELECT count(*) FROM shipments'"))
+	s.handOff(true)
+	expected, id := s.queryText(s.shards[0], "SELECT count(*) FROM shipments"), findShardKey(0, 1000)
+	key, value := s.encodeRow(map[string]any{"shipment_id": id, "account_id": 1})
+	_, err := s.stores[1].Write(s.ctx, &change.Write{Operation: change.OperationPut, Key: key, Value: value})
+	requireNoError(t, err)
+	s.assertQuery(s.shards[0], fmt.Sprint("SELECT note FROM shipments WHERE shipment_id = ", id), expected)
+}
+
+func TestFunctionThatIsBoundToTheSourceSchemaRefusesTheCutover(t *testing.T) {
+	for name, body := range map[string]string{
+		"search_path": "SET search_path = public AS 'SELECT count(*) FROM shipments'",
+		"parsed body": "BEGIN ATOMIC SELECT count(*) FROM shipments; END",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := newMigratableSplit(t, shipmentsSetup+fmt.Sprintf(countingTriggerSetup, body))
+			s.waitForCutoverRefusal("in another schema here")
+		})
+	}
+}
+
+func TestCutoverNeedsTheSettingsOfTheDatabaseAndOfItsWriters(t *testing.T) {
+	role := requireServer(t, getSharedServer).createRole(t, "")
+	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+"; GRANT UPDATE ON shipments TO "+role).start()
+	applySettings := func(target database) {
+		s.exec(target, fmt.Sprintf(`ALTER DATABASE %[1]s SET search_path = public, extensions;
+			ALTER DATABASE %[1]s SET app.Currency = 'EUR';
+			ALTER ROLE %[2]s IN DATABASE %[1]s SET default_transaction_isolation = serializable`,
+			s.queryText(target, "SELECT current_database()"), role))
+	}
+	applySettings(s.source)
+	s.waitForCutoverRefusal("SET search_path = public, extensions", "SET app.currency = 'EUR'",
+		role+`" IN DATABASE ... SET default_transaction_isolation = 'serializable'`)
+	for _, shard := range s.shards {
+		applySettings(shard)
+	}
+	s.runCutover(handoff.Request{})
+}
+
+func TestShardsGetTheTriggerStatesAndColumnPropertiesOfEachPartition(t *testing.T) {
+	const firedQuery = "SELECT string_agg(DISTINCT month::text, ' ') FROM events WHERE note = 'fired'"
+	for name, test := range map[string]struct{ before, after, expected string }{
+		"disabled on a partition": {"ALTER TABLE month_2 DISABLE TRIGGER set_note", "", "1 3"},
+		"enabled on a partition":  {"ALTER TABLE events DISABLE TRIGGER set_note; ALTER TABLE month_1 ENABLE TRIGGER set_note", "", "1"},
+		"changed after the start": {"ALTER TABLE month_2 DISABLE TRIGGER set_note, ALTER note SET NOT NULL",
+			"ALTER TABLE month_2 ENABLE TRIGGER set_note, ALTER note DROP NOT NULL; ALTER TABLE month_1 DISABLE TRIGGER set_note", "2 3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSplit(t, "events", "account_id", eventsSetup+`;
+				ALTER TABLE month_1 ALTER note SET NOT NULL, ALTER note SET DEFAULT 'first month';
+				CREATE FUNCTION set_note() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.note := 'fired'; RETURN NEW; END$$;
+				CREATE TRIGGER set_note BEFORE UPDATE ON events FOR EACH ROW EXECUTE FUNCTION set_note();`+test.before).start()
+			if test.after != "" {
+				s.exec(s.source, test.after)
+				s.waitForCutoverRefusal(`trigger "set_note"`, `NOT NULL on column "note" of partition "month_2"`)
+				s.synchronizeShards()
+			}
+			s.runCutover(handoff.Request{RelaxConstraints: true})
+			shard, account := s.shards[0], findShardKey(0, 0)
+			s.exec(shard, "UPDATE events SET note = 'updated'")
+			s.assertQuery(shard, firedQuery, test.expected)
+			s.assertSQLState(shard, fmt.Sprintf("INSERT INTO events VALUES (1000, 1, %d)", account), "23502")
+			s.exec(shard, fmt.Sprintf("INSERT INTO month_1 VALUES (1000, 1, %[1]d); INSERT INTO events VALUES (1001, 2, %[1]d)", account))
+			s.assertQuery(shard, "SELECT note FROM events WHERE id = 1000", "first month")
+		})
+	}
+}
+
+func TestShardsGetTheCastsAndOperatorsOfTheTablesTypes(t *testing.T) {
+	s := newSplit(t, "parcels", "id", `CREATE TYPE state AS ENUM ('new', 'held'); CREATE TYPE unrelated AS ENUM ('other');
+		CREATE CAST (varchar AS state) WITH INOUT AS IMPLICIT; CREATE CAST (varchar AS jsonb) WITH INOUT AS ASSIGNMENT;
+		CREATE CAST (unrelated AS jsonb) WITH INOUT;
+		CREATE FUNCTION is_state(state, varchar) RETURNS bool RETURN $1::text = $2::text;
+		CREATE OPERATOR = (FUNCTION = is_state, LEFTARG = state, RIGHTARG = varchar);
+		CREATE TABLE parcels (id int PRIMARY KEY, state state, options jsonb)`).start()
+	s.runCutover(handoff.Request{})
+	s.exec(s.shards[0], "INSERT INTO parcels VALUES ($1, 'held'::varchar, '{}'::varchar)", findShardKey(0, 0))
+	s.assertQuery(s.shards[0], "SELECT count(*) FROM parcels WHERE state = 'held'::varchar", "1")
+	s.assertQuery(s.shards[0], "SELECT to_regtype('unrelated')", "")
+	s.assertConverged()
+}
+
+func TestShardsFollowTheDefaultOfADomain(t *testing.T) {
+	s := newSplit(t, "parcels", "id", "CREATE DOMAIN fee AS int DEFAULT 1; CREATE TABLE parcels (id int PRIMARY KEY, fee fee)").start()
+	s.exec(s.source, "ALTER DOMAIN fee SET DEFAULT 2")
+	s.waitForCutoverRefusal("fee")
+	s.synchronizeShards()
+	s.runCutover(handoff.Request{})
+	s.exec(s.shards[0], "INSERT INTO parcels VALUES ($1)", findShardKey(0, 0))
+	s.assertQuery(s.shards[0], "SELECT fee FROM parcels", "2")
+}

@@ -1,0 +1,13 @@
+package postgres
+
+import "github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+
+// buildSearchPathUpdate returns the statement that lets the user's triggers and defaults find a shard's table by its
+// unqualified name, or "" if the table has the source's schema. They would otherwise read the total table.
+func (s *Store) buildSearchPathUpdate() string {
+	if source := s.options.Source; source == nil || source.options.SchemaName == s.options.SchemaName {
+		return ""
+	}
+	return "SELECT set_config('search_path', concat_ws(', ', " + pgtable.QuoteLiteral(pgtable.Quote(s.options.SchemaName)) +
+		", nullif(current_setting('search_path'), '')), false)"
+}
