@@ -163,6 +163,11 @@ func (d *deployment) startNodes(tableName string) {
 
 // tryCommand returns a command's output, which its error includes too.
 func (d *deployment) tryCommand(commandLine string) (string, error) {
+	// A cutover needs equal settings in the databases. The sessions that are open keep theirs.
+	if commandLine == "check" || strings.HasPrefix(commandLine, "cutover") {
+		requireNoError(d.T, server.Exec(d.Context(), "postgres", d.settingResets...))
+		defer func() { requireNoError(d.T, server.Exec(d.Context(), "postgres", d.settingUpdates...)) }()
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), *stepTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, *executable, strings.Fields(commandLine)...)
@@ -187,11 +192,8 @@ var slowHandoffError = regexp.MustCompile(
 		`did not apply the fence within|aborted the fence|stayed open for over|is held back until`)
 
 // runHandoff runs a cutover or a rollback, and repeats it after a slowHandoffError.
-// A cutover needs equal settings in the databases. The sessions that are open keep theirs.
 func (d *deployment) runHandoff(commandLine string) {
 	d.Helper()
-	requireNoError(d.T, server.Exec(d.Context(), "postgres", d.settingResets...))
-	defer func() { requireNoError(d.T, server.Exec(d.Context(), "postgres", d.settingUpdates...)) }()
 	requireNoError(d.T, retryUntilTimeout(func() error {
 		output, err := d.tryCommand(commandLine)
 		if err != nil && !slowHandoffError.MatchString(output) {

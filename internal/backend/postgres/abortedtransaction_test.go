@@ -60,16 +60,14 @@ func TestSlotCreationSpillsAnAbortedTransaction(t *testing.T) {
 	server := newPrivateServer(t)
 	s := newSource(t, server, shipmentsSetup).openStores(server, "shipments", "account_id")
 	requireNoError(t, s.total.Prepare(s.ctx, nil))
-	const assignID = "SELECT pg_current_xact_id()"
-	awaited := s.begin(s.source, assignID)
+	awaited := s.begin(s.source, assignTransactionID)
 	var creation errgroup.Group
 	creation.Go(func() error { return s.total.Retain(s.ctx, 0) })
 	for waitIndex := range 2 {
-		s.waitForResult(s.source,
-			"SELECT count(*) FROM pg_locks WHERE NOT granted AND transactionid = '"+s.queryText(awaited, assignID)+"'", "1")
+		s.waitForSlotCreation(awaited)
 		previous := awaited
 		if waitIndex == 0 {
-			awaited = s.begin(s.source, assignID)
+			awaited = s.begin(s.source, assignTransactionID)
 		} else {
 			s.exec(s.source, fmt.Sprintf(`BEGIN; SAVEPOINT small; DELETE FROM shipments WHERE shipment_id = 1; RELEASE small;
 				SELECT count(pg_logical_emit_message(true, '', repeat('x', 1 << 20))) FROM generate_series(1, %d); ROLLBACK`,

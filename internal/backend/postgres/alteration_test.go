@@ -62,3 +62,15 @@ func TestAlteredSinkIsRepairedBeforeItBecomesTheWriteSide(t *testing.T) {
 	s.handOff(false)
 	s.assertQuery(s.source, "SELECT count(note) FROM shipments", "200")
 }
+
+// Both rewrites update the catalog row of a column that was added with a default.
+func TestVacuumFullIsNotTakenForARewriteOfAnAddedColumn(t *testing.T) {
+	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+"; ALTER TABLE shipments ADD priority int DEFAULT 3")
+	requireNoError(t, s.total.Prepare(s.ctx, nil))
+	query := "SELECT " + s.getMetadata() + ".find_alteration()"
+	rewrite := s.begin(s.source, "ALTER TABLE shipments ALTER priority TYPE int USING priority + 1")
+	s.assertQuery(rewrite, query, "was rewritten by ALTER TABLE")
+	requireNoError(t, rewrite.Rollback(s.ctx))
+	s.exec(s.source, "VACUUM FULL shipments")
+	s.assertQuery(s.source, query, "")
+}

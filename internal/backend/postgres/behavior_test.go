@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -111,4 +112,29 @@ func TestShardsFollowTheDefaultOfADomain(t *testing.T) {
 	s.runCutover(handoff.Request{})
 	s.exec(s.shards[0], "INSERT INTO parcels VALUES ($1)", findShardKey(0, 0))
 	s.assertQuery(s.shards[0], "SELECT fee FROM parcels", "2")
+}
+
+func TestCutoverIsRefusedForARelationInAnyPartOfAFromList(t *testing.T) {
+	s := newSplit(t, "parcels", "id", `CREATE SEQUENCE numbers; CREATE TABLE weight (id int);
+		CREATE TABLE parcels (id int PRIMARY KEY, weight int, number bigint DEFAULT nextval('numbers'::text));
+		CREATE TABLE rates (id int); CREATE TABLE holds (id int); CREATE TABLE zones (weight int);
+		CREATE FUNCTION use_relations() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+			PERFORM 1, weight FROM parcels p, rates r ORDER BY 1, weight;
+			DELETE FROM parcels USING holds WHERE false;
+			PERFORM FROM (zones JOIN parcels USING (weight));
+			RETURN NEW; END$$;
+		CREATE TRIGGER use_relations BEFORE INSERT ON parcels FOR EACH ROW EXECUTE FUNCTION use_relations()`).start()
+	message := s.waitForRefusal(handoff.Request{ToShards: true}, "public.rates", "public.holds", "public.zones", "public.numbers")
+	if strings.Contains(message, "public.weight") {
+		t.Fatalf("the refusal takes column weight for a relation: %s", message)
+	}
+}
+
+func TestShardsFollowTheNameOfThePrimaryKey(t *testing.T) {
+	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup).start()
+	s.exec(s.source, "ALTER TABLE shipments RENAME CONSTRAINT shipments_pkey TO shipment_identity")
+	s.waitForCutoverRefusal("shipment_identity")
+	s.synchronizeShards()
+	s.runCutover(handoff.Request{})
+	s.exec(s.shards[0], "INSERT INTO shipments TABLE shipments ON CONFLICT ON CONSTRAINT shipment_identity DO NOTHING")
 }

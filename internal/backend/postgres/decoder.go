@@ -31,6 +31,9 @@ type decoder struct {
 	epochs []uint32
 	// probe is the highest probe so far.
 	probe uint64
+	// decodedLSN is the commit of the last transaction that has all its records.
+	decodedLSN pglogrepl.LSN
+	newerRows  lookupCache
 
 	// The remaining fields describe the current transaction.
 	commitLSN     pglogrepl.LSN
@@ -50,6 +53,7 @@ func (d *decoder) decode(ctx context.Context, data []byte) error {
 	case pglogrepl.MessageTypeInsert, pglogrepl.MessageTypeUpdate, pglogrepl.MessageTypeDelete:
 		return d.decodeChange(ctx, data)
 	case pglogrepl.MessageTypeCommit:
+		d.decodedLSN = d.commitLSN
 		return d.uncommitted.Drain(func(changes []pgtable.Change) error { return d.addPlainChanges(ctx, changes) })
 	case pglogrepl.MessageTypeOrigin, pglogrepl.MessageTypeType:
 		return nil
@@ -176,7 +180,7 @@ func (d *decoder) setRow(ctx context.Context, record *change.Record, row pgtable
 		if d.pages.position+stride <= d.pages.page.Through {
 			return nil
 		}
-		stored, isSuperseded, err := toastReader{d.store, d.bound}.findUpdatedRow(ctx, row, d.transactionID)
+		stored, isSuperseded, err := toastReader{d.store, d.bound, &d.newerRows}.findUpdatedRow(ctx, row, d.transactionID)
 		if err != nil {
 			return err
 		}
@@ -184,6 +188,10 @@ func (d *decoder) setRow(ctx context.Context, record *change.Record, row pgtable
 		if isSuperseded && stored.epoch != d.epochs[record.Shard] {
 			return d.dropSlot(ctx, "an update without its TOAST values, of a row that has since had another write side")
 		} else if isSuperseded {
+			if _, isCached := d.newerRows.findRow(row.Key, d.transactionID); isCached {
+				return nil
+			}
+			d.newerRows.addRow(row.Key, stored)
 			// The later change may be an asynchronous commit, which a crash would lose. This commit flushes it.
 			return d.progress.writeProgress(ctx, readerProgress{})
 		}
@@ -221,6 +229,10 @@ func (d *decoder) decodeMarker(ctx context.Context, content []byte) error {
 		return failure.New(failure.Corrupt, "a marker in the log of %s has only %d bytes", d.store.name, len(content))
 	}
 	base, head := binary.BigEndian.Uint64(content), binary.BigEndian.Uint64(content[8:])
+	skipped := jump{d.pages.findLastPosition(base), base}
+	if d.pages.position != 0 && head-base < change.MinJump && d.store.tailer.cursors.hasCursorWithin(skipped) {
+		return d.dropSlot(ctx, "lost commits that a sink has applied")
+	}
 	isAtBase, err := d.pages.beginMarker(base, head)
 	if err != nil {
 		return err

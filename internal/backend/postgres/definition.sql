@@ -51,6 +51,30 @@ CREATE OR REPLACE FUNCTION {meta}.has_dropped_expression() RETURNS boolean LANGU
     WHERE attrelid = to_regclass({table_literal}) AND attnum = ANY(generated_columns) AND NOT attisdropped AND attgenerated = '')
 $body$;
 
+-- Reports whether VACUUM FULL or CLUSTER has written each file that differs from expected. They also update the catalog
+-- row of a column that was added with a default, but they keep the xmin of each row, and ALTER TABLE gives every row
+-- its own. So the proof is a row from before expected was recorded, and none with the xmin of a column.
+CREATE OR REPLACE FUNCTION {meta}.has_kept_rows(expected jsonb) RETURNS boolean LANGUAGE plpgsql AS $body$
+DECLARE
+  leaf regclass;
+  is_kept boolean;
+BEGIN
+  LOCK ONLY {table} IN ACCESS SHARE MODE;
+  FOR leaf IN SELECT relation FROM {meta}.list_relations() JOIN pg_class ON oid = relation
+    WHERE expected ->> oid::text <> relfilenode::text
+  LOOP
+    EXECUTE format('SELECT bool_or(age(writer) > (SELECT age(xmin) FROM {meta}.accepted_storage))
+        AND NOT bool_or(writer = ANY(ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = $1
+          AND age(xmin) <= (SELECT age(xmin) FROM pg_class WHERE oid = $1))))
+      FROM (SELECT xmin FROM %s LIMIT 10000) sample(writer)', leaf) INTO is_kept USING leaf;
+    IF NOT is_kept THEN
+      RETURN false;
+    END IF;
+  END LOOP;
+  RETURN NOT {meta}.has_replaced_file(expected, jsonb_build_object('table', to_regclass({table_literal})::oid));
+END
+$body$;
+
 -- Returns an accepted label of the shard key's enum that has another name now, or NULL.
 CREATE OR REPLACE FUNCTION {meta}.find_renamed_shard_key() RETURNS text LANGUAGE plpgsql STABLE AS $body$
 BEGIN
@@ -84,7 +108,8 @@ BEGIN
     RETURN 'has a column or a field of a composite type that was replaced, added, renamed or dropped';
   ELSIF {meta}.has_dropped_expression() THEN
     RETURN 'has a new column that was a generated one';
-  ELSIF {meta}.has_replaced_file(storage.file_nodes, file_nodes_now) AND column_versions_now <> expected.column_versions THEN
+  ELSIF {meta}.has_replaced_file(storage.file_nodes, file_nodes_now) AND column_versions_now <> expected.column_versions
+    AND NOT {meta}.has_kept_rows(storage.file_nodes) THEN
     RETURN 'was rewritten by ALTER TABLE';
   ELSIF NOT enum_labels_now @> expected.enum_labels THEN
     RETURN 'has an enum value that was renamed' || CASE WHEN {meta}.find_renamed_shard_key() IS NULL THEN ''
@@ -129,7 +154,7 @@ BEGIN
   PERFORM {meta}.record_definition();
 END
 $body$;
-REVOKE ALL ON FUNCTION {meta}.find_alteration, {meta}.record_definition, {meta}.accept_definition FROM PUBLIC;
+REVOKE ALL ON FUNCTION {meta}.has_kept_rows, {meta}.find_alteration, {meta}.record_definition, {meta}.accept_definition FROM PUBLIC;
 
 -- See pgtable.Mapping.FormatFunction.
 CREATE OR REPLACE FUNCTION {meta}.format_value(value anyelement) RETURNS text LANGUAGE plpgsql STABLE STRICT {text_settings}

@@ -82,12 +82,24 @@ func TestOtherServerEncodings(t *testing.T) {
 	}
 }
 
-func TestInvalidTextUnderSQLASCIIStopsTheStreamUntilItIsCorrected(t *testing.T) {
-	const options = "ENCODING 'SQL_ASCII'"
-	s := newSplitInDatabases(t, options, options, "shipments", "account_id", shipmentsSetup).start()
-	s.exec(s.source, `UPDATE shipments SET note = convert_from('\xe9', 'SQL_ASCII') WHERE shipment_id = 1`)
-	s.waitForMessage(change.TotalLog, "invalid byte sequence")
-	s.exec(s.source, "UPDATE shipments SET note = 'é' WHERE shipment_id < 5")
-	s.exec(s.source, "SELECT "+s.getMetadata()+".resume_stream()")
-	s.assertConverged()
+func TestTextWithoutAUnicodeMappingKeepsTheSinksIncompleteUntilItIsCorrected(t *testing.T) {
+	for encoding, message := range map[string]string{"SQL_ASCII": "invalid byte sequence", "WIN1252": "no equivalent"} {
+		t.Run(encoding, func(t *testing.T) {
+			options := "ENCODING '" + encoding + "'"
+			s := newSplitInDatabases(t, options, options, "shipments", "account_id", shipmentsSetup).start()
+			s.exec(s.source, `UPDATE shipments SET note = convert_from('\x9d', '`+encoding+"') WHERE shipment_id = 1")
+			s.waitUntil(func() error {
+				if state, err := s.stores[1].GetState(s.ctx); err != nil || state.IsComplete() {
+					return fmt.Errorf("shard 0 has state %+v and error %w, expected it to be incomplete", state, err)
+				}
+				_, err := s.total.Scan(s.ctx, &change.Scan{}, func([]change.Row) error { return nil })
+				if !strings.Contains(fmt.Sprint(err), message) {
+					return fmt.Errorf("the repair's scan returned %w, expected %q", err, message)
+				}
+				return nil
+			})
+			s.exec(s.source, "UPDATE shipments SET note = 'é' WHERE shipment_id < 5")
+			s.assertConverged()
+		})
+	}
 }

@@ -118,8 +118,19 @@ func TestReleaseLogWaitsForSlotCreation(t *testing.T) {
 }
 
 // TestRewoundLogCostsRepair leaves the source as a restore from a backup does: without its slot, with an older
-// position, and with the metadata of another incarnation.
+// position, and with the metadata of another incarnation. A snapshot of a running machine keeps the incarnation.
 func TestRewoundLogCostsRepair(t *testing.T) {
+	for name, assignments := range map[string]string{
+		"other incarnation":                    "position = {head}, incarnation = ''",
+		"same incarnation":                     "position = {head}",
+		"head stays below the cursors":         "position = {head} - 1e6",
+		"first marker stays below the cursors": "position = position - 5000, lsn = pg_current_wal_insert_lsn() + 1e9",
+	} {
+		t.Run(name, func(t *testing.T) { assertRewoundLogIsRepaired(t, assignments) })
+	}
+}
+
+func assertRewoundLogIsRepaired(t *testing.T, assignments string) {
 	s := newShipmentsSplit(t).start()
 	head := s.getHead()
 	s.exec(s.source, "UPDATE shipments SET note = 'lost'")
@@ -127,8 +138,9 @@ func TestRewoundLogCostsRepair(t *testing.T) {
 	s.stopStreams()
 	requireNoError(t, s.total.ReleaseLog(s.ctx))
 	s.exec(s.source, fmt.Sprintf(`SET LOCAL tablesplit.writer = 'on'; UPDATE shipments SET note = 'loaded'; DELETE FROM %[1]s.row_version;
-		UPDATE %[1]s.log_head SET position = %d, incarnation = '';
-		UPDATE %[1]s.log_progress SET reserved_position = 0, visible_position = 0, probe_position = 0`, s.getMetadata(), head))
+		UPDATE %[1]s.log_head SET %s;
+		UPDATE %[1]s.log_progress SET reserved_position = 0, visible_position = 0, probe_position = 0`, s.getMetadata(),
+		strings.ReplaceAll(assignments, "{head}", fmt.Sprint(head))))
 	s.startStreams()
 	s.exec(s.source, "DELETE FROM shipments WHERE shipment_id < 10")
 	s.assertConverged()

@@ -103,6 +103,17 @@ func (p *pager) beginMarker(base, head uint64) (isAtBase bool, err error) {
 	return isAtBase, p.advanceTo(base)
 }
 
+// findLastPosition returns the position after the jumps that precede a marker's base.
+func (p *pager) findLastPosition(base uint64) uint64 {
+	last := p.position
+	for _, next := range p.jumps {
+		if next.start <= base {
+			last = max(last, next.end)
+		}
+	}
+	return last
+}
+
 // findNextPosition returns the position of the next record, after taking the jump that precedes it.
 func (p *pager) findNextPosition(stride uint64) (position uint64, err error) {
 	if len(p.jumps) > 0 && p.position+stride > p.jumps[0].start {

@@ -63,7 +63,7 @@ func TestIndexBuildHoldsNoPartitionWhileItWaitsForAnother(t *testing.T) {
 	})
 	s.waitForResult(s.source,
 		"SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'", "1")
-	s.exec(alteration, "LOCK ONLY events NOWAIT")
+	s.exec(alteration, "LOCK month_1 NOWAIT")
 	requireNoError(t, alteration.Commit(s.ctx))
 	requireNoError(t, build.Wait())
 }

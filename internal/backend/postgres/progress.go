@@ -136,24 +136,17 @@ func (r *progressReporter) answerProbes(ctx context.Context) error {
 
 // findVisibleLimit returns the position before the first decoded commit that is not visible, or MaxUint64.
 func (r *progressReporter) findVisibleLimit(ctx context.Context) (uint64, error) {
-	var nextID uint64
-	var runningIDs []uint64
+	var snapshot transactionSnapshot
 	err := r.head.connect(ctx, func(connection *pgx.Conn) error {
-		return connection.QueryRow(ctx, `SELECT pg_snapshot_xmax(snapshot)::text::int8,
-			ARRAY(SELECT pg_snapshot_xip(snapshot)::text::int8)
-			FROM pg_current_snapshot() snapshot`).Scan(&nextID, &runningIDs)
+		return snapshot.scanRow(connection.QueryRow(ctx, snapshotQuery))
 	})
 	if err != nil {
 		return 0, err
 	}
-	isRunning := make(map[uint32]bool, len(runningIDs))
-	for _, id := range runningIDs {
-		isRunning[uint32(id)] = true
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.unseenCommits = slices.DeleteFunc(r.unseenCommits, func(commit decodedCommit) bool {
-		return int32(commit.id-uint32(nextID)) < 0 && !isRunning[commit.id] // The ids of the WAL wrap around.
+		return snapshot.isVisible(commit.id)
 	})
 	if len(r.unseenCommits) == 0 {
 		return math.MaxUint64, nil

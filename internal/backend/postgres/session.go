@@ -105,6 +105,9 @@ func (t *tailSession) run(ctx context.Context) (err error) {
 		if err = t.receiveBatch(ctx); err == nil {
 			err = t.flushPage()
 		}
+		if err == nil && len(t.provisional.pages) == 0 {
+			t.store.tailer.backlog.advanceTo(max(t.decodedLSN, t.feedback.received))
+		}
 		if err == nil {
 			err = t.provisional.requestCommit(ctx)
 		}
@@ -198,7 +201,15 @@ func (t *tailSession) receiveBatch(ctx context.Context) error {
 func (t *tailSession) handleMessage(ctx context.Context, message pgproto3.BackendMessage) error {
 	switch message := message.(type) {
 	case *pgproto3.ErrorResponse:
-		return pgconn.ErrorResponseToPgError(message)
+		err := pgconn.ErrorResponseToPgError(message)
+		// The text stays in the WAL after its row is corrected, so every replay would fail.
+		const untranslatableCharacter, characterNotInRepertoire = "22P05", "22021"
+		if hasSQLState(err, untranslatableCharacter, characterNotInRepertoire) {
+			t.store.options.Logger.Warn("a change has text that UTF-8 cannot represent; the sinks will be repaired "+
+				"once no row has such text", "store", t.store.name, "error", err)
+			return t.dropSlot(ctx, "text that UTF-8 cannot represent")
+		}
+		return err
 	case *pgproto3.CopyDone, *pgproto3.CommandComplete:
 		return failure.New(failure.Unavailable, "the server of %s is shutting down", t.store.name)
 	case *pgproto3.CopyData:

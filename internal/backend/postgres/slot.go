@@ -1,7 +1,9 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -40,6 +42,7 @@ func (r *replicationSlot) retain(ctx context.Context, position uint64) error {
 	if position > 0 {
 		return nil
 	}
+	r.store.tailer.cursors.clearCursors() // A new reader's log may be that of another split.
 	state, err := r.store.states.readState(ctx, r.store.shards)
 	if err != nil {
 		return err
@@ -101,11 +104,14 @@ func (r *replicationSlot) renewSlot(ctx context.Context) error {
 		return nil // The caller has to keep polling, and renews again later.
 	}
 	defer func() { <-renewalPermit }()
-	return r.connectForSlot(ctx, func(connection *pgx.Conn, bound *binding) error {
+	err := r.connectForSlot(ctx, func(connection *pgx.Conn, bound *binding) error {
 		temporary := bound.slotName + "_new"
+		if err := r.createWhileDormant(ctx, connection, temporary); err != nil {
+			return err
+		}
+		// A Release can precede the new slot in the WAL and not be visible yet. It holds the commit lock until it is.
 		batch := &pgx.Batch{}
-		batch.Queue(disableEarlyAbortCheck)
-		batch.Queue("SELECT pg_create_logical_replication_slot($1, 'pgoutput', temporary => true)", temporary)
+		batch.Queue(r.store.expand("SELECT pg_advisory_xact_lock({lock_class}, {commit_lock})"))
 		state := r.store.states.queueStateRead(batch, bound.readState, r.store.shards)
 		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 			return err
@@ -119,6 +125,33 @@ func (r *replicationSlot) renewSlot(ctx context.Context) error {
 		batch.Queue(dropSlot, temporary)
 		return connection.SendBatch(ctx, batch).Close()
 	})
+	if errors.Is(err, errNotDormant) {
+		return nil
+	}
+	return err
+}
+
+var errNotDormant = errors.New("the log is no longer dormant")
+
+// createWhileDormant creates a temporary slot, or returns errNotDormant as soon as the shard is an owner.
+// The creation waits for the open transactions of the whole server, which must not delay the stream after a cutover.
+func (r *replicationSlot) createWhileDormant(ctx context.Context, connection *pgx.Conn, slotName string) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// The poll has the store's context, because cancelling a statement closes its connection.
+	r.store.workers.Go(func() {
+		for wait.Sleep(ctx, dormantPollInterval) {
+			state, err := r.store.states.readState(r.store.lifetime, r.store.shards)
+			if err == nil && state.Owns(&state.Shards[0]) {
+				cancel(errNotDormant)
+			}
+		}
+	})
+	batch := &pgx.Batch{}
+	batch.Queue(disableEarlyAbortCheck)
+	batch.Queue("SELECT pg_create_logical_replication_slot($1, 'pgoutput', temporary => true)", slotName)
+	err := connection.SendBatch(ctx, batch).Close()
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // ensureSlot creates the slot, or replaces one that the server has invalidated. A failure takes no position.

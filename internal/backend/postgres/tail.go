@@ -38,7 +38,11 @@ func isDormant(state *change.State, position uint64) bool {
 }
 
 // logTailer runs one tailSession after another, each with its heartbeat, unless the log is dormant.
-type logTailer struct{ store *Store }
+type logTailer struct {
+	store   *Store
+	backlog walBacklog
+	cursors cursorSet
+}
 
 // tail implements Store.Tail.
 func (l *logTailer) tail(ctx context.Context, after uint64, receive func(change.Page) error) error {
@@ -51,7 +55,9 @@ func (l *logTailer) tail(ctx context.Context, after uint64, receive func(change.
 	mirror.Go(func() { mirrorPartitionsContinuously(ctx, l.store) })
 	defer mirror.Wait()
 	defer cancel()
+	defer l.backlog.clearSamples()
 	for {
+		l.backlog.clearSamples()
 		err := l.waitWhileDormant(ctx, delivered.Load(), receive)
 		if err == nil {
 			err = l.tailSlot(ctx, &delivered, func(page change.Page) error {
@@ -72,10 +78,14 @@ func (l *logTailer) waitWhileDormant(ctx context.Context, position uint64, recei
 	s := l.store
 	// The random start spreads the shards' renewals over the interval.
 	for lastRenewal := time.Now().Add(-rand.N(slotRenewalInterval)); ; {
-		state, err := s.states.readState(ctx, s.shards)
+		l.backlog.beginPoll()
+		pollContext, cancel := context.WithTimeout(ctx, silenceTimeout)
+		state, err := s.states.readState(pollContext, s.shards)
+		cancel()
 		if err != nil || !isDormant(state, position) {
 			return err
 		}
+		l.backlog.clearSamples()
 		isRenewing := time.Since(lastRenewal) >= slotRenewalInterval
 		if isRenewing && needsSlot(state) {
 			if err := l.checkDescription(ctx); err != nil {
@@ -130,6 +140,7 @@ func (l *logTailer) tailSlot(ctx context.Context, delivered *atomic.Uint64, rece
 	}
 	group.Go(func() error { return session.run(ctx) })
 	group.Go(func() error { return session.progress.answerProbes(ctx) })
+	group.Go(func() error { return l.pollServer(ctx, session.progress.numberingID) })
 	group.Go(func() error { return l.runHeartbeat(ctx, delivered, requirement, session) })
 	return group.Wait()
 }
@@ -182,8 +193,9 @@ func (l *logTailer) runHeartbeat(
 			err = s.fence.abortExpiredFences(ctx)
 		}
 		if err == nil {
+			// The WAL of an idle server can be flushed to the middle of a record, which the tail passes only at a commit.
 			err = logHead{s, s.pools.sink}.execute(ctx, "SELECT {meta}.append_anchor($1, $2)",
-				session.progress.numberingID, count%quietIntervalCount == 0)
+				session.progress.numberingID, count%quietIntervalCount == 0 || l.backlog.getLag() > 0)
 		}
 		if err == nil && time.Since(lastLockFailure) >= lockRetryInterval {
 			err = logHead{s, s.pools.sink}.execute(ctx, extendCapture, session.lookups.isExhausted.Load())

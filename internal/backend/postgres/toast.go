@@ -18,6 +18,7 @@ import (
 type toastReader struct {
 	store *Store
 	bound *binding
+	cache *lookupCache
 }
 
 const (
@@ -59,7 +60,8 @@ type storedRow struct {
 	// epoch is that of the row's shard.
 	epoch uint32
 	// readLSN is the end of the WAL after the read.
-	readLSN pglogrepl.LSN
+	readLSN  pglogrepl.LSN
+	snapshot transactionSnapshot
 }
 
 // findUpdatedRow returns the row that has the values of an update by the given transaction, or isSuperseded if a later
@@ -91,13 +93,15 @@ func (r toastReader) findUpdatedRow(
 // readRowAfter returns a row once a committed transaction is visible.
 func (r toastReader) readRowAfter(ctx context.Context, key []byte, transactionID uint32) (stored storedRow, err error) {
 	const pollInterval = 10 * time.Millisecond
+	if cached, isCached := r.cache.findRow(key, transactionID); isCached {
+		return cached, nil
+	}
+	r.cache.removeRow(key)
 	for {
-		var isVisible bool
 		err = r.store.pools.connect(ctx, r.store.pools.application, func(connection *pgx.Conn) error {
 			batch, keys := &pgx.Batch{}, [][]byte{key}
 			batch.Queue("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
-			batch.Queue(isVisibleQuery, int64(transactionID)).
-				QueryRow(func(row pgx.Row) error { return row.Scan(&isVisible) })
+			batch.Queue(snapshotQuery).QueryRow(stored.snapshot.scanRow)
 			values, err := r.bound.queueRowRead(batch, r.bound.selectRows, keys)
 			if err != nil {
 				return err
@@ -114,6 +118,7 @@ func (r toastReader) readRowAfter(ctx context.Context, key []byte, transactionID
 			stored.value, stored.writerID = values[string(key)], live.rows[string(key)].writerID
 			return err
 		})
+		isVisible := stored.snapshot.isVisible(transactionID)
 		if err == nil && !isVisible {
 			err = wait.SleepOrFail(ctx, pollInterval)
 		}

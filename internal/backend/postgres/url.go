@@ -35,6 +35,7 @@ func parseURL(address string) (*pgxpool.Config, error) {
 		}
 	}
 	parsed.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	parsed.ConnConfig.DialFunc = serverDialer.DialContext
 	return parsed, nil
 }
 

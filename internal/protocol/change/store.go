@@ -101,6 +101,15 @@ type ExclusiveLog interface {
 	HasExclusiveTail()
 }
 
+// DecodedLog is a Log whose changes get their positions only when Tail reads them, so that no head reveals a backlog.
+type DecodedLog interface {
+	// GetTailLag returns the age of the oldest change that the running Tail may have yet to deliver. It performs no I/O.
+	GetTailLag() time.Duration
+	// CheckCursor takes a sink's cursor, and a Head that was read after it. If the log does not have that position,
+	// now or when a Tail reaches it, every sink has to rejoin.
+	CheckCursor(ctx context.Context, position, head uint64) error
+}
+
 // Source reads the rows of shards that the store owns, and returns WrongOwner for others.
 // Each read is from one snapshot that is at least as new as the call. Callbacks must not retain their arguments.
 // Once the log is retained, a read may wait for its Tail to run (R3).

@@ -40,6 +40,9 @@ func (f *follower) connect(ctx context.Context) error {
 		previous = cursor.Position
 	}
 	logState, err := recovery.ReadStateAbove(ctx, r.store, previous)
+	if log, isDecoded := r.store.(change.DecodedLog); isDecoded && err == nil {
+		err = log.CheckCursor(ctx, previous, logState.Head)
+	}
 	if err != nil {
 		return fmt.Errorf("read the head of log %s: %w", r.options.Log, err)
 	}

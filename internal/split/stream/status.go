@@ -30,7 +30,8 @@ type SinkStatus struct {
 	IsPaused    bool   `json:"is_paused"`
 	Cursor      uint64 `json:"cursor"`
 	// Lag is the time since the reader learned of the first position after Cursor, or 0 if there is none.
-	// While the log cannot be read, it is at least the time since that began.
+	// While the log cannot be read, it is at least the time since that began. It is also at least the lag of a
+	// change.DecodedLog.
 	Lag time.Duration `json:"lag"`
 	// IsLagInherited means that the sink may lack changes from before the reader started, which are older than Lag.
 	IsLagInherited bool `json:"is_lag_inherited,omitempty"`
@@ -65,7 +66,12 @@ func (r *Reader) GetStatus() Status {
 		}
 	}
 	r.mutex.Unlock()
+	var tailLag time.Duration
+	if log, isDecoded := r.store.(change.DecodedLog); isDecoded {
+		tailLag = log.GetTailLag()
+	}
 	for i, f := range r.followers {
+		status.Sinks[i].Lag = max(status.Sinks[i].Lag, tailLag)
 		status.Sinks[i].IsPaused = f.isPaused()
 	}
 	return status

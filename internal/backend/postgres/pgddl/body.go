@@ -19,7 +19,43 @@ var (
 	tokenPattern = regexp.MustCompile(`(?s)--[^\n]*|/\*.*?\*/|[eE]'(?:[^'\\]|\\.|'')*'|'(?:[^']|'')*'|` +
 		identifierPattern + `(?:\.` + identifierPattern + `)*|\S`)
 	namePattern = regexp.MustCompile(`^(?:(` + identifierPattern + `)\.)?(` + identifierPattern + `)$`)
+	// The catalog prints an argument of type text in parentheses of its own.
+	sequenceCallPattern = regexp.MustCompile(`(?i)\b(nextval|currval|setval)( \(){1,2}$`)
 )
+
+// fromListTracker finds the items of a FROM or USING list that follow a comma or a parenthesis.
+type fromListTracker struct {
+	// isInList has an element for each level of parentheses.
+	isInList    []bool
+	expectsItem bool
+	previous    string
+}
+
+// addToken takes the next token in lower case, and reports whether it starts an item.
+func (f *fromListTracker) addToken(token string) (isItem bool) {
+	depth := len(f.isInList) - 1
+	isItem, f.expectsItem = f.expectsItem, false
+	switch token {
+	case "from", "join", "truncate", "merge":
+		if f.previous != "distinct" {
+			f.isInList[depth], f.expectsItem = true, true
+		}
+	case ",", "using", "table":
+		f.expectsItem = f.isInList[depth]
+	case "(":
+		// The parentheses after the USING of a join have column names.
+		f.expectsItem = isItem && f.previous != "using"
+		f.isInList = append(f.isInList, f.expectsItem)
+	case "[":
+		f.isInList = append(f.isInList, false)
+	case ")", "]":
+		f.isInList = f.isInList[:max(depth, 1)]
+	case ";", "select", "values", "where", "group", "having", "window", "order", "limit", "for", "loop", "into", "set", "returning":
+		f.isInList[depth] = f.previous == "merge"
+	}
+	f.previous = token
+	return isItem
+}
 
 // bodyName is a name in a function body, with the catalog that its context suggests. Schema may be empty.
 type bodyName struct{ Catalog, Schema, Name string }
@@ -39,19 +75,24 @@ func listBodyNames(body string) (names []bodyName) {
 		}
 	}
 	tokens = append(tokens, "")
-	isDynamic := false
+	isDynamic, clauses := false, fromListTracker{isInList: []bool{false}}
 	for i := 2; i < len(tokens)-1; i++ {
 		token, preceding := tokens[i], strings.ToLower(tokens[i-2]+" "+tokens[i-1])
 		isDynamic = (isDynamic || strings.EqualFold(token, "execute")) && token != ";"
+		isRelation := clauses.addToken(strings.ToLower(token))
 		if len(token) > 1 && token[0] == '\'' {
 			text := strings.ReplaceAll(token[1:len(token)-1], "''", "'")
-			if preceding == "nextval (" {
+			if sequenceCallPattern.MatchString(strings.Join(tokens[max(0, i-3):i], " ")) {
 				names = append(names, listBodyNames("FROM "+text)...)
 			} else if isDynamic {
 				names = append(names, listBodyNames(text)...)
 			}
 		} else if parts := namePattern.FindStringSubmatch(token); parts != nil {
 			catalog := classifyName(preceding, tokens[i+1])
+			isRowType := tokens[i+1] == "%" && strings.EqualFold(tokens[i+2], "rowtype")
+			if catalog == "pg_type" && (isRelation || isRowType) {
+				catalog = "pg_class"
+			}
 			names = append(names, bodyName{catalog, unquoteIdentifier(parts[1]), unquoteIdentifier(parts[2])})
 		}
 	}

@@ -3,6 +3,7 @@ package pgddl
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -140,10 +141,36 @@ func findDependencies(
 		}
 	}
 	if hasAccess {
-		err = walker.visitTypeExtras(ctx)
+		sequences, err := walker.listLateBoundSequences(ctx)
+		if err == nil {
+			err = walker.visitTypeExtras(ctx)
+		}
+		if err != nil {
+			return found, err
+		}
+		found.relations = append(found.relations, sequences...)
 	}
 	found.references = walker.references
-	return found, err
+	return found, nil
+}
+
+// listLateBoundSequences returns the sequences that a default names as text, for which pg_depend has no entry.
+func (w *dependencyWalker) listLateBoundSequences(ctx context.Context) ([]relationUse, error) {
+	var names []bodyName
+	for _, column := range w.table.Columns {
+		if column.Sequence == "" && strings.Contains(column.Expression, "nextval(") {
+			names = append(names, listBodyNames(column.Expression)...)
+		}
+	}
+	entries, err := findNamedEntries(ctx, w.connection, 0, w.table.OID, names)
+	if err != nil {
+		return nil, err
+	}
+	sequences, err := w.visitAll(ctx, entries)
+	for i := range sequences {
+		sequences[i].user = "a default"
+	}
+	return sequences, err
 }
 
 func (w *dependencyWalker) visitTypeExtras(ctx context.Context) error {

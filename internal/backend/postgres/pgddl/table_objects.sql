@@ -26,6 +26,10 @@
   UNION ALL SELECT 'the storage parameters' || suffix, settings, format('ALTER TABLE %s SET (%s)', name, settings), true,
     level = 0 FROM relation, LATERAL (SELECT string_agg(format('%I = %L', option_name, option_value), ', ')
       FROM pg_options_to_table(reloptions)) parameters(settings) WHERE reloptions IS NOT NULL
+  UNION ALL SELECT 'the name of the primary key', conname::text, 'DO ' || quote_literal(format('BEGIN EXECUTE (SELECT '
+      'format(''ALTER TABLE %%s RENAME CONSTRAINT %%I TO %%I'', conrelid::regclass, conname, %L) FROM pg_constraint WHERE contype = ''p'' '
+      'AND conrelid = (SELECT typrelid FROM pg_type WHERE oid = pg_typeof(NULL::%s))); END', conname, name)), false, false
+    FROM relation r JOIN pg_constraint ON conrelid = r.oid AND contype = 'p' WHERE level = 0
   UNION ALL SELECT 'ENABLE ROW LEVEL SECURITY' || suffix, relrowsecurity::text,
     format('ALTER TABLE %s %s ROW LEVEL SECURITY', name, CASE WHEN relrowsecurity THEN 'ENABLE' ELSE 'DISABLE' END),
     false, level = 0 FROM relation

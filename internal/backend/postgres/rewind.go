@@ -1,0 +1,57 @@
+package postgres
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+// cursorSet has the cursors with which the sinks have connected to the log's reader. It is safe for concurrent use.
+//
+// A server can lose commits without a restart, as when a running machine is reverted to a snapshot, and its log then
+// does not jump. A cursor from the lost history is above the head, or else nearly always among the positions that a
+// later marker skips.
+type cursorSet struct {
+	mutex     sync.Mutex
+	positions []uint64
+}
+
+func (c *cursorSet) addCursor(position uint64) {
+	const maxCursorCount = 2 * change.MaxShardCount
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if index, isKnown := slices.BinarySearch(c.positions, position); !isKnown {
+		c.positions = slices.Insert(c.positions, index, position)
+		c.positions = c.positions[max(0, len(c.positions)-maxCursorCount):]
+	}
+}
+
+func (c *cursorSet) clearCursors() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.positions = nil
+}
+
+func (c *cursorSet) hasCursorWithin(skipped jump) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index, _ := slices.BinarySearch(c.positions, skipped.start+1)
+	return index < len(c.positions) && c.positions[index] < skipped.end
+}
+
+// CheckCursor implements change.DecodedLog.
+func (s *Store) CheckCursor(ctx context.Context, position, head uint64) error {
+	s.tailer.cursors.addCursor(position)
+	if position <= head {
+		return nil
+	}
+	status, err := logHead{s, s.pools.sink}.readStatus(ctx)
+	if isDefinitionChange(err) {
+		return nil // The store is not installed.
+	} else if err != nil || status.IsExact || position <= status.LastPosition {
+		return err
+	}
+	return s.confirmer.continueAbove(ctx, nil, nil, position)
+}
