@@ -84,9 +84,9 @@ func (a *alteration) describeTable(ctx context.Context) (*pgtable.Table, map[str
 	return table, missingValues, err
 }
 
-// findRowAlteration returns how the values in the columns of known may have changed without a log record, or "".
-func (a *alteration) findRowAlteration(ctx context.Context, known *schema.Schema) (description string, err error) {
-	var names []string
+// findRowAlteration returns how the values in the columns of known and in names may have changed without a log record,
+// or "".
+func (a *alteration) findRowAlteration(ctx context.Context, known *schema.Schema, names ...string) (description string, err error) {
 	for _, column := range known.Definition().Columns {
 		names = append(names, column.Name)
 	}
@@ -105,7 +105,14 @@ func (a *alteration) planMigration(
 	if err != nil {
 		return migration, err
 	}
-	if description, err := a.findRowAlteration(ctx, current); err != nil {
+	// The copies would take a plain column that replaces a generated one for DROP EXPRESSION, and keep their values.
+	var plainNames []string
+	for _, column := range table.Columns {
+		if column.Generated == "" {
+			plainNames = append(plainNames, column.Name)
+		}
+	}
+	if description, err := a.findRowAlteration(ctx, current, plainNames...); err != nil {
 		return migration, err
 	} else if description != "" {
 		return migration, fmt.Errorf(
@@ -161,6 +168,10 @@ func (a *alteration) requireKnownSequences(ctx context.Context, table *pgtable.T
 
 func (a *alteration) commit(ctx context.Context, droppedNames []string) error {
 	batch := &pgx.Batch{}
+	if a.isInstalled && a.store.hasLog() {
+		// With an identity that no longer fits the table, the server would refuse every update and delete.
+		batch.Queue(a.store.expand("SELECT {meta}.widen_replica_identity()"))
+	}
 	if a.isInstalled {
 		batch.Queue(a.store.expand("SELECT {meta}.accept_migration($1)"), droppedNames)
 	}

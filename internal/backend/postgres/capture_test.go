@@ -100,7 +100,7 @@ func TestPlainSQLDoesNoExtraWorkBeforeTheFirstHandoff(t *testing.T) {
 func TestReplicaIdentityIsTheSmallestThatHasWholeRows(t *testing.T) {
 	const narrowKey = "; ALTER TABLE parcels DROP CONSTRAINT parcels_pkey, ADD PRIMARY KEY (id)"
 	for name, test := range map[string]struct{ setup, expected string }{
-		"shard key in another unique index": {narrowKey + "; CREATE UNIQUE INDEX ON parcels (account_id, id)", "i"},
+		"shard key in another unique index": {narrowKey + "; CREATE UNIQUE INDEX ON parcels (account_id, id)", "f"},
 		"shard key only included":           {narrowKey + "; CREATE UNIQUE INDEX ON parcels (id) INCLUDE (account_id)", "f"},
 		"TOAST value":                       {"; UPDATE parcels SET body = build_body(id)", "f"},
 	} {
@@ -384,5 +384,36 @@ func TestPatchFromBeforeATableWasTheWriteSideIsRejected(t *testing.T) {
 	s.assertQuery(s.shards[0], fmt.Sprint("SELECT count(*) FROM shipments WHERE shipment_id = ", id), "0")
 	if !failure.Is(err, failure.BelowFloor) {
 		t.Fatalf("the patch returned error %v, expected BelowFloor", err)
+	}
+}
+
+func TestUserCanReplaceAUniqueIndexWhileNoReaderRuns(t *testing.T) {
+	s := newSplit(t, "shipments", "account_id",
+		shipmentsSetup+"; CREATE UNIQUE INDEX by_account ON shipments (account_id, shipment_id)").start()
+	s.stopStreams()
+	s.exec(s.source, "DROP INDEX by_account; UPDATE shipments SET note = 'updated'; DELETE FROM shipments WHERE shipment_id < 9")
+	s.startStreams()
+	s.assertConverged()
+}
+
+func TestReplicaIdentityFitsTheUsersOwnPublications(t *testing.T) {
+	const keyIndex = shipmentsSetup + "; CREATE UNIQUE INDEX ON shipments (account_id, shipment_id); "
+	for name, test := range map[string]struct {
+		table, setup string
+		isRefused    bool
+	}{
+		"column list without the shard key": {"shipments", keyIndex + "CREATE PUBLICATION own FOR TABLE shipments (shipment_id, note)", true},
+		"column list on a partition":        {"events", eventsSetup + "; CREATE PUBLICATION own FOR TABLE month_1 (id, month)", true},
+		"column list with one of two indexes": {"shipments", shipmentsSetup + `; ALTER TABLE shipments ALTER note SET NOT NULL,
+			ADD rank int NOT NULL DEFAULT 0, ADD UNIQUE (account_id, shipment_id, note), ADD UNIQUE (account_id, shipment_id, rank);
+			CREATE PUBLICATION own FOR TABLE shipments (shipment_id, account_id, rank)`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSplit(t, test.table, "account_id", test.setup)
+			if err := s.total.Prepare(s.ctx, nil); (err != nil) != test.isRefused {
+				t.Fatalf("Prepare returned %v, expected a refusal = %t", err, test.isRefused)
+			}
+			s.exec(s.source, "UPDATE "+test.table+" SET note = 'updated'")
+		})
 	}
 }

@@ -110,9 +110,6 @@ func (c *storeCheck) checkSource(ctx context.Context, connection *pgx.Conn) erro
 		return err
 	}
 	c.checkMapping(table)
-	if err := c.addAll(checkReplicaIdentity(ctx, connection, table, definition.PrimaryKey)); err != nil {
-		return err
-	}
 	sequences, err := pgddl.ReadSequences(ctx, connection, table)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -83,12 +84,46 @@ func (d tableDefinition) planCreation(ctx context.Context) (create func(*pgx.Con
 // synchronize gives the table the source's indexes, triggers, policies and grants, and whatever the source has gained
 // since the table was created. The streams continue meanwhile.
 func (d tableDefinition) synchronize(ctx context.Context) error {
+	hasViolatingRows, err := d.applyBlueprint(ctx)
+	if !hasViolatingRows || d.store.options.Source == nil {
+		return err
+	}
+	// The changes that made the source's rows satisfy a new constraint may still be in the stream.
+	if err := d.waitForSourceChanges(ctx); err != nil {
+		return err
+	}
+	_, err = d.applyBlueprint(ctx)
+	return err
+}
+
+// waitForSourceChanges returns Unavailable unless the table gets the source's present changes within readerTimeout.
+func (d tableDefinition) waitForSourceChanges(ctx context.Context) error {
 	s := d.store
-	blueprint, err := d.readBlueprint(ctx)
+	state, err := s.options.Source.GetState(ctx)
 	if err != nil {
 		return err
 	}
-	return s.binder.connectBound(ctx, s.pools.sink, func(connection *pgx.Conn, _ *binding) error {
+	var heads []change.ShardVersion
+	for _, shard := range listOwnedShards(state) {
+		if slices.Contains(s.shards, shard.Shard) {
+			heads = append(heads, change.ShardVersion{Shard: shard.Shard, Version: state.GetCheckpoint(&shard)})
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, readerTimeout)
+	defer cancel()
+	if err := s.states.waitUntilPassed(ctx, heads); err != nil {
+		return failure.New(failure.Unavailable, "%s needs the source's changes before it can get a new constraint: %v", s.name, err)
+	}
+	return nil
+}
+
+func (d tableDefinition) applyBlueprint(ctx context.Context) (hasViolatingRows bool, err error) {
+	s := d.store
+	blueprint, err := d.readBlueprint(ctx)
+	if err != nil {
+		return false, err
+	}
+	err = s.binder.connectBound(ctx, s.pools.sink, func(connection *pgx.Conn, _ *binding) error {
 		var isLocked bool
 		err := connection.QueryRow(ctx, "SELECT pg_try_advisory_lock($1, $2)", s.getLockClass(), loadLock).
 			Scan(&isLocked)
@@ -114,8 +149,10 @@ func (d tableDefinition) synchronize(ctx context.Context) error {
 		for _, refused := range installer.ListRefusals() {
 			s.options.Logger.Warn(refused.Message, "store", s.name, "fix", refused.Fix)
 		}
+		hasViolatingRows = installer.HasViolatingRows()
 		return err
 	})
+	return hasViolatingRows, err
 }
 
 // compare returns the differences between an installed table and blueprint.

@@ -105,8 +105,7 @@ func TestOwnAlterationLeavesNoStaleValueAfterARollback(t *testing.T) {
 		"expression dropped": {"ALTER price DROP EXPRESSION", "price = 999", "ADD rank int", "price = 999"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, cluster := newMigratableSplit(t, shipmentsSetup+
-				"; ALTER TABLE shipments ADD price bigint GENERATED ALWAYS AS (3 * shipment_id) STORED")
+			s, cluster := newMigratableSplit(t, shipmentsSetup+addGeneratedPrice)
 			s.handOff(true)
 			for _, shard := range s.shards {
 				s.exec(shard, "ALTER TABLE shipments "+test.before+"; UPDATE shipments SET "+test.update)
@@ -124,10 +123,11 @@ func TestOwnAlterationLeavesNoStaleValueAfterARollback(t *testing.T) {
 }
 
 func TestMigrationIsRefusedIfTheCopiesWouldDiffer(t *testing.T) {
-	s, cluster := newMigratableSplit(t, shipmentsSetup)
+	s, cluster := newMigratableSplit(t, shipmentsSetup+addGeneratedPrice)
 	for script, expected := range map[string]string{
-		replicaTriggerSetup:                      "second time",
-		"ALTER TABLE shipments ADD manifest xml": "tablesplit_exact_manifest",
+		replicaTriggerSetup:                                  "second time",
+		"ALTER TABLE shipments ADD manifest xml":             "tablesplit_exact_manifest",
+		"ALTER TABLE shipments DROP price, ADD price bigint": "replaced",
 	} {
 		_, err := cluster.NewMigrator().AlterSource(s.ctx, s.schema, script, func(context.Context) error { return nil })
 		if !failure.Is(err, failure.Refused) || !strings.Contains(err.Error(), expected) {

@@ -16,18 +16,30 @@ func buildFullIdentityObstacles(tableOID string) string {
     FROM pg_attribute WHERE attrelid = {oid} AND attgenerated = 'v' AND NOT attisdropped
   UNION ALL SELECT format('publication %I, which leaves out a column,', pubname)
     FROM pg_publication p WHERE (pubupdate OR pubdelete) AND (
-      EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = {oid} AND prattrs IS NOT NULL)
+      EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prattrs IS NOT NULL
+        AND coalesce(pg_partition_root(prrelid), prrelid) = {oid})
       OR to_jsonb(p) ->> 'pubgencols' = 'n'
         AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = {oid} AND attgenerated <> '' AND NOT attisdropped)
-        AND {oid} IN (SELECT relid FROM pg_get_publication_tables(pubname::text)))`, "{oid}", tableOID)
+        AND {oid} IN (SELECT coalesce(pg_partition_root(relid), relid) FROM pg_get_publication_tables(pubname::text)))`, "{oid}", tableOID)
+}
+
+// buildIdentityIndexes returns a query for the rows of pg_index that can be the replica identity of a table, and have
+// the columns in the array keyNames. Every publication must publish their columns, and filter on no others.
+func buildIdentityIndexes(tableOID, keyNames string) string {
+	return `SELECT pg_index.* FROM pg_index, LATERAL (
+      SELECT array_agg(attname::text), bool_and(attnotnull AND attgenerated = '') FROM pg_attribute
+      WHERE attrelid = indrelid AND attnum = ANY(indkey[:indnkeyatts - 1])) columns(names, are_usable)
+    WHERE indrelid = ` + tableOID + ` AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL
+      AND are_usable AND names @> ` + keyNames + ` AND NOT EXISTS (
+        SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_attribute ON attrelid = prrelid
+        WHERE (pubupdate OR pubdelete) AND prrelid IN (indrelid, pg_partition_root(indrelid))
+          AND CASE WHEN attname::text = ANY(names) THEN attnum <> ALL(prattrs::int2[])
+            ELSE prqual::text LIKE '%:varattno ' || attnum || ' %' END)`
 }
 
 // identityStateQuery selects whether an index of table $1 can identify the key columns $2, and whether it has TOAST
 // data.
-const identityStateQuery = `SELECT EXISTS (SELECT FROM pg_index
-    WHERE indrelid = $1 AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL
-      AND (SELECT array_agg(attname::text) @> $2 AND bool_and(attnotnull AND attgenerated = '')
-        FROM pg_attribute WHERE attrelid = $1 AND attnum = ANY(indkey[:indnkeyatts - 1]))),
+var identityStateQuery = `SELECT EXISTS (` + buildIdentityIndexes("$1", "$2") + `),
   coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0) > 0 FROM pg_class WHERE oid = $1`
 
 // checkReplicaIdentity returns the problem of a table that needs REPLICA IDENTITY FULL and cannot have it.
@@ -55,7 +67,8 @@ func checkReplicaIdentity(
 		return []Problem{
 			{
 				IsBlocking: true,
-				Message:    cause + "the log needs a unique index with the whole key",
+				Message: cause + "the log needs a unique index with the whole key, " +
+					"whose columns every publication publishes and which has those of its row filter",
 				Fix: "CREATE UNIQUE INDEX CONCURRENTLY ON " + table.QuotedName() + " (" + pgtable.QuoteColumns(
 					"",
 					key,

@@ -187,11 +187,12 @@ func (in *storeInstaller) expandScript(
 	pairs = append(pairs, "{table}", table, "{table_literal}", pgtable.QuoteLiteral(table),
 		"{meta_literal}", pgtable.QuoteLiteral(s.metadata), "{publication_options}", publicationOptions,
 		"{shard_count}", fmt.Sprint(s.options.ShardCount), "{is_shard}", fmt.Sprint(s.options.Log >= 0),
-		"{shard_key}", pgtable.Quote(definition.ShardKey), "{key_names}", "ARRAY["+strings.Join(keyNames, ", ")+"]",
+		"{shard_key}", pgtable.Quote(definition.ShardKey),
 		"{shard_key_literal}", pgtable.QuoteLiteral(definition.ShardKey), "{log}", fmt.Sprint(int(s.options.Log)),
 		"{used_types}", pgtable.BuildUsedTypes("to_regclass("+pgtable.QuoteLiteral(table)+")"),
 		"{full_identity_obstacles}", buildFullIdentityObstacles("to_regclass("+pgtable.QuoteLiteral(table)+")"),
 		"{identity_pattern}", pgtable.QuoteLiteral(identityPattern),
+		"{identity_indexes}", buildIdentityIndexes("leaf.oid", "ARRAY["+strings.Join(keyNames, ", ")+"]"),
 		"{text_settings}", pgtable.FormatTextSettings(" SET %s = '%s'"),
 		"{first_position}", fmt.Sprint(s.states.newState().Head), "{min_jump}", fmt.Sprint(change.MinJump))
 	return s.expand(script, append(pairs, bodyTag, chooseBodyTag(pairs))...), err

@@ -84,24 +84,26 @@ func endOtherLoads(s *Store, lastRange change.KeyRange) {
 // A slot that existed during the load would have had to read the WAL of every load on its server.
 func (l *tableLoader) endLoad(ctx context.Context) error {
 	s := l.store
-	var isLoaded bool
-	err := s.binder.connectMetadata(ctx, s.pools.sink, func(connection *pgx.Conn, _ *binding) (err error) {
-		isLoaded, _, err = tableDefinition{s}.readProgress(ctx, connection)
-		return err
-	})
-	if err != nil || isLoaded {
-		return err
+	for {
+		var isLoaded bool
+		var writerID uint32
+		err := s.binder.connectMetadata(ctx, s.pools.sink, func(connection *pgx.Conn, _ *binding) error {
+			return connection.QueryRow(ctx, s.expand("SELECT is_loaded, xmin FROM {meta}.store")).Scan(&isLoaded, &writerID)
+		})
+		if err != nil || isLoaded {
+			return err
+		}
+		if err = (tableDefinition{s}).synchronize(ctx); err == nil && s.hasLog() {
+			err = s.slot.ensureSlot(ctx)
+		}
+		// A migration skips a table that is not loaded, and updates its row instead.
+		if err == nil {
+			err = logHead{s, s.pools.sink}.execute(ctx, "UPDATE {meta}.store SET is_loaded = true WHERE xmin = $1", writerID)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if err = (tableDefinition{s}).synchronize(ctx); err == nil && s.hasLog() {
-		err = s.slot.ensureSlot(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	return s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
-		_, err := connection.Exec(ctx, s.expand("UPDATE {meta}.store SET is_loaded = true"))
-		return err
-	})
 }
 
 // synchronizeDefinition implements Store.SynchronizeDefinition.

@@ -136,6 +136,7 @@ $body$;
 -- unless they are under 2% of the table and the reader, which then looks them up, has not set tablesplit.needs_full.
 -- So does a deferrable primary key, under which only their values tell two rows apart. Each partition has an identity
 -- of its own, and a new one is expected to get TOAST values if another has them.
+-- Another index than the primary key is the last resort: if the user drops it, the server refuses every update and delete.
 -- The table's lock does not cover a partition that was detached meanwhile, hence the lock_timeout.
 CREATE OR REPLACE FUNCTION {meta}.widen_replica_identity() RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '200ms' AS $body$
@@ -152,10 +153,8 @@ BEGIN
     FROM {meta}.list_relations() JOIN pg_class ON oid = relation WHERE relkind = 'r' AND NOT (relreplident = 'f' AND allows_full)
   LOOP
     SELECT relname, leaf.identity = 'i' AND indisreplident OR leaf.identity = 'd' AND indisprimary AS is_identity INTO key_index
-      FROM pg_index JOIN pg_class c ON c.oid = indexrelid, LATERAL (SELECT array_agg(attname::text), bool_and(attnotnull AND attgenerated = '')
-        FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY(indkey[:indnkeyatts - 1])) columns(names, are_usable)
-      WHERE indrelid = leaf.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL
-        AND are_usable AND names @> {key_names} AND NOT needs_full
+      FROM ({identity_indexes}) usable JOIN pg_class c ON c.oid = indexrelid
+      WHERE NOT needs_full AND (NOT allows_full OR indisprimary AND (leaf.identity <> 'i' OR indisreplident))
       ORDER BY is_identity DESC, indnkeyatts LIMIT 1;
     IF NOT allows_full AND NOT FOUND THEN
       RAISE 'table % cannot have REPLICA IDENTITY FULL, and lacks a unique index with its whole key', leaf.name

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 
@@ -115,8 +116,9 @@ func (m Migrator) BuildIndexes(ctx context.Context, text string, checkCurrent ch
 		}
 		return err
 	})
-	if err == nil {
-		err = m.synchronizeCopies(ctx)
+	// The source has the rest of the migration even if an index cannot be built.
+	if err == nil || failure.Is(err, failure.Refused) {
+		err = cmp.Or(m.synchronizeCopies(ctx), err)
 	}
 	if err != nil && !failure.IsTransient(err) && !failure.Is(err, failure.Superseded) {
 		return failure.New(failure.Refused, "every table has the columns of the migration, but not its indexes: %v", err)

@@ -96,6 +96,9 @@ func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error 
 	if _, err := a.connection.Exec(ctx, "COMMIT"); err != nil {
 		return err
 	}
+	if err := a.installer.BuildIdentityIndexes(ctx); err != nil {
+		return err
+	}
 	if err := a.begin(ctx, checkCurrent); err != nil {
 		return err
 	}
@@ -110,7 +113,7 @@ func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error 
 		return err
 	}
 	droppedNames := getLastMigration(a.next).Dropped
-	if err := a.installer.AlterColumns(ctx, before, a.missingValues, droppedNames); err != nil {
+	if err := a.alterTable(ctx, before, droppedNames); err != nil {
 		return err
 	}
 	after, _, err := a.describeTable(ctx)
@@ -126,6 +129,20 @@ func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error 
 		)
 	}
 	return a.commit(ctx, droppedNames)
+}
+
+func (a *copyAlteration) alterTable(ctx context.Context, before *pgtable.Table, droppedNames []string) error {
+	isLoaded, isOwner, err := tableDefinition{a.store}.readProgress(ctx, a.connection)
+	if err == nil {
+		err = a.installer.DropObsoleteObjects(ctx)
+	}
+	if err == nil {
+		err = a.installer.AlterColumns(ctx, before, a.missingValues, droppedNames)
+	}
+	if err != nil {
+		return err
+	}
+	return a.installer.ApplyWithoutScan(ctx, isLoaded, isOwner)
 }
 
 // repairIfRowsDiffer starts a repair if the user's own alteration has left other values than the source's,
@@ -154,9 +171,9 @@ func (a *copyAlteration) repairIfRowsDiffer(
 func (m Migrator) synchronizeCopies(ctx context.Context) error {
 	return forEachStore(slices.Concat(m.cluster.Shards, m.cluster.Copies), func(_ int, store *Store) error {
 		var isLoaded bool
-		err := store.binder.connectMetadata(ctx, store.pools.sink, func(connection *pgx.Conn, _ *binding) (err error) {
-			isLoaded, _, err = tableDefinition{store}.readProgress(ctx, connection)
-			return err
+		err := store.binder.connectMetadata(ctx, store.pools.sink, func(connection *pgx.Conn, _ *binding) error {
+			// The update makes endLoad read the source's definition again.
+			return connection.QueryRow(ctx, store.expand("UPDATE {meta}.store SET is_loaded = is_loaded RETURNING is_loaded")).Scan(&isLoaded)
 		})
 		if !isLoaded {
 			return ignoreNotInstalled(err)

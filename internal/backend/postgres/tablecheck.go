@@ -28,6 +28,11 @@ func (c tableCheck) listProblems(ctx context.Context, table *pgtable.Table) ([]P
 	definition := c.store.options.Schema.Definition()
 	query := pgtable.BuildUsedTypes("$1") + strings.ReplaceAll(tableProblemsQuery, "{partition_tree}", pgtable.BuildPartitionTree("$1"))
 	problems, err := pgtable.QueryStructs[Problem](ctx, c.connection, query, table.OID, definition.ShardKey)
+	if err != nil {
+		return nil, err
+	}
+	identityProblems, err := checkReplicaIdentity(ctx, c.connection, table, definition.PrimaryKey)
+	problems = append(problems, identityProblems...)
 	checks := table.ListRoundTripChecks(definition.PrimaryKey)
 	if err != nil || len(checks) == 0 {
 		return problems, err

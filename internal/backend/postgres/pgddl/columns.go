@@ -32,8 +32,10 @@ func (i *Installer) AlterColumns(
 	// A generated column follows the columns that it reads.
 	for _, column := range slices.Backward(actual.Columns) {
 		isObsolete := column.Generated != "" || slices.Contains(droppedNames, column.Name)
-		if isObsolete && i.Blueprint.Table.FindColumn(column.Name) == nil {
+		if expected := i.Blueprint.Table.FindColumn(column.Name); isObsolete && expected == nil {
 			alter("DROP COLUMN " + pgtable.Quote(column.Name))
+		} else if column.Generated == "s" && expected.Generated == "" {
+			alter("ALTER COLUMN " + pgtable.Quote(column.Name) + " DROP EXPRESSION")
 		}
 	}
 	for _, column := range i.Blueprint.Table.Columns {
@@ -45,6 +47,9 @@ func (i *Installer) AlterColumns(
 			value := "NULL"
 			if text, hasValue := missingValues[column.Name]; hasValue {
 				value = pgtable.QuoteLiteral(text)
+			} else {
+				// The stream has yet to bring the column's values. Synchronize then sets NOT NULL.
+				clause = strings.TrimSuffix(clause, " NOT NULL")
 			}
 			alter("ADD COLUMN " + clause + " DEFAULT " + value)
 			if alter("ALTER COLUMN " + name + " DROP DEFAULT"); column.Expression != "" {

@@ -126,22 +126,26 @@ func (i *Installer) applyObjects(
 		if isKept || subject.Phase != phase || !mismatch.isRepairable() {
 			continue
 		}
-		var statements []string
-		if mismatch.actual != nil && mismatch.actual.Drop != "" {
-			statements = append(statements, mismatch.actual.Drop)
-		}
-		if mismatch.expected != nil {
-			builds, err := i.planIndexBuilds(ctx, subject.IndexBuilds, mismatch.actual != nil)
-			if err != nil {
-				return err
-			}
-			statements = append(append(statements, builds...), strings.Join(subject.listStatements(), ";\n"))
-		}
-		if err := i.attempt(ctx, subject, statements...); err != nil {
+		if err := i.repairMismatch(ctx, mismatch); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (i *Installer) repairMismatch(ctx context.Context, m mismatch) error {
+	var statements []string
+	if m.actual != nil && m.actual.Drop != "" {
+		statements = append(statements, m.actual.Drop)
+	}
+	if m.expected != nil {
+		builds, err := i.planIndexBuilds(ctx, m.expected.IndexBuilds, m.actual != nil)
+		if err != nil {
+			return err
+		}
+		statements = append(append(statements, builds...), strings.Join(m.expected.listStatements(), ";\n"))
+	}
+	return i.attempt(ctx, m.getSubject(), statements...)
 }
 
 // planIndexBuilds skips the indexes that an interrupted run completed, and drops the invalid one that it left.

@@ -134,6 +134,12 @@ SELECT object FROM (
   WHERE contype IN ('c', 'x', 'f') OR contype = 'n' AND NOT convalidated
     OR contype = 'u' AND (SELECT indisexclusion FROM pg_index WHERE indexrelid = conindid)
 
+  -- A migration adds a check as NOT VALID, because the table's rows may have yet to get the source's changes.
+  UNION ALL SELECT 4, level, level = 0, jsonb_build_object('Phase', 'indexes', 'IsOptional', true,
+    'Name', format('the validation of constraint "%s"%s', conname, suffix),
+    'Create', ARRAY[format('ALTER TABLE %s VALIDATE CONSTRAINT %I', name, conname)])
+  FROM relation r JOIN pg_constraint ON conrelid = r.oid AND coninhcount = 0 AND contype = 'c' AND convalidated
+
   UNION ALL SELECT 5, level, false, jsonb_build_object('Name', format('trigger "%s"%s', tgname, suffix), 'Phase', 'access',
     'Definition', array_to_string(statements, '; '), 'Create', statements, 'Drop', format('DROP TRIGGER %I ON %s', tgname, name),
     'Address', format('TRIGGER %I ON %s', tgname, name), 'Comment', obj_description(oid, 'pg_trigger'),

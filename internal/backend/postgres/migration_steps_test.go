@@ -1,0 +1,149 @@
+package postgres_test
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/split/handoff"
+)
+
+const addGeneratedPrice = "; ALTER TABLE shipments ADD price bigint GENERATED ALWAYS AS (3 * shipment_id) STORED"
+
+func acceptStep(context.Context) error { return nil }
+
+// runStep repeats a step of a migration after a transient error, as the splitter does, and returns its last error.
+func (s *split) runStep(step func() error) error {
+	err := step()
+	for failure.IsTransient(err) && s.ctx.Err() == nil {
+		err = step()
+	}
+	return err
+}
+
+// alterTables runs the steps of a migration that precede its index builds.
+func (s *split) alterTables(cluster *postgres.Cluster, script string) {
+	s.Helper()
+	requireNoError(s.T, s.runStep(func() error {
+		migration, err := cluster.NewMigrator().AlterSource(s.ctx, s.schema.GetLatest(), script, acceptStep)
+		next := s.schema.GetLatest()
+		if err == nil && !migration.IsEmpty() {
+			next, err = next.ApplyMigration(migration)
+		}
+		if err == nil {
+			err = cluster.NewMigrator().AlterCopies(s.ctx, next, acceptStep)
+		}
+		if err != nil {
+			return err
+		}
+		return s.schema.AdoptMigrations(next.EncodeMigrations())
+	}))
+}
+
+func (s *split) buildIndexes(cluster *postgres.Cluster, script string) error {
+	return s.runStep(func() error { return cluster.NewMigrator().BuildIndexes(s.ctx, script, acceptStep) })
+}
+
+func TestWriteSideGetsItsTriggersAndConstraintsWithItsColumns(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup+`; ALTER TABLE shipments ADD legacy text, ALTER account_id SET DEFAULT 1,
+			ADD CONSTRAINT known CHECK (note IN ('loaded'));
+		CREATE FUNCTION copy_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.legacy := NEW.note; RETURN NEW; END';
+		CREATE TRIGGER copy_note BEFORE UPDATE ON shipments FOR EACH ROW EXECUTE FUNCTION copy_note();
+		CREATE TRIGGER keep_note BEFORE UPDATE OF legacy ON shipments FOR EACH ROW EXECUTE FUNCTION copy_note();
+		CREATE POLICY recent ON shipments USING (legacy IS NULL)`)
+	s.handOff(true)
+	const script = `DROP TRIGGER keep_note ON shipments; DROP POLICY recent ON shipments;
+		CREATE OR REPLACE FUNCTION copy_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+		ALTER TABLE shipments DROP legacy, ALTER account_id DROP NOT NULL, ALTER account_id DROP DEFAULT, DROP CONSTRAINT known,
+			ADD CONSTRAINT known CHECK (note IN ('loaded', 'sent')), ALTER note SET NOT NULL;
+		CREATE UNIQUE INDEX ON shipments (note)`
+	s.alterTables(cluster, script)
+	s.exec(s.shards[0], "UPDATE shipments SET note = 'sent', account_id = DEFAULT")
+	s.assertQuery(s.shards[0], "SELECT count(account_id) FROM shipments", "0")
+	s.assertSQLState(s.shards[0], "UPDATE shipments SET note = 'unknown'", "23514")
+
+	if err := s.buildIndexes(cluster, script); !failure.Is(err, failure.Refused) {
+		t.Fatalf("BuildIndexes returned %v, expected a refusal of the unique index", err)
+	}
+	s.assertSQLState(s.shards[0], "UPDATE shipments SET note = NULL", "23502")
+	s.assertQuery(s.shards[0], "SELECT bool_and(convalidated) FROM pg_constraint WHERE conname = 'known'", "true")
+	s.assertConverged()
+}
+
+func TestNotNullColumnIsAddedBeforeTheStreamBringsItsValues(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup)
+	var isPaused atomic.Bool
+	isPaused.Store(true)
+	s.stopStreams()
+	s.isPaused = func(string) bool { return isPaused.Load() }
+	s.startStreams()
+	s.exec(s.shards[0], `CREATE SEQUENCE public.attempt; CREATE FUNCTION count_attempt() RETURNS event_trigger LANGUAGE plpgsql AS
+		$$BEGIN PERFORM nextval('public.attempt') WHERE current_query() LIKE '%grams SET NOT NULL%'; END$$;
+		CREATE EVENT TRIGGER count_attempt ON ddl_command_start EXECUTE FUNCTION count_attempt();
+		ALTER EVENT TRIGGER count_attempt ENABLE ALWAYS`)
+	const script = `ALTER TABLE shipments ADD grams bigint; UPDATE shipments SET grams = shipment_id;
+		ALTER TABLE shipments ALTER grams SET NOT NULL`
+	s.alterTables(cluster, script)
+	var build errgroup.Group
+	build.Go(func() error { return s.buildIndexes(cluster, script) })
+	s.waitForQuery(s.shards[0], "SELECT is_called FROM public.attempt", "true")
+	isPaused.Store(false)
+	requireNoError(t, build.Wait())
+	s.assertConverged()
+	s.runCutover(handoff.Request{})
+	s.assertSQLState(s.shards[0], "UPDATE shipments SET grams = NULL", "23502")
+}
+
+func TestMigrationDropsAnExpressionOnEveryTable(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup+addGeneratedPrice)
+	s.alterTables(cluster, "ALTER TABLE shipments ALTER price DROP EXPRESSION")
+	s.handOff(true)
+	s.exec(s.shards[0], "UPDATE shipments SET price = 999")
+	s.handOff(false)
+	s.assertConverged()
+}
+
+func TestVirtualColumnIsAddedOnlyWithAReplicaIdentityThatAllowsIt(t *testing.T) {
+	s, cluster := newMigratableSplit(t, `CREATE TABLE shipments (id serial PRIMARY KEY, shipment_id int NOT NULL, weight int);
+		INSERT INTO shipments (shipment_id) SELECT generate_series(1, 20)`)
+	if s.queryText(s.source, "SELECT current_setting('server_version_num')::int < 180000") == "true" {
+		t.Skip("virtual columns need PostgreSQL 18")
+	}
+	s.handOff(true)
+	s.stopStreams()
+	const script = "ALTER TABLE shipments ADD kilograms numeric GENERATED ALWAYS AS (weight / 1000.0)"
+	_, err := cluster.NewMigrator().AlterSource(s.ctx, s.schema, script, acceptStep)
+	if !failure.Is(err, failure.Refused) || !strings.Contains(err.Error(), "CREATE UNIQUE INDEX") {
+		t.Fatalf("AlterSource returned %v, expected a refusal that asks for a unique index", err)
+	}
+	s.exec(s.source, "CREATE UNIQUE INDEX ON shipments (id, shipment_id)")
+	s.alterTables(cluster, script)
+	s.exec(s.shards[0], "UPDATE shipments SET weight = 1; DELETE FROM shipments WHERE id < 9")
+	s.startStreams()
+	s.assertConverged()
+}
+
+// The shard has read the source's definition, and is building its indexes, when the migration builds another.
+func TestShardThatEndsItsLoadDuringAMigrationGetsItsIndex(t *testing.T) {
+	t.Parallel()
+	server := newPrivateServer(t)
+	s, shardsURL := newSource(t, server, shipmentsSetup+"; CREATE INDEX ON shipments (note)"), server.createDatabase(t)
+	cluster, shards := s.openCluster(shardsURL, shardCount), s.connect(shardsURL)
+	requireNoError(t, cluster.Prepare(s.ctx, s.topology))
+	s.exec(shards, `CREATE SEQUENCE gate; CREATE FUNCTION wait_for_gate() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN
+			WHILE current_query() LIKE 'CREATE INDEX CONCURRENTLY%' AND NOT (SELECT is_called FROM public.gate) LOOP
+				PERFORM pg_sleep(0.01); END LOOP; END$$;
+		CREATE EVENT TRIGGER wait_for_gate ON ddl_command_start EXECUTE FUNCTION wait_for_gate();
+		ALTER EVENT TRIGGER wait_for_gate ENABLE ALWAYS`)
+	s.startStreams()
+	s.waitForQuery(shards, "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'CREATE INDEX CONCURRENTLY%'", "2")
+	requireNoError(t, s.buildIndexes(cluster, "CREATE INDEX by_account ON shipments (account_id)"))
+	s.exec(shards, "SELECT nextval('gate')")
+	s.waitUntilComplete()
+	s.assertQuery(shards, "SELECT count(*) FROM pg_class WHERE relname = 'by_account'", "2")
+}

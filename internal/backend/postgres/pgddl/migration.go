@@ -1,0 +1,80 @@
+package pgddl
+
+import (
+	"context"
+	"slices"
+	"strings"
+)
+
+// A migration is one transaction on the source. On a write side, whatever decides how a write behaves must therefore
+// change in the transaction that changes the columns. Only what reads every row is left for Synchronize.
+
+// BuildIdentityIndexes builds the unique indexes of PhaseTable, outside a transaction. A table that gets a virtual
+// column needs one as its replica identity. An index on a new column fails, and is left for Synchronize.
+func (i *Installer) BuildIdentityIndexes(ctx context.Context) error {
+	defer func() { i.refusals = nil }()
+	return i.applyMismatches(ctx, func(m mismatch) *mismatch {
+		if m.actual != nil || m.expected.Phase != PhaseTable || len(m.expected.IndexBuilds) == 0 {
+			return nil
+		}
+		return &m
+	})
+}
+
+// DropObsoleteObjects drops the triggers, policies and constraints that the source has dropped or replaced, and the
+// unique indexes that it has dropped. It precedes AlterColumns, because they may depend on a dropped column.
+func (i *Installer) DropObsoleteObjects(ctx context.Context) error {
+	return i.applyMismatches(ctx, func(m mismatch) *mismatch {
+		if m.actual == nil || m.actual.IsOptional || m.actual.Drop == "" ||
+			m.expected != nil && m.expected.Phase != PhaseAccess && !isCheckConstraint(m.expected) {
+			return nil
+		}
+		return &mismatch{actual: m.actual}
+	})
+}
+
+func isCheckConstraint(o *object) bool { return strings.HasPrefix(o.Definition, "CHECK (") }
+
+// ApplyWithoutScan follows AlterColumns. It sets the defaults and row security, drops NOT NULL, and adds the check
+// constraints as NOT VALID. A table that isLoaded also gets PhaseAccess, and one that isOwner the checks of PhaseCutover.
+func (i *Installer) ApplyWithoutScan(ctx context.Context, isLoaded, isOwner bool) error {
+	err := i.applyMismatches(ctx, func(m mismatch) *mismatch {
+		switch expected := m.expected; {
+		case expected == nil:
+			return nil
+		case isCheckConstraint(expected) && (expected.Phase == PhaseTable || isOwner):
+			unvalidated := *expected
+			unvalidated.Create = []string{strings.TrimSuffix(expected.Create[0], " NOT VALID") + " NOT VALID"}
+			return &mismatch{&unvalidated, m.actual}
+		case strings.HasPrefix(expected.Name, "DEFAULT "), strings.Contains(expected.Name, " ROW LEVEL SECURITY"),
+			strings.HasPrefix(expected.Name, "NOT NULL ") && expected.Definition == "false":
+			return &m
+		default:
+			return nil
+		}
+	})
+	if err != nil || !isLoaded {
+		return err
+	}
+	return i.Apply(ctx, PhaseAccess)
+}
+
+// applyMismatches repairs what selectRepair returns for each mismatch of the table's objects, unless that is nil.
+func (i *Installer) applyMismatches(ctx context.Context, selectRepair func(mismatch) *mismatch) error {
+	if len(i.Blueprint.tableObjects) == 0 {
+		return nil
+	}
+	actual, err := i.readTableObjects(ctx)
+	for _, found := range findMismatches(i.Blueprint.tableObjects, actual) {
+		if selected := selectRepair(found); err == nil && selected != nil && found.isRepairable() {
+			err = i.repairMismatch(ctx, *selected)
+		}
+	}
+	return err
+}
+
+// HasViolatingRows reports whether the server refused a constraint or a unique index because of the table's rows.
+func (i *Installer) HasViolatingRows() bool {
+	const integrityViolationClass = "23"
+	return slices.ContainsFunc(i.refusals, func(r refusal) bool { return strings.HasPrefix(r.cause.Code, integrityViolationClass) })
+}

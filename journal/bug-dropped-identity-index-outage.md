@@ -1,0 +1,12 @@
+# Dropping a unique index made the source refuse updates
+
+- **Found by:** a model that tested PostgreSQL's capture.
+- **Symptom:** Updates and deletes failed for as long as the nodes were down or a report was running.
+- **Cause:** `start` had made the user's index the replica identity, and a table whose identity index is dropped has
+  none.
+- **Fix:** A table whose primary key lacks the shard key gets `FULL`. The reader converts a running split. Only a table
+  that cannot have `FULL` still uses such an index.
+- **Rejected:** An object that depends on the index, without a trial. It would also block dropping a partition, and
+  changing a column's type.
+- **Test:** `TestUserCanReplaceAUniqueIndexWhileNoReaderRuns`.
+- **Cost:** Updates and deletes of such a table log the old row.

@@ -1,0 +1,12 @@
+# The replica identity broke the user's own publication
+
+- **Found by:** an earlier model whose report was lost. These cases were reconstructed from its name.
+- **Symptom:** After `start` the server refused every update of the source.
+- **Cause:** The identity index was chosen without regard to other publications' column lists and row filters, and a
+  column list on a partition did not count against `FULL`.
+- **Fix:** `check` and the installed function share `buildIdentityIndexes`, which requires both. A table that has no
+  possible identity is refused before anything changes.
+- **Left:** A publication that the user creates later, and that does not fit the identity, fails updates as it would
+  without tablesplit.
+- **Test:** `TestReplicaIdentityFitsTheUsersOwnPublications`.
+- **Cost:** None.
