@@ -303,3 +303,15 @@ func TestStaleRowsDoNotBlockTheirRepair(t *testing.T) {
 		s.handOff(true)
 	}
 }
+
+// The lost history had several restarts, so its position is above the one jump of the restored server.
+func TestTailFromAboveTheEndOfARestoredLogIsTruncated(t *testing.T) {
+	s := newShipmentsSplit(t)
+	requireNoError(t, s.total.Retain(s.ctx, 0))
+	lostPosition := s.getHead() + 1<<44
+	s.exec(s.source, "UPDATE "+s.getMetadata()+".log_head SET incarnation = ''; DELETE FROM shipments")
+	err := s.runStep(func() error { return s.total.Tail(s.ctx, lostPosition, func(change.Page) error { return errEnough }) })
+	if !failure.Is(err, failure.Truncated) || s.getHead() <= lostPosition {
+		t.Fatalf("Tail returned %v and the head is %d, expected Truncated and a head above %d", err, s.getHead(), lostPosition)
+	}
+}

@@ -61,6 +61,7 @@ func (p *connectionPools) connect(ctx context.Context, pool *pgxpool.Pool, use f
 		if session := pooled.Conn().PgConn(); !session.IsClosed() && !session.IsBusy() && session.TxStatus() != 'I' {
 			_, _ = pooled.Exec(ctx, "ROLLBACK") // If this fails, Release closes the connection.
 		}
+		err = p.addOverflowTable(ctx, pooled.Conn(), err)
 		pooled.Release()
 	}
 	if isConnectionError(err) && ctx.Err() == nil && !hasSQLState(err, "25P03") {

@@ -35,8 +35,9 @@ func planResolution(ctx context.Context, t *transaction, candidates rowPages) (*
 		for _, row := range rows {
 			isCandidate[string(row.Key)] = true
 		}
+		inexact, rows := t.splitInexactKeys(rows)
 		found, err := queryConflicts(ctx, t, constraints, proposedRows, rows)
-		conflicts = append(conflicts, found...)
+		conflicts = append(append(conflicts, inexact...), found...)
 		return err
 	})
 	return &resolution{newConflictGraph(conflicts, isCandidate), constraints, len(isCandidate)}, err

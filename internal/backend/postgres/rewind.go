@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -54,4 +55,21 @@ func (s *Store) CheckCursor(ctx context.Context, position, head uint64) error {
 		return err
 	}
 	return s.confirmer.continueAbove(ctx, nil, nil, position)
+}
+
+// requireStartInLog makes the log continue above a tail's start. A history that the server has lost can have had jumps
+// of its own, and so be above the jump of the restored server. The session would reserve that position as a sink's, and
+// skip every change below it.
+func (l *logTailer) requireStartInLog(ctx context.Context, after uint64) error {
+	s := l.store
+	head := logHead{s, s.pools.sink}
+	if _, err := head.readNumbering(ctx); err != nil {
+		return err
+	}
+	status, err := head.readStatus(ctx)
+	if err != nil || after <= status.LastPosition {
+		return err
+	}
+	l.cursors.addCursor(after)
+	return cmp.Or(s.confirmer.continueAbove(ctx, nil, nil, after), head.newRenumberedError())
 }

@@ -66,7 +66,7 @@ func isViolation(err error) bool {
 	const notNullViolation, checkViolation, exclusionViolation = "23502", "23514", "23P01"
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
 	if !isServerError {
-		return errors.Is(err, errDeferrableViolation)
+		return errors.Is(err, errDeferrableViolation) || errors.Is(err, errInexactKey)
 	}
 	return hasSQLState(err, uniqueViolation, exclusionViolation, checkViolation, notNullViolation) &&
 		serverError.TableName != ""
@@ -96,6 +96,9 @@ func (w *rowWriter) storeChanges(ctx context.Context, rows []change.Row) error {
 // A held row is as new as the checkpoint, so a chunk never replaces it.
 func (w *rowWriter) storeChunk(ctx context.Context, rows []change.Row, load func() error) error {
 	if !w.resolvesConflicts {
+		if conflicts, _ := w.splitInexactKeys(rows); len(conflicts) > 0 {
+			return errInexactKey
+		}
 		if err := load(); err != nil {
 			return err
 		}
@@ -111,6 +114,9 @@ func (w *rowWriter) storeChunk(ctx context.Context, rows []change.Row, load func
 
 // writeRows writes rows and tombstones, and returns an error for which isViolation holds if they do not all fit.
 func (w *rowWriter) writeRows(ctx context.Context, rows []change.Row) error {
+	if conflicts, _ := w.splitInexactKeys(rows); len(conflicts) > 0 {
+		return errInexactKey
+	}
 	written := rows
 	if w.roundsRows {
 		written = slices.Clone(rows) // A row that is held later needs its exact value.

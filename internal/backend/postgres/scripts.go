@@ -45,7 +45,7 @@ var (
 )
 
 // sharedScripts are the function scripts of every store, in both formats.
-var sharedScripts = []string{captureScript, partitionScript, definitionScript, migrationScript, keyDirectoryScript, claimScript}
+var sharedScripts = []string{captureScript, partitionScript, definitionScript, migrationScript, keyDirectoryScript, longKeyScript, claimScript}
 
 const (
 	// scriptRevision must rise in each release that changes a function script or deferred.sql.

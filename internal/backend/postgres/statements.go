@@ -30,17 +30,23 @@ const (
 )
 
 func (b *binder) buildStatements(mapping *pgtable.Mapping) statements {
-	var assignments []string
+	var assignments, replicatedValues []string
 	for _, index := range mapping.Schema.ValueColumns() {
 		if name := mapping.ColumnNames[index]; mapping.GetColumn(index).IsAssignable() {
 			assignments = append(assignments, fmt.Sprintf("%[1]s = given.%[1]s", pgtable.Quote(name)))
+			replicatedValues = append(replicatedValues, pgtable.Quote(name)+" = "+mapping.GetColumn(index).BuildReplicatedValue())
 		}
 	}
 	update := "DO NOTHING"
 	if len(assignments) > 0 {
 		update = "UPDATE SET " + strings.Join(assignments, ", ")
 	}
+	replicatedUpdate := update
+	if len(replicatedValues) > 0 {
+		replicatedUpdate = "UPDATE SET " + strings.Join(replicatedValues, ", ")
+	}
 	pairs := []string{
+		"{replicated_update}", replicatedUpdate,
 		"{table}", mapping.Table.QuotedName(), "{match}", mapping.BuildMatchCondition("stored", "given"), "{keys}", mapping.BuildKeySource(),
 		"{columns}", pgtable.QuoteColumns("", mapping.WrittenColumnNames), "{given}", pgtable.QuoteColumns("given.", mapping.WrittenColumnNames),
 		"{record}", mapping.BuildRecordExpression("stored"), "{update}", update,
@@ -59,7 +65,7 @@ func (b *binder) buildStatements(mapping *pgtable.Mapping) statements {
 		expandFragments:    expand,
 		selectFingerprint:  b.buildFingerprintQuery(),
 
-		mergeRows: expand(`MERGE INTO {table} stored USING {rows} ON {match} WHEN MATCHED THEN {update}
+		mergeRows: expand(`MERGE INTO {table} stored USING {rows} ON {match} WHEN MATCHED THEN {replicated_update}
 			WHEN NOT MATCHED THEN INSERT ({columns}) OVERRIDING SYSTEM VALUE VALUES ({given})`),
 		insertRows: expand(`INSERT INTO {table} ({columns}) OVERRIDING SYSTEM VALUE SELECT {given} FROM {rows}`),
 		updateRows: expand(`MERGE INTO {table} stored USING {rows} ON {match} WHEN MATCHED THEN {update} WHEN NOT MATCHED THEN DO NOTHING`),

@@ -120,6 +120,9 @@ func (l *logTailer) tailSlot(ctx context.Context, delivered *atomic.Uint64, rece
 	if err := s.slot.ensureSlot(ctx); err != nil {
 		return err
 	}
+	if err := l.requireStartInLog(ctx, delivered.Load()); err != nil {
+		return err
+	}
 	bound, err := s.binder.bind(ctx, s.pools.sink, true)
 	if err != nil {
 		return err

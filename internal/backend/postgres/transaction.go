@@ -137,7 +137,7 @@ func (t *transaction) queueRows(rows []change.Row, deletesFirst bool) error {
 	var deleted [][]byte
 	var live []change.Row
 	for _, row := range rows {
-		if row.Deleted || deletesFirst {
+		if (row.Deleted || deletesFirst) && t.canStoreKey(row.Key) {
 			deleted = append(deleted, row.Key)
 		}
 		if !row.Deleted {

@@ -14,6 +14,7 @@ SELECT a.attname::text, format_type(a.atttypid, a.atttypmod), a.atttypid, base.m
   a.attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
     WHERE conrelid = a.attrelid AND contype = 'n' AND conkey = ARRAY[a.attnum] AND NOT convalidated),
   base.rejects_null,
+  t.typtype = 'd' AND EXISTS (SELECT FROM used JOIN pg_constraint ON contypid = type WHERE column_name = a.attname AND NOT convalidated),
   CASE WHEN a.attcollation <> ANY(ARRAY[t.typcollation, b.typcollation])
     THEN a.attcollation::regcollation::text ELSE '' END,
   coalesce(c.collprovider = 'd', false),

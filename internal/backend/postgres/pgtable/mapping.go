@@ -95,7 +95,7 @@ func NewPartialMapping(table *Table, target *schema.Schema, droppedNames []strin
 		m.keys = append(m.keys, keyColumn{cellCodec: m.codecs[index], mapping: m, index: index})
 	}
 	m.hasTextRows = m.IsText || len(m.ListOpaqueColumns()) == 0 &&
-		slices.ContainsFunc(table.Columns, func(column Column) bool { return column.HasNotNullDomain })
+		slices.ContainsFunc(table.Columns, func(column Column) bool { return column.HasNotNullDomain || column.HasUnvalidatedDomain })
 	return m, nil
 }
 
@@ -112,6 +112,16 @@ func (m *Mapping) GetColumn(index int) *Column { return m.codecs[index].Column }
 
 // IsAssignable reports whether UPDATE can set the column, which is then neither generated nor dropped.
 func (c *Column) IsAssignable() bool { return c.Generated == "" && c.Identity != "a" }
+
+// BuildReplicatedValue returns SQL for the column's value in an update of the row "stored" from the row "given".
+// A conversion to a domain checks its constraints, so a value that the write side has left unchanged is not converted.
+func (c *Column) BuildReplicatedValue() string {
+	if !c.HasUnvalidatedDomain {
+		return "given." + Quote(c.Name)
+	}
+	return fmt.Sprintf("CASE WHEN record_image_eq(ROW(stored.%[1]s::%[2]s), ROW(given.%[1]s::%[2]s)) THEN stored.%[1]s "+
+		"ELSE given.%[1]s::%[3]s END", Quote(c.Name), c.BaseType, c.SQLType)
+}
 
 func (m *Mapping) addColumn(expected schema.Column, isKey bool) error {
 	column := m.Table.FindColumn(expected.Name)

@@ -64,6 +64,8 @@ type Column struct {
 	IsNotNull bool
 	// HasNotNullDomain means that NULL is no value of the column's type.
 	HasNotNullDomain bool
+	// HasUnvalidatedDomain means that the column's domain has a NOT VALID constraint, which stored values may violate.
+	HasUnvalidatedDomain bool
 	// Collation is the quoted name of a collation other than that of the type or of its base type.
 	Collation string
 	// HasDefaultCollation means that the column compares as its database does.
