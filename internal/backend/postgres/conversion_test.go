@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres"
@@ -65,4 +66,31 @@ func (s *split) installInFormat1(url string, log change.LogID, source *postgres.
 	store := openStore(s.T, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount, Log: log, Source: source, Version: version})
 	s.waitUntil(func() error { return store.Prepare(s.ctx, nil) })
 	return version
+}
+
+func TestProcessOfAnEarlierReleaseCannotWriteAfterTheUpgrade(t *testing.T) {
+	s := newShipmentsSplit(t)
+	version := s.installInFormat1(s.sourceURL, change.TotalLog, nil)
+	write := "SET LOCAL tablesplit.writer = on; SELECT " + s.getMetadata() + ".append_marker(0, '')"
+	s.exec(s.source, write)
+	requireNoError(t, version.Raise(clusterversion.Newest))
+	s.waitForQuery(s.source, "SELECT format_version FROM "+s.getMetadata()+".store", "2")
+	s.assertSQLState(s.source, write, "55000")
+}
+
+func TestNodeIsNotReadyWhileALockDelaysItsUpgrade(t *testing.T) {
+	s := newShipmentsSplit(t)
+	requireNoError(t, s.total.PrepareHandoff(s.ctx))
+	s.total.Close()
+	s.exec(s.source, "DELETE FROM "+s.getMetadata()+".applied_script")
+	holder := s.begin(s.source, "LOCK "+s.getMetadata()+".applied_script IN SHARE MODE")
+	cluster := s.openCluster(s.shardURLs[0], shardCount)
+	s.waitUntil(func() error {
+		if cluster.CheckReady(s.ctx) == nil {
+			return errors.New("CheckReady returned nil, expected an error")
+		}
+		return nil
+	})
+	requireNoError(t, holder.Commit(s.ctx))
+	s.waitUntil(func() error { return cluster.CheckReady(s.ctx) })
 }

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,7 +101,7 @@ var sessionSettings = map[string]string{
 	"max_parallel_workers_per_gather": "0", "client_encoding": "UTF8", "default_transaction_isolation": "read committed",
 	"statement_timeout": "0", "lock_timeout": "2s", "idle_in_transaction_session_timeout": stalledClientTimeout,
 	"row_security": "off", "client_min_messages": "warning", "standard_conforming_strings": "on", "tablesplit.writer": "on",
-	"xmloption": "content", "array_nulls": "on",
+	"xmloption": "content", "array_nulls": "on", "tablesplit.script_revision": strconv.Itoa(scriptRevision),
 	// The server closes the connection of a lost host, and so releases its locks, without any other process. See stalled.go.
 	"tcp_keepalives_idle": "5", "tcp_keepalives_interval": "1", "tcp_keepalives_count": "5",
 }

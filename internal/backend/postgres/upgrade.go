@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -122,4 +123,21 @@ func (u *formatUpgrade) runScript(
 		_, err = connection.Exec(ctx, "SET LOCAL check_function_bodies = off;\n"+script+"; COMMIT")
 	}
 	return installed, err
+}
+
+// CheckReady returns an error while a lock delays the first step of a store's formatUpgrade. The process cannot use that
+// store, so a rolling upgrade must not go on to the nodes that still can.
+func (c *Cluster) CheckReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return forEachStore(c.stores, func(_ int, s *Store) error {
+		if s.binder.binding.Load() != nil || s.binder.metadataBinding.Load() != nil {
+			return nil
+		}
+		err := s.binder.connectMetadata(ctx, s.pools.application, func(*pgx.Conn, *binding) error { return nil })
+		if !hasSQLState(err, lockNotAvailable) {
+			return nil
+		}
+		return fmt.Errorf("the upgrade of %s waits for a lock on schema %s, such as pg_dump holds; pg_locks shows it", s.name, s.metadata)
+	})
 }

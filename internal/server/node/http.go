@@ -61,6 +61,11 @@ func (n *node) checkReady() error {
 			return err
 		}
 	}
+	if n.postgres != nil {
+		if err := n.postgres.CheckReady(context.Background()); err != nil {
+			return err
+		}
+	}
 	if n.host == nil {
 		return nil
 	}

@@ -1,0 +1,9 @@
+# An upgrade from the first release during `pg_dump` stopped the row API and the streams
+
+- **Found by:** a model that tested the operator's tools.
+- **Symptom:** Each upgraded node reported ready, and none could use the source until the dump ended.
+- **Cause:** The upgrade's first step adds columns to metadata tables, on which the dump has a lock.
+- **Fix:** Such a node fails `/readyz` and names the cause, so the rolling upgrade stops at its first node.
+- **Test:** `TestNodeIsNotReadyWhileALockDelaysItsUpgrade`.
+- **Open:** That node still serves nothing until the dump ends. Avoiding the lock would need other tables for columns
+  that the second release also uses.
