@@ -6,6 +6,6 @@
   sequence.
 - **Fix:** The sequences are limited in a second transaction. A flag makes the creation of a shard, or a handoff,
   complete it after a crash.
-- **Test:** `TestStartAndAbortSucceedWhateverTheLockOrderOfTheWriters`.
+- **Test:** `TestInstallationNeverNeedsTheLocksOfTableAndSequenceAtOnce`.
 - **Cost:** None.
 - **Rejected:** Locking the table first fails in the same way for an application that calls `nextval` before its insert.

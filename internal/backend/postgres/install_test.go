@@ -83,6 +83,16 @@ func TestStartAndAbortSucceedWhateverTheLockOrderOfTheWriters(t *testing.T) {
 	}
 }
 
+func TestInstallationNeverNeedsTheLocksOfTableAndSequenceAtOnce(t *testing.T) {
+	s := newSplit(t, "orders", "account_id", "CREATE TABLE orders (id bigserial PRIMARY KEY, account_id int NOT NULL)")
+	sequenceUser := s.begin(s.source, "SELECT nextval('orders_id_seq')")
+	s.assertErrorContains(s.total.Prepare(s.ctx, nil), "lock timeout")
+	s.begin(s.source, "UPDATE orders SET account_id = 1")
+	requireNoError(t, sequenceUser.Commit(s.ctx))
+	s.waitUntil(func() error { return s.stores[1].Prepare(s.ctx, nil) })
+	s.assertQuery(s.source, "SELECT max_value FROM pg_sequences WHERE sequencename = 'orders_id_seq'", fmt.Sprint(1<<52))
+}
+
 func TestAbortSucceedsWithoutTheIndexOfTheOriginalIdentity(t *testing.T) {
 	s := newSplit(t, "shipments", "account_id", shipmentsSetup+
 		"; CREATE UNIQUE INDEX identity ON shipments (shipment_id); ALTER TABLE shipments REPLICA IDENTITY USING INDEX identity")

@@ -2,12 +2,14 @@ package postgres_test
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -41,7 +43,12 @@ func TestSessionThatIsCutOffInAPipelineLosesItsLocks(t *testing.T) {
 func TestReleaseIsDeliveredPastAPausedProcess(t *testing.T) {
 	s := newShipmentsSplit(t).start()
 	s.stopStreams()
-	s.beginAsProcess(s.shardURLs[0], "SELECT FROM "+s.getMetadata()+".state FOR NO KEY UPDATE")
+	paused := s.beginAsProcess(s.shardURLs[0], "SELECT FROM "+s.getMetadata()+".state FOR NO KEY UPDATE")
+	go func() { // Each pause is too long for a handoff, and too short for any other limit.
+		for paused.Ping(s.ctx) == nil {
+			time.Sleep(1500 * time.Millisecond)
+		}
+	}()
 	var err error
 	for range 10 { // A busy machine can delay the termination past a lock timeout.
 		if err = s.stores[1].DeliverRelease(s.ctx, []change.Ownership{{Shard: 0, Epoch: 2}}); err == nil {
@@ -51,8 +58,8 @@ func TestReleaseIsDeliveredPastAPausedProcess(t *testing.T) {
 	t.Fatal(err)
 }
 
-// startCuttingProxy returns the address of a proxy to server. It passes a pipeline for which shouldCut returns true
-// without its final Sync message, and then nothing on that connection, not even the close.
+// startCuttingProxy returns the address of a proxy to server. Of a pipeline for which shouldCut returns true it
+// passes the first message, and then nothing on that connection, not even the close.
 func startCuttingProxy(t *testing.T, server *testServer, shouldCut func() bool) string {
 	const syncMessage = "S\x00\x00\x00\x04"
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -72,8 +79,8 @@ func startCuttingProxy(t *testing.T, server *testServer, shouldCut func() bool) 
 		for buffer := make([]byte, 1<<16); err == nil; {
 			var byteCount int
 			byteCount, err = client.Read(buffer)
-			if head, hasSync := strings.CutSuffix(string(buffer[:byteCount]), syncMessage); hasSync && shouldCut() {
-				_, _ = io.WriteString(upstream, head)
+			if strings.HasSuffix(string(buffer[:byteCount]), syncMessage) && shouldCut() {
+				_, _ = upstream.Write(buffer[:1+binary.BigEndian.Uint32(buffer[1:])])
 				<-t.Context().Done()
 				return
 			}
@@ -110,5 +117,5 @@ func TestFenceOfALostProcessReleasesTheWriters(t *testing.T) {
 	})
 	t.Cleanup(driver.Wait)
 	<-ctx.Done()
-	s.exec(s.source, "SET LOCAL lock_timeout = '30s'; "+buildUpdate(1, "application"))
+	s.waitForSQLState(s.source, "SET LOCAL lock_timeout = '30s'; "+buildUpdate(0, "application"), "")
 }
