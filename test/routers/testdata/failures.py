@@ -3,6 +3,7 @@
 import enum
 import sys
 import unittest
+from collections.abc import Callable
 from pathlib import Path
 
 import psycopg
@@ -16,17 +17,19 @@ SILENT, SHARD = Table(lambda: psycopg.connect(SILENT_URL)), Table(lambda: psycop
 INSERT = "INSERT INTO shipments (shipment_id, account_id) VALUES (%s, 7)"
 
 
-def count_rows(connection, shipment_id):
+def count_rows(connection: psycopg.Connection, shipment_id: int) -> int:
     return connection.execute("SELECT count(*) FROM shipments WHERE shipment_id = %s", [shipment_id]).fetchone()[0]
 
 
 class RouterTest(unittest.TestCase):
     router = Router("shipments", None, [SHARD])
 
-    def assert_rolled_back(self, shipment_id, expected_error, end_body):
+    def assert_rolled_back(
+        self, shipment_id: int, expected_error: type[Exception], end_body: Callable[[psycopg.Connection], object]
+    ) -> None:
         calls = []
 
-        def insert_row(connection):
+        def insert_row(connection: psycopg.Connection) -> None:
             calls.append(connection.execute(INSERT, [shipment_id]))
             if len(calls) == 1:
                 end_body(connection)
@@ -36,29 +39,29 @@ class RouterTest(unittest.TestCase):
         self.assertEqual(len(calls), 1)
         self.assertEqual(self.router.run_transaction(7, lambda connection: count_rows(connection, shipment_id)), 0)
 
-    def test_caught_error_is_reported(self):
+    def test_caught_error_is_reported(self) -> None:
         for statement in ("SELECT 1 / 0", "SELECT pg_terminate_backend(pg_backend_pid())"):
             with self.subTest(statement):
                 self.assert_rolled_back(1, psycopg.Error, lambda c: self.assertRaises(psycopg.Error, c.execute, statement))
 
-    def test_rollback_is_not_retried(self):
-        def raise_rollback(_):
+    def test_rollback_is_not_retried(self) -> None:
+        def raise_rollback(_: psycopg.Connection) -> None:
             raise psycopg.Rollback()
 
         self.assert_rolled_back(2, psycopg.Rollback, raise_rollback)
 
-    def test_key_is_its_sql_value(self):
+    def test_key_is_its_sql_value(self) -> None:
         account = enum.Enum("Account", {"FIRST": "7"}, type=str).FIRST
         router = Router("shipments", None, [Table(lambda: psycopg.connect(SHARD_URL, client_encoding="SQL_ASCII"))])
         self.assertEqual(self.router.run_transaction(account, lambda connection: count_rows(connection, 3)), 0)
         self.assertEqual(router.run_transaction(7, lambda connection: count_rows(connection, 3)), 0)
         self.assertRaises(TypeError, self.router.run_transaction, None, print)
 
-    def test_silent_source_is_left(self):
+    def test_silent_source_is_left(self) -> None:
         Router("shipments", SILENT, [SHARD]).run_transaction(7, lambda connection: connection.execute(INSERT, [4]))
         self.assertEqual(self.router.run_transaction(7, lambda connection: count_rows(connection, 4)), 1)
 
-    def test_silent_write_side_times_out(self):
+    def test_silent_write_side_times_out(self) -> None:
         router = Router("shipments", SILENT, [SILENT], timeout_seconds=1)
         self.assertRaisesRegex(psycopg.OperationalError, "no write side responded", router.run_transaction, 7, print)
 
