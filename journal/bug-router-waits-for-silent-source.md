@@ -1,0 +1,16 @@
+# The routers waited for a silent side that was not the write side
+
+- **Found by:** a model that tested the clients and connectors.
+- **Symptom:** After a cutover the source stopped responding. The Go router used its whole timeout, and the Node.js
+  router never returned.
+- **Cause:** The other side was tried only after an error.
+- **Fix:** After 0.5 s without a response, each router also runs the side check on the other side, and goes there if it
+  passes.
+- **Test:** `TestRouterLeavesASilentSide` and `TestRoutersReportRollbacksAndLeaveASilentSource`, which both hang without
+  the fix; `TestRouterWaitsForASlowWriteSide`.
+- **Cost:** A timer for each transaction, and in Python a thread.
+
+Rejected: a timeout for the check. It cannot tell a silent side from a write side whose pool is busy.
+
+Left: `RunBatch` still waits for its context if it has sent the batch to the silent side, because the batch may have
+committed.
