@@ -266,3 +266,18 @@ func TestReadsNameTheExpectedColumnsThatTheIndexLacks(t *testing.T) {
 		t.Fatalf("AbsentColumns is %v in the search and %v in the read, expected %v", found.AbsentColumns, row.AbsentColumns, columns[1:])
 	}
 }
+
+func TestScanOfLargeRowsUsesShortPages(t *testing.T) {
+	const rowCount, rowBytes = 200, 40000
+	values := slices.Repeat([]string{strconv.Quote(strings.Repeat("a", rowBytes))}, rowCount)
+	exportedCount := 0
+	_, err := newPartitionWithValues(t, newJSONSchema(t), 1, values).Export(t.Context(), &change.Scan{}, func(rows []change.Row) error {
+		if exportedCount += len(rows); len(rows)*rowBytes > 4<<20 {
+			t.Errorf("a page has %d rows of %d bytes, expected at most 4 MiB", len(rows), rowBytes)
+		}
+		return nil
+	})
+	if require(t, err); exportedCount != rowCount {
+		t.Fatalf("the export has %d rows, expected %d", exportedCount, rowCount)
+	}
+}

@@ -8,8 +8,24 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
-// pageLength is the documents per request of a scan. OpenSearch's default limit is 10,000.
+// pageLength is the most documents per request of a scan. OpenSearch's default limit is 10,000.
 const pageLength = 2000
+
+// A scan starts with firstPageLength documents, and then aims for pageBytes of row text, so that a page of large
+// rows arrives within attemptTimeout.
+const firstPageLength, pageBytes = 50, 2 << 20
+
+// computePageLength returns the length of the page that follows page.
+func computePageLength(page []*document) int {
+	byteCount := 1
+	for _, stored := range page {
+		byteCount += len(stored.Key)
+		for _, text := range stored.Row {
+			byteCount += len(text)
+		}
+	}
+	return min(max(1, pageBytes*len(page)/byteCount), pageLength)
+}
 
 func matchTerm(field string, value any) object { return object{"term": object{field: value}} }
 
@@ -64,7 +80,7 @@ func (p *Partition) newResetError() error {
 func (p shardCopy) listDocuments(ctx context.Context, first *record, shards []int, filter object, needsCommit bool, receive func([]*document) error) (*record, error) {
 	request := object{
 		"query": matchAll(matchTerm(deletedField, false), object{"terms": object{shardField: shards}}, filter),
-		"sort":  []string{keyField}, "size": pageLength, "track_total_hits": false,
+		"sort":  []string{keyField}, "size": firstPageLength, "track_total_hits": false,
 	}
 	var shownShards []int
 	if needsCommit {
@@ -87,10 +103,10 @@ func (p shardCopy) listDocuments(ctx context.Context, first *record, shards []in
 		for i := range page {
 			page[i] = &response.Hits.Hits[i].Source
 		}
-		if err := receive(page); err != nil || len(page) < pageLength {
+		if err := receive(page); err != nil || len(page) != request["size"] {
 			return after, err
 		}
-		request["search_after"] = []string{page[len(page)-1].Key}
+		request["search_after"], request["size"] = []string{page[len(page)-1].Key}, computePageLength(page)
 	}
 }
 

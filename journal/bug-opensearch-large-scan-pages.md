@@ -1,0 +1,8 @@
+# OpenSearch scans of large rows timed out
+
+- **Found by:** a model that tested the search index, as a lead.
+- **Symptom:** Verifying 12,710 rows with values of up to 33,000 bytes stayed at 14%, twice. No script repeats it.
+- **Cause:** Inferred: a page had 2,000 documents whatever their size, and a request has 10 s.
+- **Fix:** A scan starts with 50 documents, and sizes each page from the one before.
+- **Test:** `TestScanOfLargeRowsUsesShortPages`, which checks the page size and not the timeout.
+- **Cost:** One more page for each scan of over 50 rows.
