@@ -388,3 +388,32 @@ func TestRejectedRowIsReplacedByItsCorrection(t *testing.T) {
 	s.exec(s.source, "UPDATE seats SET note = '7' WHERE id = 0")
 	s.assertConverged()
 }
+
+// The chain is held while a retry, which has planned without it, waits for the state's lock.
+func TestChainThatIsHeldDuringARetryCostsNoRoundPerRow(t *testing.T) {
+	const chainLength = 200
+	s := newSeatsSplit(t)
+	s.exec(s.source, "INSERT INTO seats SELECT n, $1, n FROM generate_series(1000, 1000 + $2) n", findShardKey(1, 0), chainLength)
+	s.insertSeat(s.source, 100, 999)
+	s.handOff(true)
+	s.addToEveryTable(uniqueCode + " DEFERRABLE")
+	s.exec(s.shards[1], "UPDATE seats SET code = code - 1 WHERE id >= 1000")
+	s.setCode(1, "0")
+	held := s.getMetadata() + ".held_row"
+	s.waitForResult(s.source, "SELECT count(*) FROM "+held, fmt.Sprint(chainLength+2))
+	lockState := "SELECT FROM " + s.getMetadata() + ".state ORDER BY shard FOR UPDATE"
+	s.exec(s.source, lockState+fmt.Sprintf(`; CREATE TABLE chain AS SELECT * FROM %[1]s ORDER BY key OFFSET 1;
+		DELETE FROM %[1]s WHERE key IN (SELECT key FROM chain); CREATE SEQUENCE round_count;
+		CREATE FUNCTION count_round() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM nextval('round_count'); RETURN NULL; END$$;
+		CREATE TRIGGER count_round AFTER DELETE ON %[1]s EXECUTE FUNCTION count_round();
+		ALTER TABLE %[1]s ENABLE ALWAYS TRIGGER count_round`, held))
+	s.stopStreams()
+	lock := s.begin(s.source, lockState)
+	s.exec(s.source, "UPDATE "+held+" SET violated_constraint = 'outdated'")
+	s.waitForResult(s.source,
+		"SELECT count(*) > 0 FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'transactionid'", "true")
+	s.exec(lock, "INSERT INTO "+held+" TABLE chain")
+	requireNoError(t, lock.Commit(s.ctx))
+	s.waitForResult(s.source, "SELECT count(*) FROM "+held+" WHERE violated_constraint = 'outdated'", "0")
+	s.assertQuery(s.source, fmt.Sprintf("SELECT last_value < %d FROM round_count", chainLength/10), "true")
+}

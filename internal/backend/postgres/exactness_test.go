@@ -111,7 +111,7 @@ func TestScanFailsIfTheIndexMissesARow(t *testing.T) {
 }
 
 func TestKeyAtTheEndOfTheTimestampRangeIsCopied(t *testing.T) {
-	s := newSplit(t, "parcels", "id", `CREATE TABLE parcels (id int, sent_at timestamp, PRIMARY KEY (id, sent_at));
+	s := newSplitInDatabases(t, icuDatabase, icuDatabase, "parcels", "id", `CREATE TABLE parcels (id text, sent_at timestamp, PRIMARY KEY (id, sent_at));
 		INSERT INTO parcels VALUES (1, '294276-12-31 23:59:59.999999'), (2, '294270-01-01 00:00:00.999999'),
 			(3, '1969-12-31 23:59:59.5'), (4, '0044-03-15 12:00:00.000001 BC')`).start()
 	s.assertConverged()

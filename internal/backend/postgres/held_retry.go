@@ -63,7 +63,7 @@ func (h *heldRowTable) retryContinuously(ctx context.Context) {
 	}
 }
 
-// retry stores the held rows that fit now. It plans without a lock, so a lasting conflict does not delay the streams.
+// retry stores the held rows that fit now. It first plans without a lock, so a lasting conflict does not delay the streams.
 func (h *heldRowTable) retry(ctx context.Context) (wasEmpty bool, err error) {
 	s := h.store
 	var plan *resolution
@@ -95,7 +95,13 @@ func (h *heldRowTable) retry(ctx context.Context) (wasEmpty bool, err error) {
 			return err
 		}
 		// The rows that were held since the plan are candidates too. Without them, a busy cycle might never close.
-		if err := plan.storeUnblocked(ctx, w, h.readPages(ctx, t.connection, shards, recorded)); err != nil {
+		// They need a new plan, or a chain of them would be found to be blocked at one row per round.
+		candidates := h.readPages(ctx, t.connection, shards, recorded)
+		plan, err := planResolution(ctx, t, candidates)
+		if err != nil {
+			return err
+		}
+		if err := plan.storeUnblocked(ctx, w, candidates); err != nil {
 			return err
 		}
 		h.queueCauseUpdate(t.batch, listChangedCauses(plan, recorded))

@@ -315,3 +315,14 @@ func TestTailFromAboveTheEndOfARestoredLogIsTruncated(t *testing.T) {
 		t.Fatalf("Tail returned %v and the head is %d, expected Truncated and a head above %d", err, s.getHead(), lostPosition)
 	}
 }
+
+func TestNoSinkPassesAHeadThatFollowsAnUnpublishedWrite(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.waitUntilCaughtUp()
+	s.exec(s.source, "ALTER PUBLICATION "+s.getMetadata()+" SET (publish = 'insert'); UPDATE shipments SET note = 'unpublished'")
+	head := s.getHead()
+	s.waitForMessage(change.TotalLog, "resume_stream()")
+	if cursor := s.readers[change.TotalLog].GetStatus().Sinks[0].Cursor; cursor >= head {
+		t.Fatalf("the sink's cursor is %d, expected it below the head %d", cursor, head)
+	}
+}

@@ -9,8 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/handoff"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 const addGeneratedPrice = "; ALTER TABLE shipments ADD price bigint GENERATED ALWAYS AS (3 * shipment_id) STORED"
@@ -146,4 +148,29 @@ func TestShardThatEndsItsLoadDuringAMigrationGetsItsIndex(t *testing.T) {
 	s.exec(shards, "SELECT nextval('gate')")
 	s.waitUntilComplete()
 	s.assertQuery(shards, "SELECT count(*) FROM pg_class WHERE relname = 'by_account'", "2")
+}
+
+// The batch has the column's values, and reaches the copy between its alteration and the new schema.
+func TestCombinedCopyKeepsNoValueOfAColumnThatPostgreSQLHasDropped(t *testing.T) {
+	s := newShipmentsSplit(t)
+	url := requireServer(t, getSharedServer).createDatabase(t)
+	s.topology.AddCombinedCopy("bi",
+		openStore(t, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount, Log: change.NoLog, Source: s.total}))
+	var isPaused atomic.Bool
+	s.isPaused = func(name string) bool { return isPaused.Load() && strings.HasSuffix(name, "bi") }
+	combinedCopy := s.start().connect(url)
+	isPaused.Store(true)
+	s.exec(s.source, "INSERT INTO shipments VALUES (1000, 1, 'queued')")
+	s.waitUntilShardsEqualSource()
+	alteration := "ALTER TABLE shipments DROP note; SELECT " + s.getMetadata() + ".accept_migration('{note}')"
+	s.exec(combinedCopy, alteration)
+	isPaused.Store(false)
+	s.waitForQuery(combinedCopy, "SELECT count(*) FROM shipments", "201")
+	for _, table := range append(s.shards, s.source) {
+		s.exec(table, alteration)
+	}
+	next, err := s.schema.ApplyMigration(schema.Migration{Dropped: []string{"note"}})
+	requireNoError(t, err)
+	requireNoError(t, s.schema.AdoptMigrations(next.EncodeMigrations()))
+	s.assertConverged()
 }

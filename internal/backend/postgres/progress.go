@@ -154,7 +154,7 @@ func (r *progressReporter) findVisibleLimit(ctx context.Context) (uint64, error)
 	return r.unseenCommits[0].position, nil
 }
 
-// writeProgress returns Unavailable if the reader's numbering is no longer the log's.
+// writeProgress returns Unavailable if the reader's numbering is no longer the log's, or as requirePublication does.
 func (r *progressReporter) writeProgress(ctx context.Context, progress readerProgress) error {
 	return r.head.connect(ctx, func(connection *pgx.Conn) error {
 		tag, err := connection.Exec(
@@ -162,7 +162,7 @@ func (r *progressReporter) writeProgress(ctx context.Context, progress readerPro
 			r.head.store.expand(`UPDATE {meta}.log_progress SET
 			reserved_position = greatest(reserved_position, $2), displaced_position = greatest(displaced_position, $3),
 			visible_position = greatest(visible_position, $4), probe = greatest(probe, $5),
-			probe_position = greatest(probe_position, $6) WHERE numbering::text = $1 AND `+isCurrentNumbering),
+			probe_position = greatest(probe_position, $6) WHERE numbering::text = $1 AND `+isCurrentNumbering+" AND "+hasExpectedPublication),
 			r.numberingID,
 			progress.reserved,
 			progress.displaced,
@@ -172,6 +172,21 @@ func (r *progressReporter) writeProgress(ctx context.Context, progress readerPro
 		)
 		if err == nil && tag.RowsAffected() == 0 {
 			return r.head.newRenumberedError()
+		}
+		return err
+	})
+}
+
+const hasExpectedPublication = "EXISTS (SELECT FROM {meta}.store WHERE publication IS NOT DISTINCT FROM {meta}.describe_publication())"
+
+// requirePublication returns Unavailable if the server may have skipped a change, so that no sink passes a later marker.
+// The next session reports the cause.
+func (h logHead) requirePublication(ctx context.Context) error {
+	return h.connect(ctx, func(connection *pgx.Conn) error {
+		var isExpected bool
+		err := connection.QueryRow(ctx, h.store.expand("SELECT "+hasExpectedPublication)).Scan(&isExpected)
+		if err == nil && !isExpected {
+			return failure.New(failure.Unavailable, "the publication of %s was altered", h.store.name)
 		}
 		return err
 	})

@@ -66,6 +66,8 @@ func newTailSession(ctx context.Context, store *Store, bound *binding, after uin
 			if err := progress.writeProgress(ctx, readerProgress{reserved: page.Through, displaced: pages.displaced}); err != nil {
 				return err
 			}
+		} else if err := head.requirePublication(ctx); err != nil {
+			return err
 		}
 		return receive(page)
 	}

@@ -250,7 +250,8 @@ func (v *view) readLiveRows(ctx context.Context, entries versionMap) (*liveRows,
 
 // completeRow gives a live row its exact value and its version.
 func (v *view) completeRow(row *change.Row, versions versionMap, live *liveRows) {
-	if remainder := versions[string(row.Key)].remainder; remainder != nil {
+	// Only the built-in store keeps a dropped column's value, which a batch during the migration leaves as a remainder.
+	if remainder := versions[string(row.Key)].remainder; remainder != nil && v.store.options.Source == nil {
 		row.Value = v.NewCodec().Restore(row.Key, row.Value, remainder)
 	}
 	switch entry := live.rows[string(row.Key)].entry; {

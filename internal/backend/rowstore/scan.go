@@ -99,6 +99,10 @@ func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) err
 			byteCount, rowCount = byteCount+len(row.Key)+len(row.Value), rowCount+1
 			return true, pages.add(row)
 		}
+		if isExport {
+			// The oldest Work goes first, and an export can last for hours.
+			work = admission.NewWork(context.Background(), admission.Bulk)
+		}
 		err = work.Run(func() error { return layers.visitRows(work, remaining, readaheadBytes, addRow) })
 		if t.engine.metrics.scannedRows.Add(float64(rowCount)); err == nil {
 			err = pages.flush()
