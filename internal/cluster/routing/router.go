@@ -39,6 +39,8 @@ type Router struct {
 	outages sync.Map
 	// lastRefresh is in Unix nanoseconds.
 	lastRefresh atomic.Int64
+	// refreshCount makes the refreshes ask the nodes in turn.
+	refreshCount atomic.Uint64
 }
 
 // NewRouter returns a Router that starts from routes.
@@ -195,7 +197,7 @@ func (r *Router) Retry(ctx context.Context, group uint32, attempt func(address s
 			default:
 			}
 			if 2*delay >= maxRetryDelay {
-				r.startRefresh(attemptCount)
+				r.startRefresh()
 			}
 		}
 	}
@@ -239,7 +241,7 @@ func newExpiredError(group uint32, last *failure.Error, isUnknown bool) error {
 }
 
 // startRefresh asks a node for newer routes in the background, in case a group has moved.
-func (r *Router) startRefresh(choice int) {
+func (r *Router) startRefresh() {
 	last, now := r.lastRefresh.Load(), time.Now().UnixNano()
 	if time.Duration(now-last).Abs() < refreshInterval || !r.lastRefresh.CompareAndSwap(last, now) {
 		return
@@ -254,7 +256,7 @@ func (r *Router) startRefresh(choice int) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), refreshInterval)
 		defer cancel()
-		if routes, err := fetchRoutes(ctx, r.pool, addresses[choice%len(addresses)]); err == nil {
+		if routes, err := fetchRoutes(ctx, r.pool, addresses[r.refreshCount.Add(1)%uint64(len(addresses))]); err == nil {
 			r.SetRoutes(routes)
 		}
 	}()

@@ -53,6 +53,7 @@ func TestIncompleteAndOversizedRequestsAreRefused(t *testing.T) {
 		"a body that never ends":       {head + "Content-Length: 100\r\n\r\n{", 408},
 		"a declared size over a limit": {head + "Content-Length: 10000000000\r\n\r\n", 413},
 		"large headers":                {head + "X: " + strings.Repeat("x", 2*maxHeaderBytes) + "\r\n\r\n", 431},
+		"headers just over the limit":  {head + "X: " + strings.Repeat("x", maxHeaderBytes-len(head)) + "\r\n\r\n", 431},
 		"no token and no body yet":     {"PUT /v1/rows/1/7 HTTP/1.1\r\nHost: gateway\r\nContent-Length: 100\r\n\r\n", 401},
 	} {
 		t.Run(name, func(t *testing.T) {

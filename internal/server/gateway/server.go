@@ -13,10 +13,12 @@ import (
 const (
 	maxConnectionCount = 8192
 	maxHeaderBytes     = 16 << 10
-	headerTimeout      = 5 * time.Second
-	requestTimeout     = 10 * time.Second
-	responseTimeout    = 45 * time.Second
-	idleTimeout        = 2 * time.Minute
+	// headerSlackBytes is what net/http allows beyond Server.MaxHeaderBytes.
+	headerSlackBytes = 4096
+	headerTimeout    = 5 * time.Second
+	requestTimeout   = 10 * time.Second
+	responseTimeout  = 45 * time.Second
+	idleTimeout      = 2 * time.Minute
 )
 
 // NewServer returns a server for handler that refuses slow requests, large headers and excess connections.
@@ -27,7 +29,7 @@ func NewServer(handler http.Handler, descriptorCount int) *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &http.Server{
-		Handler: handler, Protocols: &protocols, MaxHeaderBytes: maxHeaderBytes,
+		Handler: handler, Protocols: &protocols, MaxHeaderBytes: maxHeaderBytes - headerSlackBytes,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: responseTimeout, IdleTimeout: idleTimeout,
 		ConnContext: rpc.WithCaller,
 		ConnState: func(connection net.Conn, state http.ConnState) {
