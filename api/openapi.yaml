@@ -41,7 +41,7 @@ paths:
       operationId: putRow
       x-right: write
       summary: Insert or replace a row
-      description: A column that the body omits becomes null. A key column in the body must equal the one in the path.
+      description: A column that the body omits gets its default, or null. A key column in the body must equal the one in the path.
       parameters:
         - {$ref: "#/components/parameters/IdempotencyKey"}
         - {$ref: "#/components/parameters/IfMatch"}
@@ -261,7 +261,7 @@ components:
           enum: [invalid, unauthenticated, forbidden, not_found, unknown_route, method_not_allowed, timeout, precondition_failed,
                  too_large, unavailable, overloaded, not_ready, outcome_unknown, internal]
         error: {type: string, description: A message for people.}
-    Version: {type: string, pattern: '^\d+\.\d+$', description: "EPOCH.POSITION. Compare the epochs, then the positions.", example: "1.42"}
+    Version: {type: string, pattern: '^\d+\.\d+$', description: "EPOCH.POSITION. Compare the epochs, then the positions. On PostgreSQL, 1.N with N below 2^40 is the hash of a row that the row API did not write; compare it only for equality.", example: "1.42"}
     Row:
       type: object
       additionalProperties: false

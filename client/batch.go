@@ -61,9 +61,7 @@ func (c *Client) PutBatchEncoded(ctx context.Context, rows []EncodedRow) error {
 	for _, row := range rows {
 		omitted := row.OmittedColumns
 		row = EncodedRow{Shard: c.schema.ComputeShard(row.Key, c.ShardCount()), Key: row.Key, Value: row.Value}
-		if c.router.Routes().AppliesDefaults {
-			row.OmittedColumns = omitted
-		}
+		row.OmittedColumns = c.listSentOmissions(omitted)
 		if isOnShard[row.Shard] {
 			shardRows = append(shardRows, row)
 		} else {

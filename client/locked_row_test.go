@@ -60,6 +60,8 @@ func TestAbandonedWriteDoesNotSerializeLaterWrites(t *testing.T) {
 			t.Error("the second write waited until the first had timed out")
 		}
 		cancel()
-		<-lockedResult
+		if err := <-lockedResult; err == nil {
+			t.Fatal("the abandoned write succeeded, expected an error")
+		}
 	}
 }

@@ -150,7 +150,9 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 	if err := errors.Join(applyOptions(&write, options), c.schema.ValidateSize(len(write.Key)+len(write.Value))); err != nil {
 		return Result{}, newInvalidError(err)
 	}
-	if !c.router.Routes().AppliesDefaults {
+	if write.Operation == OperationPut || write.Operation == OperationInsert {
+		write.OmittedColumns = c.listSentOmissions(write.OmittedColumns)
+	} else if !c.router.Routes().AppliesDefaults {
 		write.OmittedColumns = nil
 	}
 	if c.writeCount.Add(1) == busyWriteCount {
@@ -184,6 +186,14 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 		return Result{}, classifyWriteError(ctx, reader.Finish(), true)
 	}
 	return c.convertResult(write.Operation, result)
+}
+
+// listSentOmissions returns the OmittedColumns for a store. A row also omits each column that was added after Connect.
+func (c *Client) listSentOmissions(omitted []int) []int {
+	if !c.router.Routes().AppliesDefaults {
+		return nil
+	}
+	return append(slices.Clip(omitted), change.LaterColumnsOffset+len(c.schema.Columns()))
 }
 
 // convertResult interprets a store's answer, which is the first result of the

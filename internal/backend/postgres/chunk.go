@@ -141,6 +141,6 @@ func loadRows(ctx context.Context, t *transaction, added, replacing []change.Row
 	if !slices.ContainsFunc(remainders, func(remainder []byte) bool { return remainder != nil }) {
 		added, remainders = slices.DeleteFunc(added, hasImplicitVersion), nil
 	}
-	t.queueVersions(t.batch, absolutePositions, added, remainders)
+	t.queueVersions(t.batch, absolutePositions, added, remainders, nil)
 	return t.queueRows(replacing, false)
 }

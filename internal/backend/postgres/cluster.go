@@ -157,6 +157,9 @@ func (c *Cluster) CollectGarbageContinuously(ctx context.Context, tombstoneAge t
 // collectDueGarbage runs CollectGarbage, for no tombstone unless schedule is due. Each tombstone has its own time,
 // so the schedule's limits are not needed.
 func collectDueGarbage(ctx context.Context, store *Store, schedule *change.FloorSchedule, age time.Duration) error {
+	if err := dropExpiredReceipts(ctx, store); err != nil {
+		return err
+	}
 	state, err := store.states.readState(ctx, store.shards)
 	if err != nil {
 		return err

@@ -218,7 +218,11 @@ func (o *ownershipConfirmer) commitConfirmations(ctx context.Context, confirmati
 	if len(confirmations) == 0 {
 		return nil
 	}
-	err := s.binder.connectMetadata(ctx, s.pools.sink, s.states.newUpdate(ctx, s.shards, true, func(t *transaction) error {
+	sequenceSkips, err := planSequenceSkips(ctx, s, confirmations)
+	if err != nil {
+		return err
+	}
+	err = s.binder.connectMetadata(ctx, s.pools.sink, s.states.newUpdate(ctx, s.shards, true, func(t *transaction) error {
 		var shards []int
 		var sinkCursor uint64
 		hasLostCommits := false
@@ -246,6 +250,7 @@ func (o *ownershipConfirmer) commitConfirmations(ctx context.Context, confirmati
 		}
 		if len(shards) > 0 {
 			t.batch.Queue(s.expand("SELECT {meta}.confirm_shards($1, $2)"), shards, confirmations[0].own.incarnation)
+			t.batch.QueuedQueries = append(t.batch.QueuedQueries, sequenceSkips...)
 		}
 		return nil
 	}))

@@ -87,16 +87,21 @@ const (
 // maxConflictsPerRow limits the result for a range that overlaps many others.
 const maxConflictsPerRow = 16
 
-// buildConflictQuery returns a query for the violations by the rows of source, which is proposedRows or storedRows.
-// Its columns are the row's index, and the record of the stored row that it conflicts with, if any.
-func (c *constraint) buildConflictQuery(bound *binding, source string) string {
+// buildGivenValues returns the FROM item that listConflictConditions refers to, for the rows of the query source.
+func (c *constraint) buildGivenValues(bound *binding, source string) string {
 	values := pgtable.QuoteColumns("", bound.Schema.Definition().PrimaryKey)
 	for i, expression := range c.Expressions {
 		// The expressions of a partial index can raise an error for the rows outside it.
 		values += fmt.Sprintf(", CASE WHEN %s THEN %s END AS tablesplit_value_%d", c.Predicate, expression, i)
 	}
-	given := fmt.Sprintf(`(SELECT row_number() OVER () - 1 AS tablesplit_index, %s AS tablesplit_applies, %s
+	return fmt.Sprintf(`(SELECT row_number() OVER () - 1 AS tablesplit_index, %s AS tablesplit_applies, %s
 		FROM (%s) given OFFSET 0) given`, c.Predicate, values, bound.expandFragments(source))
+}
+
+// buildConflictQuery returns a query for the violations by the rows of source, which is proposedRows or storedRows.
+// Its columns are the row's index, and the record of the stored row that it conflicts with, if any.
+func (c *constraint) buildConflictQuery(bound *binding, source string) string {
+	given := c.buildGivenValues(bound, source)
 	if len(c.Expressions) == 0 {
 		return "SELECT tablesplit_index, NULL::bytea FROM " + given + " WHERE tablesplit_applies"
 	}

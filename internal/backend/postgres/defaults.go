@@ -60,28 +60,16 @@ func (b *binding) buildInsert(omitted []int) string {
 		pgtable.QuoteColumns("", names), pgtable.QuoteColumns("given.", names), b.expandFragments("{rows}"))
 }
 
-// buildUpdate returns updateRows with DEFAULT for the omitted columns.
+// buildUpdate returns updateRows with DEFAULT for the omitted columns. It leaves out a column if omitted has the complement
+// of its index, so that a trigger for UPDATE OF that column does not fire.
 func (b *binding) buildUpdate(omitted []int) string {
-	var assignments []string
-	for _, index := range b.Schema.ValueColumns() {
-		switch name := pgtable.Quote(b.ColumnNames[index]); {
-		case !b.GetColumn(index).IsAssignable():
-		case slices.Contains(omitted, index):
-			assignments = append(assignments, name+" = DEFAULT")
-		default:
-			assignments = append(assignments, name+" = given."+name)
-		}
-	}
-	return b.buildAssigningUpdate(assignments)
-}
-
-// buildPatch returns updateRows without the omitted columns, so that a trigger for UPDATE OF one of them does not fire.
-func (b *binding) buildPatch(omitted []int) string {
 	var assignments, unchanged []string
 	for _, index := range b.Schema.ValueColumns() {
 		switch name := pgtable.Quote(b.ColumnNames[index]); {
 		case !b.GetColumn(index).IsAssignable():
 		case slices.Contains(omitted, index):
+			assignments = append(assignments, name+" = DEFAULT")
+		case slices.Contains(omitted, ^index):
 			unchanged = []string{name + " = stored." + name}
 		default:
 			assignments = append(assignments, name+" = given."+name)
@@ -90,15 +78,21 @@ func (b *binding) buildPatch(omitted []int) string {
 	if len(assignments) == 0 {
 		assignments = unchanged // The row's version counts only if the transaction has written the row.
 	}
-	return b.buildAssigningUpdate(assignments)
-}
-
-func (b *binding) buildAssigningUpdate(assignments []string) string {
 	if len(assignments) == 0 {
 		return b.updateRows
 	}
 	return b.expandFragments("MERGE INTO {table} stored USING {rows} ON {match} ") +
 		"WHEN MATCHED THEN UPDATE SET " + strings.Join(assignments, ", ") + " WHEN NOT MATCHED THEN DO NOTHING"
+}
+
+// listUnassigned returns, for buildUpdate, the complement of each value column's index that assigned lacks.
+func (b *binding) listUnassigned(assigned []int) (complements []int) {
+	for _, index := range b.Schema.ValueColumns() {
+		if !slices.Contains(assigned, index) {
+			complements = append(complements, ^index)
+		}
+	}
+	return complements
 }
 
 // checkPrecision returns an error if the table would round a time or a decimal among cells.

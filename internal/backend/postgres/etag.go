@@ -24,7 +24,9 @@ const (
 	isFormat1Column = "(SELECT format_version = 1 FROM {meta}.store)"
 	// isCurrentEntry is a condition on the entry v of the row named stored. Plain SQL writes no entry, so one describes
 	// its row only if the same transaction wrote both. The triggers of format 1 keep every entry current.
-	isCurrentEntry = "(v.xmin = stored.xmin OR " + isFormat1Column + ")"
+	// The transaction that restores a dump writes both too, and proves nothing. An older dump has no restore_marker.
+	isCurrentEntry = `(v.xmin = stored.xmin AND v.xmin <> ALL(ARRAY(SELECT xmin FROM {meta}.restore_marker
+		UNION ALL SELECT xmin FROM pg_type WHERE oid = '{meta}.row_version'::regtype)) OR ` + isFormat1Column + ")"
 )
 
 // liveRow is what a table knows about the last write of a row.
@@ -40,10 +42,18 @@ type liveRows struct {
 	isFormat1 bool
 }
 
-// getVersion returns the version that the row API shows for a live row.
-func (l *liveRows) getVersion(key, value []byte) change.Version {
-	return resolveVersion(l.rows[string(key)].entry.Version, l.isFormat1, key, value)
+// getVersion returns the version of a live row on its write side, which is in epoch. A condition may also name the version
+// that the table showed as a sink, so the result is expected if that is the entry's.
+func (l *liveRows) getVersion(key, value []byte, epoch uint32, expected change.Version) change.Version {
+	entry := l.rows[string(key)].entry
+	if entry.Version != expected && !l.isFormat1 && entry.isFromPlainSQL(epoch) {
+		entry.Version = change.Version{}
+	}
+	return resolveVersion(entry.Version, l.isFormat1, key, value)
 }
+
+// isFromPlainSQL reports whether a write side of before epoch showed the row's content version, which a handoff must keep.
+func (e versionEntry) isFromPlainSQL(epoch uint32) bool { return !e.isExact && e.Epoch < epoch }
 
 func resolveVersion(entry change.Version, isFormat1 bool, key, value []byte) change.Version {
 	switch {

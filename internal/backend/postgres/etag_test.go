@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -30,5 +31,81 @@ func TestVersionsDoNotStartAgainAfterAnAbort(t *testing.T) {
 		if slices.Max(issued)-slices.Min(issued) < minSpread {
 			t.Errorf("the first writes of epoch %d got positions %v, expected a spread of %d", epoch, issued, minSpread)
 		}
+	}
+}
+
+// readVersion returns the version that the write side, which is store, shows for the row with the given id.
+func (s *split) readVersion(store *postgres.Store, id int) (version change.Version) {
+	s.Helper()
+	s.waitUntil(func() error {
+		result, err := store.Read(s.ctx, &change.Read{Key: s.newDelete(id).Key, OwnerOnly: true})
+		version = result.Version
+		return err
+	})
+	return version
+}
+
+func (s *split) assertVersion(store *postgres.Store, id int, expected change.Version) {
+	s.Helper()
+	if actual := s.readVersion(store, id); actual != expected {
+		s.Fatalf("row %d has version %s, expected %s", id, actual, expected)
+	}
+}
+
+func addCondition(write *change.Write, version change.Version) *change.Write {
+	write.IfVersion = version
+	return write
+}
+
+func TestHandoffsKeepTheVersionOfAPlainSQLRow(t *testing.T) {
+	s := newSplit(t, "parcels", "id", "CREATE TABLE parcels (id int PRIMARY KEY, label text UNIQUE)").start()
+	id, shard := findShardKey(0, 0), s.stores[1]
+	s.exec(s.source, "INSERT INTO parcels VALUES ($1, 'first'), ($2, 'taken')", id, findShardKey(1, 0))
+	version := s.readVersion(s.total, id)
+	s.handOff(true)
+	s.assertVersion(shard, id, version)
+
+	// The total table holds this change back at first.
+	s.exec(s.shards[0], "UPDATE parcels SET label = 'taken'")
+	version = s.readVersion(shard, id)
+	s.waitForResult(s.source, "SELECT count(*) FROM "+s.getMetadata()+".held_row", "1")
+	s.exec(s.shards[1], "DELETE FROM parcels")
+	s.handOff(false)
+	s.assertVersion(s.total, id, version)
+
+	put := addCondition(s.newPut(id, columnValues{"label": "taken"}), version)
+	version = s.assertOutcome(s.total, put, change.OutcomeUpdated)
+	s.handOff(true)
+	s.assertVersion(shard, id, version)
+	s.assertOutcome(shard, put, change.OutcomePreconditionFailed)
+}
+
+func TestRestoreInOneTransactionRevivesNoVersion(t *testing.T) {
+	s := newSplit(t, "parcels", "id", "CREATE TABLE parcels (id int PRIMARY KEY, note text)")
+	version := s.assertOutcome(s.total, s.newPut(1, nil), change.OutcomeCreated)
+	s.exec(s.source, "UPDATE parcels SET note = 'newer'")
+	dump := filepath.Join(t.TempDir(), "dump")
+	s.runCommand("pg_dump", "--dbname", s.sourceURL, "--format", "custom", "--file", dump)
+	s.sourceURL = requireServer(t, getSharedServer).createDatabase(t)
+	s.runCommand("pg_restore", "--dbname", s.sourceURL, "--single-transaction", dump)
+	s.assertOutcome(s.replaceStores().total, addCondition(s.newPut(1, nil), version), change.OutcomePreconditionFailed)
+}
+
+func TestRowKeepsTheVersionThatItsWriteReturned(t *testing.T) {
+	for name, setup := range map[string]string{
+		"only a key": "CREATE TABLE parcels (id int PRIMARY KEY)",
+		"redundant update": `CREATE TABLE parcels (id int PRIMARY KEY, note text);
+			CREATE TRIGGER skip BEFORE UPDATE ON parcels FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()`,
+		"subtransaction": `CREATE TABLE parcels (id int PRIMARY KEY, note text);
+			CREATE FUNCTION set_note() RETURNS trigger LANGUAGE plpgsql AS
+				'BEGIN UPDATE parcels SET note = id; RETURN NULL; EXCEPTION WHEN unique_violation THEN RETURN NULL; END';
+			CREATE TRIGGER set_note AFTER INSERT ON parcels FOR EACH ROW EXECUTE FUNCTION set_note()`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSplit(t, "parcels", "id", setup)
+			for _, outcome := range []change.Outcome{change.OutcomeCreated, change.OutcomeUpdated} {
+				s.assertVersion(s.total, 1, s.assertOutcome(s.total, s.newPut(1, nil), outcome))
+			}
+		})
 	}
 }

@@ -93,7 +93,12 @@ func (s *Store) PrepareHandoff(ctx context.Context, owners ...change.Ownership) 
 	if err := retryWhileLocked(ctx, func() error { return s.installer.completeInstallation(ctx) }); err != nil {
 		return err
 	}
-	err := retryWhileLocked(ctx, func() error { return s.fence.installFence(ctx) })
+	err := retryWhileLocked(ctx, func() error {
+		if err := s.fence.installFence(ctx); err != nil {
+			return err
+		}
+		return installConflictWait(ctx, s)
+	})
 	if hasSQLState(err, lockNotAvailable) {
 		return failure.New(failure.Unavailable, "the fence of %s cannot be installed, because a transaction kept a lock "+
 			"on the table for %s; pg_locks shows it", s.name, lockRetryTimeout)

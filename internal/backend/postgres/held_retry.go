@@ -91,6 +91,7 @@ func (h *heldRowTable) retry(ctx context.Context) (wasEmpty bool, err error) {
 	}
 	return false, s.states.update(ctx, shards, func(t *transaction) error {
 		w := newRowWriter(s, t, true)
+		h.queuePlainKeyRead(t, shards)
 		if err := h.removeObsoleteRows(ctx, t); err != nil {
 			return err
 		}

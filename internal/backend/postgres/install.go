@@ -63,6 +63,9 @@ func (in *storeInstaller) install(ctx context.Context, needsSplit bool) error {
 		if err := in.recordShardCreation(ctx, connection, needsConfirmation); err != nil {
 			return err
 		}
+		if err := adoptReceipts(ctx, s, connection); err != nil {
+			return err
+		}
 		if needsConfirmation {
 			if _, err := connection.Exec(ctx, s.expand(requireConfirmation)); err != nil {
 				return err

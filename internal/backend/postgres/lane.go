@@ -70,7 +70,7 @@ func (l *lane) take() (group []*queuedRequest) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	sessions, byteCount := make(map[receiptKey]bool, len(l.queue)), 0
-	awaitsDefaults := map[string]bool{}
+	awaitsDefaults, columnCount := map[string]bool{}, len(l.store.options.Schema.GetLatest().Columns())
 	l.queue = slices.DeleteFunc(l.queue, func(queued *queuedRequest) bool {
 		session := receiptKey{queued.shard, queued.Request.Session}
 		if len(group) == maxGroupRequests || byteCount > maxGroupBytes || sessions[session] && !queued.Request.IsZero() {
@@ -79,7 +79,7 @@ func (l *lane) take() (group []*queuedRequest) {
 		if queued.Operation == change.OperationUpdate && awaitsDefaults[string(queued.Key)] {
 			return false
 		}
-		if len(queued.OmittedColumns) > 0 {
+		if len(change.ExpandOmittedColumns(queued.OmittedColumns, columnCount)) > 0 {
 			awaitsDefaults[string(queued.Key)] = true
 		}
 		group, byteCount, sessions[session] = append(group, queued), byteCount+len(queued.Value), true
@@ -143,7 +143,9 @@ func (r *rowService) commitGroup(ctx context.Context, group *writeGroup) {
 			break
 		}
 	}
-	if (group.isBatch || len(group.requests) == 1) && isUniqueViolation(err) && group.hasLostInsertRace(ctx, err) {
+	if ticket, found := findCatchUpTicket(err); found && group.isIndivisible() {
+		group.requests[0].catchUpTicket, err = ticket, errRowLocked
+	} else if group.isIndivisible() && isUniqueViolation(err) && group.hasLostInsertRace(ctx, err) {
 		err = errRowLocked
 	} else if isRejectedRow(err) && !failure.Is(err, failure.Invalid) {
 		err = newRejection(err)
@@ -154,7 +156,7 @@ func (r *rowService) commitGroup(ctx context.Context, group *writeGroup) {
 	if errors.Is(err, errInterference) {
 		partSize = 1
 	}
-	if (failure.Is(err, failure.Invalid) || failure.IsRowUnavailable(err)) && !group.isBatch && len(group.requests) > 1 {
+	if (failure.Is(err, failure.Invalid) || failure.IsRowUnavailable(err)) && !group.isIndivisible() {
 		for requests := range slices.Chunk(group.requests, partSize) {
 			r.commitGroup(ctx, &writeGroup{store: r.store, requests: requests, lockKey: group.lockKey})
 		}

@@ -98,11 +98,14 @@ func (r *rowService) writeAsync(write *change.Write, done func(change.WriteResul
 	start, lane := time.Now(), r.lanes[validated.shard%len(r.lanes)]
 	queued := &queuedRequest{request: validated, queuedAt: start}
 	queued.done = func(finished *request) {
-		if isHeld(finished.err, start) {
+		if r.needsRejectionReceipt(finished) {
+			finished.rejection, finished.needsWaiter, queued.queuedAt = finished.err, false, time.Now()
+			lane.submit(queued)
+		} else if isHeld(finished.err, start) {
 			queued.queuedAt = time.Now()
 			time.AfterFunc(holdRetryInterval, func() { lane.submit(queued) })
 		} else {
-			done(finished.result, finished.err)
+			done(finished.getAnswer())
 		}
 	}
 	lane.submit(queued)
@@ -188,14 +191,14 @@ func (r *rowService) readRow(
 	}
 	var encodedState, record []byte
 	var isBehind, isUnconfirmed, hasEntry, isEntryCurrent, isFormat1 bool
-	var entry change.Version
+	var entry versionEntry
 	batch := &pgx.Batch{}
 	if isLocked {
 		batch.Queue("SELECT pg_advisory_xact_lock_shared($1, $2)", s.getLockClass(), commitLock)
 	}
 	batch.Queue(bound.readRow, append([]any{number, read.Key}, arguments...)...).QueryRow(func(row pgx.Row) error {
 		return row.Scan(&encodedState, &isBehind, &isUnconfirmed, &result.requirement,
-			&hasEntry, &entry.Epoch, &entry.Position, &isEntryCurrent, &isFormat1, &record)
+			&hasEntry, &entry.Epoch, &entry.Position, &entry.isExact, &isEntryCurrent, &isFormat1, &record)
 	})
 	s.binder.queueBindingCheck(batch, bound)
 	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
@@ -225,10 +228,10 @@ func (r *rowService) readRow(
 		return result, shard.CheckAbsence(read.Key)
 	case record == nil:
 		return result, nil
-	case !isEntryCurrent:
-		entry = change.Version{}
+	case !isEntryCurrent, read.OwnerOnly && !isFormat1 && entry.isFromPlainSQL(shard.Epoch):
+		entry = versionEntry{}
 	}
 	_, _, result.Value, err = bound.NewCodec().AppendRecord(make([]byte, 0, len(record)), record)
-	result.Version = resolveVersion(entry, isFormat1, read.Key, result.Value)
+	result.Version = resolveVersion(entry.Version, isFormat1, read.Key, result.Value)
 	return result, err
 }

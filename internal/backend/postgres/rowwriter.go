@@ -34,6 +34,9 @@ func newRowWriter(s *Store, t *transaction, resolvesConflicts bool) *rowWriter {
 	for i := range t.state.Shards {
 		w.checkpoints[t.state.Shards[i].Shard] = t.state.GetCheckpoint(&t.state.Shards[i])
 	}
+	if s.hasLog() && s.options.Version.IsActive(clusterversion.V3) {
+		t.plainKeys = map[string]bool{}
+	}
 	if w.hasConcurrentWriters() {
 		t.batch.Queue("SELECT pg_advisory_xact_lock_shared($1::int8)", w.getLockKey(sinkWriterLock))
 	}
@@ -163,5 +166,6 @@ func (w *rowWriter) storeOrHold(ctx context.Context, candidates []change.Row) er
 	}
 	w.hasHeldRow = w.hasHeldRow || len(blocked) > 0
 	w.store.heldRows.queueHold(w.batch, blocked, plan.blocked, w.checkpoints)
+	w.store.heldRows.queuePlainVersions(w.transaction, blocked)
 	return nil
 }

@@ -40,12 +40,16 @@ var (
 	lifecycleScript string
 	//go:embed privileges.sql
 	privilegesScript string
+	//go:embed rowapi.sql
+	rowAPIScript string
 	//go:embed deferred.sql
 	deferredScript string
 )
 
 // sharedScripts are the function scripts of every store, in both formats.
-var sharedScripts = []string{captureScript, partitionScript, definitionScript, migrationScript, keyDirectoryScript, longKeyScript, claimScript}
+var sharedScripts = []string{
+	rowAPIScript, captureScript, partitionScript, definitionScript, migrationScript, keyDirectoryScript, longKeyScript, claimScript,
+}
 
 const (
 	// scriptRevision must rise in each release that changes a function script or deferred.sql.

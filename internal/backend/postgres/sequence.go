@@ -41,13 +41,16 @@ func findUnusedRange(
 	if sequence.IsEncoded && sequence.IsCyclic {
 		return values, nil // It repeats its values by design.
 	}
+	var hadCutover bool
 	err := total.binder.connectBound(ctx, total.pools.application, func(connection *pgx.Conn, bound *binding) error {
 		// The search may scan the table. It is needed only if this split has kept the limit of an earlier one.
 		var isLimitReused bool
-		query := total.expand(
-			"SELECT NOT EXISTS (SELECT FROM {meta}.store, unnest(undo) item WHERE starts_with(item, $1))",
-		)
-		err := connection.QueryRow(ctx, query, alterSequence+column.Sequence+" ").Scan(&isLimitReused)
+		query := total.expand(`SELECT NOT EXISTS (SELECT FROM {meta}.store, unnest(undo) item WHERE starts_with(item, $1)),
+			epoch > 1 AND has_fence FROM {meta}.ownership, {meta}.store WHERE shard = $2`)
+		err := connection.QueryRow(ctx, query, alterSequence+column.Sequence+" ", shard).Scan(&isLimitReused, &hadCutover)
+		if err == nil {
+			err = skipIssuedValues(ctx, connection, sequence, &values)
+		}
 		if err != nil || !isLimitReused && (sequence.IsEncoded || column.Name != bound.Table.PrimaryKey[0]) {
 			return err
 		}
@@ -57,14 +60,41 @@ func findUnusedRange(
 				"RESTART above those values"
 			return failure.New(failure.Halted, format, column.Sequence, sequence.Maximum, column.Name)
 		}
-		query = fmt.Sprintf(
-			"SELECT coalesce(max(%[1]s)::int8 + 1, $1) FROM %[2]s WHERE %[1]s BETWEEN $1::int8 AND $2::int8",
-			pgtable.Quote(column.Name),
-			bound.Table.QuotedName(),
-		)
-		return connection.QueryRow(ctx, query, values.First, values.Last).Scan(&values.First)
+		if !isLimitReused && !hadCutover {
+			return avoidExplicitValues(ctx, connection, bound.Table, sequence, &values)
+		}
+		return skipStoredValues(ctx, connection, bound.Table, sequence, &values)
 	})
+	if err == nil && hadCutover {
+		return skipLostValues(ctx, sequence, values, total) // The shard's earlier table was lost.
+	}
 	return values, err
+}
+
+// avoidExplicitValues narrows values, which no shard has issued, to the widest gap between those that table has.
+func avoidExplicitValues(
+	ctx context.Context, connection *pgx.Conn, table *pgtable.Table, sequence pgddl.Sequence, values *pgddl.SequenceRange,
+) error {
+	above := *values
+	err := skipStoredValues(ctx, connection, table, sequence, &above)
+	if err != nil || countValues(sequence, above) >= countValues(sequence, *values)/2 {
+		*values = above
+		return err
+	}
+	query := fmt.Sprintf(`SELECT used + 1, next - 1 FROM (SELECT used, lead(used, 1, $2::int8 + 1) OVER (ORDER BY used) AS next
+		FROM (SELECT $1::int8 - 1 UNION ALL SELECT %[1]s::int8 FROM %[2]s WHERE %[1]s BETWEEN $1 AND $2::int8) stored(used)) gap
+		ORDER BY next - used DESC LIMIT 1`, pgtable.Quote(sequence.Column.Name), table.QuotedName())
+	return connection.QueryRow(ctx, query, values.First, values.Last).Scan(&values.First, &values.Last)
+}
+
+// skipStoredValues raises values.First above each value of the range that table has. The sequence must not be encoded.
+// It scans the table unless an index starts with the sequence's column.
+func skipStoredValues(
+	ctx context.Context, connection *pgx.Conn, table *pgtable.Table, sequence pgddl.Sequence, values *pgddl.SequenceRange,
+) error {
+	query := fmt.Sprintf("SELECT coalesce(max(%[1]s)::int8 + $3::int8, $1) FROM %[2]s WHERE %[1]s BETWEEN $1::int8 AND $2::int8",
+		pgtable.Quote(sequence.Column.Name), table.QuotedName())
+	return connection.QueryRow(ctx, query, values.First, values.Last, sequence.Increment).Scan(&values.First)
 }
 
 // checkSequence returns the problem of dividing a sequence's remaining values among the shards, if there is one.

@@ -1,8 +1,11 @@
 package postgres_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres"
 )
 
 func TestIntegerSequencePastABillion(t *testing.T) {
@@ -66,4 +69,48 @@ func TestEncodedSequenceWithoutUnusedValuesIsRefused(t *testing.T) {
 	if err := s.stores[1].Prepare(s.ctx, nil); err == nil || !strings.Contains(err.Error(), "an earlier split") {
 		t.Fatalf("got error %v, expected a refusal of sequence codes", err)
 	}
+}
+
+func TestShardsFollowAChangedSequenceDefault(t *testing.T) {
+	s := newSplit(t, "orders", "account_id", `CREATE SCHEMA counters; CREATE SEQUENCE counters."it's" AS integer;
+		CREATE TABLE orders (id bigint PRIMARY KEY, account_id int NOT NULL, code text DEFAULT 'A' || nextval('counters."it''s"'))`).start()
+	s.exec(s.source, `ALTER TABLE orders ALTER code SET DEFAULT 'B' || nextval('counters."it''s"'); ALTER SEQUENCE counters."it's" INCREMENT 5`)
+	for _, store := range s.stores {
+		s.waitUntil(func() error { return store.SynchronizeDefinition(s.ctx) })
+	}
+	s.handOff(true)
+	s.exec(s.shards[0], "INSERT INTO orders SELECT generate_series(1, 2), $1", findShardKey(0, 0))
+	s.assertQuery(s.shards[0], "SELECT string_agg(code, ' ' ORDER BY id) FROM orders", "B1073741824 B1073741829")
+}
+
+func TestCheckRefusesCutoverIfTheTableRejectsTheShardsValues(t *testing.T) {
+	for expected, setup := range map[string]string{
+		"the bounds of the partitions": `CREATE TABLE orders (id bigserial PRIMARY KEY) PARTITION BY RANGE (id);
+			CREATE TABLE first_orders PARTITION OF orders FOR VALUES FROM (0) TO (1000000)`,
+		`constraint "orders_id_check"`: "CREATE TABLE orders (grams int CHECK (grams < 9), id bigserial PRIMARY KEY CHECK (id < 1e12))",
+		"type public.short_id": `CREATE DOMAIN short_id AS bigint CHECK (VALUE < 1e12); CREATE SEQUENCE ids;
+			CREATE TABLE orders (id short_id PRIMARY KEY DEFAULT nextval('ids'))`,
+	} {
+		t.Run(expected, func(t *testing.T) {
+			s := newSplit(t, "orders", "id", setup)
+			problems, err := s.total.Check(s.ctx)
+			requireNoError(t, err)
+			if !slices.ContainsFunc(problems, func(p postgres.Problem) bool { return p.BlocksCutover && strings.HasSuffix(p.Message, expected) }) {
+				t.Fatalf("the problems are %v, expected one with %s", problems, expected)
+			}
+		})
+	}
+}
+
+func TestHighExplicitValueDoesNotExhaustAShardsSequence(t *testing.T) {
+	s := newSplit(t, "orders", "id", "CREATE TABLE orders (id serial PRIMARY KEY); INSERT INTO orders VALUES (2147483000)").start()
+	s.assertQuery(s.shards[1], "SELECT (min_value, max_value) FROM pg_sequences WHERE sequencename = 'orders_id_seq'", "(1610612735,2147482999)")
+}
+
+func TestTriggerThatNamesASequenceOfAnotherSchemaBlocksCutover(t *testing.T) {
+	s := newSplit(t, "orders", "id", `CREATE SCHEMA counters; CREATE SEQUENCE counters.ids;
+		CREATE TABLE orders (id bigint PRIMARY KEY, number bigint DEFAULT nextval('counters.ids'));
+		CREATE FUNCTION set_number() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.number = nextval('counters.ids'); RETURN NEW; END$$;
+		CREATE TRIGGER set_number BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION set_number()`).start()
+	s.waitForCutoverRefusal("counters")
 }

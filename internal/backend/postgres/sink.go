@@ -3,6 +3,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -55,6 +56,7 @@ func (s *Store) Apply(ctx context.Context, batch *change.Batch) (result change.B
 				return
 			}
 			row := record.ToRow()
+			w.setPlain(row.Key, !row.Deleted && !record.Outcome.IsApplied())
 			if index, isRepeated := indexes[string(row.Key)]; isRepeated {
 				rows[index] = row
 			} else {
@@ -93,6 +95,9 @@ func applyPatch(ctx context.Context, w *rowWriter, patch *change.Patch) error {
 	err := w.state.ApplyPatch(patch, func(row *change.Row, replaces func(change.Version) bool) {
 		if replaces(cmp.Or(heldVersions[string(row.Key)], versions.get(row.Key, false))) {
 			rows = append(rows, *row)
+			// A row without an exact entry has its snapshot's Low as its version.
+			w.setPlain(row.Key, !row.Deleted && slices.ContainsFunc(patch.Snapshots,
+				func(snapshot change.Snapshot) bool { return snapshot.Shard == row.Shard && snapshot.Low == row.Version }))
 			isFenced = isFenced || w.state.FindShard(row.Shard).Fence != 0
 		}
 	})

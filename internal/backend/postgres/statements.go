@@ -37,6 +37,12 @@ func (b *binder) buildStatements(mapping *pgtable.Mapping) statements {
 			replicatedValues = append(replicatedValues, pgtable.Quote(name)+" = "+mapping.GetColumn(index).BuildReplicatedValue())
 		}
 	}
+	// A row's version counts only if the transaction has written the row, even one that has only its key.
+	for _, index := range mapping.Schema.KeyColumns() {
+		if len(assignments) == 0 && mapping.GetColumn(index).IsAssignable() {
+			assignments = append(assignments, fmt.Sprintf("%[1]s = stored.%[1]s", pgtable.Quote(mapping.ColumnNames[index])))
+		}
+	}
 	update := "DO NOTHING"
 	if len(assignments) > 0 {
 		update = "UPDATE SET " + strings.Join(assignments, ", ")
@@ -73,8 +79,8 @@ func (b *binder) buildStatements(mapping *pgtable.Mapping) statements {
 		selectRows: expand(`SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} OFFSET 0) found`),
 		// Only a type modifier or a BEFORE row trigger can change a key, so other tables skip the lookups.
 		requireRows: expand(`SELECT {meta}.reject_changed_key() WHERE (` + fmt.Sprint(mapping.CanChangeKey()) + ` OR EXISTS
-			(SELECT FROM pg_trigger WHERE tgrelid = ` + pgtable.QuoteLiteral(mapping.Table.QuotedName()) + `::regclass AND tgtype & 3 = 3
-				AND tgname !~ '^!?tablesplit_'))
+			(SELECT FROM pg_trigger WHERE tgrelid = ANY(ARRAY(SELECT relid FROM ` + pgtable.BuildPartitionTree(fmt.Sprint(mapping.Table.OID, "::oid")) + `))
+				AND tgtype & 3 = 3 AND tgname !~ '^!?tablesplit_'))
 			AND EXISTS (SELECT FROM {keys} WHERE NOT EXISTS (SELECT FROM {table} stored WHERE {match} OFFSET 0))`),
 		selectLiveRows: expand(`SELECT stored.key, stored.xmin, coalesce(epoch, 0), coalesce(position, 0), is_exact IS TRUE, ` + isFormat1Column + `
 			FROM (SELECT found.* FROM {keys}, LATERAL (SELECT {key} AS key, stored.xmin FROM {table} stored WHERE {match} OFFSET 0) found) stored
@@ -85,25 +91,29 @@ func (b *binder) buildStatements(mapping *pgtable.Mapping) statements {
 		copyIn: mapping.BuildCopyStatement(),
 		readRow: expand(`SELECT encoded, shown_epoch <> 0 OR EXISTS (SELECT FROM {meta}.held_row WHERE key = $2),
 			` + isUnconfirmedColumn + `, ` + standbyRequirementColumn + `,
-			v.key IS NOT NULL, coalesce(v.epoch, 0), coalesce(v.position, 0), ` + isCurrentEntry + ` IS TRUE, ` + isFormat1Column + `, stored.record
+			v.key IS NOT NULL, coalesce(v.epoch, 0), coalesce(v.position, 0), v.is_exact IS TRUE, ` + isCurrentEntry + ` IS TRUE, ` + isFormat1Column + `, stored.record
 			FROM {meta}.state LEFT JOIN {meta}.row_version v ON v.key = $2
 			LEFT JOIN (SELECT {record} AS record, stored.xmin FROM {table} stored WHERE {lookup} OFFSET 0) stored ON true WHERE state.shard = $1`),
 
 		selectVersions: expand(`SELECT key, epoch, position, is_exact, remainder FROM {meta}.row_version WHERE key = ANY($1)`),
 		scanVersions:   expand(`SELECT key, epoch, position, is_exact, remainder FROM {meta}.row_version WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3`),
 		writeVersions: expand(`INSERT INTO {meta}.row_version
-			SELECT (SELECT ` + baseExpression + `) + position, epoch, CASE WHEN is_deleted THEN now() END, shard, true, key, remainder
-			FROM unnest($2::bytea[], $3::int[], $4::int8[], $5::int8[], $6::bool[], $7::bytea[]) AS given(key, shard, epoch, position, is_deleted, remainder)
+			SELECT (SELECT ` + baseExpression + `) + position, epoch, CASE WHEN is_deleted THEN now() END, shard, is_plain IS NOT TRUE, key, remainder
+			FROM unnest($2::bytea[], $3::int[], $4::int8[], $5::int8[], $6::bool[], $7::bytea[], $8::bool[])
+				AS given(key, shard, epoch, position, is_deleted, remainder, is_plain)
 			ON CONFLICT (key) DO UPDATE SET position = excluded.position, epoch = excluded.epoch, deleted_at = excluded.deleted_at,
-			is_exact = true, remainder = excluded.remainder`),
+			is_exact = excluded.is_exact, remainder = excluded.remainder`),
 
 		selectReceipts: expand(`SELECT found.* FROM unnest($1::int[], $2::bytea[]) AS given(shard, session), LATERAL
 			(SELECT ` + receiptColumns + ` FROM {meta}.receipt r WHERE r.shard = given.shard AND r.session = given.session OFFSET 0) found`),
+		// The versions of receipts from before an abort are of another log, so a session's sequence decides if it can.
 		writeReceipts: expand(`INSERT INTO {meta}.receipt AS stored
 			SELECT sequence, (SELECT ` + baseExpression + `) + position, epoch, now(), outcome, shard, session
 			FROM unnest($2::int[], $3::bytea[], $4::int8[], $5::int[], $6::int8[], $7::int8[]) AS given(shard, session, sequence, outcome, epoch, position)
 			ON CONFLICT (shard, session) DO UPDATE SET sequence = excluded.sequence, position = excluded.position, epoch = excluded.epoch,
-			written_at = now(), outcome = excluded.outcome WHERE (stored.epoch, stored.position) < (excluded.epoch, excluded.position)`),
+			written_at = now(), outcome = excluded.outcome
+			WHERE CASE WHEN least(stored.sequence, excluded.sequence) > 0 AND stored.sequence <> excluded.sequence
+				THEN stored.sequence < excluded.sequence ELSE (stored.epoch, stored.position) < (excluded.epoch, excluded.position) END`),
 
 		lockWriter: expand(`SELECT pg_advisory_xact_lock({lock_class}, $1), pg_advisory_xact_lock_shared({lock_class}, {drain_lock}),
 			(SELECT count(pg_advisory_xact_lock_shared({lock_class}, {first_shard_lock} + shard)) FROM unnest($2::int[]) shard), versions_imports

@@ -40,6 +40,18 @@ type transaction struct {
 	needsMessage bool
 	// roundsRows is true for a combined copy, whose source may have values that PostgreSQL cannot store exactly.
 	roundsRows bool
+	// plainKeys has the replicated rows whose write side shows their content version. See etag.go.
+	// It is nil in a combined copy, which is never a write side, and before cluster version 3.
+	plainKeys map[string]bool
+}
+
+// setPlain adds key to plainKeys, or removes it.
+func (t *transaction) setPlain(key []byte, isPlain bool) {
+	if isPlain && t.plainKeys != nil {
+		t.plainKeys[string(key)] = true
+	} else {
+		delete(t.plainKeys, string(key))
+	}
 }
 
 // update locks the state of shards, calls modify, and commits the state and what modify queued.
@@ -149,7 +161,7 @@ func (t *transaction) queueRows(rows []change.Row, deletesFirst bool) error {
 	if err := t.queueKeys(t.batch, t.deleteRows, deleted); err != nil {
 		return err
 	}
-	t.queueVersions(t.batch, absolutePositions, rows, remainders)
+	t.queueVersions(t.batch, absolutePositions, rows, remainders, t.plainKeys)
 	return queueRowArray(t.batch, t.mergeRows, t.NewCodec(), live)
 }
 

@@ -19,6 +19,9 @@ func (s *Store) Uninstall(ctx context.Context) error {
 		return checkStoredState(ctx, s, connection, requireStopped)
 	})
 	if err == nil {
+		err = recordIssuedValues(ctx, s)
+	}
+	if err == nil {
 		err = s.ReleaseLog(ctx)
 	}
 	if err != nil {
@@ -62,7 +65,7 @@ func (in *storeInstaller) dropMetadata(ctx context.Context) error {
 		return err
 	}
 	// A routed transaction takes the drain lock before any lock on the metadata.
-	return in.commitIfStopped(ctx, s.expand("SELECT pg_advisory_xact_lock({lock_class}, {drain_lock}); ")+dropSchema, nil)
+	return in.commitIfStopped(ctx, s.expand("SELECT pg_advisory_xact_lock({lock_class}, {drain_lock}); ")+buildReceiptMove(s)+dropSchema, nil)
 }
 
 // commitIfStopped commits statements, and then the result of selectUndo unless that is nil.

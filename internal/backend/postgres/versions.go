@@ -25,6 +25,7 @@ const receiptColumns = "shard, session, sequence, outcome, epoch, position"
 // versionEntry is a row of the row_version table.
 type versionEntry struct {
 	change.Version
+	// isExact is false if the write side had no entry with this version: it wrote the row with plain SQL, or in format 1.
 	isExact   bool
 	remainder []byte
 }
@@ -55,14 +56,17 @@ func queueVersionRead(batch *pgx.Batch, statement string, arguments ...any) (ver
 }
 
 // queueVersions writes the entries of rows. remainders is nil, or has one element per row.
-func (b *binding) queueVersions(batch *pgx.Batch, base any, rows []change.Row, remainders [][]byte) {
+// The entries of plainKeys are not exact.
+func (b *binding) queueVersions(batch *pgx.Batch, base any, rows []change.Row, remainders [][]byte, plainKeys map[string]bool) {
 	count := len(rows)
+	isPlain := make([]bool, count)
 	keys, shards, epochs, positions, deleted := make([][]byte, count), make([]int32, count), make([]int64, count), make([]int64, count), make([]bool, count)
 	for i, row := range rows {
 		keys[i], shards[i], epochs[i], positions[i], deleted[i] = row.Key, int32(row.Shard), int64(row.Version.Epoch), int64(row.Version.Position), row.Deleted
+		isPlain[i] = plainKeys[string(row.Key)]
 	}
 	if count > 0 {
-		batch.Queue(b.writeVersions, base, keys, shards, epochs, positions, deleted, remainders)
+		batch.Queue(b.writeVersions, base, keys, shards, epochs, positions, deleted, remainders, isPlain)
 	}
 }
 

@@ -254,13 +254,17 @@ func (v *view) completeRow(row *change.Row, versions versionMap, live *liveRows)
 	if remainder := versions[string(row.Key)].remainder; remainder != nil && v.store.options.Source == nil {
 		row.Value = v.NewCodec().Restore(row.Key, row.Value, remainder)
 	}
-	switch entry := live.rows[string(row.Key)].entry; {
+	switch entry, shard := live.rows[string(row.Key)].entry, v.state.FindShard(row.Shard); {
 	case v.purpose == readForComparison:
 		row.Version = versions.get(row.Key, true) // It is only displayed.
 	case entry.isExact || entry.IsZero():
 		row.Version = resolveVersion(entry.Version, v.isFormat1, row.Key, row.Value)
+	case !v.isFormat1 && v.state.Owns(shard) && entry.isFromPlainSQL(shard.Epoch):
+		row.Version = computeContentVersion(row.Key, row.Value)
+	case change.OwnerLog(row.Shard, entry.Epoch) != v.state.Self:
+		row.Version = entry.Version // A stream has delivered it.
 	default:
-		row.Version = v.getLow(v.state.FindShard(row.Shard))
+		row.Version = v.getLow(shard)
 	}
 }
 

@@ -25,6 +25,10 @@ type request struct {
 	needsWaiter bool
 	// insertRaceCount is the number of calls of hasLostInsertRace.
 	insertRaceCount int
+	// catchUpTicket is the result of findCatchUpTicket for an earlier attempt, in the first request of a batch.
+	catchUpTicket string
+	// rejection, unless nil, is why the table has refused the request. The next transaction only writes its receipt.
+	rejection error
 }
 
 // errRowLocked holds a request whose row another transaction has locked, or has just replaced.
@@ -75,6 +79,9 @@ type writeGroup struct {
 	lastRecords map[string]int
 }
 
+// isIndivisible reports whether the group is one call of an application.
+func (g *writeGroup) isIndivisible() bool { return g.isBatch || len(g.requests) == 1 }
+
 // commit applies the group in two round trips: one locks and reads, and one writes and commits. If the table has
 // triggers, the commit takes a third.
 func (g *writeGroup) commit(ctx context.Context) error {
@@ -93,6 +100,9 @@ func (g *writeGroup) commit(ctx context.Context) error {
 		var counts rowCounts
 		batch := &pgx.Batch{}
 		batch.Queue(emitMessage, g.messagePrefix, []byte{messageRequests})
+		if ticket := g.requests[0].catchUpTicket; ticket != "" && g.isIndivisible() {
+			batch.Queue(setCatchUpTicket, ticket)
+		}
 		timeout := writeLockTimeout
 		if g.isBatch {
 			timeout = errRowLocked.timeout
@@ -214,7 +224,7 @@ func (g *writeGroup) queueCommit(batch *pgx.Batch, base *uint64) {
 	}
 	batch.Queue(g.appendMarker, len(g.records), encodeMarkerRecords(g.records)).
 		QueryRow(func(row pgx.Row) error { return row.Scan(base) })
-	g.queueVersions(batch, markerPositions, versioned, nil)
+	g.queueVersions(batch, markerPositions, versioned, nil, nil)
 	g.queueReceipts(batch, markerPositions, receipts)
 	if latency, isDue := g.store.rowAPI.latencies.takeReport(); isDue {
 		batch.Queue(

@@ -47,7 +47,7 @@ func (g *writeGroup) evaluate() {
 			}
 		}
 		var record change.Record
-		if record, request.err = g.evaluateRow(request); request.err != nil && g.isBatch {
+		if record, request.err = g.evaluateRow(request, state.FindShard(request.shard).Epoch); request.err != nil && g.isBatch {
 			g.records, g.hasRetry = g.records[:0], false
 			return
 		} else if request.err != nil {
@@ -67,12 +67,15 @@ func (g *writeGroup) isLockedElsewhere(key []byte) bool {
 	return isLive && !isLocked
 }
 
-func (g *writeGroup) evaluateRow(request *request) (change.Record, error) {
+func (g *writeGroup) evaluateRow(request *request, epoch uint32) (change.Record, error) {
+	if request.rejection != nil {
+		return change.Record{Kind: change.RecordReceipt, Request: request.Request, Outcome: change.OutcomeRejected}, nil
+	}
 	if g.isLockedElsewhere(request.Key) {
 		return change.Record{}, errRowLocked
 	}
 	value, isLive := g.values[string(request.Key)]
-	stored := change.Row{Value: value, Version: g.live.getVersion(request.Key, value), Deleted: !isLive}
+	stored := change.Row{Value: value, Version: g.live.getVersion(request.Key, value, epoch, request.IfVersion), Deleted: !isLive}
 	index, isRepeated := g.lastRecords[string(request.Key)]
 	if isRepeated {
 		previous := &g.records[index]

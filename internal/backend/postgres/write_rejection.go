@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
@@ -20,6 +22,24 @@ const maxInsertRaceCount, maxBatchInsertRaceCount = 50, 3
 // newRejection returns the error for a write that the table refuses because of its own values.
 func newRejection(cause error) error {
 	return &causedError{cause: cause, coded: failure.New(failure.Invalid, "the table rejects the row: %s", describeCause(cause))}
+}
+
+var errRepeatedRejection = failure.New(failure.Invalid,
+	"the table rejected this write when it was first sent; use a new idempotency key to try it again")
+
+// needsRejectionReceipt reports whether a finished request was refused, and could be applied if the client repeated it.
+func (r *rowService) needsRejectionReceipt(finished *request) bool {
+	_, isRejection := errors.AsType[*causedError](finished.err)
+	return isRejection && failure.Is(finished.err, failure.Invalid) && finished.Request.IsKeyed() && finished.rejection == nil &&
+		r.store.options.Version.IsActive(clusterversion.V3)
+}
+
+// getAnswer returns what the client of a finished request gets.
+func (r *request) getAnswer() (change.WriteResult, error) {
+	if r.err == nil && r.result.Outcome == change.OutcomeRejected {
+		return change.WriteResult{}, cmp.Or[error](r.rejection, errRepeatedRejection)
+	}
+	return r.result, r.err
 }
 
 // isRaised reports whether err comes from a RAISE statement, whose SQLSTATE says nothing about the server.

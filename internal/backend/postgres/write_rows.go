@@ -20,12 +20,10 @@ import (
 // every one, so that its constraints and triggers see each. If a trigger or a cascade changes another row of the table,
 // or skips a row, that evaluation may be wrong, and each request runs again in a transaction of its own.
 
-// rowChange is the statement's input for an applied request. A patch has the columns that it leaves alone as
-// OmittedColumns, if the table has triggers.
+// rowChange is the statement's input for an applied request. Its OmittedColumns are as buildUpdate takes them.
 type rowChange struct {
 	change.Row
-	operation change.Operation
-	wasLive   bool
+	wasLive bool
 }
 
 // triggerStatus is the result of triggerStatusQuery.
@@ -54,11 +52,10 @@ func (g *writeGroup) queueTriggerStatus(batch *pgx.Batch, status *triggerStatus)
 
 // addChange appends the change of an applied request to the last segment, or to a new one if that has the key.
 func (g *writeGroup) addChange(request *request, record *change.Record, wasLive bool) {
-	next := rowChange{Row: record.ToRow(), operation: request.Operation, wasLive: wasLive}
-	if next.OmittedColumns = request.OmittedColumns; request.Operation == change.OperationUpdate && g.triggers.hasTriggers {
-		patched := schema.ListPatchedColumns(request.Value)
-		next.OmittedColumns = slices.DeleteFunc(slices.Clone(g.Schema.ValueColumns()),
-			func(index int) bool { return slices.Contains(patched, index) })
+	next := rowChange{Row: record.ToRow(), wasLive: wasLive}
+	next.OmittedColumns = change.ExpandOmittedColumns(request.OmittedColumns, len(g.Schema.Columns()))
+	if request.Operation == change.OperationUpdate && g.triggers.hasTriggers {
+		next.OmittedColumns = slices.Concat(next.OmittedColumns, g.listUnassigned(schema.ListPatchedColumns(request.Value)))
 	}
 	if len(g.segments) == 0 || g.segmentKeys[string(next.Key)] {
 		g.segments, g.segmentKeys = append(g.segments, nil), map[string]bool{}
@@ -91,7 +88,7 @@ func (g *writeGroup) queueChanges(batch *pgx.Batch, counts *rowCounts) error {
 }
 
 func (g *writeGroup) queueSegment(batch *pgx.Batch, segment []rowChange, counts *rowCounts) error {
-	var inserted, replaced, patched []change.Row
+	var inserted, replaced []change.Row
 	var deleted, stored [][]byte
 	for _, row := range segment {
 		switch {
@@ -101,8 +98,6 @@ func (g *writeGroup) queueSegment(batch *pgx.Batch, segment []rowChange, counts 
 		case !row.wasLive:
 			// A row that appeared since the read makes this a unique violation, and the group is evaluated again.
 			inserted = append(inserted, row.Row)
-		case row.operation == change.OperationUpdate && g.triggers.hasTriggers:
-			patched = append(patched, row.Row)
 		default:
 			replaced = append(replaced, row.Row)
 		}
@@ -116,7 +111,6 @@ func (g *writeGroup) queueSegment(batch *pgx.Batch, segment []rowChange, counts 
 	}
 	skipUpdate := func(rows []change.Row) { counts.skippedUpdates = append(counts.skippedUpdates, rows) }
 	return errors.Join(
-		g.queueWithDefaults(batch, g.updateRows, g.buildPatch, patched, skipUpdate),
 		g.queueWithDefaults(batch, g.updateRows, g.buildUpdate, replaced, skipUpdate),
 		g.queueWithDefaults(batch, g.insertRows, g.buildInsert, inserted, func([]change.Row) { counts.hasSkippedRow = true }),
 		g.queueKeys(batch, g.requireRows, stored),
@@ -143,11 +137,21 @@ func (g *writeGroup) runTriggers(ctx context.Context, connection *pgx.Conn, batc
 	}
 	isExact := !counts.hasSkippedRow && len(counts.skippedUpdates) == 0 &&
 		after.tupleCount-g.triggers.tupleCount == counts.givenCount
-	if !isExact && !g.isBatch && len(g.requests) > 1 {
+	if !isExact && !g.isIndivisible() {
 		return errInterference
 	} else if counts.hasSkippedRow {
 		return errSkippedRow
+	} else if isExact {
+		return nil
 	}
+	if err := g.checkSkippedUpdates(ctx, connection, counts); err != nil {
+		return err
+	}
+	return g.rewriteForeignRows(ctx, connection)
+}
+
+// checkSkippedUpdates returns errSkippedRow unless each skipped update would have changed nothing.
+func (g *writeGroup) checkSkippedUpdates(ctx context.Context, connection *pgx.Conn, counts *rowCounts) error {
 	// A trigger such as suppress_redundant_updates_trigger skips an update whose values the row has already.
 	checks := &pgx.Batch{}
 	for _, rows := range counts.skippedUpdates {
@@ -165,11 +169,43 @@ func (g *writeGroup) runTriggers(ctx context.Context, connection *pgx.Conn, batc
 	return errSkippedRow
 }
 
+// rewriteForeignRows updates, without a change and without triggers, each row of the group whose xmin is not the transaction's
+// own id: a trigger has skipped it, or has written it in a subtransaction. Its version would not count otherwise.
+func (g *writeGroup) rewriteForeignRows(ctx context.Context, connection *pgx.Conn) error {
+	var rows []change.Row
+	for i := range g.records {
+		if g.records[i].Kind == change.RecordPut {
+			rows = append(rows, g.records[i].ToRow())
+		}
+	}
+	var transactionID uint32
+	batch := &pgx.Batch{}
+	batch.Queue("SELECT pg_current_xact_id()::xid").QueryRow(func(row pgx.Row) error { return row.Scan(&transactionID) })
+	live, err := g.queueLiveRowRead(batch, listKeys(rows))
+	if err == nil {
+		err = connection.SendBatch(ctx, batch).Close()
+	}
+	rows = slices.DeleteFunc(rows, func(row change.Row) bool {
+		stored, isLive := live.rows[string(row.Key)]
+		return !isLive || stored.writerID == transactionID
+	})
+	if err != nil || len(rows) == 0 || g.mayBeFormat1 {
+		return err
+	}
+	batch = &pgx.Batch{}
+	batch.Queue("SET LOCAL session_replication_role = replica")
+	if err := queueRowArray(batch, g.buildUpdate(g.listUnassigned(nil)), g.NewCodec(), rows); err != nil {
+		return err
+	}
+	batch.Queue("SET LOCAL session_replication_role TO DEFAULT")
+	return connection.SendBatch(ctx, batch).Close()
+}
+
 // buildSkipCheck returns a query for the given rows that the transaction has written, or that have the given values.
 func (b *binding) buildSkipCheck(omitted []int) string {
 	conditions := []string{"true"}
 	for _, index := range b.Schema.ValueColumns() {
-		if column := b.GetColumn(index); column.IsAssignable() && !slices.Contains(omitted, index) {
+		if column := b.GetColumn(index); column.IsAssignable() && !slices.Contains(omitted, index) && !slices.Contains(omitted, ^index) {
 			// Not every type has an equality operator.
 			conditions = append(conditions, fmt.Sprintf(`stored.%[1]s::text COLLATE "C" IS NOT DISTINCT FROM given.%[1]s::%[2]s::text`,
 				pgtable.Quote(column.Name), column.SQLType))

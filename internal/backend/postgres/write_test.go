@@ -101,6 +101,11 @@ func TestPatchAssignsOnlyItsColumns(t *testing.T) {
 	s.assertGroupCodes([]*change.Write{s.newPatch(1, columnValues{"price": 1}), s.newPatch(1, columnValues{"price": 2}),
 		s.newPatch(1, columnValues{"note": "new"})}, 0, 0, 0)
 	s.assertQuery(s.source, "SELECT parcels FROM parcels", "(1,2,new,2)")
+	// A PUT with If-Match: * is a patch of every column, some of which it omits.
+	replacement := s.newPatch(1, columnValues{"price": 3, "note": nil, "repricing_count": nil})
+	replacement.OmittedColumns = []int{2, 3}
+	s.assertWriteCode(replacement, 0)
+	s.assertQuery(s.source, "SELECT parcels FROM parcels", "(1,3,,1)")
 	s.assertConverged()
 }
 
@@ -152,4 +157,12 @@ func TestPutOutlastsRacesWithPlainInserts(t *testing.T) {
 		return err
 	})
 	s.assertWriteCode(s.newPut(2, columnValues{"label": "taken"}), failure.Invalid)
+}
+
+func TestKeyThatAPartitionsTriggerChangesIsRefused(t *testing.T) {
+	s := newSplit(t, "parcels", "id", `CREATE TABLE parcels (id int PRIMARY KEY) PARTITION BY RANGE (id);
+		CREATE TABLE all_parcels PARTITION OF parcels DEFAULT;
+		CREATE FUNCTION shift_id() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id = NEW.id + 1; RETURN NEW; END';
+		CREATE TRIGGER shift_id BEFORE INSERT ON all_parcels FOR EACH ROW EXECUTE FUNCTION shift_id()`)
+	s.assertWriteCode(s.newPut(1, nil), failure.Invalid)
 }

@@ -31,7 +31,7 @@ func (b *binding) decodeGivenCells(write *change.Write) (cells [][]byte, err err
 func (b *binding) queueValueChecks(batch *pgx.Batch, requests []*request) error {
 	codec, scalars := b.NewCodec(), make([][]string, len(b.scalarChecks))
 	for _, request := range requests {
-		if request.Operation == change.OperationDelete {
+		if request.Operation == change.OperationDelete || request.rejection != nil {
 			continue
 		}
 		cells, err := b.decodeGivenCells(&request.Write)
@@ -51,16 +51,18 @@ func (b *binding) queueValueChecks(batch *pgx.Batch, requests []*request) error 
 			}
 		}
 	}
-	if !slices.ContainsFunc(scalars, func(texts []string) bool { return len(texts) > 0 }) {
-		return nil
-	}
-	batch.Queue("SET LOCAL TimeZone = 'UTC'")
 	for i, check := range b.scalarChecks {
-		if len(scalars[i]) > 0 {
-			batch.Queue(check.BuildQuery(), scalars[i]).QueryRow(func(row pgx.Row) error { return scanAlteredScalar(row, check) })
+		if len(scalars[i]) == 0 {
+			continue
+		}
+		if check.NeedsUTC() {
+			batch.Queue("SET LOCAL TimeZone = 'UTC'")
+		}
+		batch.Queue(check.BuildQuery(), scalars[i]).QueryRow(func(row pgx.Row) error { return scanAlteredScalar(row, check) })
+		if check.NeedsUTC() {
+			batch.Queue("SET LOCAL TimeZone TO DEFAULT")
 		}
 	}
-	batch.Queue("SET LOCAL TimeZone TO DEFAULT")
 	return nil
 }
 
@@ -72,7 +74,7 @@ func scanAlteredScalar(row pgx.Row, check pgtable.ScalarCheck) error {
 		return err
 	}
 	return &schema.ColumnError{Column: check.ColumnName,
-		Err: fmt.Errorf("type %s would round, truncate or shift %.100q; send the value that it can store", check.SQLType, text)}
+		Err: fmt.Errorf("type %s would round, truncate or shift %.100q; send a value that it can store, with an offset if the type has a time zone", check.SQLType, text)}
 }
 
 // keepIdentityValues returns value, the result of write on storedValue, with the stored cell of each column that is

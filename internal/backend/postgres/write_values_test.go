@@ -22,6 +22,7 @@ func TestRowAPIRefusesAValueThatAnyTypeWouldAlter(t *testing.T) {
 		{"time", "10:00:00.1234560", "10:00:00.1234567"},
 		{"time", "10:00Z", "10:00+02"},
 		{"timestamptz(0)[]", array(`"2024-12-31T23:59:59+02:00", "infinity"`), array(`"2024-12-31T23:59:59.7Z"`)},
+		{"timestamptz[]", array(`"2024-01-01 09:00 Europe/Oslo", "2024-01-01 09:00:00-05"`), array(`"2024-01-01T09:00:00"`)},
 		{"timestamp[]", array(`"2024-01-01T00:00:00Z", "2024-01-01 02:00"`), array(`"2024-01-01T02:00:00+02:00"`)},
 		{"date[]", array(`"2024-01-01", "-infinity"`), array(`"2024-01-01T12:00:00"`)},
 		{"interval(0)", "1 mon 1.5 days", "0.5 s"},
@@ -63,4 +64,12 @@ func TestRowAPIRefusesToChangeAnIdentityColumn(t *testing.T) {
 	s.assertWriteCode(s.newPut(1, columnValues{"number": 999}), failure.Invalid)
 	s.assertGroupCodes([]*change.Write{s.newPut(1, nil), s.newPut(1, columnValues{"number": 1, "note": "kept"})}, 0, 0)
 	s.assertQuery(s.source, "SELECT parcels FROM parcels", "(1,1,kept)")
+}
+
+func TestColumnThatTheClientDoesNotKnowGetsItsDefault(t *testing.T) {
+	s := newSplit(t, "parcels", "id", "CREATE TABLE parcels (id int PRIMARY KEY, note text DEFAULT 'known', added text DEFAULT 'new')")
+	put := s.newPut(1, nil)
+	put.OmittedColumns = []int{change.LaterColumnsOffset + 2}
+	s.assertOutcome(s.total, put, change.OutcomeCreated)
+	s.assertQuery(s.source, "SELECT parcels FROM parcels", "(1,,new)")
 }

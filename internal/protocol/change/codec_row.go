@@ -64,7 +64,7 @@ func (w *WriteResult) Encode(out *wire.Writer) {
 
 // Decode implements wire.Message.
 func (w *WriteResult) Decode(in *wire.Reader) {
-	w.Outcome = Outcome(in.Enum(byte(OutcomeTooLarge)))
+	w.Outcome = Outcome(in.Enum(byte(OutcomeRejected)))
 	w.Version.Decode(in)
 }
 

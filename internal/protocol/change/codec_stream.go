@@ -87,7 +87,7 @@ func (r *Record) Decode(in *wire.Reader) {
 	r.Key = in.Bytes()
 	r.Value = in.Bytes()
 	r.Request.Decode(in)
-	r.Outcome = Outcome(in.Enum(byte(OutcomeTooLarge)))
+	r.Outcome = Outcome(in.Enum(byte(OutcomeRejected)))
 }
 
 // Encode implements wire.Message.

@@ -26,6 +26,9 @@ type RequestID struct {
 // IsZero reports whether there is no request id.
 func (id RequestID) IsZero() bool { return id.Sequence == 0 }
 
+// IsKeyed reports whether the id comes from NewKeyedRequestID.
+func (id RequestID) IsKeyed() bool { return id.Sequence&keyedSequence != 0 }
+
 // NewKeyedRequestID returns the id of a write with an application's idempotency key.
 // The key is scoped to the row, and the id differs in Sequence if the rest of the request differs.
 func NewKeyedRequestID(idempotencyKey string, write Write) RequestID {
@@ -51,7 +54,7 @@ func (r *Receipt) CheckRetry(request RequestID) (bool, error) {
 	switch {
 	case request.Sequence == r.Request.Sequence:
 		return true, nil
-	case request.Sequence&keyedSequence != 0:
+	case request.IsKeyed():
 		return false, failure.New(failure.Invalid, "the idempotency key was already used for a different request to this row")
 	case request.Sequence < r.Request.Sequence:
 		return false, failure.New(failure.OutcomeUnknown, "request %d of the session was superseded by request %d", request.Sequence, r.Request.Sequence)

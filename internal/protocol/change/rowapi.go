@@ -50,6 +50,9 @@ const (
 	OutcomePreconditionFailed
 	// OutcomeTooLarge is an update that would take the row over the schema's size limit.
 	OutcomeTooLarge
+	// OutcomeRejected is a write with an idempotency key that a PostgreSQL table has refused. It needs cluster version 3.
+	// Only records and receipts have it: a client gets Invalid.
+	OutcomeRejected
 )
 
 // IsApplied reports whether the write changed a row.

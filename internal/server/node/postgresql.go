@@ -77,6 +77,7 @@ func (n *node) attachPostgreSQL(topology *change.Topology) splitter.Hooks {
 	hooks.Migrator = n.postgres.NewMigrator()
 	if total := n.postgres.Total; total != nil {
 		n.startLoop(func(ctx context.Context) { total.ReconcileWithSinksContinuously(ctx, topology) })
+		n.startLoop(total.AnswerCatchUpTicketsContinuously)
 		hooks.BeforeHandoff = func(ctx context.Context) { total.ReconcileWithSinks(ctx, topology) }
 		hooks.RenewClaim = func(ctx context.Context) error { return total.RenewClaim(ctx, n.listAddresses()) }
 		hooks.CheckClaim = func(ctx context.Context, maxAge time.Duration) error {

@@ -175,6 +175,9 @@ func (i *Installer) compareRelation(ctx context.Context, use relationUse) ([]Dif
 		}, nil
 	} else if use.isSelf {
 		return nil, nil
+	} else if name := pgtable.Quote(use.schema, use.name); use.isMoved {
+		return []Difference{{BlocksCutover, use.user + " names sequence " + name + ", which is in the table's schema here",
+			"ALTER SEQUENCE " + name + " SET SCHEMA " + pgtable.Quote(source.Schema) + ", and change the function"}}, nil
 	}
 	var exists bool
 	err := i.Connection.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_class

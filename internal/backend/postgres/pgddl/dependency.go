@@ -21,6 +21,8 @@ type relationUse struct {
 	user, schema, name string
 	// isSelf marks a function that finds the split table in the source's schema, which a shard may not have.
 	isSelf bool
+	// isMoved marks a function body that names a column's sequence with a schema other than the table's.
+	isMoved bool
 }
 
 type dependencies struct {
@@ -257,6 +259,10 @@ func (w *dependencyWalker) visitEntry(ctx context.Context, entry catalogEntry) (
 	if err != nil {
 		return nil, err
 	}
+	sequences, err := findMovedSequences(ctx, w.connection, w.table, names)
+	if err != nil {
+		return nil, err
+	}
 	namedRelations, err := w.visitAll(ctx, named)
-	return append(relations, namedRelations...), err
+	return slices.Concat(relations, sequences, namedRelations), err
 }

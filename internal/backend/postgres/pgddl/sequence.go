@@ -120,3 +120,25 @@ func (s *Sequence) GetRange(shard, shardCount int) SequenceRange {
 	span := min(limit, highest-limit) / int64(shardCount)
 	return SequenceRange{First: limit + 1 + int64(shard)*span, Last: limit + int64(shard+1)*span}
 }
+
+// findMovedSequences returns the sequences of the table's columns that names has with another schema than the table's.
+// A shard has its copies in the table's schema, where such a name does not find them.
+func findMovedSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table, names []bodyName) (uses []relationUse, err error) {
+	var sequenceNames []string
+	for _, column := range table.Columns {
+		if column.Sequence != "" {
+			sequenceNames = append(sequenceNames, column.Sequence)
+		}
+	}
+	for _, name := range names {
+		var isMoved bool
+		if err == nil && name.Catalog == "pg_class" && name.Schema != "" && name.Schema != table.Schema {
+			const query = "SELECT (format('%I.%I', $1::text, $2::text) = ANY($3)) IS TRUE"
+			err = connection.QueryRow(ctx, query, name.Schema, name.Name, sequenceNames).Scan(&isMoved)
+		}
+		if isMoved {
+			uses = append(uses, relationUse{schema: name.Schema, name: name.Name, isMoved: true})
+		}
+	}
+	return uses, err
+}

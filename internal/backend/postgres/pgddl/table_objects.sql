@@ -5,11 +5,27 @@
     pg_get_expr(adbin, adrelid) AS expression
   FROM relation r JOIN pg_attribute a ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped
   LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum WHERE level = 0
+), sequence_column AS (
+  -- Each shard has a sequence of its own in the table's schema. columns.sql chooses the same one.
+  SELECT table_column.*, sequence.*, replace(expression, format('''%s''', replace(source_name, '''', '''''')),
+    '$sequence$' || shard_name || '$sequence$') AS shard_expression
+  FROM table_column, LATERAL (SELECT seqrelid::regclass::text AS source_name, seqincrement,
+      format('"{table schema}".%I', relname) AS shard_name
+    FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE seqrelid = ANY(ARRAY(
+      SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = classid AND refobjid = attrelid
+        AND refobjsubid = attnum AND deptype = 'i'
+      UNION ALL SELECT refobjid FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
+        WHERE adrelid = attrelid AND adnum = attnum AND refclassid = 'pg_class'::regclass))
+    ORDER BY 1 LIMIT 1) sequence
 ), property(name, definition, statement, is_optional, is_in_combined) AS (
   SELECT 'the type or generation expression' || suffix,
     concat_ws(' ', format_type(atttypid, atttypmod), CASE WHEN attgenerated <> '' THEN expression END), '', false, false
     FROM table_column
-  -- Each shard has sequences of its own.
+  UNION ALL SELECT 'DEFAULT' || suffix, 'DEFAULT ' || shard_expression,
+    format('DO $default$BEGIN %sSET DEFAULT %s; EXCEPTION WHEN undefined_table THEN END$default$', alteration, shard_expression),
+    false, false FROM sequence_column WHERE expression ~ 'nextval\('
+  UNION ALL SELECT 'the increment of the sequence' || suffix, seqincrement::text,
+    format('ALTER SEQUENCE IF EXISTS %s INCREMENT %s', shard_name, seqincrement), false, false FROM sequence_column
   UNION ALL SELECT 'DEFAULT' || suffix, 'DEFAULT ' || coalesce(expression, 'NULL'),
     alteration || coalesce('SET DEFAULT ' || expression, 'DROP DEFAULT'), false, false
     FROM table_column WHERE attgenerated = '' AND attidentity = '' AND coalesce(expression, '') !~ 'nextval\('

@@ -50,18 +50,21 @@ func (m *Mapping) ListScalarChecks(ctx context.Context, connection *pgx.Conn) ([
 }
 
 // buildCondition returns SQL that holds if the type stores the text named given exactly, or "" if it always does.
-// The session's time zone must be UTC.
 func (c *ScalarCheck) buildCondition() string {
 	const (
 		hasMicroseconds = `given !~ '\.\d{6}\d*[1-9]'`
 		isSameInstant   = "(CASE WHEN pg_input_is_valid(given, 'timestamptz') THEN given::{base} = given::timestamptz END)"
+		// A text that has an offset already cannot take another.
+		isUTCByDefault = "(CASE WHEN pg_input_is_valid(given || ' +00', '{base}') THEN (given || ' +00')::{base} = given::{base} END)"
 		// The separators and the scale of money depend on lc_monetary. Rounding always removes a significant digit.
 		digits = `btrim(regexp_replace(%s, '\D', '', 'g'), '0')`
 	)
 	var conditions []string
 	switch c.TypeOID {
 	case pgtype.NumericOID, pgtype.VarcharOID:
-	case pgtype.TimestamptzOID, pgtype.TimetzOID, pgtype.IntervalOID:
+	case pgtype.TimestamptzOID, pgtype.TimetzOID:
+		conditions = []string{hasMicroseconds, isUTCByDefault}
+	case pgtype.IntervalOID:
 		conditions = []string{hasMicroseconds}
 	case pgtype.TimestampOID, pgtype.DateOID:
 		conditions = []string{hasMicroseconds, isSameInstant}
@@ -78,6 +81,11 @@ func (c *ScalarCheck) buildCondition() string {
 		conditions = append(conditions, "given::{base} = given::{base}::"+c.SQLType)
 	}
 	return strings.ReplaceAll(strings.Join(conditions, " AND "), "{base}", c.BaseType)
+}
+
+// NeedsUTC reports whether BuildQuery needs that time zone. Otherwise it needs the one in which the write runs.
+func (c *ScalarCheck) NeedsUTC() bool {
+	return c.TypeOID == pgtype.TimestampOID || c.TypeOID == pgtype.DateOID || c.TypeOID == pgtype.TimeOID
 }
 
 const moneyOID = 790

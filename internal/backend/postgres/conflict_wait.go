@@ -1,0 +1,160 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+// While the total table owns only some shards, its unique indexes also cover the replicated rows of the others. Such a row
+// may be deleted on its write side already, and must not make a write fail, or make ON CONFLICT skip it.
+//
+// So a trigger looks for these conflicts before the server does. If it finds one, it takes a ticket from a sequence and waits.
+// A splitter answers a ticket once the table has every change that was committed before it. What conflicts then is real.
+// The row API does not wait in its lane: it gets the ticket in an error, and presents it with its next attempts.
+
+//go:embed conflict_wait.sql
+var conflictWaitScript string
+
+const (
+	catchUpPollInterval = 100 * time.Millisecond
+	// conflictWaitRefreshInterval is how often the trigger's function is compared with the table's constraints.
+	conflictWaitRefreshInterval = 2 * time.Second
+	setCatchUpTicket            = "SELECT set_config('tablesplit.catch_up_ticket', $1, true)"
+)
+
+// findCatchUpTicket returns the ticket in an error of the trigger.
+func findCatchUpTicket(err error) (ticket string, found bool) {
+	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
+		return strings.CutPrefix(serverError.Detail, "Catch-up ticket ")
+	}
+	return "", false
+}
+
+// buildReplicatedConflictQuery returns the query for is_held in conflict_wait.sql, or "" if no constraint spans shards.
+func (b *binding) buildReplicatedConflictQuery(constraints []constraint) string {
+	var lookups []string
+	for _, c := range constraints {
+		if len(c.Expressions) == 0 || slices.Contains(c.IdenticalColumns, b.Schema.Definition().ShardKey) {
+			continue
+		}
+		given := c.buildGivenValues(b, "SELECT {computed_columns} FROM (SELECT NEW.*) given")
+		for _, condition := range c.listConflictConditions() {
+			lookups = append(lookups, fmt.Sprintf("SELECT found.* FROM %s, LATERAL (SELECT %s FROM %s stored WHERE %s) found WHERE tablesplit_applies",
+				given, b.expandFragments("{key}, {meta}.compute_shard(stored.{shard_key}::text)"), c.Relation, condition))
+		}
+	}
+	if len(lookups) == 0 {
+		return ""
+	}
+	return b.expandFragments("SELECT bool_or(EXISTS (SELECT FROM {meta}.held_row WHERE key = other_key)) FROM (") + strings.Join(lookups, " UNION ALL ") +
+		b.expandFragments(") other(other_key, shard) JOIN {meta}.ownership USING (shard) WHERE NOT is_owner")
+}
+
+// installConflictWait brings the trigger of the total table up to date with its constraints. It needs the table's lock
+// only to create the trigger.
+func installConflictWait(ctx context.Context, s *Store) error {
+	if s.options.Log != change.TotalLog || !s.options.Version.IsActive(clusterversion.V3) {
+		return nil
+	}
+	return s.binder.connectChecked(ctx, s.pools.sink, false, func(connection *pgx.Conn, bound *binding) error {
+		var constraints []constraint
+		err := pgtable.WithPortableOutput(ctx, connection, func() (err error) {
+			constraints, err = listConstraints(ctx, connection, bound.Table)
+			return err
+		})
+		query := bound.buildReplicatedConflictQuery(constraints)
+		if err != nil || bound.mayBeFormat1 {
+			return err
+		}
+		var hasTrigger, isCurrent bool
+		lookup := cmp.Or(query, "SELECT NULL::boolean")
+		err = connection.QueryRow(ctx, `SELECT count(*) > 0, bool_or(strpos(prosrc, '(' || $2 || ')') > 0) IS TRUE
+			FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = $1 AND tgname = 'tablesplit_wait'`,
+			bound.Table.OID, lookup).Scan(&hasTrigger, &isCurrent)
+		if err != nil || isCurrent || query == "" && !hasTrigger {
+			return err
+		}
+		script := conflictWaitScript
+		if !hasTrigger {
+			script += `SELECT {meta}.lock_table('SHARE ROW EXCLUSIVE'); CREATE OR REPLACE TRIGGER tablesplit_wait
+				BEFORE INSERT OR UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION {meta}.await_replicated_rows();`
+		}
+		if script, err = s.installer.expandScript(ctx, connection, script, "{conflict_query}", lookup); err == nil {
+			err = beginUnderInstallLock(ctx, connection)
+		}
+		if err == nil {
+			_, err = connection.Exec(ctx, script+"COMMIT")
+		}
+		return err
+	})
+}
+
+// AnswerCatchUpTicketsContinuously serves the writers that wait in the trigger of s, the total table, until ctx ends.
+func (s *Store) AnswerCatchUpTicketsContinuously(ctx context.Context) {
+	var refreshTime time.Time
+	for wait.Sleep(ctx, catchUpPollInterval) {
+		attemptContext, cancel := context.WithTimeout(ctx, readerTimeout)
+		isDivided, err := answerCatchUpTickets(attemptContext, s)
+		if isDivided && time.Since(refreshTime) > conflictWaitRefreshInterval {
+			if err = errors.Join(err, installConflictWait(attemptContext, s)); err != nil && ctx.Err() == nil {
+				s.options.Logger.Warn("cannot serve writes that conflict with replicated rows; retrying", "store", s.name, "error", err)
+			}
+			refreshTime = time.Now()
+		}
+		cancel()
+	}
+}
+
+// answerCatchUpTickets also reports whether s owns some shards but not all.
+func answerCatchUpTickets(ctx context.Context, s *Store) (isDivided bool, err error) {
+	var ticket *int64
+	var otherShards []int
+	err = s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
+		var isInstalled bool
+		if err := connection.QueryRow(ctx, s.expand("SELECT to_regclass('{meta}.catch_up_answer') IS NOT NULL")).Scan(&isInstalled); !isInstalled {
+			return err
+		}
+		return connection.QueryRow(ctx, s.expand(`SELECT ARRAY(SELECT shard FROM {meta}.ownership WHERE NOT is_owner),
+			nullif(pg_sequence_last_value('{meta}.catch_up_request'), pg_sequence_last_value('{meta}.catch_up_answer'))`)).Scan(&otherShards, &ticket)
+	})
+	isDivided = len(otherShards) > 0 && len(otherShards) < len(s.shards)
+	if err != nil || ticket == nil || !isDivided {
+		return isDivided, err
+	}
+	peers, heads := make([]*Store, len(otherShards)), make([]change.ShardVersion, len(otherShards))
+	for i, shard := range otherShards {
+		peers[i] = s.peers.getPeer(shard)
+	}
+	err = forEachStore(peers, func(i int, peer *Store) error {
+		state, err := peer.GetState(ctx)
+		if err == nil {
+			heads[i] = change.ShardVersion{Shard: otherShards[i], Version: state.GetCheckpoint(&state.Shards[0])}
+		}
+		return err
+	})
+	if err == nil {
+		err = s.states.waitUntilPassed(ctx, heads)
+	}
+	if err != nil {
+		return true, err
+	}
+	// A table that awaits a repair can have a deleted row below its checkpoint.
+	if state, err := s.PollState(ctx); err != nil || !state.IsComplete() {
+		return true, err
+	}
+	return true, logHead{s, s.pools.sink}.execute(ctx, "SELECT setval('{meta}.catch_up_answer', $1)", *ticket)
+}

@@ -1,0 +1,65 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+)
+
+// The row API keeps serving the total table through an abort, so its receipts must outlast the metadata schema (R10).
+// They wait in a schema of their own until the next installation takes them over, or until the last one has expired.
+const (
+	keptReceiptAge  = change.ReceiptWindow + time.Minute
+	hasKeptReceipts = `SELECT EXISTS (SELECT FROM pg_namespace JOIN pg_class ON relnamespace = pg_namespace.oid
+		WHERE nspname = '{meta}_receipts' AND relname = 'receipt' AND pg_has_role(relowner, 'USAGE'))`
+	dropKeptReceipts = "DROP SCHEMA IF EXISTS {meta}_receipts CASCADE"
+)
+
+// buildReceiptMove returns SQL that moves the receipts of a total table out of its metadata schema, unless all have expired.
+// It must run under the drain lock.
+func buildReceiptMove(s *Store) string {
+	if !s.options.Version.IsActive(clusterversion.V3) {
+		return ""
+	}
+	return s.expand("DO $$BEGIN IF " + buildUnexpiredCondition("{meta}") + " THEN " + dropKeptReceipts +
+		"; CREATE SCHEMA {meta}_receipts; ALTER TABLE {meta}.receipt SET SCHEMA {meta}_receipts; END IF; END$$; ")
+}
+
+// adoptReceipts reverses buildReceiptMove, in the transaction of an installation.
+func adoptReceipts(ctx context.Context, s *Store, connection *pgx.Conn) error {
+	var areKept bool
+	err := connection.QueryRow(ctx, s.expand(hasKeptReceipts)).Scan(&areKept)
+	if areKept {
+		_, err = connection.Exec(ctx,
+			s.expand("DROP TABLE {meta}.receipt; ALTER TABLE {meta}_receipts.receipt SET SCHEMA {meta}; "+dropKeptReceipts))
+	}
+	return err
+}
+
+// dropExpiredReceipts removes what buildReceiptMove has left, once no receipt in it is needed.
+func dropExpiredReceipts(ctx context.Context, s *Store) error {
+	if s.options.Log != change.TotalLog {
+		return nil
+	}
+	return s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
+		var areKept bool
+		if err := connection.QueryRow(ctx, s.expand(hasKeptReceipts)).Scan(&areKept); !areKept {
+			return err
+		}
+		if err := beginUnderInstallLock(ctx, connection); err != nil {
+			return err
+		}
+		_, err := connection.Exec(ctx, s.expand("DO $$BEGIN IF NOT "+buildUnexpiredCondition("{meta}_receipts")+" THEN "+
+			dropKeptReceipts+"; END IF; END$$; COMMIT"))
+		return err
+	})
+}
+
+func buildUnexpiredCondition(schemaName string) string {
+	return fmt.Sprintf("EXISTS (SELECT FROM %s.receipt WHERE written_at >= now() - interval '%.0f s')", schemaName, keptReceiptAge.Seconds())
+}

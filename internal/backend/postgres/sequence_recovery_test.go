@@ -1,0 +1,63 @@
+package postgres_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+const sequencesSetup = `CREATE SEQUENCE codes AS integer;
+	CREATE TABLE orders (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, account_id int NOT NULL,
+		code text DEFAULT 'C' || nextval('codes'), number smallserial)`
+
+// insertOrders adds more rows to shard 0 than the random skip of a smallserial covers.
+func (s *split) insertOrders(pool *pgxpool.Pool) {
+	s.Helper()
+	s.waitUntil(func() error {
+		_, err := pool.Exec(s.ctx, "INSERT INTO orders (account_id) SELECT $1 FROM generate_series(1, 200)", findShardKey(0, 0))
+		return err
+	})
+}
+
+const distinctValuesQuery = "SELECT (count(*), count(DISTINCT id), count(DISTINCT code), count(DISTINCT number)) FROM orders"
+
+func TestServerThatLosesAHandoffIssuesNoSequenceValueTwice(t *testing.T) {
+	for _, restoresShards := range []bool{false, true} {
+		t.Run(fmt.Sprint("restoresShards=", restoresShards), func(t *testing.T) {
+			t.Parallel()
+			s := &twoServerSplit{sourceServer: newPrivateServer(t), shardServer: newPrivateServer(t)}
+			s.split = newSource(t, s.sourceServer, sequencesSetup).openStores(s.shardServer, "orders", "account_id")
+			server, pool := s.shardServer, s.shards[0]
+			if s.start(); !restoresShards {
+				server, pool = s.sourceServer, s.source
+				s.handOff(true)
+			}
+			s.createStandby(server)
+			s.handOff(restoresShards)
+			s.insertOrders(pool)
+			s.split.assertConverged()
+			s.failOver(server)
+			s.waitForSQLState(pool, "SELECT 1", "")
+			s.split.assertConverged()
+			s.handOff(restoresShards)
+			s.insertOrders(pool)
+			s.assertQuery(pool, distinctValuesQuery, "(400,400,400,400)")
+		})
+	}
+}
+
+func TestSecondSplitIssuesNoValueOfADeletedRow(t *testing.T) {
+	s := newSplit(t, "orders", "account_id", `CREATE TABLE orders (id serial PRIMARY KEY, account_id int NOT NULL);
+		COMMENT ON SEQUENCE orders_id_seq IS 'Order ids'`)
+	for splitIndex := range 2 {
+		s.start().handOff(true)
+		s.exec(s.shards[0], "INSERT INTO orders (account_id) VALUES ($1)", findShardKey(0, 0))
+		s.assertQuery(s.shards[0], "SELECT id FROM orders", fmt.Sprint(1<<30+splitIndex))
+		s.exec(s.shards[0], "DELETE FROM orders")
+		s.handOff(false)
+		s.abort()
+	}
+	s.assertQuery(s.source, "SELECT obj_description('orders_id_seq'::regclass)",
+		"Order ids\nIssued by tablesplit's shards: {[1073741824,1073741826)}")
+}

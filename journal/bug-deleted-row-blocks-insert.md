@@ -1,0 +1,15 @@
+# A deleted row blocked an insert
+
+- **Found by:** a model that checked request histories on PostgreSQL.
+- **Symptom:** After a partial cutover, an insert on the source conflicted with a row that its shard had just deleted.
+  `ON CONFLICT DO NOTHING` dropped the new row.
+- **Cause:** The source's unique indexes also cover the lagging copies of other write sides' rows.
+- **Fix:** A `BEFORE` trigger finds such a conflict first, and waits until the row is gone or a splitter confirms that
+  the source has caught up. They communicate through two sequences, because those are not transactional. After 5 s it
+  raises `TS002`.
+- **Rejected:** `TS002` at once, which makes a real conflict fail in that way for ever, and a wait in the routers, which
+  misses other clients.
+- **Test:** `TestRowThatItsShardHasDeletedBlocksNoWrite`.
+- **Cost:** From the first cutover on, a trigger call per inserted or updated row of a source with a unique constraint
+  that lacks the shard key. While the shards are divided, also a lookup per such constraint, and a real conflict waits
+  for a splitter.

@@ -1,0 +1,10 @@
+# A repeat after an abort was applied again
+
+- **Found by:** a model that tested handoffs on PostgreSQL.
+- **Symptom:** PUT, DELETE, `abort` and a repeat of the PUT brought the row back.
+- **Cause:** `abort` dropped the receipts while the row API kept serving.
+- **Fix:** `abort` moves the table of receipts to a schema of its own. The next installation takes it back, or a
+  splitter drops it after 6 minutes. The new log has lower versions, so the receipts of a session are now ordered by
+  their sequence.
+- **Test:** `TestReceiptsOutlastAnAbortUntilTheyExpire`.
+- **Cost:** After recent row API writes, one schema outlasts `abort` by up to 7 minutes.
