@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 )
 
@@ -25,10 +26,17 @@ func (w witness) isAborted(ctx context.Context, peer *shardHistory) (bool, error
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	split, err := w.readSplit(ctx)
-	switch {
-	case err == nil:
+	switch isClosed := peer.isUnconfirmed && peer.hasFence; {
+	case err == nil && (split.IsStarted || !isClosed || split.HasAborted(&peer.ShardState)):
 		return split.HasAborted(&peer.ShardState), nil
-	case change.OwnerLog(peer.Shard, peer.Epoch) != change.TotalLog && (!peer.isUnconfirmed || !peer.hasFence):
+	case err == nil && peer.isAbandoned:
+		return true, nil
+	case err == nil:
+		// Either the shard was restored, or both the source and the controller were.
+		return false, failure.New(failure.Halted, "shard %d is from a split that neither the source nor the controller knows. In "+
+			"each shard's schema tablesplit_TABLE_HASH, call abandon_shard() if the source has the newer rows, or "+
+			"confirm_ownership() if the shards have them", peer.Shard)
+	case change.OwnerLog(peer.Shard, peer.Epoch) != change.TotalLog && !isClosed:
 		return false, nil // The total table must not stay open beside a write side.
 	default:
 		return false, fmt.Errorf("ask the controller whether the split of shard %d was aborted: %w", peer.Shard, err)

@@ -3,6 +3,8 @@ package postgres_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -89,7 +91,9 @@ func TestAbortedSourceServesWithoutTheShardsServer(t *testing.T) {
 }
 
 func TestShardBackupOfAnAbortedSplitIsRemoved(t *testing.T) {
-	for name, hasSecondSplit := range map[string]bool{"no split": false, "second split": true} {
+	for name, controllerState := range map[string]*lifecycle.Split{
+		"no split": {LastGeneration: 2}, "second split": {IsStarted: true, LastGeneration: 2}, "new cluster": {},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s, _ := newSplitWithEpochRecord(t)
 			s.handOff(true)
@@ -100,14 +104,23 @@ func TestShardBackupOfAnAbortedSplitIsRemoved(t *testing.T) {
 				store.Close()
 			}
 			s.replaceStores().total.SetSplitReader(func(context.Context) (*lifecycle.Split, error) {
-				return &lifecycle.Split{IsStarted: hasSecondSplit, LastGeneration: 2}, nil
+				return controllerState, nil
 			})
 			s.exec(s.source, "UPDATE shipments SET note = 'after abort'")
-			if hasSecondSplit {
+			if controllerState.IsStarted {
 				s.start().stopStreams()
 			}
 			s.startOldCopy(s.shardServer)
 			for shard, pool := range s.shards {
+				if controllerState.LastGeneration == 0 {
+					s.waitUntil(func() error {
+						if _, err := s.stores[1+shard].GetState(s.ctx); !strings.Contains(fmt.Sprint(err), "abandon_shard()") {
+							return errors.Join(errors.New("expected an error that names abandon_shard()"), err)
+						}
+						return nil
+					})
+					s.exec(pool, "SELECT "+s.getMetadata()+".abandon_shard()")
+				}
 				s.waitUntil(func() error { _, err := s.stores[1+shard].GetState(s.ctx); return err })
 				s.waitForQuery(pool, "SELECT to_regclass('shipments')", "")
 			}

@@ -1,11 +1,13 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -42,12 +44,15 @@ type ownershipConfirmer struct {
 	// requested wakes confirmContinuously. It is nil in a store without a log.
 	requested wait.Signal
 	witness   witness
+	// obstacle describes why the last attempt failed, if it did.
+	obstacle atomic.Pointer[string]
 }
 
 func (o *ownershipConfirmer) newUnconfirmedError(shard int) error {
 	o.requested.Notify()
-	return heldError{failure.New(failure.Unavailable, "the server of %s has restarted, and the write side of shard %d is not yet confirmed with the shard's other table",
-		o.store.name, shard), holdTimeout}
+	obstacle := cmp.Or(o.obstacle.Load(), new(""))
+	return heldError{failure.New(failure.Unavailable, "the server of %s has restarted, and the write side of shard %d is not yet confirmed with the shard's other table%s",
+		o.store.name, shard, *obstacle), holdTimeout}
 }
 
 // checkCaughtUp returns an error while a sink may lack rows that it showed before its server started.
@@ -67,6 +72,7 @@ func (o *ownershipConfirmer) confirmContinuously() {
 	for o.requested.Wait(s.lifetime) {
 		for isLogged := false; ; {
 			isConfirmed, err := o.confirmOwnership(s.lifetime)
+			o.recordObstacle(err)
 			if isConfirmed || !wait.Sleep(s.lifetime, confirmRetryInterval) {
 				break
 			}
@@ -75,6 +81,17 @@ func (o *ownershipConfirmer) confirmContinuously() {
 				isLogged = true
 			}
 		}
+	}
+}
+
+func (o *ownershipConfirmer) recordObstacle(err error) {
+	switch {
+	case err == nil:
+		o.obstacle.Store(nil)
+	case hasSQLState(err, lockNotAvailable):
+		o.obstacle.Store(new(": an open or prepared transaction has a lock; pg_locks and pg_prepared_xacts show it"))
+	default:
+		o.obstacle.Store(new(": " + err.Error()))
 	}
 }
 

@@ -22,6 +22,7 @@ type shardHistory struct {
 	incarnation   string
 	hasFence      bool
 	isUnconfirmed bool
+	isAbandoned   bool
 	// createdAt is the store's entry in shard_creation, or 0.
 	createdAt int64
 }
@@ -47,7 +48,8 @@ func (o *ownershipConfirmer) readHistories(
 		}
 		rows, _ := connection.Query(ctx, s.expand(`SELECT shard, encoded, released_fence, {meta}.get_last_position(),
 			coalesce(lower(jump), 0), coalesce(upper(jump), 0), {meta}.get_incarnation(), (SELECT has_fence FROM {meta}.store),
-			`+isUnconfirmedCondition+`, coalesce((SELECT created_at FROM {meta}.shard_creation c WHERE c.shard = state.shard), 0)
+			`+isUnconfirmedCondition+`, EXISTS (SELECT FROM {meta}.flag WHERE name = '`+string(flagAbandoned)+`'),
+			coalesce((SELECT created_at FROM {meta}.shard_creation c WHERE c.shard = state.shard), 0)
 			FROM {meta}.ownership JOIN {meta}.state USING (shard), {meta}.log_head WHERE `+condition), arguments...)
 		histories, err = pgx.CollectRows(rows, o.scanHistory)
 		return err
@@ -58,7 +60,7 @@ func (o *ownershipConfirmer) readHistories(
 func (o *ownershipConfirmer) scanHistory(row pgx.CollectableRow) (history shardHistory, err error) {
 	var encoded []byte
 	if err := row.Scan(&history.Shard, &encoded, &history.releasedFence, &history.head, &history.jumpStart, &history.jumpEnd, &history.incarnation, &history.hasFence,
-		&history.isUnconfirmed, &history.createdAt); err != nil {
+		&history.isUnconfirmed, &history.isAbandoned, &history.createdAt); err != nil {
 		return history, err
 	}
 	state, err := o.store.states.decodeShardState(history.Shard, encoded)

@@ -6,7 +6,7 @@ CREATE TABLE IF NOT EXISTS {meta}.flag (name text PRIMARY KEY);
 -- The comments of the foreign keys in {meta}.relaxed_constraint.
 CREATE TABLE IF NOT EXISTS {meta}.relaxed_comment (table_name text, name text, comment text, PRIMARY KEY (table_name, name));
 
--- The operator's consent that the total table of a finished split takes over from this shard, which has lost its cutover.
+-- The operator's consent that the total table takes over from this shard, where no record shows that this is safe.
 CREATE OR REPLACE FUNCTION {meta}.abandon_shard() RETURNS void LANGUAGE sql AS $body$
   INSERT INTO {meta}.flag VALUES ('abandoned') ON CONFLICT DO NOTHING
 $body$;

@@ -51,3 +51,10 @@ func TestAbortAdoptsTheColumnsOfAnInterruptedMigration(t *testing.T) {
 		t.Fatalf("the state is %+v, expected a stopped split with SchemaRevision 1 and a failed migration", split)
 	}
 }
+
+func TestFirstStartOfANewControllerProvesNoAbort(t *testing.T) {
+	split := Split{LastGeneration: 2, Operations: []Operation{{Kind: KindStart}}}
+	if split.HasAborted(&change.ShardState{Ownership: change.Ownership{Epoch: 2}}) {
+		t.Fatal("HasAborted returned true for a shard of generation 0")
+	}
+}

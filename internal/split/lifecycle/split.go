@@ -124,9 +124,12 @@ func (s *Split) HasAborted(shard *change.ShardState) bool {
 	if s.IsStarted || s.LastGeneration == 0 || shard.Lifecycle.SplitGeneration > s.SplitGeneration {
 		return false
 	}
-	// A total table that had lost its handoffs can decide an abort that the shard then refuses.
 	active := s.GetOperation()
-	return active == nil || active.Kind != KindAbort || slices.ContainsFunc(active.Owners, func(owner change.Ownership) bool {
+	if active != nil && active.Kind != KindAbort {
+		return s.SplitGeneration != 0 // A shard of cluster version 1 has generation 0, as a new controller does.
+	}
+	// A total table that had lost its handoffs can decide an abort that the shard then refuses.
+	return active == nil || slices.ContainsFunc(active.Owners, func(owner change.Ownership) bool {
 		return owner.Shard == shard.Shard && owner.Epoch >= shard.Epoch
 	})
 }
