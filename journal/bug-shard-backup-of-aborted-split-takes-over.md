@@ -6,7 +6,7 @@
 - **Fix:** Both tables record when their split first created the shard. A shard with an earlier record, or whose split
   the controller knows to be aborted, is ignored by the source and removed. A source with an earlier record cannot
   overrule the shards.
-- **Test:** `TestShardBackupOfAnAbortedSplitIsRemoved`. The source with an earlier record has no test.
+- **Test:** `TestShardBackupOfAnAbortedSplitIsRemoved`, `TestSourceOfAnEarlierSplitJoinsThePresentOneOrStaysClosed`.
 - **Cost:** The order of two splits relies on the source's clock. A shard that was created before cluster version 3 has
   no record, and counts as the earliest.
 - **Rejected:** A random id shows that two tables are from different splits, but not which of them was restored.

@@ -129,3 +129,15 @@ func TestShardBackupOfAnAbortedSplitIsRemoved(t *testing.T) {
 		})
 	}
 }
+
+func TestSourceOfAnEarlierSplitJoinsThePresentOneOrStaysClosed(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.handOffShard(0, true)
+	s.stopStreams()
+	s.exec(s.source, fmt.Sprintf("UPDATE %[1]s.shard_creation SET created_at = 1; UPDATE %[1]s.ownership SET confirmed_incarnation = ''", s.getMetadata()))
+	s.replaceStores().waitUntil(func() error { _, err := s.total.PollState(s.ctx); return err })
+	readCreation := "SELECT created_at FROM " + s.getMetadata() + ".shard_creation WHERE shard = 1"
+	s.assertQuery(s.source, readCreation, s.queryText(s.shards[1], readCreation))
+	// The other shard has had a handoff, and the epochs of two splits cannot be compared.
+	s.assertQuery(s.source, "SELECT confirmed_incarnation FROM "+s.getMetadata()+".ownership WHERE shard = 0", "")
+}

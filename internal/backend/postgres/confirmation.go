@@ -261,6 +261,9 @@ func (o *ownershipConfirmer) commitConfirmations(ctx context.Context, confirmati
 				t.state.rows[index].shown = change.Version{Epoch: epoch, Position: c.peer.head}
 			}
 			sinkCursor = max(sinkCursor, c.peer.cursor)
+			if s.options.Log == change.TotalLog && c.own.createdAt < c.peer.createdAt {
+				t.batch.Queue(s.expand(joinSplitOfShard), shard.Shard, c.peer.createdAt)
+			}
 		}
 		if hasLostCommits {
 			t.batch.Queue(s.expand(restartLog), sinkCursor)

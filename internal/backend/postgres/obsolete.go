@@ -14,6 +14,9 @@ import (
 // So both tables record when their split first created the shard. That creation found the shard's database empty,
 // which proves that the split of any earlier shard had ended.
 
+// joinSplitOfShard makes a restored total table, once it is confirmed, a part of the shard's split.
+const joinSplitOfShard = "INSERT INTO {meta}.shard_creation VALUES ($1, $2) ON CONFLICT (shard) DO UPDATE SET created_at = $2"
+
 // recordShardCreation runs in the transaction that installs a shard. isOwner means that the total table has released the
 // shard, so that another copy of its database may have the newest rows and must not become obsolete.
 func (in *storeInstaller) recordShardCreation(ctx context.Context, connection *pgx.Conn, isOwner bool) error {
