@@ -4,8 +4,10 @@
 - **Symptom:** A backup had a migration as its active command. After the restore, that script undid a later default and
   a `REVOKE`.
 - **Cause:** The source remembers only the last script, and the step compared no generation.
-- **Fix:** A migration from before a recovery of the controller runs no SQL. It brings the other tables to the source's
-  definition, and then fails with a message.
+- **Fix:** During a split, each migration records its generation on the source. One from before the controller's last
+  restart fails if the source has a generation that the controller does not know. Before `start` the source has no
+  generation, so that case is not covered.
+- **Rejected:** The first fix ran no SQL of any migration from before a jump of the controller's revisions. The same
+  tester showed that a plain restart of the controllers jumps too, and so dropped an active migration.
 - **Test:** `TestRestoredControllerDoesNotRunAnOldMigrationAgain`.
-- **Cost:** After such a recovery, the operator repeats a migration that had not run. A restore of every node at once
-  leaves no sign of a recovery, and is not covered.
+- **Cost:** One more write on the source for each migration.

@@ -10,21 +10,38 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 )
 
+const selectStatusDefault = "SELECT column_default FROM information_schema.columns WHERE table_name = 'shipments' AND column_name = 'status'"
+
+// backUpDuringMigration restarts every node, and copies the controllers' disks, before a migration has run its SQL.
+func (d sqlDatabase) backUpDuringMigration() (restoreNodes func()) {
+	d.runCommands("start", "wait --until ready")
+	locker := must(pgx.Connect(d.Context(), d.url))
+	must(locker.Exec(d.Context(), "BEGIN; LOCK shipments IN ACCESS SHARE MODE"))
+	d.abandonCommand("migrate " + d.writeSQL("ALTER TABLE shipments ALTER status SET DEFAULT 'first'"))
+	d.killRole(config.RoleSplitter)
+	d.requireNoError(locker.Close(d.Context()))
+	return d.backUpNodes(config.RoleController)
+}
+
+func (s *session) waitForMigration() {
+	s.waitUntil("the migration ends", func() bool {
+		status := s.getStatus()
+		return status.Copy.Node != "" && !strings.Contains(status.NextStep, "is not complete")
+	})
+}
+
 func TestRestoredControllerDoesNotRunAnOldMigrationAgain(t *testing.T) {
 	s, source, _ := startSessionOnPostgreSQL(t)
-	s.runCommands("start", "wait --until ready")
-	locker := must(pgx.Connect(t.Context(), source.url))
-	must(locker.Exec(t.Context(), "BEGIN; LOCK shipments IN ACCESS SHARE MODE"))
-	s.abandonCommand("migrate " + s.writeSQL("ALTER TABLE shipments ALTER status SET DEFAULT 'first'"))
-	s.killRole(config.RoleSplitter) // The backup restarts every node.
-	s.requireNoError(locker.Close(t.Context()))
-	restoreNodes := s.backUpNodes(config.RoleController)
+	restoreNodes := source.backUpDuringMigration()
+	s.waitUntil("the migration continues after the restart", func() bool {
+		value, _ := source.trySQL(selectStatusDefault)
+		return value == "'first'::text"
+	})
 	s.runCommands("migrate " + s.writeSQL("ALTER TABLE shipments ALTER status SET DEFAULT 'second'"))
 	restoreNodes()
-	s.waitUntil("the migration ends", func() bool { return !strings.Contains(s.getStatus().NextStep, "is not complete") })
-	source.assertValue("SELECT column_default FROM information_schema.columns WHERE table_name = 'shipments' AND column_name = 'status'",
-		"'second'::text")
-	s.run(0, "its SQL was not repeated", "audit")
+	s.waitForMigration()
+	source.assertValue(selectStatusDefault, "'second'::text")
+	s.run(0, "the stores have seen a later command", "audit")
 }
 
 func TestRestoredNodesAdoptTheMigrationsOfTheSource(t *testing.T) {
@@ -33,7 +50,7 @@ func TestRestoredNodesAdoptTheMigrationsOfTheSource(t *testing.T) {
 	restoreNodes := s.backUpNodes(config.RoleController, config.RoleSplitter, config.RoleGateway, config.RoleSearch)
 	s.runCommands("migrate "+s.writeSQL("ALTER TABLE shipments DROP details"), "migrate "+s.writeSQL("ALTER TABLE shipments ADD note text"))
 	restoreNodes()
-	s.waitForRepeatedCommand("migrate")
+	s.run(0, "revision 2", "migrate")
 	s.callGateway(http.MethodPut, "/v1/rows/1/1", `{"note": "fragile"}`)
 	s.runCommands("wait --until caught-up", "verify", "rollback")
 	s.assertResponse(http.MethodGet, "/v1/rows/1/1", "", `"note":"fragile"`)

@@ -143,11 +143,11 @@ func (s *Service) alterTables(ctx context.Context, operation *lifecycle.Operatio
 		}
 		return nil, err
 	}
-	current, script := s.Schema.GetLatest(), *operation.Script
-	if s.isFromBeforeRecovery(operation) {
-		script = ""
+	if err := s.checkNoLaterCommand(ctx, operation); err != nil {
+		return nil, err
 	}
-	migration, err := migrator.AlterSource(ctx, current, script, checkCurrent)
+	current := s.Schema.GetLatest()
+	migration, err := migrator.AlterSource(ctx, current, *operation.Script, checkCurrent)
 	if err != nil {
 		return nil, err
 	}
@@ -168,20 +168,34 @@ func (s *Service) completeTables(ctx context.Context, operation *lifecycle.Opera
 	if err := s.renewClaim(ctx); err != nil {
 		return err
 	}
-	if !s.isFromBeforeRecovery(operation) {
-		return s.Hooks.Migrator.BuildIndexes(ctx, *operation.Script, s.newStepCheck(operation))
-	}
-	if err := s.Hooks.Migrator.BuildIndexes(ctx, "", s.newStepCheck(operation)); err != nil {
+	if err := s.checkNoLaterCommand(ctx, operation); err != nil {
 		return err
 	}
-	return failure.New(failure.Refused,
-		"the controller was recovered during the migration, so its SQL was not repeated: check the table, and run what it lacks")
+	if s.getState().IsStarted {
+		// A script that changes no column restarts no stream, so the source would not learn its generation otherwise.
+		err := s.Topology.Total.Reset(ctx, &change.Reset{Action: change.ActionCancel, Generation: operation.Generation})
+		if err != nil && !failure.Is(err, failure.Superseded) {
+			return err
+		}
+	}
+	return s.Hooks.Migrator.BuildIndexes(ctx, *operation.Script, s.newStepCheck(operation))
 }
 
-// isFromBeforeRecovery reports whether the controller may have lost the end of operation, and later migrations.
-// Its script could then undo those.
-func (s *Service) isFromBeforeRecovery(operation *lifecycle.Operation) bool {
-	return operation.Generation < s.getState().RevisionJump.To
+// checkNoLaterCommand returns Refused if a restored controller has lost the end of operation, and later commands.
+// The operation's script could undo those.
+func (s *Service) checkNoLaterCommand(ctx context.Context, operation *lifecycle.Operation) error {
+	if operation.Generation >= s.getState().RevisionJump.To {
+		return nil
+	}
+	total, err := s.Topology.Total.GetState(ctx)
+	if err != nil {
+		return err
+	}
+	description, err := s.Controller.Describe(ctx, 0)
+	if err == nil && hasLostLaterCommand(description.State, operation.Generation, total.GetLifecycle().CommandGeneration) {
+		return failure.New(failure.Refused, lostCommandMessage)
+	}
+	return err
 }
 
 // waitForRevision waits, up to propagationTimeout, until each node that answers has that revision of the schema.

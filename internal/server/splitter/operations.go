@@ -21,6 +21,13 @@ const (
 	versionTimeout = 3 * time.Second
 )
 
+const lostCommandMessage = "the stores have seen a later command, which the controller has lost: check `tablesplit status`"
+
+// hasLostLaterCommand reports whether the command of generation is from a backup that lacks the one of seenGeneration.
+func hasLostLaterCommand(state *controller.State, generation, seenGeneration uint64) bool {
+	return generation < state.RevisionJump.To && seenGeneration > state.LastGeneration
+}
+
 // newOperationJob returns the coordinator's job for the current step of operation.
 func (s *Service) newOperationJob(topology *change.Topology, operation lifecycle.Operation) job {
 	driver := &lifecycle.Driver{
@@ -34,10 +41,8 @@ func (s *Service) newOperationJob(topology *change.Topology, operation lifecycle
 				return err
 			}
 			// A command from before the controller lost commands must not be renewed to act on a later split (R14).
-			state := description.State
-			if report.Generation < state.RevisionJump.To && report.SeenGeneration > state.LastGeneration {
-				report.Outcome = lifecycle.OutcomeFailed
-				report.Error = "the stores have seen a later command, which the controller has lost: check `tablesplit status`"
+			if hasLostLaterCommand(description.State, report.Generation, report.SeenGeneration) {
+				report.Outcome, report.Error = lifecycle.OutcomeFailed, lostCommandMessage
 			}
 		}
 		report.AdoptsColumns = operation.Kind == lifecycle.KindAbort && s.Controller.Version().IsActive(clusterversion.V3)

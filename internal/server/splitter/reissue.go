@@ -94,6 +94,12 @@ func (s *Service) findLostMigrations(ctx context.Context, intent *controller.Sta
 
 // repeatLostMigrations returns the controller's state once that has an active command, or every node's migrations.
 func (s *Service) repeatLostMigrations(ctx context.Context) (*controller.State, error) {
+	if s.Hooks.RenewClaim != nil {
+		// The claim may have migrations that every node has lost.
+		if err := s.renewClaim(ctx); err != nil {
+			return nil, err
+		}
+	}
 	for {
 		description, err := s.Controller.Describe(ctx, 0)
 		if err != nil {
