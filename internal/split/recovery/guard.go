@@ -38,14 +38,14 @@ func (t *table) isOutdatedOwner(other *table) bool {
 }
 
 // suspendOutdatedOwner makes the table with log unconfirmed if it is an outdated owner of shard.
-// An owner is the first to leave its epoch, so the compare-and-set fails after a handoff between the two reads.
+// An owner is the first to leave its epoch, so it is read last: a handoff between the two reads then has no effect.
 func suspendOutdatedOwner(ctx context.Context, topology *change.Topology, log change.LogID, shard int) error {
 	tables := ownerReader{topology: topology}
-	own, err := tables.readTable(ctx, log, shard)
+	other, err := tables.readTable(ctx, change.GetOtherTable(log, shard), shard)
 	if err != nil {
 		return err
 	}
-	other, err := tables.readTable(ctx, change.GetOtherTable(log, shard), shard)
+	own, err := tables.readTable(ctx, log, shard)
 	if err != nil || !own.isOutdatedOwner(other) {
 		return err
 	}

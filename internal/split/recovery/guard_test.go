@@ -22,16 +22,20 @@ func restoreUnnoticed(store *memorystore.Store, image *memorystore.Image) {
 	store.RestoreImage(image, nil)
 }
 
+func (f *fixture) skipToShardEpoch() {
+	for _, store := range []*memorystore.Store{f.Total, f.shard} {
+		amendment := change.NewAmendment(f.readShard(store))
+		amendment.NewEpoch = 2
+		f.require(store.Amend(f.Context(), amendment))
+	}
+}
+
 // newOutdatedOwnerFixture cuts the shard over, and returns the total table to its state from before that.
 func newOutdatedOwnerFixture(t *testing.T) *fixture {
 	f := newFixture(t, change.KeyRange{})
 	f.require(f.shard.AddReceipts(t.Context(), &change.ReceiptPage{Snapshots: f.snapshots, IsLast: true}))
 	before := f.Total.TakeImage()
-	for _, store := range []*memorystore.Store{f.Total, f.shard} {
-		amendment := change.NewAmendment(f.readShard(store))
-		amendment.NewEpoch = 2
-		f.require(store.Amend(t.Context(), amendment))
-	}
+	f.skipToShardEpoch()
 	restoreUnnoticed(f.Total, before)
 	return f
 }
@@ -98,4 +102,11 @@ func TestLogThatIsErasedTwiceIssuesNoPositionTwice(t *testing.T) {
 	if len(positions) != 2 {
 		t.Fatalf("the first writes have the positions %v, expected two different ones", positions)
 	}
+}
+
+func TestHandoffBetweenTwoReadsIsNotTakenForAnOutdatedOwner(t *testing.T) {
+	f := newFixture(t, change.KeyRange{})
+	f.Topology.Shards[0] = slowStore{f.shard, f.skipToShardEpoch}
+	f.require(suspendOutdatedOwner(t.Context(), f.Topology, change.TotalLog, 0))
+	f.requireShardIsWriteSide()
 }
