@@ -243,7 +243,8 @@ func TestIndexRecoversWithoutTheTotalTable(t *testing.T) {
 	s.runCommands("cutover", "finish --yes", "wait --until caught-up --timeout 60s")
 	s.require(s.cluster.KillNodes(slices.Concat(s.listNodeNames(config.RoleSource), s.listNodeNames(config.RoleSearch))...))
 	s.startNamedNodes(s.listNodeNames(config.RoleSearch)...)
-	if count := strings.Count(s.run(0, "", "export --from search"), "\n"); count != s.rowCount {
-		t.Fatalf("the index has %d rows, expected %d", count, s.rowCount)
-	}
+	s.waitUntil("the index has every row", func() bool {
+		output, err := s.runProgram(executable, 0, "", "export --from search")
+		return err == nil && strings.Count(output, "\n") == s.rowCount
+	})
 }

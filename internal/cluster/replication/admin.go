@@ -106,12 +106,20 @@ func (h *Host) handleForceRecovery(ctx context.Context, request rpc.Request) ([]
 	if len(request.Body) > 0 {
 		return h.restartEmptyGroup(ctx, request)
 	}
-	return h.callReplica(ctx, request, nil, (*replica).forceRecovery)
+	g, err := h.Group(request.Group)
+	if err != nil {
+		return nil, err
+	}
+	tail, err := g.fetchLatestLogTail(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return h.callReplica(ctx, request, nil, func(r *replica, done func([]byte, error)) { r.forceRecovery(tail, done) })
 }
 
 // forceRecovery calls done once the new history is durable.
-func (r *replica) forceRecovery(done func([]byte, error)) {
-	if err := r.forceNewHistory(); err != nil {
+func (r *replica) forceRecovery(tail logTail, done func([]byte, error)) {
+	if err := r.forceNewHistory(r.limitLogTail(tail)); err != nil {
 		done(nil, err)
 		return
 	}
@@ -137,7 +145,8 @@ func (p RecoveryPlan) String() string {
 			p.Survivor.Group, strings.Join(p.EmptyMembers, ", "))
 	}
 	text := fmt.Sprintf("Group %d would continue from node %s, whose log ends at index %d of term %d. "+
-		"Every acknowledged write after that entry would be lost, and the other replicas would be erased and rebuilt.",
+		"Every acknowledged write after that entry would be lost, unless a reachable log continues from it, "+
+		"and the other replicas would be erased and rebuilt.",
 		p.Survivor.Group, p.Survivor.Node, p.Survivor.getUsableIndex(), p.Survivor.LastTerm)
 	if len(p.Unreachable) > 0 {
 		text += fmt.Sprintf(" Such writes may exist on %s, which did not answer and must not be serving the group.", strings.Join(p.Unreachable, ", "))

@@ -26,7 +26,7 @@ func (h *Host) restartEmptyGroup(ctx context.Context, request rpc.Request) ([]by
 					h.options.NodeName, request.Group))
 				return
 			}
-			h.loop.createReplica(request.Group, newInitialMembership(members), func(r *replica) { r.forceRecovery(done) })
+			h.loop.createReplica(request.Group, newInitialMembership(members), func(r *replica) { r.forceRecovery(logTail{}, done) })
 		})
 	})
 }

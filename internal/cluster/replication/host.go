@@ -157,6 +157,7 @@ func (h *Host) registerHandlers() {
 	server.HandleStream(methodFetchAttachment, rpc.RightNode, h.handleFetchAttachment)
 	server.Handle(methodOfferSnapshot, rpc.RightNode, h.handleOfferSnapshot)
 	server.HandleStream(methodFetchSnapshot, rpc.RightNode, h.handleFetchSnapshot)
+	server.Handle(methodFetchLogTail, rpc.RightNode, h.handleFetchLogTail)
 	server.Handle(methodFetchBase, rpc.RightNode, h.handleFetchBase)
 	server.Handle(methodWatch, rpc.RightNode, handleWatch)
 	h.registerDonorHandlers()

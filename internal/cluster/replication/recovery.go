@@ -253,10 +253,10 @@ func (r *replica) checkLogBound() {
 	}
 }
 
-// forceNewHistory commits the replica's whole log and makes it the only voter
+// forceNewHistory commits the replica's whole log, continued by tail, and makes it the only voter
 // of a new generation. The other members rebuild from it as learners.
-func (r *replica) forceNewHistory() error {
-	last, self := r.log.getLastID(), r.host.options.NodeName
+func (r *replica) forceNewHistory(tail logTail) error {
+	last, self := tail.getLastID(), r.host.options.NodeName
 	if r.hasServingLeader() {
 		return failure.New(failure.Refused, "group %d has a leader and needs no forced recovery", r.id)
 	}
@@ -291,7 +291,7 @@ func (r *replica) forceNewHistory() error {
 	}
 	r.step(&pb.Message{
 		Type: pb.MsgApp.Enum(), From: new(uint64(phantomID)), Term: entry.Term,
-		LogTerm: new(last.term), Index: new(last.index), Entries: []*pb.Entry{entry}, Commit: entry.Index,
+		LogTerm: new(tail.previous.term), Index: new(tail.previous.index), Entries: append(tail.entries, entry), Commit: entry.Index,
 	})
 	r.stepLocal(pb.MsgForgetLeader)
 	r.group.logger.Warn("forced a new history; entries that only other replicas hold are lost", "last_index", last.index, "last_term", last.term)
