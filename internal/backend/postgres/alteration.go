@@ -81,6 +81,15 @@ func (a *alteration) describeTable(ctx context.Context) (*pgtable.Table, map[str
 		return nil, nil, err
 	}
 	missingValues, err := table.ReadMissingValues(ctx, a.connection)
+	if err != nil || !a.isInstalled {
+		return table, missingValues, err
+	}
+	type namedValue struct{ Name, Value string }
+	recorded, err := pgtable.QueryStructs[namedValue](ctx, a.connection, a.store.expand(
+		"SELECT attname::text, value FROM {meta}.missing_value JOIN pg_attribute USING (attnum) WHERE attrelid = $1"), table.OID)
+	for _, missing := range recorded {
+		missingValues[missing.Name] = missing.Value
+	}
 	return table, missingValues, err
 }
 

@@ -138,3 +138,12 @@ func TestShardsFollowTheNameOfThePrimaryKey(t *testing.T) {
 	s.runCutover(handoff.Request{})
 	s.exec(s.shards[0], "INSERT INTO shipments TABLE shipments ON CONFLICT ON CONSTRAINT shipment_identity DO NOTHING")
 }
+
+func TestInvalidUniqueIndexThatRejectsRowsRefusesTheCutover(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.exec(s.source, `CREATE UNIQUE INDEX unfinished ON shipments (account_id, note) WHERE note <> 'loaded';
+		UPDATE pg_index SET indisvalid = false WHERE indexrelid = 'unfinished'::regclass`)
+	s.waitForCutoverRefusal(`"unfinished"`)
+	s.exec(s.source, "DROP INDEX unfinished")
+	s.handOff(true)
+}

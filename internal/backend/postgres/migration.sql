@@ -40,14 +40,29 @@ BEGIN
 END
 $body$;
 
+-- The text of pg_attribute.attmissingval at a migration. A rewrite clears that, perhaps before every copy has the column.
+CREATE TABLE IF NOT EXISTS {meta}.missing_value (attnum int2 PRIMARY KEY, value text NOT NULL);
+
+CREATE OR REPLACE FUNCTION {meta}.record_missing_values() RETURNS void LANGUAGE sql
+SET search_path = pg_catalog {text_settings} AS $body$
+  INSERT INTO {meta}.missing_value SELECT root.attnum, array_to_string(leaf.attmissingval, '')
+  FROM {meta}.list_relations() JOIN pg_attribute leaf ON leaf.attrelid = relation AND leaf.atthasmissing
+  JOIN pg_attribute root ON root.attrelid = to_regclass({table_literal}) AND root.attname = leaf.attname
+  ON CONFLICT DO NOTHING
+$body$;
+
 -- Accepts the table's present definition. Unlike resume_stream(), it keeps the slot if the log can be replayed under that
 -- definition. The log names its columns, so the values of one that was added and dropped in between would go to another
 -- of that name. And the records that the reader has passed on lack the values of a column that was generated.
+-- Under a deferrable primary key, the positions of a transaction's records depend on the values of a dropped column.
 CREATE OR REPLACE FUNCTION {meta}.accept_migration(dropped text[]) RETURNS void LANGUAGE sql AS $body$
   SELECT {meta}.drop_slot() WHERE EXISTS (SELECT FROM {meta}.ownership WHERE is_owner)
     AND ({meta}.has_dropped_expression() OR EXISTS (SELECT FROM pg_attribute, {meta}.accepted_storage
-      WHERE attrelid = to_regclass({table_literal}) AND attisdropped AND attnum > column_count));
+      WHERE attrelid = to_regclass({table_literal}) AND attisdropped AND attnum > column_count)
+      OR NOT dropped <@ (SELECT dropped_columns FROM {meta}.store)
+        AND EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass({table_literal}) AND indisprimary AND NOT indimmediate));
+  SELECT {meta}.record_missing_values();
   UPDATE {meta}.store SET dropped_columns = coalesce(dropped, '{}');
   SELECT {meta}.record_definition();
 $body$;
-REVOKE ALL ON FUNCTION {meta}.accept_migration FROM PUBLIC;
+REVOKE ALL ON FUNCTION {meta}.record_missing_values, {meta}.accept_migration FROM PUBLIC;

@@ -58,8 +58,9 @@ func getLastMigration(table *schema.Schema) (last schema.Migration) {
 func (m Migrator) readMissingValues(ctx context.Context, next *schema.Schema) (values map[string]string, err error) {
 	if source := m.cluster.Total; source != nil {
 		err = source.pools.connect(ctx, source.pools.sink, func(connection *pgx.Conn) (err error) {
-			if _, err = connection.Exec(ctx, "BEGIN"); err == nil {
-				_, values, err = (&alteration{store: source, connection: connection}).describeTable(ctx)
+			a := alteration{store: source, connection: connection}
+			if a.isInstalled, err = source.catalog.isInstalled(ctx, connection); err == nil {
+				_, values, err = a.describeTable(ctx)
 			}
 			return err
 		})

@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -173,4 +174,41 @@ func TestCombinedCopyKeepsNoValueOfAColumnThatPostgreSQLHasDropped(t *testing.T)
 	requireNoError(t, err)
 	requireNoError(t, s.schema.AdoptMigrations(next.EncodeMigrations()))
 	s.assertConverged()
+}
+
+func TestShardsGetTheValueOfANewColumnAfterTheSourceWasRewritten(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup)
+	const script = "ALTER TABLE shipments ADD area box DEFAULT '(3,4),(1,2)'"
+	requireNoError(t, s.runStep(func() error {
+		_, err := cluster.NewMigrator().AlterSource(s.ctx, s.schema, script, acceptStep)
+		return err
+	}))
+	s.exec(s.source, "VACUUM FULL shipments")
+	s.alterTables(cluster, script)
+	s.assertQuery(s.shards[0], "SELECT min(area::text) FROM shipments", "(3,4),(1,2)")
+	s.assertConverged()
+}
+
+// With its notes, the transaction is large enough for pgtable.NetChanges to reorder it.
+func TestTransactionIsNotReplayedInAnotherOrderAfterAColumnIsDropped(t *testing.T) {
+	const rowCount = 10000
+	s := newSplit(t, "parcels", "id", "CREATE TABLE parcels (id int PRIMARY KEY DEFERRABLE, note text)")
+	requireNoError(t, s.total.Retain(s.ctx, 0))
+	start := s.getHead()
+	s.exec(s.source, "INSERT INTO parcels SELECT generate_series(1, $1), repeat('x', 1000)", rowCount)
+	records, _ := s.tail(start, rowCount)
+	s.exec(s.source, "ALTER TABLE parcels DROP note; SELECT "+s.getMetadata()+".accept_migration('{note}')")
+	next, err := s.schema.ApplyMigration(schema.Migration{Dropped: []string{"note"}})
+	requireNoError(t, err)
+	requireNoError(t, s.schema.AdoptMigrations(next.EncodeMigrations()))
+	err = s.total.Tail(s.ctx, records[rowCount/2].Position, func(page change.Page) error {
+		if len(page.Records) == 0 {
+			return nil
+		}
+		return fmt.Errorf("the replay continues with row %s, where the first tail had %s",
+			s.schema.FormatKey(page.Records[0].Key), s.schema.FormatKey(records[rowCount/2+1].Key))
+	})
+	if !failure.Is(err, failure.Truncated) {
+		t.Fatalf("Tail returned %v, expected Truncated", err)
+	}
 }

@@ -46,6 +46,10 @@
       'format(''ALTER TABLE %%s RENAME CONSTRAINT %%I TO %%I'', conrelid::regclass, conname, %L) FROM pg_constraint WHERE contype = ''p'' '
       'AND conrelid = (SELECT typrelid FROM pg_type WHERE oid = pg_typeof(NULL::%s))); END', conname, name)), false, false
     FROM relation r JOIN pg_constraint ON conrelid = r.oid AND contype = 'p' WHERE level = 0
+  -- A failed concurrent build can leave an index that rejects new duplicates, and that no shard could build.
+  UNION ALL SELECT format('unique index "%s"%s, which is invalid and must be dropped or rebuilt on the source', i.relname, suffix),
+    '', '', false, false FROM relation r JOIN pg_index ON indrelid = r.oid AND indisunique AND indisready AND NOT indisvalid
+    JOIN pg_class i ON i.oid = indexrelid
   UNION ALL SELECT 'ENABLE ROW LEVEL SECURITY' || suffix, relrowsecurity::text,
     format('ALTER TABLE %s %s ROW LEVEL SECURITY', name, CASE WHEN relrowsecurity THEN 'ENABLE' ELSE 'DISABLE' END),
     false, level = 0 FROM relation
