@@ -8,5 +8,6 @@
   this is a margin, not a proof: at least 2^32 values for a large sequence, a quarter of the rest for a small encoded
   one, and 1/256 otherwise.
 - **Rejected:** Saving the values in the peer before each release. A table that loses its takeover has made no release.
-- **Test:** `TestServerThatLosesAHandoffIssuesNoSequenceValueTwice`.
+- **Test:** `TestServerThatLosesAHandoffIssuesNoSequenceValueTwice`. Its first version passed without the fix,
+  because it retried the insert until the duplicates were used up.
 - **Cost:** The skipped values, and for a small sequence without an index a scan of the peer.

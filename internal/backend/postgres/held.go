@@ -51,16 +51,17 @@ func (h *heldRowTable) queueHold(
 // queuePlainVersions saves t.plainKeys for rows that t holds.
 func (h *heldRowTable) queuePlainVersions(t *transaction, rows []change.Row) {
 	if rows, _ = partitionRows(rows, func(row *change.Row) bool { return t.plainKeys[string(row.Key)] }); len(rows) > 0 {
-		t.batch.Queue(h.store.expand(`INSERT INTO {meta}.held_plain_version SELECT key, shard, epoch, position FROM {meta}.held_row
-			WHERE key = ANY($1) ON CONFLICT (key) DO UPDATE SET epoch = excluded.epoch, position = excluded.position`), listKeys(rows))
+		t.batch.Queue(h.store.expand(`INSERT INTO {meta}.held_plain_version SELECT sha256(key), shard, epoch, position FROM {meta}.held_row
+			WHERE key = ANY($1) ON CONFLICT (key_hash) DO UPDATE SET epoch = excluded.epoch, position = excluded.position`), listKeys(rows))
 	}
 }
 
 // queuePlainKeyRead reverses queuePlainVersions for the held rows of shards, and deletes the entries of other versions.
 func (h *heldRowTable) queuePlainKeyRead(t *transaction, shards []int) {
 	t.batch.Queue(h.store.expand(`DELETE FROM {meta}.held_plain_version v WHERE shard = ANY($1)
-		AND NOT EXISTS (SELECT FROM {meta}.held_row h WHERE (h.key, h.epoch, h.position) = (v.key, v.epoch, v.position))`), shards)
-	t.batch.Queue(h.store.expand("SELECT key FROM {meta}.held_plain_version WHERE shard = ANY($1)"), shards).Query(func(rows pgx.Rows) error {
+		AND NOT EXISTS (SELECT FROM {meta}.held_row h WHERE (sha256(h.key), h.epoch, h.position) = (v.key_hash, v.epoch, v.position))`), shards)
+	const query = "SELECT key FROM {meta}.held_row WHERE shard = ANY($1) AND sha256(key) IN (SELECT key_hash FROM {meta}.held_plain_version)"
+	t.batch.Queue(h.store.expand(query), shards).Query(func(rows pgx.Rows) error {
 		var key []byte
 		_, err := pgx.ForEachRow(rows, []any{&key}, func() error {
 			t.setPlain(key, true)

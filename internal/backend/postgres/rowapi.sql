@@ -5,7 +5,7 @@
 CREATE TABLE IF NOT EXISTS {meta}.restore_marker AS SELECT true AS is_present;
 
 -- The versions in held_row that plain SQL has written. An entry of a version that is no longer held has no effect.
-CREATE TABLE IF NOT EXISTS {meta}.held_plain_version (key bytea PRIMARY KEY, shard int NOT NULL, epoch int8 NOT NULL, position int8 NOT NULL);
+CREATE TABLE IF NOT EXISTS {meta}.held_plain_version (key_hash bytea PRIMARY KEY, shard int NOT NULL, epoch int8 NOT NULL, position int8 NOT NULL);
 
 -- The last ticket that a writer has taken, and the last one that is answered. See conflict_wait.go.
 CREATE SEQUENCE IF NOT EXISTS {meta}.catch_up_request;

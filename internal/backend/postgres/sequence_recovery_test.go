@@ -1,9 +1,11 @@
 package postgres_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
@@ -16,6 +18,9 @@ func (s *split) insertOrders(pool *pgxpool.Pool) {
 	s.Helper()
 	s.waitUntil(func() error {
 		_, err := pool.Exec(s.ctx, "INSERT INTO orders (account_id) SELECT $1 FROM generate_series(1, 200)", findShardKey(0, 0))
+		if serverError, _ := errors.AsType[*pgconn.PgError](err); serverError != nil && serverError.Code == "23505" {
+			s.Fatal(err)
+		}
 		return err
 	})
 }
