@@ -44,7 +44,12 @@ func TestImportAndExportCommands(t *testing.T) {
 }
 
 func TestExportOfTheIndexFailsAfterAMigrationRemovesOneOfItsColumns(t *testing.T) {
-	s, definition := startSmallSession(t, 2, false), schema.DefaultDefinition()
+	t.Run("built-in", func(t *testing.T) { checkExportAcrossMigration(t, startSmallSession(t, 2, false)) })
+	t.Run("OpenSearch", func(t *testing.T) { checkExportAcrossMigration(t, startSessionOnOpenSearch(t)) })
+}
+
+func checkExportAcrossMigration(t *testing.T, s *session) {
+	definition := schema.DefaultDefinition()
 	s.runCommands("import "+s.writeRows(100), "start", "wait --until copied")
 	olderClient := s.connect(s.cluster.Config)
 	index, _ := schema.Default().ColumnIndex("status")
