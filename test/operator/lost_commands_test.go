@@ -210,3 +210,14 @@ func TestVerifyThatOnlyStoresKnowToBeVoidAllowsNoCutover(t *testing.T) {
 	s.runCommands("wait --until caught-up")
 	s.run(1, "needs a passed", "cutover")
 }
+
+func TestSecondStartThatTheTablesLostIsRepeated(t *testing.T) {
+	s := startSmallSession(t, 1, false)
+	s.runCommands("import "+s.writeRows(100), "start", "abort")
+	restoreNodes := s.backUpNodes(config.RoleSource, config.RoleShard, config.RoleSplitter)
+	s.runCommands("start", "wait --until ready")
+	restoreNodes()
+	s.deleteRowEverywhere()
+	s.runCommands("wait --until copied", "wait --until caught-up")
+	s.run(0, "99 rows", "verify")
+}

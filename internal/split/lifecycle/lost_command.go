@@ -31,6 +31,9 @@ func (s *Split) FindLostCommand(states []*change.State, shardCount int) Kind {
 	case s.IsStarted && hasLifecycle(states, isAhead):
 		// That store rejects the streams. A start discards no row, whichever command was lost.
 		return KindStart
+	case s.IsStarted && total.Mode == change.ModeStopped:
+		// A reader starts a sink that is behind, but cannot read a stopped log.
+		return KindStart
 	case s.IsStarted && s.hasLostFinish(tables):
 		return KindFinish
 	case s.IsStarted:
