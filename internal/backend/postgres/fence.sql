@@ -198,7 +198,9 @@ BEGIN
   ELSIF (current_setting('{meta}.routed_key', true) <> '' OR current_setting('tablesplit.writer', true) = 'on') IS NOT TRUE THEN
     shard := {meta}.compute_shard(coalesce(OLD.{shard_key}, NEW.{shard_key})::text);
     IF shard IS NOT NULL AND {meta}.is_known_open(shard) IS NOT TRUE THEN
-      PERFORM {meta}.check_snapshot(shard);
+      -- A name that is not ASCII sorts later still. Bits 0 to 2 of tgtype mark a BEFORE INSERT row trigger.
+      PERFORM {meta}.check_snapshot(shard) WHERE TG_OP <> 'INSERT'
+        OR NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = TG_RELID AND tgname > TG_NAME AND tgtype & 7 = 7);
     END IF;
   END IF;
   IF TG_OP = 'DELETE' THEN
@@ -242,18 +244,18 @@ $body$;
 
 -- Adds the triggers that only make the fence act earlier. An earlier release would copy one of them to the shards, so
 -- they wait for deferred.sql. Triggers fire in the order of their names: the old row is checked before the user's
--- triggers, and the new row after most of them, because they may set its shard key.
+-- triggers, and the new row after them, because they may set its shard key.
 CREATE OR REPLACE FUNCTION {meta}.install_early_checks() RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
   PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE');
   IF {is_shard} THEN
     CREATE OR REPLACE TRIGGER tablesplit_begin BEFORE INSERT OR UPDATE OR DELETE ON {table} EXECUTE FUNCTION {meta}.begin_statement();
     IF EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = {table_literal}::regclass) THEN
-      CREATE OR REPLACE TRIGGER tablesplit_new_row BEFORE UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION {meta}.begin_row();
+      CREATE OR REPLACE TRIGGER "~tablesplit_new_row" BEFORE UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION {meta}.begin_row();
     END IF;
   ELSE
     CREATE OR REPLACE TRIGGER "!tablesplit_old_row" BEFORE UPDATE OR DELETE ON {table} FOR EACH ROW EXECUTE FUNCTION {meta}.begin_row();
-    CREATE OR REPLACE TRIGGER tablesplit_new_row BEFORE INSERT ON {table} FOR EACH ROW EXECUTE FUNCTION {meta}.begin_row();
+    CREATE OR REPLACE TRIGGER "~tablesplit_new_row" BEFORE INSERT ON {table} FOR EACH ROW EXECUTE FUNCTION {meta}.begin_row();
   END IF;
   PERFORM {meta}.fence_partitions();
 END

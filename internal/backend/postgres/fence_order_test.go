@@ -102,3 +102,14 @@ func TestStatementThatSpansShardKeysFailsAfterAPartialCutover(t *testing.T) {
 	s.exec(s.source, updateNewRows)
 	s.assertQuery(s.source, "SELECT count(*) FROM shipments WHERE note = 'seen'", "3")
 }
+
+func TestInsertIsCheckedWithTheShardKeyThatATriggerSets(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.handOffShard(0, true)
+	s.exec(s.source, fmt.Sprintf(`CREATE FUNCTION set_key() RETURNS trigger LANGUAGE plpgsql
+		AS 'BEGIN NEW.account_id := %d; RETURN NEW; END'`, findShardKey(1, 0)))
+	for index, name := range []string{"update_key", "ändere"} {
+		s.exec(s.source, "CREATE TRIGGER "+name+" BEFORE INSERT ON shipments FOR EACH ROW EXECUTE FUNCTION set_key()")
+		s.exec(s.source, "INSERT INTO shipments VALUES ($1, $2)", 1000+index, findShardKey(0, 0))
+	}
+}

@@ -125,7 +125,7 @@ func (r relaxedConstraints) invalidateForeignKeys(ctx context.Context) error {
 						"constraint",
 						constraint.String(),
 					)
-					_, err = connection.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; "+r.buildRecord(constraint)+
+					_, err = connection.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; "+
 						constraint.BuildDropStatement()+"; "+constraint.BuildAddStatement())
 				}
 			}

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -49,13 +50,15 @@ func (r relaxedConstraints) restoreForeignKey(ctx context.Context, key pgddl.Glo
 	if !qualifiedNameForm.MatchString(key.Table) || !foreignKeyForm.MatchString(key.Definition) {
 		return failure.New(failure.Halted, "its record is not the definition of a foreign key")
 	}
-	err := retryWhileLocked(ctx, func() error {
-		return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error { return r.addForeignKey(ctx, connection, key) })
-	})
+	const wrongObjectType = "42809"
+	err := r.commitForeignKey(ctx, key, key.BuildAddStatement())
+	if hasSQLState(err, wrongObjectType) {
+		return r.restoreByPartition(ctx, key)
+	}
 	if err != nil || !key.IsValidForeignKey() {
 		return err
 	}
-	validation := "ALTER TABLE " + key.Table + " VALIDATE CONSTRAINT " + pgtable.Quote(key.Name)
+	validation := buildValidation(key)
 	err = s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
 		_, err := connection.Exec(ctx, "SET LOCAL statement_timeout = '5s'; "+validation)
 		return err
@@ -66,7 +69,51 @@ func (r relaxedConstraints) restoreForeignKey(ctx context.Context, key pgddl.Glo
 	return nil
 }
 
-func (r relaxedConstraints) addForeignKey(ctx context.Context, connection *pgx.Conn, key pgddl.GlobalConstraint) error {
+func buildValidation(key pgddl.GlobalConstraint) string {
+	return "ALTER TABLE " + key.Table + " VALIDATE CONSTRAINT " + pgtable.Quote(key.Name)
+}
+
+// restoreByPartition is for a partitioned table, which cannot have a NOT VALID key before PostgreSQL 18. Its key takes
+// over the partitions' validated ones, and so holds no write while rows are checked.
+func (r relaxedConstraints) restoreByPartition(ctx context.Context, key pgddl.GlobalConstraint) error {
+	s := r.store
+	var leaves []string
+	err := s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) (err error) {
+		leaves, err = pgtable.QueryValues[string](ctx, connection, "SELECT oid::regclass::text FROM "+
+			pgtable.BuildPartitionTree("to_regclass($1)")+"(oid) JOIN pg_class USING (oid) WHERE relkind = 'r'", key.Table)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	leafKey := key
+	for _, leafKey.Table = range leaves {
+		if err := r.commitForeignKey(ctx, leafKey, leafKey.BuildAddStatement()); err != nil {
+			return err
+		}
+	}
+	for _, leafKey.Table = range leaves {
+		if err := s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
+			_, err := connection.Exec(ctx, buildValidation(leafKey))
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return r.commitForeignKey(ctx, key, strings.TrimSuffix(key.BuildAddStatement(), " NOT VALID"))
+}
+
+// commitForeignKey runs statement, which adds key, unless the key exists.
+func (r relaxedConstraints) commitForeignKey(ctx context.Context, key pgddl.GlobalConstraint, statement string) error {
+	s := r.store
+	return retryWhileLocked(ctx, func() error {
+		return s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
+			return r.addForeignKey(ctx, connection, key, statement)
+		})
+	})
+}
+
+func (r relaxedConstraints) addForeignKey(ctx context.Context, connection *pgx.Conn, key pgddl.GlobalConstraint, statement string) error {
 	if err := beginUnderInstallLock(ctx, connection); err != nil {
 		return err
 	}
@@ -80,7 +127,7 @@ func (r relaxedConstraints) addForeignKey(ctx context.Context, connection *pgx.C
 	} else if !isOpen {
 		return errHandoffBegun
 	}
-	statements := "DO " + pgtable.QuoteLiteral("BEGIN "+key.BuildAddStatement()+"; EXCEPTION WHEN duplicate_object THEN END")
+	statements := "DO " + pgtable.QuoteLiteral("BEGIN "+statement+"; EXCEPTION WHEN duplicate_object THEN END")
 	if comment != nil {
 		statements += "; COMMENT ON CONSTRAINT " + pgtable.Quote(key.Name) + " ON " + key.Table + " IS " + pgtable.QuoteLiteral(*comment)
 	}

@@ -72,3 +72,29 @@ func TestCutoverThatMovesNoShardKeepsTheForeignKeys(t *testing.T) {
 	s.assertErrorContains(<-failed, errRecordDown.Error())
 	s.assertQuery(s.source, foreignKeysQuery, allForeignKeys)
 }
+
+func TestAbortDoesNotAddAKeyThatTheUserHasDropped(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.handOff(true)
+	s.exec(s.source, "CREATE TABLE events (shipment_id bigint CONSTRAINT parent REFERENCES shipments)")
+	s.handOff(false)
+	s.exec(s.source, "ALTER TABLE events DROP CONSTRAINT parent")
+	s.abort()
+	s.assertQuery(s.source, foreignKeysQuery, "")
+}
+
+// The event trigger refuses what PostgreSQL 16 and 17 do.
+func TestAbortRestoresTheKeyOfAPartitionedTable(t *testing.T) {
+	s := newSplit(t, "shipments", "account_id", shipmentsSetup+`;
+		CREATE TABLE events (shipment_id bigint CONSTRAINT parent REFERENCES shipments) PARTITION BY LIST (shipment_id);
+		CREATE TABLE partition PARTITION OF events DEFAULT;
+		CREATE FUNCTION refuse() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+			IF EXISTS (SELECT FROM pg_constraint WHERE conrelid = 'public.events'::regclass AND NOT convalidated) THEN
+				RAISE wrong_object_type;
+			END IF; END $$;
+		CREATE EVENT TRIGGER refuse ON ddl_command_end EXECUTE FUNCTION refuse()`)
+	requireNoError(t, s.total.CheckHandoff(s.ctx, relaxingCutover))
+	s.assertQuery(s.source, foreignKeysQuery, "")
+	s.abortStores(s.total)
+	s.assertQuery(s.source, foreignKeysQuery, "parent true, parent true")
+}

@@ -80,7 +80,7 @@ func (b *binder) buildStatements(mapping *pgtable.Mapping) statements {
 		// Only a type modifier or a BEFORE row trigger can change a key, so other tables skip the lookups.
 		requireRows: expand(`SELECT {meta}.reject_changed_key() WHERE (` + fmt.Sprint(mapping.CanChangeKey()) + ` OR EXISTS
 			(SELECT FROM pg_trigger WHERE tgrelid = ANY(ARRAY(SELECT relid FROM ` + pgtable.BuildPartitionTree(fmt.Sprint(mapping.Table.OID, "::oid")) + `))
-				AND tgtype & 3 = 3 AND tgname !~ '^!?tablesplit_'))
+				AND tgtype & 3 = 3 AND tgname !~ '^[!~]?tablesplit_'))
 			AND EXISTS (SELECT FROM {keys} WHERE NOT EXISTS (SELECT FROM {table} stored WHERE {match} OFFSET 0))`),
 		selectLiveRows: expand(`SELECT stored.key, stored.xmin, coalesce(epoch, 0), coalesce(position, 0), is_exact IS TRUE, ` + isFormat1Column + `
 			FROM (SELECT found.* FROM {keys}, LATERAL (SELECT {key} AS key, stored.xmin FROM {table} stored WHERE {match} OFFSET 0) found) stored

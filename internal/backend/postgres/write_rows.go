@@ -35,7 +35,7 @@ type triggerStatus struct {
 }
 
 var triggerStatusQuery = `SELECT coalesce(bool_or(EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relid AND tgenabled IN ('O', 'A')
-    AND tgname NOT LIKE 'tablesplit\_%' AND (NOT tgisinternal OR tgfoid::regproc::text ~ '^"RI_FKey_(cascade|set)'))), false),
+    AND tgname !~ '^[!~]?tablesplit_' AND (NOT tgisinternal OR tgfoid::regproc::text ~ '^"RI_FKey_(cascade|set)'))), false),
   coalesce(sum(pg_stat_get_xact_tuples_inserted(relid) + pg_stat_get_xact_tuples_updated(relid)
     + pg_stat_get_xact_tuples_deleted(relid)), 0)::int8 FROM (` + tableRelations + `) relations`
 

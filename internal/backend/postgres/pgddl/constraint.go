@@ -111,7 +111,7 @@ var DigestQuery = relationsClause + `SELECT sum(hashtextextended(part, 0))::text
   SELECT concat_ws(' ', r.oid, relacl, relowner, relrowsecurity, relforcerowsecurity)
   UNION ALL SELECT concat_ws(' ', attnum, attnotnull, attacl) FROM pg_attribute WHERE attrelid = r.oid AND attnum > 0
   UNION ALL SELECT concat_ws(' ', t.oid, t.xmin, p.xmin) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
-    WHERE tgrelid = r.oid AND tgname !~ '^!?tablesplit_'
+    WHERE tgrelid = r.oid AND tgname !~ '^[!~]?tablesplit_'
   UNION ALL SELECT concat_ws(' ', oid, xmin) FROM pg_policy WHERE polrelid = r.oid
   UNION ALL SELECT oid::text FROM pg_constraint WHERE conrelid = r.oid AND contype <> 't'
   UNION ALL SELECT oid::text FROM pg_attrdef WHERE adrelid = r.oid

@@ -67,7 +67,7 @@ var rootsQuery = relationsClause + `SELECT root.* FROM relation r, LATERAL (
     FROM pg_constraint WHERE conrelid = r.oid AND contype = 'c' AND coninhcount = 0
   UNION ALL SELECT 'pg_trigger', oid, format('trigger "%s"%s', tgname, suffix), 'access' FROM pg_trigger t
     WHERE tgrelid = r.oid AND NOT tgisinternal AND tgparentid = 0 AND ` + isTriggerEnabled + `
-      AND tgname !~ '^!?tablesplit_'
+      AND tgname !~ '^[!~]?tablesplit_'
   UNION ALL SELECT 'pg_policy', oid, format('policy "%s"%s', polname, suffix), 'access'
     FROM pg_policy WHERE polrelid = r.oid
 ) root(catalog, oid, name, phase) WHERE (phase = 'table' OR $2) AND (root.oid <> r.oid OR level = 0 OR relkind = 'p')

@@ -70,7 +70,7 @@
   SELECT t.oid, tgname, tgrelid, tgenabled, name, level, suffix, {is_trigger_enabled} AS is_enabled,
     replace(pg_get_triggerdef(t.oid), format(' ON %s ', r.oid::regclass), format(' ON %s ', name)) AS definition
   FROM relation r JOIN pg_trigger t ON tgrelid = r.oid AND NOT tgisinternal AND tgparentid = 0
-  WHERE tgname !~ '^!?tablesplit_'
+  WHERE tgname !~ '^[!~]?tablesplit_'
 ), disabled_clone AS (
   SELECT t.oid AS trigger_oid, tgname, relname, is_enabled,
     format('ALTER TABLE "{table schema}".%I DISABLE TRIGGER %I', relname, tgname) AS statement
