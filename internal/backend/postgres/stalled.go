@@ -23,10 +23,14 @@ const (
 		WHERE datname = current_database() AND usename = session_user AND application_name = current_setting('application_name')
 		AND backend_type = 'client backend' AND xact_start IS NOT NULL AND wait_event_type = 'Client'
 		AND CASE WHEN state_change < now() - interval '500ms' THEN {condition} END`
-	// state_change is the start of the last statement. A COPY or a scan also waits for a client that works.
+	// state_change is the start of the last statement, so a COPY, a scan or a large statement on a slow connection also
+	// waits for a client that works. A session is therefore ended only for a drain, or if it blocks more than a stream.
 	isCutOffCondition = `state = 'active' AND query !~* '^\s*COPY' AND (wait_event = 'ClientRead' OR backend_xid IS NOT NULL)
-		AND (state_change < now() - interval '3s' OR EXISTS (SELECT FROM pg_locks WHERE pid = activity.pid AND locktype = 'advisory'
-			AND classid = {lock_class} AND mode = 'ExclusiveLock' AND (objid = {drain_lock} OR objid >= {first_shard_lock})))`
+		AND (EXISTS (SELECT FROM pg_locks WHERE pid = activity.pid AND locktype = 'advisory'
+				AND classid = {lock_class} AND mode = 'ExclusiveLock' AND (objid = {drain_lock} OR objid >= {first_shard_lock}))
+			OR state_change < now() - interval '3s' AND EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity waiter USING (pid)
+				WHERE CASE WHEN NOT granted THEN activity.pid = ANY(pg_blocking_pids(pid)) END
+					AND (locktype = 'advisory' OR waiter.application_name <> activity.application_name)))`
 	locksStateCondition = "backend_xid = ANY(ARRAY(SELECT xmax FROM {meta}.state WHERE shard = ANY($1)))"
 
 	// drainWithTimeLimit is drainWriters that bounds the time for which the transaction then holds writes. It needs no

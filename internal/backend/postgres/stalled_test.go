@@ -31,13 +31,18 @@ func TestSessionThatIsCutOffInAPipelineLosesItsLocks(t *testing.T) {
 	server := requireServer(t, getSharedServer)
 	s := newSource(t, server, shipmentsSetup)
 	cluster := s.openCluster(server.createDatabase(t), shardCount)
-	pipeline := s.beginAsProcess(s.sourceURL, buildRowUpdate(1, "abandoned")).PgConn().StartPipeline(s.ctx)
-	pipeline.SendQueryParams("SELECT 1", nil, nil, nil, nil)
-	requireNoError(t, pipeline.Flush())
+	// The first session blocks nothing, and may only be slow.
+	for _, id := range []int{2, 1} {
+		pipeline := s.beginAsProcess(s.sourceURL, buildRowUpdate(id, "abandoned")).PgConn().StartPipeline(s.ctx)
+		pipeline.SendQueryParams(fmt.Sprint("SELECT ", id), nil, nil, nil, nil)
+		requireNoError(t, pipeline.Flush())
+		s.waitForQuery(s.source, fmt.Sprintf("%s'ClientRead' AND query = 'SELECT %d'", lockWaiterQuery, id), "true")
+	}
 	var watcher sync.WaitGroup
 	watcher.Go(func() { cluster.TerminateStalledSessionsContinuously(t.Context()) })
 	t.Cleanup(watcher.Wait)
 	s.exec(s.source, "SET LOCAL lock_timeout = '1min'; "+buildRowUpdate(1, "application"))
+	s.assertQuery(s.source, "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND query = 'SELECT 2'", "1")
 }
 
 func TestReleaseIsDeliveredPastAPausedProcess(t *testing.T) {
