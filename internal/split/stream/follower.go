@@ -28,7 +28,7 @@ type follower struct {
 	interrupt context.CancelCauseFunc
 	// regression is the last cursor from which the sink went back, and when the sink had reached it.
 	regression arrival
-	// hasGap means that the log lacks the record after gapPosition.
+	// hasGap means that the log lacks the record after gapPosition, or that the sink cannot take one up to there.
 	hasGap                       bool
 	gapPosition                  uint64
 	lastError                    string

@@ -78,7 +78,8 @@ func (f *follower) decodeBlocks() error {
 	return nil
 }
 
-// applyBatch repeats Apply until the sink's cursor is at the batch's end. It never skips a record, whatever the error.
+// applyBatch repeats Apply until the sink's cursor is at the batch's end. It never skips a record, whatever the error,
+// unless the sink gets a repair for it.
 func (f *follower) applyBatch(ctx context.Context, batch change.Batch, byteCount int64) error {
 	backoff := newBackoff()
 	// A slow sink with a backlog would otherwise lose the work of its first attempts at every batch.
@@ -91,6 +92,14 @@ func (f *follower) applyBatch(ctx context.Context, batch change.Batch, byteCount
 			return err
 		})
 		if failure.Is(err, failure.Superseded) || failure.Is(err, failure.Gap) {
+			return err
+		}
+		// Plain SQL can write a row that no request to an index can hold. Its record would stop the stream for good,
+		// whereas a repair reads the present rows, and so completes once that row is shortened or deleted (R8).
+		if failure.Is(err, failure.TooLarge) && f.target.Log == change.NoLog {
+			f.reader.mutex.Lock()
+			f.hasGap, f.gapPosition = true, batch.Through
+			f.reader.mutex.Unlock()
 			return err
 		}
 		if err == nil {

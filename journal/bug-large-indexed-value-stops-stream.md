@@ -1,0 +1,11 @@
+# A row that was too large for the index stopped its stream for good
+
+- **Found by:** a model that tested the clients and connectors.
+- **Symptom:** Plain SQL inserted 35 MB into an indexed column. The stream to that partition was still stopped after the
+  row was deleted.
+- **Cause:** The follower repeated a record that no replicated command can hold.
+- **Fix:** After `TooLarge`, a sink that is never a write side rejoins at the head, as after a truncation. The repair
+  reads the present rows.
+- **Test:** `TestIndexRejoinsAfterARecordThatIsTooLargeForIt`.
+- **Cost:** A repair of the partition. While the row exists it does not complete: `status` shows the limit, and the
+  index is incomplete.
