@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -117,6 +118,9 @@ func (a *application) newClusterAddCommand() *cobra.Command {
 			if err != nil {
 				return usageError{err}
 			}
+			if cluster.PostgreSQL != nil && !command.Flags().Changed("roles") {
+				roles = slices.DeleteFunc(roles, func(role config.Role) bool { return role == config.RoleShard })
+			}
 			var nodes []config.Node
 			for _, host := range hosts {
 				nodes = append(nodes, placement.layout.LayOutNodes(host, roles)...)
@@ -128,7 +132,7 @@ func (a *application) newClusterAddCommand() *cobra.Command {
 		},
 	}
 	placement.register(command)
-	command.Flags().StringSliceVar(&roleNames, "roles", []string{"shard", "search", "splitter", "gateway"}, "the roles of each new host")
+	command.Flags().StringSliceVar(&roleNames, "roles", []string{"shard", "search", "splitter", "gateway"}, "the roles of each new host; on PostgreSQL the default has no shard")
 	return command
 }
 

@@ -59,8 +59,16 @@ func formatStatus(status *admin.Status) string {
 	add("Phase", string(status.Phase))
 	add("Write side", formatWriteSides(status.Shards))
 	if status.Phase != admin.PhaseIdle {
-		add("Copy", formatCopy(&status.Copy))
-		add("Lag", formatLags(status.Sinks))
+		copyText, lagText := formatCopy(&status.Copy), formatLags(status.Sinks)
+		// A node that does not answer reports neither progress nor lag.
+		if status.Phase == admin.PhaseUnknown && !status.Copy.IsComplete {
+			copyText = "unknown"
+		}
+		if status.Phase == admin.PhaseUnknown && status.MaxLagSeconds == 0 {
+			lagText = "unknown"
+		}
+		add("Copy", copyText)
+		add("Lag", lagText)
 		add("Retention", formatRetention(status))
 	}
 	if len(status.HotShardKeys) > 0 {

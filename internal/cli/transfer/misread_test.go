@@ -27,6 +27,7 @@ func TestInputWithTwoReadingsIsRefusedBeforeAWrongRowIsSaved(t *testing.T) {
 		"integer against a decimal comma":  {input: semicolons + "1,500;a;12,5\n", refusal: "--decimal-mark"},
 		"integer against a decimal point":  {input: semicolons + "1.500;a;12.5\n", refusal: "--decimal-mark"},
 		"decimal comma in a later block":   {input: "id,name,price\n1,a,1.234\n" + beyondSample + "2,b,\"12,5\"\n", refusal: "--decimal-mark"},
+		"time window":                      {input: header + "1,a,1,2024-03-31 09:00-11:00\n", refusal: "time window"},
 		"rounded decimal":                  {input: header + "1,a,1.23457E+15,\n", refusal: "rounded by a spreadsheet"},
 		"unpaired surrogate":               {input: "\xff\xfei\x00d\x00,\x00n\x00a\x00m\x00e\x00\n\x001\x00,\x00\x00\xd8\n\x00", refusal: "UTF-16"},
 	} {
@@ -46,6 +47,8 @@ func TestInputWithOneReadingNeedsNoOption(t *testing.T) {
 		"id\tname\n1\t\"a\nb\"\n2\t\"12\"\"\"\n":   "1,\"a\nb\",,\n2,\"12\"\"\",,\n",
 		"id\tprice\n1\t1.234\n2\t0.5\n":            "1,,1.234,\n2,,0.5,\n",
 		"id\tname\n1,234\ta\n":                     "1234,a,,\n",
+		"id,due_at\n1,2024-03-31 03:00:00-05:00\n": "1,,,2024-03-31T08:00:00Z\n",
+		"id,due_at\n1,2024-03-31 9:00-05:00\n":     "1,,,2024-03-31T14:00:00Z\n",
 		"id,price\n1,1.234\n":                      "1,,1.234,\n",
 		"id,price,name\n1,2,a,\n2,3,b,\n":          "1,a,2,\n2,b,3,\n",
 		"id,name\n1,\"a\n2,b\"\n":                  "1,\"a\n2,b\",,\n",

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"regexp"
@@ -17,6 +18,8 @@ var (
 	// spelledTime is a date, and optionally a time of day with AM or PM and an offset. It matches upper case.
 	spelledTime = regexp.MustCompile(`^(.+?)(?:(?:T|,? +)(\d{1,2})(:\d\d)(:\d\d(?:[.,]\d+)?)? *([AP]M)? *(Z|UTC|GMT)? *([-+]\d\d(?::?\d\d){0,2})?(?: [A-Z]{3,5})?)?$`)
 	numericDate = regexp.MustCompile(`^(\d{1,2})([./-]) ?(\d{1,2})[./-] ?(\d{4})$`)
+	// timeWindow has two times of day of equal precision, of which the second can also be a negative offset.
+	timeWindow = regexp.MustCompile(` (\d\d?):\d\d(?:-(\d\d):\d\d|:\d\d-(\d\d):\d\d:00)$`)
 	// dateLayouts are the spellings that have one reading.
 	dateLayouts = []string{
 		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2 Jan 2006", "2-Jan-2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006", "Jan 2 2006",
@@ -31,9 +34,22 @@ func hasOffset(text []byte) bool {
 	return length > len("2006-01-02T15:04") && (text[length-1] == 'Z' || isSign(text[length-6]) || isSign(text[length-3]))
 }
 
+// mayBeTimeWindow recognizes 2024-03-31 09:00-11:00.
+func mayBeTimeWindow(text []byte) bool {
+	if !bytes.ContainsRune(text[bytes.LastIndexByte(text, ' ')+1:], '-') || !bytes.ContainsRune(text, ' ') {
+		return false
+	}
+	hours := timeWindow.FindSubmatch(text)
+	return hours != nil && fmt.Sprintf("%02s", hours[1]) <= string(hours[2])+string(hours[3])
+}
+
 // setTime sets a timestamp or date column.
 func (p *rowParser) setTime(index int, text []byte) error {
 	column := &p.schema.Columns()[index]
+	if column.Type == schema.Timestamp && mayBeTimeWindow(text) {
+		return p.newColumnError(index, fmt.Errorf("%s can be a time window or have an offset; write an offset as in 2024-03-31T09:00:00-11:00",
+			schema.QuoteExcerpt(text)))
+	}
 	if (column.Type == schema.Date || hasOffset(text)) && p.builder.SetText(index, text) == nil {
 		return nil
 	}

@@ -62,6 +62,7 @@ function renderStatus(status) {
   renderChart("writes", 10, formatCount);
   renderChart("copy", 10, formatCount);
   renderChart("lag", 0.1, formatSeconds);
+  if (status.phase === "unknown" && status.max_lag_seconds === 0) setText("lag-value", "Unknown");
 }
 
 /** Shows the parts between backticks as commands. @param {string} text */
@@ -77,13 +78,14 @@ function renderCopy({ copy, phase }) {
   let summary = `${Math.floor(fraction * 100)}%`;
   if (phase === "idle") summary = "Not started";
   else if (copy.complete) summary = "Complete";
+  else if (phase === "unknown") summary = "Unknown";
   else if (copy.paused) summary += ", paused";
   else if (copy.eta_seconds > 0) summary += `, about ${formatSeconds(copy.eta_seconds)} left`;
   setText("copy-summary", summary);
   getElement("copy-progress").setAttribute("value", String(fraction));
   const throttle = copy.rows_per_second_limit > 0 ? `, throttled to ${formatCount(copy.rows_per_second_limit)} rows/s` : "";
   // The count of a complete copy is lost with the splitter that made it.
-  const isCountUnknown = copy.complete && copy.copied_row_count === 0;
+  const isCountUnknown = (copy.complete || phase === "unknown") && copy.copied_row_count === 0;
   setText("copy-detail", isCountUnknown ? "" : `${formatCount(copy.copied_row_count)} rows copied${throttle}`);
 }
 
