@@ -12,5 +12,9 @@
 
 Rejected: a timeout for the check. It cannot tell a silent side from a write side whose pool is busy.
 
+A later test through PgBouncer, which accepts a batch for a server that is down, showed that a new router's first
+`RunBatch` still timed out. A batch now checks the side by itself unless its shard was used in the last minute
+(`TestFirstBatchIsNotSentToAnUncheckedSide`).
+
 Left: `RunBatch` still waits for its context if it has sent the batch to the silent side, because the batch may have
 committed.

@@ -21,6 +21,8 @@ const (
 	// A refusal costs the server about as much as a write, and during a handoff every waiting write retries.
 	minBatchRetryDelay = 50 * time.Millisecond
 	maxBatchRetryDelay = 200 * time.Millisecond
+	// maxCheckAge is how long after a shard's last side check a batch is still sent together with the next one.
+	maxCheckAge = time.Minute
 )
 
 var errNotSent = errors.New("pgroute: no connection was acquired for the batch")
@@ -30,7 +32,7 @@ type batchSender interface {
 }
 
 // RunBatch is RunTransaction for statements that do not depend on each other's results. It takes one round trip
-// instead of four, if the side's Database has a SendBatch method.
+// instead of four, if the side's Database has a SendBatch method and the router has used the shard in the last minute.
 //
 // queue adds the statements for a side, and their callbacks, to batch. It can be called again for another side, but the
 // statements run at most once. They must not begin or end a transaction. The callbacks can run after the commit, so
@@ -51,11 +53,15 @@ func (r *Router) RunBatch(ctx context.Context, shardKey any, queue func(batch *p
 }
 
 // sendToWriteSide follows the sides' refusals. It returns false if nothing has run and it does not know how to go on:
-// a side is down, or keyText is not the key's own text and so names another shard.
+// the route is old, a side is down, or keyText is not the key's own text and so names another shard.
 func (r *Router) sendToWriteSide(
 	ctx context.Context, keyText string, queue func(*pgx.Batch, Table),
 ) (isFinal bool, err error) {
 	shard := ComputeShard(keyText, len(r.shards))
+	// A pooler accepts a batch for a server that is down, and a batch that was sent cannot go to the other side.
+	if checkedAt := time.Duration(r.checkedAt[shard].Load()); checkedAt == 0 || time.Since(r.createdAt)-checkedAt > maxCheckAge {
+		return false, nil
+	}
 	backoff := wait.Backoff{MinDelay: minBatchRetryDelay, MaxDelay: maxBatchRetryDelay}
 	for redirectCount := 0; redirectCount < maxRedirectCount; {
 		isOnShard := r.isOnShard[shard].Load() || !r.hasSource()
@@ -74,6 +80,7 @@ func (r *Router) sendToWriteSide(
 		queue(batch, target.Table)
 		var hasPassedCheck bool
 		if hasPassedCheck, err = r.sendCheckedBatch(ctx, keyText, isOnShard, sender, batch); hasPassedCheck {
+			r.recordPassedCheck(shard)
 			return true, err
 		}
 		switch refusal, isRefused := errors.AsType[*pgconn.PgError](err); {
@@ -103,6 +110,10 @@ func (r *Router) sendToWriteSide(
 		}
 	}
 	return false, err
+}
+
+func (r *Router) recordPassedCheck(shard int) {
+	r.checkedAt[shard].Store(int64(time.Since(r.createdAt)))
 }
 
 // sendCheckedBatch sends a batch whose first statement is the side check. Only the wait for a connection ends when the

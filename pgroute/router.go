@@ -63,6 +63,9 @@ type Router struct {
 	source    side
 	shards    []side
 	isOnShard []atomic.Bool
+	// checkedAt has the time since createdAt at which each shard last passed a side check, or 0.
+	checkedAt []atomic.Int64
+	createdAt time.Time
 	// isInstalled is whether the source had its metadata schema at the last check.
 	isInstalled atomic.Bool
 	// lastRouteRead is nil before the first refreshRoutes.
@@ -74,6 +77,7 @@ type Router struct {
 func New(name string, source Table, shards []Table) *Router {
 	newSide := func(table Table) side { return side{table, GetMetadataSchema(cmp.Or(table.Schema, "public"), name)} }
 	router := &Router{source: newSide(source), isOnShard: make([]atomic.Bool, len(shards))}
+	router.checkedAt, router.createdAt = make([]atomic.Int64, len(shards)), time.Now()
 	for _, shard := range shards {
 		router.shards = append(router.shards, newSide(shard))
 	}
@@ -173,6 +177,7 @@ func (r *Router) beginOnSide(ctx context.Context, keyText string, isOnShard bool
 	}
 	if normalized == keyText {
 		r.isOnShard[shard].Store(isOnShard)
+		r.recordPassedCheck(shard)
 	}
 	return tx, normalized, nil
 }

@@ -125,3 +125,24 @@ func TestRouterWaitsForASlowWriteSide(t *testing.T) {
 	requireNoError(t, incrementBoth(s.ctx, [2]*pgroute.Router{router, router}))
 	s.assertQuery(s.source, "SELECT value FROM counters", "2")
 }
+
+// stalledPooler accepts statements for a server that is down.
+type stalledPooler struct{ pool *pgxpool.Pool }
+
+func (p stalledPooler) Begin(ctx context.Context) (pgx.Tx, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (p stalledPooler) SendBatch(ctx context.Context, batch *pgx.Batch) pgx.BatchResults {
+	expired, cancel := context.WithTimeout(ctx, 0)
+	defer cancel()
+	return p.pool.SendBatch(expired, batch)
+}
+
+func TestFirstBatchIsNotSentToAnUncheckedSide(t *testing.T) {
+	s := newSplit(t, "counters", "id", countersSetup).start()
+	s.handOff(true)
+	source, shards := pgroute.Table{Database: stalledPooler{s.source}}, []pgroute.Table{{Database: s.shards[0]}, {Database: s.shards[1]}}
+	requireNoError(t, incrementBoth(s.ctx, [2]*pgroute.Router{pgroute.New(s.table, source, shards), pgroute.New(s.table, source, shards)}))
+}
