@@ -118,9 +118,9 @@ func (c *storeCheck) checkSource(ctx context.Context, connection *pgx.Conn) erro
 		c.problems = append(
 			c.problems,
 			checkSequence(sequence, table, connection.Config().User, s.options.ShardCount)...)
-		if err := c.addAll(checkShardValues(ctx, connection, table, sequence, s.options.ShardCount)); err != nil {
-			return err
-		}
+	}
+	if err := c.addAll(checkSequenceRanges(ctx, connection, table, s.options.ShardCount)); err != nil {
+		return err
 	}
 	return c.addAll(relaxedConstraints{s}.check(ctx, connection, table))
 }

@@ -83,14 +83,14 @@ func installConflictWait(ctx context.Context, s *Store) error {
 		var hasTrigger, isCurrent bool
 		lookup := cmp.Or(query, "SELECT NULL::boolean")
 		err = connection.QueryRow(ctx, `SELECT count(*) > 0, bool_or(strpos(prosrc, '(' || $2 || ')') > 0) IS TRUE
-			FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = $1 AND tgname = 'tablesplit_wait'`,
+			FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = $1 AND tgname = '~tablesplit_wait'`,
 			bound.Table.OID, lookup).Scan(&hasTrigger, &isCurrent)
 		if err != nil || isCurrent || query == "" && !hasTrigger {
 			return err
 		}
 		script := conflictWaitScript
 		if !hasTrigger {
-			script += `SELECT {meta}.lock_table('SHARE ROW EXCLUSIVE'); CREATE OR REPLACE TRIGGER tablesplit_wait
+			script += `SELECT {meta}.lock_table('SHARE ROW EXCLUSIVE'); CREATE OR REPLACE TRIGGER "~tablesplit_wait"
 				BEFORE INSERT OR UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION {meta}.await_replicated_rows();`
 		}
 		if script, err = s.installer.expandScript(ctx, connection, script, "{conflict_query}", lookup); err == nil {

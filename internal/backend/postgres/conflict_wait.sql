@@ -1,4 +1,4 @@
--- The function of the trigger tablesplit_wait. See conflict_wait.go.
+-- The function of the trigger "~tablesplit_wait", whose name makes it fire after the user's. See conflict_wait.go.
 CREATE OR REPLACE FUNCTION {meta}.await_replicated_rows() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 #variable_conflict use_column

@@ -19,6 +19,8 @@ func TestRowThatItsShardHasDeletedBlocksNoWrite(t *testing.T) {
 	movedAccount, account := findShardKey(0, 0), findShardKey(1, 0)
 	s := newSplit(t, "parcels", "account_id", fmt.Sprintf(`CREATE TABLE parcels (id int PRIMARY KEY, account_id int NOT NULL, ticket text);
 		CREATE UNIQUE INDEX ON parcels (lower(ticket));
+		CREATE FUNCTION trim_ticket() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.ticket = trim(NEW.ticket); RETURN NEW; END';
+		CREATE TRIGGER trim_ticket BEFORE UPDATE ON parcels FOR EACH ROW EXECUTE FUNCTION trim_ticket();
 		INSERT INTO parcels SELECT id, %d, 'T' || id FROM generate_series(1, 4) id; INSERT INTO parcels VALUES (5, %d)`, movedAccount, account))
 	ctx, cancel := context.WithCancel(s.ctx)
 	var jobs sync.WaitGroup
@@ -37,9 +39,11 @@ func TestRowThatItsShardHasDeletedBlocksNoWrite(t *testing.T) {
 	if _, err := s.total.Write(s.ctx, put); !failure.IsTransient(err) {
 		t.Errorf("a put behind a stopped stream returned error %v, expected Unavailable", err)
 	}
+	const update = "UPDATE parcels SET ticket = ' t3 ' WHERE id = 5"
 	s.assertSQLState(s.source, insert, pgroute.CodeFenced)
+	s.assertSQLState(s.source, update, pgroute.CodeFenced)
 	s.startStreams()
-	for _, statement := range []string{insert, "UPDATE parcels SET ticket = 't3' WHERE id = 5"} {
+	for _, statement := range []string{insert, update} {
 		if code := s.execUntilDefinite(statement); code != "" {
 			t.Fatalf("%s failed with SQLSTATE %s, expected no error", statement, code)
 		}

@@ -174,6 +174,11 @@ func (g *handoffGuard) inspectTotal(ctx context.Context, plan *cutoverPlan, rela
 			return err
 		}
 		plan.problems.add(s.name, checkBinaryColumns(bound.Mapping))
+		sequenceProblems, err := checkSequenceRanges(ctx, connection, bound.Table, s.options.ShardCount)
+		if err != nil {
+			return err
+		}
+		plan.problems.add(s.name, sequenceProblems)
 		plan.unrelaxed, err = relaxedConstraints{s}.listUnrelaxed(ctx, connection, bound.Table)
 		if relaxes {
 			plan.problems.add(s.name, checkConstraintOwners(plan.unrelaxed, connection.Config().User))

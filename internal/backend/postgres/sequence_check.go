@@ -11,6 +11,19 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
 )
 
+// checkSequenceRanges returns the reasons why the shards cannot use their ranges of the table's sequences.
+func checkSequenceRanges(ctx context.Context, connection *pgx.Conn, table *pgtable.Table, shardCount int) (problems []Problem, err error) {
+	sequences, err := pgddl.ReadSequences(ctx, connection, table)
+	for _, sequence := range sequences {
+		found, err := checkShardValues(ctx, connection, table, sequence, shardCount)
+		if err != nil {
+			return nil, err
+		}
+		problems = append(problems, found...)
+	}
+	return problems, err
+}
+
 // checkShardValues returns a problem if the partitions, a constraint or a domain would reject the values that the shards
 // issue first. It tests only the rules that depend on no other column. connection must not be in a transaction.
 func checkShardValues(
@@ -47,7 +60,26 @@ func checkShardValues(
 			return nil, err
 		}
 	}
-	return nil, nil
+	return checkSharedSequence(ctx, connection, table, sequence)
+}
+
+// checkSharedSequence returns a problem if the shards of another split table have the same ranges of sequence. A split
+// halves the limit of a large or encoded sequence, and so has other ranges.
+func checkSharedSequence(ctx context.Context, connection *pgx.Conn, table *pgtable.Table, sequence pgddl.Sequence) ([]Problem, error) {
+	if sequence.GetLimit() >= 2*minLargeValueCount {
+		return nil, nil
+	}
+	name := sequence.Column.Sequence
+	others, err := pgtable.QueryValues[string](ctx, connection, `SELECT adrelid::regclass::text
+		FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
+		JOIN pg_publication_rel ON prrelid = adrelid JOIN pg_publication p ON p.oid = prpubid JOIN pg_namespace ON nspname = pubname
+		WHERE refobjid = $1::text::regclass AND adrelid <> $2 AND pubname LIKE 'tablesplit\_%'`, name, table.OID)
+	if len(others) == 0 {
+		return nil, err
+	}
+	return []Problem{{BlocksCutover: true,
+		Message: fmt.Sprintf("sequence %s also fills the split table %s, whose shards would issue the same values", name, others[0]),
+		Fix:     "abort one split, and give its table a sequence of its own"}}, nil
 }
 
 // formatIntegers returns an array constructor.

@@ -98,6 +98,7 @@ func TestCheckRefusesCutoverIfTheTableRejectsTheShardsValues(t *testing.T) {
 			if !slices.ContainsFunc(problems, func(p postgres.Problem) bool { return p.BlocksCutover && strings.HasSuffix(p.Message, expected) }) {
 				t.Fatalf("the problems are %v, expected one with %s", problems, expected)
 			}
+			s.start().waitForCutoverRefusal(expected)
 		})
 	}
 }
@@ -113,4 +114,12 @@ func TestTriggerThatNamesASequenceOfAnotherSchemaBlocksCutover(t *testing.T) {
 		CREATE FUNCTION set_number() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.number = nextval('counters.ids'); RETURN NEW; END$$;
 		CREATE TRIGGER set_number BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION set_number()`).start()
 	s.waitForCutoverRefusal("counters")
+}
+
+func TestSmallSequenceOfTwoSplitTablesBlocksCutover(t *testing.T) {
+	s := newSplit(t, "orders", "id", `CREATE TABLE orders (id serial PRIMARY KEY);
+		CREATE TABLE quotes (id int PRIMARY KEY DEFAULT nextval('orders_id_seq'))`)
+	other := (&split{T: t, ctx: s.ctx, sourceURL: s.sourceURL}).openStores(requireServer(t, getSharedServer), "quotes", "id")
+	requireNoError(t, other.total.Prepare(s.ctx, nil))
+	s.start().waitForCutoverRefusal("also fills the split table")
 }
