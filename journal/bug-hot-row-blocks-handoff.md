@@ -6,5 +6,5 @@
   order.
 - **Fix:** The BEFORE statement trigger takes the table's drain lock. It cannot know the shard on the source, so after a
   failed drain of single shards the next attempt drains the whole table.
-- **Test:** `TestStatementTakesTheDrainLockBeforeItsRow`. The second attempt has no test of its own.
+- **Test:** `TestStatementTakesTheDrainLockBeforeItsRow`, `TestFenceDrainsTheWholeTableAfterAFailedDrainOfItsShard`.
 - **Cost:** A long unrouted statement now delays a handoff from its start, not from its end.

@@ -27,13 +27,13 @@ func (w witness) isAborted(ctx context.Context, peer *shardHistory) (bool, error
 	defer cancel()
 	split, err := w.readSplit(ctx)
 	switch isClosed := peer.isUnconfirmed && peer.hasFence; {
-	case err == nil && (split.IsStarted || !isClosed || split.HasAborted(&peer.ShardState)):
+	case err == nil && (!isClosed || split.HasAborted(&peer.ShardState)):
 		return split.HasAborted(&peer.ShardState), nil
 	case err == nil && peer.isAbandoned:
 		return true, nil
 	case err == nil:
-		// Either the shard was restored, or both the source and the controller were.
-		return false, failure.New(failure.Halted, "shard %d is from a split that neither the source nor the controller knows. In "+
+		// The shard's server has started, so either table may be the restored one. So may the controller.
+		return false, failure.New(failure.Halted, "shard %d is from a split that the source does not know. In "+
 			"each shard's schema tablesplit_TABLE_HASH, call abandon_shard() if the source has the newer rows, or "+
 			"confirm_ownership() if the shards have them", peer.Shard)
 	case change.OwnerLog(peer.Shard, peer.Epoch) != change.TotalLog && !isClosed:

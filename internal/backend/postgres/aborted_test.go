@@ -93,6 +93,7 @@ func TestAbortedSourceServesWithoutTheShardsServer(t *testing.T) {
 func TestShardBackupOfAnAbortedSplitIsRemoved(t *testing.T) {
 	for name, controllerState := range map[string]*lifecycle.Split{
 		"no split": {LastGeneration: 2}, "second split": {IsStarted: true, LastGeneration: 2}, "new cluster": {},
+		"restored controller": {IsStarted: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, _ := newSplitWithEpochRecord(t)
@@ -107,7 +108,7 @@ func TestShardBackupOfAnAbortedSplitIsRemoved(t *testing.T) {
 				return controllerState, nil
 			})
 			s.exec(s.source, "UPDATE shipments SET note = 'after abort'")
-			if controllerState.IsStarted {
+			if name == "second split" {
 				s.start().stopStreams()
 			}
 			s.startOldCopy(s.shardServer)

@@ -11,6 +11,10 @@ CREATE OR REPLACE FUNCTION {meta}.compute_shard(shard_key text) RETURNS int LANG
 CREATE OR REPLACE FUNCTION {meta}.get_token() RETURNS text LANGUAGE sql RETURN current_setting('transaction_isolation')
   || to_hex(pg_sequence_last_value('{meta}.ownership_token') # '{meta}.ownership_token'::regclass::oid::int8);
 
+-- Returns true in tablesplit's sessions, and otherwise false or NULL. Any role can change the setting.
+CREATE OR REPLACE FUNCTION {meta}.is_own_session() RETURNS boolean LANGUAGE sql STABLE
+  RETURN current_setting('tablesplit.writer', true) = 'on' AND has_table_privilege(session_user, '{meta}.ownership'::regclass, 'UPDATE');
+
 -- Takes the drain locks, which hold off a handoff of the shard until the transaction ends. Returns true.
 CREATE OR REPLACE FUNCTION {meta}.lock_shard(shard int) RETURNS boolean LANGUAGE sql
   RETURN pg_advisory_xact_lock_shared({lock_class}, {drain_lock}) IS NOT NULL
@@ -124,7 +128,7 @@ DECLARE
   seen text COLLATE "C";
   shard int;
 BEGIN
-  IF current_setting('tablesplit.writer', true) = 'on' AND pg_trigger_depth() = 1 THEN
+  IF {meta}.is_own_session() AND pg_trigger_depth() = 1 THEN
     RETURN NULL;
   ELSIF OLD.{shard_key} <> NEW.{shard_key} THEN
     IF {is_shard} THEN
@@ -169,7 +173,7 @@ $body$;
 -- It also refuses a statement on the wrong side before outdated rows can make it fail with another error.
 CREATE OR REPLACE FUNCTION {meta}.begin_statement() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
 BEGIN
-  IF current_setting('{meta}.routed_key', true) <> '' OR current_setting('tablesplit.writer', true) = 'on' THEN
+  IF current_setting('{meta}.routed_key', true) <> '' OR {meta}.is_own_session() THEN
     RETURN NULL;
   ELSIF {is_shard} THEN
     IF {meta}.is_known_open({log}) IS NOT TRUE THEN
@@ -195,7 +199,7 @@ BEGIN
     IF OLD.{shard_key} <> NEW.{shard_key} THEN
       PERFORM {meta}.reject_shard_key_change();
     END IF;
-  ELSIF (current_setting('{meta}.routed_key', true) <> '' OR current_setting('tablesplit.writer', true) = 'on') IS NOT TRUE THEN
+  ELSIF (current_setting('{meta}.routed_key', true) <> '' OR {meta}.is_own_session()) IS NOT TRUE THEN
     shard := {meta}.compute_shard(coalesce(OLD.{shard_key}, NEW.{shard_key})::text);
     IF shard IS NOT NULL AND {meta}.is_known_open(shard) IS NOT TRUE THEN
       -- A name that is not ASCII sorts later still. Bits 0 to 2 of tgtype mark a BEFORE INSERT row trigger.
@@ -217,7 +221,7 @@ BEGIN
   IF NOT {is_shard} AND current_setting('{meta}.has_row', true) NOT IN ('', 'off')
     OR current_setting('{meta}.routed_key', true) <> '' THEN
     RETURN NULL;
-  ELSIF current_setting('tablesplit.writer', true) = 'on' OR {is_shard} AND {meta}.is_known_open({log}) THEN
+  ELSIF {meta}.is_own_session() OR {is_shard} AND {meta}.is_known_open({log}) THEN
     RETURN NULL;
   END IF;
   PERFORM {meta}.check_snapshot(CASE WHEN {is_shard} THEN {log} END);
@@ -228,7 +232,7 @@ $body$;
 CREATE OR REPLACE FUNCTION {meta}.check_truncate() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 BEGIN
-  IF (current_setting('tablesplit.writer', true) = 'on' AND pg_trigger_depth() = 1) IS NOT TRUE THEN
+  IF ({meta}.is_own_session() AND pg_trigger_depth() = 1) IS NOT TRUE THEN
     PERFORM {meta}.check_shard(shard) FROM {meta}.ownership ORDER BY shard;
   END IF;
   RETURN NULL;
@@ -308,4 +312,4 @@ REVOKE ALL ON FUNCTION {meta}.reject_gained_shards, {meta}.check_statement, {met
 -- These run as the application, and ALTER DEFAULT PRIVILEGES may have removed the usual grant.
 GRANT EXECUTE ON FUNCTION {meta}.compute_shard, {meta}.check_shard, {meta}.check_key, {meta}.normalize_key,
   {meta}.check_row, {meta}.check_snapshot, {meta}.get_token, {meta}.lock_shard, {meta}.is_known_open,
-  {meta}.begin_row, {meta}.check_any_shard, {meta}.reject_shard_key_change TO PUBLIC;
+  {meta}.is_own_session, {meta}.begin_row, {meta}.check_any_shard, {meta}.reject_shard_key_change TO PUBLIC;

@@ -1,7 +1,9 @@
 package postgres_test
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -112,4 +114,27 @@ func TestInsertIsCheckedWithTheShardKeyThatATriggerSets(t *testing.T) {
 		s.exec(s.source, "CREATE TRIGGER "+name+" BEFORE INSERT ON shipments FOR EACH ROW EXECUTE FUNCTION set_key()")
 		s.exec(s.source, "INSERT INTO shipments VALUES ($1, $2)", 1000+index, findShardKey(0, 0))
 	}
+}
+
+func TestApplicationCannotPassTheFenceAsTablesplit(t *testing.T) {
+	role := requireServer(t, getSharedServer).createRole(t, "")
+	s := newSplit(t, "shipments", "account_id", shipmentsSetup+"; GRANT ALL ON shipments TO "+role).start()
+	update := "SET LOCAL tablesplit.writer = on; " + buildUpdate(0, "wrong side")
+	s.handOff(true)
+	s.assertSQLState(s.connect(replaceUser(s.sourceURL, role)), update, pgroute.CodeWrongSide)
+	s.handOff(false)
+	s.assertSQLState(s.connect(replaceUser(s.shardURLs[0], role)), update, pgroute.CodeWrongSide)
+}
+
+func TestFenceDrainsTheWholeTableAfterAFailedDrainOfItsShard(t *testing.T) {
+	s := newShipmentsSplit(t)
+	requireNoError(t, s.total.PrepareHandoff(s.ctx))
+	s.begin(s.source, buildUpdate(0, "open"))
+	// Only the last drain of the whole table has this timeout.
+	s.waitUntil(func() error {
+		if _, err := s.total.Handoff(s.ctx, fenceStep); !strings.Contains(fmt.Sprint(err), "for over 500ms") {
+			return errors.Join(errors.New("expected a drain of the whole table"), err)
+		}
+		return nil
+	})
 }

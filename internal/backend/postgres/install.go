@@ -238,7 +238,10 @@ func (in *storeInstaller) installMetadata(ctx context.Context, connection *pgx.C
 			s.expand(flagNeedsSequenceLimits.buildInsert())); err != nil {
 			return err
 		}
-		undo = []string{"ALTER TABLE IF EXISTS " + table + " REPLICA IDENTITY " + identity}
+		// In format 2, widen_replica_identity() records the identity only if it changes it.
+		if undo = []string{}; format == 1 {
+			undo = append(undo, "ALTER TABLE IF EXISTS "+table+" REPLICA IDENTITY "+identity)
+		}
 	}
 	batch := &pgx.Batch{}
 	batch.Queue(s.expand("INSERT INTO {meta}.store (format_version, log, shard_count, description, is_loaded, undo, has_fence) "+

@@ -41,7 +41,7 @@ func TestMetadataIgnoresDefaultPrivileges(t *testing.T) {
 func TestAbortRunsNoSQLThatAnotherRoleHasStored(t *testing.T) {
 	s := newShipmentsSplit(t)
 	requireNoError(t, s.total.PrepareHandoff(s.ctx))
-	s.exec(s.source, fmt.Sprintf(`UPDATE %[1]s.store SET undo = undo || (undo[1] || '; CREATE TABLE injected ()');
+	s.exec(s.source, fmt.Sprintf(`UPDATE %[1]s.store SET undo = undo || text 'ALTER TABLE IF EXISTS shipments REPLICA IDENTITY FULL; CREATE TABLE injected ()';
 		INSERT INTO %[1]s.relaxed_constraint VALUES ('shipments', 'key', 'CHECK (true); CREATE TABLE injected_too () --', true)`, s.getMetadata()))
 	requireNoError(t, s.total.Reset(s.ctx, &change.Reset{Action: change.ActionStop, Generation: 1}))
 	if err := s.total.Uninstall(s.ctx); !failure.Is(err, failure.Halted) {
@@ -91,6 +91,15 @@ func TestInstallationNeverNeedsTheLocksOfTableAndSequenceAtOnce(t *testing.T) {
 	requireNoError(t, sequenceUser.Commit(s.ctx))
 	s.waitUntil(func() error { return s.stores[1].Prepare(s.ctx, nil) })
 	s.assertQuery(s.source, "SELECT max_value FROM pg_sequences WHERE sequencename = 'orders_id_seq'", fmt.Sprint(1<<52))
+}
+
+func TestAbortKeepsTheUsersLaterChanges(t *testing.T) {
+	s := newSplit(t, "orders", "id", "CREATE TABLE orders (id serial PRIMARY KEY)")
+	s.waitUntil(func() error { return s.total.Prepare(s.ctx, nil) })
+	s.exec(s.source, "ALTER TABLE orders REPLICA IDENTITY FULL; ALTER SEQUENCE orders_id_seq AS bigint NO MAXVALUE")
+	s.abortStores(s.total)
+	s.assertQuery(s.source, "SELECT relreplident FROM pg_class WHERE relname = 'orders'", "f")
+	s.assertQuery(s.source, "SELECT max_value FROM pg_sequences WHERE sequencename = 'orders_id_seq'", fmt.Sprint(math.MaxInt64))
 }
 
 func TestAbortSucceedsWithoutTheIndexOfTheOriginalIdentity(t *testing.T) {

@@ -170,8 +170,8 @@ BEGIN
     PERFORM {meta}.lock_table('ACCESS EXCLUSIVE');
     UPDATE {meta}.store SET undo = format('ALTER TABLE IF EXISTS %s REPLICA IDENTITY %s', leaf.name, coalesce(
         (SELECT 'USING INDEX ' || quote_ident(relname) FROM pg_index JOIN pg_class c ON c.oid = indexrelid
-          WHERE indrelid = leaf.oid AND indisreplident), CASE leaf.identity WHEN 'n' THEN 'NOTHING' ELSE 'DEFAULT' END)) || undo
-      WHERE NOT {is_shard} AND leaf.oid <> {table_literal}::regclass;
+          WHERE indrelid = leaf.oid AND indisreplident), CASE leaf.identity WHEN 'n' THEN 'NOTHING' WHEN 'f' THEN 'FULL' ELSE 'DEFAULT' END)) || undo
+      WHERE NOT {is_shard};
     EXECUTE format('ALTER TABLE %s REPLICA IDENTITY %s', leaf.name, coalesce('USING INDEX ' || quote_ident(key_index.relname), 'FULL'));
   END LOOP;
   IF {meta}.publish_partitions() THEN

@@ -42,7 +42,8 @@ func (w witness) isObsolete(ctx context.Context, total, shard *shardHistory) (bo
 	if shard.createdAt < total.createdAt {
 		return true, nil
 	}
-	isInSplit := total.Lifecycle.SplitGeneration != 0 && total.Lifecycle.Mode != change.ModeStopped
+	// A generation is no proof, because a restored controller starts the total table again.
+	isInSplit := (total.createdAt != 0 || total.cursor != 0) && total.Lifecycle.Mode != change.ModeStopped
 	if isInSplit || total.Epoch > change.InitialEpoch || shard.Epoch <= change.InitialEpoch {
 		return false, nil
 	}

@@ -21,7 +21,7 @@ const (
 
 var (
 	qualifiedNameForm = regexp.MustCompile(`^` + qualifiedNamePattern + `$`)
-	sequenceUndoForm  = regexp.MustCompile(`^` + alterSequence + qualifiedNamePattern + ` MAXVALUE \d+$`)
+	sequenceUndoForm  = regexp.MustCompile(`^` + alterSequence + `(` + qualifiedNamePattern + `) MAXVALUE (\d+)$`)
 	identityUndoForm  = regexp.MustCompile(`^ALTER TABLE IF EXISTS ` + qualifiedNamePattern + identityPattern)
 	foreignKeyForm    = regexp.MustCompile(`^FOREIGN KEY ` + columnListPattern + ` REFERENCES ` + qualifiedNamePattern +
 		columnListPattern + `(?: [A-Z]+| ` + columnListPattern + `)*$`)
@@ -45,7 +45,10 @@ func readUndoPlan(ctx context.Context, total *Store, connection *pgx.Conn) (plan
 		case !sequenceUndoForm.MatchString(statement):
 			total.options.Logger.Warn("skipping an undo statement that tablesplit did not store", "statement", statement)
 		case !hadCutover: // Otherwise the table may hold values from the shards' ranges, so the sequences keep their limits.
-			plan.sequences += statement + "; "
+			parts := sequenceUndoForm.FindStringSubmatch(statement)
+			// The user may have raised the maximum since.
+			plan.sequences += "DO " + pgtable.QuoteLiteral("BEGIN IF seqmax < "+parts[2]+" FROM pg_sequence WHERE seqrelid = to_regclass("+
+				pgtable.QuoteLiteral(parts[1])+") THEN "+statement+"; END IF; END") + "; "
 		}
 	}
 	return plan, err
