@@ -142,3 +142,22 @@ func TestSourceOfAnEarlierSplitJoinsThePresentOneOrStaysClosed(t *testing.T) {
 	// The other shard has had a handoff, and the epochs of two splits cannot be compared.
 	s.assertQuery(s.source, "SELECT confirmed_incarnation FROM "+s.getMetadata()+".ownership WHERE shard = 0", "")
 }
+
+func TestSplitOfAnEarlierReleaseRecognizesItsShards(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	for _, pool := range []database{s.source, s.shards[0], s.shards[1]} {
+		s.exec(pool, fmt.Sprintf("DELETE FROM %[1]s.shard_creation; DELETE FROM %[1]s.flag", s.getMetadata()))
+	}
+	s.waitForQuery(s.source, "SELECT count(*) FROM "+s.getMetadata()+".legacy_shard", "2")
+	s.stopStreams()
+	s.exec(s.shards[0], "UPDATE "+s.getMetadata()+".store SET message_prefix = 'of another split'")
+	for shard, pool := range s.shards {
+		s.exec(pool, "UPDATE "+s.getMetadata()+".ownership SET confirmed_incarnation = ''")
+		s.stores[1+shard].Close()
+	}
+	for _, store := range s.replaceStores().stores {
+		_, _ = store.PollState(s.ctx) // The first connection starts the confirmation.
+	}
+	s.waitForQuery(s.shards[0], "SELECT to_regclass('shipments')", "")
+	s.waitForQuery(s.shards[1], "SELECT confirmed_incarnation <> '' FROM "+s.getMetadata()+".ownership", "true")
+}

@@ -13,6 +13,8 @@ const (
 	// flagNeedsSequenceLimits is set between the two transactions of the total table's installation.
 	flagNeedsSequenceLimits storeFlag = "needs sequence limits"
 	flagRetired             storeFlag = "retired"
+	// flagHasCreationRecord is set in a shard whose installation ran recordShardCreation.
+	flagHasCreationRecord storeFlag = "has creation record"
 	// flagAbandoned is set by abandon_shard().
 	flagAbandoned storeFlag = "abandoned"
 )

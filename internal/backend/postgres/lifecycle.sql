@@ -14,3 +14,6 @@ REVOKE ALL ON FUNCTION {meta}.abandon_shard FROM PUBLIC;
 
 -- When this split first created each shard, in microseconds by the source's clock. See obsolete.go.
 CREATE TABLE IF NOT EXISTS {meta}.shard_creation (shard int PRIMARY KEY, created_at int8 NOT NULL);
+
+-- In the total table, a hash of the message_prefix of each shard that an earlier release created.
+CREATE TABLE IF NOT EXISTS {meta}.legacy_shard (shard int PRIMARY KEY, id text NOT NULL);

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -24,6 +25,9 @@ func (in *storeInstaller) recordShardCreation(ctx context.Context, connection *p
 	if s.options.Log < 0 || total == nil || !s.options.Version.IsActive(clusterversion.V3) {
 		return nil
 	}
+	if _, err := connection.Exec(ctx, s.expand(flagHasCreationRecord.buildInsert())); err != nil {
+		return err
+	}
 	var createdAt *int64
 	err := total.binder.connectMetadata(ctx, total.pools.sink, func(connection *pgx.Conn, _ *binding) error {
 		return connection.QueryRow(ctx, total.expand(`WITH created AS (INSERT INTO {meta}.shard_creation
@@ -37,9 +41,29 @@ func (in *storeInstaller) recordShardCreation(ctx context.Context, connection *p
 	return err
 }
 
+const legacyIDColumn = `coalesce((SELECT id FROM {meta}.legacy_shard l WHERE l.shard = state.shard),
+	(SELECT encode(sha256(message_prefix::bytea), 'hex') FROM {meta}.store
+		WHERE log >= 0 AND NOT EXISTS (SELECT FROM {meta}.flag WHERE name = '` + string(flagHasCreationRecord) + `')), '')`
+
+// recordLegacyShards makes the total table remember the shards that have no creation record. Every backup of such a shard
+// has its legacyID, and any later shard has none. own and peers are confirmed. The next call repeats a failure.
+func recordLegacyShards(ctx context.Context, total *Store, own, peers []shardHistory) {
+	batch := &pgx.Batch{}
+	for _, peer := range peers {
+		if peer.legacyID != "" && slices.ContainsFunc(own, func(own shardHistory) bool {
+			return own.Ownership == peer.Ownership && own.cursor != 0 && own.legacyID == ""
+		}) {
+			batch.Queue(total.expand("INSERT INTO {meta}.legacy_shard VALUES ($1, $2) ON CONFLICT DO NOTHING"), peer.Shard, peer.legacyID)
+		}
+	}
+	if batch.Len() > 0 && total.options.Version.IsActive(clusterversion.V3) {
+		_ = total.pools.connect(ctx, total.pools.sink, func(connection *pgx.Conn) error { return connection.SendBatch(ctx, batch).Close() })
+	}
+}
+
 // isObsolete reports whether shard is from a split that ended before total, which is zero if it is not installed.
 func (w witness) isObsolete(ctx context.Context, total, shard *shardHistory) (bool, error) {
-	if shard.createdAt < total.createdAt {
+	if shard.createdAt < total.createdAt || total.legacyID != "" && shard.legacyID != "" && shard.legacyID != total.legacyID {
 		return true, nil
 	}
 	// A generation is no proof, because a restored controller starts the total table again.

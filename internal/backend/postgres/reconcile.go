@@ -63,6 +63,7 @@ func (s *Store) reconcileWithin(ctx context.Context, topology *change.Topology, 
 	}
 	reads.Wait()
 	s.confirmer.witness.recordOwners(ctx, stores, histories)
+	recordLegacyShards(ctx, s, histories[0], slices.Concat(histories[1:]...))
 	s.confirmer.closeIfHandoffIsLost(ctx, histories[0], slices.Concat(histories[1:]...))
 	for i, store := range stores {
 		var lost []change.Ownership
