@@ -8,6 +8,9 @@
 - **Fix:** During a split, a blank total table whose shard is incomplete becomes the write side only through the
   supervisor, which first reads the index and the combined copies (`split/recovery/erased.go`). If one has rows of the
   shard, it stays unavailable until a table is restored, or `rebuild` gives those rows up.
+- **Missed at first:** A model that reviewed the fix erased the controller too, so no split was running. The tables' nodes
+  then read the built-in index themselves (`TestEmptyTablesAndControllerDoNotEraseTheIndex`), so a new cluster's tables
+  wait for its search nodes. OpenSearch and combined copies are not read then, because they can outlive a cluster.
 - **Rejected:** Refusing only the repair, for a cursor that lies in the log's first jump. The table would have answered
   404 meanwhile, and after one write it looks like a restored backup.
 - **Test:** `TestEmptyTablesDoNotEraseTheIndex`.

@@ -11,6 +11,8 @@
   outcome as well.
 - **Failed attempt:** At first each replica decided alone. Two with older states then formed a majority of logs, and the
   latest state was erased. The test showed it once under load. They now decide in descending order of their states.
+- **Missed at first:** A model that reviewed the fix found a hang. A replica with the state and without the entries told
+  a restoring one to ask again, and waited for that restore (`TestEntryThatOnlyTheStateHasCountsAsTruncated`).
 - **Test:** `TestStatesAheadOfEveryLogSkipNoNewEntry`.
 - **Cost:** One more round of probes after a crash during a snapshot. The report is not tied to a cluster version,
   because a backup may have an earlier one. A recovering node of an earlier release reads it as a log that it cannot

@@ -128,6 +128,23 @@ func TestEmptyTablesDoNotEraseTheIndex(t *testing.T) {
 	s.insertRound("second", 30)
 }
 
+func TestEmptyTablesAndControllerDoNotEraseTheIndex(t *testing.T) {
+	s := startRecoverySession(t)
+	s.require(s.cluster.Stop(t.Context()))
+	emptied := slices.Concat(s.listNodeNames(config.RoleController), s.listNodeNames(config.RoleSource), s.listNodeNames(config.RoleShard))
+	s.eraseNodes(emptied...)
+	s.startNamedNodes(slices.Concat(emptied, s.listNodeNames(config.RoleSearch), s.listNodeNames(config.RoleSplitter))...)
+	s.waitUntil("the tables stay closed for the index", func() bool {
+		return slices.ContainsFunc(s.listNodeNames(config.RoleShard), func(name string) bool {
+			_, body := s.probeReadiness(name)
+			return strings.Contains(body, "both tables have lost the rows")
+		})
+	})
+	s.eraseNodes(s.listNodeNames(config.RoleSearch)...)
+	s.require(s.cluster.Start(t.Context()))
+	s.insertRound("second", 30)
+}
+
 func TestDrainedNodesWithEmptyDisksFormNoGroup(t *testing.T) {
 	s, drained, members := startMovedSession(t, config.RoleController, config.RoleSource)
 	requireNoLeader := func() (replicaCount int) {

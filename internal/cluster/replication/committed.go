@@ -59,6 +59,8 @@ func (r *replica) checkCommitted(index uint64) error {
 		return r.group.newStoppedError()
 	case index < r.log.firstIndex:
 		return failure.New(failure.Truncated, "node %s has compacted entry %d of group %d", node, index, r.id)
+	case index > r.dispatchedIndex && r.group.applier.appliedIndex.Load() >= max(index, r.log.getLastIndex()+1):
+		return failure.New(failure.Truncated, "node %s has entry %d of group %d only in its state", node, index, r.id)
 	case index > r.dispatchedIndex:
 		return failure.New(failure.Unavailable, "node %s has not committed entry %d of group %d", node, index, r.id)
 	}

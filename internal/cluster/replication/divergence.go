@@ -134,6 +134,15 @@ func blankOverruledReplies(replies map[string]*probe) map[string]*probe {
 	return result
 }
 
+// hasAbandonedGenerationOf reports whether p has returned to a backup from before the forced recovery of other, and has
+// continued without it. A generation is the Unix time of its recovery.
+func (p *probe) hasAbandonedGenerationOf(other *probe) bool {
+	generation := other.term >> generationShift
+	return p.term>>generationShift < generation && slices.ContainsFunc(p.committed.branches, func(b branch) bool {
+		return p.isTrusted || b.unixTime >= generation && !slices.Contains(other.logged.branches, b)
+	})
+}
+
 // hasAbandonedHistory reports whether the recovering replica's state is, or may be, from a history that the group has
 // abandoned. The group then has every entry that counts without this replica.
 func (r *replica) hasAbandonedHistory() bool {
@@ -145,8 +154,7 @@ func (r *replica) hasAbandonedHistory() bool {
 		case member.Learner || member.Node == r.host.options.NodeName:
 		case reply == nil:
 			hasHeardAll = false
-		case reply.isTrusted && reply.term>>generationShift < own.term>>generationShift && len(reply.committed.branches) > 0:
-			// The voter has returned to a backup from before a forced recovery, and continued without this disk.
+		case reply.hasAbandonedGenerationOf(own):
 			earlierGenerationCount++
 		}
 	}

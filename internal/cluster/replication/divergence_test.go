@@ -3,6 +3,7 @@ package replication_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -90,6 +91,37 @@ func TestDiskOfAnAbandonedHistoryIsReplaced(t *testing.T) {
 			c.requireConvergence(testGroup, c.Nodes...)
 		})
 	}
+}
+
+func TestDiskOfAnAbandonedForcedRecoveryIsReplacedAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithPolicy(t, &stampingPolicy{})
+	earlier := c.backUpDisks()
+	for _, node := range c.Nodes {
+		node.Stop()
+	}
+	c.Nodes[0].Start()
+	plan := replication.RecoveryPlan{Survivor: getStatus(c.Nodes[0]), Address: c.Nodes[0].Address}
+	if err := c.waitForAnswer(func() error { return replication.ForceRecovery(t.Context(), c.Pool, plan) }); err != nil {
+		t.Fatal(err)
+	}
+	c.Nodes[1].Start()
+	c.Nodes[2].Start()
+	c.writeKeys("abandoned", 1)
+	c.WaitUntil("all members vote again", func() bool {
+		return !slices.ContainsFunc(getStatus(c.Nodes[0]).Members, func(member replication.Member) bool { return member.Learner })
+	})
+	later := c.backUpDisks()
+	c.restartAll(func(index int, node *testNode) { node.FS = earlier[index] })
+	c.writeKeys("kept", 2)
+	c.requireConvergence(testGroup, c.Nodes...)
+	c.restartAll(func(index int, node *testNode) {
+		if index == 0 {
+			node.FS = later[0]
+		}
+	})
+	c.requireValue(c.Nodes[0], "kept0", "kept")
+	c.requireValue(c.Nodes[0], "abandoned0", "")
 }
 
 func TestReplicaThatMissedARestartKeepsItsState(t *testing.T) {

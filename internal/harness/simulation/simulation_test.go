@@ -89,7 +89,7 @@ func checkSeeds(t *testing.T, first, count uint64, requiredEvents []string) {
 		events = append(events, fault.name)
 	}
 	for _, event := range events {
-		if counts[event] == 0 && count >= defaultSeedCount && !t.Failed() {
+		if counts[event] == 0 && *seedCount >= defaultSeedCount && count > 1 && !t.Failed() {
 			t.Errorf("no schedule had the event %q", event)
 		}
 	}

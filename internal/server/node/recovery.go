@@ -57,7 +57,11 @@ type confirmer struct {
 
 func (n *node) startConfirmer(rows *rowstore.Engine) {
 	total, shards := n.connectRowStores()
-	n.confirmer = &confirmer{node: n, rows: rows, topology: change.NewTopology(total, shards, nil)}
+	var partitions []change.Sink
+	for partition := 0; partition < n.cluster.SearchPartitions && n.cluster.OpenSearch == nil; partition++ {
+		partitions = append(partitions, search.NewRemote(n.controller.Router(), partition, n.schema, n.version))
+	}
+	n.confirmer = &confirmer{node: n, rows: rows, topology: change.NewTopology(total, shards, partitions)}
 	if rows != nil {
 		n.startLoop(n.confirmer.run)
 		n.startLoop(n.confirmer.recordFinishedEpochs)
@@ -106,14 +110,15 @@ var errEmptyTables = errors.New("the total table is empty and the shard is incom
 
 // compareTables leaves a running split's empty tables to the recovery.Supervisor.
 func (c *confirmer) compareTables(ctx context.Context, log change.LogID) error {
-	return recovery.ConfirmTableWithCheck(ctx, c.topology, log, func(context.Context, int) error {
+	return recovery.ConfirmTableWithCheck(ctx, c.topology, log, func(ctx context.Context, shard int) error {
 		switch state, _ := c.controller.GetState(); {
 		case state.Revision == 0:
 			return errNoController
 		case state.IsStarted:
 			return errEmptyTables
 		}
-		return nil
+		// The controller may have been erased too. Unlike OpenSearch's, a built-in index cannot be from another cluster.
+		return recovery.CheckSinksAreEmpty(ctx, c.topology, shard)
 	})
 }
 

@@ -26,7 +26,7 @@ func amend(ctx context.Context, sink change.Sink, amendment *change.Amendment) e
 // topology must have every sink.
 func ConfirmTable(ctx context.Context, topology *change.Topology, log change.LogID) error {
 	return ConfirmTableWithCheck(ctx, topology, log, func(ctx context.Context, shard int) error {
-		return checkSinksAreEmpty(ctx, topology, shard)
+		return CheckSinksAreEmpty(ctx, topology, shard)
 	})
 }
 

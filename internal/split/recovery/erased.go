@@ -21,7 +21,8 @@ func (t *table) opensEmpty(other *table) bool {
 	return isOwner && t.shard.Recovery.IsBlank && !t.shard.Recovery.VoidsVerify && !other.shard.IsComplete()
 }
 
-func checkSinksAreEmpty(ctx context.Context, topology *change.Topology, shard int) error {
+// CheckSinksAreEmpty is the EmptinessCheck of the sinks in topology.
+func CheckSinksAreEmpty(ctx context.Context, topology *change.Topology, shard int) error {
 	for _, target := range topology.Targets {
 		if target.Log != change.NoLog || !target.Holds(shard) {
 			continue
@@ -32,7 +33,7 @@ func checkSinksAreEmpty(ctx context.Context, topology *change.Topology, shard in
 		}
 		if held := state.FindShard(shard); held != nil && held.HasRows {
 			return failure.New(failure.Halted, "both tables have lost the rows of shard %d, which %s still has: "+
-				"restore a table, or give the rows up with `tablesplit rebuild`", shard, target.Name)
+				"restore a table, or give the rows up with `tablesplit rebuild` or by erasing that copy", shard, target.Name)
 		}
 	}
 	return nil
