@@ -165,8 +165,10 @@ func (a *alteration) requireKnownSequences(ctx context.Context, table *pgtable.T
 	sequences, err := pgddl.ReadSequences(ctx, a.connection, table)
 	for _, column := range table.Columns {
 		isAdded := slices.ContainsFunc(added, func(other schema.Column) bool { return other.Name == column.Name })
+		// A split of an earlier release has not divided a sequence that no default calls.
+		hasDefault := column.Expression != "" || column.Identity != ""
 		if slices.ContainsFunc(sequences, func(sequence pgddl.Sequence) bool {
-			return sequence.Column.Sequence == column.Sequence && (isAdded || sequence.Maximum != sequence.GetLimit())
+			return sequence.Column.Sequence == column.Sequence && (isAdded || hasDefault && sequence.Maximum != sequence.GetLimit())
 		}) {
 			return fmt.Errorf("column %q uses sequence %s, which a migration cannot divide among the shards: "+
 				"leave out or drop that default", column.Name, column.Sequence)

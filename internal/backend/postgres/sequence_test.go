@@ -123,3 +123,9 @@ func TestSmallSequenceOfTwoSplitTablesBlocksCutover(t *testing.T) {
 	requireNoError(t, other.total.Prepare(s.ctx, nil))
 	s.start().waitForCutoverRefusal("also fills the split table")
 }
+
+func TestShardsGetAnOwnedSequenceThatNoDefaultCalls(t *testing.T) {
+	s := newSplit(t, "orders", "id", "CREATE TABLE orders (id int PRIMARY KEY); CREATE SEQUENCE order_ids OWNED BY orders.id").start()
+	s.handOff(true)
+	s.assertQuery(s.shards[0], "SELECT nextval('order_ids')", "1073741824")
+}

@@ -72,7 +72,7 @@ func (i *Installer) buildValueClause(column pgtable.Column) string {
 		return " GENERATED ALWAYS AS (" + column.Expression + ") STORED"
 	case column.Sequence == "" && column.Expression != "":
 		return " DEFAULT " + column.Expression
-	case index < 0:
+	case index < 0, column.Expression == "" && column.Identity == "":
 		return ""
 	}
 	name := pgtable.Quote(i.SchemaName, sequences[index].Name)

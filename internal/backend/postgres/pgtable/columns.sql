@@ -26,7 +26,11 @@ SELECT a.attname::text, format_type(a.atttypid, a.atttypmod), a.atttypid, base.m
   coalesce(pg_get_expr(d.adbin, d.adrelid), ''), a.attgenerated::text, a.attidentity::text,
   coalesce(CASE WHEN a.attidentity <> '' THEN pg_get_serial_sequence(a.attrelid::regclass::text, a.attname) END,
     (SELECT min(s.seqrelid::regclass::text) FROM pg_depend p JOIN pg_sequence s ON s.seqrelid = p.refobjid
-      WHERE p.classid = 'pg_attrdef'::regclass AND p.objid = d.oid AND p.refclassid = 'pg_class'::regclass), '')
+      WHERE p.classid = 'pg_attrdef'::regclass AND p.objid = d.oid AND p.refclassid = 'pg_class'::regclass),
+    -- Without a default, the application itself calls the sequence that the column owns.
+    (SELECT min(s.seqrelid::regclass::text) FROM pg_depend p JOIN pg_sequence s ON s.seqrelid = p.objid
+      WHERE d.oid IS NULL AND p.classid = 'pg_class'::regclass AND p.refclassid = p.classid
+        AND p.refobjid = a.attrelid AND p.refobjsubid = a.attnum), '')
 FROM pg_attribute a
 JOIN pg_type t ON t.oid = a.atttypid
 CROSS JOIN LATERAL (
