@@ -204,7 +204,8 @@ BEGIN
     IF shard IS NOT NULL AND {meta}.is_known_open(shard) IS NOT TRUE THEN
       -- A name that is not ASCII sorts later still. Bits 0 to 2 of tgtype mark a BEFORE INSERT row trigger.
       PERFORM {meta}.check_snapshot(shard) WHERE TG_OP <> 'INSERT'
-        OR NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = TG_RELID AND tgname > TG_NAME AND tgtype & 7 = 7);
+        OR NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = TG_RELID AND tgname > TG_NAME AND tgtype & 7 = 7
+          AND tgname !~ '^~tablesplit_');
     END IF;
   END IF;
   IF TG_OP = 'DELETE' THEN

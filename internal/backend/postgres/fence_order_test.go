@@ -15,7 +15,8 @@ func TestWrongSideRefusesAWriteBeforeItsOutdatedRowsCan(t *testing.T) {
 		CREATE FUNCTION reject() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE $$rejected$$; END';
 		CREATE TRIGGER a_rejection BEFORE UPDATE ON shipments FOR EACH ROW WHEN (NEW.note = 'trigger') EXECUTE FUNCTION reject()`).start()
 	insert := fmt.Sprintf("INSERT INTO shipments VALUES (%d, %[1]d)", findShardKey(0, 1))
-	statements := []string{insert, buildUpdate(0, "constraint"), buildUpdate(0, "trigger")}
+	statements := []string{insert, buildUpdate(0, "constraint"), buildUpdate(0, "trigger"),
+		fmt.Sprintf("INSERT INTO shipments VALUES (1000, %d, 'constraint')", findShardKey(0, 1))}
 	assertRefused := func(side database) {
 		t.Helper()
 		for _, statement := range statements {
