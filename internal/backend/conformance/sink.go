@@ -152,7 +152,10 @@ func testGapIsRepairedByPatches(f *sinkFixture) {
 		f.assertRows(updated, reinserted, inserted)
 	}
 	f.assertAbsent(6, failure.NotReady)
-	f.require(f.Repair(f.ctx, &change.Patch{Snapshots: newSnapshots(f.position), Completed: []change.KeyRange{wholeTable}}))
+	state, err := f.GetState(f.ctx)
+	f.require(err)
+	f.require(f.Repair(f.ctx,
+		&change.Patch{Snapshots: patch.Snapshots, Completed: []change.KeyRange{wholeTable}, Revisions: state.SumRevisions(patch.Snapshots)}))
 	if shard := f.getShard(); shard.Stale || !shard.Copied.Covers(wholeTable) {
 		f.Fatalf("the shard's state after the repair is %+v", shard)
 	}

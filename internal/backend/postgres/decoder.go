@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/jackc/pglogrepl"
 
@@ -29,6 +30,8 @@ type decoder struct {
 
 	// epochs has each shard's epoch at the last marker, indexed by shard.
 	epochs []uint32
+	// hasMarker is set by the first marker, for other goroutines.
+	hasMarker atomic.Bool
 	// probe is the highest probe so far.
 	probe uint64
 	// decodedLSN is the commit of the last transaction that has all its records.
@@ -237,6 +240,7 @@ func (d *decoder) decodeMarker(ctx context.Context, content []byte) error {
 	if err != nil {
 		return err
 	}
+	d.hasMarker.Store(true)
 	if isAtBase {
 		d.feedback.addAnchor(anchor{d.commitLSN, base})
 	}

@@ -162,3 +162,14 @@ func TestRenamedValueOfTheShardKeyIsNotAccepted(t *testing.T) {
 	s.handOff(false)
 	s.assertQuery(s.source, "SELECT count(*) FROM parcels", "40")
 }
+
+func TestSinkIsIncompleteAsSoonAsItsPartitionIsDropped(t *testing.T) {
+	s := newEventsSplit(t)
+	s.stopStreams()
+	s.exec(s.shards[0], "DROP TABLE month_1")
+	if state, err := s.stores[1].GetState(s.ctx); err != nil || state.IsComplete() {
+		t.Fatalf("GetState returned %+v and error %v, expected an incomplete shard", state, err)
+	}
+	s.startStreams()
+	s.assertConverged()
+}

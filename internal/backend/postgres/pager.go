@@ -20,6 +20,8 @@ type pager struct {
 	emit func(change.Page) error
 	// jumps are those that position has not reached.
 	jumps []jump
+	// emitsJumpRecords makes the sinks reject a chunk that was read before a jump, and so may have lost commits.
+	emitsJumpRecords bool
 	// position is that of the last record or marker, or 0 before the first marker.
 	position uint64
 	// marked is the highest position that a marker has declared, and displaced that of the last displaced record.
@@ -62,7 +64,10 @@ func (p *pager) emitJump(next jump) error {
 	if err := p.flush(); err != nil {
 		return err
 	}
-	p.page.Through = next.end
+	if p.page.Through = next.end; p.emitsJumpRecords {
+		p.page.Records = append(p.page.Records,
+			change.Record{Kind: change.RecordJump, Position: next.end, Origin: p.log, Version: change.Version{Position: next.start}})
+	}
 	return p.flush()
 }
 

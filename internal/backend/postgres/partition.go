@@ -32,6 +32,21 @@ func followPartitions(ctx context.Context, s *Store, bound *binding) error {
 	})
 }
 
+// noticeSinkPartitions makes a sink incomplete as soon as it has lost rows with a partition, before its state is reported.
+// The reader of the store's log repeats this, and reports any error.
+func noticeSinkPartitions(ctx context.Context, s *Store) {
+	if !s.hasLog() {
+		return
+	}
+	bound, err := s.binder.getCachedBinding(ctx, s.pools.sink, false)
+	if err != nil || bound.Table.PartitionKey == "" || followPartitions(ctx, s, bound) != nil {
+		return
+	}
+	if needsRepair, _ := queryCondition(ctx, s, s.expand("SELECT needs_repair FROM {meta}.store")); needsRepair {
+		_ = s.tailer.checkDescription(ctx)
+	}
+}
+
 // partitionChecker finds the changes of a partition that came and went between two calls of followPartitions,
 // as when no splitter was running. The log has its rows, and nothing else would remove them from the sinks.
 type partitionChecker struct {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
@@ -55,6 +56,7 @@ func newTailSession(ctx context.Context, store *Store, bound *binding, after uin
 	}
 	progress := newProgressReporter(head, current)
 	pages := &pager{log: store.options.Log, jumps: current.jumps, page: change.Page{After: after, Through: after}}
+	pages.emitsJumpRecords = store.options.Version.IsActive(clusterversion.V3)
 	provisional := &provisionalQueue{head: head}
 	pages.emit = func(page change.Page) error { return provisional.addPage(ctx, page) }
 	keys := &keyRecorder{head: head, isEnabled: store.keys.isKeptFor(bound)}

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
@@ -37,7 +38,7 @@ type metadataStatements struct {
 func (b *binder) buildMetadataStatements() metadataStatements {
 	s := b.store
 	readState := s.expand(`SELECT shard, encoded, (SELECT position FROM {meta}.log_head), shown_epoch, shown_position, ` +
-		isUnconfirmedColumn + ` FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard`)
+		isUnconfirmedColumn + `, (SELECT hashtextextended({meta}.get_incarnation(), 0)) FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard`)
 	return metadataStatements{
 		readState: readState,
 		lockState: readState + " FOR NO KEY UPDATE",
@@ -77,7 +78,8 @@ type storedState struct {
 // encodeShardState returns the row for state.Shards[index]. A shard's row has the cursor in that shard's log.
 // The cursor in the total table's log is in the first row, so state must have every shard if it has that cursor.
 func encodeShardState(state *change.State, index int, echoedCount uint64) []byte {
-	part := change.State{Self: state.Self, Shards: state.Shards[index : index+1], EchoedChangeCount: echoedCount}
+	part := change.State{Self: state.Self, Shards: []change.ShardState{state.Shards[index]}, EchoedChangeCount: echoedCount}
+	part.Shards[0].Recovery.Revision = 0 // queueStateRead derives it from the incarnation.
 	for _, cursor := range state.Cursors {
 		if cursor.Log == change.LogID(part.Shards[0].Shard) || cursor.Log == change.TotalLog && index == 0 {
 			part.Cursors = append(part.Cursors, cursor)
@@ -107,10 +109,15 @@ func (st *stateTable) queueStateRead(batch *pgx.Batch, statement string, shards 
 		var encoded []byte
 		var shown change.Version
 		var isUnconfirmed bool
-		_, err := pgx.ForEachRow(rows, []any{&shard, &encoded, &stored.Head, &shown.Epoch, &shown.Position, &isUnconfirmed}, func() error {
+		var incarnationHash int64
+		_, err := pgx.ForEachRow(rows, []any{&shard, &encoded, &stored.Head, &shown.Epoch, &shown.Position, &isUnconfirmed, &incarnationHash}, func() error {
 			part, err := st.decodeShardState(shard, encoded)
 			if err != nil {
 				return err
+			}
+			// A failover can lose a repair's earlier patches, and the last one must then not complete the range.
+			if s.options.Version.IsActive(clusterversion.V3) {
+				part.Shards[0].Recovery.Revision = uint64(incarnationHash) % change.MinJump
 			}
 			if isUnconfirmed {
 				if !stored.allowsUnconfirmed && requiresConfirmation(s.options.Log, part.Shards[0].Ownership) {
@@ -187,6 +194,7 @@ func (st *stateTable) readState(ctx context.Context, shards []int) (state *chang
 
 // GetState implements change.Sink.
 func (s *Store) GetState(ctx context.Context) (*change.State, error) {
+	noticeSinkPartitions(ctx, s)
 	return s.states.readMarkedState(ctx, probeTimeout)
 }
 

@@ -82,7 +82,8 @@ func (l *logTailer) waitWhileDormant(ctx context.Context, position uint64, recei
 		pollContext, cancel := context.WithTimeout(ctx, silenceTimeout)
 		state, err := s.states.readState(pollContext, s.shards)
 		cancel()
-		if err != nil || !isDormant(state, position) {
+		// A position above the head is for requireStartInLog.
+		if err != nil || !isDormant(state, position) || position > state.Head && needsSlot(state) {
 			return err
 		}
 		l.backlog.clearSamples()
@@ -195,7 +196,11 @@ func (l *logTailer) runHeartbeat(
 		if err == nil {
 			err = s.fence.abortExpiredFences(ctx)
 		}
-		if err == nil {
+		if err == nil && !session.hasMarker.Load() {
+			// The decoder discards the changes before its first marker, which must therefore reveal a gap.
+			err = logHead{s, s.pools.sink}.execute(ctx, "SELECT {meta}."+appendEmptyMarker+
+				" FROM {meta}.log_progress WHERE numbering::text = $1", session.progress.numberingID)
+		} else if err == nil {
 			// The WAL of an idle server can be flushed to the middle of a record, which the tail passes only at a commit.
 			err = logHead{s, s.pools.sink}.execute(ctx, "SELECT {meta}.append_anchor($1, $2)",
 				session.progress.numberingID, count%quietIntervalCount == 0 || l.backlog.getLag() > 0)
