@@ -10,3 +10,7 @@
   changing a column's type.
 - **Test:** `TestUserCanReplaceAUniqueIndexWhileNoReaderRuns`.
 - **Cost:** Updates and deletes of such a table log the old row.
+- **Review:** A model that reviewed the fix found that `FULL` made updates fail once the user's tool added a virtual
+  column, for as long as the reader was halted. An index that the user has chosen now stays, and a halted reader replaces
+  an identity that no longer fits. Either identity can still fail updates after the user's DDL while no reader runs.
+  `TestIdentityIndexThatTheUserHasChosenStays`, `TestHaltedReaderGivesUpAnIdentityUnderWhichUpdatesFail`.

@@ -6,7 +6,7 @@
   column list on a partition did not count against `FULL`.
 - **Fix:** `check` and the installed function share `buildIdentityIndexes`, which requires both. A table that has no
   possible identity is refused before anything changes.
-- **Left:** A publication that the user creates later, and that does not fit the identity, fails updates as it would
-  without tablesplit.
+- **Left:** A publication that the user creates later, and that does not fit the identity, fails updates until
+  the reader has given that up.
 - **Test:** `TestReplicaIdentityFitsTheUsersOwnPublications`.
 - **Cost:** None.

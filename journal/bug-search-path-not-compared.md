@@ -11,3 +11,5 @@
 - **Test:** `TestCutoverNeedsTheSettingsOfTheDatabaseAndOfItsWriters`.
 - **Cost:** One short connection per comparison. A differing `TimeZone` or `DateStyle` is a refusal instead of a
   warning.
+- **Review:** A model that reviewed the fix found a custom parameter's secret in the refusal, and refusals for another
+  spelling of one value. Custom values are now left out, and the server gives the others their canonical spelling.

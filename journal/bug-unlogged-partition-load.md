@@ -15,3 +15,6 @@
 Rejected: a repair after any change of a partition's file. The catalog cannot tell `SET LOGGED` from `VACUUM FULL` or
 `TRUNCATE`, so maintenance would cost a repair, and a truncation would reach the sinks without the promised halt. Adding
 the partitions to the main publication would keep publishing one that was detached.
+- **Review:** A model that reviewed the fix found that a rewritten partition of another owner, which cannot be added to the
+  publication, stopped the stream for good. Each of its rewrites now costs a repair:
+  `TestRewriteOfAPartitionThatAnotherRoleOwnsCostsARepair`.

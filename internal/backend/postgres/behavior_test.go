@@ -53,11 +53,16 @@ func TestCutoverNeedsTheSettingsOfTheDatabaseAndOfItsWriters(t *testing.T) {
 			s.queryText(target, "SELECT current_database()"), role))
 	}
 	applySettings(s.source)
-	s.waitForCutoverRefusal("SET search_path = public, extensions", "SET app.currency = 'EUR'",
+	message := s.waitForRefusal(handoff.Request{ToShards: true}, "SET search_path = public, extensions", "SET app.currency = ",
 		role+`" IN DATABASE ... SET default_transaction_isolation = 'serializable'`)
+	if strings.Contains(message, "EUR") {
+		t.Fatalf("the refusal has the value of a custom parameter: %s", message)
+	}
 	for _, shard := range s.shards {
 		applySettings(shard)
 	}
+	s.exec(s.source, fmt.Sprintf("ALTER DATABASE %[1]s SET DateStyle = '%s'; ALTER DATABASE %[1]s SET array_nulls = true",
+		s.queryText(s.source, "SELECT current_database()"), s.queryText(s.source, "SELECT lower(current_setting('DateStyle'))")))
 	s.runCutover(handoff.Request{})
 }
 

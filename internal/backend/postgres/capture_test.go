@@ -417,3 +417,25 @@ func TestReplicaIdentityFitsTheUsersOwnPublications(t *testing.T) {
 		})
 	}
 }
+
+func TestIdentityIndexThatTheUserHasChosenStays(t *testing.T) {
+	s := newSplit(t, "shipments", "account_id", shipmentsSetup+`; CREATE UNIQUE INDEX by_account ON shipments (account_id, shipment_id);
+		ALTER TABLE shipments REPLICA IDENTITY USING INDEX by_account`).start()
+	s.assertQuery(s.source, "SELECT relreplident FROM pg_class WHERE relname = 'shipments'", "i")
+}
+
+func TestHaltedReaderGivesUpAnIdentityUnderWhichUpdatesFail(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.exec(s.source, "CREATE PUBLICATION own FOR TABLE shipments (shipment_id, note)")
+	s.waitUntil(func() error {
+		_, err := s.source.Exec(s.ctx, "UPDATE shipments SET account_id = account_id + 1")
+		return err
+	})
+	s.exec(s.source, "DROP PUBLICATION own")
+	s.waitForMessage(change.TotalLog, "resume_stream()")
+	s.waitUntil(func() error {
+		_, err := s.source.Exec(s.ctx, "SELECT "+s.getMetadata()+".resume_stream()")
+		return err
+	})
+	s.assertConverged()
+}

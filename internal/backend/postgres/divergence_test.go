@@ -173,3 +173,18 @@ func TestSinkIsIncompleteAsSoonAsItsPartitionIsDropped(t *testing.T) {
 	s.startStreams()
 	s.assertConverged()
 }
+
+func TestRewriteOfAPartitionThatAnotherRoleOwnsCostsARepair(t *testing.T) {
+	t.Parallel()
+	server := newPrivateServer(t)
+	role := server.createRole(t, "REPLICATION")
+	s := newSource(t, server, `CREATE TABLE parcels (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
+		ALTER TABLE parcels OWNER TO `+role)
+	s.exec(s.source, "GRANT SET ON PARAMETER session_replication_role TO "+role)
+	s.exec(s.source, "GRANT CREATE ON DATABASE "+s.queryText(s.source, "SELECT current_database()")+" TO "+role)
+	s.sourceURL = replaceUser(s.sourceURL, role)
+	s.openStores(server, "parcels", "id").start()
+	s.exec(s.source, `CREATE UNLOGGED TABLE loaded PARTITION OF parcels DEFAULT; INSERT INTO parcels SELECT generate_series(1, 20);
+		ALTER TABLE loaded SET LOGGED`)
+	s.assertConverged()
+}

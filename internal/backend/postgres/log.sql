@@ -143,6 +143,7 @@ $body$;
 -- So does a deferrable primary key, under which only their values tell two rows apart. Each partition has an identity
 -- of its own, and a new one is expected to get TOAST values if another has them.
 -- Another index than the primary key is the last resort: if the user drops it, the server refuses every update and delete.
+-- It stays if the user has chosen it.
 -- The table's lock does not cover a partition that was detached meanwhile, hence the lock_timeout.
 CREATE OR REPLACE FUNCTION {meta}.widen_replica_identity() RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '200ms' AS $body$
@@ -160,7 +161,11 @@ BEGIN
   LOOP
     SELECT relname, leaf.identity = 'i' AND indisreplident OR leaf.identity = 'd' AND indisprimary AS is_identity INTO key_index
       FROM ({identity_indexes}) usable JOIN pg_class c ON c.oid = indexrelid
-      WHERE NOT needs_full AND (NOT allows_full OR indisprimary AND (leaf.identity <> 'i' OR indisreplident))
+      WHERE NOT needs_full AND (NOT allows_full OR indisprimary AND (leaf.identity <> 'i' OR indisreplident)
+        OR indisreplident AND NOT EXISTS (SELECT FROM {meta}.store, unnest(undo) statement
+          WHERE statement !~ ' REPLICA IDENTITY USING INDEX '
+            AND (parse_ident(substring(statement FROM '^ALTER TABLE IF EXISTS (.*) REPLICA IDENTITY ')))[2]
+              = (SELECT relname::text FROM pg_class WHERE oid = leaf.oid)))
       ORDER BY is_identity DESC, indnkeyatts LIMIT 1;
     IF NOT allows_full AND NOT FOUND THEN
       RAISE 'table % cannot have REPLICA IDENTITY FULL, and lacks a unique index with its whole key', leaf.name
@@ -179,6 +184,24 @@ BEGIN
   END IF;
 END
 $body$;
+
+-- Makes updates and deletes work again after a new column or publication has ruled out the identity. If none is left
+-- that the log can use, the application comes first: the stream stops at its next update or delete, and skips nothing.
+CREATE OR REPLACE FUNCTION {meta}.narrow_replica_identity() RETURNS void LANGUAGE plpgsql AS $body$
+DECLARE
+  leaf regclass;
+BEGIN
+  PERFORM {meta}.widen_replica_identity() WHERE EXISTS ({full_identity_obstacles});
+EXCEPTION WHEN invalid_table_definition THEN
+  FOR leaf IN SELECT relation FROM {meta}.list_relations() JOIN pg_class ON oid = relation
+    WHERE relkind = 'r' AND relreplident <> 'd' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND indisreplident)
+  LOOP
+    PERFORM {meta}.lock_table('ACCESS EXCLUSIVE');
+    EXECUTE format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', leaf);
+  END LOOP;
+END
+$body$;
+REVOKE ALL ON FUNCTION {meta}.narrow_replica_identity FROM PUBLIC;
 
 CREATE OR REPLACE FUNCTION {meta}.restore_capture() RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN

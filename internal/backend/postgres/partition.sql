@@ -77,10 +77,14 @@ BEGIN
 END
 $body$;
 
+-- The file, as of its last repair, of each partition that guard_partitions() cannot guard because another role owns it.
+CREATE TABLE IF NOT EXISTS {meta}.repaired_file (leaf oid, file_node oid, PRIMARY KEY (leaf, file_node));
+
 -- Returns the partitions on which the server allows SET UNLOGGED. One that has its first file has always been logged.
 CREATE OR REPLACE FUNCTION {meta}.list_unguarded_leaves() RETURNS TABLE (leaf regclass, is_rewritten boolean)
 LANGUAGE sql AS $body$
-  SELECT relation, relfilenode <> c.oid FROM {meta}.list_relations() JOIN pg_class c ON c.oid = relation
+  SELECT relation, relfilenode <> c.oid AND (c.oid, relfilenode) NOT IN (TABLE {meta}.repaired_file)
+  FROM {meta}.list_relations() JOIN pg_class c ON c.oid = relation
   WHERE link <> 'root' AND relkind = 'r' AND relpersistence = 'p' AND NOT EXISTS (
     SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = '{meta}_logged' AND prrelid = relation)
 $body$;
@@ -105,7 +109,14 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '{meta}_logged') THEN
     CREATE PUBLICATION {meta}_logged WITH (publish = '');
   END IF;
-  FOR target IN SELECT * FROM {meta}.list_unguarded_leaves() LOOP
+  INSERT INTO {meta}.repaired_file SELECT oid, relfilenode FROM {meta}.list_unguarded_leaves() JOIN pg_class ON oid = leaf
+    WHERE is_rewritten AND NOT pg_has_role(relowner, 'USAGE') ON CONFLICT DO NOTHING;
+  IF FOUND AND had_guard THEN
+    UPDATE {meta}.store SET has_unlogged_rows = true WHERE EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
+  END IF;
+  FOR target IN SELECT leaf, is_rewritten FROM {meta}.list_unguarded_leaves() JOIN pg_class ON oid = leaf
+    WHERE pg_has_role(relowner, 'USAGE')
+  LOOP
     BEGIN
       EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE %s', target.leaf, CASE WHEN NOT target.is_rewritten THEN 'NOWAIT' END);
       UPDATE {meta}.store SET has_unlogged_rows = true WHERE had_guard AND EXISTS (SELECT FROM {meta}.ownership WHERE is_owner)

@@ -69,7 +69,11 @@ func (l *logTailer) tail(ctx context.Context, after uint64, receive func(change.
 		if receiveErr != nil {
 			return receiveErr
 		} else if !errors.Is(err, errDormant) && !errors.Is(err, errRequirementChanged) {
-			return l.store.pools.classify(ctx, err)
+			if err = l.store.pools.classify(ctx, err); failure.Is(err, failure.Halted) {
+				// The next Tail repeats a call that fails.
+				_ = logHead{l.store, l.store.pools.sink}.execute(ctx, "SELECT {meta}.narrow_replica_identity()")
+			}
+			return err
 		}
 	}
 }

@@ -18,7 +18,14 @@ var semanticSettingNames = []string{
 }
 
 // roleSetting is the value with which a session of Role starts. An empty Role stands for any role without own settings.
-type roleSetting struct{ Role, Name, Value string }
+type roleSetting struct {
+	Role, Name, Value string
+	// IsStored means that ALTER DATABASE or ALTER ROLE has set the parameter for some role, in the user's spelling.
+	IsStored bool
+}
+
+// isCustom reports a parameter of the application. Its value may be a secret, and must be in no message.
+func (s roleSetting) isCustom() bool { return strings.Contains(s.Name, ".") }
 
 // roleSettingsQuery selects the roleSettings of those of the roles $1 that exist, for the parameters $2 and for each
 // custom parameter that ALTER DATABASE or ALTER ROLE has set. The value of postgresql.conf cannot be read where the
@@ -39,7 +46,8 @@ SELECT r.name, p.name, coalesce(
     (SELECT value FROM stored WHERE lower(stored.name) = lower(p.name) AND setrole IN (0, r.oid)
       ORDER BY setrole DESC, setdatabase DESC LIMIT 1),
     (SELECT value FROM defined WHERE defined.name = p.name),
-    CASE WHEN p.name NOT IN (SELECT lower(name) FROM stored) THEN current_setting(p.name, true) END, '')
+    CASE WHEN p.name NOT IN (SELECT lower(name) FROM stored) THEN current_setting(p.name, true) END, ''),
+  lower(p.name) IN (SELECT lower(name) FROM stored)
 FROM (SELECT 0::oid, '' UNION ALL SELECT oid, rolname::text FROM pg_roles WHERE rolname::text = ANY($1::text[])) r(oid, name),
   parameter p ORDER BY 1, 2`
 
@@ -63,7 +71,14 @@ func (b *Blueprint) readRoleSettings(ctx context.Context, connection *pgx.Conn) 
 		return nil, err
 	}
 	defer session.Close(ctx)
-	return pgtable.QueryStructs[roleSetting](ctx, session, roleSettingsQuery, roles, names)
+	settings, err := pgtable.QueryStructs[roleSetting](ctx, session, roleSettingsQuery, roles, names)
+	for index, setting := range settings {
+		if setting.IsStored && !setting.isCustom() {
+			// The server returns the canonical spelling. A value that it rejects is compared as it is stored.
+			_ = session.QueryRow(ctx, "SELECT set_config($1, $2, true)", setting.Name, setting.Value).Scan(&settings[index].Value)
+		}
+	}
+	return settings, err
 }
 
 // compareRoleSettings leaves out a role's difference if the database has the same one.
@@ -78,6 +93,9 @@ func (i *Installer) compareRoleSettings(ctx context.Context) (differences []Diff
 			continue
 		}
 		message := describeSettingDifference(expected.Name, settings[index].Value, expected.Value)
+		if expected.isCustom() {
+			message = "has another value of " + expected.Name + " than the source"
+		}
 		if hasMessage(differences, message) {
 			continue
 		}
@@ -87,6 +105,8 @@ func (i *Installer) compareRoleSettings(ctx context.Context) (differences []Diff
 		}
 		if expected.Name == "search_path" {
 			value = expected.Value // A literal would be the name of one schema.
+		} else if expected.isCustom() {
+			value = "... (the source's value)"
 		}
 		fix := fmt.Sprintf("ALTER %s SET %s = %s", target, expected.Name, value)
 		differences = append(differences, Difference{BlocksCutover, message, fix})
