@@ -66,3 +66,19 @@ func TestSlotThatWasReplacedBetweenTwoSessionsIsTruncated(t *testing.T) {
 	s.exec(s.source, "SELECT pg_drop_replication_slot($1), pg_create_logical_replication_slot($1, 'pgoutput')", slotName)
 	s.assertTruncated(s.total, head)
 }
+
+func TestUnconfirmedShardDoesNotAdoptAnEpochFromAJoin(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.stopStreams()
+	state, err := s.stores[1].GetState(s.ctx)
+	requireNoError(t, err)
+	// The constraint makes each confirmation fail.
+	s.exec(s.shards[0], "UPDATE "+s.getMetadata()+".ownership SET confirmed_incarnation = ''; ALTER TABLE "+
+		s.getMetadata()+".ownership ADD CHECK (confirmed_incarnation = '')")
+	cursor := state.FindCursor(change.TotalLog)
+	_, err = s.stores[1].Join(s.ctx, &change.Join{Log: change.TotalLog, ReaderTerm: cursor.ReaderTerm,
+		Previous: cursor.Position, Position: cursor.Position + 2, Owners: []change.Ownership{{Epoch: 3}}})
+	if !failure.Is(err, failure.Unavailable) {
+		t.Fatalf("Join returned %v, expected Unavailable", err)
+	}
+}

@@ -21,6 +21,12 @@ func (s *Store) listLogShards(log change.LogID) []int {
 // Join implements change.Sink.
 func (s *Store) Join(ctx context.Context, join *change.Join) (result change.BatchResult, err error) {
 	err = s.states.update(ctx, s.shards, func(t *transaction) (err error) {
+		// The join would adopt the peer's epoch, and so hide a lost handoff from the confirmation.
+		for _, shard := range s.listLogShards(join.Log) {
+			if s.hasLog() && slices.Contains(t.state.unconfirmedShards, shard) {
+				return s.confirmer.newUnconfirmedError(shard)
+			}
+		}
 		// An alteration of every table then costs one repair, not two.
 		if err := (tableDefinition{s}).invalidateIfAltered(ctx, t); err != nil {
 			return err

@@ -86,8 +86,8 @@ func (l *logTailer) waitWhileDormant(ctx context.Context, position uint64, recei
 		pollContext, cancel := context.WithTimeout(ctx, silenceTimeout)
 		state, err := s.states.readState(pollContext, s.shards)
 		cancel()
-		// A position above the head is for requireStartInLog.
-		if err != nil || !isDormant(state, position) || position > state.Head && needsSlot(state) {
+		// A position that the jump after a restart may not cover is for requireStartInLog.
+		if err != nil || !isDormant(state, position) || position >= state.Head+change.MinJump && needsSlot(state) {
 			return err
 		}
 		l.backlog.clearSamples()
