@@ -152,3 +152,14 @@ func TestInvalidUniqueIndexThatRejectsRowsRefusesTheCutover(t *testing.T) {
 	s.exec(s.source, "DROP INDEX unfinished")
 	s.handOff(true)
 }
+
+func TestRowTypeOfTheSourceTableDoesNotRefuseTheCutoverWithinItsDatabase(t *testing.T) {
+	t.Parallel()
+	s := newSource(t, requireServer(t, getSharedServer), shipmentsSetup+`;
+		CREATE FUNCTION copy_row() RETURNS trigger LANGUAGE plpgsql AS 'DECLARE copied public.shipments%ROWTYPE := NEW; BEGIN RETURN copied; END';
+		CREATE TRIGGER copy_row BEFORE UPDATE ON shipments FOR EACH ROW EXECUTE FUNCTION copy_row()`)
+	cluster := s.openCluster(s.sourceURL, shardCount)
+	requireNoError(t, cluster.Prepare(s.ctx, s.topology))
+	s.start().runCutover(handoff.Request{})
+	s.exec(s.source, "UPDATE shard_0.shipments SET note = 'updated'")
+}

@@ -3,6 +3,7 @@ package pgddl
 import (
 	"context"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -60,6 +61,9 @@ func (f *fromListTracker) addToken(token string) (isItem bool) {
 // bodyName is a name in a function body, with the catalog that its context suggests. Schema may be empty.
 type bodyName struct{ Catalog, Schema, Name string }
 
+// rowTypeCatalog is pg_class for a name before %ROWTYPE, which needs the relation and reads none of its rows.
+const rowTypeCatalog = "rowtype"
+
 func unquoteIdentifier(text string) string {
 	if strings.HasPrefix(text, `"`) {
 		return strings.ReplaceAll(text[1:len(text)-1], `""`, `"`)
@@ -90,7 +94,9 @@ func listBodyNames(body string) (names []bodyName) {
 		} else if parts := namePattern.FindStringSubmatch(token); parts != nil {
 			catalog := classifyName(preceding, tokens[i+1])
 			isRowType := tokens[i+1] == "%" && strings.EqualFold(tokens[i+2], "rowtype")
-			if catalog == "pg_type" && (isRelation || isRowType) {
+			if isRowType {
+				catalog = rowTypeCatalog
+			} else if catalog == "pg_type" && isRelation {
 				catalog = "pg_class"
 			}
 			names = append(names, bodyName{catalog, unquoteIdentifier(parts[1]), unquoteIdentifier(parts[2])})
@@ -139,6 +145,12 @@ func findNamedEntries(
 ) ([]catalogEntry, error) {
 	if len(names) == 0 {
 		return nil, nil
+	}
+	names = slices.Clone(names)
+	for i := range names {
+		if names[i].Catalog == rowTypeCatalog {
+			names[i].Catalog = "pg_class"
+		}
 	}
 	return pgtable.QueryStructs[catalogEntry](ctx, connection, namedEntriesQuery, functionOID, tableOID, names)
 }

@@ -73,6 +73,9 @@ func (m mismatch) describe() Difference {
 	difference := Difference{BlocksCutover, "differs from the source in " + subject.Name, repeatStart}
 	if m.actual == nil {
 		difference.Message = "lacks " + subject.Name
+		if strings.HasPrefix(subject.Address, "CAST ") {
+			difference.Fix += "; a cast between built-in types needs a superuser: " + subject.Create[0]
+		}
 	} else if m.expected == nil {
 		difference.Message = "has " + subject.Name + ", which the source no longer has"
 	} else if subject.Address == "" {
