@@ -13,3 +13,7 @@
 - **Cost:** From the first cutover on, a trigger call per inserted or updated row of a source with a unique constraint
   that lacks the shard key. While the shards are divided, also a lookup per such constraint, and a real conflict waits
   for a splitter.
+- **Defects of the first fix:** It ran before the user's triggers, which can change the value. And with a deferrable
+  constraint the stream waited for the writer that waited for it, which failed seed 3 of the generated tables. The stream
+  now passes a waiter that has written nothing, and any other gets `40P01`:
+  `TestWriterAndStreamDoNotWaitForEachOther`.

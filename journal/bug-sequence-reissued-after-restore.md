@@ -11,3 +11,5 @@
 - **Test:** `TestServerThatLosesAHandoffIssuesNoSequenceValueTwice`. Its first version passed without the fix,
   because it retried the insert until the duplicates were used up.
 - **Cost:** The skipped values, and for a small sequence without an index a scan of the peer.
+- **Defect of the first fix:** In 1 of 3 runs under the race detector, a join gave the restored shard the new epoch before
+  its confirmation saw the lost one. Such a join now waits: `TestJoinDoesNotHideALostHandoffFromTheConfirmation`.

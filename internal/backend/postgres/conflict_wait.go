@@ -48,7 +48,7 @@ func findCatchUpTicket(err error) (ticket string, found bool) {
 func (b *binding) buildReplicatedConflictQuery(constraints []constraint) string {
 	var lookups []string
 	for _, c := range constraints {
-		if len(c.Expressions) == 0 || slices.Contains(c.IdenticalColumns, b.Schema.Definition().ShardKey) {
+		if len(c.Expressions) == 0 || !b.spansShards(c) {
 			continue
 		}
 		given := c.buildGivenValues(b, "SELECT {computed_columns} FROM (SELECT NEW.*) given")
@@ -81,8 +81,9 @@ func installConflictWait(ctx context.Context, s *Store) error {
 			return err
 		}
 		var hasTrigger, isCurrent bool
-		lookup := cmp.Or(query, "SELECT NULL::boolean")
-		err = connection.QueryRow(ctx, `SELECT count(*) > 0, bool_or(strpos(prosrc, '(' || $2 || ')') > 0) IS TRUE
+		isDeferrable := slices.ContainsFunc(constraints, func(c constraint) bool { return c.IsDeferrable && bound.spansShards(c) })
+		lookup := fmt.Sprintf("is_held := (%s); is_deferrable := %t;", cmp.Or(query, "NULL"), isDeferrable)
+		err = connection.QueryRow(ctx, `SELECT count(*) > 0, bool_or(strpos(prosrc, $2) > 0) IS TRUE
 			FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = $1 AND tgname = '~tablesplit_wait'`,
 			bound.Table.OID, lookup).Scan(&hasTrigger, &isCurrent)
 		if err != nil || isCurrent || query == "" && !hasTrigger {
@@ -93,7 +94,9 @@ func installConflictWait(ctx context.Context, s *Store) error {
 			script += `SELECT {meta}.lock_table('SHARE ROW EXCLUSIVE'); CREATE OR REPLACE TRIGGER "~tablesplit_wait"
 				BEFORE INSERT OR UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION {meta}.await_replicated_rows();`
 		}
-		if script, err = s.installer.expandScript(ctx, connection, script, "{conflict_query}", lookup); err == nil {
+		script, err = s.installer.expandScript(ctx, connection, script,
+			"{conflict_lookup}", lookup, "{sink_writer_lock}", fmt.Sprint(computeLockKey(s, sinkWriterLock)))
+		if err == nil {
 			err = beginUnderInstallLock(ctx, connection)
 		}
 		if err == nil {

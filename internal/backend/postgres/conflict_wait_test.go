@@ -27,10 +27,7 @@ func TestRowThatItsShardHasDeletedBlocksNoWrite(t *testing.T) {
 	defer jobs.Wait()
 	defer cancel()
 	jobs.Go(func() { s.total.AnswerCatchUpTicketsContinuously(ctx) })
-	s.start().waitUntil(func() error {
-		_, err := handoff.Run(s.ctx, s.topology, handoff.Request{ToShards: true, Shards: []int{0}, RelaxConstraints: true})
-		return err
-	})
+	s.start().runCutover(handoff.Request{ToShards: true, Shards: []int{0}, RelaxConstraints: true})
 	s.stopStreams()
 	s.exec(s.shards[0], "DELETE FROM parcels WHERE id < 4")
 
@@ -55,6 +52,28 @@ func TestRowThatItsShardHasDeletedBlocksNoWrite(t *testing.T) {
 		t.Fatalf("an insert with the id of a live row had SQLSTATE %q, expected 23505", code)
 	}
 	s.assertQuery(s.source, fmt.Sprintf("SELECT array_agg(id ORDER BY id) FROM parcels WHERE account_id = %d", account), "{1,2,5}")
+	s.assertConverged()
+}
+
+// With a deferrable constraint, the stream waits for the source's open writers.
+func TestWriterAndStreamDoNotWaitForEachOther(t *testing.T) {
+	movedID, id := findShardKey(0, 0), findShardKey(1, 0)
+	s := newSplit(t, "parcels", "id", fmt.Sprintf(`CREATE TABLE parcels (id int PRIMARY KEY, code int UNIQUE DEFERRABLE);
+		INSERT INTO parcels VALUES (%d, 1), (%d, NULL)`, movedID, id))
+	s.start().runCutover(handoff.Request{ToShards: true, Shards: []int{0}, RelaxConstraints: true})
+	s.stopStreams()
+	s.exec(s.shards[0], "UPDATE parcels SET code = 2")
+	update := fmt.Sprintf("UPDATE parcels SET code = %%d WHERE id = %d;", id)
+	s.assertSQLState(s.source, fmt.Sprintf(update+update, 3, 1), "40P01")
+
+	// The transaction keeps its lock on the table through all its attempts.
+	tx := s.begin(s.source, "LOCK parcels IN ROW EXCLUSIVE MODE; SAVEPOINT attempt")
+	s.startStreams()
+	s.waitUntil(func() error {
+		_, err := tx.Exec(s.ctx, "ROLLBACK TO attempt; "+fmt.Sprintf(update, 1))
+		return err
+	})
+	requireNoError(t, tx.Commit(s.ctx))
 	s.assertConverged()
 }
 

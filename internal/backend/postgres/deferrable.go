@@ -41,7 +41,14 @@ FROM locks WHERE mode = 'RowExclusiveLock' AND granted AND relation = ANY(ARRAY(
     WHERE locktype = 'advisory' AND objsubid = 1 AND (classid::int8 << 32 | objid::int8) = $2))`
 
 // getLockKey returns an advisory lock's key in the one-argument form, which the store's other locks do not use.
-func (w *rowWriter) getLockKey(lock int64) int64 { return int64(w.store.getLockClass())<<32 | lock }
+func (w *rowWriter) getLockKey(lock int64) int64 { return computeLockKey(w.store, lock) }
+
+func computeLockKey(s *Store, lock int64) int64 { return int64(s.getLockClass())<<32 | lock }
+
+// spansShards reports whether rows of two shards can conflict under c.
+func (b *binding) spansShards(c constraint) bool {
+	return !slices.Contains(c.IdenticalColumns, b.Schema.Definition().ShardKey)
+}
 
 // checkDeferrableConstraints returns errDeferrableViolation if one of rows, which are written, conflicts with another.
 func (w *rowWriter) checkDeferrableConstraints(ctx context.Context, rows []change.Row) error {
@@ -54,8 +61,7 @@ func (w *rowWriter) checkDeferrableConstraints(ctx context.Context, rows []chang
 		return err
 	}
 	constraints = slices.DeleteFunc(constraints, func(c constraint) bool { return !c.IsDeferrable })
-	spansShards := func(c constraint) bool { return !slices.Contains(c.IdenticalColumns, w.Schema.Definition().ShardKey) }
-	if w.hasConcurrentWriters() && slices.ContainsFunc(constraints, spansShards) {
+	if w.hasConcurrentWriters() && slices.ContainsFunc(constraints, w.spansShards) {
 		if err := w.waitForApplicationWriters(ctx); err != nil {
 			return err
 		}

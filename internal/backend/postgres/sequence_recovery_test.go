@@ -7,6 +7,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
 const sequencesSetup = `CREATE SEQUENCE codes AS integer;
@@ -65,4 +68,20 @@ func TestSecondSplitIssuesNoValueOfADeletedRow(t *testing.T) {
 	}
 	s.assertQuery(s.source, "SELECT obj_description('orders_id_seq'::regclass)",
 		"Order ids\nIssued by tablesplit's shards: {[1073741824,1073741826)}")
+}
+
+func TestJoinDoesNotHideALostHandoffFromTheConfirmation(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.stopStreams()
+	state, err := s.stores[1].PollState(s.ctx)
+	requireNoError(t, err)
+	cursor := state.FindCursor(change.TotalLog).Position
+	// The lock keeps the shard from reading the source's history.
+	s.begin(s.source, "LOCK "+s.getMetadata()+".ownership")
+	s.exec(s.shards[0], "UPDATE "+s.getMetadata()+".ownership SET confirmed_incarnation = ''")
+	join := &change.Join{Log: change.TotalLog, ReaderTerm: s.term, Previous: cursor, Position: cursor + 2,
+		Owners: []change.Ownership{{Epoch: 3}}}
+	if _, err := s.stores[1].Join(s.ctx, join); !failure.Is(err, failure.Unavailable) {
+		t.Fatalf("the join returned error %v, expected Unavailable", err)
+	}
 }

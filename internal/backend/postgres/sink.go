@@ -36,6 +36,10 @@ func (s *Store) Join(ctx context.Context, join *change.Join) (result change.Batc
 		// A held row may have been deleted in the gap, and the repair compares only the table.
 		var invalidated []int
 		for i, shard := range t.state.Shards {
+			// The store may have lost an epoch as the owner. Only its confirmation can tell, and advance the sequences.
+			if shard.Epoch > before.Shards[i].Epoch+1 && s.hasLog() && slices.Contains(t.state.unconfirmedShards, shard.Shard) {
+				return s.confirmer.newUnconfirmedError(shard.Shard)
+			}
 			if shard.Floor != before.Shards[i].Floor {
 				invalidated = append(invalidated, shard.Shard)
 			}
