@@ -10,3 +10,11 @@
 - **Rejected:** An id in the controller, which a restore loses, and one in `cluster.yaml`, which existing clusters lack.
 - **Test:** `TestAbortedClusterLeavesTheSplitOfAnotherClusterAlone`.
 - **Cost:** One small write on the source every 10 s. A cluster that replaces a lost one waits 30 s, and needs `start`.
+
+Two gaps remained:
+
+- The idle cluster compared the tables with its own stopped index, and raised their epochs, which forced a repair. That
+  is the inferred cause of one failure of the test, with a voided verify. The comparison now skips stopped sinks.
+- A model that tested the fix brought back a started cluster after its replacement, and both repeated `start` in turn.
+  A started cluster now neither repeats a command nor renews its claim under another's recent one
+  (`TestReplacedClusterDoesNotTakeItsSplitBack`).

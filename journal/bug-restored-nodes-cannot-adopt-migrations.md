@@ -9,3 +9,6 @@
   that diverged.
 - **Test:** `TestRestoredNodesAdoptTheMigrationsOfTheSource`.
 - **Cost:** The recovery takes up to 13 s.
+
+A model that tested the fix restored nodes from before the `start`, which renew no claim. Reading the claim now adopts
+its migrations too (`TestNodesFromBeforeTheStartAdoptTheMigrationsOfTheSource`).

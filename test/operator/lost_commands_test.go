@@ -182,18 +182,17 @@ func TestRestoredAbortLeavesTheNextSplitRunning(t *testing.T) {
 
 func TestAbortedClusterLeavesTheSplitOfAnotherClusterAlone(t *testing.T) {
 	first := startSmallSession(t, 1, true)
-	first.runCommands("import "+first.writeRows(100), "start", "abort")
-	databases := *first.cluster.Config.PostgreSQL
-	databases.LocalServers, databases.Shards = nil, slices.Clone(databases.Shards)
-	for _, database := range []*config.Database{&databases.Source, &databases.Shards[0], &databases.Shards[1]} {
-		database.PasswordFile = first.cluster.Config.ResolvePath(database.PasswordFile)
-	}
-	second := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2, PostgreSQL: &databases}})
+	// The first index keeps an epoch above that of the second split.
+	first.runCommands("import "+first.writeRows(100), "start", "wait --until ready", "cutover", "rollback", "abort")
+	second := first.startSecondCluster()
 	second.runCommands("start", "wait --until ready")
 	// The first cluster compares itself with the stores every 3 s.
 	time.Sleep(7 * time.Second)
 	if events := first.run(0, "abort", "audit"); strings.Contains(events, "repeated after a recovery") {
 		t.Fatalf("the aborted cluster repeated a command:\n%s", events)
+	}
+	if shard := second.getStatus().Shards[0]; shard.Epoch != 1 {
+		t.Fatalf("the second split is at epoch %d, expected 1", shard.Epoch)
 	}
 	first.run(1, "another cluster", "abort")
 	first.run(1, "another cluster", "start")
@@ -220,4 +219,32 @@ func TestSecondStartThatTheTablesLostIsRepeated(t *testing.T) {
 	s.deleteRowEverywhere()
 	s.runCommands("wait --until copied", "wait --until caught-up")
 	s.run(0, "99 rows", "verify")
+}
+
+// startSecondCluster starts another cluster on the PostgreSQL databases of a small session.
+func (s *session) startSecondCluster() *session {
+	databases := *s.cluster.Config.PostgreSQL
+	databases.LocalServers, databases.Shards = nil, slices.Clone(databases.Shards)
+	for _, database := range []*config.Database{&databases.Source, &databases.Shards[0], &databases.Shards[1]} {
+		database.PasswordFile = s.cluster.Config.ResolvePath(database.PasswordFile)
+	}
+	return startSession(s.T, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2, PostgreSQL: &databases}})
+}
+
+func TestReplacedClusterDoesNotTakeItsSplitBack(t *testing.T) {
+	first := startSmallSession(t, 1, true)
+	first.runCommands("import "+first.writeRows(100), "start", "wait --until ready")
+	restartSplitter := first.killRole(config.RoleSplitter)
+	source := sqlDatabase{first, must(first.cluster.Config.ResolveURL(first.cluster.Config.PostgreSQL.Source))}
+	claimTable := source.runSQL("SELECT oid::regclass::text FROM pg_class WHERE relname = 'cluster_claim'")
+	source.runSQL("UPDATE " + claimTable + " SET renewed_at = now() - interval '1 minute'")
+	second := first.startSecondCluster()
+	// The migration's generation is above the first cluster's.
+	second.runCommands("start", "migrate "+second.writeSQL("ALTER TABLE shipments ADD note text"), "wait --until ready")
+	restartSplitter()
+	time.Sleep(7 * time.Second)
+	if events := first.run(0, "start", "audit"); strings.Contains(events, "repeated after a recovery") {
+		t.Fatalf("the replaced cluster repeated a command:\n%s", events)
+	}
+	second.deleteRowEverywhere()
 }

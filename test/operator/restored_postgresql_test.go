@@ -65,3 +65,14 @@ func TestRestoredControllerDoesNotUndoAnAbortOnPostgreSQL(t *testing.T) {
 	s.waitForRepeatedCommand("abort")
 	source.assertNothingInstalled()
 }
+
+func TestNodesFromBeforeTheStartAdoptTheMigrationsOfTheSource(t *testing.T) {
+	s, _, _ := startSessionOnPostgreSQL(t)
+	restoreNodes := s.backUpNodes(config.RoleController, config.RoleSplitter, config.RoleGateway, config.RoleSearch)
+	s.runCommands("start", "wait --until ready", "cutover")
+	s.runCommands("migrate "+s.writeSQL("ALTER TABLE shipments DROP details"), "migrate "+s.writeSQL("ALTER TABLE shipments ADD note text"))
+	restoreNodes()
+	s.waitForRepeatedCommand("start")
+	s.callGateway(http.MethodPut, "/v1/rows/1/1", `{"note": "fragile"}`)
+	s.runCommands("wait --until ready", "rollback")
+}

@@ -57,15 +57,25 @@ func (s *Store) RenewClaim(ctx context.Context, addresses []string) error {
 }
 
 // CheckClaim returns Refused if a cluster with none of addresses has renewed its claim within maxAge.
+// It adopts the migrations of this cluster's own claim.
 func (s *Store) CheckClaim(ctx context.Context, addresses []string, maxAge time.Duration) error {
 	var claimed []string
 	var ageSeconds float64
-	err := s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
-		row := connection.QueryRow(ctx, s.expand("SELECT addresses, extract(epoch FROM now() - renewed_at)::float8 FROM {meta}.cluster_claim"))
-		return ignoreMissingClaim(row.Scan(&claimed, &ageSeconds))
+	var migrations []byte
+	definition, err := json.Marshal(s.options.Schema.Definition())
+	if err != nil {
+		return err
+	}
+	err = s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
+		row := connection.QueryRow(ctx, s.expand(`SELECT addresses, extract(epoch FROM now() - renewed_at)::float8,
+			CASE WHEN definition = $1 THEN migrations END FROM {meta}.cluster_claim`), definition)
+		return ignoreMissingClaim(row.Scan(&claimed, &ageSeconds, &migrations))
 	})
 	isOwn := slices.ContainsFunc(claimed, func(address string) bool { return slices.Contains(addresses, address) })
-	if err != nil || len(claimed) == 0 || isOwn || ageSeconds > maxAge.Seconds() {
+	if err == nil && isOwn {
+		return s.options.Schema.AdoptMigrations(migrations)
+	}
+	if err != nil || len(claimed) == 0 || ageSeconds > maxAge.Seconds() {
 		return err
 	}
 	return failure.New(failure.Refused, "another cluster, with a node at %s, is splitting this table: run the command there", claimed[0])

@@ -118,7 +118,8 @@ func readSinkProgress(ctx context.Context, topology *change.Topology) (epochs ma
 	for i, target := range topology.Targets {
 		if target.Log == change.NoLog {
 			reads.Go(func() {
-				if state, err := target.Sink.GetState(ctx); err == nil {
+				// A stopped sink has the history of an aborted split, and the tables may be in another cluster's by now.
+				if state, err := target.Sink.GetState(ctx); err == nil && state.GetLifecycle().Mode != change.ModeStopped {
 					states[i] = state
 				}
 			})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -33,6 +34,12 @@ func (s *Service) renewClaim(ctx context.Context) error {
 	if err != nil || !description.State.IsStarted {
 		return err
 	}
+	// This cluster may have been replaced while it was down.
+	if err := s.Hooks.CheckClaim(ctx, claimTimeout); failure.Is(err, failure.Refused) {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	return s.Hooks.RenewClaim(ctx)
 }
 
@@ -41,6 +48,10 @@ func (s *Service) checkClaim(ctx context.Context, intent *controller.State, maxA
 	if s.Hooks.CheckClaim == nil || intent.IsStarted || intent.GetOperation() != nil {
 		return nil
 	}
+	return s.checkClaimWithTimeout(ctx, maxAge)
+}
+
+func (s *Service) checkClaimWithTimeout(ctx context.Context, maxAge time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, claimInterval)
 	defer cancel()
 	return s.Hooks.CheckClaim(ctx, maxAge)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -53,6 +54,14 @@ func (s *Service) reissueLostCommand(ctx context.Context, intent *controller.Sta
 	if err := s.checkClaim(ctx, intent, math.MaxInt64); err != nil {
 		return err
 	}
+	if intent.IsStarted && s.Hooks.CheckClaim != nil {
+		if err := s.checkClaimWithTimeout(ctx, claimTimeout); failure.Is(err, failure.Refused) {
+			return err
+		}
+	}
+	if operation.Kind != lifecycle.KindMigrate && s.Schema.GetLatest().GetRevision() > intent.SchemaRevision {
+		return nil // The claim had migrations, which the next call repeats first.
+	}
 	// The controller refuses this generation if a command has begun since intent.
 	operation.ID, operation.Generation = rand.Text(), intent.LastGeneration
 	return s.submit(ctx, controller.Command{BeginOperation: operation}, s.NodeName, string(operation.Kind), reissueDetail)
@@ -94,11 +103,9 @@ func (s *Service) findLostMigrations(ctx context.Context, intent *controller.Sta
 
 // repeatLostMigrations returns the controller's state once that has an active command, or every node's migrations.
 func (s *Service) repeatLostMigrations(ctx context.Context) (*controller.State, error) {
-	if s.Hooks.RenewClaim != nil {
-		// The claim may have migrations that every node has lost.
-		if err := s.renewClaim(ctx); err != nil {
-			return nil, err
-		}
+	if s.Hooks.CheckClaim != nil {
+		// The claim may have migrations that every node has lost. The command itself reports a source that does not answer.
+		_ = s.checkClaimWithTimeout(ctx, 0)
 	}
 	for {
 		description, err := s.Controller.Describe(ctx, 0)
