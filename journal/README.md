@@ -103,8 +103,12 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 
 ## Bugs
 
+Each `bug-NAME.md` is one bug: who found it, how it showed, its cause, fix, test and cost. The `bug-recorded-*.md` files
+give the verdict on a fault that an earlier entry left open.
+
 | File | Subject |
 |---|---|
+| [cost-of-fixes.md](cost-of-fixes.md) | What the fixes on hot paths cost |
 | [bugs-backfill.md](bugs-backfill.md) | Bugs found in the copy, verify and the OpenSearch sink |
 | [bugs-bench.md](bugs-bench.md) | Bugs found by the fault runs on real processes |
 | [bugs-replication.md](bugs-replication.md) | Bugs in replication |

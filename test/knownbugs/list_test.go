@@ -1,0 +1,15 @@
+package knownbugs
+
+var knownBugs = []knownBug{
+	{script: "capture/dropped-identity-index-of-virtual-table.py", dependsOnTiming: true},
+	{script: "capture/idempotency-key-ignores-omission.py"},
+	{script: "capture/later-publication-fails-updates.py", dependsOnTiming: true},
+	{script: "capture/unmappable-byte-blocks-sinks.py"},
+	{script: "capture/vacuum-full-of-updated-table-stops-stream.py", dependsOnTiming: true},
+	{script: "capture/violating-domain-row-stops-stream.py"},
+	{script: "postgresql/backup-without-fence.py", dependsOnTiming: true},
+	{script: "postgresql/sink-read-goes-backward.py", dependsOnTiming: true},
+	{script: "postgresql/spanning-statement-misses-row.py", dependsOnTiming: true},
+	{script: "recovery/restored-finished-shard-serves-alone.py", dependsOnTiming: true},
+	{script: "recovery/restored-source-erases-later-writes.py", dependsOnTiming: true},
+}
