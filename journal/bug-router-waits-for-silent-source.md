@@ -16,5 +16,9 @@ A later test through PgBouncer, which accepts a batch for a server that is down,
 `RunBatch` still timed out. A batch now checks the side by itself unless its shard was used in the last minute
 (`TestFirstBatchIsNotSentToAnUncheckedSide`).
 
+A model that reviewed the fix found that it lost acknowledged writes in Python: with one connection for both sides, the
+probe's `ROLLBACK TO SAVEPOINT` undid the body. Attempts now lock their connection, and one that gets it after the side
+is decided sends nothing (`test_probe_sends_nothing_on_the_connection_of_another_attempt`).
+
 Left: `RunBatch` still waits for its context if it has sent the batch to the silent side, because the batch may have
 committed.

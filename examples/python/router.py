@@ -11,12 +11,13 @@ import re
 import threading
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, wait
+from concurrent.futures import FIRST_COMPLETED, CancelledError, Future, wait
 from contextlib import AbstractContextManager, ExitStack, suppress
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any, TypeVar
 from uuid import UUID
+from weakref import WeakKeyDictionary
 
 import psycopg
 from psycopg.pq import TransactionStatus
@@ -35,12 +36,17 @@ PROBE_DELAY_SECONDS = 0.5
 Result = TypeVar("Result")
 Connection = psycopg.Connection[Any]
 
+# An attempt holds its connection's lock until it has ended or the body gets it. Without a pool, two attempts can have
+# one connection, and the rollback of one would undo the other's work.
+_connection_locks: WeakKeyDictionary[Connection, threading.Semaphore] = WeakKeyDictionary()
+
 
 @dataclass(frozen=True)
 class Table:
     """The table on one side. `connect` is usually the `connection` method of a psycopg_pool.ConnectionPool.
 
-    The router calls it on another thread, so that a side which does not respond cannot block the caller.
+    The router calls it on another thread, so that a side which does not respond cannot block the caller. That
+    thread can outlast the call, so without a pool, use the connection only through routers.
     """
 
     connect: Callable[[], AbstractContextManager[Connection]]
@@ -58,8 +64,11 @@ class _Transaction:
 
 def _discard_attempt(attempt: Future[_Transaction]) -> None:
     if attempt.exception() is None:
-        with suppress(psycopg.Error):
-            attempt.result().exit_stack.close()
+        try:
+            with suppress(psycopg.Error):
+                attempt.result().exit_stack.close()
+        finally:
+            _connection_locks[attempt.result().connection].release()
 
 
 def _format_shard_key(shard_key: int | str | UUID | Decimal) -> str:
@@ -121,12 +130,13 @@ class Router:
         side_error_count = 0
         # The attempts in progress, by is_on_shard.
         attempts: dict[bool, Future[_Transaction]] = {}
+        is_decided = threading.Event()
         try:
             while True:
                 side = self._shards[shard] if is_on_shard or self._source is None else self._source
                 is_on_shard = side is not self._source
                 if is_on_shard not in attempts:
-                    attempts[is_on_shard] = self._start_attempt(side, key_text)
+                    attempts[is_on_shard] = self._start_attempt(side, key_text, is_decided)
                 if not wait(attempts.values(), PROBE_DELAY_SECONDS, FIRST_COMPLETED).done:
                     if time.monotonic() > deadline:
                         raise psycopg.OperationalError(f"no write side responded within {self._timeout_seconds} s")
@@ -153,22 +163,29 @@ class Router:
             if transaction.normalized_key == key_text:
                 del attempts[is_on_shard]
                 self._is_on_shard[shard] = is_on_shard
+                is_decided.set()
+                _connection_locks[transaction.connection].release()
                 return transaction
         finally:
+            is_decided.set()
             for attempt in attempts.values():
                 attempt.add_done_callback(_discard_attempt)
         return self._begin_on_write_side(transaction.normalized_key, deadline)
 
-    def _start_attempt(self, side: Table, key_text: str) -> Future[_Transaction]:
+    def _start_attempt(self, side: Table, key_text: str, is_decided: threading.Event) -> Future[_Transaction]:
         """Begins a transaction on `side` and runs the side check, on a thread that does not delay the program's exit."""
         attempt: Future[_Transaction] = Future()
 
         def begin_transaction() -> None:
             try:
-                with ExitStack() as stack:
+                with ExitStack() as lock_stack, ExitStack() as stack:
                     connection = stack.enter_context(side.connect())
+                    lock_stack.enter_context(_connection_locks.setdefault(connection, threading.Semaphore()))
+                    if is_decided.is_set():
+                        raise CancelledError
                     stack.enter_context(connection.transaction())
                     normalized_key = self._check_side(connection, side, key_text)
+                    lock_stack.pop_all()
                     attempt.set_result(_Transaction(stack.pop_all(), connection, normalized_key))
             except BaseException as error:
                 attempt.set_exception(error)

@@ -2,9 +2,12 @@
 
 import enum
 import sys
+import threading
 import unittest
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
+from unittest import mock
 
 import psycopg
 
@@ -56,6 +59,30 @@ class RouterTest(unittest.TestCase):
         self.assertEqual(self.router.run_transaction(account, lambda connection: count_rows(connection, 3)), 0)
         self.assertEqual(router.run_transaction(7, lambda connection: count_rows(connection, 3)), 0)
         self.assertRaises(TypeError, self.router.run_transaction, None, print)
+
+    def test_probe_sends_nothing_on_the_connection_of_another_attempt(self) -> None:
+        is_checking, is_probing, has_probed = threading.Event(), threading.Event(), threading.Event()
+        with psycopg.connect(SHARD_URL, autocommit=True) as connection:
+
+            @contextmanager
+            def connect_probe() -> Iterator[psycopg.Connection]:
+                is_checking.wait()
+                is_probing.set()
+                try:
+                    yield connection
+                finally:
+                    has_probed.set()
+
+            def check_slowly(*_: object) -> str:
+                self.assertFalse(is_checking.is_set())
+                is_checking.set()
+                is_probing.wait()
+                return "7"
+
+            router = Router("shipments", Table(lambda: nullcontext(connection)), [Table(connect_probe)])
+            with mock.patch.object(router, "_check_side", side_effect=check_slowly) as check_side:
+                router.run_transaction(7, lambda _: has_probed.wait())
+            self.assertEqual(check_side.call_count, 1)
 
     def test_silent_source_is_left(self) -> None:
         Router("shipments", SILENT, [SHARD]).run_transaction(7, lambda connection: connection.execute(INSERT, [4]))
