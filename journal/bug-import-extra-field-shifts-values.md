@@ -10,3 +10,6 @@
 
 Left: if every row has a value such as `Smith,John` and an empty last column, the file equals one with a separator after
 each row. It is imported as that, with a note.
+
+A model that reviewed the first version found that it refused ordinary files: a repeated header counted as a narrow row,
+and a row as wide as the header could be too wide. `TestInputWithOneReadingNeedsNoOption` has both.

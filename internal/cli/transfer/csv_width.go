@@ -16,7 +16,8 @@ func isBlankField(field csvField) bool { return len(bytes.TrimSpace(field.text))
 
 // observeRowWidth lowers rowWidth to that of a row of the sample.
 func (f *csvFormat) observeRowWidth(fields []csvField) {
-	hasValue := slices.ContainsFunc(fields, func(field csvField) bool { return !isBlankField(field) })
+	// A repeated header has only names.
+	hasValue := slices.ContainsFunc(fields, func(field csvField) bool { return !isBlankField(field) && !f.isName(field) })
 	if hasValue && len(fields) >= f.namedCount && (f.rowWidth == 0 || len(fields) < f.rowWidth) {
 		f.rowWidth = len(fields)
 	}
@@ -24,10 +25,7 @@ func (f *csvFormat) observeRowWidth(fields []csvField) {
 
 // checkRowWidth refuses a row with surplus empty fields whose values may be in the wrong columns.
 func (f *csvFormat) checkRowWidth(p *rowParser) error {
-	expectedCount := max(f.namedCount, f.rowWidth)
-	if p.options.IgnoreUnknownColumns {
-		expectedCount = max(expectedCount, len(f.names))
-	}
+	expectedCount := max(len(f.names), f.rowWidth)
 	switch {
 	case len(p.fields) > expectedCount && f.mayBeShifted(p, len(p.fields)-f.namedCount):
 	case len(p.fields) <= len(f.names):

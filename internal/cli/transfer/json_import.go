@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"regexp"
 
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
@@ -57,6 +58,9 @@ var (
 	errUnclosedArray  = errors.New("the JSON array has no closing bracket, so the input is truncated")
 )
 
+// nonFiniteNumber is invalid JSON that Python writes. It leaves no doubt where its object ends.
+var nonFiniteNumber = regexp.MustCompile(`NaN|Infinity`)
+
 func (f *jsonFormat) parseRecord(p *rowParser, record []byte) (bool, error) {
 	object := bytes.TrimPrefix(bytes.TrimSuffix(bytes.TrimSpace(record), []byte(",")), []byte("\ufeff"))
 	if isDecoration(object) {
@@ -67,7 +71,7 @@ func (f *jsonFormat) parseRecord(p *rowParser, record []byte) (bool, error) {
 		return false, nil
 	}
 	if err := schema.ValidateJSON(object, schema.MaxJSONDepth+1); err != nil {
-		if f.lineEnd == 0 && bytes.IndexByte(object[1:], '{') >= 0 && !json.Valid(object) {
+		if f.lineEnd == 0 && bytes.IndexByte(object[1:], '{') >= 0 && !json.Valid(nonFiniteNumber.ReplaceAll(object, []byte("0"))) {
 			return true, &fatalError{err}
 		}
 		return true, err

@@ -42,18 +42,20 @@ func TestInputWithTwoReadingsIsRefusedBeforeAWrongRowIsSaved(t *testing.T) {
 
 func TestInputWithOneReadingNeedsNoOption(t *testing.T) {
 	for input, expected := range map[string]string{
-		"id\tname\tprice\n1\t'=1+1\t\n":            "1,=1+1,,\n",
-		"id\tname\r\n1\t\"Smith, John\"\r\n":       "1,\"Smith, John\",,\n",
-		"id\tname\n1\t\"a\nb\"\n2\t\"12\"\"\"\n":   "1,\"a\nb\",,\n2,\"12\"\"\",,\n",
-		"id\tprice\n1\t1.234\n2\t0.5\n":            "1,,1.234,\n2,,0.5,\n",
-		"id\tname\n1,234\ta\n":                     "1234,a,,\n",
-		"id,due_at\n1,2024-03-31 03:00:00-05:00\n": "1,,,2024-03-31T08:00:00Z\n",
-		"id,due_at\n1,2024-03-31 9:00-05:00\n":     "1,,,2024-03-31T14:00:00Z\n",
-		"id,price\n1,1.234\n":                      "1,,1.234,\n",
-		"id,price,name\n1,2,a,\n2,3,b,\n":          "1,a,2,\n2,b,3,\n",
-		"id,name\n1,\"a\n2,b\"\n":                  "1,\"a\n2,b\",,\n",
-		"id,name\r\n1,sales\\nina\r\n":             "1,\"sales\\nina\",,\n",
-		strings.Repeat("title\n", 100) + "id\n1\n": "1,,,\n",
+		"id\tname\tprice\n1\t'=1+1\t\n":                  "1,=1+1,,\n",
+		"id\tname\r\n1\t\"Smith, John\"\r\n":             "1,\"Smith, John\",,\n",
+		"id\tname\n1\t\"a\nb\"\n2\t\"12\"\"\"\n":         "1,\"a\nb\",,\n2,\"12\"\"\",,\n",
+		"id\tprice\n1\t1.234\n2\t0.5\n":                  "1,,1.234,\n2,,0.5,\n",
+		"id\tname\n1,234\ta\n":                           "1234,a,,\n",
+		"id,due_at\n1,2024-03-31 03:00:00-05:00\n":       "1,,,2024-03-31T08:00:00Z\n",
+		"id,due_at\n1,2024-03-31 9:00-05:00\n":           "1,,,2024-03-31T14:00:00Z\n",
+		"id,name,price\n1,a,2,\nid,name,price\n2,b,3,\n": "1,a,2,\n2,b,3,\n",
+		"id,name,price,\n1,a,2,\n2,b,3\n":                "1,a,2,\n2,b,3,\n",
+		"id,price\n1,1.234\n":                            "1,,1.234,\n",
+		"id,price,name\n1,2,a,\n2,3,b,\n":                "1,a,2,\n2,b,3,\n",
+		"id,name\n1,\"a\n2,b\"\n":                        "1,\"a\n2,b\",,\n",
+		"id,name\r\n1,sales\\nina\r\n":                   "1,\"sales\\nina\",,\n",
+		strings.Repeat("title\n", 100) + "id\n1\n":       "1,,,\n",
 	} {
 		// A pipe cannot be read twice.
 		for _, reader := range []io.Reader{strings.NewReader(input), io.MultiReader(strings.NewReader(input))} {
@@ -100,5 +102,13 @@ func TestRecordThatChangesLaterRowsEndsAnImportThatSkipsBadRows(t *testing.T) {
 	table := newOrders(t)
 	if _, err := Import(t.Context(), table, strings.NewReader("id,price\n1,1\nprice,id\n1,2\n"), ImportOptions{FromLine: 4}); err == nil {
 		t.Errorf("an import from after the second header saved %d rows without an error", len(table.rows))
+	}
+}
+
+func TestObjectWithNaNInAnArrayIsOneBadRow(t *testing.T) {
+	input := strings.NewReader(`[{"id":1,"price":NaN,"extra":{}},{"id":2}]`)
+	result, err := Import(t.Context(), newOrders(t), input, ImportOptions{OnBadRow: func(*RowError) {}})
+	if err != nil || result.RowCount != 1 || result.BadRowCount != 1 {
+		t.Fatalf("Import returns %+v, %v; expected one saved and one bad row", result, err)
 	}
 }
