@@ -1,6 +1,7 @@
 # A Go client from before a migration
 
-- **Found by:** a model that reviewed migrations. **Verdict:** fixed for PostgreSQL's defaults; the rest is as designed.
+- **Found by:** a model that reviewed migrations. **Verdict:** fixed for PostgreSQL's defaults; open for a dropped
+  column, with no attempt: `TestKnownBugEarlierClientReadsADroppedColumn`.
 - **Symptom:** Its `Put` gave an added column the value that the existing rows got, not the table's present default. It
   can also read a dropped column's last value.
 - **Cause:** The client keeps its schema from `Connect`, and so did not list the new column as omitted.
