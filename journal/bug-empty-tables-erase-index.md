@@ -10,7 +10,8 @@
   shard, it stays unavailable until a table is restored, or `rebuild` gives those rows up.
 - **Missed at first:** A model that reviewed the fix erased the controller too, so no split was running. The tables' nodes
   then read the built-in index themselves (`TestEmptyTablesAndControllerDoNotEraseTheIndex`), so a new cluster's tables
-  wait for its search nodes. OpenSearch and combined copies are not read then, because they can outlive a cluster.
+  wait for its search nodes. If there are combined copies, a splitter does it, up to 3 s later, and reads those that
+  answer too (`TestEmptyClusterDoesNotEraseACombinedCopy`). Otherwise OpenSearch is not read, because it can outlive a cluster.
 - **Rejected:** Refusing only the repair, for a cursor that lies in the log's first jump. The table would have answered
   404 meanwhile, and after one write it looks like a restored backup.
 - **Test:** `TestEmptyTablesDoNotEraseTheIndex`.

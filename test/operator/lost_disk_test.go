@@ -145,6 +145,30 @@ func TestEmptyTablesAndControllerDoNotEraseTheIndex(t *testing.T) {
 	s.insertRound("second", 30)
 }
 
+func TestEmptyClusterDoesNotEraseACombinedCopy(t *testing.T) {
+	// The other cluster only provides a PostgreSQL server.
+	other := startSmallSession(t, 1, true).cluster.Config
+	database := other.PostgreSQL.Shards[0]
+	database.PasswordFile = other.ResolvePath(database.PasswordFile)
+	s := &recoverySession{session: startSmallSession(t, 1, false)}
+	s.cluster.Config.CombinedCopies = []config.CombinedCopy{{Name: "bi", Database: database}}
+	s.require(s.cluster.Config.Save())
+	var names []string
+	for _, node := range s.cluster.Config.Nodes {
+		names = append(names, node.Name)
+	}
+	s.eraseNodes(names...)
+	s.require(s.cluster.Start(t.Context()))
+	s.insertRound("first", 50)
+	s.runCommands("start", "wait --until caught-up --timeout 60s")
+
+	s.eraseNodes(names...)
+	s.startNamedNodes(names...)
+	s.waitUntil("a splitter refuses to confirm the tables", func() bool {
+		return len(s.cluster.FindLogLines("which copy/bi still has")) > 0
+	})
+}
+
 func TestDrainedNodesWithEmptyDisksFormNoGroup(t *testing.T) {
 	s, drained, members := startMovedSession(t, config.RoleController, config.RoleSource)
 	requireNoLeader := func() (replicaCount int) {

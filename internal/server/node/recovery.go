@@ -106,15 +106,16 @@ func (c *confirmer) confirmTable(ctx context.Context, log change.LogID) {
 }
 
 var errEmptyTables = errors.New("the total table is empty and the shard is incomplete. A splitter lets them continue unless " +
-	"the index or a combined copy has rows: then restore a table, or give the rows up with `tablesplit rebuild`")
+	"the index or a combined copy has rows: then restore a table, or give the rows up with `tablesplit rebuild` " +
+	"or by erasing that copy")
 
-// compareTables leaves a running split's empty tables to the recovery.Supervisor.
+// compareTables leaves empty tables to the recovery.Supervisor if a split is running or a combined copy may have rows.
 func (c *confirmer) compareTables(ctx context.Context, log change.LogID) error {
 	return recovery.ConfirmTableWithCheck(ctx, c.topology, log, func(ctx context.Context, shard int) error {
 		switch state, _ := c.controller.GetState(); {
 		case state.Revision == 0:
 			return errNoController
-		case state.IsStarted:
+		case state.IsStarted, len(c.cluster.CombinedCopies) > 0:
 			return errEmptyTables
 		}
 		// The controller may have been erased too. Unlike OpenSearch's, a built-in index cannot be from another cluster.

@@ -19,6 +19,26 @@ func (s *Service) newSupervisor() *recovery.Supervisor {
 	return &recovery.Supervisor{Topology: s.Topology, VoidVerify: voidVerify, Logger: s.Logger}
 }
 
+// confirmEmptyTables does the supervisor's work outside a split, for built-in tables that wait for the combined copies.
+// A copy that does not answer is left out, because its database need not exist before the split starts.
+func (s *Service) confirmEmptyTables(ctx context.Context) {
+	if s.Cluster.PostgreSQL != nil || len(s.Cluster.CombinedCopies) == 0 {
+		return
+	}
+	states := s.pollStates(ctx)
+	if states[0] == nil || !states[0].HasUnconfirmedShard() {
+		return
+	}
+	supervisor := s.newSupervisor()
+	supervisor.Topology = &change.Topology{Total: s.Topology.Total, Shards: s.Topology.Shards}
+	for i, target := range s.Topology.Targets {
+		if states[i] != nil || target.Log != change.NoLog || target.IsProjected {
+			supervisor.Topology.Targets = append(supervisor.Topology.Targets, target)
+		}
+	}
+	supervisor.Settle(ctx)
+}
+
 func (s *Service) voidVerify(ctx context.Context, reason string) error {
 	return s.submit(ctx, controller.Command{StartGeneration: true}, s.NodeName, "void verify", reason)
 }

@@ -23,6 +23,10 @@ const (
 func (s *Service) reissueLostCommands(ctx context.Context) {
 	for wait.Sleep(ctx, reissueInterval) {
 		intent := s.getState()
+		if !intent.IsStarted {
+			s.confirmEmptyTables(ctx)
+			intent = s.getState()
+		}
 		// Without a split, no lease is assigned.
 		hasOtherCoordinator := intent.IsStarted && intent.Leases[controller.CoordinatorLease].Node != s.NodeName
 		if intent.Revision == 0 || hasOtherCoordinator || intent.GetOperation() != nil {

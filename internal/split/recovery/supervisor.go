@@ -39,12 +39,16 @@ func (s *Supervisor) Run(ctx context.Context) {
 func (s *Supervisor) Settle(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
+	var logOnce sync.Once
 	for {
 		var mutex sync.Mutex
 		var states []*change.State
 		s.visitTargets(func(target *change.Target) {
 			if state, err := readState(ctx, target.Sink); err == nil {
-				_ = s.recoverTarget(ctx, target, state) // The next round shows what is left.
+				// The next round shows what any other error has left.
+				if err := s.recoverTarget(ctx, target, state); failure.Is(err, failure.Halted) {
+					logOnce.Do(func() { s.logHalt(target, err) })
+				}
 				mutex.Lock()
 				defer mutex.Unlock()
 				states = append(states, state)
@@ -91,12 +95,16 @@ func (s *Supervisor) pollTarget(ctx context.Context, target *change.Target) {
 			continue // The streams report a store that does not answer.
 		}
 		if err = s.recoverTarget(ctx, target, state); failure.Is(err, failure.Halted) && !isHalted {
-			s.Logger.Error("a recovery needs the operator", "sink", target.Name, "error", err)
+			s.logHalt(target, err)
 		} else if err != nil && !isFailing && ctx.Err() == nil {
 			s.Logger.Info("a step of a recovery failed and will be retried", "sink", target.Name, "error", err)
 		}
 		isFailing, isHalted = err != nil, failure.Is(err, failure.Halted)
 	}
+}
+
+func (s *Supervisor) logHalt(target *change.Target, err error) {
+	s.Logger.Error("a recovery needs the operator", "sink", target.Name, "error", err)
 }
 
 // checkOwners compares the polled state of a shard's store with the total table's, and suspends an outdated owner.
