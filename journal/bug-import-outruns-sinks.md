@@ -16,3 +16,8 @@ alternate imports of a million rows ran at 108,000 to 135,000 rows/s before `sta
 Two wrong first versions: one ignored every sink with a lag over 10 s, so a sink could not catch up after an outage. The
 other gave a sink that applies a whole window at once the same window again, however long it had taken; the simulated
 lag passed 3 s, and now stays under 2.5 s.
+
+A model that reviewed the fix found that a silent node, with which `status` takes up to 3 s, cut the import to under a
+tenth of its rate. After a slow status with a problem and a low lag, the import now runs unpaced for 30 s
+(`TestSlowStatusSuspendsPacingOnlyWithAProblem`). A first repair asked only for two slow polls. An overloaded, healthy
+cluster has those too, and its lag reached 4.4 s.

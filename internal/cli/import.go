@@ -75,8 +75,7 @@ func (a *application) newImportCommand() *cobra.Command {
 			}
 			sinks := sinkProgress{}
 			options.GetLag = func(ctx context.Context) (time.Duration, error) {
-				status, err := operator.GetStatus(ctx)
-				return sinks.findPacingLag(status.Sinks, time.Now()), err
+				return sinks.fetchPacingLag(ctx, operator.GetStatus)
 			}
 			options.DecimalMark = map[string]byte{"point": '.', "comma": ','}[decimalMark]
 			return a.runImport(ctx, rows, args[0], options, skipBadRows)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/server/admin"
@@ -33,4 +35,24 @@ func (p sinkProgress) findPacingLag(sinks []admin.SinkStatus, now time.Time) (hi
 		}
 	}
 	return highest
+}
+
+var errSlowStatus = errors.New("the status waits for a node that does not answer")
+
+// fetchPacingLag is transfer.ImportOptions.GetLag. While a silent node delays the status and the other sinks keep up,
+// it returns an error, so that this delay does not set the import's rate.
+func (p sinkProgress) fetchPacingLag(
+	ctx context.Context, getStatus func(context.Context) (admin.Status, error),
+) (time.Duration, error) {
+	const slowStatusDuration = time.Second
+	start := time.Now()
+	status, err := getStatus(ctx)
+	if err != nil {
+		return 0, err
+	}
+	lag, elapsed := p.findPacingLag(status.Sinks, time.Now()), time.Since(start)
+	if len(status.Problems) > 0 && elapsed >= slowStatusDuration && lag < elapsed {
+		return lag, errSlowStatus
+	}
+	return lag, nil
 }

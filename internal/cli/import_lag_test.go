@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/harness/bubble"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
@@ -24,4 +26,18 @@ func TestImportWaitsOnlyForSinksThatAdvance(t *testing.T) {
 			t.Errorf("the pacing lag at %+v is %v", step, actual)
 		}
 	}
+}
+
+func TestSlowStatusSuspendsPacingOnlyWithAProblem(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		for _, problems := range [][]string{nil, {"shard/0 does not answer"}} {
+			_, err := sinkProgress{}.fetchPacingLag(t.Context(), func(context.Context) (admin.Status, error) {
+				time.Sleep(3 * time.Second)
+				return admin.Status{Problems: problems}, nil
+			})
+			if (err != nil) != (problems != nil) {
+				t.Errorf("a slow status with the problems %q gives error %v", problems, err)
+			}
+		}
+	})
 }
