@@ -6,3 +6,7 @@
 - **Fix:** A scan starts with 50 documents, and sizes each page from the one before.
 - **Test:** `TestScanOfLargeRowsUsesShortPages`, which checks the page size and not the timeout.
 - **Cost:** One more page for each scan of over 50 rows.
+
+**Open:** a model that tested the fix put 2,000 rows of 200 kB after 60 small ones. The second page had all of them, and
+OpenSearch, with a heap of 1 GB, ran out of memory. A search cannot be limited by bytes, so a fix needs each document's
+size in a new field. That was not attempted. `TestKnownBugLargeRowsAfterSmallOnesShareAPage` shows the page.

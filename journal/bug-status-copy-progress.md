@@ -10,3 +10,6 @@
   fraction is still that of the ranges, and the earlier rows are an estimate.
 - **Test:** `TestProgressOfUnevenRowsAPausedCopyAndARebuild`, `TestErrorClearsOnceTheCopyAdvances`.
 - **Cost:** None.
+
+A model that tested the fix got 99% at half of a growing table. The row counts at the pass's start and now only bound
+the fraction of the ranges (`TestFractionOfAGrowingTableStaysThatOfTheRanges`).

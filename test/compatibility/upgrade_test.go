@@ -115,6 +115,7 @@ func testUpgradeUnderLoad(t *testing.T, version clusterversion.Version) {
 // upgradeNodes restarts the nodes in a random order, and hands shard 2 over in each mix of versions.
 func (s *releasedSession) upgradeNodes(random *rand.Rand, clients *load) {
 	nodes := s.cluster.Config.Nodes
+	oldSplitterCount := len(s.cluster.Config.ListNodes(config.RoleSplitter))
 	for upgradedCount, index := range random.Perm(len(nodes)) {
 		clients.waitForWrites(50)
 		s.handOver([]int{2}, upgradedCount%2 == 0)
@@ -123,7 +124,7 @@ func (s *releasedSession) upgradeNodes(random *rand.Rand, clients *load) {
 		}
 		// A splitter of the first release reports no version, and one of the second lists no node of its own release.
 		status := must(s.admin.GetStatus(s.ctx))
-		isReported := status.ClusterVersion == clusterversion.V1 || len(status.OutdatedNodes) > 0
+		isReported := oldSplitterCount == 0 || status.ClusterVersion == clusterversion.V1 || len(status.OutdatedNodes) > 0
 		if isReported && !slices.Contains(status.OutdatedNodes, nodes[index].Name) {
 			s.Fatalf("status has the outdated nodes %v, expected %s among them", status.OutdatedNodes, nodes[index].Name)
 		}
@@ -136,6 +137,9 @@ func (s *releasedSession) upgradeNodes(random *rand.Rand, clients *load) {
 			s.Logf("restart %s with %s", nodes[index].Name, binary)
 			s.installBinary(binary)
 			s.restartNode(nodes[index].Name)
+		}
+		if nodes[index].HasRole(config.RoleSplitter) {
+			oldSplitterCount--
 		}
 	}
 	waitUntil(s.T, "the cluster version rises", operationTimeout, s.hasRaisedVersion)

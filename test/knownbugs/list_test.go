@@ -12,4 +12,7 @@ var knownBugs = []knownBug{
 	{script: "postgresql/spanning-statement-misses-row.py", dependsOnTiming: true},
 	{script: "recovery/restored-finished-shard-serves-alone.py", dependsOnTiming: true},
 	{script: "recovery/restored-source-erases-later-writes.py", dependsOnTiming: true},
+	{script: "recovery/restored-cutover-repeats-abort.py", dependsOnTiming: true},
+	{script: "upgrade/restored-shards-overwrite-stopped-source.py", dependsOnTiming: true},
+	{script: "upgrade/upgrade-during-dump.py", dependsOnTiming: true},
 }

@@ -175,5 +175,8 @@ func TestProgressOfUnevenRowsAPausedCopyAndARebuild(t *testing.T) {
 	})
 
 	s.runCommands("throttle --rows-per-second 0", "resume copy", "wait --until copied", "rebuild search", "wait --until copied")
-	s.waitUntil("the count is that of the rebuild", func() bool { return s.getStatus().Copy.CopiedRowCount <= rowCount })
+	s.waitUntil("the count is that of the rebuild", func() bool {
+		copiedCount := s.getStatus().Copy.CopiedRowCount
+		return copiedCount > 0 && copiedCount <= rowCount
+	})
 }

@@ -183,6 +183,9 @@ func (c *Coordinator) runPass(ctx context.Context) error {
 		}
 	})
 	background.Go(func() { c.refineProgressRanges(ctx, owners, layout) })
+	if layout.ExactRowCount > 0 {
+		background.Go(func() { c.pollRowCount(ctx, owners[0]) })
+	}
 	pass := &pass{Coordinator: c, layout: layout}
 	pass.copyReceipts(ctx)
 	background.Go(func() {
@@ -224,5 +227,14 @@ func (c *Coordinator) measurePausedProgress(ctx context.Context) {
 	if layout, err := rangejob.SplitTable(ctx, c.options.Topology, owners, limits); err == nil {
 		c.progress.setRanges(layout.Ranges, layout.RowCount)
 		c.refineProgressRanges(ctx, owners, layout)
+	}
+}
+
+// pollRowCount gives the progress the row count of owner until ctx ends.
+func (c *Coordinator) pollRowCount(ctx context.Context, owner change.LogID) {
+	for wait.Sleep(ctx, idleInterval) {
+		if statistics, err := c.options.Topology.GetStore(owner).GetStatistics(ctx); err == nil {
+			c.progress.setLatestRowCount(statistics.RowCount)
+		}
 	}
 }

@@ -51,6 +51,8 @@ type progressTracker struct {
 	// The ranges have equal bytes, so they misstate the progress in rows if the rows' sizes vary with the key.
 	exactRowCount    int64
 	isFractionOfRows bool
+	// latestRowCount is exactRowCount as of the last poll.
+	latestRowCount int64
 	// areSinksEmpty means that no involved shard has a copied range, or rows to repair.
 	areSinksEmpty bool
 	errorTime     time.Time
@@ -91,7 +93,7 @@ func (t *progressTracker) beginPass(exactRowCount int64) {
 	defer t.mutex.Unlock()
 	t.exactRowCount, t.isFractionOfRows = 0, false
 	if t.areSinksEmpty && t.progress.RowCount == t.progress.CompletedRowCount {
-		t.exactRowCount = exactRowCount
+		t.exactRowCount, t.latestRowCount = exactRowCount, exactRowCount
 	}
 }
 
@@ -185,8 +187,17 @@ func (t *progressTracker) observeStates(sinks *sinkTable) {
 func (t *progressTracker) updateRowFraction() {
 	const maxIncompleteFraction = 0.99
 	if p := &t.progress; t.isFractionOfRows && !p.IsComplete {
-		p.Fraction = min(float64(p.RowCount-p.CompletedRowCount)/float64(t.exactRowCount), maxIncompleteFraction)
+		// The pass reads only those new rows that are ahead of it, so the two counts bound the fraction.
+		readCount := float64(p.RowCount - p.CompletedRowCount)
+		first, second := readCount/float64(t.exactRowCount), readCount/float64(max(1, t.latestRowCount))
+		p.Fraction = min(max(p.Fraction, min(first, second)), max(first, second), maxIncompleteFraction)
 	}
+}
+
+func (t *progressTracker) setLatestRowCount(rowCount int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.latestRowCount = rowCount
 }
 
 // computeFraction returns the share of the ranges that lie within copied.
