@@ -28,7 +28,8 @@ func (s *split) beginAsProcess(url, statements string) *pgx.Conn {
 
 func TestSessionThatIsCutOffInAPipelineLosesItsLocks(t *testing.T) {
 	t.Parallel()
-	server := requireServer(t, getSharedServer)
+	// The creation of a slot waits for every open transaction of its server, so another test would be blocked too.
+	server := newPrivateServer(t)
 	s := newSource(t, server, shipmentsSetup)
 	cluster := s.openCluster(server.createDatabase(t), shardCount)
 	// The first session blocks nothing, and may only be slow.
