@@ -60,7 +60,10 @@ func isRowFault(err error) bool {
 	if _, isServerError := errors.AsType[*pgconn.PgError](err); !isServerError || isRetryRequest(err) {
 		return false
 	}
-	return isRaised(err) || !isConnectionError(err) && !hasSQLState(err, "53", "55", "58", readOnly, dataCorrupted, indexCorrupted)
+	// A migration may have renamed an object that a trigger uses: a table, column, function, type or schema.
+	isObjectMissing := hasSQLState(err, "42P01", "42703", "42883", "42704", "3F")
+	return isRaised(err) || !isObjectMissing && !isConnectionError(err) &&
+		!hasSQLState(err, "53", "55", "58", readOnly, dataCorrupted, indexCorrupted)
 }
 
 // hasLostInsertRace reports whether violation comes from a row with the request's own key, which plain SQL inserted

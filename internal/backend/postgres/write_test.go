@@ -166,3 +166,13 @@ func TestKeyThatAPartitionsTriggerChangesIsRefused(t *testing.T) {
 		CREATE TRIGGER shift_id BEFORE INSERT ON all_parcels FOR EACH ROW EXECUTE FUNCTION shift_id()`)
 	s.assertWriteCode(s.newPut(1, nil), failure.Invalid)
 }
+
+func TestMissingObjectOfATriggerIsNoRejection(t *testing.T) {
+	s := newSplit(t, "parcels", "id", `CREATE TABLE parcels (id int PRIMARY KEY);
+		CREATE FUNCTION write_audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (NEW.id); RETURN NEW; END';
+		CREATE TRIGGER write_audit AFTER INSERT ON parcels FOR EACH ROW EXECUTE FUNCTION write_audit()`)
+	put := addIdempotencyKey(s.newPut(1, nil), "first")
+	s.assertWriteCode(put, failure.Unavailable)
+	s.exec(s.source, "CREATE TABLE audit (id int)")
+	s.assertOutcome(s.total, put, change.OutcomeCreated)
+}

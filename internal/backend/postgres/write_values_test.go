@@ -33,6 +33,8 @@ func TestRowAPIRefusesAValueThatAnyTypeWouldAlter(t *testing.T) {
 		{"varchar(3)", "ab ", "abc "},
 		{"name", "short", fmt.Sprintf("%064d", 0)},
 		{`"char"`, "a", "ab"},
+		{`"char"[]`, array(`"a", null`), array(`"ab"`)},
+		{"time", "040506", "2024-01-01 04:05"},
 		{"real", 0.1, 1e-60},
 	}
 	setup := `CREATE DOMAIN price AS numeric(8, 2); CREATE TYPE line_item AS (label text, amount price);

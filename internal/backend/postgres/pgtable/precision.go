@@ -69,9 +69,10 @@ func (c *ScalarCheck) buildCondition() string {
 	case pgtype.TimestampOID, pgtype.DateOID:
 		conditions = []string{hasMicroseconds, isSameInstant}
 	case pgtype.TimeOID:
-		conditions = []string{hasMicroseconds, "extract(timezone FROM given::timetz) = 0", "NOT pg_input_is_valid(given, 'timestamp')"}
+		conditions = []string{hasMicroseconds, "extract(timezone FROM given::timetz) = 0",
+			`(given ~ '^\d{6}$' OR NOT pg_input_is_valid(given, 'timestamp'))`}
 	case pgtype.NameOID, pgtype.QCharOID:
-		conditions = []string{"given::{base}::text = given"}
+		conditions = []string{fmt.Sprintf("(given::{base}::text = given OR %t AND given = 'NULL')", slices.Contains(c.Path, elementStep))}
 	case moneyOID:
 		conditions = []string{fmt.Sprintf(digits+" = "+digits, "given", "given::money::text")}
 	default:
