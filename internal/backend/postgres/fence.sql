@@ -13,7 +13,8 @@ CREATE OR REPLACE FUNCTION {meta}.get_token() RETURNS text LANGUAGE sql RETURN c
 
 -- Returns true in tablesplit's sessions, and otherwise false or NULL. Any role can change the setting.
 CREATE OR REPLACE FUNCTION {meta}.is_own_session() RETURNS boolean LANGUAGE sql STABLE
-  RETURN current_setting('tablesplit.writer', true) = 'on' AND has_table_privilege(session_user, '{meta}.ownership'::regclass, 'UPDATE');
+  RETURN current_setting('tablesplit.writer', true) = 'on' AND (has_table_privilege(session_user, '{meta}.ownership'::regclass, 'UPDATE')
+    OR has_table_privilege(nullif(current_setting('role'), 'none')::name, '{meta}.ownership'::regclass, 'UPDATE'));
 
 -- Takes the drain locks, which hold off a handoff of the shard until the transaction ends. Returns true.
 CREATE OR REPLACE FUNCTION {meta}.lock_shard(shard int) RETURNS boolean LANGUAGE sql

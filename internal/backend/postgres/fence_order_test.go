@@ -139,3 +139,12 @@ func TestFenceDrainsTheWholeTableAfterAFailedDrainOfItsShard(t *testing.T) {
 		return nil
 	})
 }
+
+func TestLoginRoleThatSetsTheOwnersRolePassesTheFence(t *testing.T) {
+	role := requireServer(t, getSharedServer).createRole(t, "NOINHERIT")
+	s := newShipmentsSplit(t).start()
+	var owner string
+	requireNoError(t, s.source.QueryRow(s.ctx, "SELECT current_user").Scan(&owner))
+	s.exec(s.shards[0], fmt.Sprintf(`GRANT %[1]s TO %[2]s; SET LOCAL SESSION AUTHORIZATION %[2]s; SET LOCAL ROLE %[1]s;
+		SET LOCAL tablesplit.writer = on; INSERT INTO shipments VALUES (999, %[3]d)`, owner, role, findShardKey(0, 0)))
+}
