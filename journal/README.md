@@ -108,6 +108,7 @@ give the verdict on a fault that an earlier entry left open.
 
 | File | Subject |
 |---|---|
+| [weakened-tests.md](weakened-tests.md) | Tests that the fixes had weakened |
 | [cost-of-fixes.md](cost-of-fixes.md) | What the fixes on hot paths cost |
 | [bugs-backfill.md](bugs-backfill.md) | Bugs found in the copy, verify and the OpenSearch sink |
 | [bugs-bench.md](bugs-bench.md) | Bugs found by the fault runs on real processes |

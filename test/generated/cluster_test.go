@@ -58,6 +58,9 @@ type deployment struct {
 	cluster          *localcluster.Cluster
 	// settingUpdates give each database one of databaseSettings, and settingResets reverse them.
 	settingUpdates, settingResets []string
+	// equalUpdates give each database sourceSetting.
+	equalUpdates  []string
+	sourceSetting string
 }
 
 var databaseCount atomic.Int32
@@ -70,7 +73,12 @@ func createDatabases(t *testing.T, c *chooser) *deployment {
 	role := chooseForm(c, "role", form{"superuser", pgserver.User}, form{"documented grants", "splitter"}).sql
 	create := func(creator string) string {
 		name := fmt.Sprint("generated_", databaseCount.Add(1))
-		update := "ALTER DATABASE " + name + " SET " + pickElement(c.Rand, databaseSettings)
+		setting := pickElement(c.Rand, databaseSettings)
+		if d.sourceSetting == "" {
+			d.sourceSetting = setting
+		}
+		update := "ALTER DATABASE " + name + " SET " + setting
+		d.equalUpdates = append(d.equalUpdates, "ALTER DATABASE "+name+" SET "+d.sourceSetting)
 		d.settingUpdates = append(d.settingUpdates, update)
 		d.settingResets = append(d.settingResets, "ALTER DATABASE "+name+" RESET ALL")
 		requireNoError(t, server.Exec(t.Context(), "postgres", "CREATE DATABASE "+name+" TEMPLATE template0 "+options, update))
@@ -165,8 +173,11 @@ func (d *deployment) startNodes(tableName string) {
 func (d *deployment) tryCommand(commandLine string) (string, error) {
 	// A cutover needs equal settings in the databases. The sessions that are open keep theirs.
 	if commandLine == "check" || strings.HasPrefix(commandLine, "cutover") {
-		requireNoError(d.T, server.Exec(d.Context(), "postgres", d.settingResets...))
-		defer func() { requireNoError(d.T, server.Exec(d.Context(), "postgres", d.settingUpdates...)) }()
+		replaceSettings := func(updates []string) {
+			requireNoError(d.T, server.Exec(d.Context(), "postgres", strings.Join(d.settingResets, ";")+";"+strings.Join(updates, ";")))
+		}
+		replaceSettings(d.equalUpdates)
+		defer replaceSettings(d.settingUpdates)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), *stepTimeout)
 	defer cancel()

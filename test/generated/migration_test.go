@@ -19,7 +19,7 @@ func migrateTable(a *application, c *chooser) {
 		path := filepath.Join(a.TempDir(), "migration.sql")
 		t.statements = append(t.statements, statements)
 		// The file runs under the database's settings, as it would in psql.
-		statements = "SET LOCAL array_nulls = on; SET LOCAL xmloption = content; " + statements
+		statements = "SET LOCAL array_nulls = on; SET LOCAL xmloption = content; " + statements + "; RESET array_nulls; RESET xmloption"
 		requireNoError(a.T, os.WriteFile(path, []byte(t.expandName(statements)), 0o600))
 		a.runCommand("migrate " + path)
 		a.runCommand("wait --until copied")

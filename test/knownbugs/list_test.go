@@ -9,6 +9,8 @@ var knownBugs = []knownBug{
 	{script: "capture/violating-domain-row-stops-stream.py"},
 	{script: "capture/unused-owned-sequence-blocks-start.py"},
 	{script: "capture/wait-trigger-aborts-serializable.py", dependsOnTiming: true},
+	{script: "conflict/deferrable-conflict-always-deadlocks.py", dependsOnTiming: true},
+	{script: "conflict/queued-writer-blocks-stream.py", dependsOnTiming: true},
 	{script: "postgresql/backup-without-fence.py", dependsOnTiming: true},
 	{script: "postgresql/sink-read-goes-backward.py", dependsOnTiming: true},
 	{script: "postgresql/spanning-statement-misses-row.py", dependsOnTiming: true},

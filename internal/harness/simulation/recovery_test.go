@@ -37,6 +37,11 @@ func TestSchedulesWithForcedRecoveries(t *testing.T) {
 	checkSeeds(t, firstRecoverySeed+*firstSeed, *seedCount, requiredRecoveryEvents)
 }
 
+// firstVersion2Seed starts the recovery seeds whose restarts have the form of cluster version 2, as during an upgrade.
+const firstVersion2Seed = firstRecoverySeed + 1<<30
+
+func TestSchedulesWithRestartsOfVersion2(t *testing.T) { checkSeeds(t, firstVersion2Seed, 100, nil) }
+
 // Each seed restores a store to its empty state. An index then gets a delayed Join from before, or a log would issue
 // positions again. In the last one the total table is erased while a shard's copy is incomplete.
 func TestSchedulesThatRestoreAnEmptyStore(t *testing.T) {
@@ -121,7 +126,7 @@ func (w *world) restoreImages(random *rand.Rand, nodes []*node, images []image) 
 	for i, n := range nodes {
 		current := w.takeImage(n)
 		restart := &change.Restart{Nonce: random.Uint64N(change.MinJump), IsForced: images != nil && random.IntN(2) == 0}
-		restart.HasNoExemption = true
+		restart.HasNoExemption = w.seed < firstVersion2Seed
 		if images == nil {
 			n.store.RestoreImage(current.Image, restart)
 			continue
