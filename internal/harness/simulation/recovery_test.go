@@ -40,7 +40,9 @@ func TestSchedulesWithForcedRecoveries(t *testing.T) {
 // firstVersion2Seed starts the recovery seeds whose restarts have the form of cluster version 2, as during an upgrade.
 const firstVersion2Seed = firstRecoverySeed + 1<<30
 
-func TestSchedulesWithRestartsOfVersion2(t *testing.T) { checkSeeds(t, firstVersion2Seed, 100, nil) }
+func TestSchedulesWithRestartsOfVersion2(t *testing.T) {
+	checkSeeds(t, firstVersion2Seed+*firstSeed, *seedCount, requiredRecoveryEvents)
+}
 
 // Each seed restores a store to its empty state. An index then gets a delayed Join from before, or a log would issue
 // positions again. In the last one the total table is erased while a shard's copy is incomplete.
