@@ -11,7 +11,10 @@
 - **Missed at first:** A model that reviewed the fix erased the controller too, so no split was running. The tables' nodes
   then read the built-in index themselves (`TestEmptyTablesAndControllerDoNotEraseTheIndex`), so a new cluster's tables
   wait for its search nodes. If there are combined copies, a splitter does it, up to 3 s later, and reads those that
-  answer too (`TestEmptyClusterDoesNotEraseACombinedCopy`). Otherwise OpenSearch is not read, because it can outlive a cluster.
+  answer too (`TestEmptyClusterDoesNotEraseACombinedCopy`).
+- **Missed again:** OpenSearch was not read without a combined copy, on the wrong assumption that its indexes can be
+  another cluster's. Each cluster has a random `index_prefix`, so a splitter now reads it too
+  (`TestEmptyClusterDoesNotEraseOpenSearch`). A new cluster's built-in tables therefore wait until OpenSearch answers.
 - **Rejected:** Refusing only the repair, for a cursor that lies in the log's first jump. The table would have answered
   404 meanwhile, and after one write it looks like a restored backup.
 - **Test:** `TestEmptyTablesDoNotEraseTheIndex`.

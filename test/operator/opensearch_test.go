@@ -95,3 +95,31 @@ func TestSplitAndMigrationsOnOpenSearchWithTLSAndAPassword(t *testing.T) {
 	assertOneHit(`{"priority": 9}`)
 	assertOneHit(`{"priority": 3, "details": {"match": "pallets"}}`)
 }
+
+func TestEmptyClusterDoesNotEraseOpenSearch(t *testing.T) {
+	s := &recoverySession{session: startSessionOnOpenSearch(t)}
+	s.insertRound("first", 50)
+	s.runCommands("start", "wait --until ready")
+	var names []string
+	for _, node := range s.cluster.Config.Nodes {
+		names = append(names, node.Name)
+	}
+	s.eraseNodes(names...)
+	s.startNamedNodes(names...)
+	s.waitUntil("a splitter refuses to confirm the tables", func() bool {
+		return len(s.cluster.FindLogLines("both tables have lost the rows")) > 0
+	})
+	s.waitUntil("a splitter has tried to stop the index's split", func() bool {
+		return strings.Contains(s.run(0, "", "audit"), "abort")
+	})
+	if count := strings.Count(s.run(0, "", "export --from search"), "\n"); count != s.rowCount {
+		t.Fatalf("the index has %d rows, expected %d", count, s.rowCount)
+	}
+
+	// Another index_prefix gives the rows up.
+	s.require(s.cluster.KillNodes(names...))
+	text := string(must(os.ReadFile(s.cluster.Config.Path)))
+	s.require(os.WriteFile(s.cluster.Config.Path, []byte(strings.Replace(text, "index_prefix: ", "index_prefix: new-", 1)), 0o600))
+	s.require(s.cluster.Start(t.Context()))
+	s.insertRound("second", 30)
+}

@@ -19,6 +19,9 @@ type OpenSearch struct {
 	AllowPlaintext bool `yaml:"allow_plaintext,omitempty"`
 }
 
+// HasExternalSink reports whether a sink without a log is stored outside the nodes: in OpenSearch or a combined copy.
+func (c *Config) HasExternalSink() bool { return c.OpenSearch != nil || len(c.CombinedCopies) > 0 }
+
 // MaxOpenSearchShardsPerPartition keeps a query with two clauses per shard within OpenSearch's limit of 1,024.
 const MaxOpenSearchShardsPerPartition = 128
 

@@ -109,16 +109,16 @@ var errEmptyTables = errors.New("the total table is empty and the shard is incom
 	"the index or a combined copy has rows: then restore a table, or give the rows up with `tablesplit rebuild` " +
 	"or by erasing that copy")
 
-// compareTables leaves empty tables to the recovery.Supervisor if a split is running or a combined copy may have rows.
+// compareTables leaves empty tables to the recovery.Supervisor if a split is running or an external sink may have rows.
 func (c *confirmer) compareTables(ctx context.Context, log change.LogID) error {
 	return recovery.ConfirmTableWithCheck(ctx, c.topology, log, func(ctx context.Context, shard int) error {
 		switch state, _ := c.controller.GetState(); {
 		case state.Revision == 0:
 			return errNoController
-		case state.IsStarted, len(c.cluster.CombinedCopies) > 0:
+		case state.IsStarted, c.cluster.HasExternalSink():
 			return errEmptyTables
 		}
-		// The controller may have been erased too. Unlike OpenSearch's, a built-in index cannot be from another cluster.
+		// The controller may have been erased too.
 		return recovery.CheckSinksAreEmpty(ctx, c.topology, shard)
 	})
 }

@@ -19,10 +19,10 @@ func (s *Service) newSupervisor() *recovery.Supervisor {
 	return &recovery.Supervisor{Topology: s.Topology, VoidVerify: voidVerify, Logger: s.Logger}
 }
 
-// confirmEmptyTables does the supervisor's work outside a split, for built-in tables that wait for the combined copies.
-// A copy that does not answer is left out, because its database need not exist before the split starts.
+// confirmEmptyTables does the supervisor's work outside a split, for built-in tables that wait for the external sinks.
+// A combined copy that does not answer is left out, because its database need not exist before the split starts.
 func (s *Service) confirmEmptyTables(ctx context.Context) {
-	if s.Cluster.PostgreSQL != nil || len(s.Cluster.CombinedCopies) == 0 {
+	if s.Cluster.PostgreSQL != nil || !s.Cluster.HasExternalSink() {
 		return
 	}
 	states := s.pollStates(ctx)
