@@ -1,6 +1,7 @@
 package generated
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -36,6 +37,9 @@ var databaseSettings = []string{
 	"default_transaction_isolation = serializable",
 }
 
+// uncomparedSetting matches those of databaseSettings in which a shard may differ from the source at a cutover.
+var uncomparedSetting = regexp.MustCompile("^(extra_float_digits|bytea_output|xmloption) ")
+
 // applicationSettings make the test's own sessions independent of databaseSettings.
 var applicationSettings = map[string]string{
 	"DateStyle": "ISO, MDY", "IntervalStyle": "postgres", "TimeZone": "UTC", "extra_float_digits": "1",
@@ -56,11 +60,9 @@ type deployment struct {
 	source, combined *tableCopy
 	shards           []*tableCopy
 	cluster          *localcluster.Cluster
-	// settingUpdates give each database one of databaseSettings, and settingResets reverse them.
-	settingUpdates, settingResets []string
-	// equalUpdates give each database sourceSetting.
-	equalUpdates  []string
-	sourceSetting string
+	// equalUpdates give the shards' databases those settings of the source that a cutover compares.
+	// originalUpdates reverse them.
+	equalUpdates, originalUpdates []string
 }
 
 var databaseCount atomic.Int32
@@ -71,16 +73,22 @@ func createDatabases(t *testing.T, c *chooser) *deployment {
 	d := &deployment{T: t}
 	options := chooseForm(c, "database", databaseOptions...).sql
 	role := chooseForm(c, "role", form{"superuser", pgserver.User}, form{"documented grants", "splitter"}).sql
-	create := func(creator string) string {
+	var sourceSetting string
+	create := func(creator string, isShard bool) string {
 		name := fmt.Sprint("generated_", databaseCount.Add(1))
 		setting := pickElement(c.Rand, databaseSettings)
-		if d.sourceSetting == "" {
-			d.sourceSetting = setting
+		sourceSetting = cmp.Or(sourceSetting, setting)
+		alter := "ALTER DATABASE " + name
+		update := alter + " SET " + setting
+		if isShard {
+			if !uncomparedSetting.MatchString(setting) {
+				d.equalUpdates = append(d.equalUpdates, alter+" RESET ALL")
+			}
+			if !uncomparedSetting.MatchString(sourceSetting) {
+				d.equalUpdates = append(d.equalUpdates, alter+" SET "+sourceSetting)
+			}
+			d.originalUpdates = append(d.originalUpdates, alter+" RESET ALL", update)
 		}
-		update := "ALTER DATABASE " + name + " SET " + setting
-		d.equalUpdates = append(d.equalUpdates, "ALTER DATABASE "+name+" SET "+d.sourceSetting)
-		d.settingUpdates = append(d.settingUpdates, update)
-		d.settingResets = append(d.settingResets, "ALTER DATABASE "+name+" RESET ALL")
 		requireNoError(t, server.Exec(t.Context(), "postgres", "CREATE DATABASE "+name+" TEMPLATE template0 "+options, update))
 		t.Cleanup(func() {
 			requireNoError(t, retryUntilTimeout(func() error {
@@ -91,13 +99,13 @@ func createDatabases(t *testing.T, c *chooser) *deployment {
 			"GRANT CREATE ON SCHEMA public TO application"))
 		return strings.Replace(server.GetURL(name), pgserver.User+":", role+":", 1)
 	}
-	d.source = d.connect("total", config.Database{URL: create("application"), Schema: "public"})
-	d.combined = d.connect("copy/bi", config.Database{URL: create(role), Schema: "public"})
+	d.source = d.connect("total", config.Database{URL: create("application", false), Schema: "public"})
+	d.combined = d.connect("copy/bi", config.Database{URL: create(role, false), Schema: "public"})
 	hasSchemas := c.chooseName("shards", "databases", "schemas") == "schemas"
 	database := config.Database{Schema: "public"}
 	for shard := range shardCount {
 		if shard == 0 || !hasSchemas {
-			database.URL = create(role)
+			database.URL = create(role, true)
 		}
 		if hasSchemas {
 			database.Schema = fmt.Sprint("shard_", shard)
@@ -171,13 +179,13 @@ func (d *deployment) startNodes(tableName string) {
 
 // tryCommand returns a command's output, which its error includes too.
 func (d *deployment) tryCommand(commandLine string) (string, error) {
-	// A cutover needs equal settings in the databases. The sessions that are open keep theirs.
+	// A cutover needs some equal settings on the source and the shards. The sessions that are open keep theirs.
 	if commandLine == "check" || strings.HasPrefix(commandLine, "cutover") {
 		replaceSettings := func(updates []string) {
-			requireNoError(d.T, server.Exec(d.Context(), "postgres", strings.Join(d.settingResets, ";")+";"+strings.Join(updates, ";")))
+			requireNoError(d.T, server.Exec(d.Context(), "postgres", strings.Join(updates, ";")))
 		}
 		replaceSettings(d.equalUpdates)
-		defer replaceSettings(d.settingUpdates)
+		defer replaceSettings(d.originalUpdates)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), *stepTimeout)
 	defer cancel()
