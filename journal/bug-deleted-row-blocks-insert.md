@@ -15,5 +15,6 @@
   for a splitter.
 - **Defects of the first fix:** It ran before the user's triggers, which can change the value. And with a deferrable
   constraint the stream waited for the writer that waited for it, which failed seed 3 of the generated tables. The stream
-  now passes a waiter that has written nothing, and any other gets `40P01`:
-  `TestWriterAndStreamDoNotWaitForEachOther`.
+  now passes a waiter that has written nothing, as `TestWriterAndStreamDoNotWaitForEachOther` shows.
+  [Other waiters](bug-deferrable-conflict-always-deadlocks.md), [their queues](bug-queued-writer-blocks-stream.md) and
+  [serializable transactions](bug-wait-trigger-aborts-serializable.md) needed further fixes.

@@ -1,7 +1,14 @@
-# The wait trigger causes serialization failures
+# Serializable inserts failed after a partial cutover
 
-- **Found by:** a model that reviewed the fixes of the row API.
-- **Symptom:** After a partial cutover, 20 of 20 interleaved pairs of `SERIALIZABLE` transactions that only inserted
-  distinct rows got 40001.
-- **Cause:** By reading, the lookup of [deleted-row-blocks-insert](bug-deleted-row-blocks-insert.md) takes predicate locks.
-- **Verdict:** open, with no time for an attempt. That fix stays, because this error can be retried and that bug lost rows.
+- **Found by:** a model that reviewed the fix of [deleted-row-blocks-insert](bug-deleted-row-blocks-insert.md).
+- **Symptom:** 20 of 20 pairs of `SERIALIZABLE` transactions that only inserted distinct rows failed with 40001.
+- **Cause:** The trigger's lookup took a predicate lock on the index page into which both inserted.
+- **Fix:** At that level the trigger writes the row in a subtransaction and rolls it back, because the server's own
+  uniqueness check takes no predicate lock. Only a failed trial leads to the lookup. An update that keeps the constraints'
+  values needs neither, at any level.
+- **Rejected:** Skipping the lookup at that level, which would bring back the lost row.
+- **Left:** The trial disables the user's triggers with `session_replication_role`, which disables a deferrable constraint
+  too. A table with both still gets the lookup, as does an upsert of an existing row. The 40001 passes on a retry.
+- **Test:** `TestSerializableWritersOfDistinctRowsCommitAfterAPartialCutover`.
+- **Cost:** While the shards are divided, a subtransaction and a dead row version per serializable insert. With triggers
+  on the table, the session also loses its cached plans.

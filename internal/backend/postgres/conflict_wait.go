@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	_ "embed"
 	"errors"
@@ -23,7 +22,8 @@ import (
 // may be deleted on its write side already, and must not make a write fail, or make ON CONFLICT skip it.
 //
 // So a trigger looks for these conflicts before the server does. If it finds one, it takes a ticket from a sequence and waits.
-// A splitter answers a ticket once the table has every change that was committed before it. What conflicts then is real.
+// A splitter answers a ticket once the table has every change that was committed before it. What conflicts then is real,
+// unless the row's change is held.
 // The row API does not wait in its lane: it gets the ticket in an error, and presents it with its next attempts.
 
 //go:embed conflict_wait.sql
@@ -44,24 +44,27 @@ func findCatchUpTicket(err error) (ticket string, found bool) {
 	return "", false
 }
 
-// buildReplicatedConflictQuery returns the query for is_held in conflict_wait.sql, or "" if no constraint spans shards.
-func (b *binding) buildReplicatedConflictQuery(constraints []constraint) string {
-	var lookups []string
+// buildConflictWaitFragments returns the parts of conflict_wait.sql that depend on the table, by their placeholders.
+// Each of constraints spans shards.
+func (b *binding) buildConflictWaitFragments(constraints []constraint) map[string]string {
+	lookups, comparisons := []string{"SELECT NULL::bytea, 0 WHERE false"}, []string{"true"}
 	for _, c := range constraints {
-		if len(c.Expressions) == 0 || !b.spansShards(c) {
-			continue
-		}
 		given := c.buildGivenValues(b, "SELECT {computed_columns} FROM (SELECT NEW.*) given")
+		comparisons = append(comparisons, fmt.Sprintf("record_image_eq((SELECT ROW(given.*) FROM %s), (SELECT ROW(given.*) FROM %s))",
+			given, c.buildGivenValues(b, "SELECT {computed_columns} FROM (SELECT OLD.*) given")))
 		for _, condition := range c.listConflictConditions() {
 			lookups = append(lookups, fmt.Sprintf("SELECT found.* FROM %s, LATERAL (SELECT %s FROM %s stored WHERE %s) found WHERE tablesplit_applies",
 				given, b.expandFragments("{key}, {meta}.compute_shard(stored.{shard_key}::text)"), c.Relation, condition))
 		}
 	}
-	if len(lookups) == 0 {
-		return ""
+	return map[string]string{
+		"{conflict_lookup}": "conflicting_keys := (SELECT array_agg(DISTINCT other_key) FROM (" + strings.Join(lookups, " UNION ALL ") +
+			b.expandFragments(") other(other_key, shard) JOIN {meta}.ownership USING (shard) WHERE NOT is_owner);"),
+		"{keeps_values}": strings.Join(comparisons, " AND "),
+		"{trial_insert}": b.expandFragments("INSERT INTO {table} ({columns}) OVERRIDING SYSTEM VALUE SELECT {given} FROM (SELECT NEW.*) given;"),
+		"{is_deferrable_declaration}": fmt.Sprintf("is_deferrable boolean := %t;",
+			slices.ContainsFunc(constraints, func(c constraint) bool { return c.IsDeferrable })),
 	}
-	return b.expandFragments("SELECT bool_or(EXISTS (SELECT FROM {meta}.held_row WHERE key = other_key)) FROM (") + strings.Join(lookups, " UNION ALL ") +
-		b.expandFragments(") other(other_key, shard) JOIN {meta}.ownership USING (shard) WHERE NOT is_owner")
 }
 
 // installConflictWait brings the trigger of the total table up to date with its constraints. It needs the table's lock
@@ -76,17 +79,23 @@ func installConflictWait(ctx context.Context, s *Store) error {
 			constraints, err = listConstraints(ctx, connection, bound.Table)
 			return err
 		})
-		query := bound.buildReplicatedConflictQuery(constraints)
 		if err != nil || bound.mayBeFormat1 {
 			return err
 		}
+		constraints = slices.DeleteFunc(constraints, func(c constraint) bool { return len(c.Expressions) == 0 || !bound.spansShards(c) })
+		replacements := []string{
+			"{sink_writer_lock}", fmt.Sprint(computeLockKey(s, sinkWriterLock)),
+			"{ticket_holder_lock}", fmt.Sprint(computeLockKey(s, ticketHolderLock)),
+		}
+		var fragments []string
+		for placeholder, fragment := range bound.buildConflictWaitFragments(constraints) {
+			replacements, fragments = append(replacements, placeholder, fragment), append(fragments, fragment)
+		}
 		var hasTrigger, isCurrent bool
-		isDeferrable := slices.ContainsFunc(constraints, func(c constraint) bool { return c.IsDeferrable && bound.spansShards(c) })
-		lookup := fmt.Sprintf("is_held := (%s); is_deferrable := %t;", cmp.Or(query, "NULL"), isDeferrable)
-		err = connection.QueryRow(ctx, `SELECT count(*) > 0, bool_or(strpos(prosrc, $2) > 0) IS TRUE
-			FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = $1 AND tgname = '~tablesplit_wait'`,
-			bound.Table.OID, lookup).Scan(&hasTrigger, &isCurrent)
-		if err != nil || isCurrent || query == "" && !hasTrigger {
+		err = connection.QueryRow(ctx, `SELECT count(*) > 0, bool_and(strpos(prosrc, fragment) > 0) IS TRUE
+			FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid, unnest($2::text[]) fragment WHERE tgrelid = $1 AND tgname = '~tablesplit_wait'`,
+			bound.Table.OID, fragments).Scan(&hasTrigger, &isCurrent)
+		if err != nil || isCurrent || len(constraints) == 0 && !hasTrigger {
 			return err
 		}
 		script := conflictWaitScript
@@ -94,8 +103,7 @@ func installConflictWait(ctx context.Context, s *Store) error {
 			script += `SELECT {meta}.lock_table('SHARE ROW EXCLUSIVE'); CREATE OR REPLACE TRIGGER "~tablesplit_wait"
 				BEFORE INSERT OR UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION {meta}.await_replicated_rows();`
 		}
-		script, err = s.installer.expandScript(ctx, connection, script,
-			"{conflict_lookup}", lookup, "{sink_writer_lock}", fmt.Sprint(computeLockKey(s, sinkWriterLock)))
+		script, err = s.installer.expandScript(ctx, connection, script, replacements...)
 		if err == nil {
 			err = beginUnderInstallLock(ctx, connection)
 		}

@@ -84,6 +84,9 @@ const (
 	storedRows = "SELECT found.* FROM {keys}, LATERAL (SELECT * FROM {table} stored WHERE {match} OFFSET 0) found"
 )
 
+// newValues is proposedRows for a query that reports each row whose stored version lacks its value of the constraint.
+const newValues = "new values"
+
 // maxConflictsPerRow limits the result for a range that overlaps many others.
 const maxConflictsPerRow = 16
 
@@ -98,9 +101,12 @@ func (c *constraint) buildGivenValues(bound *binding, source string) string {
 		FROM (%s) given OFFSET 0) given`, c.Predicate, values, bound.expandFragments(source))
 }
 
-// buildConflictQuery returns a query for the violations by the rows of source, which is proposedRows or storedRows.
+// buildConflictQuery returns a query for the violations by the rows of source, which is proposedRows, storedRows or newValues.
 // Its columns are the row's index, and the record of the stored row that it conflicts with, if any.
 func (c *constraint) buildConflictQuery(bound *binding, source string) string {
+	if source == newValues {
+		return c.buildNewValueQuery(bound)
+	}
 	given := c.buildGivenValues(bound, source)
 	if len(c.Expressions) == 0 {
 		return "SELECT tablesplit_index, NULL::bytea FROM " + given + " WHERE tablesplit_applies"
@@ -112,6 +118,16 @@ func (c *constraint) buildConflictQuery(bound *binding, source string) string {
 	}
 	return fmt.Sprintf("SELECT tablesplit_index, found.* FROM %s, LATERAL (%s LIMIT %d) found WHERE tablesplit_applies",
 		given, strings.Join(lookups, " UNION ALL "), maxConflictsPerRow)
+}
+
+func (c *constraint) buildNewValueQuery(bound *binding) string {
+	comparisons := make([]string, len(c.Expressions))
+	for i, expression := range c.Expressions {
+		comparisons[i] = fmt.Sprintf("record_image_eq(ROW(CASE WHEN %s THEN %s END), ROW(given.tablesplit_value_%d))", c.Predicate, expression, i)
+	}
+	return fmt.Sprintf(`SELECT tablesplit_index, NULL::bytea FROM %s WHERE tablesplit_applies
+		AND NOT EXISTS (SELECT FROM %s stored WHERE %s AND %s AND %s OFFSET 0)`,
+		c.buildGivenValues(bound, proposedRows), c.Relation, bound.expandFragments("{match}"), c.Predicate, strings.Join(comparisons, " AND "))
 }
 
 // listConflictConditions returns disjoint conditions on a stored row. An index can evaluate "=" and "IS NULL" but

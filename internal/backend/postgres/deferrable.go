@@ -18,27 +18,37 @@ import (
 //   - An application that writes later finds the sink's index entry, and its own trigger waits for the outcome.
 //   - An application that wrote earlier has a lock on the table, and the sink waits for the end of its transaction.
 //   - Another log's transaction checks too, and deferrableCheckLock orders the two checks and commits.
+//
+// An application with a catch-up ticket waits for the stream, as conflict_wait.go describes, and other writers can wait
+// for that application. So the stream then waits for none of them. It holds the rows that would have needed the wait.
 const (
 	// sinkWriterLock is shared by the transactions of rowWriter, to tell them from the application's in pg_locks.
 	sinkWriterLock = iota
 	deferrableCheckLock
+	// ticketHolderLock is shared by the application's transactions that have taken a catch-up ticket.
+	ticketHolderLock
 )
+
+// errTicketHolder ends a stream's wait for the application's writers.
+var errTicketHolder = errors.New("a transaction that has written to the table waits for the stream")
 
 // errDeferrableViolation is the violation of a constraint that the server does not check for a sink.
 var errDeferrableViolation = errors.New("a row violates a deferrable constraint")
 
 // otherWritersQuery returns the transactions that may have written to the table with OID $1, without those that
 // have the advisory lock $2, and restricted to $3 unless that is NULL. It also returns the process id of one of them,
-// and whether a session waits for the current one.
+// whether a session waits for the current one, and whether one has the advisory lock $4.
 var otherWritersQuery = `
-WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
+WITH locks AS MATERIALIZED (SELECT * FROM pg_locks), advisory_locks AS (
+  SELECT virtualtransaction, classid::int8 << 32 | objid::int8 AS key FROM locks WHERE locktype = 'advisory' AND objsubid = 1
+    AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
 SELECT array_agg(DISTINCT virtualtransaction), coalesce(max(pid), 0),
-  EXISTS (SELECT FROM locks WHERE CASE WHEN NOT granted THEN pg_backend_pid() = ANY(pg_blocking_pids(pid)) END)
+  EXISTS (SELECT FROM locks WHERE CASE WHEN NOT granted THEN pg_backend_pid() = ANY(pg_blocking_pids(pid)) END),
+  EXISTS (SELECT FROM advisory_locks WHERE key = $4)
 FROM locks WHERE mode = 'RowExclusiveLock' AND granted AND relation = ANY(ARRAY(` + tableRelations + `))
   AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
   AND ($3::text[] IS NULL OR virtualtransaction = ANY($3))
-  AND virtualtransaction <> ALL(ARRAY(SELECT virtualtransaction FROM locks
-    WHERE locktype = 'advisory' AND objsubid = 1 AND (classid::int8 << 32 | objid::int8) = $2))`
+  AND virtualtransaction <> ALL(ARRAY(SELECT virtualtransaction FROM advisory_locks WHERE key = $2))`
 
 // getLockKey returns an advisory lock's key in the one-argument form, which the store's other locks do not use.
 func (w *rowWriter) getLockKey(lock int64) int64 { return computeLockKey(w.store, lock) }
@@ -61,7 +71,7 @@ func (w *rowWriter) checkDeferrableConstraints(ctx context.Context, rows []chang
 		return err
 	}
 	constraints = slices.DeleteFunc(constraints, func(c constraint) bool { return !c.IsDeferrable })
-	if w.hasConcurrentWriters() && slices.ContainsFunc(constraints, w.spansShards) {
+	if w.hasConcurrentWriters() && !w.holdsNewValues && slices.ContainsFunc(constraints, w.spansShards) {
 		if err := w.waitForApplicationWriters(ctx); err != nil {
 			return err
 		}
@@ -80,17 +90,21 @@ func (w *rowWriter) waitForApplicationWriters(ctx context.Context) error {
 	const yieldTimeout, maxPollInterval = 100 * time.Millisecond, 50 * time.Millisecond
 	var writers []string
 	var waitErr error
-	unblockedAt := time.Now()
+	startTime := time.Now()
+	unblockedAt := startTime
 	for backoff := (wait.Backoff{MinDelay: time.Millisecond, MaxDelay: maxPollInterval}); ; {
 		var processID int
-		var isBlocking bool
-		err := w.connection.QueryRow(ctx, otherWritersQuery, w.Table.OID, w.getLockKey(sinkWriterLock), writers).
-			Scan(&writers, &processID, &isBlocking)
+		var isBlocking, hasTicketHolder bool
+		err := w.connection.QueryRow(ctx, otherWritersQuery, w.Table.OID, w.getLockKey(sinkWriterLock), writers, w.getLockKey(ticketHolderLock)).
+			Scan(&writers, &processID, &isBlocking, &hasTicketHolder)
 		if err != nil && waitErr != nil && ctx.Err() != nil {
 			return waitErr
 		}
 		if err != nil || len(writers) == 0 {
 			return err
+		}
+		if w.isStream && hasTicketHolder && time.Since(startTime) > maxPollInterval {
+			return errTicketHolder
 		}
 		if !isBlocking {
 			unblockedAt = time.Now()
@@ -101,4 +115,13 @@ func (w *rowWriter) waitForApplicationWriters(ctx context.Context) error {
 			return waitErr
 		}
 	}
+}
+
+// blockNewValues blocks the rows that would get another value in a deferrable constraint that spans shards. Any other
+// row needs no wait: a writer that conflicts with it has found its index entry, and checks again before it commits.
+func (w *rowWriter) blockNewValues(ctx context.Context, plan *resolution, rows []change.Row) error {
+	constraints := slices.DeleteFunc(slices.Clone(plan.constraints), func(c constraint) bool { return !c.IsDeferrable || !w.spansShards(c) })
+	causes, err := queryConflicts(ctx, w.transaction, constraints, newValues, rows)
+	plan.block(causes)
+	return err
 }

@@ -25,6 +25,8 @@ type rowWriter struct {
 	checkpoints map[int]change.Version
 	// resolvesConflicts is false in the first attempt, which runs no conflict query and fails at a violation.
 	resolvesConflicts bool
+	// isStream is true for a log's batch, and holdsNewValues in its attempt after errTicketHolder.
+	isStream, holdsNewValues bool
 	// hasHeldRow means that the transaction holds a row, and hasChangedBlocker that it may let one be stored.
 	hasHeldRow, hasChangedBlocker bool
 }
@@ -43,18 +45,22 @@ func newRowWriter(s *Store, t *transaction, resolvesConflicts bool) *rowWriter {
 	return w
 }
 
-// updateRows is stateTable.update for a transaction that stores replicated rows. It can call modify twice.
+// updateRows is stateTable.update for a transaction that stores replicated rows. It can call modify three times.
 func updateRows(ctx context.Context, s *Store, shards []int, modify func(*rowWriter) error) error {
 	var w *rowWriter
-	attempt := func(resolvesConflicts bool) error {
+	attempt := func(resolvesConflicts, holdsNewValues bool) error {
 		return s.states.update(ctx, shards, func(t *transaction) error {
 			w = newRowWriter(s, t, resolvesConflicts)
+			w.holdsNewValues = holdsNewValues
 			return modify(w)
 		})
 	}
-	err := attempt(false)
+	err := attempt(false, false)
 	if isViolation(err) {
-		err = attempt(true)
+		err = attempt(true, false)
+	}
+	if errors.Is(err, errTicketHolder) {
+		err = attempt(true, true)
 	}
 	// After an error the commit may still have happened.
 	if w != nil && (w.hasHeldRow || w.hasChangedBlocker) {
@@ -152,6 +158,9 @@ func (w *rowWriter) storeOrHold(ctx context.Context, candidates []change.Row) er
 	}
 	pages := func(visit func([]change.Row) error) error { return visit(candidates) }
 	plan, err := planResolution(ctx, w.transaction, pages)
+	if err == nil && w.holdsNewValues {
+		err = w.blockNewValues(ctx, plan, candidates)
+	}
 	if err != nil {
 		return err
 	}

@@ -56,6 +56,7 @@ func (s *Store) Join(ctx context.Context, join *change.Join) (result change.Batc
 // Apply implements change.Sink.
 func (s *Store) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {
 	err = updateRows(ctx, s, s.listLogShards(batch.Log), func(w *rowWriter) (err error) {
+		w.isStream = true
 		rows := make([]change.Row, 0, len(batch.Records))
 		indexes, receipts := make(map[string]int, len(batch.Records)), receiptMap{}
 		result, err = w.state.ApplyBatch(batch, func(record *change.Record) {
