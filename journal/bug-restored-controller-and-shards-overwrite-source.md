@@ -8,6 +8,4 @@
   [chooses](bug-backup-of-earlier-split-takes-over.md), whatever the controller's split.
 - **Test:** `TestShardBackupOfAnAbortedSplitIsRemoved/restored_controller`.
 - **Cost:** A source from before `start` needs that choice if the shards restart at the same time.
-- **Open:** If the source is down meanwhile, the restored controller confirms the shards, as it must for a plain restart.
-  The source is then repaired from them when it returns: it kept 0 of 20 updates in one run. No fix was tried. A shard
-  could record that only the controller confirmed it, so that the operator has to choose in this case too.
+- **See also:** [the same restore while the source is down](bug-restored-shards-overwrite-stopped-source.md).

@@ -14,6 +14,5 @@ var knownBugs = []knownBug{
 	{script: "recovery/restored-finished-shard-serves-alone.py", dependsOnTiming: true},
 	{script: "recovery/restored-source-erases-later-writes.py", dependsOnTiming: true},
 	{script: "recovery/restored-cutover-repeats-abort.py", dependsOnTiming: true},
-	{script: "upgrade/restored-shards-overwrite-stopped-source.py", dependsOnTiming: true},
 	{script: "upgrade/upgrade-during-dump.py", dependsOnTiming: true},
 }

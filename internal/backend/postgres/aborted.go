@@ -26,10 +26,10 @@ func (w witness) isAborted(ctx context.Context, peer *shardHistory) (bool, error
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	split, err := w.readSplit(ctx)
-	switch isClosed := peer.isUnconfirmed && peer.hasFence; {
+	switch isClosed := (peer.isUnconfirmed || peer.hasFlag(flagUncompared)) && peer.hasFence; {
 	case err == nil && (!isClosed || split.HasAborted(&peer.ShardState)):
 		return split.HasAborted(&peer.ShardState), nil
-	case err == nil && peer.isAbandoned:
+	case err == nil && peer.hasFlag(flagAbandoned):
 		return true, nil
 	case err == nil:
 		// The shard's server has started, so either table may be the restored one. So may the controller.

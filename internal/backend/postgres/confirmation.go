@@ -102,6 +102,8 @@ type confirmation struct {
 	hasLostCommits bool
 	// adoptedEpoch, unless 0, is the epoch in which the peer owns the shard, which the store has to learn.
 	adoptedEpoch uint32
+	// isUncompared means that the peer did not answer, and the witness has confirmed the store.
+	isUncompared bool
 	err          error
 }
 
@@ -131,7 +133,7 @@ func (o *ownershipConfirmer) confirmOwnership(ctx context.Context) (isConfirmed 
 				c.peer = found[0]
 				c.err = o.ignoreAbortedPeer(ctx, c)
 			} else if c.err != nil && o.witness.confirmsOwner(ctx, o.store.options.Log, &c.own) {
-				c.err = nil
+				c.err, c.isUncompared = nil, true
 				return
 			}
 			if c.err == nil {
@@ -271,6 +273,9 @@ func (o *ownershipConfirmer) commitConfirmations(ctx context.Context, confirmati
 		if len(shards) > 0 {
 			t.batch.Queue(s.expand("SELECT {meta}.confirm_shards($1, $2)"), shards, confirmations[0].own.incarnation)
 			t.batch.QueuedQueries = append(t.batch.QueuedQueries, sequenceSkips...)
+			if s.options.Log != change.TotalLog && confirmations[0].isUncompared {
+				t.batch.Queue(s.expand(flagUncompared.buildInsert()))
+			}
 		}
 		return nil
 	}))

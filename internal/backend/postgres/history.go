@@ -3,6 +3,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -22,12 +23,14 @@ type shardHistory struct {
 	incarnation   string
 	hasFence      bool
 	isUnconfirmed bool
-	isAbandoned   bool
+	flags         []storeFlag
 	// createdAt is the store's entry in shard_creation, or 0.
 	createdAt int64
 	// legacyID identifies a shard that an earlier release created, or is empty. The total table has it in legacy_shard.
 	legacyID string
 }
+
+func (h *shardHistory) hasFlag(flag storeFlag) bool { return slices.Contains(h.flags, flag) }
 
 // hasLost reports whether a sink's cursor in the store's log proves that the store has lost commits.
 // The decoder finds every other loss.
@@ -50,7 +53,7 @@ func (o *ownershipConfirmer) readHistories(
 		}
 		rows, _ := connection.Query(ctx, s.expand(`SELECT shard, encoded, released_fence, {meta}.get_last_position(),
 			coalesce(lower(jump), 0), coalesce(upper(jump), 0), {meta}.get_incarnation(), (SELECT has_fence FROM {meta}.store),
-			`+isUnconfirmedCondition+`, EXISTS (SELECT FROM {meta}.flag WHERE name = '`+string(flagAbandoned)+`'),
+			`+isUnconfirmedCondition+`, ARRAY(SELECT name FROM {meta}.flag),
 			coalesce((SELECT created_at FROM {meta}.shard_creation c WHERE c.shard = state.shard), 0), `+legacyIDColumn+`
 			FROM {meta}.ownership JOIN {meta}.state USING (shard), {meta}.log_head WHERE `+condition), arguments...)
 		histories, err = pgx.CollectRows(rows, o.scanHistory)
@@ -62,7 +65,7 @@ func (o *ownershipConfirmer) readHistories(
 func (o *ownershipConfirmer) scanHistory(row pgx.CollectableRow) (history shardHistory, err error) {
 	var encoded []byte
 	if err := row.Scan(&history.Shard, &encoded, &history.releasedFence, &history.head, &history.jumpStart, &history.jumpEnd, &history.incarnation, &history.hasFence,
-		&history.isUnconfirmed, &history.isAbandoned, &history.createdAt, &history.legacyID); err != nil {
+		&history.isUnconfirmed, &history.flags, &history.createdAt, &history.legacyID); err != nil {
 		return history, err
 	}
 	state, err := o.store.states.decodeShardState(history.Shard, encoded)

@@ -132,6 +132,7 @@ CREATE OR REPLACE FUNCTION {meta}.confirm_shards(shards int[], incarnation text)
 BEGIN
   -- The marker makes the reader send each sink a batch, which one that has to rejoin rejects.
   PERFORM {meta}.append_marker(2, '') FROM {meta}.store WHERE has_had_slot OR EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
+  DELETE FROM {meta}.flag WHERE name IN ('uncompared', 'needs choice');
   -- No fence from before the start may be released, because the other table may have been told to forget it.
   UPDATE {meta}.ownership SET confirmed_incarnation = incarnation, fence_expires_at = '-infinity' WHERE shard = ANY(shards);
 END

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -88,6 +89,9 @@ func (o *ownershipConfirmer) checkSameSplit(ctx context.Context, c *confirmation
 		return nil
 	}
 	if isObsolete, err := s.options.Source.confirmer.witness.isObsolete(ctx, total, shard); !isObsolete {
+		if failure.Is(err, failure.Halted) && !shard.hasFlag(flagNeedsChoice) {
+			return errors.Join(err, o.requireOperatorChoice(ctx))
+		}
 		return err
 	}
 	stop := &change.Reset{Action: change.ActionStop, Discard: true, Generation: shard.Lifecycle.CommandGeneration + 1,

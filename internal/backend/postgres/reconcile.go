@@ -26,6 +26,7 @@ func (s *Store) ReconcileWithSinksContinuously(ctx context.Context, topology *ch
 		}
 	})
 	for wait.Sleep(ctx, reconcileInterval) {
+		s.confirmer.recheckShards(ctx)
 		start := time.Now()
 		if s.ReconcileWithSinks(ctx, topology); time.Since(start) >= peerTimeout {
 			lacksSink.Notify()

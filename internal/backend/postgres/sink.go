@@ -20,6 +20,11 @@ func (s *Store) listLogShards(log change.LogID) []int {
 
 // Join implements change.Sink.
 func (s *Store) Join(ctx context.Context, join *change.Join) (result change.BatchResult, err error) {
+	if s.options.Log == change.TotalLog && slices.Contains(s.shards, int(join.Log)) {
+		if err := s.confirmer.recheckShard(ctx, s.peers.getPeer(int(join.Log))); err != nil {
+			return result, err
+		}
+	}
 	err = s.states.update(ctx, s.shards, func(t *transaction) (err error) {
 		// The join would adopt the peer's epoch, and so hide a lost handoff from the confirmation.
 		for _, shard := range s.listLogShards(join.Log) {

@@ -97,7 +97,7 @@ func (w witness) raiseEpochs(ctx context.Context, epochs map[int]uint32) error {
 // A table without a fence knows of no handoff, and needs only that the record does not contradict it,
 // or is from a split that has been aborted.
 func (w witness) confirmsOwner(ctx context.Context, log change.LogID, own *shardHistory) bool {
-	if change.OwnerLog(own.Shard, own.Epoch) != log || own.Fence != 0 {
+	if change.OwnerLog(own.Shard, own.Epoch) != log || own.Fence != 0 || own.hasFlag(flagNeedsChoice) {
 		return false
 	}
 	epochs, _ := w.readEpochs(ctx) // After an error every epoch is unknown.
