@@ -9,9 +9,9 @@ LINTER := .tools/golangci-lint-v2.15.0
 build:
 	go build -ldflags '$(LDFLAGS)' -o bin/tablesplit ./cmd/tablesplit
 
-# Several packages start whole clusters, so a package gets 4 cores to itself.
+# Many tests start whole clusters, so a package gets 4 cores to itself, and runs at most 8 tests at once.
 test:
-	go test -p $$(( ($$(nproc) + 3) / 4 )) -timeout 60m $(TESTFLAGS) $(PACKAGES)
+	go test -p $$(( ($$(nproc) + 3) / 4 )) -parallel $$(( $$(nproc) < 8 ? $$(nproc) : 8 )) -timeout 60m $(TESTFLAGS) $(PACKAGES)
 
 lint: $(LINTER)
 	go build ./...

@@ -47,12 +47,13 @@ func (s *split) startTail(after uint64) (listRecords func() []change.Record) {
 		tail.Wait()
 	})
 	tail.Go(func() {
-		_ = s.total.Tail(ctx, after, func(page change.Page) error {
+		err := s.total.Tail(ctx, after, func(page change.Page) error {
 			mutex.Lock()
 			defer mutex.Unlock()
 			records = append(records, page.Records...)
 			return nil
 		})
+		s.Logf("the tail ended: %v", err)
 	})
 	return func() []change.Record {
 		mutex.Lock()

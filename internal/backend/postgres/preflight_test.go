@@ -154,7 +154,8 @@ func TestCheckRefusesDatabasesThatCannotBehaveLikeTheSource(t *testing.T) {
 
 func TestCheckCountsTheSlotsOfDatabasesThatDoNotExistYet(t *testing.T) {
 	t.Parallel()
-	server := requireServer(t, getSharedServer)
+	// The count includes the senders of other databases.
+	server := newPrivateServer(t)
 	s := newSource(t, server, shipmentsSetup)
 	cluster := s.openCluster(strings.Replace(server.GetURL("absent"), "absent", "absent_{shard}", 1), 128)
 	s.assertFailures(

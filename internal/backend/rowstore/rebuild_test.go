@@ -222,8 +222,8 @@ func (c *rebuildCluster) assertEqualTotalTables() {
 	}
 }
 
+// The test is not parallel, because under the race detector it needs most of a core to end within the cluster's timeout.
 func TestRebuildOutlastsTheLogAndResumesAfterRestarts(t *testing.T) {
-	t.Parallel()
 	c := startRebuildCluster(t)
 	var isStopping atomic.Bool
 	var writers sync.WaitGroup

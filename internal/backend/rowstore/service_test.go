@@ -132,8 +132,8 @@ func TestInvalidWritesChangeNothing(t *testing.T) {
 	}
 }
 
+// The test is not parallel, because the abort must commit in the 500 ms between change.FenceTimeout and holdTimeout.
 func TestFencedWriteIsHeldUntilTheFenceResolves(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, nil, nil)
 	leader, _ := c.WaitForLeader(routing.TotalGroup)
 	// The write makes one attempt, so that it cannot succeed through a retry.
