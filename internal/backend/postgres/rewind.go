@@ -3,17 +3,24 @@ package postgres
 import (
 	"cmp"
 	"context"
+	_ "embed"
 	"slices"
 	"sync"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
+
+//go:embed rewind.sql
+var rewindScript string
 
 // cursorSet has the cursors with which the sinks have connected to the log's reader. It is safe for concurrent use.
 //
 // A server can lose commits without a restart, as when a running machine is reverted to a snapshot, and its log then
-// does not jump. A cursor from the lost history is above the head, or else nearly always among the positions that a
-// later marker skips.
+// does not jump. ReserveCursor recognizes a cursor from the lost history, unless a reader of an earlier release issued
+// it. Such a cursor is above the head, or else nearly always among the positions that a later marker skips.
 type cursorSet struct {
 	mutex     sync.Mutex
 	positions []uint64
@@ -55,6 +62,26 @@ func (s *Store) CheckCursor(ctx context.Context, position, head uint64) error {
 		return err
 	}
 	return s.confirmer.continueAbove(ctx, nil, nil, position)
+}
+
+// ReserveCursor implements change.DecodedLog.
+func (s *Store) ReserveCursor(ctx context.Context, next change.Cursor, issued []change.Cursor) error {
+	terms, positions := make([]uint64, len(issued)), make([]uint64, len(issued))
+	for i, cursor := range issued {
+		terms[i], positions[i] = cursor.ReaderTerm, cursor.Position
+	}
+	var isReserved bool
+	// Scans can occupy the sink's pool for seconds.
+	err := s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
+		return connection.QueryRow(ctx, s.expand("SELECT {meta}.reserve_cursor($1, $2, $3, $4)"),
+			next.ReaderTerm, next.Position, terms, positions).Scan(&isReserved)
+	})
+	if isDefinitionChange(err) {
+		return nil // The store is not installed.
+	} else if err != nil || isReserved {
+		return err
+	}
+	return failure.New(failure.Unavailable, "the server of %s has lost commits without a restart; the sinks will be repaired", s.name)
 }
 
 // requireStartInLog makes the log continue above a tail's start. A history that the server has lost can have had jumps

@@ -49,6 +49,7 @@ var (
 // sharedScripts are the function scripts of every store, in both formats.
 var sharedScripts = []string{
 	rowAPIScript, captureScript, partitionScript, definitionScript, migrationScript, keyDirectoryScript, longKeyScript, claimScript,
+	rewindScript,
 }
 
 const (

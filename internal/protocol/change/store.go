@@ -108,6 +108,9 @@ type DecodedLog interface {
 	// CheckCursor takes a sink's cursor, and a Head that was read after it. If the log does not have that position,
 	// now or when a Tail reaches it, every sink has to rejoin.
 	CheckCursor(ctx context.Context, position, head uint64) error
+	// ReserveCursor precedes each page or Join that can move a sink's cursor, up to next. issued has cursors that were
+	// reserved before. If the log has lost one of them, it returns an error, and every sink has to rejoin.
+	ReserveCursor(ctx context.Context, next Cursor, issued []Cursor) error
 }
 
 // Source reads the rows of shards that the store owns, and returns WrongOwner for others.

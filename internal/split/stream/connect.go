@@ -43,6 +43,9 @@ func (f *follower) connect(ctx context.Context) error {
 	if log, isDecoded := r.store.(change.DecodedLog); isDecoded && err == nil {
 		err = log.CheckCursor(ctx, previous, logState.Head)
 	}
+	if err == nil {
+		err = r.reservePosition(ctx, max(previous, logState.Head), cursor)
+	}
 	if err != nil {
 		return fmt.Errorf("read the head of log %s: %w", r.options.Log, err)
 	}

@@ -72,6 +72,8 @@ type Reader struct {
 	mutex sync.Mutex
 	// head is the highest position that the log is known to have.
 	head uint64
+	// reserved is the highest position that reservePosition has reserved.
+	reserved uint64
 	// initialHead is the first head that the reader learned, once hasHead is set.
 	initialHead   uint64
 	hasHead       bool
@@ -199,6 +201,27 @@ func (r *Reader) refreshHead(ctx context.Context) {
 		}
 		return err
 	})
+}
+
+// reservePosition calls ReserveCursor of a change.DecodedLog. sinkCursor may be nil.
+func (r *Reader) reservePosition(ctx context.Context, position uint64, sinkCursor *change.Cursor) error {
+	log, isDecoded := r.store.(change.DecodedLog)
+	if !isDecoded {
+		return nil
+	}
+	r.mutex.Lock()
+	issued := []change.Cursor{{Position: r.reserved, ReaderTerm: r.options.Term}}
+	r.mutex.Unlock()
+	if sinkCursor != nil {
+		issued = append(issued, *sinkCursor)
+	}
+	if err := log.ReserveCursor(ctx, change.Cursor{Position: position, ReaderTerm: r.options.Term}, issued); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reserved = max(r.reserved, position)
+	return nil
 }
 
 func (r *Reader) advanceHead(position uint64) {

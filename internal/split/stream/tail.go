@@ -75,6 +75,12 @@ func (r *Reader) runRefillPass(ctx context.Context, backoff *backoff, isExclusiv
 		r.refreshHead(passContext) // A log that was restored to its empty state has lost the known head without a jump.
 	}
 	err = r.store.Tail(passContext, position, func(page change.Page) error {
+		if page.Through > page.After {
+			reserve := func(ctx context.Context) error { return r.reservePosition(ctx, page.Through, nil) }
+			if err := backoff.callWithTimeout(passContext, reserve); err != nil {
+				return err
+			}
+		}
 		backoff.Reset()
 		position = page.Through
 		r.dispatchPage(&page)
