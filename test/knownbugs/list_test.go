@@ -5,8 +5,6 @@ var knownBugs = []knownBug{
 	{script: "capture/idempotency-key-ignores-omission.py"},
 	{script: "capture/later-publication-fails-updates.py", dependsOnTiming: true},
 	{script: "capture/unmappable-byte-blocks-sinks.py"},
-	{script: "capture/vacuum-full-of-updated-table-stops-stream.py", dependsOnTiming: true},
-	{script: "capture/violating-domain-row-stops-stream.py"},
 	{script: "capture/unused-owned-sequence-blocks-start.py"},
 	{script: "postgresql/backup-without-fence.py", dependsOnTiming: true},
 	{script: "postgresql/sink-read-goes-backward.py", dependsOnTiming: true},

@@ -48,13 +48,13 @@ func (a *alteration) runOnce(ctx context.Context, statements []string) error {
 	text := strings.Join(statements, ";\n")
 	hash := sha256.Sum256([]byte(text))
 	result, err := a.connection.Exec(ctx,
-		a.store.expand("UPDATE {meta}.store SET script_hash = $1 WHERE script_hash IS DISTINCT FROM $1"), hash[:])
+		a.store.expand("UPDATE {meta}.store SET script_hash = $1 WHERE script_hash IS DISTINCT FROM $1 OR {meta}.is_script_reverted($1)"), hash[:])
 	if a.hasRunScript = result.RowsAffected() > 0; !a.hasRunScript {
 		return err
 	}
-	var partitions []string
+	var partitions, properties []string
 	listPartitions := a.store.expand("SELECT ARRAY(SELECT link FROM {meta}.list_relations())")
-	if err := a.connection.QueryRow(ctx, listPartitions).Scan(&partitions); err != nil {
+	if err := a.connection.QueryRow(ctx, listPartitions+a.store.expand(", {meta}.list_properties()")).Scan(&partitions, &properties); err != nil {
 		return err
 	}
 	if _, err = a.connection.Exec(ctx, limitAlteration+";\n"+text); a.wasAltered && hasSQLState(err, "42") {
@@ -67,6 +67,10 @@ func (a *alteration) runOnce(ctx context.Context, statements []string) error {
 		return cmp.Or(err, errors.New("a migration cannot remove a partition: drop or detach it on each write side"))
 	}
 	_, err = a.connection.Exec(ctx, "SET LOCAL statement_timeout = 0")
+	if err == nil {
+		_, err = a.connection.Exec(ctx, a.store.expand(`INSERT INTO {meta}.script_effect VALUES ($1, $2, {meta}.list_properties())
+			ON CONFLICT (script_hash) DO UPDATE SET old_properties = $2, new_properties = excluded.new_properties`), hash[:], properties)
+	}
 	return err
 }
 

@@ -64,6 +64,23 @@ func TestAlteredSinkIsRepairedBeforeItBecomesTheWriteSide(t *testing.T) {
 }
 
 // Both rewrites update the catalog row of a column that was added with a default.
+func TestVacuumFullIsNotTakenForARewriteAfterEveryRowWasUpdated(t *testing.T) {
+	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+`;
+		ALTER TABLE shipments ADD priority int DEFAULT 3, ADD rank int NOT NULL DEFAULT 0, ADD weight int DEFAULT 1 CHECK (weight > 0);
+		ALTER TABLE shipments ALTER rank DROP DEFAULT, ALTER weight DROP DEFAULT`)
+	requireNoError(t, s.total.Prepare(s.ctx, nil))
+	const update = "UPDATE shipments SET note = 'updated'"
+	query := "SELECT " + s.getMetadata() + ".find_alteration()"
+	for _, column := range []string{"priority", "rank", "weight"} {
+		rewrite := s.begin(s.source, "ALTER TABLE shipments ALTER "+column+" TYPE int USING 7; "+update)
+		s.assertQuery(rewrite, query, "was rewritten by ALTER TABLE")
+		requireNoError(t, rewrite.Rollback(s.ctx))
+	}
+	s.exec(s.source, update)
+	s.exec(s.source, "VACUUM FULL shipments")
+	s.assertQuery(s.source, query, "")
+}
+
 func TestVacuumFullIsNotTakenForARewriteOfAnAddedColumn(t *testing.T) {
 	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+"; ALTER TABLE shipments ADD priority int DEFAULT 3")
 	requireNoError(t, s.total.Prepare(s.ctx, nil))

@@ -24,7 +24,7 @@ func (b *binder) buildFingerprintQuery() string {
 	table := pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table)
 	return s.expand(`SELECT concat_ws(' ', message_prefix, {slot_name}, table_oid,
 		ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 ORDER BY attnum),
-		ARRAY(SELECT oid FROM pg_constraint WHERE contypid >= 16384 AND NOT convalidated ORDER BY contypid))
+		ARRAY(SELECT contypid FROM pg_constraint WHERE contypid >= 16384 AND NOT convalidated ORDER BY contypid))
 		FROM {meta}.store, CAST(to_regclass({table_literal}) AS oid) AS table_oid`, "{table_literal}", pgtable.QuoteLiteral(table))
 }
 

@@ -37,6 +37,8 @@ CREATE TABLE IF NOT EXISTS {meta}.accepted_storage (
   -- The highest attnum, and that of each generated column, when the definition was accepted.
   column_count int,
   generated_columns int2[],
+  -- The result of list_column_dependents() at the time of file_nodes.
+  column_dependents oid[],
   -- Whether guard_partitions() has run.
   has_partition_guard boolean NOT NULL DEFAULT false
 );
@@ -49,6 +51,20 @@ WHERE NOT EXISTS (SELECT FROM {meta}.accepted_storage);
 CREATE OR REPLACE FUNCTION {meta}.has_dropped_expression() RETURNS boolean LANGUAGE sql STABLE AS $body$
   SELECT EXISTS (SELECT FROM pg_attribute, {meta}.accepted_storage
     WHERE attrelid = to_regclass({table_literal}) AND attnum = ANY(generated_columns) AND NOT attisdropped AND attgenerated = '')
+$body$;
+
+-- Returns the defaults and constraints of each column. ALTER TABLE creates them anew if it rewrites the column's values.
+CREATE OR REPLACE FUNCTION {meta}.list_column_dependents() RETURNS TABLE (column_number int2, dependent oid) LANGUAGE sql STABLE AS $body$
+  SELECT adnum, oid FROM pg_attrdef WHERE adrelid = to_regclass({table_literal})
+  UNION ALL SELECT attnum, oid FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY(conkey)
+  WHERE conrelid = to_regclass({table_literal}) AND contype IN ('c', 'n') AND attgenerated = ''
+$body$;
+
+-- Reports whether each column has either its accepted catalog row, or one of its accepted dependents.
+CREATE OR REPLACE FUNCTION {meta}.has_kept_columns(versions text, dependents oid[]) RETURNS boolean LANGUAGE sql STABLE AS $body$
+  SELECT bool_and((xmin::text = split_part(versions, ' ', attnum)
+    OR attnum IN (SELECT column_number FROM {meta}.list_column_dependents() WHERE dependent = ANY(dependents))) IS TRUE) IS TRUE
+  FROM pg_attribute WHERE attrelid = to_regclass({table_literal}) AND attnum > 0
 $body$;
 
 -- Reports whether VACUUM FULL or CLUSTER has written each file that differs from expected. They also update the catalog
@@ -95,12 +111,14 @@ DECLARE
   column_versions_now text;
   column_count_now int;
   generated_columns_now int2[];
+  dependents_now oid[];
   enum_labels_now text[] := ARRAY({used_types}
     SELECT DISTINCT oid || ' ' || enumlabel FROM used JOIN pg_enum ON enumtypid = type ORDER BY 1);
 BEGIN
   SELECT {meta}.list_file_nodes(), string_agg(xmin::text, ' ' ORDER BY attnum), count(*),
-      coalesce(array_agg(attnum) FILTER (WHERE attgenerated <> ''), '{}')
-    INTO file_nodes_now, column_versions_now, column_count_now, generated_columns_now
+      coalesce(array_agg(attnum) FILTER (WHERE attgenerated <> ''), '{}'),
+      ARRAY(SELECT dependent FROM {meta}.list_column_dependents() ORDER BY 1)
+    INTO file_nodes_now, column_versions_now, column_count_now, generated_columns_now, dependents_now
     FROM pg_attribute WHERE attrelid = to_regclass({table_literal}) AND attnum > 0;
   IF description_now <> expected.description THEN
     RETURN format('was altered from %s to %s', expected.description, description_now);
@@ -109,6 +127,8 @@ BEGIN
   ELSIF {meta}.has_dropped_expression() THEN
     RETURN 'has a new column that was a generated one';
   ELSIF {meta}.has_replaced_file(storage.file_nodes, file_nodes_now) AND column_versions_now <> expected.column_versions
+    AND (storage.file_nodes -> 'table' = file_nodes_now -> 'table'
+      AND {meta}.has_kept_columns(expected.column_versions, storage.column_dependents)) IS NOT TRUE
     AND NOT {meta}.has_kept_rows(storage.file_nodes) THEN
     RETURN 'was rewritten by ALTER TABLE';
   ELSIF NOT enum_labels_now @> expected.enum_labels THEN
@@ -117,15 +137,15 @@ BEGIN
   ELSIF EXISTS (SELECT FROM pg_inherits JOIN pg_class ON oid = inhparent AND relkind = 'r'
     WHERE inhparent = to_regclass({table_literal})) THEN
     RETURN 'has a child by inheritance, whose rows cannot be split';
-  ELSIF storage.generated_columns IS NULL OR (file_nodes_now, column_versions_now, enum_labels_now, identities_now)
-    IS DISTINCT FROM (storage.file_nodes, expected.column_versions, expected.enum_labels, expected.identities) THEN
+  ELSIF storage.generated_columns IS NULL OR (file_nodes_now, column_versions_now, enum_labels_now, identities_now, dependents_now)
+    IS DISTINCT FROM (storage.file_nodes, expected.column_versions, expected.enum_labels, expected.identities, storage.column_dependents) THEN
     -- A migration may have accepted a newer definition since this function read the catalog.
     UPDATE {meta}.store SET column_versions = column_versions_now, enum_labels = enum_labels_now, identities = identities_now
     WHERE (description, column_versions, enum_labels, identities) IS NOT DISTINCT FROM
       (expected.description, expected.column_versions, expected.enum_labels, expected.identities);
     IF FOUND THEN
       UPDATE {meta}.accepted_storage SET file_nodes = file_nodes_now, column_count = coalesce(column_count, column_count_now),
-        generated_columns = coalesce(generated_columns, generated_columns_now);
+        generated_columns = coalesce(generated_columns, generated_columns_now), column_dependents = dependents_now;
     END IF;
   END IF;
   RETURN NULL;

@@ -173,7 +173,9 @@ BEGIN
         USING ERRCODE = 'invalid_table_definition';
     END IF;
     CONTINUE WHEN key_index.is_identity;
-    PERFORM {meta}.lock_table('ACCESS EXCLUSIVE');
+    -- This transaction has the lock of a partition that it has created.
+    PERFORM {meta}.lock_table('ACCESS EXCLUSIVE') WHERE NOT EXISTS (SELECT FROM pg_locks
+      WHERE pid = pg_backend_pid() AND relation = leaf.oid AND mode = 'AccessExclusiveLock');
     UPDATE {meta}.store SET undo = format('ALTER TABLE IF EXISTS %s REPLICA IDENTITY %s', leaf.name, coalesce(
         (SELECT 'USING INDEX ' || quote_ident(relname) FROM pg_index JOIN pg_class c ON c.oid = indexrelid
           WHERE indrelid = leaf.oid AND indisreplident), CASE leaf.identity WHEN 'n' THEN 'NOTHING' WHEN 'f' THEN 'FULL' ELSE 'DEFAULT' END)) || undo

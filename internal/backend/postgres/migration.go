@@ -53,8 +53,8 @@ func (m Migrator) connectToSource(ctx context.Context, use func(*pgx.Conn) error
 	return failure.New(failure.Refused, "the source: %s", describeError(err))
 }
 
-// AlterSource runs the statements of text, unless the last migration ran the same, and returns how the source's
-// columns then differ from current. With a Refused error nothing has changed.
+// AlterSource runs the statements of text, unless the last migration ran the same and they are still in effect.
+// It returns how the source's columns then differ from current. With a Refused error nothing has changed.
 func (m Migrator) AlterSource(
 	ctx context.Context, current *schema.Schema, text string, checkCurrent checkFunc,
 ) (migration schema.Migration, err error) {

@@ -51,6 +51,34 @@ SET search_path = pg_catalog {text_settings} AS $body$
   ON CONFLICT DO NOTHING
 $body$;
 
+-- Returns a text for each property of the table that a migration's SQL commonly changes.
+-- It leaves out the indexes, because a later step can build again one that the SQL has dropped.
+CREATE OR REPLACE FUNCTION {meta}.list_properties() RETURNS text[] LANGUAGE sql STABLE
+SET search_path = pg_catalog {text_settings} AS $body$
+  SELECT array_agg(property) FROM pg_class c, LATERAL (
+    SELECT format('column %I', attname) FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped
+    UNION ALL SELECT format('column %I NOT NULL', attname) FROM pg_attribute WHERE attrelid = c.oid AND attnotnull
+    UNION ALL SELECT format('column %s DEFAULT %s', adnum, pg_get_expr(adbin, adrelid)) FROM pg_attrdef WHERE adrelid = c.oid
+    UNION ALL SELECT replace(pg_get_constraintdef(oid), ' NOT VALID', '') FROM pg_constraint WHERE conrelid = c.oid
+    UNION ALL SELECT concat(pg_get_triggerdef(oid), tgenabled) FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal
+    UNION ALL SELECT (polname, polroles, pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))::text
+      FROM pg_policy WHERE polrelid = c.oid
+    UNION ALL SELECT (relrowsecurity, relforcerowsecurity)::text
+    UNION ALL SELECT privilege::text FROM aclexplode(relacl) privilege WHERE grantee <> relowner
+  ) found(property) WHERE c.oid = to_regclass({table_literal})
+$body$;
+
+-- The results of list_properties() before and after the SQL of a migration.
+CREATE TABLE IF NOT EXISTS {meta}.script_effect (script_hash bytea PRIMARY KEY, old_properties text[], new_properties text[]);
+
+-- Reports whether the table has lost every property that a script added, or if it added none, has regained those that it removed.
+CREATE OR REPLACE FUNCTION {meta}.is_script_reverted(hash bytea) RETURNS boolean LANGUAGE sql STABLE AS $body$
+  SELECT EXISTS (SELECT FROM {meta}.script_effect, {meta}.list_properties() properties WHERE script_hash = hash
+    AND CASE WHEN new_properties <@ old_properties THEN ARRAY(SELECT unnest(old_properties) EXCEPT SELECT unnest(new_properties)) <@ properties
+        AND NOT old_properties <@ new_properties
+      ELSE NOT ARRAY(SELECT unnest(new_properties) EXCEPT SELECT unnest(old_properties)) && properties END)
+$body$;
+
 -- Accepts the table's present definition. Unlike resume_stream(), it keeps the slot if the log can be replayed under that
 -- definition. The log names its columns, so the values of one that was added and dropped in between would go to another
 -- of that name. And the records that the reader has passed on lack the values of a column that was generated.

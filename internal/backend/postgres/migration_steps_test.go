@@ -212,3 +212,21 @@ func TestTransactionIsNotReplayedInAnotherOrderAfterAColumnIsDropped(t *testing.
 		t.Fatalf("Tail returned %v, expected Truncated", err)
 	}
 }
+
+func TestLastMigrationRunsAgainOnlyIfItWasReverted(t *testing.T) {
+	s := newShipmentsSplit(t)
+	requireNoError(t, s.total.Prepare(s.ctx, nil))
+	migrator := s.openCluster(s.shardURLs[0], 1).NewMigrator()
+	const countChecks = "SELECT count(*) FROM pg_constraint WHERE conrelid = 'shipments'::regclass AND contype = 'c'"
+	const addition, removal = "ALTER TABLE shipments ADD CHECK (note <> '')", "ALTER TABLE shipments DROP CONSTRAINT shipments_note_check"
+	for _, test := range []struct{ script, reversal, expectedCount string }{{addition, removal, "1"}, {removal, addition, "0"}} {
+		for _, statement := range []string{"SELECT", "ALTER TABLE shipments ALTER note SET DEFAULT " + test.expectedCount, test.reversal} {
+			s.exec(s.source, statement)
+			requireNoError(t, s.runStep(func() error {
+				_, err := migrator.AlterSource(s.ctx, s.schema.GetLatest(), test.script, acceptStep)
+				return err
+			}))
+			s.assertQuery(s.source, countChecks, test.expectedCount)
+		}
+	}
+}

@@ -23,6 +23,16 @@ type partitionPlan struct {
 
 func (p *partitionPlan) isEmpty() bool { return len(p.added)+len(p.renamed)+len(p.removed) == 0 }
 
+// restrictToAttachments leaves the changes that need not wait for the table's readers. A new partition locks the
+// default partition of its parent, and may need the bound or the name of one that is yet to be removed or renamed.
+func (p *partitionPlan) restrictToAttachments() {
+	p.added = slices.DeleteFunc(p.added, func(added pgddl.Partition) bool {
+		return len(p.renamed)+len(p.removed) > 0 ||
+			slices.ContainsFunc(p.actual, func(sibling pgddl.Partition) bool { return sibling.IsDefault && sibling.ParentPath == added.ParentPath })
+	})
+	p.renamed, p.removed = nil, nil
+}
+
 // planPartitions compares the table with expected. A table that the application may use only gains partitions.
 func planPartitions(
 	ctx context.Context, connection *pgx.Conn, bound *binding, state *change.State, expected []pgddl.Partition,
@@ -81,10 +91,17 @@ func changePartitions(ctx context.Context, s, peer *Store, expected []pgddl.Part
 	if err != nil {
 		return err
 	}
-	return s.states.update(ctx, s.shards, func(t *transaction) error {
-		c := &partitionChange{transaction: t, store: s, installer: tableDefinition{s}.newInstaller(blueprint, t.connection)}
-		return c.apply(ctx, expected)
-	})
+	attempt := func(onlyAttaches bool) error {
+		return s.states.update(ctx, s.shards, func(t *transaction) error {
+			installer := tableDefinition{s}.newInstaller(blueprint, t.connection)
+			return (&partitionChange{transaction: t, store: s, installer: installer, onlyAttaches: onlyAttaches}).apply(ctx, expected)
+		})
+	}
+	err = attempt(false)
+	if plan.restrictToAttachments(); hasSQLState(err, lockNotAvailable) && !plan.isEmpty() {
+		return attempt(true)
+	}
+	return err
 }
 
 // partitionChange is a transaction that changes the partitions and keeps every row, with its version. The rows that
@@ -95,6 +112,8 @@ type partitionChange struct {
 	partitionPlan
 	store     *Store
 	installer *pgddl.Installer
+	// onlyAttaches is true after a reader has kept the table's exclusive lock from an earlier attempt.
+	onlyAttaches bool
 }
 
 func (c *partitionChange) execute(ctx context.Context, statements ...string) error {
@@ -106,7 +125,7 @@ func (c *partitionChange) apply(ctx context.Context, expected []pgddl.Partition)
 	// An earlier change by the user must get its repair before accept_partitions takes this one as harmless.
 	var fault *string
 	c.markReplicated()
-	c.batch.Queue(c.store.expand("SELECT {meta}.lock_table('ACCESS EXCLUSIVE')"))
+	c.batch.Queue(c.store.expand("SELECT {meta}.lock_table(CASE WHEN $1 THEN 'SHARE ROW EXCLUSIVE' ELSE 'ACCESS EXCLUSIVE' END)"), c.onlyAttaches)
 	queueColumnCheck(c.transaction, c.store)
 	queueTriggerCheck(c.transaction, c.store)
 	c.batch.Queue(c.store.expand(followPartitionsQuery), c.BuildKeyExpression("stored")).
@@ -118,6 +137,9 @@ func (c *partitionChange) apply(ctx context.Context, expected []pgddl.Partition)
 	}
 	if c.partitionPlan, err = planPartitions(ctx, c.connection, c.binding, c.state.State, expected); err != nil {
 		return err
+	}
+	if c.onlyAttaches {
+		c.restrictToAttachments()
 	}
 	if err := c.execute(ctx, c.listRemovalStatements()...); err != nil {
 		return err
@@ -216,9 +238,13 @@ func (c *partitionChange) createPartition(ctx context.Context, added pgddl.Parti
 			statements = append(statements, c.buildMove(&sibling, added.Condition))
 		}
 	}
-	creation := fmt.Sprintf("CREATE TABLE %[1]s PARTITION OF %[2]s %[3]s; ALTER TABLE %[1]s OWNER TO %[4]s",
-		added.QuotedName, c.getParentName(&added), added.Definition, pgtable.Quote(c.Table.Owner))
-	err := c.execute(ctx, append(statements, creation)...)
+	creation := fmt.Sprintf("CREATE TABLE %s PARTITION OF %s %s", added.QuotedName, c.getParentName(&added), added.Definition)
+	if c.onlyAttaches {
+		creation = fmt.Sprintf(`CREATE TABLE %[1]s (LIKE %[2]s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED
+			INCLUDING STORAGE INCLUDING COMPRESSION) %[3]s; ALTER TABLE %[2]s ATTACH PARTITION %[1]s %[4]s`,
+			added.QuotedName, c.getParentName(&added), added.KeyClause, strings.TrimSuffix(added.Definition, added.KeyClause))
+	}
+	err := c.execute(ctx, append(statements, creation, "ALTER TABLE "+added.QuotedName+" OWNER TO "+pgtable.Quote(c.Table.Owner))...)
 	if err == nil {
 		c.actual = append(c.actual, added)
 	}

@@ -206,3 +206,18 @@ func TestAbortRestoresPartitions(t *testing.T) {
 	s.assertQuery(s.source, identities, "d")
 	s.assertQuery(s.source, "SELECT count(*) FROM pg_trigger", "0")
 }
+
+func TestShardGetsANewPartitionDuringALongRead(t *testing.T) {
+	s := newEventsSplit(t)
+	s.handOff(true)
+	report := s.begin(s.shards[0], "SELECT count(*) FROM events")
+	s.exec(s.source, createMonth4+`CREATE TABLE month_5 PARTITION OF events FOR VALUES FROM (5) TO (6) PARTITION BY HASH (id);
+		CREATE TABLE month_5_all PARTITION OF month_5 FOR VALUES WITH (MODULUS 1, REMAINDER 0); CREATE INDEX ON month_4 (account_id)`)
+	s.waitForEqualPartitions()
+	s.exec(s.shards[0], fmt.Sprintf(`INSERT INTO events SELECT n, 4 + n %% 2, %d FROM generate_series(1, 10) n;
+		DELETE FROM events WHERE id < 5`, findShardKey(0, 0)))
+	s.assertConverged()
+	requireNoError(t, report.Commit(s.ctx))
+	s.handOff(false)
+	s.handOff(true)
+}

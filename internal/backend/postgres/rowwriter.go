@@ -45,22 +45,30 @@ func newRowWriter(s *Store, t *transaction, resolvesConflicts bool) *rowWriter {
 	return w
 }
 
-// updateRows is stateTable.update for a transaction that stores replicated rows. It can call modify three times.
+// updateRows is stateTable.update for a transaction that stores replicated rows. It can call modify repeatedly.
 func updateRows(ctx context.Context, s *Store, shards []int, modify func(*rowWriter) error) error {
 	var w *rowWriter
-	attempt := func(resolvesConflicts, holdsNewValues bool) error {
-		return s.states.update(ctx, shards, func(t *transaction) error {
+	var resolvesConflicts, holdsNewValues, suspendsDomains bool
+	var err error
+	for needsAttempt := true; needsAttempt; {
+		err = s.states.update(ctx, shards, func(t *transaction) error {
 			w = newRowWriter(s, t, resolvesConflicts)
 			w.holdsNewValues = holdsNewValues
+			if suspendsDomains {
+				return suspendDomainConstraints(ctx, t, func() error { return modify(w) })
+			}
 			return modify(w)
 		})
-	}
-	err := attempt(false, false)
-	if isViolation(err) {
-		err = attempt(true, false)
-	}
-	if errors.Is(err, errTicketHolder) {
-		err = attempt(true, true)
+		switch {
+		case isViolation(err) && !resolvesConflicts:
+			resolvesConflicts = true
+		case errors.Is(err, errTicketHolder) && !holdsNewValues:
+			resolvesConflicts, holdsNewValues = true, true
+		case isDomainViolation(err) && !suspendsDomains:
+			suspendsDomains = true
+		default:
+			needsAttempt = false
+		}
 	}
 	// After an error the commit may still have happened.
 	if w != nil && (w.hasHeldRow || w.hasChangedBlocker) {
@@ -69,10 +77,11 @@ func updateRows(ctx context.Context, s *Store, shards []int, modify func(*rowWri
 	return err
 }
 
+const notNullViolation, checkViolation, exclusionViolation = "23502", "23514", "23P01"
+
 // isViolation reports whether err comes from a constraint of the table. A value that its domain rejects
-// cannot even be sent as a row, so it stops the stream instead.
+// cannot even be sent as a row, so it cannot be held. See domain.go.
 func isViolation(err error) bool {
-	const notNullViolation, checkViolation, exclusionViolation = "23502", "23514", "23P01"
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
 	if !isServerError {
 		return errors.Is(err, errDeferrableViolation) || errors.Is(err, errInexactKey)

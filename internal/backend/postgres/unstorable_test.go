@@ -42,6 +42,24 @@ func TestUpdateOfARowThatViolatesAnUnvalidatedDomainIsReplicated(t *testing.T) {
 	s.assertConverged()
 }
 
+func TestNewKeyOfARowThatViolatesAnUnvalidatedDomainIsReplicated(t *testing.T) {
+	s := newSplit(t, "parcels", "account_id", `CREATE DOMAIN weight AS int;
+		CREATE TABLE parcels (account_id int, id int, weight weight, part_weights weight[], PRIMARY KEY (account_id, id));
+		INSERT INTO parcels SELECT n, n, 0, '{0}' FROM generate_series(1, 20) n`).start()
+	s.exec(s.source, `ALTER DOMAIN weight ADD CONSTRAINT is_positive CHECK (VALUE > 0) NOT VALID;
+		COMMENT ON CONSTRAINT is_positive ON DOMAIN weight IS 'for new rows'`)
+	s.handOff(true)
+	for _, shard := range s.shards {
+		s.exec(shard, "UPDATE parcels SET id = id + 100")
+	}
+	s.assertConverged()
+	s.handOff(false)
+	s.exec(s.source, "UPDATE parcels SET id = id + 100")
+	s.assertConverged()
+	s.assertSQLState(s.source, "UPDATE parcels SET weight = 0", "23514")
+	s.assertQuery(s.source, "SELECT obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conname = 'is_positive'", "for new rows")
+}
+
 // The built-in store has nanoseconds in a timestamp, and PostgreSQL would store both keys as one.
 func TestCombinedCopyStoresNoRowUnderARoundedKey(t *testing.T) {
 	t.Parallel()

@@ -16,8 +16,8 @@ type Partition struct {
 	// Path identifies it in every database: its bound and its own partition key, after those of its ancestors.
 	Path, ParentPath             string
 	SchemaName, Name, QuotedName string
-	// Definition follows "PARTITION OF parent".
-	Definition string
+	// Definition follows "PARTITION OF parent". It ends with KeyClause, which is empty for a leaf.
+	Definition, KeyClause string
 	// Condition holds for at least the rows that belong to it. It leaves out hash bounds, whose SQL contains an OID.
 	Condition         string
 	IsLeaf, IsDefault bool
@@ -35,7 +35,7 @@ WITH RECURSIVE tree(oid, path, parent_path, definition, condition) AS (
   -- The definition of a partition that is dropped during the query is empty.
   WHERE own_definition <> '')
 SELECT path, parent_path, (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text,
-  oid::regclass::text, definition, condition, relkind <> 'p',
+  oid::regclass::text, definition, coalesce('PARTITION BY ' || pg_get_partkeydef(oid), ''), condition, relkind <> 'p',
   starts_with(definition, 'DEFAULT')
 FROM tree JOIN pg_class USING (oid) WHERE path <> '' ORDER BY path`
 

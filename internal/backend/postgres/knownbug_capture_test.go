@@ -1,0 +1,48 @@
+package postgres_test
+
+import (
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
+)
+
+// Expected to fail: see journal/bug-vacuum-full-stops-stream.md. The test passes while the alteration is reported.
+func TestKnownBugVacuumFullIsTakenForARewrite(t *testing.T) {
+	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+`;
+		ALTER TABLE shipments ADD priority int DEFAULT 3; ALTER TABLE shipments ALTER priority DROP DEFAULT`)
+	requireNoError(t, s.total.Prepare(s.ctx, nil))
+	s.exec(s.source, "UPDATE shipments SET note = 'updated'")
+	s.exec(s.source, "VACUUM FULL shipments")
+	s.assertQuery(s.source, "SELECT "+s.getMetadata()+".find_alteration()", "was rewritten by ALTER TABLE")
+}
+
+// Expected to fail: see journal/bug-combined-copy-rounds-key.md. The test passes while SQL finds no row or another value.
+func TestKnownBugCombinedCopyLacksValuesThatPostgreSQLCannotStore(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ keyColumn, shownRow string }{
+		"key with nanoseconds": {"time", ""},
+		"key with U+0000":      {"note", ""},
+		"values":               {"id", "1 a\uFFFD"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSource(t, requireServer(t, getSharedServer), "SELECT 1")
+			table, err := schema.New(schema.Definition{Table: "scans", PrimaryKey: []string{"account", test.keyColumn}, ShardKey: "account",
+				Columns: []schema.Column{{Name: "account", Type: schema.Int64}, {Name: "id", Type: schema.Int64},
+					{Name: "time", Type: schema.Timestamp}, {Name: "note", Type: schema.String}}})
+			requireNoError(t, err)
+			builder, version := table.NewRowBuilder(), change.Version{Epoch: change.InitialEpoch}
+			requireNoError(t, builder.SetJSONObject([]byte(`{"account": 1, "id": 1, "time": "2024-01-01T00:00:00.000001002Z", "note": "a\u0000"}`)))
+			key, err := builder.AppendKey(nil)
+			requireNoError(t, err)
+			sink := openStore(t, postgres.Options{URL: s.sourceURL, Schema: table, ShardCount: 1, Log: change.NoLog})
+			_, err = sink.Join(s.ctx, &change.Join{Log: change.TotalLog, Owners: []change.Ownership{{Epoch: change.InitialEpoch}}})
+			requireNoError(t, err)
+			writer := sink.NewChunkWriter()
+			requireNoError(t, writer.Add(&change.Row{Key: key, Value: builder.AppendValue(nil), Version: version}))
+			requireNoError(t, writer.Commit(s.ctx, &change.Chunk{Snapshots: []change.Snapshot{{Low: version}}}))
+			s.assertQuery(s.source, "SELECT extract(microsecond FROM time) || ' ' || note FROM scans", test.shownRow)
+		})
+	}
+}
