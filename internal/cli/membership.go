@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -82,11 +81,14 @@ func (a *application) newClusterRecoverCommand() *cobra.Command {
 					continue
 				}
 				plan, err := a.planRecovery(ctx, router, group)
+				if plan.HasLeader && routing.IsRowStoreGroup(group) {
+					return a.acceptLoss(ctx, client, admin.AcceptLossRequest{Group: group, IsDryRun: !isConfirmed}, err)
+				}
 				if err != nil {
 					return err
 				}
 				if a.logf("%s", plan); !isConfirmed {
-					return errors.New("nothing was changed: to go on, repeat the command with --accept-data-loss")
+					return errLossNotAccepted
 				}
 				return a.printDone(replication.ForceRecovery(ctx, router.Pool(), plan), "%s continues from node %s. Run `tablesplit verify`.", args[0], plan.Survivor.Node)
 			}

@@ -10,10 +10,13 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 const survivorTimeout = 15 * time.Second
+
+var errLossNotAccepted = errors.New("nothing was changed: to go on, repeat the command with --accept-data-loss")
 
 // planRecovery asks every configured node with the role of group, because the routes are outdated without a controller.
 func (a *application) planRecovery(ctx context.Context, router *routing.Router, group uint32) (replication.RecoveryPlan, error) {
@@ -44,4 +47,21 @@ func (a *application) planRecovery(ctx context.Context, router *routing.Router, 
 		}, nil
 	}
 	return plan, err
+}
+
+// acceptLoss is `cluster recover` for a table that has a leader. It returns refusal unless a shard awaits its comparison.
+func (a *application) acceptLoss(ctx context.Context, client *admin.Client, request admin.AcceptLossRequest, refusal error) error {
+	ctx, cancel := context.WithTimeout(ctx, survivorTimeout)
+	defer cancel()
+	shards, err := client.AcceptLoss(ctx, request)
+	if err != nil || len(shards) == 0 {
+		return errors.Join(refusal, err)
+	}
+	name := routing.FormatGroup(request.Group)
+	a.logf("%s has restarted, and has not been compared with the other table of shards %v. "+
+		"The write side of the latest epoch would continue, and every acknowledged write that it lacks would be lost.", name, shards)
+	if request.IsDryRun {
+		return errLossNotAccepted
+	}
+	return a.printDone(nil, "%s continues once it has been compared. Run `tablesplit verify`.", name)
 }

@@ -136,6 +136,8 @@ type RecoveryPlan struct {
 	Unreachable []string `json:"unreachable"`
 	// EmptyMembers, unless nil, are the members with which a group without any replica starts again.
 	EmptyMembers []string `json:"empty_members,omitempty"`
+	// HasLeader accompanies the refusal of a group that has one.
+	HasLeader bool `json:"-"`
 }
 
 // String is the warning for the operator.
@@ -182,7 +184,8 @@ func PlanRecovery(ctx context.Context, pool *rpc.Pool, group uint32, addresses [
 		}
 		status := statuses[index]
 		if status.Leader != "" {
-			return RecoveryPlan{}, failure.New(failure.Refused, "group %d is led by node %s and needs no forced recovery", group, status.Leader)
+			return RecoveryPlan{HasLeader: true},
+				failure.New(failure.Refused, "group %d is led by node %s and needs no forced recovery", group, status.Leader)
 		}
 		isReachable[status.Node] = true
 		if status.Partial {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,7 +31,7 @@ func (w *world) takeImage(n *node) image { return image{n.store.TakeImage(), tim
 var requiredRecoveryEvents = []string{
 	"recovery of the total table", "recovery of a shard", "recovery of a search partition", "restart without a loss",
 	"repeated recovery", "recovery of both tables", "recovery that loses a handoff", "recovery during a fence",
-	"recovery that loses writes", "skipped epoch", "voided verify", "rise of the cluster version",
+	"recovery that loses writes", "skipped epoch", "voided verify", "rise of the cluster version", "accepted loss",
 }
 
 func TestSchedulesWithForcedRecoveries(t *testing.T) {
@@ -60,6 +61,7 @@ func (w *world) startRecoveryServices() {
 				if state, err := w.getNode(log).store.GetState(ctx); err == nil && state.HasUnconfirmedShard() {
 					if err := recovery.ConfirmTable(ctx, topology, log); failure.Is(err, failure.Halted) {
 						w.restoreLaterImages()
+						w.acceptLoss(ctx, topology, err)
 					}
 				}
 			}
@@ -159,6 +161,18 @@ func (w *world) restoreImages(random *rand.Rand, nodes []*node, images []image) 
 		n.store.RestoreImage(images[i].Image, restart)
 		w.trace(func() string { return fmt.Sprintf("%s goes from %+v to %+v", n.name, before, after) })
 		w.observe(n)
+	}
+}
+
+// acceptLoss runs the `cluster recover` commands that halt advises.
+func (w *world) acceptLoss(ctx context.Context, topology *change.Topology, halt error) {
+	if !w.hasLosses() {
+		w.reportViolation("promise 3: a restart without a loss needs the operator: %v", halt)
+	}
+	for log := change.TotalLog; int(log) < w.profile.shardCount; log++ {
+		if strings.Contains(halt.Error(), "cluster recover "+log.String()+" ") && recovery.AcceptLoss(ctx, topology.GetStore(log)) == nil {
+			w.count("accepted loss")
+		}
 	}
 }
 

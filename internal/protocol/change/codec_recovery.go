@@ -26,6 +26,11 @@ func (r *Recovery) Encode(out *wire.Writer) {
 	out.Uvarint(r.JumpEnds[0])
 	out.Uvarint(r.JumpEnds[1])
 	out.Extension("uncompared", r.IsUncompared)
+	if out.Extension("loss", r.RestartPosition != 0 || r.IsLossAccepted || !r.LastChange.IsZero()) {
+		out.Uvarint(r.RestartPosition)
+		out.Bool(r.IsLossAccepted)
+		r.LastChange.Encode(out)
+	}
 }
 
 // Decode implements wire.Message.
@@ -38,6 +43,12 @@ func (r *Recovery) Decode(in *wire.Reader) {
 	r.PeerHead = in.Uvarint()
 	r.JumpEnds = [2]uint64{in.Uvarint(), in.Uvarint()}
 	r.IsUncompared = in.Extension("uncompared")
+	r.RestartPosition, r.IsLossAccepted, r.LastChange = 0, false, Version{}
+	if in.Extension("loss") {
+		r.RestartPosition = in.Uvarint()
+		r.IsLossAccepted = in.Bool()
+		r.LastChange.Decode(in)
+	}
 }
 
 // Encode implements wire.Message.

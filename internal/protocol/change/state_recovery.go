@@ -1,6 +1,7 @@
 package change
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -36,6 +37,15 @@ type Recovery struct {
 	PeerHead uint64
 	// JumpEnds has the last RecordJump that the sink has passed in each table's log, indexed by epoch modulo 2.
 	JumpEnds [2]uint64
+
+	// The remaining fields are zero until a Restart of cluster version 3.
+
+	// RestartPosition, while NeedsComparison, follows the head that the table's log had at its first uncompared Restart.
+	RestartPosition uint64
+	// IsLossAccepted means that the pending comparison may discard writes.
+	IsLossAccepted bool
+	// LastChange is at least the version of every change that the table has received as a sink.
+	LastChange Version
 }
 
 // Restart tells a store that it may have lost its last commits.
@@ -63,6 +73,9 @@ func (s *State) ApplyRestart(restart *Restart) []Record {
 		return nil
 	}
 	for i := range s.Shards {
+		if restart.HasNoExemption && s.Self != NoLog {
+			s.recordRestart(&s.Shards[i], restart)
+		}
 		recovery := &s.Shards[i].Recovery
 		isFinal := !restart.HasNoExemption && s.IsFinalOwner(&s.Shards[i])
 		recovery.Revision, recovery.IsUnconfirmed = restart.Nonce, !isFinal && !mutation.Enabled(mutation.Confirmation)
@@ -75,6 +88,24 @@ func (s *State) ApplyRestart(restart *Restart) []Record {
 		return nil
 	}
 	return []Record{s.appendJump(s.Head + MinJump + restart.Nonce%MinJump)}
+}
+
+func (s *State) recordRestart(shard *ShardState, restart *Restart) {
+	recovery := &shard.Recovery
+	if recovery.RestartPosition == 0 {
+		recovery.RestartPosition = s.Head + 1
+	}
+	recovery.IsLossAccepted = restart.IsForced || recovery.IsLossAccepted && recovery.IsUnconfirmed
+	if recovery.LastChange.IsZero() {
+		recovery.LastChange = cmp.Or(s.GetCheckpoint(shard), Version{Epoch: InitialEpoch})
+	}
+}
+
+// recordChange sets LastChange, unless the store does not track it.
+func (r *Recovery) recordChange(version Version) {
+	if !r.LastChange.IsZero() && !version.IsZero() {
+		r.LastChange = version
+	}
 }
 
 // IsFinalOwner reports whether the store is the write side of a finished split's shard, which no rollback follows.
@@ -90,7 +121,7 @@ type Amendment struct {
 	// Ownership, IsCopied and Recovery.Revision are what the caller expects.
 	Ownership
 	IsCopied bool
-	// Recovery replaces the shard's, except for Revision and JumpEnds.
+	// Recovery replaces the shard's, except for Revision, JumpEnds and LastChange.
 	Recovery Recovery
 	// NewEpoch, unless 0, is the epoch to which the shard skips. Every copy but its owner's then needs a repair.
 	NewEpoch uint32
@@ -116,7 +147,7 @@ func (s *State) ApplyAmendment(amendment *Amendment) (records []Record, err erro
 		shard.Recovery.Revision != next.Revision {
 		return nil, failure.New(failure.Refused, "the state of shard %d changed during its recovery", shard.Shard)
 	}
-	next.Revision, next.JumpEnds = next.Revision+1, shard.Recovery.JumpEnds
+	next.Revision, next.JumpEnds, next.LastChange = next.Revision+1, shard.Recovery.JumpEnds, shard.Recovery.LastChange
 	shard.Recovery = next
 	if lost := amendment.LostPosition; lost != 0 && s.Head < lost+MinJump && !mutation.Enabled(mutation.Jump) {
 		// The revision derives from the last Restart.Nonce.

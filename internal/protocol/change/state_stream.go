@@ -74,6 +74,7 @@ func (s *ShardState) applyRecord(record *Record, accept func(*Record)) {
 		return
 	}
 	s.HasRows = s.HasRows || record.IsRow()
+	s.Recovery.recordChange(record.Version)
 	accept(record)
 }
 
@@ -162,7 +163,9 @@ func (s *State) joinShard(shard *ShardState, owner Ownership, join *Join) {
 // invalidate forgets what is copied, and rejects whatever was read before now.
 func (s *State) invalidate(shard *ShardState) {
 	shard.Copied, shard.Stale = nil, shard.HasRows
-	if checkpoint := s.GetCheckpoint(shard); shard.Floor.Less(checkpoint) {
+	checkpoint := s.GetCheckpoint(shard)
+	shard.Recovery.recordChange(checkpoint) // A copy or a repair can bring any version through it.
+	if shard.Floor.Less(checkpoint) {
 		shard.Floor = checkpoint
 	}
 }

@@ -120,6 +120,11 @@ func (c *Client) Drain(ctx context.Context, request DrainRequest) error {
 	return c.sendCommand(ctx, MethodDrain, request)
 }
 
+// AcceptLoss calls MethodAcceptLoss.
+func (c *Client) AcceptLoss(ctx context.Context, request AcceptLossRequest) ([]int, error) {
+	return rpc.CallJSON[[]int](request, func(body []byte) ([]byte, error) { return c.router.Call(ctx, request.Group, MethodAcceptLoss, body) })
+}
+
 func (c *Client) sendCommand(ctx context.Context, method string, request any) error {
 	_, err := call[Empty](ctx, c, method, request, nil)
 	return err

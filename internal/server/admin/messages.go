@@ -148,3 +148,12 @@ type NodeDescription struct {
 	// RefusedClientCount is the connections above MaxClientCount since the node started.
 	RefusedClientCount int64 `json:"refused_client_count"`
 }
+
+// MethodAcceptLoss takes an AcceptLossRequest, and returns the shards to which it applies. The table's nodes serve it.
+const MethodAcceptLoss = "admin.accept_loss"
+
+// AcceptLossRequest lets the pending comparison of a restarted table discard writes.
+type AcceptLossRequest struct {
+	Group    uint32 `json:"group"`
+	IsDryRun bool   `json:"dry_run,omitempty"`
+}

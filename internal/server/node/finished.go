@@ -8,6 +8,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/recovery"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -32,8 +33,8 @@ func (c *confirmer) attemptConfirmation(ctx context.Context, log change.LogID) e
 	total, err := c.topology.Total.GetState(totalContext)
 	if err == nil {
 		totalEpoch = total.FindShard(int(log)).Epoch
-		if err = c.compareTables(ctx, log); err == nil {
-			return nil
+		if err = c.compareTables(ctx, log); err == nil || failure.Is(err, failure.Halted) {
+			return err
 		}
 	}
 	return errors.Join(err, recovery.ServeUncompared(ctx, c.topology, int(log), max(totalEpoch, c.readRecordedEpoch(ctx, int(log)))))

@@ -14,8 +14,10 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
 	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
+	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/split/recovery"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -63,6 +65,7 @@ func (n *node) startConfirmer(rows *rowstore.Engine) {
 	}
 	n.confirmer = &confirmer{node: n, rows: rows, topology: change.NewTopology(total, shards, partitions)}
 	if rows != nil {
+		n.server.Handle(admin.MethodAcceptLoss, rpc.RightAdmin, rpc.ServeJSON(n.confirmer.serveAcceptLoss))
 		n.startLoop(n.confirmer.run)
 		n.startLoop(n.confirmer.recordFinishedEpochs)
 	}

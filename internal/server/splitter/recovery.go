@@ -59,3 +59,16 @@ func (s *Service) executeCopy(ctx context.Context, task backfill.Task) (backfill
 	}
 	return s.tasks.executeCopy(ctx, task)
 }
+
+// addHaltedComparisons reports the shards that stay closed until the operator acts.
+func (s *Service) addHaltedComparisons(o *observation) {
+	total := o.stores[0].state
+	for _, shard := range o.stores[1 : 1+s.Cluster.Shards] {
+		if total == nil || shard.state == nil {
+			continue
+		}
+		if err := recovery.CheckComparison(total, shard.state); err != nil {
+			o.storeProblems.add("a recovery needs the operator: %v", err)
+		}
+	}
+}

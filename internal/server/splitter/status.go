@@ -82,6 +82,7 @@ func (s *Service) buildStatus(ctx context.Context) *admin.Status {
 	s.addShards(status, o)
 	addSinks(status, o)
 	s.addLogs(status, o)
+	s.addHaltedComparisons(o)
 	o.storeProblems.appendTo(status)
 	addCopy(status, o)
 	addVerification(status, o)

@@ -55,6 +55,9 @@ func planConfirmation(a, b *table) error {
 	if err != nil {
 		return err
 	}
+	if err := checkLoss(owner, sink); err != nil {
+		return err
+	}
 	shown := owner.state.GetCheckpoint(owner.shard)
 	isAgreed := owner.state.Owns(owner.shard) && owner.shard.Ownership == sink.shard.Ownership && owner.shard.Fence == 0
 	// No stream feeds a sink that has lost an abort, so it must not show its rows again.
@@ -77,13 +80,15 @@ func (t *table) confirmWith(other *table) {
 	hasLostHandoff := other.shard.Epoch > t.shard.Epoch+1 || other.shard.Epoch > t.shard.Epoch && t.shard.Fence == 0
 	recovery := &t.amendment.Recovery
 	recovery.IsUnconfirmed, recovery.IsBlank, recovery.PeerHead = false, false, other.state.Head
+	recovery.RestartPosition, recovery.IsLossAccepted = 0, false
 	recovery.VoidsVerify = recovery.VoidsVerify || hasLostHandoff || t.amendment.LostPosition != 0
 	if lost := other.amendment.LostPosition; lost != 0 {
 		recovery.PeerHead = max(recovery.PeerHead, lost+change.MinJump)
 	}
 }
 
-// chooseOwner returns the owner of the higher epoch, unless that table lacks the rows with which the epoch began.
+// chooseOwner returns the owner of the higher epoch, unless that table lacks the rows with which the epoch began,
+// or later ones that the other table has.
 func chooseOwner(a, b *table) (owner, sink *table, err error) {
 	shard, epoch := a.shard.Shard, max(a.shard.Epoch, b.shard.Epoch)
 	if owner, sink = a, b; change.OwnerLog(shard, epoch) != a.state.Self {
@@ -94,7 +99,7 @@ func chooseOwner(a, b *table) (owner, sink *table, err error) {
 	case sink.isConfirmed() && sink.state.Owns(sink.shard) && sink.hasAbandonedHistoryOf(owner):
 		// The higher epoch is from a history that an earlier recovery gave up.
 		return sink, owner, nil
-	case owner.shard.Epoch == epoch && !isErased:
+	case owner.shard.Epoch == epoch && !isErased && !owner.isSupersededBy(sink):
 		return owner, sink, nil
 	case sink.shard.IsComplete():
 		return sink, owner, nil

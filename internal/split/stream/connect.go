@@ -115,6 +115,9 @@ func (f *follower) joinAtHead(
 			if err := logState.CheckConfirmed(shard); err != nil {
 				return 0, err
 			}
+			if isLost && f.target.Log != change.NoLog && shard.Recovery.IsUncompared {
+				return 0, failure.New(failure.Unavailable, "log %s has lost commits, and has not been compared with %s yet", options.Log, f.target.Name)
+			}
 			join.Owners = append(join.Owners, shard.Ownership)
 		}
 	}

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After the source nodes are restored, the repair deletes an acknowledged row that the shards had.
+"""After the source nodes are restored before the first cutover, the repair deletes an acknowledged row that the shards had.
 
 Usage: SCRIPT BINARY [--control]. The control restores only one node.
 """

@@ -1,0 +1,134 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// A confirmation discards writes that one of a shard's tables has only if the operator has accepted their loss.
+
+// findRestartPosition returns the first position of the table's log after the commits with which it restarted.
+func (t *table) findRestartPosition() uint64 {
+	if position := t.shard.Recovery.RestartPosition; position != 0 {
+		return position
+	}
+	// Before cluster version 3, it is the start of the last consecutive jumps.
+	head := t.state.Head
+	for i, jump := range slices.Backward(t.state.Jumps) {
+		if i < len(t.state.Jumps)-1 && jump.To != head {
+			break
+		}
+		head = jump.From
+	}
+	return head + 1
+}
+
+func (t *table) isLossAccepted() bool {
+	recovery := t.shard.Recovery
+	// Before cluster version 3, a forced restart sets only VoidsVerify.
+	return recovery.IsLossAccepted || recovery.RestartPosition == 0 && recovery.VoidsVerify
+}
+
+// hasLostWritesOf reports whether t is an unconfirmed write side, and sink has writes of its epoch that t lacks.
+// A lost position before the restart does not count, because t has been confirmed without it.
+func (t *table) hasLostWritesOf(sink *table) bool {
+	if t.isConfirmed() || !t.state.Owns(t.shard) || sink.shard.Epoch != t.shard.Epoch || !sink.shard.HasRows {
+		return false
+	}
+	if t.shard.Epoch == change.InitialEpoch {
+		return false // Until its first handoff the source is the table of record, and its restore reverts the copies.
+	}
+	last := sink.shard.Recovery.LastChange
+	if last.IsZero() {
+		last = sink.state.GetCheckpoint(sink.shard)
+	}
+	return last.Epoch == t.shard.Epoch && last.Position >= t.findRestartPosition() && t.state.HasLost(last.Position)
+}
+
+// hasLostEpochOf reports whether t is unconfirmed, and other has rows of a later epoch. It is false if that epoch is from
+// an attempt to confirm t that failed before its last step.
+func (t *table) hasLostEpochOf(other *table) bool {
+	peerHead := other.shard.Recovery.PeerHead
+	isInterrupted := peerHead >= t.findRestartPosition() && !t.state.HasLost(peerHead)
+	return !t.isConfirmed() && other.shard.Epoch > t.shard.Epoch && other.shard.HasRows && !isInterrupted
+}
+
+// hasUncomparedWrites reports whether t is a finished shard whose log has records other than jumps since its restart.
+func (t *table) hasUncomparedWrites() bool {
+	position := t.shard.Recovery.RestartPosition
+	if position == 0 || !t.state.IsFinalOwner(t.shard) {
+		return false
+	}
+	head := position - 1
+	for _, jump := range t.state.Jumps {
+		if jump.From == head {
+			head = jump.To
+		}
+	}
+	return head != t.state.Head
+}
+
+// isSupersededBy reports whether sink has every write of the write side t, and later ones that are to be kept.
+func (t *table) isSupersededBy(sink *table) bool {
+	hasDiverged := sink.amendment.LostPosition != 0 || t.hasUncomparedWrites()
+	return t.hasLostWritesOf(sink) && !t.isLossAccepted() && sink.shard.IsComplete() && !hasDiverged
+}
+
+// checkLoss returns Halted if the repair of sink from owner would discard writes whose loss is not accepted.
+func checkLoss(owner, sink *table) error {
+	var restored *table
+	switch {
+	case owner.hasLostWritesOf(sink), owner.hasLostEpochOf(sink):
+		restored = owner
+	case sink.hasUncomparedWrites():
+		restored = sink
+	}
+	if restored == nil || restored.isLossAccepted() {
+		return nil
+	}
+	return failure.New(failure.Halted, "%s has writes of shard %d that %s lacks, and cannot become the write side: "+
+		"restore a later copy of %s, or discard those writes with `tablesplit cluster recover %[4]s --accept-data-loss`",
+		sink.state.Self, sink.shard.Shard, owner.state.Self, restored.state.Self)
+}
+
+// CheckComparison returns Halted if the two tables of a shard cannot be confirmed without the operator.
+func CheckComparison(total, shard *change.State) error {
+	a, b := newTable(total, int(shard.Self)), newTable(shard, int(shard.Self))
+	if a.isConfirmed() && b.isConfirmed() {
+		return nil
+	}
+	return planConfirmation(a, b)
+}
+
+// ListUncomparedShards returns the shards of a table that have not been compared with their other table since a restart.
+func ListUncomparedShards(state *change.State) (shards []int) {
+	for _, shard := range state.Shards {
+		if shard.Recovery.NeedsComparison() {
+			shards = append(shards, shard.Shard)
+		}
+	}
+	return shards
+}
+
+// AcceptLoss lets the pending comparison of each shard of store discard writes, as after a forced change.Restart.
+func AcceptLoss(ctx context.Context, store change.Store) error {
+	for {
+		state, err := store.GetState(ctx)
+		if err != nil {
+			return err
+		}
+		shards := ListUncomparedShards(state)
+		index := slices.IndexFunc(shards, func(shard int) bool { return !newTable(state, shard).isLossAccepted() })
+		if index < 0 {
+			return nil
+		}
+		amendment := change.NewAmendment(state.FindShard(shards[index]))
+		amendment.Recovery.VoidsVerify, amendment.Recovery.IsLossAccepted = true, amendment.Recovery.RestartPosition != 0
+		if err := amend(ctx, store, amendment); err != nil && !failure.Is(err, failure.Refused) {
+			return err
+		}
+	}
+}
