@@ -60,6 +60,41 @@ func TestPostgreSQLSplitIsReadyWithoutAVerifyCommand(t *testing.T) {
 	s.run(1, "found differences", "cutover")
 }
 
+func TestRollbackIsRefusedWhileTheTotalTableIsKnownToDiffer(t *testing.T) {
+	s, source, shards := startSessionOnPostgreSQL(t)
+	assertRollbackSafety := func(expected bool) {
+		t.Helper()
+		s.waitUntil("status has assessed the rollback", func() bool {
+			rollback := s.getStatus().Rollback
+			isRefused := strings.Contains(rollback.Reason, "found differences")
+			if expected && isRefused || !expected && rollback.IsSafe {
+				t.Fatalf("the rollback is %+v, expected IsSafe = %t", rollback, expected)
+			}
+			return isRefused || rollback.IsSafe
+		})
+	}
+	s.runCommands("start", "wait --until ready", "cutover --shards 0")
+	// The setting passes the fence, and the streams skip the changes of a table that is not the write side.
+	const damage = "SET tablesplit.writer = on; UPDATE shipments SET status = 'damaged'"
+	shards[1].runSQL(damage)
+	s.run(1, "shard/1", "verify")
+	assertRollbackSafety(true)
+
+	s.runCommands("verify --repair", "cutover")
+	source.runSQL(damage)
+	s.run(1, "in total", "verify")
+	assertRollbackSafety(false)
+	s.run(1, "found differences", "rollback")
+	// A rebuild voids the verify, and its own verification then finds the same rows.
+	s.runCommands("rebuild search")
+	assertRollbackSafety(false)
+	s.run(1, "in total", "wait --until ready")
+	assertRollbackSafety(false)
+
+	s.runCommands("verify --repair", "rollback")
+	source.assertValue("SELECT count(*) FROM shipments WHERE status = 'damaged'", "0")
+}
+
 func TestSplitAfterAnAbortScansEachRowOnce(t *testing.T) {
 	const rowCount = 1000
 	s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2}})

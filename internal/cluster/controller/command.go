@@ -33,6 +33,8 @@ type Command struct {
 	// BeginVerification starts the verification behind the copy, as a start does, unless there is a valid result.
 	BeginVerification  bool                `json:"begin_verification,omitempty"`
 	RecordVerification *VerificationRecord `json:"record_verification,omitempty"`
+	// SetTotalDifference accompanies the result of a verify.
+	SetTotalDifference *bool `json:"set_total_difference,omitempty"`
 
 	// AssignLeases maps leases to their new nodes.
 	AssignLeases map[string]string   `json:"assign_leases,omitempty"`

@@ -61,6 +61,9 @@ type Intent struct {
 	LastVerify *admin.VerifySummary `json:"last_verify"`
 	// Verification is the progress of the verification behind the copy, or the details of LastVerify if that is its result.
 	Verification *verify.Checkpoint `json:"verification,omitempty"`
+	// HasTotalDifference is that of the last verify.Report, and outlives a voided LastVerify. It is nil until a verify
+	// has ended in clusterversion.V3.
+	HasTotalDifference *bool `json:"has_total_difference,omitempty"`
 }
 
 // IsPaused reports whether "copy" or the named sink is paused.

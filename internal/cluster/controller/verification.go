@@ -30,6 +30,15 @@ type VerificationRecord struct {
 // IsVerifying reports whether the verification behind the copy has begun, and has no result yet.
 func (i *Intent) IsVerifying() bool { return i.Verification != nil && i.LastVerify == nil }
 
+// MayTotalDiffer reports whether the last verify left differences that are, or can be, in the total table's copy of a
+// cut-over shard.
+func (i *Intent) MayTotalDiffer() bool {
+	if i.HasTotalDifference != nil {
+		return *i.HasTotalDifference
+	}
+	return i.LastVerify != nil && !i.LastVerify.HasPassed
+}
+
 // FindVerificationRun returns the run whose progress counts now. None does during an operation.
 func (s *State) FindVerificationRun() (run VerificationRun, isFound bool) {
 	run = VerificationRun{s.Generation, s.LastGeneration, s.Leases[CoordinatorLease].Term}
@@ -57,6 +66,9 @@ func (c *Command) applyVerifyRecords(state *State) error {
 			return err
 		}
 		state.LastVerify, state.Verification = record.Summary, &record.Checkpoint
+	}
+	if c.SetTotalDifference != nil {
+		state.HasTotalDifference = c.SetTotalDifference
 	}
 	return nil
 }

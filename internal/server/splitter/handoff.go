@@ -84,6 +84,10 @@ func (s *Service) checkIntent(state *controller.State, request admin.HandoffRequ
 		return failure.New(failure.Refused, reasonNotStarted)
 	case !request.ToShards && state.IsFinished:
 		return failure.New(failure.Refused, "the split is finished")
+	case !request.ToShards && state.MayTotalDiffer():
+		// The total table's rows would become the reference, and the next repair would overwrite the shards' rows.
+		return failure.New(failure.Refused,
+			"the last verify found differences that a rollback would make permanent: run `tablesplit verify --repair`")
 	case request.ToShards && state.GetOperation() != nil:
 		return state.CheckIdle()
 	case request.ToShards && state.IsVerifying():

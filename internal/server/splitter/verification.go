@@ -68,8 +68,11 @@ func (r *verificationRunner) recordResult(
 	s.newSupervisor().Settle(ctx)
 	summary := summarizeReport(verify.Report{Findings: checkpoint.Findings, Duration: time.Since(checkpoint.StartTime)})
 	record := &controller.VerificationRecord{Run: run, Checkpoint: checkpoint, Summary: &summary}
+	command := controller.Command{
+		RecordVerification: record, SetTotalDifference: s.encodeTotalDifference(checkpoint.Findings.MayHaveTotalDifference()),
+	}
 	for {
-		err := s.submit(ctx, controller.Command{RecordVerification: record}, s.NodeName, "verify", describeSummary(summary))
+		err := s.submit(ctx, command, s.NodeName, "verify", describeSummary(summary))
 		if err == nil || !wait.Sleep(ctx, 10*pollInterval) {
 			return err
 		}

@@ -79,6 +79,14 @@ type Findings struct {
 	Differences []Difference `json:"differences"`
 }
 
+// MayHaveTotalDifference is Report.HasTotalDifference, or true if f does not list every unrepaired difference.
+func (f *Findings) MayHaveTotalDifference() bool {
+	isInTotal := func(d Difference) bool {
+		return d.Target == change.TotalLog.String() && !d.IsWriteSide && !d.IsRepaired
+	}
+	return f.DifferenceCount-f.RepairedCount > int64(len(f.Differences)) || slices.ContainsFunc(f.Differences, isInTotal)
+}
+
 func (f *Findings) add(other Findings) {
 	f.RowCount += other.RowCount
 	f.ReplicaRowCount += other.ReplicaRowCount
