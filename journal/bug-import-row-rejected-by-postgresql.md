@@ -10,5 +10,4 @@
 - **Test:** `TestRowThatTheStoreRejectsIsABadRow`.
 - **Cost:** About 20 requests for each rejected row. `--dry-run` still does not reach the constraints, and says so.
 
-Left, from a model's review: of two rows of different writers with one unique value, the earlier can be the one that is
-reported. A bisection can separate a child from a parent on a later line, and the child is then reported as a bad row.
+Rows that duplicate or reference each other needed [another fix](bug-import-blames-linked-rows.md).

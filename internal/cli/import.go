@@ -70,7 +70,8 @@ func (a *application) newImportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if options.DryRun && operator.Router().Routes().AppliesDefaults {
+			options.HasConstraints = operator.Router().Routes().AppliesDefaults
+			if options.DryRun && options.HasConstraints {
 				a.logf("note: a dry run does not reach PostgreSQL, which can still reject a row for a constraint or a column's size")
 			}
 			sinks := sinkProgress{}

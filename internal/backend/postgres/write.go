@@ -117,7 +117,7 @@ func (g *writeGroup) commit(ctx context.Context) error {
 			err = connection.SendBatch(ctx, batch).Close()
 		}
 		if g.awaitsApplication && isRowFault(err) {
-			return newRejection(err)
+			return g.rejectRow(err)
 		}
 		for _, request := range g.requests {
 			if request.recordNumber > 0 {

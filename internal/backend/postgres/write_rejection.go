@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -22,6 +23,17 @@ const maxInsertRaceCount, maxBatchInsertRaceCount = 50, 3
 // newRejection returns the error for a write that the table refuses because of its own values.
 func newRejection(cause error) error {
 	return &causedError{cause: cause, coded: failure.New(failure.Invalid, "the table rejects the row: %s", describeCause(cause))}
+}
+
+// rejectRow is newRejection for an error of the server. The detail of a foreign key's violation names the other table.
+func (g *writeGroup) rejectRow(cause error) error {
+	const foreignKeyViolation = "23503"
+	rejection := newRejection(cause)
+	serverError, isServerError := errors.AsType[*pgconn.PgError](cause)
+	if isServerError && serverError.Code == foreignKeyViolation && strings.Contains(serverError.Detail, g.Table.Name) {
+		failure.MarkMissingReference(rejection)
+	}
+	return rejection
 }
 
 var errRepeatedRejection = failure.New(failure.Invalid,

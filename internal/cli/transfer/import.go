@@ -61,6 +61,8 @@ type ImportOptions struct {
 	// RawText keeps the apostrophe that guards a formula in CSV text.
 	RawText              bool
 	IgnoreUnknownColumns bool
+	// HasConstraints means that the destination can reject a row because of another row, as a PostgreSQL table can.
+	HasConstraints bool
 	// DryRun reads and validates, and writes nothing.
 	DryRun bool
 	// OnBadRow, if set, receives each bad row, and the import continues if it can tell where the next row starts.
@@ -166,7 +168,11 @@ func Import(ctx context.Context, destination Destination, input io.Reader, optio
 	go m.readBlocks(readCtx, reader, blocks)
 	err = m.dispatchBlocks(readCtx, blocks)
 	m.writers.close()
-	if writeErr := writing.Wait(); writeErr != nil {
+	writeErr := writing.Wait()
+	if writeErr == nil && options.HasConstraints {
+		writeErr = m.writers.postponed.finishImport(ctx, err == nil)
+	}
+	if writeErr != nil {
 		err = writeErr
 	} else if m.writers.rejectedRow != nil {
 		err = m.writers.rejectedRow

@@ -27,8 +27,10 @@ const (
 // writerSet saves rows concurrently. One key always goes to the same writer,
 // which has one batch in flight, so its rows are applied in input order.
 type writerSet struct {
-	destination   Destination
-	isDryRun      bool
+	destination Destination
+	isDryRun    bool
+	// postponed is nil without ImportOptions.HasConstraints. Otherwise writer 0 gets every row, and owns it while it runs.
+	postponed     *postponedRows
 	pacer         *lagPacer
 	queues        [writerCount]chan *block
 	savedRowCount atomic.Int64
@@ -51,6 +53,9 @@ func startWriters(
 		destination: destination, isDryRun: options.DryRun, pacer: newLagPacer(options.GetLag), reportRejection: reportRejection,
 		changed: make(chan struct{}),
 	}
+	if options.HasConstraints {
+		set.postponed = &postponedRows{writers: set, savedLines: map[string]int{}}
+	}
 	for writer := range set.queues {
 		set.savedLines[writer] = firstLine
 		set.queues[writer] = make(chan *block, queuedBlockCount)
@@ -60,8 +65,11 @@ func startWriters(
 }
 
 // selectWriter keeps each shard on one writer if there are enough shards, which makes for larger requests after a cutover.
-// The rows of one shard key, which a foreign key can link, always stay in order.
+// With constraints there is one writer, because the order of any two rows can decide which of them is rejected.
 func (s *writerSet) selectWriter(key []byte) int {
+	if s.postponed != nil {
+		return 0
+	}
 	if shardCount := s.destination.ShardCount(); shardCount >= writerCount {
 		return s.destination.Schema().ComputeShard(key, shardCount) % writerCount
 	}
@@ -90,10 +98,14 @@ func (s *writerSet) close() {
 
 // getResumeLine returns the line before which every row is saved. The writers have ended.
 func (s *writerSet) getResumeLine() int {
+	line := slices.Min(s.savedLines[:])
 	if s.rejectedRow != nil {
-		return s.rejectedRow.Line
+		line = s.rejectedRow.Line
 	}
-	return slices.Min(s.savedLines[:])
+	if s.postponed != nil && len(s.postponed.listPending()) > 0 {
+		return min(line, s.postponed.rows[0].line)
+	}
+	return line
 }
 
 // update runs change under the mutex, and wakes the waiting writers.
@@ -160,16 +172,45 @@ func (s *writerSet) saveRows(ctx context.Context, writer int, rows []client.Enco
 		return nil
 	}
 	for len(rows) > 0 {
-		count, byteCount := 0, 0
-		for ; count < min(len(rows), maxBatchRowCount); count++ {
-			if byteCount += len(rows[count].Key) + len(rows[count].Value); byteCount > maxBatchBytes && count > 0 {
-				break
-			}
+		count := measureBatch(rows)
+		err := s.saveBatch(ctx, writer, rows[:count], lines[:count])
+		if err == nil && s.postponed != nil && s.postponed.byteCount > maxPostponedBytes {
+			err = s.postponed.flushRows(ctx, maxPostponedBytes/2)
 		}
-		if err := s.saveBatch(ctx, writer, rows[:count], lines[:count]); err != nil {
+		if err != nil {
 			return err
 		}
 		rows, lines = rows[count:], lines[count:]
+	}
+	return nil
+}
+
+// measureBatch returns the number of leading rows that fit in one batch.
+func measureBatch(rows []client.EncodedRow) (count int) {
+	for byteCount := 0; count < min(len(rows), maxBatchRowCount); count++ {
+		if byteCount += len(rows[count].Key) + len(rows[count].Value); byteCount > maxBatchBytes && count > 0 {
+			break
+		}
+	}
+	return count
+}
+
+// putRows sends one batch, and counts its rows if they are saved.
+func (s *writerSet) putRows(ctx context.Context, rows []client.EncodedRow) error {
+	err := s.pacer.run(ctx, rows, func() error { return s.destination.PutBatchEncoded(ctx, rows) })
+	if err == nil {
+		s.savedRowCount.Add(int64(len(rows)))
+	} else if !isRejection(err) {
+		return fmt.Errorf("save a batch of %d rows: %w", len(rows), err)
+	}
+	return err
+}
+
+// rejectRow reports a bad row, and returns errImportEnded if the import does not skip it.
+func (s *writerSet) rejectRow(line int, cause error) error {
+	if badRow := (&RowError{Line: line, Err: cause}); !s.reportRejection(badRow) {
+		s.update(func() { s.rejectedRow = badRow })
+		return errImportEnded
 	}
 	return nil
 }
@@ -185,30 +226,26 @@ func (s *writerSet) saveBatch(ctx context.Context, writer int, rows []client.Enc
 	if err := s.waitForEarlierRows(ctx, 0); err != nil {
 		return err
 	}
-	putRows := func() error { return s.destination.PutBatchEncoded(ctx, rows) }
-	err := s.pacer.run(ctx, rows, putRows)
+	err := s.putRows(ctx, rows)
 	if half := len(rows) / 2; isRejection(err) && half > 0 {
 		if err := s.saveBatch(ctx, writer, rows[:half], lines[:half]); err != nil {
 			return err
 		}
 		return s.saveBatch(ctx, writer, rows[half:], lines[half:])
 	} else if isRejection(err) {
-		// The row can depend on an earlier one of another writer, through a foreign key or a unique value.
+		// A bad row ends the import only after the earlier rows of every writer are saved.
 		if err := s.waitForEarlierRows(ctx, lines[0]); err != nil {
 			return err
 		}
-		err = putRows()
 	}
 	switch {
-	case err == nil:
-		s.savedRowCount.Add(int64(len(rows)))
-	case !isRejection(err):
-		return fmt.Errorf("save a batch of %d rows: %w", len(rows), err)
-	default:
-		if badRow := (&RowError{Line: lines[0], Err: err}); !s.reportRejection(badRow) {
-			s.update(func() { s.rejectedRow = badRow })
-			return errImportEnded
-		}
+	case s.postponed != nil && err == nil:
+		s.postponed.recordSavedRows(rows, lines)
+	case s.postponed != nil && failure.DescribeMissingReference(err) != "":
+		s.postponed.addRow(rows[0], lines[0], err)
+		return nil
+	case isRejection(err):
+		return s.rejectRow(lines[0], err)
 	}
-	return nil
+	return err
 }

@@ -18,3 +18,21 @@ func IsRowUnavailable(err error) bool {
 	coded, isCoded := errors.AsType[*Error](err)
 	return isCoded && coded.Code == Unavailable && coded.Epoch == rowSpecificEpoch
 }
+
+// missingReferenceEpoch marks an Invalid of MarkMissingReference, as rowSpecificEpoch marks an Unavailable.
+const missingReferenceEpoch = 1
+
+// MarkMissingReference records that the Invalid err rejects a row for its reference to an absent row of the same table.
+func MarkMissingReference(err error) {
+	if coded, isCoded := errors.AsType[*Error](err); isCoded {
+		coded.Epoch = missingReferenceEpoch
+	}
+}
+
+// DescribeMissingReference returns the store's message if err has passed MarkMissingReference, and otherwise "".
+func DescribeMissingReference(err error) string {
+	if coded, isCoded := errors.AsType[*Error](err); isCoded && coded.Code == Invalid && coded.Epoch == missingReferenceEpoch {
+		return coded.Message
+	}
+	return ""
+}

@@ -1,0 +1,15 @@
+# Import rejected valid rows, or the wrong one of two
+
+- **Found by:** a model that reviewed [the bisection of rejected batches](bug-import-row-rejected-by-postgresql.md).
+- **Symptom:** Of two rows with one unique value, the later was saved and the earlier reported, in 3 of 4 runs. One bad
+  row made 63 more bad, each of which referenced a row on a later line.
+- **Cause:** Eight writers raced. A reference to a later line was valid only while both rows were in one batch, so a
+  bisection or the end of a batch broke it.
+- **Fix:** On PostgreSQL one writer saves the rows in order. The store marks a violated foreign key to the table itself,
+  and such a row is retried at the end of the input, last rows first (`transfer/postponed.go`). A later row with its key
+  still wins. Rows that reference each other are sent together, without those whose own error is the batch's.
+- **Rejected:** Postponing every rejected row: the first bad row would no longer end the import.
+- **Test:** `TestImportRejectsOnlyTheRowsThatViolateAConstraint`.
+- **Cost:** RATE Two requests for each postponed row.
+- **Limits:** Postponed rows take at most 256 MiB. A postponed row loses a unique value to a later line. Among over 2,048
+  rows that stay unresolved, a cycle can be reported as bad rows.
