@@ -156,13 +156,13 @@ func (f *csvFormat) isNull(options *ImportOptions, columnType schema.Type, text 
 	return false, nil
 }
 
-func hasFormulaGuard(text []byte) bool {
-	return len(text) > 0 && text[0] == formulaGuard && needsFormulaGuard(text)
+func hasFormulaGuard(columnType schema.Type, text []byte) bool {
+	return columnType != schema.Bytes && len(removeFormulaGuards(columnType, text)) != len(text)
 }
 
 // checkOneReading refuses a field of a text or JSON column that RFC 4180 and a text format read differently.
 func (f *csvFormat) checkOneReading(p *rowParser, column *schema.Column, field csvField) error {
-	if column.Type == schema.String && !p.options.RawText && hasFormulaGuard(field.text) && f.resemblesTextFormat() {
+	if !p.options.RawText && f.resemblesTextFormat() && hasFormulaGuard(column.Type, field.text) {
 		return fmt.Errorf("the apostrophe of %s can be text or guard a formula; pass --raw-text to keep it, "+
 			"or --escapes %s to remove it", schema.QuoteExcerpt(field.text), EscapesNone)
 	}

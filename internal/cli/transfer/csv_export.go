@@ -7,22 +7,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
-// formulaGuard makes a spreadsheet read the field after it as text.
-const formulaGuard = '\''
-
-// needsFormulaGuard reports whether a spreadsheet would evaluate text once its
-// leading guards are removed. Counting those too makes the guard reversible.
-func needsFormulaGuard(text []byte) bool {
-	for len(text) > 0 && (text[0] == formulaGuard || text[0] == ' ' || text[0] == '\t' || text[0] == '\r' || text[0] == '\n') {
-		text = text[1:]
-	}
-	if len(text) < 2 {
-		return false
-	}
-	isSigned := text[0] == '+' || text[0] == '-'
-	return text[0] == '=' || text[0] == '@' || (isSigned && len(bytes.TrimLeft(text[1:], "0123456789.")) > 0)
-}
-
 // csvEncoder writes RFC 4180 with LF line ends. NULL is an empty field, and the empty string is "".
 type csvEncoder struct {
 	lineBuffer
@@ -31,7 +15,6 @@ type csvEncoder struct {
 	columns      []int
 	isRawText    bool
 	guardedCount int64
-	text         []byte
 }
 
 func newCSVEncoder(table *schema.Schema, columns []int, output io.Writer, isRawText bool) *csvEncoder {
@@ -50,12 +33,14 @@ func (e *csvEncoder) writeRow(cells [][]byte) error {
 			e.data = append(e.data, ',')
 		}
 		columnType, cell := e.schema.Columns()[index].Type, cells[index]
+		if !e.isRawText && (columnType == schema.String || columnType == schema.JSON) {
+			cell = addFormulaGuards(columnType, cell)
+		}
+		if len(cell) != len(cells[index]) {
+			e.guardedCount++
+		}
 		switch {
 		case cell == nil:
-		case columnType == schema.String && !e.isRawText && needsFormulaGuard(cell):
-			e.guardedCount++
-			e.text = append(append(e.text[:0], formulaGuard), cell...)
-			e.data = appendCSVField(e.data, e.text)
 		case position == 0 && columnType == schema.String && e.isColumnName(cell):
 			e.data = appendQuotedField(e.data, cell) // otherwise the row could read as a second header
 		case columnType == schema.String || columnType == schema.JSON || len(cell) == 0:

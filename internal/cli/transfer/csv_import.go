@@ -252,22 +252,21 @@ func (f *csvFormat) setField(p *rowParser, index int, field csvField) error {
 	case len(trimmed) == 0 && !isTextual(column.Type):
 		p.builder.SetCell(index, nil)
 		return nil
-	case column.Type == schema.JSON:
-		return p.builder.SetText(index, text)
 	case column.Type == schema.Bytes:
 		return p.setBytes(index, text, false)
-	case column.Type != schema.String:
+	case column.Type != schema.String && column.Type != schema.JSON:
 		return p.setSpelledValue(index, trimmed)
 	case f.isEscaped: // a database writes text as it is, with no formula guard
 		return p.builder.SetText(index, text)
+	case column.Type == schema.JSON:
 	case !field.isQuoted && len(trimmed) != len(text):
 		p.notes.add(p.line, "kept the spaces around text in column %q; --trim-spaces removes them", column.Name)
 	case !field.isQuoted && string(text) == wordNull:
 		p.notes.add(p.line, "kept NULL as text in column %q; pass --null NULL if it means no value", column.Name)
 	}
-	if !p.options.RawText && hasFormulaGuard(text) {
+	if !p.options.RawText && hasFormulaGuard(column.Type, text) {
 		p.notes.add(p.line, "removed the apostrophe that guards a formula in column %q; --raw-text keeps it", column.Name)
-		text = text[1:]
+		text = removeFormulaGuards(column.Type, text)
 	}
 	return p.builder.SetText(index, text)
 }

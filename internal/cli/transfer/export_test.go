@@ -69,7 +69,7 @@ func TestCSVIsStandardAndGuardsFormulas(t *testing.T) {
 	}
 	var output bytes.Buffer
 	result, err := Export(t.Context(), table, &output, ExportOptions{Format: FormatCSV})
-	if expected := header + "1,'=1+1,-1,\n2,''=1+1,,\n3,-5,,\n4,'@SUM(A1),,\n5,\"'\t+x\",,\n6,O'Hara,,\n"; err != nil || output.String() != expected || result.GuardedFormulaCount != 4 {
+	if expected := header + "1,'=1+1,-1,\n2,''=1+1,,\n3,-5,,\n4,'@SUM(A1),,\n5,\"'\t'+x\",,\n6,O'Hara,,\n"; err != nil || output.String() != expected || result.GuardedFormulaCount != 4 {
 		t.Fatalf("the export is %q, %+v, %v", output.String(), result, err)
 	}
 	text := newSamples(1, 500).exportText(t, ExportOptions{Format: FormatCSV, ExportOptions: client.ExportOptions{From: client.Search}})
