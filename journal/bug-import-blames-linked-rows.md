@@ -10,6 +10,7 @@
   still wins. Rows that reference each other are sent together, without those whose own error is the batch's.
 - **Rejected:** Postponing every rejected row: the first bad row would no longer end the import.
 - **Test:** `TestImportRejectsOnlyTheRowsThatViolateAConstraint`.
-- **Cost:** RATE Two requests for each postponed row.
+- **Cost:** 300,000 short rows took 5.5 to 5.6 s instead of 3.1 to 3.3 s, in three alternating runs on three cores.
+  Two requests for each postponed row.
 - **Limits:** Postponed rows take at most 256 MiB. A postponed row loses a unique value to a later line. Among over 2,048
   rows that stay unresolved, a cycle can be reported as bad rows.

@@ -7,6 +7,8 @@
 - **Test:** `TestScanOfLargeRowsUsesShortPages`, which checks the page size and not the timeout.
 - **Cost:** One more page for each scan of over 50 rows.
 
-**Open:** a model that tested the fix put 2,000 rows of 200 kB after 60 small ones. The second page had all of them, and
-OpenSearch, with a heap of 1 GB, ran out of memory. A search cannot be limited by bytes, so a fix needs each document's
-size in a new field. That was not attempted. `TestKnownBugLargeRowsAfterSmallOnesShareAPage` shows the page.
+**Missed at first:** a model that tested the fix put 2,000 rows of 200 kB after 60 small ones. The second page had all of
+them, and OpenSearch, with a heap of 1 GB, ran out of memory. A search cannot be limited by bytes. So a document over
+8 KiB now has its size in a field, and a scan first reads those sizes to find the page's last key (`opensearch/page.go`,
+`TestLargeRowsAfterSmallOnesGetShortPages`). That costs one more request for each page. Documents of earlier releases
+lack the field until they are written again, or until `rebuild search`.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -59,11 +61,15 @@ func (b *bulk) add(codec *documentCodec, row *change.Row, rank change.Version) e
 // and with errLostWrites if the index lacks writes that target has committed.
 func (c *Client) writeBulk(ctx context.Context, target *record, items []bulkItem) (writeID, error) {
 	backoff := wait.Backoff{MinDelay: minBackoff, MaxDelay: maxBackoff}
-	for {
+	for hasAddedMapping := false; ; {
 		var body []byte
 		count := 0
 		for ; count < len(items) && len(body) < maxBulkBytes; count++ {
-			body = fmt.Appendf(append(body, items[count].lines...), `,"%s":%d,"%s":%d}`+"\n", generationField, target.Generation, basisField, items[count].basis)
+			body = append(body, items[count].lines...)
+			if byteCount := len(items[count].lines); byteCount > largeDocumentBytes && c.options.Version.IsActive(clusterversion.V3) {
+				body = fmt.Appendf(body, `,"%s":%d`, byteCountField, byteCount)
+			}
+			body = fmt.Appendf(body, `,"%s":%d,"%s":%d}`+"\n", generationField, target.Generation, basisField, items[count].basis)
 		}
 		body = append(body, `{"index":{"_id":"`+markerID+`"}}`+"\n{}\n"...)
 		marker, rejected, err := c.sendBulk(ctx, target, body, items[:count])
@@ -73,6 +79,13 @@ func (c *Client) writeBulk(ctx context.Context, target *record, items []bulkItem
 				return marker, nil
 			}
 			continue
+		}
+		if hasErrorType(err, "strict_dynamic_mapping_exception") && !hasAddedMapping {
+			if err = c.addByteCountMapping(ctx, target); err == nil {
+				hasAddedMapping = true
+				continue
+			}
+			rejected = slices.Clone(items[:count])
 		}
 		if !failure.IsTransient(err) || !backoff.Sleep(ctx) {
 			return marker, err

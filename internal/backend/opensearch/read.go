@@ -8,25 +8,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
-// pageLength is the most documents per request of a scan. OpenSearch's default limit is 10,000.
-const pageLength = 2000
-
-// A scan starts with firstPageLength documents, and then aims for pageBytes of row text, so that a page of large
-// rows arrives within attemptTimeout.
-const firstPageLength, pageBytes = 50, 2 << 20
-
-// computePageLength returns the length of the page that follows page.
-func computePageLength(page []*document) int {
-	byteCount := 1
-	for _, stored := range page {
-		byteCount += len(stored.Key)
-		for _, text := range stored.Row {
-			byteCount += len(text)
-		}
-	}
-	return min(max(1, pageBytes*len(page)/byteCount), pageLength)
-}
-
 func matchTerm(field string, value any) object { return object{"term": object{field: value}} }
 
 func matchAll(clauses ...any) object { return object{"bool": object{"filter": clauses}} }
@@ -78,35 +59,29 @@ func (p *Partition) newResetError() error {
 // listDocuments passes the live documents of shards that match filter to receive, in key order, a page at a time.
 // The pages are separate reads of first's index, so each document is read at some time after first. It returns the record after the last.
 func (p shardCopy) listDocuments(ctx context.Context, first *record, shards []int, filter object, needsCommit bool, receive func([]*document) error) (*record, error) {
-	request := object{
-		"query": matchAll(matchTerm(deletedField, false), object{"terms": object{shardField: shards}}, filter),
-		"sort":  []string{keyField}, "size": firstPageLength, "track_total_hits": false,
-	}
+	filter = matchAll(matchTerm(deletedField, false), object{"terms": object{shardField: shards}}, filter)
 	var shownShards []int
 	if needsCommit {
 		shownShards = shards
 	}
-	for after := first; ; {
-		var response *searchResponse
+	for after, afterKey, length := first, "", firstPageLength; ; {
+		var page []*document
+		var lastKey string
 		var err error
 		_, after, err = p.readAt(ctx, after, shownShards, func(view view) (_ bool, err error) {
-			response, err = view.search(ctx, request)
+			page, lastKey, err = view.readPage(ctx, filter, afterKey, length)
 			return needsCommit, err
 		})
 		if err == nil && after.getIndex() != first.getIndex() {
 			err = p.newResetError()
 		}
-		if err != nil || len(response.Hits.Hits) == 0 {
+		if err == nil && len(page) > 0 {
+			length, err = computePageLength(page), receive(page)
+		}
+		if err != nil || lastKey == "" {
 			return after, err
 		}
-		page := make([]*document, len(response.Hits.Hits))
-		for i := range page {
-			page[i] = &response.Hits.Hits[i].Source
-		}
-		if err := receive(page); err != nil || len(page) != request["size"] {
-			return after, err
-		}
-		request["search_after"], request["size"] = []string{page[len(page)-1].Key}, computePageLength(page)
+		afterKey = lastKey
 	}
 }
 

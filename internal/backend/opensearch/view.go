@@ -20,6 +20,11 @@ type hit struct {
 	Node           string   `json:"_node"`
 	MatchedQueries []string `json:"matched_queries"`
 	Source         document `json:"_source"`
+	// Fields has the doc values that findPageEnd requests.
+	Fields struct {
+		Key       [1]string `json:"key"`
+		ByteCount [1]int    `json:"byte_count"`
+	}
 }
 
 type searchResponse struct {

@@ -9,17 +9,16 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
-// This is expected to fail: a page's length follows from the rows before it.
-func TestKnownBugLargeRowsAfterSmallOnesShareAPage(t *testing.T) {
+func TestLargeRowsAfterSmallOnesGetShortPages(t *testing.T) {
 	const rowBytes = 40000
 	values := slices.Concat(slices.Repeat([]string{"1"}, firstPageLength), slices.Repeat([]string{strconv.Quote(strings.Repeat("a", rowBytes))}, 150))
-	maxPageBytes := 0
+	maxPageBytes, rowCount := 0, 0
 	_, err := newPartitionWithValues(t, newJSONSchema(t), 1, values).Export(t.Context(), &change.Scan{}, func(rows []change.Row) error {
 		maxPageBytes = max(maxPageBytes, len(rows)*rowBytes)
+		rowCount += len(rows)
 		return nil
 	})
-	if require(t, err); maxPageBytes <= 2*pageBytes {
-		t.Fatalf("the largest page has %d bytes, so the bug is fixed: make this an ordinary test", maxPageBytes)
+	if require(t, err); maxPageBytes > 2*pageBytes || rowCount != len(values) {
+		t.Fatalf("the export has %d of %d rows, and its largest page has %d bytes", rowCount, len(values), maxPageBytes)
 	}
-	t.Logf("expected failure: a page has %d bytes", maxPageBytes)
 }
