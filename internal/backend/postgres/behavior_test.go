@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -106,6 +107,23 @@ func TestShardsGetTheCastsAndOperatorsOfTheTablesTypes(t *testing.T) {
 	s.exec(s.shards[0], "INSERT INTO parcels VALUES ($1, 'held'::varchar, '{}'::varchar)", findShardKey(0, 0))
 	s.assertQuery(s.shards[0], "SELECT count(*) FROM parcels WHERE state = 'held'::varchar", "1")
 	s.assertQuery(s.shards[0], "SELECT to_regtype('unrelated')", "")
+	s.assertConverged()
+}
+
+func TestCopiesIgnoreAUsersCastFromText(t *testing.T) {
+	// tsquery makes the rows travel as text.
+	s := newSplit(t, "parcels", "id", `CREATE TYPE state AS ENUM ('new', 'NEW');
+		CREATE FUNCTION parse_state(text) RETURNS state IMMUTABLE STRICT RETURN lower($1)::varchar::state;
+		CREATE CAST (text AS state) WITH FUNCTION parse_state;
+		CREATE TABLE parcels (id int, kind state, state state, filter tsquery, PRIMARY KEY (id, kind));
+		INSERT INTO parcels VALUES (1, 'NEW', 'NEW'), (2, 'NEW', NULL)`).start()
+	s.exec(s.source, "INSERT INTO parcels VALUES (3, 'new', 'NEW'), (4, 'NEW', NULL); DELETE FROM parcels WHERE id = 1")
+	s.waitUntilCaughtUp()
+	const listRows = "SELECT string_agg(concat(id, kind, state), ' ') FROM parcels"
+	rows := strings.Fields(s.queryText(s.shards[0], listRows) + " " + s.queryText(s.shards[1], listRows))
+	if slices.Sort(rows); strings.Join(rows, " ") != "2NEW 3newNEW 4NEW" {
+		t.Fatalf("the shards have the rows %q, and the source %q", rows, s.queryText(s.source, listRows))
+	}
 	s.assertConverged()
 }
 

@@ -83,7 +83,7 @@ func (k keyColumn) buildValue(cell string) string {
 		return cell
 	}
 	// The planner would evaluate the cast of a constant before the test. concat is not immutable, and prevents that.
-	value := "concat(" + cell + ")::" + k.BaseType
+	value := k.buildInput("concat(" + cell + ")")
 	return fmt.Sprintf("(CASE WHEN NOT pg_input_is_valid(%[1]s, %[2]s) THEN NULL WHEN %[3]s = %[1]s THEN %[4]s END)",
 		cell, QuoteLiteral(k.BaseType), k.buildCell(value, k.mapping.FormatFunction), value)
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
@@ -113,6 +115,18 @@ func (m *Mapping) GetColumn(index int) *Column { return m.codecs[index].Column }
 // IsAssignable reports whether UPDATE can set the column, which is then neither generated nor dropped.
 func (c *Column) IsAssignable() bool { return c.Generated == "" && c.Identity != "a" }
 
+// buildInput returns SQL that passes the expression text to the input function of the column's base type.
+// A cast would call a user's function instead, if CREATE CAST has named one.
+func (c *Column) buildInput(text string) string {
+	switch c.BaseOID {
+	case pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID:
+		return text + "::" + c.BaseType
+	case pgtype.JSONOID, pgtype.JSONBOID: // jsonb_to_record would return these as a JSON string.
+		return c.BaseType + "_in(textout(" + text + "))"
+	}
+	return fmt.Sprintf("(SELECT * FROM jsonb_to_record(jsonb_build_object('parsed', %s)) AS (parsed %s))", text, c.BaseType)
+}
+
 // BuildReplicatedValue returns SQL for the column's value in an update of the row "stored" from the row "given".
 // A conversion to a domain checks its constraints, so a value that the write side has left unchanged is not converted.
 func (c *Column) BuildReplicatedValue() string {
@@ -194,7 +208,7 @@ func (m *Mapping) BuildRowSource() string {
 		if codec.Generated == droppedKind {
 			continue
 		}
-		item := fmt.Sprintf("(fields ->> %d)::%s", i, codec.BaseType)
+		item := codec.buildInput(fmt.Sprintf("(fields ->> %d)", i))
 		if codec.Collation != "" {
 			item += " COLLATE " + codec.Collation
 		}
