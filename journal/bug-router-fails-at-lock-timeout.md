@@ -5,7 +5,11 @@
   None was applied.
 - **Cause:** The first cutover asks for the table lock that its triggers need, for up to 200 ms at a time, and the
   application's statements queue behind it. The 11 later handoffs of each run failed no transaction.
-- **Fix:** None. The statement is in the body, which a router runs at most once.
+- **Fixed in part:** The side check can time out too, behind the drain of any handoff, and the routers gave up at the
+  third time. They now repeat it (`TestRouterWaitsForADrainThatOutlastsItsLockTimeout`, for the Go router).
+- **Open:** The body's statement, which a router runs at most once
+  (`TestKnownBugRoutedBodyTimesOutBehindTheFenceInstallation`). Repeating the check alone left the script failing.
 
-Tried: retrying 55P03 and 57014 of the side check, which was the suspected cause. The script failed as before, so that
-was undone. Not tried: locking the table in the check, which would make every routed read block the cutover.
+Rejected, without a run: taking the table's lock in the check, or the drain lock before the table's. Either makes routed
+reads of every shard hold off the first cutover, which has 200 ms for its lock. Raising the transaction's `lock_timeout`
+in the check would override the application's own limit for its row locks.

@@ -32,6 +32,8 @@ const (
 
 const (
 	serializationFailure = "40001"
+	// lockNotAvailable means that a handoff's drain has outlasted the session's lock_timeout.
+	lockNotAvailable = "55P03"
 	// undefinedSchema means that a shard is not installed, or that the source was uninstalled since the last check.
 	undefinedSchema = "3F000"
 
@@ -143,7 +145,7 @@ func (r *Router) beginOnWriteSide(ctx context.Context, keyText string) (pgx.Tx, 
 			return r.beginOnWriteSide(ctx, normalized)
 		case errors.Is(context.Cause(attemptContext), errWrongSide):
 			isOnShard = !isOnShard
-		case code == CodeFenced, code == serializationFailure:
+		case code == CodeFenced, code == serializationFailure, code == lockNotAvailable:
 		case code == undefinedSchema && !isOnShard:
 			r.isInstalled.Store(false)
 		case code == CodeWrongSide:

@@ -9,8 +9,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 const WRONG_SIDE = "TS001";
 const FENCED = "TS002";
 const SERIALIZATION_FAILURE = "40001";
+/** A handoff's drain has outlasted the session's lock_timeout. */
+const LOCK_NOT_AVAILABLE = "55P03";
 /** A shard is not installed yet, or the source was uninstalled since the last check. */
 const UNDEFINED_SCHEMA = "3F000";
+const RETRIED_CODES = [WRONG_SIDE, FENCED, SERIALIZATION_FAILURE, LOCK_NOT_AVAILABLE, UNDEFINED_SCHEMA];
 /** Each side may fail once without saying which is the write side, as when abort drops its metadata. */
 const MAX_SIDE_ERROR_COUNT = 3;
 const MAX_RETRY_DELAY_MS = 50;
@@ -123,7 +126,7 @@ export class Router {
           return client;
         }
         const isWrongSide = error.code === WRONG_SIDE || (error.code === UNDEFINED_SCHEMA && isOnShard);
-        const isSideError = ![WRONG_SIDE, FENCED, SERIALIZATION_FAILURE, UNDEFINED_SCHEMA].includes(error.code);
+        const isSideError = !RETRIED_CODES.includes(error.code);
         if (error.code === UNDEFINED_SCHEMA) this.isInstalled = false;
         // A failed probe must not end the wait for a slow write side.
         sideErrorCount += Number(isSideError && attempts.size === 0);

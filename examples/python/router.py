@@ -25,8 +25,11 @@ from psycopg.pq import TransactionStatus
 WRONG_SIDE = "TS001"
 FENCED = "TS002"
 SERIALIZATION_FAILURE = "40001"
+# A handoff's drain has outlasted the session's lock_timeout.
+LOCK_NOT_AVAILABLE = "55P03"
 # A shard is not installed yet, or the source was uninstalled since the last check.
 UNDEFINED_SCHEMA = "3F000"
+RETRIED_CODES = (WRONG_SIDE, FENCED, SERIALIZATION_FAILURE, LOCK_NOT_AVAILABLE, UNDEFINED_SCHEMA)
 # Each side may fail once without saying which is the write side, as when abort drops its metadata.
 MAX_SIDE_ERROR_COUNT = 3
 MAX_RETRY_DELAY_SECONDS = 0.05
@@ -149,7 +152,7 @@ class Router:
                 except psycopg.Error as error:
                     del attempts[is_on_shard]
                     is_wrong_side = error.sqlstate == WRONG_SIDE or (error.sqlstate == UNDEFINED_SCHEMA and is_on_shard)
-                    is_side_error = error.sqlstate not in (WRONG_SIDE, FENCED, SERIALIZATION_FAILURE, UNDEFINED_SCHEMA)
+                    is_side_error = error.sqlstate not in RETRIED_CODES
                     if error.sqlstate == UNDEFINED_SCHEMA:
                         self._is_installed = False
                     # A failed probe must not end the wait for a slow write side.

@@ -33,6 +33,10 @@ DECLARE
   -- A statement in a trigger must leave no proof for the outer one, whose snapshot is older.
   keeps_proof boolean := {meta}.lock_shard(checked_shard) AND pg_trigger_depth() <= 1;
 BEGIN
+  IF pg_is_in_recovery() THEN
+    RAISE 'table % is on a standby, which is never a write side', {table_literal}
+      USING ERRCODE = 'TS002', HINT = 'Connect to the primary, as with target_session_attrs=primary.';
+  END IF;
   SELECT ctid, * INTO owner FROM {meta}.ownership WHERE shard = checked_shard;
   IF current_setting('transaction_isolation') <> 'read committed' THEN
     -- The snapshot may predate a handoff. currtid2 returns the row's last committed version. A row lock would detect
@@ -65,8 +69,8 @@ BEGIN
 END
 $body$;
 
--- Routes the rest of the transaction to the key's shard. Its statements then need not match a row.
-CREATE OR REPLACE FUNCTION {meta}.check_key(shard_key text) RETURNS boolean LANGUAGE plpgsql AS $body$
+-- Implements check_key. It is STABLE for check_snapshot, because the calling statement may use the table too.
+CREATE OR REPLACE FUNCTION {meta}.route_transaction(shard_key text) RETURNS boolean LANGUAGE plpgsql STABLE AS $body$
 DECLARE
   key_text text := {meta}.normalize_key(shard_key);
   shard int := {meta}.compute_shard(key_text);
@@ -75,9 +79,15 @@ BEGIN
   IF set_config('{meta}.routed_key', '=' || key_text, true) IS NOT NULL AND {meta}.is_known_open(shard) THEN
     RETURN true;
   END IF;
-  RETURN {meta}.check_shard(shard);
+  PERFORM {meta}.check_snapshot(coalesce(shard, -1));
+  RETURN true;
 END
 $body$;
+
+-- Routes the rest of the transaction to the key's shard. Its statements then need not match a row.
+-- The planner keeps a VOLATILE call whose result is unused. It then inlines this one, which keeps the caller's snapshot.
+CREATE OR REPLACE FUNCTION {meta}.check_key(shard_key text) RETURNS boolean LANGUAGE sql VOLATILE
+  RETURN {meta}.route_transaction(shard_key);
 
 -- Raises an error for a statement in whose snapshot the shards had another write side, if one of them no longer has.
 CREATE OR REPLACE FUNCTION {meta}.reject_gained_shards(shards int[]) RETURNS void LANGUAGE plpgsql AS $body$
@@ -314,4 +324,4 @@ REVOKE ALL ON FUNCTION {meta}.reject_gained_shards, {meta}.check_statement, {met
 -- These run as the application, and ALTER DEFAULT PRIVILEGES may have removed the usual grant.
 GRANT EXECUTE ON FUNCTION {meta}.compute_shard, {meta}.check_shard, {meta}.check_key, {meta}.normalize_key,
   {meta}.check_row, {meta}.check_snapshot, {meta}.get_token, {meta}.lock_shard, {meta}.is_known_open,
-  {meta}.is_own_session, {meta}.begin_row, {meta}.check_any_shard, {meta}.reject_shard_key_change TO PUBLIC;
+  {meta}.is_own_session, {meta}.begin_row, {meta}.check_any_shard, {meta}.reject_shard_key_change, {meta}.route_transaction TO PUBLIC;
