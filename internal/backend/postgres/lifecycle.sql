@@ -1,4 +1,4 @@
--- The records of start, abort and retire. The script is idempotent.
+-- The records of start, abort, retire and restores. The script is idempotent.
 
 -- Has a row for each of the storeFlag constants that is set.
 CREATE TABLE IF NOT EXISTS {meta}.flag (name text PRIMARY KEY);
@@ -17,3 +17,11 @@ CREATE TABLE IF NOT EXISTS {meta}.shard_creation (shard int PRIMARY KEY, created
 
 -- In the total table, a hash of the message_prefix of each shard that an earlier release created.
 CREATE TABLE IF NOT EXISTS {meta}.legacy_shard (shard int PRIMARY KEY, id text NOT NULL);
+
+-- The acknowledged writes that this sink had, and their write side has lost. See lostwrite.go.
+CREATE TABLE IF NOT EXISTS {meta}.lost_write (
+  id uuid PRIMARY KEY DEFAULT gen_random_uuid(),
+  saved_at timestamptz NOT NULL DEFAULT now(),
+  is_delete boolean NOT NULL,
+  content json NOT NULL
+);

@@ -84,6 +84,11 @@ func (s *Store) Apply(ctx context.Context, batch *change.Batch) (result change.B
 		}
 		s.loader.isIncomplete.Store(!w.state.IsComplete())
 		w.queueReceipts(w.batch, absolutePositions, receipts)
+		if slices.ContainsFunc(rows, func(row change.Row) bool { return w.state.FindShard(row.Shard).Stale }) {
+			if err := s.lostWrites.queueSave(ctx, w.transaction, rows); err != nil {
+				return err
+			}
+		}
 		return w.storeChanges(ctx, rows)
 	})
 	return result, err
@@ -119,6 +124,9 @@ func applyPatch(ctx context.Context, w *rowWriter, patch *change.Patch) error {
 	})
 	if err == nil {
 		err = w.store.loader.requireLoadEnd(ctx, w.transaction)
+	}
+	if err == nil {
+		err = w.store.lostWrites.queueSave(ctx, w.transaction, rows)
 	}
 	if err == nil {
 		err = w.storeChanges(ctx, rows)

@@ -72,7 +72,7 @@ func (r *statisticsSampler) getStatistics(ctx context.Context) (change.Statistic
 		return change.Statistics{}, err
 	}
 	var writeCount, replicatedCount, walBytes, latency int64
-	sample.HeldRowCount, sample.HeldRows = 0, nil
+	sample.HeldRowCount, sample.HeldRows, sample.Problem = 0, nil, ""
 	isOwner, batch := s.options.Log == change.TotalLog, &pgx.Batch{}
 	batch.Queue(statisticsQuery, pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table), s.metadata).Query(func(rows pgx.Rows) error {
 		_, err := pgx.ForEachRow(rows, []any{&sample.RowCount, &sample.RowBytes, &sample.DiskBytes, &writeCount, &walBytes, &sample.LogBytes, &sample.LogByteLimit}, func() error { return nil })
@@ -83,6 +83,7 @@ func (r *statisticsSampler) getStatistics(ctx context.Context) (change.Statistic
 			EXISTS (SELECT FROM {meta}.ownership WHERE is_owner), (SELECT sum(replicated_row_count)::int8 FROM {meta}.state)
 			FROM {meta}.log_head`)).QueryRow(func(row pgx.Row) error { return row.Scan(&latency, &isOwner, &replicatedCount) })
 		s.heldRows.queueCount(batch, &sample.HeldRowCount)
+		s.lostWrites.queueProblemRead(batch, &sample.Problem)
 	}
 	if err := s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
 		return connection.SendBatch(ctx, batch).Close()
@@ -95,7 +96,7 @@ func (r *statisticsSampler) getStatistics(ctx context.Context) (change.Statistic
 		}
 	}
 	now, problem := time.Now(), s.upgrade.problem.Load()
-	if sample.Problem = ""; problem != nil {
+	if problem != nil {
 		sample.Problem = *problem
 	}
 	writeCount -= replicatedCount

@@ -69,6 +69,7 @@ type Store struct {
 	blueprints blueprintQueue
 	guard      handoffGuard
 	heldRows   *heldRowTable
+	lostWrites lostWriteTable
 	orphans    orphanSweep
 	keys       keyDirectory
 	upgrade    formatUpgrade
@@ -151,7 +152,7 @@ func Open(options Options) (*Store, error) {
 	} else if options.Log >= 0 && options.Source != nil {
 		options.Source.peers.shardStores[options.Log].Store(s)
 	}
-	s.guard.store = s
+	s.guard.store, s.lostWrites.store = s, s
 	s.heldRows = newHeldRowTable(s)
 	s.workers.Go(func() { s.heldRows.retryContinuously(s.lifetime) })
 	if s.hasLog() {
