@@ -1,16 +1,31 @@
-# A row API write can have another version in the sinks
+# A row API write had another version in the sinks
 
 - **Found by:** a model that listed the open faults in the journal.
-- **Verdict:** Reproduced, and open.
+- **Verdict:** Fixed within a budget of positions; open beyond it.
 - **Trigger:** The write commits after a plain SQL transaction of thousands of rows is in the WAL, and before that is
   visible.
 - **Symptom:** The sinks have the right value under a higher version. By reading, `If-Match` with the returned version
   then gets 412 after a handoff.
-- **Cause:** The write's marker leaves positions only for the transactions that its snapshot shows as ended.
-- **Rejected:** Three changes, by reasoning. Leaving positions for every open transaction would use about 2^40 of the
-  log's 2^48 for one transaction of 1 GB and a minute, at 500 markers a second. Keeping the declared version in a later
-  record would let a chunk with a version in between overwrite the write. Waiting for the reader's position would make
-  writes depend on a splitter.
-- **Left:** A fix needs the version that is shown to be separate from the one that orders, in the records and in every
-  sink.
-- **Test:** `TestKnownBugRowAPIWriteHasAnotherVersionInTheLog`, as an expected failure.
+- **Cause:** The write's marker left positions only for the transactions that its snapshot showed as ended.
+- **Fix:** It also leaves them for the WAL since the oldest open transaction began. `pg_locks` excludes those that have
+  not written to the table. Each marker has to leave these positions again, about 2^40 of the log's 2^48 for one
+  transaction of 1 GB and a minute, so they come from a token bucket. A jump covers the bucket too.
+- **Measured:** Eight row API writers beside back-to-back inserts, for 10 s on 3 cores, one run each:
+
+  | Rows per transaction | Displaced writes before | After | Positions used after |
+  |---|---|---|---|
+  | 3,000 | 8 of 6,467 | 0 of 6,391 | 19 million |
+  | 20,000 | 41 of 2,241 | 0 of 6,271 | 44 million |
+  | 200,000 | 8 of 2,618 | 0 of 6,045 | 299 million |
+
+  The old code used 15 to 18 million. Its runs shared the cores with other work.
+- **Test:** `TestWriteBesideALargeCommitKeepsItsVersionInTheLog`, `TestTransactionOfAnotherTableGetsFewPositions`.
+- **Cost:** While a transaction is open across markers, one more row update per marker, and one read of `pg_locks` per
+  MiB of WAL. Spending the whole refill would use up a log in 4 years. A server start uses 2^35 more positions.
+- **Left:** The bucket runs low under one writer that stays open for minutes beside a busy row API:
+  `TestKnownBugWriteHasAnotherVersionWithoutPositionBudget`. No marker can leave room for rows that are written after it,
+  so over 2,048 of those that commit while the write stalls before its own commit also displace it.
+- **Rejected**, by reasoning: Keeping the declared version in a later record lets a chunk with a version in between
+  overwrite the write. Waiting for the reader's position makes writes depend on a splitter. Numbering the large
+  transaction after the marker is sound, because its locks keep their rows apart, but the reader would have to spool
+  every transaction until a later marker shows it as visible.
