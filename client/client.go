@@ -57,6 +57,7 @@ type EncodedRow = change.Row
 type Client struct {
 	router        *routing.Router
 	schema        *Schema
+	shownColumns  []int
 	timeout       time.Duration
 	owners        []ownerCache
 	batchSessions sessionPool
@@ -107,7 +108,7 @@ func NewWithRouter(router *routing.Router, timeout time.Duration) (*Client, erro
 // WithSchema returns a Client on the same connections for another revision of the table's schema. A gateway uses it
 // after a migration. An application connects again instead.
 func (c *Client) WithSchema(table *Schema) *Client {
-	client := &Client{router: c.router, schema: table, timeout: c.timeout, owners: c.owners}
+	client := &Client{router: c.router, schema: table, shownColumns: table.ListShownColumns(false), timeout: c.timeout, owners: c.owners}
 	client.lags.requestedAt = time.Now()
 	client.scratch.New = func() any { return &scratch{builder: table.NewRowBuilder()} }
 	return client
@@ -139,9 +140,12 @@ func (c *Client) EncodeRow(row Row) (EncodedRow, error) {
 }
 
 // DecodeRow returns every column of an encoded row. The result does not alias it.
-func (c *Client) DecodeRow(encoded EncodedRow) (Row, error) { return c.decodeRow(encoded, false) }
+func (c *Client) DecodeRow(encoded EncodedRow) (Row, error) {
+	encoded.OmittedColumns = nil
+	return c.decodeRow(encoded, false)
+}
 
-// decodeRow leaves out the columns that the search index does not hold if isProjection is set.
+// decodeRow leaves out the OmittedColumns, and with isProjection, the columns that the search index does not hold.
 func (c *Client) decodeRow(encoded EncodedRow, isProjection bool) (Row, error) {
 	var storage [32][]byte
 	cells, err := c.schema.DecodeCells(storage[:0], encoded.Key, encoded.Value)
@@ -150,7 +154,7 @@ func (c *Client) decodeRow(encoded EncodedRow, isProjection bool) (Row, error) {
 	}
 	row := make(Row, len(cells))
 	for index, column := range c.schema.Columns() {
-		if !c.schema.IsDropped(index) && (!isProjection || c.schema.IsProjected(index) && !slices.Contains(encoded.OmittedColumns, index)) {
+		if !c.schema.IsDropped(index) && (!isProjection || c.schema.IsProjected(index)) && !slices.Contains(encoded.OmittedColumns, index) {
 			row[column.Name] = column.Type.DecodeValue(cells[index])
 		}
 	}

@@ -77,7 +77,7 @@ func (c *Client) Get(ctx context.Context, key Row, options ...ReadOption) (Recor
 }
 
 // GetEncoded is Get in the Schema's encoding. The result's Key aliases key.
-// From Search, its OmittedColumns are the indexed columns of the Schema that the index lacks because of a migration.
+// Its OmittedColumns are the columns of the Schema that the copy lacks because of a migration.
 func (c *Client) GetEncoded(ctx context.Context, key []byte, options ...ReadOption) (EncodedRow, error) {
 	buffers := c.getScratch()
 	defer c.scratch.Put(buffers)
@@ -87,8 +87,11 @@ func (c *Client) GetEncoded(ctx context.Context, key []byte, options ...ReadOpti
 func (c *Client) sendRead(ctx context.Context, buffers *scratch, key []byte, from Copy) (EncodedRow, error) {
 	request := wire.Writer{Buffer: buffers.request[:0]}
 	read := change.Read{Key: key, OwnerOnly: from == ""}
-	if from == Search && c.router.Routes().ClusterVersion >= clusterversion.V3 {
-		read.ExpectedColumns = c.schema.ListShownColumns(true)
+	if c.router.Routes().ClusterVersion >= clusterversion.V3 {
+		read.ExpectedColumns = c.shownColumns
+		if from == Search {
+			read.ExpectedColumns = c.schema.ListShownColumns(true)
+		}
 	}
 	read.Encode(&request)
 	buffers.request = request.Buffer

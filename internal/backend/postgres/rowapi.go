@@ -232,6 +232,7 @@ func (r *rowService) readRow(
 		entry = versionEntry{}
 	}
 	_, _, result.Value, err = bound.NewCodec().AppendRecord(make([]byte, 0, len(record)), record)
+	result.AbsentColumns = bound.SelectDropped(read.ExpectedColumns)
 	result.Version = resolveVersion(entry.Version, isFormat1, read.Key, result.Value)
 	return result, err
 }

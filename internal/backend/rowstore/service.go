@@ -42,6 +42,10 @@ func (e *Engine) Register(server *rpc.Server, host *replication.Host) {
 	s.handle(change.MethodWriteBatch, rpc.RightWrite, (*table).serveWriteBatch)
 	s.handle(change.MethodRead, rpc.RightRead, (*table).serveRead)
 	handleRead(s, change.MethodExport, rpc.RightRead, func(_ context.Context, t *table, scan *change.Scan, send sender) (wire.Message, error) {
+		latest := t.engine.options.Schema.GetLatest()
+		if err := latest.CheckShownColumns(latest.SelectDropped(scan.Columns), false); err != nil {
+			return nil, failure.New(failure.NotReady, "%v", err)
+		}
 		result, err := t.scanRows(scan, true, send)
 		return &result, err
 	})

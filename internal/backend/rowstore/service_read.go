@@ -39,9 +39,12 @@ func (t *table) serveRead(ctx context.Context, body []byte) ([]byte, error) {
 	shard := current.state.FindShard(number)
 	if row.Version.IsZero() {
 		err = shard.CheckAbsence(read.Key)
-	}
-	if row.Deleted {
+	} else if row.Deleted {
 		result = change.ReadResult{}
+	} else {
+		latest := t.engine.options.Schema.GetLatest()
+		result.AbsentColumns = latest.SelectDropped(read.ExpectedColumns)
+		result.Value, err = latest.ClearDroppedColumns(read.Key, row.Value)
 	}
 	return wire.Marshal(&result), err
 }

@@ -93,7 +93,7 @@ type Read struct {
 	Key []byte
 	// OwnerOnly makes a store that is not the write side answer WrongOwner instead of reading its copy.
 	OwnerOnly bool
-	// ExpectedColumns, in a read of the search index, are those that it holds according to the caller's schema.
+	// ExpectedColumns are those that the copy holds according to the caller's schema.
 	ExpectedColumns []int
 }
 
@@ -101,6 +101,6 @@ type Read struct {
 type ReadResult struct {
 	Version Version
 	Value   []byte
-	// AbsentColumns are the Read.ExpectedColumns that the index does not hold. Their cells in Value are not the row's.
+	// AbsentColumns are the Read.ExpectedColumns that the copy does not hold. Their cells in Value are not the row's.
 	AbsentColumns []int
 }

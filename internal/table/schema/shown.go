@@ -30,3 +30,32 @@ func (s *Schema) CheckShownColumns(columns []int, isProjection bool) error {
 	}
 	return nil
 }
+
+// SelectDropped returns those of indexes whose columns a migration has dropped.
+func (s *Schema) SelectDropped(indexes []int) (dropped []int) {
+	for _, index := range indexes {
+		if s.IsDropped(index) {
+			dropped = append(dropped, index)
+		}
+	}
+	return dropped
+}
+
+// ClearDroppedColumns returns value with NULL in the dropped columns, for a reader that does not know of the migration.
+func (s *Schema) ClearDroppedColumns(key, value []byte) ([]byte, error) {
+	if len(s.dropped) == 0 {
+		return value, nil
+	}
+	cells, err := s.DecodeCells(nil, key, value)
+	if err != nil {
+		return nil, err
+	}
+	isCleared := make([]bool, len(cells))
+	for index := range s.dropped {
+		// An added column with its default has no entry, and a client of the first release can decode none.
+		isCleared[index] = !s.IsAdded(index) || !s.isDefault(index, cells[index])
+		cells[index] = nil
+	}
+	// A patch keeps the columns of later migrations.
+	return s.ApplyPatch(nil, value, s.AppendPatch(nil, cells, isCleared))
+}

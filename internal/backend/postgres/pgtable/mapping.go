@@ -109,6 +109,16 @@ func (m *Mapping) addDroppedColumn(name string) {
 	m.ColumnNames = append(m.ColumnNames, name)
 }
 
+// SelectDropped returns those of indexes, which may come from a later revision, whose columns the table no longer has.
+func (m *Mapping) SelectDropped(indexes []int) (dropped []int) {
+	for index, codec := range m.codecs {
+		if codec.Generated == droppedKind && slices.Contains(indexes, index) {
+			dropped = append(dropped, index)
+		}
+	}
+	return dropped
+}
+
 // GetColumn returns the table's column for the schema's column at index.
 func (m *Mapping) GetColumn(index int) *Column { return m.codecs[index].Column }
 
