@@ -68,12 +68,20 @@ func (c *Client) PutBatchEncoded(ctx context.Context, rows []EncodedRow) error {
 			totalRows = append(totalRows, row)
 		}
 	}
+	for _, sideRows := range [][]EncodedRow{totalRows, shardRows} {
+		if err := c.cancelAbandonedWrites(ctx, sideRows...); err != nil {
+			return classifyWriteError(ctx, err, false)
+		}
+	}
 	batch.startPerShard(ctx, shardRows)
 	if len(totalRows) > 0 {
 		batch.sendToTotal(ctx, totalRows)
 	}
 	batch.running.Wait()
 	if batch.err != nil {
+		if batch.mayHaveApplied {
+			batch.recordAbandonedRows(append(totalRows, shardRows...))
+		}
 		return classifyWriteError(ctx, batch.err, batch.mayHaveApplied)
 	}
 	return nil
@@ -89,6 +97,17 @@ type batchCall struct {
 	mutex          sync.Mutex
 	err            error
 	mayHaveApplied bool
+}
+
+// recordAbandonedRows makes the client cancel the batch before it writes one of rows again.
+func (b *batchCall) recordAbandonedRows(rows []EncodedRow) {
+	keysByShard := map[int][][]byte{}
+	for _, row := range rows {
+		keysByShard[row.Shard] = append(keysByShard[row.Shard], row.Key)
+	}
+	for shard, keys := range keysByShard {
+		b.client.owners[shard].abandoned.addWrite(b.request, keys...)
+	}
 }
 
 func (b *batchCall) recordResult(err error, mayHaveApplied bool) {

@@ -32,9 +32,14 @@ type ownerCache struct {
 	// sessions and window are for the shard's single-row writes.
 	sessions sessionPool
 	window   sendWindow
+
+	abandoned abandonedWrites
 }
 
-var errOwnerChanged = failure.New(failure.WrongOwner, "the shard's write side has changed")
+var (
+	errOwnerChanged      = failure.New(failure.WrongOwner, "the shard's write side has changed")
+	errRequestSuperseded = failure.New(failure.Superseded, "the store has received a later request of the session")
+)
 
 func selectGroup(shard int, isOnShard bool) uint32 {
 	if isOnShard {
@@ -72,6 +77,9 @@ func (c *Client) callOwnerInWindow(
 				return errOwnerChanged
 			}
 			reply.body, err = c.router.Pool().Call(ctx, address, group, method, body)
+			if change.IsRequestSuperseded(err) {
+				return errRequestSuperseded
+			}
 			// A caller that gives up on a locked row is no sign that the store is failing.
 			if slot != nil && failure.IsTransient(err) && ctx.Err() == nil {
 				slot.recordFailure(err)

@@ -161,6 +161,9 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 	shard := c.schema.ComputeShard(write.Key, c.ShardCount())
 	ctx, cancel := c.limitDuration(ctx)
 	defer cancel()
+	if err := c.cancelAbandonedWrites(ctx, EncodedRow{Shard: shard, Key: write.Key}); err != nil {
+		return Result{}, classifyWriteError(ctx, err, false)
+	}
 	window := &c.owners[shard].window
 	if err := window.acquire(ctx); err != nil {
 		return Result{}, classifyWriteError(ctx, failure.New(failure.Unavailable, "the write was not sent, because earlier writes to shard %d are still being retried: %v", shard, err), false)
@@ -178,7 +181,12 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 	reply, err := c.callOwnerInWindow(ctx, shard, write.Key, change.MethodWrite, request.Buffer, &slot)
 	slot.release(err == nil)
 	if err != nil {
-		return Result{}, classifyWriteError(ctx, err, reply.isUnknown)
+		err = classifyWriteError(ctx, err, reply.isUnknown)
+		// A write with an idempotency key must stay repeatable.
+		if errors.Is(err, ErrOutcomeUnknown) && !write.Request.IsKeyed() {
+			c.owners[shard].abandoned.addWrite(write.Request, write.Key)
+		}
+		return Result{}, err
 	}
 	var result change.WriteResult
 	reader := wire.NewReader(reply.body)

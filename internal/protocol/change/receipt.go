@@ -2,6 +2,7 @@ package change
 
 import (
 	"crypto/sha256"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -57,10 +58,18 @@ func (r *Receipt) CheckRetry(request RequestID) (bool, error) {
 	case request.IsKeyed():
 		return false, failure.New(failure.Invalid, "the idempotency key was already used for a different request to this row")
 	case request.Sequence < r.Request.Sequence:
-		return false, failure.New(failure.OutcomeUnknown, "request %d of the session was superseded by request %d", request.Sequence, r.Request.Sequence)
+		return false, failure.New(failure.OutcomeUnknown, "request %d"+supersededText+"%d", request.Sequence, r.Request.Sequence)
 	default:
 		return false, nil
 	}
+}
+
+// supersededText is all that identifies that error of CheckRetry, in every release.
+const supersededText = " of the session was superseded by request "
+
+// IsRequestSuperseded reports whether err is the answer of CheckRetry to a request that can no longer be applied.
+func IsRequestSuperseded(err error) bool {
+	return failure.Is(err, failure.OutcomeUnknown) && strings.Contains(err.Error(), supersededText)
 }
 
 // Supersedes reports whether r replaces the stored receipt of the same session and shard.
