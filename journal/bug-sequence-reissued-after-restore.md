@@ -7,6 +7,14 @@
   remaining values. A small sequence first passes the highest value in the peer's rows. For an encoded or deleted value
   this is a margin, not a proof: at least 2^32 values for a large sequence, a quarter of the rest for a small encoded
   one, and 1/256 otherwise.
+- **Second fix:** The margin had to cover everything since the backup, and a second restore of that backup could land below
+  the values of the first. Splitters now save each sequence's value in the peer every minute, and the skip starts there.
+  Values up to the checkpoint are never issued again, and the margin covers only what came after it.
+  `TestRestoredSequencesPassTheirCheckpoints` shows it. It costs two small statements per shard and minute.
+- **Left:** A sequence that advances by more than the margin after its last checkpoint, as by `setval` or while no splitter
+  runs: `TestKnownBugValuesBeyondTheCheckpointAndMarginAreReissued`. The write side must serve plain SQL while tablesplit
+  and its peer are down, so it can issue its whole range unobserved, and no value is provably unused afterwards. A lease
+  in `MAXVALUE` would be a proof, but would make inserts fail without a splitter.
 - **Rejected:** Saving the values in the peer before each release. A table that loses its takeover has made no release.
 - **Test:** `TestServerThatLosesAHandoffIssuesNoSequenceValueTwice`. Its first version passed without the fix,
   because it retried the insert until the duplicates were used up.

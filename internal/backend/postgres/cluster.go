@@ -149,6 +149,9 @@ func (c *Cluster) CollectGarbageContinuously(ctx context.Context, tombstoneAge t
 			if store == c.Total {
 				relaxedConstraints{store}.invalidateOrLog(storeContext)
 			}
+			if err := saveSequenceCheckpoints(storeContext, store); err != nil && ctx.Err() == nil {
+				c.logger.Warn("cannot save the sequences' values on the other side", "store", store.name, "error", err)
+			}
 			cancel()
 		}
 	}

@@ -10,3 +10,6 @@ CREATE TABLE IF NOT EXISTS {meta}.held_plain_version (key_hash bytea PRIMARY KEY
 -- The last ticket that a writer has taken, and the last one that is answered. See conflict_wait.go.
 CREATE SEQUENCE IF NOT EXISTS {meta}.catch_up_request;
 CREATE SEQUENCE IF NOT EXISTS {meta}.catch_up_answer;
+
+-- The highest value that each sequence of the other write side was seen to have. See sequence_checkpoint.go.
+CREATE TABLE IF NOT EXISTS {meta}.sequence_checkpoint (log int, column_name text, last_value int8 NOT NULL, PRIMARY KEY (log, column_name));

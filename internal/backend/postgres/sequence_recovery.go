@@ -11,9 +11,10 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
 )
 
-// A table that has lost a handoff gets its rows back from its peers, but its sequences are those of the backup. Nothing
-// tells which values they have issued since: a row may be deleted or lost, or may encode its value. So each sequence
-// skips part of its remaining values. The length is random, because the same backup can be restored twice.
+// A table that has lost a handoff gets its rows back from its peers, but its sequences are those of the backup. The rows
+// do not tell which values they have issued since: a row may be deleted or lost, or may encode its value. So each sequence
+// passes its last checkpoint, and then skips part of its remaining values for those issued after that. The length is
+// random, because the same backup can be restored twice between two checkpoints.
 
 // minLargeValueCount is the number of remaining values from which a skip exceeds 2^32 values.
 const minLargeValueCount = 1 << 40
@@ -26,6 +27,11 @@ func countValues(sequence pgddl.Sequence, values pgddl.SequenceRange) int64 {
 func skipLostValues(
 	ctx context.Context, sequence pgddl.Sequence, remaining pgddl.SequenceRange, peers ...*Store,
 ) (pgddl.SequenceRange, error) {
+	for _, peer := range peers {
+		if err := skipCheckpointedValues(ctx, peer, sequence, &remaining); err != nil {
+			return remaining, err
+		}
+	}
 	// The skip is between one and two parts of this many.
 	partCount := int64(256)
 	switch {

@@ -1,0 +1,4 @@
+package postgres
+
+// SaveSequenceCheckpoints is a step of CollectGarbageContinuously.
+var SaveSequenceCheckpoints = saveSequenceCheckpoints
