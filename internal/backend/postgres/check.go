@@ -110,7 +110,7 @@ func (c *storeCheck) checkSource(ctx context.Context, connection *pgx.Conn) erro
 		return err
 	}
 	c.checkMapping(table)
-	sequences, err := pgddl.ReadSequences(ctx, connection, table)
+	sequences, err := pgddl.ReadDividedSequences(ctx, connection, table)
 	if err != nil {
 		return err
 	}

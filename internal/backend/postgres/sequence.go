@@ -17,7 +17,7 @@ const alterSequence = "ALTER SEQUENCE IF EXISTS "
 // limitSequences keeps the source's sequences below the shards' ranges, and returns the statements that lift the
 // limits.
 func limitSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) (undo []string, err error) {
-	sequences, err := pgddl.ReadSequences(ctx, connection, table)
+	sequences, err := pgddl.ReadDividedSequences(ctx, connection, table)
 	for _, sequence := range sequences {
 		if name, limit := sequence.Column.Sequence, sequence.ChooseLimit(); sequence.Maximum > limit {
 			if _, err := connection.Exec(ctx, fmt.Sprintf("ALTER SEQUENCE %s MAXVALUE %d", name, limit)); err != nil {

@@ -13,8 +13,16 @@ import (
 
 // checkSequenceRanges returns the reasons why the shards cannot use their ranges of the table's sequences.
 func checkSequenceRanges(ctx context.Context, connection *pgx.Conn, table *pgtable.Table, shardCount int) (problems []Problem, err error) {
+	// A binding does not notice that a column has ceased to own a sequence.
+	if table, err = pgtable.Describe(ctx, connection, table.Schema, table.Name); err != nil {
+		return nil, err
+	}
 	sequences, err := pgddl.ReadSequences(ctx, connection, table)
 	for _, sequence := range sequences {
+		if !sequence.IsDivided() {
+			problems = append(problems, checkUndividedSequence(sequence)...)
+			continue
+		}
 		found, err := checkShardValues(ctx, connection, table, sequence, shardCount)
 		if err != nil {
 			return nil, err
@@ -22,6 +30,17 @@ func checkSequenceRanges(ctx context.Context, connection *pgx.Conn, table *pgtab
 		problems = append(problems, found...)
 	}
 	return problems, err
+}
+
+// checkUndividedSequence returns a problem unless sequence is exhausted, because the application may still call it.
+func checkUndividedSequence(sequence pgddl.Sequence) []Problem {
+	if !sequence.IsCyclic && sequence.Increment > 0 && sequence.LastValue > sequence.Maximum-sequence.Increment {
+		return nil
+	}
+	name := sequence.Column.Sequence
+	return []Problem{{BlocksCutover: true,
+		Message: fmt.Sprintf("the shards do not get sequence %s of column %q, because it has no range for them", name, sequence.Column.Name),
+		Fix:     "if nothing calls it, ALTER SEQUENCE " + name + " OWNED BY NONE; otherwise abort, and make it an ascending bigint with NO MAXVALUE"}}
 }
 
 // checkShardValues returns a problem if the partitions, a constraint or a domain would reject the values that the shards

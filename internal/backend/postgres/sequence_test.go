@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -128,4 +129,29 @@ func TestShardsGetAnOwnedSequenceThatNoDefaultCalls(t *testing.T) {
 	s := newSplit(t, "orders", "id", "CREATE TABLE orders (id int PRIMARY KEY); CREATE SEQUENCE order_ids OWNED BY orders.id").start()
 	s.handOff(true)
 	s.assertQuery(s.shards[0], "SELECT nextval('order_ids')", "1073741824")
+}
+
+func TestExhaustedSequenceThatNoDefaultCallsIsIgnored(t *testing.T) {
+	s := newSplit(t, "orders", "id", `CREATE TABLE orders (id serial PRIMARY KEY); SELECT setval('orders_id_seq', 2147483647);
+		ALTER TABLE orders ALTER id DROP DEFAULT, ALTER id TYPE bigint`)
+	problems, err := s.total.Check(s.ctx)
+	if err != nil || strings.Contains(fmt.Sprint(problems), "orders_id_seq") {
+		t.Fatalf("Check returned %v and error %v, expected no problem with the sequence", problems, err)
+	}
+	s.start().handOff(true)
+}
+
+func TestUndividedSequenceThatNoDefaultCallsBlocksOnlyCutover(t *testing.T) {
+	for _, options := range []string{"INCREMENT -1", "MAXVALUE 9999 CYCLE", "MAXVALUE 1000000 START 900000"} {
+		t.Run(options, func(t *testing.T) {
+			s := newSplit(t, "orders", "id", "CREATE TABLE orders (id int PRIMARY KEY); CREATE SEQUENCE ids OWNED BY orders.id "+options)
+			problems, err := s.total.Check(s.ctx)
+			if err != nil || slices.ContainsFunc(problems, func(p postgres.Problem) bool { return p.IsBlocking && strings.Contains(p.Message, "ids") }) {
+				t.Fatalf("Check returned %v and error %v, expected the sequence not to block the start", problems, err)
+			}
+			s.start().waitForCutoverRefusal("the shards do not get sequence")
+			s.exec(s.source, "ALTER SEQUENCE ids OWNED BY NONE")
+			s.handOff(true)
+		})
+	}
 }

@@ -112,7 +112,7 @@ func ReadBlueprint(
 				return global.IsForeignKey && global.ObjectName == candidate.Name
 			})
 		})
-		if b.Sequences, err = ReadSequences(ctx, connection, table); err != nil {
+		if b.Sequences, err = ReadDividedSequences(ctx, connection, table); err != nil {
 			return err
 		}
 		if b.privileges, err = b.readPrivileges(ctx, connection); err != nil {

@@ -22,6 +22,8 @@ type Sequence struct {
 	IsCyclic                  bool
 	// IsEncoded means that a column stores something other than the number itself, so the rows do not show the values.
 	IsEncoded bool
+	// IsCalledByTable means that a default or an identity calls the sequence. Otherwise only the application may.
+	IsCalledByTable bool
 	// IsOwned means that the session has the owner's privileges. LastValue is 0 otherwise.
 	IsOwned   bool
 	LastValue int64
@@ -45,6 +47,9 @@ func ReadSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Tab
 			continue
 		}
 		s := Sequence{Column: &table.Columns[i]}
+		s.IsCalledByTable = slices.ContainsFunc(table.Columns, func(other pgtable.Column) bool {
+			return other.Sequence == column.Sequence && (other.Expression != "" || other.Identity != "")
+		})
 		err := connection.QueryRow(ctx, `SELECT relname::text, seqtypid::regtype::text, relowner::regrole::text,
 			seqincrement, seqmax, seqcache, seqcycle, pg_has_role(relowner, 'USAGE'),
 			EXISTS (SELECT FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
@@ -64,6 +69,22 @@ func ReadSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Tab
 		sequences = append(sequences, s)
 	}
 	return sequences, nil
+}
+
+// ReadDividedSequences is ReadSequences for the source, without those that the shards do not get.
+func ReadDividedSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) ([]Sequence, error) {
+	sequences, err := ReadSequences(ctx, connection, table)
+	return slices.DeleteFunc(sequences, func(s Sequence) bool { return !s.IsDivided() }), err
+}
+
+// IsDivided reports whether the shards get the source's sequence: the table calls it, or it has values for them.
+func (s *Sequence) IsDivided() bool {
+	if s.IsCalledByTable {
+		return true
+	}
+	_, highest := s.getBounds()
+	limit := s.GetLimit()
+	return s.Increment > 0 && limit <= s.Maximum && limit < highest && (limit > s.LastValue || limit == s.Maximum)
 }
 
 // getBounds returns the limit of a sequence that has most of its values left, and the highest value of its types.
