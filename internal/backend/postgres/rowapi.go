@@ -10,6 +10,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/backend/rowapi"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -94,6 +95,9 @@ func (r *rowService) writeAsync(write *change.Write, done func(change.WriteResul
 	if err != nil {
 		done(change.WriteResult{}, err)
 		return
+	}
+	if r.store.options.Version.IsActive(clusterversion.V3) {
+		validated.omissionHash = hashOmissions(r.store.options.Schema, write)
 	}
 	start, lane := time.Now(), r.lanes[validated.shard%len(r.lanes)]
 	queued := &queuedRequest{request: validated, queuedAt: start}

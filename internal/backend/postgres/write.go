@@ -19,6 +19,8 @@ type request struct {
 	shard  int
 	result change.WriteResult
 	err    error
+	// omissionHash is the result of hashOmissions, or 0 before cluster version 3.
+	omissionHash uint64
 	// recordNumber is 1 plus the index of the request's log record, or 0 if it adds none.
 	recordNumber int
 	// needsWaiter means that the request's own statement met a lock, and so would delay any group that it joins.

@@ -41,7 +41,7 @@ func (g *writeGroup) evaluate() {
 		if receipt, found := g.receipts[receiptKey{request.shard, request.Request.Session}]; found &&
 			!request.Request.IsZero() {
 			var isRetry bool
-			if isRetry, request.err = receipt.CheckRetry(request.Request); isRetry || request.err != nil {
+			if isRetry, request.err = request.checkRetry(receipt); isRetry || request.err != nil {
 				request.result, g.hasRetry = receipt.Result, g.hasRetry || isRetry
 				continue
 			}
@@ -53,6 +53,7 @@ func (g *writeGroup) evaluate() {
 		} else if request.err != nil {
 			continue
 		}
+		record.Request = request.getReceiptID()
 		rowapi.AssignPosition(state, state.FindShard(request.shard), &record)
 		g.records = append(g.records, record)
 		request.result = change.WriteResult{Outcome: record.Outcome, Version: record.Version}

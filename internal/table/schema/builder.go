@@ -18,6 +18,8 @@ type RowBuilder struct {
 	arena  []byte
 	// omitted is the last result of ListOmitted.
 	omitted []int
+	// ignored has the dropped columns that the row names.
+	ignored []int
 }
 
 // NewRowBuilder returns a builder with no column set.
@@ -29,7 +31,7 @@ func (s *Schema) NewRowBuilder() *RowBuilder {
 func (b *RowBuilder) Reset() {
 	copy(b.cells, b.schema.defaults)
 	clear(b.isSet)
-	b.arena = b.arena[:0]
+	b.arena, b.ignored = b.arena[:0], b.ignored[:0]
 }
 
 // Cells returns the cells; a column that is not set has its default.
@@ -38,12 +40,12 @@ func (b *RowBuilder) Cells() [][]byte { return b.cells }
 // IsSet reports whether the column at index has been set, possibly to NULL.
 func (b *RowBuilder) IsSet(index int) bool { return b.isSet[index] }
 
-// ListOmitted returns the indexes of the columns outside the key that are not set. The caller may retain the result,
+// ListOmitted returns the indexes of the columns outside the key that the row does not name. The caller may retain the result,
 // and must not modify it: consecutive rows with the same columns share it.
 func (b *RowBuilder) ListOmitted() []int {
 	omitted := make([]int, 0, 32)
 	for _, index := range b.schema.valueColumns {
-		if !b.isSet[index] {
+		if !b.isSet[index] && !slices.Contains(b.ignored, index) {
 			omitted = append(omitted, index)
 		}
 	}
@@ -87,6 +89,7 @@ func (b *RowBuilder) SetValues(values map[string]any) error {
 	for name, value := range values {
 		index, exists := b.schema.indexByName[name]
 		if !exists && b.schema.isDroppedName(name) {
+			b.ignored = append(b.ignored, b.schema.findAnyColumn(name))
 			continue
 		} else if !exists {
 			return fmt.Errorf("table %q has no column %q", b.schema.definition.Table, name)

@@ -130,6 +130,7 @@ func (b *RowBuilder) SetJSONObject(object []byte) error {
 	return VisitJSONMembers(object, func(name, value []byte) error {
 		index, exists := b.schema.indexByName[string(name)]
 		if !exists && b.schema.isDroppedName(string(name)) {
+			b.ignored = append(b.ignored, b.schema.findAnyColumn(string(name)))
 			return nil
 		} else if !exists {
 			return fmt.Errorf("table %q has %w %s", b.schema.definition.Table, ErrNoColumn, QuoteExcerpt(name))
