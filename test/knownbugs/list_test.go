@@ -2,10 +2,8 @@ package knownbugs
 
 var knownBugs = []knownBug{
 	{script: "capture/dropped-identity-index-of-virtual-table.py", dependsOnTiming: true},
-	{script: "capture/idempotency-key-ignores-omission.py"},
 	{script: "capture/later-publication-fails-updates.py", dependsOnTiming: true},
 	{script: "capture/unmappable-byte-blocks-sinks.py"},
-	{script: "capture/unused-owned-sequence-blocks-start.py"},
 	{script: "postgresql/backup-without-fence.py", dependsOnTiming: true},
 	{script: "postgresql/sink-read-goes-backward.py", dependsOnTiming: true},
 	{script: "postgresql/spanning-statement-misses-row.py", dependsOnTiming: true},
