@@ -1,12 +1,16 @@
 package operator
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
 func (s *session) writeSQL(text string) string {
@@ -102,6 +106,22 @@ func testSQLMigrations(t *testing.T, setup string) {
 	s.runCommands("wait --until caught-up", "rollback")
 	stopAndCheck()
 	source.assertEqualTables(shards)
+}
+
+func TestRetriedMigrationDoesNotRunAgainAfterALaterOne(t *testing.T) {
+	s, source, _ := startSessionOnPostgreSQL(t)
+	operator := must(admin.Connect(t.Context(), s.cluster.Config))
+	defer operator.Close()
+	source.runSQL("CREATE TABLE executions ()")
+	request := must(json.Marshal(admin.MigrateRequest{ID: "first", SQL: "INSERT INTO executions DEFAULT VALUES"}))
+	for range 2 {
+		s.waitUntil("the migration is complete", func() bool {
+			_, err := operator.Router().Pool().Call(t.Context(), s.cluster.Config.ListNodes(config.RoleSplitter)[0].Address, 0, admin.MethodMigrate, request)
+			return err == nil
+		})
+		s.runCommands("migrate " + s.writeSQL("SELECT 1"))
+	}
+	source.assertValue("SELECT count(*) FROM executions", "1")
 }
 
 func TestReplicatedRowDoesNotGetTheSinksDefaultForANewColumn(t *testing.T) {

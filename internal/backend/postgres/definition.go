@@ -138,7 +138,7 @@ func (d tableDefinition) applyBlueprint(ctx context.Context) (hasViolatingRows b
 			err = installer.Synchronize(ctx)
 		}
 		if isOwner := installer.KeepsPartitions; err == nil && isOwner {
-			err = installer.PrepareCutover(ctx)
+			err = installer.CompleteWriteSide(ctx)
 		}
 		if err == nil {
 			_, err = connection.Exec(ctx, "SELECT pg_advisory_unlock($1, $2)", s.getLockClass(), loadLock)

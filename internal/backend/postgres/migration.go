@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	_ "embed"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
@@ -75,16 +76,27 @@ func (m Migrator) AlterSource(
 			return migration, err
 		}
 	}
+	writeSides, err := m.listWriteSides(ctx)
+	if err != nil {
+		return migration, err
+	}
 	err = retryWhileLocked(ctx, func() error {
 		return m.connectToSource(ctx, func(connection *pgx.Conn) (err error) {
 			a := alteration{store: source, connection: connection}
 			if err := a.begin(ctx, checkCurrent); err != nil {
 				return err
 			}
-			if err := a.runOnce(ctx, script.Statements); err != nil {
+			// Without the metadata, a column that the source has lost would count as dropped.
+			if !a.isInstalled && len(writeSides) > 0 {
+				return failure.New(failure.Refused, lostMigrationAdvice)
+			}
+			if err := a.runOnce(ctx, script); err != nil {
 				return err
 			}
 			if migration, err = a.planMigration(ctx, current); err != nil {
+				return err
+			}
+			if err := a.checkWriteSides(ctx, writeSides); err != nil {
 				return err
 			}
 			return a.commit(ctx, migration.Dropped)
@@ -92,6 +104,10 @@ func (m Migrator) AlterSource(
 	})
 	return migration, err
 }
+
+const recordBuiltIndexes = `INSERT INTO {meta}.script_effect (script_hash, built_indexes)
+	SELECT script_hash, $1 FROM {meta}.store WHERE script_hash IS NOT NULL
+	ON CONFLICT (script_hash) DO UPDATE SET built_indexes = excluded.built_indexes`
 
 // BuildIndexes builds the indexes of text on the source, and gives each loaded table whatever the source has gained.
 func (m Migrator) BuildIndexes(ctx context.Context, text string, checkCurrent checkFunc) error {
@@ -114,6 +130,13 @@ func (m Migrator) BuildIndexes(ctx context.Context, text string, checkCurrent ch
 		for i := 0; i < len(script.Indexes) && err == nil; i++ {
 			err = script.Indexes[i].Build(ctx, connection)
 		}
+		if err != nil || len(script.Statements)+len(script.Indexes) == 0 {
+			return err
+		}
+		if isInstalled, err := m.cluster.Total.catalog.isInstalled(ctx, connection); !isInstalled {
+			return err
+		}
+		_, err = connection.Exec(ctx, m.cluster.Total.expand(recordBuiltIndexes), fmt.Sprint(script.Indexes))
 		return err
 	})
 	// The source has the rest of the migration even if an index cannot be built.
@@ -121,7 +144,7 @@ func (m Migrator) BuildIndexes(ctx context.Context, text string, checkCurrent ch
 		err = cmp.Or(m.synchronizeCopies(ctx), err)
 	}
 	if err != nil && !failure.IsTransient(err) && !failure.Is(err, failure.Superseded) {
-		return failure.New(failure.Refused, "every table has the columns of the migration, but not its indexes: %v", err)
+		return failure.New(failure.Refused, "every table has the columns of the migration, but not its indexes or other objects: %v", err)
 	}
 	return err
 }

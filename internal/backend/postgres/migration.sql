@@ -68,8 +68,18 @@ SET search_path = pg_catalog {text_settings} AS $body$
   ) found(property) WHERE c.oid = to_regclass({table_literal})
 $body$;
 
--- The results of list_properties() before and after the SQL of a migration.
-CREATE TABLE IF NOT EXISTS {meta}.script_effect (script_hash bytea PRIMARY KEY, old_properties text[], new_properties text[]);
+-- A shard's count is above the source's only if the source has lost a migration.
+CREATE TABLE IF NOT EXISTS {meta}.migration_count (is_singleton boolean PRIMARY KEY DEFAULT true, count int8 NOT NULL);
+
+CREATE TABLE IF NOT EXISTS {meta}.script_effect (
+  -- The hash leaves out CREATE INDEX, so that the user can correct one that has failed and run the file again.
+  script_hash bytea PRIMARY KEY,
+  -- The results of list_properties() before and after the statements.
+  old_properties text[],
+  new_properties text[],
+  -- The CREATE INDEX statements of the last file that was completed since, or NULL.
+  built_indexes text
+);
 
 -- Reports whether the table has lost every property that a script added, or if it added none, has regained those that it removed.
 CREATE OR REPLACE FUNCTION {meta}.is_script_reverted(hash bytea) RETURNS boolean LANGUAGE sql STABLE AS $body$

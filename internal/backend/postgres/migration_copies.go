@@ -17,6 +17,9 @@ import (
 // It returns Halted if a table has other columns as well.
 func (m Migrator) AlterCopies(ctx context.Context, next *schema.Schema, checkCurrent checkFunc) error {
 	missingValues, err := m.readMissingValues(ctx, next)
+	if err == nil {
+		err = m.copyMigrationCount(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/rand"
 
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
@@ -18,6 +19,8 @@ type MigrateRequest struct {
 	Schema *schema.Definition `json:"schema,omitempty"`
 	// SQL is the statements to run on the PostgreSQL source. With none, the copies follow the source as it is.
 	SQL string `json:"sql,omitempty"`
+	// ID is the same in each attempt of a call. Client.Migrate sets it.
+	ID string `json:"id,omitempty"`
 }
 
 // MigrateResult is the outcome of a migration that every copy has.
@@ -30,6 +33,7 @@ type MigrateResult struct {
 
 // Migrate changes the schema of every copy.
 func (c *Client) Migrate(ctx context.Context, request MigrateRequest) (MigrateResult, error) {
+	request.ID = rand.Text()
 	return call[MigrateResult](ctx, c, MethodMigrate, request, nil)
 }
 

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
@@ -15,8 +17,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
-// maxScriptBytes bounds a script, which the controller sends to every node with its state.
-const maxScriptBytes = 256 << 10
+// These bound what the controller sends to every node with its state.
+const maxScriptBytes, maxRequestIDBytes = 256 << 10, 64
 
 // Migrator changes the tables that are in a SQL database. Its methods are idempotent. Each calls checkCurrent while it
 // holds the lock for a change, so a paused process changes nothing after its migration has ended (R14).
@@ -73,11 +75,7 @@ func (s *Service) serveMigrate(
 		return result, err
 	}
 	current := s.Schema.GetLatest()
-	operation, err := s.planMigration(current, request)
-	if err == nil && operation != nil {
-		err = s.runOperation(ctx, *operation, principal, fmt.Sprint("from schema revision ", current.GetRevision()))
-	}
-	if err == nil {
+	if err = s.runMigration(ctx, principal, current, request); err == nil {
 		err = s.Schema.AdoptMigrations(s.getState().Migrations)
 	}
 	if err != nil {
@@ -89,6 +87,21 @@ func (s *Service) serveMigrate(
 		Revision:   latest.GetRevision(),
 		Migrations: latest.ListMigrations()[current.GetRevision():],
 	}, nil
+}
+
+// runMigration returns the first result for a request that has begun before, even if other migrations have followed.
+func (s *Service) runMigration(ctx context.Context, principal string, current *schema.Schema, request admin.MigrateRequest) error {
+	if slices.Contains(s.getState().RequestIDs, request.ID) {
+		return s.waitForOperation(ctx, request.ID, true)
+	}
+	operation, err := s.planMigration(current, request)
+	if err != nil || operation == nil {
+		return err
+	}
+	if request.ID != "" && len(request.ID) <= maxRequestIDBytes && s.Controller.Version().IsActive(clusterversion.V3) {
+		operation.ID, operation.IsRequestID = request.ID, true
+	}
+	return s.runOperation(ctx, *operation, principal, fmt.Sprint("from schema revision ", current.GetRevision()))
 }
 
 // planMigration returns nil for a schema file that changes nothing.

@@ -80,7 +80,12 @@ func (s *Service) runOperation(ctx context.Context, operation lifecycle.Operatio
 		operation.Kind != lifecycle.KindMigrate {
 		return s.waitForOperation(ctx, active.ID, description.State.FindFailure(active.ID) == nil)
 	}
-	operation.ID, operation.Generation = rand.Text(), description.State.LastGeneration
+	if !operation.IsRequestID {
+		operation.ID = rand.Text()
+	} else if slices.Contains(description.State.RequestIDs, operation.ID) {
+		return s.waitForOperation(ctx, operation.ID, true)
+	}
+	operation.Generation = description.State.LastGeneration
 	begin := controller.Command{BeginOperation: &operation}
 	if err := s.submit(ctx, begin, principal, string(operation.Kind), detail); err != nil {
 		return err

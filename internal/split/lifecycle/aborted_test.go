@@ -52,6 +52,25 @@ func TestAbortAdoptsTheColumnsOfAnInterruptedMigration(t *testing.T) {
 	}
 }
 
+func TestMigrationThatTheSourceHasCommittedContinuesAfterOneAbort(t *testing.T) {
+	split := &Split{IsStarted: true, Operations: []Operation{{ID: "migration", Kind: KindMigrate, Script: new(""), IsDecided: true}}}
+	for _, isExpectedToContinue := range []bool{true, false} {
+		if _, err := split.Begin(Operation{Kind: KindAbort, Generation: split.LastGeneration}, 0); err != nil {
+			t.Fatal(err)
+		}
+		for _, outcome := range []Outcome{OutcomeDecided, OutcomeCompleted} {
+			active := split.GetOperation()
+			report := Report{Generation: active.Generation, IsDecided: active.IsDecided, Outcome: outcome, AdoptsColumns: true}
+			if _, err := split.Advance(&report); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if continues := split.FindOperation("migration") != nil && split.FindFailure("migration") == nil; continues != isExpectedToContinue {
+			t.Fatalf("the state is %+v, expected a migration that continues = %t", split, isExpectedToContinue)
+		}
+	}
+}
+
 func TestFirstStartOfANewControllerProvesNoAbort(t *testing.T) {
 	split := Split{LastGeneration: 2, Operations: []Operation{{Kind: KindStart}}}
 	if split.HasAborted(&change.ShardState{Ownership: change.Ownership{Epoch: 2}}) {

@@ -25,7 +25,7 @@ const (
 	KindMigrate Kind = "migrate"
 )
 
-// maxFailureCount is the length of Split.Failures.
+// maxFailureCount is the length of Split.Failures and of Split.RequestIDs.
 const maxFailureCount = 8
 
 // Operation is a command that is not complete.
@@ -33,6 +33,8 @@ type Operation struct {
 	// ID is unique, and stays the same when Generation is renewed.
 	ID   string `json:"id"`
 	Kind Kind   `json:"kind"`
+	// IsRequestID means that a client has chosen ID, and repeats it with its request. It needs clusterversion.V3.
+	IsRequestID bool `json:"is_request_id,omitempty"`
 	// Targets names the sinks of a rebuild.
 	Targets    []string `json:"targets,omitempty"`
 	Generation uint64   `json:"generation"`
@@ -76,6 +78,8 @@ type Split struct {
 	// Operations ends with the active one. An abort suspends the one before it, which continues if the abort is refused.
 	Operations []Operation `json:"operations,omitempty"`
 	Failures   []Failure   `json:"failures,omitempty"`
+	// RequestIDs has the last IDs with Operation.IsRequestID that have begun.
+	RequestIDs []string `json:"request_ids,omitempty"`
 }
 
 // GetOperation returns the active Operation, or nil.
@@ -152,6 +156,9 @@ func (s *Split) Begin(operation Operation, minGeneration uint64) (voidsVerify bo
 	}
 	s.assignGeneration(&operation, minGeneration)
 	s.Operations = append(slices.Clip(s.Operations), operation)
+	if operation.IsRequestID {
+		s.RequestIDs = appendRecent(s.RequestIDs, operation.ID)
+	}
 	return operation.Kind == KindRebuild, nil
 }
 
@@ -255,7 +262,18 @@ func (s *Split) decide(active *Operation, report *Report) {
 	}
 	operations := []Operation{*active}
 	for _, suspended := range s.Operations[:len(s.Operations)-1] {
-		s.addFailure(suspended.ID, "the split was aborted")
+		// The source has committed the script, which the user would run again after a failure. Another abort ends the rest.
+		if report.AdoptsColumns && suspended.Script != nil && suspended.IsDecided && s.IsStarted {
+			suspended.RestartsStreams = false
+			s.assignGeneration(&suspended, 0)
+			operations = []Operation{suspended, *active}
+			continue
+		}
+		message := "the split was aborted"
+		if report.AdoptsColumns && suspended.Script != nil {
+			message += "; the source may have committed the SQL other than CREATE INDEX, so check that before you run it again"
+		}
+		s.addFailure(suspended.ID, message)
 		// The source may have committed the script. A migration with an empty one follows the source's catalog.
 		if report.AdoptsColumns && suspended.Script != nil && !suspended.IsDecided {
 			adoption := Operation{ID: active.ID + "/columns", Kind: KindMigrate, Script: new(""), SchemaRevision: suspended.SchemaRevision}
@@ -267,5 +285,10 @@ func (s *Split) decide(active *Operation, report *Report) {
 }
 
 func (s *Split) addFailure(id, message string) {
-	s.Failures = slices.Concat(s.Failures[max(0, len(s.Failures)+1-maxFailureCount):], []Failure{{id, message}})
+	s.Failures = appendRecent(s.Failures, Failure{id, message})
+}
+
+// appendRecent returns a new slice with the last maxFailureCount of items and item.
+func appendRecent[T any](items []T, item T) []T {
+	return slices.Concat(items[max(0, len(items)+1-maxFailureCount):], []T{item})
 }

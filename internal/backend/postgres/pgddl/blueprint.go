@@ -137,6 +137,12 @@ func ReadCombinedBlueprint(
 	return b, b.readDefinitions(ctx, connection)
 }
 
+// ReadObjectBlueprint is ReadBlueprint without the sequences, privileges and settings. It is only for comparisons.
+func ReadObjectBlueprint(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) (*Blueprint, error) {
+	b := &Blueprint{Table: table}
+	return b, b.readDefinitions(ctx, connection)
+}
+
 func (b *Blueprint) readDefinitions(ctx context.Context, connection *pgx.Conn) (err error) {
 	if b.database, err = readDatabase(ctx, connection); err != nil {
 		return err

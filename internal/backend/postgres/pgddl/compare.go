@@ -155,6 +155,15 @@ func (i *Installer) compareEnvironment(ctx context.Context, own []object, expect
 	if err != nil {
 		return nil, err
 	}
+	relations, err := i.compareRelations(ctx, own)
+	if err != nil {
+		return nil, err
+	}
+	privileges, err := i.comparePrivileges(ctx, expectsGrants)
+	return slices.Concat(differences, relations, privileges), err
+}
+
+func (i *Installer) compareRelations(ctx context.Context, own []object) (differences []Difference, err error) {
 	for _, use := range i.Blueprint.dependencies.relations {
 		if slices.ContainsFunc(own, func(user object) bool { return user.Name == use.user && user.IsDisabled }) {
 			continue
@@ -165,8 +174,7 @@ func (i *Installer) compareEnvironment(ctx context.Context, own []object, expect
 		}
 		differences = append(differences, missing...)
 	}
-	privileges, err := i.comparePrivileges(ctx, expectsGrants)
-	return append(differences, privileges...), err
+	return differences, nil
 }
 
 func (i *Installer) compareRelation(ctx context.Context, use relationUse) ([]Difference, error) {

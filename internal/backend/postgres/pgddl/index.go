@@ -41,11 +41,17 @@ func (s IndexStatement) buildOn(ctx context.Context, connection *pgx.Conn, table
 		name = cmp.Or(s.Name, name)
 	}
 	arguments := " IF NOT EXISTS " + name + " ON " + pgtable.Quote(table.SchemaName, table.Name) + s.Definition
+	qualifiedName := pgtable.Quote(table.SchemaName) + "." + name
+	var isNameFree bool
+	if err := connection.QueryRow(ctx, `SELECT to_regclass($1) IS NULL OR EXISTS (SELECT FROM pg_index
+		WHERE indexrelid = to_regclass($1) AND indrelid = to_regclass($2) AND (indisunique >= $3 OR NOT indisvalid))`,
+		qualifiedName, pgtable.Quote(table.SchemaName, table.Name), s.IsUnique()).Scan(&isNameFree); !isNameFree {
+		return cmp.Or(err, fmt.Errorf("relation %s already exists, and is not such an index", qualifiedName))
+	}
 	if !table.IsLeaf {
 		_, err := connection.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; "+s.Command+arguments)
 		return err
 	}
-	qualifiedName := pgtable.Quote(table.SchemaName) + "." + name
 	if err := dropIfInvalid(ctx, connection, qualifiedName); err != nil {
 		return err
 	}

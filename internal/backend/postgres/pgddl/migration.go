@@ -1,6 +1,7 @@
 package pgddl
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -71,6 +72,38 @@ func (i *Installer) applyMismatches(ctx context.Context, selectRepair func(misma
 		}
 	}
 	return err
+}
+
+// ListMissingRelations returns the relations that the blueprint's objects use, and would not find beside the table.
+func (i *Installer) ListMissingRelations(ctx context.Context) ([]Difference, error) {
+	if len(i.Blueprint.dependencies.relations) == 0 {
+		return nil, nil
+	}
+	own, err := i.readTableObjects(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return i.compareRelations(ctx, own)
+}
+
+// ListReplacedObjects returns the names of the objects that Synchronize would drop or change, apart from partitions.
+func (i *Installer) ListReplacedObjects(ctx context.Context) (names []string, err error) {
+	shared, err := i.readSharedObjects(ctx)
+	if err != nil {
+		return nil, err
+	}
+	own, err := i.readTableObjects(ctx)
+	for _, m := range append(findMismatches(i.Blueprint.sharedObjects, shared), findMismatches(i.Blueprint.tableObjects, own)...) {
+		if m.actual != nil && m.isRepairable() && !strings.Contains(m.actual.Name, `partition "`) {
+			names = append(names, m.actual.Name)
+		}
+	}
+	return names, err
+}
+
+// CompleteWriteSide follows Synchronize on a write side. It returns an error for any refused object that the table needs.
+func (i *Installer) CompleteWriteSide(ctx context.Context) error {
+	return cmp.Or(i.PrepareCutover(ctx), i.joinRefusals(PhaseTable), i.joinRefusals(PhaseAccess))
 }
 
 // HasViolatingRows reports whether the server refused a constraint or a unique index because of the table's rows.

@@ -17,6 +17,11 @@ type Script struct {
 // IndexStatement is a CREATE INDEX statement in parts, which are spelled as in SQL. Name may be empty.
 type IndexStatement struct{ Command, Name, Table, Definition string }
 
+// IsUnique reports whether the statement is CREATE UNIQUE INDEX.
+func (s IndexStatement) IsUnique() bool {
+	return strings.Contains(strings.ToUpper(s.Command), "UNIQUE")
+}
+
 var (
 	// scriptTokenPattern matches a line comment, a quoted text, the tag of a dollar quote, a word, or one character.
 	scriptTokenPattern = regexp.MustCompile(`(?s)\A(?:--[^\n]*|[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"|` +

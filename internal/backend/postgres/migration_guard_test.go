@@ -1,0 +1,86 @@
+package postgres_test
+
+import (
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+)
+
+func (s *split) runMigration(cluster *postgres.Cluster, script string) {
+	s.Helper()
+	s.alterTables(cluster, script)
+	requireNoError(s.T, s.buildIndexes(cluster, script))
+}
+
+func (s *split) assertMigrationIsRefused(cluster *postgres.Cluster, script, expected string) {
+	s.Helper()
+	s.assertErrorContains(s.runStep(func() error {
+		_, err := cluster.NewMigrator().AlterSource(s.ctx, s.schema.GetLatest(), script, acceptStep)
+		return err
+	}), expected)
+}
+
+func TestWriteSidesDoNotFollowASourceThatHasLostAMigration(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup)
+	s.handOff(true)
+	const addCheck = "ALTER TABLE shipments ADD CONSTRAINT has_note CHECK (note <> '')"
+	const dropCheck = "ALTER TABLE shipments DROP CONSTRAINT has_note"
+	s.runMigration(cluster, addCheck)
+	s.exec(s.source, dropCheck+"; DELETE FROM "+s.getMetadata()+".migration_count")
+	s.assertMigrationIsRefused(cluster, "ALTER TABLE shipments ADD price int", "has_note")
+	s.exec(s.source, addCheck)
+	s.runMigration(cluster, "")
+	s.runMigration(cluster, dropCheck)
+	s.exec(s.shards[0], "UPDATE shipments SET note = ''")
+}
+
+func TestWriteSidesKeepAColumnThatASourceWithoutMetadataLacks(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup)
+	s.handOff(true)
+	s.stopStreams()
+	s.waitUntil(func() error {
+		_, err := s.source.Exec(s.ctx, "ALTER TABLE shipments DROP note; DROP SCHEMA "+s.getMetadata()+" CASCADE")
+		return err
+	})
+	s.assertMigrationIsRefused(cluster, "", "the source has lost migrations")
+}
+
+func TestMigrationFailsIfAWriteSideCannotFollowIt(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup)
+	s.handOff(true)
+	const createTable = "CREATE TABLE public.audit (id bigint);"
+	const script = createTable + `CREATE FUNCTION public.audit_row() RETURNS trigger LANGUAGE plpgsql
+		AS 'BEGIN INSERT INTO public.audit VALUES (NEW.shipment_id); RETURN NEW; END';
+		CREATE TRIGGER audit_row AFTER INSERT ON shipments FOR EACH ROW EXECUTE FUNCTION audit_row()`
+	s.assertMigrationIsRefused(cluster, script, "lacks relation public.audit")
+	s.exec(s.shards[0], createTable) // The shards are schemas of one database.
+	s.runMigration(cluster, script)
+
+	s.exec(s.shards[0], "CREATE FUNCTION public.is_visible() RETURNS int RETURN 1")
+	const addPolicy = `CREATE FUNCTION public.is_visible() RETURNS boolean RETURN true;
+		CREATE POLICY visible ON shipments AS RESTRICTIVE USING (is_visible())`
+	s.alterTables(cluster, addPolicy)
+	s.assertErrorContains(s.buildIndexes(cluster, addPolicy), `cannot create policy "visible"`)
+}
+
+func TestMigrationBuildsTheIndexesOfItsOwnFile(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup+"; CREATE INDEX by_note ON shipments (note)")
+	const statements = "UPDATE shipments SET note = note || '+' WHERE shipment_id = 1; DROP INDEX by_note; "
+	const createUnique = "CREATE UNIQUE INDEX by_note ON shipments (account_id, shipment_id, note)"
+	s.runMigration(cluster, statements+"CREATE INDEX by_note ON shipments (account_id, note)")
+	s.assertErrorContains(s.buildIndexes(cluster, createUnique), "already exists")
+
+	// The statements run again for another file, but not for the correction of a failed one.
+	const failingScript = statements + "CREATE UNIQUE INDEX by_note ON shipments (account_id)"
+	s.alterTables(cluster, failingScript)
+	s.assertErrorContains(s.buildIndexes(cluster, failingScript), "could not create unique index")
+	s.runMigration(cluster, statements+createUnique)
+	s.assertQuery(s.source, "SELECT note FROM shipments WHERE shipment_id = 1", "loaded++")
+	s.assertQuery(s.shards[0], "SELECT indisunique FROM pg_index WHERE indexrelid = 'by_note'::regclass", "true")
+}
+
+func TestMigrationCannotDropAUniqueIndexBeforeItsReplacementIsBuilt(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup+"; CREATE UNIQUE INDEX by_note ON shipments (account_id, shipment_id, note)")
+	s.assertMigrationIsRefused(cluster,
+		"CREATE UNIQUE INDEX ON shipments (account_id, shipment_id, lower(note)); DROP INDEX by_note", "drops a unique index")
+}
