@@ -9,3 +9,7 @@
 - **Test:** `TestIndexRejoinsAfterARecordThatIsTooLargeForIt`.
 - **Cost:** A repair of the partition. While the row exists it does not complete: `status` shows the limit, and the
   index is incomplete.
+
+**Open:** the built-in index still cannot hold the row (`TestKnownBugIndexCannotHoldAVeryLargeRow`). No fix was built.
+Shortening or omitting the value would give wrong hits. A higher limit on commands only moves the threshold, because a
+PostgreSQL value can have 1 GB, and a search result can have 64 MiB. A fix needs rows that span commands and replies.

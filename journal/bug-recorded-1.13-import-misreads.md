@@ -14,4 +14,6 @@ Verdict: (a) and (c) are fixed for files. A pipe cannot be read twice: after a l
 its `--from-line` goes back to the first value in doubt.
 
 (b) is open, and no fix is possible: the cut input is byte for byte a valid file. A last row without a line end gets a
-note, and UTF-16 that is cut inside a character is refused.
+note, and UTF-16 that is cut inside a character is refused. Tried: refusing a last row without a line end. RFC 4180 allows
+such files and editors write them, so `TestSpellingsGiveTheSameRows` failed, and a cut at a row's end would still pass.
+`TestKnownBugImportStoresATruncatedLastField` shows the bug.
