@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -121,5 +122,29 @@ func TestExportRefusesAColumnThatAMigrationHasDropped(t *testing.T) {
 		if table == next && err != nil || table != next && !failure.Is(err, failure.NotReady) {
 			t.Errorf("Export for revision %d returned error %v, expected NotReady only for revision 0", table.GetRevision(), err)
 		}
+	}
+}
+
+func TestRebuildEndsAnExportOfItsTable(t *testing.T) {
+	const setup = "CREATE TABLE parcels (id int PRIMARY KEY, note text); " +
+		"INSERT INTO parcels SELECT id, repeat('x', 100000) FROM generate_series(1, 1000) id"
+	s := newSplit(t, "parcels", "id", setup).start()
+	s.stopStreams()
+	shard, isReset := s.topology.Shards[0].(*postgres.Store), false
+	_, err := shard.Export(s.ctx, &change.Scan{}, func([]change.Row) error {
+		if isReset {
+			return nil
+		}
+		isReset = true
+		if err := shard.Reset(s.ctx, &change.Reset{Action: change.ActionRefill, Discard: true}); err != nil {
+			t.Errorf("Reset during the export: %v", err)
+		}
+		return nil
+	})
+	if !failure.IsTransient(err) {
+		t.Fatalf("Export returned error %v, expected a transient one", err)
+	}
+	if _, err := s.exportValues(shard); !failure.Is(err, failure.NotReady) {
+		t.Fatalf("the export's retry returned error %v, expected NotReady", err)
 	}
 }

@@ -15,6 +15,16 @@ import (
 // exportIdleDuration is the time without a page after which an export's server is probed.
 const exportIdleDuration = 2 * time.Second
 
+// An export holds the table's lock for as long as its client takes, so a rebuild ends it before it empties the table.
+const (
+	// exportLock is the second key of an advisory lock that is only ever shared, and identifies the sessions of exports.
+	exportLock              = firstShardLock - 1
+	markExportSession       = "SELECT pg_advisory_xact_lock_shared({lock_class}, $1)"
+	terminateExportSessions = `SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
+		WHERE locktype = 'advisory' AND classid = {lock_class} AND objid = $1::int
+		AND datname = current_database() AND usename = session_user`
+)
+
 // exportWatchdog ends an export whose server has stopped responding. A timeout cannot do that, because a healthy
 // server sends nothing while it sorts the table, which can take hours.
 type exportWatchdog struct {

@@ -155,6 +155,7 @@ func (s *Store) Reset(ctx context.Context, reset *change.Reset) error {
 		}
 		if err == nil && reset.Discard {
 			t.markReplicated()
+			t.batch.Queue(s.expand(terminateExportSessions), exportLock)
 			t.batch.Queue(s.expand("TRUNCATE {table}, {meta}.row_version", "{table}", t.Table.QuotedName()))
 			t.batch.Queue(s.expand(acceptTruncation))
 			t.batch.Queue(pgddl.BuildCutoverReversal(t.Table))

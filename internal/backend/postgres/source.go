@@ -87,6 +87,9 @@ func (r *viewReader) scan(
 		if watchdog != nil && v.binding != nil {
 			watchdog.watchSession(v.connection)
 			defer watchdog.session.Store(nil)
+			if _, err := v.connection.Exec(ctx, r.store.expand(markExportSession), exportLock); err != nil {
+				return err
+			}
 			if err := v.checkShownColumns(scan.Columns); err != nil {
 				return failure.New(failure.NotReady, "%s: %v", r.store.name, err)
 			}
