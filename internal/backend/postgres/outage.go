@@ -20,6 +20,7 @@ const probeInterval = 100 * time.Millisecond
 type outageTracker struct {
 	isDown atomic.Bool
 	probes singleflight.Group
+	hosts  hostOrder
 }
 
 // outageTrackers maps the hosts of a URL to its tracker.

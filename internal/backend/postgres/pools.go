@@ -38,8 +38,13 @@ func (p *connectionPools) newPool(connectionLimit int, settings map[string]strin
 	maps.Copy(config.ConnConfig.RuntimeParams, sessionSettings)
 	maps.Copy(config.ConnConfig.RuntimeParams, settings)
 	config.ConnConfig.OnNotice, config.PrepareConn = recordInterruptedWait, refreshCommitLevel
+	config.BeforeConnect = func(_ context.Context, next *pgx.ConnConfig) error {
+		p.outages.hosts.preferPrimary(&next.Config)
+		return nil
+	}
 	config.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
 		p.last.Store(pool)
+		p.outages.hosts.recordPrimary(ctx, connection)
 		s.confirmer.requested.Notify() // A restart ends all the old connections.
 		results, err := connection.PgConn().Exec(ctx,
 			"SELECT current_setting('tablesplit.writer', true); "+conditionalSettings+"; "+s.buildSearchPathUpdate()).ReadAll()

@@ -90,6 +90,7 @@ func (t *tailSession) run(ctx context.Context) (err error) {
 		return err
 	}
 	config := t.store.pools.application.Config().ConnConfig.Config
+	t.store.pools.outages.hosts.preferPrimary(&config)
 	config.RuntimeParams["replication"] = "database"
 	config.RuntimeParams["idle_in_transaction_session_timeout"], config.RuntimeParams["lock_timeout"] = "0", "0"
 	// While it skips a large transaction on other tables, the server answers only once per half of this timeout.
