@@ -15,6 +15,9 @@
 - **Missed again:** OpenSearch was not read without a combined copy, on the wrong assumption that its indexes can be
   another cluster's. Each cluster has a random `index_prefix`, so a splitter now reads it too
   (`TestEmptyClusterDoesNotEraseOpenSearch`). A new cluster's built-in tables therefore wait until OpenSearch answers.
+- **Missed a third time:** A combined copy that did not answer was left out, and was emptied when it returned. Now only
+  one whose server reports that the database does not exist is left out (`TestEmptyClusterDoesNotEraseACombinedCopy`,
+  `TestNewClusterServesBeforeTheDatabaseOfACombinedCopyExists`). A new cluster therefore waits for those servers too.
 - **Rejected:** Refusing only the repair, for a cursor that lies in the log's first jump. The table would have answered
   404 meanwhile, and after one write it looks like a restored backup.
 - **Test:** `TestEmptyTablesDoNotEraseTheIndex`.

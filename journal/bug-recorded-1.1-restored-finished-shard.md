@@ -6,8 +6,12 @@
 - **Fix:** It becomes unconfirmed like any table, and is compared if the total table answers within 1 s. Otherwise it
   serves as *uncompared*, unless the controller has recorded a later epoch for it, which the total table's leader does
   after `finish`. An uncompared shard takes nothing from the total table, and is compared once that answers.
-- **Verdict:** Fixed while the total table or the controller is reachable. With both down, a restored shard cannot be
-  told from a restarted one, which has to serve. Its writes are then lost at the comparison.
-- **Test:** `TestRestoredFinishedShardIsNoSecondWriteSide`.
-- **Cost:** Cluster version 3. With the source down, a finished shard whose majority has restarted serves 1 s later (2 s without the controller), and
+- **Second fix:** With the controller down too, the shard still served. It now also asks the built-in index and every
+  running node for the epoch. If it has served all the same, the comparison [discards neither side's
+  writes](bug-recorded-1.18-restored-write-side.md) until the operator accepts the loss.
+- **Open:** A restored shard serves old rows while the total table is down, if its backup is from the current epoch or
+  nothing that knows a later one answers. Waiting is no fix: a finished shard must restart with no other node running
+  (`TestFinishedShardsRestartWithoutTheSource`), and must be restorable after the source is gone for good.
+- **Tests:** `TestRestoredFinishedShardIsNoSecondWriteSide`, `TestRestoredFinishedShardAsksOtherNodesWithoutTheController`.
+- **Cost:** Cluster version 3. With the source down, a finished shard whose majority has restarted serves 1 s later (2 s if another node is down too), and
   its writes pause for a few commits when the source returns.

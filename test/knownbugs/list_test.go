@@ -7,8 +7,7 @@ var knownBugs = []knownBug{
 	{script: "postgresql/backup-without-fence.py", dependsOnTiming: true},
 	{script: "postgresql/sink-read-goes-backward.py", dependsOnTiming: true},
 	{script: "postgresql/spanning-statement-misses-row.py", dependsOnTiming: true},
-	{script: "recovery/restored-finished-shard-serves-alone.py", dependsOnTiming: true},
+	{script: "recovery/restored-finished-shard-lacks-writes.py", dependsOnTiming: true},
 	{script: "recovery/restored-source-erases-later-writes.py", dependsOnTiming: true},
-	{script: "recovery/restored-cutover-repeats-abort.py", dependsOnTiming: true},
 	{script: "upgrade/upgrade-during-dump.py", dependsOnTiming: true},
 }

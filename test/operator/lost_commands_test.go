@@ -112,6 +112,23 @@ func TestSecondStartThatOnlySinksRememberIsRepeated(t *testing.T) {
 	s.run(0, "99 rows", "verify")
 }
 
+func TestTablesThatAreRestoredToACutoverAfterAnAbortAreStreamedAgain(t *testing.T) {
+	for name, usesPostgreSQL := range map[string]bool{"built-in": false, "postgresql": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startSmallSession(t, 1, usesPostgreSQL)
+			s.runCommands("import "+s.writeRows(100), "start", "wait --until ready", "cutover")
+			restoreNodes := s.backUpNodes(config.RoleSource, config.RoleShard)
+			s.runCommands("wait --until caught-up", "rollback", "abort")
+			restoreNodes()
+			s.waitForRepeatedCommand("start")
+			s.deleteRowEverywhere()
+			s.runCommands("wait --until caught-up")
+			s.run(0, "99 rows", "verify")
+			s.runCommands("rollback", "abort")
+		})
+	}
+}
+
 func TestLostFinishIsRepeated(t *testing.T) {
 	for name, roles := range map[string][]config.Role{
 		"source and controller": {config.RoleSource, config.RoleController},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -145,11 +146,25 @@ func TestEmptyTablesAndControllerDoNotEraseTheIndex(t *testing.T) {
 	s.insertRound("second", 30)
 }
 
-func TestEmptyClusterDoesNotEraseACombinedCopy(t *testing.T) {
-	// The other cluster only provides a PostgreSQL server.
+func TestNewClusterServesBeforeTheDatabaseOfACombinedCopyExists(t *testing.T) {
 	other := startSmallSession(t, 1, true).cluster.Config
 	database := other.PostgreSQL.Shards[0]
-	database.PasswordFile = other.ResolvePath(database.PasswordFile)
+	address := must(url.Parse(database.URL))
+	address.Path = "/missing"
+	database.URL, database.PasswordFile = address.String(), other.ResolvePath(database.PasswordFile)
+	s := &recoverySession{session: startSmallSession(t, 1, false)}
+	s.cluster.Config.CombinedCopies = []config.CombinedCopy{{Name: "bi", Database: database}}
+	s.require(s.cluster.Config.Save())
+	s.require(s.cluster.Stop(t.Context()))
+	s.require(s.cluster.Start(t.Context()))
+	s.insertRound("first", 1)
+}
+
+func TestEmptyClusterDoesNotEraseACombinedCopy(t *testing.T) {
+	// The other cluster only provides a PostgreSQL server.
+	other := startSmallSession(t, 1, true).cluster
+	database := other.Config.PostgreSQL.Shards[0]
+	database.PasswordFile = other.Config.ResolvePath(database.PasswordFile)
 	s := &recoverySession{session: startSmallSession(t, 1, false)}
 	s.cluster.Config.CombinedCopies = []config.CombinedCopy{{Name: "bi", Database: database}}
 	s.require(s.cluster.Config.Save())
@@ -163,7 +178,12 @@ func TestEmptyClusterDoesNotEraseACombinedCopy(t *testing.T) {
 	s.runCommands("start", "wait --until caught-up --timeout 60s")
 
 	s.eraseNodes(names...)
+	s.require(other.KillNodes(other.ListServers(config.RoleShard)...))
 	s.startNamedNodes(names...)
+	s.waitUntil("a splitter waits for the unreachable copy", func() bool {
+		return len(s.cluster.FindLogLines("copy/bi does not answer, and may have its last rows")) > 0
+	})
+	s.require(other.Start(t.Context()))
 	s.waitUntil("a splitter refuses to confirm the tables", func() bool {
 		return len(s.cluster.FindLogLines("which copy/bi still has")) > 0
 	})
@@ -268,6 +288,21 @@ func TestRestoredFinishedShardIsNoSecondWriteSide(t *testing.T) {
 	s.requireWriteSide(s.connect(s.cluster.Config), client.Total)
 	s.run(0, "", "wait --until caught-up --timeout 60s")
 	s.requireRows(map[string]int{"first": 50, "second": 30})
+}
+
+func TestRestoredFinishedShardAsksOtherNodesWithoutTheController(t *testing.T) {
+	s := startTakenBackSession(t)
+	connection := s.connect(s.cluster.Config)
+	s.require(s.cluster.KillNodes(slices.Concat(s.listNodeNames(config.RoleSource), s.listNodeNames(config.RoleController))...))
+	countFailures := func() int { return len(s.cluster.FindLogLines("cannot confirm the write side after a restart")) }
+	earlierCount := countFailures()
+	s.restoreNodes(config.RoleShard)
+	s.waitUntil("the confirmations fail", func() bool { return countFailures() >= earlierCount+2 })
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := connection.Put(ctx, client.Row{"shipment_id": 1, "account_id": 1, "status": "stale"}); err == nil {
+		t.Fatal("a restored shard accepts a write")
+	}
 }
 
 func TestRestoredFinishedShardReplaysNoHandoff(t *testing.T) {

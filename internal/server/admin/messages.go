@@ -147,6 +147,8 @@ type NodeDescription struct {
 	MaxClientCount  int `json:"max_client_count"`
 	// RefusedClientCount is the connections above MaxClientCount since the node started.
 	RefusedClientCount int64 `json:"refused_client_count"`
+	// Epochs is controller.State.Epochs as the node last saw it.
+	Epochs map[int]uint32 `json:"epochs,omitempty"`
 }
 
 // MethodAcceptLoss takes an AcceptLossRequest, and returns the shards to which it applies. The table's nodes serve it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -27,26 +28,58 @@ func (c *confirmer) attemptConfirmation(ctx context.Context, log change.LogID) e
 	if !isWaiting || !c.version.IsActive(clusterversion.V3) {
 		return c.compareTables(ctx, log)
 	}
+	// The other nodes get as long again as the total table.
+	epochContext, cancelEpochs := context.WithTimeout(ctx, 2*finishedComparisonTimeout)
+	var epochReads sync.WaitGroup
+	defer epochReads.Wait()
+	defer cancelEpochs()
+	c.startEpochReads(epochContext, &epochReads, int(log))
 	totalContext, cancel := context.WithTimeout(ctx, finishedComparisonTimeout)
 	defer cancel()
-	var totalEpoch uint32
 	total, err := c.topology.Total.GetState(totalContext)
 	if err == nil {
-		totalEpoch = total.FindShard(int(log)).Epoch
+		c.raiseSeenEpoch(int(log), total.FindShard(int(log)).Epoch)
 		if err = c.compareTables(ctx, log); err == nil || failure.Is(err, failure.Halted) {
 			return err
 		}
 	}
-	return errors.Join(err, recovery.ServeUncompared(ctx, c.topology, int(log), max(totalEpoch, c.readRecordedEpoch(ctx, int(log)))))
+	epochReads.Wait()
+	state, _ := c.controller.GetState()
+	return errors.Join(err, recovery.ServeUncompared(ctx, c.topology, int(log), c.raiseSeenEpoch(int(log), state.Epochs[int(log)])))
 }
 
-// readRecordedEpoch returns the controller's epoch of shard, as last known if the controller does not answer.
-func (c *confirmer) readRecordedEpoch(ctx context.Context, shard int) uint32 {
-	ctx, cancel := context.WithTimeout(ctx, finishedComparisonTimeout)
-	defer cancel()
-	_, _ = c.controller.Describe(ctx, 0) // It updates the state.
+// raiseSeenEpoch returns the highest epoch that it has been given for shard.
+func (c *confirmer) raiseSeenEpoch(shard int, epoch uint32) uint32 {
+	c.seenEpochsMutex.Lock()
+	defer c.seenEpochsMutex.Unlock()
+	c.seenEpochs[shard] = max(c.seenEpochs[shard], epoch)
+	return c.seenEpochs[shard]
+}
+
+// startEpochReads passes to raiseSeenEpoch the epochs of shard that the controller, each node and the index have.
+func (c *confirmer) startEpochReads(ctx context.Context, reads *sync.WaitGroup, shard int) {
+	reads.Go(func() {
+		if epochs, err := c.controller.ReadEpochs(ctx); err == nil {
+			c.raiseSeenEpoch(shard, epochs[shard])
+		}
+	})
 	state, _ := c.controller.GetState()
-	return state.Epochs[shard]
+	for _, peer := range state.ListNodes(c.cluster) {
+		reads.Go(func() {
+			if description, err := fetchDescription(ctx, c.pool, peer.Address); err == nil {
+				c.raiseSeenEpoch(shard, description.Epochs[shard])
+			}
+		})
+	}
+	for _, target := range c.topology.Targets {
+		if target.Log == change.NoLog && target.Holds(shard) {
+			reads.Go(func() {
+				if index, err := target.Sink.GetState(ctx); err == nil {
+					c.raiseSeenEpoch(shard, index.FindShard(shard).Epoch)
+				}
+			})
+		}
+	}
 }
 
 // recordFinishedEpochs tells the controller the epochs of a finished split's total table, until ctx ends.

@@ -30,11 +30,12 @@ func (n *node) registerNodeMethods() {
 	})
 	n.server.Handle(admin.MethodDescribeNode, rpc.RightNode, rpc.ServeJSON(func(context.Context, string, admin.Empty) (admin.NodeDescription, error) {
 		usage, err := vfs.Default.GetDiskUsage(n.directory)
+		state, _ := n.controller.GetState()
 		return admin.NodeDescription{
 			CoreCount: admission.GetCoreCount(), FreeDiskBytes: int64(usage.AvailBytes), LayoutHash: n.cluster.HashLayout(),
 			SupportedVersion: clusterversion.Newest, DescriptorLimit: n.descriptors.Limit,
 			MaxClientCount:     max(n.descriptors.RPCClientCount, n.descriptors.HTTPConnectionCount),
-			RefusedClientCount: n.server.CountRefusedClients(),
+			RefusedClientCount: n.server.CountRefusedClients(), Epochs: state.Epochs,
 		}, err
 	}))
 }

@@ -55,6 +55,10 @@ type confirmer struct {
 	topology *change.Topology
 	// lastErrors maps the change.LogID of each table that is being confirmed to the error of its last attempt.
 	lastErrors sync.Map
+
+	seenEpochsMutex sync.Mutex
+	// seenEpochs has the highest epoch of each finished shard that another node has reported.
+	seenEpochs map[int]uint32
 }
 
 func (n *node) startConfirmer(rows *rowstore.Engine) {
@@ -63,7 +67,7 @@ func (n *node) startConfirmer(rows *rowstore.Engine) {
 	for partition := 0; partition < n.cluster.SearchPartitions && n.cluster.OpenSearch == nil; partition++ {
 		partitions = append(partitions, search.NewRemote(n.controller.Router(), partition, n.schema, n.version))
 	}
-	n.confirmer = &confirmer{node: n, rows: rows, topology: change.NewTopology(total, shards, partitions)}
+	n.confirmer = &confirmer{node: n, rows: rows, topology: change.NewTopology(total, shards, partitions), seenEpochs: map[int]uint32{}}
 	if rows != nil {
 		n.server.Handle(admin.MethodAcceptLoss, rpc.RightAdmin, rpc.ServeJSON(n.confirmer.serveAcceptLoss))
 		n.startLoop(n.confirmer.run)
@@ -109,7 +113,7 @@ func (c *confirmer) confirmTable(ctx context.Context, log change.LogID) {
 }
 
 var errEmptyTables = errors.New("the total table is empty and the shard is incomplete. A splitter lets them continue unless " +
-	"the index or a combined copy has rows: then restore a table, or give the rows up with `tablesplit rebuild` " +
+	"the index or a combined copy is unreachable or has rows: then restore a table, or give the rows up with `tablesplit rebuild` " +
 	"or by erasing that copy")
 
 // compareTables leaves empty tables to the recovery.Supervisor if a split is running or an external sink may have rows.

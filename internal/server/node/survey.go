@@ -98,10 +98,14 @@ func (s *nodeSurvey) fetchControllers(ctx context.Context, pool *rpc.Pool, addre
 	}
 }
 
-func (s *nodeSurvey) fetchRelease(ctx context.Context, pool *rpc.Pool, address string) {
-	description, err := rpc.CallJSON[admin.NodeDescription](admin.Empty{}, func(body []byte) ([]byte, error) {
+func fetchDescription(ctx context.Context, pool *rpc.Pool, address string) (admin.NodeDescription, error) {
+	return rpc.CallJSON[admin.NodeDescription](admin.Empty{}, func(body []byte) ([]byte, error) {
 		return pool.Call(ctx, address, 0, admin.MethodDescribeNode, body)
 	})
+}
+
+func (s *nodeSurvey) fetchRelease(ctx context.Context, pool *rpc.Pool, address string) {
+	description, err := fetchDescription(ctx, pool, address)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.hasFirstRelease = s.hasFirstRelease || err == nil && description.SupportedVersion < clusterversion.V2

@@ -2,6 +2,7 @@ package splitter
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -20,7 +21,7 @@ func (s *Service) newSupervisor() *recovery.Supervisor {
 }
 
 // confirmEmptyTables does the supervisor's work outside a split, for built-in tables that wait for the external sinks.
-// A combined copy that does not answer is left out, because its database need not exist before the split starts.
+// The database of a combined copy need not exist before the split starts, but its server must answer.
 func (s *Service) confirmEmptyTables(ctx context.Context) {
 	if s.Cluster.PostgreSQL != nil || !s.Cluster.HasExternalSink() {
 		return
@@ -32,11 +33,21 @@ func (s *Service) confirmEmptyTables(ctx context.Context) {
 	supervisor := s.newSupervisor()
 	supervisor.Topology = &change.Topology{Total: s.Topology.Total, Shards: s.Topology.Shards}
 	for i, target := range s.Topology.Targets {
-		if states[i] != nil || target.Log != change.NoLog || target.IsProjected {
+		if states[i] != nil || !isDatabaseMissing(ctx, target.Sink) {
 			supervisor.Topology.Targets = append(supervisor.Topology.Targets, target)
 		}
 	}
 	supervisor.Settle(ctx)
+}
+
+// isDatabaseMissing reports whether the PostgreSQL server of sink answers that its database does not exist.
+func isDatabaseMissing(ctx context.Context, sink change.Sink) bool {
+	const invalidCatalogName = "3D000"
+	ctx, cancel := context.WithTimeout(ctx, reissueInterval)
+	defer cancel()
+	_, err := change.PollState(ctx, sink)
+	var serverError interface{ SQLState() string }
+	return errors.As(err, &serverError) && serverError.SQLState() == invalidCatalogName
 }
 
 func (s *Service) voidVerify(ctx context.Context, reason string) error {

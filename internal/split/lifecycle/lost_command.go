@@ -41,6 +41,12 @@ func (s *Split) FindLostCommand(states []*change.State, shardCount int) Kind {
 	case hasLifecycle(tables, isInLaterSplit):
 		// The shard may be a write side.
 		return KindStart
+	case slices.ContainsFunc(tables, func(table *change.State) bool { return table != nil && table.HasUnconfirmedShard() }):
+		// The comparison of the tables decides the write sides, and so the command.
+		return ""
+	case hasLifecycle(tables, isInSplit) && hasCutOverShard(tables):
+		// The tables are from before a rollback, and refuse the abort.
+		return KindStart
 	case isInSplit(total), hasLifecycle(states, isInSplit) && !slices.Contains(tables, nil):
 		// A copy that no stream feeds must stop answering.
 		return KindAbort
@@ -66,6 +72,13 @@ func (s *Split) hasLostFinish(tables []*change.State) bool {
 // hasLifecycle reports whether a store that has answered matches.
 func hasLifecycle(states []*change.State, matches func(change.Lifecycle) bool) bool {
 	return slices.ContainsFunc(states, func(state *change.State) bool { return state != nil && matches(state.GetLifecycle()) })
+}
+
+// hasCutOverShard reports whether the total table and a shard's own store agree that the latter is the write side.
+func hasCutOverShard(tables []*change.State) bool {
+	return slices.ContainsFunc(tables[1:], func(table *change.State) bool {
+		return table != nil && table.Owns(&table.Shards[0]) && tables[0].FindShard(int(table.Self)).Epoch == table.Shards[0].Epoch
+	})
 }
 
 // hasMovedShard reports whether a table knows of a shard whose write side is not the total table.

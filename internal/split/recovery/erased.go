@@ -29,7 +29,7 @@ func CheckSinksAreEmpty(ctx context.Context, topology *change.Topology, shard in
 		}
 		state, err := readState(ctx, target.Sink)
 		if err != nil {
-			return fmt.Errorf("read the state of %s: %w", target.Name, err)
+			return fmt.Errorf("both tables of shard %d are empty: %s does not answer, and may have its last rows: %w", shard, target.Name, err)
 		}
 		if held := state.FindShard(shard); held != nil && held.HasRows {
 			return failure.New(failure.Halted, "both tables have lost the rows of shard %d, which %s still has: "+

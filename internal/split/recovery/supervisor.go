@@ -40,6 +40,7 @@ func (s *Supervisor) Settle(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	var logOnce sync.Once
+	var failedTargets sync.Map
 	for {
 		var mutex sync.Mutex
 		var states []*change.State
@@ -48,6 +49,10 @@ func (s *Supervisor) Settle(ctx context.Context) {
 				// The next round shows what any other error has left.
 				if err := s.recoverTarget(ctx, target, state); failure.Is(err, failure.Halted) {
 					logOnce.Do(func() { s.logHalt(target, err) })
+				} else if err != nil && ctx.Err() == nil {
+					if _, isLogged := failedTargets.LoadOrStore(target.Name, nil); !isLogged {
+						s.logRetry(target, err)
+					}
 				}
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -97,10 +102,14 @@ func (s *Supervisor) pollTarget(ctx context.Context, target *change.Target) {
 		if err = s.recoverTarget(ctx, target, state); failure.Is(err, failure.Halted) && !isHalted {
 			s.logHalt(target, err)
 		} else if err != nil && !isFailing && ctx.Err() == nil {
-			s.Logger.Info("a step of a recovery failed and will be retried", "sink", target.Name, "error", err)
+			s.logRetry(target, err)
 		}
 		isFailing, isHalted = err != nil, failure.Is(err, failure.Halted)
 	}
+}
+
+func (s *Supervisor) logRetry(target *change.Target, err error) {
+	s.Logger.Info("a step of a recovery failed and will be retried", "sink", target.Name, "error", err)
 }
 
 func (s *Supervisor) logHalt(target *change.Target, err error) {
