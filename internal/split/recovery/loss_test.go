@@ -167,3 +167,22 @@ func TestFinishedShardWithUncomparedWritesDiscardsNeitherHistory(t *testing.T) {
 		f.requireReadCode(expectedOwner, true, 0)
 	}
 }
+
+func TestSinkFromAnAbandonedHistoryDoesNotTakeTheShard(t *testing.T) {
+	f := newCutoverFixture(t, true)
+	totalBackup := f.Total.TakeImage()
+	for range 3 {
+		f.restartAndConfirm(f.shard) // The abandoned history has the higher positions.
+	}
+	f.streamToTotal(f.writeRow("abandoned"))
+	abandoned := f.Total.TakeImage()
+	f.restoreImage(f.Total, totalBackup, false)
+	f.restoreImage(f.shard, f.backup, false)
+	f.require(ConfirmTable(t.Context(), f.Topology, 0))
+	f.writeRow("later")
+
+	f.restoreImage(f.Total, abandoned, false)
+	f.require(ConfirmTable(t.Context(), f.Topology, change.TotalLog))
+	f.restartAndConfirm(f.shard)
+	f.requireShardIsWriteSide()
+}

@@ -58,6 +58,10 @@ func planConfirmation(a, b *table) error {
 	if err := checkLoss(owner, sink); err != nil {
 		return err
 	}
+	if cursor := sink.state.FindCursor(owner.state.Self); cursor != nil && owner.isConfirmed() && cursor.Position > owner.state.Head {
+		// The sink is from an abandoned history, whose positions must precede the owner's next restart.
+		owner.amendment.LostPosition = cursor.Position
+	}
 	shown := owner.state.GetCheckpoint(owner.shard)
 	isAgreed := owner.state.Owns(owner.shard) && owner.shard.Ownership == sink.shard.Ownership && owner.shard.Fence == 0
 	// No stream feeds a sink that has lost an abort, so it must not show its rows again.
