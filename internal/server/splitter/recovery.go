@@ -73,12 +73,12 @@ func (s *Service) executeCopy(ctx context.Context, task backfill.Task) (backfill
 
 // addHaltedComparisons reports the shards that stay closed until the operator acts.
 func (s *Service) addHaltedComparisons(o *observation) {
-	total := o.stores[0].state
+	total := o.stores[0]
 	for _, shard := range o.stores[1 : 1+s.Cluster.Shards] {
-		if total == nil || shard.state == nil {
+		if total.err != nil || shard.err != nil {
 			continue
 		}
-		if err := recovery.CheckComparison(total, shard.state); err != nil {
+		if err := recovery.CheckComparison(total.state, shard.state); err != nil {
 			o.storeProblems.add("a recovery needs the operator: %v", err)
 		}
 	}
