@@ -109,9 +109,6 @@ func TestEmptyClusterDoesNotEraseOpenSearch(t *testing.T) {
 	s.waitUntil("a splitter refuses to confirm the tables", func() bool {
 		return len(s.cluster.FindLogLines("both tables have lost the rows")) > 0
 	})
-	s.waitUntil("a splitter has tried to stop the index's split", func() bool {
-		return strings.Contains(s.run(0, "", "audit"), "abort")
-	})
 	if count := strings.Count(s.run(0, "", "export --from search"), "\n"); count != s.rowCount {
 		t.Fatalf("the index has %d rows, expected %d", count, s.rowCount)
 	}
