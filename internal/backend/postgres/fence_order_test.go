@@ -106,6 +106,24 @@ func TestStatementThatSpansShardKeysFailsAfterAPartialCutover(t *testing.T) {
 	s.assertQuery(s.source, "SELECT count(*) FROM shipments WHERE note = 'seen'", "3")
 }
 
+func TestStatementThatNamesNoKeyFailsAfterAPartialCutover(t *testing.T) {
+	s, account := newShipmentsSplit(t).start(), findShardKey(1, 0)
+	s.handOffShard(0, true)
+	s.stopStreams()
+	s.exec(s.source, "INSERT INTO shipments VALUES (1000, $1, 'new')", account)
+	s.exec(s.shards[0], "INSERT INTO shipments VALUES (1002, $1, 'new')", findShardKey(0, 0))
+	s.assertSQLState(s.source, "UPDATE shipments SET note = 'seen' WHERE note = 'new'", pgroute.CodeUnrouted)
+	s.assertSQLState(s.source, `delete from only "public"."shipments" where note = 'new'`, pgroute.CodeUnrouted)
+	for _, statement := range []string{
+		buildRowUpdate(1000, "by primary key"),
+		fmt.Sprint("UPDATE SHIPMENTS SET NOTE = 'by shard key' WHERE ACCOUNT_ID = ", account),
+		"CREATE VIEW renamed AS SELECT shipment_id AS number, note FROM shipments",
+		"UPDATE renamed SET note = 'through a view' WHERE number = 1000",
+	} {
+		s.exec(s.source, statement)
+	}
+}
+
 func TestInsertIsCheckedWithTheShardKeyThatATriggerSets(t *testing.T) {
 	s := newShipmentsSplit(t).start()
 	s.handOffShard(0, true)

@@ -17,7 +17,7 @@ def check_update(environment: Environment, is_control: bool) -> tuple[bool, str]
     if is_control:
         environment.run_cli("wait", "--until", "caught-up")
     try:
-        row_count = source.run_sql("source", "UPDATE loads SET label = 'seen' WHERE label = 'new'")
+        row_count = source.run_sql("source", "UPDATE loads SET label = 'seen' WHERE account > 0 AND label = 'new'")
     except psycopg.Error as error:
         return error.sqlstate not in ("TS001", "TS004"), f"sqlstate={error.sqlstate}"
     return row_count != 2, f"the statement updated {row_count} of 2 rows"
