@@ -5,8 +5,10 @@
 - **Symptom:** After a restore or an asynchronous failover of a write side, the sinks were repaired to match it.
 - **Fix:** The write side's log jumps over the positions that it has lost. Before a repair or the stream changes a row or
   tombstone with such a position, each PostgreSQL sink saves it in `META.lost_write`, and `status` reports that.
-- **Tests:** `TestSinksSaveTheWritesThatTheWriteSideHasLost`, `TestRepairWithoutLostCommitsSavesNoWrite`.
-- **Cost:** One more round trip for each patch, and for each batch of a shard that is being repaired.
+- **Tests:** `backend/postgres/lostwrite_test.go`.
+- **Cost:** One more round trip for each patch and batch while a shard is repaired after a loss.
+- **Gaps of the first fix,** which a model that reviewed it found: a source from before `start` had no jump, a collected
+  tombstone left no trace of its delete, and JSON did not keep every value exact.
 - **Failed attempt:** The built-in store's rule, that a complete sink with a lost cursor takes the shard. A position is
   reserved when a commit is decoded, so a lagging sink can have a lost cursor and still lack commits that the restored
   server has. With a standby that had all of 20,000 inserts, the total table took over and the repair left 1,386.

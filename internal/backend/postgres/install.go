@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -34,11 +35,13 @@ func (in *storeInstaller) install(ctx context.Context, needsSplit bool) error {
 	if err != nil {
 		return err
 	}
-	hasLostHandoff := in.hasShardWithHandoff
+	var needsConfirmation bool
+	var sinkCursor uint64
 	if s.options.Log >= 0 {
-		hasLostHandoff = in.isOwnerForTotal
+		needsConfirmation, err = in.isOwnerForTotal(ctx)
+	} else {
+		needsConfirmation, sinkCursor, err = in.hasShardWithHandoff(ctx)
 	}
-	needsConfirmation, err := hasLostHandoff(ctx)
 	if err != nil {
 		return err
 	}
@@ -65,6 +68,11 @@ func (in *storeInstaller) install(ctx context.Context, needsSplit bool) error {
 		}
 		if err := adoptReceipts(ctx, s, connection); err != nil {
 			return err
+		}
+		if sinkCursor != 0 && s.options.Version.IsActive(clusterversion.V3) {
+			if _, err := connection.Exec(ctx, s.expand("SELECT {meta}.jump_log($1)"), sinkCursor); err != nil {
+				return err
+			}
 		}
 		if needsConfirmation {
 			if _, err := connection.Exec(ctx, s.expand(requireConfirmation)); err != nil {
@@ -130,14 +138,22 @@ func (in *storeInstaller) limitSequencesOnce(ctx context.Context, connection *pg
 
 // hasShardWithHandoff reports whether a total table that is not installed comes from a backup that predates the split.
 // A shard that does not answer is left out, because its database need not exist before the split starts.
-func (in *storeInstaller) hasShardWithHandoff(ctx context.Context) (bool, error) {
+// sinkCursor is the shards' highest position in the log that the table has lost, or 0.
+func (in *storeInstaller) hasShardWithHandoff(ctx context.Context) (_ bool, sinkCursor uint64, _ error) {
 	var hasHandoff atomic.Bool
+	var mutex sync.Mutex
 	var reads errgroup.Group
 	for shard := range in.store.peers.shardStores {
 		if peer := in.store.peers.getPeer(shard); peer != nil {
 			reads.Go(func() error {
-				histories, _ := peer.confirmer.readHistories(ctx, "epoch > $1", change.InitialEpoch)
-				if len(histories) == 0 {
+				histories, _ := peer.confirmer.readHistories(ctx, "true")
+				if len(histories) == 0 || histories[0].Lifecycle.Mode == change.ModeStopped {
+					return nil
+				}
+				mutex.Lock()
+				sinkCursor = max(sinkCursor, histories[0].cursor)
+				mutex.Unlock()
+				if histories[0].Epoch <= change.InitialEpoch {
 					return nil
 				}
 				isAborted, err := in.store.confirmer.witness.isAborted(ctx, &histories[0])
@@ -149,9 +165,9 @@ func (in *storeInstaller) hasShardWithHandoff(ctx context.Context) (bool, error)
 		}
 	}
 	if err := reads.Wait(); !hasHandoff.Load() {
-		return false, err
+		return false, sinkCursor, err
 	}
-	return true, nil
+	return true, sinkCursor, nil
 }
 
 // isOwnerForTotal reports whether the total table has released its shard to a store that is not installed, which then

@@ -22,6 +22,13 @@ CREATE TABLE IF NOT EXISTS {meta}.legacy_shard (shard int PRIMARY KEY, id text N
 CREATE TABLE IF NOT EXISTS {meta}.lost_write (
   id uuid PRIMARY KEY DEFAULT gen_random_uuid(),
   saved_at timestamptz NOT NULL DEFAULT now(),
-  is_delete boolean NOT NULL,
-  content json NOT NULL
+  operation text NOT NULL,
+  key json NOT NULL,
+  -- The text of the table's row type, or NULL for a delete.
+  content text
+);
+
+-- The sink's cursor and floor before each join of a shard's last repair.
+CREATE TABLE IF NOT EXISTS {meta}.log_gap (
+  shard int, epoch int8, cursor_position int8, floor_position int8 NOT NULL, PRIMARY KEY (shard, epoch, cursor_position)
 );

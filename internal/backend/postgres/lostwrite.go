@@ -3,85 +3,138 @@ package postgres
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
-// saveLostWrites takes pgtable.Mapping.BuildKeyArguments. A lost delete leaves only its key.
-const saveLostWrites = `INSERT INTO {meta}.lost_write (is_delete, content)
-	SELECT found.content IS NULL, coalesce(found.content, to_json(given.*)) FROM {keys}
-	LEFT JOIN LATERAL (SELECT to_json(stored.*) AS content FROM {table} stored WHERE {match} OFFSET 0) found ON true`
+// saveLostWrites takes pgtable.Mapping.BuildKeyArguments.
+const saveLostWrites = `INSERT INTO {meta}.lost_write (operation, key, content)
+	SELECT '%s', to_json(given.*), (SELECT {meta}.format_value(stored.*) FROM {table} stored WHERE {match} LIMIT 1) FROM {keys}`
 
 // lostWriteTable saves the acknowledged writes that only a sink still has, before a repair or the stream replaces them.
 // A write side that has lost commits jumps over their positions (R13), so the version of such a row is within a jump.
 type lostWriteTable struct {
 	store *Store
-	// knownJumps has an ownerJumps by shard.
-	knownJumps sync.Map
+	// losses has a *logLoss by shard.
+	losses sync.Map
 }
 
-// ownerJumps is the jumps of a shard's write side. A sink has to join the log again after a loss, which raises floor.
-type ownerJumps struct {
+// logLoss is what a shard's write side has lost of the positions that the sink had before its last repair began.
+type logLoss struct {
+	// epoch and floor are those of the shard's state. Each join raises the floor.
 	epoch uint32
 	floor change.Version
+	// jumps is empty if nothing was lost.
 	jumps []jump
+	// lacksTombstones means that the sink has collected tombstones of lost positions.
+	lacksTombstones bool
+	// isWholeLog means that the source is from before the split, and so can also lack rows that the copy brought.
+	isWholeLog bool
 }
 
-// queueSave saves each stored row or tombstone that the write side has lost, and that one of rows is about to change.
-func (l *lostWriteTable) queueSave(ctx context.Context, t *transaction, rows []change.Row) error {
-	rows, err := l.selectLostRows(ctx, t, rows)
-	if len(rows) == 0 {
-		return err
+func (l *logLoss) contains(position uint64) bool {
+	return slices.ContainsFunc(l.jumps, func(j jump) bool { return j.start < position && position < j.end })
+}
+
+// queueGap records how far the sink had come in the shard before a join, which replaces its cursor and its floor.
+func (l *lostWriteTable) queueGap(batch *pgx.Batch, before *change.State, shard *change.ShardState) {
+	if !shard.Stale {
+		batch.Queue(l.store.expand("DELETE FROM {meta}.log_gap WHERE shard = $1"), shard.Shard)
 	}
-	values, err := t.queueRowRead(t.batch, t.selectRows, listKeys(rows))
+	cursor := before.FindCursor(change.OwnerLog(shard.Shard, shard.Epoch))
+	if cursor == nil {
+		return
+	}
+	var floor uint64
+	if shard.Floor.Epoch == shard.Epoch {
+		floor = shard.Floor.Position
+	}
+	batch.Queue(l.store.expand("INSERT INTO {meta}.log_gap VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING"),
+		shard.Shard, shard.Epoch, cursor.Position, floor)
+}
+
+// queueSave saves each stored row or delete that the write side has lost, and that one of rows is about to change.
+func (l *lostWriteTable) queueSave(ctx context.Context, t *transaction, rows []change.Row, isPatch bool) (err error) {
+	losses := map[int]*logLoss{}
+	var candidates []change.Row
+	for _, row := range rows {
+		if losses[row.Shard] == nil {
+			if losses[row.Shard], err = l.getLoss(ctx, t, t.state.FindShard(row.Shard)); err != nil {
+				return err
+			}
+		}
+		if len(losses[row.Shard].jumps) > 0 {
+			candidates = append(candidates, row)
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	versions, _ := queueVersionRead(t.batch, t.selectVersions, listKeys(candidates))
+	values, err := t.queueRowRead(t.batch, t.selectRows, listKeys(candidates))
 	if err == nil {
 		err = t.flush(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	rows = slices.DeleteFunc(rows, func(row change.Row) bool {
+	var puts, deletes, possibleDeletes [][]byte
+	for _, row := range candidates {
+		loss, version := losses[row.Shard], versions.get(row.Key, false)
 		value, isLive := values[string(row.Key)]
-		return isLive != row.Deleted && bytes.Equal(value, row.Value)
-	})
-	return t.queueKeys(t.batch, t.expandFragments(saveLostWrites), listKeys(rows))
+		isLost := version.Epoch == loss.epoch && loss.contains(version.Position)
+		switch {
+		case isLive != row.Deleted && bytes.Equal(value, row.Value):
+		case isLive && (isLost || loss.isWholeLog && isPatch && version.IsZero()):
+			puts = append(puts, row.Key)
+		case isLost:
+			deletes = append(deletes, row.Key)
+		case !isLive && isPatch && version.IsZero() && (loss.lacksTombstones || loss.isWholeLog):
+			// The sink may instead have missed the row's insert.
+			possibleDeletes = append(possibleDeletes, row.Key)
+		}
+	}
+	save := func(operation string, keys [][]byte) error {
+		return t.queueKeys(t.batch, t.expandFragments(fmt.Sprintf(saveLostWrites, operation)), keys)
+	}
+	return errors.Join(save("put", puts), save("delete", deletes), save("possible delete", possibleDeletes))
 }
 
-// selectLostRows returns those of rows whose stored version is within a jump.
-func (l *lostWriteTable) selectLostRows(ctx context.Context, t *transaction, rows []change.Row) (lost []change.Row, err error) {
-	if len(rows) == 0 {
-		return nil, nil
+// getLoss reads the write side only once for each floor of the shard.
+func (l *lostWriteTable) getLoss(ctx context.Context, t *transaction, shard *change.ShardState) (*logLoss, error) {
+	cached, _ := l.losses.Load(shard.Shard)
+	if loss, isKnown := cached.(*logLoss); isKnown && loss.epoch == shard.Epoch && loss.floor == shard.Floor {
+		return loss, nil
 	}
-	versions, _ := queueVersionRead(t.batch, t.selectVersions, listKeys(rows))
-	if err := t.flush(ctx); err != nil {
+	type gap struct{ Cursor, Floor uint64 }
+	gaps, err := pgtable.QueryStructs[gap](ctx, t.connection,
+		l.store.expand("SELECT cursor_position, floor_position FROM {meta}.log_gap WHERE shard = $1 AND epoch = $2"), shard.Shard, shard.Epoch)
+	loss := &logLoss{epoch: shard.Epoch, floor: shard.Floor}
+	if err == nil && len(gaps) > 0 {
+		loss.jumps, err = l.readJumps(ctx, shard)
+	}
+	if err != nil {
 		return nil, err
 	}
-	for _, row := range rows {
-		shard, stored := t.state.FindShard(row.Shard), versions.get(row.Key, false)
-		if stored.Epoch != shard.Epoch {
-			continue
-		}
-		jumps, err := l.getJumps(ctx, shard)
-		if err != nil {
-			return nil, err
-		}
-		if slices.ContainsFunc(jumps, func(j jump) bool { return j.start < stored.Position && stored.Position < j.end }) {
-			lost = append(lost, row)
-		}
+	if !slices.ContainsFunc(gaps, func(g gap) bool { return loss.contains(g.Cursor) }) {
+		loss.jumps = nil
 	}
-	return lost, nil
+	loss.lacksTombstones = slices.ContainsFunc(gaps, func(g gap) bool { return loss.contains(g.Floor) })
+	loss.isWholeLog = change.OwnerLog(shard.Shard, shard.Epoch) == change.TotalLog && len(loss.jumps) > 0 &&
+		loss.jumps[0].start == firstTotalPosition && slices.ContainsFunc(gaps, func(g gap) bool { return g.Cursor < loss.jumps[0].end })
+	l.losses.Store(shard.Shard, loss)
+	return loss, nil
 }
 
-// getJumps returns none if the write side is not in PostgreSQL.
-func (l *lostWriteTable) getJumps(ctx context.Context, shard *change.ShardState) (jumps []jump, err error) {
-	cached, _ := l.knownJumps.Load(shard.Shard)
-	if known, isKnown := cached.(ownerJumps); isKnown && known.epoch == shard.Epoch && known.floor == shard.Floor {
-		return known.jumps, nil
-	}
+// readJumps returns the jumps of the shard's write side in ascending order, or none if that is not in PostgreSQL.
+func (l *lostWriteTable) readJumps(ctx context.Context, shard *change.ShardState) (jumps []jump, err error) {
 	owner := l.findOwner(shard)
 	if owner == nil {
 		return nil, nil
@@ -96,9 +149,6 @@ func (l *lostWriteTable) getJumps(ctx context.Context, shard *change.ShardState)
 		})
 		return err
 	})
-	if err == nil {
-		l.knownJumps.Store(shard.Shard, ownerJumps{shard.Epoch, shard.Floor, jumps})
-	}
 	return jumps, err
 }
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 )
 
-const listLostWrites = `SELECT string_agg(concat_ws(' ', shipment_id, note, CASE WHEN is_delete THEN 'deleted' END), ', ' ORDER BY shipment_id)
-	FROM %s.lost_write, json_populate_record(NULL::shipments, content)`
+const listLostWrites = `SELECT string_agg(concat_ws(' ', key->>'shipment_id', coalesce((content::shipments).note, operation)), ', '
+	ORDER BY key->>'shipment_id') FROM %s.lost_write`
 
 func TestSinksSaveTheWritesThatTheWriteSideHasLost(t *testing.T) {
 	for name, isCutOver := range map[string]bool{"failover of the source": false, "restore of a shard": true} {
@@ -51,7 +51,7 @@ func TestSinksSaveTheWritesThatTheWriteSideHasLost(t *testing.T) {
 			s.startStreams()
 			s.assertConverged()
 			for _, target := range []database{sink, s.combinedCopy} {
-				s.assertQuery(target, fmt.Sprintf(listLostWrites, s.getMetadata()), "1001 updated, 1002 deleted, 1003 overwritten, 1005 inserted")
+				s.assertQuery(target, fmt.Sprintf(listLostWrites, s.getMetadata()), "1001 updated, 1002 delete, 1003 overwritten, 1005 inserted")
 			}
 			s.waitUntil(func() error {
 				if statistics, err := sinkStore.GetStatistics(s.ctx); !strings.Contains(statistics.Problem, ".lost_write") {
@@ -61,6 +61,41 @@ func TestSinksSaveTheWritesThatTheWriteSideHasLost(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSinkListsALostDeleteWhoseTombstoneIsCollected(t *testing.T) {
+	s := newTwoServerSplit(t)
+	s.stopStreams()
+	s.createStandby(s.sourceServer)
+	s.startStreams()
+	s.exec(s.source, "DELETE FROM shipments WHERE shipment_id = $1", findShardKey(0, 1))
+	s.assertConverged()
+	s.waitUntil(func() error {
+		if s.queryText(s.shards[0], "SELECT count(deleted_at) FROM "+s.getMetadata()+".row_version") != "0" {
+			return errors.Join(errors.New("the tombstone is not collected"), s.stores[1].CollectGarbage(s.ctx, 0))
+		}
+		return nil
+	})
+	s.failOver(s.sourceServer)
+	s.assertConverged()
+	s.assertQuery(s.shards[0], fmt.Sprintf(listLostWrites, s.getMetadata()), fmt.Sprint(findShardKey(0, 1), " possible delete"))
+}
+
+func TestSinkSavesWhatASourceFromBeforeStartLacks(t *testing.T) {
+	t.Parallel()
+	s := &twoServerSplit{sourceServer: newPrivateServer(t), shardServer: newPrivateServer(t)}
+	s.split = newSource(t, s.sourceServer, shipmentsSetup+"; ALTER TABLE shipments ADD details jsonb DEFAULT 'null'").
+		openStores(s.shardServer, "shipments", "account_id")
+	s.createStandby(s.sourceServer)
+	s.exec(s.source, "INSERT INTO shipments VALUES (1001, $1, 'copied')", findShardKey(0, 0))
+	s.start().exec(s.source, "INSERT INTO shipments VALUES (1002, $1, 'streamed')", findShardKey(0, 0))
+	s.split.assertConverged()
+	s.stopStreams()
+	s.failOver(s.sourceServer)
+	s.replaceStores().startStreams()
+	s.split.assertConverged()
+	s.assertQuery(s.shards[0], fmt.Sprintf(listLostWrites, s.getMetadata()), "1001 copied, 1002 streamed")
+	s.assertQuery(s.shards[0], "SELECT count((content::shipments).details) FROM "+s.getMetadata()+".lost_write", "2")
 }
 
 func TestRepairWithoutLostCommitsSavesNoWrite(t *testing.T) {

@@ -34,7 +34,7 @@ func (c *Cluster) Check(ctx context.Context) (findings []admin.Finding) {
 // CheckStart returns Refused with every problem that prevents the installation.
 func (c *Cluster) CheckStart(ctx context.Context) error {
 	if c.Total != nil {
-		if _, err := c.Total.installer.hasShardWithHandoff(ctx); failure.Is(err, failure.Halted) {
+		if _, _, err := c.Total.installer.hasShardWithHandoff(ctx); failure.Is(err, failure.Halted) {
 			return failure.New(failure.Refused, "%v", err)
 		}
 	}

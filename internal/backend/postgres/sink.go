@@ -47,6 +47,7 @@ func (s *Store) Join(ctx context.Context, join *change.Join) (result change.Batc
 			}
 			if shard.Floor != before.Shards[i].Floor {
 				invalidated = append(invalidated, shard.Shard)
+				s.lostWrites.queueGap(t.batch, before, &before.Shards[i])
 			}
 		}
 		s.heldRows.queueShardRemoval(t.batch, invalidated)
@@ -85,7 +86,7 @@ func (s *Store) Apply(ctx context.Context, batch *change.Batch) (result change.B
 		s.loader.isIncomplete.Store(!w.state.IsComplete())
 		w.queueReceipts(w.batch, absolutePositions, receipts)
 		if slices.ContainsFunc(rows, func(row change.Row) bool { return w.state.FindShard(row.Shard).Stale }) {
-			if err := s.lostWrites.queueSave(ctx, w.transaction, rows); err != nil {
+			if err := s.lostWrites.queueSave(ctx, w.transaction, rows, false); err != nil {
 				return err
 			}
 		}
@@ -126,7 +127,7 @@ func applyPatch(ctx context.Context, w *rowWriter, patch *change.Patch) error {
 		err = w.store.loader.requireLoadEnd(ctx, w.transaction)
 	}
 	if err == nil {
-		err = w.store.lostWrites.queueSave(ctx, w.transaction, rows)
+		err = w.store.lostWrites.queueSave(ctx, w.transaction, rows, true)
 	}
 	if err == nil {
 		err = w.storeChanges(ctx, rows)
