@@ -38,6 +38,11 @@ const awaitStandbys = `SELECT set_config('synchronous_commit', 'on', true),
 	pg_logical_emit_message(true, 'tablesplit', '')
 	WHERE current_setting('synchronous_standby_names') ~* ('\*|' || current_setting('application_name'))`
 
+// retentionStartQuery selects the LSN below which no WAL is retained for a sink. The server would otherwise invalidate
+// the whole slot, and the current sinks would miss changes too. The last third is for the lag of the slot's restart_lsn.
+const retentionStartQuery = `SELECT CASE WHEN size < 0 THEN 0 ELSE (pg_current_wal_lsn() - '0/0')::int8 - size / 3 * 2 END
+	FROM pg_size_bytes(current_setting('max_slot_wal_keep_size')) size`
+
 // addAnchor keeps the anchors bounded by dropping every other one.
 func (f *slotFeedback) addAnchor(added anchor) {
 	if len(f.anchors) == maxAnchorCount {
@@ -49,14 +54,19 @@ func (f *slotFeedback) addAnchor(added anchor) {
 	f.anchors = append(f.anchors, added)
 }
 
-// takeAnchor removes the anchors through the retained position, and returns the LSN of the last one, or 0.
+// takeAnchor removes the anchors through the retained position or retentionStartQuery, and returns the last LSN, or 0.
 // It stays before any commit that is not visible, so that the next reader finds that one too.
 func (f *slotFeedback) takeAnchor(ctx context.Context, retained uint64) (lsn pglogrepl.LSN, err error) {
 	visible, err := f.progress.findVisibleLimit(ctx)
-	count := slices.IndexFunc(
-		f.anchors,
-		func(candidate anchor) bool { return candidate.position > min(retained, visible) },
-	)
+	var retentionStart int64
+	if err == nil && len(f.anchors) > 0 && f.anchors[len(f.anchors)-1].position > retained {
+		err = f.progress.head.connect(ctx, func(connection *pgx.Conn) error {
+			return connection.QueryRow(ctx, retentionStartQuery).Scan(&retentionStart)
+		})
+	}
+	count := slices.IndexFunc(f.anchors, func(candidate anchor) bool {
+		return candidate.position > visible || candidate.position > retained && int64(candidate.lsn) >= retentionStart
+	})
 	if count < 0 {
 		count = len(f.anchors)
 	}

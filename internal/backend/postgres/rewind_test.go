@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -36,4 +37,32 @@ func TestLostCommitsAreRepairedIfNewChangesTakeTheirPositions(t *testing.T) {
 	if rejoinCount := s.countRejoins(); rejoinCount != 0 {
 		t.Fatalf("%d sinks rejoined an intact log, expected 0", rejoinCount)
 	}
+}
+
+func TestPausedSinkDoesNotCostTheOthersTheSlot(t *testing.T) {
+	t.Parallel()
+	server := newPrivateServer(t)
+	s := newSource(t, server, shipmentsSetup).openStores(requireServer(t, getSharedServer), "shipments", "account_id")
+	var isPaused atomic.Bool
+	s.isPaused = func(name string) bool { return name == "shard/1" && isPaused.Load() }
+	s.start().assertConverged()
+	s.stopStreams()
+	isPaused.Store(true)
+	s.exec(s.source, "ALTER SYSTEM SET max_slot_wal_keep_size = '96MB'")
+	s.exec(s.source, "SELECT pg_reload_conf(); UPDATE shipments SET note = 'during the pause'")
+	s.getHead()
+	updateLSN := s.queryText(s.source, "SELECT pg_current_wal_lsn()")
+	s.getHead()
+	for range 5 {
+		s.exec(s.source, "SELECT pg_logical_emit_message(false, 'other', ''), pg_switch_wal()")
+	}
+	s.startStreams()
+	s.waitForQuery(s.source, "SELECT bool_and(confirmed_flush_lsn >= '"+updateLSN+"') FROM pg_replication_slots", "true")
+	s.waitForQuery(s.shards[0], "SELECT max(note) FROM shipments", "during the pause")
+
+	// The next reader lacks the paused sink's queue, and must find its gap.
+	s.stopStreams()
+	isPaused.Store(false)
+	s.startStreams()
+	s.assertConverged()
 }

@@ -67,15 +67,42 @@ func (s *twoServerSplit) startStandby(primary *testServer) *testServer {
 	return standby
 }
 
-func TestScansReadAStandbyOnlyWhileItIsCurrent(t *testing.T) {
+// startSplitWithStandby starts a split whose source's URL lists a standby. The statements in settings precede its backup.
+func startSplitWithStandby(t *testing.T, settings ...string) (*twoServerSplit, *testServer, database) {
 	t.Parallel()
 	primary := newPrivateServer(t)
 	s := &twoServerSplit{split: newSource(t, primary, shipmentsSetup)}
+	for _, setting := range settings {
+		s.exec(s.source, setting)
+	}
 	standby := s.startStandby(primary)
 	primaryPort := fmt.Sprint(":", primary.Port, "/")
 	onStandby := s.connect(strings.Replace(s.sourceURL, primaryPort, fmt.Sprint(":", standby.Port, "/"), 1))
 	s.sourceURL = strings.Replace(s.sourceURL, primaryPort, fmt.Sprint(":", standby.Port, ",127.0.0.1", primaryPort), 1)
 	s.openStores(requireServer(t, getSharedServer), "shipments", "account_id").start().assertConverged()
+	return s, standby, onStandby
+}
+
+const enableFeedback = "ALTER SYSTEM SET hot_standby_feedback = on"
+
+func TestScansAvoidAStandbyOnWhichTheyWouldConflictWithTheReplay(t *testing.T) {
+	for name, settings := range map[string][]string{
+		"no feedback":  nil,
+		"remote_apply": {enableFeedback, "ALTER ROLE ALL SET synchronous_commit = remote_apply"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _, onStandby := startSplitWithStandby(t, settings...)
+			// A session reports its statistics at the latest when it ends.
+			s.stopStreams()
+			s.waitForQuery(onStandby, `SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+				WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()`, "0")
+			s.assertQuery(onStandby, "SELECT pg_stat_get_tuples_returned('shipments_pkey'::regclass)", "0")
+		})
+	}
+}
+
+func TestScansReadAStandbyOnlyWhileItIsCurrent(t *testing.T) {
+	s, standby, onStandby := startSplitWithStandby(t, enableFeedback)
 	s.waitForQuery(onStandby, "SELECT pg_stat_get_tuples_returned('shipments_pkey'::regclass) >= 400", "true")
 
 	s.exec(onStandby, "SELECT pg_wal_replay_pause()")

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -25,6 +26,9 @@ const (
 //
 // A standby is used once it has a marker of the primary's incarnation, which proves that it follows that primary, and
 // has replayed the primary's WAL as of the call. Its snapshot then equals one that the primary had during the call.
+//
+// A snapshot on a standby without hot_standby_feedback delays the replay, and is then cancelled. With it, the scan's
+// locks and buffer pins still delay the replay, for which every commit waits under remote_apply. Neither is scanned.
 type standbyReader struct {
 	store *Store
 	// pool is nil if the URL has one host.
@@ -37,6 +41,7 @@ type standbyReader struct {
 type primaryStatus struct {
 	incarnation, flushedLSN string
 	requirement             standbyRequirement
+	awaitsReplay            bool
 }
 
 // bindIncarnation makes statement compare with the primary's incarnation instead of the standby's own.
@@ -68,8 +73,10 @@ func (r *standbyReader) connect(ctx context.Context, use func(*pgx.Conn, *primar
 	if failed := r.lastFailure.Load(); r.pool != nil && (failed == nil || time.Since(*failed) > standbyRetryDelay) {
 		var status primaryStatus
 		err := s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
-			const query = "SELECT {meta}.get_incarnation(), pg_current_wal_flush_lsn()::text, " + standbyRequirementColumn
-			return connection.QueryRow(ctx, s.expand(query)).Scan(&status.incarnation, &status.flushedLSN, &status.requirement)
+			const query = "SELECT {meta}.get_incarnation(), pg_current_wal_flush_lsn()::text, " + standbyRequirementColumn +
+				", current_setting('synchronous_commit') = 'remote_apply'"
+			return connection.QueryRow(ctx, s.expand(query)).
+				Scan(&status.incarnation, &status.flushedLSN, &status.requirement, &status.awaitsReplay)
 		})
 		if err != nil {
 			return err
@@ -105,6 +112,11 @@ func (r *standbyReader) acquireCurrent(ctx context.Context, status *primaryStatu
 	}
 	query := r.store.expand(`SELECT pg_is_in_recovery() AND incarnation = $1
 		AND pg_last_wal_replay_lsn() >= $2::text::pg_lsn FROM {meta}.log_head`)
+	var hasFeedback bool
+	err = pooled.QueryRow(ctx, "SELECT current_setting('hot_standby_feedback')::bool").Scan(&hasFeedback)
+	if err == nil && (!hasFeedback || status.awaitsReplay) {
+		err = errors.New("that needs hot_standby_feedback = on, and another synchronous_commit than remote_apply")
+	}
 	for err == nil {
 		var isCurrent bool
 		if err = pooled.QueryRow(ctx, query, status.incarnation, status.flushedLSN).Scan(&isCurrent); isCurrent {
