@@ -1,13 +1,10 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -36,52 +33,6 @@ func (a *alteration) begin(ctx context.Context, checkCurrent checkFunc) (err err
 		return err
 	}
 	return a.connection.QueryRow(ctx, a.store.expand("SELECT {meta}.find_alteration() IS NOT NULL")).Scan(&a.wasAltered)
-}
-
-func (a *alteration) runOnce(ctx context.Context, script pgddl.Script) error {
-	const advice = "if the source already has the change, run `tablesplit migrate` without a file"
-	if len(script.Statements) == 0 {
-		return nil
-	} else if !a.isInstalled {
-		return errors.New("the table differs from the schema, as `tablesplit check` shows; " + advice)
-	}
-	text := strings.Join(script.Statements, ";\n")
-	hash := sha256.Sum256([]byte(text))
-	result, err := a.connection.Exec(ctx, a.store.expand(`UPDATE {meta}.store SET script_hash = $1
-		WHERE script_hash IS DISTINCT FROM $1 OR {meta}.is_script_reverted($1)
-			OR EXISTS (SELECT FROM {meta}.script_effect WHERE script_hash = $1 AND built_indexes <> $2)`), hash[:], fmt.Sprint(script.Indexes))
-	if a.hasRunScript = result.RowsAffected() > 0; !a.hasRunScript {
-		return err
-	}
-	var partitions, properties []string
-	var uniqueIndexCount int
-	listPartitions := a.store.expand("SELECT ARRAY(SELECT link FROM {meta}.list_relations())")
-	countUniqueIndexes := a.store.expand(", (SELECT count(*) FROM {meta}.list_relations() JOIN pg_index ON indrelid = relation " +
-		"WHERE indisunique AND indisvalid)")
-	if err := a.connection.QueryRow(ctx, listPartitions+countUniqueIndexes+a.store.expand(", {meta}.list_properties()")).
-		Scan(&partitions, &uniqueIndexCount, &properties); err != nil {
-		return err
-	}
-	if _, err = a.connection.Exec(ctx, limitAlteration+";\n"+text); a.wasAltered && hasSQLState(err, "42") {
-		return fmt.Errorf("%w; %s", err, advice)
-	} else if err != nil {
-		return err
-	}
-	var keepsPartitions, dropsUniqueIndex bool
-	if err := a.connection.QueryRow(ctx, listPartitions+" @> $1"+countUniqueIndexes+" < $2", partitions, uniqueIndexCount).
-		Scan(&keepsPartitions, &dropsUniqueIndex); !keepsPartitions {
-		return cmp.Or(err, errors.New("a migration cannot remove a partition: drop or detach it on each write side"))
-	}
-	if dropsUniqueIndex && slices.ContainsFunc(script.Indexes, pgddl.IndexStatement.IsUnique) {
-		return errors.New("the SQL drops a unique index before its new one is built, so duplicates could be written: " +
-			"create the new index in a migration of its own first")
-	}
-	_, err = a.connection.Exec(ctx, "SET LOCAL statement_timeout = 0")
-	if err == nil {
-		_, err = a.connection.Exec(ctx, a.store.expand(`INSERT INTO {meta}.script_effect VALUES ($1, $2, {meta}.list_properties())
-			ON CONFLICT (script_hash) DO UPDATE SET old_properties = $2, new_properties = excluded.new_properties, built_indexes = NULL`), hash[:], properties)
-	}
-	return err
 }
 
 func (a *alteration) describeTable(ctx context.Context) (*pgtable.Table, map[string]string, error) {

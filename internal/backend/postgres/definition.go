@@ -38,6 +38,9 @@ func (d tableDefinition) queryBlueprint(ctx context.Context) (blueprint *pgddl.B
 		} else {
 			blueprint, err = pgddl.ReadCombinedBlueprint(ctx, connection, table, definition.PrimaryKey)
 		}
+		if err == nil && d.store.hasLog() {
+			blueprint.RevokedGrants, err = queryKnownGrants(ctx, source, connection, listRevokedGrants)
+		}
 		return err
 	})
 	return blueprint, err
@@ -120,6 +123,12 @@ func (d tableDefinition) waitForSourceChanges(ctx context.Context) error {
 func (d tableDefinition) applyBlueprint(ctx context.Context) (hasViolatingRows bool, err error) {
 	s := d.store
 	blueprint, err := d.readBlueprint(ctx)
+	if source := s.options.Source; err == nil && source != nil && s.hasLog() {
+		err = source.pools.connect(ctx, source.pools.application, func(connection *pgx.Conn) error {
+			_, err := queryKnownGrants(ctx, source, connection, recordGrants)
+			return err
+		})
+	}
 	if err != nil {
 		return false, err
 	}

@@ -180,6 +180,9 @@ REVOKE ALL ON FUNCTION {meta}.has_kept_rows, {meta}.find_alteration, {meta}.reco
 CREATE OR REPLACE FUNCTION {meta}.format_value(value anyelement) RETURNS text LANGUAGE plpgsql STABLE STRICT {text_settings}
   AS 'BEGIN RETURN concat(value); END';
 
+-- See revocation.go.
+CREATE TABLE IF NOT EXISTS {meta}.known_grant (description text PRIMARY KEY);
+
 -- See relaxed.go.
 CREATE TABLE IF NOT EXISTS {meta}.relaxed_constraint (
   table_name text,

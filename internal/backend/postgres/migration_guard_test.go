@@ -84,3 +84,32 @@ func TestMigrationCannotDropAUniqueIndexBeforeItsReplacementIsBuilt(t *testing.T
 	s.assertMigrationIsRefused(cluster,
 		"CREATE UNIQUE INDEX ON shipments (account_id, shipment_id, lower(note)); DROP INDEX by_note", "drops a unique index")
 }
+
+func TestMigrationCannotBypassTheFenceOrChangeACompositeType(t *testing.T) {
+	t.Parallel()
+	for script, expected := range map[string]string{
+		`ALTER TABLE shipments DISABLE TRIGGER USER; UPDATE shipments SET note = 'backfilled';
+			ALTER TABLE shipments ENABLE TRIGGER USER`: "fence triggers",
+		"ALTER TYPE extent ADD ATTRIBUTE z int": "composite type",
+	} {
+		t.Run(expected, func(t *testing.T) {
+			s, cluster := newMigratableSplit(t, shipmentsSetup+"; CREATE TYPE extent AS (x int, y int); ALTER TABLE shipments ADD size extent")
+			s.handOff(true)
+			s.assertMigrationIsRefused(cluster, script, expected)
+			s.runMigration(cluster, "ALTER TABLE shipments ADD packed_size extent")
+		})
+	}
+}
+
+func TestShardsLoseOnlyTheGrantsThatTheSourceHasRevoked(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup+"; GRANT SELECT, UPDATE, DELETE ON shipments TO PUBLIC")
+	s.exec(s.shards[0], "GRANT TRUNCATE ON shipments TO PUBLIC")
+	s.exec(s.source, "REVOKE DELETE ON shipments FROM PUBLIC")
+	s.waitForCutoverRefusal("REVOKE DELETE ON TABLE shipments FROM PUBLIC")
+	s.runMigration(cluster, "")
+	s.handOff(true)
+	s.runMigration(cluster, "REVOKE UPDATE ON shipments FROM PUBLIC; GRANT UPDATE (note) ON shipments TO PUBLIC")
+	s.assertQuery(s.shards[0], `SELECT array_agg(type) FROM unnest('{SELECT,UPDATE,DELETE,TRUNCATE}'::text[]) type
+		WHERE has_table_privilege('public', 'shipments', type)`, "{SELECT,TRUNCATE}")
+	s.assertQuery(s.shards[0], "SELECT has_column_privilege('public', 'shipments', 'note', 'UPDATE')", "true")
+}

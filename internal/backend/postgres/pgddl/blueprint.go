@@ -78,6 +78,8 @@ type object struct {
 type Blueprint struct {
 	Table     *pgtable.Table
 	Sequences []Sequence
+	// RevokedGrants has the results of ListGrants that the source once had and now lacks. Its reader sets it.
+	RevokedGrants []string
 
 	database     database
 	dependencies dependencies

@@ -160,7 +160,11 @@ func (i *Installer) compareEnvironment(ctx context.Context, own []object, expect
 		return nil, err
 	}
 	privileges, err := i.comparePrivileges(ctx, expectsGrants)
-	return slices.Concat(differences, relations, privileges), err
+	var revoked []Difference
+	if err == nil && expectsGrants {
+		revoked, err = i.compareRevokedGrants(ctx)
+	}
+	return slices.Concat(differences, relations, privileges, revoked), err
 }
 
 func (i *Installer) compareRelations(ctx context.Context, own []object) (differences []Difference, err error) {

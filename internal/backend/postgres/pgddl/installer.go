@@ -107,6 +107,9 @@ func (i *Installer) Apply(ctx context.Context, phase Phase) error {
 	if phase != PhaseAccess || lacksPolicy {
 		return nil
 	}
+	if err := i.revokeGrants(ctx); err != nil {
+		return err
+	}
 	return i.grantPrivileges(ctx)
 }
 

@@ -1,0 +1,97 @@
+package postgres
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+)
+
+func (a *alteration) runOnce(ctx context.Context, script pgddl.Script) error {
+	const advice = "if the source already has the change, run `tablesplit migrate` without a file"
+	if len(script.Statements) == 0 {
+		return nil
+	} else if !a.isInstalled {
+		return errors.New("the table differs from the schema, as `tablesplit check` shows; " + advice)
+	}
+	text := strings.Join(script.Statements, ";\n")
+	hash := sha256.Sum256([]byte(text))
+	result, err := a.connection.Exec(ctx, a.store.expand(`UPDATE {meta}.store SET script_hash = $1
+		WHERE script_hash IS DISTINCT FROM $1 OR {meta}.is_script_reverted($1)
+			OR EXISTS (SELECT FROM {meta}.script_effect WHERE script_hash = $1 AND built_indexes <> $2)`), hash[:], fmt.Sprint(script.Indexes))
+	if a.hasRunScript = result.RowsAffected() > 0; !a.hasRunScript {
+		return err
+	}
+	if _, err := queryKnownGrants(ctx, a.store, a.connection, recordGrants); err != nil {
+		return err
+	}
+	before, err := a.summarizeTable(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err = a.connection.Exec(ctx, limitAlteration+";\n"+text); a.wasAltered && hasSQLState(err, "42") {
+		return fmt.Errorf("%w; %s", err, advice)
+	} else if err != nil {
+		return err
+	}
+	if _, err = a.connection.Exec(ctx, "SET LOCAL statement_timeout = 0"); err != nil {
+		return err
+	}
+	after, err := a.summarizeTable(ctx)
+	if err == nil {
+		err = checkScriptEffect(script, before, after)
+	}
+	if err == nil {
+		_, err = a.connection.Exec(ctx, a.store.expand(`INSERT INTO {meta}.script_effect VALUES ($1, $2, $3) ON CONFLICT (script_hash)
+			DO UPDATE SET old_properties = $2, new_properties = $3, built_indexes = NULL`), hash[:], before.Properties, after.Properties)
+	}
+	return err
+}
+
+// tableSummary is what runOnce compares before and after a script.
+type tableSummary struct {
+	Partitions, Properties []string
+	UniqueIndexCount       int
+	CaptureFault           string
+	// CompositeFields has the fields of each composite type in the table's values. It is empty before the log starts.
+	CompositeFields map[string]string
+}
+
+var tableSummaryQuery = pgtable.BuildUsedTypes("(SELECT relation FROM {meta}.list_relations() WHERE link = 'root')") + `
+SELECT ARRAY(SELECT link FROM {meta}.list_relations()), {meta}.list_properties(),
+  (SELECT count(*) FROM {meta}.list_relations() JOIN pg_index ON indrelid = relation WHERE indisunique AND indisvalid),
+  coalesce({meta}.find_capture_fault(), ''),
+  (SELECT jsonb_object_agg(type::regtype::text, ARRAY(SELECT (attnum, attname, atttypid, atttypmod) FROM pg_attribute
+      WHERE attrelid = typrelid AND attnum > 0 ORDER BY attnum)::text)
+    FROM used JOIN pg_type ON oid = type, {meta}.store WHERE typtype = 'c' AND has_had_slot)`
+
+func (a *alteration) summarizeTable(ctx context.Context) (tableSummary, error) {
+	rows, _ := a.connection.Query(ctx, a.store.expand(tableSummaryQuery))
+	return pgx.CollectExactlyOneRow(rows, pgx.RowToStructByPos[tableSummary])
+}
+
+func checkScriptEffect(script pgddl.Script, before, after tableSummary) error {
+	for name, fields := range after.CompositeFields {
+		if previous, wasUsed := before.CompositeFields[name]; wasUsed && previous != fields {
+			return fmt.Errorf("a migration cannot change the composite type %s: add a column of a new type instead", name)
+		}
+	}
+	switch {
+	case slices.ContainsFunc(before.Partitions, func(link string) bool { return !slices.Contains(after.Partitions, link) }):
+		return errors.New("a migration cannot remove a partition: drop or detach it on each write side")
+	case before.CaptureFault == "" && after.CaptureFault != "":
+		return fmt.Errorf("after the SQL the table %s: disable only your own triggers, by their names, "+
+			"and update rows on their write side", after.CaptureFault)
+	case after.UniqueIndexCount < before.UniqueIndexCount && slices.ContainsFunc(script.Indexes, pgddl.IndexStatement.IsUnique):
+		return errors.New("the SQL drops a unique index before its new one is built, so duplicates could be written: " +
+			"create the new index in a migration of its own first")
+	}
+	return nil
+}
