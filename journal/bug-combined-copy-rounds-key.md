@@ -5,6 +5,8 @@
   other in a PostgreSQL copy.
 - **Cause:** Only values had a remainder, and the key was rounded silently.
 - **Fix:** Such a row is held, so `status` names it and the copy counts as lagging. Its delete leaves the table alone.
-- **Left:** The copy's primary key has no way to store it.
+- **Left:** The copy's primary key has no way to store it: `timestamptz` has microseconds, and `text` no U+0000.
+  Other column types would break the user's queries. `TestKnownBugCombinedCopyLacksValuesThatPostgreSQLCannotStore` shows
+  that, and the rounded values that plain SQL sees in the other columns.
 - **Test:** `TestCombinedCopyStoresNoRowUnderARoundedKey`.
 - **Cost:** A combined copy validates each key.

@@ -6,8 +6,8 @@
   none.
 - **Fix:** A table whose primary key lacks the shard key gets `FULL`. The reader converts a running split. Only a table
   that cannot have `FULL` still uses such an index.
-- **Rejected:** An object that depends on the index, without a trial. It would also block dropping a partition, and
-  changing a column's type.
+- **Rejected:** An object that depends on the index. In a trial it refused `DROP INDEX`, but also `DROP TABLE` and a
+  change of a key column's type.
 - **Test:** `TestUserCanReplaceAUniqueIndexWhileNoReaderRuns`.
 - **Cost:** Updates and deletes of such a table log the old row.
 - **Review:** A model that reviewed the fix found that `FULL` made updates fail once the user's tool added a virtual

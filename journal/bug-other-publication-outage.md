@@ -7,6 +7,7 @@
 - **Fix:** `check` and the installed function share `buildIdentityIndexes`, which requires both. A table that has no
   possible identity is refused before anything changes.
 - **Left:** A publication that the user creates later, and that does not fit the identity, fails updates until
-  the reader has given that up.
+  the reader has given that up. No choice at `start` avoids it: in a trial with a column list that lacks the shard key,
+  the server refused updates under each identity that logs that key, which the stream needs to route a delete.
 - **Test:** `TestReplicaIdentityFitsTheUsersOwnPublications`.
 - **Cost:** None.

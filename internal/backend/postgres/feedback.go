@@ -38,10 +38,12 @@ const awaitStandbys = `SELECT set_config('synchronous_commit', 'on', true),
 	pg_logical_emit_message(true, 'tablesplit', '')
 	WHERE current_setting('synchronous_standby_names') ~* ('\*|' || current_setting('application_name'))`
 
-// retentionStartQuery selects the LSN below which no WAL is retained for a sink. The server would otherwise invalidate
-// the whole slot, and the current sinks would miss changes too. The last third is for the lag of the slot's restart_lsn.
-const retentionStartQuery = `SELECT CASE WHEN size < 0 THEN 0 ELSE (pg_current_wal_lsn() - '0/0')::int8 - size / 3 * 2 END
-	FROM pg_size_bytes(current_setting('max_slot_wal_keep_size')) size`
+// retentionStartQuery selects the LSN below which no WAL is retained for a sink, given the LSN $1 of the last anchor.
+// It is 0 until the slot retains half of the server's limit. At the limit the server would invalidate the slot,
+// and the current sinks would miss changes too.
+const retentionStartQuery = `SELECT coalesce(min((pg_current_wal_lsn() - '0/0')::int8 - size / 32), 0)
+	FROM pg_size_bytes(current_setting('max_slot_wal_keep_size')) size, pg_replication_slots
+	WHERE slot_name = {slot_name} AND size > 0 AND $1::int8 - (restart_lsn - '0/0') > size / 2`
 
 // addAnchor keeps the anchors bounded by dropping every other one.
 func (f *slotFeedback) addAnchor(added anchor) {
@@ -59,9 +61,9 @@ func (f *slotFeedback) addAnchor(added anchor) {
 func (f *slotFeedback) takeAnchor(ctx context.Context, retained uint64) (lsn pglogrepl.LSN, err error) {
 	visible, err := f.progress.findVisibleLimit(ctx)
 	var retentionStart int64
-	if err == nil && len(f.anchors) > 0 && f.anchors[len(f.anchors)-1].position > retained {
+	if last := len(f.anchors) - 1; err == nil && last >= 0 && f.anchors[last].position > retained {
 		err = f.progress.head.connect(ctx, func(connection *pgx.Conn) error {
-			return connection.QueryRow(ctx, retentionStartQuery).Scan(&retentionStart)
+			return connection.QueryRow(ctx, f.progress.head.store.expand(retentionStartQuery), int64(f.anchors[last].lsn)).Scan(&retentionStart)
 		})
 	}
 	count := slices.IndexFunc(f.anchors, func(candidate anchor) bool {
