@@ -74,8 +74,10 @@ func TestRollbackIsRefusedWhileTheTotalTableIsKnownToDiffer(t *testing.T) {
 		})
 	}
 	s.runCommands("start", "wait --until ready", "cutover --shards 0")
-	// The setting passes the fence, and the streams skip the changes of a table that is not the write side.
-	const damage = "SET tablesplit.writer = on; UPDATE shipments SET status = 'damaged'"
+	// The transaction is marked as a replicated one, so that it passes the fence and the streams skip it.
+	damage := "SET tablesplit.writer = on; SELECT pg_logical_emit_message(true, message_prefix, 'R') FROM " +
+		source.runSQL("SELECT nspname FROM pg_namespace WHERE nspname LIKE 'tablesplit%'") + ".store; " +
+		"UPDATE shipments SET status = 'damaged'"
 	shards[1].runSQL(damage)
 	s.run(1, "shard/1", "verify")
 	assertRollbackSafety(true)
