@@ -8,7 +8,6 @@ Models found these in earlier runs and reviews. Each is **open**: it was not run
 | 3.1 | Writes took over 2 s for 20 s after a rollback at 40,000 writes/s | [fourth-check](fourth-check.md) |
 | 3.2 | Writes of 6.4 s and a lag of 12 s on hosts with capped memory | [admission](admission.md) |
 | 3.3 | OpenSearch lags by up to 22 s with healthy nodes | [opensearch](opensearch.md) |
-| 3.5 | Writes of up to 3.6 s on PostgreSQL at 7,000 writes/s | [one-machine](one-machine.md) |
 | 3.8 | Writes stopped for 25 s after a failover of PostgreSQL shards | [postgresql-check](postgresql-check.md) |
 | 3.9 | The bound on p99 during the copy is missed. One [run for another entry](bug-recorded-2.13-copy-starves.md) missed it too | [admission](admission.md) |
 | 3.11 | The load of one client machine collapses after a cutover | [independent-check](independent-check.md) |

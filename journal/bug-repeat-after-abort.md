@@ -8,3 +8,8 @@
   their sequence.
 - **Test:** `TestReceiptsOutlastAnAbortUntilTheyExpire`.
 - **Cost:** After recent row API writes, one schema outlasts `abort` by up to 7 minutes.
+- **Left:** `abort` was promised to remove everything: `TestKnownBugAbortLeavesRecentReceipts`. A source without any trace
+  cannot tell a repeat from a first write, so the receipts must be somewhere for 5 minutes. Two designs keep both
+  promises, and were rejected by reasoning. With the receipts in the controller, up to 12 million at the peak rate, writes
+  would depend on the controller, which another promise excludes. An `abort` that waits for them would remove the schema
+  no sooner, and would block every other command meanwhile.

@@ -14,6 +14,7 @@ import (
 var failedRuns = map[string]string{
 	"OpenSearch lags or times out":     "check/postgresql-opensearch.yaml --seed 93003 --store postgresql --search opensearch",
 	"slow writes on PostgreSQL":        "postgresql-sql.yaml --store postgresql",
+	"slow row API writes at a cutover": "postgresql.yaml --store postgresql",
 	"restarts at the peak rate":        "check/peak-faults.yaml",
 	"backlog after a power loss":       "faults/random-power-loss.yaml --seed 4059",
 	"copy starves on a busy host":      "shapes/random-keys.yaml",
