@@ -95,7 +95,7 @@ func (s *State) recordRestart(shard *ShardState, restart *Restart) {
 	if recovery.RestartPosition == 0 {
 		recovery.RestartPosition = s.Head + 1
 	}
-	recovery.IsLossAccepted = restart.IsForced || recovery.IsLossAccepted && recovery.IsUnconfirmed
+	recovery.IsLossAccepted = recovery.IsLossAccepted || restart.IsForced
 	if recovery.LastChange.IsZero() {
 		recovery.LastChange = cmp.Or(s.GetCheckpoint(shard), Version{Epoch: InitialEpoch})
 	}

@@ -186,3 +186,15 @@ func TestSinkFromAnAbandonedHistoryDoesNotTakeTheShard(t *testing.T) {
 	f.restartAndConfirm(f.shard)
 	f.requireShardIsWriteSide()
 }
+
+func TestAcceptedLossOutlivesARestartBeforeTheComparison(t *testing.T) {
+	f := newCutoverFixture(t, true)
+	f.require(f.shard.Reset(t.Context(), &change.Reset{Action: change.ActionFinish, Generation: 1}))
+	backup := f.shard.TakeImage()
+	f.streamToTotal(f.writeRow("discarded"))
+	f.restoreImage(f.shard, backup, true)
+	f.require(ServeUncompared(t.Context(), f.Topology, 0, 0))
+	f.writeRow("later")
+	f.restartAndConfirm(f.shard)
+	f.requireShardIsWriteSide()
+}
