@@ -9,6 +9,10 @@
 - **Second fix:** With the controller down too, the shard still served. It now also asks the built-in index and every
   running node for the epoch. If it has served all the same, the comparison [discards neither side's
   writes](bug-recorded-1.18-restored-write-side.md) until the operator accepts the loss.
+- **Missed at first:** A model that reviewed the fix restored the shards and started all nodes together. In 2 of 6 runs the
+  total table needed over 1 s to start, so a shard now waits 10 s while that table's nodes run. A shard could also serve
+  after a comparison had failed between the total table's takeover and its own last step. The first step now records the
+  planned epoch (`TestShardDoesNotServeAfterAnInterruptedTakeover`).
 - **Open:** A restored shard serves old rows while the total table is down, if its backup is from the current epoch or
   nothing that knows a later one answers. Waiting is no fix: a finished shard must restart with no other node running
   (`TestFinishedShardsRestartWithoutTheSource`), and must be restorable after the source is gone for good.

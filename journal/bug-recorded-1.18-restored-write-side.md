@@ -10,6 +10,9 @@
 - **Wrong guesses:** A lost cursor does not prove later writes. It can be from a loss that was accepted earlier, and
   that sink would erase everything since, so `Recovery.RestartPosition` says where the write side's own history ends. It
   can also follow only the jump of the restart after a backup, so `Recovery.LastChange` has the last real change.
+- **Missed at first:** Other models found that `status` panicked on a PostgreSQL read that had timed out, and that a restart
+  of an uncompared finished shard forgot an accepted loss. A crash directly after `cluster recover` can still forget it,
+  and the other table's writes are then kept.
 - **Tests:** `TestRestoredWriteSideLosesNoWriteThatTheOtherTableHas`,
   `TestDivergedTablesKeepTheirWritesUntilTheLossIsAccepted` and `split/recovery/loss_test.go`. The simulation requires
   that a restart without a loss never needs the operator.

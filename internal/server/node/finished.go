@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
@@ -17,11 +18,13 @@ import (
 const (
 	// finishedComparisonTimeout is how long a restarted shard of a finished split waits for the total table.
 	finishedComparisonTimeout = time.Second
-	epochRecordInterval       = 250 * time.Millisecond
+	// startingTotalTimeout replaces it while the total table answers, or all its nodes do.
+	startingTotalTimeout = 10 * time.Second
+	epochRecordInterval  = 250 * time.Millisecond
 )
 
 // attemptConfirmation is compareTables, after which a finished shard serves even if the total table fails.
-func (c *confirmer) attemptConfirmation(ctx context.Context, log change.LogID) error {
+func (c *confirmer) attemptConfirmation(ctx context.Context, log change.LogID, firstAttemptTime time.Time) error {
 	isWaiting := slices.ContainsFunc(c.rows.ListLedStates(), func(state *change.State) bool {
 		return state.Self == log && state.IsFinalOwner(&state.Shards[0]) && state.HasUnconfirmedShard()
 	})
@@ -37,15 +40,26 @@ func (c *confirmer) attemptConfirmation(ctx context.Context, log change.LogID) e
 	totalContext, cancel := context.WithTimeout(ctx, finishedComparisonTimeout)
 	defer cancel()
 	total, err := c.topology.Total.GetState(totalContext)
-	if err == nil {
+	hasAnswered := err == nil
+	if hasAnswered {
 		c.raiseSeenEpoch(int(log), total.FindShard(int(log)).Epoch)
 		if err = c.compareTables(ctx, log); err == nil || failure.Is(err, failure.Halted) {
 			return err
 		}
 	}
+	if time.Since(firstAttemptTime) < startingTotalTimeout && (hasAnswered || c.areTotalNodesRunning(epochContext)) {
+		return err
+	}
 	epochReads.Wait()
 	state, _ := c.controller.GetState()
 	return errors.Join(err, recovery.ServeUncompared(ctx, c.topology, int(log), c.raiseSeenEpoch(int(log), state.Epochs[int(log)])))
+}
+
+func (c *confirmer) areTotalNodesRunning(ctx context.Context) bool {
+	return !slices.ContainsFunc(c.controller.Router().Replicas(routing.TotalGroup), func(replica routing.Replica) bool {
+		_, err := fetchDescription(ctx, c.pool, replica.Address)
+		return err != nil
+	})
 }
 
 // raiseSeenEpoch returns the highest epoch that it has been given for shard.

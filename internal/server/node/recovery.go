@@ -101,7 +101,7 @@ func (c *confirmer) run(ctx context.Context) {
 func (c *confirmer) confirmTable(ctx context.Context, log change.LogID) {
 	defer c.lastErrors.Delete(log)
 	for start, isLogged := time.Now(), false; ; {
-		err := c.attemptConfirmation(ctx, log)
+		err := c.attemptConfirmation(ctx, log, start)
 		if err == nil || !wait.Sleep(ctx, min(confirmationInterval+time.Since(start)/10, maxConfirmationDelay)) {
 			return
 		}

@@ -84,7 +84,11 @@ func confirmShard(ctx context.Context, topology *change.Topology, own *table, ch
 	}
 	// The first step proves that own did not change while other was read, and makes every earlier attempt fail.
 	// own stays unconfirmed until the last step, so the two tables never serve on different plans.
-	if err := amend(ctx, ownStore, change.NewAmendment(own.shard)); err != nil {
+	first := change.NewAmendment(own.shard)
+	if shown := own.amendment.Recovery.Shown; own.state.IsFinalOwner(own.shard) && !shown.IsZero() {
+		first.Recovery.Shown = shown // From here on other may be the write side, so ServeUncompared must refuse.
+	}
+	if err := amend(ctx, ownStore, first); err != nil {
 		return err
 	}
 	if err := amend(ctx, otherStore, other.amendment); err != nil {

@@ -12,7 +12,8 @@ import (
 func ServeUncompared(ctx context.Context, topology *change.Topology, shard int, recordedEpoch uint32) error {
 	tables := ownerReader{topology: topology}
 	own, err := tables.readTable(ctx, change.LogID(shard), shard)
-	if err != nil || own.isConfirmed() || !own.state.IsFinalOwner(own.shard) || own.shard.Epoch < recordedEpoch {
+	if err != nil || own.isConfirmed() || !own.state.IsFinalOwner(own.shard) ||
+		own.shard.Epoch < max(recordedEpoch, own.shard.Recovery.Shown.Epoch) {
 		return err
 	}
 	own.amendment.Recovery.IsUnconfirmed, own.amendment.Recovery.IsUncompared = false, true

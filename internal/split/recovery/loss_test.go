@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"context"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/harness/memorystore"
@@ -197,4 +198,32 @@ func TestAcceptedLossOutlivesARestartBeforeTheComparison(t *testing.T) {
 	f.writeRow("later")
 	f.restartAndConfirm(f.shard)
 	f.requireShardIsWriteSide()
+}
+
+// unacknowledgedStore commits each amendment, and returns a timeout.
+type unacknowledgedStore struct{ *memorystore.Store }
+
+func (s unacknowledgedStore) Amend(ctx context.Context, amendment *change.Amendment) error {
+	if err := s.Store.Amend(ctx, amendment); err != nil {
+		return err
+	}
+	return context.DeadlineExceeded
+}
+
+func TestShardDoesNotServeAfterAnInterruptedTakeover(t *testing.T) {
+	f := newCutoverFixture(t, true)
+	f.require(f.shard.Reset(t.Context(), &change.Reset{Action: change.ActionFinish, Generation: 1}))
+	backup := f.shard.TakeImage()
+	f.streamToTotal(f.writeRow("later"))
+	f.restoreImage(f.shard, backup, false)
+	f.Topology.Total = unacknowledgedStore{f.Total}
+	if err := ConfirmTable(t.Context(), f.Topology, 0); err == nil {
+		t.Fatal("the confirmation succeeded, expected a timeout")
+	}
+	f.require(ServeUncompared(t.Context(), f.Topology, 0, 0))
+	f.requireReadCode(f.Total, true, 0)
+	f.requireReadCode(f.shard, true, failure.Unavailable)
+	f.Topology.Total = f.Total
+	f.require(ConfirmTable(t.Context(), f.Topology, 0))
+	f.requireReadCode(f.shard, true, failure.WrongOwner)
 }
