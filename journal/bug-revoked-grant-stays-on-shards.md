@@ -6,6 +6,8 @@
 - **Fix:** The source records each grant that a shard may get. One that it has lost since refuses a cutover, and
   `migrate` or `start` revokes it.
 - **Rejected:** Revoking whatever the source lacks, which would take a backup role's grant from a shard.
+- **Review:** A model that reviewed the fix made the old source read-only, and the next migration took the application's
+  grants from the live shards. A write side now follows only a `REVOKE` in a migration's file.
 - **Left:** Grants on functions and sequences, and those revoked before the upgrade, stay.
 - **Test:** `TestShardsLoseOnlyTheGrantsThatTheSourceHasRevoked`.
 - **Cost:** Three catalog queries per read of the source's definition.

@@ -124,6 +124,15 @@ func TestRetriedMigrationDoesNotRunAgainAfterALaterOne(t *testing.T) {
 	source.assertValue("SELECT count(*) FROM executions", "1")
 }
 
+// Expected to fail: see journal/bug-aborted-migration-runs-twice.md. The test passes while the file runs twice.
+func TestKnownBugRepeatedMigrationRunsAgainAfterAnAbort(t *testing.T) {
+	s, source, _ := startSessionOnPostgreSQL(t)
+	source.runSQL("CREATE TABLE executions ()")
+	migrate := "migrate " + s.writeSQL("INSERT INTO executions DEFAULT VALUES")
+	s.runCommands("start", migrate, "abort", migrate)
+	source.assertValue("SELECT count(*) FROM executions", "2")
+}
+
 func TestReplicatedRowDoesNotGetTheSinksDefaultForANewColumn(t *testing.T) {
 	s, source, shards := startSessionOnPostgreSQL(t)
 	s.runCommands("start", "wait --until ready", "cutover")

@@ -29,7 +29,8 @@ func (a *alteration) runOnce(ctx context.Context, script pgddl.Script) error {
 	if a.hasRunScript = result.RowsAffected() > 0; !a.hasRunScript {
 		return err
 	}
-	if _, err := queryKnownGrants(ctx, a.store, a.connection, recordGrants); err != nil {
+	oldGrants, err := queryKnownGrants(ctx, a.store, a.connection, recordGrants)
+	if err != nil {
 		return err
 	}
 	before, err := a.summarizeTable(ctx)
@@ -47,6 +48,9 @@ func (a *alteration) runOnce(ctx context.Context, script pgddl.Script) error {
 	after, err := a.summarizeTable(ctx)
 	if err == nil {
 		err = checkScriptEffect(script, before, after)
+	}
+	if err == nil {
+		err = a.recordRevocations(ctx, oldGrants)
 	}
 	if err == nil {
 		_, err = a.connection.Exec(ctx, a.store.expand(`INSERT INTO {meta}.script_effect VALUES ($1, $2, $3) ON CONFLICT (script_hash)

@@ -41,6 +41,9 @@ func (d tableDefinition) queryBlueprint(ctx context.Context) (blueprint *pgddl.B
 		if err == nil && d.store.hasLog() {
 			blueprint.RevokedGrants, err = queryKnownGrants(ctx, source, connection, listRevokedGrants)
 		}
+		if err == nil && len(blueprint.RevokedGrants) > 0 {
+			blueprint.MigratedRevocations, err = queryKnownGrants(ctx, source, connection, listMigratedRevocations)
+		}
 		return err
 	})
 	return blueprint, err

@@ -181,7 +181,7 @@ CREATE OR REPLACE FUNCTION {meta}.format_value(value anyelement) RETURNS text LA
   AS 'BEGIN RETURN concat(value); END';
 
 -- See revocation.go.
-CREATE TABLE IF NOT EXISTS {meta}.known_grant (description text PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS {meta}.known_grant (description text PRIMARY KEY, is_revoked_by_migration boolean NOT NULL DEFAULT false);
 
 -- See relaxed.go.
 CREATE TABLE IF NOT EXISTS {meta}.relaxed_constraint (

@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres"
@@ -45,4 +46,16 @@ func TestKnownBugCombinedCopyLacksValuesThatPostgreSQLCannotStore(t *testing.T) 
 			s.assertQuery(s.source, "SELECT extract(microsecond FROM time) || ' ' || note FROM scans", test.shownRow)
 		})
 	}
+}
+
+// Expected to fail: see journal/bug-wait-trigger-aborts-serializable.md. The test passes while a transaction fails.
+func TestKnownBugSerializableInsertsConflictBesideATriggerAndADeferrableConstraint(t *testing.T) {
+	s := newSplit(t, "parcels", "account_id", `CREATE TABLE parcels (id int PRIMARY KEY, account_id int NOT NULL, code int UNIQUE DEFERRABLE);
+		CREATE TRIGGER skip_unchanged BEFORE UPDATE ON parcels FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()`)
+	s.startDivided()
+	insert := fmt.Sprintf("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; INSERT INTO parcels VALUES (%%[1]d, %d, %%[1]d)", findShardKey(1, 0))
+	first, second := s.begin(s.source, fmt.Sprintf(insert, 1)), s.begin(s.source, fmt.Sprintf(insert, 2))
+	s.exec(first, fmt.Sprintf(insert, 3))
+	requireNoError(t, first.Commit(s.ctx))
+	s.assertSQLState(second, "COMMIT", "40001")
 }

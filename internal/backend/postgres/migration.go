@@ -80,7 +80,8 @@ func (m Migrator) AlterSource(
 	if err != nil {
 		return migration, err
 	}
-	err = retryWhileLocked(ctx, func() error {
+	var isRehearsed bool
+	attempt := func() error {
 		return m.connectToSource(ctx, func(connection *pgx.Conn) (err error) {
 			a := alteration{store: source, connection: connection}
 			if err := a.begin(ctx, checkCurrent); err != nil {
@@ -96,12 +97,24 @@ func (m Migrator) AlterSource(
 			if migration, err = a.planMigration(ctx, current); err != nil {
 				return err
 			}
-			if err := a.checkWriteSides(ctx, writeSides); err != nil {
-				return err
+			var count int64
+			if a.isInstalled {
+				if count, err = a.countMigration(ctx, writeSides); err != nil {
+					return err
+				}
+			}
+			if !isRehearsed {
+				if isRolledBack, err := a.checkWriteSides(ctx, writeSides, count); err != nil || isRolledBack {
+					isRehearsed = err == nil
+					return err
+				}
 			}
 			return a.commit(ctx, migration.Dropped)
 		})
-	})
+	}
+	if err = retryWhileLocked(ctx, attempt); err == nil && isRehearsed {
+		err = retryWhileLocked(ctx, attempt)
+	}
 	return migration, err
 }
 

@@ -137,6 +137,7 @@ func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error 
 
 func (a *copyAlteration) alterTable(ctx context.Context, before *pgtable.Table, droppedNames []string) error {
 	isLoaded, isOwner, err := tableDefinition{a.store}.readProgress(ctx, a.connection)
+	a.installer.KeepsPartitions = isOwner
 	if err == nil {
 		err = a.installer.DropObsoleteObjects(ctx)
 	}

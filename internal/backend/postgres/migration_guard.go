@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -21,9 +20,6 @@ const (
 	lostMigrationAdvice = "the source has lost migrations, as by a restore: run their SQL on the source yourself, " +
 		"and then `tablesplit migrate` without a file"
 )
-
-// shardComparisonTimeout is the limit of a migration's statement, because the source's table is locked meanwhile.
-const shardComparisonTimeout = 1500 * time.Millisecond
 
 // writeSide is a shard that has been cut over.
 type writeSide struct {
@@ -45,45 +41,46 @@ func (m Migrator) listWriteSides(ctx context.Context) ([]writeSide, error) {
 	return slices.DeleteFunc(sides, func(side writeSide) bool { return side.Store == nil }), err
 }
 
-// checkWriteSides returns Refused if one of sides cannot follow the source, and otherwise counts the migration.
-func (a *alteration) checkWriteSides(ctx context.Context, sides []writeSide) error {
-	if !a.isInstalled {
-		return nil
-	}
-	var count int64
+// countMigration returns the source's count before the migration.
+func (a *alteration) countMigration(ctx context.Context, sides []writeSide) (count int64, err error) {
 	if err := a.connection.QueryRow(ctx, a.store.expand(migrationCountQuery)).Scan(&count); err != nil {
-		return err
+		return 0, err
 	}
-	nextCount, stores := count+1, make([]*Store, len(sides))
-	for i, side := range sides {
-		nextCount, stores[i] = max(nextCount, side.migrationCount+1), side.Store
+	nextCount := count + 1
+	for _, side := range sides {
+		nextCount = max(nextCount, side.migrationCount+1)
 	}
-	if _, err := a.connection.Exec(ctx, a.store.expand(raiseMigrationCount), nextCount); err != nil || len(sides) == 0 {
-		return err
-	}
-	if _, err := a.connection.Exec(ctx, "SET LOCAL idle_in_transaction_session_timeout = '5s'"); err != nil {
-		return err
+	_, err = a.connection.Exec(ctx, a.store.expand(raiseMigrationCount), nextCount)
+	return count, err
+}
+
+// checkWriteSides returns Refused if one of sides cannot follow the source, which had count migrations. If it has to ask
+// them, it first rolls the alteration back, so that the application does not wait for their answers.
+func (a *alteration) checkWriteSides(ctx context.Context, sides []writeSide, count int64) (isRolledBack bool, err error) {
+	if len(sides) == 0 {
+		return false, nil
 	}
 	table, _, err := a.describeTable(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	blueprint, err := pgddl.ReadObjectBlueprint(ctx, a.connection, table)
-	if err != nil {
-		return err
+	isAhead := func(side writeSide) bool { return side.migrationCount > count }
+	if err != nil || !blueprint.UsesRelations() && !slices.ContainsFunc(sides, isAhead) {
+		return false, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, shardComparisonTimeout)
-	defer cancel()
-	err = forEachStore(stores, func(i int, _ *Store) error { return sides[i].checkBlueprint(ctx, blueprint, count) })
-	if err != nil && ctx.Err() != nil {
-		return failure.New(failure.Unavailable, "a shard did not answer within %s: %v", shardComparisonTimeout, err)
+	if _, err := a.connection.Exec(ctx, "ROLLBACK"); err != nil {
+		return true, err
 	}
-	return err
+	stores := make([]*Store, len(sides))
+	for i, side := range sides {
+		stores[i] = side.Store
+	}
+	return true, forEachStore(stores, func(i int, _ *Store) error { return sides[i].checkBlueprint(ctx, blueprint, count) })
 }
 
 func (w writeSide) checkBlueprint(ctx context.Context, blueprint *pgddl.Blueprint, sourceCount int64) error {
-	// The sink's pool can be occupied by calls that wait for the source's lock.
-	return w.pools.connect(ctx, w.pools.application, func(connection *pgx.Conn) error {
+	return w.pools.connect(ctx, w.pools.sink, func(connection *pgx.Conn) error {
 		installer := tableDefinition{w.Store}.newInstaller(blueprint, connection)
 		if w.migrationCount > sourceCount {
 			if names, err := installer.ListReplacedObjects(ctx); err != nil {

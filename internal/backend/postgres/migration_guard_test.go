@@ -108,6 +108,7 @@ func TestShardsLoseOnlyTheGrantsThatTheSourceHasRevoked(t *testing.T) {
 	s.waitForCutoverRefusal("REVOKE DELETE ON TABLE shipments FROM PUBLIC")
 	s.runMigration(cluster, "")
 	s.handOff(true)
+	s.exec(s.source, "REVOKE SELECT ON shipments FROM PUBLIC") // A write side follows only a migration's REVOKE.
 	s.runMigration(cluster, "REVOKE UPDATE ON shipments FROM PUBLIC; GRANT UPDATE (note) ON shipments TO PUBLIC")
 	s.assertQuery(s.shards[0], `SELECT array_agg(type) FROM unnest('{SELECT,UPDATE,DELETE,TRUNCATE}'::text[]) type
 		WHERE has_table_privilege('public', 'shipments', type)`, "{SELECT,TRUNCATE}")

@@ -78,8 +78,9 @@ type object struct {
 type Blueprint struct {
 	Table     *pgtable.Table
 	Sequences []Sequence
-	// RevokedGrants has the results of ListGrants that the source once had and now lacks. Its reader sets it.
-	RevokedGrants []string
+	// RevokedGrants has the results of ListGrants that the source once had and now lacks.
+	// MigratedRevocations has those of them that a write side loses too. The reader of the blueprint sets both.
+	RevokedGrants, MigratedRevocations []string
 
 	database     database
 	dependencies dependencies

@@ -74,9 +74,12 @@ func (i *Installer) applyMismatches(ctx context.Context, selectRepair func(misma
 	return err
 }
 
+// UsesRelations reports whether ListMissingRelations has anything to look for.
+func (b *Blueprint) UsesRelations() bool { return len(b.dependencies.relations) > 0 }
+
 // ListMissingRelations returns the relations that the blueprint's objects use, and would not find beside the table.
 func (i *Installer) ListMissingRelations(ctx context.Context) ([]Difference, error) {
-	if len(i.Blueprint.dependencies.relations) == 0 {
+	if !i.Blueprint.UsesRelations() {
 		return nil, nil
 	}
 	own, err := i.readTableObjects(ctx)

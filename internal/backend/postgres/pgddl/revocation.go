@@ -41,6 +41,9 @@ func (i *Installer) listRevokedGrants(ctx context.Context) ([]string, error) {
 // revokeGrants precedes grantPrivileges, because revoking a table's privilege revokes that of its columns too.
 func (i *Installer) revokeGrants(ctx context.Context) error {
 	grants, err := i.listRevokedGrants(ctx)
+	if isWriteSide := i.KeepsPartitions; isWriteSide {
+		grants = slices.DeleteFunc(grants, func(grant string) bool { return !slices.Contains(i.Blueprint.MigratedRevocations, grant) })
+	}
 	if len(grants) == 0 {
 		return err
 	}
