@@ -76,3 +76,14 @@ func TestNodesFromBeforeTheStartAdoptTheMigrationsOfTheSource(t *testing.T) {
 	s.callGateway(http.MethodPut, "/v1/rows/1/1", `{"note": "fragile"}`)
 	s.runCommands("wait --until ready", "rollback")
 }
+
+func TestShardThatLostAMigrationGetsItsIndexAgain(t *testing.T) {
+	s, source, shards := startSessionOnPostgreSQL(t)
+	s.runCommands("start", "wait --until ready", "cutover",
+		"migrate "+s.writeSQL("CREATE UNIQUE INDEX by_tracking_number ON shipments (account_id, tracking_number)"))
+	// This is what a restore from before the migration leaves.
+	metadata := source.runSQL("SELECT nspname FROM pg_namespace WHERE nspname LIKE 'tablesplit%'")
+	shards[0].runSQL("DROP INDEX by_tracking_number; DELETE FROM " + metadata + ".migration_count")
+	s.waitForRepeatedCommand("migrate")
+	shards[0].assertValue("SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('by_tracking_number')", "t")
+}

@@ -97,26 +97,46 @@ func (w writeSide) checkBlueprint(ctx context.Context, blueprint *pgddl.Blueprin
 	})
 }
 
-// copyMigrationCount precedes the shards' alterations, so no shard has an object of a migration that it has not counted.
-func (m Migrator) copyMigrationCount(ctx context.Context) error {
-	source := m.cluster.Total
-	if source == nil {
-		return nil
-	}
-	var count int64
-	err := source.pools.connect(ctx, source.pools.sink, func(connection *pgx.Conn) error {
-		if isInstalled, err := source.catalog.isInstalled(ctx, connection); !isInstalled {
+// readMigrationCount returns 0 for a store that is not installed.
+func readMigrationCount(ctx context.Context, s *Store) (count int64, err error) {
+	err = s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
+		if isInstalled, err := s.catalog.isInstalled(ctx, connection); !isInstalled {
 			return err
 		}
-		return connection.QueryRow(ctx, source.expand(migrationCountQuery)).Scan(&count)
+		return connection.QueryRow(ctx, s.expand(migrationCountQuery)).Scan(&count)
 	})
+	return count, err
+}
+
+func storeMigrationCount(ctx context.Context, s *Store, count int64) error {
+	return ignoreNotInstalled(s.binder.connectMetadata(ctx, s.pools.sink, func(connection *pgx.Conn, _ *binding) error {
+		_, err := connection.Exec(ctx, s.expand(raiseMigrationCount), count)
+		return err
+	}))
+}
+
+// copyMigrationCount precedes the shards' alterations, so no shard has an object of a migration that it has not counted.
+func (m Migrator) copyMigrationCount(ctx context.Context) error {
+	if m.cluster.Total == nil {
+		return nil
+	}
+	count, err := readMigrationCount(ctx, m.cluster.Total)
 	if err != nil {
 		return err
 	}
-	return forEachStore(m.cluster.Shards, func(_ int, store *Store) error {
-		return ignoreNotInstalled(store.binder.connectMetadata(ctx, store.pools.sink, func(connection *pgx.Conn, _ *binding) error {
-			_, err := connection.Exec(ctx, store.expand(raiseMigrationCount), count)
-			return err
-		}))
-	})
+	return forEachStore(m.cluster.Shards, func(_ int, store *Store) error { return storeMigrationCount(ctx, store, count) })
+}
+
+// HasOutdatedShard reports whether a shard that is a write side has lost a migration, as by a restore. It returns false
+// while a table does not answer, because a migration would wait for that table.
+func (m Migrator) HasOutdatedShard(ctx context.Context) bool {
+	if m.cluster.Total == nil {
+		return false
+	}
+	count, err := readMigrationCount(ctx, m.cluster.Total)
+	if count == 0 || err != nil {
+		return false
+	}
+	sides, err := m.listWriteSides(ctx)
+	return err == nil && slices.ContainsFunc(sides, func(side writeSide) bool { return side.migrationCount < count })
 }

@@ -34,6 +34,8 @@ type Migrator interface {
 	AlterCopies(ctx context.Context, next *schema.Schema, checkCurrent CheckFunc) error
 	// BuildIndexes runs the index statements of script, and gives the other tables what the source has besides columns.
 	BuildIndexes(ctx context.Context, script string, checkCurrent CheckFunc) error
+	// HasOutdatedShard reports whether a shard that is a write side has lost a migration.
+	HasOutdatedShard(ctx context.Context) bool
 }
 
 // CheckFunc returns an error if the caller must not continue.

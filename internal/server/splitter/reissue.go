@@ -45,7 +45,9 @@ func (s *Service) reissueLostCommand(ctx context.Context, intent *controller.Sta
 		states := s.pollStates(ctx)
 		operation = &lifecycle.Operation{Kind: intent.FindLostCommand(states, s.Cluster.Shards)}
 		if operation.Kind == "" {
-			return nil
+			if operation = s.findLostShardMigration(ctx, intent); operation == nil {
+				return nil
+			}
 		}
 		// Without metadata on the source, nothing proves that the shards belong to it.
 		isFirstStart := operation.Kind == lifecycle.KindStart && !intent.IsStarted && states[0].GetLifecycle().SplitGeneration == 0
@@ -103,6 +105,24 @@ func (s *Service) findLostMigrations(ctx context.Context, intent *controller.Sta
 	return &lifecycle.Operation{
 		Kind: lifecycle.KindMigrate, Migrations: latest.EncodeMigrations(), SchemaRevision: latest.GetRevision(),
 	}
+}
+
+// findLostShardMigration returns the operation that gives a restored shard the source's definition again, or nil.
+// One that has failed is not repeated for the same loss.
+func (s *Service) findLostShardMigration(ctx context.Context, intent *controller.State) *lifecycle.Operation {
+	if !intent.IsStarted || s.Hooks.Migrator == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, reissueInterval)
+	defer cancel()
+	if !s.Hooks.Migrator.HasOutdatedShard(ctx) {
+		s.shardMigration = nil
+		return nil
+	} else if s.shardMigration != nil && intent.FindFailure(s.shardMigration.ID) != nil {
+		return nil
+	}
+	s.shardMigration = &lifecycle.Operation{Kind: lifecycle.KindMigrate, Script: new(""), SchemaRevision: intent.SchemaRevision + 1}
+	return s.shardMigration
 }
 
 // repeatLostMigrations returns the controller's state once that has an active command, or every node's migrations.

@@ -16,6 +16,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/split/backfill"
+	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 	"github.com/tablesplit/tablesplit/internal/split/stream"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
@@ -58,6 +59,8 @@ type Service struct {
 	Options
 	tasks        *taskDispatcher
 	verification *verificationRunner
+	// shardMigration is the last result of findLostShardMigration. Only reissueLostCommands uses it.
+	shardMigration *lifecycle.Operation
 
 	mutex       sync.Mutex
 	readers     map[change.LogID]*stream.Reader
