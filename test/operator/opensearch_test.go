@@ -106,9 +106,13 @@ func TestEmptyClusterDoesNotEraseOpenSearch(t *testing.T) {
 	}
 	s.eraseNodes(names...)
 	s.startNamedNodes(names...)
-	s.waitUntil("a splitter refuses to confirm the tables", func() bool {
-		return len(s.cluster.FindLogLines("both tables have lost the rows")) > 0
+	// Between two of its refusals, a splitter looks for commands to repeat.
+	s.waitUntil("a splitter has twice refused to confirm the tables", func() bool {
+		return len(s.cluster.FindLogLines("both tables have lost the rows")) > len(s.listNodeNames(config.RoleSplitter))
 	})
+	if audit := s.run(0, "", "audit"); strings.Contains(audit, "abort") {
+		t.Fatalf("a splitter has begun an abort:\n%s", audit)
+	}
 	if count := strings.Count(s.run(0, "", "export --from search"), "\n"); count != s.rowCount {
 		t.Fatalf("the index has %d rows, expected %d", count, s.rowCount)
 	}
