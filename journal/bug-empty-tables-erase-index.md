@@ -18,6 +18,9 @@
 - **Missed a third time:** A combined copy that did not answer was left out, and was emptied when it returned. Now only
   one whose server reports that the database does not exist is left out (`TestEmptyClusterDoesNotEraseACombinedCopy`,
   `TestNewClusterServesBeforeTheDatabaseOfACombinedCopyExists`). A new cluster therefore waits for those servers too.
+- **On PostgreSQL** a source without metadata cannot be kept closed, and the repeated `abort` emptied the index. That
+  now waits while the source has no row (`TestErasedControllerAndDatabasesDoNotEraseTheIndex`). Open: after its first
+  row, the source looks like one that was restored from before `start`, and the index is emptied.
 - **Rejected:** Refusing only the repair, for a cursor that lies in the log's first jump. The table would have answered
   404 meanwhile, and after one write it looks like a restored backup.
 - **Test:** `TestEmptyTablesDoNotEraseTheIndex`.

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -86,4 +87,33 @@ func TestShardThatLostAMigrationGetsItsIndexAgain(t *testing.T) {
 	shards[0].runSQL("DROP INDEX by_tracking_number; DELETE FROM " + metadata + ".migration_count")
 	s.waitForRepeatedCommand("migrate")
 	shards[0].assertValue("SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('by_tracking_number')", "t")
+}
+
+// startErasedSessionOnPostgreSQL returns a cluster in which only the index has the 100 rows, and knows of their split.
+func startErasedSessionOnPostgreSQL(t *testing.T) (*recoverySession, sqlDatabase) {
+	started, source, shards := startSessionOnPostgreSQL(t)
+	s := &recoverySession{session: started}
+	s.runCommands("start", "wait --until ready")
+	stopped := slices.Concat(s.listNodeNames(config.RoleController), s.listNodeNames(config.RoleSplitter), s.listNodeNames(config.RoleGateway))
+	s.eraseNodes(stopped...)
+	dropMetadata := "DROP SCHEMA " + source.runSQL("SELECT nspname FROM pg_namespace WHERE nspname LIKE 'tablesplit%'") + " CASCADE; "
+	source.runSQL(dropMetadata + "TRUNCATE shipments")
+	for _, shard := range shards {
+		shard.runSQL(dropMetadata + "DROP TABLE shipments")
+	}
+	s.startNamedNodes(stopped...)
+	return s, source
+}
+
+func TestErasedControllerAndDatabasesDoNotEraseTheIndex(t *testing.T) {
+	s, _ := startErasedSessionOnPostgreSQL(t)
+	s.waitUntil("a splitter has decided on the abort", func() bool {
+		if lines := s.cluster.FindLogLines("repeated after a recovery"); len(lines) > 0 {
+			t.Fatalf("a command was repeated: %s", lines[0])
+		}
+		return len(s.cluster.FindLogLines("the source is empty")) > 0
+	})
+	if count := strings.Count(s.run(0, "", "export --from search"), "\n"); count != 100 {
+		t.Fatalf("the index has %d rows, expected 100", count)
+	}
 }

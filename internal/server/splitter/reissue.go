@@ -49,6 +49,11 @@ func (s *Service) reissueLostCommand(ctx context.Context, intent *controller.Sta
 				return nil
 			}
 		}
+		if operation.Kind == lifecycle.KindAbort && intent.SplitGeneration == 0 && states[0].GetLifecycle().SplitGeneration == 0 {
+			if err := s.checkSourceIsNotErased(ctx); err != nil {
+				return err
+			}
+		}
 		// Without metadata on the source, nothing proves that the shards belong to it.
 		isFirstStart := operation.Kind == lifecycle.KindStart && !intent.IsStarted && states[0].GetLifecycle().SplitGeneration == 0
 		if isFirstStart && s.Hooks.CheckStart != nil {
@@ -71,6 +76,19 @@ func (s *Service) reissueLostCommand(ctx context.Context, intent *controller.Sta
 	// The controller refuses this generation if a command has begun since intent.
 	operation.ID, operation.Generation = rand.Text(), intent.LastGeneration
 	return s.submit(ctx, controller.Command{BeginOperation: operation}, s.NodeName, string(operation.Kind), reissueDetail)
+}
+
+// checkSourceIsNotErased precedes an abort that would empty the sinks of a split which only they remember.
+func (s *Service) checkSourceIsNotErased(ctx context.Context) error {
+	if s.Hooks.HasSourceRows == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, reissueInterval)
+	defer cancel()
+	if hasRows, err := s.Hooks.HasSourceRows(ctx); hasRows || err != nil {
+		return err
+	}
+	return failure.New(failure.Refused, "the source is empty, so an abort could erase the last copy of its rows")
 }
 
 // pollStates returns the state of each target, or nil for one that does not answer.
