@@ -149,6 +149,9 @@ func (a *application) newRebuildCommand() *cobra.Command {
 			if err := client.Rebuild(ctx, args[0]); err != nil || isDetached {
 				return a.printDone(err, "Rebuilding %s. Follow it with `tablesplit wait --until copied`.", args[0])
 			}
+			if status, err := client.GetStatus(ctx); err == nil && (status.Phase == admin.PhaseIdle || status.Phase == admin.PhaseAborting) {
+				return a.printDone(nil, "Emptied %s. No split is running.", args[0])
+			}
 			return a.printDone(a.waitWithProgress(ctx, client, admin.UntilCopied), "Rebuilt %s. Run `tablesplit verify` before the next cutover.", args[0])
 		}),
 	}

@@ -187,6 +187,9 @@ func TestEmptyClusterDoesNotEraseACombinedCopy(t *testing.T) {
 	s.waitUntil("a splitter refuses to confirm the tables", func() bool {
 		return len(s.cluster.FindLogLines("which copy/bi still has")) > 0
 	})
+	s.runCommands("rebuild copy/bi")
+	s.require(s.cluster.Start(t.Context()))
+	s.insertRound("second", 30)
 }
 
 func TestDrainedNodesWithEmptyDisksFormNoGroup(t *testing.T) {

@@ -45,6 +45,9 @@ func (s *Service) serveRebuild(ctx context.Context, principal, name string) (adm
 	if err != nil {
 		return admin.Empty{}, err
 	}
+	if s.isWaitingForEmptySinks(ctx) {
+		return admin.Empty{}, s.discardSinks(ctx, principal, name, targets)
+	}
 	_, coordinator, err := s.requireCoordinator(ctx)
 	if err != nil {
 		return admin.Empty{}, err

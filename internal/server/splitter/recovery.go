@@ -9,7 +9,9 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/backfill"
+	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 	"github.com/tablesplit/tablesplit/internal/split/recovery"
 )
 
@@ -38,6 +40,35 @@ func (s *Service) confirmEmptyTables(ctx context.Context) {
 		}
 	}
 	supervisor.Settle(ctx)
+}
+
+// isWaitingForEmptySinks reports whether the controller knows no split, and the total table is blank and unconfirmed.
+func (s *Service) isWaitingForEmptySinks(ctx context.Context) bool {
+	if intent := s.getState(); intent.Revision == 0 || intent.IsStarted {
+		return false
+	}
+	total := s.pollStates(ctx)[0]
+	return total != nil && slices.ContainsFunc(total.Shards, func(shard change.ShardState) bool {
+		return shard.Recovery.IsBlank && shard.Recovery.IsUnconfirmed
+	})
+}
+
+// discardSinks is a rebuild outside a split, with which the operator gives up the last rows of erased tables.
+func (s *Service) discardSinks(ctx context.Context, principal, name string, targets []change.Target) error {
+	if slices.ContainsFunc(targets, func(target change.Target) bool { return target.Log != change.NoLog }) {
+		return failure.New(failure.Refused, "the split is not started, so only the index or a combined copy can be emptied")
+	}
+	err := s.submit(ctx, controller.Command{StartGeneration: true}, principal, string(lifecycle.KindRebuild), name)
+	if err != nil {
+		return err
+	}
+	return forEachTarget(targets, func(target change.Target) error {
+		state, err := change.PollState(ctx, target.Sink)
+		if err != nil {
+			return err
+		}
+		return target.Sink.Reset(ctx, &change.Reset{Discard: true, Generation: state.GetLifecycle().CommandGeneration + 1})
+	})
 }
 
 // isDatabaseMissing reports whether the PostgreSQL server of sink answers that its database does not exist.
