@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
@@ -141,6 +143,20 @@ func TestSourceOfAnEarlierSplitJoinsThePresentOneOrStaysClosed(t *testing.T) {
 	s.assertQuery(s.source, readCreation, s.queryText(s.shards[1], readCreation))
 	// The other shard has had a handoff, and the epochs of two splits cannot be compared.
 	s.assertQuery(s.source, "SELECT confirmed_incarnation FROM "+s.getMetadata()+".ownership WHERE shard = 0", "")
+}
+
+func TestStartReplacesAShardThatARefusedStartHasLeft(t *testing.T) {
+	s := newShipmentsSplit(t)
+	s.waitUntil(func() error { return s.stores[1].Prepare(s.ctx, nil) })
+	s.exec(s.shards[0], "DELETE FROM "+s.getMetadata()+".flag; CREATE INDEX earlier_definition ON shipments (note)")
+	settings := &config.Config{Shards: shardCount, PostgreSQL: &config.PostgreSQL{
+		Source: config.Database{URL: s.sourceURL}, Shards: []config.Database{{URL: s.shardURLs[0]}, {URL: s.shardURLs[1]}},
+	}}
+	cluster, err := postgres.OpenCluster(settings, s.schema, nil, nil, nil)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = cluster.Close() })
+	s.waitUntil(func() error { return cluster.Prepare(s.ctx, s.topology) })
+	s.assertQuery(s.shards[0], "SELECT concat(to_regclass('shipments'), to_regclass('earlier_definition'))", "shipments")
 }
 
 func TestSplitOfAnEarlierReleaseRecognizesItsShards(t *testing.T) {

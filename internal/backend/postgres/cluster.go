@@ -123,6 +123,11 @@ func (c *Cluster) Prepare(ctx context.Context, topology *change.Topology) error 
 	}
 	return forEachStore(c.stores, func(_ int, store *Store) error {
 		return retryWhileLocked(ctx, func() error {
+			if store.options.Log >= 0 {
+				if err := removeUnusedShard(ctx, store); err != nil {
+					return err
+				}
+			}
 			if err := store.Prepare(ctx, others); err != nil {
 				return err
 			}

@@ -94,17 +94,40 @@ func (o *ownershipConfirmer) checkSameSplit(ctx context.Context, c *confirmation
 		}
 		return err
 	}
+	if err := removeShard(ctx, s, shard); err != nil {
+		return err
+	}
+	return failure.New(failure.Unavailable, "%s came from a backup of an aborted split, and was removed", s.name)
+}
+
+// removeShard stops and uninstalls s as an abort does, unless its server has started since shard was read.
+func removeShard(ctx context.Context, s *Store, shard *shardHistory) error {
 	stop := &change.Reset{Action: change.ActionStop, Discard: true, Generation: shard.Lifecycle.CommandGeneration + 1,
 		Owners: []change.Ownership{{Shard: shard.Shard, Epoch: shard.Epoch | 1}}}
 	err := stopStoreIf(ctx, s, stop, func(connection *pgx.Conn) (isSame bool, err error) {
 		err = connection.QueryRow(ctx, s.expand("SELECT {meta}.get_incarnation() = $1"), shard.incarnation).Scan(&isSame)
 		return isSame, err
 	})
-	if err == nil {
-		err = s.Uninstall(ctx)
-	}
 	if err != nil {
 		return err
 	}
-	return failure.New(failure.Unavailable, "%s came from a backup of an aborted split, and was removed", s.name)
+	return s.Uninstall(ctx)
+}
+
+// removeUnusedShard removes a shard that a refused start of an earlier release has left. Its table has that release's
+// definition, which may lack the source's partitioning.
+func removeUnusedShard(ctx context.Context, s *Store) error {
+	if !s.options.Version.IsActive(clusterversion.V3) {
+		return nil
+	}
+	histories, err := s.confirmer.readHistories(ctx, "NOT (SELECT has_had_slot FROM {meta}.store)")
+	if len(histories) == 0 {
+		return err
+	}
+	shard := &histories[0]
+	if shard.legacyID == "" || shard.cursor != 0 || shard.HasRows || shard.Epoch != change.InitialEpoch ||
+		shard.Lifecycle.SplitGeneration != 0 && shard.Lifecycle.Mode != change.ModeStopped {
+		return nil
+	}
+	return removeShard(ctx, s, shard)
 }
