@@ -7,3 +7,5 @@
 - **Fix:** The key is added to each partition and validated there, and the table's key then takes those over.
 - **Test:** `TestAbortRestoresTheKeyOfAPartitionedTable`.
 - **Cost:** On those versions, the abort waits until no row violates the key.
+- **Also fixed:** With an orphan row, the error advised `ADD CONSTRAINT ... NOT VALID`, which that table refuses. It now
+  has the statement without `NOT VALID`.

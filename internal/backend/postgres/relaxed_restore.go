@@ -32,8 +32,12 @@ func (r relaxedConstraints) restoreForeignKeys(ctx context.Context) error {
 		if err := r.restoreForeignKey(ctx, key); failure.IsTransient(err) || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		} else if err != nil {
+			statement := key.BuildAddStatement()
+			if _, isPartitioned := errors.AsType[partitionedKeyError](err); isPartitioned {
+				statement = buildValidatedAddition(key)
+			}
 			refusals = append(refusals, failure.New(failure.Halted, "cannot restore a foreign key with %s: %s. Remove the cause; "+
-				"or add the key yourself, and run %s", key.BuildAddStatement(), describeCause(err),
+				"or add the key yourself, and run %s", statement, describeCause(err),
 				r.expandFor(key, "DELETE FROM {meta}.relaxed_constraint WHERE table_name = {table_name} AND name = {name}")))
 		}
 	}
@@ -53,7 +57,10 @@ func (r relaxedConstraints) restoreForeignKey(ctx context.Context, key pgddl.Glo
 	const wrongObjectType = "42809"
 	err := r.commitForeignKey(ctx, key, key.BuildAddStatement())
 	if hasSQLState(err, wrongObjectType) {
-		return r.restoreByPartition(ctx, key)
+		if err := r.restoreByPartition(ctx, key); err != nil {
+			return partitionedKeyError{err}
+		}
+		return nil
 	}
 	if err != nil || !key.IsValidForeignKey() {
 		return err
@@ -72,6 +79,15 @@ func (r relaxedConstraints) restoreForeignKey(ctx context.Context, key pgddl.Glo
 func buildValidation(key pgddl.GlobalConstraint) string {
 	return "ALTER TABLE " + key.Table + " VALIDATE CONSTRAINT " + pgtable.Quote(key.Name)
 }
+
+func buildValidatedAddition(key pgddl.GlobalConstraint) string {
+	return strings.TrimSuffix(key.BuildAddStatement(), " NOT VALID")
+}
+
+// partitionedKeyError is a failure of restoreByPartition.
+type partitionedKeyError struct{ error }
+
+func (e partitionedKeyError) Unwrap() error { return e.error }
 
 // restoreByPartition is for a partitioned table, which cannot have a NOT VALID key before PostgreSQL 18. Its key takes
 // over the partitions' validated ones, and so holds no write while rows are checked.
@@ -100,7 +116,7 @@ func (r relaxedConstraints) restoreByPartition(ctx context.Context, key pgddl.Gl
 			return err
 		}
 	}
-	return r.commitForeignKey(ctx, key, strings.TrimSuffix(key.BuildAddStatement(), " NOT VALID"))
+	return r.commitForeignKey(ctx, key, buildValidatedAddition(key))
 }
 
 // commitForeignKey runs statement, which adds key, unless the key exists.

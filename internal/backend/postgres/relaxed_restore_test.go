@@ -95,6 +95,12 @@ func TestAbortRestoresTheKeyOfAPartitionedTable(t *testing.T) {
 		CREATE EVENT TRIGGER refuse ON ddl_command_end EXECUTE FUNCTION refuse()`)
 	requireNoError(t, s.total.CheckHandoff(s.ctx, relaxingCutover))
 	s.assertQuery(s.source, foreignKeysQuery, "")
-	s.abortStores(s.total)
+	s.exec(s.source, "INSERT INTO events VALUES (1000)")
+	requireNoError(t, s.total.Reset(s.ctx, &change.Reset{Action: change.ActionStop, Generation: 1}))
+	if err := s.total.Uninstall(s.ctx); err == nil || !strings.Contains(err.Error(), "ADD CONSTRAINT") || strings.Contains(err.Error(), "NOT VALID") {
+		t.Fatalf("Uninstall returned error %v with an orphan row, expected an ADD CONSTRAINT without NOT VALID", err)
+	}
+	s.exec(s.source, "DELETE FROM events")
+	requireNoError(t, s.total.Uninstall(s.ctx))
 	s.assertQuery(s.source, foreignKeysQuery, "parent true, parent true")
 }
