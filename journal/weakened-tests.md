@@ -10,5 +10,5 @@ change that it proposed.
 | Simulated recoveries | The restart of cluster version 2 | `TestSchedulesWithRestartsOfVersion2` |
 
 The last test's first seeds had bit 31 set by mistake, which adds the operator's commands to the forced recoveries. No
-test runs that combination. Seed 6442450947 and others failed with "the log of shard/0 is held after the abort", and
-that seed fails in the same way on d7954b1. Whether the product or the simulated operator is at fault was not examined.
+test ran that combination. Seed 6442450947 and others failed with "the log of shard/0 is held after the abort", and
+that seed fails in the same way on d7954b1. See [its causes](bug-restore-during-command.md).

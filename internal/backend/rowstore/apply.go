@@ -138,6 +138,9 @@ func (a *applier) applyCommand(command *replication.Command) ([]byte, error) {
 		return decodeAndApply(body, a.applyRelease)
 	case commandRestart:
 		return decodeAndApply(body, func(restart *change.Restart) ([]byte, error) {
+			if a.state.IsLogReleasedBy(restart) {
+				a.hold = noHold
+			}
 			return a.appendRecords(a.state.ApplyRestart(restart), nil)
 		})
 	case commandAmend:

@@ -43,6 +43,7 @@ func (s *Store) RestoreImage(image *Image, restart *change.Restart) {
 	if restart == nil {
 		return
 	}
+	s.log.isRetained = s.log.isRetained && !s.state.IsLogReleasedBy(restart)
 	for _, record := range s.state.ApplyRestart(restart) {
 		s.appendToLog(record)
 	}

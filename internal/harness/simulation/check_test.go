@@ -51,7 +51,8 @@ func (w *world) observe(n *node) {
 			}
 		}
 	}
-	if w.profile.hasCommands {
+	// After a loss, a store agrees with the controller only once repeatLostCommand has run.
+	if w.profile.hasCommands && len(w.losses) == 0 {
 		w.checkLifecycle(n)
 	}
 	if w.profile.hasRecoveries {

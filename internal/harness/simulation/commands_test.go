@@ -33,6 +33,13 @@ func TestSchedulesWithCommands(t *testing.T) {
 	checkSeeds(t, firstCommandSeed+*firstSeed, *seedCount/4, requiredCommandEvents)
 }
 
+// Each seed restores a store to before an abort, or to the middle of one.
+func TestSchedulesWithCommandsAndRecoveries(t *testing.T) {
+	for _, seed := range []uint64{6442450947, 6442451117, 6442451161} {
+		checkSeeds(t, seed, 1, nil)
+	}
+}
+
 // controller keeps the commands. Its node has no rows, and exists so that the network can delay and drop its messages.
 type controller struct {
 	node  *node
@@ -183,13 +190,40 @@ func (w *world) completeCommands() {
 		case time.Now().After(deadline):
 			w.reportViolation("promise 3: a command is not complete %s after the faults: %+v", recoveryTimeout, split)
 			return
-		case split.GetOperation() != nil:
+		case split.GetOperation() != nil, w.profile.hasRecoveries && w.repeatLostCommand(split):
 		case split.IsStarted:
 			return
 		default:
 			_ = w.beginOperation(lifecycle.Operation{Kind: lifecycle.KindStart}) // The next round sees a refusal.
 		}
 	}
+}
+
+// repeatLostCommand does what a splitter does periodically, and reports whether the stores disagreed with split.
+func (w *world) repeatLostCommand(split *lifecycle.Split) bool {
+	states := w.listStates()
+	if slices.ContainsFunc(states[:1+w.profile.shardCount], (*change.State).HasUnconfirmedShard) {
+		return true
+	}
+	kind := split.FindLostCommand(states, w.profile.shardCount)
+	if kind != "" {
+		w.count("repeated " + string(kind))
+		_ = w.beginOperation(lifecycle.Operation{Kind: kind}) // The next round sees a refusal.
+		return true
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, n := range w.nodes {
+		w.checkLifecycle(n)
+	}
+	return false
+}
+
+// wasRestored reports whether n may have lost the commands by which it would reject a delayed one.
+func (w *world) wasRestored(n *node) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(n.replaced) > 0
 }
 
 // checkResetIsCurrent is called after a store has applied reset. Only a command that is not complete may do that.
@@ -202,7 +236,8 @@ func (w *world) checkResetIsCurrent(n *node, reset *change.Reset) {
 		isReplaced := kind == lifecycle.KindRebuild && operation.Kind == lifecycle.KindAbort && operation.IsDecided
 		return operation.Kind == kind || isReplaced
 	}
-	if isDestructive && reset.Generation != 0 && !slices.ContainsFunc(w.controller.getSplit().Operations, isPending) {
+	if isDestructive && reset.Generation != 0 && !w.wasRestored(n) &&
+		!slices.ContainsFunc(w.controller.getSplit().Operations, isPending) {
 		w.reportViolation("promise 1: %s applied %+v after its command had ended", n.name, *reset)
 	}
 }
@@ -217,11 +252,12 @@ func (w *world) checkLifecycle(n *node) {
 		return
 	}
 	isIdle := !split.IsStarted && split.GetOperation() == nil
+	isFinal := split.IsFinished && !w.profile.hasRecoveries // A recovery can return a shard to the total table.
 	for _, shard := range state.Shards {
 		isOnTotal := change.OwnerLog(shard.Shard, shard.Epoch) == change.TotalLog
 		for violation, hasOccurred := range map[string]bool{
 			"promise 1: %s shows a write side without a reverse stream": state.Self == change.TotalLog && !isOnTotal && !split.IsStarted,
-			"promise 4: %s took a shard back after the finish":          state.Self == change.TotalLog && isOnTotal && split.IsFinished,
+			"promise 4: %s took a shard back after the finish":          state.Self == change.TotalLog && isOnTotal && isFinal,
 			"promise 3: %s answers although no stream feeds it":         isIdle && !state.Owns(&shard) && (hasRows || len(shard.Copied) > 0),
 			"promise 3: the log of %s is held after the abort":          isIdle && isRetained,
 		} {

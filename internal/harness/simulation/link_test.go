@@ -160,7 +160,7 @@ func (l *link) Retain(ctx context.Context, position uint64) error {
 func (l *link) ReleaseLog(ctx context.Context) error {
 	return sendCommand(ctx, l, "ReleaseLog", nil, func(ctx context.Context) error {
 		err := l.node.store.ReleaseLog(ctx)
-		if err == nil && l.world.controller.getSplit().IsStarted {
+		if err == nil && l.world.controller.getSplit().IsStarted && !l.world.wasRestored(l.node) {
 			l.world.reportViolation("promise 3: the log of %s was released under a running split", l.node.name)
 		}
 		return err

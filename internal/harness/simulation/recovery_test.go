@@ -130,7 +130,7 @@ func (w *world) restoreImages(random *rand.Rand, nodes []*node, images []image) 
 	for i, n := range nodes {
 		current := w.takeImage(n)
 		restart := &change.Restart{Nonce: random.Uint64N(change.MinJump), IsForced: images != nil && random.IntN(2) == 0}
-		restart.HasNoExemption = w.seed < firstVersion2Seed
+		restart.HasNoExemption = w.seed&firstVersion2Seed != firstVersion2Seed
 		if images == nil {
 			n.store.RestoreImage(current.Image, restart)
 			continue

@@ -89,6 +89,10 @@ func (w *world) isSettled() bool {
 		if !state.IsComplete() || slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool { return shard.Fence != 0 }) {
 			return false
 		}
+		// A start can precede this call by less than the supervisor's poll interval.
+		if w.profile.hasCommands && slices.ContainsFunc(state.Shards, func(shard change.ShardState) bool { return shard.Recovery.VoidsVerify }) {
+			return false
+		}
 		for _, source := range states[:w.profile.shardCount+1] {
 			isFollower := source != state && (source.Self == change.TotalLog || w.nodes[i].target.Holds(int(source.Self)))
 			if cursor := state.FindCursor(source.Self); isFollower && (cursor == nil || cursor.Position < source.Head) {

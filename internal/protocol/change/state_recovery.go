@@ -90,6 +90,12 @@ func (s *State) ApplyRestart(restart *Restart) []Record {
 	return []Record{s.appendJump(s.Head + MinJump + restart.Nonce%MinJump)}
 }
 
+// IsLogReleasedBy reports whether restart ends the hold on the store's log. A stopped store may have lost the commit
+// that released it, which no command would repeat.
+func (s *State) IsLogReleasedBy(restart *Restart) bool {
+	return restart.HasNoExemption && s.GetLifecycle().Mode == ModeStopped
+}
+
 func (s *State) recordRestart(shard *ShardState, restart *Restart) {
 	recovery := &shard.Recovery
 	if recovery.RestartPosition == 0 {

@@ -116,7 +116,7 @@ func (s *step) decideAtTotal(ctx context.Context) Report {
 // stopStore does not depend on any other store, so the source is released even while a sink is down.
 func (s *step) stopStore(ctx context.Context, target change.Target) (Report, error) {
 	reset := change.Reset{Action: change.ActionStop, Discard: target.Log != change.TotalLog, Owners: s.operation.Owners}
-	report, err := s.resetStore(ctx, target, reset)
+	report, err := s.applyDecision(ctx, target, reset)
 	if err != nil || report.Outcome != OutcomeCompleted {
 		return report, err
 	}
@@ -131,7 +131,25 @@ func (s *step) stopStore(ctx context.Context, target change.Target) (Report, err
 
 // finishShard is refused only until the shard has its Release, or has aborted a fence that nothing will confirm.
 func (s *step) finishShard(ctx context.Context, target change.Target) (Report, error) {
-	return s.resetStore(ctx, target, change.Reset{Action: change.ActionFinish})
+	return s.applyDecision(ctx, target, change.Reset{Action: change.ActionFinish})
+}
+
+// applyDecision is resetStore for a decided command. It fails the command if the store refuses it because a recovery
+// has moved a write side since the decision, which no retry would undo.
+func (s *step) applyDecision(ctx context.Context, target change.Target, reset change.Reset) (Report, error) {
+	report, refusal := s.resetStore(ctx, target, reset)
+	if _, isRecoverable := target.Sink.(change.Recoverable); !isRecoverable || !failure.Is(refusal, failure.Refused) {
+		return report, refusal
+	}
+	state, err := target.Sink.GetState(ctx)
+	if err == nil && slices.ContainsFunc(s.operation.Owners, func(decided change.Ownership) bool {
+		shard := state.FindShard(decided.Shard)
+		return shard != nil && !shard.Recovery.IsUnconfirmed && shard.Epoch >= decided.Epoch &&
+			(change.OwnerLog(shard.Shard, shard.Epoch) == change.TotalLog) == (s.operation.Kind == KindFinish)
+	}) {
+		return Report{Outcome: OutcomeFailed, Error: target.Name + ": after a recovery, " + refusal.Error()}, nil
+	}
+	return report, refusal
 }
 
 // resetStore commits reset once, however often it is called.

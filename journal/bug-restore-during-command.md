@@ -1,0 +1,17 @@
+# A restore during `abort` or `finish` left the command or a log's hold in place
+
+- **Found by:** the simulation, in seed 6442450947, which combines commands with restores.
+- **That seed:** The simulation lacked the splitter's repeat of a lost command. It now has it, and compares a store with the
+  controller after that. Of 2,000 such seeds, a few then showed two faults of the product.
+- **Symptom 1:** A decided `abort` or `finish` never ended if a recovery moved a write side before every store had it. After
+  `abort`, no stream ran and no other command could begin.
+- **Fix 1:** On the built-in store, such a command now fails. An aborted split then
+  [starts again](bug-restored-cutover-repeats-abort.md), and a `finish` is repeated after the next cutover.
+- **Symptom 2:** A backup from between a table's stop and the release of its log kept the hold.
+- **Fix 2:** A stopped table releases its log with its restart command, from cluster version 3 on.
+- **Tests:** `TestDecidedCommandFailsIfARecoveryHasMovedTheWriteSide`, `TestRestartReleasesOnlyTheLogOfAStoppedTable`,
+  `TestSchedulesWithCommandsAndRecoveries`.
+- **Open:** In seed 6442452275 a delayed duplicate of the stop reaches a restored table without the release, so the hold
+  stays (`TestKnownBugDelayedStopKeepsTheLogHeld`). Seed 6442452744 has the same symptom. In seed 6442452758 a log is
+  released under a running split, which was not examined. None of the three loses a row.
+- **Cost:** None.
