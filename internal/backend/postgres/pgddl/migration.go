@@ -79,8 +79,9 @@ func (b *Blueprint) UsesRelations() bool { return len(b.dependencies.relations) 
 
 // ListMissingRelations returns the relations that the blueprint's objects use, and would not find beside the table.
 func (i *Installer) ListMissingRelations(ctx context.Context) ([]Difference, error) {
-	if !i.Blueprint.UsesRelations() {
-		return nil, nil
+	// The table's objects are slow to read, and can only excuse a relation, by a disabled trigger.
+	if missing, err := i.compareRelations(ctx, nil); len(missing) == 0 {
+		return nil, err
 	}
 	own, err := i.readTableObjects(ctx)
 	if err != nil {
