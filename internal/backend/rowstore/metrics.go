@@ -62,6 +62,8 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	}
 	for name, layer := range map[string]*pebble.DB{"live": m.engine.live, "base": m.engine.base} {
 		current := layer.Metrics()
+		// Pebble 2.1.7 starts the local size at 0 when it opens existing blob files. Every file is local.
+		current.BlobFiles.Local.LiveSize = current.BlobFiles.LiveSize
 		var writtenBytes uint64
 		for i := range current.Levels {
 			level := &current.Levels[i]
