@@ -21,7 +21,7 @@ that fault. *Open* means that tablesplit falls short.
 | N5 | None under overload | Open | It would need the sinks to slow the application's writes, which plain SQL does not allow. [`import` does slow down](bug-import-outruns-sinks.md) |
 | N6 | A failover adds to a handoff's stall, and a side without a majority stops | Inherent | Taking writes elsewhere could give two write sides |
 | N6 | A failed cutover leaves some shards moved | Consistent | Each key still has one write side |
-| N7 | Time bounds were missed on saturated machines and on OpenSearch, and the full size was not verified | Open | [Not run again](bug-recorded-not-rerun.md), for lack of machines. See also [slow followers](bug-recorded-3.10-slow-follower.md) |
+| N7 | Time bounds were missed on saturated machines and on OpenSearch, and the full size was not verified | Open | Most were [not run again](bug-recorded-not-rerun.md), for lack of machines. See also [OpenSearch](bug-recorded-3.3-saturated-opensearch.md) and [slow followers](bug-recorded-3.10-slow-follower.md) |
 | N8 | A group, or a restarted table, waits for its peers | Inherent | [A restarted node cannot tell that its disk is current](bug-recorded-3.7-restart-beside-a-dead-node.md). Nothing is lost |
 | N9 | A node exits on damage in a blob rewrite | Fixed | [It rebuilds itself](bug-recorded-2.11-damaged-blob-rewrite.md) |
 | N9 | Two damaged replicas stop a group, a node with repeated damage exits, and `memory` is no hard limit | Consistent | Each is a crash, which may cost time |
@@ -33,7 +33,7 @@ that fault. *Open* means that tablesplit falls short.
 | N13 | Plain SQL reads of a sink go backward after its failover | Open | [No code of tablesplit runs for a `SELECT`](bug-recorded-1.11-reads-after-failover.md) |
 | N13 | A read without `check_key` may be old | Consistent | It reads a sink, which may lag. [With the check](bug-check-key-old-snapshot.md) it is current |
 | N14 | Held rows and stopped streams wait for the operator | Inherent | A table cannot hold both of two conflicting rows, and choosing one would lose the other |
-| N14 | The other sinks wait while the slot rewinds for a resumed one | Open | One slot serves one reader. Repairing that sink instead would cost a pass over the whole table |
+| N14 | The other sinks wait while the slot rewinds for a resumed one | Open | [One slot serves one reader](bug-slot-rewind-delays-other-sinks.md) |
 | N14 | Text that is not valid Unicode blocks its sinks | Open | See [its entry](bug-win1252-byte-stops-reader.md) |
 | N15 | Versions of plain SQL rows are hashes | Consistent | The sinks order changes by log position. Only the ETag is unordered |
 | N16 | A cutover gives up constraints across shards, and transactions arrive row by row | Consistent | The promises are about rows, and the cutover needs the operator's consent |
