@@ -5,8 +5,6 @@ Models found these in earlier runs and reviews. Each is **open**: it was not run
 | Entry | Fault | Recorded in |
 |---|---|---|
 | 2.15 | `rebuild search` or `verify` times out on a saturated OpenSearch | [independent-check](independent-check.md) |
-| 3.1 | Writes took over 2 s for 20 s after a rollback at 40,000 writes/s | [fourth-check](fourth-check.md) |
-| 3.2 | Writes of 6.4 s and a lag of 12 s on hosts with capped memory | [admission](admission.md) |
 | 3.3 | OpenSearch lags by up to 22 s with healthy nodes | [opensearch](opensearch.md) |
 | 3.8 | Writes stopped for 25 s after a failover of PostgreSQL shards | [postgresql-check](postgresql-check.md) |
 | 3.9 | The bound on p99 during the copy is missed. One [run for another entry](bug-recorded-2.13-copy-starves.md) missed it too | [admission](admission.md) |
@@ -18,6 +16,5 @@ Models found these in earlier runs and reviews. Each is **open**: it was not run
 | 5.6 | Under `-race`, tests with a fake clock run on one thread | `harness/bubble/race.go` |
 | 5.7 | In-process clusters ignore silence on intact links | [intermittent-tests](intermittent-tests.md) |
 | 5.8 | A test accepts 6% of a core for bulk work under a backlog | [second-review](second-review.md) |
-| 5.9 | Five commits relaxed a test | [second-review](second-review.md) |
 | 5.10 | Three unexplained failures: a proposal error, a slow failover and a hung test | [replication-cpu](replication-cpu.md), [failover](failover.md), [client-poller](client-poller.md) |
-| 5.11 | Gaps in coverage, such as PostgreSQL 16 and 17 | [fourth-check](fourth-check.md) |
+| 5.11 | Gaps in coverage, such as PostgreSQL 17 | [fourth-check](fourth-check.md) |

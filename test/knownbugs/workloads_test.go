@@ -17,6 +17,7 @@ var failedRuns = map[string]string{
 	"slow row API writes at a cutover": "postgresql.yaml --store postgresql",
 	"restarts at the peak rate":        "check/peak-faults.yaml",
 	"backlog after a power loss":       "faults/random-power-loss.yaml --seed 4059",
+	"slow writes after a rollback":     "check/rollback-after-restarts.yaml",
 	"copy starves on a busy host":      "shapes/random-keys.yaml",
 	"copy never overtakes a short log": "check/delta-restores.yaml --seed 51015",
 }
