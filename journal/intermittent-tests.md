@@ -64,3 +64,9 @@ So few runs cannot exclude a rare failure. Tests of `rpc`, `gateway` and `client
 - `TestRewoundLogCostsRepair` rewound the log's head by hand, but kept the incarnation, which every real restore changes. Under load the new markers passed the sinks' cursors before the reader compared them, so nothing was repaired.
   With 40 processes at once only 18 runs passed in a minute. With the incarnation changed, 80 of 80 pass within 25 s. The test no longer reaches the branch for a head below a cursor.
 - Simulation seed 4294968506 failed once, and in none of 120 replays. Two writes of one instant had been recorded in the reverse of their log's order. The checker now orders such writes by version, so it cannot see an inversion within one instant.
+
+## A verify directly after a takeover
+`TestRestoredWriteSideLosesNoWriteThatTheOtherTableHas` failed once in five runs: a recovery voided its verify, which said
+"run it again". The test now waits until the sinks have caught up, and repeats the verify after that message only. Which
+step voided it was not established. By reading, the polling supervisor can void a verify for a mark that `Settle` has
+cleared since the poll.
