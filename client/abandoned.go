@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,9 +18,6 @@ import (
 
 // maxCancelConcurrency limits the concurrent cancellations of one call.
 const maxCancelConcurrency = 64
-
-// unusedVersion is a version that no row has.
-var unusedVersion = Version{Epoch: math.MaxUint32, Position: 1}
 
 // abandonedWrite is a session's request to one shard that ended with an unknown outcome. A paused node may still apply it.
 type abandonedWrite struct {
@@ -95,8 +91,6 @@ func (c *Client) cancelAbandonedWrites(ctx context.Context, rows ...EncodedRow) 
 	return group.Wait()
 }
 
-// cancelWrite sends a write that changes nothing under the same request id. A store applies whichever arrives first, and
-// answers the other from its receipt.
 func (c *Client) cancelWrite(ctx context.Context, write *abandonedWrite, row EncodedRow) error {
 	if err := write.cancelLock.Acquire(ctx, 1); err != nil {
 		return err
@@ -105,7 +99,7 @@ func (c *Client) cancelWrite(ctx context.Context, write *abandonedWrite, row Enc
 	if isResolved(write) {
 		return nil
 	}
-	request := wire.Marshal(&change.Write{Request: write.request, Operation: OperationDelete, Key: row.Key, IfVersion: unusedVersion})
+	request := wire.Marshal(change.NewCancellation(write.request, row.Key))
 	if _, err := c.callOwner(ctx, row.Shard, row.Key, change.MethodWrite, request); err != nil && !errors.Is(err, errRequestSuperseded) {
 		return err
 	}

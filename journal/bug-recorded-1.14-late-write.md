@@ -16,5 +16,3 @@
   - An HTTP client's next write through another gateway carries nothing that relates it to the first. A deadline would
     need clocks that agree. `If-Match` excludes the case.
   - A node that is paused for longer than a receipt is kept.
-  - By reading: on PostgreSQL, a batch that has passed its receipt check holds no lock on a row that it has yet to insert.
-    A later delete of that row can get "not found" before the row appears.

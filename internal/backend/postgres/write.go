@@ -25,6 +25,8 @@ type request struct {
 	recordNumber int
 	// needsWaiter means that the request's own statement met a lock, and so would delay any group that it joins.
 	needsWaiter bool
+	// hasRunningBatch means that the request is a cancellation, and that a batch of its session is in a transaction.
+	hasRunningBatch bool
 	// insertRaceCount is the number of calls of hasLostInsertRace.
 	insertRaceCount int
 	// catchUpTicket is the result of findCatchUpTicket for an earlier attempt, in the first request of a batch.
@@ -184,6 +186,13 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 	}
 	batch.Queue(g.lockWriter, g.lockKey, shards).
 		QueryRow(func(row pgx.Row) error { return row.Scan(nil, nil, nil, &g.versionsImports) })
+	for _, request := range g.requests {
+		// A batch takes no lane's lock, and none on a row that it has yet to insert.
+		if request.IsCancellation() {
+			batch.Queue("SELECT NOT pg_try_advisory_xact_lock_shared($1, $2)", g.store.getLockClass(),
+				getSessionLock(request.Request, request.Key)).QueryRow(func(row pgx.Row) error { return row.Scan(&request.hasRunningBatch) })
+		}
+	}
 	// The drain locks keep an owned shard owned, and each later statement sees every change up to the handoff.
 	g.owners = queueOwnerRead(batch, g.readOwners, shards)
 	lockRows := g.lockFreeRows

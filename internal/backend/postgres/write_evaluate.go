@@ -72,7 +72,7 @@ func (g *writeGroup) evaluateRow(request *request, epoch uint32) (change.Record,
 	if request.rejection != nil {
 		return change.Record{Kind: change.RecordReceipt, Request: request.Request, Outcome: change.OutcomeRejected}, nil
 	}
-	if g.isLockedElsewhere(request.Key) {
+	if request.hasRunningBatch || g.isLockedElsewhere(request.Key) {
 		return change.Record{}, errRowLocked
 	}
 	value, isLive := g.values[string(request.Key)]

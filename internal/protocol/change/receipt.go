@@ -2,6 +2,7 @@ package change
 
 import (
 	"crypto/sha256"
+	"math"
 	"strings"
 	"time"
 
@@ -41,6 +42,18 @@ func NewKeyedRequestID(idempotencyKey string, write Write) RequestID {
 	write.Request, write.OmittedColumns = RequestID{}, nil
 	return RequestID{Session: [16]byte(session[:16]), Sequence: xxh3.Hash(wire.Marshal(&write)) | keyedSequence}
 }
+
+// unusedVersion is a version that no row has.
+var unusedVersion = Version{Epoch: math.MaxUint32, Position: 1}
+
+// NewCancellation returns a write that changes nothing, with the id of an abandoned request to the shard of key.
+// A store applies whichever of the two arrives first, and answers the other from its receipt.
+func NewCancellation(request RequestID, key []byte) *Write {
+	return &Write{Request: request, Operation: OperationDelete, Key: key, IfVersion: unusedVersion}
+}
+
+// IsCancellation reports whether w is a result of NewCancellation.
+func (w *Write) IsCancellation() bool { return w.IfVersion == unusedVersion }
 
 // Receipt is the result of a session's latest write to a shard. Receipts travel in the stream, so they survive a handoff.
 type Receipt struct {
