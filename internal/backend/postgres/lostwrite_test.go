@@ -112,3 +112,18 @@ func TestRepairWithoutLostCommitsSavesNoWrite(t *testing.T) {
 	s.assertConverged()
 	s.assertQuery(s.shards[0], fmt.Sprintf(listLostWrites, s.getMetadata()), "")
 }
+
+// Expected to fail: see journal/bug-recorded-1.18-postgresql.md. The test passes while the repair removes the row.
+func TestKnownBugLostCommitLeavesTheTables(t *testing.T) {
+	s := newTwoServerSplit(t)
+	s.stopStreams()
+	s.createStandby(s.sourceServer)
+	s.startStreams()
+	s.exec(s.source, "INSERT INTO shipments VALUES (1001, 1)")
+	s.assertConverged()
+	s.failOver(s.sourceServer)
+	s.assertConverged()
+	if s.queryText(s.source, "SELECT count(*) FROM shipments WHERE shipment_id = 1001") != "0" {
+		t.Fatal("the tables have kept the row: make this a regular test, and remove the known issue")
+	}
+}
