@@ -5,7 +5,7 @@
 - **Symptom:** The statement succeeds on the source, and misses a row that matches only on a moved shard.
 - **Cause:** `TS004` was raised only if no row changed.
 - **Fix:** It is also raised if the statement updates or deletes rows of two shard keys, or if its text names neither the
-  shard key nor a column of a unique index.
+  shard key nor a column of a unique index. A model that reviewed this found that comments and literals misled it.
 - **Tests:** `TestStatementThatSpansShardKeysFailsAfterAPartialCutover`, `TestStatementThatNamesNoKeyFailsAfterAPartialCutover`.
 - **Cost:** Such statements, including an upsert that updates rows of several keys, have to be split by key between the
   first and the last cutover. An unrouted one without the shard key's name reads the catalog in that time.

@@ -133,12 +133,20 @@ CREATE OR REPLACE FUNCTION {meta}.split_words(sql_text text) RETURNS text[] LANG
 CREATE OR REPLACE FUNCTION {meta}.check_condition() RETURNS void
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
+  sql_text text := current_query();
   words text[];
 BEGIN
   IF (SELECT bool_and(is_owner) FROM {meta}.ownership) THEN
     RETURN;
   END IF;
-  words := {meta}.split_words(current_query());
+  -- Removes the literals and comments, unless an escape or a dollar quote could hide the end of one.
+  IF strpos(sql_text, chr(92)) = 0 AND sql_text !~ '[$][^0-9]' THEN
+    sql_text := regexp_replace(sql_text, '("[^"]*")|''[^'']*''|--[^' || chr(10) || chr(13) || ']*|/[*](?:[^*]|[*]+[^*/])*[*]+/', chr(92) || '1 ', 'g');
+  END IF;
+  words := {meta}.split_words(sql_text);
+  IF words[1] = 'begin' THEN
+    words := words[2:];
+  END IF;
   PERFORM {meta}.check_snapshot(NULL) FROM pg_class WHERE oid = {table_literal}::regclass
     AND words[1] IN ('update', 'delete') AND {meta}.split_words(relname) <@ words[2:5] COLLATE "C" AND NOT words && '{ctid, current}'
     AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND CASE WHEN attname = {shard_key_literal}
@@ -185,7 +193,8 @@ BEGIN
   seen := current_setting('{meta}.has_row', true);
   IF seen = 'off' THEN
     seen := set_config('{meta}.has_row', '=' || key_text, true);
-    IF TG_OP <> 'INSERT' AND strpos(current_query(), {shard_key_literal}) = 0 THEN
+    IF TG_OP <> 'INSERT'
+      AND current_query() !~ ('[[:<:]]' || regexp_replace({shard_key_literal}, '[^a-zA-Z0-9_]', '.', 'g') || '[[:>:]]') THEN
       PERFORM {meta}.check_condition();
     END IF;
   ELSIF starts_with(seen, '=') AND seen <> '=' || key_text AND TG_OP <> 'INSERT' THEN

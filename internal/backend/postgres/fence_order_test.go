@@ -114,8 +114,13 @@ func TestStatementThatNamesNoKeyFailsAfterAPartialCutover(t *testing.T) {
 	s.exec(s.shards[0], "INSERT INTO shipments VALUES (1002, $1, 'new')", findShardKey(0, 0))
 	s.assertSQLState(s.source, "UPDATE shipments SET note = 'seen' WHERE note = 'new'", pgroute.CodeUnrouted)
 	s.assertSQLState(s.source, `delete from only "public"."shipments" where note = 'new'`, pgroute.CodeUnrouted)
+	for _, prefix := range []string{"-- name: MarkSeen\n", "/* it's a job */ ", "BEGIN; "} {
+		s.assertSQLState(s.source, prefix+"UPDATE shipments SET note = 'current old_account_id' WHERE note = 'new'", pgroute.CodeUnrouted)
+	}
 	for _, statement := range []string{
-		buildRowUpdate(1000, "by primary key"),
+		buildRowUpdate(1000, "by primary key -- /*"),
+		`UPDATE shipments SET note = E'it\'s' WHERE shipment_id = 1000 AND note <> ''`,
+		"UPDATE shipments SET note = $$it's$$ WHERE shipment_id = 1000 AND note <> ''",
 		fmt.Sprint("UPDATE SHIPMENTS SET NOTE = 'by shard key' WHERE ACCOUNT_ID = ", account),
 		"CREATE VIEW renamed AS SELECT shipment_id AS number, note FROM shipments",
 		"UPDATE renamed SET note = 'through a view' WHERE number = 1000",
