@@ -11,6 +11,8 @@
   the values of the first. Splitters now save each sequence's value in the peer every minute, and the skip starts there.
   Values up to the checkpoint are never issued again, and the margin covers only what came after it.
   `TestRestoredSequencesPassTheirCheckpoints` shows it. It costs two small statements per shard and minute.
+- **Gap in the second fix:** A model that reviewed it restored a shard from after its cutover, and the checkpoint was
+  ignored. Any lost commits now count: `TestSequencesPassTheirCheckpointsAfterLostCommits`.
 - **Left:** A sequence that advances by more than the margin after its last checkpoint, as by `setval` or while no splitter
   runs: `TestKnownBugValuesBeyondTheCheckpointAndMarginAreReissued`. The write side must serve plain SQL while tablesplit
   and its peer are down, so it can issue its whole range unobserved, and no value is provably unused afterwards. A lease

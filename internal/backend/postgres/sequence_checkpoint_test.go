@@ -7,9 +7,9 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres"
 )
 
-// checkValuesAreReissued lets a write side issue 3/4 of each sequence's values, restores it from before its handoff, and
+// checkValuesAreReissued lets a write side issue 3/4 of each sequence's values, restores it from before that, and
 // reports whether a sequence would issue one of them again.
-func checkValuesAreReissued(t *testing.T, restoresShards, savesCheckpoints bool) bool {
+func checkValuesAreReissued(t *testing.T, restoresShards, losesHandoff, savesCheckpoints bool) bool {
 	t.Parallel()
 	s := &twoServerSplit{sourceServer: newPrivateServer(t), shardServer: newPrivateServer(t)}
 	s.split = newSource(t, s.sourceServer, sequencesSetup).openStores(s.shardServer, "orders", "account_id")
@@ -19,8 +19,15 @@ func checkValuesAreReissued(t *testing.T, restoresShards, savesCheckpoints bool)
 		s.handOff(true)
 	}
 	requireNoError(t, postgres.SaveSequenceCheckpoints(s.ctx, store))
-	s.createStandby(server)
-	s.handOff(restoresShards)
+	if losesHandoff {
+		s.createStandby(server)
+		s.handOff(restoresShards)
+	} else {
+		s.handOff(restoresShards)
+		s.createStandby(server)
+		s.insertOrders(pool)
+		s.waitUntilShardsEqualSource()
+	}
 	issued := s.queryText(pool, `SELECT jsonb_object_agg(sequencename, setval(sequencename::text, max_value - (max_value - min_value) / 4))
 		FROM pg_sequences WHERE schemaname = 'public'`)
 	if savesCheckpoints {
@@ -38,16 +45,22 @@ func checkValuesAreReissued(t *testing.T, restoresShards, savesCheckpoints bool)
 func TestRestoredSequencesPassTheirCheckpoints(t *testing.T) {
 	for _, restoresShards := range []bool{false, true} {
 		t.Run(fmt.Sprint("restoresShards=", restoresShards), func(t *testing.T) {
-			if checkValuesAreReissued(t, restoresShards, true) {
+			if checkValuesAreReissued(t, restoresShards, true, true) {
 				t.Fatal("a sequence is below a value that it had issued before its checkpoint")
 			}
 		})
 	}
 }
 
+func TestSequencesPassTheirCheckpointsAfterLostCommits(t *testing.T) {
+	if checkValuesAreReissued(t, true, false, true) {
+		t.Fatal("a sequence is below a value that it had issued before its checkpoint")
+	}
+}
+
 // Expected to fail: see journal/bug-sequence-reissued-after-restore.md. The test passes while values are issued again.
 func TestKnownBugValuesBeyondTheCheckpointAndMarginAreReissued(t *testing.T) {
-	if !checkValuesAreReissued(t, true, false) {
+	if !checkValuesAreReissued(t, true, true, false) {
 		t.Fatal("every sequence is above its issued values: make this a regular test, and remove the known issue")
 	}
 }

@@ -19,6 +19,9 @@ import (
 // minLargeValueCount is the number of remaining values from which a skip exceeds 2^32 values.
 const minLargeValueCount = 1 << 40
 
+// marginPartCount is the usual partCount of skipMargin.
+const marginPartCount = 256
+
 func countValues(sequence pgddl.Sequence, values pgddl.SequenceRange) int64 {
 	return (values.Last - values.First) / sequence.Increment
 }
@@ -32,8 +35,7 @@ func skipLostValues(
 			return remaining, err
 		}
 	}
-	// The skip is between one and two parts of this many.
-	partCount := int64(256)
+	partCount := int64(marginPartCount)
 	switch {
 	case countValues(sequence, remaining) >= minLargeValueCount:
 	case sequence.IsEncoded:
@@ -50,19 +52,37 @@ func skipLostValues(
 			}
 		}
 	}
+	return skipMargin(sequence, remaining, partCount), nil
+}
+
+// skipMargin returns remaining without between one and two of its partCount parts.
+func skipMargin(sequence pgddl.Sequence, remaining pgddl.SequenceRange, partCount int64) pgddl.SequenceRange {
 	if partLength := countValues(sequence, remaining) / partCount; partLength > 0 {
 		remaining.First += (partLength + rand.Int64N(partLength)) * sequence.Increment
 	}
-	return remaining, nil
+	return remaining
 }
 
-// planSequenceSkips returns the statements that advance the sequences of s, if one of confirmations found a lost handoff.
+// skipFailoverValues is skipLostValues for a table that stays the write side, and so gets no rows back. Its writes wait for
+// this, so it scans no peer.
+func skipFailoverValues(
+	ctx context.Context, sequence pgddl.Sequence, remaining pgddl.SequenceRange, peers ...*Store,
+) (pgddl.SequenceRange, error) {
+	err := skipCheckpointedValues(ctx, peers[0], sequence, &remaining)
+	return skipMargin(sequence, remaining, marginPartCount), err
+}
+
+// planSequenceSkips returns the statements that advance the sequences of s, if one of confirmations found lost commits.
 // A rollback does not undo them, so they belong at the end of their transaction.
 func planSequenceSkips(ctx context.Context, s *Store, confirmations []confirmation) ([]*pgx.QueuedQuery, error) {
 	var peers []*Store
+	skipValues := skipFailoverValues
 	for _, c := range confirmations {
+		if peer := s.peers.getPeer(c.own.Shard); c.hasLostCommits && peer != nil {
+			peers = append(peers, peer)
+		}
 		if c.adoptedEpoch != 0 {
-			peers = append(peers, s.peers.getPeer(c.own.Shard))
+			skipValues = skipLostValues
 		}
 	}
 	if len(peers) == 0 {
@@ -77,7 +97,7 @@ func planSequenceSkips(ctx context.Context, s *Store, confirmations []confirmati
 		if !sequence.IsOwned || sequence.Increment < 0 {
 			continue
 		}
-		remaining, err := skipLostValues(ctx, sequence, pgddl.SequenceRange{First: sequence.LastValue, Last: sequence.Maximum}, peers...)
+		remaining, err := skipValues(ctx, sequence, pgddl.SequenceRange{First: sequence.LastValue, Last: sequence.Maximum}, peers...)
 		if err != nil {
 			return nil, err
 		}
