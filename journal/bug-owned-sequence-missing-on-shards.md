@@ -7,3 +7,5 @@
   has created do not get it; that takes `abort` and `start`.
 - **Test:** `TestShardsGetAnOwnedSequenceThatNoDefaultCalls`.
 - **Cost:** Such a sequence gets a `MAXVALUE` too.
+- **Left:** `cutover` is not refused for such shards, nor if the sequence was created after `start`. There was no time for
+  an attempt: `TestKnownBugExistingShardsLackAnOwnedSequence`.

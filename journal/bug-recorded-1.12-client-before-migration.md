@@ -10,7 +10,7 @@
   refuses an export that lists one. An export by a client of an earlier release lists none, and gets the stored cells.
 - **Left:** A review found that a client which connected before the upgrade keeps cluster version 2, and lists no columns.
   Like one of an earlier release, it reads an added column's default, and the index's last value. There was no time for
-  an attempt or a test.
+  an attempt: `TestKnownBugClientThatDecodesEveryCellReadsADroppedDefault`.
 - **Test:** `TestColumnThatTheClientDoesNotKnowGetsItsDefault`, `TestEarlierClientReadsNoDroppedColumn`.
 - **Cost:** A few bytes per row that is sent to PostgreSQL, and per read 18 bytes plus one for each column. After a drop,
   a read from the built-in store copies the row once more.

@@ -38,3 +38,17 @@ func (s *session) assertCarrierIsHidden(migrationPath string) {
 		s.Errorf("Export returned error %v, expected ErrNotReady", err)
 	}
 }
+
+// Expected to fail: see journal/bug-recorded-1.12-client-before-migration.md. The test passes while the default is shown.
+func TestKnownBugClientThatDecodesEveryCellReadsADroppedDefault(t *testing.T) {
+	s, definition := startSmallSession(t, 2, false), schema.DefaultDefinition()
+	definition.Columns = append(definition.Columns, schema.Column{Name: "priority", Type: schema.Int64, Default: new("3")})
+	s.run(0, "Added column priority", "migrate "+s.writeSchema(definition))
+	olderClient, key := s.connect(s.cluster.Config), client.Row{"shipment_id": 1, "account_id": 1}
+	must(olderClient.Put(t.Context(), key))
+	s.run(0, "Dropped column priority", "migrate "+s.writeSchema(schema.DefaultDefinition()))
+	encoded := must(olderClient.GetEncoded(t.Context(), must(olderClient.EncodeRow(key)).Key))
+	if row := must(olderClient.DecodeRow(encoded)); row["priority"] == nil {
+		t.Fatalf("the client reads %v, without the default: make this a regular test, and remove the known issue", row)
+	}
+}
