@@ -11,12 +11,13 @@
   that sink would erase everything since, so `Recovery.RestartPosition` says where the write side's own history ends. It
   can also follow only the jump of the restart after a backup, so `Recovery.LastChange` has the last real change.
 - **Missed at first:** Other models found that `status` panicked on a PostgreSQL read that had timed out, and that a restart
-  of an uncompared finished shard forgot an accepted loss. A crash directly after `cluster recover` can still forget it,
+  of an uncompared finished shard forgot an accepted loss. Once it was kept, a backup could bring it back, so the other
+  table remembers the last acceptance that was used. A backup with an earlier one is not recognized. A crash directly after `cluster recover` can still forget it,
   and the other table's writes are then kept.
 - **Tests:** `TestRestoredWriteSideLosesNoWriteThatTheOtherTableHas`,
   `TestDivergedTablesKeepTheirWritesUntilTheLossIsAccepted` and `split/recovery/loss_test.go`. The simulation requires
   that a restart without a loss never needs the operator.
-- **Cost:** A restore can move the write side or wait for a command. Three fields in a shard's state at cluster
+- **Cost:** A restore can move the write side or wait for a command. Four fields in a shard's state at cluster
   version 3, and one assignment per streamed change.
 
 ## Open: before the first cutover, and after a restore of both tables

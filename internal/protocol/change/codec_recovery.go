@@ -26,9 +26,10 @@ func (r *Recovery) Encode(out *wire.Writer) {
 	out.Uvarint(r.JumpEnds[0])
 	out.Uvarint(r.JumpEnds[1])
 	out.Extension("uncompared", r.IsUncompared)
-	if out.Extension("loss", r.RestartPosition != 0 || r.IsLossAccepted || !r.LastChange.IsZero()) {
+	if out.Extension("loss", r.RestartPosition != 0 || r.AcceptanceID != 0 || r.PeerAcceptanceID != 0 || !r.LastChange.IsZero()) {
 		out.Uvarint(r.RestartPosition)
-		out.Bool(r.IsLossAccepted)
+		out.Uvarint(r.AcceptanceID)
+		out.Uvarint(r.PeerAcceptanceID)
 		r.LastChange.Encode(out)
 	}
 }
@@ -43,10 +44,11 @@ func (r *Recovery) Decode(in *wire.Reader) {
 	r.PeerHead = in.Uvarint()
 	r.JumpEnds = [2]uint64{in.Uvarint(), in.Uvarint()}
 	r.IsUncompared = in.Extension("uncompared")
-	r.RestartPosition, r.IsLossAccepted, r.LastChange = 0, false, Version{}
+	r.RestartPosition, r.AcceptanceID, r.PeerAcceptanceID, r.LastChange = 0, 0, 0, Version{}
 	if in.Extension("loss") {
 		r.RestartPosition = in.Uvarint()
-		r.IsLossAccepted = in.Bool()
+		r.AcceptanceID = in.Uvarint()
+		r.PeerAcceptanceID = in.Uvarint()
 		r.LastChange.Decode(in)
 	}
 }

@@ -42,8 +42,10 @@ type Recovery struct {
 
 	// RestartPosition, while NeedsComparison, follows the head that the table's log had at its first uncompared Restart.
 	RestartPosition uint64
-	// IsLossAccepted means that the pending comparison may discard writes.
-	IsLossAccepted bool
+	// AcceptanceID, unless 0, identifies the operator's permission for the pending comparison to discard writes.
+	AcceptanceID uint64
+	// PeerAcceptanceID is the last AcceptanceID with which the other table was compared.
+	PeerAcceptanceID uint64
 	// LastChange is at least the version of every change that the table has received as a sink.
 	LastChange Version
 }
@@ -101,7 +103,9 @@ func (s *State) recordRestart(shard *ShardState, restart *Restart) {
 	if recovery.RestartPosition == 0 {
 		recovery.RestartPosition = s.Head + 1
 	}
-	recovery.IsLossAccepted = recovery.IsLossAccepted || restart.IsForced
+	if restart.IsForced {
+		recovery.AcceptanceID = restart.Nonce + 1
+	}
 	if recovery.LastChange.IsZero() {
 		recovery.LastChange = cmp.Or(s.GetCheckpoint(shard), Version{Epoch: InitialEpoch})
 	}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -26,10 +27,14 @@ func (t *table) findRestartPosition() uint64 {
 	return head + 1
 }
 
-func (t *table) isLossAccepted() bool {
+func (t *table) isLossAccepted(other *table) bool {
 	recovery := t.shard.Recovery
+	if recovery.AcceptanceID != 0 {
+		// A finished shard serves before its comparison, so its backup can have an acceptance that has been used since.
+		return !t.state.IsFinalOwner(t.shard) || recovery.AcceptanceID != other.shard.Recovery.PeerAcceptanceID
+	}
 	// Before cluster version 3, a forced restart sets only VoidsVerify.
-	return recovery.IsLossAccepted || recovery.RestartPosition == 0 && recovery.VoidsVerify
+	return recovery.RestartPosition == 0 && recovery.VoidsVerify
 }
 
 // hasLostWritesOf reports whether t is an unconfirmed write side, and sink has writes of its epoch that t lacks.
@@ -74,19 +79,19 @@ func (t *table) hasUncomparedWrites() bool {
 // isSupersededBy reports whether sink has every write of the write side t, and later ones that are to be kept.
 func (t *table) isSupersededBy(sink *table) bool {
 	hasDiverged := sink.amendment.LostPosition != 0 || t.hasUncomparedWrites()
-	return t.hasLostWritesOf(sink) && !t.isLossAccepted() && sink.shard.IsComplete() && !hasDiverged
+	return t.hasLostWritesOf(sink) && !t.isLossAccepted(sink) && sink.shard.IsComplete() && !hasDiverged
 }
 
 // checkLoss returns Halted if the repair of sink from owner would discard writes whose loss is not accepted.
 func checkLoss(owner, sink *table) error {
-	var restored *table
+	var restored, other *table
 	switch {
 	case owner.hasLostWritesOf(sink), owner.hasLostEpochOf(sink):
-		restored = owner
+		restored, other = owner, sink
 	case sink.hasUncomparedWrites():
-		restored = sink
+		restored, other = sink, owner
 	}
-	if restored == nil || restored.isLossAccepted() {
+	if restored == nil || restored.isLossAccepted(other) {
 		return nil
 	}
 	return failure.New(failure.Halted, "%s has writes of shard %d that %s lacks, and cannot become the write side: "+
@@ -115,20 +120,25 @@ func ListUncomparedShards(state *change.State) (shards []int) {
 
 // AcceptLoss lets the pending comparison of each shard of store discard writes, as after a forced change.Restart.
 func AcceptLoss(ctx context.Context, store change.Store) error {
+	acceptanceID := 1 + rand.Uint64N(change.MinJump)
+	isAmended := map[int]bool{}
 	for {
 		state, err := store.GetState(ctx)
 		if err != nil {
 			return err
 		}
 		shards := ListUncomparedShards(state)
-		index := slices.IndexFunc(shards, func(shard int) bool { return !newTable(state, shard).isLossAccepted() })
+		index := slices.IndexFunc(shards, func(shard int) bool { return !isAmended[shard] })
 		if index < 0 {
 			return nil
 		}
 		amendment := change.NewAmendment(state.FindShard(shards[index]))
-		amendment.Recovery.VoidsVerify, amendment.Recovery.IsLossAccepted = true, amendment.Recovery.RestartPosition != 0
-		if err := amend(ctx, store, amendment); err != nil && !failure.Is(err, failure.Refused) {
+		if amendment.Recovery.VoidsVerify = true; amendment.Recovery.RestartPosition != 0 {
+			amendment.Recovery.AcceptanceID = acceptanceID
+		}
+		if err = amend(ctx, store, amendment); err != nil && !failure.Is(err, failure.Refused) {
 			return err
 		}
+		isAmended[amendment.Shard] = err == nil
 	}
 }

@@ -227,3 +227,18 @@ func TestShardDoesNotServeAfterAnInterruptedTakeover(t *testing.T) {
 	f.require(ConfirmTable(t.Context(), f.Topology, 0))
 	f.requireReadCode(f.shard, true, failure.WrongOwner)
 }
+
+func TestBackupDoesNotRenewAnAcceptanceThatWasUsed(t *testing.T) {
+	f := newCutoverFixture(t, true)
+	f.require(f.shard.Reset(t.Context(), &change.Reset{Action: change.ActionFinish, Generation: 1}))
+	f.restoreImage(f.shard, f.shard.TakeImage(), true)
+	f.require(ServeUncompared(t.Context(), f.Topology, 0, 0))
+	uncompared := f.writeRow("uncompared")
+	backup := f.shard.TakeImage()
+	f.require(ConfirmTable(t.Context(), f.Topology, 0))
+	f.streamToTotal(uncompared, f.writeRow("later"))
+	f.restoreImage(f.shard, backup, false)
+	f.requireHalt()
+	f.acceptLossAndConfirm()
+	f.requireShardIsWriteSide()
+}

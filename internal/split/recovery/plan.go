@@ -4,6 +4,8 @@
 package recovery
 
 import (
+	"cmp"
+
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
@@ -84,7 +86,8 @@ func (t *table) confirmWith(other *table) {
 	hasLostHandoff := other.shard.Epoch > t.shard.Epoch+1 || other.shard.Epoch > t.shard.Epoch && t.shard.Fence == 0
 	recovery := &t.amendment.Recovery
 	recovery.IsUnconfirmed, recovery.IsBlank, recovery.PeerHead = false, false, other.state.Head
-	recovery.RestartPosition, recovery.IsLossAccepted = 0, false
+	recovery.RestartPosition, recovery.AcceptanceID = 0, 0
+	recovery.PeerAcceptanceID = cmp.Or(other.shard.Recovery.AcceptanceID, recovery.PeerAcceptanceID)
 	recovery.VoidsVerify = recovery.VoidsVerify || hasLostHandoff || t.amendment.LostPosition != 0
 	if lost := other.amendment.LostPosition; lost != 0 {
 		recovery.PeerHead = max(recovery.PeerHead, lost+change.MinJump)
