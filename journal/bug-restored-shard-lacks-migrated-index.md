@@ -10,3 +10,4 @@
 - **Cost:** One query of the source every 3 s, and after a migration a few of each shard.
 - **Limits:** The shard takes writes until its index is built. A duplicate from that time prevents the index, which the
   splitter logs and `check` reports. Keeping the shard closed would stop its writes for the whole build.
+  `restored-shard-takes-duplicate.py` in `test/knownbugs` shows it.
