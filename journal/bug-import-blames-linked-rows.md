@@ -8,6 +8,9 @@
 - **Fix:** On PostgreSQL one writer saves the rows in order. The store marks a violated foreign key to the table itself,
   and such a row is retried at the end of the input, last rows first (`transfer/postponed.go`). A later row with its key
   still wins. Rows that reference each other are sent together, without those whose own error is the batch's.
+- **Regressions:** A model that reviewed the fix found two. A table whose name contained this one's counted as the same
+  table, so the name is now compared whole. A chain in random order took a quadratic number of requests, so all postponed
+  rows are first tried in one batch. It is still quadratic beyond 16 MiB of them, or with over 15 missing rows.
 - **Rejected:** Postponing every rejected row: the first bad row would no longer end the import.
 - **Test:** `TestImportRejectsOnlyTheRowsThatViolateAConstraint`.
 - **Cost:** 300,000 short rows took 5.5 to 5.6 s instead of 3.1 to 3.3 s, in three alternating runs on three cores.

@@ -2,10 +2,12 @@ package operator
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -57,7 +59,22 @@ func TestImportRejectsOnlyTheRowsThatViolateAConstraint(t *testing.T) {
 	assertBadLines("--skip-bad-rows "+references, "4997", "line 10:", "line 11:")
 	source.assertValue("SELECT tracking_number FROM shipments WHERE shipment_id = 30", "last")
 
+	// A chain in random order is saved in one batch, and so has one transaction ID.
+	chain, order := map[int]string{}, rand.New(rand.NewPCG(1, 1)).Perm(60)
+	for i := 1; i < len(order); i++ {
+		chain[2+order[i]] = fmt.Sprintf("1,%d%s,%d", i, strings.Repeat("x", 20000), 2+order[i-1])
+	}
+	chain[2+order[0]] = "1,,3000"
+	source.runSQL("TRUNCATE shipments")
+	s.runCommands("import " + s.writeLinkedRows(3000, chain, ""))
+	source.assertValue("SELECT count(DISTINCT xmin::text) FROM shipments WHERE weight_grams IS NOT NULL", "1")
+
 	// Line 3 is not saved when line 5 ends the import, so the continuation must include it.
 	source.runSQL("TRUNCATE shipments")
 	s.run(1, "--from-line 3;", "import "+s.writeLinkedRows(9, map[int]string{3: "1,,9", 5: "1,,heavy"}, ""))
+
+	// A reference to another table ends the import, even if that table's name contains this one's.
+	source.runSQL(`TRUNCATE shipments; CREATE TABLE shipments_numbers (number text PRIMARY KEY);
+		ALTER TABLE shipments ADD FOREIGN KEY (tracking_number) REFERENCES shipments_numbers`)
+	assertBadLines(s.writeLinkedRows(9, map[int]string{5: "1,unknown,"}, ""), "3", "line 5:")
 }

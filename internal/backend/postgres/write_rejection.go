@@ -30,10 +30,16 @@ func (g *writeGroup) rejectRow(cause error) error {
 	const foreignKeyViolation = "23503"
 	rejection := newRejection(cause)
 	serverError, isServerError := errors.AsType[*pgconn.PgError](cause)
-	if isServerError && serverError.Code == foreignKeyViolation && strings.Contains(serverError.Detail, g.Table.Name) {
+	if isServerError && serverError.Code == foreignKeyViolation && hasQuotedName(serverError.Detail, g.Table.Name) {
 		failure.MarkMissingReference(rejection)
 	}
 	return rejection
+}
+
+// hasQuotedName reports whether message has name in quotation marks, which depend on the server's language.
+func hasQuotedName(message, name string) bool {
+	parts := strings.FieldsFunc(message, func(character rune) bool { return strings.ContainsRune(`"«»„“”`, character) })
+	return slices.ContainsFunc(parts, func(part string) bool { return strings.TrimSpace(part) == name })
 }
 
 var errRepeatedRejection = failure.New(failure.Invalid,

@@ -11,6 +11,9 @@ import (
 // maxPostponedBytes bounds the memory of postponedRows, in which each row takes postponedRowBytes beside its data.
 const maxPostponedBytes, postponedRowBytes = 256 << 20, 1 << 10
 
+// batchRowBytes allows for what a row takes in a request beside its data.
+const batchRowBytes = 64
+
 // postponedRows holds the rows that reference an absent row of the table, which a later line can still provide.
 type postponedRows struct {
 	writers *writerSet
@@ -110,7 +113,7 @@ func (p *postponedRows) saveBackward(ctx context.Context, postponed []*postponed
 
 // saveCycles saves the rows that reference each other, and so are valid only together. The store's message names the
 // absent key, so the rows that have the batch's message when alone are those that the batch must leave out.
-func (p *postponedRows) saveCycles(ctx context.Context, postponed []*postponedRow) error {
+func (p *postponedRows) saveCycles(ctx context.Context, postponed []*postponedRow, attemptCount int) error {
 	postponed = slices.Clone(postponed)
 	removeRows := func(message string) {
 		postponed = slices.DeleteFunc(postponed, func(row *postponedRow) bool {
@@ -118,7 +121,7 @@ func (p *postponedRows) saveCycles(ctx context.Context, postponed []*postponedRo
 		})
 	}
 	removeRows("")
-	for sentCount := 0; len(postponed) > 1 && len(postponed) != sentCount; {
+	for sentCount := 0; len(postponed) > 1 && len(postponed) != sentCount && attemptCount > 0; attemptCount-- {
 		err := p.putRows(ctx, postponed)
 		if !isRejection(err) {
 			return err
@@ -131,6 +134,13 @@ func (p *postponedRows) saveCycles(ctx context.Context, postponed []*postponedRo
 
 // retryRows saves the rows whose references have become valid.
 func (p *postponedRows) retryRows(ctx context.Context) error {
+	// A pass below saves only a few rows of a chain in random order, whereas one batch of all rows needs no order.
+	const wholeBatchAttemptCount = 16
+	if pending := p.listPending(); p.byteCount-len(pending)*(postponedRowBytes-batchRowBytes) <= client.MaxBatchBytes {
+		if err := p.saveCycles(ctx, pending, wholeBatchAttemptCount); err != nil {
+			return err
+		}
+	}
 	for previousCount := 0; len(p.listPending()) != previousCount; {
 		previousCount = len(p.rows)
 		if err := p.saveBackward(ctx, p.rows); err != nil {
@@ -140,7 +150,7 @@ func (p *postponedRows) retryRows(ctx context.Context) error {
 			continue
 		}
 		for postponed := range slices.Chunk(p.rows, maxBatchRowCount) {
-			if err := p.saveCycles(ctx, postponed); err != nil {
+			if err := p.saveCycles(ctx, postponed, len(postponed)); err != nil {
 				return err
 			}
 		}
