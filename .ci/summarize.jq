@@ -2,7 +2,7 @@
 # A test's own messages come after its last log records, so that a truncated CI log still has them.
 def is_log_record: test("^\\s*(time=|[0-9]{4}/[0-9]{2}/[0-9]{2} |=== )");
 
-foreach (inputs | fromjson? // {Action: "build-output", Output: (. + "\n")}) as $event ({};
+foreach (inputs | fromjson? // {Action: "build-output", Output: (. + "\n")}) as $event ({output: {}};
   "\($event.Package) \($event.Test)" as $key
   | .report = []
   | if $event.Action == "output" then
@@ -16,6 +16,10 @@ foreach (inputs | fromjson? // {Action: "build-output", Output: (. + "\n")}) as 
           .report = ($lines | map(select(is_log_record))[-20:] + map(select(is_log_record | not)))
         elif $event.Test | not then
           .report = $lines[-1:]
+        else . end
+      # A test that was running when its process panicked or timed out gets no result event.
+      | if $event.Action == "fail" and ($event.Test | not) then
+          .report = [.output | to_entries[] | select(.key | startswith($event.Package + " ")) | .value[] | select(is_log_record | not)] + .report
         else . end
     else . end;
   .report[])
