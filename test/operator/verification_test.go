@@ -95,6 +95,14 @@ func TestRollbackIsRefusedWhileTheTotalTableIsKnownToDiffer(t *testing.T) {
 
 	s.runCommands("verify --repair", "rollback")
 	source.assertValue("SELECT count(*) FROM shipments WHERE status = 'damaged'", "0")
+
+	// No verification runs while a sink is paused.
+	s.runCommands("cutover")
+	source.runSQL(damage)
+	s.run(1, "in total", "verify")
+	s.runCommands("pause search", "rebuild total")
+	assertRollbackSafety(true)
+	source.assertValue("SELECT count(*) FROM shipments WHERE status IS NULL", "100")
 }
 
 func TestSplitAfterAnAbortScansEachRowOnce(t *testing.T) {

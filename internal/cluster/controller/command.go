@@ -52,6 +52,7 @@ func (c *Command) applyOperation(state *State) (voidsVerify bool, err error) {
 		// The revision jumps when the controller may have lost commands, so their generations are not used again.
 		return state.Begin(*c.BeginOperation, state.Revision)
 	case c.AdvanceOperation != nil:
+		state.clearRebuiltDifference(c.AdvanceOperation)
 		return state.Advance(c.AdvanceOperation)
 	}
 	return false, nil

@@ -1,8 +1,12 @@
 package controller
 
 import (
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
+	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 	"github.com/tablesplit/tablesplit/internal/split/verify"
 )
 
@@ -37,6 +41,16 @@ func (i *Intent) MayTotalDiffer() bool {
 		return *i.HasTotalDifference
 	}
 	return i.LastVerify != nil && !i.LastVerify.HasPassed
+}
+
+// clearRebuiltDifference clears HasTotalDifference if report completes a rebuild of the total table, which then stays
+// incomplete until it has the shards' rows. A verify would need every other sink to answer.
+func (i *Intent) clearRebuiltDifference(report *lifecycle.Report) {
+	active := i.GetOperation()
+	if i.HasTotalDifference != nil && active != nil && active.Kind == lifecycle.KindRebuild &&
+		report.Outcome == lifecycle.OutcomeCompleted && slices.Contains(active.Targets, change.TotalLog.String()) {
+		i.HasTotalDifference = new(false)
+	}
 }
 
 // FindVerificationRun returns the run whose progress counts now. None does during an operation.
