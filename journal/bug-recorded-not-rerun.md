@@ -5,7 +5,6 @@ Models found these in earlier runs and reviews. Each is **open**: it was not run
 | Entry | Fault | Recorded in |
 |---|---|---|
 | 2.15 | `rebuild search` or `verify` times out on a saturated OpenSearch | [independent-check](independent-check.md) |
-| 3.3 | OpenSearch lags by up to 22 s with healthy nodes | [opensearch](opensearch.md) |
 | 3.8 | Writes stopped for 25 s after a failover of PostgreSQL shards | [postgresql-check](postgresql-check.md) |
 | 3.9 | The bound on p99 during the copy is missed. One [run for another entry](bug-recorded-2.13-copy-starves.md) missed it too | [admission](admission.md) |
 | 3.11 | The load of one client machine collapses after a cutover | [independent-check](independent-check.md) |
