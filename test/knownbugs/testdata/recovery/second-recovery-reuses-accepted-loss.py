@@ -18,9 +18,9 @@ def check_restore(cluster, is_control):
         cluster.kill_nodes("source", *lost_nodes)
         cluster.replace_disks(None, *lost_nodes)
         cluster.start_nodes(survivor)
-        time.sleep(2)
         for shard in range(cluster.shard_count):
-            cluster.require_cli("cluster", "recover", f"shard/{shard}", "--accept-data-loss")
+            if not wait_until(lambda: cluster.run_cli("cluster", "recover", f"shard/{shard}", "--accept-data-loss")[0] == 0, 60):
+                raise SetupError(f"cluster recover shard/{shard} did not succeed within 60 s")
         cluster.start_nodes(*lost_nodes)
         if not wait_until(lambda: not any(name.startswith("shard") for name in cluster.list_unready_nodes()), 40):
             raise SetupError(f"unready nodes: {cluster.list_unready_nodes()}")
