@@ -9,7 +9,6 @@ var knownBugs = []knownBug{
 	{script: "postgresql/spanning-statement-misses-row.py", dependsOnTiming: true},
 	{script: "recovery/restored-finished-shard-lacks-writes.py", dependsOnTiming: true},
 	{script: "recovery/restored-source-erases-later-writes.py", dependsOnTiming: true},
-	{script: "recovery/second-recovery-reuses-accepted-loss.py", dependsOnTiming: true},
 	{script: "upgrade/restored-shard-takes-duplicate.py", dependsOnTiming: true},
 	{script: "upgrade/upgrade-during-dump.py", dependsOnTiming: true},
 }
