@@ -21,7 +21,8 @@ const maxCancelConcurrency = 64
 
 // abandonedWrite is a session's request to one shard that ended with an unknown outcome. A paused node may still apply it.
 type abandonedWrite struct {
-	request change.RequestID
+	// attempt is the session's id, which a cancellation names. It equals request unless that has an idempotency key.
+	request, attempt change.RequestID
 	// cancelLock is held by the call that sends the cancellation.
 	cancelLock *semaphore.Weighted
 	// isResolved means that the request has been applied, or never will be.
@@ -42,14 +43,14 @@ func (a *abandonedWrites) dropExpired() {
 	}
 }
 
-func (a *abandonedWrites) addWrite(request change.RequestID, keys ...[]byte) {
+func (a *abandonedWrites) addWrite(request, attempt change.RequestID, keys ...[]byte) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.dropExpired()
 	if a.generations[0] == nil {
 		a.generations[0] = map[uint64][]*abandonedWrite{}
 	}
-	write := &abandonedWrite{request: request, cancelLock: semaphore.NewWeighted(1)}
+	write := &abandonedWrite{request: request, attempt: attempt, cancelLock: semaphore.NewWeighted(1)}
 	for _, key := range keys {
 		hash := xxh3.Hash(key)
 		a.generations[0][hash] = append(slices.DeleteFunc(a.generations[0][hash], isResolved), write)
@@ -70,10 +71,14 @@ func (a *abandonedWrites) listUnresolved(key []byte) []*abandonedWrite {
 }
 
 // cancelAbandonedWrites returns nil once no abandoned write of this client can change rows, of which it uses Shard and Key.
-func (c *Client) cancelAbandonedWrites(ctx context.Context, rows ...EncodedRow) error {
+// It skips the attempts of the request repeated, which may be zero: a store applies at most one of them.
+func (c *Client) cancelAbandonedWrites(ctx context.Context, repeated change.RequestID, rows ...EncodedRow) error {
 	var rowByWrite map[*abandonedWrite]EncodedRow
 	for _, row := range rows {
 		for _, write := range c.owners[row.Shard].abandoned.listUnresolved(row.Key) {
+			if write.request == repeated {
+				continue
+			}
 			if rowByWrite == nil {
 				rowByWrite = map[*abandonedWrite]EncodedRow{}
 			}
@@ -99,7 +104,7 @@ func (c *Client) cancelWrite(ctx context.Context, write *abandonedWrite, row Enc
 	if isResolved(write) {
 		return nil
 	}
-	request := wire.Marshal(change.NewCancellation(write.request, row.Key))
+	request := wire.Marshal(change.NewCancellation(write.attempt, row.Key))
 	if _, err := c.callOwner(ctx, row.Shard, row.Key, change.MethodWrite, request); err != nil && !errors.Is(err, errRequestSuperseded) {
 		return err
 	}

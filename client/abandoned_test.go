@@ -87,15 +87,20 @@ func TestWriteIsNotSentUnlessTheAbandonedWriteIsCancelled(t *testing.T) {
 	}
 }
 
-// Expected to fail: see journal/bug-recorded-1.14-late-write.md. The test passes while the abandoned write is applied last.
-func TestKnownBugAbandonedKeyedWriteIsAppliedAfterALaterWrite(t *testing.T) {
+func TestAbandonedKeyedWriteIsCancelledAndStaysRepeatable(t *testing.T) {
 	cluster, c := startCluster(t)
-	deliverRequest := abandonWrite(t, cluster, func(ctx context.Context) error {
-		return dropResult(c.Put(ctx, newShipment(7, "abandoned"), client.IdempotencyKey("first")))
-	})
-	expectError(t, nil, dropResult(c.Put(t.Context(), newShipment(7, "later"))))
+	putKeyed := func(ctx context.Context) error {
+		return dropResult(c.Put(ctx, newShipment(7, "keyed"), client.IdempotencyKey("first")))
+	}
+	deliverRequest, deliverRepeat := abandonWrite(t, cluster, putKeyed), abandonWrite(t, cluster, putKeyed)
+	expectError(t, nil, dropResult(c.Put(t.Context(), newShipment(7, "later"), client.IdempotencyKey("second"))))
 	deliverRequest()
-	if status := getStatus(t, c); status != "abandoned" {
-		t.Fatalf("the row has status %v: make this a regular test, and remove the known issue", status)
+	deliverRepeat()
+	if status := getStatus(t, c); status != "later" {
+		t.Fatalf("the row has status %v, expected that of the later write", status)
+	}
+	expectError(t, nil, putKeyed(t.Context()))
+	if status := getStatus(t, c); status != "keyed" {
+		t.Fatalf("the row has status %v, expected that of the acknowledged repeat", status)
 	}
 }

@@ -69,7 +69,7 @@ func (c *Client) PutBatchEncoded(ctx context.Context, rows []EncodedRow) error {
 		}
 	}
 	for _, sideRows := range [][]EncodedRow{totalRows, shardRows} {
-		if err := c.cancelAbandonedWrites(ctx, sideRows...); err != nil {
+		if err := c.cancelAbandonedWrites(ctx, change.RequestID{}, sideRows...); err != nil {
 			return classifyWriteError(ctx, err, false)
 		}
 	}
@@ -106,7 +106,7 @@ func (b *batchCall) recordAbandonedRows(rows []EncodedRow) {
 		keysByShard[row.Shard] = append(keysByShard[row.Shard], row.Key)
 	}
 	for shard, keys := range keysByShard {
-		b.client.owners[shard].abandoned.addWrite(b.request, keys...)
+		b.client.owners[shard].abandoned.addWrite(b.request, b.request, keys...)
 	}
 }
 

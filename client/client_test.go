@@ -127,6 +127,7 @@ func TestSearchConvertsQueryAndResult(t *testing.T) {
 	expected, err := query.Parse(cluster.Schema, []byte(`{"limit": 2, "facets": ["status"], "filter": {"carrier": null, "created_at": {"lt": "1970-01-01T00:00:01.000000005Z"},
 		"description": {"match": "pallet"}, "status": ["held", ""], "tracking_number": {"prefix": "RV"}}}`))
 	expectError(t, nil, err)
+	expected.ExpectedColumns = cluster.Schema.ListShownColumns(true)
 	if actual := <-received; !reflect.DeepEqual(wire.Marshal(&actual), wire.Marshal(expected)) {
 		t.Errorf("the query is %+v; expected %+v", actual, expected)
 	}

@@ -70,7 +70,7 @@ func (c *Client) Export(ctx context.Context, options ExportOptions, visit func(p
 		}
 	}
 	scan := change.Scan{Range: options.Range}
-	if c.router.Routes().ClusterVersion >= clusterversion.V3 {
+	if c.router.IsVersionActive(clusterversion.V3) {
 		scan.Columns = c.schema.ListShownColumns(options.From == Search)
 	}
 	for _, group := range groups {

@@ -87,7 +87,7 @@ func (c *Client) GetEncoded(ctx context.Context, key []byte, options ...ReadOpti
 func (c *Client) sendRead(ctx context.Context, buffers *scratch, key []byte, from Copy) (EncodedRow, error) {
 	request := wire.Writer{Buffer: buffers.request[:0]}
 	read := change.Read{Key: key, OwnerOnly: from == ""}
-	if c.router.Routes().ClusterVersion >= clusterversion.V3 {
+	if c.router.IsVersionActive(clusterversion.V3) {
 		read.ExpectedColumns = c.shownColumns
 		if from == Search {
 			read.ExpectedColumns = c.schema.ListShownColumns(true)

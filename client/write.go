@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -161,17 +162,24 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 	shard := c.schema.ComputeShard(write.Key, c.ShardCount())
 	ctx, cancel := c.limitDuration(ctx)
 	defer cancel()
-	if err := c.cancelAbandonedWrites(ctx, EncodedRow{Shard: shard, Key: write.Key}); err != nil {
+	if err := c.cancelAbandonedWrites(ctx, write.Request, EncodedRow{Shard: shard, Key: write.Key}); err != nil {
 		return Result{}, classifyWriteError(ctx, err, false)
 	}
 	window := &c.owners[shard].window
 	if err := window.acquire(ctx); err != nil {
 		return Result{}, classifyWriteError(ctx, failure.New(failure.Unavailable, "the write was not sent, because earlier writes to shard %d are still being retried: %v", shard, err), false)
 	}
-	if sessions := &c.owners[shard].sessions; write.Request.IsZero() {
-		var index int
-		write.Request, index = sessions.acquire()
-		defer sessions.release(index)
+	sessions := &c.owners[shard].sessions
+	attempt, sessionIndex := sessions.acquire()
+	defer sessions.release(sessionIndex)
+	isCancellable := true
+	switch {
+	case write.Request.IsZero():
+		write.Request = attempt
+	case c.router.IsVersionActive(clusterversion.V3):
+		write.Attempt = attempt
+	default:
+		isCancellable = false
 	}
 	request := wire.Writer{Buffer: buffers.request[:0]}
 	write.Encode(&request)
@@ -182,9 +190,8 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 	slot.release(err == nil)
 	if err != nil {
 		err = classifyWriteError(ctx, err, reply.isUnknown)
-		// A write with an idempotency key must stay repeatable.
-		if errors.Is(err, ErrOutcomeUnknown) && !write.Request.IsKeyed() {
-			c.owners[shard].abandoned.addWrite(write.Request, write.Key)
+		if errors.Is(err, ErrOutcomeUnknown) && isCancellable {
+			c.owners[shard].abandoned.addWrite(write.Request, attempt, write.Key)
 		}
 		return Result{}, err
 	}

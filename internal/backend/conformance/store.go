@@ -26,6 +26,7 @@ func RunStore(t *testing.T, newStores func(t *testing.T) Stores) {
 		{"AbortAndCutoverExcludeEachOther", testAbortAndCutoverExcludeEachOther},
 		{"OnlyTheCurrentCommandHoldsOrReleasesTheLog", testOnlyTheCurrentCommandHoldsOrReleasesTheLog},
 		{"RetriesSurviveHandoffs", testRetriesSurviveHandoffs},
+		{"CancelledAttemptIsRefusedOnEitherSide", testCancelledAttemptIsRefusedOnEitherSide},
 		{"RetryOfALostWriteIsAppliedAgain", testRetryOfALostWriteIsAppliedAgain},
 		{"CutoverRebuildAndRollback", testCutoverRebuildAndRollback},
 	} {
@@ -235,6 +236,24 @@ func testRetriesSurviveHandoffs(f *storeFixture) {
 		f.handOff(0)
 	}
 	insertAndRetryAll()
+	f.assertConverged()
+}
+
+func testCancelledAttemptIsRefusedOnEitherSide(f *storeFixture) {
+	f.startSplit()
+	write := newPut(0, 0, 1)
+	write.Request, write.Attempt = change.NewKeyedRequestID("first", *write), change.RequestID{Session: [16]byte{1}, Sequence: 1}
+	_, err := f.Write(f.ctx, change.TotalLog, change.NewCancellation(write.Attempt, write.Key))
+	f.require(err)
+	for range 2 {
+		_, err := f.Write(f.ctx, f.getOwner(0), write)
+		f.assertCode(err, failure.Superseded)
+		f.handOff(0)
+	}
+	write.Attempt.Sequence++
+	f.write(write, change.OutcomeCreated)
+	write.Attempt.Sequence++
+	f.write(write, change.OutcomeCreated)
 	f.assertConverged()
 }
 

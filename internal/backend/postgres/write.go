@@ -163,8 +163,10 @@ func (g *writeGroup) lockAndRead(ctx context.Context, connection *pgx.Conn) (err
 		if isNewShard {
 			shards = append(shards, request.shard)
 		}
-		if !request.Request.IsZero() && (isNewShard || !g.isBatch) {
-			sessions, sessionShards = append(sessions, request.Request.Session[:]), append(sessionShards, request.shard)
+		for _, id := range [...]*change.RequestID{&request.Request, &request.Attempt} {
+			if !id.IsZero() && (isNewShard || !g.isBatch) {
+				sessions, sessionShards = append(sessions, id.Session[:]), append(sessionShards, request.shard)
+			}
 		}
 		if err := g.ValidateKey(request.Key); err != nil {
 			return err

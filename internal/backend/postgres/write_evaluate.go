@@ -35,6 +35,10 @@ func (g *writeGroup) evaluate() {
 		}
 	}
 	for _, request := range g.requests {
+		if request.err == nil && !request.Attempt.IsZero() {
+			receipt := g.receipts[receiptKey{request.shard, request.Attempt.Session}]
+			request.err = receipt.CheckAttempt(request.Attempt)
+		}
 		if request.err != nil {
 			continue
 		}

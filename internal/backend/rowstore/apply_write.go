@@ -31,6 +31,9 @@ func (a *applier) applyWrite(body []byte) ([]byte, error) {
 		return nil, err
 	}
 	shard, err := a.checkWrite(&a.state, number)
+	if err == nil {
+		err = a.checkAttempt(number, write.Attempt)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -44,6 +47,17 @@ func (a *applier) applyWrite(body []byte) ([]byte, error) {
 	out := a.startResult()
 	result.Encode(out)
 	return out.Buffer, nil
+}
+
+// checkAttempt returns an error if attempt is the change.Write.Attempt of a write that its client has abandoned.
+func (a *applier) checkAttempt(shard int, attempt change.RequestID) error {
+	if attempt.IsZero() {
+		return nil
+	}
+	if receipt, found := a.sessions.findReceipt(shard, attempt.Session); found {
+		return receipt.CheckAttempt(attempt)
+	}
+	return nil
 }
 
 // checkRetry returns the first result of a request that was already applied to shard.

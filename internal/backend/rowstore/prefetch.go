@@ -68,6 +68,7 @@ func (a *applier) addReadKeys(kind commandKind, body []byte) {
 		var hint rowHint
 		if shard, err := decodeWriteCommand(body, &hint, &write); err == nil {
 			a.sessions.addReadSession(shard, write.Request)
+			a.sessions.addReadSession(shard, write.Attempt)
 			// The hint may be of an index within this call. It is right for the first command that reads the key even
 			// so, because only such commands see the entry, and every change to the row before that one replaces it.
 			if row := a.rows.add(write.Key, getNeededPart(&write)); row != nil && a.hints.isCurrent(write.Key, &hint) {

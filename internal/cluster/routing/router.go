@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -84,6 +85,16 @@ func (r *Router) Pool() *rpc.Pool { return r.pool }
 
 // Routes returns the current routes, which the caller must not modify.
 func (r *Router) Routes() *Routes { return r.routes.Load() }
+
+// IsVersionActive reports whether the routes show that the cluster has reached version. If they do not, a Router from
+// Connect asks for newer ones in the background, because nothing else tells it of an upgrade.
+func (r *Router) IsVersionActive(version clusterversion.Version) bool {
+	isActive := r.Routes().ClusterVersion >= version
+	if !isActive && len(r.seeds) > 0 {
+		r.startRefresh()
+	}
+	return isActive
+}
 
 // SetRoutes replaces the routes if the new ones have a higher Revision.
 func (r *Router) SetRoutes(routes Routes) {

@@ -16,6 +16,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/table/query"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
@@ -66,6 +67,7 @@ func Start(t testing.TB, table *schema.Schema, shardCount int) *Cluster {
 		replicas = append(replicas, routing.Replica{Name: fmt.Sprint("node-", index), Address: listener.Addr().String()})
 	}
 	routes := routing.Routes{ShardCount: shardCount, SearchPartitionCount: 1, Groups: map[uint32][]routing.Replica{routing.TotalGroup: replicas, routing.SearchGroup(0): replicas}}
+	routes.ClusterVersion = clusterversion.Newest
 	routes.Schema, _ = json.Marshal(table.Definition()) // strings and integers always encode
 	for shard := range shardCount {
 		routes.Groups[routing.ShardGroup(shard)], c.epochs = replicas, append(c.epochs, change.InitialEpoch)

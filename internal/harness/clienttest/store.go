@@ -67,6 +67,9 @@ func (c *Cluster) serveWrite(call *Call) ([]byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	shard, err := c.checkOwner(call.Group, write.Key)
+	if receipt := c.receipts[receiptKey{shard, write.Attempt.Session}]; err == nil && !write.Attempt.IsZero() {
+		err = receipt.CheckAttempt(write.Attempt)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -40,6 +40,11 @@ func (s *Store) Write(ctx context.Context, write *change.Write) (change.WriteRes
 func (s *Store) WriteWithHook(ctx context.Context, write *change.Write, onEvaluate func()) (result change.WriteResult, err error) {
 	err = s.runAsOwner(ctx, write.Key, s.state.CheckWrite, func(shard *change.ShardState) error {
 		onEvaluate()
+		if receipt, found := s.receipts[receiptKey{shard.Shard, write.Attempt.Session}]; found && !write.Attempt.IsZero() {
+			if err := receipt.CheckAttempt(write.Attempt); err != nil {
+				return err
+			}
+		}
 		if receipt, found := s.receipts[receiptKey{shard.Shard, write.Request.Session}]; found && !write.Request.IsZero() {
 			if isRetry, err := receipt.CheckRetry(write.Request); isRetry || err != nil {
 				result = receipt.Result

@@ -44,6 +44,9 @@ func (w *Write) Encode(out *wire.Writer) {
 	out.Bytes(w.Value)
 	w.IfVersion.Encode(out)
 	encodeOmittedColumns(out, w.OmittedColumns)
+	if out.Extension(attemptExtension, !w.Attempt.IsZero()) {
+		w.Attempt.Encode(out)
+	}
 }
 
 // Decode implements wire.Message.
@@ -54,6 +57,10 @@ func (w *Write) Decode(in *wire.Reader) {
 	w.Value = in.Bytes()
 	w.IfVersion.Decode(in)
 	w.OmittedColumns = decodeOmittedColumns(in)
+	w.Attempt = RequestID{}
+	if in.Extension(attemptExtension) {
+		w.Attempt.Decode(in)
+	}
 }
 
 // Encode implements wire.Message.
@@ -138,7 +145,7 @@ func (r *RowPage) Decode(in *wire.Reader) {
 	r.Rows = wire.DecodeList(in, r.Rows)
 }
 
-const omittedExtension = "omitted"
+const omittedExtension, attemptExtension = "omitted", "attempt"
 
 // The extensions of Read.ExpectedColumns and ReadResult.AbsentColumns, and of their equivalents in a search.
 const ExpectedColumnsExtension, AbsentColumnsExtension = "expected columns", "absent columns"

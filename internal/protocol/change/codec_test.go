@@ -87,7 +87,7 @@ func TestCodecsRoundTripAndRejectTruncation(t *testing.T) {
 		for length := range encoded {
 			// Without its last extension, a message is a whole one of version 1.
 			rest := wire.NewReader(encoded[length:])
-			isVersion1 := rest.Extension(omittedExtension) || rest.Extension(revisionExtension) ||
+			isVersion1 := rest.Extension(omittedExtension) || rest.Extension(attemptExtension) || rest.Extension(revisionExtension) ||
 				rest.Extension(columnHashesExtension) || rest.Extension(ExpectedColumnsExtension) || rest.Extension(AbsentColumnsExtension) ||
 				rest.Extension(generationExtension) || rest.Extension(lifecycleExtension) || rest.Extension(voidsReceiptsExtension)
 			prefix := newMessage(seed)

@@ -48,6 +48,7 @@ var unusedVersion = Version{Epoch: math.MaxUint32, Position: 1}
 
 // NewCancellation returns a write that changes nothing, with the id of an abandoned request to the shard of key.
 // A store applies whichever of the two arrives first, and answers the other from its receipt.
+// For a write with an idempotency key, request is its Attempt.
 func NewCancellation(request RequestID, key []byte) *Write {
 	return &Write{Request: request, Operation: OperationDelete, Key: key, IfVersion: unusedVersion}
 }
@@ -75,6 +76,15 @@ func (r *Receipt) CheckRetry(request RequestID) (bool, error) {
 	default:
 		return false, nil
 	}
+}
+
+// CheckAttempt compares a Write.Attempt with the stored receipt of its session. It returns an error if the client has
+// cancelled the attempt, or has sent a later request in that session.
+func (r *Receipt) CheckAttempt(attempt RequestID) error {
+	if attempt.Sequence > r.Request.Sequence {
+		return nil
+	}
+	return failure.New(failure.Superseded, "attempt %d"+supersededText+"%d", attempt.Sequence, r.Request.Sequence)
 }
 
 // supersededText is all that identifies that error of CheckRetry, in every release.

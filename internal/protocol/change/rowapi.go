@@ -36,6 +36,9 @@ type Write struct {
 	IfVersion Version
 	// OmittedColumns is as in Row.
 	OmittedColumns []int
+	// Attempt, in a write with an idempotency key, is a session's id that tells this call from its repeats, so that it alone
+	// can be cancelled. The write leaves no receipt for it. It needs cluster version 3.
+	Attempt RequestID
 }
 
 // Outcome is the definite result of a Write.

@@ -43,7 +43,7 @@ const (
 	BelowFloor
 	// NeedsRepair is a chunk for a shard that has stale rows and accepts only patches.
 	NeedsRepair
-	// Superseded is a request from a reader whose lease has a successor.
+	// Superseded is a request from a reader whose lease has a successor, or a write that its client has cancelled.
 	Superseded
 	// Refused is an operation whose precondition does not hold. Nothing changed.
 	Refused

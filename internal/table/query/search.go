@@ -28,7 +28,7 @@ func Search(ctx context.Context, router *routing.Router, table *schema.Schema, q
 	slices.Sort(partitions)
 	partitions = slices.Compact(partitions)
 
-	if routes.ClusterVersion >= clusterversion.V3 {
+	if router.IsVersionActive(clusterversion.V3) {
 		q.ExpectedColumns = table.ListShownColumns(true)
 	}
 	body, results := wire.Marshal(q), make([]Result, len(partitions))
