@@ -29,19 +29,6 @@ func (s *recoverySession) acceptLoss(group string) {
 	s.run(0, "", "cluster recover "+group+" --accept-data-loss")
 }
 
-// waitForRepair returns once a verify has passed. A recovery that is still in progress voids one.
-func (s *recoverySession) waitForRepair() {
-	s.Helper()
-	s.runCommands("wait --until caught-up --timeout 60s")
-	s.waitUntil("no recovery voids the verify", func() bool {
-		_, err := s.runProgram(executable, 0, "", "verify")
-		if err != nil && !strings.Contains(err.Error(), "happened during the verify") {
-			s.Fatal(err)
-		}
-		return err == nil
-	})
-}
-
 func TestRestoredWriteSideLosesNoWriteThatTheOtherTableHas(t *testing.T) {
 	s := startRecoverySession(t)
 	connection := s.connect(s.cluster.Config)
@@ -53,7 +40,7 @@ func TestRestoredWriteSideLosesNoWriteThatTheOtherTableHas(t *testing.T) {
 		s.insertRound(string(role), 30)
 		s.runCommands("wait --until caught-up --timeout 60s")
 		s.editDisks(restoreDisk, role)
-		s.waitForRepair()
+		s.runCommands("wait --until caught-up --timeout 60s")
 		s.requireRows(rowCounts)
 		s.requireWriteSide(connection, []client.Copy{client.Total, client.Shards}[i])
 	}
@@ -78,6 +65,6 @@ func TestDivergedTablesKeepTheirWritesUntilTheLossIsAccepted(t *testing.T) {
 	s.acceptLoss("shard/0")
 	s.acceptLoss("shard/1")
 	s.require(s.cluster.Start(t.Context()))
-	s.waitForRepair()
+	s.runCommands("wait --until caught-up --timeout 60s")
 	s.requireRows(map[string]int{"first": 50, "uncompared": 30})
 }

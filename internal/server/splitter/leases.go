@@ -89,7 +89,7 @@ func (s *Service) listJobs(state *controller.State) map[string]job {
 		jobs[controller.CoordinatorLease] = job{term: lease.Term, run: func(ctx context.Context) {
 			s.runCoordinator(ctx, topology)
 		}}
-		jobs[supervisorJob] = job{term: lease.Term, run: s.newSupervisor().Run}
+		jobs[supervisorJob] = job{term: lease.Term, run: s.supervisor.Run}
 	}
 	for log := change.TotalLog; int(log) < s.Cluster.Shards; log++ {
 		name := controller.GetReaderLease(log)

@@ -17,6 +17,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/split/backfill"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
+	"github.com/tablesplit/tablesplit/internal/split/recovery"
 	"github.com/tablesplit/tablesplit/internal/split/stream"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
@@ -61,6 +62,7 @@ type Service struct {
 	Options
 	tasks        *taskDispatcher
 	verification *verificationRunner
+	supervisor   *recovery.Supervisor
 	// shardMigration is the last result of findLostShardMigration. Only reissueLostCommands uses it.
 	shardMigration *lifecycle.Operation
 
@@ -73,6 +75,7 @@ type Service struct {
 func New(options Options, server *rpc.Server) *Service {
 	s := &Service{Options: options, readers: map[change.LogID]*stream.Reader{}}
 	s.tasks, s.verification = newTaskDispatcher(s, server), &verificationRunner{service: s}
+	s.supervisor = s.newSupervisor()
 	server.Handle(methodReport, rpc.RightNode, rpc.ServeJSON(s.serveReport))
 	server.Handle(controller.MethodReaderLoads, rpc.RightNode, rpc.ServeJSON(s.serveReaderLoads))
 	server.Handle(admin.MethodStatus, rpc.RightRead, rpc.ServeJSON(s.serveStatus))

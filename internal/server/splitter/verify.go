@@ -28,7 +28,7 @@ func (s *Service) serveVerify(ctx context.Context, request rpc.Request, send fun
 
 func (s *Service) runVerify(ctx context.Context, principal string, request admin.VerifyRequest, onProgress func(verify.Progress)) (admin.VerifyResult, error) {
 	// A recovery that is over must void the verify before this one, and not this one.
-	s.newSupervisor().Settle(ctx)
+	s.supervisor.Settle(ctx)
 	state, coordinator, err := s.requireCoordinator(ctx)
 	if err != nil {
 		return admin.VerifyResult{}, err

@@ -42,7 +42,7 @@ func (s *Service) serveWait(ctx context.Context, principal string, until admin.C
 // waitUntilReady returns once a passed verify still counts after every sink has caught up.
 func (s *Service) waitUntilReady(ctx context.Context, principal string) error {
 	// A recovery that is over must void the last verify first.
-	s.newSupervisor().Settle(ctx)
+	s.supervisor.Settle(ctx)
 	for {
 		verified, err := s.waitUntilVerified(ctx, principal)
 		if err == nil {

@@ -28,6 +28,8 @@ type Supervisor struct {
 
 	// total is the last polled state of the total table.
 	total atomic.Pointer[change.State]
+	// voidMutexes maps each target's name to the *sync.Mutex of voidMarkedVerify.
+	voidMutexes sync.Map
 }
 
 // Run polls every store until ctx ends.
@@ -36,6 +38,7 @@ func (s *Supervisor) Run(ctx context.Context) {
 }
 
 // Settle does the supervisor's work until no recovery is left that would void a verify, or for at most settleTimeout.
+// A concurrent Run of the same Supervisor then voids no verify for those recoveries.
 func (s *Supervisor) Settle(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
@@ -144,18 +147,40 @@ func (s *Supervisor) recoverTarget(ctx context.Context, target *change.Target, s
 	} else if state.HasUnconfirmedShard() {
 		confirmErr = confirmSink(ctx, s.Topology, target.Sink, state)
 	}
-	// An amendment of an unconfirmed shard would make its confirmation fail.
-	marked := slices.DeleteFunc(slices.Clone(state.Shards), func(shard change.ShardState) bool {
-		return !shard.Recovery.VoidsVerify || shard.Recovery.IsUnconfirmed
-	})
-	if len(marked) == 0 {
+	if len(listMarkedShards(state)) == 0 {
 		return confirmErr
 	}
-	err := s.VoidVerify(ctx, target.Name)
+	return errors.Join(confirmErr, s.voidMarkedVerify(ctx, target))
+}
+
+// listMarkedShards returns the shards with VoidsVerify.
+func listMarkedShards(state *change.State) []change.ShardState {
+	// An amendment of an unconfirmed shard would make its confirmation fail.
+	return slices.DeleteFunc(slices.Clone(state.Shards), func(shard change.ShardState) bool {
+		return !shard.Recovery.VoidsVerify || shard.Recovery.IsUnconfirmed
+	})
+}
+
+// voidMarkedVerify voids the verify and clears VoidsVerify. It reads the marks under a mutex, because a mark that
+// another call has cleared would void a verify that began after the recovery.
+func (s *Supervisor) voidMarkedVerify(ctx context.Context, target *change.Target) error {
+	stored, _ := s.voidMutexes.LoadOrStore(target.Name, &sync.Mutex{})
+	mutex := stored.(*sync.Mutex)
+	mutex.Lock()
+	defer mutex.Unlock()
+	state, err := readState(ctx, target.Sink)
+	if err != nil {
+		return err
+	}
+	marked := listMarkedShards(state)
+	if len(marked) == 0 {
+		return nil
+	}
+	err = s.VoidVerify(ctx, target.Name)
 	for i := 0; i < len(marked) && err == nil; i++ {
 		amendment := change.NewAmendment(&marked[i])
 		amendment.Recovery.VoidsVerify = false
 		err = amend(ctx, target.Sink, amendment)
 	}
-	return errors.Join(confirmErr, err)
+	return err
 }
