@@ -12,8 +12,7 @@
   can also follow only the jump of the restart after a backup, so `Recovery.LastChange` has the last real change.
 - **Missed at first:** Other models found that `status` panicked on a PostgreSQL read that had timed out, and that a restart
   of an uncompared finished shard forgot an accepted loss. Once it was kept, a backup could bring it back, so the other
-  table remembers the last acceptance that was used. A backup with an earlier one is not recognized. A crash directly after `cluster recover` can still forget it,
-  and the other table's writes are then kept.
+  table remembers [which acceptances were used](bug-second-recovery-reuses-accepted-loss.md).
 - **Tests:** `TestRestoredWriteSideLosesNoWriteThatTheOtherTableHas`,
   `TestDivergedTablesKeepTheirWritesUntilTheLossIsAccepted` and `split/recovery/loss_test.go`. The simulation requires
   that a restart without a loss never needs the operator.

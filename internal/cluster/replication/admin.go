@@ -12,6 +12,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 // The RPC methods of the controller and, for a forced recovery, the operator. Each addresses one group and has a JSON body.
@@ -102,7 +103,30 @@ func (h *Host) handleDestroyReplica(ctx context.Context, request rpc.Request) ([
 	})
 }
 
+// handleForceRecovery returns once the restart command is committed. Until then, a crash forgets that it is forced.
 func (h *Host) handleForceRecovery(ctx context.Context, request rpc.Request) ([]byte, error) {
+	if _, err := h.startForcedRecovery(ctx, request); err != nil {
+		return nil, err
+	}
+	errUncommitted := errors.New("the restart command is not committed")
+	for {
+		_, err := h.callReplica(ctx, request, nil, func(r *replica, done func([]byte, error)) {
+			if r.continuity.isForced && r.needsRestartCommand() {
+				done(nil, errUncommitted)
+			} else {
+				done(nil, nil)
+			}
+		})
+		if !errors.Is(err, errUncommitted) {
+			return nil, err
+		}
+		if err := wait.SleepOrFail(ctx, tickInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (h *Host) startForcedRecovery(ctx context.Context, request rpc.Request) ([]byte, error) {
 	if len(request.Body) > 0 {
 		return h.restartEmptyGroup(ctx, request)
 	}

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -60,4 +61,41 @@ func TestLeaderThatOutlivesTheRestartOfBothFollowersCommitsTheRestartCommand(t *
 		node.Start()
 	}
 	c.requireValue(c.Nodes[0], "restart", "1")
+}
+
+// deferringPolicy sets the key "forced" only in a forced restart, whose command it withholds from the leader at first.
+type deferringPolicy struct {
+	stampingPolicy
+	forcedCallCount atomic.Int64
+}
+
+func (p *deferringPolicy) BuildCommand(group uint32, isForced bool) ([]byte, error) {
+	if !isForced {
+		return p.stampingPolicy.BuildCommand(group, isForced)
+	}
+	// The first call only checks that the command exists.
+	if count := p.forcedCallCount.Add(1); count > 1 && count < 10 {
+		return nil, errors.New("the command is deferred")
+	}
+	return []byte("forced=true"), nil
+}
+
+func TestForcedRecoveryOutlivesAnImmediateRestart(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithPolicy(t, &deferringPolicy{})
+	c.write(testGroup, "k", "v")
+	for _, node := range c.Nodes {
+		node.Stop()
+	}
+	survivor := c.Nodes[0]
+	survivor.Start()
+	plan := replication.RecoveryPlan{Survivor: getStatus(survivor), Address: survivor.Address}
+	if err := c.waitForAnswer(func() error { return replication.ForceRecovery(t.Context(), c.Pool, plan) }); err != nil {
+		t.Fatal(err)
+	}
+	survivor.Stop()
+	for _, node := range c.Nodes {
+		node.Start()
+	}
+	c.requireValue(survivor, "forced", "true")
 }

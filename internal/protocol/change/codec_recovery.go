@@ -26,10 +26,13 @@ func (r *Recovery) Encode(out *wire.Writer) {
 	out.Uvarint(r.JumpEnds[0])
 	out.Uvarint(r.JumpEnds[1])
 	out.Extension("uncompared", r.IsUncompared)
-	if out.Extension("loss", r.RestartPosition != 0 || r.AcceptanceID != 0 || r.PeerAcceptanceID != 0 || !r.LastChange.IsZero()) {
+	hasAcceptance := r.AcceptancePosition != 0 || r.IsAcceptanceInherited || r.PeerAcceptancePosition != 0
+	if out.Extension("loss", r.RestartPosition != 0 || hasAcceptance || r.Discarded != Jump{} || !r.LastChange.IsZero()) {
 		out.Uvarint(r.RestartPosition)
-		out.Uvarint(r.AcceptanceID)
-		out.Uvarint(r.PeerAcceptanceID)
+		out.Uvarint(r.AcceptancePosition)
+		out.Bool(r.IsAcceptanceInherited)
+		out.Uvarint(r.PeerAcceptancePosition)
+		r.Discarded.Encode(out)
 		r.LastChange.Encode(out)
 	}
 }
@@ -44,11 +47,14 @@ func (r *Recovery) Decode(in *wire.Reader) {
 	r.PeerHead = in.Uvarint()
 	r.JumpEnds = [2]uint64{in.Uvarint(), in.Uvarint()}
 	r.IsUncompared = in.Extension("uncompared")
-	r.RestartPosition, r.AcceptanceID, r.PeerAcceptanceID, r.LastChange = 0, 0, 0, Version{}
+	r.RestartPosition, r.Discarded, r.LastChange = 0, Jump{}, Version{}
+	r.AcceptancePosition, r.IsAcceptanceInherited, r.PeerAcceptancePosition = 0, false, 0
 	if in.Extension("loss") {
 		r.RestartPosition = in.Uvarint()
-		r.AcceptanceID = in.Uvarint()
-		r.PeerAcceptanceID = in.Uvarint()
+		r.AcceptancePosition = in.Uvarint()
+		r.IsAcceptanceInherited = in.Bool()
+		r.PeerAcceptancePosition = in.Uvarint()
+		r.Discarded.Decode(in)
 		r.LastChange.Decode(in)
 	}
 }

@@ -42,10 +42,14 @@ type Recovery struct {
 
 	// RestartPosition, while NeedsComparison, follows the head that the table's log had at its first uncompared Restart.
 	RestartPosition uint64
-	// AcceptanceID, unless 0, identifies the operator's permission for the pending comparison to discard writes.
-	AcceptanceID uint64
-	// PeerAcceptanceID is the last AcceptanceID with which the other table was compared.
-	PeerAcceptanceID uint64
+	// AcceptancePosition, unless 0, is the head at which the operator allowed the pending comparison to discard writes.
+	AcceptancePosition uint64
+	// IsAcceptanceInherited means that a Restart has followed the acceptance, which may thus come from a backup.
+	IsAcceptanceInherited bool
+	// PeerAcceptancePosition is the highest AcceptancePosition with which the other table has been compared.
+	PeerAcceptancePosition uint64
+	// Discarded contains every position of the other table's log whose write this table has discarded in a comparison.
+	Discarded Jump
 	// LastChange is at least the version of every change that the table has received as a sink.
 	LastChange Version
 }
@@ -89,7 +93,11 @@ func (s *State) ApplyRestart(restart *Restart) []Record {
 	if isNew && !restart.HasNoExemption || s.Self == NoLog || mutation.Enabled(mutation.Jump) {
 		return nil
 	}
-	return []Record{s.appendJump(s.Head + MinJump + restart.Nonce%MinJump)}
+	return []Record{s.appendJump(s.computeJumpEnd(restart))}
+}
+
+func (s *State) computeJumpEnd(restart *Restart) uint64 {
+	return s.Head + MinJump + restart.Nonce%MinJump
 }
 
 // IsLogReleasedBy reports whether restart ends the hold on the store's log. A stopped store may have lost the commit
@@ -104,8 +112,9 @@ func (s *State) recordRestart(shard *ShardState, restart *Restart) {
 		recovery.RestartPosition = s.Head + 1
 	}
 	if restart.IsForced {
-		recovery.AcceptanceID = restart.Nonce + 1
+		recovery.AcceptancePosition = s.computeJumpEnd(restart)
 	}
+	recovery.IsAcceptanceInherited = recovery.AcceptancePosition != 0 && !restart.IsForced
 	if recovery.LastChange.IsZero() {
 		recovery.LastChange = cmp.Or(s.GetCheckpoint(shard), Version{Epoch: InitialEpoch})
 	}

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -29,12 +28,35 @@ func (t *table) findRestartPosition() uint64 {
 
 func (t *table) isLossAccepted(other *table) bool {
 	recovery := t.shard.Recovery
-	if recovery.AcceptanceID != 0 {
-		// A finished shard serves before its comparison, so its backup can have an acceptance that has been used since.
-		return !t.state.IsFinalOwner(t.shard) || recovery.AcceptanceID != other.shard.Recovery.PeerAcceptanceID
+	if recovery.AcceptancePosition != 0 {
+		return !t.isAcceptanceOutdated(other)
 	}
 	// Before cluster version 3, a forced restart sets only VoidsVerify.
 	return recovery.RestartPosition == 0 && recovery.VoidsVerify
+}
+
+// isAcceptanceOutdated reports whether t may be from a backup whose acceptance has been used since, so that other can
+// have writes that the operator never gave up.
+func (t *table) isAcceptanceOutdated(other *table) bool {
+	recovery := t.shard.Recovery
+	if !recovery.IsAcceptanceInherited || recovery.AcceptancePosition > other.shard.Recovery.PeerAcceptancePosition {
+		return false
+	}
+	// A crash can interrupt the comparison that uses the acceptance. other then has nothing from after it.
+	accepted := change.Version{Epoch: t.shard.Epoch, Position: recovery.AcceptancePosition}
+	return !t.state.Owns(t.shard) || !other.state.GetCheckpoint(other.shard).Less(accepted)
+}
+
+// recordDiscardedWrites follows confirmWith, after which the log of owner continues above PeerHead.
+func (t *table) recordDiscardedWrites(owner *table) {
+	recovery := &t.amendment.Recovery
+	discarded := change.Jump{From: owner.findRestartPosition() - 1, To: recovery.PeerHead}
+	if earlier := recovery.Discarded; earlier.To != 0 {
+		discarded = change.Jump{From: min(earlier.From, discarded.From), To: max(earlier.To, discarded.To)}
+	}
+	if isVersion3 := owner.shard.Recovery.RestartPosition != 0; isVersion3 {
+		recovery.Discarded = discarded
+	}
 }
 
 // hasLostWritesOf reports whether t is an unconfirmed write side, and sink has writes of its epoch that t lacks.
@@ -78,7 +100,8 @@ func (t *table) hasUncomparedWrites() bool {
 
 // isSupersededBy reports whether sink has every write of the write side t, and later ones that are to be kept.
 func (t *table) isSupersededBy(sink *table) bool {
-	hasDiverged := sink.amendment.LostPosition != 0 || t.hasUncomparedWrites()
+	hasDiverged := sink.amendment.LostPosition != 0 || t.hasUncomparedWrites() ||
+		sink.shard.Recovery.Discarded.Contains(t.findRestartPosition()-1)
 	return t.hasLostWritesOf(sink) && !t.isLossAccepted(sink) && sink.shard.IsComplete() && !hasDiverged
 }
 
@@ -120,7 +143,6 @@ func ListUncomparedShards(state *change.State) (shards []int) {
 
 // AcceptLoss lets the pending comparison of each shard of store discard writes, as after a forced change.Restart.
 func AcceptLoss(ctx context.Context, store change.Store) error {
-	acceptanceID := 1 + rand.Uint64N(change.MinJump)
 	isAmended := map[int]bool{}
 	for {
 		state, err := store.GetState(ctx)
@@ -134,7 +156,7 @@ func AcceptLoss(ctx context.Context, store change.Store) error {
 		}
 		amendment := change.NewAmendment(state.FindShard(shards[index]))
 		if amendment.Recovery.VoidsVerify = true; amendment.Recovery.RestartPosition != 0 {
-			amendment.Recovery.AcceptanceID = acceptanceID
+			amendment.Recovery.AcceptancePosition, amendment.Recovery.IsAcceptanceInherited = state.Head, false
 		}
 		if err = amend(ctx, store, amendment); err != nil && !failure.Is(err, failure.Refused) {
 			return err

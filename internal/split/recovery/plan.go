@@ -4,8 +4,6 @@
 package recovery
 
 import (
-	"cmp"
-
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
@@ -78,6 +76,9 @@ func planConfirmation(a, b *table) error {
 	}
 	a.confirmWith(b)
 	b.confirmWith(a)
+	if owner.hasLostWritesOf(sink) {
+		sink.recordDiscardedWrites(owner)
+	}
 	return nil
 }
 
@@ -86,8 +87,8 @@ func (t *table) confirmWith(other *table) {
 	hasLostHandoff := other.shard.Epoch > t.shard.Epoch+1 || other.shard.Epoch > t.shard.Epoch && t.shard.Fence == 0
 	recovery := &t.amendment.Recovery
 	recovery.IsUnconfirmed, recovery.IsBlank, recovery.PeerHead = false, false, other.state.Head
-	recovery.RestartPosition, recovery.AcceptanceID = 0, 0
-	recovery.PeerAcceptanceID = cmp.Or(other.shard.Recovery.AcceptanceID, recovery.PeerAcceptanceID)
+	recovery.RestartPosition, recovery.AcceptancePosition, recovery.IsAcceptanceInherited = 0, 0, false
+	recovery.PeerAcceptancePosition = max(recovery.PeerAcceptancePosition, other.shard.Recovery.AcceptancePosition)
 	recovery.VoidsVerify = recovery.VoidsVerify || hasLostHandoff || t.amendment.LostPosition != 0
 	if lost := other.amendment.LostPosition; lost != 0 {
 		recovery.PeerHead = max(recovery.PeerHead, lost+change.MinJump)
