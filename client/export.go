@@ -46,7 +46,8 @@ type ExportResult struct {
 // Export streams the live rows of a copy to visit, in pages that are valid until
 // it returns. It reads one store after another, each in key order from one
 // snapshot. If a replica fails, it resumes on another after the last row, and the
-// Positions then span both snapshots. An error from visit is returned unchanged.
+// Positions then span both snapshots. It returns ErrUnavailable if the store may have lost
+// writes between the two, and a visited row has changed. An error from visit is returned unchanged.
 // It returns ErrNotReady if a store lacks a column of the Schema because of a migration.
 func (c *Client) Export(ctx context.Context, options ExportOptions, visit func(page []EncodedRow) error) (ExportResult, error) {
 	var result ExportResult
@@ -112,10 +113,9 @@ type groupExport struct {
 	page     change.RowPage
 	rowCount int64
 	lag      time.Duration
-	// lastKey is the last key passed to visit, at lastProgress.
-	lastKey      []byte
-	lastProgress time.Time
-	hasResumed   bool
+	// visited has the rows passed to visit until lastProgress, and interrupted those before the last scan.
+	visited, interrupted exportPrefix
+	lastProgress         time.Time
 }
 
 var errStopped = errors.New("the export was stopped")
@@ -129,16 +129,10 @@ func (e *groupExport) scanRange(ctx context.Context, scan change.Scan) ([]change
 	}
 	e.lag, _ = e.client.lags.getLag(ctx, e.client.router, e.group, routing.FormatGroup(e.group))
 	after, err := e.scanWithRetries(ctx, scan, e.receivePage)
-	if err != nil || !e.hasResumed {
+	if err != nil || e.interrupted.lastKey == nil {
 		return after.Snapshots, err
 	}
-	for index := range after.Snapshots {
-		after.Snapshots[index].Low = Version{}
-		if found := slices.IndexFunc(before.Snapshots, func(s change.Snapshot) bool { return s.Shard == after.Snapshots[index].Shard }); found >= 0 {
-			after.Snapshots[index].Low = before.Snapshots[found].Low
-		}
-	}
-	return after.Snapshots, nil
+	return e.joinSnapshots(ctx, scan, before, after)
 }
 
 // scanWithRetries retries until the client's timeout has passed without progress.
@@ -159,8 +153,8 @@ func (e *groupExport) scanWithRetries(ctx context.Context, scan change.Scan, rec
 		if pinnedAddress != "" {
 			address = pinnedAddress
 		}
-		if e.lastKey != nil {
-			scan.Range.Start, e.hasResumed = append(slices.Clone(e.lastKey), 0), true
+		if e.visited.lastKey != nil {
+			scan.Range.Start, e.interrupted = e.visited.getEnd(), e.visited
 		}
 		body, lastErr = router.Pool().Stream(ctx, address, e.group, change.MethodExport, wire.Marshal(&scan), receive)
 		if e.visitErr != nil || (lastErr != nil && time.Since(e.lastProgress) > e.client.timeout) {
@@ -187,7 +181,7 @@ func (e *groupExport) receivePage(body []byte) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	e.lastKey = append(e.lastKey[:0], rows[len(rows)-1].Key...)
+	e.visited.addRows(rows)
 	e.rowCount += int64(len(rows))
 	e.visitErr = e.visit(rows)
 	e.lastProgress = time.Now()

@@ -2,9 +2,11 @@ package operator
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/client"
@@ -58,5 +60,37 @@ func checkExportAcrossMigration(t *testing.T, s *session) {
 	_, err := olderClient.Export(t.Context(), client.ExportOptions{From: client.Search}, func([]client.EncodedRow) error { return nil })
 	if !errors.Is(err, client.ErrNotReady) || !strings.Contains(err.Error(), `"status"`) {
 		t.Fatalf("Export with the previous schema returned %v, expected ErrNotReady with the column's name", err)
+	}
+}
+
+func TestExportAcrossARestoreDoesNotMixTwoHistories(t *testing.T) {
+	t.Run("built-in", func(t *testing.T) { checkExportAcrossRestore(startSmallSession(t, 1, false)) })
+	t.Run("PostgreSQL", func(t *testing.T) {
+		s, _, _ := startSessionOnPostgreSQL(t)
+		checkExportAcrossRestore(s)
+	})
+}
+
+func checkExportAcrossRestore(s *session) {
+	// The rows exceed the buffers of a stream, so the restore interrupts the export.
+	importRows := func(status string) {
+		lines := []string{"shipment_id,account_id,status,details"}
+		for id := range 100 {
+			lines = append(lines, fmt.Sprintf("%d,%[1]d,%s,%s", id, status, strings.Repeat("x", 400<<10)))
+		}
+		path := filepath.Join(s.TempDir(), "rows.csv")
+		s.requireNoError(os.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o600))
+		s.runCommands("import " + path)
+	}
+	importRows("restored")
+	restoreNodes := sync.OnceFunc(s.backUpNodes(config.RoleSource))
+	importRows("lost")
+	options := client.ExportOptions{From: client.Total}
+	_, err := s.connect(s.cluster.Config).Export(s.Context(), options, func([]client.EncodedRow) error {
+		restoreNodes()
+		return nil
+	})
+	if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "repeat the export") {
+		s.Fatalf("Export returned %v, expected ErrUnavailable for the lost writes", err)
 	}
 }

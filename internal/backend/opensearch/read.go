@@ -3,6 +3,7 @@ package opensearch
 import (
 	"context"
 	"encoding/hex"
+	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
@@ -56,6 +57,13 @@ func (p *Partition) newResetError() error {
 	return failure.New(failure.Unavailable, "opensearch: partition %d was reset during the read", p.number)
 }
 
+// hasNewRevision reports whether one of shards may have lost commits between two records.
+func hasNewRevision(before, after *record, shards []int) bool {
+	return slices.ContainsFunc(shards, func(shard int) bool {
+		return before.state.FindShard(shard).Recovery.Revision != after.state.FindShard(shard).Recovery.Revision
+	})
+}
+
 // listDocuments passes the live documents of shards that match filter to receive, in key order, a page at a time.
 // The pages are separate reads of first's index, so each document is read at some time after first. It returns the record after the last.
 func (p shardCopy) listDocuments(ctx context.Context, first *record, shards []int, filter object, needsCommit bool, receive func([]*document) error) (*record, error) {
@@ -72,7 +80,7 @@ func (p shardCopy) listDocuments(ctx context.Context, first *record, shards []in
 			page, lastKey, err = view.readPage(ctx, filter, afterKey, length)
 			return needsCommit, err
 		})
-		if err == nil && after.getIndex() != first.getIndex() {
+		if err == nil && (after.getIndex() != first.getIndex() || hasNewRevision(first, after, shownShards)) {
 			err = p.newResetError()
 		}
 		if err == nil && len(page) > 0 {
@@ -134,5 +142,6 @@ func (p *Partition) Export(ctx context.Context, scan *change.Scan, receive func(
 		return change.ScanResult{}, err
 	}
 	snapshots, err = listSnapshots(shards, before, after)
-	return change.ScanResult{Range: scan.Range, Snapshots: snapshots}, err
+	historyID := before.state.ComputeHistoryID(scan, snapshots, 0)
+	return change.ScanResult{Range: scan.Range, Snapshots: snapshots, HistoryID: historyID}, err
 }

@@ -107,6 +107,9 @@ func (r *viewReader) scan(
 		if err := v.listSnapshots(scan.Shards, ownerOnly); err != nil {
 			return err
 		}
+		if result.HistoryID, err = v.readHistoryID(ctx, scan); err != nil {
+			return err
+		}
 		for _, snapshot := range v.snapshots {
 			isBehind := slices.ContainsFunc(v.state.rows, func(row stateRow) bool { return row.ownership.Shard == snapshot.Shard && row.shown.Epoch != 0 })
 			if err := r.store.confirmer.checkCaughtUp(snapshot.Shard,
@@ -145,6 +148,21 @@ func (r *viewReader) scan(
 		err = flush()
 	}
 	return result, err
+}
+
+// readHistoryID returns the change.ScanResult.HistoryID of v.snapshots.
+func (v *view) readHistoryID(ctx context.Context, scan *change.Scan) (_ uint64, err error) {
+	var salt uint64
+	if isUninstalled := v.binding != nil && v.scanVersions == ""; isUninstalled {
+		const query = "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8"
+		err = v.connection.QueryRow(ctx, query).Scan(&salt)
+		salt += uint64(v.Table.OID)
+	}
+	// The revision does not change when a sink is repaired, so a new epoch may stem from a recovery.
+	for _, snapshot := range v.snapshots {
+		salt += uint64(snapshot.Low.Epoch)
+	}
+	return v.state.ComputeHistoryID(scan, v.snapshots, salt), err
 }
 
 // ReadRows implements change.Source. The patch has a snapshot for each shard of keys, or for all shards if there are no keys.

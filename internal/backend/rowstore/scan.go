@@ -63,6 +63,7 @@ func (t *table) scanRows(scan *change.Scan, isExport bool, send func([]byte) err
 	if result.Snapshots, err = layers.view.state.ListSnapshots(scan.Shards, !isExport); err != nil {
 		return result, err
 	}
+	result.HistoryID = layers.view.state.ComputeHistoryID(scan, result.Snapshots, 0)
 	var isIncluded [change.MaxShardCount]bool
 	for _, snapshot := range result.Snapshots {
 		if err := layers.view.state.CheckCaughtUp(snapshot.Shard); err != nil {

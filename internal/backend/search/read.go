@@ -122,6 +122,7 @@ func (p *partition) exportRows(
 		if result.Snapshots, err = whole.state.ListSnapshots(scan.Shards, false); err != nil {
 			return err
 		}
+		result.HistoryID = whole.state.ComputeHistoryID(scan, result.Snapshots, 0)
 		for _, snapshot := range result.Snapshots {
 			if err := whole.state.CheckCaughtUp(snapshot.Shard); err != nil {
 				return err

@@ -38,6 +38,9 @@ type ScanResult struct {
 	// Range is what was scanned. It ends before Scan.Range if MaxBytes was reached.
 	Range     KeyRange
 	Snapshots []Snapshot
+	// HistoryID changes when the store may have lost commits. It is 0 for a Scan without Columns,
+	// whose caller may be too old to decode it.
+	HistoryID uint64
 }
 
 // Chunk describes copied rows: all the live rows in Range of the shards in Snapshots.

@@ -38,12 +38,14 @@ func (s *Scan) Decode(in *wire.Reader) {
 
 // Encode implements wire.Message.
 func (s *ScanResult) Encode(out *wire.Writer) {
+	encodeRevisions(out, s.HistoryID)
 	s.Range.Encode(out)
 	wire.EncodeList(out, s.Snapshots)
 }
 
 // Decode implements wire.Message.
 func (s *ScanResult) Decode(in *wire.Reader) {
+	s.HistoryID = decodeRevisions(in)
 	s.Range.Decode(in)
 	s.Snapshots = wire.DecodeList(in, s.Snapshots)
 }
