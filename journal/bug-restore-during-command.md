@@ -9,9 +9,10 @@
   [starts again](bug-restored-cutover-repeats-abort.md), and a `finish` is repeated after the next cutover.
 - **Symptom 2:** A backup from between a table's stop and the release of its log kept the hold.
 - **Fix 2:** A stopped table releases its log with its restart command, from cluster version 3 on.
+- **Symptom 3:** In seed 6442452275 a delayed duplicate of the stop reached a restored table without the release, so the hold
+  stayed. Seed 6442452744 had the same symptom.
+- **Fix 3:** The leader of a stopped table releases its log by itself.
 - **Tests:** `TestDecidedCommandFailsIfARecoveryHasMovedTheWriteSide`, `TestRestartReleasesOnlyTheLogOfAStoppedTable`,
-  `TestSchedulesWithCommandsAndRecoveries`.
-- **Open:** In seed 6442452275 a delayed duplicate of the stop reaches a restored table without the release, so the hold
-  stays (`TestKnownBugDelayedStopKeepsTheLogHeld`). Seed 6442452744 has the same symptom. In seed 6442452758 a log is
-  released under a running split, which was not examined. None of the three loses a row.
+  `TestStoppedTableReleasesItsLogWithoutARequest`, `TestSchedulesWithCommandsAndRecoveries`.
+- **Open:** In seed 6442452758 a log is released under a running split, which was not examined. It loses no row.
 - **Cost:** None.

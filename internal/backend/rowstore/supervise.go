@@ -30,6 +30,7 @@ func (e *Engine) superviseTables(context.Context) error {
 		t.supervisor.superviseFloors(now, current)
 		t.supervisor.superviseReceipts(now, current)
 		t.supervisor.superviseFormat()
+		t.supervisor.superviseHold(current)
 	}
 	return nil
 }
@@ -73,6 +74,13 @@ func (s *supervisor) superviseReceipts(now time.Time, current *view) {
 func (s *supervisor) superviseFormat() {
 	if !s.view.Load().writesDeltas && s.engine.options.Version.IsActive(clusterversion.V2) && s.group.IsLeader() {
 		s.proposeUnchecked(commandUpgradeFormat, new(number(deltaFormatVersion)))
+	}
+}
+
+// superviseHold releases the log of a stopped table. A delayed stop can reach a restored table without its ReleaseLog.
+func (s *supervisor) superviseHold(current *view) {
+	if current.hold != noHold && current.state.GetLifecycle().Mode == change.ModeStopped && s.group.IsLeader() {
+		s.proposeUnchecked(commandHold, new(number(noHold)))
 	}
 }
 

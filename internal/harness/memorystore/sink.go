@@ -139,6 +139,9 @@ func (s *Store) Repair(ctx context.Context, patch *change.Patch) error {
 func (s *Store) Reset(ctx context.Context, reset *change.Reset) error {
 	return s.commit(ctx, nil, func() error {
 		err := s.state.ApplyReset(reset)
+		if err == nil && reset.Action == change.ActionStop {
+			s.log.isRetained = false // The leader of a stopped rowstore table does this by itself.
+		}
 		if err == nil && reset.Discard {
 			for _, replica := range s.replicas {
 				replica.rows.Clear(false)
