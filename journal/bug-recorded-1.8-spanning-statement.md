@@ -1,16 +1,22 @@
 # An unrouted statement that spans shards after a partial cutover
 
-- **Verdict:** Narrowed, and still open.
+- **Verdict:** Fixed for writes. No trigger fires for a read, so one without `check_key` can still see the stream's lag.
 - **Found by:** a model that reviewed the code.
-- **Symptom:** The statement succeeds on the source, and misses a row that matches only on a moved shard.
+- **Symptom:** The statement succeeded on the source, and missed a row that matched only on a moved shard.
 - **Cause:** `TS004` was raised only if no row changed.
-- **Fix:** It is also raised if the statement updates or deletes rows of two shard keys, or if its text names neither the
-  shard key nor a column of a unique index. A model that reviewed this found that comments and literals misled it.
-- **Tests:** `TestStatementThatSpansShardKeysFailsAfterAPartialCutover`, `TestStatementThatNamesNoKeyFailsAfterAPartialCutover`.
-- **Cost:** Such statements, including an upsert that updates rows of several keys, have to be split by key between the
-  first and the last cutover. An unrouted one without the shard key's name reads the catalog in that time.
-- **Open:** A statement that finds rows of one key, and names a key but spans several, starts with another word such as
-  `WITH`, or runs in a view or function. A trigger sees rows and text, not the parsed condition. No trigger fires for a read.
-- **Failed attempt:** `TS004` for every unrouted update or delete after a partial cutover. It refuses the documented
-  single statement on its own write side, so a canary of one shard stops such writers on all of them.
-  `TestStatementWithoutRowsSucceedsOnTheWriteSide` and two other tests of plain use failed.
+- **Fix:** An unrouted update or delete also gets it unless its text proves that it keeps to one shard key
+  (`backend/postgres/condition.sql`). A form that the check does not know is refused. That is safe for an application that
+  follows the documents, because it already repeats a statement through its router after `TS004`.
+- **Tests:** `TestOnlySingleKeyStatementsRunUnroutedAfterAPartialCutover`,
+  `TestStatementThatSpansShardKeysFailsAfterAPartialCutover`, `TestStatementThatNamesNoKeyFailsAfterAPartialCutover`.
+- **Cost:** Between the first and the last cutover, an update in a function, trigger or cascade needs `check_key` even if it
+  keeps to one key. The check adds about 0.7 ms to an unrouted update on the source in that time (1.6 to 1.9 ms for a
+  transaction instead of 0.9 to 1.1 ms, three runs of 500), and one query after a rollback. Routed statements do not run it.
+
+## Failed attempts
+
+- **`TS004` for every unrouted update or delete.** It refuses the documented single statement on its own write side, so a
+  canary of one shard stops such writers on all of them. `TestStatementWithoutRowsSucceedsOnTheWriteSide` and two other
+  tests of plain use failed.
+- **`TS004` only on evidence of several keys,** which was rows of two keys, or a text without a key column's name. Lists,
+  ranges, `WITH`, views and functions gave no such evidence, and comments and literals at first misled the check.

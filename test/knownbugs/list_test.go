@@ -6,7 +6,6 @@ var knownBugs = []knownBug{
 	{script: "capture/unmappable-byte-blocks-sinks.py"},
 	{script: "postgresql/backup-without-fence.py", dependsOnTiming: true},
 	{script: "postgresql/sink-read-goes-backward.py", dependsOnTiming: true},
-	{script: "postgresql/spanning-statement-misses-row.py", dependsOnTiming: true},
 	{script: "recovery/restored-finished-shard-lacks-writes.py", dependsOnTiming: true},
 	{script: "recovery/restored-source-erases-later-writes.py", dependsOnTiming: true},
 	{script: "upgrade/restored-shard-takes-duplicate.py", dependsOnTiming: true},

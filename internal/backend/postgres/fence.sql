@@ -117,42 +117,11 @@ BEGIN
   IF NOT is_open THEN
     PERFORM {meta}.reject_gained_shards(other_shards);
     IF cardinality(other_shards) < {shard_count} THEN
-      RAISE 'the statement changed no row or spans shard keys, and table % is the write side of only some shards', {table_literal}
+      RAISE 'the statement changed no row or may span shard keys, and table % is the write side of only some shards', {table_literal}
         USING ERRCODE = 'TS004', HINT = 'Start the transaction with SELECT {meta}.check_key(SHARD_KEY::text).';
     END IF;
     PERFORM {meta}.check_snapshot(shard) FROM {meta}.ownership ORDER BY shard;
   END IF;
-END
-$body$;
-
-CREATE OR REPLACE FUNCTION {meta}.split_words(sql_text text) RETURNS text[] LANGUAGE sql IMMUTABLE
-  RETURN array_remove(regexp_split_to_array(lower(sql_text COLLATE "C"), '[^a-z0-9_]+'), '');
-
--- Raises an error after a partial cutover if the client's UPDATE or DELETE of the table cannot be limited to one shard key,
--- because it names neither that column nor one of a unique index. A trigger has only the statement's text to tell that.
-CREATE OR REPLACE FUNCTION {meta}.check_condition() RETURNS void
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
-DECLARE
-  sql_text text := current_query();
-  words text[];
-BEGIN
-  IF (SELECT bool_and(is_owner) FROM {meta}.ownership) THEN
-    RETURN;
-  END IF;
-  -- Removes the literals and comments, unless an escape or a dollar quote could hide the end of one.
-  IF strpos(sql_text, chr(92)) = 0 AND sql_text !~ '[$][^0-9]' THEN
-    sql_text := regexp_replace(sql_text, '("[^"]*")|''[^'']*''|--[^' || chr(10) || chr(13) || ']*|/[*](?:[^*]|[*]+[^*/])*[*]+/', chr(92) || '1 ', 'g');
-  END IF;
-  words := {meta}.split_words(sql_text);
-  IF words[1] = 'begin' THEN
-    words := words[2:];
-  END IF;
-  PERFORM {meta}.check_snapshot(NULL) FROM pg_class WHERE oid = {table_literal}::regclass
-    AND words[1] IN ('update', 'delete') AND {meta}.split_words(relname) <@ words[2:5] COLLATE "C" AND NOT words && '{ctid, current}'
-    AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND CASE WHEN attname = {shard_key_literal}
-      THEN attgenerated <> '' OR {meta}.split_words(attname) <@ words COLLATE "C"
-      ELSE EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indisunique AND (attnum = ANY(indkey) OR indexprs IS NOT NULL))
-        AND {meta}.split_words(attname) <@ words COLLATE "C" END);
 END
 $body$;
 
@@ -167,7 +136,7 @@ $body$;
 CREATE OR REPLACE FUNCTION {meta}.check_row() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
 DECLARE
   key_text text COLLATE "C";
-  seen text COLLATE "C";
+  has_row text;
   shard int;
 BEGIN
   IF {meta}.is_own_session() AND pg_trigger_depth() = 1 THEN
@@ -186,20 +155,9 @@ BEGIN
   IF {meta}.is_known_open(shard) IS NOT TRUE THEN
     PERFORM {meta}.check_snapshot(coalesce(shard, -1));
   END IF;
-  IF {is_shard} THEN
-    RETURN NULL;
-  END IF;
-  -- has_row is 'off' before an unrouted statement's first row, then has that row's shard key, and is 'on' after a second one.
-  seen := current_setting('{meta}.has_row', true);
-  IF seen = 'off' THEN
-    seen := set_config('{meta}.has_row', '=' || key_text, true);
-    IF TG_OP <> 'INSERT'
-      AND current_query() !~ ('[[:<:]]' || regexp_replace({shard_key_literal}, '[^a-zA-Z0-9_]', '.', 'g') || '[[:>:]]') THEN
-      PERFORM {meta}.check_condition();
-    END IF;
-  ELSIF starts_with(seen, '=') AND seen <> '=' || key_text AND TG_OP <> 'INSERT' THEN
-    -- The statement's condition spans shard keys, so it may have missed a row of a shard that has another write side.
-    PERFORM {meta}.check_snapshot(NULL), set_config('{meta}.has_row', 'on', true);
+  IF NOT {is_shard} THEN
+    -- An assignment is faster than PERFORM.
+    has_row := set_config('{meta}.has_row', 'on', true);
   END IF;
   RETURN NULL;
 END
@@ -265,11 +223,18 @@ $body$;
 -- A shard's updates and deletes fire none either.
 CREATE OR REPLACE FUNCTION {meta}.check_statement() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
 BEGIN
-  IF NOT {is_shard} AND current_setting('{meta}.has_row', true) NOT IN ('', 'off')
+  IF NOT {is_shard} AND TG_OP = 'INSERT' AND current_setting('{meta}.has_row', true) = 'on'
     OR current_setting('{meta}.routed_key', true) <> '' THEN
     RETURN NULL;
   ELSIF {meta}.is_own_session() OR {is_shard} AND {meta}.is_known_open({log}) THEN
     RETURN NULL;
+  ELSIF NOT {is_shard} AND current_setting('{meta}.has_row', true) = 'on' THEN
+    -- check_row has accepted the statement's rows, but its condition may also match a row that only a shard has.
+    IF NOT EXISTS (SELECT FROM {meta}.route WHERE NOT is_owner) THEN
+      RETURN NULL;
+    ELSIF {meta}.is_single_key_statement(TG_RELID) THEN
+      RETURN NULL;
+    END IF;
   END IF;
   PERFORM {meta}.check_snapshot(CASE WHEN {is_shard} THEN {log} END);
   RETURN NULL;
@@ -359,4 +324,4 @@ REVOKE ALL ON FUNCTION {meta}.reject_gained_shards, {meta}.check_statement, {met
 -- These run as the application, and ALTER DEFAULT PRIVILEGES may have removed the usual grant.
 GRANT EXECUTE ON FUNCTION {meta}.compute_shard, {meta}.check_shard, {meta}.check_key, {meta}.normalize_key,
   {meta}.check_row, {meta}.check_snapshot, {meta}.get_token, {meta}.lock_shard, {meta}.is_known_open,
-  {meta}.is_own_session, {meta}.begin_row, {meta}.check_any_shard, {meta}.check_condition, {meta}.reject_shard_key_change, {meta}.route_transaction TO PUBLIC;
+  {meta}.is_own_session, {meta}.begin_row, {meta}.check_any_shard, {meta}.reject_shard_key_change, {meta}.route_transaction TO PUBLIC;

@@ -32,6 +32,8 @@ var (
 	logScript string
 	//go:embed fence.sql
 	fenceScript string
+	//go:embed condition.sql
+	conditionScript string
 	//go:embed format1.sql
 	format1Script string
 	//go:embed format2.sql
@@ -74,7 +76,7 @@ func (s *Store) buildFunctionScript(format int) string {
 	if s.hasLog() && format == 1 {
 		script += format1Script
 	} else if s.hasLog() {
-		script += logScript + fenceScript
+		script += logScript + conditionScript + fenceScript
 	}
 	return buildRevisionUpdate(getFunctionScriptName(format)) + script + privilegesScript
 }
