@@ -18,9 +18,12 @@
 - **Missed a third time:** A combined copy that did not answer was left out, and was emptied when it returned. Now only
   one whose server reports that the database does not exist is left out (`TestEmptyClusterDoesNotEraseACombinedCopy`,
   `TestNewClusterServesBeforeTheDatabaseOfACombinedCopyExists`). A new cluster therefore waits for those servers too.
-- **On PostgreSQL** a source without metadata cannot be kept closed, and the repeated `abort` emptied the index. That
-  now waits while the source has no row (`TestErasedControllerAndDatabasesDoNotEraseTheIndex`). Open: after its first
-  row, the source looks like one that was restored from before `start`, and the index is emptied.
+- **On PostgreSQL** a source without metadata cannot be kept closed, and the repeated `abort` emptied the index. A first
+  fix waited only while the source had no row. Now a splitter compares the first 256 rows of each such copy with the
+  source (`split/recovery/orphan.go`). If fewer than half are equal, it repeats no `abort` and refuses `start`, and the
+  index answers only exports, until the operator's `abort` (`TestErasedControllerAndDatabasesDoNotEraseTheIndex`).
+  Otherwise the source counts as restored from before `start`, as documented
+  (`TestIndexOfASourceFromBeforeTheStartIsAborted`). Limit: a `start` while no such copy answers is not refused.
 - **Rejected:** Refusing only the repair, for a cursor that lies in the log's first jump. The table would have answered
   404 meanwhile, and after one write it looks like a restored backup.
 - **Test:** `TestEmptyTablesDoNotEraseTheIndex`.

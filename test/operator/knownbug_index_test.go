@@ -17,12 +17,3 @@ func TestKnownBugIndexCannotHoldAVeryLargeRow(t *testing.T) {
 		})
 	})
 }
-
-// Expected to fail: see journal/bug-empty-tables-erase-index.md. The test passes while the abort is repeated.
-func TestKnownBugFirstRowOfAnErasedSourceErasesTheIndex(t *testing.T) {
-	s, source := startErasedSessionOnPostgreSQL(t)
-	source.runSQL("INSERT INTO shipments (shipment_id, account_id) VALUES (101, 101)")
-	s.waitUntil("the abort is repeated; if the bug is fixed, make this an ordinary test", func() bool {
-		return len(s.cluster.FindLogLines(`"action":"abort"`)) > 0
-	})
-}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 )
 
@@ -89,31 +90,51 @@ func TestShardThatLostAMigrationGetsItsIndexAgain(t *testing.T) {
 	shards[0].assertValue("SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('by_tracking_number')", "t")
 }
 
-// startErasedSessionOnPostgreSQL returns a cluster in which only the index has the 100 rows, and knows of their split.
-func startErasedSessionOnPostgreSQL(t *testing.T) (*recoverySession, sqlDatabase) {
+// startErasedSessionOnPostgreSQL returns a cluster in which only the index knows of the split of 100 rows.
+// sourceSQL runs while the other nodes are down.
+func startErasedSessionOnPostgreSQL(t *testing.T, sourceSQL string) *recoverySession {
 	started, source, shards := startSessionOnPostgreSQL(t)
 	s := &recoverySession{session: started}
 	s.runCommands("start", "wait --until ready")
 	stopped := slices.Concat(s.listNodeNames(config.RoleController), s.listNodeNames(config.RoleSplitter), s.listNodeNames(config.RoleGateway))
 	s.eraseNodes(stopped...)
 	dropMetadata := "DROP SCHEMA " + source.runSQL("SELECT nspname FROM pg_namespace WHERE nspname LIKE 'tablesplit%'") + " CASCADE; "
-	source.runSQL(dropMetadata + "TRUNCATE shipments")
+	source.runSQL(dropMetadata + sourceSQL)
 	for _, shard := range shards {
 		shard.runSQL(dropMetadata + "DROP TABLE shipments")
 	}
 	s.startNamedNodes(stopped...)
-	return s, source
+	return s
 }
 
 func TestErasedControllerAndDatabasesDoNotEraseTheIndex(t *testing.T) {
-	s, _ := startErasedSessionOnPostgreSQL(t)
-	s.waitUntil("a splitter has decided on the abort", func() bool {
-		if lines := s.cluster.FindLogLines("repeated after a recovery"); len(lines) > 0 {
-			t.Fatalf("a command was repeated: %s", lines[0])
-		}
-		return len(s.cluster.FindLogLines("the source is empty")) > 0
-	})
-	if count := strings.Count(s.run(0, "", "export --from search"), "\n"); count != 100 {
-		t.Fatalf("the index has %d rows, expected 100", count)
+	for name, sourceSQL := range map[string]string{
+		"empty source":       "TRUNCATE shipments",
+		"source of new rows": "UPDATE shipments SET status = 'new' WHERE shipment_id > 1",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startErasedSessionOnPostgreSQL(t, sourceSQL)
+			const reason = "may have the last copy"
+			s.waitUntil("a splitter has decided on the abort", func() bool {
+				if lines := s.cluster.FindLogLines("repeated after a recovery"); len(lines) > 0 {
+					t.Fatalf("a command was repeated: %s", lines[0])
+				}
+				return len(s.cluster.FindLogLines(reason)) > 0
+			})
+			s.run(1, reason, "start")
+			_, err := s.connect(s.cluster.Config).Search(t.Context(), client.Query{})
+			if err == nil || !strings.Contains(err.Error(), reason) {
+				t.Fatalf("Search returned %v, expected an error with %q", err, reason)
+			}
+			if count := strings.Count(s.run(0, "", "export --from search"), "\n"); count != 100 {
+				t.Fatalf("the index has %d rows, expected 100", count)
+			}
+			s.runCommands("abort", "start", "wait --until ready")
+			s.callGateway(http.MethodPost, "/v1/search", "{}")
+		})
 	}
+}
+
+func TestIndexOfASourceFromBeforeTheStartIsAborted(t *testing.T) {
+	startErasedSessionOnPostgreSQL(t, "DELETE FROM shipments WHERE shipment_id > 90").waitForRepeatedCommand("abort")
 }

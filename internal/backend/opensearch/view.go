@@ -100,6 +100,9 @@ func (v view) search(ctx context.Context, request object) (*searchResponse, erro
 func (p shardCopy) read(ctx context.Context, shownShards []int, use func(view) (needsCommit bool, err error)) (*record, error) {
 	before, err := p.loadRecord(ctx)
 	if err == nil {
+		err = before.state.CheckCaughtUp(shownShards...)
+	}
+	if err == nil {
 		before, _, err = p.readAt(ctx, before, shownShards, use)
 	}
 	return before, err
@@ -113,7 +116,7 @@ func (p shardCopy) readAt(
 	// The nodes take turns, so another attempt avoids one that is cut off, or makes the transport avoid it.
 	const maxAttemptCount = 3
 	for attemptCount := 1; ; before, attemptCount = after, attemptCount+1 {
-		if err := before.state.CheckCaughtUp(shownShards...); err != nil {
+		if err := before.state.CheckExport(shownShards...); err != nil {
 			return nil, nil, err
 		}
 		needsCommit, readErr := p.useView(ctx, before, use)
@@ -126,7 +129,7 @@ func (p shardCopy) readAt(
 		after, err = p.loadRecord(ctx)
 		if err == nil && readErr == nil && len(shownShards) > 0 {
 			if after, err = p.checkContinuity(ctx, after); err == nil {
-				err = after.state.CheckCaughtUp(shownShards...)
+				err = after.state.CheckExport(shownShards...)
 			}
 		}
 		if err == nil && readErr == nil && needsCommit && !after.state.HasPassed(after.Ceilings...) {

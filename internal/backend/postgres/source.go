@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
@@ -44,15 +43,6 @@ var errScanLimit = errors.New("the scan has reached its byte limit")
 // Scan implements change.Source.
 func (s *Store) Scan(ctx context.Context, scan *change.Scan, receive func([]change.Row) error) (change.ScanResult, error) {
 	return s.views.scan(ctx, scan, nil, receive)
-}
-
-// HasRows reports whether the table has a row. It needs no metadata.
-func (s *Store) HasRows(ctx context.Context) (hasRows bool, err error) {
-	table := pgtable.Quote(s.options.SchemaName, s.options.Schema.Definition().Table)
-	err = s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
-		return connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+table+")").Scan(&hasRows)
-	})
-	return hasRows, err
 }
 
 // Export is Scan for a store that need not be the owner. It returns NotReady for a range that is not copied.

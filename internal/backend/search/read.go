@@ -124,7 +124,7 @@ func (p *partition) exportRows(
 		}
 		result.HistoryID = whole.state.ComputeHistoryID(scan, result.Snapshots, 0)
 		for _, snapshot := range result.Snapshots {
-			if err := whole.state.CheckCaughtUp(snapshot.Shard); err != nil {
+			if err := whole.state.CheckExport(snapshot.Shard); err != nil {
 				return err
 			}
 			if !whole.state.FindShard(snapshot.Shard).Copied.Covers(scan.Range) {

@@ -139,6 +139,9 @@ func (s *State) ApplyReset(reset *Reset) (err error) {
 	next.CommandGeneration = max(next.CommandGeneration, reset.Generation)
 	for i := range s.Shards {
 		s.Shards[i].Lifecycle = next
+		if s.Self == NoLog && (reset.Action == ActionStart || reset.Action == ActionStop) {
+			s.Shards[i].Recovery.IsBlank = false
+		}
 	}
 	return nil
 }

@@ -28,6 +28,7 @@ type Recovery struct {
 	// It takes nothing from that table. It needs cluster version 3.
 	IsUncompared bool
 	// IsBlank means that the total table had no history at all when it became unconfirmed.
+	// In an index, it means that the source was found erased since the last start or abort.
 	IsBlank bool
 	// VoidsVerify means that commits were lost, and that the last verify has yet to be voided for it.
 	VoidsVerify bool
@@ -250,6 +251,9 @@ func GetOtherTable(log LogID, shard int) LogID {
 // CheckCaughtUp returns NotReady if the store may lack rows of shards that it has shown before.
 // It ignores a shard that the store does not hold.
 func (s *State) CheckCaughtUp(shards ...int) error {
+	if len(shards) > 0 && s.isOrphaned() {
+		return NewOrphanError(failure.NotReady, "the index")
+	}
 	for _, number := range shards {
 		shard := s.FindShard(number)
 		if shard != nil && shard.HasRows && (shard.Recovery.IsUnconfirmed || s.isBehindShown(shard)) {

@@ -79,7 +79,6 @@ func (n *node) attachPostgreSQL(topology *change.Topology) splitter.Hooks {
 		n.startLoop(func(ctx context.Context) { total.ReconcileWithSinksContinuously(ctx, topology) })
 		n.startLoop(total.AnswerCatchUpTicketsContinuously)
 		hooks.BeforeHandoff = func(ctx context.Context) { total.ReconcileWithSinks(ctx, topology) }
-		hooks.HasSourceRows = total.HasRows
 		hooks.RenewClaim = func(ctx context.Context) error { return total.RenewClaim(ctx, n.listAddresses()) }
 		hooks.CheckClaim = func(ctx context.Context, maxAge time.Duration) error {
 			return total.CheckClaim(ctx, n.listAddresses(), maxAge)

@@ -25,6 +25,9 @@ func (s *Service) serveStart(ctx context.Context, principal string, _ admin.Empt
 			return admin.Empty{}, s.repeatPreparation(ctx)
 		}
 	} else if intent.GetOperation() == nil && s.Hooks.CheckStart != nil {
+		if err := s.checkSourceIsNotErased(ctx, intent, s.pollStates(ctx)); err != nil {
+			return admin.Empty{}, err
+		}
 		if err := s.Hooks.CheckStart(ctx); err != nil {
 			return admin.Empty{}, err
 		}

@@ -1,6 +1,7 @@
 package splitter
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"math"
@@ -10,11 +11,13 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
+	"github.com/tablesplit/tablesplit/internal/split/recovery"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 const (
 	reissueInterval = 3 * time.Second
+	sampleTimeout   = 15 * time.Second
 	reissueDetail   = "repeated after a recovery"
 )
 
@@ -49,8 +52,8 @@ func (s *Service) reissueLostCommand(ctx context.Context, intent *controller.Sta
 				return nil
 			}
 		}
-		if operation.Kind == lifecycle.KindAbort && intent.SplitGeneration == 0 && states[0].GetLifecycle().SplitGeneration == 0 {
-			if err := s.checkSourceIsNotErased(ctx); err != nil {
+		if operation.Kind == lifecycle.KindAbort {
+			if err := s.checkSourceIsNotErased(ctx, intent, states); err != nil {
 				return err
 			}
 		}
@@ -78,17 +81,22 @@ func (s *Service) reissueLostCommand(ctx context.Context, intent *controller.Sta
 	return s.submit(ctx, controller.Command{BeginOperation: operation}, s.NodeName, string(operation.Kind), reissueDetail)
 }
 
-// checkSourceIsNotErased precedes an abort that would empty the sinks of a split which only they remember.
-func (s *Service) checkSourceIsNotErased(ctx context.Context) error {
-	if s.Hooks.HasSourceRows == nil {
+// checkSourceIsNotErased precedes a start or an abort, which would erase the sinks of a split that only they remember.
+// states is a result of pollStates.
+func (s *Service) checkSourceIsNotErased(ctx context.Context, intent *controller.State, states []*change.State) error {
+	// The erased tables of the built-in store stay unconfirmed.
+	if s.Hooks.CheckStart == nil || intent.SplitGeneration != 0 || states[0] == nil || states[0].GetLifecycle().SplitGeneration != 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, reissueInterval)
+	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
-	if hasRows, err := s.Hooks.HasSourceRows(ctx); hasRows || err != nil {
-		return err
+	var err error
+	for index, state := range states {
+		if target := &s.Topology.Targets[index]; state != nil && target.Log == change.NoLog && state.GetLifecycle().SplitGeneration != 0 {
+			err = cmp.Or(err, recovery.ProtectOrphanedSink(ctx, s.Topology.Total, s.Schema.GetLatest(), target, state))
+		}
 	}
-	return failure.New(failure.Refused, "the source is empty, so an abort could erase the last copy of its rows")
+	return err
 }
 
 // pollStates returns the state of each target, or nil for one that does not answer.

@@ -49,8 +49,6 @@ type Hooks struct {
 	// RenewClaim and CheckClaim are nil unless other clusters can reach the source.
 	RenewClaim func(ctx context.Context) error
 	CheckClaim func(ctx context.Context, maxAge time.Duration) error
-	// HasSourceRows is nil for the built-in store, whose erased tables stay unconfirmed.
-	HasSourceRows func(ctx context.Context) (bool, error)
 	// Migrator is nil unless a table is in a SQL database.
 	Migrator Migrator
 	// BeforeHandoff runs before a cutover or a rollback is checked.
