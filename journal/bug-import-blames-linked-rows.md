@@ -10,7 +10,8 @@
   still wins. Rows that reference each other are sent together, without those whose own error is the batch's.
 - **Regressions:** A model that reviewed the fix found two. A table whose name contained this one's counted as the same
   table, so the name is now compared whole. A chain in random order took a quadratic number of requests, so all postponed
-  rows are first tried in one batch. It is still quadratic beyond 16 MiB of them, or with over 15 missing rows.
+  rows are first tried in one batch. That stayed quadratic beyond 16 MiB of them, or with over 15 missing rows, so
+  import now fetches the foreign keys' columns, and sorts the rows by them (`TestShuffledChainTakesALinearNumberOfRequests`).
 - **Rejected:** Postponing every rejected row: the first bad row would no longer end the import.
 - **Test:** `TestImportRejectsOnlyTheRowsThatViolateAConstraint`.
 - **Cost:** 300,000 short rows took 5.5 to 5.6 s instead of 3.1 to 3.3 s, in three alternating runs on three cores.

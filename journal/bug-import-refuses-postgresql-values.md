@@ -1,9 +1,14 @@
-# Import refuses `infinity` and array literals (open)
+# Import refused `infinity` and array literals
 
 - **Found by:** a model that tested plain SQL on PostgreSQL.
-- **Symptom:** An export with a time of `infinity` or a date BC does not import. Nor does the output of `COPY` for a row
-  with an array. Each is reported as a bad row, and nothing wrong is stored.
-- **Cause:** Import writes through the row API, which takes only the years 1 to 9999, and an array only as JSON.
-- **Fix:** None was attempted. The first needs those times in the row API. The second needs the array's element type,
-  which the schema does not give the client.
-- **Test:** `TestKnownBugImportRefusesInfinityAndArrayLiterals`.
+- **Symptom:** An export with a time of `infinity` or a date BC did not import. Nor did the output of `COPY` for a row
+  with an array. Each was reported as a bad row.
+- **Cause:** Import writes through the row API, which took only the years 1 to 9999. The schema gives an array the type
+  `json`, so import parsed its literal as JSON.
+- **Fix:** A batch for a PostgreSQL table may have any time in that server's range, and import reads the spellings of
+  `export` and of `COPY`. At the first field that can be an array literal, import asks a table which columns are arrays
+  (`row.describe_table`), and passes the literal on for the server to parse.
+- **Wrong guess:** That the client needs the element type. It needs only to tell an array from `json`, where `{}` is an
+  object and `{a}` an error.
+- **Test:** `TestImportRestoresExtendedTimesAndArrayLiterals`.
+- **Cost:** One request. Literals need cluster version 3. A single write still takes only the years 1 to 9999.

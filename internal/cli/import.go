@@ -7,12 +7,14 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/cli/transfer"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
@@ -71,6 +73,9 @@ func (a *application) newImportCommand() *cobra.Command {
 				return err
 			}
 			options.HasConstraints = operator.Router().Routes().AppliesDefaults
+			if options.HasConstraints {
+				options.DescribeTable = sync.OnceValue(func() change.TableDescription { return a.fetchTableDescription(ctx, operator.Router()) })
+			}
 			if options.DryRun && options.HasConstraints {
 				a.logf("note: a dry run does not reach PostgreSQL, which can still reject a row for a constraint or a column's size")
 			}

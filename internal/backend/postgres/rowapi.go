@@ -63,6 +63,12 @@ func (r *rowService) validateKey(key []byte) (shard int, err error) {
 	if err := s.options.Schema.ValidateKey(key); err != nil {
 		return 0, newInvalidError(err)
 	}
+	return r.findShard(key)
+}
+
+// findShard returns the shard of a valid key, if the store holds it.
+func (r *rowService) findShard(key []byte) (shard int, err error) {
+	s := r.store
 	if shard = s.computeShard(key); s.options.Log >= 0 && shard != int(s.options.Log) {
 		return 0, failure.New(failure.Invalid, "store %s does not hold shard %d", s.name, shard)
 	}
@@ -134,12 +140,18 @@ func (r *rowService) writeBatch(ctx context.Context, batch *change.WriteBatch) e
 	}
 	group := &writeGroup{store: r.store, isBatch: true, lockKey: getSessionLock(batch.Request, batch.Rows[0].Key)}
 	for _, row := range batch.Rows {
-		validated, err := r.newRequest(change.Write{Request: batch.Request, Operation: change.OperationPut,
-			Key: row.Key, Value: row.Value, OmittedColumns: row.OmittedColumns})
+		// An import must restore every value of an export.
+		table := r.store.options.Schema
+		if err := table.ValidateWithExtendedTimes(row.Key, row.Value); err != nil {
+			return rowapi.ConvertSchemaError(table, row.Key, err)
+		}
+		shard, err := r.findShard(row.Key)
 		if err != nil {
 			return err
 		}
-		group.requests = append(group.requests, &validated)
+		group.requests = append(group.requests, &request{shard: shard, Write: change.Write{
+			Request: batch.Request, Operation: change.OperationPut, Key: row.Key, Value: row.Value, OmittedColumns: row.OmittedColumns,
+		}})
 	}
 	for start := time.Now(); ; {
 		r.commitGroup(ctx, group)

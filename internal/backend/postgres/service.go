@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"encoding/json"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -51,6 +52,17 @@ func (c *Cluster) Register(server *rpc.Server) {
 			err = failure.New(failure.Unavailable, "%v", err)
 		}
 		return wire.Marshal(&result), err
+	})
+	groups.Handle(change.MethodDescribeTable, rpc.RightRead, func(ctx context.Context, request rpc.Request) ([]byte, error) {
+		store, err := c.findStore(request)
+		if err != nil {
+			return nil, err
+		}
+		description, err := store.readDescription(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(description)
 	})
 	groups.HandleStream(change.MethodExport, rpc.RightRead, func(ctx context.Context, request rpc.Request, send func([]byte) error) ([]byte, error) {
 		var scan change.Scan
@@ -103,6 +115,10 @@ func (c *Cluster) decodeRequest(request rpc.Request, message wire.Message) (*Sto
 	if err := wire.Unmarshal(request.Body, message); err != nil {
 		return nil, failure.New(failure.Invalid, "%v", err)
 	}
+	return c.findStore(request)
+}
+
+func (c *Cluster) findStore(request rpc.Request) (*Store, error) {
 	if request.Group == routing.TotalGroup {
 		return c.Total, nil
 	}

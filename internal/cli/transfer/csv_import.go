@@ -257,7 +257,7 @@ func (f *csvFormat) setField(p *rowParser, index int, field csvField) error {
 	case column.Type != schema.String && column.Type != schema.JSON:
 		return p.setSpelledValue(index, trimmed)
 	case f.isEscaped: // a database writes text as it is, with no formula guard
-		return p.builder.SetText(index, text)
+		return p.setText(index, text)
 	case column.Type == schema.JSON:
 	case !field.isQuoted && len(trimmed) != len(text):
 		p.notes.add(p.line, "kept the spaces around text in column %q; --trim-spaces removes them", column.Name)
@@ -268,5 +268,5 @@ func (f *csvFormat) setField(p *rowParser, index int, field csvField) error {
 		p.notes.add(p.line, "removed the apostrophe that guards a formula in column %q; --raw-text keeps it", column.Name)
 		text = removeFormulaGuards(column.Type, text)
 	}
-	return p.builder.SetText(index, text)
+	return p.setText(index, text)
 }

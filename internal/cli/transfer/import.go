@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
@@ -63,6 +64,8 @@ type ImportOptions struct {
 	IgnoreUnknownColumns bool
 	// HasConstraints means that the destination can reject a row because of another row, as a PostgreSQL table can.
 	HasConstraints bool
+	// DescribeTable is nil unless the destination is a PostgreSQL table. It is called concurrently, and only when needed.
+	DescribeTable func() change.TableDescription
 	// DryRun reads and validates, and writes nothing.
 	DryRun bool
 	// OnBadRow, if set, receives each bad row, and the import continues if it can tell where the next row starts.

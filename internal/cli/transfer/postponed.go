@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
@@ -17,6 +18,8 @@ const batchRowBytes = 64
 // postponedRows holds the rows that reference an absent row of the table, which a later line can still provide.
 type postponedRows struct {
 	writers *writerSet
+	// describeTable is ImportOptions.DescribeTable.
+	describeTable func() change.TableDescription
 	// rows is in input order.
 	rows      []*postponedRow
 	byteCount int
@@ -79,6 +82,8 @@ func splitPostponedRows(postponed []*postponedRow) (rows []client.EncodedRow, li
 }
 
 func (p *postponedRows) putRows(ctx context.Context, postponed []*postponedRow) error {
+	// In a batch, the last row with a key wins.
+	postponed = slices.SortedFunc(slices.Values(postponed), func(a, b *postponedRow) int { return a.line - b.line })
 	rows, lines := splitPostponedRows(postponed)
 	err := p.writers.putRows(ctx, rows)
 	if err == nil {
@@ -132,9 +137,17 @@ func (p *postponedRows) saveCycles(ctx context.Context, postponed []*postponedRo
 	return nil
 }
 
+// sortRows returns the pending rows with the referenced ones last, as far as the table's foreign keys are known.
+func (p *postponedRows) sortRows() []*postponedRow {
+	if p.describeTable == nil {
+		return p.rows
+	}
+	return sortByReferences(p.writers.destination.Schema(), p.describeTable().SelfReferences, p.rows)
+}
+
 // retryRows saves the rows whose references have become valid.
 func (p *postponedRows) retryRows(ctx context.Context) error {
-	// A pass below saves only a few rows of a chain in random order, whereas one batch of all rows needs no order.
+	// One batch of all rows needs no order, and may have cycles of any length.
 	const wholeBatchAttemptCount = 16
 	if pending := p.listPending(); p.byteCount-len(pending)*(postponedRowBytes-batchRowBytes) <= client.MaxBatchBytes {
 		if err := p.saveCycles(ctx, pending, wholeBatchAttemptCount); err != nil {
@@ -143,7 +156,7 @@ func (p *postponedRows) retryRows(ctx context.Context) error {
 	}
 	for previousCount := 0; len(p.listPending()) != previousCount; {
 		previousCount = len(p.rows)
-		if err := p.saveBackward(ctx, p.rows); err != nil {
+		if err := p.saveBackward(ctx, p.sortRows()); err != nil {
 			return err
 		}
 		if len(p.listPending()) < previousCount {

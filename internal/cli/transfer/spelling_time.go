@@ -54,6 +54,16 @@ func (p *rowParser) setTime(index int, text []byte) error {
 		return nil
 	}
 	value, isZoned, err := p.parseSpelledTime(text, column.Type == schema.Date)
+	if err != nil && p.options.isPostgreSQL() {
+		if sign := infinitySigns[strings.ToLower(string(text))]; sign != 0 {
+			p.builder.SetCell(index, column.Type.EncodeInfinity(sign))
+			return nil
+		}
+		shifted, yearCount := shiftYear(text)
+		if parsed, hasZone, parseErr := p.parseSpelledTime(shifted, column.Type == schema.Date); parseErr == nil {
+			value, isZoned, err = parsed.AddDate(yearCount, 0, 0), hasZone, nil
+		}
+	}
 	switch {
 	case err != nil:
 	case column.Type == schema.Date && !value.Equal(value.Truncate(24*time.Hour)):
@@ -67,7 +77,10 @@ func (p *rowParser) setTime(index int, text []byte) error {
 	if err != nil {
 		return p.newColumnError(index, err)
 	}
-	return p.builder.SetValue(index, value)
+	if err := p.builder.SetValue(index, value); err == nil || !p.options.isPostgreSQL() {
+		return err
+	}
+	return p.setPostgreSQLTime(index, value)
 }
 
 // parseSpelledTime returns the instant, in which a time without an offset counts as UTC.

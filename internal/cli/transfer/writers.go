@@ -54,7 +54,7 @@ func startWriters(
 		changed: make(chan struct{}),
 	}
 	if options.HasConstraints {
-		set.postponed = &postponedRows{writers: set, savedLines: map[string]int{}}
+		set.postponed = &postponedRows{writers: set, describeTable: options.DescribeTable, savedLines: map[string]int{}}
 	}
 	for writer := range set.queues {
 		set.savedLines[writer] = firstLine

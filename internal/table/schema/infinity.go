@@ -7,7 +7,7 @@ import (
 )
 
 // A PostgreSQL table can hold the times infinity and -infinity, as the extreme values of a count from 2000-01-01.
-// Such a cell is copied, sorted and shown, and is not valid as input.
+// Such a cell is copied, sorted and shown, and is valid as input only in a batch for such a table.
 const postgresEpochSecond = 946684800
 
 // EncodeInfinity returns the infinite cell with a sign of 1 or -1, or nil if the type has none.

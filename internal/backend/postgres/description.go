@@ -1,0 +1,35 @@
+package postgres
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+const selfReferenceQuery = `SELECT array_agg(own.attname::text ORDER BY pair.n), array_agg(referenced.attname::text ORDER BY pair.n)
+	FROM pg_constraint c, unnest(conkey, confkey) WITH ORDINALITY pair(own_number, referenced_number, n),
+		pg_attribute own, pg_attribute referenced
+	WHERE contype = 'f' AND conrelid = $1 AND confrelid = $1
+		AND (own.attrelid, own.attnum) = ($1, own_number) AND (referenced.attrelid, referenced.attnum) = ($1, referenced_number)
+	GROUP BY c.oid`
+
+// readDescription answers change.MethodDescribeTable. It needs no metadata.
+func (s *Store) readDescription(ctx context.Context) (description change.TableDescription, err error) {
+	err = s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
+		table, err := s.catalog.describeTable(ctx, connection)
+		if err != nil {
+			return err
+		}
+		for _, column := range table.Columns {
+			if column.IsArray {
+				description.ArrayColumns = append(description.ArrayColumns, column.Name)
+			}
+		}
+		rows, _ := connection.Query(ctx, selfReferenceQuery, table.OID)
+		description.SelfReferences, err = pgx.CollectRows(rows, pgx.RowToStructByPos[change.SelfReference])
+		return err
+	})
+	return description, err
+}

@@ -1,0 +1,19 @@
+package change
+
+// MethodDescribeTable takes nothing and returns a TableDescription as JSON.
+// Only a PostgreSQL table serves it, from cluster version 3.
+const MethodDescribeTable = "row.describe_table"
+
+// TableDescription is what an import needs of a PostgreSQL table's definition beyond its schema.
+type TableDescription struct {
+	// ArrayColumns names the columns that are arrays. The schema gives them the type json.
+	ArrayColumns []string `json:"array_columns"`
+	// SelfReferences has the foreign keys from the table to itself.
+	SelfReferences []SelfReference `json:"self_references"`
+}
+
+// SelfReference is a foreign key from Columns to the ReferencedColumns of the same table.
+type SelfReference struct {
+	Columns           []string `json:"columns"`
+	ReferencedColumns []string `json:"referenced_columns"`
+}
