@@ -11,7 +11,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
-	"github.com/tablesplit/tablesplit/internal/split/recovery"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -93,7 +92,7 @@ func (s *Service) checkSourceIsNotErased(ctx context.Context, intent *controller
 	var err error
 	for index, state := range states {
 		if target := &s.Topology.Targets[index]; state != nil && target.Log == change.NoLog && state.GetLifecycle().SplitGeneration != 0 {
-			err = cmp.Or(err, recovery.ProtectOrphanedSink(ctx, s.Topology.Total, s.Schema.GetLatest(), target, state))
+			err = cmp.Or(err, protectOrphanedSink(ctx, s.Topology.Total, s.Schema.GetLatest(), target, state))
 		}
 	}
 	return err

@@ -1,4 +1,4 @@
-package recovery
+package splitter
 
 import (
 	"bytes"
@@ -12,17 +12,17 @@ import (
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
-// sampleRowCount is the number of rows of a sink that ProtectOrphanedSink compares with the source.
+// sampleRowCount is the number of rows of a sink that protectOrphanedSink compares with the source.
 const sampleRowCount = 256
 
 var errSampleComplete = errors.New("the sample is complete")
 
-// ProtectOrphanedSink precedes a command that would empty or repair target, a sink without a log whose split no table
+// protectOrphanedSink precedes a command that would empty or repair target, a sink without a log whose split no table
 // remembers. state is the sink's.
 //
 // A source that was restored from before that split has most of the sink's rows, and an erased one does not. For the
 // latter the result is Refused, and an index answers only exports until the next start or abort.
-func ProtectOrphanedSink(
+func protectOrphanedSink(
 	ctx context.Context, source change.Store, table *schema.Schema, target *change.Target, state *change.State,
 ) error {
 	isRedundant, err := isMostlyInSource(ctx, source, table, target)
@@ -31,10 +31,10 @@ func ProtectOrphanedSink(
 	} else if isRedundant {
 		return nil
 	}
-	if _, isRecoverable := target.Sink.(change.Recoverable); isRecoverable && !state.Shards[0].Recovery.IsBlank {
+	if sink, isRecoverable := target.Sink.(change.Recoverable); isRecoverable && !state.Shards[0].Recovery.IsBlank {
 		amendment := change.NewAmendment(&state.Shards[0])
 		amendment.Recovery.IsBlank = true
-		if err := amend(ctx, target.Sink, amendment); err != nil {
+		if err := sink.Amend(ctx, amendment); err != nil {
 			return err
 		}
 	}
