@@ -39,8 +39,7 @@ func (s *session) assertCarrierIsHidden(migrationPath string) {
 	}
 }
 
-// Expected to fail: see journal/bug-recorded-1.12-client-before-migration.md. The test passes while the default is shown.
-func TestKnownBugClientThatDecodesEveryCellReadsADroppedDefault(t *testing.T) {
+func TestClientThatDecodesEveryCellReadsNoDroppedDefault(t *testing.T) {
 	s, definition := startSmallSession(t, 2, false), schema.DefaultDefinition()
 	definition.Columns = append(definition.Columns, schema.Column{Name: "priority", Type: schema.Int64, Default: new("3")})
 	s.run(0, "Added column priority", "migrate "+s.writeSchema(definition))
@@ -48,7 +47,7 @@ func TestKnownBugClientThatDecodesEveryCellReadsADroppedDefault(t *testing.T) {
 	must(olderClient.Put(t.Context(), key))
 	s.run(0, "Dropped column priority", "migrate "+s.writeSchema(schema.DefaultDefinition()))
 	encoded := must(olderClient.GetEncoded(t.Context(), must(olderClient.EncodeRow(key)).Key))
-	if row := must(olderClient.DecodeRow(encoded)); row["priority"] == nil {
-		t.Fatalf("the client reads %v, without the default: make this a regular test, and remove the known issue", row)
+	if row := must(olderClient.DecodeRow(encoded)); row["priority"] != nil {
+		t.Fatalf("the client reads %v, expected NULL as its priority", row)
 	}
 }

@@ -42,9 +42,7 @@ func (t *table) serveRead(ctx context.Context, body []byte) ([]byte, error) {
 	} else if row.Deleted {
 		result = change.ReadResult{}
 	} else {
-		latest := t.engine.options.Schema.GetLatest()
-		result.AbsentColumns = latest.SelectDropped(read.ExpectedColumns)
-		result.Value, err = latest.ClearDroppedColumns(read.Key, row.Value)
+		result.AbsentColumns = t.engine.options.Schema.GetLatest().SelectDropped(read.ExpectedColumns)
 	}
 	return wire.Marshal(&result), err
 }

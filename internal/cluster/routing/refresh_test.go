@@ -2,10 +2,14 @@ package routing
 
 import (
 	"context"
+	"encoding/json"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
@@ -39,6 +43,32 @@ func TestRefreshesOfShortCallsAskTheNodesInTurn(t *testing.T) {
 		case <-askedAddresses:
 		case <-time.After(20 * time.Second):
 			t.Fatal("a refresh asked the same node again")
+		}
+	}
+}
+
+func TestRouterFromBeforeAnUpgradeLearnsTheClusterVersion(t *testing.T) {
+	var version atomic.Uint64
+	version.Store(uint64(clusterversion.V2))
+	server := rpc.NewServer(rpc.ServerOptions{Authenticate: func(string) (rpc.Identity, bool) { return rpc.Identity{Right: rpc.RightRead}, true }})
+	server.Handle(MethodRoutes, rpc.RightRead, func(context.Context, rpc.Request) ([]byte, error) {
+		current := version.Load()
+		return json.Marshal(Routes{Revision: current, ClusterVersion: clusterversion.Version(current)})
+	})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	router, err := Connect(t.Context(), newTestRouter(t).Pool(), []string{listener.Addr().String()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	version.Store(uint64(clusterversion.V3))
+	for deadline := time.Now().Add(time.Minute); !router.IsVersionActive(clusterversion.V3); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the routes have cluster version %d, expected 3", router.Routes().ClusterVersion)
 		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
 // Right is what a token allows. Each right includes those before it.
@@ -44,7 +46,15 @@ type Request struct {
 	Body []byte
 	// Principal is the name of the caller's token.
 	Principal string
+	// SupportedVersion is the highest cluster version that the caller's release supports.
+	SupportedVersion clusterversion.Version
 }
+
+// StreamHandler serves a request, and can send items before its result.
+type StreamHandler = func(ctx context.Context, request Request, send func([]byte) error) ([]byte, error)
+
+// Middleware wraps a handler.
+type Middleware = func(next StreamHandler) StreamHandler
 
 type handler struct {
 	right Right
@@ -74,7 +84,10 @@ func (r Registrar) Handle(method string, right Right, serve func(ctx context.Con
 }
 
 // HandleStream is Handle for a method that sends items before its result. send blocks, and does not retain its argument.
-func (r Registrar) HandleStream(method string, right Right, serve func(ctx context.Context, request Request, send func([]byte) error) ([]byte, error)) {
+func (r Registrar) HandleStream(method string, right Right, serve StreamHandler) {
+	if wrap := r.server.options.Middleware[method]; wrap != nil {
+		serve = wrap(serve)
+	}
 	r.add(method, handler{right: right, blocking: serve})
 }
 

@@ -41,6 +41,8 @@ type ServerOptions struct {
 	MaxConnectionCount int
 	// MaxClientCount, unless 0, limits the connections without RightNode. Further ones are refused.
 	MaxClientCount int
+	// Middleware wraps, by method, the handlers of Handle and HandleStream.
+	Middleware map[string]Middleware
 }
 
 // Server serves registered methods on listeners.
@@ -190,7 +192,7 @@ func (s *Server) acceptHandshake(conn net.Conn) (*serverConnection, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection.token = string(token)
+	connection.token, connection.supportedVersion = string(token), caller.supportedVersion
 	var link versionLink
 	if connection.identity, err = s.authenticate(conn, hello, connection.token); err == nil {
 		link, err = s.admit(connection, caller)

@@ -41,21 +41,18 @@ func (s *Schema) SelectDropped(indexes []int) (dropped []int) {
 	return dropped
 }
 
-// ClearDroppedColumns returns value with NULL in the dropped columns, for a reader that does not know of the migration.
-func (s *Schema) ClearDroppedColumns(key, value []byte) ([]byte, error) {
-	if len(s.dropped) == 0 {
-		return value, nil
-	}
-	cells, err := s.DecodeCells(nil, key, value)
-	if err != nil {
-		return nil, err
-	}
-	isCleared := make([]bool, len(cells))
+// HasDroppedColumns reports whether a migration has dropped any column.
+func (s *Schema) HasDroppedColumns() bool { return len(s.dropped) > 0 }
+
+// BuildClearingPatch returns a patch that sets the dropped columns to NULL. With keepsDefaults, those that a migration
+// had added get their defaults instead, so that the patched value has no entry for them.
+func (s *Schema) BuildClearingPatch(keepsDefaults bool) []byte {
+	cells, isSet := make([][]byte, len(s.widths)), make([]bool, len(s.widths))
 	for index := range s.dropped {
-		// An added column with its default has no entry, and a client of the first release can decode none.
-		isCleared[index] = !s.IsAdded(index) || !s.isDefault(index, cells[index])
-		cells[index] = nil
+		isSet[index] = true
+		if keepsDefaults && s.IsAdded(index) {
+			cells[index] = s.defaults[index]
+		}
 	}
-	// A patch keeps the columns of later migrations.
-	return s.ApplyPatch(nil, value, s.AppendPatch(nil, cells, isCleared))
+	return s.AppendPatch(nil, cells, isSet)
 }

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/protocol/wire"
+	"github.com/tablesplit/tablesplit/internal/table/query"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
+)
+
+func TestRepliesToEarlierReleasesHaveNoDroppedValues(t *testing.T) {
+	original, err := schema.New(schema.Definition{Table: "loads", PrimaryKey: []string{"id"}, ShardKey: "id", Columns: []schema.Column{
+		{Name: "id", Type: schema.Int64}, {Name: "kept", Type: schema.String}, {Name: "dropped", Type: schema.String},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	earlier, addErr := original.ApplyMigration(schema.Migration{Added: []schema.Column{{Name: "added", Type: schema.String, Default: new("default")}}})
+	latest, dropErr := earlier.ApplyMigration(schema.Migration{Dropped: []string{"dropped", "added"}})
+	if err := errors.Join(addErr, dropErr, original.AdoptMigrations(latest.EncodeMigrations())); err != nil {
+		t.Fatal(err)
+	}
+	kept, version := []byte("kept"), change.Version{Epoch: 1, Position: 1}
+	requests := map[string]wire.Message{change.MethodRead: &change.Read{}, query.MethodQuery: &query.Query{}, change.MethodExport: &change.Scan{}}
+	encodeReply := func(method string, value []byte) []byte {
+		return wire.Marshal(map[string]wire.Message{
+			change.MethodRead:   &change.ReadResult{Version: version, Value: value},
+			query.MethodQuery:   &query.Result{Hits: []query.Hit{{Version: version, Value: value}}},
+			change.MethodExport: &change.RowPage{Rows: []change.Row{{Version: version, Value: value}}},
+		}[method])
+	}
+	expectedValues := map[clusterversion.Version][]byte{
+		clusterversion.V1: original.AppendValue(nil, [][]byte{nil, kept, nil}),
+		clusterversion.V2: earlier.AppendValue(nil, [][]byte{nil, kept, nil, nil}),
+	}
+	for method, wrap := range newDroppedColumnMiddleware(original) {
+		for _, added := range []string{"default", "other"} {
+			stored := encodeReply(method, earlier.AppendValue(nil, [][]byte{nil, kept, []byte("last"), []byte(added)}))
+			serve := wrap(func(_ context.Context, _ rpc.Request, send func([]byte) error) ([]byte, error) {
+				return stored, send(stored)
+			})
+			for callerVersion, expectedValue := range expectedValues {
+				var item []byte
+				request := rpc.Request{Body: wire.Marshal(requests[method]), SupportedVersion: callerVersion}
+				reply, err := serve(t.Context(), request, func(sent []byte) error {
+					item = sent
+					return nil
+				})
+				if method == change.MethodExport {
+					reply = item
+				}
+				if expected := encodeReply(method, expectedValue); err != nil || !bytes.Equal(reply, expected) {
+					t.Errorf("%s of version %d got %q and error %v, expected %q", method, callerVersion, reply, err, expected)
+				}
+			}
+		}
+	}
+}
