@@ -74,12 +74,8 @@ func (d tableDefinition) planCreation(ctx context.Context) (create func(*pgx.Con
 		return nil, err
 	}
 	installer := d.newInstaller(blueprint, nil)
-	for _, sequence := range blueprint.Sequences {
-		values, err := findUnusedRange(ctx, source, sequence, int(s.options.Log))
-		if err != nil {
-			return nil, err
-		}
-		installer.SequenceRanges[sequence.Column.Sequence] = values
+	if installer.SequenceRanges, err = planSequenceRanges(ctx, s, blueprint.Sequences); err != nil {
+		return nil, err
 	}
 	return func(connection *pgx.Conn) error {
 		installer.Connection = connection
@@ -145,6 +141,13 @@ func (d tableDefinition) applyBlueprint(ctx context.Context) (hasViolatingRows b
 		installer := d.newInstaller(blueprint, connection)
 		if err == nil {
 			_, installer.KeepsPartitions, err = d.readProgress(ctx, connection)
+		}
+		var missing []pgddl.Sequence
+		if err == nil {
+			missing, err = installer.ListMissingSequences(ctx)
+		}
+		if err == nil {
+			installer.SequenceRanges, err = planSequenceRanges(ctx, s, missing)
 		}
 		if err == nil {
 			err = installer.Synchronize(ctx)

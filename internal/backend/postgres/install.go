@@ -120,8 +120,7 @@ func (in *storeInstaller) completeInstallation(ctx context.Context) error {
 
 func (in *storeInstaller) limitSequencesOnce(ctx context.Context, connection *pgx.Conn) error {
 	s := in.store
-	// The application's calls of nextval queue behind a sequence's lock.
-	deleted, err := connection.Exec(ctx, s.expand("SET LOCAL lock_timeout = '200ms'; "+flagNeedsSequenceLimits.buildDelete()))
+	deleted, err := connection.Exec(ctx, s.expand(limitSequenceWait+flagNeedsSequenceLimits.buildDelete()))
 	if err != nil || deleted.RowsAffected() == 0 {
 		return err
 	}
@@ -129,11 +128,11 @@ func (in *storeInstaller) limitSequencesOnce(ctx context.Context, connection *pg
 	if err != nil {
 		return err
 	}
-	undo, err := limitSequences(ctx, connection, table)
-	if err == nil {
-		_, err = connection.Exec(ctx, s.expand("UPDATE {meta}.store SET undo = undo || $1::text[]"), undo)
+	sequences, err := pgddl.ReadDividedSequences(ctx, connection, table)
+	if err != nil {
+		return err
 	}
-	return err
+	return limitSequences(ctx, s, connection, sequences)
 }
 
 // hasShardWithHandoff reports whether a total table that is not installed comes from a backup that predates the split.

@@ -25,13 +25,3 @@ func TestKnownBugPlainSQLVersionsAreUnordered(t *testing.T) {
 		t.Fatalf("the version rose from %s to %s: make this a regular test, and remove the known issue", written, updated)
 	}
 }
-
-// Expected to fail: see journal/bug-owned-sequence-missing-on-shards.md. The test passes while the shard lacks the sequence.
-func TestKnownBugExistingShardsLackAnOwnedSequence(t *testing.T) {
-	s := newSplit(t, "orders", "id", "CREATE TABLE orders (id int PRIMARY KEY)").start()
-	s.exec(s.source, "CREATE SEQUENCE order_ids OWNED BY orders.id")
-	s.handOff(true)
-	if s.queryText(s.shards[0], "SELECT to_regclass('order_ids') IS NULL") != "true" {
-		t.Fatal("the shard has the sequence: make this a regular test, and remove the known issue")
-	}
-}

@@ -12,21 +12,26 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
-const alterSequence = "ALTER SEQUENCE IF EXISTS "
+const (
+	alterSequence = "ALTER SEQUENCE IF EXISTS "
+	// limitSequenceWait is needed because the application's calls of nextval queue behind a sequence's lock.
+	limitSequenceWait = "SET LOCAL lock_timeout = '200ms'; "
+)
 
-// limitSequences keeps the source's sequences below the shards' ranges, and returns the statements that lift the
+// limitSequences keeps the source's sequences below the shards' ranges, and records the statements that lift the
 // limits.
-func limitSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) (undo []string, err error) {
-	sequences, err := pgddl.ReadDividedSequences(ctx, connection, table)
+func limitSequences(ctx context.Context, s *Store, connection *pgx.Conn, sequences []pgddl.Sequence) error {
+	var undo []string
 	for _, sequence := range sequences {
 		if name, limit := sequence.Column.Sequence, sequence.ChooseLimit(); sequence.Maximum > limit {
 			if _, err := connection.Exec(ctx, fmt.Sprintf("ALTER SEQUENCE %s MAXVALUE %d", name, limit)); err != nil {
-				return nil, err
+				return err
 			}
 			undo = append(undo, fmt.Sprintf("%s%s MAXVALUE %d", alterSequence, name, sequence.Maximum))
 		}
 	}
-	return undo, err
+	_, err := connection.Exec(ctx, s.expand("UPDATE {meta}.store SET undo = undo || $1::text[]"), undo)
+	return err
 }
 
 // findUnusedRange returns the values of a sequence that a new table of shard may issue.

@@ -143,9 +143,38 @@ func (i *Installer) Compare(ctx context.Context, isLoaded bool) ([]Difference, e
 			differences = append(differences, mismatch.describe())
 		}
 	}
+	if isLoaded {
+		sequences, err := i.compareSequences(ctx)
+		if err != nil {
+			return nil, err
+		}
+		differences = append(differences, sequences...)
+	}
 	lacksObject := slices.ContainsFunc(i.refusals, func(refused refusal) bool { return !refused.IsOptional })
 	environment, err := i.compareEnvironment(ctx, own, isLoaded && !lacksObject)
 	return append(differences, environment...), err
+}
+
+// compareSequences returns the sequences that an existing table lacks, and those whose values the source can issue too.
+func (i *Installer) compareSequences(ctx context.Context) (differences []Difference, err error) {
+	missing, err := i.ListMissingSequences(ctx)
+	for _, sequence := range missing {
+		differences = append(differences, Difference{BlocksCutover, "lacks sequence " + pgtable.Quote(sequence.Name), repeatStart})
+	}
+	for _, sequence := range i.Blueprint.Sequences {
+		var isOverlapping bool
+		if err == nil {
+			const query = "SELECT EXISTS (SELECT FROM pg_sequence WHERE seqrelid = to_regclass($1) AND seqmax > $2 AND seqmin <= $3)"
+			err = i.Connection.QueryRow(ctx, query, pgtable.Quote(i.SchemaName, sequence.Name), sequence.LastValue, sequence.Maximum).
+				Scan(&isOverlapping)
+		}
+		if name := sequence.Column.Sequence; isOverlapping {
+			differences = append(differences, Difference{BlocksCutover,
+				fmt.Sprintf("issues values that the source's sequence %s can issue too, with MAXVALUE %d", name, sequence.Maximum),
+				"on the source, ALTER SEQUENCE " + name + " MAXVALUE to 1 below the MINVALUE of shard 0's sequence"})
+		}
+	}
+	return differences, err
 }
 
 // compareEnvironment returns the differences that an Installer cannot remove: those of roles, other tables and the

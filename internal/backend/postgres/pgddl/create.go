@@ -15,13 +15,9 @@ func (i *Installer) buildTableStatements(collation string) []string {
 	var statements, clauses, ownerships []string
 	table := i.Blueprint.Table
 	for _, sequence := range i.Blueprint.Sequences {
-		if name := pgtable.Quote(i.SchemaName, sequence.Name); sequence.Column.Identity == "" {
-			column := pgtable.Quote(i.SchemaName, table.Name, sequence.Column.Name)
-			statements = append(
-				statements,
-				"CREATE SEQUENCE "+name+" AS "+sequence.Type+" "+i.buildSequenceOptions(sequence),
-			)
-			ownerships = append(ownerships, "ALTER SEQUENCE "+name+" OWNED BY "+column)
+		if sequence.Column.Identity == "" {
+			creation, ownership := i.buildSequenceStatements(sequence)
+			statements, ownerships = append(statements, creation), append(ownerships, ownership)
 		}
 	}
 	for _, column := range table.Columns {
@@ -50,6 +46,13 @@ func buildColumnClause(column pgtable.Column, collation string) string {
 		clause += " NOT NULL"
 	}
 	return clause
+}
+
+// buildSequenceStatements returns the statements that create sequence, and that make its column own it.
+func (i *Installer) buildSequenceStatements(sequence Sequence) (creation, ownership string) {
+	name, column := pgtable.Quote(i.SchemaName, sequence.Name), pgtable.Quote(i.SchemaName, i.Blueprint.Table.Name, sequence.Column.Name)
+	return "CREATE SEQUENCE " + name + " AS " + sequence.Type + " " + i.buildSequenceOptions(sequence),
+		"ALTER SEQUENCE " + name + " OWNED BY " + column
 }
 
 func (i *Installer) buildSequenceOptions(sequence Sequence) string {

@@ -25,7 +25,7 @@ type Installer struct {
 	Blueprint  *Blueprint
 	Connection *pgx.Conn
 	SchemaName string
-	// SequenceRanges is indexed by pgtable.Column.Sequence. Only CreateTable and Rehearse need it.
+	// SequenceRanges is indexed by pgtable.Column.Sequence. A sequence is created only with its range.
 	SequenceRanges map[string]SequenceRange
 	// KeepsPartitions is set on a write side, where dropping a partition would lose rows.
 	KeepsPartitions bool
@@ -92,6 +92,11 @@ func (i *Installer) Apply(ctx context.Context, phase Phase) error {
 		}
 		_, err := i.Connection.Exec(ctx, "COMMIT")
 		return err
+	}
+	if phase == PhaseTable {
+		if err := i.createMissingSequences(ctx); err != nil {
+			return err
+		}
 	}
 	if err := i.applyObjects(ctx, phase, i.Blueprint.sharedObjects, i.readSharedObjects); err != nil {
 		return err

@@ -1,0 +1,77 @@
+package postgres
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
+)
+
+// A sequence that a column owns, and that no default calls, can be newer than the source's installation, and an earlier
+// release ignored it. It then needs its limit on the source before any shard gets a range of it.
+
+func isCalledOnlyByApplication(sequence pgddl.Sequence) bool { return !sequence.IsCalledByTable }
+
+// planSequenceRanges returns the pgddl.Installer.SequenceRanges with which shard s creates sequences.
+func planSequenceRanges(ctx context.Context, s *Store, sequences []pgddl.Sequence) (_ map[string]pgddl.SequenceRange, err error) {
+	source, ranges := s.options.Source, map[string]pgddl.SequenceRange{}
+	var limited []pgddl.Sequence
+	if slices.ContainsFunc(sequences, isCalledOnlyByApplication) {
+		err = retryWhileLocked(ctx, func() error {
+			return source.pools.connect(ctx, source.pools.application, func(connection *pgx.Conn) (err error) {
+				limited, err = limitAddedSequences(ctx, source, connection)
+				return err
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, sequence := range sequences {
+		name := sequence.Column.Sequence
+		if index := slices.IndexFunc(limited, func(other pgddl.Sequence) bool { return other.Column.Sequence == name }); index >= 0 {
+			sequence = limited[index]
+		}
+		if ranges[name], err = findUnusedRange(ctx, source, sequence, int(s.options.Log)); err != nil {
+			return nil, err
+		}
+	}
+	return ranges, nil
+}
+
+// limitAddedSequences limits each such sequence of source that this split has not limited. It returns all divided ones.
+func limitAddedSequences(ctx context.Context, source *Store, connection *pgx.Conn) ([]pgddl.Sequence, error) {
+	if err := beginInRunningSplit(ctx, source, connection); err != nil {
+		return nil, err
+	}
+	var undo []string
+	if err := connection.QueryRow(ctx, source.expand("SELECT undo FROM {meta}.store")).Scan(&undo); err != nil {
+		return nil, err
+	}
+	table, err := source.catalog.describeTable(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	sequences, err := pgddl.ReadDividedSequences(ctx, connection, table)
+	added := slices.DeleteFunc(slices.Clone(sequences), func(sequence pgddl.Sequence) bool {
+		liftsLimit := func(statement string) bool {
+			return strings.HasPrefix(statement, alterSequence+sequence.Column.Sequence+" ")
+		}
+		return sequence.IsCalledByTable || sequence.Maximum <= sequence.ChooseLimit() || slices.ContainsFunc(undo, liftsLimit)
+	})
+	if err == nil && len(added) > 0 {
+		if _, err = connection.Exec(ctx, limitSequenceWait); err == nil {
+			err = limitSequences(ctx, source, connection, added)
+		}
+		if err == nil {
+			sequences, err = pgddl.ReadDividedSequences(ctx, connection, table)
+		}
+	}
+	if err == nil {
+		_, err = connection.Exec(ctx, "COMMIT")
+	}
+	return sequences, err
+}
