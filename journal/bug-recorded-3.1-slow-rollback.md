@@ -13,7 +13,13 @@
 
 **Likely cause.** The rows exceed the caches, and the total table applies its commands on one goroutine, which the leader's
 metrics show busy for 210 s of the last run. Nothing slows the leader for a follower that applies more slowly
-([3.10](bug-recorded-3.10-slow-follower.md)). That does not explain the stop of 24 s. A goroutine dump during one
-would show whether it is a write stall of Pebble.
+([3.10](bug-recorded-3.10-slow-follower.md)).
+
+**The long stop comes from `bench`'s proxy.** A write stall of Pebble was a wrong guess. A workload with a partition
+sends all traffic between nodes through a proxy in the process of the 300 clients. On 5 cores, 7587f9d stopped again for
+about 15 s, before any fault. The source's nodes logged lost heartbeats and reached term 34, and the controller's answers were late
+too. With the generator then confined to one core, no write was served, and a goroutine dump showed 8,600 goroutines at the proxy's
+mutex. Without the two partitions, and so without the proxy, the same cores saw no election in four minutes. The rate
+still fell to about 2,500 writes/s, with one interval of 2 s without a write, and the copy reached only 46%.
 
 **Test:** `knownbugs.TestOverloadedRunsFailAsExpected`, with `-tags long`.
