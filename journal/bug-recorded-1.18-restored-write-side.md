@@ -26,4 +26,5 @@
 - **Reason:** Until its first handoff the source is the user's table of record, and nothing may cut it over without a
   command. Its restore is how an operator reverts writes, and the nodes cannot tell that from three old disks. Waiting for
   a further command would stop every restore that follows the released steps. The same holds for the index and the
-  combined copies when both tables are restored.
+  combined copies when both tables are restored. The writes are now
+  [saved before the repair](bug-restored-source-erases-later-writes.md).

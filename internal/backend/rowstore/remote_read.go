@@ -81,13 +81,7 @@ func (r *remote) SplitRanges(ctx context.Context, targetBytes int) ([]change.Key
 }
 
 func (r *remote) Scan(ctx context.Context, scan *change.Scan, receive func([]change.Row) error) (result change.ScanResult, err error) {
-	var page change.RowPage
-	err = r.streamFromFollower(ctx, methodScan, scan, &result, func(item []byte) error {
-		if err := wire.Unmarshal(item, &page); err != nil {
-			return err
-		}
-		return receive(page.Rows)
-	})
+	err = r.streamFromFollower(ctx, methodScan, scan, &result, change.DecodeRowPages(receive))
 	return result, err
 }
 

@@ -24,6 +24,13 @@ var scanBatchPool = sync.Pool{New: func() any { return new(scanBatch) }}
 func (s *layerSnapshot) visitRows(
 	work *admission.Work, keys change.KeyRange, readaheadBytes int, visit func(*change.Row) (bool, error),
 ) error {
+	return s.visitStoredRows(work, keys, readaheadBytes, false, visit)
+}
+
+// visitStoredRows is visitRows, and with includesTombstones visits those too.
+func (s *layerSnapshot) visitStoredRows(
+	work *admission.Work, keys change.KeyRange, readaheadBytes int, includesTombstones bool, visit func(*change.Row) (bool, error),
+) error {
 	readaheadBytes = min(readaheadBytes, int(s.table.engine.options.MemoryBytes/scanBatchDivisor))
 	b := scanBatchPool.Get().(*scanBatch)
 	defer scanBatchPool.Put(b)
@@ -31,7 +38,7 @@ func (s *layerSnapshot) visitRows(
 	byteCount := 0
 	endBatch := func() (bool, error) {
 		byteCount = 0
-		return b.visitBatch(visit)
+		return b.visitBatch(includesTombstones, visit)
 	}
 	return b.visitRange(s, keys, func(key []byte, iterator rowIterator) (bool, error) {
 		b.rows = append(b.rows, change.Row{})
@@ -49,10 +56,10 @@ func (b *scanBatch) storeRow(index int, row *change.Row) {
 	b.rows[index].Value = b.rowValues[len(b.rowValues)-len(row.Value):]
 }
 
-func (b *scanBatch) visitBatch(visit func(*change.Row) (bool, error)) (proceed bool, err error) {
+func (b *scanBatch) visitBatch(includesTombstones bool, visit func(*change.Row) (bool, error)) (proceed bool, err error) {
 	proceed, err = true, b.fetchValues()
 	for i := 0; i < len(b.rows) && proceed && err == nil; i++ {
-		if !b.rows[i].Deleted {
+		if includesTombstones || !b.rows[i].Deleted {
 			proceed, err = visit(&b.rows[i])
 		}
 	}

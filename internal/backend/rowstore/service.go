@@ -22,6 +22,7 @@ const (
 	methodSplitRanges  = "rowstore.split_ranges"  // number; rangeList
 	methodTail         = "rowstore.tail"          // number; change.Page items
 	methodScan         = "rowstore.scan"          // change.Scan; change.RowPage items; change.ScanResult
+	methodScanLost     = "rowstore.scan_lost"     // change.LostWriteScan; change.RowPage items
 	methodReadRows     = "rowstore.read_rows"     // keyList; change.RowPage items; change.ScanResult
 	methodScanReceipts = "rowstore.scan_receipts" // shardList; change.ReceiptPage items
 	methodCompare      = "rowstore.compare"       // change.Comparison; change.FingerprintPage items; change.ComparisonResult
@@ -56,6 +57,7 @@ func (e *Engine) Register(server *rpc.Server, host *replication.Host) {
 	s.handle(methodWaitState, rpc.RightNode, (*table).serveWaitState)
 	s.handle(methodStatistics, rpc.RightNode, (*table).serveStatistics)
 	handleRead(s, methodTail, rpc.RightNode, serveTail)
+	handleRead(s, methodScanLost, rpc.RightNode, serveLostWrites)
 	handleRead(s, methodCompare, rpc.RightNode, serveCompare)
 	handleRead(s, methodSplitRanges, rpc.RightNode, func(_ context.Context, t *table, targetBytes *number, _ sender) (wire.Message, error) {
 		ranges, err := t.splitRanges(int64(min(max(*targetBytes, 1), math.MaxInt64)))

@@ -29,6 +29,8 @@ const (
 	methodStatistics = "search.statistics"
 	// methodCompare takes a change.Comparison, streams change.FingerprintPages and returns a change.ComparisonResult.
 	methodCompare = "search.compare"
+	// methodScanLost takes a change.LostWriteScan, and streams change.RowPages.
+	methodScanLost = "search.scan_lost"
 )
 
 // reconfirmInterval is how often a waiting request checks that its replica still hears from the group.
@@ -83,6 +85,7 @@ func (e *Engine) Register(server *rpc.Server, host *replication.Host) {
 	handle(methodCommitChunk, rpc.RightNode, (*call).serveChunk)
 	handle(methodState, rpc.RightNode, (*call).serveState)
 	handle(methodStatistics, rpc.RightNode, (*call).serveStatistics)
+	handleStream(methodScanLost, rpc.RightNode, (*call).serveLostWrites)
 	handleStream(methodCompare, rpc.RightNode, (*call).serveComparison)
 }
 

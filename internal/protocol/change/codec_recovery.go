@@ -26,11 +26,12 @@ func (r *Recovery) Encode(out *wire.Writer) {
 	out.Uvarint(r.JumpEnds[0])
 	out.Uvarint(r.JumpEnds[1])
 	out.Extension("uncompared", r.IsUncompared)
-	hasAcceptance := r.AcceptancePosition != 0 || r.IsAcceptanceInherited || r.PeerAcceptancePosition != 0
+	hasAcceptance := r.AcceptancePosition != 0 || r.IsAcceptanceInherited || r.IsAcceptanceUsed || r.PeerAcceptancePosition != 0
 	if out.Extension("loss", r.RestartPosition != 0 || hasAcceptance || r.Discarded != Jump{} || !r.LastChange.IsZero()) {
 		out.Uvarint(r.RestartPosition)
 		out.Uvarint(r.AcceptancePosition)
 		out.Bool(r.IsAcceptanceInherited)
+		out.Bool(r.IsAcceptanceUsed)
 		out.Uvarint(r.PeerAcceptancePosition)
 		r.Discarded.Encode(out)
 		r.LastChange.Encode(out)
@@ -48,11 +49,12 @@ func (r *Recovery) Decode(in *wire.Reader) {
 	r.JumpEnds = [2]uint64{in.Uvarint(), in.Uvarint()}
 	r.IsUncompared = in.Extension("uncompared")
 	r.RestartPosition, r.Discarded, r.LastChange = 0, Jump{}, Version{}
-	r.AcceptancePosition, r.IsAcceptanceInherited, r.PeerAcceptancePosition = 0, false, 0
+	r.AcceptancePosition, r.IsAcceptanceInherited, r.IsAcceptanceUsed, r.PeerAcceptancePosition = 0, false, false, 0
 	if in.Extension("loss") {
 		r.RestartPosition = in.Uvarint()
 		r.AcceptancePosition = in.Uvarint()
 		r.IsAcceptanceInherited = in.Bool()
+		r.IsAcceptanceUsed = in.Bool()
 		r.PeerAcceptancePosition = in.Uvarint()
 		r.Discarded.Decode(in)
 		r.LastChange.Decode(in)

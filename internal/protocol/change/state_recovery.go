@@ -47,6 +47,8 @@ type Recovery struct {
 	AcceptancePosition uint64
 	// IsAcceptanceInherited means that a Restart has followed the acceptance, which may thus come from a backup.
 	IsAcceptanceInherited bool
+	// IsAcceptanceUsed means that the comparison since the last Restart had a valid acceptance.
+	IsAcceptanceUsed bool
 	// PeerAcceptancePosition is the highest AcceptancePosition with which the other table has been compared.
 	PeerAcceptancePosition uint64
 	// Discarded contains every position of the other table's log whose write this table has discarded in a comparison.
@@ -116,6 +118,7 @@ func (s *State) recordRestart(shard *ShardState, restart *Restart) {
 		recovery.AcceptancePosition = s.computeJumpEnd(restart)
 	}
 	recovery.IsAcceptanceInherited = recovery.AcceptancePosition != 0 && !restart.IsForced
+	recovery.IsAcceptanceUsed = false
 	if recovery.LastChange.IsZero() {
 		recovery.LastChange = cmp.Or(s.GetCheckpoint(shard), Version{Epoch: InitialEpoch})
 	}
@@ -135,6 +138,11 @@ func (s *State) IsFinalOwner(shard *ShardState) bool {
 
 // NeedsComparison reports whether the shard is unconfirmed or uncompared.
 func (r Recovery) NeedsComparison() bool { return r.IsUnconfirmed || r.IsUncompared }
+
+// HasAcceptedLoss reports whether the operator has accepted the loss of what the table lacked at its last Restart.
+func (r Recovery) HasAcceptedLoss() bool {
+	return r.IsAcceptanceUsed || r.AcceptancePosition != 0 && !r.IsAcceptanceInherited
+}
 
 // Amendment is a compare-and-set of one shard's state, from outside the streams.
 type Amendment struct {

@@ -35,6 +35,7 @@ func (n *node) startSplitter(topology *change.Topology, hooks splitter.Hooks) {
 	service := splitter.New(splitter.Options{
 		Cluster: n.cluster, NodeName: n.self.Name, Schema: n.schema, Topology: topology, Hooks: hooks, Controller: n.controller,
 		SpoolDirectory: filepath.Join(n.directory, "spool"), MemoryBytes: n.memory.roleBytes, Logger: n.logger, Metrics: n.metrics,
+		LostWriteDirectory: filepath.Join(n.directory, "lost-writes"),
 	}, n.server)
 	n.startLoop(service.Run)
 }

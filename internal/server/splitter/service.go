@@ -1,5 +1,5 @@
 // Package splitter is the splitter role. It runs the readers and the copy that its leases give it,
-// executes range tasks for any coordinator, and serves the operator's commands. It stores nothing irreplaceable.
+// executes range tasks for any coordinator, and serves the operator's commands. The split needs nothing on its disk.
 package splitter
 
 import (
@@ -35,6 +35,8 @@ type Options struct {
 	MemoryBytes    int64
 	Logger         *slog.Logger
 	Metrics        prometheus.Registerer
+	// LostWriteDirectory gets the acknowledged writes that a repair discards.
+	LostWriteDirectory string
 }
 
 // Hooks are the steps that a back end adds to the operator's commands. Each may be nil.

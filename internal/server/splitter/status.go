@@ -86,6 +86,7 @@ func (s *Service) buildStatus(ctx context.Context) *admin.Status {
 	o.storeProblems.appendTo(status)
 	addCopy(status, o)
 	addVerification(status, o)
+	addLostWrites(status, o)
 	status.Phase = derivePhase(status, o.State)
 	status.Cutover, status.Rollback = s.assessHandoff(ctx, o, status, true), s.assessHandoff(ctx, o, status, false)
 	status.NextStep = suggestNextStep(status, o.State)

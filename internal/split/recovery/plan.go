@@ -87,6 +87,9 @@ func (t *table) confirmWith(other *table) {
 	hasLostHandoff := other.shard.Epoch > t.shard.Epoch+1 || other.shard.Epoch > t.shard.Epoch && t.shard.Fence == 0
 	recovery := &t.amendment.Recovery
 	recovery.IsUnconfirmed, recovery.IsBlank, recovery.PeerHead = false, false, other.state.Head
+	if recovery.AcceptancePosition != 0 {
+		recovery.IsAcceptanceUsed = t.isLossAccepted(other)
+	}
 	recovery.RestartPosition, recovery.AcceptancePosition, recovery.IsAcceptanceInherited = 0, 0, false
 	recovery.PeerAcceptancePosition = max(recovery.PeerAcceptancePosition, other.shard.Recovery.AcceptancePosition)
 	recovery.VoidsVerify = recovery.VoidsVerify || hasLostHandoff || t.amendment.LostPosition != 0

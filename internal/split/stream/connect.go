@@ -122,6 +122,9 @@ func (f *follower) joinAtHead(
 		}
 	}
 	if isLost {
+		if err := f.checkLostWrites(ctx, sinkState, logState); err != nil {
+			return 0, err
+		}
 		if err := recovery.PrepareRejoin(ctx, options.Topology, &f.target, sinkState); err != nil {
 			return 0, err
 		}

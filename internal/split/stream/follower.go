@@ -44,6 +44,9 @@ type follower struct {
 	coalescer coalescer
 	// lastApplyDuration is that of the last Apply that succeeded.
 	lastApplyDuration time.Duration
+	// unsavedWrites accompanies errUnsavedWrites. savedPosition is the last lost cursor whose writes were saved.
+	unsavedWrites *LostWrites
+	savedPosition uint64
 }
 
 func (f *follower) reportError(ctx context.Context, err error) {
@@ -58,6 +61,9 @@ func (f *follower) run(ctx context.Context) error {
 		f.interrupt = interrupt
 		f.reader.mutex.Unlock()
 		err := backoff.callWithTimeout(ctx, f.connect)
+		if errors.Is(err, errUnsavedWrites) {
+			err = f.saveLostWrites(ctx)
+		}
 		if err == nil {
 			f.reportError(ctx, nil)
 		}

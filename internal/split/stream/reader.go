@@ -44,6 +44,8 @@ type Options struct {
 	IsPaused func(targetName string) bool
 	Version  *clusterversion.Gate
 	Logger   *slog.Logger
+	// SaveLostWrites, unless nil, must succeed before a sink rejoins a log that has lost commits.
+	SaveLostWrites func(context.Context, *LostWrites) error
 	// Metrics has the reader's collector while Run runs. Readers of different logs may share it.
 	Metrics prometheus.Registerer
 	// DisableOriginFilter forwards changes that originated in another store. It gains nothing and exists so that tests

@@ -1,0 +1,40 @@
+package recovery
+
+import (
+	"context"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+// PlanLostWriteScan returns the scan for the writes that a sink would discard, without the operator's acceptance, after it
+// has rejoined a log that lost its cursor. It returns nil if there are none. target.Shards has the shards of that log.
+//
+// No repair of a shard starts before the sink has rejoined the log of the write side, so the other log needs no scan.
+func PlanLostWriteScan(
+	ctx context.Context, topology *change.Topology, target *change.Target, sinkState, logState *change.State,
+) (*change.LostWriteScan, error) {
+	scan := &change.LostWriteScan{Tables: []change.State{*logState}}
+	for _, number := range target.Shards {
+		owner, held := logState.FindShard(number), sinkState.FindShard(number)
+		if !logState.Owns(owner) || !held.HasRows || owner.Recovery.HasAcceptedLoss() {
+			continue
+		}
+		last := held.Recovery.LastChange
+		if last.Epoch == owner.Epoch && !logState.HasLost(last.Position) {
+			continue
+		}
+		scan.Shards = append(scan.Shards, number)
+		if held.Epoch != owner.Epoch {
+			// The sink may have writes of an epoch that both tables have lost.
+			other, err := readState(ctx, topology.GetStore(change.GetOtherTable(logState.Self, number)))
+			if err != nil {
+				return nil, err
+			}
+			scan.Tables = append(scan.Tables, *other)
+		}
+	}
+	if len(scan.Shards) == 0 {
+		return nil, nil
+	}
+	return scan, nil
+}
