@@ -297,10 +297,8 @@ func TestRestoredFinishedShardAsksOtherNodesWithoutTheController(t *testing.T) {
 	s := startTakenBackSession(t)
 	connection := s.connect(s.cluster.Config)
 	s.require(s.cluster.KillNodes(slices.Concat(s.listNodeNames(config.RoleSource), s.listNodeNames(config.RoleController))...))
-	countFailures := func() int { return len(s.cluster.FindLogLines("cannot confirm the write side after a restart")) }
-	earlierCount := countFailures()
 	s.restoreNodes(config.RoleShard)
-	s.waitUntil("the confirmations fail", func() bool { return countFailures() >= earlierCount+2 })
+	s.waitUntilShardsReport("is in epoch 2, and waits for the total table, which has reached epoch 3")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	if _, err := connection.Put(ctx, client.Row{"shipment_id": 1, "account_id": 1, "status": "stale"}); err == nil {

@@ -44,6 +44,8 @@ type Command struct {
 	SetWeights   *Weights            `json:"set_weights,omitempty"`
 	SetLagStarts *LagStarts          `json:"set_lag_starts,omitempty"`
 	RaiseEpochs  map[int]uint32      `json:"raise_epochs,omitempty"`
+	// SetTotalChanges needs cluster version 3.
+	SetTotalChanges map[int]change.Version `json:"set_total_changes,omitempty"`
 }
 
 func (c *Command) applyOperation(state *State) (voidsVerify bool, err error) {
@@ -108,6 +110,9 @@ func (c *Command) apply(previous *State) (*State, error) {
 	}
 	if c.SetLagStarts != nil {
 		state.LagStarts = *c.SetLagStarts
+	}
+	if c.SetTotalChanges != nil {
+		state.TotalChanges = c.SetTotalChanges
 	}
 	maps.Copy(state.Groups, c.SetGroups)
 	state.Epochs, _ = raiseEpochs(state.Epochs, c.RaiseEpochs)

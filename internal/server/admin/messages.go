@@ -4,6 +4,7 @@ package admin
 import (
 	"fmt"
 
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
@@ -149,6 +150,8 @@ type NodeDescription struct {
 	RefusedClientCount int64 `json:"refused_client_count"`
 	// Epochs is controller.State.Epochs as the node last saw it.
 	Epochs map[int]uint32 `json:"epochs,omitempty"`
+	// TotalChanges has, by shard, the last change that the node knows the total table to have received.
+	TotalChanges map[int]change.Version `json:"total_changes,omitempty"`
 }
 
 // MethodAcceptLoss takes an AcceptLossRequest, and returns the shards to which it applies. The table's nodes serve it.

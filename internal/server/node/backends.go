@@ -37,5 +37,6 @@ func (n *node) startSplitter(topology *change.Topology, hooks splitter.Hooks) {
 		SpoolDirectory: filepath.Join(n.directory, "spool"), MemoryBytes: n.memory.roleBytes, Logger: n.logger, Metrics: n.metrics,
 		LostWriteDirectory: filepath.Join(n.directory, "lost-writes"),
 	}, n.server)
+	n.splitter.Store(service)
 	n.startLoop(service.Run)
 }

@@ -51,6 +51,9 @@ func (c *confirmer) attemptConfirmation(ctx context.Context, log change.LogID, f
 		return err
 	}
 	epochReads.Wait()
+	if refusal := c.checkSeenChange(ctx, int(log)); refusal != nil {
+		return errors.Join(err, refusal)
+	}
 	state, _ := c.controller.GetState()
 	return errors.Join(err, recovery.ServeUncompared(ctx, c.topology, int(log), c.raiseSeenEpoch(int(log), state.Epochs[int(log)])))
 }
@@ -82,6 +85,7 @@ func (c *confirmer) startEpochReads(ctx context.Context, reads *sync.WaitGroup, 
 		reads.Go(func() {
 			if description, err := fetchDescription(ctx, c.pool, peer.Address); err == nil {
 				c.raiseSeenEpoch(shard, description.Epochs[shard])
+				c.raiseSeenChange(shard, description.TotalChanges[shard])
 			}
 		})
 	}
@@ -101,7 +105,7 @@ func (c *confirmer) startEpochReads(ctx context.Context, reads *sync.WaitGroup, 
 func (c *confirmer) recordFinishedEpochs(ctx context.Context) {
 	for wait.Sleep(ctx, epochRecordInterval) {
 		for _, state := range c.rows.ListLedStates() {
-			if state.Self != change.TotalLog || state.GetLifecycle().Mode != change.ModeFinished || state.HasUnconfirmedShard() {
+			if !isFinishedTotal(state) {
 				continue
 			}
 			epochs := map[int]uint32{}
@@ -111,4 +115,9 @@ func (c *confirmer) recordFinishedEpochs(ctx context.Context) {
 			_ = c.controller.RaiseEpochs(ctx, epochs) // The next round repeats it.
 		}
 	}
+}
+
+// isFinishedTotal reports whether state is that of a finished split's total table, and confirmed.
+func isFinishedTotal(state *change.State) bool {
+	return state.Self == change.TotalLog && state.GetLifecycle().Mode == change.ModeFinished && !state.HasUnconfirmedShard()
 }

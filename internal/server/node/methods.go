@@ -35,7 +35,7 @@ func (n *node) registerNodeMethods() {
 			CoreCount: admission.GetCoreCount(), FreeDiskBytes: int64(usage.AvailBytes), LayoutHash: n.cluster.HashLayout(),
 			SupportedVersion: clusterversion.Newest, DescriptorLimit: n.descriptors.Limit,
 			MaxClientCount:     max(n.descriptors.RPCClientCount, n.descriptors.HTTPConnectionCount),
-			RefusedClientCount: n.server.CountRefusedClients(), Epochs: state.Epochs,
+			RefusedClientCount: n.server.CountRefusedClients(), Epochs: state.Epochs, TotalChanges: n.listTotalChanges(),
 		}, err
 	}))
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc/minlzcodec"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/server/splitter"
 	"github.com/tablesplit/tablesplit/internal/system/admission"
 	"github.com/tablesplit/tablesplit/internal/system/process/descriptors"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -50,6 +51,8 @@ type node struct {
 	memory    memoryBudget
 	version   *clusterversion.Gate
 	confirmer *confirmer
+	// splitter is nil unless the node has started that role.
+	splitter atomic.Pointer[splitter.Service]
 	// campaignGate is nil on a node without replicas.
 	campaignGate *campaignGate
 

@@ -43,7 +43,8 @@ func (p restartPolicy) BuildCommand(group uint32, isForced bool) ([]byte, error)
 
 const (
 	confirmationInterval = 20 * time.Millisecond
-	// A confirmation that keeps failing is retried at maxConfirmationDelay, and is logged after confirmationWarningDelay.
+	// A confirmation that keeps failing is retried at maxConfirmationDelay, and is logged after confirmationWarningDelay,
+	// which then doubles.
 	maxConfirmationDelay, confirmationWarningDelay = 250 * time.Millisecond, 5 * time.Second
 )
 
@@ -59,6 +60,8 @@ type confirmer struct {
 	seenEpochsMutex sync.Mutex
 	// seenEpochs has the highest epoch of each finished shard that another node has reported.
 	seenEpochs map[int]uint32
+	// seenChanges has the highest entry of TotalChanges that a node has reported during each shard's confirmation.
+	seenChanges map[int]change.Version
 }
 
 func (n *node) startConfirmer(rows *rowstore.Engine) {
@@ -67,11 +70,15 @@ func (n *node) startConfirmer(rows *rowstore.Engine) {
 	for partition := 0; partition < n.cluster.SearchPartitions && n.cluster.OpenSearch == nil; partition++ {
 		partitions = append(partitions, search.NewRemote(n.controller.Router(), partition, n.schema, n.version))
 	}
-	n.confirmer = &confirmer{node: n, rows: rows, topology: change.NewTopology(total, shards, partitions), seenEpochs: map[int]uint32{}}
+	n.confirmer = &confirmer{
+		node: n, rows: rows, topology: change.NewTopology(total, shards, partitions),
+		seenEpochs: map[int]uint32{}, seenChanges: map[int]change.Version{},
+	}
 	if rows != nil {
 		n.server.Handle(admin.MethodAcceptLoss, rpc.RightAdmin, rpc.ServeJSON(n.confirmer.serveAcceptLoss))
 		n.startLoop(n.confirmer.run)
 		n.startLoop(n.confirmer.recordFinishedEpochs)
+		n.startLoop(n.confirmer.recordTotalChanges)
 	}
 }
 
@@ -100,14 +107,15 @@ func (c *confirmer) run(ctx context.Context) {
 
 func (c *confirmer) confirmTable(ctx context.Context, log change.LogID) {
 	defer c.lastErrors.Delete(log)
-	for start, isLogged := time.Now(), false; ; {
+	defer c.forgetSeenChange(int(log))
+	for start, warningDelay := time.Now(), confirmationWarningDelay; ; {
 		err := c.attemptConfirmation(ctx, log, start)
 		if err == nil || !wait.Sleep(ctx, min(confirmationInterval+time.Since(start)/10, maxConfirmationDelay)) {
 			return
 		}
-		if c.lastErrors.Store(log, err); !isLogged && time.Since(start) > confirmationWarningDelay {
+		if c.lastErrors.Store(log, err); time.Since(start) > warningDelay {
 			c.logger.Warn("cannot confirm the write side after a restart; retrying", "table", log.String(), "error", err)
-			isLogged = true
+			warningDelay *= 2
 		}
 	}
 }

@@ -114,3 +114,14 @@ func (s *Service) addHaltedComparisons(o *observation) {
 		}
 	}
 }
+
+// RaiseTotalChanges raises each shard's entry in changes to the last change that its reader has delivered to the total table.
+func (s *Service) RaiseTotalChanges(changes map[int]change.Version) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for log, reader := range s.readers {
+		if last := reader.GetLastChange(change.TotalLog); changes[int(log)].Less(last) {
+			changes[int(log)] = last
+		}
+	}
+}

@@ -71,3 +71,17 @@ func TestTableThatDiscardedWritesDoesNotReplaceABackupWithThem(t *testing.T) {
 		}
 	}
 }
+
+func TestFinishedShardWaitsOnlyForALostChangeOfTheTotalTable(t *testing.T) {
+	f := newCutoverFixture(t, true)
+	last := f.writeRow("later").Version
+	checkShard := func() error { return CheckTotalChange(f.shard.TakeImage().State, last) }
+	f.restoreImage(f.shard, f.shard.TakeImage(), false)
+	f.require(checkShard())
+	f.restoreImage(f.shard, f.backup, false)
+	if checkShard() == nil {
+		t.Fatal("the restored shard may serve, expected an error")
+	}
+	f.require(AcceptLoss(t.Context(), f.shard))
+	f.require(checkShard())
+}

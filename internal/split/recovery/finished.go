@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
 // ServeUncompared opens the unconfirmed store of a finished shard whose total table has failed (R18).
@@ -12,12 +13,26 @@ import (
 func ServeUncompared(ctx context.Context, topology *change.Topology, shard int, recordedEpoch uint32) error {
 	tables := ownerReader{topology: topology}
 	own, err := tables.readTable(ctx, change.LogID(shard), shard)
-	if err != nil || own.isConfirmed() || !own.state.IsFinalOwner(own.shard) ||
-		own.shard.Epoch < max(recordedEpoch, own.shard.Recovery.Shown.Epoch) {
+	if err != nil || own.isConfirmed() || !own.state.IsFinalOwner(own.shard) || own.shard.Epoch < own.shard.Recovery.Shown.Epoch {
 		return err
+	}
+	if own.shard.Epoch < recordedEpoch {
+		return failure.New(failure.Unavailable, "%s is in epoch %d, and waits for the total table, which has reached epoch %d",
+			own.state.Self, own.shard.Epoch, recordedEpoch)
 	}
 	own.amendment.Recovery.IsUnconfirmed, own.amendment.Recovery.IsUncompared = false, true
 	return amend(ctx, topology.Shards[shard], own.amendment)
+}
+
+// CheckTotalChange returns an error if the unconfirmed store of a finished shard, which has state, has lost the change
+// with version last, which the total table has received, and the operator has not accepted that.
+func CheckTotalChange(state *change.State, last change.Version) error {
+	own := newTable(state, int(state.Self))
+	if own.isConfirmed() || own.shard.Recovery.AcceptancePosition != 0 || !own.hasLostChange(last) {
+		return nil
+	}
+	return failure.New(failure.Unavailable, "%s lacks writes that the total table has: start the source nodes, "+
+		"or discard those writes with `tablesplit cluster recover %[1]s --accept-data-loss`", state.Self)
 }
 
 // resumeComparison makes an uncompared table unconfirmed again, once the other table has shown that it can commit.

@@ -72,6 +72,11 @@ func (t *table) hasLostWritesOf(sink *table) bool {
 	if last.IsZero() {
 		last = sink.state.GetCheckpoint(sink.shard)
 	}
+	return t.hasLostChange(last)
+}
+
+// hasLostChange reports whether the restarted table t lacks the change of its epoch with version last.
+func (t *table) hasLostChange(last change.Version) bool {
 	return last.Epoch == t.shard.Epoch && last.Position >= t.findRestartPosition() && t.state.HasLost(last.Position)
 }
 

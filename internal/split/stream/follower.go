@@ -24,6 +24,8 @@ type follower struct {
 	urgency urgency
 	// cursor is the sink's durable position, or 0 while unknown.
 	cursor uint64
+	// lastChange is the version of the last row change in a batch that the sink has applied.
+	lastChange change.Version
 	// interrupt ends the batch in flight, whose records the log may have lost.
 	interrupt context.CancelCauseFunc
 	// regression is the last cursor from which the sink went back, and when the sink had reached it.

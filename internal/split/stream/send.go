@@ -104,7 +104,7 @@ func (f *follower) applyBatch(ctx context.Context, batch change.Batch, byteCount
 		}
 		if err == nil {
 			f.lastApplyDuration = time.Since(start)
-			f.advanceCursor(result.Cursor)
+			f.advanceCursor(result.Cursor, batch.Records)
 			switch {
 			case result.Cursor == batch.Through:
 				return nil
@@ -131,8 +131,14 @@ func (f *follower) canExtendBatch(byteCount int64) bool {
 	return f.spooledBytes+f.bufferedBytes > 0 && byteCount < f.reader.computeBatchLimit()
 }
 
-func (f *follower) advanceCursor(position uint64) {
+func (f *follower) advanceCursor(position uint64, records []change.Record) {
 	f.reader.mutex.Lock()
+	for i := len(records) - 1; i >= 0; i-- {
+		if record := &records[i]; record.IsRow() && record.Position <= position {
+			f.lastChange = record.Version
+			break
+		}
+	}
 	f.cursor, f.lastError = position, ""
 	f.reader.mutex.Unlock()
 	f.reader.cursorAdvanced.Notify()

@@ -76,3 +76,15 @@ func (r *Reader) GetStatus() Status {
 	}
 	return status
 }
+
+// GetLastChange returns the version of the last row change that the reader has delivered to the table with log, if any.
+func (r *Reader) GetLastChange(log change.LogID) change.Version {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, f := range r.followers {
+		if f.target.Log == log {
+			return f.lastChange
+		}
+	}
+	return change.Version{}
+}

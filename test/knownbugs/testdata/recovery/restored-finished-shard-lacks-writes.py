@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With the source down, restored shards of a finished split serve old rows.
+"""With the source down and the splitters restarted, restored shards of a finished split serve old rows.
 
 Usage: SCRIPT BINARY [--control]. The control keeps the source running.
 """
@@ -15,7 +15,8 @@ def check_restore(cluster: Cluster, is_control: bool) -> tuple[bool, str]:
     cluster.put_rows([1], "later")
     cluster.require_cli("wait", "--until", "caught-up")
     if not is_control:
-        cluster.stop_nodes("source")
+        cluster.stop_nodes("source", "splitter")
+        cluster.start_nodes("splitter")
     cluster.restore_nodes("backup", "shard")
     cluster.require_ready()
     row = cluster.get_row(1)
