@@ -54,6 +54,8 @@ type binding struct {
 	scalarChecks []pgtable.ScalarCheck
 	// mayBeFormat1 means that the store had format 1 when the binding was loaded.
 	mayBeFormat1 bool
+	// droppedNames has the columns that the last migration has dropped.
+	droppedNames []string
 }
 
 func (s *Store) getLockClass() int32 { return int32(crc32.ChecksumIEEE([]byte(s.metadata)) >> 1) }
@@ -148,22 +150,28 @@ func (b *binder) getCachedBinding(ctx context.Context, pool *pgxpool.Pool, insta
 	// A binding that replaces a stale one without dropBinding would run on that one's prepared statements.
 	if err == nil {
 		if previous := b.binding.Swap(bound); previous != nil && previous.fingerprint != bound.fingerprint {
-			b.resetPools()
+			s.pools.statementGeneration.Add(1)
 		}
 	}
 	return bound, err
 }
 
-// dropBinding makes the next call read the catalog again, on new connections without the old prepared statements.
-func (b *binder) dropBinding() {
-	if cmp.Or(b.binding.Swap(nil), b.metadataBinding.Swap(nil)) != nil {
-		b.resetPools()
+// expireBinding makes the next call read the catalog again, without the old prepared statements. It reports whether there
+// was a binding. The sessions stay, because a migration would otherwise replace those of every shard at once.
+func (b *binder) expireBinding() bool {
+	hadBinding := cmp.Or(b.binding.Swap(nil), b.metadataBinding.Swap(nil)) != nil
+	if hadBinding {
+		b.store.pools.statementGeneration.Add(1)
 	}
+	return hadBinding
 }
 
-func (b *binder) resetPools() {
-	b.store.pools.application.Reset()
-	b.store.pools.sink.Reset()
+// dropBinding is expireBinding that also replaces the sessions, and so the plans that their functions have cached.
+func (b *binder) dropBinding() {
+	if b.expireBinding() {
+		b.store.pools.application.Reset()
+		b.store.pools.sink.Reset()
+	}
 }
 
 // connectMetadata is connectBound with a binding that has no Mapping and only the metadataStatements, and so works
@@ -211,15 +219,14 @@ func (b *binder) loadBinding(ctx context.Context, connection *pgx.Conn) (*bindin
 		return nil, err
 	}
 	query := s.expand("SELECT ({fingerprint}), message_prefix, dropped_columns FROM {meta}.store", "{fingerprint}", b.buildFingerprintQuery())
-	var droppedNames []string
-	if err := connection.QueryRow(ctx, query).Scan(&bound.fingerprint, &bound.messagePrefix, &droppedNames); err != nil {
+	if err := connection.QueryRow(ctx, query).Scan(&bound.fingerprint, &bound.messagePrefix, &bound.droppedNames); err != nil {
 		return nil, err
 	}
 	table, err := s.catalog.describeTable(ctx, connection)
 	if err != nil {
 		return nil, err
 	}
-	if bound.Mapping, err = pgtable.NewPartialMapping(table, s.options.Schema.GetLatest(), droppedNames); err != nil {
+	if bound.Mapping, err = pgtable.NewPartialMapping(table, s.options.Schema.GetLatest(), bound.droppedNames); err != nil {
 		return nil, s.newMismatchError(err)
 	}
 	// The row API reads in sessions that also run the application's triggers, which must keep their settings.

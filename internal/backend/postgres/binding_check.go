@@ -45,7 +45,7 @@ func (b *binder) compareFingerprint(row pgx.Row, bound *binding) error {
 	}
 	// Concurrent requests find the same binding stale, and must not drop its successor.
 	if b.binding.Load() == bound {
-		b.dropBinding()
+		b.expireBinding()
 	}
 	return errStaleBinding
 }

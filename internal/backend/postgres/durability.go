@@ -17,7 +17,7 @@ const (
 	commitLevelTimeKey = "commit level time"
 )
 
-// refreshCommitLevel is a pool's PrepareConn. The pool replaces a connection for which it returns false.
+// refreshCommitLevel has the results of a pool's PrepareConn.
 func refreshCommitLevel(ctx context.Context, connection *pgx.Conn) (isUsable bool, err error) {
 	data := connection.PgConn().CustomData()
 	pinnedAt, isPinned := data[commitLevelTimeKey].(time.Time)

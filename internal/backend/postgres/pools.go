@@ -22,6 +22,8 @@ type connectionPools struct {
 	// last is the pool that connected last. Reads of the metadata use it, so that a process opens only one pool.
 	last    atomic.Pointer[pgxpool.Pool]
 	outages *outageTracker
+	// statementGeneration rises when the prepared statements may no longer fit the table.
+	statementGeneration atomic.Uint64
 }
 
 func (p *connectionPools) newPool(connectionLimit int, settings map[string]string) (pool *pgxpool.Pool, err error) {
@@ -37,7 +39,7 @@ func (p *connectionPools) newPool(connectionLimit int, settings map[string]strin
 	config.ConnConfig.RuntimeParams["application_name"] = s.metadata
 	maps.Copy(config.ConnConfig.RuntimeParams, sessionSettings)
 	maps.Copy(config.ConnConfig.RuntimeParams, settings)
-	config.ConnConfig.OnNotice, config.PrepareConn = recordInterruptedWait, refreshCommitLevel
+	config.ConnConfig.OnNotice, config.PrepareConn = recordInterruptedWait, p.prepareConnection
 	config.BeforeConnect = func(_ context.Context, next *pgx.ConnConfig) error {
 		p.outages.hosts.preferPrimary(&next.Config)
 		return nil
@@ -55,6 +57,21 @@ func (p *connectionPools) newPool(connectionLimit int, settings map[string]strin
 		return err
 	}
 	return pgxpool.NewWithConfig(context.Background(), config)
+}
+
+// prepareConnection is a pool's PrepareConn. The pool replaces a connection for which it returns false.
+func (p *connectionPools) prepareConnection(ctx context.Context, connection *pgx.Conn) (isUsable bool, err error) {
+	const generationKey = "statement generation"
+	data, generation := connection.PgConn().CustomData(), p.statementGeneration.Load()
+	if previous, isUsed := data[generationKey].(uint64); isUsed && previous != generation {
+		attemptContext, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+		if connection.DeallocateAll(attemptContext) != nil {
+			return false, ctx.Err()
+		}
+	}
+	data[generationKey] = generation
+	return refreshCommitLevel(ctx, connection)
 }
 
 // connect runs use on a connection of pool, and classifies its error.

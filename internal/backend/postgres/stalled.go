@@ -3,12 +3,16 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -19,13 +23,18 @@ const (
 	stallCheckInterval        = time.Second
 	handoffStallCheckInterval = 150 * time.Millisecond
 
+	isWaitingCondition = `usename = session_user AND backend_type = 'client backend' AND xact_start IS NOT NULL
+		AND wait_event_type = 'Client' AND state_change < now() - interval '500ms'`
+	isInPipelineCondition = `state = 'active' AND query !~* '^\s*COPY' AND (wait_event = 'ClientRead' OR backend_xid IS NOT NULL)`
+
+	listWaitingSessions = "SELECT DISTINCT datname::text, application_name FROM pg_stat_activity WHERE " +
+		isWaitingCondition + " AND " + isInPipelineCondition
 	terminateWaitingSessions = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity activity
-		WHERE datname = current_database() AND usename = session_user AND application_name = current_setting('application_name')
-		AND backend_type = 'client backend' AND xact_start IS NOT NULL AND wait_event_type = 'Client'
-		AND CASE WHEN state_change < now() - interval '500ms' THEN {condition} END`
+		WHERE datname = current_database() AND application_name = current_setting('application_name')
+		AND CASE WHEN ` + isWaitingCondition + " THEN {condition} END"
 	// state_change is the start of the last statement, so a COPY, a scan or a large statement on a slow connection also
 	// waits for a client that works. A session is therefore ended only for a drain, or if it blocks more than a stream.
-	isCutOffCondition = `state = 'active' AND query !~* '^\s*COPY' AND (wait_event = 'ClientRead' OR backend_xid IS NOT NULL)
+	isCutOffCondition = isInPipelineCondition + `
 		AND (EXISTS (SELECT FROM pg_locks WHERE pid = activity.pid AND locktype = 'advisory'
 				AND classid = {lock_class} AND mode = 'ExclusiveLock' AND (objid = {drain_lock} OR objid >= {first_shard_lock}))
 			OR state_change < now() - interval '3s' AND EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity waiter USING (pid)
@@ -71,17 +80,54 @@ func (p *connectionPools) watchStateLocks(ctx context.Context, shards []int) (st
 }
 
 // TerminateStalledSessionsContinuously ends the sessions that were cut off in the middle of a pipeline, until ctx ends.
+// A read of pg_stat_activity copies the entry of every session of the server, so a poll per store would take a time that
+// is quadratic in the server's shard count. It therefore polls once per server.
 func (c *Cluster) TerminateStalledSessionsContinuously(ctx context.Context) {
-	var watchers sync.WaitGroup
+	storesByServer := map[string][]*Store{}
 	for _, store := range c.stores {
+		config := store.pools.sink.Config().ConnConfig
+		server := fmt.Sprintln(config.User, config.Host, config.Port)
+		for _, fallback := range config.Fallbacks {
+			server += fmt.Sprintln(fallback.Host, fallback.Port)
+		}
+		storesByServer[server] = append(storesByServer[server], store)
+	}
+	var watchers sync.WaitGroup
+	for _, stores := range storesByServer {
 		watchers.Go(func() {
-			for wait.Sleep(ctx, stallCheckInterval) {
+			for index := 0; wait.Sleep(ctx, stallCheckInterval); {
 				// A shard's database need not exist before the split starts.
-				if pool := store.pools.last.Load(); pool != nil || store == c.Total {
-					store.pools.terminateSessions(ctx, cmp.Or(pool, store.pools.sink), isCutOffCondition)
+				connected := slices.DeleteFunc(slices.Clone(stores), func(s *Store) bool { return s.pools.last.Load() == nil && s != c.Total })
+				if len(connected) > 0 && terminateCutOffSessions(ctx, connected[index%len(connected)], connected) != nil {
+					index++
 				}
 			}
 		})
 	}
 	watchers.Wait()
+}
+
+// terminateCutOffSessions ends the cut-off sessions of stores, which share the server of probed. It returns probed's error.
+func terminateCutOffSessions(ctx context.Context, probed *Store, stores []*Store) error {
+	type session struct{ DatabaseName, ApplicationName string }
+	var sessions []session
+	getPool := func(s *Store) *pgxpool.Pool { return cmp.Or(s.pools.last.Load(), s.pools.sink) }
+	probeContext, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	err := probed.pools.connect(probeContext, getPool(probed), func(connection *pgx.Conn) (err error) {
+		sessions, err = pgtable.QueryStructs[session](probeContext, connection, listWaitingSessions)
+		return err
+	})
+	var terminations sync.WaitGroup
+	for _, waiting := range sessions {
+		for _, store := range stores {
+			// The server truncates a long database name.
+			config := store.pools.sink.Config().ConnConfig
+			if store.metadata == waiting.ApplicationName && strings.HasPrefix(cmp.Or(config.Database, config.User), waiting.DatabaseName) {
+				terminations.Go(func() { store.pools.terminateSessions(ctx, getPool(store), isCutOffCondition) })
+			}
+		}
+	}
+	terminations.Wait()
+	return err
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/pgroute"
 )
 
 // beginAsProcess runs statements in an open transaction, in a session that looks like one of tablesplit.
@@ -44,6 +45,29 @@ func TestSessionThatIsCutOffInAPipelineLosesItsLocks(t *testing.T) {
 	t.Cleanup(watcher.Wait)
 	s.exec(s.source, "SET LOCAL lock_timeout = '1min'; "+buildRowUpdate(1, "application"))
 	s.assertQuery(s.source, "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND query = 'SELECT 2'", "1")
+}
+
+func TestStalledSessionsAreSoughtOncePerServer(t *testing.T) {
+	t.Parallel()
+	server := requireServer(t, getSharedServer)
+	s, shardsURL := newSource(t, server, shipmentsSetup), server.createDatabase(t)
+	cluster, shards := s.openCluster(shardsURL, 2), s.connect(shardsURL)
+	for _, shard := range cluster.Shards {
+		s.waitUntil(func() error {
+			_, err := shard.GetState(s.ctx)
+			return err
+		})
+	}
+	stalled := s.beginAsProcess(shardsURL, "SELECT pg_advisory_xact_lock(1); SET application_name = "+pgroute.GetMetadataSchema("shard_0", s.table))
+	pipeline := stalled.PgConn().StartPipeline(s.ctx)
+	pipeline.SendQueryParams("SELECT 1", nil, nil, nil, nil)
+	requireNoError(t, pipeline.Flush())
+	var watcher sync.WaitGroup
+	watcher.Go(func() { cluster.TerminateStalledSessionsContinuously(t.Context()) })
+	t.Cleanup(watcher.Wait)
+	s.exec(shards, "SET LOCAL lock_timeout = '1min'; SELECT pg_advisory_xact_lock(1)")
+	s.assertQuery(shards, `SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()
+		AND query ~ 'pg_terminate_backend' AND application_name = '`+pgroute.GetMetadataSchema("shard_1", s.table)+"'", "0")
 }
 
 func TestReleaseIsDeliveredPastAPausedProcess(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,8 @@ type logTailer struct {
 	store   *Store
 	backlog walBacklog
 	cursors cursorSet
+	// isAltered means that the last checkDescription has found an alteration.
+	isAltered atomic.Bool
 }
 
 // tail implements Store.Tail.
@@ -162,16 +165,22 @@ func (l *logTailer) checkDescription(ctx context.Context) error {
 			return err
 		}
 		var alteration *string
-		const query = "SELECT coalesce({meta}.find_alteration(), {meta}.find_capture_fault()), needs_repair FROM {meta}.store"
-		err := connection.QueryRow(ctx, s.expand(query)).Scan(&alteration, &needsRepair)
+		var droppedNames []string
+		const query = "SELECT coalesce({meta}.find_alteration(), {meta}.find_capture_fault()), needs_repair, dropped_columns FROM {meta}.store"
+		if err := connection.QueryRow(ctx, s.expand(query)).Scan(&alteration, &needsRepair, &droppedNames); err != nil {
+			return err
+		}
+		// The fingerprint misses some alterations. A halted reader calls this twice a second, so only a change costs a binding.
+		isAltered := alteration != nil
+		if wasAltered := l.isAltered.Swap(isAltered); wasAltered != isAltered || !slices.Equal(droppedNames, bound.droppedNames) {
+			s.binder.expireBinding()
+		}
 		if alteration != nil {
-			s.binder.dropBinding()
 			return failure.New(failure.Halted, "table %s of %s %s. To resume, %s", bound.Table.QuotedName(), s.name, *alteration, s.getResumeAdvice())
 		} else if bound.Mismatch != nil {
-			s.binder.dropBinding()
 			return s.newMismatchError(bound.Mismatch)
 		}
-		return err
+		return nil
 	})
 	if err == nil && needsRepair {
 		return s.states.update(ctx, s.shards, func(t *transaction) error {
