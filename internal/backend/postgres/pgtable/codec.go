@@ -199,7 +199,8 @@ func (c *Codec) appendTextArrayRow(array []byte) ([]byte, error) {
 	}
 	array = append(array, '[')
 	for index, cell := range c.cells {
-		if cell == nil {
+		// A dropped column's cell can have the default with which a migration added it.
+		if cell == nil || c.codecs[index].Generated == droppedKind {
 			array = append(array, "null,"...)
 			continue
 		}
