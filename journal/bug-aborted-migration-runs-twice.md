@@ -6,8 +6,7 @@
 - **Cause:** `abort` ended the migration at any step, and dropped the record of the last file.
 - **Fix:** A migration that has reached its index builds continues after the abort, and exits with 0. An earlier one
   says that its SQL may be committed.
-- **Left:** A file that succeeded runs again if it is repeated after an abort, so the tester's script still fails. A
-  record that outlives the abort was rejected: nothing follows the table then, so it could skip a file whose change was
-  reverted.
-- **Test:** `TestMigrationThatTheSourceHasCommittedContinuesAfterOneAbort`.
+- **Second fix:** The controller keeps the hash of the last file, and refuses that file after an abort.
+- **Rejected:** Skipping it with exit 0. Nothing follows the table after an abort, so its change may have been reverted.
+- **Tests:** `TestMigrationThatTheSourceHasCommittedContinuesAfterOneAbort`, `TestRepeatedMigrationDoesNotRunAgainAfterAnAbort`.
 - **Cost:** `start` waits for that build. A second `abort` ends it.

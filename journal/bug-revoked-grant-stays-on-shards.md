@@ -8,8 +8,7 @@
 - **Rejected:** Revoking whatever the source lacks, which would take a backup role's grant from a shard.
 - **Review:** A model that reviewed the fix made the old source read-only, and the next migration took the application's
   grants from the live shards. A write side now follows only a `REVOKE` in a migration's file.
-- **Left:** Grants on functions and sequences, and those revoked before the upgrade, stay. So does, on a write side, one
-  that the source had lost before the migration's `REVOKE`, which then changes no catalog row:
-  `TestKnownBugMigrationRevokesNoGrantThatTheSourceAlreadyLacks`.
+- **Left:** Grants on functions and sequences stay. One that was revoked before the upgrade stays until a
+  [migration revokes it](bug-repeated-revoke-skips-shards.md).
 - **Test:** `TestShardsLoseOnlyTheGrantsThatTheSourceHasRevoked`.
 - **Cost:** Three catalog queries per read of the source's definition.

@@ -124,12 +124,15 @@ func TestRetriedMigrationDoesNotRunAgainAfterALaterOne(t *testing.T) {
 	source.assertValue("SELECT count(*) FROM executions", "1")
 }
 
-// Expected to fail: see journal/bug-aborted-migration-runs-twice.md. The test passes while the file runs twice.
-func TestKnownBugRepeatedMigrationRunsAgainAfterAnAbort(t *testing.T) {
+func TestRepeatedMigrationDoesNotRunAgainAfterAnAbort(t *testing.T) {
+	const statement = "INSERT INTO executions DEFAULT VALUES"
 	s, source, _ := startSessionOnPostgreSQL(t)
 	source.runSQL("CREATE TABLE executions ()")
-	migrate := "migrate " + s.writeSQL("INSERT INTO executions DEFAULT VALUES")
-	s.runCommands("start", migrate, "abort", migrate)
+	migrate := "migrate " + s.writeSQL(statement)
+	s.runCommands("start", migrate, "abort")
+	s.run(1, "ran before the last abort", migrate)
+	source.assertValue("SELECT count(*) FROM executions", "1")
+	s.runCommands("migrate " + s.writeSQL(statement+" -- again"))
 	source.assertValue("SELECT count(*) FROM executions", "2")
 }
 

@@ -14,12 +14,13 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
 )
 
-func (a *alteration) runOnce(ctx context.Context, script pgddl.Script) error {
-	const advice = "if the source already has the change, run `tablesplit migrate` without a file"
+const ownAlterationAdvice = "if the source already has the change, run `tablesplit migrate` without a file"
+
+func (a *alteration) runOnce(ctx context.Context, script pgddl.Script, shardGrants []string) error {
 	if len(script.Statements) == 0 {
 		return nil
 	} else if !a.isInstalled {
-		return errors.New("the table differs from the schema, as `tablesplit check` shows; " + advice)
+		return errors.New("the table differs from the schema, as `tablesplit check` shows; " + ownAlterationAdvice)
 	}
 	text := strings.Join(script.Statements, ";\n")
 	hash := sha256.Sum256([]byte(text))
@@ -30,6 +31,9 @@ func (a *alteration) runOnce(ctx context.Context, script pgddl.Script) error {
 		return err
 	}
 	oldGrants, err := queryKnownGrants(ctx, a.store, a.connection, recordGrants)
+	if err == nil {
+		err = a.recordShardRevocations(ctx, text, shardGrants, oldGrants)
+	}
 	if err != nil {
 		return err
 	}
@@ -37,12 +41,7 @@ func (a *alteration) runOnce(ctx context.Context, script pgddl.Script) error {
 	if err != nil {
 		return err
 	}
-	if _, err = a.connection.Exec(ctx, limitAlteration+";\n"+text); a.wasAltered && hasSQLState(err, "42") {
-		return fmt.Errorf("%w; %s", err, advice)
-	} else if err != nil {
-		return err
-	}
-	if _, err = a.connection.Exec(ctx, "SET LOCAL statement_timeout = 0"); err != nil {
+	if err := a.runStatements(ctx, text); err != nil {
 		return err
 	}
 	after, err := a.summarizeTable(ctx)
@@ -56,6 +55,16 @@ func (a *alteration) runOnce(ctx context.Context, script pgddl.Script) error {
 		_, err = a.connection.Exec(ctx, a.store.expand(`INSERT INTO {meta}.script_effect VALUES ($1, $2, $3) ON CONFLICT (script_hash)
 			DO UPDATE SET old_properties = $2, new_properties = $3, built_indexes = NULL`), hash[:], before.Properties, after.Properties)
 	}
+	return err
+}
+
+func (a *alteration) runStatements(ctx context.Context, text string) error {
+	if _, err := a.connection.Exec(ctx, limitAlteration+";\n"+text); a.wasAltered && hasSQLState(err, "42") {
+		return fmt.Errorf("%w; %s", err, ownAlterationAdvice)
+	} else if err != nil {
+		return err
+	}
+	_, err := a.connection.Exec(ctx, "SET LOCAL statement_timeout = 0")
 	return err
 }
 

@@ -59,13 +59,3 @@ func TestKnownBugSerializableInsertsConflictBesideATriggerAndADeferrableConstrai
 	requireNoError(t, first.Commit(s.ctx))
 	s.assertSQLState(second, "COMMIT", "40001")
 }
-
-// Expected to fail: see journal/bug-revoked-grant-stays-on-shards.md. The test passes while the write side keeps the grant.
-func TestKnownBugMigrationRevokesNoGrantThatTheSourceAlreadyLacks(t *testing.T) {
-	const revoke = "REVOKE DELETE ON shipments FROM PUBLIC"
-	s, cluster := newMigratableSplit(t, shipmentsSetup+"; GRANT DELETE ON shipments TO PUBLIC")
-	s.handOff(true)
-	s.exec(s.source, revoke)
-	s.runMigration(cluster, revoke)
-	s.assertQuery(s.shards[0], "SELECT has_table_privilege('public', 'shipments', 'DELETE')", "true")
-}

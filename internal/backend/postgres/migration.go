@@ -80,6 +80,12 @@ func (m Migrator) AlterSource(
 	if err != nil {
 		return migration, err
 	}
+	var shardGrants []string
+	if script.MayRevoke() {
+		if shardGrants, err = m.listShardGrants(ctx); err != nil {
+			return migration, err
+		}
+	}
 	var isRehearsed bool
 	attempt := func() error {
 		return m.connectToSource(ctx, func(connection *pgx.Conn) (err error) {
@@ -91,10 +97,19 @@ func (m Migrator) AlterSource(
 			if !a.isInstalled && len(writeSides) > 0 {
 				return failure.New(failure.Refused, lostMigrationAdvice)
 			}
-			if err := a.runOnce(ctx, script); err != nil {
+			var oldConstraints []pgddl.GlobalConstraint
+			if len(writeSides) > 0 {
+				if oldConstraints, err = a.listGlobalConstraints(ctx, nil); err != nil {
+					return err
+				}
+			}
+			if err := a.runOnce(ctx, script, shardGrants); err != nil {
 				return err
 			}
-			if migration, err = a.planMigration(ctx, current); err != nil {
+			if migration, err = a.planMigration(ctx, current); err == nil && len(writeSides) > 0 {
+				err = a.requireNoNewGlobalConstraint(ctx, script, oldConstraints)
+			}
+			if err != nil {
 				return err
 			}
 			var count int64
@@ -158,6 +173,8 @@ func (m Migrator) BuildIndexes(ctx context.Context, text string, checkCurrent ch
 	}
 	if err != nil && !failure.IsTransient(err) && !failure.Is(err, failure.Superseded) {
 		return failure.New(failure.Refused, "every table has the columns of the migration, but not its indexes or other objects: %v", err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return m.requireRelaxedConstraints(ctx)
 }

@@ -114,3 +114,44 @@ func TestShardsLoseOnlyTheGrantsThatTheSourceHasRevoked(t *testing.T) {
 		WHERE has_table_privilege('public', 'shipments', type)`, "{SELECT,TRUNCATE}")
 	s.assertQuery(s.shards[0], "SELECT has_column_privilege('public', 'shipments', 'note', 'UPDATE')", "true")
 }
+
+func TestMigrationRevokesAGrantThatTheSourceAlreadyLacks(t *testing.T) {
+	const revoke = "REVOKE DELETE ON shipments FROM PUBLIC"
+	const listPrivileges = `SELECT array_agg(type) FROM unnest('{SELECT,INSERT,DELETE,TRUNCATE,TRIGGER}'::text[]) type
+		WHERE has_table_privilege('public', 'shipments', type)`
+	s, cluster := newMigratableSplit(t, shipmentsSetup+`; ALTER TABLE shipments ADD "sent FROM ""x" int;
+		GRANT SELECT, INSERT, DELETE ON shipments TO PUBLIC`)
+	s.handOff(true)
+	s.exec(s.source, revoke+"; REVOKE INSERT ON shipments FROM PUBLIC")
+	s.exec(s.shards[0], `GRANT TRUNCATE, TRIGGER ON shipments TO PUBLIC;
+		GRANT UPDATE ("sent FROM ""x") ON shipments TO pg_monitor WITH GRANT OPTION`)
+	s.runMigration(cluster, revoke+"; DO 'BEGIN REVOKE TRUNCATE, UPDATE ON shipments FROM PUBLIC, pg_monitor; END'")
+	s.assertQuery(s.shards[0], listPrivileges, "{SELECT,INSERT,TRIGGER}")
+	s.assertQuery(s.shards[0], "SELECT has_any_column_privilege('pg_monitor', 'shipments', 'UPDATE')", "false")
+	s.assertQuery(s.source, listPrivileges, "{SELECT}")
+}
+
+func TestMigrationAfterACutoverAddsNoConstraintThatSpansShards(t *testing.T) {
+	const refusal = "cannot hold across shards"
+	const addForeignKey = "ALTER TABLE shipments ADD FOREIGN KEY (code) REFERENCES codes"
+	const createIndex = "CREATE UNIQUE INDEX by_code ON shipments (code) WHERE shipments.code > 0"
+	s, cluster := newMigratableSplit(t, shipmentsSetup+"; ALTER TABLE shipments ADD code int; CREATE TABLE codes (id int PRIMARY KEY)")
+	s.runMigration(cluster, "CREATE UNIQUE INDEX ON shipments (code, note)")
+	s.handOff(true)
+	for _, script := range []string{
+		addForeignKey, createIndex,
+		"CREATE TABLE parcels (shipment_id bigint REFERENCES shipments)",
+		"ALTER TABLE shipments ADD UNIQUE (code)",
+		"ALTER TABLE shipments ADD EXCLUDE (code WITH =)",
+		"ALTER TABLE shipments ADD label text; CREATE UNIQUE INDEX ON shipments (label) INCLUDE (shipment_id)",
+	} {
+		s.assertMigrationIsRefused(cluster, script, refusal)
+	}
+	s.runMigration(cluster, "ALTER TABLE shipments ADD label text; CREATE UNIQUE INDEX ON shipments (label, shipment_id); CREATE UNIQUE INDEX ON codes (id)")
+
+	s.exec(s.source, createIndex)
+	s.alterTables(cluster, "")
+	s.assertErrorContains(s.buildIndexes(cluster, ""), refusal)
+	s.handOff(true)
+	s.runMigration(cluster, createIndex)
+}

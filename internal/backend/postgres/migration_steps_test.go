@@ -64,7 +64,7 @@ func TestWriteSideGetsItsTriggersAndConstraintsWithItsColumns(t *testing.T) {
 		CREATE OR REPLACE FUNCTION copy_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
 		ALTER TABLE shipments DROP legacy, ALTER account_id DROP NOT NULL, ALTER account_id DROP DEFAULT, DROP CONSTRAINT known,
 			ADD CONSTRAINT known CHECK (note IN ('loaded', 'sent')), ALTER note SET NOT NULL;
-		CREATE UNIQUE INDEX ON shipments (note)`
+		CREATE UNIQUE INDEX ON shipments (shipment_id, (note::int))`
 	s.alterTables(cluster, script)
 	s.exec(s.shards[0], "UPDATE shipments SET note = 'sent', account_id = DEFAULT")
 	s.assertQuery(s.shards[0], "SELECT count(account_id) FROM shipments", "0")
@@ -229,4 +229,31 @@ func TestLastMigrationRunsAgainOnlyIfItWasReverted(t *testing.T) {
 			s.assertQuery(s.source, countChecks, test.expectedCount)
 		}
 	}
+}
+
+func TestRowAPIWritesTextRowsAfterTheDropOfAnAddedColumnWithADefault(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup+"; ALTER TABLE shipments ADD tags text[]")
+	s.stopStreams()
+	s.runMigration(cluster, "ALTER TABLE shipments ADD priority int DEFAULT 3")
+	s.runMigration(cluster, "ALTER TABLE shipments DROP priority")
+	s.schema = s.schema.GetLatest()
+	for _, id := range []int{1, 1000} {
+		key, value := s.encodeRow(map[string]any{"shipment_id": id, "account_id": 1, "note": "put"})
+		_, err := s.sendWrite(s.total, &change.Write{Operation: change.OperationPut, Key: key, Value: value})
+		requireNoError(t, err)
+	}
+	s.assertQuery(s.source, "SELECT count(*) FROM shipments WHERE note = 'put'", "2")
+}
+
+func TestStoreKeepsItsSessionsWhileItsReaderWaitsForAMigration(t *testing.T) {
+	s := newShipmentsSplit(t)
+	requireNoError(t, s.total.Prepare(s.ctx, nil))
+	head := s.getHead()
+	s.exec(s.source, "ALTER TABLE shipments ADD price int")
+	alterationTime := s.queryText(s.source, "SELECT now()")
+	for range 3 {
+		s.assertErrorContains(s.runStep(func() error { return s.total.Tail(s.ctx, head, func(change.Page) error { return nil }) }), "was altered")
+	}
+	s.assertQuery(s.source, fmt.Sprintf(`SELECT count(*) > 0 FROM pg_stat_activity WHERE datname = current_database()
+		AND application_name = '%s' AND backend_start < '%[2]s' AND query_start > '%[2]s'`, s.getMetadata(), alterationTime), "true")
 }

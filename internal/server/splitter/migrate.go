@@ -2,6 +2,7 @@ package splitter
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -117,6 +118,9 @@ func (s *Service) planMigration(current *schema.Schema, request admin.MigrateReq
 		return nil, failure.New(failure.TooLarge, "the SQL has %d bytes; the limit is %d", len(request.SQL), maxScriptBytes)
 	case request.Schema == nil:
 		operation.Script = &request.SQL
+		if request.SQL != "" && s.Controller.Version().IsActive(clusterversion.V3) {
+			operation.ScriptHash = fmt.Sprintf("%x", sha256.Sum256([]byte(request.SQL)))
+		}
 		return operation, nil
 	}
 	migration, err := current.PlanMigration(*request.Schema)

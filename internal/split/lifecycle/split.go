@@ -40,6 +40,8 @@ type Operation struct {
 	Generation uint64   `json:"generation"`
 	// Script, unless nil, is the SQL of a migration on PostgreSQL. Migrations then follows from its result.
 	Script *string `json:"script,omitempty"`
+	// ScriptHash identifies a Script that is not empty. It needs clusterversion.V3.
+	ScriptHash string `json:"script_hash,omitempty"`
 	// RestartsStreams means that the migration has changed the schema of a running split.
 	RestartsStreams bool `json:"restarts_streams,omitempty"`
 	// Migrations and SchemaRevision become those of the Split.
@@ -80,6 +82,10 @@ type Split struct {
 	Failures   []Failure   `json:"failures,omitempty"`
 	// RequestIDs has the last IDs with Operation.IsRequestID that have begun.
 	RequestIDs []string `json:"request_ids,omitempty"`
+	// LastScriptHash is the last Operation.ScriptHash that was decided. ForgottenScriptHash is the same if an abort has
+	// since removed the source's record of that script, without which a repeat would run its statements again.
+	LastScriptHash      string `json:"last_script_hash,omitempty"`
+	ForgottenScriptHash string `json:"forgotten_script_hash,omitempty"`
 }
 
 // GetOperation returns the active Operation, or nil.
@@ -151,6 +157,9 @@ func (s *Split) Begin(operation Operation, minGeneration uint64) (voidsVerify bo
 		return false, s.CheckIdle()
 	case operation.Kind == KindMigrate && operation.SchemaRevision <= s.SchemaRevision:
 		return false, failure.New(failure.Unavailable, "another migration was first")
+	case operation.ScriptHash != "" && operation.ScriptHash == s.ForgottenScriptHash:
+		return false, failure.New(failure.Refused, "this file ran before the last abort, and nothing was changed now; "+
+			"to run its SQL again, change the file, as by adding a comment")
 	case !s.IsStarted && (operation.Kind == KindRebuild || operation.Kind == KindFinish):
 		return false, failure.New(failure.Refused, "the split is not started")
 	}
@@ -251,6 +260,9 @@ func (s *Split) decide(active *Operation, report *Report) {
 		if active.Script != nil {
 			active.Migrations = report.Migrations
 		}
+		if active.ScriptHash != "" {
+			s.LastScriptHash, s.ForgottenScriptHash = active.ScriptHash, ""
+		}
 		if len(active.Migrations) > 0 {
 			s.Migrations, s.SchemaRevision, active.RestartsStreams = active.Migrations, active.SchemaRevision, s.IsStarted
 		}
@@ -282,6 +294,7 @@ func (s *Split) decide(active *Operation, report *Report) {
 		}
 	}
 	s.IsStarted, s.IsFinished, s.Operations = false, false, operations
+	s.ForgottenScriptHash = s.LastScriptHash
 }
 
 func (s *Split) addFailure(id, message string) {

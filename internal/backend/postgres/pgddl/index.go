@@ -71,3 +71,39 @@ func dropIfInvalid(ctx context.Context, connection *pgx.Conn, name string) error
 	}
 	return err
 }
+
+// PredictGlobalConstraints returns the index, if it would be a GlobalConstraint of table. It builds the index on an empty
+// copy of table, within a savepoint of the caller's transaction that it rolls back.
+func (s IndexStatement) PredictGlobalConstraints(
+	ctx context.Context, connection *pgx.Conn, table *pgtable.Table, shardKey string,
+) ([]GlobalConstraint, error) {
+	if !s.IsUnique() {
+		return nil, nil
+	}
+	type relation struct{ Name, QualifiedName string }
+	indexed, err := pgtable.QueryStructs[relation](ctx, connection, relationsClause+
+		"SELECT relname::text, format('%s.%I', relnamespace::regnamespace, relname) FROM relation WHERE oid = to_regclass($2)", table.OID, s.Table)
+	if len(indexed) == 0 {
+		return nil, err
+	}
+	const schemaName = "tablesplit_index_rehearsal"
+	// The copy has the name of the original, because the index's expressions can refer to that.
+	copyName := pgtable.Quote(schemaName, indexed[0].Name)
+	if _, err := connection.Exec(ctx, fmt.Sprintf(`SAVEPOINT rehearsal; CREATE SCHEMA %s;
+		CREATE TABLE %[2]s (LIKE %[3]s INCLUDING DEFAULTS INCLUDING IDENTITY); %[4]s %[5]s ON %[2]s%[6]s`,
+		schemaName, copyName, table.QuotedName(), s.Command, s.Name, s.Definition)); err != nil {
+		return nil, err
+	}
+	emptyCopy, err := pgtable.Describe(ctx, connection, schemaName, indexed[0].Name)
+	if err != nil {
+		return nil, err
+	}
+	constraints, err := ListGlobalConstraints(ctx, connection, emptyCopy, shardKey)
+	for i := range constraints {
+		constraints[i].Table = indexed[0].QualifiedName
+	}
+	if err == nil {
+		_, err = connection.Exec(ctx, "ROLLBACK TO rehearsal; RELEASE rehearsal")
+	}
+	return constraints, err
+}

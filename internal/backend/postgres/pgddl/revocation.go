@@ -2,6 +2,7 @@ package pgddl
 
 import (
 	"context"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -25,6 +26,31 @@ func ListGrants(ctx context.Context, connection *pgx.Conn, tableOID uint32) ([]s
 	return pgtable.QueryValues[string](ctx, connection, grantsQuery, tableOID, true)
 }
 
+// grantPattern matches a row of grantsQuery. Its groups are the prefix of a grant option, the privilege with its table, and
+// the role.
+var grantPattern = regexp.MustCompile(`\A(GRANT OPTION FOR )?((?:[^"]|"[^"]*")*) FROM (` + identifierPattern + `)\z`)
+
+// ListRevocableGrants is ListGrants without those of the table's owner and of the session's role.
+func ListRevocableGrants(ctx context.Context, connection *pgx.Conn, tableOID uint32) ([]string, error) {
+	return pgtable.QueryValues[string](ctx, connection, grantsQuery, tableOID, false)
+}
+
+// BuildGrantStatements returns SQL that gives the table in schemaName those of grants, from ListGrants, whose role, column
+// and partition exist, and whose privilege the server knows.
+func BuildGrantStatements(schemaName string, grants []string) string {
+	var body strings.Builder
+	for _, grant := range grants {
+		parts := grantPattern.FindStringSubmatch(strings.Replace(grant, schemaPlaceholder, pgtable.Quote(schemaName), 1))
+		statement := "GRANT " + parts[2] + " TO " + parts[3]
+		if parts[1] != "" {
+			statement += " WITH GRANT OPTION"
+		}
+		body.WriteString("BEGIN EXECUTE " + pgtable.QuoteLiteral(statement) +
+			"; EXCEPTION WHEN undefined_object OR undefined_column OR undefined_table OR syntax_error THEN END; ")
+	}
+	return "DO " + pgtable.QuoteLiteral("BEGIN "+body.String()+"END")
+}
+
 // listRevokedGrants returns those of Blueprint.RevokedGrants that the table has. Its operator's own grants are not among them.
 func (i *Installer) listRevokedGrants(ctx context.Context) ([]string, error) {
 	if len(i.Blueprint.RevokedGrants) == 0 {
@@ -34,7 +60,7 @@ func (i *Installer) listRevokedGrants(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	grants, err := pgtable.QueryValues[string](ctx, i.Connection, grantsQuery, oid, false)
+	grants, err := ListRevocableGrants(ctx, i.Connection, oid)
 	return slices.DeleteFunc(grants, func(grant string) bool { return !slices.Contains(i.Blueprint.RevokedGrants, grant) }), err
 }
 

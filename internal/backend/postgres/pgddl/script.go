@@ -3,6 +3,7 @@ package pgddl
 import (
 	"errors"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -13,6 +14,9 @@ type Script struct {
 	// Indexes are built afterwards, without blocking writes.
 	Indexes []IndexStatement
 }
+
+// MayRevoke reports whether a statement has the word REVOKE, which includes the body of a DO statement.
+func (s Script) MayRevoke() bool { return slices.ContainsFunc(s.Statements, revokePattern.MatchString) }
 
 // IndexStatement is a CREATE INDEX statement in parts, which are spelled as in SQL. Name may be empty.
 type IndexStatement struct{ Command, Name, Table, Definition string }
@@ -33,6 +37,7 @@ var (
 	)
 	concurrentDropPattern = regexp.MustCompile(`(?i)\ADROP\s+INDEX\s+CONCURRENTLY\b`)
 	transactionPattern    = regexp.MustCompile(`(?i)\A(?:BEGIN|START\s+TRANSACTION|COMMIT|END)\b`)
+	revokePattern         = regexp.MustCompile(`(?i)\bREVOKE\b`)
 	rollbackPattern       = regexp.MustCompile(`(?i)\A(?:ROLLBACK|ABORT|PREPARE\s+TRANSACTION)\b`)
 )
 
