@@ -32,3 +32,16 @@ func TestSessionsFollowAReloadedCommitLevelExceptOff(t *testing.T) {
 		})
 	}
 }
+
+func TestCutoverRefusesAShardThatCommitsAsynchronouslyUnlikeTheSource(t *testing.T) {
+	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup).start()
+	setCommitLevel := func(target database, level string) {
+		s.exec(target, "ALTER DATABASE "+s.queryText(target, "SELECT current_database()")+" SET synchronous_commit = "+level)
+	}
+	setCommitLevel(s.source, "on")
+	setCommitLevel(s.shards[0], "false")
+	setCommitLevel(s.shards[1], "on")
+	s.waitForCutoverRefusal("SET synchronous_commit = 'on'")
+	setCommitLevel(s.source, "off")
+	s.handOff(true)
+}

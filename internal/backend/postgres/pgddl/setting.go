@@ -17,6 +17,9 @@ var semanticSettingNames = []string{
 	"standard_conforming_strings", "array_nulls", "transform_null_equals", "session_replication_role",
 }
 
+// commitLevelName is compared too, but a shard may be more durable than the source.
+const commitLevelName = "synchronous_commit"
+
 // roleSetting is the value with which a session of Role starts. An empty Role stands for any role without own settings.
 type roleSetting struct {
 	Role, Name, Value string
@@ -54,7 +57,7 @@ FROM (SELECT 0::oid, '' UNION ALL SELECT oid, rolname::text FROM pg_roles WHERE 
 // readRoleSettings returns the settings of tablesplit's role, which runs the row API's writes, and of the other roles
 // that log in and write to the table.
 func (b *Blueprint) readRoleSettings(ctx context.Context, connection *pgx.Conn) ([]roleSetting, error) {
-	roles, names := []string{connection.Config().User}, slices.Clone(semanticSettingNames)
+	roles, names := []string{connection.Config().User}, append([]string{commitLevelName}, semanticSettingNames...)
 	for _, granted := range b.privileges {
 		if granted.IsEffective {
 			roles = append(roles, granted.Role)
@@ -89,7 +92,8 @@ func (i *Installer) compareRoleSettings(ctx context.Context) (differences []Diff
 	settings, err := i.Blueprint.readRoleSettings(ctx, i.Connection)
 	for _, expected := range i.Blueprint.settings {
 		index := slices.IndexFunc(settings, func(s roleSetting) bool { return s.Role == expected.Role && s.Name == expected.Name })
-		if index < 0 || i.normalizeSetting(settings[index]) == i.normalizeSetting(expected) {
+		if index < 0 || i.normalizeSetting(settings[index]) == i.normalizeSetting(expected) ||
+			expected.Name == commitLevelName && settings[index].Value != "off" {
 			continue
 		}
 		message := describeSettingDifference(expected.Name, settings[index].Value, expected.Value)
