@@ -1,6 +1,10 @@
 # A view on a shard's table delays `abort`
 
-- **Verdict:** Intended. Dropping the table with `CASCADE` would drop the user's view.
 - **Found by:** a model that tested the operator's commands.
-- **Symptom:** `abort` exits 1, and names the shard and that objects depend on its table. The source is released and
-  takes writes. The command completes by itself once the view is dropped.
+- **Symptom:** `abort` exited 1 and said that objects depend on a shard's table, but not which.
+- **Cause:** The server lists them in the error's detail, which was left out.
+- **Fix:** The error names them, and says that the command completes by itself once they are dropped. The source is
+  released and takes writes meanwhile.
+- **Test:** `TestAbortNamesTheViewThatDependsOnAShard`.
+- **The wait is intended:** `CASCADE` would drop the user's view, or a materialized one with its rows. Leaving the empty table
+  would let `abort` succeed while the view answers without rows.

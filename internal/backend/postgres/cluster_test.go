@@ -94,3 +94,14 @@ func (s *split) abortStores(stores ...*postgres.Store) {
 		requireNoError(s.T, store.Uninstall(s.ctx))
 	}
 }
+
+func TestAbortNamesTheViewThatDependsOnAShard(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.stopStreams()
+	s.exec(s.shards[0], "CREATE VIEW daily_report AS TABLE shipments")
+	s.abortStores(s.total)
+	requireNoError(t, s.stores[1].Reset(s.ctx, &change.Reset{Action: change.ActionStop, Generation: 1, Discard: true}))
+	s.assertErrorContains(s.stores[1].Uninstall(s.ctx), "view daily_report depends on")
+	s.exec(s.shards[0], "DROP VIEW daily_report")
+	requireNoError(t, s.stores[1].Uninstall(s.ctx))
+}

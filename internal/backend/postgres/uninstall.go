@@ -72,6 +72,7 @@ func (in *storeInstaller) dropMetadata(ctx context.Context) error {
 // It does nothing if the store is not installed.
 func (in *storeInstaller) commitIfStopped(ctx context.Context, statements string, selectUndo func(undoPlan) string) error {
 	s := in.store
+	const dependentObjectsStillExist = "2BP01"
 	commit := func(connection *pgx.Conn) error {
 		if err := beginUnderInstallLock(ctx, connection); err != nil {
 			return err
@@ -92,6 +93,9 @@ func (in *storeInstaller) commitIfStopped(ctx context.Context, statements string
 			undo = selectUndo(plan)
 		}
 		_, err = connection.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; "+statements+undo+"COMMIT")
+		if hasSQLState(err, dependentObjectsStillExist) {
+			return failure.New(failure.Halted, "%s: %s. Drop those objects, and the abort completes by itself", s.name, describeError(err))
+		}
 		return err
 	}
 	return retryWhileLocked(ctx, func() error { return s.pools.connect(ctx, s.pools.application, commit) })
