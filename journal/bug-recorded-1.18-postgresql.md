@@ -14,3 +14,15 @@
   server has. With a standby that had all of 20,000 inserts, the total table took over and the repair left 1,386.
   Neither table contains the other in general, and only the application can merge them.
 - **Not saved:** held rows, and the writes of an epoch that both servers have lost.
+
+## Why no safe fix is left
+
+After the loss, the write side and the sink differ, and there are four ways on. The first two are above. The others were
+rejected by reasoning, without code.
+
+| Way | Result |
+|---|---|
+| Repair the sink, and save what it loses | The present behavior: `TestKnownBugLostCommitLeavesTheTables` |
+| The sink takes the shard | It loses the commits that only the restored server has |
+| Close the shard until the operator decides | No row is saved that is not saved now, and each asynchronous failover becomes an outage. Before the first cutover the source has no fence to close |
+| Write the saved rows to the write side | Transactions reach a sink row by row and without their other tables, so this applies parts of transactions. It can overwrite writes that the source has taken since, and it repeats the very delete that a point-in-time restore was to undo |

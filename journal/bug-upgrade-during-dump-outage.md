@@ -5,5 +5,7 @@
 - **Cause:** The upgrade's first step adds columns to metadata tables, on which the dump has a lock.
 - **Fix:** Such a node fails `/readyz` and names the cause, so the rolling upgrade stops at its first node.
 - **Test:** `TestNodeIsNotReadyWhileALockDelaysItsUpgrade`.
-- **Open:** That node still serves nothing until the dump ends. Avoiding the lock would need other tables for columns
-  that the second release also uses.
+- **Open:** That node still serves nothing until the dump ends. The other nodes and plain SQL continue. No fix was built.
+  `ADD COLUMN` and `RENAME` both conflict with the dump's lock, so the columns would have to be in other tables. But the
+  second release reads and writes them where they are, and must keep working during its own upgrade. This release would
+  need both layouts in every statement on those tables.

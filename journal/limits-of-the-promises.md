@@ -26,7 +26,7 @@ that fault. *Open* means that tablesplit falls short.
 | N9 | A node exits on damage in a blob rewrite | Fixed | [It rebuilds itself](bug-recorded-2.11-damaged-blob-rewrite.md) |
 | N9 | Two damaged replicas stop a group, a node with repeated damage exits, and `memory` is no hard limit | Consistent | Each is a crash, which may cost time |
 | N10, C5 | A rollback needs a total table that is current, and ends at `finish` | Consistent | Otherwise it would drop acknowledged writes. `finish` is the operator's choice, and the README now says so |
-| N10 | On PostgreSQL it needs the controller | Open | It fails without effect. A restored shard is confirmed from the controller's record of handoffs, so an unrecorded one could give two write sides |
+| N10 | On PostgreSQL it needs the controller | Open | It fails without effect. A restored shard is confirmed from the controller's record of handoffs, so [an unrecorded one could give two write sides](bug-rollback-needs-controller.md) |
 | N11 | An asynchronous standby loses the last writes | Inherent | PostgreSQL acknowledges them itself. A synchronous standby keeps the promise |
 | N12 | A wrong `confirm_ownership()` gives two write sides | Inherent | It is the operator's override for a side that is gone |
 | N12 | A backup from before the first cutover has no fence | Open | See [its entry](bug-recorded-1.9-backup-without-fence.md) |

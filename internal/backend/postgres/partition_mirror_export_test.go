@@ -1,0 +1,4 @@
+package postgres
+
+// MirrorPartitions is a step of mirrorPartitionsContinuously.
+var MirrorPartitions = mirrorPartitions
