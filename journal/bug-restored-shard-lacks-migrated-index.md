@@ -6,8 +6,13 @@
 - **Cause:** A migration that changes no column left nothing that a recovery compares.
 - **Fix:** The coordinator compares each write side's count of migrations with the source's every 3 s, and runs `migrate`
   without a file if one is lower.
-- **Test:** `TestShardThatLostAMigrationGetsItsIndexAgain`.
-- **Cost:** One query of the source every 3 s, and after a migration a few of each shard.
-- **Limits:** The shard takes writes until its index is built. A duplicate from that time prevents the index, which the
-  splitter logs and `check` reports. Keeping the shard closed would stop its writes for the whole build.
-  `restored-shard-takes-duplicate.py` in `test/knownbugs` shows it.
+- **Second fix:** The shard still took writes until its index was built, and a duplicate from that time prevented the index.
+  Its confirmation now compares the counts too, and then the definitions. If they differ in more than an optional object,
+  the shard refuses writes until the repeated migration has ended. It is confirmed meanwhile, so its reads and its stream
+  continue. It also reopens if the restored rows violate the constraint, because only a write can correct them.
+- **Tests:** `TestShardThatLostAMigrationGetsItsIndexAgain`, `backend/postgres/migration_loss_test.go`.
+- **Cost:** One query of the source every 3 s, and after a migration a few of each shard. One subquery for each group of row
+  API writes. Such a shard takes no write for the whole build, or while another table is down. The same follows a mere
+  restart between a migration's commit on the source and its first step on the shard.
+- **Limits:** A finished shard is promised to serve at once, and one that is confirmed while the source is down cannot be
+  compared, so neither waits. A backup from within the migration already has its count, and needs `migrate` without a file.

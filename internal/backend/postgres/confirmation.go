@@ -104,7 +104,9 @@ type confirmation struct {
 	adoptedEpoch uint32
 	// isUncompared means that the peer did not answer, and the witness has confirmed the store.
 	isUncompared bool
-	err          error
+	// lacksMigration is the result of findLostMigration.
+	lacksMigration bool
+	err            error
 }
 
 func runInParallel(confirmations []confirmation, action func(index int, c *confirmation)) {
@@ -154,6 +156,9 @@ func (o *ownershipConfirmer) confirmOwnership(ctx context.Context) (isConfirmed 
 	runInParallel(confirmations, func(_ int, c *confirmation) {
 		if c.own.head, c.own.jumpStart, c.own.jumpEnd = after[0].head, after[0].jumpStart, after[0].jumpEnd; c.err == nil {
 			c.err = o.reconcileWithPeer(ctx, c)
+		}
+		if c.err == nil {
+			c.lacksMigration, c.err = findLostMigration(ctx, o.store, c)
 		}
 	})
 	confirmations = slices.DeleteFunc(confirmations, func(c confirmation) bool {
@@ -275,6 +280,9 @@ func (o *ownershipConfirmer) commitConfirmations(ctx context.Context, confirmati
 			t.batch.QueuedQueries = append(t.batch.QueuedQueries, sequenceSkips...)
 			if s.options.Log != change.TotalLog && confirmations[0].isUncompared {
 				t.batch.Queue(s.expand(flagUncompared.buildInsert()))
+			}
+			if confirmations[0].lacksMigration {
+				t.batch.Queue(s.expand(flagLacksMigration.buildInsert()))
 			}
 		}
 		return nil

@@ -57,6 +57,9 @@ BEGIN
     END IF;
     -- The total table may still get its fence, and a finished shard never does again.
     keeps_proof := keeps_proof AND {is_shard};
+  ELSIF {is_shard} AND EXISTS (SELECT FROM {meta}.flag WHERE name = 'lacks migration') THEN
+    RAISE 'table % was restored from before a migration, which tablesplit has yet to repeat', {table_literal}
+      USING ERRCODE = 'TS002', HINT = 'Retry the transaction. The migration needs a splitter and every table.';
   ELSIF owner.fence <> 0 THEN
     IF clock_timestamp() < owner.fence_expires_at THEN
       RAISE 'shard % of table % is fenced for a handoff', checked_shard, {table_literal}

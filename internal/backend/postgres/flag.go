@@ -22,6 +22,10 @@ const (
 	// flagNeedsChoice is set in a closed shard whose split the total table does not know.
 	// confirm_shards() clears it, and flagUncompared too.
 	flagNeedsChoice storeFlag = "needs choice"
+	// flagLacksMigration is set in a restored shard that refuses writes. See migration_loss.go.
+	flagLacksMigration storeFlag = "lacks migration"
+	// flagMigrating is set in the total table and in each write side while a migration changes the shards.
+	flagMigrating storeFlag = "migrating"
 )
 
 func (f storeFlag) isSet(ctx context.Context, s *Store, connection *pgx.Conn) (isSet bool, err error) {
@@ -39,4 +43,12 @@ func (f storeFlag) buildInsert() string {
 
 func (f storeFlag) buildDelete() string {
 	return "DELETE FROM {meta}.flag WHERE name = '" + string(f) + "'"
+}
+
+// changeFlags runs statements, unless s is not installed.
+func changeFlags(ctx context.Context, s *Store, statements string) error {
+	return ignoreNotInstalled(s.binder.connectMetadata(ctx, s.pools.sink, func(connection *pgx.Conn, _ *binding) error {
+		_, err := connection.Exec(ctx, s.expand(statements))
+		return err
+	}))
 }

@@ -30,14 +30,15 @@ var (
 // ownerRow is a row of the readOwners statement.
 type ownerRow struct {
 	change.Ownership
-	isExpired, isUnconfirmed bool
+	isExpired, isUnconfirmed, lacksMigration bool
 }
 
 func queueOwnerRead(batch *pgx.Batch, statement string, shards []int) *[]ownerRow {
 	owners := new([]ownerRow)
 	batch.Queue(statement, shards).Query(func(rows pgx.Rows) error {
 		var owner ownerRow
-		_, err := pgx.ForEachRow(rows, []any{&owner.Shard, &owner.Epoch, &owner.Fence, &owner.isExpired, &owner.isUnconfirmed}, func() error {
+		fields := []any{&owner.Shard, &owner.Epoch, &owner.Fence, &owner.isExpired, &owner.isUnconfirmed, &owner.lacksMigration}
+		_, err := pgx.ForEachRow(rows, fields, func() error {
 			*owners = append(*owners, owner)
 			return nil
 		})

@@ -259,6 +259,7 @@ $body$;
 -- The operator's override, for a server that has lost no commit while the other table cannot be reached.
 CREATE OR REPLACE FUNCTION {meta}.confirm_ownership() RETURNS void LANGUAGE sql AS $body$
   SELECT {meta}.confirm_shards(array_agg(shard), {meta}.get_incarnation()) FROM {meta}.ownership;
+  DELETE FROM {meta}.flag WHERE name = 'lacks migration';
 $body$;
 
 REVOKE ALL ON FUNCTION {meta}.jump_log, {meta}.lock_head, {meta}.emit_marker, {meta}.append_marker, {meta}.append_anchor, {meta}.emit_probe,

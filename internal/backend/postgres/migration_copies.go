@@ -174,7 +174,7 @@ func (a *copyAlteration) repairIfRowsDiffer(
 
 // synchronizeCopies includes the write sides, unlike a repeated start. A table that is still loading follows by itself.
 func (m Migrator) synchronizeCopies(ctx context.Context) error {
-	return forEachStore(slices.Concat(m.cluster.Shards, m.cluster.Copies), func(_ int, store *Store) error {
+	err := forEachStore(slices.Concat(m.cluster.Shards, m.cluster.Copies), func(_ int, store *Store) error {
 		var isLoaded bool
 		err := store.binder.connectMetadata(ctx, store.pools.sink, func(connection *pgx.Conn, _ *binding) error {
 			// The update makes endLoad read the source's definition again.
@@ -183,6 +183,10 @@ func (m Migrator) synchronizeCopies(ctx context.Context) error {
 		if !isLoaded {
 			return ignoreNotInstalled(err)
 		}
-		return tableDefinition{store}.synchronize(ctx)
+		return reopenAfterMigration(ctx, store, tableDefinition{store}.synchronize(ctx))
 	})
+	if err != nil || m.cluster.Total == nil {
+		return err
+	}
+	return changeFlags(ctx, m.cluster.Total, flagMigrating.buildDelete())
 }

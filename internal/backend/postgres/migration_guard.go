@@ -25,6 +25,7 @@ const (
 type writeSide struct {
 	*Store
 	migrationCount int64
+	lacksMigration bool
 }
 
 func (m Migrator) listWriteSides(ctx context.Context) ([]writeSide, error) {
@@ -35,7 +36,8 @@ func (m Migrator) listWriteSides(ctx context.Context) ([]writeSide, error) {
 				return err
 			}
 			sides[i].Store = store
-			return connection.QueryRow(ctx, store.expand(migrationCountQuery)).Scan(&sides[i].migrationCount)
+			query := "SELECT (" + migrationCountQuery + "), " + flagLacksMigration.buildCondition()
+			return connection.QueryRow(ctx, store.expand(query)).Scan(&sides[i].migrationCount, &sides[i].lacksMigration)
 		}))
 	})
 	return slices.DeleteFunc(sides, func(side writeSide) bool { return side.Store == nil }), err
@@ -121,6 +123,9 @@ func (m Migrator) copyMigrationCount(ctx context.Context) error {
 		return nil
 	}
 	count, err := readMigrationCount(ctx, m.cluster.Total)
+	if err == nil {
+		err = m.markMigrating(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -138,5 +143,5 @@ func (m Migrator) HasOutdatedShard(ctx context.Context) bool {
 		return false
 	}
 	sides, err := m.listWriteSides(ctx)
-	return err == nil && slices.ContainsFunc(sides, func(side writeSide) bool { return side.migrationCount < count })
+	return err == nil && slices.ContainsFunc(sides, func(side writeSide) bool { return side.migrationCount < count || side.lacksMigration })
 }

@@ -44,8 +44,8 @@ func (b *binder) buildMetadataStatements() metadataStatements {
 		lockState: readState + " FOR NO KEY UPDATE",
 		writeState: s.expand(`UPDATE {meta}.state SET encoded = $2, shown_epoch = $3, shown_position = $4,
 			replicated_row_count = replicated_row_count + $5 WHERE shard = $1`),
-		readOwners: s.expand(`SELECT shard, epoch, fence, ` + isExpiredCondition + `, ` + isUnconfirmedCondition + `
-			FROM {meta}.ownership WHERE shard = ANY($1) ORDER BY shard`),
+		readOwners: s.expand(`SELECT shard, epoch, fence, ` + isExpiredCondition + `, ` + isUnconfirmedCondition + `,
+			` + flagLacksMigration.buildCondition() + ` FROM {meta}.ownership WHERE shard = ANY($1) ORDER BY shard`),
 		writeOwnership: s.expand(`UPDATE {meta}.ownership SET epoch = $2, is_owner = $3, fence = $4,
 			fence_expires_at = clock_timestamp() + $5, released_fence = CASE WHEN epoch = $2 THEN released_fence ELSE fence END,
 			overrun_count = (SELECT last_value FROM {meta}.overrun_count) WHERE shard = $1`),

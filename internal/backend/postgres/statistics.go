@@ -84,6 +84,7 @@ func (r *statisticsSampler) getStatistics(ctx context.Context) (change.Statistic
 			FROM {meta}.log_head`)).QueryRow(func(row pgx.Row) error { return row.Scan(&latency, &isOwner, &replicatedCount) })
 		s.heldRows.queueCount(batch, &sample.HeldRowCount)
 		s.lostWrites.queueProblemRead(batch, &sample.Problem)
+		queueLostMigrationRead(batch, s, &sample.Problem)
 	}
 	if err := s.pools.connect(ctx, s.pools.sink, func(connection *pgx.Conn) error {
 		return connection.SendBatch(ctx, batch).Close()

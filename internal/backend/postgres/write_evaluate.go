@@ -26,6 +26,8 @@ func (g *writeGroup) evaluate() {
 		request.err = checkOwner(state, state.FindShard(request.shard), state.CheckWrite)
 		if slices.Contains(unconfirmedShards, request.shard) {
 			request.err = g.store.confirmer.newUnconfirmedError(request.shard)
+		} else if request.err == nil && (*g.owners)[0].lacksMigration {
+			request.err = newLostMigrationError(g.store)
 		}
 		if request.err == nil && g.isBatch && g.isLockedElsewhere(request.Key) {
 			request.err = errRowLocked
