@@ -105,3 +105,13 @@ func TestAbortNamesTheViewThatDependsOnAShard(t *testing.T) {
 	s.exec(s.shards[0], "DROP VIEW daily_report")
 	requireNoError(t, s.stores[1].Uninstall(s.ctx))
 }
+
+func TestAbortDropsThePublicationThatAnEarlierReleaseHasLeft(t *testing.T) {
+	s := newShipmentsSplit(t)
+	requireNoError(t, s.total.PrepareHandoff(s.ctx))
+	metadata := s.getMetadata()
+	s.abortStores(s.total)
+	s.exec(s.source, "CREATE PUBLICATION "+metadata+"_logged")
+	requireNoError(t, s.total.Uninstall(s.ctx))
+	s.assertQuery(s.source, "SELECT count(*) FROM pg_publication", "0")
+}

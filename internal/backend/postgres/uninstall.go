@@ -69,7 +69,7 @@ func (in *storeInstaller) dropMetadata(ctx context.Context) error {
 }
 
 // commitIfStopped commits statements, and then the result of selectUndo unless that is nil.
-// It does nothing if the store is not installed.
+// If the store is not installed, it drops only the publications, because an earlier release's abort does not know them all.
 func (in *storeInstaller) commitIfStopped(ctx context.Context, statements string, selectUndo func(undoPlan) string) error {
 	s := in.store
 	const dependentObjectsStillExist = "2BP01"
@@ -78,7 +78,10 @@ func (in *storeInstaller) commitIfStopped(ctx context.Context, statements string
 			return err
 		}
 		parts, err := readStateParts(ctx, s, connection, "FOR UPDATE")
-		if len(parts) == 0 {
+		if err != nil {
+			return err
+		} else if len(parts) == 0 {
+			_, err = connection.Exec(ctx, s.expand("DROP PUBLICATION IF EXISTS "+allPublications+"; COMMIT"))
 			return err
 		}
 		if err := requireStopped(parts[0]); err != nil {
