@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/harness/clienttest"
@@ -102,5 +103,16 @@ func TestAbandonedKeyedWriteIsCancelledAndStaysRepeatable(t *testing.T) {
 	expectError(t, nil, putKeyed(t.Context()))
 	if status := getStatus(t, c); status != "keyed" {
 		t.Fatalf("the row has status %v, expected that of the acknowledged repeat", status)
+	}
+}
+
+// Expected to fail: see journal/bug-recorded-1.14-late-write.md. The test passes while the abandoned write is applied last.
+func TestKnownBugAbandonedWriteIsAppliedAfterAWriteOfAnotherClient(t *testing.T) {
+	cluster, c := startCluster(t)
+	deliverRequest := abandonWrite(t, cluster, func(ctx context.Context) error { return dropResult(c.Put(ctx, newShipment(7, "abandoned"))) })
+	expectError(t, nil, dropResult(cluster.Connect(t, time.Minute).Put(t.Context(), newShipment(7, "later"))))
+	deliverRequest()
+	if status := getStatus(t, c); status != "abandoned" {
+		t.Fatalf("the row has status %v: make this a regular test, and remove the known issue", status)
 	}
 }

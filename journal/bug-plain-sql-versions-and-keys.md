@@ -6,11 +6,12 @@
 ## Versions
 
 The API said that any two versions can be compared. On the write side, a row from plain SQL has a hash instead:
-`TestKnownBugPlainSQLVersionsAreUnordered`. An ordered version has to be assigned at one of three times.
+`TestKnownBugPlainSQLVersionsAreUnordered`. An ordered version has to be assigned at one of four times.
 
 | When | Why not |
 |---|---|
 | In the write | That takes a trigger or a column, and the source is promised neither. The row's `xmin` is no substitute: a transaction with a lower id can update the row later |
+| In the commit, by the server | `pg_xact_commit_timestamp` needs a restart with `track_commit_timestamp`, follows the clock, and is lost when the row is frozen. A page's LSN needs a superuser, and changes with the page's other rows, so `If-Match` would fail |
 | When the reader decodes it | A linearizable read of a new value would wait for a splitter, and fail while the stream is stopped |
 | At the first read | The read would be a write to the log, which a fence refuses, and reads are promised to continue throughout a handoff |
 

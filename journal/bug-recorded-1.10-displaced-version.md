@@ -25,6 +25,10 @@
 - **Left:** The bucket runs low under one writer that stays open for minutes beside a busy row API:
   `TestKnownBugWriteHasAnotherVersionWithoutPositionBudget`. No marker can leave room for rows that are written after it,
   so over 2,048 of those that commit while the write stalls before its own commit also displace it.
+- **Failed attempt:** A marker of the row API took the table's `SHARE` lock, so that no plain SQL change could be open at the
+  marker or commit before it. Beside one open transaction that had inserted another row, a write that took 3 ms then failed
+  after 2 s with a lock timeout. Any exact position needs such an exclusion or the reader, because the number of changes
+  that precede a commit is known only after it.
 - **Rejected**, by reasoning: Keeping the declared version in a later record lets a chunk with a version in between
   overwrite the write. Waiting for the reader's position makes writes depend on a splitter. Numbering the large
   transaction after the marker is sound, because its locks keep their rows apart, but the reader would have to spool

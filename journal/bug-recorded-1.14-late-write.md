@@ -22,5 +22,5 @@
     and gateway 2 applies write B. In one, A's client has timed out, its close is lost, and it has sent B. In the other, it
     still waits, and another client has sent B. Every node gets the same messages in both, and in the second A must be
     applied. Only a field that relates the two requests tells them apart, and `If-Match` is such a field. A deadline would
-    need clocks that agree.
+    need clocks that agree. `TestKnownBugAbandonedWriteIsAppliedAfterAWriteOfAnotherClient` shows it.
   - A node that is paused for longer than a receipt is kept.

@@ -14,9 +14,13 @@
 - **Gap in the second fix:** A model that reviewed it restored a shard from after its cutover, and the checkpoint was
   ignored. Any lost commits now count: `TestSequencesPassTheirCheckpointsAfterLostCommits`.
 - **Left:** A sequence that advances by more than the margin after its last checkpoint, as by `setval` or while no splitter
-  runs: `TestKnownBugValuesBeyondTheCheckpointAndMarginAreReissued`. The write side must serve plain SQL while tablesplit
-  and its peer are down, so it can issue its whole range unobserved, and no value is provably unused afterwards. A lease
-  in `MAXVALUE` would be a proof, but would make inserts fail without a splitter.
+  runs: `TestKnownBugValuesBeyondTheCheckpointAndMarginAreReissued`.
+- **Why no fix is possible:** Cut a write side off from tablesplit and its peer, let it issue any number of values, and restore
+  it. What survives is the same for every number, so a value is known to be unused only if the sequence could not issue it.
+  That takes a lease in `MAXVALUE`, which splitters renew. The lease ends exactly where the margin does now, and there
+  `nextval` and `setval` would fail on a healthy server that is never restored. The source is promised to serve without
+  tablesplit, and so are the shards after `finish`. Continuing above the peer's highest row would not cover deleted or lost
+  rows, and one explicit id near the end of the range would exhaust the sequence at a failover.
 - **Rejected:** Saving the values in the peer before each release. A table that loses its takeover has made no release.
 - **Test:** `TestServerThatLosesAHandoffIssuesNoSequenceValueTwice`. Its first version passed without the fix,
   because it retried the insert until the duplicates were used up.
