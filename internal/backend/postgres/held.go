@@ -36,9 +36,11 @@ const isAnyRowHeld = "EXISTS (SELECT FROM {meta}.held_row)"
 func (h *heldRowTable) queueHold(
 	batch *pgx.Batch, rows []change.Row, causes map[string]conflict, checkpoints map[int]change.Version,
 ) {
+	// The query keeps the age of a row with a long key, which replaces its predecessor without a conflict. See longkey.sql.
 	statement := h.store.expand(`INSERT INTO {meta}.held_row
-		(epoch, position, since_epoch, since_position, shard, key, value, violated_constraint, conflicting_key)
-		VALUES ($1, $2, $3, $4, $5, $6, coalesce($7::bytea, ''), $8, nullif($9::bytea, ''))
+		(epoch, position, since_epoch, since_position, held_at, shard, key, value, violated_constraint, conflicting_key)
+		SELECT $1, $2, coalesce(min(since_epoch), $3), coalesce(min(since_position), $4), coalesce(min(held_at), now()),
+			$5, $6::bytea, coalesce($7::bytea, ''), $8, nullif($9::bytea, '') FROM {meta}.held_row WHERE key = $6
 		ON CONFLICT (key) DO UPDATE SET epoch = excluded.epoch, position = excluded.position, value = excluded.value,
 		violated_constraint = excluded.violated_constraint, conflicting_key = excluded.conflicting_key`)
 	for _, row := range rows {

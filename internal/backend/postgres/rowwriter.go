@@ -86,6 +86,9 @@ func isViolation(err error) bool {
 	if !isServerError {
 		return errors.Is(err, errDeferrableViolation) || errors.Is(err, errInexactKey)
 	}
+	if hasSQLState(err, programLimitExceeded) { // The row or one of its index entries is too large.
+		return keyColumnNames[serverError.TableName] == ""
+	}
 	return hasSQLState(err, uniqueViolation, exclusionViolation, checkViolation, notNullViolation) &&
 		serverError.TableName != ""
 }

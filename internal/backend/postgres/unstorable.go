@@ -16,17 +16,21 @@ import (
 //go:embed longkey.sql
 var longKeyScript string
 
+const programLimitExceeded = "54000"
+
 // keyColumnNames has the metadata tables that longkey.sql can extend.
-var keyColumnNames = map[string]string{"row_version": "key", "written_key": "key", "key_block": "last_key"}
+var keyColumnNames = map[string]string{"row_version": "key", "written_key": "key", "key_block": "last_key", "held_row": "key"}
 
 // addOverflowTable returns cause, unless that is about a key that is too long for an index of the metadata. It then
 // makes room for such keys, and returns Unavailable. connection must have no transaction.
 func (p *connectionPools) addOverflowTable(ctx context.Context, connection *pgx.Conn, cause error) error {
-	const programLimitExceeded = "54000"
 	s := p.store
 	serverError, _ := errors.AsType[*pgconn.PgError](cause)
 	if !hasSQLState(cause, programLimitExceeded) || serverError.SchemaName != s.metadata || keyColumnNames[serverError.TableName] == "" {
 		return cause
+	}
+	if serverError.TableName == "held_row" && s.hasLog() {
+		return cause // is_any_key_held() would not find a row of the overflow table.
 	}
 	_, err := connection.Exec(ctx, s.expand("SELECT {meta}.add_overflow_table($1, $2)"),
 		serverError.TableName, keyColumnNames[serverError.TableName])
