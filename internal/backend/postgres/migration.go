@@ -70,6 +70,10 @@ func (m Migrator) AlterSource(
 	}); err != nil {
 		return migration, err
 	}
+	viewColumns, err := m.listViewColumns(ctx)
+	if err != nil {
+		return migration, err
+	}
 	if len(script.Statements) > 0 {
 		// The metadata records the script, also before a start.
 		if _, err := source.binder.bind(ctx, source.pools.application, true); failure.IsTransient(err) {
@@ -109,6 +113,9 @@ func (m Migrator) AlterSource(
 			if migration, err = a.planMigration(ctx, current); err == nil && len(writeSides) > 0 {
 				err = a.requireNoNewGlobalConstraint(ctx, script, oldConstraints)
 			}
+			if err == nil && a.hasRunScript {
+				err = requireNoDependentView(viewColumns, migration.Dropped)
+			}
 			if err != nil {
 				return err
 			}
@@ -140,6 +147,9 @@ const recordBuiltIndexes = `INSERT INTO {meta}.script_effect (script_hash, built
 // BuildIndexes builds the indexes of text on the source, and gives each loaded table whatever the source has gained.
 func (m Migrator) BuildIndexes(ctx context.Context, text string, checkCurrent checkFunc) error {
 	script, err := pgddl.ParseScript(text)
+	if err == nil {
+		err = m.alterCombinedCopies(ctx, checkCurrent)
+	}
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"slices"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 
@@ -16,6 +17,11 @@ import (
 // AlterCopies gives each installed shard and combined copy the source's types, and the columns of next.
 // It returns Halted if a table has other columns as well.
 func (m Migrator) AlterCopies(ctx context.Context, next *schema.Schema, checkCurrent checkFunc) error {
+	for _, column := range getLastMigration(next).Added {
+		if err := pgtable.ValidateColumnName(column.Name); err != nil && m.cluster.Total == nil {
+			return failure.New(failure.Refused, "a combined copy cannot have the new column: %v", err)
+		}
+	}
 	missingValues, err := m.readMissingValues(ctx, next)
 	if err == nil {
 		err = m.copyMigrationCount(ctx)
@@ -23,7 +29,37 @@ func (m Migrator) AlterCopies(ctx context.Context, next *schema.Schema, checkCur
 	if err != nil {
 		return err
 	}
-	return forEachStore(slices.Concat(m.cluster.Shards, m.cluster.Copies), func(_ int, store *Store) (err error) {
+	source := m.cluster.Total
+	if source == nil || next.GetRevision() == source.options.Schema.GetLatest().GetRevision() {
+		return m.alterStores(ctx, slices.Concat(m.cluster.Shards, m.cluster.Copies), next, missingValues, checkCurrent)
+	}
+	// Every stream waits until this call returns. So a combined copy that a report has locked, or that has a view on a
+	// dropped column, is left to alterCombinedCopies, which reports the error while only that copy's stream waits.
+	attemptContext, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	var attempt sync.WaitGroup
+	defer attempt.Wait()
+	attempt.Go(func() { _ = m.alterStores(attemptContext, m.cluster.Copies, next, missingValues, checkCurrent) })
+	return m.alterStores(ctx, m.cluster.Shards, next, missingValues, checkCurrent)
+}
+
+// alterCombinedCopies gives each combined copy the columns of the current schema, if AlterCopies could not.
+func (m Migrator) alterCombinedCopies(ctx context.Context, checkCurrent checkFunc) error {
+	if len(m.cluster.Copies) == 0 {
+		return nil
+	}
+	current := m.cluster.Total.options.Schema.GetLatest()
+	missingValues, err := m.readMissingValues(ctx, current)
+	if err != nil {
+		return err
+	}
+	return m.alterStores(ctx, m.cluster.Copies, current, missingValues, checkCurrent)
+}
+
+func (m Migrator) alterStores(
+	ctx context.Context, stores []*Store, next *schema.Schema, missingValues map[string]string, checkCurrent checkFunc,
+) error {
+	return forEachStore(stores, func(_ int, store *Store) (err error) {
 		blueprint := pgddl.NewBlueprint(pgtable.FromDefinition(next.Definition()))
 		if m.cluster.Total != nil {
 			if blueprint, err = (tableDefinition{store}).readBlueprint(ctx); err != nil {
@@ -39,14 +75,24 @@ func (m Migrator) AlterCopies(ctx context.Context, next *schema.Schema, checkCur
 				return a.run(ctx, checkCurrent)
 			})
 		})
-		if err != nil || m.cluster.Total != nil || len(getLastMigration(next).Dropped) == 0 {
+		if err != nil || m.cluster.Total != nil || len(getLastMigration(next).Dropped) == 0 && !addsRoundedDefault(next) {
 			return err
 		}
-		// The built-in store keeps a dropped column's values. A repair stores them as remainders, which verify needs.
+		// The built-in store keeps a dropped column's values, and exact defaults. A repair stores them as remainders, which
+		// verify needs.
 		return ignoreNotInstalled(store.states.updateMetadata(ctx, store.shards, func(t *transaction) error {
 			t.state.InvalidateCopy()
 			return nil
 		}))
+	})
+}
+
+// addsRoundedDefault reports whether the last migration of table adds a default that PostgreSQL cannot store exactly.
+func addsRoundedDefault(table *schema.Schema) bool {
+	return slices.ContainsFunc(getLastMigration(table).Added, func(column schema.Column) bool {
+		index, _ := table.ColumnIndex(column.Name)
+		_, isRounded := pgtable.RoundCell(column.Type, table.GetDefault(index))
+		return isRounded
 	})
 }
 
@@ -71,7 +117,7 @@ func (m Migrator) readMissingValues(ctx context.Context, next *schema.Schema) (v
 	}
 	values = map[string]string{}
 	for index, column := range next.Columns() {
-		switch cell := next.GetDefault(index); {
+		switch cell, _ := pgtable.RoundCell(column.Type, next.GetDefault(index)); {
 		case cell == nil || next.IsDropped(index):
 		case column.Type == schema.Bytes:
 			values[column.Name] = `\x` + hex.EncodeToString(cell)
@@ -116,8 +162,11 @@ func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error 
 	if err != nil {
 		return err
 	}
+	const dependentObjectsStillExist = "2BP01"
 	droppedNames := getLastMigration(a.next).Dropped
-	if err := a.alterTable(ctx, before, droppedNames); err != nil {
+	if err := a.alterTable(ctx, before, droppedNames); hasSQLState(err, dependentObjectsStillExist) {
+		return failure.New(failure.Halted, "%s: %s; drop or replace that object, and the migration continues", a.store.name, describeError(err))
+	} else if err != nil {
 		return err
 	}
 	after, _, err := a.describeTable(ctx)

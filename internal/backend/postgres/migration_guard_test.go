@@ -155,3 +155,10 @@ func TestMigrationAfterACutoverAddsNoConstraintThatSpansShards(t *testing.T) {
 	s.handOff(true)
 	s.runMigration(cluster, createIndex)
 }
+
+func TestMigrationDropsNoColumnThatAViewOfAShardUses(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup)
+	s.exec(s.shards[1], "CREATE VIEW notes AS SELECT note FROM shipments")
+	s.assertMigrationIsRefused(cluster, "ALTER TABLE shipments DROP note", `uses column "note"`)
+	s.runMigration(cluster, "ALTER TABLE shipments DROP account_id")
+}

@@ -6,8 +6,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
-// roundCell returns the nearest cell that PostgreSQL can store: it has no nanoseconds in a timestamp, and no U+0000 in text.
-func roundCell(cellType schema.Type, cell []byte) (rounded []byte, isRounded bool) {
+// RoundCell returns the nearest cell that PostgreSQL can store: it has no nanoseconds in a timestamp, and no U+0000 in text.
+func RoundCell(cellType schema.Type, cell []byte) (rounded []byte, isRounded bool) {
 	switch {
 	case cellType == schema.String && bytes.IndexByte(cell, 0) >= 0:
 		return bytes.ReplaceAll(cell, []byte{0}, []byte("\uFFFD")), true
@@ -18,12 +18,12 @@ func roundCell(cellType schema.Type, cell []byte) (rounded []byte, isRounded boo
 	}
 }
 
-// roundColumn is roundCell, and removes the value of a dropped column, which the built-in store still has.
+// roundColumn is RoundCell, and removes the value of a dropped column, which the built-in store still has.
 func (c *Codec) roundColumn(index int, cell []byte) (rounded []byte, isChanged bool) {
 	if c.GetColumn(index).Generated == droppedKind {
 		return nil, cell != nil
 	}
-	return roundCell(c.Schema.Columns()[index].Type, cell)
+	return RoundCell(c.Schema.Columns()[index].Type, cell)
 }
 
 // Round returns a value as PostgreSQL can store it, and a patch that restores the original.

@@ -189,3 +189,14 @@ func FromDefinition(definition schema.Definition) *Table {
 	}
 	return table
 }
+
+// ValidateColumnName returns an error unless a PostgreSQL table can have a column with that name.
+func ValidateColumnName(name string) error {
+	const maxNameBytes = 63
+	if len(name) > maxNameBytes {
+		return fmt.Errorf("the name %q has %d bytes, and PostgreSQL's limit is %d", name, len(name), maxNameBytes)
+	} else if slices.Contains([]string{"tableoid", "xmin", "cmin", "xmax", "cmax", "ctid"}, name) {
+		return fmt.Errorf("%q is the name of a system column of PostgreSQL", name)
+	}
+	return nil
+}
