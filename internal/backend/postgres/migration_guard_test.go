@@ -136,18 +136,22 @@ func TestMigrationAfterACutoverAddsNoConstraintThatSpansShards(t *testing.T) {
 	const addForeignKey = "ALTER TABLE shipments ADD FOREIGN KEY (code) REFERENCES codes"
 	const createIndex = "CREATE UNIQUE INDEX by_code ON shipments (code) WHERE shipments.code > 0"
 	s, cluster := newMigratableSplit(t, shipmentsSetup+"; ALTER TABLE shipments ADD code int; CREATE TABLE codes (id int PRIMARY KEY)")
-	s.runMigration(cluster, "CREATE UNIQUE INDEX ON shipments (code, note)")
+	s.runMigration(cluster, `CREATE TYPE state AS ENUM ('new'); ALTER TABLE shipments ADD state state;
+		CREATE UNIQUE INDEX by_note ON shipments (code, note)`)
 	s.handOff(true)
 	for _, script := range []string{
 		addForeignKey, createIndex,
 		"CREATE TABLE parcels (shipment_id bigint REFERENCES shipments)",
 		"ALTER TABLE shipments ADD UNIQUE (code)",
+		"ALTER TYPE state ADD VALUE 'sent'; CREATE UNIQUE INDEX ON shipments (code) WHERE state = 'sent'",
 		"ALTER TABLE shipments ADD EXCLUDE (code WITH =)",
 		"ALTER TABLE shipments ADD label text; CREATE UNIQUE INDEX ON shipments (label) INCLUDE (shipment_id)",
 	} {
 		s.assertMigrationIsRefused(cluster, script, refusal)
 	}
 	s.runMigration(cluster, "ALTER TABLE shipments ADD label text; CREATE UNIQUE INDEX ON shipments (label, shipment_id); CREATE UNIQUE INDEX ON codes (id)")
+	s.runMigration(cluster, `ALTER INDEX by_note RENAME TO by_code_and_note; ALTER TYPE state ADD VALUE 'sent';
+		CREATE UNIQUE INDEX ON shipments (shipment_id) WHERE public.shipments.state = 'sent'`)
 
 	s.exec(s.source, createIndex)
 	s.alterTables(cluster, "")

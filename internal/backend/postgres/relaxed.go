@@ -50,7 +50,9 @@ func (r relaxedConstraints) listUnrelaxed(
 		r.store.options.Schema.Definition().ShardKey,
 	)
 	return slices.DeleteFunc(constraints, func(constraint pgddl.GlobalConstraint) bool {
-		return constraint.IsGenerated || !constraint.IsForeignKey && slices.Contains(relaxed, constraint)
+		return constraint.IsGenerated || !constraint.IsForeignKey && slices.ContainsFunc(relaxed, func(other pgddl.GlobalConstraint) bool {
+			return other.Table == constraint.Table && other.Definition == constraint.Definition // It may have been renamed.
+		})
 	}), err
 }
 

@@ -89,10 +89,18 @@ func (s IndexStatement) PredictGlobalConstraints(
 	const schemaName = "tablesplit_index_rehearsal"
 	// The copy has the name of the original, because the index's expressions can refer to that.
 	copyName := pgtable.Quote(schemaName, indexed[0].Name)
-	if _, err := connection.Exec(ctx, fmt.Sprintf(`SAVEPOINT rehearsal; CREATE SCHEMA %s;
+	const rollBack = "ROLLBACK TO rehearsal; RELEASE rehearsal"
+	_, err = connection.Exec(ctx, fmt.Sprintf(`SAVEPOINT rehearsal; CREATE SCHEMA %s;
 		CREATE TABLE %[2]s (LIKE %[3]s INCLUDING DEFAULTS INCLUDING IDENTITY); %[4]s %[5]s ON %[2]s%[6]s`,
-		schemaName, copyName, table.QuotedName(), s.Command, s.Name, s.Definition)); err != nil {
-		return nil, err
+		schemaName, copyName, table.QuotedName(), s.Command, s.Name, s.Definition))
+	if err != nil {
+		// The predicate may name the table's schema, or an enum value that is not committed yet. It does not affect the
+		// result. An index that fails without it too is left to Build, and to the check that follows that.
+		withoutPredicate := s.removePredicate()
+		if _, err := connection.Exec(ctx, rollBack); err != nil || withoutPredicate == s {
+			return nil, err
+		}
+		return withoutPredicate.PredictGlobalConstraints(ctx, connection, table, shardKey)
 	}
 	emptyCopy, err := pgtable.Describe(ctx, connection, schemaName, indexed[0].Name)
 	if err != nil {
@@ -106,4 +114,15 @@ func (s IndexStatement) PredictGlobalConstraints(
 		_, err = connection.Exec(ctx, "ROLLBACK TO rehearsal; RELEASE rehearsal")
 	}
 	return constraints, err
+}
+
+func (s IndexStatement) removePredicate() IndexStatement {
+	for offset := 0; offset < len(s.Definition); {
+		token, err := readToken(s.Definition[offset:])
+		if err != nil || strings.EqualFold(token, "WHERE") {
+			s.Definition = s.Definition[:offset]
+		}
+		offset += len(token)
+	}
+	return s
 }
