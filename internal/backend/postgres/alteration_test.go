@@ -68,6 +68,10 @@ func TestVacuumFullIsNotTakenForARewriteAfterEveryRowWasUpdated(t *testing.T) {
 	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+`;
 		ALTER TABLE shipments ADD priority int DEFAULT 3, ADD rank int NOT NULL DEFAULT 0, ADD weight int DEFAULT 1 CHECK (weight > 0);
 		ALTER TABLE shipments ALTER rank DROP DEFAULT, ALTER weight DROP DEFAULT`)
+	// Before version 18, NOT NULL is no object of the catalog. See TestKnownBugVacuumFullIsTakenForARewrite.
+	if s.queryText(s.source, "SELECT current_setting('server_version_num')::int < 180000") == "true" {
+		s.exec(s.source, "ALTER TABLE shipments ADD CHECK (rank IS NOT NULL)")
+	}
 	requireNoError(t, s.total.Prepare(s.ctx, nil))
 	const update = "UPDATE shipments SET note = 'updated'"
 	query := "SELECT " + s.getMetadata() + ".find_alteration()"
