@@ -66,16 +66,21 @@ func (m Migrator) alterStores(
 				return err
 			}
 		}
+		var a copyAlteration
 		err = retryWhileLocked(ctx, func() error {
 			return store.pools.connect(ctx, store.pools.sink, func(connection *pgx.Conn) error {
-				a := copyAlteration{
+				a = copyAlteration{
 					alteration: alteration{store: store, connection: connection}, next: next, missingValues: missingValues,
 					installer: tableDefinition{store}.newInstaller(blueprint, connection),
 				}
 				return a.run(ctx, checkCurrent)
 			})
 		})
-		if err != nil || m.cluster.Total != nil || len(getLastMigration(next).Dropped) == 0 && !addsRoundedDefault(next) {
+		needsRepair := len(getLastMigration(next).Dropped) > 0 || addsRoundedDefault(next)
+		if isRepeat := next == store.options.Schema.GetLatest(); isRepeat {
+			needsRepair = a.changesColumns
+		}
+		if err != nil || m.cluster.Total != nil || !needsRepair {
 			return err
 		}
 		// The built-in store keeps a dropped column's values, and exact defaults. A repair stores them as remainders, which
@@ -134,6 +139,8 @@ type copyAlteration struct {
 	installer     *pgddl.Installer
 	next          *schema.Schema
 	missingValues map[string]string
+	// changesColumns is set by run if the table does not have exactly the columns of next.
+	changesColumns bool
 }
 
 func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error {
@@ -164,6 +171,15 @@ func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error 
 	}
 	const dependentObjectsStillExist = "2BP01"
 	droppedNames := getLastMigration(a.next).Dropped
+	// A restored table can have lost several migrations.
+	for index, column := range a.next.Columns() {
+		isPresent := before.FindColumn(column.Name) != nil
+		isObsolete := a.next.IsDropped(index) && isPresent && a.installer.Blueprint.Table.FindColumn(column.Name) == nil
+		if isObsolete && !slices.Contains(droppedNames, column.Name) {
+			droppedNames = append(slices.Clip(droppedNames), column.Name)
+		}
+		a.changesColumns = a.changesColumns || isObsolete || !isPresent && !a.next.IsDropped(index)
+	}
 	if err := a.alterTable(ctx, before, droppedNames); hasSQLState(err, dependentObjectsStillExist) {
 		return failure.New(failure.Halted, "%s: %s; drop or replace that object, and the migration continues", a.store.name, describeError(err))
 	} else if err != nil {

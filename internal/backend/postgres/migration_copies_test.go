@@ -112,3 +112,15 @@ func TestCombinedCopyHoldsARowThatIsTooLargeForAnIndex(t *testing.T) {
 	}
 	s.assertQuery(reports, "SELECT array_agg(code ORDER BY code) FROM scans", "{indexed,short}")
 }
+
+func TestRestoredCombinedCopyGetsEveryMigrationThatItHasLost(t *testing.T) {
+	s, cluster, reports := newCopyOfBuiltInStore(t)
+	for _, migration := range []schema.Migration{{Dropped: []string{"note"}}, {Added: []schema.Column{{Name: "price", Type: schema.Int64}}}} {
+		next, err := s.schema.GetLatest().ApplyMigration(migration)
+		requireNoError(t, err)
+		requireNoError(t, s.schema.AdoptMigrations(next.EncodeMigrations()))
+	}
+	requireNoError(t, s.runStep(func() error { return cluster.NewMigrator().AlterCopies(s.ctx, s.schema.GetLatest(), acceptStep) }))
+	s.assertQuery(reports, `SELECT array_agg(column_name ORDER BY ordinal_position) FROM information_schema.columns
+		WHERE table_name = 'scans'`, "{account,code,price}")
+}

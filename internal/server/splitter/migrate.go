@@ -98,13 +98,33 @@ func (s *Service) runMigration(ctx context.Context, principal string, current *s
 		return s.waitForOperation(ctx, request.ID, true)
 	}
 	operation, err := s.planMigration(current, request)
-	if err != nil || operation == nil {
+	if err != nil {
 		return err
+	} else if operation == nil {
+		return s.alterRestoredCopies(ctx, current)
 	}
 	if request.ID != "" && len(request.ID) <= maxRequestIDBytes && s.Controller.Version().IsActive(clusterversion.V3) {
 		operation.ID, operation.IsRequestID = request.ID, true
 	}
 	return s.runOperation(ctx, *operation, principal, fmt.Sprint("from schema revision ", current.GetRevision()))
+}
+
+// alterRestoredCopies gives the combined copies of the built-in store the columns of current, which a restore may have lost.
+func (s *Service) alterRestoredCopies(ctx context.Context, current *schema.Schema) error {
+	if s.Hooks.Migrator == nil || s.Cluster.PostgreSQL != nil || current.GetRevision() == 0 {
+		return nil
+	}
+	return s.Hooks.Migrator.AlterCopies(ctx, current, func(ctx context.Context) error {
+		description, err := s.Controller.Describe(ctx, 0)
+		if err != nil {
+			return err
+		}
+		active := description.State.GetOperation()
+		if description.State.SchemaRevision != current.GetRevision() || active != nil && active.Kind == lifecycle.KindMigrate {
+			return failure.New(failure.Unavailable, "another migration was first")
+		}
+		return nil
+	})
 }
 
 // planMigration returns nil for a schema file that changes nothing.
