@@ -9,5 +9,7 @@
 - **Left:** A publication that the user creates later, and that does not fit the identity, fails updates until
   the reader has given that up. No choice at `start` avoids it: in a trial with a column list that lacks the shard key,
   the server refused updates under each identity that logs that key, which the stream needs to route a delete.
+- **Failed attempt:** An event trigger that replaces the identity within the user's DDL, also for a
+  [dropped identity index](bug-dropped-identity-index-outage.md). The server refused it to a role that is no superuser.
 - **Test:** `TestReplicaIdentityFitsTheUsersOwnPublications`.
 - **Cost:** None.

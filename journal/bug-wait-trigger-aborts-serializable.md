@@ -9,6 +9,8 @@
 - **Rejected:** Skipping the lookup at that level, which would bring back the lost row.
 - **Left:** The trial disables the user's triggers with `session_replication_role`, which disables a deferrable constraint
   too. A table with both still gets the lookup, as does an upsert of an existing row. The 40001 passes on a retry.
+- **Failed attempt:** Restoring `session_replication_role` in the trial's `RETURNING` clause. The server has skipped the
+  deferred check by then, and accepted a duplicate.
 - **Test:** `TestSerializableWritersOfDistinctRowsCommitAfterAPartialCutover`.
 - **Cost:** While the shards are divided, a subtransaction and a dead row version per serializable insert. With triggers
   on the table, the session also loses its cached plans.

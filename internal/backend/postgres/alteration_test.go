@@ -64,8 +64,23 @@ func TestAlteredSinkIsRepairedBeforeItBecomesTheWriteSide(t *testing.T) {
 }
 
 // Both rewrites update the catalog row of a column that was added with a default.
-func TestVacuumFullIsNotTakenForARewriteAfterEveryRowWasUpdated(t *testing.T) {
+// removeToastTable leaves the table without the simplest proof that ALTER TABLE has not rewritten it.
+const removeToastTable = "; ALTER TABLE shipments ALTER note TYPE varchar(20)"
+
+func TestVacuumFullIsNotTakenForARewriteOfATableWithAToastTable(t *testing.T) {
 	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+`;
+		ALTER TABLE shipments ADD priority int DEFAULT 3; ALTER TABLE shipments ALTER priority DROP DEFAULT`)
+	requireNoError(t, s.total.Prepare(s.ctx, nil))
+	for _, expected := range []string{"", "was rewritten by ALTER TABLE"} {
+		s.exec(s.source, "UPDATE shipments SET note = 'updated'")
+		s.exec(s.source, "VACUUM FULL shipments")
+		s.assertQuery(s.source, "SELECT "+s.getMetadata()+".find_alteration()", expected)
+		s.exec(s.source, "ALTER TABLE shipments ALTER priority TYPE int USING 7")
+	}
+}
+
+func TestVacuumFullIsNotTakenForARewriteAfterEveryRowWasUpdated(t *testing.T) {
+	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+removeToastTable+`;
 		ALTER TABLE shipments ADD priority int DEFAULT 3, ADD rank int NOT NULL DEFAULT 0, ADD weight int DEFAULT 1 CHECK (weight > 0);
 		ALTER TABLE shipments ALTER rank DROP DEFAULT, ALTER weight DROP DEFAULT`)
 	// Before version 18, NOT NULL is no object of the catalog. See TestKnownBugVacuumFullIsTakenForARewrite.
@@ -86,7 +101,7 @@ func TestVacuumFullIsNotTakenForARewriteAfterEveryRowWasUpdated(t *testing.T) {
 }
 
 func TestVacuumFullIsNotTakenForARewriteOfAnAddedColumn(t *testing.T) {
-	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+"; ALTER TABLE shipments ADD priority int DEFAULT 3")
+	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+removeToastTable+"; ALTER TABLE shipments ADD priority int DEFAULT 3")
 	requireNoError(t, s.total.Prepare(s.ctx, nil))
 	query := "SELECT " + s.getMetadata() + ".find_alteration()"
 	rewrite := s.begin(s.source, "ALTER TABLE shipments ALTER priority TYPE int USING priority + 1")

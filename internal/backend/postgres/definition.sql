@@ -54,10 +54,12 @@ CREATE OR REPLACE FUNCTION {meta}.has_dropped_expression() RETURNS boolean LANGU
 $body$;
 
 -- Returns the defaults and constraints of each column. ALTER TABLE creates them anew if it rewrites the column's values.
+-- Column 0 has the TOAST tables, which any rewrite by ALTER TABLE replaces, and VACUUM FULL and CLUSTER keep.
 CREATE OR REPLACE FUNCTION {meta}.list_column_dependents() RETURNS TABLE (column_number int2, dependent oid) LANGUAGE sql STABLE AS $body$
   SELECT adnum, oid FROM pg_attrdef WHERE adrelid = to_regclass({table_literal})
   UNION ALL SELECT attnum, oid FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY(conkey)
   WHERE conrelid = to_regclass({table_literal}) AND contype IN ('c', 'n') AND attgenerated = ''
+  UNION ALL SELECT 0::int2, reltoastrelid FROM {meta}.list_relations() JOIN pg_class ON oid = relation WHERE reltoastrelid <> 0
 $body$;
 
 -- Reports whether each column has either its accepted catalog row, or one of its accepted dependents.
@@ -65,6 +67,12 @@ CREATE OR REPLACE FUNCTION {meta}.has_kept_columns(versions text, dependents oid
   SELECT bool_and((xmin::text = split_part(versions, ' ', attnum)
     OR attnum IN (SELECT column_number FROM {meta}.list_column_dependents() WHERE dependent = ANY(dependents))) IS TRUE) IS TRUE
   FROM pg_attribute WHERE attrelid = to_regclass({table_literal}) AND attnum > 0
+$body$;
+
+-- Reports whether each relation whose file differs from expected has a TOAST table that is among dependents.
+CREATE OR REPLACE FUNCTION {meta}.has_kept_toast_tables(expected jsonb, dependents oid[]) RETURNS boolean LANGUAGE sql STABLE AS $body$
+  SELECT bool_and(reltoastrelid = ANY(dependents)) IS TRUE FROM {meta}.list_relations() JOIN pg_class ON oid = relation
+  WHERE expected ->> oid::text <> relfilenode::text
 $body$;
 
 -- Reports whether VACUUM FULL or CLUSTER has written each file that differs from expected. They also update the catalog
@@ -128,7 +136,8 @@ BEGIN
     RETURN 'has a new column that was a generated one';
   ELSIF {meta}.has_replaced_file(storage.file_nodes, file_nodes_now) AND column_versions_now <> expected.column_versions
     AND (storage.file_nodes -> 'table' = file_nodes_now -> 'table'
-      AND {meta}.has_kept_columns(expected.column_versions, storage.column_dependents)) IS NOT TRUE
+      AND ({meta}.has_kept_columns(expected.column_versions, storage.column_dependents)
+        OR {meta}.has_kept_toast_tables(storage.file_nodes, storage.column_dependents))) IS NOT TRUE
     AND NOT {meta}.has_kept_rows(storage.file_nodes) THEN
     RETURN 'was rewritten by ALTER TABLE';
   ELSIF NOT enum_labels_now @> expected.enum_labels THEN

@@ -11,7 +11,7 @@ import (
 
 // Expected to fail: see journal/bug-vacuum-full-stops-stream.md. The test passes while the alteration is reported.
 func TestKnownBugVacuumFullIsTakenForARewrite(t *testing.T) {
-	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+`;
+	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+removeToastTable+`;
 		ALTER TABLE shipments ADD priority int DEFAULT 3; ALTER TABLE shipments ALTER priority DROP DEFAULT`)
 	requireNoError(t, s.total.Prepare(s.ctx, nil))
 	s.exec(s.source, "UPDATE shipments SET note = 'updated'")
