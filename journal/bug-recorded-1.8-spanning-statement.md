@@ -20,3 +20,7 @@
   tests of plain use failed.
 - **`TS004` only on evidence of several keys,** which was rows of two keys, or a text without a key column's name. Lists,
   ranges, `WITH`, views and functions gave no such evidence, and comments and literals at first misled the check.
+- **Any unique index as proof, and any length.** A model that reviewed the fix found that a relaxed index can have the same
+  value on a shard, and that the text of 16,000 rows took 1 s to parse, with the locks held. Now only the primary key counts,
+  and only up to 32 KiB. A primary key that the application repeats on two shards is still taken for one row, but that
+  duplicate is a held row, which `status` reports.

@@ -63,7 +63,7 @@ DECLARE
 BEGIN
   IF target = fenced_table OR pg_partition_root(target) = pg_partition_root(fenced_table) THEN
     RETURN {shard_key_literal} = ANY(column_names) OR EXISTS (SELECT FROM pg_catalog.pg_index
-      WHERE indrelid = target AND indisunique AND indisvalid AND indpred IS NULL AND (indkey::int2[])[0:indnkeyatts - 1]
+      WHERE indrelid = target AND indisprimary AND (indkey::int2[])[0:indnkeyatts - 1]
         <@ ARRAY(SELECT attnum FROM pg_catalog.pg_attribute WHERE attrelid = target AND attname::text = ANY(column_names)));
   END IF;
   view_parts := regexp_match({meta}.remove_parentheses({meta}.tokenize_sql(pg_get_viewdef(target))),
@@ -75,8 +75,8 @@ BEGIN
 END
 $body$;
 
--- Reports whether the condition of an UPDATE or DELETE is a conjunction that equates the shard key, or each column of a
--- unique index, with a constant. tokens follows the statement's keywords, and has no parentheses.
+-- Reports whether the condition of an UPDATE or DELETE is a conjunction that equates the shard key, or each column of the
+-- primary key, with a constant. tokens follows the statement's keywords, and has no parentheses.
 CREATE OR REPLACE FUNCTION {meta}.has_single_key_condition(fenced_table regclass, tokens text) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $body$
 DECLARE
@@ -104,7 +104,8 @@ DECLARE
   unchecked_count int := regexp_count(tokens, ' (?:update|delete|merge|execute)(?= )');
   statement_tokens text;
 BEGIN
-  IF strpos(tokens, ' $ ') > 0 THEN
+  -- A keyword after a dot is a column's name.
+  IF tokens ~ ' (?:[$]|[.] (?:where|and|returning)) ' THEN
     RETURN false;
   ELSIF unchecked_count = 0 THEN
     -- Otherwise a rule has added the statement.
@@ -123,7 +124,8 @@ END
 $body$;
 
 -- Is has_single_key_statements for the statement whose trigger calls it. Returns false if a function or another trigger
--- runs that statement, because current_query() is then not its text.
+-- runs that statement, because current_query() is then not its text. It also does for a text of over 32 KiB,
+-- whose parsing would hold the transaction's locks for long enough to fail a handoff.
 CREATE OR REPLACE FUNCTION {meta}.is_single_key_statement(fenced_table regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $body$
 DECLARE
   call_stack text;
@@ -131,7 +133,7 @@ DECLARE
   query_hash text := hashtextextended(current_query() COLLATE "C", 0);
 BEGIN
   GET DIAGNOSTICS call_stack = PG_CONTEXT;
-  IF regexp_count(call_stack, chr(10)) > 1 THEN
+  IF regexp_count(call_stack, chr(10)) > 1 OR octet_length(current_query()) > 32768 THEN
     RETURN false;
   ELSIF current_setting('{meta}.single_key_query', true) = query_hash THEN
     RETURN true;

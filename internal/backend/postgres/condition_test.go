@@ -13,6 +13,8 @@ const conditionSetup = `CREATE VIEW renamed AS SELECT s.account_id AS "Owner", 7
 	CREATE FUNCTION mark_rows() RETURNS text LANGUAGE plpgsql
 		AS $$BEGIN UPDATE shipments SET note = note WHERE note = 'new'; RETURN 'marked'; END$$;
 	CREATE FUNCTION delete_rows() RETURNS void LANGUAGE sql AS $$DELETE FROM shipments WHERE note = 'new'$$;
+	UPDATE shipments SET note = shipment_id;
+	CREATE UNIQUE INDEX ON shipments (note);
 	GRANT ALL ON shipments, renamed, nested TO `
 
 // In these statements, OWN is a shard key whose write side is the source, and MOVED is one of the shard that is cut over.
@@ -40,17 +42,19 @@ var (
 		"UPDATE renamed SET note = '' WHERE shipment_id = 7 AND note = 'new'",
 		"INSERT INTO shipments VALUES (1003, OWN, mark_rows())",
 		"SELECT delete_rows()",
+		"DELETE FROM shipments WHERE note = 'new'",
+		`DELETE FROM shipments USING (SELECT true AS "returning") other WHERE account_id = OWN AND other.returning OR note = 'new'`,
 	}
 	singleKeyStatements = []string{
 		`UPDATE "public"."shipments" SET note = 'ä; or' WHERE ("public"."shipments"."shipment_id" = '1000'::int8 AND (1 = 1 OR false))`,
-		"UPDATE ONLY shipments AS s SET note = CASE WHEN true OR false THEN (SELECT 'a' WHERE true) END WHERE s.account_id = OWN RETURNING *",
+		"UPDATE ONLY shipments AS s SET note = CASE WHEN true OR false THEN (SELECT note WHERE true) END WHERE s.account_id = OWN RETURNING *",
 		"UPDATE shipments s SET note = old.note FROM (SELECT * FROM shipments WHERE shipment_id = 1000 FOR UPDATE) old WHERE s.shipment_id = 1000",
 		"DELETE FROM shipments WHERE shipments.shipment_id IN (1000);",
 		"DELETE FROM shipments WHERE ((OWN = account_id) AND (shipment_id BETWEEN 1 AND 2000)) -- or all",
 		"WITH given AS (SELECT 'new' AS label) DELETE FROM shipments USING given WHERE note = label AND account_id=OWN",
 		"INSERT INTO shipments VALUES (1000, OWN) ON CONFLICT (shipment_id) DO UPDATE SET note = ''",
 		"DECLARE found CURSOR FOR SELECT FROM shipments WHERE shipment_id = 1000 FOR UPDATE; MOVE found; DELETE FROM shipments WHERE CURRENT OF found",
-		`UPDATE nested SET note = '' WHERE "Owner" = OWN`,
+		`UPDATE nested SET note = note WHERE "Owner" = OWN`,
 	}
 )
 
@@ -59,7 +63,7 @@ func TestOnlySingleKeyStatementsRunUnroutedAfterAPartialCutover(t *testing.T) {
 	s, own, moved := newShipmentsSplit(t).start(), findShardKey(1, 0), findShardKey(0, 0)
 	s.handOffShard(0, true)
 	s.stopStreams()
-	s.exec(s.source, conditionSetup+role)
+	s.exec(s.source, "SET LOCAL tablesplit.writer = on; "+conditionSetup+role)
 	s.exec(s.source, "INSERT INTO shipments VALUES (1000, $1, 'new')", own)
 	s.exec(s.shards[0], "INSERT INTO shipments VALUES (1002, $1, 'new')", moved)
 	application := s.connect(replaceUser(s.sourceURL, role))
@@ -80,5 +84,7 @@ func TestOnlySingleKeyStatementsRunUnroutedAfterAPartialCutover(t *testing.T) {
 		}
 	}
 	requireNoError(t, runAndRollBack("DELETE FROM shipments WHERE account_id = $1 AND shipment_id = ANY($2)", own, []int{1000}))
-	requireNoError(t, runAndRollBack(s.buildKeyCheck(1)+"; SELECT mark_rows()"))
+	longStatement := "DELETE FROM shipments WHERE account_id = OWN AND shipment_id IN (" + strings.Repeat("1,", 20000) + "1000)"
+	s.assertErrorContains(runAndRollBack(longStatement), pgroute.CodeUnrouted)
+	requireNoError(t, runAndRollBack(s.buildKeyCheck(1)+"; SELECT mark_rows(); "+longStatement))
 }
