@@ -156,3 +156,12 @@ func (s *split) execUntilDefinite(target database, statement string) (code strin
 	})
 	return code
 }
+
+func TestRollbackAfterAnUpgradeDoesNotWaitForAVacuum(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.handOff(true)
+	s.exec(s.source, `DROP TRIGGER "~tablesplit_wait" ON shipments`)
+	s.begin(s.source, "LOCK shipments IN SHARE UPDATE EXCLUSIVE MODE")
+	requireNoError(t, s.total.PrepareHandoff(s.ctx, change.Ownership{Epoch: change.InitialEpoch + 1}))
+	s.handOff(false)
+}

@@ -66,17 +66,19 @@ func (s *Store) Handoff(ctx context.Context, steps []change.Handoff) (owners []c
 			return nil, err
 		}
 	}
-	defer s.pools.watchStateLocks(ctx, shards)()
 	drains := fullDrains
 	isPerShard := len(shards) < len(s.shards) && (!slices.ContainsFunc(steps, isFence) || !s.fence.needsFullDrain.Swap(false))
 	if isPerShard {
 		drains = partialDrains
 	}
 	for _, next := range drains {
+		stopWatching := s.pools.watchStateLocks(ctx, shards)
 		err = s.states.updateMetadata(ctx, shards, func(t *transaction) (err error) {
+			stopWatching()
 			owners, err = s.fence.applyHandoff(ctx, t, shards, steps, next)
 			return err
 		})
+		stopWatching()
 		if !hasSQLState(err, lockNotAvailable) {
 			return owners, err
 		}
@@ -98,7 +100,13 @@ func (s *Store) PrepareHandoff(ctx context.Context, owners ...change.Ownership) 
 		if err := s.fence.installFence(ctx); err != nil {
 			return err
 		}
-		return installConflictWait(ctx, s)
+		// After an upgrade the trigger can be missing. A rollback must not wait for its lock, as during a VACUUM,
+		// and AnswerCatchUpTicketsContinuously adds it later if the table needs it.
+		isRollback := len(owners) > 0 && change.OwnerLog(owners[0].Shard, owners[0].Epoch) != change.TotalLog
+		if err := installConflictWait(ctx, s); !isRollback || !hasSQLState(err, lockNotAvailable) {
+			return err
+		}
+		return nil
 	})
 	if hasSQLState(err, lockNotAvailable) {
 		return failure.New(failure.Unavailable, "the fence of %s cannot be installed, because a transaction kept a lock "+

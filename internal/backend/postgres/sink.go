@@ -187,8 +187,10 @@ func (s *Store) DeliverRelease(ctx context.Context, released []change.Ownership)
 	for i, owner := range released {
 		shards[i] = owner.Shard
 	}
-	defer s.pools.watchStateLocks(ctx, shards)()
+	stopWatching := s.pools.watchStateLocks(ctx, shards)
+	defer stopWatching()
 	return s.states.update(ctx, shards, func(t *transaction) error {
+		stopWatching()
 		for _, owner := range released {
 			t.state.ApplyRelease(owner)
 		}

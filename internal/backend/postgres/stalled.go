@@ -64,19 +64,17 @@ func (p *connectionPools) terminateSessions(ctx context.Context, pool *pgxpool.P
 }
 
 // watchStateLocks ends each stalled session that locks the state of shards, until stop is called.
+// Call that once the lock is granted. It cancels no query, because that closes a connection, and a saturated server would
+// then start a session for each shard at each step of a handoff.
 func (p *connectionPools) watchStateLocks(ctx context.Context, shards []int) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
 		for wait.Sleep(ctx, handoffStallCheckInterval) {
 			// Every connection of the sink's pool may be waiting for that lock.
-			p.terminateSessions(ctx, p.application, locksStateCondition, shards)
+			p.terminateSessions(p.store.lifetime, p.application, locksStateCondition, shards)
 		}
-	})
-	return func() {
-		cancel()
-		watcher.Wait()
-	}
+	}()
+	return stop
 }
 
 // TerminateStalledSessionsContinuously ends the sessions that were cut off in the middle of a pipeline, until ctx ends.
