@@ -15,7 +15,7 @@
   table remembers [which acceptances were used](bug-second-recovery-reuses-accepted-loss.md).
 - **Tests:** `TestRestoredWriteSideLosesNoWriteThatTheOtherTableHas`,
   `TestDivergedTablesKeepTheirWritesUntilTheLossIsAccepted` and `split/recovery/loss_test.go`. The simulation requires
-  that a restart without a loss never needs the operator.
+  that a table needs the operator only after its own restore without an acceptance, or a later one of the other table.
 - **Cost:** A restore can move the write side or wait for a command. Four fields in a shard's state at cluster
   version 3, and one assignment per streamed change.
 

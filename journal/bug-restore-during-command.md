@@ -14,5 +14,7 @@
 - **Fix 3:** The leader of a stopped table releases its log by itself.
 - **Tests:** `TestDecidedCommandFailsIfARecoveryHasMovedTheWriteSide`, `TestRestartReleasesOnlyTheLogOfAStoppedTable`,
   `TestStoppedTableReleasesItsLogWithoutARequest`, `TestSchedulesWithCommandsAndRecoveries`.
-- **Open:** In seed 6442452758 a log is released under a running split, which was not examined. It loses no row.
+- **A wrong check:** Seed 6442452758 reported a log that was released under a running split. The shard had missed the
+  start, was still stopped, and had refused the reader's hold, so the delayed release changed nothing. The check now
+  exempts a stopped store without a hold.
 - **Cost:** None.

@@ -35,7 +35,7 @@ func TestSchedulesWithCommands(t *testing.T) {
 
 // Each seed restores a store to before an abort, or to the middle of one.
 func TestSchedulesWithCommandsAndRecoveries(t *testing.T) {
-	for _, seed := range []uint64{6442450947, 6442451117, 6442451161} {
+	for _, seed := range []uint64{6442450947, 6442451117, 6442451161, 6442452275, 6442452744, 6442452758} {
 		checkSeeds(t, seed, 1, nil)
 	}
 }

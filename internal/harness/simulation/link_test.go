@@ -159,8 +159,10 @@ func (l *link) Retain(ctx context.Context, position uint64) error {
 
 func (l *link) ReleaseLog(ctx context.Context) error {
 	return sendCommand(ctx, l, "ReleaseLog", nil, func(ctx context.Context) error {
+		// A store that has missed the start is still stopped, and has no hold to lose.
+		isStopped := l.node.store.TakeImage().State.GetLifecycle().Mode == change.ModeStopped && !l.node.store.IsLogRetained()
 		err := l.node.store.ReleaseLog(ctx)
-		if err == nil && l.world.controller.getSplit().IsStarted && !l.world.wasRestored(l.node) {
+		if err == nil && !isStopped && l.world.controller.getSplit().IsStarted && !l.world.wasRestored(l.node) {
 			l.world.reportViolation("promise 3: the log of %s was released under a running split", l.node.name)
 		}
 		return err

@@ -16,6 +16,8 @@ type loss struct {
 	at    time.Duration
 	// isOnlyCopy has the shards whose other table was ahead of the image, but was incomplete or restored too.
 	isOnlyCopy map[int]bool
+	// isForced means that the operator accepted the loss with the restore.
+	isForced bool
 }
 
 // execution is one evaluation of a write. A retry of a lost write is a second one.

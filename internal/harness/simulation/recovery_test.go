@@ -155,7 +155,9 @@ func (w *world) restoreImages(random *rand.Rand, nodes []*node, images []image) 
 			}
 		}
 		w.mutex.Lock()
-		w.losses = append(w.losses, loss{node: n, image: images[i], at: current.at, isOnlyCopy: map[int]bool{}})
+		w.losses = append(w.losses, loss{
+			node: n, image: images[i], at: current.at, isOnlyCopy: map[int]bool{}, isForced: restart.IsForced,
+		})
 		n.replaced = append(n.replaced, current)
 		w.mutex.Unlock()
 		n.store.RestoreImage(images[i].Image, restart)
@@ -169,9 +171,39 @@ func (w *world) acceptLoss(ctx context.Context, topology *change.Topology, halt 
 	if !w.hasLosses() {
 		w.reportViolation("promise 3: a restart without a loss needs the operator: %v", halt)
 	}
+	w.checkHalts()
 	for log := change.TotalLog; int(log) < w.profile.shardCount; log++ {
 		if strings.Contains(halt.Error(), "cluster recover "+log.String()+" ") && recovery.AcceptLoss(ctx, topology.GetStore(log)) == nil {
 			w.count("accepted loss")
+		}
+	}
+}
+
+// checkHalts requires that each table whose loss the operator has to accept now was restored without an acceptance,
+// or that the other table was restored later, which can bring back another history.
+func (w *world) checkHalts() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for shard := range w.profile.shardCount {
+		tables := []*node{w.getNode(change.TotalLog), w.getNode(change.LogID(shard))}
+		halt := recovery.CheckComparison(w.takeImage(tables[0]).State, w.takeImage(tables[1]).State)
+		for i, n := range tables {
+			if halt == nil || !strings.Contains(halt.Error(), "cluster recover "+n.name+" ") {
+				continue
+			}
+			isExplained := false
+			for _, l := range w.losses {
+				switch {
+				case l.node == n:
+					// A restore of this instant may not have reached the store yet.
+					isExplained = !l.isForced || l.at == time.Since(w.start)
+				case l.node == tables[1-i] && len(n.replaced) > 0:
+					isExplained = true
+				}
+			}
+			if !isExplained {
+				w.violations = append(w.violations, fmt.Sprint("promise 3: no unaccepted loss explains the halt: ", halt))
+			}
 		}
 	}
 }
