@@ -23,7 +23,7 @@ const (
 	// spaceCheckInterval is how long a node's answer holds for its replicas that are not restoring.
 	spaceCheckInterval = 250 * time.Millisecond
 
-	// Attachments leave 1/reserveDivisor of a disk free, and at most maxReserveBytes.
+	// Attachments and restores leave 1/reserveDivisor of a disk free, and at most maxReserveBytes.
 	reserveDivisor  = 20
 	maxReserveBytes = 2 << 30
 
@@ -51,8 +51,8 @@ func (c *restoreCredit) tryReserve(restoredBytes, attachmentBytes int64) bool {
 	return true
 }
 
-// admitAttachment returns Refused if this node's disk is nearly full, and Overloaded if its restore has to go first.
-func (g *Group) admitAttachment(byteCount uint64) error {
+// checkDiskReserve returns Refused if byteCount more bytes of bulk data would leave less than the reserve free.
+func (g *Group) checkDiskReserve(byteCount uint64) error {
 	options := &g.host.options
 	usage, err := options.FS.GetDiskUsage(options.Directory)
 	reserveBytes := min(usage.TotalBytes/reserveDivisor, maxReserveBytes)
@@ -61,9 +61,17 @@ func (g *Group) admitAttachment(byteCount uint64) error {
 			"node %s has %d MiB of free disk space and reserves %d MiB for writes: free some space, or drain the node",
 			options.NodeName, usage.AvailBytes>>20, reserveBytes>>20)
 	}
+	return nil
+}
+
+// admitAttachment returns Refused if this node's disk is nearly full, and Overloaded if its restore has to go first.
+func (g *Group) admitAttachment(byteCount uint64) error {
+	if err := g.checkDiskReserve(byteCount); err != nil {
+		return err
+	}
 	if g.applier.isSuspended.Load() && !g.restoreCredit.tryReserve(g.restoredBytes.Load(), int64(byteCount)) {
 		return failure.New(failure.Overloaded, "bulk data for group %d waits for the restore of its replica on node %s",
-			g.id, options.NodeName)
+			g.id, g.host.options.NodeName)
 	}
 	return nil
 }

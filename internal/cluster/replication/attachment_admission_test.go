@@ -1,11 +1,14 @@
 package replication_test
 
 import (
+	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/cluster/replication/replicationtest"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
@@ -58,4 +61,48 @@ func TestNearlyFullDiskRefusesAttachmentsAndAcceptsWrites(t *testing.T) {
 			c.requireConvergence(testGroup, c.Nodes...)
 		})
 	}
+}
+
+// observedRestoreMachine fills disk during its second round, and sets isRefused once a round has returned Refused.
+type observedRestoreMachine struct {
+	*replicationtest.MapMachine
+	disk      *vfs.MemFS
+	isRefused *atomic.Bool
+}
+
+func (m observedRestoreMachine) RunRestoreRound(ctx context.Context, donor replication.Donor) error {
+	if m.IsPartial() && !m.isRefused.Load() {
+		m.disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1 << 30})
+	}
+	err := m.MapMachine.RunRestoreRound(ctx, donor)
+	if failure.Is(err, failure.Refused) {
+		m.isRefused.Store(true)
+	}
+	return err
+}
+
+func TestRestoreWaitsAtTheDiskReserve(t *testing.T) {
+	t.Parallel()
+	var isWiped, isRefused atomic.Bool
+	c := startCluster(t, replicationtest.Options{
+		Configure: useSmallLog,
+		OpenStateMachine: func(node *testNode, group *replication.Group) (replication.StateMachine, error) {
+			machine, err := replicationtest.OpenMapMachine(node, group)
+			if !isWiped.Load() {
+				return machine, err
+			}
+			return observedRestoreMachine{machine.(*replicationtest.MapMachine), node.FS.(*vfs.MemFS), &isRefused}, err
+		},
+	})
+	c.compactAllLogs()
+	c.WaitUntilHealthy()
+	node := c.Nodes[2]
+	node.Wipe()
+	disk := node.FS.(*vfs.MemFS)
+	isWiped.Store(true)
+	node.Start()
+	c.WaitUntil("the restore is refused", isRefused.Load)
+	c.write(testGroup, "k", "accepted")
+	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 3 << 30})
+	c.requireValue(node, "k", "accepted")
 }

@@ -82,6 +82,12 @@ func (d *remoteDonor) Index() uint64 { return d.index }
 func (d *remoteDonor) RoundDuration() time.Duration { return d.plan.roundDuration }
 
 func (d *remoteDonor) Fetch(ctx context.Context, body []byte, receive func([]byte) error) error {
+	if d.plan.isContinuation {
+		// A full disk would stop every group of the node.
+		if err := d.group.checkDiskReserve(0); err != nil {
+			return err
+		}
+	}
 	request := donorRequest{
 		generation: d.plan.generation,
 		exportID:   d.exportID,

@@ -98,6 +98,8 @@ type restorePlan struct {
 	donors []*peer
 	// hasLateFollower means that a follower would be a donor if it had applied baseIndex.
 	hasLateFollower bool
+	// isContinuation means that an earlier round has deleted the outdated state, so this one mostly adds to the disk.
+	isContinuation bool
 	// isOverdue and roundDuration are those of restorePace.
 	isOverdue     bool
 	roundDuration time.Duration
@@ -163,6 +165,12 @@ func (s *restorer) runStep(ctx context.Context) (isFinished bool, err error) {
 	case !isPartial:
 		err := tryDonors(plan.donors, func(donor *peer) error { return s.replayEntries(ctx, donor, &plan) })
 		if !failure.Is(err, failure.Truncated) {
+			return false, err
+		}
+	}
+	if plan.isContinuation = isPartial; isPartial {
+		// Otherwise the donor would open a snapshot for each retry.
+		if err := s.group.checkDiskReserve(0); err != nil {
 			return false, err
 		}
 	}
