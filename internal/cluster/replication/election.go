@@ -29,6 +29,7 @@ type election struct {
 	// candidacyCount is the number of terms started since a leader was last known.
 	candidacyCount int64
 	candidacyTime  time.Time
+	quorum         voteQuorum
 	// exitedLeader is the leader whose process was last seen to exit, at exitTick.
 	exitedLeader *peer
 	exitTick     int64
@@ -160,6 +161,7 @@ func (r *replica) handleRoleChange(state raft.StateType, leaderID uint64) {
 	case state == raft.StateCandidate:
 		r.election.candidacyTime = time.Now()
 		r.postponeCampaign()
+		r.requestPromotedVotes()
 	case r.leader != nil:
 		r.election.candidacyCount, r.election.leaderContactTick = 0, r.loop.tick
 		r.host.watchForExit(r.leader)

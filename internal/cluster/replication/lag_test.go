@@ -26,8 +26,8 @@ func (c testCluster) waitForBulkDelay(description string, expected bool) {
 	})
 }
 
-func TestBulkWritesWaitOnlyForAFollowerThatMakesProgress(t *testing.T) {
-	t.Parallel()
+// startClusterWithGatedFollower returns a cluster whose node n2 applies nothing while the flag is set.
+func startClusterWithGatedFollower(t *testing.T) (testCluster, *atomic.Bool) {
 	var isBlocked atomic.Bool
 	c := startCluster(t, replicationtest.Options{OpenStateMachine: func(node *testNode, group *replication.Group) (replication.StateMachine, error) {
 		machine, err := replicationtest.OpenMapMachine(node, group)
@@ -36,6 +36,12 @@ func TestBulkWritesWaitOnlyForAFollowerThatMakesProgress(t *testing.T) {
 		}
 		return machine, err
 	}})
+	return c, &isBlocked
+}
+
+func TestBulkWritesWaitOnlyForAFollowerThatMakesProgress(t *testing.T) {
+	t.Parallel()
+	c, isBlocked := startClusterWithGatedFollower(t)
 	runWithBlockedFollower := func(run func()) {
 		isBlocked.Store(true)
 		defer isBlocked.Store(false)

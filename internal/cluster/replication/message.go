@@ -22,6 +22,9 @@ const (
 	kindProbeReply
 	// kindResetProgress tells the leader that it credits the sender with entries of an earlier process.
 	kindResetProgress
+	// kindVoteCheck asks a voter for a kindVoteConfirmation; see voteQuorum. Both need cluster version 3.
+	kindVoteCheck
+	kindVoteConfirmation
 )
 
 // message is addressed to one group on one node.
@@ -32,7 +35,7 @@ type message struct {
 	probe *probe
 }
 
-// probe is the body of kindProbe and kindProbeReply. Both describe their sender.
+// probe is the body of kindProbe, kindVoteCheck and their replies. It describes its sender.
 type probe struct {
 	// nonce belongs to the asking replica instance and proves that a reply is newer than its start.
 	nonce     uint64
@@ -87,7 +90,7 @@ func (m message) encode(w *wire.Writer) {
 		w.Bool(m.raft.GetReject())
 		w.Bytes(m.raft.Context)
 		encodeEntries(w, m.raft.Entries, nil)
-	case kindProbe, kindProbeReply:
+	case kindProbe, kindProbeReply, kindVoteCheck, kindVoteConfirmation:
 		m.probe.Encode(w)
 	case kindResetProgress:
 	}
@@ -98,7 +101,7 @@ func decodeMessage(r *wire.Reader, from, to uint64) message {
 	switch m.kind {
 	case kindRaft:
 		m.raft = decodeRaftMessage(r, from, to)
-	case kindProbe, kindProbeReply:
+	case kindProbe, kindProbeReply, kindVoteCheck, kindVoteConfirmation:
 		m.probe = &probe{}
 		m.probe.Decode(r)
 	case kindResetProgress:

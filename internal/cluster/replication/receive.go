@@ -16,6 +16,10 @@ func (r *replica) handleMessage(sender *peer, m message) {
 		r.handleProbeReply(sender, m.probe)
 	case kindResetProgress:
 		r.resetProgress(sender)
+	case kindVoteCheck:
+		r.handleVoteCheck(sender, m.probe)
+	case kindVoteConfirmation:
+		r.handleVoteConfirmation(sender, m.probe)
 	}
 }
 
@@ -58,9 +62,7 @@ func (r *replica) handleRaftMessage(sender *peer, m *pb.Message) {
 	case pb.MsgVote, pb.MsgPreVote:
 		r.handleVoteRequest(m)
 	case pb.MsgVoteResp:
-		if !r.hasCandidacyExpired() {
-			r.step(m)
-		}
+		r.handleVoteResponse(sender, m)
 	case pb.MsgTimeoutNow:
 		if r.mayCampaign() {
 			r.step(m)
