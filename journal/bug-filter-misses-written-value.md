@@ -1,11 +1,16 @@
 # A filter missed the value that was written to a `char(n)` or `real` column
 
 - **Found by:** two models that tested SQL types and the clients.
-- **Verdict:** No promise is broken, and no code was changed. The documents did not say which value a filter compares.
 - **Symptom:** After a PUT of `"US"` into `char(3)` and of 19.99 into `real`, filters for these values matched no row.
-- **Cause:** The columns store `"US "` and 19.989999771118164. A read shows those, and filters for them matched the row in
-  one run. In that run PostgreSQL agreed about the number: `price = 19.99` was false, and `price < 19.99` true. It differs
-  for a quoted literal, which it first converts to the column's type.
-- **Rejected**, by reasoning: With the filter's value converted, `{"gte": 19.99}` would return a hit that shows a lower
-  number, although hits are promised to satisfy every filter. Showing 19.99 and `"US"` would change the cells and hashes
-  of every such row in a running split, and so their versions and the index.
+- **Cause:** The columns store `"US "` and 19.989999771118164, and the schema calls them only `string` and `float64`.
+- **Fix:** The node that serves a search asks the total table and shard 0 for the columns' types, caches the first answer,
+  and pads or rounds the filter's values. This covers both indexes and clients of every release.
+- **Test:** `TestFilterFindsTheValueThatAColumnHasRoundedOrPadded`, `TestFilterValuesAreCoercedLikeWrittenOnes`.
+- **Cost:** On PostgreSQL, each query is decoded twice. While a node gets filters on strings or floats, it reads both
+  definitions every 5 s. The first such search after 30 s waits for that, for at most 2 s.
+- **Left**, by reading: A node that has had no answer from either table since its start compares the values as given.
+  After a change of a column's type, the cached one can apply for 30 s.
+- **Wrong guess:** At first this was taken for a gap in the documents, because PostgreSQL's `price = 19.99` is false too.
+  But a quoted literal or a parameter has the column's type, and matches.
+- **Rejected**, by reasoning: Storing 19.99 and `"US"` would change the cells and hashes of every such row in a running
+  split. The types in the schema would change the hash by which nodes compare it.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
@@ -22,9 +23,16 @@ func (s *Store) readDescription(ctx context.Context) (description change.TableDe
 		if err != nil {
 			return err
 		}
+		description.PaddedLengths = map[string]int{}
 		for _, column := range table.Columns {
-			if column.IsArray {
+			const headerBytes = 4 // The type modifier of char(n) includes them.
+			switch {
+			case column.IsArray:
 				description.ArrayColumns = append(description.ArrayColumns, column.Name)
+			case column.BaseOID == pgtype.Float4OID:
+				description.RealColumns = append(description.RealColumns, column.Name)
+			case column.BaseOID == pgtype.BPCharOID && column.TypeModifier > headerBytes:
+				description.PaddedLengths[column.Name] = int(column.TypeModifier) - headerBytes
 			}
 		}
 		rows, _ := connection.Query(ctx, selfReferenceQuery, table.OID)

@@ -4,10 +4,14 @@ package change
 // Only a PostgreSQL table serves it, from cluster version 3.
 const MethodDescribeTable = "row.describe_table"
 
-// TableDescription is what an import needs of a PostgreSQL table's definition beyond its schema.
+// TableDescription is what an import and a search need of a PostgreSQL table's definition beyond its schema.
 type TableDescription struct {
 	// ArrayColumns names the columns that are arrays. The schema gives them the type json.
 	ArrayColumns []string `json:"array_columns"`
+	// RealColumns names the columns of type real. The schema gives them the type float64.
+	RealColumns []string `json:"real_columns"`
+	// PaddedLengths has the n of each char(n) column, by name.
+	PaddedLengths map[string]int `json:"padded_lengths"`
 	// SelfReferences has the foreign keys from the table to itself.
 	SelfReferences []SelfReference `json:"self_references"`
 }

@@ -183,7 +183,7 @@ func (n *node) startTransport() error {
 	n.server = rpc.NewServer(rpc.ServerOptions{
 		Authenticate: n.tokens.authenticate, TLS: n.tls, Codec: minlzcodec.Codec{}, Layout: layout, Version: n.version,
 		MaxConnectionCount: n.descriptors.RPCConnectionCount, MaxClientCount: n.descriptors.RPCClientCount,
-		Middleware: newDroppedColumnMiddleware(n.schema),
+		Middleware: n.addFilterCoercion(newDroppedColumnMiddleware(n.schema)),
 	})
 	n.startLoop(func(ctx context.Context) { n.tokens.watch(ctx, n.server, n.pool) })
 	n.registerNodeMethods()

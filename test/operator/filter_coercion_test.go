@@ -1,0 +1,31 @@
+package operator
+
+import (
+	"testing"
+
+	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
+)
+
+func TestFilterFindsTheValueThatAColumnHasRoundedOrPadded(t *testing.T) {
+	s, source, _ := startSessionOnPostgreSQL(t)
+	s.run(0, "Added column", "migrate "+s.writeSQL("ALTER TABLE shipments ADD country char(3), ADD rate real;"))
+	var definition schema.Definition
+	s.waitUntil("a client gets the added columns", func() bool {
+		table := s.connect(s.cluster.Config).Schema()
+		definition = table.Definition()
+		return table.GetRevision() == 1
+	})
+	for index, column := range definition.Columns {
+		if column.Name == "country" || column.Name == "rate" {
+			definition.Columns[index].Search = []schema.SearchMode{schema.SearchEquality}
+		}
+	}
+	source.runSQL("UPDATE shipments SET country = 'US', rate = 19.99 WHERE shipment_id = 1")
+	s.runCommands("migrate "+s.writeSchema(definition), "start", "wait --until ready")
+	connection := s.connect(s.cluster.Config)
+	s.waitUntil("the filter matches the row", func() bool {
+		result, err := connection.Search(t.Context(), client.Query{Filter: map[string]any{"country": "US", "rate": 19.99}})
+		return err == nil && result.Total == 1
+	})
+}
