@@ -3,10 +3,12 @@ package controller
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 )
 
 // lagResolution is the least lag, and the least change of one, that the controller records.
@@ -33,7 +35,7 @@ func (c *Client) ComputeLags() routing.Lags {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	lags := c.state.LagStarts.ComputeLags(now)
-	mayBeStarted := c.state.IsStarted || c.state.Revision == 0
+	mayBeStarted := c.state.IsStarted || c.state.isAborting() || c.state.Revision == 0
 	if elapsed := now.Sub(c.lastContactTime); mayBeStarted && elapsed > nodeTimeout+lagResolution {
 		lags[routing.AllSinks] = max(lags[routing.AllSinks], elapsed)
 	}
@@ -76,15 +78,32 @@ func (l LagStarts) update(leases map[string]Lease, reports map[string]map[string
 	return next
 }
 
+// isAborting reports whether an abort has ended the streams, and may not have emptied every sink yet.
+func (s *State) isAborting() bool {
+	return slices.ContainsFunc(s.Operations, func(operation lifecycle.Operation) bool {
+		return operation.Kind == lifecycle.KindAbort && operation.IsDecided
+	})
+}
+
+func (s *State) computeLagStarts(reports map[string]map[string]ReaderLoad, now time.Time) LagStarts {
+	switch {
+	case s.IsStarted:
+		return s.LagStarts.update(s.Leases, reports, now)
+	case s.isAborting():
+		next := LagStarts{routing.AllSinks: now}
+		maps.Copy(next, s.LagStarts)
+		return next
+	default:
+		return LagStarts{}
+	}
+}
+
 // recordLags commits the starts if one of them has moved, so a healthy cluster and a stopped stream write nothing.
 func (s *Service) recordLags(ctx context.Context, state *State, reports map[string]map[string]ReaderLoad) error {
 	if state.GetClusterVersion() < clusterversion.V2 {
 		return nil
 	}
-	next := LagStarts{}
-	if state.IsStarted {
-		next = state.LagStarts.update(state.Leases, reports, time.Now().UTC())
-	}
+	next := state.computeLagStarts(reports, time.Now().UTC())
 	isNear := func(a, b time.Time) bool { return a.Sub(b).Abs() < lagResolution }
 	if maps.EqualFunc(next, state.LagStarts, isNear) {
 		return nil

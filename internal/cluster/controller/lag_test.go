@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/harness/bubble"
+	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 )
 
 func TestLagOutlivesItsReaderAndEndsWhenTheSinkCatchesUp(t *testing.T) {
@@ -47,4 +48,19 @@ func TestLagGrowsWhileTheControllerIsUnreachable(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 	})
+}
+
+func TestLagGrowsUntilAnAbortHasEmptiedTheSinks(t *testing.T) {
+	origin := time.Unix(1000, 0)
+	state := &State{LagStarts: LagStarts{"search/0": origin.Add(-time.Minute)}}
+	state.Operations = []lifecycle.Operation{{Kind: lifecycle.KindAbort, IsDecided: true}}
+	state.LagStarts = state.computeLagStarts(nil, origin)
+	now := origin.Add(time.Minute)
+	if lags := state.computeLagStarts(nil, now).ComputeLags(now); lags.FindMax("search") != 2*time.Minute || lags.FindMax("shard/0") != time.Minute {
+		t.Fatalf("the lags are %v a minute after the decision", lags)
+	}
+	state.Operations = nil
+	if starts := state.computeLagStarts(nil, now); len(starts) > 0 {
+		t.Fatalf("the starts are %v after the abort, expected none", starts)
+	}
 }
