@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -55,6 +56,7 @@ func NewRouter(pool *rpc.Pool, routes Routes) *Router {
 // From then on, pool connects only to nodes with that one's schema.
 func Connect(ctx context.Context, pool *rpc.Pool, seeds []string) (*Router, error) {
 	err := error(failure.New(failure.Invalid, "no node address is given"))
+	var failures AuthenticationFailures
 	for _, address := range seeds {
 		var routes Routes
 		if routes, err = fetchRoutes(ctx, pool, address); err == nil {
@@ -63,12 +65,12 @@ func Connect(ctx context.Context, pool *rpc.Pool, seeds []string) (*Router, erro
 			router.seeds = seeds
 			return router, nil
 		}
-		if !failure.IsTransient(err) {
+		if !failures.IsRetryable(err, address, len(seeds)) {
 			return nil, err
 		}
 		err = failure.New(failure.Unavailable, "none of the %d node addresses answers; the last error is: %v", len(seeds), err)
 	}
-	return nil, err
+	return nil, cmp.Or(failures.LastErr, err)
 }
 
 func fetchRoutes(ctx context.Context, pool *rpc.Pool, address string) (Routes, error) {
@@ -167,8 +169,9 @@ func (r *Router) Retry(ctx context.Context, group uint32, attempt func(address s
 	var waited time.Duration
 	// Each shortcut is taken once, so that a call that fails for a reason of its own still backs off.
 	mayWakeEarly, mayFollowAtOnce, firstAddress := true, true, address
+	var failures AuthenticationFailures
 	for attemptCount := 1; ; attemptCount++ {
-		if err = attempt(address); !failure.IsTransient(err) {
+		if err = attempt(address); err == nil || !failures.IsRetryable(err, address, len(r.Replicas(group))) {
 			if attemptCount > 1 {
 				r.leaders.Store(group, address)
 				if ended, found := r.outages.LoadAndDelete(group); found {
@@ -200,6 +203,9 @@ func (r *Router) Retry(ctx context.Context, group uint32, attempt func(address s
 				ended = r.watchOutage(group)
 			}
 			if !r.sleep(ctx, computeRetryDelay(delay, waited), ended) {
+				if failures.LastErr != nil {
+					last = failure.From(failures.LastErr)
+				}
 				return isUnknown, newExpiredError(group, last, isUnknown)
 			}
 			select {

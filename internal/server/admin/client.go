@@ -134,13 +134,15 @@ func call[Result any](ctx context.Context, c *Client, method string, request any
 	return rpc.CallJSON[Result](request, func(body []byte) ([]byte, error) {
 		var deadline time.Time
 		var redirect string
+		var failures routing.AuthenticationFailures
 		for attempt := 0; ; attempt++ {
 			splitters, started := c.router.Routes().Splitters, time.Now()
 			if len(splitters) == 0 {
 				return nil, failure.New(failure.Unavailable, "the cluster has no splitter node")
 			}
-			result, err := c.router.Pool().Stream(ctx, cmp.Or(redirect, splitters[attempt%len(splitters)].Address), 0, method, body, receive)
-			if !failure.IsTransient(err) {
+			address := cmp.Or(redirect, splitters[attempt%len(splitters)].Address)
+			result, err := c.router.Pool().Stream(ctx, address, 0, method, body, receive)
+			if !failures.IsRetryable(err, address, len(splitters)) {
 				return result, err
 			}
 			redirect = ""
@@ -152,7 +154,7 @@ func call[Result any](ctx context.Context, c *Client, method string, request any
 				deadline = time.Now().Add(retryWindow)
 			}
 			if time.Now().After(deadline) {
-				return nil, err
+				return nil, cmp.Or(failures.LastErr, err)
 			}
 			if attempt == 0 {
 				continue
