@@ -10,7 +10,7 @@
   A difference fails the export (`client/export_history.go`). A new revision also interrupts a scan of OpenSearch.
 - **Rejected:** Failing at every restart, which an idle table does not need. Comparing the highest exported version with
   the log's jump: a lost delete leaves no version, and plain SQL has none that is ordered.
-- **Test:** `TestExportAcrossARestoreDoesNotMixTwoHistories`, `TestResumedExportFailsOnlyIfItCanMixTwoHistories`. The
-  OpenSearch case has none.
+- **Test:** `TestExportAcrossARestoreDoesNotMixTwoHistories`, `TestResumedExportFailsOnlyIfItCanMixTwoHistories`,
+  `TestAmendmentInterruptsAnExportAndAnOrphanedIndexAnswersOnlyExports`.
 - **Cost:** One hash per row. Under writes, an export that a restart of the whole store interrupts now fails, even if
   nothing was lost.

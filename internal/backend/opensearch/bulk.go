@@ -17,6 +17,8 @@ const (
 	maxBulkBytes = 4 << 20
 	// Rejected items are sent again after minBackoff, which doubles up to maxBackoff.
 	minBackoff, maxBackoff = 20 * time.Millisecond, 2 * time.Second
+	// maxRejectionDuration limits the retries in which no item is accepted, so that the caller can report the error.
+	maxRejectionDuration = 10 * time.Second
 )
 
 // markerID is the document that every bulk request writes last. It has no field, so no query for rows matches it.
@@ -61,6 +63,7 @@ func (b *bulk) add(codec *documentCodec, row *change.Row, rank change.Version) e
 // and with errLostWrites if the index lacks writes that target has committed.
 func (c *Client) writeBulk(ctx context.Context, target *record, items []bulkItem) (writeID, error) {
 	backoff := wait.Backoff{MinDelay: minBackoff, MaxDelay: maxBackoff}
+	lastProgress := time.Now()
 	for hasAddedMapping := false; ; {
 		var body []byte
 		count := 0
@@ -73,6 +76,9 @@ func (c *Client) writeBulk(ctx context.Context, target *record, items []bulkItem
 		}
 		body = append(body, `{"index":{"_id":"`+markerID+`"}}`+"\n{}\n"...)
 		marker, rejected, err := c.sendBulk(ctx, target, body, items[:count])
+		if len(rejected) < count {
+			lastProgress = time.Now()
+		}
 		if err == nil {
 			backoff.Reset()
 			if items = items[count:]; len(items) == 0 {
@@ -87,7 +93,7 @@ func (c *Client) writeBulk(ctx context.Context, target *record, items []bulkItem
 			}
 			rejected = slices.Clone(items[:count])
 		}
-		if !failure.IsTransient(err) || !backoff.Sleep(ctx) {
+		if !failure.IsTransient(err) || time.Since(lastProgress) > maxRejectionDuration || !backoff.Sleep(ctx) {
 			return marker, err
 		}
 		items = append(rejected, items[count:]...)

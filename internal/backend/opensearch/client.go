@@ -26,7 +26,9 @@ import (
 
 const (
 	requestTimeout = 30 * time.Second
-	// The library avoids a node only after its own timeout for an attempt, and then tries the next.
+	// longWriteTimeout replaces requestTimeout for a request that isLongWrite.
+	longWriteTimeout = 2 * time.Minute
+	// The library avoids a node after an attempt has timed out, and then tries the next.
 	attemptTimeout     = 10 * time.Second
 	connectTimeout     = 2 * time.Second
 	maxIdleConnections = 256
@@ -71,11 +73,11 @@ func NewClient(options Options) (*Client, error) {
 	transport, err := opensearchgo.NewClient(opensearchgo.Config{
 		Addresses: options.Addresses, Username: options.Username, Password: options.Password,
 		HealthCheckRequestModifier: func(request *http.Request) { request.Header.Set(healthCheckHeader, "true") },
-		Transport: healthCheckTransport{&http.Transport{
+		Transport: attemptTransport{healthCheckTransport{&http.Transport{
 			DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: connectTimeout,
 			MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: time.Minute,
-		}},
-		RequestTimeout: attemptTimeout, EnableRetryOnTimeout: true,
+		}}},
+		EnableRetryOnTimeout: true,
 		DiscoverNodesOnStart: new(false), ResurrectTimeoutInitial: time.Second, ResurrectTimeoutMax: 5 * time.Second,
 	})
 	if err != nil {
@@ -176,7 +178,11 @@ func (c *Client) call(ctx context.Context, method, path string, request, respons
 		}
 		contentType = "application/json"
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	timeout := requestTimeout
+	if isLongWrite(path) {
+		timeout = longWriteTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	httpRequest, err := http.NewRequestWithContext(ctx, method, path, bytes.NewReader(body))
 	if err != nil {

@@ -2,6 +2,7 @@ package opensearch
 
 import (
 	"net/http"
+	"path"
 	"strings"
 )
 
@@ -14,14 +15,23 @@ type healthCheckTransport struct{ *http.Transport }
 
 func (t healthCheckTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.Header.Get(healthCheckHeader) != "" {
-		probe := request.Clone(request.Context())
-		prefix, _, _ := strings.Cut(request.URL.Path, "/_") // An address may have a path.
-		probe.URL.Path, probe.URL.RawQuery = strings.TrimSuffix(prefix, "/")+"/_cluster/health", "cluster_manager_timeout=1s"
-		response, err := t.Transport.RoundTrip(probe)
+		response, err := t.Transport.RoundTrip(newHealthRequest(request))
 		if err != nil || response.StatusCode == http.StatusServiceUnavailable {
 			return response, err
 		}
 		_ = response.Body.Close()
 	}
 	return t.Transport.RoundTrip(request)
+}
+
+// newHealthRequest asks the node of request, a health check or a long write, for the health of its cluster.
+func newHealthRequest(request *http.Request) *http.Request {
+	probe := request.Clone(request.Context())
+	probe.Method, probe.Body, probe.GetBody, probe.ContentLength = http.MethodGet, nil, nil, 0
+	prefix, _, _ := strings.Cut(request.URL.Path, "/_") // An address may have a path.
+	if isLongWrite(request.URL.Path) {
+		prefix = path.Dir(prefix) // The last element is the index.
+	}
+	probe.URL.Path, probe.URL.RawQuery = strings.TrimSuffix(prefix, "/")+"/_cluster/health", "cluster_manager_timeout=1s"
+	return probe
 }

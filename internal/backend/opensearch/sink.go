@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"sort"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
@@ -72,6 +73,9 @@ func (p *Partition) CollectTombstones(ctx context.Context, limits []change.Shard
 func (p *Partition) newWriteCodec() *documentCodec {
 	return newDocumentCodec(p.codec.schema.GetLatest())
 }
+
+// GetApplyTimeout implements change.SlowSink.
+func (p *Partition) GetApplyTimeout() time.Duration { return longWriteTimeout }
 
 // Apply implements change.Sink.
 func (p *Partition) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {

@@ -177,3 +177,10 @@ type HotShardKey struct {
 	Value string  `json:"value"`
 	Share float64 `json:"share"`
 }
+
+// SlowSink is a Sink that detects an unreachable server by itself, and for which a repeated Apply is as much work again.
+type SlowSink interface {
+	Sink
+	// GetApplyTimeout returns the least time for which to wait for Apply.
+	GetApplyTimeout() time.Duration
+}

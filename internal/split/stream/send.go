@@ -84,6 +84,9 @@ func (f *follower) applyBatch(ctx context.Context, batch change.Batch, byteCount
 	backoff := newBackoff()
 	// A slow sink with a backlog would otherwise lose the work of its first attempts at every batch.
 	backoff.timeout = max(backoff.timeout, 2*f.lastApplyDuration)
+	if sink, isSlow := f.target.Sink.(change.SlowSink); isSlow {
+		backoff.timeout = max(backoff.timeout, sink.GetApplyTimeout())
+	}
 	for ; ctx.Err() == nil; f.waitUntilResumed(ctx) {
 		var result change.BatchResult
 		start := time.Now()

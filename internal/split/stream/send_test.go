@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/harness/memorystore"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -36,6 +37,24 @@ func TestSlowIndexTimesOutOnlyOnce(t *testing.T) {
 		}
 		if count := index.timeoutCount.Load(); count != 1 {
 			f.Errorf("%d of %d batches timed out, expected 1", count, batchCount)
+		}
+	})
+}
+
+// slowIndexWithTimeout is a change.SlowSink.
+type slowIndexWithTimeout struct{ *slowIndex }
+
+func (slowIndexWithTimeout) GetApplyTimeout() time.Duration { return 2 * minCallTimeout }
+
+func TestBatchIsNotRepeatedWithinTheTimeoutOfItsSink(t *testing.T) {
+	runWithFixture(t, memorystore.Options{}, func(f *fixture) {
+		index := slowIndexWithTimeout{&slowIndex{probe: f.probes["search/0"]}}
+		f.topology = change.NewTopology(f.topology.Total, f.topology.Shards, []change.Sink{index})
+		f.startReader(change.TotalLog, Options{})
+		f.writeRows(1, 1, 500)
+		f.requireCurrent(3*minCallTimeout, "shard/0")
+		if count := index.timeoutCount.Load(); count != 0 {
+			f.Errorf("%d batches timed out, expected 0", count)
 		}
 	})
 }
