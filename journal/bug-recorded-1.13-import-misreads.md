@@ -17,3 +17,8 @@ its `--from-line` goes back to the first value in doubt.
 note, and UTF-16 that is cut inside a character is refused. Tried: refusing a last row without a line end. RFC 4180 allows
 such files and editors write them, so `TestSpellingsGiveTheSameRows` failed, and a cut at a row's end would still pass.
 `TestKnownBugImportStoresATruncatedLastField` shows the bug.
+
+Why no other rule works: `id,price\n1,1250\n` without its last three bytes equals the complete file `id,price\n1,12`.
+Import sees only those bytes, so it stores 12 for both or refuses both. For every row of digits or text there is such a
+pair. Refusing only in a pipe would make `cat FILE | tablesplit import -` differ from the file, and an end marker would
+exist only in tablesplit's own exports, which already appear only when complete.

@@ -4,13 +4,11 @@ Models found these in earlier runs and reviews. Each is **open**: it was not run
 
 | Entry | Fault | Recorded in |
 |---|---|---|
-| 2.15 | `rebuild search` or `verify` times out on a saturated OpenSearch | [independent-check](independent-check.md) |
 | 3.8 | Writes stopped for 25 s after a failover of PostgreSQL shards | [postgresql-check](postgresql-check.md) |
 | 3.9 | The bound on p99 during the copy is missed. One [run for another entry](bug-recorded-2.13-copy-starves.md) missed it too | [admission](admission.md) |
 | 3.11 | The load of one client machine collapses after a cutover | [independent-check](independent-check.md) |
 | 3.12 | Lag of 10 s and a slow verify on nine hosts, in the first release | [scaling](scaling.md) |
 | 3.13 | No cutover or rollback was run at 1.2 billion rows | [full-size](full-size.md) |
-| 4.1 | The documented OpenSearch permissions are untested against its security plugin | [postgresql-check](postgresql-check.md) |
 | 5.5 | The sweeps ignore the time bounds | [second-review](second-review.md) |
 | 5.6 | Under `-race`, tests with a fake clock run on one thread | `harness/bubble/race.go` |
 | 5.7 | In-process clusters ignore silence on intact links | [intermittent-tests](intermittent-tests.md) |

@@ -3,6 +3,8 @@ package transfer
 import (
 	"strings"
 	"testing"
+
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 // This is expected to fail: the truncated input is also a complete file without a last line end.
@@ -12,5 +14,17 @@ func TestKnownBugImportStoresATruncatedLastField(t *testing.T) {
 	_, err := Import(t.Context(), table, strings.NewReader(strings.TrimSuffix(input, "50\n")), ImportOptions{})
 	if exported := table.exportText(t, ExportOptions{Format: FormatCSV}); err != nil || exported != header+"1,,12,\n" {
 		t.Fatalf("the table has %q after error %v, so the bug may be fixed: make this an ordinary test", exported, err)
+	}
+}
+
+// This is expected to fail: see journal/bug-access-leads.md. Plain SQL can store such a value.
+func TestKnownBugExportOfDeeplyNestedJSONDoesNotImport(t *testing.T) {
+	table := newTable(t, []schema.Column{{Name: "id", Type: schema.Int64}, {Name: "extra", Type: schema.JSON}})
+	const depth = schema.MaxJSONDepth + 1
+	cells := [][]byte{schema.AppendInt64(nil, 1), []byte(strings.Repeat("[", depth) + strings.Repeat("]", depth))}
+	table.rows[string(table.schema.AppendKey(nil, cells))] = table.schema.AppendValue(nil, cells)
+	exported := table.exportText(t, ExportOptions{Format: FormatJSONLines})
+	if _, err := Import(t.Context(), table, strings.NewReader(exported), ImportOptions{DryRun: true}); err == nil {
+		t.Fatal("Import succeeded, so the bug may be fixed: make this an ordinary test")
 	}
 }
