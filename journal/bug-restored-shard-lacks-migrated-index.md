@@ -12,7 +12,10 @@
   continue. It also reopens if the restored rows violate the constraint, because only a write can correct them.
 - **Tests:** `TestShardThatLostAMigrationGetsItsIndexAgain`, `backend/postgres/migration_loss_test.go`.
 - **Cost:** One query of the source every 3 s, and after a migration a few of each shard. One subquery for each group of row
-  API writes. Such a shard takes no write for the whole build, or while another table is down. The same follows a mere
-  restart between a migration's commit on the source and its first step on the shard.
+  API writes. Such a shard takes no write for the whole build, or while another table is down.
+- **Missed at first:** A backup from within a migration already has its count, so the tables now also record that one is in
+  progress. A model that reviewed the fix found that a mere restart during a migration closed the shard for the whole index
+  build. A migration in progress no longer counts as lost.
 - **Limits:** A finished shard is promised to serve at once, and one that is confirmed while the source is down cannot be
-  compared, so neither waits. A backup from within the migration already has its count, and needs `migrate` without a file.
+  compared, so neither waits.
+  `TestKnownBugFinishedShardThatLostAUniqueIndexTakesADuplicate` shows the first.

@@ -24,7 +24,7 @@ const (
 	flagNeedsChoice storeFlag = "needs choice"
 	// flagLacksMigration is set in a restored shard that refuses writes. See migration_loss.go.
 	flagLacksMigration storeFlag = "lacks migration"
-	// flagMigrating is set in the total table and in each write side while a migration changes the shards.
+	// flagMigrating is set in the total table and in each write side until a migration has changed the shards.
 	flagMigrating storeFlag = "migrating"
 )
 

@@ -53,6 +53,9 @@ func (a *alteration) countMigration(ctx context.Context, sides []writeSide) (cou
 		nextCount = max(nextCount, side.migrationCount+1)
 	}
 	_, err = a.connection.Exec(ctx, a.store.expand(raiseMigrationCount), nextCount)
+	if err == nil {
+		_, err = a.connection.Exec(ctx, a.store.expand(flagMigrating.buildInsert()))
+	}
 	return count, err
 }
 

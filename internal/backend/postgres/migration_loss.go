@@ -35,8 +35,18 @@ func findLostMigration(ctx context.Context, s *Store, c *confirmation) (isLost b
 	if err != nil {
 		return false, err
 	}
-	hasLostLastSteps := c.own.hasFlag(flagMigrating) && !c.peer.hasFlag(flagMigrating)
-	if count, err := readMigrationCount(countContext, s); err != nil || count > sourceCount || count == sourceCount && !hasLostLastSteps {
+	// The flag is read after the count, so that it covers a migration that has only just raised it.
+	migrating, err := s.options.Source.confirmer.readHistories(ctx, "shard = $1 AND "+flagMigrating.buildCondition(), c.own.Shard)
+	if err != nil {
+		return false, err
+	}
+	count, err := readMigrationCount(countContext, s)
+	isLost = count < sourceCount || count == sourceCount && c.own.hasFlag(flagMigrating)
+	if len(migrating) > 0 {
+		// A shard that has merely restarted can also lack the migration in progress.
+		isLost = c.hasLostCommits && count < sourceCount-1
+	}
+	if err != nil || !isLost {
 		return false, err
 	}
 	return !isKnownToActLikeSource(ctx, s), nil

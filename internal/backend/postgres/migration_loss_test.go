@@ -27,7 +27,7 @@ func (s *split) getShardMetadata() string {
 func (s *split) restoreShardWithoutIndex(metadataChange string) {
 	s.Helper()
 	s.stopStreams()
-	s.exec(s.shards[0], strings.ReplaceAll(metadataChange+"; DROP INDEX by_note; UPDATE META.ownership SET confirmed_incarnation = ''",
+	s.exec(s.shards[0], strings.ReplaceAll(metadataChange+"; DROP INDEX IF EXISTS by_note; UPDATE META.ownership SET confirmed_incarnation = ''",
 		"META", s.getShardMetadata()))
 	s.waitUntil(func() error {
 		_, err := s.stores[1].PollState(s.ctx)
@@ -77,6 +77,17 @@ func TestShardFromWithinAMigrationRefusesWritesUntilTheOperatorConfirmsIt(t *tes
 	s.assertSQLState(s.shards[0], update, pgroute.CodeFenced)
 	s.exec(s.shards[0], "SELECT "+s.getShardMetadata()+".confirm_ownership()")
 	s.exec(s.shards[0], update)
+}
+
+func TestShardThatRestartsDuringAMigrationTakesWrites(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup)
+	s.handOff(true)
+	requireNoError(t, s.runStep(func() error {
+		_, err := cluster.NewMigrator().AlterSource(s.ctx, s.schema.GetLatest(), "ALTER TABLE shipments ADD CHECK (note <> '')", acceptStep)
+		return err
+	}))
+	s.restoreShardWithoutIndex("")
+	s.exec(s.shards[0], buildRowUpdate(findShardKey(0, 1), "reopened"))
 }
 
 // Expected to fail: see journal/bug-restored-shard-lacks-migrated-index.md. The test passes while the shard takes the duplicate.
