@@ -122,7 +122,8 @@ var errStopped = errors.New("the export was stopped")
 
 func (e *groupExport) scanRange(ctx context.Context, scan change.Scan) ([]change.Snapshot, error) {
 	// An interrupted scan does not report its snapshot, so a scan of at most one row first finds a lower bound.
-	probe := change.Scan{Range: KeyRange{Start: scan.Range.Start, End: append(slices.Clone(scan.Range.Start), 0)}, Shards: scan.Shards}
+	probe := scan
+	probe.Range.End = append(slices.Clone(scan.Range.Start), 0)
 	before, err := e.scanWithRetries(ctx, probe, func([]byte) error { return nil })
 	if err != nil {
 		return nil, err

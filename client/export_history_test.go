@@ -55,6 +55,10 @@ func TestResumedExportFailsOnlyIfItCanMixTwoHistories(t *testing.T) {
 					result.HistoryID = test.historyIDs[1]
 					result.Snapshots[0].Low, result.Snapshots[0].High = test.resumedAt, test.resumedAt
 				}
+				var scan change.Scan
+				if err = errors.Join(err, wire.Unmarshal(call.Body, &scan)); len(scan.Columns) == 0 {
+					result.HistoryID = 0
+				}
 				return wire.Marshal(&result), err
 			})
 			_, err := c.Export(t.Context(), client.ExportOptions{From: client.Total}, func([]client.EncodedRow) error { return nil })

@@ -14,3 +14,5 @@
   `TestAmendmentInterruptsAnExportAndAnOrphanedIndexAnswersOnlyExports`.
 - **Cost:** One hash per row. Under writes, an export that a restart of the whole store interrupts now fails, even if
   nothing was lost.
+- **Regression:** A model that reviewed the fix found that one replica's crash failed an export under writes. The scan
+  for the lower bound did not ask for the history ID, and the test's mock supplied it regardless. Both are corrected.
