@@ -61,6 +61,10 @@ func (p *connectionPools) newPool(connectionLimit int, settings map[string]strin
 
 // prepareConnection is a pool's PrepareConn. The pool replaces a connection for which it returns false.
 func (p *connectionPools) prepareConnection(ctx context.Context, connection *pgx.Conn) (isUsable bool, err error) {
+	// The pool pings only a connection that was idle for a second, and a restart can be faster.
+	if isClosedByPeer(connection.PgConn().Conn()) {
+		return false, nil
+	}
 	const generationKey = "statement generation"
 	data, generation := connection.PgConn().CustomData(), p.statementGeneration.Load()
 	if previous, isUsed := data[generationKey].(uint64); isUsed && previous != generation {

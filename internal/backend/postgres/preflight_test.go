@@ -194,3 +194,17 @@ func TestCheckEstimatesTheDurationFromASample(t *testing.T) {
 		t.Fatalf("the findings are %s, expected an estimate above 2 s", findings)
 	}
 }
+
+func TestStoreUsesNoSessionThatTheServerHasEnded(t *testing.T) {
+	t.Parallel()
+	server := requireServer(t, getSharedServer)
+	s := newSource(t, server, shipmentsSetup)
+	cluster := s.openCluster(server.createDatabase(t), 1)
+	for range 3 {
+		if _, err := cluster.Total.GetState(s.ctx); err != nil && strings.Contains(err.Error(), "administrator command") {
+			t.Fatalf("GetState returned %v, expected it to use a new session", err)
+		}
+		s.exec(s.source, `SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+			WHERE datname = current_database() AND application_name = $1`, s.getMetadata())
+	}
+}
