@@ -1,6 +1,7 @@
 # An unrouted statement that spans shards after a partial cutover
 
-- **Verdict:** Fixed for writes. No trigger fires for a read, so one without `check_key` can still see the stream's lag.
+- **Verdict:** Fixed for writes, except by an id that two shards share.
+  No trigger fires for a read, so one without `check_key` can still see the stream's lag.
 - **Found by:** a model that reviewed the code.
 - **Symptom:** The statement succeeded on the source, and missed a row that matched only on a moved shard.
 - **Cause:** `TS004` was raised only if no row changed.
@@ -24,3 +25,7 @@
   value on a shard, and that the text of 16,000 rows took 1 s to parse, with the locks held. Now only the primary key counts,
   and only up to 32 KiB. A primary key that the application repeats on two shards is still taken for one row, but that
   duplicate is a held row, which `status` reports.
+- **Every column of the primary key.** That refused `DELETE ... WHERE id = 70001` under the key `(id, account)`, with which
+  `TestOperatorResolvesConflictBetweenShards` follows the released runbook. The shard key may now be left out unless it leads
+  the key. Such a statement can still miss a new row with the same id on a moved shard:
+  `TestKnownBugStatementByIDMissesTheSameIDOnAMovedShard`.

@@ -62,9 +62,11 @@ DECLARE
   view_parts text[];
 BEGIN
   IF target = fenced_table OR pg_partition_root(target) = pg_partition_root(fenced_table) THEN
+    -- A key such as (id, shard key) usually extends an id by which applications and operators keep naming one row.
     RETURN {shard_key_literal} = ANY(column_names) OR EXISTS (SELECT FROM pg_catalog.pg_index
       WHERE indrelid = target AND indisprimary AND (indkey::int2[])[0:indnkeyatts - 1]
-        <@ ARRAY(SELECT attnum FROM pg_catalog.pg_attribute WHERE attrelid = target AND attname::text = ANY(column_names)));
+        <@ ARRAY(SELECT attnum FROM pg_catalog.pg_attribute WHERE attrelid = target AND (attname::text = ANY(column_names)
+          OR attname = {shard_key_literal} AND attnum <> indkey[0])));
   END IF;
   view_parts := regexp_match({meta}.remove_parentheses({meta}.tokenize_sql(pg_get_viewdef(target))),
     '^ select (.*) from (?:only )?((?:[^ ]+ [.] )?[^ ]+)(?: [^ ]+)? (?:where |; )');
