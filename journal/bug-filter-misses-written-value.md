@@ -8,8 +8,10 @@
 - **Test:** `TestFilterFindsTheValueThatAColumnHasRoundedOrPadded`, `TestFilterValuesAreCoercedLikeWrittenOnes`.
 - **Cost:** On PostgreSQL, each query is decoded twice. While a node gets filters on strings or floats, it reads both
   definitions every 5 s. The first such search after 30 s waits for that, for at most 2 s.
-- **Left**, by reading: A node that has had no answer from either table since its start compares the values as given.
-  After a change of a column's type, the cached one can apply for 30 s.
+- **Defect of the first fix:** A model that reviewed it restarted a search node while PostgreSQL was down, and the filters
+  missed again. A node now fetches the types at its start and keeps them in `description.json`. One that has never had
+  them refuses such a search: `TestDescriptionSurvivesARestartWhileTheTablesAreDown`.
+- **Left**, by reading: After a change of a column's type, the cached one can apply for 30 s.
 - **Wrong guess:** At first this was taken for a gap in the documents, because PostgreSQL's `price = 19.99` is false too.
   But a quoted literal or a parameter has the column's type, and matches.
 - **Rejected**, by reasoning: Storing 19.99 and `"US"` would change the cells and hashes of every such row in a running
