@@ -19,11 +19,14 @@
   one whose server reports that the database does not exist is left out (`TestEmptyClusterDoesNotEraseACombinedCopy`,
   `TestNewClusterServesBeforeTheDatabaseOfACombinedCopyExists`). A new cluster therefore waits for those servers too.
 - **On PostgreSQL** a source without metadata cannot be kept closed, and the repeated `abort` emptied the index. A first
-  fix waited only while the source had no row. Now a splitter compares the first 256 rows of each such copy with the
-  source (`split/recovery/orphan.go`). If fewer than half are equal, it repeats no `abort` and refuses `start`, and the
+  fix waited only while the source had no row. Now a splitter compares a uniform sample of all such copies with the
+  source (`server/splitter/orphan.go`). If under 80% are equal, it repeats no `abort` and refuses `start`, and the
   index answers only exports, until the operator's `abort` (`TestErasedControllerAndDatabasesDoNotEraseTheIndex`).
   Otherwise the source counts as restored from before `start`, as documented
-  (`TestIndexOfASourceFromBeforeTheStartIsAborted`). Limit: a `start` while no such copy answers is not refused.
+  (`TestIndexOfASourceFromBeforeTheStartIsAborted`). A model that reviewed this found that a sample of the lowest keys took
+  a partial reload for a restore, and that a verdict per partition could leave the index unexportable. Both are changed,
+  for one scan of the copies. Limits: the remaining rows, up to 20%, are erased without a question, and a `start` while no
+  such copy answers is not refused.
 - **Rejected:** Refusing only the repair, for a cursor that lies in the log's first jump. The table would have answered
   404 meanwhile, and after one write it looks like a restored backup.
 - **Test:** `TestEmptyTablesDoNotEraseTheIndex`.

@@ -110,6 +110,7 @@ func startErasedSessionOnPostgreSQL(t *testing.T, sourceSQL string) *recoverySes
 func TestErasedControllerAndDatabasesDoNotEraseTheIndex(t *testing.T) {
 	for name, sourceSQL := range map[string]string{
 		"empty source":       "TRUNCATE shipments",
+		"partial reload":     "DELETE FROM shipments WHERE shipment_id > 70",
 		"source of new rows": "UPDATE shipments SET status = 'new' WHERE shipment_id > 1",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,7 +1,6 @@
 package splitter
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"math"
@@ -16,7 +15,6 @@ import (
 
 const (
 	reissueInterval = 3 * time.Second
-	sampleTimeout   = 15 * time.Second
 	reissueDetail   = "repeated after a recovery"
 )
 
@@ -87,15 +85,13 @@ func (s *Service) checkSourceIsNotErased(ctx context.Context, intent *controller
 	if s.Hooks.CheckStart == nil || intent.SplitGeneration != 0 || states[0] == nil || states[0].GetLifecycle().SplitGeneration != 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
-	defer cancel()
-	var err error
+	var sinks []orphanedSink
 	for index, state := range states {
 		if target := &s.Topology.Targets[index]; state != nil && target.Log == change.NoLog && state.GetLifecycle().SplitGeneration != 0 {
-			err = cmp.Or(err, protectOrphanedSink(ctx, s.Topology.Total, s.Schema.GetLatest(), target, state))
+			sinks = append(sinks, orphanedSink{target, state})
 		}
 	}
-	return err
+	return s.protectOrphanedSinks(ctx, sinks)
 }
 
 // pollStates returns the state of each target, or nil for one that does not answer.
