@@ -13,6 +13,6 @@
 - **Test:** `TestExportAcrossARestoreDoesNotMixTwoHistories`, `TestResumedExportFailsOnlyIfItCanMixTwoHistories`,
   `TestAmendmentInterruptsAnExportAndAnOrphanedIndexAnswersOnlyExports`.
 - **Cost:** One hash per row. Under writes, an export that a restart of the whole store interrupts now fails, even if
-  nothing was lost.
+  nothing was lost. So can one whose replica fails after the other table has restarted.
 - **Regression:** A model that reviewed the fix found that one replica's crash failed an export under writes. The scan
   for the lower bound did not ask for the history ID, and the test's mock supplied it regardless. Both are corrected.

@@ -12,6 +12,9 @@ type TableDescription struct {
 	RealColumns []string `json:"real_columns"`
 	// PaddedLengths has the n of each char(n) column, by name.
 	PaddedLengths map[string]int `json:"padded_lengths"`
+	// DateArrayColumns and TimestampArrayColumns are the ArrayColumns with such elements.
+	DateArrayColumns      []string `json:"date_array_columns"`
+	TimestampArrayColumns []string `json:"timestamp_array_columns"`
 	// SelfReferences has the foreign keys from the table to itself.
 	SelfReferences []SelfReference `json:"self_references"`
 }
