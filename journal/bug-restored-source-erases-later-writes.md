@@ -8,6 +8,9 @@
 - **Fix:** A sink whose cursor is lost rejoins the write side's log only after the splitter has synced its rows and
   tombstones with lost positions to a file. A repair waits until the sink has passed the write side's snapshot, so none
   starts before that. An accepted loss skips the scan.
+- **Missed at first:** A model that reviewed the fix restored a shard while the index was ahead of the total table. That
+  table took the shard, and no cursor in its log was lost. The index is now also scanned before it applies the record of a
+  takeover (`TestWritesThatOnlyTheIndexHasAreSavedAtATakeover`), but not if that record is truncated first.
 - **Rejected:** Holding the repair until the operator accepts the loss. The released steps for a restore have no such
   command, and `wait --until ready` has to pass after them.
 - **Tests:** `TestLaterWritesAreSavedBeforeARestoredSourceRevertsThem`, `TestWritesOfAnEpochThatBothTablesLostAreSaved`.

@@ -20,13 +20,17 @@ func (s *recoverySession) listLostWriteDirectories() (directories []string) {
 	return directories
 }
 
-// requireSavedWrites compares the number of writes, by operation and status, in the files of the sinks with namePrefix.
+// requireSavedWrites compares the number of distinct writes, by operation and status, in the files of the sinks with namePrefix.
 func (s *recoverySession) requireSavedWrites(namePrefix string, expected map[string]int) {
 	s.Helper()
-	counts := map[string]int{}
+	counts, isCounted := map[string]int{}, map[string]bool{}
 	for _, directory := range s.listLostWriteDirectories() {
 		for _, path := range must(filepath.Glob(filepath.Join(directory, namePrefix+"*.jsonl"))) {
 			for line := range strings.Lines(string(must(os.ReadFile(path)))) {
+				if isCounted[line] {
+					continue
+				}
+				isCounted[line] = true
 				var write struct {
 					Operation string
 					Row       struct{ Status string }
@@ -85,4 +89,22 @@ func TestWritesOfAnEpochThatBothTablesLostAreSaved(t *testing.T) {
 	s.runCommands("wait --until caught-up --timeout 60s")
 	s.requireRows(map[string]int{"first": 50})
 	s.requireSavedWrites("search", map[string]int{"partial_put before": 10, "partial_put after": 20})
+}
+
+func TestWritesThatOnlyTheIndexHasAreSavedAtATakeover(t *testing.T) {
+	s := startRecoverySession(t)
+	s.runCommands("cutover")
+	s.editDisks(backUpDisk, config.RoleShard)
+	s.insertRound("kept", 20)
+	s.runCommands("wait --until caught-up --timeout 60s")
+	s.require(s.cluster.KillNodes(s.listNodeNames(config.RoleSource)...))
+	s.insertRound("indexed", 10)
+	s.waitUntil("the index has every row", func() bool {
+		output, err := s.runProgram(executable, 0, "", "export --from search")
+		return err == nil && strings.Count(output, "\n") == s.rowCount
+	})
+	s.editDisks(restoreDisk, config.RoleShard)
+	s.runCommands("wait --until caught-up --timeout 60s")
+	s.requireRows(map[string]int{"first": 50, "kept": 20})
+	s.requireSavedWrites("search", map[string]int{"partial_put indexed": 10})
 }

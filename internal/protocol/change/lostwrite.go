@@ -24,12 +24,16 @@ type LostWriteScan struct {
 
 // Matches reports whether the write to shard with version is selected.
 func (s *LostWriteScan) Matches(shard int, version Version) bool {
+	isLost := false
 	for i := range s.Tables {
-		if table := &s.Tables[i]; table.Self == OwnerLog(shard, version.Epoch) {
-			return table.HasLost(version.Position) && slices.Contains(s.Shards, shard)
+		table := &s.Tables[i]
+		if table.Self == OwnerLog(shard, version.Epoch) {
+			isLost = table.HasLost(version.Position)
+		} else if held := table.FindShard(shard); held != nil && table.Owns(held) && !held.Recovery.LastChange.Less(version) {
+			return false // That table had the write when it took the shard.
 		}
 	}
-	return false
+	return isLost && slices.Contains(s.Shards, shard)
 }
 
 // Encode implements wire.Message.

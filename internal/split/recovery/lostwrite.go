@@ -38,3 +38,25 @@ func PlanLostWriteScan(
 	}
 	return scan, nil
 }
+
+// PlanTakeoverScan is PlanLostWriteScan for a sink without a log that is about to apply skip, a change.RecordSkip.
+// If the record's table has taken the shard, the sink may have been ahead of it in the other table's log.
+func PlanTakeoverScan(
+	ctx context.Context, topology *change.Topology, sink change.Sink, skip *change.Record,
+) (*change.LostWriteScan, error) {
+	if change.OwnerLog(skip.Shard, skip.Version.Epoch) != skip.Origin {
+		return nil, nil
+	}
+	if state, err := readState(ctx, sink); err != nil || !state.FindShard(skip.Shard).HasRows {
+		return nil, err
+	}
+	scan := &change.LostWriteScan{Shards: []int{skip.Shard}}
+	for _, log := range []change.LogID{skip.Origin, change.GetOtherTable(skip.Origin, skip.Shard)} {
+		state, err := readState(ctx, topology.GetStore(log))
+		if err != nil || log != skip.Origin && state.FindShard(skip.Shard).Recovery.HasAcceptedLoss() {
+			return nil, err
+		}
+		scan.Tables = append(scan.Tables, *state)
+	}
+	return scan, nil
+}

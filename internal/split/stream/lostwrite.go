@@ -14,19 +14,23 @@ import (
 type LostWrites struct {
 	// Target has a change.LostWriteSink.
 	Target change.Target
-	// Cursor is the sink's lost cursor, which identifies the loss.
+	// Cursor identifies the loss. It is the sink's lost cursor, or the position of a change.RecordSkip.
 	Cursor change.Cursor
 	Scan   *change.LostWriteScan
 }
 
 var errUnsavedWrites = errors.New("the write side has lost commits, and the sink's later writes are being saved before its repair")
 
+func (f *follower) canSaveLostWrites() bool {
+	_, isScannable := f.target.Sink.(change.LostWriteSink)
+	return isScannable && f.reader.options.SaveLostWrites != nil && f.reader.options.Version.IsActive(clusterversion.V3)
+}
+
 // checkLostWrites returns errUnsavedWrites if saveLostWrites has to precede the Join of a sink with a lost cursor.
 func (f *follower) checkLostWrites(ctx context.Context, sinkState, logState *change.State) error {
 	options := &f.reader.options
 	cursor := *sinkState.FindCursor(options.Log)
-	_, isScannable := f.target.Sink.(change.LostWriteSink)
-	if options.SaveLostWrites == nil || !isScannable || f.savedPosition == cursor.Position || !options.Version.IsActive(clusterversion.V3) {
+	if !f.canSaveLostWrites() || f.savedPosition == cursor.Position {
 		return nil
 	}
 	scan, err := recovery.PlanLostWriteScan(ctx, options.Topology, &f.target, sinkState, logState)
@@ -45,4 +49,26 @@ func (f *follower) saveLostWrites(ctx context.Context) error {
 	}
 	f.savedPosition = f.unsavedWrites.Cursor.Position
 	return errQueueLost
+}
+
+// saveBeforeTakeovers precedes the Apply of records, in which a change.RecordSkip lets a repair start.
+func (f *follower) saveBeforeTakeovers(ctx context.Context, records []change.Record) error {
+	options := &f.reader.options
+	if _, isRecoverable := f.reader.store.(change.Recoverable); !isRecoverable || f.target.Log != change.NoLog || !f.canSaveLostWrites() {
+		return nil
+	}
+	for i := range records {
+		if records[i].Kind != change.RecordSkip {
+			continue
+		}
+		scan, err := recovery.PlanTakeoverScan(ctx, options.Topology, f.target.Sink, &records[i])
+		if scan != nil {
+			cursor := change.Cursor{Log: options.Log, Position: records[i].Position}
+			err = options.SaveLostWrites(ctx, &LostWrites{Target: f.target, Cursor: cursor, Scan: scan})
+		}
+		if err != nil {
+			return fmt.Errorf("save the writes that the previous write side has lost: %w", err)
+		}
+	}
+	return nil
 }

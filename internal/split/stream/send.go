@@ -32,7 +32,9 @@ func (f *follower) sendBatch(ctx context.Context) error {
 		f.sentAt = time.Now()
 		byteCount += addedBytes
 
-		err = f.decodeBlocks()
+		if err = f.decodeBlocks(); err == nil {
+			err = f.saveBeforeTakeovers(ctx, f.records)
+		}
 		recordCount = len(f.records)
 		if err == nil && batch.Through > batch.After {
 			batch.Records = f.coalescer.coalesce(f.records, f.epochs, r.options.Log, f.target.Log != change.NoLog)
