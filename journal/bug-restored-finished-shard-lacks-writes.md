@@ -6,6 +6,8 @@
 - **Fix:** Nodes also report the last change that the total table has received. The shard's reader has it in memory, and
   the total table's leader records it in the controller every 30 s. A shard that lacks that change waits for the total
   table or for `cluster recover --accept-data-loss`. A plain restart lacks nothing, and is not delayed.
+- **Missed at first:** A model that reviewed the fix found that a backup's used acceptance opened the shard. An acceptance
+  now covers only the change that was known when it was given, and the log jumps above that.
 - **Rejected:** The index's cursor. The index cannot take the shard, so a restore would stop for a command although no
   table has later rows.
 - **Tests:** `TestRestoredFinishedShardWaitsForTheTotalTableWithItsLaterWrites`,

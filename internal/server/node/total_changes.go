@@ -65,11 +65,5 @@ func (c *confirmer) forgetSeenChange(shard int) {
 }
 
 func (c *confirmer) checkSeenChange(ctx context.Context, shard int) error {
-	ctx, cancel := context.WithTimeout(ctx, finishedComparisonTimeout)
-	defer cancel()
-	state, err := c.topology.Shards[shard].GetState(ctx)
-	if err != nil {
-		return err
-	}
-	return recovery.CheckTotalChange(state, c.raiseSeenChange(shard, c.listTotalChanges()[shard]))
+	return recovery.CheckTotalChange(ctx, c.topology.Shards[shard], c.raiseSeenChange(shard, c.listTotalChanges()[shard]))
 }

@@ -74,8 +74,13 @@ func TestTableThatDiscardedWritesDoesNotReplaceABackupWithThem(t *testing.T) {
 
 func TestFinishedShardWaitsOnlyForALostChangeOfTheTotalTable(t *testing.T) {
 	f := newCutoverFixture(t, true)
+	f.require(f.shard.Reset(t.Context(), &change.Reset{Action: change.ActionFinish, Generation: 1}))
+	f.backup = f.shard.TakeImage()
+	for range 3 {
+		f.restartAndConfirm(f.shard) // The lost change is above the position of the acceptance.
+	}
 	last := f.writeRow("later").Version
-	checkShard := func() error { return CheckTotalChange(f.shard.TakeImage().State, last) }
+	checkShard := func() error { return CheckTotalChange(t.Context(), f.shard, last) }
 	f.restoreImage(f.shard, f.shard.TakeImage(), false)
 	f.require(checkShard())
 	f.restoreImage(f.shard, f.backup, false)
@@ -84,4 +89,14 @@ func TestFinishedShardWaitsOnlyForALostChangeOfTheTotalTable(t *testing.T) {
 	}
 	f.require(AcceptLoss(t.Context(), f.shard))
 	f.require(checkShard())
+
+	f.restoreImage(f.shard, f.shard.TakeImage(), false)
+	f.require(checkShard())
+	backup := f.shard.TakeImage()
+	f.require(ServeUncompared(t.Context(), f.Topology, 0, 0))
+	last = f.writeRow("after the acceptance").Version
+	f.restoreImage(f.shard, backup, false)
+	if checkShard() == nil {
+		t.Fatal("the backup's acceptance covers a later write, expected an error")
+	}
 }

@@ -24,12 +24,21 @@ func ServeUncompared(ctx context.Context, topology *change.Topology, shard int, 
 	return amend(ctx, topology.Shards[shard], own.amendment)
 }
 
-// CheckTotalChange returns an error if the unconfirmed store of a finished shard, which has state, has lost the change
+// CheckTotalChange returns an error if the unconfirmed store of a finished shard has lost the change
 // with version last, which the total table has received, and the operator has not accepted that.
-func CheckTotalChange(state *change.State, last change.Version) error {
+func CheckTotalChange(ctx context.Context, store change.Store, last change.Version) error {
+	state, err := readState(ctx, store)
+	if err != nil {
+		return err
+	}
 	own := newTable(state, int(state.Self))
-	if own.isConfirmed() || own.shard.Recovery.AcceptancePosition != 0 || !own.hasLostChange(last) {
+	switch {
+	case own.isConfirmed() || !own.hasLostChange(last) || last.Position <= own.shard.Recovery.AcceptancePosition:
 		return nil
+	case own.shard.Recovery.HasAcceptedLoss():
+		// After a restart or in a backup, the acceptance then covers last, and none of the writes that follow.
+		own.amendment.Recovery.AcceptancePosition, own.amendment.LostPosition = last.Position, last.Position
+		return amend(ctx, store, own.amendment)
 	}
 	return failure.New(failure.Unavailable, "%s lacks writes that the total table has: start the source nodes, "+
 		"or discard those writes with `tablesplit cluster recover %[1]s --accept-data-loss`", state.Self)

@@ -24,8 +24,8 @@ func PlanLostWriteScan(
 			continue
 		}
 		scan.Shards = append(scan.Shards, number)
-		if held.Epoch != owner.Epoch {
-			// The sink may have writes of an epoch that both tables have lost.
+		// The sink may have writes of an epoch that both tables have lost. A finished shard must not need the total table.
+		if held.Epoch != owner.Epoch || target.Log == change.NoLog && owner.Epoch != change.InitialEpoch && !logState.IsFinalOwner(owner) {
 			other, err := readState(ctx, topology.GetStore(change.GetOtherTable(logState.Self, number)))
 			if err != nil {
 				return nil, err
