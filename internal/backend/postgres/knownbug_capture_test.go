@@ -1,8 +1,11 @@
 package postgres_test
 
 import (
+	"context"
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -58,4 +61,50 @@ func TestKnownBugSerializableInsertsConflictBesideATriggerAndADeferrableConstrai
 	s.exec(first, fmt.Sprintf(insert, 3))
 	requireNoError(t, first.Commit(s.ctx))
 	s.assertSQLState(second, "COMMIT", "40001")
+}
+
+// Expected to fail: see journal/bug-revoked-grant-stays-on-shards.md. The test passes while the shard keeps the grant.
+func TestKnownBugMigrationRevokesNoGrantOnASequence(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup+"; ALTER TABLE shipments ADD lot bigserial; GRANT USAGE ON shipments_lot_seq TO PUBLIC")
+	s.runMigration(cluster, "REVOKE USAGE ON shipments_lot_seq FROM PUBLIC")
+	s.assertQuery(s.shards[0], "SELECT has_sequence_privilege('public', 'shipments_lot_seq', 'USAGE')", "true")
+}
+
+// Expected to fail: see journal/bug-copy-reader-in-migrate-stops-all-streams.md. The test passes while the source's reader stops.
+func TestKnownBugLongQueryOnAShardLetsAMigrationStopTheStreams(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup)
+	s.begin(s.shards[0], "TABLE shipments")
+	var migration schema.Migration
+	requireNoError(t, s.runStep(func() (err error) {
+		migration, err = cluster.NewMigrator().AlterSource(s.ctx, s.schema, "ALTER TABLE shipments ADD price int", acceptStep)
+		return err
+	}))
+	next, err := s.schema.ApplyMigration(migration)
+	requireNoError(t, err)
+	ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+	defer cancel()
+	if cluster.NewMigrator().AlterCopies(ctx, next, acceptStep) == nil {
+		t.Fatal("AlterCopies returned nil: make this a regular test, and remove the known issue")
+	}
+	s.waitForMessage(change.TotalLog, `"price"`)
+}
+
+// Expected to fail: see journal/bug-long-key-stops-combined-copy.md. The test passes while the row fails its whole chunk.
+func TestKnownBugDecimalBeyondTheLimitOfNumericStopsACombinedCopy(t *testing.T) {
+	t.Parallel()
+	server := requireServer(t, getSharedServer)
+	s := newSource(t, server, "SELECT 1")
+	var err error
+	s.schema, err = schema.New(schema.Definition{Table: "scans", PrimaryKey: []string{"account"}, ShardKey: "account",
+		Columns: []schema.Column{{Name: "account", Type: schema.Int64}, {Name: "price", Type: schema.Decimal}}})
+	requireNoError(t, err)
+	cluster, _ := s.openWithCombinedCopy(server, nil)
+	builder, version := s.schema.NewRowBuilder(), change.Version{Epoch: change.InitialEpoch}
+	requireNoError(t, builder.SetJSONObject([]byte(`{"account": 1, "price": "0.`+strings.Repeat("1", 17000)+`"}`)))
+	key, err := builder.AppendKey(nil)
+	requireNoError(t, err)
+	writer := cluster.Copies[0].NewChunkWriter()
+	requireNoError(t, writer.Add(&change.Row{Key: key, Value: builder.AppendValue(nil), Version: version}))
+	chunk := &change.Chunk{Snapshots: []change.Snapshot{{Low: version}}}
+	s.assertErrorContains(s.runStep(func() error { return writer.Commit(s.ctx, chunk) }), "rejects a row")
 }

@@ -201,8 +201,8 @@ func TestStoreUsesNoSessionThatTheServerHasEnded(t *testing.T) {
 	s := newSource(t, server, shipmentsSetup)
 	cluster := s.openCluster(server.createDatabase(t), 1)
 	for range 3 {
-		if _, err := cluster.Total.GetState(s.ctx); err != nil && strings.Contains(err.Error(), "administrator command") {
-			t.Fatalf("GetState returned %v, expected it to use a new session", err)
+		if err := cluster.CheckStart(s.ctx); err != nil && strings.Contains(err.Error(), "administrator command") {
+			t.Fatalf("CheckStart returned %v, expected it to use a new session", err)
 		}
 		s.exec(s.source, `SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
 			WHERE datname = current_database() AND application_name = $1`, s.getMetadata())
