@@ -29,3 +29,5 @@
   `TestOperatorResolvesConflictBetweenShards` follows the released runbook. The shard key may now be left out unless it leads
   the key. Such a statement can still miss a new row with the same id on a moved shard:
   `TestKnownBugStatementByIDMissesTheSameIDOnAMovedShard`.
+- **Any leading column as an id.** A model that reviewed that change showed the bug again with the key `(day, account)`. The
+  column must now be an integer or a UUID.

@@ -66,7 +66,8 @@ BEGIN
     RETURN {shard_key_literal} = ANY(column_names) OR EXISTS (SELECT FROM pg_catalog.pg_index
       WHERE indrelid = target AND indisprimary AND (indkey::int2[])[0:indnkeyatts - 1]
         <@ ARRAY(SELECT attnum FROM pg_catalog.pg_attribute WHERE attrelid = target AND (attname::text = ANY(column_names)
-          OR attname = {shard_key_literal} AND attnum <> indkey[0])));
+          OR attname = {shard_key_literal} AND attnum <> indkey[0] AND EXISTS (SELECT FROM pg_catalog.pg_attribute id
+            WHERE id.attrelid = target AND id.attnum = indkey[0] AND id.atttypid = ANY('{int4, int8, uuid}'::regtype[])))));
   END IF;
   view_parts := regexp_match({meta}.remove_parentheses({meta}.tokenize_sql(pg_get_viewdef(target))),
     '^ select (.*) from (?:only )?((?:[^ ]+ [.] )?[^ ]+)(?: [^ ]+)? (?:where |; )');

@@ -88,3 +88,10 @@ func TestOnlySingleKeyStatementsRunUnroutedAfterAPartialCutover(t *testing.T) {
 	s.assertErrorContains(runAndRollBack(longStatement), pgroute.CodeUnrouted)
 	requireNoError(t, runAndRollBack(s.buildKeyCheck(1)+"; SELECT mark_rows(); "+longStatement))
 }
+
+func TestStatementByALeadingDateFailsAfterAPartialCutover(t *testing.T) {
+	s := newSplit(t, "totals", "account_id", "CREATE TABLE totals (day date, account_id bigint, PRIMARY KEY (day, account_id))").start()
+	s.handOffShard(0, true)
+	s.exec(s.source, "INSERT INTO totals VALUES ('2026-01-01', $1)", findShardKey(1, 0))
+	s.assertSQLState(s.source, "DELETE FROM totals WHERE day = '2026-01-01'", pgroute.CodeUnrouted)
+}
