@@ -10,12 +10,14 @@
   the last batch's time. The library sent any request again after 10 s, so a bulk request or a deletion of tombstones that
   needed longer ran several times and never succeeded.
 - **Fix:** Such a request now waits for up to 2 minutes, while its node answers a health request every 10 s
-  (`backend/opensearch/attempt.go`). The stream waits as long for OpenSearch.
+  (`backend/opensearch/attempt.go`). The stream's timeout for OpenSearch starts at 30 s.
 - **Rejected:** Letting a repeat join the request in flight. Its sequence numbers can precede a marker that was committed
   since, which would be taken for a restored index.
 - **Left:** One refresh for each log's batch: a single commit for all logs was not built. The copy and `verify` keep their
   own timeouts, which grow after each expiry.
 - **Test:** `TestLongWriteIsAbandonedOnlyOnASilentNode`, `TestBatchIsNotRepeatedWithinTheTimeoutOfItsSink`. The lag:
   `TestOverloadedRunsFailAsExpected`, which CI does not run.
-- **Cost:** The stream's error for a silent or rejecting OpenSearch reaches `status` after 10 to 40 s instead of 5 s. The
+- **Cost:** The stream's error for a silent or rejecting OpenSearch reaches `status` after 10 to 30 s instead of 5 s. The
   lag shows as before.
+  A model that reviewed the fix found that a response which a proxy loses on an open connection now delays the index for
+  the stream's timeout, instead of about 6 s. That timeout was therefore lowered from 2 minutes.

@@ -74,8 +74,8 @@ func (p *Partition) newWriteCodec() *documentCodec {
 	return newDocumentCodec(p.codec.schema.GetLatest())
 }
 
-// GetApplyTimeout implements change.SlowSink.
-func (p *Partition) GetApplyTimeout() time.Duration { return longWriteTimeout }
+// GetApplyTimeout implements change.SlowSink. A response that a proxy has lost delays the stream for this long.
+func (p *Partition) GetApplyTimeout() time.Duration { return requestTimeout }
 
 // Apply implements change.Sink.
 func (p *Partition) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {
