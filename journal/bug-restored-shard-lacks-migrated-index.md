@@ -15,7 +15,7 @@
   API writes. Such a shard takes no write for the whole build, or while another table is down.
 - **Missed at first:** A backup from within a migration already has its count, so the tables now also record that one is in
   progress. A model that reviewed the fix found that a mere restart during a migration closed the shard for the whole index
-  build. A migration in progress no longer counts as lost.
+  build. A migration in progress now counts as lost only if the shard has lost commits.
 - **Limits:** A finished shard is promised to serve at once, and one that is confirmed while the source is down cannot be
   compared, so neither waits.
   `TestKnownBugFinishedShardThatLostAUniqueIndexTakesADuplicate` shows the first.

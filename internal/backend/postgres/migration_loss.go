@@ -44,7 +44,7 @@ func findLostMigration(ctx context.Context, s *Store, c *confirmation) (isLost b
 	isLost = count < sourceCount || count == sourceCount && c.own.hasFlag(flagMigrating)
 	if len(migrating) > 0 {
 		// A shard that has merely restarted can also lack the migration in progress.
-		isLost = c.hasLostCommits && count < sourceCount-1
+		isLost = c.hasLostCommits && count < sourceCount
 	}
 	if err != nil || !isLost {
 		return false, err

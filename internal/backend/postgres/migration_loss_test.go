@@ -90,6 +90,17 @@ func TestShardThatRestartsDuringAMigrationTakesWrites(t *testing.T) {
 	s.exec(s.shards[0], buildRowUpdate(findShardKey(0, 1), "reopened"))
 }
 
+func TestShardThatIsRestoredDuringAMigrationRefusesWrites(t *testing.T) {
+	s, cluster := newMigratableSplit(t, shipmentsSetup)
+	s.handOff(true)
+	s.exec(s.shards[0], buildRowUpdate(findShardKey(0, 1), "lost"))
+	s.waitForQuery(s.source, "SELECT count(*) FROM shipments WHERE note = 'lost'", "1")
+	s.alterTables(cluster, "ALTER TABLE shipments ADD CONSTRAINT has_note CHECK (note <> '')")
+	s.restoreShardWithoutIndex(deleteMigrationCount + `; ALTER TABLE shipments DROP CONSTRAINT has_note;
+		UPDATE META.log_head SET position = 2; UPDATE META.log_progress SET reserved_position = 0`)
+	s.assertSQLState(s.shards[0], buildRowUpdate(findShardKey(0, 1), ""), pgroute.CodeFenced)
+}
+
 // Expected to fail: see journal/bug-restored-shard-lacks-migrated-index.md. The test passes while the shard takes the duplicate.
 func TestKnownBugFinishedShardThatLostAUniqueIndexTakesADuplicate(t *testing.T) {
 	s, cluster := newMigratableSplit(t, compositeKeySetup)
