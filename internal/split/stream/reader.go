@@ -186,23 +186,26 @@ func (r *Reader) reportError(ctx context.Context, lastError *string, operation s
 
 // refreshHead moves head to the end of the log. Followers whose queues end earlier become detached.
 func (r *Reader) refreshHead(ctx context.Context) {
-	r.retry(ctx, "read the log's head", func(ctx context.Context) error {
+	r.retry(ctx, "read the log's head", r.readHead)
+}
+
+// readHead is one attempt of refreshHead.
+func (r *Reader) readHead(ctx context.Context) error {
+	r.mutex.Lock()
+	knownHead := r.head
+	r.mutex.Unlock()
+	state, err := recovery.ReadStateAbove(ctx, r.store, knownHead)
+	if err == nil {
 		r.mutex.Lock()
-		knownHead := r.head
-		r.mutex.Unlock()
-		state, err := recovery.ReadStateAbove(ctx, r.store, knownHead)
-		if err == nil {
-			r.mutex.Lock()
-			r.discardLostQueues(state.HasLost)
-			r.advanceHead(state.Head)
-			if !r.hasHead {
-				r.initialHead, r.hasHead = r.head, true
-			}
-			r.mutex.Unlock()
-			r.detachedChanged.Notify()
+		r.discardLostQueues(state.HasLost)
+		r.advanceHead(state.Head)
+		if !r.hasHead {
+			r.initialHead, r.hasHead = r.head, true
 		}
-		return err
-	})
+		r.mutex.Unlock()
+		r.detachedChanged.Notify()
+	}
+	return err
 }
 
 // reservePosition calls ReserveCursor of a change.DecodedLog. sinkCursor may be nil.

@@ -74,6 +74,7 @@ func (r *Reader) runRefillPass(ctx context.Context, backoff *backoff, isExclusiv
 	if isNeeded && isExclusive {
 		r.refreshHead(passContext) // A log that was restored to its empty state has lost the known head without a jump.
 	}
+	var headErr error
 	err = r.store.Tail(passContext, position, func(page change.Page) error {
 		if page.Through > page.After {
 			reserve := func(ctx context.Context) error { return r.reservePosition(ctx, page.Through, nil) }
@@ -85,7 +86,10 @@ func (r *Reader) runRefillPass(ctx context.Context, backoff *backoff, isExclusiv
 		position = page.Through
 		r.dispatchPage(&page)
 		if isExclusive && len(page.Records) > 0 && page.Through-page.After >= change.MinJump {
-			r.refreshHead(passContext) // No tail waits at the known head to find that the log has lost it.
+			// No tail waits at the known head to find that the log has lost it.
+			if headErr = backoff.callWithTimeout(passContext, r.readHead); headErr != nil {
+				return headErr
+			}
 		}
 		r.mutex.Lock()
 		r.refillPosition = position
@@ -95,6 +99,9 @@ func (r *Reader) runRefillPass(ctx context.Context, backoff *backoff, isExclusiv
 		r.limitMemory(ctx, r.options.MemoryBytes/4*3)
 		return passContext.Err()
 	})
+	if headErr != nil {
+		r.refreshHead(passContext) // It retries outside the tail, for which a server that is shutting down would wait.
+	}
 	if passContext.Err() != nil {
 		return true, nil
 	}
