@@ -80,6 +80,11 @@ func testSQLMigrations(t *testing.T, setup string) {
 	shards[0].assertValue(
 		"SELECT count(*) FROM pg_constraint WHERE conname = 'is_known' AND conrelid = 'shipments'::regclass", "1")
 
+	// These rows of one account make the build of a unique index fail.
+	s.callGateway(http.MethodPut, "/v1/rows/500/500", `{"speed": "slow"}`)
+	s.callGateway(http.MethodPut, "/v1/rows/501/500", `{"speed": "slow"}`)
+	s.runCommands("wait --until caught-up")
+	source.assertValue("SELECT count(*) FROM shipments WHERE account_id = 500", "2")
 	useSequence := func(column string) string {
 		return "CREATE SEQUENCE lots; ALTER TABLE shipments ALTER " + column + " SET DEFAULT nextval('lots')"
 	}
@@ -92,7 +97,8 @@ func testSQLMigrations(t *testing.T, setup string) {
 		"ALTER TABLE shipments ADD lot int; " + useSequence("lot"): "cannot divide",
 		useSequence("weight_grams"):                                "cannot divide",
 		"ALTER TABLE shipments ADD lot int; SELEC":                 "syntax error",
-		"CREATE UNIQUE INDEX ON shipments (speed)":                 "but not its indexes",
+		"CREATE UNIQUE INDEX ON shipments (speed)":                 "cannot hold across shards",
+		"CREATE UNIQUE INDEX ON shipments (account_id, speed)":     "but not its indexes",
 
 		"ALTER TABLE shipments ADD lot date DEFAULT '10000-01-01'":                          "is not a date",
 		"ALTER TABLE shipments ADD lot timestamptz DEFAULT '0044-03-15 BC'":                 "is not a timestamp",
