@@ -70,3 +70,12 @@ So few runs cannot exclude a rare failure. Tests of `rpc`, `gateway` and `client
 "run it again". The test now waits until the sinks have caught up, and repeats the verify after that message only. Which
 step voided it was not established. By reading, the polling supervisor can void a verify for a mark that `Settle` has
 cleared since the poll.
+
+## Failures on two cores, and at a load average of over 100
+- Seed 3 of `test/generated` failed on two cores: a write waited 5 s for a lagging row and got the documented `TS002`. The
+  test accepted only the constraint errors that this wait replaces, and now accepts that one too. In eight runs on
+  contended cores it occurred 14 times, and the copies were equal after each step.
+- The set-up of OpenSearch's `TestTwoNodes` cancelled an allocation that no longer existed. It now lists the copies again.
+- With other test runs on the same cores, handoffs were refused for lag in `random-sql` and `random-full-disk`, one timed out
+  in `test/compatibility`, and so did a verify in PostgreSQL's `TestStoreConformance`. No wrong row was found. These tests are
+  unchanged. `random-sql` alone passed six of six runs on two cores.

@@ -84,7 +84,10 @@ func (c *cluster) newReplicatedPartition(t *testing.T, hasPrimariesOnFirst bool)
 				}
 				// Failing the primary promotes the replica.
 				cancel := object{"cancel": object{"index": index, "shard": 0, "node": copies[0].Node, "allow_primary": true}}
-				require(t, partition.client.call(t.Context(), http.MethodPost, "/_cluster/reroute", object{"commands": []object{cancel}}, nil))
+				err := partition.client.call(t.Context(), http.MethodPost, "/_cluster/reroute", object{"commands": []object{cancel}}, nil)
+				if err != nil {
+					return err // The allocation may have changed since it was listed.
+				}
 			}
 			return fmt.Errorf("the copies of %s are %+v", index, copies)
 		})
