@@ -6,6 +6,7 @@
 - **Cause:** The streams wait for the migration's decision, and that waited for every table.
 - **Fix:** Before the decision a combined copy gets 2 s. Otherwise step 4 alters it first, and only its own stream waits.
   A shard cannot be left behind, so a view on one refuses the drop of its column in step 1.
-- **Left:** A long query on a shard still delays step 2, and so the streams.
+- **Left:** A long query on a shard still delays step 2, and so the streams
+  (`TestKnownBugLongQueryOnAShardLetsAMigrationStopTheStreams`).
 - **Tests:** `TestCombinedCopyDoesNotDelayTheDecisionOfAMigration`, `TestMigrationDropsNoColumnThatAViewOfAShardUses`.
 - **Cost:** The migration's indexes wait for such a copy.

@@ -25,8 +25,8 @@
   Otherwise the source counts as restored from before `start`, as documented
   (`TestIndexOfASourceFromBeforeTheStartIsAborted`). A model that reviewed this found that a sample of the lowest keys took
   a partial reload for a restore, and that a verdict per partition could leave the index unexportable. Both are changed,
-  for one scan of the copies. Limits: the remaining rows, up to 20%, are erased without a question, and a `start` while no
-  such copy answers is not refused.
+  for one scan of the copies. Limits: the remaining rows, up to 20%, are erased without a question
+  (`TestKnownBugIndexIsErasedIfTheSourceHasMostOfItsRows`), and a `start` while no such copy answers is not refused.
 - **Rejected:** Refusing only the repair, for a cursor that lies in the log's first jump. The table would have answered
   404 meanwhile, and after one write it looks like a restored backup.
 - **Test:** `TestEmptyTablesDoNotEraseTheIndex`.

@@ -1,11 +1,10 @@
 package postgres_test
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -73,7 +72,7 @@ func TestKnownBugMigrationRevokesNoGrantOnASequence(t *testing.T) {
 // Expected to fail: see journal/bug-copy-reader-in-migrate-stops-all-streams.md. The test passes while the source's reader stops.
 func TestKnownBugLongQueryOnAShardLetsAMigrationStopTheStreams(t *testing.T) {
 	s, cluster := newMigratableSplit(t, shipmentsSetup)
-	s.begin(s.shards[0], "TABLE shipments")
+	longQuery := s.begin(s.shards[0], "TABLE shipments")
 	var migration schema.Migration
 	requireNoError(t, s.runStep(func() (err error) {
 		migration, err = cluster.NewMigrator().AlterSource(s.ctx, s.schema, "ALTER TABLE shipments ADD price int", acceptStep)
@@ -81,12 +80,26 @@ func TestKnownBugLongQueryOnAShardLetsAMigrationStopTheStreams(t *testing.T) {
 	}))
 	next, err := s.schema.ApplyMigration(migration)
 	requireNoError(t, err)
-	ctx, cancel := context.WithTimeout(s.ctx, time.Second)
-	defer cancel()
-	if cluster.NewMigrator().AlterCopies(ctx, next, acceptStep) == nil {
-		t.Fatal("AlterCopies returned nil: make this a regular test, and remove the known issue")
-	}
+	result := make(chan error, 1)
+	go func() {
+		result <- s.runStep(func() error { return cluster.NewMigrator().AlterCopies(s.ctx, next, acceptStep) })
+	}()
+	s.waitUntil(func() error {
+		if len(result) > 0 {
+			t.Fatalf("AlterCopies returned %v during the query: if nil, make this a regular test, and remove the known issue", <-result)
+		}
+		if s.queryText(longQuery, `SELECT count(*) FROM pg_locks WHERE relation = 'shipments'::regclass
+			AND CASE WHEN NOT granted THEN pg_backend_pid() = ANY(pg_blocking_pids(pid)) END`) == "0" {
+			return errors.New("AlterCopies does not wait for the query's lock on shipments")
+		}
+		return nil
+	})
 	s.waitForMessage(change.TotalLog, `"price"`)
+	if len(result) > 0 {
+		t.Fatalf("AlterCopies returned %v, expected it to wait until the query ends", <-result)
+	}
+	requireNoError(t, longQuery.Rollback(s.ctx))
+	requireNoError(t, <-result)
 }
 
 // Expected to fail: see journal/bug-long-key-stops-combined-copy.md. The test passes while the row fails its whole chunk.

@@ -67,7 +67,7 @@ func TestStalledSessionsAreSoughtOncePerServer(t *testing.T) {
 	t.Cleanup(watcher.Wait)
 	s.exec(shards, "SET LOCAL lock_timeout = '1min'; SELECT pg_advisory_xact_lock(1)")
 	s.assertQuery(shards, `SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()
-		AND query ~ 'pg_terminate_backend' AND application_name = '`+pgroute.GetMetadataSchema("shard_1", s.table)+"'", "0")
+		AND query ~ 'FROM pg_stat_activity' AND application_name = '`+pgroute.GetMetadataSchema("shard_1", s.table)+"'", "0")
 }
 
 func TestReleaseIsDeliveredPastAPausedProcess(t *testing.T) {
