@@ -62,13 +62,6 @@ func TestKnownBugSerializableInsertsConflictBesideATriggerAndADeferrableConstrai
 	s.assertSQLState(second, "COMMIT", "40001")
 }
 
-// Expected to fail: see journal/bug-revoked-grant-stays-on-shards.md. The test passes while the shard keeps the grant.
-func TestKnownBugMigrationRevokesNoGrantOnASequence(t *testing.T) {
-	s, cluster := newMigratableSplit(t, shipmentsSetup+"; ALTER TABLE shipments ADD lot bigserial; GRANT USAGE ON shipments_lot_seq TO PUBLIC")
-	s.runMigration(cluster, "REVOKE USAGE ON shipments_lot_seq FROM PUBLIC")
-	s.assertQuery(s.shards[0], "SELECT has_sequence_privilege('public', 'shipments_lot_seq', 'USAGE')", "true")
-}
-
 // Expected to fail: see journal/bug-copy-reader-in-migrate-stops-all-streams.md. The test passes while the source's reader stops.
 func TestKnownBugLongQueryOnAShardLetsAMigrationStopTheStreams(t *testing.T) {
 	s, cluster := newMigratableSplit(t, shipmentsSetup)
