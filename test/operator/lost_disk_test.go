@@ -55,10 +55,20 @@ func (s *recoverySession) waitUntilConfirmationFails(role config.Role) {
 	})
 }
 
-func (s *recoverySession) startNamedNodes(names ...string) {
+// startNamedNodes returns once every node listens, because a command tries each address only once. They need not be ready.
+func (s *session) startNamedNodes(names ...string) {
 	s.Helper()
 	for _, name := range names {
-		s.require(s.cluster.StartNode(name))
+		s.requireNoError(s.cluster.StartNode(name))
+	}
+	for _, name := range names {
+		address := must(s.cluster.Config.FindNode(name)).Address
+		s.waitUntil(name+" listens", func() bool {
+			if !s.cluster.IsRunning(name) {
+				s.Fatalf("%s has exited: %s", name, s.cluster.ReadLogTail(name))
+			}
+			return isListening(address)
+		})
 	}
 }
 
@@ -239,10 +249,6 @@ func TestRecoveryWithoutAControllerFindsAMovedReplica(t *testing.T) {
 	s, drained, members := startMovedSession(t, config.RoleSource)
 	s.require(s.cluster.Stop(t.Context()))
 	s.startNamedNodes(append(drained, members[0])...)
-	s.waitUntil("the nodes answer", func() bool {
-		_, hasAnswered := s.fetchReplicas(drained[0])
-		return hasAnswered
-	})
 	s.run(1, "would continue from node "+members[0], "cluster recover total")
 }
 

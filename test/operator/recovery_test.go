@@ -71,7 +71,7 @@ func (s *recoverySession) recoverAfter(role config.Role, groups []string, steps 
 	for _, name := range others {
 		s.require(os.RemoveAll(s.cluster.FindNode(name).DataDirectory))
 	}
-	s.require(s.cluster.StartNode(survivor))
+	s.startNamedNodes(survivor)
 	for _, group := range groups {
 		s.run(0, "continues from node "+survivor, "cluster recover "+group+" --accept-data-loss")
 	}
