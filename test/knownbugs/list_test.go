@@ -8,6 +8,5 @@ var knownBugs = []knownBug{
 	{script: "postgresql/sink-read-goes-backward.py", dependsOnTiming: true},
 	{script: "recovery/restored-finished-shard-lacks-writes.py", dependsOnTiming: true},
 	{script: "recovery/restored-source-erases-later-writes.py", dependsOnTiming: true},
-	{script: "recovery/takeover-scan-stalls-index.py", dependsOnTiming: true},
 	{script: "upgrade/upgrade-during-dump.py", dependsOnTiming: true},
 }

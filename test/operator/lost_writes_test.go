@@ -108,3 +108,29 @@ func TestWritesThatOnlyTheIndexHasAreSavedAtATakeover(t *testing.T) {
 	s.requireRows(map[string]int{"first": 50, "kept": 20})
 	s.requireSavedWrites("search", map[string]int{"partial_put indexed": 10})
 }
+
+func TestIndexAppliesATakeoverWhileThePreviousWriteSideIsDown(t *testing.T) {
+	s := startRecoverySession(t)
+	s.runCommands("cutover")
+	s.editDisks(backUpDisk, config.RoleShard)
+	s.insertRound("kept", 20)
+	s.runCommands("wait --until caught-up --timeout 60s")
+	s.require(s.cluster.KillNodes(s.listNodeNames(config.RoleSource)...))
+	s.insertRound("indexed", 10)
+	s.waitForIndexedRows("indexed", 10)
+	s.runCommands("pause search")
+	s.editDisks(restoreDisk, config.RoleShard)
+	s.insertRound("taken", 20)
+	s.require(s.cluster.KillNodes(s.listNodeNames(config.RoleShard)...))
+	s.runCommands("resume search")
+	s.waitForIndexedRows("taken", 20)
+	s.requireSavedWrites("search", map[string]int{"partial_put indexed": 10})
+}
+
+func (s *recoverySession) waitForIndexedRows(round string, rowCount int) {
+	s.Helper()
+	s.waitUntil("the index has the rows of round "+round, func() bool {
+		output, err := s.runProgram(executable, 0, "", "export --from search")
+		return err == nil && strings.Count(output, `"`+round+`"`) == rowCount
+	})
+}

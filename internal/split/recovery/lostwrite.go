@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -13,7 +14,7 @@ import (
 func PlanLostWriteScan(
 	ctx context.Context, topology *change.Topology, target *change.Target, sinkState, logState *change.State,
 ) (*change.LostWriteScan, error) {
-	scan := &change.LostWriteScan{Tables: []change.State{*logState}}
+	scan := &change.LostWriteScan{Tables: []change.State{*logState.Clone()}}
 	for _, number := range target.Shards {
 		owner, held := logState.FindShard(number), sinkState.FindShard(number)
 		if !logState.Owns(owner) || !held.HasRows || owner.Recovery.HasAcceptedLoss() {
@@ -26,11 +27,9 @@ func PlanLostWriteScan(
 		scan.Shards = append(scan.Shards, number)
 		// The sink may have writes of an epoch that both tables have lost. A finished shard must not need the total table.
 		if held.Epoch != owner.Epoch || target.Log == change.NoLog && owner.Epoch != change.InitialEpoch && !logState.IsFinalOwner(owner) {
-			other, err := readState(ctx, topology.GetStore(change.GetOtherTable(logState.Self, number)))
-			if err != nil {
+			if _, err := addOtherTable(ctx, topology, scan, held, owner.Epoch); err != nil {
 				return nil, err
 			}
-			scan.Tables = append(scan.Tables, *other)
 		}
 	}
 	if len(scan.Shards) == 0 {
@@ -47,16 +46,42 @@ func PlanTakeoverScan(
 	if change.OwnerLog(skip.Shard, skip.Version.Epoch) != skip.Origin {
 		return nil, nil
 	}
-	if state, err := readState(ctx, sink); err != nil || !state.FindShard(skip.Shard).HasRows {
+	sinkState, err := readState(ctx, sink)
+	if err != nil || !sinkState.FindShard(skip.Shard).HasRows {
 		return nil, err
 	}
-	scan := &change.LostWriteScan{Shards: []int{skip.Shard}}
-	for _, log := range []change.LogID{skip.Origin, change.GetOtherTable(skip.Origin, skip.Shard)} {
-		state, err := readState(ctx, topology.GetStore(log))
-		if err != nil || log != skip.Origin && state.FindShard(skip.Shard).Recovery.HasAcceptedLoss() {
-			return nil, err
-		}
-		scan.Tables = append(scan.Tables, *state)
+	logState, err := readState(ctx, topology.GetStore(skip.Origin))
+	if err != nil {
+		return nil, err
+	}
+	scan := &change.LostWriteScan{Shards: []int{skip.Shard}, Tables: []change.State{*logState.Clone()}}
+	isAccepted, err := addOtherTable(ctx, topology, scan, sinkState.FindShard(skip.Shard), skip.Version.Epoch-1)
+	if err != nil || isAccepted {
+		return nil, err
 	}
 	return scan, nil
+}
+
+// addOtherTable adds the state of the table of sinkShard that is not scan.Tables[0], and reports whether that table has an
+// accepted loss. If it is unreachable and the first table is the write side, scan selects each of its writes above the
+// write side's LastChange. A write side that does not track LastChange has every write before firstUncertainEpoch.
+func addOtherTable(
+	ctx context.Context, topology *change.Topology, scan *change.LostWriteScan, sinkShard *change.ShardState, firstUncertainEpoch uint32,
+) (hasAcceptedLoss bool, err error) {
+	first := newTable(&scan.Tables[0], sinkShard.Shard)
+	otherLog := change.GetOtherTable(first.state.Self, sinkShard.Shard)
+	other, err := readState(ctx, topology.GetStore(otherLog))
+	if err == nil {
+		scan.Tables = append(scan.Tables, *other)
+		return other.FindShard(sinkShard.Shard).Recovery.HasAcceptedLoss(), nil
+	}
+	if ctx.Err() != nil {
+		return false, err
+	}
+	if !first.state.Owns(first.shard) || first.shard.Epoch < sinkShard.Epoch {
+		return false, err // The unreachable table may be the write side, without which no repair starts.
+	}
+	first.shard.Recovery.LastChange = cmp.Or(first.shard.Recovery.LastChange, change.Version{Epoch: firstUncertainEpoch})
+	scan.Tables = append(scan.Tables, change.State{Self: otherLog}) // An empty log has lost every position.
+	return false, nil
 }
