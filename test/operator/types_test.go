@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -30,8 +29,7 @@ type tableModel struct {
 }
 
 func TestEveryTypeIsExactThroughTheWholeCycle(t *testing.T) {
-	// The replicas and streams of 1,024 idle shards saturate two cores.
-	for _, shardCount := range []int{1, 7, min(1024, 150*runtime.NumCPU())} {
+	for _, shardCount := range []int{1, 7, 1024} {
 		t.Run(fmt.Sprintf("%d shards", shardCount), func(t *testing.T) {
 			s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: shardCount, Schema: schematest.NewDefinition()}})
 			m := &tableModel{session: s, schema: schematest.NewSchema(), random: rand.New(rand.NewPCG(uint64(shardCount), 0)), rows: map[string][][]byte{}}

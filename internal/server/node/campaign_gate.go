@@ -74,7 +74,11 @@ func (g *campaignGate) run(ctx context.Context) {
 		} else {
 			survey := g.surveyNodes(ctx, statuses)
 			for _, own := range statuses {
-				g.results.Store(own.Group, gateResult{survey.checkPlacement(own), survey.checkFirstVersion(own)})
+				result := gateResult{placementErr: survey.checkPlacement(own)}
+				if g.needsVersionCheck(own.Group) {
+					result.versionErr = survey.checkFirstVersion(own) // It visits every group.
+				}
+				g.results.Store(own.Group, result)
 			}
 			delay = backoff.NextDelay()
 		}

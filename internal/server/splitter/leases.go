@@ -113,6 +113,7 @@ func (s *Service) runReader(ctx context.Context, topology *change.Topology, log 
 		Topology: topology, Log: log, Term: term, SpoolDirectory: s.SpoolDirectory, MemoryBytes: memoryBytes, SpoolBytes: spoolBytes,
 		IsPaused: func(target string) bool { return s.getState().IsPaused(target) },
 		Logger:   s.Logger, Metrics: s.Metrics, Version: s.Controller.Version(), SaveLostWrites: s.saveLostWrites,
+		StateCache: &s.stateCache,
 	})
 	s.mutex.Lock()
 	s.readers[log] = reader

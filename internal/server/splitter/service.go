@@ -63,6 +63,7 @@ type Service struct {
 	tasks        *taskDispatcher
 	verification *verificationRunner
 	supervisor   *recovery.Supervisor
+	stateCache   stream.StateCache
 	// shardMigration is the last result of findLostShardMigration. Only reissueLostCommands uses it.
 	shardMigration *lifecycle.Operation
 

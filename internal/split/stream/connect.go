@@ -135,9 +135,7 @@ func (f *follower) joinAtHead(
 
 // hasCursorMoved reports whether the sink answers with another cursor than the follower's, or has lost the start.
 func (f *follower) hasCursorMoved(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, cursorCheckTimeout)
-	defer cancel()
-	state, err := change.PollState(ctx, f.target.Sink)
+	state, err := f.reader.options.StateCache.pollState(ctx, &f.target)
 	if err != nil {
 		return false
 	}

@@ -46,6 +46,8 @@ type Options struct {
 	Logger   *slog.Logger
 	// SaveLostWrites, unless nil, must succeed before a sink rejoins a log that has lost commits.
 	SaveLostWrites func(context.Context, *LostWrites) error
+	// StateCache may be shared by the readers of one cluster. Nil gives the reader its own.
+	StateCache *StateCache
 	// Metrics has the reader's collector while Run runs. Readers of different logs may share it.
 	Metrics prometheus.Registerer
 	// DisableOriginFilter forwards changes that originated in another store. It gains nothing and exists so that tests
@@ -98,6 +100,7 @@ type Reader struct {
 // NewReader returns a reader that does nothing until Run.
 func NewReader(options Options) *Reader {
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	options.StateCache = cmp.Or(options.StateCache, &StateCache{})
 	reader := &Reader{
 		options:          options,
 		logger:           cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("log", options.Log.String()),

@@ -200,6 +200,10 @@ func (l *Log) Truncate(hold uint64) error {
 	if err := l.deleteExpiredSegments(); err != nil {
 		return err
 	}
+	// enforceLimits measures every log, and deletes nothing unless one exceeds its ByteLimit. That log's Truncate calls it.
+	if usage := l.measureUsage(); !usage.canShrink || usage.byteCount <= l.options.ByteLimit {
+		return nil
+	}
 	return l.options.Budget.enforceLimits()
 }
 
