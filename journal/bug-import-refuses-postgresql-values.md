@@ -14,4 +14,4 @@
 - **Cost:** One request. Literals need cluster version 3. A single write still takes only the years 1 to 9999.
 - **Regression:** A model that reviewed the fix found that the server read `{03/04/2024}` month first despite
   `--date-order`, and ignored `--time-zone`. Such an array is now refused, also as JSON
-  (`TestArrayOfTimesWithTwoReadingsIsRefused`). Times within a range or a composite are still the server's to read.
+  (`TestArrayOfTimesWithTwoReadingsIsRefused`). That check was [incomplete](bug-import-misreads-nested-times.md).

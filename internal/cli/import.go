@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -74,7 +73,11 @@ func (a *application) newImportCommand() *cobra.Command {
 			}
 			options.HasConstraints = operator.Router().Routes().AppliesDefaults
 			if options.HasConstraints {
-				options.DescribeTable = sync.OnceValue(func() change.TableDescription { return a.fetchTableDescription(ctx, operator.Router()) })
+				description, err := fetchTableDescription(ctx, operator.Router())
+				if err != nil {
+					return err
+				}
+				options.DescribeTable = func() change.TableDescription { return description }
 			}
 			if options.DryRun && options.HasConstraints {
 				a.logf("note: a dry run does not reach PostgreSQL, which can still reject a row for a constraint or a column's size")

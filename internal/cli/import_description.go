@@ -3,33 +3,45 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
-// descriptionTimeout limits the wait for one table's description.
-const descriptionTimeout = 10 * time.Second
+// descriptionStagger is the delay after which the next table is asked for its description too.
+const descriptionStagger = time.Second
 
-// fetchTableDescription asks the total table, and then a shard, because either can be absent. It returns the zero value
-// if neither answers.
-func (a *application) fetchTableDescription(ctx context.Context, router *routing.Router) (description change.TableDescription) {
+// fetchTableDescription returns the first answer of the total table and the shards, because any can be absent. It
+// returns the zero value while the cluster has nodes of a release that cannot describe a table.
+func fetchTableDescription(ctx context.Context, router *routing.Router) (description change.TableDescription, err error) {
 	if router.Routes().ClusterVersion < clusterversion.V3 {
-		return description
+		return description, nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var firstBody atomic.Pointer[[]byte]
 	fetchFrom := func(group uint32) error {
-		ctx, cancel := context.WithTimeout(ctx, descriptionTimeout)
-		defer cancel()
 		body, err := router.Call(ctx, group, change.MethodDescribeTable, nil)
-		if err != nil {
-			return err
+		if err == nil && firstBody.CompareAndSwap(nil, &body) {
+			cancel()
 		}
-		return json.Unmarshal(body, &description)
+		return err
 	}
-	if err := fetchFrom(routing.TotalGroup); err != nil && fetchFrom(routing.ShardGroup(0)) != nil {
-		a.logf("note: arrays are accepted only as JSON, because the table's definition is unavailable: %v", err)
+	calls.Go(func() { err = fetchFrom(routing.TotalGroup) })
+	for shard := 0; shard < router.Routes().ShardCount && wait.Sleep(ctx, descriptionStagger); shard++ {
+		calls.Go(func() { _ = fetchFrom(routing.ShardGroup(shard)) })
 	}
-	return description
+	calls.Wait()
+	if firstBody.Load() == nil {
+		return description, fmt.Errorf("read the table's column types: %w", err)
+	}
+	err = json.Unmarshal(*firstBody.Load(), &description)
+	return description, err
 }

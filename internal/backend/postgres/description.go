@@ -29,17 +29,14 @@ func (s *Store) readDescription(ctx context.Context) (description change.TableDe
 			switch {
 			case column.IsArray:
 				description.ArrayColumns = append(description.ArrayColumns, column.Name)
-				switch column.ElementOID {
-				case pgtype.DateOID:
-					description.DateArrayColumns = append(description.DateArrayColumns, column.Name)
-				case pgtype.TimestampOID, pgtype.TimestamptzOID:
-					description.TimestampArrayColumns = append(description.TimestampArrayColumns, column.Name)
-				}
 			case column.BaseOID == pgtype.Float4OID:
 				description.RealColumns = append(description.RealColumns, column.Name)
 			case column.BaseOID == pgtype.BPCharOID && column.TypeModifier > headerBytes:
 				description.PaddedLengths[column.Name] = int(column.TypeModifier) - headerBytes
 			}
+		}
+		if description.NestedTimes, err = table.ListNestedTimes(ctx, connection); err != nil {
+			return err
 		}
 		rows, _ := connection.Query(ctx, selfReferenceQuery, table.OID)
 		description.SelfReferences, err = pgx.CollectRows(rows, pgx.RowToStructByPos[change.SelfReference])

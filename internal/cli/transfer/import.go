@@ -64,7 +64,7 @@ type ImportOptions struct {
 	IgnoreUnknownColumns bool
 	// HasConstraints means that the destination can reject a row because of another row, as a PostgreSQL table can.
 	HasConstraints bool
-	// DescribeTable is nil unless the destination is a PostgreSQL table. It is called concurrently, and only when needed.
+	// DescribeTable is nil unless the destination is a PostgreSQL table. It is called concurrently.
 	DescribeTable func() change.TableDescription
 	// DryRun reads and validates, and writes nothing.
 	DryRun bool

@@ -20,10 +20,6 @@ var (
 	// arrayLiteralStart has the bounds of an array that does not start at index 1.
 	arrayLiteralStart = regexp.MustCompile(`^(?:(?:\[-?\d+:-?\d+\])+=)?\{`)
 	infinitySigns     = map[string]int{"infinity": 1, "+infinity": 1, "-infinity": -1}
-	// yearLastElement is an array element such as 03/04/2024.
-	yearLastElement = regexp.MustCompile(`[{,"\s]\d\d?[./ -]+\d\d?[./ -]+\d`)
-	// zonedElement is an ISO timestamp with an offset, or the bounds of an array.
-	zonedElement = regexp.MustCompile(`\d{4,}-\d\d-\d\d[T ][\d:.]+ ?(?:Z|[-+][\d:]+)|\[-?\d+:-?\d+\]`)
 )
 
 // isPostgreSQL reports whether the destination is a PostgreSQL table.
@@ -70,24 +66,5 @@ func (p *rowParser) setText(index int, text []byte) error {
 			text = schema.QuoteJSON(nil, literal)
 		}
 	}
-	return cmp.Or(p.builder.SetText(index, text), p.checkTimeArray(index))
-}
-
-// checkTimeArray refuses an array whose elements the server could read otherwise than DateOrder and Location say.
-func (p *rowParser) checkTimeArray(index int) error {
-	column, cell := &p.schema.Columns()[index], p.builder.Cells()[index]
-	if column.Type != schema.JSON || !p.options.isPostgreSQL() || len(cell) == 0 || cell[0] == '{' {
-		return nil
-	}
-	description := p.options.DescribeTable()
-	hasTimestamps := slices.Contains(description.TimestampArrayColumns, column.Name)
-	if (hasTimestamps || slices.Contains(description.DateArrayColumns, column.Name)) && yearLastElement.Match(cell) {
-		return p.newColumnError(index, fmt.Errorf("--date-order does not apply within the array %s; write each date as 2024-03-31",
-			schema.QuoteExcerpt(cell)))
-	}
-	if hasTimestamps && p.options.Location != nil && bytes.ContainsAny(zonedElement.ReplaceAll(cell, nil), "0123456789") {
-		return p.newColumnError(index, fmt.Errorf("--time-zone does not apply within the array %s; write each time as "+
-			"2024-03-31T14:05:00+02:00", schema.QuoteExcerpt(cell)))
-	}
-	return nil
+	return cmp.Or(p.builder.SetText(index, text), p.checkNestedTimes(index))
 }

@@ -43,12 +43,15 @@ func mayBeTimeWindow(text []byte) bool {
 	return hours != nil && fmt.Sprintf("%02s", hours[1]) <= string(hours[2])+string(hours[3])
 }
 
+func newTimeWindowError(text []byte) error {
+	return fmt.Errorf("%s can be a time window or have an offset; write an offset as in 2024-03-31T09:00:00-11:00", schema.QuoteExcerpt(text))
+}
+
 // setTime sets a timestamp or date column.
 func (p *rowParser) setTime(index int, text []byte) error {
 	column := &p.schema.Columns()[index]
 	if column.Type == schema.Timestamp && mayBeTimeWindow(text) {
-		return p.newColumnError(index, fmt.Errorf("%s can be a time window or have an offset; write an offset as in 2024-03-31T09:00:00-11:00",
-			schema.QuoteExcerpt(text)))
+		return p.newColumnError(index, newTimeWindowError(text))
 	}
 	if (column.Type == schema.Date || hasOffset(text)) && p.builder.SetText(index, text) == nil {
 		return nil

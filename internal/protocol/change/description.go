@@ -12,9 +12,8 @@ type TableDescription struct {
 	RealColumns []string `json:"real_columns"`
 	// PaddedLengths has the n of each char(n) column, by name.
 	PaddedLengths map[string]int `json:"padded_lengths"`
-	// DateArrayColumns and TimestampArrayColumns are the ArrayColumns with such elements.
-	DateArrayColumns      []string `json:"date_array_columns"`
-	TimestampArrayColumns []string `json:"timestamp_array_columns"`
+	// NestedTimes has the dates and timestamps that the server parses, because they are within a column's value.
+	NestedTimes []NestedTime `json:"nested_times"`
 	// SelfReferences has the foreign keys from the table to itself.
 	SelfReferences []SelfReference `json:"self_references"`
 }
@@ -23,4 +22,12 @@ type TableDescription struct {
 type SelfReference struct {
 	Columns           []string `json:"columns"`
 	ReferencedColumns []string `json:"referenced_columns"`
+}
+
+// NestedTime locates dates or timestamps within the arrays, ranges and composites of Column.
+type NestedTime struct {
+	Column string `json:"column"`
+	// Path has the steps of a pgtable.ScalarCheck.
+	Path   []int `json:"path"`
+	IsDate bool  `json:"is_date"`
 }

@@ -105,18 +105,24 @@ func (c *Codec) ListScalars(check *ScalarCheck, cell []byte) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	texts := []string{string(literal)}
-	for _, step := range check.Path {
+	texts := selectScalars(string(literal), check.Path)
+	// An assignment to varchar(n) truncates only spaces, and refuses any other excess.
+	return slices.DeleteFunc(texts, func(text string) bool {
+		return check.TypeOID == pgtype.VarcharOID && !strings.HasSuffix(text, " ")
+	}), nil
+}
+
+// selectScalars returns the texts at path within literal.
+func selectScalars(literal string, path []int) []string {
+	texts := []string{literal}
+	for _, step := range path {
 		var parts []string
 		for _, text := range texts {
 			parts = append(parts, selectParts(text, step)...)
 		}
 		texts = parts
 	}
-	// An assignment to varchar(n) truncates only spaces, and refuses any other excess.
-	return slices.DeleteFunc(texts, func(text string) bool {
-		return check.TypeOID == pgtype.VarcharOID && !strings.HasSuffix(text, " ")
-	}), nil
+	return texts
 }
 
 // selectParts returns the elements, the bounds or one field of a literal.
