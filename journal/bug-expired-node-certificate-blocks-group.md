@@ -8,5 +8,8 @@
   covers a node whose token file lacks a new token.
 - **Test:** `TestAuthenticationFailureIsFinalOnlyOnMostReplicas`.
 - **Cost:** A wrong token takes a few more handshakes to report. If most nodes are down too, it takes the call's timeout.
-- **Limit:** A leader whose certificate expires keeps its connections, and so its role. A new client cannot reach it until
-  that node is restarted.
+- **Expiry of a running leader:** It kept its connections, and so its role, while no new client could reach it. From the
+  first `NotAfter` of its chain, a node now hands over its leaderships and reports itself ineligible, as a stopping node
+  does (`TestNewClientWritesAfterTheCertificateOfTheLeaderHasExpired`).
+- **Rejected:** Closing the connections at expiry, or exiting. Generated certificates expire together, so either would
+  also stop the clients that are connected. Without an eligible successor, a leader stays.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
@@ -184,6 +185,19 @@ func (c *Config) LoadNodeTLS(node *Node) (*tls.Config, error) {
 	settings.Certificates = []tls.Certificate{certificate}
 	settings.ClientCAs, settings.ClientAuth = settings.RootCAs, tls.VerifyClientCertIfGiven
 	return settings, nil
+}
+
+// GetCertificateExpiry returns the earliest NotAfter in the chain of a result of LoadNodeTLS, or zero if TLS is off.
+func GetCertificateExpiry(settings *tls.Config) (expiry time.Time) {
+	if settings == nil {
+		return expiry
+	}
+	for _, encoded := range settings.Certificates[0].Certificate {
+		if certificate, err := x509.ParseCertificate(encoded); err == nil && (expiry.IsZero() || certificate.NotAfter.Before(expiry)) {
+			expiry = certificate.NotAfter
+		}
+	}
+	return expiry
 }
 
 // NewAdminPool returns connections with the command line's credentials.

@@ -207,7 +207,7 @@ func (r *replica) publishLeader() {
 func (r *replica) sendReports() {
 	own := report{
 		group: r.id, term: r.log.term, index: r.group.applier.appliedIndex.Load(),
-		isEligible: r.recovery.isTrusted && !r.group.applier.isSuspended.Load() && !r.host.isDraining.Load(),
+		isEligible: r.recovery.isTrusted && !r.group.applier.isSuspended.Load() && !r.host.avoidsLeadership(),
 	}
 	if r.log.isRestoring {
 		own.isRestoring, own.index = true, r.group.machine.DurableIndex()

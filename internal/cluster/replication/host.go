@@ -185,6 +185,12 @@ func (h *Host) Groups() []*Group {
 	return slices.Collect(maps.Values(h.groups))
 }
 
+// avoidsLeadership reports whether the node leads a group only while no other voter can.
+func (h *Host) avoidsLeadership() bool {
+	expiry := h.options.CertificateExpiry
+	return h.isDraining.Load() || !expiry.IsZero() && time.Now().After(expiry)
+}
+
 // TransferLeadership hands every leadership to another voter and keeps doing
 // so, in preparation for Close. It returns once no group that has a successor is led here.
 func (h *Host) TransferLeadership(ctx context.Context) error {

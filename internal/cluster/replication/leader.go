@@ -233,7 +233,7 @@ func (r *replica) tickTransfer() {
 		}
 		r.raft.TransferLeader(r.host.id) // cancels the transfer
 		r.markDirty()
-	case r.host.isDraining.Load(), r.log.isRestoring, r.hasFasterSuccessor():
+	case r.host.avoidsLeadership(), r.log.isRestoring, r.hasFasterSuccessor():
 		r.transferToSuccessor()
 	case lead.ownLag.slowSyncTicks > r.getMaxSlowSyncTicks():
 		if r.transferToSuccessor() {

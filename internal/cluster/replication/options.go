@@ -58,6 +58,8 @@ type Options struct {
 	Metrics prometheus.Registerer
 	// IsRebuilding means that the node started empty after damage, and has not caught up since; see GroupStatus.
 	IsRebuilding bool
+	// CertificateExpiry, unless zero, is when the node hands over its leaderships, because no new client can connect to it.
+	CertificateExpiry time.Time
 	// IsLinkIntact is for tests that inject every fault themselves. While it returns true, the node's silence
 	// causes an election only after intactLinkTicks, so that a starved machine moves no leader. It must not block.
 	IsLinkIntact func(node string) bool

@@ -40,7 +40,7 @@ func (n *node) startReplicas() error {
 		IsRebuilding: n.getQuarantine().HasCopies(),
 		CacheBytes:   n.memory.raftCacheBytes, PendingBytes: n.memory.raftPendingBytes,
 		OnFatal: n.failStorage, Logger: n.logger, Metrics: n.metrics,
-		RestartPolicy: restartPolicy{n.campaignGate}, Version: n.version,
+		RestartPolicy: restartPolicy{n.campaignGate}, Version: n.version, CertificateExpiry: config.GetCertificateExpiry(n.tls),
 		MayHoldGroup: func(group uint32) bool { return n.self.HasRole(config.GetGroupRole(group)) },
 	})
 	if err != nil {
