@@ -7,10 +7,10 @@
   wrong, and looked at no other type.
 - **Fix:** The table's description has the path of every date and timestamp within a column. Import splits the literal
   with the row API's code, and accepts a time only if its own parser reads it, and reads it as the server does
-  (`transfer/spelling_nested_time.go`). The error advises UTC, which both timestamp types take. Import fetches the
+  (`transfer/spelling_parsed_scalar.go`). The error advises UTC, which both timestamp types take. Import fetches the
   description first, and fails without one, where it used to continue unchecked.
 - **Rejected:** Rewriting the literal, which needs a second implementation of three quoting rules.
-- **Test:** `TestImportReadsANestedTimeExactlyOrRefusesIt`.
+- **Test:** `TestImportReadsNestedTimesAndMoneyExactlyOrRefusesThem`.
 - **Cost:** One request for each import, also for a dry run. A spelling that only the server knows, such as `today` or
   `Europe/Berlin`, is refused within these types, as it is in a column of its own.
 - **Limit:** No table sends a description until every node has been upgraded, so an import during that upgrade is unchecked.

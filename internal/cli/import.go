@@ -78,6 +78,13 @@ func (a *application) newImportCommand() *cobra.Command {
 					return err
 				}
 				options.DescribeTable = func() change.TableDescription { return description }
+				options.HasRow = func(ctx context.Context, key []byte) (bool, error) {
+					_, err := rows.GetEncoded(ctx, key)
+					if errors.Is(err, client.ErrNotFound) {
+						return false, nil
+					}
+					return err == nil, err
+				}
 			}
 			if options.DryRun && options.HasConstraints {
 				a.logf("note: a dry run does not reach PostgreSQL, which can still reject a row for a constraint or a column's size")

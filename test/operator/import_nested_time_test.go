@@ -8,16 +8,16 @@ import (
 	"testing"
 )
 
-func TestImportReadsANestedTimeExactlyOrRefusesIt(t *testing.T) {
+func TestImportReadsNestedTimesAndMoneyExactlyOrRefusesThem(t *testing.T) {
 	s, source, _ := startSessionOnPostgreSQL(t)
 	source.runSQL(`CREATE DOMAIN due_day AS date; CREATE DOMAIN due_days AS due_day[];
 		CREATE TYPE stop AS (label text, day due_day, slots tstzrange[])`)
 	s.runCommands("migrate " + s.writeSQL(`ALTER TABLE shipments ADD days date[], ADD dues due_days, ADD times timestamp[],
-		ADD period daterange, ADD periods datemultirange, ADD stop stop, ADD stops stop[]`))
+		ADD period daterange, ADD periods datemultirange, ADD stop stop, ADD stops stop[], ADD price money, ADD prices money[]`))
 	path := filepath.Join(t.TempDir(), "rows")
 	importText := func(text string) error {
 		s.requireNoError(os.WriteFile(path, []byte(text), 0o600))
-		_, err := s.runProgram(executable, 0, "", "import --escapes none --date-order dmy --time-zone Europe/Berlin "+path)
+		_, err := s.runProgram(executable, 0, "", "import --escapes none --decimal-mark comma --date-order dmy --time-zone Europe/Berlin "+path)
 		return err
 	}
 	formatCSV := func(column, literal string) string {
@@ -28,6 +28,11 @@ func TestImportReadsANestedTimeExactlyOrRefusesIt(t *testing.T) {
 		formatCSV("days", "{\t03/04/2024}"):                               "--date-order",
 		formatCSV("days", `{03\/04\/2024}`):                               "--date-order",
 		formatCSV("days", "{today}"):                                      "four-digit year",
+		formatCSV("price", "12,50"):                                       "type money would",
+		formatCSV("price", "0,125"):                                       "type money would",
+		formatCSV("prices", `{"1,5"}`):                                    "type money would",
+		formatCSV("price", "$1,250"):                                      "--decimal-mark",
+		formatCSV("prices", "{1.250}"):                                    "--decimal-mark",
 		formatCSV("dues", "{03/04/2024}"):                                 "--date-order",
 		formatCSV("period", "[03.04.2024,)"):                              "--date-order",
 		formatCSV("periods", "{[2024-01-01,03/04/2024)}"):                 "--date-order",
@@ -41,12 +46,14 @@ func TestImportReadsANestedTimeExactlyOrRefusesIt(t *testing.T) {
 		`{"shipment_id": 1, "account_id": 1, "period": "[3/4/2024,)"}`:    "--date-order",
 	} {
 		// The first line of err has the command line, which names the options too.
-		if _, message, _ := strings.Cut(fmt.Sprint(importText(text)), ", column "); !strings.Contains(message, expectedCause) {
+		if _, message, _ := strings.Cut(fmt.Sprint(importText(text)), "column "); !strings.Contains(message, expectedCause) {
 			t.Errorf("the import of %q reports %q, expected %q", text, message, expectedCause)
 		}
 	}
 	for column, literal := range map[string]string{
 		"days":    `[0:5]={2024-04-03, 3 Apr 2024,20240403,NULL,-infinity,"0044-03-15 BC"}`,
+		"price":   "-$1,234,567.50",
+		"prices":  `{12,.5,"1,234,567","($0.25)",NULL}`,
 		"dues":    "{{2024/04/03},{12345-01-01}}",
 		"times":   "{2024-03-31T14:05:00Z}",
 		"period":  "empty",

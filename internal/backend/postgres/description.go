@@ -16,6 +16,9 @@ const selfReferenceQuery = `SELECT array_agg(own.attname::text ORDER BY pair.n),
 		AND (own.attrelid, own.attnum) = ($1, own_number) AND (referenced.attrelid, referenced.attnum) = ($1, referenced_number)
 	GROUP BY c.oid`
 
+const moneyDecimalMarkQuery = `SELECT CASE WHEN NOT pg_input_is_valid(given, 'money') THEN '.'
+	WHEN given::money = '1'::money THEN ',' ELSE '.' END FROM unnest('{"1,0"}'::text[]) given`
+
 // readDescription answers change.MethodDescribeTable. It needs no metadata.
 func (s *Store) readDescription(ctx context.Context) (description change.TableDescription, err error) {
 	err = s.pools.connect(ctx, s.pools.application, func(connection *pgx.Conn) error {
@@ -35,7 +38,10 @@ func (s *Store) readDescription(ctx context.Context) (description change.TableDe
 				description.PaddedLengths[column.Name] = int(column.TypeModifier) - headerBytes
 			}
 		}
-		if description.NestedTimes, err = table.ListNestedTimes(ctx, connection); err != nil {
+		if description.ParsedScalars, err = table.ListParsedScalars(ctx, connection); err != nil {
+			return err
+		}
+		if err = connection.QueryRow(ctx, moneyDecimalMarkQuery).Scan(&description.MoneyDecimalMark); err != nil {
 			return err
 		}
 		rows, _ := connection.Query(ctx, selfReferenceQuery, table.OID)

@@ -66,6 +66,8 @@ type ImportOptions struct {
 	HasConstraints bool
 	// DescribeTable is nil unless the destination is a PostgreSQL table. It is called concurrently.
 	DescribeTable func() change.TableDescription
+	// HasRow, unless nil, reports whether the destination has a row with the encoded key. It is called concurrently.
+	HasRow func(ctx context.Context, key []byte) (bool, error)
 	// DryRun reads and validates, and writes nothing.
 	DryRun bool
 	// OnBadRow, if set, receives each bad row, and the import continues if it can tell where the next row starts.

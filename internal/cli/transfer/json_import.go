@@ -114,7 +114,7 @@ func (p *rowParser) setJSONValue(index int, value []byte) (err error) {
 	columnType, first := p.schema.Columns()[index].Type, value[0]
 	switch {
 	case columnType == schema.JSON || first == '{' || first == '[' || schema.IsJSONNull(value) || (first == '"' && columnType == schema.String):
-		return cmp.Or(p.builder.SetJSON(index, value), p.checkNestedTimes(index))
+		return cmp.Or(p.builder.SetJSON(index, value), p.checkParsedScalars(index))
 	case first != '"' && columnType == schema.Int64:
 		return p.setNumber(index, value, '.')
 	case first != '"' && columnType != schema.Bytes:

@@ -20,6 +20,8 @@ type postponedRows struct {
 	writers *writerSet
 	// describeTable is ImportOptions.DescribeTable.
 	describeTable func() change.TableDescription
+	// hasRow is ImportOptions.HasRow.
+	hasRow func(ctx context.Context, key []byte) (bool, error)
 	// rows is in input order.
 	rows      []*postponedRow
 	byteCount int
@@ -30,7 +32,7 @@ type postponedRows struct {
 type postponedRow struct {
 	client.EncodedRow
 	line int
-	// err is from the last attempt to save the row alone, and nil once it is saved.
+	// err is from the last attempt to save the row alone, or before that from its batch. It is nil once it is saved.
 	err error
 }
 
@@ -39,11 +41,26 @@ func (r *postponedRow) measureBytes() int { return len(r.Key) + len(r.Value) + p
 func (p *postponedRows) addRow(row client.EncodedRow, line int, err error) {
 	// The row's block is reused.
 	row.Key, row.Value = slices.Clone(row.Key), slices.Clone(row.Value)
-	p.rows = append(p.rows, &postponedRow{row, line, err})
-	p.byteCount += p.rows[len(p.rows)-1].measureBytes()
+	index, _ := slices.BinarySearchFunc(p.rows, line, func(other *postponedRow, line int) int { return other.line - line })
+	p.rows = slices.Insert(p.rows, index, &postponedRow{row, line, err})
+	p.byteCount += p.rows[index].measureBytes()
 	if _, isKnown := p.savedLines[string(row.Key)]; !isKnown {
 		p.savedLines[string(row.Key)] = 0
 	}
+}
+
+// addSelectedRows postpones the rows whose index is in isSelected, and returns the others.
+func (p *postponedRows) addSelectedRows(
+	rows []client.EncodedRow, lines []int, isSelected map[int]bool, err error,
+) (otherRows []client.EncodedRow, otherLines []int) {
+	for index, row := range rows {
+		if isSelected[index] {
+			p.addRow(row, lines[index], err)
+		} else {
+			otherRows, otherLines = append(otherRows, row), append(otherLines, lines[index])
+		}
+	}
+	return otherRows, otherLines
 }
 
 func (p *postponedRows) recordSavedRows(rows []client.EncodedRow, lines []int) {
@@ -192,6 +209,9 @@ func (p *postponedRows) flushRows(ctx context.Context, keptBytes int) error {
 // finishImport runs after the writers have ended. If the import has stopped early, a row that stays pending is no bad
 // row, because an unread line can have the row that it references.
 func (p *postponedRows) finishImport(ctx context.Context, isInputRead bool) error {
+	if badRow := p.writers.rejectedRow; badRow != nil {
+		p.rows = slices.DeleteFunc(p.rows, func(row *postponedRow) bool { return row.line > badRow.Line })
+	}
 	if !isInputRead || p.writers.rejectedRow != nil {
 		return p.retryRows(ctx)
 	}

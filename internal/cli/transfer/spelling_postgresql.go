@@ -66,5 +66,5 @@ func (p *rowParser) setText(index int, text []byte) error {
 			text = schema.QuoteJSON(nil, literal)
 		}
 	}
-	return cmp.Or(p.builder.SetText(index, text), p.checkNestedTimes(index))
+	return cmp.Or(p.builder.SetText(index, text), p.checkParsedScalars(index))
 }

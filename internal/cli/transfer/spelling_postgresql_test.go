@@ -13,8 +13,8 @@ func TestArrayOfTimesWithTwoReadingsIsRefused(t *testing.T) {
 	table := newTable(t, []schema.Column{{Name: "id", Type: schema.Int64}, {Name: "days", Type: schema.JSON}, {Name: "times", Type: schema.JSON}})
 	options := ImportOptions{Location: time.FixedZone("", 3600), DescribeTable: func() change.TableDescription {
 		return change.TableDescription{
-			ArrayColumns: []string{"days", "times"},
-			NestedTimes:  []change.NestedTime{{Column: "days", Path: []int{-1}, IsDate: true}, {Column: "times", Path: []int{-1}}},
+			ArrayColumns:  []string{"days", "times"},
+			ParsedScalars: []change.ParsedScalar{{Column: "days", Path: []int{-1}, IsDate: true}, {Column: "times", Path: []int{-1}}},
 		}
 	}}
 	for input, expectedOption := range map[string]string{

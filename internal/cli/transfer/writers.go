@@ -54,7 +54,7 @@ func startWriters(
 		changed: make(chan struct{}),
 	}
 	if options.HasConstraints {
-		set.postponed = &postponedRows{writers: set, describeTable: options.DescribeTable, savedLines: map[string]int{}}
+		set.postponed = &postponedRows{writers: set, describeTable: options.DescribeTable, hasRow: options.HasRow, savedLines: map[string]int{}}
 	}
 	for writer := range set.queues {
 		set.savedLines[writer] = firstLine
@@ -227,6 +227,14 @@ func (s *writerSet) saveBatch(ctx context.Context, writer int, rows []client.Enc
 		return err
 	}
 	err := s.putRows(ctx, rows)
+	if s.postponed != nil && len(rows) > 1 && failure.DescribeMissingReference(err) != "" {
+		if isPostponed := s.postponed.findAbsentReferences(ctx, rows); len(isPostponed) > 0 {
+			if rows, lines = s.postponed.addSelectedRows(rows, lines, isPostponed, err); len(rows) == 0 {
+				return nil
+			}
+			return s.saveBatch(ctx, writer, rows, lines)
+		}
+	}
 	if half := len(rows) / 2; isRejection(err) && half > 0 {
 		if err := s.saveBatch(ctx, writer, rows[:half], lines[:half]); err != nil {
 			return err

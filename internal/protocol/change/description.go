@@ -12,8 +12,10 @@ type TableDescription struct {
 	RealColumns []string `json:"real_columns"`
 	// PaddedLengths has the n of each char(n) column, by name.
 	PaddedLengths map[string]int `json:"padded_lengths"`
-	// NestedTimes has the dates and timestamps that the server parses, because they are within a column's value.
-	NestedTimes []NestedTime `json:"nested_times"`
+	// ParsedScalars has the values that the server parses by its own settings.
+	ParsedScalars []ParsedScalar `json:"parsed_scalars"`
+	// MoneyDecimalMark is "." or ",", as lc_monetary says.
+	MoneyDecimalMark string `json:"money_decimal_mark"`
 	// SelfReferences has the foreign keys from the table to itself.
 	SelfReferences []SelfReference `json:"self_references"`
 }
@@ -24,10 +26,11 @@ type SelfReference struct {
 	ReferencedColumns []string `json:"referenced_columns"`
 }
 
-// NestedTime locates dates or timestamps within the arrays, ranges and composites of Column.
-type NestedTime struct {
+// ParsedScalar locates the amounts of money in Column, or the dates or timestamps within its arrays, ranges and composites.
+type ParsedScalar struct {
 	Column string `json:"column"`
 	// Path has the steps of a pgtable.ScalarCheck.
-	Path   []int `json:"path"`
-	IsDate bool  `json:"is_date"`
+	Path    []int `json:"path"`
+	IsDate  bool  `json:"is_date"`
+	IsMoney bool  `json:"is_money"`
 }

@@ -58,6 +58,10 @@ func (c *ScalarCheck) buildCondition() string {
 		isUTCByDefault = "(CASE WHEN pg_input_is_valid(given || ' +00', '{base}') THEN (given || ' +00')::{base} = given::{base} END)"
 		// The separators and the scale of money depend on lc_monetary. Rounding always removes a significant digit.
 		digits = `btrim(regexp_replace(%s, '\D', '', 'g'), '0')`
+		// The input of money skips a group separator wherever it is. The last separator must therefore be the decimal
+		// mark, unless it has three digits after it and a significant one before.
+		hasValidGrouping = `('1' || coalesce(substring(given FROM '(?<![[:alpha:]])([.,])(?:\d\d?|\d{4,})\D*$'),
+  substring(given FROM '^\D*0*(?<![[:alpha:]])([.,])\d')) || '0')::money = '1'::money`
 	)
 	var conditions []string
 	switch c.TypeOID {
@@ -74,7 +78,7 @@ func (c *ScalarCheck) buildCondition() string {
 	case pgtype.NameOID, pgtype.QCharOID:
 		conditions = []string{fmt.Sprintf("(given::{base}::text = given OR %t AND given = 'NULL')", slices.Contains(c.Path, elementStep))}
 	case moneyOID:
-		conditions = []string{fmt.Sprintf(digits+" = "+digits, "given", "given::money::text")}
+		conditions = []string{fmt.Sprintf(digits+" = "+digits, "given", "given::money::text"), hasValidGrouping}
 	default:
 		return ""
 	}
