@@ -110,6 +110,8 @@ give the verdict on a fault that an earlier entry left open.
 |---|---|
 | [weakened-tests.md](weakened-tests.md) | Tests that the fixes had weakened |
 | [cost-of-fixes.md](cost-of-fixes.md) | What the fixes on hot paths cost |
+| [bug-import-misreads-nested-times.md](bug-import-misreads-nested-times.md) | Import misread dates within arrays, ranges and composites |
+| [bug-money-skips-decimal-comma.md](bug-money-skips-decimal-comma.md) | A decimal comma multiplied an amount of `money` |
 | [bugs-backfill.md](bugs-backfill.md) | Bugs found in the copy, verify and the OpenSearch sink |
 | [bugs-bench.md](bugs-bench.md) | Bugs found by the fault runs on real processes |
 | [bugs-replication.md](bugs-replication.md) | Bugs in replication |
