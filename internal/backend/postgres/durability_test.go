@@ -1,7 +1,9 @@
 package postgres_test
 
 import (
+	"errors"
 	"fmt"
+	"syscall"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -35,13 +37,34 @@ func TestSessionsFollowAReloadedCommitLevelExceptOff(t *testing.T) {
 
 func TestCutoverRefusesAShardThatCommitsAsynchronouslyUnlikeTheSource(t *testing.T) {
 	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup).start()
-	setCommitLevel := func(target database, level string) {
-		s.exec(target, "ALTER DATABASE "+s.queryText(target, "SELECT current_database()")+" SET synchronous_commit = "+level)
-	}
-	setCommitLevel(s.source, "on")
-	setCommitLevel(s.shards[0], "false")
-	setCommitLevel(s.shards[1], "on")
+	s.setCommitLevel(s.source, "on")
+	s.setCommitLevel(s.shards[0], "false")
+	s.setCommitLevel(s.shards[1], "on")
 	s.waitForCutoverRefusal("SET synchronous_commit = 'on'")
-	setCommitLevel(s.source, "off")
+	s.setCommitLevel(s.source, "off")
 	s.handOff(true)
+}
+
+func TestCutoverRefusesAShardThatDoesNotWaitForItsStandbyUnlikeTheSource(t *testing.T) {
+	t.Parallel()
+	shardServer := newPrivateServer(t)
+	requireNoError(t, shardServer.Exec(t.Context(), "postgres", "ALTER ROLE ALL SET synchronous_commit = local",
+		"ALTER SYSTEM SET synchronous_standby_names = absent"))
+	requireNoError(t, errors.Join(shardServer.stop(syscall.SIGINT), shardServer.start()))
+	s := newSource(t, requireServer(t, getSharedServer), shipmentsSetup).openStores(shardServer, "shipments", "shipment_id").start()
+	s.setCommitLevel(s.source, "on")
+	s.waitForCutoverRefusal(`has synchronous_commit "local", and the source has "on"`)
+	s.setCommitLevel(s.source, "local")
+	s.handOff(true)
+}
+
+func TestCutoverAcceptsLocalCommitsOnAShardWithoutAStandby(t *testing.T) {
+	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup).start()
+	s.setCommitLevel(s.source, "on")
+	s.setCommitLevel(s.shards[0], "local")
+	s.handOff(true)
+}
+
+func (s *split) setCommitLevel(target database, level string) {
+	s.exec(target, "ALTER DATABASE "+s.queryText(target, "SELECT current_database()")+" SET synchronous_commit = "+level)
 }

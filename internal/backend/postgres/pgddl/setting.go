@@ -89,11 +89,15 @@ func (i *Installer) compareRoleSettings(ctx context.Context) (differences []Diff
 	if len(i.Blueprint.settings) == 0 {
 		return nil, nil
 	}
+	var hasStandby bool
+	if err := i.Connection.QueryRow(ctx, "SELECT current_setting('synchronous_standby_names') <> ''").Scan(&hasStandby); err != nil {
+		return nil, err
+	}
 	settings, err := i.Blueprint.readRoleSettings(ctx, i.Connection)
 	for _, expected := range i.Blueprint.settings {
 		index := slices.IndexFunc(settings, func(s roleSetting) bool { return s.Role == expected.Role && s.Name == expected.Name })
 		if index < 0 || i.normalizeSetting(settings[index]) == i.normalizeSetting(expected) ||
-			expected.Name == commitLevelName && settings[index].Value != "off" {
+			expected.Name == commitLevelName && !isLessDurable(settings[index].Value, expected.Value, hasStandby) {
 			continue
 		}
 		message := describeSettingDifference(expected.Name, settings[index].Value, expected.Value)
@@ -116,6 +120,12 @@ func (i *Installer) compareRoleSettings(ctx context.Context) (differences []Diff
 		differences = append(differences, Difference{BlocksCutover, message, fix})
 	}
 	return differences, err
+}
+
+// isLessDurable reports whether a commit at shardLevel skips a wait that sourceLevel has: for the disk, or for the
+// synchronous standby if the shard hasStandby.
+func isLessDurable(shardLevel, sourceLevel string, hasStandby bool) bool {
+	return sourceLevel != "off" && (shardLevel == "off" || hasStandby && shardLevel == "local" && sourceLevel != "local")
 }
 
 // normalizeSetting gives equivalent values one text. A shard with a schema of its own needs that in its search_path.
