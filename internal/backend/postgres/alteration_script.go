@@ -30,7 +30,7 @@ func (a *alteration) runOnce(ctx context.Context, script pgddl.Script, shardGran
 	if a.hasRunScript = result.RowsAffected() > 0; !a.hasRunScript {
 		return err
 	}
-	oldGrants, err := queryKnownGrants(ctx, a.store, a.connection, recordGrants)
+	oldGrants, err := recordSourceGrants(ctx, a.store, a.connection)
 	if err == nil {
 		err = a.recordShardRevocations(ctx, text, shardGrants, oldGrants)
 	}

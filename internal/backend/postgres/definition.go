@@ -39,10 +39,7 @@ func (d tableDefinition) queryBlueprint(ctx context.Context) (blueprint *pgddl.B
 			blueprint, err = pgddl.ReadCombinedBlueprint(ctx, connection, table, definition.PrimaryKey)
 		}
 		if err == nil && d.store.hasLog() {
-			blueprint.RevokedGrants, err = queryKnownGrants(ctx, source, connection, listRevokedGrants)
-		}
-		if err == nil && len(blueprint.RevokedGrants) > 0 {
-			blueprint.MigratedRevocations, err = queryKnownGrants(ctx, source, connection, listMigratedRevocations)
+			err = readRevokedGrants(ctx, source, connection, blueprint)
 		}
 		return err
 	})
@@ -124,7 +121,10 @@ func (d tableDefinition) applyBlueprint(ctx context.Context) (hasViolatingRows b
 	blueprint, err := d.readBlueprint(ctx)
 	if source := s.options.Source; err == nil && source != nil && s.hasLog() {
 		err = source.pools.connect(ctx, source.pools.application, func(connection *pgx.Conn) error {
-			_, err := queryKnownGrants(ctx, source, connection, recordGrants)
+			grants, err := blueprint.ListGrants(ctx, connection, pgddl.CopiedGrants)
+			if err == nil {
+				_, err = queryKnownGrants(ctx, source, connection, recordGrants, grants)
+			}
 			return err
 		})
 	}

@@ -37,3 +37,15 @@ func TestKnownBugStatementByIDMissesTheSameIDOnAMovedShard(t *testing.T) {
 	s.exec(s.shards[0], "INSERT INTO shipments VALUES (1000, $1)", findShardKey(0, 0))
 	s.exec(s.source, "DELETE FROM shipments WHERE shipment_id = 1000")
 }
+
+// Expected to fail: see journal/bug-view-blocks-abort.md. The test passes while the view keeps the abort incomplete.
+func TestKnownBugViewOnACombinedCopyDelaysAnAbort(t *testing.T) {
+	s, cluster, reports := newCopyOfBuiltInStore(t)
+	combinedCopy := cluster.Copies[0]
+	s.exec(reports, "CREATE VIEW daily_report AS TABLE scans")
+	requireNoError(t, combinedCopy.Reset(s.ctx, &change.Reset{Action: change.ActionStop, Generation: 1, Discard: true}))
+	s.assertErrorContains(combinedCopy.Uninstall(s.ctx), "view daily_report depends on")
+	s.exec(reports, "DROP VIEW daily_report")
+	requireNoError(t, combinedCopy.Uninstall(s.ctx))
+	s.assertQuery(reports, "SELECT to_regclass('scans') IS NULL", "true")
+}

@@ -1,10 +1,68 @@
 package postgres_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
-// Expected to fail: see journal/bug-revoked-grant-stays-on-shards.md. The test passes while the shard keeps the grant.
-func TestKnownBugMigrationRevokesNoGrantOnASequence(t *testing.T) {
-	s, cluster := newMigratableSplit(t, shipmentsSetup+"; ALTER TABLE shipments ADD lot bigserial; GRANT USAGE ON shipments_lot_seq TO PUBLIC")
-	s.runMigration(cluster, "REVOKE USAGE ON shipments_lot_seq FROM PUBLIC")
-	s.assertQuery(s.shards[0], "SELECT has_sequence_privilege('public', 'shipments_lot_seq', 'USAGE')", "true")
+const usedObjectsSetup = shipmentsSetup + `; CREATE SCHEMA rules; CREATE TYPE rules.state AS ENUM ('new');
+	CREATE FUNCTION rules.get_state(rules.state) RETURNS rules.state LANGUAGE sql RETURN $1;
+	ALTER TABLE shipments ADD lot bigserial, ADD state rules.state; ALTER TABLE shipments ALTER state SET DEFAULT rules.get_state('new');
+	GRANT SELECT ON shipments TO pg_monitor; GRANT USAGE ON shipments_lot_seq TO PUBLIC; GRANT USAGE ON SCHEMA rules TO PUBLIC`
+
+func TestShardsFollowAMigrationOfTheGrantsOnUsedObjects(t *testing.T) {
+	const revoke = `REVOKE USAGE ON shipments_lot_seq FROM PUBLIC; REVOKE EXECUTE ON FUNCTION rules.get_state FROM PUBLIC;
+		REVOKE USAGE ON TYPE rules.state FROM PUBLIC; REVOKE USAGE ON SCHEMA rules, public FROM PUBLIC`
+	grant := strings.NewReplacer("REVOKE", "GRANT", "FROM", "TO").Replace(revoke)
+	s, cluster := newMigratableSplit(t, usedObjectsSetup)
+	assertPrivileges := func(expected string) {
+		t.Helper()
+		s.assertQuery(s.shards[0], `SELECT concat(has_sequence_privilege(name, 'shipments_lot_seq', 'USAGE'),
+			has_function_privilege(name, 'rules.get_state(rules.state)', 'EXECUTE'), has_type_privilege(name, 'rules.state', 'USAGE'),
+			has_schema_privilege(name, 'rules', 'USAGE'), has_schema_privilege(name, 'shard_0', 'USAGE'))
+			FROM CAST('pg_monitor' AS name) name`, expected)
+	}
+	s.runMigration(cluster, revoke)
+	assertPrivileges("fffff")
+	s.handOff(true)
+	s.runMigration(cluster, grant)
+	assertPrivileges("ttttt")
+	s.exec(s.source, revoke) // A write side follows only a migration's REVOKE.
+	s.runMigration(cluster, "REVOKE TRUNCATE ON shipments FROM PUBLIC")
+	assertPrivileges("ttttt")
+	s.runMigration(cluster, revoke+", pg_monitor")
+	assertPrivileges("fffff")
+	s.runMigration(cluster, "CREATE DOMAIN code AS int; REVOKE USAGE ON TYPE code FROM PUBLIC; ALTER TABLE shipments ADD code code")
+	s.assertQuery(s.shards[0], "SELECT has_type_privilege('public', 'public.code', 'USAGE')", "false")
+}
+
+func TestShardsKeepTheGrantsThatTheSourceStillHas(t *testing.T) {
+	s, cluster := newMigratableSplit(t, usedObjectsSetup)
+	s.handOff(true)
+	s.runMigration(cluster, "ALTER TABLE shipments ALTER state DROP DEFAULT; REVOKE ALL ON shipments FROM pg_monitor")
+	s.assertQuery(s.shards[0], "SELECT has_function_privilege('public', 'rules.get_state(rules.state)', 'EXECUTE')", "true")
+	s.assertQuery(s.shards[0], "SELECT has_schema_privilege('pg_monitor', 'shard_0', 'USAGE')", "true")
+	s.assertQuery(s.shards[0], "SELECT has_schema_privilege('public', 'shard_0', 'USAGE')", "false")
+}
+
+func TestMigrationFailsIfAWriteSideKeepsARevokedGrant(t *testing.T) {
+	const revoke = "REVOKE USAGE ON shipments_lot_seq FROM PUBLIC"
+	s, cluster := newMigratableSplit(t, usedObjectsSetup)
+	s.handOff(true)
+	s.exec(s.shards[0], `GRANT USAGE ON shipments_lot_seq TO pg_monitor WITH GRANT OPTION;
+		SET LOCAL ROLE pg_monitor; GRANT USAGE ON shipments_lot_seq TO PUBLIC`)
+	s.alterTables(cluster, revoke)
+	s.assertErrorContains(s.buildIndexes(cluster, revoke), "REVOKE USAGE ON SEQUENCE shipments_lot_seq FROM PUBLIC had no effect")
+	s.exec(s.shards[0], "SET LOCAL ROLE pg_monitor; "+revoke)
+	s.runMigration(cluster, revoke)
+}
+
+// Expected to fail: see journal/bug-revoked-grant-stays-on-used-objects.md. The test passes while the shard keeps the grant.
+func TestKnownBugRepeatedRevokeLeavesAnInheritedSchemaGrant(t *testing.T) {
+	const revoke = "REVOKE USAGE ON SCHEMA public FROM PUBLIC"
+	s, cluster := newMigratableSplit(t, usedObjectsSetup)
+	s.handOff(true)
+	s.exec(s.source, revoke)
+	s.runMigration(cluster, revoke)
+	s.assertQuery(s.shards[0], "SELECT has_schema_privilege('pg_monitor', 'shard_0', 'USAGE')", "true")
 }

@@ -171,7 +171,7 @@ func (b *Blueprint) querySharedObjects(ctx context.Context, connection *pgx.Conn
 	if len(b.dependencies.references) == 0 {
 		return nil, nil
 	}
-	return pgtable.QueryValues[object](ctx, connection, sharedObjectsQuery, b.dependencies.references)
+	return pgtable.QueryValues[object](ctx, connection, sharedObjectsQuery, b.dependencies.references, b.isCombined)
 }
 
 func (b *Blueprint) queryTableObjects(ctx context.Context, connection *pgx.Conn, tableOID uint32) ([]object, error) {

@@ -25,6 +25,8 @@ type privilege struct {
 	IsWriter bool
 	// IsEffective marks what a role that logs in and writes can do, through any membership. It is checked, not granted.
 	IsEffective bool
+	// IsOptional marks what no grantee of the table needs to use it. It is granted, not checked.
+	IsOptional bool
 }
 
 // privilegeState is a privilege's state in another database. IsHeld is true if the object or the privilege type
@@ -39,6 +41,7 @@ SELECT has_role, has_role AND coalesce(CASE WHEN NOT has_role THEN false
   WHEN "Class" = 'TABLE' THEN has_table_privilege("Role", to_regclass("Object"), checked)
   WHEN "Class" = 'SEQUENCE' THEN has_sequence_privilege("Role", to_regclass("Object"), checked)
   WHEN "Class" = 'ROUTINE' THEN has_function_privilege("Role", to_regprocedure("Object"), checked)
+  WHEN "Class" = 'TYPE' THEN has_type_privilege("Role", to_regtype("Object"), checked)
   WHEN "Class" = 'SCHEMA' THEN has_schema_privilege("Role", to_regnamespace("Object"), checked)
   WHEN "Class" = 'DATABASE' THEN has_database_privilege("Role", current_database(), checked)
   WHEN "Type" = 'LOGIN' THEN rolcanlogin
@@ -122,6 +125,9 @@ func (i *Installer) comparePrivileges(ctx context.Context, expectsGrants bool) (
 	}
 	for index, state := range states {
 		expected := i.Blueprint.privileges[index]
+		if expected.IsOptional {
+			continue
+		}
 		report := reports[expected.Role]
 		report.isMissing = !state.HasRole
 		report.isWriter = report.isWriter || expected.IsWriter || expected.IsEffective && !hasLogin

@@ -8,9 +8,12 @@
     FROM relation r JOIN pg_attribute ON attrelid = r.oid AND NOT attisdropped, aclexplode(attacl) entry
 ), reference AS (
   SELECT item ->> 'Catalog' AS catalog, item ->> 'Identity' AS name FROM jsonb_array_elements($3::jsonb) item
+), table_schema AS (
+  SELECT n.* FROM relation JOIN pg_namespace n ON n.oid = relnamespace WHERE level = 0
 ), granted(class, name, column_name, grantor, grantee, type, is_grantable) AS (
   SELECT 'TABLE', * FROM table_grant
-  UNION ALL SELECT 'SCHEMA', '"{table schema}"', '', grantor, grantee, 'USAGE', false FROM table_grant
+  UNION ALL SELECT 'SCHEMA', '"{table schema}"', '', grantor, grantee, 'USAGE', false FROM table_grant, table_schema
+    WHERE has_schema_privilege(CASE grantee WHEN 0 THEN 'public' ELSE pg_get_userbyid(grantee) END, oid, 'USAGE')
   UNION ALL SELECT 'SEQUENCE', format('"{table schema}".%I', relname), '', entry.*
     FROM unnest($2::text[]) name JOIN pg_class ON oid = name::regclass,
     aclexplode(coalesce(relacl, acldefault('s', relowner))) entry
@@ -28,11 +31,21 @@ SELECT jsonb_build_object('Class', class, 'Object', name, 'Column', column_name,
       AND EXISTS (SELECT FROM login WHERE pg_has_role(login.oid, nullif(grantee, 0), 'MEMBER'))))
 FROM granted LEFT JOIN pg_roles ON oid = grantee WHERE grantee = 0 OR NOT rolsuper AND rolname <> current_user
 
+UNION SELECT jsonb_build_object('Class', class, 'Object', name, 'Type', privilege_type, 'IsGrantable', is_grantable,
+  'Role', coalesce(rolname, 'public'), 'IsOptional', true)
+FROM (SELECT 'SCHEMA', '"{table schema}"', coalesce(nspacl, acldefault('n', nspowner)) FROM table_schema
+  UNION ALL SELECT 'TYPE', name, coalesce(typacl, acldefault('T', typowner))
+    FROM reference JOIN pg_type ON oid = CASE catalog WHEN 'pg_type' THEN to_regtype(name) END
+) optional(class, name, acl), aclexplode(acl) LEFT JOIN pg_roles ON oid = grantee
+WHERE privilege_type = 'USAGE'
+  AND (grantee = 0 AND class = 'TYPE' OR NOT rolsuper AND rolname NOT IN (current_user, 'pg_database_owner'))
+
 UNION SELECT jsonb_build_object('Class', class, 'Object', object, 'Type', type, 'Role', rolname, 'IsEffective', true)
 FROM login, relation r, LATERAL (
   SELECT 'TABLE', name, type FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) type
     WHERE has_table_privilege(login.oid, r.oid, type)
-  UNION ALL VALUES ('SCHEMA', '"{table schema}"', 'USAGE'), ('DATABASE', '', 'CONNECT'), ('ROLE', '', 'LOGIN')
+  UNION ALL SELECT 'SCHEMA', '"{table schema}"', 'USAGE' WHERE has_schema_privilege(login.oid, relnamespace, 'USAGE')
+  UNION ALL VALUES ('DATABASE', '', 'CONNECT'), ('ROLE', '', 'LOGIN')
   UNION ALL SELECT 'ROLE', name, CASE WHEN rolbypassrls THEN 'BYPASSRLS' ELSE 'OWNERSHIP' END
     WHERE relrowsecurity AND (rolbypassrls OR NOT relforcerowsecurity AND pg_has_role(login.oid, relowner, 'USAGE'))
 ) effective(class, object, type) WHERE level = 0

@@ -2,41 +2,70 @@ package pgddl
 
 import (
 	"context"
+	_ "embed"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
 )
 
-// grantsQuery selects each grant on the table with OID $1, its partitions and their columns, as the text that follows
-// REVOKE. Those of the owner and of the session's role are included only with $2.
-var grantsQuery = relationsClause + `
-SELECT DISTINCT format('%s%s%s ON TABLE %s FROM %s', prefix, privilege_type, ' (' || quote_ident(column_name) || ')', name,
-  CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
-FROM relation r, LATERAL (SELECT NULL::name, coalesce(relacl, acldefault('r', relowner))
-    UNION ALL SELECT attname, attacl FROM pg_attribute WHERE attrelid = r.oid AND NOT attisdropped) lists(column_name, acl),
-  aclexplode(acl), unnest(ARRAY['', 'GRANT OPTION FOR ']) prefix
-WHERE (prefix = '' OR is_grantable) AND ($2 OR grantee <> relowner AND pg_get_userbyid(grantee) <> current_user) ORDER BY 1`
+//go:embed grants.sql
+var grantsQuery string
 
-// ListGrants returns a text for each grant on a table, which is the same in every database.
-func ListGrants(ctx context.Context, connection *pgx.Conn, tableOID uint32) ([]string, error) {
-	return pgtable.QueryValues[string](ctx, connection, grantsQuery, tableOID, true)
+// GrantSelection says which grants ListGrants returns.
+type GrantSelection string
+
+const (
+	// RevocableGrants leaves out those of each object's owner and of the session's role.
+	RevocableGrants GrantSelection = "revocable"
+	// CopiedGrants is those that a shard may get from the source.
+	CopiedGrants GrantSelection = "copied"
+	// HeldGrants is CopiedGrants, and the USAGE of the table's schema for every role that inherits it.
+	HeldGrants GrantSelection = "held"
+)
+
+// ListGrants returns a text for each grant on table and on the sequences, functions, types and schemas that it uses.
+// The text is the same in every database.
+func ListGrants(ctx context.Context, connection *pgx.Conn, table *pgtable.Table, selection GrantSelection) ([]string, error) {
+	b := &Blueprint{Table: table}
+	err := pgtable.WithPortableOutput(ctx, connection, func() (err error) {
+		b.dependencies, err = findDependencies(ctx, connection, table, true)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return b.ListGrants(ctx, connection, selection)
 }
 
-// grantPattern matches a row of grantsQuery. Its groups are the prefix of a grant option, the privilege with its table, and
+// ListGrants is the function ListGrants for the blueprint's table, on a connection to the source.
+func (b *Blueprint) ListGrants(ctx context.Context, connection *pgx.Conn, selection GrantSelection) ([]string, error) {
+	var sequenceNames []string
+	for _, column := range b.Table.Columns {
+		if column.Sequence != "" {
+			sequenceNames = append(sequenceNames, column.Sequence)
+		}
+	}
+	return b.queryGrants(ctx, connection, b.Table.OID, sequenceNames, selection)
+}
+
+func (b *Blueprint) queryGrants(
+	ctx context.Context, connection *pgx.Conn, tableOID uint32, sequenceNames []string, selection GrantSelection,
+) ([]string, error) {
+	return pgtable.QueryValues[string](ctx, connection, relationsClause+grantsQuery,
+		tableOID, sequenceNames, b.dependencies.references, selection)
+}
+
+// grantPattern matches a row of grantsQuery. Its groups are the prefix of a grant option, the privilege with its object, and
 // the role.
 var grantPattern = regexp.MustCompile(`\A(GRANT OPTION FOR )?((?:[^"]|"[^"]*")*) FROM (` + identifierPattern + `)\z`)
 
-// ListRevocableGrants is ListGrants without those of the table's owner and of the session's role.
-func ListRevocableGrants(ctx context.Context, connection *pgx.Conn, tableOID uint32) ([]string, error) {
-	return pgtable.QueryValues[string](ctx, connection, grantsQuery, tableOID, false)
-}
-
-// BuildGrantStatements returns SQL that gives the table in schemaName those of grants, from ListGrants, whose role, column
-// and partition exist, and whose privilege the server knows.
+// BuildGrantStatements returns SQL that gives the table in schemaName those of grants, from ListGrants, whose role and
+// object exist, whose privilege the server knows, and that the session may give.
 func BuildGrantStatements(schemaName string, grants []string) string {
 	var body strings.Builder
 	for _, grant := range grants {
@@ -46,12 +75,14 @@ func BuildGrantStatements(schemaName string, grants []string) string {
 			statement += " WITH GRANT OPTION"
 		}
 		body.WriteString("BEGIN EXECUTE " + pgtable.QuoteLiteral(statement) +
-			"; EXCEPTION WHEN undefined_object OR undefined_column OR undefined_table OR syntax_error THEN END; ")
+			"; EXCEPTION WHEN undefined_object OR undefined_column OR undefined_table OR undefined_function " +
+			"OR invalid_schema_name OR insufficient_privilege OR syntax_error THEN END; ")
 	}
 	return "DO " + pgtable.QuoteLiteral("BEGIN "+body.String()+"END")
 }
 
 // listRevokedGrants returns those of Blueprint.RevokedGrants that the table has. Its operator's own grants are not among them.
+// Nor are those on an object that the source's table no longer uses, which the source may still have.
 func (i *Installer) listRevokedGrants(ctx context.Context) ([]string, error) {
 	if len(i.Blueprint.RevokedGrants) == 0 {
 		return nil, nil
@@ -60,7 +91,11 @@ func (i *Installer) listRevokedGrants(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	grants, err := ListRevocableGrants(ctx, i.Connection, oid)
+	var sequenceNames []string
+	for _, sequence := range i.Blueprint.Sequences {
+		sequenceNames = append(sequenceNames, pgtable.Quote(i.SchemaName, sequence.Name))
+	}
+	grants, err := i.Blueprint.queryGrants(ctx, i.Connection, oid, sequenceNames, RevocableGrants)
 	return slices.DeleteFunc(grants, func(grant string) bool { return !slices.Contains(i.Blueprint.RevokedGrants, grant) }), err
 }
 
@@ -73,11 +108,28 @@ func (i *Installer) revokeGrants(ctx context.Context) error {
 	if len(grants) == 0 {
 		return err
 	}
-	statements := make([]string, len(grants))
-	for index, grant := range grants {
-		statements[index] = "REVOKE " + grant + " CASCADE"
+	subject := &object{Name: "the revocations", Phase: PhaseAccess}
+	for _, grant := range grants {
+		if err := i.attempt(ctx, subject, "REVOKE "+grant+" CASCADE"); err != nil {
+			return err
+		}
 	}
-	return i.attempt(ctx, &object{Name: "the revocations", Phase: PhaseAccess}, statements...)
+	// REVOKE succeeds without effect if another role has given the grant.
+	remaining, err := i.listRevokedGrants(ctx)
+	for _, grant := range remaining {
+		if slices.Contains(grants, grant) {
+			const privilegeNotRevoked = "01006"
+			message := formatRevocation(grant) + " had no effect; " + revokeAsGrantor
+			i.refusals = append(i.refusals, refusal{subject, &pgconn.PgError{Severity: "ERROR", Code: privilegeNotRevoked, Message: message}})
+		}
+	}
+	return err
+}
+
+const revokeAsGrantor = "run it on the shard as the role that gave the grant"
+
+func formatRevocation(grant string) string {
+	return "REVOKE " + strings.NewReplacer(schemaPlaceholder+".", "", schemaPlaceholder, "...").Replace(grant)
 }
 
 func (i *Installer) compareRevokedGrants(ctx context.Context) ([]Difference, error) {
@@ -85,5 +137,5 @@ func (i *Installer) compareRevokedGrants(ctx context.Context) ([]Difference, err
 	if len(grants) == 0 {
 		return nil, err
 	}
-	return []Difference{{BlocksCutover, "lacks the source's REVOKE " + strings.Replace(grants[0], schemaPlaceholder+".", "", 1), repeatStart}}, err
+	return []Difference{{BlocksCutover, "lacks the source's " + formatRevocation(grants[0]), repeatStart + ", or " + revokeAsGrantor}}, err
 }

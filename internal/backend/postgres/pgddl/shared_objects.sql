@@ -1,4 +1,4 @@
--- Selects an object for each of the references in $1 that exists, in their order.
+-- Selects an object for each of the references in $1 that exists, in their order. $2 is true for a combined copy.
 WITH reference AS (
   SELECT item ->> 'Catalog' AS catalog, item ->> 'Identity' AS name, item ->> 'Phase' AS phase, position
   FROM jsonb_array_elements($1::jsonb) WITH ORDINALITY AS given(item, position)
@@ -61,7 +61,9 @@ SELECT object || jsonb_build_object('Phase', phase) FROM (
       WHEN statement.oid NOT IN (SELECT oid FROM user_type WHERE typtype IN ('e', 'd')) THEN statements::text
       ELSE (SELECT concat_ws(' ', format_type(typbasetype, typtypmod), nullif(typcollation, 0)::regcollation)
         FROM user_type WHERE user_type.oid = statement.oid AND typtype = 'd') END,
-    'Create', statements, 'Address', address, 'Comment', obj_description(oid, catalog), 'Owner', pg_get_userbyid(owner),
+    'Create', statements || CASE WHEN catalog = 'pg_type' AND NOT $2 AND NOT has_type_privilege('public', oid, 'USAGE')
+      THEN ARRAY[format('REVOKE ALL ON %s FROM PUBLIC', address)] END,
+    'Address', address, 'Comment', obj_description(oid, catalog), 'Owner', pg_get_userbyid(owner),
     'NeedsOwner', (SELECT prosecdef FROM pg_proc WHERE catalog = 'pg_proc' AND pg_proc.oid = statement.oid)) AS object
   FROM statement, pg_identify_object(catalog::regclass, oid, 0) identified
 
