@@ -112,6 +112,8 @@ give the verdict on a fault that an earlier entry left open.
 | [cost-of-fixes.md](cost-of-fixes.md) | What the fixes on hot paths cost |
 | [bug-import-misreads-nested-times.md](bug-import-misreads-nested-times.md) | Import misread dates within arrays, ranges and composites |
 | [bug-money-skips-decimal-comma.md](bug-money-skips-decimal-comma.md) | A decimal comma multiplied an amount of `money` |
+| [bug-opensearch-certificate-fails-requests.md](bug-opensearch-certificate-fails-requests.md) | One OpenSearch address with an invalid certificate failed requests |
+| [bug-database-configuration-faults.md](bug-database-configuration-faults.md) | Relative TLS paths, aliased URLs and long column names |
 | [bugs-backfill.md](bugs-backfill.md) | Bugs found in the copy, verify and the OpenSearch sink |
 | [bugs-bench.md](bugs-bench.md) | Bugs found by the fault runs on real processes |
 | [bugs-replication.md](bugs-replication.md) | Bugs in replication |

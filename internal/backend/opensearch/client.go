@@ -4,6 +4,7 @@ package opensearch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -11,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -50,6 +52,7 @@ type Options struct {
 	// Zero means 10 minutes.
 	TombstoneAge time.Duration
 	Version      *clusterversion.Gate
+	Logger       *slog.Logger
 }
 
 // Client is the search index in one OpenSearch cluster.
@@ -73,10 +76,10 @@ func NewClient(options Options) (*Client, error) {
 	transport, err := opensearchgo.NewClient(opensearchgo.Config{
 		Addresses: options.Addresses, Username: options.Username, Password: options.Password,
 		HealthCheckRequestModifier: func(request *http.Request) { request.Header.Set(healthCheckHeader, "true") },
-		Transport: attemptTransport{healthCheckTransport{&http.Transport{
+		Transport: &certificateTransport{logger: cmp.Or(options.Logger, slog.Default()), attemptTransport: attemptTransport{healthCheckTransport{&http.Transport{
 			DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: connectTimeout,
 			MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: time.Minute,
-		}}},
+		}}}},
 		EnableRetryOnTimeout: true,
 		DiscoverNodesOnStart: new(false), ResurrectTimeoutInitial: time.Second, ResurrectTimeoutMax: 5 * time.Second,
 	})

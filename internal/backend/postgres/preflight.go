@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
@@ -83,6 +84,9 @@ func runPreflight(ctx context.Context, c *Cluster, estimate *durationEstimate) [
 		return nil
 	})
 	var all problemList
+	for index, store := range c.stores {
+		problems[index] = slices.Concat(problems[index], checkAliases(c.stores, capacities, index), checkColumnNames(store))
+	}
 	for index, capacityProblems := range checkCapacities(c, capacities) {
 		all.add(c.stores[index].name, append(problems[index], capacityProblems...))
 	}
@@ -94,10 +98,36 @@ func runPreflight(ctx context.Context, c *Cluster, estimate *durationEstimate) [
 	return all.list()
 }
 
+// checkAliases finds an earlier store that has the table of stores[index] under another URL.
+func checkAliases(stores []*Store, capacities []serverCapacity, index int) []Problem {
+	own := capacities[index]
+	for i, other := range capacities[:index] {
+		if own.identity != "" && own.identity == other.identity && own.database == other.database &&
+			stores[index].options.SchemaName == stores[i].options.SchemaName {
+			return []Problem{{IsBlocking: true, Message: "the server, database and schema are those of " + stores[i].name,
+				Fix: "give each table its own database or schema"}}
+		}
+	}
+	return nil
+}
+
+// checkColumnNames finds the columns of the built-in store that a combined copy cannot have.
+func checkColumnNames(store *Store) (problems []Problem) {
+	table := store.options.Schema.GetLatest()
+	for index, column := range table.Columns() {
+		if err := pgtable.ValidateColumnName(column.Name); err != nil && !table.IsDropped(index) && !store.hasLog() && store.options.Source == nil {
+			problems = append(problems, Problem{IsBlocking: true, Message: err.Error(), Fix: "use another column name, or no combined copy"})
+		}
+	}
+	return problems
+}
+
 // serverCapacity is a server's limits, which the stores on it share.
 type serverCapacity struct {
 	// identity is the same at each of the server's addresses. It is empty if the store did not answer.
 	identity string
+	// database is the name of the store's database on the server, which a pooler can give another name.
+	database string
 	// slotLimit is the lower of max_replication_slots and max_wal_senders, of which others use otherSlotCount.
 	slotLimit, otherSlotCount int
 	connectionLimit           int
@@ -110,8 +140,8 @@ func (c *serverCapacity) read(ctx context.Context, connection *pgx.Conn) error {
 		(SELECT count(*) FROM pg_replication_slots WHERE slot_name NOT LIKE 'tablesplit\_%') + (SELECT count(*)
 			FROM pg_stat_replication WHERE application_name NOT LIKE 'tablesplit\_%'
 			AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid)),
-		current_setting('max_connections')::int`).
-		Scan(&c.identity, &c.slotLimit, &c.otherSlotCount, &c.connectionLimit)
+		current_setting('max_connections')::int, current_database()::text`).
+		Scan(&c.identity, &c.slotLimit, &c.otherSlotCount, &c.connectionLimit, &c.database)
 }
 
 func getServerAddress(s *Store) string {

@@ -71,7 +71,11 @@ func (f *jsonFormat) parseRecord(p *rowParser, record []byte) (bool, error) {
 		p.openArrayCount += bytes.Count(object, []byte("[")) - bytes.Count(object, []byte("]"))
 		return false, nil
 	}
-	if err := schema.ValidateJSON(object, schema.MaxJSONDepth+1); err != nil {
+	maxDepth := schema.MaxJSONDepth
+	if p.options.isPostgreSQL() {
+		maxDepth = schema.MaxExtendedJSONDepth
+	}
+	if err := schema.ValidateJSON(object, maxDepth+1); err != nil {
 		if f.lineEnd == 0 && bytes.IndexByte(object[1:], '{') >= 0 && !json.Valid(nonFiniteNumber.ReplaceAll(object, []byte("0"))) {
 			return true, &fatalError{err}
 		}
@@ -114,7 +118,7 @@ func (p *rowParser) setJSONValue(index int, value []byte) (err error) {
 	columnType, first := p.schema.Columns()[index].Type, value[0]
 	switch {
 	case columnType == schema.JSON || first == '{' || first == '[' || schema.IsJSONNull(value) || (first == '"' && columnType == schema.String):
-		return cmp.Or(p.builder.SetJSON(index, value), p.checkParsedScalars(index))
+		return cmp.Or(p.acceptDeepJSON(index, p.builder.SetJSON(index, value)), p.checkParsedScalars(index))
 	case first != '"' && columnType == schema.Int64:
 		return p.setNumber(index, value, '.')
 	case first != '"' && columnType != schema.Bytes:

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
@@ -20,11 +21,12 @@ func TestKnownBugImportStoresATruncatedLastField(t *testing.T) {
 // This is expected to fail: see journal/bug-access-leads.md. Plain SQL can store such a value.
 func TestKnownBugExportOfDeeplyNestedJSONDoesNotImport(t *testing.T) {
 	table := newTable(t, []schema.Column{{Name: "id", Type: schema.Int64}, {Name: "extra", Type: schema.JSON}})
-	const depth = schema.MaxJSONDepth + 1
+	const depth = schema.MaxExtendedJSONDepth + 1
 	cells := [][]byte{schema.AppendInt64(nil, 1), []byte(strings.Repeat("[", depth) + strings.Repeat("]", depth))}
 	table.rows[string(table.schema.AppendKey(nil, cells))] = table.schema.AppendValue(nil, cells)
 	exported := table.exportText(t, ExportOptions{Format: FormatJSONLines})
-	if _, err := Import(t.Context(), table, strings.NewReader(exported), ImportOptions{DryRun: true}); err == nil {
+	options := ImportOptions{DryRun: true, DescribeTable: func() (description change.TableDescription) { return description }}
+	if _, err := Import(t.Context(), table, strings.NewReader(exported), options); err == nil {
 		t.Fatal("Import succeeded, so the bug may be fixed: make this an ordinary test")
 	}
 }

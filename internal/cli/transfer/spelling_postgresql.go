@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -66,5 +67,18 @@ func (p *rowParser) setText(index int, text []byte) error {
 			text = schema.QuoteJSON(nil, literal)
 		}
 	}
-	return cmp.Or(p.builder.SetText(index, text), p.checkParsedScalars(index))
+	return cmp.Or(p.acceptDeepJSON(index, p.builder.SetText(index, text)), p.checkParsedScalars(index))
+}
+
+// acceptDeepJSON sets a json column of a PostgreSQL table to the value that err refuses for its depth. It returns any other err.
+func (p *rowParser) acceptDeepJSON(index int, err error) error {
+	tooDeep, isTooDeep := errors.AsType[*schema.JSONDepthError](err)
+	if !isTooDeep || !p.options.isPostgreSQL() {
+		return err
+	}
+	if err := schema.ValidateJSON(tooDeep.Text, schema.MaxExtendedJSONDepth); err != nil {
+		return p.newColumnError(index, err)
+	}
+	p.builder.SetCell(index, tooDeep.Text)
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -97,8 +98,24 @@ func (c *Config) movePasswordsToFiles(files fileSet) {
 	}
 }
 
-// ResolveURL returns the database's URL with the password from its file.
+var tlsFileParameter = regexp.MustCompile(`[?&]ssl(?:rootcert|cert|key)=[^&]+`)
+
+// resolveFileParameter applies ResolvePath to a match of tlsFileParameter, if that file exists. Otherwise the value can be
+// "system", or relative to the working directory, as in earlier releases.
+func (c *Config) resolveFileParameter(parameter string) string {
+	name, value, _ := strings.Cut(parameter, "=")
+	path, err := url.QueryUnescape(value)
+	if err != nil || filepath.IsAbs(path) {
+		return parameter
+	} else if _, err := os.Stat(c.ResolvePath(path)); err != nil {
+		return parameter
+	}
+	return name + "=" + strings.ReplaceAll(url.QueryEscape(c.ResolvePath(path)), "+", "%20")
+}
+
+// ResolveURL returns the database's URL with the password from its file, and with absolute paths of TLS files.
 func (c *Config) ResolveURL(database Database) (string, error) {
+	database.URL = tlsFileParameter.ReplaceAllStringFunc(database.URL, c.resolveFileParameter)
 	if database.PasswordFile == "" {
 		return database.URL, nil
 	}

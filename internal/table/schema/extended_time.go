@@ -30,9 +30,9 @@ func (t Type) IsPostgreSQLTime(cell []byte) bool {
 	}
 }
 
-// ValidateWithExtendedTimes is Validate for a row that may have extended times.
+// ValidateWithExtendedTimes is Validate for a row that may have extended times, and JSON of up to MaxExtendedJSONDepth.
 func (s *Schema) ValidateWithExtendedTimes(key, value []byte) error {
-	if err := s.Validate(key, value); !errors.Is(err, errYearRange) {
+	if err := s.Validate(key, value); err == nil || !errors.Is(err, errYearRange) && !errors.As(err, new(*JSONDepthError)) {
 		return err
 	}
 	latest := s.GetLatest()
@@ -48,7 +48,7 @@ func (s *Schema) ValidateWithExtendedTimes(key, value []byte) error {
 		return errMalformedValue
 	}
 	for index, column := range latest.Columns() {
-		if column.Type.IsPostgreSQLTime(cells[index]) {
+		if column.Type.IsPostgreSQLTime(cells[index]) || column.Type == JSON && ValidateJSON(cells[index], MaxExtendedJSONDepth) == nil {
 			cells[index] = column.Type.NewZeroCell()
 		}
 	}

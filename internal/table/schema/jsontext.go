@@ -19,10 +19,24 @@ import (
 // MaxJSONDepth is the nesting limit of a json cell.
 const MaxJSONDepth = 256
 
+// MaxExtendedJSONDepth replaces MaxJSONDepth in a batch for a PostgreSQL table, in which plain SQL can store deeper
+// values. A row with such a cell has the highest depth that encoding/json accepts.
+const MaxExtendedJSONDepth = 9999
+
+// JSONDepthError reports that Text is nested too deeply.
+type JSONDepthError struct {
+	Text            []byte
+	depth, maxDepth int
+}
+
+func (e *JSONDepthError) Error() string {
+	return fmt.Sprintf("the JSON is nested %d levels deep; the limit is %d", e.depth, e.maxDepth)
+}
+
 // ValidateJSON checks that text is one UTF-8 JSON value nested at most maxDepth levels.
 func ValidateJSON(text []byte, maxDepth int) error {
 	if _, depth := SkipJSONValue(text, skipJSONSpace(text, 0)); depth > maxDepth {
-		return fmt.Errorf("the JSON is nested %d levels deep; the limit is %d", depth, maxDepth)
+		return &JSONDepthError{Text: bytes.Clone(text), depth: depth, maxDepth: maxDepth}
 	}
 	if !utf8.Valid(text) {
 		return ErrInvalidUTF8
