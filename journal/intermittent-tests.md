@@ -72,10 +72,8 @@ step voided it was not established. By reading, the polling supervisor can void 
 cleared since the poll.
 
 ## Failures on two cores, and at a load average of over 100
-- Seed 3 of `test/generated` failed on two cores: a write waited 5 s for a lagging row and got the documented `TS002`. The
-  test accepted only the constraint errors that this wait replaces, and now accepts that one too. In eight runs on
-  contended cores it occurred 14 times, and the copies were equal after each step.
-  A model that did not write this change judged it slightly less strict, and justified.
+- Seed 3 of `test/generated` failed on two cores: a write waited 5 s for a lagging row and got the documented `TS002`. For a
+  while the test accepted that error. It is strict again, and [the wait is fixed](bug-conflict-wait-times-out.md).
 - The set-up of OpenSearch's `TestTwoNodes` cancelled an allocation that no longer existed. It now lists the copies again.
 - With other test runs on the same cores, handoffs were refused for lag in `random-sql` and `random-full-disk`, one timed out
   in `test/compatibility`, and so did a verify in PostgreSQL's `TestStoreConformance`. No wrong row was found. These tests are

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -141,11 +140,8 @@ func (w *writer) runTransaction(ctx context.Context, movesRows bool) (bool, erro
 func isConflictWithLaggingRow(err error) bool {
 	const uniqueViolation, exclusionViolation, deadlockDetected = "23505", "23P01", "40P01"
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
-	if !isServerError {
-		return false
-	}
-	isCatchUpTimeout := serverError.Code == "TS002" && strings.HasPrefix(serverError.Detail, "Catch-up ticket")
-	return isCatchUpTimeout || slices.Contains([]string{uniqueViolation, exclusionViolation, deadlockDetected}, serverError.Code)
+	return isServerError &&
+		slices.Contains([]string{uniqueViolation, exclusionViolation, deadlockDetected}, serverError.Code)
 }
 
 // findUnused returns a number that no row has, or -1, and SQL for a code that no row has, which may be NULL.

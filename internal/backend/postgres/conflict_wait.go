@@ -23,7 +23,7 @@ import (
 //
 // So a trigger looks for these conflicts before the server does. If it finds one, it takes a ticket from a sequence and waits.
 // A splitter answers a ticket once the table has every change that was committed before it. What conflicts then is real,
-// unless the row's change is held.
+// unless the row's change is held. The wait times out once the splitters report no progress toward its end.
 // The row API does not wait in its lane: it gets the ticket in an error, and presents it with its next attempts.
 
 //go:embed conflict_wait.sql
@@ -34,6 +34,8 @@ const (
 	// conflictWaitRefreshInterval is how often the trigger's function is compared with the table's constraints.
 	conflictWaitRefreshInterval = 2 * time.Second
 	setCatchUpTicket            = "SELECT set_config('tablesplit.catch_up_ticket', $1, true)"
+	// reportCatchUpProgress does nothing in a store that is yet to be upgraded.
+	reportCatchUpProgress = "SELECT nextval(to_regclass('{meta}.catch_up_progress'))"
 )
 
 // findCatchUpTicket returns the ticket in an error of the trigger.
@@ -158,7 +160,7 @@ func answerCatchUpTickets(ctx context.Context, s *Store) (isDivided bool, err er
 		return err
 	})
 	if err == nil {
-		err = s.states.waitUntilPassed(ctx, heads)
+		err = waitForCatchUp(ctx, s, heads)
 	}
 	if err != nil {
 		return true, err
@@ -168,4 +170,24 @@ func answerCatchUpTickets(ctx context.Context, s *Store) (isDivided bool, err er
 		return true, err
 	}
 	return true, logHead{s, s.pools.sink}.execute(ctx, "SELECT setval('{meta}.catch_up_answer', $1)", *ticket)
+}
+
+// waitForCatchUp waits until s has passed heads. It reports progress when the checkpoint of a shard that was behind has risen.
+func waitForCatchUp(ctx context.Context, s *Store, heads []change.ShardVersion) error {
+	var previous *change.State
+	for backoff := (wait.Backoff{MinDelay: 2 * time.Millisecond, MaxDelay: catchUpPollInterval / 2}); ; {
+		state, err := s.PollState(ctx)
+		if err == nil && previous != nil && slices.ContainsFunc(heads, func(head change.ShardVersion) bool {
+			return !previous.HasPassed(head) &&
+				previous.GetCheckpoint(previous.FindShard(head.Shard)).Less(state.GetCheckpoint(state.FindShard(head.Shard)))
+		}) {
+			err = logHead{s, s.pools.sink}.execute(ctx, reportCatchUpProgress)
+		}
+		if err != nil || state.HasPassed(heads...) {
+			return err
+		}
+		if previous = state; !backoff.Sleep(ctx) {
+			return ctx.Err()
+		}
+	}
 }

@@ -27,6 +27,9 @@ DECLARE
   -- The rows of other write sides that NEW conflicts with, or NULL.
   conflicting_keys bytea[];
   is_answered boolean;
+  -- The last value of catch_up_progress, and the time at which it was first read.
+  progress int8;
+  progress_time timestamptz := start_time;
 BEGIN
   IF current_setting('{meta}.is_trial', true) = 'on' THEN
     RETURN NEW;
@@ -85,7 +88,10 @@ BEGIN
     IF is_answered THEN
       EXIT WHEN NOT {meta}.is_any_key_held(conflicting_keys);
     END IF;
-    IF is_row_api OR clock_timestamp() > start_time + '5s' THEN
+    IF progress IS DISTINCT FROM pg_sequence_last_value('{meta}.catch_up_progress') THEN
+      SELECT pg_sequence_last_value('{meta}.catch_up_progress'), clock_timestamp() INTO progress, progress_time;
+    END IF;
+    IF is_row_api OR clock_timestamp() > least(progress_time + '5s', start_time + '30s') THEN
       RAISE 'the row conflicts with a row of another write side, whose latest changes have not reached table % yet', {table_literal}
         USING ERRCODE = 'TS002', DETAIL = 'Catch-up ticket ' || ticket, HINT = 'Retry the transaction.';
     END IF;

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -13,6 +14,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/handoff"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
@@ -98,6 +100,40 @@ func TestStreamPassesAWriterThatWaitsForIt(t *testing.T) {
 	s.waitForQuery(s.source, "SELECT array_agg(id || ':' || rank ORDER BY id) FROM parcels", "{1:1,3:30,10:10}")
 	s.exec(s.source, "DELETE FROM parcels WHERE id = 10")
 	s.assertConverged()
+}
+
+func TestConflictWaitContinuesWhileTheSplitterMakesProgress(t *testing.T) {
+	s := newSplit(t, "parcels", "account_id", fmt.Sprintf(`CREATE TABLE parcels (id int PRIMARY KEY, account_id int NOT NULL,
+			rank int UNIQUE DEFERRABLE, note text);
+		INSERT INTO parcels SELECT id, %d, id FROM generate_series(1, 3) id`, findShardKey(0, 0)))
+	s.startDivided()
+	s.stopStreams()
+	s.exec(s.shards[0], "UPDATE parcels SET rank = 30 WHERE id = 3; DELETE FROM parcels WHERE id = 2")
+	insert := fmt.Sprintf("INSERT INTO parcels VALUES (%%d, %d, %%d)", findShardKey(1, 0))
+	// Row 3 is held until this transaction ends.
+	tx := s.begin(s.source, fmt.Sprintf(insert, 10, 10)+"; SAVEPOINT attempt")
+	s.startStreams()
+	if code := s.execUntilDefinite(tx, "ROLLBACK TO attempt; "+fmt.Sprintf(insert, 12, 2)); code != "" {
+		t.Fatalf("an insert with the rank of a deleted row had SQLSTATE %s, expected no error", code)
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	var updates sync.WaitGroup
+	defer updates.Wait()
+	defer cancel()
+	updates.Go(func() {
+		for wait.Sleep(ctx, 100*time.Millisecond) {
+			if _, err := s.shards[0].Exec(s.ctx, "UPDATE parcels SET note = now() WHERE id = 1"); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	const queryCanceled = "57014"
+	s.waitForSQLState(s.source, "SET LOCAL statement_timeout = '6s'; "+fmt.Sprintf(insert, 13, 3), queryCanceled)
+	cancel()
+	updates.Wait()
+	requireNoError(t, tx.Commit(s.ctx))
+	s.waitForQuery(s.source, "SELECT rank FROM parcels WHERE id = 3", "30")
+	s.exec(s.source, fmt.Sprintf(insert, 13, 3))
 }
 
 func TestSerializableWritersOfDistinctRowsCommitAfterAPartialCutover(t *testing.T) {

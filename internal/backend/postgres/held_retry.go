@@ -76,6 +76,10 @@ func (h *heldRowTable) retry(ctx context.Context) (wasEmpty bool, err error) {
 		}
 		reader := &transaction{binding: bound, connection: connection, batch: &pgx.Batch{}, roundsRows: !s.hasLog()}
 		plan, err = planResolution(ctx, reader, h.readPages(ctx, connection, shards, recorded))
+		// A row that fits awaits only the table's open writers, so a holder of a ticket keeps waiting for it.
+		if err == nil && len(plan.blocked) < plan.candidateCount {
+			_, err = connection.Exec(ctx, s.expand(reportCatchUpProgress))
+		}
 		return err
 	})
 	if err != nil || plan == nil {

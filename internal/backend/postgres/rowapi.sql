@@ -10,6 +10,8 @@ CREATE TABLE IF NOT EXISTS {meta}.held_plain_version (key_hash bytea PRIMARY KEY
 -- The last ticket that a writer has taken, and the last one that is answered. See conflict_wait.go.
 CREATE SEQUENCE IF NOT EXISTS {meta}.catch_up_request;
 CREATE SEQUENCE IF NOT EXISTS {meta}.catch_up_answer;
+-- Advances with the work that a holder of a ticket waits for.
+CREATE SEQUENCE IF NOT EXISTS {meta}.catch_up_progress;
 
 -- The highest value that each sequence of the other write side was seen to have. See sequence_checkpoint.go.
 CREATE TABLE IF NOT EXISTS {meta}.sequence_checkpoint (log int, column_name text, last_value int8 NOT NULL, PRIMARY KEY (log, column_name));
