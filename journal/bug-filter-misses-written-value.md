@@ -7,11 +7,14 @@
   and pads or rounds the filter's values. This covers both indexes and clients of every release.
 - **Test:** `TestFilterFindsTheValueThatAColumnHasRoundedOrPadded`, `TestFilterValuesAreCoercedLikeWrittenOnes`.
 - **Cost:** On PostgreSQL, each query is decoded twice. While a node gets filters on strings or floats, it reads both
-  definitions every 5 s. The first such search after 30 s waits for that, for at most 2 s.
+  definitions every 0.5 s. The first such search after 1 s waits for that, for at most 2 s.
 - **Defect of the first fix:** A model that reviewed it restarted a search node while PostgreSQL was down, and the filters
   missed again. A node now fetches the types at its start and keeps them in `description.json`. One that has never had
   them refuses such a search: `TestDescriptionSurvivesARestartWhileTheTablesAreDown`.
-- **Left**, by reading: After a change of a column's type, the cached one can apply for 30 s.
+- **Second defect:** After a change of a column's type, the cached one applied for 30 s. It now expires after 1 s:
+  `TestDescriptionFollowsATypeChangeAfterOneSecond`.
+- **Left:** That second (`TestKnownBugFilterUsesTheOldTypeDirectlyAfterAChange`), and 30 s after a refresh that no table
+  answered. A refresh per search would make every search wait for PostgreSQL, also while it is down.
 - **Wrong guess:** At first this was taken for a gap in the documents, because PostgreSQL's `price = 19.99` is false too.
   But a quoted literal or a parameter has the column's type, and matches.
 - **Rejected**, by reasoning: Storing 19.99 and `"US"` would change the cells and hashes of every such row in a running

@@ -20,8 +20,11 @@ import (
 
 const (
 	// A call starts a refresh of a description that has descriptionRefreshAge, and from maxDescriptionAge waits for it.
-	descriptionRefreshAge, maxDescriptionAge = 5 * time.Second, 30 * time.Second
-	descriptionTimeout                       = 2 * time.Second
+	// That is less than the lag which a search reports as 0.
+	descriptionRefreshAge, maxDescriptionAge = time.Second / 2, time.Second
+	// maxFallbackAge replaces maxDescriptionAge after a refresh that no table answered, so that an outage delays few searches.
+	maxFallbackAge     = 30 * time.Second
+	descriptionTimeout = 2 * time.Second
 )
 
 // descriptionCache keeps the last description of a PostgreSQL table, also in the file at path, because a search must not
@@ -40,17 +43,22 @@ type cachedDescription struct {
 	change.TableDescription
 	refreshedAt    time.Time
 	schemaRevision int
+	maxAge         time.Duration
 }
 
 // getDescription returns Unavailable if no table has ever answered this node.
 func (c *descriptionCache) getDescription(schemaRevision int) (change.TableDescription, error) {
 	cached := c.cached.Load()
-	isExpired := cached == nil || cached.schemaRevision != schemaRevision || time.Since(cached.refreshedAt) > maxDescriptionAge
+	isExpired := cached == nil || cached.schemaRevision != schemaRevision || time.Since(cached.refreshedAt) > cached.maxAge
 	if isExpired || time.Since(cached.refreshedAt) > descriptionRefreshAge {
 		refreshed := c.refreshes.DoChan(strconv.Itoa(schemaRevision), func() (any, error) {
-			description, isKnown := c.refreshDescription()
+			fetched, maxAge := c.fetch(), maxDescriptionAge
+			if len(fetched) == 0 {
+				maxAge = maxFallbackAge
+			}
+			description, isKnown := c.refreshDescription(fetched)
 			if isKnown {
-				c.cached.Store(&cachedDescription{description, time.Now(), schemaRevision})
+				c.cached.Store(&cachedDescription{description, time.Now(), schemaRevision, maxAge})
 			}
 			return description, nil
 		})
@@ -64,9 +72,8 @@ func (c *descriptionCache) getDescription(schemaRevision int) (change.TableDescr
 	return cached.TableDescription, nil
 }
 
-// refreshDescription returns the description from a table, or else from memory, or else from the file.
-func (c *descriptionCache) refreshDescription() (description change.TableDescription, isKnown bool) {
-	fetched := c.fetch()
+// refreshDescription returns the description in fetched, or else from memory, or else from the file.
+func (c *descriptionCache) refreshDescription(fetched []byte) (description change.TableDescription, isKnown bool) {
 	stored, _ := os.ReadFile(c.path)
 	if json.Unmarshal(fetched, &description) != nil {
 		if cached := c.cached.Load(); cached != nil {
