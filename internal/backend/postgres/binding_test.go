@@ -93,3 +93,26 @@ func TestOtherProcessesFollowASecondSplit(t *testing.T) {
 		s.openOtherProcess().abort()
 	}
 }
+
+// An abort drops the shards' types, so the second split's have other OIDs.
+func TestOtherProcessesFollowTheTypesOfASecondSplit(t *testing.T) {
+	s := newSplit(t, "parcels", "id", `CREATE TYPE state AS ENUM ('new', 'sent');
+		CREATE TABLE parcels (id int, kind state, status state, PRIMARY KEY (id, kind))`)
+	gateway := s.openOtherProcess().stores[1]
+	typeOIDs := map[string]bool{}
+	for _, status := range []string{"new", "sent"} {
+		s.start().handOff(true)
+		typeOIDs[s.queryText(s.shards[0], "SELECT atttypid FROM pg_attribute WHERE attrelid = to_regclass('parcels') AND attname = 'kind'")] = true
+		key, value := s.encodeRow(map[string]any{"id": findShardKey(0, 0), "kind": "new", "status": status})
+		_, err := s.sendWrite(gateway, &change.Write{Operation: change.OperationPut, Key: key, Value: value})
+		requireNoError(t, err)
+		if result, err := gateway.Read(s.ctx, &change.Read{Key: key}); err != nil || !bytes.Equal(result.Value, value) {
+			t.Fatalf("Read returned value %q and error %v, expected %q", result.Value, err, value)
+		}
+		s.handOff(false)
+		s.abort()
+	}
+	if len(typeOIDs) != 2 {
+		t.Fatalf("the shard's type had OIDs %v, expected two", typeOIDs)
+	}
+}

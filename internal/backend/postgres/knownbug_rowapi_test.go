@@ -25,3 +25,30 @@ func TestKnownBugPlainSQLVersionsAreUnordered(t *testing.T) {
 		t.Fatalf("the version rose from %s to %s: make this a regular test, and remove the known issue", written, updated)
 	}
 }
+
+// Expected to fail: see journal/bug-abort-changes-version.md. The test passes while an abort changes a row's version.
+func TestKnownBugAbortFailsAValidCondition(t *testing.T) {
+	s := newSplit(t, "parcels", "id", "CREATE TABLE parcels (id int PRIMARY KEY, note text)").start()
+	version := s.assertOutcome(s.total, s.newPut(1, nil), change.OutcomeCreated)
+	s.abort()
+	s.assertOutcome(s.total, addCondition(s.newPut(1, nil), version), change.OutcomePreconditionFailed)
+}
+
+// Expected to fail: see journal/bug-abort-changes-version.md. The test passes while a dropped column changes a row's version.
+func TestKnownBugDroppedColumnChangesAContentVersion(t *testing.T) {
+	s, cluster := newMigratableSplit(t, `CREATE TABLE shipments (shipment_id int PRIMARY KEY, account_id int NOT NULL, note text);
+		INSERT INTO shipments VALUES (1, 1, 'first')`)
+	key, _ := s.encodeRow(map[string]any{"shipment_id": 1, "account_id": 1})
+	readRow := func() (result change.ReadResult) {
+		s.waitUntil(func() (err error) {
+			result, err = s.total.Read(s.ctx, &change.Read{Key: key, OwnerOnly: true})
+			return err
+		})
+		return result
+	}
+	before := readRow().Version
+	s.runMigration(cluster, "ALTER TABLE shipments DROP note")
+	if readRow().Version == before {
+		t.Fatalf("the row has kept version %s: make this a regular test, and remove the known issue", before)
+	}
+}
