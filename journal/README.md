@@ -110,6 +110,8 @@ give the verdict on a fault that an earlier entry left open.
 |---|---|
 | [weakened-tests.md](weakened-tests.md) | Tests that the fixes had weakened |
 | [cost-of-fixes.md](cost-of-fixes.md) | What the fixes on hot paths cost |
+| [bug-conflict-wait-times-out.md](bug-conflict-wait-times-out.md) | A valid write failed behind a slow stream |
+| [bug-abort-changes-version.md](bug-abort-changes-version.md) | An abort or a dropped column fails a valid `If-Match` |
 | [bug-import-misreads-nested-times.md](bug-import-misreads-nested-times.md) | Import misread dates within arrays, ranges and composites |
 | [bug-money-skips-decimal-comma.md](bug-money-skips-decimal-comma.md) | A decimal comma multiplied an amount of `money` |
 | [bug-opensearch-certificate-fails-requests.md](bug-opensearch-certificate-fails-requests.md) | One OpenSearch address with an invalid certificate failed requests |
