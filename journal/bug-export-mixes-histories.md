@@ -16,3 +16,5 @@
   nothing was lost. So can one whose replica fails after the other table has restarted.
 - **Regression:** A model that reviewed the fix found that one replica's crash failed an export under writes. The scan
   for the lower bound did not ask for the history ID, and the test's mock supplied it regardless. Both are corrected.
+- **Open:** `TestKnownBugExportFailsAfterRestartsThatLostNoWrite` shows the failure after the other table's restart. No fix
+  was attempted: the export reports it and can be repeated, whereas a looser comparison could pass a mixed one.
