@@ -24,4 +24,5 @@ the fixes, and the longest write 0.32 and 0.27 s (one run each).
   1.2 ms for `find_alteration`. In a new session that one takes 15 ms instead of 9.
 - **Open:** A cutover still starts 80 to 250 sessions, and 13 to 44 at d7954b1. The guess is that an attempt that misses its
   800 ms cancels its queries, so that the next one has new sessions. That was not tested.
-- **Test:** None, because only a wall-clock limit on a saturated machine shows it.
+- **Tests:** `TestHandoffThatWaitsForAWriterSeeksNoStalledSession` and `TestStoppingTheStateLockWatchCancelsNoQuery` for the
+  second cause. Only a wall-clock limit on a saturated machine shows the rest.

@@ -5,5 +5,6 @@
   an earlier lost migration had dropped a column.
 - **Cause:** An unchanged schema file skipped the copies, and a table lost only the last migration's dropped columns.
 - **Fix:** Such a file alters the combined copies too, and a table loses every column that any migration has dropped.
-- **Test:** `TestRestoredCombinedCopyGetsEveryMigrationThatItHasLost`.
+- **Tests:** `TestRestoredCombinedCopyGetsEveryMigrationThatItHasLost`,
+  `TestUnchangedSchemaFileAltersACombinedCopyThatLacksAMigration`.
 - **Cost:** An unchanged schema file needs the combined copies to answer.

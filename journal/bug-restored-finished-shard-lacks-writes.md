@@ -16,3 +16,10 @@
 - **Open:** A backup from after the controller's last record, if the reader has restarted too. Closing that gap would put
   a commit of the controller before each batch, and streams have to continue without it. The script in `test/knownbugs`
   now restarts the splitters, and shows this case.
+- **Failed attempt:** Before it served, the shard also passed the index's checkpoint to `CheckTotalChange`. The script's
+  shards then waited. But with the source gone for good, a restored shard answered 503 until `--accept-data-loss`, after which
+  the repair erased the later write, which only the index had. Without the change that write is saved in `lost-writes/`.
+  With the search nodes stopped too, the script still read the old row.
+- **No complete fix:** With the source and the index down, the running nodes cannot distinguish this restore from a plain
+  restart at the time of the backup, which has to serve. Only a record elsewhere of each write could, and a finished shard
+  has to take writes with no other node running.
