@@ -16,7 +16,7 @@ import (
 
 const ownAlterationAdvice = "if the source already has the change, run `tablesplit migrate` without a file"
 
-func (a *alteration) runOnce(ctx context.Context, script pgddl.Script, shardGrants []string) error {
+func (a *alteration) runOnce(ctx context.Context, script pgddl.Script, shardGrants []string, isCutOver bool) error {
 	if len(script.Statements) == 0 {
 		return nil
 	} else if !a.isInstalled {
@@ -48,6 +48,9 @@ func (a *alteration) runOnce(ctx context.Context, script pgddl.Script, shardGran
 	if err == nil {
 		err = checkScriptEffect(script, before, after)
 	}
+	if err == nil && isCutOver {
+		err = checkEffectOnWriteSides(before, after)
+	}
 	if err == nil {
 		err = a.recordRevocations(ctx, oldGrants)
 	}
@@ -75,6 +78,10 @@ type tableSummary struct {
 	CaptureFault           string
 	// CompositeFields has the fields of each composite type in the table's values. It is empty before the log starts.
 	CompositeFields map[string]string
+	// UniqueIndexOIDs leaves out the partitions of an index.
+	UniqueIndexOIDs []uint32
+	// SequenceNames has the sequences that the table's columns own or call, by OID.
+	SequenceNames map[string]string
 }
 
 var tableSummaryQuery = pgtable.BuildUsedTypes("(SELECT relation FROM {meta}.list_relations() WHERE link = 'root')") + `
@@ -83,7 +90,13 @@ SELECT ARRAY(SELECT link FROM {meta}.list_relations()), {meta}.list_properties()
   coalesce({meta}.find_capture_fault(), ''),
   (SELECT jsonb_object_agg(type::regtype::text, ARRAY(SELECT (attnum, attname, atttypid, atttypmod) FROM pg_attribute
       WHERE attrelid = typrelid AND attnum > 0 ORDER BY attnum)::text)
-    FROM used JOIN pg_type ON oid = type, {meta}.store WHERE typtype = 'c' AND has_had_slot)`
+    FROM used JOIN pg_type ON oid = type, {meta}.store WHERE typtype = 'c' AND has_had_slot),
+  ARRAY(SELECT indexrelid FROM {meta}.list_relations() JOIN pg_index ON indrelid = relation JOIN pg_class ON oid = indexrelid
+    WHERE indisunique AND indisvalid AND NOT indisprimary AND NOT relispartition),
+  (SELECT jsonb_object_agg(oid, relname) FROM pg_class WHERE relkind = 'S' AND oid = ANY(ARRAY(
+    SELECT objid FROM {meta}.list_relations() JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = relation
+    UNION SELECT refobjid FROM {meta}.list_relations() JOIN pg_attrdef d ON adrelid = relation
+      JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid)))`
 
 func (a *alteration) summarizeTable(ctx context.Context) (tableSummary, error) {
 	rows, _ := a.connection.Query(ctx, a.store.expand(tableSummaryQuery))
@@ -103,8 +116,25 @@ func checkScriptEffect(script pgddl.Script, before, after tableSummary) error {
 		return fmt.Errorf("after the SQL the table %s: disable only your own triggers, by their names, "+
 			"and update rows on their write side", after.CaptureFault)
 	case after.UniqueIndexCount < before.UniqueIndexCount && slices.ContainsFunc(script.Indexes, pgddl.IndexStatement.IsUnique):
-		return errors.New("the SQL drops a unique index before its new one is built, so duplicates could be written: " +
-			"create the new index in a migration of its own first")
+		return errUniqueIndexReplaced
+	}
+	return nil
+}
+
+var errUniqueIndexReplaced = errors.New("the SQL drops a unique index before its new one is built, so duplicates could be written: " +
+	"create the new index in a migration of its own first")
+
+// checkEffectOnWriteSides refuses what a shard cannot follow while it takes writes.
+func checkEffectOnWriteSides(before, after tableSummary) error {
+	for oid, name := range after.SequenceNames {
+		if previous, wasUsed := before.SequenceNames[oid]; wasUsed && previous != name {
+			return fmt.Errorf("after a cutover a migration cannot rename sequence %q: rename it on the source and on each shard yourself", previous)
+		}
+	}
+	isDropped := func(oid uint32) bool { return !slices.Contains(after.UniqueIndexOIDs, oid) }
+	isCreated := func(oid uint32) bool { return !slices.Contains(before.UniqueIndexOIDs, oid) }
+	if slices.ContainsFunc(before.UniqueIndexOIDs, isDropped) && slices.ContainsFunc(after.UniqueIndexOIDs, isCreated) {
+		return errUniqueIndexReplaced
 	}
 	return nil
 }

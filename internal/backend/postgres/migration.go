@@ -107,7 +107,7 @@ func (m Migrator) AlterSource(
 					return err
 				}
 			}
-			if err := a.runOnce(ctx, script, shardGrants); err != nil {
+			if err := a.runOnce(ctx, script, shardGrants, len(writeSides) > 0); err != nil {
 				return err
 			}
 			if migration, err = a.planMigration(ctx, current); err == nil && len(writeSides) > 0 {

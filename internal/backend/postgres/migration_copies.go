@@ -204,6 +204,9 @@ func (a *copyAlteration) alterTable(ctx context.Context, before *pgtable.Table, 
 	isLoaded, isOwner, err := tableDefinition{a.store}.readProgress(ctx, a.connection)
 	a.installer.KeepsPartitions = isOwner
 	if err == nil {
+		err = a.installer.RenameUniqueIndexes(ctx)
+	}
+	if err == nil {
 		err = a.installer.DropObsoleteObjects(ctx)
 	}
 	if err == nil {

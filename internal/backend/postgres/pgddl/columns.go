@@ -32,7 +32,7 @@ func (i *Installer) AlterColumns(
 	// A generated column follows the columns that it reads.
 	for _, column := range slices.Backward(actual.Columns) {
 		isObsolete := column.Generated != "" || slices.Contains(droppedNames, column.Name)
-		if expected := i.Blueprint.Table.FindColumn(column.Name); isObsolete && expected == nil {
+		if expected := i.Blueprint.Table.FindColumn(column.Name); isObsolete && expected == nil || isVirtualColumnReplaced(&column, expected) {
 			alter("DROP COLUMN " + pgtable.Quote(column.Name))
 		} else if column.Generated == "s" && expected.Generated == "" {
 			alter("ALTER COLUMN " + pgtable.Quote(column.Name) + " DROP EXPRESSION")
@@ -40,7 +40,7 @@ func (i *Installer) AlterColumns(
 	}
 	for _, column := range i.Blueprint.Table.Columns {
 		switch name, clause := pgtable.Quote(column.Name), buildColumnClause(column, collation); {
-		case actual.FindColumn(column.Name) != nil:
+		case actual.FindColumn(column.Name) != nil && !isVirtualColumnReplaced(actual.FindColumn(column.Name), &column):
 		case column.Generated != "":
 			alter("ADD COLUMN " + clause + i.buildValueClause(column))
 		default:
@@ -61,4 +61,10 @@ func (i *Installer) AlterColumns(
 		_, err = i.Connection.Exec(ctx, i.resolveSchema(strings.Join(statements, ";\n")))
 	}
 	return err
+}
+
+// isVirtualColumnReplaced reports whether the source has dropped a generated column, and added a virtual one with its name.
+func isVirtualColumnReplaced(actual, expected *pgtable.Column) bool {
+	return expected != nil && expected.Generated == "v" && actual.Generated != "" &&
+		(actual.SQLType != expected.SQLType || !areEquivalent(expected.Expression, actual.Expression))
 }

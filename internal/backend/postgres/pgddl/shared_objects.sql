@@ -77,12 +77,14 @@ SELECT object || jsonb_build_object('Phase', phase) FROM (
   FROM reference JOIN pg_extension ON catalog = 'pg_extension' AND name = quote_ident(extname)
 
   UNION ALL SELECT phase, position, rank, jsonb_build_object('Name', format('value %L of type %s', enumlabel, name),
-    'IsPart', true, 'Definition', previous, 'Create', ARRAY[format('ALTER TYPE %s ADD VALUE IF NOT EXISTS %L %s', name, enumlabel,
-      coalesce('AFTER ' || quote_literal(previous), 'BEFORE ' || quote_literal(following)))])
+    'IsPart', true, 'Definition', previous, 'Create', ARRAY[coalesce(addition || ' AFTER ' || quote_literal(previous),
+      -- The source's second value may be new too, so the first one goes before whichever is first there.
+      'DO ' || quote_literal(format('BEGIN EXECUTE concat(%L, (SELECT '' BEFORE '' || quote_literal(enumlabel) FROM pg_enum '
+        'WHERE enumtypid = %L::regtype ORDER BY enumsortorder LIMIT 1)); END', addition, name)))])
   FROM user_type t, LATERAL (
-    SELECT enumlabel, row_number() OVER labels, lag(enumlabel) OVER labels, lead(enumlabel) OVER labels
-    FROM pg_enum WHERE enumtypid = t.oid WINDOW labels AS (ORDER BY enumsortorder)) label(enumlabel, rank,
-      previous, following)
+    SELECT enumlabel, row_number() OVER labels, lag(enumlabel) OVER labels
+    FROM pg_enum WHERE enumtypid = t.oid WINDOW labels AS (ORDER BY enumsortorder)) label(enumlabel, rank, previous),
+    format('ALTER TYPE %s ADD VALUE IF NOT EXISTS %L', name, enumlabel) addition
 
   UNION ALL SELECT phase, position, 1, jsonb_build_object('Name', kind || ' of type ' || name, 'Definition', clause,
     'Create', ARRAY[format('ALTER DOMAIN %s %s', name, clause)])

@@ -27,9 +27,10 @@
   UNION ALL SELECT 'the increment of the sequence' || suffix, seqincrement::text,
     format('ALTER SEQUENCE IF EXISTS %s INCREMENT %s', shard_name, seqincrement), false, false FROM sequence_column
   UNION ALL SELECT 'DEFAULT' || suffix, 'DEFAULT ' || coalesce(expression, 'NULL'),
-    alteration || coalesce('SET DEFAULT ' || expression, 'DROP DEFAULT'), false, false
+    alteration || 'DROP IDENTITY IF EXISTS; ' || alteration || coalesce('SET DEFAULT ' || expression, 'DROP DEFAULT'), false, false
     FROM table_column WHERE attgenerated = '' AND attidentity = '' AND coalesce(expression, '') !~ 'nextval\('
-  UNION ALL SELECT 'a sequence' || suffix, attidentity::text, '', false, false
+  UNION ALL SELECT 'a sequence' || suffix, attidentity::text,
+    coalesce(alteration || 'SET GENERATED ' || CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END, ''), false, false
     FROM table_column WHERE attidentity <> '' OR expression ~ 'nextval\('
   UNION ALL SELECT 'NOT NULL' || suffix, is_set::text,
     alteration || CASE WHEN is_set THEN 'SET' ELSE 'DROP' END || ' NOT NULL', false, true

@@ -1,0 +1,15 @@
+# Five migrations committed on the source and not on the shards
+
+- **Found by:** a model that tested the operator's commands.
+
+| SQL | Symptom and cause | Fix |
+|---|---|---|
+| A virtual column is dropped and added with another expression | The shards kept the old one, because columns are matched by name | They drop and add it too |
+| `SET GENERATED`, `DROP IDENTITY` | The shards had no statement for either | They run them |
+| A column's sequence is renamed | A new default named a sequence that the shards lack, and was skipped | Refused after a cutover |
+| Two enum values are added before the first | Each named the other as its neighbour | The first goes before the shard's first value |
+| A function is dropped and created with another parameter name | `CREATE OR REPLACE` fails on the shards with 42P13, and the streams can wait | Open. The shards would have to drop and restore whatever depends on it in one transaction |
+
+- **Tests:** `TestWriteSideFollowsIdentityChangesAndLeadingEnumValues`, `TestWriteSideFollowsAReplacedVirtualColumn`,
+  `TestMigrationAfterACutoverReplacesNoUniqueIndexAndRenamesNoSequence`, `TestKnownBugShardsCannotFollowARenamedFunctionParameter`.
+- **Cost:** None.
