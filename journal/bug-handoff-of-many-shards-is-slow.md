@@ -26,3 +26,8 @@ the fixes, and the longest write 0.32 and 0.27 s (one run each).
   800 ms cancels its queries, so that the next one has new sessions. That was not tested.
 - **Tests:** `TestHandoffThatWaitsForAWriterSeeksNoStalledSession` and `TestStoppingTheStateLockWatchCancelsNoQuery` for the
   second cause. Only a wall-clock limit on a saturated machine shows the rest.
+
+## A shared read of `pg_stat_activity`
+
+In a failed attempt, the slow steps of all shards shared one read per server. With the same set-up the first cutover took 5.7
+and 4.9 s, against 4.7 and 6.6 s at 8c2580d, and 2.9 s at d7954b1 (one run). Only the rollback of d7954b1 completed.
