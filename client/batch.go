@@ -49,7 +49,7 @@ func (c *Client) PutBatchEncoded(ctx context.Context, rows []EncodedRow) error {
 	defer cancel()
 	// Receipts are per shard, so all parts can share one request id.
 	request, sessionIndex := c.batchSessions.acquire()
-	batch := &batchCall{client: c, request: request, slots: make(chan struct{}, maxBatchConcurrency)}
+	batch := &batchCall{client: c, request: request, slots: make(chan struct{}, maxBatchConcurrency), savedShards: map[int]bool{}}
 	defer c.batchSessions.release(sessionIndex)
 
 	totalRows, shardRows := make([]EncodedRow, 0, len(rows)), []EncodedRow(nil)
@@ -82,10 +82,21 @@ func (c *Client) PutBatchEncoded(ctx context.Context, rows []EncodedRow) error {
 		if batch.mayHaveApplied {
 			batch.recordAbandonedRows(append(totalRows, shardRows...))
 		}
-		return classifyWriteError(ctx, batch.err, batch.mayHaveApplied)
+		return &batchError{classifyWriteError(ctx, batch.err, batch.mayHaveApplied), batch.savedShards}
 	}
 	return nil
 }
+
+// batchError is the error of a batch, some of whose shards may have saved their rows.
+type batchError struct {
+	error
+	savedShards map[int]bool
+}
+
+func (e *batchError) Unwrap() error { return e.error }
+
+// IsShardSaved reports whether the batch's rows of shard were acknowledged, so that import does not write them again.
+func (e *batchError) IsShardSaved(shard int) bool { return e.savedShards[shard] }
 
 // batchCall is the state of one PutBatch.
 type batchCall struct {
@@ -97,6 +108,7 @@ type batchCall struct {
 	mutex          sync.Mutex
 	err            error
 	mayHaveApplied bool
+	savedShards    map[int]bool
 }
 
 // recordAbandonedRows makes the client cancel the batch before it writes one of rows again.
@@ -110,13 +122,16 @@ func (b *batchCall) recordAbandonedRows(rows []EncodedRow) {
 	}
 }
 
-func (b *batchCall) recordResult(err error, mayHaveApplied bool) {
+func (b *batchCall) recordResult(rows []EncodedRow, err error, mayHaveApplied bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	_, isDefinite := classByCode[failure.CodeOf(err)]
 	b.mayHaveApplied = b.mayHaveApplied || mayHaveApplied || (err != nil && !isDefinite)
 	if b.err == nil {
 		b.err = err
+	}
+	for _, row := range rows {
+		b.savedShards[row.Shard] = err == nil
 	}
 }
 
@@ -145,11 +160,11 @@ func (b *batchCall) sendToTotal(ctx context.Context, rows []EncodedRow) {
 		return err
 	})
 	if failure.Is(err, failure.WrongOwner) {
-		b.recordResult(nil, isUnknown)
+		b.recordResult(nil, nil, isUnknown)
 		b.startPerShard(ctx, rows)
 		return
 	}
-	b.recordResult(err, isUnknown || err == nil)
+	b.recordResult(rows, err, isUnknown || err == nil)
 }
 
 // startPerShard sends one request per shard.
@@ -165,7 +180,7 @@ func (b *batchCall) startPerShard(ctx context.Context, rows []EncodedRow) {
 			buffers := b.client.getScratch()
 			defer b.client.scratch.Put(buffers)
 			reply, err := b.client.callOwner(ctx, shard, rows[0].Key, change.MethodWriteBatch, b.encodeRequest(buffers, rows))
-			b.recordResult(err, reply.isUnknown || err == nil)
+			b.recordResult(rows, err, reply.isUnknown || err == nil)
 		})
 	}
 }

@@ -1,9 +1,13 @@
 package operator
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
@@ -23,6 +27,13 @@ func TestFilterFindsTheValueThatAColumnHasRoundedOrPadded(t *testing.T) {
 	}
 	source.runSQL("UPDATE shipments SET country = 'US', rate = 19.99 WHERE shipment_id = 1")
 	s.runCommands("migrate "+s.writeSchema(definition), "start", "wait --until ready")
+	// The tables may be down at the first search.
+	for _, node := range s.cluster.Config.ListNodes(config.RoleSearch) {
+		s.waitUntil(node.Name+" has stored the types of the added columns", func() bool {
+			description, _ := os.ReadFile(filepath.Join(s.cluster.FindNode(node.Name).DataDirectory, "description.json"))
+			return strings.Contains(string(description), "country")
+		})
+	}
 	connection := s.connect(s.cluster.Config)
 	s.waitUntil("the filter matches the row", func() bool {
 		result, err := connection.Search(t.Context(), client.Query{Filter: map[string]any{"country": "US", "rate": 19.99}})

@@ -102,10 +102,9 @@ func (p *postponedRows) putRows(ctx context.Context, postponed []*postponedRow) 
 	// In a batch, the last row with a key wins.
 	postponed = slices.SortedFunc(slices.Values(postponed), func(a, b *postponedRow) int { return a.line - b.line })
 	rows, lines := splitPostponedRows(postponed)
-	err := p.writers.putRows(ctx, rows)
-	if err == nil {
-		p.recordSavedRows(rows, lines)
-		for _, row := range postponed {
+	_, unsavedLines, err := p.writers.putRows(ctx, rows, lines)
+	for _, row := range postponed {
+		if _, isUnsaved := slices.BinarySearch(unsavedLines, row.line); !isUnsaved {
 			row.err = nil
 		}
 	}

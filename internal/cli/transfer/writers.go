@@ -195,15 +195,32 @@ func measureBatch(rows []client.EncodedRow) (count int) {
 	return count
 }
 
-// putRows sends one batch, and counts its rows if they are saved.
-func (s *writerSet) putRows(ctx context.Context, rows []client.EncodedRow) error {
-	err := s.pacer.run(ctx, rows, func() error { return s.destination.PutBatchEncoded(ctx, rows) })
-	if err == nil {
-		s.savedRowCount.Add(int64(len(rows)))
-	} else if !isRejection(err) {
-		return fmt.Errorf("save a batch of %d rows: %w", len(rows), err)
+// putRows sends one batch, counts and records its saved rows, and returns the others. A saved row must not be sent again,
+// because that would fire the table's update triggers.
+func (s *writerSet) putRows(
+	ctx context.Context, rows []client.EncodedRow, lines []int,
+) (unsavedRows []client.EncodedRow, unsavedLines []int, err error) {
+	err = s.pacer.run(ctx, rows, func() error { return s.destination.PutBatchEncoded(ctx, rows) })
+	savedRows, savedLines := rows, lines
+	if isRejection(err) {
+		var batchErr interface{ IsShardSaved(shard int) bool }
+		hasShardResults := errors.As(err, &batchErr)
+		savedRows, savedLines = nil, nil
+		for index, row := range rows {
+			if hasShardResults && batchErr.IsShardSaved(s.destination.Schema().ComputeShard(row.Key, s.destination.ShardCount())) {
+				savedRows, savedLines = append(savedRows, row), append(savedLines, lines[index])
+			} else {
+				unsavedRows, unsavedLines = append(unsavedRows, row), append(unsavedLines, lines[index])
+			}
+		}
+	} else if err != nil {
+		return rows, lines, fmt.Errorf("save a batch of %d rows: %w", len(rows), err)
 	}
-	return err
+	s.savedRowCount.Add(int64(len(savedRows)))
+	if s.postponed != nil && len(savedRows) > 0 {
+		s.postponed.recordSavedRows(savedRows, savedLines)
+	}
+	return unsavedRows, unsavedLines, err
 }
 
 // rejectRow reports a bad row, and returns errImportEnded if the import does not skip it.
@@ -226,7 +243,7 @@ func (s *writerSet) saveBatch(ctx context.Context, writer int, rows []client.Enc
 	if err := s.waitForEarlierRows(ctx, 0); err != nil {
 		return err
 	}
-	err := s.putRows(ctx, rows)
+	rows, lines, err := s.putRows(ctx, rows, lines)
 	if s.postponed != nil && len(rows) > 1 && failure.DescribeMissingReference(err) != "" {
 		if isPostponed := s.postponed.findAbsentReferences(ctx, rows); len(isPostponed) > 0 {
 			if rows, lines = s.postponed.addSelectedRows(rows, lines, isPostponed, err); len(rows) == 0 {
@@ -247,8 +264,6 @@ func (s *writerSet) saveBatch(ctx context.Context, writer int, rows []client.Enc
 		}
 	}
 	switch {
-	case s.postponed != nil && err == nil:
-		s.postponed.recordSavedRows(rows, lines)
 	case s.postponed != nil && failure.DescribeMissingReference(err) != "":
 		s.postponed.addRow(rows[0], lines[0], err)
 		return nil

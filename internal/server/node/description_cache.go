@@ -72,6 +72,13 @@ func (c *descriptionCache) getDescription(schemaRevision int) (change.TableDescr
 	return cached.TableDescription, nil
 }
 
+// preloadRevision refreshes the description unless the last refresh was for schemaRevision, and a table answered it.
+func (c *descriptionCache) preloadRevision(schemaRevision int) {
+	if cached := c.cached.Load(); cached == nil || cached.schemaRevision != schemaRevision || cached.maxAge == maxFallbackAge {
+		_, _ = c.getDescription(schemaRevision) // The next call repeats a failed refresh.
+	}
+}
+
 // refreshDescription returns the description in fetched, or else from memory, or else from the file.
 func (c *descriptionCache) refreshDescription(fetched []byte) (description change.TableDescription, isKnown bool) {
 	stored, _ := os.ReadFile(c.path)

@@ -28,14 +28,11 @@ func (n *node) addFilterCoercion(middleware map[string]rpc.Middleware) map[strin
 	return middleware
 }
 
-// preloadDescription fills descriptions, because the tables may be down at the first search.
+// preloadDescription fills descriptions at the start and after each migration, because the tables may be down at the first search.
 func (n *node) preloadDescription(ctx context.Context, descriptions *descriptionCache) {
 	for wait.Sleep(ctx, time.Second/2) {
-		if !n.version.IsActive(clusterversion.V3) {
-			continue
-		}
-		if _, err := descriptions.getDescription(n.schema.GetLatest().GetRevision()); err == nil {
-			return
+		if n.version.IsActive(clusterversion.V3) {
+			descriptions.preloadRevision(n.schema.GetLatest().GetRevision())
 		}
 	}
 }

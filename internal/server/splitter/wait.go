@@ -107,11 +107,16 @@ func refuseAborted(state *controller.State) error {
 
 // waitUntilCopied returns after one pass finds every sink complete.
 func (s *Service) waitUntilCopied(ctx context.Context) error {
+	return s.waitForSinks(ctx, func(state *change.State, _ []int) bool { return state.IsComplete() })
+}
+
+// waitForSinks returns after one pass finds that isDone holds for the state and the shards of every sink.
+func (s *Service) waitForSinks(ctx context.Context, isDone func(state *change.State, shards []int) bool) error {
 	for {
 		var incomplete atomic.Pointer[change.Target]
 		if err := forEachTarget(s.Topology.Targets, func(target change.Target) error {
 			state, err := target.Sink.GetState(ctx)
-			if err == nil && !state.IsComplete() {
+			if err == nil && !isDone(state, target.Shards) {
 				incomplete.Store(&target)
 			}
 			return err
@@ -127,7 +132,7 @@ func (s *Service) waitUntilCopied(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			isComplete = state.IsComplete()
+			isComplete = isDone(state, incomplete.Load().Shards)
 		}
 	}
 }
@@ -136,7 +141,10 @@ func (s *Service) waitUntilCaughtUp(ctx context.Context) error {
 	if err := s.waitUntilHeadsPassed(ctx); err != nil {
 		return err
 	}
-	if err := s.waitUntilCopied(ctx); err != nil {
+	// A restarted sink refuses reads until it is confirmed, although it may have every row.
+	if err := s.waitForSinks(ctx, func(state *change.State, shards []int) bool {
+		return state.IsComplete() && state.CheckCaughtUp(shards...) == nil
+	}); err != nil {
 		return err
 	}
 	// A chunk or a patch can complete its range with rows that are still held.
