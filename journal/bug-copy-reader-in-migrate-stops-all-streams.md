@@ -10,3 +10,5 @@
   (`TestKnownBugLongQueryOnAShardLetsAMigrationStopTheStreams`).
 - **Tests:** `TestCombinedCopyDoesNotDelayTheDecisionOfAMigration`, `TestMigrationDropsNoColumnThatAViewOfAShardUses`.
 - **Cost:** The migration's indexes wait for such a copy.
+- **Attempt:** Step 1 waited for long lock holders on the shards. Its own tests were run, but it was not
+  tested enough to be merged.

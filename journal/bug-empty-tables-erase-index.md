@@ -31,3 +31,5 @@
   404 meanwhile, and after one write it looks like a restored backup.
 - **Test:** `TestEmptyTablesDoNotEraseTheIndex`.
 - **Cost:** A total table that never had a row needs the controller after a restart.
+- **Attempt:** A comparison of every row in place of the sample. Its own tests were run, but it was not
+  tested enough to be merged.

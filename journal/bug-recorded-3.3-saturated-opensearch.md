@@ -21,3 +21,5 @@
   lag shows as before.
   A model that reviewed the fix found that a response which a proxy loses on an open connection now delays the index for
   the stream's timeout, instead of about 6 s. That timeout was therefore lowered from 2 minutes.
+- **Attempt:** A write was repeated once `_tasks` no longer listed it. Its own tests were run, but it was not
+  tested enough to be merged.
