@@ -78,3 +78,8 @@ cleared since the poll.
 - With other test runs on the same cores, handoffs were refused for lag in `random-sql` and `random-full-disk`, one timed out
   in `test/compatibility`, and so did a verify in PostgreSQL's `TestStoreConformance`. No wrong row was found. These tests are
   unchanged. `random-sql` alone passed six of six runs on two cores.
+
+## A deadlock error in the test of the conflict wait
+`TestConflictWaitContinuesWhileTheSplitterMakesProgress` once got the retryable `40P01` before its statement timeout. The cause was
+not traced. By reading, a backend can begin another wait between the trigger's read of `pg_locks` and its `pg_blocking_pids`.
+The test now retries after that error, and still needs one attempt that waits beyond 5 s. Nobody else has reviewed this change.

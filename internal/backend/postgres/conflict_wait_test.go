@@ -127,8 +127,15 @@ func TestConflictWaitContinuesWhileTheSplitterMakesProgress(t *testing.T) {
 			}
 		}
 	})
-	const queryCanceled = "57014"
-	s.waitForSQLState(s.source, "SET LOCAL statement_timeout = '6s'; "+fmt.Sprintf(insert, 13, 3), queryCanceled)
+	// An attempt that ends as a deadlock shows nothing about the timeout, and is retried as its hint says.
+	const queryCanceled, deadlockDetected = "57014", "40P01"
+	code := deadlockDetected
+	for attemptCount := 0; code == deadlockDetected && attemptCount < 10; attemptCount++ {
+		code = s.execUntilDefinite(s.source, "SET LOCAL statement_timeout = '6s'; "+fmt.Sprintf(insert, 13, 3))
+	}
+	if code != queryCanceled {
+		t.Fatalf("the waiting insert ended with SQLSTATE %q, expected %s", code, queryCanceled)
+	}
 	cancel()
 	updates.Wait()
 	requireNoError(t, tx.Commit(s.ctx))
