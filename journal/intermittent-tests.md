@@ -83,3 +83,8 @@ cleared since the poll.
 `TestConflictWaitContinuesWhileTheSplitterMakesProgress` once got the retryable `40P01` before its statement timeout. The cause was
 not traced. By reading, a backend can begin another wait between the trigger's read of `pg_locks` and its `pg_blocking_pids`.
 The test now retries after that error, and still needs one attempt that waits beyond 5 s. Nobody else has reviewed this change.
+
+## An epoch that a test had fixed
+`TestRestoredFinishedShardAsksOtherNodesWithoutTheController` failed in 2 of 24 runs on contended cores. It waited for a message with
+epoch 3, but the takeover had reached epoch 5, and the shard rightly waited for that. The test now accepts any later epoch, and still
+requires that the shard refuses a write. Nobody else has reviewed this change.

@@ -304,7 +304,8 @@ func TestRestoredFinishedShardAsksOtherNodesWithoutTheController(t *testing.T) {
 	connection := s.connect(s.cluster.Config)
 	s.require(s.cluster.KillNodes(slices.Concat(s.listNodeNames(config.RoleSource), s.listNodeNames(config.RoleController))...))
 	s.restoreNodes(config.RoleShard)
-	s.waitUntilShardsReport("is in epoch 2, and waits for the total table, which has reached epoch 3")
+	// A takeover can raise the epoch by more than 1.
+	s.waitUntilShardsReport("is in epoch 2, and waits for the total table, which has reached epoch ")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	if _, err := connection.Put(ctx, client.Row{"shipment_id": 1, "account_id": 1, "status": "stale"}); err == nil {
