@@ -106,7 +106,7 @@ func TestAbandonedKeyedWriteIsCancelledAndStaysRepeatable(t *testing.T) {
 	}
 }
 
-// Expected to fail: see journal/bug-recorded-1.14-late-write.md. The test passes while the abandoned write is applied last.
+// Expected to fail: see journal/bugs/recorded-1.14-late-write.md. The test passes while the abandoned write is applied last.
 func TestKnownBugAbandonedWriteIsAppliedAfterAWriteOfAnotherClient(t *testing.T) {
 	cluster, c := startCluster(t)
 	deliverRequest := abandonWrite(t, cluster, func(ctx context.Context) error { return dropResult(c.Put(ctx, newShipment(7, "abandoned"))) })

@@ -103,19 +103,19 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 
 ## Bugs
 
-Each `bug-NAME.md` is one bug: who found it, how it showed, its cause, fix, test and cost. The `bug-recorded-*.md` files
+Each `bugs/NAME.md` is one bug: who found it, how it showed, its cause, fix, test and cost. The `bugs/recorded-*.md` files
 give the verdict on a fault that an earlier entry left open.
 
 | File | Subject |
 |---|---|
 | [weakened-tests.md](weakened-tests.md) | Tests that the fixes had weakened |
 | [cost-of-fixes.md](cost-of-fixes.md) | What the fixes on hot paths cost |
-| [bug-conflict-wait-times-out.md](bug-conflict-wait-times-out.md) | A valid write failed behind a slow stream |
-| [bug-abort-changes-version.md](bug-abort-changes-version.md) | An abort or a dropped column fails a valid `If-Match` |
-| [bug-import-misreads-nested-times.md](bug-import-misreads-nested-times.md) | Import misread dates within arrays, ranges and composites |
-| [bug-money-skips-decimal-comma.md](bug-money-skips-decimal-comma.md) | A decimal comma multiplied an amount of `money` |
-| [bug-opensearch-certificate-fails-requests.md](bug-opensearch-certificate-fails-requests.md) | One OpenSearch address with an invalid certificate failed requests |
-| [bug-database-configuration-faults.md](bug-database-configuration-faults.md) | Relative TLS paths, aliased URLs and long column names |
+| [bugs/conflict-wait-times-out.md](bugs/conflict-wait-times-out.md) | A valid write failed behind a slow stream |
+| [bugs/abort-changes-version.md](bugs/abort-changes-version.md) | An abort or a dropped column fails a valid `If-Match` |
+| [bugs/import-misreads-nested-times.md](bugs/import-misreads-nested-times.md) | Import misread dates within arrays, ranges and composites |
+| [bugs/money-skips-decimal-comma.md](bugs/money-skips-decimal-comma.md) | A decimal comma multiplied an amount of `money` |
+| [bugs/opensearch-certificate-fails-requests.md](bugs/opensearch-certificate-fails-requests.md) | One OpenSearch address with an invalid certificate failed requests |
+| [bugs/database-configuration-faults.md](bugs/database-configuration-faults.md) | Relative TLS paths, aliased URLs and long column names |
 | [bugs-backfill.md](bugs-backfill.md) | Bugs found in the copy, verify and the OpenSearch sink |
 | [bugs-bench.md](bugs-bench.md) | Bugs found by the fault runs on real processes |
 | [bugs-replication.md](bugs-replication.md) | Bugs in replication |

@@ -73,7 +73,7 @@ cleared since the poll.
 
 ## Failures on two cores, and at a load average of over 100
 - Seed 3 of `test/generated` failed on two cores: a write waited 5 s for a lagging row and got the documented `TS002`. For a
-  while the test accepted that error. It is strict again, and [the wait is fixed](bug-conflict-wait-times-out.md).
+  while the test accepted that error. It is strict again, and [the wait is fixed](bugs/conflict-wait-times-out.md).
 - The set-up of OpenSearch's `TestTwoNodes` cancelled an allocation that no longer existed. It now lists the copies again.
 - With other test runs on the same cores, handoffs were refused for lag in `random-sql` and `random-full-disk`, one timed out
   in `test/compatibility`, and so did a verify in PostgreSQL's `TestStoreConformance`. No wrong row was found. These tests are

@@ -11,4 +11,4 @@ change that it proposed.
 
 The last test's first seeds had bit 31 set by mistake, which adds the operator's commands to the forced recoveries. No
 test ran that combination. Seed 6442450947 and others failed with "the log of shard/0 is held after the abort", and
-that seed fails in the same way on d7954b1. See [its causes](bug-restore-during-command.md).
+that seed fails in the same way on d7954b1. See [its causes](bugs/restore-during-command.md).

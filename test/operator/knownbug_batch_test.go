@@ -10,7 +10,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 )
 
-// Expected to fail: see journal/bug-access-leads.md. The test passes while a batch within MaxBatchBytes is refused.
+// Expected to fail: see journal/bugs/access-leads.md. The test passes while a batch within MaxBatchBytes is refused.
 func TestKnownBugBatchWithOmittedColumnsExceedsTheRequestLimit(t *testing.T) {
 	s, source, _ := startSessionOnPostgreSQL(t)
 	connection := s.connect(s.cluster.Config)

@@ -9,7 +9,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 )
 
-// This is expected to fail: see journal/bug-export-mixes-histories.md. It depends on timing, so a success is only logged.
+// This is expected to fail: see journal/bugs/export-mixes-histories.md. It depends on timing, so a success is only logged.
 func TestKnownBugExportFailsAfterRestartsThatLostNoWrite(t *testing.T) {
 	s := startSmallSession(t, 1, false)
 	s.runCommands("start", "wait --until copied")

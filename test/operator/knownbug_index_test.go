@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// Expected to fail: see journal/bug-large-indexed-value-stops-stream.md. The test passes while the index refuses the row.
+// Expected to fail: see journal/bugs/large-indexed-value-stops-stream.md. The test passes while the index refuses the row.
 func TestKnownBugIndexCannotHoldAVeryLargeRow(t *testing.T) {
 	s, source, _ := startSessionOnPostgreSQL(t)
 	s.runCommands("start", "wait --until ready")
@@ -18,7 +18,7 @@ func TestKnownBugIndexCannotHoldAVeryLargeRow(t *testing.T) {
 	})
 }
 
-// Expected to fail: see journal/bug-empty-tables-erase-index.md. The test passes while the index loses the last copy of 10 rows.
+// Expected to fail: see journal/bugs/empty-tables-erase-index.md. The test passes while the index loses the last copy of 10 rows.
 func TestKnownBugIndexIsErasedIfTheSourceHasMostOfItsRows(t *testing.T) {
 	s := startErasedSessionOnPostgreSQL(t, "DELETE FROM shipments WHERE shipment_id > 90")
 	s.waitForRepeatedCommand("abort")

@@ -11,7 +11,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
-// Expected to fail: see journal/bug-vacuum-full-stops-stream.md. The test passes while the alteration is reported.
+// Expected to fail: see journal/bugs/vacuum-full-stops-stream.md. The test passes while the alteration is reported.
 func TestKnownBugVacuumFullIsTakenForARewrite(t *testing.T) {
 	s := newSplit(t, "shipments", "shipment_id", shipmentsSetup+removeToastTable+`;
 		ALTER TABLE shipments ADD priority int DEFAULT 3; ALTER TABLE shipments ALTER priority DROP DEFAULT`)
@@ -21,7 +21,7 @@ func TestKnownBugVacuumFullIsTakenForARewrite(t *testing.T) {
 	s.assertQuery(s.source, "SELECT "+s.getMetadata()+".find_alteration()", "was rewritten by ALTER TABLE")
 }
 
-// Expected to fail: see journal/bug-combined-copy-rounds-key.md. The test passes while SQL finds no row or another value.
+// Expected to fail: see journal/bugs/combined-copy-rounds-key.md. The test passes while SQL finds no row or another value.
 func TestKnownBugCombinedCopyLacksValuesThatPostgreSQLCannotStore(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ keyColumn, shownRow string }{
@@ -50,7 +50,7 @@ func TestKnownBugCombinedCopyLacksValuesThatPostgreSQLCannotStore(t *testing.T) 
 	}
 }
 
-// Expected to fail: see journal/bug-wait-trigger-aborts-serializable.md. The test passes while a transaction fails.
+// Expected to fail: see journal/bugs/wait-trigger-aborts-serializable.md. The test passes while a transaction fails.
 func TestKnownBugSerializableInsertsConflictBesideATriggerAndADeferrableConstraint(t *testing.T) {
 	s := newSplit(t, "parcels", "account_id", `CREATE TABLE parcels (id int PRIMARY KEY, account_id int NOT NULL, code int UNIQUE DEFERRABLE);
 		CREATE TRIGGER skip_unchanged BEFORE UPDATE ON parcels FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()`)
@@ -62,7 +62,7 @@ func TestKnownBugSerializableInsertsConflictBesideATriggerAndADeferrableConstrai
 	s.assertSQLState(second, "COMMIT", "40001")
 }
 
-// Expected to fail: see journal/bug-copy-reader-in-migrate-stops-all-streams.md. The test passes while the source's reader stops.
+// Expected to fail: see journal/bugs/copy-reader-in-migrate-stops-all-streams.md. The test passes while the source's reader stops.
 func TestKnownBugLongQueryOnAShardLetsAMigrationStopTheStreams(t *testing.T) {
 	s, cluster := newMigratableSplit(t, shipmentsSetup)
 	longQuery := s.begin(s.shards[0], "TABLE shipments")
@@ -95,7 +95,7 @@ func TestKnownBugLongQueryOnAShardLetsAMigrationStopTheStreams(t *testing.T) {
 	requireNoError(t, <-result)
 }
 
-// Expected to fail: see journal/bug-long-key-stops-combined-copy.md. The test passes while the row fails its whole chunk.
+// Expected to fail: see journal/bugs/long-key-stops-combined-copy.md. The test passes while the row fails its whole chunk.
 func TestKnownBugDecimalBeyondTheLimitOfNumericStopsACombinedCopy(t *testing.T) {
 	t.Parallel()
 	server := requireServer(t, getSharedServer)

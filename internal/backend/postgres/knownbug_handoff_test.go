@@ -7,7 +7,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
-// Expected to fail: see journal/bug-rollback-needs-controller.md. The test passes while the rollback is refused.
+// Expected to fail: see journal/bugs/rollback-needs-controller.md. The test passes while the rollback is refused.
 func TestKnownBugRollbackNeedsTheController(t *testing.T) {
 	s, record := newShipmentsSplit(t), &epochRecord{epochs: map[int]uint32{}}
 	s.total.SetEpochRecord(record)
@@ -16,7 +16,7 @@ func TestKnownBugRollbackNeedsTheController(t *testing.T) {
 	s.assertErrorContains(s.total.PrepareHandoff(s.ctx, change.Ownership{Epoch: change.InitialEpoch + 1}), "record the handoff in the controller")
 }
 
-// Expected to fail: see journal/bug-long-read-delays-partition.md. The test passes while the partition waits for the reader.
+// Expected to fail: see journal/bugs/long-read-delays-partition.md. The test passes while the partition waits for the reader.
 func TestKnownBugLongReadDelaysAPartitionBesideADefaultPartition(t *testing.T) {
 	s := newSplit(t, "events", "account_id", eventsSetup+"; CREATE TABLE other_months PARTITION OF events DEFAULT").start()
 	report := s.begin(s.shards[0], "SELECT count(*) FROM events")
@@ -28,7 +28,7 @@ func TestKnownBugLongReadDelaysAPartitionBesideADefaultPartition(t *testing.T) {
 	s.waitForEqualPartitions()
 }
 
-// Expected to fail: see journal/bug-recorded-1.8-spanning-statement.md. The test passes while the statement misses the shard's row.
+// Expected to fail: see journal/bugs/recorded-1.8-spanning-statement.md. The test passes while the statement misses the shard's row.
 func TestKnownBugStatementByIDMissesTheSameIDOnAMovedShard(t *testing.T) {
 	s := newSplit(t, "shipments", "account_id", compositeKeySetup).start()
 	s.handOffShard(0, true)
@@ -38,7 +38,7 @@ func TestKnownBugStatementByIDMissesTheSameIDOnAMovedShard(t *testing.T) {
 	s.exec(s.source, "DELETE FROM shipments WHERE shipment_id = 1000")
 }
 
-// Expected to fail: see journal/bug-view-blocks-abort.md. The test passes while the view keeps the abort incomplete.
+// Expected to fail: see journal/bugs/view-blocks-abort.md. The test passes while the view keeps the abort incomplete.
 func TestKnownBugViewOnACombinedCopyDelaysAnAbort(t *testing.T) {
 	s, cluster, reports := newCopyOfBuiltInStore(t)
 	combinedCopy := cluster.Copies[0]

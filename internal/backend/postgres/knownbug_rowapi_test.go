@@ -6,7 +6,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
-// Expected to fail: see journal/bug-repeat-after-abort.md. The test passes while an abort leaves a schema.
+// Expected to fail: see journal/bugs/repeat-after-abort.md. The test passes while an abort leaves a schema.
 func TestKnownBugAbortLeavesRecentReceipts(t *testing.T) {
 	s := newSplit(t, "parcels", "id", "CREATE TABLE parcels (id int PRIMARY KEY)").start()
 	s.assertOutcome(s.total, addIdempotencyKey(s.newPut(1, nil), "first"), change.OutcomeCreated)
@@ -16,7 +16,7 @@ func TestKnownBugAbortLeavesRecentReceipts(t *testing.T) {
 	}
 }
 
-// Expected to fail: see journal/bug-plain-sql-versions-and-keys.md. The test passes while an update lowers a version.
+// Expected to fail: see journal/bugs/plain-sql-versions-and-keys.md. The test passes while an update lowers a version.
 func TestKnownBugPlainSQLVersionsAreUnordered(t *testing.T) {
 	s := newSplit(t, "parcels", "id", "CREATE TABLE parcels (id int PRIMARY KEY, grams int)").start()
 	written := s.assertOutcome(s.total, s.newPut(1, nil), change.OutcomeCreated)
@@ -26,7 +26,7 @@ func TestKnownBugPlainSQLVersionsAreUnordered(t *testing.T) {
 	}
 }
 
-// Expected to fail: see journal/bug-abort-changes-version.md. The test passes while an abort changes a row's version.
+// Expected to fail: see journal/bugs/abort-changes-version.md. The test passes while an abort changes a row's version.
 func TestKnownBugAbortFailsAValidCondition(t *testing.T) {
 	s := newSplit(t, "parcels", "id", "CREATE TABLE parcels (id int PRIMARY KEY, note text)").start()
 	version := s.assertOutcome(s.total, s.newPut(1, nil), change.OutcomeCreated)
@@ -34,7 +34,7 @@ func TestKnownBugAbortFailsAValidCondition(t *testing.T) {
 	s.assertOutcome(s.total, addCondition(s.newPut(1, nil), version), change.OutcomePreconditionFailed)
 }
 
-// Expected to fail: see journal/bug-abort-changes-version.md. The test passes while a dropped column changes a row's version.
+// Expected to fail: see journal/bugs/abort-changes-version.md. The test passes while a dropped column changes a row's version.
 func TestKnownBugDroppedColumnChangesAContentVersion(t *testing.T) {
 	s, cluster := newMigratableSplit(t, `CREATE TABLE shipments (shipment_id int PRIMARY KEY, account_id int NOT NULL, note text);
 		INSERT INTO shipments VALUES (1, 1, 'first')`)

@@ -113,7 +113,7 @@ func TestRepairWithoutLostCommitsSavesNoWrite(t *testing.T) {
 	s.assertQuery(s.shards[0], fmt.Sprintf(listLostWrites, s.getMetadata()), "")
 }
 
-// Expected to fail: see journal/bug-recorded-1.18-postgresql.md. The test passes while the repair removes the row.
+// Expected to fail: see journal/bugs/recorded-1.18-postgresql.md. The test passes while the repair removes the row.
 func TestKnownBugLostCommitLeavesTheTables(t *testing.T) {
 	s := newTwoServerSplit(t)
 	s.stopStreams()

@@ -101,7 +101,7 @@ func TestShardThatIsRestoredDuringAMigrationRefusesWrites(t *testing.T) {
 	s.assertSQLState(s.shards[0], buildRowUpdate(findShardKey(0, 1), ""), pgroute.CodeFenced)
 }
 
-// Expected to fail: see journal/bug-restored-shard-lacks-migrated-index.md. The test passes while the shard takes the duplicate.
+// Expected to fail: see journal/bugs/restored-shard-lacks-migrated-index.md. The test passes while the shard takes the duplicate.
 func TestKnownBugFinishedShardThatLostAUniqueIndexTakesADuplicate(t *testing.T) {
 	s, cluster := newMigratableSplit(t, compositeKeySetup)
 	s.handOff(true)

@@ -51,7 +51,7 @@ func TestWriteSideFollowsAReplacedVirtualColumn(t *testing.T) {
 	s.assertQuery(s.shards[0], "SELECT min(gross - shipment_id) FROM shipments", "21")
 }
 
-// Expected to fail: see journal/bug-migration-skips-write-sides.md. The test passes while the shards refuse the function.
+// Expected to fail: see journal/bugs/migration-skips-write-sides.md. The test passes while the shards refuse the function.
 func TestKnownBugShardsCannotFollowARenamedFunctionParameter(t *testing.T) {
 	const addCheck = "; ALTER TABLE shipments ADD CHECK (is_valid(shipment_id))"
 	s, cluster := newMigratableSplit(t, shipmentsSetup+"; CREATE FUNCTION is_valid(n bigint) RETURNS bool RETURN true"+addCheck)

@@ -48,7 +48,7 @@ func TestTransactionOfAnotherTableGetsFewPositions(t *testing.T) {
 	}
 }
 
-// Expected to fail: see journal/bug-recorded-1.10-displaced-version.md. The test passes while the versions differ.
+// Expected to fail: see journal/bugs/recorded-1.10-displaced-version.md. The test passes while the versions differ.
 func TestKnownBugWriteHasAnotherVersionWithoutPositionBudget(t *testing.T) {
 	s := newSplitWithAbsentStandby(t)
 	requireNoError(t, s.total.Retain(s.ctx, 0))

@@ -57,7 +57,7 @@ func TestMigrationFailsIfAWriteSideKeepsARevokedGrant(t *testing.T) {
 	s.runMigration(cluster, revoke)
 }
 
-// Expected to fail: see journal/bug-revoked-grant-stays-on-used-objects.md. The test passes while the shard keeps the grant.
+// Expected to fail: see journal/bugs/revoked-grant-stays-on-used-objects.md. The test passes while the shard keeps the grant.
 func TestKnownBugRepeatedRevokeLeavesAnInheritedSchemaGrant(t *testing.T) {
 	const revoke = "REVOKE USAGE ON SCHEMA public FROM PUBLIC"
 	s, cluster := newMigratableSplit(t, usedObjectsSetup)

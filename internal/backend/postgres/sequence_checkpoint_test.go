@@ -58,7 +58,7 @@ func TestSequencesPassTheirCheckpointsAfterLostCommits(t *testing.T) {
 	}
 }
 
-// Expected to fail: see journal/bug-sequence-reissued-after-restore.md. The test passes while values are issued again.
+// Expected to fail: see journal/bugs/sequence-reissued-after-restore.md. The test passes while values are issued again.
 func TestKnownBugValuesBeyondTheCheckpointAndMarginAreReissued(t *testing.T) {
 	if !checkValuesAreReissued(t, true, true, false) {
 		t.Fatal("every sequence is above its issued values: make this a regular test, and remove the known issue")

@@ -36,7 +36,7 @@ func damageUnrecordedManifest(t *testing.T, layer string, damage func(data []byt
 	return options
 }
 
-// Expected to fail: see journal/bug-recorded-1.17-first-release-is-trusted.md. The test passes while rows are missing.
+// Expected to fail: see journal/bugs/recorded-1.17-first-release-is-trusted.md. The test passes while rows are missing.
 func TestKnownBugTruncatedUnrecordedManifestLosesRows(t *testing.T) {
 	t.Parallel()
 	options := damageUnrecordedManifest(t, "base", func(data []byte, recordOffsets []int) []byte { return data[:recordOffsets[1]] })

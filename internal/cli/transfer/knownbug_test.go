@@ -18,7 +18,7 @@ func TestKnownBugImportStoresATruncatedLastField(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bug-access-leads.md. Plain SQL can store such a value.
+// This is expected to fail: see journal/bugs/access-leads.md. Plain SQL can store such a value.
 func TestKnownBugExportOfDeeplyNestedJSONDoesNotImport(t *testing.T) {
 	table := newTable(t, []schema.Column{{Name: "id", Type: schema.Int64}, {Name: "extra", Type: schema.JSON}})
 	const depth = schema.MaxExtendedJSONDepth + 1
@@ -31,7 +31,7 @@ func TestKnownBugExportOfDeeplyNestedJSONDoesNotImport(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bug-import-misreads-nested-times.md. The description is empty during an upgrade.
+// This is expected to fail: see journal/bugs/import-misreads-nested-times.md. The description is empty during an upgrade.
 func TestKnownBugImportDuringAnUpgradeIgnoresTheDateOrderOfAnArray(t *testing.T) {
 	table := newTable(t, []schema.Column{{Name: "id", Type: schema.Int64}, {Name: "days", Type: schema.JSON}})
 	options := ImportOptions{DateOrder: "dmy", DescribeTable: func() (description change.TableDescription) { return description }}
@@ -40,7 +40,7 @@ func TestKnownBugImportDuringAnUpgradeIgnoresTheDateOrderOfAnArray(t *testing.T)
 	}
 }
 
-// This is expected to fail: see journal/bug-import-blames-linked-rows.md.
+// This is expected to fail: see journal/bugs/import-blames-linked-rows.md.
 func TestKnownBugReferenceToAnotherUniqueColumnIsNotLookedUp(t *testing.T) {
 	table := newTable(t, []schema.Column{{Name: "id", Type: schema.Int64}, {Name: "code", Type: schema.String}, {Name: "parent", Type: schema.String}})
 	cells := [][]byte{schema.AppendInt64(nil, 1), []byte("a"), []byte("b")}

@@ -7,7 +7,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 )
 
-// Expected to fail: see journal/bug-recorded-3.10-slow-follower.md. The test passes while nothing bounds a voter's backlog.
+// Expected to fail: see journal/bugs/recorded-3.10-slow-follower.md. The test passes while nothing bounds a voter's backlog.
 func TestKnownBugSlowFollowerStaysAVoterWithoutABound(t *testing.T) {
 	t.Parallel()
 	const writeCount = 1000

@@ -11,7 +11,7 @@ import (
 //
 // A replica of such a group can recover without hearing from the candidate, and so forget its vote. It learns the term
 // only if a whole quorum had voted before it restarted. So a vote counts only if its voter still has it after the
-// quorum is complete. See journal/bug-recorded-1.16-vote-expiry.md.
+// quorum is complete. See journal/bugs/recorded-1.16-vote-expiry.md.
 type voteQuorum struct {
 	term uint64
 	// votes has the granted MsgVoteResp of each other voter. It does not grow once isComplete.

@@ -49,7 +49,7 @@ func TestDescriptionFollowsATypeChangeAfterOneSecond(t *testing.T) {
 	}
 }
 
-// Expected to fail: see journal/bug-filter-misses-written-value.md. The test passes while a cached type outlasts its change.
+// Expected to fail: see journal/bugs/filter-misses-written-value.md. The test passes while a cached type outlasts its change.
 func TestKnownBugFilterUsesTheOldTypeDirectlyAfterAChange(t *testing.T) {
 	if !checkOldTypeIsUsed(t, time.Millisecond) {
 		t.Fatal("the description has the new type: make this a regular test, and remove the known issue")

@@ -22,7 +22,7 @@ func (p slotProbe) Tail(ctx context.Context, after uint64, receive func(change.P
 	})
 }
 
-// Expected to fail: see journal/bug-slot-rewind-delays-other-sinks.md. The test passes while shard/0 is delayed.
+// Expected to fail: see journal/bugs/slot-rewind-delays-other-sinks.md. The test passes while shard/0 is delayed.
 func TestKnownBugRewindOfAnExclusiveLogDelaysTheOtherSinks(t *testing.T) {
 	runWithFixture(t, memorystore.Options{}, func(f *fixture) {
 		shards, index := []change.Store{f.probes["shard/0"], f.probes["shard/1"]}, f.probes["search/0"]

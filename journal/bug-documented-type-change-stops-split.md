@@ -1,7 +1,0 @@
-# The documented type change stopped the split
-
-- **Found by:** a model that tested access to the rows.
-- **Symptom:** After a type change in every table and `resume_stream()`, the split did not resume.
-- **Cause:** Each process cached the table's column types and the message prefix until a statement failed.
-- **Fix:** See [altered-type-read-as-old-type](bug-altered-type-read-as-old-type.md).
-- **Test:** `TestOtherProcessesFollowAnAcceptedTypeChange`.
