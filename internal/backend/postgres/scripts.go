@@ -56,7 +56,7 @@ var sharedScripts = []string{
 
 const (
 	// scriptRevision must rise in each release that changes a function script or deferred.sql.
-	scriptRevision = 1
+	scriptRevision = 2
 	// bodyTag is the dollar quote of the function bodies in the scripts.
 	bodyTag = "$body$"
 )

@@ -22,9 +22,10 @@ const (
 	V1 Version = iota + 1
 	V2
 	V3
+	V4
 
 	// Newest is the highest version that this binary supports.
-	Newest = V3
+	Newest = V4
 )
 
 // Gate is one process's knowledge of the cluster version. It can be behind the controller's, and never ahead.
