@@ -15,7 +15,7 @@ func (s *split) openOtherProcess() *split {
 	return other.replaceStores()
 }
 
-func (s *split) exportValues(store *postgres.Store) (values [][]byte, err error) {
+func (s *split) exportValues(store postgres.Store) (values [][]byte, err error) {
 	_, err = store.Export(s.ctx, &change.Scan{}, func(rows []change.Row) error {
 		for _, row := range rows {
 			values = append(values, bytes.Clone(row.Value))
@@ -29,7 +29,7 @@ func TestReadsRefuseAColumnOfAnotherType(t *testing.T) {
 	s := newSplit(t, "parcels", "id", "CREATE TABLE parcels (id int PRIMARY KEY, grams bigint); INSERT INTO parcels VALUES (1, 1500)")
 	key, _ := s.encodeRow(map[string]any{"id": 1})
 	reader, exporter := s.total, s.openOtherProcess().total
-	for _, store := range []*postgres.Store{reader, exporter} {
+	for _, store := range []postgres.Store{reader, exporter} {
 		_, err := store.Read(s.ctx, &change.Read{Key: key})
 		requireNoError(t, err)
 	}
@@ -74,7 +74,7 @@ func TestOtherProcessesFollowASecondSplit(t *testing.T) {
 	s := newShipmentsSplit(t)
 	gateway := s.openOtherProcess().stores
 	key, value := s.encodeRow(map[string]any{"shipment_id": 1000, "account_id": findShardKey(0, 0)})
-	writeRow := func(store *postgres.Store, expected change.Version) change.Version {
+	writeRow := func(store postgres.Store, expected change.Version) change.Version {
 		t.Helper()
 		result, err := store.Write(s.ctx, &change.Write{Operation: change.OperationPut, Key: key, Value: value, IfVersion: expected})
 		if err != nil || !result.Outcome.IsApplied() {

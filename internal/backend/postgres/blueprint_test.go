@@ -120,7 +120,7 @@ func TestCutoverIsRefusedDuringAMigration(t *testing.T) {
 
 // interceptedStore calls beforeHandoff before each step of a handoff.
 type interceptedStore struct {
-	*postgres.Store
+	postgres.Store
 	beforeHandoff func()
 }
 

@@ -5,39 +5,30 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
-	"slices"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/migrate"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/setup"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
-	"github.com/tablesplit/tablesplit/internal/system/wait"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
-)
-
-const (
-	collectionInterval = time.Minute
-	// storeParallelism is the number of stores that an operator's command works on at once.
-	storeParallelism = 16
-	// lockRetryTimeout is how long start and abort keep trying to get the table's lock.
-	lockRetryTimeout = 20 * time.Second
 )
 
 // Cluster is the PostgreSQL stores of a configuration.
 type Cluster struct {
 	// Total is nil if only Copies are in PostgreSQL.
-	Total  *Store
-	Shards []*Store
+	Total  *Source
+	Shards []*Shard
 	// Copies is in the order of the configuration's combined_copies.
-	Copies []*Store
+	Copies []*Copy
 
-	stores []*Store
+	// tables and base both have every store, in the order of the fields above.
+	tables []*table
+	base   meta.Cluster
 	logger *slog.Logger
-	// processCount is the number of nodes that connect to the stores.
-	processCount int
 }
 
 // OpenCluster opens the stores without connecting.
@@ -45,38 +36,63 @@ func OpenCluster(
 	settings *config.Config, table *schema.Schema, version *clusterversion.Gate,
 	checkSplit func(context.Context) error, logger *slog.Logger,
 ) (*Cluster, error) {
-	c := &Cluster{logger: logger, processCount: len(settings.ListNodes(config.RoleSplitter)) + len(settings.ListNodes(config.RoleGateway))}
-	var errs []error
-	open := func(database config.Database, log change.LogID) *Store {
-		url, urlErr := settings.ResolveURL(database)
-		store, err := Open(Options{URL: url, SchemaName: database.Schema, Schema: table, ShardCount: settings.Shards, Log: log,
-			Source: c.Total, CheckSplit: checkSplit, Version: version, Logger: logger})
-		if errs = append(errs, urlErr, err); err == nil {
-			c.stores = append(c.stores, store)
-		}
-		return store
-	}
-	if settings.PostgreSQL != nil {
-		c.Total = open(settings.PostgreSQL.Source, change.TotalLog)
-		for shard, database := range settings.PostgreSQL.Shards {
-			c.Shards = append(c.Shards, open(database, change.LogID(shard)))
-		}
-	}
-	for _, combined := range settings.CombinedCopies {
-		if store := open(combined.Database, change.NoLog); store != nil {
-			store.name, c.Copies = "copy/"+combined.Name, append(c.Copies, store)
-		}
-	}
-	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
-		return nil, errors.Join(errs[i], c.Close())
+	c := &Cluster{logger: logger}
+	c.base.ProcessCount = len(settings.ListNodes(config.RoleSplitter)) + len(settings.ListNodes(config.RoleGateway))
+	options := Options{Schema: table, ShardCount: settings.Shards, CheckSplit: checkSplit, Version: version, Logger: logger}
+	if err := c.openStores(settings, options); err != nil {
+		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
 }
 
+func (c *Cluster) openStores(settings *config.Config, options Options) (err error) {
+	selectDatabase := func(database config.Database) (err error) {
+		options.SchemaName = database.Schema
+		options.URL, err = settings.ResolveURL(database)
+		return err
+	}
+	var shardDatabases []config.Database
+	if settings.PostgreSQL != nil {
+		if err := selectDatabase(settings.PostgreSQL.Source); err != nil {
+			return err
+		}
+		if c.Total, err = OpenSource(options); err != nil {
+			return err
+		}
+		c.base.Total, shardDatabases = c.addTable(c.Total.table), settings.PostgreSQL.Shards
+	}
+	for number, database := range shardDatabases {
+		if err := selectDatabase(database); err != nil {
+			return err
+		}
+		shard, err := OpenShard(number, options, c.Total)
+		if err != nil {
+			return err
+		}
+		c.Shards, c.base.Shards = append(c.Shards, shard), append(c.base.Shards, c.addTable(shard.table))
+	}
+	for _, configured := range settings.CombinedCopies {
+		if err := selectDatabase(configured.Database); err != nil {
+			return err
+		}
+		combined, err := OpenCopy("copy/"+configured.Name, options, c.Total)
+		if err != nil {
+			return err
+		}
+		c.Copies, c.base.Copies = append(c.Copies, combined), append(c.base.Copies, c.addTable(combined.table))
+	}
+	return nil
+}
+
+func (c *Cluster) addTable(added *table) *meta.Store {
+	c.tables, c.base.Stores = append(c.tables, added), append(c.base.Stores, added.base)
+	return added.base
+}
+
 // Close closes every store.
 func (c *Cluster) Close() error {
-	for _, store := range c.stores {
-		store.Close()
+	for _, opened := range c.tables {
+		opened.Close()
 	}
 	return nil
 }
@@ -90,24 +106,25 @@ func (c *Cluster) ListShardStores() []change.Store {
 	return stores
 }
 
-func forEachStore(stores []*Store, action func(index int, store *Store) error) error {
-	var group errgroup.Group
-	group.SetLimit(storeParallelism)
-	for index, store := range stores {
-		group.Go(func() error { return action(index, store) })
+// Check returns the preflight findings, and changes nothing.
+func (c *Cluster) Check(ctx context.Context) []admin.Finding { return setup.CheckCluster(ctx, &c.base) }
+
+// CheckStart returns Refused with every problem that prevents the installation.
+func (c *Cluster) CheckStart(ctx context.Context) error {
+	if c.Total == nil {
+		return setup.CheckStart(ctx, &c.base, nil)
 	}
-	return group.Wait()
+	return setup.CheckStart(ctx, &c.base, c.Total.StoreInstaller)
 }
 
-// retryWhileLocked repeats a step that gives up its table lock quickly so as not to hold up the application, or that finds the slot in use.
-func retryWhileLocked(ctx context.Context, step func() error) error {
-	for start := time.Now(); ; {
-		err := step()
-		if !hasSQLState(err, lockNotAvailable, objectInUse, rolledBackClass) || time.Since(start) > lockRetryTimeout || !wait.Sleep(ctx, time.Second/2) {
-			return err
-		}
-	}
-}
+// CheckReady returns an error while a lock delays the upgrade of a store's metadata.
+func (c *Cluster) CheckReady(ctx context.Context) error { return setup.CheckReady(ctx, &c.base) }
+
+// NewMigrator returns the Migrator of c.
+func (c *Cluster) NewMigrator() migrate.Migrator { return migrate.NewMigrator(&c.base) }
+
+// Retire drops the slots and publications of a finished split. No node may be running.
+func (c *Cluster) Retire(ctx context.Context) error { return setup.Retire(ctx, &c.base) }
 
 // Prepare installs every store, after CheckStart. topology has the other sinks, whose history the stores continue.
 func (c *Cluster) Prepare(ctx context.Context, topology *change.Topology) error {
@@ -121,59 +138,17 @@ func (c *Cluster) Prepare(ctx context.Context, topology *change.Topology) error 
 			others = append(others, state)
 		}
 	}
-	return forEachStore(c.stores, func(_ int, store *Store) error {
-		return retryWhileLocked(ctx, func() error {
-			if store.options.Log >= 0 {
-				if err := removeUnusedShard(ctx, store); err != nil {
+	return meta.ForEachStore(c.tables, func(_ int, prepared *table) error {
+		return conn.RetryWhileLocked(ctx, func() error {
+			if log := prepared.base.Options.Log; log >= 0 {
+				if err := c.Shards[log].confirmer.RemoveUnusedShard(ctx); err != nil {
 					return err
 				}
 			}
-			if err := store.Prepare(ctx, others); err != nil {
+			if err := prepared.Prepare(ctx, others); err != nil {
 				return err
 			}
-			return store.SynchronizeDefinition(ctx)
+			return prepared.SynchronizeDefinition(ctx)
 		})
 	})
-}
-
-// CollectGarbageContinuously runs CollectGarbage on every store until ctx ends.
-func (c *Cluster) CollectGarbageContinuously(ctx context.Context, tombstoneAge time.Duration) {
-	schedules := make([]change.FloorSchedule, len(c.stores))
-	for i := range schedules {
-		schedules[i].IsShared = true
-	}
-	receipts := make([]receiptCollector, len(c.stores))
-	for wait.Sleep(ctx, min(collectionInterval, tombstoneAge)) {
-		for i, store := range c.stores {
-			storeContext, cancel := context.WithTimeout(ctx, collectionInterval)
-			err := errors.Join(receipts[i].collectReceipts(storeContext, store, time.Now),
-				collectDueGarbage(storeContext, store, &schedules[i], tombstoneAge))
-			if err != nil && ctx.Err() == nil {
-				c.logger.Warn("cannot collect tombstones and receipts", "store", store.name, "error", err)
-			}
-			if store == c.Total {
-				relaxedConstraints{store}.invalidateOrLog(storeContext)
-			}
-			if err := saveSequenceCheckpoints(storeContext, store); err != nil && ctx.Err() == nil {
-				c.logger.Warn("cannot save the sequences' values on the other side", "store", store.name, "error", err)
-			}
-			cancel()
-		}
-	}
-}
-
-// collectDueGarbage runs CollectGarbage, for no tombstone unless schedule is due. Each tombstone has its own time,
-// so the schedule's limits are not needed.
-func collectDueGarbage(ctx context.Context, store *Store, schedule *change.FloorSchedule, age time.Duration) error {
-	if err := dropExpiredReceipts(ctx, store); err != nil {
-		return err
-	}
-	state, err := store.states.readState(ctx, store.shards)
-	if err != nil {
-		return err
-	}
-	if schedule.TakeDueLimits(state, nil, time.Now(), age) == nil {
-		age = math.MaxInt64
-	}
-	return store.CollectGarbage(ctx, age)
 }

@@ -58,8 +58,8 @@ func TestClusterFromConfiguration(t *testing.T) {
 	}) || !failure.Is(cluster.CheckStart(s.ctx), failure.Refused) {
 		t.Fatalf("the findings are %+v, expected a failure that refuses the start", findings)
 	}
-	stores := slices.Concat(cluster.Shards, cluster.Copies, []*postgres.Store{cluster.Total})
-	s.abortStores(stores...)
+	stores := []postgres.Table{cluster.Shards[0], cluster.Shards[1], cluster.Copies[0], cluster.Total}
+	abortTables(s, stores)
 	s.exec(shards, "DROP TABLE shard_1.shipments") // Uninstall has left the table that it did not create.
 
 	requireNoError(t, cluster.Prepare(s.ctx, s.topology))
@@ -72,7 +72,7 @@ func TestClusterFromConfiguration(t *testing.T) {
 		}
 	}
 	isAborted.Store(true)
-	s.abortStores(stores...)
+	abortTables(s, stores)
 	// Neither a paused start nor a paused reader installs anything again.
 	_, joinErr := cluster.Shards[0].Join(s.ctx, &change.Join{Log: change.TotalLog, ReaderTerm: 1, Position: 1})
 	for _, err := range []error{joinErr, cluster.Total.Retain(s.ctx, 0), cluster.Prepare(s.ctx, s.topology)} {
@@ -85,11 +85,13 @@ func TestClusterFromConfiguration(t *testing.T) {
 }
 
 // abortStores does to each store what an abort does.
-func (s *split) abortStores(stores ...*postgres.Store) {
+func (s *split) abortStores(stores ...postgres.Store) { abortTables(s, stores) }
+
+func abortTables[T postgres.Table](s *split, stores []T) {
 	state, err := s.total.GetState(s.ctx)
 	requireNoError(s.T, err)
 	for _, store := range stores {
-		stop := &change.Reset{Action: change.ActionStop, Generation: 1, Discard: store != s.total, Owners: state.ListOwners()}
+		stop := &change.Reset{Action: change.ActionStop, Generation: 1, Discard: postgres.Table(store) != s.total, Owners: state.ListOwners()}
 		requireNoError(s.T, store.Reset(s.ctx, stop))
 		requireNoError(s.T, store.Uninstall(s.ctx))
 	}

@@ -72,7 +72,7 @@ func (s *split) waitUntilTotalPasses(shard int) {
 }
 
 // waitForConflicts waits until store holds exactly the first row of each pair of ids, because of the second.
-func (s *split) waitForConflicts(store *postgres.Store, pairs ...[2]int) {
+func (s *split) waitForConflicts(store postgres.Table, pairs ...[2]int) {
 	s.Helper()
 	var expected []string
 	for _, pair := range pairs {
@@ -218,7 +218,7 @@ func (s *split) rollBackShard(shard int) {
 
 // fenceObserver calls beforeFence before the first handoff step.
 type fenceObserver struct {
-	*postgres.Store
+	postgres.Store
 	beforeFence func()
 }
 
@@ -296,8 +296,8 @@ func TestCombinedCopyHoldsConflicts(t *testing.T) {
 	s := newSeatsSplit(t)
 	s.stopStreams()
 	url := requireServer(t, getSharedServer).createDatabase(t)
-	options := postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount, Log: change.NoLog, Source: s.total}
-	store, pool := openStore(t, options), s.connect(url)
+	options := postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount}
+	store, pool := openCopy(t, options, s.total), s.connect(url)
 	s.topology.AddCombinedCopy("bi", store)
 	s.start().exec(pool, uniqueCode)
 	s.exec(s.source, "UPDATE seats SET code = 0 WHERE id = 1; UPDATE seats SET code = 5 - code WHERE id IN (2, 3)")

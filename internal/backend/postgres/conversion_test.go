@@ -61,9 +61,15 @@ func TestConversionKeepsAShardFinished(t *testing.T) {
 	s.assertQuery(s.shards[0], "SELECT has_fence FROM "+s.getMetadata()+".store", "false")
 }
 
-func (s *split) installInFormat1(url string, log change.LogID, source *postgres.Store) *clusterversion.Gate {
+func (s *split) installInFormat1(url string, log change.LogID, source *postgres.Source) *clusterversion.Gate {
 	version := clusterversion.NewGate(clusterversion.V1, func(clusterversion.Version) error { return nil })
-	store := openStore(s.T, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount, Log: log, Source: source, Version: version})
+	options := postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount, Version: version}
+	var store postgres.Store
+	if log == change.TotalLog {
+		store = openSource(s.T, options)
+	} else {
+		store = openShard(s.T, int(log), options, source)
+	}
 	s.waitUntil(func() error { return store.Prepare(s.ctx, nil) })
 	return version
 }

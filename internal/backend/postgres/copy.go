@@ -1,80 +1,50 @@
 package postgres
 
 import (
-	"io"
+	"context"
 
-	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgtable"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/capture"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/recovery"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/rowapi"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
-// copyReader encodes rows as the data of a COPY FROM.
-type copyReader struct {
-	codec *pgtable.Codec
-	rows  []change.Row
-	// pending is encoded and not yet read.
-	pending []byte
-	trailer string
-	err     error
+// Copy is a combined copy: a table with every shard's rows. It has no log, and never becomes a write side.
+type Copy struct {
+	*table
+	rows *rowapi.RowService
 }
 
-func newCopyReader(codec *pgtable.Codec, rows []change.Row) *copyReader {
-	if codec.IsText {
-		return &copyReader{codec: codec, rows: rows}
+var _ Table = (*Copy)(nil)
+
+// OpenCopy returns a Copy without connecting. source is nil if the total table is in the built-in store.
+// It ignores the Log and the Source of options.
+func OpenCopy(name string, options Options, source *Source) (*Copy, error) {
+	options.Log, options.Source = change.NoLog, source.getBase()
+	base, err := meta.Open(name, options)
+	if err != nil {
+		return nil, err
 	}
-	return &copyReader{codec: codec, rows: rows, pending: []byte(pgtable.CopyHeader), trailer: pgtable.CopyTrailer}
+	opened, err := openTable(base, &recovery.Witness{}, &capture.ReplicationSlot{Store: base}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &Copy{table: opened, rows: rowapi.NewRowService(base, nil)}, nil
 }
 
-func (r *copyReader) Read(buffer []byte) (int, error) {
-	for ; len(r.pending) < len(buffer) && len(r.rows) > 0; r.rows = r.rows[1:] {
-		if r.pending, r.err = r.codec.AppendCopyRow(r.pending, r.rows[0].Key, r.rows[0].Value); r.err != nil {
-			r.err = describeRow(r.codec, r.rows[0].Key, r.err)
-			return 0, r.err
-		}
+// GetState implements change.Sink.
+func (c *Copy) GetState(ctx context.Context) (*change.State, error) { return c.PollState(ctx) }
+
+// WaitState implements change.Sink.
+func (c *Copy) WaitState(ctx context.Context, targets []change.ShardVersion) (*change.State, error) {
+	if err := c.base.States.WaitUntilPassed(ctx, targets); err != nil {
+		return nil, err
 	}
-	if len(r.rows) == 0 {
-		r.pending, r.trailer = append(r.pending, r.trailer...), ""
-	}
-	if len(r.pending) == 0 {
-		return 0, io.EOF
-	}
-	count := copy(buffer, r.pending)
-	r.pending = append(r.pending[:0], r.pending[count:]...)
-	return count, nil
+	return c.PollState(ctx)
 }
 
-// copyWriter decodes the data of a binary COPY TO, however it is divided into writes.
-type copyWriter struct {
-	codec *pgtable.Codec
-	// receive must not retain its arguments.
-	receive func(key, value []byte) error
-	// pending is the start of a row, or the trailer.
-	pending         []byte
-	row             []byte
-	headerByteCount int
+// Read returns one row as the copy stores it.
+func (c *Copy) Read(ctx context.Context, read *change.Read) (change.ReadResult, error) {
+	return c.rows.Read(ctx, read)
 }
-
-func (w *copyWriter) Write(data []byte) (int, error) {
-	byteCount := len(data)
-	skipped := min(len(pgtable.CopyHeader)-w.headerByteCount, len(data))
-	data, w.headerByteCount = data[skipped:], w.headerByteCount+skipped
-	if len(w.pending) > 0 {
-		data = append(w.pending, data...)
-	}
-	for {
-		fields, rest, isComplete := w.codec.SplitCopyRow(data)
-		if !isComplete {
-			w.pending = append(w.pending[:0], data...)
-			return byteCount, nil
-		}
-		row, key, value, err := w.codec.AppendRow(w.row[:0], fields)
-		if err == nil {
-			err = w.receive(key, value)
-		}
-		if err != nil {
-			return 0, err
-		}
-		w.row, data = row, rest
-	}
-}
-
-func (w *copyWriter) isComplete() bool { return string(w.pending) == pgtable.CopyTrailer }

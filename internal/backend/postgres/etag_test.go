@@ -14,7 +14,7 @@ func TestVersionsDoNotStartAgainAfterAnAbort(t *testing.T) {
 	const splitCount, minSpread = 4, 1 << 23
 	s := newSplit(t, "orders", "account_id", "CREATE TABLE orders (id bigint PRIMARY KEY, account_id int NOT NULL)")
 	positions := map[uint32][]uint64{}
-	writeRow := func(store *postgres.Store) {
+	writeRow := func(store postgres.Store) {
 		key, value := s.encodeRow(map[string]any{"id": 1, "account_id": findShardKey(0, 0)})
 		result, err := store.Write(s.ctx, &change.Write{Operation: change.OperationPut, Key: key, Value: value})
 		requireNoError(t, err)
@@ -35,7 +35,7 @@ func TestVersionsDoNotStartAgainAfterAnAbort(t *testing.T) {
 }
 
 // readVersion returns the version that the write side, which is store, shows for the row with the given id.
-func (s *split) readVersion(store *postgres.Store, id int) (version change.Version) {
+func (s *split) readVersion(store postgres.Store, id int) (version change.Version) {
 	s.Helper()
 	s.waitUntil(func() error {
 		result, err := store.Read(s.ctx, &change.Read{Key: s.newDelete(id).Key, OwnerOnly: true})
@@ -45,7 +45,7 @@ func (s *split) readVersion(store *postgres.Store, id int) (version change.Versi
 	return version
 }
 
-func (s *split) assertVersion(store *postgres.Store, id int, expected change.Version) {
+func (s *split) assertVersion(store postgres.Store, id int, expected change.Version) {
 	s.Helper()
 	if actual := s.readVersion(store, id); actual != expected {
 		s.Fatalf("row %d has version %s, expected %s", id, actual, expected)

@@ -130,7 +130,7 @@ func TestRebuildEndsAnExportOfItsTable(t *testing.T) {
 		"INSERT INTO parcels SELECT id, repeat('x', 100000) FROM generate_series(1, 1000) id"
 	s := newSplit(t, "parcels", "id", setup).start()
 	s.stopStreams()
-	shard, isReset := s.topology.Shards[0].(*postgres.Store), false
+	shard, isReset := s.topology.Shards[0].(postgres.Store), false
 	_, err := shard.Export(s.ctx, &change.Scan{}, func([]change.Row) error {
 		if isReset {
 			return nil

@@ -11,7 +11,7 @@ import (
 )
 
 // assertTruncated expects store's log not to continue after a position.
-func (s *split) assertTruncated(store *postgres.Store, after uint64) {
+func (s *split) assertTruncated(store postgres.Store, after uint64) {
 	s.Helper()
 	err := s.runStep(func() error { return store.Tail(s.ctx, after, func(change.Page) error { return errEnough }) })
 	if !failure.Is(err, failure.Truncated) {

@@ -156,7 +156,7 @@ func TestCombinedCopyKeepsNoValueOfAColumnThatPostgreSQLHasDropped(t *testing.T)
 	s := newShipmentsSplit(t)
 	url := requireServer(t, getSharedServer).createDatabase(t)
 	s.topology.AddCombinedCopy("bi",
-		openStore(t, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount, Log: change.NoLog, Source: s.total}))
+		openCopy(t, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount}, s.total))
 	var isPaused atomic.Bool
 	s.isPaused = func(name string) bool { return isPaused.Load() && strings.HasSuffix(name, "bi") }
 	combinedCopy := s.start().connect(url)

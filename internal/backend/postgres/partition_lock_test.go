@@ -6,7 +6,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
 )
 
 // The user's DDL locks the table and then its partitions, and would be the victim of a deadlock.

@@ -26,7 +26,10 @@ func (s *split) openCluster(shardsURL string, count int) *postgres.Cluster {
 	cluster, err := postgres.OpenCluster(settings, s.schema, nil, nil, slog.Default())
 	requireNoError(s.T, err)
 	s.Cleanup(func() { _ = cluster.Close() })
-	s.table, s.total, s.stores = "shipments", cluster.Total, append([]*postgres.Store{cluster.Total}, cluster.Shards...)
+	s.table, s.total, s.stores = "shipments", cluster.Total, []postgres.Store{cluster.Total}
+	for _, shard := range cluster.Shards {
+		s.stores = append(s.stores, shard)
+	}
 	s.topology = change.NewTopology(cluster.Total, cluster.ListShardStores(), nil)
 	return cluster
 }

@@ -14,7 +14,7 @@ func TestReceiptOutlivesAForwardStepOfTheServersClock(t *testing.T) {
 	// This is how a new receipt looks after the clock has stepped forward by an hour.
 	s.exec(s.source, "INSERT INTO "+receipts+` (sequence, position, epoch, outcome, shard, session, written_at)
 		VALUES (1, 1, 1, 1, 0, '0123456789abcdef', now() - interval '1 hour')`)
-	collectReceipts := s.stores[0].NewReceiptCollection()
+	collectReceipts := s.total.NewReceiptCollection()
 	requireCount := func(elapsed time.Duration, expected string) {
 		t.Helper()
 		requireNoError(t, errors.Join(s.stores[0].CollectGarbage(s.ctx, time.Hour), collectReceipts(s.ctx, elapsed)))

@@ -14,7 +14,7 @@ func addIdempotencyKey(write *change.Write, key string) *change.Write {
 }
 
 // sendWrite repeats write as a client does, until its answer is definite.
-func (s *split) sendWrite(store *postgres.Store, write *change.Write) (result change.WriteResult, err error) {
+func (s *split) sendWrite(store postgres.Store, write *change.Write) (result change.WriteResult, err error) {
 	s.Helper()
 	s.waitUntil(func() error {
 		if result, err = store.Write(s.ctx, write); failure.IsTransient(err) {
@@ -25,7 +25,7 @@ func (s *split) sendWrite(store *postgres.Store, write *change.Write) (result ch
 	return result, err
 }
 
-func (s *split) assertOutcome(store *postgres.Store, write *change.Write, expected change.Outcome) change.Version {
+func (s *split) assertOutcome(store postgres.Store, write *change.Write, expected change.Outcome) change.Version {
 	s.Helper()
 	result, err := s.sendWrite(store, write)
 	if err != nil || result.Outcome != expected {
@@ -34,7 +34,7 @@ func (s *split) assertOutcome(store *postgres.Store, write *change.Write, expect
 	return result.Version
 }
 
-func (s *split) assertRejected(store *postgres.Store, write *change.Write) {
+func (s *split) assertRejected(store postgres.Store, write *change.Write) {
 	s.Helper()
 	if result, err := s.sendWrite(store, write); !failure.Is(err, failure.Invalid) {
 		s.Fatalf("the write returned %+v and error %v, expected Invalid", result, err)

@@ -37,7 +37,7 @@ func newTwoServerSplit(t *testing.T) *twoServerSplit {
 	s := &twoServerSplit{sourceServer: newPrivateServer(t), shardServer: newPrivateServer(t)}
 	s.split = newSource(t, s.sourceServer, shipmentsSetup).openStores(s.shardServer, "shipments", "account_id")
 	url := requireServer(t, getSharedServer).createDatabase(t)
-	s.topology.AddCombinedCopy("bi", openStore(t, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount, Log: change.NoLog, Source: s.total}))
+	s.topology.AddCombinedCopy("bi", openCopy(t, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount}, s.total))
 	s.combinedCopy = s.connect(url)
 	s.start()
 	return s
@@ -226,8 +226,8 @@ func TestStoresShareConnectionAttemptsDuringAnOutage(t *testing.T) {
 	const storeCount, callCount = 16, 10
 	var calls sync.WaitGroup
 	start := time.Now()
-	for shard := range change.LogID(storeCount) {
-		store := openStore(t, postgres.Options{URL: fmt.Sprintf("postgresql://%s/shard_%d?sslmode=disable", listener.Addr(), shard), Schema: schema.Default(), ShardCount: storeCount, Log: shard})
+	for shard := range storeCount {
+		store := openShard(t, shard, postgres.Options{URL: fmt.Sprintf("postgresql://%s/shard_%d?sslmode=disable", listener.Addr(), shard), Schema: schema.Default(), ShardCount: storeCount}, nil)
 		calls.Go(func() {
 			for range callCount {
 				if _, err := store.GetState(t.Context()); !failure.Is(err, failure.Unavailable) {

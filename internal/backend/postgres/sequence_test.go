@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
 )
 
 func TestIntegerSequencePastABillion(t *testing.T) {
@@ -96,7 +96,7 @@ func TestCheckRefusesCutoverIfTheTableRejectsTheShardsValues(t *testing.T) {
 			s := newSplit(t, "orders", "id", setup)
 			problems, err := s.total.Check(s.ctx)
 			requireNoError(t, err)
-			if !slices.ContainsFunc(problems, func(p postgres.Problem) bool { return p.BlocksCutover && strings.HasSuffix(p.Message, expected) }) {
+			if !slices.ContainsFunc(problems, func(p catalog.Problem) bool { return p.BlocksCutover && strings.HasSuffix(p.Message, expected) }) {
 				t.Fatalf("the problems are %v, expected one with %s", problems, expected)
 			}
 			s.start().waitForCutoverRefusal(expected)
@@ -146,7 +146,7 @@ func TestUndividedSequenceThatNoDefaultCallsBlocksOnlyCutover(t *testing.T) {
 		t.Run(options, func(t *testing.T) {
 			s := newSplit(t, "orders", "id", "CREATE TABLE orders (id int PRIMARY KEY); CREATE SEQUENCE ids OWNED BY orders.id "+options)
 			problems, err := s.total.Check(s.ctx)
-			if err != nil || slices.ContainsFunc(problems, func(p postgres.Problem) bool { return p.IsBlocking && strings.Contains(p.Message, "ids") }) {
+			if err != nil || slices.ContainsFunc(problems, func(p catalog.Problem) bool { return p.IsBlocking && strings.Contains(p.Message, "ids") }) {
 				t.Fatalf("Check returned %v and error %v, expected the sequence not to block the start", problems, err)
 			}
 			s.start().waitForCutoverRefusal("the shards do not get sequence")

@@ -7,6 +7,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/rowapi"
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -34,7 +37,7 @@ func (c *Cluster) Register(server *rpc.Server) {
 			return nil, err
 		}
 		// A client leaves a slow gateway and retries. If that cancelled the batch, an overloaded server would never finish one.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), groupTimeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rowapi.GroupTimeout)
 		defer cancel()
 		return nil, store.WriteBatch(ctx, &batch)
 	})
@@ -45,7 +48,7 @@ func (c *Cluster) Register(server *rpc.Server) {
 			return nil, err
 		}
 		// Cancelling a statement closes its connection, which costs more than letting a point read finish.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), connectTimeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), conn.ConnectTimeout)
 		defer cancel()
 		result, err := store.Read(ctx, &read)
 		if err != nil && ctx.Err() != nil {
@@ -58,7 +61,7 @@ func (c *Cluster) Register(server *rpc.Server) {
 		if err != nil {
 			return nil, err
 		}
-		description, err := store.readDescription(ctx)
+		description, err := rowapi.ReadDescription(ctx, store.getTable().base)
 		if err != nil {
 			return nil, err
 		}
@@ -84,24 +87,28 @@ func (c *Cluster) Register(server *rpc.Server) {
 // Otherwise a cutover's first writes would wait for every shard to connect and read its catalog at once.
 func (c *Cluster) KeepConnectionsWarm(ctx context.Context) {
 	const interval = 2 * time.Second
+	stores := []*logTable{c.Total.logTable}
+	for _, shard := range c.Shards {
+		stores = append(stores, shard.logTable)
+	}
 	for wait.Sleep(ctx, interval) {
-		for _, store := range append([]*Store{c.Total}, c.Shards...) {
+		for _, store := range stores {
 			storeContext, cancel := context.WithTimeout(ctx, interval)
-			_ = store.rowAPI.prepareRowStatements(storeContext) // A request would get the same error, and report it.
+			_ = prepareRowStatements(storeContext, store.RowService) // A request would get the same error, and report it.
 			cancel()
 		}
 	}
 }
 
-func (r *rowService) prepareRowStatements(ctx context.Context) error {
-	s := r.store
-	if _, err := s.binder.bind(ctx, s.pools.application, false); err != nil {
+func prepareRowStatements(ctx context.Context, r *rowapi.RowService) error {
+	s := r.Store
+	if _, err := s.Binder.Bind(ctx, s.Pools.Application, false); err != nil {
 		return err
 	}
-	return s.binder.connectBound(ctx, s.pools.application, func(connection *pgx.Conn, b *binding) error {
-		for _, statement := range []string{b.lockWriter, b.readOwners, b.lockFreeRows, b.selectLiveRows, b.selectReceipts, emitMessage,
-			b.deleteRows, b.updateRows, b.insertRows, b.requireRows, b.appendMarker, b.writeVersions, b.writeReceipts, b.readRow,
-			triggerStatusQuery} {
+	return s.Binder.ConnectBound(ctx, s.Pools.Application, func(connection *pgx.Conn, b *meta.Binding) error {
+		for _, statement := range []string{b.LockWriter, b.ReadOwners, b.LockFreeRows, b.SelectLiveRows, b.SelectReceipts, meta.EmitMessage,
+			b.DeleteRows, b.UpdateRows, b.InsertRows, b.RequireRows, b.AppendMarker, b.WriteVersions, b.WriteReceipts, b.ReadRow,
+			rowapi.TriggerStatusQuery} {
 			if _, err := connection.Prepare(ctx, statement, statement); err != nil {
 				return err
 			}
@@ -111,14 +118,14 @@ func (r *rowService) prepareRowStatements(ctx context.Context) error {
 }
 
 // decodeRequest decodes the request's body, and returns the store of its group.
-func (c *Cluster) decodeRequest(request rpc.Request, message wire.Message) (*Store, error) {
+func (c *Cluster) decodeRequest(request rpc.Request, message wire.Message) (Store, error) {
 	if err := wire.Unmarshal(request.Body, message); err != nil {
 		return nil, failure.New(failure.Invalid, "%v", err)
 	}
 	return c.findStore(request)
 }
 
-func (c *Cluster) findStore(request rpc.Request) (*Store, error) {
+func (c *Cluster) findStore(request rpc.Request) (Store, error) {
 	if request.Group == routing.TotalGroup {
 		return c.Total, nil
 	}

@@ -1,283 +1,90 @@
 package postgres
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
+	"time"
 
-	"github.com/jackc/pgx/v5"
-
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/fence"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/recovery"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/setup"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/split/handoff"
+	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 )
 
-// SplitRanges implements change.Source. It takes the bounds from a sample of the table's blocks.
-func (s *Store) SplitRanges(ctx context.Context, targetBytes int) ([]change.KeyRange, error) {
-	const sampledBytesPerRange = 32 * 8192
-	ranges := []change.KeyRange{{}}
-	_, err := s.views.read(ctx, readForMetadata, func(v *view) error {
-		if v.binding == nil {
-			return nil
-		}
-		targetBytes = max(1, targetBytes)
-		rows, _ := v.connection.Query(ctx, fmt.Sprintf(`SELECT key FROM (
-				SELECT key, row_number() OVER (ORDER BY key) - 1 AS n, count(*) OVER () AS total, 
-					(SELECT sum(pg_table_size(oid))::int8 / $2 + 1 FROM (`+tableRelations+`) relations(oid)) AS range_count
-				FROM (SELECT %s AS key FROM %s stored TABLESAMPLE SYSTEM ($3)) keys) sample
-			WHERE n > 0 AND n * range_count / total > (n - 1) * range_count / total ORDER BY key`, v.BuildKeyExpression("stored"), v.Table.QuotedName()),
-			v.Table.OID, targetBytes, min(100, 100*sampledBytesPerRange/float32(targetBytes)))
-		bounds, err := pgx.CollectRows(rows, pgx.RowTo[[]byte])
-		for _, bound := range bounds {
-			ranges[len(ranges)-1].End = bound
-			ranges = append(ranges, change.KeyRange{Start: bound})
-		}
-		return err
-	})
-	return ranges, err
+// Source is the user's table, which is the total table of the split. It checks the handoffs of every shard.
+type Source struct {
+	*logTable
+	*fence.HandoffGuard
+	shardWitnesses []*recovery.Witness
 }
 
-var errScanLimit = errors.New("the scan has reached its byte limit")
+var _ handoff.Checker = (*Source)(nil)
 
-// Scan implements change.Source.
-func (s *Store) Scan(ctx context.Context, scan *change.Scan, receive func([]change.Row) error) (change.ScanResult, error) {
-	return s.views.scan(ctx, scan, nil, receive)
-}
-
-// Export is Scan for a store that need not be the owner. It returns NotReady for a range that is not copied.
-func (s *Store) Export(ctx context.Context, scan *change.Scan, receive func([]change.Row) error) (change.ScanResult, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watchdog := &exportWatchdog{store: s}
-	go func() { cancel(watchdog.waitForFailure(ctx)) }()
-	result, err := s.views.scan(ctx, scan, watchdog, func(rows []change.Row) error {
-		watchdog.progress.Add(1)
-		defer watchdog.progress.Add(1)
-		return receive(rows)
-	})
-	if cause := context.Cause(ctx); err != nil && failure.Is(cause, failure.Unavailable) {
-		err = cause
-	}
-	return result, err
-}
-
-// scan is Export with a watchdog, and Scan without one.
-func (r *viewReader) scan(
-	ctx context.Context, scan *change.Scan, watchdog *exportWatchdog, receive func([]change.Row) error,
-) (result change.ScanResult, err error) {
-	ownerOnly := watchdog == nil
-	const pageBytes = 256 << 10
-	var page []change.Row
-	var receiveErr error
-	arena, byteCount := make([]byte, 0, pageBytes), 0
-	flush := func() error {
-		if len(page) > 0 {
-			receiveErr = receive(page)
-		}
-		page, arena = page[:0], arena[:0]
-		return receiveErr
-	}
-	result.Range = scan.Range
-	purpose := readForExport
-	if ownerOnly {
-		purpose = readForCopy
-	}
-	result.Snapshots, err = r.readRange(ctx, purpose, &scan.Range, func(v *view) error {
-		if watchdog != nil && v.binding != nil {
-			watchdog.watchSession(v.connection)
-			defer watchdog.session.Store(nil)
-			if _, err := v.connection.Exec(ctx, r.store.expand(markExportSession), exportLock); err != nil {
-				return err
-			}
-			if err := v.checkShownColumns(scan.Columns); err != nil {
-				return failure.New(failure.NotReady, "%s: %v", r.store.name, err)
-			}
-		}
-		if err := v.listSnapshots(scan.Shards, ownerOnly); err != nil {
-			return err
-		}
-		if result.HistoryID, err = v.readHistoryID(ctx, scan); err != nil {
-			return err
-		}
-		for _, snapshot := range v.snapshots {
-			isBehind := slices.ContainsFunc(v.state.rows, func(row stateRow) bool { return row.ownership.Shard == snapshot.Shard && row.shown.Epoch != 0 })
-			if err := r.store.confirmer.checkCaughtUp(snapshot.Shard,
-				slices.Contains(v.state.unconfirmedShards, snapshot.Shard), isBehind); err != nil {
-				return err
-			}
-			if !v.state.FindShard(snapshot.Shard).Copied.Covers(scan.Range) {
-				return failure.New(failure.NotReady, "the range of shard %d is not copied yet", snapshot.Shard)
-			}
-		}
-		if !ownerOnly && v.binding != nil && v.scanVersions != "" {
-			if err := r.store.heldRows.checkRange(ctx, v.connection, scan.Shards, scan.Range); err != nil {
-				return err
-			}
-		}
-		err := v.visitRange(ctx, scan.Range, func(row *change.Row) error {
-			if scan.MaxBytes > 0 && byteCount >= scan.MaxBytes {
-				result.Range.End = bytes.Clone(row.Key)
-				return errScanLimit
-			}
-			size := len(row.Key) + len(row.Value)
-			if byteCount += size; len(arena)+size > pageBytes && flush() != nil {
-				return errScanLimit
-			}
-			start, middle := len(arena), len(arena)+len(row.Key)
-			arena = append(append(arena, row.Key...), row.Value...)
-			page = append(page, change.Row{Shard: row.Shard, Key: arena[start:middle], Value: arena[middle:], Version: row.Version})
-			return nil
-		})
-		if errors.Is(err, errScanLimit) {
-			return nil
-		}
-		return err
-	})
-	if err == nil {
-		err = flush()
-	}
-	return result, err
-}
-
-// readHistoryID returns the change.ScanResult.HistoryID of v.snapshots.
-func (v *view) readHistoryID(ctx context.Context, scan *change.Scan) (_ uint64, err error) {
-	var salt uint64
-	if isUninstalled := v.binding != nil && v.scanVersions == ""; isUninstalled {
-		const query = "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8"
-		err = v.connection.QueryRow(ctx, query).Scan(&salt)
-		salt += uint64(v.Table.OID)
-	}
-	// The revision does not change when a sink is repaired, so a new epoch may stem from a recovery.
-	for _, snapshot := range v.snapshots {
-		salt += uint64(snapshot.Low.Epoch)
-	}
-	return v.state.ComputeHistoryID(scan, v.snapshots, salt), err
-}
-
-// ReadRows implements change.Source. The patch has a snapshot for each shard of keys, or for all shards if there are no keys.
-func (s *Store) ReadRows(ctx context.Context, keys [][]byte) (_ *change.Patch, err error) {
-	shards := make([]int, len(keys))
-	for i, key := range keys {
-		shards[i] = s.computeShard(key)
-	}
-	slices.Sort(shards)
-	patch := &change.Patch{}
-	patch.Snapshots, err = s.views.read(ctx, readForCopy, func(v *view) (err error) {
-		if err = v.listSnapshots(slices.Compact(shards), true); err == nil {
-			patch.Rows, err = v.readKeys(ctx, keys)
-		}
-		return err
-	})
+// OpenSource returns a Source without connecting. It ignores the Log and the Source of options.
+func OpenSource(options Options) (*Source, error) {
+	options.Log = change.TotalLog
+	store, err := openLogTable(options, nil)
 	if err != nil {
 		return nil, err
 	}
-	return patch, nil
+	return &Source{logTable: store, HandoffGuard: store.WriteFence.Guard}, nil
 }
 
-// ScanReceipts implements change.Source. Only the row API writes receipts, and always with a marker, so the state's Head bounds them.
-func (s *Store) ScanReceipts(ctx context.Context, shards []int, receive func(*change.ReceiptPage) error) error {
-	const pageLength = 16384
-	page := &change.ReceiptPage{}
-	_, err := s.views.read(ctx, readForMetadata, func(v *view) (err error) {
-		if page.Snapshots, err = v.state.ListSnapshots(shards, true); err != nil || v.selectReceipts == "" {
-			return err
-		}
-		if len(shards) == 0 {
-			shards = s.shards
-		}
-		rows, _ := v.connection.Query(ctx, s.expand("SELECT "+receiptColumns+" FROM {meta}.receipt WHERE shard = ANY($1)"), shards)
-		return scanReceipts(rows, func(receipt change.Receipt) (err error) {
-			if page.Receipts = append(page.Receipts, receipt); len(page.Receipts) == pageLength {
-				err, page.Receipts = receive(page), page.Receipts[:0]
-			}
-			return err
-		})
-	})
-	if err != nil {
-		return err
+// getBase returns nil if s is nil.
+func (s *Source) getBase() *meta.Store {
+	if s == nil {
+		return nil
 	}
-	page.IsLast = true
-	return receive(page)
+	return s.base
 }
 
-// primary is the one replica that is read back. Standbys are the server's own concern.
-type primary struct {
-	store *Store
-	// usesStoredHashes adds the storedHashes to the fingerprints.
-	usesStoredHashes bool
+// SetEpochRecord gives the source, and the shards that were opened with it, a witness. Call it before any other method.
+func (s *Source) SetEpochRecord(record recovery.EpochRecord) {
+	s.confirmer.Witness.Record = record
+	for _, shardWitness := range s.shardWitnesses {
+		shardWitness.Record = record
+	}
 }
 
-// ListReplicas implements change.Sink.
-func (s *Store) ListReplicas() []change.Replica { return []change.Replica{primary{store: s}} }
-
-func (primary) Name() string { return "primary" }
-
-// CompareStored implements change.ServerHashedReplica.
-func (p primary) CompareStored(
-	ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error,
-) (change.ComparisonResult, error) {
-	p.usesStoredHashes = true
-	return p.Compare(ctx, comparison, emit)
+// SetSplitReader gives the source access to the controller's current state. Call it before any other method.
+func (s *Source) SetSplitReader(readSplit func(context.Context) (*lifecycle.Split, error)) {
+	s.confirmer.Witness.ReadSplit = readSplit
 }
 
-func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
-	if err := p.store.states.waitUntilPassed(ctx, comparison.After); err != nil {
-		return change.ComparisonResult{}, err
+// Join implements change.Sink. The source does not join the log of a shard that may be from another split.
+func (s *Source) Join(ctx context.Context, join *change.Join) (change.BatchResult, error) {
+	if shard := int(join.Log); slices.Contains(s.base.Shards, shard) {
+		if err := s.confirmer.RecheckShard(ctx, s.base.Peers.GetPeer(shard)); err != nil {
+			return change.BatchResult{}, err
+		}
 	}
-	if err := p.store.heldRows.waitForTransientHolds(ctx, comparison.Keys); err != nil {
-		return change.ComparisonResult{}, err
-	}
-	differ := change.NewDiffer(comparison, emit)
-	var projection []byte
-	var hashes storedHashes
-	add := func(row *change.Row) error {
-		if row.Deleted || !differ.Includes(row.Shard) {
-			return nil
-		}
-		fingerprint := change.Fingerprint{Shard: row.Shard, Key: row.Key, Version: row.Version, Hash: change.HashRow(row.Key, row.Value)}
-		storedHash, err := hashes.takeHash(p.store, row.Key)
-		if err != nil {
-			return err
-		}
-		fingerprint.Hash ^= storedHash
-		if comparison.WithProjection {
-			projection = p.store.options.Schema.GetLatest().AppendProjection(projection[:0], row.Value)
-			fingerprint.ProjectedHash = change.HashRow(row.Key, projection)
-		}
-		return differ.Add(fingerprint)
-	}
-	var keyRange *change.KeyRange
-	if len(comparison.Keys) == 0 && len(comparison.Expected) > 0 {
-		keyRange = &comparison.Range
-	}
-	snapshots, err := p.store.views.readRange(ctx, readForComparison, keyRange, func(v *view) error {
-		if len(comparison.Expected) == 0 {
-			return nil
-		}
-		if err := v.listSnapshots(comparison.ListShards(), false); err != nil {
-			return err
-		}
-		var err error
-		if p.usesStoredHashes {
-			if hashes, err = readStoredHashes(ctx, v, comparison); err != nil {
-				return err
-			}
-		}
-		if len(comparison.Keys) == 0 {
-			return v.visitRange(ctx, comparison.Range, add)
-		}
-		rows, err := v.readKeys(ctx, comparison.Keys)
-		for i := 0; err == nil && i < len(rows); i++ {
-			err = add(&rows[i])
-		}
-		return err
-	})
-	if err == nil {
-		err = hashes.requireAllTaken(p.store)
-	}
-	if err != nil {
-		return change.ComparisonResult{}, err
-	}
-	return differ.Finish(snapshots)
+	return s.logTable.Join(ctx, join)
+}
+
+// ReconcileWithSinks makes the logs continue above the commits that only a sink of topology still has.
+func (s *Source) ReconcileWithSinks(ctx context.Context, topology *change.Topology) {
+	s.confirmer.ReconcileWithSinks(ctx, topology)
+}
+
+// ReconcileWithSinksContinuously runs ReconcileWithSinks until ctx ends.
+func (s *Source) ReconcileWithSinksContinuously(ctx context.Context, topology *change.Topology) {
+	s.confirmer.ReconcileWithSinksContinuously(ctx, topology)
+}
+
+// AnswerCatchUpTicketsContinuously serves the writers that wait for the shards' streams, until ctx ends.
+func (s *Source) AnswerCatchUpTicketsContinuously(ctx context.Context) {
+	fence.AnswerCatchUpTicketsContinuously(ctx, s.base)
+}
+
+// RenewClaim records that the cluster whose nodes have addresses splits the table.
+func (s *Source) RenewClaim(ctx context.Context, addresses []string) error {
+	return setup.RenewClaim(ctx, s.base, addresses)
+}
+
+// CheckClaim returns Refused if a cluster with none of addresses has renewed its claim within maxAge.
+func (s *Source) CheckClaim(ctx context.Context, addresses []string, maxAge time.Duration) error {
+	return setup.CheckClaim(ctx, s.base, addresses, maxAge)
 }

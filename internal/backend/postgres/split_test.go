@@ -33,8 +33,8 @@ type split struct {
 	ctx      context.Context
 	table    string
 	schema   *schema.Schema
-	total    *postgres.Store
-	stores   []*postgres.Store
+	total    *postgres.Source
+	stores   []postgres.Store
 	topology *change.Topology
 	// source and shards are the application's connections.
 	source *pgxpool.Pool
@@ -82,13 +82,13 @@ func (s *split) openStores(shardServer *testServer, table, shardKey string, data
 
 // replaceStores opens the stores as a process does when it starts.
 func (s *split) replaceStores() *split {
-	options := postgres.Options{URL: s.sourceURL, Schema: s.schema, ShardCount: shardCount, Log: change.TotalLog}
-	s.total = openStore(s.T, options)
-	s.stores = []*postgres.Store{s.total}
+	options := postgres.Options{URL: s.sourceURL, Schema: s.schema, ShardCount: shardCount}
+	s.total = openSource(s.T, options)
+	s.stores = []postgres.Store{s.total}
 	var shards []change.Store
-	for shard := range change.LogID(shardCount) {
-		options.URL, options.Log, options.Source = s.shardURLs[shard], shard, s.total
-		store := openStore(s.T, options)
+	for shard := range shardCount {
+		options.URL = s.shardURLs[shard]
+		store := openShard(s.T, shard, options, s.total)
 		shards, s.stores = append(shards, store), append(s.stores, store)
 	}
 	s.topology = change.NewTopology(s.total, shards, nil)

@@ -138,7 +138,7 @@ func TestFenceOfALostProcessReleasesTheWriters(t *testing.T) {
 		return isDrained
 	})
 	url := strings.Replace(s.sourceURL, fmt.Sprint("127.0.0.1:", server.Port), address, 1)
-	store := openStore(t, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount, Log: change.TotalLog})
+	store := openSource(t, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount})
 	var driver sync.WaitGroup
 	driver.Go(func() {
 		for ctx.Err() == nil {

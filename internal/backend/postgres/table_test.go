@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/handoff"
@@ -234,7 +235,7 @@ func TestCheckRefusesAmbiguousKeys(t *testing.T) {
 	expectedCount := s.queryText(s.source, "SELECT count(*) FROM pg_collation WHERE collname = 'ignores_case'")
 	problems, err := s.total.Check(s.ctx)
 	requireNoError(t, err)
-	problems = slices.DeleteFunc(problems, func(problem postgres.Problem) bool { return !problem.IsBlocking })
+	problems = slices.DeleteFunc(problems, func(problem catalog.Problem) bool { return !problem.IsBlocking })
 	if fmt.Sprint(len(problems)) != expectedCount {
 		t.Fatalf("the blocking problems are %v, expected %s", problems, expectedCount)
 	}
@@ -247,7 +248,7 @@ func TestCheckRefusesAmbiguousKeys(t *testing.T) {
 func TestRowAPIBesidePlainSQL(t *testing.T) {
 	s := newShipmentsSplit(t).start()
 	key, value := s.encodeRow(map[string]any{"shipment_id": 1, "account_id": 1, "note": "api"})
-	owner := s.total
+	owner := postgres.Store(s.total)
 	read := func() change.Version {
 		result, err := owner.Read(s.ctx, &change.Read{Key: key, OwnerOnly: true})
 		requireNoError(t, err)
@@ -285,7 +286,7 @@ func TestRowAPIBesidePlainSQL(t *testing.T) {
 func TestCombinedCopyFollowsBothSides(t *testing.T) {
 	s := newShipmentsSplit(t)
 	url := requireServer(t, getSharedServer).createDatabase(t)
-	s.topology.AddCombinedCopy("bi", openStore(t, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount, Log: change.NoLog, Source: s.total}))
+	s.topology.AddCombinedCopy("bi", openCopy(t, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount}, s.total))
 	s.start()
 	s.exec(s.source, "UPDATE shipments SET account_id = account_id + 1")
 	s.handOff(true)
@@ -299,7 +300,7 @@ func TestCombinedCopyFollowsBothSides(t *testing.T) {
 func TestCombinedCopyKeepsNanoseconds(t *testing.T) {
 	t.Parallel()
 	s := &split{T: t, ctx: t.Context(), schema: schema.Default()}
-	store := openStore(t, postgres.Options{URL: requireServer(t, getSharedServer).createDatabase(t), Schema: s.schema, ShardCount: 1, Log: change.NoLog})
+	store := openCopy(t, postgres.Options{URL: requireServer(t, getSharedServer).createDatabase(t), Schema: s.schema, ShardCount: 1}, nil)
 	var rows [2]change.Row
 	for i := range rows {
 		rows[i].Key, rows[i].Value = s.encodeRow(map[string]any{"shipment_id": i, "account_id": 1, "updated_at": time.Unix(1e9, 123456789), "status": "a\x00b"})

@@ -69,7 +69,7 @@ func TestCombinedCopyStoresNoRowUnderARoundedKey(t *testing.T) {
 		Columns: []schema.Column{{Name: "account", Type: schema.Int64}, {Name: "time", Type: schema.Timestamp}, {Name: "note", Type: schema.String}}})
 	requireNoError(t, err)
 	s.table = "scans"
-	sink := openStore(t, postgres.Options{URL: s.sourceURL, Schema: s.schema, ShardCount: 1, Log: change.NoLog})
+	sink := openCopy(t, postgres.Options{URL: s.sourceURL, Schema: s.schema, ShardCount: 1}, nil)
 	_, err = sink.Join(s.ctx, &change.Join{Log: change.TotalLog, Owners: []change.Ownership{{Epoch: change.InitialEpoch}}})
 	requireNoError(t, err)
 	encodeScan := func(fraction string) (key, value []byte) {

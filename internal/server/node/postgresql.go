@@ -68,7 +68,7 @@ func (n *node) attachPostgreSQL(topology *change.Topology) splitter.Hooks {
 	}
 	prepare := func(ctx context.Context) error { return n.postgres.Prepare(ctx, topology) }
 	cleanUp := func(ctx context.Context, target change.Target) error {
-		if store, isPostgreSQL := target.Sink.(*postgres.Store); isPostgreSQL {
+		if store, isPostgreSQL := target.Sink.(postgres.Table); isPostgreSQL {
 			return store.Uninstall(ctx)
 		}
 		return nil

@@ -1,0 +1,196 @@
+package apply
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// rowWriter stores the replicated rows of one transaction, and leaves the table satisfying its constraints.
+//
+// Rows that were valid on their write sides can conflict in a sink: coalescing reorders them, a transaction arrives
+// in parts, and the shards' logs arrive in any order. Two shards can also take the same value. The sink cannot tell
+// these apart, so it holds back every conflicting row until it fits, and carries on with the others.
+type rowWriter struct {
+	*meta.Transaction
+	store    *meta.Store
+	heldRows *HeldRowTable
+	// checkpoints has each locked shard's checkpoint before the transaction.
+	checkpoints map[int]change.Version
+	// resolvesConflicts is false in the first attempt, which runs no conflict query and fails at a violation.
+	resolvesConflicts bool
+	// isStream is true for a log's batch, and holdsNewValues in its attempt after errTicketHolder.
+	isStream, holdsNewValues bool
+	// hasHeldRow means that the transaction holds a row, and hasChangedBlocker that it may let one be stored.
+	hasHeldRow, hasChangedBlocker bool
+}
+
+func newRowWriter(heldRows *HeldRowTable, t *meta.Transaction, resolvesConflicts bool) *rowWriter {
+	s := heldRows.store
+	w := &rowWriter{Transaction: t, store: s, heldRows: heldRows, checkpoints: map[int]change.Version{}, resolvesConflicts: resolvesConflicts}
+	for i := range t.State.Shards {
+		w.checkpoints[t.State.Shards[i].Shard] = t.State.GetCheckpoint(&t.State.Shards[i])
+	}
+	if s.HasLog() && s.Options.Version.IsActive(clusterversion.V3) {
+		t.PlainKeys = map[string]bool{}
+	}
+	if w.hasConcurrentWriters() {
+		t.Batch.Queue("SELECT pg_advisory_xact_lock_shared($1::int8)", w.getLockKey(SinkWriterLock))
+	}
+	return w
+}
+
+// updateRows is meta.stateTable.update for a transaction that stores replicated rows. It can call modify repeatedly.
+func updateRows(ctx context.Context, heldRows *HeldRowTable, shards []int, modify func(*rowWriter) error) error {
+	var w *rowWriter
+	var resolvesConflicts, holdsNewValues, suspendsDomains bool
+	var err error
+	for needsAttempt := true; needsAttempt; {
+		err = heldRows.store.States.Update(ctx, shards, func(t *meta.Transaction) error {
+			w = newRowWriter(heldRows, t, resolvesConflicts)
+			w.holdsNewValues = holdsNewValues
+			if suspendsDomains {
+				return suspendDomainConstraints(ctx, t, func() error { return modify(w) })
+			}
+			return modify(w)
+		})
+		switch {
+		case isViolation(err) && !resolvesConflicts:
+			resolvesConflicts = true
+		case errors.Is(err, errTicketHolder) && !holdsNewValues:
+			resolvesConflicts, holdsNewValues = true, true
+		case isDomainViolation(err) && !suspendsDomains:
+			suspendsDomains = true
+		default:
+			needsAttempt = false
+		}
+	}
+	// After an error the commit may still have happened.
+	if w != nil && (w.hasHeldRow || w.hasChangedBlocker) {
+		heldRows.requestRetry()
+	}
+	return err
+}
+
+// isViolation reports whether err comes from a constraint of the table. A value that its domain rejects
+// cannot even be sent as a row, so it cannot be held. See domain.go.
+func isViolation(err error) bool {
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	if !isServerError {
+		return errors.Is(err, errDeferrableViolation) || errors.Is(err, errInexactKey)
+	}
+	if conn.HasSQLState(err, conn.ProgramLimitExceeded) { // The row or one of its index entries is too large.
+		return meta.KeyColumnNames[serverError.TableName] == ""
+	}
+	return conn.HasSQLState(err, conn.UniqueViolation, conn.ExclusionViolation, conn.CheckViolation, conn.NotNullViolation) &&
+		serverError.TableName != ""
+}
+
+// hasConcurrentWriters reports whether other logs or the application can write to the table during the transaction.
+func (w *rowWriter) hasConcurrentWriters() bool { return len(w.store.Shards) > 1 }
+
+// storeChanges stores or holds rows and tombstones with distinct keys. They replace the held rows of those keys.
+func (w *rowWriter) storeChanges(ctx context.Context, rows []change.Row) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	w.heldRows.queueBlockerCheck(w.Batch, meta.ListKeys(rows), &w.hasChangedBlocker)
+	var candidates []change.Row
+	if w.resolvesConflicts {
+		rows, candidates = meta.PartitionRows(rows, func(row *change.Row) bool { return row.Deleted })
+	}
+	w.heldRows.queueRemoval(w.Batch, rows)
+	if err := w.writeRows(ctx, rows); err != nil {
+		return err
+	}
+	return w.storeOrHold(ctx, candidates)
+}
+
+// storeChunk stores or holds the live rows of a chunk. load writes them all, faster than storeChanges would.
+// A held row is as new as the checkpoint, so a chunk never replaces it.
+func (w *rowWriter) storeChunk(ctx context.Context, rows []change.Row, load func() error) error {
+	if !w.resolvesConflicts {
+		if conflicts, _ := splitInexactKeys(w.Transaction, rows); len(conflicts) > 0 {
+			return errInexactKey
+		}
+		if err := load(); err != nil {
+			return err
+		}
+		return w.flushAndCheck(ctx, rows)
+	}
+	held := w.heldRows.queueVersionRead(w.Batch, meta.ListKeys(rows))
+	if err := w.Flush(ctx); err != nil {
+		return err
+	}
+	rows, _ = meta.PartitionRows(rows, func(row *change.Row) bool { return held[string(row.Key)].IsZero() })
+	return w.storeOrHold(ctx, rows)
+}
+
+// writeRows writes rows and tombstones, and returns an error for which isViolation holds if they do not all fit.
+func (w *rowWriter) writeRows(ctx context.Context, rows []change.Row) error {
+	if conflicts, _ := splitInexactKeys(w.Transaction, rows); len(conflicts) > 0 {
+		return errInexactKey
+	}
+	written := rows
+	if w.RoundsRows {
+		written = slices.Clone(rows) // A row that is held later needs its exact value.
+	}
+	if err := w.QueueRows(written, false); err != nil {
+		return err
+	}
+	return w.flushAndCheck(ctx, rows)
+}
+
+// flushAndCheck runs the queued writes of rows, and then the checks that the server omits.
+// The writes' table lock keeps a column or a constraint from being added before the commit.
+func (w *rowWriter) flushAndCheck(ctx context.Context, rows []change.Row) error {
+	meta.QueueColumnCheck(w.Transaction, w.store)
+	w.store.Binder.QueueBindingCheck(w.Batch, w.Binding)
+	tabledef.QueueTriggerCheck(w.Transaction, w.store)
+	var isDeferrable bool
+	w.Batch.Queue(catalog.HasDeferrableConstraintQuery, w.Table.OID).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&isDeferrable) })
+	if err := w.Flush(ctx); err != nil || !isDeferrable {
+		return err
+	}
+	return w.checkDeferrableConstraints(ctx, rows)
+}
+
+// storeOrHold stores those of the live rows in candidates that fit, and holds the others.
+func (w *rowWriter) storeOrHold(ctx context.Context, candidates []change.Row) error {
+	if len(candidates) == 0 {
+		return nil
+	}
+	pages := func(visit func([]change.Row) error) error { return visit(candidates) }
+	plan, err := planResolution(ctx, w.Transaction, pages)
+	if err == nil && w.holdsNewValues {
+		err = w.blockNewValues(ctx, plan, candidates)
+	}
+	if err != nil {
+		return err
+	}
+	if err := plan.storeUnblocked(ctx, w, pages); err != nil {
+		return err
+	}
+	_, blocked := plan.splitRows(candidates)
+	// A process of cluster version 1 would hand a shard to this table without its held rows.
+	if len(blocked) > 0 && !w.store.Options.Version.IsActive(clusterversion.V2) {
+		return failure.New(failure.Halted, "%s rejects row %s, which violates %s, until every node is upgraded",
+			w.store.Name, w.Schema.FormatKey(blocked[0].Key), plan.blocked[string(blocked[0].Key)].constraint)
+	}
+	w.hasHeldRow = w.hasHeldRow || len(blocked) > 0
+	w.heldRows.queueHold(w.Batch, blocked, plan.blocked, w.checkpoints)
+	w.heldRows.queuePlainVersions(w.Transaction, blocked)
+	return nil
+}

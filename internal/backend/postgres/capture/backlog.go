@@ -1,0 +1,116 @@
+package capture
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+const maxWALSampleCount = 4096
+
+// walSample is the end of the WAL, and when it was read.
+type walSample struct {
+	lsn  pglogrepl.LSN
+	time time.Time
+}
+
+// walBacklog measures how far a tail is behind the WAL. A change has no position until it is decoded, so the stream's
+// reader cannot know of it. It is safe for concurrent use.
+type walBacklog struct {
+	mutex sync.Mutex
+	// samples are above passed, and in order.
+	samples []walSample
+	passed  pglogrepl.LSN
+	// pollStart is the start of the first poll since the last one that the server answered, or zero.
+	pollStart time.Time
+}
+
+// GetTailLag implements change.DecodedLog.
+func (l *LogTailer) GetTailLag() time.Duration { return l.backlog.getLag() }
+
+// getLag returns 0 below heartbeatInterval, which is the resolution of the samples.
+func (b *walBacklog) getLag() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	since := b.pollStart
+	if len(b.samples) > 0 {
+		since = b.samples[0].time
+	}
+	if since.IsZero() || time.Since(since) < heartbeatInterval {
+		return 0
+	}
+	return time.Since(since)
+}
+
+func (b *walBacklog) beginPoll() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.pollStart.IsZero() {
+		b.pollStart = time.Now()
+	}
+}
+
+// addSample ends a poll.
+func (b *walBacklog) addSample(lsn pglogrepl.LSN) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.samples) == maxWALSampleCount {
+		b.samples[maxWALSampleCount-1].lsn = lsn
+	} else if lsn > b.passed {
+		b.samples = append(b.samples, walSample{lsn, b.pollStart})
+	}
+	b.pollStart = time.Time{}
+}
+
+// advanceTo takes an LSN through which every commit has been delivered.
+func (b *walBacklog) advanceTo(lsn pglogrepl.LSN) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.passed = lsn
+	b.samples = slices.DeleteFunc(b.samples, func(sample walSample) bool { return sample.lsn <= lsn })
+}
+
+func (b *walBacklog) clearSamples() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.samples, b.passed, b.pollStart = nil, 0, time.Time{}
+}
+
+// pollServer samples the end of the WAL until ctx ends, or until the server has another numbering than numberingID.
+// Each poll has a timeout, so it reaches a promoted standby while the session's other statements wait for a lost primary.
+func (l *LogTailer) pollServer(ctx context.Context, numberingID string) error {
+	const query = "SELECT pg_current_wal_flush_lsn()::text, numbering::text = $1 AND " + isCurrentNumbering +
+		" FROM {meta}.log_progress"
+	head := meta.LogHead{Store: l.Store, Pool: l.Store.Pools.Application}
+	for {
+		var lsn pglogrepl.LSN
+		var isCurrent bool
+		l.backlog.beginPoll()
+		pollContext, cancel := context.WithTimeout(ctx, conn.LostHostTimeout)
+		err := head.Connect(pollContext, func(connection *pgx.Conn) error {
+			return connection.QueryRow(pollContext, l.Store.Expand(query), numberingID).Scan(&lsn, &isCurrent)
+		})
+		if err != nil && pollContext.Err() != nil && ctx.Err() == nil {
+			// Each idle connection to the lost server would cost another timeout.
+			l.Store.Pools.Application.Reset()
+			l.Store.Pools.Sink.Reset()
+		}
+		cancel()
+		if err == nil && !isCurrent {
+			return newRenumberedError(head)
+		} else if err == nil {
+			l.backlog.addSample(lsn)
+		}
+		if err := wait.SleepOrFail(ctx, heartbeatInterval); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package capture
+
+import "net"
+
+func setCork(net.Conn, int) {}

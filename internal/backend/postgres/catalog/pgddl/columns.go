@@ -1,0 +1,70 @@
+package pgddl
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+)
+
+// CreateTypes creates what the blueprint's columns need outside the table, such as types and their values.
+// The caller has run BeginInstallation, and commits before AlterColumns, which may use a new enum value.
+func (i *Installer) CreateTypes(ctx context.Context) error {
+	if err := i.applyObjects(ctx, PhaseTable, i.Blueprint.sharedObjects, i.readSharedObjects); err != nil {
+		return err
+	}
+	return i.joinRefusals(PhaseTable)
+}
+
+// AlterColumns adds the blueprint's columns that actual lacks, with missingValues in the existing rows. Of the columns
+// that the blueprint lacks, it drops the generated ones and those in droppedNames. No statement rewrites the table.
+func (i *Installer) AlterColumns(
+	ctx context.Context, actual *pgtable.Table, missingValues map[string]string, droppedNames []string,
+) error {
+	database, err := readDatabase(ctx, i.Connection)
+	if err != nil {
+		return err
+	}
+	collation, statements := i.Blueprint.database.planCollation(database)
+	preparationCount := len(statements)
+	alter := func(clause string) { statements = append(statements, "ALTER TABLE "+i.getTableName()+" "+clause) }
+	// A generated column follows the columns that it reads.
+	for _, column := range slices.Backward(actual.Columns) {
+		isObsolete := column.Generated != "" || slices.Contains(droppedNames, column.Name)
+		if expected := i.Blueprint.Table.FindColumn(column.Name); isObsolete && expected == nil || isVirtualColumnReplaced(&column, expected) {
+			alter("DROP COLUMN " + pgtable.Quote(column.Name))
+		} else if column.Generated == "s" && expected.Generated == "" {
+			alter("ALTER COLUMN " + pgtable.Quote(column.Name) + " DROP EXPRESSION")
+		}
+	}
+	for _, column := range i.Blueprint.Table.Columns {
+		switch name, clause := pgtable.Quote(column.Name), buildColumnClause(column, collation); {
+		case actual.FindColumn(column.Name) != nil && !isVirtualColumnReplaced(actual.FindColumn(column.Name), &column):
+		case column.Generated != "":
+			alter("ADD COLUMN " + clause + i.buildValueClause(column))
+		default:
+			value := "NULL"
+			if text, hasValue := missingValues[column.Name]; hasValue {
+				value = pgtable.QuoteLiteral(text)
+			} else {
+				// The stream has yet to bring the column's values. Synchronize then sets NOT NULL.
+				clause = strings.TrimSuffix(clause, " NOT NULL")
+			}
+			alter("ADD COLUMN " + clause + " DEFAULT " + value)
+			if alter("ALTER COLUMN " + name + " DROP DEFAULT"); column.Expression != "" {
+				alter("ALTER COLUMN " + name + " SET DEFAULT " + column.Expression)
+			}
+		}
+	}
+	if len(statements) > preparationCount {
+		_, err = i.Connection.Exec(ctx, i.resolveSchema(strings.Join(statements, ";\n")))
+	}
+	return err
+}
+
+// isVirtualColumnReplaced reports whether the source has dropped a generated column, and added a virtual one with its name.
+func isVirtualColumnReplaced(actual, expected *pgtable.Column) bool {
+	return expected != nil && expected.Generated == "v" && actual.Generated != "" &&
+		(actual.SQLType != expected.SQLType || !areEquivalent(expected.Expression, actual.Expression))
+}

@@ -1,0 +1,280 @@
+package pgddl
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+)
+
+// BeginInstallation starts a transaction in which an Installer may create objects.
+// The tables of one database share types and functions, so all of them take the same lock.
+const BeginInstallation = `BEGIN; SET LOCAL idle_in_transaction_session_timeout = '5s';
+	SET LOCAL check_function_bodies = off; SET LOCAL lock_timeout = '1min';
+	SELECT pg_advisory_xact_lock(hashtext('tablesplit'), 0); SET LOCAL lock_timeout TO DEFAULT`
+
+// Installer brings one table in line with a Blueprint. If the server refuses an object, the Installer records that
+// and continues, so that one run finds every problem.
+type Installer struct {
+	Blueprint  *Blueprint
+	Connection *pgx.Conn
+	SchemaName string
+	// SequenceRanges is indexed by pgtable.Column.Sequence. A sequence is created only with its range.
+	SequenceRanges map[string]SequenceRange
+	// KeepsPartitions is set on a write side, where dropping a partition would lose rows.
+	KeepsPartitions bool
+
+	refusals []refusal
+}
+
+// refusal is an object that the server did not create.
+type refusal struct {
+	*object
+	cause *pgconn.PgError
+}
+
+// indexBuild is a CREATE INDEX statement, divided where CONCURRENTLY belongs.
+type indexBuild struct{ Name, Command, Arguments string }
+
+func (i *Installer) getTableName() string { return pgtable.Quote(i.SchemaName, i.Blueprint.Table.Name) }
+
+func (i *Installer) resolveSchema(text string) string {
+	return strings.ReplaceAll(text, schemaPlaceholder, pgtable.Quote(i.SchemaName))
+}
+
+func (i *Installer) isInTransaction() bool { return i.Connection.PgConn().TxStatus() != 'I' }
+
+// CreateTable creates the table with the objects of PhaseTable. The caller has run BeginInstallation.
+func (i *Installer) CreateTable(ctx context.Context) error {
+	if _, err := i.createTable(ctx); err != nil {
+		return err
+	}
+	return i.joinRefusals(PhaseTable)
+}
+
+func (i *Installer) createTable(ctx context.Context) (isCreated bool, err error) {
+	actual, err := readDatabase(ctx, i.Connection)
+	if err != nil {
+		return false, err
+	}
+	schemaObject := &object{Name: "the table's schema", Phase: PhaseTable}
+	if err := i.attempt(ctx, schemaObject, i.buildSchemaStatement()); err != nil {
+		return false, err
+	}
+	if err := i.applyObjects(ctx, PhaseTable, i.Blueprint.sharedObjects, i.readSharedObjects); err != nil {
+		return false, err
+	}
+	collation, statements := i.Blueprint.database.planCollation(actual)
+	tableObject, refusalCount := &object{Name: "the table", Phase: PhaseTable}, len(i.refusals)
+	err = i.attempt(ctx, tableObject, append(statements, i.buildTableStatements(collation)...)...)
+	if err != nil || len(i.refusals) > refusalCount {
+		return false, err
+	}
+	return true, i.applyObjects(ctx, PhaseTable, i.Blueprint.tableObjects, i.readTableObjects)
+}
+
+// Apply creates, replaces and drops the objects of a phase, on an existing table. Outside a transaction, PhaseIndexes
+// does not block writes and continues an interrupted run, and every other phase is one transaction.
+// A refused object is no error; ListRefusals returns it.
+func (i *Installer) Apply(ctx context.Context, phase Phase) error {
+	if phase != PhaseIndexes && !i.isInTransaction() {
+		if _, err := i.Connection.Exec(ctx, BeginInstallation); err != nil {
+			return err
+		}
+		if err := i.Apply(ctx, phase); err != nil {
+			return err
+		}
+		_, err := i.Connection.Exec(ctx, "COMMIT")
+		return err
+	}
+	if phase == PhaseTable {
+		if err := i.createMissingSequences(ctx); err != nil {
+			return err
+		}
+	}
+	if err := i.applyObjects(ctx, phase, i.Blueprint.sharedObjects, i.readSharedObjects); err != nil {
+		return err
+	}
+	if err := i.applyObjects(ctx, phase, i.Blueprint.tableObjects, i.readTableObjects); err != nil {
+		return err
+	}
+	// Without a restrictive policy, a grant would show rows that the source hides.
+	lacksPolicy := slices.ContainsFunc(
+		i.refusals,
+		func(r refusal) bool { return strings.HasPrefix(r.Address, "POLICY ") },
+	)
+	if phase != PhaseAccess || lacksPolicy {
+		return nil
+	}
+	if err := i.revokeGrants(ctx); err != nil {
+		return err
+	}
+	return i.grantPrivileges(ctx)
+}
+
+func (i *Installer) applyObjects(
+	ctx context.Context, phase Phase, expected []object, read func(context.Context) ([]object, error),
+) error {
+	if len(expected) == 0 {
+		return nil
+	}
+	actual, err := read(ctx)
+	if err != nil {
+		return err
+	}
+	for _, mismatch := range findMismatches(expected, actual) {
+		subject := mismatch.getSubject()
+		isKept := i.KeepsPartitions && mismatch.actual != nil && strings.HasPrefix(mismatch.actual.Address, "TABLE ")
+		if isKept || subject.Phase != phase || !mismatch.isRepairable() {
+			continue
+		}
+		if err := i.repairMismatch(ctx, mismatch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *Installer) repairMismatch(ctx context.Context, m mismatch) error {
+	var statements []string
+	if m.actual != nil && m.actual.Drop != "" {
+		statements = append(statements, m.actual.Drop)
+	}
+	if m.expected != nil {
+		builds, err := i.planIndexBuilds(ctx, m.expected.IndexBuilds, m.actual != nil)
+		if err != nil {
+			return err
+		}
+		statements = append(append(statements, builds...), strings.Join(m.expected.listStatements(), ";\n"))
+	}
+	return i.attempt(ctx, m.getSubject(), statements...)
+}
+
+// planIndexBuilds skips the indexes that an interrupted run completed, and drops the invalid one that it left.
+func (i *Installer) planIndexBuilds(ctx context.Context, builds []indexBuild, isReplaced bool) ([]string, error) {
+	var statements []string
+	for _, build := range builds {
+		if i.isInTransaction() {
+			statements = append(statements, build.Command+" "+build.Arguments)
+			continue
+		}
+		states, err := pgtable.QueryValues[bool](ctx, i.Connection, `SELECT indisvalid FROM pg_index
+			WHERE indexrelid = to_regclass($1) AND coalesce(pg_partition_root(indrelid), indrelid) = to_regclass($2)`,
+			i.resolveSchema(build.Name), i.getTableName())
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(states, false) {
+			statements = append(statements, "DROP INDEX CONCURRENTLY IF EXISTS "+build.Name)
+		}
+		if isReplaced || !slices.Contains(states, true) {
+			statements = append(statements, build.Command+" CONCURRENTLY "+build.Arguments)
+		}
+	}
+	return statements, nil
+}
+
+// attempt runs the statements of an object. It returns only the errors that a retry could avoid.
+func (i *Installer) attempt(ctx context.Context, subject *object, statements ...string) error {
+	hasSavepoint := i.isInTransaction()
+	if hasSavepoint {
+		statements = []string{"SAVEPOINT object;\n" + strings.Join(statements, ";\n") + ";\nRELEASE object"}
+	}
+	for _, statement := range statements {
+		_, err := i.Connection.Exec(ctx, i.resolveSchema(statement))
+		if err == nil {
+			continue
+		}
+		cause, isServerError := errors.AsType[*pgconn.PgError](err)
+		if !isServerError || isTransient(cause) {
+			return err
+		}
+		i.refusals = append(i.refusals, refusal{subject, cause})
+		if hasSavepoint {
+			_, err = i.Connection.Exec(ctx, "ROLLBACK TO object; RELEASE object")
+			return err
+		}
+		break
+	}
+	return nil
+}
+
+// isTransient reports a lost connection, a deadlock, a lack of resources, a cancellation or a lock timeout.
+func isTransient(cause *pgconn.PgError) bool {
+	return cause.SeverityUnlocalized != "ERROR" || cause.Code == "55P03" ||
+		slices.Contains([]string{"08", "40", "53", "57"}, cause.Code[:2])
+}
+
+// joinRefusals returns an error for the refused objects of a phase that the table cannot do without.
+func (i *Installer) joinRefusals(phase Phase) error {
+	var errs []error
+	for _, refused := range i.refusals {
+		if refused.Phase == phase && (!refused.IsOptional || phase == PhaseIndexes) {
+			errs = append(errs, fmt.Errorf("cannot create %s: %w", refused.Name, refused.cause))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// Synchronize applies every phase before the cutover. It returns an error if an index cannot be built.
+func (i *Installer) Synchronize(ctx context.Context) error {
+	if err := i.Apply(ctx, PhaseTable); err != nil {
+		return err
+	}
+	// A concurrent build waits for other transactions, and delays none of them.
+	if _, err := i.Connection.Exec(ctx, "SET lock_timeout = 0"); err != nil {
+		return err
+	}
+	err := i.Apply(ctx, PhaseIndexes)
+	_, resetErr := i.Connection.Exec(ctx, "RESET lock_timeout")
+	if err := errors.Join(err, resetErr, i.joinRefusals(PhaseIndexes)); err != nil {
+		return err
+	}
+	return i.Apply(ctx, PhaseAccess)
+}
+
+// PrepareCutover applies PhaseCutover.
+func (i *Installer) PrepareCutover(ctx context.Context) error {
+	objects := slices.Concat(i.Blueprint.sharedObjects, i.Blueprint.tableObjects)
+	if !slices.ContainsFunc(objects, func(candidate object) bool { return candidate.Phase == PhaseCutover }) {
+		return nil
+	}
+	if err := i.Apply(ctx, PhaseCutover); err != nil {
+		return err
+	}
+	return i.joinRefusals(PhaseCutover)
+}
+
+func (i *Installer) readSharedObjects(ctx context.Context) (objects []object, err error) {
+	if len(i.Blueprint.sharedObjects) == 0 {
+		return nil, nil
+	}
+	err = pgtable.WithPortableOutput(ctx, i.Connection, func() error {
+		objects, err = i.Blueprint.querySharedObjects(ctx, i.Connection)
+		return err
+	})
+	return objects, err
+}
+
+func (i *Installer) readTableOID(ctx context.Context) (oid uint32, err error) {
+	err = i.Connection.QueryRow(ctx, "SELECT $1::text::regclass::oid", i.getTableName()).Scan(&oid)
+	return oid, err
+}
+
+func (i *Installer) readTableObjects(ctx context.Context) (objects []object, err error) {
+	oid, err := i.readTableOID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = pgtable.WithPortableOutput(ctx, i.Connection, func() error {
+		objects, err = i.Blueprint.queryTableObjects(ctx, i.Connection, oid)
+		return err
+	})
+	return objects, err
+}

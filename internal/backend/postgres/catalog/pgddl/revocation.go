@@ -1,0 +1,141 @@
+package pgddl
+
+import (
+	"context"
+	_ "embed"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+)
+
+//go:embed grants.sql
+var grantsQuery string
+
+// GrantSelection says which grants ListGrants returns.
+type GrantSelection string
+
+const (
+	// RevocableGrants leaves out those of each object's owner and of the session's role.
+	RevocableGrants GrantSelection = "revocable"
+	// CopiedGrants is those that a shard may get from the source.
+	CopiedGrants GrantSelection = "copied"
+	// HeldGrants is CopiedGrants, and the USAGE of the table's schema for every role that inherits it.
+	HeldGrants GrantSelection = "held"
+)
+
+// ListGrants returns a text for each grant on table and on the sequences, functions, types and schemas that it uses.
+// The text is the same in every database.
+func ListGrants(ctx context.Context, connection *pgx.Conn, table *pgtable.Table, selection GrantSelection) ([]string, error) {
+	b := &Blueprint{Table: table}
+	err := pgtable.WithPortableOutput(ctx, connection, func() (err error) {
+		b.dependencies, err = findDependencies(ctx, connection, table, true)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return b.ListGrants(ctx, connection, selection)
+}
+
+// ListGrants is the function ListGrants for the blueprint's table, on a connection to the source.
+func (b *Blueprint) ListGrants(ctx context.Context, connection *pgx.Conn, selection GrantSelection) ([]string, error) {
+	var sequenceNames []string
+	for _, column := range b.Table.Columns {
+		if column.Sequence != "" {
+			sequenceNames = append(sequenceNames, column.Sequence)
+		}
+	}
+	return b.queryGrants(ctx, connection, b.Table.OID, sequenceNames, selection)
+}
+
+func (b *Blueprint) queryGrants(
+	ctx context.Context, connection *pgx.Conn, tableOID uint32, sequenceNames []string, selection GrantSelection,
+) ([]string, error) {
+	return pgtable.QueryValues[string](ctx, connection, relationsClause+grantsQuery,
+		tableOID, sequenceNames, b.dependencies.references, selection)
+}
+
+// grantPattern matches a row of grantsQuery. Its groups are the prefix of a grant option, the privilege with its object, and
+// the role.
+var grantPattern = regexp.MustCompile(`\A(GRANT OPTION FOR )?((?:[^"]|"[^"]*")*) FROM (` + identifierPattern + `)\z`)
+
+// BuildGrantStatements returns SQL that gives the table in schemaName those of grants, from ListGrants, whose role and
+// object exist, whose privilege the server knows, and that the session may give.
+func BuildGrantStatements(schemaName string, grants []string) string {
+	var body strings.Builder
+	for _, grant := range grants {
+		parts := grantPattern.FindStringSubmatch(strings.Replace(grant, schemaPlaceholder, pgtable.Quote(schemaName), 1))
+		statement := "GRANT " + parts[2] + " TO " + parts[3]
+		if parts[1] != "" {
+			statement += " WITH GRANT OPTION"
+		}
+		body.WriteString("BEGIN EXECUTE " + pgtable.QuoteLiteral(statement) +
+			"; EXCEPTION WHEN undefined_object OR undefined_column OR undefined_table OR undefined_function " +
+			"OR invalid_schema_name OR insufficient_privilege OR syntax_error THEN END; ")
+	}
+	return "DO " + pgtable.QuoteLiteral("BEGIN "+body.String()+"END")
+}
+
+// listRevokedGrants returns those of Blueprint.RevokedGrants that the table has. Its operator's own grants are not among them.
+// Nor are those on an object that the source's table no longer uses, which the source may still have.
+func (i *Installer) listRevokedGrants(ctx context.Context) ([]string, error) {
+	if len(i.Blueprint.RevokedGrants) == 0 {
+		return nil, nil
+	}
+	oid, err := i.readTableOID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var sequenceNames []string
+	for _, sequence := range i.Blueprint.Sequences {
+		sequenceNames = append(sequenceNames, pgtable.Quote(i.SchemaName, sequence.Name))
+	}
+	grants, err := i.Blueprint.queryGrants(ctx, i.Connection, oid, sequenceNames, RevocableGrants)
+	return slices.DeleteFunc(grants, func(grant string) bool { return !slices.Contains(i.Blueprint.RevokedGrants, grant) }), err
+}
+
+// revokeGrants precedes grantPrivileges, because revoking a table's privilege revokes that of its columns too.
+func (i *Installer) revokeGrants(ctx context.Context) error {
+	grants, err := i.listRevokedGrants(ctx)
+	if isWriteSide := i.KeepsPartitions; isWriteSide {
+		grants = slices.DeleteFunc(grants, func(grant string) bool { return !slices.Contains(i.Blueprint.MigratedRevocations, grant) })
+	}
+	if len(grants) == 0 {
+		return err
+	}
+	subject := &object{Name: "the revocations", Phase: PhaseAccess}
+	for _, grant := range grants {
+		if err := i.attempt(ctx, subject, "REVOKE "+grant+" CASCADE"); err != nil {
+			return err
+		}
+	}
+	// REVOKE succeeds without effect if another role has given the grant.
+	remaining, err := i.listRevokedGrants(ctx)
+	for _, grant := range remaining {
+		if slices.Contains(grants, grant) {
+			const privilegeNotRevoked = "01006"
+			message := formatRevocation(grant) + " had no effect; " + revokeAsGrantor
+			i.refusals = append(i.refusals, refusal{subject, &pgconn.PgError{Severity: "ERROR", Code: privilegeNotRevoked, Message: message}})
+		}
+	}
+	return err
+}
+
+const revokeAsGrantor = "run it on the shard as the role that gave the grant"
+
+func formatRevocation(grant string) string {
+	return "REVOKE " + strings.NewReplacer(schemaPlaceholder+".", "", schemaPlaceholder, "...").Replace(grant)
+}
+
+func (i *Installer) compareRevokedGrants(ctx context.Context) ([]Difference, error) {
+	grants, err := i.listRevokedGrants(ctx)
+	if len(grants) == 0 {
+		return nil, err
+	}
+	return []Difference{{BlocksCutover, "lacks the source's " + formatRevocation(grants[0]), repeatStart + ", or " + revokeAsGrantor}}, err
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package conn
+
+import "net"
+
+func isClosedByPeer(net.Conn) bool { return false }

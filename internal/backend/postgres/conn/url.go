@@ -1,0 +1,54 @@
+package conn
+
+import (
+	"context"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+)
+
+// parseURL replaces two of libpq's defaults. sslmode=prefer accepts any certificate, or none, so beyond
+// loopback it becomes verify-full. target_session_attrs=any accepts a standby, whose rows are old.
+func parseURL(address string) (*pgxpool.Config, error) {
+	parsed, err := pgxpool.ParseConfig(address)
+	if err != nil {
+		return nil, err
+	}
+	_, rawQuery, hasQuery := strings.Cut(address, "?")
+	query, _ := url.ParseQuery(rawQuery) // ParseConfig has accepted it.
+	isRemote := isRemoteHost(parsed.ConnConfig.Host) ||
+		slices.ContainsFunc(parsed.ConnConfig.Fallbacks, func(fallback *pgconn.FallbackConfig) bool { return isRemoteHost(fallback.Host) })
+	if isRemote && !query.Has("sslmode") && os.Getenv("PGSSLMODE") == "" {
+		separator := "?"
+		if hasQuery {
+			separator = "&"
+		}
+		if parsed, err = pgxpool.ParseConfig(address + separator + "sslmode=verify-full"); err != nil {
+			return nil, err
+		}
+	}
+	parsed.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	parsed.ConnConfig.DialFunc = serverDialer.DialContext
+	return parsed, nil
+}
+
+func isRemoteHost(host string) bool {
+	network, _ := pgconn.NetworkAddress(host, 0)
+	return network != "unix" && !config.IsLoopbackHost(host)
+}
+
+func ConnectToURL(ctx context.Context, address string) (*pgx.Conn, error) {
+	parsed, err := parseURL(address)
+	if err != nil {
+		return nil, err
+	}
+	parsed.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
+	return pgx.ConnectConfig(ctx, parsed.ConnConfig)
+}

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package postgres
-
-import "net"
-
-func setCork(net.Conn, int) {}

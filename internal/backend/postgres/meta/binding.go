@@ -1,0 +1,260 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// FormatVersion is the version of the metadata schema and of the logical messages.
+const FormatVersion = 2
+
+// The second keys of a store's advisory locks. They are taken in the order lane, drain, shard, commit.
+const (
+	installLock = iota
+	// drainLock is shared by each writer that the fence has checked, and exclusive to drain all shards at once.
+	drainLock
+	// CommitLock orders the markers. PostgreSQL releases it only when the marker's transaction is visible.
+	CommitLock
+	LoadLock
+	SlotLock
+	FirstLaneLock
+	// firstShardLock plus a shard is like drainLock, for that shard alone.
+	firstShardLock = 1024
+)
+
+var ErrNotInstalled = errors.New("the metadata schema is not installed")
+
+func IgnoreNotInstalled(err error) error {
+	if errors.Is(err, ErrNotInstalled) {
+		return nil
+	}
+	return err
+}
+
+// Binding is what a process knows about an installed store. It is immutable.
+type Binding struct {
+	*pgtable.Mapping
+	Statements
+	MessagePrefix, SlotName string
+	// fingerprint is the result of selectFingerprint from before the catalog was read.
+	fingerprint  string
+	ScalarChecks []pgtable.ScalarCheck
+	// MayBeFormat1 means that the store had format 1 when the binding was loaded.
+	MayBeFormat1 bool
+	// DroppedNames has the columns that the last migration has dropped.
+	DroppedNames []string
+}
+
+func (s *Store) GetLockClass() int32 { return int32(crc32.ChecksumIEEE([]byte(s.Metadata)) >> 1) }
+
+// Expand replaces {meta}, {slot_name}, {lock_class} and the lock names in a statement, and each further pair of strings.
+func (s *Store) Expand(statement string, pairs ...string) string {
+	// A slot's name is unique in its server. The database's OID is not stored, because a restored dump has another.
+	slotName := "('" + s.Metadata + "_' || (SELECT oid FROM pg_database WHERE datname = current_database()))"
+	return strings.NewReplacer(append(pairs, "{meta}", s.Metadata, "{slot_name}", slotName, "{lock_class}", fmt.Sprint(s.GetLockClass()),
+		"{drain_lock}", fmt.Sprint(drainLock), "{commit_lock}", fmt.Sprint(CommitLock),
+		"{first_shard_lock}", fmt.Sprint(firstShardLock))...).Replace(statement)
+}
+
+// binder loads a store's bindings, and caches them until the schema or the table's definition changes.
+type binder struct {
+	store                    *Store
+	Binding, MetadataBinding atomic.Pointer[Binding]
+}
+
+// ConnectBound is connect for an installed store. It installs the store first if necessary.
+func (b *binder) ConnectBound(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn, *Binding) error) error {
+	return b.ConnectChecked(ctx, pool, true, use)
+}
+
+// Bind returns the store's binding. If the store is not installed, it installs it or returns ErrNotInstalled.
+func (b *binder) Bind(ctx context.Context, pool *pgxpool.Pool, installs bool) (bound *Binding, err error) {
+	err = b.ConnectChecked(ctx, pool, installs, func(_ *pgx.Conn, current *Binding) error {
+		bound = current
+		return nil
+	})
+	return bound, err
+}
+
+// ConnectChecked calls use, at most once, with a binding that has passed checkBinding during the call.
+func (b *binder) ConnectChecked(
+	ctx context.Context, pool *pgxpool.Pool, installs bool, use func(*pgx.Conn, *Binding) error,
+) error {
+	const maxAttemptCount = 3
+	for attemptCount := 1; ; attemptCount++ {
+		bound, err := b.GetCachedBinding(ctx, pool, installs)
+		if err != nil {
+			return err
+		}
+		isStale := false
+		err = b.connectWithBinding(ctx, pool, bound, func(connection *pgx.Conn, bound *Binding) error {
+			if err := b.checkBinding(ctx, connection, bound); err != nil {
+				isStale = errors.Is(err, errStaleBinding)
+				return err
+			}
+			return use(connection, bound)
+		})
+		if !isStale || attemptCount == maxAttemptCount {
+			return err
+		}
+	}
+}
+
+func (b *binder) connectWithBinding(
+	ctx context.Context, pool *pgxpool.Pool, bound *Binding, use func(*pgx.Conn, *Binding) error,
+) error {
+	return b.store.Pools.Connect(ctx, pool, func(connection *pgx.Conn) error {
+		if _, isRegistered := connection.TypeMap().TypeForOID(bound.Table.ArrayOID); !isRegistered {
+			// pgtable.Codec encodes the array of rows, so pgx has to send the bytes as they are.
+			connection.TypeMap().RegisterType(&pgtype.Type{Name: "rows", OID: bound.Table.ArrayOID, Codec: pgtype.ByteaCodec{}})
+		}
+		return use(connection, bound)
+	})
+}
+
+// GetCachedBinding is bind without checkBinding, so its result may be stale.
+func (b *binder) GetCachedBinding(ctx context.Context, pool *pgxpool.Pool, installs bool) (*Binding, error) {
+	s := b.store
+	if bound := b.Binding.Load(); bound != nil && bound.Schema == s.Options.Schema.GetLatest() {
+		return bound, nil
+	}
+	var bound *Binding
+	load := func(connection *pgx.Conn) (err error) {
+		bound, err = b.loadBinding(ctx, connection)
+		return err
+	}
+	err := s.Pools.Connect(ctx, pool, load)
+	if installs && errors.Is(err, ErrNotInstalled) {
+		// The row API needs the total table's metadata also without a split.
+		isRowAPI := pool == s.Pools.Application
+		err = s.Hooks.Install(ctx, s.Options.CheckSplit != nil && (!isRowAPI || s.Options.Log != change.TotalLog))
+		if err == nil {
+			err = s.Pools.Connect(ctx, pool, load)
+		} else if state := s.States.NewState(); isRowAPI && failure.Is(err, failure.Superseded) {
+			err = state.CheckRead(&state.Shards[0])
+		}
+	}
+	// A binding that replaces a stale one without DropBinding would run on that one's prepared statements.
+	if err == nil {
+		if previous := b.Binding.Swap(bound); previous != nil && previous.fingerprint != bound.fingerprint {
+			s.Pools.StatementGeneration.Add(1)
+		}
+	}
+	return bound, err
+}
+
+// ExpireBinding makes the next call read the catalog again, without the old prepared statements. It reports whether there
+// was a binding. The sessions stay, because a migration would otherwise replace those of every shard at once.
+func (b *binder) ExpireBinding() bool {
+	hadBinding := cmp.Or(b.Binding.Swap(nil), b.MetadataBinding.Swap(nil)) != nil
+	if hadBinding {
+		b.store.Pools.StatementGeneration.Add(1)
+	}
+	return hadBinding
+}
+
+// DropBinding is ExpireBinding that also replaces the sessions, and so the plans that their functions have cached.
+func (b *binder) DropBinding() {
+	if b.ExpireBinding() {
+		b.store.Pools.Application.Reset()
+		b.store.Pools.Sink.Reset()
+	}
+}
+
+// ConnectMetadata is ConnectBound with a binding that has no Mapping and only the metadataStatements, and so works
+// whatever has become of the table's columns. It returns ErrNotInstalled instead of installing the store.
+func (b *binder) ConnectMetadata(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn, *Binding) error) error {
+	return b.store.Pools.Connect(ctx, pool, func(connection *pgx.Conn) (err error) {
+		bound := b.MetadataBinding.Load()
+		if bound == nil {
+			if bound, err = b.loadMetadataBinding(ctx, connection); err != nil {
+				return err
+			}
+			b.MetadataBinding.Store(bound)
+		}
+		return use(connection, bound)
+	})
+}
+
+func (b *binder) loadMetadataBinding(ctx context.Context, connection *pgx.Conn) (*Binding, error) {
+	s := b.store
+	if isInstalled, err := s.Catalog.IsInstalled(ctx, connection); err != nil {
+		return nil, err
+	} else if !isInstalled {
+		return nil, ErrNotInstalled
+	}
+	bound := &Binding{Statements: Statements{metadataStatements: b.buildMetadataStatements()}}
+	var version, log, shardCount int
+	err := connection.QueryRow(ctx, s.Expand("SELECT format_version, log, shard_count, message_prefix, {slot_name} FROM {meta}.store")).
+		Scan(&version, &log, &shardCount, &bound.MessagePrefix, &bound.SlotName)
+	switch {
+	case err != nil:
+		return nil, err
+	case version > FormatVersion:
+		return nil, failure.New(failure.Halted, "schema %s of %s has format version %d; this release reads versions 1 to %d", s.Metadata, s.Name, version, FormatVersion)
+	case log != int(s.Options.Log) || shardCount != s.Options.ShardCount:
+		return nil, failure.New(failure.Halted, "the table configured as %s of %d shards belongs to another store: log %d of %d shards", s.Name, s.Options.ShardCount, log, shardCount)
+	}
+	bound.MayBeFormat1 = version < FormatVersion
+	return bound, s.Hooks.Upgrade(ctx, connection)
+}
+
+func (b *binder) loadBinding(ctx context.Context, connection *pgx.Conn) (*Binding, error) {
+	s := b.store
+	bound, err := b.loadMetadataBinding(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	query := s.Expand("SELECT ({fingerprint}), message_prefix, dropped_columns FROM {meta}.store", "{fingerprint}", b.buildFingerprintQuery())
+	if err := connection.QueryRow(ctx, query).Scan(&bound.fingerprint, &bound.MessagePrefix, &bound.DroppedNames); err != nil {
+		return nil, err
+	}
+	table, err := s.Catalog.DescribeTable(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	if bound.Mapping, err = pgtable.NewPartialMapping(table, s.Options.Schema.GetLatest(), bound.DroppedNames); err != nil {
+		return nil, s.NewMismatchError(err)
+	}
+	// The row API reads in sessions that also run the application's triggers, which must keep their settings.
+	bound.FormatFunction = s.Metadata + ".format_value"
+	bound.Statements = b.BuildStatements(bound.Mapping)
+	bound.ScalarChecks, err = bound.ListScalarChecks(ctx, connection)
+	return bound, err
+}
+
+func (s *Store) NewMismatchError(err error) error {
+	return failure.New(failure.Halted, "%s: %v. If the table was altered, %s", s.Name, err, s.GetResumeAdvice())
+}
+
+func (s *Store) GetResumeAdvice() string {
+	return s.Expand("run tablesplit migrate after an added or dropped column. Otherwise revert the change, or make a " +
+		"change of type in every table of the split, and then run SELECT {meta}.resume_stream() in each altered database")
+}
+
+// SpansShards reports whether rows of two shards can conflict under c.
+func (b *Binding) SpansShards(c catalog.Constraint) bool {
+	return !slices.Contains(c.IdenticalColumns, b.Schema.Definition().ShardKey)
+}
+
+// ExportLock is the second key of an advisory lock that is only ever shared, and identifies the sessions of exports.
+const ExportLock = firstShardLock - 1
+
+const TerminateExportSessions = `SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
+		WHERE locktype = 'advisory' AND classid = {lock_class} AND objid = $1::int
+		AND datname = current_database() AND usename = session_user`

@@ -1,0 +1,49 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/jackc/pgx/v5/tracelog"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
+)
+
+// blockingTracer sends the context of each Acquire to contexts, and blocks that call until testContext ends.
+type blockingTracer struct {
+	tracelog.TraceLog
+	testContext context.Context
+	contexts    chan context.Context
+}
+
+func (b *blockingTracer) TraceAcquireStart(ctx context.Context, _ *pgxpool.Pool, _ pgxpool.TraceAcquireStartData) context.Context {
+	b.contexts <- ctx
+	<-b.testContext.Done()
+	return ctx
+}
+
+func (*blockingTracer) TraceAcquireEnd(context.Context, *pgxpool.Pool, pgxpool.TraceAcquireEndData) {}
+
+// A canceled query closes its connection.
+func TestStoppingTheStateLockWatchCancelsNoQuery(t *testing.T) {
+	t.Parallel()
+	// The directory has no socket, and Acquire continues only with a canceled context.
+	config, err := pgxpool.ParseConfig("host=" + t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	tracer := &blockingTracer{testContext: t.Context(), contexts: make(chan context.Context, 1)}
+	config.ConnConfig.Tracer = tracer
+	pools := &conn.ConnectionPools{Outages: &conn.OutageTracker{}}
+	if pools.Application, err = pgxpool.NewWithConfig(t.Context(), config); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(pools.Application.Close)
+	stop := (&Store{Pools: pools, Lifetime: t.Context()}).WatchStateLocks(t.Context(), []int{0})
+	queryContext := <-tracer.contexts
+	if stop(); errors.Is(queryContext.Err(), context.Canceled) {
+		t.Fatal("stop canceled the context of the running query")
+	}
+}

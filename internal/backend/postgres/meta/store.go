@@ -1,0 +1,133 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
+	"github.com/tablesplit/tablesplit/pgroute"
+)
+
+// Options configures a Store.
+type Options struct {
+	// URL is a libpq connection string. The PG* environment variables and the password file apply.
+	URL string
+	// SchemaName is the PostgreSQL schema of the table. Empty means public.
+	SchemaName string
+	Schema     *schema.Schema
+	ShardCount int
+	// Log is change.TotalLog for the user's table, a shard, or change.NoLog for an extra combined copy.
+	Log change.LogID
+	// Source is the store whose definition a shard or a combined copy is created from. If it is nil, Schema is used.
+	Source *Store
+	// CheckSplit, unless nil, returns Superseded if no split is running or starting. An abort leaves nothing in the
+	// database that could reject a paused process (R14). So whatever installs the store or creates its slot calls
+	// CheckSplit first, while it holds the lock that the abort's removal takes too.
+	CheckSplit func(ctx context.Context) error
+	// Version is the cluster version. Nil means the newest.
+	Version *clusterversion.Gate
+	Logger  *slog.Logger
+}
+
+// Store is one table with its metadata schema: its configuration, its connections and its change.State. It connects,
+// and has that schema installed, when it is first needed. Every other part of the back end works through a Store, and
+// the Store knows none of them except by its hooks.
+type Store struct {
+	Options Options
+	Name    string
+	// Metadata is the name of the metadata schema and of the publication.
+	Metadata string
+	Shards   []int
+
+	Pools        *conn.ConnectionPools
+	Barriers     *conn.BarrierQueue
+	Binder       binder
+	Catalog      catalogReader
+	States       stateTable
+	Confirmation confirmationStatus
+	Peers        peerSet
+	Blueprints   blueprintQueue
+	Hooks        storeHooks
+
+	Workers sync.WaitGroup
+	// Lifetime ends at Close.
+	Lifetime context.Context
+	cancel   context.CancelFunc
+}
+
+// storeHooks are the steps that need every part of the back end. They must be set before the Store is used.
+type storeHooks struct {
+	// Install creates the metadata schema. With needsSplit it does so only while Options.CheckSplit passes.
+	Install func(ctx context.Context, needsSplit bool) error
+	// Upgrade brings the metadata schema of an earlier release up to date.
+	Upgrade func(context.Context, *pgx.Conn) error
+	// GetState is change.Sink.GetState. It is nil in a store without a log.
+	GetState func(context.Context) (*change.State, error)
+}
+
+const (
+	// The size of each of a store's two pools. A splitter uses mainly one, and a gateway the other.
+	totalConnectionLimit, shardConnectionLimit = 24, 3
+)
+
+// Open returns a Store without connecting. name is for messages.
+func Open(name string, options Options) (*Store, error) {
+	options.SchemaName, options.Logger = cmp.Or(options.SchemaName, "public"), cmp.Or(options.Logger, slog.Default())
+	s := &Store{Options: options, Name: name, Shards: change.ListShards(options.ShardCount, 0, 1)}
+	s.Binder.store, s.Catalog.store, s.States.store, s.Confirmation.store, s.Peers.store = s, s, s, s, s
+	s.Blueprints.permit = semaphore.NewWeighted(1)
+	s.Metadata = pgroute.GetMetadataSchema(options.SchemaName, options.Schema.Definition().Table)
+	connectionLimit := totalConnectionLimit
+	if options.Log >= 0 {
+		s.Shards, connectionLimit = []int{int(options.Log)}, shardConnectionLimit
+	}
+	if s.HasLog() {
+		s.Confirmation.Requested = wait.NewSignal()
+	}
+	pools, err := conn.OpenPools(conn.PoolOptions{
+		Url: options.URL, StoreName: name, ConnectionLimit: connectionLimit, Logger: options.Logger,
+		Settings: map[string]string{
+			"application_name": s.Metadata, "tablesplit.script_revision": strconv.Itoa(ScriptRevision),
+		},
+		SessionSetup: s.buildSearchPathUpdate(),
+		// A restart ends all the old connections.
+		OnConnect:          s.Confirmation.Requested.Notify,
+		OnDefinitionChange: s.Binder.DropBinding,
+		RemoveCause:        s.addOverflowTable,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.Pools, s.Barriers = pools, conn.NewBarrierQueue(pools)
+	s.Lifetime, s.cancel = context.WithCancel(context.Background())
+	if options.Log == change.TotalLog {
+		s.Peers.ShardStores = make([]atomic.Pointer[Store], options.ShardCount)
+	} else if options.Log >= 0 && options.Source != nil {
+		options.Source.Peers.ShardStores[options.Log].Store(s)
+	}
+	return s, nil
+}
+
+// Close ends the store's workers and connections. No call may be in progress.
+func (s *Store) Close() {
+	s.cancel()
+	s.Workers.Wait()
+	s.Pools.Close()
+}
+
+func (s *Store) HasLog() bool { return s.Options.Log != change.NoLog }
+
+func (s *Store) ComputeShard(key []byte) int {
+	return s.Options.Schema.ComputeShard(key, s.Options.ShardCount)
+}

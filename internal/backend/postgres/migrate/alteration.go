@@ -1,0 +1,158 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
+)
+
+// alteration is the transaction that migrates one table.
+type alteration struct {
+	store       *meta.Store
+	connection  *pgx.Conn
+	isInstalled bool
+	// wasAltered means that someone else has altered the table since its definition was accepted.
+	wasAltered, hasRunScript bool
+}
+
+func (a *alteration) begin(ctx context.Context, checkCurrent checkFunc) (err error) {
+	if _, err := a.connection.Exec(ctx, pgddl.BeginInstallation); err != nil {
+		return err
+	}
+	if err := checkCurrent(ctx); err != nil {
+		return err
+	}
+	if a.isInstalled, err = a.store.Catalog.IsInstalled(ctx, a.connection); !a.isInstalled {
+		return err
+	}
+	return a.connection.QueryRow(ctx, a.store.Expand("SELECT {meta}.find_alteration() IS NOT NULL")).Scan(&a.wasAltered)
+}
+
+func (a *alteration) describeTable(ctx context.Context) (*pgtable.Table, map[string]string, error) {
+	table, err := pgtable.Describe(
+		ctx,
+		a.connection,
+		a.store.Options.SchemaName,
+		a.store.Options.Schema.Definition().Table,
+	)
+	if err != nil {
+		return nil, nil, err
+	}
+	missingValues, err := table.ReadMissingValues(ctx, a.connection)
+	if err != nil || !a.isInstalled {
+		return table, missingValues, err
+	}
+	type namedValue struct{ Name, Value string }
+	recorded, err := pgtable.QueryStructs[namedValue](ctx, a.connection, a.store.Expand(
+		"SELECT attname::text, value FROM {meta}.missing_value JOIN pg_attribute USING (attnum) WHERE attrelid = $1"), table.OID)
+	for _, missing := range recorded {
+		missingValues[missing.Name] = missing.Value
+	}
+	return table, missingValues, err
+}
+
+// findRowAlteration returns how the values in the columns of known and in names may have changed without a log record,
+// or "".
+func (a *alteration) findRowAlteration(ctx context.Context, known *schema.Schema, names ...string) (description string, err error) {
+	for _, column := range known.Definition().Columns {
+		names = append(names, column.Name)
+	}
+	if a.isInstalled {
+		query := a.store.Expand("SELECT coalesce({meta}.find_row_alteration($1), '')")
+		err = a.connection.QueryRow(ctx, query, names).Scan(&description)
+	}
+	return description, err
+}
+
+func (a *alteration) planMigration(
+	ctx context.Context,
+	current *schema.Schema,
+) (migration schema.Migration, err error) {
+	table, missingValues, err := a.describeTable(ctx)
+	if err != nil {
+		return migration, err
+	}
+	// The copies would take a plain column that replaces a generated one for DROP EXPRESSION, and keep their values.
+	var plainNames []string
+	for _, column := range table.Columns {
+		if column.Generated == "" {
+			plainNames = append(plainNames, column.Name)
+		}
+	}
+	if description, err := a.findRowAlteration(ctx, current, plainNames...); err != nil {
+		return migration, err
+	} else if description != "" {
+		return migration, fmt.Errorf(
+			"table %s %s, and a migration cannot change existing values",
+			table.QuotedName(),
+			description,
+		)
+	}
+	check := tabledef.TableCheck{Store: a.store, Connection: a.connection, AcceptsUnvalidated: true}
+	if err := check.RequireNoProblem(ctx); err != nil {
+		return migration, err
+	}
+	if migration, err = table.PlanMigration(current, missingValues); err != nil {
+		return migration, err
+	}
+	for _, added := range migration.Added {
+		// The log identifies a column by its name, and may still have values of the dropped one.
+		if slices.ContainsFunc(current.Columns(), func(column schema.Column) bool { return column.Name == added.Name }) {
+			return migration, fmt.Errorf("a migration has dropped a column %q: give the new one another name", added.Name)
+		}
+		// A process that still has the old columns notices the change by their count.
+		if a.hasRunScript && len(migration.Dropped) > 0 {
+			return migration, errors.New("the SQL both adds and drops columns: run it as two migrations")
+		}
+	}
+	if err := a.requireKnownSequences(ctx, table, migration.Added); err != nil {
+		return migration, err
+	}
+	next, err := current.ApplyMigration(migration)
+	if err == nil {
+		_, err = pgtable.NewMapping(table, next)
+	}
+	return migration, err
+}
+
+// requireKnownSequences refuses a new use of a sequence, because the shards get their ranges only with their tables.
+func (a *alteration) requireKnownSequences(ctx context.Context, table *pgtable.Table, added []schema.Column) error {
+	if !a.isInstalled {
+		return nil
+	}
+	sequences, err := pgddl.ReadSequences(ctx, a.connection, table)
+	for _, column := range table.Columns {
+		isAdded := slices.ContainsFunc(added, func(other schema.Column) bool { return other.Name == column.Name })
+		// A split of an earlier release has not divided a sequence that no default calls.
+		hasDefault := column.Expression != "" || column.Identity != ""
+		if slices.ContainsFunc(sequences, func(sequence pgddl.Sequence) bool {
+			return sequence.Column.Sequence == column.Sequence && (isAdded || hasDefault && sequence.Maximum != sequence.GetLimit())
+		}) {
+			return fmt.Errorf("column %q uses sequence %s, which a migration cannot divide among the shards: "+
+				"leave out or drop that default", column.Name, column.Sequence)
+		}
+	}
+	return err
+}
+
+func (a *alteration) commit(ctx context.Context, droppedNames []string) error {
+	batch := &pgx.Batch{}
+	if a.isInstalled && a.store.HasLog() {
+		// With an identity that no longer fits the table, the server would refuse every update and delete.
+		batch.Queue(a.store.Expand("SELECT {meta}.widen_replica_identity()"))
+	}
+	if a.isInstalled {
+		batch.Queue(a.store.Expand("SELECT {meta}.accept_migration($1)"), droppedNames)
+	}
+	batch.Queue("COMMIT")
+	return a.connection.SendBatch(ctx, batch).Close()
+}

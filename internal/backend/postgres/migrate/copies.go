@@ -1,0 +1,284 @@
+package migrate
+
+import (
+	"context"
+	"encoding/hex"
+	"slices"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
+)
+
+// AlterCopies gives each installed shard and combined copy the source's types, and the columns of next.
+// It returns Halted if a table has other columns as well.
+func (m Migrator) AlterCopies(ctx context.Context, next *schema.Schema, checkCurrent checkFunc) error {
+	for _, column := range getLastMigration(next).Added {
+		if err := pgtable.ValidateColumnName(column.Name); err != nil && m.cluster.Total == nil {
+			return failure.New(failure.Refused, "a combined copy cannot have the new column: %v", err)
+		}
+	}
+	missingValues, err := m.readMissingValues(ctx, next)
+	if err == nil {
+		err = m.copyMigrationCount(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	source := m.cluster.Total
+	if source == nil || next.GetRevision() == source.Options.Schema.GetLatest().GetRevision() {
+		return m.alterStores(ctx, slices.Concat(m.cluster.Shards, m.cluster.Copies), next, missingValues, checkCurrent)
+	}
+	// Every stream waits until this call returns. So a combined copy that a report has locked, or that has a view on a
+	// dropped column, is left to alterCombinedCopies, which reports the error while only that copy's stream waits.
+	attemptContext, cancel := context.WithTimeout(ctx, meta.PeerTimeout)
+	defer cancel()
+	var attempt sync.WaitGroup
+	defer attempt.Wait()
+	attempt.Go(func() { _ = m.alterStores(attemptContext, m.cluster.Copies, next, missingValues, checkCurrent) })
+	return m.alterStores(ctx, m.cluster.Shards, next, missingValues, checkCurrent)
+}
+
+// alterCombinedCopies gives each combined copy the columns of the current schema, if AlterCopies could not.
+func (m Migrator) alterCombinedCopies(ctx context.Context, checkCurrent checkFunc) error {
+	if len(m.cluster.Copies) == 0 {
+		return nil
+	}
+	current := m.cluster.Total.Options.Schema.GetLatest()
+	missingValues, err := m.readMissingValues(ctx, current)
+	if err != nil {
+		return err
+	}
+	return m.alterStores(ctx, m.cluster.Copies, current, missingValues, checkCurrent)
+}
+
+func (m Migrator) alterStores(
+	ctx context.Context, stores []*meta.Store, next *schema.Schema, missingValues map[string]string, checkCurrent checkFunc,
+) error {
+	return meta.ForEachStore(stores, func(_ int, store *meta.Store) (err error) {
+		blueprint := pgddl.NewBlueprint(pgtable.FromDefinition(next.Definition()))
+		if m.cluster.Total != nil {
+			if blueprint, err = (tabledef.TableDefinition{Store: store}).ReadBlueprint(ctx); err != nil {
+				return err
+			}
+		}
+		var a copyAlteration
+		err = conn.RetryWhileLocked(ctx, func() error {
+			return store.Pools.Connect(ctx, store.Pools.Sink, func(connection *pgx.Conn) error {
+				a = copyAlteration{
+					alteration: alteration{store: store, connection: connection}, next: next, missingValues: missingValues,
+					installer: tabledef.TableDefinition{Store: store}.NewInstaller(blueprint, connection),
+				}
+				return a.run(ctx, checkCurrent)
+			})
+		})
+		needsRepair := len(getLastMigration(next).Dropped) > 0 || addsRoundedDefault(next)
+		if isRepeat := next == store.Options.Schema.GetLatest(); isRepeat {
+			needsRepair = a.changesColumns
+		}
+		if err != nil || m.cluster.Total != nil || !needsRepair {
+			return err
+		}
+		// The built-in store keeps a dropped column's values, and exact defaults. A repair stores them as remainders, which
+		// verify needs.
+		return meta.IgnoreNotInstalled(store.States.UpdateMetadata(ctx, store.Shards, func(t *meta.Transaction) error {
+			t.State.InvalidateCopy()
+			return nil
+		}))
+	})
+}
+
+// addsRoundedDefault reports whether the last migration of table adds a default that PostgreSQL cannot store exactly.
+func addsRoundedDefault(table *schema.Schema) bool {
+	return slices.ContainsFunc(getLastMigration(table).Added, func(column schema.Column) bool {
+		index, _ := table.ColumnIndex(column.Name)
+		_, isRounded := pgtable.RoundCell(column.Type, table.GetDefault(index))
+		return isRounded
+	})
+}
+
+func getLastMigration(table *schema.Schema) (last schema.Migration) {
+	if migrations := table.ListMigrations(); len(migrations) > 0 {
+		last = migrations[len(migrations)-1]
+	}
+	return last
+}
+
+// readMissingValues is pgtable.Table.ReadMissingValues of the source, which may be the built-in store.
+func (m Migrator) readMissingValues(ctx context.Context, next *schema.Schema) (values map[string]string, err error) {
+	if source := m.cluster.Total; source != nil {
+		err = source.Pools.Connect(ctx, source.Pools.Sink, func(connection *pgx.Conn) (err error) {
+			a := alteration{store: source, connection: connection}
+			if a.isInstalled, err = source.Catalog.IsInstalled(ctx, connection); err == nil {
+				_, values, err = a.describeTable(ctx)
+			}
+			return err
+		})
+		return values, err
+	}
+	values = map[string]string{}
+	for index, column := range next.Columns() {
+		switch cell, _ := pgtable.RoundCell(column.Type, next.GetDefault(index)); {
+		case cell == nil || next.IsDropped(index):
+		case column.Type == schema.Bytes:
+			values[column.Name] = `\x` + hex.EncodeToString(cell)
+		default:
+			values[column.Name] = string(column.Type.AppendText(nil, cell))
+		}
+	}
+	return values, nil
+}
+
+// copyAlteration is the alteration of a table that follows the source.
+type copyAlteration struct {
+	alteration
+	installer     *pgddl.Installer
+	next          *schema.Schema
+	missingValues map[string]string
+	// changesColumns is set by run if the table does not have exactly the columns of next.
+	changesColumns bool
+}
+
+func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error {
+	if err := a.begin(ctx, checkCurrent); err != nil || !a.isInstalled {
+		return err
+	}
+	if err := a.installer.CreateTypes(ctx); err != nil {
+		return err
+	}
+	if _, err := a.connection.Exec(ctx, "COMMIT"); err != nil {
+		return err
+	}
+	if err := a.installer.BuildIdentityIndexes(ctx); err != nil {
+		return err
+	}
+	if err := a.begin(ctx, checkCurrent); err != nil {
+		return err
+	}
+	before, ownValues, err := a.describeTable(ctx)
+	if err == nil {
+		err = a.repairIfRowsDiffer(ctx, before, ownValues)
+	}
+	if err == nil {
+		_, err = a.connection.Exec(ctx, limitAlteration)
+	}
+	if err != nil {
+		return err
+	}
+	const dependentObjectsStillExist = "2BP01"
+	droppedNames := getLastMigration(a.next).Dropped
+	// A restored table can have lost several migrations.
+	for index, column := range a.next.Columns() {
+		isPresent := before.FindColumn(column.Name) != nil
+		isObsolete := a.next.IsDropped(index) && isPresent && a.installer.Blueprint.Table.FindColumn(column.Name) == nil
+		if isObsolete && !slices.Contains(droppedNames, column.Name) {
+			droppedNames = append(slices.Clip(droppedNames), column.Name)
+		}
+		a.changesColumns = a.changesColumns || isObsolete || !isPresent && !a.next.IsDropped(index)
+	}
+	if err := a.alterTable(ctx, before, droppedNames); conn.HasSQLState(err, dependentObjectsStillExist) {
+		return failure.New(failure.Halted, "%s: %s; drop or replace that object, and the migration continues", a.store.Name, conn.DescribeError(err))
+	} else if err != nil {
+		return err
+	}
+	after, _, err := a.describeTable(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := pgtable.NewMapping(after, a.next); err != nil {
+		return failure.New(
+			failure.Halted,
+			"%s: %v; revert that, or migrate with a file that makes the same change on the source",
+			a.store.Name,
+			err,
+		)
+	}
+	return a.commit(ctx, droppedNames)
+}
+
+func (a *copyAlteration) alterTable(ctx context.Context, before *pgtable.Table, droppedNames []string) error {
+	isLoaded, isOwner, err := tabledef.TableDefinition{Store: a.store}.ReadProgress(ctx, a.connection)
+	a.installer.KeepsPartitions = isOwner
+	if err == nil {
+		err = a.installer.RenameUniqueIndexes(ctx)
+	}
+	if err == nil {
+		err = a.installer.DropObsoleteObjects(ctx)
+	}
+	if err == nil {
+		err = a.installer.AlterColumns(ctx, before, a.missingValues, droppedNames)
+	}
+	if err != nil {
+		return err
+	}
+	return a.installer.ApplyWithoutScan(ctx, isLoaded, isOwner)
+}
+
+// repairIfRowsDiffer starts a repair if the user's own alteration has left other values than the source's,
+// as a default of now() does.
+func (a *copyAlteration) repairIfRowsDiffer(
+	ctx context.Context,
+	table *pgtable.Table,
+	ownValues map[string]string,
+) error {
+	if !a.wasAltered {
+		return nil
+	}
+	description, err := a.findRowAlteration(ctx, a.next)
+	differs := func(column schema.Column) bool {
+		own, hasOwn := ownValues[column.Name]
+		expected, hasExpected := a.missingValues[column.Name]
+		return table.FindColumn(column.Name) != nil && (own != expected || hasOwn != hasExpected)
+	}
+	if description != "" || slices.ContainsFunc(getLastMigration(a.next).Added, differs) {
+		_, err = a.connection.Exec(ctx, a.store.Expand("SELECT {meta}.resume_stream()"))
+	}
+	return err
+}
+
+// synchronizeCopies includes the write sides, unlike a repeated start. A table that is still loading follows by itself.
+func (m Migrator) synchronizeCopies(ctx context.Context) error {
+	err := meta.ForEachStore(slices.Concat(m.cluster.Shards, m.cluster.Copies), func(_ int, store *meta.Store) error {
+		var isLoaded bool
+		err := store.Binder.ConnectMetadata(ctx, store.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) error {
+			// The update makes endLoad read the source's definition again.
+			return connection.QueryRow(ctx, store.Expand("UPDATE {meta}.store SET is_loaded = is_loaded RETURNING is_loaded")).Scan(&isLoaded)
+		})
+		if !isLoaded {
+			return meta.IgnoreNotInstalled(err)
+		}
+		return reopenAfterMigration(ctx, store, tabledef.TableDefinition{Store: store}.Synchronize(ctx))
+	})
+	if err != nil || m.cluster.Total == nil {
+		return err
+	}
+	return meta.ChangeFlags(ctx, m.cluster.Total, meta.FlagMigrating.BuildDelete())
+}
+
+// markMigrating sets meta.FlagMigrating. The total table has it for as long as any shard does, unless that shard is restored.
+func (m Migrator) markMigrating(ctx context.Context) error {
+	if err := meta.ChangeFlags(ctx, m.cluster.Total, meta.FlagMigrating.BuildInsert()); err != nil {
+		return err
+	}
+	const markOwner = "INSERT INTO {meta}.flag SELECT '" + string(meta.FlagMigrating) + "' FROM {meta}.ownership WHERE is_owner ON CONFLICT DO NOTHING"
+	return meta.ForEachStore(m.cluster.Shards, func(_ int, shard *meta.Store) error { return meta.ChangeFlags(ctx, shard, markOwner) })
+}
+
+// reopenAfterMigration clears the flags of a migration unless migrationErr is transient, and then returns migrationErr.
+// If a constraint is refused because of the restored rows, only a write can correct them.
+func reopenAfterMigration(ctx context.Context, s *meta.Store, migrationErr error) error {
+	if failure.IsTransient(migrationErr) {
+		return migrationErr
+	}
+	if err := meta.ChangeFlags(ctx, s, meta.FlagLacksMigration.BuildDelete()+"; "+meta.FlagMigrating.BuildDelete()); err != nil {
+		return err
+	}
+	return migrationErr
+}

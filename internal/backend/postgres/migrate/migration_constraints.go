@@ -1,0 +1,70 @@
+package migrate
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// A cutover needs the operator's consent for a constraint that cannot hold across shards. No cutover follows a migration
+// of shards that are write sides already, so the migration has to ask for it.
+
+// listGlobalConstraints returns the constraints that cannot hold across shards, and those that indexes would add.
+func (a *alteration) listGlobalConstraints(ctx context.Context, indexes []pgddl.IndexStatement) ([]pgddl.GlobalConstraint, error) {
+	table, _, err := a.describeTable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	shardKey := a.store.Options.Schema.Definition().ShardKey
+	constraints, err := pgddl.ListGlobalConstraints(ctx, a.connection, table, shardKey)
+	for i := 0; i < len(indexes) && err == nil; i++ {
+		var predicted []pgddl.GlobalConstraint
+		predicted, err = indexes[i].PredictGlobalConstraints(ctx, a.connection, table, shardKey)
+		constraints = append(constraints, predicted...)
+	}
+	return slices.DeleteFunc(constraints, func(c pgddl.GlobalConstraint) bool { return c.IsGenerated }), err
+}
+
+// requireNoNewGlobalConstraint follows the statements of script. previous is the result of listGlobalConstraints before them.
+func (a *alteration) requireNoNewGlobalConstraint(ctx context.Context, script pgddl.Script, previous []pgddl.GlobalConstraint) error {
+	constraints, err := a.listGlobalConstraints(ctx, script.Indexes)
+	for _, constraint := range constraints {
+		if !slices.ContainsFunc(previous, func(old pgddl.GlobalConstraint) bool {
+			return old.Table == constraint.Table &&
+				strings.TrimSuffix(old.Definition, " NOT VALID") == strings.TrimSuffix(constraint.Definition, " NOT VALID")
+		}) {
+			return fmt.Errorf("%s, cannot hold across shards, and a shard is cut over. Leave it out, or give a unique key the "+
+				"shard key. For uniqueness per shard, create it on the source yourself, and then run "+
+				"`tablesplit cutover --relax-constraints` for a shard that is cut over, and `tablesplit migrate`", constraint)
+		}
+	}
+	return err
+}
+
+// requireRelaxedConstraints ends a migration with Refused if the user's own SQL has added such a constraint after a
+// cutover. An earlier refusal would leave the streams waiting for the columns of that SQL.
+func (m Migrator) requireRelaxedConstraints(ctx context.Context) error {
+	source := m.cluster.Total
+	return source.Pools.Connect(ctx, source.Pools.Sink, func(connection *pgx.Conn) error {
+		relaxed := tabledef.RelaxedConstraints{Store: source}
+		if isCutOver, err := relaxed.IsCutOver(ctx, connection); !isCutOver {
+			return err
+		}
+		table, err := source.Catalog.DescribeTable(ctx, connection)
+		if err != nil {
+			return err
+		}
+		unrelaxed, err := relaxed.ListUnrelaxed(ctx, connection, table)
+		if len(unrelaxed) > 0 {
+			return failure.New(failure.Refused, "the migration is complete, but %s, cannot hold across shards; %s", unrelaxed[0], tabledef.RelaxAdvice)
+		}
+		return err
+	})
+}

@@ -1,0 +1,70 @@
+package migrate
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
+)
+
+// recordRevocations follows a migration's SQL. oldGrants is the result of tabledef.recordGrants before it.
+func (a *alteration) recordRevocations(ctx context.Context, oldGrants []string) error {
+	grants, err := tabledef.ListSourceGrants(ctx, a.store, a.connection, pgddl.HeldGrants)
+	if err != nil {
+		return err
+	}
+	revokedGrants, err := tabledef.QueryKnownGrants(ctx, a.store, a.connection, tabledef.ListRevokedGrants, grants)
+	if len(revokedGrants) > 0 {
+		_, err = a.connection.Exec(ctx, a.store.Expand(`UPDATE {meta}.known_grant SET is_revoked_by_migration = true
+			WHERE description = ANY($1) AND description = ANY($2)`), revokedGrants, oldGrants)
+	}
+	return err
+}
+
+// listShardGrants returns the grants that any installed shard has on its table and on what that uses.
+func (m Migrator) listShardGrants(ctx context.Context) ([]string, error) {
+	grants := make([][]string, len(m.cluster.Shards))
+	err := meta.ForEachStore(m.cluster.Shards, func(i int, store *meta.Store) error {
+		return meta.IgnoreNotInstalled(store.Binder.ConnectMetadata(ctx, store.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) error {
+			table, err := store.Catalog.DescribeTable(ctx, connection)
+			if err == nil {
+				grants[i], err = pgddl.ListGrants(ctx, connection, table, pgddl.RevocableGrants)
+			}
+			return err
+		}))
+	})
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(grants...)))), err
+}
+
+// recordShardRevocations records those of shardGrants that text revokes, although they are not among sourceGrants. Such a
+// REVOKE changes no catalog row of the source. So text is rehearsed in a savepoint in which the source has those grants.
+func (a *alteration) recordShardRevocations(ctx context.Context, text string, shardGrants, sourceGrants []string) error {
+	missingGrants := slices.DeleteFunc(slices.Clone(shardGrants), func(grant string) bool { return slices.Contains(sourceGrants, grant) })
+	if len(missingGrants) == 0 {
+		return nil
+	}
+	_, err := a.connection.Exec(ctx, "SAVEPOINT tablesplit_rehearsal; "+pgddl.BuildGrantStatements(a.store.Options.SchemaName, missingGrants))
+	if err != nil {
+		return err
+	}
+	before, err := tabledef.ListSourceGrants(ctx, a.store, a.connection, pgddl.CopiedGrants)
+	if err == nil {
+		err = a.runStatements(ctx, text)
+	}
+	if err != nil {
+		return err
+	}
+	after, err := tabledef.ListSourceGrants(ctx, a.store, a.connection, pgddl.HeldGrants)
+	if err == nil {
+		_, err = a.connection.Exec(ctx, "ROLLBACK TO tablesplit_rehearsal; RELEASE tablesplit_rehearsal")
+	}
+	if err == nil {
+		_, err = a.connection.Exec(ctx, a.store.Expand(`INSERT INTO {meta}.known_grant SELECT unnest($1::text[]), true
+			EXCEPT SELECT unnest($2::text[]), true ON CONFLICT (description) DO UPDATE SET is_revoked_by_migration = true`), before, after)
+	}
+	return err
+}

@@ -1,0 +1,199 @@
+package setup
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/capture"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+var (
+	//go:embed check_server.sql
+	serverProblemsQuery string
+)
+
+// CheckStore returns the problems of the store's server, and for the total table those of the table. It changes nothing.
+func CheckStore(ctx context.Context, s *meta.Store) ([]catalog.Problem, error) {
+	check := storeCheck{store: s}
+	err := s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) error {
+		return check.run(ctx, connection)
+	})
+	return check.problems, err
+}
+
+// storeCheck collects the problems of one store.
+type storeCheck struct {
+	store *meta.Store
+	// blueprint, unless it is nil, is rehearsed, or compared with the table of an installed store.
+	blueprint *pgddl.Blueprint
+	// estimate, unless it is nil, is measured in the rehearsal.
+	estimate *durationEstimate
+	problems []catalog.Problem
+}
+
+func (c *storeCheck) addBlocking(message, fix string) {
+	c.problems = append(c.problems, catalog.Problem{IsBlocking: true, Message: message, Fix: fix})
+}
+
+func (c *storeCheck) addAll(problems []catalog.Problem, err error) error {
+	c.problems = append(c.problems, problems...)
+	return err
+}
+
+func (c *storeCheck) run(ctx context.Context, connection *pgx.Conn) error {
+	s := c.store
+	err := c.addAll(pgtable.QueryStructs[catalog.Problem](ctx, connection, serverProblemsQuery,
+		s.HasLog(), capture.UnlimitedWAL.Message, capture.UnlimitedWAL.Fix))
+	if err == nil && s.HasLog() {
+		err = c.checkReplicationPrivilege(ctx, connection)
+	}
+	if err != nil {
+		return err
+	}
+	if s.Options.Log == change.TotalLog {
+		return c.checkSource(ctx, connection)
+	}
+	return c.checkTarget(ctx, connection)
+}
+
+// checkReplicationPrivilege asks the server, because a managed service lets a role replicate without the attribute.
+func (c *storeCheck) checkReplicationPrivilege(ctx context.Context, connection *pgx.Conn) error {
+	var hasAttribute bool
+	err := connection.QueryRow(ctx, "SELECT rolsuper OR rolreplication FROM pg_roles WHERE rolname = current_user").
+		Scan(&hasAttribute)
+	if err != nil || hasAttribute {
+		return err
+	}
+	config := connection.Config().Config
+	config.RuntimeParams["replication"] = "database"
+	sender, err := pgconn.ConnectConfig(ctx, &config)
+	if err == nil {
+		return sender.Close(ctx)
+	}
+	// Any other cause, such as too few senders, has a problem of its own.
+	if role := pgtable.Quote(config.User); conn.HasSQLState(err, conn.InsufficientPrivilege) {
+		c.addBlocking(
+			"the role cannot use replication slots (a managed service has a role for that, such as rds_replication)",
+			"ALTER ROLE "+role+" REPLICATION",
+		)
+	}
+	return nil
+}
+
+func (c *storeCheck) checkSource(ctx context.Context, connection *pgx.Conn) error {
+	s, definition := c.store, c.store.Options.Schema.Definition()
+	table, err := pgtable.Describe(ctx, connection, s.Options.SchemaName, definition.Table)
+	if errors.Is(err, pgtable.ErrNotFound) {
+		c.addBlocking(err.Error(), "correct schema.table, or the source's url or schema")
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := c.addAll(tabledef.TableCheck{Store: s, Connection: connection}.ListProblems(ctx, table)); err != nil {
+		return err
+	}
+	c.checkMapping(table)
+	sequences, err := pgddl.ReadDividedSequences(ctx, connection, table)
+	if err != nil {
+		return err
+	}
+	for _, sequence := range sequences {
+		c.problems = append(
+			c.problems,
+			catalog.CheckSequence(sequence, table, connection.Config().User, s.Options.ShardCount)...)
+	}
+	if err := c.addAll(catalog.CheckSequenceRanges(ctx, connection, table, s.Options.ShardCount)); err != nil {
+		return err
+	}
+	return c.addAll(tabledef.RelaxedConstraints{Store: s}.Check(ctx, connection, table))
+}
+
+func (c *storeCheck) checkMapping(table *pgtable.Table) {
+	shardKey, name := c.store.Options.Schema.Definition().ShardKey, table.QuotedName()
+	if len(table.PrimaryKey) == 0 {
+		c.addBlocking("table "+name+" has no primary key", "ALTER TABLE "+name+" ADD PRIMARY KEY (...)")
+		return
+	}
+	mapping, err := pgtable.NewMapping(table, c.store.Options.Schema.GetLatest())
+	if err != nil {
+		for line := range strings.SplitSeq(err.Error(), "\n") {
+			c.addBlocking(
+				line,
+				"make the schema in cluster.yaml match the table; cluster init --postgresql-source derives it",
+			)
+		}
+		return
+	}
+	if column := table.FindColumn(shardKey); !mapping.HasSQLShardKey() {
+		c.addBlocking(fmt.Sprintf("shard key %q has type %s", shardKey, column.SQLType),
+			"choose an integer, text, char, enum or uuid column")
+	} else if !column.IsNotNull {
+		c.addBlocking(fmt.Sprintf("shard key %q may be NULL", shardKey),
+			"ALTER TABLE "+name+" ALTER "+pgtable.Quote(shardKey)+" SET NOT NULL")
+	}
+	if !mapping.HasRangeIndex() && !mapping.HasOrderedPrimaryKey() && !mapping.CanAddScanIndex() {
+		c.problems = append(c.problems, catalog.Problem{Fix: "for a large table, put another column first in the primary key",
+			Message: "the primary key's type does not sort by bytes, so verify can read every shard " +
+				"in full for each range, which is slow above a few gigabytes"})
+	}
+	c.problems = append(c.problems, catalog.CheckBinaryColumns(mapping)...)
+}
+
+func (c *storeCheck) checkTarget(ctx context.Context, connection *pgx.Conn) error {
+	s := c.store
+	name := pgtable.Quote(s.Options.SchemaName, s.Options.Schema.Definition().Table)
+	var exists bool
+	err := connection.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
+		WHERE nspname = $1 AND relname = $2)`, s.Options.SchemaName, s.Options.Schema.Definition().Table).Scan(&exists)
+	if err != nil {
+		return err
+	}
+	switch isInstalled, err := s.Catalog.IsInstalled(ctx, connection); {
+	case err != nil:
+		return err
+	case exists && !isInstalled:
+		c.addBlocking("table "+name+" exists already, and tablesplit creates it",
+			"configure another schema or database, or drop the table if its rows are not needed")
+		return nil
+	case c.blueprint == nil:
+		return nil
+	case isInstalled:
+		return c.addAll(tabledef.TableDefinition{Store: s}.Compare(ctx, connection, c.blueprint))
+	default:
+		return c.rehearse(ctx, connection, name)
+	}
+}
+
+func (c *storeCheck) rehearse(ctx context.Context, connection *pgx.Conn, tableName string) error {
+	s := c.store
+	installer := tabledef.TableDefinition{Store: s}.NewInstaller(c.blueprint, connection)
+	for _, sequence := range c.blueprint.Sequences {
+		installer.SequenceRanges[sequence.Column.Sequence] = pgddl.SequenceRange{First: 1, Last: 2}
+	}
+	var loadSample func() error
+	if c.estimate != nil && !slices.ContainsFunc(c.problems, func(problem catalog.Problem) bool { return problem.IsBlocking }) {
+		// If the source's rows cannot be read, its own check says why.
+		if c.estimate.readSample(ctx, s.Options.Source) == nil {
+			loadSample = func() error { return c.estimate.loadSample(ctx, connection, tableName) }
+		}
+	}
+	rehearsal, err := installer.Rehearse(ctx, loadSample)
+	if loadSample != nil {
+		c.estimate.loadDuration = rehearsal.LoadDuration
+	}
+	return c.addAll(catalog.ConvertDifferences(rehearsal.Differences), err)
+}

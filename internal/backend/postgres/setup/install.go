@@ -1,0 +1,264 @@
+package setup
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/apply"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/capture"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/recovery"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/rowapi"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/seqrange"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// StoreInstaller creates and drops a store's objects in its database.
+type StoreInstaller struct {
+	store   *meta.Store
+	witness *recovery.Witness
+	slot    *capture.ReplicationSlot
+	Upgrade formatUpgrade
+}
+
+// NewInstaller returns the installer of store, which the store then calls when it is first needed.
+func NewInstaller(store *meta.Store, witness *recovery.Witness, slot *capture.ReplicationSlot) *StoreInstaller {
+	in := &StoreInstaller{store: store, witness: witness, slot: slot}
+	in.Upgrade.store = store
+	store.Hooks.Install, store.Hooks.Upgrade = in.install, in.Upgrade.begin
+	return in
+}
+
+// install adds the metadata schema and the publication, and creates the table of a shard or a combined copy.
+func (in *StoreInstaller) install(ctx context.Context, needsSplit bool) error {
+	s := in.store
+	problems, err := CheckStore(ctx, s)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(problems, func(problem catalog.Problem) bool { return problem.IsBlocking }); i >= 0 {
+		return failure.New(failure.Halted, "%s: %s", s.Name, problems[i])
+	}
+	createTable, err := tabledef.TableDefinition{Store: s}.PlanCreation(ctx)
+	if err != nil {
+		return err
+	}
+	var needsConfirmation bool
+	var sinkCursor uint64
+	if s.Options.Log >= 0 {
+		needsConfirmation, err = in.isOwnerForTotal(ctx)
+	} else {
+		needsConfirmation, sinkCursor, err = in.hasShardWithHandoff(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	err = s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) error {
+		if _, err := connection.Exec(ctx, pgddl.BeginInstallation); err != nil {
+			return err
+		}
+		if isInstalled, err := s.Catalog.IsInstalled(ctx, connection); isInstalled || err != nil {
+			return err
+		}
+		if needsSplit {
+			if err := s.Options.CheckSplit(ctx); err != nil {
+				return err
+			}
+		}
+		if err := createTable(connection); err != nil {
+			return err
+		}
+		if err := in.installMetadata(ctx, connection); err != nil {
+			return err
+		}
+		if err := recovery.RecordShardCreation(ctx, s, connection, needsConfirmation); err != nil {
+			return err
+		}
+		if err := rowapi.AdoptReceipts(ctx, s, connection); err != nil {
+			return err
+		}
+		if sinkCursor != 0 && s.Options.Version.IsActive(clusterversion.V3) {
+			if _, err := connection.Exec(ctx, s.Expand("SELECT {meta}.jump_log($1)"), sinkCursor); err != nil {
+				return err
+			}
+		}
+		if needsConfirmation {
+			if _, err := connection.Exec(ctx, s.Expand(recovery.RequireConfirmation)); err != nil {
+				return err
+			}
+		}
+		// An earlier release would not complete the installation after a crash.
+		if !s.Options.Version.IsActive(clusterversion.V3) {
+			if err := seqrange.LimitSequencesOnce(ctx, s, connection); err != nil {
+				return err
+			}
+		}
+		_, err := connection.Exec(ctx, "COMMIT")
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.Confirmation.Requested.Notify()
+	return seqrange.CompleteInstallation(ctx, s)
+}
+
+// hasShardWithHandoff reports whether a total table that is not installed comes from a backup that predates the split.
+// A shard that does not answer is left out, because its database need not exist before the split starts.
+// sinkCursor is the shards' highest position in the log that the table has lost, or 0.
+func (in *StoreInstaller) hasShardWithHandoff(ctx context.Context) (_ bool, sinkCursor uint64, _ error) {
+	var hasHandoff atomic.Bool
+	var mutex sync.Mutex
+	var reads errgroup.Group
+	for shard := range in.store.Peers.ShardStores {
+		if peer := in.store.Peers.GetPeer(shard); peer != nil {
+			reads.Go(func() error {
+				histories, _ := recovery.ReadHistories(ctx, peer, "true")
+				if len(histories) == 0 || histories[0].Lifecycle.Mode == change.ModeStopped {
+					return nil
+				}
+				mutex.Lock()
+				sinkCursor = max(sinkCursor, histories[0].Cursor)
+				mutex.Unlock()
+				if histories[0].Epoch <= change.InitialEpoch {
+					return nil
+				}
+				isAborted, err := in.witness.IsAborted(ctx, &histories[0])
+				if err == nil && !isAborted {
+					hasHandoff.Store(true)
+				}
+				return err
+			})
+		}
+	}
+	if err := reads.Wait(); !hasHandoff.Load() {
+		return false, sinkCursor, err
+	}
+	return true, sinkCursor, nil
+}
+
+// isOwnerForTotal reports whether the total table has released its shard to a store that is not installed, which then
+// comes from a backup that predates the split.
+func (in *StoreInstaller) isOwnerForTotal(ctx context.Context) (bool, error) {
+	total := in.store.Options.Source
+	if total == nil {
+		return false, nil
+	}
+	histories, err := recovery.ReadHistories(ctx, total, "shard = $1 AND NOT ownership.is_owner", int(in.store.Options.Log))
+	return len(histories) > 0, err
+}
+
+// buildTableLock returns SQL that takes the strongest lock first, because raising a lock could deadlock with the application.
+// The application's statements queue behind the request, so it waits only briefly.
+func (in *StoreInstaller) buildTableLock() string {
+	table := pgtable.Quote(in.store.Options.SchemaName, in.store.Options.Schema.Definition().Table)
+	return "SET LOCAL lock_timeout = '200ms'; DO " + pgtable.QuoteLiteral("BEGIN LOCK "+table+"; EXCEPTION WHEN undefined_table THEN END")
+}
+
+func (in *StoreInstaller) installMetadata(ctx context.Context, connection *pgx.Conn) error {
+	s := in.store
+	mapping, err := s.Catalog.LoadMapping(ctx, connection)
+	if err != nil {
+		return err
+	}
+	var identity string
+	table := mapping.Table.QuotedName()
+	err = connection.QueryRow(ctx, `SELECT CASE relreplident WHEN 'd' THEN 'DEFAULT' WHEN 'n' THEN 'NOTHING' WHEN 'f' THEN 'FULL' ELSE coalesce('USING INDEX ' || (SELECT quote_ident(i.relname)
+		FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid = $1 AND indisreplident), 'NOTHING') END FROM pg_class WHERE oid = $1`,
+		mapping.Table.OID).Scan(&identity)
+	if err != nil {
+		return err
+	}
+	script, undo := meta.MetadataScript+meta.TablesScript+apply.HeldRowScript, []string{"DROP TABLE IF EXISTS " + table}
+	if s.HasLog() {
+		script += capture.LogTablesScript
+	}
+	format, pairs := meta.FormatVersion, []string{"{shard_key_type}", mapping.GetShardKeyType()}
+	if !s.Options.Version.IsActive(clusterversion.V2) {
+		format, script, pairs = 1, buildFirstReleaseScript(s), append(pairs, listFirstReleasePairs(s, mapping)...)
+	}
+	if script, err = s.ExpandScript(ctx, connection, script+buildFunctionScript(s, format), pairs...); err != nil {
+		return err
+	}
+	if s.Options.Log != change.TotalLog && mapping.CanAddScanIndex() {
+		script += "CREATE INDEX ON " + table + " (" + mapping.BuildScanOrder() + ")"
+	}
+	if _, err := connection.Exec(ctx, script); err != nil {
+		return err
+	}
+	if s.Options.Log == change.TotalLog {
+		// The first lock delays no statement of the application.
+		if _, err := connection.Exec(ctx, "LOCK "+table+" IN SHARE UPDATE EXCLUSIVE MODE; SET LOCAL lock_timeout = '200ms'; "+
+			s.Expand(meta.FlagNeedsSequenceLimits.BuildInsert())); err != nil {
+			return err
+		}
+		// In format 2, widen_replica_identity() records the identity only if it changes it.
+		if undo = []string{}; format == 1 {
+			undo = append(undo, "ALTER TABLE IF EXISTS "+table+" REPLICA IDENTITY "+identity)
+		}
+	}
+	batch := &pgx.Batch{}
+	batch.Queue(s.Expand("INSERT INTO {meta}.store (format_version, log, shard_count, description, is_loaded, undo, has_fence) "+
+		"VALUES ($1, $2, $3, {meta}.describe_table(), $4, $5, $6)"),
+		format, int(s.Options.Log), s.Options.ShardCount, s.Options.Log == change.TotalLog, undo, s.Options.Log >= 0 || format == 1)
+	if s.HasLog() {
+		batch.Queue(s.Expand("SELECT {meta}.restore_capture(), {meta}.restore_publication()"))
+	}
+	batch.Queue(s.Expand("SELECT {meta}.accept_partitions(), {meta}.find_alteration()"))
+	state := change.NewState(s.Options.Log, s.Shards)
+	for i := range state.Shards {
+		shard := &state.Shards[i]
+		batch.Queue(s.Expand("INSERT INTO {meta}.state VALUES ($1, $2)"), shard.Shard, meta.EncodeShardState(state, i, 0))
+		batch.Queue(s.Expand("INSERT INTO {meta}.ownership VALUES ($1, $2, $3)"), shard.Shard, shard.Epoch, state.Owns(shard))
+	}
+	if err := connection.SendBatch(ctx, batch).Close(); err != nil || !s.Options.Version.IsActive(clusterversion.V3) {
+		return err
+	}
+	if script, err = s.ExpandScript(ctx, connection, buildDeferredScript()); err == nil {
+		_, err = connection.Exec(ctx, script)
+	}
+	return err
+}
+
+// Prepare installs the store, and continues the history that other sinks remember from before an Uninstall:
+// the log resumes above their cursors, and the total table's shards in their epochs.
+func (in *StoreInstaller) Prepare(ctx context.Context, others []*change.State) error {
+	s := in.store
+	if err := in.Upgrade.convertIfActive(ctx); err != nil {
+		return err
+	}
+	return s.States.Update(ctx, s.Shards, func(t *meta.Transaction) error {
+		t.Batch.Queue("SELECT pg_advisory_xact_lock($1, $2)", s.GetLockClass(), meta.CommitLock)
+		t.Batch.Queue(s.Expand("SELECT position FROM {meta}.log_head")).QueryRow(func(row pgx.Row) error { return row.Scan(&t.State.Head) })
+		if err := t.Flush(ctx); err != nil {
+			return err
+		}
+		head := t.State.Head
+		for _, other := range others {
+			if cursor := other.FindCursor(s.Options.Log); cursor != nil {
+				head = max(head, cursor.Position)
+			}
+			for _, known := range other.Shards {
+				shard := t.State.FindShard(known.Shard)
+				if s.Options.Log == change.TotalLog && shard.Epoch == change.InitialEpoch && change.OwnerLog(known.Shard, known.Epoch) == change.TotalLog {
+					shard.Epoch = known.Epoch
+				}
+			}
+		}
+		if head > t.State.Head {
+			t.Batch.Queue(s.Expand("UPDATE {meta}.log_head SET position = $1 FROM {meta}.store WHERE NOT has_had_slot AND format_version > 1"), head+head%2)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,58 @@
+package setup
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/capture"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// Retire drops the slots and publications of a finished split, so that no server keeps WAL for tablesplit any longer.
+// It leaves the metadata schemas: routers call their functions, and the fence keeps the total table read-only.
+// No node may be running. The source comes last, because it may be gone already.
+func Retire(ctx context.Context, c *meta.Cluster) error {
+	requireFinished := func(state *change.State) error {
+		if state.GetLifecycle().Mode != change.ModeFinished {
+			return failure.New(failure.Refused, "%s is not finished: start the nodes, and run `tablesplit finish`", state.Self)
+		}
+		return nil
+	}
+	err := meta.ForEachStore(c.Shards, func(_ int, store *meta.Store) error {
+		return store.Pools.Connect(ctx, store.Pools.Application, func(connection *pgx.Conn) error {
+			parts, err := meta.ReadStateParts(ctx, store, connection, "")
+			if err != nil {
+				return err
+			}
+			return requireFinished(append(parts, store.States.NewState())[0])
+		})
+	})
+	retire := func(_ int, store *meta.Store) error {
+		return conn.RetryWhileLocked(ctx, func() error {
+			return store.Binder.ConnectMetadata(ctx, store.Pools.Application, func(connection *pgx.Conn, bound *meta.Binding) error {
+				batch := &pgx.Batch{}
+				batch.Queue(store.Expand(meta.FlagRetired.BuildInsert()))
+				batch.Queue(capture.TerminateSlotUser, bound.SlotName)
+				batch.Queue(capture.DropSlot, bound.SlotName)
+				batch.Queue(store.Expand("DROP PUBLICATION IF EXISTS " + capture.AllPublications))
+				// A late conversion to format 2 by the previous release may have reverted this step of the finish.
+				batch.Queue(store.Expand("UPDATE {meta}.store SET has_fence = false WHERE log >= 0"))
+				return connection.SendBatch(ctx, batch).Close()
+			})
+		})
+	}
+	if err == nil {
+		err = meta.ForEachStore(c.Shards, retire)
+	}
+	if err != nil {
+		return err
+	}
+	if err := meta.IgnoreNotInstalled(retire(0, c.Total)); err != nil {
+		return failure.New(failure.CodeOf(err), "the shards are retired, but the source may still have its slot: %v", err)
+	}
+	return nil
+}

@@ -1,0 +1,2 @@
+// Package snapshot reads a table in consistent snapshots, for the copy, verify and export.
+package snapshot

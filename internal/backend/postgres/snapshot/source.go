@@ -1,0 +1,289 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// SplitRanges implements change.Source. It takes the bounds from a sample of the table's blocks.
+func (r *ViewReader) SplitRanges(ctx context.Context, targetBytes int) ([]change.KeyRange, error) {
+	const sampledBytesPerRange = 32 * 8192
+	ranges := []change.KeyRange{{}}
+	_, err := r.read(ctx, readForMetadata, func(v *view) error {
+		if v.Binding == nil {
+			return nil
+		}
+		targetBytes = max(1, targetBytes)
+		rows, _ := v.connection.Query(ctx, fmt.Sprintf(`SELECT key FROM (
+				SELECT key, row_number() OVER (ORDER BY key) - 1 AS n, count(*) OVER () AS total, 
+					(SELECT sum(pg_table_size(oid))::int8 / $2 + 1 FROM (`+catalog.TableRelations+`) relations(oid)) AS range_count
+				FROM (SELECT %s AS key FROM %s stored TABLESAMPLE SYSTEM ($3)) keys) sample
+			WHERE n > 0 AND n * range_count / total > (n - 1) * range_count / total ORDER BY key`, v.BuildKeyExpression("stored"), v.Table.QuotedName()),
+			v.Table.OID, targetBytes, min(100, 100*sampledBytesPerRange/float32(targetBytes)))
+		bounds, err := pgx.CollectRows(rows, pgx.RowTo[[]byte])
+		for _, bound := range bounds {
+			ranges[len(ranges)-1].End = bound
+			ranges = append(ranges, change.KeyRange{Start: bound})
+		}
+		return err
+	})
+	return ranges, err
+}
+
+var errScanLimit = errors.New("the scan has reached its byte limit")
+
+// Scan implements change.Source.
+func (r *ViewReader) Scan(ctx context.Context, scan *change.Scan, receive func([]change.Row) error) (change.ScanResult, error) {
+	return r.scan(ctx, scan, nil, receive)
+}
+
+// Export is Scan for a store that need not be the owner. It returns NotReady for a range that is not copied.
+func (r *ViewReader) Export(ctx context.Context, scan *change.Scan, receive func([]change.Row) error) (change.ScanResult, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := &exportWatchdog{store: r.store}
+	go func() { cancel(watchdog.waitForFailure(ctx)) }()
+	result, err := r.scan(ctx, scan, watchdog, func(rows []change.Row) error {
+		watchdog.progress.Add(1)
+		defer watchdog.progress.Add(1)
+		return receive(rows)
+	})
+	if cause := context.Cause(ctx); err != nil && failure.Is(cause, failure.Unavailable) {
+		err = cause
+	}
+	return result, err
+}
+
+// scan is Export with a watchdog, and Scan without one.
+func (r *ViewReader) scan(
+	ctx context.Context, scan *change.Scan, watchdog *exportWatchdog, receive func([]change.Row) error,
+) (result change.ScanResult, err error) {
+	ownerOnly := watchdog == nil
+	const pageBytes = 256 << 10
+	var page []change.Row
+	var receiveErr error
+	arena, byteCount := make([]byte, 0, pageBytes), 0
+	flush := func() error {
+		if len(page) > 0 {
+			receiveErr = receive(page)
+		}
+		page, arena = page[:0], arena[:0]
+		return receiveErr
+	}
+	result.Range = scan.Range
+	purpose := readForExport
+	if ownerOnly {
+		purpose = readForCopy
+	}
+	result.Snapshots, err = r.readRange(ctx, purpose, &scan.Range, func(v *view) error {
+		if watchdog != nil && v.Binding != nil {
+			watchdog.watchSession(v.connection)
+			defer watchdog.session.Store(nil)
+			if _, err := v.connection.Exec(ctx, r.store.Expand(markExportSession), meta.ExportLock); err != nil {
+				return err
+			}
+			if err := v.checkShownColumns(scan.Columns); err != nil {
+				return failure.New(failure.NotReady, "%s: %v", r.store.Name, err)
+			}
+		}
+		if err := v.listSnapshots(scan.Shards, ownerOnly); err != nil {
+			return err
+		}
+		if result.HistoryID, err = v.readHistoryID(ctx, scan); err != nil {
+			return err
+		}
+		for _, snapshot := range v.snapshots {
+			isBehind := slices.ContainsFunc(v.state.Rows, func(row meta.StateRow) bool { return row.Ownership.Shard == snapshot.Shard && row.Shown.Epoch != 0 })
+			if err := r.store.Confirmation.CheckCaughtUp(snapshot.Shard,
+				slices.Contains(v.state.UnconfirmedShards, snapshot.Shard), isBehind); err != nil {
+				return err
+			}
+			if !v.state.FindShard(snapshot.Shard).Copied.Covers(scan.Range) {
+				return failure.New(failure.NotReady, "the range of shard %d is not copied yet", snapshot.Shard)
+			}
+		}
+		if !ownerOnly && v.Binding != nil && v.ScanVersions != "" {
+			if err := r.heldRows.CheckRange(ctx, v.connection, scan.Shards, scan.Range); err != nil {
+				return err
+			}
+		}
+		err := v.visitRange(ctx, scan.Range, func(row *change.Row) error {
+			if scan.MaxBytes > 0 && byteCount >= scan.MaxBytes {
+				result.Range.End = bytes.Clone(row.Key)
+				return errScanLimit
+			}
+			size := len(row.Key) + len(row.Value)
+			if byteCount += size; len(arena)+size > pageBytes && flush() != nil {
+				return errScanLimit
+			}
+			start, middle := len(arena), len(arena)+len(row.Key)
+			arena = append(append(arena, row.Key...), row.Value...)
+			page = append(page, change.Row{Shard: row.Shard, Key: arena[start:middle], Value: arena[middle:], Version: row.Version})
+			return nil
+		})
+		if errors.Is(err, errScanLimit) {
+			return nil
+		}
+		return err
+	})
+	if err == nil {
+		err = flush()
+	}
+	return result, err
+}
+
+// readHistoryID returns the change.ScanResult.HistoryID of v.snapshots.
+func (v *view) readHistoryID(ctx context.Context, scan *change.Scan) (_ uint64, err error) {
+	var salt uint64
+	if isUninstalled := v.Binding != nil && v.ScanVersions == ""; isUninstalled {
+		const query = "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8"
+		err = v.connection.QueryRow(ctx, query).Scan(&salt)
+		salt += uint64(v.Table.OID)
+	}
+	// The revision does not change when a sink is repaired, so a new epoch may stem from a recovery.
+	for _, snapshot := range v.snapshots {
+		salt += uint64(snapshot.Low.Epoch)
+	}
+	return v.state.ComputeHistoryID(scan, v.snapshots, salt), err
+}
+
+// ReadRows implements change.Source. The patch has a snapshot for each shard of keys, or for all shards if there are no keys.
+func (r *ViewReader) ReadRows(ctx context.Context, keys [][]byte) (_ *change.Patch, err error) {
+	shards := make([]int, len(keys))
+	for i, key := range keys {
+		shards[i] = r.store.ComputeShard(key)
+	}
+	slices.Sort(shards)
+	patch := &change.Patch{}
+	patch.Snapshots, err = r.read(ctx, readForCopy, func(v *view) (err error) {
+		if err = v.listSnapshots(slices.Compact(shards), true); err == nil {
+			patch.Rows, err = v.readKeys(ctx, keys)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return patch, nil
+}
+
+// ScanReceipts implements change.Source. Only the row API writes receipts, and always with a marker, so the state's Head bounds them.
+func (r *ViewReader) ScanReceipts(ctx context.Context, shards []int, receive func(*change.ReceiptPage) error) error {
+	s := r.store
+	const pageLength = 16384
+	page := &change.ReceiptPage{}
+	_, err := r.read(ctx, readForMetadata, func(v *view) (err error) {
+		if page.Snapshots, err = v.state.ListSnapshots(shards, true); err != nil || v.SelectReceipts == "" {
+			return err
+		}
+		if len(shards) == 0 {
+			shards = s.Shards
+		}
+		rows, _ := v.connection.Query(ctx, s.Expand("SELECT "+meta.ReceiptColumns+" FROM {meta}.receipt WHERE shard = ANY($1)"), shards)
+		return meta.ScanReceipts(rows, func(receipt change.Receipt) (err error) {
+			if page.Receipts = append(page.Receipts, receipt); len(page.Receipts) == pageLength {
+				err, page.Receipts = receive(page), page.Receipts[:0]
+			}
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	page.IsLast = true
+	return receive(page)
+}
+
+// primary is the one replica that is read back. Standbys are the server's own concern.
+type primary struct {
+	store *meta.Store
+	views *ViewReader
+	// usesStoredHashes adds the storedHashes to the fingerprints.
+	usesStoredHashes bool
+}
+
+// ListReplicas implements change.Sink.
+func (r *ViewReader) ListReplicas() []change.Replica {
+	return []change.Replica{primary{store: r.store, views: r}}
+}
+
+func (primary) Name() string { return "primary" }
+
+// CompareStored implements change.ServerHashedReplica.
+func (p primary) CompareStored(
+	ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error,
+) (change.ComparisonResult, error) {
+	p.usesStoredHashes = true
+	return p.Compare(ctx, comparison, emit)
+}
+
+func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emit func([]change.Fingerprint) error) (change.ComparisonResult, error) {
+	if err := p.store.States.WaitUntilPassed(ctx, comparison.After); err != nil {
+		return change.ComparisonResult{}, err
+	}
+	if err := p.views.heldRows.WaitForTransientHolds(ctx, comparison.Keys); err != nil {
+		return change.ComparisonResult{}, err
+	}
+	differ := change.NewDiffer(comparison, emit)
+	var projection []byte
+	var hashes storedHashes
+	add := func(row *change.Row) error {
+		if row.Deleted || !differ.Includes(row.Shard) {
+			return nil
+		}
+		fingerprint := change.Fingerprint{Shard: row.Shard, Key: row.Key, Version: row.Version, Hash: change.HashRow(row.Key, row.Value)}
+		storedHash, err := hashes.takeHash(p.store, row.Key)
+		if err != nil {
+			return err
+		}
+		fingerprint.Hash ^= storedHash
+		if comparison.WithProjection {
+			projection = p.store.Options.Schema.GetLatest().AppendProjection(projection[:0], row.Value)
+			fingerprint.ProjectedHash = change.HashRow(row.Key, projection)
+		}
+		return differ.Add(fingerprint)
+	}
+	var keyRange *change.KeyRange
+	if len(comparison.Keys) == 0 && len(comparison.Expected) > 0 {
+		keyRange = &comparison.Range
+	}
+	snapshots, err := p.views.readRange(ctx, readForComparison, keyRange, func(v *view) error {
+		if len(comparison.Expected) == 0 {
+			return nil
+		}
+		if err := v.listSnapshots(comparison.ListShards(), false); err != nil {
+			return err
+		}
+		var err error
+		if p.usesStoredHashes {
+			if hashes, err = readStoredHashes(ctx, v, comparison); err != nil {
+				return err
+			}
+		}
+		if len(comparison.Keys) == 0 {
+			return v.visitRange(ctx, comparison.Range, add)
+		}
+		rows, err := v.readKeys(ctx, comparison.Keys)
+		for i := 0; err == nil && i < len(rows); i++ {
+			err = add(&rows[i])
+		}
+		return err
+	})
+	if err == nil {
+		err = hashes.requireAllTaken(p.store)
+	}
+	if err != nil {
+		return change.ComparisonResult{}, err
+	}
+	return differ.Finish(snapshots)
+}

@@ -1,0 +1,2 @@
+// Package stats samples a store's sizes, rates and problems for status.
+package stats

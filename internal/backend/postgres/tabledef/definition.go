@@ -1,0 +1,221 @@
+package tabledef
+
+import (
+	"context"
+	_ "embed"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/seqrange"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// TableDefinition keeps the table of a shard or a combined copy defined like the source's.
+type TableDefinition struct{ Store *meta.Store }
+
+// ReadBlueprint reads the source's present definition.
+func (d TableDefinition) ReadBlueprint(ctx context.Context) (*pgddl.Blueprint, error) {
+	if source := d.Store.Options.Source; source != nil && d.Store.HasLog() {
+		return source.Blueprints.ShareRead(ctx, func() (*pgddl.Blueprint, error) { return d.queryBlueprint(ctx) })
+	}
+	return d.queryBlueprint(ctx)
+}
+
+func (d TableDefinition) queryBlueprint(ctx context.Context) (blueprint *pgddl.Blueprint, err error) {
+	source, definition := d.Store.Options.Source, d.Store.Options.Schema.GetLatest().Definition()
+	if source == nil {
+		return pgddl.NewBlueprint(pgtable.FromDefinition(definition)), nil
+	}
+	err = source.Pools.Connect(ctx, source.Pools.Application, func(connection *pgx.Conn) error {
+		table, err := source.Catalog.DescribeTable(ctx, connection)
+		if err != nil {
+			return err
+		}
+		if d.Store.HasLog() {
+			blueprint, err = pgddl.ReadBlueprint(ctx, connection, table, definition.ShardKey)
+		} else {
+			blueprint, err = pgddl.ReadCombinedBlueprint(ctx, connection, table, definition.PrimaryKey)
+		}
+		if err == nil && d.Store.HasLog() {
+			err = readRevokedGrants(ctx, source, connection, blueprint)
+		}
+		return err
+	})
+	return blueprint, err
+}
+
+func (d TableDefinition) NewInstaller(blueprint *pgddl.Blueprint, connection *pgx.Conn) *pgddl.Installer {
+	return &pgddl.Installer{Blueprint: blueprint, Connection: connection, SchemaName: d.Store.Options.SchemaName,
+		SequenceRanges: map[string]pgddl.SequenceRange{}}
+}
+
+// PlanCreation reads from the source what the table needs. The result creates it within pgddl.BeginInstallation.
+func (d TableDefinition) PlanCreation(ctx context.Context) (create func(*pgx.Conn) error, err error) {
+	s, source := d.Store, d.Store.Options.Source
+	if s.Options.Log == change.TotalLog {
+		return func(*pgx.Conn) error { return nil }, nil
+	}
+	if source != nil && s.HasLog() {
+		// Its installation sets the limits of its sequences, from which the shard's ranges follow.
+		if _, err := source.Binder.Bind(ctx, source.Pools.Sink, true); err != nil {
+			return nil, err
+		}
+		if err := seqrange.CompleteInstallation(ctx, source); err != nil {
+			return nil, err
+		}
+	}
+	blueprint, err := d.ReadBlueprint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	installer := d.NewInstaller(blueprint, nil)
+	if installer.SequenceRanges, err = seqrange.PlanSequenceRanges(ctx, s, blueprint.Sequences); err != nil {
+		return nil, err
+	}
+	return func(connection *pgx.Conn) error {
+		installer.Connection = connection
+		return installer.CreateTable(ctx)
+	}, nil
+}
+
+// Synchronize gives the table the source's indexes, triggers, policies and grants, and whatever the source has gained
+// since the table was created. The streams continue meanwhile.
+func (d TableDefinition) Synchronize(ctx context.Context) error {
+	hasViolatingRows, err := d.applyBlueprint(ctx)
+	if !hasViolatingRows || d.Store.Options.Source == nil {
+		return err
+	}
+	// The changes that made the source's rows satisfy a new constraint may still be in the stream.
+	if err := d.waitForSourceChanges(ctx); err != nil {
+		return err
+	}
+	_, err = d.applyBlueprint(ctx)
+	return err
+}
+
+// waitForSourceChanges returns Unavailable unless the table gets the source's present changes within meta.ReaderTimeout.
+func (d TableDefinition) waitForSourceChanges(ctx context.Context) error {
+	s := d.Store
+	state, err := s.Options.Source.Hooks.GetState(ctx)
+	if err != nil {
+		return err
+	}
+	var heads []change.ShardVersion
+	for _, shard := range meta.ListOwnedShards(state) {
+		if slices.Contains(s.Shards, shard.Shard) {
+			heads = append(heads, change.ShardVersion{Shard: shard.Shard, Version: state.GetCheckpoint(&shard)})
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, meta.ReaderTimeout)
+	defer cancel()
+	if err := s.States.WaitUntilPassed(ctx, heads); err != nil {
+		return failure.New(failure.Unavailable, "%s needs the source's changes before it can get a new constraint: %v", s.Name, err)
+	}
+	return nil
+}
+
+func (d TableDefinition) applyBlueprint(ctx context.Context) (hasViolatingRows bool, err error) {
+	s := d.Store
+	blueprint, err := d.ReadBlueprint(ctx)
+	if source := s.Options.Source; err == nil && source != nil && s.HasLog() {
+		err = source.Pools.Connect(ctx, source.Pools.Application, func(connection *pgx.Conn) error {
+			grants, err := blueprint.ListGrants(ctx, connection, pgddl.CopiedGrants)
+			if err == nil {
+				_, err = QueryKnownGrants(ctx, source, connection, recordGrants, grants)
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return false, err
+	}
+	err = s.Binder.ConnectBound(ctx, s.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) error {
+		var isLocked bool
+		err := connection.QueryRow(ctx, "SELECT pg_try_advisory_lock($1, $2)", s.GetLockClass(), meta.LoadLock).
+			Scan(&isLocked)
+		if err == nil && !isLocked {
+			return failure.New(failure.Unavailable, "another process is building the indexes of %s", s.Name)
+		}
+		installer := d.NewInstaller(blueprint, connection)
+		if err == nil {
+			_, installer.KeepsPartitions, err = d.ReadProgress(ctx, connection)
+		}
+		var missing []pgddl.Sequence
+		if err == nil {
+			missing, err = installer.ListMissingSequences(ctx)
+		}
+		if err == nil {
+			installer.SequenceRanges, err = seqrange.PlanSequenceRanges(ctx, s, missing)
+		}
+		if err == nil {
+			err = installer.Synchronize(ctx)
+		}
+		if isOwner := installer.KeepsPartitions; err == nil && isOwner {
+			err = installer.CompleteWriteSide(ctx)
+		}
+		if err == nil {
+			_, err = connection.Exec(ctx, "SELECT pg_advisory_unlock($1, $2)", s.GetLockClass(), meta.LoadLock)
+		}
+		if err != nil {
+			_ = connection.Close(ctx) // That releases the lock.
+		}
+		for _, refused := range installer.ListRefusals() {
+			s.Options.Logger.Warn(refused.Message, "store", s.Name, "fix", refused.Fix)
+		}
+		hasViolatingRows = installer.HasViolatingRows()
+		return err
+	})
+	return hasViolatingRows, err
+}
+
+// Compare returns the differences between an installed table and blueprint.
+func (d TableDefinition) Compare(
+	ctx context.Context,
+	connection *pgx.Conn,
+	blueprint *pgddl.Blueprint,
+) ([]catalog.Problem, error) {
+	isLoaded, isOwner, err := d.ReadProgress(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	differences, err := d.NewInstaller(blueprint, connection).Compare(ctx, isLoaded)
+	problems := catalog.ConvertDifferences(differences)
+	for i := range problems {
+		problem := &problems[i]
+		problem.BlocksCutover, problem.IsBlocking = (problem.BlocksCutover || problem.IsBlocking) &&
+			d.Store.HasLog(), false
+		if isOwner {
+			problem.BlocksCutover = false
+			problem.Fix = "the shard is the write side; make the same change on both sides before a rollback"
+		}
+	}
+	return problems, err
+}
+
+func (d TableDefinition) ReadProgress(ctx context.Context, connection *pgx.Conn) (isLoaded, isOwner bool, err error) {
+	const query = "SELECT is_loaded, EXISTS (SELECT FROM {meta}.ownership WHERE is_owner) FROM {meta}.store"
+	err = connection.QueryRow(ctx, d.Store.Expand(query)).Scan(&isLoaded, &isOwner)
+	return isLoaded, isOwner, err
+}
+
+// InvalidateIfAltered makes the shards that the table holds as a sink incomplete, if resume_stream() has accepted
+// an alteration. That changed its rows without the write side, and only a repair makes them equal again.
+func (d TableDefinition) InvalidateIfAltered(ctx context.Context, t *meta.Transaction) error {
+	result, err := t.Connection.Exec(
+		ctx,
+		d.Store.Expand("UPDATE {meta}.store SET needs_repair = false WHERE needs_repair"),
+	)
+	if err != nil || result.RowsAffected() == 0 {
+		return err
+	}
+	return t.State.ApplyReset(&change.Reset{})
+}
+
+//go:embed definition.sql
+var DefinitionScript string

@@ -1,0 +1,103 @@
+package tabledef
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// roundTripConstraintPrefix starts the name of a check constraint that enforces a pgtable.RoundTripCheck.
+const roundTripConstraintPrefix = "tablesplit_exact_"
+
+// TableCheck finds what would make the copies of a table differ. DDL can introduce that at any time, so it runs at the
+// start, in each migration and before each handoff.
+type TableCheck struct {
+	Store      *meta.Store
+	Connection *pgx.Conn
+	// AcceptsUnvalidated lets a constraint that is NOT VALID enforce a pgtable.RoundTripCheck.
+	AcceptsUnvalidated bool
+}
+
+func (c TableCheck) ListProblems(ctx context.Context, table *pgtable.Table) ([]catalog.Problem, error) {
+	definition := c.Store.Options.Schema.Definition()
+	query := pgtable.BuildUsedTypes("$1") + strings.ReplaceAll(tableProblemsQuery, "{partition_tree}", pgtable.BuildPartitionTree("$1"))
+	problems, err := pgtable.QueryStructs[catalog.Problem](ctx, c.Connection, query, table.OID, definition.ShardKey)
+	if err != nil {
+		return nil, err
+	}
+	identityProblems, err := catalog.CheckReplicaIdentity(ctx, c.Connection, table, definition.PrimaryKey)
+	problems = append(problems, identityProblems...)
+	checks := table.ListRoundTripChecks(definition.PrimaryKey)
+	if err != nil || len(checks) == 0 {
+		return problems, err
+	}
+	constrainedNames, err := pgtable.QueryValues[string](ctx, c.Connection, `SELECT attname::text FROM pg_constraint
+		JOIN pg_attribute ON attrelid = conrelid AND conkey = ARRAY[attnum]
+		WHERE conrelid = $1 AND contype = 'c' AND starts_with(conname::text, $2) AND (convalidated OR $3)`,
+		table.OID, roundTripConstraintPrefix, c.AcceptsUnvalidated)
+	for _, check := range checks {
+		if !slices.Contains(constrainedNames, check.ColumnName) {
+			problems = append(problems, catalog.Problem{IsBlocking: true,
+				Message: fmt.Sprintf("a copy can change the values of column %q, because %s, and no valid constraint excludes those values",
+					check.ColumnName, check.Cause),
+				Fix: fmt.Sprintf("ALTER TABLE %s ADD CONSTRAINT %s CHECK (%s)",
+					table.QuotedName(), pgtable.Quote(roundTripConstraintPrefix+check.ColumnName), check.Condition)})
+		}
+	}
+	return problems, err
+}
+
+// RequireNoProblem returns Refused with every blocking problem of the table's present definition.
+func (c TableCheck) RequireNoProblem(ctx context.Context) error {
+	table, err := c.Store.Catalog.DescribeTable(ctx, c.Connection)
+	if err != nil {
+		return err
+	}
+	problems, err := c.ListProblems(ctx, table)
+	var reasons []string
+	for _, problem := range problems {
+		if problem.IsBlocking {
+			reasons = append(reasons, c.Store.Name+": "+problem.String())
+		}
+	}
+	if err != nil || len(reasons) == 0 {
+		return err
+	}
+	return failure.New(failure.Refused, "%s", strings.Join(reasons, "\n"))
+}
+
+// replicaTriggerQuery selects a trigger or a rule of the table that fires under session_replication_role = replica.
+const replicaTriggerQuery = `WITH tree AS (SELECT relation FROM {meta}.list_relations())
+SELECT min(format('%s %I, which would change the replicated rows. To resume, run ALTER TABLE %s ENABLE %s %I',
+  kind, name, relation, upper(kind), name))
+FROM tree, LATERAL (
+  SELECT 'trigger', tgname FROM pg_trigger WHERE tgrelid = relation AND tgenabled IN ('A', 'R')
+    AND NOT tgisinternal AND tgname NOT LIKE 'tablesplit\_%'
+  UNION ALL SELECT 'rule', rulename FROM pg_rewrite WHERE ev_class = relation AND ev_enabled IN ('A', 'R')) enabled(kind, name)`
+
+// QueueTriggerCheck fails t if a trigger or a rule of the user has fired for the replicated rows that t has written.
+// t must hold a lock on the table. A combined copy never becomes a write side, so it may have such triggers.
+func QueueTriggerCheck(t *meta.Transaction, s *meta.Store) {
+	if !s.HasLog() {
+		return
+	}
+	t.Batch.Queue(s.Expand(replicaTriggerQuery)).QueryRow(func(row pgx.Row) error {
+		var description *string
+		if err := row.Scan(&description); description == nil {
+			return err
+		}
+		return failure.New(failure.Halted, "the table of %s has %s", s.Name, *description)
+	})
+}
+
+//go:embed check_table.sql
+var tableProblemsQuery string
