@@ -68,3 +68,48 @@ func TestBaseRowsAreDeletedOnlyOnceTheCopyHasStopped(t *testing.T) {
 		}
 	}
 }
+
+// startMergingReplica returns a shard that has joined the stream, and runs no background work by itself.
+func startMergingReplica(t *testing.T, options Options) *testReplica {
+	options.maxBaseFileCount = 4
+	replica := openReplica(t, options, 0)
+	replica.engine.stop()
+	replica.engine.workers.Wait()
+	join := &change.Join{Log: change.TotalLog, Position: 1, Owners: []change.Ownership{{Epoch: 1}}}
+	replica.mustApply(newEntry(commandJoin, join))
+	return replica
+}
+
+// copySingleRowChunks copies the next chunkCount rows after those in expected, and adds them to it.
+func copySingleRowChunks(t *testing.T, replica *testReplica, chunkCount int, expected map[string]change.Row) {
+	version := change.Version{Epoch: 1, Position: 1}
+	for range chunkCount {
+		id := int64(len(expected))
+		row := change.Row{Key: newKey(0, id), Value: newValue("copied"), Version: version}
+		chunk := &change.Chunk{
+			Range:     change.KeyRange{Start: row.Key, End: newKey(0, id+1)},
+			Snapshots: []change.Snapshot{{Low: version, High: version}},
+		}
+		replica.mustApply(newChunkEntry(t, replica.id, 0, chunk, []change.Row{row}))
+		expected[string(row.Key)] = row
+	}
+}
+
+func TestRepeatedMergesUnderASnapshotKeepEveryRow(t *testing.T) {
+	t.Parallel()
+	options := newTestOptions(t)
+	options.FS = vfs.NewMem()
+	replica := startMergingReplica(t, options)
+	defer replica.stop()
+	expected := map[string]change.Row{}
+	for range 4 {
+		copySingleRowChunks(t, replica, 10, expected)
+		snapshot := replica.engine.base.NewSnapshot()
+		requireNoError(t, (&consolidator{engine: replica.engine}).mergeSmallFiles(t.Context()))
+		requireNoError(t, snapshot.Close())
+		assertEqualRows(t, replica.listRows(), expected)
+		if count := replica.engine.base.Metrics().Total().TablesCount; count != 1 {
+			t.Fatalf("the base layer has %d files after a merge, expected 1", count)
+		}
+	}
+}
