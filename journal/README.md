@@ -54,6 +54,7 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | File | Subject |
 |---|---|
 | [postgresql.md](postgresql.md) | Positions, versions and the fence on PostgreSQL |
+| [postgresql-packages.md](postgresql-packages.md) | Dividing the back end into packages |
 | [postgresql-capture.md](postgresql-capture.md) | Capture from the WAL alone |
 | [postgresql-definitions.md](postgresql-definitions.md) | Shards that behave like the source |
 | [postgresql-speed.md](postgresql-speed.md) | What a split costs PostgreSQL |

@@ -120,13 +120,13 @@ func TestCutoverIsRefusedDuringAMigration(t *testing.T) {
 
 // interceptedStore calls beforeHandoff before each step of a handoff.
 type interceptedStore struct {
-	postgres.Store
+	*postgres.Source
 	beforeHandoff func()
 }
 
 func (s interceptedStore) Handoff(ctx context.Context, steps []change.Handoff) ([]change.Ownership, error) {
 	s.beforeHandoff()
-	return s.Store.Handoff(ctx, steps)
+	return s.Source.Handoff(ctx, steps)
 }
 
 func TestCutoverIsRefusedByAMigrationBetweenItsCheckAndItsFence(t *testing.T) {

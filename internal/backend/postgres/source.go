@@ -30,7 +30,7 @@ func OpenSource(options Options) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Source{logTable: store, HandoffGuard: store.WriteFence.Guard}, nil
+	return &Source{logTable: store, HandoffGuard: store.Guard}, nil
 }
 
 // getBase returns nil if s is nil.

@@ -47,7 +47,7 @@ func openLogTable(options Options, source *Source) (*logTable, error) {
 	s.confirmer = &recovery.OwnershipConfirmer{Store: base, Witness: &recovery.Witness{}}
 	var shardLoads *apply.LoaderSet
 	if source != nil {
-		s.confirmer.SourceWitness, shardLoads = source.confirmer.Witness, source.LogTailer.Loads
+		s.confirmer.SourceWitness, shardLoads = source.confirmer.Witness, source.Loads
 	}
 	if s.table, err = openTable(base, s.confirmer.Witness, s.ReplicationSlot, shardLoads); err != nil {
 		return nil, err

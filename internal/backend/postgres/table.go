@@ -46,17 +46,19 @@ type table struct {
 	base *meta.Store
 }
 
-// openTable takes the arguments of apply.NewSink and NewInstaller. It closes base after an error.
-func openTable(base *meta.Store, owners *recovery.Witness, slot *capture.ReplicationSlot, shardLoads *apply.LoaderSet) (*table, error) {
+// openTable closes base after an error. shardLoads is nil unless base is a shard with a source.
+func openTable(
+	base *meta.Store, witness *recovery.Witness, slot *capture.ReplicationSlot, shardLoads *apply.LoaderSet,
+) (*table, error) {
 	var ensureSlot func(context.Context) error
 	if base.HasLog() {
 		ensureSlot = slot.EnsureSlot
 	}
-	t := &table{base: base, StoreInstaller: setup.NewInstaller(base, owners, slot)}
+	t := &table{base: base, StoreInstaller: setup.NewInstaller(base, witness, slot)}
 	t.Sink = apply.NewSink(base, ensureSlot, shardLoads)
 	t.StatisticsSampler = &stats.StatisticsSampler{Store: base, Sink: t.Sink, UpgradeProblem: &t.Upgrade.Problem}
 	var err error
-	if t.ViewReader, err = snapshot.OpenViewReader(base, t.Sink.HeldRows); err != nil {
+	if t.ViewReader, err = snapshot.OpenViewReader(base, t.HeldRows); err != nil {
 		base.Close()
 		return nil, err
 	}

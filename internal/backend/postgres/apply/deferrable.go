@@ -21,7 +21,7 @@ import (
 //   - An application that wrote earlier has a lock on the table, and the sink waits for the end of its transaction.
 //   - Another log's transaction checks too, and deferrableCheckLock orders the two checks and commits.
 //
-// An application with a catch-up ticket waits for the stream, as conflict_wait.go describes, and other writers can wait
+// An application with a catch-up ticket waits for the stream, as package fence describes, and other writers can wait
 // for that application. So the stream then waits for none of them. It holds the rows that would have needed the wait.
 const (
 	// SinkWriterLock is shared by the transactions of rowWriter, to tell them from the application's in pg_locks.

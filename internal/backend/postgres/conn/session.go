@@ -18,7 +18,8 @@ var sessionSettings = map[string]string{
 	"statement_timeout": "0", "lock_timeout": "2s", "idle_in_transaction_session_timeout": StalledClientTimeout,
 	"row_security": "off", "client_min_messages": "warning", "standard_conforming_strings": "on", "tablesplit.writer": "on",
 	"xmloption": "content", "array_nulls": "on",
-	// The server closes the connection of a lost host, and so releases its locks, without any other process. See stalled.go.
+	// The server closes the connection of a lost host, and so releases its locks, without any other process.
+	// See meta/stalled.go.
 	"tcp_keepalives_idle": "5", "tcp_keepalives_interval": "1", "tcp_keepalives_count": "5",
 }
 

@@ -17,12 +17,12 @@ const (
 	FlagHasCreationRecord StoreFlag = "has creation record"
 	// FlagAbandoned is set by abandon_shard().
 	FlagAbandoned StoreFlag = "abandoned"
-	// FlagUncompared is set in a shard that only the witness has confirmed. See recheck.go.
+	// FlagUncompared is set in a shard that only the witness has confirmed. See recovery/recheck.go.
 	FlagUncompared StoreFlag = "uncompared"
 	// FlagNeedsChoice is set in a closed shard whose split the total table does not know.
 	// confirm_shards() clears it, and FlagUncompared too.
 	FlagNeedsChoice StoreFlag = "needs choice"
-	// FlagLacksMigration is set in a restored shard that refuses writes. See migration_loss.go.
+	// FlagLacksMigration is set in a restored shard that refuses writes. See recovery/migration_loss.go.
 	FlagLacksMigration StoreFlag = "lacks migration"
 	// FlagMigrating is set in the total table and in each write side until a migration has changed the shards.
 	FlagMigrating StoreFlag = "migrating"
