@@ -71,11 +71,16 @@ func (b *Batch) checkJumps(cursor uint64) error {
 // passJump makes the sink reject rows that were read from log before it jumped to position.
 func (s *State) passJump(log LogID, position uint64) {
 	for i := range s.Shards {
-		switch shard := &s.Shards[i]; log {
-		case TotalLog:
-			shard.Recovery.JumpEnds[1] = position
-		case LogID(shard.Shard):
-			shard.Recovery.JumpEnds[0] = position
+		if shard := &s.Shards[i]; log == TotalLog || log == LogID(shard.Shard) {
+			shard.Recovery.JumpEnds[getJumpIndex(log)] = position
 		}
 	}
+}
+
+// getJumpIndex returns the index of log in a shard's JumpEnds.
+func getJumpIndex(log LogID) int {
+	if log == TotalLog {
+		return 1
+	}
+	return 0
 }

@@ -28,7 +28,7 @@ func (s *State) admit(snapshots []Snapshot) ([]*ShardState, error) {
 		if snapshot.Low.Less(shard.Floor) && !mutation.Enabled(mutation.Floor) {
 			return nil, failure.New(failure.BelowFloor, "snapshot %s of shard %d is below the floor %s", snapshot.Low, shard.Shard, shard.Floor)
 		}
-		if end := shard.Recovery.JumpEnds[snapshot.Low.Epoch%2]; snapshot.Low.Position < end {
+		if end := shard.Recovery.JumpEnds[getJumpIndex(OwnerLog(shard.Shard, snapshot.Low.Epoch))]; snapshot.Low.Position < end {
 			return nil, failure.New(failure.BelowFloor, "snapshot %s of shard %d precedes its log's jump to position %d",
 				snapshot.Low, shard.Shard, end)
 		}

@@ -36,7 +36,7 @@ type Recovery struct {
 	Shown Version
 	// PeerHead is the head of the other table's log at the last confirmation, which settled every handoff before it.
 	PeerHead uint64
-	// JumpEnds has the last RecordJump that the sink has passed in each table's log, indexed by epoch modulo 2.
+	// JumpEnds has the last RecordJump that the sink has passed in each table's log, indexed by getJumpIndex.
 	JumpEnds [2]uint64
 
 	// The remaining fields are zero until a Restart of cluster version 3.

@@ -91,3 +91,12 @@ func OwnerLog(shard int, epoch uint32) LogID {
 	}
 	return LogID(shard)
 }
+
+// FindOwnedEpoch returns the lowest epoch from minEpoch on in which owner is the write side of shard.
+// owner must be TotalLog or the shard's log.
+func FindOwnedEpoch(shard int, owner LogID, minEpoch uint32) uint32 {
+	if OwnerLog(shard, minEpoch) == owner {
+		return minEpoch
+	}
+	return minEpoch + 1
+}

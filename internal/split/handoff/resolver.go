@@ -38,9 +38,10 @@ func RunResolver(ctx context.Context, topology *change.Topology) {
 			continue
 		}
 		for _, view := range totalState.ListOwners() {
-			// In an even epoch the total table has either released the shard, or applied the fence that precedes a Release to it.
+			// The total table has either released the shard, or applied the fence that precedes a Release to it.
 			resolver := &resolvers[view.Shard]
-			isUnresolved := view.Epoch%2 == 0 && (view.Fence != 0 || resolver.openEpoch.Load() != view.Epoch)
+			isOnShard := change.OwnerLog(view.Shard, view.Epoch) != change.TotalLog
+			isUnresolved := isOnShard && (view.Fence != 0 || resolver.openEpoch.Load() != view.Epoch)
 			if isUnresolved && resolver.isBusy.CompareAndSwap(false, true) {
 				group.Go(func() {
 					defer resolver.isBusy.Store(false)

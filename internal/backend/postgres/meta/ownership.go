@@ -70,7 +70,7 @@ func (s *Store) ContinueAbove(
 		for _, owner := range lost {
 			// A sink can have a Release before it is visible here. The state's lock has waited for that transaction.
 			if shard := t.State.FindShard(owner.Shard); shard.Ownership == owner {
-				shard.Epoch, shard.Fence = owner.Epoch+(epochs[owner.Shard]-owner.Epoch)/2*2+2, 0
+				shard.Epoch, shard.Fence = change.FindOwnedEpoch(owner.Shard, s.Options.Log, epochs[owner.Shard]+1), 0
 				shards = append(shards, owner.Shard)
 			}
 		}

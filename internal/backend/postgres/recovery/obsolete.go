@@ -106,7 +106,7 @@ func (o *OwnershipConfirmer) checkSameSplit(ctx context.Context, c *confirmation
 func (o *OwnershipConfirmer) removeShard(ctx context.Context, shard *shardHistory) error {
 	s := o.Store
 	stop := &change.Reset{Action: change.ActionStop, Discard: true, Generation: shard.Lifecycle.CommandGeneration + 1,
-		Owners: []change.Ownership{{Shard: shard.Shard, Epoch: shard.Epoch | 1}}}
+		Owners: []change.Ownership{{Shard: shard.Shard, Epoch: change.FindOwnedEpoch(shard.Shard, change.TotalLog, shard.Epoch)}}}
 	err := apply.StopStoreIf(ctx, s, stop, func(connection *pgx.Conn) (isSame bool, err error) {
 		err = connection.QueryRow(ctx, s.Expand("SELECT {meta}.get_incarnation() = $1"), shard.incarnation).Scan(&isSame)
 		return isSame, err
