@@ -36,7 +36,7 @@ func (a *application) newRetireCommand() *cobra.Command {
 			if err = errors.Join(err, requireStoppedNodes(settings)); err != nil {
 				return err
 			}
-			stores, err := postgres.OpenCluster(settings, table, nil, nil, slog.New(slog.DiscardHandler))
+			stores, err := postgres.OpenCluster(settings, table, nil, slog.New(slog.DiscardHandler))
 			if err != nil {
 				return err
 			}

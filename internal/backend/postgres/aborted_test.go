@@ -152,7 +152,7 @@ func TestStartReplacesAShardThatARefusedStartHasLeft(t *testing.T) {
 	settings := &config.Config{Shards: shardCount, PostgreSQL: &config.PostgreSQL{
 		Source: config.Database{URL: s.sourceURL}, Shards: []config.Database{{URL: s.shardURLs[0]}, {URL: s.shardURLs[1]}},
 	}}
-	cluster, err := postgres.OpenCluster(settings, s.schema, nil, nil, nil)
+	cluster, err := postgres.OpenCluster(settings, s.schema, nil, nil)
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = cluster.Close() })
 	s.waitUntil(func() error { return cluster.Prepare(s.ctx, s.topology) })

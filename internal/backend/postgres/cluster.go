@@ -12,7 +12,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/setup"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
@@ -33,12 +32,11 @@ type Cluster struct {
 
 // OpenCluster opens the stores without connecting.
 func OpenCluster(
-	settings *config.Config, table *schema.Schema, version *clusterversion.Gate,
-	checkSplit func(context.Context) error, logger *slog.Logger,
+	settings *config.Config, table *schema.Schema, checkSplit func(context.Context) error, logger *slog.Logger,
 ) (*Cluster, error) {
 	c := &Cluster{logger: logger}
 	c.base.ProcessCount = len(settings.ListNodes(config.RoleSplitter)) + len(settings.ListNodes(config.RoleGateway))
-	options := Options{Schema: table, ShardCount: settings.Shards, CheckSplit: checkSplit, Version: version, Logger: logger}
+	options := Options{Schema: table, ShardCount: settings.Shards, CheckSplit: checkSplit, Logger: logger}
 	if err := c.openStores(settings, options); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}

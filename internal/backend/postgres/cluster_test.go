@@ -44,7 +44,7 @@ func TestClusterFromConfiguration(t *testing.T) {
 	requireNoError(t, err)
 	var isAborted atomic.Bool
 	checkSplit := func(context.Context) error { return (&lifecycle.Split{IsStarted: !isAborted.Load()}).CheckActive() }
-	cluster, err := postgres.OpenCluster(settings, s.schema, nil, checkSplit, slog.Default())
+	cluster, err := postgres.OpenCluster(settings, s.schema, checkSplit, slog.Default())
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = cluster.Close() })
 	s.total, s.topology = cluster.Total, change.NewTopology(cluster.Total, cluster.ListShardStores(), nil)

@@ -2,11 +2,11 @@ package postgres_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres"
-	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
@@ -40,48 +40,30 @@ func TestResumeRestoresTheFenceOfAMovedShard(t *testing.T) {
 	s.assertSQLState(s.source, buildUpdate(0, "second write side"), pgroute.CodeWrongSide)
 }
 
-func TestStoreIsInstalledInTheFormatOfTheClusterVersion(t *testing.T) {
+// test/compatibility converts the stores that the earlier releases themselves have installed.
+func TestStoreIsConvertedOnceAtItsFirstUse(t *testing.T) {
 	s := newShipmentsSplit(t)
-	version := s.installInFormat1(s.sourceURL, change.TotalLog, nil)
-	readFormat := "SELECT format_version FROM " + s.getMetadata() + ".store"
-	s.assertQuery(s.source, readFormat, "1")
-	s.exec(s.source, buildUpdate(0, "format 1"))
-	requireNoError(t, version.Raise(clusterversion.Newest))
-	s.waitForQuery(s.source, readFormat, "2")
+	requireNoError(t, s.total.PrepareHandoff(s.ctx))
+	metadata := s.getMetadata()
+	s.exec(s.source, "UPDATE "+metadata+".store SET format_version = 2; DROP FUNCTION "+metadata+".resume_stream; "+
+		"UPDATE "+metadata+".applied_script SET revision = 1")
+	for range 2 {
+		other := openSource(t, postgres.Options{URL: s.sourceURL, Schema: s.schema, ShardCount: shardCount})
+		s.waitUntil(func() error { return other.Prepare(s.ctx, nil) })
+		s.assertQuery(s.source, "SELECT format_version FROM "+metadata+".store", fmt.Sprint(meta.FormatVersion))
+		s.assertQuery(s.source, "SELECT to_regproc('"+metadata+".resume_stream') IS NOT NULL", "true")
+	}
 	s.start().handOff(true)
 	s.assertConverged()
 }
 
-func TestConversionKeepsAShardFinished(t *testing.T) {
-	s := newShipmentsSplit(t)
-	version := s.installInFormat1(s.shardURLs[0], 0, s.total)
-	s.exec(s.shards[0], "UPDATE "+s.getMetadata()+".store SET has_fence = false") // As the finish does.
-	requireNoError(t, version.Raise(clusterversion.Newest))
-	s.waitForQuery(s.shards[0], "SELECT format_version FROM "+s.getMetadata()+".store", "2")
-	s.assertQuery(s.shards[0], "SELECT has_fence FROM "+s.getMetadata()+".store", "false")
-}
-
-func (s *split) installInFormat1(url string, log change.LogID, source *postgres.Source) *clusterversion.Gate {
-	version := clusterversion.NewGate(clusterversion.V1, func(clusterversion.Version) error { return nil })
-	options := postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount, Version: version}
-	var store postgres.Store
-	if log == change.TotalLog {
-		store = openSource(s.T, options)
-	} else {
-		store = openShard(s.T, int(log), options, source)
-	}
-	s.waitUntil(func() error { return store.Prepare(s.ctx, nil) })
-	return version
-}
-
 func TestProcessOfAnEarlierReleaseCannotWriteAfterTheUpgrade(t *testing.T) {
 	s := newShipmentsSplit(t)
-	version := s.installInFormat1(s.sourceURL, change.TotalLog, nil)
+	requireNoError(t, s.total.PrepareHandoff(s.ctx))
 	write := "SET LOCAL tablesplit.writer = on; SELECT " + s.getMetadata() + ".append_marker(0, '')"
-	s.exec(s.source, write)
-	requireNoError(t, version.Raise(clusterversion.Newest))
-	s.waitForQuery(s.source, "SELECT format_version FROM "+s.getMetadata()+".store", "2")
 	s.assertSQLState(s.source, write, "55000")
+	s.assertSQLState(s.source, "SET LOCAL tablesplit.script_revision = 1; "+write, "55000")
+	s.exec(s.source, fmt.Sprint("SET LOCAL tablesplit.script_revision = ", meta.ScriptRevision, "; ", write))
 }
 
 func TestNodeIsNotReadyWhileALockDelaysItsUpgrade(t *testing.T) {

@@ -21,7 +21,7 @@ func (s *split) openWithCombinedCopy(server *testServer, databases *config.Postg
 	copyURL := server.createDatabase(s.T)
 	settings := &config.Config{Shards: 1, PostgreSQL: databases,
 		CombinedCopies: []config.CombinedCopy{{Name: "bi", Database: config.Database{URL: copyURL}}}}
-	cluster, err := postgres.OpenCluster(settings, s.schema, nil, nil, slog.Default())
+	cluster, err := postgres.OpenCluster(settings, s.schema, nil, slog.Default())
 	requireNoError(s.T, err)
 	s.Cleanup(func() { _ = cluster.Close() })
 	requireNoError(s.T, s.runStep(func() error {

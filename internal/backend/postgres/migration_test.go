@@ -62,7 +62,7 @@ func TestCombinedCopyOfTheBuiltInStoreFollowsMigrations(t *testing.T) {
 		Shards:         1,
 		CombinedCopies: []config.CombinedCopy{{Name: "bi", Database: config.Database{URL: s.sourceURL}}},
 	}
-	cluster, err := postgres.OpenCluster(settings, table, nil, nil, slog.Default())
+	cluster, err := postgres.OpenCluster(settings, table, nil, slog.Default())
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = cluster.Close() })
 	sink := cluster.Copies[0]

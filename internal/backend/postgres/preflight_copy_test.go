@@ -17,7 +17,7 @@ func TestPreflightRefusesAnImpossibleCombinedCopy(t *testing.T) {
 	checkStart := func(table *schema.Schema, databases *config.PostgreSQL, copyURL string) error {
 		settings := &config.Config{Shards: 1, PostgreSQL: databases,
 			CombinedCopies: []config.CombinedCopy{{Name: "bi", Database: config.Database{URL: copyURL}}}}
-		cluster, err := postgres.OpenCluster(settings, table, nil, nil, slog.Default())
+		cluster, err := postgres.OpenCluster(settings, table, nil, slog.Default())
 		requireNoError(t, err)
 		defer func() { _ = cluster.Close() }()
 		return cluster.CheckStart(s.ctx)

@@ -23,7 +23,7 @@ func (s *split) openCluster(shardsURL string, count int) *postgres.Cluster {
 	requireNoError(s.T, err)
 	settings := &config.Config{Shards: count,
 		PostgreSQL: config.NewPostgreSQL(config.Database{URL: s.sourceURL}, []string{shardsURL}, count)}
-	cluster, err := postgres.OpenCluster(settings, s.schema, nil, nil, slog.Default())
+	cluster, err := postgres.OpenCluster(settings, s.schema, nil, slog.Default())
 	requireNoError(s.T, err)
 	s.Cleanup(func() { _ = cluster.Close() })
 	s.table, s.total, s.stores = "shipments", cluster.Total, []postgres.Store{cluster.Total}

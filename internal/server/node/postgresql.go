@@ -35,7 +35,7 @@ func (n *node) startPostgreSQL() (err error) {
 		}
 		return split.CheckActive()
 	}
-	if n.postgres, err = postgres.OpenCluster(n.cluster, n.schema, n.version, checkSplit, n.logger); err != nil {
+	if n.postgres, err = postgres.OpenCluster(n.cluster, n.schema, checkSplit, n.logger); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.postgres.Close)

@@ -13,8 +13,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
-	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
 // rowWriter stores the replicated rows of one transaction, and leaves the table satisfying its constraints.
@@ -42,7 +40,7 @@ func newRowWriter(heldRows *HeldRowTable, t *meta.Transaction, resolvesConflicts
 	for i := range t.State.Shards {
 		w.checkpoints[t.State.Shards[i].Shard] = t.State.GetCheckpoint(&t.State.Shards[i])
 	}
-	if s.HasLog() && s.Options.Version.IsActive(clusterversion.V3) {
+	if s.HasLog() {
 		t.PlainKeys = map[string]bool{}
 	}
 	if w.hasConcurrentWriters() {
@@ -184,11 +182,6 @@ func (w *rowWriter) storeOrHold(ctx context.Context, candidates []change.Row) er
 		return err
 	}
 	_, blocked := plan.splitRows(candidates)
-	// A process of cluster version 1 would hand a shard to this table without its held rows.
-	if len(blocked) > 0 && !w.store.Options.Version.IsActive(clusterversion.V2) {
-		return failure.New(failure.Halted, "%s rejects row %s, which violates %s, until every node is upgraded",
-			w.store.Name, w.Schema.FormatKey(blocked[0].Key), plan.blocked[string(blocked[0].Key)].constraint)
-	}
 	w.hasHeldRow = w.hasHeldRow || len(blocked) > 0
 	w.heldRows.queueHold(w.Batch, blocked, plan.blocked, w.checkpoints)
 	w.heldRows.queuePlainVersions(w.Transaction, blocked)

@@ -1,5 +1,4 @@
--- What the change log needs in both formats. The script is idempotent, and harmless to a process that knows only format
--- 1.
+-- What the change log needs, also in a store without a log. The script is idempotent.
 
 CREATE OR REPLACE FUNCTION {meta}.reject_changed_key() RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN

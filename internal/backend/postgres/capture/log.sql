@@ -125,11 +125,11 @@ DECLARE
   base int8 := {meta}.lock_head();
   head int8 := base + record_count + record_count % 2;
 BEGIN
-  -- A gateway needs no other node, so one of an earlier release can still run after it was removed from the cluster.
-  IF current_setting('tablesplit.script_revision', true) IS NULL AND current_setting('tablesplit.writer', true) = 'on' THEN
-    IF EXISTS (SELECT FROM {meta}.applied_script WHERE name = 'deferred') THEN
-      RAISE object_not_in_prerequisite_state USING MESSAGE = 'this node runs an earlier release than the cluster: stop or upgrade it';
-    END IF;
+  -- A gateway needs no other node, so one of an earlier release can still run after the store was converted.
+  IF current_setting('tablesplit.writer', true) = 'on'
+    AND coalesce(nullif(current_setting('tablesplit.script_revision', true), '')::int, 0) < {script_revision} THEN
+    RAISE object_not_in_prerequisite_state
+      USING MESSAGE = 'this node runs an earlier release than the cluster: stop or upgrade it';
   END IF;
   UPDATE {meta}.log_head SET position = head, is_owner = EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
   PERFORM {meta}.emit_marker(base, head, payload);

@@ -19,8 +19,6 @@ type pager struct {
 	emit func(change.Page) error
 	// jumps are those that position has not reached.
 	jumps []meta.Jump
-	// emitsJumpRecords makes the sinks reject a chunk that was read before a jump, and so may have lost commits.
-	emitsJumpRecords bool
 	// position is that of the last record or marker, or 0 before the first marker.
 	position uint64
 	// marked is the highest position that a marker has declared, and displaced that of the last displaced record.
@@ -63,10 +61,10 @@ func (p *pager) emitJump(next meta.Jump) error {
 	if err := p.flush(); err != nil {
 		return err
 	}
-	if p.page.Through = next.End; p.emitsJumpRecords {
-		p.page.Records = append(p.page.Records,
-			change.Record{Kind: change.RecordJump, Position: next.End, Origin: p.log, Version: change.Version{Position: next.Start}})
-	}
+	p.page.Through = next.End
+	// The record makes the sinks reject a chunk that was read before the jump, and so may have lost commits.
+	p.page.Records = append(p.page.Records,
+		change.Record{Kind: change.RecordJump, Position: next.End, Origin: p.log, Version: change.Version{Position: next.Start}})
 	return p.flush()
 }
 
@@ -96,7 +94,7 @@ func (p *pager) beginMarker(base, head uint64) (isAtBase bool, err error) {
 	}
 	p.marked = head
 	if head-base >= change.MinJump {
-		// Format 1 logs each jump as a marker, whose base can be above the last position that survived.
+		// The WAL of format 1 has each jump as a marker, whose base can be above the last position that survived.
 		survivor := cmp.Or(p.position, base)
 		if survivor < p.page.Through && p.page.Through < head {
 			return false, p.newLossError(survivor, p.page.Through)

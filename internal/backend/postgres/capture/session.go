@@ -18,7 +18,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/snapshot"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
@@ -60,7 +59,6 @@ func NewTailSession(ctx context.Context, tailer *LogTailer, bound *meta.Binding,
 	}
 	progress := newProgressReporter(head, current)
 	pages := &pager{log: store.Options.Log, jumps: current.jumps, page: change.Page{After: after, Through: after}}
-	pages.emitsJumpRecords = store.Options.Version.IsActive(clusterversion.V3)
 	provisional := &provisionalQueue{head: head}
 	pages.emit = func(page change.Page) error { return provisional.addPage(ctx, page) }
 	keys := &snapshot.KeyRecorder{Head: head, IsEnabled: snapshot.KeepsKeyDirectory(store, bound)}

@@ -17,7 +17,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -73,7 +72,7 @@ func buildConflictWaitFragments(b *meta.Binding, constraints []catalog.Constrain
 // installConflictWait brings the trigger of the total table up to date with its constraints. It needs the table's lock
 // only to create the trigger.
 func installConflictWait(ctx context.Context, s *meta.Store) error {
-	if s.Options.Log != change.TotalLog || !s.Options.Version.IsActive(clusterversion.V3) {
+	if s.Options.Log != change.TotalLog {
 		return nil
 	}
 	return s.Binder.ConnectChecked(ctx, s.Pools.Sink, false, func(connection *pgx.Conn, bound *meta.Binding) error {
@@ -82,7 +81,7 @@ func installConflictWait(ctx context.Context, s *meta.Store) error {
 			constraints, err = catalog.ListConstraints(ctx, connection, bound.Table)
 			return err
 		})
-		if err != nil || bound.MayBeFormat1 {
+		if err != nil {
 			return err
 		}
 		constraints = slices.DeleteFunc(constraints, func(c catalog.Constraint) bool { return len(c.Expressions) == 0 || !bound.SpansShards(c) })

@@ -20,8 +20,9 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
-// FormatVersion is the version of the metadata schema and of the logical messages.
-const FormatVersion = 2
+// FormatVersion is the version of the metadata schema and of the logical messages. A node refuses a store of a
+// later format, so raising it keeps the nodes of every earlier release out.
+const FormatVersion = 3
 
 // The second keys of a store's advisory locks. They are taken in the order lane, drain, shard, commit.
 const (
@@ -54,8 +55,6 @@ type Binding struct {
 	// fingerprint is the result of selectFingerprint from before the catalog was read.
 	fingerprint  string
 	ScalarChecks []pgtable.ScalarCheck
-	// MayBeFormat1 means that the store had format 1 when the binding was loaded.
-	MayBeFormat1 bool
 	// DroppedNames has the columns that the last migration has dropped.
 	DroppedNames []string
 }
@@ -210,7 +209,6 @@ func (b *binder) loadMetadataBinding(ctx context.Context, connection *pgx.Conn) 
 	case log != int(s.Options.Log) || shardCount != s.Options.ShardCount:
 		return nil, failure.New(failure.Halted, "the table configured as %s of %d shards belongs to another store: log %d of %d shards", s.Name, s.Options.ShardCount, log, shardCount)
 	}
-	bound.MayBeFormat1 = version < FormatVersion
 	return bound, s.Hooks.Upgrade(ctx, connection)
 }
 

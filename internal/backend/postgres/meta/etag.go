@@ -21,12 +21,11 @@ func HasImplicitVersion(row change.Row) bool {
 }
 
 const (
-	isFormat1Column = "(SELECT format_version = 1 FROM {meta}.store)"
 	// IsCurrentEntry is a condition on the entry v of the row named stored. Plain SQL writes no entry, so one describes
-	// its row only if the same transaction wrote both. The triggers of format 1 keep every entry current.
+	// its row only if the same transaction wrote both.
 	// The transaction that restores a dump writes both too, and proves nothing. An older dump has no restore_marker.
 	IsCurrentEntry = `(v.xmin = stored.xmin AND v.xmin <> ALL(ARRAY(SELECT xmin FROM {meta}.restore_marker
-		UNION ALL SELECT xmin FROM pg_type WHERE oid = '{meta}.row_version'::regtype)) OR ` + isFormat1Column + ")"
+		UNION ALL SELECT xmin FROM pg_type WHERE oid = '{meta}.row_version'::regtype)))`
 )
 
 // liveRow is what a table knows about the last write of a row.
@@ -38,32 +37,28 @@ type liveRow struct {
 
 // LiveRows is the result of the statement SelectLiveRows.
 type LiveRows struct {
-	Rows      map[string]liveRow
-	isFormat1 bool
+	Rows map[string]liveRow
 }
 
 // GetVersion returns the version of a live row on its write side, which is in epoch. A condition may also name the version
 // that the table showed as a sink, so the result is expected if that is the entry's.
 func (l *LiveRows) GetVersion(key, value []byte, epoch uint32, expected change.Version) change.Version {
 	entry := l.Rows[string(key)].Entry
-	if entry.Version != expected && !l.isFormat1 && entry.IsFromPlainSQL(epoch) {
+	if entry.Version != expected && entry.IsFromPlainSQL(epoch) {
 		entry.Version = change.Version{}
 	}
-	return ResolveVersion(entry.Version, l.isFormat1, key, value)
+	return ResolveVersion(entry.Version, key, value)
 }
 
 // IsFromPlainSQL reports whether a write side of before epoch showed the row's content version, which a handoff must keep.
 func (e VersionEntry) IsFromPlainSQL(epoch uint32) bool { return !e.IsExact && e.Epoch < epoch }
 
-func ResolveVersion(entry change.Version, isFormat1 bool, key, value []byte) change.Version {
-	switch {
-	case !entry.IsZero():
-		return entry
-	case isFormat1:
-		return initialVersion
-	default:
+// ResolveVersion returns entry, or the content version of a row that has none.
+func ResolveVersion(entry change.Version, key, value []byte) change.Version {
+	if entry.IsZero() {
 		return ComputeContentVersion(key, value)
 	}
+	return entry
 }
 
 // QueueLiveRowRead queues SelectLiveRows. When the batch has run, the result has each of keys that has a row.
@@ -75,7 +70,7 @@ func (b *Binding) QueueLiveRowRead(batch *pgx.Batch, keys [][]byte) (*LiveRows, 
 	batch.QueuedQueries[batch.Len()-1].Query(func(rows pgx.Rows) error {
 		var key []byte
 		var row liveRow
-		fields := []any{&key, &row.WriterID, &row.Entry.Epoch, &row.Entry.Position, &row.Entry.IsExact, &live.isFormat1}
+		fields := []any{&key, &row.WriterID, &row.Entry.Epoch, &row.Entry.Position, &row.Entry.IsExact}
 		_, err := pgx.ForEachRow(rows, fields, func() error {
 			live.Rows[string(key)] = row
 			return nil

@@ -31,13 +31,14 @@ func (s *Store) ExpandScript(
 	pairs = append(pairs, "{table}", table, "{table_literal}", pgtable.QuoteLiteral(table),
 		"{meta_literal}", pgtable.QuoteLiteral(s.Metadata), "{publication_options}", publicationOptions,
 		"{shard_count}", fmt.Sprint(s.Options.ShardCount), "{is_shard}", fmt.Sprint(s.Options.Log >= 0),
-		"{shard_key}", pgtable.Quote(definition.ShardKey),
+		"{has_log}", fmt.Sprint(s.HasLog()), "{shard_key}", pgtable.Quote(definition.ShardKey),
 		"{shard_key_literal}", pgtable.QuoteLiteral(definition.ShardKey), "{log}", fmt.Sprint(int(s.Options.Log)),
 		"{used_types}", pgtable.BuildUsedTypes("to_regclass("+pgtable.QuoteLiteral(table)+")"),
 		"{full_identity_obstacles}", catalog.BuildFullIdentityObstacles("to_regclass("+pgtable.QuoteLiteral(table)+")"),
 		"{identity_pattern}", pgtable.QuoteLiteral(catalog.IdentityPattern),
 		"{identity_indexes}", catalog.BuildIdentityIndexes("leaf.oid", "ARRAY["+strings.Join(keyNames, ", ")+"]"),
 		"{text_settings}", pgtable.FormatTextSettings(" SET %s = '%s'"),
+		"{script_revision}", fmt.Sprint(ScriptRevision),
 		"{first_position}", fmt.Sprint(s.States.NewState().Head), "{min_jump}", fmt.Sprint(change.MinJump))
 	return s.Expand(script, append(pairs, bodyTag, chooseBodyTag(pairs))...), err
 }

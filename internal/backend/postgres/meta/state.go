@@ -11,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
@@ -116,9 +115,7 @@ func (st *stateTable) QueueStateRead(batch *pgx.Batch, statement string, shards 
 				return err
 			}
 			// A failover can lose a repair's earlier patches, and the last one must then not complete the range.
-			if s.Options.Version.IsActive(clusterversion.V3) {
-				part.Shards[0].Recovery.Revision = uint64(incarnationHash) % change.MinJump
-			}
+			part.Shards[0].Recovery.Revision = uint64(incarnationHash) % change.MinJump
 			if isUnconfirmed {
 				if !stored.allowsUnconfirmed && RequiresConfirmation(s.Options.Log, part.Shards[0].Ownership) {
 					return s.Confirmation.NewUnconfirmedError(shard)

@@ -83,7 +83,7 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 			(SELECT FROM pg_trigger WHERE tgrelid = ANY(ARRAY(SELECT relid FROM ` + pgtable.BuildPartitionTree(fmt.Sprint(mapping.Table.OID, "::oid")) + `))
 				AND tgtype & 3 = 3 AND tgname !~ '^[!~]?tablesplit_'))
 			AND EXISTS (SELECT FROM {keys} WHERE NOT EXISTS (SELECT FROM {table} stored WHERE {match} OFFSET 0))`),
-		SelectLiveRows: expand(`SELECT stored.key, stored.xmin, coalesce(epoch, 0), coalesce(position, 0), is_exact IS TRUE, ` + isFormat1Column + `
+		SelectLiveRows: expand(`SELECT stored.key, stored.xmin, coalesce(epoch, 0), coalesce(position, 0), is_exact IS TRUE
 			FROM (SELECT found.* FROM {keys}, LATERAL (SELECT {key} AS key, stored.xmin FROM {table} stored WHERE {match} OFFSET 0) found) stored
 			LEFT JOIN {meta}.row_version v ON v.key = stored.key AND ` + IsCurrentEntry),
 		LockRows:     expand(lockRows + `) found`),
@@ -92,7 +92,7 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 		CopyIn: mapping.BuildCopyStatement(),
 		ReadRow: expand(`SELECT encoded, shown_epoch <> 0 OR EXISTS (SELECT FROM {meta}.held_row WHERE key = $2),
 			` + isUnconfirmedColumn + `, ` + conn.StandbyRequirementColumn + `,
-			v.key IS NOT NULL, coalesce(v.epoch, 0), coalesce(v.position, 0), v.is_exact IS TRUE, ` + IsCurrentEntry + ` IS TRUE, ` + isFormat1Column + `, stored.record
+			v.key IS NOT NULL, coalesce(v.epoch, 0), coalesce(v.position, 0), v.is_exact IS TRUE, ` + IsCurrentEntry + ` IS TRUE, stored.record
 			FROM {meta}.state LEFT JOIN {meta}.row_version v ON v.key = $2
 			LEFT JOIN (SELECT {record} AS record, stored.xmin FROM {table} stored WHERE {lookup} OFFSET 0) stored ON true WHERE state.shard = $1`),
 

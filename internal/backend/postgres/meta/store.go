@@ -13,7 +13,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 	"github.com/tablesplit/tablesplit/pgroute"
@@ -35,9 +34,7 @@ type Options struct {
 	// database that could reject a paused process (R14). So whatever installs the store or creates its slot calls
 	// CheckSplit first, while it holds the lock that the abort's removal takes too.
 	CheckSplit func(ctx context.Context) error
-	// Version is the cluster version. Nil means the newest.
-	Version *clusterversion.Gate
-	Logger  *slog.Logger
+	Logger     *slog.Logger
 }
 
 // Store is one table with its metadata schema: its configuration, its connections and its change.State. It connects,

@@ -30,7 +30,7 @@ type Transaction struct {
 	// RoundsRows is true for a combined copy, whose source may have values that PostgreSQL cannot store exactly.
 	RoundsRows bool
 	// PlainKeys has the replicated rows whose write side shows their content version. See etag.go.
-	// It is nil in a combined copy, which is never a write side, and before cluster version 3.
+	// It is nil in a combined copy, which is never a write side.
 	PlainKeys map[string]bool
 }
 

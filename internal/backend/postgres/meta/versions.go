@@ -9,7 +9,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
-// initialVersion is the lowest version. A sink's guard assumes it for a row without an entry, and format 1 shows it.
+// initialVersion is the lowest version. A sink's guard assumes it for a row without an entry.
 var initialVersion = change.Version{Epoch: change.InitialEpoch, Position: 1}
 
 // The base argument of WriteVersions and WriteReceipts, to which each position is added.

@@ -10,7 +10,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/apply"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
@@ -25,7 +24,7 @@ const joinSplitOfShard = "INSERT INTO {meta}.shard_creation VALUES ($1, $2) ON C
 // shard, so that another copy of its database may have the newest rows and must not become obsolete.
 func RecordShardCreation(ctx context.Context, s *meta.Store, connection *pgx.Conn, isOwner bool) error {
 	total := s.Options.Source
-	if s.Options.Log < 0 || total == nil || !s.Options.Version.IsActive(clusterversion.V3) {
+	if s.Options.Log < 0 || total == nil {
 		return nil
 	}
 	if _, err := connection.Exec(ctx, s.Expand(meta.FlagHasCreationRecord.BuildInsert())); err != nil {
@@ -59,7 +58,7 @@ func recordLegacyShards(ctx context.Context, total *meta.Store, own, peers []sha
 			batch.Queue(total.Expand("INSERT INTO {meta}.legacy_shard VALUES ($1, $2) ON CONFLICT DO NOTHING"), peer.Shard, peer.legacyID)
 		}
 	}
-	if batch.Len() > 0 && total.Options.Version.IsActive(clusterversion.V3) {
+	if batch.Len() > 0 {
 		_ = total.Pools.Connect(ctx, total.Pools.Sink, func(connection *pgx.Conn) error { return connection.SendBatch(ctx, batch).Close() })
 	}
 }
@@ -121,9 +120,6 @@ func (o *OwnershipConfirmer) removeShard(ctx context.Context, shard *shardHistor
 // definition, which may lack the source's partitioning.
 func (o *OwnershipConfirmer) RemoveUnusedShard(ctx context.Context) error {
 	s := o.Store
-	if !s.Options.Version.IsActive(clusterversion.V3) {
-		return nil
-	}
 	histories, err := ReadHistories(ctx, s, "NOT (SELECT has_had_slot FROM {meta}.store)")
 	if len(histories) == 0 {
 		return err

@@ -39,7 +39,6 @@ func (w Witness) RecordHandoffs(ctx context.Context, owners []change.Ownership) 
 	err := w.raiseEpochs(ctx, epochs)
 	var recorded map[int]uint32
 	if err == nil {
-		// A process that has yet to learn of cluster version 2 raises nothing, although another may have.
 		recorded, err = w.readEpochs(ctx)
 	}
 	for shard, epoch := range recorded {

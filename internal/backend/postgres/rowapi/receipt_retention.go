@@ -9,7 +9,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
 // The row API keeps serving the total table through an abort, so its receipts must outlast the metadata schema (R10).
@@ -24,9 +23,6 @@ const (
 // BuildReceiptMove returns SQL that moves the receipts of a total table out of its metadata schema, unless all have expired.
 // It must run under the drain lock.
 func BuildReceiptMove(s *meta.Store) string {
-	if !s.Options.Version.IsActive(clusterversion.V3) {
-		return ""
-	}
 	return s.Expand("DO $$BEGIN IF " + buildUnexpiredCondition("{meta}") + " THEN " + dropKeptReceipts +
 		"; CREATE SCHEMA {meta}_receipts; ALTER TABLE {meta}.receipt SET SCHEMA {meta}_receipts; END IF; END$$; ")
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/rowapi"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -106,9 +105,7 @@ func (r *RowService) WriteAsync(write *change.Write, done func(change.WriteResul
 		done(change.WriteResult{}, err)
 		return
 	}
-	if r.Store.Options.Version.IsActive(clusterversion.V3) {
-		validated.omissionHash = hashOmissions(r.Store.Options.Schema, write)
-	}
+	validated.omissionHash = hashOmissions(r.Store.Options.Schema, write)
 	start, lane := time.Now(), r.lanes[validated.shard%len(r.lanes)]
 	queued := &queuedRequest{request: validated, queuedAt: start}
 	queued.done = func(finished *request) {
@@ -210,7 +207,7 @@ func (r *RowService) readRow(
 		return result, newInvalidError(err)
 	}
 	var encodedState, record []byte
-	var isBehind, isUnconfirmed, hasEntry, isEntryCurrent, isFormat1 bool
+	var isBehind, isUnconfirmed, hasEntry, isEntryCurrent bool
 	var entry meta.VersionEntry
 	batch := &pgx.Batch{}
 	if isLocked {
@@ -218,7 +215,7 @@ func (r *RowService) readRow(
 	}
 	batch.Queue(bound.ReadRow, append([]any{number, read.Key}, arguments...)...).QueryRow(func(row pgx.Row) error {
 		return row.Scan(&encodedState, &isBehind, &isUnconfirmed, &result.requirement,
-			&hasEntry, &entry.Epoch, &entry.Position, &entry.IsExact, &isEntryCurrent, &isFormat1, &record)
+			&hasEntry, &entry.Epoch, &entry.Position, &entry.IsExact, &isEntryCurrent, &record)
 	})
 	s.Binder.QueueBindingCheck(batch, bound)
 	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
@@ -248,12 +245,12 @@ func (r *RowService) readRow(
 		return result, shard.CheckAbsence(read.Key)
 	case record == nil:
 		return result, nil
-	case !isEntryCurrent, read.OwnerOnly && !isFormat1 && entry.IsFromPlainSQL(shard.Epoch):
+	case !isEntryCurrent, read.OwnerOnly && entry.IsFromPlainSQL(shard.Epoch):
 		entry = meta.VersionEntry{}
 	}
 	_, _, result.Value, err = bound.NewCodec().AppendRecord(make([]byte, 0, len(record)), record)
 	result.AbsentColumns = bound.SelectDropped(read.ExpectedColumns)
-	result.Version = meta.ResolveVersion(entry.Version, isFormat1, read.Key, result.Value)
+	result.Version = meta.ResolveVersion(entry.Version, read.Key, result.Value)
 	return result, err
 }
 

@@ -22,7 +22,7 @@ type request struct {
 	shard  int
 	result change.WriteResult
 	err    error
-	// omissionHash is the result of hashOmissions, or 0 before cluster version 3.
+	// omissionHash is the result of hashOmissions.
 	omissionHash uint64
 	// recordNumber is 1 plus the index of the request's log record, or 0 if it adds none.
 	recordNumber int

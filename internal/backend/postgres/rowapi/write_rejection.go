@@ -15,7 +15,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
@@ -52,8 +51,7 @@ var errRepeatedRejection = failure.New(failure.Invalid,
 // needsRejectionReceipt reports whether a finished request was refused, and could be applied if the client repeated it.
 func (r *RowService) needsRejectionReceipt(finished *request) bool {
 	_, isRejection := errors.AsType[*conn.CausedError](finished.err)
-	return isRejection && failure.Is(finished.err, failure.Invalid) && finished.Request.IsKeyed() && finished.rejection == nil &&
-		r.Store.Options.Version.IsActive(clusterversion.V3)
+	return isRejection && failure.Is(finished.err, failure.Invalid) && finished.Request.IsKeyed() && finished.rejection == nil
 }
 
 // getAnswer returns what the client of a finished request gets.

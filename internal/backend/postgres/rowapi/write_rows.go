@@ -81,8 +81,8 @@ func (g *writeGroup) queueChanges(batch *pgx.Batch, counts *rowCounts) error {
 			return err
 		}
 		// A deferred constraint must not wait for a lock at the commit, which holds the commit lock, nor miss a request's
-		// row that the next segment replaces. The deferred triggers of format 1 must take their positions after the marker.
-		if !g.MayBeFormat1 && (!g.isBatch || index == len(g.segments)-1) {
+		// row that the next segment replaces.
+		if !g.isBatch || index == len(g.segments)-1 {
 			batch.Queue("SET CONSTRAINTS ALL IMMEDIATE")
 		}
 	}
@@ -191,7 +191,7 @@ func (g *writeGroup) rewriteForeignRows(ctx context.Context, connection *pgx.Con
 		stored, isLive := live.Rows[string(row.Key)]
 		return !isLive || stored.WriterID == transactionID
 	})
-	if err != nil || len(rows) == 0 || g.MayBeFormat1 {
+	if err != nil || len(rows) == 0 {
 		return err
 	}
 	batch = &pgx.Batch{}

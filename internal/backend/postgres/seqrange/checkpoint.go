@@ -8,12 +8,11 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
 // postgres.SaveSequenceCheckpoints saves the last value of each sequence of s in its peers, where it outlasts a restore of s.
 func SaveSequenceCheckpoints(ctx context.Context, s *meta.Store) error {
-	if !s.HasLog() || !s.Options.Version.IsActive(clusterversion.V3) {
+	if !s.HasLog() {
 		return nil
 	}
 	sequences, err := ReadSequences(ctx, s)

@@ -1,5 +1,5 @@
--- Changes that lock the user's table, or that a process of an earlier release cannot work with. The script runs in the
--- background once cluster version 3 is active, on a store of format 2 that may have no log. It is idempotent.
+-- Changes that lock the user's table. In an existing store the script runs in the background, after the function scripts,
+-- and is retried until it gets its locks. The store may have no log. The script is idempotent.
 
 DO $body$ BEGIN
   IF to_regproc('{meta}.install_early_checks') IS NOT NULL THEN

@@ -1,6 +1,5 @@
--- Removes what only format 1 has. log_tables.sql, log.sql and fence.sql run next, in the same transaction.
-
-SELECT {meta}.lock_table('ACCESS EXCLUSIVE');
+-- Removes what only format 1 has, under the table's lock. log_tables.sql and the function scripts run next, in the same
+-- transaction. Markers and positions are the same in both formats, so the slot and every cursor stay valid.
 
 -- The total table's log continues above the versions that are derived from the contents of rows.
 SELECT {meta}.append_marker(CASE WHEN {is_shard} THEN 0 ELSE {first_position} END, '');

@@ -20,7 +20,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/seqrange"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
@@ -88,19 +87,13 @@ func (in *StoreInstaller) install(ctx context.Context, needsSplit bool) error {
 		if err := rowapi.AdoptReceipts(ctx, s, connection); err != nil {
 			return err
 		}
-		if sinkCursor != 0 && s.Options.Version.IsActive(clusterversion.V3) {
+		if sinkCursor != 0 {
 			if _, err := connection.Exec(ctx, s.Expand("SELECT {meta}.jump_log($1)"), sinkCursor); err != nil {
 				return err
 			}
 		}
 		if needsConfirmation {
 			if _, err := connection.Exec(ctx, s.Expand(recovery.RequireConfirmation)); err != nil {
-				return err
-			}
-		}
-		// An earlier release would not complete the installation after a crash.
-		if !s.Options.Version.IsActive(clusterversion.V3) {
-			if err := seqrange.LimitSequencesOnce(ctx, s, connection); err != nil {
 				return err
 			}
 		}
@@ -172,23 +165,14 @@ func (in *StoreInstaller) installMetadata(ctx context.Context, connection *pgx.C
 	if err != nil {
 		return err
 	}
-	var identity string
 	table := mapping.Table.QuotedName()
-	err = connection.QueryRow(ctx, `SELECT CASE relreplident WHEN 'd' THEN 'DEFAULT' WHEN 'n' THEN 'NOTHING' WHEN 'f' THEN 'FULL' ELSE coalesce('USING INDEX ' || (SELECT quote_ident(i.relname)
-		FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid = $1 AND indisreplident), 'NOTHING') END FROM pg_class WHERE oid = $1`,
-		mapping.Table.OID).Scan(&identity)
-	if err != nil {
-		return err
-	}
 	script, undo := meta.MetadataScript+meta.TablesScript+apply.HeldRowScript, []string{"DROP TABLE IF EXISTS " + table}
 	if s.HasLog() {
 		script += capture.LogTablesScript
 	}
-	format, pairs := meta.FormatVersion, []string{"{shard_key_type}", mapping.GetShardKeyType()}
-	if !s.Options.Version.IsActive(clusterversion.V2) {
-		format, script, pairs = 1, buildFirstReleaseScript(s), append(pairs, listFirstReleasePairs(s, mapping)...)
-	}
-	if script, err = s.ExpandScript(ctx, connection, script+buildFunctionScript(s, format), pairs...); err != nil {
+	script += buildMigrationScript(nil) + buildFunctionScript(s)
+	script, err = s.ExpandScript(ctx, connection, script, "{shard_key_type}", mapping.GetShardKeyType())
+	if err != nil {
 		return err
 	}
 	if s.Options.Log != change.TotalLog && mapping.CanAddScanIndex() {
@@ -203,15 +187,12 @@ func (in *StoreInstaller) installMetadata(ctx context.Context, connection *pgx.C
 			s.Expand(meta.FlagNeedsSequenceLimits.BuildInsert())); err != nil {
 			return err
 		}
-		// In format 2, widen_replica_identity() records the identity only if it changes it.
-		if undo = []string{}; format == 1 {
-			undo = append(undo, "ALTER TABLE IF EXISTS "+table+" REPLICA IDENTITY "+identity)
-		}
+		undo = []string{} // widen_replica_identity() records the identity if it changes it.
 	}
 	batch := &pgx.Batch{}
 	batch.Queue(s.Expand("INSERT INTO {meta}.store (format_version, log, shard_count, description, is_loaded, undo, has_fence) "+
 		"VALUES ($1, $2, $3, {meta}.describe_table(), $4, $5, $6)"),
-		format, int(s.Options.Log), s.Options.ShardCount, s.Options.Log == change.TotalLog, undo, s.Options.Log >= 0 || format == 1)
+		meta.FormatVersion, int(s.Options.Log), s.Options.ShardCount, s.Options.Log == change.TotalLog, undo, s.Options.Log >= 0)
 	if s.HasLog() {
 		batch.Queue(s.Expand("SELECT {meta}.restore_capture(), {meta}.restore_publication()"))
 	}
@@ -222,7 +203,7 @@ func (in *StoreInstaller) installMetadata(ctx context.Context, connection *pgx.C
 		batch.Queue(s.Expand("INSERT INTO {meta}.state VALUES ($1, $2)"), shard.Shard, meta.EncodeShardState(state, i, 0))
 		batch.Queue(s.Expand("INSERT INTO {meta}.ownership VALUES ($1, $2, $3)"), shard.Shard, shard.Epoch, state.Owns(shard))
 	}
-	if err := connection.SendBatch(ctx, batch).Close(); err != nil || !s.Options.Version.IsActive(clusterversion.V3) {
+	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 		return err
 	}
 	if script, err = s.ExpandScript(ctx, connection, buildDeferredScript()); err == nil {
@@ -235,9 +216,6 @@ func (in *StoreInstaller) installMetadata(ctx context.Context, connection *pgx.C
 // the log resumes above their cursors, and the total table's shards in their epochs.
 func (in *StoreInstaller) Prepare(ctx context.Context, others []*change.State) error {
 	s := in.store
-	if err := in.Upgrade.convertIfActive(ctx); err != nil {
-		return err
-	}
 	return s.States.Update(ctx, s.Shards, func(t *meta.Transaction) error {
 		t.Batch.Queue("SELECT pg_advisory_xact_lock($1, $2)", s.GetLockClass(), meta.CommitLock)
 		t.Batch.Queue(s.Expand("SELECT position FROM {meta}.log_head")).QueryRow(func(row pgx.Row) error { return row.Scan(&t.State.Head) })
@@ -257,7 +235,7 @@ func (in *StoreInstaller) Prepare(ctx context.Context, others []*change.State) e
 			}
 		}
 		if head > t.State.Head {
-			t.Batch.Queue(s.Expand("UPDATE {meta}.log_head SET position = $1 FROM {meta}.store WHERE NOT has_had_slot AND format_version > 1"), head+head%2)
+			t.Batch.Queue(s.Expand("UPDATE {meta}.log_head SET position = $1 FROM {meta}.store WHERE NOT has_had_slot"), head+head%2)
 		}
 		return nil
 	})

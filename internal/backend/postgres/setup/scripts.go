@@ -2,8 +2,9 @@ package setup
 
 import (
 	"context"
-	_ "embed"
+	"embed"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -18,44 +19,53 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
 )
 
-// A store's SQL is in three kinds of scripts, which formatUpgrade brings to a store that an earlier release installed.
+// A store's SQL is in four kinds of scripts, which formatUpgrade brings to a store that an earlier release installed.
 //
-//   - metadata.sql, tables.sql, held.sql and log_tables.sql run once, and have what the earlier releases created.
-//   - The function scripts run again before a process first uses a store of an earlier meta.ScriptRevision. Processes of
-//     earlier releases keep calling their functions. They must be idempotent, must work without the user's table, and
-//     should lock no existing table, because a dump would delay that lock: add a table instead of a column.
+//   - metadata.sql, tables.sql, held.sql and log_tables.sql create the tables of format 2, and do not change.
+//   - The files in migrations/ change those tables. Each runs once.
+//   - The function scripts run again before a process first uses a store of an earlier meta.ScriptRevision. They must be
+//     idempotent, and must work without the user's table.
 //   - deferred.sql runs after them, in the background.
 var (
-
-	//go:embed format1.sql
-	format1Script string
 	//go:embed format2.sql
 	format2Script string
-
+	//go:embed format3.sql
+	format3Script string
+	//go:embed migrations
+	migrationFiles embed.FS
 	//go:embed deferred.sql
 	deferredScript string
 )
 
-// sharedScripts are the function scripts of every store, in both formats.
+// sharedScripts are the function scripts of every store.
 var sharedScripts = []string{
 	rowapi.RowAPIScript, capture.CaptureScript, tabledef.PartitionScript, tabledef.DefinitionScript, migrate.MigrationScript, snapshot.KeyDirectoryScript, meta.LongKeyScript, claimScript,
 	capture.RewindScript,
 }
 
-// buildFunctionScript returns the function scripts for a store of format. log.sql and fence.sql need format 2.
-func buildFunctionScript(s *meta.Store, format int) string {
-	script := meta.LifecycleScript + strings.Join(sharedScripts, "")
-	if s.HasLog() && format == 1 {
-		script += format1Script
-	} else if s.HasLog() {
-		script += capture.LogScript + fence.ConditionScript + fence.FenceScript
+// The names in the table applied_script. A migration has that of its file.
+const functionScriptName, deferredScriptName = "functions", "deferred"
+
+// buildMigrationScript returns the migrations other than appliedNames, in the order of their names.
+func buildMigrationScript(appliedNames []string) string {
+	var script strings.Builder
+	names, _ := fs.Glob(migrationFiles, "migrations/*.sql") // The pattern is valid.
+	for _, name := range names {
+		if !slices.Contains(appliedNames, name) {
+			text, _ := migrationFiles.ReadFile(name) // The file is embedded.
+			script.WriteString(buildRevisionUpdate(name) + string(text) + "\n;\n")
+		}
 	}
-	return buildRevisionUpdate(getFunctionScriptName(format)) + script + meta.PrivilegesScript
+	return script.String()
 }
 
-func getFunctionScriptName(format int) string { return fmt.Sprint("functions of format ", format) }
-
-const deferredScriptName = "deferred"
+func buildFunctionScript(s *meta.Store) string {
+	script := meta.LifecycleScript + strings.Join(sharedScripts, "")
+	if s.HasLog() {
+		script += capture.LogScript + fence.ConditionScript + fence.FenceScript
+	}
+	return buildRevisionUpdate(functionScriptName) + script + meta.PrivilegesScript
+}
 
 func buildDeferredScript() string { return buildRevisionUpdate(deferredScriptName) + deferredScript }
 
@@ -69,22 +79,22 @@ func buildRevisionUpdate(scriptName string) string {
 type installedScripts struct {
 	format int
 	// hasTables is for tables.sql and held.sql.
-	hasTables, hasFunctions, hasDeferred bool
+	hasTables bool
+	// names has every script that has run, and currentNames those that ran at meta.ScriptRevision.
+	names, currentNames []string
 }
 
 func (u *formatUpgrade) readInstalledScripts(ctx context.Context, connection *pgx.Conn) (installedScripts, error) {
 	const hasTable = "EXISTS (SELECT FROM pg_class WHERE relnamespace = '{meta}'::regnamespace AND relname = '%s')"
 	var installed installedScripts
 	var hasRevisions bool
-	var names []string
 	err := connection.QueryRow(ctx, u.store.Expand(fmt.Sprintf(
 		"SELECT format_version, "+hasTable+", "+hasTable+" FROM {meta}.store", "log_progress", "applied_script",
 	))).Scan(&installed.format, &installed.hasTables, &hasRevisions)
-	if err == nil && hasRevisions {
-		err = connection.QueryRow(ctx, u.store.Expand("SELECT array_agg(name) FROM {meta}.applied_script WHERE revision >= $1"),
-			meta.ScriptRevision).Scan(&names)
+	if err != nil || !hasRevisions {
+		return installed, err
 	}
-	installed.hasFunctions = slices.Contains(names, getFunctionScriptName(installed.format))
-	installed.hasDeferred = slices.Contains(names, deferredScriptName)
+	query := u.store.Expand("SELECT array_agg(name), array_agg(name) FILTER (WHERE revision >= $1) FROM {meta}.applied_script")
+	err = connection.QueryRow(ctx, query, meta.ScriptRevision).Scan(&installed.names, &installed.currentNames)
 	return installed, err
 }

@@ -3,104 +3,101 @@ package setup
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/apply"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/capture"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
-// formatUpgrade brings a store of an earlier release up to date in three steps, while its streams run (R19).
+// formatUpgrade converts a store of an earlier release, one way, while the application's SQL continues (R19).
 //
-// The first step adds what this release needs, and replaces the SQL functions. In format 1 it implements them with the
-// triggers of that format, so that all releases work on the store. The second drops those triggers, once no process of
-// the first release is left. Markers and positions are the same in both formats, so the slot and every cursor stay
-// valid. The third runs deferred.sql.
+// The conversion is one transaction, which precedes a process's first use of the store. So no other code knows an earlier
+// format, and the nodes of earlier releases refuse the store from then on. Only deferred.sql runs in the background.
 type formatUpgrade struct {
 	store     *meta.Store
 	isWaiting atomic.Bool
-	// Problem describes the last attempt at the second or third step, if it failed.
+	// Problem describes the last attempt at deferred.sql, if it failed.
 	Problem atomic.Pointer[string]
 }
 
-// begin takes the first step if necessary, and the others in the background.
+// begin converts the store if necessary, and starts deferred.sql.
 func (u *formatUpgrade) begin(ctx context.Context, connection *pgx.Conn) error {
-	s := u.store
-	installed, err := u.runScript(ctx, connection, func(installed installedScripts) string {
-		switch {
-		case !installed.hasTables:
-			return meta.TablesScript + apply.HeldRowScript + buildFunctionScript(s, installed.format)
-		case !installed.hasFunctions:
-			return buildFunctionScript(s, installed.format)
-		}
-		return ""
-	})
-	if err == nil && !installed.hasDeferred && u.isWaiting.CompareAndSwap(false, true) {
-		s.Workers.Go(func() {
+	installed, err := u.runScript(ctx, connection, u.buildConversion)
+	if err != nil {
+		return fmt.Errorf("convert the metadata of an earlier release: %w", err)
+	}
+	if buildPendingDeferredScript(installed) != "" && u.isWaiting.CompareAndSwap(false, true) {
+		u.store.Workers.Go(func() {
 			defer u.isWaiting.Store(false)
-			u.convertOnceActive(s.Lifetime)
+			u.retryDeferredScript(u.store.Lifetime)
 		})
 	}
-	return err
+	return nil
 }
 
-func (u *formatUpgrade) convertOnceActive(ctx context.Context) {
-	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.V3} {
-		if u.store.Options.Version.WaitUntilActive(ctx, version) != nil {
+// buildConversion returns "" for a store that is up to date.
+func (u *formatUpgrade) buildConversion(installed installedScripts) string {
+	migrations := buildMigrationScript(installed.names)
+	if migrations == "" && slices.Contains(installed.currentNames, functionScriptName) {
+		return ""
+	}
+	// The application's triggers read the metadata, and queue behind each request for a lock on it.
+	script, ending := "SET LOCAL lock_timeout = '200ms';\n", ""
+	hasFormat1Triggers := installed.format == 1 && u.store.HasLog()
+	if hasFormat1Triggers {
+		// The application locks the table before the metadata, so the other order could deadlock.
+		script += capture.CaptureScript + "SELECT {meta}.lock_table('ACCESS EXCLUSIVE');\n"
+	}
+	if !installed.hasTables {
+		script += meta.TablesScript + apply.HeldRowScript
+	}
+	if hasFormat1Triggers {
+		script += format2Script + capture.LogTablesScript
+		ending = "SELECT {meta}.restore_capture();\n"
+	}
+	if installed.format < 3 {
+		script += format3Script
+	}
+	return script + migrations + buildFunctionScript(u.store) + ending +
+		fmt.Sprint("UPDATE {meta}.store SET format_version = ", meta.FormatVersion)
+}
+
+func buildPendingDeferredScript(installed installedScripts) string {
+	if slices.Contains(installed.currentNames, deferredScriptName) {
+		return ""
+	}
+	return buildDeferredScript()
+}
+
+func (u *formatUpgrade) retryDeferredScript(ctx context.Context) {
+	s := u.store
+	defer u.Problem.Store(nil)
+	for {
+		err := s.Binder.ConnectMetadata(ctx, s.Pools.Application, func(connection *pgx.Conn, _ *meta.Binding) error {
+			_, err := u.runScript(ctx, connection, buildPendingDeferredScript)
+			return err
+		})
+		if meta.IgnoreNotInstalled(err) == nil || ctx.Err() != nil {
 			return
 		}
-		for err := u.convertIfActive(ctx); err != nil && ctx.Err() == nil; err = u.convertIfActive(ctx) {
-			u.store.Options.Logger.Warn("cannot convert the metadata of an earlier release; retrying", "store", u.store.Name, "error", err)
-			u.Problem.Store(new("still has the previous release's triggers, because their removal fails: " + err.Error()))
-			wait.Sleep(ctx, conn.LockRetryInterval)
-		}
-		u.Problem.Store(nil)
+		s.Options.Logger.Warn("cannot replace the triggers of an earlier release; retrying", "store", s.Name, "error", err)
+		u.Problem.Store(new("still has the previous release's triggers, because their replacement fails: " + err.Error()))
+		wait.Sleep(ctx, conn.LockRetryInterval)
 	}
-}
-
-// convertIfActive takes the second and the third step, as far as the store needs them and the cluster version allows them.
-func (u *formatUpgrade) convertIfActive(ctx context.Context) error {
-	s := u.store
-	bound, err := s.Binder.Bind(ctx, s.Pools.Application, false)
-	if err != nil || !s.Options.Version.IsActive(clusterversion.V2) {
-		return meta.IgnoreNotInstalled(err)
-	}
-	return s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) error {
-		_, err := u.runScript(ctx, connection, u.buildConversion, "{shard_key_type}", bound.GetShardKeyType())
-		return err
-	})
-}
-
-func (u *formatUpgrade) buildConversion(installed installedScripts) (script string) {
-	s := u.store
-	if installed.format == 1 && s.HasLog() {
-		script = format2Script + capture.LogTablesScript
-	}
-	// A process of the previous release may have taken the second step, with its own functions.
-	if installed.format == 1 || !installed.hasFunctions {
-		script += buildFunctionScript(s, meta.FormatVersion)
-	}
-	if installed.format == 1 {
-		if s.HasLog() {
-			script += "SELECT {meta}.restore_capture(); "
-		}
-		script += "UPDATE {meta}.store SET format_version = 2; "
-	}
-	if !installed.hasDeferred && s.Options.Version.IsActive(clusterversion.V3) {
-		script += buildDeferredScript()
-	}
-	return script
 }
 
 // runScript commits the result of buildScript, which it calls again under the lock that excludes other processes.
 // It returns the scripts that had run before.
 func (u *formatUpgrade) runScript(
-	ctx context.Context, connection *pgx.Conn, buildScript func(installedScripts) string, pairs ...string,
+	ctx context.Context, connection *pgx.Conn, buildScript func(installedScripts) string,
 ) (installedScripts, error) {
 	installed, err := u.readInstalledScripts(ctx, connection)
 	if err != nil || buildScript(installed) == "" {
@@ -112,15 +109,35 @@ func (u *formatUpgrade) runScript(
 	if installed, err = u.readInstalledScripts(ctx, connection); err != nil {
 		return installed, err
 	}
-	script, err := u.store.ExpandScript(ctx, connection, buildScript(installed), pairs...)
-	if err == nil {
-		_, err = connection.Exec(ctx, "SET LOCAL check_function_bodies = off;\n"+script+"; COMMIT")
+	script, pairs := buildScript(installed), []string(nil)
+	if strings.Contains(script, "{shard_key_type}") {
+		if pairs, err = u.readShardKeyType(ctx, connection); err != nil {
+			return installed, err
+		}
 	}
+	if script, err = u.store.ExpandScript(ctx, connection, script, pairs...); err != nil {
+		return installed, err
+	}
+	_, err = connection.Exec(ctx, "SET LOCAL check_function_bodies = off;\n"+script+"; COMMIT")
 	return installed, err
 }
 
-// CheckReady returns an error while a lock delays the first step of a store's formatUpgrade. The process cannot use that
-// store, so a rolling upgrade must not go on to the nodes that still can.
+// readShardKeyType returns the placeholder of that type and its value. It needs no Mapping, because other columns
+// may have been altered, and `migrate` and `abort` need the conversion.
+func (u *formatUpgrade) readShardKeyType(ctx context.Context, connection *pgx.Conn) ([]string, error) {
+	table, err := u.store.Catalog.DescribeTable(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	name := u.store.Options.Schema.Definition().ShardKey
+	index := slices.IndexFunc(table.Columns, func(column pgtable.Column) bool { return column.Name == name })
+	if index < 0 {
+		return nil, u.store.NewMismatchError(fmt.Errorf("the table has no column %s", name))
+	}
+	return []string{"{shard_key_type}", table.Columns[index].GetShardKeyType(u.store.Options.Schema)}, nil
+}
+
+// CheckReady returns an error while a lock delays the conversion of a store, which the process cannot use until then.
 func CheckReady(ctx context.Context, c *meta.Cluster) error {
 	ctx, cancel := context.WithTimeout(ctx, conn.ConnectTimeout)
 	defer cancel()
@@ -132,6 +149,6 @@ func CheckReady(ctx context.Context, c *meta.Cluster) error {
 		if !conn.HasSQLState(err, conn.LockNotAvailable) {
 			return nil
 		}
-		return fmt.Errorf("the upgrade of %s waits for a lock on schema %s, such as pg_dump holds; pg_locks shows it", s.Name, s.Metadata)
+		return fmt.Errorf("the upgrade of %s waits for a lock on its table or on schema %s, such as pg_dump holds; pg_locks shows it", s.Name, s.Metadata)
 	})
 }

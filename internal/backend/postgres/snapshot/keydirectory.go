@@ -21,7 +21,7 @@ CREATE UNLOGGED TABLE IF NOT EXISTS {meta}.written_key (key bytea PRIMARY KEY);
 `
 
 const (
-	canUseKeyDirectory = "(SELECT has_had_slot AND format_version > 1 FROM {meta}.store)"
+	canUseKeyDirectory = "(SELECT has_had_slot FROM {meta}.store)"
 	hasKeyDirectory    = "EXISTS (SELECT FROM {meta}.key_directory JOIN {meta}.log_progress USING (numbering))"
 
 	// fillKeyDirectory needs the commits through position $2 to be visible, because the reader may have skipped those.

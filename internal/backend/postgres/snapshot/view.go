@@ -32,7 +32,6 @@ type view struct {
 	purpose   readPurpose
 	// visiblePosition and displacedPosition are those of the table log_progress.
 	visiblePosition, displacedPosition uint64
-	isFormat1                          bool
 	// usesKeyDirectory means that ranges are read through the keyDirectory.
 	usesKeyDirectory bool
 }
@@ -52,7 +51,7 @@ const (
 )
 
 const viewProgressQuery = `SELECT CASE WHEN has_had_slot THEN visible_position ELSE position END, displaced_position,
-	format_version = 1, ` + conn.StandbyRequirementColumn + ` FROM {meta}.log_head, {meta}.log_progress, {meta}.store`
+	` + conn.StandbyRequirementColumn + ` FROM {meta}.log_head, {meta}.log_progress, {meta}.store`
 
 // ViewReader opens a store's views, on the primary or on a standby.
 type ViewReader struct {
@@ -147,7 +146,7 @@ func (v *view) begin(ctx context.Context, connection *pgx.Conn, primary *primary
 	}
 	var requirement conn.StandbyRequirement
 	batch.Queue(s.Expand(viewProgressQuery)).QueryRow(func(row pgx.Row) error {
-		return row.Scan(&v.visiblePosition, &v.displacedPosition, &v.isFormat1, &requirement)
+		return row.Scan(&v.visiblePosition, &v.displacedPosition, &requirement)
 	})
 	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 		return err
@@ -274,8 +273,8 @@ func (v *view) completeRow(row *change.Row, versions meta.VersionMap, live *meta
 	case v.purpose == readForComparison:
 		row.Version = versions.Get(row.Key, true) // It is only displayed.
 	case entry.IsExact || entry.IsZero():
-		row.Version = meta.ResolveVersion(entry.Version, v.isFormat1, row.Key, row.Value)
-	case !v.isFormat1 && v.state.Owns(shard) && entry.IsFromPlainSQL(shard.Epoch):
+		row.Version = meta.ResolveVersion(entry.Version, row.Key, row.Value)
+	case v.state.Owns(shard) && entry.IsFromPlainSQL(shard.Epoch):
 		row.Version = meta.ComputeContentVersion(row.Key, row.Value)
 	case change.OwnerLog(row.Shard, entry.Epoch) != v.state.Self:
 		row.Version = entry.Version // A stream has delivered it.

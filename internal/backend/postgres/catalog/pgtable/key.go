@@ -121,11 +121,15 @@ func (m *Mapping) HasSQLShardKey() bool {
 }
 
 // GetShardKeyType returns the SQL type in which a query receives the shard key.
-func (m *Mapping) GetShardKeyType() string {
-	if key := m.getShardKey(); key.BaseOID != pgtype.BPCharOID {
-		return key.getParameterType()
+func (m *Mapping) GetShardKeyType() string { return m.getShardKey().GetShardKeyType(m.Schema) }
+
+// GetShardKeyType is that of a Mapping, for the column that is the shard key of table.
+func (c *Column) GetShardKeyType(table *schema.Schema) string {
+	if c.BaseOID == pgtype.BPCharOID {
+		return "bpchar"
 	}
-	return "bpchar"
+	cellType := table.Definition().Columns[table.ShardKeyColumn()].Type
+	return keyColumn{cellCodec: cellCodec{Column: c, cellType: cellType}}.getParameterType()
 }
 
 // CanChangeKey reports whether the table itself, without a trigger, can store a row under another key than it was
