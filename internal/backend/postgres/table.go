@@ -23,7 +23,7 @@ type Options = meta.Options
 
 // Table is a Source, a Shard or a Copy.
 type Table interface {
-	change.Sink
+	change.AtomicSink
 	change.PolledSink
 	change.ConstrainedSink
 	Read(ctx context.Context, read *change.Read) (change.ReadResult, error)

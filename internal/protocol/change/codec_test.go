@@ -50,7 +50,10 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 		*field = []LogID{NoLog, TotalLog, 0, MaxShardCount - 1}[random.IntN(4)]
 	case *RecordKind:
 		*field = RecordPut + *field%RecordJump
+	case *Page:
+		field.IsPartial = false // Only a log and a sink in the reader's process have transactions.
 	case *Record:
+		field.Transaction = 0
 		if field.IsPatch = field.IsPatch && field.Kind == RecordPut; field.IsPatch || field.Kind != RecordPut {
 			field.ChangedColumns = 0
 		}

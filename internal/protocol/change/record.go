@@ -44,6 +44,18 @@ type Record struct {
 	// IsPatch means that a RecordPut's Value is only a schema patch of that previous row.
 	// No log or Sink.Apply has such a record. A sink's client may make one for a store that has the previous row.
 	IsPatch bool
+	// Transaction is equal in the consecutive records of one source transaction, and the same in every replay of the log.
+	// It is 0 for a record that is a transaction by itself. Only an AtomicSink needs it, so Encode omits it (R20).
+	Transaction uint64
+}
+
+// FindTransactionEnd returns the index after the last of records that is in the transaction of the first.
+func FindTransactionEnd(records []Record) int {
+	end := 1
+	for records[0].Transaction != 0 && end < len(records) && records[end].Transaction == records[0].Transaction {
+		end++
+	}
+	return end
 }
 
 // IsRow reports whether the record changes a row.
@@ -67,6 +79,9 @@ func (r *Record) GetReceipt() (Receipt, bool) {
 type Page struct {
 	After, Through uint64
 	Records        []Record
+	// IsPartial means that the last transaction so far may continue after Through. A later page without it, even an
+	// empty one, ends that transaction. A partial page has records of at most one transaction. Encode omits it.
+	IsPartial bool
 }
 
 // Batch is a Page reduced to one sink's shards. Coalescing may have dropped a row's earlier changes,
@@ -83,7 +98,8 @@ type Batch struct {
 // BatchResult is a sink's answer to a Batch or a Join.
 type BatchResult struct {
 	// Cursor is the sink's durable position in the batch's log. It is below Batch.Through if the sink
-	// stopped at a record of an epoch whose Release it has yet to get from another log. Send the rest again later.
+	// stopped before a transaction in an epoch whose Release it has yet to get from another log.
+	// Send the rest again later.
 	Cursor uint64
 }
 

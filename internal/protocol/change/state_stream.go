@@ -27,7 +27,7 @@ func (s *State) ApplyBatch(batch *Batch, accept func(*Record)) (BatchResult, err
 		return BatchResult{}, err
 	}
 	cursor.ReaderTerm = batch.ReaderTerm
-	through := batch.Through
+	through, checkedTransaction := batch.Through, uint64(0)
 	for i := range batch.Records {
 		record := &batch.Records[i]
 		if record.Kind == RecordJump && record.Position > cursor.Position {
@@ -55,7 +55,11 @@ func (s *State) ApplyBatch(batch *Batch, accept func(*Record)) (BatchResult, err
 			}
 			continue
 		}
-		if record.Version.Epoch > shard.Epoch {
+		lacksEpoch := record.Version.Epoch > shard.Epoch
+		if record.IsRow() && record.Transaction != 0 && record.Transaction != checkedTransaction {
+			lacksEpoch, checkedTransaction = s.lacksTransactionEpoch(batch.Records[i:]), record.Transaction
+		}
+		if lacksEpoch {
 			// The end of the previous epoch is still on its way through the other side's log.
 			through = record.Position - 1
 			break
@@ -66,6 +70,17 @@ func (s *State) ApplyBatch(batch *Batch, accept func(*Record)) (BatchResult, err
 	}
 	cursor.Position = max(cursor.Position, through)
 	return BatchResult{Cursor: cursor.Position}, nil
+}
+
+// lacksTransactionEpoch reports whether the first transaction of records has a row of an epoch that has not begun here.
+func (s *State) lacksTransactionEpoch(records []Record) bool {
+	for i := range FindTransactionEnd(records) {
+		record := &records[i]
+		if shard := s.FindShard(record.Shard); record.IsRow() && shard != nil && record.Version.Epoch > shard.Epoch {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *ShardState) applyRecord(record *Record, accept func(*Record)) {

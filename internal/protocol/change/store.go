@@ -32,6 +32,16 @@ type Sink interface {
 	ListReplicas() []Replica
 }
 
+// AtomicSink is a Sink that shows its part of a source transaction in one commit (R20).
+// Its Apply gets only whole transactions.
+type AtomicSink interface {
+	Sink
+	// ApplyParts is Apply for one transaction that does not fit in a batch. part is its first batch, and readNextPart
+	// overwrites that with the next, until part.IsPartial is false. readNextPart returns within a fraction of a second,
+	// if need be with no records. After an error, or with a cursor below part.Through, no part has been applied.
+	ApplyParts(ctx context.Context, part *Batch, readNextPart func() error) (BatchResult, error)
+}
+
 // PolledSink is a Sink for which the end of its own log is costly to find.
 type PolledSink interface {
 	// PollState is GetState with a Head that may be old, and with any fence that has expired but is not yet aborted.

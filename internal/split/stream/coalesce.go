@@ -21,17 +21,24 @@ type coalescer struct {
 // Nothing is coalesced across a barrier: a handoff record, or a record in an epoch above epochs[shard]. A sink may stop
 // at the latter, and its cursor must then cover only changes that it has applied. coalesce raises epochs accordingly.
 func (c *coalescer) coalesce(records []change.Record, epochs map[int]uint32, log change.LogID, keepsReceipts bool) []change.Record {
+	// A sink stops before the whole transaction of such a record, so no earlier record may be dropped either.
+	firstBarrier := -1
+	for i := range records {
+		if records[i].Transaction != 0 && records[i].Version.Epoch > epochs[records[i].Shard] {
+			firstBarrier = i
+		}
+	}
 	tableLength := 2 << bits.Len(uint(len(records)))
 	c.table = slices.Grow(c.table[:0], tableLength)[:tableLength]
 	clear(c.table)
-	barrier, droppedCount := -1, 0
+	barrier, droppedCount := firstBarrier, 0
 	for i := range records {
 		record := &records[i]
 		if record.Origin != log {
 			continue
 		}
 		if record.IsHandoff() || record.Version.Epoch > epochs[record.Shard] {
-			barrier, epochs[record.Shard] = i, max(epochs[record.Shard], record.Version.Epoch)
+			barrier, epochs[record.Shard] = max(barrier, i), max(epochs[record.Shard], record.Version.Epoch)
 			continue
 		}
 		if !record.IsRow() {

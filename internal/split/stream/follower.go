@@ -17,7 +17,9 @@ var errQueueLost = errors.New("the queue no longer continues from the sink's cur
 type follower struct {
 	reader *Reader
 	target change.Target
-	wakeup wait.Signal
+	// atomicSink is nil unless the target's sink is one.
+	atomicSink change.AtomicSink
+	wakeup     wait.Signal
 
 	// The reader's mutex guards this group.
 	queue
@@ -39,13 +41,17 @@ type follower struct {
 
 	// Only the follower's goroutine uses this group.
 	// epochs has, for each shard, an epoch that the sink is known to have reached.
-	epochs    map[int]uint32
-	sentAt    time.Time
-	blocks    []*block
-	records   []change.Record
-	coalescer coalescer
+	epochs map[int]uint32
+	sentAt time.Time
+	blocks []*block
+	// takenBytes is the size of blocks.
+	takenBytes int64
+	records    []change.Record
+	coalescer  coalescer
 	// lastApplyDuration is that of the last Apply that succeeded.
 	lastApplyDuration time.Duration
+	// replayCount is the number of times in a row that a transaction has failed after its first part.
+	replayCount int
 	// unsavedWrites accompanies errUnsavedWrites. savedPosition is the last lost cursor whose writes were saved.
 	unsavedWrites *LostWrites
 	savedPosition uint64
@@ -83,6 +89,9 @@ func (f *follower) run(ctx context.Context) error {
 		f.reader.mutex.Lock()
 		f.discardQueue()
 		f.reader.mutex.Unlock()
+		if errors.Is(err, errReplay) {
+			wait.Sleep(ctx, f.computeReplayDelay())
+		}
 	}
 	return context.Cause(ctx)
 }

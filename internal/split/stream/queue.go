@@ -14,6 +14,8 @@ const recordOverheadBytes = 64
 type block struct {
 	// after is the position before the first record.
 	after uint64
+	// continuedTransaction, unless 0, has records before the block, and is the only transaction in it.
+	continuedTransaction uint64
 	// buffer is nil once the block is in the spool at extent.
 	buffer *wire.Writer
 	extent extent
@@ -36,6 +38,10 @@ type queue struct {
 	spooled, buffered           []*block
 	spooledBytes, bufferedBytes int64
 	queuedThrough               uint64
+	// openTransaction, unless 0, is that of the last record, and may continue after queuedThrough.
+	openTransaction uint64
+	// transactionBytes is the size of the last record's transaction so far.
+	transactionBytes int
 	// isConnected is false while the sink's cursor is unknown and the queue is empty.
 	isConnected bool
 	// isOverflowed stops the queue from growing until it has drained to resumeBytes.
@@ -64,16 +70,60 @@ func (f *follower) enqueue(record *change.Record) {
 		return
 	}
 	recordBytes := len(record.Key) + len(record.Value) + recordOverheadBytes
-	if len(f.buffered) == 0 || len(f.buffered[len(f.buffered)-1].buffer.Buffer)+recordBytes > f.reader.blockBytes || f.buffered[len(f.buffered)-1].isSpilling {
-		f.buffered = append(f.buffered, &block{after: record.GetPreviousPosition(), buffer: bufferPool.Get().(*wire.Writer)})
+	transaction := f.getTransaction(record)
+	var continuedTransaction uint64
+	if transaction == f.openTransaction {
+		continuedTransaction = transaction
+	} else if transaction != 0 {
+		// A batch ends between blocks. The size of the previous transaction predicts whether this one fits.
+		recordBytes, f.transactionBytes = max(recordBytes, f.transactionBytes), 0
+	}
+	if !f.fitsLastBlock(recordBytes, continuedTransaction) {
+		f.buffered = append(f.buffered, &block{
+			after: record.GetPreviousPosition(), continuedTransaction: continuedTransaction,
+			buffer: bufferPool.Get().(*wire.Writer),
+		})
 	}
 	buffer := f.buffered[len(f.buffered)-1].buffer
 	previousLength := len(buffer.Buffer)
-	record.Encode(buffer)
+	encodeQueuedRecord(buffer, record, transaction)
+	f.openTransaction = transaction
+	f.transactionBytes += len(buffer.Buffer) - previousLength
 	f.addBufferedBytes(len(buffer.Buffer) - previousLength)
 	if record.IsHandoff() || f.bufferedBytes >= f.reader.computeBatchLimit() {
 		f.raiseUrgency(urgencyImmediate)
 	}
+}
+
+// getTransaction returns the transaction as part of which the sink has to apply record, or 0.
+func (f *follower) getTransaction(record *change.Record) uint64 {
+	switch {
+	case f.atomicSink == nil:
+		return 0
+	case record.Kind == change.RecordJump:
+		return f.openTransaction // A log's positions can jump between two records of a transaction.
+	default:
+		return record.Transaction
+	}
+}
+
+func (f *follower) fitsLastBlock(byteCount int, continuedTransaction uint64) bool {
+	if len(f.buffered) == 0 {
+		return false
+	}
+	last := f.buffered[len(f.buffered)-1]
+	return !last.isSpilling && len(last.buffer.Buffer)+byteCount <= f.reader.blockBytes &&
+		(last.continuedTransaction == 0 || last.continuedTransaction == continuedTransaction)
+}
+
+func encodeQueuedRecord(out *wire.Writer, record *change.Record, transaction uint64) {
+	record.Encode(out)
+	out.Uvarint(transaction)
+}
+
+func decodeQueuedRecord(in *wire.Reader, record *change.Record) {
+	record.Decode(in)
+	record.Transaction = in.Uvarint()
 }
 
 // removeOldestBlock returns nil if the queue is empty. The caller must pass the block to freeBlock.
@@ -97,22 +147,48 @@ func (r *Reader) computeBatchLimit() int64 {
 	return min(max((r.options.MemoryBytes/2-r.inFlightBytes)/8, r.minBatchBytes), maxBatchBytes)
 }
 
-// takeBlocks moves the blocks of the next batch from the queue to f.blocks, and returns the batch's last position and its size.
-func (f *follower) takeBlocks() (through uint64, byteCount int64) {
-	queuedBytes := f.spooledBytes + f.bufferedBytes
-	for limit := min(f.reader.computeBatchLimit(), queuedBytes); byteCount < limit; byteCount = queuedBytes - f.spooledBytes - f.bufferedBytes {
+// getOldestBlock returns nil if the queue is empty.
+func (q *queue) getOldestBlock() *block {
+	switch {
+	case len(q.spooled) > 0:
+		return q.spooled[0]
+	case len(q.buffered) > 0:
+		return q.buffered[0]
+	default:
+		return nil
+	}
+}
+
+// takeBlocks moves the blocks of the next batch from the queue to f.blocks, only those of onlyTransaction unless that
+// is 0. It returns the batch's last position, and the transaction that continues after it, or 0.
+// A batch grows by up to a half to reach the end of a transaction.
+func (f *follower) takeBlocks(onlyTransaction uint64) (through, openTransaction uint64) {
+	limit, queuedBytes := f.reader.computeBatchLimit(), f.spooledBytes+f.bufferedBytes
+	var byteCount int64
+	next := f.getOldestBlock()
+	for next != nil && (onlyTransaction == 0 || next.continuedTransaction == onlyTransaction) &&
+		(byteCount < limit || next.continuedTransaction != 0 && byteCount < limit+limit/2) {
 		f.blocks = append(f.blocks, f.removeOldestBlock())
+		next, byteCount = f.getOldestBlock(), queuedBytes-f.spooledBytes-f.bufferedBytes
+	}
+	f.takenBytes += byteCount
+	f.reader.inFlightBytes += byteCount
+	if next == nil {
+		f.urgency = urgencyNone
+		return f.queuedThrough, f.openTransaction
 	}
 	f.urgency = urgencyImmediate
-	switch {
-	case len(f.spooled) > 0:
-		return f.spooled[0].after, byteCount
-	case len(f.buffered) > 0:
-		return f.buffered[0].after, byteCount
-	default:
-		f.urgency = urgencyNone
-		return f.queuedThrough, byteCount
+	return next.after, next.continuedTransaction
+}
+
+// freeTakenBlocks reverses takeBlocks once the sink no longer needs their records.
+func (f *follower) freeTakenBlocks() {
+	for _, taken := range f.blocks {
+		f.reader.freeBlock(taken)
 	}
+	clear(f.blocks)
+	f.reader.inFlightBytes -= f.takenBytes
+	f.blocks, f.takenBytes = f.blocks[:0], 0
 }
 
 // freeBlock recycles the memory and the spool slots of a block that has left its queue.
@@ -142,7 +218,7 @@ func (f *follower) overflow() {
 		newest := f.buffered[last]
 		f.buffered[last], f.buffered = nil, f.buffered[:last]
 		f.addBufferedBytes(-len(newest.buffer.Buffer))
-		f.queuedThrough, newest.isRemoved = newest.after, true
+		f.queuedThrough, f.openTransaction, newest.isRemoved = newest.after, newest.continuedTransaction, true
 		f.reader.freeBlock(newest)
 	}
 	if !f.isOverflowed {

@@ -3,6 +3,7 @@
 // A tail copies each record into the queue of every sink that holds its shard. Each sink has a goroutine that drains
 // its queue in coalesced batches. Queues spill to a spool file when memory is short, and stop growing when that is
 // full too. A sink whose queue ends before the head is refilled from the log, or joins at the head if the log was truncated.
+// A batch for a change.AtomicSink ends at a commit, and a larger transaction is streamed into one commit of that sink (R20).
 package stream
 
 import (
@@ -114,6 +115,7 @@ func NewReader(options Options) *Reader {
 			target.Shards = []int{int(options.Log)}
 		}
 		follower := &follower{reader: reader, target: target, wakeup: wait.NewSignal(), epochs: map[int]uint32{}}
+		follower.atomicSink, _ = target.Sink.(change.AtomicSink)
 		reader.followers = append(reader.followers, follower)
 		for _, shard := range target.Shards {
 			reader.followersByShard[shard] = append(reader.followersByShard[shard], follower)

@@ -192,5 +192,9 @@ func (r *Reader) dispatchPage(page *change.Page) {
 			follower.queuedThrough = page.Through
 			follower.raiseUrgency(pageUrgency)
 		}
+		if follower.openTransaction != 0 && follower.queuedThrough == page.Through && !page.IsPartial {
+			follower.openTransaction = 0
+			follower.raiseUrgency(urgencyLow)
+		}
 	}
 }

@@ -79,24 +79,29 @@ func (h *HeldRowTable) retry(ctx context.Context) (wasEmpty bool, err error) {
 		return false, nil
 	}
 	return false, s.States.Update(ctx, shards, func(t *meta.Transaction) error {
-		w := newRowWriter(h, t, true)
-		h.queuePlainKeyRead(t, shards)
-		if err := h.removeObsoleteRows(ctx, t); err != nil {
-			return err
-		}
 		// The rows that were held since the plan are candidates too. Without them, a busy cycle might never close.
 		// They need a new plan, or a chain of them would be found to be blocked at one row per round.
-		candidates := h.readPages(ctx, t.Connection, shards, recorded)
-		plan, err := planResolution(ctx, t, candidates)
-		if err != nil {
-			return err
-		}
-		if err := plan.storeUnblocked(ctx, w, candidates); err != nil {
-			return err
-		}
-		h.queueCauseUpdate(t.Batch, listChangedCauses(plan, recorded))
-		return nil
+		return newRowWriter(h, t, writeMode{resolvesConflicts: true}).storeHeldRows(ctx, shards)
 	})
+}
+
+// storeHeldRows stores the held rows of shards that fit, and records what blocks the others.
+func (w *rowWriter) storeHeldRows(ctx context.Context, shards []int) error {
+	h, recorded := w.heldRows, map[string]conflict{}
+	h.queuePlainKeyRead(w.Transaction, shards)
+	if err := h.removeObsoleteRows(ctx, w.Transaction); err != nil {
+		return err
+	}
+	candidates := h.readPages(ctx, w.Connection, shards, recorded)
+	plan, err := planResolution(ctx, w.Transaction, candidates)
+	if err != nil {
+		return err
+	}
+	if err := plan.storeUnblocked(ctx, w, candidates); err != nil {
+		return err
+	}
+	h.queueCauseUpdate(w.Batch, listChangedCauses(plan, recorded))
+	return nil
 }
 
 func listChangedCauses(plan *resolution, recorded map[string]conflict) (changed []conflict) {

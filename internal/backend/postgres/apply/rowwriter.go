@@ -17,8 +17,8 @@ import (
 
 // rowWriter stores the replicated rows of one transaction, and leaves the table satisfying its constraints.
 //
-// Rows that were valid on their write sides can conflict in a sink: coalescing reorders them, a transaction arrives
-// in parts, and the shards' logs arrive in any order. Two shards can also take the same value. The sink cannot tell
+// Rows that were valid on their write sides can conflict in a sink: coalescing reorders them, a large transaction
+// arrives in parts, and the shards' logs arrive in any order. Two shards can also take the same value. The sink cannot tell
 // these apart, so it holds back every conflicting row until it fits, and carries on with the others.
 type rowWriter struct {
 	*meta.Transaction
@@ -26,17 +26,35 @@ type rowWriter struct {
 	heldRows *HeldRowTable
 	// checkpoints has each locked shard's checkpoint before the transaction.
 	checkpoints map[int]change.Version
-	// resolvesConflicts is false in the first attempt, which runs no conflict query and fails at a violation.
-	resolvesConflicts bool
-	// isStream is true for a log's batch, and holdsNewValues in its attempt after errTicketHolder.
-	isStream, holdsNewValues bool
+	writeMode
+	// isStream is true for a log's batch.
+	isStream bool
 	// hasHeldRow means that the transaction holds a row, and hasChangedBlocker that it may let one be stored.
 	hasHeldRow, hasChangedBlocker bool
 }
 
-func newRowWriter(heldRows *HeldRowTable, t *meta.Transaction, resolvesConflicts bool) *rowWriter {
+// writeMode is what an attempt does about the failures of its predecessors. The first attempt has the zero value:
+// it runs no conflict query, and fails at a violation.
+type writeMode struct{ resolvesConflicts, holdsNewValues, suspendsDomains bool }
+
+// adaptTo reports whether another attempt can avoid err, and changes the mode for it.
+func (m *writeMode) adaptTo(err error) bool {
+	switch {
+	case isViolation(err) && !m.resolvesConflicts:
+		m.resolvesConflicts = true
+	case errors.Is(err, errTicketHolder) && !m.holdsNewValues:
+		m.resolvesConflicts, m.holdsNewValues = true, true
+	case isDomainViolation(err) && !m.suspendsDomains:
+		m.suspendsDomains = true
+	default:
+		return false
+	}
+	return true
+}
+
+func newRowWriter(heldRows *HeldRowTable, t *meta.Transaction, mode writeMode) *rowWriter {
 	s := heldRows.store
-	w := &rowWriter{Transaction: t, store: s, heldRows: heldRows, checkpoints: map[int]change.Version{}, resolvesConflicts: resolvesConflicts}
+	w := &rowWriter{Transaction: t, store: s, heldRows: heldRows, checkpoints: map[int]change.Version{}, writeMode: mode}
 	for i := range t.State.Shards {
 		w.checkpoints[t.State.Shards[i].Shard] = t.State.GetCheckpoint(&t.State.Shards[i])
 	}
@@ -51,29 +69,25 @@ func newRowWriter(heldRows *HeldRowTable, t *meta.Transaction, resolvesConflicts
 
 // updateRows is meta.stateTable.update for a transaction that stores replicated rows. It can call modify repeatedly.
 func updateRows(ctx context.Context, heldRows *HeldRowTable, shards []int, modify func(*rowWriter) error) error {
-	var w *rowWriter
-	var resolvesConflicts, holdsNewValues, suspendsDomains bool
-	var err error
-	for needsAttempt := true; needsAttempt; {
-		err = heldRows.store.States.Update(ctx, shards, func(t *meta.Transaction) error {
-			w = newRowWriter(heldRows, t, resolvesConflicts)
-			w.holdsNewValues = holdsNewValues
-			if suspendsDomains {
-				return suspendDomainConstraints(ctx, t, func() error { return modify(w) })
-			}
-			return modify(w)
-		})
-		switch {
-		case isViolation(err) && !resolvesConflicts:
-			resolvesConflicts = true
-		case errors.Is(err, errTicketHolder) && !holdsNewValues:
-			resolvesConflicts, holdsNewValues = true, true
-		case isDomainViolation(err) && !suspendsDomains:
-			suspendsDomains = true
-		default:
-			needsAttempt = false
+	for mode := (writeMode{}); ; {
+		if err := attemptUpdate(ctx, heldRows, shards, mode, modify); !mode.adaptTo(err) {
+			return err
 		}
 	}
+}
+
+// attemptUpdate is one attempt of updateRows.
+func attemptUpdate(
+	ctx context.Context, heldRows *HeldRowTable, shards []int, mode writeMode, modify func(*rowWriter) error,
+) error {
+	var w *rowWriter
+	err := heldRows.store.States.Update(ctx, shards, func(t *meta.Transaction) error {
+		w = newRowWriter(heldRows, t, mode)
+		if mode.suspendsDomains {
+			return suspendDomainConstraints(ctx, t, func() error { return modify(w) })
+		}
+		return modify(w)
+	})
 	// After an error the commit may still have happened.
 	if w != nil && (w.hasHeldRow || w.hasChangedBlocker) {
 		heldRows.requestRetry()

@@ -19,6 +19,7 @@ type Sink struct {
 	LostWrites *lostWriteTable
 	loader     *tableLoader
 	orphans    orphanSweep
+	replays    replayModes
 }
 
 // NewSink returns the sink of store, and starts to retry its held rows. In a shard, ensureSlot ends the first load, and
@@ -80,39 +81,45 @@ func (k *Sink) Join(ctx context.Context, join *change.Join) (result change.Batch
 
 // Apply implements change.Sink.
 func (k *Sink) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {
-	s := k.store
-	err = updateRows(ctx, k.HeldRows, listLogShards(s, batch.Log), func(w *rowWriter) (err error) {
-		w.isStream = true
-		rows := make([]change.Row, 0, len(batch.Records))
-		indexes, receipts := make(map[string]int, len(batch.Records)), meta.ReceiptMap{}
-		result, err = w.State.ApplyBatch(batch, func(record *change.Record) {
-			if receipt, hasReceipt := record.GetReceipt(); hasReceipt && s.HasLog() {
-				receipts.Add(receipt)
-			}
-			if !record.IsRow() {
-				return
-			}
-			row := record.ToRow()
-			w.SetPlain(row.Key, !row.Deleted && !record.Outcome.IsApplied())
-			if index, isRepeated := indexes[string(row.Key)]; isRepeated {
-				rows[index] = row
-			} else {
-				indexes[string(row.Key)], rows = len(rows), append(rows, row)
-			}
-		})
-		if err != nil {
-			return err
-		}
-		k.loader.isIncomplete.Store(!w.State.IsComplete())
-		w.QueueReceipts(w.Batch, meta.AbsolutePositions, receipts)
-		if slices.ContainsFunc(rows, func(row change.Row) bool { return w.State.FindShard(row.Shard).Stale }) {
-			if err := k.LostWrites.queueSave(ctx, w.Transaction, rows, false); err != nil {
-				return err
-			}
-		}
-		return w.storeChanges(ctx, rows)
+	err = updateRows(ctx, k.HeldRows, listLogShards(k.store, batch.Log), func(w *rowWriter) (err error) {
+		result, err = k.applyBatch(ctx, w, batch)
+		return err
 	})
 	return result, err
+}
+
+// applyBatch advances the state of w's transaction over batch, and stores the accepted records.
+func (k *Sink) applyBatch(ctx context.Context, w *rowWriter, batch *change.Batch) (change.BatchResult, error) {
+	s := k.store
+	w.isStream = true
+	rows := make([]change.Row, 0, len(batch.Records))
+	indexes, receipts := make(map[string]int, len(batch.Records)), meta.ReceiptMap{}
+	result, err := w.State.ApplyBatch(batch, func(record *change.Record) {
+		if receipt, hasReceipt := record.GetReceipt(); hasReceipt && s.HasLog() {
+			receipts.Add(receipt)
+		}
+		if !record.IsRow() {
+			return
+		}
+		row := record.ToRow()
+		w.SetPlain(row.Key, !row.Deleted && !record.Outcome.IsApplied())
+		if index, isRepeated := indexes[string(row.Key)]; isRepeated {
+			rows[index] = row
+		} else {
+			indexes[string(row.Key)], rows = len(rows), append(rows, row)
+		}
+	})
+	if err != nil {
+		return result, err
+	}
+	k.loader.isIncomplete.Store(!w.State.IsComplete())
+	w.QueueReceipts(w.Batch, meta.AbsolutePositions, receipts)
+	if slices.ContainsFunc(rows, func(row change.Row) bool { return w.State.FindShard(row.Shard).Stale }) {
+		if err := k.LostWrites.queueSave(ctx, w.Transaction, rows, false); err != nil {
+			return result, err
+		}
+	}
+	return result, w.storeChanges(ctx, rows)
 }
 
 // Repair implements change.Sink.

@@ -45,6 +45,7 @@ type decoder struct {
 	commitLSN     pglogrepl.LSN
 	TransactionID uint32
 	kind          byte
+	hasHandoff    bool
 	// requested are the changes of a row API transaction, until its marker assigns their positions.
 	requested []pgtable.Change
 	// uncommitted are the plain SQL changes to a table with a deferrable primary key.
@@ -59,8 +60,7 @@ func (d *decoder) decode(ctx context.Context, data []byte) error {
 	case pglogrepl.MessageTypeInsert, pglogrepl.MessageTypeUpdate, pglogrepl.MessageTypeDelete:
 		return d.decodeChange(ctx, data)
 	case pglogrepl.MessageTypeCommit:
-		d.decodedLSN = d.commitLSN
-		return d.uncommitted.Drain(func(changes []pgtable.Change) error { return d.addPlainChanges(ctx, changes) })
+		return d.decodeCommit(ctx)
 	case pglogrepl.MessageTypeOrigin, pglogrepl.MessageTypeType:
 		return nil
 	case pglogrepl.MessageTypeStreamAbort:
@@ -71,6 +71,7 @@ func (d *decoder) decode(ctx context.Context, data []byte) error {
 	switch message := parsed.(type) {
 	case *pglogrepl.BeginMessage:
 		d.commitLSN, d.TransactionID, d.kind, d.requested = message.FinalLSN, message.Xid, 0, d.requested[:0]
+		d.pages.transaction = uint64(message.FinalLSN)
 		d.progress.addCommit(decodedCommit{message.Xid, d.pages.position})
 		return d.provisional.confirmBefore(message.FinalLSN)
 	case *pglogrepl.RelationMessage:
@@ -85,6 +86,21 @@ func (d *decoder) decode(ctx context.Context, data []byte) error {
 		}
 	}
 	return err
+}
+
+// decodeCommit ends a transaction. One with a handoff record does not wait for the page interval.
+func (d *decoder) decodeCommit(ctx context.Context) error {
+	err := d.uncommitted.Drain(func(changes []pgtable.Change) error { return d.addPlainChanges(ctx, changes) })
+	if err != nil {
+		return err
+	}
+	d.decodedLSN = d.commitLSN
+	d.pages.commit()
+	if !d.hasHandoff && !d.pages.isPartial {
+		return nil
+	}
+	d.hasHandoff = false
+	return d.pages.flush()
 }
 
 func (d *decoder) decodeMessage(ctx context.Context, kind byte, content []byte) (err error) {
@@ -104,7 +120,7 @@ func (d *decoder) decodeMessage(ctx context.Context, kind byte, content []byte) 
 	return err
 }
 
-// halt delivers the records before the event, and returns Halted.
+// halt delivers the transactions before the event, and returns Halted.
 func (d *decoder) halt(event, advice string) error {
 	if err := d.pages.flush(); err != nil {
 		return err
@@ -239,7 +255,7 @@ func (d *decoder) decodeMarker(ctx context.Context, content []byte) error {
 	for i, shard := range d.store.Shards {
 		d.Epochs[shard] = binary.BigEndian.Uint32(content[positionBytes+4*i:])
 	}
-	hasHandoff, err := d.addMarkerRecords(ctx, content[payloadOffset:], !isAtBase)
+	err = d.addMarkerRecords(ctx, content[payloadOffset:], !isAtBase)
 	if err == nil {
 		err = d.pages.advanceTo(head)
 	}
@@ -248,14 +264,11 @@ func (d *decoder) decodeMarker(ctx context.Context, content []byte) error {
 		err = d.addPlainChanges(ctx, d.requested)
 	}
 	d.requested = slices.Delete(d.requested, 0, len(d.requested))
-	if err != nil || !hasHandoff {
-		return err
-	}
-	return d.pages.flush()
+	return err
 }
 
 // addMarkerRecords leaves in d.requested the last change of each key that has no record in payload.
-func (d *decoder) addMarkerRecords(ctx context.Context, payload []byte, isDisplaced bool) (hasHandoff bool, err error) {
+func (d *decoder) addMarkerRecords(ctx context.Context, payload []byte, isDisplaced bool) (err error) {
 	// The last change to a key stands. It differs from the request if the user's triggers or the column types altered the row.
 	lastIndexes := make(map[string]int, len(d.requested))
 	for i, requested := range d.requested {
@@ -264,7 +277,7 @@ func (d *decoder) addMarkerRecords(ctx context.Context, payload []byte, isDispla
 	for in := wire.NewReader(payload); in.Len() > 0; {
 		var record change.Record
 		if record.Decode(in); in.Err() != nil {
-			return false, failure.New(failure.Corrupt, "the marker at position %d of log %s is malformed", d.pages.position, d.store.Name)
+			return failure.New(failure.Corrupt, "the marker at position %d of log %s is malformed", d.pages.position, d.store.Name)
 		}
 		if record.IsRow() {
 			index, isChanged := lastIndexes[string(record.Key)]
@@ -281,9 +294,9 @@ func (d *decoder) addMarkerRecords(ctx context.Context, payload []byte, isDispla
 			err = d.pages.addRecord(record, 1)
 		}
 		if err != nil {
-			return false, err
+			return err
 		}
-		hasHandoff = hasHandoff || record.IsHandoff()
+		d.hasHandoff = d.hasHandoff || record.IsHandoff()
 	}
 	remaining := d.requested[:0]
 	for i, requested := range d.requested {
@@ -292,5 +305,5 @@ func (d *decoder) addMarkerRecords(ctx context.Context, payload []byte, isDispla
 		}
 	}
 	d.requested = remaining
-	return hasHandoff, nil
+	return nil
 }

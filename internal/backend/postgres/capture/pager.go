@@ -2,6 +2,7 @@ package capture
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -14,6 +15,7 @@ const (
 
 // pager gives records their positions, and collects those after the tail's start into pages. It starts at a marker and
 // takes the same jumps each time, so a record has the same position in every replay.
+// A page ends at a commit, unless one transaction fills it or the positions jump (R20).
 type pager struct {
 	log  change.LogID
 	emit func(change.Page) error
@@ -25,6 +27,27 @@ type pager struct {
 	marked, displaced uint64
 	page              change.Page
 	pageBytes         int
+
+	// transaction is the commit LSN of the transaction that is being decoded, or 0.
+	transaction uint64
+	// committed is the part of page before that transaction.
+	committed pagePrefix
+	// committedPosition is position as of the last commit.
+	committedPosition uint64
+	// isPartial is that field of the last page.
+	isPartial bool
+}
+
+// pagePrefix is the start of a page.
+type pagePrefix struct {
+	through                uint64
+	recordCount, byteCount int
+}
+
+// commit ends the current transaction.
+func (p *pager) commit() {
+	p.transaction, p.committedPosition = 0, p.position
+	p.committed = pagePrefix{p.page.Through, len(p.page.Records), p.pageBytes}
 }
 
 // checkStart returns Truncated if the tail starts among positions that the server has lost. It takes the jumps that
@@ -58,14 +81,14 @@ func (p *pager) emitJump(next meta.Jump) error {
 		return nil
 	}
 	p.page.Through = max(p.page.Through, next.Start)
-	if err := p.flush(); err != nil {
+	if err := p.flushPartial(); err != nil {
 		return err
 	}
 	p.page.Through = next.End
 	// The record makes the sinks reject a chunk that was read before the jump, and so may have lost commits.
 	p.page.Records = append(p.page.Records,
 		change.Record{Kind: change.RecordJump, Position: next.End, Origin: p.log, Version: change.Version{Position: next.Start}})
-	return p.flush()
+	return p.flushPartial()
 }
 
 // advanceTo raises the position to at least target.
@@ -134,25 +157,49 @@ func (p *pager) addRecord(record change.Record, stride uint64) error {
 	}
 	if position > p.page.Through && record.Kind != 0 {
 		record.Position, record.Version.Position, record.Origin = position, position, p.log
+		record.Transaction = p.transaction
 		p.page.Records = append(p.page.Records, record)
 		p.pageBytes += countRecordBytes(&record)
 	}
 	if err := p.advanceTo(position); err != nil || p.pageBytes < maxPageBytes {
 		return err
 	}
-	return p.flush()
+	if p.committed.recordCount > 0 {
+		return p.flush()
+	}
+	return p.flushPartial()
 }
 
+// flush emits the committed transactions, and the end of one that was emitted in partial pages.
 func (p *pager) flush() error {
-	if p.page.Through == p.page.After {
+	endsPartialPages := p.isPartial && p.committedPosition >= p.page.After
+	if p.committed.through <= p.page.After && !endsPartialPages {
 		return nil
 	}
-	return p.emitPage()
+	return p.emitCommitted()
 }
 
-// emitPage is flush, also for an empty page.
-func (p *pager) emitPage() error {
-	page := p.page
-	p.page, p.pageBytes = change.Page{After: page.Through, Through: page.Through}, 0
+// emitCommitted is flush, also for an empty page. The last partial page must precede a commit.
+func (p *pager) emitCommitted() error {
+	p.committed.through = max(p.committed.through, p.page.After)
+	return p.emitPrefix(p.committed, false)
+}
+
+// flushPartial is flush, followed by a page with the current transaction's records so far.
+func (p *pager) flushPartial() error {
+	if err := p.flush(); err != nil || p.page.Through == p.page.After {
+		return err
+	}
+	return p.emitPrefix(pagePrefix{p.page.Through, len(p.page.Records), p.pageBytes}, true)
+}
+
+func (p *pager) emitPrefix(prefix pagePrefix, isPartial bool) error {
+	records := p.page.Records
+	page := change.Page{
+		After: p.page.After, Through: prefix.through, Records: slices.Clip(records[:prefix.recordCount]),
+		IsPartial: isPartial,
+	}
+	p.page.After, p.page.Records = prefix.through, append([]change.Record(nil), records[prefix.recordCount:]...)
+	p.pageBytes, p.committed, p.isPartial = p.pageBytes-prefix.byteCount, pagePrefix{}, isPartial
 	return p.emit(page)
 }

@@ -127,11 +127,11 @@ func (t *tailSession) run(ctx context.Context) (err error) {
 
 // flushPage emits even an empty page once the session has passed whatever stopped its predecessor.
 func (t *tailSession) flushPage() error {
-	if t.startLSN == 0 || t.commitLSN < t.startLSN {
+	if t.startLSN == 0 || t.decodedLSN < t.startLSN || t.pages.isPartial {
 		return t.pages.flush()
 	}
 	t.startLSN = 0
-	return t.pages.emitPage()
+	return t.pages.emitCommitted()
 }
 
 func (t *tailSession) startReplication(ctx context.Context) error {

@@ -1,0 +1,99 @@
+package apply
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+// errLacksEpoch rolls back a transaction of which a part is in an epoch that has not begun in the sink.
+var errLacksEpoch = errors.New("the sink lacks an epoch of the transaction")
+
+// replayModes has, for each log, the writeMode that the replay of its last large transaction needs.
+//
+// A savepoint for each part would spare that replay. But from the 65th on, every snapshot of the user's server would
+// have to look up subtransactions, and few transactions violate a constraint.
+type replayModes struct {
+	mutex sync.Mutex
+	byLog map[change.LogID]replayMode
+}
+
+type replayMode struct {
+	transaction uint64
+	mode        writeMode
+}
+
+func (r *replayModes) getMode(log change.LogID, transaction uint64) writeMode {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if last := r.byLog[log]; last.transaction == transaction {
+		return last.mode
+	}
+	return writeMode{}
+}
+
+func (r *replayModes) setMode(log change.LogID, transaction uint64, mode writeMode) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.byLog == nil {
+		r.byLog = map[change.LogID]replayMode{}
+	}
+	r.byLog[log] = replayMode{transaction, mode}
+}
+
+// ApplyParts implements change.AtomicSink. It writes each part as it arrives, in one open transaction.
+func (k *Sink) ApplyParts(ctx context.Context, part *change.Batch, readNextPart func() error) (change.BatchResult, error) {
+	start, transaction := part.After, part.Records[0].Transaction
+	mode := k.replays.getMode(part.Log, transaction)
+	for {
+		var result change.BatchResult
+		hasFirstPart := true
+		err := attemptUpdate(ctx, k.HeldRows, listLogShards(k.store, part.Log), mode, func(w *rowWriter) (err error) {
+			result, err = k.applyEachPart(ctx, w, part, func() error {
+				hasFirstPart = false
+				return readNextPart()
+			})
+			return err
+		})
+		if errors.Is(err, errLacksEpoch) {
+			return change.BatchResult{Cursor: start}, nil
+		}
+		if !mode.adaptTo(err) {
+			return result, err
+		}
+		k.replays.setMode(part.Log, transaction, mode)
+		if !hasFirstPart {
+			return result, err
+		}
+	}
+}
+
+func (k *Sink) applyEachPart(
+	ctx context.Context, w *rowWriter, part *change.Batch, readNextPart func() error,
+) (change.BatchResult, error) {
+	for {
+		result, err := k.applyBatch(ctx, w, part)
+		switch {
+		case err != nil:
+			return result, err
+		case result.Cursor < part.Through:
+			return result, errLacksEpoch
+		case !part.IsPartial && w.hasHeldRow && !w.holdsNewValues:
+			// A row that conflicted only with the previous version of a later part's row fits now.
+			return result, w.storeHeldRows(ctx, listLogShards(k.store, part.Log))
+		case !part.IsPartial:
+			return result, nil
+		}
+		// The queued statements refer to the part's memory. The server also ends a transaction that sends none.
+		w.Batch.Queue("SELECT")
+		if err := w.Flush(ctx); err != nil {
+			return result, err
+		}
+		clear(w.PlainKeys)
+		if err := readNextPart(); err != nil {
+			return result, err
+		}
+	}
+}

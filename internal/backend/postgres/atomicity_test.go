@@ -1,0 +1,151 @@
+package postgres_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+)
+
+// ledgerRowCount rows of one account are larger than a page, a batch and half of the reader's memory.
+const ledgerRowCount = 5000
+
+// ledgerSplit has one account in each shard, and a combined copy. Each transaction keeps the sum of balance in each
+// account, and the sum of credit in the whole table.
+type ledgerSplit struct {
+	*split
+	combined *pgxpool.Pool
+}
+
+func newLedgerSplit(t *testing.T, alterations string) ledgerSplit {
+	s := newSplit(t, "ledger", "account_id", fmt.Sprintf(`
+		CREATE TABLE ledger (account_id int, id int, balance int NOT NULL, credit int NOT NULL, note text,
+			PRIMARY KEY (account_id, id));
+		INSERT INTO ledger SELECT account_id, id, 0, 0, repeat(md5(id::text), 32)
+			FROM unnest(ARRAY[%d, %d]) account_id, generate_series(1, %d) id; %s`,
+		findShardKey(0, 0), findShardKey(1, 0), ledgerRowCount, alterations))
+	url := requireServer(t, getSharedServer).createDatabase(t)
+	options := postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount}
+	s.topology.AddCombinedCopy("bi", openCopy(t, options, s.total))
+	return ledgerSplit{s.start(), s.connect(url)}
+}
+
+// checkSums reads every table until stop is called, and fails the test at a sum that no commit has left.
+func (s ledgerSplit) checkSums() (stop func()) {
+	const balances = "SELECT coalesce(max(abs(sum)), 0) FROM (SELECT sum(balance) FROM ledger GROUP BY account_id) sums"
+	ctx, cancel := context.WithCancel(s.ctx)
+	var readers sync.WaitGroup
+	for name, pool := range map[string]*pgxpool.Pool{
+		"total": s.source, "shard/0": s.shards[0], "shard/1": s.shards[1], "copy": s.combined,
+	} {
+		query := "SELECT (" + balances + "), 0"
+		if !strings.HasPrefix(name, "shard") {
+			query = "SELECT (" + balances + "), sum(credit) FROM ledger"
+		}
+		readers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+				var balance, credit int
+				if err := pool.QueryRow(s.ctx, query).Scan(&balance, &credit); err != nil || balance != 0 || credit != 0 {
+					s.Errorf("%s has the sums %d of balance and %d of credit, and error %v; expected 0", name, balance, credit, err)
+					return
+				}
+			}
+		})
+	}
+	stop = func() {
+		cancel()
+		readers.Wait()
+	}
+	s.Cleanup(stop)
+	return stop
+}
+
+// transfer commits one random transaction on the write side, unless a handoff refuses it.
+func (s ledgerSplit) transfer(random *rand.Rand) (isCommitted bool) {
+	shard, rowCount := random.IntN(shardCount), []int{1, 1, 1, 3, 3, 40, 40, 400, ledgerRowCount / 2}[random.IntN(9)]
+	first := 1 + random.IntN(ledgerRowCount-2*rowCount+1)
+	update := func(column string, shard, amount, first int) string {
+		return fmt.Sprintf("UPDATE ledger SET %[1]s = %[1]s + %d WHERE account_id = %d AND id >= %d AND id < %d;",
+			column, amount, findShardKey(shard, 0), first, first+rowCount)
+	}
+	amount := 1 + random.IntN(100)
+	withinAccount := update("balance", shard, amount, first) + update("balance", shard, -amount, first+rowCount)
+	acrossAccounts := update("credit", shard, amount, first) + update("credit", 1-shard, -amount, first)
+	commit := func(pool *pgxpool.Pool, statements string) bool {
+		return pgx.BeginFunc(s.ctx, pool, func(tx pgx.Tx) error {
+			_, err := tx.Exec(s.ctx, statements)
+			return err
+		}) == nil
+	}
+	return commit(s.source, withinAccount+acrossAccounts) || commit(s.shards[shard], withinAccount)
+}
+
+// terminateSinkSessions ends the open transactions of tablesplit in the database of pool.
+func (s *split) terminateSinkSessions(pool *pgxpool.Pool) {
+	s.exec(pool, `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+		WHERE datname = current_database() AND application_name = $1 AND backend_xid IS NOT NULL`, s.getMetadata())
+}
+
+func TestSumsAreInvariantUnderReaderRestartsAndHandoffs(t *testing.T) {
+	const seed = 20
+	s := newLedgerSplit(t, "")
+	stopChecking := s.checkSums()
+	transfers, faults := rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
+	// runBesideTransfers calls action while count transfers commit.
+	runBesideTransfers := func(count int, action func()) {
+		var writer sync.WaitGroup
+		var isStarted atomic.Bool
+		writer.Go(func() {
+			for count > 0 && s.ctx.Err() == nil {
+				if s.transfer(transfers) {
+					count--
+					isStarted.Store(true)
+				}
+			}
+		})
+		defer writer.Wait()
+		for !isStarted.Load() && s.ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(time.Duration(faults.IntN(400)) * time.Millisecond)
+		action()
+	}
+	for round := range 4 {
+		runBesideTransfers(12, func() {
+			s.stopStreams()
+			s.startStreams()
+		})
+		runBesideTransfers(12, func() {
+			for _, pool := range []*pgxpool.Pool{s.source, s.shards[0], s.shards[1], s.combined} {
+				s.terminateSinkSessions(pool)
+			}
+		})
+		runBesideTransfers(12, func() { s.handOff(round%2 == 0) })
+	}
+	s.assertConverged()
+	stopChecking()
+	if rejoinCount := s.countRejoins(); rejoinCount > 0 {
+		t.Fatalf("the sinks rejoined the log %d times, expected no repair", rejoinCount)
+	}
+}
+
+// The first parts conflict with the old values of the last, so the sink holds their rows within its transaction.
+func TestLargeTransactionThatExchangesUniqueValuesIsAppliedInOneCommit(t *testing.T) {
+	s := newLedgerSplit(t, `ALTER TABLE ledger ADD code int; UPDATE ledger SET code = id;
+		ALTER TABLE ledger ADD UNIQUE (account_id, code) DEFERRABLE`)
+	stopChecking := s.checkSums()
+	// Only the rows from 3000 on get other codes, so the first violation is in a later part.
+	s.exec(s.source, `UPDATE ledger SET balance = CASE WHEN id <= $1 / 2 THEN 1 ELSE -1 END,
+		code = CASE WHEN id < 3000 THEN id ELSE 3000 + $1 - id END`, ledgerRowCount)
+	s.assertConverged()
+	stopChecking()
+}
