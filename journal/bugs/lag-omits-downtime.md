@@ -6,5 +6,6 @@
 - **Cause:** A lag without a reader counts from when the controller notices that. On PostgreSQL a change counts from its
   decoding, however long it has waited in the WAL. A client's cached lag does not grow.
 - **Attempt:** Heartbeats carried the time of the controller's last measurement, each node saved it, and the WAL's backlog
-  outlived a tail. Its own tests passed, but it was not tested enough to be merged. The bug is open.
-- **Test:** `lag-seconds-after-outage.py` in `test/knownbugs`, by a model that checked recorded histories.
+  outlived a tail. Its own tests passed, but it was not tested enough to be merged.
+- **Fix:** See [stopped streams](../stopped-streams.md).
+- **Tests:** `TestSilentLogLagsOnlyIfItOwnsAShard`, `TestLagIncludesAnOutageOfTheWriteSideAndTheController`.

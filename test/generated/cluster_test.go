@@ -207,7 +207,7 @@ func (d *deployment) runCommand(commandLine string) string {
 
 // slowHandoffError matches the refusals that depend on the machine's speed, of which this test asserts nothing.
 var slowHandoffError = regexp.MustCompile(
-	`is more than \S+ behind|the reverse stream from \S+ to \S+ has not started|` +
+	`is more than \S+ behind|the reverse stream from \S+ to \S+ (has not started|is not running)|` +
 		`did not apply the fence within|aborted the fence|stayed open for over|is held back until`)
 
 // runHandoff runs a cutover or a rollback, and repeats it after a slowHandoffError.

@@ -12,6 +12,5 @@ var knownBugs = []knownBug{
 	{script: "capture/unrouted-insert-misses-moved-rows.py", dependsOnTiming: true},
 	{script: "postgresql/dropped-column-shows-default.py", dependsOnTiming: true},
 	{script: "recovery/search-shows-null-during-drop.py", dependsOnTiming: true},
-	{script: "recovery/lag-seconds-after-outage.py", dependsOnTiming: true},
 	{script: "upgrade/migration-skips-shards.py", dependsOnTiming: true},
 }

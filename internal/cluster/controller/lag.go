@@ -36,7 +36,7 @@ func (c *Client) ComputeLags() routing.Lags {
 	now := time.Now()
 	lags := c.state.LagStarts.ComputeLags(now)
 	mayBeStarted := c.state.IsStarted || c.state.isAborting() || c.state.Revision == 0
-	if elapsed := now.Sub(c.lastContactTime); mayBeStarted && elapsed > nodeTimeout+lagResolution {
+	if elapsed := now.Sub(c.lastContactTime); mayBeStarted && elapsed > outageTimeout {
 		lags[routing.AllSinks] = max(lags[routing.AllSinks], elapsed)
 	}
 	return lags

@@ -42,6 +42,7 @@ func (s *Service) RunPlacement(ctx context.Context) {
 func (s *Service) reconcilePlacement(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
 	defer cancel()
+	outageErr := s.recordOutage(ctx)
 	description, err := s.Describe(ctx, 0)
 	wasLeading := s.isLeading
 	if s.isLeading = err == nil; err != nil {
@@ -53,7 +54,7 @@ func (s *Service) reconcilePlacement(ctx context.Context) error {
 		s.readerMeters.Restore(description.State.Weights.Readers)
 	}
 	state, reports := description.State, s.fetchReaderLoads(ctx, description)
-	return errors.Join(s.recordLags(ctx, state, reports), s.placeReplicas(ctx, description),
+	return errors.Join(outageErr, s.recordLags(ctx, state, reports), s.placeReplicas(ctx, description),
 		s.balanceReaders(ctx, state, reports), s.saveWeights(ctx, state.Weights))
 }
 

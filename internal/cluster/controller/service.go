@@ -74,7 +74,9 @@ func (h NodeHealth) IsAlive() bool { return h.Silence < nodeTimeout && !h.IsStop
 type Service struct {
 	cluster *config.Config
 	host    *replication.Host
-	logger  *slog.Logger
+	// client is that of the same node.
+	client *Client
+	logger *slog.Logger
 
 	// isLeading and reconciler, apart from its Gate, belong to RunPlacement.
 	isLeading    bool
@@ -87,8 +89,11 @@ type Service struct {
 }
 
 // NewService registers the controller's methods.
-func NewService(cluster *config.Config, host *replication.Host, server *rpc.Server, pool *rpc.Pool, logger *slog.Logger) *Service {
-	s := &Service{cluster: cluster, host: host, logger: logger, health: map[string]NodeHealth{}, reconciler: newReconciler(cluster, pool, logger)}
+func NewService(client *Client, host *replication.Host, server *rpc.Server, logger *slog.Logger) *Service {
+	s := &Service{
+		cluster: client.cluster, host: host, client: client, logger: logger, health: map[string]NodeHealth{},
+		reconciler: newReconciler(client.cluster, client.router.Pool(), logger),
+	}
 	server.Handle(methodHeartbeat, rpc.RightNode, rpc.ServeJSON(s.serveHeartbeat))
 	server.Handle(methodSubmit, rpc.RightNode, rpc.ServeJSON(func(ctx context.Context, _ string, body json.RawMessage) (admin.Empty, error) {
 		var command Command
@@ -171,6 +176,9 @@ func (s *Service) serveHeartbeat(ctx context.Context, _ string, heartbeat Heartb
 		if err := s.Submit(ctx, Command{RegisterNode: &heartbeat.Node}); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.recordOutage(ctx); err != nil {
+		return nil, err
 	}
 	if err := s.raiseClusterVersion(ctx, current.State); err != nil {
 		return nil, err

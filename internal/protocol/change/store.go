@@ -113,7 +113,8 @@ type ExclusiveLog interface {
 
 // DecodedLog is a Log whose changes get their positions only when Tail reads them, so that no head reveals a backlog.
 type DecodedLog interface {
-	// GetTailLag returns the age of the oldest change that the running Tail may have yet to deliver. It performs no I/O.
+	// GetTailLag returns the age of the oldest change that Tail may have yet to deliver. It grows while no Tail runs,
+	// and is the highest Duration until one has caught up. It performs no I/O.
 	GetTailLag() time.Duration
 	// CheckCursor takes a sink's cursor, and a Head that was read after it. If the log does not have that position,
 	// now or when a Tail reaches it, every sink has to rejoin.

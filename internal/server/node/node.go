@@ -177,6 +177,8 @@ func (n *node) startTransport() error {
 	}
 	file := n.controller.OpenVerifyRevisionFile(filepath.Join(n.directory, "verify-revision"))
 	n.startLoop(func(ctx context.Context) { file.Run(ctx, n.logger) })
+	contactFile := n.controller.OpenContactFile(filepath.Join(n.directory, "controller-contact"))
+	n.startLoop(func(ctx context.Context) { contactFile.Run(ctx, n.logger) })
 	layout := n.controller.Router().Routes().ComputeLayout()
 	layout.SettingsHash = n.cluster.HashLayout()
 	n.pool.SetLayout(layout)

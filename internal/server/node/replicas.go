@@ -56,7 +56,7 @@ func (n *node) startReplicas() error {
 		opened.index.Register(n.server, n.host)
 	}
 	if n.self.HasRole(config.RoleController) {
-		service := controller.NewService(n.cluster, n.host, n.server, n.pool, n.logger)
+		service := controller.NewService(n.controller, n.host, n.server, n.logger)
 		n.startLoop(service.Run)
 		n.startLoop(service.RunPlacement)
 	}

@@ -45,6 +45,9 @@ func (s *Service) serveHandoff(ctx context.Context, principal string, request ad
 	outcome, err := handoff.Run(ctx, s.Topology.WithGeneration(state.SplitGeneration), handoff.Request{
 		Shards: request.Shards, ToShards: request.ToShards, DryRun: request.DryRun, CommandGeneration: state.LastGeneration,
 		RelaxConstraints: request.RelaxConstraints,
+		CheckReverseStreams: func(ctx context.Context, shards []int) error {
+			return s.waitForReverseStreams(ctx, shards, request.ToShards)
+		},
 	})
 	result.MaxStallSeconds = outcome.MaxStall.Seconds()
 	for _, shard := range outcome.Shards {
@@ -123,6 +126,9 @@ func (s *Service) assessHandoff(ctx context.Context, o *observation, status *adm
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
 		request := handoff.Request{ToShards: toShards, CommandGeneration: o.State.LastGeneration}
+		request.CheckReverseStreams = func(_ context.Context, shards []int) error {
+			return findReaders(o.State, o.reports).checkReverseStreams(shards, toShards)
+		}
 		err = handoff.Check(ctx, s.Topology.WithGeneration(o.State.SplitGeneration), request)
 	}
 	if err != nil {

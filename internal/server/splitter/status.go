@@ -192,14 +192,7 @@ func addSinks(status *admin.Status, o *observation) {
 
 // addLogs adds each log with its current reader, and the lags that the reader measures.
 func (s *Service) addLogs(status *admin.Status, o *observation) {
-	readers, sinkIndexes := map[change.LogID]*stream.Status{}, map[string]int{}
-	for _, result := range o.reports {
-		for i, reader := range result.Readers {
-			if o.State.Leases[controller.GetReaderLease(reader.Log)].Term == reader.Term {
-				readers[reader.Log] = &result.Readers[i]
-			}
-		}
-	}
+	readers, sinkIndexes := findReaders(o.State, o.reports), map[string]int{}
 	for i, sink := range status.Sinks {
 		sinkIndexes[sink.Name] = i
 	}

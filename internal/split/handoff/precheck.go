@@ -93,15 +93,21 @@ func endCutover(ctx context.Context, topology *change.Topology, result Result, r
 }
 
 func checkConditions(ctx context.Context, topology *change.Topology, transfers []*transfer, request Request) error {
-	checker, isChecker := topology.GetStore(change.TotalLog).(Checker)
-	if !isChecker {
-		return nil
-	}
 	request.Shards = nil
 	for _, transfer := range transfers {
 		if transfer.phase == phaseFence && transfer.err == nil {
 			request.Shards = append(request.Shards, transfer.result.Shard)
 		}
+	}
+	// This comes first, because a Checker may drop constraints.
+	if request.CheckReverseStreams != nil && len(request.Shards) > 0 {
+		if err := request.CheckReverseStreams(ctx, request.Shards); err != nil {
+			return failure.New(failure.Refused, "the shards cannot be moved now; %v", err)
+		}
+	}
+	checker, isChecker := topology.GetStore(change.TotalLog).(Checker)
+	if !isChecker {
+		return nil
 	}
 	if err := checker.CheckHandoff(ctx, request); err != nil {
 		return failure.New(failure.Refused, "%v", err)

@@ -35,6 +35,9 @@ type Request struct {
 	RelaxConstraints bool
 	// CommandGeneration is at least the generation of each command before the verify on which a cutover relies.
 	CommandGeneration uint64
+	// CheckReverseStreams returns nil if a running reader feeds the old write side of each of shards from the new one's
+	// log. A stored cursor shows only that a reader once did. It is nil for a caller that runs the readers itself.
+	CheckReverseStreams func(ctx context.Context, shards []int) error
 }
 
 // Result describes what Run did.

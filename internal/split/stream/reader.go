@@ -79,10 +79,11 @@ type Reader struct {
 	head uint64
 	// reserved is the highest position that reservePosition has reserved.
 	reserved uint64
-	// initialHead is the first head that the reader learned, once hasHead is set.
+	// initialHead is the last position that may be older than the reader, once hasHead is set.
 	initialHead   uint64
 	hasHead       bool
 	arrivals      timeline
+	liveness      logLiveness
 	memoryBytes   int64
 	inFlightBytes int64
 	// spillDone is closed when the running spill ends. It is nil if none is running.
@@ -107,6 +108,7 @@ func NewReader(options Options) *Reader {
 		logger:           cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("log", options.Log.String()),
 		store:            options.Topology.GetStore(options.Log),
 		followersByShard: map[int][]*follower{},
+		liveness:         newLogLiveness(time.Now()),
 		cursorAdvanced:   wait.NewSignal(),
 		detachedChanged:  wait.NewSignal(),
 	}
@@ -135,6 +137,7 @@ func (r *Reader) Run(ctx context.Context) error {
 	defer cancel(nil)
 	defer r.registerMetrics()()
 
+	r.startProbes(ctx)
 	// The hold precedes every Join (R3). It stays at 0 until the cursor of every sink is known.
 	r.retry(ctx, "hold the log", func(ctx context.Context) error { return r.store.Retain(ctx, 0) })
 	r.refreshHead(ctx)
@@ -238,12 +241,13 @@ func (r *Reader) advanceHead(position uint64) {
 	if position <= r.head {
 		return
 	}
-	writtenAt := time.Now()
-	if r.lastError != "" {
-		writtenAt = r.failedAt // the earliest time at which these records can have been written
+	now := time.Now()
+	age, isInherited := r.measureUnreadAge(now)
+	if isInherited {
+		r.initialHead = position
 	}
 	r.head = position
-	r.arrivals.add(position, writtenAt)
+	r.arrivals.add(position, now.Add(-age))
 }
 
 func (r *Reader) retainLowestCursor(ctx context.Context) {

@@ -30,8 +30,7 @@ type SinkStatus struct {
 	IsPaused    bool   `json:"is_paused"`
 	Cursor      uint64 `json:"cursor"`
 	// Lag is the time since the reader learned of the first position after Cursor, or 0 if there is none.
-	// While the log cannot be read, it is at least the time since that began. It is also at least the lag of a
-	// change.DecodedLog.
+	// It is at least the age of the oldest change that the reader may not have read yet.
 	Lag time.Duration `json:"lag"`
 	// IsLagInherited means that the sink may lack changes from before the reader started, which are older than Lag.
 	IsLagInherited bool `json:"is_lag_inherited,omitempty"`
@@ -50,8 +49,10 @@ type SinkStatus struct {
 func (r *Reader) GetStatus() Status {
 	status := Status{Log: r.options.Log, Term: r.options.Term, SpoolBytes: r.spool.getUsedBytes(), Sinks: make([]SinkStatus, len(r.followers))}
 	r.mutex.Lock()
-	status.Head, status.MemoryBytes, status.TailedCount, status.LastError = r.head, r.memoryBytes, r.tailedCount, cmp.Or(r.lastError, r.spoolError)
+	status.Head, status.MemoryBytes, status.TailedCount = r.head, r.memoryBytes, r.tailedCount
 	now := time.Now()
+	status.LastError = cmp.Or(r.lastError, r.describeSilence(now), r.spoolError)
+	unreadAge, isUnreadInherited := r.measureUnreadAge(now)
 	for i, f := range r.followers {
 		status.Sinks[i] = SinkStatus{
 			Name: f.target.Name, IsConnected: f.isConnected, Cursor: f.cursor, Lag: r.arrivals.computeLag(f.cursor, now), LastError: f.lastError,
@@ -61,17 +62,11 @@ func (r *Reader) GetStatus() Status {
 		if f.cursor < f.regression.through {
 			status.Sinks[i].Lag = max(status.Sinks[i].Lag, now.Sub(f.regression.time))
 		}
-		if r.lastError != "" {
-			status.Sinks[i].Lag = max(status.Sinks[i].Lag, now.Sub(r.failedAt))
-		}
+		status.Sinks[i].Lag = max(status.Sinks[i].Lag, unreadAge)
+		status.Sinks[i].IsLagInherited = status.Sinks[i].IsLagInherited || isUnreadInherited
 	}
 	r.mutex.Unlock()
-	var tailLag time.Duration
-	if log, isDecoded := r.store.(change.DecodedLog); isDecoded {
-		tailLag = log.GetTailLag()
-	}
 	for i, f := range r.followers {
-		status.Sinks[i].Lag = max(status.Sinks[i].Lag, tailLag)
 		status.Sinks[i].IsPaused = f.isPaused()
 	}
 	return status

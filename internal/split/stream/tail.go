@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
@@ -169,6 +170,7 @@ func (r *Reader) dispatchPage(page *change.Page) {
 	r.advanceHead(page.Through)
 	r.tailedCount += uint64(len(page.Records))
 	r.lastError = ""
+	r.liveness.recordPage(time.Now())
 	pageUrgency := urgencyLow
 	for i := range page.Records {
 		record := &page.Records[i]

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ type walBacklog struct {
 	passed  pglogrepl.LSN
 	// pollStart is the start of the first poll since the last one that the server answered, or zero.
 	pollStart time.Time
+	// hasCaughtUp is false until a tail has delivered everything that the WAL had at some time.
+	hasCaughtUp bool
 }
 
 // GetTailLag implements change.DecodedLog.
@@ -40,6 +43,9 @@ func (l *LogTailer) GetTailLag() time.Duration { return l.backlog.getLag() }
 func (b *walBacklog) getLag() time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if !b.hasCaughtUp {
+		return math.MaxInt64
+	}
 	since := b.pollStart
 	if len(b.samples) > 0 {
 		since = b.samples[0].time
@@ -66,6 +72,8 @@ func (b *walBacklog) addSample(lsn pglogrepl.LSN) {
 		b.samples[maxWALSampleCount-1].lsn = lsn
 	} else if lsn > b.passed {
 		b.samples = append(b.samples, walSample{lsn, b.pollStart})
+	} else {
+		b.hasCaughtUp = true
 	}
 	b.pollStart = time.Time{}
 }
@@ -75,13 +83,28 @@ func (b *walBacklog) advanceTo(lsn pglogrepl.LSN) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.passed = lsn
+	b.hasCaughtUp = b.hasCaughtUp || len(b.samples) > 0 && b.samples[0].lsn <= lsn
 	b.samples = slices.DeleteFunc(b.samples, func(sample walSample) bool { return sample.lsn <= lsn })
 }
 
+// clearSamples records that the log has nothing to deliver.
 func (b *walBacklog) clearSamples() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.samples, b.passed, b.pollStart = nil, 0, time.Time{}
+	b.samples, b.passed, b.pollStart, b.hasCaughtUp = nil, 0, time.Time{}, true
+}
+
+// endSession keeps the time of the oldest sample for the next session, whose server may have other LSNs.
+// The lag grows until that session has caught up.
+func (b *walBacklog) endSession() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.samples) > 0 {
+		b.pollStart = b.samples[0].time
+	} else if b.pollStart.IsZero() {
+		b.pollStart = time.Now()
+	}
+	b.samples, b.passed = nil, 0
 }
 
 // pollServer samples the end of the WAL until ctx ends, or until the server has another numbering than numberingID.

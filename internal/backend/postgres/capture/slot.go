@@ -100,9 +100,6 @@ var renewalPermit = make(chan struct{}, 1)
 // renewSlot moves a dormant log's slot to the end of the WAL. pg_replication_slot_advance would read all that WAL,
 // so it copies a new temporary slot instead. The log is never without a slot, whenever the shard becomes an owner.
 func (r *ReplicationSlot) renewSlot(ctx context.Context) error {
-	if err := r.EnsureSlot(ctx); err != nil {
-		return err
-	}
 	select {
 	case renewalPermit <- struct{}{}:
 	case <-time.After(dormantPollInterval):
@@ -136,9 +133,13 @@ func (r *ReplicationSlot) renewSlot(ctx context.Context) error {
 	return err
 }
 
-var errNotDormant = errors.New("the log is no longer dormant")
+var (
+	errNotDormant = errors.New("the log is no longer dormant")
+	errSlotLost   = errors.New("the log has lost its replication slot")
+)
 
-// createWhileDormant creates a temporary slot, or returns errNotDormant as soon as the shard is an owner.
+// createWhileDormant creates a temporary slot, or returns errNotDormant as soon as the shard is an owner, and
+// errSlotLost as soon as the slot that it renews is lost.
 // The creation waits for the open transactions of the whole server, which must not delay the stream after a cutover.
 func (r *ReplicationSlot) createWhileDormant(ctx context.Context, connection *pgx.Conn, slotName string) error {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -149,6 +150,8 @@ func (r *ReplicationSlot) createWhileDormant(ctx context.Context, connection *pg
 			state, err := r.Store.States.ReadState(r.Store.Lifetime, r.Store.Shards)
 			if err == nil && state.Owns(&state.Shards[0]) {
 				cancel(errNotDormant)
+			} else if r.isSlotLost(r.Store.Lifetime) {
+				cancel(errSlotLost)
 			}
 		}
 	})
@@ -157,6 +160,15 @@ func (r *ReplicationSlot) createWhileDormant(ctx context.Context, connection *pg
 	batch.Queue("SELECT pg_create_logical_replication_slot($1, 'pgoutput', temporary => true)", slotName)
 	err := connection.SendBatch(ctx, batch).Close()
 	return cmp.Or(context.Cause(ctx), err)
+}
+
+// isSlotLost returns false if the server does not answer.
+func (r *ReplicationSlot) isSlotLost(ctx context.Context) bool {
+	s, isUsable := r.Store, false
+	err := s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) error {
+		return connection.QueryRow(ctx, s.Expand("SELECT "+meta.HasUsableSlot)).Scan(&isUsable)
+	})
+	return err == nil && !isUsable
 }
 
 // EnsureSlot creates the slot, or replaces one that the server has invalidated. A failure takes no position.

@@ -63,9 +63,9 @@ func (l *LogTailer) Tail(ctx context.Context, after uint64, receive func(change.
 	mirror.Go(func() { tabledef.MirrorPartitionsContinuously(ctx, l.Store) })
 	defer mirror.Wait()
 	defer cancel()
-	defer l.backlog.clearSamples()
+	defer l.backlog.endSession()
 	for {
-		l.backlog.clearSamples()
+		l.backlog.endSession()
 		err := l.waitWhileDormant(ctx, delivered.Load(), receive)
 		if err == nil {
 			err = l.tailSlot(ctx, &delivered, func(page change.Page) error {
@@ -88,6 +88,7 @@ func (l *LogTailer) Tail(ctx context.Context, after uint64, receive func(change.
 
 func (l *LogTailer) waitWhileDormant(ctx context.Context, position uint64, receive func(change.Page) error) error {
 	s := l.Store
+	hasSlot := false
 	// The random start spreads the shards' renewals over the interval.
 	for lastRenewal := time.Now().Add(-rand.N(slotRenewalInterval)); ; {
 		l.backlog.beginPoll()
@@ -98,8 +99,15 @@ func (l *LogTailer) waitWhileDormant(ctx context.Context, position uint64, recei
 		if err != nil || !isDormant(state, position) || position >= state.Head+change.MinJump && needsSlot(state) {
 			return err
 		}
-		l.backlog.clearSamples()
 		isRenewing := time.Since(lastRenewal) >= slotRenewalInterval
+		// The wait for a new slot counts as lag, because the shard cannot become a write side without one.
+		if needsSlot(state) && (isRenewing || !hasSlot) {
+			if err := l.Slot.EnsureSlot(ctx); err != nil && !conn.HasSQLState(err, conn.LockNotAvailable) {
+				return err
+			}
+			hasSlot = true
+		}
+		l.backlog.clearSamples()
 		if isRenewing && needsSlot(state) {
 			if err := l.Alterations.CheckDescription(ctx); err != nil {
 				return err
@@ -109,7 +117,9 @@ func (l *LogTailer) waitWhileDormant(ctx context.Context, position uint64, recei
 				!conn.HasSQLState(err, conn.LockNotAvailable) {
 				return err
 			}
-			if err := l.Slot.renewSlot(ctx); err != nil && !conn.HasSQLState(err, conn.LockNotAvailable) {
+			err := l.Slot.renewSlot(ctx)
+			hasSlot = !errors.Is(err, errSlotLost)
+			if err != nil && hasSlot && !conn.HasSQLState(err, conn.LockNotAvailable) {
 				return err
 			}
 			lastRenewal = time.Now()

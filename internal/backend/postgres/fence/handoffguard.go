@@ -38,6 +38,9 @@ type HandoffGuard struct {
 // CheckHandoff implements handoff.Checker for the total table.
 func (g *HandoffGuard) CheckHandoff(ctx context.Context, request handoff.Request) error {
 	s := g.Store
+	if err := g.requireSlots(ctx, request); err != nil {
+		return err
+	}
 	if request.ToShards {
 		return g.checkCutover(ctx, request)
 	} else if len(request.Shards) == 0 {
