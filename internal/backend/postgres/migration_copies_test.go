@@ -124,3 +124,19 @@ func TestRestoredCombinedCopyGetsEveryMigrationThatItHasLost(t *testing.T) {
 	s.assertQuery(reports, `SELECT array_agg(column_name ORDER BY ordinal_position) FROM information_schema.columns
 		WHERE table_name = 'scans'`, "{account,code,price}")
 }
+
+func TestCombinedCopyResumesAfterAChangeOfAColumnType(t *testing.T) {
+	s := newShipmentsSplit(t)
+	url := requireServer(t, getSharedServer).createDatabase(t)
+	s.topology.AddCombinedCopy("bi",
+		openCopy(t, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount}, s.total))
+	combinedCopy := s.start().connect(url)
+	for _, table := range append(s.shards, s.source, combinedCopy) {
+		s.exec(table, "ALTER TABLE shipments ALTER note TYPE varchar(40) USING upper(note)")
+		s.exec(table, "SELECT "+s.getMetadata()+".resume_stream()")
+	}
+	s.exec(s.source, "INSERT INTO shipments VALUES (1000, 1, 'later')")
+	s.waitForQuery(combinedCopy, "SELECT array_agg(DISTINCT note COLLATE \"C\") FROM shipments", "{LOADED,later}")
+	s.assertQuery(combinedCopy, "SELECT count(*) FROM pg_publication", "0")
+	s.assertConverged()
+}

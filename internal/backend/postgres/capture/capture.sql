@@ -104,6 +104,11 @@ $body$;
 -- The sinks rejoin and are repaired.
 CREATE OR REPLACE FUNCTION {meta}.resume_stream() RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
+  -- A combined copy has no log, and so no fence, publication or slot.
+  IF NOT {has_log} THEN
+    PERFORM {meta}.accept_definition();
+    RETURN;
+  END IF;
   -- Without its fence, the table may have taken writes for a shard of which it is a sink.
   UPDATE {meta}.store SET needs_repair = true WHERE has_fence AND NOT {meta}.is_fence_enabled();
   PERFORM {meta}.restore_capture();

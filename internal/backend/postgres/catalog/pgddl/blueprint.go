@@ -54,8 +54,9 @@ type object struct {
 	// Name is unique in a table, and the same in every database.
 	Name  string
 	Phase Phase
-	// Definition is equivalent if the objects behave alike.
+	// Definition is equal if the objects behave alike, once Installer.alignExpressions has run.
 	Definition string
+	expressionList
 	// IsOptional means that the table stores, accepts and shows the same rows without the object.
 	IsOptional bool
 	// Create also replaces another definition if Drop is empty.
@@ -174,8 +175,15 @@ func (b *Blueprint) querySharedObjects(ctx context.Context, connection *pgx.Conn
 	return pgtable.QueryValues[object](ctx, connection, sharedObjectsQuery, b.dependencies.references, b.isCombined)
 }
 
+// indexExpressions is SQL for the Expressions of the index with OID index_oid.
+const indexExpressions = `ARRAY(SELECT text FROM pg_index x, LATERAL (
+    SELECT position, pg_get_indexdef(index_oid, position, false) FROM generate_series(1, indnkeyatts) position
+      WHERE indkey[position - 1] = 0
+    UNION ALL SELECT NULL, pg_get_expr(indpred, indrelid) WHERE indpred IS NOT NULL) part(position, text)
+  WHERE x.indexrelid = index_oid ORDER BY position)`
+
 func (b *Blueprint) queryTableObjects(ctx context.Context, connection *pgx.Conn, tableOID uint32) ([]object, error) {
-	query := strings.NewReplacer("{trigger_clones}", triggerClones, "{is_trigger_enabled}", isTriggerEnabled,
+	query := strings.NewReplacer("{index_expressions}", indexExpressions, "{trigger_clones}", triggerClones, "{is_trigger_enabled}", isTriggerEnabled,
 		"{index_tree}", pgtable.BuildPartitionTree("i.indexrelid")).Replace(tableObjectsQuery)
 	return pgtable.QueryValues[object](ctx, connection, relationsClause+query, tableOID, b.isCombined)
 }

@@ -26,13 +26,18 @@ func (i *Installer) AlterColumns(
 	if err != nil {
 		return err
 	}
+	replacedNames, err := i.listReplacedVirtualColumns(ctx, actual)
+	if err != nil {
+		return err
+	}
 	collation, statements := i.Blueprint.database.planCollation(database)
 	preparationCount := len(statements)
 	alter := func(clause string) { statements = append(statements, "ALTER TABLE "+i.getTableName()+" "+clause) }
 	// A generated column follows the columns that it reads.
 	for _, column := range slices.Backward(actual.Columns) {
 		isObsolete := column.Generated != "" || slices.Contains(droppedNames, column.Name)
-		if expected := i.Blueprint.Table.FindColumn(column.Name); isObsolete && expected == nil || isVirtualColumnReplaced(&column, expected) {
+		expected := i.Blueprint.Table.FindColumn(column.Name)
+		if isObsolete && expected == nil || slices.Contains(replacedNames, column.Name) {
 			alter("DROP COLUMN " + pgtable.Quote(column.Name))
 		} else if column.Generated == "s" && expected.Generated == "" {
 			alter("ALTER COLUMN " + pgtable.Quote(column.Name) + " DROP EXPRESSION")
@@ -40,7 +45,7 @@ func (i *Installer) AlterColumns(
 	}
 	for _, column := range i.Blueprint.Table.Columns {
 		switch name, clause := pgtable.Quote(column.Name), buildColumnClause(column, collation); {
-		case actual.FindColumn(column.Name) != nil && !isVirtualColumnReplaced(actual.FindColumn(column.Name), &column):
+		case actual.FindColumn(column.Name) != nil && !slices.Contains(replacedNames, column.Name):
 		case column.Generated != "":
 			alter("ADD COLUMN " + clause + i.buildValueClause(column))
 		default:
@@ -63,8 +68,26 @@ func (i *Installer) AlterColumns(
 	return err
 }
 
-// isVirtualColumnReplaced reports whether the source has dropped a generated column, and added a virtual one with its name.
-func isVirtualColumnReplaced(actual, expected *pgtable.Column) bool {
-	return expected != nil && expected.Generated == "v" && actual.Generated != "" &&
-		(actual.SQLType != expected.SQLType || !areEquivalent(expected.Expression, actual.Expression))
+// listReplacedVirtualColumns returns the generated columns of actual that the source has dropped and added as virtual.
+func (i *Installer) listReplacedVirtualColumns(ctx context.Context, actual *pgtable.Table) (names []string, err error) {
+	describe := func(column *pgtable.Column) expressionList {
+		return expressionList{Expressions: []string{column.Expression}, Scope: i.getTableName()}
+	}
+	err = pgtable.WithPortableOutput(ctx, i.Connection, func() error {
+		for _, column := range actual.Columns {
+			expected := i.Blueprint.Table.FindColumn(column.Name)
+			if expected == nil || expected.Generated != "v" || column.Generated == "" {
+				continue
+			}
+			isEqual, err := i.areExpressionsEqual(ctx, describe(expected), describe(&column))
+			if err != nil {
+				return err
+			}
+			if !isEqual || column.SQLType != expected.SQLType {
+				names = append(names, column.Name)
+			}
+		}
+		return nil
+	})
+	return names, err
 }

@@ -42,7 +42,7 @@ func planIndexRenames(mismatches []mismatch) []string {
 		temporaryRenames = append(temporaryRenames, "ALTER "+existing.Address+" RENAME TO "+temporaryName)
 		finalRenames = append(finalRenames,
 			"ALTER "+addressPrefix+temporaryName+" RENAME TO "+strings.TrimPrefix(target.expected.Address, addressPrefix))
-		if !areEquivalent(target.expected.Definition, existing.Definition) {
+		if target.expected.Definition != existing.Definition {
 			finalRenames = append(finalRenames, target.expected.Create...)
 		}
 	}
@@ -64,6 +64,6 @@ func canReuseIndex(existing, expected *object) bool {
 	}
 	method, lacksConstraint := strings.CutSuffix(existing.Definition, " f")
 	isAttachable := len(expected.IndexBuilds) == 1 && len(expected.Create) == 1 // That of a partitioned table is not.
-	return areEquivalent(expected.Definition, existing.Definition) ||
+	return expected.Definition == existing.Definition ||
 		lacksConstraint && isAttachable && strings.HasPrefix(expected.Definition, method+" t")
 }

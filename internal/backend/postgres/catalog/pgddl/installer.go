@@ -256,8 +256,10 @@ func (i *Installer) readSharedObjects(ctx context.Context) (objects []object, er
 		return nil, nil
 	}
 	err = pgtable.WithPortableOutput(ctx, i.Connection, func() error {
-		objects, err = i.Blueprint.querySharedObjects(ctx, i.Connection)
-		return err
+		if objects, err = i.Blueprint.querySharedObjects(ctx, i.Connection); err != nil {
+			return err
+		}
+		return i.alignExpressions(ctx, i.Blueprint.sharedObjects, objects)
 	})
 	return objects, err
 }
@@ -273,8 +275,10 @@ func (i *Installer) readTableObjects(ctx context.Context) (objects []object, err
 		return nil, err
 	}
 	err = pgtable.WithPortableOutput(ctx, i.Connection, func() error {
-		objects, err = i.Blueprint.queryTableObjects(ctx, i.Connection, oid)
-		return err
+		if objects, err = i.Blueprint.queryTableObjects(ctx, i.Connection, oid); err != nil {
+			return err
+		}
+		return i.alignExpressions(ctx, i.Blueprint.tableObjects, objects)
 	})
 	return objects, err
 }

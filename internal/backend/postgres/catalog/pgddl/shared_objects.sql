@@ -64,7 +64,11 @@ SELECT object || jsonb_build_object('Phase', phase) FROM (
     'Create', statements || CASE WHEN catalog = 'pg_type' AND NOT $2 AND NOT has_type_privilege('public', oid, 'USAGE')
       THEN ARRAY[format('REVOKE ALL ON %s FROM PUBLIC', address)] END,
     'Address', address, 'Comment', obj_description(oid, catalog), 'Owner', pg_get_userbyid(owner),
-    'NeedsOwner', (SELECT prosecdef FROM pg_proc WHERE catalog = 'pg_proc' AND pg_proc.oid = statement.oid)) AS object
+    'NeedsOwner', (SELECT prosecdef FROM pg_proc WHERE catalog = 'pg_proc' AND pg_proc.oid = statement.oid)) || coalesce(
+    (SELECT jsonb_build_object('Expressions', ARRAY[pg_get_function_sqlbody(p.oid)], 'Signature', format(
+        '%I(%s) RETURNS %s', proname, pg_get_function_arguments(p.oid), pg_get_function_result(p.oid)))
+      FROM pg_proc p WHERE catalog = 'pg_proc' AND p.oid = statement.oid AND prosqlbody IS NOT NULL AND prokind = 'f'),
+    '{}') AS object
   FROM statement, pg_identify_object(catalog::regclass, oid, 0) identified
 
   UNION ALL SELECT phase, position, 0, jsonb_build_object('Name', 'schema ' || name, 'Address', 'SCHEMA ' || name,
@@ -87,7 +91,8 @@ SELECT object || jsonb_build_object('Phase', phase) FROM (
     format('ALTER TYPE %s ADD VALUE IF NOT EXISTS %L', name, enumlabel) addition
 
   UNION ALL SELECT phase, position, 1, jsonb_build_object('Name', kind || ' of type ' || name, 'Definition', clause,
-    'Create', ARRAY[format('ALTER DOMAIN %s %s', name, clause)])
+    'Create', ARRAY[format('ALTER DOMAIN %s %s', name, clause)],
+    'Expressions', regexp_match(clause, '^SET DEFAULT (.*)$'))
   FROM user_type, LATERAL (VALUES ('DEFAULT', coalesce('SET DEFAULT ' || pg_get_expr(typdefaultbin, 0), 'DROP DEFAULT')),
     ('NOT NULL', CASE WHEN typnotnull THEN 'SET' ELSE 'DROP' END || ' NOT NULL')) property(kind, clause) WHERE typtype = 'd'
 
@@ -110,6 +115,8 @@ SELECT object || jsonb_build_object('Phase', phase) FROM (
     'Definition', regexp_replace(pg_get_constraintdef(c.oid), ' NOT VALID$', ''),
     'Create', ARRAY[format('ALTER DOMAIN %s ADD CONSTRAINT %I %s', name, conname, pg_get_constraintdef(c.oid))],
     'Drop', format('ALTER DOMAIN %s DROP CONSTRAINT %I', name, conname),
-    'Address', format('CONSTRAINT %I ON DOMAIN %s', conname, name), 'Comment', obj_description(c.oid, 'pg_constraint'))
+    'Address', format('CONSTRAINT %I ON DOMAIN %s', conname, name), 'Comment', obj_description(c.oid, 'pg_constraint'),
+    'Expressions', ARRAY[pg_get_expr(conbin, 0)],
+    'Scope', format('(SELECT NULL::%s) domain(value)', format_type(typbasetype, typtypmod)))
   FROM user_type t JOIN pg_constraint c ON contypid = t.oid AND contype = 'c'
 ) objects ORDER BY position, rank

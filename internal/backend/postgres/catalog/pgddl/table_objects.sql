@@ -17,6 +17,10 @@
       UNION ALL SELECT refobjid FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
         WHERE adrelid = attrelid AND adnum = attnum AND refclassid = 'pg_class'::regclass))
     ORDER BY 1 LIMIT 1) sequence
+), column_expression(name, expression) AS (
+  SELECT CASE t.attgenerated WHEN '' THEN 'DEFAULT' ELSE 'the type or generation expression' END || t.suffix,
+    coalesce(shard_expression, t.expression) FROM table_column t LEFT JOIN sequence_column USING (attnum)
+  WHERE t.expression IS NOT NULL
 ), property(name, definition, statement, is_optional, is_in_combined) AS (
   SELECT 'the type or generation expression' || suffix,
     concat_ws(' ', format_type(atttypid, atttypmod), CASE WHEN attgenerated <> '' THEN expression END), '', false, false
@@ -78,7 +82,7 @@
   FROM user_trigger t, LATERAL {trigger_clones} WHERE clone.tgenabled = 'D'
 ), column_override AS (
   -- What a partition's column has instead of its parent's.
-  SELECT format('%s on column "%s"%s', kind, a.attname, r.suffix) AS name, level, clause, reversal,
+  SELECT format('%s on column "%s"%s', kind, a.attname, r.suffix) AS name, level, clause, reversal, own,
     format('ALTER TABLE %s ALTER %I ', r.name, a.attname) AS alteration
   FROM relation r JOIN pg_inherits ON inhrelid = r.oid
   JOIN pg_attribute a ON a.attrelid = r.oid AND a.attnum > 0 AND NOT a.attisdropped
@@ -104,18 +108,23 @@
 SELECT object FROM (
   -- An Installer never drops a partition, which may have rows.
   SELECT 1 AS rank, r.level, false AS is_in_combined, jsonb_build_object('Name', format('partition "%s"', r.relname),
-    'Phase', 'table', 'Definition', definition, 'Create', ARRAY[format('CREATE TABLE %s %s', r.name, definition)]
+    'Phase', 'table', 'Definition', definition, 'Create', ARRAY[format('CREATE TABLE %s %s', r.name, definition)],
+    'Expressions', ARRAY(SELECT pg_get_expr(partexprs, partrelid) FROM pg_partitioned_table
+      WHERE partrelid = r.oid AND partexprs IS NOT NULL), 'Scope', r.name
   ) AS object
   FROM relation r JOIN pg_inherits ON inhrelid = r.oid JOIN relation parent ON parent.oid = inhparent,
     concat_ws(' ', 'PARTITION OF', parent.name, pg_get_expr(r.relpartbound, r.oid),
       'PARTITION BY ' || pg_get_partkeydef(r.oid)) definition
 
   UNION ALL SELECT 2, 0, is_in_combined, jsonb_build_object('Name', name, 'Phase', 'table', 'Definition', definition,
-    'Create', array_remove(ARRAY[statement], NULL), 'IsOptional', is_optional) FROM property
+    'Create', array_remove(ARRAY[statement], NULL), 'IsOptional', is_optional,
+    'Expressions', array_remove(ARRAY[expression], NULL), 'Scope', (SELECT name FROM relation WHERE level = 0))
+  FROM property LEFT JOIN column_expression USING (name)
 
   -- The comment lets an Installer revert an override that the source no longer has.
   UNION ALL SELECT 2, level, false, jsonb_build_object('Name', name, 'Phase', 'table', 'Definition', clause,
-    'Create', ARRAY[alteration || clause], 'Drop', alteration || reversal, 'Comment', 'Created by tablesplit')
+    'Create', ARRAY[alteration || clause], 'Drop', alteration || reversal, 'Comment', 'Created by tablesplit',
+    'Expressions', ARRAY(SELECT own WHERE clause ^@ 'SET DEFAULT'))
   FROM column_override
 
   -- An index on a partitioned table cannot be built concurrently, but it attaches the equal indexes of its partitions.
@@ -131,8 +140,9 @@ SELECT object FROM (
       ELSE ARRAY[format('ALTER TABLE %s ADD CONSTRAINT %I %s', table_name, relname, pg_get_constraintdef(constraint_oid))] END,
     'Drop', CASE WHEN constraint_oid IS NULL THEN 'DROP INDEX IF EXISTS ' || name
       ELSE format('ALTER TABLE IF EXISTS %s DROP CONSTRAINT %I', table_name, relname) END,
-    'Address', 'INDEX ' || name, 'Comment', obj_description(indexrelid, 'pg_class'))
-  FROM secondary_index i, LATERAL (
+    'Address', 'INDEX ' || name, 'Comment', obj_description(indexrelid, 'pg_class'),
+    'Expressions', {index_expressions}, 'Scope', table_name)
+  FROM secondary_index i, CAST(indexrelid AS oid) index_oid, LATERAL (
     SELECT jsonb_agg(jsonb_build_object('Name', format('"{table schema}".%I', leaf.relname), 'Command', command,
         'Arguments', format('%I ON %s %s', leaf.relname, r.name, method))),
       array_agg(format('ALTER TABLE %s ADD UNIQUE USING INDEX %I %s', r.name, leaf.relname, deferrability))
@@ -148,8 +158,11 @@ SELECT object FROM (
     'Definition', regexp_replace(definition, ' NOT VALID$', ''),
     'Create', ARRAY[format('ALTER TABLE %s ADD CONSTRAINT %I %s', name, conname, definition)],
     'Drop', format('ALTER TABLE IF EXISTS %s DROP CONSTRAINT %I', name, conname),
-    'Address', format('CONSTRAINT %I ON %s', conname, name), 'Comment', obj_description(c.oid, 'pg_constraint'))
+    'Address', format('CONSTRAINT %I ON %s', conname, name), 'Comment', obj_description(c.oid, 'pg_constraint'),
+    'Expressions', CASE contype WHEN 'c' THEN ARRAY[pg_get_expr(conbin, conrelid)] WHEN 'x' THEN {index_expressions} END,
+    'Scope', name)
   FROM relation r JOIN pg_constraint c ON conrelid = r.oid AND coninhcount = 0 AND conparentid = 0,
+    CAST(conindid AS oid) index_oid,
     replace(pg_get_constraintdef(c.oid), format(' REFERENCES %s(', $1::regclass),
       format(' REFERENCES %s(', (SELECT name FROM relation WHERE level = 0))) definition
   WHERE contype IN ('c', 'x', 'f') OR contype = 'n' AND NOT convalidated
@@ -164,7 +177,8 @@ SELECT object FROM (
   UNION ALL SELECT 5, level, false, jsonb_build_object('Name', format('trigger "%s"%s', tgname, suffix), 'Phase', 'access',
     'Definition', array_to_string(statements, '; '), 'Create', statements, 'Drop', format('DROP TRIGGER %I ON %s', tgname, name),
     'Address', format('TRIGGER %I ON %s', tgname, name), 'Comment', obj_description(oid, 'pg_trigger'),
-    'IsDisabled', NOT is_enabled)
+    'IsDisabled', NOT is_enabled, 'Scope', format('%1$s old, %1$s new', name),
+    'Expressions', regexp_match(definition, ' FOR EACH (?:ROW|STATEMENT) WHEN \((.*)\) EXECUTE FUNCTION '))
   FROM user_trigger t, array_prepend(definition,
     ARRAY(SELECT statement FROM disabled_clone WHERE trigger_oid = t.oid ORDER BY relname)) statements
 
@@ -174,7 +188,9 @@ SELECT object FROM (
 
   UNION ALL SELECT 6, level, false, jsonb_build_object('Name', format('policy "%s"%s', polname, suffix), 'Phase', 'access',
     'Definition', definition, 'Create', ARRAY[definition], 'Drop', format('DROP POLICY %I ON %s', polname, name),
-    'Address', format('POLICY %I ON %s', polname, name), 'Comment', obj_description(p.oid, 'pg_policy'))
+    'Address', format('POLICY %I ON %s', polname, name), 'Comment', obj_description(p.oid, 'pg_policy'),
+    'Expressions', array_remove(ARRAY[pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)], NULL),
+    'Scope', name)
   FROM relation r JOIN pg_policy p ON polrelid = r.oid, concat_ws(' ', format('CREATE POLICY %I ON %s', polname, name),
     CASE WHEN NOT polpermissive THEN 'AS RESTRICTIVE' END, 'FOR',
     CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' ELSE 'ALL' END,

@@ -5,26 +5,6 @@ import (
 	"testing"
 )
 
-// The equivalent pairs are what PostgreSQL prints before and after it parses its own output.
-func TestDefinitionsAreComparedByMeaning(t *testing.T) {
-	for _, test := range []struct {
-		left, right string
-		expected    bool
-	}{
-		{"CHECK ((((a >= 1) AND (a <= 2)) AND b))", "CHECK (((a >= 1) AND (a <= 2) AND b))", true},
-		{"((s)::text = ANY ((ARRAY['a'::character varying, 'b'::character varying])::text[]))",
-			"((s)::text = ANY (ARRAY[('a'::character varying)::text, ('b'::character varying)::text]))", true},
-		{"((a OR b) AND c)", "(a OR (b AND c))", false},
-		{"((a + b) * c)", "(a + (b * c))", false},
-		{"(s = ANY (ARRAY['a'::text]))", "(s = ANY (ARRAY['b'::text]))", false},
-		{"'a  b'::text", "'a b'::text", false},
-	} {
-		if actual := areEquivalent(test.left, test.right); actual != test.expected {
-			t.Errorf("areEquivalent(%q, %q) is %t, expected %t", test.left, test.right, actual, test.expected)
-		}
-	}
-}
-
 const exampleBody = `BEGIN -- DELETE FROM commented
 	IF NEW.a IS DISTINCT FROM previous THEN RAISE 'cannot delete from quoted'; END IF;
 	SELECT Util.Compute(1) INTO total FROM ONLY rates JOIN "Zones" USING (id);
@@ -45,7 +25,6 @@ func FuzzReadSQL(f *testing.F) {
 	f.Add(exampleBody)
 	f.Add(`EXECUTE ''''; )) ARRAY[("`)
 	f.Fuzz(func(t *testing.T, text string) {
-		normalizeDefinition(text)
 		if slices.ContainsFunc(listBodyNames(text), func(name bodyName) bool { return name.Name == "" }) {
 			t.Fatalf("%q has an empty name", text)
 		}
