@@ -24,8 +24,7 @@ func (a *alteration) runOnce(ctx context.Context, script pgddl.Script, shardGran
 	} else if !a.isInstalled {
 		return errors.New("the table differs from the schema, as `tablesplit check` shows; " + ownAlterationAdvice)
 	}
-	text := strings.Join(script.Statements, ";\n")
-	hash := sha256.Sum256([]byte(text))
+	hash := sha256.Sum256([]byte(strings.Join(script.Statements, ";\n")))
 	result, err := a.connection.Exec(ctx, a.store.Expand(`UPDATE {meta}.store SET script_hash = $1
 		WHERE script_hash IS DISTINCT FROM $1 OR {meta}.is_script_reverted($1)
 			OR EXISTS (SELECT FROM {meta}.script_effect WHERE script_hash = $1 AND built_indexes <> $2)`), hash[:], fmt.Sprint(script.Indexes))
@@ -34,7 +33,7 @@ func (a *alteration) runOnce(ctx context.Context, script pgddl.Script, shardGran
 	}
 	oldGrants, err := tabledef.RecordSourceGrants(ctx, a.store, a.connection)
 	if err == nil {
-		err = a.recordShardRevocations(ctx, text, shardGrants, oldGrants)
+		err = a.recordShardRevocations(ctx, script, shardGrants, oldGrants)
 	}
 	if err != nil {
 		return err
@@ -43,7 +42,7 @@ func (a *alteration) runOnce(ctx context.Context, script pgddl.Script, shardGran
 	if err != nil {
 		return err
 	}
-	if err := a.runStatements(ctx, text); err != nil {
+	if err := a.runStatements(ctx, script); err != nil {
 		return err
 	}
 	after, err := a.summarizeTable(ctx)
@@ -63,8 +62,8 @@ func (a *alteration) runOnce(ctx context.Context, script pgddl.Script, shardGran
 	return err
 }
 
-func (a *alteration) runStatements(ctx context.Context, text string) error {
-	if _, err := a.connection.Exec(ctx, limitAlteration+";\n"+text); a.wasAltered && conn.HasSQLState(err, "42") {
+func (a *alteration) runStatements(ctx context.Context, script pgddl.Script) error {
+	if err := script.Run(ctx, a.connection, limitAlteration); a.wasAltered && conn.HasSQLState(err, "42") {
 		return fmt.Errorf("%w; %s", err, ownAlterationAdvice)
 	} else if err != nil {
 		return err

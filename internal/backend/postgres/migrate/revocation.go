@@ -40,9 +40,9 @@ func (m Migrator) listShardGrants(ctx context.Context) ([]string, error) {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(grants...)))), err
 }
 
-// recordShardRevocations records those of shardGrants that text revokes, although they are not among sourceGrants. Such a
-// REVOKE changes no catalog row of the source. So text is rehearsed in a savepoint in which the source has those grants.
-func (a *alteration) recordShardRevocations(ctx context.Context, text string, shardGrants, sourceGrants []string) error {
+// recordShardRevocations records those of shardGrants that script revokes, although they are not among sourceGrants. Such a
+// REVOKE changes no catalog row of the source. So script is rehearsed in a savepoint in which the source has those grants.
+func (a *alteration) recordShardRevocations(ctx context.Context, script pgddl.Script, shardGrants, sourceGrants []string) error {
 	missingGrants := slices.DeleteFunc(slices.Clone(shardGrants), func(grant string) bool { return slices.Contains(sourceGrants, grant) })
 	if len(missingGrants) == 0 {
 		return nil
@@ -53,7 +53,7 @@ func (a *alteration) recordShardRevocations(ctx context.Context, text string, sh
 	}
 	before, err := tabledef.ListSourceGrants(ctx, a.store, a.connection, pgddl.CopiedGrants)
 	if err == nil {
-		err = a.runStatements(ctx, text)
+		err = a.runStatements(ctx, script)
 	}
 	if err != nil {
 		return err

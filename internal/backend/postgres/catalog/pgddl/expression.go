@@ -8,10 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-
-	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 )
 
 // expressionList has the parts of a definition that the server prints from a parse tree.
@@ -123,20 +120,4 @@ func (i *Installer) printFunction(ctx context.Context, schemaName string, list e
 		texts = append(texts, body)
 	}
 	return texts, nil
-}
-
-// withScratchSchema calls use with an empty schema, and then rolls back all that it did. It may run in a transaction.
-func withScratchSchema(ctx context.Context, connection *pgx.Conn, use func(schemaName string) error) error {
-	begin, rollBack := "SAVEPOINT scratch", "ROLLBACK TO scratch; RELEASE scratch"
-	if connection.PgConn().TxStatus() == 'I' {
-		begin, rollBack = "BEGIN", "ROLLBACK"
-	}
-	// Another session would wait for an uncommitted schema of the same name.
-	schemaName := fmt.Sprint("tablesplit_scratch_", connection.PgConn().PID())
-	_, err := connection.Exec(ctx, begin+"; CREATE SCHEMA "+pgtable.Quote(schemaName))
-	if err == nil {
-		err = use(schemaName)
-	}
-	_, rollbackErr := connection.Exec(ctx, rollBack)
-	return cmp.Or(err, rollbackErr)
 }

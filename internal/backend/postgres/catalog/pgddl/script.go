@@ -2,6 +2,7 @@ package pgddl
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,8 +19,21 @@ type Script struct {
 // MayRevoke reports whether a statement has the word REVOKE, which includes the body of a DO statement.
 func (s Script) MayRevoke() bool { return slices.ContainsFunc(s.Statements, revokePattern.MatchString) }
 
-// IndexStatement is a CREATE INDEX statement in parts, which are spelled as in SQL. Name may be empty.
-type IndexStatement struct{ Command, Name, Table, Definition string }
+// IndexStatement is a CREATE INDEX statement of a Script.
+type IndexStatement struct {
+	// These parts are spelled as in SQL. Name may be empty.
+	Command, Name, Table, Definition string
+	// IsConditional is true for IF NOT EXISTS.
+	IsConditional bool
+	// Position counts the script's Statements that precede the index. Settings has those of them that set a parameter.
+	Position int
+	Settings []string
+}
+
+// String identifies the statement. The metadata stores it, and generated index names depend on it.
+func (s IndexStatement) String() string {
+	return "{" + strings.Join([]string{s.Command, s.Name, s.Table, s.Definition}, " ") + "}"
+}
 
 // IsUnique reports whether the statement is CREATE UNIQUE INDEX.
 func (s IndexStatement) IsUnique() bool {
@@ -31,7 +45,7 @@ var (
 	scriptTokenPattern = regexp.MustCompile(`(?s)\A(?:--[^\n]*|[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"|` +
 		`\$(?:[\pL_][\pL\pN_]*)?\$|[\pL_][\pL\pN_$]*|.)`)
 	indexPattern = regexp.MustCompile(
-		`(?is)\A(CREATE\s+(?:UNIQUE\s+)?INDEX)\b\s*(?:CONCURRENTLY\s+)?(?:IF\s+NOT\s+EXISTS\s+)?` +
+		`(?is)\A(CREATE\s+(?:UNIQUE\s+)?INDEX)\b\s*(?:CONCURRENTLY\s+)?(IF\s+NOT\s+EXISTS\s+)?` +
 			`(?:(` + identifierPattern + `)\s*)??\bON\b\s*(?:ONLY\s+)?` +
 			`(` + identifierPattern + `(?:\s*\.\s*` + identifierPattern + `)*)(.*)`,
 	)
@@ -39,22 +53,65 @@ var (
 	transactionPattern    = regexp.MustCompile(`(?i)\A(?:BEGIN|START\s+TRANSACTION|COMMIT|END)\b`)
 	revokePattern         = regexp.MustCompile(`(?i)\bREVOKE\b`)
 	rollbackPattern       = regexp.MustCompile(`(?i)\A(?:ROLLBACK|ABORT|PREPARE\s+TRANSACTION)\b`)
+	indexChangePattern    = regexp.MustCompile(`(?i)\A(?:DROP|ALTER)\s+INDEX\b`)
+	settingPattern        = regexp.MustCompile(`(?i)\A(?:(?:RE)?SET\b|SELECT\s+(?:pg_catalog\.)?set_config\s*\([^()]*\)\z)`)
+	// transactionModePattern matches the statements that begin with SET, and set no parameter.
+	transactionModePattern = regexp.MustCompile(`(?i)\ASET\s+(?:TRANSACTION|CONSTRAINTS)\b`)
+	// localContextPattern matches a SET LOCAL that changes the meaning of later statements.
+	localContextPattern = regexp.MustCompile(`(?i)\ASET\s+LOCAL\s+(?:search_path|SCHEMA|ROLE|SESSION|TIME\s*ZONE)\b`)
 )
 
 // ParseScript ignores BEGIN and COMMIT, which migration tools put around their statements.
 func ParseScript(text string) (script Script, err error) {
 	statements, err := splitStatements(text)
+	if err != nil {
+		return script, err
+	}
+	var settings []string
+	var localSetting, endedSetting string
 	for _, statement := range statements {
-		switch parts := indexPattern.FindStringSubmatch(statement); {
-		case parts != nil:
-			script.Indexes = append(script.Indexes, IndexStatement{parts[1], parts[2], parts[3], parts[4]})
-		case rollbackPattern.MatchString(statement):
-			return script, errors.New("a migration is one transaction, and cannot contain " + statement)
-		case !transactionPattern.MatchString(statement):
-			script.Statements = append(script.Statements, concurrentDropPattern.ReplaceAllString(statement, "DROP INDEX"))
+		if transactionPattern.MatchString(statement) {
+			endedSetting = localSetting
+			continue
+		}
+		if endedSetting != "" {
+			return script, fmt.Errorf("a migration is one transaction, so %s would outlast its COMMIT: divide the file there", endedSetting)
+		}
+		if err := script.checkStatement(statement); err != nil {
+			return script, err
+		}
+		if parts := indexPattern.FindStringSubmatch(statement); parts != nil {
+			script.Indexes = append(script.Indexes, IndexStatement{Command: parts[1], IsConditional: parts[2] != "",
+				Name: parts[3], Table: parts[4], Definition: parts[5], Position: len(script.Statements), Settings: settings})
+			continue
+		}
+		script.Statements = append(script.Statements, concurrentDropPattern.ReplaceAllString(statement, "DROP INDEX"))
+		if settingPattern.MatchString(statement) && !transactionModePattern.MatchString(statement) {
+			settings = append(settings, statement)
+		}
+		if localContextPattern.MatchString(statement) {
+			localSetting = statement
 		}
 	}
-	return script, err
+	return script, nil
+}
+
+// checkStatement returns an error if statement cannot follow those of s.
+func (s Script) checkStatement(statement string) error {
+	if rollbackPattern.MatchString(statement) {
+		return errors.New("a migration is one transaction, and cannot contain " + statement)
+	}
+	if !indexChangePattern.MatchString(statement) {
+		return nil
+	}
+	for _, token := range tokenPattern.FindAllString(statement, -1)[2:] {
+		parts := namePattern.FindStringSubmatch(token)
+		isNamed := func(index IndexStatement) bool { return unquoteIdentifier(index.Name) == unquoteIdentifier(parts[2]) }
+		if parts != nil && slices.ContainsFunc(s.Indexes, isNamed) {
+			return fmt.Errorf("index %s is built after the other statements, so %s needs a migration of its own", token, statement)
+		}
+	}
+	return nil
 }
 
 // splitStatements returns the statements of text, without their comments.

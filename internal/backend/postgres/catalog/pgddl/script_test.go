@@ -36,13 +36,15 @@ func TestScriptSetsIndexesAside(t *testing.T) {
 		CREATE UNIQUE INDEX CONCURRENTLY IF NOT EXISTS "on" ON public."T" USING btree (b); create index carton on only t (d); COMMIT`,
 	)
 	expected := Script{Statements: []string{"DROP INDEX old"}, Indexes: []IndexStatement{
-		{"create index", "", "t", "(a)"}, {"CREATE INDEX", "", "t", " (c)"},
-		{"CREATE UNIQUE INDEX", `"on"`, `public."T"`, " USING btree (b)"}, {"create index", "carton", "t", " (d)"},
+		{"create index", "", "t", "(a)", false, 0, nil}, {"CREATE INDEX", "", "t", " (c)", false, 1, nil},
+		{"CREATE UNIQUE INDEX", `"on"`, `public."T"`, " USING btree (b)", true, 1, nil},
+		{"create index", "carton", "t", " (d)", false, 1, nil},
 	}}
 	if err != nil || !reflect.DeepEqual(script, expected) {
 		t.Fatalf("got %q and error %v", script, err)
 	}
-	for _, text := range []string{"SELECT 'a", "SELECT $a$ b", "/* /* */", "SELECT 1; ROLLBACK"} {
+	for _, text := range []string{"SELECT 'a", "SELECT $a$ b", "/* /* */", "SELECT 1; ROLLBACK",
+		`CREATE INDEX Old ON t (a); DROP INDEX IF EXISTS public."old"`, "BEGIN; SET LOCAL search_path = a; COMMIT; DROP TABLE t"} {
 		if _, err := ParseScript(text); err == nil {
 			t.Errorf("%q was accepted", text)
 		}
