@@ -1,7 +1,6 @@
 package postgres_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -60,39 +59,6 @@ func TestKnownBugSerializableInsertsConflictBesideATriggerAndADeferrableConstrai
 	s.exec(first, fmt.Sprintf(insert, 3))
 	requireNoError(t, first.Commit(s.ctx))
 	s.assertSQLState(second, "COMMIT", "40001")
-}
-
-// Expected to fail: see journal/bugs/copy-reader-in-migrate-stops-all-streams.md. The test passes while the source's reader stops.
-func TestKnownBugLongQueryOnAShardLetsAMigrationStopTheStreams(t *testing.T) {
-	s, cluster := newMigratableSplit(t, shipmentsSetup)
-	longQuery := s.begin(s.shards[0], "TABLE shipments")
-	var migration schema.Migration
-	requireNoError(t, s.runStep(func() (err error) {
-		migration, err = cluster.NewMigrator().AlterSource(s.ctx, s.schema, "ALTER TABLE shipments ADD price int", acceptStep)
-		return err
-	}))
-	next, err := s.schema.ApplyMigration(migration)
-	requireNoError(t, err)
-	result := make(chan error, 1)
-	go func() {
-		result <- s.runStep(func() error { return cluster.NewMigrator().AlterCopies(s.ctx, next, acceptStep) })
-	}()
-	s.waitUntil(func() error {
-		if len(result) > 0 {
-			t.Fatalf("AlterCopies returned %v during the query: if nil, make this a regular test, and remove the known issue", <-result)
-		}
-		if s.queryText(longQuery, `SELECT count(*) FROM pg_locks WHERE relation = 'shipments'::regclass
-			AND CASE WHEN NOT granted THEN pg_backend_pid() = ANY(pg_blocking_pids(pid)) END`) == "0" {
-			return errors.New("AlterCopies does not wait for the query's lock on shipments")
-		}
-		return nil
-	})
-	s.waitForMessage(change.TotalLog, `"price"`)
-	if len(result) > 0 {
-		t.Fatalf("AlterCopies returned %v, expected it to wait until the query ends", <-result)
-	}
-	requireNoError(t, longQuery.Rollback(s.ctx))
-	requireNoError(t, <-result)
 }
 
 // Expected to fail: see journal/bugs/long-key-stops-combined-copy.md. The test passes while the row fails its whole chunk.

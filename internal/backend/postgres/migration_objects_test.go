@@ -1,6 +1,9 @@
 package postgres_test
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 const migratedObjectsSetup = shipmentsSetup + `; CREATE TYPE state AS ENUM ('c');
 	ALTER TABLE shipments ADD lot bigserial, ADD state state, ADD first_number bigint GENERATED ALWAYS AS IDENTITY,
@@ -51,15 +54,15 @@ func TestWriteSideFollowsAReplacedVirtualColumn(t *testing.T) {
 	s.assertQuery(s.shards[0], "SELECT min(gross - shipment_id) FROM shipments", "21")
 }
 
-// Expected to fail: see journal/bugs/migration-skips-write-sides.md. The test passes while the shards refuse the function.
-func TestKnownBugShardsCannotFollowARenamedFunctionParameter(t *testing.T) {
-	const addCheck = "; ALTER TABLE shipments ADD CHECK (is_valid(shipment_id))"
-	s, cluster := newMigratableSplit(t, shipmentsSetup+"; CREATE FUNCTION is_valid(n bigint) RETURNS bool RETURN true"+addCheck)
-	s.assertErrorContains(s.runStep(func() error {
-		const script = "DROP FUNCTION is_valid CASCADE; CREATE FUNCTION is_valid(id bigint) RETURNS bool RETURN true" + addCheck
-		if _, err := cluster.NewMigrator().AlterSource(s.ctx, s.schema.GetLatest(), script, acceptStep); err != nil {
-			return err
-		}
-		return cluster.NewMigrator().AlterCopies(s.ctx, s.schema.GetLatest(), acceptStep)
-	}), "42P13")
+func TestWriteSideFollowsAFunctionWithAnotherParameterNameOrResult(t *testing.T) {
+	const addUsers = `; CREATE FUNCTION is_low(bigint) RETURNS bool RETURN get_rank($1) < 5000;
+		ALTER TABLE shipments ADD CONSTRAINT low CHECK (is_low(shipment_id)), ALTER account_id SET DEFAULT get_rank(7)`
+	s, cluster := newMigratableSplit(t, shipmentsSetup+"; CREATE FUNCTION get_rank(n bigint) RETURNS int RETURN n"+addUsers)
+	s.handOff(true)
+	s.runMigration(cluster, "DROP FUNCTION get_rank CASCADE; CREATE FUNCTION get_rank(id bigint) RETURNS bigint RETURN 2 * id"+addUsers)
+	s.assertSQLState(s.shards[0], fmt.Sprintf("INSERT INTO shipments VALUES (%d, 1)", findShardKey(0, 3000)), "23514")
+	s.exec(s.shards[0], "UPDATE shipments SET account_id = DEFAULT")
+	s.assertQuery(s.shards[0], "SELECT min(account_id) FROM shipments", "14")
+	s.assertQuery(s.shards[0], "SELECT count(*) FROM pg_proc WHERE proname LIKE 'tablesplit_replaced%'", "0")
+	s.handOff(false)
 }

@@ -57,12 +57,20 @@ func TestMigrationFailsIfAWriteSideKeepsARevokedGrant(t *testing.T) {
 	s.runMigration(cluster, revoke)
 }
 
-// Expected to fail: see journal/bugs/revoked-grant-stays-on-used-objects.md. The test passes while the shard keeps the grant.
-func TestKnownBugRepeatedRevokeLeavesAnInheritedSchemaGrant(t *testing.T) {
-	const revoke = "REVOKE USAGE ON SCHEMA public FROM PUBLIC"
-	s, cluster := newMigratableSplit(t, usedObjectsSetup)
-	s.handOff(true)
-	s.exec(s.source, revoke)
-	s.runMigration(cluster, revoke)
-	s.assertQuery(s.shards[0], "SELECT has_schema_privilege('pg_monitor', 'shard_0', 'USAGE')", "true")
+func TestRepeatedRevokeEndsAnInheritedSchemaGrant(t *testing.T) {
+	const grants = "; GRANT SELECT ON shipments TO pg_checkpoint; GRANT USAGE ON SCHEMA public TO pg_checkpoint; "
+	for grantee, setup := range map[string]string{
+		"PUBLIC":            "",
+		"pg_read_all_stats": "REVOKE USAGE ON SCHEMA public FROM PUBLIC; GRANT USAGE ON SCHEMA public TO pg_read_all_stats",
+	} {
+		t.Run(grantee, func(t *testing.T) {
+			revoke := "REVOKE USAGE ON SCHEMA public FROM " + grantee
+			s, cluster := newMigratableSplit(t, usedObjectsSetup+grants+setup)
+			s.handOff(true)
+			s.exec(s.source, revoke+", pg_checkpoint")
+			s.runMigration(cluster, revoke)
+			s.assertQuery(s.shards[0], "SELECT has_schema_privilege('pg_monitor', 'shard_0', 'USAGE')", "false")
+			s.assertQuery(s.shards[0], "SELECT has_schema_privilege('pg_checkpoint', 'shard_0', 'USAGE')", "true")
+		})
+	}
 }

@@ -40,6 +40,8 @@ type decoder struct {
 	// decodedLSN is the commit of the last transaction that has all its records.
 	decodedLSN pglogrepl.LSN
 	newerRows  lookupCache
+	// loggedColumns has the types in the last Relation message, by column name.
+	loggedColumns map[string]pglogrepl.RelationMessageColumn
 
 	// The remaining fields describe the current transaction.
 	commitLSN     pglogrepl.LSN

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/jackc/pglogrepl"
@@ -53,6 +54,9 @@ func requireGeneratedColumns(ctx context.Context, s *meta.Store, bound *meta.Bin
 // names and types of the columns, so the catalog has to confirm that they mean what they mean in the binding.
 func (d *decoder) decodeRelation(ctx context.Context, message *pglogrepl.RelationMessage) error {
 	d.changes.SetRelation(message)
+	if err := d.checkLoggedColumns(ctx, message); err != nil {
+		return err
+	}
 	var addedNames []string
 	for index, name := range d.bound.ColumnNames {
 		if d.bound.Schema.IsAdded(index) && !d.bound.Schema.IsDropped(index) {
@@ -80,6 +84,23 @@ func (d *decoder) decodeRelation(ctx context.Context, message *pglogrepl.Relatio
 		return err
 	}
 	return d.dropSlot(ctx, "a change of a column whose name has since gone to another column")
+}
+
+// checkLoggedColumns returns Halted if the columns have changed in a migration that has yet to reach the sinks. They
+// would fill a dropped column with its default, and cut a widened value. The heartbeat notices that only later.
+func (d *decoder) checkLoggedColumns(ctx context.Context, message *pglogrepl.RelationMessage) error {
+	columns := map[string]pglogrepl.RelationMessageColumn{}
+	for _, column := range message.Columns {
+		columns[column.Name] = pglogrepl.RelationMessageColumn{DataType: column.DataType, TypeModifier: column.TypeModifier}
+	}
+	if maps.Equal(columns, d.loggedColumns) {
+		return nil
+	}
+	d.loggedColumns = columns
+	if err := meta.WaitUntilVisible(ctx, d.store, d.TransactionID); err != nil {
+		return err
+	}
+	return d.tailer.Alterations.CheckDescription(ctx)
 }
 
 // partitionChecker finds the changes of a partition that came and went between two calls of tabledef.FollowPartitions,

@@ -241,7 +241,7 @@ func (s *Store) NewMismatchError(err error) error {
 }
 
 func (s *Store) GetResumeAdvice() string {
-	return s.Expand("run tablesplit migrate after an added or dropped column. Otherwise revert the change, or make a " +
+	return s.Expand("run tablesplit migrate after an added, dropped or widened column. Otherwise revert the change, or make a " +
 		"change of type in every table of the split, and then run SELECT {meta}.resume_stream() in each altered database")
 }
 

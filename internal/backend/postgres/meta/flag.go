@@ -26,6 +26,8 @@ const (
 	FlagLacksMigration StoreFlag = "lacks migration"
 	// FlagMigrating is set in the total table and in each write side until a migration has changed the shards.
 	FlagMigrating StoreFlag = "migrating"
+	// FlagWidening is set in the total table until every table has a migration's wider column types. It halts the log.
+	FlagWidening StoreFlag = "widening"
 )
 
 func (f StoreFlag) IsSet(ctx context.Context, s *Store, connection *pgx.Conn) (isSet bool, err error) {

@@ -31,7 +31,6 @@ func (s *Store) ExpandScript(
 	pairs = append(pairs, "{table}", table, "{table_literal}", pgtable.QuoteLiteral(table),
 		"{meta_literal}", pgtable.QuoteLiteral(s.Metadata), "{publication_options}", publicationOptions,
 		"{shard_count}", fmt.Sprint(s.Options.ShardCount), "{is_shard}", fmt.Sprint(s.Options.Log >= 0),
-		"{has_log}", fmt.Sprint(s.HasLog()),
 		"{has_log}", fmt.Sprint(s.HasLog()), "{shard_key}", pgtable.Quote(definition.ShardKey),
 		"{shard_key_literal}", pgtable.QuoteLiteral(definition.ShardKey), "{log}", fmt.Sprint(int(s.Options.Log)),
 		"{used_types}", pgtable.BuildUsedTypes("to_regclass("+pgtable.QuoteLiteral(table)+")"),

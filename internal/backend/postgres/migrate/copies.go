@@ -32,9 +32,15 @@ func (m Migrator) AlterCopies(ctx context.Context, next *schema.Schema, checkCur
 	if err != nil {
 		return err
 	}
+	alter := func(stores []*meta.Store) error { return m.alterStores(ctx, stores, next, missingValues, checkCurrent) }
+	if isWidening, err := m.checkWidening(ctx); err != nil {
+		return err
+	} else if isWidening {
+		return m.widenFollowers(ctx, alter, checkCurrent)
+	}
 	source := m.cluster.Total
 	if source == nil || next.GetRevision() == source.Options.Schema.GetLatest().GetRevision() {
-		return m.alterStores(ctx, slices.Concat(m.cluster.Shards, m.cluster.Copies), next, missingValues, checkCurrent)
+		return alter(m.listFollowers())
 	}
 	// Every stream waits until this call returns. So a combined copy that a report has locked, or that has a view on a
 	// dropped column, is left to alterCombinedCopies, which reports the error while only that copy's stream waits.
@@ -43,7 +49,7 @@ func (m Migrator) AlterCopies(ctx context.Context, next *schema.Schema, checkCur
 	var attempt sync.WaitGroup
 	defer attempt.Wait()
 	attempt.Go(func() { _ = m.alterStores(attemptContext, m.cluster.Copies, next, missingValues, checkCurrent) })
-	return m.alterStores(ctx, m.cluster.Shards, next, missingValues, checkCurrent)
+	return alter(m.cluster.Shards)
 }
 
 // alterCombinedCopies gives each combined copy the columns of the current schema, if AlterCopies could not.
@@ -213,6 +219,9 @@ func (a *copyAlteration) alterTable(ctx context.Context, before *pgtable.Table, 
 		err = a.installer.DropObsoleteObjects(ctx)
 	}
 	if err == nil {
+		err = a.installer.WidenColumns(ctx, before)
+	}
+	if err == nil {
 		err = a.installer.AlterColumns(ctx, before, a.missingValues, droppedNames)
 	}
 	if err != nil {
@@ -245,7 +254,7 @@ func (a *copyAlteration) repairIfRowsDiffer(
 
 // synchronizeCopies includes the write sides, unlike a repeated start. A table that is still loading follows by itself.
 func (m Migrator) synchronizeCopies(ctx context.Context) error {
-	err := meta.ForEachStore(slices.Concat(m.cluster.Shards, m.cluster.Copies), func(_ int, store *meta.Store) error {
+	err := meta.ForEachStore(m.listFollowers(), func(_ int, store *meta.Store) error {
 		var isLoaded bool
 		err := store.Binder.ConnectMetadata(ctx, store.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) error {
 			// The update makes endLoad read the source's definition again.

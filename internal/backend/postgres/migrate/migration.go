@@ -5,6 +5,7 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -12,7 +13,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
-	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 //go:embed migration.sql
@@ -32,6 +32,11 @@ type Migrator struct{ cluster *meta.Cluster }
 
 // NewMigrator returns the Migrator of c.
 func NewMigrator(c *meta.Cluster) Migrator { return Migrator{c} }
+
+// listFollowers returns the tables that follow the source's definition.
+func (m Migrator) listFollowers() []*meta.Store {
+	return slices.Concat(m.cluster.Shards, m.cluster.Copies)
+}
 
 // connectToSource calls use with a session that has the role's own settings, as the user's psql would.
 // A server error that a retry cannot avoid becomes Refused.
@@ -54,92 +59,6 @@ func (m Migrator) connectToSource(ctx context.Context, use func(*pgx.Conn) error
 		return m.cluster.Total.Pools.Classify(ctx, err)
 	}
 	return failure.New(failure.Refused, "the source: %s", conn.DescribeError(err))
-}
-
-// AlterSource runs the statements of text, unless the last migration ran the same and they are still in effect.
-// It returns how the source's columns then differ from current. With a Refused error nothing has changed.
-func (m Migrator) AlterSource(
-	ctx context.Context, current *schema.Schema, text string, checkCurrent checkFunc,
-) (migration schema.Migration, err error) {
-	source := m.cluster.Total
-	script, err := pgddl.ParseScript(text)
-	if err != nil {
-		return migration, failure.New(failure.Refused, "%v", err)
-	}
-	// The streams wait from the source's change until the last table's, so all must be reachable.
-	if err := meta.ForEachStore(m.cluster.Stores, func(_ int, store *meta.Store) error {
-		return store.Pools.Connect(ctx, store.Pools.Sink, func(connection *pgx.Conn) error { return connection.Ping(ctx) })
-	}); err != nil {
-		return migration, err
-	}
-	viewColumns, err := m.listViewColumns(ctx)
-	if err != nil {
-		return migration, err
-	}
-	if len(script.Statements) > 0 {
-		// The metadata records the script, also before a start.
-		if _, err := source.Binder.Bind(ctx, source.Pools.Application, true); failure.IsTransient(err) {
-			return migration, err
-		}
-	}
-	writeSides, err := m.listWriteSides(ctx)
-	if err != nil {
-		return migration, err
-	}
-	var shardGrants []string
-	if script.MayRevoke() {
-		if shardGrants, err = m.listShardGrants(ctx); err != nil {
-			return migration, err
-		}
-	}
-	var isRehearsed bool
-	attempt := func() error {
-		return m.connectToSource(ctx, func(connection *pgx.Conn) (err error) {
-			a := alteration{store: source, connection: connection}
-			if err := a.begin(ctx, checkCurrent); err != nil {
-				return err
-			}
-			// Without the metadata, a column that the source has lost would count as dropped.
-			if !a.isInstalled && len(writeSides) > 0 {
-				return failure.New(failure.Refused, meta.LostMigrationAdvice)
-			}
-			var oldConstraints []pgddl.GlobalConstraint
-			if len(writeSides) > 0 {
-				if oldConstraints, err = a.listGlobalConstraints(ctx, nil); err != nil {
-					return err
-				}
-			}
-			if err := a.runOnce(ctx, script, shardGrants, len(writeSides) > 0); err != nil {
-				return err
-			}
-			if migration, err = a.planMigration(ctx, current); err == nil && len(writeSides) > 0 {
-				err = a.requireNoNewGlobalConstraint(ctx, script, oldConstraints)
-			}
-			if err == nil && a.hasRunScript {
-				err = requireNoDependentView(viewColumns, migration.Dropped)
-			}
-			if err != nil {
-				return err
-			}
-			var count int64
-			if a.isInstalled {
-				if count, err = a.countMigration(ctx, writeSides); err != nil {
-					return err
-				}
-			}
-			if !isRehearsed {
-				if isRolledBack, err := a.checkWriteSides(ctx, writeSides, count); err != nil || isRolledBack {
-					isRehearsed = err == nil
-					return err
-				}
-			}
-			return a.commit(ctx, migration.Dropped)
-		})
-	}
-	if err = conn.RetryWhileLocked(ctx, attempt); err == nil && isRehearsed {
-		err = conn.RetryWhileLocked(ctx, attempt)
-	}
-	return migration, err
 }
 
 const recordBuiltIndexes = `INSERT INTO {meta}.script_effect (script_hash, built_indexes)

@@ -1,7 +1,29 @@
 
 -- What a migration records in the transaction that alters the table. The script is idempotent.
 
--- Returns how the table was altered since its definition was accepted, apart from added and dropped columns, or NULL.
+-- Returns a column's part of describe_table(), between its separators.
+CREATE OR REPLACE FUNCTION {meta}.describe_column(name name, type_id oid, modifier int, collation_id oid) RETURNS text
+LANGUAGE sql STABLE SET search_path = pg_catalog AS $body$
+  SELECT format(', %I %s%s, ', name, format_type(type_id, modifier),
+    CASE WHEN collation_id NOT IN (0, '"default"'::regcollation) THEN ' COLLATE ' || collation_id::regcollation END)
+$body$;
+
+-- Removes from a description what a widening can change. Any other change of these modifiers rewrites the table.
+CREATE OR REPLACE FUNCTION {meta}.remove_modifiers(description text) RETURNS text LANGUAGE sql IMMUTABLE AS $body$
+  SELECT replace(regexp_replace(description, '( varying| numeric| time| timestamp)[(][-0-9,]+[)]', '\1', 'g'),
+    ' character varying', ' text')
+$body$;
+
+-- Returns the columns whose types have changed since the definition was accepted.
+CREATE OR REPLACE FUNCTION {meta}.list_retyped_columns() RETURNS text[] LANGUAGE sql STABLE AS $body$
+  SELECT array_agg(attname::text) FROM pg_attribute, {meta}.store WHERE attrelid = to_regclass({table_literal})
+    AND strpos(concat(', ', identities, ', '), format(', %I %s, ', attname, attnum)) > 0
+    AND strpos(', ' || replace(substr(description, 2), '), PRIMARY KEY ', ', '),
+      {meta}.describe_column(attname, atttypid, atttypmod, attcollation)) = 0
+$body$;
+
+-- Returns how the table was altered since its definition was accepted, apart from added, dropped and widened columns,
+-- or NULL.
 CREATE OR REPLACE FUNCTION {meta}.find_row_alteration(known_columns text[]) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $body$
 DECLARE
@@ -19,8 +41,8 @@ BEGIN
     IF strpos(numbers, format(', %I ', name)) > 0 AND NOT EXISTS (SELECT FROM pg_attribute
       WHERE attrelid = table_oid AND strpos(numbers, format(', %I %s, ', name, attnum)) > 0 AND CASE WHEN attisdropped
         THEN NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attname = name)
-        ELSE attname = name AND strpos(types, format(', %I %s%s, ', attname, format_type(atttypid, atttypmod),
-          CASE WHEN attcollation NOT IN (0, '"default"'::regcollation) THEN ' COLLATE ' || attcollation::regcollation END)) > 0 END)
+        ELSE attname = name AND strpos({meta}.remove_modifiers(types),
+          {meta}.remove_modifiers({meta}.describe_column(attname, atttypid, atttypmod, attcollation))) > 0 END)
     THEN
       RETURN format('has column %I renamed, replaced or with another type', name);
     ELSIF strpos(numbers, format(', %I ', name)) = 0 AND name <> ALL(expected.dropped_columns) AND NOT {is_shard}
@@ -31,7 +53,7 @@ BEGIN
     END IF;
   END LOOP;
   IF {meta}.has_replaced_file((SELECT file_nodes FROM {meta}.accepted_storage), {meta}.list_file_nodes()) THEN
-    RETURN 'is rewritten, as by a volatile default';
+    RETURN 'is rewritten, as by a volatile default or a type that is not just wider';
   ELSIF EXISTS (SELECT FROM unnest(expected.enum_labels) label JOIN pg_enum ON oid = split_part(label, ' ', 1)::oid
     WHERE label <> oid || ' ' || enumlabel) THEN
     RETURN 'has an enum value renamed';

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
 )
@@ -40,10 +41,28 @@ func (m Migrator) listShardGrants(ctx context.Context) ([]string, error) {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(grants...)))), err
 }
 
-// recordShardRevocations records those of shardGrants that script revokes, although they are not among sourceGrants. Such a
-// REVOKE changes no catalog row of the source. So script is rehearsed in a savepoint in which the source has those grants.
+// recordShardRevocations records those of shardGrants that script revokes, although they are not among sourceGrants.
 func (a *alteration) recordShardRevocations(ctx context.Context, script pgddl.Script, shardGrants, sourceGrants []string) error {
-	missingGrants := slices.DeleteFunc(slices.Clone(shardGrants), func(grant string) bool { return slices.Contains(sourceGrants, grant) })
+	if len(shardGrants) == 0 {
+		return nil
+	}
+	// A shard gives the schema's USAGE directly to a role that inherited it. Only the source's former grants show which
+	// REVOKE would have ended that.
+	knownGrants, err := pgtable.QueryValues[string](ctx, a.connection,
+		a.store.Expand("SELECT description FROM {meta}.known_grant WHERE NOT is_revoked_by_migration"))
+	if err != nil {
+		return err
+	}
+	if err := a.rehearseRevocations(ctx, script, shardGrants, sourceGrants); err != nil {
+		return err
+	}
+	return a.rehearseRevocations(ctx, script, pgddl.SelectDirectSchemaGrants(knownGrants), sourceGrants)
+}
+
+// rehearseRevocations records what script would revoke if the source had grants as well as sourceGrants. A REVOKE of what
+// the source lacks changes no catalog row. So script is rehearsed in a savepoint in which the source has those grants.
+func (a *alteration) rehearseRevocations(ctx context.Context, script pgddl.Script, grants, sourceGrants []string) error {
+	missingGrants := slices.DeleteFunc(slices.Clone(grants), func(grant string) bool { return slices.Contains(sourceGrants, grant) })
 	if len(missingGrants) == 0 {
 		return nil
 	}

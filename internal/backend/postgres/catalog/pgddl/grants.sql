@@ -1,5 +1,6 @@
 -- Follows relationsClause. Selects each grant on the table, its partitions, columns and schema, its sequences $2 and the
 -- references $3, as the text that follows REVOKE. $4 is a GrantSelection.
+-- A further row, after INHERITED, marks a role that has the USAGE of the table's schema only through another.
 , reference AS (
   SELECT item ->> 'Catalog' AS catalog, item ->> 'Identity' AS name FROM jsonb_array_elements($3::jsonb) item
 ), table_schema AS (
@@ -23,11 +24,14 @@
 )
 SELECT DISTINCT format('%s%s%s ON %s %s FROM %s', prefix, privilege_type, ' (' || quote_ident(column_name) || ')', class, name,
   CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
-FROM (TABLE granted
+FROM (SELECT *, false AS is_inherited FROM granted
   -- A shard gives each grantee of the table the schema's USAGE directly, although it may only inherit that on the source.
-  UNION ALL SELECT 'SCHEMA', '"{table schema}"', NULL, nspowner, r.oid, 'USAGE', false FROM table_schema n, pg_roles r
+  UNION ALL SELECT 'SCHEMA', '"{table schema}"', NULL, nspowner, r.oid, 'USAGE', false,
+      r.oid NOT IN (SELECT grantee FROM granted WHERE (name, privilege_type) = ('"{table schema}"', 'USAGE'))
+    FROM table_schema n, pg_roles r
     WHERE ($4 = 'held' OR $4 = 'copied' AND r.oid IN (SELECT grantee FROM granted WHERE class = 'TABLE'))
       AND has_schema_privilege(r.oid, n.oid, 'USAGE')
-) entry, unnest(ARRAY['', 'GRANT OPTION FOR ']) prefix
-WHERE (prefix = '' OR is_grantable) AND ($4 <> 'revocable' OR grantee <> owner AND pg_get_userbyid(grantee) <> current_user)
+) entry, unnest(ARRAY['', 'GRANT OPTION FOR ', 'INHERITED ']) prefix
+WHERE CASE prefix WHEN '' THEN true WHEN 'INHERITED ' THEN is_inherited ELSE is_grantable END
+  AND ($4 <> 'revocable' OR grantee <> owner AND pg_get_userbyid(grantee) <> current_user)
 ORDER BY 1

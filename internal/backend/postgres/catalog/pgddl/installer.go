@@ -112,6 +112,9 @@ func (i *Installer) Apply(ctx context.Context, phase Phase) error {
 	if phase != PhaseAccess || lacksPolicy {
 		return nil
 	}
+	if _, err := i.Connection.Exec(ctx, replacedRoutineRemoval); err != nil {
+		return err
+	}
 	if err := i.revokeGrants(ctx); err != nil {
 		return err
 	}
@@ -145,6 +148,9 @@ func (i *Installer) repairMismatch(ctx context.Context, m mismatch) error {
 	var statements []string
 	if m.actual != nil && m.actual.Drop != "" {
 		statements = append(statements, m.actual.Drop)
+	}
+	if m.actual != nil && m.expected != nil && strings.HasPrefix(m.expected.Address, "ROUTINE ") {
+		statements = append(statements, buildRoutineRename(m.expected))
 	}
 	if m.expected != nil {
 		builds, err := i.planIndexBuilds(ctx, m.expected.IndexBuilds, m.actual != nil)

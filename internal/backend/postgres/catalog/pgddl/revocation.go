@@ -60,6 +60,14 @@ func (b *Blueprint) queryGrants(
 		tableOID, sequenceNames, b.dependencies.references, selection)
 }
 
+// SelectDirectSchemaGrants returns those of grants, from ListGrants, that give the USAGE of the table's schema to a
+// role that has not merely inherited it.
+func SelectDirectSchemaGrants(grants []string) []string {
+	return slices.DeleteFunc(slices.Clone(grants), func(grant string) bool {
+		return !strings.HasPrefix(grant, "USAGE ON SCHEMA "+schemaPlaceholder) || slices.Contains(grants, "INHERITED "+grant)
+	})
+}
+
 // grantPattern matches a row of grantsQuery. Its groups are the prefix of a grant option, the privilege with its object, and
 // the role.
 var grantPattern = regexp.MustCompile(`\A(GRANT OPTION FOR )?((?:[^"]|"[^"]*")*) FROM (` + identifierPattern + `)\z`)

@@ -63,7 +63,7 @@ func (p *ChangeParser) SetRelation(message *pglogrepl.RelationMessage) {
 		column, index := p.codec.Table.FindColumn(published.Name), slices.Index(p.codec.ColumnNames, published.Name)
 		if index >= 0 && table.IsDropped(index) && column == nil {
 			index = -1
-		} else if column == nil || column.TypeOID != published.DataType || index < 0 && column.Generated == "" {
+		} else if column == nil || !column.hasFormatOf(published.DataType) || index < 0 && column.Generated == "" {
 			relation.err = fmt.Errorf("column %q was added, renamed or given another type", published.Name)
 		}
 		if relation.cellIndexes = append(relation.cellIndexes, index); index < 0 {

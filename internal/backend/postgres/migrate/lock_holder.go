@@ -1,0 +1,62 @@
+package migrate
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+// lockHolder is a transaction that keeps ALTER TABLE from a store's table, as a report or a dump does.
+//
+// The streams wait from the source's change of a column until the last table's. So the source is not altered while
+// such a transaction is known to run long.
+type lockHolder struct {
+	store *meta.Store
+	// processID is 0 for a prepared transaction.
+	processID int
+}
+
+func (h *lockHolder) Error() string {
+	return fmt.Sprintf("a long transaction, of process %d, holds the table of %s, and the streams would wait for it: "+
+		"run the migration again once it has ended", h.processID, h.store.Name)
+}
+
+// lockHoldersQuery selects the holders of table $1, among the virtual transactions $2 unless that is NULL.
+// It leaves out the lock of a vacuum, which ALTER TABLE cancels if it is automatic.
+const lockHoldersQuery = `SELECT array_agg(virtualtransaction), coalesce(min(pid), 0) FROM pg_locks
+	WHERE relation = to_regclass($1) AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+		AND granted AND mode <> 'ShareUpdateExclusiveLock' AND (virtualtransaction = ANY($2)) IS NOT FALSE`
+
+// waitForLockHolders waits until the transactions that now hold the tables of stores have ended.
+// It returns one that has outlasted timeout for each store that has any.
+func waitForLockHolders(ctx context.Context, stores []*meta.Store, timeout time.Duration) ([]*lockHolder, error) {
+	const pollInterval = 50 * time.Millisecond
+	holders, deadline := make([]*lockHolder, len(stores)), time.Now().Add(timeout)
+	err := meta.ForEachStore(stores, func(i int, s *meta.Store) error {
+		tableName := pgtable.Quote(s.Options.SchemaName, s.Options.Schema.Definition().Table)
+		var transactions []string
+		for holder := (&lockHolder{store: s}); ; {
+			err := s.Pools.Connect(ctx, s.Pools.Sink, func(connection *pgx.Conn) error {
+				return connection.QueryRow(ctx, lockHoldersQuery, tableName, transactions).Scan(&transactions, &holder.processID)
+			})
+			if err != nil || len(transactions) == 0 {
+				return err
+			}
+			if time.Now().After(deadline) {
+				holders[i] = holder
+				return nil
+			}
+			if err := wait.SleepOrFail(ctx, pollInterval); err != nil {
+				return err
+			}
+		}
+	})
+	return slices.DeleteFunc(holders, func(holder *lockHolder) bool { return holder == nil }), err
+}
