@@ -10,7 +10,5 @@ var knownBugs = []knownBug{
 	{script: "recovery/restored-source-erases-later-writes.py", dependsOnTiming: true},
 	{script: "upgrade/upgrade-during-dump.py", dependsOnTiming: true},
 	{script: "capture/unrouted-insert-misses-moved-rows.py", dependsOnTiming: true},
-	{script: "postgresql/dropped-column-shows-default.py", dependsOnTiming: true},
-	{script: "recovery/search-shows-null-during-drop.py", dependsOnTiming: true},
 	{script: "upgrade/migration-skips-shards.py", dependsOnTiming: true},
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/table/query"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
@@ -53,6 +54,8 @@ type Options struct {
 	TombstoneAge time.Duration
 	Version      *clusterversion.Gate
 	Logger       *slog.Logger
+	// CoerceQuery, if set, precedes each search.
+	CoerceQuery query.Coercer
 }
 
 // Client is the search index in one OpenSearch cluster.

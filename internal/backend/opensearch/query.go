@@ -27,6 +27,11 @@ func (p *Partition) Search(ctx context.Context, q *query.Query) (*query.Result, 
 		if err := q.Validate(view.codec.schema); err != nil {
 			return false, err
 		}
+		if coerce := p.client.options.CoerceQuery; coerce != nil {
+			if err := coerce(q, view.state); err != nil {
+				return false, err
+			}
+		}
 		request, err := view.codec.buildSearch(q)
 		if err == nil {
 			response, err = view.search(ctx, request)

@@ -21,6 +21,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/fsutil"
 	"github.com/tablesplit/tablesplit/internal/system/process/descriptors"
+	"github.com/tablesplit/tablesplit/internal/table/query"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
@@ -40,6 +41,8 @@ type Options struct {
 	Version *clusterversion.Gate
 	// TombstoneAge is how far tombstone collection trails the checkpoint. The default is one minute.
 	TombstoneAge time.Duration
+	// CoerceQuery, if set, precedes each search.
+	CoerceQuery query.Coercer
 	// OnFatal, if set, is called on its own goroutine when a storage error stops a replica between two Apply calls.
 	OnFatal func(error)
 	Logger  *slog.Logger

@@ -15,6 +15,11 @@ import (
 
 // runQuery answers q from one view of the partition.
 func (p *partition) runQuery(ctx context.Context, q *query.Query) (result *query.Result, err error) {
+	if coerce := p.engine.options.CoerceQuery; coerce != nil {
+		if err := p.readView(func(whole *view) error { return coerce(q, whole.state) }); err != nil {
+			return nil, err
+		}
+	}
 	scheduler := &p.engine.scheduler
 	ticket, err := scheduler.startQuery(ctx, q)
 	defer scheduler.endQuery(ticket)

@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"os"
-	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,10 +26,15 @@ const (
 	// maxFallbackAge replaces maxDescriptionAge after a refresh that no table answered, so that an outage delays few searches.
 	maxFallbackAge     = 30 * time.Second
 	descriptionTimeout = 2 * time.Second
+	// preloadAge starts a refresh without a search, because the tables may be down at the next one.
+	preloadAge = 5 * time.Second
 )
 
 // descriptionCache keeps the last description of a PostgreSQL table, also in the file at path, because a search must not
 // depend on the tables.
+//
+// Values of a new type reach the index only in a repair, which begins by raising their shard's floor. So a description is
+// not used for a floor that was first seen after it was fetched.
 type descriptionCache struct {
 	path   string
 	logger *slog.Logger
@@ -36,29 +42,45 @@ type descriptionCache struct {
 	fetch     func() []byte
 	cached    atomic.Pointer[cachedDescription]
 	refreshes singleflight.Group
+	// floors has the last change.Version that observeState has seen for each shard, and floorGeneration counts its changes.
+	floors          sync.Map
+	floorGeneration atomic.Uint64
 }
 
 // cachedDescription is the last description, with the time and the schema revision of the last attempt to refresh it.
 type cachedDescription struct {
 	change.TableDescription
-	refreshedAt    time.Time
-	schemaRevision int
-	maxAge         time.Duration
+	refreshedAt     time.Time
+	schemaRevision  int
+	floorGeneration uint64
+	maxAge          time.Duration
+}
+
+// observeState expires the description if the index may have been repaired since.
+func (c *descriptionCache) observeState(state *change.State) {
+	for i := range state.Shards {
+		shard := &state.Shards[i]
+		if floor, _ := c.floors.Load(shard.Shard); floor != shard.Floor {
+			c.floorGeneration.Add(1)
+			c.floors.Store(shard.Shard, shard.Floor)
+		}
+	}
 }
 
 // getDescription returns Unavailable if no table has ever answered this node.
 func (c *descriptionCache) getDescription(schemaRevision int) (change.TableDescription, error) {
-	cached := c.cached.Load()
-	isExpired := cached == nil || cached.schemaRevision != schemaRevision || time.Since(cached.refreshedAt) > cached.maxAge
+	cached, floorGeneration := c.cached.Load(), c.floorGeneration.Load()
+	isExpired := cached == nil || cached.schemaRevision != schemaRevision || cached.floorGeneration != floorGeneration ||
+		time.Since(cached.refreshedAt) > cached.maxAge
 	if isExpired || time.Since(cached.refreshedAt) > descriptionRefreshAge {
-		refreshed := c.refreshes.DoChan(strconv.Itoa(schemaRevision), func() (any, error) {
+		refreshed := c.refreshes.DoChan(fmt.Sprint(schemaRevision, floorGeneration), func() (any, error) {
 			fetched, maxAge := c.fetch(), maxDescriptionAge
 			if len(fetched) == 0 {
 				maxAge = maxFallbackAge
 			}
 			description, isKnown := c.refreshDescription(fetched)
-			if isKnown {
-				c.cached.Store(&cachedDescription{description, time.Now(), schemaRevision, maxAge})
+			if previous := c.cached.Load(); isKnown && (previous == nil || previous.floorGeneration <= floorGeneration) {
+				c.cached.Store(&cachedDescription{description, time.Now(), schemaRevision, floorGeneration, maxAge})
 			}
 			return description, nil
 		})
@@ -72,9 +94,11 @@ func (c *descriptionCache) getDescription(schemaRevision int) (change.TableDescr
 	return cached.TableDescription, nil
 }
 
-// preloadRevision refreshes the description unless the last refresh was for schemaRevision, and a table answered it.
+// preloadRevision refreshes the description unless a table has recently answered for schemaRevision.
 func (c *descriptionCache) preloadRevision(schemaRevision int) {
-	if cached := c.cached.Load(); cached == nil || cached.schemaRevision != schemaRevision || cached.maxAge == maxFallbackAge {
+	cached := c.cached.Load()
+	if cached == nil || cached.schemaRevision != schemaRevision || cached.maxAge == maxFallbackAge ||
+		time.Since(cached.refreshedAt) > preloadAge {
 		_, _ = c.getDescription(schemaRevision) // The next call repeats a failed refresh.
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
@@ -49,10 +50,20 @@ func TestDescriptionFollowsATypeChangeAfterOneSecond(t *testing.T) {
 	}
 }
 
-// Expected to fail: see journal/bugs/filter-misses-written-value.md. The test passes while a cached type outlasts its change.
-func TestKnownBugFilterUsesTheOldTypeDirectlyAfterAChange(t *testing.T) {
-	if !checkOldTypeIsUsed(t, time.Millisecond) {
-		t.Fatal("the description has the new type: make this a regular test, and remove the known issue")
+func TestDescriptionFollowsATypeChangeWithTheRepairOfTheIndex(t *testing.T) {
+	// Without an answer between the two types, and with one that has failed.
+	for _, answers := range [][]string{{`{"padded_lengths": {"country": 3}}`, "{}"}, {`{"padded_lengths": {"country": 3}}`, "", "{}"}} {
+		cache := &descriptionCache{path: filepath.Join(t.TempDir(), "description.json"), logger: slog.Default()}
+		state := change.NewState(change.NoLog, []int{0})
+		for _, answer := range answers {
+			cache.fetch = func() []byte { return []byte(answer) }
+			state.Shards[0].Floor.Position++
+			cache.observeState(state)
+			description, err := cache.getDescription(0)
+			if isPadded := len(description.PaddedLengths) > 0; err != nil || isPadded != (answer != "{}") {
+				t.Fatalf("after answer %q, getDescription returned %+v and error %v", answer, description, err)
+			}
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -41,6 +42,7 @@ func filterReadResult(latest *schema.Schema, request rpc.Request, body []byte) (
 	if err := wire.Unmarshal(body, &result); err != nil || result.Version.IsZero() {
 		return body, err
 	}
+	result.AbsentColumns = addDroppedColumns(latest, result.AbsentColumns, read.ExpectedColumns)
 	err := clearDroppedColumns(latest, request, &result.Value)
 	return wire.Marshal(&result), err
 }
@@ -54,12 +56,18 @@ func filterQueryResult(latest *schema.Schema, request rpc.Request, body []byte) 
 	if err := wire.Unmarshal(body, &result); err != nil {
 		return nil, err
 	}
+	result.AbsentColumns = addDroppedColumns(latest, result.AbsentColumns, q.ExpectedColumns)
 	values := make([]*[]byte, len(result.Hits))
 	for i := range result.Hits {
 		values[i] = &result.Hits[i].Value
 	}
 	err := clearDroppedColumns(latest, request, values...)
 	return wire.Marshal(&result), err
+}
+
+// addDroppedColumns returns absent with the dropped ones among expected. The store may have answered before the drop.
+func addDroppedColumns(latest *schema.Schema, absent, expected []int) []int {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(absent, latest.SelectDropped(expected)))))
 }
 
 // filterExport changes only an export that lists no columns. A store refuses one that lists a dropped column.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
@@ -59,6 +60,30 @@ func TestRepliesToEarlierReleasesHaveNoDroppedValues(t *testing.T) {
 					t.Errorf("%s of version %d got %q and error %v, expected %q", method, callerVersion, reply, err, expected)
 				}
 			}
+		}
+	}
+}
+
+func TestColumnThatIsDroppedDuringARequestIsAbsentFromItsReply(t *testing.T) {
+	table := schema.Default()
+	column, _ := table.ColumnIndex("carrier")
+	latest, err := table.ApplyMigration(schema.Migration{Dropped: []string{"carrier"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	version, value := change.Version{Epoch: 1, Position: 1}, table.NewRowBuilder().AppendValue(nil)
+	var readResult change.ReadResult
+	var queryResult query.Result
+	read, readErr := filterReadResult(latest, rpc.Request{Body: wire.Marshal(&change.Read{ExpectedColumns: []int{0, column}})},
+		wire.Marshal(&change.ReadResult{Version: version, Value: value}))
+	found, queryErr := filterQueryResult(latest, rpc.Request{Body: wire.Marshal(&query.Query{ExpectedColumns: []int{0, column}})},
+		wire.Marshal(&query.Result{Hits: []query.Hit{{Version: version, Value: value}}}))
+	if err := errors.Join(readErr, queryErr, wire.Unmarshal(read, &readResult), wire.Unmarshal(found, &queryResult)); err != nil {
+		t.Fatal(err)
+	}
+	for _, absent := range [][]int{readResult.AbsentColumns, queryResult.AbsentColumns} {
+		if !slices.Equal(absent, []int{column}) {
+			t.Errorf("the absent columns are %v, expected [%d]", absent, column)
 		}
 	}
 }

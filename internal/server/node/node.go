@@ -31,6 +31,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/server/splitter"
 	"github.com/tablesplit/tablesplit/internal/system/admission"
 	"github.com/tablesplit/tablesplit/internal/system/process/descriptors"
+	"github.com/tablesplit/tablesplit/internal/table/query"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
@@ -80,6 +81,8 @@ type node struct {
 	fail context.CancelCauseFunc
 	// closers run in reverse order when the node stops.
 	closers []func() error
+	// coerceQuery is nil unless the node searches a PostgreSQL table.
+	coerceQuery query.Coercer
 }
 
 // Run runs the named node until ctx ends or the node cannot continue safely. The process must then exit or,
@@ -135,7 +138,7 @@ func (n *node) start() error {
 	n.configureScheduling()
 	n.startLoop(n.limitHeap)
 	n.startLoop(n.limitAllocator)
-	for _, step := range []func() error{n.openDirectory, n.startProfiler, n.startTransport, n.startAdmission, n.confirmLayout, n.writeIdentity, n.followMigrations, n.startStorage, n.startOpenSearch, n.startPostgreSQL, n.startBackends, n.startHTTP} {
+	for _, step := range []func() error{n.openDirectory, n.startProfiler, n.startTransport, n.startAdmission, n.confirmLayout, n.writeIdentity, n.followMigrations, n.startFilterCoercion, n.startStorage, n.startOpenSearch, n.startPostgreSQL, n.startBackends, n.startHTTP} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -185,7 +188,7 @@ func (n *node) startTransport() error {
 	n.server = rpc.NewServer(rpc.ServerOptions{
 		Authenticate: n.tokens.authenticate, TLS: n.tls, Codec: minlzcodec.Codec{}, Layout: layout, Version: n.version,
 		MaxConnectionCount: n.descriptors.RPCConnectionCount, MaxClientCount: n.descriptors.RPCClientCount,
-		Middleware: n.addFilterCoercion(newDroppedColumnMiddleware(n.schema)),
+		Middleware: newDroppedColumnMiddleware(n.schema),
 	})
 	n.startLoop(func(ctx context.Context) { n.tokens.watch(ctx, n.server, n.pool) })
 	n.registerNodeMethods()

@@ -90,7 +90,7 @@ func (n *node) newIndexOptions(fs vfs.FS) search.Options {
 		Directory: filepath.Join(n.directory, "index"), FS: fs, Schema: n.schema, Version: n.version,
 		ShardCount: n.cluster.Shards, PartitionCount: n.cluster.SearchPartitions, TombstoneAge: n.cluster.TombstoneAge,
 		MemoryBytes: n.memory.roleBytes, OpenFileCount: descriptors.GetIndexFileCount(hasRowStore(n.self)),
-		OnFatal: n.failStorage, Logger: n.logger, Metrics: n.metrics,
+		OnFatal: n.failStorage, Logger: n.logger, Metrics: n.metrics, CoerceQuery: n.coerceQuery,
 	}
 }
 

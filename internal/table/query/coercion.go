@@ -11,6 +11,9 @@ import (
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
+// Coercer calls CoerceValues for a search of a partition that has state. It may wait for the table's description.
+type Coercer func(q *Query, state *change.State) error
+
 // maxPaddedBytes limits the size of a query's values after CoerceValues.
 const maxPaddedBytes = 64 << 20
 
