@@ -31,8 +31,22 @@ func CheckSequenceRanges(ctx context.Context, connection *pgx.Conn, table *pgtab
 		}
 		problems = append(problems, found...)
 	}
-	return problems, err
+	if err != nil || len(sequences) > 0 {
+		return problems, err
+	}
+	return pgtable.QueryStructs[Problem](ctx, connection, unattachedSequenceQuery, table.OID, table.PrimaryKey)
 }
+
+// unattachedSequenceQuery selects a Problem if table $1 has an integer among its key columns $2 without a default, and its
+// schema has sequences that only the application calls. Nothing but their names could say which table they are for.
+const unattachedSequenceQuery = `SELECT false, format('the shards do not get sequence %s, which no column owns or calls', names),
+  format('if the application takes this table''s ids from it, ALTER SEQUENCE ... OWNED BY %s.COLUMN', $1::oid::regclass)
+FROM (SELECT string_agg(s.oid::regclass::text, ', ' ORDER BY s.relname) FROM pg_class r
+  JOIN pg_class s ON s.relnamespace = r.relnamespace AND s.relkind = 'S' WHERE r.oid = $1 AND NOT EXISTS (
+    SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = s.oid AND refclassid = classid
+      OR refclassid = 'pg_class'::regclass AND refobjid = s.oid AND classid = 'pg_attrdef'::regclass)) found(names)
+WHERE names IS NOT NULL AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = $1 AND attname::text = ANY($2)
+  AND NOT atthasdef AND atttypid = ANY('{int2,int4,int8,numeric}'::regtype[]))`
 
 // checkUndividedSequence returns a problem unless sequence is exhausted, because the application may still call it.
 func checkUndividedSequence(sequence pgddl.Sequence) []Problem {

@@ -18,7 +18,7 @@ $body$;
 CREATE OR REPLACE FUNCTION {meta}.list_retyped_columns() RETURNS text[] LANGUAGE sql STABLE AS $body$
   SELECT array_agg(attname::text) FROM pg_attribute, {meta}.store WHERE attrelid = to_regclass({table_literal})
     AND strpos(concat(', ', identities, ', '), format(', %I %s, ', attname, attnum)) > 0
-    AND strpos(', ' || replace(substr(description, 2), '), PRIMARY KEY ', ', '),
+    AND strpos(', ' || regexp_replace(substr(description, 2), '[)], (PRIMARY KEY .*)?$', ', '),
       {meta}.describe_column(attname, atttypid, atttypmod, attcollation)) = 0
 $body$;
 
@@ -29,12 +29,12 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $body$
 DECLARE
   expected {meta}.store := (SELECT store FROM {meta}.store);
   table_oid oid := to_regclass({table_literal});
-  primary_key text := (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = table_oid AND contype = 'p');
+  primary_key text := concat((SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = table_oid AND contype = 'p'));
   types text := ', ' || left(substr(expected.description, 2), -length(primary_key) - 3) || ', ';
   numbers text := concat(', ', expected.identities, ', ');
   name text;
 BEGIN
-  IF right(expected.description, length(primary_key)) IS DISTINCT FROM coalesce(primary_key, '') THEN
+  IF right(expected.description, length(primary_key) + 3) IS DISTINCT FROM '), ' || primary_key THEN
     RETURN 'has another primary key';
   END IF;
   FOREACH name IN ARRAY known_columns LOOP

@@ -11,6 +11,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/apply"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
@@ -71,6 +72,7 @@ func (r *StatisticsSampler) GetStatistics(ctx context.Context) (change.Statistic
 			EXISTS (SELECT FROM {meta}.ownership WHERE is_owner), (SELECT sum(replicated_row_count)::int8 FROM {meta}.state)
 			FROM {meta}.log_head`)).QueryRow(func(row pgx.Row) error { return row.Scan(&latency, &isOwner, &replicatedCount) })
 		r.Sink.HeldRows.QueueCount(batch, &sample.HeldRowCount)
+		tabledef.QueueBlockedBuildRead(batch, s, &sample.Problem)
 		r.Sink.LostWrites.QueueProblemRead(batch, &sample.Problem)
 		meta.QueueLostMigrationRead(batch, s, &sample.Problem)
 	}

@@ -1,4 +1,5 @@
--- Follows pgtable.BuildUsedTypes, and selects the Problems of the user's table, whose OID is $1. $2 is the shard key.
+-- Follows pgtable.BuildUsedTypes, and selects the Problems of the user's table, whose OID is $1. $2 is the shard key,
+-- and $3 and $4 are the table's PrimaryKey and HasLeafKeys.
 SELECT true, format('table %s %s', c.oid::regclass, text), fix FROM pg_class c, LATERAL (VALUES
   (relkind NOT IN ('r', 'p'), 'is neither a plain nor a partitioned table', 'split a table whose rows are stored in this database'),
   (c.oid = $1 AND relispartition, 'is a partition', format('split table %s', pg_partition_root(c.oid))),
@@ -28,6 +29,12 @@ UNION ALL SELECT true, format('column %I contains type %s, and so an OID that me
   'store a large object as bytea, a catalog name as text, and another oid as bigint'
 FROM used JOIN pg_type t ON t.oid = type WHERE type < 10000 AND typname ~ '^(oid$|reg)' AND typname <> 'regconfig'
 GROUP BY column_name
+
+UNION ALL SELECT true, format('partition %s lacks a primary key among the columns %s', c.oid::regclass, $3::text[]),
+  'give it the primary key of the other partitions'
+FROM pg_class c WHERE c.oid = ANY(ARRAY(SELECT relid FROM {partition_tree})) AND relkind = 'r' AND $4
+  AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable
+    AND conkey <@ ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attname::text = ANY($3)))
 
 UNION ALL SELECT true, format('trigger %I would fire a second time for the replicated rows', tgname),
   format('ALTER TABLE %s ENABLE TRIGGER %I', tgrelid::regclass, tgname)

@@ -63,8 +63,9 @@ func listPartitions(ctx context.Context, s *meta.Store) (partitions []pgddl.Part
 	return partitions, err
 }
 
-// extendTotal gives the total table the shard's partitions that have rows, once it holds a row for lack of one.
-// The user has then created it on the shard alone, or removed it from the total table alone.
+// extendTotal gives the total table the shard's partitions that have rows, once it holds a row for lack of one, or has
+// those rows in a default partition. The user has then created it on the shard alone, or removed it from the total table
+// alone. The rows in the default partition would keep the user from creating it there, and only the stream can move them.
 func (m partitionMirror) extendTotal(ctx context.Context, totalPartitions []pgddl.Partition) error {
 	needed, err := listPartitions(ctx, m.shard)
 	isShared := func(p pgddl.Partition) bool { return pgddl.FindPartition(totalPartitions, p.Path) != nil }
@@ -74,8 +75,13 @@ func (m partitionMirror) extendTotal(ctx context.Context, totalPartitions []pgdd
 	isHeld, err := meta.QueryCondition(ctx, m.total, m.total.Expand(
 		"SELECT EXISTS (SELECT FROM {meta}.held_row WHERE shard = $1 AND violated_constraint = $2)"),
 		int(m.shard.Options.Log), catalog.PartitionBounds)
-	if err != nil || !isHeld {
+	if err != nil {
 		return err
+	}
+	if !isHeld {
+		if needed, err = m.selectDefaulted(ctx, needed, totalPartitions); err != nil {
+			return err
+		}
 	}
 	var used []pgddl.Partition
 	for _, partition := range needed {
@@ -86,5 +92,24 @@ func (m partitionMirror) extendTotal(ctx context.Context, totalPartitions []pgdd
 			used = append(used, partition)
 		}
 	}
+	if len(used) == 0 {
+		return nil
+	}
 	return changePartitions(ctx, m.total, m.shard, used)
+}
+
+// selectDefaulted returns those of a write side's partitions whose rows the total table puts in a default partition.
+func (m partitionMirror) selectDefaulted(ctx context.Context, partitions, totalPartitions []pgddl.Partition) ([]pgddl.Partition, error) {
+	isOwner, err := meta.QueryCondition(ctx, m.shard, m.shard.Expand("SELECT EXISTS (SELECT FROM {meta}.ownership WHERE is_owner)"))
+	if err != nil || !isOwner {
+		return nil, err
+	}
+	var selected []pgddl.Partition
+	for _, partition := range partitions {
+		isDefaultSibling := func(p pgddl.Partition) bool { return p.IsDefault && p.ParentPath == partition.ParentPath }
+		if slices.ContainsFunc(totalPartitions, isDefaultSibling) || pgddl.FindPartition(selected, partition.ParentPath) != nil {
+			selected = append(selected, partition)
+		}
+	}
+	return selected, nil
 }

@@ -30,7 +30,8 @@ type TableCheck struct {
 func (c TableCheck) ListProblems(ctx context.Context, table *pgtable.Table) ([]catalog.Problem, error) {
 	definition := c.Store.Options.Schema.Definition()
 	query := pgtable.BuildUsedTypes("$1") + strings.ReplaceAll(tableProblemsQuery, "{partition_tree}", pgtable.BuildPartitionTree("$1"))
-	problems, err := pgtable.QueryStructs[catalog.Problem](ctx, c.Connection, query, table.OID, definition.ShardKey)
+	problems, err := pgtable.QueryStructs[catalog.Problem](ctx, c.Connection, query,
+		table.OID, definition.ShardKey, table.PrimaryKey, table.HasLeafKeys && len(table.PrimaryKey) > 0)
 	if err != nil {
 		return nil, err
 	}

@@ -136,7 +136,7 @@ func ReadCombinedBlueprint(
 	key []string,
 ) (*Blueprint, error) {
 	combined := *table
-	combined.PrimaryKey, combined.PrimaryKeyConstraint, combined.PartitionKey = key, "", ""
+	combined.PrimaryKey, combined.PrimaryKeyConstraint, combined.PartitionKey, combined.HasLeafKeys = key, "", "", false
 	b := &Blueprint{Table: &combined, isCombined: true}
 	return b, b.readDefinitions(ctx, connection)
 }

@@ -64,6 +64,9 @@ type bodyName struct{ Catalog, Schema, Name string }
 // rowTypeCatalog is pg_class for a name before %ROWTYPE, which needs the relation and reads none of its rows.
 const rowTypeCatalog = "rowtype"
 
+// textSearchCatalog is for a string constant, which may name a text search configuration or dictionary.
+const textSearchCatalog = "text search"
+
 func unquoteIdentifier(text string) string {
 	if strings.HasPrefix(text, `"`) {
 		return strings.ReplaceAll(text[1:len(text)-1], `""`, `"`)
@@ -86,7 +89,11 @@ func listBodyNames(body string) (names []bodyName) {
 		isRelation := clauses.addToken(strings.ToLower(token))
 		if len(token) > 1 && token[0] == '\'' {
 			text := strings.ReplaceAll(token[1:len(token)-1], "''", "'")
-			if sequenceCallPattern.MatchString(strings.Join(tokens[max(0, i-3):i], " ")) {
+			if parts := namePattern.FindStringSubmatch(text); parts != nil {
+				names = append(names, bodyName{textSearchCatalog, unquoteIdentifier(parts[1]), unquoteIdentifier(parts[2])})
+			}
+			isRegclass := strings.EqualFold(strings.Join(tokens[i+1:min(i+4, len(tokens))], ""), "::regclass")
+			if isRegclass || sequenceCallPattern.MatchString(strings.Join(tokens[max(0, i-3):i], " ")) {
 				names = append(names, listBodyNames("FROM "+text)...)
 			} else if isDynamic {
 				names = append(names, listBodyNames(text)...)
@@ -111,6 +118,8 @@ func classifyName(preceding, following string) string {
 	switch {
 	case preceding == "insert into", preceding == "merge into":
 		return "pg_class"
+	case keyword == "collate":
+		return "pg_collation"
 	case following == "(":
 		return "pg_proc"
 	case keyword == "from" && preceding != "distinct from", keyword == "join", keyword == "update", keyword == "only":
@@ -129,14 +138,17 @@ const namedEntriesQuery = `WITH searched AS (
   UNION SELECT extnamespace FROM pg_extension
   UNION SELECT to_regnamespace(trim(name)) FROM pg_proc, unnest(proconfig || 'search_path=public'::text) setting,
     string_to_table(substring(setting FROM '^search_path=(.*)'), ',') name WHERE oid = $1)
-SELECT DISTINCT "Catalog", entry.oid FROM jsonb_to_recordset($3::jsonb) AS named("Catalog" text, "Schema" name,
+SELECT DISTINCT entry.catalog, entry.oid FROM jsonb_to_recordset($3::jsonb) AS named("Catalog" text, "Schema" name,
   "Name" name),
 LATERAL (
-  SELECT oid, pronamespace FROM pg_proc WHERE "Catalog" = 'pg_proc' AND proname = "Name"
-  UNION ALL SELECT oid, relnamespace FROM pg_class WHERE "Catalog" = 'pg_class' AND relname = "Name"
+  SELECT "Catalog", oid, pronamespace FROM pg_proc WHERE "Catalog" = 'pg_proc' AND proname = "Name"
+  UNION ALL SELECT "Catalog", oid, relnamespace FROM pg_class WHERE "Catalog" = 'pg_class' AND relname = "Name"
     AND relkind NOT IN ('i', 'I', 'c')
-  UNION ALL SELECT oid, typnamespace FROM pg_type WHERE "Catalog" = 'pg_type' AND typname = "Name"
-    AND NOT EXISTS (SELECT FROM pg_class WHERE oid = typrelid AND relkind <> 'c')) entry(oid, namespace)
+  UNION ALL SELECT "Catalog", oid, collnamespace FROM pg_collation WHERE "Catalog" = 'pg_collation' AND collname = "Name"
+  UNION ALL SELECT 'pg_ts_config', oid, cfgnamespace FROM pg_ts_config WHERE "Catalog" = 'text search' AND cfgname = "Name"
+  UNION ALL SELECT 'pg_ts_dict', oid, dictnamespace FROM pg_ts_dict WHERE "Catalog" = 'text search' AND dictname = "Name"
+  UNION ALL SELECT "Catalog", oid, typnamespace FROM pg_type WHERE "Catalog" = 'pg_type' AND typname = "Name"
+    AND NOT EXISTS (SELECT FROM pg_class WHERE oid = typrelid AND relkind <> 'c')) entry(catalog, oid, namespace)
 WHERE entry.oid >= 16384 AND CASE "Schema" WHEN '' THEN namespace IN (TABLE searched)
   ELSE namespace = to_regnamespace(quote_ident("Schema")) END ORDER BY 2`
 

@@ -23,10 +23,9 @@ func (i *Installer) buildTableStatements(collation string) []string {
 	for _, column := range table.Columns {
 		clauses = append(clauses, buildColumnClause(column, collation)+i.buildValueClause(column))
 	}
-	clauses = append(
-		clauses,
-		cmp.Or(table.PrimaryKeyConstraint, "PRIMARY KEY ("+pgtable.QuoteColumns("", table.PrimaryKey)+")"),
-	)
+	if !table.HasLeafKeys {
+		clauses = append(clauses, cmp.Or(table.PrimaryKeyConstraint, "PRIMARY KEY ("+pgtable.QuoteColumns("", table.PrimaryKey)+")"))
+	}
 	creation := "CREATE TABLE " + i.getTableName() + " (" + strings.Join(clauses, ", ") + ")"
 	if table.PartitionKey != "" {
 		creation += " PARTITION BY " + table.PartitionKey

@@ -57,6 +57,15 @@ WHERE types && ARRAY(TABLE own_type) AND 16384 > ALL(SELECT unnest(types) EXCEPT
   AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog::regclass AND objid = entry.oid AND deptype IN ('e', 'i'))
 ORDER BY oid`
 
+// configurationsQuery selects the user's text search configurations that table $1 needs without depending on them: the
+// database's default, the argument of a trigger such as tsvector_update_trigger, and any that a column can name.
+var configurationsQuery = relationsClause + `SELECT 'pg_ts_config', c.oid FROM pg_ts_config c WHERE c.oid >= 16384 AND (
+  EXISTS (SELECT FROM pg_attribute WHERE attrelid = $1 AND (atttypid = 'regconfig'::regtype
+    OR atttypid = 'tsvector'::regtype AND c.oid::regconfig::text = current_setting('default_text_search_config')))
+  OR EXISTS (SELECT FROM relation r JOIN pg_trigger t ON tgrelid = r.oid AND tgnargs > 0
+    WHERE strpos(pg_get_triggerdef(t.oid), quote_literal(c.oid::regconfig)) > 0
+      OR strpos(pg_get_triggerdef(t.oid), quote_literal(cfgname)) > 0)) ORDER BY 2`
+
 // rootsQuery selects the catalog entries of the table with OID $1, with the Name and the Phase of their objects.
 var rootsQuery = relationsClause + `SELECT root.* FROM relation r, LATERAL (
   SELECT 'pg_class', r.oid, 'a column', 'table'
@@ -145,7 +154,7 @@ func findDependencies(
 	if hasAccess {
 		sequences, err := walker.listLateBoundSequences(ctx)
 		if err == nil {
-			err = walker.visitTypeExtras(ctx)
+			err = walker.visitExtras(ctx)
 		}
 		if err != nil {
 			return found, err
@@ -175,12 +184,19 @@ func (w *dependencyWalker) listLateBoundSequences(ctx context.Context) ([]relati
 	return sequences, err
 }
 
-func (w *dependencyWalker) visitTypeExtras(ctx context.Context) error {
-	entries, err := pgtable.QueryStructs[catalogEntry](ctx, w.connection, typeExtrasQuery, w.table.OID)
-	if w.phase = PhaseAccess; err == nil {
-		_, err = w.visitAll(ctx, entries)
+// visitExtras visits what the application's statements can use, although no object of the table depends on it.
+func (w *dependencyWalker) visitExtras(ctx context.Context) error {
+	w.phase = PhaseAccess
+	for _, query := range []string{typeExtrasQuery, configurationsQuery} {
+		entries, err := pgtable.QueryStructs[catalogEntry](ctx, w.connection, query, w.table.OID)
+		if err != nil {
+			return err
+		}
+		if _, err := w.visitAll(ctx, entries); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func (w *dependencyWalker) visitRoot(ctx context.Context, root catalogEntry, phase Phase) ([]relationUse, error) {

@@ -44,6 +44,10 @@
     format('SET STORAGE %s, ALTER %I SET COMPRESSION %s',
       CASE attstorage WHEN 'p' THEN 'PLAIN' WHEN 'm' THEN 'MAIN' WHEN 'e' THEN 'EXTERNAL' ELSE 'EXTENDED' END, attname,
       CASE attcompression WHEN 'l' THEN 'lz4' WHEN 'p' THEN 'pglz' ELSE 'DEFAULT' END) settings WHERE attlen = -1
+  UNION ALL SELECT 'the statistics target' || suffix, attstattarget::text, alteration || 'SET STATISTICS ' || attstattarget, true, true
+    FROM table_column WHERE attstattarget >= 0
+  UNION ALL SELECT 'the planner''s parameters' || suffix, settings, format('%sSET (%s)', alteration, settings), true, true
+    FROM table_column, array_to_string(attoptions, ', ') settings WHERE attoptions IS NOT NULL
   UNION ALL SELECT 'the storage parameters' || suffix, settings, format('ALTER TABLE %s SET (%s)', name, settings), true,
     level = 0 FROM relation, LATERAL (SELECT string_agg(format('%I = %L', option_name, option_value), ', ')
       FROM pg_options_to_table(reloptions)) parameters(settings) WHERE reloptions IS NOT NULL
@@ -101,7 +105,7 @@
     concat('CREATE ', CASE WHEN indisunique AND NOT $2 THEN 'UNIQUE ' END, 'INDEX') AS command,
     substring(pg_get_indexdef(indexrelid) FROM ' (USING .*)$') AS method,
     CASE WHEN condeferred THEN 'INITIALLY DEFERRED' WHEN condeferrable THEN 'DEFERRABLE' END AS deferrability
-  FROM relation r JOIN pg_index ON indrelid = r.oid AND indisvalid AND NOT indisexclusion AND NOT (indisprimary AND level = 0)
+  FROM relation r JOIN pg_index ON indrelid = r.oid AND indisvalid AND NOT indisexclusion AND NOT indisprimary
   JOIN pg_class i ON i.oid = indexrelid AND NOT i.relispartition
   LEFT JOIN pg_constraint c ON conrelid = r.oid AND conindid = indexrelid AND contype = 'u' AND NOT $2
 )
@@ -165,7 +169,7 @@ SELECT object FROM (
     CAST(conindid AS oid) index_oid,
     replace(pg_get_constraintdef(c.oid), format(' REFERENCES %s(', $1::regclass),
       format(' REFERENCES %s(', (SELECT name FROM relation WHERE level = 0))) definition
-  WHERE contype IN ('c', 'x', 'f') OR contype = 'n' AND NOT convalidated
+  WHERE contype IN ('c', 'x', 'f') OR contype = 'p' AND level > 0 OR contype = 'n' AND NOT convalidated
     OR contype = 'u' AND (SELECT indisexclusion FROM pg_index WHERE indexrelid = conindid)
 
   -- A migration adds a check as NOT VALID, because the table's rows may have yet to get the source's changes.
@@ -173,6 +177,15 @@ SELECT object FROM (
     'Name', format('the validation of constraint "%s"%s', conname, suffix),
     'Create', ARRAY[format('ALTER TABLE %s VALIDATE CONSTRAINT %I', name, conname)])
   FROM relation r JOIN pg_constraint ON conrelid = r.oid AND coninhcount = 0 AND contype = 'c' AND convalidated
+
+  UNION ALL SELECT 4, level, level = 0, jsonb_build_object('Name', format('statistics "%s"%s', stxname, suffix),
+    'Phase', 'table', 'IsOptional', true, 'Definition', definition, 'Expressions', pg_get_statisticsobjdef_expressions(s.oid),
+    'Scope', name, 'Create', ARRAY[format('CREATE %s %s FROM %s', address, definition, name)], 'Drop', 'DROP ' || address,
+    'Address', address, 'Comment', obj_description(s.oid, 'pg_statistic_ext'))
+  FROM relation r JOIN pg_statistic_ext s ON stxrelid = r.oid, format('STATISTICS "{table schema}".%I', stxname) address,
+    LATERAL (SELECT concat('(' || string_agg(kind, ', ' ORDER BY kind) || ') ', 'ON ', pg_get_statisticsobjdef_columns(s.oid))
+      FROM (VALUES ('d', 'ndistinct'), ('f', 'dependencies'), ('m', 'mcv')) known(code, kind)
+      WHERE code = ANY(stxkind::text[])) statistics(definition)
 
   UNION ALL SELECT 5, level, false, jsonb_build_object('Name', format('trigger "%s"%s', tgname, suffix), 'Phase', 'access',
     'Definition', array_to_string(statements, '; '), 'Create', statements, 'Drop', format('DROP TRIGGER %I ON %s', tgname, name),

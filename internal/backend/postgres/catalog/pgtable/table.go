@@ -25,6 +25,8 @@ type Table struct {
 	Columns       []Column
 	// PrimaryKey is empty if the table has none.
 	PrimaryKey []string
+	// HasLeafKeys means that only the partitions have primary keys, from which PrimaryKey is derived.
+	HasLeafKeys bool
 	// PrimaryKeyConstraint is its clause in CREATE TABLE, or empty for one with the default name and options.
 	PrimaryKeyConstraint string
 	// PartitionKey follows PARTITION BY, and is empty for a plain table.
@@ -96,6 +98,9 @@ func (t *Table) FindColumn(name string) *Column {
 //go:embed columns.sql
 var columnsQuery string
 
+//go:embed leaf_key.sql
+var leafKeyQuery string
+
 const tableQuery = `
 SELECT c.oid, t.typarray,
   ARRAY(SELECT attname::text FROM unnest(p.conkey) WITH ORDINALITY k(attnum, n) JOIN pg_attribute USING (attnum)
@@ -135,6 +140,11 @@ func (t *Table) load(ctx context.Context, connection *pgx.Conn) error {
 			&t.Encoding, &t.Owner, &t.HasMoney)
 	if errors.Is(err, pgx.ErrNoRows) {
 		err = fmt.Errorf("table %s %w", t.QuotedName(), ErrNotFound)
+	}
+	t.HasLeafKeys = len(t.PrimaryKey) == 0 && t.PartitionKey != ""
+	if err == nil && t.HasLeafKeys {
+		query := strings.Replace(leafKeyQuery, "{partition_tree}", BuildPartitionTree("$1::oid"), 1)
+		err = connection.QueryRow(ctx, query, t.OID).Scan(&t.PrimaryKey)
 	}
 	if err == nil {
 		t.Columns, err = QueryStructs[Column](ctx, connection, BuildUsedTypes("$1")+columnsQuery, t.OID)
