@@ -65,7 +65,7 @@ type hostFlags struct {
 
 func (f *hostFlags) register(command *cobra.Command) {
 	command.Flags().StringSliceVar(&f.hosts, "hosts", nil, "the hosts' names or addresses, each as HOST or HOST@ZONE")
-	command.Flags().IntVar(&f.layout.BasePort, "base-port", config.DefaultBasePort, "the first of 12 ports on each host")
+	command.Flags().IntVar(&f.layout.BasePort, "base-port", config.DefaultBasePort, "the first of 15 ports on each host")
 	command.Flags().StringVar(&f.layout.DataDirectory, "data-directory", "/var/lib/tablesplit", "where each host keeps its nodes' data")
 	_ = command.MarkFlagRequired("hosts")
 }
@@ -120,6 +120,7 @@ func (a *application) newClusterAddCommand() *cobra.Command {
 			}
 			if cluster.PostgreSQL != nil && !command.Flags().Changed("roles") {
 				roles = slices.DeleteFunc(roles, func(role config.Role) bool { return role == config.RoleShard })
+				roles = append(roles, config.RoleProxy)
 			}
 			var nodes []config.Node
 			for _, host := range hosts {
@@ -132,7 +133,7 @@ func (a *application) newClusterAddCommand() *cobra.Command {
 		},
 	}
 	placement.register(command)
-	command.Flags().StringSliceVar(&roleNames, "roles", []string{"shard", "search", "splitter", "gateway"}, "the roles of each new host; on PostgreSQL the default has no shard")
+	command.Flags().StringSliceVar(&roleNames, "roles", []string{"shard", "search", "splitter", "gateway"}, "the roles of each new host; on PostgreSQL the default has proxy instead of shard")
 	return command
 }
 

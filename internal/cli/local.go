@@ -13,7 +13,7 @@ import (
 func (a *application) newClusterUpCommand() *cobra.Command {
 	var creation creationFlags
 	var store backendChoice
-	var shardNodeCount uint
+	var shardNodeCount, proxyCount uint
 	command := &cobra.Command{
 		Use: "up --dir DIR", Short: "Create or restart a local cluster, and return once it serves", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -22,8 +22,9 @@ func (a *application) newClusterUpCommand() *cobra.Command {
 				return err
 			}
 			local := localcluster.Options{GenerateOptions: options, StartsPostgreSQL: store.isExternal}
+			local.NodeCounts = map[config.Role]int{config.RoleProxy: int(proxyCount)}
 			if shardNodeCount > 0 {
-				local.NodeCounts = map[config.Role]int{config.RoleShard: int(shardNodeCount)}
+				local.NodeCounts[config.RoleShard] = int(shardNodeCount)
 			}
 			cluster, err := localcluster.Up(command.Context(), local)
 			if err != nil {
@@ -36,13 +37,21 @@ func (a *application) newClusterUpCommand() *cobra.Command {
 			tokenPath := settings.ResolvePath(settings.Credentials.AdminTokenFile)
 			text := fmt.Sprintf("The cluster serves %s: %d shards, %d nodes, logs in %s.\nexport %s=%s\nHTTP API and status page: %s\nToken: %s",
 				settings.Schema.Table, settings.Shards, len(nodes), cluster.GetLogDirectory(), configVariable, settings.Path, url, tokenPath)
-			return a.printResult(map[string]any{"config": settings.Path, "http_url": url, "token_file": tokenPath, "nodes": nodes}, text)
+			result := map[string]any{"config": settings.Path, "http_url": url, "token_file": tokenPath, "nodes": nodes}
+			for index, proxy := range settings.ListNodes(config.RoleProxy) {
+				text += "\nSQL proxy: " + proxy.SQLAddress
+				if index == 0 {
+					result["sql_address"] = proxy.SQLAddress
+				}
+			}
+			return a.printResult(result, text)
 		},
 	}
 	creation.register(command)
 	addStoreFlag(command, &store)
 	command.Flags().UintVar(&shardNodeCount, "shard-nodes", 0,
 		"the `count` of nodes or PostgreSQL servers that hold the shards (default: by the machine's size)")
+	command.Flags().UintVar(&proxyCount, "proxies", 1, "the `count` of proxies of a new PostgreSQL cluster")
 	command.MarkFlagsMutuallyExclusive("store", "postgresql-source")
 	return command
 }

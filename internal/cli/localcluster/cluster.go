@@ -52,6 +52,7 @@ type Node struct {
 	DataDirectory string   `json:"data_directory"`
 	LogFile       string   `json:"log_file"`
 	HTTPURL       string   `json:"http_url,omitempty"`
+	SQLAddress    string   `json:"sql_address,omitempty"`
 }
 
 // Cluster controls the processes of a local cluster. It is safe for concurrent use.
@@ -169,7 +170,7 @@ func (c *Cluster) loadNodes() error {
 	}
 	for _, configured := range configuredNodes {
 		node := Node{
-			Name: configured.Name, Roles: configured.ListRoleNames(),
+			Name: configured.Name, Roles: configured.ListRoleNames(), SQLAddress: configured.SQLAddress,
 			DataDirectory: c.Config.ResolvePath(configured.DataDirectory),
 			LogFile:       filepath.Join(c.GetLogDirectory(), configured.Name+".log"),
 		}

@@ -33,6 +33,7 @@ type Config struct {
 	Credentials      Credentials       `yaml:"credentials"`
 	Schema           schema.Definition `yaml:"schema"`
 	PostgreSQL       *PostgreSQL       `yaml:"postgresql,omitempty"`
+	Proxy            Proxy             `yaml:"proxy,omitempty"`
 	CombinedCopies   []CombinedCopy    `yaml:"combined_copies,omitempty"`
 	OpenSearch       *OpenSearch       `yaml:"opensearch,omitempty"`
 	Nodes            []Node            `yaml:"nodes"`

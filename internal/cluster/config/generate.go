@@ -59,6 +59,8 @@ func Generate(options GenerateOptions) (*Config, error) {
 	}
 	if c.PostgreSQL = options.PostgreSQL; c.PostgreSQL != nil {
 		c.Nodes = slices.DeleteFunc(c.Nodes, hasRowStoreRole)
+	} else {
+		c.Nodes = slices.DeleteFunc(c.Nodes, func(node Node) bool { return node.HasRole(RoleProxy) })
 	}
 	c.scaleSearchPartitions()
 	c.applyDefaults()

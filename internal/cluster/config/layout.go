@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// DefaultBasePort is the first of the 12 ports that the nodes of a real host use.
+// DefaultBasePort is the first of the 15 ports that the nodes of a real host use.
 const DefaultBasePort = 7400
 
 // dedicatedSourceHostCount is the cluster size from which the source's hosts run no shard, index or splitter.
@@ -37,7 +37,11 @@ func LayOutLocalNodes(counts map[Role]int, allocateAddress func() (string, error
 		for i := range count {
 			node := Node{Name: fmt.Sprintf("%s-%d", role, i), Roles: []Role{role}}
 			node.DataDirectory = filepath.Join("data", node.Name)
-			for _, address := range []*string{&node.Address, &node.HTTPAddress} {
+			addresses := []*string{&node.Address, &node.HTTPAddress}
+			if role == RoleProxy {
+				addresses = append(addresses, &node.SQLAddress)
+			}
+			for _, address := range addresses {
 				var err error
 				if *address, err = allocateAddress(); err != nil {
 					return nil, err
@@ -103,7 +107,7 @@ func LayOutHostNodes(hosts []Host, layout HostLayout) ([]Node, error) {
 }
 
 // WorkerRoles are the roles that spread over all hosts.
-var WorkerRoles = []Role{RoleShard, RoleSearch, RoleSplitter, RoleGateway}
+var WorkerRoles = []Role{RoleShard, RoleSearch, RoleSplitter, RoleGateway, RoleProxy}
 
 // LayOutNodes returns a node named HOST-ROLE for each role.
 func (l HostLayout) LayOutNodes(host Host, roles []Role) []Node {
@@ -118,6 +122,13 @@ func (l HostLayout) LayOutNodes(host Host, roles []Role) []Node {
 		if net.ParseIP(host.Name) == nil {
 			// A host's own name often resolves to loopback on that host.
 			nodes[i].Listen, nodes[i].HTTPListen = ":"+strconv.Itoa(port), ":"+strconv.Itoa(port+1)
+		}
+		if role != RoleProxy {
+			continue
+		}
+		nodes[i].SQLAddress = net.JoinHostPort(host.Name, strconv.Itoa(port+2))
+		if nodes[i].Listen != "" {
+			nodes[i].SQLListen = ":" + strconv.Itoa(port+2)
 		}
 	}
 	return nodes

@@ -16,10 +16,11 @@ const (
 	RoleSplitter   Role = "splitter"
 	RoleController Role = "controller"
 	RoleGateway    Role = "gateway"
+	RoleProxy      Role = "proxy"
 )
 
 // Roles lists every role.
-var Roles = []Role{RoleSource, RoleShard, RoleSearch, RoleSplitter, RoleController, RoleGateway}
+var Roles = []Role{RoleSource, RoleShard, RoleSearch, RoleSplitter, RoleController, RoleGateway, RoleProxy}
 
 // LockFileName is the file in its data directory that a running node holds locked.
 const LockFileName = "LOCK"
@@ -35,7 +36,11 @@ type Node struct {
 	// HTTPAddress is the host:port of the probes and metrics and, on a gateway, the HTTP API.
 	HTTPAddress string `yaml:"http_address" json:"http_address"`
 	// HTTPListen is the host:port that the HTTP server binds, if that is not HTTPAddress.
-	HTTPListen    string `yaml:"http_listen,omitempty" json:"-"`
+	HTTPListen string `yaml:"http_listen,omitempty" json:"-"`
+	// SQLAddress is the host:port at which a proxy serves PostgreSQL clients.
+	SQLAddress string `yaml:"sql_address,omitempty" json:"sql_address,omitempty"`
+	// SQLListen is the host:port that a proxy binds, if that is not SQLAddress.
+	SQLListen     string `yaml:"sql_listen,omitempty" json:"-"`
 	DataDirectory string `yaml:"data_directory" json:"-"`
 	// Host and Zone are failure domains. Replicas of a group avoid sharing one.
 	Host string `yaml:"host,omitempty" json:"host,omitempty"`

@@ -36,7 +36,8 @@ func (c *Config) applyDefaults() {
 }
 
 func (c *Config) validate() error {
-	return cmp.Or(c.validateSettings(), validateSchema("schema.", c.Schema), c.validateNodes(), c.validateMemory(), c.validatePostgreSQL(), c.validateGroups())
+	return cmp.Or(c.validateSettings(), validateSchema("schema.", c.Schema), c.validateNodes(), c.validateMemory(),
+		c.validatePostgreSQL(), c.validateProxies(), c.validateGroups())
 }
 
 func (c *Config) validateSettings() error {
@@ -75,9 +76,9 @@ func (c *Config) validateNodes() error {
 		host, _, _ := net.SplitHostPort(node.Address)
 		for _, unique := range [][2]string{
 			{"name", node.Name}, {"address", node.Address}, {"http_address", node.HTTPAddress},
-			{"data_directory", host + ":" + c.ResolvePath(node.DataDirectory)},
+			{"data_directory", host + ":" + c.ResolvePath(node.DataDirectory)}, {"sql_address", node.SQLAddress},
 		} {
-			if other, isUsed := usedBy[unique[1]]; isUsed {
+			if other, isUsed := usedBy[unique[1]]; isUsed && unique[1] != "" {
 				return newKeyError(key+unique[0], "%q is already used by node %q", unique[1], other)
 			}
 			usedBy[unique[1]] = node.Name
@@ -109,9 +110,14 @@ func (c *Config) validateNode(node *Node, key string) error {
 			return newKeyError(key+"roles", "%q is not one of %v", role, Roles)
 		}
 	}
-	for _, field := range [][2]string{
+	addresses := [][2]string{
 		{"address", node.Address}, {"listen", node.GetListenAddress()}, {"http_address", node.HTTPAddress}, {"http_listen", node.GetHTTPListenAddress()},
-	} {
+	}
+	if node.HasRole(RoleProxy) {
+		addresses = append(addresses,
+			[2]string{"sql_address", node.SQLAddress}, [2]string{"sql_listen", node.GetSQLListenAddress()})
+	}
+	for _, field := range addresses {
 		host, portText, err := net.SplitHostPort(field[1])
 		if port, portErr := strconv.ParseUint(portText, 10, 16); err != nil || portErr != nil || port == 0 {
 			return newKeyError(key+field[0], "%q is not of the form host:port, with a port from 1 to 65535", field[1])

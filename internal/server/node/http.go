@@ -66,6 +66,11 @@ func (n *node) checkReady() error {
 			return err
 		}
 	}
+	if n.proxy != nil {
+		if err := n.proxy.CheckReady(); err != nil {
+			return err
+		}
+	}
 	if n.host == nil {
 		return nil
 	}

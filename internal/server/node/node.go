@@ -28,6 +28,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc/minlzcodec"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/server/proxy"
 	"github.com/tablesplit/tablesplit/internal/server/splitter"
 	"github.com/tablesplit/tablesplit/internal/system/admission"
 	"github.com/tablesplit/tablesplit/internal/system/process/descriptors"
@@ -74,6 +75,8 @@ type node struct {
 	openSearch *opensearch.Client
 	// postgres is nil unless the cluster has tables in PostgreSQL and the node uses them.
 	postgres *postgres.Cluster
+	// proxy is nil unless the node has that role.
+	proxy *proxy.Proxy
 
 	// hasKnownFormats means that this release wrote or has read every format in the data directory.
 	hasKnownFormats atomic.Bool
@@ -100,6 +103,9 @@ func Run(ctx context.Context, cluster *config.Config, name string, logger *slog.
 		memory: divideMemory(fitToContainer(cluster.Memory, self, os.DirFS("/")), self, hasCgo), ctx: ctx,
 		// The clients of a built-in table reach a gateway by HTTP, and the other nodes by RPC.
 		descriptors: descriptors.ComputeBudget(self.HasRole(config.RoleGateway) && cluster.PostgreSQL == nil),
+	}
+	if self.HasRole(config.RoleProxy) {
+		n.descriptors.ReserveSQLClients()
 	}
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	// After a storage failure, any call into a store may block for good, also while it opens or closes.
@@ -129,6 +135,7 @@ func (n *node) runUntilStopped(ctx context.Context, started chan<- struct{}) err
 		"memory", n.memory.total.String(), "core_count", admission.GetCoreCount())
 	stopHeartbeats := n.startLoop(n.sendHeartbeats)
 	<-ctx.Done()
+	n.drainProxy()
 	_ = stopHeartbeats()
 	n.handOver()
 	return n.close()
@@ -138,7 +145,7 @@ func (n *node) start() error {
 	n.configureScheduling()
 	n.startLoop(n.limitHeap)
 	n.startLoop(n.limitAllocator)
-	for _, step := range []func() error{n.openDirectory, n.startProfiler, n.startTransport, n.startAdmission, n.confirmLayout, n.writeIdentity, n.followMigrations, n.startFilterCoercion, n.startStorage, n.startOpenSearch, n.startPostgreSQL, n.startBackends, n.startHTTP} {
+	for _, step := range []func() error{n.openDirectory, n.startProfiler, n.startTransport, n.startAdmission, n.confirmLayout, n.writeIdentity, n.followMigrations, n.startFilterCoercion, n.startStorage, n.startOpenSearch, n.startPostgreSQL, n.startBackends, n.startProxy, n.startHTTP} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -45,6 +45,10 @@ const (
 
 // configureScheduling favors the nodes that the application's writes wait for.
 func (n *node) configureScheduling() {
+	// A proxy carries the application's statements, and never waits for a disk.
+	if n.self.HasRole(config.RoleProxy) && n.self.CountMemoryShares() == 0 {
+		return
+	}
 	neighbors := n.listNeighbors()
 	processors := priority.ProcessorOptions{MinCount: minProcessorCount, MaxUtilization: maxUtilization}
 	// A machine with fewer cores than nodes is soon saturated. A demoted node would then lose its leaderships.

@@ -47,7 +47,7 @@ func (s *Service) checkRemoval(description controller.Description, record contro
 			return other.Name != name && other.HasRole(role) && !other.IsDraining
 		}
 		// With the built-in store, the Go client needs no gateway.
-		isNeeded := role != config.RoleGateway || s.Cluster.PostgreSQL != nil
+		isNeeded := role != config.RoleProxy && (role != config.RoleGateway || s.Cluster.PostgreSQL != nil)
 		if isNeeded && !slices.ContainsFunc(description.State.ListNodes(s.Cluster), canReplace) {
 			return failure.New(failure.Refused, "node %s is the last one with the role %s: add another first", name, role)
 		}

@@ -65,7 +65,7 @@ func (p *ConnectionPools) Close() {
 }
 
 func (p *ConnectionPools) newPool(settings map[string]string) (pool *pgxpool.Pool, err error) {
-	config, err := parseURL(p.options.Url)
+	config, err := ParseURL(p.options.Url)
 	if err != nil {
 		return nil, fmt.Errorf("the URL of %s: %w", p.options.StoreName, err)
 	}

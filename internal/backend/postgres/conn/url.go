@@ -14,9 +14,9 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 )
 
-// parseURL replaces two of libpq's defaults. sslmode=prefer accepts any certificate, or none, so beyond
+// ParseURL replaces two of libpq's defaults. sslmode=prefer accepts any certificate, or none, so beyond
 // loopback it becomes verify-full. target_session_attrs=any accepts a standby, whose rows are old.
-func parseURL(address string) (*pgxpool.Config, error) {
+func ParseURL(address string) (*pgxpool.Config, error) {
 	parsed, err := pgxpool.ParseConfig(address)
 	if err != nil {
 		return nil, err
@@ -45,7 +45,7 @@ func isRemoteHost(host string) bool {
 }
 
 func ConnectToURL(ctx context.Context, address string) (*pgx.Conn, error) {
-	parsed, err := parseURL(address)
+	parsed, err := ParseURL(address)
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ func TestRemoteServersNeedVerifiedTLS(t *testing.T) {
 		"postgresql://user@127.0.0.1/freight":                     false,
 		"postgresql:///freight?host=/run/postgresql":              false,
 	} {
-		config, err := parseURL(address)
+		config, err := ParseURL(address)
 		if err != nil {
 			t.Fatal(err)
 		}

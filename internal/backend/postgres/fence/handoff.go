@@ -90,14 +90,16 @@ type WriteFence struct {
 	// needsFullDrain makes the fence after failed meta.PartialDrains use meta.FullDrains. An unrouted statement takes its shard's
 	// lock only after the row's, so a queue on one row can block every drain of that shard alone.
 	needsFullDrain atomic.Bool
+	leases         leaseWait
 }
 
 func (f *WriteFence) installFence(ctx context.Context) error {
 	s := f.Store
-	return s.Binder.ConnectBound(ctx, s.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) error {
+	var installation string
+	err := s.Binder.ConnectBound(ctx, s.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) error {
 		var isNeeded bool
-		query := s.Expand("SELECT NOT has_fence AND log < 0 FROM {meta}.store")
-		if err := connection.QueryRow(ctx, query).Scan(&isNeeded); !isNeeded {
+		query := s.Expand("SELECT NOT has_fence AND log < 0, message_prefix FROM {meta}.store")
+		if err := connection.QueryRow(ctx, query).Scan(&isNeeded, &installation); !isNeeded {
 			return err
 		}
 		if err := meta.BeginInRunningSplit(ctx, s, connection); err != nil {
@@ -106,6 +108,10 @@ func (f *WriteFence) installFence(ctx context.Context) error {
 		_, err := connection.Exec(ctx, s.Expand("SELECT {meta}.install_fence(); COMMIT"))
 		return err
 	})
+	if err != nil || s.Options.Log != change.TotalLog {
+		return err
+	}
+	return f.leases.awaitExpiry(ctx, installation)
 }
 
 // queueFenceTriggerCheck fails a transaction unless the table has its triggers. It must follow the commit lock, because the

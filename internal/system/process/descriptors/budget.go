@@ -14,6 +14,7 @@ type Budget struct {
 	// RPCConnectionCount includes RPCClientCount. The rest is reserved for other nodes.
 	RPCConnectionCount, RPCClientCount int
 	HTTPConnectionCount                int
+	SQLClientCount                     int
 }
 
 // GetLimit returns the process's limit, which the Go runtime has raised to the hard one.
@@ -46,4 +47,11 @@ func ComputeBudget(prefersHTTP bool) Budget {
 		Limit: limit, RPCConnectionCount: rpcClientCount + limit/16*3, RPCClientCount: rpcClientCount,
 		HTTPConnectionCount: httpCount,
 	}
+}
+
+// ReserveSQLClients gives a proxy's clients most of the share of RPC, which it needs little of.
+func (b *Budget) ReserveSQLClients() {
+	share := b.Limit / 16
+	b.SQLClientCount = b.RPCConnectionCount + b.HTTPConnectionCount - share
+	b.RPCConnectionCount, b.RPCClientCount, b.HTTPConnectionCount = share/2, share/4, share/2
 }

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/server/proxy"
+	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
+	"github.com/tablesplit/tablesplit/pgroute"
+)
+
+// proxyDrainTimeout is how long a stopping proxy waits for its clients' transactions.
+const proxyDrainTimeout = 10 * time.Second
+
+// startProxy serves SQL clients on a node with that role.
+func (n *node) startProxy() error {
+	if !n.self.HasRole(config.RoleProxy) {
+		return nil
+	}
+	source := n.cluster.PostgreSQL.Source
+	url, err := n.cluster.ResolveURL(source)
+	if err != nil {
+		return err
+	}
+	options := proxy.Options{
+		Name:             n.self.Name,
+		MetadataSchema:   pgroute.GetMetadataSchema(cmp.Or(source.Schema, "public"), n.cluster.Schema.Table),
+		MayHaveHandedOff: n.mayHaveHandedOff, ListPeers: n.listProxyPeers, TLS: n.tls,
+		Limits: n.cluster.Proxy.WithDefaults(), Logger: n.logger,
+	}
+	options.Limits.MaxClients = min(options.Limits.MaxClients, n.descriptors.SQLClientCount)
+	if options.Source, err = conn.ParseURL(url); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", n.self.GetSQLListenAddress())
+	if err != nil {
+		return err
+	}
+	if n.proxy, err = proxy.New(options); err != nil {
+		return err
+	}
+	n.proxy.RegisterMetrics(n.metrics)
+	go n.proxy.Serve(listener)
+	return nil
+}
+
+// drainProxy precedes the stop of the HTTP server, whose readiness probe fails meanwhile.
+func (n *node) drainProxy() {
+	if n.proxy == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), proxyDrainTimeout)
+	defer cancel()
+	n.proxy.Drain(ctx)
+}
+
+// mayHaveHandedOff answers from the controller's last known state. An abort removes the source's fence.
+func (n *node) mayHaveHandedOff() bool {
+	state, _ := n.controller.GetState()
+	operation := state.Split.GetOperation()
+	if !state.Split.IsStarted || operation != nil && operation.Kind == lifecycle.KindAbort {
+		return false
+	}
+	for _, epoch := range state.Epochs {
+		if epoch > 1 {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *node) listProxyPeers() (peers []proxy.Peer) {
+	state, _ := n.controller.GetState()
+	for _, record := range state.ListNodes(n.cluster) {
+		if record.HasRole(config.RoleProxy) && record.Name != n.self.Name {
+			peers = append(peers, proxy.Peer{Name: record.Name, Address: record.SQLAddress})
+		}
+	}
+	return peers
+}

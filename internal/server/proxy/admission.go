@@ -1,0 +1,115 @@
+package proxy
+
+import (
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
+)
+
+var errSourceIsStale = &pgconn.PgError{
+	Code:    pgwire.StatementRefused,
+	Message: "the proxy runs statements only on the source, which is not the confirmed write side of every shard",
+	Hint:    "`tablesplit status` shows the write sides, and `tablesplit rollback` moves them to the source.",
+}
+
+// fenceCodes are the errors of a write that meets a handoff.
+var fenceCodes = []string{"TS001", "TS002", "TS004"}
+
+// admitStatement decides whether a statement runs, and where. If it does, the session then has a server connection
+// that is ready for it. If it does not, it has been answered. arguments is the end of its Bind, if it has one.
+func (s *session) admitStatement(messageType byte, statement *sqltext.Statement, arguments []byte) (bool, error) {
+	if err := s.checkOwnership(); err != nil {
+		return false, err
+	}
+	if s.isSourceStale && statement.Flags&sqltext.MayUseTables != 0 {
+		s.proxy.metrics.refusedStatementCount.Add(1)
+		return false, s.refuse(messageType, errSourceIsStale)
+	}
+	if err := s.recordEffects(statement, arguments); err != nil {
+		return false, err
+	}
+	if s.isCancelPending {
+		return false, errCanceled
+	}
+	if _, err := s.acquireServer(); err != nil || s.isSkipping() {
+		return false, err
+	}
+	if err := s.prepareAliases(messageType, statement); err != nil {
+		return false, err
+	}
+	return !s.isSkipping(), nil
+}
+
+// checkOwnership must precede each message that can take a snapshot. Above read committed that snapshot serves the
+// whole transaction, so isSourceStale holds until the transaction ends.
+func (s *session) checkOwnership() error {
+	if s.hasCheckedOwnership {
+		return nil
+	}
+	s.hasCheckedOwnership = true
+	guard := s.proxy.source.Ownership
+	if guard.HasLease() {
+		return nil
+	}
+	var ownsEveryShard bool
+	err := s.querySource(func() (err error) {
+		ownsEveryShard, err = guard.Check()
+		return err
+	})
+	if err != nil {
+		s.hasCheckedOwnership = false
+		return err
+	}
+	s.isSourceStale = s.isSourceStale || !ownsEveryShard
+	return nil
+}
+
+// querySource runs one of the proxy's own queries for a statement. It waits for a source that restarts or fails over.
+func (s *session) querySource(query func() error) error {
+	err := s.runUnlocked(func() error {
+		return s.proxy.database.retryWhileUnavailable(s.isAbandoningWait, func() (bool, error) { return true, query() })
+	})
+	if err == nil || s.failure != nil {
+		return err
+	}
+	if s.isCancelPending {
+		return errCanceled
+	}
+	s.proxy.options.Logger.Warn("the proxy cannot query the source", "error", err)
+	return pgwire.NewError(pgwire.ConnectionFailure, "the proxy cannot query the source; its log has the cause")
+}
+
+// recordEffects notes what a statement may do to the session.
+func (s *session) recordEffects(statement *sqltext.Statement, arguments []byte) error {
+	catalog := s.proxy.source.Catalog
+	if statement.Flags&sqltext.MayUseTables != 0 && !catalog.IsCurrent(statement) {
+		if err := s.querySource(func() error { return catalog.Refresh(statement) }); err != nil {
+			return err
+		}
+	}
+	effects := catalog.GetEffects(statement)
+	s.addEffects(effects)
+	// The catalog does not show the functions that this transaction has created.
+	if s.state.hasChangedCatalog && len(statement.CalledNames) > 0 {
+		s.state.needsProbe = true
+	}
+	for _, index := range statement.SettingParameters {
+		s.addEffects(sqltext.GetSettingEffects(string(pgwire.FindBindParameter(arguments, index))))
+	}
+	for _, name := range statement.ExecutedNames {
+		if executed := s.statements.named[name]; executed != nil {
+			s.addEffects(catalog.GetEffects(executed.text))
+		}
+	}
+	return nil
+}
+
+// translateFenceError changes the code of a fence's error in place, because only a router can act on it.
+func translateFenceError(body []byte) {
+	if code := pgwire.FindErrorField(body, 'C'); slices.Contains(fenceCodes, string(code)) {
+		copy(code, pgwire.StatementRefused)
+	}
+}

@@ -1,0 +1,219 @@
+package proxy
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+)
+
+// forwardReplies forwards what the server has sent, with one write. It runs on the server connection's goroutine,
+// which holds the mutex.
+func (s *session) forwardReplies(server *serverConnection) (isServerWaiting bool, err error) {
+	for err == nil {
+		frame, isComplete, frameErr := server.reader.Next()
+		if !isComplete {
+			err = frameErr
+			break
+		}
+		if !frame.IsContinuation {
+			server.forwardsMessage, err = s.handleReply(server, frame)
+		}
+		if server.forwardsMessage {
+			server.replies = append(server.replies, frame.Bytes...)
+		}
+		s.isInReply = frame.IsPartial && server.forwardsMessage
+		isServerWaiting = frame.Type == pgwire.ReadyForQuery && server.requests.getLength() == 0
+	}
+	if len(server.replies) > 0 {
+		s.isReplying = true
+		s.mutex.Unlock()
+		writeErr := s.socket.Write(server.replies)
+		s.mutex.Lock()
+		s.isReplying, server.replies = false, resetBuffer(server.replies)
+		if writeErr != nil {
+			// The client is gone, or has read nothing for client_write_timeout.
+			s.isInReply = true
+			err = writeErr
+		}
+	}
+	if err != nil {
+		s.fail(err)
+	}
+	s.releaseIfIdle()
+	s.changed.Broadcast()
+	return isServerWaiting, err
+}
+
+// handleReply tracks the first frame of a reply, and reports whether the client gets it.
+func (s *session) handleReply(server *serverConnection, frame pgwire.Frame) (isForwarded bool, err error) {
+	head := server.requests.getHead()
+	switch {
+	case frame.Type == pgwire.ErrorResponse:
+		return s.handleError(server, head, frame)
+	case frame.Type == pgwire.ParameterStatus:
+		server.upstream.RecordParameter(frame.GetBody())
+		server.hasNewParameters = true
+		return false, nil
+	case frame.Type == pgwire.NotificationResponse:
+		return head == nil || head.origin != forReset, nil
+	case head == nil:
+		return true, nil
+	case head.origin == forReset:
+		s.handleResetReply(server, head, frame)
+		return false, nil
+	}
+	isForwarded = head.origin == fromClient
+	switch frame.Type {
+	case pgwire.DataRow:
+		if head.origin == forProbe {
+			s.state.recordProbeRow(frame)
+		}
+	case pgwire.CommandComplete, pgwire.EmptyQueryResponse, pgwire.PortalSuspended:
+		server.isCopyingIn = false
+		if frame.Type == pgwire.CommandComplete && head.text != nil {
+			s.applyDeallocation(server, head, frame.GetBody())
+		}
+		if head.messageType == pgwire.Execute {
+			server.requests.pop()
+		}
+	case pgwire.ParseComplete, pgwire.BindComplete, pgwire.CloseComplete:
+		server.requests.pop()
+	case pgwire.ParameterDescription, pgwire.RowDescription, pgwire.NoData:
+		handleDescription(server, head, frame)
+	case pgwire.CopyInResponse:
+		server.isCopyingIn = true
+	case pgwire.ReadyForQuery:
+		return isForwarded, s.handleReady(server, head, frame)
+	}
+	return isForwarded, nil
+}
+
+func handleDescription(server *serverConnection, head *request, frame pgwire.Frame) {
+	if head.messageType != pgwire.Describe {
+		return
+	}
+	if frame.Type == pgwire.ParameterDescription {
+		if head.prepared != nil {
+			head.prepared.shape.parameterTypes = string(frame.GetBody())
+		}
+		return
+	}
+	if head.prepared != nil {
+		head.prepared.shape.columnsHash, head.prepared.shape.isKnown = hashColumns(frame.GetBody()), true
+	}
+	if head.statement != nil {
+		head.statement.shape = head.prepared.shape
+	}
+	server.requests.pop()
+}
+
+func (s *session) handleReady(server *serverConnection, head *request, frame pgwire.Frame) error {
+	if len(frame.GetBody()) != 1 {
+		return errors.New("the server sent a malformed ReadyForQuery")
+	}
+	server.status = frame.GetBody()[0]
+	from := head.origin
+	server.requests.pop()
+	switch from {
+	case forProbe:
+		s.finishProbe()
+	case fromClient:
+		if server.hasNewParameters {
+			server.hasNewParameters = false
+			server.replies = s.state.appendParameterChanges(server.replies, server.upstream.Parameters)
+		}
+		if server.status == pgwire.StatusIdle {
+			s.finishTransaction()
+		}
+	}
+	return nil
+}
+
+func (s *session) handleError(server *serverConnection, head *request, frame pgwire.Frame) (bool, error) {
+	body := frame.GetBody()
+	if head == nil || string(pgwire.FindErrorField(body, 'V')) != pgwire.SeverityError {
+		// The server closes the connection.
+		s.hasForwardedFatal = true
+		return true, nil
+	}
+	from, refusal := head.origin, head.refusal
+	if from == forReset {
+		// The server skips the client's messages. The caller closes the connection before a later batch can commit.
+		failure := pgwire.DecodeError(body)
+		failure.Message = "the proxy cannot restore the session's settings: " + failure.Message
+		return false, failure
+	}
+	server.isCopyingIn = false
+	if !slices.Contains([]byte{pgwire.Query, pgwire.FunctionCall, pgwire.Sync}, head.messageType) {
+		s.skipUntilSync(server)
+	}
+	switch {
+	case from == forProbe:
+		s.state.probe.hasFailed = true
+	case refusal != nil:
+		server.replies = pgwire.AppendError(server.replies, pgwire.SeverityError, refusal)
+	case from != forQuery:
+		translateFenceError(body)
+		return true, nil
+	}
+	return false, nil
+}
+
+// skipUntilSync removes the failed request and those that the server skips, and reverses what sending them changed.
+func (s *session) skipUntilSync(server *serverConnection) {
+	skipped := server.requests.listPending()
+	syncIndex := slices.IndexFunc(skipped, func(pending request) bool { return pending.messageType == pgwire.Sync })
+	if syncIndex >= 0 {
+		skipped = skipped[:syncIndex]
+	}
+	server.isSkipping = server.isSkipping || syncIndex < 0
+	// If a later batch has replaced the unnamed statement, only what that would restore changes.
+	unnamed, later := &s.statements.unnamed, server.requests.listPending()[len(skipped):]
+	if index := slices.IndexFunc(later, func(pending request) bool { return pending.replacesUnnamed }); index >= 0 {
+		unnamed = &later[index].previousUnnamed
+	}
+	for index, undone := range slices.Backward(skipped) {
+		switch {
+		case undone.messageType == pgwire.Close && undone.statement != nil:
+			s.statements.add(undone.statement)
+		case undone.messageType == pgwire.Close && undone.prepared != nil:
+			server.statements.obsoleteNames = append(server.statements.obsoleteNames, undone.prepared.name)
+		case undone.prepared != nil:
+			undone.prepared.verifiedFor = nil
+			s.statements.remove(undone.statement)
+		case undone.messageType == pgwire.Parse && undone.origin == forClient:
+			server.hasUnnamedStatement = false
+		case undone.replacesUnnamed && index == 0:
+			// A Parse that fails has removed the previous statement.
+			*unnamed = unnamedStatement{}
+		case undone.replacesUnnamed:
+			*unnamed, server.hasUnnamedStatement = undone.previousUnnamed, false
+		}
+	}
+	for range skipped {
+		server.requests.pop()
+	}
+}
+
+// applyDeallocation follows SQL that removes prepared statements. body is that of a CommandComplete.
+func (s *session) applyDeallocation(server *serverConnection, head *request, body []byte) {
+	switch string(body) {
+	case "DEALLOCATE\x00":
+		if head.deallocatedCount >= len(head.text.DeallocatedNames) {
+			return
+		}
+		name := head.text.DeallocatedNames[head.deallocatedCount]
+		head.deallocatedCount++
+		s.statements.remove(s.statements.named[name])
+		delete(server.aliases, name)
+		if isReservedName(name) {
+			s.state.pinForLife()
+		}
+	case "DEALLOCATE ALL\x00", "DISCARD ALL\x00":
+		s.statements.named, s.statements.namedBytes = nil, 0
+		server.statements = serverStatements{clock: server.statements.clock}
+		server.hasResetStatements, server.hasProbeStatement = false, false
+		clear(server.aliases)
+	}
+}

@@ -1,0 +1,230 @@
+package proxy
+
+import (
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
+)
+
+// errResultTypeChanged is the server's own error, by whose routine drivers know to prepare the statement again.
+var errResultTypeChanged = &pgconn.PgError{
+	Code: pgwire.FeatureNotSupported, Message: "cached plan must not change result type",
+	Routine: "RevalidateCachedQuery",
+}
+
+// unknownStatement stands for a name that no Parse has defined. SQL's PREPARE may have.
+var unknownStatement = &sqltext.Statement{Effects: sqltext.Effects{Flags: sqltext.MayUseTables}}
+
+// awaitStatementChanges returns once it is known what a name stands for.
+func (s *session) awaitStatementChanges(name []byte) error {
+	change := &s.statements.namedChange
+	if len(name) == 0 {
+		change = &s.statements.unnamedChange
+	}
+	if !change.isInEarlierBatch {
+		return nil
+	}
+	change.isInEarlierBatch = false
+	return s.awaitReplies()
+}
+
+func (s *session) handleParse(frame pgwire.Frame) error {
+	fields := pgwire.Fields{Rest: frame.GetBody()}
+	name, text := fields.ReadString(), fields.ReadString()
+	parameterTypes := fields.Rest
+	fields.ReadBytes(4 * fields.ReadCount())
+	if fields.IsInvalid || len(fields.Rest) > 0 {
+		return newFormatError(frame)
+	}
+	statement := s.proxy.statements.Classify(text)
+	if err := s.checkOwnership(); err != nil {
+		return err
+	}
+	server, err := s.acquireServer()
+	if err != nil || s.isSkipping() {
+		return err
+	}
+	if len(name) == 0 {
+		server.hasUnnamedStatement = true
+		return s.forward(frame, s.statements.replaceUnnamed(statement, parameterTypes))
+	}
+	if err := s.awaitStatementChanges(name); err != nil || s.isSkipping() {
+		return err
+	}
+	s.statements.namedChange.isInOpenBatch = true
+	if s.statements.named[string(name)] != nil {
+		// The server then raises whichever error comes first.
+		server.prepareAlias(string(name), emptyStatementKey, forClient)
+		return s.forward(frame, request{})
+	}
+	created := &clientStatement{
+		name: string(name), key: statementKey{text: statement.Text, parameterTypes: string(parameterTypes)},
+		text: statement, settingsHash: s.state.getSettingsHash(),
+	}
+	if err := s.statements.checkRoom(created); err != nil {
+		return s.refuse(frame.Type, err)
+	}
+	s.statements.add(created)
+	server.prepare(created, fromClient, s.state.getSettingsHash())
+	return nil
+}
+
+func (s *session) handleBind(frame pgwire.Frame) error {
+	fields := pgwire.Fields{Rest: frame.GetBody()}
+	portal, name := fields.ReadString(), fields.ReadString()
+	if fields.IsInvalid {
+		return newFormatError(frame)
+	}
+	if err := s.awaitStatementChanges(name); err != nil {
+		return err
+	}
+	statement := s.statements.findText(name)
+	isAdmitted, err := s.admitStatement(frame.Type, statement, fields.Rest)
+	if !isAdmitted {
+		return err
+	}
+	s.statements.recordPortal(portal, statement)
+	serverName, isUsable, err := s.resolveStatement(name)
+	if !isUsable {
+		return err
+	}
+	if serverName == "" {
+		return s.forward(frame, request{})
+	}
+	s.server.output = pgwire.AppendRenamedBind(s.server.output, frame, serverName)
+	s.server.expect(request{messageType: pgwire.Bind})
+	s.forwardsMessage = true
+	return nil
+}
+
+func (s *session) handleExecute(frame pgwire.Frame) error {
+	fields := pgwire.Fields{Rest: frame.GetBody()}
+	portal := fields.ReadString()
+	fields.ReadBytes(4)
+	if fields.IsInvalid || len(fields.Rest) > 0 || frame.IsPartial {
+		return newFormatError(frame)
+	}
+	statement := s.statements.portals[string(portal)]
+	if err := s.forward(frame, request{text: statement}); err != nil || statement == nil {
+		return err
+	}
+	return s.awaitProtocolChange(statement)
+}
+
+func (s *session) handleDescribeOrClose(frame pgwire.Frame) error {
+	fields := pgwire.Fields{Rest: frame.GetBody()}
+	target, name := fields.ReadBytes(1), fields.ReadString()
+	if fields.IsInvalid || len(fields.Rest) > 0 || frame.IsPartial {
+		return newFormatError(frame)
+	}
+	if target[0] != pgwire.StatementTarget {
+		return s.forward(frame, request{})
+	}
+	if err := s.awaitStatementChanges(name); err != nil {
+		return err
+	}
+	if frame.Type == pgwire.Close {
+		return s.closeStatement(frame, name)
+	}
+	// A Describe can analyze the statement again, which takes a snapshot.
+	if err := s.checkOwnership(); err != nil {
+		return err
+	}
+	if _, err := s.acquireServer(); err != nil || s.isSkipping() {
+		return err
+	}
+	serverName, isUsable, err := s.resolveStatement(name)
+	if !isUsable {
+		return err
+	}
+	if serverName == "" {
+		return s.forward(frame, request{})
+	}
+	s.server.output = pgwire.AppendStatementMessage(s.server.output, pgwire.Describe, serverName)
+	s.server.expect(request{messageType: pgwire.Describe})
+	return nil
+}
+
+// closeStatement leaves the shared statement prepared. The server closes the client's own name, if it has it.
+func (s *session) closeStatement(frame pgwire.Frame, name []byte) error {
+	if _, err := s.acquireServer(); err != nil || s.isSkipping() {
+		return err
+	}
+	closed := s.statements.named[string(name)]
+	switch {
+	case closed != nil:
+		s.statements.remove(closed)
+		s.statements.namedChange.isInOpenBatch = true
+	case len(name) == 0:
+		return s.forward(frame, s.statements.replaceUnnamed(nil, nil))
+	case s.state.isPinned:
+		s.state.needsProbe = true
+	}
+	if isReservedName(string(name)) {
+		s.state.pinForLife()
+	}
+	return s.forward(frame, request{statement: closed})
+}
+
+// resolveStatement makes a statement usable on the session's server connection, and returns its name there. That is ""
+// if the client's name applies. If the statement is not usable, the batch has failed.
+func (s *session) resolveStatement(name []byte) (serverName string, isUsable bool, err error) {
+	server := s.server
+	if unnamed := &s.statements.unnamed; len(name) == 0 && unnamed.text != nil && !server.hasUnnamedStatement {
+		server.output = pgwire.AppendParse(server.output, "", unnamed.text.Text, unnamed.parameterTypes.Value())
+		server.expect(request{messageType: pgwire.Parse, origin: forClient})
+		server.hasUnnamedStatement, s.statements.unnamedChange.isInOpenBatch = true, true
+	}
+	statement := s.statements.named[string(name)]
+	if statement == nil {
+		return "", true, nil
+	}
+	if prepared := server.statements.find(statement); prepared != nil {
+		return prepared.name, true, nil
+	}
+	if !statement.shape.isKnown {
+		// Its Parse is in the open batch.
+		if err := s.awaitReplies(); err != nil || s.isSkipping() {
+			return "", false, err
+		}
+	}
+	// DDL may have changed the result since the client's Parse. The statement must then not run, so this waits.
+	prepared := server.prepare(statement, forClient, s.state.getSettingsHash())
+	if err := s.awaitReplies(); err != nil || s.isSkipping() {
+		return "", false, err
+	}
+	if prepared.shape != statement.shape {
+		return "", false, s.refuse(pgwire.Bind, errResultTypeChanged)
+	}
+	prepared.verifiedFor = statement
+	return prepared.name, true, nil
+}
+
+// prepareAliases prepares the statements that SQL's EXECUTE or DEALLOCATE names, under the client's own names.
+func (s *session) prepareAliases(messageType byte, statement *sqltext.Statement) error {
+	if len(statement.ExecutedNames)+len(statement.DeallocatedNames) == 0 {
+		return nil
+	}
+	if err := s.awaitReplies(); err != nil || s.isSkipping() {
+		return err
+	}
+	server, from := s.server, forClient
+	if messageType == pgwire.Query && !server.isBatchOpen {
+		from = forQuery
+	}
+	for _, name := range statement.DeallocatedNames {
+		if s.statements.named[name] != nil {
+			server.prepareAlias(name, emptyStatementKey, from)
+		}
+	}
+	for _, name := range statement.ExecutedNames {
+		if executed := s.statements.named[name]; executed != nil {
+			server.prepareAlias(name, executed.getResolvedKey(), from)
+		}
+	}
+	if from == forQuery && server.isBatchOpen {
+		server.sendSync(forQuery)
+	}
+	return nil
+}

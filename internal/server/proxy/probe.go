@@ -1,0 +1,86 @@
+package proxy
+
+import (
+	"strings"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+)
+
+const probeStatementName = reservedPrefix + "probe"
+
+// probeQuery returns a row for each setting to replay, in order, and a row with a NULL if the session has other state.
+// $1 is the custom settings' names, $2 the startup's application_name and $3 the user.
+//
+// Replaying a setting that needs a privilege could fail, as could temp_buffers, so they count as other state. The
+// startup's application_name is a setting of the session and not of the connection, so this restores it after a RESET.
+const probeQuery = `WITH settings AS MATERIALIZED (SELECT name, setting, source, context FROM pg_catalog.pg_settings),
+	arguments AS (SELECT pg_catalog.convert_from($1, 'UTF8') AS names, pg_catalog.convert_from($2, 'UTF8') AS application)
+SELECT pg_catalog.convert_to(name, 'UTF8'), pg_catalog.convert_to(value, 'UTF8') FROM (
+	SELECT 1, name, CASE WHEN context = 'user' AND name <> 'temp_buffers' THEN setting END FROM settings
+		WHERE source = 'session'
+			AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
+	UNION ALL SELECT 1, name, pg_catalog.set_config(name, application, false) FROM settings, arguments
+		WHERE name = 'application_name' AND source <> 'session' AND application <> ''
+	UNION ALL SELECT 2, custom, pg_catalog.current_setting(custom, true)
+		FROM arguments, pg_catalog.string_to_table(names, ',') custom
+		WHERE custom NOT IN (SELECT name FROM settings) AND pg_catalog.current_setting(custom, true) IS NOT NULL
+	UNION ALL SELECT 3, 'session_authorization', session_user::text
+		WHERE session_user <> pg_catalog.convert_from($3, 'UTF8')
+	UNION ALL SELECT 4, 'role', pg_catalog.current_setting('role')
+	UNION ALL SELECT 5, NULL, NULL WHERE EXISTS (SELECT FROM pg_catalog.pg_listening_channels())
+		OR EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
+		OR EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql)
+		OR EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refobjid = pg_catalog.pg_my_temp_schema()
+			AND refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass)
+		OR EXISTS (SELECT FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())
+) state(step, name, value) ORDER BY step`
+
+type probeResult struct {
+	isRunning           bool
+	settings            []pgwire.Parameter
+	needsPin, hasFailed bool
+}
+
+// sendProbe asks an idle server connection for the session's state. The client does not wait for the answer.
+func (s *session) sendProbe() {
+	server, state := s.server, &s.state
+	state.needsProbe, state.probe = false, probeResult{isRunning: true}
+	s.proxy.metrics.probeCount.Add(1)
+	if !server.hasProbeStatement {
+		server.output = pgwire.AppendStatementMessage(server.output, pgwire.Close, probeStatementName)
+		server.expect(request{messageType: pgwire.Close, origin: forProbe})
+		server.output = pgwire.AppendParse(server.output, probeStatementName, probeQuery, "\x00\x00")
+		server.expect(request{messageType: pgwire.Parse, origin: forProbe})
+		server.hasProbeStatement = true
+	}
+	server.output = appendCall(server.output, probeStatementName, strings.Join(state.customSettings.CustomSettings, ","),
+		strings.ToValidUTF8(state.applicationName, "?"), s.identity.login.User)
+	server.expect(request{messageType: pgwire.Bind, origin: forProbe})
+	server.expect(request{messageType: pgwire.Execute, origin: forProbe})
+	server.sendSync(forProbe)
+	// The server is reading, so this does not block. If it fails, so does the read of the reply.
+	_ = server.socket.Write(server.output)
+	server.output = resetBuffer(server.output)
+}
+
+func (s *sessionState) recordProbeRow(frame pgwire.Frame) {
+	fields := pgwire.Fields{Rest: frame.GetBody()}
+	fields.ReadCount()
+	name, value := fields.ReadValue(), fields.ReadValue()
+	// A value that is too long for one frame is nil too.
+	if value == nil {
+		s.probe.needsPin = true
+		return
+	}
+	s.probe.settings = append(s.probe.settings, pgwire.Parameter{Name: string(name), Value: string(value)})
+}
+
+func (s *session) finishProbe() {
+	state := &s.state
+	state.setSettings(state.probe.settings)
+	state.isPinned = state.probe.needsPin
+	if state.probe.hasFailed {
+		state.isPinned, state.retriesProbe, s.server.hasProbeStatement = true, true, false
+	}
+	state.probe = probeResult{}
+}

@@ -1,0 +1,96 @@
+package proxy
+
+import (
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+)
+
+const (
+	replayStatementName = reservedPrefix + "replay"
+	beginStatementName  = reservedPrefix + "begin"
+	commitStatementName = reservedPrefix + "commit"
+	// The values are bytea, so that they do not depend on client_encoding, which may be one of them.
+	replayQuery = "SELECT pg_catalog.set_config(pg_catalog.convert_from($1, 'UTF8'), " +
+		"pg_catalog.convert_from($2, 'UTF8'), false) IS NULL"
+)
+
+// cleanupCommands are DISCARD ALL without its removal of prepared statements and plans.
+var cleanupCommands = []pgwire.Parameter{
+	{Name: reservedPrefix + "settings", Value: "RESET ALL"},
+	{Name: reservedPrefix + "authorization", Value: "RESET SESSION AUTHORIZATION"},
+	{Name: reservedPrefix + "role", Value: "RESET ROLE"},
+	{Name: reservedPrefix + "cursors", Value: "CLOSE ALL"},
+	{Name: reservedPrefix + "channels", Value: "UNLISTEN *"},
+	{Name: reservedPrefix + "locks", Value: "SELECT pg_catalog.pg_advisory_unlock_all()"},
+	{Name: reservedPrefix + "temporary", Value: "DISCARD TEMP"},
+	{Name: reservedPrefix + "sequences", Value: "DISCARD SEQUENCES"},
+}
+
+// The encoded parts of a reset.
+var resetPreparation, resetBegin, resetCleanup, resetCommit = encodeReset()
+
+func encodeReset() (preparation, begin, cleanup, commit []byte) {
+	for _, statement := range append([]pgwire.Parameter{
+		{Name: beginStatementName, Value: "BEGIN ISOLATION LEVEL READ COMMITTED"},
+		{Name: commitStatementName, Value: "COMMIT"}, {Name: replayStatementName, Value: replayQuery},
+	}, cleanupCommands...) {
+		preparation = pgwire.AppendParse(preparation, statement.Name, statement.Value, "\x00\x00")
+	}
+	cleanup = pgwire.AppendStatementMessage(nil, pgwire.Close, "")
+	for _, command := range cleanupCommands {
+		cleanup = appendCall(cleanup, command.Name)
+	}
+	return preparation, appendCall(nil, beginStatementName), cleanup, appendCall(nil, commitStatementName)
+}
+
+// appendCall appends a Bind and an Execute, with parameters and results in binary format.
+func appendCall(output []byte, statementName string, arguments ...string) []byte {
+	bind := &pgproto3.Bind{
+		PreparedStatement: statementName, ParameterFormatCodes: []int16{1}, ResultFormatCodes: []int16{1},
+	}
+	for _, argument := range arguments {
+		bind.Parameters = append(bind.Parameters, []byte(argument))
+	}
+	return pgwire.AppendEncoded(output, bind, &pgproto3.Execute{})
+}
+
+// sendReset replaces the state of the connection's last owner with the session's. It does so whatever the proxy knows
+// of that owner, so no state can leak.
+//
+// The reset is a transaction of its own, which a rollback of the client's cannot undo. It has no Sync: it then costs
+// no round trip and no packet, and if it fails, the server skips the client's batch.
+func (s *session) sendReset() {
+	server := s.server
+	server.hasUnnamedStatement = false
+	reset := request{messageType: pgwire.Execute, origin: forReset, commandCount: 2 + s.state.replayCount}
+	if server.lastOwner == nil && s.state.replayCount == 0 {
+		return
+	}
+	for name := range server.aliases {
+		server.output = pgwire.AppendStatementMessage(server.output, pgwire.Close, name)
+	}
+	clear(server.aliases)
+	if !server.hasResetStatements {
+		server.output, server.hasResetStatements = append(server.output, resetPreparation...), true
+	}
+	server.output = append(server.output, resetBegin...)
+	if server.lastOwner != nil {
+		server.output = append(server.output, resetCleanup...)
+		reset.commandCount += len(cleanupCommands)
+		s.proxy.metrics.resetCount.Add(1)
+	}
+	server.output = append(append(server.output, s.state.replay...), resetCommit...)
+	server.expect(reset)
+}
+
+func (s *session) handleResetReply(server *serverConnection, reset *request, frame pgwire.Frame) {
+	if frame.Type != pgwire.CommandComplete {
+		return
+	}
+	reset.commandCount--
+	if reset.commandCount == 0 {
+		server.requests.pop()
+		server.hasNewParameters = true
+	}
+}

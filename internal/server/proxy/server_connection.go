@@ -1,0 +1,170 @@
+package proxy
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/upstream"
+)
+
+const (
+	serverBufferLength = 32 << 10
+	// maxRetainedLength limits an output buffer between uses.
+	maxRetainedLength = 128 << 10
+	// maxDescriptionLength exceeds that of 65,535 parameters, and of 1,664 columns.
+	maxDescriptionLength = 1 << 20
+)
+
+var errUnexpectedReply = errors.New("the server sent a reply that no client waits for")
+
+// serverConnection is a pooled connection. While it has an owner, the owner's mutex guards its fields.
+type serverConnection struct {
+	database *database
+	slot     *slot
+	upstream *upstream.Connection
+	socket   *pgwire.Socket
+	owner    atomic.Pointer[session]
+	// hasEnded is set before the connection's goroutine looks for an owner to tell.
+	hasEnded atomic.Bool
+
+	// These belong to the connection's goroutine, as does upstream.Parameters.
+	reader  *pgwire.Reader
+	replies []byte
+	// forwardsMessage applies to the continuations of the current reply.
+	forwardsMessage bool
+	// hasNewParameters means that upstream.Parameters may differ from what the owner's client was told.
+	hasNewParameters bool
+
+	// output has the messages that are not written yet. Each of them that gets a reply is in requests.
+	output   []byte
+	requests requestQueue
+	// status is that of the last ReadyForQuery.
+	status byte
+	// isBatchOpen means that an extended-protocol message was sent after the last Sync.
+	isBatchOpen bool
+	// isSkipping means that the open batch has failed, and that the server discards messages until Sync.
+	isSkipping bool
+	// isCopyingIn means that the server reads COPY data, and ignores Sync and Flush.
+	isCopyingIn bool
+
+	// lastOwner is the session whose state the backend has, or nil for a new one.
+	lastOwner           *session
+	hasResetStatements  bool
+	hasProbeStatement   bool
+	hasUnnamedStatement bool
+	statements          serverStatements
+	// aliases are the clients' own statement names that are prepared here, for SQL's EXECUTE and DEALLOCATE.
+	aliases map[string]bool
+}
+
+func newServerConnection(d *database, acquired *slot, connection *upstream.Connection) (*serverConnection, error) {
+	socket, err := pgwire.NewSocket(connection.Conn, 0)
+	if err != nil {
+		return nil, err
+	}
+	return &serverConnection{
+		database: d, slot: acquired, upstream: connection, socket: socket, status: pgwire.StatusIdle,
+		aliases: map[string]bool{},
+		reader: pgwire.NewReader(pgwire.ReaderOptions{
+			BufferLength: serverBufferLength, MaxWholeLength: maxDescriptionLength,
+			WholeTypes: string([]byte{pgwire.ParameterDescription, pgwire.RowDescription, pgwire.ParameterStatus}),
+		}),
+	}, nil
+}
+
+// Retire implements pool.Connection.
+func (c *serverConnection) Retire() {
+	go func() {
+		// If the write fails, the connection has ended anyway.
+		_ = c.socket.Write(pgwire.AppendHeader(nil, pgwire.Terminate, 0))
+		c.socket.Interrupt()
+	}()
+}
+
+// run reads replies until the connection ends.
+func (c *serverConnection) run() {
+	err := c.socket.ReadLoop(c.reader, c.processReplies)
+	c.hasEnded.Store(true)
+	c.database.pool.Remove(c.slot)
+	c.socket.Interrupt()
+	if owner := c.lockOwner(); owner != nil {
+		owner.fail(pgwire.NewError(pgwire.ConnectionFailure, "the proxy lost its connection to the server: %v", err))
+		owner.mutex.Unlock()
+	}
+	c.socket.Close()
+}
+
+// lockOwner returns the session that holds the connection, locked, or nil.
+func (c *serverConnection) lockOwner() *session {
+	for {
+		owner := c.owner.Load()
+		if owner == nil {
+			return nil
+		}
+		owner.mutex.Lock()
+		if owner.server == c {
+			return owner
+		}
+		owner.mutex.Unlock()
+	}
+}
+
+func (c *serverConnection) processReplies() (isServerWaiting bool, err error) {
+	owner := c.lockOwner()
+	if owner == nil {
+		return false, c.discardReplies()
+	}
+	defer owner.mutex.Unlock()
+	return owner.forwardReplies(c)
+}
+
+// discardReplies reads what a server sends unasked. Any other message means that the connection is of no further use.
+func (c *serverConnection) discardReplies() error {
+	const noticeResponse = 'N'
+	for {
+		frame, isComplete, err := c.reader.Next()
+		if !isComplete {
+			return err
+		}
+		c.forwardsMessage = false
+		switch frame.Type {
+		case pgwire.ParameterStatus:
+			c.upstream.RecordParameter(frame.GetBody())
+			c.hasNewParameters = true
+		case noticeResponse, pgwire.NotificationResponse:
+		default:
+			return errUnexpectedReply
+		}
+	}
+}
+
+// expect records the request that the caller has appended to output.
+func (c *serverConnection) expect(added request) {
+	c.requests.push(added)
+	switch added.messageType {
+	case pgwire.Sync:
+		c.isBatchOpen, c.isSkipping = false, false
+	case pgwire.Query, pgwire.FunctionCall:
+	default:
+		c.isBatchOpen = true
+	}
+}
+
+func (c *serverConnection) sendSync(from origin) {
+	c.output = pgwire.AppendHeader(c.output, pgwire.Sync, 0)
+	c.expect(request{messageType: pgwire.Sync, origin: from})
+}
+
+// isIdle reports whether the server has answered everything, and is outside a transaction.
+func (c *serverConnection) isIdle() bool {
+	return c.requests.getLength() == 0 && !c.isBatchOpen && c.status == pgwire.StatusIdle
+}
+
+// resetBuffer empties a buffer for its next use.
+func resetBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxRetainedLength {
+		return nil
+	}
+	return buffer[:0]
+}

@@ -1,0 +1,153 @@
+package source
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
+)
+
+const (
+	// catalogMaxAge is how long DDL that bypasses this proxy can go unnoticed while statements arrive.
+	catalogMaxAge = time.Second
+	// maxKnownNameCount bounds Catalog.knownNames, which is emptied when it is full.
+	maxKnownNameCount = 50_000
+	maxNameLength     = 63
+)
+
+// An OID of 16384 or more belongs to an object that initdb has not created.
+const fingerprintQuery = `SELECT coalesce(sum(hashint8(version::text::int8 # object::int8 << 32)), 0) FROM (
+	SELECT xmin, oid FROM pg_proc WHERE oid >= 16384
+	UNION ALL SELECT xmin, oid FROM pg_trigger WHERE NOT tgisinternal
+	UNION ALL SELECT xmin, oid FROM pg_rewrite WHERE oid >= 16384
+	UNION ALL SELECT xmin, oid FROM pg_policy
+	UNION ALL SELECT xmin, oid FROM pg_attrdef) objects(version, object)`
+
+// The query deparses nothing, because that would wait for locks on tables. For an object that is stored parsed, the
+// body is the names of the relations and functions in its tree, and the source of the parsed function is unavailable.
+// The split's own functions keep only caches in settings.
+const definitionsQuery = `WITH trees(name, tree, needs_write) AS (
+		SELECT proname, prosqlbody::text, false FROM pg_proc
+			WHERE oid >= 16384 AND prosqlbody IS NOT NULL AND pronamespace IS DISTINCT FROM to_regnamespace($1)
+		UNION ALL SELECT relname, ev_action::text, ev_type <> '1' FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class
+			WHERE c.oid >= 16384 AND relkind <> 'm'
+		UNION ALL SELECT relname, concat(polqual, polwithcheck), false FROM pg_policy JOIN pg_class c ON c.oid = polrelid
+		UNION ALL SELECT relname, adbin::text, true FROM pg_attrdef JOIN pg_class c ON c.oid = adrelid)
+	SELECT proname::text, prosrc, false FROM pg_proc
+		WHERE oid >= 16384 AND probin IS NULL AND pronamespace IS DISTINCT FROM to_regnamespace($1)
+	UNION ALL SELECT DISTINCT name, coalesce(quote_ident(proname) || '()', quote_ident(relname), ''), needs_write
+		FROM trees, regexp_matches(tree, ':(funcid|relid) ([0-9]+)', 'g') reference
+		LEFT JOIN pg_proc p ON reference[1] = 'funcid' AND p.oid = reference[2]::oid
+			AND proname <> 'nextval' AND pronamespace IS DISTINCT FROM to_regnamespace($1)
+		LEFT JOIN pg_class c ON reference[1] = 'relid' AND c.oid = reference[2]::oid
+	UNION ALL SELECT relname, quote_ident(proname) || '()', true
+		FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid JOIN pg_proc p ON p.oid = tgfoid
+		WHERE NOT tgisinternal AND pronamespace IS DISTINCT FROM to_regnamespace($1)
+	UNION ALL SELECT parent.relname, 'UPDATE ' || quote_ident(child.relname), true
+		FROM (SELECT inhparent, inhrelid FROM pg_inherits
+			UNION SELECT confrelid, conrelid FROM pg_constraint WHERE confdeltype NOT IN ('a', 'r', ' ')
+				OR confupdtype NOT IN ('a', 'r', ' ')) cascades
+		JOIN pg_class parent ON parent.oid = inhparent JOIN pg_class child ON child.oid = inhrelid`
+
+// Catalog keeps the effects of the database's functions, views and triggers on a session.
+//
+// It checks for changes when a statement calls a name for the first time, after DDL through this proxy, and otherwise
+// every catalogMaxAge. State that it misses meanwhile is lost to its session, but reaches no other.
+type Catalog struct {
+	source   *Source
+	reads    batcher[struct{}]
+	routines atomic.Pointer[sqltext.Routines]
+	// checkTime is the getUptime at the start of the last check, and changeTime that of the last known DDL.
+	checkTime, changeTime, renewalTime atomic.Int64
+	// fingerprint belongs to the running read.
+	fingerprint int64
+
+	namesMutex sync.RWMutex
+	knownNames map[string]bool
+}
+
+func newCatalog(source *Source) *Catalog {
+	c := &Catalog{source: source, knownNames: map[string]bool{}}
+	c.reads.read = c.readRoutines
+	c.routines.Store(sqltext.NewRoutines(nil))
+	return c
+}
+
+// RecordChange makes the next statement wait for a check.
+func (c *Catalog) RecordChange() { c.changeTime.Store(getUptime()) }
+
+// IsCurrent reports whether GetEffects can be called for statement without a Refresh.
+func (c *Catalog) IsCurrent(statement *sqltext.Statement) bool {
+	now, checkTime := getUptime(), c.checkTime.Load()
+	if checkTime <= c.changeTime.Load() || now-checkTime > int64(catalogMaxAge) {
+		return false
+	}
+	if due := c.renewalTime.Load(); now > due && c.renewalTime.CompareAndSwap(due, now+int64(catalogMaxAge)) {
+		c.reads.requestRead()
+	}
+	if len(statement.CalledNames) == 0 {
+		return true
+	}
+	c.namesMutex.RLock()
+	defer c.namesMutex.RUnlock()
+	for _, name := range statement.CalledNames {
+		if !c.knownNames[truncateName(name)] {
+			return false
+		}
+	}
+	return true
+}
+
+func truncateName(name string) string { return name[:min(len(name), maxNameLength)] }
+
+// Refresh checks for changes.
+func (c *Catalog) Refresh(statement *sqltext.Statement) error {
+	if _, err := c.reads.awaitRead(); err != nil {
+		return err
+	}
+	c.namesMutex.Lock()
+	defer c.namesMutex.Unlock()
+	for _, name := range statement.CalledNames {
+		if len(c.knownNames) >= maxKnownNameCount {
+			clear(c.knownNames)
+		}
+		c.knownNames[strings.Clone(truncateName(name))] = true
+	}
+	return nil
+}
+
+// GetEffects returns what statement may do to its session.
+func (c *Catalog) GetEffects(statement *sqltext.Statement) sqltext.Effects {
+	return c.routines.Load().GetEffects(statement)
+}
+
+func (c *Catalog) readRoutines() (struct{}, error) {
+	checkTime := getUptime()
+	if err := c.source.runQueries(c.loadChanges); err != nil {
+		return struct{}{}, err
+	}
+	c.renewalTime.Store(checkTime + int64(catalogMaxAge/2))
+	c.checkTime.Store(checkTime)
+	return struct{}{}, nil
+}
+
+func (c *Catalog) loadChanges(ctx context.Context, connection *pgx.Conn) error {
+	var fingerprint int64
+	if err := connection.QueryRow(ctx, fingerprintQuery).Scan(&fingerprint); err != nil || fingerprint == c.fingerprint {
+		return err
+	}
+	schema := pgx.Identifier{c.source.options.MetadataSchema}.Sanitize()
+	rows, _ := connection.Query(ctx, definitionsQuery, schema) // CollectRows returns the error.
+	definitions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sqltext.Definition])
+	if err != nil {
+		return err
+	}
+	c.routines.Store(sqltext.NewRoutines(definitions))
+	c.fingerprint = fingerprint
+	return nil
+}

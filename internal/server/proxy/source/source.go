@@ -1,0 +1,145 @@
+// Package source runs the proxy's own queries on the source database, as tablesplit's role. They read only the
+// catalogs and the split's metadata, and hold no lock between statements.
+package source
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+const (
+	connectionCount = 3
+	queryTimeout    = 10 * time.Second
+	// connectTimeout applies to each host, so that queryTimeout leaves time for the next.
+	connectTimeout = 3 * time.Second
+)
+
+// Options configures a Source.
+type Options struct {
+	Database *pgxpool.Config
+	// MetadataSchema is the split's schema, which exists from `start` until `abort`.
+	MetadataSchema string
+	// MayHaveHandedOff reports that a running split may have moved a shard. A source without a fence may then be a
+	// restored backup.
+	MayHaveHandedOff func() bool
+	// OnPrimaryChange is called with the address of a new primary.
+	OnPrimaryChange func(address string)
+}
+
+// Source is safe for concurrent use.
+type Source struct {
+	options        Options
+	pool           *pgxpool.Pool
+	primaryAddress atomic.Value
+
+	Ownership *OwnershipGuard
+	Catalog   *Catalog
+}
+
+// Open returns a Source without connecting.
+func Open(options Options) (*Source, error) {
+	s := &Source{options: options}
+	config := options.Database.Copy()
+	config.MaxConns, config.AfterConnect = connectionCount, s.recordPrimary
+	if config.ConnConfig.ConnectTimeout == 0 {
+		config.ConnConfig.ConnectTimeout = connectTimeout
+	}
+	for name, value := range map[string]string{
+		"application_name": "tablesplit proxy", "client_encoding": "UTF8", "search_path": "pg_catalog", "jit": "off",
+		"default_transaction_isolation": "read committed",
+	} {
+		config.ConnConfig.RuntimeParams[name] = value
+	}
+	var err error
+	if s.pool, err = pgxpool.NewWithConfig(context.Background(), config); err != nil {
+		return nil, err
+	}
+	s.Ownership, s.Catalog = newOwnershipGuard(s), newCatalog(s)
+	return s, nil
+}
+
+// Close ends the connections.
+func (s *Source) Close() { s.pool.Close() }
+
+func (s *Source) recordPrimary(_ context.Context, connection *pgx.Conn) error {
+	address := connection.PgConn().Conn().RemoteAddr().String()
+	if previous := s.primaryAddress.Swap(address); previous != nil && previous != address {
+		s.options.OnPrimaryChange(address)
+	}
+	return nil
+}
+
+// runQueries calls run, and once more on a new connection if the first one turns out to be lost.
+func (s *Source) runQueries(run func(context.Context, *pgx.Conn) error) (err error) {
+	for range 2 {
+		var isLost bool
+		if isLost, err = s.runOnce(run); !isLost {
+			return err
+		}
+		s.pool.Reset()
+	}
+	return err
+}
+
+func (s *Source) runOnce(run func(context.Context, *pgx.Conn) error) (isLost bool, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
+	defer cancel()
+	connection, err := s.pool.Acquire(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer connection.Release()
+	err = run(ctx, connection.Conn())
+	return err != nil && connection.Conn().IsClosed(), err
+}
+
+// ReadConnectionLimit returns the number of connections that the server allows ordinary roles.
+func (s *Source) ReadConnectionLimit() (limit int, err error) {
+	const query = `SELECT current_setting('max_connections')::int - current_setting('reserved_connections')::int
+		- current_setting('superuser_reserved_connections')::int`
+	err = s.runQueries(func(ctx context.Context, connection *pgx.Conn) error {
+		return connection.QueryRow(ctx, query).Scan(&limit)
+	})
+	return limit, err
+}
+
+// Role is what decides whether a role can log in, and with which defaults.
+type Role struct {
+	// Version changes with the role's OID, password, expiry, right to connect and defaults. It is "" for no role.
+	Version string
+	// Verifier is pg_authid.rolpassword, if CanReadVerifier and it has not expired.
+	Verifier        string
+	CanReadVerifier bool
+}
+
+const roleQuery = `SELECT concat_ws(' ', oid, rolcanlogin, rolsuper, rolvaliduntil < now(),
+		has_database_privilege(oid, current_database(), 'CONNECT'),
+		(SELECT string_agg(setconfig::text, '' ORDER BY setrole, setdatabase) FROM pg_db_role_setting
+			WHERE setrole IN (0, pg_roles.oid)
+				AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))))
+	FROM pg_roles WHERE rolname = $1::text`
+
+const verifierQuery = `SELECT coalesce(rolpassword, '') FROM pg_authid
+	WHERE rolname = $1::text AND (rolvaliduntil < now()) IS NOT TRUE`
+
+// ReadRole returns the current state of a role.
+func (s *Source) ReadRole(name string) (role Role, err error) {
+	err = s.runQueries(func(ctx context.Context, connection *pgx.Conn) error {
+		query := "SELECT coalesce((" + roleQuery + "), ''), has_column_privilege('pg_authid', 'rolpassword', 'SELECT')"
+		err := connection.QueryRow(ctx, query, name).Scan(&role.Version, &role.CanReadVerifier)
+		if err != nil || !role.CanReadVerifier {
+			return err
+		}
+		if err := connection.QueryRow(ctx, verifierQuery, name).Scan(&role.Verifier); !errors.Is(err, pgx.ErrNoRows) {
+			return err
+		}
+		return nil
+	})
+	role.Version += role.Verifier
+	return role, err
+}

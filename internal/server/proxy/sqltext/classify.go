@@ -1,0 +1,248 @@
+package sqltext
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	// maxListLength limits the settings of a text or a session, and is the length from which Names has an index.
+	maxListLength = 256
+	// maxNestingDepth limits the strings within strings that are read as code.
+	maxNestingDepth = 3
+)
+
+// Classify returns the classification of text.
+func Classify(text string) *Statement { return classify(text, 0) }
+
+// ClassifyRoutine is Classify for the body of a function, whose strings can be dynamic SQL.
+func ClassifyRoutine(body string) *Statement { return classify(body, 1) }
+
+func classify(text string, depth int) *Statement {
+	c := classifier{statement: &Statement{Text: text, Names: make([]string, 0, 8)}}
+	c.readCode(text, depth)
+	// Where a backslash ends a string depends on the session's settings and encoding.
+	if strings.Contains(text, `\`) {
+		c.statement.Flags |= MayUseTables
+	}
+	return c.statement
+}
+
+type classifier struct {
+	statement *Statement
+	// seenNames indexes a long Statement.Names and CalledNames.
+	seenNames map[seenName]bool
+}
+
+type seenName struct {
+	name     string
+	isCalled bool
+}
+
+// readCode reads commands. A depth above 0 means procedural code, where a command can also follow a keyword.
+func (c *classifier) readCode(text string, depth int) {
+	l := lexer{rest: text}
+	var command, previous token
+	for current := l.readToken(); current.kind != endOfText; previous, current = current, l.readToken() {
+		switch {
+		case current.isSymbol(";"):
+			command = token{}
+			continue
+		case command.kind == endOfText || depth > 0 && precedesCommand(previous):
+			command = current
+			c.readCommand(command, l, depth)
+		case command.isWord("select") && !isConstantToken(current):
+			c.statement.Flags |= MayUseTables
+		}
+		switch {
+		case current.isName():
+			c.statement.Names = c.addName(c.statement.Names, seenName{name: current.text})
+			c.readName(previous, current.text, l)
+		case current.isSymbol("(") && previous.isName():
+			c.statement.CalledNames = c.addName(c.statement.CalledNames, seenName{name: previous.text, isCalled: true})
+		case current.kind == stringLiteral && (depth > 0 || command.isWord("do")) && depth < maxNestingDepth:
+			c.readCode(current.text, depth+1)
+		}
+	}
+}
+
+func precedesCommand(previous token) bool {
+	return previous.kind == word && slices.Contains([]string{"begin", "then", "else", "loop", "atomic"}, previous.text)
+}
+
+// isConstantToken reports whether a SELECT of only such tokens is one like a health check's SELECT 1.
+func isConstantToken(current token) bool {
+	return current.kind == number || current.kind == stringLiteral || current.isSymbol(",")
+}
+
+func (c *classifier) addName(names []string, entry seenName) []string {
+	if len(names) < maxListLength {
+		if slices.Contains(names, entry.name) {
+			return names
+		}
+		return append(names, entry.name)
+	}
+	if c.seenNames[entry] {
+		return names
+	}
+	if c.seenNames == nil {
+		c.seenNames = map[seenName]bool{}
+	}
+	c.seenNames[entry] = true
+	return append(names, entry.name)
+}
+
+// readCommand takes the first token of a command, and the lexer behind it.
+func (c *classifier) readCommand(command token, l lexer, depth int) {
+	flags := MayUseTables
+	if command.kind != word {
+		command.text = ""
+	}
+	switch command.text {
+	case "select", "begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release", "show":
+		flags = 0
+	case "set":
+		flags = 0
+		c.readSet(l)
+	case "reset", "listen", "unlisten", "close":
+		flags = MayChangeSession
+	case "discard", "deallocate":
+		flags = MayChangeSession | Deallocates
+		c.readDeallocate(command, l, depth)
+	case "prepare":
+		flags |= MayChangeSession
+	case "load":
+		flags |= PinsSession
+	case "copy":
+		flags |= MayCopy | MayWrite
+	case "create", "alter":
+		flags |= ChangesCatalog
+	case "drop":
+		flags |= ChangesCatalog | MayChangeSession
+	}
+	c.statement.Flags |= flags
+}
+
+func (c *classifier) readDeallocate(command token, l lexer, depth int) {
+	if depth > 0 {
+		// The server reports no command tag from which the proxy could tell which statements are gone.
+		c.statement.Flags |= PinsSession
+		return
+	}
+	name, next := l.readToken(), l.readToken()
+	if name.isWord("prepare") && next.isName() {
+		name = next
+	}
+	if command.text == "deallocate" && !name.isWord("all") {
+		c.statement.DeallocatedNames = append(c.statement.DeallocatedNames, name.text)
+	}
+}
+
+func (c *classifier) readSet(l lexer) {
+	part := l.readToken()
+	ahead := l
+	hasDot := ahead.readToken().isSymbol(".")
+	switch {
+	case hasDot:
+	case part.isWord("local"), part.isWord("transaction"), part.isWord("constraints"):
+		return
+	case part.isWord("session"):
+		part = l.readToken()
+	}
+	var name strings.Builder
+	for part.isName() {
+		name.WriteString(part.text)
+		if !l.readToken().isSymbol(".") {
+			c.statement.Add(GetSettingEffects(name.String()))
+			return
+		}
+		name.WriteByte('.')
+		part = l.readToken()
+	}
+	// Dynamic SQL computes the name.
+	c.statement.Flags |= PinsSession
+}
+
+// GetSettingEffects returns the effects of changing a setting for the session.
+func GetSettingEffects(name string) Effects {
+	name = foldCase(name)
+	isUnusual := func(character rune) bool { return character <= ' ' || character > '~' || character == ',' }
+	switch {
+	case name == "" || name == "seed" || len(name) > maxListLength || strings.ContainsFunc(name, isUnusual):
+		return Effects{Flags: PinsSession}
+	case strings.Contains(name, "."):
+		return Effects{Flags: MayChangeSession, CustomSettings: []string{strings.Clone(name)}}
+	default:
+		return Effects{Flags: MayChangeSession}
+	}
+}
+
+// readName takes a keyword or an identifier, and the lexer behind it.
+func (c *classifier) readName(previous token, name string, l lexer) {
+	switch name {
+	case "insert", "update", "delete", "merge", "truncate", "nextval", "setval", "call":
+		c.statement.Flags |= MayWrite
+	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared",
+		"pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all", "pg_temp":
+		c.statement.Flags |= MayChangeSession
+	case "setseed", "dblink_connect", "dblink_connect_u":
+		c.statement.Flags |= PinsSession
+	case "currval", "lastval":
+		c.statement.Flags |= ReadsSequenceState
+	case "temp", "temporary", "hold", "pg_settings":
+		if slices.Contains([]string{"create", "replace", "local", "global", "into", "with", "update"}, previous.text) ||
+			name == "pg_settings" && c.statement.Flags&MayWrite != 0 {
+			c.statement.Flags |= MayChangeSession
+		}
+	case "execute":
+		if executed := l.readToken(); executed.isName() {
+			c.statement.ExecutedNames = append(c.statement.ExecutedNames, executed.text)
+		}
+	case "set_config":
+		c.readSetConfig(l)
+	}
+}
+
+// readSetConfig takes the lexer before the arguments.
+func (c *classifier) readSetConfig(l lexer) {
+	if !l.readToken().isSymbol("(") || isLocalSetConfig(l) {
+		return
+	}
+	name, next := l.readToken(), l.readToken()
+	if next.isSymbol(":") && l.readToken().isSymbol(":") && l.readToken().isName() {
+		next = l.readToken()
+	}
+	parameterNumber, _ := strconv.Atoi(name.text) // 0 is out of range.
+	switch {
+	case next.isSymbol(",") && name.kind == stringLiteral:
+		c.statement.Add(GetSettingEffects(name.text))
+	case next.isSymbol(",") && name.kind == parameter && len(c.statement.SettingParameters) < maxListLength:
+		c.statement.SettingParameters = append(c.statement.SettingParameters, parameterNumber-1)
+	default:
+		c.statement.Flags |= PinsSession
+	}
+}
+
+// isLocalSetConfig reports whether the last of the arguments is the constant true. It reads a bounded number of bytes,
+// so that nested calls do not take quadratic time.
+func isLocalSetConfig(l lexer) bool {
+	const maxArgumentsLength = 2048
+	l.rest = l.rest[:min(len(l.rest), maxArgumentsLength)]
+	var last, beforeLast token
+	for depth := 1; ; {
+		current := l.readToken()
+		switch {
+		case current.kind == endOfText:
+			return false
+		case current.isSymbol("("):
+			depth++
+		case current.isSymbol(")"):
+			depth--
+		}
+		if depth == 0 {
+			return beforeLast.isSymbol(",") && last.text == "true" && last.kind != quotedIdentifier
+		}
+		beforeLast, last = last, current
+	}
+}

@@ -1,0 +1,64 @@
+package sqltext
+
+// sessionFlags are the flags that a statement gets from the code that it runs.
+const sessionFlags = MayChangeSession | PinsSession | ReadsSequenceState | MayWrite | ChangesCatalog
+
+// Definition is code in the database that a statement runs by mentioning Name.
+type Definition struct {
+	Name, Body string
+	// NeedsWrite marks a trigger, a default or a rule, which a read of the table does not run.
+	NeedsWrite bool
+}
+
+type routineKey struct {
+	name       string
+	needsWrite bool
+}
+
+// Routines knows the effects on a session of the functions, views and triggers of a database. It is immutable.
+// Names have no schema, so objects of one name share their effects.
+type Routines struct{ effects map[routineKey]Effects }
+
+// NewRoutines computes the effects of each definition and of all that it mentions.
+func NewRoutines(definitions []Definition) *Routines {
+	routines := &Routines{effects: map[routineKey]Effects{}}
+	bodies := make([]*Statement, len(definitions))
+	for i, definition := range definitions {
+		bodies[i] = ClassifyRoutine(definition.Body)
+	}
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for i, definition := range definitions {
+			added := routines.GetEffects(bodies[i])
+			added.Flags &= sessionFlags
+			if definition.NeedsWrite {
+				added.Flags &^= MayWrite // The statement has that flag already.
+			}
+			if len(bodies[i].SettingParameters) > 0 {
+				added.Flags |= PinsSession
+			}
+			key := routineKey{name: definition.Name, needsWrite: definition.NeedsWrite}
+			effects := routines.effects[key]
+			if effects.Add(added) {
+				routines.effects[key], hasChanged = effects, true
+			}
+		}
+	}
+	return routines
+}
+
+// GetEffects returns the effects of a statement, with those of the code that it may run.
+func (r *Routines) GetEffects(statement *Statement) Effects {
+	if len(r.effects) == 0 {
+		return statement.Effects
+	}
+	var effects Effects
+	effects.Add(statement.Effects)
+	for _, name := range statement.Names {
+		effects.Add(r.effects[routineKey{name: name}])
+		if statement.Flags&MayWrite != 0 {
+			effects.Add(r.effects[routineKey{name: name, needsWrite: true}])
+		}
+	}
+	return effects
+}

@@ -1,0 +1,71 @@
+// Package sqltext classifies SQL by its text, without I/O.
+package sqltext
+
+import "slices"
+
+// Flags are the properties of a text that the proxy acts on.
+type Flags uint16
+
+const (
+	// MayUseTables is set unless the text certainly reads and writes no table.
+	MayUseTables Flags = 1 << iota
+	// MayWrite means that the text can fire a trigger or evaluate a default.
+	MayWrite
+	// MayChangeSession means that the text can create or remove state that outlasts its transaction.
+	MayChangeSession
+	// PinsSession means that the text creates or uses session state that no query can list.
+	PinsSession
+	// ReadsSequenceState means that the text calls currval or lastval.
+	ReadsSequenceState
+	// ChangesCatalog means that the text has DDL.
+	ChangesCatalog
+	// MayCopy means that the text has a COPY, during which the server ignores Sync.
+	MayCopy
+	// Deallocates means that the text has DEALLOCATE or DISCARD.
+	Deallocates
+)
+
+// Effects is what running a text may do to its session.
+type Effects struct {
+	Flags Flags
+	// CustomSettings has the names with a dot that the text may set. pg_settings does not list those.
+	CustomSettings []string
+}
+
+// Add merges other into e, and reports whether e changed.
+func (e *Effects) Add(other Effects) (hasChanged bool) {
+	hasChanged = other.Flags&^e.Flags != 0
+	e.Flags |= other.Flags
+	for _, name := range other.CustomSettings {
+		if len(e.CustomSettings) >= maxListLength {
+			hasChanged = hasChanged || e.Flags&PinsSession == 0
+			e.Flags |= PinsSession
+			break
+		}
+		if !slices.Contains(e.CustomSettings, name) {
+			e.CustomSettings, hasChanged = append(e.CustomSettings, name), true
+		}
+	}
+	return hasChanged
+}
+
+// Statement is the classification of a Query's or a Parse's text, which can have several commands. It is immutable.
+type Statement struct {
+	Text string
+	Effects
+	// Names has the keywords and identifiers, and CalledNames those that a parenthesis follows.
+	Names, CalledNames []string
+	// SettingParameters has the index of each parameter that is the first argument of a set_config.
+	SettingParameters []int
+	// ExecutedNames and DeallocatedNames have the prepared statements of each EXECUTE and DEALLOCATE, in order.
+	ExecutedNames, DeallocatedNames []string
+}
+
+// getSize estimates the bytes that the Statement keeps allocated.
+func (s *Statement) getSize() int {
+	const fixedSize, entrySize = 256, 24
+	entryCount := cap(s.Names) + cap(s.CalledNames) + cap(s.CustomSettings) + cap(s.SettingParameters) +
+		cap(s.ExecutedNames) + cap(s.DeallocatedNames)
+	// A name in upper case is a copy.
+	return fixedSize + 2*len(s.Text) + entrySize*entryCount
+}

@@ -1,0 +1,137 @@
+package proxy
+
+import (
+	"hash/maphash"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
+)
+
+// sequenceHoldTime is how long a session that has written keeps its server connection for a currval or lastval.
+const sequenceHoldTime = time.Second
+
+// sessionState is what a session has beyond its transactions and prepared statements.
+//
+// The proxy does not interpret SET. After a transaction that may have changed the session, it asks the server (the
+// probe), so rollbacks, savepoints and functions need no code. Settings are replayed on the next server connection
+// (the reset). Any other state pins the session to its connection.
+type sessionState struct {
+	applicationName string
+	// replay has an encoded Bind and Execute for each of replayCount settings.
+	replay      []byte
+	replayCount int
+	// settingsHash covers the settings that can affect a Parse.
+	settingsHash uint64
+	// customSettings has the names that the probe asks for.
+	customSettings sqltext.Effects
+	// reportedParameters is what the client has been told by ParameterStatus.
+	reportedParameters []pgwire.Parameter
+
+	// retriesProbe becomes needsProbe at the next statement, after a timeout or a cancel has failed the probe.
+	needsProbe, retriesProbe bool
+	// probe collects the rows of the running probe.
+	probe probeResult
+	// isPinned is the last probe's result. isPinnedForLife needs no further probes.
+	isPinned, isPinnedForLife bool
+
+	// These apply to the current transaction.
+	hasChangedCatalog, mayHaveWritten bool
+	// sequenceHoldEnd is when sequenceTimer releases the connection.
+	sequenceHoldEnd time.Time
+	sequenceTimer   *time.Timer
+}
+
+func (s *sessionState) initialize(applicationName string) {
+	s.applicationName = applicationName
+	if applicationName != "" {
+		s.setSettings([]pgwire.Parameter{{Name: "application_name", Value: strings.ToValidUTF8(applicationName, "?")}})
+	}
+}
+
+func (s *sessionState) pinForLife() { s.isPinnedForLife = true }
+
+func (s *sessionState) setSettings(settings []pgwire.Parameter) {
+	s.replay, s.replayCount, s.settingsHash = nil, len(settings), 0
+	for _, setting := range settings {
+		s.replay = appendCall(s.replay, replayStatementName, setting.Name, setting.Value)
+		if setting.Name != "application_name" && setting.Name != "role" && !strings.Contains(setting.Name, ".") {
+			s.settingsHash += maphash.Comparable(hashSeed, setting)
+		}
+	}
+}
+
+// getSettingsHash returns a hash that matches no other while the settings are unknown.
+func (s *sessionState) getSettingsHash() uint64 {
+	if s.needsProbe || s.probe.isRunning || s.isPinnedForLife {
+		return rand.Uint64()
+	}
+	return s.settingsHash
+}
+
+// appendParameterChanges appends a ParameterStatus for each of parameters that the client does not have.
+func (s *sessionState) appendParameterChanges(output []byte, parameters []pgwire.Parameter) []byte {
+	if slices.Equal(parameters, s.reportedParameters) {
+		return output
+	}
+	for _, parameter := range parameters {
+		if !slices.Contains(s.reportedParameters, parameter) {
+			output = pgwire.AppendEncoded(output, &pgproto3.ParameterStatus{Name: parameter.Name, Value: parameter.Value})
+		}
+	}
+	s.reportedParameters = append(s.reportedParameters[:0], parameters...)
+	return output
+}
+
+func (s *session) addEffects(effects sqltext.Effects) {
+	state := &s.state
+	if len(effects.CustomSettings) > 0 {
+		state.customSettings.Add(sqltext.Effects{CustomSettings: effects.CustomSettings})
+	}
+	flags := effects.Flags | state.customSettings.Flags
+	if flags&sqltext.ReadsSequenceState != 0 {
+		s.proxy.database.hasSequenceReaders.Store(true)
+	}
+	if flags&(sqltext.PinsSession|sqltext.ReadsSequenceState) != 0 {
+		state.pinForLife()
+	}
+	state.needsProbe = state.needsProbe || state.retriesProbe || flags&sqltext.MayChangeSession != 0
+	state.retriesProbe = false
+	state.hasChangedCatalog = state.hasChangedCatalog || flags&sqltext.ChangesCatalog != 0
+	state.mayHaveWritten = state.mayHaveWritten || flags&sqltext.MayWrite != 0
+}
+
+// finishTransaction runs before the client learns that a transaction has ended.
+func (s *session) finishTransaction() {
+	s.proxy.metrics.transactionCount.Add(1)
+	if s.state.hasChangedCatalog {
+		s.proxy.source.Catalog.RecordChange()
+		// The DDL may belong to a later transaction of the pipeline.
+		s.state.hasChangedCatalog = s.server.requests.getLength() > 0
+	}
+}
+
+// keepsSequenceState reports whether an idle session keeps its connection because it may call currval or lastval next.
+// That applies only once some client has called one, which then pins its own session.
+func (s *session) keepsSequenceState() bool {
+	state := &s.state
+	mayHaveWritten := state.mayHaveWritten
+	state.mayHaveWritten = false
+	if !s.proxy.database.hasSequenceReaders.Load() {
+		return false
+	}
+	if !mayHaveWritten {
+		return time.Now().Before(state.sequenceHoldEnd)
+	}
+	state.sequenceHoldEnd = time.Now().Add(sequenceHoldTime)
+	if state.sequenceTimer == nil {
+		state.sequenceTimer = time.AfterFunc(sequenceHoldTime, s.recheckIdle)
+	}
+	state.sequenceTimer.Reset(sequenceHoldTime)
+	return true
+}

@@ -1,0 +1,242 @@
+package proxy
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+)
+
+const currentTenant = "SELECT current_setting('app.tenant', true)"
+
+func TestRollbackUndoesSet(t *testing.T) {
+	c := newComparison(t)
+	c.compareQueries("SET app.x = 'committed'", "BEGIN", "SET app.x = 'rolled back'", "SET TimeZone = 'Asia/Tokyo'", "ROLLBACK",
+		"SHOW app.x", "SHOW TimeZone", "BEGIN", "SET work_mem = '5MB'", "SAVEPOINT p", "SET work_mem = '6MB'",
+		"SET LOCAL app.x = 'local'", "ROLLBACK TO p", "COMMIT", "SHOW work_mem", "SHOW app.x",
+		"SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY", "INSERT INTO items VALUES (1)", "RESET ALL", "SHOW work_mem")
+	c.requireValue(c.other, "SHOW work_mem", "4MB")
+}
+
+func TestSetConfigWithParametersStaysInItsSession(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.connect(), f.connect()
+	must(first.Exec(f.ctx, "SELECT set_config($1, $2, $3)", "app.tenant", "it's ü", false))
+	for range 2 {
+		f.requireValue(second, currentTenant, "")
+		f.requireValue(first, currentTenant, "it's ü")
+	}
+}
+
+func TestRoleStaysInItsSession(t *testing.T) {
+	c := newComparison(t)
+	role := createName("role")
+	c.exec(c.admin, "CREATE ROLE "+role+" ROLE "+c.user)
+	c.compareQueries("SET ROLE "+role, "SELECT current_user", "RESET ALL")
+	c.requireValue(c.other, "SELECT current_user", c.user)
+	c.requireReply(c.compare(newQuery("SELECT current_user")), "DataRow ["+role+"]")
+	c.compareQueries("DISCARD ALL", "SELECT current_user")
+}
+
+func TestSessionAuthorizationStaysInItsSession(t *testing.T) {
+	f := newFixture(t)
+	f.exec(f.admin, "ALTER ROLE "+f.user+" SUPERUSER")
+	first, second := f.connect(), f.connect()
+	f.exec(first, "SET SESSION AUTHORIZATION pg_monitor")
+	f.requireValue(second, "SELECT session_user", f.user)
+	f.requireValue(first, "SELECT session_user", "pg_monitor")
+}
+
+func TestRevokedRoleEndsSessionBeforeItsStatementRuns(t *testing.T) {
+	f := newFixture(t)
+	role := createName("role")
+	f.exec(f.admin, "CREATE ROLE "+role+" ROLE "+f.user)
+	first, second := f.connect(), f.connect()
+	f.exec(first, "CREATE TABLE items (id int)", "SET ROLE "+role)
+	f.exec(second, "SELECT 1")
+	f.exec(f.admin, "REVOKE "+role+" FROM "+f.user)
+	f.requireCode(f.tryExec(first, "INSERT INTO items VALUES (1)"), "42501")
+	f.requireValue(second, "SELECT count(*) FROM items", "0")
+}
+
+func TestInvalidSetFailsAtOnce(t *testing.T) {
+	c := newComparison(t)
+	c.requireReply(c.compare(newQuery("SET work_mem = 'many'")), "ErrorResponse 22023")
+	c.compareQueries("SET absent = 1", "SET log_statement = 'all'", "SELECT 1", "SHOW work_mem")
+}
+
+func TestStartupParameters(t *testing.T) {
+	f := newFixture(t)
+	plain := f.connect()
+	custom := f.connect("search_path=a,b", "extra_float_digits=2", "application_name=billing",
+		"options=-c%20work_mem%3D9MB%20--app.tenant%3D7")
+	const query = "SELECT concat_ws(' ', current_setting('search_path'), current_setting('extra_float_digits'), " +
+		"current_setting('work_mem'), current_setting('app.tenant', true), current_setting('application_name'))"
+	for _, reset := range []string{"SELECT 1", "SET search_path = c; SET application_name = c; RESET ALL", "DISCARD ALL"} {
+		f.exec(custom, reset)
+		f.requireValue(custom, query, "a,b 2 9MB 7 billing")
+		f.requireValue(plain, query, `"$user", public 1 4MB `)
+		f.requireValue(custom, query, "a,b 2 9MB 7 billing")
+	}
+	_, err := f.tryConnect(f.getURL(f.address, f.user, userPassword, "work_mem=many"))
+	f.requireCode(err, "22023")
+}
+
+func TestSettingsSurviveAnotherClientEncoding(t *testing.T) {
+	c := newComparison(t)
+	c.compareQueries("SET app.x = 'ü'", "SET client_encoding = LATIN1", "SET app.y = '\xe9'", "SHOW app.x", "SHOW app.y")
+}
+
+func TestStatementIsParsedWithItsSessionsSettings(t *testing.T) {
+	f := newFixture(t)
+	hours := map[*pgx.Conn]int{f.connect(): 1, f.connect(): 2}
+	for range 2 {
+		for connection, hour := range hours {
+			f.exec(connection, fmt.Sprint("SET TIME ZONE ", hour))
+			var epoch int
+			f.requireNoError(connection.QueryRow(f.ctx, "SELECT extract(epoch FROM '1970-01-01'::timestamptz)::int").Scan(&epoch))
+			if epoch != -3600*hour {
+				t.Fatalf("got the epoch %d in zone %d", epoch, hour)
+			}
+		}
+	}
+}
+
+func TestSettingThatCodeChangesStaysInItsSession(t *testing.T) {
+	for name, sql := range map[string]string{
+		"function": "SELECT set_tenant('7')", "nested function": "SELECT outer_function()", "SQL body": "SELECT atomic()",
+		"procedure": "CALL dynamic('7')", "block": "DO $$ BEGIN SET app.tenant = '7'; END $$", "view": "TABLE calling",
+		"trigger": "INSERT INTO triggering VALUES (1)", "default": "INSERT INTO defaulting DEFAULT VALUES",
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.exec(f.connectDirectly(),
+				"CREATE FUNCTION set_tenant(id text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.tenant', id, false) $$",
+				"CREATE FUNCTION outer_function() RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM set_tenant('7'); END $$",
+				"CREATE FUNCTION atomic() RETURNS text RETURN set_tenant('7')",
+				"CREATE PROCEDURE dynamic(id text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET app.tenant = %L', id); END $$",
+				"CREATE VIEW calling AS SELECT set_tenant('7')", "CREATE TABLE defaulting (id text DEFAULT set_tenant('7'))",
+				"CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN SET app.tenant = 7; RETURN NEW; END $$",
+				"CREATE TABLE triggering (id int)",
+				"CREATE TRIGGER fire BEFORE INSERT ON triggering FOR EACH ROW EXECUTE FUNCTION fire()")
+			first, second := f.connect(), f.connect()
+			f.exec(first, sql)
+			f.requireValue(second, currentTenant, "")
+			f.requireValue(first, currentTenant, "7")
+		})
+	}
+}
+
+func TestFunctionThatIsNewerThanTheSessionIsKnown(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.connect(), f.connect()
+	f.requireValue(first, currentTenant, "")
+	f.exec(f.admin, "CREATE FUNCTION set_tenant() RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.tenant', '7', false) $$")
+	f.exec(first, "SELECT set_tenant()")
+	f.requireValue(second, currentTenant, "")
+	f.requireValue(first, currentTenant, "7")
+}
+
+func TestStateThatTheProxyCannotSeeDoesNotLeak(t *testing.T) {
+	f := newFixture(t)
+	role := createName("role")
+	f.exec(f.admin, "CREATE ROLE "+role+" ROLE "+f.user)
+	first, second := f.connect(), f.connect()
+	f.exec(first, "CREATE SEQUENCE numbers", "CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE reverse(sql); END'")
+	var calls []string
+	for _, sql := range []string{
+		"SET app.tenant = 7", "LISTEN channel", "SELECT pg_advisory_lock(1)", "CREATE TEMP TABLE scratch (id int)",
+		"SELECT nextval('numbers')", "DECLARE held CURSOR WITH HOLD FOR SELECT 1", "SET ROLE " + role,
+	} {
+		calls = append(calls, fmt.Sprintf("run(reverse($$%s$$))", sql))
+	}
+	f.exec(first, "SELECT "+strings.Join(calls, ", "))
+	f.requireValue(second, "SELECT concat(current_user, current_setting('app.tenant', true), to_regclass('scratch'), "+
+		"(SELECT pg_listening_channels()), (SELECT name FROM pg_cursors), "+
+		"(SELECT locktype FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()))", f.user)
+	f.requireCode(f.tryExec(second, "SELECT lastval()"), "55000")
+}
+
+func TestSessionIsPinnedWhileItHasState(t *testing.T) {
+	for name, statements := range map[string][3]string{
+		"temporary table":  {"CREATE TEMP TABLE scratch AS SELECT true", "TABLE scratch", "DROP TABLE scratch"},
+		"advisory lock":    {"SELECT pg_advisory_lock(1)", "SELECT count(*) = 1 FROM own_locks", "SELECT pg_advisory_unlock(1)"},
+		"lock in function": {"SELECT take_lock()", "SELECT count(*) = 1 FROM own_locks", "DISCARD ALL"},
+		"listen":           {"LISTEN channel", "SELECT pg_listening_channels() = 'channel'", "UNLISTEN *"},
+		"cursor":           {"DECLARE held CURSOR WITH HOLD FOR SELECT true", "FETCH held", "CLOSE held"},
+		"prepare":          {"PREPARE prepared AS SELECT true", "EXECUTE prepared", "DEALLOCATE prepared"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.exec(f.connectDirectly(), "CREATE FUNCTION take_lock() RETURNS void RETURN pg_advisory_lock(1)",
+				"CREATE VIEW own_locks AS SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()")
+			pinned, other := f.connect(), f.connect()
+			f.exec(pinned, statements[0])
+			result := f.startExec(other, "SELECT 1")
+			f.waitForWaiterCount(1)
+			f.requireValue(pinned, statements[1], "t")
+			f.exec(pinned, statements[2])
+			f.requireNoError(<-result)
+		})
+	}
+}
+
+func TestAdvisoryLockEndsWithItsSession(t *testing.T) {
+	f := newFixture(t, withPoolSize(2))
+	first, second := f.connect(), f.connect()
+	f.exec(first, "SELECT pg_advisory_lock(1)")
+	f.requireValue(second, "SELECT pg_try_advisory_lock(1)", "f")
+	f.requireNoError(first.Close(f.ctx))
+	f.exec(second, "SELECT pg_advisory_lock(1)")
+	f.requireValue(second, "SELECT pg_advisory_unlock(1)", "t")
+}
+
+func TestNotificationArrivesAfterCommit(t *testing.T) {
+	f := newFixture(t, withPoolSize(2))
+	listener, sender := f.connect(), f.connect()
+	f.exec(listener, "LISTEN channel")
+	f.exec(sender, "BEGIN", "NOTIFY channel, 'rolled back'", "ROLLBACK", "BEGIN", "NOTIFY channel, 'committed'", "COMMIT")
+	if payload := must(listener.WaitForNotification(f.ctx)).Payload; payload != "committed" {
+		t.Fatalf("got the payload %q", payload)
+	}
+}
+
+func TestLastvalIsTheSessionsOwn(t *testing.T) {
+	f := newFixture(t, withPoolSize(4))
+	first := f.connect()
+	f.exec(first, "CREATE TABLE items (id serial)", "INSERT INTO items DEFAULT VALUES")
+	f.requireValue(first, "SELECT lastval()", "1")
+	second, third := f.connect(), f.connect()
+	f.exec(second, "INSERT INTO items DEFAULT VALUES")
+	f.exec(third, "SELECT 1")
+	f.requireValue(second, "SELECT currval('items_id_seq')", "2")
+	f.requireValue(first, "SELECT lastval()", "1")
+}
+
+func TestConcurrentSessionsKeepTheirOwnState(t *testing.T) {
+	f := newFixture(t, withPoolSize(3))
+	var clients sync.WaitGroup
+	for number := range 12 {
+		connection := f.connect(fmt.Sprint("application_name=client", number))
+		clients.Go(func() {
+			for round := range 200 {
+				var err error
+				if round%20 == 0 {
+					err = f.tryExec(connection, fmt.Sprintf("SET app.tenant = '%d-%d'", number, round/20))
+				}
+				var actual string
+				if err == nil {
+					const query = "SELECT current_setting('application_name') || current_setting('app.tenant') || $1"
+					err = connection.QueryRow(f.ctx, query, fmt.Sprint(round)).Scan(&actual)
+				}
+				if expected := fmt.Sprintf("client%d%[1]d-%d%d", number, round/20, round); actual != expected {
+					t.Errorf("got %q and the error %v, expected %q", actual, err, expected)
+					return
+				}
+			}
+		})
+	}
+	clients.Wait()
+}

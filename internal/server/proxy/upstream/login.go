@@ -1,0 +1,155 @@
+package upstream
+
+import (
+	"crypto/md5"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/scram"
+)
+
+var (
+	// ErrPasswordRequired means that the server asks for a password, and the Login has none that fits.
+	ErrPasswordRequired = pgwire.NewError(pgwire.InvalidPassword, "the server requires a password")
+	// ErrPlaintextRequired is the ErrPasswordRequired of a method that SCRAM keys cannot satisfy.
+	ErrPlaintextRequired = fmt.Errorf("%w by a method other than SCRAM", ErrPasswordRequired)
+)
+
+// Login is a client's identity. It has SCRAM keys, a password or neither.
+type Login struct {
+	User string
+	// Parameters has the other startup parameters, from pgwire.EncodeParameters.
+	Parameters string
+	Keys       scram.Keys
+	Password   string
+}
+
+// Connection is ready for a query.
+type Connection struct {
+	net.Conn
+	// Host has the resolved address.
+	Host Host
+	// CancelKey is the body of BackendKeyData.
+	CancelKey []byte
+	// Parameters has what the server has reported by ParameterStatus.
+	Parameters []pgwire.Parameter
+	// HasCheckedPassword is false if the server has asked for none.
+	HasCheckedPassword bool
+}
+
+func (c *Connection) logIn(login Login, needsBinding bool) error {
+	body := pgwire.EncodeParameters(pgwire.Parameter{Name: "user", Value: login.User}) + login.Parameters + "\x00"
+	if _, err := c.Write(pgwire.Startup{Code: pgproto3.ProtocolVersion30, Body: []byte(body)}.Encode()); err != nil {
+		return err
+	}
+	exchange := authentication{login: login, needsBinding: needsBinding}
+	exchange.scram = scram.Client{Keys: login.Keys, Password: login.Password}
+	if encrypted, hasTLS := c.Conn.(*tls.Conn); hasTLS {
+		exchange.scram.BindingData = scram.GetBindingData(encrypted.ConnectionState().PeerCertificates[0])
+	}
+	for {
+		messageType, body, err := pgwire.ReadLoginMessage(c)
+		if err != nil {
+			return err
+		}
+		switch messageType {
+		case pgwire.ErrorResponse:
+			return pgwire.DecodeError(body)
+		case pgwire.Authentication:
+			if err := c.answerChallenge(&exchange, body); err != nil {
+				return err
+			}
+		case pgwire.BackendKeyData:
+			c.CancelKey = body
+		case pgwire.ParameterStatus:
+			c.RecordParameter(body)
+		case pgwire.ReadyForQuery:
+			if slices.Contains(c.Parameters, pgwire.Parameter{Name: "in_hot_standby", Value: "on"}) {
+				return errors.New("the server is a standby")
+			}
+			return nil
+		}
+	}
+}
+
+// RecordParameter applies the body of a ParameterStatus to Parameters.
+func (c *Connection) RecordParameter(body []byte) {
+	fields := pgwire.Fields{Rest: body}
+	name, value := fields.ReadString(), fields.ReadString()
+	for i := range c.Parameters {
+		if c.Parameters[i].Name == string(name) {
+			c.Parameters[i].Value = string(value)
+			return
+		}
+	}
+	c.Parameters = append(c.Parameters, pgwire.Parameter{Name: string(name), Value: string(value)})
+}
+
+func (c *Connection) answerChallenge(exchange *authentication, body []byte) error {
+	if len(body) < 4 {
+		return errors.New("the server sent a malformed authentication request")
+	}
+	answer, err := exchange.computeAnswer(binary.BigEndian.Uint32(body), string(body[4:]))
+	if err != nil || answer == nil {
+		return err
+	}
+	c.HasCheckedPassword = true
+	_, err = c.Write(pgwire.AppendEncoded(nil, answer))
+	return err
+}
+
+type authentication struct {
+	login Login
+	scram scram.Client
+	// isSCRAMOpen holds from the first message of SCRAM until the server has proved that it has the verifier.
+	isSCRAMOpen bool
+	// needsBinding holds until SCRAM has begun with channel binding, if the URL requires that.
+	needsBinding bool
+}
+
+func (a *authentication) computeAnswer(method uint32, challenge string) (pgproto3.Message, error) {
+	if a.needsBinding && (method != pgproto3.AuthTypeSASL || a.scram.BindingData == nil ||
+		!strings.Contains(challenge, scram.MechanismWithBinding)) {
+		return nil, errors.New("the URL has channel_binding=require, and the server does not offer it")
+	}
+	switch method {
+	case pgproto3.AuthTypeOk:
+		if a.isSCRAMOpen {
+			return nil, scram.ErrWrongProof
+		}
+		return nil, nil
+	case pgproto3.AuthTypeCleartextPassword, pgproto3.AuthTypeMD5Password:
+		if a.login.Password == "" {
+			return nil, ErrPlaintextRequired
+		}
+		if method == pgproto3.AuthTypeCleartextPassword {
+			return &pgproto3.PasswordMessage{Password: a.login.Password}, nil
+		}
+		salted := fmt.Appendf(nil, "%x%s", md5.Sum([]byte(a.login.Password+a.login.User)), challenge)
+		return &pgproto3.PasswordMessage{Password: fmt.Sprintf("md5%x", md5.Sum(salted))}, nil
+	case pgproto3.AuthTypeSASL:
+		if a.login.Password == "" && a.login.Keys.ClientKey == nil {
+			return nil, ErrPasswordRequired
+		}
+		mechanism, clientFirst := a.scram.Start(strings.Split(challenge, "\x00"))
+		a.isSCRAMOpen, a.needsBinding = true, false
+		return &pgproto3.SASLInitialResponse{AuthMechanism: mechanism, Data: []byte(clientFirst)}, nil
+	case pgproto3.AuthTypeSASLContinue:
+		clientFinal, err := a.scram.Continue(challenge)
+		return &pgproto3.SASLResponse{Data: []byte(clientFinal)}, err
+	case pgproto3.AuthTypeSASLFinal:
+		a.isSCRAMOpen = false
+		return nil, a.scram.Finish(challenge)
+	default:
+		return nil, pgwire.NewError(pgwire.InvalidAuthorization,
+			"the server requires authentication method %d, which the proxy does not support", method)
+	}
+}
