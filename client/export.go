@@ -9,7 +9,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
@@ -71,9 +70,7 @@ func (c *Client) Export(ctx context.Context, options ExportOptions, visit func(p
 		}
 	}
 	scan := change.Scan{Range: options.Range}
-	if c.router.IsVersionActive(clusterversion.V3) {
-		scan.Columns = c.schema.ListShownColumns(options.From == Search)
-	}
+	scan.Columns = c.schema.ListShownColumns(options.From == Search)
 	for _, group := range groups {
 		scan.Shards = shardsByGroup[group]
 		export := groupExport{client: c, group: group, replica: options.Replica, visit: visit}

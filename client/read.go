@@ -6,7 +6,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
 
@@ -87,11 +86,9 @@ func (c *Client) GetEncoded(ctx context.Context, key []byte, options ...ReadOpti
 func (c *Client) sendRead(ctx context.Context, buffers *scratch, key []byte, from Copy) (EncodedRow, error) {
 	request := wire.Writer{Buffer: buffers.request[:0]}
 	read := change.Read{Key: key, OwnerOnly: from == ""}
-	if c.router.IsVersionActive(clusterversion.V3) {
-		read.ExpectedColumns = c.shownColumns
-		if from == Search {
-			read.ExpectedColumns = c.schema.ListShownColumns(true)
-		}
+	read.ExpectedColumns = c.shownColumns
+	if from == Search {
+		read.ExpectedColumns = c.schema.ListShownColumns(true)
 	}
 	read.Encode(&request)
 	buffers.request = request.Buffer

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -172,14 +171,10 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 	sessions := &c.owners[shard].sessions
 	attempt, sessionIndex := sessions.acquire()
 	defer sessions.release(sessionIndex)
-	isCancellable := true
-	switch {
-	case write.Request.IsZero():
+	if write.Request.IsZero() {
 		write.Request = attempt
-	case c.router.IsVersionActive(clusterversion.V3):
+	} else {
 		write.Attempt = attempt
-	default:
-		isCancellable = false
 	}
 	request := wire.Writer{Buffer: buffers.request[:0]}
 	write.Encode(&request)
@@ -190,7 +185,7 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 	slot.release(err == nil)
 	if err != nil {
 		err = classifyWriteError(ctx, err, reply.isUnknown)
-		if errors.Is(err, ErrOutcomeUnknown) && isCancellable {
+		if errors.Is(err, ErrOutcomeUnknown) {
 			c.owners[shard].abandoned.addWrite(write.Request, attempt, write.Key)
 		}
 		return Result{}, err

@@ -6,7 +6,7 @@
 #
 # random-sql needs PostgreSQL and pgbouncer on PATH. Time bounds are not judged. Each run's report and output go to
 # REPORTS. BINARIES names a directory for tablesplit, tablesplit-mutation and tablesplit-old; those that it lacks
-# are built, the last from OLD_COMMIT (the first release).
+# are built, the last from OLD_COMMIT (the previous release).
 set -eu
 cd "$(dirname "$0")/.."
 [ $# -gt 0 ] || set -- random random-repair random-power-loss random-recover random-commands random-full-disk random-upgrade
@@ -24,7 +24,7 @@ for name in "$@"; do
 	if [ "$name" = random-power-loss ] && [ ! -x "$binaries/tablesplit-mutation" ]; then
 		go build -o "$binaries/tablesplit-mutation" -tags mutation ./cmd/tablesplit
 	elif [ "$name" = random-upgrade ] && [ ! -x "$binaries/tablesplit-old" ]; then
-		git archive --prefix old/ "${OLD_COMMIT:-16ef26f}" | tar -x -C "$temporary"
+		git archive --prefix old/ "${OLD_COMMIT:-f9125fb}" | tar -x -C "$temporary"
 		go build -C "$temporary/old" -trimpath -buildvcs=false -o "$binaries/tablesplit-old" ./cmd/tablesplit
 	fi
 done

@@ -18,7 +18,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgserver"
 	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
 	"github.com/tablesplit/tablesplit/internal/harness/bench"
-	"github.com/tablesplit/tablesplit/internal/harness/firstrelease"
+	"github.com/tablesplit/tablesplit/internal/harness/releases"
 	"github.com/tablesplit/tablesplit/internal/harness/workload"
 )
 
@@ -30,11 +30,11 @@ var (
 	reportDirectory = flag.String("reports", "", "write each run's report to this directory")
 	binaryDirectory = flag.String("binaries", "", "use tablesplit and tablesplit-mutation from this directory instead of building them")
 
-	buildDirectory    string
-	buildDefault      = sync.OnceValues(func() (string, error) { return buildBinary("") })
-	buildMutation     = sync.OnceValues(func() (string, error) { return buildBinary("mutation") })
-	buildFirstRelease = sync.OnceValues(func() (string, error) {
-		return firstrelease.Build(context.Background(), buildDirectory)
+	buildDirectory       string
+	buildDefault         = sync.OnceValues(func() (string, error) { return buildBinary("") })
+	buildMutation        = sync.OnceValues(func() (string, error) { return buildBinary("mutation") })
+	buildPreviousRelease = sync.OnceValues(func() (string, error) {
+		return releases.Build(context.Background(), releases.Previous, buildDirectory)
 	})
 )
 
@@ -119,7 +119,7 @@ func requireValidRun(t *testing.T, spec *workload.Spec) *bench.Report {
 	}
 	local := localcluster.Options{Executable: requireBinary(t, build), StartsPostgreSQL: spec.SQLClients != nil}
 	if spec.UsesAction(workload.ActionUpgrade) {
-		local.OldExecutable = requireBinary(t, buildFirstRelease)
+		local.OldExecutable = requireBinary(t, buildPreviousRelease)
 	}
 	if local.StartsPostgreSQL {
 		_, serverErr := pgserver.FindProgram("initdb")

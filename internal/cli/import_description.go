@@ -10,19 +10,14 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 // descriptionStagger is the delay after which the next table is asked for its description too.
 const descriptionStagger = time.Second
 
-// fetchTableDescription returns the first answer of the total table and the shards, because any can be absent. It
-// returns the zero value while the cluster has nodes of a release that cannot describe a table.
+// fetchTableDescription returns the first answer of the total table and the shards, because any can be absent.
 func fetchTableDescription(ctx context.Context, router *routing.Router) (description change.TableDescription, err error) {
-	if router.Routes().ClusterVersion < clusterversion.V3 {
-		return description, nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	var calls sync.WaitGroup

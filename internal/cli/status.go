@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -101,8 +100,7 @@ func formatStatus(status *admin.Status) string {
 }
 
 func formatClusterVersion(status *admin.Status) string {
-	// A splitter of the first release reports none.
-	text := fmt.Sprint("cluster version ", max(status.ClusterVersion, clusterversion.V1))
+	text := fmt.Sprint("cluster version ", status.ClusterVersion)
 	if len(status.OutdatedNodes) > 0 {
 		text += "; it rises once these nodes run the new release: " + strings.Join(status.OutdatedNodes, ", ")
 	}

@@ -117,13 +117,21 @@ func (s *session) sendRepairCommands(shard int) {
 	}
 	total, store := s.connectStore(change.TotalLog), s.connectStore(change.LogID(shard))
 	patch := must(total.ReadRows(s.ctx, [][]byte{must(s.table.EncodeRow(newKey(id))).Key}))
-	for _, sink := range []change.Sink{store, search.NewRemote(s.connectAsNode(), shard%s.cluster.Config.SearchPartitions, s.table.Schema(), nil)} {
+	for _, sink := range []change.Sink{store, search.NewRemote(s.connectAsNode(), shard%s.cluster.Config.SearchPartitions, s.table.Schema())} {
+		patch.Generation = must(sink.GetState(s.ctx)).GetLifecycle().SplitGeneration
 		requireNoError(sink.Repair(s.ctx, patch))
 		// This is a late repeat of the first join, which the sink answers with its cursor.
 		term := must(sink.GetState(s.ctx)).FindCursor(change.TotalLog).ReaderTerm
-		must(sink.Join(s.ctx, &change.Join{Log: change.TotalLog, ReaderTerm: term, Position: 1, Owners: []change.Ownership{{Shard: shard, Epoch: change.InitialEpoch}}}))
+		must(sink.Join(s.ctx, &change.Join{
+			Log: change.TotalLog, ReaderTerm: term, Position: 1, Generation: patch.Generation,
+			Owners: []change.Ownership{{Shard: shard, Epoch: change.InitialEpoch}},
+		}))
 	}
-	requireNoError(total.ScanReceipts(s.ctx, []int{shard}, func(page *change.ReceiptPage) error { return store.AddReceipts(s.ctx, page) }))
+	requireNoError(total.ScanReceipts(s.ctx, []int{shard}, func(page *change.ReceiptPage) error {
+		state := must(store.GetState(s.ctx))
+		page.Generation, page.Revisions = state.GetLifecycle().SplitGeneration, state.SumRevisions(page.Snapshots)
+		return store.AddReceipts(s.ctx, page)
+	}))
 }
 
 func (s *session) requireTombstones() {

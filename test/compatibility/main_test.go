@@ -57,9 +57,17 @@ type session struct {
 	admin    *admin.Client
 	table    *client.Client
 	expected *model
+	// writesOverHTTP is set for a cluster that begins on a release to which the Go client cannot connect.
+	writesOverHTTP bool
 }
 
 func startSession(t *testing.T, options localcluster.Options, expected *model) *session {
+	s := startNodes(t, options, expected)
+	s.connectClients()
+	return s
+}
+
+func startNodes(t *testing.T, options localcluster.Options, expected *model) *session {
 	ctx, cancel := context.WithTimeout(t.Context(), operationTimeout+change.ReceiptWindow)
 	t.Cleanup(cancel)
 	options.Executable, options.IsTemporary = cmp.Or(options.Executable, executable), true
@@ -73,10 +81,21 @@ func startSession(t *testing.T, options localcluster.Options, expected *model) *
 		_ = s.cluster.Stop(context.Background())
 	})
 	requireNoError(s.cluster.Start(ctx))
-	s.admin = must(admin.Connect(ctx, s.cluster.Config))
-	t.Cleanup(s.admin.Close)
-	s.table = must(client.NewWithRouter(s.admin.Router(), operationTimeout))
 	return s
+}
+
+// connectClients waits until a node accepts the clients, unless they are connected.
+func (s *session) connectClients() {
+	if s.admin != nil {
+		return
+	}
+	waitUntil(s.T, "a node accepts the clients", operationTimeout, func() bool {
+		var err error
+		s.admin, err = admin.Connect(s.ctx, s.cluster.Config)
+		return err == nil
+	})
+	s.Cleanup(s.admin.Close)
+	s.table = must(client.NewWithRouter(s.admin.Router(), operationTimeout))
 }
 
 // connectStore returns the total table or a shard with the node right.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"net/http"
 	"regexp"
 	"strings"
 	"time"
@@ -83,7 +84,13 @@ func (s *session) putBatch(start, end int64) {
 		rows = append(rows, newRow(id, 0))
 		s.expected.Rows[id] = encodeColumns(newRow(id, 0))
 	}
-	requireNoError(s.table.PutBatch(s.ctx, rows))
+	if !s.writesOverHTTP {
+		requireNoError(s.table.PutBatch(s.ctx, rows))
+		return
+	}
+	for _, row := range rows {
+		s.writeRow(http.MethodPut, row)
+	}
 }
 
 // changeRows replaces, patches and deletes a third each of the live rows with the given ids.
@@ -91,15 +98,15 @@ func (s *session) changeRows(start, end int64, revision int) {
 	for id := start; id < end; id++ {
 		switch id % 3 {
 		case 0:
-			must(s.table.Put(s.ctx, newRow(id, revision)))
+			s.writeRow(http.MethodPut, newRow(id, revision))
 			s.expected.Rows[id] = encodeColumns(newRow(id, revision))
 		case 1:
 			patch := newKey(id)
 			patch["label"] = newRow(id, revision)["label"]
-			must(s.table.Update(s.ctx, patch))
+			s.writeRow(http.MethodPatch, patch)
 			maps.Copy(s.expected.Rows[id], encodeColumns(patch))
 		default:
-			must(s.table.Delete(s.ctx, newKey(id)))
+			s.writeRow(http.MethodDelete, newKey(id))
 			delete(s.expected.Rows, id)
 		}
 	}
@@ -107,8 +114,11 @@ func (s *session) changeRows(start, end int64, revision int) {
 
 // insertOnce fails with ErrPreconditionFailed if it is repeated and the store has lost the receipt.
 func (s *session) insertOnce(id int64) client.Version {
-	key := client.IdempotencyKey(fmt.Sprint("insert-", id))
-	return must(s.table.Insert(s.ctx, newKey(id), key)).Version
+	key := fmt.Sprint("insert-", id)
+	if s.writesOverHTTP {
+		return s.writeOverHTTP(http.MethodPut, newKey(id), http.Header{"If-None-Match": {"*"}, "Idempotency-Key": {key}})
+	}
+	return must(s.table.Insert(s.ctx, newKey(id), client.IdempotencyKey(key))).Version
 }
 
 func (s *session) insertWithReceipts(start, end int64) {

@@ -17,25 +17,29 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgserver"
 	"github.com/tablesplit/tablesplit/internal/cli/localcluster"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
-	"github.com/tablesplit/tablesplit/internal/harness/firstrelease"
+	"github.com/tablesplit/tablesplit/internal/harness/releases"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
-var buildReleased = sync.OnceValues(func() (string, error) {
-	return firstrelease.Build(context.Background(), filepath.Dir(executable))
-})
+// The cluster versions of the releases whose nodes cannot run beside current ones.
+const firstVersion, secondVersion clusterversion.Version = 1, 2
 
-// releases builds the binary of each earlier cluster version.
-var releases = map[clusterversion.Version]func() (string, error){
-	clusterversion.V1: buildReleased,
-	clusterversion.V2: sync.OnceValues(func() (string, error) {
-		return firstrelease.BuildCommit(context.Background(), firstrelease.SecondCommit, filepath.Dir(executable))
-	}),
+func newReleaseBuilder(commit string) func() (string, error) {
+	return sync.OnceValues(func() (string, error) {
+		return releases.Build(context.Background(), commit, filepath.Dir(executable))
+	})
+}
+
+// releaseBuilders builds the binary of each earlier cluster version.
+var releaseBuilders = map[clusterversion.Version]func() (string, error){
+	firstVersion:      newReleaseBuilder(releases.First),
+	secondVersion:     newReleaseBuilder(releases.Second),
+	clusterversion.V3: newReleaseBuilder(releases.Third),
 }
 
 func forEachRelease(t *testing.T, test func(*testing.T, clusterversion.Version)) {
-	for version := clusterversion.V1; version < clusterversion.Newest; version++ {
+	for version := firstVersion; version < clusterversion.Newest; version++ {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { test(t, version) })
 	}
 }
@@ -54,14 +58,9 @@ func makeSharedDirectory(t *testing.T) string {
 	return directory
 }
 
-// startReleased is startRelease for the first release.
-func startReleased(t *testing.T, isExternal bool) *releasedSession {
-	return startRelease(t, clusterversion.V1, isExternal)
-}
-
 // startRelease starts a cluster on the built-in stores or, with isExternal, on PostgreSQL and OpenSearch.
 func startRelease(t *testing.T, version clusterversion.Version, isExternal bool) *releasedSession {
-	s := &releasedSession{released: must(releases[version]()), installed: filepath.Join(t.TempDir(), "tablesplit")}
+	s := &releasedSession{released: must(releaseBuilders[version]()), installed: filepath.Join(t.TempDir(), "tablesplit")}
 	s.installBinary(s.released)
 	options := localcluster.Options{
 		GenerateOptions: config.GenerateOptions{
@@ -82,8 +81,22 @@ func startRelease(t *testing.T, version clusterversion.Version, isExternal bool)
 		t.Cleanup(must(server, err).Kill)
 		options.OpenSearchAddresses, options.NodeCounts[config.RoleShard] = []string{server.URL}, 1
 	}
-	s.session = startSession(t, options, newModel())
+	s.session = startNodes(t, options, newModel())
+	if s.writesOverHTTP = version < clusterversion.Oldest; !s.writesOverHTTP {
+		s.connectClients()
+	}
 	return s
+}
+
+// startUpgradedNodes starts every node but the named ones on the current release, and does not wait until they are ready.
+func (s *releasedSession) startUpgradedNodes(omittedNames ...string) {
+	s.installBinary(executable)
+	for _, node := range s.cluster.Config.Nodes {
+		if !slices.Contains(omittedNames, node.Name) {
+			requireNoError(s.cluster.StartNode(node.Name))
+		}
+	}
+	s.connectClients()
 }
 
 func (s *releasedSession) installBinary(path string) {

@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"github.com/tablesplit/tablesplit/internal/harness/firstrelease"
 )
 
 const (
@@ -57,13 +55,11 @@ func TestKnownBugsFailAsExpected(t *testing.T) {
 		t.Skip("psycopg is not installed: ", err)
 	}
 	executable := buildExecutable(t)
-	root, rootErr := filepath.Abs("../..")
-	previousExecutable, err := firstrelease.Build(t.Context(), t.TempDir())
-	if err = errors.Join(rootErr, err); err != nil {
+	root, err := filepath.Abs("../..")
+	if err != nil {
 		t.Fatal(err)
 	}
 	t.Setenv("CHECKOUT", root)
-	t.Setenv("PREVIOUS_BINARY", previousExecutable)
 	t.Setenv("PYTHONDONTWRITEBYTECODE", "1")
 	for _, bug := range knownBugs {
 		t.Run(bug.script, func(t *testing.T) { requireFailure(t, bug, executable) })

@@ -117,7 +117,7 @@ func TestPausedGatewayDropsAbandonedWrites(t *testing.T) {
 
 func TestExcessClientsLeaveDescriptorsForStorageAndPeers(t *testing.T) {
 	s := startSession(t, localcluster.Options{GenerateOptions: config.GenerateOptions{Shards: 2}})
-	s.run(0, "cluster version 3", "status")
+	s.run(0, "cluster version 4", "status")
 	s.requireNoError(s.cluster.Stop(t.Context()))
 	limited := filepath.Join(t.TempDir(), "tablesplit")
 	s.requireNoError(os.WriteFile(limited, fmt.Appendf(nil, "#!/bin/sh\nulimit -n 1024\nexec %q \"$@\"\n", executable), 0o700))

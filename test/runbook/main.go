@@ -25,7 +25,7 @@ const (
 
 var (
 	executable    = flag.String("executable", "bin/tablesplit", "the tablesplit binary")
-	oldExecutable = flag.String("old-executable", "", "an earlier release that begins the split")
+	oldExecutable = flag.String("old-executable", "", "the previous release, which begins the split")
 	seed          = flag.Uint64("seed", 1, "the seed of the requests, procedures and faults")
 	duration      = flag.Duration("duration", time.Hour, "the time after which the remaining procedures are omitted")
 	selection     = flag.String("run", "", "a regular expression for the names of the procedures to perform")

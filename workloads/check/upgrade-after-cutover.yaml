@@ -1,4 +1,4 @@
-# The first release copies and cuts over. The upgrade then overlaps with repairs and lost disks. Run it with --old-binary.
+# The previous release copies and cuts over. The upgrade then overlaps with repairs and lost disks. Run it with --old-binary.
 seed: 43001
 rows: 15000
 shards: 4

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -69,7 +68,7 @@ func (c *Client) writeBulk(ctx context.Context, target *record, items []bulkItem
 		count := 0
 		for ; count < len(items) && len(body) < maxBulkBytes; count++ {
 			body = append(body, items[count].lines...)
-			if byteCount := len(items[count].lines); byteCount > largeDocumentBytes && c.options.Version.IsActive(clusterversion.V3) {
+			if byteCount := len(items[count].lines); byteCount > largeDocumentBytes {
 				body = fmt.Appendf(body, `,"%s":%d`, byteCountField, byteCount)
 			}
 			body = fmt.Appendf(body, `,"%s":%d,"%s":%d}`+"\n", generationField, target.Generation, basisField, items[count].basis)

@@ -21,7 +21,6 @@ import (
 	opensearchgo "github.com/opensearch-project/opensearch-go/v4"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/table/query"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -52,7 +51,6 @@ type Options struct {
 	// TombstoneAge is the least time for which a tombstone is kept, so that chunks in flight stay above the floor.
 	// Zero means 10 minutes.
 	TombstoneAge time.Duration
-	Version      *clusterversion.Gate
 	Logger       *slog.Logger
 	// CoerceQuery, if set, precedes each search.
 	CoerceQuery query.Coercer

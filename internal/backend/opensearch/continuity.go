@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
 // checkContinuity applies a change.Restart if the partition may have been restored with all of OpenSearch (R13).
@@ -22,7 +21,7 @@ func (p *Partition) checkContinuity(ctx context.Context, current *record) (*reco
 		return p.loadRecord(ctx)
 	}
 	isUnchanged := len(copies.processes) == 0 || slices.Equal(copies.processes, current.Processes)
-	if err != nil || isUnchanged || !p.client.options.Version.IsActive(clusterversion.V2) {
+	if err != nil || isUnchanged {
 		return current, err
 	}
 	return p.updateRecord(ctx, func(next *record) error {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -17,9 +16,6 @@ const commitTimeout = 2 * time.Second
 // read's record, no failover can take back a row that the read has seen.
 func (p *Partition) waitUntilDurable(ctx context.Context, announced *record) (current *record, err error) {
 	ceilings := announced.Ceilings
-	if !p.client.options.Version.IsActive(clusterversion.V3) {
-		return p.waitForRecord(ctx, ceilings)
-	}
 	deadline := time.Now()
 	if stalled := p.stalledCeilings.Load(); stalled == nil || !slices.Equal(*stalled, ceilings) {
 		deadline = deadline.Add(commitTimeout)

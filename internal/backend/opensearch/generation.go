@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
 // familyIDLength is the length of the part of record.Family that follows getFamilyPrefix.
@@ -30,7 +29,7 @@ func (p *Partition) advanceGeneration(ctx context.Context, current, next *record
 		}
 		return p.createGeneration(ctx, next)
 	}
-	if indexErr != nil && p.client.options.Version.IsActive(clusterversion.V2) {
+	if indexErr != nil {
 		// The cursors may have gone back too, and the streams would then write old rows to the new index.
 		next.state.ApplyRestart(change.NewRestart(false))
 	}

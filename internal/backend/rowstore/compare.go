@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/system/admission"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -79,7 +78,7 @@ func (t *table) compareRows(ctx context.Context, comparison *change.Comparison, 
 	batch := fingerprintBatchPool.Get().(*fingerprintBatch)
 	defer fingerprintBatchPool.Put(batch)
 	batch.work = work
-	batch.hashesColumns = len(comparison.Keys) > 0 && t.engine.options.Version.IsActive(clusterversion.V2)
+	batch.hashesColumns = len(comparison.Keys) > 0
 	if err := work.Run(func() error { return batch.readRows(layers, comparison, differ) }); err != nil {
 		return change.ComparisonResult{}, err
 	}

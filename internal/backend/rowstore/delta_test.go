@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
@@ -63,10 +62,9 @@ func TestUpdateOfAWideRowFlushesOnlyItsColumns(t *testing.T) {
 	}
 }
 
-func TestDeltasWaitForClusterVersion2(t *testing.T) {
+func TestTableBeginsToWriteDeltas(t *testing.T) {
 	t.Parallel()
-	gate := clusterversion.NewGate(clusterversion.V1, nil)
-	c := startCluster(t, func(options *Options) { options.Version = gate }, nil)
+	c := startCluster(t, nil, nil)
 	_, err := c.write(c.ctx, change.TotalLog, newPut(1, strings.Repeat("x", 500)))
 	requireNoError(t, err)
 	replica := &testReplica{table: c.getTable(c.Nodes[0], change.TotalLog), t: t}
@@ -85,10 +83,6 @@ func TestDeltasWaitForClusterVersion2(t *testing.T) {
 			t.Fatalf("%d deltas, and a record with columns %x; expected %d deltas", count, columns, expectedCount)
 		}
 	}
-	// The first update may share a write buffer with the row.
-	checkUpdate(0)
-	checkUpdate(0)
-	requireNoError(t, gate.Raise(clusterversion.V2))
 	c.WaitUntil("the format is upgraded", func() bool { return replica.view.Load().writesDeltas })
 	checkUpdate(1)
 }

@@ -16,7 +16,7 @@ import (
 const formatVersion = 1
 
 // deltaFormatVersion adds deltaSpace, and change.Record.ChangedColumns in the change log.
-// A table's progress has it from the commandUpgradeFormat that its leader proposes at cluster version 2.
+// A table's progress has it from the commandUpgradeFormat that its leader proposes.
 const deltaFormatVersion = 2
 
 // keySpace is the first byte of a key in the live layer. The group (4 bytes) follows, and then what each space names.

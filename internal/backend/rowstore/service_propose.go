@@ -6,7 +6,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
@@ -64,12 +63,6 @@ func (t *table) servePropose(command []byte, reply func([]byte, error)) {
 		return
 	}
 	switch commandKind(command[0]) {
-	case commandAmend:
-		if err := t.engine.options.Version.Require(clusterversion.V2, "a recovery from lost commits"); err != nil {
-			reply(nil, err)
-		} else {
-			t.group.ProposeAsync(command, reply)
-		}
 	case commandHandoff:
 		go func() { reply(t.proposeHandoff(command)) }()
 	case commandHold:

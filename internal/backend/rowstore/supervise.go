@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
 
@@ -70,9 +69,9 @@ func (s *supervisor) superviseReceipts(now time.Time, current *view) {
 	}
 }
 
-// superviseFormat makes the table write deltas once every node can read them.
+// superviseFormat makes the table write deltas, which its log must announce because the first release wrote none.
 func (s *supervisor) superviseFormat() {
-	if !s.view.Load().writesDeltas && s.engine.options.Version.IsActive(clusterversion.V2) && s.group.IsLeader() {
+	if !s.view.Load().writesDeltas && s.group.IsLeader() {
 		s.proposeUnchecked(commandUpgradeFormat, new(number(deltaFormatVersion)))
 	}
 }

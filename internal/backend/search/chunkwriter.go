@@ -35,14 +35,14 @@ func (b *chunkBuffer) finishSegment(format segment.Format) {
 
 func (w *chunkWriter) Add(row *change.Row) error {
 	if w.buffer.builder.IsFull() {
-		w.buffer.finishSegment(chooseFormat(w.remote.version))
+		w.buffer.finishSegment(segment.FormatV2)
 	}
 	return w.buffer.builder.Add(row)
 }
 
 func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
 	if err := admission.Run(ctx, admission.Bulk, func(*admission.Work) error {
-		w.buffer.finishSegment(chooseFormat(w.remote.version))
+		w.buffer.finishSegment(segment.FormatV2)
 		return nil
 	}); err != nil {
 		return err

@@ -83,7 +83,7 @@ func startCluster(t *testing.T, options Options) *testCluster {
 	}
 	c.router = routing.NewRouter(c.Pool, routes)
 	for partition := range groups {
-		c.sinks = append(c.sinks, NewRemote(c.router, partition, options.Schema, options.Version))
+		c.sinks = append(c.sinks, NewRemote(c.router, partition, options.Schema))
 	}
 	c.WaitUntilHealthy()
 	return c

@@ -71,13 +71,6 @@ const (
 	defaultMemoryBytes = 1 << 30
 )
 
-func chooseFormat(version *clusterversion.Gate) segment.Format {
-	if version.IsActive(clusterversion.V2) {
-		return segment.FormatV2
-	}
-	return segment.FormatV1
-}
-
 // maxCoreCount bounds the cores that queries and merges are sized for.
 const maxCoreCount = 16
 

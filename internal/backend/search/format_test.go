@@ -1,49 +1,14 @@
 package search
 
 import (
-	"bytes"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tablesplit/tablesplit/internal/backend/search/segment"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/table/query"
 )
-
-func TestNewFormatsWaitForTheClusterVersion(t *testing.T) {
-	t.Parallel()
-	gate := clusterversion.NewGate(clusterversion.V1, nil)
-	c := startCluster(t, Options{Schema: shipments, ShardCount: benchmarkShards, PartitionCount: 1, Version: gate})
-	c.joinTotalLog()
-	var position uint64
-	for i, version := range []clusterversion.Version{clusterversion.V1, clusterversion.V2} {
-		requireNoError(t, gate.Raise(version))
-		rows, writer := listShipments(100*i, 100), c.sinks[0].NewChunkWriter()
-		requireNoError(t, writer.Add(&rows[0]))
-		snapshots := listSnapshots(change.ListShards(benchmarkShards, 0, 1), position)
-		keys := change.KeyRange{Start: rows[0].Key, End: rows[1].Key}
-		requireNoError(t, writer.Commit(c.ctx, &change.Chunk{Range: keys, Snapshots: snapshots}))
-		writer.Close()
-		c.applyBatch(newBatch(&position, rows[1:])) // It fills more memtables than may wait for a flush.
-
-		_, leader := c.WaitForLeader(c.sinks[0].(*remote).group)
-		snapshot, err := leader.StateMachine().(*partition).OpenSnapshot()
-		requireNoError(t, err)
-		var sent bytes.Buffer
-		_, err = snapshot.WriteTo(&sent)
-		requireNoError(t, err)
-		requireNoError(t, snapshot.Close())
-		segmentCount := bytes.Count(sent.Bytes(), []byte(segment.FormatV2))
-		hasManifest := bytes.Contains(sent.Bytes(), []byte(manifestMagicV2))
-		isNew := version == clusterversion.V2
-		if hasManifest != isNew || isNew && segmentCount < 2 || !isNew && segmentCount > 0 {
-			t.Fatalf("version %d sends %d new segments, and a new manifest: %t", version, segmentCount, hasManifest)
-		}
-	}
-}
 
 // countingFS counts reads, open files and written bytes.
 type countingFS struct {

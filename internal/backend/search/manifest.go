@@ -8,12 +8,11 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/backend/search/segment"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
 
-// A manifest's magic ends with the format version. Version 2, which needs cluster version 2, has compact masks.
+// A manifest's magic ends with the format version. Version 2 has compact masks.
 const manifestMagicV1, manifestMagicV2 = "TSIDX001", "TSIDX002"
 
 // manifest is, with the files that it lists, the exact state of a partition at one log index.
@@ -33,15 +32,12 @@ type listedSegment struct {
 	masked  segment.Bitset
 }
 
-func encodeRun(out *wire.Writer, segments []listedSegment, magic string) {
+func encodeRun(out *wire.Writer, segments []listedSegment) {
 	out.Int(len(segments))
 	for _, listed := range segments {
 		out.Uvarint(listed.fileNumber)
-		if out.Int(listed.ordinal); magic == manifestMagicV1 {
-			listed.masked.Encode(out)
-		} else {
-			listed.masked.EncodeCompact(out)
-		}
+		out.Int(listed.ordinal)
+		listed.masked.EncodeCompact(out)
 	}
 }
 
@@ -87,16 +83,12 @@ func (p *partition) encodeManifest(m *manifest) []byte {
 	for i := range m.rows {
 		size += len(m.rows[i].Key) + len(m.rows[i].Value) + 16
 	}
-	magic := manifestMagicV1
-	if p.engine.options.Version.IsActive(clusterversion.V2) {
-		magic = manifestMagicV2
-	}
 	for _, listed := range m.runs {
 		for i := range listed {
 			size += min(8*len(listed[i].masked), 2*listed[i].masked.Count()) + 16
 		}
 	}
-	out := wire.Writer{Buffer: append(make([]byte, 0, size), magic...)}
+	out := wire.Writer{Buffer: append(make([]byte, 0, size), manifestMagicV2...)}
 	out.Uint64(m.layout.GetFingerprint())
 	if migrations := m.layout.GetSchema().EncodeMigrations(); out.Extension("migrations", len(migrations) > 0) {
 		out.Bytes(migrations)
@@ -107,7 +99,7 @@ func (p *partition) encodeManifest(m *manifest) []byte {
 	m.state.Encode(&out)
 	out.Int(len(m.runs))
 	for _, listed := range m.runs {
-		encodeRun(&out, listed, magic)
+		encodeRun(&out, listed)
 	}
 	wire.EncodeList(&out, m.rows)
 	out.Uint64(xxh3.Hash(out.Buffer))

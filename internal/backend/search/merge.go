@@ -45,7 +45,7 @@ func (p *partition) moveRows(plan func() (sources *view, target *run)) (bool, er
 	if err := readInBulk(func() error {
 		err := p.readSources(sources, space)
 		if err == nil {
-			space.encoded = space.builder.Finish(space.encoded[:0], chooseFormat(p.engine.options.Version))
+			space.encoded = space.builder.Finish(space.encoded[:0], segment.FormatV2)
 		}
 		return err
 	}); err != nil {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tablesplit/tablesplit/internal/backend/search/segment"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
@@ -43,12 +43,15 @@ func newModelTest(t *testing.T, seed uint64, keyCount int, sizes limits) *modelT
 	options := Options{Schema: table, ShardCount: 3}
 	// Half of the seeds evict blocks and close files all the time, and change the formats halfway.
 	if seed%4 >= 2 {
-		options.MemoryBytes, options.OpenFileCount, options.Version = 1, 2, clusterversion.NewGate(clusterversion.V1, nil)
+		options.MemoryBytes, options.OpenFileCount = 1, 2
 	}
 	m := &modelTest{
 		testReplica: newTestReplica(t, options, sizes),
 		generator:   generator{Rand: rand.New(rand.NewPCG(seed, 0)), table: table, shardCount: 3, keyCount: keyCount},
 		owner:       map[string]change.Row{}, isDelivered: map[string]bool{},
+	}
+	if seed%4 >= 2 {
+		m.chunkFormat = segment.FormatV1
 	}
 	for number := range keyCount * 3 / 4 {
 		row := m.drawRow(number)
@@ -218,7 +221,7 @@ func TestResultsEqualBruteForceScan(t *testing.T) {
 			m := newModelTest(t, seed, keyCount, sizes)
 			for step := range stepCount {
 				if step == stepCount/2 {
-					requireNoError(t, m.options.Version.Raise(clusterversion.V2))
+					m.chunkFormat = segment.FormatV2
 				}
 				m.runStep()
 				m.assertContents(3)

@@ -9,7 +9,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
@@ -19,14 +18,13 @@ type remote struct {
 	router       *routing.Router
 	group        uint32
 	table        *schema.Schema
-	version      *clusterversion.Gate
 	encoders     sync.Pool // of *batchEncoder
 	chunkBuffers chunkBufferPool
 }
 
 // NewRemote returns the sink of a partition of the index.
-func NewRemote(router *routing.Router, partition int, table *schema.Schema, version *clusterversion.Gate) change.Sink {
-	r := &remote{router: router, group: routing.SearchGroup(partition), table: table, version: version}
+func NewRemote(router *routing.Router, partition int, table *schema.Schema) change.Sink {
+	r := &remote{router: router, group: routing.SearchGroup(partition), table: table}
 	r.chunkBuffers.layout = segment.NewLayout(table)
 	r.encoders.New = func() any { return &batchEncoder{} }
 	return r

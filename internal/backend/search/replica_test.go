@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tablesplit/tablesplit/internal/backend/search/segment"
 	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
@@ -24,6 +25,8 @@ type testReplica struct {
 	options Options
 	sizes   limits
 	log     []logEntry
+	// chunkFormat is FormatV1 to store what the first release did.
+	chunkFormat segment.Format
 	// position is the last position sent from the total table's log.
 	position uint64
 }
@@ -35,7 +38,7 @@ func newTestReplica(t testing.TB, options Options, sizes limits) *testReplica {
 	if options.FS == nil {
 		options.FS = vfs.NewCrashableMem()
 	}
-	r := &testReplica{t: t, options: options, sizes: sizes}
+	r := &testReplica{t: t, options: options, sizes: sizes, chunkFormat: segment.FormatV2}
 	requireNoError(t, r.open())
 	t.Cleanup(func() {
 		if r.partition != nil {
@@ -121,10 +124,10 @@ func (r *testReplica) encodeChunk(keys change.KeyRange, rows []change.Row) logEn
 	buffer := chunkBuffer{builder: r.engine.layout.NewBuilder()}
 	for i := range rows {
 		if requireNoError(r.t, buffer.builder.Add(&rows[i])); buffer.builder.GetRowCount() == r.sizes.segmentRows {
-			buffer.finishSegment(chooseFormat(r.options.Version))
+			buffer.finishSegment(r.chunkFormat)
 		}
 	}
-	buffer.finishSegment(chooseFormat(r.options.Version))
+	buffer.finishSegment(r.chunkFormat)
 	return logEntry{appendCommand(nil, commandChunk, &change.Chunk{Range: keys, Snapshots: r.listSnapshots()}), buffer.segments}
 }
 

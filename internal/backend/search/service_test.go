@@ -112,7 +112,7 @@ func TestMalformedRequestsChangeNothing(t *testing.T) {
 	sink, row := c.sinks[0].(*remote), newShipment(1, 0)
 	builder := segment.NewLayout(shipments).NewBuilder()
 	requireNoError(t, builder.Add(&row))
-	damaged := builder.Finish(nil, chooseFormat(nil))
+	damaged := builder.Finish(nil, segment.FormatV2)
 	damaged[len(damaged)/2]++
 	command := appendCommand(nil, commandChunk, &change.Chunk{Snapshots: listSnapshots([]int{row.Shard}, 0)})
 	for _, test := range []struct {

@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/tablesplit/tablesplit/internal/backend/search/segment"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/table/query"
 )
@@ -49,13 +49,13 @@ func listReads(t *testing.T, r *testReplica, rows []change.Row) (reads []func() 
 
 func TestSilentlyChangedByteNeverReachesAnAnswer(t *testing.T) {
 	t.Parallel()
-	for _, version := range []clusterversion.Version{clusterversion.V1, clusterversion.V2} {
-		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
+	for _, format := range []segment.Format{segment.FormatV1, segment.FormatV2} {
+		t.Run(fmt.Sprint("format=", format), func(t *testing.T) {
 			t.Parallel()
 			options := Options{FS: vfs.Default, Directory: t.TempDir(), Schema: shipments, ShardCount: benchmarkShards}
 			options.MemoryBytes = 16 << 20
-			options.Version = clusterversion.NewGate(version, nil)
 			r, rows := newTestReplica(t, options, defaultLimits), listShipments(0, 1000)
+			r.chunkFormat = format
 			requireNoError(t, r.commitEntry(r.encodeChunk(change.KeyRange{}, rows)))
 			requireNoError(t, r.writeCheckpoint())
 			reads, data := listReads(t, r, rows), mapForWriting(t, r.directory.getSegmentPath(1))

@@ -83,9 +83,8 @@ func (c *Client) setStateLocked(state *State) (routing.Routes, error) {
 		c.addCandidates(groups)
 	}
 	routes, err := c.cluster.BuildRoutes(nodes, groups, state.Revision)
-	version := max(state.ClusterVersion, c.version.GetActive())
-	routes.AppliesDefaults = version >= clusterversion.V2 && c.cluster.PostgreSQL != nil
-	routes.ClusterVersion = version
+	routes.AppliesDefaults = c.cluster.PostgreSQL != nil
+	routes.ClusterVersion = max(state.ClusterVersion, c.version.GetActive())
 	return routes, err
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -67,7 +66,7 @@ func (s *Service) recordOutage(ctx context.Context) error {
 	}
 	current, _ := machine.getImage()
 	state, contactTime := current.State, s.client.getLastContactTime()
-	if time.Since(contactTime) <= outageTimeout || !state.IsStarted || state.GetClusterVersion() < clusterversion.V2 {
+	if time.Since(contactTime) <= outageTimeout || !state.IsStarted {
 		return nil
 	}
 	if start, isLagging := state.LagStarts[routing.AllSinks]; isLagging && !start.After(contactTime) {

@@ -2,8 +2,6 @@ package controller
 
 import (
 	"context"
-
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
 // raiseEpochs returns recorded with each shard at least at its entry in epochs, and whether that changes any.
@@ -22,10 +20,10 @@ func raiseEpochs(recorded, epochs map[int]uint32) (raised map[int]uint32, isChan
 	return raised, isChanged
 }
 
-// RaiseEpochs raises State.Epochs. Before cluster version 2 it does nothing, and every epoch stays unknown.
+// RaiseEpochs raises State.Epochs.
 func (c *Client) RaiseEpochs(ctx context.Context, epochs map[int]uint32) error {
 	state, _ := c.GetState()
-	if _, isChanged := raiseEpochs(state.Epochs, epochs); !isChanged || !c.version.IsActive(clusterversion.V2) {
+	if _, isChanged := raiseEpochs(state.Epochs, epochs); !isChanged {
 		return nil
 	}
 	return c.Submit(ctx, Command{RaiseEpochs: epochs})

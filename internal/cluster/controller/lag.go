@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 )
 
@@ -100,9 +99,6 @@ func (s *State) computeLagStarts(reports map[string]map[string]ReaderLoad, now t
 
 // recordLags commits the starts if one of them has moved, so a healthy cluster and a stopped stream write nothing.
 func (s *Service) recordLags(ctx context.Context, state *State, reports map[string]map[string]ReaderLoad) error {
-	if state.GetClusterVersion() < clusterversion.V2 {
-		return nil
-	}
 	next := state.computeLagStarts(reports, time.Now().UTC())
 	isNear := func(a, b time.Time) bool { return a.Sub(b).Abs() < lagResolution }
 	if maps.EqualFunc(next, state.LagStarts, isNear) {

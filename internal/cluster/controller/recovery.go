@@ -7,16 +7,13 @@ import (
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
 // EncodeRestart returns the first command of a controller that may have lost its last ones (R13). It makes the revision
 // jump, so that nodes take the State although they have seen later ones, and no lease term is used twice.
-func EncodeRestart(isForced bool, version *clusterversion.Gate) ([]byte, error) {
+func EncodeRestart(isForced bool) ([]byte, error) {
 	command := Command{ID: rand.Text(), StartGeneration: isForced}
-	if version.IsActive(clusterversion.V2) {
-		command.SkipRevisions = change.MinJump + change.NewRestart(isForced).Nonce
-	}
+	command.SkipRevisions = change.MinJump + change.NewRestart(isForced).Nonce
 	if isForced {
 		command.Event = NewEvent("controller", "recover", "the controller may have lost its last commands")
 	}
@@ -49,7 +46,7 @@ func (s *State) addRevisionJump(jump change.Jump, voidsVerify bool) {
 func (s *Service) continueAbove(ctx context.Context, revision uint64) error {
 	// The local State may only be behind the log.
 	description, err := s.Describe(ctx, 0)
-	if err != nil || !description.State.hasLost(revision) || description.State.GetClusterVersion() < clusterversion.V2 {
+	if err != nil || !description.State.hasLost(revision) {
 		return err
 	}
 	return s.Submit(ctx, Command{

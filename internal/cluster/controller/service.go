@@ -44,7 +44,7 @@ type Heartbeat struct {
 	Leads []uint32 `json:"leads"`
 	// IsStopping gives up the node's leases before it exits.
 	IsStopping bool `json:"stopping"`
-	// SupportedVersion is the highest cluster version of the node's release. Release 0.1.0 sends none.
+	// SupportedVersion is the highest cluster version of the node's release.
 	SupportedVersion clusterversion.Version `json:"supported_version"`
 }
 

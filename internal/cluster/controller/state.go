@@ -65,7 +65,7 @@ type Intent struct {
 	// Verification is the progress of the verification behind the copy, or the details of LastVerify if that is its result.
 	Verification *verify.Checkpoint `json:"verification,omitempty"`
 	// HasTotalDifference is that of the last verify.Report, and outlives a voided LastVerify. It is nil until a verify
-	// has ended in clusterversion.V3.
+	// has ended in cluster version 3 or later.
 	HasTotalDifference *bool `json:"has_total_difference,omitempty"`
 }
 

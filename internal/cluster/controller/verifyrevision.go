@@ -6,7 +6,6 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/system/fsutil"
 )
 
@@ -33,7 +32,7 @@ func (f *VerifyRevisionFile) Run(ctx context.Context, logger *slog.Logger) {
 	for saved := new(State); ctx.Err() == nil; {
 		state, changed := f.client.GetState()
 		isChanged := state.Generation != saved.Generation || state.IsVerified() != saved.IsVerified()
-		if isChanged && state.GetClusterVersion() >= clusterversion.V2 {
+		if isChanged {
 			if err := fsutil.ReplaceFile(f.path, strconv.AppendUint(nil, state.Revision, 10), 0o600); err != nil {
 				logger.Warn("could not save the revision of the last verify", "path", f.path, "error", err)
 			} else {

@@ -10,7 +10,7 @@ import (
 
 // GetClusterVersion returns the version that the controller has committed.
 func (s *State) GetClusterVersion() clusterversion.Version {
-	return max(s.ClusterVersion, clusterversion.V1)
+	return max(s.ClusterVersion, clusterversion.Oldest)
 }
 
 // ListOutdatedNodes returns the nodes that keep the cluster below clusterversion.Newest: those that run an older
@@ -25,8 +25,7 @@ func (d *Description) ListOutdatedNodes(cluster *config.Config) []string {
 	for _, node := range d.State.ListNodes(cluster) {
 		health := d.Health[node.Name]
 		_, hasRun := d.State.Nodes[node.Name]
-		// Only other nodes enforce the version, and a gateway reaches PostgreSQL without them.
-		mayReturn := hasRun && (!node.IsDraining || cluster.PostgreSQL != nil && node.HasRole(config.RoleGateway))
+		mayReturn := hasRun && !node.IsDraining
 		if health.IsAlive() && health.SupportedVersion < clusterversion.Newest || !health.IsAlive() && mayReturn {
 			outdated = append(outdated, node.Name)
 		}

@@ -17,11 +17,11 @@ func TestVersionWaitsForEachNodeThatMayRunAnOlderRelease(t *testing.T) {
 		isOutdated bool
 	}{
 		"upgraded":                  {hasRun, NodeHealth{SupportedVersion: newest}, false},
-		"first release":             {hasRun, NodeHealth{HasReported: true}, true},
+		"older release":             {hasRun, NodeHealth{HasReported: true, SupportedVersion: clusterversion.Oldest}, true},
 		"down":                      {hasRun, NodeHealth{SupportedVersion: newest, Silence: nodeTimeout}, true},
 		"stopping":                  {hasRun, NodeHealth{SupportedVersion: newest, IsStopping: true}, true},
 		"drained and down":          {drained, NodeHealth{Silence: nodeTimeout}, false},
-		"drained and running":       {drained, NodeHealth{HasReported: true}, true},
+		"drained and running":       {drained, NodeHealth{HasReported: true, SupportedVersion: clusterversion.Oldest}, true},
 		"removed":                   {removed, NodeHealth{Silence: nodeTimeout}, false},
 		"unknown to the controller": {nil, NodeHealth{}, true},
 		"never started":             {nil, NodeHealth{Silence: nodeTimeout}, false},
@@ -30,16 +30,5 @@ func TestVersionWaitsForEachNodeThatMayRunAnOlderRelease(t *testing.T) {
 		if outdated := description.ListOutdatedNodes(&config.Config{Nodes: []config.Node{node}}); len(outdated) > 0 != test.isOutdated {
 			t.Errorf("%s: the outdated nodes are %v", name, outdated)
 		}
-	}
-}
-
-func TestVersionWaitsForADrainedGatewayOfPostgreSQL(t *testing.T) {
-	node := config.Node{Name: "a", Roles: []config.Role{config.RoleGateway}}
-	description := Description{
-		State:  &State{Nodes: map[string]NodeRecord{"a": {Node: node, IsDraining: true}}},
-		Health: map[string]NodeHealth{"a": {Silence: nodeTimeout}},
-	}
-	if len(description.ListOutdatedNodes(&config.Config{Nodes: []config.Node{node}, PostgreSQL: &config.PostgreSQL{}})) == 0 {
-		t.Fatal("the version rises, although the silent gateway may still write in the earlier format")
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -90,7 +89,7 @@ func (h *Host) handleAdmitAttachment(_ context.Context, request rpc.Request) ([]
 
 // waitForAdmission returns nil once no live member, learners included, objects to an attachment of byteCount bytes.
 func (g *Group) waitForAdmission(ctx context.Context, byteCount uint64) error {
-	if err := g.admitAttachment(byteCount); err != nil || !g.host.options.Version.IsActive(clusterversion.V2) {
+	if err := g.admitAttachment(byteCount); err != nil {
 		return err
 	}
 	checkTimes := &g.host.attachments.spaceCheckTimes

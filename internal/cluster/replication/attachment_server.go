@@ -64,7 +64,7 @@ func (m *memoryAttachments) sendPrefix(reference attachment, send func([]byte) e
 	return sentBytes, err
 }
 
-// RemoteAttachment names an attachment in the memory of a node's AttachmentServer. It needs cluster version 2.
+// RemoteAttachment names an attachment in the memory of a node's AttachmentServer.
 type RemoteAttachment struct {
 	node      string
 	reference attachment

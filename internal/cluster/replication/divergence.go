@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
 
@@ -43,9 +42,6 @@ func (b *branch) Decode(r *wire.Reader) {
 
 // proposeBranch repeats the last membership with a new branch. The replica must lead, and have no pending Ready.
 func (r *replica) proposeBranch() {
-	if !r.host.options.Version.IsActive(clusterversion.V3) {
-		return
-	}
 	next := r.log.getLastMembership()
 	next.branches = slices.Concat(next.branches[max(len(next.branches)+1-maxBranchCount, 0):], []branch{{
 		id: entryID{term: r.log.term, index: r.log.getLastIndex() + 1}, startIndex: r.leadership.firstIndex,

@@ -6,8 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
 const (
@@ -226,7 +224,7 @@ func (r *replica) sendReports() {
 			if own.index = r.retainIndex; member.isRestoring {
 				own.index = r.leadership.redundantIndex
 			}
-			own.isRecipientBehind = member.appliedIndex < r.oldCommits[0] && r.host.options.Version.IsActive(clusterversion.V2)
+			own.isRecipientBehind = member.appliedIndex < r.oldCommits[0]
 		}
 		if member.peer != r.leader {
 			member.peer.pings.enqueue(own.encode)

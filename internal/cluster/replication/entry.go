@@ -13,7 +13,7 @@ import (
 
 // The data of a normal entry is empty, or a kind byte, an attachment reference
 // for entryWithAttachment, and then length-prefixed commands.
-// For entryWithCompressedCommands, which needs cluster version 2, those are one MinLZ block.
+// For entryWithCompressedCommands, those are one MinLZ block.
 const (
 	entryWithCommands           = 1
 	entryWithAttachment         = 2

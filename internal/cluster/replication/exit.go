@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -26,7 +25,7 @@ func (h *Host) watchForExit(p *peer) {
 	}
 	h.workers.Go(func() {
 		options := &h.options
-		for options.Version.WaitUntilActive(h.ctx, clusterversion.V2) == nil {
+		for {
 			address := options.ResolveAddress(p.name)
 			_, err := options.Pool.Stream(h.ctx, address, 0, methodWatch, nil, nil)
 			if failure.Is(err, failure.OutcomeUnknown) && h.isRefusing(address) {

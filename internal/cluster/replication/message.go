@@ -154,7 +154,7 @@ type report struct {
 	index uint64
 }
 
-// behindFlag and restoringFlag share a report's byte with the role. Both need cluster version 2.
+// behindFlag and restoringFlag share a report's byte with the role.
 const behindFlag = 0x40
 
 func encodeFlag(isSet bool, flag byte) byte {

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
@@ -163,12 +162,9 @@ func (r *replica) submitProposals() {
 var compressionBufferPool = sync.Pool{New: func() any { return new(wire.Writer) }}
 
 func (r *replica) proposeCommands(p *proposal) {
-	data := p.data.Buffer
-	if r.host.options.Version.IsActive(clusterversion.V2) {
-		buffer := compressionBufferPool.Get().(*wire.Writer)
-		defer compressionBufferPool.Put(buffer)
-		data = compressEntry(buffer, data, len(p.callbacks))
-	}
+	buffer := compressionBufferPool.Get().(*wire.Writer)
+	defer compressionBufferPool.Put(buffer)
+	data := compressEntry(buffer, p.data.Buffer, len(p.callbacks))
 	r.propose(p, &pb.Entry{Data: data})
 }
 

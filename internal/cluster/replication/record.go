@@ -25,7 +25,7 @@ const (
 	recordDestroyed
 )
 
-// restoringFlag is set in the kind of a record with isRestoring. It needs cluster version 2.
+// restoringFlag is set in the kind of a record with isRestoring.
 const restoringFlag = 0x80
 
 // record is one atomic change to a group in the write-ahead log.

@@ -5,7 +5,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
@@ -60,9 +59,7 @@ func (r *replica) buildProbe(nonce uint64) *probe {
 		nonce: nonce, term: r.log.term, last: r.log.getLastID(), isTrusted: r.recovery.isTrusted,
 		committed: r.log.getMembership(r.log.commit), logged: r.log.getLastMembership(),
 	}
-	if r.host.options.Version.IsActive(clusterversion.V3) {
-		own.commit, own.isInRecoveringMajority = r.log.commit, r.isInRecoveringMajority()
-	}
+	own.commit, own.isInRecoveringMajority = r.log.commit, r.isInRecoveringMajority()
 	if r.isAheadOfLog() {
 		own.last = entryID{term: unknownTerm, index: r.group.applier.appliedIndex.Load()}
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
@@ -26,10 +25,10 @@ const (
 	followerTimeout = 500 * time.Millisecond
 )
 
-// canRestoreIncrementally is false for the state machines and cluster versions that need a snapshot instead.
+// canRestoreIncrementally is false for the state machines that need a snapshot instead.
 func (g *Group) canRestoreIncrementally() bool {
 	_, isIncremental := g.machine.(IncrementalStateMachine)
-	return isIncremental && g.host.options.Version.IsActive(clusterversion.V2)
+	return isIncremental
 }
 
 func (g *Group) isPartial() bool {

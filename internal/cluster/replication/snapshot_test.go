@@ -10,12 +10,14 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/cluster/replication/replicationtest"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
-// useFirstVersion selects whole snapshots.
-func useFirstVersion(_ *testNode, options *replication.Options) {
-	options.Version = clusterversion.NewGate(clusterversion.V1, nil)
+// wholeSnapshotMachine hides the methods of an IncrementalStateMachine.
+type wholeSnapshotMachine struct{ mapStateMachine }
+
+type mapStateMachine interface {
+	replication.StateMachine
+	mapMachine
 }
 
 // truncatingMachine fails its first snapshot in the middle.
@@ -43,10 +45,10 @@ func TestInterruptedSnapshotIsRetriedUnderLoad(t *testing.T) {
 	t.Parallel()
 	var snapshotCount atomic.Int64
 	c := startCluster(t, replicationtest.Options{
-		NodeCount: 4, Configure: useFirstVersion,
+		NodeCount: 4,
 		OpenStateMachine: func(node *testNode, group *replication.Group) (replication.StateMachine, error) {
 			machine, err := replicationtest.OpenMapMachine(node, group)
-			return truncatingMachine{machine.(*replicationtest.MapMachine), &snapshotCount}, err
+			return wholeSnapshotMachine{truncatingMachine{machine.(*replicationtest.MapMachine), &snapshotCount}}, err
 		},
 	})
 	c.changeMembers(replication.AddMember, c.Nodes[3])
@@ -79,10 +81,10 @@ func TestChangeOfLeaderDoesNotRepeatASnapshot(t *testing.T) {
 	var isBlocked atomic.Bool
 	var restoreCount atomic.Int64
 	c := startCluster(t, replicationtest.Options{
-		NodeCount: 4, Configure: useFirstVersion,
+		NodeCount: 4,
 		OpenStateMachine: func(node *testNode, group *replication.Group) (replication.StateMachine, error) {
 			machine, err := replicationtest.OpenMapMachine(node, group)
-			return slowRestoreMachine{machine.(*replicationtest.MapMachine), &isBlocked, &restoreCount}, err
+			return wholeSnapshotMachine{slowRestoreMachine{machine.(*replicationtest.MapMachine), &isBlocked, &restoreCount}}, err
 		},
 	})
 	isBlocked.Store(true)

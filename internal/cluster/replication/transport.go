@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -119,14 +118,10 @@ func (q *sendQueue) flush() {
 }
 
 func (h *Host) runSender(node, method string, q *sendQueue) {
-	header := encodePacketHeader(h.options.NodeName)
-	addressedHeader := appendRecipient(header, node)
+	header := appendRecipient(encodePacketHeader(h.options.NodeName), node)
 	var buffer []byte
 	// The pool ends a write to a peer that has stopped answering.
 	send := func(packet []byte) error {
-		if h.options.Version.IsActive(clusterversion.V3) {
-			header = addressedHeader
-		}
 		return h.options.Pool.Send(h.ctx, h.options.ResolveAddress(node), method, header, packet)
 	}
 	context.AfterFunc(h.ctx, q.wake.Notify)

@@ -3,8 +3,6 @@ package replication
 import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
 // voteQuorum holds back a candidate's votes in a group of more than three voters.
@@ -22,7 +20,7 @@ type voteQuorum struct {
 // needsVoteConfirmation also counts a promotion that is only logged here, because others may have committed it.
 func (r *replica) needsVoteConfirmation() bool {
 	logged := r.log.getLastMembership()
-	return max(r.membership.countVoters(), logged.countVoters()) > 3 && r.host.options.Version.IsActive(clusterversion.V3)
+	return max(r.membership.countVoters(), logged.countVoters()) > 3
 }
 
 // requestPromotedVotes asks the learners whose promotion is logged, which Raft does not ask.

@@ -16,14 +16,5 @@ func (r *Routes) ComputeLayout() rpc.Layout {
 	// The limit does not affect the encoding, and a configuration may omit its default.
 	delete(definition, "max_row_bytes")
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", definition, r.ShardCount, r.SearchPartitionCount))
-	return rpc.Layout{RowHash: fmt.Sprintf("%x", digest), FetchRowHash: fetchRowHash}
-}
-
-func fetchRowHash(call func(method string) ([]byte, error)) (string, error) {
-	var routes Routes
-	body, err := call(MethodRoutes)
-	if err == nil {
-		err = json.Unmarshal(body, &routes)
-	}
-	return routes.ComputeLayout().RowHash, err
+	return rpc.Layout{RowHash: fmt.Sprintf("%x", digest)}
 }

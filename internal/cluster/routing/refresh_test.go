@@ -49,7 +49,7 @@ func TestRefreshesOfShortCallsAskTheNodesInTurn(t *testing.T) {
 
 func TestRouterFromBeforeAnUpgradeLearnsTheClusterVersion(t *testing.T) {
 	var version atomic.Uint64
-	version.Store(uint64(clusterversion.V2))
+	version.Store(uint64(clusterversion.Oldest))
 	server := rpc.NewServer(rpc.ServerOptions{Authenticate: func(string) (rpc.Identity, bool) { return rpc.Identity{Right: rpc.RightRead}, true }})
 	server.Handle(MethodRoutes, rpc.RightRead, func(context.Context, rpc.Request) ([]byte, error) {
 		current := version.Load()
@@ -65,10 +65,10 @@ func TestRouterFromBeforeAnUpgradeLearnsTheClusterVersion(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	version.Store(uint64(clusterversion.V3))
-	for deadline := time.Now().Add(time.Minute); !router.IsVersionActive(clusterversion.V3); time.Sleep(time.Millisecond) {
+	version.Store(uint64(clusterversion.Newest))
+	for deadline := time.Now().Add(time.Minute); !router.IsVersionActive(clusterversion.Newest); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("the routes have cluster version %d, expected 3", router.Routes().ClusterVersion)
+			t.Fatalf("the routes have cluster version %d, expected %d", router.Routes().ClusterVersion, clusterversion.Newest)
 		}
 	}
 }

@@ -74,7 +74,7 @@ type Replica struct {
 type Routes struct {
 	// Migrations have changed the table since Schema. Only the answer to MethodRoutes has them.
 	Migrations json.RawMessage `json:"migrations,omitempty"`
-	// ClusterVersion is the active version. A node before version 3 does not send it.
+	// ClusterVersion is the active version.
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 	// Schema is a schema.Definition.
 	Schema               json.RawMessage `json:"schema"`

@@ -23,7 +23,7 @@ func TestStalledServerDropsAbandonedCalls(t *testing.T) {
 					reply(nil, nil)
 				}
 			})
-			socket, err := dialWithoutGreeting(t, listener, "write")
+			socket, err := dialAsOldestRelease(t, listener, "write")
 			expectCode(t, err, 0)
 			expectCode(t, socket.writer.write(kindCall, 1, 1, "write"), 0)
 			<-started

@@ -14,12 +14,9 @@ type Layout struct {
 	RowHash string
 	// SettingsHash covers the settings that only nodes know.
 	SettingsHash string
-	// FetchRowHash asks a server of the first release, whose greeting has no hashes. A Pool needs it with RowHash.
-	FetchRowHash func(call func(method string) ([]byte, error)) (string, error)
 }
 
-// greeting is what each end says of itself. It is in the call id and the method of the hello frame and of its answer,
-// which the first release leaves empty and ignores.
+// greeting is what each end says of itself. It is in the call id and the method of the hello frame and of its answer.
 type greeting struct {
 	supportedVersion      clusterversion.Version
 	rowHash, settingsHash string
@@ -30,12 +27,19 @@ func writeGreeting(writer *frameWriter, kind frameKind, flags uint32, layout *La
 }
 
 func parseGreeting(frame header) greeting {
-	parsed := greeting{supportedVersion: max(clusterversion.Version(frame.callID), clusterversion.V1)}
+	parsed := greeting{supportedVersion: clusterversion.Version(frame.callID)}
 	parsed.rowHash, parsed.settingsHash, _ = strings.Cut(string(frame.method), " ")
 	return parsed
 }
 
-func (g greeting) checkLayout(layout *Layout) error {
+// check refuses the other end if its release is too old, or if it has another layout.
+func (g greeting) check(layout *Layout) error {
+	if g.supportedVersion < clusterversion.Oldest {
+		return failure.New(failure.Refused,
+			"one end runs a release of cluster version %d, and the other needs version %d or later: stop all nodes, start "+
+				"them on the new release, and rebuild the Go clients with it, as docs/upgrades.md describes",
+			max(g.supportedVersion, 1), clusterversion.Oldest)
+	}
 	differs := func(a, b string) bool { return a != "" && b != "" && a != b }
 	if differs(g.rowHash, layout.RowHash) || differs(g.settingsHash, layout.SettingsHash) {
 		return failure.New(failure.Refused,
@@ -64,7 +68,7 @@ func (l versionLink) checkPeer(active clusterversion.Version) error {
 // appendAnnouncement appends a kindVersion frame if the version has risen above announced, which it updates.
 func (l versionLink) appendAnnouncement(buffer []byte, announced *clusterversion.Version) ([]byte, error) {
 	active := l.gate.GetActive()
-	if l.gate == nil || active <= max(*announced, clusterversion.V1) {
+	if l.gate == nil || active <= *announced {
 		return buffer, nil
 	}
 	if err := l.checkPeer(active); err != nil {

@@ -25,15 +25,34 @@ func startWithOptions(t *testing.T, options ServerOptions, listener net.Listener
 	return server
 }
 
-// dialWithoutGreeting connects as the first release does.
-func dialWithoutGreeting(t *testing.T, listener net.Listener, token string) (*clientSocket, error) {
+// callDirectly makes a call without a body, before anything else uses the connection.
+func (s *clientSocket) callDirectly(method string) ([]byte, error) {
+	if err := s.writer.write(kindCall, 0, 0, method); err != nil {
+		return nil, err
+	}
+	answer, err := s.readHeader()
+	if err != nil {
+		return nil, err
+	}
+	body, err := readBody(s.reader, s.writer.codec, answer, nil)
+	if err == nil && answer.kind != kindResult {
+		return nil, decodeError(body)
+	}
+	return body, err
+}
+
+func dialAsOldestRelease(t *testing.T, listener net.Listener, token string) (*clientSocket, error) {
+	return dialWithVersion(t, listener, token, clusterversion.Oldest)
+}
+
+func dialWithVersion(t *testing.T, listener net.Listener, token string, version clusterversion.Version) (*clientSocket, error) {
 	conn, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = conn.Close() })
 	socket := &clientSocket{reader: bufio.NewReader(conn), writer: frameWriter{conn: conn}}
-	hello := append(appendHeader(appendPreamble(nil, "test"), kindHello, 0, 0, "", len(token)), token...)
+	hello := append(appendHeader(appendPreamble(nil, "test"), kindHello, uint32(version), 0, "", len(token)), token...)
 	if _, err := conn.Write(hello); err != nil {
 		t.Fatal(err)
 	}
@@ -70,11 +89,11 @@ func TestVersionPrecedesTheNextFrameInBothDirections(t *testing.T) {
 	for _, bodyBytes := range []int{0, largeBodyBytes} {
 		for raisedEnd := range 2 {
 			listener := listen(t)
-			gates := []*clusterversion.Gate{clusterversion.NewGate(1, nil), clusterversion.NewGate(1, nil)}
+			gates := []*clusterversion.Gate{clusterversion.NewGate(clusterversion.Oldest, nil), clusterversion.NewGate(clusterversion.Oldest, nil)}
 			startWithOptions(t, ServerOptions{Version: gates[0]}, listener)
 			pool := NewPool(PoolOptions{Token: "node", Version: gates[1], AssumesLiveServers: true})
 			defer pool.Close()
-			for _, expected := range []clusterversion.Version{clusterversion.V1, clusterversion.V2} {
+			for _, expected := range []clusterversion.Version{clusterversion.Oldest, clusterversion.Newest} {
 				expectCode(t, gates[raisedEnd].Raise(expected), 0)
 				result, err := pool.Call(t.Context(), listener.Addr().String(), 0, "version", make([]byte, bodyBytes))
 				if expectCode(t, err, 0); result[0] != byte(expected) || gates[1].GetActive() != expected {
@@ -86,24 +105,37 @@ func TestVersionPrecedesTheNextFrameInBothDirections(t *testing.T) {
 }
 
 func TestRaisedVersionCutsOffOlderNodesButNotClients(t *testing.T) {
-	listener, gate := listen(t), clusterversion.NewGate(clusterversion.V1, nil)
+	listener, gate := listen(t), clusterversion.NewGate(clusterversion.Oldest, nil)
 	startWithOptions(t, ServerOptions{Version: gate}, listener)
 	sockets := map[string]*clientSocket{}
 	for _, token := range []string{"node", "admin"} {
-		socket, err := dialWithoutGreeting(t, listener, token)
+		socket, err := dialAsOldestRelease(t, listener, token)
 		expectCode(t, err, 0)
 		sockets[token] = socket
 	}
-	expectCode(t, sockets["admin"].writer.write(kindVersion, 0, uint32(clusterversion.V2), ""), 0)
-	if result, err := sockets["admin"].callDirectly("version"); err != nil || result[0] != 1 {
-		t.Fatalf("after a client's announcement the version is %v with error %v, expected 1", result, err)
+	expectCode(t, sockets["admin"].writer.write(kindVersion, 0, uint32(clusterversion.Newest), ""), 0)
+	if result, err := sockets["admin"].callDirectly("version"); err != nil || result[0] != byte(clusterversion.Oldest) {
+		t.Fatalf("after a client's announcement the version is %v with error %v, expected %d", result, err, clusterversion.Oldest)
 	}
-	expectCode(t, gate.Raise(clusterversion.V2), 0)
+	expectCode(t, gate.Raise(clusterversion.Newest), 0)
 	for token, socket := range sockets {
 		_, callErr := socket.callDirectly("version")
-		_, dialErr := dialWithoutGreeting(t, listener, token)
+		_, dialErr := dialAsOldestRelease(t, listener, token)
 		if isNode := token == "node"; (callErr != nil) != isNode || (dialErr != nil) != isNode {
 			t.Errorf("the %s token's call returns %v, and its new connection %v", token, callErr, dialErr)
+		}
+	}
+}
+
+func TestReleasesBeforeTheOldestVersionAreRefusedWithTheUpgradeStep(t *testing.T) {
+	listener := listen(t)
+	startWithOptions(t, ServerOptions{Version: clusterversion.NewGate(clusterversion.Oldest, nil)}, listener)
+	for _, token := range []string{"node", "write"} {
+		for version := range clusterversion.Oldest {
+			_, err := dialWithVersion(t, listener, token, version)
+			if !failure.Is(err, failure.Refused) || !strings.Contains(err.Error(), "stop all nodes") {
+				t.Errorf("the %s token of version %d gets %v, expected the upgrade step", token, version, err)
+			}
 		}
 	}
 }
@@ -111,15 +143,15 @@ func TestRaisedVersionCutsOffOlderNodesButNotClients(t *testing.T) {
 func TestClientsBeyondTheLimitAreRefusedUntilOneLeaves(t *testing.T) {
 	listener := listen(t)
 	server := startWithOptions(t, ServerOptions{MaxConnectionCount: 2, MaxClientCount: 1}, listener)
-	first, err := dialWithoutGreeting(t, listener, "write")
+	first, err := dialAsOldestRelease(t, listener, "write")
 	expectCode(t, err, 0)
-	_, err = dialWithoutGreeting(t, listener, "write")
+	_, err = dialAsOldestRelease(t, listener, "write")
 	expectCode(t, err, failure.Overloaded)
-	_, err = dialWithoutGreeting(t, listener, "node")
+	_, err = dialAsOldestRelease(t, listener, "node")
 	expectCode(t, err, 0)
 	// The next connection is accepted only once the first has released both of its slots.
 	expectCode(t, first.writer.conn.Close(), 0)
-	_, err = dialWithoutGreeting(t, listener, "write")
+	_, err = dialAsOldestRelease(t, listener, "write")
 	if expectCode(t, err, 0); server.CountRefusedClients() != 1 {
 		t.Errorf("the server counts %d refusals, expected 1", server.CountRefusedClients())
 	}

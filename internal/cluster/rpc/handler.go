@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
 // Right is what a token allows. Each right includes those before it.
@@ -46,8 +44,6 @@ type Request struct {
 	Body []byte
 	// Principal is the name of the caller's token.
 	Principal string
-	// SupportedVersion is the highest cluster version that the caller's release supports.
-	SupportedVersion clusterversion.Version
 }
 
 // StreamHandler serves a request, and can send items before its result.

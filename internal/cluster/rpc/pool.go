@@ -127,22 +127,6 @@ type clientSocket struct {
 
 func (s *clientSocket) readHeader() (header, error) { return s.writer.link.readHeader(s.reader) }
 
-// callDirectly makes a call without a body, before anything else uses the connection.
-func (s *clientSocket) callDirectly(method string) ([]byte, error) {
-	if err := s.writer.write(kindCall, 0, 0, method); err != nil {
-		return nil, err
-	}
-	answer, err := s.readHeader()
-	if err != nil {
-		return nil, err
-	}
-	body, err := readBody(s.reader, s.writer.codec, answer, nil)
-	if err == nil && answer.kind != kindResult {
-		return nil, decodeError(body)
-	}
-	return body, err
-}
-
 // dialForCalls is dial for a connection whose end discards the requests that the server has not received.
 // The kernel would otherwise retransmit them for minutes, and a write that timed out long ago would replace later ones.
 func (p *Pool) dialForCalls(ctx, lifetime context.Context, address string) (*clientSocket, error) {
@@ -226,16 +210,11 @@ func (p *Pool) exchangeGreetings(socket *clientSocket) error {
 	if len(body) > 0 && frameKind(body[0]) == flagCompressed {
 		socket.writer.codec = p.options.Codec
 	}
-	socket.writer.link = versionLink{p.options.Version, server.supportedVersion}
-	if err := socket.writer.link.checkPeer(p.options.Version.GetActive()); err != nil {
+	if err := server.check(layout); err != nil {
 		return err
 	}
-	if server.supportedVersion == clusterversion.V1 && layout.RowHash != "" {
-		if server.rowHash, err = layout.FetchRowHash(socket.callDirectly); err != nil {
-			return err
-		}
-	}
-	return server.checkLayout(layout)
+	socket.writer.link = versionLink{p.options.Version, server.supportedVersion}
+	return socket.writer.link.checkPeer(p.options.Version.GetActive())
 }
 
 func newUnansweredError(address, method string, cause error) error {

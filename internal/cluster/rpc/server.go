@@ -192,7 +192,7 @@ func (s *Server) acceptHandshake(conn net.Conn) (*serverConnection, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection.token, connection.supportedVersion = string(token), caller.supportedVersion
+	connection.token = string(token)
 	var link versionLink
 	if connection.identity, err = s.authenticate(conn, hello, connection.token); err == nil {
 		link, err = s.admit(connection, caller)
@@ -211,7 +211,7 @@ func (s *Server) acceptHandshake(conn net.Conn) (*serverConnection, error) {
 
 // admit checks an authenticated caller's layout and release, and takes a slot for a client.
 func (s *Server) admit(connection *serverConnection, caller greeting) (link versionLink, err error) {
-	if err := caller.checkLayout(&s.options.Layout); err != nil {
+	if err := caller.check(&s.options.Layout); err != nil {
 		return link, err
 	}
 	if connection.identity.Right == RightNode {

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
@@ -26,8 +25,6 @@ type serverConnection struct {
 	reader        *bufio.Reader
 	writer        frameWriter
 	hasClientSlot bool
-	// supportedVersion is that of the caller's greeting.
-	supportedVersion clusterversion.Version
 	// backlog belongs to readRequests.
 	backlog backlog
 	// waitingResultBytes is the size of the results in reserveResult.
@@ -110,7 +107,7 @@ func (c *serverConnection) readRequest(ctx context.Context, frame header) error 
 	if err != nil {
 		return err
 	}
-	request := Request{Group: frame.group, Body: body, Principal: c.identity.Name, SupportedVersion: c.supportedVersion}
+	request := Request{Group: frame.group, Body: body, Principal: c.identity.Name}
 	if call := (receivedCall{request, callID, found, reply, isCall}); isCall {
 		c.backlog.add(call)
 	} else {

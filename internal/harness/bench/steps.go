@@ -10,7 +10,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/harness/history"
 	"github.com/tablesplit/tablesplit/internal/harness/workload"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
@@ -188,7 +187,7 @@ func isFirstVerifyAfterCopy(steps []stepRecord) bool {
 	return false
 }
 
-// waitUntilReady waits for the verification behind the copy. A cluster that is being upgraded has none.
+// waitUntilReady waits for the verification behind the copy.
 func (r *run) waitUntilReady(ctx context.Context) error {
 	var hasPassed bool
 	err := r.retryCommand(ctx, func() error {
@@ -197,11 +196,7 @@ func (r *run) waitUntilReady(ctx context.Context) error {
 			return nil
 		}
 		status, err := r.admin.GetStatus(ctx)
-		switch {
-		case err == nil && status.ClusterVersion < clusterversion.V2:
-			hasPassed, err = r.operator.verifyCopies(ctx, admin.VerifyRequest{}, nil)
-			return err
-		case err == nil && status.LastVerify != nil && !status.LastVerify.HasPassed:
+		if err == nil && status.LastVerify != nil && !status.LastVerify.HasPassed {
 			r.operator.anomalies.Add(history.VerifyMismatch, "%v", waitErr)
 			return nil
 		}

@@ -115,7 +115,6 @@ func sendWrite[T any](ctx context.Context, l *link, method string, argument []by
 			return fmt.Sprintf("%s -> %s: %s, delay %s, duplicate %t: %v, error %v", l.process.name, l.node.name, method, delay, isDuplicate, result, err)
 		})
 		w.observe(l.node)
-		w.checkVersion(l.node, method, argument)
 		if fate.isReplyLost {
 			result, err = none, failure.New(failure.OutcomeUnknown, "the simulation dropped the reply to %s", method)
 		}

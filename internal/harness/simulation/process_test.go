@@ -89,7 +89,6 @@ func (w *world) startSplit() {
 			_ = stream.NewReader(stream.Options{
 				Topology: topology, Log: log, Term: term, IsPaused: w.isPaused, DisableOriginFilter: w.profile.disablesOriginFilter,
 				SpoolDirectory: w.spoolDirectory, MemoryBytes: w.profile.memoryBytes, SpoolBytes: w.profile.spoolBytes,
-				Version: w.version,
 			}).Run(ctx)
 		}))
 	}

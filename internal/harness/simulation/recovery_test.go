@@ -31,14 +31,14 @@ func (w *world) takeImage(n *node) image { return image{n.store.TakeImage(), tim
 var requiredRecoveryEvents = []string{
 	"recovery of the total table", "recovery of a shard", "recovery of a search partition", "restart without a loss",
 	"repeated recovery", "recovery of both tables", "recovery that loses a handoff", "recovery during a fence",
-	"recovery that loses writes", "skipped epoch", "voided verify", "rise of the cluster version", "accepted loss",
+	"recovery that loses writes", "skipped epoch", "voided verify", "accepted loss",
 }
 
 func TestSchedulesWithForcedRecoveries(t *testing.T) {
 	checkSeeds(t, firstRecoverySeed+*firstSeed, *seedCount, requiredRecoveryEvents)
 }
 
-// firstVersion2Seed starts the recovery seeds whose restarts have the form of cluster version 2, as during an upgrade.
+// firstVersion2Seed starts the recovery seeds whose restarts have the form of cluster version 2, as in the Raft log of an earlier release.
 const firstVersion2Seed = firstRecoverySeed + 1<<30
 
 func TestSchedulesWithRestartsOfVersion2(t *testing.T) {
@@ -126,7 +126,6 @@ func (w *world) waitForFenceAtRandom(random *rand.Rand, n *node) {
 
 // restoreImages restores each node from its image. Without images the nodes restart as they are.
 func (w *world) restoreImages(random *rand.Rand, nodes []*node, images []image) {
-	w.raiseVersion()
 	for i, n := range nodes {
 		current := w.takeImage(n)
 		restart := &change.Restart{Nonce: random.Uint64N(change.MinJump), IsForced: images != nil && random.IntN(2) == 0}

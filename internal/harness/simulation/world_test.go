@@ -12,7 +12,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/harness/memorystore"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 )
 
 // profile is the size of one schedule and the faults that it may use. Each seed enables only some faults,
@@ -85,7 +84,6 @@ type world struct {
 	isHealed atomic.Bool
 	// evaluationCount is the last execution.sequence.
 	evaluationCount atomic.Int64
-	version         *clusterversion.Gate
 	// readers is indexed by LogID + 1.
 	readers           []*service
 	confirmers        []*service
@@ -104,10 +102,6 @@ type world struct {
 
 func newWorld(ctx context.Context, seed uint64, profile profile, spoolDirectory string) *world {
 	w := &world{seed: seed, profile: profile, spoolDirectory: spoolDirectory, start: time.Now(), context: ctx, counts: map[string]int{}}
-	w.version = clusterversion.NewGate(clusterversion.V1, func(clusterversion.Version) error {
-		w.count("rise of the cluster version")
-		return nil
-	})
 	w.cluster = memorystore.NewCluster(profile.shardCount, profile.partitionCount, memorystore.Options{
 		ComputeShard:          func(key []byte) int { return int(key[0]-'a') % profile.shardCount },
 		AppendProjection:      func(dst, value []byte) []byte { return append(dst, project(value)...) },

@@ -39,7 +39,7 @@ type Record struct {
 	Request RequestID
 	Outcome Outcome
 	// ChangedColumns, unless 0, is a schema.ColumnSet outside which a RecordPut's row equals the previous one:
-	// that of the key's previous record in the page or batch, or else the row at its start. It needs cluster version 2.
+	// that of the key's previous record in the page or batch, or else the row at its start.
 	ChangedColumns uint64
 	// IsPatch means that a RecordPut's Value is only a schema patch of that previous row.
 	// No log or Sink.Apply has such a record. A sink's client may make one for a store that has the previous row.
@@ -112,7 +112,7 @@ type Join struct {
 	Position uint64
 	// Owners is the ownership that the log's store had at exactly Position.
 	Owners []Ownership
-	// VoidsReceipts is set from cluster version 2 on. See State.TakeVoidedReceipts.
+	// VoidsReceipts is false only in a Raft entry of cluster version 1. See State.TakeVoidedReceipts.
 	VoidsReceipts bool
 	// Generation is the sender's Topology.Generation.
 	Generation uint64

@@ -16,14 +16,13 @@ import (
 // Version is a cluster version. It never falls.
 type Version uint32
 
-// The cluster versions.
+// The cluster versions. The data of versions 1 and 2 still opens, but their nodes and clients cannot connect.
 const (
-	// V1 is that of release 0.1.0, which does not announce a version.
-	V1 Version = iota + 1
-	V2
-	V3
+	V3 Version = iota + 3
 	V4
 
+	// Oldest is the lowest version whose release can run beside this one. Its commands and formats need no Gate.
+	Oldest = V3
 	// Newest is the highest version that this binary supports.
 	Newest = V4
 )

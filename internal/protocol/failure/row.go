@@ -2,8 +2,8 @@ package failure
 
 import "errors"
 
-// rowSpecificEpoch marks an Unavailable of NewRowUnavailable. Earlier releases ignore the Epoch of that code, and would
-// reject another code or field.
+// rowSpecificEpoch marks an Unavailable of NewRowUnavailable. The clients of cluster version 3 expect it there, and
+// would reject another code or field.
 const rowSpecificEpoch = 1
 
 // NewRowUnavailable returns an Unavailable that concerns only the request's own row, from a store that serves others.

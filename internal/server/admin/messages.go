@@ -141,7 +141,7 @@ type NodeDescription struct {
 	CoreCount     int    `json:"core_count"`
 	FreeDiskBytes int64  `json:"free_disk_bytes"`
 	LayoutHash    string `json:"layout_hash"`
-	// SupportedVersion is the highest cluster version of the node's release, or 0 for the first release.
+	// SupportedVersion is the highest cluster version of the node's release.
 	SupportedVersion clusterversion.Version `json:"supported_version"`
 	// MaxClientCount is the client connections that DescriptorLimit admits.
 	DescriptorLimit int `json:"descriptor_limit"`

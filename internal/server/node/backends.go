@@ -17,7 +17,7 @@ func (n *node) startBackends() error {
 	router := n.controller.Router()
 	partitions := make([]change.Sink, n.cluster.SearchPartitions)
 	for partition := range partitions {
-		partitions[partition] = search.NewRemote(router, partition, n.schema, n.version)
+		partitions[partition] = search.NewRemote(router, partition, n.schema)
 	}
 	total, shards := n.connectRowStores()
 	if n.cluster.PostgreSQL != nil {

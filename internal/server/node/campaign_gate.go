@@ -19,31 +19,21 @@ const minSurveyDelay, maxSurveyDelay = 20 * time.Millisecond, 250 * time.Millise
 var errNotSurveyed = errors.New("the other nodes have not answered yet")
 
 // campaignGate keeps replicas that may have lost commits from electing a leader among themselves while other nodes may
-// know better. The members on an empty or old disk may have left the group, and its cluster version may be outdated.
+// know better. The members on an empty or old disk may have left the group.
 type campaignGate struct {
 	*node
-	// results maps a group to its gateResult.
+	// results maps a group to the result of its last checkPlacement.
 	results sync.Map
-}
-
-// gateResult is what the last survey found for one group.
-type gateResult struct {
-	placementErr error
-	// versionErr counts only while the node is at cluster version 1.
-	versionErr error
 }
 
 // checkCampaign returns nil if the node's replica of group may campaign although it has doubt. It does not block.
 func (g *campaignGate) checkCampaign(group uint32) error {
-	value, _ := g.results.Load(group)
-	result, isSurveyed := value.(gateResult)
-	switch {
-	case !isSurveyed:
+	result, isSurveyed := g.results.Load(group)
+	if !isSurveyed {
 		return errNotSurveyed
-	case result.placementErr == nil && g.needsVersionCheck(group):
-		return result.versionErr
 	}
-	return result.placementErr
+	err, _ := result.(error)
+	return err
 }
 
 func (g *campaignGate) explainMissingLeader(group uint32) error {
@@ -74,11 +64,7 @@ func (g *campaignGate) run(ctx context.Context) {
 		} else {
 			survey := g.surveyNodes(ctx, statuses)
 			for _, own := range statuses {
-				result := gateResult{placementErr: survey.checkPlacement(own)}
-				if g.needsVersionCheck(own.Group) {
-					result.versionErr = survey.checkFirstVersion(own) // It visits every group.
-				}
-				g.results.Store(own.Group, result)
+				g.results.Store(own.Group, survey.checkPlacement(own))
 			}
 			delay = backoff.NextDelay()
 		}

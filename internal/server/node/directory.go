@@ -25,6 +25,9 @@ type identity struct {
 	LayoutHash    string                 `json:"layout_hash"`
 	// Checksum covers exactly the fields above, in later releases too. The first release wrote none.
 	Checksum string `json:"checksum"`
+	// IsUnconfirmed means that the cluster version has not risen since the directory was created. It rises only with
+	// peers of the same layout.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 func (i identity) computeChecksum() string {
@@ -65,23 +68,30 @@ func (n *node) writeIdentity() error {
 	if n.hasIdentity() {
 		return nil
 	}
-	return errors.Join(n.storeIdentity(clusterversion.V1), fsutil.SyncDirectory(vfs.Default, filepath.Dir(n.directory)))
+	created := n.buildIdentity(n.version.GetActive())
+	created.IsUnconfirmed = true
+	return errors.Join(n.storeIdentity(created), fsutil.SyncDirectory(vfs.Default, filepath.Dir(n.directory)))
 }
 
-func (n *node) storeIdentity(version clusterversion.Version) error {
-	stored, path := n.getIdentity()
-	stored.FormatVersion = version
-	stored.Checksum = stored.computeChecksum()
+func (n *node) buildIdentity(version clusterversion.Version) identity {
+	built, _ := n.getIdentity()
+	built.FormatVersion = version
+	built.Checksum = built.computeChecksum()
+	return built
+}
+
+func (n *node) storeIdentity(stored identity) error {
 	data, err := json.Marshal(stored)
 	if err != nil {
 		return err
 	}
+	_, path := n.getIdentity()
 	return fsutil.ReplaceFile(path, data, 0o600)
 }
 
 // recordVersion stops the node if it fails, because the node could then receive nothing from the others.
 func (n *node) recordVersion(version clusterversion.Version) error {
-	err := n.storeIdentity(version)
+	err := n.storeIdentity(n.buildIdentity(version))
 	if err != nil {
 		n.fail(err)
 	}
@@ -95,15 +105,15 @@ func (n *node) checkIdentity() error {
 	var stored identity
 	isDamaged := err == nil &&
 		(json.Unmarshal(data, &stored) != nil || stored.Checksum != "" && stored.Checksum != stored.computeChecksum())
-	n.hasKnownFormats.Store(isDamaged || stored.Checksum != "" || stored.FormatVersion != clusterversion.V1)
+	n.hasKnownFormats.Store(isDamaged || stored.Checksum != "" || errors.Is(err, os.ErrNotExist))
 	switch {
 	case isDamaged || errors.Is(err, os.ErrNotExist):
 		// The peers confirm the layout and supply the version, as for a new directory.
-		n.version = clusterversion.NewGate(clusterversion.V1, n.recordVersion)
+		n.version = clusterversion.NewGate(n.getLowestVersion(), n.recordVersion)
 		return os.RemoveAll(path)
 	case err != nil:
 		return fmt.Errorf("read %s: %w", path, err)
-	case stored.FormatVersion < clusterversion.V1 || stored.FormatVersion > clusterversion.Newest:
+	case stored.FormatVersion < 1 || stored.FormatVersion > clusterversion.Newest:
 		return fmt.Errorf("%s has format version %d, and this release reads version 1 to %d",
 			path, stored.FormatVersion, clusterversion.Newest)
 	case stored.Node != expected.Node:
@@ -111,7 +121,33 @@ func (n *node) checkIdentity() error {
 	case stored.LayoutHash != expected.LayoutHash:
 		return fmt.Errorf("data directory %s was written with another schema, shards, search_partitions or log_replicated_changes than %s has: restore those settings", n.directory, n.cluster.Path)
 	default:
-		n.version = clusterversion.NewGate(stored.FormatVersion, n.recordVersion)
+		return n.loadVersion(stored)
+	}
+}
+
+// getLowestVersion returns the version below which no node may run beside this one. The nodes of a PostgreSQL split are
+// upgraded together, because each converts the databases' metadata.
+func (n *node) getLowestVersion() clusterversion.Version {
+	if n.cluster.PostgreSQL != nil {
+		return clusterversion.Newest
+	}
+	return clusterversion.Oldest
+}
+
+// loadVersion raises a directory to the lowest version before the node writes anything that its release would misread.
+// That needs no other node, since those of a lower version cannot connect.
+func (n *node) loadVersion(stored identity) error {
+	version := max(stored.FormatVersion, n.getLowestVersion())
+	raised := n.buildIdentity(version)
+	raised.IsUnconfirmed = stored.IsUnconfirmed || stored.FormatVersion == 1
+	if stored.Checksum == "" {
+		raised.Checksum = "" // The files of the first release have not opened yet. See hasKnownFormats.
+	}
+	n.version = clusterversion.NewGate(version, n.recordVersion)
+	// A sole survivor has no peer left to ask.
+	n.isLayoutConfirmed.Store(!raised.IsUnconfirmed || !n.isInitial())
+	if version == stored.FormatVersion {
 		return nil
 	}
+	return n.storeIdentity(raised)
 }

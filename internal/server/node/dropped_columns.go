@@ -6,7 +6,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/table/query"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -43,7 +42,7 @@ func filterReadResult(latest *schema.Schema, request rpc.Request, body []byte) (
 		return body, err
 	}
 	result.AbsentColumns = addDroppedColumns(latest, result.AbsentColumns, read.ExpectedColumns)
-	err := clearDroppedColumns(latest, request, &result.Value)
+	err := clearDroppedColumns(latest, &result.Value)
 	return wire.Marshal(&result), err
 }
 
@@ -61,7 +60,7 @@ func filterQueryResult(latest *schema.Schema, request rpc.Request, body []byte) 
 	for i := range result.Hits {
 		values[i] = &result.Hits[i].Value
 	}
-	err := clearDroppedColumns(latest, request, values...)
+	err := clearDroppedColumns(latest, values...)
 	return wire.Marshal(&result), err
 }
 
@@ -87,7 +86,7 @@ func filterExport(table *schema.Schema, next rpc.StreamHandler) rpc.StreamHandle
 			for i := range page.Rows {
 				values[i] = &page.Rows[i].Value
 			}
-			if err := clearDroppedColumns(latest, request, values...); err != nil {
+			if err := clearDroppedColumns(latest, values...); err != nil {
 				return err
 			}
 			return send(wire.Marshal(&page))
@@ -100,10 +99,9 @@ func excludesDroppedColumns(latest *schema.Schema, columns []int) bool {
 	return len(columns) > 0 && len(latest.SelectDropped(columns)) == 0
 }
 
-// clearDroppedColumns replaces each of values by a copy that the caller of request can decode.
-func clearDroppedColumns(latest *schema.Schema, request rpc.Request, values ...*[]byte) (err error) {
-	// A client of the first release knows no added column, and can decode no entry.
-	patch := latest.BuildClearingPatch(request.SupportedVersion == clusterversion.V1)
+// clearDroppedColumns replaces each of values by a copy without the values of dropped columns.
+func clearDroppedColumns(latest *schema.Schema, values ...*[]byte) (err error) {
+	patch := latest.BuildClearingPatch()
 	for _, value := range values {
 		if *value, err = latest.ApplyPatch(nil, *value, patch); err != nil {
 			return err

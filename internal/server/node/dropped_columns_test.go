@@ -9,13 +9,12 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/table/query"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
-func TestRepliesToEarlierReleasesHaveNoDroppedValues(t *testing.T) {
+func TestRepliesHaveNoDroppedValues(t *testing.T) {
 	original, err := schema.New(schema.Definition{Table: "loads", PrimaryKey: []string{"id"}, ShardKey: "id", Columns: []schema.Column{
 		{Name: "id", Type: schema.Int64}, {Name: "kept", Type: schema.String}, {Name: "dropped", Type: schema.String},
 	}})
@@ -36,29 +35,24 @@ func TestRepliesToEarlierReleasesHaveNoDroppedValues(t *testing.T) {
 			change.MethodExport: &change.RowPage{Rows: []change.Row{{Version: version, Value: value}}},
 		}[method])
 	}
-	expectedValues := map[clusterversion.Version][]byte{
-		clusterversion.V1: original.AppendValue(nil, [][]byte{nil, kept, nil}),
-		clusterversion.V2: earlier.AppendValue(nil, [][]byte{nil, kept, nil, nil}),
-	}
+	expectedValue := earlier.AppendValue(nil, [][]byte{nil, kept, nil, nil})
 	for method, wrap := range newDroppedColumnMiddleware(original) {
 		for _, added := range []string{"default", "other"} {
 			stored := encodeReply(method, earlier.AppendValue(nil, [][]byte{nil, kept, []byte("last"), []byte(added)}))
 			serve := wrap(func(_ context.Context, _ rpc.Request, send func([]byte) error) ([]byte, error) {
 				return stored, send(stored)
 			})
-			for callerVersion, expectedValue := range expectedValues {
-				var item []byte
-				request := rpc.Request{Body: wire.Marshal(requests[method]), SupportedVersion: callerVersion}
-				reply, err := serve(t.Context(), request, func(sent []byte) error {
-					item = sent
-					return nil
-				})
-				if method == change.MethodExport {
-					reply = item
-				}
-				if expected := encodeReply(method, expectedValue); err != nil || !bytes.Equal(reply, expected) {
-					t.Errorf("%s of version %d got %q and error %v, expected %q", method, callerVersion, reply, err, expected)
-				}
+			var item []byte
+			request := rpc.Request{Body: wire.Marshal(requests[method])}
+			reply, err := serve(t.Context(), request, func(sent []byte) error {
+				item = sent
+				return nil
+			})
+			if method == change.MethodExport {
+				reply = item
+			}
+			if expected := encodeReply(method, expectedValue); err != nil || !bytes.Equal(reply, expected) {
+				t.Errorf("%s got %q and error %v, expected %q", method, reply, err, expected)
 			}
 		}
 	}

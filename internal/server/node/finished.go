@@ -9,7 +9,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/recovery"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
@@ -28,7 +27,7 @@ func (c *confirmer) attemptConfirmation(ctx context.Context, log change.LogID, f
 	isWaiting := slices.ContainsFunc(c.rows.ListLedStates(), func(state *change.State) bool {
 		return state.Self == log && state.IsFinalOwner(&state.Shards[0]) && state.HasUnconfirmedShard()
 	})
-	if !isWaiting || !c.version.IsActive(clusterversion.V3) {
+	if !isWaiting {
 		return c.compareTables(ctx, log)
 	}
 	// The other nodes get as long again as the total table.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -23,13 +22,10 @@ const (
 // anyway, because a new cluster begins with them. Until one agrees they give the schema to no client, and they have no
 // quorum, since each connection compares the layouts too.
 func (n *node) confirmLayout() error {
-	isInitial := n.self.HasRole(config.RoleController) || n.self.HasRole(config.RoleSource)
-	// A directory reaches version 2 only with peers of its layout. A sole survivor has none left to ask.
-	n.isLayoutConfirmed.Store(n.hasIdentity() && (!isInitial || n.version.IsActive(clusterversion.V2)))
 	if isConfirmed, err := n.compareLayout(n.ctx); isConfirmed || err != nil {
 		return err
 	}
-	if !isInitial && !n.hasIdentity() {
+	if !n.isInitial() && !n.hasIdentity() {
 		n.logger.Warn("the node serves nothing until another one confirms its schema")
 		return n.waitForLayout(n.ctx)
 	}
@@ -39,6 +35,11 @@ func (n *node) confirmLayout() error {
 		}
 	})
 	return nil
+}
+
+// isInitial reports whether a new cluster begins with this node.
+func (n *node) isInitial() bool {
+	return n.self.HasRole(config.RoleController) || n.self.HasRole(config.RoleSource)
 }
 
 func (n *node) waitForLayout(ctx context.Context) error {

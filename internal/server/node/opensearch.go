@@ -21,7 +21,7 @@ func (n *node) startOpenSearch() (err error) {
 	options := opensearch.Options{
 		Addresses: settings.Addresses, IndexPrefix: settings.IndexPrefix, Username: settings.Username,
 		Schema: n.schema, ShardCount: n.cluster.Shards, PartitionCount: n.cluster.SearchPartitions,
-		TombstoneAge: n.cluster.TombstoneAge, Version: n.version, Logger: n.logger, CoerceQuery: n.coerceQuery,
+		TombstoneAge: n.cluster.TombstoneAge, Logger: n.logger, CoerceQuery: n.coerceQuery,
 	}
 	if settings.PasswordFile != "" {
 		password, err := os.ReadFile(n.cluster.ResolvePath(settings.PasswordFile))

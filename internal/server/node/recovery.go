@@ -16,7 +16,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/split/recovery"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
@@ -28,16 +27,15 @@ type restartPolicy struct{ *campaignGate }
 func (p restartPolicy) IsReady(group uint32) bool { return p.checkCampaign(group) == nil }
 
 func (p restartPolicy) BuildCommand(group uint32, isForced bool) ([]byte, error) {
-	err := p.controller.Version().Require(clusterversion.V2, "cluster recover")
 	restart := change.NewRestart(isForced)
-	restart.HasNoExemption = p.version.IsActive(clusterversion.V3)
+	restart.HasNoExemption = true
 	switch config.GetGroupRole(group) {
 	case config.RoleController:
-		return controller.EncodeRestart(isForced, p.controller.Version())
+		return controller.EncodeRestart(isForced)
 	case config.RoleSearch:
-		return search.EncodeRestart(restart), err
+		return search.EncodeRestart(restart), nil
 	default:
-		return rowstore.EncodeRestart(restart), err
+		return rowstore.EncodeRestart(restart), nil
 	}
 }
 
@@ -68,7 +66,7 @@ func (n *node) startConfirmer(rows *rowstore.Engine) {
 	total, shards := n.connectRowStores()
 	var partitions []change.Sink
 	for partition := 0; partition < n.cluster.SearchPartitions && n.cluster.OpenSearch == nil; partition++ {
-		partitions = append(partitions, search.NewRemote(n.controller.Router(), partition, n.schema, n.version))
+		partitions = append(partitions, search.NewRemote(n.controller.Router(), partition, n.schema))
 	}
 	n.confirmer = &confirmer{
 		node: n, rows: rows, topology: change.NewTopology(total, shards, partitions),

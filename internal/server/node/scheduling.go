@@ -12,7 +12,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/system/admission"
 	"github.com/tablesplit/tablesplit/internal/system/process/priority"
 )
@@ -98,9 +97,6 @@ func (n *node) startAdmission() error {
 }
 
 func (n *node) pollAdmission(ctx context.Context, name string, request []byte) ([]byte, error) {
-	if err := n.version.Require(clusterversion.V2, methodPollAdmission); err != nil {
-		return nil, err
-	}
 	return n.pool.Call(ctx, n.controller.ResolveAddress(name), 0, methodPollAdmission, request)
 }
 

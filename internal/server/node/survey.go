@@ -15,7 +15,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
@@ -28,22 +27,15 @@ type nodeSurvey struct {
 	// statuses has an entry for each node that answered.
 	statuses map[string][]replication.GroupStatus
 	// controllers has the addresses of the controller's members, by name, as other nodes know them.
-	controllers     map[string]string
-	hasFirstRelease bool
+	controllers map[string]string
 }
 
-func (n *node) needsVersionCheck(group uint32) bool {
-	return group != routing.ControllerGroup && !n.version.IsActive(clusterversion.V2)
-}
-
-// surveyNodes asks only the nodes whose answers the replicas with statuses need. Each answer also raises this node's
-// cluster version to that of its sender.
+// surveyNodes asks only the nodes whose answers the replicas with statuses need.
 func (n *node) surveyNodes(ctx context.Context, statuses []replication.GroupStatus) *nodeSurvey {
 	state, _ := n.controller.GetState()
 	s := &nodeSurvey{
 		cluster: n.cluster, state: state, statuses: map[string][]replication.GroupStatus{}, controllers: map[string]string{},
 	}
-	needsVersions := slices.ContainsFunc(statuses, func(own replication.GroupStatus) bool { return n.needsVersionCheck(own.Group) })
 	needsRoutes := slices.ContainsFunc(statuses, func(own replication.GroupStatus) bool {
 		return own.Group == routing.ControllerGroup && !own.HasHistory()
 	})
@@ -52,7 +44,7 @@ func (n *node) surveyNodes(ctx context.Context, statuses []replication.GroupStat
 		mayHoldGroup := slices.ContainsFunc(statuses, func(own replication.GroupStatus) bool {
 			return peer.HasRole(config.GetGroupRole(own.Group)) && !own.HasMember(peer.Name)
 		})
-		if all[peer.Name] = peer.Address; mayHoldGroup || needsVersions {
+		if all[peer.Name] = peer.Address; mayHoldGroup {
 			candidates[peer.Name] = peer.Address
 		}
 	}
@@ -63,9 +55,6 @@ func (n *node) surveyNodes(ctx context.Context, statuses []replication.GroupStat
 		}
 	}
 	callNodes(ctx, candidates, func(ctx context.Context, name, address string) {
-		if needsVersions {
-			s.fetchRelease(ctx, n.pool, address)
-		}
 		if held, err := replication.FetchStatus(ctx, n.pool, address); err == nil {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -102,13 +91,6 @@ func fetchDescription(ctx context.Context, pool *rpc.Pool, address string) (admi
 	return rpc.CallJSON[admin.NodeDescription](admin.Empty{}, func(body []byte) ([]byte, error) {
 		return pool.Call(ctx, address, 0, admin.MethodDescribeNode, body)
 	})
-}
-
-func (s *nodeSurvey) fetchRelease(ctx context.Context, pool *rpc.Pool, address string) {
-	description, err := fetchDescription(ctx, pool, address)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.hasFirstRelease = s.hasFirstRelease || err == nil && description.SupportedVersion < clusterversion.V2
 }
 
 var errNoController = errors.New("the node has not reached the controller yet")
@@ -157,28 +139,4 @@ func (s *nodeSurvey) hasSilentMajority(own replication.GroupStatus) bool {
 		return hasAnswered || own.HasMember(node.Name)
 	})
 	return 2*len(silent) > config.ReplicaCount
-}
-
-// checkFirstVersion returns nil if the cluster is known to be at version 1, which has no restart command.
-// An empty or old disk has that version in any cluster, and so has a controller that started from one.
-func (s *nodeSurvey) checkFirstVersion(own replication.GroupStatus) error {
-	switch {
-	case s.state.Revision == 0:
-		return errNoController
-	case s.hasFirstRelease:
-		return nil
-	case !own.HasHistory():
-		return errors.New("the controller has not set the cluster version yet")
-	}
-	groups := s.state.ListGroups(s.cluster)
-	for _, group := range slices.Sorted(maps.Keys(groups)) {
-		silent := slices.DeleteFunc(slices.Clone(groups[group]), func(name string) bool {
-			_, hasAnswered := s.statuses[name]
-			return hasAnswered
-		})
-		if routing.IsRowStoreGroup(group) && 2*len(silent) >= len(groups[group]) {
-			return fmt.Errorf("this node's disk has cluster version 1, and %v of %s may know a later one", silent, routing.FormatGroup(group))
-		}
-	}
-	return nil
 }

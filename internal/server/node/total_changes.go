@@ -8,7 +8,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/split/recovery"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -21,7 +20,7 @@ const changeRecordInterval = 30 * time.Second
 func (c *confirmer) recordTotalChanges(ctx context.Context) {
 	for wait.Sleep(ctx, epochRecordInterval) {
 		for _, state := range c.rows.ListLedStates() {
-			if !isFinishedTotal(state) || !c.version.IsActive(clusterversion.V3) {
+			if !isFinishedTotal(state) {
 				continue
 			}
 			changes := map[int]change.Version{}

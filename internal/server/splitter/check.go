@@ -11,6 +11,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
+	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
@@ -176,4 +177,10 @@ func estimateDuration(source *change.Statistics, nodes []nodeObservation) admin.
 	duration := time.Duration(1+float64(source.RowBytes)/copyBytesPerCoreSecond/float64(max(1, coreCount))) * time.Second
 	return newFinding("duration", admin.SeverityOK, "", "about %d rows (%s) on %d cores: an estimated %s to copy and verify, if disks and network keep up",
 		source.RowCount, config.ByteSize(source.RowBytes).Approximate(), coreCount, duration)
+}
+
+func (s *Service) describeNode(ctx context.Context, address string) (admin.NodeDescription, error) {
+	return rpc.CallJSON[admin.NodeDescription](admin.Empty{}, func(body []byte) ([]byte, error) {
+		return s.getPool().Call(ctx, address, 0, admin.MethodDescribeNode, body)
+	})
 }

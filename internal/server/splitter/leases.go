@@ -7,7 +7,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/split/backfill"
 	"github.com/tablesplit/tablesplit/internal/split/handoff"
 	"github.com/tablesplit/tablesplit/internal/split/stream"
@@ -139,9 +138,7 @@ func (s *Service) renewLease(ctx context.Context, name string, term uint64) {
 			AssignLeases: map[string]string{name: s.NodeName}, StartGeneration: true,
 			Event: controller.NewEvent(s.NodeName, "renew lease", name),
 		}
-		if s.Controller.Version().IsActive(clusterversion.V2) {
-			command.SkipRevisions = change.MinJump // The lost commands may include jumps of the revision.
-		}
+		command.SkipRevisions = change.MinJump // The lost commands may include jumps of the revision.
 		if err := s.Controller.Submit(ctx, command); err != nil && ctx.Err() == nil {
 			s.Logger.Warn("could not renew a lease", "lease", name, "error", err)
 		}

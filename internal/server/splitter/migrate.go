@@ -10,7 +10,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
@@ -103,7 +102,7 @@ func (s *Service) runMigration(ctx context.Context, principal string, current *s
 	} else if operation == nil {
 		return s.alterRestoredCopies(ctx, current)
 	}
-	if request.ID != "" && len(request.ID) <= maxRequestIDBytes && s.Controller.Version().IsActive(clusterversion.V3) {
+	if request.ID != "" && len(request.ID) <= maxRequestIDBytes {
 		operation.ID, operation.IsRequestID = request.ID, true
 	}
 	return s.runOperation(ctx, *operation, principal, fmt.Sprint("from schema revision ", current.GetRevision()))
@@ -138,7 +137,7 @@ func (s *Service) planMigration(current *schema.Schema, request admin.MigrateReq
 		return nil, failure.New(failure.TooLarge, "the SQL has %d bytes; the limit is %d", len(request.SQL), maxScriptBytes)
 	case request.Schema == nil:
 		operation.Script = &request.SQL
-		if request.SQL != "" && s.Controller.Version().IsActive(clusterversion.V3) {
+		if request.SQL != "" {
 			operation.ScriptHash = fmt.Sprintf("%x", sha256.Sum256([]byte(request.SQL)))
 		}
 		return operation, nil

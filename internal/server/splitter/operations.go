@@ -45,7 +45,7 @@ func (s *Service) newOperationJob(topology *change.Topology, operation lifecycle
 				report.Outcome, report.Error = lifecycle.OutcomeFailed, lostCommandMessage
 			}
 		}
-		report.AdoptsColumns = operation.Kind == lifecycle.KindAbort && s.Controller.Version().IsActive(clusterversion.V3)
+		report.AdoptsColumns = operation.Kind == lifecycle.KindAbort
 		command := controller.Command{AdvanceOperation: &report}
 		if report.Outcome == lifecycle.OutcomeFailed {
 			command.Event = controller.NewEvent(s.NodeName, string(operation.Kind)+" failed", report.Error)
@@ -64,11 +64,8 @@ func (s *Service) newOperationJob(topology *change.Topology, operation lifecycle
 func (s *Service) runOperation(ctx context.Context, operation lifecycle.Operation, principal, detail string) error {
 	versionContext, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()
-	_ = s.Controller.Version().WaitUntilActive(versionContext, clusterversion.V2) // Require has the better message.
+	_ = s.Controller.Version().WaitUntilActive(versionContext, clusterversion.Newest) // An upgrade may be unfinished.
 	description, err := s.Controller.Describe(ctx, 0)
-	if err == nil {
-		err = s.Controller.Version().Require(clusterversion.V2, string(operation.Kind))
-	}
 	if err == nil {
 		err = s.checkClaim(ctx, description.State, claimTimeout)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/split/stream"
 )
@@ -75,7 +76,10 @@ func (s *Service) buildStatus(ctx context.Context) *admin.Status {
 		Time: time.Now().UTC(), Table: s.Cluster.Schema.Table, LastVerify: o.State.LastVerify, Events: o.Events, Problems: []string{},
 	}
 	s.addNodes(status, o)
-	s.addClusterVersion(ctx, status, o)
+	status.ClusterVersion = s.Controller.Version().GetActive()
+	if status.ClusterVersion < clusterversion.Newest {
+		status.OutdatedNodes = o.ListOutdatedNodes(s.Cluster)
+	}
 	if active := o.State.GetOperation(); active != nil && active.LastError != "" {
 		addProblem(status, "%s", describeOperation(active))
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/backfill"
 	"github.com/tablesplit/tablesplit/internal/split/rangejob"
@@ -54,9 +53,7 @@ func newTaskDispatcher(s *Service, server *rpc.Server) *taskDispatcher {
 		if err := s.adoptGeneration(ctx, task.Generation); err != nil {
 			return backfill.Result{}, err
 		}
-		if s.Controller.Version().IsActive(clusterversion.V2) {
-			ctx = replication.WithAttachmentServer(ctx, attachments)
-		}
+		ctx = replication.WithAttachmentServer(ctx, attachments)
 		return backfill.RunTask(ctx, s.Topology, task)
 	}))
 	server.HandleStream(methodVerifyTask, rpc.RightNode, serveTask(d.slotCount, func(ctx context.Context, task verify.Task) (verify.Result, error) {

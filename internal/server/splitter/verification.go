@@ -69,7 +69,7 @@ func (r *verificationRunner) recordResult(
 	summary := summarizeReport(verify.Report{Findings: checkpoint.Findings, Duration: time.Since(checkpoint.StartTime)})
 	record := &controller.VerificationRecord{Run: run, Checkpoint: checkpoint, Summary: &summary}
 	command := controller.Command{
-		RecordVerification: record, SetTotalDifference: s.encodeTotalDifference(checkpoint.Findings.MayHaveTotalDifference()),
+		RecordVerification: record, SetTotalDifference: new(checkpoint.Findings.MayHaveTotalDifference()),
 	}
 	for {
 		err := s.submit(ctx, command, s.NodeName, "verify", describeSummary(summary))

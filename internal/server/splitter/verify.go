@@ -9,7 +9,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/split/verify"
@@ -58,16 +57,8 @@ func (s *Service) runVerify(ctx context.Context, principal string, request admin
 	}
 	record := &controller.VerifyRecord{Generation: state.Generation, Summary: result.VerifySummary}
 	detail := describeSummary(result.VerifySummary)
-	command := controller.Command{RecordVerify: record, SetTotalDifference: s.encodeTotalDifference(report.HasTotalDifference)}
+	command := controller.Command{RecordVerify: record, SetTotalDifference: new(report.HasTotalDifference)}
 	return result, s.submit(ctx, command, principal, "verify", detail)
-}
-
-// encodeTotalDifference returns controller.Command.SetTotalDifference, which earlier cluster versions lack.
-func (s *Service) encodeTotalDifference(hasDifference bool) *bool {
-	if !s.Controller.Version().IsActive(clusterversion.V3) {
-		return nil
-	}
-	return &hasDifference
 }
 
 func summarizeReport(report verify.Report) admin.VerifySummary {

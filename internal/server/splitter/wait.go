@@ -1,7 +1,6 @@
 package splitter
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
@@ -71,8 +69,8 @@ func (s *Service) waitUntilVerified(ctx context.Context, principal string) (*con
 		case state.LastVerify != nil:
 			return nil, s.newDifferenceError(state)
 		case !state.IsVerifying():
-			err := s.Controller.Version().Require(clusterversion.V2, "a verification without `tablesplit verify`")
-			if err = cmp.Or(refuseAborted(state), err); err == nil {
+			err := refuseAborted(state)
+			if err == nil {
 				err = s.submit(ctx, controller.Command{BeginVerification: true}, principal, "begin verify", "")
 			}
 			if err != nil {

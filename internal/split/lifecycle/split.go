@@ -33,14 +33,14 @@ type Operation struct {
 	// ID is unique, and stays the same when Generation is renewed.
 	ID   string `json:"id"`
 	Kind Kind   `json:"kind"`
-	// IsRequestID means that a client has chosen ID, and repeats it with its request. It needs clusterversion.V3.
+	// IsRequestID means that a client has chosen ID, and repeats it with its request.
 	IsRequestID bool `json:"is_request_id,omitempty"`
 	// Targets names the sinks of a rebuild.
 	Targets    []string `json:"targets,omitempty"`
 	Generation uint64   `json:"generation"`
 	// Script, unless nil, is the SQL of a migration on PostgreSQL. Migrations then follows from its result.
 	Script *string `json:"script,omitempty"`
-	// ScriptHash identifies a Script that is not empty. It needs clusterversion.V3.
+	// ScriptHash identifies a Script that is not empty.
 	ScriptHash string `json:"script_hash,omitempty"`
 	// RestartsStreams means that the migration has changed the schema of a running split.
 	RestartsStreams bool `json:"restarts_streams,omitempty"`
@@ -204,7 +204,7 @@ type Report struct {
 	Migrations     json.RawMessage `json:"migrations,omitempty"`
 	SeenGeneration uint64          `json:"seen_generation,omitempty"`
 	// AdoptsColumns makes the decision of an abort give the schema the columns that a suspended migration has left on the
-	// source. It needs clusterversion.V3.
+	// source.
 	AdoptsColumns bool `json:"adopts_columns,omitempty"`
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/split/recovery"
 )
@@ -108,7 +107,7 @@ func (f *follower) joinAtHead(
 	options := &f.reader.options
 	join := &change.Join{
 		Log: options.Log, ReaderTerm: options.Term, Previous: previous, Position: logState.Head,
-		Generation: options.Topology.Generation, VoidsReceipts: options.Version.IsActive(clusterversion.V2),
+		Generation: options.Topology.Generation, VoidsReceipts: true,
 	}
 	for i := range logState.Shards {
 		if shard := &logState.Shards[i]; f.target.Holds(shard.Shard) {

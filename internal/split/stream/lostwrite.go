@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/split/recovery"
 )
 
@@ -23,7 +22,7 @@ var errUnsavedWrites = errors.New("the write side has lost commits, and the sink
 
 func (f *follower) canSaveLostWrites() bool {
 	_, isScannable := f.target.Sink.(change.LostWriteSink)
-	return isScannable && f.reader.options.SaveLostWrites != nil && f.reader.options.Version.IsActive(clusterversion.V3)
+	return isScannable && f.reader.options.SaveLostWrites != nil
 }
 
 // checkLostWrites returns errUnsavedWrites if saveLostWrites has to precede the Join of a sink with a lost cursor.

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -28,9 +27,7 @@ func Search(ctx context.Context, router *routing.Router, table *schema.Schema, q
 	slices.Sort(partitions)
 	partitions = slices.Compact(partitions)
 
-	if router.IsVersionActive(clusterversion.V3) {
-		q.ExpectedColumns = table.ListShownColumns(true)
-	}
+	q.ExpectedColumns = table.ListShownColumns(true)
 	body, results := wire.Marshal(q), make([]Result, len(partitions))
 	calls, ctx := errgroup.WithContext(ctx)
 	for i, partition := range partitions {

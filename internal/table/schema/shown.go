@@ -44,15 +44,11 @@ func (s *Schema) SelectDropped(indexes []int) (dropped []int) {
 // HasDroppedColumns reports whether a migration has dropped any column.
 func (s *Schema) HasDroppedColumns() bool { return len(s.dropped) > 0 }
 
-// BuildClearingPatch returns a patch that sets the dropped columns to NULL. With keepsDefaults, those that a migration
-// had added get their defaults instead, so that the patched value has no entry for them.
-func (s *Schema) BuildClearingPatch(keepsDefaults bool) []byte {
+// BuildClearingPatch returns a patch that sets the dropped columns to NULL.
+func (s *Schema) BuildClearingPatch() []byte {
 	cells, isSet := make([][]byte, len(s.widths)), make([]bool, len(s.widths))
 	for index := range s.dropped {
 		isSet[index] = true
-		if keepsDefaults && s.IsAdded(index) {
-			cells[index] = s.defaults[index]
-		}
 	}
 	return s.AppendPatch(nil, cells, isSet)
 }

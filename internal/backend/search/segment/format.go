@@ -19,7 +19,7 @@ type Format string
 const (
 	// FormatV1 has the contents in order, under one checksum. Opening it takes a read of all its bytes.
 	FormatV1 Format = "TSSEG001"
-	// FormatV2 needs cluster version 2. Its checksum covers what follows the large arrays, which is all that Open reads:
+	// FormatV2's checksum covers what follows the large arrays, which is all that Open reads:
 	//
 	//	magic | size | large arrays | checksums of the blocks so far | other contents | end of the arrays (8) | checksum
 	FormatV2 Format = "TSSEG002"

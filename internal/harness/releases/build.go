@@ -1,5 +1,5 @@
-// Package firstrelease builds the earlier releases from the repository's history, for tests of upgrades and mixed versions.
-package firstrelease
+// Package releases builds the earlier releases from the repository's history, for tests of upgrades.
+package releases
 
 import (
 	"archive/zip"
@@ -11,20 +11,19 @@ import (
 	"strings"
 )
 
-// Commit is the first release, which has cluster version 1.
-const Commit = "16ef26f494b466b9999fad247319f3a5d01a9443"
+// The commits of the releases with the cluster versions 1, 2 and 3.
+const (
+	First  = "16ef26f494b466b9999fad247319f3a5d01a9443"
+	Second = "d7954b1520ff1cfe89a8b349a21833e293454a3d"
+	Third  = "f9125fb3cea41d65e365275ab9db880a52f1711b"
 
-// SecondCommit is the second release, which has cluster version 2.
-const SecondCommit = "d7954b1520ff1cfe89a8b349a21833e293454a3d"
+	// Previous is the one whose nodes can run beside current ones, on the built-in store.
+	Previous = Third
+)
 
-// Build is BuildCommit for the first release.
-func Build(ctx context.Context, outputDirectory string) (string, error) {
-	return BuildCommit(ctx, Commit, outputDirectory)
-}
-
-// BuildCommit writes the binary of a release into outputDirectory and returns its path.
+// Build writes the binary of a release into outputDirectory and returns its path.
 // The working directory must be inside a clone that has commit.
-func BuildCommit(ctx context.Context, commit, outputDirectory string) (string, error) {
+func Build(ctx context.Context, commit, outputDirectory string) (string, error) {
 	executable, err := filepath.Abs(filepath.Join(outputDirectory, "tablesplit-"+commit[:7]))
 	if err != nil {
 		return "", err
