@@ -46,7 +46,7 @@ type collection struct {
 func (e *Engine) collectGarbage(ctx context.Context) error {
 	tables := e.listTables()
 	var collections []collection
-	remainingCount, hasSwept := maxCollectedCount, false
+	remainingCount, hasSwept := e.options.maxCollectedCount, false
 	if e.ingester.isCopyRunning() {
 		// A file of deletions spans the ranges that are still missing. Later chunks would then
 		// enter the base layer above it, and be compacted again and again.

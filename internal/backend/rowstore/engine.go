@@ -64,8 +64,9 @@ type Options struct {
 	rowCacheBytes int
 	// rebuildRangeBytes, unless 0, replaces the constant in tests.
 	rebuildRangeBytes uint64
-	// Tests lower maxBaseFileCount.
-	maxBaseFileCount int
+	// Tests lower these thresholds.
+	maxBaseFileCount, maxCollectedCount, sweepRate int
+	stagedFileBytes                                uint64
 }
 
 func (o *Options) setDefaults() {
@@ -82,6 +83,9 @@ func (o *Options) setDefaults() {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.blobRewriteAge = cmp.Or(o.blobRewriteAge, 30*time.Second)
 	o.maxBaseFileCount = cmp.Or(o.maxBaseFileCount, defaultMaxBaseFileCount)
+	o.maxCollectedCount = cmp.Or(o.maxCollectedCount, maxCollectedCount)
+	o.sweepRate = cmp.Or(o.sweepRate, sweepRate)
+	o.stagedFileBytes = cmp.Or(o.stagedFileBytes, stagedFileBytes)
 	o.receiptWindow = cmp.Or(o.receiptWindow, change.ReceiptWindow)
 }
 

@@ -154,7 +154,8 @@ func (s *stager) closeLog() error {
 }
 
 func (s *stager) addKeys(kind byte, body []byte) error {
-	if s.writer == nil || s.writerKind != kind || s.writer.Raw().EstimatedSize() >= stagedFileBytes {
+	maxFileBytes := s.table.engine.options.stagedFileBytes
+	if s.writer == nil || s.writerKind != kind || s.writer.Raw().EstimatedSize() >= maxFileBytes {
 		if err := errors.Join(s.closeWriter(), s.createWriter(kind)); err != nil {
 			return err
 		}

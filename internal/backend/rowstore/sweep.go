@@ -34,7 +34,7 @@ func (c *collector) sweepBaseRows(current *view) (bool, error) {
 		return true, err
 	}
 	var keys [][]byte
-	for isValid := iterator.First(); isValid && len(keys) < sweepRate; isValid = iterator.Next() {
+	for isValid := iterator.First(); isValid && len(keys) < c.engine.options.sweepRate; isValid = iterator.Next() {
 		keys = append(keys, bytes.Clone(iterator.Key()[livePrefixBytes:]))
 	}
 	if c.sweepKey = nil; iterator.Valid() {
