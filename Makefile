@@ -4,7 +4,7 @@ RELEASE := tablesplit-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 PACKAGES ?= ./...
 LINTER := .tools/golangci-lint-v2.15.0
 
-.PHONY: build test lint demo release fixture clean
+.PHONY: build test test-short lint demo release fixture clean
 
 build:
 	go build -ldflags '$(LDFLAGS)' -o bin/tablesplit ./cmd/tablesplit
@@ -12,6 +12,11 @@ build:
 # Many tests start whole clusters, so a package gets 4 cores to itself, and runs at most 8 tests at once.
 test:
 	go test -p $$(( ($$(nproc) + 3) / 4 )) -parallel $$(( $$(nproc) < 8 ? $$(nproc) : 8 )) -timeout 60m $(TESTFLAGS) $(PACKAGES)
+
+# The packages that need no server or cluster, without the two that take over a minute.
+test-short:
+	go test $(TESTFLAGS) $$(go list ./client/... ./internal/... ./pgroute/... | \
+		grep -Ev '/(backend/postgres|backend/opensearch|cluster/replication|harness/simulation)$$')
 
 lint: $(LINTER)
 	go build ./...
