@@ -13,6 +13,7 @@
   `TestRestoredSequencesPassTheirCheckpoints` shows it. It costs two small statements per shard and minute.
 - **Gap in the second fix:** A model that reviewed it restored a shard from after its cutover, and the checkpoint was
   ignored. Any lost commits now count: `TestSequencesPassTheirCheckpointsAfterLostCommits`.
+- **Third fix:** [Blocks](../sequence-blocks.md) for large sequences, whether or not a peer shows a loss.
 - **Left:** A sequence that advances by more than the margin after its last checkpoint, as by `setval` or while no splitter
   runs: `TestKnownBugValuesBeyondTheCheckpointAndMarginAreReissued`.
 - **Why no fix is possible:** Cut a write side off from tablesplit and its peer, let it issue any number of values, and restore

@@ -95,6 +95,15 @@ func (c *Cluster) Close() error {
 	return nil
 }
 
+// listLogTables returns the source and the shards. Total must not be nil.
+func (c *Cluster) listLogTables() []*logTable {
+	stores := []*logTable{c.Total.logTable}
+	for _, shard := range c.Shards {
+		stores = append(stores, shard.logTable)
+	}
+	return stores
+}
+
 // ListShardStores returns Shards for change.NewTopology.
 func (c *Cluster) ListShardStores() []change.Store {
 	stores := make([]change.Store, len(c.Shards))

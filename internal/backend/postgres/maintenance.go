@@ -9,14 +9,13 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/rowapi"
-	"github.com/tablesplit/tablesplit/internal/backend/postgres/seqrange"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/stats"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
-const collectionInterval = time.Minute
+const collectionInterval, sequenceInterval = time.Minute, time.Minute
 
 // CollectGarbageContinuously runs CollectGarbage on every store until ctx ends.
 func (c *Cluster) CollectGarbageContinuously(ctx context.Context, tombstoneAge time.Duration) {
@@ -37,8 +36,19 @@ func (c *Cluster) CollectGarbageContinuously(ctx context.Context, tombstoneAge t
 			if store == c.base.Total {
 				tabledef.RelaxedConstraints{Store: store}.InvalidateOrLog(storeContext)
 			}
-			if err := seqrange.SaveSequenceCheckpoints(storeContext, store); err != nil && ctx.Err() == nil {
-				c.logger.Warn("cannot save the sequences' values on the other side", "store", store.Name, "error", err)
+			cancel()
+		}
+	}
+}
+
+// SaveSequenceValuesContinuously records how far the sequences of the source and the shards are, until ctx ends.
+func (c *Cluster) SaveSequenceValuesContinuously(ctx context.Context) {
+	stores := c.listLogTables()
+	for wait.Sleep(ctx, sequenceInterval) {
+		for _, store := range stores {
+			storeContext, cancel := context.WithTimeout(ctx, sequenceInterval)
+			if err := store.confirmer.SaveSequenceValues(storeContext); err != nil && ctx.Err() == nil {
+				c.logger.Warn("cannot save the sequences' values", "store", store.base.Name, "error", err)
 			}
 			cancel()
 		}

@@ -1,12 +1,11 @@
 package postgres
 
-import (
-	"context"
+import "context"
 
-	"github.com/tablesplit/tablesplit/internal/backend/postgres/seqrange"
-)
-
-// SaveSequenceCheckpoints is a step of CollectGarbageContinuously.
+// SaveSequenceCheckpoints is a step of SaveSequenceValuesContinuously.
 func SaveSequenceCheckpoints(ctx context.Context, store Store) error {
-	return seqrange.SaveSequenceCheckpoints(ctx, store.getTable().base)
+	if source, isSource := store.(*Source); isSource {
+		return source.confirmer.SaveSequenceValues(ctx)
+	}
+	return store.(*Shard).confirmer.SaveSequenceValues(ctx)
 }

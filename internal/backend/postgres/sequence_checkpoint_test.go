@@ -1,10 +1,16 @@
 package postgres_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 )
 
 // checkValuesAreReissued lets a write side issue 3/4 of each sequence's values, restores it from before that, and
@@ -63,4 +69,72 @@ func TestKnownBugValuesBeyondTheCheckpointAndMarginAreReissued(t *testing.T) {
 	if !checkValuesAreReissued(t, true, true, false) {
 		t.Fatal("every sequence is above its issued values: make this a regular test, and remove the known issue")
 	}
+}
+
+// storeRecords stands in for the controller.
+type storeRecords struct {
+	mutex   sync.Mutex
+	records map[string]lifecycle.StoreRecord
+}
+
+func (r *storeRecords) RaiseStore(_ context.Context, name string, record lifecycle.StoreRecord) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.records[name] = r.records[name].Merge(record)
+	return nil
+}
+
+func (r *storeRecords) ReadStores(context.Context) (map[string]lifecycle.StoreRecord, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.records), nil
+}
+
+// The streams are stopped and the transactions roll back, so no other table has a trace of the values.
+func TestBigintSequenceIssuesNoValueTwiceAfterRestoresOfOneBackup(t *testing.T) {
+	t.Parallel()
+	s := &twoServerSplit{sourceServer: newPrivateServer(t), shardServer: newPrivateServer(t)}
+	s.split = newSource(t, s.sourceServer, sequencesSetup).openStores(s.shardServer, "orders", "account_id")
+	record := &epochRecord{epochs: map[int]uint32{}}
+	s.total.SetEpochRecord(record)
+	s.total.SetStoreRecords(&storeRecords{records: map[string]lifecycle.StoreRecord{}})
+	s.start().handOff(true)
+	s.stopStreams()
+	s.createBackup(s.shardServer)
+	backup := s.shardServer.Directory + ".old"
+	s.runCommand("mv", backup, backup+".kept")
+	var highest int64
+	for round := range 4 {
+		var first int64
+		s.waitUntil(func() error {
+			if _, err := s.stores[1].GetState(s.ctx); err != nil {
+				return err
+			}
+			query := fmt.Sprintf("SELECT nextval('orders_id_seq') WHERE %s.check_key('%d')", s.getMetadata(), findShardKey(0, 0))
+			return s.shards[0].QueryRow(s.ctx, query).Scan(&first)
+		})
+		if first <= highest {
+			t.Fatalf("after %d restores the sequence is at %d, and had issued the values through %d", round, first, highest)
+		}
+		highest = first + 1e9
+		s.exec(s.shards[0], fmt.Sprintf("SELECT setval('orders_id_seq', %d)", highest))
+		if round == 2 {
+			requireNoError(t, s.sourceServer.stop(syscall.SIGQUIT))
+		}
+		s.runCommand("cp", "-a", backup+".kept", backup)
+		s.startOldCopy(s.shardServer)
+	}
+}
+
+func TestRestartKeepsASequenceWithinItsPartition(t *testing.T) {
+	t.Parallel()
+	s := &twoServerSplit{sourceServer: newPrivateServer(t), shardServer: newPrivateServer(t)}
+	s.split = newSource(t, s.sourceServer, `CREATE TABLE orders (id bigserial PRIMARY KEY, account_id int NOT NULL) PARTITION BY RANGE (id);
+		CREATE TABLE orders_low PARTITION OF orders FOR VALUES FROM (0) TO (1000000);
+		CREATE TABLE orders_high PARTITION OF orders FOR VALUES FROM (4503599627370496) TO (MAXVALUE)`).
+		openStores(s.shardServer, "orders", "account_id")
+	s.start().handOff(true)
+	s.handOff(false)
+	requireNoError(t, errors.Join(s.sourceServer.stop(syscall.SIGINT), s.sourceServer.start()))
+	s.waitForSQLState(s.source, "INSERT INTO orders (account_id) VALUES (1)", "")
 }

@@ -87,10 +87,7 @@ func (c *Cluster) Register(server *rpc.Server) {
 // Otherwise a cutover's first writes would wait for every shard to connect and read its catalog at once.
 func (c *Cluster) KeepConnectionsWarm(ctx context.Context) {
 	const interval = 2 * time.Second
-	stores := []*logTable{c.Total.logTable}
-	for _, shard := range c.Shards {
-		stores = append(stores, shard.logTable)
-	}
+	stores := c.listLogTables()
 	for wait.Sleep(ctx, interval) {
 		for _, store := range stores {
 			storeContext, cancel := context.WithTimeout(ctx, interval)

@@ -49,6 +49,14 @@ func (s *Source) SetEpochRecord(record recovery.EpochRecord) {
 	}
 }
 
+// SetStoreRecords is SetEpochRecord for the records of the stores' databases and sequences.
+func (s *Source) SetStoreRecords(records recovery.StoreRecords) {
+	s.confirmer.Witness.Stores = records
+	for _, shardWitness := range s.shardWitnesses {
+		shardWitness.Stores = records
+	}
+}
+
 // SetSplitReader gives the source access to the controller's current state. Call it before any other method.
 func (s *Source) SetSplitReader(readSplit func(context.Context) (*lifecycle.Split, error)) {
 	s.confirmer.Witness.ReadSplit = readSplit

@@ -37,13 +37,14 @@ type Command struct {
 	SetTotalDifference *bool `json:"set_total_difference,omitempty"`
 
 	// AssignLeases maps leases to their new nodes.
-	AssignLeases map[string]string   `json:"assign_leases,omitempty"`
-	RegisterNode *config.Node        `json:"register_node,omitempty"`
-	Drain        *admin.DrainRequest `json:"drain,omitempty"`
-	SetGroups    map[uint32][]string `json:"set_groups,omitempty"`
-	SetWeights   *Weights            `json:"set_weights,omitempty"`
-	SetLagStarts *LagStarts          `json:"set_lag_starts,omitempty"`
-	RaiseEpochs  map[int]uint32      `json:"raise_epochs,omitempty"`
+	AssignLeases map[string]string                `json:"assign_leases,omitempty"`
+	RegisterNode *config.Node                     `json:"register_node,omitempty"`
+	Drain        *admin.DrainRequest              `json:"drain,omitempty"`
+	SetGroups    map[uint32][]string              `json:"set_groups,omitempty"`
+	SetWeights   *Weights                         `json:"set_weights,omitempty"`
+	SetLagStarts *LagStarts                       `json:"set_lag_starts,omitempty"`
+	RaiseEpochs  map[int]uint32                   `json:"raise_epochs,omitempty"`
+	RaiseStores  map[string]lifecycle.StoreRecord `json:"raise_stores,omitempty"`
 	// SetTotalChanges needs cluster version 3.
 	SetTotalChanges map[int]change.Version `json:"set_total_changes,omitempty"`
 }
@@ -114,6 +115,7 @@ func (c *Command) apply(previous *State) (*State, error) {
 	if c.SetTotalChanges != nil {
 		state.TotalChanges = c.SetTotalChanges
 	}
+	c.applyStoreRecords(state)
 	maps.Copy(state.Groups, c.SetGroups)
 	state.Epochs, _ = raiseEpochs(state.Epochs, c.RaiseEpochs)
 	return state, nil

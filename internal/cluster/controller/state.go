@@ -42,6 +42,8 @@ type State struct {
 	// Epochs has the highest epoch that each PostgreSQL shard, or shard of a finished split, may have reached, where that
 	// is known. The map is immutable.
 	Epochs map[int]uint32 `json:"epochs,omitempty"`
+	// Stores has the record of each PostgreSQL store with a log, by its name. The map is immutable.
+	Stores map[string]lifecycle.StoreRecord `json:"stores,omitempty"`
 	// TotalChanges has a recent change.Recovery.LastChange of each shard in a finished split's total table.
 	// The map is immutable, and needs cluster version 3.
 	TotalChanges map[int]change.Version `json:"total_changes,omitempty"`

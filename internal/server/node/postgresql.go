@@ -41,6 +41,7 @@ func (n *node) startPostgreSQL() (err error) {
 	n.closers = append(n.closers, n.postgres.Close)
 	if n.postgres.Total != nil {
 		n.postgres.Total.SetEpochRecord(n.controller)
+		n.postgres.Total.SetStoreRecords(n.controller)
 		n.postgres.Total.SetSplitReader(readSplit)
 	}
 	if servesRows {
@@ -77,6 +78,7 @@ func (n *node) attachPostgreSQL(topology *change.Topology) splitter.Hooks {
 	hooks.Migrator = n.postgres.NewMigrator()
 	if total := n.postgres.Total; total != nil {
 		n.startLoop(func(ctx context.Context) { total.ReconcileWithSinksContinuously(ctx, topology) })
+		n.startLoop(n.postgres.SaveSequenceValuesContinuously)
 		n.startLoop(total.AnswerCatchUpTicketsContinuously)
 		hooks.BeforeHandoff = func(ctx context.Context) { total.ReconcileWithSinks(ctx, topology) }
 		hooks.RenewClaim = func(ctx context.Context) error { return total.RenewClaim(ctx, n.listAddresses()) }

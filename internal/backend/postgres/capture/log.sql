@@ -172,6 +172,7 @@ $body$;
 -- Marks the ownership of shards as current.
 CREATE OR REPLACE FUNCTION {meta}.confirm_shards(shards int[], incarnation text) RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
+  PERFORM {meta}.accept_database();
   -- The marker makes the reader send each sink a batch, which one that has to rejoin rejects.
   PERFORM {meta}.append_marker(2, '') FROM {meta}.store WHERE has_had_slot OR EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
   DELETE FROM {meta}.flag WHERE name IN ('uncompared', 'needs choice');

@@ -74,6 +74,9 @@ func (r *ReplicationSlot) connectForSlot(ctx context.Context, use func(*pgx.Conn
 			if err := refuseRetired(ctx, s, connection); err != nil {
 				return err
 			}
+			if err := RefuseOtherDatabase(ctx, s, connection); err != nil {
+				return err
+			}
 			return use(connection, bound)
 		})
 	})
@@ -272,4 +275,13 @@ func refuseRetired(ctx context.Context, s *meta.Store, connection *pgx.Conn) err
 		return err
 	}
 	return failure.New(failure.Halted, "%s is retired, and has no change log: stop the tablesplit nodes", s.Name)
+}
+
+// RefuseOtherDatabase returns Halted for a database that is closed, or is not the store's own. It must have no slot.
+func RefuseOtherDatabase(ctx context.Context, s *meta.Store, connection *pgx.Conn) error {
+	var conflict *string
+	if err := connection.QueryRow(ctx, s.Expand("SELECT {meta}.find_database_conflict()")).Scan(&conflict); conflict == nil {
+		return err
+	}
+	return failure.New(failure.Halted, "%s: %s", s.Name, *conflict)
 }

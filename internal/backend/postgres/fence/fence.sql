@@ -51,6 +51,7 @@ BEGIN
     RAISE 'table % is not the write side of shard %', {table_literal}, checked_shard
       USING ERRCODE = 'TS001', HINT = 'Send the write to the other side of the split.';
   ELSIF owner.confirmed_incarnation <> {meta}.get_incarnation() THEN
+    PERFORM {meta}.check_database();
     IF (SELECT has_fence FROM {meta}.store) THEN
       RAISE 'the database was restarted or restored, and tablesplit has not yet confirmed that table % is the write side of shard %',
         {table_literal}, checked_shard USING ERRCODE = 'TS002', HINT = 'Retry the transaction. The confirmation needs a splitter or a gateway.';

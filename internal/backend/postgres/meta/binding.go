@@ -67,7 +67,7 @@ func (s *Store) Expand(statement string, pairs ...string) string {
 	slotName := "('" + s.Metadata + "_' || (SELECT oid FROM pg_database WHERE datname = current_database()))"
 	return strings.NewReplacer(append(pairs, "{meta}", s.Metadata, "{slot_name}", slotName, "{lock_class}", fmt.Sprint(s.GetLockClass()),
 		"{drain_lock}", fmt.Sprint(drainLock), "{commit_lock}", fmt.Sprint(CommitLock),
-		"{first_shard_lock}", fmt.Sprint(firstShardLock))...).Replace(statement)
+		"{slot_lock}", fmt.Sprint(SlotLock), "{first_shard_lock}", fmt.Sprint(firstShardLock))...).Replace(statement)
 }
 
 // binder loads a store's bindings, and caches them until the schema or the table's definition changes.

@@ -37,6 +37,11 @@ type OwnershipConfirmer struct {
 	Witness, SourceWitness *Witness
 	// Uninstall removes a shard of an earlier split.
 	Uninstall func(context.Context) error
+
+	// blocks belongs to ConfirmContinuously.
+	blocks takenBlocks
+	// addressedStores has, as its keys, the stores whose address this process has recorded.
+	addressedStores sync.Map
 }
 
 func (o *OwnershipConfirmer) ConfirmContinuously() {
@@ -104,6 +109,11 @@ func (o *OwnershipConfirmer) confirmOwnership(ctx context.Context) (isConfirmed 
 			}
 		}
 	})
+	records, recordErr := o.Witness.readStores(ctx)
+	record := records[o.Store.Name]
+	if err := o.checkDatabase(ctx, confirmations, record.Database); err != nil {
+		return false, err
+	}
 	// The peers' answers are valid only for the shards that were unconfirmed and unchanged the whole time.
 	after, err := ReadHistories(ctx, o.Store, meta.IsUnconfirmedCondition)
 	if err != nil {
@@ -128,7 +138,18 @@ func (o *OwnershipConfirmer) confirmOwnership(ctx context.Context) (isConfirmed 
 		}
 		return c.err != nil
 	})
-	return false, errors.Join(err, o.commitConfirmations(ctx, confirmations))
+	if len(confirmations) == 0 {
+		return false, err
+	}
+	planner := sequencePlanner{confirmer: o, confirmations: confirmations, record: record, hasRecord: recordErr == nil}
+	sequenceSkips, commitErr := planner.planSkips(ctx)
+	if commitErr == nil {
+		commitErr = o.commitConfirmations(ctx, confirmations, sequenceSkips)
+	}
+	if commitErr == nil && recordErr == nil {
+		_ = o.recordDatabase(ctx, o.Store, record.Database) // ReconcileWithSinks repeats it.
+	}
+	return false, errors.Join(err, commitErr)
 }
 
 // reconcileWithPeer decides which store owns the shard, and changes the peer so that no message in flight can overturn that.
@@ -198,16 +219,11 @@ func (o *OwnershipConfirmer) changePeer(
 	})
 }
 
-func (o *OwnershipConfirmer) commitConfirmations(ctx context.Context, confirmations []confirmation) error {
+func (o *OwnershipConfirmer) commitConfirmations(
+	ctx context.Context, confirmations []confirmation, sequenceSkips []*pgx.QueuedQuery,
+) error {
 	s := o.Store
-	if len(confirmations) == 0 {
-		return nil
-	}
-	sequenceSkips, err := planSequenceSkips(ctx, s, confirmations)
-	if err != nil {
-		return err
-	}
-	err = s.Binder.ConnectMetadata(ctx, s.Pools.Sink, s.States.NewUpdate(ctx, s.Shards, true, func(t *meta.Transaction) error {
+	err := s.Binder.ConnectMetadata(ctx, s.Pools.Sink, s.States.NewUpdate(ctx, s.Shards, true, func(t *meta.Transaction) error {
 		var shards []int
 		var sinkCursor uint64
 		hasLostCommits := false

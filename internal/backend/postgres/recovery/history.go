@@ -9,6 +9,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 )
 
 // shardHistory is how far one store's history of a shard reaches.
@@ -28,6 +29,7 @@ type shardHistory struct {
 	createdAt int64
 	// legacyID identifies a shard that an earlier release created, or is empty. The total table has it in legacy_shard.
 	legacyID string
+	database lifecycle.Database
 }
 
 func (h *shardHistory) hasFlag(flag meta.StoreFlag) bool { return slices.Contains(h.flags, flag) }
@@ -53,8 +55,9 @@ func ReadHistories(
 		rows, _ := connection.Query(ctx, s.Expand(`SELECT shard, encoded, released_fence, {meta}.get_last_position(),
 			coalesce(lower(jump), 0), coalesce(upper(jump), 0), {meta}.get_incarnation(), (SELECT has_fence FROM {meta}.store),
 			`+meta.IsUnconfirmedCondition+`, ARRAY(SELECT name FROM {meta}.flag),
-			coalesce((SELECT created_at FROM {meta}.shard_creation c WHERE c.shard = state.shard), 0), `+legacyIDColumn+`
-			FROM {meta}.ownership JOIN {meta}.state USING (shard), {meta}.log_head WHERE `+condition), arguments...)
+			coalesce((SELECT created_at FROM {meta}.shard_creation c WHERE c.shard = state.shard), 0), `+legacyIDColumn+`,
+			database_id, generation, address
+			FROM {meta}.ownership JOIN {meta}.state USING (shard), {meta}.log_head, {meta}.database_identity WHERE `+condition), arguments...)
 		histories, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (shardHistory, error) {
 			return scanHistory(s, row)
 		})
@@ -66,7 +69,8 @@ func ReadHistories(
 func scanHistory(s *meta.Store, row pgx.CollectableRow) (history shardHistory, err error) {
 	var encoded []byte
 	if err := row.Scan(&history.Shard, &encoded, &history.releasedFence, &history.head, &history.jumpStart, &history.jumpEnd, &history.incarnation, &history.hasFence,
-		&history.isUnconfirmed, &history.flags, &history.createdAt, &history.legacyID); err != nil {
+		&history.isUnconfirmed, &history.flags, &history.createdAt, &history.legacyID,
+		&history.database.ID, &history.database.Generation, &history.database.Address); err != nil {
 		return history, err
 	}
 	state, err := s.States.DecodeShardState(history.Shard, encoded)

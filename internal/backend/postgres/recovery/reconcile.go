@@ -66,6 +66,8 @@ func (o *OwnershipConfirmer) reconcileWithin(ctx context.Context, topology *chan
 	}
 	reads.Wait()
 	o.Witness.recordOwners(ctx, stores, histories)
+	// This comes last, because it waits for the controller.
+	defer o.recordDatabases(ctx, stores, histories)
 	recordLegacyShards(ctx, s, histories[0], slices.Concat(histories[1:]...))
 	o.closeIfHandoffIsLost(ctx, histories[0], slices.Concat(histories[1:]...))
 	for i, store := range stores {

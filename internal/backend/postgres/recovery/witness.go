@@ -18,10 +18,19 @@ type EpochRecord interface {
 	ReadEpochs(ctx context.Context) (map[int]uint32, error)
 }
 
+// StoreRecords durably keeps, outside PostgreSQL, a record for each store of the running split, by the store's name.
+type StoreRecords interface {
+	// RaiseStore applies lifecycle.StoreRecord.Merge.
+	RaiseStore(ctx context.Context, name string, record lifecycle.StoreRecord) error
+	// ReadStores returns records that are at least as new as the call.
+	ReadStores(ctx context.Context) (map[string]lifecycle.StoreRecord, error)
+}
+
 // Witness confirms a restarted owner whose peer is down (R18). Each handoff raises the record before its fence, so an
 // owner whose epoch is the recorded one has lost no Release.
 type Witness struct {
 	Record EpochRecord
+	Stores StoreRecords
 	// ReadSplit is nil in a shard.
 	ReadSplit func(context.Context) (*lifecycle.Split, error)
 }
@@ -82,6 +91,24 @@ func (w Witness) raiseEpochs(ctx context.Context, epochs map[int]uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, meta.PeerTimeout)
 	defer cancel()
 	return w.Record.RaiseEpochs(ctx, epochs)
+}
+
+func (w Witness) readStores(ctx context.Context) (map[string]lifecycle.StoreRecord, error) {
+	if w.Stores == nil {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, meta.PeerTimeout)
+	defer cancel()
+	return w.Stores.ReadStores(ctx)
+}
+
+func (w Witness) raiseStore(ctx context.Context, s *meta.Store, record lifecycle.StoreRecord) error {
+	if w.Stores == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, meta.PeerTimeout)
+	defer cancel()
+	return w.Stores.RaiseStore(ctx, s.Name, record)
 }
 
 // confirmsOwner reports whether the store with the given log is still the owner that it was before its server started.

@@ -10,25 +10,12 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 )
 
-// postgres.SaveSequenceCheckpoints saves the last value of each sequence of s in its peers, where it outlasts a restore of s.
-func SaveSequenceCheckpoints(ctx context.Context, s *meta.Store) error {
-	if !s.HasLog() {
-		return nil
-	}
-	sequences, err := ReadSequences(ctx, s)
-	if len(sequences) == 0 {
-		return err
-	}
+// SaveCheckpoints saves the last value of each of sequences, which are those of s, in peers.
+func SaveCheckpoints(ctx context.Context, s *meta.Store, sequences []pgddl.Sequence, peers []*meta.Store) error {
 	var columnNames []string
 	var lastValues []int64
 	for _, sequence := range sequences {
 		columnNames, lastValues = append(columnNames, sequence.Column.Name), append(lastValues, sequence.LastValue)
-	}
-	var peers []*meta.Store
-	for _, shard := range s.Shards {
-		if peer := s.Peers.GetPeer(shard); peer != nil {
-			peers = append(peers, peer)
-		}
 	}
 	return meta.ForEachStore(peers, func(_ int, peer *meta.Store) error {
 		return useCheckpoints(ctx, peer, func(connection *pgx.Conn) error {

@@ -28,7 +28,11 @@ func Retire(ctx context.Context, c *meta.Cluster) error {
 			if err != nil {
 				return err
 			}
-			return requireFinished(append(parts, store.States.NewState())[0])
+			if err := requireFinished(append(parts, store.States.NewState())[0]); err != nil {
+				return err
+			}
+			// The slot to drop would be in the shard's own database.
+			return capture.RefuseOtherDatabase(ctx, store, connection)
 		})
 	})
 	retire := func(_ int, store *meta.Store) error {

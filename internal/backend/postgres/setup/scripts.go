@@ -14,6 +14,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/fence"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/migrate"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/recovery"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/rowapi"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/snapshot"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
@@ -62,7 +63,7 @@ func buildMigrationScript(appliedNames []string) string {
 func buildFunctionScript(s *meta.Store) string {
 	script := meta.LifecycleScript + strings.Join(sharedScripts, "")
 	if s.HasLog() {
-		script += capture.LogScript + fence.ConditionScript + fence.FenceScript
+		script += recovery.DatabaseScript + capture.LogScript + fence.ConditionScript + fence.FenceScript
 	}
 	return buildRevisionUpdate(functionScriptName) + script + meta.PrivilegesScript
 }
