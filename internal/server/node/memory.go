@@ -81,7 +81,8 @@ func hasRowStore(self *config.Node) bool {
 // The collector would then run without pause, and slow the node just when it has a backlog to work off.
 // GOGC and GOMEMLIMIT take precedence.
 func (n *node) limitHeap(ctx context.Context) {
-	if os.Getenv("GOGC") == "" {
+	// A proxy's memory is its clients' stacks and buffers, whose size the garbage should not multiply.
+	if os.Getenv("GOGC") == "" && !isProxyOnly(n.self) {
 		debug.SetGCPercent(gcPercent)
 	}
 	for os.Getenv("GOMEMLIMIT") == "" {

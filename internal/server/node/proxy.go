@@ -16,6 +16,11 @@ import (
 // proxyDrainTimeout is how long a stopping proxy waits for its clients' transactions.
 const proxyDrainTimeout = 10 * time.Second
 
+// isProxyOnly reports whether a node is a proxy without a store or a splitter.
+func isProxyOnly(self *config.Node) bool {
+	return self.HasRole(config.RoleProxy) && self.CountMemoryShares() == 0
+}
+
 // startProxy serves SQL clients on a node with that role.
 func (n *node) startProxy() error {
 	if !n.self.HasRole(config.RoleProxy) {

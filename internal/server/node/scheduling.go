@@ -45,7 +45,7 @@ const (
 // configureScheduling favors the nodes that the application's writes wait for.
 func (n *node) configureScheduling() {
 	// A proxy carries the application's statements, and never waits for a disk.
-	if n.self.HasRole(config.RoleProxy) && n.self.CountMemoryShares() == 0 {
+	if isProxyOnly(n.self) {
 		return
 	}
 	neighbors := n.listNeighbors()

@@ -21,12 +21,8 @@ var fenceCodes = []string{"TS001", "TS002", "TS004"}
 // admitStatement decides whether a statement runs, and where. If it does, the session then has a server connection
 // that is ready for it. If it does not, it has been answered. arguments is the end of its Bind, if it has one.
 func (s *session) admitStatement(messageType byte, statement *sqltext.Statement, arguments []byte) (bool, error) {
-	if err := s.checkOwnership(); err != nil {
+	if isCurrent, err := s.requireCurrentSource(messageType, statement); !isCurrent {
 		return false, err
-	}
-	if s.isSourceStale && statement.Flags&sqltext.MayUseTables != 0 {
-		s.proxy.metrics.refusedStatementCount.Add(1)
-		return false, s.refuse(messageType, errSourceIsStale)
 	}
 	if err := s.recordEffects(statement, arguments); err != nil {
 		return false, err
@@ -41,6 +37,18 @@ func (s *session) admitStatement(messageType byte, statement *sqltext.Statement,
 		return false, err
 	}
 	return !s.isSkipping(), nil
+}
+
+// requireCurrentSource refuses a statement that could read old rows.
+func (s *session) requireCurrentSource(messageType byte, statement *sqltext.Statement) (isCurrent bool, err error) {
+	if err := s.checkOwnership(); err != nil {
+		return false, err
+	}
+	if s.isSourceStale && statement.Flags&sqltext.MayUseTables != 0 {
+		s.proxy.metrics.refusedStatementCount.Add(1)
+		return false, s.refuse(messageType, errSourceIsStale)
+	}
+	return true, nil
 }
 
 // checkOwnership must precede each message that can take a snapshot. Above read committed that snapshot serves the
@@ -107,9 +115,12 @@ func (s *session) recordEffects(statement *sqltext.Statement, arguments []byte) 
 	return nil
 }
 
-// translateFenceError changes the code of a fence's error in place, because only a router can act on it.
-func translateFenceError(body []byte) {
-	if code := pgwire.FindErrorField(body, 'C'); slices.Contains(fenceCodes, string(code)) {
+// translateError changes the code of an error that one server would not have raised, in place.
+func (s *session) translateError(body []byte) {
+	const undefinedSequenceValue = "55000"
+	code, sequences := pgwire.FindErrorField(body, 'C'), &s.state.sequences
+	if slices.Contains(fenceCodes, string(code)) ||
+		string(code) == undefinedSequenceValue && sequences.isRead && sequences.mayBeLost {
 		copy(code, pgwire.StatementRefused)
 	}
 }

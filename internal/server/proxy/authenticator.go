@@ -35,9 +35,8 @@ type identity struct {
 	key   pool.Key
 	// parameters is what the server reports to a new connection.
 	parameters []pgwire.Parameter
-	// hasCheckedPassword is false if the server trusts the proxy's host to name the role.
-	hasCheckedPassword bool
-	isUnixSocket       bool
+	// These are as in upstream.Connection.
+	hasCheckedPassword, isTrusted bool
 }
 
 func (i *identity) listParameters(applicationName string) []pgwire.Parameter {
@@ -97,11 +96,11 @@ func (a *authenticator) authenticate(client net.Conn, request startupRequest) (*
 		return nil, pgwire.NewError(pgwire.CannotConnectNow, "the proxy cannot query the source; its log has the cause")
 	}
 	login := upstream.Login{User: request.user, Parameters: request.parameters}
-	// A login without a password shows what the server requires. Over a Unix socket, peer looks like trust.
+	// A login without a password shows what the server requires.
 	trusted, err := a.logInToServer(login, role)
 	isLocal := isLoopback(client.RemoteAddr())
 	switch {
-	case err == nil && isLocal && !trusted.isUnixSocket:
+	case err == nil && isLocal && trusted.isTrusted:
 		return trusted, nil
 	case err != nil && !errors.Is(err, upstream.ErrPasswordRequired) && isLocal:
 		return nil, err
@@ -183,7 +182,7 @@ func (a *authenticator) openFirstConnection(login upstream.Login, key string) (*
 	}
 	opened := &identity{
 		login: login, key: unique.Make(key), parameters: slices.Clone(connection.Parameters),
-		hasCheckedPassword: connection.HasCheckedPassword, isUnixSocket: connection.Host.Network == "unix",
+		hasCheckedPassword: connection.HasCheckedPassword, isTrusted: connection.IsTrusted,
 	}
 	spare := database.pool.AcquireSpare(opened.key)
 	if spare == nil {
@@ -195,6 +194,6 @@ func (a *authenticator) openFirstConnection(login upstream.Login, key string) (*
 	if err := database.adopt(spare, connection); err != nil {
 		return nil, err
 	}
-	database.pool.Release(spare)
+	database.pool.Release(spare, false)
 	return opened, nil
 }

@@ -139,7 +139,7 @@ func (s *session) handleError(server *serverConnection, head *request, frame pgw
 	}
 	from, refusal := head.origin, head.refusal
 	if from == forReset {
-		// The server skips the client's messages. The caller closes the connection before a later batch can commit.
+		// The server skips the client's batch, and no later one has been sent.
 		failure := pgwire.DecodeError(body)
 		failure.Message = "the proxy cannot restore the session's settings: " + failure.Message
 		return false, failure
@@ -154,7 +154,7 @@ func (s *session) handleError(server *serverConnection, head *request, frame pgw
 	case refusal != nil:
 		server.replies = pgwire.AppendError(server.replies, pgwire.SeverityError, refusal)
 	case from != forQuery:
-		translateFenceError(body)
+		s.translateError(body)
 		return true, nil
 	}
 	return false, nil

@@ -1,6 +1,9 @@
 package proxy
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
@@ -13,7 +16,7 @@ var errResultTypeChanged = &pgconn.PgError{
 	Routine: "RevalidateCachedQuery",
 }
 
-// unknownStatement stands for a name that no Parse has defined. SQL's PREPARE may have.
+// unknownStatement stands for an ordinary portal, and for a name that only SQL's PREPARE can have defined.
 var unknownStatement = &sqltext.Statement{Effects: sqltext.Effects{Flags: sqltext.MayUseTables}}
 
 // awaitStatementChanges returns once it is known what a name stands for.
@@ -41,7 +44,9 @@ func (s *session) handleParse(frame pgwire.Frame) error {
 	if err := s.checkOwnership(); err != nil {
 		return err
 	}
+	s.waiter.MayOverflow = s.server == nil && s.reader.IsSyncNext()
 	server, err := s.acquireServer()
+	s.waiter.MayOverflow = false
 	if err != nil || s.isSkipping() {
 		return err
 	}
@@ -60,13 +65,13 @@ func (s *session) handleParse(frame pgwire.Frame) error {
 	}
 	created := &clientStatement{
 		name: string(name), key: statementKey{text: statement.Text, parameterTypes: string(parameterTypes)},
-		text: statement, settingsHash: s.state.getSettingsHash(),
+		text: statement,
 	}
 	if err := s.statements.checkRoom(created); err != nil {
 		return s.refuse(frame.Type, err)
 	}
 	s.statements.add(created)
-	server.prepare(created, fromClient, s.state.getSettingsHash())
+	server.prepare(created, fromClient, s.state.getSettingsHash(statement))
 	return nil
 }
 
@@ -105,8 +110,12 @@ func (s *session) handleExecute(frame pgwire.Frame) error {
 	if fields.IsInvalid || len(fields.Rest) > 0 || frame.IsPartial {
 		return newFormatError(frame)
 	}
-	statement := s.statements.portals[string(portal)]
-	if err := s.forward(frame, request{text: statement}); err != nil || statement == nil {
+	// A command such as CALL or COPY takes its snapshot only now.
+	statement := cmp.Or(s.statements.portals[string(portal)], unknownStatement)
+	if isCurrent, err := s.requireCurrentSource(frame.Type, statement); !isCurrent {
+		return err
+	}
+	if err := s.forward(frame, request{text: statement}); err != nil {
 		return err
 	}
 	return s.awaitProtocolChange(statement)
@@ -190,7 +199,7 @@ func (s *session) resolveStatement(name []byte) (serverName string, isUsable boo
 		}
 	}
 	// DDL may have changed the result since the client's Parse. The statement must then not run, so this waits.
-	prepared := server.prepare(statement, forClient, s.state.getSettingsHash())
+	prepared := server.prepare(statement, forClient, s.state.getSettingsHash(statement.text))
 	if err := s.awaitReplies(); err != nil || s.isSkipping() {
 		return "", false, err
 	}
@@ -218,7 +227,7 @@ func (s *session) prepareAliases(messageType byte, statement *sqltext.Statement)
 			server.prepareAlias(name, emptyStatementKey, from)
 		}
 	}
-	for _, name := range statement.ExecutedNames {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(statement.ExecutedNames))) {
 		if executed := s.statements.named[name]; executed != nil {
 			server.prepareAlias(name, executed.getResolvedKey(), from)
 		}

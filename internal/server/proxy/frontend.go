@@ -9,9 +9,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 )
 
-// maxRequestCount limits the unanswered requests of a pipeline. The server answers some messages only at a Flush.
-const maxRequestCount = 16 << 10
-
 // processMessages forwards what the client has sent, with one write.
 func (s *session) processMessages() (isClientWaiting bool, err error) {
 	s.mutex.Lock()
@@ -70,7 +67,7 @@ func (s *session) handleMessage(frame pgwire.Frame) error {
 	default:
 		return pgwire.NewError(pgwire.ProtocolViolation, "invalid frontend message type %d", frame.Type)
 	}
-	if s.server != nil && s.server.requests.getLength() >= maxRequestCount || s.statements.isDeallocating {
+	if s.server != nil && s.server.needsReplies() || s.statements.isDeallocating {
 		s.statements.isDeallocating = false
 		if err := s.awaitReplies(); err != nil {
 			return err

@@ -92,6 +92,16 @@ func TestWaitQueueIsBounded(t *testing.T) {
 	f.requireCode(f.tryExec(f.connect(), "SELECT 1"), pgwire.TooManyConnections)
 }
 
+func TestStatementIsPreparedWhileTheCallerHoldsEveryConnection(t *testing.T) {
+	f := newFixture(t)
+	holder, other := f.connect(), f.connect()
+	f.exec(holder, "BEGIN")
+	must(other.Prepare(f.ctx, "one", "SELECT 1"))
+	f.waitForBusyCount(1)
+	f.exec(holder, "COMMIT")
+	f.exec(other, "one")
+}
+
 func TestClientThatNeverReadsIsDisconnected(t *testing.T) {
 	f := newFixture(t, func(options *Options) { options.Limits.ClientWriteTimeout = 200 * time.Millisecond })
 	other, stalled := f.connect(), f.hijack(f.connect())

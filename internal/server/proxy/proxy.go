@@ -112,6 +112,10 @@ func New(options Options) (*Proxy, error) {
 	p.goroutines.Go(func() {
 		for wait.Sleep(ctx, sweepInterval) {
 			p.database.pool.Sweep()
+			if p.database.pool.GetStatistics().BusyCount > 0 {
+				// This finds a new primary while every session waits for one that does not answer.
+				p.source.Ownership.StartCheck()
+			}
 		}
 	})
 	return p, nil
@@ -193,6 +197,7 @@ func (p *Proxy) disconnectClients() {
 		session.mutex.Unlock()
 	}
 	p.database.closeOtherHosts("")
+	p.source.Interrupt()
 	// The sessions get this long to send their error.
 	deadline := time.Now().Add(100 * time.Millisecond)
 	for _, connection := range connections {

@@ -31,7 +31,7 @@ type request struct {
 	commandCount int
 	// refusal replaces the error of a request that is made to fail.
 	refusal error
-	// text is set for a Query, and for an Execute whose replies the next message must wait for.
+	// text is set for a Query and an Execute.
 	text *sqltext.Statement
 	// deallocatedCount is the number of text.DeallocatedNames that are done.
 	deallocatedCount int

@@ -63,6 +63,7 @@ func appendCall(output []byte, statementName string, arguments ...string) []byte
 func (s *session) sendReset() {
 	server := s.server
 	server.hasUnnamedStatement = false
+	s.state.sequences.recordReset()
 	reset := request{messageType: pgwire.Execute, origin: forReset, commandCount: 2 + s.state.replayCount}
 	if server.lastOwner == nil && s.state.replayCount == 0 {
 		return

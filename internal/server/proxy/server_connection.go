@@ -12,6 +12,8 @@ const (
 	serverBufferLength = 32 << 10
 	// maxRetainedLength limits an output buffer between uses.
 	maxRetainedLength = 128 << 10
+	// maxRequestCount limits the unanswered requests of a pipeline. The server answers some only at a Flush.
+	maxRequestCount = 16 << 10
 	// maxDescriptionLength exceeds that of 65,535 parameters, and of 1,664 columns.
 	maxDescriptionLength = 1 << 20
 )
@@ -154,6 +156,12 @@ func (c *serverConnection) expect(added request) {
 func (c *serverConnection) sendSync(from origin) {
 	c.output = pgwire.AppendHeader(c.output, pgwire.Sync, 0)
 	c.expect(request{messageType: pgwire.Sync, origin: from})
+}
+
+// needsReplies reports whether the next request has to wait for those before it. A failed reset stops only one batch.
+func (c *serverConnection) needsReplies() bool {
+	head := c.requests.getHead()
+	return head != nil && (c.requests.getLength() >= maxRequestCount || head.origin == forReset && !c.isBatchOpen)
 }
 
 // isIdle reports whether the server has answered everything, and is outside a transaction.

@@ -5,16 +5,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 )
-
-// sequenceHoldTime is how long a session that has written keeps its server connection for a currval or lastval.
-const sequenceHoldTime = time.Second
 
 // sessionState is what a session has beyond its transactions and prepared statements.
 //
@@ -40,11 +36,9 @@ type sessionState struct {
 	// isPinned is the last probe's result. isPinnedForLife needs no further probes.
 	isPinned, isPinnedForLife bool
 
-	// These apply to the current transaction.
-	hasChangedCatalog, mayHaveWritten bool
-	// sequenceHoldEnd is when sequenceTimer releases the connection.
-	sequenceHoldEnd time.Time
-	sequenceTimer   *time.Timer
+	// hasChangedCatalog applies to the current transaction.
+	hasChangedCatalog bool
+	sequences         sequenceState
 }
 
 func (s *sessionState) initialize(applicationName string) {
@@ -66,9 +60,10 @@ func (s *sessionState) setSettings(settings []pgwire.Parameter) {
 	}
 }
 
-// getSettingsHash returns a hash that matches no other while the settings are unknown.
-func (s *sessionState) getSettingsHash() uint64 {
-	if s.needsProbe || s.probe.isRunning || s.isPinnedForLife {
+// getSettingsHash returns a hash that matches no other while the settings are unknown, or if they do not
+// determine the result of a Parse.
+func (s *sessionState) getSettingsHash(statement *sqltext.Statement) uint64 {
+	if s.needsProbe || s.probe.isRunning || s.isPinnedForLife || statement.Flags&sqltext.MayNameCurrentTime != 0 {
 		return rand.Uint64()
 	}
 	return s.settingsHash
@@ -94,16 +89,13 @@ func (s *session) addEffects(effects sqltext.Effects) {
 		state.customSettings.Add(sqltext.Effects{CustomSettings: effects.CustomSettings})
 	}
 	flags := effects.Flags | state.customSettings.Flags
-	if flags&sqltext.ReadsSequenceState != 0 {
-		s.proxy.database.hasSequenceReaders.Store(true)
-	}
-	if flags&(sqltext.PinsSession|sqltext.ReadsSequenceState) != 0 {
+	s.recordSequenceUse(flags)
+	if flags&sqltext.PinsSession != 0 {
 		state.pinForLife()
 	}
 	state.needsProbe = state.needsProbe || state.retriesProbe || flags&sqltext.MayChangeSession != 0
 	state.retriesProbe = false
 	state.hasChangedCatalog = state.hasChangedCatalog || flags&sqltext.ChangesCatalog != 0
-	state.mayHaveWritten = state.mayHaveWritten || flags&sqltext.MayWrite != 0
 }
 
 // finishTransaction runs before the client learns that a transaction has ended.
@@ -114,24 +106,4 @@ func (s *session) finishTransaction() {
 		// The DDL may belong to a later transaction of the pipeline.
 		s.state.hasChangedCatalog = s.server.requests.getLength() > 0
 	}
-}
-
-// keepsSequenceState reports whether an idle session keeps its connection because it may call currval or lastval next.
-// That applies only once some client has called one, which then pins its own session.
-func (s *session) keepsSequenceState() bool {
-	state := &s.state
-	mayHaveWritten := state.mayHaveWritten
-	state.mayHaveWritten = false
-	if !s.proxy.database.hasSequenceReaders.Load() {
-		return false
-	}
-	if !mayHaveWritten {
-		return time.Now().Before(state.sequenceHoldEnd)
-	}
-	state.sequenceHoldEnd = time.Now().Add(sequenceHoldTime)
-	if state.sequenceTimer == nil {
-		state.sequenceTimer = time.AfterFunc(sequenceHoldTime, s.recheckIdle)
-	}
-	state.sequenceTimer.Reset(sequenceHoldTime)
-	return true
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -57,7 +58,14 @@ func TestRevokedRoleEndsSessionBeforeItsStatementRuns(t *testing.T) {
 	f.exec(first, "CREATE TABLE items (id int)", "SET ROLE "+role)
 	f.exec(second, "SELECT 1")
 	f.exec(f.admin, "REVOKE "+role+" FROM "+f.user)
-	f.requireCode(f.tryExec(first, "INSERT INTO items VALUES (1)"), "42501")
+	pipeline := f.hijack(first).Frontend
+	for _, sql := range []string{"INSERT INTO items VALUES (1)", "ROLLBACK", "INSERT INTO items VALUES (2)"} {
+		for _, message := range append(newUnnamed(sql), syncMessage...) {
+			pipeline.Send(message)
+		}
+	}
+	f.requireNoError(pipeline.Flush())
+	f.requireFatal(pipeline, "42501")
 	f.requireValue(second, "SELECT count(*) FROM items", "0")
 }
 
@@ -204,15 +212,36 @@ func TestNotificationArrivesAfterCommit(t *testing.T) {
 }
 
 func TestLastvalIsTheSessionsOwn(t *testing.T) {
-	f := newFixture(t, withPoolSize(4))
-	first := f.connect()
+	f := newFixture(t, withPoolSize(3))
+	first, second := f.connect(), f.connect()
 	f.exec(first, "CREATE TABLE items (id serial)", "INSERT INTO items DEFAULT VALUES")
-	f.requireValue(first, "SELECT lastval()", "1")
-	second, third := f.connect(), f.connect()
+	f.waitForBusyCount(0)
 	f.exec(second, "INSERT INTO items DEFAULT VALUES")
-	f.exec(third, "SELECT 1")
-	f.requireValue(second, "SELECT currval('items_id_seq')", "2")
 	f.requireValue(first, "SELECT lastval()", "1")
+	f.requireValue(second, "SELECT currval('items_id_seq')", "2")
+}
+
+func TestLostLastvalIsRefused(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.connect(), f.connect()
+	f.exec(first, "CREATE TABLE items (id serial)", "INSERT INTO items DEFAULT VALUES")
+	// A value from the same transaction pins nothing.
+	f.requireValue(second, "INSERT INTO items DEFAULT VALUES; SELECT lastval()", "2")
+	f.requireCode(f.tryExec(first, "SELECT lastval()"), "TS005")
+}
+
+func TestStatementWithCurrentTimeIsNotShared(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.connect(), f.connect()
+	readTime := func(connection *pgx.Conn) (parseTime time.Time) {
+		f.requireNoError(connection.QueryRow(f.ctx, "SELECT 'now'::timestamptz").Scan(&parseTime))
+		return parseTime
+	}
+	expected := readTime(first)
+	readTime(second)
+	if actual := readTime(first); !actual.Equal(expected) {
+		t.Fatalf("got %s, expected the time of the session's own Parse, %s", actual, expected)
+	}
 }
 
 func TestConcurrentSessionsKeepTheirOwnState(t *testing.T) {

@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"hash/maphash"
-	"strconv"
 	"strings"
 	"unique"
 
@@ -17,6 +16,7 @@ const (
 	// The limits of a session's named statements, and of those that a server connection keeps prepared.
 	maxClientStatementBytes                          = 64 << 20
 	maxServerStatementCount, maxServerStatementBytes = 500, 4 << 20
+	maxPortalCount                                   = 1000
 	clientStatementOverheadBytes                     = 512
 )
 
@@ -24,8 +24,13 @@ var hashSeed = maphash.MakeSeed()
 
 func isReservedName(name string) bool { return strings.HasPrefix(name, reservedPrefix) }
 
-// statementKey is the content of a Parse. parameterTypes is encoded, with its count.
-type statementKey struct{ text, parameterTypes string }
+// statementKey is the content of a Parse, and the settings by which that resolves literals such as timestamps.
+type statementKey struct {
+	text string
+	// parameterTypes is encoded, with its count.
+	parameterTypes string
+	settingsHash   uint64
+}
 
 // emptyStatementKey only occupies a name. Its Parse cannot fail, not even in a failed transaction.
 var emptyStatementKey = statementKey{parameterTypes: "\x00\x00"}
@@ -58,9 +63,8 @@ type clientStatement struct {
 	name string
 	key  statementKey
 	text *sqltext.Statement
-	// shape and settingsHash are as of the client's Parse.
-	shape        statementShape
-	settingsHash uint64
+	// shape is as of the client's Parse.
+	shape statementShape
 }
 
 // getResolvedKey returns the Parse that repeats the statement, with the parameter types that the server chose then.
@@ -87,7 +91,7 @@ type clientStatements struct {
 	namedBytes int
 	// unnamed lasts beyond its transaction, as for a driver that describes it in one round trip and binds it in the next.
 	unnamed unnamedStatement
-	// portals has those whose Execute needs awaitProtocolChange.
+	// portals has those whose Execute differs from that of unknownStatement.
 	portals map[string]*sqltext.Statement
 	// isDeallocating makes the next message wait until it is known which statements remain.
 	isDeallocating             bool
@@ -150,102 +154,15 @@ func (s *clientStatements) findText(name []byte) *sqltext.Statement {
 }
 
 func (s *clientStatements) recordPortal(portal []byte, statement *sqltext.Statement) {
-	if statement.Flags&(sqltext.MayCopy|sqltext.Deallocates) == 0 {
+	if statement.Flags&(sqltext.MayUseTables|sqltext.MayCopy|sqltext.Deallocates) == sqltext.MayUseTables {
 		delete(s.portals, string(portal))
 		return
 	}
 	if s.portals == nil {
 		s.portals = map[string]*sqltext.Statement{}
 	}
+	if len(s.portals) >= maxPortalCount {
+		clear(s.portals)
+	}
 	s.portals[string(portal)] = statement
-}
-
-// serverStatement is prepared on a server connection, and serves each client statement with its key, shape and
-// settings. Literals such as timestamps are resolved by the settings at the Parse.
-type serverStatement struct {
-	name         string
-	shape        statementShape
-	settingsHash uint64
-	// verifiedFor may use it in any case: it was prepared for that one.
-	verifiedFor *clientStatement
-	lastUse     uint64
-}
-
-// serverStatements is a server connection's LRU cache.
-type serverStatements struct {
-	entries   map[statementKey]*serverStatement
-	textBytes int
-	// clock counts uses, and so also gives unique names.
-	clock uint64
-	// obsoleteNames are closed before the next Parse.
-	obsoleteNames []string
-}
-
-func (s *serverStatements) find(statement *clientStatement) *serverStatement {
-	entry := s.entries[statement.key]
-	if entry == nil || entry.verifiedFor != statement &&
-		(!entry.shape.isKnown || entry.shape != statement.shape || entry.settingsHash != statement.settingsHash) {
-		return nil
-	}
-	s.clock++
-	entry.lastUse = s.clock
-	return entry
-}
-
-func (s *serverStatements) evict(key statementKey) {
-	if entry := s.entries[key]; entry != nil {
-		delete(s.entries, key)
-		s.textBytes -= len(key.text)
-		s.obsoleteNames = append(s.obsoleteNames, entry.name)
-	}
-}
-
-func (s *serverStatements) add(key statementKey) *serverStatement {
-	s.evict(key)
-	for len(s.entries) >= maxServerStatementCount || s.textBytes > maxServerStatementBytes {
-		oldestKey, oldestUse := statementKey{}, s.clock+1
-		for key, entry := range s.entries {
-			if entry.lastUse < oldestUse {
-				oldestKey, oldestUse = key, entry.lastUse
-			}
-		}
-		s.evict(oldestKey)
-	}
-	if s.entries == nil {
-		s.entries = map[statementKey]*serverStatement{}
-	}
-	s.clock++
-	entry := &serverStatement{name: reservedPrefix + strconv.FormatUint(s.clock, 10), lastUse: s.clock}
-	s.entries[key] = entry
-	s.textBytes += len(key.text)
-	return entry
-}
-
-// prepare sends a statement under a new name, and asks for its shape.
-func (c *serverConnection) prepare(statement *clientStatement, from origin, settingsHash uint64) *serverStatement {
-	entry := c.statements.add(statement.key)
-	entry.settingsHash = settingsHash
-	for _, name := range c.statements.obsoleteNames {
-		c.output = pgwire.AppendStatementMessage(c.output, pgwire.Close, name)
-		c.expect(request{messageType: pgwire.Close, origin: forClient, prepared: &serverStatement{name: name}})
-	}
-	c.statements.obsoleteNames = nil
-	var created *clientStatement
-	if from == fromClient {
-		created, entry.verifiedFor = statement, statement
-	}
-	key := statement.getResolvedKey()
-	c.output = pgwire.AppendParse(c.output, entry.name, key.text, key.parameterTypes)
-	c.expect(request{messageType: pgwire.Parse, origin: from, statement: created, prepared: entry})
-	c.output = pgwire.AppendStatementMessage(c.output, pgwire.Describe, entry.name)
-	c.expect(request{messageType: pgwire.Describe, origin: forClient, statement: created, prepared: entry})
-	return entry
-}
-
-func (c *serverConnection) prepareAlias(name string, key statementKey, from origin) {
-	c.aliases[name] = true
-	c.output = pgwire.AppendStatementMessage(c.output, pgwire.Close, name)
-	c.expect(request{messageType: pgwire.Close, origin: from})
-	c.output = pgwire.AppendParse(c.output, name, key.text, key.parameterTypes)
-	c.expect(request{messageType: pgwire.Parse, origin: from})
 }

@@ -106,6 +106,17 @@ func (r *Reader) takeFrame(frame Frame, length int) Frame {
 	return frame
 }
 
+// IsSyncNext reports whether the input so far continues with a Sync, or with a Describe and a Sync.
+func (r *Reader) IsSyncNext() bool {
+	fields := Fields{Rest: r.buffer[r.start:r.end]}
+	header := fields.ReadBytes(HeaderLength)
+	if header != nil && header[0] == Describe {
+		fields.ReadBytes(int(binary.BigEndian.Uint32(header[1:])) - 4)
+		header = fields.ReadBytes(HeaderLength)
+	}
+	return r.remainingLength == 0 && header != nil && header[0] == Sync
+}
+
 // IsInMessage reports whether the input so far ends within a message.
 func (r *Reader) IsInMessage() bool { return r.remainingLength > 0 || r.start < r.end }
 

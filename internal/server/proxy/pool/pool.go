@@ -2,7 +2,6 @@
 package pool
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -13,12 +12,8 @@ import (
 // connection goes to the first waiter with its key, so a waiter is overtaken for at most this long.
 const minAgeForReplacement = 250 * time.Millisecond
 
-// The errors of Acquire.
-var (
-	ErrQueueFull = errors.New("the wait queue is full")
-	ErrTimeout   = errors.New("the wait timed out")
-	ErrCanceled  = errors.New("the wait was canceled")
-)
+// reservationSweepCount is the number of calls of Sweep that end a reservation.
+const reservationSweepCount = 2
 
 // Key identifies the connections that are interchangeable: those of one role with the same startup parameters.
 type Key = unique.Handle[string]
@@ -32,21 +27,18 @@ type Connection interface {
 // Slot is the right to have one connection open. The session that has acquired a new one sets Connection.
 type Slot[C Connection] struct {
 	Connection C
+	// ID is unique in the pool, and not 0.
+	ID uint64
 	// IsNew means that the Slot has no Connection yet.
 	IsNew bool
 
-	key                Key
-	createdAt          time.Time
-	isIdle, isRemoved  bool
-	idleSweepCountdown int
-}
-
-// Waiter is a session's entry in the queue. It is reused, so that a wait allocates nothing.
-type Waiter[C Connection] struct {
-	key Key
-	// granted receives nil for a cancel.
-	granted chan *Slot[C]
-	timer   *time.Timer
+	key               Key
+	createdAt         time.Time
+	isIdle, isRemoved bool
+	// isReserved means that the last session would lose state if another one took the slot.
+	isReserved bool
+	// idleSweepCount is the number of calls of Sweep since the release.
+	idleSweepCount int
 }
 
 // Options bounds a Pool.
@@ -63,6 +55,7 @@ type Pool[C Connection] struct {
 	mutex     sync.Mutex
 	options   Options
 	slotCount int
+	lastID    uint64
 	// idle is in the order of release.
 	idle    []*Slot[C]
 	waiters []*Waiter[C]
@@ -71,16 +64,12 @@ type Pool[C Connection] struct {
 // New returns an empty Pool.
 func New[C Connection](options Options) *Pool[C] { return &Pool[C]{options: options} }
 
-// Acquire returns preferred if that is idle, or else another idle slot of key, or else a new one. If the pool is
-// exhausted, it queues waiter and returns nil, and the caller must then call Wait.
-func (p *Pool[C]) Acquire(key Key, preferred *Slot[C], waiter *Waiter[C]) (*Slot[C], error) {
+// Acquire returns the slot with preferredID if that is idle, or else another idle slot of key, or else a new one.
+// If the pool is exhausted, it queues waiter and returns nil, and the caller must then call Wait.
+func (p *Pool[C]) Acquire(key Key, preferredID uint64, waiter *Waiter[C]) (*Slot[C], error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if preferred != nil && preferred.isIdle {
-		return p.takeIdle(slices.Index(p.idle, preferred)), nil
-	}
-	// The slot that has been idle longest is the least likely to be preferred by another session.
-	if index := slices.IndexFunc(p.idle, func(slot *Slot[C]) bool { return slot.key == key }); index >= 0 {
+	if index := p.chooseIdle(key, preferredID); index >= 0 {
 		return p.takeIdle(index), nil
 	}
 	for p.slotCount >= p.options.Size && len(p.idle) > 0 {
@@ -100,43 +89,41 @@ func (p *Pool[C]) Acquire(key Key, preferred *Slot[C], waiter *Waiter[C]) (*Slot
 	return nil, nil
 }
 
-// Wait returns the slot of a waiter that Acquire has queued.
-func (p *Pool[C]) Wait(waiter *Waiter[C]) (*Slot[C], error) {
-	waiter.timer.Reset(p.options.WaitTimeout)
-	defer waiter.timer.Stop()
-	var slot *Slot[C]
-	err := ErrCanceled
-	select {
-	case slot = <-waiter.granted:
-	case <-waiter.timer.C:
-		p.Cancel(waiter)
-		slot, err = <-waiter.granted, ErrTimeout
+// chooseIdle returns an index in idle, or -1. The slot that has been idle longest is the least likely to be preferred
+// by another session. A reserved one is taken only if no connection can be added.
+func (p *Pool[C]) chooseIdle(key Key, preferredID uint64) int {
+	freeIndex, reservedIndex := -1, -1
+	for index, slot := range slices.Backward(p.idle) {
+		switch {
+		case slot.key != key:
+		case slot.ID == preferredID:
+			return index
+		case slot.isReserved:
+			reservedIndex = index
+		default:
+			freeIndex = index
+		}
 	}
-	if slot == nil {
-		return nil, err
+	if freeIndex < 0 && p.slotCount >= p.options.Size {
+		return reservedIndex
 	}
-	return slot, nil
+	return freeIndex
 }
 
-// Cancel ends the Wait of a waiter, if it is in the queue.
-func (p *Pool[C]) Cancel(waiter *Waiter[C]) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if index := slices.Index(p.waiters, waiter); index >= 0 {
-		p.grant(index, nil)
-	}
-}
-
-// Release makes an acquired slot's connection available.
-func (p *Pool[C]) Release(slot *Slot[C]) {
+// Release makes an acquired slot's connection available. isReserved keeps it for its session while the pool can grow.
+func (p *Pool[C]) Release(slot *Slot[C], isReserved bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if slot.isRemoved {
 		return
 	}
 	slot.IsNew = false
+	if p.slotCount > p.options.Size {
+		p.retire(slot)
+		return
+	}
 	if len(p.waiters) == 0 {
-		slot.isIdle, slot.idleSweepCountdown = true, p.options.IdleSweepCount
+		slot.isIdle, slot.isReserved, slot.idleSweepCount = true, isReserved, 0
 		p.idle = append(p.idle, slot)
 		return
 	}
@@ -147,6 +134,15 @@ func (p *Pool[C]) Release(slot *Slot[C]) {
 	}
 	p.retire(slot)
 	p.grantFreeSlots()
+}
+
+// EndReservation applies to the slot with the given ID, if it is idle.
+func (p *Pool[C]) EndReservation(id uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := slices.IndexFunc(p.idle, func(slot *Slot[C]) bool { return slot.ID == id }); index >= 0 {
+		p.idle[index].isReserved = false
+	}
 }
 
 // Remove frees the slot of a connection that has ended or could not be opened. Repeating it is harmless.
@@ -180,9 +176,10 @@ func (p *Pool[C]) Sweep() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, slot := range p.idle {
-		slot.idleSweepCountdown--
+		slot.idleSweepCount++
+		slot.isReserved = slot.isReserved && slot.idleSweepCount < reservationSweepCount
 	}
-	for len(p.idle) > 0 && p.idle[0].idleSweepCountdown <= 0 {
+	for len(p.idle) > 0 && p.idle[0].idleSweepCount >= p.options.IdleSweepCount {
 		p.retire(p.takeIdle(0))
 	}
 }
@@ -201,7 +198,8 @@ func (p *Pool[C]) GetStatistics() Statistics {
 
 func (p *Pool[C]) createSlot(key Key) *Slot[C] {
 	p.slotCount++
-	return &Slot[C]{IsNew: true, key: key, createdAt: time.Now()}
+	p.lastID++
+	return &Slot[C]{ID: p.lastID, IsNew: true, key: key, createdAt: time.Now()}
 }
 
 func (p *Pool[C]) takeIdle(index int) *Slot[C] {
@@ -222,7 +220,7 @@ func (p *Pool[C]) grant(index int, slot *Slot[C]) {
 	p.waiters = slices.Delete(p.waiters, index, index+1)
 }
 
-// SetSize changes Options.Size. A pool that is too large shrinks as its connections end.
+// SetSize changes Options.Size. A pool that is too large shrinks as its slots are released.
 func (p *Pool[C]) SetSize(size int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

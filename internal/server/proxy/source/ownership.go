@@ -54,10 +54,13 @@ func (g *OwnershipGuard) HasLease() bool {
 		return false
 	}
 	if due := g.renewalTime.Load(); now > due && g.renewalTime.CompareAndSwap(due, now+int64(fence.LeaseDuration)) {
-		g.reads.requestRead()
+		g.StartCheck()
 	}
 	return true
 }
+
+// StartCheck is Check without waiting for the result.
+func (g *OwnershipGuard) StartCheck() { g.reads.requestRead() }
 
 // Check reports whether the source owned every shard at an instant during the call.
 func (g *OwnershipGuard) Check() (ownsEveryShard bool, err error) { return g.reads.awaitRead() }

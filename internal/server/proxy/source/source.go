@@ -33,9 +33,13 @@ type Options struct {
 
 // Source is safe for concurrent use.
 type Source struct {
-	options        Options
-	pool           *pgxpool.Pool
-	primaryAddress atomic.Value
+	options Options
+	pool    *pgxpool.Pool
+	// primaryStartTime identifies a server, which can have several addresses.
+	primaryStartTime atomic.Int64
+	// lifetime ends at Interrupt.
+	lifetime  context.Context
+	Interrupt context.CancelFunc
 
 	Ownership *OwnershipGuard
 	Catalog   *Catalog
@@ -44,6 +48,7 @@ type Source struct {
 // Open returns a Source without connecting.
 func Open(options Options) (*Source, error) {
 	s := &Source{options: options}
+	s.lifetime, s.Interrupt = context.WithCancel(context.Background())
 	config := options.Database.Copy()
 	config.MaxConns, config.AfterConnect = connectionCount, s.recordPrimary
 	if config.ConnConfig.ConnectTimeout == 0 {
@@ -52,6 +57,8 @@ func Open(options Options) (*Source, error) {
 	for name, value := range map[string]string{
 		"application_name": "tablesplit proxy", "client_encoding": "UTF8", "search_path": "pg_catalog", "jit": "off",
 		"default_transaction_isolation": "read committed",
+		// In a deadlock with DDL of the split, the proxy is the one to give way.
+		"lock_timeout": "50ms",
 	} {
 		config.ConnConfig.RuntimeParams[name] = value
 	}
@@ -64,17 +71,23 @@ func Open(options Options) (*Source, error) {
 }
 
 // Close ends the connections.
-func (s *Source) Close() { s.pool.Close() }
+func (s *Source) Close() {
+	s.Interrupt()
+	s.pool.Close()
+}
 
-func (s *Source) recordPrimary(_ context.Context, connection *pgx.Conn) error {
-	address := connection.PgConn().Conn().RemoteAddr().String()
-	if previous := s.primaryAddress.Swap(address); previous != nil && previous != address {
-		s.options.OnPrimaryChange(address)
+func (s *Source) recordPrimary(ctx context.Context, connection *pgx.Conn) error {
+	var startTime time.Time
+	if err := connection.QueryRow(ctx, "SELECT pg_postmaster_start_time()").Scan(&startTime); err != nil {
+		return err
+	}
+	if previous := s.primaryStartTime.Swap(startTime.UnixMicro()); previous != 0 && previous != startTime.UnixMicro() {
+		s.options.OnPrimaryChange(connection.PgConn().Conn().RemoteAddr().String())
 	}
 	return nil
 }
 
-// runQueries calls run, and once more on a new connection if the first one turns out to be lost.
+// runQueries calls run, and once more on a new connection if the first one turns out to be lost or times out.
 func (s *Source) runQueries(run func(context.Context, *pgx.Conn) error) (err error) {
 	for range 2 {
 		var isLost bool
@@ -87,7 +100,7 @@ func (s *Source) runQueries(run func(context.Context, *pgx.Conn) error) (err err
 }
 
 func (s *Source) runOnce(run func(context.Context, *pgx.Conn) error) (isLost bool, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
+	ctx, cancel := context.WithTimeout(s.lifetime, queryTimeout)
 	defer cancel()
 	connection, err := s.pool.Acquire(ctx)
 	if err != nil {

@@ -43,6 +43,7 @@ type seenName struct {
 // readCode reads commands. A depth above 0 means procedural code, where a command can also follow a keyword.
 func (c *classifier) readCode(text string, depth int) {
 	l := lexer{rest: text}
+	hasDynamicSQL := depth > 0 && strings.Contains(strings.ToLower(text), "execute")
 	var command, previous token
 	for current := l.readToken(); current.kind != endOfText; previous, current = current, l.readToken() {
 		switch {
@@ -61,10 +62,25 @@ func (c *classifier) readCode(text string, depth int) {
 			c.readName(previous, current.text, l)
 		case current.isSymbol("(") && previous.isName():
 			c.statement.CalledNames = c.addName(c.statement.CalledNames, seenName{name: previous.text, isCalled: true})
-		case current.kind == stringLiteral && (depth > 0 || command.isWord("do")) && depth < maxNestingDepth:
+		case current.kind != stringLiteral:
+		case namesCurrentTime(current.text):
+			c.statement.Flags |= MayNameCurrentTime
+		case depth < maxNestingDepth && (command.isWord("do") || hasDynamicSQL && !previous.isSymbol("|")):
+			// A string that is appended to another does not begin a command.
 			c.readCode(current.text, depth+1)
 		}
 	}
+}
+
+func namesCurrentTime(literal string) bool {
+	const maxLength = 32
+	if len(literal) > maxLength {
+		return false
+	}
+	first, _, _ := strings.Cut(strings.TrimSpace(literal), " ")
+	return slices.ContainsFunc([]string{"now", "today", "tomorrow", "yesterday"}, func(name string) bool {
+		return strings.EqualFold(first, name)
+	})
 }
 
 func precedesCommand(previous token) bool {
@@ -104,7 +120,9 @@ func (c *classifier) readCommand(command token, l lexer, depth int) {
 		flags = 0
 	case "set":
 		flags = 0
-		c.readSet(l)
+		if l.rest != "" {
+			c.readSet(l)
+		}
 	case "reset", "listen", "unlisten", "close":
 		flags = MayChangeSession
 	case "discard", "deallocate":
@@ -113,7 +131,9 @@ func (c *classifier) readCommand(command token, l lexer, depth int) {
 	case "prepare":
 		flags |= MayChangeSession
 	case "load":
-		flags |= PinsSession
+		if l.readToken().kind == stringLiteral {
+			flags |= PinsSession
+		}
 	case "copy":
 		flags |= MayCopy | MayWrite
 	case "create", "alter":
@@ -125,7 +145,7 @@ func (c *classifier) readCommand(command token, l lexer, depth int) {
 }
 
 func (c *classifier) readDeallocate(command token, l lexer, depth int) {
-	if depth > 0 {
+	if depth > 0 && command.text == "deallocate" {
 		// The server reports no command tag from which the proxy could tell which statements are gone.
 		c.statement.Flags |= PinsSession
 		return

@@ -1,7 +1,7 @@
 package sqltext
 
 // sessionFlags are the flags that a statement gets from the code that it runs.
-const sessionFlags = MayChangeSession | PinsSession | ReadsSequenceState | MayWrite | ChangesCatalog
+const sessionFlags = MayChangeSession | PinsSession | ReadsSequenceState | MayWrite
 
 // Definition is code in the database that a statement runs by mentioning Name.
 type Definition struct {

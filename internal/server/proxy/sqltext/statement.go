@@ -23,6 +23,8 @@ const (
 	MayCopy
 	// Deallocates means that the text has DEALLOCATE or DISCARD.
 	Deallocates
+	// MayNameCurrentTime means that a literal such as 'today' may get its value when the text is parsed.
+	MayNameCurrentTime
 )
 
 // Effects is what running a text may do to its session.

@@ -43,6 +43,8 @@ type Connection struct {
 	Parameters []pgwire.Parameter
 	// HasCheckedPassword is false if the server has asked for none.
 	HasCheckedPassword bool
+	// IsTrusted means that the server has checked nothing, not even the user of the operating system.
+	IsTrusted bool
 }
 
 func (c *Connection) logIn(login Login, needsBinding bool) error {
@@ -75,8 +77,25 @@ func (c *Connection) logIn(login Login, needsBinding bool) error {
 			if slices.Contains(c.Parameters, pgwire.Parameter{Name: "in_hot_standby", Value: "on"}) {
 				return errors.New("the server is a standby")
 			}
-			return nil
+			return c.detectTrust()
 		}
+	}
+}
+
+// detectTrust tells trust from peer and ident, which ask for no password either.
+func (c *Connection) detectTrust() error {
+	if c.HasCheckedPassword {
+		return nil
+	}
+	if _, err := c.Write(pgwire.AppendEncoded(nil, &pgproto3.Query{String: "SELECT WHERE system_user IS NULL"})); err != nil {
+		return err
+	}
+	for {
+		messageType, _, err := pgwire.ReadLoginMessage(c)
+		if err != nil || messageType == pgwire.ReadyForQuery {
+			return err
+		}
+		c.IsTrusted = c.IsTrusted || messageType == pgwire.DataRow
 	}
 }
 

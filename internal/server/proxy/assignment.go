@@ -1,0 +1,137 @@
+package proxy
+
+import "github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+
+// acquireServer returns the session's server connection. A new one gets the session's state first.
+func (s *session) acquireServer() (*serverConnection, error) {
+	for s.server == nil {
+		if s.isCancelPending {
+			return nil, errCanceled
+		}
+		acquired, err := s.acquireSlot(s.proxy.database)
+		if err != nil {
+			return nil, err
+		}
+		server := acquired.Connection
+		server.owner.Store(s)
+		// The connection's goroutine may have ended before it could see the owner.
+		if server.hasEnded.Load() {
+			server.owner.Store(nil)
+			continue
+		}
+		s.server = server
+		if server.lastOwner != s || s.lastSlotID != acquired.ID {
+			s.sendReset()
+		}
+		server.lastOwner, s.lastSlotID = s, acquired.ID
+	}
+	return s.server, nil
+}
+
+func (s *session) acquireSlot(d *database) (acquired *slot, err error) {
+	acquired, err = d.pool.Acquire(s.identity.key, s.lastSlotID, &s.waiter)
+	if err != nil || acquired != nil && !acquired.IsNew {
+		return acquired, d.explainPoolError(err)
+	}
+	s.mutex.Unlock()
+	if acquired == nil {
+		d.metrics.waitCount.Add(1)
+		acquired, err = d.pool.Wait(&s.waiter)
+	}
+	if err == nil && acquired.IsNew {
+		err = d.fillSlot(acquired, s.identity.login, s.isAbandoningWait)
+	}
+	s.mutex.Lock()
+	if s.failure == nil && !s.isCancelPending {
+		return acquired, d.explainPoolError(err)
+	}
+	if err == nil {
+		d.pool.Release(acquired, false)
+	}
+	if s.failure != nil {
+		return nil, s.failure
+	}
+	return nil, errCanceled
+}
+
+func (s *session) isAbandoningWait() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.failure != nil || s.isCancelPending
+}
+
+// releaseIfIdle returns the server connection to its pool if the transaction is over, and its effects on the session
+// are known and can be replayed. Whoever clears one of the conditions calls it, and holds the mutex.
+func (s *session) releaseIfIdle() {
+	server := s.server
+	isBusy := s.isProcessing || s.isReplying || s.isInRequest || s.isInReply || s.cancelCount > 0
+	if isBusy || s.failure != nil || server != nil && !server.isIdle() {
+		return
+	}
+	s.isSourceStale = false
+	clear(s.statements.portals)
+	s.statements.namedChange, s.statements.unnamedChange = pendingChange{}, pendingChange{}
+	switch {
+	case s.proxy.isDraining.Load():
+		s.fail(errDraining)
+	case server == nil || s.state.isPinnedForLife:
+	case s.state.needsProbe:
+		s.sendProbe()
+	case !s.state.isPinned && !s.keepsSequenceState():
+		s.server = nil
+		server.owner.Store(nil)
+		server.database.pool.Release(server.slot, s.state.sequences.mayExist)
+	}
+}
+
+// abandonServer gives up a connection with an open transaction or with the session's state. The slot stays taken until
+// the backend has ended, so clients that disconnect from blocked statements cannot multiply the backends.
+func (s *session) abandonServer() {
+	server := s.server
+	if server == nil {
+		return
+	}
+	s.server = nil
+	server.owner.Store(nil)
+	if server.isIdle() && !s.isInRequest {
+		server.Retire()
+		return
+	}
+	server.socket.StopWriting()
+}
+
+// flushRequests writes the server connection's output.
+func (s *session) flushRequests() error {
+	server := s.server
+	if server == nil || len(server.output) == 0 {
+		return nil
+	}
+	output := server.output
+	server.output = resetBuffer(output)
+	s.mutex.Unlock()
+	err := server.socket.Write(output)
+	s.mutex.Lock()
+	// The connection's goroutine ends too, and first forwards the server's reason.
+	for err != nil && s.failure == nil {
+		s.changed.Wait()
+	}
+	return s.failure
+}
+
+// awaitReplies returns once the server has answered every request, or has begun to read COPY data.
+func (s *session) awaitReplies() error {
+	server := s.server
+	if server == nil || server.requests.getLength() == 0 {
+		return nil
+	}
+	if server.isBatchOpen {
+		server.output = pgwire.AppendHeader(server.output, pgwire.Flush, 0)
+	}
+	if err := s.flushRequests(); err != nil {
+		return err
+	}
+	for s.failure == nil && server.requests.getLength() > 0 && !server.isCopyingIn {
+		s.changed.Wait()
+	}
+	return s.failure
+}

@@ -1,0 +1,74 @@
+package pool
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+const overflowDelay = 50 * time.Millisecond
+
+// The errors of Acquire and Wait.
+var (
+	ErrQueueFull = errors.New("the wait queue is full")
+	ErrTimeout   = errors.New("the wait timed out")
+	ErrCanceled  = errors.New("the wait was canceled")
+)
+
+// Waiter is a session's entry in the queue. It is reused, so that a wait allocates nothing.
+type Waiter[C Connection] struct {
+	// MayOverflow lets a request that cannot begin a transaction have one slot beyond Size after overflowDelay.
+	// A program such as pgbench prepares statements synchronously, while its other sessions hold every slot.
+	MayOverflow bool
+
+	key Key
+	// granted receives nil for a cancel.
+	granted chan *Slot[C]
+	timer   *time.Timer
+}
+
+// Wait returns the slot of a waiter that Acquire has queued.
+func (p *Pool[C]) Wait(waiter *Waiter[C]) (*Slot[C], error) {
+	defer waiter.timer.Stop()
+	for remaining := p.options.WaitTimeout; remaining > 0; {
+		delay := remaining
+		if waiter.MayOverflow {
+			delay = min(delay, overflowDelay)
+		}
+		waiter.timer.Reset(delay)
+		select {
+		case slot := <-waiter.granted:
+			if slot == nil {
+				return nil, ErrCanceled
+			}
+			return slot, nil
+		case <-waiter.timer.C:
+		}
+		remaining -= delay
+		if waiter.MayOverflow {
+			p.grantOverflow(waiter)
+		}
+	}
+	p.Cancel(waiter)
+	if slot := <-waiter.granted; slot != nil {
+		return slot, nil
+	}
+	return nil, ErrTimeout
+}
+
+func (p *Pool[C]) grantOverflow(waiter *Waiter[C]) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := slices.Index(p.waiters, waiter); index >= 0 && p.slotCount <= p.options.Size {
+		p.grant(index, p.createSlot(waiter.key))
+	}
+}
+
+// Cancel ends the Wait of a waiter, if it is in the queue.
+func (p *Pool[C]) Cancel(waiter *Waiter[C]) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := slices.Index(p.waiters, waiter); index >= 0 {
+		p.grant(index, nil)
+	}
+}

@@ -1,0 +1,94 @@
+package proxy
+
+import (
+	"strconv"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+)
+
+// serverStatement is prepared on a server connection, and serves each client statement with its key and shape.
+type serverStatement struct {
+	name  string
+	shape statementShape
+	// verifiedFor may use it in any case: it was prepared for that one.
+	verifiedFor *clientStatement
+	lastUse     uint64
+}
+
+// serverStatements is a server connection's LRU cache.
+type serverStatements struct {
+	entries   map[statementKey]*serverStatement
+	textBytes int
+	// clock counts uses, and so also gives unique names.
+	clock uint64
+	// obsoleteNames are closed before the next Parse.
+	obsoleteNames []string
+}
+
+func (s *serverStatements) find(statement *clientStatement) *serverStatement {
+	entry := s.entries[statement.key]
+	if entry == nil || entry.verifiedFor != statement && (!entry.shape.isKnown || entry.shape != statement.shape) {
+		return nil
+	}
+	s.clock++
+	entry.lastUse = s.clock
+	return entry
+}
+
+func (s *serverStatements) evict(key statementKey) {
+	if entry := s.entries[key]; entry != nil {
+		delete(s.entries, key)
+		s.textBytes -= len(key.text)
+		s.obsoleteNames = append(s.obsoleteNames, entry.name)
+	}
+}
+
+func (s *serverStatements) add(key statementKey) *serverStatement {
+	s.evict(key)
+	for len(s.entries) >= maxServerStatementCount || s.textBytes > maxServerStatementBytes {
+		oldestKey, oldestUse := statementKey{}, s.clock+1
+		for key, entry := range s.entries {
+			if entry.lastUse < oldestUse {
+				oldestKey, oldestUse = key, entry.lastUse
+			}
+		}
+		s.evict(oldestKey)
+	}
+	if s.entries == nil {
+		s.entries = map[statementKey]*serverStatement{}
+	}
+	s.clock++
+	entry := &serverStatement{name: reservedPrefix + strconv.FormatUint(s.clock, 10), lastUse: s.clock}
+	s.entries[key] = entry
+	s.textBytes += len(key.text)
+	return entry
+}
+
+// prepare sends a statement under a new name, and asks for its shape.
+func (c *serverConnection) prepare(statement *clientStatement, from origin, settingsHash uint64) *serverStatement {
+	statement.key.settingsHash = settingsHash
+	entry := c.statements.add(statement.key)
+	for _, name := range c.statements.obsoleteNames {
+		c.output = pgwire.AppendStatementMessage(c.output, pgwire.Close, name)
+		c.expect(request{messageType: pgwire.Close, origin: forClient, prepared: &serverStatement{name: name}})
+	}
+	c.statements.obsoleteNames = nil
+	var created *clientStatement
+	if from == fromClient {
+		created, entry.verifiedFor = statement, statement
+	}
+	key := statement.getResolvedKey()
+	c.output = pgwire.AppendParse(c.output, entry.name, key.text, key.parameterTypes)
+	c.expect(request{messageType: pgwire.Parse, origin: from, statement: created, prepared: entry})
+	c.output = pgwire.AppendStatementMessage(c.output, pgwire.Describe, entry.name)
+	c.expect(request{messageType: pgwire.Describe, origin: forClient, statement: created, prepared: entry})
+	return entry
+}
+
+func (c *serverConnection) prepareAlias(name string, key statementKey, from origin) {
+	c.aliases[name] = true
+	c.output = pgwire.AppendStatementMessage(c.output, pgwire.Close, name)
+	c.expect(request{messageType: pgwire.Close, origin: from})
+	c.output = pgwire.AppendParse(c.output, name, key.text, key.parameterTypes)
+	c.expect(request{messageType: pgwire.Parse, origin: from})
+}
