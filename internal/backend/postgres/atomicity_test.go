@@ -14,6 +14,8 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/pgroute"
 )
 
 // ledgerRowCount rows of one account are larger than a page, a batch and half of the reader's memory.
@@ -148,4 +150,67 @@ func TestLargeTransactionThatExchangesUniqueValuesIsAppliedInOneCommit(t *testin
 		code = CASE WHEN id < 3000 THEN id ELSE 3000 + $1 - id END`, ledgerRowCount)
 	s.assertConverged()
 	stopChecking()
+}
+
+// truncatedSource has a log of which a reader gets only the first transactions.
+type truncatedSource struct {
+	*postgres.Source
+	// transactionCount is the number of transactions with changes that Tail delivers.
+	transactionCount int
+}
+
+func (s truncatedSource) Tail(ctx context.Context, after uint64, receive func(change.Page) error) error {
+	remainingCount := s.transactionCount
+	return s.Source.Tail(ctx, after, func(page change.Page) error {
+		end := 0
+		for ; remainingCount > 0 && end < len(page.Records); remainingCount-- {
+			end += change.FindTransactionEnd(page.Records[end:])
+		}
+		if remainingCount > 0 {
+			return receive(page)
+		}
+		page.Records, page.Through = page.Records[:end], page.Records[end-1].Position
+		if err := receive(page); err != nil {
+			return err
+		}
+		<-ctx.Done()
+		return ctx.Err()
+	})
+}
+
+// The reader finds the later transaction's row when it looks up the body that the first update of parcel 1 kept.
+func TestTransactionIsWholeAlthoughItsTOASTValuesWereReplaced(t *testing.T) {
+	const summary = "SELECT array_agg(concat_ws(' ', id, status, md5(body)) ORDER BY id) FROM parcels WHERE account_id = 1"
+	for name, test := range map[string]struct {
+		first, later string
+		// isMerged means that the two transactions arrive as one.
+		isMerged bool
+	}{
+		"updated":     {first: "status = 'held'", later: "UPDATE parcels SET status = 'sent', body = build_body(0) WHERE id = 1"},
+		"new body":    {first: "status = 'held'", later: "UPDATE parcels SET body = build_body(0) WHERE id = 1"},
+		"deleted":     {first: "status = 'held'", later: "DELETE FROM parcels WHERE id = 1"},
+		"changed key": {first: "id = id + 100", later: "UPDATE parcels SET status = 'sent' WHERE id = 101", isMerged: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSplit(t, "parcels", "account_id", narrowParcelsSetup+"; UPDATE parcels SET account_id = 1 WHERE id < 4").start()
+			s.waitUntilCaughtUp()
+			s.stopStreams()
+			shard := s.shards[pgroute.ComputeShard("1", shardCount)]
+			before := s.queryText(shard, summary)
+			s.exec(s.source, "UPDATE parcels SET "+test.first+" WHERE account_id = 1")
+			expected := s.queryText(s.source, summary)
+			s.exec(s.source, test.later)
+			if test.isMerged {
+				expected = s.queryText(s.source, summary)
+			}
+			s.topology.Total = truncatedSource{s.total, 1}
+			s.startStreams()
+			s.waitForQuery(shard, "("+summary+")::text <> '"+before+"'", "true")
+			s.assertQuery(shard, summary, expected)
+			s.stopStreams()
+			s.topology.Total = s.total
+			s.startStreams()
+			s.assertConverged()
+		})
+	}
 }

@@ -32,9 +32,12 @@ func TestUpdateDoesNotTakeTheTOASTValueOfALaterTransaction(t *testing.T) {
 	for _, assignment := range []string{"status = 'held'", "body = 'older' || body", "body = 'newer' || build_body(1)"} {
 		s.exec(s.source, "UPDATE parcels SET "+assignment+" WHERE id = 1")
 	}
-	records := s.waitForRecords(s.startTail(start), 2)
+	records := s.waitForRecords(s.startTail(start), 3)
+	if !records[0].IsPartialUpdate() {
+		t.Fatalf("the first update became a record of kind %d, expected a partial update", records[0].Kind)
+	}
 	isNewer := func(record change.Record) bool { return bytes.Contains(record.Value, []byte("newer")) }
-	if index := slices.IndexFunc(records, isNewer); index != 1 || len(records) != 2 {
-		t.Fatalf("record %d of %d is the first with the last body, expected the second of two", index, len(records))
+	if index := slices.IndexFunc(records, isNewer); index != 2 || len(records) != 3 {
+		t.Fatalf("record %d of %d is the first with the last body, expected the last of three", index, len(records))
 	}
 }

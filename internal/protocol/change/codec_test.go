@@ -53,7 +53,7 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 	case *Page:
 		field.IsPartial = false // Only a log and a sink in the reader's process have transactions.
 	case *Record:
-		field.Transaction = 0
+		field.Transaction, field.KeptColumns = 0, nil
 		if field.IsPatch = field.IsPatch && field.Kind == RecordPut; field.IsPatch || field.Kind != RecordPut {
 			field.ChangedColumns = 0
 		}

@@ -47,7 +47,13 @@ type Record struct {
 	// Transaction is equal in the consecutive records of one source transaction, and the same in every replay of the log.
 	// It is 0 for a record that is a transaction by itself. Only an AtomicSink needs it, so Encode omits it (R20).
 	Transaction uint64
+	// KeptColumns, unless empty, makes a RecordReceipt an update of Key whose Value lacks these columns, which kept
+	// their values. A later record has the whole row or its tombstone, so only an AtomicSink needs it. Encode omits it.
+	KeptColumns []int
 }
+
+// IsPartialUpdate reports whether the record has KeptColumns.
+func (r *Record) IsPartialUpdate() bool { return len(r.KeptColumns) > 0 }
 
 // FindTransactionEnd returns the index after the last of records that is in the transaction of the first.
 func FindTransactionEnd(records []Record) int {

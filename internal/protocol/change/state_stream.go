@@ -56,7 +56,7 @@ func (s *State) ApplyBatch(batch *Batch, accept func(*Record)) (BatchResult, err
 			continue
 		}
 		lacksEpoch := record.Version.Epoch > shard.Epoch
-		if record.IsRow() && record.Transaction != 0 && record.Transaction != checkedTransaction {
+		if !record.IsHandoff() && record.Transaction != 0 && record.Transaction != checkedTransaction {
 			lacksEpoch, checkedTransaction = s.lacksTransactionEpoch(batch.Records[i:]), record.Transaction
 		}
 		if lacksEpoch {
@@ -72,11 +72,11 @@ func (s *State) ApplyBatch(batch *Batch, accept func(*Record)) (BatchResult, err
 	return BatchResult{Cursor: cursor.Position}, nil
 }
 
-// lacksTransactionEpoch reports whether the first transaction of records has a row of an epoch that has not begun here.
+// lacksTransactionEpoch reports whether the first transaction of records has a change of an epoch that has not begun here.
 func (s *State) lacksTransactionEpoch(records []Record) bool {
 	for i := range FindTransactionEnd(records) {
 		record := &records[i]
-		if shard := s.FindShard(record.Shard); record.IsRow() && shard != nil && record.Version.Epoch > shard.Epoch {
+		if shard := s.FindShard(record.Shard); !record.IsHandoff() && shard != nil && record.Version.Epoch > shard.Epoch {
 			return true
 		}
 	}

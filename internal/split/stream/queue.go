@@ -66,7 +66,8 @@ func (f *follower) addBufferedBytes(byteCount int) {
 }
 
 func (f *follower) enqueue(record *change.Record) {
-	if f.target.Log == change.NoLog && record.Kind == change.RecordReceipt {
+	if f.target.Log == change.NoLog && record.Kind == change.RecordReceipt &&
+		(f.atomicSink == nil || !record.IsPartialUpdate()) {
 		return
 	}
 	recordBytes := len(record.Key) + len(record.Value) + recordOverheadBytes
@@ -119,11 +120,18 @@ func (f *follower) fitsLastBlock(byteCount int, continuedTransaction uint64) boo
 func encodeQueuedRecord(out *wire.Writer, record *change.Record, transaction uint64) {
 	record.Encode(out)
 	out.Uvarint(transaction)
+	out.Int(len(record.KeptColumns))
+	for _, index := range record.KeptColumns {
+		out.Int(index)
+	}
 }
 
 func decodeQueuedRecord(in *wire.Reader, record *change.Record) {
 	record.Decode(in)
 	record.Transaction = in.Uvarint()
+	for range in.Count(1) {
+		record.KeptColumns = append(record.KeptColumns, int(in.Uvarint()))
+	}
 }
 
 // removeOldestBlock returns nil if the queue is empty. The caller must pass the block to freeBlock.

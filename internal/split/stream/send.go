@@ -185,7 +185,7 @@ func (f *follower) waitForEpoch(ctx context.Context, batch *change.Batch, cursor
 func (f *follower) waitForTransactionEpochs(ctx context.Context, records []change.Record, backoff *backoff) error {
 	awaitedEpochs := map[int]uint32{}
 	for i, record := range records[:change.FindTransactionEnd(records)] {
-		if i > 0 && !record.IsRow() || record.Version.Epoch <= awaitedEpochs[record.Shard] {
+		if i > 0 && record.IsHandoff() || record.Version.Epoch <= awaitedEpochs[record.Shard] {
 			continue
 		}
 		awaitedEpochs[record.Shard] = record.Version.Epoch

@@ -80,9 +80,6 @@ func (k *Sink) applyEachPart(
 			return result, err
 		case result.Cursor < part.Through:
 			return result, errLacksEpoch
-		case !part.IsPartial && w.hasHeldRow && !w.holdsNewValues:
-			// A row that conflicted only with the previous version of a later part's row fits now.
-			return result, w.storeHeldRows(ctx, listLogShards(k.store, part.Log))
 		case !part.IsPartial:
 			return result, nil
 		}
@@ -91,7 +88,6 @@ func (k *Sink) applyEachPart(
 		if err := w.Flush(ctx); err != nil {
 			return result, err
 		}
-		clear(w.PlainKeys)
 		if err := readNextPart(); err != nil {
 			return result, err
 		}

@@ -27,8 +27,9 @@ type rowWriter struct {
 	// checkpoints has each locked shard's checkpoint before the transaction.
 	checkpoints map[int]change.Version
 	writeMode
-	// isStream is true for a log's batch.
-	isStream bool
+	// isStream is true for a log's batch, and stepCount is the number of its calls of storeChanges.
+	isStream  bool
+	stepCount int
 	// hasHeldRow means that the transaction holds a row, and hasChangedBlocker that it may let one be stored.
 	hasHeldRow, hasChangedBlocker bool
 }

@@ -88,40 +88,6 @@ func (k *Sink) Apply(ctx context.Context, batch *change.Batch) (result change.Ba
 	return result, err
 }
 
-// applyBatch advances the state of w's transaction over batch, and stores the accepted records.
-func (k *Sink) applyBatch(ctx context.Context, w *rowWriter, batch *change.Batch) (change.BatchResult, error) {
-	s := k.store
-	w.isStream = true
-	rows := make([]change.Row, 0, len(batch.Records))
-	indexes, receipts := make(map[string]int, len(batch.Records)), meta.ReceiptMap{}
-	result, err := w.State.ApplyBatch(batch, func(record *change.Record) {
-		if receipt, hasReceipt := record.GetReceipt(); hasReceipt && s.HasLog() {
-			receipts.Add(receipt)
-		}
-		if !record.IsRow() {
-			return
-		}
-		row := record.ToRow()
-		w.SetPlain(row.Key, !row.Deleted && !record.Outcome.IsApplied())
-		if index, isRepeated := indexes[string(row.Key)]; isRepeated {
-			rows[index] = row
-		} else {
-			indexes[string(row.Key)], rows = len(rows), append(rows, row)
-		}
-	})
-	if err != nil {
-		return result, err
-	}
-	k.loader.isIncomplete.Store(!w.State.IsComplete())
-	w.QueueReceipts(w.Batch, meta.AbsolutePositions, receipts)
-	if slices.ContainsFunc(rows, func(row change.Row) bool { return w.State.FindShard(row.Shard).Stale }) {
-		if err := k.LostWrites.queueSave(ctx, w.Transaction, rows, false); err != nil {
-			return result, err
-		}
-	}
-	return result, w.storeChanges(ctx, rows)
-}
-
 // Repair implements change.Sink.
 func (k *Sink) Repair(ctx context.Context, patch *change.Patch) error {
 	s := k.store

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -42,12 +43,16 @@ type decoder struct {
 	newerRows  lookupCache
 	// loggedColumns has the types in the last Relation message, by column name.
 	loggedColumns map[string]pglogrepl.RelationMessageColumn
+	// mergeEndLSN is the WAL position before which a commit does not end the pager's transaction. See SetRow.
+	mergeEndLSN pglogrepl.LSN
 
 	// The remaining fields describe the current transaction.
 	commitLSN     pglogrepl.LSN
 	TransactionID uint32
 	kind          byte
 	hasHandoff    bool
+	// isKeyChange means that the last change was an update of a key.
+	isKeyChange bool
 	// requested are the changes of a row API transaction, until its marker assigns their positions.
 	requested []pgtable.Change
 	// uncommitted are the plain SQL changes to a table with a deferrable primary key.
@@ -73,7 +78,7 @@ func (d *decoder) decode(ctx context.Context, data []byte) error {
 	switch message := parsed.(type) {
 	case *pglogrepl.BeginMessage:
 		d.commitLSN, d.TransactionID, d.kind, d.requested = message.FinalLSN, message.Xid, 0, d.requested[:0]
-		d.pages.transaction = uint64(message.FinalLSN)
+		d.pages.transaction = cmp.Or(d.pages.transaction, uint64(message.FinalLSN))
 		d.progress.addCommit(decodedCommit{message.Xid, d.pages.position})
 		return d.provisional.confirmBefore(message.FinalLSN)
 	case *pglogrepl.RelationMessage:
@@ -95,6 +100,10 @@ func (d *decoder) decodeCommit(ctx context.Context) error {
 	err := d.uncommitted.Drain(func(changes []pgtable.Change) error { return d.addPlainChanges(ctx, changes) })
 	if err != nil {
 		return err
+	}
+	// A sink needs a Release before the changes of later epochs, so it cannot apply them in one commit.
+	if d.commitLSN < d.mergeEndLSN && !d.hasHandoff {
+		return nil
 	}
 	d.decodedLSN = d.commitLSN
 	d.pages.commit()
@@ -156,6 +165,7 @@ func (d *decoder) decodeChange(ctx context.Context, data []byte) error {
 		return d.halt("has a change that cannot be read: "+err.Error(), d.store.GetResumeAdvice())
 	}
 	d.provisional.supersede(changes)
+	d.isKeyChange = len(changes) > 1
 	if d.kind == meta.MessageRequests {
 		d.requested = append(d.requested, changes...)
 		return nil
@@ -197,42 +207,61 @@ func (d *decoder) addPlainChanges(ctx context.Context, changes []pgtable.Change)
 	return nil
 }
 
-// SetRow makes record, which takes the position after stride, the put or the delete of row. It leaves record as it is
-// if row lacks values and is not needed: it precedes the tail's start, or a later change has replaced it.
-func (d *decoder) SetRow(ctx context.Context, record *change.Record, row pgtable.Change, stride uint64) (err error) {
-	if len(row.UnchangedColumns) > 0 {
-		if d.pages.position+stride <= d.pages.page.Through {
-			return nil
+// SetRow makes record, which takes the position after stride, the put or the delete of row. If row lacks values and
+// a later change has replaced it, record becomes a partial update, which a complete sink fills from its own row.
+// It stays as it is if row lacks values and precedes the tail's start.
+func (d *decoder) SetRow(ctx context.Context, record *change.Record, row pgtable.Change, stride uint64) error {
+	if len(row.UnchangedColumns) == 0 {
+		record.Kind, record.Key, record.Value = change.RecordPut, row.Key, row.Value
+		if row.IsDelete {
+			record.Kind = change.RecordDelete
 		}
-		stored, isSuperseded, err := toastReader{d.store, d.bound, &d.newerRows}.findUpdatedRow(ctx, row, d.TransactionID)
-		if err != nil {
-			return err
-		}
-		d.lookups.addLookup(isSuperseded, stored.writerID == d.TransactionID)
-		if isSuperseded && stored.epoch != d.Epochs[record.Shard] {
-			return d.dropSlot(ctx, "an update without its TOAST values, of a row that has since had another write side")
-		} else if isSuperseded {
-			if _, isCached := d.newerRows.findRow(row.Key, d.TransactionID); isCached {
-				return nil
-			}
-			d.newerRows.addRow(row.Key, stored)
-			// The later change may be an asynchronous commit, which a crash would lose. This commit flushes it.
-			return d.progress.writeProgress(ctx, readerProgress{})
-		}
-		row.Value = stored.value
-		if stored.writerID != d.TransactionID {
-			position, err := d.pages.findNextPosition(stride)
-			if err != nil {
-				return err
-			}
-			d.provisional.add(row.Key, position, stored.readLSN)
-		}
+		return nil
 	}
-	record.Kind, record.Key, record.Value = change.RecordPut, row.Key, row.Value
-	if row.IsDelete {
-		record.Kind = change.RecordDelete
+	if d.pages.position+stride <= d.pages.page.Through {
+		return nil
 	}
+	stored, isSuperseded, err := toastReader{d.store, d.bound, &d.newerRows}.findUpdatedRow(ctx, row, d.TransactionID)
+	if err != nil {
+		return err
+	}
+	hasOwnWriter := stored.writerID == d.TransactionID
+	d.lookups.addLookup(isSuperseded, hasOwnWriter)
+	if d.isKeyChange && !hasOwnWriter {
+		// No sink has a row with the new key, so the transactions through the row's writer form one.
+		d.mergeEndLSN, d.provisional.needsCommit = max(d.mergeEndLSN, stored.readLSN), true
+	}
+	if isSuperseded {
+		setPartialUpdate(record, row)
+		return d.recordNewerRow(ctx, row.Key, stored, d.Epochs[record.Shard])
+	}
+	record.Kind, record.Key, record.Value = change.RecordPut, row.Key, stored.value
+	if hasOwnWriter {
+		return nil
+	}
+	position, err := d.pages.findNextPosition(stride)
+	if err != nil {
+		return err
+	}
+	d.provisional.add(row, position, stored.readLSN)
 	return nil
+}
+
+func setPartialUpdate(record *change.Record, row pgtable.Change) {
+	record.Kind, record.Key, record.Value, record.KeptColumns = change.RecordReceipt, row.Key, row.Value, row.UnchangedColumns
+}
+
+// recordNewerRow makes sure that the log will deliver stored, which has replaced an update of key in epoch.
+func (d *decoder) recordNewerRow(ctx context.Context, key []byte, stored storedRow, epoch uint32) error {
+	if stored.epoch != epoch {
+		return d.dropSlot(ctx, "an update without its TOAST values, of a row that has since had another write side")
+	}
+	if _, isCached := d.newerRows.findRow(key, d.TransactionID); isCached {
+		return nil
+	}
+	d.newerRows.addRow(key, stored)
+	// The later change may be an asynchronous commit, which a crash would lose. This commit flushes it.
+	return d.progress.writeProgress(ctx, readerProgress{})
 }
 
 func (d *decoder) decodeMarker(ctx context.Context, content []byte) error {

@@ -18,6 +18,8 @@ const maxProvisionalBytes = 128 << 20
 // provisionalRecord is a put whose TOAST values were read from a row with another xmin than the put's transaction.
 type provisionalRecord struct {
 	key string
+	// update is the change as the WAL has it.
+	update pgtable.Change
 	// readLSN is the end of the WAL after the read, and so follows the commit of the row's writer.
 	readLSN      pglogrepl.LSN
 	position     uint64
@@ -43,11 +45,11 @@ type provisionalQueue struct {
 }
 
 // add registers the put that the pager has added at position.
-func (q *provisionalQueue) add(key []byte, position uint64, readLSN pglogrepl.LSN) {
+func (q *provisionalQueue) add(update pgtable.Change, position uint64, readLSN pglogrepl.LSN) {
 	if q.undecided == nil {
 		q.undecided = map[string]*provisionalRecord{}
 	}
-	record := &provisionalRecord{key: string(key), readLSN: readLSN, position: position}
+	record := &provisionalRecord{key: string(update.Key), update: update, readLSN: readLSN, position: position}
 	q.records, q.undecided[record.key], q.needsCommit = append(q.records, record), record, true
 }
 
@@ -115,27 +117,23 @@ func countPageBytes(page change.Page) (byteCount int) {
 func (q *provisionalQueue) emitDecided() error {
 	for len(q.pages) > 0 {
 		page := q.pages[0]
-		superseded, count := map[uint64]bool{}, 0
+		superseded, count := map[uint64]pgtable.Change{}, 0
 		for ; count < len(q.records) && q.records[count].position <= page.Through; count++ {
 			record := q.records[count]
 			if q.undecided[record.key] == record {
 				return nil
 			}
-			superseded[record.position] = record.isSuperseded
+			if record.isSuperseded {
+				superseded[record.position] = record.update
+			}
 		}
 		q.records, q.pages = slices.Delete(q.records, 0, count), slices.Delete(q.pages, 0, 1)
 		q.pageBytes -= countPageBytes(page)
-		kept := page.Records[:0]
-		for _, record := range page.Records {
-			if superseded[record.Position] {
-				if _, hasReceipt := record.GetReceipt(); !hasReceipt {
-					continue
-				}
-				record.Kind, record.Key, record.Value = change.RecordReceipt, nil, nil
+		for i := range page.Records {
+			if update, isSuperseded := superseded[page.Records[i].Position]; isSuperseded {
+				setPartialUpdate(&page.Records[i], update)
 			}
-			kept = append(kept, record)
 		}
-		page.Records = kept
 		if err := q.emit(page); err != nil {
 			return err
 		}

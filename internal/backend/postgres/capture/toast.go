@@ -70,20 +70,13 @@ func (r toastReader) findUpdatedRow(
 	if stored, err = r.readRowAfter(ctx, update.Key, transactionID); err != nil || stored.writerID == 0 {
 		return stored, true, err
 	}
-	cells, err := r.bound.Schema.DecodeCells(nil, update.Key, update.Value)
+	updated, err := r.bound.CopyColumns(update.Key, update.Value, stored.value, update.UnchangedColumns)
 	if err != nil {
 		return stored, false, err
-	}
-	storedCells, err := r.bound.Schema.DecodeCells(nil, update.Key, stored.value)
-	if err != nil {
-		return stored, false, err
-	}
-	for _, index := range update.UnchangedColumns {
-		cells[index] = storedCells[index]
 	}
 	// A subtransaction's id is above that of its transaction.
 	hasLowerID := int32(stored.writerID-transactionID) < 0
-	return stored, hasLowerID || !bytes.Equal(r.bound.Schema.AppendValue(nil, cells), stored.value), nil
+	return stored, hasLowerID || !bytes.Equal(updated, stored.value), nil
 }
 
 // readRowAfter returns a row once a committed transaction is visible.

@@ -67,3 +67,19 @@ func QueryCondition(ctx context.Context, s *Store, query string, arguments ...an
 const isVisibleQuery = `SELECT pg_visible_in_snapshot(
 	(next_id + (($1 - next_id + 2147483648) & 4294967295) - 2147483648)::text::xid8, snapshot)
 	FROM pg_current_snapshot() snapshot, LATERAL (SELECT pg_snapshot_xmax(snapshot)::text::int8) ids(next_id)`
+
+// CopyColumns returns value, which is that of key, with the cells of source in the columns with the given indexes.
+func (b *Binding) CopyColumns(key, value, source []byte, indexes []int) ([]byte, error) {
+	cells, err := b.Schema.DecodeCells(nil, key, value)
+	if err != nil {
+		return nil, err
+	}
+	sourceCells, err := b.Schema.DecodeCells(nil, key, source)
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range indexes {
+		cells[index] = sourceCells[index]
+	}
+	return b.Schema.AppendValue(nil, cells), nil
+}

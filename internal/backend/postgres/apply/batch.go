@@ -1,0 +1,55 @@
+package apply
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+// applyBatch advances the state of w's transaction over batch, and stores the accepted records.
+func (k *Sink) applyBatch(ctx context.Context, w *rowWriter, batch *change.Batch) (change.BatchResult, error) {
+	w.isStream = true
+	changes, receipts := make([]*change.Record, 0, len(batch.Records)), meta.ReceiptMap{}
+	result, err := w.State.ApplyBatch(batch, func(record *change.Record) {
+		if receipt, hasReceipt := record.GetReceipt(); hasReceipt && k.store.HasLog() {
+			receipts.Add(receipt)
+		}
+		if record.IsRow() || record.IsPartialUpdate() {
+			changes = append(changes, record)
+		}
+	})
+	if err != nil {
+		return result, err
+	}
+	k.loader.isIncomplete.Store(!w.State.IsComplete())
+	w.QueueReceipts(w.Batch, meta.AbsolutePositions, receipts)
+	for len(changes) > 0 {
+		rows, count, err := reduceChanges(ctx, w, changes)
+		if err != nil {
+			return result, err
+		}
+		if err := k.storeStreamedRows(ctx, w, rows); err != nil {
+			return result, err
+		}
+		changes = changes[count:]
+	}
+	// A row that conflicted only with the previous version of a row in a later step fits now.
+	if !batch.IsPartial && result.Cursor >= batch.Through && w.stepCount > 1 && w.hasHeldRow && !w.holdsNewValues {
+		return result, w.storeHeldRows(ctx, listLogShards(k.store, batch.Log))
+	}
+	return result, nil
+}
+
+// storeStreamedRows is one step of w's transaction. It keeps no memory for each row.
+func (k *Sink) storeStreamedRows(ctx context.Context, w *rowWriter, rows []change.Row) error {
+	defer clear(w.PlainKeys)
+	w.stepCount++
+	if slices.ContainsFunc(rows, func(row change.Row) bool { return w.State.FindShard(row.Shard).Stale }) {
+		if err := k.LostWrites.queueSave(ctx, w.Transaction, rows, false); err != nil {
+			return err
+		}
+	}
+	return w.storeChanges(ctx, rows)
+}
