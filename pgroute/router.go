@@ -25,8 +25,8 @@ const (
 	CodeFenced = "TS002"
 	// CodeShardKeyChange means that an update changed the shard key after cutover.
 	CodeShardKeyChange = "TS003"
-	// CodeUnrouted means that a statement changed no row, or rows of several shard keys, of a source that is the write
-	// side of only some shards, in a transaction that did not name its shard key. RunTransaction names it.
+	// CodeUnrouted means that the source is the write side of only some shards, and that the transaction has not named
+	// its shard key. RunTransaction and RunBatch name it.
 	CodeUnrouted = "TS004"
 )
 

@@ -22,8 +22,9 @@ var (
 )
 
 // GetLastKnownSide returns the table that the router would try first for shardKey. An INSERT, UPDATE or DELETE can go
-// there without the check's cost, because the fence refuses it on the wrong side. Repeat it with RunBatch after an
-// error with CodeWrongSide, CodeFenced or CodeUnrouted. A SELECT is not refused, and may return old rows.
+// there without the check's cost, because the fence refuses it on the wrong side, and on the source during a partial
+// cutover. Repeat it with RunBatch after an error with CodeWrongSide, CodeFenced or CodeUnrouted.
+// A SELECT is not refused, and may return old rows.
 //
 // The shard of a string such as "042" or an upper-case UUID depends on the column's type. For those it queries the
 // write side, for at most 10 s.

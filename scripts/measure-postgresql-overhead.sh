@@ -18,6 +18,7 @@ shards_per_server="${SHARDS_PER_SERVER:-8}"
 # PREPARED=1 replaces the 300 pooled clients with 32 direct ones that prepare their statements.
 is_prepared="${PREPARED:-0}"
 # ROUTED=1 sends check_key with each statement to the server of the split, as pgroute's RunBatch does.
+# The phase fenced always does, because the source then refuses other writes.
 is_routed="${ROUTED:-0}"
 # This many rows in 10,000 have a TOAST value.
 toast_rate="${TOAST_RATE:-0}"
@@ -171,7 +172,7 @@ metadata="$(run_sql "$source_url" --command "SELECT pubname FROM pg_publication"
 server_urls=("$source_url") account_expressions=("random_zipfian(0, $((account_count - 1)), 1.001)")
 [[ "$phases" != *" streaming "* ]] || measure_server streaming
 tablesplit cutover --shards "$canary_shard" >/dev/null
-[[ "$phases" != *" fenced "* ]] || measure_server fenced
+[[ "$phases" != *" fenced "* ]] || is_routed=1 measure_server fenced
 [[ "$phases" == *" shard "* ]] || exit 0
 
 tablesplit cutover >/dev/null

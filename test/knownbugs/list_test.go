@@ -8,6 +8,5 @@ var knownBugs = []knownBug{
 	{script: "postgresql/sink-read-goes-backward.py", dependsOnTiming: true},
 	{script: "recovery/restored-finished-shard-lacks-writes.py", dependsOnTiming: true},
 	{script: "recovery/restored-source-erases-later-writes.py", dependsOnTiming: true},
-	{script: "capture/unrouted-insert-misses-moved-rows.py", dependsOnTiming: true},
 	{script: "upgrade/migration-skips-shards.py", dependsOnTiming: true},
 }

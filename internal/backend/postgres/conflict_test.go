@@ -203,7 +203,7 @@ func TestHeldRowSurvivesRestartAndRefusesRollback(t *testing.T) {
 
 	// The other shard can move, and its row is then corrected without a stream to the total table.
 	s.rollBackShard(0)
-	s.exec(s.source, "UPDATE seats SET code = NULL WHERE id = 0")
+	s.exec(s.source, s.buildKeyCheck(0)+"; UPDATE seats SET code = NULL WHERE id = 0")
 	s.assertConverged()
 	s.handOff(false)
 }
@@ -334,7 +334,7 @@ func TestDeferrableCheckWaitsForUncommittedRows(t *testing.T) {
 	s.handOff(true)
 	s.addToEveryTable(uniqueCode + " INITIALLY DEFERRED")
 	s.rollBackShard(0)
-	open := s.begin(s.source, "SELECT")
+	open := s.begin(s.source, s.buildKeyCheck(0))
 	s.insertSeat(open, 100, 100)
 	s.insertSeat(s.shards[1], 101, 100)
 	s.waitForMessage(1, "cannot check a deferrable constraint", s.queryText(open, "SELECT pg_backend_pid()"))

@@ -29,12 +29,12 @@ func TestRowThatItsShardHasDeletedBlocksNoWrite(t *testing.T) {
 	s.stopStreams()
 	s.exec(s.shards[0], "DELETE FROM parcels WHERE id < 4")
 
-	insert := fmt.Sprintf("INSERT INTO parcels VALUES (1, %d) ON CONFLICT DO NOTHING", account)
+	insert := s.route(fmt.Sprintf("INSERT INTO parcels VALUES (1, %d) ON CONFLICT DO NOTHING", account))
 	put := s.newPut(2, columnValues{"account_id": account})
 	if _, err := s.total.Write(s.ctx, put); !failure.IsTransient(err) {
 		t.Errorf("a put behind a stopped stream returned error %v, expected Unavailable", err)
 	}
-	const update = "UPDATE parcels SET ticket = ' t3 ' WHERE id = 5"
+	update := s.route("UPDATE parcels SET ticket = ' t3 ' WHERE id = 5")
 	s.assertSQLState(s.source, insert, pgroute.CodeFenced)
 	s.assertSQLState(s.source, update, pgroute.CodeFenced)
 	s.startStreams()
@@ -46,7 +46,8 @@ func TestRowThatItsShardHasDeletedBlocksNoWrite(t *testing.T) {
 	s.assertOutcome(s.total, put, change.OutcomeCreated)
 
 	s.assertRejected(s.total, s.newPut(4, columnValues{"account_id": account}))
-	if code := s.execUntilDefinite(s.source, fmt.Sprintf("INSERT INTO parcels VALUES (4, %d)", account)); code != "23505" {
+	insert = s.route(fmt.Sprintf("INSERT INTO parcels VALUES (4, %d)", account))
+	if code := s.execUntilDefinite(s.source, insert); code != "23505" {
 		t.Fatalf("an insert with the id of a live row had SQLSTATE %q, expected 23505", code)
 	}
 	s.assertQuery(s.source, fmt.Sprintf("SELECT array_agg(id ORDER BY id) FROM parcels WHERE account_id = %d", account), "{1,2,5}")
@@ -61,7 +62,7 @@ func TestWriterAndStreamDoNotWaitForEachOther(t *testing.T) {
 	s.start().runCutover(handoff.Request{ToShards: true, Shards: []int{0}, RelaxConstraints: true})
 	s.stopStreams()
 	s.exec(s.shards[0], "UPDATE parcels SET code = 2")
-	update := fmt.Sprintf("UPDATE parcels SET code = %%d WHERE id = %d;", id)
+	update := s.route(fmt.Sprintf("UPDATE parcels SET code = %%d WHERE id = %d;", id))
 	s.assertSQLState(s.source, fmt.Sprintf(update+update, 3, 1), pgroute.CodeFenced)
 
 	// The transaction keeps its lock on the table through all its attempts.
@@ -84,7 +85,7 @@ func TestStreamPassesAWriterThatWaitsForIt(t *testing.T) {
 	s.stopStreams()
 	s.exec(s.shards[0], fmt.Sprintf(`UPDATE parcels SET note = 'changed' WHERE id = 1; DELETE FROM parcels WHERE id = 2;
 		UPDATE parcels SET rank = 30 WHERE id = 3; INSERT INTO parcels VALUES (4, %d, 10)`, movedAccount))
-	insert := fmt.Sprintf("INSERT INTO parcels VALUES (%%d, %d, %%d) ON CONFLICT (id) DO NOTHING", account)
+	insert := s.route(fmt.Sprintf("INSERT INTO parcels VALUES (%%d, %d, %%d) ON CONFLICT (id) DO NOTHING", account))
 	// The snapshot has none of the rows that the stream holds.
 	tx := s.begin(s.source, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; "+fmt.Sprintf(insert, 10, 10))
 	s.startStreams()
@@ -98,7 +99,7 @@ func TestStreamPassesAWriterThatWaitsForIt(t *testing.T) {
 	}
 	requireNoError(t, tx.Commit(s.ctx))
 	s.waitForQuery(s.source, "SELECT array_agg(id || ':' || rank ORDER BY id) FROM parcels", "{1:1,3:30,10:10}")
-	s.exec(s.source, "DELETE FROM parcels WHERE id = 10")
+	s.exec(s.source, s.route("DELETE FROM parcels WHERE id = 10"))
 	s.assertConverged()
 }
 
@@ -109,7 +110,7 @@ func TestConflictWaitContinuesWhileTheSplitterMakesProgress(t *testing.T) {
 	s.startDivided()
 	s.stopStreams()
 	s.exec(s.shards[0], "UPDATE parcels SET rank = 30 WHERE id = 3; DELETE FROM parcels WHERE id = 2")
-	insert := fmt.Sprintf("INSERT INTO parcels VALUES (%%d, %d, %%d)", findShardKey(1, 0))
+	insert := s.route(fmt.Sprintf("INSERT INTO parcels VALUES (%%d, %d, %%d)", findShardKey(1, 0)))
 	// Row 3 is held until this transaction ends.
 	tx := s.begin(s.source, fmt.Sprintf(insert, 10, 10)+"; SAVEPOINT attempt")
 	s.startStreams()
@@ -155,7 +156,7 @@ func TestSerializableWritersOfDistinctRowsCommitAfterAPartialCutover(t *testing.
 				ALTER TABLE parcels ADD UNIQUE (code)`, findShardKey(0, 0))+suffix)
 			s.startDivided()
 			const serializable = "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;"
-			insert := fmt.Sprintf("INSERT INTO parcels VALUES (%%d, %d, %%d)", findShardKey(1, 0))
+			insert := s.route(fmt.Sprintf("INSERT INTO parcels VALUES (%%d, %d, %%d)", findShardKey(1, 0)))
 			transactions := []pgx.Tx{s.begin(s.source, serializable), s.begin(s.source, serializable)}
 			for id := 10; id < 14; id++ {
 				s.exec(transactions[id%2], fmt.Sprintf(insert, id, id))
@@ -163,7 +164,7 @@ func TestSerializableWritersOfDistinctRowsCommitAfterAPartialCutover(t *testing.
 			for _, tx := range transactions {
 				requireNoError(t, tx.Commit(s.ctx))
 			}
-			s.exec(s.source, serializable+"UPDATE parcels SET code = 20 WHERE id = 10")
+			s.exec(s.source, serializable+s.route("UPDATE parcels SET code = 20 WHERE id = 10"))
 			s.assertQuery(s.source, "SELECT array_agg(code ORDER BY id) FROM parcels", "{1,2,20,11,12,13}")
 			// The trigger takes this lock if it fires twice for a row, and no rollback releases it.
 			s.assertQuery(s.source, `SELECT count(*) FROM pg_locks JOIN pg_database d ON d.oid = database

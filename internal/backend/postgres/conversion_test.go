@@ -37,7 +37,7 @@ func TestResumeRestoresTheFenceOfAMovedShard(t *testing.T) {
 	s.handOffShard(0, true)
 	s.exec(s.source, s.buildFenceRemoval())
 	s.exec(s.source, "SELECT "+s.getMetadata()+".resume_stream()")
-	s.assertSQLState(s.source, buildUpdate(0, "second write side"), pgroute.CodeWrongSide)
+	s.assertSQLState(s.source, s.route(buildUpdate(0, "second write side")), pgroute.CodeWrongSide)
 }
 
 // test/compatibility converts the stores that the earlier releases themselves have installed.

@@ -1,9 +1,7 @@
 package postgres_test
 
 import (
-	"errors"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -17,30 +15,30 @@ func TestWrongSideRefusesAWriteBeforeItsOutdatedRowsCan(t *testing.T) {
 	insert := fmt.Sprintf("INSERT INTO shipments VALUES (%d, %[1]d)", findShardKey(0, 1))
 	statements := []string{insert, buildUpdate(0, "constraint"), buildUpdate(0, "trigger"),
 		fmt.Sprintf("INSERT INTO shipments VALUES (1000, %d, 'constraint')", findShardKey(0, 1))}
-	assertRefused := func(side database) {
+	assertRefused := func(side database, expected string) {
 		t.Helper()
 		for _, statement := range statements {
-			s.assertSQLState(side, statement, pgroute.CodeWrongSide)
+			s.assertSQLState(side, statement, expected)
 		}
 	}
 	s.handOffShard(0, true)
-	assertRefused(s.source)
 	statements = append(statements, "UPDATE shipments SET note = note::int")
+	assertRefused(s.source, pgroute.CodeUnrouted)
 	s.handOff(true)
-	assertRefused(s.source)
+	assertRefused(s.source, pgroute.CodeWrongSide)
 	s.handOff(false)
-	assertRefused(s.shards[0])
+	assertRefused(s.shards[0], pgroute.CodeWrongSide)
 	s.assertSQLState(s.source, insert, "23505")
 }
 
 // A statement that held a row without the drain lock could wait behind a handoff that waits for the row's next writer.
 func TestStatementTakesTheDrainLockBeforeItsRow(t *testing.T) {
 	s := newShipmentsSplit(t).start()
-	s.handOffShard(0, true)
-	for shard, side := range append(s.shards[:1:1], s.source) {
-		holder, updated := s.begin(side, buildUpdate(shard, "first")), make(chan error, 1)
+	for _, side := range append(s.shards[:1:1], s.source) {
+		s.handOff(side != s.source)
+		holder, updated := s.begin(side, buildUpdate(0, "first")), make(chan error, 1)
 		go func() {
-			_, err := side.Exec(s.ctx, buildUpdate(shard, "second"))
+			_, err := side.Exec(s.ctx, buildUpdate(0, "second"))
 			updated <- err
 		}()
 		const isWaiter = "'transactionid' AND query LIKE 'UPDATE shipments%'"
@@ -95,38 +93,16 @@ func TestStatementThatSpansShardKeysFailsAfterAPartialCutover(t *testing.T) {
 	s, account := newShipmentsSplit(t).start(), findShardKey(1, 0)
 	s.handOffShard(0, true)
 	s.stopStreams()
-	s.exec(s.source, "INSERT INTO shipments VALUES (1000, $1, 'new'), (1001, $2, 'new')", account, findShardKey(1, account+1))
+	s.exec(s.source, s.route(fmt.Sprintf("INSERT INTO shipments VALUES (1000, %d, 'new'), (1001, %d, 'new')",
+		account, findShardKey(1, account+1))))
 	s.exec(s.shards[0], "INSERT INTO shipments VALUES (1002, $1, 'new')", findShardKey(0, 0))
 	const updateNewRows = "UPDATE shipments SET note = 'seen' WHERE note = 'new'"
 	s.assertSQLState(s.source, updateNewRows, pgroute.CodeUnrouted)
-	s.exec(s.source, buildRowUpdate(1000, "new")+"; "+buildRowUpdate(1001, "new"))
+	s.exec(s.source, s.route(buildRowUpdate(1000, "new")+"; "+buildRowUpdate(1001, "new")))
 	s.startStreams()
 	s.handOff(false)
 	s.exec(s.source, updateNewRows)
 	s.assertQuery(s.source, "SELECT count(*) FROM shipments WHERE note = 'seen'", "3")
-}
-
-func TestStatementThatNamesNoKeyFailsAfterAPartialCutover(t *testing.T) {
-	s, account := newShipmentsSplit(t).start(), findShardKey(1, 0)
-	s.handOffShard(0, true)
-	s.stopStreams()
-	s.exec(s.source, "INSERT INTO shipments VALUES (1000, $1, 'new')", account)
-	s.exec(s.shards[0], "INSERT INTO shipments VALUES (1002, $1, 'new')", findShardKey(0, 0))
-	s.assertSQLState(s.source, "UPDATE shipments SET note = 'seen' WHERE note = 'new'", pgroute.CodeUnrouted)
-	s.assertSQLState(s.source, `delete from only "public"."shipments" where note = 'new'`, pgroute.CodeUnrouted)
-	for _, prefix := range []string{"-- name: MarkSeen\n", "/* it's a job */ ", "BEGIN; "} {
-		s.assertSQLState(s.source, prefix+"UPDATE shipments SET note = 'current old_account_id' WHERE note = 'new'", pgroute.CodeUnrouted)
-	}
-	for _, statement := range []string{
-		buildRowUpdate(1000, "by primary key -- /*"),
-		`UPDATE shipments SET note = E'it\'s' WHERE shipment_id = 1000 AND note <> ''`,
-		"UPDATE shipments SET note = $$it's$$ WHERE shipment_id = 1000 AND note <> ''",
-		fmt.Sprint("UPDATE SHIPMENTS SET NOTE = 'by shard key' WHERE ACCOUNT_ID = ", account),
-		"CREATE VIEW renamed AS SELECT shipment_id AS number, note FROM shipments",
-		"UPDATE renamed SET note = 'through a view' WHERE number = 1000",
-	} {
-		s.exec(s.source, statement)
-	}
 }
 
 func TestInsertIsCheckedWithTheShardKeyThatATriggerSets(t *testing.T) {
@@ -136,7 +112,7 @@ func TestInsertIsCheckedWithTheShardKeyThatATriggerSets(t *testing.T) {
 		AS 'BEGIN NEW.account_id := %d; RETURN NEW; END'`, findShardKey(1, 0)))
 	for index, name := range []string{"update_key", "ändere"} {
 		s.exec(s.source, "CREATE TRIGGER "+name+" BEFORE INSERT ON shipments FOR EACH ROW EXECUTE FUNCTION set_key()")
-		s.exec(s.source, "INSERT INTO shipments VALUES ($1, $2)", 1000+index, findShardKey(0, 0))
+		s.exec(s.source, s.route(fmt.Sprintf("INSERT INTO shipments VALUES (%d, %d)", 1000+index, findShardKey(0, 0))))
 	}
 }
 
@@ -148,19 +124,6 @@ func TestApplicationCannotPassTheFenceAsTablesplit(t *testing.T) {
 	s.assertSQLState(s.connect(replaceUser(s.sourceURL, role)), update, pgroute.CodeWrongSide)
 	s.handOff(false)
 	s.assertSQLState(s.connect(replaceUser(s.shardURLs[0], role)), update, pgroute.CodeWrongSide)
-}
-
-func TestFenceDrainsTheWholeTableAfterAFailedDrainOfItsShard(t *testing.T) {
-	s := newShipmentsSplit(t)
-	requireNoError(t, s.total.PrepareHandoff(s.ctx))
-	s.begin(s.source, buildUpdate(0, "open"))
-	// Only the last drain of the whole table has this timeout.
-	s.waitUntil(func() error {
-		if _, err := s.total.Handoff(s.ctx, fenceStep); !strings.Contains(fmt.Sprint(err), "for over 500ms") {
-			return errors.Join(errors.New("expected a drain of the whole table"), err)
-		}
-		return nil
-	})
 }
 
 func TestLoginRoleThatSetsTheOwnersRolePassesTheFence(t *testing.T) {

@@ -24,7 +24,7 @@ func TestFenceExpiresWithoutAnyProcess(t *testing.T) {
 	start := time.Now()
 	owners, err := s.total.Handoff(s.ctx, fenceStep)
 	requireNoError(t, err)
-	s.exec(s.source, "INSERT INTO shipments VALUES (1000, $1)", findShardKey(1, 0))
+	s.exec(s.source, s.route(expandKeys("INSERT INTO shipments VALUES (1000, OWN)")))
 	s.waitUntil(func() error {
 		_, err := s.source.Exec(s.ctx, "INSERT INTO shipments VALUES (1001, $1)", findShardKey(0, 0))
 		return err

@@ -54,7 +54,7 @@ func TestKnownBugSerializableInsertsConflictBesideATriggerAndADeferrableConstrai
 	s := newSplit(t, "parcels", "account_id", `CREATE TABLE parcels (id int PRIMARY KEY, account_id int NOT NULL, code int UNIQUE DEFERRABLE);
 		CREATE TRIGGER skip_unchanged BEFORE UPDATE ON parcels FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()`)
 	s.startDivided()
-	insert := fmt.Sprintf("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; INSERT INTO parcels VALUES (%%[1]d, %d, %%[1]d)", findShardKey(1, 0))
+	insert := "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; " + s.route(expandKeys("INSERT INTO parcels VALUES (%[1]d, OWN, %[1]d)"))
 	first, second := s.begin(s.source, fmt.Sprintf(insert, 1)), s.begin(s.source, fmt.Sprintf(insert, 2))
 	s.exec(first, fmt.Sprintf(insert, 3))
 	requireNoError(t, first.Commit(s.ctx))

@@ -28,16 +28,6 @@ func TestKnownBugLongReadDelaysAPartitionBesideADefaultPartition(t *testing.T) {
 	s.waitForEqualPartitions()
 }
 
-// Expected to fail: see journal/bugs/recorded-1.8-spanning-statement.md. The test passes while the statement misses the shard's row.
-func TestKnownBugStatementByIDMissesTheSameIDOnAMovedShard(t *testing.T) {
-	s := newSplit(t, "shipments", "account_id", compositeKeySetup).start()
-	s.handOffShard(0, true)
-	s.stopStreams()
-	s.exec(s.source, "INSERT INTO shipments VALUES (1000, $1)", findShardKey(1, 0))
-	s.exec(s.shards[0], "INSERT INTO shipments VALUES (1000, $1)", findShardKey(0, 0))
-	s.exec(s.source, "DELETE FROM shipments WHERE shipment_id = 1000")
-}
-
 // Expected to fail: see journal/bugs/view-blocks-abort.md. The test passes while the view keeps the abort incomplete.
 func TestKnownBugViewOnACombinedCopyDelaysAnAbort(t *testing.T) {
 	s, cluster, reports := newCopyOfBuiltInStore(t)

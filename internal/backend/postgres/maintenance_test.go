@@ -40,7 +40,9 @@ func TestWriteRateCountsPlainSQLButNotTheStreams(t *testing.T) {
 	s.exec(s.shards[0], insert, findShardKey(0, 0), 10000)
 	s.waitForQuery(s.source, insertedCount, "5200")
 	streamedRate := sampleRate()
-	s.exec(s.source, insert, findShardKey(1, 0), 20000)
+	routed := s.begin(s.source, s.buildKeyCheck(1))
+	s.exec(routed, insert, findShardKey(1, 0), 20000)
+	requireNoError(t, routed.Commit(s.ctx))
 	s.waitForQuery(s.source, insertedCount, "10200")
 	if plainRate := sampleRate(); streamedRate != 0 || plainRate == 0 {
 		t.Fatalf("the source shows %f writes/s for a stream and %f for plain SQL, expected 0 and more", streamedRate, plainRate)
@@ -70,9 +72,8 @@ func TestSessionThatHasWrittenIsFencedByEachHandoff(t *testing.T) {
 	for epoch, owner := range []database{source, shard, source, shard} {
 		s.exec(owner, statements[0]+";"+statements[1])
 		s.handOffShard(0, change.OwnerLog(0, uint32(epoch+1)) == change.TotalLog)
-		for _, statement := range statements {
-			s.assertSQLState(owner, statement, "TS001")
-		}
+		s.assertSQLState(owner, statements[0], map[database]string{source: "TS004", shard: "TS001"}[owner])
+		s.assertSQLState(owner, statements[1], "TS001")
 	}
 	s.assertConverged()
 }

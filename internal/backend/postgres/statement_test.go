@@ -50,8 +50,7 @@ func TestStatementThatMissesItsRowOnTheWrongSideFails(t *testing.T) {
 			} {
 				s.assertSQLState(s.source, statement, expected)
 			}
-			// The row that an insert skips names its shard.
-			s.assertSQLState(s.source, fmt.Sprintf("INSERT INTO shipments VALUES (%d, %[1]d) ON CONFLICT DO NOTHING", account), pgroute.CodeWrongSide)
+			s.assertSQLState(s.source, fmt.Sprintf("INSERT INTO shipments VALUES (%d, %[1]d) ON CONFLICT DO NOTHING", account), expected)
 		})
 	}
 }
@@ -72,14 +71,6 @@ func TestStatementWithoutRowsSucceedsOnTheWriteSide(t *testing.T) {
 		}))
 	}
 	s.exec(s.shards[0], noRows)
-	// An upsert fires the statement triggers of both an insert and an update, and only one of them has a row.
-	for range 2 {
-		s.exec(
-			s.source,
-			"INSERT INTO shipments VALUES (2000, $1) ON CONFLICT (shipment_id) DO UPDATE SET note = 'again'",
-			findShardKey(1, 0),
-		)
-	}
 	s.handOff(false)
 	s.exec(s.source, noRows)
 	s.assertSQLState(s.shards[0], noRows, pgroute.CodeWrongSide)
@@ -91,29 +82,25 @@ func TestStatementWhoseSnapshotPredatesTheHandoffFails(t *testing.T) {
 	s, account := newShipmentsSplit(t).start(), findShardKey(0, 1)
 	s.handOffShard(0, true)
 	blocker := s.begin(s.source, "SELECT pg_advisory_xact_lock(1)")
-	finished := make(chan struct{})
+	finished := make(chan error, 1)
 	go func() {
-		defer close(finished)
-		statement := fmt.Sprintf(
-			"DELETE FROM shipments WHERE (SELECT pg_advisory_xact_lock(1) IS NOT NULL) AND account_id = %d",
-			account,
-		)
-		if _, err := s.source.Exec(s.ctx, statement); err == nil {
-			t.Error("the statement deleted the rows of the account except the last one, expected an error")
-		}
+		// The snapshot is taken before the wait, and the delete and its trigger start after it.
+		_, err := s.source.Exec(s.ctx, fmt.Sprintf(`WITH gone AS (DELETE FROM shipments WHERE account_id = %d)
+			SELECT pg_advisory_xact_lock(1)`, account))
+		finished <- err
 	}()
-	s.waitForQuery(s.source, lockWaiterQuery+"'advisory' AND query LIKE 'DELETE%'", "true")
+	s.waitForQuery(s.source, lockWaiterQuery+"'advisory' AND query LIKE 'WITH gone%'", "true")
 	s.exec(s.shards[0], "INSERT INTO shipments VALUES (1000, $1)", account)
 	s.handOff(false)
 	requireNoError(t, blocker.Commit(s.ctx))
-	<-finished
+	s.assertErrorContains(<-finished, pgroute.CodeFenced)
 }
 
 func TestOpenTransactionDelaysOnlyItsOwnShard(t *testing.T) {
 	s := newShipmentsSplit(t).start()
 	s.handOff(true)
 	s.handOff(false)
-	open := s.begin(s.source, buildUpdate(1, "open"))
+	open := s.begin(s.source, s.route(buildUpdate(1, "open")))
 	fence := change.Handoff{Kind: change.RecordFence, Ownership: change.Ownership{Shard: 1, Epoch: 3}}
 	if _, err := s.total.Handoff(s.ctx, []change.Handoff{fence}); !failure.Is(err, failure.Unavailable) {
 		t.Fatalf("the fence of the transaction's shard returned error %v, expected Unavailable", err)

@@ -62,7 +62,7 @@ func TestRestartedOwnerServesWhileTheOtherServerIsDown(t *testing.T) {
 		t,
 		errors.Join(s.shardServer.stop(syscall.SIGQUIT), s.sourceServer.stop(syscall.SIGQUIT), s.sourceServer.start()),
 	)
-	s.waitForSQLState(s.source, buildUpdate(1, "without the shards"), "")
+	s.waitForSQLState(s.source, s.route(buildUpdate(1, "without the shards")), "")
 	requireNoError(t, errors.Join(s.sourceServer.stop(syscall.SIGQUIT), s.shardServer.start()))
 	s.waitForSQLState(s.shards[0], buildUpdate(0, "without the source"), "")
 	requireNoError(t, s.sourceServer.start())

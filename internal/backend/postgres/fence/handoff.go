@@ -3,7 +3,6 @@ package fence
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
@@ -36,8 +35,7 @@ func (f *WriteFence) Handoff(ctx context.Context, steps []change.Handoff) (owner
 		}
 	}
 	drains := meta.FullDrains
-	isPerShard := len(shards) < len(s.Shards) && (!slices.ContainsFunc(steps, isFence) || !f.needsFullDrain.Swap(false))
-	if isPerShard {
+	if len(shards) < len(s.Shards) {
 		drains = meta.PartialDrains
 	}
 	for _, next := range drains {
@@ -52,7 +50,6 @@ func (f *WriteFence) Handoff(ctx context.Context, steps []change.Handoff) (owner
 			return owners, err
 		}
 	}
-	f.needsFullDrain.Store(isPerShard)
 	return nil, failure.New(failure.Unavailable, "a transaction that writes to %s stayed open for over %s, so the step was not taken; pg_stat_activity shows it",
 		s.Name, drains[len(drains)-1].Timeout)
 }
@@ -87,10 +84,7 @@ type WriteFence struct {
 	Store       *meta.Store
 	Guard       *HandoffGuard
 	Alterations *tabledef.AlterationWatch
-	// needsFullDrain makes the fence after failed meta.PartialDrains use meta.FullDrains. An unrouted statement takes its shard's
-	// lock only after the row's, so a queue on one row can block every drain of that shard alone.
-	needsFullDrain atomic.Bool
-	leases         leaseWait
+	leases      leaseWait
 }
 
 func (f *WriteFence) installFence(ctx context.Context) error {

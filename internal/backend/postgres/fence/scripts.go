@@ -4,8 +4,12 @@ import (
 	_ "embed"
 )
 
-//go:embed fence.sql
-var FenceScript string
+var (
+	//go:embed fence.sql
+	ownershipCheckScript string
+	//go:embed triggers.sql
+	triggerScript string
+)
 
-//go:embed condition.sql
-var ConditionScript string
+// FenceScript creates or replaces the fence's functions.
+var FenceScript = ownershipCheckScript + triggerScript

@@ -2,7 +2,7 @@
 -- and is retried until it gets its locks. The store may have no log. The script is idempotent.
 
 DO $body$ BEGIN
-  IF to_regproc('{meta}.install_early_checks') IS NOT NULL THEN
-    PERFORM {meta}.install_early_checks() FROM {meta}.store WHERE has_fence OR {is_shard};
+  IF to_regproc('{meta}.upgrade_fence') IS NOT NULL THEN
+    PERFORM {meta}.upgrade_fence();
   END IF;
 END $body$;

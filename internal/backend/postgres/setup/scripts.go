@@ -63,7 +63,7 @@ func buildMigrationScript(appliedNames []string) string {
 func buildFunctionScript(s *meta.Store) string {
 	script := meta.LifecycleScript + strings.Join(sharedScripts, "")
 	if s.HasLog() {
-		script += recovery.DatabaseScript + capture.LogScript + fence.ConditionScript + fence.FenceScript
+		script += recovery.DatabaseScript + capture.LogScript + fence.FenceScript
 	}
 	return buildRevisionUpdate(functionScriptName) + script + meta.PrivilegesScript
 }
