@@ -111,16 +111,24 @@ func TestConflictWaitContinuesWhileTheSplitterMakesProgress(t *testing.T) {
 	s.stopStreams()
 	s.exec(s.shards[0], "UPDATE parcels SET rank = 30 WHERE id = 3; DELETE FROM parcels WHERE id = 2")
 	insert := s.route(fmt.Sprintf("INSERT INTO parcels VALUES (%%d, %d, %%d)", findShardKey(1, 0)))
+	// The creation of a slot waits for the waiter's transaction, which is no deadlock.
+	waiter := s.begin(s.source, "SELECT pg_current_xact_id(); SAVEPOINT attempt")
+	var updates sync.WaitGroup
+	defer updates.Wait()
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	updates.Go(func() {
+		// The test cancels the statement, which drops the slot.
+		_, _ = s.source.Exec(ctx, "SELECT pg_create_logical_replication_slot('unrelated', 'pgoutput', temporary => true)")
+	})
+	s.waitForQuery(waiter, `SELECT count(*) > 0 FROM pg_replication_slots
+		WHERE slot_name = 'unrelated' AND pg_backend_pid() = ANY(pg_blocking_pids(active_pid))`, "true")
 	// Row 3 is held until this transaction ends.
 	tx := s.begin(s.source, fmt.Sprintf(insert, 10, 10)+"; SAVEPOINT attempt")
 	s.startStreams()
 	if code := s.execUntilDefinite(tx, "ROLLBACK TO attempt; "+fmt.Sprintf(insert, 12, 2)); code != "" {
 		t.Fatalf("an insert with the rank of a deleted row had SQLSTATE %s, expected no error", code)
 	}
-	ctx, cancel := context.WithCancel(s.ctx)
-	var updates sync.WaitGroup
-	defer updates.Wait()
-	defer cancel()
 	updates.Go(func() {
 		for wait.Sleep(ctx, 100*time.Millisecond) {
 			if _, err := s.shards[0].Exec(s.ctx, "UPDATE parcels SET note = now() WHERE id = 1"); err != nil {
@@ -128,12 +136,9 @@ func TestConflictWaitContinuesWhileTheSplitterMakesProgress(t *testing.T) {
 			}
 		}
 	})
-	// An attempt that ends as a deadlock shows nothing about the timeout, and is retried as its hint says.
-	const queryCanceled, deadlockDetected = "57014", "40P01"
-	code := deadlockDetected
-	for attemptCount := 0; code == deadlockDetected && attemptCount < 10; attemptCount++ {
-		code = s.execUntilDefinite(s.source, "SET LOCAL statement_timeout = '6s'; "+fmt.Sprintf(insert, 13, 3))
-	}
+	const queryCanceled = "57014"
+	code := s.execUntilDefinite(waiter, "ROLLBACK TO attempt; SET LOCAL statement_timeout = '6s'; "+fmt.Sprintf(insert, 13, 3))
+	requireNoError(t, waiter.Rollback(s.ctx))
 	if code != queryCanceled {
 		t.Fatalf("the waiting insert ended with SQLSTATE %q, expected %s", code, queryCanceled)
 	}

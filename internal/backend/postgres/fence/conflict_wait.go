@@ -31,6 +31,10 @@ import (
 //go:embed conflict_wait.sql
 var conflictWaitScript string
 
+const createConflictWaitTrigger = `SELECT {meta}.lock_table('SHARE ROW EXCLUSIVE');
+	CREATE OR REPLACE TRIGGER "~tablesplit_wait" BEFORE INSERT OR UPDATE ON {table}
+	FOR EACH ROW EXECUTE FUNCTION {meta}.await_replicated_rows();`
+
 const (
 	catchUpPollInterval = 100 * time.Millisecond
 	// conflictWaitRefreshInterval is how often the trigger's function is compared with the table's constraints.
@@ -89,29 +93,31 @@ func installConflictWait(ctx context.Context, s *meta.Store) error {
 			"{sink_writer_lock}", fmt.Sprint(apply.ComputeLockKey(s, apply.SinkWriterLock)),
 			"{ticket_holder_lock}", fmt.Sprint(apply.ComputeLockKey(s, apply.TicketHolderLock)),
 		}
-		var fragments []string
 		for placeholder, fragment := range buildConflictWaitFragments(bound, constraints) {
-			replacements, fragments = append(replacements, placeholder, fragment), append(fragments, fragment)
+			replacements = append(replacements, placeholder, fragment)
+		}
+		script, err := s.ExpandScript(ctx, connection, conflictWaitScript, replacements...)
+		if err != nil {
+			return err
 		}
 		var hasTrigger, isCurrent bool
-		err = connection.QueryRow(ctx, `SELECT count(*) > 0, bool_and(strpos(prosrc, fragment) > 0) IS TRUE
-			FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid, unnest($2::text[]) fragment WHERE tgrelid = $1 AND tgname = '~tablesplit_wait'`,
-			bound.Table.OID, fragments).Scan(&hasTrigger, &isCurrent)
+		err = connection.QueryRow(ctx, `SELECT count(*) > 0, bool_and(strpos($2, prosrc) > 0) IS TRUE
+			FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = $1 AND tgname = '~tablesplit_wait'`,
+			bound.Table.OID, script).Scan(&hasTrigger, &isCurrent)
 		if err != nil || isCurrent || len(constraints) == 0 && !hasTrigger {
 			return err
 		}
-		script := conflictWaitScript
 		if !hasTrigger {
-			script += `SELECT {meta}.lock_table('SHARE ROW EXCLUSIVE'); CREATE OR REPLACE TRIGGER "~tablesplit_wait"
-				BEFORE INSERT OR UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION {meta}.await_replicated_rows();`
+			creation, err := s.ExpandScript(ctx, connection, createConflictWaitTrigger)
+			if err != nil {
+				return err
+			}
+			script += creation
 		}
-		script, err = s.ExpandScript(ctx, connection, script, replacements...)
-		if err == nil {
-			err = meta.BeginUnderInstallLock(ctx, connection)
+		if err := meta.BeginUnderInstallLock(ctx, connection); err != nil {
+			return err
 		}
-		if err == nil {
-			_, err = connection.Exec(ctx, script+"COMMIT")
-		}
+		_, err = connection.Exec(ctx, script+"COMMIT")
 		return err
 	})
 }

@@ -97,8 +97,10 @@ BEGIN
         USING ERRCODE = 'TS002', DETAIL = 'Catch-up ticket ' || ticket, HINT = 'Retry the transaction.';
     END IF;
     -- A held row can wait for this transaction, or for one that it blocks. So can the stream's own write.
+    -- The creation of a slot waits for every transaction, and holds back no row.
     IF clock_timestamp() > start_time + '500ms' AND (is_deferrable AND is_answered AND has_written OR EXISTS (
         SELECT FROM pg_locks waiting WHERE locktype = 'transactionid' AND NOT granted AND pg_backend_pid() = ANY(pg_blocking_pids(pid))
+          AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = waiting.pid)
           AND (is_deferrable AND is_answered OR pid IN (SELECT pid FROM pg_locks
             WHERE locktype = 'advisory' AND objsubid = 1 AND (classid::int8 << 32 | objid::int8) = {sink_writer_lock})))) THEN
       RAISE deadlock_detected USING HINT = 'Retry the transaction.', MESSAGE = format('the row conflicts with a row of another '
