@@ -22,14 +22,14 @@
   fix waited only while the source had no row. Now a splitter compares a uniform sample of all such copies with the
   source (`server/splitter/orphan.go`). If under 80% are equal, it repeats no `abort` and refuses `start`, and the
   index answers only exports, until the operator's `abort` (`TestErasedControllerAndDatabasesDoNotEraseTheIndex`).
-  Otherwise the source counts as restored from before `start`, as documented
-  (`TestIndexOfASourceFromBeforeTheStartIsAborted`). A model that reviewed this found that a sample of the lowest keys took
+  Otherwise the source counts as restored from before `start`, as documented.
+  A model that reviewed this found that a sample of the lowest keys took
   a partial reload for a restore, and that a verdict per partition could leave the index unexportable. Both are changed,
-  for one scan of the copies. Limits: the remaining rows, up to 20%, are erased without a question
-  (`TestKnownBugIndexIsErasedIfTheSourceHasMostOfItsRows`), and a `start` while no such copy answers is not refused.
+  for one scan of the copies. The remaining rows, up to 20%, were erased without a question.
+- **No sample:** Now every row is looked up in the source, and the first difference protects the copies
+  (`TestIndexWhoseRowsTheSourceHasIsAborted` has none). A source that is restored from before `start` therefore usually needs
+  the operator's `abort`. A `start` also waits until the index answers.
 - **Rejected:** Refusing only the repair, for a cursor that lies in the log's first jump. The table would have answered
   404 meanwhile, and after one write it looks like a restored backup.
 - **Test:** `TestEmptyTablesDoNotEraseTheIndex`.
 - **Cost:** A total table that never had a row needs the controller after a restart.
-- **Attempt:** A comparison of every row in place of the sample. Its own tests were run, but it was not
-  tested enough to be merged.

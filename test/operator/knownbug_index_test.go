@@ -17,13 +17,3 @@ func TestKnownBugIndexCannotHoldAVeryLargeRow(t *testing.T) {
 		})
 	})
 }
-
-// Expected to fail: see journal/bugs/empty-tables-erase-index.md. The test passes while the index loses the last copy of 10 rows.
-func TestKnownBugIndexIsErasedIfTheSourceHasMostOfItsRows(t *testing.T) {
-	s := startErasedSessionOnPostgreSQL(t, "DELETE FROM shipments WHERE shipment_id > 90")
-	s.waitForRepeatedCommand("abort")
-	s.runCommands("start", "wait --until ready")
-	if rowCount := strings.Count(s.run(0, "", "export --from search"), "\n"); rowCount != 90 {
-		t.Fatalf("the index has %d rows, expected 90 of 100: if the bug is fixed, make this a regular test", rowCount)
-	}
-}

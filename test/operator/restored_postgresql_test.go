@@ -112,6 +112,7 @@ func TestErasedControllerAndDatabasesDoNotEraseTheIndex(t *testing.T) {
 		"empty source":       "TRUNCATE shipments",
 		"partial reload":     "DELETE FROM shipments WHERE shipment_id > 70",
 		"source of new rows": "UPDATE shipments SET status = 'new' WHERE shipment_id > 1",
+		"one missing row":    "DELETE FROM shipments WHERE shipment_id = 100",
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startErasedSessionOnPostgreSQL(t, sourceSQL)
@@ -136,6 +137,7 @@ func TestErasedControllerAndDatabasesDoNotEraseTheIndex(t *testing.T) {
 	}
 }
 
-func TestIndexOfASourceFromBeforeTheStartIsAborted(t *testing.T) {
-	startErasedSessionOnPostgreSQL(t, "DELETE FROM shipments WHERE shipment_id > 90").waitForRepeatedCommand("abort")
+func TestIndexWhoseRowsTheSourceHasIsAborted(t *testing.T) {
+	startErasedSessionOnPostgreSQL(t, "INSERT INTO shipments (shipment_id, account_id) VALUES (101, 1)").
+		waitForRepeatedCommand("abort")
 }

@@ -2,11 +2,10 @@ package splitter
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -15,13 +14,13 @@ import (
 	"github.com/tablesplit/tablesplit/internal/split/rangejob"
 )
 
-const (
-	// maxSampleRowCount limits the rows of one sink that are compared with the source.
-	maxSampleRowCount = 512
-	// minRestoredFraction is the part of the sampled rows that a restored source has, unlike an erased one.
-	minRestoredFraction = 0.8
-	sampleStallTimeout  = 30 * time.Second
-)
+// comparisonStallTimeout limits the time without progress while a sink is compared with the source.
+const comparisonStallTimeout = 30 * time.Second
+
+// maxLookupKeyCount is the number of a sink's rows that are read from the source at a time.
+const maxLookupKeyCount = 1024
+
+var errRowNotInSource = errors.New("the source lacks a row of the sink")
 
 // orphanedSink is a sink without a log whose split no table remembers.
 type orphanedSink struct {
@@ -31,11 +30,11 @@ type orphanedSink struct {
 
 func (o orphanedSink) isProtected() bool { return o.state.Shards[0].Recovery.IsBlank }
 
-// protectOrphanedSinks precedes a command that would empty or repair sinks. If the source lacks many of their rows, the
+// protectOrphanedSinks precedes a command that would empty or repair sinks. If the source lacks any of their rows, the
 // result is Refused, and every partition of the index answers only exports until the next start or abort.
 func (s *Service) protectOrphanedSinks(ctx context.Context, sinks []orphanedSink) error {
 	if !slices.ContainsFunc(sinks, orphanedSink.isProtected) {
-		if isRestored, err := s.isMostlyInSource(ctx, sinks); isRestored || err != nil {
+		if err := s.requireRowsInSource(ctx, sinks); !errors.Is(err, errRowNotInSource) {
 			return err
 		}
 	}
@@ -52,60 +51,65 @@ func (s *Service) protectOrphanedSinks(ctx context.Context, sinks []orphanedSink
 	return errors.Join(errs...)
 }
 
-// isMostlyInSource reports whether the source has minRestoredFraction of the rows of sinks, with the same values.
-func (s *Service) isMostlyInSource(ctx context.Context, sinks []orphanedSink) (bool, error) {
-	ctx, cancel := rangejob.WithStallTimeout(ctx, sampleStallTimeout)
+// requireRowsInSource returns errRowNotInSource unless the source has every row of sinks, with the same values.
+func (s *Service) requireRowsInSource(ctx context.Context, sinks []orphanedSink) error {
+	ctx, cancel := rangejob.WithStallTimeout(ctx, comparisonStallTimeout)
 	defer cancel()
-	var sampledCount, matchCount float64
 	for _, sink := range sinks {
-		keysByHash, err := s.sampleKeys(ctx, sink.Target)
-		if err != nil {
-			return false, fmt.Errorf("read %s to compare it with the source: %w", sink.Name, err)
-		} else if len(keysByHash) == 0 {
-			continue
-		}
-		patch, err := s.Topology.Total.ReadRows(ctx, slices.SortedFunc(maps.Values(keysByHash), bytes.Compare))
-		if err != nil {
-			return false, fmt.Errorf("read the source to compare it with %s: %w", sink.Name, err)
-		}
-		sampledCount += float64(len(keysByHash))
-		for _, row := range patch.Rows {
-			if !row.Deleted && sink.IsProjected {
-				row.Value = s.Schema.GetLatest().AppendProjection(nil, row.Value)
+		var err error
+		for _, replica := range sink.Sink.ListReplicas() {
+			if err = s.compareWithSource(ctx, sink.Target, replica); err == nil || errors.Is(err, errRowNotInSource) {
+				break
 			}
-			if !row.Deleted && keysByHash[change.HashRow(row.Key, row.Value)] != nil {
-				matchCount++
-			}
+		}
+		if err != nil {
+			return fmt.Errorf("compare %s with the source: %w", sink.Name, err)
 		}
 	}
-	return matchCount >= minRestoredFraction*sampledCount, nil
+	return nil
 }
 
-// sampleKeys reads all of target, and returns the keys of the rows with the lowest hashes, which are a uniform sample.
-func (s *Service) sampleKeys(ctx context.Context, target *change.Target) (keysByHash map[uint64][]byte, err error) {
+// compareWithSource is requireRowsInSource for one replica of target.
+func (s *Service) compareWithSource(ctx context.Context, target *change.Target, replica change.Replica) error {
 	comparison := &change.Comparison{SchemaRevision: s.Schema.GetLatest().GetRevision()}
 	for _, shard := range target.Shards {
 		comparison.Expected = append(comparison.Expected, change.ShardBuckets{Shard: shard})
 	}
-	for _, replica := range target.Sink.ListReplicas() {
-		keysByHash = map[uint64][]byte{}
-		maxHash := uint64(math.MaxUint64)
-		_, err = replica.Compare(ctx, comparison, func(page []change.Fingerprint) error {
+	// A replica may return the error of its callback in another form.
+	var lookupErr error
+	_, err := replica.Compare(ctx, comparison, func(page []change.Fingerprint) error {
+		for fingerprints := range slices.Chunk(page, maxLookupKeyCount) {
 			rangejob.ReportProgress(ctx)
-			for _, fingerprint := range page {
-				if fingerprint.Hash <= maxHash {
-					keysByHash[fingerprint.Hash] = slices.Clone(fingerprint.Key)
-				}
-				if len(keysByHash) > maxSampleRowCount {
-					maxHash /= 2
-					maps.DeleteFunc(keysByHash, func(hash uint64, _ []byte) bool { return hash > maxHash })
-				}
+			if lookupErr = s.lookUpInSource(ctx, target, fingerprints); lookupErr != nil {
+				break
 			}
-			return nil
-		})
-		if err == nil {
-			break
 		}
+		return lookupErr
+	})
+	return cmp.Or(lookupErr, err)
+}
+
+func (s *Service) lookUpInSource(ctx context.Context, target *change.Target, fingerprints []change.Fingerprint) error {
+	keys, missingHashes := make([][]byte, len(fingerprints)), map[uint64]bool{}
+	for i, fingerprint := range fingerprints {
+		keys[i], missingHashes[fingerprint.Hash] = fingerprint.Key, true
 	}
-	return keysByHash, err
+	slices.SortFunc(keys, bytes.Compare)
+	patch, err := s.Topology.Total.ReadRows(ctx, keys)
+	if err != nil {
+		return err
+	}
+	for _, row := range patch.Rows {
+		if row.Deleted {
+			continue
+		}
+		if target.IsProjected {
+			row.Value = s.Schema.GetLatest().AppendProjection(nil, row.Value)
+		}
+		delete(missingHashes, change.HashRow(row.Key, row.Value))
+	}
+	if len(missingHashes) > 0 {
+		return errRowNotInSource
+	}
+	return nil
 }

@@ -87,8 +87,15 @@ func (s *Service) checkSourceIsNotErased(ctx context.Context, intent *controller
 	}
 	var sinks []orphanedSink
 	for index, state := range states {
-		if target := &s.Topology.Targets[index]; state != nil && target.Log == change.NoLog && state.GetLifecycle().SplitGeneration != 0 {
+		target := &s.Topology.Targets[index]
+		if state != nil && target.Log == change.NoLog && state.GetLifecycle().SplitGeneration != 0 {
 			sinks = append(sinks, orphanedSink{target, state})
+		}
+	}
+	for index, target := range s.Topology.Targets {
+		// A new cluster's combined copy need not exist yet, and Hooks.CheckStart names that cause.
+		if states[index] == nil && target.Log == change.NoLog && (target.IsProjected || len(sinks) > 0) {
+			return failure.New(failure.Unavailable, "%s does not answer, and may have rows that the source lacks", target.Name)
 		}
 	}
 	return s.protectOrphanedSinks(ctx, sinks)
