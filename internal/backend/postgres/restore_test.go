@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
@@ -105,6 +107,33 @@ func TestCrashWithoutLossCostsNoRepair(t *testing.T) {
 	requireNoError(t, errors.Join(s.sourceServer.stop(syscall.SIGQUIT), s.sourceServer.start()))
 	s.waitForSQLState(s.source, buildRowUpdate(1, "after crash"), "")
 	s.assertConverged()
+	for i, sink := range s.readers[change.TotalLog].GetStatus().Sinks {
+		if sink.RejoinCount != before.Sinks[i].RejoinCount {
+			t.Errorf("%s has rejoined the log", sink.Name)
+		}
+	}
+}
+
+// The postmaster outlives a killed backend, so the log does not jump, although the asynchronous commits are lost.
+func TestKilledBackendCostsNoRepair(t *testing.T) {
+	s := newTwoServerSplit(t)
+	s.exec(s.source, "ALTER SYSTEM SET wal_writer_delay = '10s'")
+	s.exec(s.source, "SELECT pg_reload_conf()")
+	before := s.readers[change.TotalLog].GetStatus()
+	for round := range 3 {
+		victim, err := pgx.Connect(s.ctx, s.sourceURL)
+		requireNoError(t, err)
+		note := fmt.Sprint("before crash ", round)
+		s.exec(s.source, buildRowUpdate(1, note))
+		s.waitForNote(s.combinedCopy, 1, note)
+		requireNoError(t, syscall.Kill(int(victim.PgConn().PID()), syscall.SIGKILL))
+		s.waitUntil(func() error {
+			const isRecovered = "SELECT WHERE NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = $1)"
+			return s.source.QueryRow(s.ctx, isRecovered, victim.PgConn().PID()).Scan()
+		})
+		s.waitForSQLState(s.source, buildRowUpdate(1, "after crash"), "")
+		s.assertConverged()
+	}
 	for i, sink := range s.readers[change.TotalLog].GetStatus().Sinks {
 		if sink.RejoinCount != before.Sinks[i].RejoinCount {
 			t.Errorf("%s has rejoined the log", sink.Name)

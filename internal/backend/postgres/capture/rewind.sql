@@ -1,7 +1,8 @@
 -- Recognizes a sink's cursor from a history that the server has lost without a restart. The script is idempotent.
 
--- The highest position that the reader of each term may have given to a sink.
-CREATE TABLE IF NOT EXISTS {meta}.reader_reservation (
+-- The highest position that the reader of each term may have given to a sink. A crash empties the table. That loses
+-- no commit that a sink has, and after a killed backend the log does not jump, so an older row would look like a loss.
+CREATE UNLOGGED TABLE IF NOT EXISTS {meta}.reader_reservation (
   term numeric PRIMARY KEY,
   position int8 NOT NULL,
   -- Whether every later reader adds its row. One of an earlier release does not.
@@ -27,7 +28,8 @@ BEGIN
     PERFORM {meta}.restart_log(issued.position) WHERE {meta}.is_cursor_lost(issued.term, issued.position);
     RETURN false;
   END LOOP;
-  -- A crash that loses this commit also makes the log jump.
+  -- The issued positions matter after a crash.
+  SELECT greatest(next_position, max(position)) INTO next_position FROM unnest(issued_positions) position;
   SET LOCAL synchronous_commit = off;
   INSERT INTO {meta}.reader_reservation AS stored
     VALUES (next_term, next_position, EXISTS (SELECT FROM {meta}.applied_script WHERE name = 'deferred'))
