@@ -1,6 +1,6 @@
 # Plain SQL reads of a sink go backward after its failover
 
-- **Verdict:** Open. No fix is possible while the sink is a plain table.
+- **Verdict:** A [limit](../../docs/guarantees.md#limits) for direct connections. No fix is possible while the sink is a plain table.
 - **Found by:** a model that reviewed the code.
 - **Symptom:** A promoted asynchronous standby shows older rows until the stream has repeated them.
 - **Cause:** The restored server has the same bytes whether or not a newer row was shown, and no tablesplit process need

@@ -1,6 +1,6 @@
 # A backup from before the first cutover has no fence
 
-- **Verdict:** Open.
+- **Verdict:** A [limit](../../docs/guarantees.md#limits) for direct connections.
 - **Found by:** a model that reviewed the code.
 - **Symptom:** The restored source takes plain SQL writes beside the shards until a splitter adds the triggers.
 - **Fix:** Only the case in which the triggers were never added: see
@@ -11,4 +11,4 @@
 - **Why no fix keeps R18:** Stop the source before the first cutover, and copy its files. Started now, without
   tablesplit, it must serve. Started from that copy after a cutover, without tablesplit, it must refuse. Its files and
   its inputs are the same in both cases, so no trigger can do both. A backup from before `start` has no trigger in any
-  design. The runbook says to keep plain SQL away until the triggers exist.
+  design. Only something outside the database, which every connection passes, can know of the cutover.
