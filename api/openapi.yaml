@@ -427,6 +427,7 @@ components:
             passed: {type: boolean}
             row_count: {type: integer, format: int64}
             difference_count: {type: integer, format: int64}
+            first_difference: {type: string, description: "A row that still differs, with its shard and copy."}
         cutover: {$ref: "#/components/schemas/Safety"}
         rollback: {$ref: "#/components/schemas/Safety"}
         problems: {type: array, nullable: true, items: {type: string}}

@@ -84,6 +84,9 @@ func formatStatus(status *admin.Status) string {
 		add("Verify", "not run")
 	default:
 		add("Verify", formatVerifySummary(status.LastVerify)+", "+formatSeconds(status.Time.Sub(status.LastVerify.Time).Seconds())+" ago")
+		if difference := status.LastVerify.FirstDifference; difference != "" {
+			add("Difference", difference)
+		}
 	}
 	add("Cutover", formatSafety(status.Cutover))
 	add("Rollback", formatSafety(status.Rollback))

@@ -180,3 +180,35 @@ func TestProgressOfUnevenRowsAPausedCopyAndARebuild(t *testing.T) {
 		return copiedCount > 0 && copiedCount <= rowCount
 	})
 }
+
+func TestCopiedRowsCountOnceAfterAnOutageOfTheShards(t *testing.T) {
+	const rowCount = 20000
+	s := startSmallSession(t, 1, false)
+	rows := []byte("shipment_id,account_id\n")
+	for id := range rowCount {
+		rows = fmt.Appendf(rows, "%d,%d\n", id, id%97)
+	}
+	path := filepath.Join(t.TempDir(), "rows.csv")
+	s.requireNoError(os.WriteFile(path, rows, 0o600))
+	s.runCommands("import "+path, "throttle --rows-per-second 2000", "start")
+	s.waitUntil("the copy has begun", func() bool { return s.getStatus().Copy.CopiedRowCount > 0 })
+	restart := s.killRole(config.RoleShard)
+	s.runCommands("throttle --rows-per-second 0")
+	s.waitUntil("only the index is complete", func() bool {
+		sinks := s.getStatus().Sinks
+		return sinks[len(sinks)-1].IsComplete
+	})
+	restart()
+	s.runCommands("wait --until ready")
+	s.waitUntil("the count is that of the table", func() bool { return s.getStatus().Copy.CopiedRowCount == rowCount })
+}
+
+func TestStatusNamesADifferenceAndMissingSplitters(t *testing.T) {
+	s, _, shards := startSessionOnPostgreSQL(t)
+	s.runCommands("start", "wait --until ready")
+	shards[1].runSQL("SET tablesplit.writer = on; SET session_replication_role = replica; UPDATE shipments SET status = 'other'")
+	s.run(1, "", "verify")
+	s.run(0, "of shard 1 in shard/1", "status")
+	s.killRole(config.RoleSplitter)
+	s.run(1, "no splitter answers", "status")
+}

@@ -53,6 +53,7 @@ func TestStatusPageInBrowser(t *testing.T) {
 		t.Fatal(err)
 	}
 	b.waitFor(`$("#connection-error").textContent.includes("not current") && $("#dashboard").classList.contains("stale")`)
+	b.waitFor(`$("#connection-error").textContent.includes("gateway") && !$("#cluster-detail").textContent.includes("alive")`)
 	for _, url := range b.requestedURLs {
 		if !strings.HasPrefix(url, s.getGatewayURL()+"/") && !strings.HasPrefix(url, "data:") {
 			t.Errorf("the page requested %s", url)

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -159,7 +160,14 @@ func (p *Pool) dial(ctx, lifetime context.Context, address string) (*clientSocke
 	if ctx.Err() != nil {
 		err = ctx.Err()
 	}
-	return nil, failure.New(failure.Unavailable, "connect to %s: %v", address, err)
+	return nil, failure.New(failure.Unavailable, connectErrorPrefix+"%s: %v", address, err)
+}
+
+const connectErrorPrefix = "connect to "
+
+// IsConnectionFailure reports whether err says that the called node could not be reached.
+func IsConnectionFailure(err error) bool {
+	return failure.Is(err, failure.Unavailable) && strings.HasPrefix(err.Error(), connectErrorPrefix)
 }
 
 func (p *Pool) connect(lifetime context.Context, address string, socket *clientSocket) error {

@@ -130,6 +130,15 @@ func (c *Client) sendCommand(ctx context.Context, method string, request any) er
 	return err
 }
 
+// explainSilence names the splitters in the error of a call that reached none. Any other error is a splitter's answer.
+func explainSilence(err error) error {
+	if !rpc.IsConnectionFailure(err) {
+		return err
+	}
+	return failure.New(failure.CodeOf(err), "no splitter answers, so the streams are stopped; start the splitter nodes. "+
+		"The last error is: %v", err)
+}
+
 func call[Result any](ctx context.Context, c *Client, method string, request any, receive func([]byte) error) (Result, error) {
 	return rpc.CallJSON[Result](request, func(body []byte) ([]byte, error) {
 		var deadline time.Time
@@ -154,7 +163,7 @@ func call[Result any](ctx context.Context, c *Client, method string, request any
 				deadline = time.Now().Add(retryWindow)
 			}
 			if time.Now().After(deadline) {
-				return nil, cmp.Or(failures.LastErr, err)
+				return nil, cmp.Or(failures.LastErr, explainSilence(err))
 			}
 			if attempt == 0 {
 				continue

@@ -82,8 +82,8 @@ type CopyStatus struct {
 	IsComplete bool    `json:"complete"`
 	IsPaused   bool    `json:"paused"`
 	Fraction   float64 `json:"fraction"`
-	// CopiedRowCount includes an estimate of the rows from before the coordinating splitter took over.
-	// RecopiedRowCount is the rows since then that repaired a gap, or whose range was read before.
+	// CopiedRowCount counts each row once. After a failure or a change of the coordinator it is Fraction of the table's rows.
+	// RecopiedRowCount is the coordinator's rows that repaired a gap, or whose range was read before.
 	CopiedRowCount   int64   `json:"copied_row_count"`
 	RecopiedRowCount int64   `json:"recopied_row_count"`
 	RowsPerSecond    float64 `json:"rows_per_second"`
@@ -156,6 +156,8 @@ type VerifySummary struct {
 	DifferenceCount int64     `json:"difference_count"`
 	RepairedCount   int64     `json:"repaired_count"`
 	Seconds         float64   `json:"seconds"`
+	// FirstDifference names a row that still differs, with its shard and copy. It needs cluster version 4.
+	FirstDifference string `json:"first_difference,omitempty"`
 }
 
 // Event is an entry of the audit log.

@@ -5,7 +5,9 @@ import (
 	"strings"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
+	"github.com/tablesplit/tablesplit/internal/split/backfill"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 )
 
@@ -131,13 +133,30 @@ func addVerification(status *admin.Status, o *observation) {
 	}
 }
 
+// countCopiedRows counts each row once. If the rows that were read do not give that, it scales the table's rows.
+func countCopiedRows(progress *backfill.Progress, stores []storeObservation, shardCount int) int64 {
+	if !progress.IsRowCountInexact {
+		return progress.RowCount - progress.CompletedRowCount
+	}
+	var totalRowCount, shardRowCount int64
+	for _, store := range stores {
+		if store.target.Log == change.TotalLog {
+			totalRowCount = store.statistics.RowCount
+		} else if store.target.Log != change.NoLog {
+			shardRowCount += store.statistics.RowCount
+		}
+	}
+	share := progress.Fraction * float64(progress.ShardCount) / float64(shardCount)
+	return int64(share * float64(max(totalRowCount, shardRowCount)))
+}
+
 func addCopy(status *admin.Status, o *observation) {
 	progress := &status.Copy
 	progress.Node, progress.IsPaused, progress.RowsPerSecondLimit = o.State.Leases[controller.CoordinatorLease].Node, o.State.IsPaused("copy"), o.State.RowsPerSecondLimit
 	for _, result := range o.reports {
 		if result.Copy != nil && result.Node == progress.Node {
 			progress.Fraction, progress.RowsPerSecond, progress.ETASeconds = result.Copy.Fraction, result.Copy.RowsPerSecond, result.Copy.ETA.Seconds()
-			progress.CopiedRowCount = result.Copy.EarlierRowCount + result.Copy.RowCount - result.Copy.CompletedRowCount
+			progress.CopiedRowCount = countCopiedRows(result.Copy, o.stores, len(status.Shards))
 			progress.RecopiedRowCount = result.Copy.RecopiedRowCount
 			if result.Copy.LastError != "" {
 				addProblem(status, "the copy: %s", result.Copy.LastError)

@@ -17,6 +17,8 @@ const (
 	sampleRangeBytes = 512 << 10
 	// skewLimit is the multiple of the mean shard's rows above which the largest shard gets a warning.
 	skewLimit = 4
+	// maxShardShare gets a warning too, because no shard of up to skewLimit can exceed that multiple.
+	maxShardShare = 0.8
 	// minSampleRowsPerShard is the sample size below which chance alone looks like skew.
 	minSampleRowsPerShard = 10
 	listedShardKeyCount   = 3
@@ -62,6 +64,14 @@ func (s *Service) sampleRows(ctx context.Context, total *storeObservation) (rowS
 	return sample, err
 }
 
+// isSkewed takes the largest shard's share of the sampled rows.
+func isSkewed(share float64, rowCount, shardCount int) bool {
+	if shardCount > 1 && share > maxShardShare && rowCount >= 2*minSampleRowsPerShard {
+		return true
+	}
+	return share*float64(shardCount) > skewLimit && rowCount >= minSampleRowsPerShard*shardCount
+}
+
 func (s *Service) checkSkew(sample rowSample, hotKeys []change.HotShardKey) admin.Finding {
 	if sample.rowCount == 0 {
 		return newFinding("skew", admin.SeverityOK, "", "no rows were sampled: the table is empty or already cut over")
@@ -81,7 +91,7 @@ func (s *Service) checkSkew(sample rowSample, hotKeys []change.HotShardKey) admi
 	if len(hotKeys) > 0 {
 		finding.Message += fmt.Sprintf("; %q gets %.0f%% of the writes", hotKeys[0].Value, 100*hotKeys[0].Share)
 	}
-	if ratio > skewLimit && sample.rowCount >= minSampleRowsPerShard*s.Cluster.Shards {
+	if isSkewed(share, sample.rowCount, s.Cluster.Shards) {
 		finding.Severity, finding.Fix = admin.SeverityWarning, "one value's rows cannot be split: size that shard's nodes for them, or choose another shard_key"
 	}
 	return finding

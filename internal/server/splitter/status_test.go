@@ -27,3 +27,14 @@ func TestStatusNamesAStreamThatIsConnecting(t *testing.T) {
 		t.Fatalf("IsStreaming is %t with problems %q, expected false with %q", status.IsStreaming, status.Problems, expected)
 	}
 }
+
+func TestShardWithMostRowsIsSkewedAtAnyShardCount(t *testing.T) {
+	for _, shardCount := range []int{2, 4, 64} {
+		if !isSkewed(1, 100, shardCount) || isSkewed(1.2/float64(shardCount), 10000, shardCount) {
+			t.Errorf("with %d shards, expected skew only for the shard with every row", shardCount)
+		}
+	}
+	if isSkewed(1, 100, 1) {
+		t.Error("the only shard counts as skewed")
+	}
+}

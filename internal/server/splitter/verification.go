@@ -66,7 +66,7 @@ func (r *verificationRunner) recordResult(
 	s := r.service
 	// A recovery that the stores know of must void this verification before it counts (R13).
 	s.supervisor.Settle(ctx)
-	summary := summarizeReport(verify.Report{Findings: checkpoint.Findings, Duration: time.Since(checkpoint.StartTime)})
+	summary := s.summarizeReport(verify.Report{Findings: checkpoint.Findings, Duration: time.Since(checkpoint.StartTime)})
 	record := &controller.VerificationRecord{Run: run, Checkpoint: checkpoint, Summary: &summary}
 	command := controller.Command{
 		RecordVerification: record, SetTotalDifference: new(checkpoint.Findings.MayHaveTotalDifference()),

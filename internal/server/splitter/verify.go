@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/split/verify"
@@ -53,7 +55,7 @@ func (s *Service) runVerify(ctx context.Context, principal string, request admin
 		return admin.VerifyResult{}, err
 	}
 	result := admin.VerifyResult{
-		VerifySummary: summarizeReport(report), Differences: s.convertDifferences(report.Differences),
+		VerifySummary: s.summarizeReport(report), Differences: s.convertDifferences(report.Differences),
 	}
 	record := &controller.VerifyRecord{Generation: state.Generation, Summary: result.VerifySummary}
 	detail := describeSummary(result.VerifySummary)
@@ -61,11 +63,18 @@ func (s *Service) runVerify(ctx context.Context, principal string, request admin
 	return result, s.submit(ctx, command, principal, "verify", detail)
 }
 
-func summarizeReport(report verify.Report) admin.VerifySummary {
-	return admin.VerifySummary{
+func (s *Service) summarizeReport(report verify.Report) admin.VerifySummary {
+	summary := admin.VerifySummary{
 		Time: time.Now().UTC(), HasPassed: report.HasPassed(), Seconds: max(0, report.Duration.Seconds()),
 		RowCount: report.RowCount, DifferenceCount: report.DifferenceCount, RepairedCount: report.RepairedCount,
 	}
+	index := slices.IndexFunc(report.Differences, func(difference verify.Difference) bool { return !difference.IsRepaired })
+	if index >= 0 && s.Controller.Version().IsActive(clusterversion.V4) {
+		first := &report.Differences[index]
+		summary.FirstDifference = fmt.Sprintf("key %q of shard %d in %s (%s)",
+			s.Schema.FormatKey(first.Key), first.Shard, first.Target, first.Kind)
+	}
+	return summary
 }
 
 func describeSummary(summary admin.VerifySummary) string {

@@ -13,6 +13,10 @@ function showConnectionError(message) {
   setText("connection-error", message);
   getElement("connection-error").hidden = message === "";
   getElement("dashboard").classList.toggle("stale", message !== "");
+  if (message === "") return;
+  // These would be claims about the present.
+  setText("cluster-detail", "The nodes are unknown while the status is not current.");
+  for (const id of ["cutover", "rollback"]) renderVerdict(id, "Unknown", "", "");
 }
 
 /** @param {boolean} isSignedIn */
@@ -55,7 +59,8 @@ async function refreshStatus() {
       else location.reload();
       return;
     }
-    showConnectionError(`The status is not current: ${/** @type {Error} */ (error).message}. Retrying.`);
+    const cause = error instanceof APIError ? error.message : delayCause;
+    showConnectionError(`The status is not current: ${cause}. Retrying.`);
   } finally {
     clearTimeout(staleTimer);
   }

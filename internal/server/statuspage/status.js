@@ -18,7 +18,7 @@
  * @property {?{retention_margin_seconds: ?number}[]} logs
  * @property {?{name: string, alive: boolean}[]} nodes
  * @property {?{value: string, share: number}[]} hot_shard_keys
- * @property {?{time: string, passed: boolean, row_count: number, difference_count: number}} last_verify
+ * @property {?{time: string, passed: boolean, row_count: number, difference_count: number, first_difference?: string}} last_verify
  * @property {?{row_count: number}} verification
  * @property {Safety} cutover
  * @property {Safety} rollback
@@ -50,7 +50,7 @@ function renderStatus(status) {
   renderSafety("cutover", status.cutover);
   renderSafety("rollback", status.rollback);
   renderShards(status.shards ?? []);
-  renderHotKeys(status.hot_shard_keys ?? []);
+  renderHotKeys(status.hot_shard_keys ?? [], status.writes_per_second);
   renderSinks(status);
   const events = (status.events ?? []).map((event) => createRow([formatTime(event.time), event.principal, event.action, event.detail ?? ""]));
   const noEventsText = status.nodes?.length ? "No events yet." : "The events are unknown while the controller does not answer.";
@@ -101,7 +101,10 @@ function renderVerify({ last_verify: verify, verification }) {
   if (verification) renderVerdict("verify", "Running", "", `${formatCount(verification.row_count)} rows`);
   else if (!verify) renderVerdict("verify", "None", "", "");
   else if (verify.passed) renderVerdict("verify", "Passed", "good", `${formatCount(verify.row_count)} rows at ${formatTime(verify.time)}`);
-  else renderVerdict("verify", "Failed", "bad", `${formatCount(verify.difference_count)} differences at ${formatTime(verify.time)}`);
+  else {
+    const example = verify.first_difference ? `, such as ${verify.first_difference}` : "";
+    renderVerdict("verify", "Failed", "bad", `${formatCount(verify.difference_count)} differences at ${formatTime(verify.time)}${example}`);
+  }
 }
 
 /** @param {string} id @param {Safety} safety */
@@ -127,12 +130,13 @@ function renderShards(shards) {
   }
 }
 
-/** @param {{value: string, share: number}[]} hotKeys */
-function renderHotKeys(hotKeys) {
+/** @param {{value: string, share: number}[]} hotKeys @param {number} writesPerSecond */
+function renderHotKeys(hotKeys, writesPerSecond) {
   const max = Math.max(...hotKeys.map((key) => key.share));
   const rows = hotKeys.slice(0, MAX_HOT_KEY_COUNT).map((key) =>
     createRow([key.value, createElement("progress", { max, value: key.share }), `${(key.share * 100).toFixed(1)}%`]));
-  getElement("hot-keys").replaceChildren(...(rows.length ? rows : [createRow(["No recent writes."])]));
+  const emptyText = writesPerSecond > 0 ? "The write side does not count its writes by key." : "No recent writes.";
+  getElement("hot-keys").replaceChildren(...(rows.length ? rows : [createRow([emptyText])]));
 }
 
 /** Shows one row for all shards, one for all search partitions, and one for each other sink. @param {Status} status */

@@ -54,7 +54,7 @@ func TestScansEachRowOnceForAllSinks(t *testing.T) {
 		cluster.Links["shard/2"].SetHook(nil)
 		progress := waitUntilComplete(cluster, coordinator)
 		cluster.AssertConverged()
-		expected := backfill.Progress{IsComplete: true, Fraction: 1, RowCount: rowCount, ByteCount: rowCount * (8 + jobtest.ValueBytes)}
+		expected := backfill.Progress{IsComplete: true, Fraction: 1, ShardCount: jobtest.ShardCount, RowCount: rowCount, ByteCount: rowCount * (8 + jobtest.ValueBytes)}
 		if scanned := cluster.Links["total"].ScannedRowCount.Load(); progress != expected || scanned != rowCount {
 			t.Fatalf("scanned %d rows with progress %+v, expected %+v", scanned, progress, expected)
 		}

@@ -28,8 +28,11 @@ type Progress struct {
 	// RowCount and ByteCount are what was read from the owners, each row once however many sinks took it.
 	RowCount  int64 `json:"row_count"`
 	ByteCount int64 `json:"byte_count"`
-	// EarlierRowCount estimates the rows that were copied before this Coordinator started.
-	EarlierRowCount int64 `json:"earlier_row_count"`
+	// IsRowCountInexact means that RowCount is not the number of copied rows: a task has failed or read a range again,
+	// or the copy began before this Coordinator.
+	IsRowCountInexact bool `json:"is_row_count_inexact,omitempty"`
+	// ShardCount is the number of shards that Fraction covers, or 0 if this Coordinator has seen no incomplete one.
+	ShardCount int `json:"shard_count,omitempty"`
 	// CompletedRowCount is the part of RowCount from the copies that were complete before the latest one began.
 	CompletedRowCount int64 `json:"completed_row_count,omitempty"`
 	// RecopiedRowCount is the part of RowCount that patched a gap, or whose range had been scanned before.
@@ -58,8 +61,6 @@ type progressTracker struct {
 	errorTime     time.Time
 	// first is the first sample whose fraction was measured by these ranges.
 	first *progressSample
-	// initialCopied has what each incomplete shard held before this Coordinator's first task.
-	initialCopied map[targetShard]change.RangeSet
 	// scanned is the ranges that TaskCopy has read, by shard.
 	scanned []change.RangeSet
 	// involved has the shards that Fraction covers.
@@ -108,7 +109,7 @@ func (t *progressTracker) recordError(err error) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isNew := t.progress.LastError != err.Error()
-	t.progress.LastError, t.errorTime = err.Error(), time.Now()
+	t.progress.LastError, t.progress.IsRowCountInexact, t.errorTime = err.Error(), true, time.Now()
 	return isNew
 }
 
@@ -122,7 +123,7 @@ func (t *progressTracker) recordResult(task Task, result Result) {
 		t.progress.LastError = ""
 	}
 	if task.Kind != TaskCopy {
-		t.progress.RecopiedRowCount += result.RowCount
+		t.recordRecopiedRows(result.RowCount)
 		return
 	}
 	for _, done := range findDone(task, result) {
@@ -130,18 +131,23 @@ func (t *progressTracker) recordResult(task Task, result Result) {
 			missing := t.scanned[shard].FindMissing(done)
 			isFirstScan := len(missing) == 1 && bytes.Equal(missing[0].Start, done.Start) && bytes.Equal(missing[0].End, done.End)
 			if !isFirstScan {
-				t.progress.RecopiedRowCount += result.ShardRowCounts[shard]
+				t.recordRecopiedRows(result.ShardRowCounts[shard])
 			}
 			t.scanned[shard] = t.scanned[shard].Add(done)
 		}
 	}
 }
 
+func (t *progressTracker) recordRecopiedRows(rowCount int64) {
+	t.progress.RecopiedRowCount += rowCount
+	t.progress.IsRowCountInexact = t.progress.IsRowCountInexact || rowCount > 0
+}
+
 func (t *progressTracker) observeStates(sinks *sinkTable) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.involved == nil {
-		t.involved, t.initialCopied = map[targetShard]bool{}, map[targetShard]change.RangeSet{}
+		t.involved = map[targetShard]bool{}
 	}
 	t.areSinksEmpty = true
 	wasIdle := len(t.involved) == 0
@@ -161,15 +167,15 @@ func (t *progressTracker) observeStates(sinks *sinkTable) {
 				t.areSinksEmpty = t.areSinksEmpty && len(shard.Copied) == 0 && !shard.Stale
 				fraction := t.computeFraction(shard.Copied)
 				copied, minFraction = copied+fraction, min(minFraction, fraction)
-				if t.ranges == nil {
-					t.initialCopied[id] = shard.Copied
-				}
 			}
 		}
 	}
 	p := &t.progress
 	if wasIdle && len(t.involved) > 0 {
-		p.CompletedRowCount, p.EarlierRowCount, t.exactRowCount = p.RowCount, 0, 0
+		p.CompletedRowCount, p.IsRowCountInexact, t.exactRowCount = p.RowCount, !t.areSinksEmpty, 0
+	}
+	if len(t.involved) > 0 {
+		p.ShardCount = t.countInvolvedShards()
 	}
 	if p.IsComplete = isComplete; isComplete {
 		p.Fraction, p.RowsPerSecond, p.ETA, p.LastError = 1, 0, 0, ""
@@ -226,13 +232,6 @@ func (t *progressTracker) updateRate(now time.Time) {
 	}
 	if t.first == nil {
 		t.first = &sample
-	}
-	if len(t.initialCopied) > 0 {
-		fractionSum := 0.0
-		for _, copied := range t.initialCopied {
-			fractionSum += t.computeFraction(copied)
-		}
-		p.EarlierRowCount = int64(fractionSum / float64(len(t.initialCopied)) * t.estimateRowCount())
 	}
 	if oldest := t.samples[0]; p.RowCount > oldest.rowCount {
 		p.RowsPerSecond = float64(p.RowCount-oldest.rowCount) / now.Sub(oldest.time).Seconds()

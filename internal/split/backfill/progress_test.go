@@ -20,7 +20,7 @@ func TestChunksOfRunningTasksDoNotCountAsAnEarlierCoordinators(t *testing.T) {
 			return nil
 		})
 		coordinator, _ := startCoordinator(cluster, newOptions(cluster))
-		if progress := waitUntilComplete(cluster, coordinator); progress.EarlierRowCount+progress.RowCount != rowCount {
+		if progress := waitUntilComplete(cluster, coordinator); progress.IsRowCountInexact || progress.RowCount != rowCount {
 			t.Fatalf("the progress is %+v, expected %d rows in all", progress, rowCount)
 		}
 	})

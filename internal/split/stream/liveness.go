@@ -37,7 +37,9 @@ func (r *Reader) startProbes(ctx context.Context) {
 		return
 	}
 	r.goroutines.Go(func() { r.repeatWhenOutdated(ctx, &r.liveness.answeredAt, probeInterval, r.probeLog) })
-	r.goroutines.Go(func() { r.repeatWhenOutdated(ctx, &r.liveness.currentAt, probeInterval+time.Second/4, r.probeOwnership) })
+	r.goroutines.Go(func() {
+		r.repeatWhenOutdated(ctx, &r.liveness.currentAt, probeInterval+time.Second/4, r.probeOwnership)
+	})
 }
 
 // repeatWhenOutdated calls probe whenever lastTime, which the mutex guards, is older than maxAge.

@@ -50,7 +50,7 @@ func (t *OutageTracker) acquire(ctx context.Context, pool *pgxpool.Pool) (*pgxpo
 			return nil, ctx.Err()
 		case result := <-t.probes.DoChan("", func() (any, error) { return nil, t.probe(pool) }):
 			if IsOutage(result.Err) {
-				return nil, result.Err
+				return nil, probeError{result.Err}
 			}
 		}
 	}
@@ -59,6 +59,16 @@ func (t *OutageTracker) acquire(ctx context.Context, pool *pgxpool.Pool) (*pgxpo
 		t.isDown.Store(true)
 	}
 	return connection, err
+}
+
+// probeError is the failure of a shared probe. Its message omits the probe's database, which may be another store's.
+type probeError struct{ cause error }
+
+func (e probeError) Unwrap() error { return e.cause }
+
+func (e probeError) Error() string {
+	connectError, _ := errors.AsType[*pgconn.ConnectError](e.cause)
+	return "failed to connect to the server: " + connectError.Unwrap().Error()
 }
 
 func (t *OutageTracker) probe(pool *pgxpool.Pool) error {
