@@ -96,8 +96,10 @@ func TestConversionOfTheFirstReleaseWaitsForTheTablesLock(t *testing.T) {
 	s.killNodesExcept()
 	s.startUpgradedNodes()
 	waitUntil(t, "the gateway names the lock", operationTimeout, func() bool {
-		_, body := s.sendHTTP("gateway-0", http.MethodGet, newKey(300), nil)
-		return strings.Contains(body, "holds a lock on table")
+		ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
+		defer cancel()
+		err := s.cluster.WaitUntilReady(ctx, "gateway-0")
+		return err != nil && strings.Contains(err.Error(), "waits for a lock on its table")
 	})
 	s.changeRowsInSQL(databases, 300, 340)
 	requireNoError(holder.Close(s.ctx))
