@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
@@ -46,14 +47,17 @@ func (s *releasedSession) requireReleasedClientWorks() {
 // upgradeNodes restarts the nodes in a random order, and hands shard 2 over in each mix of versions.
 func (s *releasedSession) upgradeNodes(random *rand.Rand, clients *load) {
 	nodes := s.cluster.Config.Nodes
+	oldSplitterCount := len(s.cluster.Config.ListNodes(config.RoleSplitter))
 	for upgradedCount, index := range random.Perm(len(nodes)) {
 		clients.waitForWrites(50)
 		s.handOver([]int{2}, upgradedCount%2 == 0)
 		if s.hasRaisedVersion() {
 			s.Fatalf("the cluster version rose with %d of %d nodes upgraded", upgradedCount, len(nodes))
 		}
+		// A splitter of the previous release lists no node, because the cluster is at its newest version.
 		status := must(s.admin.GetStatus(s.ctx))
-		if !slices.Contains(status.OutdatedNodes, nodes[index].Name) {
+		isReported := oldSplitterCount == 0 || len(status.OutdatedNodes) > 0
+		if isReported && !slices.Contains(status.OutdatedNodes, nodes[index].Name) {
 			s.Fatalf("status has the outdated nodes %v, expected %s among them", status.OutdatedNodes, nodes[index].Name)
 		}
 		binaries := []string{executable}
@@ -65,6 +69,9 @@ func (s *releasedSession) upgradeNodes(random *rand.Rand, clients *load) {
 			s.Logf("restart %s with %s", nodes[index].Name, binary)
 			s.installBinary(binary)
 			s.restartNode(nodes[index].Name)
+		}
+		if nodes[index].HasRole(config.RoleSplitter) {
+			oldSplitterCount--
 		}
 	}
 	waitUntil(s.T, "the cluster version rises", operationTimeout, s.hasRaisedVersion)
