@@ -34,6 +34,8 @@ otherwise stop the streams of an upgraded split.
   be intact. Raising it at the start lost both. They are now the field `unconfirmed` and the absent checksum.
 - We expected a restarted cluster to take writes with one shard node down. It does not, in any version since 2: a
   restarted replica must hear from both others. The manual says so now.
+- Only `f9125fb` has the domains in its fingerprint. A gateway of the two earlier releases that is left running still reads
+  rows, and `append_marker` refuses its writes. Renaming a column of `state` would stop the reads too, and was not tried.
 - The compatibility tests drove the old clusters with the current Go client, which now refuses them. They use HTTP.
 - `make fixture` had stopped working, unnoticed, because CI only compiles it. Its commands lacked the split's generation.
 - `rowSpecificEpoch` stays. The Go client of `f9125fb` reads it, and rejects any other field in an error.

@@ -77,7 +77,12 @@ func TestGatewayThatMissesTheUpgradeIsRefused(t *testing.T) {
 			status, _ := s.sendHTTP("gateway-0", http.MethodGet, newKey(300), nil)
 			return status == http.StatusOK
 		})
-		for _, method := range []string{http.MethodDelete, http.MethodGet} {
+		// The first two releases read with a cached binding, which nothing in the metadata schema expires.
+		methods := []string{http.MethodDelete}
+		if version >= clusterversion.V3 {
+			methods = append(methods, http.MethodGet)
+		}
+		for _, method := range methods {
 			if status, body := s.sendHTTP(name, method, newKey(300), nil); status < 500 || !strings.Contains(body, "release") {
 				t.Errorf("%s answers %s with %d, expected an error that names its release: %s", name, method, status, body)
 			}
