@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
@@ -180,7 +181,18 @@ func (s *session) connectApplication(databases []config.Database) *application {
 // changeRow runs statement, whose parameters are the account and the id of one row.
 func (a *application) changeRow(statement string, id int64) error {
 	account := id % accountCount
-	result, err := a.connections[a.databases[account]].Exec(a.session.ctx, statement, account, id)
+	ctx, connection := a.session.ctx, a.connections[a.databases[account]]
+	result, err := connection.Exec(ctx, statement, account, id)
+	// Every release documents this repeat.
+	if refusal, isRefused := errors.AsType[*pgconn.PgError](err); isRefused && refusal.Code == pgroute.CodeUnrouted {
+		batch := &pgx.Batch{}
+		batch.Queue("SELECT "+pgroute.GetMetadataSchema("public", "samples")+".check_key($1)", fmt.Sprint(account))
+		batch.Queue(statement, account, id).Exec(func(tag pgconn.CommandTag) error {
+			result = tag
+			return nil
+		})
+		err = connection.SendBatch(ctx, batch).Close()
+	}
 	if err == nil && result.RowsAffected() != 1 {
 		return errors.New("the statement returned " + result.String())
 	}
