@@ -15,7 +15,7 @@ const (
 	// ProposedRows takes the argument of meta.QueueRowArray.
 	ProposedRows = "SELECT {computed_columns} FROM {rows}"
 	// storedRows takes the arguments of QueueKeys. The table must have every key.
-	storedRows = "SELECT found.* FROM {keys}, LATERAL (SELECT * FROM {table} stored WHERE {match} OFFSET 0) found"
+	storedRows = "SELECT found.* FROM {keys}, LATERAL (SELECT * FROM {table} stored WHERE {seek} OFFSET 0) found"
 )
 
 // newValues is ProposedRows for a query that reports each row whose stored version lacks its value of the constraint.

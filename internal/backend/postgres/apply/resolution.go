@@ -64,7 +64,7 @@ func (r *resolution) storeUnblocked(ctx context.Context, w *rowWriter, candidate
 func (r *resolution) replaceUnblocked(ctx context.Context, w *rowWriter, candidates rowPages) error {
 	err := candidates(func(rows []change.Row) error {
 		rows, _ = r.splitRows(rows)
-		if err := w.QueueKeys(w.Batch, w.DeleteRows, meta.ListKeys(rows)); err != nil {
+		if err := w.QueueKeys(w.Batch, w.DeleteReplicatedRows, meta.ListKeys(rows)); err != nil {
 			return err
 		}
 		return w.Flush(ctx)

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
@@ -62,6 +63,7 @@ func newRowWriter(heldRows *HeldRowTable, t *meta.Transaction, mode writeMode) *
 	if s.HasLog() {
 		t.PlainKeys = map[string]bool{}
 	}
+	t.Batch.Queue(pgtable.SeekSettings)
 	if w.hasConcurrentWriters() {
 		t.Batch.Queue("SELECT pg_advisory_xact_lock_shared($1::int8)", w.getLockKey(SinkWriterLock))
 	}

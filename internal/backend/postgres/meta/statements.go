@@ -17,6 +17,7 @@ type Statements struct {
 	// These take an array of the table's row type.
 	mergeRows, InsertRows, UpdateRows string
 	// These take pgtable.Mapping.BuildKeyArguments.
+	DeleteReplicatedRows                                                        string
 	DeleteRows, SelectRows, SelectLiveRows, LockRows, LockFreeRows, RequireRows string
 
 	CopyIn, ReadRow                             string
@@ -59,6 +60,7 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 		"{record}", mapping.BuildRecordExpression("stored"), "{update}", update,
 		"{shard_key}", pgtable.Quote(mapping.Schema.Definition().ShardKey), "{lookup}", mapping.BuildLookupCondition(3),
 		"{rows}", mapping.BuildRowSource(),
+		"{seek}", mapping.BuildSeekClauses("stored", "given"), "{is_found}", mapping.BuildTupleCondition("stored", "given", "found"),
 		"{computed_columns}", mapping.Table.BuildComputedColumns(), "{key}", mapping.BuildKeyExpression("stored"),
 	}
 	expand := func(statement string) string { return b.store.Expand(statement, pairs...) }
@@ -66,18 +68,23 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 	const lockRows = `SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} AND
 		((SELECT bool_and(is_owner) FROM {meta}.ownership) OR {meta}.compute_shard(given.{shard_key}::text) = ANY(ARRAY(SELECT shard FROM {meta}.ownership WHERE is_owner)))
 		FOR NO KEY UPDATE`
-	// WHEN NOT MATCHED makes the join an outer one, which keeps the table on the inner side.
+	// joinFound follows the source of a MERGE in a transaction with pgtable.SeekSettings.
+	const joinFound = ` LEFT JOIN LATERAL (SELECT stored.tableoid, stored.ctid FROM {table} stored WHERE {seek} OFFSET 0)
+		found(relation, tuple) ON true ON {is_found} `
+	// An INSERT action makes the join an outer one, which keeps the table on the inner side.
 	return Statements{
 		metadataStatements: b.buildMetadataStatements(),
 		ExpandFragments:    expand,
 		selectFingerprint:  b.buildFingerprintQuery(),
 
-		mergeRows: expand(`MERGE INTO {table} stored USING {rows} ON {match} WHEN MATCHED THEN {replicated_update}
+		mergeRows: expand(`MERGE INTO {table} stored USING {rows}` + joinFound + `WHEN MATCHED THEN {replicated_update}
 			WHEN NOT MATCHED THEN INSERT ({columns}) OVERRIDING SYSTEM VALUE VALUES ({given})`),
 		InsertRows: expand(`INSERT INTO {table} ({columns}) OVERRIDING SYSTEM VALUE SELECT {given} FROM {rows}`),
 		UpdateRows: expand(`MERGE INTO {table} stored USING {rows} ON {match} WHEN MATCHED THEN {update} WHEN NOT MATCHED THEN DO NOTHING`),
+		DeleteReplicatedRows: expand(`MERGE INTO {table} stored USING {keys}` + joinFound +
+			`WHEN MATCHED THEN DELETE WHEN NOT MATCHED AND false THEN INSERT DEFAULT VALUES`),
 		DeleteRows: expand(`MERGE INTO {table} stored USING {keys} ON {match} WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN DO NOTHING`),
-		SelectRows: expand(`SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} OFFSET 0) found`),
+		SelectRows: expand(`SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {seek} OFFSET 0) found`),
 		// Only a type modifier or a BEFORE row trigger can change a key, so other tables skip the lookups.
 		RequireRows: expand(`SELECT {meta}.reject_changed_key() WHERE (` + fmt.Sprint(mapping.CanChangeKey()) + ` OR EXISTS
 			(SELECT FROM pg_trigger WHERE tgrelid = ANY(ARRAY(SELECT relid FROM ` + pgtable.BuildPartitionTree(fmt.Sprint(mapping.Table.OID, "::oid")) + `))

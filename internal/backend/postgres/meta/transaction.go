@@ -147,7 +147,7 @@ func (t *Transaction) QueueRows(rows []change.Row, deletesFirst bool) error {
 	}
 	t.MarkReplicated()
 	t.State.replicatedRowCount += len(deleted) + len(live)
-	if err := t.QueueKeys(t.Batch, t.DeleteRows, deleted); err != nil {
+	if err := t.QueueKeys(t.Batch, t.DeleteReplicatedRows, deleted); err != nil {
 		return err
 	}
 	t.QueueVersions(t.Batch, AbsolutePositions, rows, remainders, t.PlainKeys)
