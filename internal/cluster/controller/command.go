@@ -19,7 +19,9 @@ type Command struct {
 	Event *admin.Event `json:"event,omitempty"`
 
 	RaiseClusterVersion clusterversion.Version `json:"raise_cluster_version,omitempty"`
-	SkipRevisions       uint64                 `json:"skip_revisions,omitempty"`
+	// HasBuiltInTables accompanies RaiseClusterVersion from version 4 on.
+	HasBuiltInTables bool   `json:"has_built_in_tables,omitempty"`
+	SkipRevisions    uint64 `json:"skip_revisions,omitempty"`
 
 	BeginOperation   *lifecycle.Operation `json:"begin_operation,omitempty"`
 	AdvanceOperation *lifecycle.Report    `json:"advance_operation,omitempty"`
@@ -67,7 +69,7 @@ func (c *Command) apply(previous *State) (*State, error) {
 	if state.Revision += 1 + c.SkipRevisions; c.SkipRevisions > 0 {
 		state.addRevisionJump(change.Jump{From: previous.Revision, To: state.Revision}, c.StartGeneration)
 	}
-	state.ClusterVersion = max(state.ClusterVersion, c.RaiseClusterVersion)
+	c.applyClusterVersion(state)
 	if err := c.applyVerifyRecords(state); err != nil {
 		return nil, err
 	}

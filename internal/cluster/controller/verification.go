@@ -81,6 +81,7 @@ func (c *Command) applyVerifyRecords(state *State) error {
 		}
 		state.LastVerify, state.Verification = record.Summary, &record.Checkpoint
 	}
+	state.MayLackCopiedRows = state.MayLackCopiedRows && !state.IsVerified()
 	if c.SetTotalDifference != nil {
 		state.HasTotalDifference = c.SetTotalDifference
 	}

@@ -47,7 +47,18 @@ func (s *Service) raiseClusterVersion(ctx context.Context, state *State) error {
 	detail := fmt.Sprintf("version %d", clusterversion.Newest)
 	// Concurrent heartbeats submit the same ID, so the audit log gets one event.
 	return s.Submit(ctx, Command{
-		ID: "cluster " + detail, RaiseClusterVersion: clusterversion.Newest,
+		ID: "cluster " + detail, RaiseClusterVersion: clusterversion.Newest, HasBuiltInTables: s.cluster.PostgreSQL == nil,
 		Event: NewEvent("controller", "raise cluster version", detail),
 	})
+}
+
+// applyClusterVersion voids the verify of a built-in split that reaches version 4. An earlier release may have deleted
+// copied rows after their range was verified.
+func (c *Command) applyClusterVersion(state *State) {
+	reachesV4 := state.ClusterVersion < clusterversion.V4 && c.RaiseClusterVersion >= clusterversion.V4
+	if reachesV4 && c.HasBuiltInTables && state.IsStarted {
+		state.voidVerify()
+		state.MayLackCopiedRows = true
+	}
+	state.ClusterVersion = max(state.ClusterVersion, c.RaiseClusterVersion)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 )
 
 func TestVersionWaitsForEachNodeThatMayRunAnOlderRelease(t *testing.T) {
@@ -29,6 +30,30 @@ func TestVersionWaitsForEachNodeThatMayRunAnOlderRelease(t *testing.T) {
 		description := Description{State: &State{Nodes: test.records}, Health: map[string]NodeHealth{"a": test.health}}
 		if outdated := description.ListOutdatedNodes(&config.Config{Nodes: []config.Node{node}}); len(outdated) > 0 != test.isOutdated {
 			t.Errorf("%s: the outdated nodes are %v", name, outdated)
+		}
+	}
+}
+
+func TestVersion4VoidsTheVerifyOfABuiltInSplitOnce(t *testing.T) {
+	for _, isBuiltIn := range []bool{true, false} {
+		state := &State{ClusterVersion: clusterversion.V3}
+		state.IsStarted, state.LastVerify = true, &admin.VerifySummary{HasPassed: true}
+		applyCommand := func(command Command) {
+			var err error
+			if state, err = command.apply(state); err != nil {
+				t.Fatal(err)
+			}
+		}
+		raise := Command{RaiseClusterVersion: clusterversion.V4, HasBuiltInTables: isBuiltIn}
+		applyCommand(raise)
+		if state.IsVerified() == isBuiltIn || state.MayLackCopiedRows != isBuiltIn {
+			t.Fatalf("the intent is %+v after the upgrade; the tables are built in: %t", state.Intent, isBuiltIn)
+		}
+		passed := admin.VerifySummary{HasPassed: true}
+		applyCommand(Command{RecordVerify: &VerifyRecord{Generation: state.Generation, Summary: passed}})
+		applyCommand(raise)
+		if !state.IsVerified() || state.MayLackCopiedRows {
+			t.Fatalf("the intent is %+v after a new verify, expected it to count", state.Intent)
 		}
 	}
 }

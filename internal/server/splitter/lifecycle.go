@@ -85,8 +85,13 @@ func (s *Service) serveAbort(ctx context.Context, principal string, _ admin.Empt
 }
 
 func (s *Service) serveFinish(ctx context.Context, principal string, _ admin.Empty) (admin.Empty, error) {
-	if _, err := s.requireStarted(ctx); err != nil {
+	intent, err := s.requireStarted(ctx)
+	if err != nil {
 		return admin.Empty{}, err
+	}
+	if intent.MayLackCopiedRows && !intent.IsFinished && intent.GetOperation() == nil {
+		return admin.Empty{}, failure.New(failure.Refused,
+			"the shards were filled by an earlier release, which could lose copied rows: run `tablesplit verify` first")
 	}
 	state, err := s.readTotalState(ctx)
 	if err != nil {
