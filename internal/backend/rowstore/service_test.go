@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -271,5 +272,22 @@ func TestTimersBoundTombstonesReceiptsAndTheLog(t *testing.T) {
 	}
 	if err := c.topology.Total.Tail(c.ctx, 0, func(change.Page) error { return nil }); !failure.Is(err, failure.Truncated) {
 		t.Fatalf("a tail of the expired log returned %v", err)
+	}
+}
+
+func TestIsolatedReplicaRefusesAComparison(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, nil, nil)
+	c.mustWrite(newPut(1, "first"))
+	isolated := c.Nodes[2]
+	c.Isolate(isolated)
+	replicas := c.topology.Total.ListReplicas()
+	index := slices.IndexFunc(replicas, func(replica change.Replica) bool { return replica.Name() == isolated.Name })
+	c.mustWrite(newPut(2, "unseen"))
+	// Without After, only the read confirmation keeps the replica from showing that row 2 is missing.
+	comparison := &change.Comparison{Expected: []change.ShardBuckets{{Shard: 0}}}
+	_, err := replicas[index].Compare(c.ctx, comparison, func([]change.Fingerprint) error { return nil })
+	if !failure.IsTransient(err) {
+		t.Fatalf("the comparison returned %v, expected a transient error", err)
 	}
 }
