@@ -44,6 +44,8 @@ type collection struct {
 
 // collectGarbage runs one round of every kind of collection.
 func (e *Engine) collectGarbage(ctx context.Context) error {
+	e.baseDeletionMutex.Lock()
+	defer e.baseDeletionMutex.Unlock()
 	tables := e.listTables()
 	var collections []collection
 	remainingCount, hasSwept := e.options.maxCollectedCount, false

@@ -1,11 +1,15 @@
 package rowstore
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tablesplit/tablesplit/internal/cluster/integrity"
+	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
@@ -112,4 +116,73 @@ func TestRepeatedMergesUnderASnapshotKeepEveryRow(t *testing.T) {
 			t.Fatalf("the base layer has %d files after a merge, expected 1", count)
 		}
 	}
+}
+
+// deleteCopiedRow plants the loss of a row, as a faulty rewrite would cause it.
+func deleteCopiedRow(replica *testReplica) error {
+	base := replica.engine.base
+	return errors.Join(base.Delete(appendBaseKey(nil, replica.id, 0, newKey(0, 3)), pebble.NoSync), base.Flush())
+}
+
+func TestMergeThatLosesARowStopsTheReplica(t *testing.T) {
+	t.Parallel()
+	options, fatalErrors := newTestOptions(t), make(chan error, 1)
+	options.FS, options.OnFatal = vfs.NewMem(), func(err error) { fatalErrors <- err }
+	replica := startMergingReplica(t, options)
+	copySingleRowChunks(t, replica, 10, map[string]change.Row{})
+	source := mergeSource{replica.table, replica.view.Load()}
+	if source.runChecked(getBaseSpan(replica.id, 0), func() error { return deleteCopiedRow(replica) }) == nil {
+		t.Fatal("the merge succeeded, although it lost a row")
+	}
+	if err := <-fatalErrors; !integrity.IsDamage(err) {
+		t.Fatalf("the node stops with %v, expected damage", err)
+	}
+	if _, err := replica.openLayerSnapshot(); err == nil {
+		t.Error("the replica serves a scan")
+	}
+	release := &change.Ownership{Epoch: change.InitialEpoch + 1}
+	if replica.Apply([]replication.Command{{Data: newEntry(commandRelease, release).command}}, 100) == nil {
+		t.Error("the replica applies a command")
+	}
+}
+
+func TestInterruptedMergeIsCheckedAtTheNextOpen(t *testing.T) {
+	t.Parallel()
+	for _, losesRow := range []bool{false, true} {
+		options, disk := newTestOptions(t), vfs.NewCrashableMem()
+		options.FS = disk
+		replica := startMergingReplica(t, options)
+		copySingleRowChunks(t, replica, 10, map[string]change.Row{})
+		replica.flush()
+		errPowerLoss := errors.New("power loss")
+		err := mergeSource{replica.table, replica.view.Load()}.runChecked(getBaseSpan(replica.id, 0), func() error {
+			if losesRow {
+				requireNoError(t, deleteCopiedRow(replica))
+			}
+			options.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+			return errPowerLoss
+		})
+		if !errors.Is(err, errPowerLoss) {
+			t.Fatal(err)
+		}
+		replica.stop()
+		engine, err := Open(options)
+		requireNoError(t, err)
+		if _, err := engine.openTable(replica.group); integrity.IsDamage(err) != losesRow || (err != nil) != losesRow {
+			t.Errorf("the open returned %v; the merge has lost a row: %t", err, losesRow)
+		}
+		requireNoError(t, engine.Close())
+	}
+}
+
+func TestTableThatIsReplacedDuringAMergeIsNotDamaged(t *testing.T) {
+	t.Parallel()
+	options := newTestOptions(t)
+	options.FS = vfs.NewMem()
+	replica := startMergingReplica(t, options)
+	copySingleRowChunks(t, replica, 10, map[string]change.Row{})
+	source := mergeSource{replica.table, replica.view.Load()}
+	requireNoError(t, source.runChecked(getBaseSpan(replica.id, 0), replica.Destroy))
+	replica.stop()
+	openReplica(t, options, 0).stop()
 }

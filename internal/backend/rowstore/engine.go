@@ -105,6 +105,9 @@ type Engine struct {
 	// lastNamespace is the last row cache namespace given to a table.
 	lastNamespace atomic.Uint64
 
+	// baseDeletionMutex keeps a round of garbage collection out of a merge, whose row count it would lower.
+	baseDeletionMutex sync.Mutex
+
 	mutex  sync.Mutex
 	tables map[uint32]*table
 

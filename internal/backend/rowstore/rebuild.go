@@ -102,7 +102,7 @@ func (t *table) RunRestoreRound(ctx context.Context, donor replication.Donor) er
 	if !t.IsPartial() {
 		current := t.view.Load()
 		t.rebuild.Store(&rebuild{table: t, logHead: current.state.Head, rebuildCheckpoint: newCheckpoint(current)})
-		if err := t.Close(); err != nil {
+		if err := errors.Join(t.Close(), t.engine.deleteMergeCheck(t.id)); err != nil {
 			return t.engine.fail(err)
 		}
 	}

@@ -59,6 +59,9 @@ func (s *stagingArea) finishReplacement() error {
 		return err
 	}
 	if slices.Contains(names, stagingMarker) {
+		if err := e.deleteMergeCheck(s.group); err != nil {
+			return err
+		}
 		if err := errors.Join(
 			s.replaceSpans(e.live, listLiveSpans(s.group), names, "live-"),
 			s.replaceSpans(e.base, []pebble.KeyRange{getAllBaseSpan(s.group)}, names, "base-"),

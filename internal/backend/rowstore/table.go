@@ -80,6 +80,9 @@ func (e *Engine) openTable(group consensus) (*table, error) {
 	defer t.applyMutex.Unlock()
 	err := t.staging.finishReplacement()
 	if err == nil {
+		err = e.runInterruptedMergeCheck(t.id)
+	}
+	if err == nil {
 		err = loadRebuild(t)
 	}
 	if err == nil && !t.IsPartial() {

@@ -156,7 +156,9 @@ func (e *Engine) Close() error {
 type workspace struct {
 	builder *segment.Builder
 	sources []rowLocation
-	encoded []byte
+	// sourceDigest is that of hashHeader over sources.
+	sourceDigest uint64
+	encoded      []byte
 }
 
 func (e *Engine) acquireWorkspace(layout *segment.Layout) *workspace {
