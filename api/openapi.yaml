@@ -371,6 +371,7 @@ components:
         echoed_change_count: {type: integer, format: int64}
         cluster_version: {type: integer}
         outdated_nodes: {type: array, nullable: true, items: {type: string}}
+        saved_writes: {type: array, items: {type: string}}
         shards:
           type: array
           nullable: true

@@ -152,7 +152,14 @@ func (a *application) newRebuildCommand() *cobra.Command {
 			if status, err := client.GetStatus(ctx); err == nil && (status.Phase == admin.PhaseIdle || status.Phase == admin.PhaseAborting) {
 				return a.printDone(nil, "Emptied %s. No split is running.", args[0])
 			}
-			return a.printDone(a.waitWithProgress(ctx, client, admin.UntilCopied), "Rebuilt %s. Run `tablesplit verify` before the next cutover.", args[0])
+			if err := a.waitWithProgress(ctx, client, admin.UntilCopied); err != nil {
+				return err
+			}
+			note := ""
+			if status, err := client.GetStatus(ctx); err == nil && len(status.SavedWrites) > 0 {
+				note = " Rows that the write side lacks are saved in " + strings.Join(status.SavedWrites, ", ") + "."
+			}
+			return a.printDone(nil, "Rebuilt %s.%s Run `tablesplit verify` before the next cutover.", args[0], note)
 		}),
 	}
 	command.Flags().BoolVar(&isDetached, "detach", false, "return once the rebuild has started")

@@ -92,6 +92,9 @@ func formatStatus(status *admin.Status) string {
 	add("Rollback", formatSafety(status.Rollback))
 	add("Nodes", formatNodes(status.Nodes))
 	add("Version", formatClusterVersion(status))
+	if len(status.SavedWrites) > 0 {
+		add("Saved", "writes that a repair discarded are in "+strings.Join(status.SavedWrites, ", "))
+	}
 	for _, problem := range status.Problems[:min(len(status.Problems), maxListedProblems)] {
 		add("Problem", problem)
 	}

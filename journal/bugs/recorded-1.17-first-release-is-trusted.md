@@ -13,4 +13,4 @@
   by itself, with and without the change, so that run showed neither the bug nor the fix.
 - **Verdict:** Open. Both partial fixes look possible. Neither is merged, because they affect every upgrade from that release,
   and their only run of `test/compatibility` ended early at a copy that was not ready after `wait --until caught-up`.
-- **Test:** `TestKnownBugTruncatedUnrecordedManifestLosesRows`. The schema has none.
+- **Test:** The manifests are now [compared with the peers](../evidence-of-lost-rows.md), in `TestReplicaThatLostRowsUnderTheFirstReleaseIsRebuiltBeforeItServes`. The schema has none.

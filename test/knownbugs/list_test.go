@@ -7,6 +7,5 @@ var knownBugs = []knownBug{
 	{script: "postgresql/backup-without-fence.py", dependsOnTiming: true},
 	{script: "postgresql/sink-read-goes-backward.py", dependsOnTiming: true},
 	{script: "recovery/restored-finished-shard-lacks-writes.py", dependsOnTiming: true},
-	{script: "recovery/restored-source-erases-later-writes.py", dependsOnTiming: true},
 	{script: "upgrade/migration-skips-shards.py", dependsOnTiming: true},
 }

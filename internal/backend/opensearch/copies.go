@@ -133,14 +133,7 @@ func (p shardCopy) Compare(ctx context.Context, comparison *change.Comparison, e
 	}
 	filters := []object{matchKeyRange(comparison.Range)}
 	if len(comparison.Keys) > 0 {
-		filters = nil
-		for keys := range slices.Chunk(comparison.Keys, pageLength) {
-			terms := make([]string, len(keys))
-			for i, key := range keys {
-				terms[i] = hex.EncodeToString(key)
-			}
-			filters = append(filters, object{"terms": object{keyField: terms}})
-		}
+		filters = listKeyFilters(comparison.Keys)
 	}
 	differ, shards := change.NewDiffer(comparison, emit), comparison.ListShards()
 	for i := 0; i < len(filters) && err == nil; i++ {
@@ -162,4 +155,16 @@ func (p shardCopy) Compare(ctx context.Context, comparison *change.Comparison, e
 		return change.ComparisonResult{}, err
 	}
 	return differ.Finish(snapshots)
+}
+
+// listKeyFilters returns one filter for each page of keys.
+func listKeyFilters(keys [][]byte) (filters []object) {
+	for page := range slices.Chunk(keys, pageLength) {
+		terms := make([]string, len(page))
+		for i, key := range page {
+			terms[i] = hex.EncodeToString(key)
+		}
+		filters = append(filters, object{"terms": object{keyField: terms}})
+	}
+	return filters
 }

@@ -48,3 +48,8 @@ func (c *Copy) WaitState(ctx context.Context, targets []change.ShardVersion) (*c
 func (c *Copy) Read(ctx context.Context, read *change.Read) (change.ReadResult, error) {
 	return c.rows.Read(ctx, read)
 }
+
+// ScanLostWrites implements change.LostWriteSink, for write sides in the built-in store.
+func (c *Copy) ScanLostWrites(ctx context.Context, scan *change.LostWriteScan, receive func([]change.Row) error) error {
+	return c.ScanStreamedWrites(ctx, scan, receive)
+}

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
 const unrecordedRowCount = 100
@@ -36,13 +38,22 @@ func damageUnrecordedManifest(t *testing.T, layer string, damage func(data []byt
 	return options
 }
 
-// Expected to fail: see journal/bugs/recorded-1.17-first-release-is-trusted.md. The test passes while rows are missing.
-func TestKnownBugTruncatedUnrecordedManifestLosesRows(t *testing.T) {
+func TestReplicaWithAnUnrecordedManifestServesNoRowUntilItIsAccepted(t *testing.T) {
 	t.Parallel()
 	options := damageUnrecordedManifest(t, "base", func(data []byte, recordOffsets []int) []byte { return data[:recordOffsets[1]] })
-	replica := openReplica(t, options, 0)
-	defer replica.stop()
-	if len(replica.listRows()) == unrecordedRowCount {
-		t.Fatal("the replica has every row: make this a regular test, and remove the known issue")
+	// The first open records the damaged manifest, so the second shows that the pending comparison is durable.
+	for openCount := range 3 {
+		replica := openReplica(t, options, 0)
+		requireNoError(t, replica.engine.FinishPeerChecks())
+		for _, method := range []string{change.MethodRead, change.MethodWrite, change.MethodExport, methodScan} {
+			if err := replica.checkServes(method); (err == nil) != (openCount == 2) {
+				t.Fatalf("%s returns %v after %d earlier opens", method, err, openCount)
+			}
+		}
+		if openCount == 1 {
+			replica.engine.AcceptGroup(replica.id)
+			requireNoError(t, replica.engine.FinishPeerChecks())
+		}
+		replica.stop()
 	}
 }

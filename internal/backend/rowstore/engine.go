@@ -94,12 +94,13 @@ type Engine struct {
 	options    Options
 	live, base *pebble.DB
 	// record says what each layer must hold at the next start.
-	record    *integrity.Record
-	rowCache  *rowcache.Cache
-	ingester  ingester
-	metrics   *metrics
-	hintQueue *hintQueue
-	warmer    *warmer
+	record     *integrity.Record
+	peerChecks peerChecks
+	rowCache   *rowcache.Cache
+	ingester   ingester
+	metrics    *metrics
+	hintQueue  *hintQueue
+	warmer     *warmer
 	// shardLogBudget is the disk space of all shards' change logs.
 	shardLogBudget *changelog.Budget
 	// lastNamespace is the last row cache namespace given to a table.

@@ -50,6 +50,9 @@ func (e *Engine) openLayers() (err error) {
 	if e.record, err = integrity.OpenRecord(e.options.FS, e.options.Directory); err != nil {
 		return err
 	}
+	if err := e.markUnrecordedStorage(); err != nil {
+		return err
+	}
 	memtableBytes := min(max(e.options.MemoryBytes*memtablePercent/100, 1<<20), 1<<30)
 	// Pebble charges memtables to the block cache.
 	cacheBytes := e.options.MemoryBytes*blockCachePercent/100 + memtableCount*memtableBytes

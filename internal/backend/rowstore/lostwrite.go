@@ -33,3 +33,29 @@ func serveLostWrites(ctx context.Context, t *table, scan *change.LostWriteScan, 
 	}
 	return new(shardList), pages.flush()
 }
+
+// ReadStoredRows implements change.RowReplica.
+func (r *remoteReplica) ReadStoredRows(ctx context.Context, keys [][]byte) (rows []change.Row, err error) {
+	request := wire.Marshal((*keyList)(&keys))
+	pool := r.remote.router.Pool()
+	_, err = pool.Stream(ctx, r.replica.Address, r.remote.group, methodReadStored, request, change.CollectRowPages(&rows))
+	return rows, err
+}
+
+func serveStoredRows(_ context.Context, t *table, keys *keyList, send sender) (wire.Message, error) {
+	layers, err := t.openLayerSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer closeQuietly(layers)
+	pages := rowPageWriter{out: &wire.Writer{}, pageBytes: rowPageBytes, send: send}
+	if err := layers.visitKeys(*keys, func(row *change.Row) error {
+		if row.Deleted {
+			return nil
+		}
+		return pages.add(row)
+	}); err != nil {
+		return nil, err
+	}
+	return new(shardList), pages.flush()
+}

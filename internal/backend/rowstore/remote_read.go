@@ -88,12 +88,7 @@ func (r *remote) Scan(ctx context.Context, scan *change.Scan, receive func([]cha
 func (r *remote) ReadRows(ctx context.Context, keys [][]byte) (*change.Patch, error) {
 	var patch change.Patch
 	var result change.ScanResult
-	err := r.streamFromFollower(ctx, methodReadRows, (*keyList)(&keys), &result, func(item []byte) error {
-		var page change.RowPage
-		err := wire.Unmarshal(bytes.Clone(item), &page)
-		patch.Rows = append(patch.Rows, page.Rows...)
-		return err
-	})
+	err := r.streamFromFollower(ctx, methodReadRows, (*keyList)(&keys), &result, change.CollectRowPages(&patch.Rows))
 	if err != nil {
 		return nil, err
 	}

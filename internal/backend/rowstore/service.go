@@ -24,6 +24,7 @@ const (
 	methodScan         = "rowstore.scan"          // change.Scan; change.RowPage items; change.ScanResult
 	methodScanLost     = "rowstore.scan_lost"     // change.LostWriteScan; change.RowPage items
 	methodReadRows     = "rowstore.read_rows"     // keyList; change.RowPage items; change.ScanResult
+	methodReadStored   = "rowstore.read_stored"   // keyList; change.RowPage items
 	methodScanReceipts = "rowstore.scan_receipts" // shardList; change.ReceiptPage items
 	methodCompare      = "rowstore.compare"       // change.Comparison; change.FingerprintPage items; change.ComparisonResult
 )
@@ -58,6 +59,7 @@ func (e *Engine) Register(server *rpc.Server, host *replication.Host) {
 	s.handle(methodStatistics, rpc.RightNode, (*table).serveStatistics)
 	handleRead(s, methodTail, rpc.RightNode, serveTail)
 	handleRead(s, methodScanLost, rpc.RightNode, serveLostWrites)
+	handleRead(s, methodReadStored, rpc.RightNode, serveStoredRows)
 	handleRead(s, methodCompare, rpc.RightNode, serveCompare)
 	handleRead(s, methodSplitRanges, rpc.RightNode, func(_ context.Context, t *table, targetBytes *number, _ sender) (wire.Message, error) {
 		ranges, err := t.splitRanges(int64(min(max(*targetBytes, 1), math.MaxInt64)))
@@ -76,7 +78,7 @@ func (e *Engine) Register(server *rpc.Server, host *replication.Host) {
 	})
 }
 
-func (s *service) findTable(id uint32) (*table, error) {
+func (s *service) findTable(id uint32, method string) (*table, error) {
 	group, err := s.host.Group(id)
 	if err != nil {
 		return nil, err
@@ -85,12 +87,12 @@ func (s *service) findTable(id uint32) (*table, error) {
 	if !ok {
 		return nil, failure.New(failure.Unavailable, "the replica of %s is not open", routing.FormatGroup(id))
 	}
-	return found, nil
+	return found, found.checkServes(method)
 }
 
 func (s *service) handleAsync(method string, right rpc.Right, serve func(t *table, body []byte, reply func([]byte, error))) {
 	s.registrar.HandleAsync(method, right, func(request rpc.Request, reply func([]byte, error)) {
-		if t, err := s.findTable(request.Group); err != nil {
+		if t, err := s.findTable(request.Group, method); err != nil {
 			reply(nil, err)
 		} else {
 			serve(t, request.Body, reply)
@@ -100,7 +102,7 @@ func (s *service) handleAsync(method string, right rpc.Right, serve func(t *tabl
 
 func (s *service) handle(method string, right rpc.Right, serve func(t *table, ctx context.Context, body []byte) ([]byte, error)) {
 	s.registrar.Handle(method, right, func(ctx context.Context, request rpc.Request) ([]byte, error) {
-		t, err := s.findTable(request.Group)
+		t, err := s.findTable(request.Group, method)
 		if err != nil {
 			return nil, err
 		}
@@ -111,7 +113,7 @@ func (s *service) handle(method string, right rpc.Right, serve func(t *table, ct
 // handleRead serves a streaming method on any replica, once that has confirmed that it is current.
 func handleRead[T any, P messagePointer[T]](s *service, method string, right rpc.Right, serve func(context.Context, *table, P, sender) (wire.Message, error)) {
 	s.registrar.HandleStream(method, right, func(ctx context.Context, request rpc.Request, send sender) ([]byte, error) {
-		t, err := s.findTable(request.Group)
+		t, err := s.findTable(request.Group, method)
 		if err != nil {
 			return nil, err
 		}

@@ -55,6 +55,8 @@ type table struct {
 	// requestedIndex is the applied index at the last RequestFlush.
 	requestedIndex atomic.Uint64
 	isClosed       atomic.Bool
+	// isUnchecked means that the table is in Engine.peerChecks.
+	isUnchecked atomic.Bool
 	// rebuild is nil unless the table is partial. The table is closed meanwhile.
 	rebuild atomic.Pointer[rebuild]
 
@@ -91,6 +93,7 @@ func (e *Engine) openTable(group consensus) (*table, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s in %s: %w", routing.FormatGroup(t.id), e.options.Directory, err)
 	}
+	e.peerChecks.add(t)
 	return t, nil
 }
 
@@ -225,6 +228,7 @@ func (t *table) Destroy() error {
 	if err := t.staging.markComplete(); err != nil {
 		return err
 	}
+	defer t.engine.peerChecks.remove(t.id)
 	return t.staging.finishReplacement()
 }
 

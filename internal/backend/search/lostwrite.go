@@ -45,3 +45,35 @@ func (c *call) serveLostWrites(ctx context.Context) ([]byte, error) {
 	}
 	return nil, page.flush()
 }
+
+// ReadStoredRows implements change.RowReplica.
+func (r *remoteReplica) ReadStoredRows(ctx context.Context, keys [][]byte) (rows []change.Row, err error) {
+	request := wire.Marshal(&change.Comparison{Keys: keys})
+	_, err = r.pool.Stream(ctx, r.replica.Address, r.group, methodReadStored, request, change.CollectRowPages(&rows))
+	return rows, err
+}
+
+func (c *call) serveStoredRows(ctx context.Context) ([]byte, error) {
+	var request change.Comparison
+	if err := c.startRead(ctx, &request); err != nil {
+		return nil, err
+	}
+	var rows []change.Row
+	if err := c.runLocked(func() error {
+		for _, key := range request.Keys {
+			if row, _, isFound := c.index.copyRow(key); isFound && !row.Deleted {
+				rows = append(rows, row)
+			}
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	page := pageWriter{send: c.send}
+	for i := range rows {
+		if err := page.add(&rows[i]); err != nil {
+			return nil, err
+		}
+	}
+	return nil, page.flush()
+}

@@ -31,6 +31,8 @@ const (
 	methodCompare = "search.compare"
 	// methodScanLost takes a change.LostWriteScan, and streams change.RowPages.
 	methodScanLost = "search.scan_lost"
+	// methodReadStored takes a change.Comparison with only Keys, and streams change.RowPages.
+	methodReadStored = "search.read_stored"
 )
 
 // reconfirmInterval is how often a waiting request checks that its replica still hears from the group.
@@ -86,6 +88,7 @@ func (e *Engine) Register(server *rpc.Server, host *replication.Host) {
 	handle(methodState, rpc.RightNode, (*call).serveState)
 	handle(methodStatistics, rpc.RightNode, (*call).serveStatistics)
 	handleStream(methodScanLost, rpc.RightNode, (*call).serveLostWrites)
+	handleStream(methodReadStored, rpc.RightNode, (*call).serveStoredRows)
 	handleStream(methodCompare, rpc.RightNode, (*call).serveComparison)
 }
 

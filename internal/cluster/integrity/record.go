@@ -78,6 +78,13 @@ func OpenRecord(fileSystem vfs.FS, directory string) (*Record, error) {
 	return r, json.Unmarshal(data[len(recordMagic):end], &r.prefixes)
 }
 
+// IsEmpty reports whether no database has been recorded.
+func (r *Record) IsEmpty() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.prefixes) == 0
+}
+
 // SavePolicy says when a database's progress reaches the file of the Record.
 type SavePolicy bool
 

@@ -36,6 +36,9 @@ func (r *Recovery) Encode(out *wire.Writer) {
 		r.Discarded.Encode(out)
 		r.LastChange.Encode(out)
 	}
+	if out.Extension("complete_through", !r.CompleteThrough.IsZero()) {
+		r.CompleteThrough.Encode(out)
+	}
 }
 
 // Decode implements wire.Message.
@@ -58,6 +61,10 @@ func (r *Recovery) Decode(in *wire.Reader) {
 		r.PeerAcceptancePosition = in.Uvarint()
 		r.Discarded.Decode(in)
 		r.LastChange.Decode(in)
+	}
+	r.CompleteThrough = Version{}
+	if in.Extension("complete_through") {
+		r.CompleteThrough.Decode(in)
 	}
 }
 

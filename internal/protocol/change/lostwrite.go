@@ -1,6 +1,7 @@
 package change
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -12,6 +13,31 @@ type LostWriteSink interface {
 	// ScanLostWrites passes each stored row and tombstone that scan matches to receive, even if the copy is incomplete.
 	// It needs cluster version 3.
 	ScanLostWrites(ctx context.Context, scan *LostWriteScan, receive func([]Row) error) error
+}
+
+// RowReplica is a Replica whose rows can be read by key, even while its store is incomplete or behind.
+type RowReplica interface {
+	Replica
+	// ReadStoredRows returns the live rows of keys, which are sorted. It is at least as new as the call.
+	ReadStoredRows(ctx context.Context, keys [][]byte) ([]Row, error)
+}
+
+// SavedWrites is rows and deletes of a sink that its write side lacks, and that a repair is about to discard.
+type SavedWrites struct {
+	Target *Target
+	Rows   []Row
+	// IsUncertain means that the sink may instead have missed the write side's later change to each row.
+	IsUncertain bool
+}
+
+// CollectRowPages returns a function that appends the rows of an encoded RowPage to *rows.
+func CollectRowPages(rows *[]Row) func([]byte) error {
+	return func(item []byte) error {
+		var page RowPage
+		err := wire.Unmarshal(bytes.Clone(item), &page)
+		*rows = append(*rows, page.Rows...)
+		return err
+	}
 }
 
 // LostWriteScan selects the writes to Shards whose positions the log of their write side has lost.

@@ -105,7 +105,9 @@ func (s *State) ApplyPatch(patch *Patch, accept func(row *Row, replaces func(sto
 			}
 		}
 		shard.HasRows = true
-		shard.Stale = shard.Stale && !shard.Copied.Covers(KeyRange{})
+		if shard.Stale && shard.Copied.Covers(KeyRange{}) {
+			shard.Stale, shard.Recovery.CompleteThrough = false, Version{}
+		}
 	}
 	for i := range patch.Rows {
 		accept(&patch.Rows[i], guards[patch.Rows[i].Shard])

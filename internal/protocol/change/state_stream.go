@@ -178,6 +178,9 @@ func (s *State) joinShard(shard *ShardState, owner Ownership, join *Join) {
 // invalidate forgets what is copied, and rejects whatever was read before now.
 func (s *State) invalidate(shard *ShardState) {
 	shard.Copied, shard.Stale = nil, shard.HasRows
+	if !shard.HasRows {
+		shard.Recovery.CompleteThrough = Version{}
+	}
 	checkpoint := s.GetCheckpoint(shard)
 	shard.Recovery.recordChange(checkpoint) // A copy or a repair can bring any version through it.
 	if shard.Floor.Less(checkpoint) {

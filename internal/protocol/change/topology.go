@@ -28,6 +28,8 @@ type Topology struct {
 	Generation uint64
 	// Migrations is the Reset.Migrations of that command.
 	Migrations []byte
+	// SaveWrites, unless nil, stores writes durably for the operator, and describes where.
+	SaveWrites func(writes *SavedWrites) (location string, err error)
 }
 
 // WithGeneration returns the same stores, for work that belongs to the split that started in generation.

@@ -75,6 +75,9 @@ type VerifyResult struct {
 	VerifySummary
 	// Differences lists the first ones found.
 	Differences []Difference `json:"differences"`
+	// SavedRowCount is the rows that the write side lacked, and that the repair saved at SavedWrites before it discarded them.
+	SavedRowCount int64    `json:"saved_row_count,omitempty"`
+	SavedWrites   []string `json:"saved_writes,omitempty"`
 }
 
 // Difference is a row on which a replica disagrees with the write side.

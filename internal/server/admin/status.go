@@ -71,6 +71,8 @@ type Status struct {
 	ClusterVersion clusterversion.Version `json:"cluster_version"`
 	// OutdatedNodes keep ClusterVersion from rising: they run an older release, or are down.
 	OutdatedNodes []string `json:"outdated_nodes"`
+	// SavedWrites names each node and directory with files of writes that a repair has discarded.
+	SavedWrites []string `json:"saved_writes,omitempty"`
 	// Problems lists what is wrong now: dead nodes, unreachable stores, halted streams.
 	Problems []string `json:"problems"`
 	// Events is the end of the audit log, oldest first.

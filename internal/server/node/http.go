@@ -95,5 +95,8 @@ func (n *node) checkReady() error {
 			return fmt.Errorf("the replica of %s is catching up with its leader", routing.FormatGroup(status.Group))
 		}
 	}
+	if err := n.confirmer.checkComparedWithPeers(); err != nil {
+		return err
+	}
 	return n.confirmer.checkReady()
 }

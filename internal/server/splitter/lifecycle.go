@@ -68,6 +68,9 @@ func (s *Service) serveRebuild(ctx context.Context, principal, name string) (adm
 	}); err != nil {
 		return admin.Empty{}, err
 	}
+	if err := s.saveBeforeRebuild(ctx, targets, coordinator.GetPacer()); err != nil {
+		return admin.Empty{}, err
+	}
 	operation := lifecycle.Operation{Kind: lifecycle.KindRebuild}
 	for _, target := range targets {
 		operation.Targets = append(operation.Targets, target.Name)

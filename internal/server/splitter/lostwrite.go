@@ -2,8 +2,10 @@ package splitter
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,17 +13,50 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
+	"github.com/tablesplit/tablesplit/internal/split/rangejob"
 	"github.com/tablesplit/tablesplit/internal/split/stream"
+	"github.com/tablesplit/tablesplit/internal/split/verify"
 	"github.com/tablesplit/tablesplit/internal/system/fsutil"
 )
 
-const lostWriteExtension = ".jsonl"
+const (
+	lostWriteExtension = ".jsonl"
+	// uncertainPrefix starts the name of a file with rows that a sink has probably kept by missing their deletes.
+	uncertainPrefix = "uncertain_"
+)
 
 // saveLostWrites durably writes lost to a file in LostWriteDirectory, unless there is no such write.
 func (s *Service) saveLostWrites(ctx context.Context, lost *stream.LostWrites) error {
-	name := fmt.Sprintf("%s_%s_%d%s", lost.Target.Name, lost.Cursor.Log, lost.Cursor.Position, lostWriteExtension)
-	path := filepath.Join(s.LostWriteDirectory, strings.ReplaceAll(name, "/", "-"))
+	name := fmt.Sprintf("%s_%s_%d", lost.Target.Name, lost.Cursor.Log, lost.Cursor.Position)
+	return s.createLostWriteFile(name, func(file io.Writer) error {
+		return lost.Target.Sink.(change.LostWriteSink).ScanLostWrites(ctx, lost.Scan, func(rows []change.Row) error {
+			_, err := file.Write(s.formatLostWrites(&change.SavedWrites{Target: &lost.Target, Rows: rows}))
+			return err
+		})
+	})
+}
+
+// saveDiscardedWrites implements change.Topology.SaveWrites. The name derives from the contents, so a repeated repair,
+// or the same rows from another replica, add no file.
+func (s *Service) saveDiscardedWrites(writes *change.SavedWrites) (location string, err error) {
+	lines := s.formatLostWrites(writes)
+	prefix := "repair_"
+	if writes.IsUncertain && !writes.Rows[0].Deleted {
+		prefix = uncertainPrefix
+	}
+	digest := sha256.Sum256(lines)
+	name := fmt.Sprintf("%s%s_%x", prefix, writes.Target.Name, digest[:16])
+	return s.describeLostWriteDirectory(), s.createLostWriteFile(name, func(file io.Writer) error {
+		_, err := file.Write(lines)
+		return err
+	})
+}
+
+// createLostWriteFile durably creates a file with what write writes, unless that is nothing or the file exists.
+func (s *Service) createLostWriteFile(name string, write func(io.Writer) error) error {
+	path := filepath.Join(s.LostWriteDirectory, strings.ReplaceAll(name, "/", "-")+lostWriteExtension)
 	if err := fsutil.CreateDirectory(vfs.Default, s.LostWriteDirectory); err != nil {
 		return err
 	}
@@ -30,16 +65,9 @@ func (s *Service) saveLostWrites(ctx context.Context, lost *stream.LostWrites) e
 		return err
 	}
 	defer func() { _ = os.Remove(file.Name()) }() // It no longer exists after the rename.
-	rowCount := 0
-	err = lost.Target.Sink.(change.LostWriteSink).ScanLostWrites(ctx, lost.Scan, func(rows []change.Row) error {
-		rowCount += len(rows)
-		lines, err := s.formatLostWrites(rows, lost.Target.IsProjected)
-		if err == nil {
-			_, err = file.Write(lines)
-		}
-		return err
-	})
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil || rowCount == 0 {
+	writeErr := write(file)
+	byteCount, err := file.Seek(0, io.SeekCurrent)
+	if err = errors.Join(writeErr, err, file.Sync(), file.Close()); err != nil || byteCount == 0 {
 		return err
 	}
 	// An existing file is from before the repair, which may have begun since.
@@ -47,41 +75,55 @@ func (s *Service) saveLostWrites(ctx context.Context, lost *stream.LostWrites) e
 		if err := os.Rename(file.Name(), path); err != nil {
 			return err
 		}
-		s.Logger.Warn("saved acknowledged writes that the write side has lost", "sink", lost.Target.Name, "row_count", rowCount, "path", path)
+		s.Logger.Warn("saved writes that the write side lacks", "path", path, "byte_count", byteCount)
 	}
 	return fsutil.SyncDirectory(vfs.Default, s.LostWriteDirectory)
 }
 
-// formatLostWrites returns one line of JSON for each row.
-func (s *Service) formatLostWrites(rows []change.Row, isProjected bool) (lines []byte, err error) {
-	table := s.Schema.GetLatest()
+// formatLostWrites returns one line of JSON for each row. A row that cannot be decoded is saved in hexadecimal, so that
+// it does not prevent its own repair.
+func (s *Service) formatLostWrites(writes *change.SavedWrites) (lines []byte) {
+	table, isProjected := s.Schema.GetLatest(), writes.Target.IsProjected
 	var cells [][]byte
-	for _, row := range rows {
+	for _, row := range writes.Rows {
 		operation := "put"
 		if row.Deleted {
 			operation, row.Value = "delete", nil
 		} else if isProjected {
 			operation = "partial_put"
 		}
+		if writes.IsUncertain {
+			operation = "possible_" + operation
+		}
+		var err error
 		if cells, err = table.DecodeCells(cells, row.Key, row.Value); err != nil {
-			return nil, fmt.Errorf("decode the row with key %s: %w", table.FormatKey(row.Key), err)
+			lines = fmt.Appendf(lines, `{"operation":"malformed","version":%q,"key":"%x","value":"%x"}`+"\n", row.Version, row.Key, row.Value)
+			continue
 		}
 		lines = fmt.Appendf(lines, `{"operation":%q,"version":%q,"row":`, operation, row.Version)
 		lines = append(table.AppendRowJSON(lines, cells, isProjected), "}\n"...)
 	}
-	return lines, nil
+	return lines
 }
 
-// describeLostWrites returns a problem for status, or "" if this node has no file of saveLostWrites.
-func (s *Service) describeLostWrites() string {
+func (s *Service) describeLostWriteDirectory() string {
+	return fmt.Sprintf("%s on node %s", s.LostWriteDirectory, s.NodeName)
+}
+
+// reportLostWrites adds this node's files to result. Uncertain ones are no problem: each repair after a gap can leave some.
+func (s *Service) reportLostWrites(result *report) {
 	entries, _ := os.ReadDir(s.LostWriteDirectory) // The directory exists only after a loss.
 	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) == lostWriteExtension {
-			return fmt.Sprintf("a restored write side has lost acknowledged writes, which node %s has saved in %s: "+
+		if filepath.Ext(entry.Name()) != lostWriteExtension {
+			continue
+		}
+		result.SavedWrites = s.describeLostWriteDirectory()
+		if !strings.HasPrefix(entry.Name(), uncertainPrefix) {
+			result.LostWriteProblem = fmt.Sprintf("a write side has lost acknowledged writes, which node %s has saved in %s: "+
 				"write those that you need again, and delete the files", s.NodeName, s.LostWriteDirectory)
+			return
 		}
 	}
-	return ""
 }
 
 func addLostWrites(status *admin.Status, o *observation) {
@@ -89,5 +131,21 @@ func addLostWrites(status *admin.Status, o *observation) {
 		if result.LostWriteProblem != "" {
 			addProblem(status, "%s", result.LostWriteProblem)
 		}
+		if result.SavedWrites != "" {
+			status.SavedWrites = append(status.SavedWrites, result.SavedWrites)
+		}
 	}
+}
+
+// saveBeforeRebuild precedes the rebuild of targets, which empties those that are shards.
+func (s *Service) saveBeforeRebuild(ctx context.Context, targets []change.Target, pacer *rangejob.Pacer) error {
+	for i := range targets {
+		if target := &targets[i]; target.Log != change.NoLog && target.Log != change.TotalLog {
+			if err := verify.SaveBeforeDiscard(ctx, s.Topology, target, pacer); err != nil {
+				return failure.New(failure.Refused, "%s has been a write side, and the rows that only it has could not be saved: %v",
+					target.Name, err)
+			}
+		}
+	}
+	return nil
 }

@@ -30,13 +30,14 @@ type report struct {
 	// Copy and VerificationError are set by the coordinator.
 	Copy              *backfill.Progress `json:"copy"`
 	VerificationError string             `json:"verification_error,omitempty"`
-	// LostWriteProblem is the result of describeLostWrites.
+	// reportLostWrites sets the remaining fields.
+	SavedWrites      string `json:"saved_writes,omitempty"`
 	LostWriteProblem string `json:"lost_write_problem,omitempty"`
 }
 
 func (s *Service) serveReport(context.Context, string, admin.Empty) (*report, error) {
 	result := &report{Node: s.NodeName, Revision: s.getState().Revision, VerificationError: s.verification.getLastError()}
-	result.LostWriteProblem = s.describeLostWrites()
+	s.reportLostWrites(result)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, reader := range s.readers {

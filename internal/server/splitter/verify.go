@@ -56,6 +56,7 @@ func (s *Service) runVerify(ctx context.Context, principal string, request admin
 	}
 	result := admin.VerifyResult{
 		VerifySummary: s.summarizeReport(report), Differences: s.convertDifferences(report.Differences),
+		SavedRowCount: report.SavedCount, SavedWrites: report.SavedLocations,
 	}
 	record := &controller.VerifyRecord{Generation: state.Generation, Summary: result.VerifySummary}
 	detail := describeSummary(result.VerifySummary)

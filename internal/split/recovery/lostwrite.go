@@ -85,3 +85,28 @@ func addOtherTable(
 	scan.Tables = append(scan.Tables, change.State{Self: otherLog}) // An empty log has lost every position.
 	return false, nil
 }
+
+// RecordCompleteness sets change.Recovery.CompleteThrough for each of shards in which sink is complete. It precedes the
+// commit that makes them stale, after which nothing else tells a deleted row from one that the sink never had.
+func RecordCompleteness(ctx context.Context, sink change.Sink, shards []int) error {
+	if _, isRecoverable := sink.(change.Recoverable); !isRecoverable {
+		return nil
+	}
+	state, err := readState(ctx, sink)
+	if err != nil {
+		return err
+	}
+	for _, number := range shards {
+		shard := state.FindShard(number)
+		checkpoint := state.GetCheckpoint(shard)
+		if !shard.Copied.Covers(change.KeyRange{}) || shard.Recovery.CompleteThrough == checkpoint {
+			continue
+		}
+		amendment := change.NewAmendment(shard)
+		amendment.Recovery.CompleteThrough = checkpoint
+		if err := amend(ctx, sink, amendment); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/split/recovery"
 )
 
@@ -22,7 +23,9 @@ var errUnsavedWrites = errors.New("the write side has lost commits, and the sink
 
 func (f *follower) canSaveLostWrites() bool {
 	_, isScannable := f.target.Sink.(change.LostWriteSink)
-	return isScannable && f.reader.options.SaveLostWrites != nil
+	// A PostgreSQL log does not list its lost positions. Its tables save those writes themselves.
+	_, listsJumps := f.reader.store.(change.Recoverable)
+	return isScannable && listsJumps && f.reader.options.SaveLostWrites != nil
 }
 
 // checkLostWrites returns errUnsavedWrites if saveLostWrites has to precede the Join of a sink with a lost cursor.
@@ -43,7 +46,7 @@ func (f *follower) checkLostWrites(ctx context.Context, sinkState, logState *cha
 // saveLostWrites reads the whole sink, so it runs outside the timeout of connect. It returns errQueueLost on success.
 func (f *follower) saveLostWrites(ctx context.Context) error {
 	f.reportError(ctx, errUnsavedWrites)
-	if err := f.reader.options.SaveLostWrites(ctx, f.unsavedWrites); err != nil {
+	if err := f.saveAndRecordCompleteness(ctx, f.unsavedWrites); err != nil {
 		return fmt.Errorf("save the writes that the write side has lost: %w", err)
 	}
 	f.savedPosition = f.unsavedWrites.Cursor.Position
@@ -53,7 +56,7 @@ func (f *follower) saveLostWrites(ctx context.Context) error {
 // saveBeforeTakeovers precedes the Apply of records, in which a change.RecordSkip lets a repair start.
 func (f *follower) saveBeforeTakeovers(ctx context.Context, records []change.Record) error {
 	options := &f.reader.options
-	if _, isRecoverable := f.reader.store.(change.Recoverable); !isRecoverable || f.target.Log != change.NoLog || !f.canSaveLostWrites() {
+	if f.target.Log != change.NoLog || !f.canSaveLostWrites() {
 		return nil
 	}
 	for i := range records {
@@ -63,11 +66,20 @@ func (f *follower) saveBeforeTakeovers(ctx context.Context, records []change.Rec
 		scan, err := recovery.PlanTakeoverScan(ctx, options.Topology, f.target.Sink, &records[i])
 		if scan != nil {
 			cursor := change.Cursor{Log: options.Log, Position: records[i].Position}
-			err = options.SaveLostWrites(ctx, &LostWrites{Target: f.target, Cursor: cursor, Scan: scan})
+			err = f.saveAndRecordCompleteness(ctx, &LostWrites{Target: f.target, Cursor: cursor, Scan: scan})
 		}
 		if err != nil {
 			return fmt.Errorf("save the writes that the previous write side has lost: %w", err)
 		}
 	}
 	return nil
+}
+
+// saveAndRecordCompleteness also lets the repair save the deletes whose tombstones the sink has collected.
+func (f *follower) saveAndRecordCompleteness(ctx context.Context, lost *LostWrites) error {
+	options := &f.reader.options
+	if err := options.SaveLostWrites(ctx, lost); err != nil || !options.Version.IsActive(clusterversion.V4) {
+		return err
+	}
+	return recovery.RecordCompleteness(ctx, f.target.Sink, lost.Scan.Shards)
 }

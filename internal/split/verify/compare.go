@@ -23,6 +23,8 @@ type comparer struct {
 	// cannot make a task skip a replica. referenceIndex selects the reference among them, modulo their count.
 	candidates     map[change.LogID][]change.Replica
 	referenceIndex int
+	// onlySaves is for SaveBeforeDiscard, which patches nothing, and does not wait for the sink's stream.
+	onlySaves bool
 }
 
 func newComparer(topology *change.Topology, keyRange change.KeyRange, owners []change.LogID) *comparer {
@@ -139,6 +141,9 @@ func (c *comparer) compareReplica(ctx context.Context, view *replicaView, expect
 	for _, shard := range view.shards {
 		comparison.Expected = append(comparison.Expected, change.ShardBuckets{Shard: shard, Buckets: expected[shard].listBuckets(view.digestKind)})
 		comparison.After = append(comparison.After, change.ShardVersion{Shard: shard, Version: expected[shard].snapshot.High})
+	}
+	if c.onlySaves && view.target.Log != change.TotalLog {
+		comparison.After = nil
 	}
 	actual, result, err := readReplica(ctx, view.replica, comparison, len(c.owners), budget)
 	if err != nil {

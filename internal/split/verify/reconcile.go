@@ -32,7 +32,7 @@ type Reconciliation struct {
 // of each shard, and patches only the rows that differ. It needs one reachable replica of each target, and two of an
 // owner that has several.
 func Reconcile(ctx context.Context, topology *change.Topology, owners []change.LogID, keyRange change.KeyRange, targets []StaleTarget, patchTimeout time.Duration) (Reconciliation, error) {
-	p := &patcher{comparer: newComparer(topology, keyRange, owners), timeout: patchTimeout}
+	p := &patcher{comparer: newComparer(topology, keyRange, owners), timeout: patchTimeout, saved: &savedRows{}}
 	err := p.reconcile(ctx, targets)
 	if overflow, ok := errors.AsType[*overflowError](err); ok {
 		return Reconciliation{Remaining: overflow.split(keyRange)}, nil
@@ -47,6 +47,10 @@ func (p *patcher) reconcile(ctx context.Context, targets []StaleTarget) error {
 	}
 	slices.Sort(shards)
 	states := p.readStates(ctx, targets)
+	p.staleStates = map[*change.Target]*change.State{}
+	for i, stale := range targets {
+		p.staleStates[stale.Target] = states[i]
+	}
 	expected, disputed, err := p.readAnyOwnerReplica(ctx, slices.Compact(shards))
 	if err != nil {
 		return err

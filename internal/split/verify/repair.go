@@ -30,9 +30,9 @@ const (
 )
 
 // repairWithRetries repeats repair after a transient error. Repeating the task would read the whole range again.
-func (c *comparer) repairWithRetries(ctx context.Context, confirmed []suspect) ([]suspect, error) {
+func (c *comparer) repairWithRetries(ctx context.Context, confirmed []suspect, saved *savedRows) ([]suspect, error) {
 	for retryCount := 0; ; retryCount++ {
-		unrepaired, err := c.repair(ctx, confirmed)
+		unrepaired, err := c.repair(ctx, confirmed, saved)
 		if !failure.IsTransient(err) || retryCount == maxRepairRetryCount || !wait.Sleep(ctx, retryDelay) {
 			return unrepaired, err
 		}
@@ -41,7 +41,7 @@ func (c *comparer) repairWithRetries(ctx context.Context, confirmed []suspect) (
 
 // repair patches the confirmed suspects, and returns those that still differ when they are read back.
 // It skips keys on which the owner's replicas disagree, because the patch might come from the wrong one.
-func (c *comparer) repair(ctx context.Context, confirmed []suspect) ([]suspect, error) {
+func (c *comparer) repair(ctx context.Context, confirmed []suspect, saved *savedRows) ([]suspect, error) {
 	var skipped, pending []suspect
 	for _, same := range rangejob.GroupBy(confirmed, getKeyString) {
 		if slices.ContainsFunc(same, func(s suspect) bool { return c.isWriteSide(&s) }) {
@@ -51,7 +51,7 @@ func (c *comparer) repair(ctx context.Context, confirmed []suspect) ([]suspect, 
 		}
 	}
 	for attempt := 0; attempt < maxRepairCount && len(pending) > 0; attempt++ {
-		patcher := &patcher{comparer: c, timeout: rangejob.CallTimeout}
+		patcher := &patcher{comparer: c, timeout: rangejob.CallTimeout, saved: saved}
 		if err := patcher.patchSuspects(ctx, pending); err != nil {
 			return nil, err
 		}
@@ -72,9 +72,13 @@ func (c *comparer) repair(ctx context.Context, confirmed []suspect) ([]suspect, 
 type patcher struct {
 	*comparer
 	// timeout bounds each patch.
-	timeout  time.Duration
+	timeout time.Duration
+	// staleStates has the state of each target that has missed changes. It is nil in the repair of a verify.
+	staleStates map[*change.Target]*change.State
+
 	mutex    sync.Mutex
 	failures map[*change.Target]error
+	saved    *savedRows
 	// rowCount and byteCount are what was read from the owners.
 	rowCount, byteCount int64
 }
@@ -105,9 +109,10 @@ func (p *patcher) patchSuspects(ctx context.Context, suspects []suspect) error {
 }
 
 func (p *patcher) patchFromOwner(ctx context.Context, owner change.LogID, suspects []suspect) error {
-	targetsByKey := map[string][]*change.Target{}
+	targetsByKey, suspectsByKey := map[string][]*change.Target{}, map[string][]suspect{}
 	for i := range suspects {
 		key, target := string(suspects[i].key), suspects[i].view.target
+		suspectsByKey[key] = append(suspectsByKey[key], suspects[i])
 		if !slices.Contains(targetsByKey[key], target) {
 			targetsByKey[key] = append(targetsByKey[key], target)
 		}
@@ -128,6 +133,7 @@ func (p *patcher) patchFromOwner(ctx context.Context, owner change.LogID, suspec
 			if pending, err = p.corroborate(ctx, owner, patch, min(round, maxRereadCount)); err != nil {
 				return err
 			}
+			p.saveDiscardedWrites(ctx, patch, suspectsByKey)
 			byteCount += p.distributePatch(ctx, patch, targetsByKey)
 		}
 		keys = keys[keyCount:]
@@ -177,7 +183,7 @@ func splitRowsByBytes(rows []change.Row) (parts [][]change.Row) {
 }
 
 func (p *patcher) applyPatch(ctx context.Context, target *change.Target, patch *change.Patch) {
-	if p.hasFailed(target) {
+	if p.onlySaves || p.hasFailed(target) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)

@@ -95,12 +95,13 @@ func compareRange(ctx context.Context, topology *change.Topology, task Task) (Re
 	if confirmed, err = c.blameReference(ctx, confirmed); err != nil {
 		return Result{}, err
 	}
-	unrepaired := confirmed
+	unrepaired, saved := confirmed, &savedRows{}
 	if task.Repair {
-		if unrepaired, err = c.repairWithRetries(ctx, confirmed); err != nil {
+		if unrepaired, err = c.repairWithRetries(ctx, confirmed, saved); err != nil {
 			return Result{}, err
 		}
 	}
+	findings.add(saved.getFindings())
 	findings.add(c.describeDifferences(confirmed, unrepaired))
 	isInTotal := func(s suspect) bool { return s.view.target.Log == change.TotalLog && !c.isWriteSide(&s) }
 	return Result{Findings: findings, HasTotalDifference: slices.ContainsFunc(unrepaired, isInTotal)}, nil

@@ -77,6 +77,9 @@ type Findings struct {
 	RepairedCount   int64 `json:"repaired_count"`
 	// Differences has at most MaxListedDifferences entries: the unrepaired ones first, and then in key order.
 	Differences []Difference `json:"differences"`
+	// SavedCount is the rows that a repair saved before it discarded them, and SavedLocations says where.
+	SavedCount     int64    `json:"saved_count,omitempty"`
+	SavedLocations []string `json:"saved_locations,omitempty"`
 }
 
 // MayHaveTotalDifference is Report.HasTotalDifference, or true if f does not list every unrepaired difference.
@@ -92,6 +95,8 @@ func (f *Findings) add(other Findings) {
 	f.ReplicaRowCount += other.ReplicaRowCount
 	f.DifferenceCount += other.DifferenceCount
 	f.RepairedCount += other.RepairedCount
+	f.SavedCount += other.SavedCount
+	f.SavedLocations = slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.SavedLocations, other.SavedLocations))))
 	f.Differences = slices.Concat(f.Differences, other.Differences)
 	slices.SortFunc(f.Differences, func(a, b Difference) int {
 		if a.IsRepaired != b.IsRepaired {
