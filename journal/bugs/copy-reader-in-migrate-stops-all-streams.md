@@ -6,9 +6,9 @@
 - **Cause:** The streams wait for the migration's decision, and that waited for every table.
 - **Fix:** Before the decision a combined copy gets 2 s. Otherwise step 4 alters it first, and only its own stream waits.
   A shard cannot be left behind, so a view on one refuses the drop of its column in step 1.
-- **Left:** A long query on a shard still delays step 2, and so the streams
-  (`TestKnownBugLongQueryOnAShardLetsAMigrationStopTheStreams`).
+- **A long query on a shard** delayed step 2, and so the streams. Step 1 now first waits for the transactions that hold the
+  shards' tables, and is refused after 20 s (`TestStreamsContinueWhileAMigrationWaitsForALongQueryOnAShard`).
+- **Left:** A long query that begins between that wait and step 2. Closing that gap would need the shards' exclusive locks
+  before the source commits, which stalls every write side at once.
 - **Tests:** `TestCombinedCopyDoesNotDelayTheDecisionOfAMigration`, `TestMigrationDropsNoColumnThatAViewOfAShardUses`.
 - **Cost:** The migration's indexes wait for such a copy.
-- **Attempt:** Step 1 waited for long lock holders on the shards. Its own tests were run, but it was not
-  tested enough to be merged.

@@ -13,8 +13,11 @@
   them refuses such a search: `TestDescriptionSurvivesARestartWhileTheTablesAreDown`.
 - **Second defect:** After a change of a column's type, the cached one applied for 30 s. It now expires after 1 s:
   `TestDescriptionFollowsATypeChangeAfterOneSecond`.
-- **Left:** That second (`TestKnownBugFilterUsesTheOldTypeDirectlyAfterAChange`), and 30 s after a refresh that no table
-  answered. A refresh per search would make every search wait for PostgreSQL, also while it is down.
+- **Third defect:** For that second, and after a refresh that no table answered, the index could have values of the new type.
+  They arrive only in a repair, which raises the shard's floor, so a new floor now expires the types
+  (`TestDescriptionFollowsATypeChangeWithTheRepairOfTheIndex`). A node also refreshes them every 5 s without a search.
+  A refresh per search would make every search wait for PostgreSQL, also while it is down.
+- **Left:** PostgreSQL becomes unreachable within 5 s of the change, after the repair has ended and before any search.
 - **Wrong guess:** At first this was taken for a gap in the documents, because PostgreSQL's `price = 19.99` is false too.
   But a quoted literal or a parameter has the column's type, and matches.
 - **Rejected**, by reasoning: Storing 19.99 and `"US"` would change the cells and hashes of every such row in a running

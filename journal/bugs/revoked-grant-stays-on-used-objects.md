@@ -11,10 +11,11 @@
 - **Kept on purpose:** The grants on an object that the table no longer uses, and a schema's `USAGE` that a role still
   inherits on the source. Another table of the shard's database may need them. `PUBLIC` gets the `USAGE` of a shard's
   schema only if it has a grant on the table.
-- **Open:** A role that inherits the schema's `USAGE` on the source can have it directly on a shard. If the source has
-  lost the inherited grant outside a migration, a migration that repeats that `REVOKE` does not take it from a write side,
-  unless it names the role. The record cannot tell that grant from one that the operator has revoked only on the source.
-  `TestKnownBugRepeatedRevokeLeavesAnInheritedSchemaGrant` shows it.
+- **Inherited grants:** A role that inherits the schema's `USAGE` on the source has it directly on a shard. If the source had
+  lost the group's grant outside a migration, repeating that `REVOKE` in one left it on the write sides. The record now marks
+  such a role, and the SQL is also rehearsed with the source's former direct grants
+  (`TestRepeatedRevokeEndsAnInheritedSchemaGrant`). A first version read the record after the other rehearsal had marked the
+  group as revoked, and so worked only for `PUBLIC`.
 - **Tests:** `TestShardsFollowAMigrationOfTheGrantsOnUsedObjects`, `TestMigrationFailsIfAWriteSideKeepsARevokedGrant`,
   `TestShardsKeepTheGrantsThatTheSourceStillHas`.
 - **Cost:** A migration reads the table's dependencies two to four times more on the source, once or twice with the
