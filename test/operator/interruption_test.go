@@ -115,11 +115,11 @@ func TestInterruptedSQLMigrationCompletesUnderLoad(t *testing.T) {
 		s.interruptCommand(fault, "migrate "+path, []string{"search-0", "search-1"}, func() bool { return s.hasColumn(name) })
 		s.callGateway(http.MethodPatch, "/v1/rows/1/1", `{"`+name+`": 9}`)
 	}
-	// A lock on one shard keeps the migration between the source's change and its decision.
+	// The installation lock of one shard keeps the migration between the source's change and its decision.
 	for _, isKill := range []bool{true, false} {
 		columnCount--
 		name := fmt.Sprint("added", columnCount)
-		unlock := shards[1].holdLock()
+		unlock := shards[1].holdLock("SELECT pg_advisory_xact_lock(hashtext('tablesplit'), 0)")
 		s.abandonCommand("migrate " + s.writeSQL("ALTER TABLE shipments DROP "+name))
 		s.waitUntil("the source has changed", func() bool {
 			_, err := source.trySQL("SELECT " + name + " FROM shipments")
@@ -132,9 +132,26 @@ func TestInterruptedSQLMigrationCompletesUnderLoad(t *testing.T) {
 	shards[0].assertValue("SELECT count(*) FROM pg_indexes WHERE indexdef LIKE '%(added_)'", "2")
 }
 
-// holdLock keeps every ALTER TABLE from its lock until the returned function is called.
-func (d sqlDatabase) holdLock() (unlock func()) {
+func TestOnlyItsOwnStreamWaitsForALongQueryOnAShardThatIsASink(t *testing.T) {
+	s, source, shards := startSessionOnPostgreSQL(t)
+	s.runCommands("start", "wait --until ready")
+	for index, clause := range []string{"ADD price int DEFAULT 3", "DROP price"} {
+		unlock := shards[1].holdLock("LOCK shipments IN ACCESS SHARE MODE")
+		s.abandonCommand("migrate " + s.writeSQL("ALTER TABLE shipments "+clause))
+		s.waitUntil("the migration is decided", func() bool { return s.hasColumn("price") == (index == 0) })
+		carrier := fmt.Sprint("carrier ", index)
+		source.runSQL("UPDATE shipments SET carrier = '" + carrier + "'")
+		s.waitUntil("shard 0 has the update", func() bool { return shards[0].runSQL("SELECT min(carrier) FROM shipments") == carrier })
+		unlock()
+		s.waitForMigration()
+	}
+	s.runCommands("wait --until ready", "cutover")
+	source.assertEqualTables(shards)
+}
+
+// holdLock keeps the locks of statement until the returned function is called.
+func (d sqlDatabase) holdLock(statement string) (unlock func()) {
 	connection := must(pgx.Connect(d.Context(), d.url))
-	must(connection.Exec(d.Context(), "BEGIN; LOCK shipments IN ACCESS SHARE MODE"))
+	must(connection.Exec(d.Context(), "BEGIN; "+statement))
 	return func() { d.requireNoError(connection.Close(d.Context())) }
 }

@@ -20,13 +20,14 @@ func (s *split) alterSource(cluster *postgres.Cluster, script string) error {
 
 func TestStreamsContinueWhileAMigrationWaitsForALongQueryOnAShard(t *testing.T) {
 	s, cluster := newMigratableSplit(t, shipmentsSetup+"; CREATE SEQUENCE attempt")
+	s.handOff(true)
 	const script = "SELECT nextval('attempt'); ALTER TABLE shipments ADD price int"
 	longQuery := s.begin(s.shards[0], "TABLE shipments")
 	var migration errgroup.Group
 	migration.Go(func() error { return s.alterSource(cluster, script) })
 	s.waitForQuery(s.source, "SELECT is_called FROM attempt", "true")
-	s.exec(s.source, "UPDATE shipments SET note = 'streamed'")
-	s.waitForQuery(s.shards[1], "SELECT min(note) FROM shipments", "streamed")
+	s.exec(s.shards[1], "UPDATE shipments SET note = 'streamed'")
+	s.waitForQuery(s.source, "SELECT max(note) FROM shipments", "streamed")
 	requireNoError(t, longQuery.Rollback(s.ctx))
 	requireNoError(t, migration.Wait())
 	s.runMigration(cluster, script)

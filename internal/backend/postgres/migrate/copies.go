@@ -42,19 +42,47 @@ func (m Migrator) AlterCopies(ctx context.Context, next *schema.Schema, checkCur
 	if source == nil || next.GetRevision() == source.Options.Schema.GetLatest().GetRevision() {
 		return alter(m.listFollowers())
 	}
-	// Every stream waits until this call returns. So a combined copy that a report has locked, or that has a view on a
-	// dropped column, is left to alterCombinedCopies, which reports the error while only that copy's stream waits.
+	// Every stream waits until this call returns. So a combined copy or a shard that is a sink, if a report has locked it,
+	// is left to alterSkippedSinks, and only its own stream waits. So is a combined copy with a view on a dropped column.
 	attemptContext, cancel := context.WithTimeout(ctx, meta.PeerTimeout)
 	defer cancel()
 	var attempt sync.WaitGroup
 	defer attempt.Wait()
 	attempt.Go(func() { _ = m.alterStores(attemptContext, m.cluster.Copies, next, missingValues, checkCurrent) })
-	return alter(m.cluster.Shards)
+	shards, err := m.listAlterableShards(ctx)
+	if err != nil {
+		return err
+	}
+	return alter(shards)
 }
 
-// alterCombinedCopies gives each combined copy the columns of the current schema, if AlterCopies could not.
-func (m Migrator) alterCombinedCopies(ctx context.Context, checkCurrent checkFunc) error {
-	if len(m.cluster.Copies) == 0 {
+// listAlterableShards returns the write sides, and the other shards that no long transaction holds.
+func (m Migrator) listAlterableShards(ctx context.Context) ([]*meta.Store, error) {
+	sides, err := m.listWriteSides(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sinks := slices.DeleteFunc(slices.Clone(m.cluster.Shards), func(shard *meta.Store) bool {
+		return slices.Contains(listStores(sides), shard)
+	})
+	holders, err := waitForLockHolders(ctx, sinks, longTransactionAge)
+	return slices.DeleteFunc(slices.Clone(m.cluster.Shards), func(shard *meta.Store) bool {
+		return slices.ContainsFunc(holders, func(holder *lockHolder) bool { return holder.store == shard })
+	}), err
+}
+
+// alterSkippedSinks gives the columns of the current schema to the tables that AlterCopies may have left out.
+func (m Migrator) alterSkippedSinks(ctx context.Context, checkCurrent checkFunc) error {
+	stores := slices.Clone(m.cluster.Copies)
+	for _, shard := range m.cluster.Shards {
+		bound, err := shard.Binder.Bind(ctx, shard.Pools.Sink, false)
+		if failure.Is(err, failure.Halted) || err == nil && bound.Mismatch != nil {
+			stores = append(stores, shard)
+		} else if meta.IgnoreNotInstalled(err) != nil {
+			return err
+		}
+	}
+	if len(stores) == 0 {
 		return nil
 	}
 	current := m.cluster.Total.Options.Schema.GetLatest()
@@ -62,7 +90,7 @@ func (m Migrator) alterCombinedCopies(ctx context.Context, checkCurrent checkFun
 	if err != nil {
 		return err
 	}
-	return m.alterStores(ctx, m.cluster.Copies, current, missingValues, checkCurrent)
+	return m.alterStores(ctx, stores, current, missingValues, checkCurrent)
 }
 
 func (m Migrator) alterStores(

@@ -22,6 +22,13 @@ type writeSide struct {
 	lacksMigration bool
 }
 
+func listStores(sides []writeSide) (stores []*meta.Store) {
+	for _, side := range sides {
+		stores = append(stores, side.Store)
+	}
+	return stores
+}
+
 func (m Migrator) listWriteSides(ctx context.Context) ([]writeSide, error) {
 	sides := make([]writeSide, len(m.cluster.Shards))
 	err := meta.ForEachStore(m.cluster.Shards, func(i int, store *meta.Store) error {
@@ -71,11 +78,7 @@ func (a *alteration) checkWriteSides(ctx context.Context, sides []writeSide, cou
 	if _, err := a.connection.Exec(ctx, "ROLLBACK"); err != nil {
 		return true, err
 	}
-	stores := make([]*meta.Store, len(sides))
-	for i, side := range sides {
-		stores[i] = side.Store
-	}
-	return true, meta.ForEachStore(stores, func(i int, _ *meta.Store) error { return sides[i].checkBlueprint(ctx, blueprint, count) })
+	return true, meta.ForEachStore(listStores(sides), func(i int, _ *meta.Store) error { return sides[i].checkBlueprint(ctx, blueprint, count) })
 }
 
 func (w writeSide) checkBlueprint(ctx context.Context, blueprint *pgddl.Blueprint, sourceCount int64) error {

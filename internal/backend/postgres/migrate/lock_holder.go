@@ -13,10 +13,13 @@ import (
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
+// longTransactionAge is how long a transaction has to last before a migration avoids its table.
+const longTransactionAge = time.Second
+
 // lockHolder is a transaction that keeps ALTER TABLE from a store's table, as a report or a dump does.
 //
-// The streams wait from the source's change of a column until the last table's. So the source is not altered while
-// such a transaction is known to run long.
+// The streams wait from the source's change of a column until the last write side's. So the source is not altered while
+// such a transaction is known to run long there.
 type lockHolder struct {
 	store *meta.Store
 	// processID is 0 for a prepared transaction.

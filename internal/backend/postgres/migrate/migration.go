@@ -69,7 +69,7 @@ const recordBuiltIndexes = `INSERT INTO {meta}.script_effect (script_hash, built
 func (m Migrator) BuildIndexes(ctx context.Context, text string, checkCurrent checkFunc) error {
 	script, err := pgddl.ParseScript(text)
 	if err == nil {
-		err = m.alterCombinedCopies(ctx, checkCurrent)
+		err = m.alterSkippedSinks(ctx, checkCurrent)
 	}
 	if err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -69,7 +68,7 @@ func (s *sourceStep) inspectStores(ctx context.Context) (err error) {
 		if _, err := source.Binder.Bind(ctx, source.Pools.Application, true); failure.IsTransient(err) {
 			return err
 		}
-		if s.lockHolders, err = waitForLockHolders(ctx, s.listFollowers(), time.Second); err != nil {
+		if s.lockHolders, err = waitForLockHolders(ctx, s.listFollowers(), longTransactionAge); err != nil {
 			return err
 		}
 	}
@@ -147,7 +146,7 @@ func (s *sourceStep) checkFollowers(widenedNames []string) error {
 	case len(widenedNames) > 0:
 		s.awaitedStores = s.listFollowers()
 	case !s.migration.IsEmpty():
-		s.awaitedStores = s.cluster.Shards
+		s.awaitedStores = listStores(s.writeSides)
 	}
 	for _, column := range s.viewColumns {
 		isDropped := column.IsOnShard && slices.Contains(s.migration.Dropped, column.ColumnName)
