@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -31,8 +32,13 @@ func CheckSequenceRanges(ctx context.Context, connection *pgx.Conn, table *pgtab
 		}
 		problems = append(problems, found...)
 	}
-	if err != nil || len(sequences) > 0 {
-		return problems, err
+	return problems, err
+}
+
+// CheckUnattachedSequences returns a warning if the application may fill the key from a sequence that the shards lack.
+func CheckUnattachedSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) ([]Problem, error) {
+	if slices.ContainsFunc(table.Columns, func(column pgtable.Column) bool { return column.Sequence != "" }) {
+		return nil, nil
 	}
 	return pgtable.QueryStructs[Problem](ctx, connection, unattachedSequenceQuery, table.OID, table.PrimaryKey)
 }

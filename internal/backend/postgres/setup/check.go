@@ -116,6 +116,9 @@ func (c *storeCheck) checkSource(ctx context.Context, connection *pgx.Conn) erro
 			c.problems,
 			catalog.CheckSequence(sequence, table, connection.Config().User, s.Options.ShardCount)...)
 	}
+	if err := c.addAll(catalog.CheckUnattachedSequences(ctx, connection, table)); err != nil {
+		return err
+	}
 	if err := c.addAll(catalog.CheckSequenceRanges(ctx, connection, table, s.Options.ShardCount)); err != nil {
 		return err
 	}
