@@ -102,10 +102,8 @@ func TestConversionOfTheFirstReleaseWaitsForTheTablesLock(t *testing.T) {
 	s.killNodesExcept()
 	s.startUpgradedNodes()
 	waitUntil(t, "the gateway names the lock", operationTimeout, func() bool {
-		ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
-		defer cancel()
-		err := s.cluster.WaitUntilReady(ctx, "gateway-0")
-		return err != nil && strings.Contains(err.Error(), "waits for a lock on its table")
+		status, body := s.callNode("gateway-0", http.MethodGet, "/readyz", nil, nil)
+		return status == http.StatusServiceUnavailable && strings.Contains(body, "waits for a lock on its table")
 	})
 	s.changeRowsInSQL(databases, 300, 340)
 	requireNoError(holder.Close(s.ctx))

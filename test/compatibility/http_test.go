@@ -12,10 +12,8 @@ import (
 	"github.com/tablesplit/tablesplit/client"
 )
 
-// sendHTTP sends a request for one row to a gateway. It returns the status 0 if the node does not answer.
+// sendHTTP sends a request for one row to a gateway.
 func (s *session) sendHTTP(name, method string, row client.Row, header http.Header) (status int, body string) {
-	address := must(s.cluster.Config.FindNode(name)).HTTPAddress
-	url := fmt.Sprintf("http://%s/v1/rows/%d/%d", address, row["account"], row["id"])
 	var content []byte
 	if method == http.MethodPut || method == http.MethodPatch {
 		row = maps.Clone(row)
@@ -24,6 +22,12 @@ func (s *session) sendHTTP(name, method string, row client.Row, header http.Head
 		}
 		content = must(json.Marshal(row))
 	}
+	return s.callNode(name, method, fmt.Sprintf("/v1/rows/%d/%d", row["account"], row["id"]), content, header)
+}
+
+// callNode returns the status 0 if the node does not answer.
+func (s *session) callNode(name, method, path string, content []byte, header http.Header) (status int, body string) {
+	url := "http://" + must(s.cluster.Config.FindNode(name)).HTTPAddress + path
 	request := must(http.NewRequestWithContext(s.ctx, method, url, bytes.NewReader(content)))
 	maps.Copy(request.Header, header)
 	request.Header.Set("Authorization", "Bearer "+must(s.cluster.Config.ReadAdminToken()))
