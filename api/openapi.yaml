@@ -211,9 +211,9 @@ components:
     token: {type: http, scheme: bearer}
   headers:
     ETag:
-      description: The row's version.
+      description: For If-Match. It is the row's version if that has an order, and otherwise opaque and without a dot.
       required: true
-      schema: {type: string, pattern: '^"\d+\.\d+"$'}
+      schema: {type: string, pattern: '^"(\d+\.\d+|[\w-]+)"$'}
   parameters:
     IdempotencyKey:
       name: Idempotency-Key
@@ -235,7 +235,12 @@ components:
       headers: {ETag: {$ref: "#/components/headers/ETag"}}
       content:
         application/json:
-          schema: {type: object, additionalProperties: false, required: [version], properties: {version: {$ref: "#/components/schemas/Version"}}}
+          schema:
+            type: object
+            description: Has version on the built-in store, and etag on PostgreSQL.
+            additionalProperties: false
+            oneOf: [{required: [version]}, {required: [etag]}]
+            properties: {version: {$ref: "#/components/schemas/Version"}, etag: {$ref: "#/components/schemas/OpaqueETag"}}
     OK:
       description: The probe passed.
       content: {application/json: {schema: {type: object, additionalProperties: false, required: [ok], properties: {ok: {type: boolean}}}}}
@@ -261,7 +266,8 @@ components:
           enum: [invalid, unauthenticated, forbidden, not_found, unknown_route, method_not_allowed, timeout, precondition_failed,
                  too_large, unavailable, overloaded, not_ready, outcome_unknown, internal]
         error: {type: string, description: A message for people.}
-    Version: {type: string, pattern: '^\d+\.\d+$', description: "EPOCH.POSITION. Compare the epochs, then the positions. On PostgreSQL, 1.N with N below 2^40 is the hash of a row that the row API did not write; compare it only for equality.", example: "1.42"}
+    Version: {type: string, pattern: '^\d+\.\d+$', description: "EPOCH.POSITION. Compare the epochs, then the positions.", example: "1.42"}
+    OpaqueETag: {type: string, pattern: '^[\w-]+$', description: "Stands in for a version that has no order. Use it only in If-Match."}
     Row:
       type: object
       additionalProperties: false
@@ -302,8 +308,12 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [row, version]
-            properties: {row: {$ref: "#/components/schemas/Row"}, version: {$ref: "#/components/schemas/Version"}}
+            required: [row]
+            oneOf: [{required: [version]}, {required: [etag]}]
+            properties:
+              row: {$ref: "#/components/schemas/Row"}
+              version: {$ref: "#/components/schemas/Version"}
+              etag: {$ref: "#/components/schemas/OpaqueETag"}
         facets:
           type: object
           additionalProperties:

@@ -72,15 +72,15 @@ func (a *abandonedWrites) listUnresolved(key []byte) []*abandonedWrite {
 
 // cancelAbandonedWrites returns nil once no abandoned write of this client can change rows, of which it uses Shard and Key.
 // It skips the attempts of the request repeated, which may be zero: a store applies at most one of them.
-func (c *Client) cancelAbandonedWrites(ctx context.Context, repeated change.RequestID, rows ...EncodedRow) error {
-	var rowByWrite map[*abandonedWrite]EncodedRow
+func (c *Client) cancelAbandonedWrites(ctx context.Context, repeated change.RequestID, rows ...change.Row) error {
+	var rowByWrite map[*abandonedWrite]change.Row
 	for _, row := range rows {
 		for _, write := range c.owners[row.Shard].abandoned.listUnresolved(row.Key) {
 			if write.request == repeated {
 				continue
 			}
 			if rowByWrite == nil {
-				rowByWrite = map[*abandonedWrite]EncodedRow{}
+				rowByWrite = map[*abandonedWrite]change.Row{}
 			}
 			rowByWrite[write] = row
 		}
@@ -96,7 +96,7 @@ func (c *Client) cancelAbandonedWrites(ctx context.Context, repeated change.Requ
 	return group.Wait()
 }
 
-func (c *Client) cancelWrite(ctx context.Context, write *abandonedWrite, row EncodedRow) error {
+func (c *Client) cancelWrite(ctx context.Context, write *abandonedWrite, row change.Row) error {
 	if err := write.cancelLock.Acquire(ctx, 1); err != nil {
 		return err
 	}

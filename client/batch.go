@@ -52,23 +52,22 @@ func (c *Client) PutBatchEncoded(ctx context.Context, rows []EncodedRow) error {
 	batch := &batchCall{client: c, request: request, slots: make(chan struct{}, maxBatchConcurrency), savedShards: map[int]bool{}}
 	defer c.batchSessions.release(sessionIndex)
 
-	totalRows, shardRows := make([]EncodedRow, 0, len(rows)), []EncodedRow(nil)
+	totalRows, shardRows := make([]change.Row, 0, len(rows)), []change.Row(nil)
 	// Each side is read once, so that a concurrent handoff cannot divide a shard's rows between two requests.
 	isOnShard := make([]bool, c.ShardCount())
 	for shard := range isOnShard {
 		isOnShard[shard] = c.owners[shard].isOnShard.Load()
 	}
-	for _, row := range rows {
-		omitted := row.OmittedColumns
-		row = EncodedRow{Shard: c.schema.ComputeShard(row.Key, c.ShardCount()), Key: row.Key, Value: row.Value}
-		row.OmittedColumns = c.listSentOmissions(omitted)
+	for _, given := range rows {
+		row := change.Row{Shard: c.schema.ComputeShard(given.Key, c.ShardCount()), Key: given.Key, Value: given.Value}
+		row.OmittedColumns = c.listSentOmissions(given.OmittedColumns)
 		if isOnShard[row.Shard] {
 			shardRows = append(shardRows, row)
 		} else {
 			totalRows = append(totalRows, row)
 		}
 	}
-	for _, sideRows := range [][]EncodedRow{totalRows, shardRows} {
+	for _, sideRows := range [][]change.Row{totalRows, shardRows} {
 		if err := c.cancelAbandonedWrites(ctx, change.RequestID{}, sideRows...); err != nil {
 			return classifyWriteError(ctx, err, false)
 		}
@@ -112,7 +111,7 @@ type batchCall struct {
 }
 
 // recordAbandonedRows makes the client cancel the batch before it writes one of rows again.
-func (b *batchCall) recordAbandonedRows(rows []EncodedRow) {
+func (b *batchCall) recordAbandonedRows(rows []change.Row) {
 	keysByShard := map[int][][]byte{}
 	for _, row := range rows {
 		keysByShard[row.Shard] = append(keysByShard[row.Shard], row.Key)
@@ -122,7 +121,7 @@ func (b *batchCall) recordAbandonedRows(rows []EncodedRow) {
 	}
 }
 
-func (b *batchCall) recordResult(rows []EncodedRow, err error, mayHaveApplied bool) {
+func (b *batchCall) recordResult(rows []change.Row, err error, mayHaveApplied bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	_, isDefinite := classByCode[failure.CodeOf(err)]
@@ -135,7 +134,7 @@ func (b *batchCall) recordResult(rows []EncodedRow, err error, mayHaveApplied bo
 	}
 }
 
-func (b *batchCall) encodeRequest(buffers *scratch, rows []EncodedRow) []byte {
+func (b *batchCall) encodeRequest(buffers *scratch, rows []change.Row) []byte {
 	request := wire.Writer{Buffer: buffers.request[:0]}
 	(&change.WriteBatch{Request: b.request, Rows: rows}).Encode(&request)
 	buffers.request = request.Buffer
@@ -144,7 +143,7 @@ func (b *batchCall) encodeRequest(buffers *scratch, rows []EncodedRow) []byte {
 
 // sendToTotal tries one request for the rows of many shards. If the total table has released
 // one of them, or does not answer, each shard's rows find their own write side.
-func (b *batchCall) sendToTotal(ctx context.Context, rows []EncodedRow) {
+func (b *batchCall) sendToTotal(ctx context.Context, rows []change.Row) {
 	buffers := b.client.getScratch()
 	defer b.client.scratch.Put(buffers)
 	router, request := b.client.router, b.encodeRequest(buffers, rows)
@@ -168,8 +167,8 @@ func (b *batchCall) sendToTotal(ctx context.Context, rows []EncodedRow) {
 }
 
 // startPerShard sends one request per shard.
-func (b *batchCall) startPerShard(ctx context.Context, rows []EncodedRow) {
-	rowsByShard := map[int][]EncodedRow{}
+func (b *batchCall) startPerShard(ctx context.Context, rows []change.Row) {
+	rowsByShard := map[int][]change.Row{}
 	for _, row := range rows {
 		rowsByShard[row.Shard] = append(rowsByShard[row.Shard], row)
 	}

@@ -40,18 +40,21 @@ type Options struct {
 	Name string
 }
 
-// Version orders the changes of one row. Its text form is "EPOCH.POSITION".
-type Version = change.Version
-
 // Schema describes the table, and converts between rows and their encoding.
 type Schema = schema.Schema
 
 // Row maps column names to values; nil is NULL. docs/schema.md lists the Go type of each column type.
 type Row map[string]any
 
-// EncodedRow is a row in the binary encoding of the Schema. It avoids the
-// allocations of a Row. Only Key, Value and Version are meaningful to a caller.
-type EncodedRow = change.Row
+// EncodedRow is a row in the binary encoding of the Schema. It avoids the allocations of a Row.
+type EncodedRow struct {
+	// Shard and Version are ignored in a write.
+	Shard      int
+	Key, Value []byte
+	Version    Version
+	// OmittedColumns is as for OmitColumns in a write, and as for GetEncoded in a read.
+	OmittedColumns []int
+}
 
 // Client is safe for concurrent use. One per process is enough: its calls share one connection per node.
 type Client struct {
@@ -122,9 +125,6 @@ func (c *Client) Schema() *Schema { return c.schema }
 
 // ShardCount returns the number of shards.
 func (c *Client) ShardCount() int { return len(c.owners) }
-
-// ParseVersion parses "EPOCH.POSITION".
-func ParseVersion(text string) (Version, error) { return change.ParseVersion(text) }
 
 // EncodeRow returns the encoding of row. A column that row omits gets its default, or NULL.
 func (c *Client) EncodeRow(row Row) (EncodedRow, error) {

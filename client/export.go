@@ -73,14 +73,16 @@ func (c *Client) Export(ctx context.Context, options ExportOptions, visit func(p
 	scan.Columns = c.schema.ListShownColumns(options.From == Search)
 	for _, group := range groups {
 		scan.Shards = shardsByGroup[group]
-		export := groupExport{client: c, group: group, replica: options.Replica, visit: visit}
+		export := groupExport{client: c, from: options.From, group: group, replica: options.Replica, visit: visit}
 		snapshots, err := export.scanRange(ctx, scan)
 		if result.RowCount += export.rowCount; err != nil {
 			return result, err
 		}
 		result.LagSeconds = max(result.LagSeconds, export.lag.Seconds())
 		for _, snapshot := range snapshots {
-			result.Positions = append(result.Positions, Position{Shard: snapshot.Shard, Low: snapshot.Low, High: snapshot.High})
+			result.Positions = append(result.Positions, Position{
+				Shard: snapshot.Shard, Low: newOrderedVersion(snapshot.Low), High: newOrderedVersion(snapshot.High),
+			})
 		}
 	}
 	slices.SortFunc(result.Positions, func(a, b Position) int { return a.Shard - b.Shard })
@@ -103,11 +105,13 @@ func (c *Client) ListReplicas(from Copy, shard int) ([]string, error) {
 // groupExport is the part of an Export that one replication group serves.
 type groupExport struct {
 	client   *Client
+	from     Copy
 	group    uint32
 	replica  string
 	visit    func([]EncodedRow) error
 	visitErr error
 	page     change.RowPage
+	rows     []EncodedRow
 	rowCount int64
 	lag      time.Duration
 	// visited has the rows passed to visit until lastProgress, and interrupted those before the last scan.
@@ -175,7 +179,12 @@ func (e *groupExport) receivePage(body []byte) error {
 	if err := wire.Unmarshal(body, &e.page); err != nil {
 		return failure.New(failure.Internal, "decode a page of %s: %v", routing.FormatGroup(e.group), err)
 	}
-	rows := e.page.Rows
+	rows := e.rows[:0]
+	for _, row := range e.page.Rows {
+		version := e.client.convertVersion(e.from, change.ETag{Version: row.Version})
+		rows = append(rows, EncodedRow{Shard: row.Shard, Key: row.Key, Value: row.Value, Version: version})
+	}
+	e.rows = rows
 	if len(rows) == 0 {
 		return nil
 	}

@@ -85,7 +85,7 @@ func (c *Client) GetEncoded(ctx context.Context, key []byte, options ...ReadOpti
 
 func (c *Client) sendRead(ctx context.Context, buffers *scratch, key []byte, from Copy) (EncodedRow, error) {
 	request := wire.Writer{Buffer: buffers.request[:0]}
-	read := change.Read{Key: key, OwnerOnly: from == ""}
+	read := change.Read{Key: key, OwnerOnly: from == "", NeedsValidator: from != Search && c.router.Routes().HasValidators}
 	read.ExpectedColumns = c.shownColumns
 	if from == Search {
 		read.ExpectedColumns = c.schema.ListShownColumns(true)
@@ -118,5 +118,6 @@ func (c *Client) sendRead(ctx context.Context, buffers *scratch, key []byte, fro
 	if result.Version.IsZero() {
 		return EncodedRow{}, ErrNotFound
 	}
-	return EncodedRow{Shard: shard, Key: key, Value: result.Value, Version: result.Version, OmittedColumns: result.AbsentColumns}, nil
+	version := c.convertVersion(from, change.ETag{Version: result.Version, Validator: result.Validator})
+	return EncodedRow{Shard: shard, Key: key, Value: result.Value, Version: version, OmittedColumns: result.AbsentColumns}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/table/query"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
@@ -74,7 +75,8 @@ func (c *Client) Search(ctx context.Context, request Query) (SearchResult, error
 		if err != nil {
 			return SearchResult{}, err
 		}
-		result.Hits = append(result.Hits, Record{Row: row, Version: hit.Version})
+		version := Version{Epoch: hit.Version.Epoch, Position: hit.Version.Position, opaque: hit.ETag}
+		result.Hits = append(result.Hits, Record{Row: row, Version: version})
 	}
 	for _, facet := range found.Facets {
 		column := c.schema.Columns()[facet.Column]
@@ -115,6 +117,12 @@ func (c *Client) runQuery(ctx context.Context, body []byte) (*query.Query, *quer
 	found, err := query.Search(ctx, c.router, c.schema, parsed)
 	if err != nil {
 		return nil, nil, classifyReadError(ctx, err)
+	}
+	for index := range found.Hits {
+		hit := &found.Hits[index]
+		if version := c.convertVersion(Search, change.ETag{Version: hit.Version}); !version.IsOrdered() {
+			hit.Version, hit.ETag = change.Version{}, version.opaque
+		}
 	}
 	if found.Lag = lag; !isMeasured {
 		found.Lag, _ = c.lags.getLag(ctx, c.router, found.Group, string(Search))

@@ -123,7 +123,8 @@ func applyOptions(write *change.Write, options []WriteOption) error {
 			if option.version.IsZero() {
 				return errors.New("the expected version is 0.0, which no row has; use an insert to require that the row is absent")
 			}
-			write.IfVersion = option.version
+			condition := option.version.getCondition()
+			write.IfVersion, write.IfValidator = condition.Version, condition.Validator
 		}
 		if option.omittedColumns != nil {
 			write.OmittedColumns = option.omittedColumns
@@ -152,16 +153,17 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 	}
 	if write.Operation == OperationPut || write.Operation == OperationInsert {
 		write.OmittedColumns = c.listSentOmissions(write.OmittedColumns)
-	} else if !c.router.Routes().AppliesDefaults {
+	} else if !c.isPostgreSQL() {
 		write.OmittedColumns = nil
 	}
+	write.NeedsValidator = c.router.Routes().HasValidators
 	if c.writeCount.Add(1) == busyWriteCount {
 		go c.router.ConnectAll(context.Background())
 	}
 	shard := c.schema.ComputeShard(write.Key, c.ShardCount())
 	ctx, cancel := c.limitDuration(ctx)
 	defer cancel()
-	if err := c.cancelAbandonedWrites(ctx, write.Request, EncodedRow{Shard: shard, Key: write.Key}); err != nil {
+	if err := c.cancelAbandonedWrites(ctx, write.Request, change.Row{Shard: shard, Key: write.Key}); err != nil {
 		return Result{}, classifyWriteError(ctx, err, false)
 	}
 	window := &c.owners[shard].window
@@ -200,7 +202,7 @@ func (c *Client) sendWrite(ctx context.Context, buffers *scratch, write change.W
 
 // listSentOmissions returns the OmittedColumns for a store. A row also omits each column that was added after Connect.
 func (c *Client) listSentOmissions(omitted []int) []int {
-	if !c.router.Routes().AppliesDefaults {
+	if !c.isPostgreSQL() {
 		return nil
 	}
 	return append(slices.Clip(omitted), change.LaterColumnsOffset+len(c.schema.Columns()))
@@ -211,7 +213,8 @@ func (c *Client) listSentOmissions(omitted []int) []int {
 func (c *Client) convertResult(operation Operation, result change.WriteResult) (Result, error) {
 	switch outcome := result.Outcome; {
 	case outcome.IsApplied():
-		return Result{Version: result.Version, Created: outcome == change.OutcomeCreated}, nil
+		version := c.convertVersion("", change.ETag{Version: result.Version, Validator: result.Validator})
+		return Result{Version: version, Created: outcome == change.OutcomeCreated}, nil
 	case outcome == change.OutcomeNotFound:
 		return Result{}, ErrNotFound
 	case outcome == change.OutcomePreconditionFailed && operation == OperationInsert:

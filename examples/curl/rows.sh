@@ -22,9 +22,9 @@ for _ in 1 2; do
   echo "$result"
 done
 
-echo "Update one column, if the row still has that version:"
-version=$(echo "$result" | cut -d '"' -f 4)
-send_request PATCH /v1/rows/1002/7 --header "If-Match: \"$version\"" --data '{"status": "held"}'
+echo "Update one column, if the row is unchanged:"
+etag=$(echo "$result" | cut -d '"' -f 4)
+send_request PATCH /v1/rows/1002/7 --header "If-Match: \"$etag\"" --data '{"status": "held"}'
 
 echo "Read it from the write side:"
 send_request GET /v1/rows/1002/7

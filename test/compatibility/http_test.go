@@ -2,6 +2,7 @@ package compatibility
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -50,9 +51,9 @@ func (s *session) writeOverHTTP(method string, row client.Row, header http.Heade
 	if status != http.StatusOK && status != http.StatusCreated {
 		s.Fatalf("%s of row %d returned %d: %s", method, row["id"], status, body)
 	}
-	var result struct{ Version client.Version }
+	var result struct{ Version, ETag client.Version }
 	requireNoError(json.Unmarshal([]byte(body), &result))
-	return result.Version
+	return cmp.Or(result.Version, result.ETag)
 }
 
 // writeRow writes with the Go client's equivalent of method, unless the session uses HTTP.

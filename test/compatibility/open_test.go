@@ -84,7 +84,9 @@ func (s *session) requireOperatorState() {
 
 func (s *session) requireReceipts() {
 	for id, expected := range s.expected.Receipts {
-		if version := s.insertOnce(id); version != expected {
+		// On PostgreSQL an earlier release has shown the version that is now within an opaque ETag.
+		version := s.insertOnce(id)
+		if must(change.ParseETag(version.String())) != must(change.ParseETag(expected.String())) {
 			s.Errorf("the repeated insert of row %d returned version %s, expected %s", id, version, expected)
 		}
 	}

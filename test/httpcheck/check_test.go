@@ -28,12 +28,14 @@ type operation struct {
 	method string
 	key    int
 	// copyName is the from parameter of a read, or empty for the write side.
-	copyName     string
-	writeID      int64
-	ifMatch      version
-	isInsertOnly bool
-	start, end   time.Duration
-	status       int
+	copyName string
+	writeID  int64
+	ifMatch  version
+	// ifMatchHeader is the ETag of ifMatch, and etag that of the response.
+	ifMatchHeader, etag string
+	isInsertOnly        bool
+	start, end          time.Duration
+	status              int
 	// result has the version of a saved write, or the row of a read.
 	result rowState
 }

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
 const (
@@ -61,7 +63,7 @@ func (c *apiClient) buildRequest(o *operation) (*http.Request, error) {
 		request.Header.Set("Idempotency-Key", fmt.Sprint("write-", o.writeID))
 	}
 	if o.ifMatch != (version{}) {
-		request.Header.Set("If-Match", fmt.Sprintf(`"%d.%d"`, o.ifMatch[0], o.ifMatch[1]))
+		request.Header.Set("If-Match", o.ifMatchHeader)
 	} else if o.isInsertOnly {
 		request.Header.Set("If-None-Match", "*")
 	}
@@ -90,9 +92,13 @@ func (c *apiClient) sendAttempt(o *operation) error {
 	if o.status >= http.StatusMultipleChoices {
 		return nil
 	}
-	if _, err := fmt.Sscanf(response.Header.Get("ETag"), `"%d.%d"`, &o.result.version[0], &o.result.version[1]); err != nil {
-		c.t.Errorf("the response to %+v has ETag %q: %v", *o, response.Header.Get("ETag"), err)
+	// PostgreSQL's write side shows an opaque ETag. The log position within it orders the writes here.
+	o.etag = response.Header.Get("ETag")
+	tag, err := change.ParseETag(strings.Trim(o.etag, `"`))
+	if err != nil {
+		c.t.Errorf("the response to %+v has ETag %q: %v", *o, o.etag, err)
 	}
+	o.result.version = version{uint64(tag.Version.Epoch), tag.Version.Position}
 	if o.method == http.MethodGet && o.copyName != "search" && row.Padding != formatPadding(row.Author) {
 		c.t.Errorf("read %+v returned padding %.40q, which its author did not write", *o, row.Padding)
 	}
@@ -121,7 +127,7 @@ func (c *apiClient) send(o *operation) bool {
 
 // runWorker returns the operations that it completes until stop is closed.
 func (c *apiClient) runWorker(worker int, random *rand.Rand, keyCount int, stop <-chan struct{}) (record []*operation) {
-	lastVersions := map[int]version{}
+	lastAnswers := map[int]operation{}
 	for sequence := int64(1); ; sequence++ {
 		select {
 		case <-stop:
@@ -143,10 +149,10 @@ func (c *apiClient) runWorker(worker int, random *rand.Rand, keyCount int, stop 
 			o.copyName = copyNames[choice%len(copyNames)]
 		}
 		if o.method != http.MethodGet && !o.isInsertOnly && random.IntN(3) == 0 {
-			o.ifMatch = lastVersions[o.key]
+			o.ifMatch, o.ifMatchHeader = lastAnswers[o.key].result.version, lastAnswers[o.key].etag
 		}
 		if c.send(o) {
-			record, lastVersions[o.key] = append(record, o), o.result.version
+			record, lastAnswers[o.key] = append(record, o), *o
 		}
 	}
 }

@@ -5,10 +5,13 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log"
 	"net/http"
 	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
 var copyNames = []string{"total", "shards", "search"}
@@ -17,6 +20,16 @@ var copyNames = []string{"total", "shards", "search"}
 type hit struct {
 	Row     map[string]any
 	Version string
+	ETag    string
+}
+
+// isSameWrite reports whether two versions or ETags name one write. PostgreSQL's write side shows an opaque ETag, and
+// its sinks the log position within it.
+func isSameWrite(first, second string) bool {
+	firstTag, firstErr := change.ParseETag(first)
+	secondTag, secondErr := change.ParseETag(second)
+	requireNoError(errors.Join(firstErr, secondErr))
+	return firstTag.Version == secondTag.Version
 }
 
 func (h hit) getInteger(name string) int {
@@ -29,7 +42,7 @@ func (c *client) checkHit(operation, copyName string, key int, actual hit) {
 	shownIndex := &c.shownIndexes[copyName][key]
 	candidates := c.states[key][*shownIndex:]
 	offset := slices.IndexFunc(candidates, func(s state) bool {
-		return (s.row == nil) == (actual.Row == nil) && (s.row == nil || s.version == actual.Version)
+		return (s.row == nil) == (actual.Row == nil) && (s.row == nil || isSameWrite(s.version, actual.Version+actual.ETag))
 	})
 	if offset < 0 {
 		log.Fatalf("FAIL: %s of %s from %q returned version %q, expected a state from %q to %q", operation,

@@ -109,3 +109,56 @@ func TestRowKeepsTheVersionThatItsWriteReturned(t *testing.T) {
 		})
 	}
 }
+
+// sendForETag returns the ETag of write, which must be applied.
+func (s *split) sendForETag(store postgres.Store, write *change.Write) change.ETag {
+	s.Helper()
+	write.NeedsValidator = true
+	result, err := s.sendWrite(store, write)
+	if err != nil || !result.Outcome.IsApplied() {
+		s.Fatalf("the write returned %+v and error %v, expected it to be applied", result, err)
+	}
+	return change.ETag{Version: result.Version, Validator: result.Validator}
+}
+
+func TestETagOfAWriteFailsAfterTheSameContentsAreWrittenAgain(t *testing.T) {
+	s := newSplit(t, "parcels", "id", "CREATE TABLE parcels (id int PRIMARY KEY, note text)")
+	for _, rewrite := range []func(){
+		func() { s.sendForETag(s.total, s.newPut(1, nil)) },
+		func() { s.exec(s.source, "UPDATE parcels SET note = 'other'; UPDATE parcels SET note = NULL") },
+	} {
+		tag := s.sendForETag(s.total, s.newPut(1, nil))
+		rewrite()
+		conditional := addCondition(s.newPut(1, nil), tag.Version)
+		conditional.IfValidator = tag.Validator
+		s.assertOutcome(s.total, conditional, change.OutcomePreconditionFailed)
+	}
+}
+
+func TestRepeatOnTheNewWriteSideReturnsTheFirstETag(t *testing.T) {
+	s := newSplit(t, "parcels", "id", "CREATE TABLE parcels (id int PRIMARY KEY, note text)")
+	copiedPut := addIdempotencyKey(s.newPut(findShardKey(0, 0), nil), "copied")
+	streamedPut := addIdempotencyKey(s.newPut(findShardKey(0, 0), columnValues{"note": "second"}), "streamed")
+	expected := map[*change.Write]change.ETag{copiedPut: s.sendForETag(s.total, copiedPut)}
+	expected[streamedPut] = s.sendForETag(s.start().total, streamedPut)
+	s.exec(s.source, "DELETE FROM parcels")
+	s.handOff(true)
+	for write, first := range expected {
+		if repeated := s.sendForETag(s.stores[1], write); repeated != first || first.Validator == 0 {
+			t.Errorf("the repeat returned %+v, expected %+v with a validator", repeated, first)
+		}
+	}
+}
+
+func TestSinkKeepsItsVersionWhenARewriteChangesXmin(t *testing.T) {
+	s := newSplit(t, "parcels", "id", "CREATE TABLE parcels (id int PRIMARY KEY, note text)").start()
+	id := findShardKey(0, 0)
+	written := s.assertOutcome(s.total, s.newPut(id, nil), change.OutcomeCreated)
+	s.assertConverged()
+	s.exec(s.shards[0], "SET LOCAL tablesplit.writer = on; SELECT pg_logical_emit_message(true, message_prefix, 'R') FROM "+
+		s.getMetadata()+".store; UPDATE parcels SET note = note")
+	result, err := s.stores[1].Read(s.ctx, &change.Read{Key: s.newDelete(id).Key})
+	if err != nil || result.Version != written {
+		t.Fatalf("the sink shows version %s with error %v, expected %s", result.Version, err, written)
+	}
+}

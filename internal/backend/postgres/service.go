@@ -104,8 +104,8 @@ func prepareRowStatements(ctx context.Context, r *rowapi.RowService) error {
 	}
 	return s.Binder.ConnectBound(ctx, s.Pools.Application, func(connection *pgx.Conn, b *meta.Binding) error {
 		for _, statement := range []string{b.LockWriter, b.ReadOwners, b.LockFreeRows, b.SelectLiveRows, b.SelectReceipts, meta.EmitMessage,
-			b.DeleteRows, b.UpdateRows, b.InsertRows, b.RequireRows, b.AppendMarker, b.WriteVersions, b.WriteReceipts, b.ReadRow,
-			rowapi.TriggerStatusQuery} {
+			b.DeleteRows, b.UpdateRows, b.InsertRows, b.RequireRows, b.SelectRows, b.AppendMarker, b.WriteVersions, b.WriteReceipts,
+			b.ReadRow, rowapi.TriggerStatusQuery} {
 			if _, err := connection.Prepare(ctx, statement, statement); err != nil {
 				return err
 			}

@@ -86,6 +86,7 @@ func (e *batchEncoder) encodeBatch(table *schema.Schema, batch *change.Batch) []
 			e.values = table.AppendProjection(e.values, record.Value)
 		}
 		record.Value, record.Request, record.Outcome = e.values[start:], change.RequestID{}, 0
+		record.Validator = 0
 		projected.Records = append(projected.Records, record)
 	}
 	e.records, e.command = projected.Records, appendCommand(e.command[:0], commandBatch, &projected)

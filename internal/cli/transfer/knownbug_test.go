@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
@@ -44,7 +45,7 @@ func TestKnownBugImportDuringAnUpgradeIgnoresTheDateOrderOfAnArray(t *testing.T)
 func TestKnownBugReferenceToAnotherUniqueColumnIsNotLookedUp(t *testing.T) {
 	table := newTable(t, []schema.Column{{Name: "id", Type: schema.Int64}, {Name: "code", Type: schema.String}, {Name: "parent", Type: schema.String}})
 	cells := [][]byte{schema.AppendInt64(nil, 1), []byte("a"), []byte("b")}
-	row := change.Row{Key: table.schema.AppendKey(nil, cells), Value: table.schema.AppendValue(nil, cells)}
+	row := client.EncodedRow{Key: table.schema.AppendKey(nil, cells), Value: table.schema.AppendValue(nil, cells)}
 	if encodeReferencedKey(table.schema, row, change.SelfReference{Columns: []string{"parent"}, ReferencedColumns: []string{"code"}}) != "" {
 		t.Fatal("the reference has a key, so the bug may be fixed: make this an ordinary test")
 	}

@@ -84,6 +84,7 @@ func (c *Client) setStateLocked(state *State) (routing.Routes, error) {
 	}
 	routes, err := c.cluster.BuildRoutes(nodes, groups, state.Revision)
 	routes.AppliesDefaults = c.cluster.PostgreSQL != nil
+	routes.HasValidators = c.cluster.PostgreSQL != nil
 	routes.ClusterVersion = max(state.ClusterVersion, c.version.GetActive())
 	return routes, err
 }

@@ -86,6 +86,8 @@ type Routes struct {
 	Splitters []Replica `json:"splitters"`
 	// AppliesDefaults means that the stores take the columns that a write omits, and give them their own defaults.
 	AppliesDefaults bool `json:"applies_defaults,omitempty"`
+	// HasValidators means that a read or a write may ask the stores for the validator of a change.ETag.
+	HasValidators bool `json:"has_validators,omitempty"`
 	// Revision rises when Groups changes.
 	Revision uint64 `json:"revision"`
 }

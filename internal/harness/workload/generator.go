@@ -15,6 +15,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/client"
 	"github.com/tablesplit/tablesplit/internal/harness/history"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
@@ -275,7 +276,13 @@ func (g *Generator) DescribeTable() history.Table {
 	}
 }
 
+// convertVersion orders an opaque ETag by the log position within it. No application may rely on that position, but it
+// is the write side's own record of the order of its row API writes, which the checker then holds it to.
 func convertVersion(version client.Version) history.Version {
+	if !version.IsOrdered() {
+		tag, _ := change.ParseETag(version.String()) // It parses every result of String.
+		return history.NewVersion(tag.Version.Epoch, tag.Version.Position)
+	}
 	return history.NewVersion(version.Epoch, version.Position)
 }
 

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -73,7 +74,9 @@ func (g *Generator) readResult(
 	defer g.codecs.Put(codec)
 	record.HitKeys = make([]uint32, 0, len(result.Hits))
 	for index, hit := range result.Hits {
-		row := client.EncodedRow{Key: hit.Key, Value: hit.Value, Version: hit.Version}
+		row := client.EncodedRow{Key: hit.Key, Value: hit.Value}
+		stored := cmp.Or(hit.Version, hit.ETag.Version)
+		row.Version = client.Version{Epoch: stored.Epoch, Position: stored.Position}
 		key, value, err := codec.identifyRow(&row, history.SearchIndex)
 		switch {
 		case err != nil:
@@ -85,7 +88,7 @@ func (g *Generator) readResult(
 		}
 		record.HitKeys = append(record.HitKeys, key)
 		record.LastSortCell = append(record.LastSortCell[:0], codec.decoded[record.Query.SortColumn]...)
-		visit(history.StoredRow{Key: key, Value: value, Version: g.convertRowVersion(value, hit.Version)})
+		visit(history.StoredRow{Key: key, Value: value, Version: g.convertRowVersion(value, row.Version)})
 	}
 	var facetTotal int64
 	for _, facet := range result.Facets {

@@ -47,6 +47,8 @@ func (w *Write) Encode(out *wire.Writer) {
 	if out.Extension(attemptExtension, !w.Attempt.IsZero()) {
 		w.Attempt.Encode(out)
 	}
+	encodeValidator(out, w.IfValidator)
+	out.Extension(needsValidatorExtension, w.NeedsValidator)
 }
 
 // Decode implements wire.Message.
@@ -61,18 +63,22 @@ func (w *Write) Decode(in *wire.Reader) {
 	if in.Extension(attemptExtension) {
 		w.Attempt.Decode(in)
 	}
+	w.IfValidator = decodeValidator(in)
+	w.NeedsValidator = in.Extension(needsValidatorExtension)
 }
 
 // Encode implements wire.Message.
 func (w *WriteResult) Encode(out *wire.Writer) {
 	out.Byte(byte(w.Outcome))
 	w.Version.Encode(out)
+	encodeValidator(out, w.Validator)
 }
 
 // Decode implements wire.Message.
 func (w *WriteResult) Decode(in *wire.Reader) {
 	w.Outcome = Outcome(in.Enum(byte(OutcomeRejected)))
 	w.Version.Decode(in)
+	w.Validator = decodeValidator(in)
 }
 
 // Encode implements wire.Message.
@@ -92,6 +98,7 @@ func (r *Read) Encode(out *wire.Writer) {
 	out.Bytes(r.Key)
 	out.Bool(r.OwnerOnly)
 	EncodeColumns(out, ExpectedColumnsExtension, r.ExpectedColumns)
+	out.Extension(needsValidatorExtension, r.NeedsValidator)
 }
 
 // Decode implements wire.Message.
@@ -99,6 +106,7 @@ func (r *Read) Decode(in *wire.Reader) {
 	r.Key = in.Bytes()
 	r.OwnerOnly = in.Bool()
 	r.ExpectedColumns = DecodeColumns(in, ExpectedColumnsExtension)
+	r.NeedsValidator = in.Extension(needsValidatorExtension)
 }
 
 // Encode implements wire.Message.
@@ -106,6 +114,7 @@ func (r *ReadResult) Encode(out *wire.Writer) {
 	r.Version.Encode(out)
 	out.Bytes(r.Value)
 	EncodeColumns(out, AbsentColumnsExtension, r.AbsentColumns)
+	encodeValidator(out, r.Validator)
 }
 
 // Decode implements wire.Message.
@@ -113,6 +122,7 @@ func (r *ReadResult) Decode(in *wire.Reader) {
 	r.Version.Decode(in)
 	r.Value = in.Bytes()
 	r.AbsentColumns = DecodeColumns(in, AbsentColumnsExtension)
+	r.Validator = decodeValidator(in)
 }
 
 // Encode implements wire.Message.

@@ -68,6 +68,7 @@ func (r *Record) Encode(out *wire.Writer) {
 	out.Bytes(r.Value)
 	r.Request.Encode(out)
 	out.Byte(byte(r.Outcome))
+	encodeValidator(out, r.Validator)
 }
 
 // Decode implements wire.Message.
@@ -88,6 +89,7 @@ func (r *Record) Decode(in *wire.Reader) {
 	r.Value = in.Bytes()
 	r.Request.Decode(in)
 	r.Outcome = Outcome(in.Enum(byte(OutcomeRejected)))
+	r.Validator = decodeValidator(in)
 }
 
 // Encode implements wire.Message.

@@ -92,7 +92,8 @@ func TestCodecsRoundTripAndRejectTruncation(t *testing.T) {
 			rest := wire.NewReader(encoded[length:])
 			isVersion1 := rest.Extension(omittedExtension) || rest.Extension(attemptExtension) || rest.Extension(revisionExtension) ||
 				rest.Extension(columnHashesExtension) || rest.Extension(ExpectedColumnsExtension) || rest.Extension(AbsentColumnsExtension) ||
-				rest.Extension(generationExtension) || rest.Extension(lifecycleExtension) || rest.Extension(voidsReceiptsExtension)
+				rest.Extension(generationExtension) || rest.Extension(lifecycleExtension) || rest.Extension(voidsReceiptsExtension) ||
+				rest.Extension(validatorExtension) || rest.Extension(needsValidatorExtension)
 			prefix := newMessage(seed)
 			if wire.Unmarshal(encoded[:length], prefix) != nil {
 				continue

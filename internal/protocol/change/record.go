@@ -38,6 +38,8 @@ type Record struct {
 	// Request is zero for a change without a request id. Otherwise the request's result is Outcome and Version.
 	Request RequestID
 	Outcome Outcome
+	// Validator is that of the request's WriteResult. Only a PostgreSQL log has it.
+	Validator uint64
 	// ChangedColumns, unless 0, is a schema.ColumnSet outside which a RecordPut's row equals the previous one:
 	// that of the key's previous record in the page or batch, or else the row at its start.
 	ChangedColumns uint64
@@ -77,7 +79,7 @@ func (r *Record) ToRow() Row {
 
 // GetReceipt returns the request's result, if the record has one.
 func (r *Record) GetReceipt() (Receipt, bool) {
-	result := WriteResult{Outcome: r.Outcome, Version: r.Version}
+	result := WriteResult{Outcome: r.Outcome, Version: r.Version, Validator: r.Validator}
 	return Receipt{Shard: r.Shard, Request: r.Request, Result: result}, !r.Request.IsZero()
 }
 

@@ -34,6 +34,10 @@ type Write struct {
 	Value []byte
 	// IfVersion, unless zero, is the version that the row must have.
 	IfVersion Version
+	// IfValidator completes IfVersion to an ETag.
+	IfValidator uint64
+	// NeedsValidator asks a PostgreSQL store for WriteResult.Validator.
+	NeedsValidator bool
 	// OmittedColumns is as in Row.
 	OmittedColumns []int
 	// Attempt, in a write with an idempotency key, is a session's id that tells this call from its repeats, so that it alone
@@ -82,6 +86,8 @@ func (w *Write) Evaluate(current Version) Outcome {
 type WriteResult struct {
 	Outcome Outcome
 	Version Version
+	// Validator completes Version to the ETag of the row that the write has left.
+	Validator uint64
 }
 
 // WriteBatch is a list of unconditional puts, of which only Key, Value and OmittedColumns are used. It has one request id per attempt
@@ -98,6 +104,8 @@ type Read struct {
 	OwnerOnly bool
 	// ExpectedColumns are those that the copy holds according to the caller's schema.
 	ExpectedColumns []int
+	// NeedsValidator asks a PostgreSQL store for ReadResult.Validator.
+	NeedsValidator bool
 }
 
 // ReadResult answers a Read. Version is zero if there is no live row.
@@ -106,4 +114,6 @@ type ReadResult struct {
 	Value   []byte
 	// AbsentColumns are the Read.ExpectedColumns that the copy does not hold. Their cells in Value are not the row's.
 	AbsentColumns []int
+	// Validator completes Version to the row's ETag.
+	Validator uint64
 }

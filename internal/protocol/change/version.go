@@ -34,7 +34,10 @@ func (v Version) Less(other Version) bool {
 func (v Version) IsZero() bool { return v == Version{} }
 
 // String returns "EPOCH.POSITION".
-func (v Version) String() string { return fmt.Sprintf("%d.%d", v.Epoch, v.Position) }
+func (v Version) String() string {
+	text := strconv.AppendUint(make([]byte, 0, 32), uint64(v.Epoch), 10)
+	return string(strconv.AppendUint(append(text, '.'), v.Position, 10))
+}
 
 // ParseVersion parses "EPOCH.POSITION".
 func ParseVersion(text string) (Version, error) {

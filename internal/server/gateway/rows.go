@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/tablesplit/tablesplit/client"
@@ -162,8 +161,11 @@ func (g *Gateway) sendWrite(e *exchange, operation client.Operation, value, iden
 	if result.Created {
 		status = http.StatusCreated
 	}
-	etag := e.setETag(result.Version)
-	e.writeBody(status, append(append(append(e.response[:0], `{"version":`...), etag...), '}'))
+	field := `{"version":`
+	if !result.Version.IsOrdered() {
+		field = `{"etag":`
+	}
+	e.writeBody(status, append(append(append(e.response[:0], field...), e.setETag(result.Version)...), '}'))
 	return nil
 }
 
@@ -186,15 +188,14 @@ func parseCondition(header http.Header, operation client.Operation) (none client
 	}
 	version, err := client.ParseVersion(strings.Trim(ifMatch[0], `"`))
 	if err != nil || version.IsZero() {
-		return none, newPreconditionError("If-Match %.100s is not the ETag of any row; expected \"EPOCH.POSITION\"", ifMatch[0])
+		return none, newPreconditionError("If-Match %.100s is not the ETag of any row", ifMatch[0])
 	}
 	return client.IfVersion(version), nil
 }
 
 // setETag sets the header and returns its value, which is also a JSON string.
 func (e *exchange) setETag(version client.Version) string {
-	text := strconv.AppendUint(append(make([]byte, 0, 40), '"'), uint64(version.Epoch), 10)
-	etag := string(append(strconv.AppendUint(append(text, '.'), version.Position, 10), '"'))
+	etag := `"` + version.String() + `"`
 	e.writer.Header().Set("ETag", etag)
 	return etag
 }

@@ -200,7 +200,7 @@ function renderSearchResult(query, result, earlierCursors) {
   getElement("facets").append(...Object.entries(result.facets).filter(([, counts]) => counts.length > 0).map(([name, counts]) => createFacet(name, counts)));
   getElement("facets").append(...(result.facetErrors ?? []).map((message) => createElement("p", { className: "bad" }, message)));
   const header = result.hits.slice(0, 1).map((hit) => createRow([...Object.keys(hit.row), "version"], "th"));
-  const rows = result.hits.map((hit) => createRow([...Object.entries(hit.row).map(([name, value]) => formatCell(name, value)), hit.version]));
+  const rows = result.hits.map((hit) => createRow([...Object.entries(hit.row).map(([name, value]) => formatCell(name, value)), hit.version ?? ""]));
   getElement("hits").append(...header, ...rows);
   getElement("hits").parentElement?.scrollTo(0, 0);
 

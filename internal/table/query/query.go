@@ -88,6 +88,8 @@ type Hit struct {
 	// Value is the row's search projection.
 	Value   []byte
 	Version change.Version
+	// ETag is set by the client, in place of a Version that has no order.
+	ETag change.ETag
 }
 
 // Facet is the number of matching rows for each value of a column, NULL included.

@@ -155,7 +155,10 @@ func TestResultRoundTrips(t *testing.T) {
 	for range 200 {
 		expected := Result{Total: random.Int64(), HasMore: random.IntN(2) == 0, IsComplete: random.IntN(2) == 0}
 		for range random.IntN(4) {
-			expected.Hits = append(expected.Hits, Hit{Position{drawCell(), []byte("key")}, []byte("value"), change.Version{Position: random.Uint64()}})
+			expected.Hits = append(expected.Hits, Hit{
+				Position: Position{drawCell(), []byte("key")},
+				Value:    []byte("value"), Version: change.Version{Position: random.Uint64()},
+			})
 			expected.Facets = append(expected.Facets, Facet{random.IntN(9), []FacetCount{{drawCell(), random.Int64()}}})
 		}
 		var actual Result

@@ -96,7 +96,11 @@ func (q *Query) AppendResultJSON(dst []byte, table *schema.Schema, result *Resul
 			return nil, err
 		}
 		dst = table.AppendRowJSON(append(appendComma(dst, i), `{"row":`...), cells, true, result.AbsentColumns...)
-		dst = append(dst, `,"version":"`+hit.Version.String()+`"}`...)
+		if hit.ETag.Version.IsZero() {
+			dst = append(dst, `,"version":"`+hit.Version.String()+`"}`...)
+		} else {
+			dst = append(dst, `,"etag":"`+hit.ETag.String()+`"}`...)
+		}
 	}
 	dst = append(dst, `],"facets":{`...)
 	for i, facet := range result.Facets {

@@ -6,8 +6,16 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
+// A write side shows no version, only a change.ETag, whose two parts depend on who wrote the row:
+//
+//	Writer       Version                        Validator
+//	The row API  that of its row_version entry  the hash of the contents, for after an abort, which drops the entry
+//	Any other    the hash of the contents       the TupleID, for after a migration, which changes that hash
+//
+// The Version outlasts a handoff in both cases.
+
 // FirstTotalPosition is where the total table's log starts. The positions below it are content versions.
-const FirstTotalPosition = 1 << 40
+const FirstTotalPosition = change.ContentPositionLimit
 
 // ComputeContentVersion returns the version of a row that has no entry of its own: one that predates the split, or that
 // plain SQL wrote. It is the same in every copy, changes with the contents, and is below that of every log record.
@@ -28,26 +36,73 @@ const (
 		UNION ALL SELECT xmin FROM pg_type WHERE oid = '{meta}.row_version'::regtype)))`
 )
 
-// liveRow is what a table knows about the last write of a row.
-type liveRow struct {
-	// Entry is zero unless the row has a current one.
-	Entry    VersionEntry
+// tupleIDColumn identifies the write of the row named stored. Transaction ids are used again after commits were lost,
+// hence the incarnation.
+const tupleIDColumn = `hashtextextended(format('%s %s %s', stored.xmin, stored.tableoid, (SELECT {meta}.get_incarnation())), 0)`
+
+// lastWriteColumns are scanned into LastWrite.ListFields. They need the row named stored, and its entry v.
+const lastWriteColumns = `v.key IS NOT NULL, ` + IsCurrentEntry + ` IS TRUE, coalesce(v.epoch, 0), coalesce(v.position, 0),
+	v.is_exact IS TRUE, ` + tupleIDColumn
+
+// LastWrite is what a table knows about the last write of a row.
+type LastWrite struct {
+	HasEntry bool
+	// IsEntryCurrent means that the entry and the row have one xmin.
+	IsEntryCurrent bool
+	entry          VersionEntry
+	// TupleID changes with every write of the row in this table, and not with a column that is added or dropped.
+	TupleID int64
+	// WriterID is the row's xmin. Only QueueLiveRowRead sets it.
 	WriterID uint32
+}
+
+// ListFields returns the scan targets for lastWriteColumns.
+func (w *LastWrite) ListFields() []any {
+	return []any{&w.HasEntry, &w.IsEntryCurrent, &w.entry.Epoch, &w.entry.Position, &w.entry.IsExact, &w.TupleID}
+}
+
+// GetCurrentEntry returns the entry, or zero if it does not describe the row.
+func (w LastWrite) GetCurrentEntry() VersionEntry {
+	if !w.IsEntryCurrent {
+		return VersionEntry{}
+	}
+	return w.entry
+}
+
+// ComputeETag returns the ETag of a live row in a table whose shard is in epoch.
+func (w LastWrite) ComputeETag(key, value []byte, epoch uint32, isOwner bool) change.ETag {
+	entry := w.GetCurrentEntry()
+	if !isOwner && w.entry.Epoch == epoch {
+		// Only the stream has written in this epoch, so another xmin comes from a rewrite of the table.
+		entry = w.entry
+	}
+	if entry.IsZero() || isOwner && entry.IsFromPlainSQL(epoch) {
+		return change.ETag{Version: ComputeContentVersion(key, value), Validator: uint64(w.TupleID)}
+	}
+	return change.ETag{Version: entry.Version, Validator: ComputeContentValidator(key, value)}
+}
+
+// ComputeContentValidator returns the validator of a row that the row API has written.
+func ComputeContentValidator(key, value []byte) uint64 { return change.HashRow(key, value) | 1 }
+
+// Matches reports whether condition names the present state of a live row on its write side, which is in epoch.
+func (w LastWrite) Matches(condition change.ETag, key, value []byte, epoch uint32) bool {
+	switch {
+	case condition.Version == w.ComputeETag(key, value, epoch, true).Version:
+		return true
+	case condition.Version.IsContentHash():
+		return condition.Validator == uint64(w.TupleID)
+	case w.HasEntry:
+		// The table may have shown this version as a sink.
+		return condition.Version == w.GetCurrentEntry().Version
+	default:
+		return condition.Validator == ComputeContentValidator(key, value)
+	}
 }
 
 // LiveRows is the result of the statement SelectLiveRows.
 type LiveRows struct {
-	Rows map[string]liveRow
-}
-
-// GetVersion returns the version of a live row on its write side, which is in epoch. A condition may also name the version
-// that the table showed as a sink, so the result is expected if that is the entry's.
-func (l *LiveRows) GetVersion(key, value []byte, epoch uint32, expected change.Version) change.Version {
-	entry := l.Rows[string(key)].Entry
-	if entry.Version != expected && entry.IsFromPlainSQL(epoch) {
-		entry.Version = change.Version{}
-	}
-	return ResolveVersion(entry.Version, key, value)
+	Rows map[string]LastWrite
 }
 
 // IsFromPlainSQL reports whether a write side of before epoch showed the row's content version, which a handoff must keep.
@@ -63,14 +118,14 @@ func ResolveVersion(entry change.Version, key, value []byte) change.Version {
 
 // QueueLiveRowRead queues SelectLiveRows. When the batch has run, the result has each of keys that has a row.
 func (b *Binding) QueueLiveRowRead(batch *pgx.Batch, keys [][]byte) (*LiveRows, error) {
-	live := &LiveRows{Rows: make(map[string]liveRow, len(keys))}
+	live := &LiveRows{Rows: make(map[string]LastWrite, len(keys))}
 	if err := b.QueueKeys(batch, b.SelectLiveRows, keys); err != nil || len(keys) == 0 {
 		return live, err
 	}
 	batch.QueuedQueries[batch.Len()-1].Query(func(rows pgx.Rows) error {
 		var key []byte
-		var row liveRow
-		fields := []any{&key, &row.WriterID, &row.Entry.Epoch, &row.Entry.Position, &row.Entry.IsExact}
+		var row LastWrite
+		fields := append([]any{&key, &row.WriterID}, row.ListFields()...)
 		_, err := pgx.ForEachRow(rows, fields, func() error {
 			live.Rows[string(key)] = row
 			return nil

@@ -90,18 +90,19 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 			(SELECT FROM pg_trigger WHERE tgrelid = ANY(ARRAY(SELECT relid FROM ` + pgtable.BuildPartitionTree(fmt.Sprint(mapping.Table.OID, "::oid")) + `))
 				AND tgtype & 3 = 3 AND tgname !~ '^[!~]?tablesplit_'))
 			AND EXISTS (SELECT FROM {keys} WHERE NOT EXISTS (SELECT FROM {table} stored WHERE {match} OFFSET 0))`),
-		SelectLiveRows: expand(`SELECT stored.key, stored.xmin, coalesce(epoch, 0), coalesce(position, 0), is_exact IS TRUE
-			FROM (SELECT found.* FROM {keys}, LATERAL (SELECT {key} AS key, stored.xmin FROM {table} stored WHERE {match} OFFSET 0) found) stored
-			LEFT JOIN {meta}.row_version v ON v.key = stored.key AND ` + IsCurrentEntry),
+		SelectLiveRows: expand(`SELECT stored.key, stored.xmin, ` + lastWriteColumns + ` FROM (SELECT found.* FROM {keys},
+			LATERAL (SELECT {key} AS key, stored.xmin, stored.tableoid FROM {table} stored WHERE {match} OFFSET 0) found) stored
+			LEFT JOIN {meta}.row_version v ON v.key = stored.key`),
 		LockRows:     expand(lockRows + `) found`),
 		LockFreeRows: expand(lockRows + ` SKIP LOCKED) found`),
 
 		CopyIn: mapping.BuildCopyStatement(),
 		ReadRow: expand(`SELECT encoded, shown_epoch <> 0 OR EXISTS (SELECT FROM {meta}.held_row WHERE key = $2),
 			` + isUnconfirmedColumn + `, ` + conn.StandbyRequirementColumn + `,
-			v.key IS NOT NULL, coalesce(v.epoch, 0), coalesce(v.position, 0), v.is_exact IS TRUE, ` + IsCurrentEntry + ` IS TRUE, stored.record
+			stored.record, ` + lastWriteColumns + `
 			FROM {meta}.state LEFT JOIN {meta}.row_version v ON v.key = $2
-			LEFT JOIN (SELECT {record} AS record, stored.xmin FROM {table} stored WHERE {lookup} OFFSET 0) stored ON true WHERE state.shard = $1`),
+			LEFT JOIN (SELECT {record} AS record, stored.xmin, stored.tableoid FROM {table} stored WHERE {lookup} OFFSET 0) stored
+			ON true WHERE state.shard = $1`),
 
 		SelectVersions: expand(`SELECT key, epoch, position, is_exact, remainder FROM {meta}.row_version WHERE key = ANY($1)`),
 		ScanVersions:   expand(`SELECT key, epoch, position, is_exact, remainder FROM {meta}.row_version WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3`),
@@ -116,10 +117,11 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 			(SELECT ` + ReceiptColumns + ` FROM {meta}.receipt r WHERE r.shard = given.shard AND r.session = given.session OFFSET 0) found`),
 		// The versions of receipts from before an abort are of another log, so a session's sequence decides if it can.
 		WriteReceipts: expand(`INSERT INTO {meta}.receipt AS stored
-			SELECT sequence, (SELECT ` + baseExpression + `) + position, epoch, now(), outcome, shard, session
-			FROM unnest($2::int[], $3::bytea[], $4::int8[], $5::int[], $6::int8[], $7::int8[]) AS given(shard, session, sequence, outcome, epoch, position)
+			SELECT sequence, (SELECT ` + baseExpression + `) + position, epoch, now(), outcome, shard, session, validator
+			FROM unnest($2::int[], $3::bytea[], $4::int8[], $5::int[], $6::int8[], $7::int8[], $8::int8[])
+				AS given(shard, session, sequence, outcome, epoch, position, validator)
 			ON CONFLICT (shard, session) DO UPDATE SET sequence = excluded.sequence, position = excluded.position, epoch = excluded.epoch,
-			written_at = now(), outcome = excluded.outcome
+			written_at = now(), outcome = excluded.outcome, validator = excluded.validator
 			WHERE CASE WHEN least(stored.sequence, excluded.sequence) > 0 AND stored.sequence <> excluded.sequence
 				THEN stored.sequence < excluded.sequence ELSE (stored.epoch, stored.position) < (excluded.epoch, excluded.position) END`),
 

@@ -18,7 +18,7 @@ var (
 	MarkerPositions   any
 )
 
-const ReceiptColumns = "shard, session, sequence, outcome, epoch, position"
+const ReceiptColumns = "shard, session, sequence, outcome, epoch, position, validator"
 
 // VersionEntry is a row of the row_version table.
 type VersionEntry struct {
@@ -86,14 +86,15 @@ func (m ReceiptMap) Add(receipt change.Receipt) {
 func (b *Binding) QueueReceipts(batch *pgx.Batch, base any, receipts ReceiptMap) {
 	var shards, outcomes []int32
 	var sessions [][]byte
-	var sequences, epochs, positions []int64
+	var sequences, epochs, positions, validators []int64
 	for _, receipt := range receipts {
 		shards, sessions = append(shards, int32(receipt.Shard)), append(sessions, receipt.Request.Session[:])
 		sequences, outcomes = append(sequences, int64(receipt.Request.Sequence)), append(outcomes, int32(receipt.Result.Outcome))
 		epochs, positions = append(epochs, int64(receipt.Result.Version.Epoch)), append(positions, int64(receipt.Result.Version.Position))
+		validators = append(validators, int64(receipt.Result.Validator))
 	}
 	if len(receipts) > 0 {
-		batch.Queue(b.WriteReceipts, base, shards, sessions, sequences, outcomes, epochs, positions)
+		batch.Queue(b.WriteReceipts, base, shards, sessions, sequences, outcomes, epochs, positions, validators)
 	}
 }
 
@@ -101,12 +102,14 @@ func (b *Binding) QueueReceipts(batch *pgx.Batch, base any, receipts ReceiptMap)
 func ScanReceipts(rows pgx.Rows, receive func(change.Receipt) error) error {
 	var receipt change.Receipt
 	var session []byte
-	var sequence int64
+	var sequence, validator int64
 	var outcome int32
 	version := &receipt.Result.Version
-	_, err := pgx.ForEachRow(rows, []any{&receipt.Shard, &session, &sequence, &outcome, &version.Epoch, &version.Position}, func() error {
+	fields := []any{&receipt.Shard, &session, &sequence, &outcome, &version.Epoch, &version.Position, &validator}
+	_, err := pgx.ForEachRow(rows, fields, func() error {
 		copy(receipt.Request.Session[:], session)
 		receipt.Request.Sequence, receipt.Result.Outcome = uint64(sequence), change.Outcome(outcome)
+		receipt.Result.Validator = uint64(validator)
 		return receive(receipt)
 	})
 	return err

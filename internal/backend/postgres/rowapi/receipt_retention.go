@@ -32,8 +32,9 @@ func AdoptReceipts(ctx context.Context, s *meta.Store, connection *pgx.Conn) err
 	var areKept bool
 	err := connection.QueryRow(ctx, s.Expand(hasKeptReceipts)).Scan(&areKept)
 	if areKept {
-		_, err = connection.Exec(ctx,
-			s.Expand("DROP TABLE {meta}.receipt; ALTER TABLE {meta}_receipts.receipt SET SCHEMA {meta}; "+dropKeptReceipts))
+		// The kept table lacks the column if an earlier release has left it.
+		_, err = connection.Exec(ctx, s.Expand(`DROP TABLE {meta}.receipt; ALTER TABLE {meta}_receipts.receipt SET SCHEMA {meta};
+			ALTER TABLE {meta}.receipt ADD IF NOT EXISTS validator int8 NOT NULL DEFAULT 0; `+dropKeptReceipts))
 	}
 	return err
 }

@@ -207,15 +207,15 @@ func (r *RowService) readRow(
 		return result, newInvalidError(err)
 	}
 	var encodedState, record []byte
-	var isBehind, isUnconfirmed, hasEntry, isEntryCurrent bool
-	var entry meta.VersionEntry
+	var isBehind, isUnconfirmed bool
+	var lastWrite meta.LastWrite
 	batch := &pgx.Batch{}
 	if isLocked {
 		batch.Queue("SELECT pg_advisory_xact_lock_shared($1, $2)", s.GetLockClass(), meta.CommitLock)
 	}
 	batch.Queue(bound.ReadRow, append([]any{number, read.Key}, arguments...)...).QueryRow(func(row pgx.Row) error {
-		return row.Scan(&encodedState, &isBehind, &isUnconfirmed, &result.requirement,
-			&hasEntry, &entry.Epoch, &entry.Position, &entry.IsExact, &isEntryCurrent, &record)
+		fields := []any{&encodedState, &isBehind, &isUnconfirmed, &result.requirement, &record}
+		return row.Scan(append(fields, lastWrite.ListFields()...)...)
 	})
 	s.Binder.QueueBindingCheck(batch, bound)
 	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
@@ -241,16 +241,18 @@ func (r *RowService) readRow(
 		return result, err
 	}
 	switch {
-	case record == nil && !hasEntry:
+	case record == nil && !lastWrite.HasEntry:
 		return result, shard.CheckAbsence(read.Key)
 	case record == nil:
 		return result, nil
-	case !isEntryCurrent, read.OwnerOnly && entry.IsFromPlainSQL(shard.Epoch):
-		entry = meta.VersionEntry{}
 	}
 	_, _, result.Value, err = bound.NewCodec().AppendRecord(make([]byte, 0, len(record)), record)
 	result.AbsentColumns = bound.SelectDropped(read.ExpectedColumns)
-	result.Version = meta.ResolveVersion(entry.Version, read.Key, result.Value)
+	tag := lastWrite.ComputeETag(read.Key, result.Value, shard.Epoch, state.Owns(shard))
+	result.Version = tag.Version
+	if read.NeedsValidator {
+		result.Validator = tag.Validator
+	}
 	return result, err
 }
 

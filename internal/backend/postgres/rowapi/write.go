@@ -90,8 +90,7 @@ type writeGroup struct {
 // isIndivisible reports whether the group is one call of an application.
 func (g *writeGroup) isIndivisible() bool { return g.isBatch || len(g.requests) == 1 }
 
-// commit applies the group in two round trips: one locks and reads, and one writes and commits. If the table has
-// triggers, the commit takes a third.
+// commit applies the group in three round trips: one locks and reads, one writes and reads the result, and one commits.
 func (g *writeGroup) commit(ctx context.Context) error {
 	isSent := false
 	err := g.store.Binder.ConnectRowAPI(ctx, func(connection *pgx.Conn, bound *meta.Binding) error {
@@ -116,10 +115,11 @@ func (g *writeGroup) commit(ctx context.Context) error {
 			timeout = errRowLocked.Timeout
 		}
 		err := g.queueWithTimeout(batch, timeout, func() error { return g.queueChanges(batch, &counts) })
-		if err == nil && g.triggers.hasTriggers {
-			err, batch = g.runTriggers(ctx, connection, batch, &counts), &pgx.Batch{}
+		if err == nil {
+			err = g.sendChanges(ctx, connection, batch, &counts)
 		}
 		if err == nil {
+			batch = &pgx.Batch{}
 			g.queueCommit(batch, &base)
 			isSent = true
 			err = connection.SendBatch(ctx, batch).Close()
@@ -130,6 +130,7 @@ func (g *writeGroup) commit(ctx context.Context) error {
 		for _, request := range g.requests {
 			if request.recordNumber > 0 {
 				request.result.Version.Position = base + uint64(request.recordNumber)
+				request.result.Validator = g.records[request.recordNumber-1].Validator
 			}
 		}
 		return err

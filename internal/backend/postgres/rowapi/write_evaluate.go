@@ -9,8 +9,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
-// pendingVersion stands for the version of a row that an earlier request of the group wrote. No client can know it.
-var pendingVersion = change.Version{Epoch: math.MaxUint32}
+// unmatchedVersion stands for the version of a row that does not match the request's condition.
+var unmatchedVersion = change.Version{Epoch: math.MaxUint32}
 
 // evaluate gives each request its outcome or error, and lists the log records.
 func (g *writeGroup) evaluate() {
@@ -83,11 +83,15 @@ func (g *writeGroup) evaluateRow(request *request, epoch uint32) (change.Record,
 		return change.Record{}, errRowLocked
 	}
 	value, isLive := g.values[string(request.Key)]
-	stored := change.Row{Value: value, Version: g.live.GetVersion(request.Key, value, epoch, request.IfVersion), Deleted: !isLive}
+	stored := change.Row{Value: value, Version: unmatchedVersion, Deleted: !isLive}
+	condition := change.ETag{Version: request.IfVersion, Validator: request.IfValidator}
+	if isLive && !condition.Version.IsZero() && g.live.Rows[string(request.Key)].Matches(condition, request.Key, value, epoch) {
+		stored.Version = condition.Version
+	}
 	index, isRepeated := g.lastRecords[string(request.Key)]
 	if isRepeated {
 		previous := &g.records[index]
-		stored = change.Row{Value: previous.Value, Version: pendingVersion, Deleted: previous.Kind != change.RecordPut}
+		stored = change.Row{Value: previous.Value, Version: unmatchedVersion, Deleted: previous.Kind != change.RecordPut}
 	}
 	record, err := rowapi.EvaluateWrite(g.Schema, &request.Write, stored, nil)
 	if err != nil || !record.IsRow() {

@@ -59,7 +59,11 @@ func (r *request) getAnswer() (change.WriteResult, error) {
 	if r.err == nil && r.result.Outcome == change.OutcomeRejected {
 		return change.WriteResult{}, cmp.Or[error](r.rejection, errRepeatedRejection)
 	}
-	return r.result, r.err
+	result := r.result
+	if !r.NeedsValidator {
+		result.Validator = 0
+	}
+	return result, r.err
 }
 
 // isRetryRequest reports whether err is a conflict between transactions, or a trigger's request for another attempt.

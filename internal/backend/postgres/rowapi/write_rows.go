@@ -129,6 +129,37 @@ func onShortRowCount(batch *pgx.Batch, expectedCount int, report func()) {
 	})
 }
 
+// sendChanges sends batch, which has the group's changes, and gives each record of a stored row its validator.
+// Defaults, triggers and the columns' types can make that row differ from the request.
+func (g *writeGroup) sendChanges(ctx context.Context, connection *pgx.Conn, batch *pgx.Batch, counts *rowCounts) error {
+	var keys [][]byte
+	for i := range g.records {
+		// A batch returns no ETag.
+		if g.records[i].Kind == change.RecordPut && !g.isBatch {
+			keys = append(keys, g.records[i].Key)
+		}
+	}
+	var values map[string][]byte
+	var err error
+	if len(keys) > 0 {
+		if values, err = g.QueueRowRead(batch, g.SelectRows, keys); err != nil {
+			return err
+		}
+	}
+	if g.triggers.hasTriggers {
+		err = g.runTriggers(ctx, connection, batch, counts)
+	} else {
+		err = connection.SendBatch(ctx, batch).Close()
+	}
+	for i := range g.records {
+		record := &g.records[i]
+		if value, isStored := values[string(record.Key)]; isStored && record.Kind == change.RecordPut {
+			record.Validator = meta.ComputeContentValidator(record.Key, value)
+		}
+	}
+	return err
+}
+
 // runTriggers sends batch, which has the changes of a table with triggers, and returns an error unless each had the
 // effect that was evaluated.
 func (g *writeGroup) runTriggers(ctx context.Context, connection *pgx.Conn, batch *pgx.Batch, counts *rowCounts) error {

@@ -269,7 +269,7 @@ func (v *view) completeRow(row *change.Row, versions meta.VersionMap, live *meta
 	if remainder := versions[string(row.Key)].Remainder; remainder != nil && v.store.Options.Source == nil {
 		row.Value = v.NewCodec().Restore(row.Key, row.Value, remainder)
 	}
-	switch entry, shard := live.Rows[string(row.Key)].Entry, v.state.FindShard(row.Shard); {
+	switch entry, shard := live.Rows[string(row.Key)].GetCurrentEntry(), v.state.FindShard(row.Shard); {
 	case v.purpose == readForComparison:
 		row.Version = versions.Get(row.Key, true) // It is only displayed.
 	case entry.IsExact || entry.IsZero():
@@ -382,7 +382,7 @@ func (v *view) readKeys(ctx context.Context, keys [][]byte) ([]change.Row, error
 			v.completeRow(&row, versions, live)
 		}
 		// A patch can replace the version that the stream delivered. A lower one would let an older patch through.
-		if entry := live.Rows[string(key)].Entry; !entry.IsExact || entry.Epoch == shard.Epoch && entry.Position <= v.displacedPosition {
+		if entry := live.Rows[string(key)].GetCurrentEntry(); !entry.IsExact || entry.Epoch == shard.Epoch && entry.Position <= v.displacedPosition {
 			row.Version = v.getLow(shard)
 		}
 		rows = append(rows, row)
