@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -60,7 +61,7 @@ type openReader struct {
 // requiredEvents is what each seed must reach. A rewrite counts only while a reader is open.
 var requiredEvents = map[string]int{
 	"base file merge": 24, "tombstone collection": 2, "sweep": 1, "generation deletion": 1, "live compaction": 1,
-	"base compaction": 1, "delta": 1, "restore": 1, "restart": 1, "power loss": 1,
+	"base compaction": 1, "delta": 1, "restore": 1, "restart": 1, "power loss": 1, "power loss in a merge step": 2,
 }
 
 func newEngineModel(t *testing.T, seed uint64) *engineModel {
@@ -83,8 +84,8 @@ func newEngineModel(t *testing.T, seed uint64) *engineModel {
 
 // openEngine opens the shards on memory, and replays their Raft logs.
 func (m *engineModel) openEngine(memory *vfs.MemFS) {
-	m.disk = &crashDisk{MemFS: memory}
-	m.options.FS = m.disk
+	m.disk = &crashDisk{MemFS: memory, random: rand.New(rand.NewPCG(m.random.Uint64(), 0))}
+	m.options.FS = errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.disk.countOperation))
 	engine, err := Open(m.options)
 	requireNoError(m.t, err)
 	m.engine = engine
@@ -111,21 +112,26 @@ func (m *engineModel) closeEngine() {
 	}
 }
 
-func (m *engineModel) restartEngine(isPowerLoss bool) {
+func (m *engineModel) restartEngine(event string, memory *vfs.MemFS) {
 	for len(m.readers) > 0 {
 		m.finishReader(0)
-	}
-	memory, event := m.disk.MemFS, "restart"
-	if isPowerLoss {
-		random := rand.New(rand.NewPCG(m.random.Uint64(), 0))
-		m.disk.mutex.Lock()
-		memory = memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(2), RNG: random})
-		m.disk.mutex.Unlock()
-		event = "power loss"
 	}
 	m.closeEngine()
 	m.openEngine(memory)
 	m.eventCounts[event]++
+}
+
+// schedulePowerLoss makes the disk record a power loss at the given write operation from now, or at none for 0.
+func (m *engineModel) schedulePowerLoss(operationCount int) {
+	m.disk.mutex.Lock()
+	defer m.disk.mutex.Unlock()
+	m.disk.remainingCount = operationCount
+}
+
+func (m *engineModel) cutPower() {
+	m.schedulePowerLoss(1)
+	requireNoError(m.t, m.disk.countOperation(errorfs.Op{Kind: errorfs.OpFileWrite}))
+	m.restartEngine("power loss", m.disk.getSurvivor())
 }
 
 func (m *engineModel) openReader(shard *shardModel) {
@@ -195,9 +201,13 @@ func (m *engineModel) countRewrite(event string, hasHappened bool) {
 	}
 }
 
-// mergeBaseFiles runs a merge, half of the time beside other changes of the base layer.
+// mergeBaseFiles runs a merge, half of the time beside other changes of the base layer,
+// and sometimes returns to a power loss during them.
 func (m *engineModel) mergeBaseFiles(shard *shardModel) {
 	fileCount := m.engine.base.Metrics().Total().TablesCount
+	if m.random.IntN(4) == 0 {
+		m.schedulePowerLoss(1 + m.random.IntN(30))
+	}
 	merged := make(chan error, 1)
 	go func() { merged <- (&consolidator{engine: m.engine}).mergeSmallFiles(m.t.Context()) }()
 	switch m.random.IntN(4) {
@@ -208,6 +218,10 @@ func (m *engineModel) mergeBaseFiles(shard *shardModel) {
 	}
 	requireNoError(m.t, <-merged)
 	m.countRewrite("base file merge", m.engine.base.Metrics().Total().TablesCount < fileCount)
+	m.schedulePowerLoss(0)
+	if survivor := m.disk.getSurvivor(); survivor != nil {
+		m.restartEngine("power loss in a merge step", survivor)
+	}
 }
 
 // collectGarbage runs one round, and reports whether that deleted base rows of shard.
@@ -252,7 +266,7 @@ func (m *engineModel) runStep() {
 		m.mergeBaseFiles(shard)
 	case choice < 146:
 		if m.collectGarbage(shard) && m.random.IntN(2) == 0 {
-			m.restartEngine(true)
+			m.cutPower()
 		}
 	case choice < 154:
 		shard.raiseFloor()
@@ -268,8 +282,10 @@ func (m *engineModel) runStep() {
 		m.compactLayer("live compaction", m.engine.live)
 	case choice < 191:
 		m.compactLayer("base compaction", m.engine.base)
+	case choice < 193:
+		m.restartEngine("restart", m.disk.MemFS)
 	case choice < 195:
-		m.restartEngine(choice > 191)
+		m.cutPower()
 	default:
 		encoded := captureSnapshot(m.t, shard.testReplica)
 		requireNoError(m.t, shard.Restore(bytes.NewReader(encoded), shard.AppliedIndex()))
@@ -306,7 +322,7 @@ func TestRewritesKeepTheRowsOfTheModel(t *testing.T) {
 				assertModelRows(t, "a scan", shard.listRows(), shard.listExpectedRows())
 			}
 		}
-		m.restartEngine(false)
+		m.restartEngine("restart", m.disk.MemFS)
 		for _, shard := range m.shards {
 			shard.assertLookups(shard.keys)
 			assertModelRows(t, "the last scan", shard.listRows(), shard.listExpectedRows())
