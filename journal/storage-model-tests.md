@@ -33,7 +33,7 @@ go test ./internal/backend/search -run 'BruteForce' -seeds 200
 
 | Rewrite or threshold | Value | Crossed by |
 |---|---|---|
-| Merge of base files | 2,048 files, runs of 4 or more | Model (4 files), `TestRepeatedMergesUnderASnapshotKeepEveryRow` |
+| Merge of base files, and a power loss during it | 2,048 files, runs of 4 or more | Model (4 files), `TestRepeatedMergesUnderASnapshotKeepEveryRow` |
 | Input and rate of a merge | 24 MiB; 256 KiB/s to 32 MiB/s | None |
 | Ingest of chunks that overlap, arrive late or are replayed | | Model, `TestReplayIsDeterministic` |
 | Commit of a write buffer; flush; compaction of either layer | 32 KiB to 2 MiB; 5% of memory; 16 files | Model, `TestReadsNeverGoBackward` |
@@ -83,7 +83,7 @@ The rows that name only older tests rest on reading those tests.
 
 ## Whether the tests can fail
 
-With the `consolidate.go` of f9125fb, 11 of the first 12 seeds lose a row, 3 of them among the 4 that CI runs.
+With the `consolidate.go` of f9125fb, 10 of the first 12 seeds failed, including all 4 that CI runs.
 Each of these planted faults fails a new test at the default seeds:
 
 | Where | Fault |
@@ -96,6 +96,16 @@ Each of these planted faults fails a new test at the default seeds:
 | Receipts | A rotation drops the previous filter; a rewrite of the journal drops a full slot |
 | Change log | A page passes its segment's end; expiry deletes a held segment |
 | Index | A mask is changed under a view; a memtable's range test trusts an equal prefix; a full segment's last row stays current in its source |
+
+## Results
+
+With the new merge, no test found a wrong row: 80 seeds of the row store's model (and 150 before it cut the power during
+merges), 80 of the receipts, 150 of the change log and 100 of the index.
+
+Two local clusters copied 30,000 rows to 128 shards at 200 rows/s under writes. Shard nodes were killed 6 and 7 times above
+2,048 files, and one lost its disk in each run. After a cutover, `verify --repair` and a rollback, the total table and the
+shards had exactly the client's rows. But kills multiplied the files in `rows/base`: a node with about 6,000 had about
+17,000 within a minute of its restart, and the peak was 19,177. The replay, which ingests chunks again, is a guess at the cause.
 
 ## What failed
 
