@@ -45,8 +45,9 @@ func formatVerifyResult(result *admin.VerifyResult) string {
 		lines = append(lines, sprintf("... and %d more", omitted))
 	}
 	if result.SavedRowCount > 0 {
-		lines = append(lines, sprintf("Saved %d rows that the write side lacks, before the repair discarded them, in %s. "+
-			"Import those that you need: see docs/recovery.md.", result.SavedRowCount, strings.Join(result.SavedWrites, ", ")))
+		lines = append(lines, sprintf("Saved %d rows that the write side lacks, before the repair discarded them, "+
+			"in %s. Import those that you need: see docs/recovery.md.",
+			result.SavedRowCount, strings.Join(result.SavedWrites, ", ")))
 	}
 	return strings.Join(append(lines, "Verify "+formatVerifySummary(&result.VerifySummary)+"."), "\n")
 }

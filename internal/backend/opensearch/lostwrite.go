@@ -18,7 +18,9 @@ func (c *documentCodec) decodeIntactRows(page []*document) (rows []change.Row) {
 }
 
 // ScanLostWrites implements change.LostWriteSink.
-func (p *Partition) ScanLostWrites(ctx context.Context, scan *change.LostWriteScan, receive func([]change.Row) error) error {
+func (p *Partition) ScanLostWrites(
+	ctx context.Context, scan *change.LostWriteScan, receive func([]change.Row) error,
+) error {
 	current, err := p.loadRecord(ctx)
 	if err != nil {
 		return err

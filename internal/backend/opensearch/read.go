@@ -67,7 +67,8 @@ func hasNewRevision(before, after *record, shards []int) bool {
 // listDocuments passes the live documents of shards that match filter to receive, in key order, a page at a time.
 // The pages are separate reads of first's index, so each document is read at some time after first. It returns the record after the last.
 func (p shardCopy) listDocuments(ctx context.Context, first *record, shards []int, filter object, needsCommit bool, receive func([]*document) error) (*record, error) {
-	return p.listStoredDocuments(ctx, first, shards, matchAll(matchTerm(deletedField, false), filter), needsCommit, receive)
+	filter = matchAll(matchTerm(deletedField, false), filter)
+	return p.listStoredDocuments(ctx, first, shards, filter, needsCommit, receive)
 }
 
 // listStoredDocuments is listDocuments with the tombstones.

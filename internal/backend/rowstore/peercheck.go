@@ -94,8 +94,8 @@ func (t *table) checkServes(method string) error {
 	}
 	switch method {
 	case change.MethodWrite, change.MethodWriteBatch, change.MethodRead, change.MethodExport, methodScan, methodReadRows:
-		return failure.New(failure.Unavailable, "the replica of %s is from the first release, and is being compared with its peers",
-			routing.FormatGroup(t.id))
+		return failure.New(failure.Unavailable,
+			"the replica of %s is from the first release, and is being compared with its peers", routing.FormatGroup(t.id))
 	default:
 		return nil
 	}

@@ -47,8 +47,9 @@ func (s *Service) raiseClusterVersion(ctx context.Context, state *State) error {
 	detail := fmt.Sprintf("version %d", clusterversion.Newest)
 	// Concurrent heartbeats submit the same ID, so the audit log gets one event.
 	return s.Submit(ctx, Command{
-		ID: "cluster " + detail, RaiseClusterVersion: clusterversion.Newest, HasBuiltInTables: s.cluster.PostgreSQL == nil,
-		Event: NewEvent("controller", "raise cluster version", detail),
+		ID: "cluster " + detail, RaiseClusterVersion: clusterversion.Newest,
+		HasBuiltInTables: s.cluster.PostgreSQL == nil,
+		Event:            NewEvent("controller", "raise cluster version", detail),
 	})
 }
 

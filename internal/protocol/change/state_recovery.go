@@ -55,8 +55,9 @@ type Recovery struct {
 	Discarded Jump
 	// LastChange is at least the version of every change that the table has received as a sink.
 	LastChange Version
-	// CompleteThrough, until the sink's repair ends, is the checkpoint at which it was complete when its write side turned
-	// out to have lost commits. A row up to that version which the sink lacks was deleted by one. It needs cluster version 4.
+	// CompleteThrough, until the sink's repair ends, is the checkpoint at which it was complete when its write side
+	// turned out to have lost commits. A row up to that version which the sink lacks was deleted by one of them.
+	// It needs cluster version 4.
 	CompleteThrough Version
 }
 

@@ -75,7 +75,7 @@ type VerifyResult struct {
 	VerifySummary
 	// Differences lists the first ones found.
 	Differences []Difference `json:"differences"`
-	// SavedRowCount is the rows that the write side lacked, and that the repair saved at SavedWrites before it discarded them.
+	// SavedRowCount is the rows that the write side lacked, which the repair saved at SavedWrites.
 	SavedRowCount int64    `json:"saved_row_count,omitempty"`
 	SavedWrites   []string `json:"saved_writes,omitempty"`
 }

@@ -28,7 +28,7 @@ func (c *confirmer) checkWithPeers(ctx context.Context) {
 			err := verify.CompareWithPeers(ctx, c.topology, target.Log, n.self.Name)
 			if outvoted, isOutvoted := errors.AsType[*verify.OutvotedError](err); isOutvoted {
 				n.hasKnownFormats.Store(true) // The rows were read.
-				n.failStorage(failure.New(failure.Corrupt, "the other replicas of %s differ from this one on the row with key %s",
+				n.failStorage(failure.New(failure.Corrupt, "the other replicas of %s differ from this one on key %s",
 					target.Name, n.schema.FormatKey(outvoted.Key)))
 				return
 			}
@@ -53,7 +53,8 @@ func (c *confirmer) checkComparedWithPeers() error {
 		return nil
 	}
 	if groups := c.rows.ListUncheckedGroups(); len(groups) > 0 {
-		return fmt.Errorf("the replica of %s is from the first release, and is being compared with its peers", routing.FormatGroup(groups[0]))
+		return fmt.Errorf("the replica of %s is from the first release, and is being compared with its peers",
+			routing.FormatGroup(groups[0]))
 	}
 	return nil
 }

@@ -97,7 +97,8 @@ func (s *Service) formatLostWrites(writes *change.SavedWrites) (lines []byte) {
 		}
 		var err error
 		if cells, err = table.DecodeCells(cells, row.Key, row.Value); err != nil {
-			lines = fmt.Appendf(lines, `{"operation":"malformed","version":%q,"key":"%x","value":"%x"}`+"\n", row.Version, row.Key, row.Value)
+			lines = fmt.Appendf(lines, `{"operation":"malformed","version":%q,"key":"%x","value":"%x"}`+"\n",
+				row.Version, row.Key, row.Value)
 			continue
 		}
 		lines = fmt.Appendf(lines, `{"operation":%q,"version":%q,"row":`, operation, row.Version)
@@ -110,7 +111,7 @@ func (s *Service) describeLostWriteDirectory() string {
 	return fmt.Sprintf("%s on node %s", s.LostWriteDirectory, s.NodeName)
 }
 
-// reportLostWrites adds this node's files to result. Uncertain ones are no problem: each repair after a gap can leave some.
+// reportLostWrites adds this node's files to result. Uncertain ones are no problem, because any gap can leave some.
 func (s *Service) reportLostWrites(result *report) {
 	entries, _ := os.ReadDir(s.LostWriteDirectory) // The directory exists only after a loss.
 	for _, entry := range entries {
@@ -119,8 +120,9 @@ func (s *Service) reportLostWrites(result *report) {
 		}
 		result.SavedWrites = s.describeLostWriteDirectory()
 		if !strings.HasPrefix(entry.Name(), uncertainPrefix) {
-			result.LostWriteProblem = fmt.Sprintf("a write side has lost acknowledged writes, which node %s has saved in %s: "+
-				"write those that you need again, and delete the files", s.NodeName, s.LostWriteDirectory)
+			result.LostWriteProblem = fmt.Sprintf("a write side has lost acknowledged writes, which node %s "+
+				"has saved in %s: write those that you need again, and delete the files",
+				s.NodeName, s.LostWriteDirectory)
 			return
 		}
 	}
@@ -142,8 +144,8 @@ func (s *Service) saveBeforeRebuild(ctx context.Context, targets []change.Target
 	for i := range targets {
 		if target := &targets[i]; target.Log != change.NoLog && target.Log != change.TotalLog {
 			if err := verify.SaveBeforeDiscard(ctx, s.Topology, target, pacer); err != nil {
-				return failure.New(failure.Refused, "%s has been a write side, and the rows that only it has could not be saved: %v",
-					target.Name, err)
+				return failure.New(failure.Refused,
+					"%s has been a write side, and the rows that only it has could not be saved: %v", target.Name, err)
 			}
 		}
 	}

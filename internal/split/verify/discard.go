@@ -16,7 +16,9 @@ const maxCatchUpTime = 2 * time.Second
 
 // SaveBeforeDiscard precedes the Reset that empties a shard. If the shard has been a write side, it saves the rows that
 // its write side lacks or has in an earlier version. The shard need not be complete, or follow its stream.
-func SaveBeforeDiscard(ctx context.Context, topology *change.Topology, target *change.Target, pacer *rangejob.Pacer) error {
+func SaveBeforeDiscard(
+	ctx context.Context, topology *change.Topology, target *change.Target, pacer *rangejob.Pacer,
+) error {
 	state, err := target.Sink.GetState(ctx)
 	if err != nil {
 		return err
@@ -25,21 +27,13 @@ func SaveBeforeDiscard(ctx context.Context, topology *change.Topology, target *c
 		return nil
 	}
 	owners := slices.Repeat([]change.LogID{change.TotalLog}, len(topology.Shards))
-	ranges, err := topology.Total.SplitRanges(ctx, defaultRangeBytes)
-	if err != nil {
-		return err
-	}
-	err = pacer.ProcessRanges(ctx, ranges, maxTaskCount, func(ctx context.Context, keyRange change.KeyRange) ([]change.KeyRange, error) {
+	err = compareRanges(ctx, topology.Total, pacer, func(ctx context.Context, keyRange change.KeyRange) error {
 		p := &patcher{
 			comparer: newComparer(topology, keyRange, owners), timeout: rangejob.CallTimeout, saved: &savedRows{},
 			staleStates: map[*change.Target]*change.State{target: state},
 		}
 		p.onlySaves = true
-		err := p.saveExtraRows(ctx, target)
-		if overflow, ok := errors.AsType[*overflowError](err); ok {
-			return overflow.split(keyRange), nil
-		}
-		return nil, err
+		return p.saveExtraRows(ctx, target)
 	})
 	if errors.Is(err, errUnreadableSink) {
 		return nil

@@ -31,34 +31,45 @@ func CompareWithPeers(ctx context.Context, topology *change.Topology, log change
 	if peers = slices.Delete(peers, index, index+1); len(peers) == 0 {
 		return nil
 	}
-	ranges, err := store.SplitRanges(ctx, defaultRangeBytes)
-	if err != nil {
-		return err
-	}
 	// The table stands for the owner of every shard, and without targets no range has to be copied.
 	base := comparer{
 		topology:   &change.Topology{Total: topology.Total, Shards: topology.Shards},
 		owners:     slices.Repeat([]change.LogID{log}, len(topology.Shards)),
 		candidates: map[change.LogID][]change.Replica{log: peers},
 	}
-	target := &topology.Targets[slices.IndexFunc(topology.Targets, func(target change.Target) bool { return target.Log == log })]
+	isTable := func(target change.Target) bool { return target.Log == log }
+	target := &topology.Targets[slices.IndexFunc(topology.Targets, isTable)]
 	view := base.newReplicaView(target, own, target.Shards)
 	pacer := rangejob.NewPacer(func() int { return peerRangeCount }, nil)
-	return pacer.ProcessRanges(ctx, ranges, peerRangeCount, func(ctx context.Context, keyRange change.KeyRange) ([]change.KeyRange, error) {
+	return compareRanges(ctx, store, pacer, func(ctx context.Context, keyRange change.KeyRange) error {
 		c := base
 		c.keyRange = keyRange
-		err := c.compareWithCandidates(ctx, view)
+		return c.compareWithCandidates(ctx, view)
+	})
+}
+
+// compareRanges calls compare in this process for each range of store, and again for the parts of one that overflows.
+func compareRanges(
+	ctx context.Context, store change.Store, pacer *rangejob.Pacer, compare func(context.Context, change.KeyRange) error,
+) error {
+	ranges, err := store.SplitRanges(ctx, defaultRangeBytes)
+	if err != nil {
+		return err
+	}
+	process := func(ctx context.Context, keyRange change.KeyRange) ([]change.KeyRange, error) {
+		err := compare(ctx, keyRange)
 		if overflow, ok := errors.AsType[*overflowError](err); ok {
 			return overflow.split(keyRange), nil
 		}
 		return nil, err
-	})
+	}
+	return pacer.ProcessRanges(ctx, ranges, maxTaskCount, process)
 }
 
-// compareWithCandidates compares the range with the first candidate that answers, and the keys that differ with the next.
+// compareWithCandidates compares the range with the first candidate that answers, and what differs with the next.
 func (c *comparer) compareWithCandidates(ctx context.Context, view *replicaView) error {
 	var differing []suspect
-	var lastErr error = failure.New(failure.Unavailable, "%s has no third replica to decide a difference", view.target.Name)
+	var lastErr error = failure.New(failure.Unavailable, "%s has no third replica to compare", view.target.Name)
 	for c.referenceIndex = range c.candidates[view.target.Log] {
 		found, err := c.findDifferingKeys(ctx, view, differing)
 		switch {

@@ -42,12 +42,14 @@ func (p *patcher) saveDiscardedWrites(ctx context.Context, patch *change.Patch, 
 				return
 			}
 			if err := save(ctx); err != nil {
-				p.recordFailure(target, fmt.Errorf("save the writes that a repair of %s would discard: %w", target.Name, err))
+				p.recordFailure(target, fmt.Errorf("save what a repair of %s would discard: %w", target.Name, err))
 			}
 		})
 	}
 	for view, rows := range atRisk {
-		startSave(view.target, func(ctx context.Context) error { return p.saveReplacedRows(ctx, view, patch.Snapshots, rows) })
+		startSave(view.target, func(ctx context.Context) error {
+			return p.saveReplacedRows(ctx, view, patch.Snapshots, rows)
+		})
 	}
 	for target, rows := range missing {
 		startSave(target, func(ctx context.Context) error {
@@ -110,7 +112,8 @@ func (p *patcher) saveReplacedRows(
 	if len(stored) == 0 {
 		return nil
 	}
-	location, err := p.topology.SaveWrites(&change.SavedWrites{Target: view.target, Rows: stored, IsUncertain: p.staleStates != nil})
+	writes := &change.SavedWrites{Target: view.target, Rows: stored, IsUncertain: p.staleStates != nil}
+	location, err := p.topology.SaveWrites(writes)
 	if err != nil {
 		return err
 	}

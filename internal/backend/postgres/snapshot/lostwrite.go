@@ -18,9 +18,11 @@ func (p primary) ReadStoredRows(ctx context.Context, keys [][]byte) (rows []chan
 	return slices.DeleteFunc(rows, func(row change.Row) bool { return row.Deleted }), err
 }
 
-// ScanStreamedWrites passes each row and tombstone of a sink that scan matches to receive. It finds them by their entries
-// in row_version, which every streamed change has.
-func (r *ViewReader) ScanStreamedWrites(ctx context.Context, scan *change.LostWriteScan, receive func([]change.Row) error) error {
+// ScanStreamedWrites passes each row and tombstone of a sink that scan matches to receive. It finds them by
+// their entries in row_version, which every streamed change has.
+func (r *ViewReader) ScanStreamedWrites(
+	ctx context.Context, scan *change.LostWriteScan, receive func([]change.Row) error,
+) error {
 	const pageLength = 4096
 	const query = "SELECT key, shard, epoch, position FROM {meta}.row_version WHERE key > $1 ORDER BY key LIMIT $2"
 	for lastKey, isLast := []byte{}, false; !isLast; {
@@ -34,7 +36,8 @@ func (r *ViewReader) ScanStreamedWrites(ctx context.Context, scan *change.LostWr
 			var entry change.Row
 			versions := map[string]change.Version{}
 			entries, _ := v.connection.Query(ctx, r.store.Expand(query), lastKey, pageLength)
-			tag, err := pgx.ForEachRow(entries, []any{&entry.Key, &entry.Shard, &entry.Version.Epoch, &entry.Version.Position}, func() error {
+			columns := []any{&entry.Key, &entry.Shard, &entry.Version.Epoch, &entry.Version.Position}
+			tag, err := pgx.ForEachRow(entries, columns, func() error {
 				if scan.Matches(entry.Shard, entry.Version) {
 					keys, versions[string(entry.Key)] = append(keys, entry.Key), entry.Version
 				}
