@@ -49,8 +49,8 @@ A lost delete whose tombstone is collected shows only as a row that the sink lac
 scan the total table once per shard. Instead the sink records the version through which it was complete, and the one
 comparison of the repair saves each missing row at or below it.
 
-Not covered: a PostgreSQL log does not list its lost positions in `change.State`, so writes that only the index has after a
-restore of PostgreSQL are not saved.
+That rule needs exact versions and a sink that takes amendments. It does not cover an index of a PostgreSQL write side, or a
+combined copy of a built-in one. Their collected deletes are saved only if a table has them too.
 
 ## Manifests of the first release
 

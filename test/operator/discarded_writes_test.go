@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -177,4 +178,26 @@ func TestReplicaThatLostRowsUnderTheFirstReleaseIsRebuiltBeforeItServes(t *testi
 		}
 	}
 	s.requireRows(map[string]int{"first": 50})
+}
+
+func TestIndexSavesTheWritesThatARestoredPostgreSQLSourceHasLost(t *testing.T) {
+	session, source, _ := startSessionOnPostgreSQL(t)
+	s := &recoverySession{session: session}
+	s.runCommands("start", "wait --until ready")
+	server := s.cluster.Config.PostgreSQL.LocalServers[0]
+	directory := s.cluster.Config.ResolvePath(server.DataDirectory)
+	// cp keeps the owner and the modes that the server requires.
+	copyServer := func(from, to string) {
+		s.require(s.cluster.KillNodes(server.Name))
+		s.require(errors.Join(os.RemoveAll(to), exec.Command("cp", "-a", from, to).Run()))
+		s.require(s.cluster.Start(t.Context()))
+	}
+	copyServer(directory, directory+".backup")
+	source.runSQL("UPDATE shipments SET status = 'later' WHERE shipment_id <= 5")
+	s.waitForIndexedRows("later", 5)
+	copyServer(directory+".backup", directory)
+	s.waitForProblemText("has lost acknowledged writes")
+	s.waitForIndexedRows("later", 0)
+	// Each partition has a file of its own, which precedes its repair.
+	s.requireSavedWrites("search", map[string]int{"partial_put later": 5})
 }

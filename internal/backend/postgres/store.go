@@ -20,6 +20,7 @@ type Store interface {
 	change.Store
 	change.DecodedLog
 	change.ExclusiveLog
+	change.JumpLister
 	handoff.Preparer
 	WriteAsync(write *change.Write, done func(change.WriteResult, error))
 	Write(ctx context.Context, write *change.Write) (change.WriteResult, error)
@@ -64,6 +65,16 @@ func openLogTable(options Options, source *Source) (*logTable, error) {
 	base.Hooks.GetState, s.confirmer.Uninstall = s.GetState, s.Uninstall
 	base.Workers.Go(s.confirmer.ConfirmContinuously)
 	return s, nil
+}
+
+// ListJumps implements change.JumpLister.
+func (s *logTable) ListJumps(ctx context.Context) ([]change.Jump, error) {
+	stored, err := apply.ReadJumps(ctx, s.base)
+	jumps := make([]change.Jump, len(stored))
+	for i, jump := range stored {
+		jumps[i] = change.Jump{From: jump.Start, To: jump.End}
+	}
+	return jumps, err
 }
 
 // HasExclusiveTail implements change.ExclusiveLog.

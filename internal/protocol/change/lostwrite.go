@@ -15,6 +15,12 @@ type LostWriteSink interface {
 	ScanLostWrites(ctx context.Context, scan *LostWriteScan, receive func([]Row) error) error
 }
 
+// JumpLister is a Store whose State lacks Jumps. Its own tables save the writes that it has lost.
+type JumpLister interface {
+	// ListJumps returns the ranges of positions that the log has lost.
+	ListJumps(ctx context.Context) ([]Jump, error)
+}
+
 // RowReplica is a Replica whose rows can be read by key, even while its store is incomplete or behind.
 type RowReplica interface {
 	Replica

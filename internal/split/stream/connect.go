@@ -128,6 +128,9 @@ func (f *follower) joinAtHead(
 			return 0, err
 		}
 	}
+	if err := f.checkListedJumps(ctx, sinkState, logState); err != nil {
+		return 0, err
+	}
 	result, err := f.target.Sink.Join(ctx, join)
 	return result.Cursor, err
 }

@@ -23,9 +23,7 @@ var errUnsavedWrites = errors.New("the write side has lost commits, and the sink
 
 func (f *follower) canSaveLostWrites() bool {
 	_, isScannable := f.target.Sink.(change.LostWriteSink)
-	// A PostgreSQL log does not list its lost positions. Its tables save those writes themselves.
-	_, listsJumps := f.reader.store.(change.Recoverable)
-	return isScannable && listsJumps && f.reader.options.SaveLostWrites != nil
+	return isScannable && f.reader.options.SaveLostWrites != nil
 }
 
 // checkLostWrites returns errUnsavedWrites if saveLostWrites has to precede the Join of a sink with a lost cursor.
@@ -43,6 +41,26 @@ func (f *follower) checkLostWrites(ctx context.Context, sinkState, logState *cha
 	return errUnsavedWrites
 }
 
+// checkListedJumps is checkLostWrites for an index that rejoins a change.JumpLister.
+func (f *follower) checkListedJumps(ctx context.Context, sinkState, logState *change.State) error {
+	lister, isLister := f.reader.store.(change.JumpLister)
+	cursor := sinkState.FindCursor(logState.Self)
+	if !isLister || !f.target.IsProjected || cursor == nil || !f.canSaveLostWrites() || f.savedPosition == cursor.Position {
+		return nil
+	}
+	jumps, err := lister.ListJumps(ctx)
+	if err != nil {
+		return fmt.Errorf("list the jumps of log %s: %w", logState.Self, err)
+	}
+	log := change.State{Self: logState.Self, Head: logState.Head, Jumps: jumps}
+	if !log.HasLost(cursor.Position) {
+		return nil
+	}
+	scan := &change.LostWriteScan{Shards: f.target.Shards, Tables: []change.State{log}}
+	f.unsavedWrites = &LostWrites{Target: f.target, Cursor: *cursor, Scan: scan}
+	return errUnsavedWrites
+}
+
 // saveLostWrites reads the whole sink, so it runs outside the timeout of connect. It returns errQueueLost on success.
 func (f *follower) saveLostWrites(ctx context.Context) error {
 	f.reportError(ctx, errUnsavedWrites)
@@ -56,7 +74,8 @@ func (f *follower) saveLostWrites(ctx context.Context) error {
 // saveBeforeTakeovers precedes the Apply of records, in which a change.RecordSkip lets a repair start.
 func (f *follower) saveBeforeTakeovers(ctx context.Context, records []change.Record) error {
 	options := &f.reader.options
-	if f.target.Log != change.NoLog || !f.canSaveLostWrites() {
+	_, isRecoverable := f.reader.store.(change.Recoverable)
+	if !isRecoverable || f.target.Log != change.NoLog || !f.canSaveLostWrites() {
 		return nil
 	}
 	for i := range records {

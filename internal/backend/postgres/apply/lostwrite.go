@@ -135,11 +135,16 @@ func (l *lostWriteTable) getLoss(ctx context.Context, t *meta.Transaction, shard
 }
 
 // readJumps returns the jumps of the shard's write side in ascending order, or none if that is not in PostgreSQL.
-func (l *lostWriteTable) readJumps(ctx context.Context, shard *change.ShardState) (jumps []meta.Jump, err error) {
+func (l *lostWriteTable) readJumps(ctx context.Context, shard *change.ShardState) ([]meta.Jump, error) {
 	owner := l.findOwner(shard)
 	if owner == nil {
 		return nil, nil
 	}
+	return ReadJumps(ctx, owner)
+}
+
+// ReadJumps returns the jumps of owner's log in ascending order.
+func ReadJumps(ctx context.Context, owner *meta.Store) (jumps []meta.Jump, err error) {
 	ctx, cancel := context.WithTimeout(ctx, meta.PeerTimeout)
 	defer cancel()
 	err = owner.Pools.Connect(ctx, owner.Pools.Application, func(connection *pgx.Conn) error {
