@@ -2,6 +2,7 @@ package stream
 
 import (
 	"sync"
+	"time"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
@@ -42,6 +43,8 @@ type queue struct {
 	openTransaction uint64
 	// transactionBytes is the size of the last record's transaction so far.
 	transactionBytes int
+	// drainedAt is when the queue was last empty, or a batch was last taken from it.
+	drainedAt time.Time
 	// isConnected is false while the sink's cursor is unknown and the queue is empty.
 	isConnected bool
 	// isOverflowed stops the queue from growing until it has drained to resumeBytes.
@@ -80,6 +83,9 @@ func (f *follower) enqueue(record *change.Record) {
 		recordBytes, f.transactionBytes = max(recordBytes, f.transactionBytes), 0
 	}
 	if !f.fitsLastBlock(recordBytes, continuedTransaction) {
+		if f.getOldestBlock() == nil {
+			f.drainedAt = time.Now()
+		}
 		f.buffered = append(f.buffered, &block{
 			after: record.GetPreviousPosition(), continuedTransaction: continuedTransaction,
 			buffer: bufferPool.Get().(*wire.Writer),
@@ -179,6 +185,7 @@ func (f *follower) takeBlocks(onlyTransaction uint64) (through, openTransaction 
 		f.blocks = append(f.blocks, f.removeOldestBlock())
 		next, byteCount = f.getOldestBlock(), queuedBytes-f.spooledBytes-f.bufferedBytes
 	}
+	f.drainedAt = time.Now()
 	f.takenBytes += byteCount
 	f.reader.inFlightBytes += byteCount
 	if next == nil {

@@ -13,6 +13,9 @@ const (
 	spillTimeout = 250 * time.Millisecond
 	// spillRetryDelay spaces out attempts to write to a full or failing spool.
 	spillRetryDelay = 100 * time.Millisecond
+	// drainTimeout bounds waitForDrain, and the age of the last batch of a follower for which it waits.
+	drainTimeout      = 5 * time.Second
+	drainPollInterval = 10 * time.Millisecond
 )
 
 // limitMemory starts a spill above half of MemoryBytes, waits for it above waitBytes,
@@ -20,6 +23,35 @@ const (
 func (r *Reader) limitMemory(ctx context.Context, waitBytes int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.spillExcess(ctx, waitBytes)
+	for r.memoryBytes > r.options.MemoryBytes {
+		largest := r.findLargestBuffer(2)
+		if largest == nil {
+			return
+		}
+		largest.overflow()
+	}
+}
+
+// waitForDrain precedes limitMemory within a large transaction. It waits for a working sink whose queue would overflow,
+// because each refill would decode the transaction from its start, and delay every sink for longer.
+func (r *Reader) waitForDrain(ctx context.Context, waitBytes int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for start := time.Now(); time.Since(start) < drainTimeout && ctx.Err() == nil; {
+		r.spillExcess(ctx, waitBytes)
+		largest := r.findLargestBuffer(2)
+		if r.memoryBytes <= r.options.MemoryBytes || largest == nil || time.Since(largest.drainedAt) > drainTimeout {
+			return
+		}
+		r.mutex.Unlock()
+		wait.Sleep(ctx, drainPollInterval)
+		r.mutex.Lock()
+	}
+}
+
+// spillExcess starts a spill if one is needed. Above waitBytes it waits for it, and releases the mutex meanwhile.
+func (r *Reader) spillExcess(ctx context.Context, waitBytes int64) {
 	if r.needsSpill() && r.spillDone == nil && r.spool.slotLimit > 0 && !time.Now().Before(r.spillRetryAt) {
 		r.spillDone = wait.NewSignal()
 		r.goroutines.Go(func() { r.spillBlocks(ctx) })
@@ -28,13 +60,6 @@ func (r *Reader) limitMemory(ctx context.Context, waitBytes int64) {
 		r.mutex.Unlock()
 		done.WaitAtMost(ctx, spillTimeout)
 		r.mutex.Lock()
-	}
-	for r.memoryBytes > r.options.MemoryBytes {
-		largest := r.findLargestBuffer(2)
-		if largest == nil {
-			return
-		}
-		largest.overflow()
 	}
 }
 

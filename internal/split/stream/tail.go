@@ -97,7 +97,11 @@ func (r *Reader) runRefillPass(ctx context.Context, backoff *backoff, isExclusiv
 		r.reviewRefillPass()
 		r.mutex.Unlock()
 		// The lower threshold leaves room for tailHead, which then never waits for the spool on this tail's account.
-		r.limitMemory(ctx, r.options.MemoryBytes/4*3)
+		waitBytes := r.options.MemoryBytes / 4 * 3
+		if page.IsPartial {
+			r.waitForDrain(ctx, waitBytes)
+		}
+		r.limitMemory(ctx, waitBytes)
 		return passContext.Err()
 	})
 	if headErr != nil {
