@@ -142,6 +142,7 @@ func (w *rowWriter) storeChunk(ctx context.Context, rows []change.Row, load func
 		if err := load(); err != nil {
 			return err
 		}
+		tabledef.QueueTriggerCheck(w.Transaction, w.store)
 		return w.flushAndCheck(ctx, rows)
 	}
 	held := w.heldRows.queueVersionRead(w.Batch, meta.ListKeys(rows))
@@ -161,7 +162,7 @@ func (w *rowWriter) writeRows(ctx context.Context, rows []change.Row) error {
 	if w.RoundsRows {
 		written = slices.Clone(rows) // A row that is held later needs its exact value.
 	}
-	if err := w.QueueRows(written, false); err != nil {
+	if err := w.queueCheckedWrites(func() error { return w.QueueRows(written, false) }); err != nil {
 		return err
 	}
 	return w.flushAndCheck(ctx, rows)
@@ -172,7 +173,6 @@ func (w *rowWriter) writeRows(ctx context.Context, rows []change.Row) error {
 func (w *rowWriter) flushAndCheck(ctx context.Context, rows []change.Row) error {
 	meta.QueueColumnCheck(w.Transaction, w.store)
 	w.store.Binder.QueueBindingCheck(w.Batch, w.Binding)
-	tabledef.QueueTriggerCheck(w.Transaction, w.store)
 	var isDeferrable bool
 	w.Batch.Queue(catalog.HasDeferrableConstraintQuery, w.Table.OID).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&isDeferrable) })

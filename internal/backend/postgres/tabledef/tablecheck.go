@@ -77,13 +77,17 @@ func (c TableCheck) RequireNoProblem(ctx context.Context) error {
 }
 
 // replicaTriggerQuery selects a trigger or a rule of the table that fires under session_replication_role = replica.
+// Its second column omits the triggers that fire at the end of the statement.
 const replicaTriggerQuery = `WITH tree AS (SELECT relation FROM {meta}.list_relations())
-SELECT min(format('%s %I, which would change the replicated rows. To resume, run ALTER TABLE %s ENABLE %s %I',
-  kind, name, relation, upper(kind), name))
+SELECT min(description), min(description) FILTER (WHERE NOT is_after)
 FROM tree, LATERAL (
-  SELECT 'trigger', tgname FROM pg_trigger WHERE tgrelid = relation AND tgenabled IN ('A', 'R')
+  SELECT 'trigger', tgname, tgtype & 2 = 0 AND NOT tgdeferrable FROM pg_trigger
+    WHERE tgrelid = relation AND tgenabled IN ('A', 'R')
     AND NOT tgisinternal AND tgname NOT LIKE 'tablesplit\_%'
-  UNION ALL SELECT 'rule', rulename FROM pg_rewrite WHERE ev_class = relation AND ev_enabled IN ('A', 'R')) enabled(kind, name)`
+  UNION ALL SELECT 'rule', rulename, false FROM pg_rewrite
+    WHERE ev_class = relation AND ev_enabled IN ('A', 'R')) enabled(kind, name, is_after),
+  format('%s %I, which would change the replicated rows. To resume, run ALTER TABLE %s ENABLE %s %I',
+    kind, name, relation, upper(kind), name) description`
 
 // QueueTriggerCheck fails t if a trigger or a rule of the user has fired for the replicated rows that t has written.
 // t must hold a lock on the table. A combined copy never becomes a write side, so it may have such triggers.
@@ -91,9 +95,18 @@ func QueueTriggerCheck(t *meta.Transaction, s *meta.Store) {
 	if !s.HasLog() {
 		return
 	}
+	QueueTriggerCheckUnless(t, s, new(bool))
+}
+
+// QueueTriggerCheckUnless is QueueTriggerCheck that accepts AFTER triggers if *hasNoNestedWrites is true by then.
+func QueueTriggerCheckUnless(t *meta.Transaction, s *meta.Store, hasNoNestedWrites *bool) {
 	t.Batch.Queue(s.Expand(replicaTriggerQuery)).QueryRow(func(row pgx.Row) error {
-		var description *string
-		if err := row.Scan(&description); description == nil {
+		var description, descriptionWithoutAfter *string
+		err := row.Scan(&description, &descriptionWithoutAfter)
+		if *hasNoNestedWrites {
+			description = descriptionWithoutAfter
+		}
+		if description == nil {
 			return err
 		}
 		return failure.New(failure.Halted, "the table of %s has %s", s.Name, *description)
