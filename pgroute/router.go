@@ -187,11 +187,13 @@ func (r *Router) beginOnSide(ctx context.Context, keyText string, isOnShard bool
 // formatShardKey returns the text of the value that shardKey has in SQL, which need not be what its String method returns.
 func formatShardKey(shardKey any) (string, error) {
 	value, err := driver.DefaultParameterConverter.ConvertValue(shardKey)
-	switch value.(type) {
-	case int64, string:
+	switch value := value.(type) {
+	case int64, string, bool:
 		return fmt.Sprint(value), nil
+	case time.Time:
+		return value.Truncate(time.Microsecond).Format(time.RFC3339Nano), nil
 	}
-	return "", errors.Join(fmt.Errorf("pgroute: shardKey has type %T, expected a non-NULL integer or string", shardKey), err)
+	return "", errors.Join(fmt.Errorf("pgroute: shardKey has type %T, expected a non-NULL integer, string, bool or time", shardKey), err)
 }
 
 // checkSide routes the transaction to the key's shard, which holds off a handoff until the transaction ends.

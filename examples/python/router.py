@@ -14,6 +14,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, CancelledError, Future, wait
 from contextlib import AbstractContextManager, ExitStack, suppress
 from dataclasses import dataclass
+from datetime import date
 from decimal import Decimal
 from typing import Any, TypeVar
 from uuid import UUID
@@ -74,11 +75,11 @@ def _discard_attempt(attempt: Future[_Transaction]) -> None:
             _connection_locks[attempt.result().connection].release()
 
 
-def _format_shard_key(shard_key: int | str | UUID | Decimal) -> str:
+def _format_shard_key(shard_key: int | str | UUID | Decimal | date) -> str:
     """Returns the text of the value that `shard_key` has in SQL. `str` would return the name of an enum member."""
     if isinstance(shard_key, str):
         return str.__str__(shard_key)
-    return str(shard_key if isinstance(shard_key, (UUID, Decimal)) else int(operator.index(shard_key)))
+    return str(shard_key if isinstance(shard_key, (UUID, Decimal, date)) else int(operator.index(shard_key)))
 
 
 def compute_shard(shard_key: str, shard_count: int) -> int:
@@ -107,7 +108,7 @@ class Router:
         self._is_on_shard = [False] * len(shards)
         self._is_installed = False
 
-    def run_transaction(self, shard_key: int | str | UUID | Decimal, body: Callable[[Connection], Result]) -> Result:
+    def run_transaction(self, shard_key: int | str | UUID | Decimal | date, body: Callable[[Connection], Result]) -> Result:
         """Calls `body` at most once, in a transaction on the write side of `shard_key`, and commits unless it raises.
 
         `body` must keep to the rows of `shard_key`. A transaction that is not committed always ends in an exception,

@@ -9,6 +9,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/split/handoff"
+	"github.com/tablesplit/tablesplit/pgroute"
 )
 
 func (s *split) alterSource(cluster *postgres.Cluster, script string) error {
@@ -83,4 +84,21 @@ func TestMigrationRefusesATypeThatIsNotJustWider(t *testing.T) {
 	}
 	s.exec(s.shards[0], "CREATE VIEW report AS SELECT price FROM shipments")
 	s.assertMigrationIsRefused(cluster, "ALTER TABLE shipments ALTER price TYPE numeric", "view report")
+}
+
+func TestMigrationWidensTheShardKeyBehindTheFence(t *testing.T) {
+	for _, types := range [][2]string{{"varchar(3)", "text"}, {"numeric(4, 1)", "numeric(9, 1)"}} {
+		t.Run(types[0], func(t *testing.T) {
+			s, cluster := newMigratableSplit(t, "CREATE TABLE shipments (shipment_id "+types[0]+
+				" PRIMARY KEY); INSERT INTO shipments SELECT generate_series(1, 20)")
+			s.handOff(true)
+			s.runMigration(cluster, "ALTER TABLE shipments ALTER shipment_id TYPE "+types[1])
+			s.assertSQLState(s.shards[0], "UPDATE shipments SET shipment_id = concat(100, shipment_id)::numeric", "TS003")
+			s.exec(s.shards[0], fmt.Sprintf(`INSERT INTO shipments SELECT id FROM generate_series(10000, 10020) id
+				WHERE %[1]s.compute_shard(%[1]s.normalize_key(id::text)) = 0`, pgroute.GetMetadataSchema("shard_0", s.table)))
+			s.handOff(false)
+			s.assertConverged()
+			s.assertMigrationIsRefused(cluster, "ALTER TABLE shipments ALTER shipment_id TYPE numeric USING shipment_id::numeric", "cannot")
+		})
+	}
 }

@@ -11,8 +11,21 @@ ALTER TABLE {meta}.log_head
   ADD lsn pg_lsn, ADD open_ids xid8[], ADD open_lsns pg_lsn[];
 UPDATE {meta}.log_head SET lsn = pg_current_wal_insert_lsn();
 
+-- These return a shard key's text as the row API prints it, whatever the session's DateStyle and TimeZone.
+CREATE OR REPLACE FUNCTION {meta}.format_time_key(key date) RETURNS text LANGUAGE sql STABLE
+  RETURN CASE WHEN NOT isfinite(key) THEN key::text
+    ELSE to_char(extract(year FROM key) + (key < '0001-01-01')::int, 'FM9990000')
+      || to_char(100 * extract(month FROM key) + extract(day FROM key), 'FM"-"00"-"00') END;
+CREATE OR REPLACE FUNCTION {meta}.format_time_key(key timestamp) RETURNS text LANGUAGE sql STABLE
+  RETURN {meta}.format_time_key(key::date) || coalesce('T' || key::time::text || 'Z', '');
+CREATE OR REPLACE FUNCTION {meta}.format_time_key(key timestamptz) RETURNS text LANGUAGE sql STABLE
+  RETURN {meta}.format_time_key(key AT TIME ZONE INTERVAL '0');
+GRANT EXECUTE ON FUNCTION {meta}.format_time_key(date), {meta}.format_time_key(timestamp),
+  {meta}.format_time_key(timestamptz) TO PUBLIC;
+
 -- Returns the text from which the shard is computed, for any text that SQL accepts as the key.
-CREATE OR REPLACE FUNCTION {meta}.normalize_key(shard_key text) RETURNS text LANGUAGE sql STABLE RETURN shard_key::{shard_key_type}::text;
+CREATE OR REPLACE FUNCTION {meta}.normalize_key(shard_key text) RETURNS text LANGUAGE sql STABLE
+  RETURN {format_key}(shard_key::{shard_key_type})::text;
 
 -- The previous release's check_shard needs a handoff to conflict with FOR KEY SHARE.
 CREATE UNIQUE INDEX ON {meta}.ownership (shard, epoch, fence);

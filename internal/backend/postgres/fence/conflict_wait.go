@@ -60,7 +60,7 @@ func buildConflictWaitFragments(b *meta.Binding, constraints []catalog.Constrain
 			given, apply.BuildGivenValues(&c, b, "SELECT {computed_columns} FROM (SELECT OLD.*) given")))
 		for _, condition := range apply.ListConflictConditions(&c) {
 			lookups = append(lookups, fmt.Sprintf("SELECT found.* FROM %s, LATERAL (SELECT %s FROM %s stored WHERE %s) found WHERE tablesplit_applies",
-				given, b.ExpandFragments("{key}, {meta}.compute_shard(stored.{shard_key}::text)"), c.Relation, condition))
+				given, b.ExpandFragments("{key}, {meta}.compute_shard({format_key}(stored.{shard_key})::text)"), c.Relation, condition))
 		}
 	}
 	return map[string]string{

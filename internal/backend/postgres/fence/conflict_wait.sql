@@ -77,7 +77,8 @@ BEGIN
     END;
     EXIT WHEN conflicting_keys IS NULL;
     PERFORM {meta}.check_shard({meta}.compute_shard(shard_key))
-      FROM unnest(ARRAY[OLD.{shard_key}::text, NEW.{shard_key}::text]) shard_key WHERE shard_key IS NOT NULL;
+      FROM unnest(ARRAY[{format_key}(OLD.{shard_key})::text, {format_key}(NEW.{shard_key})::text]) shard_key
+      WHERE shard_key IS NOT NULL;
     IF NOT is_row_api AND current_setting('tablesplit.catch_up_statement', true) IS DISTINCT FROM statement_id || '{meta}'
       OR coalesce(current_setting('tablesplit.catch_up_ticket', true), '') = '' THEN
       PERFORM set_config('tablesplit.catch_up_statement', statement_id || '{meta}', true),

@@ -47,9 +47,9 @@ BEGIN
     IF {is_shard} THEN
       PERFORM {meta}.reject_shard_key_change();
     END IF;
-    PERFORM {meta}.check_snapshot({meta}.compute_shard(OLD.{shard_key}::text));
+    PERFORM {meta}.check_snapshot({meta}.compute_shard({format_key}(OLD.{shard_key})::text));
   END IF;
-  key_text := coalesce(NEW.{shard_key}, OLD.{shard_key})::text;
+  key_text := {format_key}(coalesce(NEW.{shard_key}, OLD.{shard_key}))::text;
   IF current_setting('{meta}.routed_key', true) = '=' || key_text THEN
     RETURN NULL;
   END IF;

@@ -18,6 +18,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 // FormatVersion is the version of the metadata schema and of the logical messages. A node refuses a store of a
@@ -66,8 +67,18 @@ func (s *Store) Expand(statement string, pairs ...string) string {
 	// A slot's name is unique in its server. The database's OID is not stored, because a restored dump has another.
 	slotName := "('" + s.Metadata + "_' || (SELECT oid FROM pg_database WHERE datname = current_database()))"
 	return strings.NewReplacer(append(pairs, "{meta}", s.Metadata, "{slot_name}", slotName, "{lock_class}", fmt.Sprint(s.GetLockClass()),
+		"{format_key}", s.getKeyFormatFunction(),
 		"{drain_lock}", fmt.Sprint(drainLock), "{commit_lock}", fmt.Sprint(CommitLock),
 		"{slot_lock}", fmt.Sprint(SlotLock), "{first_shard_lock}", fmt.Sprint(firstShardLock))...).Replace(statement)
+}
+
+// getKeyFormatFunction returns the function that a shard key has to pass before its cast to text, or nothing.
+func (s *Store) getKeyFormatFunction() string {
+	table := s.Options.Schema
+	if keyType := table.Columns()[table.ShardKeyColumn()].Type; keyType == schema.Date || keyType == schema.Timestamp {
+		return s.Metadata + ".format_time_key"
+	}
+	return ""
 }
 
 // binder loads a store's bindings, and caches them until the schema or the table's definition changes.

@@ -66,7 +66,7 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 	expand := func(statement string) string { return b.store.Expand(statement, pairs...) }
 	// Locking a row of a shard that is owned elsewhere could deadlock with its stream.
 	const lockRows = `SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} AND
-		((SELECT bool_and(is_owner) FROM {meta}.ownership) OR {meta}.compute_shard(given.{shard_key}::text) = ANY(ARRAY(SELECT shard FROM {meta}.ownership WHERE is_owner)))
+		((SELECT bool_and(is_owner) FROM {meta}.ownership) OR {meta}.compute_shard({format_key}(given.{shard_key})::text) = ANY(ARRAY(SELECT shard FROM {meta}.ownership WHERE is_owner)))
 		FOR NO KEY UPDATE`
 	// joinFound follows the source of a MERGE in a transaction with pgtable.SeekSettings.
 	const joinFound = ` LEFT JOIN LATERAL (SELECT stored.tableoid, stored.ctid FROM {table} stored WHERE {seek} OFFSET 0)

@@ -118,8 +118,12 @@ func (a *alteration) planMigration(
 		return migration, err
 	}
 	next, err := current.ApplyMigration(migration)
-	if err == nil {
-		_, err = pgtable.NewMapping(table, next)
+	if err != nil {
+		return migration, err
+	}
+	mapping, err := pgtable.NewMapping(table, next)
+	if err == nil && !mapping.HasSQLShardKey() {
+		err = errors.New("the shard key cannot have a type whose equal values have several texts")
 	}
 	return migration, err
 }

@@ -201,7 +201,7 @@ func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error 
 		err = a.repairIfRowsDiffer(ctx, before, ownValues)
 	}
 	if err == nil {
-		_, err = a.connection.Exec(ctx, limitAlteration)
+		_, err = a.connection.Exec(ctx, a.buildLimits())
 	}
 	if err != nil {
 		return err
@@ -235,6 +235,14 @@ func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error 
 		)
 	}
 	return a.commit(ctx, droppedNames)
+}
+
+// buildLimits lets a combined copy, to which no application writes, take longer than the source to check a wider column.
+func (a *copyAlteration) buildLimits() string {
+	if a.store.HasLog() {
+		return limitAlteration
+	}
+	return limitAlteration + "; SET LOCAL statement_timeout = 0"
 }
 
 func (a *copyAlteration) alterTable(ctx context.Context, before *pgtable.Table, droppedNames []string) error {

@@ -111,7 +111,7 @@ func checkPrecision(b *meta.Binding, cells [][]byte) (err error) {
 func isRounded(column *pgtable.Column, cell []byte) bool {
 	if column.BaseOID == pgtype.NumericOID {
 		// The modifier is 4 plus the scale, in 11 bits with a sign.
-		scale := int((column.TypeModifier - 4) << 21 >> 21)
+		scale := column.GetScale()
 		integer, fraction, _ := bytes.Cut(cell, []byte("."))
 		excess := slices.Concat(integer, fraction)
 		excess = excess[min(max(len(integer)+scale, 0), len(excess)):]

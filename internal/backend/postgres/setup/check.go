@@ -143,7 +143,7 @@ func (c *storeCheck) checkMapping(table *pgtable.Table) {
 	}
 	if column := table.FindColumn(shardKey); !mapping.HasSQLShardKey() {
 		c.addBlocking(fmt.Sprintf("shard key %q has type %s", shardKey, column.SQLType),
-			"choose an integer, text, char, enum or uuid column")
+			"choose an integer, numeric(p, s), text, char, enum, uuid, boolean, date, timestamp, cidr or macaddr column")
 	} else if !column.IsNotNull {
 		c.addBlocking(fmt.Sprintf("shard key %q may be NULL", shardKey),
 			"ALTER TABLE "+name+" ALTER "+pgtable.Quote(shardKey)+" SET NOT NULL")

@@ -35,7 +35,7 @@ DECLARE
   has_rows boolean := false;
 BEGIN
   IF other_shards <> '{}' THEN
-    EXECUTE format('SELECT EXISTS (SELECT FROM %s stored WHERE {meta}.compute_shard(%I::text) = ANY($1)
+    EXECUTE format('SELECT EXISTS (SELECT FROM %s stored WHERE {meta}.compute_shard({format_key}(%I)::text) = ANY($1)
         AND NOT EXISTS (SELECT FROM {meta}.row_version v WHERE v.key = %s AND v.xmin = stored.xmin
           AND v.xmin <> ALL(ARRAY(SELECT xmin FROM {meta}.restore_marker))))',
       leaf, {shard_key_literal}, key_expression) INTO has_rows USING other_shards;

@@ -91,36 +91,3 @@ func (i *Installer) listReplacedVirtualColumns(ctx context.Context, actual *pgta
 	})
 	return names, err
 }
-
-// WidenColumns gives the columns of actual the blueprint's types, where those are wider. The server allows that only if
-// no trigger or policy uses the column, so it drops them. ApplyWithoutScan creates them again.
-func (i *Installer) WidenColumns(ctx context.Context, actual *pgtable.Table) error {
-	var clauses []string
-	for _, column := range actual.Columns {
-		expected := i.Blueprint.Table.FindColumn(column.Name)
-		if expected == nil || !column.IsWidenedBy(expected) {
-			continue
-		}
-		clause := "ALTER " + pgtable.Quote(column.Name) + " TYPE " + expected.SQLType
-		if column.Collation != "" {
-			clause += " COLLATE " + column.Collation
-		}
-		clauses = append(clauses, clause)
-	}
-	if len(clauses) == 0 {
-		return nil
-	}
-	objects, err := i.readTableObjects(ctx)
-	if err != nil {
-		return err
-	}
-	var statements []string
-	for _, candidate := range objects {
-		if candidate.Phase == PhaseAccess && candidate.Comment == managedComment && !candidate.IsDisabled {
-			statements = append(statements, candidate.Drop)
-		}
-	}
-	statements = append(statements, "ALTER TABLE "+i.getTableName()+" "+strings.Join(clauses, ", "))
-	_, err = i.Connection.Exec(ctx, i.resolveSchema(strings.Join(statements, ";\n")))
-	return err
-}

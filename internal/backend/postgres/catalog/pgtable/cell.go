@@ -67,6 +67,12 @@ func (c *Column) GetIntegerDigitCount() (digitCount int, isBounded bool) {
 	return int(modifier >> 16), c.BaseOID == pgtype.NumericOID && modifier > 0 && modifier&0xffff == 0
 }
 
+// GetScale returns s for a column of type numeric(p, s). It is the signed number in the modifier's lowest 11 bits.
+func (c *Column) GetScale() int {
+	const headerBytes = 4
+	return int((c.TypeModifier - headerBytes) << 21 >> 21)
+}
+
 // cellCodec converts the non-NULL values of one column.
 type cellCodec struct {
 	*Column

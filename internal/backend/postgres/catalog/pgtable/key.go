@@ -113,11 +113,17 @@ func (m *Mapping) getShardKey() keyColumn {
 	return m.keys[slices.Index(m.Schema.KeyColumns(), m.Schema.ShardKeyColumn())]
 }
 
-// HasSQLShardKey reports whether SQL can compute the shard: equal values have one cast to text, which is the cell's
-// text.
+// HasSQLShardKey reports whether SQL can compute the shard: equal values have one text, which is the cell's text.
+// That is their cast to text, or for a date or a timestamp the result of format_time_key().
 func (m *Mapping) HasSQLShardKey() bool {
 	key := m.getShardKey()
-	return !key.isText && (key.cellType == schema.Int64 || key.cellType == schema.String || key.cellType == schema.UUID)
+	switch key.BaseOID {
+	case pgtype.NumericOID:
+		return key.TypeModifier >= 0 // Without a scale, 1 equals 1.0.
+	case pgtype.CIDROID, pgtype.MacaddrOID, pgtype.Macaddr8OID:
+		return true
+	}
+	return !key.isText && key.cellType != schema.Bytes
 }
 
 // GetShardKeyType returns the SQL type in which a query receives the shard key.
@@ -125,10 +131,17 @@ func (m *Mapping) GetShardKeyType() string { return m.getShardKey().GetShardKeyT
 
 // GetShardKeyType is that of a Mapping, for the column that is the shard key of table.
 func (c *Column) GetShardKeyType(table *schema.Schema) string {
-	if c.BaseOID == pgtype.BPCharOID {
+	cellType := table.Columns()[table.ShardKeyColumn()].Type
+	switch c.BaseOID {
+	case pgtype.BPCharOID:
 		return "bpchar"
+	case pgtype.CIDROID, pgtype.MacaddrOID, pgtype.Macaddr8OID:
+		return c.BaseType
+	case pgtype.NumericOID:
+		if cellType == schema.String {
+			return fmt.Sprintf("numeric(1000, %d)", c.GetScale()) // A migration can raise the precision.
+		}
 	}
-	cellType := table.Definition().Columns[table.ShardKeyColumn()].Type
 	return keyColumn{cellCodec: cellCodec{Column: c, cellType: cellType}}.getParameterType()
 }
 
