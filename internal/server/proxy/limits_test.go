@@ -97,7 +97,7 @@ func TestStatementIsPreparedWhileTheCallerHoldsEveryConnection(t *testing.T) {
 	holder, other := f.connect(), f.connect()
 	f.exec(holder, "BEGIN")
 	must(other.Prepare(f.ctx, "one", "SELECT 1"))
-	f.waitForBusyCount(1)
+	must(other.Prepare(f.ctx, "two", "SELECT 2"))
 	f.exec(holder, "COMMIT")
 	f.exec(other, "one")
 }

@@ -57,8 +57,9 @@ type Pool[C Connection] struct {
 	slotCount int
 	lastID    uint64
 	// idle is in the order of release.
-	idle    []*Slot[C]
-	waiters []*Waiter[C]
+	idle     []*Slot[C]
+	waiters  []*Waiter[C]
+	overflow overflowSlot[C]
 }
 
 // New returns an empty Pool.
@@ -72,11 +73,14 @@ func (p *Pool[C]) Acquire(key Key, preferredID uint64, waiter *Waiter[C]) (*Slot
 	if index := p.chooseIdle(key, preferredID); index >= 0 {
 		return p.takeIdle(index), nil
 	}
-	for p.slotCount >= p.options.Size && len(p.idle) > 0 {
+	if p.slotCount >= p.options.Size && len(p.idle) > 0 {
 		p.retire(p.takeIdle(0))
 	}
 	if p.slotCount < p.options.Size {
 		return p.createSlot(key), nil
+	}
+	if waiter.MayOverflow && p.overflow.take(key) != nil {
+		return p.overflow.slot, nil
 	}
 	if len(p.waiters) >= p.options.MaxWaiterCount {
 		return nil, ErrQueueFull
@@ -118,8 +122,8 @@ func (p *Pool[C]) Release(slot *Slot[C], isReserved bool) {
 		return
 	}
 	slot.IsNew = false
-	if p.slotCount > p.options.Size {
-		p.retire(slot)
+	if slot == p.overflow.slot {
+		p.releaseOverflow()
 		return
 	}
 	if len(p.waiters) == 0 {
@@ -152,10 +156,14 @@ func (p *Pool[C]) Remove(slot *Slot[C]) {
 	if slot.isRemoved {
 		return
 	}
+	slot.isRemoved = true
+	if slot == p.overflow.slot {
+		p.overflow = overflowSlot[C]{}
+		return
+	}
 	if slot.isIdle {
 		p.takeIdle(slices.Index(p.idle, slot))
 	}
-	slot.isRemoved = true
 	p.slotCount--
 	p.grantFreeSlots()
 }
@@ -175,6 +183,7 @@ func (p *Pool[C]) AcquireSpare(key Key) *Slot[C] {
 func (p *Pool[C]) Sweep() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.overflow.retireIfIdle()
 	for _, slot := range p.idle {
 		slot.idleSweepCount++
 		slot.isReserved = slot.isReserved && slot.idleSweepCount < reservationSweepCount
@@ -220,7 +229,7 @@ func (p *Pool[C]) grant(index int, slot *Slot[C]) {
 	p.waiters = slices.Delete(p.waiters, index, index+1)
 }
 
-// SetSize changes Options.Size. A pool that is too large shrinks as its slots are released.
+// SetSize sets Options.Size, if that was not known at first.
 func (p *Pool[C]) SetSize(size int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -6,8 +6,6 @@ import (
 	"time"
 )
 
-const overflowDelay = 50 * time.Millisecond
-
 // The errors of Acquire and Wait.
 var (
 	ErrQueueFull = errors.New("the wait queue is full")
@@ -17,8 +15,7 @@ var (
 
 // Waiter is a session's entry in the queue. It is reused, so that a wait allocates nothing.
 type Waiter[C Connection] struct {
-	// MayOverflow lets a request that cannot begin a transaction have one slot beyond Size after overflowDelay.
-	// A program such as pgbench prepares statements synchronously, while its other sessions hold every slot.
+	// MayOverflow marks a request that cannot begin a transaction. See overflowSlot.
 	MayOverflow bool
 
 	key Key
@@ -54,14 +51,6 @@ func (p *Pool[C]) Wait(waiter *Waiter[C]) (*Slot[C], error) {
 		return slot, nil
 	}
 	return nil, ErrTimeout
-}
-
-func (p *Pool[C]) grantOverflow(waiter *Waiter[C]) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if index := slices.Index(p.waiters, waiter); index >= 0 && p.slotCount <= p.options.Size {
-		p.grant(index, p.createSlot(waiter.key))
-	}
 }
 
 // Cancel ends the Wait of a waiter, if it is in the queue.
