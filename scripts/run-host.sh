@@ -17,7 +17,7 @@ mkdir -p "$output_directory"
 
 names_by_pid=""
 trap 'kill $(jobs -p) 2>/dev/null; wait' EXIT
-for role in source controller shard search splitter gateway; do
+for role in source controller shard search splitter gateway proxy; do
 	if grep -qE "name: $host-$role\$" "$config"; then
 		"$executable" node --config "$config" --name "$host-$role" 2>>"$output_directory/$host-$role.log" &
 		names_by_pid+="$! $role "

@@ -66,8 +66,8 @@ func (n *node) drainProxy() {
 // mayHaveHandedOff answers from the controller's last known state. An abort removes the source's fence.
 func (n *node) mayHaveHandedOff() bool {
 	state, _ := n.controller.GetState()
-	operation := state.Split.GetOperation()
-	if !state.Split.IsStarted || operation != nil && operation.Kind == lifecycle.KindAbort {
+	operation := state.GetOperation()
+	if !state.IsStarted || operation != nil && operation.Kind == lifecycle.KindAbort {
 		return false
 	}
 	for _, epoch := range state.Epochs {

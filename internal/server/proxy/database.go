@@ -32,8 +32,8 @@ type database struct {
 	limits  config.Proxy
 	pool    *pool.Pool[*serverConnection]
 	metrics *counters
-	// hasSequenceReaders means that a client has called currval or lastval.
-	hasSequenceReaders atomic.Bool
+	// lastSequenceRead is when a session was last pinned for currval or lastval.
+	lastSequenceRead atomic.Pointer[time.Time]
 
 	mutex       sync.Mutex
 	connections map[*serverConnection]bool

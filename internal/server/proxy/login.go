@@ -77,7 +77,7 @@ func (p *Proxy) serveClient(accepted net.Conn, isExcess bool) {
 	}
 	_ = accepted.SetDeadline(time.Now().Add(timeout)) // It fails only on a closed connection.
 	connection, startup, err := pgwire.AcceptStartup(accepted, p.authenticator.clientTLS)
-	defer connection.Close()
+	defer func() { _ = connection.Close() }()
 	var opened *session
 	switch {
 	case err != nil:

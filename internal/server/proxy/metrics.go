@@ -54,7 +54,8 @@ func (p *Proxy) listSessions() []*session {
 func (p *Proxy) countPinnedSessions() (count int) {
 	for _, session := range p.listSessions() {
 		session.mutex.Lock()
-		if session.server != nil && (session.state.isPinned || session.state.isPinnedForLife) {
+		state := &session.state
+		if session.server != nil && (state.isPinned || state.isPinnedForLife || state.sequences.isPinned) {
 			count++
 		}
 		session.mutex.Unlock()

@@ -6,22 +6,23 @@ import (
 	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 )
 
-// sequenceHoldTime is how long a session that has written keeps its server connection for a currval or lastval.
-const sequenceHoldTime = time.Second
+// For sequenceReaderMemory after a session has asked for a value from an earlier transaction, each other session
+// keeps its server connection for sequenceHoldTime after its first write.
+const sequenceHoldTime, sequenceReaderMemory = 250 * time.Millisecond, time.Minute
 
 // sequenceState tracks the values of currval and lastval, which any write can set and nothing can replay.
 //
 // Pinning every writer would end the pooling. So a writer's connection is only reserved while the pool can grow, and
-// a session is pinned once it asks for a value from an earlier transaction. From then on the database's other writers
-// also hold their connections for sequenceHoldTime. A value that is lost all the same gives TS005.
+// a session is pinned once it asks for a value from an earlier transaction. The hold covers the time until then in
+// an exhausted pool. A value that is lost all the same gives TS005.
 type sequenceState struct {
 	// mayExist applies to the session's last server connection, and mayBeLost to an earlier one.
 	mayExist, mayBeLost bool
 	// mayBeSet and isRead apply to the current transaction.
 	mayBeSet, isRead bool
-	// holdEnd is when holdTimer releases the connection.
-	holdEnd   time.Time
-	holdTimer *time.Timer
+	isPinned         bool
+	// holdEnd is zero until the session's only hold.
+	holdEnd time.Time
 }
 
 func (s *session) recordSequenceUse(flags sqltext.Flags) {
@@ -31,9 +32,9 @@ func (s *session) recordSequenceUse(flags sqltext.Flags) {
 		return
 	}
 	state.isRead = true
-	if !state.mayBeSet {
-		s.proxy.database.hasSequenceReaders.Store(true)
-		s.state.pinForLife()
+	if !state.mayBeSet && !state.isPinned {
+		state.isPinned = true
+		s.proxy.database.lastSequenceRead.Store(new(time.Now()))
 	}
 }
 
@@ -44,16 +45,14 @@ func (s *session) keepsSequenceState() bool {
 	state := &s.state.sequences
 	mayBeSet := state.mayBeSet
 	state.mayExist, state.mayBeSet, state.isRead = state.mayExist || mayBeSet, false, false
-	if !s.proxy.database.hasSequenceReaders.Load() {
+	if state.isPinned || !state.holdEnd.IsZero() {
+		return state.isPinned || time.Now().Before(state.holdEnd)
+	}
+	lastRead := s.proxy.database.lastSequenceRead.Load()
+	if !mayBeSet || lastRead == nil || time.Since(*lastRead) > sequenceReaderMemory {
 		return false
 	}
-	if !mayBeSet {
-		return time.Now().Before(state.holdEnd)
-	}
 	state.holdEnd = time.Now().Add(sequenceHoldTime)
-	if state.holdTimer == nil {
-		state.holdTimer = time.AfterFunc(sequenceHoldTime, s.recheckIdle)
-	}
-	state.holdTimer.Reset(sequenceHoldTime)
+	time.AfterFunc(sequenceHoldTime, s.recheckIdle)
 	return true
 }

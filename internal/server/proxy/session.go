@@ -81,6 +81,9 @@ func (s *session) run() {
 	if s.failure == nil && s.server != nil && !s.server.requests.hasClientRequest() {
 		s.awaitProbe()
 	}
+	// The next reset discards these values, so the connection need not be closed for them.
+	s.state.sequences = sequenceState{}
+	s.releaseIfIdle()
 	s.fail(err)
 	for s.isReplying {
 		s.changed.Wait()

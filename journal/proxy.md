@@ -1,0 +1,112 @@
+# The proxy as a pooler
+
+An application must be able to change its connection URL and nothing else. That rules out PgBouncer's contract, in which
+session state is the application's problem, and it asks for PgBouncer's cost per transaction. This entry covers the pooler.
+The last section is how routing fits on it. Figures are from a machine with a load average of 40 to 60 on 32 cores, so
+they show only rough ratios.
+
+## Layout
+
+| Package | Job | I/O |
+|---|---|---|
+| `pgwire` | Frames, startup, and the socket | Only `Socket` and the login's reads |
+| `sqltext` | A text's classification, its cache, and the effects of routines | None |
+| `pool` | Slots by key, and the queue | None |
+| `scram` | Both sides of SCRAM | None |
+| `upstream` | A login to the primary as a client's role, and cancel | Yes |
+| `source` | The proxy's own queries: ownership, roles, routines | Yes |
+| `proxy` | `frontend.go` and `extended.go` take the client's messages, `backend.go` the server's; `admission.go` decides whether a statement runs, and `assignment.go` on which connection | Yes |
+
+## Goroutines and system calls
+
+| Option | Verdict |
+|---|---|
+| One goroutine per session that writes a request and then reads the reply | Deadlocks on a pipeline that fills both socket buffers, and misses notifications |
+| An epoll loop per core | Fewest wake-ups, but TLS, logins and every wait become state machines. Not built |
+| A reader per client and per server connection, each writing to the other socket | Chosen. No channel is on the path, and blocking writes are the backpressure |
+
+`net.Conn.Read` tries a read before it waits, which costs two failed reads per transaction. `Socket.ReadLoop` stays inside
+one `RawConn.Read`, and waits at once after a short read that ends with `Query`, `Sync` or `ReadyForQuery`. Reads and
+writes are raw system calls. I built these together, and did not measure them apart.
+
+| `scripts/compare-proxy.sh`, 32 clients, one core for the pooler, one run of 2 s | PgBouncer 1.18 | Proxy |
+|---|---|---|
+| CPU µs per transaction: simple; extended; prepared | 24.2; 24.5; none | 27.8; 24.2; 26.8 |
+| Median latency in µs with one client, simple (direct: 116) | 194 | 156 |
+
+In a profile on two cores, system calls take 62%, mostly the writes to loopback, the scheduler's futexes 13%, and
+classifying a new literal text 6% (0.5 µs in a benchmark, two allocations). 10,000 idle clients without TLS took 211 MB of RSS.
+
+## Session state
+
+| Option | Verdict |
+|---|---|
+| Interpret `SET` in the proxy | Needs PostgreSQL's rules for savepoints, `LOCAL`, errors and units, and misses functions |
+| Ask the server after every transaction | `pg_settings` and `pg_locks` cost many times a point read |
+| `DISCARD ALL` at each change of hands | Drops the prepared statements, and loses the owner's state |
+| Ask after a transaction that *may* have changed state (the probe), and reset at every change of hands | Chosen |
+
+The two halves fail differently. The lexical analysis can only lose state, and the reset needs no analysis, so nothing can
+leak. A session prefers its last connection, so 32 busy clients caused one reset in 78,000 transactions. With more active
+clients than connections nearly every transaction has one, of ten small commands: the server pays for that guarantee.
+
+The reset is `BEGIN` to `COMMIT` in the extended protocol, without `Sync`. Inside the client's transaction a rollback would
+bring the last owner's state back. As a simple `Query` it would cost a packet, and the client's statement would run after a
+failed `SET ROLE`.
+
+Custom settings are in no catalog, so the probe needs their names. They come from the statement, its parameters and the
+source of the routines that it can reach. Startup parameters are part of the pool's key instead, which makes `RESET` exact.
+
+## Prepared statements
+
+Connections share a statement by its text, parameter types and settings. Preparing it again after DDL can change its
+result, which the client would decode by the old types. So a repeated `Parse` has the original parameter types, and its
+description is compared before the statement runs. That is one extra round trip per statement and connection.
+
+## Logins
+
+Relaying a client's SCRAM exchange opens one connection and no more, because the `ClientKey` can be recovered only with the
+verifier. So the proxy reads the verifier at each login, and then logs in with the recovered key. Asking the server first,
+without a password, shows what `pg_hba.conf` requires.
+
+## No stale answers before routing
+
+| Option | Verdict |
+|---|---|
+| Poll the ownership | A handoff takes milliseconds, so any interval gives stale reads |
+| Hold a lock that a handoff needs | A paused proxy blocks the cutover |
+| A check inside the client's transaction | Takes a snapshot before `SET TRANSACTION`, breaks `VACUUM`, and needs a function that exists only during a split |
+| One read on the proxy's own connection that starts after the statement has arrived, shared by all that wait | Chosen |
+
+The argument is above `OwnershipGuard`. It makes a *message* current as of its arrival, so a procedure that runs across a
+cutover reads the total table as it lags. Until the fence exists, a lease of 100 ms replaces the read, and the first handoff
+waits that long. Deciding which statements reach the table needs a catalog that is certainly current, so all are refused.
+
+## Wrong guesses
+
+A seeded test sends random batches to a server and to the proxy, with another client taking the only connection in between.
+It found the first two.
+
+- A duplicate `Parse` raised `42P05` in the proxy. The server reports a failed transaction or a syntax error first.
+- Applying a `Parse` or `Close` when it is sent, and reversing it on an error, is wrong if a later batch has relied on it.
+  Such a batch now waits for the outcome.
+- A fast client's next query arrived while the reply's write was returning. It kept its connection and skipped the probe.
+- A `lastval` failed with two sequential clients, because the second took the first's idle connection. Hence reservations.
+  Holding every writer's connection for a second instead would have let one call starve a saturated pool.
+- Reading every string of a function as SQL pinned the callers of `RAISE 'Set ...'` and of `'UPDATE t' || ' SET '`.
+- pgbench prepares synchronously, so with more clients than connections it waits for itself. An overflow connection that
+  closed after each use gave 47 transactions/s in the first 4 s, and one that stays gave 3,400.
+
+## Where routing goes
+
+| Need | Today's mechanism | What to add |
+|---|---|---|
+| Several databases | `database` is one server's database with its pool, keyed by role. `acquireSlot` takes one, and a `serverConnection` knows its own | One per shard database, and `lastSlotID` per database. `upstream.Login` works on each server that has the same verifier or password |
+| A plan per statement | `sqltext.Cache` returns an immutable `Statement` for each `Query` and `Parse`, and a `Bind` finds it by name, with `FindBindParameter` for its values | The parser's plan as a field, counted in `getSize`. A text is stored at its second use, so literal SQL needs a key without its constants |
+| The decision | `admitStatement` is the only way to a server for a `Query` or `Bind`, and can refuse | The choice of the database. `handleParse` acquires a connection too: let it describe on the source, since `resolveStatement` prepares wherever the `Bind` goes |
+| Delayed `BEGIN` and `SET` | `sendReset` replays settings as hidden requests. `writeToClient` answers while no connection is held | A list of the transaction's statements so far, sent with origin `forClient` after the reset. A `SET` must still run somewhere at once, to fail in time |
+| A side check in the same round trip | A request with origin `forClient` shows only its error, and the server then skips the client's batch. `refusal` replaces an error | `appendCall` of the check before the `Bind`. Before a simple `Query` it needs a hidden `Sync` if it fails, since the server then skips the `Query` |
+| Holding and resending | `runUnlocked` waits with the session's messages unread, and `isCancelPending` ends a wait. `skipUntilSync` reverses a failed batch's changes. Replies collect in `serverConnection.replies` | A bounded copy of the batch's frames, kept until a reply is forwarded, and passed to `handleFrame` again |
+
+`OwnershipGuard`'s refusal and `fence.LeaseDuration` go when the side check exists. `source.batcher` is also R26's wait:
+one catch-up for all the reads that began before it.
