@@ -1,11 +1,11 @@
 # An abort or a dropped column fails a valid `If-Match`
 
 - **Found by:** models that tested the row API on PostgreSQL.
-- **Verdict:** Open, with no attempt in code. The write is refused unapplied, and succeeds after a new read.
+- **Verdict:** Fixed by [an ETag with two parts](../opaque-etags.md), which is the third option below.
 - **Symptom:** `If-Match` gets 412 for a row that nobody has written since its read.
 - **Cause:** `abort` drops `row_version`, so each row falls back to the hash of its contents. That hash covers every
   column, so `DROP COLUMN` changes it too.
-- **Tests:** `TestKnownBugAbortFailsAValidCondition`, `TestKnownBugDroppedColumnChangesAContentVersion`.
+- **Tests:** `TestETagOnPostgreSQLMatchesUntilItsRowIsWritten`.
 - **Options**, by reasoning:
   - Keep `row_version`. An ETag does not expire, so the table would stay for good, and `abort` promises to remove it. Its
     epochs can also exceed the next split's, so a copied row would win over a newer write.

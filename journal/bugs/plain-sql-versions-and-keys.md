@@ -5,8 +5,8 @@
 
 ## Versions
 
-The API said that any two versions can be compared. On the write side, a row from plain SQL has a hash instead:
-`TestKnownBugPlainSQLVersionsAreUnordered`. An ordered version has to be assigned at one of four times.
+The API said that any two versions can be compared. On the write side, a row from plain SQL had a hash instead, and now has
+[an opaque ETag](../opaque-etags.md). An ordered version has to be assigned at one of four times.
 
 | When | Why not |
 |---|---|

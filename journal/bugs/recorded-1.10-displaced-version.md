@@ -1,7 +1,8 @@
 # A row API write had another version in the sinks
 
 - **Found by:** a model that listed the open faults in the journal.
-- **Verdict:** Fixed within a budget of positions; open beyond it.
+- **Verdict:** Fixed within a budget of positions. Beyond it the positions still differ, and
+  [a write no longer shows its own](../opaque-etags.md).
 - **Trigger:** The write commits after a plain SQL transaction of thousands of rows is in the WAL, and before that is
   visible.
 - **Symptom:** The sinks have the right value under a higher version. By reading, `If-Match` with the returned version
@@ -23,7 +24,7 @@
 - **Cost:** While a transaction is open across markers, one more row update per marker, and one read of `pg_locks` per
   MiB of WAL. Spending the whole refill would use up a log in 4 years. A server start uses 2^35 more positions.
 - **Left:** The bucket runs low under one writer that stays open for minutes beside a busy row API:
-  `TestKnownBugWriteHasAnotherVersionWithoutPositionBudget`. No marker can leave room for rows that are written after it,
+  `TestWriteWithoutPositionBudgetFollowsALargeCommitInTheLog`. No marker can leave room for rows that are written after it,
   so over 2,048 of those that commit while the write stalls before its own commit also displace it.
 - **Failed attempt:** A marker of the row API took the table's `SHARE` lock, so that no plain SQL change could be open at the
   marker or commit before it. Beside one open transaction that had inserted another row, a write that took 3 ms then failed

@@ -1,6 +1,6 @@
 # An unrouted statement that spans shards after a partial cutover
 
-- **Verdict:** Fixed for writes, except by an id that two shards share.
+- **Verdict:** Fixed for writes. [Routing every write](../routed-fence.md) has since replaced the fix below, and its tests.
   No trigger fires for a read, so one without `check_key` can still see the stream's lag.
 - **Found by:** a model that reviewed the code.
 - **Symptom:** The statement succeeded on the source, and missed a row that matched only on a moved shard.
