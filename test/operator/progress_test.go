@@ -181,7 +181,7 @@ func TestProgressOfUnevenRowsAPausedCopyAndARebuild(t *testing.T) {
 	})
 }
 
-func TestCopiedRowsCountOnceAfterAnOutageOfTheShards(t *testing.T) {
+func TestCopiedRowsCountOnceIfAShardNeedsASecondScan(t *testing.T) {
 	const rowCount = 20000
 	s := startSmallSession(t, 1, false)
 	rows := []byte("shipment_id,account_id\n")
@@ -192,14 +192,12 @@ func TestCopiedRowsCountOnceAfterAnOutageOfTheShards(t *testing.T) {
 	s.requireNoError(os.WriteFile(path, rows, 0o600))
 	s.runCommands("import "+path, "throttle --rows-per-second 2000", "start")
 	s.waitUntil("the copy has begun", func() bool { return s.getStatus().Copy.CopiedRowCount > 0 })
-	restart := s.killRole(config.RoleShard)
-	s.runCommands("throttle --rows-per-second 0")
-	s.waitUntil("only the index is complete", func() bool {
+	s.runCommands("pause shard/0", "throttle --rows-per-second 0")
+	s.waitUntil("the index is complete", func() bool {
 		sinks := s.getStatus().Sinks
 		return sinks[len(sinks)-1].IsComplete
 	})
-	restart()
-	s.runCommands("wait --until ready")
+	s.runCommands("resume shard/0", "wait --until ready")
 	s.waitUntil("the count is that of the table", func() bool { return s.getStatus().Copy.CopiedRowCount == rowCount })
 }
 

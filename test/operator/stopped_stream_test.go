@@ -41,8 +41,11 @@ func TestHandoffNeedsTheSlotOfTheNewWriteSide(t *testing.T) {
 		unblock := step.newOwner.dropSlotAndBlockCreation()
 		s.run(1, "", step.command)
 		s.waitUntil("status and a search show a lag", func() bool {
-			return s.getStatus().MaxLagSeconds > 3 && s.getSearchLag(connection) > 3*time.Second
+			return s.getStatus().MaxLagSeconds > 6 && s.getSearchLag(connection) > 6*time.Second
 		})
+		if step.command == "cutover" {
+			s.run(1, "", "wait --until ready --timeout 2s")
+		}
 		unblock()
 		s.runCommands("wait --until ready", step.command)
 	}

@@ -1,7 +1,6 @@
 package splitter
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,9 +56,11 @@ func (readers readerSet) checkStream(log, sinkLog change.LogID) error {
 		return errors.New("its reader has no such sink")
 	}
 	sink := &reader.Sinks[index]
-	switch problem := cmp.Or(reader.LastError, sink.LastError); {
-	case problem != "":
-		return errors.New(problem)
+	switch {
+	case reader.LastError != "" && !reader.IsSpoolError:
+		return errors.New(reader.LastError)
+	case sink.LastError != "":
+		return errors.New(sink.LastError)
 	case sink.IsPaused:
 		return fmt.Errorf("%s is paused: resume it first", sink.Name)
 	case !sink.IsConnected:
@@ -81,4 +82,16 @@ func (s *Service) waitForReverseStreams(ctx context.Context, shards []int, toSha
 			return err
 		}
 	}
+}
+
+// waitUntilShardLogsAreRead returns once every shard's log feeds the total table, as a cutover requires. The log of a
+// shard that is not cut over has no changes, so the sinks can be caught up without it.
+func (s *Service) waitUntilShardLogsAreRead(ctx context.Context) error {
+	shards := change.ListShards(s.Cluster.Shards, 0, 1)
+	for s.waitForReverseStreams(ctx, shards, true) != nil {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
 }

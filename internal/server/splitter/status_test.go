@@ -38,3 +38,21 @@ func TestShardWithMostRowsIsSkewedAtAnyShardCount(t *testing.T) {
 		t.Error("the only shard counts as skewed")
 	}
 }
+
+func TestOnlyARunningReverseStreamPassesTheCheck(t *testing.T) {
+	connected := []stream.SinkStatus{{Name: "total", IsConnected: true}}
+	for name, test := range map[string]struct {
+		reader    *stream.Status
+		isRunning bool
+	}{
+		"healthy":     {&stream.Status{Sinks: connected}, true},
+		"full spool":  {&stream.Status{Sinks: connected, LastError: "disk full", IsSpoolError: true}, true},
+		"no reader":   {nil, false},
+		"failing log": {&stream.Status{Sinks: connected, LastError: "the log has not answered"}, false},
+		"connecting":  {&stream.Status{Sinks: []stream.SinkStatus{{Name: "total"}}}, false},
+	} {
+		if err := (readerSet{0: test.reader}).checkReverseStreams([]int{0}, true); (err == nil) != test.isRunning {
+			t.Errorf("%s: the error is %v, expected isRunning=%t", name, err, test.isRunning)
+		}
+	}
+}

@@ -49,6 +49,9 @@ func (s *Service) waitUntilReady(ctx context.Context, principal string) error {
 		if err == nil {
 			err = s.waitUntilCaughtUp(ctx)
 		}
+		if err == nil {
+			err = s.waitUntilShardLogsAreRead(ctx)
+		}
 		if err != nil {
 			return err
 		}

@@ -18,8 +18,10 @@ type Status struct {
 	// TailedCount is the number of records read from the log.
 	TailedCount uint64 `json:"tailed_count"`
 	// LastError is the current failure of the log or the spool, if any.
-	LastError string       `json:"last_error,omitempty"`
-	Sinks     []SinkStatus `json:"sinks"`
+	LastError string `json:"last_error,omitempty"`
+	// IsSpoolError means that LastError is that of the spool, without which the streams continue.
+	IsSpoolError bool         `json:"is_spool_error,omitempty"`
+	Sinks        []SinkStatus `json:"sinks"`
 }
 
 // SinkStatus is one sink's progress in one log.
@@ -52,6 +54,7 @@ func (r *Reader) GetStatus() Status {
 	status.Head, status.MemoryBytes, status.TailedCount = r.head, r.memoryBytes, r.tailedCount
 	now := time.Now()
 	status.LastError = cmp.Or(r.lastError, r.describeSilence(now), r.spoolError)
+	status.IsSpoolError = r.spoolError != "" && status.LastError == r.spoolError
 	unreadAge, isUnreadInherited := r.measureUnreadAge(now)
 	for i, f := range r.followers {
 		status.Sinks[i] = SinkStatus{
