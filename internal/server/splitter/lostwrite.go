@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/split/rangejob"
 	"github.com/tablesplit/tablesplit/internal/split/stream"
@@ -142,11 +141,12 @@ func addLostWrites(status *admin.Status, o *observation) {
 // saveBeforeRebuild precedes the rebuild of targets, which empties those that are shards.
 func (s *Service) saveBeforeRebuild(ctx context.Context, targets []change.Target, pacer *rangejob.Pacer) error {
 	for i := range targets {
-		if target := &targets[i]; target.Log != change.NoLog && target.Log != change.TotalLog {
-			if err := verify.SaveBeforeDiscard(ctx, s.Topology, target, pacer); err != nil {
-				return failure.New(failure.Refused,
-					"%s has been a write side, and the rows that only it has could not be saved: %v", target.Name, err)
-			}
+		target := &targets[i]
+		if target.Log == change.NoLog || target.Log == change.TotalLog {
+			continue
+		}
+		if err := verify.SaveBeforeDiscard(ctx, s.Topology, target, pacer); err != nil {
+			return fmt.Errorf("%s has been a write side, and the rows that only it has could not be saved: %w", target.Name, err)
 		}
 	}
 	return nil
