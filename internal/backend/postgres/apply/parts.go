@@ -3,6 +3,7 @@ package apply
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -45,6 +46,10 @@ func (r *replayModes) setMode(log change.LogID, transaction uint64, mode writeMo
 
 // ApplyParts implements change.AtomicSink. It writes each part as it arrives, in one open transaction.
 func (k *Sink) ApplyParts(ctx context.Context, part *change.Batch, readNextPart func() error) (change.BatchResult, error) {
+	if err := k.partPermits.Acquire(ctx, 1); err != nil {
+		return change.BatchResult{}, fmt.Errorf("wait for the large transactions of other logs: %w", err)
+	}
+	defer k.partPermits.Release(1)
 	start, transaction := part.After, part.Records[0].Transaction
 	mode := k.replays.getMode(part.Log, transaction)
 	for {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
@@ -20,6 +22,8 @@ type Sink struct {
 	loader     *tableLoader
 	orphans    orphanSweep
 	replays    replayModes
+	// partPermits leaves half of the pool to the other logs and the handoffs, however many logs have large transactions.
+	partPermits *semaphore.Weighted
 }
 
 // NewSink returns the sink of store, and starts to retry its held rows. In a shard, ensureSlot ends the first load, and
@@ -27,6 +31,7 @@ type Sink struct {
 func NewSink(store *meta.Store, ensureSlot func(context.Context) error, shardLoads *LoaderSet) *Sink {
 	k := &Sink{store: store, HeldRows: newHeldRowTable(store), LostWrites: &lostWriteTable{store: store}}
 	k.loader = &tableLoader{store: store, ensureSlot: ensureSlot, siblings: shardLoads, chunkPermit: make(chan struct{}, 1)}
+	k.partPermits = semaphore.NewWeighted(max(1, int64(store.Pools.Sink.Config().MaxConns)/2))
 	if shardLoads != nil {
 		shardLoads.loaders[store.Options.Log].Store(k.loader)
 	}
