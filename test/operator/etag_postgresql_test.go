@@ -54,7 +54,8 @@ func TestPostgreSQLShowsOnlyVersionsThatAreOrdered(t *testing.T) {
 				for _, version := range s.readVersions(connection, from, id) {
 					isOrdered := id != copiedID && from != owner
 					if version.IsOrdered() != isOrdered || isOrdered && !previous.Less(version) {
-						t.Errorf("%s shows %s for row %d after %s, expected IsOrdered = %t", from, version, id, previous, isOrdered)
+						t.Errorf("%s shows %s for row %d after %s, expected IsOrdered = %t",
+							from, version, id, previous, isOrdered)
 					}
 					if version.IsOrdered() {
 						lastVersions[id] = version
@@ -76,7 +77,8 @@ func TestPostgreSQLShowsOnlyVersionsThatAreOrdered(t *testing.T) {
 	hitETag := fmt.Sprintf("%q", result.Hits[0]["etag"])
 	status, etag, body := s.patchIfMatch(copiedID, hitETag)
 	if status != http.StatusOK || body != `{"etag":`+etag+"}" {
-		t.Errorf("PATCH with the hit's ETag returned %d, ETag %s and body %s, expected 200 and only that ETag", status, etag, body)
+		t.Errorf("PATCH with the hit's ETag returned %d, ETag %s and body %s, expected 200 and only that ETag",
+			status, etag, body)
 	}
 	if status, _, _ := s.patchIfMatch(copiedID, hitETag); status != http.StatusPreconditionFailed {
 		t.Errorf("PATCH with an outdated ETag returned %d, expected 412", status)
@@ -85,9 +87,12 @@ func TestPostgreSQLShowsOnlyVersionsThatAreOrdered(t *testing.T) {
 
 func (s *session) patchIfMatch(id int, condition string) (status int, etag, body string) {
 	url := fmt.Sprintf("%s/v1/rows/%d/%[2]d", s.getGatewayURL(), id)
-	request := must(http.NewRequestWithContext(s.Context(), http.MethodPatch, url, strings.NewReader(`{"status": "patched"}`)))
-	request.Header = http.Header{"Authorization": {"Bearer " + must(s.cluster.Config.ReadAdminToken())}, "If-Match": {condition}}
-	response := must(http.DefaultClient.Do(request))
+	patch := strings.NewReader(`{"status": "patched"}`)
+	request := must(http.NewRequestWithContext(s.Context(), http.MethodPatch, url, patch))
+	request.Header.Set("Authorization", "Bearer "+must(s.cluster.Config.ReadAdminToken()))
+	request.Header.Set("If-Match", condition)
+	response, err := http.DefaultClient.Do(request)
+	s.requireNoError(err)
 	defer response.Body.Close()
 	return response.StatusCode, response.Header.Get("ETag"), strings.TrimSpace(string(must(io.ReadAll(response.Body))))
 }
@@ -118,13 +123,15 @@ func TestETagOnPostgreSQLMatchesUntilItsRowIsWritten(t *testing.T) {
 		for _, id := range []int{written, changedWritten} {
 			etags[id] = put(id)
 		}
-		source.runSQL(fmt.Sprintf("UPDATE shipments SET status = 'changed' WHERE shipment_id IN (%d, %d)", changedPlain, changedWritten))
+		source.runSQL(fmt.Sprintf("UPDATE shipments SET status = 'changed' WHERE shipment_id IN (%d, %d)",
+			changedPlain, changedWritten))
 		s.runCommands(commandLines...)
 		for id, etag := range etags {
 			_, err := connection.Update(t.Context(), newShipmentKey(id), client.IfVersion(etag))
 			isChanged := id == changedPlain || id == changedWritten
 			if isChanged != errors.Is(err, client.ErrPreconditionFailed) || !isChanged && err != nil {
-				t.Errorf("after %q, the update of row %d returned error %v, expected a failed condition = %t", commandLines, id, err, isChanged)
+				t.Errorf("after %q, the update of row %d returned error %v, expected a failed condition = %t",
+					commandLines, id, err, isChanged)
 			}
 		}
 		if repeated := put(written); repeated != etags[written] {

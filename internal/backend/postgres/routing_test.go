@@ -76,7 +76,8 @@ func TestEveryWriteMustBeRoutedAfterAPartialCutover(t *testing.T) {
 	for _, level := range isolationLevels {
 		setLevel := "SET TRANSACTION ISOLATION LEVEL " + level + "; "
 		s.exec(connection, setLevel+s.route(buildUpdate(1, level)))
-		s.assertSQLState(connection, setLevel+buildUpdate(1, "the route ends with its transaction"), pgroute.CodeUnrouted)
+		// The route has ended with its transaction.
+		s.assertSQLState(connection, setLevel+buildUpdate(1, level), pgroute.CodeUnrouted)
 	}
 }
 
@@ -146,12 +147,14 @@ func TestSourceThatOwnsEveryShardRunsNoRowTrigger(t *testing.T) {
 }
 
 // revision1Triggers gives the table events the triggers that only script revision 1 has.
-const revision1Triggers = `CREATE FUNCTION META.begin_statement() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+const revision1Triggers = `CREATE FUNCTION META.begin_statement() RETURNS trigger LANGUAGE plpgsql
+		AS 'BEGIN RETURN NULL; END';
 	CREATE TRIGGER tablesplit_begin BEFORE INSERT OR UPDATE OR DELETE ON events EXECUTE FUNCTION META.begin_statement();
 	DO $$DECLARE target regclass; BEGIN
 		FOR target IN SELECT relation FROM META.list_relations() LOOP
 			EXECUTE format('CREATE OR REPLACE TRIGGER tablesplit_statement AFTER INSERT OR UPDATE OR DELETE ON %1$s
-				EXECUTE FUNCTION META.check_statement(); ALTER TABLE %1$s ENABLE ALWAYS TRIGGER tablesplit_statement', target);
+				EXECUTE FUNCTION META.check_statement();
+				ALTER TABLE %1$s ENABLE ALWAYS TRIGGER tablesplit_statement', target);
 		END LOOP;
 	END$$;
 	SELECT META.fence_partitions();

@@ -7,7 +7,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
 
-// ContentPositionLimit is where the log of a PostgreSQL source starts. The versions below it are hashes of a row's contents.
+// ContentPositionLimit is where the log of a PostgreSQL source starts. The versions below it are hashes of rows.
 const ContentPositionLimit = 1 << 40
 
 // IsContentHash reports whether v, which a PostgreSQL table or one of its sinks has stored, is no log position.

@@ -55,8 +55,8 @@ BEGIN
   -- Above read committed the snapshot may predate a handoff. currtid2 returns the row's last committed version. A row
   -- lock would detect that too, but fails in a read-only transaction, and overlapping ones starve the update that
   -- aborts a fence.
-  SELECT min(shard) FILTER (WHERE NOT is_read_committed AND currtid2('{meta}.ownership', ctid) <> ctid) AS changed_shard,
-      bool_or(is_owner) AS owns_any, bool_and(is_owner) AS owns_all,
+  SELECT min(shard) FILTER (WHERE NOT is_read_committed AND currtid2('{meta}.ownership', ctid) <> ctid)
+        AS changed_shard, bool_or(is_owner) AS owns_any, bool_and(is_owner) AS owns_all,
       min(shard) FILTER (WHERE confirmed_incarnation <> (SELECT {meta}.get_incarnation())) AS unconfirmed_shard,
       min(shard) FILTER (WHERE fence <> 0 AND clock_timestamp() < fence_expires_at) AS fenced_shard,
       bool_or(fence <> 0) AS has_fence_record

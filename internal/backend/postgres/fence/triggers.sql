@@ -35,7 +35,7 @@ $body$;
 
 -- Checks a row that no statement trigger has covered: one that a routed transaction writes, one that may belong to
 -- another shard's table, or one without a statement trigger, as in a new partition or from a subscription.
--- tablesplit's own statements check the ownership themselves. Those of the user's triggers, which they may fire, do not.
+-- tablesplit's own statements check the ownership themselves. Those of the user's triggers that they fire do not.
 CREATE OR REPLACE FUNCTION {meta}.check_row() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
 DECLARE
   key_text text COLLATE "C";
@@ -75,7 +75,8 @@ $body$;
 CREATE OR REPLACE FUNCTION {meta}.is_fence_enabled() RETURNS boolean LANGUAGE sql STABLE AS $body$
   SELECT count(*) FILTER (WHERE link = 'root') = CASE WHEN {is_shard} THEN 4 ELSE 3 END AND bool_and(tgenabled = 'A')
   FROM {meta}.list_relations() JOIN pg_trigger ON tgrelid = relation
-  WHERE tgname IN ('tablesplit_statement', 'tablesplit_truncate', 'tablesplit_insert', 'tablesplit_update', 'tablesplit_row')
+  WHERE tgname IN ('tablesplit_statement', 'tablesplit_truncate', 'tablesplit_row',
+    'tablesplit_insert', 'tablesplit_update')
 $body$;
 
 -- A WHEN clause is prepared for each statement. These spare the copy, and each update, a call per row.

@@ -38,11 +38,12 @@ const (
 
 // tupleIDColumn identifies the write of the row named stored. Transaction ids are used again after commits were lost,
 // hence the incarnation.
-const tupleIDColumn = `hashtextextended(format('%s %s %s', stored.xmin, stored.tableoid, (SELECT {meta}.get_incarnation())), 0)`
+const tupleIDColumn = `hashtextextended(
+	format('%s %s %s', stored.xmin, stored.tableoid, (SELECT {meta}.get_incarnation())), 0)`
 
 // lastWriteColumns are scanned into LastWrite.ListFields. They need the row named stored, and its entry v.
-const lastWriteColumns = `v.key IS NOT NULL, ` + IsCurrentEntry + ` IS TRUE, coalesce(v.epoch, 0), coalesce(v.position, 0),
-	v.is_exact IS TRUE, ` + tupleIDColumn
+const lastWriteColumns = `v.key IS NOT NULL, ` + IsCurrentEntry + ` IS TRUE,
+	coalesce(v.epoch, 0), coalesce(v.position, 0), v.is_exact IS TRUE, ` + tupleIDColumn
 
 // LastWrite is what a table knows about the last write of a row.
 type LastWrite struct {

@@ -85,7 +85,8 @@ func (g *writeGroup) evaluateRow(request *request, epoch uint32) (change.Record,
 	value, isLive := g.values[string(request.Key)]
 	stored := change.Row{Value: value, Version: unmatchedVersion, Deleted: !isLive}
 	condition := change.ETag{Version: request.IfVersion, Validator: request.IfValidator}
-	if isLive && !condition.Version.IsZero() && g.live.Rows[string(request.Key)].Matches(condition, request.Key, value, epoch) {
+	lastWrite := g.live.Rows[string(request.Key)]
+	if isLive && !condition.Version.IsZero() && lastWrite.Matches(condition, request.Key, value, epoch) {
 		stored.Version = condition.Version
 	}
 	index, isRepeated := g.lastRecords[string(request.Key)]
