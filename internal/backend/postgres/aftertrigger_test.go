@@ -13,7 +13,8 @@ func TestAfterTriggerOfASinkStopsTheStreamOnlyIfItWritesTheTable(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newShipmentsSplit(t).start()
 			s.waitUntil(func() error {
-				_, err := handoff.Run(s.ctx, s.topology, handoff.Request{ToShards: true, Shards: []int{0}, RelaxConstraints: true})
+				request := handoff.Request{ToShards: true, Shards: []int{0}, RelaxConstraints: true}
+				_, err := handoff.Run(s.ctx, s.topology, request)
 				return err
 			})
 			s.exec(s.source, `CREATE TABLE change_log (operation text);
@@ -24,11 +25,13 @@ func TestAfterTriggerOfASinkStopsTheStreamOnlyIfItWritesTheTable(t *testing.T) {
 					END IF;
 					RETURN NULL;
 				END $$;
-				CREATE TRIGGER log_change AFTER INSERT OR UPDATE OR DELETE ON shipments FOR EACH ROW EXECUTE FUNCTION log_change();
+				CREATE TRIGGER log_change AFTER INSERT OR UPDATE OR DELETE ON shipments
+					FOR EACH ROW EXECUTE FUNCTION log_change();
 				ALTER TABLE shipments ENABLE ALWAYS TRIGGER log_change`)
 			s.exec(s.shards[0], "UPDATE shipments SET note = 'updated'")
 			s.waitUntilShardsEqualSource()
-			s.assertQuery(s.source, "SELECT count(*) FROM change_log", s.queryText(s.shards[0], "SELECT count(*) FROM shipments"))
+			s.assertQuery(s.source, "SELECT count(*) FROM change_log",
+				s.queryText(s.shards[0], "SELECT count(*) FROM shipments"))
 
 			s.exec(s.shards[0], "UPDATE shipments SET note = $1", fmt.Sprint(findShardKey(writtenShard, 0)))
 			s.waitForMessage(0, []string{"is not the write side", "ENABLE TRIGGER log_change"}[writtenShard])

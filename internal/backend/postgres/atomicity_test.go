@@ -56,8 +56,10 @@ func (s ledgerSplit) checkSums() (stop func()) {
 		readers.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 				var balance, credit int
-				if err := pool.QueryRow(s.ctx, query).Scan(&balance, &credit); err != nil || balance != 0 || credit != 0 {
-					s.Errorf("%s has the sums %d of balance and %d of credit, and error %v; expected 0", name, balance, credit, err)
+				err := pool.QueryRow(s.ctx, query).Scan(&balance, &credit)
+				if err != nil || balance != 0 || credit != 0 {
+					s.Errorf("%s has the sums %d of balance and %d of credit, and error %v; expected 0",
+						name, balance, credit, err)
 					return
 				}
 			}
@@ -180,19 +182,23 @@ func (s truncatedSource) Tail(ctx context.Context, after uint64, receive func(ch
 
 // The reader finds the later transaction's row when it looks up the body that the first update of parcel 1 kept.
 func TestTransactionIsWholeAlthoughItsTOASTValuesWereReplaced(t *testing.T) {
-	const summary = "SELECT array_agg(concat_ws(' ', id, status, md5(body)) ORDER BY id) FROM parcels WHERE account_id = 1"
+	const summary = `SELECT array_agg(concat_ws(' ', id, status, md5(body)) ORDER BY id)
+		FROM parcels WHERE account_id = 1`
 	for name, test := range map[string]struct {
 		first, later string
 		// isMerged means that the two transactions arrive as one.
 		isMerged bool
 	}{
-		"updated":     {first: "status = 'held'", later: "UPDATE parcels SET status = 'sent', body = build_body(0) WHERE id = 1"},
-		"new body":    {first: "status = 'held'", later: "UPDATE parcels SET body = build_body(0) WHERE id = 1"},
-		"deleted":     {first: "status = 'held'", later: "DELETE FROM parcels WHERE id = 1"},
-		"changed key": {first: "id = id + 100", later: "UPDATE parcels SET status = 'sent' WHERE id = 101", isMerged: true},
+		"updated": {first: "status = 'held'",
+			later: "UPDATE parcels SET status = 'sent', body = build_body(0) WHERE id = 1"},
+		"new body": {first: "status = 'held'", later: "UPDATE parcels SET body = build_body(0) WHERE id = 1"},
+		"deleted":  {first: "status = 'held'", later: "DELETE FROM parcels WHERE id = 1"},
+		"changed key": {first: "id = id + 100",
+			later: "UPDATE parcels SET status = 'sent' WHERE id = 101", isMerged: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newSplit(t, "parcels", "account_id", narrowParcelsSetup+"; UPDATE parcels SET account_id = 1 WHERE id < 4").start()
+			const setup = narrowParcelsSetup + "; UPDATE parcels SET account_id = 1 WHERE id < 4"
+			s := newSplit(t, "parcels", "account_id", setup).start()
 			s.waitUntilCaughtUp()
 			s.stopStreams()
 			shard := s.shards[pgroute.ComputeShard("1", shardCount)]

@@ -3,7 +3,7 @@
 // A tail copies each record into the queue of every sink that holds its shard. Each sink has a goroutine that drains
 // its queue in coalesced batches. Queues spill to a spool file when memory is short, and stop growing when that is
 // full too. A sink whose queue ends before the head is refilled from the log, or joins at the head if the log was truncated.
-// A batch for a change.AtomicSink ends at a commit, and a larger transaction is streamed into one commit of that sink (R20).
+// A batch for a change.AtomicSink ends at a commit, and a larger transaction is streamed into one commit (R20).
 package stream
 
 import (

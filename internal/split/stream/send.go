@@ -48,7 +48,8 @@ func (f *follower) sendBlocks(ctx context.Context, through, openTransaction uint
 	if openTransaction == 0 {
 		return f.applyPage(ctx, change.Page{Through: through, Records: f.records})
 	}
-	start := slices.IndexFunc(f.records, func(record change.Record) bool { return record.Transaction == openTransaction })
+	isOpen := func(record change.Record) bool { return record.Transaction == openTransaction }
+	start := slices.IndexFunc(f.records, isOpen)
 	if start > 0 {
 		whole := change.Page{Through: f.records[start].GetPreviousPosition(), Records: f.records[:start]}
 		if err := f.applyPage(ctx, whole); err != nil {

@@ -79,7 +79,9 @@ func (p *atomicProbe) Apply(ctx context.Context, batch *change.Batch) (change.Ba
 	return result, err
 }
 
-func (p *atomicProbe) ApplyParts(ctx context.Context, part *change.Batch, readNextPart func() error) (change.BatchResult, error) {
+func (p *atomicProbe) ApplyParts(
+	ctx context.Context, part *change.Batch, readNextPart func() error,
+) (change.BatchResult, error) {
 	whole := *part
 	for whole.Records = nil; ; {
 		for _, record := range part.Records {
@@ -121,7 +123,8 @@ func (f *fixture) requireWholeTransactions(log *transactionLog, sinks []*atomicP
 			// Shard 0 lacks a transaction's last record, and shard 1 its first.
 			neighbor := []uint64{cursor + 1, cursor - 1}[shard]
 			if !slices.Contains(log.commits, cursor) && !slices.Contains(log.commits, neighbor) {
-				f.Fatalf("shard %d committed at position %d, within the transaction that ends at %d", shard, cursor, log.findCommit(cursor))
+				f.Fatalf("shard %d committed at position %d, within the transaction that ends at %d",
+					shard, cursor, log.findCommit(cursor))
 			}
 		}
 	}
@@ -163,7 +166,8 @@ func TestTransactionBeyondMemoryAndSpoolIsReadOnce(t *testing.T) {
 		for range 3000 {
 			time.Sleep(10 * time.Millisecond)
 			if status := reader.GetStatus(); status.MemoryBytes > 2*memoryBytes {
-				f.Fatalf("the queues have %d bytes in memory, expected at most %d and a page", status.MemoryBytes, memoryBytes)
+				f.Fatalf("the queues have %d bytes in memory, expected at most %d and a page",
+					status.MemoryBytes, memoryBytes)
 			}
 		}
 		f.requireCurrent(0, allSinks...)
@@ -192,9 +196,10 @@ func TestSinkStopsBeforeATransactionThatEndsInALaterEpoch(t *testing.T) {
 	}
 	records = new(coalescer).coalesce(records, map[int]uint32{0: 1, 1: 1}, change.TotalLog, false)
 	var accepted []uint64
-	result, err := state.ApplyBatch(&change.Batch{Log: change.TotalLog, Page: change.Page{Through: 3, Records: records}},
-		func(record *change.Record) { accepted = append(accepted, record.Position) })
+	batch := &change.Batch{Log: change.TotalLog, Page: change.Page{Through: 3, Records: records}}
+	result, err := state.ApplyBatch(batch, func(record *change.Record) { accepted = append(accepted, record.Position) })
 	if err != nil || result.Cursor != 1 || !slices.Equal(accepted, []uint64{1}) {
-		t.Fatalf("the sink accepted positions %v, with cursor %d and error %v; expected only position 1", accepted, result.Cursor, err)
+		t.Fatalf("the sink accepted positions %v, with cursor %d and error %v; expected only position 1",
+			accepted, result.Cursor, err)
 	}
 }

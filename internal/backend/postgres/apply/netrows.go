@@ -15,7 +15,9 @@ const maxPreviousRowCount = 64
 //
 // It completes a partial update from the key's previous row. Where the sink is not known to have that row, the key's
 // range is being copied or repaired, and the update is skipped: a later record has the whole row.
-func reduceChanges(ctx context.Context, w *rowWriter, changes []*change.Record) (rows []change.Row, count int, err error) {
+func reduceChanges(
+	ctx context.Context, w *rowWriter, changes []*change.Record,
+) (rows []change.Row, count int, err error) {
 	keys, count := listPartiallyUpdatedKeys(w.State.State, changes)
 	previousValues, err := readCurrentValues(ctx, w, keys)
 	if err != nil {

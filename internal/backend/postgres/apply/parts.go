@@ -45,7 +45,9 @@ func (r *replayModes) setMode(log change.LogID, transaction uint64, mode writeMo
 }
 
 // ApplyParts implements change.AtomicSink. It writes each part as it arrives, in one open transaction.
-func (k *Sink) ApplyParts(ctx context.Context, part *change.Batch, readNextPart func() error) (change.BatchResult, error) {
+func (k *Sink) ApplyParts(
+	ctx context.Context, part *change.Batch, readNextPart func() error,
+) (change.BatchResult, error) {
 	if err := k.partPermits.Acquire(ctx, 1); err != nil {
 		return change.BatchResult{}, fmt.Errorf("wait for the large transactions of other logs: %w", err)
 	}

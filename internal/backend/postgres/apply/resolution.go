@@ -64,8 +64,8 @@ func (r *resolution) storeUnblocked(ctx context.Context, w *rowWriter, candidate
 func (r *resolution) replaceUnblocked(ctx context.Context, w *rowWriter, candidates rowPages) error {
 	err := candidates(func(rows []change.Row) error {
 		rows, _ = r.splitRows(rows)
-		err := w.queueCheckedWrites(func() error { return w.QueueKeys(w.Batch, w.DeleteReplicatedRows, meta.ListKeys(rows)) })
-		if err != nil {
+		queueDelete := func() error { return w.QueueKeys(w.Batch, w.DeleteReplicatedRows, meta.ListKeys(rows)) }
+		if err := w.queueCheckedWrites(queueDelete); err != nil {
 			return err
 		}
 		return w.Flush(ctx)

@@ -248,7 +248,8 @@ func (d *decoder) SetRow(ctx context.Context, record *change.Record, row pgtable
 }
 
 func setPartialUpdate(record *change.Record, row pgtable.Change) {
-	record.Kind, record.Key, record.Value, record.KeptColumns = change.RecordReceipt, row.Key, row.Value, row.UnchangedColumns
+	record.Kind, record.KeptColumns = change.RecordReceipt, row.UnchangedColumns
+	record.Key, record.Value = row.Key, row.Value
 }
 
 // recordNewerRow makes sure that the log will deliver stored, which has replaced an update of key in epoch.

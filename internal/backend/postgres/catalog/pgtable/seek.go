@@ -7,7 +7,8 @@ import (
 
 // SeekSettings make the planner follow BuildSeekClauses and BuildTupleCondition. An incremental sort would let another
 // index supply the order, and with a cost for pages an index on an empty table could seem cheaper than a tuple's id.
-const SeekSettings = "SELECT set_config('enable_incremental_sort', 'off', true), set_config('random_page_cost', '0', true)"
+const SeekSettings = "SELECT set_config('enable_incremental_sort', 'off', true), " +
+	"set_config('random_page_cost', '0', true)"
 
 // BuildSeekClauses returns the condition of BuildMatchCondition, and an ORDER BY clause, for a query that reads the
 // table as stored. Only the primary key's index can serve them without a sort, whatever the statistics say (R21).
@@ -28,8 +29,9 @@ func (m *Mapping) BuildSeekClauses(stored, given string) string {
 	}
 	order := strings.Join(storedValues, ", ")
 	if m.hasOneOperatorSchema() {
-		conditions = append(conditions, fmt.Sprintf("(%[1]s) OPERATOR(%[3]s.>=) (%[2]s) AND (%[1]s) OPERATOR(%[3]s.<=) (%[2]s)",
-			order, strings.Join(givenValues, ", "), columns[0].OperatorSchema))
+		const bounds = "(%[1]s) OPERATOR(%[3]s.>=) (%[2]s) AND (%[1]s) OPERATOR(%[3]s.<=) (%[2]s)"
+		conditions = append(conditions,
+			fmt.Sprintf(bounds, order, strings.Join(givenValues, ", "), columns[0].OperatorSchema))
 	}
 	return fmt.Sprintf("%s AND (%s) IS TRUE ORDER BY %s",
 		strings.Join(conditions, " AND "), m.BuildMatchCondition(stored, given), order)
