@@ -48,7 +48,10 @@ classifying a new literal text 6% (0.5 µs in a benchmark, two allocations). 10,
 
 The two halves fail differently. The lexical analysis can only lose state, and the reset needs no analysis, so nothing can
 leak. A session prefers its last connection, so 32 busy clients caused one reset in 78,000 transactions. With more active
-clients than connections nearly every transaction has one, of ten small commands: the server pays for that guarantee.
+clients than connections nearly every transaction has one, of eight small commands, and the server pays for that guarantee. With
+64 clients on 16 connections and a saturated server, point reads fell from PgBouncer's 31,300/s to 20,300, at 36 µs of the
+proxy's CPU against 27. The reset then had ten commands; with eight, two runs gave 19,700 (profiled) and 23,600. Skipping it
+after plain reads would recover most of that, but makes "no leak" depend on the analysis.
 
 The reset is `BEGIN` to `COMMIT` in the extended protocol, without `Sync`. Inside the client's transaction a rollback would
 bring the last owner's state back. As a simple `Query` it would cost a packet, and the client's statement would run after a

@@ -13,8 +13,11 @@ import (
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
-// proxyDrainTimeout is how long a stopping proxy waits for its clients' transactions.
-const proxyDrainTimeout = 10 * time.Second
+const (
+	// proxyDrainTimeout is how long a stopping proxy waits for its clients' transactions.
+	proxyDrainTimeout      = 10 * time.Second
+	proxyControllerTimeout = 2 * time.Second
+)
 
 // isProxyOnly reports whether a node is a proxy without a store or a splitter.
 func isProxyOnly(self *config.Node) bool {
@@ -63,9 +66,18 @@ func (n *node) drainProxy() {
 	n.proxy.Drain(ctx)
 }
 
-// mayHaveHandedOff answers from the controller's last known state. An abort removes the source's fence.
-func (n *node) mayHaveHandedOff() bool {
+// mayHaveHandedOff implements that field of proxy.Options. An abort removes the source's fence.
+func (n *node) mayHaveHandedOff(needsCurrentAnswer bool) bool {
 	state, _ := n.controller.GetState()
+	if needsCurrentAnswer {
+		ctx, cancel := context.WithTimeout(n.ctx, proxyControllerTimeout)
+		defer cancel()
+		description, err := n.controller.Describe(ctx, 0)
+		if err != nil {
+			return true
+		}
+		state = description.State
+	}
 	operation := state.GetOperation()
 	if !state.IsStarted || operation != nil && operation.Kind == lifecycle.KindAbort {
 		return false

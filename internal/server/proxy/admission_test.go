@@ -44,7 +44,9 @@ func TestPortalThatWasBoundBeforeAHandoffIsRefused(t *testing.T) {
 func TestSourceThatIsRestoredFromBeforeItsFenceIsRefused(t *testing.T) {
 	var mayHaveHandedOff atomic.Bool
 	mayHaveHandedOff.Store(true)
-	f := newFixture(t, func(options *Options) { options.MayHaveHandedOff = mayHaveHandedOff.Load })
+	f := newFixture(t, func(options *Options) {
+		options.MayHaveHandedOff = func(bool) bool { return mayHaveHandedOff.Load() }
+	})
 	client := f.connect()
 	f.requireCode(f.tryExec(client, "TABLE pg_am"), pgwire.StatementRefused)
 	f.installMetadata()
@@ -52,6 +54,13 @@ func TestSourceThatIsRestoredFromBeforeItsFenceIsRefused(t *testing.T) {
 	f.requireCode(f.tryExec(client, "TABLE items"), pgwire.StatementRefused)
 	mayHaveHandedOff.Store(false)
 	f.exec(client, "TABLE items")
+}
+
+func TestAbortThatTheProxyHasNotHeardOfRefusesNothing(t *testing.T) {
+	f := newFixture(t, func(options *Options) {
+		options.MayHaveHandedOff = func(needsCurrentAnswer bool) bool { return !needsCurrentAnswer }
+	})
+	f.exec(f.connect(), "TABLE pg_am")
 }
 
 func TestErrorOfTheFenceBecomesARefusal(t *testing.T) {

@@ -209,7 +209,7 @@ func TestSessionContinuesOnTheNewPrimary(t *testing.T) {
 	f := newDatabaseFixture(t, primary)
 	stopPrimary()
 	standby := &pgserver.Server{
-		Directory: filepath.Join(testDirectory, createName("server")), Port: must(ports.AllocatePort()), Password: primary.Password,
+		Directory: filepath.Join(testDirectory, createName("server")), Port: allocatePort(), Password: primary.Password,
 	}
 	check(exec.Command("cp", "-a", primary.Directory, standby.Directory).Run())
 	check(os.WriteFile(filepath.Join(standby.Directory, "standby.signal"), nil, 0o644))

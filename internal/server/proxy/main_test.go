@@ -39,6 +39,7 @@ host replication all 127.0.0.1/32 md5
 var (
 	testDirectory string
 	ports         loopback.PortAllocator
+	portsMutex    sync.Mutex
 	nameCount     atomic.Int64
 	stopShared    = func() {}
 	getShared     = sync.OnceValue(func() *pgserver.Server {
@@ -70,9 +71,15 @@ func must[T any](value T, err error) T {
 
 func createName(prefix string) string { return fmt.Sprint(prefix, nameCount.Add(1)) }
 
+func allocatePort() int {
+	portsMutex.Lock()
+	defer portsMutex.Unlock()
+	return must(ports.AllocatePort())
+}
+
 func createServer(settings string) *pgserver.Server {
 	server := &pgserver.Server{
-		Directory: filepath.Join(testDirectory, createName("server")), Port: must(ports.AllocatePort()),
+		Directory: filepath.Join(testDirectory, createName("server")), Port: allocatePort(),
 		Password: pgserver.NewPassword(),
 	}
 	check(server.Create(context.Background(), "fsync = off\nmax_connections = 300\nautovacuum = off\n"+settings))
@@ -135,7 +142,7 @@ func withPoolSize(size int) func(*Options) {
 func (f *fixture) startProxy(configure ...func(*Options)) (*Proxy, string) {
 	options := Options{
 		Name: createName("proxy"), Source: must(conn.ParseURL(f.server.GetURL(f.database))), MetadataSchema: "metadata",
-		MayHaveHandedOff: func() bool { return false }, ListPeers: func() []Peer { return nil },
+		MayHaveHandedOff: func(bool) bool { return false }, ListPeers: func() []Peer { return nil },
 		Limits: config.Proxy{PoolSize: 1}.WithDefaults(), Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, apply := range configure {

@@ -53,7 +53,7 @@ type Options struct {
 	Source *pgxpool.Config
 	// MetadataSchema and MayHaveHandedOff are as in source.Options.
 	MetadataSchema   string
-	MayHaveHandedOff func() bool
+	MayHaveHandedOff func(needsCurrentAnswer bool) bool
 	// ListPeers returns the other proxies, which share the server and may receive this one's cancel requests.
 	ListPeers func() []Peer
 	// TLS has the proxy's certificate, and the authority of its peers'. If it is nil, only loopback clients are served.

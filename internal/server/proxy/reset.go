@@ -11,18 +11,19 @@ const (
 	beginStatementName  = reservedPrefix + "begin"
 	commitStatementName = reservedPrefix + "commit"
 	// The values are bytea, so that they do not depend on client_encoding, which may be one of them.
-	replayQuery = "SELECT pg_catalog.set_config(pg_catalog.convert_from($1, 'UTF8'), " +
+	replayQuery = "SELECT WHERE pg_catalog.set_config(pg_catalog.convert_from($1, 'UTF8'), " +
 		"pg_catalog.convert_from($2, 'UTF8'), false) IS NULL"
 )
 
 // cleanupCommands are DISCARD ALL without its removal of prepared statements and plans.
 var cleanupCommands = []pgwire.Parameter{
 	{Name: reservedPrefix + "settings", Value: "RESET ALL"},
-	{Name: reservedPrefix + "authorization", Value: "RESET SESSION AUTHORIZATION"},
-	{Name: reservedPrefix + "role", Value: "RESET ROLE"},
+	// A value of NULL resets a setting. RESET ALL leaves out these two.
+	{Name: reservedPrefix + "role", Value: "SELECT WHERE pg_catalog.pg_advisory_unlock_all() IS NULL " +
+		"OR pg_catalog.set_config('session_authorization', NULL, false) IS NULL " +
+		"OR pg_catalog.set_config('role', NULL, false) IS NULL"},
 	{Name: reservedPrefix + "cursors", Value: "CLOSE ALL"},
 	{Name: reservedPrefix + "channels", Value: "UNLISTEN *"},
-	{Name: reservedPrefix + "locks", Value: "SELECT pg_catalog.pg_advisory_unlock_all()"},
 	{Name: reservedPrefix + "temporary", Value: "DISCARD TEMP"},
 	{Name: reservedPrefix + "sequences", Value: "DISCARD SEQUENCES"},
 }

@@ -41,6 +41,16 @@ func TestRoleStaysInItsSession(t *testing.T) {
 	c.compareQueries("DISCARD ALL", "SELECT current_user")
 }
 
+func TestResetReturnsToTheRolesDefaultRole(t *testing.T) {
+	f := newFixture(t)
+	role := createName("role")
+	f.exec(f.admin, "CREATE ROLE "+role+" ROLE "+f.user, "ALTER ROLE "+f.user+" SET role = "+role)
+	first, second := f.connect(), f.connect()
+	f.exec(first, "SET ROLE NONE")
+	f.requireValue(second, "SELECT current_user", role)
+	f.requireValue(first, "SELECT current_user", f.user)
+}
+
 func TestSessionAuthorizationStaysInItsSession(t *testing.T) {
 	f := newFixture(t)
 	f.exec(f.admin, "ALTER ROLE "+f.user+" SUPERUSER")

@@ -87,7 +87,7 @@ type ownership struct {
 }
 
 func (g *OwnershipGuard) queryOwnership(ctx context.Context, connection *pgx.Conn) (state ownership, err error) {
-	mayHaveHandedOff := g.source.options.MayHaveHandedOff()
+	mayHaveHandedOff := g.source.options.MayHaveHandedOff(false)
 	if g.isInstalled {
 		err = connection.QueryRow(ctx, g.query, mayHaveHandedOff).Scan(&state.hasFence, &state.ownsEveryShard)
 		const undefinedTable, undefinedSchema = "42P01", "3F000"
@@ -102,7 +102,8 @@ func (g *OwnershipGuard) queryOwnership(ctx context.Context, connection *pgx.Con
 	}
 	switch {
 	case !g.isInstalled:
-		return ownership{ownsEveryShard: !mayHaveHandedOff}, nil
+		// An abort may just have removed the schema.
+		return ownership{ownsEveryShard: !mayHaveHandedOff || !g.source.options.MayHaveHandedOff(true)}, nil
 	case wasInstalled:
 		return state, queryErr
 	default:

@@ -25,8 +25,8 @@ type Options struct {
 	// MetadataSchema is the split's schema, which exists from `start` until `abort`.
 	MetadataSchema string
 	// MayHaveHandedOff reports that a running split may have moved a shard. A source without a fence may then be a
-	// restored backup.
-	MayHaveHandedOff func() bool
+	// restored backup. Without needsCurrentAnswer it does not wait, and its answer can be old.
+	MayHaveHandedOff func(needsCurrentAnswer bool) bool
 	// OnPrimaryChange is called with the address of a new primary.
 	OnPrimaryChange func(address string)
 }
