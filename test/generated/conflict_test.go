@@ -54,7 +54,8 @@ func TestOperatorResolvesConflictBetweenShards(t *testing.T) {
 
 	// Neither a stream nor a process that knew of the held row sees the correction.
 	requireNoError(t, d.cluster.KillNodes("splitter-0", "splitter-1"))
-	d.executeSQL(d.source, "DELETE FROM seats WHERE id = 70001")
+	d.executeSQL(d.source, fmt.Sprintf("SELECT %s.check_key('%d'); DELETE FROM seats WHERE id = 70001",
+		pgroute.GetMetadataSchema("public", "seats"), findAccount(0)))
 	requireNoError(t, d.cluster.Start(t.Context()))
 	requireNoError(t, retryUntilTimeout(func() error {
 		return d.source.QueryRow(t.Context(), "SELECT FROM seats WHERE id = 70002").Scan()
