@@ -46,8 +46,8 @@ classifying a new literal text 6% (0.5 µs in a benchmark, two allocations). 10,
 | `DISCARD ALL` at each change of hands | Drops the prepared statements, and loses the owner's state |
 | Ask after a transaction that *may* have changed state (the probe), and reset at every change of hands | Chosen |
 
-The two halves fail differently. The lexical analysis can only lose state, and the reset needs no analysis, so nothing can
-leak. A session prefers its last connection, so 32 busy clients caused one reset in 78,000 transactions. With more active
+The two halves fail differently. The lexical analysis can only lose state, and the reset needs no analysis, so no setting, role, lock,
+cursor or temporary table can leak. A session prefers its last connection, so 32 busy clients caused one reset in 78,000 transactions. With more active
 clients than connections nearly every transaction has one, of eight small commands, and the server pays for that guarantee. With
 64 clients on 16 connections and a saturated server, point reads fell from PgBouncer's 31,300/s to 20,300, at 36 µs of the
 proxy's CPU against 27. The reset then had ten commands; with eight, two runs gave 19,700 (profiled) and 23,600. Skipping it
@@ -97,6 +97,8 @@ It found the first two.
 - A `lastval` failed with two sequential clients, because the second took the first's idle connection. Hence reservations.
   Holding every writer's connection for a second instead would have let one call starve a saturated pool.
 - Reading every string of a function as SQL pinned the callers of `RAISE 'Set ...'` and of `'UPDATE t' || ' SET '`.
+- A custom setting that has been reset reads as `''`. Replaying that ended the session on a backend that had loaded the
+  extension, where `''` is no number.
 - pgbench prepares synchronously, so with more clients than connections it waits for itself. An overflow connection that
   closed after each use gave 47 transactions/s in the first 4 s, and one that stays gave 3,400.
 

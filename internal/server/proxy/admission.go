@@ -100,10 +100,6 @@ func (s *session) recordEffects(statement *sqltext.Statement, arguments []byte) 
 	}
 	effects := catalog.GetEffects(statement)
 	s.addEffects(effects)
-	// The catalog does not show the functions that this transaction has created.
-	if s.state.hasChangedCatalog && len(statement.CalledNames) > 0 {
-		s.state.needsProbe = true
-	}
 	for _, index := range statement.SettingParameters {
 		s.addEffects(sqltext.GetSettingEffects(string(pgwire.FindBindParameter(arguments, index))))
 	}

@@ -74,7 +74,7 @@ func (s *session) handleMessage(frame pgwire.Frame) error {
 		}
 	}
 	if s.isCopyingIn() {
-		return pgwire.NewError(pgwire.ProtocolViolation, "unexpected message type %q during COPY from stdin", frame.Type)
+		return pgwire.NewError(pgwire.ProtocolViolation, "unexpected message type %q during COPY", frame.Type)
 	}
 	if s.isSkipping() {
 		return nil

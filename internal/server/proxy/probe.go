@@ -9,15 +9,18 @@ import (
 const probeStatementName = reservedPrefix + "probe"
 
 // probeQuery returns a row for each setting to replay, in order, and a row with a NULL if the session has other state.
+// The last column marks an empty custom setting that no loaded extension defines.
 // $1 is the custom settings' names, $2 the startup's application_name and $3 the user.
 //
-// Replaying a setting that needs a privilege could fail, as could temp_buffers, so they count as other state. The
-// startup's application_name is a setting of the session and not of the connection, so this restores it after a RESET.
+// Replaying a setting that needs a privilege could fail, as could temp_buffers, and idle_session_timeout needs a
+// backend of its own, so these count as other state. The startup's application_name is a setting of the session and
+// not of the connection, so this restores it after a RESET.
 const probeQuery = `WITH settings AS MATERIALIZED (SELECT name, setting, source, context FROM pg_catalog.pg_settings),
-	arguments AS (SELECT pg_catalog.convert_from($1, 'UTF8') AS names, pg_catalog.convert_from($2, 'UTF8') AS application)
-SELECT pg_catalog.convert_to(name, 'UTF8'), pg_catalog.convert_to(value, 'UTF8') FROM (
-	SELECT 1, name, CASE WHEN context = 'user' AND name <> 'temp_buffers' THEN setting END FROM settings
-		WHERE source = 'session'
+	arguments(names, application) AS (SELECT pg_catalog.convert_from($1, 'UTF8'), pg_catalog.convert_from($2, 'UTF8'))
+SELECT pg_catalog.convert_to(name, 'UTF8'), pg_catalog.convert_to(value, 'UTF8'), step = 2 AND value = '' FROM (
+	SELECT 1, name, CASE WHEN context = 'user' AND name <> 'temp_buffers'
+			AND (name <> 'idle_session_timeout' OR setting = '0') THEN setting END
+		FROM settings WHERE source = 'session'
 			AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
 	UNION ALL SELECT 1, name, pg_catalog.set_config(name, application, false) FROM settings, arguments
 		WHERE name = 'application_name' AND source <> 'session' AND application <> ''
@@ -38,6 +41,7 @@ SELECT pg_catalog.convert_to(name, 'UTF8'), pg_catalog.convert_to(value, 'UTF8')
 type probeResult struct {
 	isRunning           bool
 	settings            []pgwire.Parameter
+	placeholders        []string
 	needsPin, hasFailed bool
 }
 
@@ -53,7 +57,8 @@ func (s *session) sendProbe() {
 		server.expect(request{messageType: pgwire.Parse, origin: forProbe})
 		server.hasProbeStatement = true
 	}
-	server.output = appendCall(server.output, probeStatementName, strings.Join(state.customSettings.CustomSettings, ","),
+	names := strings.Join(state.customSettings.CustomSettings, ",")
+	server.output = appendCall(server.output, probeStatementName, names,
 		strings.ToValidUTF8(state.applicationName, "?"), s.identity.login.User)
 	server.expect(request{messageType: pgwire.Bind, origin: forProbe})
 	server.expect(request{messageType: pgwire.Execute, origin: forProbe})
@@ -66,18 +71,21 @@ func (s *session) sendProbe() {
 func (s *sessionState) recordProbeRow(frame pgwire.Frame) {
 	fields := pgwire.Fields{Rest: frame.GetBody()}
 	fields.ReadCount()
-	name, value := fields.ReadValue(), fields.ReadValue()
+	name, value, isPlaceholder := fields.ReadValue(), fields.ReadValue(), fields.ReadValue()
 	// A value that is too long for one frame is nil too.
-	if value == nil {
+	switch {
+	case value == nil:
 		s.probe.needsPin = true
-		return
+	case string(isPlaceholder) == "\x01":
+		s.probe.placeholders = append(s.probe.placeholders, string(name))
+	default:
+		s.probe.settings = append(s.probe.settings, pgwire.Parameter{Name: string(name), Value: string(value)})
 	}
-	s.probe.settings = append(s.probe.settings, pgwire.Parameter{Name: string(name), Value: string(value)})
 }
 
 func (s *session) finishProbe() {
 	state := &s.state
-	state.setSettings(state.probe.settings)
+	state.setSettings(state.probe.settings, state.probe.placeholders)
 	state.isPinned = state.probe.needsPin
 	if state.probe.hasFailed {
 		state.isPinned, state.retriesProbe, s.server.hasProbeStatement = true, true, false

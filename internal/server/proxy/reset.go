@@ -13,6 +13,13 @@ const (
 	// The values are bytea, so that they do not depend on client_encoding, which may be one of them.
 	replayQuery = "SELECT WHERE pg_catalog.set_config(pg_catalog.convert_from($1, 'UTF8'), " +
 		"pg_catalog.convert_from($2, 'UTF8'), false) IS NULL"
+	placeholderStatementName = reservedPrefix + "placeholders"
+	// A custom setting that was reset, or set only for a transaction, is ''. That may be invalid on a backend that has
+	// loaded the extension which defines it, so there it keeps its default.
+	placeholderQuery = `SELECT FROM pg_catalog.string_to_table(pg_catalog.convert_from($1, 'UTF8'), ',') name WHERE CASE
+		WHEN pg_catalog.current_setting(name, true) = '' THEN false
+		WHEN 'NO_SHOW_ALL' <> ALL(pg_catalog.pg_settings_get_flags(name)) THEN false
+		ELSE pg_catalog.set_config(name, '', false) IS NULL END`
 )
 
 // cleanupCommands are DISCARD ALL without its removal of prepared statements and plans.
@@ -35,6 +42,7 @@ func encodeReset() (preparation, begin, cleanup, commit []byte) {
 	for _, statement := range append([]pgwire.Parameter{
 		{Name: beginStatementName, Value: "BEGIN ISOLATION LEVEL READ COMMITTED"},
 		{Name: commitStatementName, Value: "COMMIT"}, {Name: replayStatementName, Value: replayQuery},
+		{Name: placeholderStatementName, Value: placeholderQuery},
 	}, cleanupCommands...) {
 		preparation = pgwire.AppendParse(preparation, statement.Name, statement.Value, "\x00\x00")
 	}

@@ -19,7 +19,7 @@ import (
 // (the reset). Any other state pins the session to its connection.
 type sessionState struct {
 	applicationName string
-	// replay has an encoded Bind and Execute for each of replayCount settings.
+	// replay has an encoded Bind and Execute for each of replayCount commands.
 	replay      []byte
 	replayCount int
 	// settingsHash covers the settings that can affect a Parse.
@@ -44,14 +44,19 @@ type sessionState struct {
 func (s *sessionState) initialize(applicationName string) {
 	s.applicationName = applicationName
 	if applicationName != "" {
-		s.setSettings([]pgwire.Parameter{{Name: "application_name", Value: strings.ToValidUTF8(applicationName, "?")}})
+		setting := pgwire.Parameter{Name: "application_name", Value: strings.ToValidUTF8(applicationName, "?")}
+		s.setSettings([]pgwire.Parameter{setting}, nil)
 	}
 }
 
 func (s *sessionState) pinForLife() { s.isPinnedForLife = true }
 
-func (s *sessionState) setSettings(settings []pgwire.Parameter) {
+func (s *sessionState) setSettings(settings []pgwire.Parameter, placeholders []string) {
 	s.replay, s.replayCount, s.settingsHash = nil, len(settings), 0
+	if len(placeholders) > 0 {
+		s.replay = appendCall(s.replay, placeholderStatementName, strings.Join(placeholders, ","))
+		s.replayCount++
+	}
 	for _, setting := range settings {
 		s.replay = appendCall(s.replay, replayStatementName, setting.Name, setting.Value)
 		if setting.Name != "application_name" && setting.Name != "role" && !strings.Contains(setting.Name, ".") {
@@ -76,7 +81,8 @@ func (s *sessionState) appendParameterChanges(output []byte, parameters []pgwire
 	}
 	for _, parameter := range parameters {
 		if !slices.Contains(s.reportedParameters, parameter) {
-			output = pgwire.AppendEncoded(output, &pgproto3.ParameterStatus{Name: parameter.Name, Value: parameter.Value})
+			status := &pgproto3.ParameterStatus{Name: parameter.Name, Value: parameter.Value}
+			output = pgwire.AppendEncoded(output, status)
 		}
 	}
 	s.reportedParameters = append(s.reportedParameters[:0], parameters...)
@@ -85,8 +91,9 @@ func (s *sessionState) appendParameterChanges(output []byte, parameters []pgwire
 
 func (s *session) addEffects(effects sqltext.Effects) {
 	state := &s.state
-	if len(effects.CustomSettings) > 0 {
-		state.customSettings.Add(sqltext.Effects{CustomSettings: effects.CustomSettings})
+	// Even SET LOCAL defines a custom setting for the rest of the session.
+	if state.customSettings.Add(sqltext.Effects{CustomSettings: effects.CustomSettings}) {
+		state.needsProbe = true
 	}
 	flags := effects.Flags | state.customSettings.Flags
 	s.recordSequenceUse(flags)

@@ -79,6 +79,19 @@ func TestRevokedRoleEndsSessionBeforeItsStatementRuns(t *testing.T) {
 	f.requireValue(second, "SELECT count(*) FROM items", "0")
 }
 
+func TestEmptyCustomSettingIsReplayed(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.connect("app.startup=1"), f.connect("app.startup=1")
+	f.exec(first, "SET app.startup = ''", "BEGIN", "SET LOCAL app.tenant = '7'", "COMMIT",
+		"SET plpgsql.check_asserts = off", "RESET plpgsql.check_asserts")
+	// This loads the library that defines the setting, for which '' is invalid.
+	f.exec(second, "DO 'BEGIN END'")
+	f.requireValue(first, "SHOW plpgsql.check_asserts", "on")
+	// Other startup parameters replace the connection.
+	f.exec(f.connect(), "SELECT 1")
+	f.requireValue(first, "SELECT current_setting('app.tenant') || current_setting('app.startup')", "")
+}
+
 func TestInvalidSetFailsAtOnce(t *testing.T) {
 	c := newComparison(t)
 	c.requireReply(c.compare(newQuery("SET work_mem = 'many'")), "ErrorResponse 22023")
@@ -126,7 +139,8 @@ func TestSettingThatCodeChangesStaysInItsSession(t *testing.T) {
 	for name, sql := range map[string]string{
 		"function": "SELECT set_tenant('7')", "nested function": "SELECT outer_function()", "SQL body": "SELECT atomic()",
 		"procedure": "CALL dynamic('7')", "block": "DO $$ BEGIN SET app.tenant = '7'; END $$", "view": "TABLE calling",
-		"trigger": "INSERT INTO triggering VALUES (1)", "default": "INSERT INTO defaulting DEFAULT VALUES",
+		"trigger": "INSERT INTO triggering VALUES (1)", "updatable view": "INSERT INTO updatable VALUES (1)",
+		"renamed view": "ALTER VIEW calling RENAME TO renamed\nTABLE renamed", "default": "INSERT INTO defaulting DEFAULT VALUES",
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -137,10 +151,10 @@ func TestSettingThatCodeChangesStaysInItsSession(t *testing.T) {
 				"CREATE PROCEDURE dynamic(id text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET app.tenant = %L', id); END $$",
 				"CREATE VIEW calling AS SELECT set_tenant('7')", "CREATE TABLE defaulting (id text DEFAULT set_tenant('7'))",
 				"CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN SET app.tenant = 7; RETURN NEW; END $$",
-				"CREATE TABLE triggering (id int)",
+				"CREATE TABLE triggering (id int)", "CREATE VIEW updatable AS TABLE triggering",
 				"CREATE TRIGGER fire BEFORE INSERT ON triggering FOR EACH ROW EXECUTE FUNCTION fire()")
 			first, second := f.connect(), f.connect()
-			f.exec(first, sql)
+			f.exec(first, strings.Split(sql, "\n")...)
 			f.requireValue(second, currentTenant, "")
 			f.requireValue(first, currentTenant, "7")
 		})
@@ -162,7 +176,7 @@ func TestStateThatTheProxyCannotSeeDoesNotLeak(t *testing.T) {
 	role := createName("role")
 	f.exec(f.admin, "CREATE ROLE "+role+" ROLE "+f.user)
 	first, second := f.connect(), f.connect()
-	f.exec(first, "CREATE SEQUENCE numbers", "CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE reverse(sql); END'")
+	f.exec(first, "CREATE SEQUENCE numbers", "CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE format(reverse(sql)); END'")
 	var calls []string
 	for _, sql := range []string{
 		"SET app.tenant = 7", "LISTEN channel", "SELECT pg_advisory_lock(1)", "CREATE TEMP TABLE scratch (id int)",
@@ -179,19 +193,24 @@ func TestStateThatTheProxyCannotSeeDoesNotLeak(t *testing.T) {
 
 func TestSessionIsPinnedWhileItHasState(t *testing.T) {
 	for name, statements := range map[string][3]string{
-		"temporary table":  {"CREATE TEMP TABLE scratch AS SELECT true", "TABLE scratch", "DROP TABLE scratch"},
-		"advisory lock":    {"SELECT pg_advisory_lock(1)", "SELECT count(*) = 1 FROM own_locks", "SELECT pg_advisory_unlock(1)"},
-		"lock in function": {"SELECT take_lock()", "SELECT count(*) = 1 FROM own_locks", "DISCARD ALL"},
-		"listen":           {"LISTEN channel", "SELECT pg_listening_channels() = 'channel'", "UNLISTEN *"},
-		"cursor":           {"DECLARE held CURSOR WITH HOLD FOR SELECT true", "FETCH held", "CLOSE held"},
-		"prepare":          {"PREPARE prepared AS SELECT true", "EXECUTE prepared", "DEALLOCATE prepared"},
+		"temporary table":          {"CREATE TEMP TABLE scratch AS SELECT true", "TABLE scratch", "DROP TABLE scratch"},
+		"advisory lock":            {"SELECT pg_advisory_lock(1)", "SELECT count(*) = 1 FROM own_locks", "SELECT pg_advisory_unlock(1)"},
+		"lock in function":         {"SELECT take_lock()", "SELECT count(*) = 1 FROM own_locks", "DISCARD ALL"},
+		"temporary by search_path": {"SET search_path = pg_temp\nCREATE TABLE scratch AS SELECT true", "TABLE scratch", "DISCARD ALL"},
+		"dynamic prepare":          {"SELECT run('PREPARE prepared AS SELECT true')", "EXECUTE prepared", "DEALLOCATE ALL"},
+		"idle timeout":             {"SET idle_session_timeout = '1h'", "SELECT true", "RESET ALL"},
+		"listen":                   {"LISTEN channel", "SELECT pg_listening_channels() = 'channel'", "UNLISTEN *"},
+		"cursor":                   {"DECLARE held CURSOR WITH HOLD FOR SELECT true", "FETCH held", "CLOSE held"},
+		"prepare":                  {"PREPARE prepared AS SELECT true", "EXECUTE prepared", "DEALLOCATE prepared"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.exec(f.connectDirectly(), "CREATE FUNCTION take_lock() RETURNS void RETURN pg_advisory_lock(1)",
+				"CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END'",
 				"CREATE VIEW own_locks AS SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()")
 			pinned, other := f.connect(), f.connect()
-			f.exec(pinned, statements[0])
+			f.exec(pinned, strings.Split(statements[0], "\n")...)
+			f.waitUntil("the session is pinned", func() bool { return f.proxy.countPinnedSessions() == 1 })
 			result := f.startExec(other, "SELECT 1")
 			f.waitForWaiterCount(1)
 			f.requireValue(pinned, statements[1], "t")

@@ -89,7 +89,7 @@ type unnamedStatement struct {
 type clientStatements struct {
 	named      map[string]*clientStatement
 	namedBytes int
-	// unnamed lasts beyond its transaction, as for a driver that describes it in one round trip and binds it in the next.
+	// unnamed lasts beyond its transaction, since a driver may describe it first and bind it later.
 	unnamed unnamedStatement
 	// portals has those whose Execute differs from that of unknownStatement.
 	portals map[string]*sqltext.Statement

@@ -80,7 +80,7 @@ func (r *Reader) Next() (frame Frame, isComplete bool, err error) {
 	}
 	messageType, length := available[0], int(binary.BigEndian.Uint32(available[1:]))+1
 	if length < HeaderLength || length > maxMessageLength {
-		return Frame{}, false, NewError(ProtocolViolation, "invalid length %d of message type %q", length-1, messageType)
+		return Frame{}, false, NewError(ProtocolViolation, "invalid length %d of message %q", length-1, messageType)
 	}
 	requiredLength := min(length, len(r.idleBuffer)/2)
 	if length > requiredLength && strings.IndexByte(r.options.WholeTypes, messageType) >= 0 {

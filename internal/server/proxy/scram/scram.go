@@ -74,7 +74,8 @@ func DeriveKeys(password string, salt []byte, iterationCount int) (Keys, error) 
 	clientKey := computeHMAC(salted, "Client Key")
 	storedKey := sha256.Sum256(clientKey)
 	return Keys{ClientKey: clientKey, Verifier: Verifier{
-		IterationCount: iterationCount, Salt: salt, StoredKey: storedKey[:], ServerKey: computeHMAC(salted, "Server Key"),
+		IterationCount: iterationCount, Salt: salt,
+		StoredKey: storedKey[:], ServerKey: computeHMAC(salted, "Server Key"),
 	}}, nil
 }
 

@@ -21,26 +21,32 @@ const (
 )
 
 // An OID of 16384 or more belongs to an object that initdb has not created.
-const fingerprintQuery = `SELECT coalesce(sum(hashint8(version::text::int8 # object::int8 << 32)), 0) FROM (
-	SELECT xmin, oid FROM pg_proc WHERE oid >= 16384
-	UNION ALL SELECT xmin, oid FROM pg_trigger WHERE NOT tgisinternal
-	UNION ALL SELECT xmin, oid FROM pg_rewrite WHERE oid >= 16384
-	UNION ALL SELECT xmin, oid FROM pg_policy
-	UNION ALL SELECT xmin, oid FROM pg_attrdef) objects(version, object)`
+const fingerprintQuery = `SELECT coalesce(sum(hashtext(concat(version, ' ', object, ' ', relation))), 0) FROM (
+	SELECT xmin, oid, NULL::regclass FROM pg_proc WHERE oid >= 16384
+	UNION ALL SELECT xmin, oid, tgrelid FROM pg_trigger WHERE NOT tgisinternal
+	UNION ALL SELECT xmin, oid, ev_class FROM pg_rewrite WHERE oid >= 16384
+	UNION ALL SELECT xmin, oid, polrelid FROM pg_policy
+	UNION ALL SELECT xmin, oid, adrelid FROM pg_attrdef
+	UNION ALL SELECT xmin, oid, confrelid FROM pg_constraint WHERE contype = 'f'
+	UNION ALL SELECT xmin, inhrelid, inhparent FROM pg_inherits) objects(version, object, relation)`
 
-// The query deparses nothing, because that would wait for locks on tables. For an object that is stored parsed, the
-// body is the names of the relations and functions in its tree, and the source of the parsed function is unavailable.
+// The query deparses nothing, because that would wait for locks on tables. The body of an object that is stored parsed
+// is therefore only the relations and functions in its tree. A write to a view also writes to those relations.
 // The split's own functions keep only caches in settings.
 const definitionsQuery = `WITH trees(name, tree, needs_write) AS (
 		SELECT proname, prosqlbody::text, false FROM pg_proc
 			WHERE oid >= 16384 AND prosqlbody IS NOT NULL AND pronamespace IS DISTINCT FROM to_regnamespace($1)
-		UNION ALL SELECT relname, ev_action::text, ev_type <> '1' FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class
+		UNION ALL SELECT relname, ev_action::text, needs_write
+			FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class, unnest(ARRAY[true, ev_type <> '1']) needs_write
 			WHERE c.oid >= 16384 AND relkind <> 'm'
-		UNION ALL SELECT relname, concat(polqual, polwithcheck), false FROM pg_policy JOIN pg_class c ON c.oid = polrelid
+		UNION ALL SELECT relname, concat(polqual, polwithcheck), false
+			FROM pg_policy JOIN pg_class c ON c.oid = polrelid
 		UNION ALL SELECT relname, adbin::text, true FROM pg_attrdef JOIN pg_class c ON c.oid = adrelid)
 	SELECT proname::text, prosrc, false FROM pg_proc
 		WHERE oid >= 16384 AND probin IS NULL AND pronamespace IS DISTINCT FROM to_regnamespace($1)
-	UNION ALL SELECT DISTINCT name, coalesce(quote_ident(proname) || '()', quote_ident(relname), ''), needs_write
+	UNION ALL SELECT DISTINCT name, coalesce(quote_ident(proname) || '()',
+			CASE WHEN needs_write THEN 'UPDATE ' ELSE '' END || quote_ident(relname), ''),
+			needs_write
 		FROM trees, regexp_matches(tree, ':(funcid|relid) ([0-9]+)', 'g') reference
 		LEFT JOIN pg_proc p ON reference[1] = 'funcid' AND p.oid = reference[2]::oid
 			AND proname <> 'nextval' AND pronamespace IS DISTINCT FROM to_regnamespace($1)
@@ -138,7 +144,8 @@ func (c *Catalog) readRoutines() (struct{}, error) {
 
 func (c *Catalog) loadChanges(ctx context.Context, connection *pgx.Conn) error {
 	var fingerprint int64
-	if err := connection.QueryRow(ctx, fingerprintQuery).Scan(&fingerprint); err != nil || fingerprint == c.fingerprint {
+	err := connection.QueryRow(ctx, fingerprintQuery).Scan(&fingerprint)
+	if err != nil || fingerprint == c.fingerprint {
 		return err
 	}
 	schema := pgx.Identifier{c.source.options.MetadataSchema}.Sanitize()

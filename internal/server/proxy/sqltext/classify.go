@@ -2,7 +2,6 @@ package sqltext
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -136,9 +135,8 @@ func (c *classifier) readCommand(command token, l lexer, depth int) {
 		}
 	case "copy":
 		flags |= MayCopy | MayWrite
-	case "create", "alter":
-		flags |= ChangesCatalog
-	case "drop":
+	case "create", "alter", "drop":
+		// The object can be temporary by search_path, or a function that the same transaction calls.
 		flags |= ChangesCatalog | MayChangeSession
 	}
 	c.statement.Flags |= flags
@@ -156,45 +154,6 @@ func (c *classifier) readDeallocate(command token, l lexer, depth int) {
 	}
 	if command.text == "deallocate" && !name.isWord("all") {
 		c.statement.DeallocatedNames = append(c.statement.DeallocatedNames, name.text)
-	}
-}
-
-func (c *classifier) readSet(l lexer) {
-	part := l.readToken()
-	ahead := l
-	hasDot := ahead.readToken().isSymbol(".")
-	switch {
-	case hasDot:
-	case part.isWord("local"), part.isWord("transaction"), part.isWord("constraints"):
-		return
-	case part.isWord("session"):
-		part = l.readToken()
-	}
-	var name strings.Builder
-	for part.isName() {
-		name.WriteString(part.text)
-		if !l.readToken().isSymbol(".") {
-			c.statement.Add(GetSettingEffects(name.String()))
-			return
-		}
-		name.WriteByte('.')
-		part = l.readToken()
-	}
-	// Dynamic SQL computes the name.
-	c.statement.Flags |= PinsSession
-}
-
-// GetSettingEffects returns the effects of changing a setting for the session.
-func GetSettingEffects(name string) Effects {
-	name = foldCase(name)
-	isUnusual := func(character rune) bool { return character <= ' ' || character > '~' || character == ',' }
-	switch {
-	case name == "" || name == "seed" || len(name) > maxListLength || strings.ContainsFunc(name, isUnusual):
-		return Effects{Flags: PinsSession}
-	case strings.Contains(name, "."):
-		return Effects{Flags: MayChangeSession, CustomSettings: []string{strings.Clone(name)}}
-	default:
-		return Effects{Flags: MayChangeSession}
 	}
 }
 
@@ -221,48 +180,5 @@ func (c *classifier) readName(previous token, name string, l lexer) {
 		}
 	case "set_config":
 		c.readSetConfig(l)
-	}
-}
-
-// readSetConfig takes the lexer before the arguments.
-func (c *classifier) readSetConfig(l lexer) {
-	if !l.readToken().isSymbol("(") || isLocalSetConfig(l) {
-		return
-	}
-	name, next := l.readToken(), l.readToken()
-	if next.isSymbol(":") && l.readToken().isSymbol(":") && l.readToken().isName() {
-		next = l.readToken()
-	}
-	parameterNumber, _ := strconv.Atoi(name.text) // 0 is out of range.
-	switch {
-	case next.isSymbol(",") && name.kind == stringLiteral:
-		c.statement.Add(GetSettingEffects(name.text))
-	case next.isSymbol(",") && name.kind == parameter && len(c.statement.SettingParameters) < maxListLength:
-		c.statement.SettingParameters = append(c.statement.SettingParameters, parameterNumber-1)
-	default:
-		c.statement.Flags |= PinsSession
-	}
-}
-
-// isLocalSetConfig reports whether the last of the arguments is the constant true. It reads a bounded number of bytes,
-// so that nested calls do not take quadratic time.
-func isLocalSetConfig(l lexer) bool {
-	const maxArgumentsLength = 2048
-	l.rest = l.rest[:min(len(l.rest), maxArgumentsLength)]
-	var last, beforeLast token
-	for depth := 1; ; {
-		current := l.readToken()
-		switch {
-		case current.kind == endOfText:
-			return false
-		case current.isSymbol("("):
-			depth++
-		case current.isSymbol(")"):
-			depth--
-		}
-		if depth == 0 {
-			return beforeLast.isSymbol(",") && last.text == "true" && last.kind != quotedIdentifier
-		}
-		beforeLast, last = last, current
 	}
 }

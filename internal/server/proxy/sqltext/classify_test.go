@@ -11,14 +11,14 @@ import (
 func TestClassify(t *testing.T) {
 	const reads, changes = MayUseTables, MayChangeSession
 	for text, expected := range map[string]Effects{
-		"": {}, "select 1, 'a';": {}, "BEGIN; SAVEPOINT a; SHOW ALL; COMMIT": {}, "SET LOCAL a.b = 1": {}, "-- TABLE t": {},
+		"": {}, "select 1, 'a';": {}, "BEGIN; SAVEPOINT a; SHOW ALL; COMMIT": {}, "SET LOCAL work_mem = 1": {}, "SET LOCAL a.b = 1": {0, []string{"a.b"}}, "-- TABLE t": {},
 		"SET TRANSACTION READ ONLY": {}, "/* /* */ SET a = 1 */": {}, "SELECT $a$; SET a = 1 $$ $a$": {},
 		"SELECT f()": {Flags: reads}, "(TABLE t)": {Flags: reads}, "SELECT 1; TABLE t": {Flags: reads},
 		`SELECT '\'', a FROM t --'`:                            {Flags: reads},
 		`SELECT E'\'; SET a = 1'`:                              {Flags: reads},
 		"SELECT temp FROM t":                                   {Flags: reads},
 		"UPDATE t SET a.b = 1":                                 {Flags: reads | MayWrite},
-		"SELECT set_config('a.b', f(x, y), true)":              {Flags: reads},
+		"SELECT set_config('a.b', f(x, y), true)":              {reads, []string{"a.b"}},
 		"SELECT pg_advisory_xact_lock(1)":                      {Flags: reads},
 		"sEt Time Zone 1":                                      {Flags: changes},
 		`SET SESSION "App".tenant TO 1`:                        {changes, []string{"app.tenant"}},

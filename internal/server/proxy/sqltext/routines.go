@@ -1,5 +1,7 @@
 package sqltext
 
+import "slices"
+
 // sessionFlags are the flags that a statement gets from the code that it runs.
 const sessionFlags = MayChangeSession | PinsSession | ReadsSequenceState | MayWrite
 
@@ -36,6 +38,10 @@ func NewRoutines(definitions []Definition) *Routines {
 			}
 			if len(bodies[i].SettingParameters) > 0 {
 				added.Flags |= PinsSession
+			}
+			// EXECUTE of a variable can run any command.
+			if slices.ContainsFunc(bodies[i].ExecutedNames, func(name string) bool { return name != "format" }) {
+				added.Flags |= MayChangeSession
 			}
 			key := routineKey{name: definition.Name, needsWrite: definition.NeedsWrite}
 			effects := routines.effects[key]

@@ -87,7 +87,8 @@ func (c *Connection) detectTrust() error {
 	if c.HasCheckedPassword {
 		return nil
 	}
-	if _, err := c.Write(pgwire.AppendEncoded(nil, &pgproto3.Query{String: "SELECT WHERE system_user IS NULL"})); err != nil {
+	query := &pgproto3.Query{String: "SELECT WHERE system_user IS NULL"}
+	if _, err := c.Write(pgwire.AppendEncoded(nil, query)); err != nil {
 		return err
 	}
 	for {
