@@ -13,7 +13,8 @@ CREATE DOMAIN stage AS varchar(9) DEFAULT CASE WHEN user::varchar IN ('a', 'b') 
 	CONSTRAINT known CHECK (VALUE IN ('a', 'b'));
 CREATE FUNCTION is_open(code varchar, at timestamp DEFAULT '2020-01-01') RETURNS bool IMMUTABLE
 	RETURN code IN ('a', 'b') AND at > '2001-01-01';
-CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+CREATE PROCEDURE inspect(code varchar) BEGIN ATOMIC SELECT code IN ('a', 'b'); END;
+CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN CALL public.inspect(NEW.code); RETURN NEW; END';
 ALTER TABLE shipments ADD code varchar(9), ADD stage stage, ADD at timestamp,
 	ADD is_known bool DEFAULT (user::varchar IN ('a', 'b'));
 ALTER TABLE shipments ADD is_early bool GENERATED ALWAYS AS (code IN ('a', 'b') AND at > '2001-01-01') STORED,
@@ -49,5 +50,19 @@ func TestCastBesideAnArrayIsADifference(t *testing.T) {
 		"{condition}", "code IN ('a', 'b') AND at::date > '2001-01-01 00:00'::timestamp"))
 	s.waitForRefusal(handoff.Request{ToShards: true}, "by_time", "in_range", "is_known", "visible", "is_open", "keep_row")
 	s.runMigration(cluster, "")
+	s.runCutover(handoff.Request{})
+}
+
+func TestReprintedExpressionsOfPartitionsAreNoDifference(t *testing.T) {
+	s, _ := newMigratableSplit(t, strings.ReplaceAll(`CREATE SEQUENCE lot;
+		CREATE TABLE shipments (shipment_id int PRIMARY KEY, "Code" varchar(9),
+			lot bigint DEFAULT CASE WHEN user::varchar IN ('a', 'b') THEN 0 ELSE nextval('lot') END,
+			CHECK ({condition})) PARTITION BY RANGE (shipment_id);
+		CREATE TABLE early PARTITION OF shipments ("Code" DEFAULT CASE WHEN user::varchar IN ('a', 'b') THEN 'a' END,
+			CHECK ({condition})) FOR VALUES FROM (0) TO (10);
+		CREATE UNIQUE INDEX ON shipments (shipment_id, ({condition})) WHERE {condition};
+		CREATE UNIQUE INDEX ON early (shipment_id) WHERE {condition};
+		CREATE POLICY visible ON early USING (EXISTS (SELECT FROM pg_roles WHERE rolname = early."Code" AND {condition}))`,
+		"{condition}", `CASE WHEN "Code" IN ('a', 'b') THEN shipment_id BETWEEN 1 AND 9 AND "Code" <> '' END`))
 	s.runCutover(handoff.Request{})
 }

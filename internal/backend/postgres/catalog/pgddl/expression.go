@@ -21,9 +21,12 @@ type expressionList struct {
 	Expressions []string
 	// Scope is a FROM list with the names that Expressions use.
 	Scope string
-	// Signature is set instead of Scope if Expressions is a function's body. It follows "CREATE FUNCTION schema.".
+	// Signature is set instead of Scope if Expressions is a routine's body. It follows CREATE, and has scratchPlaceholder.
 	Signature string
 }
+
+// scratchPlaceholder stands for the schema in which a routine is created to be printed.
+const scratchPlaceholder = `"{scratch schema}"`
 
 // maxPrintCount bounds the rounds of parsing and printing. Each round moves one of an array's nested casts.
 const maxPrintCount = 4
@@ -34,7 +37,7 @@ func (l expressionList) buildFunction() (signature, body string) {
 	}
 	scope := cmp.Or(l.Scope, "(SELECT) empty")
 	body = fmt.Sprintf("BEGIN ATOMIC SELECT ROW(%s) FROM %s; END", strings.Join(l.Expressions, ", "), scope)
-	return "expressions() RETURNS void", body
+	return "FUNCTION " + scratchPlaceholder + ".expressions() RETURNS void", body
 }
 
 // alignExpressions rewrites each of actual with the expressions of its counterpart in expected, if they are equal.
@@ -103,8 +106,9 @@ func (i *Installer) areExpressionsEqual(ctx context.Context, left, right express
 // printFunction returns the texts that list goes through until it no longer changes, or none if the server rejects it.
 func (i *Installer) printFunction(ctx context.Context, schemaName string, list expressionList) (texts []string, err error) {
 	signature, body := list.buildFunction()
+	signature = strings.Replace(signature, scratchPlaceholder, schemaName, 1)
 	for range maxPrintCount {
-		results, err := i.Connection.PgConn().Exec(ctx, fmt.Sprintf(`SAVEPOINT printed; CREATE FUNCTION %[1]s.%[2]s %[3]s;
+		results, err := i.Connection.PgConn().Exec(ctx, fmt.Sprintf(`SAVEPOINT printed; CREATE %[2]s %[3]s;
 			SELECT pg_get_function_sqlbody(objid) FROM pg_depend WHERE classid = 'pg_proc'::regclass
 				AND refclassid = 'pg_namespace'::regclass AND refobjid = '%[1]s'::regnamespace;
 			ROLLBACK TO printed; RELEASE printed`, schemaName, signature, i.resolveSchema(body))).ReadAll()

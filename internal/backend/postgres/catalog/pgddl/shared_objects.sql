@@ -66,8 +66,9 @@ SELECT object || jsonb_build_object('Phase', phase) FROM (
     'Address', address, 'Comment', obj_description(oid, catalog), 'Owner', pg_get_userbyid(owner),
     'NeedsOwner', (SELECT prosecdef FROM pg_proc WHERE catalog = 'pg_proc' AND pg_proc.oid = statement.oid)) || coalesce(
     (SELECT jsonb_build_object('Expressions', ARRAY[pg_get_function_sqlbody(p.oid)], 'Signature', format(
-        '%I(%s) RETURNS %s', proname, pg_get_function_arguments(p.oid), pg_get_function_result(p.oid)))
-      FROM pg_proc p WHERE catalog = 'pg_proc' AND p.oid = statement.oid AND prosqlbody IS NOT NULL AND prokind = 'f'),
+        '%s "{scratch schema}".%I(%s)%s', CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END, proname,
+        pg_get_function_arguments(p.oid), ' RETURNS ' || pg_get_function_result(p.oid)))
+      FROM pg_proc p WHERE catalog = 'pg_proc' AND p.oid = statement.oid AND prosqlbody IS NOT NULL),
     '{}') AS object
   FROM statement, pg_identify_object(catalog::regclass, oid, 0) identified
 
