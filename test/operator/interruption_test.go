@@ -141,7 +141,9 @@ func TestOnlyItsOwnStreamWaitsForALongQueryOnAShardThatIsASink(t *testing.T) {
 		s.waitUntil("the migration is decided", func() bool { return s.hasColumn("price") == (index == 0) })
 		carrier := fmt.Sprint("carrier ", index)
 		source.runSQL("UPDATE shipments SET carrier = '" + carrier + "'")
-		s.waitUntil("shard 0 has the update", func() bool { return shards[0].runSQL("SELECT min(carrier) FROM shipments") == carrier })
+		s.waitUntil("shard 0 has the update", func() bool {
+			return shards[0].runSQL("SELECT min(carrier) FROM shipments") == carrier
+		})
 		unlock()
 		s.waitForMigration()
 	}

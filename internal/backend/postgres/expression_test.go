@@ -28,8 +28,10 @@ CREATE TRIGGER keep_row BEFORE UPDATE ON shipments FOR EACH ROW
 
 func TestReprintedExpressionsAreNoDifference(t *testing.T) {
 	s, cluster := newMigratableSplit(t, shipmentsSetup+";"+reprintedObjects)
-	const listOIDs = `SELECT array_agg(oid ORDER BY oid) FROM (SELECT oid FROM pg_constraint UNION SELECT oid FROM pg_policy
-		UNION SELECT oid FROM pg_trigger UNION SELECT oid FROM pg_attrdef UNION SELECT indexrelid FROM pg_index) objects`
+	const listOIDs = `SELECT array_agg(oid ORDER BY oid)
+		FROM (SELECT oid FROM pg_constraint UNION SELECT oid FROM pg_policy
+		UNION SELECT oid FROM pg_trigger UNION SELECT oid FROM pg_attrdef UNION SELECT indexrelid
+			FROM pg_index) objects`
 	oids := s.queryText(s.shards[0], listOIDs)
 	s.runMigration(cluster, "ALTER INDEX by_time RENAME TO by_code")
 	s.assertQuery(s.shards[0], listOIDs, oids)
@@ -39,8 +41,10 @@ func TestReprintedExpressionsAreNoDifference(t *testing.T) {
 func TestCastBesideAnArrayIsADifference(t *testing.T) {
 	s, cluster := newMigratableSplit(t, shipmentsSetup+";"+reprintedObjects)
 	s.exec(s.source, strings.ReplaceAll(`DROP INDEX by_time;
-		CREATE UNIQUE INDEX by_time ON shipments (shipment_id, (code IN ('a', 'b')) DESC, (at::date)) WHERE code IN ('a', 'b');
-		ALTER TABLE shipments DROP CONSTRAINT in_range, ADD CONSTRAINT in_range CHECK (account_id BETWEEN 0 AND 99 AND {condition}),
+		CREATE UNIQUE INDEX by_time ON shipments (shipment_id, (code IN ('a', 'b')) DESC, (at::date))
+			WHERE code IN ('a', 'b');
+		ALTER TABLE shipments DROP CONSTRAINT in_range,
+			ADD CONSTRAINT in_range CHECK (account_id BETWEEN 0 AND 99 AND {condition}),
 			ALTER is_known SET DEFAULT user::varchar(1) IN ('a', 'b');
 		ALTER POLICY visible ON shipments USING ({condition});
 		CREATE OR REPLACE FUNCTION is_open(code varchar, at timestamp DEFAULT '2020-01-01') RETURNS bool IMMUTABLE
@@ -48,7 +52,8 @@ func TestCastBesideAnArrayIsADifference(t *testing.T) {
 		CREATE OR REPLACE TRIGGER keep_row BEFORE UPDATE ON shipments FOR EACH ROW
 			WHEN (OLD.code IN ('a', 'b') AND NEW.at::date > '2001-01-01 00:00'::timestamp) EXECUTE FUNCTION keep_row()`,
 		"{condition}", "code IN ('a', 'b') AND at::date > '2001-01-01 00:00'::timestamp"))
-	s.waitForRefusal(handoff.Request{ToShards: true}, "by_time", "in_range", "is_known", "visible", "is_open", "keep_row")
+	s.waitForRefusal(handoff.Request{ToShards: true}, "by_time", "in_range", "is_known", "visible", "is_open",
+		"keep_row")
 	s.runMigration(cluster, "")
 	s.runCutover(handoff.Request{})
 }
@@ -62,7 +67,8 @@ func TestReprintedExpressionsOfPartitionsAreNoDifference(t *testing.T) {
 			CHECK ({condition})) FOR VALUES FROM (0) TO (10);
 		CREATE UNIQUE INDEX ON shipments (shipment_id, ({condition})) WHERE {condition};
 		CREATE UNIQUE INDEX ON early (shipment_id) WHERE {condition};
-		CREATE POLICY visible ON early USING (EXISTS (SELECT FROM pg_roles WHERE rolname = early."Code" AND {condition}))`,
+		CREATE POLICY visible ON early USING (EXISTS (SELECT FROM pg_roles WHERE rolname = early."Code"
+			AND {condition}))`,
 		"{condition}", `CASE WHEN "Code" IN ('a', 'b') THEN shipment_id BETWEEN 1 AND 9 AND "Code" <> '' END`))
 	s.runCutover(handoff.Request{})
 }

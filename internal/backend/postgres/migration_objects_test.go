@@ -57,7 +57,8 @@ func TestWriteSideFollowsAReplacedVirtualColumn(t *testing.T) {
 func TestWriteSideFollowsAFunctionWithAnotherParameterNameOrResult(t *testing.T) {
 	const addUsers = `; CREATE FUNCTION is_low(bigint) RETURNS bool RETURN get_rank($1) < 5000;
 		ALTER TABLE shipments ADD CONSTRAINT low CHECK (is_low(shipment_id)), ALTER account_id SET DEFAULT get_rank(7)`
-	s, cluster := newMigratableSplit(t, shipmentsSetup+"; CREATE FUNCTION get_rank(n bigint) RETURNS int RETURN n"+addUsers)
+	s, cluster := newMigratableSplit(t,
+		shipmentsSetup+"; CREATE FUNCTION get_rank(n bigint) RETURNS int RETURN n"+addUsers)
 	s.handOff(true)
 	s.runMigration(cluster, "DROP FUNCTION get_rank CASCADE; CREATE FUNCTION get_rank(id bigint) RETURNS bigint RETURN 2 * id"+addUsers)
 	s.assertSQLState(s.shards[0], fmt.Sprintf("INSERT INTO shipments VALUES (%d, 1)", findShardKey(0, 3000)), "23514")

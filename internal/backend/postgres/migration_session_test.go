@@ -40,8 +40,10 @@ func TestIndexOfAMigrationNeedsAFreeName(t *testing.T) {
 
 func TestMigrationCannotLiftItsTimeouts(t *testing.T) {
 	s, cluster := newMigratableSplit(t, shipmentsSetup)
-	s.runMigration(cluster, `SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
-		CREATE TABLE seen AS SELECT concat_ws(' ', current_setting('statement_timeout'), current_setting('lock_timeout'),
+	s.runMigration(cluster, `SET statement_timeout = 0; SET lock_timeout = 0;
+		SET idle_in_transaction_session_timeout = 0;
+		CREATE TABLE seen AS SELECT concat_ws(' ', current_setting('statement_timeout'),
+			current_setting('lock_timeout'),
 			current_setting('idle_in_transaction_session_timeout'))`)
 	s.assertQuery(s.source, "TABLE seen", "1500ms 200ms 1s")
 }

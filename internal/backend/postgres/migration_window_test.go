@@ -59,7 +59,8 @@ func TestMigrationWidensColumnsInEachPhase(t *testing.T) {
 	s, cluster := newMigratableSplit(t, narrowColumnsSetup)
 	widen := func(noteType string, precision int) string {
 		return fmt.Sprintf(`DROP POLICY visible ON shipments; ALTER TABLE shipments ALTER note TYPE %s COLLATE "C",
-			ALTER price TYPE numeric(%d, 2), ALTER at TYPE timestamp(%d); %s`, noteType, 4+precision, precision, notePolicy)
+			ALTER price TYPE numeric(%d, 2), ALTER at TYPE timestamp(%d); %s`, noteType, 4+precision, precision,
+			notePolicy)
 	}
 	s.exec(s.source, "UPDATE shipments SET price = 1")
 	script := widen("varchar(20)", 3) + "; UPDATE shipments SET note = 'spaces   ', at = '2020-01-01 00:00:00.123'"
@@ -79,8 +80,10 @@ func TestMigrationWidensColumnsInEachPhase(t *testing.T) {
 
 func TestMigrationRefusesATypeThatIsNotJustWider(t *testing.T) {
 	s, cluster := newMigratableSplit(t, narrowColumnsSetup)
-	for _, clause := range []string{"price TYPE numeric(6, 1)", "price TYPE numeric(6, 2) USING price + 1", "at TYPE timestamptz"} {
-		s.assertMigrationIsRefused(cluster, "SET TIME ZONE UTC; ALTER TABLE shipments ALTER "+clause, "cannot change existing values")
+	for _, clause := range []string{"price TYPE numeric(6, 1)", "price TYPE numeric(6, 2) USING price + 1",
+		"at TYPE timestamptz"} {
+		s.assertMigrationIsRefused(cluster, "SET TIME ZONE UTC; ALTER TABLE shipments ALTER "+clause,
+			"cannot change existing values")
 	}
 	s.exec(s.shards[0], "CREATE VIEW report AS SELECT price FROM shipments")
 	s.assertMigrationIsRefused(cluster, "ALTER TABLE shipments ALTER price TYPE numeric", "view report")
@@ -93,12 +96,15 @@ func TestMigrationWidensTheShardKeyBehindTheFence(t *testing.T) {
 				" PRIMARY KEY); INSERT INTO shipments SELECT generate_series(1, 20)")
 			s.handOff(true)
 			s.runMigration(cluster, "ALTER TABLE shipments ALTER shipment_id TYPE "+types[1])
-			s.assertSQLState(s.shards[0], "UPDATE shipments SET shipment_id = concat(100, shipment_id)::numeric", "TS003")
+			s.assertSQLState(s.shards[0], "UPDATE shipments SET shipment_id = concat(100, shipment_id)::numeric",
+				"TS003")
 			s.exec(s.shards[0], fmt.Sprintf(`INSERT INTO shipments SELECT id FROM generate_series(10000, 10020) id
-				WHERE %[1]s.compute_shard(%[1]s.normalize_key(id::text)) = 0`, pgroute.GetMetadataSchema("shard_0", s.table)))
+				WHERE %[1]s.compute_shard(%[1]s.normalize_key(id::text)) = 0`,
+				pgroute.GetMetadataSchema("shard_0", s.table)))
 			s.handOff(false)
 			s.assertConverged()
-			s.assertMigrationIsRefused(cluster, "ALTER TABLE shipments ALTER shipment_id TYPE numeric USING shipment_id::numeric", "cannot")
+			s.assertMigrationIsRefused(cluster,
+				"ALTER TABLE shipments ALTER shipment_id TYPE numeric USING shipment_id::numeric", "cannot")
 		})
 	}
 }

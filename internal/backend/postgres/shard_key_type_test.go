@@ -12,11 +12,14 @@ func TestSQLAndTheStreamsAgreeOnTheShardOfEachKeyType(t *testing.T) {
 	for keyType, values := range map[string]string{
 		"date": times, "timestamp": times, "timestamptz": times, "boolean": "yes,no",
 		"numeric(30)": "1,2.0,3,4,5,6,123456789012345678901234", "numeric(6, 2)": "1,1.5,-2,3,4,5,6,7",
-		"cidr": "10/8,10.1/16,10.2.3.4,::1,10.3/16,10.4/16", "macaddr": "08002B010203,08002B010204,08002B010205,08002B010206",
+		"cidr":    "10/8,10.1/16,10.2.3.4,::1,10.3/16,10.4/16",
+		"macaddr": "08002B010203,08002B010204,08002B010205,08002B010206",
 	} {
 		t.Run(keyType, func(t *testing.T) {
-			s := newSplit(t, "events", "key", fmt.Sprintf(`CREATE TABLE events (key %s, id int, given text, PRIMARY KEY (key, id));
-				INSERT INTO events SELECT given::%[1]s, 1, given FROM string_to_table('%s', ',') given`, keyType, values)).start()
+			s := newSplit(t, "events", "key",
+				fmt.Sprintf(`CREATE TABLE events (key %s, id int, given text, PRIMARY KEY (key, id));
+				INSERT INTO events SELECT given::%[1]s, 1, given FROM string_to_table('%s', ',') given`, keyType,
+					values)).start()
 			s.handOff(true)
 			for shard, table := range s.shards {
 				s.assertQuery(table, fmt.Sprintf("SELECT count(*) FROM events WHERE %[1]s.compute_shard(%[1]s.normalize_key(given)) <> %d",

@@ -13,10 +13,12 @@ func TestShardsGetWhatTriggersNameAndPlansUse(t *testing.T) {
 	s, _ := newMigratableSplit(t, shipmentsSetup+`; ALTER TABLE shipments ADD words tsvector, ADD stems tsvector,
 			ALTER note SET STATISTICS 500, ALTER account_id SET (n_distinct = 10);
 		CREATE STATISTICS by_account (ndistinct, mcv) ON account_id, lower(note) FROM shipments;
-		CREATE TEXT SEARCH CONFIGURATION in_body (COPY = german); CREATE TEXT SEARCH CONFIGURATION in_argument (COPY = english);
+		CREATE TEXT SEARCH CONFIGURATION in_body (COPY = german);
+			CREATE TEXT SEARCH CONFIGURATION in_argument (COPY = english);
 		CREATE TEXT SEARCH DICTIONARY plain (TEMPLATE = simple); CREATE COLLATION bytewise FROM "C";
 		CREATE FUNCTION set_words() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
-			NEW.words := to_tsvector('public.in_body', (ts_lexize('public.plain', NEW.note COLLATE public.bytewise))[1]);
+			NEW.words := to_tsvector('public.in_body',
+				(ts_lexize('public.plain', NEW.note COLLATE public.bytewise))[1]);
 			RETURN NEW; END$$;
 		CREATE TRIGGER set_words BEFORE UPDATE ON shipments FOR EACH ROW EXECUTE FUNCTION set_words();
 		CREATE TRIGGER set_stems BEFORE UPDATE ON shipments FOR EACH ROW
@@ -24,7 +26,8 @@ func TestShardsGetWhatTriggersNameAndPlansUse(t *testing.T) {
 	s.runCutover(handoff.Request{})
 	s.exec(s.shards[0], "UPDATE shipments SET note = 'Loading'")
 	s.assertQuery(s.shards[0], "SELECT min(concat(words, stems)) FROM shipments", "'loading':1'load':1")
-	const describePlanning = `SELECT ARRAY(SELECT (stxname, stxkind, pg_get_statisticsobjdef_columns(oid))::text FROM pg_statistic_ext
+	const describePlanning = `SELECT ARRAY(SELECT (stxname, stxkind, pg_get_statisticsobjdef_columns(oid))::text
+		FROM pg_statistic_ext
 		WHERE stxrelid = 'shipments'::regclass UNION SELECT (attname, attstattarget, attoptions)::text FROM pg_attribute
 		WHERE attrelid = 'shipments'::regclass ORDER BY 1)`
 	s.assertQuery(s.shards[0], describePlanning, s.queryText(s.source, describePlanning))
@@ -41,12 +44,14 @@ func TestCheckNamesASequenceThatMayFillTheKey(t *testing.T) {
 	t.Parallel()
 	server := requireServer(t, getSharedServer)
 	s := newSource(t, server, shipmentsSetup+"; CREATE SEQUENCE hibernate_sequence")
-	if findings := fmt.Sprint(s.openCluster(server.createDatabase(t), 1).Check(s.ctx)); !strings.Contains(findings, "hibernate_sequence") {
+	findings := fmt.Sprint(s.openCluster(server.createDatabase(t), 1).Check(s.ctx))
+	if !strings.Contains(findings, "hibernate_sequence") {
 		t.Fatalf("the findings are %s, expected one about hibernate_sequence", findings)
 	}
 }
 
-const monthlySetup = `CREATE TABLE shipments (id int NOT NULL, shipment_id int NOT NULL, month int NOT NULL, note varchar(9))
+const monthlySetup = `CREATE TABLE shipments (id int NOT NULL, shipment_id int NOT NULL, month int NOT NULL,
+	note varchar(9))
 		PARTITION BY LIST (month);
 	CREATE TABLE month_1 PARTITION OF shipments (PRIMARY KEY (id)) FOR VALUES IN (1);
 	CREATE TABLE other_months PARTITION OF shipments (PRIMARY KEY (id)) DEFAULT;
@@ -68,8 +73,9 @@ func TestTableWithPrimaryKeysOnlyOnItsPartitionsIsSplit(t *testing.T) {
 }
 
 func TestTotalTableFollowsADefaultPartitionThatAWriteSideHasDrained(t *testing.T) {
-	s, _ := newMigratableSplit(t, strings.NewReplacer(" (PRIMARY KEY (id))", "", "note varchar(9)", "PRIMARY KEY (shipment_id, month)").
-		Replace(monthlySetup))
+	s, _ := newMigratableSplit(t,
+		strings.NewReplacer(" (PRIMARY KEY (id))", "", "note varchar(9)", "PRIMARY KEY (shipment_id, month)").
+			Replace(monthlySetup))
 	s.runCutover(handoff.Request{})
 	s.exec(s.shards[0], `CREATE TEMPORARY TABLE parked ON COMMIT DROP AS TABLE other_months; DELETE FROM other_months;
 		CREATE TABLE month_2 PARTITION OF shipments FOR VALUES IN (2); INSERT INTO shipments TABLE parked`)

@@ -33,8 +33,8 @@ const (
 // descriptionCache keeps the last description of a PostgreSQL table, also in the file at path, because a search must not
 // depend on the tables.
 //
-// Values of a new type reach the index only in a repair, which begins by raising their shard's floor. So a description is
-// not used for a floor that was first seen after it was fetched.
+// Values of a new type reach the index only in a repair, which begins by raising their shard's floor. So a description
+// is not used for a floor that was first seen after it was fetched.
 type descriptionCache struct {
 	path   string
 	logger *slog.Logger
@@ -42,7 +42,8 @@ type descriptionCache struct {
 	fetch     func() []byte
 	cached    atomic.Pointer[cachedDescription]
 	refreshes singleflight.Group
-	// floors has the last change.Version that observeState has seen for each shard, and floorGeneration counts its changes.
+	// floors has the last change.Version that observeState has seen for each shard, and floorGeneration counts its
+	// changes.
 	floors          sync.Map
 	floorGeneration atomic.Uint64
 }
@@ -70,7 +71,8 @@ func (c *descriptionCache) observeState(state *change.State) {
 // getDescription returns Unavailable if no table has ever answered this node.
 func (c *descriptionCache) getDescription(schemaRevision int) (change.TableDescription, error) {
 	cached, floorGeneration := c.cached.Load(), c.floorGeneration.Load()
-	isExpired := cached == nil || cached.schemaRevision != schemaRevision || cached.floorGeneration != floorGeneration ||
+	isExpired := cached == nil || cached.schemaRevision != schemaRevision ||
+		cached.floorGeneration != floorGeneration ||
 		time.Since(cached.refreshedAt) > cached.maxAge
 	if isExpired || time.Since(cached.refreshedAt) > descriptionRefreshAge {
 		refreshed := c.refreshes.DoChan(fmt.Sprint(schemaRevision, floorGeneration), func() (any, error) {
@@ -79,7 +81,8 @@ func (c *descriptionCache) getDescription(schemaRevision int) (change.TableDescr
 				maxAge = maxFallbackAge
 			}
 			description, isKnown := c.refreshDescription(fetched)
-			if previous := c.cached.Load(); isKnown && (previous == nil || previous.floorGeneration <= floorGeneration) {
+			if previous := c.cached.Load(); isKnown &&
+				(previous == nil || previous.floorGeneration <= floorGeneration) {
 				c.cached.Store(&cachedDescription{description, time.Now(), schemaRevision, floorGeneration, maxAge})
 			}
 			return description, nil

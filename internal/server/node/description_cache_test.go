@@ -52,7 +52,8 @@ func TestDescriptionFollowsATypeChangeAfterOneSecond(t *testing.T) {
 
 func TestDescriptionFollowsATypeChangeWithTheRepairOfTheIndex(t *testing.T) {
 	// Without an answer between the two types, and with one that has failed.
-	for _, answers := range [][]string{{`{"padded_lengths": {"country": 3}}`, "{}"}, {`{"padded_lengths": {"country": 3}}`, "", "{}"}} {
+	for _, answers := range [][]string{{`{"padded_lengths": {"country": 3}}`, "{}"},
+		{`{"padded_lengths": {"country": 3}}`, "", "{}"}} {
 		cache := &descriptionCache{path: filepath.Join(t.TempDir(), "description.json"), logger: slog.Default()}
 		state := change.NewState(change.NoLog, []int{0})
 		for _, answer := range answers {

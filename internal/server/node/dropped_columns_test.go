@@ -68,11 +68,14 @@ func TestColumnThatIsDroppedDuringARequestIsAbsentFromItsReply(t *testing.T) {
 	version, value := change.Version{Epoch: 1, Position: 1}, table.NewRowBuilder().AppendValue(nil)
 	var readResult change.ReadResult
 	var queryResult query.Result
-	read, readErr := filterReadResult(latest, rpc.Request{Body: wire.Marshal(&change.Read{ExpectedColumns: []int{0, column}})},
+	read, readErr := filterReadResult(latest,
+		rpc.Request{Body: wire.Marshal(&change.Read{ExpectedColumns: []int{0, column}})},
 		wire.Marshal(&change.ReadResult{Version: version, Value: value}))
-	found, queryErr := filterQueryResult(latest, rpc.Request{Body: wire.Marshal(&query.Query{ExpectedColumns: []int{0, column}})},
+	found, queryErr := filterQueryResult(latest,
+		rpc.Request{Body: wire.Marshal(&query.Query{ExpectedColumns: []int{0, column}})},
 		wire.Marshal(&query.Result{Hits: []query.Hit{{Version: version, Value: value}}}))
-	if err := errors.Join(readErr, queryErr, wire.Unmarshal(read, &readResult), wire.Unmarshal(found, &queryResult)); err != nil {
+	if err := errors.Join(readErr, queryErr, wire.Unmarshal(read, &readResult),
+		wire.Unmarshal(found, &queryResult)); err != nil {
 		t.Fatal(err)
 	}
 	for _, absent := range [][]int{readResult.AbsentColumns, queryResult.AbsentColumns} {

@@ -11,8 +11,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/table/query"
 )
 
-// startFilterCoercion makes a search for a value find the rows to which that value was written, although their PostgreSQL
-// column has rounded or padded it.
+// startFilterCoercion makes a search for a value find the rows to which that value was written, although their
+// PostgreSQL column has rounded or padded it.
 func (n *node) startFilterCoercion() error {
 	if n.cluster.PostgreSQL == nil || !n.self.HasRole(config.RoleSearch) {
 		return nil

@@ -91,7 +91,8 @@ func (d *decoder) decodeRelation(ctx context.Context, message *pglogrepl.Relatio
 func (d *decoder) checkLoggedColumns(ctx context.Context, message *pglogrepl.RelationMessage) error {
 	columns := map[string]pglogrepl.RelationMessageColumn{}
 	for _, column := range message.Columns {
-		columns[column.Name] = pglogrepl.RelationMessageColumn{DataType: column.DataType, TypeModifier: column.TypeModifier}
+		columns[column.Name] = pglogrepl.RelationMessageColumn{DataType: column.DataType,
+			TypeModifier: column.TypeModifier}
 	}
 	if maps.Equal(columns, d.loggedColumns) {
 		return nil

@@ -43,9 +43,10 @@ func CheckUnattachedSequences(ctx context.Context, connection *pgx.Conn, table *
 	return pgtable.QueryStructs[Problem](ctx, connection, unattachedSequenceQuery, table.OID, table.PrimaryKey)
 }
 
-// unattachedSequenceQuery selects a Problem if table $1 has an integer among its key columns $2 without a default, and its
-// schema has sequences that only the application calls. Nothing but their names could say which table they are for.
-const unattachedSequenceQuery = `SELECT false, format('the shards do not get sequence %s, which no column owns or calls', names),
+// unattachedSequenceQuery selects a Problem if table $1 has an integer among its key columns $2 without a default, and
+// its schema has sequences that only the application calls. Nothing but their names could say which table they are for.
+const unattachedSequenceQuery = `SELECT false,
+	format('the shards do not get sequence %s, which no column owns or calls', names),
   format('if the application takes this table''s ids from it, ALTER SEQUENCE ... OWNED BY %s.COLUMN', $1::oid::regclass)
 FROM (SELECT string_agg(s.oid::regclass::text, ', ' ORDER BY s.relname) FROM pg_class r
   JOIN pg_class s ON s.relnamespace = r.relnamespace AND s.relkind = 'S' WHERE r.oid = $1 AND NOT EXISTS (

@@ -42,8 +42,9 @@ func (m Migrator) AlterCopies(ctx context.Context, next *schema.Schema, checkCur
 	if source == nil || next.GetRevision() == source.Options.Schema.GetLatest().GetRevision() {
 		return alter(m.listFollowers())
 	}
-	// Every stream waits until this call returns. So a combined copy or a shard that is a sink, if a report has locked it,
-	// is left to alterSkippedSinks, and only its own stream waits. So is a combined copy with a view on a dropped column.
+	// Every stream waits until this call returns. So a combined copy or a shard that is a sink, if a report has locked
+	// it, is left to alterSkippedSinks, and only its own stream waits. So is a combined copy with a view on a dropped
+	// column.
 	attemptContext, cancel := context.WithTimeout(ctx, meta.PeerTimeout)
 	defer cancel()
 	var attempt sync.WaitGroup
@@ -237,7 +238,8 @@ func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error 
 	return a.commit(ctx, droppedNames)
 }
 
-// buildLimits lets a combined copy, to which no application writes, take longer than the source to check a wider column.
+// buildLimits lets a combined copy, to which no application writes, take longer than the source to check a wider
+// column.
 func (a *copyAlteration) buildLimits() string {
 	if a.store.HasLog() {
 		return limitAlteration

@@ -78,7 +78,9 @@ func (a *alteration) checkWriteSides(ctx context.Context, sides []writeSide, cou
 	if _, err := a.connection.Exec(ctx, "ROLLBACK"); err != nil {
 		return true, err
 	}
-	return true, meta.ForEachStore(listStores(sides), func(i int, _ *meta.Store) error { return sides[i].checkBlueprint(ctx, blueprint, count) })
+	return true, meta.ForEachStore(listStores(sides), func(i int, _ *meta.Store) error {
+		return sides[i].checkBlueprint(ctx, blueprint, count)
+	})
 }
 
 func (w writeSide) checkBlueprint(ctx context.Context, blueprint *pgddl.Blueprint, sourceCount int64) error {

@@ -47,7 +47,8 @@ func waitForLockHolders(ctx context.Context, stores []*meta.Store, timeout time.
 		var transactions []string
 		for holder := (&lockHolder{store: s}); ; {
 			err := s.Pools.Connect(ctx, s.Pools.Sink, func(connection *pgx.Conn) error {
-				return connection.QueryRow(ctx, lockHoldersQuery, tableName, transactions).Scan(&transactions, &holder.processID)
+				return connection.QueryRow(ctx, lockHoldersQuery, tableName, transactions).
+					Scan(&transactions, &holder.processID)
 			})
 			if err != nil || len(transactions) == 0 {
 				return err

@@ -29,7 +29,8 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $body$
 DECLARE
   expected {meta}.store := (SELECT store FROM {meta}.store);
   table_oid oid := to_regclass({table_literal});
-  primary_key text := concat((SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = table_oid AND contype = 'p'));
+  primary_key text := concat((SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = table_oid
+    AND contype = 'p'));
   types text := ', ' || left(substr(expected.description, 2), -length(primary_key) - 3) || ', ';
   numbers text := concat(', ', expected.identities, ', ');
   name text;

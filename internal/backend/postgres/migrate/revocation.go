@@ -42,7 +42,9 @@ func (m Migrator) listShardGrants(ctx context.Context) ([]string, error) {
 }
 
 // recordShardRevocations records those of shardGrants that script revokes, although they are not among sourceGrants.
-func (a *alteration) recordShardRevocations(ctx context.Context, script pgddl.Script, shardGrants, sourceGrants []string) error {
+func (a *alteration) recordShardRevocations(
+	ctx context.Context, script pgddl.Script, shardGrants, sourceGrants []string,
+) error {
 	if len(shardGrants) == 0 {
 		return nil
 	}
@@ -59,10 +61,15 @@ func (a *alteration) recordShardRevocations(ctx context.Context, script pgddl.Sc
 	return a.rehearseRevocations(ctx, script, pgddl.SelectDirectSchemaGrants(knownGrants), sourceGrants)
 }
 
-// rehearseRevocations records what script would revoke if the source had grants as well as sourceGrants. A REVOKE of what
-// the source lacks changes no catalog row. So script is rehearsed in a savepoint in which the source has those grants.
-func (a *alteration) rehearseRevocations(ctx context.Context, script pgddl.Script, grants, sourceGrants []string) error {
-	missingGrants := slices.DeleteFunc(slices.Clone(grants), func(grant string) bool { return slices.Contains(sourceGrants, grant) })
+// rehearseRevocations records what script would revoke if the source had grants as well as sourceGrants. A REVOKE of
+// what the source lacks changes no catalog row. So script is rehearsed in a savepoint in which the source has those
+// grants.
+func (a *alteration) rehearseRevocations(
+	ctx context.Context, script pgddl.Script, grants, sourceGrants []string,
+) error {
+	missingGrants := slices.DeleteFunc(slices.Clone(grants), func(grant string) bool {
+		return slices.Contains(sourceGrants, grant)
+	})
 	if len(missingGrants) == 0 {
 		return nil
 	}

@@ -56,7 +56,9 @@ type sourceStep struct {
 func (s *sourceStep) inspectStores(ctx context.Context) (err error) {
 	// The streams wait from the source's change until the last table's, so all must be reachable.
 	if err := meta.ForEachStore(s.cluster.Stores, func(_ int, store *meta.Store) error {
-		return store.Pools.Connect(ctx, store.Pools.Sink, func(connection *pgx.Conn) error { return connection.Ping(ctx) })
+		return store.Pools.Connect(ctx, store.Pools.Sink, func(connection *pgx.Conn) error {
+			return connection.Ping(ctx)
+		})
 	}); err != nil {
 		return err
 	}

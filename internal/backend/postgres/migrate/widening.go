@@ -8,16 +8,17 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 )
 
-// A widened column, such as a longer varchar, keeps its values and its type in the schema. But a sink that still has the
-// old type would cut or round some of the new values without an error. So meta.FlagWidening holds the source's stream
-// until every table has the new type, and the combined copies get it before the shards that may write to them.
+// A widened column, such as a longer varchar, keeps its values and its type in the schema. But a sink that still has
+// the old type would cut or round some of the new values without an error. So meta.FlagWidening holds the source's
+// stream until every table has the new type, and the combined copies get it before the shards that may write to them.
 
 // markWidening returns the columns that are wider than the source has accepted, and sets the flag if there are any.
 func (a *alteration) markWidening(ctx context.Context) (names []string, err error) {
 	if !a.isInstalled {
 		return nil, nil
 	}
-	if err := a.connection.QueryRow(ctx, a.store.Expand("SELECT {meta}.list_retyped_columns()")).Scan(&names); err != nil {
+	query := a.store.Expand("SELECT {meta}.list_retyped_columns()")
+	if err := a.connection.QueryRow(ctx, query).Scan(&names); err != nil {
 		return nil, err
 	}
 	if len(names) > 0 {
@@ -31,10 +32,11 @@ func (m Migrator) checkWidening(ctx context.Context) (isWidening bool, err error
 	if source == nil {
 		return false, nil
 	}
-	err = source.Binder.ConnectMetadata(ctx, source.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) (err error) {
-		isWidening, err = meta.FlagWidening.IsSet(ctx, source, connection)
-		return err
-	})
+	err = source.Binder.ConnectMetadata(ctx, source.Pools.Sink,
+		func(connection *pgx.Conn, _ *meta.Binding) (err error) {
+			isWidening, err = meta.FlagWidening.IsSet(ctx, source, connection)
+			return err
+		})
 	return isWidening, meta.IgnoreNotInstalled(err)
 }
 

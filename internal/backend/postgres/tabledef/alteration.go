@@ -42,9 +42,10 @@ func (w *AlterationWatch) CheckDescription(ctx context.Context) error {
 		var alteration *string
 		var droppedNames []string
 		var isWidening bool
-		query := "SELECT coalesce({meta}.find_alteration(), {meta}.find_capture_fault()), needs_repair, dropped_columns, " +
-			meta.FlagWidening.BuildCondition() + " FROM {meta}.store"
-		if err := connection.QueryRow(ctx, s.Expand(query)).Scan(&alteration, &needsRepair, &droppedNames, &isWidening); err != nil {
+		query := "SELECT coalesce({meta}.find_alteration(), {meta}.find_capture_fault()), needs_repair, " +
+			"dropped_columns, " + meta.FlagWidening.BuildCondition() + " FROM {meta}.store"
+		err := connection.QueryRow(ctx, s.Expand(query)).Scan(&alteration, &needsRepair, &droppedNames, &isWidening)
+		if err != nil {
 			return err
 		}
 		// The fingerprint misses some alterations. A halted reader calls this twice a second, so only a change costs a binding.
@@ -57,7 +58,8 @@ func (w *AlterationWatch) CheckDescription(ctx context.Context) error {
 		} else if bound.Mismatch != nil {
 			return s.NewMismatchError(bound.Mismatch)
 		} else if isWidening {
-			return failure.New(failure.Halted, "table %s of %s has a wider column than its copies. To resume, run tablesplit migrate",
+			return failure.New(failure.Halted,
+				"table %s of %s has a wider column than its copies. To resume, run tablesplit migrate",
 				bound.Table.QuotedName(), s.Name)
 		}
 		return nil

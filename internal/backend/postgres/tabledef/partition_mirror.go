@@ -64,8 +64,9 @@ func listPartitions(ctx context.Context, s *meta.Store) (partitions []pgddl.Part
 }
 
 // extendTotal gives the total table the shard's partitions that have rows, once it holds a row for lack of one, or has
-// those rows in a default partition. The user has then created it on the shard alone, or removed it from the total table
-// alone. The rows in the default partition would keep the user from creating it there, and only the stream can move them.
+// those rows in a default partition. The user has then created it on the shard alone, or removed it from the total
+// table alone. The rows in the default partition would keep the user from creating it there, and only the stream can
+// move them.
 func (m partitionMirror) extendTotal(ctx context.Context, totalPartitions []pgddl.Partition) error {
 	needed, err := listPartitions(ctx, m.shard)
 	isShared := func(p pgddl.Partition) bool { return pgddl.FindPartition(totalPartitions, p.Path) != nil }
@@ -99,15 +100,19 @@ func (m partitionMirror) extendTotal(ctx context.Context, totalPartitions []pgdd
 }
 
 // selectDefaulted returns those of a write side's partitions whose rows the total table puts in a default partition.
-func (m partitionMirror) selectDefaulted(ctx context.Context, partitions, totalPartitions []pgddl.Partition) ([]pgddl.Partition, error) {
-	isOwner, err := meta.QueryCondition(ctx, m.shard, m.shard.Expand("SELECT EXISTS (SELECT FROM {meta}.ownership WHERE is_owner)"))
+func (m partitionMirror) selectDefaulted(
+	ctx context.Context, partitions, totalPartitions []pgddl.Partition,
+) ([]pgddl.Partition, error) {
+	isOwner, err := meta.QueryCondition(ctx, m.shard,
+		m.shard.Expand("SELECT EXISTS (SELECT FROM {meta}.ownership WHERE is_owner)"))
 	if err != nil || !isOwner {
 		return nil, err
 	}
 	var selected []pgddl.Partition
 	for _, partition := range partitions {
 		isDefaultSibling := func(p pgddl.Partition) bool { return p.IsDefault && p.ParentPath == partition.ParentPath }
-		if slices.ContainsFunc(totalPartitions, isDefaultSibling) || pgddl.FindPartition(selected, partition.ParentPath) != nil {
+		if slices.ContainsFunc(totalPartitions, isDefaultSibling) ||
+			pgddl.FindPartition(selected, partition.ParentPath) != nil {
 			selected = append(selected, partition)
 		}
 	}

@@ -183,7 +183,8 @@ const indexExpressions = `ARRAY(SELECT text FROM pg_index x, LATERAL (
   WHERE x.indexrelid = index_oid ORDER BY position)`
 
 func (b *Blueprint) queryTableObjects(ctx context.Context, connection *pgx.Conn, tableOID uint32) ([]object, error) {
-	query := strings.NewReplacer("{index_expressions}", indexExpressions, "{trigger_clones}", triggerClones, "{is_trigger_enabled}", isTriggerEnabled,
+	query := strings.NewReplacer("{index_expressions}", indexExpressions, "{trigger_clones}", triggerClones,
+		"{is_trigger_enabled}", isTriggerEnabled,
 		"{index_tree}", pgtable.BuildPartitionTree("i.indexrelid")).Replace(tableObjectsQuery)
 	return pgtable.QueryValues[object](ctx, connection, relationsClause+query, tableOID, b.isCombined)
 }

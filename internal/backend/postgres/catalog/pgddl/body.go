@@ -90,7 +90,8 @@ func listBodyNames(body string) (names []bodyName) {
 		if len(token) > 1 && token[0] == '\'' {
 			text := strings.ReplaceAll(token[1:len(token)-1], "''", "'")
 			if parts := namePattern.FindStringSubmatch(text); parts != nil {
-				names = append(names, bodyName{textSearchCatalog, unquoteIdentifier(parts[1]), unquoteIdentifier(parts[2])})
+				names = append(names, bodyName{textSearchCatalog, unquoteIdentifier(parts[1]),
+					unquoteIdentifier(parts[2])})
 			}
 			isRegclass := strings.EqualFold(strings.Join(tokens[i+1:min(i+4, len(tokens))], ""), "::regclass")
 			if isRegclass || sequenceCallPattern.MatchString(strings.Join(tokens[max(0, i-3):i], " ")) {
@@ -144,9 +145,12 @@ LATERAL (
   SELECT "Catalog", oid, pronamespace FROM pg_proc WHERE "Catalog" = 'pg_proc' AND proname = "Name"
   UNION ALL SELECT "Catalog", oid, relnamespace FROM pg_class WHERE "Catalog" = 'pg_class' AND relname = "Name"
     AND relkind NOT IN ('i', 'I', 'c')
-  UNION ALL SELECT "Catalog", oid, collnamespace FROM pg_collation WHERE "Catalog" = 'pg_collation' AND collname = "Name"
-  UNION ALL SELECT 'pg_ts_config', oid, cfgnamespace FROM pg_ts_config WHERE "Catalog" = 'text search' AND cfgname = "Name"
-  UNION ALL SELECT 'pg_ts_dict', oid, dictnamespace FROM pg_ts_dict WHERE "Catalog" = 'text search' AND dictname = "Name"
+  UNION ALL SELECT "Catalog", oid, collnamespace FROM pg_collation WHERE "Catalog" = 'pg_collation'
+    AND collname = "Name"
+  UNION ALL SELECT 'pg_ts_config', oid, cfgnamespace FROM pg_ts_config WHERE "Catalog" = 'text search'
+    AND cfgname = "Name"
+  UNION ALL SELECT 'pg_ts_dict', oid, dictnamespace FROM pg_ts_dict WHERE "Catalog" = 'text search'
+    AND dictname = "Name"
   UNION ALL SELECT "Catalog", oid, typnamespace FROM pg_type WHERE "Catalog" = 'pg_type' AND typname = "Name"
     AND NOT EXISTS (SELECT FROM pg_class WHERE oid = typrelid AND relkind <> 'c')) entry(catalog, oid, namespace)
 WHERE entry.oid >= 16384 AND CASE "Schema" WHEN '' THEN namespace IN (TABLE searched)

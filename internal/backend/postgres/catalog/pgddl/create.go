@@ -24,7 +24,8 @@ func (i *Installer) buildTableStatements(collation string) []string {
 		clauses = append(clauses, buildColumnClause(column, collation)+i.buildValueClause(column))
 	}
 	if !table.HasLeafKeys {
-		clauses = append(clauses, cmp.Or(table.PrimaryKeyConstraint, "PRIMARY KEY ("+pgtable.QuoteColumns("", table.PrimaryKey)+")"))
+		clauses = append(clauses,
+			cmp.Or(table.PrimaryKeyConstraint, "PRIMARY KEY ("+pgtable.QuoteColumns("", table.PrimaryKey)+")"))
 	}
 	creation := "CREATE TABLE " + i.getTableName() + " (" + strings.Join(clauses, ", ") + ")"
 	if table.PartitionKey != "" {

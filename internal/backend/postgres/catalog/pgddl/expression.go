@@ -21,7 +21,8 @@ type expressionList struct {
 	Expressions []string
 	// Scope is a FROM list with the names that Expressions use.
 	Scope string
-	// Signature is set instead of Scope if Expressions is a routine's body. It follows CREATE, and has scratchPlaceholder.
+	// Signature is set instead of Scope if Expressions is a routine's body. It follows CREATE, and has
+	// scratchPlaceholder.
 	Signature string
 }
 
@@ -46,11 +47,13 @@ func (i *Installer) alignExpressions(ctx context.Context, expected, actual []obj
 	mismatches := findMismatches(expected, actual)
 	for index := range actual {
 		existing := &actual[index]
-		if !slices.ContainsFunc(mismatches, func(m mismatch) bool { return m.actual != nil && m.actual.Name == existing.Name }) {
+		if !slices.ContainsFunc(mismatches, func(m mismatch) bool {
+			return m.actual != nil && m.actual.Name == existing.Name
+		}) {
 			continue
 		}
 		for _, m := range mismatches {
-			if m.expected == nil || m.expected.Name != existing.Name && !(isUniqueIndex(m.expected) && isUniqueIndex(existing)) {
+			if !mayCorrespond(m.expected, existing) {
 				continue
 			}
 			isEqual, err := i.areExpressionsEqual(ctx, m.expected.expressionList, existing.expressionList)
@@ -66,6 +69,10 @@ func (i *Installer) alignExpressions(ctx context.Context, expected, actual []obj
 		}
 	}
 	return nil
+}
+
+func mayCorrespond(expected, existing *object) bool {
+	return expected != nil && (expected.Name == existing.Name || isUniqueIndex(expected) && isUniqueIndex(existing))
 }
 
 func (o *object) replaceExpressions(replacements []string) {
@@ -104,7 +111,9 @@ func (i *Installer) areExpressionsEqual(ctx context.Context, left, right express
 }
 
 // printFunction returns the texts that list goes through until it no longer changes, or none if the server rejects it.
-func (i *Installer) printFunction(ctx context.Context, schemaName string, list expressionList) (texts []string, err error) {
+func (i *Installer) printFunction(
+	ctx context.Context, schemaName string, list expressionList,
+) (texts []string, err error) {
 	signature, body := list.buildFunction()
 	signature = strings.Replace(signature, scratchPlaceholder, schemaName, 1)
 	for range maxPrintCount {

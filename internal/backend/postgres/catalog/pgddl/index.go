@@ -58,7 +58,8 @@ const indexDefinitionQuery = `SELECT indisunique || substring(pg_get_indexdef(in
 func (s IndexStatement) checkExistence(ctx context.Context, connection *pgx.Conn, table indexedTable) (bool, error) {
 	name := pgtable.Quote(table.SchemaName) + "." + s.Name
 	var isTaken, isOnTable, isValid, isUnique bool
-	err := connection.QueryRow(ctx, `SELECT name IS NOT NULL, indrelid IS NOT NULL, indisvalid IS TRUE, indisunique IS TRUE
+	err := connection.QueryRow(ctx,
+		`SELECT name IS NOT NULL, indrelid IS NOT NULL, indisvalid IS TRUE, indisunique IS TRUE
 		FROM to_regclass($1) name LEFT JOIN pg_index ON indexrelid = name AND indrelid = to_regclass($2)`,
 		name, table.quoteName()).Scan(&isTaken, &isOnTable, &isValid, &isUnique)
 	if err != nil || !isTaken || isOnTable && !isValid && table.IsLeaf {
@@ -89,7 +90,9 @@ func (s IndexStatement) checkExistence(ctx context.Context, connection *pgx.Conn
 
 // buildOnEmptyCopy creates the index on a copy of table in schemaName. The copy has the name of the original, because
 // the index's expressions can refer to that.
-func (s IndexStatement) buildOnEmptyCopy(ctx context.Context, connection *pgx.Conn, table indexedTable, schemaName string) error {
+func (s IndexStatement) buildOnEmptyCopy(
+	ctx context.Context, connection *pgx.Conn, table indexedTable, schemaName string,
+) error {
 	_, err := connection.Exec(ctx, fmt.Sprintf(
 		"CREATE TABLE %[1]s (LIKE %[2]s INCLUDING DEFAULTS INCLUDING IDENTITY); %[3]s %[4]s ON %[1]s%[5]s",
 		pgtable.Quote(schemaName, table.Name), table.quoteName(), s.Command, s.Name, s.Definition))
@@ -149,7 +152,8 @@ func (s IndexStatement) rehearseConstraints(
 ) (constraints []GlobalConstraint, err error) {
 	var indexed indexedTable
 	var qualifiedName string
-	err = connection.QueryRow(ctx, relationsClause+`SELECT nspname::text, relname::text, format('%I.%I', nspname, relname)
+	err = connection.QueryRow(ctx,
+		relationsClause+`SELECT nspname::text, relname::text, format('%I.%I', nspname, relname)
 		FROM relation r JOIN pg_namespace n ON n.oid = relnamespace WHERE r.oid = to_regclass($2)`, table.OID, s.Table).
 		Scan(&indexed.SchemaName, &indexed.Name, &qualifiedName)
 	if errors.Is(err, pgx.ErrNoRows) {
@@ -171,7 +175,8 @@ func (s IndexStatement) rehearseConstraints(
 	})
 	// The predicate may name the table's schema, or an enum value that is not committed yet. It does not affect the
 	// result. An index that fails without it too is left to Build, and to the check that follows that.
-	if withoutPredicate := s.removePredicate(); err == nil && buildErr != nil && withoutPredicate.Definition != s.Definition {
+	withoutPredicate := s.removePredicate()
+	if err == nil && buildErr != nil && withoutPredicate.Definition != s.Definition {
 		return withoutPredicate.rehearseConstraints(ctx, connection, table, shardKey)
 	}
 	for i := range constraints {

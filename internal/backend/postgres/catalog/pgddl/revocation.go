@@ -64,7 +64,8 @@ func (b *Blueprint) queryGrants(
 // role that has not merely inherited it.
 func SelectDirectSchemaGrants(grants []string) []string {
 	return slices.DeleteFunc(slices.Clone(grants), func(grant string) bool {
-		return !strings.HasPrefix(grant, "USAGE ON SCHEMA "+schemaPlaceholder) || slices.Contains(grants, "INHERITED "+grant)
+		return !strings.HasPrefix(grant, "USAGE ON SCHEMA "+schemaPlaceholder) ||
+			slices.Contains(grants, "INHERITED "+grant)
 	})
 }
 

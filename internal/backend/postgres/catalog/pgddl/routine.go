@@ -7,8 +7,8 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 )
 
-// CREATE OR REPLACE cannot change a function's result or the names of its parameters, and DROP ... CASCADE would leave a
-// write side without the constraints and triggers that call it. So such a function is renamed out of the way. What
+// CREATE OR REPLACE cannot change a function's result or the names of its parameters, and DROP ... CASCADE would leave
+// a write side without the constraints and triggers that call it. So such a function is renamed out of the way. What
 // calls it then differs from the source, and is replaced like any other object.
 
 const replacedRoutinePrefix = "tablesplit_replaced_"

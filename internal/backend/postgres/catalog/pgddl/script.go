@@ -54,7 +54,8 @@ var (
 	revokePattern         = regexp.MustCompile(`(?i)\bREVOKE\b`)
 	rollbackPattern       = regexp.MustCompile(`(?i)\A(?:ROLLBACK|ABORT|PREPARE\s+TRANSACTION)\b`)
 	indexChangePattern    = regexp.MustCompile(`(?i)\A(?:DROP|ALTER)\s+INDEX\b`)
-	settingPattern        = regexp.MustCompile(`(?i)\A(?:(?:RE)?SET\b|SELECT\s+(?:pg_catalog\.)?set_config\s*\([^()]*\)\z)`)
+	settingPattern        = regexp.MustCompile(
+		`(?i)\A(?:(?:RE)?SET\b|SELECT\s+(?:pg_catalog\.)?set_config\s*\([^()]*\)\z)`)
 	// transactionModePattern matches the statements that begin with SET, and set no parameter.
 	transactionModePattern = regexp.MustCompile(`(?i)\ASET\s+(?:TRANSACTION|CONSTRAINTS)\b`)
 	// localContextPattern matches a SET LOCAL that changes the meaning of later statements.
@@ -75,14 +76,16 @@ func ParseScript(text string) (script Script, err error) {
 			continue
 		}
 		if endedSetting != "" {
-			return script, fmt.Errorf("a migration is one transaction, so %s would outlast its COMMIT: divide the file there", endedSetting)
+			return script, fmt.Errorf("a migration is one transaction, so %s would outlast its COMMIT: "+
+				"divide the file there", endedSetting)
 		}
 		if err := script.checkStatement(statement); err != nil {
 			return script, err
 		}
 		if parts := indexPattern.FindStringSubmatch(statement); parts != nil {
 			script.Indexes = append(script.Indexes, IndexStatement{Command: parts[1], IsConditional: parts[2] != "",
-				Name: parts[3], Table: parts[4], Definition: parts[5], Position: len(script.Statements), Settings: settings})
+				Name: parts[3], Table: parts[4], Definition: parts[5], Position: len(script.Statements),
+				Settings: settings})
 			continue
 		}
 		script.Statements = append(script.Statements, concurrentDropPattern.ReplaceAllString(statement, "DROP INDEX"))
@@ -106,9 +109,12 @@ func (s Script) checkStatement(statement string) error {
 	}
 	for _, token := range tokenPattern.FindAllString(statement, -1)[2:] {
 		parts := namePattern.FindStringSubmatch(token)
-		isNamed := func(index IndexStatement) bool { return unquoteIdentifier(index.Name) == unquoteIdentifier(parts[2]) }
+		isNamed := func(index IndexStatement) bool {
+			return unquoteIdentifier(index.Name) == unquoteIdentifier(parts[2])
+		}
 		if parts != nil && slices.ContainsFunc(s.Indexes, isNamed) {
-			return fmt.Errorf("index %s is built after the other statements, so %s needs a migration of its own", token, statement)
+			return fmt.Errorf("index %s is built after the other statements, so %s needs a migration of its own", token,
+				statement)
 		}
 	}
 	return nil

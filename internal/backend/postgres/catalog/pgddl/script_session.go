@@ -24,7 +24,8 @@ var indexSettingNames = []string{
 var (
 	resetIndexSettings = "RESET " + strings.Join(indexSettingNames, "; RESET ")
 	// indexSettingsQuery selects a statement that gives a session the present values of indexSettingNames.
-	indexSettingsQuery = `SELECT 'SELECT ' || string_agg(format('set_config(%L, %L, false)', name, current_setting(name)), ', ')
+	indexSettingsQuery = `SELECT 'SELECT '
+		|| string_agg(format('set_config(%L, %L, false)', name, current_setting(name)), ', ')
 		FROM unnest('{` + strings.Join(indexSettingNames, ",") + `}'::text[]) name`
 )
 
@@ -34,15 +35,16 @@ const (
 	targetColumn = "tablesplit_index_target"
 )
 
-// buildTargetQuery returns a query for the index's table and settings. The result is NULL for a table that is missing or
-// temporary.
+// buildTargetQuery returns a query for the index's table and settings. The result is NULL for a table that is missing
+// or temporary.
 func (s IndexStatement) buildTargetQuery() string {
-	return fmt.Sprintf(`SELECT (SELECT oid FROM pg_class WHERE oid = to_regclass(%s) AND relpersistence <> 't') || (%s) AS %s`,
+	return fmt.Sprintf(`SELECT (SELECT oid FROM pg_class WHERE oid = to_regclass(%s) AND relpersistence <> 't')
+		|| (%s) AS %s`,
 		pgtable.QuoteLiteral(s.Table), indexSettingsQuery, targetColumn)
 }
 
-// Run executes the Statements in the caller's transaction, and checks that the Indexes can follow. limits is SQL that sets
-// the timeouts. It precedes each statement, so that the script cannot lift them, as the header of a dump would.
+// Run executes the Statements in the caller's transaction, and checks that the Indexes can follow. limits is SQL that
+// sets the timeouts. It precedes each statement, so that the script cannot lift them, as the header of a dump would.
 // The script's role and its indexSettingNames end with it.
 func (s Script) Run(ctx context.Context, connection *pgx.Conn, limits string) error {
 	var statements []string
@@ -93,8 +95,8 @@ func (s IndexStatement) checkTarget(ctx context.Context, connection *pgx.Conn, e
 			return err
 		}
 		if targets[0] != expectedTarget {
-			return fmt.Errorf("the index on %s is built after the other statements, which would give it another table or "+
-				"other settings: create it in a migration of its own", s.Table)
+			return fmt.Errorf("the index on %s is built after the other statements, which would give it "+
+				"another table or other settings: create it in a migration of its own", s.Table)
 		}
 		_, err = s.listUnindexedTables(ctx, connection)
 		return err
@@ -108,7 +110,8 @@ func (s IndexStatement) withSettings(ctx context.Context, connection *pgx.Conn, 
 	}
 	var assignment string
 	err := withRollback(ctx, connection, func() error {
-		if _, err := connection.Exec(ctx, strings.Join(s.Settings, ";\n")+";\nSET statement_timeout = 0;"+useUTF8); err != nil {
+		statements := strings.Join(s.Settings, ";\n") + ";\nSET statement_timeout = 0;" + useUTF8
+		if _, err := connection.Exec(ctx, statements); err != nil {
 			return err
 		}
 		return connection.QueryRow(ctx, indexSettingsQuery).Scan(&assignment)

@@ -44,7 +44,8 @@ func TestScriptSetsIndexesAside(t *testing.T) {
 		t.Fatalf("got %q and error %v", script, err)
 	}
 	for _, text := range []string{"SELECT 'a", "SELECT $a$ b", "/* /* */", "SELECT 1; ROLLBACK",
-		`CREATE INDEX Old ON t (a); DROP INDEX IF EXISTS public."old"`, "BEGIN; SET LOCAL search_path = a; COMMIT; DROP TABLE t"} {
+		`CREATE INDEX Old ON t (a); DROP INDEX IF EXISTS public."old"`,
+		"BEGIN; SET LOCAL search_path = a; COMMIT; DROP TABLE t"} {
 		if _, err := ParseScript(text); err == nil {
 			t.Errorf("%q was accepted", text)
 		}

@@ -64,7 +64,8 @@ SELECT object || jsonb_build_object('Phase', phase) FROM (
     'Create', statements || CASE WHEN catalog = 'pg_type' AND NOT $2 AND NOT has_type_privilege('public', oid, 'USAGE')
       THEN ARRAY[format('REVOKE ALL ON %s FROM PUBLIC', address)] END,
     'Address', address, 'Comment', obj_description(oid, catalog), 'Owner', pg_get_userbyid(owner),
-    'NeedsOwner', (SELECT prosecdef FROM pg_proc WHERE catalog = 'pg_proc' AND pg_proc.oid = statement.oid)) || coalesce(
+    'NeedsOwner', (SELECT prosecdef FROM pg_proc WHERE catalog = 'pg_proc' AND pg_proc.oid = statement.oid))
+      || coalesce(
     (SELECT jsonb_build_object('Expressions', ARRAY[pg_get_function_sqlbody(p.oid)], 'Signature', format(
         '%s "{scratch schema}".%I(%s)%s', CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END, proname,
         pg_get_function_arguments(p.oid), ' RETURNS ' || pg_get_function_result(p.oid)))

@@ -44,9 +44,11 @@
     format('SET STORAGE %s, ALTER %I SET COMPRESSION %s',
       CASE attstorage WHEN 'p' THEN 'PLAIN' WHEN 'm' THEN 'MAIN' WHEN 'e' THEN 'EXTERNAL' ELSE 'EXTENDED' END, attname,
       CASE attcompression WHEN 'l' THEN 'lz4' WHEN 'p' THEN 'pglz' ELSE 'DEFAULT' END) settings WHERE attlen = -1
-  UNION ALL SELECT 'the statistics target' || suffix, attstattarget::text, alteration || 'SET STATISTICS ' || attstattarget, true, true
+  UNION ALL SELECT 'the statistics target' || suffix, attstattarget::text,
+    alteration || 'SET STATISTICS ' || attstattarget, true, true
     FROM table_column WHERE attstattarget >= 0
-  UNION ALL SELECT 'the planner''s parameters' || suffix, settings, format('%sSET (%s)', alteration, settings), true, true
+  UNION ALL SELECT 'the planner''s parameters' || suffix, settings,
+    format('%sSET (%s)', alteration, settings), true, true
     FROM table_column, array_to_string(attoptions, ', ') settings WHERE attoptions IS NOT NULL
   UNION ALL SELECT 'the storage parameters' || suffix, settings, format('ALTER TABLE %s SET (%s)', name, settings), true,
     level = 0 FROM relation, LATERAL (SELECT string_agg(format('%I = %L', option_name, option_value), ', ')
@@ -163,7 +165,8 @@ SELECT object FROM (
     'Create', ARRAY[format('ALTER TABLE %s ADD CONSTRAINT %I %s', name, conname, definition)],
     'Drop', format('ALTER TABLE IF EXISTS %s DROP CONSTRAINT %I', name, conname),
     'Address', format('CONSTRAINT %I ON %s', conname, name), 'Comment', obj_description(c.oid, 'pg_constraint'),
-    'Expressions', CASE contype WHEN 'c' THEN ARRAY[pg_get_expr(conbin, conrelid)] WHEN 'x' THEN {index_expressions} END,
+    'Expressions', CASE contype WHEN 'c' THEN ARRAY[pg_get_expr(conbin, conrelid)]
+      WHEN 'x' THEN {index_expressions} END,
     'Scope', name)
   FROM relation r JOIN pg_constraint c ON conrelid = r.oid AND coninhcount = 0 AND conparentid = 0,
     CAST(conindid AS oid) index_oid,
@@ -179,11 +182,14 @@ SELECT object FROM (
   FROM relation r JOIN pg_constraint ON conrelid = r.oid AND coninhcount = 0 AND contype = 'c' AND convalidated
 
   UNION ALL SELECT 4, level, level = 0, jsonb_build_object('Name', format('statistics "%s"%s', stxname, suffix),
-    'Phase', 'table', 'IsOptional', true, 'Definition', definition, 'Expressions', pg_get_statisticsobjdef_expressions(s.oid),
-    'Scope', name, 'Create', ARRAY[format('CREATE %s %s FROM %s', address, definition, name)], 'Drop', 'DROP ' || address,
-    'Address', address, 'Comment', obj_description(s.oid, 'pg_statistic_ext'))
-  FROM relation r JOIN pg_statistic_ext s ON stxrelid = r.oid, format('STATISTICS "{table schema}".%I', stxname) address,
-    LATERAL (SELECT concat('(' || string_agg(kind, ', ' ORDER BY kind) || ') ', 'ON ', pg_get_statisticsobjdef_columns(s.oid))
+    'Phase', 'table', 'IsOptional', true, 'Definition', definition,
+    'Expressions', pg_get_statisticsobjdef_expressions(s.oid),
+    'Scope', name, 'Create', ARRAY[format('CREATE %s %s FROM %s', address, definition, name)],
+    'Drop', 'DROP ' || address, 'Address', address, 'Comment', obj_description(s.oid, 'pg_statistic_ext'))
+  FROM relation r JOIN pg_statistic_ext s ON stxrelid = r.oid,
+    format('STATISTICS "{table schema}".%I', stxname) address,
+    LATERAL (SELECT concat('(' || string_agg(kind, ', ' ORDER BY kind) || ') ', 'ON ',
+      pg_get_statisticsobjdef_columns(s.oid))
       FROM (VALUES ('d', 'ndistinct'), ('f', 'dependencies'), ('m', 'mcv')) known(code, kind)
       WHERE code = ANY(stxkind::text[])) statistics(definition)
 

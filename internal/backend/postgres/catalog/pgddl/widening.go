@@ -14,12 +14,15 @@ var columnUsersQuery = relationsClause + `, used AS (
   SELECT classid, objid FROM relation r JOIN pg_attribute ON attrelid = r.oid AND attname::text = ANY($2)
   JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = attrelid AND refobjsubid = attnum)
 SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass), format(
-    '%s; ALTER TABLE %s %s TRIGGER %I; COMMENT ON TRIGGER %4$I ON %2$s IS %5$L', pg_get_triggerdef(oid), tgrelid::regclass,
-    CASE tgenabled WHEN 'A' THEN 'ENABLE ALWAYS' WHEN 'R' THEN 'ENABLE REPLICA' WHEN 'D' THEN 'DISABLE' ELSE 'ENABLE' END,
+    '%s; ALTER TABLE %s %s TRIGGER %I; COMMENT ON TRIGGER %4$I ON %2$s IS %5$L', pg_get_triggerdef(oid),
+      tgrelid::regclass,
+    CASE tgenabled WHEN 'A' THEN 'ENABLE ALWAYS' WHEN 'R' THEN 'ENABLE REPLICA'
+      WHEN 'D' THEN 'DISABLE' ELSE 'ENABLE' END,
     tgname, obj_description(oid, 'pg_trigger'))
   FROM pg_trigger WHERE tgparentid = 0 AND ('pg_trigger'::regclass, oid) IN (TABLE used)
 UNION ALL SELECT format('DROP POLICY %I ON %s', polname, polrelid::regclass), ''
-  FROM pg_policy WHERE ('pg_policy'::regclass, oid) IN (TABLE used) AND obj_description(oid, 'pg_policy') = '` + managedComment + `'`
+  FROM pg_policy WHERE ('pg_policy'::regclass, oid) IN (TABLE used) AND obj_description(oid, 'pg_policy') = '` +
+	managedComment + `'`
 
 // WidenColumns gives the columns of actual the blueprint's types, where those are wider. The server allows that only if
 // no trigger or policy uses the column, as the fence uses the shard key. So it drops those, and restores the triggers.

@@ -32,14 +32,16 @@ SELECT a.attname::text, format_type(a.atttypid, a.atttypmod), a.atttypid, base.m
       WHERE d.oid IS NULL AND p.classid = 'pg_class'::regclass AND p.refclassid = p.classid
         AND p.refobjid = a.attrelid AND p.refobjsubid = a.attnum),
     -- An ORM may call one that nothing owns, and that is named after the column, or for an id after the table.
-    (SELECT min(s.oid::regclass::text) FROM pg_class r JOIN pg_class s ON s.relnamespace = r.relnamespace AND s.relkind = 'S'
+    (SELECT min(s.oid::regclass::text) FROM pg_class r JOIN pg_class s ON s.relnamespace = r.relnamespace
+      AND s.relkind = 'S'
         AND s.relname = ANY(ARRAY(SELECT spelling::name FROM unnest(
             '{%s_%s_seq,%s_%s_SEQ,%s_%s_sequence,%s_seq,%s_SEQ,%s_sequence,seq_%s}'::text[]) pattern,
           format(pattern, r.relname, a.attname) spelling WHERE pattern ^@ '%s_%s' OR lower(a.attname) = 'id'
             OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = r.oid AND contype = 'p' AND conkey = ARRAY[a.attnum])
               AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = r.oid AND lower(attname) = 'id')))
       WHERE r.oid = a.attrelid AND d.oid IS NULL AND b.oid = ANY('{int2,int4,int8,numeric}'::regtype[])
-        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = s.oid AND refclassid = classid)
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = s.oid
+          AND refclassid = classid)
         AND NOT EXISTS (SELECT FROM pg_depend
           WHERE refclassid = 'pg_class'::regclass AND refobjid = s.oid AND classid = 'pg_attrdef'::regclass)), '')
 FROM pg_attribute a
