@@ -286,7 +286,7 @@ func TestSourceWithoutAFenceClosesAShardWhenItJoinsTheNewOwner(t *testing.T) {
 		_, err := s.total.Join(s.ctx, &change.Join{Log: 0, ReaderTerm: 1, Position: 2, Owners: []change.Ownership{{Shard: 0, Epoch: 2}}})
 		return err
 	})
-	s.assertSQLState(s.source, buildUpdate(0, "second write side"), pgroute.CodeWrongSide)
+	s.assertSQLState(s.source, s.buildKeyCheck(0)+"; "+buildUpdate(0, "second write side"), pgroute.CodeWrongSide)
 }
 
 func TestTotalTableTakesOverFromAnEmptyShard(t *testing.T) {
