@@ -92,7 +92,7 @@ func testSQLMigrations(t *testing.T, setup string) {
 		"ALTER TABLE shipments ADD lot float DEFAULT random()":     "is rewritten",
 		"ALTER TABLE shipments RENAME note TO remark":              "column note renamed",
 		"ALTER TABLE shipments DROP note, ADD note text":           "column note renamed, replaced",
-		"ALTER TABLE shipments ALTER note TYPE varchar":            "another type",
+		"ALTER TABLE shipments ALTER note TYPE bpchar":             "another type",
 		"ALTER TYPE speed RENAME VALUE 'fast' TO 'quick'":          "enum value renamed",
 		"ALTER TABLE shipments ADD lot int; " + useSequence("lot"): "cannot divide",
 		useSequence("weight_grams"):                                "cannot divide",

@@ -140,3 +140,19 @@ func TestCombinedCopyResumesAfterAChangeOfAColumnType(t *testing.T) {
 	s.assertQuery(combinedCopy, "SELECT count(*) FROM pg_publication", "0")
 	s.assertConverged()
 }
+
+func TestMigrationWidensACombinedCopyBeforeItsDecision(t *testing.T) {
+	t.Parallel()
+	server := requireServer(t, getSharedServer)
+	s, shardsURL := newSource(t, server, narrowColumnsSetup), server.createDatabase(t)
+	s.openCluster(shardsURL, 1)
+	databases := config.NewPostgreSQL(config.Database{URL: s.sourceURL}, []string{shardsURL}, 1)
+	cluster, reports := s.openWithCombinedCopy(server, databases)
+	const script = "ALTER TABLE shipments ALTER price TYPE numeric(9, 2)"
+	s.exec(reports, "CREATE VIEW report AS TABLE shipments")
+	s.assertMigrationIsRefused(cluster, script, "view report")
+	s.exec(reports, "DROP VIEW report")
+	s.alterTables(cluster, script)
+	s.assertQuery(reports, `SELECT format_type(atttypid, atttypmod) FROM pg_attribute
+		WHERE attrelid = 'shipments'::regclass AND attname = 'price'`, "numeric(9,2)")
+}
