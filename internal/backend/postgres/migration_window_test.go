@@ -108,3 +108,18 @@ func TestMigrationWidensTheShardKeyBehindTheFence(t *testing.T) {
 		})
 	}
 }
+
+func TestWriteSideWidensArraysAndTheColumnsOfUniqueIndexes(t *testing.T) {
+	s, cluster := newMigratableSplit(t, narrowColumnsSetup+`; ALTER TABLE shipments ADD code varchar(3), ADD tags varchar(3)[],
+			ADD rates numeric(3, 1)[], ADD CONSTRAINT by_price UNIQUE (shipment_id, price);
+		CREATE UNIQUE INDEX by_code ON shipments (shipment_id, code varchar_pattern_ops) WHERE code IN ('a', 'b')`)
+	s.handOff(true)
+	const widenPrice = "ALTER TABLE shipments ALTER price TYPE numeric(9, 2)"
+	s.assertMigrationIsRefused(cluster,
+		widenPrice+", DROP CONSTRAINT by_price, ADD CONSTRAINT by_price UNIQUE (shipment_id, code)", "drops a unique index")
+	s.runMigration(cluster, widenPrice+", ALTER code TYPE text, ALTER tags TYPE varchar[], ALTER rates TYPE numeric[]")
+	s.exec(s.shards[0], "UPDATE shipments SET code = 'longer', tags = '{longer}', rates = '{1234.56}', price = 12345")
+	s.handOff(false)
+	s.assertConverged()
+	s.runCutover(handoff.Request{})
+}

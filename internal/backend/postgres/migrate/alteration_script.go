@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -79,10 +80,12 @@ type tableSummary struct {
 	CaptureFault           string
 	// CompositeFields has the fields of each composite type in the table's values. It is empty before the log starts.
 	CompositeFields map[string]string
-	// UniqueIndexOIDs leaves out the partitions of an index.
-	UniqueIndexOIDs []uint32
+	// UniqueIndexes has the name, columns and options of each by OID. It leaves out the partitions of an index.
+	UniqueIndexes map[string]string
 	// SequenceNames has the sequences that the table's columns own or call, by OID.
 	SequenceNames map[string]string
+	// HasRetypedColumn means that ALTER TABLE may have created the indexes of a column again, with other OIDs.
+	HasRetypedColumn bool
 }
 
 var tableSummaryQuery = pgtable.BuildUsedTypes("(SELECT relation FROM {meta}.list_relations() WHERE link = 'root')") + `
@@ -92,12 +95,15 @@ SELECT ARRAY(SELECT link FROM {meta}.list_relations()), {meta}.list_properties()
   (SELECT jsonb_object_agg(type::regtype::text, ARRAY(SELECT (attnum, attname, atttypid, atttypmod) FROM pg_attribute
       WHERE attrelid = typrelid AND attnum > 0 ORDER BY attnum)::text)
     FROM used JOIN pg_type ON oid = type, {meta}.store WHERE typtype = 'c' AND has_had_slot),
-  ARRAY(SELECT indexrelid FROM {meta}.list_relations() JOIN pg_index ON indrelid = relation JOIN pg_class ON oid = indexrelid
+  (SELECT jsonb_object_agg(oid, concat_ws(' ', relname, indrelid, indkey, indnkeyatts, indimmediate,
+      indnullsnotdistinct, indpred IS NULL))
+    FROM {meta}.list_relations() JOIN pg_index ON indrelid = relation JOIN pg_class ON oid = indexrelid
     WHERE indisunique AND indisvalid AND NOT indisprimary AND NOT relispartition),
   (SELECT jsonb_object_agg(oid, relname) FROM pg_class WHERE relkind = 'S' AND oid = ANY(ARRAY(
     SELECT objid FROM {meta}.list_relations() JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = relation
     UNION SELECT refobjid FROM {meta}.list_relations() JOIN pg_attrdef d ON adrelid = relation
-      JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid)))`
+      JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid))),
+  {meta}.list_retyped_columns() IS NOT NULL`
 
 func (a *alteration) summarizeTable(ctx context.Context) (tableSummary, error) {
 	rows, _ := a.connection.Query(ctx, a.store.Expand(tableSummaryQuery))
@@ -132,9 +138,16 @@ func checkEffectOnWriteSides(before, after tableSummary) error {
 			return fmt.Errorf("after a cutover a migration cannot rename sequence %q: rename it on the source and on each shard yourself", previous)
 		}
 	}
-	isDropped := func(oid uint32) bool { return !slices.Contains(after.UniqueIndexOIDs, oid) }
-	isCreated := func(oid uint32) bool { return !slices.Contains(before.UniqueIndexOIDs, oid) }
-	if slices.ContainsFunc(before.UniqueIndexOIDs, isDropped) && slices.ContainsFunc(after.UniqueIndexOIDs, isCreated) {
+	hasOwnIndex := func(own, other map[string]string) bool {
+		for oid, index := range own {
+			isCreatedAgain := after.HasRetypedColumn && slices.Contains(slices.Collect(maps.Values(other)), index)
+			if other[oid] == "" && !isCreatedAgain {
+				return true
+			}
+		}
+		return false
+	}
+	if hasOwnIndex(before.UniqueIndexes, after.UniqueIndexes) && hasOwnIndex(after.UniqueIndexes, before.UniqueIndexes) {
 		return errUniqueIndexReplaced
 	}
 	return nil

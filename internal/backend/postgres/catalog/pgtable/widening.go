@@ -14,7 +14,11 @@ func (c *Column) IsWidenedBy(other *Column) bool {
 		return false
 	}
 	isUnlimited, isRaised := other.TypeModifier < 0, c.TypeModifier >= 0 && other.TypeModifier > c.TypeModifier
-	switch c.TypeOID {
+	typeOID := c.TypeOID
+	if c.IsArray {
+		typeOID, isRaised = c.ElementOID, false // The server rewrites an array for any other limit than none.
+	}
+	switch typeOID {
 	case pgtype.TextOID, pgtype.VarcharOID, pgtype.VarbitOID:
 		return isUnlimited || isRaised
 	case pgtype.NumericOID:
@@ -22,7 +26,7 @@ func (c *Column) IsWidenedBy(other *Column) bool {
 		return isUnlimited || isRaised && uint16(c.TypeModifier) == uint16(other.TypeModifier)
 	case pgtype.TimestampOID, pgtype.TimestamptzOID, pgtype.TimeOID, pgtype.TimetzOID:
 		const maxPrecision = 6
-		return isUnlimited || isRaised || other.TypeModifier == maxPrecision
+		return isUnlimited || isRaised || !c.IsArray && other.TypeModifier == maxPrecision
 	}
 	return false
 }
