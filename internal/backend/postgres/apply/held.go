@@ -61,9 +61,12 @@ func (h *HeldRowTable) queuePlainVersions(t *meta.Transaction, rows []change.Row
 
 // queuePlainKeyRead reverses queuePlainVersions for the held rows of shards, and deletes the entries of other versions.
 func (h *HeldRowTable) queuePlainKeyRead(t *meta.Transaction, shards []int) {
-	t.Batch.Queue(h.store.Expand(`DELETE FROM {meta}.held_plain_version v WHERE shard = ANY($1)
-		AND NOT EXISTS (SELECT FROM {meta}.held_row h WHERE (sha256(h.key), h.epoch, h.position) = (v.key_hash, v.epoch, v.position))`), shards)
-	const query = "SELECT key FROM {meta}.held_row WHERE shard = ANY($1) AND sha256(key) IN (SELECT key_hash FROM {meta}.held_plain_version)"
+	// No index has the hashes of held_row, so a join to it would take quadratic time.
+	t.Batch.Queue(h.store.Expand(`DELETE FROM {meta}.held_plain_version WHERE key_hash = ANY(ARRAY(SELECT key_hash FROM (
+		SELECT key_hash, epoch, position FROM {meta}.held_plain_version WHERE shard = ANY($1)
+		EXCEPT SELECT sha256(key), epoch, position FROM {meta}.held_row WHERE shard = ANY($1)) obsolete))`), shards)
+	const query = `SELECT key FROM {meta}.held_row WHERE shard = ANY($1)
+		AND EXISTS (SELECT FROM {meta}.held_plain_version WHERE key_hash = sha256(key) OFFSET 0)`
 	t.Batch.Queue(h.store.Expand(query), shards).Query(func(rows pgx.Rows) error {
 		var key []byte
 		_, err := pgx.ForEachRow(rows, []any{&key}, func() error {

@@ -72,7 +72,8 @@ func readCurrentValues(ctx context.Context, w *rowWriter, keys [][]byte) (map[st
 	if len(keys) == 0 {
 		return nil, nil
 	}
-	values, err := w.QueueRowRead(w.Batch, w.SelectRows, keys)
+	const lookup = "SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {seek} OFFSET 0) found"
+	values, err := w.QueueRowRead(w.Batch, w.ExpandFragments(lookup), keys)
 	if err != nil {
 		return nil, err
 	}

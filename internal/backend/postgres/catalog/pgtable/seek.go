@@ -14,37 +14,35 @@ const SeekSettings = "SELECT set_config('enable_incremental_sort', 'off', true),
 // table as stored. Only the primary key's index can serve them without a sort, whatever the statistics say (R21).
 //
 // With equalities, an index on (account, status) seems as good as the key (account, id) for a table that was empty at
-// its last ANALYZE, and each lookup then reads the whole account. They would also make the order redundant.
+// its last ANALYZE, and each lookup then reads the whole account. They would also make the order redundant, so the first
+// and the last column have equivalent conditions. Before version 17, a condition with ANY keeps an index's order only
+// in its first column. Before version 18, a row comparison ends a scan only by its first column.
+//
+// Only a transaction with SeekSettings may use the result.
 func (m *Mapping) BuildSeekClauses(stored, given string) string {
-	var storedValues, givenValues, conditions []string
+	var order, conditions []string
 	columns := m.listPrimaryKeyColumns()
-	for _, key := range columns {
-		storedValue, givenValue := key.buildOperand(stored), key.buildOperand(given)
-		storedValues, givenValues = append(storedValues, storedValue), append(givenValues, givenValue)
-		if m.Table.PartitionKey != "" || !m.hasOneOperatorSchema() {
-			// This form of an equality prunes partitions, and keeps the order.
-			conditions = append(conditions,
-				fmt.Sprintf("%s OPERATOR(%s.=) ANY(ARRAY[%s])", storedValue, key.OperatorSchema, givenValue))
+	for i, key := range columns {
+		order = append(order, key.buildOperand(stored))
+		addCondition := func(operator, valueFormat string) {
+			conditions = append(conditions, fmt.Sprintf("%s OPERATOR(%s.%s) "+valueFormat,
+				key.buildOperand(stored), key.OperatorSchema, operator, key.buildOperand(given)))
 		}
-	}
-	order := strings.Join(storedValues, ", ")
-	if m.hasOneOperatorSchema() {
-		const bounds = "(%[1]s) OPERATOR(%[3]s.>=) (%[2]s) AND (%[1]s) OPERATOR(%[3]s.<=) (%[2]s)"
-		conditions = append(conditions,
-			fmt.Sprintf(bounds, order, strings.Join(givenValues, ", "), columns[0].OperatorSchema))
+		switch i {
+		case 0:
+			addCondition("=", "ANY(ARRAY[%s])")
+		case len(columns) - 1:
+			addCondition(">=", "%s")
+			addCondition("<=", "%s")
+			if m.Table.PartitionKey != "" {
+				addCondition("=", "ANY(ARRAY[%s])") // A range prunes no hash partition.
+			}
+		default:
+			addCondition("=", "%s")
+		}
 	}
 	return fmt.Sprintf("%s AND (%s) IS TRUE ORDER BY %s",
-		strings.Join(conditions, " AND "), m.BuildMatchCondition(stored, given), order)
-}
-
-// hasOneOperatorSchema reports whether a row comparison can name the operators of every column of the primary key.
-func (m *Mapping) hasOneOperatorSchema() bool {
-	for _, key := range m.listPrimaryKeyColumns() {
-		if key.OperatorSchema != m.keys[0].OperatorSchema {
-			return false
-		}
-	}
-	return true
+		strings.Join(conditions, " AND "), m.BuildMatchCondition(stored, given), strings.Join(order, ", "))
 }
 
 // buildOperand returns the column of a row variable, in a type that has operators.
