@@ -1,14 +1,27 @@
 package proxy
 
-import "github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+)
 
 // acquireServer returns the session's server connection. A new one gets the session's state first.
 func (s *session) acquireServer() (*serverConnection, error) {
+	var firstRefusal time.Time
 	for s.server == nil {
 		if s.isCancelPending {
 			return nil, errCanceled
 		}
 		acquired, err := s.acquireSlot(s.proxy.database)
+		if errors.Is(err, errServerIsFull) {
+			firstRefusal = cmp.Or(firstRefusal, time.Now())
+			if time.Since(firstRefusal) < s.proxy.options.Limits.WaitTimeout {
+				continue
+			}
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -39,7 +52,7 @@ func (s *session) acquireSlot(d *database) (acquired *slot, err error) {
 		acquired, err = d.pool.Wait(&s.waiter)
 	}
 	if err == nil && acquired.IsNew {
-		err = d.fillSlot(acquired, s.identity.login, s.isAbandoningWait)
+		err = d.fillSlot(acquired, s.identity, s.isAbandoningWait)
 	}
 	s.mutex.Lock()
 	if s.failure == nil && !s.isCancelPending {

@@ -160,11 +160,18 @@ func (a *authenticator) logInToServer(login upstream.Login, role source.Role) (*
 		result.identity, result.err = a.openFirstConnection(login, key)
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
+		// The pool itself may hold the connections that the server allows.
+		last, hasLast := a.results[resultKey]
+		if hasLast && pgwire.GetCode(result.err) == pgwire.TooManyConnections {
+			result.identity, result.err = last.identity, last.err
+		}
 		if len(a.results) >= maxLoginResultCount {
 			clear(a.results)
 		}
 		if result.err == nil || errors.Is(result.err, upstream.ErrPasswordRequired) {
 			a.results[resultKey] = result
+		} else {
+			delete(a.results, resultKey)
 		}
 		return result.identity, result.err
 	})

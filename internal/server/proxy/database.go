@@ -23,6 +23,8 @@ const (
 	connectRetryDelay = 100 * time.Millisecond
 )
 
+var errServerIsFull = errors.New("the server has refused another connection")
+
 type slot = pool.Slot[*serverConnection]
 
 // database is one database of one server, with its pool. The pool has a key for each role.
@@ -62,13 +64,18 @@ func (d *database) connect(login upstream.Login) (*upstream.Connection, error) {
 }
 
 // fillSlot opens the connection of a new slot, or frees the slot. It waits for a primary until isAbandoned.
-func (d *database) fillSlot(acquired *slot, login upstream.Login, isAbandoned func() bool) error {
+func (d *database) fillSlot(acquired *slot, owner *identity, isAbandoned func() bool) error {
 	var connection *upstream.Connection
 	err := d.retryWhileUnavailable(isAbandoned, func() (isTransient bool, err error) {
-		connection, err = d.connect(login)
-		code := pgwire.GetCode(err)
-		return code == pgwire.CannotConnectNow || code == pgwire.TooManyConnections, err
+		connection, err = d.connect(owner.login)
+		return pgwire.GetCode(err) == pgwire.CannotConnectNow, err
 	})
+	if pgwire.GetCode(err) == pgwire.TooManyConnections {
+		d.pool.Cap(owner.key)
+		d.pool.Remove(acquired)
+		time.Sleep(connectRetryDelay)
+		return errors.Join(err, errServerIsFull)
+	}
 	if err != nil {
 		d.pool.Remove(acquired)
 		return err

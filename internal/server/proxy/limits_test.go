@@ -102,6 +102,20 @@ func TestStatementIsPreparedWhileTheCallerHoldsEveryConnection(t *testing.T) {
 	f.exec(other, "one")
 }
 
+func TestClientsShareTheConnectionsThatTheServerAllows(t *testing.T) {
+	f := newFixture(t, withPoolSize(10))
+	f.exec(f.admin, "ALTER ROLE "+f.user+" CONNECTION LIMIT 1")
+	holder := f.connect()
+	f.exec(holder, "CREATE TABLE items (id int)", "BEGIN", "INSERT INTO items VALUES (1)")
+	time.Sleep(loginReuseTime)
+	result := f.startExec(f.connect(), "INSERT INTO items VALUES (2)")
+	f.waitForWaiterCount(1)
+	// The limit of one role does not hold up another.
+	f.exec(f.connectTo(f.getURL(f.address, f.createRole("trusted", ""), "")), "BEGIN", "COMMIT")
+	f.exec(holder, "COMMIT")
+	f.requireNoError(<-result)
+}
+
 func TestClientThatNeverReadsIsDisconnected(t *testing.T) {
 	f := newFixture(t, func(options *Options) { options.Limits.ClientWriteTimeout = 200 * time.Millisecond })
 	other, stalled := f.connect(), f.hijack(f.connect())

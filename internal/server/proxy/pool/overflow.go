@@ -36,7 +36,7 @@ func (p *Pool[C]) grantOverflow(waiter *Waiter[C]) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	index := slices.Index(p.waiters, waiter)
-	if index < 0 {
+	if index < 0 || !p.canGrow(waiter.key) {
 		return
 	}
 	p.overflow.retireIfIdle()

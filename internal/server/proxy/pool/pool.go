@@ -50,12 +50,15 @@ type Options struct {
 	IdleSweepCount int
 }
 
-// Pool shares Size slots between all keys. While waiters is not empty, every slot is taken and none is idle.
+// Pool shares Size slots between all keys. No waiter could use an idle slot, or create one.
 type Pool[C Connection] struct {
 	mutex     sync.Mutex
 	options   Options
 	slotCount int
-	lastID    uint64
+	// keyCounts has the slots of each key. A key in cappedKeys gets no further one until the next Sweep.
+	keyCounts  map[Key]int
+	cappedKeys map[Key]bool
+	lastID     uint64
 	// idle is in the order of release.
 	idle     []*Slot[C]
 	waiters  []*Waiter[C]
@@ -63,7 +66,9 @@ type Pool[C Connection] struct {
 }
 
 // New returns an empty Pool.
-func New[C Connection](options Options) *Pool[C] { return &Pool[C]{options: options} }
+func New[C Connection](options Options) *Pool[C] {
+	return &Pool[C]{options: options, keyCounts: map[Key]int{}, cappedKeys: map[Key]bool{}}
+}
 
 // Acquire returns the slot with preferredID if that is idle, or else another idle slot of key, or else a new one.
 // If the pool is exhausted, it queues waiter and returns nil, and the caller must then call Wait.
@@ -73,10 +78,7 @@ func (p *Pool[C]) Acquire(key Key, preferredID uint64, waiter *Waiter[C]) (*Slot
 	if index := p.chooseIdle(key, preferredID); index >= 0 {
 		return p.takeIdle(index), nil
 	}
-	if p.slotCount >= p.options.Size && len(p.idle) > 0 {
-		p.retire(p.takeIdle(0))
-	}
-	if p.slotCount < p.options.Size {
+	if p.canGrow(key) && p.makeRoom() {
 		return p.createSlot(key), nil
 	}
 	if waiter.MayOverflow && p.overflow.take(key) != nil {
@@ -108,7 +110,7 @@ func (p *Pool[C]) chooseIdle(key Key, preferredID uint64) int {
 			freeIndex = index
 		}
 	}
-	if freeIndex < 0 && p.slotCount >= p.options.Size {
+	if freeIndex < 0 && (p.slotCount >= p.options.Size || !p.canGrow(key)) {
 		return reservedIndex
 	}
 	return freeIndex
@@ -126,18 +128,29 @@ func (p *Pool[C]) Release(slot *Slot[C], isReserved bool) {
 		p.releaseOverflow()
 		return
 	}
-	if len(p.waiters) == 0 {
+	// This is the first waiter that the slot can serve, as it is or by its replacement.
+	index := slices.IndexFunc(p.waiters, func(waiter *Waiter[C]) bool {
+		return waiter.key == slot.key || p.canGrow(waiter.key)
+	})
+	if index < 0 {
 		slot.isIdle, slot.isReserved, slot.idleSweepCount = true, isReserved, 0
 		p.idle = append(p.idle, slot)
 		return
 	}
-	index := slices.IndexFunc(p.waiters, func(waiter *Waiter[C]) bool { return waiter.key == slot.key })
-	if index == 0 || index > 0 && time.Since(slot.createdAt) < minAgeForReplacement {
-		p.grant(index, slot)
+	sameKeyIndex := slices.IndexFunc(p.waiters, func(waiter *Waiter[C]) bool { return waiter.key == slot.key })
+	if sameKeyIndex == index || sameKeyIndex > 0 && time.Since(slot.createdAt) < minAgeForReplacement {
+		p.grant(sameKeyIndex, slot)
 		return
 	}
 	p.retire(slot)
 	p.grantFreeSlots()
+}
+
+// Cap makes a key's sessions share the connections that it has, after the server has refused another.
+func (p *Pool[C]) Cap(key Key) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cappedKeys[key] = true
 }
 
 // EndReservation applies to the slot with the given ID, if it is idle.
@@ -164,7 +177,7 @@ func (p *Pool[C]) Remove(slot *Slot[C]) {
 	if slot.isIdle {
 		p.takeIdle(slices.Index(p.idle, slot))
 	}
-	p.slotCount--
+	p.countSlot(slot.key, -1)
 	p.grantFreeSlots()
 }
 
@@ -191,6 +204,8 @@ func (p *Pool[C]) Sweep() {
 	for len(p.idle) > 0 && p.idle[0].idleSweepCount >= p.options.IdleSweepCount {
 		p.retire(p.takeIdle(0))
 	}
+	clear(p.cappedKeys)
+	p.grantFreeSlots()
 }
 
 // Statistics is the state of a Pool.
@@ -205,40 +220,10 @@ func (p *Pool[C]) GetStatistics() Statistics {
 	}
 }
 
-func (p *Pool[C]) createSlot(key Key) *Slot[C] {
-	p.slotCount++
-	p.lastID++
-	return &Slot[C]{ID: p.lastID, IsNew: true, key: key, createdAt: time.Now()}
-}
-
-func (p *Pool[C]) takeIdle(index int) *Slot[C] {
-	slot := p.idle[index]
-	slot.isIdle = false
-	p.idle = slices.Delete(p.idle, index, index+1)
-	return slot
-}
-
-func (p *Pool[C]) retire(slot *Slot[C]) {
-	slot.isRemoved = true
-	p.slotCount--
-	slot.Connection.Retire()
-}
-
-func (p *Pool[C]) grant(index int, slot *Slot[C]) {
-	p.waiters[index].granted <- slot
-	p.waiters = slices.Delete(p.waiters, index, index+1)
-}
-
 // SetSize sets Options.Size, if that was not known at first.
 func (p *Pool[C]) SetSize(size int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.options.Size = size
 	p.grantFreeSlots()
-}
-
-func (p *Pool[C]) grantFreeSlots() {
-	for len(p.waiters) > 0 && p.slotCount < p.options.Size {
-		p.grant(0, p.createSlot(p.waiters[0].key))
-	}
 }
