@@ -48,9 +48,10 @@ classifying a new literal text 6% (0.5 µs in a benchmark, two allocations). 10,
 
 The two halves fail differently. The lexical analysis can only lose state, and the reset needs no analysis, so no setting, role, lock,
 cursor or temporary table can leak. A session prefers its last connection, so 32 busy clients caused one reset in 78,000 transactions. With more active
-clients than connections nearly every transaction has one, of eight small commands, and the server pays for that guarantee. With
+clients than connections nearly every transaction has one, of ten small commands, and the server pays for that guarantee. With
 64 clients on 16 connections and a saturated server, point reads fell from PgBouncer's 31,300/s to 20,300, at 36 µs of the
-proxy's CPU against 27. The reset then had ten commands; with eight, two runs gave 19,700 (profiled) and 23,600. Skipping it
+proxy's CPU against 27. Folding three of them into one `SELECT` gave 19,700 (profiled) and 23,600, but ran
+`set_config` under the last owner's role, which may lack the right, so it was reverted. Skipping it
 after plain reads would recover most of that, but makes "no leak" depend on the analysis.
 
 The reset is `BEGIN` to `COMMIT` in the extended protocol, without `Sync`. Inside the client's transaction a rollback would
@@ -99,6 +100,7 @@ It found the first two.
 - Reading every string of a function as SQL pinned the callers of `RAISE 'Set ...'` and of `'UPDATE t' || ' SET '`.
 - A custom setting that has been reset reads as `''`. Replaying that ended the session on a backend that had loaded the
   extension, where `''` is no number.
+- The reset prepared its `SELECT`s before its `BEGIN ISOLATION LEVEL`, which fails under any other default level.
 - pgbench prepares synchronously, so with more clients than connections it waits for itself. An overflow connection that
   closed after each use gave 47 transactions/s in the first 4 s, and one that stays gave 3,400.
 

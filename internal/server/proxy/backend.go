@@ -151,6 +151,10 @@ func (s *session) handleError(server *serverConnection, head *request, frame pgw
 	switch {
 	case from == forProbe:
 		s.state.probe.hasFailed = true
+		const insufficientPrivilege = "42501"
+		if string(pgwire.FindErrorField(body, 'C')) == insufficientPrivilege {
+			s.state.pinForLife()
+		}
 	case refusal != nil:
 		server.replies = pgwire.AppendError(server.replies, pgwire.SeverityError, refusal)
 	case from != forQuery:

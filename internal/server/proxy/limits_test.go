@@ -17,6 +17,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/pgserver"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 	"github.com/tablesplit/tablesplit/internal/system/loopback"
 )
 
@@ -151,6 +152,14 @@ func TestIdleClientsNeedLittleMemory(t *testing.T) {
 	}
 	if bytesPerClient := (int64(measure()) - int64(before)) / clientCount; bytesPerClient > maxBytesPerClient {
 		t.Fatalf("an idle client takes %d bytes, expected at most %d", bytesPerClient, maxBytesPerClient)
+	}
+}
+
+func TestPortalDoesNotRetainItsText(t *testing.T) {
+	var statements clientStatements
+	statements.recordPortal(nil, sqltext.Classify("DEALLOCATE "+strings.Repeat("x", 1<<20)))
+	if portal := statements.portals[""]; portal.Text != "" || len(portal.DeallocatedNames[0]) > clientBufferLength {
+		t.Fatal("the portal has the statement's text")
 	}
 }
 

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -48,7 +49,7 @@ func decodeStartup(startup pgwire.Startup) (request startupRequest, err error) {
 		case name == "database":
 			request.database = value
 		case name == "application_name":
-			request.applicationName = value
+			request.applicationName = escapeApplicationName(value)
 		case strings.HasPrefix(name, "_pq_."):
 			request.unsupportedOptions = append(request.unsupportedOptions, name)
 		case name != "replication":
@@ -67,6 +68,20 @@ func decodeStartup(startup pgwire.Startup) (request startupRequest, err error) {
 	slices.SortStableFunc(settings, func(a, b pgwire.Parameter) int { return strings.Compare(a.Name, b.Name) })
 	request.parameters = pgwire.EncodeParameters(settings...)
 	return request, nil
+}
+
+// escapeApplicationName leaves only printable ASCII, as the server does.
+func escapeApplicationName(name string) string {
+	var escaped []byte
+	for _, character := range []byte(name) {
+		if character < ' ' || character > '~' {
+			escaped = fmt.Appendf(escaped, `\x%02x`, character)
+			continue
+		}
+		escaped = append(escaped, character)
+	}
+	const maxNameLength = 63
+	return string(escaped[:min(len(escaped), maxNameLength)])
 }
 
 // serveClient runs a connection from its first byte to its end.

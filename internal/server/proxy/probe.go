@@ -59,7 +59,7 @@ func (s *session) sendProbe() {
 	}
 	names := strings.Join(state.customSettings.CustomSettings, ",")
 	server.output = appendCall(server.output, probeStatementName, names,
-		strings.ToValidUTF8(state.applicationName, "?"), s.identity.login.User)
+		state.applicationName, s.identity.login.User)
 	server.expect(request{messageType: pgwire.Bind, origin: forProbe})
 	server.expect(request{messageType: pgwire.Execute, origin: forProbe})
 	server.sendSync(forProbe)

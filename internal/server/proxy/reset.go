@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"strings"
+
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
@@ -9,6 +11,7 @@ import (
 const (
 	replayStatementName = reservedPrefix + "replay"
 	beginStatementName  = reservedPrefix + "begin"
+	unlockStatementName = reservedPrefix + "unlock"
 	commitStatementName = reservedPrefix + "commit"
 	// The values are bytea, so that they do not depend on client_encoding, which may be one of them.
 	replayQuery = "SELECT WHERE pg_catalog.set_config(pg_catalog.convert_from($1, 'UTF8'), " +
@@ -22,35 +25,47 @@ const (
 		ELSE pg_catalog.set_config(name, '', false) IS NULL END`
 )
 
-// cleanupCommands are DISCARD ALL without its removal of prepared statements and plans.
+// cleanupCommands are DISCARD ALL without its removal of prepared statements, plans and advisory locks.
 var cleanupCommands = []pgwire.Parameter{
 	{Name: reservedPrefix + "settings", Value: "RESET ALL"},
-	// A value of NULL resets a setting. RESET ALL leaves out these two.
-	{Name: reservedPrefix + "role", Value: "SELECT WHERE pg_catalog.pg_advisory_unlock_all() IS NULL " +
-		"OR pg_catalog.set_config('session_authorization', NULL, false) IS NULL " +
-		"OR pg_catalog.set_config('role', NULL, false) IS NULL"},
+	{Name: reservedPrefix + "authorization", Value: "RESET SESSION AUTHORIZATION"},
+	{Name: reservedPrefix + "role", Value: "RESET ROLE"},
 	{Name: reservedPrefix + "cursors", Value: "CLOSE ALL"},
 	{Name: reservedPrefix + "channels", Value: "UNLISTEN *"},
 	{Name: reservedPrefix + "temporary", Value: "DISCARD TEMP"},
 	{Name: reservedPrefix + "sequences", Value: "DISCARD SEQUENCES"},
 }
 
-// The encoded parts of a reset.
-var resetPreparation, resetBegin, resetCleanup, resetCommit = encodeReset()
+// The encoded parts of a reset. The others are prepared after its BEGIN, because a Parse can take a snapshot.
+var (
+	resetBeginPreparation = pgwire.AppendParse(
+		nil, beginStatementName, "BEGIN ISOLATION LEVEL READ COMMITTED", emptyStatementKey.parameterTypes)
+	resetBegin, resetCommit        = appendCall(nil, beginStatementName), appendCall(nil, commitStatementName)
+	resetUnlock                    = appendCall(nil, unlockStatementName)
+	resetPreparation, resetCleanup = encodeReset()
+)
 
-func encodeReset() (preparation, begin, cleanup, commit []byte) {
+func encodeReset() (preparation, cleanup []byte) {
 	for _, statement := range append([]pgwire.Parameter{
-		{Name: beginStatementName, Value: "BEGIN ISOLATION LEVEL READ COMMITTED"},
 		{Name: commitStatementName, Value: "COMMIT"}, {Name: replayStatementName, Value: replayQuery},
 		{Name: placeholderStatementName, Value: placeholderQuery},
+		{Name: unlockStatementName, Value: "SELECT WHERE pg_catalog.pg_advisory_unlock_all() IS NULL"},
 	}, cleanupCommands...) {
-		preparation = pgwire.AppendParse(preparation, statement.Name, statement.Value, "\x00\x00")
+		preparation = pgwire.AppendParse(preparation, statement.Name, statement.Value, emptyStatementKey.parameterTypes)
 	}
 	cleanup = pgwire.AppendStatementMessage(nil, pgwire.Close, "")
 	for _, command := range cleanupCommands {
 		cleanup = appendCall(cleanup, command.Name)
 	}
-	return preparation, appendCall(nil, beginStatementName), cleanup, appendCall(nil, commitStatementName)
+	return preparation, cleanup
+}
+
+// encodeApplicationName returns the command that sets the startup's name. It is not set_config, which a database may
+// deny its roles.
+func encodeApplicationName(name string) []byte {
+	literal := strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(name)
+	command := pgwire.AppendParse(nil, "", "SET application_name = E'"+literal+"'", emptyStatementKey.parameterTypes)
+	return pgwire.AppendStatementMessage(appendCall(command, ""), pgwire.Close, "")
 }
 
 // appendCall appends a Bind and an Execute, with parameters and results in binary format.
@@ -82,13 +97,20 @@ func (s *session) sendReset() {
 	}
 	clear(server.aliases)
 	if !server.hasResetStatements {
-		server.output, server.hasResetStatements = append(server.output, resetPreparation...), true
+		server.output = append(server.output, resetBeginPreparation...)
 	}
 	server.output = append(server.output, resetBegin...)
+	if !server.hasResetStatements {
+		server.output, server.hasResetStatements = append(server.output, resetPreparation...), true
+	}
 	if server.lastOwner != nil {
 		server.output = append(server.output, resetCleanup...)
 		reset.commandCount += len(cleanupCommands)
 		s.proxy.metrics.resetCount.Add(1)
+	}
+	if server.lastOwner != nil && server.upstream.CanUnlock {
+		server.output = append(server.output, resetUnlock...)
+		reset.commandCount++
 	}
 	server.output = append(append(server.output, s.state.replay...), resetCommit...)
 	server.expect(reset)

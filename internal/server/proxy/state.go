@@ -44,8 +44,7 @@ type sessionState struct {
 func (s *sessionState) initialize(applicationName string) {
 	s.applicationName = applicationName
 	if applicationName != "" {
-		setting := pgwire.Parameter{Name: "application_name", Value: strings.ToValidUTF8(applicationName, "?")}
-		s.setSettings([]pgwire.Parameter{setting}, nil)
+		s.replay, s.replayCount = encodeApplicationName(applicationName), 1
 	}
 }
 

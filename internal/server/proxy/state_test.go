@@ -92,6 +92,30 @@ func TestEmptyCustomSettingIsReplayed(t *testing.T) {
 	f.requireValue(first, "SELECT current_setting('app.tenant') || current_setting('app.startup')", "")
 }
 
+func TestResetWorksAtAnyDefaultIsolationLevel(t *testing.T) {
+	f := newFixture(t)
+	f.exec(f.admin, "ALTER ROLE "+f.user+" SET default_transaction_isolation = serializable")
+	first, second := f.connect("application_name=first"), f.connect()
+	f.exec(first, "DISCARD ALL", "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+	f.requireValue(second, "SHOW transaction_isolation", "serializable")
+	f.requireValue(first, "SHOW transaction_isolation", "repeatable read")
+}
+
+func TestResetNeedsNoRightToCallFunctions(t *testing.T) {
+	f := newFixture(t)
+	f.exec(f.admin, "REVOKE EXECUTE ON FUNCTION set_config, pg_advisory_unlock_all FROM PUBLIC")
+	const parameter = "application_name=it%27s%5C%C3%BC"
+	direct := f.connectTo(f.getURL(f.getDirectAddress(), f.user, userPassword, parameter))
+	first, second := f.connect(parameter), f.connect()
+	for range 2 {
+		f.requireValue(first, "SHOW application_name", f.queryValue(direct, "SHOW application_name"))
+		f.requireValue(second, "SHOW application_name", "")
+	}
+	f.exec(first, "SET work_mem = '5MB'")
+	f.waitUntil("the session is pinned", func() bool { return f.proxy.countPinnedSessions() == 1 })
+	f.requireValue(first, "SHOW work_mem", "5MB")
+}
+
 func TestInvalidSetFailsAtOnce(t *testing.T) {
 	c := newComparison(t)
 	c.requireReply(c.compare(newQuery("SET work_mem = 'many'")), "ErrorResponse 22023")

@@ -164,5 +164,13 @@ func (s *clientStatements) recordPortal(portal []byte, statement *sqltext.Statem
 	if len(s.portals) >= maxPortalCount {
 		clear(s.portals)
 	}
+	// No limit covers a long text here, so only what its Execute needs is kept. A Parse has one command.
+	if len(statement.Text) > clientBufferLength {
+		names := statement.DeallocatedNames
+		statement = &sqltext.Statement{Effects: sqltext.Effects{Flags: statement.Flags}}
+		if len(names) > 0 {
+			statement.DeallocatedNames = []string{strings.Clone(names[0][:min(len(names[0]), clientBufferLength)])}
+		}
+	}
 	s.portals[string(portal)] = statement
 }

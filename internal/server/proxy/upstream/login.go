@@ -45,6 +45,8 @@ type Connection struct {
 	HasCheckedPassword bool
 	// IsTrusted means that the server has checked nothing, not even the user of the operating system.
 	IsTrusted bool
+	// CanUnlock is false if the role may not call pg_advisory_unlock_all.
+	CanUnlock bool
 }
 
 func (c *Connection) logIn(login Login, needsBinding bool) error {
@@ -77,26 +79,33 @@ func (c *Connection) logIn(login Login, needsBinding bool) error {
 			if slices.Contains(c.Parameters, pgwire.Parameter{Name: "in_hot_standby", Value: "on"}) {
 				return errors.New("the server is a standby")
 			}
-			return c.detectTrust()
+			return c.readPrivileges()
 		}
 	}
 }
 
-// detectTrust tells trust from peer and ident, which ask for no password either.
-func (c *Connection) detectTrust() error {
-	if c.HasCheckedPassword {
-		return nil
-	}
-	query := &pgproto3.Query{String: "SELECT WHERE system_user IS NULL"}
+// readPrivileges sets CanUnlock and IsTrusted. Like trust, peer and ident ask for no password.
+func (c *Connection) readPrivileges() error {
+	query := &pgproto3.Query{String: "SELECT system_user IS NULL, " +
+		"pg_catalog.has_function_privilege('pg_catalog.pg_advisory_unlock_all()', 'EXECUTE')"}
 	if _, err := c.Write(pgwire.AppendEncoded(nil, query)); err != nil {
 		return err
 	}
 	for {
-		messageType, _, err := pgwire.ReadLoginMessage(c)
-		if err != nil || messageType == pgwire.ReadyForQuery {
+		messageType, body, err := pgwire.ReadLoginMessage(c)
+		if err != nil {
 			return err
 		}
-		c.IsTrusted = c.IsTrusted || messageType == pgwire.DataRow
+		switch messageType {
+		case pgwire.ErrorResponse:
+			return pgwire.DecodeError(body)
+		case pgwire.DataRow:
+			fields := pgwire.Fields{Rest: body}
+			fields.ReadCount()
+			c.IsTrusted, c.CanUnlock = string(fields.ReadValue()) == "t", string(fields.ReadValue()) == "t"
+		case pgwire.ReadyForQuery:
+			return nil
+		}
 	}
 }
 
