@@ -91,10 +91,16 @@ func (s *split) waitForSQLState(target database, statement, code string) {
 	var actual string
 	s.waitUntil(func() error {
 		_, err := target.Exec(s.ctx, statement)
-		if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && serverError.Code != pgroute.CodeFenced {
-			actual, err = serverError.Code, nil
+		serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+		if !isServerError || serverError.Code == pgroute.CodeFenced {
+			return err
 		}
-		return err
+		// A restored source closes its shards one at a time.
+		if serverError.Code == pgroute.CodeUnrouted && code == pgroute.CodeWrongSide {
+			return err
+		}
+		actual = serverError.Code
+		return nil
 	})
 	if actual != code {
 		s.Fatalf("%s ended with SQLSTATE %q, expected %q", statement, actual, code)

@@ -263,7 +263,8 @@ func TestRestoredDumpFromBeforeStartLeavesOneWriteSide(t *testing.T) {
 
 func TestRestoredDumpFromBeforeCutoverLeavesOneWriteSide(t *testing.T) {
 	s := newSplitWithRestoredSource(t, false)
-	s.assertSQLState(s.source, buildUpdate(0, "second write side"), pgroute.CodeFenced, pgroute.CodeWrongSide)
+	s.assertSQLState(s.source, buildUpdate(0, "second write side"),
+		pgroute.CodeFenced, pgroute.CodeUnrouted, pgroute.CodeWrongSide)
 
 	resume := "SELECT " + s.getMetadata() + ".resume_stream()"
 	s.exec(s.source, resume)
