@@ -98,10 +98,27 @@ func (d *decoder) checkLoggedColumns(ctx context.Context, message *pglogrepl.Rel
 		return nil
 	}
 	d.loggedColumns = columns
-	if err := meta.WaitUntilVisible(ctx, d.store, d.TransactionID); err != nil {
-		return err
+	// The transaction itself may have altered the table. Any other must pass while it waits for a synchronous standby.
+	if !hasLoggedColumns(d.bound.Table, columns) {
+		if err := meta.WaitUntilVisible(ctx, d.store, d.TransactionID); err != nil {
+			return err
+		}
 	}
 	return d.tailer.Alterations.CheckDescription(ctx)
+}
+
+// hasLoggedColumns reports whether table has exactly the logged columns, besides generated ones that the log omits.
+func hasLoggedColumns(table *pgtable.Table, logged map[string]pglogrepl.RelationMessageColumn) bool {
+	matchCount := 0
+	for _, column := range table.Columns {
+		found, isLogged := logged[column.Name]
+		if isLogged && found.DataType == column.TypeOID && found.TypeModifier == column.TypeModifier {
+			matchCount++
+		} else if isLogged || column.Generated == "" {
+			return false
+		}
+	}
+	return matchCount == len(logged)
 }
 
 // partitionChecker finds the changes of a partition that came and went between two calls of tabledef.FollowPartitions,
