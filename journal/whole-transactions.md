@@ -77,11 +77,17 @@ For a partition that was empty at its last `ANALYZE`, an index on `(account, sta
 |---|---|
 | Plan each batch again | Statistics that say "one row per account" still tie, and so does an empty table |
 | `INSERT ... ON CONFLICT` | Has no plan, but serves neither deletes, nor a deferrable key, nor a key without the shard key |
-| **A row comparison with `ORDER BY` the key, then the tuple's id** | Chosen. With sorts disabled only the key's index has that order. It costs 9.8 µs of CPU for an update instead of 8.8 (means of 4 alternating runs) |
+| **`ORDER BY` the key, then the tuple's id** | Chosen. With sorts disabled only the key's index has that order. Two forms of it cost 9.8 and 10.2 µs of CPU for an update instead of 8.8 (means of 4 alternating runs) |
 
-Two attempts failed. Equalities make the order redundant, so partitions are pruned by `= ANY(ARRAY[x])`. And a `MERGE`
-that only deletes became an inner join, which read the target by the wrong index first; it has an `INSERT` action that
-never applies. The row API's writes still match by equality.
+Equalities make the order redundant, so the first column has `= ANY(ARRAY[x])` and the last one two bounds. Three
+attempts failed:
+
+- A `MERGE` that only deletes became an inner join, which read the target by the wrong index first. It now has an
+  `INSERT` action that never applies.
+- A row comparison was right on 18, but on 17 it ends the scan only by its first column: 1,935 buffers for 5 keys
+  instead of 20. The test counted scans and not blocks, so it had passed on 16 too.
+- The same lookup outside a sink's transaction chose an incremental sort over `(account)`, even with fresh statistics.
+  The row API and repairs therefore still match by equality, and still depend on the statistics.
 
 ## For several tables, and one slot for each database
 - **Several tables.** Nothing in `change` or `stream` looks into a key, so a table number in front of it changes neither.
