@@ -32,6 +32,7 @@ writes are raw system calls. I built these together, and did not measure them ap
 | `scripts/compare-proxy.sh`, 32 clients, one core for the pooler, one run of 2 s | PgBouncer 1.18 | Proxy |
 |---|---|---|
 | CPU µs per transaction: simple; extended; prepared | 24.2; 24.5; none | 27.8; 24.2; 26.8 |
+| The same, simple, later, median of three runs of 3 s: 32 clients; 256 clients on 100 connections | 21.3; 23.7 | 23.5; 38.6 |
 | Median latency in µs with one client, simple (direct: 116) | 194 | 156 |
 
 In a profile on two cores, system calls take 62%, mostly the writes to loopback, the scheduler's futexes 13%, and

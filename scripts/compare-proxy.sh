@@ -25,6 +25,8 @@ thread_count="$(taskset -c "$client_cores" nproc)"
 taskset -cp "$server_cores" $$ >/dev/null
 shard_count=2
 start_cluster --shard-nodes 1
+# pgbench counts its logins toward a run's time.
+run_sql "$source_url" --command "SET scram_iterations = 1; ALTER ROLE tablesplit PASSWORD '$PGPASSWORD'"
 pgbench --initialize --quiet --scale 10 "$source_url" 2>/dev/null
 get_proxy_field() { awk -v key="\"$1\":" '/"name"/ { is_proxy = /proxy-0/ } is_proxy && $1 == key { gsub(/[",]/, ""); print $2 }' "$directory/nodes.json"; }
 proxy_address="$(get_proxy_field sql_address)" old_pid="$(get_proxy_field pid)"
