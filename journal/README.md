@@ -14,6 +14,10 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [verification-behind-the-copy.md](verification-behind-the-copy.md) | Verification behind the copy |
 | [durable-commands.md](durable-commands.md) | Durable, fenced commands |
 | [migrations.md](migrations.md) | Schema migrations and finish |
+| [migration-session.md](migration-session.md) | A migration's indexes and its session |
+| [widening-columns.md](widening-columns.md) | Widening a column in a migration |
+| [stopped-streams.md](stopped-streams.md) | Telling a stopped stream from an idle one |
+| [one-way-upgrades.md](one-way-upgrades.md) | Upgrades without mixed PostgreSQL clusters, and without versions 1 and 2 |
 | [cluster-version.md](cluster-version.md) | The cluster version |
 
 ## Replication and recovery
@@ -33,6 +37,7 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | File | Subject |
 |---|---|
 | [row-storage.md](row-storage.md) | Row storage |
+| [evidence-of-lost-rows.md](evidence-of-lost-rows.md) | Merges without tombstones, the check of each rewrite, and saved rows |
 | [write-cost.md](write-cost.md) | The storage cost of a write |
 | [search-index.md](search-index.md) | The search index's layout |
 | [search-scaling.md](search-scaling.md) | Reading the index through a cache, and searching it at full size |
@@ -57,6 +62,13 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [postgresql-packages.md](postgresql-packages.md) | Dividing the back end into packages |
 | [postgresql-capture.md](postgresql-capture.md) | Capture from the WAL alone |
 | [postgresql-definitions.md](postgresql-definitions.md) | Shards that behave like the source |
+| [comparing-definitions.md](comparing-definitions.md) | Comparing a shard's definitions with the source's |
+| [whole-transactions.md](whole-transactions.md) | Whole transactions in sinks (R20), and lookups that ignore the statistics |
+| [routed-fence.md](routed-fence.md) | A fence that asks for a route, and reads no SQL text (R22) |
+| [opaque-etags.md](opaque-etags.md) | ETags instead of unordered versions (R23) |
+| [database-identity.md](database-identity.md) | Which database is a store's |
+| [sequence-blocks.md](sequence-blocks.md) | Sequence values after a restore |
+| [proxy.md](proxy.md) | The proxy as a pooler, and where routing goes |
 | [postgresql-speed.md](postgresql-speed.md) | What a split costs PostgreSQL |
 | [partitions.md](partitions.md) | Partitioned tables and deferrable keys |
 | [held-rows.md](held-rows.md) | Rows that violate a sink's constraints |
@@ -91,6 +103,8 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [checker.md](checker.md) | The history checker |
 | [checker-coverage.md](checker-coverage.md) | Checking plain SQL, forced recoveries and interrupted commands |
 | [simulation.md](simulation.md) | Simulating the real code in virtual time |
+| [storage-model-tests.md](storage-model-tests.md) | Every storage threshold, with the model test that crosses it |
+| [limits-of-the-promises.md](limits-of-the-promises.md) | Where the documents promise less than the requirements |
 | [fault-runs.md](fault-runs.md) | Fault runs of the first release |
 | [soak.md](soak.md) | Two hours of handoffs and faults |
 | [independent-check.md](independent-check.md) | The promises, their evidence, and what the independent check found |
