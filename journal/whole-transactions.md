@@ -65,9 +65,15 @@ without a version for each row, and encoding that overlaps the statement. Stream
 | Merge all transactions up to the lookup | With several hot rows each lookup extends the group, and it never ends |
 | **Send the update without those columns** | Chosen. A complete sink has the previous row. Others skip it as before, because a later record has the whole row |
 
-An update of the key has no previous row in the sink, so only there are transactions merged. A handoff record ends such
-a group early, because a sink must commit a `Release` before the next epoch. A replay from within a group of over 4 MB
-may also end it early. Both need a key change of a row with a TOAST value, which changes again before it is decoded.
+An update of the key has no previous row in the sink, so only there are transactions merged. The group lasts until the log
+has a whole row or a delete of each new key. The first version ended it early in two cases, and a sink then had neither
+key:
+
+- **At a handoff record.** A sink must commit a `Release` before the next epoch, so a group cannot span one, and the
+  sinks are now repaired. A `Fence` or an `Abort` stays in the group.
+- **In a replay from within the group,** because the changes before a tail's start had no lookup. A key change now has
+  one. It cannot tell what the previous tail delivered, so it may merge, or repair, without need. A transaction's id can
+  therefore differ between replays, and a queue continues its open transaction with a page's first record, whatever its id.
 
 ## The plan of a sink's lookup (R21)
 For a partition that was empty at its last `ANALYZE`, an index on `(account, status)` costs the same as the key

@@ -46,7 +46,7 @@ type Record struct {
 	// IsPatch means that a RecordPut's Value is only a schema patch of that previous row.
 	// No log or Sink.Apply has such a record. A sink's client may make one for a store that has the previous row.
 	IsPatch bool
-	// Transaction is equal in the consecutive records of one source transaction, and the same in every replay of the log.
+	// Transaction is equal in the consecutive records of one source transaction. A replay of the log may merge more.
 	// It is 0 for a record that is a transaction by itself. Only an AtomicSink needs it, so Encode omits it (R20).
 	Transaction uint64
 	// KeptColumns, unless empty, makes a RecordReceipt an update of Key whose Value lacks these columns, which kept

@@ -41,6 +41,8 @@ type queue struct {
 	queuedThrough               uint64
 	// openTransaction, unless 0, is that of the last record, and may continue after queuedThrough.
 	openTransaction uint64
+	// pageTransaction is Record.Transaction of the last record from the page that is being dispatched, or 0.
+	pageTransaction uint64
 	// transactionBytes is the size of the last record's transaction so far.
 	transactionBytes int
 	// drainedAt is when the queue was last empty, or a batch was last taken from it.
@@ -94,7 +96,7 @@ func (f *follower) enqueue(record *change.Record) {
 	buffer := f.buffered[len(f.buffered)-1].buffer
 	previousLength := len(buffer.Buffer)
 	encodeQueuedRecord(buffer, record, transaction)
-	f.openTransaction = transaction
+	f.openTransaction, f.pageTransaction = transaction, record.Transaction
 	f.transactionBytes += len(buffer.Buffer) - previousLength
 	f.addBufferedBytes(len(buffer.Buffer) - previousLength)
 	if record.IsHandoff() || f.bufferedBytes >= f.reader.computeBatchLimit() {
@@ -109,6 +111,9 @@ func (f *follower) getTransaction(record *change.Record) uint64 {
 		return 0
 	case record.Kind == change.RecordJump:
 		return f.openTransaction // A log's positions can jump between two records of a transaction.
+	case f.openTransaction != 0 && (f.pageTransaction == 0 || f.pageTransaction == record.Transaction):
+		// A replay can merge other transactions than the previous tail did, and so give the open one another id.
+		return f.openTransaction
 	default:
 		return record.Transaction
 	}

@@ -194,6 +194,7 @@ func (r *Reader) dispatchPage(page *change.Page) {
 		}
 	}
 	for _, follower := range r.followers {
+		follower.pageTransaction = 0
 		if follower.continuesAt(page) {
 			follower.queuedThrough = page.Through
 			follower.raiseUrgency(pageUrgency)

@@ -23,6 +23,9 @@ const pageLength = 50
 type transactionLog struct {
 	*probe
 	commits []uint64
+	// hasUnstableIDs gives the transactions other ids in each Tail.
+	hasUnstableIDs bool
+	tailCount      atomic.Uint64
 }
 
 func (*transactionLog) HasExclusiveTail() {}
@@ -41,16 +44,21 @@ func (l *transactionLog) Tail(ctx context.Context, after uint64, receive func(ch
 		wait.Sleep(ctx, time.Millisecond)
 		return receive(emitted)
 	}
+	var idOffset uint64
+	if l.hasUnstableIDs {
+		idOffset = l.tailCount.Add(1) << 32
+	}
 	return l.probe.Tail(ctx, after, func(stored change.Page) error {
 		for _, record := range stored.Records {
-			record.Transaction = l.findCommit(record.Position)
+			commit := l.findCommit(record.Position)
+			record.Transaction = commit + idOffset
 			page.Records, page.Through = append(page.Records, record), record.Position
 			if len(page.Records) == pageLength {
 				if err := emit(true); err != nil {
 					return err
 				}
 			}
-			if record.Position == record.Transaction {
+			if record.Position == commit {
 				if err := emit(false); err != nil {
 					return err
 				}
@@ -130,7 +138,13 @@ func (f *fixture) requireWholeTransactions(log *transactionLog, sinks []*atomicP
 	}
 }
 
-func TestSinksCommitOnlyWholeTransactionsUnderFaults(t *testing.T) {
+func TestSinksCommitOnlyWholeTransactionsUnderFaults(t *testing.T) { checkWholeTransactions(t, false) }
+
+func TestTransactionStaysWholeIfAReplayGivesItAnotherID(t *testing.T) {
+	checkWholeTransactions(t, true)
+}
+
+func checkWholeTransactions(t *testing.T, hasUnstableIDs bool) {
 	for seed := range uint64(12) {
 		runWithFixture(t, memorystore.Options{}, func(f *fixture) {
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -139,6 +153,7 @@ func TestSinksCommitOnlyWholeTransactionsUnderFaults(t *testing.T) {
 				lengths[i] = []int{2, 2, 2, 6, 30, pageLength, 2 * pageLength, 600}[random.IntN(8)]
 			}
 			log, sinks := f.writeTransactions(lengths)
+			log.hasUnstableIDs = hasUnstableIDs
 			options := Options{MemoryBytes: 64 << 10, SpoolBytes: int64(seed%3) * 64 << 10}
 			for options.Term = 1; options.Term < 4; options.Term++ {
 				_, stop := f.startReader(change.TotalLog, options)

@@ -43,14 +43,16 @@ type decoder struct {
 	newerRows  lookupCache
 	// loggedColumns has the types in the last Relation message, by column name.
 	loggedColumns map[string]pglogrepl.RelationMessageColumn
-	// mergeEndLSN is the WAL position before which a commit does not end the pager's transaction. See SetRow.
-	mergeEndLSN pglogrepl.LSN
+	merger        transactionMerger
+	// startPosition is the position after which the session delivers records.
+	startPosition uint64
 
 	// The remaining fields describe the current transaction.
 	commitLSN     pglogrepl.LSN
 	TransactionID uint32
 	kind          byte
 	hasHandoff    bool
+	endsEpoch     bool
 	// isKeyChange means that the last change was an update of a key.
 	isKeyChange bool
 	// requested are the changes of a row API transaction, until its marker assigns their positions.
@@ -101,11 +103,16 @@ func (d *decoder) decodeCommit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A sink needs a Release before the changes of later epochs, so it cannot apply them in one commit.
-	if d.commitLSN < d.mergeEndLSN && !d.hasHandoff {
-		return nil
+	if d.merger.continuesAfter(d.commitLSN) {
+		if !d.endsEpoch {
+			return nil
+		}
+		// A sink needs a Release before the changes of later epochs, so it cannot apply them in one commit.
+		if d.pages.position > d.startPosition {
+			return d.dropSlot(ctx, "a key change without its TOAST values, of a row that changed again after a handoff")
+		}
 	}
-	d.decodedLSN = d.commitLSN
+	d.decodedLSN, d.merger, d.endsEpoch = d.commitLSN, transactionMerger{}, false
 	d.pages.commit()
 	if !d.hasHandoff && !d.pages.isPartial {
 		return nil
@@ -216,9 +223,13 @@ func (d *decoder) SetRow(ctx context.Context, record *change.Record, row pgtable
 		if row.IsDelete {
 			record.Kind = change.RecordDelete
 		}
+		d.merger.removeKey(row.Key)
 		return nil
 	}
-	if d.pages.position+stride <= d.pages.page.Through {
+	// A key change before the tail's start needs its lookup, because the start can lie within the merged transactions.
+	isBeforeStart := d.pages.position+stride <= d.pages.page.Through
+	if isBeforeStart && !d.isKeyChange {
+		d.merger.removeKeyOfWriter(row.Key, d.TransactionID)
 		return nil
 	}
 	stored, isSuperseded, err := toastReader{d.store, d.bound, &d.newerRows}.findUpdatedRow(ctx, row, d.TransactionID)
@@ -226,11 +237,16 @@ func (d *decoder) SetRow(ctx context.Context, record *change.Record, row pgtable
 		return err
 	}
 	hasOwnWriter := stored.writerID == d.TransactionID
-	d.lookups.addLookup(isSuperseded, hasOwnWriter)
-	if d.isKeyChange && !hasOwnWriter {
-		// No sink has a row with the new key, so the transactions through the row's writer form one.
-		d.mergeEndLSN, d.provisional.needsCommit = max(d.mergeEndLSN, stored.readLSN), true
+	if hasOwnWriter && !isSuperseded {
+		d.merger.removeKey(row.Key)
+	} else if d.isKeyChange || d.merger.hasKey(row.Key) {
+		d.merger.addKey(row.Key, stored)
+		d.provisional.needsCommit = true
 	}
+	if isBeforeStart {
+		return nil
+	}
+	d.lookups.addLookup(isSuperseded, hasOwnWriter)
 	if isSuperseded {
 		setPartialUpdate(record, row)
 		return d.recordNewerRow(ctx, row.Key, stored, d.Epochs[record.Shard])
@@ -329,6 +345,7 @@ func (d *decoder) addMarkerRecords(ctx context.Context, payload []byte, isDispla
 			return err
 		}
 		d.hasHandoff = d.hasHandoff || record.IsHandoff()
+		d.endsEpoch = d.endsEpoch || record.Kind == change.RecordRelease || record.Kind == change.RecordSkip
 	}
 	remaining := d.requested[:0]
 	for i, requested := range d.requested {

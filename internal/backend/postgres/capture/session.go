@@ -77,7 +77,7 @@ func NewTailSession(ctx context.Context, tailer *LogTailer, bound *meta.Binding,
 	}
 	return &tailSession{decoder: decoder{store: store, tailer: tailer, bound: bound, changes: bound.NewChangeParser(), pages: pages,
 		partitions: partitionChecker{store, bound, map[uint32]bool{}}, provisional: provisional,
-		keys: keys, lookups: &lookupBudget{},
+		keys: keys, lookups: &lookupBudget{}, startPosition: after,
 		progress: progress, feedback: &slotFeedback{progress: progress}, Epochs: make([]uint32, store.Options.ShardCount)}}, nil
 }
 
