@@ -154,6 +154,59 @@ func TestLargeTransactionThatExchangesUniqueValuesIsAppliedInOneCommit(t *testin
 	stopChecking()
 }
 
+// The statistics say that the metadata tables are empty, so a join of them seems to need no index.
+func TestStoringHeldRowsReadsEachOfThemAFewTimes(t *testing.T) {
+	const rowCount = 2000
+	s := newSplit(t, "codes", "account", fmt.Sprintf(`
+		CREATE TABLE codes (account int, id int, code int, note text, PRIMARY KEY (account, id),
+			UNIQUE (account, code) DEFERRABLE);
+		INSERT INTO codes SELECT %d, id, id, repeat(md5(id::text), 60) FROM generate_series(1, %d) id`,
+		findShardKey(0, 0), 2*rowCount)).start()
+	s.handOff(true)
+	for _, table := range []string{"held_row", "held_plain_version"} {
+		s.exec(s.source, fmt.Sprintf("ALTER TABLE %[1]s.%[2]s SET (autovacuum_enabled = false); ANALYZE %[1]s.%[2]s",
+			s.getMetadata(), table))
+	}
+	s.exec(s.shards[0], "UPDATE codes SET code = $1 + 1 - id", 2*rowCount)
+	s.waitUntilShardsEqualSource()
+	s.flushStatistics()
+	const tables = " FROM pg_stat_user_tables WHERE relname IN ('held_row', 'held_plain_version')"
+	s.assertQuery(s.source, fmt.Sprintf("SELECT min(n_tup_ins) >= %d", rowCount/5)+tables, "true")
+	s.assertQuery(s.source, "SELECT sum(seq_tup_read + idx_tup_fetch) < 50 * sum(n_tup_ins)"+tables, "true")
+}
+
+// A shard's pool has three connections, of which large transactions get one.
+func TestLargeTransactionWaitsWithoutAConnectionWhileOthersHaveHalfOfThePool(t *testing.T) {
+	s := newShipmentsSplit(t).start()
+	s.stopStreams()
+	sink := s.stores[1].(change.AtomicSink)
+	state, err := s.stores[1].GetState(s.ctx)
+	requireNoError(t, err)
+	applyFirstPart := func(ctx context.Context, readNextPart func() error) error {
+		after := state.Cursors[0].Position
+		version := change.Version{Epoch: change.InitialEpoch, Position: after + 1}
+		record := change.Record{
+			Kind: change.RecordReceipt, Position: after + 1, Origin: change.TotalLog, Version: version, Transaction: 1,
+		}
+		page := change.Page{After: after, Through: after + 1, Records: []change.Record{record}, IsPartial: true}
+		_, err := sink.ApplyParts(ctx, &change.Batch{Log: change.TotalLog, ReaderTerm: s.term, Page: page}, readNextPart)
+		return err
+	}
+	// The second round needs the permit that the first has released.
+	for range 2 {
+		var secondErr error
+		_ = applyFirstPart(s.ctx, func() error {
+			ctx, cancel := context.WithTimeout(s.ctx, 100*time.Millisecond)
+			defer cancel()
+			secondErr = applyFirstPart(ctx, func() error { return errEnough })
+			return errEnough
+		})
+		if secondErr == nil || !strings.Contains(secondErr.Error(), "wait for the large transactions") {
+			t.Fatalf("the second transaction returned error %v, expected a timeout before it took a connection", secondErr)
+		}
+	}
+}
+
 // truncatedSource has a log of which a reader gets only the first transactions.
 type truncatedSource struct {
 	*postgres.Source
