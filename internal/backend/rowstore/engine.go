@@ -27,7 +27,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/integrity"
 	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/fsutil"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
@@ -51,8 +50,6 @@ type Options struct {
 	LogReplicatedChanges bool
 	// TombstoneAge is how far the floor trails the checkpoint. A chunk that takes longer to arrive may have to be read again.
 	TombstoneAge time.Duration
-	// Version is the cluster version, which decides when the tables start to write deltas.
-	Version *clusterversion.Gate
 	// OnFatal is called once, for corruption or a failed disk write, and must stop the node. The default panics.
 	OnFatal func(error)
 	Logger  *slog.Logger

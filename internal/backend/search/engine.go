@@ -17,7 +17,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/search/segment"
 	"github.com/tablesplit/tablesplit/internal/cluster/replication"
 	"github.com/tablesplit/tablesplit/internal/cluster/routing"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/system/fsutil"
 	"github.com/tablesplit/tablesplit/internal/system/process/descriptors"
@@ -37,8 +36,6 @@ type Options struct {
 	MemoryBytes int64
 	// OpenFileCount limits the segment files that stay open. The default is descriptors.GetCachedFileCount.
 	OpenFileCount int
-	// Version selects the formats of new files, which snapshots send to other nodes.
-	Version *clusterversion.Gate
 	// TombstoneAge is how far tombstone collection trails the checkpoint. The default is one minute.
 	TombstoneAge time.Duration
 	// CoerceQuery, if set, precedes each search.

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
-	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
@@ -49,8 +48,6 @@ type Options struct {
 	MayHoldGroup func(group uint32) bool
 	// RestartPolicy may be nil, if no state machine needs to know that its group may have lost commits.
 	RestartPolicy RestartPolicy
-	// Version is the cluster version. Before version 2, a replica that lacks compacted entries gets a whole snapshot.
-	Version *clusterversion.Gate
 	// OnFatal is called at most once, on its own goroutine, after a storage or
 	// state machine error has stopped the host.
 	OnFatal func(error)

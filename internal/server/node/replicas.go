@@ -40,7 +40,7 @@ func (n *node) startReplicas() error {
 		IsRebuilding: n.getQuarantine().HasCopies(),
 		CacheBytes:   n.memory.raftCacheBytes, PendingBytes: n.memory.raftPendingBytes,
 		OnFatal: n.failStorage, Logger: n.logger, Metrics: n.metrics,
-		RestartPolicy: restartPolicy{n.campaignGate}, Version: n.version, CertificateExpiry: config.GetCertificateExpiry(n.tls),
+		RestartPolicy: restartPolicy{n.campaignGate}, CertificateExpiry: config.GetCertificateExpiry(n.tls),
 		MayHoldGroup: func(group uint32) bool { return n.self.HasRole(config.GetGroupRole(group)) },
 	})
 	if err != nil {
@@ -68,7 +68,7 @@ func (n *node) openEngines(fs vfs.FS) (opened engines, err error) {
 		opened.rows, err = rowstore.Open(rowstore.Options{
 			Directory: filepath.Join(n.directory, "rows"), FS: fs, Schema: n.schema, ShardCount: n.cluster.Shards,
 			MemoryBytes: n.memory.rowStoreBytes, OnFatal: n.failStorage, TombstoneAge: n.cluster.TombstoneAge, LogRetention: n.cluster.LogRetention, LogByteLimit: int64(n.cluster.LogLimit),
-			LogReplicatedChanges: n.cluster.LogReplicatedChanges, Logger: n.logger, Metrics: n.metrics, Version: n.version,
+			LogReplicatedChanges: n.cluster.LogReplicatedChanges, Logger: n.logger, Metrics: n.metrics,
 		})
 		if err != nil {
 			return opened, err
@@ -87,7 +87,7 @@ func (n *node) openEngines(fs vfs.FS) (opened engines, err error) {
 
 func (n *node) newIndexOptions(fs vfs.FS) search.Options {
 	return search.Options{
-		Directory: filepath.Join(n.directory, "index"), FS: fs, Schema: n.schema, Version: n.version,
+		Directory: filepath.Join(n.directory, "index"), FS: fs, Schema: n.schema,
 		ShardCount: n.cluster.Shards, PartitionCount: n.cluster.SearchPartitions, TombstoneAge: n.cluster.TombstoneAge,
 		MemoryBytes: n.memory.roleBytes, OpenFileCount: descriptors.GetIndexFileCount(hasRowStore(n.self)),
 		OnFatal: n.failStorage, Logger: n.logger, Metrics: n.metrics, CoerceQuery: n.coerceQuery,
