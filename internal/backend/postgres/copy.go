@@ -3,10 +3,13 @@ package postgres
 import (
 	"context"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/capture"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/recovery"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/rowapi"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
@@ -33,8 +36,24 @@ func OpenCopy(name string, options Options, source *Source) (*Copy, error) {
 	return &Copy{table: opened, rows: rowapi.NewRowService(base, nil)}, nil
 }
 
-// GetState implements change.Sink.
-func (c *Copy) GetState(ctx context.Context) (*change.State, error) { return c.PollState(ctx) }
+// GetState implements change.Sink. It first makes the copy incomplete if resume_stream() has accepted an alteration,
+// which the reader of its log does for any other table.
+func (c *Copy) GetState(ctx context.Context) (*change.State, error) {
+	s := c.base
+	var needsRepair bool
+	err := s.Binder.ConnectMetadata(ctx, s.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) error {
+		return connection.QueryRow(ctx, s.Expand("SELECT needs_repair FROM {meta}.store")).Scan(&needsRepair)
+	})
+	if needsRepair {
+		err = s.States.UpdateMetadata(ctx, s.Shards, func(t *meta.Transaction) error {
+			return tabledef.TableDefinition{Store: s}.InvalidateIfAltered(ctx, t)
+		})
+	}
+	if err = meta.IgnoreNotInstalled(err); err != nil {
+		return nil, err
+	}
+	return c.PollState(ctx)
+}
 
 // WaitState implements change.Sink.
 func (c *Copy) WaitState(ctx context.Context, targets []change.ShardVersion) (*change.State, error) {

@@ -141,6 +141,28 @@ func TestCombinedCopyResumesAfterAChangeOfAColumnType(t *testing.T) {
 	s.assertConverged()
 }
 
+func TestCombinedCopyThatIsAlteredAfterItsRepairIsRepairedAgain(t *testing.T) {
+	s := newShipmentsSplit(t)
+	url := requireServer(t, getSharedServer).createDatabase(t)
+	s.topology.AddCombinedCopy("bi",
+		openCopy(t, postgres.Options{URL: url, Schema: s.schema, ShardCount: shardCount}, s.total))
+	combinedCopy := s.start().connect(url)
+	// The conversion is not idempotent, so it corrupts rows that a repair has already converted.
+	const alter = "ALTER TABLE shipments ALTER note TYPE varchar(40) USING note || '!'"
+	const listNotes = "SELECT array_agg(DISTINCT note) FROM shipments"
+	resume := "SELECT " + s.getMetadata() + ".resume_stream()"
+	for _, table := range append(s.shards, s.source) {
+		s.exec(table, alter)
+		s.exec(table, resume)
+	}
+	s.waitForQuery(combinedCopy, listNotes, "{loaded!}")
+	s.assertConverged()
+	s.exec(combinedCopy, alter)
+	s.exec(combinedCopy, resume)
+	s.waitForQuery(combinedCopy, listNotes, "{loaded!}")
+	s.assertConverged()
+}
+
 func TestMigrationWidensACombinedCopyBeforeItsDecision(t *testing.T) {
 	t.Parallel()
 	server := requireServer(t, getSharedServer)
