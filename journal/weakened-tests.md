@@ -12,3 +12,27 @@ change that it proposed.
 The last test's first seeds had bit 31 set by mistake, which adds the operator's commands to the forced recoveries. No
 test ran that combination. Seed 6442450947 and others failed with "the log of shard/0 is held after the abort", and
 that seed fails in the same way on d7954b1. See [its causes](bugs/restore-during-command.md).
+
+## The changes after f9125fb
+
+A model that wrote none of the changes read the diff of every test, workload and checker that lost or changed lines.
+It found no loosened limit, timing, workload or seed. Each restored assertion passed three times.
+
+| Tests | Verdict |
+|---|---|
+| `test/httpcheck` | Weaker: it took an opaque ETag from the built-in store, and parsed it with the product's code. Restored: its own parser requires each store's form |
+| `bench`'s checker | Weaker: it took an opaque ETag from the built-in store. Restored. Its conditions carry no validator, so only `httpcheck` sends whole ETags under load |
+| Both, on PostgreSQL | Each reported a lost, a stale and a resurrected row that were planted in the client package, and passed without them |
+| `test/runbook`, repeated writes in `test/compatibility` | As strict about the write. They accept either form of version, which `httpcheck` now checks. Read, not run |
+| A restored or failed-over source refuses writes | Weaker: `TS004` shows only that some shard is closed. Restored with a write that is routed to the moved shard |
+| The fence before the constraints | Weaker: after a partial cutover no statement reached a row. Restored for an insert that conflicts with a moved row. A misrouted write that violates a `CHECK` gets 23514, as on f9125fb |
+| The fence's SQL parser, the full drain, the normalizer of definitions | Went with their mechanisms. `routing_test.go` and `expression_test.go` keep the promises |
+| Other tests that now call `check_key` | As strict for the new rule. A handoff now waits for the unrouted transactions of every shard, which has its own test |
+| `test/generated` | As strict. It repeats a handoff only after a refusal that did not exist, and a stream that stays down fails it at the same timeout |
+| `test/compatibility`, a restore from before the upgrade | Weaker: any error of its read passed, and readiness was unchecked. Restored both |
+| `test/compatibility`, the rest | As strict for the upgrades that remain. No test has row API load during an upgrade on PostgreSQL, which now stops all nodes |
+| The gates of versions 1 and 2, the simulation's `checkVersion` | Went with the gates. The stream's gate of version 4 had no test, and now has one. The simulation does not check version 4 |
+| Four deleted scripts of fixed bugs | Each passes on the current binary. Their replacements are deterministic, and the two for a dropped column have no concurrent readers |
+| The deleted scripts of a restored source and of an upgrade during a dump | Not fixed: now a documented limit and an upgrade step. Tests check the saved rows, and that SQL continues |
+| Expected failures that became ordinary tests | As strict, except that a renamed function parameter was tested only after a cutover. Restored before it |
+| Moved files, new signatures and fields | No assertion lost |

@@ -9,8 +9,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
 const (
@@ -92,13 +90,11 @@ func (c *apiClient) sendAttempt(o *operation) error {
 	if o.status >= http.StatusMultipleChoices {
 		return nil
 	}
-	// PostgreSQL's write side shows an opaque ETag. The log position within it orders the writes here.
 	o.etag = response.Header.Get("ETag")
-	tag, err := change.ParseETag(strings.Trim(o.etag, `"`))
+	o.result.version, err = parseETag(o.etag, *store == "postgresql", o.copyName)
 	if err != nil {
 		c.t.Errorf("the response to %+v has ETag %q: %v", *o, o.etag, err)
 	}
-	o.result.version = version{uint64(tag.Version.Epoch), tag.Version.Position}
 	if o.method == http.MethodGet && o.copyName != "search" && row.Padding != formatPadding(row.Author) {
 		c.t.Errorf("read %+v returned padding %.40q, which its author did not write", *o, row.Padding)
 	}

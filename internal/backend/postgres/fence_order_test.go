@@ -22,6 +22,9 @@ func TestWrongSideRefusesAWriteBeforeItsOutdatedRowsCan(t *testing.T) {
 		}
 	}
 	s.handOffShard(0, true)
+	// These transactions are routed to shard 1, and their row conflicts with the source's copy of a row of shard 0.
+	s.assertSQLState(s.source, s.route(insert), pgroute.CodeWrongSide)
+	s.assertSQLState(s.source, s.route(insert+" ON CONFLICT DO NOTHING"), pgroute.CodeWrongSide)
 	statements = append(statements, "UPDATE shipments SET note = note::int")
 	assertRefused(s.source, pgroute.CodeUnrouted)
 	s.handOff(true)

@@ -54,6 +54,16 @@ func TestWriteSideFollowsAReplacedVirtualColumn(t *testing.T) {
 	s.assertQuery(s.shards[0], "SELECT min(gross - shipment_id) FROM shipments", "21")
 }
 
+func TestSinkFollowsARenamedFunctionParameter(t *testing.T) {
+	const addCheck = "; ALTER TABLE shipments ADD CHECK (is_valid(shipment_id))"
+	s, cluster := newMigratableSplit(t,
+		shipmentsSetup+"; CREATE FUNCTION is_valid(n bigint) RETURNS bool RETURN true"+addCheck)
+	s.runMigration(cluster,
+		"DROP FUNCTION is_valid CASCADE; CREATE FUNCTION is_valid(id bigint) RETURNS bool RETURN true"+addCheck)
+	s.assertQuery(s.shards[0], "SELECT proargnames FROM pg_proc WHERE proname = 'is_valid'", "{id}")
+	s.handOff(true)
+}
+
 func TestWriteSideFollowsAFunctionWithAnotherParameterNameOrResult(t *testing.T) {
 	const addUsers = `; CREATE FUNCTION is_low(bigint) RETURNS bool RETURN get_rank($1) < 5000;
 		ALTER TABLE shipments ADD CONSTRAINT low CHECK (is_low(shipment_id)), ALTER account_id SET DEFAULT get_rank(7)`

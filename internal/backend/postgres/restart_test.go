@@ -129,6 +129,8 @@ func TestFailoverThatLosesCutoverLeavesOneWriteSide(t *testing.T) {
 		t.Fatalf("a standby answered a read with %+v", result)
 	}
 	requireNoError(t, s.sourceServer.Exec(s.ctx, "postgres", "SELECT pg_promote()"))
+	// An unrouted write gets TS004 if any shard is closed, so only a routed one shows that shard 0 is.
+	s.waitForSQLState(s.source, s.buildKeyCheck(0)+"; "+buildUpdate(0, "second write side"), pgroute.CodeWrongSide)
 	s.waitForSQLState(s.source, buildUpdate(0, "second write side"), pgroute.CodeWrongSide)
 	s.assertConverged()
 	s.assertNote(s.source, 0, "after cutover")

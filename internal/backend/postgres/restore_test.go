@@ -263,12 +263,16 @@ func TestRestoredDumpFromBeforeStartLeavesOneWriteSide(t *testing.T) {
 
 func TestRestoredDumpFromBeforeCutoverLeavesOneWriteSide(t *testing.T) {
 	s := newSplitWithRestoredSource(t, false)
+	// An unrouted write gets TS004 if any shard is closed, so only a routed one shows that shard 0 is.
+	routedUpdate := s.buildKeyCheck(0) + "; " + buildUpdate(0, "second write side")
+	s.assertSQLState(s.source, routedUpdate, pgroute.CodeFenced, pgroute.CodeWrongSide)
 	s.assertSQLState(s.source, buildUpdate(0, "second write side"),
 		pgroute.CodeFenced, pgroute.CodeUnrouted, pgroute.CodeWrongSide)
 
 	resume := "SELECT " + s.getMetadata() + ".resume_stream()"
 	s.exec(s.source, resume)
 	s.replaceStores().startStreams()
+	s.waitForSQLState(s.source, routedUpdate, pgroute.CodeWrongSide)
 	s.waitForSQLState(s.source, buildUpdate(0, "second write side"), pgroute.CodeWrongSide)
 	s.assertConverged()
 	s.assertNote(s.source, 0, "after cutover")

@@ -278,8 +278,9 @@ func (g *Generator) DescribeTable() history.Table {
 
 // convertVersion orders an opaque ETag by the log position within it. No application may rely on that position, but it
 // is the write side's own record of the order of its row API writes, which the checker then holds it to.
-func convertVersion(version client.Version) history.Version {
-	if !version.IsOrdered() {
+// The built-in store must return ordered versions, so an opaque one is recorded there as 0.0.
+func (g *Generator) convertVersion(version client.Version) history.Version {
+	if g.isPostgreSQL && !version.IsOrdered() {
 		tag, _ := change.ParseETag(version.String()) // It parses every result of String.
 		return history.NewVersion(tag.Version.Epoch, tag.Version.Position)
 	}
@@ -292,5 +293,5 @@ func (g *Generator) convertRowVersion(value history.Value, version client.Versio
 	if g.isPostgreSQL && value.Last == 0 {
 		return history.PreloadedVersion
 	}
-	return convertVersion(version)
+	return g.convertVersion(version)
 }

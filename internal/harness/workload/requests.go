@@ -80,7 +80,7 @@ func (g *Generator) sendWrite(ctx context.Context, write, record *history.Operat
 	record.Called = g.GetElapsed()
 	result, err := g.clients[record.Client].WriteEncoded(ctx, operation, key, value, condition, client.IdempotencyKey(idempotencyKey))
 	record.Returned = g.GetElapsed()
-	record.Outcome, record.Version = g.classifyError(record.Kind, err), convertVersion(result.Version)
+	record.Outcome, record.Version = g.classifyError(record.Kind, err), g.convertVersion(result.Version)
 	return codec.schema.ComputeShard(key, g.spec.Shards)
 }
 
