@@ -127,6 +127,13 @@ func (c *Cluster) probeNodes(ctx context.Context, probes *http.Client, nodes []c
 		return err
 	}
 	for _, node := range nodes {
+		// A proxy is ready only while it reaches the source, and the other nodes serve without that.
+		if len(node.Roles) == 1 && node.HasRole(config.RoleProxy) {
+			if !isListening(node.SQLAddress) {
+				return fmt.Errorf("node %s does not listen at %s", node.Name, node.SQLAddress)
+			}
+			continue
+		}
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.Config.GetHTTPURL(&node)+"/readyz", nil)
 		if err != nil {
 			return err
