@@ -75,6 +75,8 @@ type run struct {
 	report      *Report
 	// abort ends the run without checking its history.
 	abort context.CancelCauseFunc
+	// hasVerifiedAfterUpgrade is set by the verify that needsVerifyAfterUpgrade asks for.
+	hasVerifiedAfterUpgrade bool
 }
 
 // Run executes the workload. It returns an error if the load could not start, and

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/harness/history"
@@ -221,6 +222,13 @@ func (r *run) verifyCopies(ctx context.Context, repair bool) error {
 	return err
 }
 
+// needsVerifyAfterUpgrade reports whether refusal asks for the one verify that the rise of the cluster version has voided.
+// That rise follows the last node's upgrade, at no particular step.
+func (r *run) needsVerifyAfterUpgrade(refusal error) bool {
+	return r.Spec.UsesAction(workload.ActionUpgrade) && !r.hasVerifiedAfterUpgrade &&
+		failure.Is(refusal, failure.Refused) && strings.Contains(refusal.Error(), "needs a passed `tablesplit verify`")
+}
+
 func (r *run) moveWriteSide(ctx context.Context, step workload.Step) error {
 	request := admin.HandoffRequest{Shards: step.Shards}
 	if step.RandomShards {
@@ -236,6 +244,14 @@ func (r *run) moveWriteSide(ctx context.Context, step workload.Step) error {
 	}
 	err := r.retryCommand(ctx, func() error {
 		_, err := command(ctx, request)
+		if !r.needsVerifyAfterUpgrade(err) {
+			return err
+		}
+		if err := r.verifyCopies(ctx, false); err != nil {
+			return failure.New(failure.Invalid, "the verify after the upgrade: %v", err)
+		}
+		r.hasVerifiedAfterUpgrade = true
+		_, err = command(ctx, request)
 		return err
 	})
 	if err == nil {
