@@ -64,6 +64,29 @@ func startCluster(t *testing.T) *cluster {
 
 func (c *cluster) runCommand(arguments ...string) []byte {
 	c.Helper()
+	output, err := c.tryCommand(arguments...)
+	if err != nil {
+		c.Fatal(err)
+	}
+	return output
+}
+
+// runHandoff repeats a cutover or rollback that is refused, without effect, because the new write side is behind.
+func (c *cluster) runHandoff(arguments ...string) {
+	c.Helper()
+	const maxAttemptCount = 20
+	for attemptCount := 1; ; attemptCount++ {
+		_, err := c.tryCommand(arguments...)
+		if err == nil {
+			return
+		}
+		if !strings.Contains(err.Error(), "ms behind") || attemptCount == maxAttemptCount {
+			c.Fatal(err)
+		}
+	}
+}
+
+func (c *cluster) tryCommand(arguments ...string) ([]byte, error) {
 	if c.settings != nil {
 		arguments = append(arguments, "--config", c.settings.Path)
 	}
@@ -72,9 +95,9 @@ func (c *cluster) runCommand(arguments ...string) []byte {
 	command.Stderr = &progress
 	output, err := command.Output()
 	if err != nil {
-		c.Fatalf("%v: %v\n%s%s", arguments, err, output, progress.String())
+		return nil, fmt.Errorf("%v: %w\n%s%s", arguments, err, output, progress.String())
 	}
-	return output
+	return output, nil
 }
 
 func (c *cluster) connect(address string) *pgx.Conn {
@@ -156,15 +179,15 @@ func TestProxyNeverReturnsStaleRowDuringSplit(t *testing.T) {
 			return nil
 		})
 	}
-	c.runCommand("cutover")
+	c.runHandoff("cutover")
 	requireReads(true)
 	if _, err := client.Exec(t.Context(), "UPDATE shipments SET status = 'lost' WHERE shipment_id = 2"); !isRefusal(err) {
 		t.Fatalf("an update of no row returned %v", err)
 	}
 	must(early.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"))
-	c.runCommand("rollback", "--shards", "0")
+	c.runHandoff("rollback", "--shards", "0")
 	requireReads(true)
-	c.runCommand("rollback")
+	c.runHandoff("rollback")
 	requireReads(false)
 	if _, err := early.Exec(t.Context(), reads[0]); !isRefusal(err) {
 		t.Fatalf("a read in a snapshot from before the rollback returned %v", err)
