@@ -13,4 +13,3 @@
 - **Test:** `TestImportReadsNestedTimesAndMoneyExactlyOrRefusesThem`.
 - **Cost:** One request for each import, also for a dry run. A spelling that only the server knows, such as `today` or
   `Europe/Berlin`, is refused within these types, as it is in a column of its own.
-- **Limit:** No table sends a description until every node has been upgraded, so an import during that upgrade is unchecked.

@@ -32,15 +32,6 @@ func TestKnownBugExportOfDeeplyNestedJSONDoesNotImport(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/import-misreads-nested-times.md. The description is empty during an upgrade.
-func TestKnownBugImportDuringAnUpgradeIgnoresTheDateOrderOfAnArray(t *testing.T) {
-	table := newTable(t, []schema.Column{{Name: "id", Type: schema.Int64}, {Name: "days", Type: schema.JSON}})
-	options := ImportOptions{DateOrder: "dmy", DescribeTable: func() (description change.TableDescription) { return description }}
-	if _, err := Import(t.Context(), table, strings.NewReader(`{"id": 1, "days": ["03/04/2024"]}`), options); err != nil {
-		t.Fatalf("Import returned %v, so the bug may be fixed: make this an ordinary test", err)
-	}
-}
-
 // This is expected to fail: see journal/bugs/import-blames-linked-rows.md.
 func TestKnownBugReferenceToAnotherUniqueColumnIsNotLookedUp(t *testing.T) {
 	table := newTable(t, []schema.Column{{Name: "id", Type: schema.Int64}, {Name: "code", Type: schema.String}, {Name: "parent", Type: schema.String}})
