@@ -70,6 +70,7 @@ package paths of its time. The [manual](../README.md#documentation) describes th
 | [sequence-blocks.md](sequence-blocks.md) | Sequence values after a restore |
 | [proxy.md](proxy.md) | The proxy as a pooler, and where routing goes |
 | [postgresql-speed.md](postgresql-speed.md) | What a split costs PostgreSQL |
+| [cutover-collapse.md](cutover-collapse.md) | Why the cycle collapses at 10,000 writes/s |
 | [partitions.md](partitions.md) | Partitioned tables and deferrable keys |
 | [held-rows.md](held-rows.md) | Rows that violate a sink's constraints |
 | [lost-commits.md](lost-commits.md) | PostgreSQL servers that come back without their last commits |
