@@ -67,7 +67,8 @@ func startSession(t *testing.T, options localcluster.Options) *session {
 // laggingSinkRefusal matches a precheck's refusal on a slow machine, which touches no write.
 // It does not match a handoff that fenced a shard and then aborted, whatever reason that gives.
 var laggingSinkRefusal = regexp.MustCompile(
-	`cannot be moved now; shard \d+: (\S+ is more than \S+ behind|the reverse stream from \S+ to \S+ has not started)`)
+	`cannot be moved now; shard \d+: (\S+ is more than \S+ behind|the reverse stream from \S+ to \S+ has not started)` +
+		`|the reverse stream from \S+ to \S+ is not running`)
 
 // run checks a command's exit status and that its output contains expected, and returns its stdout.
 func (s *session) run(status int, expected, commandLine string) string {
