@@ -113,6 +113,14 @@ func TestRepairAndRebuildOnPostgreSQLSaveRowsThatTheWriteSideLacks(t *testing.T)
 	s.requireSavedWrites("uncertain_shard-0", map[string]int{"possible_put unlogged": 1})
 	s.importSavedWrites("possible_put")
 	s.requireRows(map[string]int{"first": 100, "unlogged": 2})
+
+	s.run(0, "", "wait --until caught-up")
+	otherAccount := shards[1].runSQL("SELECT min(account_id) FROM shipments")
+	shards[0].runSQL(marker + "INSERT INTO shipments (shipment_id, account_id) VALUES (202, " + otherAccount + ")")
+	s.run(1, "belongs to shard 1", "rebuild shard/0")
+	if count := shards[0].runSQL("SELECT count(*) FROM shipments WHERE shipment_id = 202"); count != "1" {
+		t.Fatalf("shard 0 has %s rows with shipment_id 202 after the refused rebuild, expected 1", count)
+	}
 }
 
 func TestLostDeleteIsSavedAfterItsTombstoneIsCollected(t *testing.T) {

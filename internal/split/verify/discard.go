@@ -53,7 +53,10 @@ func (p *patcher) saveExtraRows(ctx context.Context, target *change.Target) erro
 	if err != nil {
 		return err
 	}
-	if err := p.failures[target]; failure.Is(err, failure.Halted) || failure.Is(err, failure.Corrupt) {
+	switch err := p.failures[target]; {
+	case errors.Is(err, change.ErrForeignRow):
+		return err
+	case failure.Is(err, failure.Halted), failure.Is(err, failure.Corrupt):
 		return errUnreadableSink
 	}
 	suspects = slices.DeleteFunc(suspects, func(s suspect) bool { return s.actual.row == nil })

@@ -57,8 +57,9 @@ func (h storedHashes) addRows(ctx context.Context, v *view, comparison *change.C
 	_, err := pgx.ForEachRow(rows, []any{&key, &digest}, func() error {
 		shard := s.ComputeShard(key)
 		if s.Options.Log >= 0 && shard != int(s.Options.Log) {
-			return failure.New(failure.Halted, "the table of %s has row %s, which belongs to shard %d. Move the row to that "+
-				"shard's write side", s.Name, v.Schema.FormatKey(key), shard)
+			return fmt.Errorf("%w: %w", change.ErrForeignRow, failure.New(failure.Halted,
+				"the table of %s has row %s, which belongs to shard %d. Move the row to that shard's write side",
+				s.Name, v.Schema.FormatKey(key), shard))
 		}
 		if isIncluded[shard] && (len(comparison.Keys) > 0 || comparison.Range.Contains(key)) {
 			h[string(key)] = change.HashRow(key, digest)
