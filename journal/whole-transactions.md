@@ -85,7 +85,7 @@ For a partition that was empty at its last `ANALYZE`, an index on `(account, sta
 | `INSERT ... ON CONFLICT` | Has no plan, but serves neither deletes, nor a deferrable key, nor a key without the shard key |
 | **`ORDER BY` the key, then the tuple's id** | Chosen. With sorts disabled only the key's index has that order. Two forms of it cost 9.8 and 10.2 µs of CPU for an update instead of 8.8 (means of 4 alternating runs) |
 
-Equalities make the order redundant, so the first column has `= ANY(ARRAY[x])` and the last one two bounds. Three
+Equalities make the order redundant, so the first column has `= ANY(ARRAY[x])` and the last one two bounds. Four
 attempts failed:
 
 - A `MERGE` that only deletes became an inner join, which read the target by the wrong index first. It now has an
@@ -94,6 +94,9 @@ attempts failed:
   instead of 20. The test counted scans and not blocks, so it had passed on 16 too.
 - The same lookup outside a sink's transaction chose an incremental sort over `(account)`, even with fresh statistics.
   The row API and repairs therefore still match by equality, and still depend on the statistics.
+- The conditions assumed that each type has an array type, and operators named `>=` and `<=`. With an array in the key,
+  or `hstore` (`#>=#`), the statement could not be prepared, and the stream stopped. The bounds now come from the type's
+  operator class, and an array has bounds or a plain equality instead of `ANY`.
 
 ## For several tables, and one slot for each database
 - **Several tables.** Nothing in `change` or `stream` looks into a key, so a table number in front of it changes neither.

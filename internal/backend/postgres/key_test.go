@@ -22,6 +22,9 @@ func TestAnyPrimaryKeyNeedsNoExtraIndex(t *testing.T) {
 		"ltree":            {"util.ltree", "('a.' || n)::util.ltree", "code", "id"},
 		"inet":             {"inet", "inet '10.0.0.0' + n", "id, code", "id"},
 		"array":            {"int[]", "ARRAY[n, 1]", "code", "id"},
+		"array first":      {"int[]", "ARRAY[n % 3]", "code, id", "id"},
+		"vector":           {"int2vector", "(n || ' 1')::int2vector", "code", "id"},
+		"hstore last":      {"util.hstore", "util.hstore('a', n::text)", "id, code", "id"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			skipWithoutICU(t, test.column)
@@ -31,7 +34,7 @@ func TestAnyPrimaryKeyNeedsNoExtraIndex(t *testing.T) {
 				t,
 				"parcels",
 				test.shardKey,
-				fmt.Sprintf(`CREATE SCHEMA util; CREATE EXTENSION ltree SCHEMA util;
+				fmt.Sprintf(`CREATE SCHEMA util; CREATE EXTENSION ltree SCHEMA util; CREATE EXTENSION hstore SCHEMA util;
 				CREATE TYPE kind AS ENUM ('z', 'a', 'M', 'b', 'c', 'd'); CREATE DOMAIN known_kind AS kind;
 				CREATE TABLE parcels (code %s, id int NOT NULL, note text,
 					PRIMARY KEY (%s));`+insert, test.column, test.key, 1, 2500),
@@ -45,6 +48,28 @@ func TestAnyPrimaryKeyNeedsNoExtraIndex(t *testing.T) {
 				"UPDATE parcels SET note = 'updated' WHERE id < 40; DELETE FROM parcels WHERE id % 50 = 1",
 			)
 			s.assertRowAPIFindsScannedRow()
+			s.assertConverged()
+		})
+	}
+}
+
+// The lookup in a partitioned table has an additional condition on the last column of the key.
+func TestAnyPrimaryKeyOfAPartitionedTableIsReplicated(t *testing.T) {
+	for name, test := range map[string]struct{ column, value, key string }{
+		"array":             {"int[]", "ARRAY[n, NULL]", "code"},
+		"array last":        {"int[]", "ARRAY[n, NULL]", "id, code"},
+		"domain over array": {"route", "ARRAY[n]", "code"},
+		"hstore last":       {"hstore", "hstore('a', n::text)", "id, code"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSplit(t, "parcels", "id", fmt.Sprintf(`CREATE EXTENSION hstore; CREATE DOMAIN route AS int[];
+				CREATE TABLE parcels (code %s, id int NOT NULL, note text, PRIMARY KEY (%s)) PARTITION BY HASH (code);
+				CREATE TABLE parcels_0 PARTITION OF parcels FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+				CREATE TABLE parcels_1 PARTITION OF parcels FOR VALUES WITH (MODULUS 2, REMAINDER 1)`,
+				test.column, test.key)).start()
+			s.exec(s.source, "INSERT INTO parcels SELECT "+test.value+", n FROM generate_series(1, 20) n")
+			s.assertConverged()
+			s.exec(s.source, "UPDATE parcels SET note = 'updated'; DELETE FROM parcels WHERE id < 10")
 			s.assertConverged()
 		})
 	}

@@ -2,6 +2,8 @@
 SELECT a.attname::text, format_type(a.atttypid, a.atttypmod), a.atttypid, base.modifier, b.oid, format_type(b.oid, -1),
   CASE b.typtype WHEN 'b' THEN CASE WHEN e.oid IS NULL THEN b.typnamespace::regnamespace::text ELSE 'pg_catalog' END
     ELSE 'pg_catalog' END,
+  coalesce(bounds.lower_operator, '>='), coalesce(bounds.upper_operator, '<='),
+  t.typarray <> 0 AND b.typarray <> 0 AND b.typcategory <> 'A',
   b.typtype = 'e', e.oid IS NOT NULL, coalesce(nullif(e.typbasetype, 0), e.oid, 0), coalesce(e.typdelim::text, ','),
   -- tsquery rejects its own empty value, and a composite includes the OIDs of its fields' types.
   NOT EXISTS (SELECT FROM used JOIN pg_type part ON part.oid = type WHERE column_name = a.attname
@@ -54,6 +56,12 @@ CROSS JOIN LATERAL (
       FROM chain JOIN pg_type ON pg_type.oid = type WHERE typtype = 'd')
   SELECT * FROM chain ORDER BY depth DESC LIMIT 1) base
 JOIN pg_type b ON b.oid = base.type
+CROSS JOIN LATERAL (
+  SELECT min(oprname::text) FILTER (WHERE amopstrategy = 4), min(oprname::text) FILTER (WHERE amopstrategy = 2)
+  FROM pg_opclass JOIN pg_am m ON m.oid = opcmethod
+    JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = b.oid AND amoprighttype = b.oid
+    JOIN pg_operator o ON o.oid = amopopr
+  WHERE opcintype = b.oid AND opcdefault AND amname = 'btree') bounds(lower_operator, upper_operator)
 LEFT JOIN pg_type e ON e.oid = b.typelem AND b.typinput = 'array_in'::regproc
 LEFT JOIN pg_collation c ON c.oid = a.attcollation
 LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum

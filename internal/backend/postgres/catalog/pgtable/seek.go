@@ -18,6 +18,9 @@ const SeekSettings = "SELECT set_config('enable_incremental_sort', 'off', true),
 // and the last column have equivalent conditions. Before version 17, a condition with ANY keeps an index's order only
 // in its first column. Before version 18, a row comparison ends a scan only by its first column.
 //
+// ANY cannot compare a column without HasArrayType. Where such a column needs a plain equality, the result is the same,
+// but an index that has the order of the other columns can serve it too.
+//
 // Only a transaction with SeekSettings may use the result.
 func (m *Mapping) BuildSeekClauses(stored, given string) string {
 	var order, conditions []string
@@ -28,15 +31,22 @@ func (m *Mapping) BuildSeekClauses(stored, given string) string {
 			conditions = append(conditions, fmt.Sprintf("%s OPERATOR(%s.%s) "+valueFormat,
 				key.buildOperand(stored), key.OperatorSchema, operator, key.buildOperand(given)))
 		}
-		switch i {
-		case 0:
-			addCondition("=", "ANY(ARRAY[%s])")
-		case len(columns) - 1:
-			addCondition(">=", "%s")
-			addCondition("<=", "%s")
-			if m.Table.PartitionKey != "" {
-				addCondition("=", "ANY(ARRAY[%s])") // A range prunes no hash partition.
+		addEquality := func() {
+			if key.HasArrayType {
+				addCondition("=", "ANY(ARRAY[%s])")
+			} else {
+				addCondition("=", "%s")
 			}
+		}
+		switch {
+		case i == len(columns)-1 && (i > 0 || !key.HasArrayType):
+			addCondition(key.LowerBoundOperator, "%s")
+			addCondition(key.UpperBoundOperator, "%s")
+			if m.Table.PartitionKey != "" {
+				addEquality() // A range prunes no hash partition.
+			}
+		case i == 0:
+			addEquality()
 		default:
 			addCondition("=", "%s")
 		}

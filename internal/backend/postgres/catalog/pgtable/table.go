@@ -51,7 +51,11 @@ type Column struct {
 	BaseOID  uint32
 	BaseType string
 	// OperatorSchema is the quoted schema of the type's operators.
-	OperatorSchema  string
+	OperatorSchema string
+	// LowerBoundOperator and UpperBoundOperator are the names of >= and <= in the type's B-tree operator class.
+	LowerBoundOperator, UpperBoundOperator string
+	// HasArrayType means that ARRAY[value] has the value as its one element. For an array or a vector it has not.
+	HasArrayType    bool
 	IsEnum, IsArray bool
 	// ElementOID and Delimiter describe the elements of an array.
 	ElementOID uint32
