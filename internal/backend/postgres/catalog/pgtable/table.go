@@ -54,7 +54,7 @@ type Column struct {
 	OperatorSchema string
 	// LowerBoundOperator and UpperBoundOperator are the names of >= and <= in the type's B-tree operator class.
 	LowerBoundOperator, UpperBoundOperator string
-	// HasArrayType means that ARRAY[value] has the value as its one element. For an array or a vector it has not.
+	// HasArrayType means that the type has an array type, and is not itself in the category of arrays.
 	HasArrayType    bool
 	IsEnum, IsArray bool
 	// ElementOID and Delimiter describe the elements of an array.
