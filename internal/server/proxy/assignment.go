@@ -43,13 +43,16 @@ func (s *session) acquireServer() (*serverConnection, error) {
 
 func (s *session) acquireSlot(d *database) (acquired *slot, err error) {
 	acquired, err = d.pool.Acquire(s.identity.key, s.lastSlotID, &s.waiter)
-	if err != nil || acquired != nil && !acquired.IsNew {
+	if err != nil || acquired != nil && !acquired.IsNew && !s.needsNewBackend(acquired) {
 		return acquired, d.explainPoolError(err)
 	}
 	s.mutex.Unlock()
 	if acquired == nil {
 		d.metrics.waitCount.Add(1)
 		acquired, err = d.pool.Wait(&s.waiter)
+	}
+	if err == nil && !acquired.IsNew && s.needsNewBackend(acquired) {
+		acquired.Connection.vacateSlot()
 	}
 	if err == nil && acquired.IsNew {
 		err = d.fillSlot(acquired, s.identity, s.isAbandoningWait)
@@ -65,6 +68,11 @@ func (s *session) acquireSlot(d *database) (acquired *slot, err error) {
 		return nil, s.failure
 	}
 	return nil, errCanceled
+}
+
+// needsNewBackend reports whether another session has left state on a slot's connection that no reset removes.
+func (s *session) needsNewBackend(acquired *slot) bool {
+	return acquired.Connection.hasTemporaryBuffers && acquired.Connection.lastOwner != s
 }
 
 func (s *session) isAbandoningWait() bool {

@@ -149,6 +149,8 @@ func (s *session) handleError(server *serverConnection, head *request, frame pgw
 		s.skipUntilSync(server)
 	}
 	switch {
+	case from == forBufferCheck:
+		server.hasTemporaryBuffers = true
 	case from == forProbe:
 		s.state.probe.hasFailed = true
 		const insufficientPrivilege = "42501"
@@ -216,8 +218,6 @@ func (s *session) applyDeallocation(server *serverConnection, head *request, bod
 		}
 	case "DEALLOCATE ALL\x00", "DISCARD ALL\x00":
 		s.statements.named, s.statements.namedBytes = nil, 0
-		server.statements = serverStatements{clock: server.statements.clock}
-		server.hasResetStatements, server.hasProbeStatement = false, false
-		clear(server.aliases)
+		server.forgetStatements()
 	}
 }

@@ -216,7 +216,10 @@ func TestTerminatedBackendEndsOnlyItsSession(t *testing.T) {
 	f.exec(victim, "BEGIN")
 	f.exec(f.admin, "SELECT pg_terminate_backend("+f.queryValue(victim, "SELECT pg_backend_pid()")+")")
 	f.requireFatal(f.hijack(victim).Frontend, pgwire.AdminShutdown)
-	f.exec(f.admin, "SELECT pg_terminate_backend("+f.queryValue(other, "SELECT pg_backend_pid()")+")")
+	backendID := f.queryValue(other, "SELECT pg_backend_pid()")
+	// A client can get its reply before its session has released the connection.
+	f.waitForBusyCount(0)
+	f.exec(f.admin, "SELECT pg_terminate_backend("+backendID+")")
 	f.waitUntil("the pool is empty", func() bool {
 		statistics := f.proxy.database.pool.GetStatistics()
 		return statistics.IdleCount+statistics.BusyCount == 0

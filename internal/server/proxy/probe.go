@@ -8,6 +8,10 @@ import (
 
 const probeStatementName = reservedPrefix + "probe"
 
+// bufferCheckQuery fails once the backend has used a temporary table. No catalog shows that after a rollback.
+const bufferCheckQuery = "SELECT WHERE pg_catalog.set_config('temp_buffers', '100', true) = " +
+	"pg_catalog.set_config('temp_buffers', '101', true)"
+
 // probeQuery returns a row for each setting to replay, in order, and a row with a NULL if the session has other state.
 // The last column marks an empty custom setting that no loaded extension defines.
 // $1 is the custom settings' names, $2 the startup's application_name and $3 the user.
@@ -50,6 +54,10 @@ func (s *session) sendProbe() {
 	server, state := s.server, &s.state
 	state.needsProbe, state.probe = false, probeResult{isRunning: true}
 	s.proxy.metrics.probeCount.Add(1)
+	if !server.hasTemporaryBuffers {
+		server.sendHiddenCommand(bufferCheckQuery, request{origin: forBufferCheck})
+		server.sendSync(forBufferCheck)
+	}
 	if !server.hasProbeStatement {
 		server.output = pgwire.AppendStatementMessage(server.output, pgwire.Close, probeStatementName)
 		server.expect(request{messageType: pgwire.Close, origin: forProbe})

@@ -20,6 +20,8 @@ const (
 	forReset
 	// forProbe is part of the read of the session's state. An error pins the session.
 	forProbe
+	// forBufferCheck precedes a probe. An error means that the backend has used a temporary table.
+	forBufferCheck
 )
 
 // request is a message whose replies the server has not finished.

@@ -1,6 +1,10 @@
 package proxy
 
 import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -23,6 +27,13 @@ const (
 		WHEN pg_catalog.current_setting(name, true) = '' THEN false
 		WHEN 'NO_SHOW_ALL' <> ALL(pg_catalog.pg_settings_get_flags(name)) THEN false
 		ELSE pg_catalog.set_config(name, '', false) IS NULL END`
+	seedStatementName       = reservedPrefix + "seed"
+	deallocateStatementName = reservedPrefix + "deallocate"
+	// deallocateQuery removes the statements of SQL's PREPARE, and keeps those of the protocol.
+	deallocateQuery = `DO $$ DECLARE leaked record; BEGIN
+		FOR leaked IN SELECT name FROM pg_catalog.pg_prepared_statement() WHERE from_sql LOOP
+			EXECUTE pg_catalog.format('DEALLOCATE %I', leaked.name);
+		END LOOP; END $$`
 )
 
 // cleanupCommands are DISCARD ALL without its removal of prepared statements, plans and advisory locks.
@@ -42,6 +53,7 @@ var (
 		nil, beginStatementName, "BEGIN ISOLATION LEVEL READ COMMITTED", emptyStatementKey.parameterTypes)
 	resetBegin, resetCommit        = appendCall(nil, beginStatementName), appendCall(nil, commitStatementName)
 	resetUnlock                    = appendCall(nil, unlockStatementName)
+	resetDeallocate                = appendCall(nil, deallocateStatementName)
 	resetPreparation, resetCleanup = encodeReset()
 )
 
@@ -50,6 +62,8 @@ func encodeReset() (preparation, cleanup []byte) {
 		{Name: commitStatementName, Value: "COMMIT"}, {Name: replayStatementName, Value: replayQuery},
 		{Name: placeholderStatementName, Value: placeholderQuery},
 		{Name: unlockStatementName, Value: "SELECT WHERE pg_catalog.pg_advisory_unlock_all() IS NULL"},
+		{Name: seedStatementName, Value: "SELECT WHERE pg_catalog.setseed($1) IS NULL"},
+		{Name: deallocateStatementName, Value: deallocateQuery},
 	}, cleanupCommands...) {
 		preparation = pgwire.AppendParse(preparation, statement.Name, statement.Value, emptyStatementKey.parameterTypes)
 	}
@@ -63,9 +77,17 @@ func encodeReset() (preparation, cleanup []byte) {
 // encodeApplicationName returns the command that sets the startup's name. It is not set_config, which a database may
 // deny its roles.
 func encodeApplicationName(name string) []byte {
-	literal := strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(name)
-	command := pgwire.AppendParse(nil, "", "SET application_name = E'"+literal+"'", emptyStatementKey.parameterTypes)
-	return pgwire.AppendStatementMessage(appendCall(command, ""), pgwire.Close, "")
+	return appendCommand(nil, "SET application_name = "+quoteLiteral(name))
+}
+
+func quoteLiteral(value string) string {
+	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(value) + "'"
+}
+
+// appendCommand appends the messages that run sql as the unnamed statement.
+func appendCommand(output []byte, sql string) []byte {
+	output = pgwire.AppendParse(output, "", sql, emptyStatementKey.parameterTypes)
+	return pgwire.AppendStatementMessage(appendCall(output, ""), pgwire.Close, "")
 }
 
 // appendCall appends a Bind and an Execute, with parameters and results in binary format.
@@ -104,16 +126,37 @@ func (s *session) sendReset() {
 		server.output, server.hasResetStatements = append(server.output, resetPreparation...), true
 	}
 	if server.lastOwner != nil {
-		server.output = append(server.output, resetCleanup...)
-		reset.commandCount += len(cleanupCommands)
+		reset.commandCount += server.appendCleanup()
 		s.proxy.metrics.resetCount.Add(1)
 	}
-	if server.lastOwner != nil && server.upstream.CanUnlock {
-		server.output = append(server.output, resetUnlock...)
+	server.output = append(server.output, s.state.replay...)
+	if server.lastOwner == nil || server.upstream.CanCleanSelectively {
+		server.output = append(server.output, resetCommit...)
+	} else {
+		// This comes last, because it also removes the reset's own statements.
+		server.output = appendCommand(appendCommand(server.output, "DEALLOCATE ALL"), "COMMIT")
+		server.forgetStatements()
 		reset.commandCount++
 	}
-	server.output = append(append(server.output, s.state.replay...), resetCommit...)
 	server.expect(reset)
+}
+
+// appendCleanup appends the commands that remove the last owner's state, and returns their number.
+func (c *serverConnection) appendCleanup() (commandCount int) {
+	c.output, commandCount = append(c.output, resetCleanup...), len(cleanupCommands)
+	if c.upstream.CanUnlock {
+		c.output = append(c.output, resetUnlock...)
+		commandCount++
+	}
+	// No command returns random() to its unseeded state, so it gets a seed that no client knows.
+	seed := 2*rand.Float64() - 1
+	if !c.upstream.CanCleanSelectively {
+		c.output = appendCommand(c.output, fmt.Sprint("SET seed = ", seed))
+		return commandCount + 1
+	}
+	encodedSeed := binary.BigEndian.AppendUint64(nil, math.Float64bits(seed))
+	c.output = append(appendCall(c.output, seedStatementName, string(encodedSeed)), resetDeallocate...)
+	return commandCount + 2
 }
 
 func (s *session) handleResetReply(server *serverConnection, reset *request, frame pgwire.Frame) {

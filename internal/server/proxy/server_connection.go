@@ -27,7 +27,7 @@ type serverConnection struct {
 	upstream *upstream.Connection
 	socket   *pgwire.Socket
 	owner    atomic.Pointer[session]
-	// hasEnded is set before the connection's goroutine looks for an owner to tell.
+	// hasEnded is set before the connection's goroutine looks for an owner to tell. Whoever sets it decides about slot.
 	hasEnded atomic.Bool
 
 	// These belong to the connection's goroutine, as does upstream.Parameters.
@@ -51,7 +51,9 @@ type serverConnection struct {
 	isCopyingIn bool
 
 	// lastOwner is the session whose state the backend has, or nil for a new one.
-	lastOwner           *session
+	lastOwner *session
+	// hasTemporaryBuffers means that temp_buffers can no longer be set, which no reset reverses.
+	hasTemporaryBuffers bool
 	hasResetStatements  bool
 	hasProbeStatement   bool
 	hasUnnamedStatement bool
@@ -84,11 +86,20 @@ func (c *serverConnection) Retire() {
 	}()
 }
 
+// vacateSlot closes the connection, and makes its acquired slot a new one. It does nothing if the connection has ended.
+func (c *serverConnection) vacateSlot() {
+	if !c.hasEnded.Swap(true) {
+		c.slot.IsNew = true
+		c.Retire()
+	}
+}
+
 // run reads replies until the connection ends.
 func (c *serverConnection) run() {
 	err := c.socket.ReadLoop(c.reader, c.processReplies)
-	c.hasEnded.Store(true)
-	c.database.pool.Remove(c.slot)
+	if !c.hasEnded.Swap(true) {
+		c.database.pool.Remove(c.slot)
+	}
 	c.socket.Interrupt()
 	if owner := c.lockOwner(); owner != nil {
 		owner.fail(pgwire.NewError(pgwire.ConnectionFailure, "the proxy lost its connection to the server: %v", err))

@@ -3,6 +3,8 @@ package proxy
 import (
 	"strconv"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 )
 
@@ -64,6 +66,13 @@ func (s *serverStatements) add(key statementKey) *serverStatement {
 	return entry
 }
 
+// forgetStatements follows a DEALLOCATE ALL.
+func (c *serverConnection) forgetStatements() {
+	c.statements = serverStatements{clock: c.statements.clock}
+	c.hasResetStatements, c.hasProbeStatement = false, false
+	clear(c.aliases)
+}
+
 // prepare sends a statement under a new name, and asks for its shape.
 func (c *serverConnection) prepare(statement *clientStatement, from origin, settingsHash uint64) *serverStatement {
 	statement.key.settingsHash = settingsHash
@@ -83,6 +92,20 @@ func (c *serverConnection) prepare(statement *clientStatement, from origin, sett
 	c.output = pgwire.AppendStatementMessage(c.output, pgwire.Describe, entry.name)
 	c.expect(request{messageType: pgwire.Describe, origin: forClient, statement: created, prepared: entry})
 	return entry
+}
+
+// sendHiddenCommand runs sql without replacing the client's unnamed statement or portal. execute gets its rows.
+func (c *serverConnection) sendHiddenCommand(sql string, execute request) {
+	const name = reservedPrefix + "command"
+	c.output = pgwire.AppendEncoded(c.output, &pgproto3.Close{ObjectType: pgwire.StatementTarget, Name: name},
+		&pgproto3.Parse{Name: name, Query: sql}, &pgproto3.Bind{DestinationPortal: name, PreparedStatement: name},
+		&pgproto3.Execute{Portal: name}, &pgproto3.Close{ObjectType: 'P', Name: name})
+	for _, messageType := range []byte{pgwire.Close, pgwire.Parse, pgwire.Bind} {
+		c.expect(request{messageType: messageType, origin: execute.origin})
+	}
+	execute.messageType = pgwire.Execute
+	c.expect(execute)
+	c.expect(request{messageType: pgwire.Close, origin: execute.origin})
 }
 
 func (c *serverConnection) prepareAlias(name string, key statementKey, from origin) {

@@ -215,6 +215,58 @@ func TestStateThatTheProxyCannotSeeDoesNotLeak(t *testing.T) {
 	f.requireCode(f.tryExec(second, "SELECT lastval()"), "55000")
 }
 
+func TestUndetectedSeedAndPrepareDoNotLeak(t *testing.T) {
+	for name, restriction := range map[string]string{
+		"default": "", "no PL/pgSQL": "REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC",
+		"no functions": "REVOKE EXECUTE ON FUNCTION setseed, pg_prepared_statement FROM PUBLIC",
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.exec(f.admin, restriction,
+				"CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE format(reverse(sql)); END'")
+			seededValue := f.queryValue(f.admin, "SET seed = 0.5; SELECT random()")
+			first, second := f.connect(), f.connect()
+			const leak = `SELECT run(reverse('SET seed = 0.5')), run(reverse('PREPARE "Leaked" AS SELECT 1'))`
+			values := map[string]bool{seededValue: true}
+			for range 3 {
+				f.exec(first, leak)
+				f.requireCode(f.tryExec(second, `EXECUTE "Leaked"`), "26000")
+				var value string
+				f.requireNoError(second.QueryRow(f.ctx, "SELECT random()::text").Scan(&value))
+				if values[value] {
+					t.Fatalf("random() repeated the value %s", value)
+				}
+				values[value] = true
+			}
+		})
+	}
+}
+
+func TestResetKeepsStatementsOfTheProtocol(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.connect(), f.connect()
+	must(first.Prepare(f.ctx, "kept", "SELECT 7"))
+	f.requireValue(second, "SELECT count(*) FROM pg_prepared_statements WHERE statement = 'SELECT 7'", "1")
+}
+
+func TestTempBuffersCanBeSetAfterAnotherSessionsTemporaryTable(t *testing.T) {
+	for _, end := range []string{"COMMIT", "ROLLBACK"} {
+		t.Run(end, func(t *testing.T) {
+			f := newFixture(t)
+			first, second := f.connect(), f.connect()
+			const backendQuery = "SELECT pg_backend_pid()"
+			f.exec(first, "SET work_mem = '5MB'")
+			backendID := f.queryValue(first, backendQuery)
+			f.requireValue(second, backendQuery, backendID)
+			f.exec(first, "BEGIN", "CREATE TEMP TABLE scratch ON COMMIT DROP AS SELECT 1", end)
+			f.requireValue(first, backendQuery, backendID)
+			f.exec(second, "BEGIN", "SET LOCAL temp_buffers = '64MB'", "COMMIT")
+			f.requireValue(first, "SHOW work_mem", "5MB")
+			f.waitForBusyCount(0)
+		})
+	}
+}
+
 func TestSessionIsPinnedWhileItHasState(t *testing.T) {
 	for name, statements := range map[string][3]string{
 		"temporary table":          {"CREATE TEMP TABLE scratch AS SELECT true", "TABLE scratch", "DROP TABLE scratch"},

@@ -47,6 +47,8 @@ type Connection struct {
 	IsTrusted bool
 	// CanUnlock is false if the role may not call pg_advisory_unlock_all.
 	CanUnlock bool
+	// CanCleanSelectively is false if the role may not use PL/pgSQL, pg_prepared_statement or setseed.
+	CanCleanSelectively bool
 }
 
 func (c *Connection) logIn(login Login, needsBinding bool) error {
@@ -84,10 +86,16 @@ func (c *Connection) logIn(login Login, needsBinding bool) error {
 	}
 }
 
-// readPrivileges sets CanUnlock and IsTrusted. Like trust, peer and ident ask for no password.
+const privilegesQuery = `SELECT system_user IS NULL,
+	pg_catalog.has_function_privilege('pg_catalog.pg_advisory_unlock_all()', 'EXECUTE'),
+	CASE WHEN pg_catalog.to_regproc('pg_catalog.plpgsql_inline_handler') IS NOT NULL
+		THEN pg_catalog.has_language_privilege('plpgsql', 'USAGE')
+			AND pg_catalog.has_function_privilege('pg_catalog.pg_prepared_statement()', 'EXECUTE')
+			AND pg_catalog.has_function_privilege('pg_catalog.setseed(float8)', 'EXECUTE') END`
+
+// readPrivileges sets IsTrusted and the role's privileges. Like trust, peer and ident ask for no password.
 func (c *Connection) readPrivileges() error {
-	query := &pgproto3.Query{String: "SELECT system_user IS NULL, " +
-		"pg_catalog.has_function_privilege('pg_catalog.pg_advisory_unlock_all()', 'EXECUTE')"}
+	query := &pgproto3.Query{String: privilegesQuery}
 	if _, err := c.Write(pgwire.AppendEncoded(nil, query)); err != nil {
 		return err
 	}
@@ -103,6 +111,7 @@ func (c *Connection) readPrivileges() error {
 			fields := pgwire.Fields{Rest: body}
 			fields.ReadCount()
 			c.IsTrusted, c.CanUnlock = string(fields.ReadValue()) == "t", string(fields.ReadValue()) == "t"
+			c.CanCleanSelectively = string(fields.ReadValue()) == "t"
 		case pgwire.ReadyForQuery:
 			return nil
 		}
