@@ -69,6 +69,9 @@ func (s *session) handleReply(server *serverConnection, frame pgwire.Frame) (isF
 		if head.origin == forProbe {
 			s.state.recordProbeRow(frame)
 		}
+		if head.prepared != nil && !frame.IsPartial {
+			head.prepared.shape.literalSettings = string(frame.GetBody())
+		}
 	case pgwire.CommandComplete, pgwire.EmptyQueryResponse, pgwire.PortalSuspended:
 		server.isCopyingIn = false
 		if frame.Type == pgwire.CommandComplete && head.text != nil {

@@ -65,12 +65,13 @@ func (s *session) handleParse(frame pgwire.Frame) error {
 	}
 	created := &clientStatement{
 		name: string(name), key: statementKey{text: statement.Text, parameterTypes: string(parameterTypes)},
-		text: statement,
+		text: statement, literalSettingsVersion: s.state.literalSettingsVersion,
 	}
 	if err := s.statements.checkRoom(created); err != nil {
 		return s.refuse(frame.Type, err)
 	}
 	s.statements.add(created)
+	s.state.unshareIfSettingsChanged(created)
 	server.prepare(created, fromClient, s.state.getSettingsHash(statement))
 	return nil
 }
@@ -189,6 +190,7 @@ func (s *session) resolveStatement(name []byte) (serverName string, isUsable boo
 	if statement == nil {
 		return "", true, nil
 	}
+	s.state.unshareIfSettingsChanged(statement)
 	if prepared := server.statements.find(statement); prepared != nil {
 		return prepared.name, true, nil
 	}
@@ -199,8 +201,8 @@ func (s *session) resolveStatement(name []byte) (serverName string, isUsable boo
 		}
 	}
 	// DDL may have changed the result since the client's Parse. The statement must then not run, so this waits.
-	prepared := server.prepare(statement, forClient, s.state.getSettingsHash(statement.text))
-	if err := s.awaitReplies(); err != nil || s.isSkipping() {
+	prepared, err := s.prepareAgain(statement)
+	if err != nil || s.isSkipping() {
 		return "", false, err
 	}
 	if prepared.shape != statement.shape {

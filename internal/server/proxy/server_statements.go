@@ -86,6 +86,12 @@ func (c *serverConnection) prepare(statement *clientStatement, from origin, sett
 	if from == fromClient {
 		created, entry.verifiedFor = statement, statement
 	}
+	if from != fromClient {
+		// The caller has applied these settings.
+		entry.shape.literalSettings = statement.shape.literalSettings
+	} else if statement.text.ResolvesLiterals && c.upstream.CanReadSettings {
+		c.readLiteralSettings(entry)
+	}
 	key := statement.getResolvedKey()
 	c.output = pgwire.AppendParse(c.output, entry.name, key.text, key.parameterTypes)
 	c.expect(request{messageType: pgwire.Parse, origin: from, statement: created, prepared: entry})

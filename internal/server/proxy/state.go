@@ -36,9 +36,11 @@ type sessionState struct {
 	// isPinned is the last probe's result. isPinnedForLife needs no further probes.
 	isPinned, isPinnedForLife bool
 
-	// hasChangedCatalog applies to the current transaction.
-	hasChangedCatalog bool
-	sequences         sequenceState
+	// literalSettingsVersion counts the statements that may have changed one of sqltext.LiteralSettings.
+	literalSettingsVersion uint64
+	// hasChangedCatalog and hasChangedLiteralSettings apply to the current transaction.
+	hasChangedCatalog, hasChangedLiteralSettings bool
+	sequences                                    sequenceState
 }
 
 func (s *sessionState) initialize(applicationName string) {
@@ -101,12 +103,17 @@ func (s *session) addEffects(effects sqltext.Effects) {
 	}
 	state.needsProbe = state.needsProbe || state.retriesProbe || flags&sqltext.MayChangeSession != 0
 	state.retriesProbe = false
+	if flags&sqltext.ChangesLiteralSettings != 0 {
+		state.literalSettingsVersion++
+		state.hasChangedLiteralSettings = true
+	}
 	state.hasChangedCatalog = state.hasChangedCatalog || flags&sqltext.ChangesCatalog != 0
 }
 
 // finishTransaction runs before the client learns that a transaction has ended.
 func (s *session) finishTransaction() {
 	s.proxy.metrics.transactionCount.Add(1)
+	s.state.hasChangedLiteralSettings = s.state.hasChangedLiteralSettings && s.server.requests.getLength() > 0
 	if s.state.hasChangedCatalog {
 		s.proxy.source.Catalog.RecordChange()
 		// The DDL may belong to a later transaction of the pipeline.

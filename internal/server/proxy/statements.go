@@ -30,6 +30,8 @@ type statementKey struct {
 	// parameterTypes is encoded, with its count.
 	parameterTypes string
 	settingsHash   uint64
+	// privateID is 0 unless only one client statement may use the result.
+	privateID uint64
 }
 
 // emptyStatementKey only occupies a name. Its Parse cannot fail, not even in a failed transaction.
@@ -41,6 +43,8 @@ type statementShape struct {
 	// parameterTypes is the body of the ParameterDescription.
 	parameterTypes string
 	columnsHash    uint64
+	// literalSettings is the body of literalSettingsQuery's row, or "" if the statement does not depend on it.
+	literalSettings string
 }
 
 // hashColumns covers the names and types in a RowDescription, whose change PostgreSQL refuses in a prepared statement.
@@ -63,8 +67,9 @@ type clientStatement struct {
 	name string
 	key  statementKey
 	text *sqltext.Statement
-	// shape is as of the client's Parse.
-	shape statementShape
+	// shape and literalSettingsVersion are as of the client's Parse.
+	shape                  statementShape
+	literalSettingsVersion uint64
 }
 
 // getResolvedKey returns the Parse that repeats the statement, with the parameter types that the server chose then.

@@ -55,6 +55,9 @@ func (c *classifier) readCode(text string, depth int) {
 		case command.isWord("select") && !isConstantToken(current):
 			c.statement.Flags |= MayUseTables
 		}
+		if current.kind == stringLiteral && depth == 0 && isAnalyzedCommand(command) {
+			c.statement.ResolvesLiterals = true
+		}
 		switch {
 		case current.isName():
 			c.statement.Names = c.addName(c.statement.Names, seenName{name: current.text})
@@ -68,6 +71,16 @@ func (c *classifier) readCode(text string, depth int) {
 			// A string that is appended to another does not begin a command.
 			c.readCode(current.text, depth+1)
 		}
+	}
+}
+
+// isAnalyzedCommand omits CALL and CREATE, which can require that no other command precedes them in their batch.
+func isAnalyzedCommand(command token) bool {
+	switch command.text {
+	case "select", "insert", "update", "delete", "merge", "with", "values", "table", "explain", "declare", "(":
+		return true
+	default:
+		return false
 	}
 }
 
@@ -122,7 +135,13 @@ func (c *classifier) readCommand(command token, l lexer, depth int) {
 		if l.rest != "" {
 			c.readSet(l)
 		}
-	case "reset", "listen", "unlisten", "close":
+	case "reset":
+		name := l.readToken()
+		flags = MayChangeSession | GetSettingEffects(name.text).Flags&ChangesLiteralSettings
+		if name.isWord("all") {
+			flags |= ChangesLiteralSettings
+		}
+	case "listen", "unlisten", "close":
 		flags = MayChangeSession
 	case "discard", "deallocate":
 		flags = MayChangeSession | Deallocates

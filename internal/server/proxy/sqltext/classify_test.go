@@ -20,7 +20,7 @@ func TestClassify(t *testing.T) {
 		"UPDATE t SET a.b = 1":                                 {Flags: reads | MayWrite},
 		"SELECT set_config('a.b', f(x, y), true)":              {reads, []string{"a.b"}},
 		"SELECT pg_advisory_xact_lock(1)":                      {Flags: reads},
-		"sEt Time Zone 1":                                      {Flags: changes},
+		"sEt Time Zone 1":                                      {Flags: changes | ChangesLiteralSettings},
 		`SET SESSION "App".tenant TO 1`:                        {changes, []string{"app.tenant"}},
 		"SET local.name = 1":                                   {changes, []string{"local.name"}},
 		"SELECT pg_catalog.set_config('a.b'::text,1,$1)":       {reads | changes, []string{"a.b"}},

@@ -3,7 +3,7 @@ package sqltext
 import "slices"
 
 // sessionFlags are the flags that a statement gets from the code that it runs.
-const sessionFlags = MayChangeSession | PinsSession | ReadsSequenceState | MayWrite
+const sessionFlags = MayChangeSession | PinsSession | ReadsSequenceState | MayWrite | ChangesLiteralSettings
 
 // Definition is code in the database that a statement runs by mentioning Name.
 type Definition struct {
@@ -41,7 +41,7 @@ func NewRoutines(definitions []Definition) *Routines {
 			}
 			// EXECUTE of a variable can run any command.
 			if slices.ContainsFunc(bodies[i].ExecutedNames, func(name string) bool { return name != "format" }) {
-				added.Flags |= MayChangeSession
+				added.Flags |= MayChangeSession | ChangesLiteralSettings
 			}
 			key := routineKey{name: definition.Name, needsWrite: definition.NeedsWrite}
 			effects := routines.effects[key]

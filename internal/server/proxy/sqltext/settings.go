@@ -1,9 +1,19 @@
 package sqltext
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 )
+
+// LiteralSettings has the settings by which a Parse gives a string literal its value.
+var LiteralSettings = []string{
+	"timezone", "timezone_abbreviations", "datestyle", "intervalstyle", "lc_monetary", "array_nulls", "xmloption",
+	"client_encoding", "standard_conforming_strings",
+}
+
+// literalSettingKeywords has the first words of SET TIME ZONE, SET NAMES and SET XML OPTION.
+var literalSettingKeywords = []string{"time", "names", "xml"}
 
 func (c *classifier) readSet(l lexer) {
 	part := l.readToken()
@@ -35,7 +45,7 @@ func (c *classifier) readSet(l lexer) {
 func (c *classifier) addSetting(name string, isLocal bool) {
 	effects := GetSettingEffects(name)
 	if isLocal {
-		effects.Flags = 0
+		effects.Flags &= ChangesLiteralSettings
 	}
 	c.statement.Add(effects)
 }
@@ -49,6 +59,8 @@ func GetSettingEffects(name string) Effects {
 		return Effects{Flags: PinsSession}
 	case strings.Contains(name, "."):
 		return Effects{Flags: MayChangeSession, CustomSettings: []string{strings.Clone(name)}}
+	case slices.Contains(LiteralSettings, name) || slices.Contains(literalSettingKeywords, name):
+		return Effects{Flags: MayChangeSession | ChangesLiteralSettings}
 	default:
 		return Effects{Flags: MayChangeSession}
 	}
@@ -69,6 +81,7 @@ func (c *classifier) readSetConfig(l lexer) {
 	case next.isSymbol(",") && name.kind == stringLiteral:
 		c.addSetting(name.text, isLocal)
 	case isLocal:
+		c.statement.Flags |= ChangesLiteralSettings
 	case next.isSymbol(",") && name.kind == parameter && len(c.statement.SettingParameters) < maxListLength:
 		c.statement.SettingParameters = append(c.statement.SettingParameters, parameterNumber-1)
 	default:

@@ -25,6 +25,8 @@ const (
 	Deallocates
 	// MayNameCurrentTime means that a literal such as 'today' may get its value when the text is parsed.
 	MayNameCurrentTime
+	// ChangesLiteralSettings means that the text can change one of LiteralSettings, if only for its transaction.
+	ChangesLiteralSettings
 )
 
 // Effects is what running a text may do to its session.
@@ -55,6 +57,8 @@ func (e *Effects) Add(other Effects) (hasChanged bool) {
 type Statement struct {
 	Text string
 	Effects
+	// ResolvesLiterals means that the text is a query or DML with a string literal, which its Parse gives a value.
+	ResolvesLiterals bool
 	// Names has the keywords and identifiers, and CalledNames those that a parenthesis follows.
 	Names, CalledNames []string
 	// SettingParameters has the index of each parameter that is the first argument of a set_config.

@@ -49,6 +49,8 @@ type Connection struct {
 	CanUnlock bool
 	// CanCleanSelectively is false if the role may not use PL/pgSQL, pg_prepared_statement or setseed.
 	CanCleanSelectively bool
+	// CanReadSettings is false unless every role may call current_setting.
+	CanReadSettings bool
 }
 
 func (c *Connection) logIn(login Login, needsBinding bool) error {
@@ -91,7 +93,8 @@ const privilegesQuery = `SELECT system_user IS NULL,
 	CASE WHEN pg_catalog.to_regproc('pg_catalog.plpgsql_inline_handler') IS NOT NULL
 		THEN pg_catalog.has_language_privilege('plpgsql', 'USAGE')
 			AND pg_catalog.has_function_privilege('pg_catalog.pg_prepared_statement()', 'EXECUTE')
-			AND pg_catalog.has_function_privilege('pg_catalog.setseed(float8)', 'EXECUTE') END`
+			AND pg_catalog.has_function_privilege('pg_catalog.setseed(float8)', 'EXECUTE') END,
+	pg_catalog.has_function_privilege('public', 'pg_catalog.current_setting(text)', 'EXECUTE')`
 
 // readPrivileges sets IsTrusted and the role's privileges. Like trust, peer and ident ask for no password.
 func (c *Connection) readPrivileges() error {
@@ -111,7 +114,7 @@ func (c *Connection) readPrivileges() error {
 			fields := pgwire.Fields{Rest: body}
 			fields.ReadCount()
 			c.IsTrusted, c.CanUnlock = string(fields.ReadValue()) == "t", string(fields.ReadValue()) == "t"
-			c.CanCleanSelectively = string(fields.ReadValue()) == "t"
+			c.CanCleanSelectively, c.CanReadSettings = string(fields.ReadValue()) == "t", string(fields.ReadValue()) == "t"
 		case pgwire.ReadyForQuery:
 			return nil
 		}
