@@ -77,6 +77,9 @@ func (s *session) handleReply(server *serverConnection, frame pgwire.Frame) (isF
 		if frame.Type == pgwire.CommandComplete && head.text != nil {
 			s.applyDeallocation(server, head, frame.GetBody())
 		}
+		if frame.Type == pgwire.CommandComplete && head.messageType == pgwire.Query {
+			isForwarded = head.countCommand()
+		}
 		if head.messageType == pgwire.Execute {
 			server.requests.pop()
 		}

@@ -119,6 +119,9 @@ func (s *session) handleExecute(frame pgwire.Frame) error {
 	if err := s.forward(frame, request{text: statement}); err != nil {
 		return err
 	}
+	if s.state.needsApplicationName(statement) && !s.isSkipping() {
+		s.server.sendHiddenCommand(formatApplicationNameCommand(s.state.applicationName), request{origin: forClient})
+	}
 	return s.awaitProtocolChange(statement)
 }
 

@@ -162,6 +162,9 @@ func (s *session) handleQuery(frame pgwire.Frame) error {
 	}
 	query := s.statements.replaceUnnamed(nil, nil)
 	query.text = statement
+	if s.state.needsApplicationName(statement) {
+		frame, query.insertedAfter = s.state.insertApplicationName(statement), statement.ApplicationNameResets
+	}
 	s.statements.closeBatch()
 	if err := s.forward(frame, query); err != nil {
 		return err

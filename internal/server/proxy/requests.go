@@ -29,8 +29,10 @@ type request struct {
 	// messageType decides which reply ends the request. An error also ends every request before the next Sync.
 	messageType byte
 	origin      origin
-	// commandCount is the number of Executes that remain of a reset.
+	// commandCount is the number of Executes that remain of a reset, or of a Query's own commands that are done.
 	commandCount int
+	// insertedAfter has the commands of a Query that the proxy has followed with one of its own, which is not done yet.
+	insertedAfter []sqltext.CommandEnd
 	// refusal replaces the error of a request that is made to fail.
 	refusal error
 	// text is set for a Query and an Execute.

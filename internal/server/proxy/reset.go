@@ -74,12 +74,6 @@ func encodeReset() (preparation, cleanup []byte) {
 	return preparation, cleanup
 }
 
-// encodeApplicationName returns the command that sets the startup's name. It is not set_config, which a database may
-// deny its roles.
-func encodeApplicationName(name string) []byte {
-	return appendCommand(nil, "SET application_name = "+quoteLiteral(name))
-}
-
 func quoteLiteral(value string) string {
 	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(value) + "'"
 }

@@ -46,7 +46,7 @@ type sessionState struct {
 func (s *sessionState) initialize(applicationName string) {
 	s.applicationName = applicationName
 	if applicationName != "" {
-		s.replay, s.replayCount = encodeApplicationName(applicationName), 1
+		s.replay, s.replayCount = appendCommand(nil, formatApplicationNameCommand(applicationName)), 1
 	}
 }
 

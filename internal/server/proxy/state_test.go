@@ -139,6 +139,23 @@ func TestStartupParameters(t *testing.T) {
 	f.requireCode(err, "22023")
 }
 
+func TestResetRestoresApplicationNameAtOnce(t *testing.T) {
+	c := newComparison(t)
+	c.proxied = c.hijack(c.connect("application_name=it%27s"))
+	c.direct = c.hijack(c.connectTo(c.getURL(c.getDirectAddress(), c.user, userPassword, "application_name=it%27s")))
+	const show, change = "SHOW application_name", "SET application_name = changed"
+	for _, reset := range []string{"RESET ALL", "reset application_name -- ;", "SET application_name TO DEFAULT;"} {
+		c.compareQueries(reset, "BEGIN", change, reset, show, change)
+		c.requireReply(c.compare(newUnnamed(reset), newUnnamed(show), syncMessage), "DataRow [it's]")
+		c.compareQueries("COMMIT", change, "BEGIN", reset, "ROLLBACK", show, "BEGIN", "SELECT 1 / 0", reset)
+		c.compare(newUnnamed(reset), syncMessage)
+		c.compareQueries("ROLLBACK", show)
+	}
+	c.compareQueries("; SELECT ';RESET ALL;';; RESET ALL; RESET ALL;"+show+";"+change+"; RESET ALL /* ; */;"+change, show,
+		"SELECT 1 / 0; RESET ALL", show, "RESET ALL; SELECT 1 / 0", show, "RESET ALL 1", "RESET ALL /*",
+		"SET application_name = 'default'", show)
+}
+
 func TestSettingsSurviveAnotherClientEncoding(t *testing.T) {
 	c := newComparison(t)
 	c.compareQueries("SET app.x = 'ü'", "SET client_encoding = LATIN1", "SET app.y = '\xe9'", "SHOW app.x", "SHOW app.y")

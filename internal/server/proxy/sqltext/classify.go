@@ -13,7 +13,11 @@ const (
 )
 
 // Classify returns the classification of text.
-func Classify(text string) *Statement { return classify(text, 0) }
+func Classify(text string) *Statement {
+	statement := classify(text, 0)
+	statement.ApplicationNameResets = findApplicationNameResets(statement)
+	return statement
+}
 
 // ClassifyRoutine is Classify for the body of a function, whose strings can be dynamic SQL.
 func ClassifyRoutine(body string) *Statement { return classify(body, 1) }

@@ -59,6 +59,8 @@ type Statement struct {
 	Effects
 	// ResolvesLiterals means that the text is a query or DML with a string literal, which its Parse gives a value.
 	ResolvesLiterals bool
+	// ApplicationNameResets has the commands that give application_name its default.
+	ApplicationNameResets []CommandEnd
 	// Names has the keywords and identifiers, and CalledNames those that a parenthesis follows.
 	Names, CalledNames []string
 	// SettingParameters has the index of each parameter that is the first argument of a set_config.
@@ -71,7 +73,7 @@ type Statement struct {
 func (s *Statement) getSize() int {
 	const fixedSize, entrySize = 256, 24
 	entryCount := cap(s.Names) + cap(s.CalledNames) + cap(s.CustomSettings) + cap(s.SettingParameters) +
-		cap(s.ExecutedNames) + cap(s.DeallocatedNames)
+		cap(s.ExecutedNames) + cap(s.DeallocatedNames) + cap(s.ApplicationNameResets)
 	// A name in upper case is a copy.
 	return fixedSize + 2*len(s.Text) + entrySize*entryCount
 }
