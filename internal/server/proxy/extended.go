@@ -235,6 +235,7 @@ func (s *session) prepareAliases(messageType byte, statement *sqltext.Statement)
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(statement.ExecutedNames))) {
 		if executed := s.statements.named[name]; executed != nil {
 			server.prepareAlias(name, executed.getResolvedKey(), from)
+			server.mayHaveRunPrepare = true
 		}
 	}
 	if from == forQuery && server.isBatchOpen {

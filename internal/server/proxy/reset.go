@@ -95,8 +95,8 @@ func appendCall(output []byte, statementName string, arguments ...string) []byte
 	return pgwire.AppendEncoded(output, bind, &pgproto3.Execute{})
 }
 
-// sendReset replaces the state of the connection's last owner with the session's. It does so whatever the proxy knows
-// of that owner, so no state can leak.
+// sendReset replaces the state of the connection's last owner with the session's. It does not rely on the analysis of
+// what that owner's statements have done.
 //
 // The reset is a transaction of its own, which a rollback of the client's cannot undo. It has no Sync: it then costs
 // no round trip and no packet, and if it fails, the server skips the client's batch.
@@ -119,12 +119,15 @@ func (s *session) sendReset() {
 	if !server.hasResetStatements {
 		server.output, server.hasResetStatements = append(server.output, resetPreparation...), true
 	}
+	// Listing the prepared statements can cost several point reads, so it is omitted where no code can have run PREPARE.
+	deallocates := server.lastOwner != nil && (server.mayHaveRunPrepare || s.proxy.source.Catalog.HasHadDynamicCode())
+	server.mayHaveRunPrepare = false
 	if server.lastOwner != nil {
-		reset.commandCount += server.appendCleanup()
+		reset.commandCount += server.appendCleanup(deallocates)
 		s.proxy.metrics.resetCount.Add(1)
 	}
 	server.output = append(server.output, s.state.replay...)
-	if server.lastOwner == nil || server.upstream.CanCleanSelectively {
+	if !deallocates || server.upstream.CanCleanSelectively {
 		server.output = append(server.output, resetCommit...)
 	} else {
 		// This comes last, because it also removes the reset's own statements.
@@ -136,7 +139,7 @@ func (s *session) sendReset() {
 }
 
 // appendCleanup appends the commands that remove the last owner's state, and returns their number.
-func (c *serverConnection) appendCleanup() (commandCount int) {
+func (c *serverConnection) appendCleanup(deallocates bool) (commandCount int) {
 	c.output, commandCount = append(c.output, resetCleanup...), len(cleanupCommands)
 	if c.upstream.CanUnlock {
 		c.output = append(c.output, resetUnlock...)
@@ -149,7 +152,11 @@ func (c *serverConnection) appendCleanup() (commandCount int) {
 		return commandCount + 1
 	}
 	encodedSeed := binary.BigEndian.AppendUint64(nil, math.Float64bits(seed))
-	c.output = append(appendCall(c.output, seedStatementName, string(encodedSeed)), resetDeallocate...)
+	c.output = appendCall(c.output, seedStatementName, string(encodedSeed))
+	if !deallocates {
+		return commandCount + 1
+	}
+	c.output = append(c.output, resetDeallocate...)
 	return commandCount + 2
 }
 

@@ -52,6 +52,8 @@ type serverConnection struct {
 
 	// lastOwner is the session whose state the backend has, or nil for a new one.
 	lastOwner *session
+	// mayHaveRunPrepare means that lastOwner has sent a text that could run SQL's PREPARE without a stored routine.
+	mayHaveRunPrepare bool
 	// hasTemporaryBuffers means that temp_buffers can no longer be set, which no reset reverses.
 	hasTemporaryBuffers bool
 	hasResetStatements  bool

@@ -259,10 +259,18 @@ func TestUndetectedSeedAndPrepareDoNotLeak(t *testing.T) {
 	}
 }
 
+func TestUndetectedPrepareDoesNotLeakWithoutStoredRoutines(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.connect(), f.connect()
+	f.exec(first, "DO $$ BEGIN EXECUTE format(reverse('1 TCELES SA dekael ERAPERP')); END $$")
+	f.requireCode(f.tryExec(second, "EXECUTE leaked"), "26000")
+}
+
 func TestResetKeepsStatementsOfTheProtocol(t *testing.T) {
 	f := newFixture(t)
 	first, second := f.connect(), f.connect()
 	must(first.Prepare(f.ctx, "kept", "SELECT 7"))
+	f.exec(first, "DO 'BEGIN END'")
 	f.requireValue(second, "SELECT count(*) FROM pg_prepared_statements WHERE statement = 'SELECT 7'", "1")
 }
 

@@ -60,6 +60,11 @@ const definitionsQuery = `WITH trees(name, tree, needs_write) AS (
 				OR confupdtype NOT IN ('a', 'r', ' ')) cascades
 		JOIN pg_class parent ON parent.oid = inhparent JOIN pg_class child ON child.oid = inhrelid`
 
+// dynamicCodeQuery is true if any routine could run a PREPARE, however a statement reaches it.
+const dynamicCodeQuery = `SELECT EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+	WHERE p.oid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace($1)
+		AND (lanname NOT IN ('internal', 'sql', 'plpgsql') OR prosrc ~* 'execute|prepare'))`
+
 // Catalog keeps the effects of the database's functions, views and triggers on a session.
 //
 // It checks for changes when a statement calls a name for the first time, after DDL through this proxy, and otherwise
@@ -70,6 +75,7 @@ type Catalog struct {
 	routines atomic.Pointer[sqltext.Routines]
 	// checkTime is the getUptime at the start of the last check, and changeTime that of the last known DDL.
 	checkTime, changeTime, renewalTime atomic.Int64
+	hasHadDynamicCode                  atomic.Bool
 	// fingerprint belongs to the running read.
 	fingerprint int64
 
@@ -132,6 +138,9 @@ func (c *Catalog) GetEffects(statement *sqltext.Statement) sqltext.Effects {
 	return c.routines.Load().GetEffects(statement)
 }
 
+// HasHadDynamicCode reports whether any check has found a routine that could run a PREPARE.
+func (c *Catalog) HasHadDynamicCode() bool { return c.hasHadDynamicCode.Load() }
+
 func (c *Catalog) readRoutines() (struct{}, error) {
 	checkTime := getUptime()
 	if err := c.source.runQueries(c.loadChanges); err != nil {
@@ -149,6 +158,11 @@ func (c *Catalog) loadChanges(ctx context.Context, connection *pgx.Conn) error {
 		return err
 	}
 	schema := pgx.Identifier{c.source.options.MetadataSchema}.Sanitize()
+	var hasDynamicCode bool
+	if err := connection.QueryRow(ctx, dynamicCodeQuery, schema).Scan(&hasDynamicCode); err != nil {
+		return err
+	}
+	c.hasHadDynamicCode.CompareAndSwap(false, hasDynamicCode)
 	rows, _ := connection.Query(ctx, definitionsQuery, schema) // CollectRows returns the error.
 	definitions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sqltext.Definition])
 	if err != nil {

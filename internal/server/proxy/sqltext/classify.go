@@ -28,6 +28,7 @@ func classify(text string, depth int) *Statement {
 	// Where a backslash ends a string depends on the session's settings and encoding.
 	if strings.Contains(text, `\`) {
 		c.statement.Flags |= MayUseTables
+		c.statement.MayHideCommands = true
 	}
 	return c.statement
 }
@@ -152,6 +153,8 @@ func (c *classifier) readCommand(command token, l lexer, depth int) {
 		c.readDeallocate(command, l, depth)
 	case "prepare":
 		flags |= MayChangeSession
+	case "do":
+		c.statement.MayHideCommands = true
 	case "load":
 		if l.readToken().kind == stringLiteral {
 			flags |= PinsSession

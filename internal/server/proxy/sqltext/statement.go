@@ -59,6 +59,8 @@ type Statement struct {
 	Effects
 	// ResolvesLiterals means that the text is a query or DML with a string literal, which its Parse gives a value.
 	ResolvesLiterals bool
+	// MayHideCommands means that the text has a DO block, or a backslash that the lexer may have misread.
+	MayHideCommands bool
 	// ApplicationNameResets has the commands that give application_name its default.
 	ApplicationNameResets []CommandEnd
 	// Names has the keywords and identifiers, and CalledNames those that a parenthesis follows.
