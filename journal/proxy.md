@@ -49,7 +49,7 @@ classifying a new literal text 6% (0.5 µs in a benchmark, two allocations). 10,
 
 The two halves fail differently. The lexical analysis can only lose state, and the reset needs no analysis, so no setting, role, lock,
 cursor or temporary table can leak. A session prefers its last connection, so 32 busy clients caused one reset in 78,000 transactions. With more active
-clients than connections nearly every transaction has one, of ten small commands, and the server pays for that guarantee. With
+clients than connections nearly every transaction has one, of eleven small commands, and the server pays for that guarantee. With
 64 clients on 16 connections and a saturated server, point reads fell from PgBouncer's 31,300/s to 20,300, at 36 µs of the
 proxy's CPU against 27. Folding three of them into one `SELECT` gave 19,700 (profiled) and 23,600, but ran
 `set_config` under the last owner's role, which may lack the right, so it was reverted. Skipping it
@@ -62,11 +62,39 @@ failed `SET ROLE`.
 Custom settings are in no catalog, so the probe needs their names. They come from the statement, its parameters and the
 source of the routines that it can reach. Startup parameters are part of the pool's key instead, which makes `RESET` exact.
 
+### State that the first reset left
+
+A comparison with direct connections found these. Costs are the backend's CPU time, from three runs with two clients on one
+connection at a load average near 85. A point read took 75 to 90 µs there, and 115 to 150 µs with a reset.
+
+| State | Fix | Cost | Rejected |
+|---|---|---|---|
+| The seed of `random()` | Each reset calls `setseed` with a random value | Within the noise | `SET seed` adds an entry to `pg_stat_statements` per value before PostgreSQL 18, so it is only the fallback |
+| A `PREPARE` in dynamic SQL | A `DO` block in the reset deallocates those with `from_sql` | 90 µs, or 290 µs with 400 cached statements | `DEALLOCATE ALL` empties the cache, so it is only for a role without PL/pgSQL. Listing the names for the proxy needs a round trip |
+| Temporary buffers, after which `SET temp_buffers` fails | Each probe first tries that `SET`. After a failure the backend is replaced at its next change of hands | Within the noise of a probe's 900 µs. One login, and one error in the server's log, per such backend | `pg_my_temp_schema()` is 0 again after a rollback. Replacing only for a text that names the setting is too late after `BEGIN` |
+| `application_name` after `RESET ALL` | A `SET` follows the command, inside a `Query`'s text or as a hidden `Execute` | One command per such `RESET`. A later error's position in that text shifts | The name in the pool's key would make clients with distinct names replace each other's connections |
+
+The `DO` block first ran in every reset, which doubled or tripled a saturated pool's server time. It now runs if the last
+owner sent a `DO` or anything that needs a probe, or if the database has ever had a routine in C, in another language, or with
+the word `EXECUTE` or `PREPARE`. That does not depend on which statement reaches the routine, but it lags with the catalog.
+
+Not fixed: temporary buffers that undetected SQL has allocated are found only by the connection's next probe. A
+`DEALLOCATE ALL` in undetected SQL also removes the reset's statements, so the connection's next client ends with `26000`.
+That follows from the code, and has no test.
+
 ## Prepared statements
 
 Connections share a statement by its text, parameter types and settings. Preparing it again after DDL can change its
 result, which the client would decode by the old types. So a repeated `Parse` has the original parameter types, and its
 description is compared before the statement runs. That is one extra round trip per statement and connection.
+
+A `Parse` also gives literals their values, by `TimeZone` and eight other settings. For a query or DML with a string literal,
+the proxy reads those in the packet of the client's `Parse` (50 µs of the server's time), and they become part of the
+description. A repeated `Parse` runs between two `SET LOCAL`s of each that differs, which takes a second round trip to read
+the current values. `ParameterStatus` would be free, but misses a `SET` in the same batch. The probe's settings miss
+`SET LOCAL`, which had let one session's `Parse` change another's result. So could a `Bind` after an invalidation, so a
+session that changes one of the settings stops sharing the statements with literals that it has. `CALL` and `CREATE` are
+left out, because a preceding command in the batch would forbid `COMMIT` and `CONCURRENTLY`.
 
 ## Logins
 
