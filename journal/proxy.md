@@ -88,13 +88,16 @@ Connections share a statement by its text, parameter types and settings. Prepari
 result, which the client would decode by the old types. So a repeated `Parse` has the original parameter types, and its
 description is compared before the statement runs. That is one extra round trip per statement and connection.
 
-A `Parse` also gives literals their values, by `TimeZone` and eight other settings. For a query or DML with a string literal,
-the proxy reads those in the packet of the client's `Parse` (50 µs of the server's time), and they become part of the
-description. A repeated `Parse` runs between two `SET LOCAL`s of each that differs, which takes a second round trip to read
-the current values. `ParameterStatus` would be free, but misses a `SET` in the same batch. The probe's settings miss
-`SET LOCAL`, which had let one session's `Parse` change another's result. So could a `Bind` after an invalidation, so a
-session that changes one of the settings stops sharing the statements with literals that it has. `CALL` and `CREATE` are
-left out, because a preceding command in the batch would forbid `COMMIT` and `CONCURRENTLY`.
+A `Parse` also gives literals their values. For a query or DML with a string literal, `TimeZone` and the four other such
+settings that `ParameterStatus` reports become part of the description, at no cost to the server. A repeated `Parse` runs
+between two `SET LOCAL`s of each that differs, which takes a second round trip to read the current values.
+
+- I first read nine settings by a hidden query with each such `Parse` (50 µs). Two of 100 random seeds failed: after any
+  `Execute` the server treats the batch as a transaction block, and refuses `DISCARD ALL`. The query now runs only behind
+  the client's own `Execute`, if that may have changed a setting. `CALL` and `CREATE` are left out for the same reason,
+  and `lc_monetary`, `timezone_abbreviations`, `array_nulls` and `xmloption` because they are not reported.
+- The probe's settings miss `SET LOCAL`, which had let one session's `Parse` change another's result. So could a `Bind`
+  after an invalidation. A session that changes any of the nine therefore stops sharing the statements with literals that it has.
 
 ## Logins
 

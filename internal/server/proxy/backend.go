@@ -86,7 +86,7 @@ func (s *session) handleReply(server *serverConnection, frame pgwire.Frame) (isF
 	case pgwire.ParseComplete, pgwire.BindComplete, pgwire.CloseComplete:
 		server.requests.pop()
 	case pgwire.ParameterDescription, pgwire.RowDescription, pgwire.NoData:
-		handleDescription(server, head, frame)
+		s.handleDescription(server, head, frame)
 	case pgwire.CopyInResponse:
 		server.isCopyingIn = true
 	case pgwire.ReadyForQuery:
@@ -95,7 +95,7 @@ func (s *session) handleReply(server *serverConnection, frame pgwire.Frame) (isF
 	return isForwarded, nil
 }
 
-func handleDescription(server *serverConnection, head *request, frame pgwire.Frame) {
+func (s *session) handleDescription(server *serverConnection, head *request, frame pgwire.Frame) {
 	if head.messageType != pgwire.Describe {
 		return
 	}
@@ -109,6 +109,10 @@ func handleDescription(server *serverConnection, head *request, frame pgwire.Fra
 		head.prepared.shape.columnsHash, head.prepared.shape.isKnown = hashColumns(frame.GetBody()), true
 	}
 	if head.statement != nil {
+		shape := &head.prepared.shape
+		if shape.literalSettings == "" && head.statement.text.ResolvesLiterals && server.upstream.CanReadSettings {
+			shape.literalSettings = s.state.encodeLiteralSettings()
+		}
 		head.statement.shape = head.prepared.shape
 	}
 	server.requests.pop()

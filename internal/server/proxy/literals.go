@@ -2,19 +2,40 @@ package proxy
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
-	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 )
 
-// A Parse gives a literal such as '2020-01-02'::timestamptz its value, by the settings at that time. So the proxy reads
+// A Parse gives a literal such as '2020-01-02'::timestamptz its value, by the settings at that time. So the proxy keeps
 // those with the client's Parse, and applies them while it prepares the statement again.
 
-var literalSettingsQuery = "SELECT pg_catalog.current_setting('" +
-	strings.Join(sqltext.LiteralSettings, "'), pg_catalog.current_setting('") + "')"
+// reportedLiteralSettings has those of sqltext.LiteralSettings that the server reports by ParameterStatus.
+var reportedLiteralSettings = []string{
+	"TimeZone", "DateStyle", "IntervalStyle", "client_encoding", "standard_conforming_strings",
+}
 
-// readLiteralSettings fills in target's shape.literalSettings.
+var literalSettingsQuery = "SELECT pg_catalog.current_setting('" +
+	strings.Join(reportedLiteralSettings, "'), pg_catalog.current_setting('") + "')"
+
+// encodeLiteralSettings returns what literalSettingsQuery would have returned at the client's last ReadyForQuery.
+func (s *sessionState) encodeLiteralSettings() string {
+	row := &pgproto3.DataRow{}
+	for _, name := range reportedLiteralSettings {
+		index := slices.IndexFunc(s.reportedParameters, func(reported pgwire.Parameter) bool { return reported.Name == name })
+		if index < 0 {
+			return ""
+		}
+		row.Values = append(row.Values, []byte(s.reportedParameters[index].Value))
+	}
+	return string(pgwire.AppendEncoded(nil, row)[pgwire.HeaderLength:])
+}
+
+// readLiteralSettings fills in target's shape.literalSettings. After its Execute the server refuses a command such as
+// VACUUM in the same batch, so it must be next to one of the client's.
 func (c *serverConnection) readLiteralSettings(target *serverStatement) {
 	c.sendHiddenCommand(literalSettingsQuery, request{origin: forClient, prepared: target})
 }
@@ -28,7 +49,7 @@ func (c *serverConnection) switchLiteralSettings(from, to statementShape) {
 	newValues := pgwire.Fields{Rest: []byte(to.literalSettings)}
 	oldValues.ReadCount()
 	newValues.ReadCount()
-	for _, name := range sqltext.LiteralSettings {
+	for _, name := range reportedLiteralSettings {
 		oldValue, newValue := string(oldValues.ReadValue()), string(newValues.ReadValue())
 		if newValue != oldValue {
 			c.sendHiddenCommand("SET LOCAL "+name+" = "+quoteLiteral(newValue), request{origin: forClient})

@@ -32,6 +32,19 @@ func TestLiteralKeepsItsValueOnAnotherBackend(t *testing.T) {
 	}
 }
 
+func TestLiteralKeepsTheSettingsOfItsOwnBatch(t *testing.T) {
+	c := newComparison(t)
+	c.compare(newUnnamed("SET TIME ZONE 1"), newParse("literal", epochQuery), newUnnamed("SET TIME ZONE 2"), syncMessage)
+	c.exec(c.other, "DEALLOCATE ALL")
+	c.requireReply(c.compare(newCall("literal"), syncMessage), "DataRow [-3600]")
+}
+
+func TestParseOfLiteralDoesNotBeginPipeline(t *testing.T) {
+	c := newComparison(t)
+	replies := c.compare(newParse("literal", epochQuery), newUnnamed("VACUUM items"), syncMessage)
+	c.requireReply(replies, "CommandComplete VACUUM")
+}
+
 func TestLiteralIsNotResolvedByAnotherSessionsSettings(t *testing.T) {
 	f := newFixture(t)
 	f.exec(f.connectDirectly(), "CREATE TABLE constant AS SELECT 1")

@@ -45,6 +45,8 @@ type serverConnection struct {
 	status byte
 	// isBatchOpen means that an extended-protocol message was sent after the last Sync.
 	isBatchOpen bool
+	// hasExecuteInBatch means that one of those is the client's Execute.
+	hasExecuteInBatch bool
 	// isSkipping means that the open batch has failed, and that the server discards messages until Sync.
 	isSkipping bool
 	// isCopyingIn means that the server reads COPY data, and ignores Sync and Flush.
@@ -159,10 +161,12 @@ func (c *serverConnection) expect(added request) {
 	c.requests.push(added)
 	switch added.messageType {
 	case pgwire.Sync:
-		c.isBatchOpen, c.isSkipping = false, false
+		c.isBatchOpen, c.isSkipping, c.hasExecuteInBatch = false, false, false
 	case pgwire.Query, pgwire.FunctionCall:
+		c.hasExecuteInBatch = false
 	default:
 		c.isBatchOpen = true
+		c.hasExecuteInBatch = c.hasExecuteInBatch || added.messageType == pgwire.Execute && added.origin == fromClient
 	}
 }
 

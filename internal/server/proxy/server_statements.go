@@ -89,7 +89,8 @@ func (c *serverConnection) prepare(statement *clientStatement, from origin, sett
 	if from != fromClient {
 		// The caller has applied these settings.
 		entry.shape.literalSettings = statement.shape.literalSettings
-	} else if statement.text.ResolvesLiterals && c.upstream.CanReadSettings {
+	} else if statement.key.privateID != 0 && c.hasExecuteInBatch && c.upstream.CanReadSettings {
+		// That Execute may have changed a setting, which the server reports only at the end of the batch.
 		c.readLiteralSettings(entry)
 	}
 	key := statement.getResolvedKey()
