@@ -75,7 +75,7 @@ type run struct {
 	report      *Report
 	// abort ends the run without checking its history.
 	abort context.CancelCauseFunc
-	// hasVerifiedAfterUpgrade is set by the verify that needsVerifyAfterUpgrade asks for.
+	// hasVerifiedAfterUpgrade is set by the first verify that follows the rise of the cluster version.
 	hasVerifiedAfterUpgrade bool
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/harness/history"
 	"github.com/tablesplit/tablesplit/internal/harness/workload"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
@@ -72,6 +73,7 @@ func (r *run) runStep(ctx context.Context, step workload.Step) error {
 	case workload.StepCatchUp:
 		return r.waitUntil(ctx, admin.UntilCaughtUp)
 	case workload.StepVerify, workload.StepRepair:
+		r.recordVerifyAfterUpgrade(ctx)
 		if step.Name == workload.StepVerify && isFirstVerifyAfterCopy(r.steps) {
 			return r.waitUntilReady(ctx)
 		}
@@ -222,6 +224,17 @@ func (r *run) verifyCopies(ctx context.Context, repair bool) error {
 	return err
 }
 
+// recordVerifyAfterUpgrade precedes a verify step. If the cluster version has already risen, it cannot void that verify.
+func (r *run) recordVerifyAfterUpgrade(ctx context.Context) {
+	if !r.Spec.UsesAction(workload.ActionUpgrade) {
+		return
+	}
+	status, err := r.admin.GetStatus(ctx)
+	if err == nil && status.ClusterVersion == clusterversion.Newest {
+		r.hasVerifiedAfterUpgrade = true
+	}
+}
+
 // needsVerifyAfterUpgrade reports whether refusal asks for the one verify that the rise of the cluster version has voided.
 // That rise follows the last node's upgrade, at no particular step.
 func (r *run) needsVerifyAfterUpgrade(refusal error) bool {
@@ -247,6 +260,7 @@ func (r *run) moveWriteSide(ctx context.Context, step workload.Step) error {
 		if !r.needsVerifyAfterUpgrade(err) {
 			return err
 		}
+		r.Logf("%v runs a verify, because the upgrade has voided the last one", step)
 		if err := r.verifyCopies(ctx, false); err != nil {
 			return failure.New(failure.Invalid, "the verify after the upgrade: %v", err)
 		}
