@@ -68,7 +68,7 @@ func startSession(t *testing.T, options localcluster.Options) *session {
 // It does not match a handoff that fenced a shard and then aborted, whatever reason that gives.
 var laggingSinkRefusal = regexp.MustCompile(
 	`cannot be moved now; shard \d+: (\S+ is more than \S+ behind|the reverse stream from \S+ to \S+ has not started)` +
-		`|the reverse stream from \S+ to \S+ is not running`)
+		`|(?m)^tablesplit: the shards cannot be moved now; the reverse stream from \S+ to \S+ is not running`)
 
 // run checks a command's exit status and that its output contains expected, and returns its stdout.
 func (s *session) run(status int, expected, commandLine string) string {
@@ -101,11 +101,15 @@ func (s *session) runProgram(program string, status int, expected, commandLine s
 }
 
 func TestSessionRepeatsARefusedHandoffButNotAnAbortedOne(t *testing.T) {
-	const script = `if [ ! -e "$0.done" ]; then : >"$0.done"; echo "1 of 4 shards $FIRST_ERROR" >&2; exit 1; fi`
+	const script = `if [ ! -e "$0.done" ]; then : >"$0.done"; echo "tablesplit: $FIRST_ERROR" >&2; exit 1; fi`
+	const refused, aborted = "1 of 4 shards cannot be moved now; ", "1 of 4 shards did not complete the handoff; "
+	const stoppedStream = "the shards cannot be moved now; the reverse stream from total to shard/2 is not running"
 	for firstError, isRepeated := range map[string]bool{
-		"cannot be moved now; shard 2: shard/2 is more than 500ms behind total":          true,
-		"did not complete the handoff; shard 2: the old owner aborted the fence":         false,
-		"did not complete the handoff; shard 2: shard/2 is more than 500ms behind total": false,
+		refused + "shard 2: shard/2 is more than 500ms behind total": true,
+		aborted + "shard 2: the old owner aborted the fence":         false,
+		aborted + "shard 2: shard/2 is more than 500ms behind total": false,
+		stoppedStream:                         true,
+		aborted + "shard 2: " + stoppedStream: false,
 	} {
 		path := filepath.Join(t.TempDir(), "cutover.sh")
 		if err := os.WriteFile(path, []byte(script), 0o600); err != nil {

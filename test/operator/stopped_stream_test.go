@@ -54,7 +54,8 @@ func TestHandoffNeedsTheSlotOfTheNewWriteSide(t *testing.T) {
 func TestRollbackNeedsTheStreamToTheShards(t *testing.T) {
 	s := startSmallSession(t, 1, false)
 	s.runCommands("start", "wait --until ready", "cutover", "pause shard/1")
-	s.run(1, "the reverse stream from total to shard/1 is not running", "rollback")
+	s.run(1, "tablesplit: the shards cannot be moved now; the reverse stream from total to shard/1 is not running",
+		"rollback")
 	s.runCommands("resume shard/1", "rollback")
 }
 

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -71,6 +72,9 @@ func (c *cluster) runCommand(arguments ...string) []byte {
 	return output
 }
 
+// laggingSinkRefusal does not match a handoff that fenced a shard and then aborted for the same reason.
+var laggingSinkRefusal = regexp.MustCompile(`cannot be moved now; shard \d+: \S+ is more than \S+ behind`)
+
 // runHandoff repeats a cutover or rollback that is refused, without effect, because the new write side is behind.
 func (c *cluster) runHandoff(arguments ...string) {
 	c.Helper()
@@ -80,7 +84,7 @@ func (c *cluster) runHandoff(arguments ...string) {
 		if err == nil {
 			return
 		}
-		if !strings.Contains(err.Error(), "ms behind") || attemptCount == maxAttemptCount {
+		if !laggingSinkRefusal.MatchString(err.Error()) || attemptCount == maxAttemptCount {
 			c.Fatal(err)
 		}
 	}
