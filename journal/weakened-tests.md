@@ -36,3 +36,13 @@ It found no loosened limit, timing, workload or seed. Each restored assertion pa
 | The deleted scripts of a restored source and of an upgrade during a dump | Not fixed: now a documented limit and an upgrade step. Tests check the saved rows, and that SQL continues |
 | Expected failures that became ordinary tests | As strict, except that a renamed function parameter was tested only after a cutover. Restored before it |
 | Moved files, new signatures and fields | No assertion lost |
+
+Another such model read the later changes.
+
+| Tests | Verdict |
+|---|---|
+| `bench`'s verify after an upgrade | Weaker: with a planted loss of a verify that followed the rise of the cluster version, the run was valid. Restored. The branch passes in an upgrade from f9125fb, and a planted second loss or difference fails the run |
+| Repeated handoffs in `test/proxy` and `test/operator` | Weaker: both patterns also matched a handoff that had fenced and aborted. Restored |
+| The expected failure of an import during an upgrade | Went with mixed versions on PostgreSQL. That an import needs a description had no test, and now has one |
+| The proxy's terminated backend | As strict. It now waits until the backend is idle, which is the case that it asserts. Read, not run |
+| New tests of key changes, key types, held rows, combined copies and the proxy's reset | No assertion lost. Read, not run |
