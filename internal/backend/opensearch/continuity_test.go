@@ -148,3 +148,18 @@ func TestUnfinishedBatchThatTheLogHasLostIsRepaired(t *testing.T) {
 		}
 	}
 }
+
+// A partition without cursors may have been restored from before its first Join. A delayed Join then replays old rows.
+func TestRestartedPartitionWithoutCursorsIsUnconfirmed(t *testing.T) {
+	partition := newClient(t, newOptions(t, schema.Default(), 1)).GetPartition(0)
+	_, err := partition.updateRecord(t.Context(), func(next *record) error {
+		next.Processes = []string{"terminated-process"}
+		return nil
+	})
+	require(t, err)
+	state, err := partition.GetState(t.Context())
+	require(t, err)
+	if len(state.Cursors) != 0 || !state.HasUnconfirmedShard() {
+		t.Fatalf("the state is %+v, expected no cursors and an unconfirmed shard", state)
+	}
+}

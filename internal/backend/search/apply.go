@@ -97,7 +97,7 @@ func (p *partition) applyCommand(command decodedCommand) ([]byte, error) {
 	case *change.Reset:
 		return nil, p.applyReset(message)
 	case *change.Restart:
-		p.state.ApplyRestart(message)
+		p.applyRestart(message)
 	case *change.Amendment:
 		_, err := p.state.ApplyAmendment(message)
 		return nil, err
@@ -105,6 +105,15 @@ func (p *partition) applyCommand(command decodedCommand) ([]byte, error) {
 		p.applyCollection(*message)
 	}
 	return nil, nil
+}
+
+// applyRestart ignores a Restart of cluster version 2 on a partition without cursors, as the release that logged it did.
+// Otherwise a replica that replays the entry would change its revisions, and reject chunks that its peers have applied.
+// The upgrade from that release restarts every node, so a Restart with HasNoExemption precedes the next read.
+func (p *partition) applyRestart(restart *change.Restart) {
+	if restart.HasNoExemption || len(p.state.Cursors) > 0 {
+		p.state.ApplyRestart(restart)
+	}
 }
 
 func (p *partition) applyBatch(batch *change.Batch) (change.BatchResult, error) {

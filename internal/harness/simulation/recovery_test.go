@@ -45,6 +45,11 @@ func TestSchedulesWithRestartsOfVersion2(t *testing.T) {
 	checkSeeds(t, firstVersion2Seed+*firstSeed, *seedCount, requiredRecoveryEvents)
 }
 
+// An index is restored to its empty state with a restart without HasNoExemption, as in OpenSearch, and gets a delayed Join.
+func TestScheduleThatRestoresAnEmptyIndexWithARestartOfVersion2(t *testing.T) {
+	checkSeeds(t, 5368710380, 1, nil)
+}
+
 // Each seed restores a store to its empty state. An index then gets a delayed Join from before, or a log would issue
 // positions again. In the last one the total table is erased while a shard's copy is incomplete.
 func TestSchedulesThatRestoreAnEmptyStore(t *testing.T) {

@@ -67,7 +67,7 @@ type Restart struct {
 	Nonce uint64
 	// IsForced means that the operator has accepted a loss.
 	IsForced bool
-	// HasNoExemption means that a new log jumps too, and that an empty index and a finished shard become unconfirmed too.
+	// HasNoExemption means that a new log jumps too, and that a finished shard becomes unconfirmed too.
 	// It needs cluster version 3.
 	HasNoExemption bool
 }
@@ -82,8 +82,6 @@ func (s *State) ApplyRestart(restart *Restart) []Record {
 	isNew := s.Head == 0 && len(s.Cursors) == 0
 	if restart.HasNoExemption {
 		isNew = s.CountPositionsAfter(0) == uint64(len(s.Jumps)) && len(s.Cursors) == 0
-	} else if isNew && s.Self == NoLog {
-		return nil
 	}
 	for i := range s.Shards {
 		if restart.HasNoExemption && s.Self != NoLog {
