@@ -65,9 +65,13 @@ func TestUpdateOfAWideRowFlushesOnlyItsColumns(t *testing.T) {
 func TestTableBeginsToWriteDeltas(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, nil, nil)
-	_, err := c.write(c.ctx, change.TotalLog, newPut(1, strings.Repeat("x", 500)))
+	put, err := c.write(c.ctx, change.TotalLog, newPut(1, strings.Repeat("x", 500)))
 	requireNoError(t, err)
 	replica := &testReplica{table: c.getTable(c.Nodes[0], change.TotalLog), t: t}
+	// An update that shares a write buffer with its row is stored as a whole row.
+	_, err = replica.waitForView(c.ctx, []change.ShardVersion{{Version: put.Version}})
+	requireNoError(t, err)
+	replica.commitApplied()
 	checkUpdate := func(expectedCount int) {
 		for _, node := range c.Nodes {
 			c.getTable(node, change.TotalLog).supervisor.superviseFormat()
