@@ -206,7 +206,7 @@ func (c *rebuildCluster) countRestoredBytes() (byteCount int64) {
 	return byteCount
 }
 
-func (c *rebuildCluster) getTotalStatus(node *replicationtest.Node) replication.GroupStatus {
+func (c *testCluster) getTotalStatus(node *replicationtest.Node) replication.GroupStatus {
 	statuses := node.Host().Status()
 	return statuses[slices.IndexFunc(statuses, func(s replication.GroupStatus) bool { return s.Group == routing.TotalGroup })]
 }

@@ -215,6 +215,10 @@ func TestWipedReplicaIsRestoredWithTheHeldLog(t *testing.T) {
 	for id := range int64(600) {
 		c.mustWrite(newPut(id%400, strings.Repeat(fmt.Sprint(id), 600)))
 	}
+	// With the whole Raft log, the wiped replica would replay it instead of being restored.
+	c.WaitUntil("the other replicas have truncated their Raft logs", func() bool {
+		return min(c.getTotalStatus(c.Nodes[1]).FirstIndex, c.getTotalStatus(c.Nodes[2]).FirstIndex) > 10
+	})
 	node := c.Nodes[0]
 	c.stopNode(node)
 	node.Wipe()
