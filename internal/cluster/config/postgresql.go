@@ -20,6 +20,10 @@ type PostgreSQL struct {
 	Source Database `yaml:"source"`
 	// Shards is in shard order.
 	Shards []Database `yaml:"shards"`
+	// ColocatedTables share the shard key, the streams and the handoffs of schema.table.
+	ColocatedTables []ColocatedTable `yaml:"colocated_tables,omitempty"`
+	// ReferenceTables stay the source's, and have a read-only copy beside every shard.
+	ReferenceTables []string `yaml:"reference_tables,omitempty"`
 	// LocalServers are started and stopped with a local cluster.
 	LocalServers []LocalServer `yaml:"local_servers,omitempty"`
 }

@@ -37,7 +37,7 @@ func (c *Config) applyDefaults() {
 
 func (c *Config) validate() error {
 	return cmp.Or(c.validateSettings(), validateSchema("schema.", c.Schema), c.validateNodes(), c.validateMemory(),
-		c.validatePostgreSQL(), c.validateProxies(), c.validateGroups())
+		c.validatePostgreSQL(), c.validateTableGroup(), c.validateProxies(), c.validateGroups())
 }
 
 func (c *Config) validateSettings() error {
