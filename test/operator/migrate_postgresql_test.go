@@ -46,6 +46,17 @@ func TestSQLMigrationsInEveryPhase(t *testing.T) {
 	})
 }
 
+func TestShardThatIsCreatedAfterAMigrationCountsIt(t *testing.T) {
+	s, source, shards := startSessionOnPostgreSQL(t)
+	s.runCommands("migrate "+s.writeSQL("ALTER TABLE shipments ADD note text"), "start")
+	// A lower count would make the coordinator repeat the migration after the cutover.
+	for _, database := range append(shards, source) {
+		metadata := database.runSQL(`SELECT DISTINCT pubname FROM pg_publication_rel r
+			JOIN pg_publication p ON p.oid = prpubid JOIN pg_namespace ON nspname = pubname WHERE prrelid = 'shipments'::regclass`)
+		database.assertValue("SELECT count FROM "+metadata+".migration_count", "1")
+	}
+}
+
 func testSQLMigrations(t *testing.T, setup string) {
 	s, source, shards := startSessionOnPostgreSQL(t)
 	source.runSQL(setup)

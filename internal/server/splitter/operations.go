@@ -73,14 +73,18 @@ func (s *Service) runOperation(ctx context.Context, operation lifecycle.Operatio
 		return err
 	}
 	active := description.State.GetOperation()
-	if active != nil && active.Kind == operation.Kind && slices.Equal(active.Targets, operation.Targets) &&
-		operation.Kind != lifecycle.KindMigrate {
+	isSameKind := active != nil && active.Kind == operation.Kind
+	if isSameKind && slices.Equal(active.Targets, operation.Targets) && operation.Kind != lifecycle.KindMigrate {
 		return s.waitForOperation(ctx, active.ID, description.State.FindFailure(active.ID) == nil)
 	}
 	if !operation.IsRequestID {
 		operation.ID = rand.Text()
 	} else if slices.Contains(description.State.RequestIDs, operation.ID) {
 		return s.waitForOperation(ctx, operation.ID, true)
+	}
+	if isSameKind && operation.Kind == lifecycle.KindMigrate {
+		// The client repeats its request, which then waits for that migration and is planned on its result.
+		return failure.New(failure.Unavailable, "another migration was first")
 	}
 	operation.Generation = description.State.LastGeneration
 	begin := controller.Command{BeginOperation: &operation}

@@ -49,6 +49,13 @@ func (in *StoreInstaller) install(ctx context.Context, needsSplit bool) error {
 	if i := slices.IndexFunc(problems, func(problem catalog.Problem) bool { return problem.IsBlocking }); i >= 0 {
 		return failure.New(failure.Halted, "%s: %s", s.Name, problems[i])
 	}
+	// The count is read before the source's definition, so the new table has every migration that it counts.
+	var migrationCount int64
+	if s.Options.Log >= 0 && s.Options.Source != nil {
+		if migrationCount, err = meta.ReadMigrationCount(ctx, s.Options.Source); err != nil {
+			return err
+		}
+	}
 	createTable, err := tabledef.TableDefinition{Store: s}.PlanCreation(ctx)
 	if err != nil {
 		return err
@@ -86,6 +93,11 @@ func (in *StoreInstaller) install(ctx context.Context, needsSplit bool) error {
 		}
 		if err := rowapi.AdoptReceipts(ctx, s, connection); err != nil {
 			return err
+		}
+		if migrationCount != 0 {
+			if _, err := connection.Exec(ctx, s.Expand(meta.RaiseMigrationCount), migrationCount); err != nil {
+				return err
+			}
 		}
 		if sinkCursor != 0 {
 			if _, err := connection.Exec(ctx, s.Expand("SELECT {meta}.jump_log($1)"), sinkCursor); err != nil {
