@@ -33,7 +33,7 @@ So each rewrite that this code starts carries its own evidence, and the write pa
 - The index reads the keys and versions of a new segment back before it masks the rows that they replace.
 
 Pebble's own compactions are covered only by block checksums and by `verify`. In the row store the result of a merge is
-readable during the second count.
+readable during the second count. `TestKnownBugCutoverMissesARowThatWasLostAfterTheVerification` shows a loss that has no evidence.
 
 ## Saved rows
 
@@ -50,7 +50,8 @@ scan the total table once per shard. Instead the sink records the version throug
 comparison of the repair saves each missing row at or below it.
 
 That rule needs exact versions and a sink that takes amendments. It does not cover an index of a PostgreSQL write side, or a
-combined copy of a built-in one. Their collected deletes are saved only if a table has them too.
+combined copy of a built-in one. Their collected deletes are saved only if a table has them too:
+`TestKnownBugCombinedCopyDoesNotSaveACollectedDelete`.
 
 ## Manifests of the first release
 

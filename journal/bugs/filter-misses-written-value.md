@@ -17,7 +17,10 @@
   They arrive only in a repair, which raises the shard's floor, so a new floor now expires the types
   (`TestDescriptionFollowsATypeChangeWithTheRepairOfTheIndex`). A node also refreshes them every 5 s without a search.
   A refresh per search would make every search wait for PostgreSQL, also while it is down.
-- **Left:** PostgreSQL becomes unreachable within 5 s of the change, after the repair has ended and before any search.
+- **Left:** PostgreSQL becomes unreachable within 5 s of the change, after the repair has ended and before any search:
+  `TestKnownBugDescriptionKeepsTheOldTypeWhileTheTablesAreDown`. Refusing a search whose floor is newer than its types does
+  not work. The collection of tombstones raises the floor too, so every long outage would stop the searches, and afterwards
+  the state does not show which of the two it was. An exact fix stores the types in the index, with the repair.
 - **Wrong guess:** At first this was taken for a gap in the documents, because PostgreSQL's `price = 19.99` is false too.
   But a quoted literal or a parameter has the column's type, and matches.
 - **Rejected**, by reasoning: Storing 19.99 and `"US"` would change the cells and hashes of every such row in a running

@@ -145,17 +145,23 @@ func TestLostDeleteIsSavedAfterItsTombstoneIsCollected(t *testing.T) {
 	s.requireSavedWrites("repair_shard", map[string]int{"possible_delete": 1})
 }
 
-func TestWritesThatOnlyExternalSinksHaveAreSaved(t *testing.T) {
+// addCombinedCopy restarts the cluster with a combined copy, and returns its database.
+func (s *recoverySession) addCombinedCopy(t *testing.T) sqlDatabase {
 	// The other cluster only provides a PostgreSQL server.
 	other := startSmallSession(t, 1, true).cluster.Config
 	database := other.PostgreSQL.Shards[0]
 	database.PasswordFile = other.ResolvePath(database.PasswordFile)
-	s := &recoverySession{session: startSessionOnOpenSearch(t)}
 	settings := must(config.Load(s.cluster.Config.Path))
 	settings.CombinedCopies = []config.CombinedCopy{{Name: "bi", Database: database}}
 	s.require(settings.Save())
 	s.require(s.cluster.Stop(t.Context()))
 	s.require(s.cluster.Start(t.Context()))
+	return sqlDatabase{s.session, must(other.ResolveURL(database))}
+}
+
+func TestWritesThatOnlyExternalSinksHaveAreSaved(t *testing.T) {
+	s := &recoverySession{session: startSessionOnOpenSearch(t)}
+	s.addCombinedCopy(t)
 	s.insertRound("first", 50)
 	s.runCommands("start", "wait --until ready")
 	s.editDisks(backUpDisk, config.RoleSource, config.RoleShard)

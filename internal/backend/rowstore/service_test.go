@@ -216,8 +216,9 @@ func TestWipedReplicaIsRestoredWithTheHeldLog(t *testing.T) {
 		c.mustWrite(newPut(id%400, strings.Repeat(fmt.Sprint(id), 600)))
 	}
 	// With the whole Raft log, the wiped replica would replay it instead of being restored.
+	const maxBootstrapIndex = 10 // A log that was never truncated starts at or below this index.
 	c.WaitUntil("the other replicas have truncated their Raft logs", func() bool {
-		return min(c.getTotalStatus(c.Nodes[1]).FirstIndex, c.getTotalStatus(c.Nodes[2]).FirstIndex) > 10
+		return min(c.getTotalStatus(c.Nodes[1]).FirstIndex, c.getTotalStatus(c.Nodes[2]).FirstIndex) > maxBootstrapIndex
 	})
 	node := c.Nodes[0]
 	c.stopNode(node)

@@ -89,3 +89,18 @@ func TestOnlyTheFirstSearchWaitsForUnreachableTables(t *testing.T) {
 		}
 	})
 }
+
+// This is expected to fail: see journal/bugs/filter-misses-written-value.md.
+func TestKnownBugDescriptionKeepsTheOldTypeWhileTheTablesAreDown(t *testing.T) {
+	cache := &descriptionCache{path: filepath.Join(t.TempDir(), "description.json"), logger: slog.Default()}
+	cache.fetch = func() []byte { return []byte(`{"padded_lengths": {"country": 3}}`) }
+	cache.preloadRevision(0)
+	// The column becomes text, a repair of the index raises the floor, and the tables stop before the next refresh.
+	state := change.NewState(change.NoLog, []int{0})
+	state.Shards[0].Floor.Position++
+	cache.fetch = func() []byte { return nil }
+	cache.observeState(state)
+	if description, err := cache.getDescription(0); err != nil || len(description.PaddedLengths) == 0 {
+		t.Fatalf("getDescription returned %+v and error %v: the bug is fixed, so make this a regular test", description, err)
+	}
+}
