@@ -181,74 +181,6 @@ BEGIN
 END
 $body$;
 
--- Sets the smallest replica identity from which the reader gets whole rows, unless the present one suffices. A delete needs
--- every key column. An update omits the values in the TOAST table that it leaves unchanged, so those need the whole old row,
--- unless they are under 2% of the table and the reader, which then looks them up, has not set tablesplit.needs_full.
--- So does a deferrable primary key, under which only their values tell two rows apart. Each partition has an identity
--- of its own, and a new one is expected to get TOAST values if another has them.
--- Another index than the primary key is the last resort: if the user drops it, the server refuses every update and delete.
--- It stays if the user has chosen it.
--- The table's lock does not cover a partition that was detached meanwhile, hence the lock_timeout.
-CREATE OR REPLACE FUNCTION {meta}.widen_replica_identity() RETURNS void
-LANGUAGE plpgsql SET lock_timeout = '200ms' AS $body$
-DECLARE
-  leaf record;
-  key_index record;
-  allows_full boolean := NOT EXISTS ({full_identity_obstacles});
-  needs_full boolean := allows_full AND (current_setting('tablesplit.needs_full', true) IS NOT DISTINCT FROM 'true'
-      OR EXISTS (SELECT FROM {meta}.list_relations() WHERE (SELECT
-        50 * pg_relation_size(nullif(reltoastrelid, 0)) > relpages * 8192::int8 FROM pg_class WHERE oid = relation)))
-    OR EXISTS (SELECT FROM pg_index WHERE indrelid = {table_literal}::regclass AND indisprimary AND NOT indimmediate);
-BEGIN
-  FOR leaf IN SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) AS name, relreplident AS identity
-    FROM {meta}.list_relations() JOIN pg_class ON oid = relation WHERE relkind = 'r' AND NOT (relreplident = 'f' AND allows_full)
-  LOOP
-    SELECT relname, leaf.identity = 'i' AND indisreplident OR leaf.identity = 'd' AND indisprimary AS is_identity INTO key_index
-      FROM ({identity_indexes}) usable JOIN pg_class c ON c.oid = indexrelid
-      WHERE NOT needs_full AND (NOT allows_full OR indisprimary AND (leaf.identity <> 'i' OR indisreplident)
-        OR indisreplident AND NOT EXISTS (SELECT FROM {meta}.store, unnest(undo) statement
-          WHERE statement !~ ' REPLICA IDENTITY USING INDEX '
-            AND (parse_ident(substring(statement FROM '^ALTER TABLE IF EXISTS (.*) REPLICA IDENTITY ')))[2]
-              = (SELECT relname::text FROM pg_class WHERE oid = leaf.oid)))
-      ORDER BY is_identity DESC, indnkeyatts LIMIT 1;
-    IF NOT allows_full AND NOT FOUND THEN
-      RAISE 'table % cannot have REPLICA IDENTITY FULL, and lacks a unique index with its whole key', leaf.name
-        USING ERRCODE = 'invalid_table_definition';
-    END IF;
-    CONTINUE WHEN key_index.is_identity;
-    -- This transaction has the lock of a partition that it has created.
-    PERFORM {meta}.lock_table('ACCESS EXCLUSIVE') WHERE NOT EXISTS (SELECT FROM pg_locks
-      WHERE pid = pg_backend_pid() AND relation = leaf.oid AND mode = 'AccessExclusiveLock');
-    UPDATE {meta}.store SET undo = format('ALTER TABLE IF EXISTS %s REPLICA IDENTITY %s', leaf.name, coalesce(
-        (SELECT 'USING INDEX ' || quote_ident(relname) FROM pg_index JOIN pg_class c ON c.oid = indexrelid
-          WHERE indrelid = leaf.oid AND indisreplident), CASE leaf.identity WHEN 'n' THEN 'NOTHING' WHEN 'f' THEN 'FULL' ELSE 'DEFAULT' END)) || undo
-      WHERE NOT {is_shard};
-    EXECUTE format('ALTER TABLE %s REPLICA IDENTITY %s', leaf.name, coalesce('USING INDEX ' || quote_ident(key_index.relname), 'FULL'));
-  END LOOP;
-  IF {meta}.publish_partitions() THEN
-    UPDATE {meta}.store SET has_unlogged_rows = true WHERE EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
-  END IF;
-END
-$body$;
-
--- Makes updates and deletes work again after a new column or publication has ruled out the identity. If none is left
--- that the log can use, the application comes first: the stream stops at its next update or delete, and skips nothing.
-CREATE OR REPLACE FUNCTION {meta}.narrow_replica_identity() RETURNS void LANGUAGE plpgsql AS $body$
-DECLARE
-  leaf regclass;
-BEGIN
-  PERFORM {meta}.widen_replica_identity() WHERE EXISTS ({full_identity_obstacles});
-EXCEPTION WHEN invalid_table_definition THEN
-  FOR leaf IN SELECT relation FROM {meta}.list_relations() JOIN pg_class ON oid = relation
-    WHERE relkind = 'r' AND relreplident <> 'd' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND indisreplident)
-  LOOP
-    PERFORM {meta}.lock_table('ACCESS EXCLUSIVE');
-    EXECUTE format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', leaf);
-  END LOOP;
-END
-$body$;
-REVOKE ALL ON FUNCTION {meta}.narrow_replica_identity FROM PUBLIC;
-
 CREATE OR REPLACE FUNCTION {meta}.restore_capture() RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
   PERFORM {meta}.widen_replica_identity();
@@ -264,5 +196,5 @@ CREATE OR REPLACE FUNCTION {meta}.confirm_ownership() RETURNS void LANGUAGE sql 
 $body$;
 
 REVOKE ALL ON FUNCTION {meta}.jump_log, {meta}.lock_head, {meta}.emit_marker, {meta}.append_marker, {meta}.append_anchor, {meta}.emit_probe,
-  {meta}.restart_log, {meta}.confirm_shards, {meta}.widen_replica_identity, {meta}.restore_capture, {meta}.confirm_ownership,
+  {meta}.restart_log, {meta}.confirm_shards, {meta}.restore_capture, {meta}.confirm_ownership,
   {meta}.take_positions, {meta}.list_unrelated_transactions FROM PUBLIC;

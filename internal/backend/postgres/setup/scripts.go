@@ -41,7 +41,7 @@ var (
 // sharedScripts are the function scripts of every store.
 var sharedScripts = []string{
 	rowapi.RowAPIScript, capture.CaptureScript, tabledef.PartitionScript, tabledef.DefinitionScript, migrate.MigrationScript, snapshot.KeyDirectoryScript, meta.LongKeyScript, claimScript,
-	capture.RewindScript,
+	capture.RewindScript, tabledef.PublicationScript,
 }
 
 // The names in the table applied_script. A migration has that of its file.

@@ -14,6 +14,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -54,7 +55,7 @@ func (u *formatUpgrade) buildConversion(installed installedScripts) string {
 	hasFormat1Triggers := installed.format == 1 && u.store.HasLog()
 	if hasFormat1Triggers {
 		// The application locks the table before the metadata, so the other order could deadlock.
-		script += capture.CaptureScript + "SELECT {meta}.lock_table('ACCESS EXCLUSIVE');\n"
+		script += tabledef.PublicationScript + "SELECT {meta}.lock_table('ACCESS EXCLUSIVE');\n"
 	}
 	if !installed.hasTables {
 		script += meta.TablesScript + apply.HeldRowScript

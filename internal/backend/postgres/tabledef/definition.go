@@ -219,3 +219,6 @@ func (d TableDefinition) InvalidateIfAltered(ctx context.Context, t *meta.Transa
 
 //go:embed definition.sql
 var DefinitionScript string
+
+//go:embed publication.sql
+var PublicationScript string
