@@ -35,7 +35,7 @@ wait_for_condition() {
 
 # start_cluster passes its arguments to `cluster up`, and sets source_url and shard_urls.
 start_cluster() {
-	tablesplit cluster up --dir "$directory" --store postgresql --shards "$shard_count" "$@" >/dev/null
+	tablesplit cluster up --dir "$directory" --store postgresql --shard-databases --shards "$shard_count" "$@" >/dev/null
 	export TABLESPLIT_CONFIG="$directory/cluster.yaml" PGPASSWORD
 	PGPASSWORD="$(cat "$directory/postgresql-0.password")"
 	mapfile -t urls < <(grep -o 'postgresql://.*' "$TABLESPLIT_CONFIG")

@@ -61,6 +61,7 @@ func (a *application) newBenchCommand() *cobra.Command {
 	command.Flags().StringVar(&options.Local.OldExecutable, "old-binary", "",
 		"start the nodes from this `file`, an older release, until a fault upgrades them")
 	backends.register(command)
+	addShardDatabasesFlag(command, &options.Local)
 	command.Flags().StringSliceVar(&options.ClientMachines, "client-machines", nil, "share the load with the --client-listen processes at these `addresses`")
 	command.Flags().StringVar(&listenAddress, "client-listen", "", "run a share of the clients of one other bench process, which connects to this `address`")
 	command.Flags().Uint16Var(&options.CheckerPort, "checker-port", 0,

@@ -14,6 +14,7 @@ func (a *application) newClusterUpCommand() *cobra.Command {
 	var creation creationFlags
 	var store backendChoice
 	var shardNodeCount, proxyCount uint
+	var local localcluster.Options
 	command := &cobra.Command{
 		Use: "up --dir DIR", Short: "Create or restart a local cluster, and return once it serves", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -21,7 +22,7 @@ func (a *application) newClusterUpCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			local := localcluster.Options{GenerateOptions: options, StartsPostgreSQL: store.isExternal}
+			local.GenerateOptions, local.StartsPostgreSQL = options, store.isExternal
 			local.NodeCounts = map[config.Role]int{config.RoleProxy: int(proxyCount)}
 			if shardNodeCount > 0 {
 				local.NodeCounts[config.RoleShard] = int(shardNodeCount)
@@ -49,11 +50,17 @@ func (a *application) newClusterUpCommand() *cobra.Command {
 	}
 	creation.register(command)
 	addStoreFlag(command, &store)
+	addShardDatabasesFlag(command, &local)
 	command.Flags().UintVar(&shardNodeCount, "shard-nodes", 0,
 		"the `count` of nodes or PostgreSQL servers that hold the shards (default: by the machine's size)")
 	command.Flags().UintVar(&proxyCount, "proxies", 1, "the `count` of proxies of a new PostgreSQL cluster")
 	command.MarkFlagsMutuallyExclusive("store", "postgresql-source")
 	return command
+}
+
+func addShardDatabasesFlag(command *cobra.Command, options *localcluster.Options) {
+	command.Flags().BoolVar(&options.HasShardDatabases, "shard-databases", false,
+		"with --store postgresql, give each shard a database instead of a schema")
 }
 
 func (a *application) newClusterDownCommand() *cobra.Command {

@@ -67,7 +67,7 @@ func startRelease(t *testing.T, version clusterversion.Version, isExternal bool)
 			Directory: makeSharedDirectory(t), Shards: 4, SearchPartitions: 2, Limits: config.Limits{Memory: 256 << 20},
 		},
 		NodeCounts: map[config.Role]int{config.RoleShard: 3, config.RoleSplitter: 2, config.RoleGateway: 2},
-		Executable: s.installed, StartsPostgreSQL: isExternal,
+		Executable: s.installed, StartsPostgreSQL: isExternal, HasShardDatabases: true,
 	}
 	requireNoError(json.Unmarshal([]byte(schemaText), &options.Schema))
 	if isExternal {

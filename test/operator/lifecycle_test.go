@@ -21,7 +21,7 @@ import (
 
 func startSmallSession(t *testing.T, splitterCount int, usesPostgreSQL bool) *session {
 	options := localcluster.Options{
-		GenerateOptions: config.GenerateOptions{Shards: 2}, StartsPostgreSQL: usesPostgreSQL,
+		GenerateOptions: config.GenerateOptions{Shards: 2}, StartsPostgreSQL: usesPostgreSQL, HasShardDatabases: true,
 		NodeCounts: map[config.Role]int{config.RoleShard: 3, config.RoleSplitter: splitterCount},
 	}
 	if usesPostgreSQL {

@@ -88,7 +88,7 @@ func startCluster(t *testing.T, shardCount int) (cluster *localcluster.Cluster, 
 		t.Skipf("needs PostgreSQL, PgBouncer, psycopg_pool, and `npm ci` in examples/node: %s", output)
 	}
 	options := localcluster.Options{Executable: filepath.Join(t.TempDir(), "tablesplit"), StartsPostgreSQL: true, IsTemporary: true}
-	options.Directory, options.Shards = t.TempDir(), shardCount
+	options.Directory, options.Shards, options.HasShardDatabases = t.TempDir(), shardCount, true
 	must(exec.Command("chmod", "711", filepath.Dir(options.Directory)).Output())
 	must(exec.Command("go", "build", "-o", options.Executable, "../../cmd/tablesplit").Output())
 	cluster = must(localcluster.Up(t.Context(), options))

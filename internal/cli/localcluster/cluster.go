@@ -31,6 +31,8 @@ type Options struct {
 	// StartsPostgreSQL puts a new cluster's total table and shards on local PostgreSQL servers.
 	// NodeCounts[config.RoleShard] is then the number of servers for the shards.
 	StartsPostgreSQL bool
+	// HasShardDatabases gives each shard on those servers a database, instead of a schema in its server's one database.
+	HasShardDatabases bool
 	// Executable is the tablesplit binary. The default is the running one.
 	Executable string
 	// OldExecutable, if set, is the binary of each node until its UpgradeNode.

@@ -26,14 +26,17 @@ import (
 // serverRolePrefix starts the role of a PostgreSQL server in nodes.json.
 const serverRolePrefix = "postgresql-"
 
-// layOutServers returns a server for the source, and servers with a database per shard.
-// Each slot reads all the WAL of its server, so a machine with many cores gets more servers.
+// layOutServers returns a server for the source, and servers for the shards: more on a machine with many cores.
 func (c *Cluster) layOutServers() (*config.PostgreSQL, error) {
 	if _, err := pgserver.FindProgram("initdb"); err != nil {
 		return nil, err
 	}
 	shardCount := cmp.Or(c.options.Shards, config.DefaultShardCount)
 	shardServerCount := max(min(cmp.Or(c.options.NodeCounts[config.RoleShard], max(1, runtime.NumCPU()/4)), shardCount), (shardCount+63)/64)
+	shardDatabase := "shards"
+	if c.options.HasShardDatabases {
+		shardDatabase = "shard_" + config.ShardPlaceholder
+	}
 	password := pgserver.NewPassword()
 	var servers []config.LocalServer
 	var urls []string
@@ -45,7 +48,7 @@ func (c *Cluster) layOutServers() (*config.PostgreSQL, error) {
 		server := config.LocalServer{Name: serverRolePrefix + "source", Role: config.RoleSource, Port: port}
 		database := "source"
 		if i > 0 {
-			server.Name, server.Role, database = fmt.Sprint(serverRolePrefix, "shard-", i-1), config.RoleShard, "shard_"+config.ShardPlaceholder
+			server.Name, server.Role, database = fmt.Sprint(serverRolePrefix, "shard-", i-1), config.RoleShard, shardDatabase
 		}
 		server.DataDirectory = filepath.Join("postgresql", server.Name)
 		escaped := (&pgserver.Server{Port: server.Port, Password: password}).GetURL(database)
@@ -176,11 +179,13 @@ func (c *Cluster) startServer(ctx context.Context, local config.LocalServer, ser
 		time.Sleep(probeInterval)
 	}
 	settings := c.Config.PostgreSQL
+	isEnsured := map[string]bool{}
 	for _, database := range append([]config.Database{settings.Source}, settings.Shards...) {
 		parsed, err := url.Parse(database.URL)
-		if err != nil || parsed.Port() != strconv.Itoa(local.Port) {
+		if err != nil || parsed.Port() != strconv.Itoa(local.Port) || isEnsured[database.URL] {
 			continue
 		}
+		isEnsured[database.URL] = true
 		name := strings.TrimPrefix(parsed.Path, "/")
 		isNew, err := server.EnsureDatabase(ctx, name)
 		if isNew && database == settings.Source {

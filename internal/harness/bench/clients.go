@@ -19,8 +19,8 @@ import (
 
 const (
 	defaultSQLConnections = 100
-	// A shard gets this multiple of its even share of the connections, which suffices for the hottest one.
-	hotShardFactor, minShardConnections = 8, 4
+	// Any database may hold the busiest account, which gets about this share of the default workload.
+	hotAccountShare, minShardConnections = 0.125, 4
 	// writesPerPooler leaves PgBouncer, which has one thread, mostly idle.
 	writesPerPooler = 6000
 )
@@ -77,62 +77,75 @@ func listServingAddresses(nodes []config.Node) (addresses []string) {
 func (c *clients) listSQLTables(
 	ctx context.Context, cluster *config.Config, spec *workload.Spec,
 ) ([]workload.SQLTable, error) {
-	rules, databases := spec.SQLClients, cluster.PostgreSQL
-	if rules.Pooler && len(databases.LocalServers) == 0 {
+	databases := cluster.PostgreSQL
+	if spec.SQLClients.Pooler && len(databases.LocalServers) == 0 {
 		return nil, errors.New("sql_clients.pooler needs local servers: run your own poolers, and set pooler_port")
 	}
+	loadShares := map[string]float64{databases.Source.URL: 1}
+	for _, database := range databases.Shards {
+		loadShares[database.URL] += 1 / float64(spec.Shards)
+	}
 	var tables []workload.SQLTable
-	for index, database := range append([]config.Database{databases.Source}, databases.Shards...) {
-		url, err := cluster.ResolveURL(database)
-		if err != nil {
-			return nil, err
-		}
-		pool, err := pgxpool.ParseConfig(url)
-		if err != nil {
-			return nil, err
-		}
-		server, shareCount := pool.ConnConfig, 1
-		server.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
-		if index > 0 {
-			shareCount = spec.Shards
-		}
-		serverPoolSize := computePoolSize(cmp.Or(rules.Connections, defaultSQLConnections), shareCount)
-		pool.MaxConns, server.Port = int32(serverPoolSize), cmp.Or(rules.PoolerPort, server.Port)
-		if rules.Pooler || rules.PoolerPort != 0 {
-			// A named statement would stay behind on a server connection that the next transaction does not get.
-			server.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
-			pool.MaxConns = int32(computePoolSize(spec.Clients, shareCount))
-		}
-		if rules.Batches {
-			// At such a workload's rate, connecting to every shard at the cutover would take longer than the handoff.
-			pool.MinConns = min(pool.MaxConns, minShardConnections)
-		}
-		if rules.Pooler {
-			poolerCount := 1 + int(spec.WritesPerSecond)/writesPerPooler
-			if index > 0 {
-				poolerCount = 1 + poolerCount/len(databases.LocalServers)
-			}
-			poolers, err := c.ensurePoolers(ctx, server, poolerCount, (serverPoolSize+poolerCount-1)/poolerCount)
+	pools := map[string]*pgxpool.Config{}
+	for _, database := range append([]config.Database{databases.Source}, databases.Shards...) {
+		if pools[database.URL] == nil {
+			pool, err := c.configurePool(ctx, cluster, spec, database, loadShares[database.URL])
 			if err != nil {
 				return nil, err
 			}
-			var connectionCount atomic.Uint32
-			pool.BeforeConnect = func(_ context.Context, connection *pgx.ConnConfig) error {
-				connection.Port = poolers[int(connectionCount.Add(1))%len(poolers)].Port
-				return nil
-			}
+			pools[database.URL] = pool
 		}
-		for _, fallback := range server.Fallbacks {
-			fallback.Port = cmp.Or(rules.PoolerPort, fallback.Port)
-		}
-		tables = append(tables, workload.SQLTable{Pool: pool, Schema: database.Schema})
+		tables = append(tables, workload.SQLTable{Pool: pools[database.URL], Schema: database.Schema})
 	}
 	return tables, nil
 }
 
-// computePoolSize returns the connections for a database that gets one of shareCount shares of the load.
-func computePoolSize(totalCount, shareCount int) int {
-	return min(totalCount, max(minShardConnections, hotShardFactor*totalCount/shareCount))
+// configurePool returns the pool of a database that would get loadShare of a load without skew.
+func (c *clients) configurePool(
+	ctx context.Context, cluster *config.Config, spec *workload.Spec, database config.Database, loadShare float64,
+) (*pgxpool.Config, error) {
+	url, err := cluster.ResolveURL(database)
+	if err != nil {
+		return nil, err
+	}
+	pool, err := pgxpool.ParseConfig(url)
+	if err != nil {
+		return nil, err
+	}
+	rules, server := spec.SQLClients, pool.ConnConfig
+	server.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	serverPoolSize := computePoolSize(cmp.Or(rules.Connections, defaultSQLConnections), loadShare)
+	pool.MaxConns, server.Port = int32(serverPoolSize), cmp.Or(rules.PoolerPort, server.Port)
+	for _, fallback := range server.Fallbacks {
+		fallback.Port = cmp.Or(rules.PoolerPort, fallback.Port)
+	}
+	if rules.Pooler || rules.PoolerPort != 0 {
+		// A named statement would stay behind on a server connection that the next transaction does not get.
+		server.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+		pool.MaxConns = int32(computePoolSize(spec.Clients, loadShare))
+	}
+	if rules.Batches {
+		// At such a workload's rate, connecting to the shards at the cutover would take longer than the handoff.
+		pool.MinConns = int32(min(int(pool.MaxConns), serverPoolSize))
+	}
+	if !rules.Pooler {
+		return pool, nil
+	}
+	poolerCount := 1 + int(spec.WritesPerSecond)/writesPerPooler
+	if database != cluster.PostgreSQL.Source {
+		poolerCount = 1 + poolerCount/len(cluster.PostgreSQL.LocalServers)
+	}
+	poolers, err := c.ensurePoolers(ctx, server, poolerCount, (serverPoolSize+poolerCount-1)/poolerCount)
+	var connectionCount atomic.Uint32
+	pool.BeforeConnect = func(_ context.Context, connection *pgx.ConnConfig) error {
+		connection.Port = poolers[int(connectionCount.Add(1))%len(poolers)].Port
+		return nil
+	}
+	return pool, err
+}
+
+func computePoolSize(totalCount int, loadShare float64) int {
+	return min(totalCount, max(minShardConnections, int(float64(totalCount)*(loadShare+hotAccountShare))))
 }
 
 func (c *clients) ensurePoolers(

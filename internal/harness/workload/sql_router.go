@@ -45,6 +45,7 @@ type SQLClients struct {
 
 // SQLTable is how SQL clients reach the table on one side.
 type SQLTable struct {
+	// Pool is the same pointer for the tables that share their connections.
 	Pool *pgxpool.Config
 	// Schema is the table's PostgreSQL schema. Empty means public.
 	Schema string
@@ -100,13 +101,17 @@ func (t pooledTransaction) Rollback(ctx context.Context) error {
 type sqlSides []*sqlSide
 
 func connectSQLSides(ctx context.Context, tableName string, tables []SQLTable) (sides sqlSides, err error) {
+	pools := map[*pgxpool.Config]*pgxpool.Pool{}
 	for _, table := range tables {
 		side := &sqlSide{schema: cmp.Or(table.Schema, "public"), copy: history.Shards}
 		side.statements = buildStatements(pgx.Identifier{side.schema, tableName})
-		if side.pool, err = pgxpool.NewWithConfig(ctx, table.Pool); err != nil {
-			sides.close()
-			return nil, err
+		if pools[table.Pool] == nil {
+			if pools[table.Pool], err = pgxpool.NewWithConfig(ctx, table.Pool); err != nil {
+				sides.close()
+				return nil, err
+			}
 		}
+		side.pool = pools[table.Pool]
 		sides = append(sides, side)
 	}
 	sides[0].copy = history.Total
