@@ -79,7 +79,9 @@ func (r *Router) sendToWriteSide(
 		}
 		queue(batch, target.Table)
 		var hasPassedCheck bool
-		if hasPassedCheck, err = r.sendCheckedBatch(ctx, keyText, isOnShard, sender, batch); hasPassedCheck {
+		hasPassedCheck, err = r.sendCheckedBatch(ctx, keyText, isOnShard, sender, batch)
+		target.endpoint.recordResult(err)
+		if hasPassedCheck {
 			r.recordPassedCheck(shard)
 			return true, err
 		}

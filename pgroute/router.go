@@ -58,6 +58,7 @@ type Table struct {
 type side struct {
 	Table
 	metadata string
+	endpoint *endpoint
 }
 
 // Router remembers the last known write side of each shard. It is safe for concurrent use.
@@ -77,7 +78,10 @@ type Router struct {
 // New returns a router for the table with the given name. shards is in shard order.
 // After `tablesplit finish`, source may be the zero Table, and the router then uses only the shards.
 func New(name string, source Table, shards []Table) *Router {
-	newSide := func(table Table) side { return side{table, GetMetadataSchema(cmp.Or(table.Schema, "public"), name)} }
+	endpoints := endpointSet{}
+	newSide := func(table Table) side {
+		return side{table, GetMetadataSchema(cmp.Or(table.Schema, "public"), name), endpoints.getEndpoint(table.Database)}
+	}
 	router := &Router{source: newSide(source), isOnShard: make([]atomic.Bool, len(shards))}
 	router.checkedAt, router.createdAt = make([]atomic.Int64, len(shards)), time.Now()
 	for _, shard := range shards {
@@ -173,7 +177,9 @@ func (r *Router) beginOnSide(ctx context.Context, keyText string, isOnShard bool
 		return nil, "", err
 	}
 	normalized = keyText
-	if err := r.checkSide(ctx, tx, target.metadata, &normalized, isOnShard); err != nil {
+	err = r.checkSide(ctx, tx, target.metadata, &normalized, isOnShard)
+	target.endpoint.recordResult(err)
+	if err != nil {
 		_ = tx.Rollback(ctx)
 		return nil, "", err
 	}

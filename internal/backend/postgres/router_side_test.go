@@ -11,7 +11,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
@@ -124,6 +126,36 @@ func TestRouterWaitsForASlowWriteSide(t *testing.T) {
 	router := pgroute.New(s.table, pgroute.Table{Database: slowDatabase{s.source}}, []pgroute.Table{{Database: s.shards[0]}, {Database: s.shards[1]}})
 	requireNoError(t, incrementBoth(s.ctx, [2]*pgroute.Router{router, router}))
 	s.assertQuery(s.source, "SELECT value FROM counters", "2")
+}
+
+// countingDatabase counts the transactions that are begun, and those whose context ends during a delay before them.
+type countingDatabase struct {
+	pool                      *pgxpool.Pool
+	beginCount, canceledCount atomic.Int32
+}
+
+func (d *countingDatabase) Begin(ctx context.Context) (pgx.Tx, error) {
+	d.beginCount.Add(1)
+	if !wait.Sleep(ctx, 700*time.Millisecond) {
+		d.canceledCount.Add(1)
+	}
+	return d.pool.Begin(ctx)
+}
+
+// Probes that add to a backlog, or close connections, keep it from clearing.
+func TestBacklogCausesFewProbesAndCancelsNone(t *testing.T) {
+	const requestCount = 100
+	s := newSplit(t, "counters", "id", countersSetup).start()
+	other := &countingDatabase{pool: s.shards[0]}
+	router := pgroute.New(s.table, pgroute.Table{Database: slowDatabase{s.source}}, []pgroute.Table{{Database: other}, {Database: other}})
+	var requests errgroup.Group
+	for key := range requestCount {
+		requests.Go(func() error { return router.RunTransaction(s.ctx, key, func(pgx.Tx) error { return nil }) })
+	}
+	requireNoError(t, requests.Wait())
+	if count, canceledCount := other.beginCount.Load(), other.canceledCount.Load(); count > requestCount/4 || canceledCount > 0 {
+		t.Fatalf("%d slow requests caused %d probes, of which %d were canceled", requestCount, count, canceledCount)
+	}
 }
 
 // stalledPooler accepts statements for a server that is down.
