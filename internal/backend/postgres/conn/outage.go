@@ -42,8 +42,8 @@ func IsOutage(err error) bool {
 	return isConnectError && (!isServerError || HasSQLState(err, cannotConnectNow))
 }
 
-// acquire is pool.Acquire. During an outage it first waits for the next probe, and returns that one's error.
-func (t *OutageTracker) acquire(ctx context.Context, pool *pgxpool.Pool) (*pgxpool.Conn, error) {
+// acquire is pool.acquire. During an outage it first waits for the next probe, and returns that one's error.
+func (t *OutageTracker) acquire(ctx context.Context, pool *Pool) (*pgxpool.Conn, error) {
 	if t.isDown.Load() {
 		select {
 		case <-ctx.Done():
@@ -54,7 +54,7 @@ func (t *OutageTracker) acquire(ctx context.Context, pool *pgxpool.Pool) (*pgxpo
 			}
 		}
 	}
-	connection, err := pool.Acquire(ctx)
+	connection, err := pool.acquire(ctx)
 	if IsOutage(err) {
 		t.isDown.Store(true)
 	}
@@ -71,11 +71,11 @@ func (e probeError) Error() string {
 	return "failed to connect to the server: " + connectError.Unwrap().Error()
 }
 
-func (t *OutageTracker) probe(pool *pgxpool.Pool) error {
+func (t *OutageTracker) probe(pool *Pool) error {
 	time.Sleep(probeInterval)
 	ctx, cancel := context.WithTimeout(context.Background(), 2*ConnectTimeout)
 	defer cancel()
-	err := pool.Ping(ctx)
+	err := pool.ping(ctx)
 	t.isDown.Store(IsOutage(err))
 	return err
 }

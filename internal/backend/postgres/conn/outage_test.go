@@ -5,8 +5,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-
-	"github.com/jackc/pgx/v5/pgxpool"
 )
 
 func TestSharedProbeNamesNoOtherDatabase(t *testing.T) {
@@ -28,13 +26,14 @@ func TestSharedProbeNamesNoOtherDatabase(t *testing.T) {
 	tracker.isDown.Store(true)
 	var group sync.WaitGroup
 	for name, otherName := range map[string]string{"first": "second", "second": "first"} {
-		pool, err := pgxpool.New(t.Context(), "postgres://owner@"+listener.Addr().String()+"/"+name+"?sslmode=disable")
+		url := "postgres://owner@" + listener.Addr().String() + "/" + name + "?sslmode=disable"
+		pools, err := OpenPools(PoolOptions{Url: url, ConnectionLimit: 1})
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer pool.Close()
+		defer pools.Close()
 		group.Go(func() {
-			if _, err := tracker.acquire(t.Context(), pool); !IsOutage(err) || strings.Contains(err.Error(), otherName) {
+			if _, err := tracker.acquire(t.Context(), pools.Sink); !IsOutage(err) || strings.Contains(err.Error(), otherName) {
 				t.Errorf("database %s got the error %v, expected an outage that does not name %s", name, err, otherName)
 			}
 		})

@@ -3,25 +3,21 @@ package conn
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
-	"maps"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
-
-	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
 // ConnectionPools has a store's connections to its primary, and classifies their errors.
 type ConnectionPools struct {
 	options PoolOptions
+	closing sync.Once
 	// Application writes as an application does. The sessions of sink skip the user's triggers and foreign keys.
-	Application, Sink *pgxpool.Pool
+	Application, Sink *Pool
 	// Last is the pool that connected last. Reads of the metadata use it, so that a process opens only one pool.
-	Last    atomic.Pointer[pgxpool.Pool]
+	Last    atomic.Pointer[Pool]
 	Outages *OutageTracker
 	// StatementGeneration rises when the prepared statements may no longer fit the table.
 	StatementGeneration atomic.Uint64
@@ -32,13 +28,17 @@ type PoolOptions struct {
 	Url string
 	// StoreName is for messages.
 	StoreName string
-	// ConnectionLimit is the size of each pool.
+	// ConnectionLimit is the number of connections that the store uses at once, in each pool.
 	ConnectionLimit int
-	// Settings are startup parameters besides sessionSettings, and SessionSetup is SQL that each new session runs.
-	Settings     map[string]string
-	SessionSetup string
-	Logger       *slog.Logger
-	// OnConnect is called for each new connection, and OnDefinitionChange for an error that IsDefinitionChange.
+	// Set, unless nil, shares the connections with its other stores that have the same Url.
+	Set *PoolSet
+	// Settings are startup parameters besides sessionSettings. They and Tracer are the same for all stores of a Set.
+	Settings map[string]string
+	Tracer   pgx.QueryTracer
+	// ApplicationName marks the sessions that the store uses. SessionSetup is SQL that may set their search_path.
+	ApplicationName, SessionSetup string
+	Logger                        *slog.Logger
+	// OnConnect is called at the store's first use of a connection, and OnDefinitionChange after IsDefinitionChange.
 	OnConnect, OnDefinitionChange func()
 	// RemoveCause gets each result of connect's use, outside any transaction, and returns the error to report.
 	RemoveCause func(context.Context, *pgx.Conn, error) error
@@ -47,76 +47,27 @@ type PoolOptions struct {
 // OpenPools returns the pools without connecting.
 func OpenPools(options PoolOptions) (p *ConnectionPools, err error) {
 	p = &ConnectionPools{options: options}
-	if p.Application, err = p.newPool(nil); err != nil {
+	set := cmp.Or(options.Set, &PoolSet{})
+	if p.Application, err = p.newPool(set, false); err != nil {
 		return nil, err
 	}
-	if p.Sink, err = p.newPool(map[string]string{"session_replication_role": "replica"}); err != nil {
-		p.Application.Close()
+	if p.Sink, err = p.newPool(set, true); err != nil {
+		p.Application.shared.leave()
 		return nil, err
 	}
-	p.Outages = getOutageTracker(&p.Sink.Config().ConnConfig.Config)
 	return p, nil
 }
 
-// Close ends every connection.
+// Close ends every connection that no other store shares.
 func (p *ConnectionPools) Close() {
-	p.Application.Close()
-	p.Sink.Close()
-}
-
-func (p *ConnectionPools) newPool(settings map[string]string) (pool *pgxpool.Pool, err error) {
-	config, err := ParseURL(p.options.Url)
-	if err != nil {
-		return nil, fmt.Errorf("the URL of %s: %w", p.options.StoreName, err)
-	}
-	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = int32(p.options.ConnectionLimit), 30*time.Second,
-		10*time.Second
-	config.PingTimeout, config.MaxConnLifetimeJitter = ConnectTimeout, config.MaxConnLifetime
-	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, ConnectTimeout)
-	maps.Copy(config.ConnConfig.RuntimeParams, p.options.Settings)
-	maps.Copy(config.ConnConfig.RuntimeParams, sessionSettings)
-	maps.Copy(config.ConnConfig.RuntimeParams, settings)
-	config.ConnConfig.OnNotice, config.PrepareConn = recordInterruptedWait, p.prepareConnection
-	config.BeforeConnect = func(_ context.Context, next *pgx.ConnConfig) error {
-		p.Outages.Hosts.PreferPrimary(&next.Config)
-		return nil
-	}
-	config.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
-		p.Last.Store(pool)
-		p.Outages.Hosts.recordPrimary(ctx, connection)
-		p.options.OnConnect()
-		results, err := connection.PgConn().Exec(ctx,
-			"SELECT current_setting('tablesplit.writer', true); "+conditionalSettings+"; "+p.options.SessionSetup).ReadAll()
-		if err == nil && string(results[0].Rows[0][0]) != "on" {
-			return failure.New(failure.Halted,
-				"%s: the session lacks its startup parameters; connect to the server itself, not to a pooler", p.options.StoreName)
-		}
-		return err
-	}
-	return pgxpool.NewWithConfig(context.Background(), config)
-}
-
-// prepareConnection is a pool's PrepareConn. The pool replaces a connection for which it returns false.
-func (p *ConnectionPools) prepareConnection(ctx context.Context, connection *pgx.Conn) (isUsable bool, err error) {
-	// The pool pings only a connection that was idle for a second, and a restart can be faster.
-	if isClosedByPeer(connection.PgConn().Conn()) {
-		return false, nil
-	}
-	const generationKey = "statement generation"
-	data, generation := connection.PgConn().CustomData(), p.StatementGeneration.Load()
-	if previous, isUsed := data[generationKey].(uint64); isUsed && previous != generation {
-		attemptContext, cancel := context.WithTimeout(ctx, ConnectTimeout)
-		defer cancel()
-		if connection.DeallocateAll(attemptContext) != nil {
-			return false, ctx.Err()
-		}
-	}
-	data[generationKey] = generation
-	return refreshCommitLevel(ctx, connection)
+	p.closing.Do(func() {
+		p.Application.shared.leave()
+		p.Sink.shared.leave()
+	})
 }
 
 // Connect runs use on a connection of pool, and classifies its error.
-func (p *ConnectionPools) Connect(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn) error) error {
+func (p *ConnectionPools) Connect(ctx context.Context, pool *Pool, use func(*pgx.Conn) error) error {
 	pooled, err := p.Outages.acquire(ctx, pool)
 	if err == nil {
 		err = use(pooled.Conn())
@@ -125,7 +76,7 @@ func (p *ConnectionPools) Connect(ctx context.Context, pool *pgxpool.Pool, use f
 			_, _ = pooled.Exec(ctx, "ROLLBACK") // If this fails, Release closes the connection.
 		}
 		err = p.options.RemoveCause(ctx, pooled.Conn(), err)
-		pooled.Release()
+		pool.release(pooled)
 	}
 	if IsConnectionError(err) && ctx.Err() == nil && !HasSQLState(err, "25P03") {
 		pool.Reset() // The idle connections to a restarted server are dead too.

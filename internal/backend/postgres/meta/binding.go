@@ -12,10 +12,10 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
@@ -88,12 +88,12 @@ type binder struct {
 }
 
 // ConnectBound is connect for an installed store. It installs the store first if necessary.
-func (b *binder) ConnectBound(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn, *Binding) error) error {
+func (b *binder) ConnectBound(ctx context.Context, pool *conn.Pool, use func(*pgx.Conn, *Binding) error) error {
 	return b.ConnectChecked(ctx, pool, true, use)
 }
 
 // Bind returns the store's binding. If the store is not installed, it installs it or returns ErrNotInstalled.
-func (b *binder) Bind(ctx context.Context, pool *pgxpool.Pool, installs bool) (bound *Binding, err error) {
+func (b *binder) Bind(ctx context.Context, pool *conn.Pool, installs bool) (bound *Binding, err error) {
 	err = b.ConnectChecked(ctx, pool, installs, func(_ *pgx.Conn, current *Binding) error {
 		bound = current
 		return nil
@@ -103,7 +103,7 @@ func (b *binder) Bind(ctx context.Context, pool *pgxpool.Pool, installs bool) (b
 
 // ConnectChecked calls use, at most once, with a binding that has passed checkBinding during the call.
 func (b *binder) ConnectChecked(
-	ctx context.Context, pool *pgxpool.Pool, installs bool, use func(*pgx.Conn, *Binding) error,
+	ctx context.Context, pool *conn.Pool, installs bool, use func(*pgx.Conn, *Binding) error,
 ) error {
 	const maxAttemptCount = 3
 	for attemptCount := 1; ; attemptCount++ {
@@ -126,7 +126,7 @@ func (b *binder) ConnectChecked(
 }
 
 func (b *binder) connectWithBinding(
-	ctx context.Context, pool *pgxpool.Pool, bound *Binding, use func(*pgx.Conn, *Binding) error,
+	ctx context.Context, pool *conn.Pool, bound *Binding, use func(*pgx.Conn, *Binding) error,
 ) error {
 	return b.store.Pools.Connect(ctx, pool, func(connection *pgx.Conn) error {
 		if _, isRegistered := connection.TypeMap().TypeForOID(bound.Table.ArrayOID); !isRegistered {
@@ -138,7 +138,7 @@ func (b *binder) connectWithBinding(
 }
 
 // GetCachedBinding is bind without checkBinding, so its result may be stale.
-func (b *binder) GetCachedBinding(ctx context.Context, pool *pgxpool.Pool, installs bool) (*Binding, error) {
+func (b *binder) GetCachedBinding(ctx context.Context, pool *conn.Pool, installs bool) (*Binding, error) {
 	s := b.store
 	if bound := b.Binding.Load(); bound != nil && bound.Schema == s.Options.Schema.GetLatest() {
 		return bound, nil
@@ -188,7 +188,7 @@ func (b *binder) DropBinding() {
 
 // ConnectMetadata is ConnectBound with a binding that has no Mapping and only the metadataStatements, and so works
 // whatever has become of the table's columns. It returns ErrNotInstalled instead of installing the store.
-func (b *binder) ConnectMetadata(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn, *Binding) error) error {
+func (b *binder) ConnectMetadata(ctx context.Context, pool *conn.Pool, use func(*pgx.Conn, *Binding) error) error {
 	return b.store.Pools.Connect(ctx, pool, func(connection *pgx.Conn) (err error) {
 		bound := b.MetadataBinding.Load()
 		if bound == nil {

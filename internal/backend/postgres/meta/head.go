@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
@@ -34,7 +33,7 @@ const (
 type LogHead struct {
 	Store *Store
 	// Pool must not be one of which the caller holds a connection.
-	Pool *pgxpool.Pool
+	Pool *conn.Pool
 }
 
 // headStatus is the end of the log as SQL sees it.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -50,7 +50,7 @@ const (
 
 // terminateSessions ends the store's sessions that have waited for their process for over 500 ms, and satisfy condition.
 // The caller repeats it, so it ignores errors.
-func (s *Store) terminateSessions(ctx context.Context, pool *pgxpool.Pool, condition string, arguments ...any) {
+func (s *Store) terminateSessions(ctx context.Context, pool *conn.Pool, condition string, arguments ...any) {
 	ctx, cancel := context.WithTimeout(ctx, PeerTimeout)
 	defer cancel()
 	_ = s.Pools.Connect(ctx, pool, func(connection *pgx.Conn) error {
@@ -108,7 +108,7 @@ func (c *Cluster) TerminateStalledSessionsContinuously(ctx context.Context) {
 func terminateCutOffSessions(ctx context.Context, probed *Store, stores []*Store) error {
 	type session struct{ DatabaseName, ApplicationName string }
 	var sessions []session
-	getPool := func(s *Store) *pgxpool.Pool { return cmp.Or(s.Pools.Last.Load(), s.Pools.Sink) }
+	getPool := func(s *Store) *conn.Pool { return cmp.Or(s.Pools.Last.Load(), s.Pools.Sink) }
 	probeContext, cancel := context.WithTimeout(ctx, PeerTimeout)
 	defer cancel()
 	err := probed.Pools.Connect(probeContext, getPool(probed), func(connection *pgx.Conn) (err error) {

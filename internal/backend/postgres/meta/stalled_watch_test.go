@@ -30,17 +30,12 @@ func (*blockingTracer) TraceAcquireEnd(context.Context, *pgxpool.Pool, pgxpool.T
 func TestStoppingTheStateLockWatchCancelsNoQuery(t *testing.T) {
 	t.Parallel()
 	// The directory has no socket, and Acquire continues only with a canceled context.
-	config, err := pgxpool.ParseConfig("host=" + t.TempDir())
+	tracer := &blockingTracer{testContext: t.Context(), contexts: make(chan context.Context, 1)}
+	pools, err := conn.OpenPools(conn.PoolOptions{Url: "host=" + t.TempDir(), ConnectionLimit: 1, Tracer: tracer})
 	if err != nil {
 		t.Fatal(err)
 	}
-	tracer := &blockingTracer{testContext: t.Context(), contexts: make(chan context.Context, 1)}
-	config.ConnConfig.Tracer = tracer
-	pools := &conn.ConnectionPools{Outages: &conn.OutageTracker{}}
-	if pools.Application, err = pgxpool.NewWithConfig(t.Context(), config); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(pools.Application.Close)
+	t.Cleanup(pools.Close)
 	stop := (&Store{Pools: pools, Lifetime: t.Context()}).WatchStateLocks(t.Context(), []int{0})
 	queryContext := <-tracer.contexts
 	if stop(); errors.Is(queryContext.Err(), context.Canceled) {

@@ -61,6 +61,8 @@ type Store struct {
 	// Lifetime ends at Close.
 	Lifetime context.Context
 	cancel   context.CancelFunc
+	// shardPools has, in the total table's store, the connections that the shards of one database share.
+	shardPools conn.PoolSet
 }
 
 // storeHooks are the steps that need every part of the back end. They must be set before the Store is used.
@@ -92,12 +94,14 @@ func Open(name string, options Options) (*Store, error) {
 	if s.HasLog() {
 		s.Confirmation.Requested = wait.NewSignal()
 	}
+	var poolSet *conn.PoolSet
+	if options.Log >= 0 && options.Source != nil {
+		poolSet = &options.Source.shardPools
+	}
 	pools, err := conn.OpenPools(conn.PoolOptions{
 		Url: options.URL, StoreName: name, ConnectionLimit: connectionLimit, Logger: options.Logger,
-		Settings: map[string]string{
-			"application_name": s.Metadata, "tablesplit.script_revision": strconv.Itoa(ScriptRevision),
-		},
-		SessionSetup: s.buildSearchPathUpdate(),
+		Set: poolSet, Settings: map[string]string{"tablesplit.script_revision": strconv.Itoa(ScriptRevision)},
+		ApplicationName: s.Metadata, SessionSetup: s.buildSearchPathUpdate(),
 		// A restart ends all the old connections.
 		OnConnect:          s.Confirmation.Requested.Notify,
 		OnDefinitionChange: s.Binder.DropBinding,
