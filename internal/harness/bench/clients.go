@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"slices"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -81,6 +83,9 @@ func (c *clients) listSQLTables(
 	if spec.SQLClients.Pooler && len(databases.LocalServers) == 0 {
 		return nil, errors.New("sql_clients.pooler needs local servers: run your own poolers, and set pooler_port")
 	}
+	if spec.SQLClients.Proxy {
+		return listProxyTables(cluster, spec)
+	}
 	loadShares := map[string]float64{databases.Source.URL: 1}
 	for _, database := range databases.Shards {
 		loadShares[database.URL] += 1 / float64(spec.Shards)
@@ -100,15 +105,49 @@ func (c *clients) listSQLTables(
 	return tables, nil
 }
 
-// configurePool returns the pool of a database that would get loadShare of a load without skew.
-func (c *clients) configurePool(
-	ctx context.Context, cluster *config.Config, spec *workload.Spec, database config.Database, loadShare float64,
-) (*pgxpool.Config, error) {
+// listProxyTables returns the source's table, and the same table behind the proxies.
+func listProxyTables(cluster *config.Config, spec *workload.Spec) ([]workload.SQLTable, error) {
+	source, proxies := cluster.PostgreSQL.Source, cluster.ListNodes(config.RoleProxy)
+	if len(proxies) == 0 {
+		return nil, errors.New("sql_clients.proxy needs a node with the role proxy")
+	}
+	direct, err := parsePoolConfig(cluster, source)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := cluster.LoadClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	proxied := direct.Copy()
+	proxied.MaxConns, proxied.MinConns = int32(spec.Clients), int32(spec.Clients)
+	var connectionCount atomic.Uint32
+	proxied.BeforeConnect = func(_ context.Context, connection *pgx.ConnConfig) error {
+		host, port, _ := net.SplitHostPort(proxies[int(connectionCount.Add(1))%len(proxies)].SQLAddress)
+		number, err := strconv.ParseUint(port, 10, 16)
+		connection.Host, connection.Port, connection.Fallbacks, connection.TLSConfig = host, uint16(number), nil, nil
+		if tlsConfig != nil && !config.IsLoopbackHost(host) {
+			connection.TLSConfig = tlsConfig.Clone()
+			connection.TLSConfig.ServerName = host
+		}
+		return err
+	}
+	return []workload.SQLTable{{Pool: direct, Schema: source.Schema}, {Pool: proxied, Schema: source.Schema}}, nil
+}
+
+func parsePoolConfig(cluster *config.Config, database config.Database) (*pgxpool.Config, error) {
 	url, err := cluster.ResolveURL(database)
 	if err != nil {
 		return nil, err
 	}
-	pool, err := pgxpool.ParseConfig(url)
+	return pgxpool.ParseConfig(url)
+}
+
+// configurePool returns the pool of a database that would get loadShare of a load without skew.
+func (c *clients) configurePool(
+	ctx context.Context, cluster *config.Config, spec *workload.Spec, database config.Database, loadShare float64,
+) (*pgxpool.Config, error) {
+	pool, err := parsePoolConfig(cluster, database)
 	if err != nil {
 		return nil, err
 	}

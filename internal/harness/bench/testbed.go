@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -70,6 +71,10 @@ func (t *testbed) createCluster(ctx context.Context, options Options) (err error
 	local.Directory, local.Shards, local.SearchPartitions, local.Limits = t.directory, spec.Shards, spec.Cluster.SearchPartitions, spec.Cluster.Limits
 	local.Limits.LogRetention = spec.SourceLogRetention
 	local.NodeCounts, local.IsTemporary, local.IsProxied = spec.Cluster.Nodes, true, nemesis.NeedsNetwork(spec)
+	if spec.SQLClients != nil && spec.SQLClients.Proxy {
+		local.NodeCounts = map[config.Role]int{config.RoleProxy: 1}
+		maps.Copy(local.NodeCounts, spec.Cluster.Nodes)
+	}
 	if t.local, err = localcluster.Prepare(local); err != nil {
 		return err
 	}

@@ -50,7 +50,9 @@ func checkOwnership(log *Log, table Table, handoffs []Handoff, anomalies *Anomal
 	spans := map[int]map[uint32]*epochSpan{}
 	var resends []*Operation
 	for _, write := range log.All() {
-		if write.Kind.IsWrite() && write.GetWriteSide() != Owner {
+		// A proxy's reply has neither a side nor an epoch.
+		hasSide := write.GetWriteSide() != Owner && (write.Copy != Owner || !table.HasOpaqueVersions)
+		if write.Kind.IsWrite() && hasSide {
 			shard := table.ComputeShard(write.Key)
 			expected := findSettledSide(handoffsByShard[shard], write)
 			if expected != Owner && expected != write.GetWriteSide() {

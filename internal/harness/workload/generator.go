@@ -75,7 +75,7 @@ type Endpoints struct {
 	Client client.Options
 	// IsPostgreSQL is set if the total table and the shards are in PostgreSQL.
 	IsPostgreSQL bool
-	// SQLTables has the source and then the shards, for a Spec with SQLClients.
+	// SQLTables has the source and then the shards or the proxies' table, for a Spec with SQLClients.
 	SQLTables []SQLTable
 }
 

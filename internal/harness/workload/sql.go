@@ -25,6 +25,8 @@ type sqlDriver struct {
 	schema  *client.Schema
 	sides   sqlSides
 	routers []*sqlRouter
+	// proxy, unless nil, gets the load. The source's own side then serves only the preload.
+	proxy *sqlSide
 	// writeCount is the number of statements that have changed a row.
 	writeCount atomic.Uint64
 	// keyLocks stand in for the row's lock if the reply follows the commit, as that of a batch does.
@@ -43,6 +45,10 @@ func connectSQLDriver(ctx context.Context, spec *Spec, clientCount int, tables [
 	var err error
 	if driver.sides, err = connectSQLSides(ctx, tableName, tables); err != nil {
 		return nil, err
+	}
+	if spec.SQLClients.Proxy {
+		driver.proxy = driver.sides[1]
+		driver.proxy.copy = history.Owner
 	}
 	for range clientCount {
 		driver.routers = append(driver.routers, newSQLRouter(tableName, driver.sides))

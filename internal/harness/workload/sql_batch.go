@@ -26,6 +26,9 @@ type sqlStatement struct {
 func (d *sqlDriver) runStatement(
 	ctx context.Context, router *sqlRouter, attempt firstAttempt, statement sqlStatement,
 ) (isUnknown bool, err error) {
+	if d.proxy != nil {
+		return d.runThroughProxy(ctx, statement)
+	}
 	if d.spec.SQLClients.Batches {
 		err = router.runBatch(ctx, attempt, statement)
 		return err != nil && !isRefusal(err), err

@@ -29,6 +29,8 @@ const (
 type SQLClients struct {
 	// Connections limits each client machine's server connections to the source. Zero means 100.
 	Connections int `yaml:"connections"`
+	// Proxy sends the statements to the cluster's proxies, with a connection for each client and no router.
+	Proxy bool `yaml:"proxy"`
 	// Pooler starts a PgBouncer in transaction mode in front of each server of a local cluster.
 	Pooler bool `yaml:"pooler"`
 	// PoolerPort is the port of a pooler that already runs on each server's host.
@@ -37,7 +39,7 @@ type SQLClients struct {
 	DirectShare float64 `yaml:"direct_share"`
 	// StaleShare is the fraction of the writes that first go to the other side in that way, as on an outdated route.
 	StaleShare float64 `yaml:"stale_share"`
-	// Batches sends each transaction in one round trip, with pgroute's RunBatch.
+	// Batches sends each transaction in one round trip, with pgroute's RunBatch or to the proxy.
 	Batches bool `yaml:"batches"`
 	// Indexes has the columns of each secondary index that the table gets before the preload.
 	Indexes [][]string `yaml:"indexes"`
