@@ -36,7 +36,10 @@ func OpenCluster(
 ) (*Cluster, error) {
 	c := &Cluster{logger: logger}
 	c.base.ProcessCount = len(settings.ListNodes(config.RoleSplitter)) + len(settings.ListNodes(config.RoleGateway))
-	options := Options{Schema: table, ShardCount: settings.Shards, CheckSplit: checkSplit, Logger: logger}
+	options := Options{
+		Schema: table, Members: settings.ListGroupMembers(), ShardCount: settings.Shards, CheckSplit: checkSplit,
+		Logger: logger,
+	}
 	if err := c.openStores(settings, options); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}

@@ -54,6 +54,13 @@ type Record struct {
 	KeptColumns []int
 }
 
+// ReferenceShard is the Shard of a change of a reference table. Only the total log has such records. They are for
+// each of its sinks in every epoch, and State does not track their rows.
+const ReferenceShard = -1
+
+// IsReference reports whether the record changes a reference table.
+func (r *Record) IsReference() bool { return r.Shard == ReferenceShard }
+
 // IsPartialUpdate reports whether the record has KeptColumns.
 func (r *Record) IsPartialUpdate() bool { return len(r.KeptColumns) > 0 }
 

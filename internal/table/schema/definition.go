@@ -113,6 +113,9 @@ type Schema struct {
 	isKey          []bool
 	widths         []int // fixed cell width per column, or 0
 	shardKeyColumn int
+
+	// keyPrefix starts each key, and layout each value, of a member of a Group. Both are empty for the main table.
+	keyPrefix, layout []byte
 }
 
 // New validates definition. Its errors are of type *DefinitionError.

@@ -20,6 +20,7 @@ var errMalformedKey = errors.New("the key encoding is malformed")
 
 // AppendKey appends the key of cells, whose key cells must be valid and not NULL.
 func (s *Schema) AppendKey(dst []byte, cells [][]byte) []byte {
+	dst = append(dst, s.keyPrefix...)
 	for _, index := range s.keyColumns {
 		dst = s.AppendKeyCell(dst, index, cells[index])
 	}
@@ -80,6 +81,7 @@ func (s *Schema) ValidateKey(key []byte) error {
 	if err := validateKeySize(len(key)); err != nil {
 		return err
 	}
+	key = s.cutKeyPrefix(key)
 	for _, index := range s.keyColumns {
 		var cell []byte
 		if cell, key = cutKeyCell(key, s.widths[index]); cell == nil {
@@ -96,12 +98,15 @@ func (s *Schema) ValidateKey(key []byte) error {
 }
 
 // FormatKey returns a key for messages, such as "17/4", or its hexadecimal
-// digits if it is malformed.
+// digits if it is malformed. That of a member of a Group starts with its table's name.
 func (s *Schema) FormatKey(key []byte) string {
 	if s.ValidateKey(key) != nil {
 		return fmt.Sprintf("0x%x", key)
 	}
 	var text, cell []byte
+	if len(s.keyPrefix) > 0 {
+		text, key = append([]byte(s.definition.Table), ' '), s.cutKeyPrefix(key)
+	}
 	for position, index := range s.keyColumns {
 		if position > 0 {
 			text = append(text, '/')
@@ -114,6 +119,7 @@ func (s *Schema) FormatKey(key []byte) string {
 
 // ExtractShardKey returns the shard key cell of key, or nil if key is malformed.
 func (s *Schema) ExtractShardKey(key []byte) []byte {
+	key = s.cutKeyPrefix(key)
 	for _, index := range s.keyColumns {
 		var cell []byte
 		if cell, key = cutKeyCell(key, s.widths[index]); index == s.shardKeyColumn {

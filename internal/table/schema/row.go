@@ -46,7 +46,7 @@ func cutField(encoded []byte) (cell, rest []byte, ok bool) {
 
 // AppendValue appends the value encoding of the cells outside the key.
 func (s *Schema) AppendValue(dst []byte, cells [][]byte) []byte {
-	return s.appendCells(dst, cells, false)
+	return s.appendCells(append(dst, s.layout...), cells, false)
 }
 
 // AppendProjectedCells appends the projection of a row whose cells are nil unless IsProjected holds.
@@ -71,6 +71,7 @@ func (s *Schema) appendCells(dst []byte, cells [][]byte, isProjection bool) []by
 // checks the contents. An empty value decodes as all NULL.
 func (s *Schema) DecodeCells(cells [][]byte, key, value []byte) ([][]byte, error) {
 	cells = slices.Grow(cells[:0], len(s.widths))[:len(s.widths)]
+	key = s.cutKeyPrefix(key)
 	for _, index := range s.keyColumns {
 		if cells[index], key = cutKeyCell(key, s.widths[index]); cells[index] == nil {
 			return cells, errMalformedKey
@@ -84,6 +85,12 @@ func (s *Schema) DecodeCells(cells [][]byte, key, value []byte) ([][]byte, error
 			cells[index] = nil
 		}
 		return cells, nil
+	}
+	if len(s.layout) > 0 && len(value) > 0 {
+		var err error
+		if value, err = s.cutLayout(value); err != nil {
+			return cells, err
+		}
 	}
 	for _, index := range s.fieldColumns {
 		cell, rest, ok := cutField(value)

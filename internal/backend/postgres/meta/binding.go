@@ -48,7 +48,8 @@ func IgnoreNotInstalled(err error) error {
 	return err
 }
 
-// Binding is what a process knows about an installed store. It is immutable.
+// Binding is what a process knows about one table of an installed store. It is immutable.
+// The binder returns that of the main table.
 type Binding struct {
 	*pgtable.Mapping
 	Statements
@@ -58,6 +59,10 @@ type Binding struct {
 	ScalarChecks []pgtable.ScalarCheck
 	// DroppedNames has the columns that the last migration has dropped.
 	DroppedNames []string
+	// Tables has the bindings of all the group's tables, by table number. They share the slice.
+	Tables      []*Binding
+	TableNumber int
+	store       *Store
 }
 
 func (s *Store) GetLockClass() int32 { return int32(crc32.ChecksumIEEE([]byte(s.Metadata)) >> 1) }
@@ -129,12 +134,19 @@ func (b *binder) connectWithBinding(
 	ctx context.Context, pool *conn.Pool, bound *Binding, use func(*pgx.Conn, *Binding) error,
 ) error {
 	return b.store.Pools.Connect(ctx, pool, func(connection *pgx.Conn) error {
-		if _, isRegistered := connection.TypeMap().TypeForOID(bound.Table.ArrayOID); !isRegistered {
-			// pgtable.Codec encodes the array of rows, so pgx has to send the bytes as they are.
-			connection.TypeMap().RegisterType(&pgtype.Type{Name: "rows", OID: bound.Table.ArrayOID, Codec: pgtype.ByteaCodec{}})
+		for _, table := range bound.Tables {
+			if oid, types := table.Table.ArrayOID, connection.TypeMap(); !isTypeRegistered(types, oid) {
+				// pgtable.Codec encodes the array of rows, so pgx has to send the bytes as they are.
+				types.RegisterType(&pgtype.Type{Name: fmt.Sprint("rows_", oid), OID: oid, Codec: pgtype.ByteaCodec{}})
+			}
 		}
 		return use(connection, bound)
 	})
+}
+
+func isTypeRegistered(types *pgtype.Map, oid uint32) bool {
+	_, isRegistered := types.TypeForOID(oid)
+	return isRegistered
 }
 
 // GetCachedBinding is bind without checkBinding, so its result may be stale.
@@ -161,7 +173,7 @@ func (b *binder) GetCachedBinding(ctx context.Context, pool *conn.Pool, installs
 	}
 	// A binding that replaces a stale one without DropBinding would run on that one's prepared statements.
 	if err == nil {
-		if previous := b.Binding.Swap(bound); previous != nil && previous.fingerprint != bound.fingerprint {
+		if previous := b.Binding.Swap(bound); previous != nil && !previous.hasFingerprintsOf(bound) {
 			s.Pools.StatementGeneration.Add(1)
 		}
 	}
@@ -208,7 +220,7 @@ func (b *binder) loadMetadataBinding(ctx context.Context, connection *pgx.Conn) 
 	} else if !isInstalled {
 		return nil, ErrNotInstalled
 	}
-	bound := &Binding{Statements: Statements{metadataStatements: b.buildMetadataStatements()}}
+	bound := s.NewGroupBinding(&Binding{Statements: Statements{metadataStatements: b.buildMetadataStatements()}})
 	var version, log, shardCount int
 	err := connection.QueryRow(ctx, s.Expand("SELECT format_version, log, shard_count, message_prefix, {slot_name} FROM {meta}.store")).
 		Scan(&version, &log, &shardCount, &bound.MessagePrefix, &bound.SlotName)
@@ -229,7 +241,8 @@ func (b *binder) loadBinding(ctx context.Context, connection *pgx.Conn) (*Bindin
 	if err != nil {
 		return nil, err
 	}
-	query := s.Expand("SELECT ({fingerprint}), message_prefix, dropped_columns FROM {meta}.store", "{fingerprint}", b.buildFingerprintQuery())
+	query := s.Expand("SELECT ({fingerprint}), message_prefix, dropped_columns FROM {meta}.store",
+		"{fingerprint}", b.buildFingerprintQuery(s.Group.Tables[0].Name))
 	if err := connection.QueryRow(ctx, query).Scan(&bound.fingerprint, &bound.MessagePrefix, &bound.DroppedNames); err != nil {
 		return nil, err
 	}
@@ -243,8 +256,10 @@ func (b *binder) loadBinding(ctx context.Context, connection *pgx.Conn) (*Bindin
 	// The row API reads in sessions that also run the application's triggers, which must keep their settings.
 	bound.FormatFunction = s.Metadata + ".format_value"
 	bound.Statements = b.BuildStatements(bound.Mapping)
-	bound.ScalarChecks, err = bound.ListScalarChecks(ctx, connection)
-	return bound, err
+	if bound.ScalarChecks, err = bound.ListScalarChecks(ctx, connection); err != nil {
+		return nil, err
+	}
+	return bound, b.loadMembers(ctx, connection, bound)
 }
 
 func (s *Store) NewMismatchError(err error) error {

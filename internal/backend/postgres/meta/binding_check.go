@@ -20,16 +20,16 @@ var errStaleBinding = failure.New(failure.Unavailable, "the table was altered, o
 
 // buildFingerprintQuery returns a query for a text that changes with the installation, and with any column's definition.
 // It takes no lock on the table.
-func (b *binder) buildFingerprintQuery() string {
+func (b *binder) buildFingerprintQuery(tableName string) string {
 	s := b.store
-	table := pgtable.Quote(s.Options.SchemaName, s.Options.Schema.Definition().Table)
+	table := pgtable.Quote(s.Options.SchemaName, tableName)
 	return s.Expand(`SELECT concat_ws(' ', format_version, message_prefix, {slot_name}, table_oid,
 		ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 ORDER BY attnum),
 		ARRAY(SELECT contypid FROM pg_constraint WHERE contypid >= 16384 AND NOT convalidated ORDER BY contypid))
 		FROM {meta}.store, CAST(to_regclass({table_literal}) AS oid) AS table_oid`, "{table_literal}", pgtable.QuoteLiteral(table))
 }
 
-// QueueBindingCheck makes batch fail with errStaleBinding unless bound describes the database.
+// QueueBindingCheck makes batch fail with errStaleBinding unless bound describes its table in the database.
 func (b *binder) QueueBindingCheck(batch *pgx.Batch, bound *Binding) {
 	batch.Queue(bound.selectFingerprint).QueryRow(func(row pgx.Row) error { return b.compareFingerprint(row, bound) })
 }
@@ -45,7 +45,7 @@ func (b *binder) compareFingerprint(row pgx.Row, bound *Binding) error {
 		return err
 	}
 	// Concurrent requests find the same binding stale, and must not drop its successor.
-	if b.Binding.Load() == bound {
+	if b.Binding.Load() == bound.Tables[0] {
 		b.ExpireBinding()
 	}
 	return errStaleBinding

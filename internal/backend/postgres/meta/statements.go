@@ -75,7 +75,7 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 	return Statements{
 		metadataStatements: b.buildMetadataStatements(),
 		ExpandFragments:    expand,
-		selectFingerprint:  b.buildFingerprintQuery(),
+		selectFingerprint:  b.buildFingerprintQuery(mapping.Table.Name),
 
 		mergeRows: expand(`MERGE INTO {table} stored USING {rows}` + joinFound + `WHEN MATCHED THEN {replicated_update}
 			WHEN NOT MATCHED THEN INSERT ({columns}) OVERRIDING SYSTEM VALUE VALUES ({given})`),

@@ -25,6 +25,8 @@ type Options struct {
 	// SchemaName is the PostgreSQL schema of the table. Empty means public.
 	SchemaName string
 	Schema     *schema.Schema
+	// Members are the other tables of the group, which are in the same PostgreSQL schema.
+	Members    []schema.Member
 	ShardCount int
 	// Log is change.TotalLog for the user's table, a shard, or change.NoLog for an extra combined copy.
 	Log change.LogID
@@ -37,7 +39,7 @@ type Options struct {
 	Logger     *slog.Logger
 }
 
-// Store is one table with its metadata schema: its configuration, its connections and its change.State. It connects,
+// Store is one group of tables with its metadata schema: its configuration, its connections and its change.State. It connects,
 // and has that schema installed, when it is first needed. Every other part of the back end works through a Store, and
 // the Store knows none of them except by its hooks.
 type Store struct {
@@ -46,6 +48,9 @@ type Store struct {
 	// Metadata is the name of the metadata schema and of the publication.
 	Metadata string
 	Shards   []int
+	Group    *schema.Group
+	// memberSchemas has, by table number, the schema in the last binding.
+	memberSchemas []atomic.Pointer[schema.Schema]
 
 	Pools        *conn.ConnectionPools
 	Barriers     *conn.BarrierQueue
@@ -83,7 +88,12 @@ const (
 // Open returns a Store without connecting. name is for messages.
 func Open(name string, options Options) (*Store, error) {
 	options.SchemaName, options.Logger = cmp.Or(options.SchemaName, "public"), cmp.Or(options.Logger, slog.Default())
-	s := &Store{Options: options, Name: name, Shards: change.ListShards(options.ShardCount, 0, 1)}
+	group, err := schema.NewGroup(options.Schema, options.Members)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{Options: options, Name: name, Shards: change.ListShards(options.ShardCount, 0, 1), Group: group}
+	s.memberSchemas = make([]atomic.Pointer[schema.Schema], len(group.Tables))
 	s.Binder.store, s.Catalog.store, s.States.store, s.Confirmation.store, s.Peers.store = s, s, s, s, s
 	s.Blueprints.permit = semaphore.NewWeighted(1)
 	s.Metadata = pgroute.GetMetadataSchema(options.SchemaName, options.Schema.Definition().Table)
@@ -129,6 +139,7 @@ func (s *Store) Close() {
 
 func (s *Store) HasLog() bool { return s.Options.Log != change.NoLog }
 
+// ComputeShard takes a key of the main table. Binding.ComputeShard takes any key.
 func (s *Store) ComputeShard(key []byte) int {
 	return s.Options.Schema.ComputeShard(key, s.Options.ShardCount)
 }

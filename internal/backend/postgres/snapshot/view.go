@@ -217,8 +217,8 @@ func (r *ViewReader) readUninstalled(ctx context.Context, v *view, use func(*vie
 		} else if isInstalled {
 			return failure.New(failure.Unavailable, "%s was installed during the read", s.Name)
 		}
-		v.connection, v.Binding = connection,
-			&meta.Binding{Mapping: mapping, Statements: meta.Statements{SelectRows: s.Binder.BuildStatements(mapping).SelectRows}}
+		statements := meta.Statements{SelectRows: s.Binder.BuildStatements(mapping).SelectRows}
+		v.connection, v.Binding = connection, s.NewGroupBinding(&meta.Binding{Mapping: mapping, Statements: statements})
 		return use(v)
 	})
 	return v.snapshots, err

@@ -136,7 +136,7 @@ func (p *ChangeParser) Parse(message []byte) ([]Change, error) {
 	if _, err := p.parseTuple(data, "N", p.newFields, unchanged); err != nil {
 		return nil, err
 	}
-	size := 0
+	size := len(p.codec.Schema.GetKeyPrefix())
 	for _, field := range p.newFields {
 		size += len(field) + 6
 	}
@@ -181,7 +181,8 @@ func (p *ChangeParser) parseTuple(data []byte, tags string, fields, unchanged []
 
 // encodeKey returns the key of a row given as fields, in new memory.
 func (c *Codec) encodeKey(fields [][]byte) (key []byte, err error) {
-	key = make([]byte, 0, 16)
+	prefix := c.Schema.GetKeyPrefix()
+	key = append(make([]byte, 0, len(prefix)+16), prefix...)
 	for _, index := range c.Schema.KeyColumns() {
 		var cell []byte
 		if fields[index] == nil {

@@ -155,7 +155,11 @@ func (m *Mapping) CanChangeKey() bool {
 
 // BuildKeyExpression returns SQL for the encoded key of the row variable with the given name.
 func (m *Mapping) BuildKeyExpression(row string) string {
-	return m.joinKeyColumns(" || ", func(_ int, key keyColumn) string {
+	prefix := ""
+	if keyPrefix := m.Schema.GetKeyPrefix(); len(keyPrefix) > 0 {
+		prefix = fmt.Sprintf("decode('%x', 'hex') || ", keyPrefix)
+	}
+	return prefix + m.joinKeyColumns(" || ", func(_ int, key keyColumn) string {
 		return fmt.Sprintf(keyEncodings[key.cellType], key.buildCell(row+"."+Quote(key.Name), m.FormatFunction))
 	})
 }
