@@ -16,6 +16,9 @@ type Target struct {
 	Shards []int
 	// IsProjected means that the sink stores only the search projection of each row.
 	IsProjected bool
+	// Keys has the keys of the rows that the sink stores. An index has only those of a group's main table.
+	// Its State still covers every key.
+	Keys KeyRange
 }
 
 // Topology is all the stores of one split.
@@ -60,6 +63,15 @@ func (t *Topology) AddCombinedCopy(name string, sink Sink) {
 	t.Targets = append(t.Targets, Target{Name: "copy/" + name, Sink: sink, Log: NoLog, Shards: ListShards(len(t.Shards), 0, 1)})
 }
 
+// RestrictIndex gives the partitions of the search index only the rows in keyRange.
+func (t *Topology) RestrictIndex(keyRange KeyRange) {
+	for i := range t.Targets {
+		if t.Targets[i].IsProjected {
+			t.Targets[i].Keys = keyRange
+		}
+	}
+}
+
 // GetStore returns the store with the given log.
 func (t *Topology) GetStore(log LogID) Store {
 	if log == TotalLog {
@@ -83,4 +95,9 @@ func (t *Topology) ListFollowers(log LogID) []Target {
 func (t *Target) Holds(shard int) bool {
 	_, found := slices.BinarySearch(t.Shards, shard)
 	return found
+}
+
+// Takes reports whether the sink gets a record of one of its shards, or of a reference table.
+func (t *Target) Takes(record *Record) bool {
+	return len(record.Key) == 0 || t.Keys.Contains(record.Key)
 }

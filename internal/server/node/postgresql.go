@@ -77,6 +77,8 @@ func (n *node) attachPostgreSQL(topology *change.Topology) splitter.Hooks {
 	hooks := splitter.Hooks{Check: n.postgres.Check, CheckStart: n.postgres.CheckStart, Prepare: prepare, CleanUp: cleanUp}
 	hooks.Migrator = n.postgres.NewMigrator()
 	if total := n.postgres.Total; total != nil {
+		total.DescribeGroup(topology)
+		hooks.FindSchema = total.FindSchema
 		n.startLoop(func(ctx context.Context) { total.ReconcileWithSinksContinuously(ctx, topology) })
 		n.startLoop(n.postgres.SaveSequenceValuesContinuously)
 		n.startLoop(total.AnswerCatchUpTicketsContinuously)

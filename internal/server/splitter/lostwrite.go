@@ -18,6 +18,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/split/stream"
 	"github.com/tablesplit/tablesplit/internal/split/verify"
 	"github.com/tablesplit/tablesplit/internal/system/fsutil"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 const (
@@ -82,7 +83,7 @@ func (s *Service) createLostWriteFile(name string, write func(io.Writer) error) 
 // formatLostWrites returns one line of JSON for each row. A row that cannot be decoded is saved in hexadecimal, so that
 // it does not prevent its own repair.
 func (s *Service) formatLostWrites(writes *change.SavedWrites) (lines []byte) {
-	table, isProjected := s.Schema.GetLatest(), writes.Target.IsProjected
+	isProjected := writes.Target.IsProjected
 	var cells [][]byte
 	for _, row := range writes.Rows {
 		operation := "put"
@@ -94,14 +95,18 @@ func (s *Service) formatLostWrites(writes *change.SavedWrites) (lines []byte) {
 		if writes.IsUncertain {
 			operation = "possible_" + operation
 		}
+		table := s.findSchema(row.Key)
 		var err error
 		if cells, err = table.DecodeCells(cells, row.Key, row.Value); err != nil {
 			lines = fmt.Appendf(lines, `{"operation":"malformed","version":%q,"key":"%x","value":"%x"}`+"\n",
 				row.Version, row.Key, row.Value)
 			continue
 		}
-		lines = fmt.Appendf(lines, `{"operation":%q,"version":%q,"row":`, operation, row.Version)
-		lines = append(table.AppendRowJSON(lines, cells, isProjected), "}\n"...)
+		lines = fmt.Appendf(lines, `{"operation":%q,"version":%q,`, operation, row.Version)
+		if len(table.GetKeyPrefix()) > 0 {
+			lines = append(schema.QuoteJSON(append(lines, `"table":`...), []byte(table.Definition().Table)), ',')
+		}
+		lines = append(table.AppendRowJSON(append(lines, `"row":`...), cells, isProjected), "}\n"...)
 	}
 	return lines
 }

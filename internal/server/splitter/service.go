@@ -3,6 +3,7 @@
 package splitter
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -41,6 +42,8 @@ type Options struct {
 
 // Hooks are the steps that a back end adds to the operator's commands. Each may be nil.
 type Hooks struct {
+	// FindSchema returns the schema of the group's table that a key belongs to, or nil if that is not known.
+	FindSchema func(key []byte) *schema.Schema
 	// Check returns the back end's own preflight findings.
 	Check func(ctx context.Context) []admin.Finding
 	// CheckStart returns Refused for those findings that prevent a start, and not only a cutover.
@@ -114,4 +117,12 @@ func mapParallel[In, Out any](inputs []In, convert func(In) Out) []Out {
 	}
 	group.Wait()
 	return outputs
+}
+
+// findSchema returns the schema that decodes key, or else that of the main table.
+func (s *Service) findSchema(key []byte) *schema.Schema {
+	if s.Hooks.FindSchema == nil {
+		return s.Schema.GetLatest()
+	}
+	return cmp.Or(s.Hooks.FindSchema(key), s.Schema.GetLatest())
 }

@@ -73,7 +73,7 @@ func (s *Service) summarizeReport(report verify.Report) admin.VerifySummary {
 	if index >= 0 && s.Controller.Version().IsActive(clusterversion.V4) {
 		first := &report.Differences[index]
 		summary.FirstDifference = fmt.Sprintf("key %q of shard %d in %s (%s)",
-			s.Schema.FormatKey(first.Key), first.Shard, first.Target, first.Kind)
+			s.findSchema(first.Key).FormatKey(first.Key), first.Shard, first.Target, first.Kind)
 	}
 	return summary
 }
@@ -87,7 +87,7 @@ func (s *Service) convertDifferences(differences []verify.Difference) []admin.Di
 	converted := []admin.Difference{}
 	for _, difference := range differences {
 		converted = append(converted, admin.Difference{
-			Key: s.Schema.FormatKey(difference.Key), Kind: string(difference.Kind),
+			Key: s.findSchema(difference.Key).FormatKey(difference.Key), Kind: string(difference.Kind),
 			Target: difference.Target, Replica: difference.Replica,
 		})
 	}

@@ -48,7 +48,7 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 			result.ShardRowCounts[row.Shard]++
 			result.ByteCount += int64(len(row.Key) + len(row.Value))
 			for _, index := range indexesByShard[row.Shard] {
-				if d := destinations[index]; d.err == nil {
+				if d := destinations[index]; d.err == nil && d.target.Keys.Contains(row.Key) {
 					d.err = writers[index].Add(row)
 				}
 			}

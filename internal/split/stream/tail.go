@@ -186,9 +186,11 @@ func (r *Reader) dispatchPage(page *change.Page) {
 		if record.Kind == change.RecordJump {
 			r.discardLostQueues(change.Jump{From: record.GetPreviousPosition(), To: record.Position}.Contains)
 			followers = r.followers
+		} else if record.IsReference() {
+			followers = r.followers
 		}
 		for _, follower := range followers {
-			if follower.continuesAt(page) && record.Position > follower.queuedThrough {
+			if follower.continuesAt(page) && record.Position > follower.queuedThrough && follower.target.Takes(record) {
 				follower.enqueue(record)
 			}
 		}

@@ -137,7 +137,12 @@ func (c *comparer) readOwnerRange(ctx context.Context, shards []int, budget *fin
 // compareReplica sends the digests of expected to a replica, which reads the range once it has passed expected's
 // snapshots. It returns the keys that differ, and the number of rows that the replica read.
 func (c *comparer) compareReplica(ctx context.Context, view *replicaView, expected reading, budget *fingerprintBudget) ([]suspect, int, error) {
-	comparison := &change.Comparison{Range: c.keyRange, IgnoreVersions: view.ignoreVersions}
+	keyRange, isOverlapping := c.keyRange.Intersect(view.target.Keys)
+	if !isOverlapping {
+		return nil, 0, nil
+	}
+	expected = expected.restrictTo(keyRange)
+	comparison := &change.Comparison{Range: keyRange, IgnoreVersions: view.ignoreVersions}
 	for _, shard := range view.shards {
 		comparison.Expected = append(comparison.Expected, change.ShardBuckets{Shard: shard, Buckets: expected[shard].listBuckets(view.digestKind)})
 		comparison.After = append(comparison.After, change.ShardVersion{Shard: shard, Version: expected[shard].snapshot.High})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -60,6 +61,23 @@ func (r reading) countRows() (rowCount int64) {
 		}
 	}
 	return rowCount
+}
+
+// restrictTo returns the fingerprints in keyRange. It shares each shardReading that has no others.
+func (r reading) restrictTo(keyRange change.KeyRange) reading {
+	restricted := slices.Clone(r)
+	for index, shard := range r {
+		if shard == nil {
+			continue
+		}
+		all := shard.fingerprints
+		start := sort.Search(len(all), func(i int) bool { return bytes.Compare(all[i].Key, keyRange.Start) >= 0 })
+		end := sort.Search(len(all), func(i int) bool { return !keyRange.EndsAfter(all[i].Key) })
+		if end-start < len(all) {
+			restricted[index] = &shardReading{snapshot: shard.snapshot, fingerprints: all[start:end]}
+		}
+	}
+	return restricted
 }
 
 // find returns the fingerprint of key, or nil if there is no live row.

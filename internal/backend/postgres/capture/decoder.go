@@ -23,7 +23,7 @@ type decoder struct {
 	store       *meta.Store
 	tailer      *LogTailer
 	bound       *meta.Binding
-	changes     *pgtable.ChangeParser
+	tables      *tableSet
 	pages       *pager
 	progress    *progressReporter
 	feedback    *slotFeedback
@@ -41,9 +41,7 @@ type decoder struct {
 	// decodedLSN is the commit of the last transaction that has all its records.
 	decodedLSN pglogrepl.LSN
 	newerRows  lookupCache
-	// loggedColumns has the types in the last Relation message, by column name.
-	loggedColumns map[string]pglogrepl.RelationMessageColumn
-	merger        transactionMerger
+	merger     transactionMerger
 	// startPosition is the position after which the session delivers records.
 	startPosition uint64
 
@@ -87,7 +85,7 @@ func (d *decoder) decode(ctx context.Context, data []byte) error {
 		return d.decodeRelation(ctx, message)
 	case *pglogrepl.TruncateMessage:
 		if d.kind != meta.MessageReplicated && d.pages.position != 0 {
-			return d.haltUntilResumed("was truncated", "the sinks are then repaired to match the table")
+			return d.haltUntilResumed(d.findTruncatedTable(message), "was truncated", "the sinks are then repaired to match the table")
 		}
 	case *pglogrepl.LogicalDecodingMessage:
 		if message.Transactional && message.Prefix == d.bound.MessagePrefix && len(message.Content) > 0 {
@@ -139,37 +137,49 @@ func (d *decoder) decodeMessage(ctx context.Context, kind byte, content []byte) 
 }
 
 // halt delivers the transactions before the event, and returns Halted.
-func (d *decoder) halt(event, advice string) error {
+func (d *decoder) halt(table *meta.Binding, event, advice string) error {
 	if err := d.pages.flush(); err != nil {
 		return err
 	}
-	return failure.New(failure.Halted, "table %s of %s %s. To resume, %s", d.bound.Table.QuotedName(), d.store.Name, event, advice)
+	return failure.New(failure.Halted, "table %s of %s %s. To resume, %s",
+		table.Table.QuotedName(), d.store.Name, event, advice)
 }
 
-func (d *decoder) haltUntilResumed(event, effect string) error {
-	return d.halt(event, "run SELECT "+d.store.Metadata+".resume_stream() in its database; "+effect)
+func (d *decoder) haltUntilResumed(table *meta.Binding, event, effect string) error {
+	return d.halt(table, event, "run SELECT "+d.store.Metadata+".resume_stream() in its database; "+effect)
+}
+
+func (d *decoder) findTruncatedTable(message *pglogrepl.TruncateMessage) *meta.Binding {
+	for _, relation := range message.RelationIDs {
+		if table := d.tables.byRelation[relation]; table != nil {
+			return table.Binding
+		}
+	}
+	return d.bound
 }
 
 func (d *decoder) decodeChange(ctx context.Context, data []byte) error {
-	if d.kind == meta.MessageReplicated && d.provisional.hasUndecided() {
+	relation := pgtable.GetRelationID(data)
+	table := d.tables.byRelation[relation]
+	if d.kind == meta.MessageReplicated && d.provisional.hasUndecided() && table != nil {
 		// A repair can write a row without a record in any log, so a replicated change supersedes nothing.
-		if changes, err := d.changes.Parse(data); err != nil || slices.ContainsFunc(changes, d.provisional.isUndecided) {
+		if changes, err := table.changes.Parse(data); err != nil || slices.ContainsFunc(changes, d.provisional.isUndecided) {
 			return d.dropSlot(ctx, "an update without its TOAST values, of a row that has since had another write side")
 		}
 	}
 	if d.kind == meta.MessageReplicated || d.pages.position == 0 && d.kind != meta.MessageRequests {
 		return nil
 	}
-	if isPartOfTable, err := d.partitions.checkRelation(ctx, pgtable.GetRelationID(data), d.TransactionID); err != nil {
+	if isPartOfTable, err := d.partitions.checkRelation(ctx, table, relation, d.TransactionID); err != nil {
 		return err
 	} else if !isPartOfTable {
 		return d.dropSlot(ctx, "a change of a partition that was detached or dropped since")
 	}
-	changes, err := d.changes.Parse(data)
-	if errors.Is(err, pgtable.ErrNarrowIdentity) && d.bound.Table.PartitionKey != "" {
+	changes, err := table.changes.Parse(data)
+	if errors.Is(err, pgtable.ErrNarrowIdentity) && table.Table.PartitionKey != "" {
 		return d.dropSlot(ctx, "a change of a new partition from before its replica identity was set")
 	} else if err != nil {
-		return d.halt("has a change that cannot be read: "+err.Error(), d.store.GetResumeAdvice())
+		return d.halt(table.Binding, "has a change that cannot be read: "+err.Error(), d.store.GetResumeAdvice())
 	}
 	d.provisional.supersede(changes)
 	d.isKeyChange = len(changes) > 1
@@ -177,7 +187,7 @@ func (d *decoder) decodeChange(ctx context.Context, data []byte) error {
 		d.requested = append(d.requested, changes...)
 		return nil
 	}
-	if !d.bound.Table.HasDeferrableKey() {
+	if !table.Table.HasDeferrableKey() {
 		return d.addPlainChanges(ctx, changes)
 	}
 	for _, plain := range changes {
@@ -198,10 +208,11 @@ func (d *decoder) dropSlot(ctx context.Context, cause string) error {
 
 func (d *decoder) addPlainChanges(ctx context.Context, changes []pgtable.Change) error {
 	for _, plain := range changes {
-		record := change.Record{Shard: d.store.ComputeShard(plain.Key)}
-		record.Version.Epoch = d.Epochs[record.Shard]
-		if change.OwnerLog(record.Shard, record.Version.Epoch) != d.store.Options.Log || record.Version.Epoch == 0 {
-			return d.haltUntilResumed("has a change that bypassed the fence triggers", "it enables them again")
+		record := change.Record{Shard: d.bound.ComputeShard(plain.Key)}
+		record.Version.Epoch = d.getEpoch(record.Shard)
+		if !d.isWriteSide(record.Shard, record.Version.Epoch) {
+			return d.haltUntilResumed(d.bound.FindTable(plain.Key), "has a change that bypassed the fence triggers",
+				"it enables them again")
 		}
 		d.keys.AddChange(plain)
 		if err := d.SetRow(ctx, &record, plain, meta.PlainStride); err != nil {
@@ -212,6 +223,21 @@ func (d *decoder) addPlainChanges(ctx context.Context, changes []pgtable.Change)
 		}
 	}
 	return nil
+}
+
+// getEpoch returns 0 for change.ReferenceShard, which has no handoffs.
+func (d *decoder) getEpoch(shard int) uint32 {
+	if shard == change.ReferenceShard {
+		return 0
+	}
+	return d.Epochs[shard]
+}
+
+func (d *decoder) isWriteSide(shard int, epoch uint32) bool {
+	if shard == change.ReferenceShard {
+		return d.store.Options.Log == change.TotalLog
+	}
+	return epoch != 0 && change.OwnerLog(shard, epoch) == d.store.Options.Log
 }
 
 // SetRow makes record, which takes the position after stride, the put or the delete of row. If row lacks values and
@@ -232,7 +258,8 @@ func (d *decoder) SetRow(ctx context.Context, record *change.Record, row pgtable
 		d.merger.removeKeyOfWriter(row.Key, d.TransactionID)
 		return nil
 	}
-	stored, isSuperseded, err := toastReader{d.store, d.bound, &d.newerRows}.findUpdatedRow(ctx, row, d.TransactionID)
+	reader := toastReader{d.store, d.bound.FindTable(row.Key), &d.newerRows}
+	stored, isSuperseded, err := reader.findUpdatedRow(ctx, row, d.TransactionID)
 	if err != nil {
 		return err
 	}
@@ -249,7 +276,7 @@ func (d *decoder) SetRow(ctx context.Context, record *change.Record, row pgtable
 	d.lookups.addLookup(isSuperseded, hasOwnWriter)
 	if isSuperseded {
 		setPartialUpdate(record, row)
-		return d.recordNewerRow(ctx, row.Key, stored, d.Epochs[record.Shard])
+		return d.recordNewerRow(ctx, row.Key, stored, d.getEpoch(record.Shard))
 	}
 	record.Kind, record.Key, record.Value = change.RecordPut, row.Key, stored.value
 	if hasOwnWriter {

@@ -53,23 +53,31 @@ func requireGeneratedColumns(ctx context.Context, s *meta.Store, bound *meta.Bin
 // decodeRelation takes a relation's definition, which precedes its first change after any DDL. The message has only the
 // names and types of the columns, so the catalog has to confirm that they mean what they mean in the binding.
 func (d *decoder) decodeRelation(ctx context.Context, message *pglogrepl.RelationMessage) error {
-	d.changes.SetRelation(message)
-	if err := d.checkLoggedColumns(ctx, message); err != nil {
+	table, err := d.tables.addRelation(ctx, message.RelationID, d.TransactionID)
+	if table == nil {
+		return err
+	}
+	if err := d.checkLoggedColumns(ctx, table, message); err != nil {
+		return err
+	}
+	if table.TableNumber == 0 {
+		table.changes.SetRelation(message)
+	} else if err := d.tables.setMemberRelation(ctx, table, message); err != nil {
 		return err
 	}
 	var addedNames []string
-	for index, name := range d.bound.ColumnNames {
-		if d.bound.Schema.IsAdded(index) && !d.bound.Schema.IsDropped(index) {
+	for index, name := range table.ColumnNames {
+		if table.Schema.IsAdded(index) && !table.Schema.IsDropped(index) {
 			addedNames = append(addedNames, name)
 		}
 	}
-	if len(addedNames) < 2 && len(listGeneratedColumns(d.bound.Table)) == 0 {
+	if len(addedNames) < 2 && len(listGeneratedColumns(table.Table)) == 0 {
 		return nil
 	}
 	if err := meta.WaitUntilVisible(ctx, d.store, d.TransactionID); err != nil {
 		return err
 	}
-	if err := requireGeneratedColumns(ctx, d.store, d.bound, message.RelationID); err != nil {
+	if err := requireGeneratedColumns(ctx, d.store, table.Binding, message.RelationID); err != nil {
 		return err
 	}
 	// Columns are only appended, so another order means that one was renamed before its migration.
@@ -88,18 +96,18 @@ func (d *decoder) decodeRelation(ctx context.Context, message *pglogrepl.Relatio
 
 // checkLoggedColumns returns Halted if the columns have changed in a migration that has yet to reach the sinks. They
 // would fill a dropped column with its default, and cut a widened value. The heartbeat notices that only later.
-func (d *decoder) checkLoggedColumns(ctx context.Context, message *pglogrepl.RelationMessage) error {
+func (d *decoder) checkLoggedColumns(ctx context.Context, table *tableDecoder, message *pglogrepl.RelationMessage) error {
 	columns := map[string]pglogrepl.RelationMessageColumn{}
 	for _, column := range message.Columns {
 		columns[column.Name] = pglogrepl.RelationMessageColumn{DataType: column.DataType,
 			TypeModifier: column.TypeModifier}
 	}
-	if maps.Equal(columns, d.loggedColumns) {
+	if maps.Equal(columns, table.loggedColumns) {
 		return nil
 	}
-	d.loggedColumns = columns
+	table.loggedColumns = columns
 	// The transaction itself may have altered the table. Any other must pass while it waits for a synchronous standby.
-	if !hasLoggedColumns(d.bound.Table, columns) {
+	if !hasLoggedColumns(table.Table, columns) {
 		if err := meta.WaitUntilVisible(ctx, d.store, d.TransactionID); err != nil {
 			return err
 		}
@@ -125,20 +133,22 @@ func hasLoggedColumns(table *pgtable.Table, logged map[string]pglogrepl.Relation
 // as when no splitter was running. The log has its rows, and nothing else would remove them from the sinks.
 type partitionChecker struct {
 	store *meta.Store
-	bound *meta.Binding
 	// isKnown has the OIDs of the partitions whose removal tabledef.FollowPartitions will notice.
 	isKnown map[uint32]bool
 }
 
-// checkRelation reports whether the relation that a committed transaction has changed is still a part of the table.
-func (c partitionChecker) checkRelation(ctx context.Context, relation, transactionID uint32) (bool, error) {
-	if c.bound.Table.PartitionKey == "" || c.isKnown[relation] {
-		return true, nil
+// checkRelation reports whether the relation that a committed transaction has changed is still a part of table,
+// which may be nil.
+func (c partitionChecker) checkRelation(
+	ctx context.Context, table *tableDecoder, relation, transactionID uint32,
+) (bool, error) {
+	if table == nil || table.Table.PartitionKey == "" || c.isKnown[relation] {
+		return table != nil, nil
 	}
 	if err := meta.WaitUntilVisible(ctx, c.store, transactionID); err != nil {
 		return false, err
 	}
-	if err := tabledef.FollowPartitions(ctx, c.store, c.bound); err != nil {
+	if err := tabledef.FollowPartitions(ctx, c.store, table.Tables[0]); err != nil {
 		return false, err
 	}
 	const query = "SELECT $1::oid IN (SELECT relation FROM {meta}.list_relations())"

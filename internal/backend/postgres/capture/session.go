@@ -61,7 +61,11 @@ func NewTailSession(ctx context.Context, tailer *LogTailer, bound *meta.Binding,
 	pages := &pager{log: store.Options.Log, jumps: current.jumps, page: change.Page{After: after, Through: after}}
 	provisional := &provisionalQueue{head: head}
 	pages.emit = func(page change.Page) error { return provisional.addPage(ctx, page) }
-	keys := &snapshot.KeyRecorder{Head: head, IsEnabled: snapshot.KeepsKeyDirectory(store, bound)}
+	keys := snapshot.NewKeyRecorder(head, bound)
+	tables, err := newTableSet(ctx, store, bound)
+	if err != nil {
+		return nil, err
+	}
 	provisional.emit = func(page change.Page) error {
 		if err := keys.FlushKeys(ctx); err != nil {
 			return err
@@ -75,8 +79,8 @@ func NewTailSession(ctx context.Context, tailer *LogTailer, bound *meta.Binding,
 		}
 		return receive(page)
 	}
-	return &tailSession{decoder: decoder{store: store, tailer: tailer, bound: bound, changes: bound.NewChangeParser(), pages: pages,
-		partitions: partitionChecker{store, bound, map[uint32]bool{}}, provisional: provisional,
+	return &tailSession{decoder: decoder{store: store, tailer: tailer, bound: bound, tables: tables, pages: pages,
+		partitions: partitionChecker{store, map[uint32]bool{}}, provisional: provisional,
 		keys: keys, lookups: &lookupBudget{}, startPosition: after,
 		progress: progress, feedback: &slotFeedback{progress: progress}, Epochs: make([]uint32, store.Options.ShardCount)}}, nil
 }
@@ -142,11 +146,11 @@ func (t *tailSession) startReplication(ctx context.Context) error {
 		return err
 	}
 	publications := t.store.Metadata
-	if table := t.bound.Table; table.PartitionKey != "" && table.HasDeferrableKey() {
+	if t.tables.needsLeafPublication() {
 		publications = t.store.Expand(streamedPublications)
 	}
 	arguments := []string{
-		"proto_version '1'", fmt.Sprintf("binary '%t'", !t.bound.IsText), "messages 'true'",
+		"proto_version '1'", fmt.Sprintf("binary '%t'", !t.bound.HasTextLog()), "messages 'true'",
 		fmt.Sprintf("publication_names '%s'", publications),
 	}
 	options := pglogrepl.StartReplicationOptions{Mode: pglogrepl.LogicalReplication, PluginArgs: arguments}

@@ -99,8 +99,8 @@ func (r toastReader) readRowAfter(ctx context.Context, key []byte, transactionID
 			if err != nil {
 				return err
 			}
-			const query = "SELECT pg_current_wal_insert_lsn()::text, epoch FROM {meta}.ownership WHERE shard = $1"
-			batch.Queue(r.store.Expand(query), r.store.ComputeShard(key)).
+			const query = "SELECT pg_current_wal_insert_lsn()::text, coalesce(min(epoch), 0) FROM {meta}.ownership WHERE shard = $1"
+			batch.Queue(r.store.Expand(query), r.bound.ComputeShard(key)).
 				QueryRow(func(row pgx.Row) error { return row.Scan(&stored.readLSN, &stored.epoch) })
 			batch.Queue("COMMIT")
 			err = connection.SendBatch(ctx, batch).Close()

@@ -140,7 +140,7 @@ func (b *binder) connectWithBinding(
 				types.RegisterType(&pgtype.Type{Name: fmt.Sprint("rows_", oid), OID: oid, Codec: pgtype.ByteaCodec{}})
 			}
 		}
-		return use(connection, bound)
+		return b.convertLayoutError(use(connection, bound))
 	})
 }
 

@@ -11,8 +11,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 // LoadMemberMapping is LoadMapping for the group's table with the given number, which is not 0.
@@ -138,12 +140,51 @@ func partitionByTable[T any](b *Binding, items []T, getKey func(*T) []byte) iter
 
 // FormatKey returns a key of any table for messages: "17/4" in the main table, and "items 3/4" in another.
 func (s *Store) FormatKey(key []byte) string {
-	number := s.Group.FindTable(key)
-	if number == 0 {
-		return s.Options.Schema.FormatKey(key)
+	if table := s.FindSchema(key); table != nil {
+		return table.FormatKey(key)
 	}
-	if member := s.memberSchemas[number].Load(); member != nil {
-		return member.FormatKey(key)
+	return fmt.Sprintf("%s 0x%x", s.Group.Tables[s.Group.FindTable(key)].Name, key)
+}
+
+// GetKeyRange returns the keys of the table with the given number.
+func GetKeyRange(group *schema.Group, number int) (keyRange change.KeyRange) {
+	keyRange.Start, keyRange.End = group.GetKeyRange(number)
+	return keyRange
+}
+
+// HasTextLog reports whether the log has to use the text format, which is one choice for all tables.
+func (b *Binding) HasTextLog() bool {
+	return slices.ContainsFunc(b.Tables, func(table *Binding) bool { return table.IsText })
+}
+
+// CheckMembers returns Unavailable, and expires the binding, unless each of tables describes the database.
+func (b *binder) CheckMembers(ctx context.Context, pool *conn.Pool, tables []*Binding) error {
+	if len(tables) == 0 {
+		return nil
 	}
-	return fmt.Sprintf("%s 0x%x", s.Group.Tables[number].Name, key)
+	batch := &pgx.Batch{}
+	for _, table := range tables {
+		b.QueueBindingCheck(batch, table)
+	}
+	return b.store.Pools.Connect(ctx, pool, func(connection *pgx.Conn) error {
+		return connection.SendBatch(ctx, batch).Close()
+	})
+}
+
+// convertLayoutError returns err, unless that is about a row of a member from before or after a migration. Either the
+// binding is stale, or the row is. Gap makes a stream read the row from the log again, with the current columns.
+func (b *binder) convertLayoutError(err error) error {
+	if !errors.Is(err, schema.ErrOtherLayout) {
+		return err
+	}
+	b.ExpireBinding()
+	return failure.New(failure.Gap, "%s: %v", b.store.Name, err)
+}
+
+// FindSchema returns the schema of the table that key belongs to, or nil for a member that was never bound.
+func (s *Store) FindSchema(key []byte) *schema.Schema {
+	if number := s.Group.FindTable(key); number > 0 {
+		return s.memberSchemas[number].Load()
+	}
+	return s.Options.Schema.GetLatest()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -29,7 +30,7 @@ const (
 			WHERE numbering::text = $1 AND visible_position >= $2 RETURNING true)
 		INSERT INTO {meta}.key_block SELECT keys[cardinality(keys)], keys FROM (
 			SELECT array_agg(key ORDER BY key) FROM (
-				SELECT key, (row_number() OVER (ORDER BY key) - 1) / 1024 FROM (SELECT {key} FROM {table} stored) encoded(key)
+				SELECT key, (row_number() OVER (ORDER BY key) - 1) / 1024 FROM ({keys}) encoded(key)
 			) numbered(key, block) GROUP BY block) blocks(keys) WHERE EXISTS (SELECT FROM directory)`
 
 	// Five blocks have at least keyPageLength keys from any key of the first on.
@@ -41,7 +42,7 @@ const (
 		) listed(key) WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3`
 )
 
-// keyDirectory lists the keys of a total table whose primary key does not sort by bytes. A range then costs a lookup
+// keyDirectory lists the keys of the total tables whose primary keys do not sort by bytes. A range then costs a lookup
 // per row instead of a table scan, and the application's transactions maintain no further index.
 //
 // One scan sorts the keys into blocks. The reader adds those that plain SQL writes before it reports their position as
@@ -54,7 +55,12 @@ type keyDirectory struct {
 
 // KeepsKeyDirectory must not depend on the table's indexes, because the processes can disagree on those.
 func KeepsKeyDirectory(s *meta.Store, bound *meta.Binding) bool {
-	return s.Options.Log == change.TotalLog && !bound.HasOrderedPrimaryKey()
+	return s.Options.Log == change.TotalLog && !bound.HasOrderedPrimaryKey() && !bound.IsReference()
+}
+
+// needsKeyDirectory reports whether a range of table is read through the directory.
+func needsKeyDirectory(s *meta.Store, table *meta.Binding) bool {
+	return KeepsKeyDirectory(s, table) && !table.HasRangeIndex()
 }
 
 // ensureBuilt builds the directory unless it is valid. If the log does not allow that yet, scans do without it.
@@ -79,17 +85,32 @@ func (d *keyDirectory) ensureBuilt(ctx context.Context, bound *meta.Binding) err
 			if err := connection.QueryRow(ctx, isNeededQuery).Scan(&isNeeded); err != nil || !isNeeded {
 				return err
 			}
-			if err := d.requireReadableKeys(ctx, connection, bound); err != nil {
+			keyQuery, err := d.buildKeyQuery(ctx, connection, bound)
+			if err != nil {
 				return err
 			}
 			batch := &pgx.Batch{}
 			batch.Queue(s.Expand("WITH removed AS (DELETE FROM {meta}.key_directory) DELETE FROM {meta}.key_block"))
-			batch.Queue(s.Expand(fillKeyDirectory, "{key}", bound.BuildKeyExpression("stored"),
-				"{table}", bound.Table.QuotedName()), numberingID, position)
+			batch.Queue(s.Expand(fillKeyDirectory, "{keys}", keyQuery), numberingID, position)
 			batch.Queue("COMMIT")
 			return connection.SendBatch(ctx, batch).Close()
 		})
 	})
+}
+
+// buildKeyQuery returns a query for the keys of every table in the directory, after requireReadableKeys.
+func (d *keyDirectory) buildKeyQuery(ctx context.Context, connection *pgx.Conn, bound *meta.Binding) (string, error) {
+	var queries []string
+	for _, table := range bound.Tables {
+		if !KeepsKeyDirectory(d.store, table) {
+			continue
+		}
+		if err := d.requireReadableKeys(ctx, connection, table); err != nil {
+			return "", err
+		}
+		queries = append(queries, "SELECT "+table.BuildKeyExpression("stored")+" FROM "+table.Table.QuotedName()+" stored")
+	}
+	return strings.Join(queries, " UNION ALL "), nil
 }
 
 // requireReadableKeys returns Halted if a lookup by key misses a row, which visitRows would take for a deleted one.
@@ -151,13 +172,23 @@ func (d *keyDirectory) visitRows(
 
 // KeyRecorder is the reader's part in a keyDirectory.
 type KeyRecorder struct {
-	Head      meta.LogHead
-	IsEnabled bool
+	Head meta.LogHead
+	// isEnabled is indexed by table number.
+	isEnabled []bool
 	keys      [][]byte
 }
 
+// NewKeyRecorder returns the recorder for the tables of bound.
+func NewKeyRecorder(head meta.LogHead, bound *meta.Binding) *KeyRecorder {
+	r := &KeyRecorder{Head: head}
+	for _, table := range bound.Tables {
+		r.isEnabled = append(r.isEnabled, KeepsKeyDirectory(head.Store, table))
+	}
+	return r
+}
+
 func (r *KeyRecorder) AddChange(plain pgtable.Change) {
-	if r.IsEnabled && !plain.IsDelete {
+	if !plain.IsDelete && r.isEnabled[r.Head.Store.Group.FindTable(plain.Key)] {
 		r.keys = append(r.keys, slices.Clone(plain.Key))
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 // ReadStoredRows implements change.RowReplica.
 func (p primary) ReadStoredRows(ctx context.Context, keys [][]byte) (rows []change.Row, err error) {
-	_, err = p.views.read(ctx, readForComparison, func(v *view) (err error) {
+	_, err = p.views.read(ctx, readForComparison, readScope{keys: keys}, func(v *view) (err error) {
 		rows, err = v.readKeys(ctx, keys)
 		return err
 	})
@@ -27,7 +27,7 @@ func (r *ViewReader) ScanStreamedWrites(
 	const query = "SELECT key, shard, epoch, position FROM {meta}.row_version WHERE key > $1 ORDER BY key LIMIT $2"
 	for lastKey, isLast := []byte{}, false; !isLast; {
 		var rows []change.Row
-		_, err := r.read(ctx, readForComparison, func(v *view) error {
+		_, err := r.read(ctx, readForComparison, readScope{}, func(v *view) error {
 			if v.Binding == nil {
 				isLast = true
 				return nil

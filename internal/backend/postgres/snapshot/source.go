@@ -4,41 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
-	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
-
-// SplitRanges implements change.Source. It takes the bounds from a sample of the table's blocks.
-func (r *ViewReader) SplitRanges(ctx context.Context, targetBytes int) ([]change.KeyRange, error) {
-	const sampledBytesPerRange = 32 * 8192
-	ranges := []change.KeyRange{{}}
-	_, err := r.read(ctx, readForMetadata, func(v *view) error {
-		if v.Binding == nil {
-			return nil
-		}
-		targetBytes = max(1, targetBytes)
-		rows, _ := v.connection.Query(ctx, fmt.Sprintf(`SELECT key FROM (
-				SELECT key, row_number() OVER (ORDER BY key) - 1 AS n, count(*) OVER () AS total, 
-					(SELECT sum(pg_table_size(oid))::int8 / $2 + 1 FROM (`+catalog.TableRelations+`) relations(oid)) AS range_count
-				FROM (SELECT %s AS key FROM %s stored TABLESAMPLE SYSTEM ($3)) keys) sample
-			WHERE n > 0 AND n * range_count / total > (n - 1) * range_count / total ORDER BY key`, v.BuildKeyExpression("stored"), v.Table.QuotedName()),
-			v.Table.OID, targetBytes, min(100, 100*sampledBytesPerRange/float32(targetBytes)))
-		bounds, err := pgx.CollectRows(rows, pgx.RowTo[[]byte])
-		for _, bound := range bounds {
-			ranges[len(ranges)-1].End = bound
-			ranges = append(ranges, change.KeyRange{Start: bound})
-		}
-		return err
-	})
-	return ranges, err
-}
 
 var errScanLimit = errors.New("the scan has reached its byte limit")
 
@@ -47,7 +18,8 @@ func (r *ViewReader) Scan(ctx context.Context, scan *change.Scan, receive func([
 	return r.scan(ctx, scan, nil, receive)
 }
 
-// Export is Scan for a store that need not be the owner. It returns NotReady for a range that is not copied.
+// Export is Scan of the main table, for a store that need not be the owner.
+// It returns NotReady for a range that is not copied.
 func (r *ViewReader) Export(ctx context.Context, scan *change.Scan, receive func([]change.Row) error) (change.ScanResult, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -81,11 +53,12 @@ func (r *ViewReader) scan(
 		return receiveErr
 	}
 	result.Range = scan.Range
-	purpose := readForExport
-	if ownerOnly {
-		purpose = readForCopy
+	purpose, keyRange := readForCopy, scan.Range
+	if !ownerOnly {
+		purpose = readForExport
+		keyRange, _ = keyRange.Intersect(meta.GetKeyRange(r.store.Group, 0))
 	}
-	result.Snapshots, err = r.readRange(ctx, purpose, &scan.Range, func(v *view) error {
+	result.Snapshots, err = r.read(ctx, purpose, readScope{keyRange: &keyRange}, func(v *view) error {
 		if watchdog != nil && v.Binding != nil {
 			watchdog.watchSession(v.connection)
 			defer watchdog.session.Store(nil)
@@ -108,16 +81,16 @@ func (r *ViewReader) scan(
 				slices.Contains(v.state.UnconfirmedShards, snapshot.Shard), isBehind); err != nil {
 				return err
 			}
-			if !v.state.FindShard(snapshot.Shard).Copied.Covers(scan.Range) {
+			if !v.state.FindShard(snapshot.Shard).Copied.Covers(keyRange) {
 				return failure.New(failure.NotReady, "the range of shard %d is not copied yet", snapshot.Shard)
 			}
 		}
 		if !ownerOnly && v.Binding != nil && v.ScanVersions != "" {
-			if err := r.heldRows.CheckRange(ctx, v.connection, scan.Shards, scan.Range); err != nil {
+			if err := r.heldRows.CheckRange(ctx, v.connection, scan.Shards, keyRange); err != nil {
 				return err
 			}
 		}
-		err := v.visitRange(ctx, scan.Range, func(row *change.Row) error {
+		err := v.visitRange(ctx, keyRange, func(row *change.Row) error {
 			if scan.MaxBytes > 0 && byteCount >= scan.MaxBytes {
 				result.Range.End = bytes.Clone(row.Key)
 				return errScanLimit
@@ -159,14 +132,9 @@ func (v *view) readHistoryID(ctx context.Context, scan *change.Scan) (_ uint64, 
 
 // ReadRows implements change.Source. The patch has a snapshot for each shard of keys, or for all shards if there are no keys.
 func (r *ViewReader) ReadRows(ctx context.Context, keys [][]byte) (_ *change.Patch, err error) {
-	shards := make([]int, len(keys))
-	for i, key := range keys {
-		shards[i] = r.store.ComputeShard(key)
-	}
-	slices.Sort(shards)
 	patch := &change.Patch{}
-	patch.Snapshots, err = r.read(ctx, readForCopy, func(v *view) (err error) {
-		if err = v.listSnapshots(slices.Compact(shards), true); err == nil {
+	patch.Snapshots, err = r.read(ctx, readForCopy, readScope{keys: keys}, func(v *view) (err error) {
+		if err = v.listSnapshots(v.listShards(keys), true); err == nil {
 			patch.Rows, err = v.readKeys(ctx, keys)
 		}
 		return err
@@ -177,12 +145,22 @@ func (r *ViewReader) ReadRows(ctx context.Context, keys [][]byte) (_ *change.Pat
 	return patch, nil
 }
 
+// listShards returns the sorted shards of keys.
+func (v *view) listShards(keys [][]byte) []int {
+	shards := make([]int, len(keys))
+	for i, key := range keys {
+		shards[i] = v.computeShard(key)
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}
+
 // ScanReceipts implements change.Source. Only the row API writes receipts, and always with a marker, so the state's Head bounds them.
 func (r *ViewReader) ScanReceipts(ctx context.Context, shards []int, receive func(*change.ReceiptPage) error) error {
 	s := r.store
 	const pageLength = 16384
 	page := &change.ReceiptPage{}
-	_, err := r.read(ctx, readForMetadata, func(v *view) (err error) {
+	_, err := r.read(ctx, readForMetadata, readScope{}, func(v *view) (err error) {
 		if page.Snapshots, err = v.state.ListSnapshots(shards, true); err != nil || v.SelectReceipts == "" {
 			return err
 		}
@@ -247,17 +225,17 @@ func (p primary) Compare(ctx context.Context, comparison *change.Comparison, emi
 			return err
 		}
 		fingerprint.Hash ^= storedHash
-		if comparison.WithProjection {
+		if comparison.WithProjection && p.store.Group.FindTable(row.Key) == 0 {
 			projection = p.store.Options.Schema.GetLatest().AppendProjection(projection[:0], row.Value)
 			fingerprint.ProjectedHash = change.HashRow(row.Key, projection)
 		}
 		return differ.Add(fingerprint)
 	}
-	var keyRange *change.KeyRange
+	scope := readScope{keys: comparison.Keys}
 	if len(comparison.Keys) == 0 && len(comparison.Expected) > 0 {
-		keyRange = &comparison.Range
+		scope.keyRange = &comparison.Range
 	}
-	snapshots, err := p.views.readRange(ctx, readForComparison, keyRange, func(v *view) error {
+	snapshots, err := p.views.read(ctx, readForComparison, scope, func(v *view) error {
 		if len(comparison.Expected) == 0 {
 			return nil
 		}

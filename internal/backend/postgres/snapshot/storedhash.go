@@ -24,24 +24,41 @@ func readStoredHashes(ctx context.Context, v *view, comparison *change.Compariso
 		return nil, nil
 	}
 	hashes := storedHashes{}
+	for table, keys := range v.PartitionKeysByTable(comparison.Keys) {
+		if err := hashes.readTable(ctx, v.selectTable(table), comparison, keys, change.KeyRange{}); err != nil {
+			return nil, err
+		}
+	}
+	if len(comparison.Keys) > 0 {
+		return hashes, nil
+	}
+	return hashes, v.visitTables(comparison.Range, func(table *view, part change.KeyRange) error {
+		return hashes.readTable(ctx, table, comparison, nil, part)
+	})
+}
+
+// readTable adds the rows of the view's own table that have keys, or else are in keyRange.
+func (h storedHashes) readTable(
+	ctx context.Context, v *view, comparison *change.Comparison, keys [][]byte, keyRange change.KeyRange,
+) error {
 	query := fmt.Sprintf("SELECT %s, %s FROM %s stored WHERE ", v.BuildKeyExpression("stored"), v.BuildStoredHash(), v.Table.QuotedName())
 	readKeys := func(keys [][]byte) error {
 		arguments, err := v.BuildKeyArguments(keys)
 		if err != nil {
 			return err
 		}
-		return hashes.addRows(ctx, v, comparison, fmt.Sprintf("SELECT found.* FROM %s, LATERAL (%s%s OFFSET 0) found",
+		return h.addRows(ctx, v, comparison, fmt.Sprintf("SELECT found.* FROM %s, LATERAL (%s%s OFFSET 0) found",
 			v.BuildKeySource(), query, v.BuildMatchCondition("stored", "given")), arguments...)
 	}
 	switch {
-	case len(comparison.Keys) > 0:
-		return hashes, readKeys(comparison.Keys)
+	case len(keys) > 0:
+		return readKeys(keys)
 	case v.usesKeyDirectory:
-		return hashes, v.keys.visitKeys(ctx, v, comparison.Range, readKeys)
+		return v.keys.visitKeys(ctx, v, keyRange, readKeys)
 	default:
 		// The bounds are in the text, so the statement must not enter the connection's cache.
-		query += v.BuildRangeCondition(comparison.Range.Start, comparison.Range.End)
-		return hashes, hashes.addRows(ctx, v, comparison, query, pgx.QueryExecModeDescribeExec)
+		query += v.BuildRangeCondition(keyRange.Start, keyRange.End)
+		return h.addRows(ctx, v, comparison, query, pgx.QueryExecModeDescribeExec)
 	}
 }
 
@@ -55,7 +72,7 @@ func (h storedHashes) addRows(ctx context.Context, v *view, comparison *change.C
 	var key, digest []byte
 	rows, _ := v.connection.Query(ctx, query, arguments...) // ForEachRow returns the error.
 	_, err := pgx.ForEachRow(rows, []any{&key, &digest}, func() error {
-		shard := s.ComputeShard(key)
+		shard := v.ComputeShard(key)
 		if s.Options.Log >= 0 && shard != int(s.Options.Log) {
 			return fmt.Errorf("%w: %w", change.ErrForeignRow, failure.New(failure.Halted,
 				"the table of %s has row %s, which belongs to shard %d. Move the row to that shard's write side",
@@ -74,7 +91,7 @@ func (h storedHashes) takeHash(s *meta.Store, key []byte) (uint64, error) {
 	hash, isListed := h[string(key)]
 	if h != nil && !isListed {
 		return 0, failure.New(failure.Halted, "row %s was read from %s, but the server computes no such key",
-			s.Options.Schema.FormatKey(key), s.Name)
+			s.FormatKey(key), s.Name)
 	}
 	delete(h, string(key))
 	return hash, nil
@@ -84,7 +101,7 @@ func (h storedHashes) takeHash(s *meta.Store, key []byte) (uint64, error) {
 func (h storedHashes) requireAllTaken(s *meta.Store) error {
 	for key := range h {
 		return failure.New(failure.Halted, "%s has %d rows that cannot be read, such as %s",
-			s.Name, len(h), s.Options.Schema.FormatKey([]byte(key)))
+			s.Name, len(h), s.FormatKey([]byte(key)))
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -30,6 +31,8 @@ type view struct {
 	// snapshots is set by listSnapshots. Its versions are final when read has returned.
 	snapshots []change.Snapshot
 	purpose   readPurpose
+	// tableNumbers has the tables that the view has locked.
+	tableNumbers []int
 	// visiblePosition and displacedPosition are those of the table log_progress.
 	visiblePosition, displacedPosition uint64
 	// usesKeyDirectory means that ranges are read through the keyDirectory.
@@ -74,16 +77,12 @@ func (r *ViewReader) CloseStandbys() { r.standbys.close() }
 //
 // Logged is not visible, so the WAL position says nothing about a snapshot. Low is the visible position that the
 // snapshot itself sees, and High is the answer to a probe that was emitted after the snapshot was taken.
-func (r *ViewReader) read(ctx context.Context, purpose readPurpose, use func(*view) error) ([]change.Snapshot, error) {
-	return r.readRange(ctx, purpose, nil, use)
-}
-
-// readRange is read for a view that will visit keyRange, unless that is nil.
-func (r *ViewReader) readRange(
-	ctx context.Context, purpose readPurpose, keyRange *change.KeyRange, use func(*view) error,
+func (r *ViewReader) read(
+	ctx context.Context, purpose readPurpose, scope readScope, use func(*view) error,
 ) ([]change.Snapshot, error) {
-	s := r.store
+	s, keyRange := r.store, scope.keyRange
 	v, head := &view{store: s, keys: &r.keys, purpose: purpose}, meta.LogHead{Store: s, Pool: s.Pools.Sink}
+	v.tableNumbers = scope.listTables(s.Group)
 	var err error
 	if v.Binding, err = s.Binder.Bind(ctx, s.Pools.Sink, false); errors.Is(err, meta.ErrNotInstalled) {
 		return r.readUninstalled(ctx, v, use)
@@ -92,7 +91,8 @@ func (r *ViewReader) readRange(
 	}
 	// An export may run without the reader, which keeps the directory current.
 	if err == nil && keyRange != nil && len(keyRange.Start)+len(keyRange.End) > 0 && purpose != readForExport {
-		if v.usesKeyDirectory = KeepsKeyDirectory(s, v.Binding) && !v.HasRangeIndex(); v.usesKeyDirectory {
+		needsDirectory := func(number int) bool { return needsKeyDirectory(s, v.Tables[number]) }
+		if v.usesKeyDirectory = slices.ContainsFunc(v.tableNumbers, needsDirectory); v.usesKeyDirectory {
 			err = r.keys.ensureBuilt(ctx, v.Binding)
 		}
 	}
@@ -131,14 +131,16 @@ func (r *ViewReader) readRange(
 
 // begin takes the snapshot, and reads the state from it. primary is nil unless connection is to a standby.
 func (v *view) begin(ctx context.Context, connection *pgx.Conn, primary *primaryStatus) error {
-	if err := beginLockedRead(ctx, connection, v.Table); err != nil {
+	if err := v.beginLockedRead(ctx, connection); err != nil {
 		return err
 	}
 	s, batch, readState := v.store, &pgx.Batch{}, v.ReadState
 	if primary != nil {
 		readState = primary.bindIncarnation(s, readState)
 	}
-	s.Binder.QueueBindingCheck(batch, v.Binding)
+	for _, number := range v.tableNumbers {
+		s.Binder.QueueBindingCheck(batch, v.Tables[number])
+	}
 	v.connection, v.state = connection, s.States.QueueStateRead(batch, readState, s.Shards)
 	if v.usesKeyDirectory {
 		batch.Queue(s.Expand("SELECT " + hasKeyDirectory)).
@@ -181,10 +183,14 @@ var (
 		setLocalTextSettings
 )
 
-// beginLockedRead locks the table before the snapshot is taken, because TRUNCATE or a rewrite empties the table for
+// beginLockedRead locks the tables before the snapshot is taken, because TRUNCATE or a rewrite empties a table for
 // older snapshots.
-func beginLockedRead(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) error {
-	_, err := connection.Exec(ctx, BeginRead+"; LOCK "+table.QuotedName()+" IN ACCESS SHARE MODE")
+func (v *view) beginLockedRead(ctx context.Context, connection *pgx.Conn) error {
+	names := make([]string, len(v.tableNumbers))
+	for i, number := range v.tableNumbers {
+		names[i] = pgtable.Quote(v.store.Options.SchemaName, v.store.Group.Tables[number].Name)
+	}
+	_, err := connection.Exec(ctx, BeginRead+"; LOCK "+strings.Join(names, ", ")+" IN ACCESS SHARE MODE")
 	return err
 }
 
@@ -198,15 +204,14 @@ func (r *ViewReader) readUninstalled(ctx context.Context, v *view, use func(*vie
 		return v.snapshots, err
 	}
 	err := s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) error {
-		mapping, err := s.Catalog.LoadMapping(ctx, connection)
-		if err != nil {
+		if err := v.bindUninstalled(ctx, connection); err != nil {
 			return err
 		}
-		if err := beginLockedRead(ctx, connection, mapping.Table); err != nil {
+		if err := v.beginLockedRead(ctx, connection); err != nil {
 			return err
 		}
 		// The table can have been altered before the lock was granted.
-		if mapping, err = s.Catalog.LoadMapping(ctx, connection); err != nil {
+		if err := v.bindUninstalled(ctx, connection); err != nil {
 			return err
 		}
 		if _, err := connection.Exec(ctx, setLocalTextSettings); err != nil { // LoadMapping has reset them.
@@ -217,11 +222,41 @@ func (r *ViewReader) readUninstalled(ctx context.Context, v *view, use func(*vie
 		} else if isInstalled {
 			return failure.New(failure.Unavailable, "%s was installed during the read", s.Name)
 		}
-		statements := meta.Statements{SelectRows: s.Binder.BuildStatements(mapping).SelectRows}
-		v.connection, v.Binding = connection, s.NewGroupBinding(&meta.Binding{Mapping: mapping, Statements: statements})
+		v.connection = connection
 		return use(v)
 	})
 	return v.snapshots, err
+}
+
+// bindUninstalled gives v a binding of the tables in its scope that has no statement on the metadata.
+func (v *view) bindUninstalled(ctx context.Context, connection *pgx.Conn) error {
+	s := v.store
+	buildStatements := func(mapping *pgtable.Mapping) meta.Statements {
+		return meta.Statements{SelectRows: s.Binder.BuildStatements(mapping).SelectRows}
+	}
+	mapping, err := s.Catalog.LoadMapping(ctx, connection)
+	if err != nil {
+		return err
+	}
+	v.Binding = s.NewGroupBinding(&meta.Binding{Mapping: mapping, Statements: buildStatements(mapping)})
+	for _, number := range v.tableNumbers {
+		if number == 0 {
+			continue
+		}
+		if mapping, err = s.Catalog.LoadMemberMapping(ctx, connection, number); err != nil {
+			return err
+		}
+		v.AddMember(number, mapping, buildStatements(mapping))
+	}
+	return nil
+}
+
+// computeShard also works in a shard that is not installed, and so has no rows.
+func (v *view) computeShard(key []byte) int {
+	if v.Binding == nil {
+		return v.store.ComputeShard(key)
+	}
+	return v.ComputeShard(key)
 }
 
 func (v *view) listSnapshots(shards []int, ownerOnly bool) (err error) {
@@ -285,10 +320,17 @@ func (v *view) completeRow(row *change.Row, versions meta.VersionMap, live *meta
 
 // visitRange passes the live rows in keyRange of the shards in v.snapshots to visit, in key order.
 func (v *view) visitRange(ctx context.Context, keyRange change.KeyRange, visit func(*change.Row) error) error {
-	const maxVersionCount = 1 << 16
 	if v.Binding == nil {
 		return nil
 	}
+	return v.visitTables(keyRange, func(table *view, part change.KeyRange) error {
+		return table.visitTableRange(ctx, part, visit)
+	})
+}
+
+// visitTableRange is visitRange for a range within the view's own table.
+func (v *view) visitTableRange(ctx context.Context, keyRange change.KeyRange, visit func(*change.Row) error) error {
+	const maxVersionCount = 1 << 16
 	isIncluded := make([]bool, v.store.Options.ShardCount)
 	for _, snapshot := range v.snapshots {
 		isIncluded[snapshot.Shard] = true
@@ -320,7 +362,8 @@ func (v *view) visitRange(ctx context.Context, keyRange change.KeyRange, visit f
 				}
 				unpacedBytes = 0
 			}
-			if row.Key, row.Value, row.Shard = key, value, v.store.ComputeShard(key); !isIncluded[row.Shard] || !part.Contains(key) {
+			row.Key, row.Value, row.Shard = key, value, v.ComputeShard(key)
+			if !isIncluded[row.Shard] || !part.Contains(key) {
 				return nil
 			}
 			v.completeRow(&row, versions, live)
@@ -349,8 +392,26 @@ func (v *view) scanRows(ctx context.Context, keyRange change.KeyRange, receive f
 	return nil
 }
 
-// readKeys returns a row for each key, or a tombstone with the shard's checkpoint as its version.
-func (v *view) readKeys(ctx context.Context, keys [][]byte) ([]change.Row, error) {
+// readKeys returns a row for each of the sorted keys, or a tombstone with the shard's checkpoint as its version.
+func (v *view) readKeys(ctx context.Context, keys [][]byte) (rows []change.Row, err error) {
+	if v.Binding == nil {
+		return v.readTableKeys(ctx, keys)
+	}
+	for table, tableKeys := range v.PartitionKeysByTable(keys) {
+		tableRows, err := v.selectTable(table).readTableKeys(ctx, tableKeys)
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, tableRows...)
+	}
+	if v.store.Group.HasMembers() {
+		slices.SortFunc(rows, func(a, b change.Row) int { return bytes.Compare(a.Key, b.Key) })
+	}
+	return rows, nil
+}
+
+// readTableKeys is readKeys for keys of the view's own table.
+func (v *view) readTableKeys(ctx context.Context, keys [][]byte) ([]change.Row, error) {
 	var values map[string][]byte
 	var versions meta.VersionMap
 	if v.Binding != nil && len(keys) > 0 {
@@ -373,7 +434,7 @@ func (v *view) readKeys(ctx context.Context, keys [][]byte) ([]change.Row, error
 	rows := make([]change.Row, 0, len(keys))
 	for _, key := range keys {
 		value, isLive := values[string(key)]
-		row := change.Row{Shard: v.store.ComputeShard(key), Key: bytes.Clone(key), Value: value, Deleted: !isLive}
+		row := change.Row{Shard: v.computeShard(key), Key: bytes.Clone(key), Value: value, Deleted: !isLive}
 		shard := v.state.FindShard(row.Shard)
 		if shard == nil {
 			continue

@@ -34,7 +34,8 @@ SELECT sum(CASE WHEN relkind = 'p' THEN 0 WHEN pg_stat_get_live_tuples(oid) > 0 
   (pg_current_wal_lsn() - '0/0')::int8,
   coalesce((SELECT max(pg_current_wal_lsn() - restart_lsn)::int8 FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, $2)), 0),
   greatest(pg_size_bytes(current_setting('max_slot_wal_keep_size')), 0)
-FROM pg_class WHERE oid = ANY(ARRAY(SELECT relid FROM ` + pgtable.BuildPartitionTree("to_regclass($1)") + `))
+FROM pg_class WHERE oid = ANY(ARRAY(SELECT relid FROM unnest($1::text[]) AS listed(name), LATERAL ` +
+	pgtable.BuildPartitionTree("to_regclass(listed.name)") + `))
 HAVING count(*) > 0`
 
 // StatisticsSampler computes a store's rates from successive samples of the server's counters.
@@ -63,7 +64,11 @@ func (r *StatisticsSampler) GetStatistics(ctx context.Context) (change.Statistic
 	var writeCount, replicatedCount, walBytes, latency int64
 	sample.HeldRowCount, sample.HeldRows, sample.Problem = 0, nil, ""
 	isOwner, batch := s.Options.Log == change.TotalLog, &pgx.Batch{}
-	batch.Queue(statisticsQuery, pgtable.Quote(s.Options.SchemaName, s.Options.Schema.Definition().Table), s.Metadata).Query(func(rows pgx.Rows) error {
+	var tableNames []string
+	for _, member := range s.Group.ListColocated() {
+		tableNames = append(tableNames, pgtable.Quote(s.Options.SchemaName, member.Name))
+	}
+	batch.Queue(statisticsQuery, tableNames, s.Metadata).Query(func(rows pgx.Rows) error {
 		_, err := pgx.ForEachRow(rows, []any{&sample.RowCount, &sample.RowBytes, &sample.DiskBytes, &writeCount, &walBytes, &sample.LogBytes, &sample.LogByteLimit}, func() error { return nil })
 		return err
 	})

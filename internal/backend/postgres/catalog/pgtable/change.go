@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pglogrepl"
+
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 // Change is a put or a delete of one key.
@@ -38,7 +40,7 @@ type publishedRelation struct {
 	// cellIndexes has the schema's index of each published column, or -1 for a generated or dropped one.
 	cellIndexes []int
 	// defaultedColumns were added by a later migration, and so have their defaults in the relation's rows.
-	defaultedColumns []int
+	defaultedColumns []defaultedColumn
 	// err says why the relation does not match the table, and identityErr why its updates and deletes cannot be read.
 	err, identityErr error
 }
@@ -49,19 +51,44 @@ var errMalformedChange = errors.New("the message is malformed")
 var ErrNarrowIdentity = errors.New("the replica identity lacks")
 
 // NewChangeParser returns a parser that needs SetRelation before a relation's first change.
-func (m *Mapping) NewChangeParser() *ChangeParser {
+func (m *Mapping) NewChangeParser() *ChangeParser { return m.NewLogParser(m.IsText) }
+
+// NewLogParser is NewChangeParser for a log that has the text format if isText is set, as another table may need.
+func (m *Mapping) NewLogParser(isText bool) *ChangeParser {
 	return &ChangeParser{
-		codec: m.newLogCodec(), relations: map[uint32]*publishedRelation{}, hasOldValues: m.Table.HasDeferrableKey(),
-		oldFields: make([][]byte, len(m.codecs)), newFields: make([][]byte, len(m.codecs)),
+		codec: m.newLogCodec(isText), relations: map[uint32]*publishedRelation{},
+		hasOldValues: m.Table.HasDeferrableKey(),
+		oldFields:    make([][]byte, len(m.codecs)), newFields: make([][]byte, len(m.codecs)),
 	}
 }
 
 // SetRelation takes the definition that a relation had when its following changes were made.
-func (p *ChangeParser) SetRelation(message *pglogrepl.RelationMessage) {
+func (p *ChangeParser) SetRelation(message *pglogrepl.RelationMessage) { p.setRelation(message, nil) }
+
+// SetEarlierRelation is SetRelation for a relation that has gained or lost columns since, in migrations that the schema
+// does not record. missingValues is the result of Table.ReadMissingValues.
+func (p *ChangeParser) SetEarlierRelation(message *pglogrepl.RelationMessage, missingValues map[string]string) error {
+	missingCells := make([][]byte, len(p.codec.codecs))
+	for index, codec := range p.codec.codecs {
+		text, hasValue := missingValues[codec.Name]
+		if !hasValue {
+			continue
+		}
+		var err error
+		if missingCells[index], _, err = codec.decodeText(nil, []byte(text)); err != nil {
+			return &schema.ColumnError{Column: codec.Name, Err: err}
+		}
+	}
+	p.setRelation(message, missingCells)
+	return nil
+}
+
+// setRelation is SetEarlierRelation unless missingCells is nil.
+func (p *ChangeParser) setRelation(message *pglogrepl.RelationMessage, missingCells [][]byte) {
 	relation, table := &publishedRelation{}, p.codec.Schema
 	for _, published := range message.Columns {
 		column, index := p.codec.Table.FindColumn(published.Name), slices.Index(p.codec.ColumnNames, published.Name)
-		if index >= 0 && table.IsDropped(index) && column == nil {
+		if column == nil && (missingCells != nil || index >= 0 && table.IsDropped(index)) {
 			index = -1
 		} else if column == nil || !column.hasFormatOf(published.DataType) || index < 0 && column.Generated == "" {
 			relation.err = fmt.Errorf("column %q was added, renamed or given another type", published.Name)
@@ -80,7 +107,9 @@ func (p *ChangeParser) SetRelation(message *pglogrepl.RelationMessage) {
 		switch {
 		case table.IsDropped(index) || slices.Contains(relation.cellIndexes, index):
 		case table.IsAdded(index):
-			relation.defaultedColumns = append(relation.defaultedColumns, index)
+			relation.defaultedColumns = append(relation.defaultedColumns, defaultedColumn{index, table.GetDefault(index)})
+		case missingCells != nil && !table.IsKeyColumn(index):
+			relation.defaultedColumns = append(relation.defaultedColumns, defaultedColumn{index, missingCells[index]})
 		case relation.err == nil:
 			relation.err = errors.New("a column was dropped")
 		}
@@ -112,8 +141,8 @@ func (p *ChangeParser) Parse(message []byte) ([]Change, error) {
 	var oldKey, oldValue []byte
 	var err error
 	p.unchangedColumns, p.codec.defaultedColumns = nil, p.relation.defaultedColumns
-	for _, index := range p.relation.defaultedColumns {
-		p.oldFields[index], p.newFields[index] = nil, nil
+	for _, column := range p.relation.defaultedColumns {
+		p.oldFields[column.index], p.newFields[column.index] = nil, nil
 	}
 	// The old tuple is the whole row ('O') or its replica identity ('K'). An update that keeps the identity has none.
 	if kind == pglogrepl.MessageTypeDelete || len(data) > 0 && data[0] != 'N' {

@@ -22,7 +22,12 @@ type Codec struct {
 	fields, cells [][]byte
 	arena         []byte
 	// defaultedColumns are those that AppendRow gives their defaults.
-	defaultedColumns []int
+	defaultedColumns []defaultedColumn
+}
+
+type defaultedColumn struct {
+	index int
+	cell  []byte
 }
 
 // NewCodec returns a Codec for m.
@@ -31,11 +36,11 @@ func (m *Mapping) NewCodec() *Codec {
 }
 
 // newLogCodec returns a Codec that reads the fields of the log, which are all in text format if one is.
-func (m *Mapping) newLogCodec() *Codec {
+func (m *Mapping) newLogCodec(isText bool) *Codec {
 	logMapping := *m
-	logMapping.codecs = slices.Clone(m.codecs)
+	logMapping.codecs, logMapping.IsText = slices.Clone(m.codecs), isText
 	for i := range logMapping.codecs {
-		logMapping.codecs[i].isText = m.IsText
+		logMapping.codecs[i].isText = isText
 	}
 	return logMapping.NewCodec()
 }
@@ -54,8 +59,8 @@ func (c *Codec) AppendRow(dst []byte, fields [][]byte) (grown, key, value []byte
 		}
 		c.cells[i] = field
 	}
-	for _, index := range c.defaultedColumns {
-		c.cells[index] = c.Schema.GetDefault(index)
+	for _, column := range c.defaultedColumns {
+		c.cells[column.index] = column.cell
 	}
 	start := len(dst)
 	dst = c.Schema.AppendKey(dst, c.cells)
