@@ -16,6 +16,7 @@ import (
 // Copy is a combined copy: a table with every shard's rows. It has no log, and never becomes a write side.
 type Copy struct {
 	*table
+	*referenceCopy
 	rows *rowapi.RowService
 }
 
@@ -33,7 +34,7 @@ func OpenCopy(name string, options Options, source *Source) (*Copy, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Copy{table: opened, rows: rowapi.NewRowService(base, nil)}, nil
+	return &Copy{table: opened, referenceCopy: opened.openReferenceCopy(source), rows: rowapi.NewRowService(base, nil)}, nil
 }
 
 // GetState implements change.Sink. It first makes the copy incomplete if resume_stream() has accepted an alteration,

@@ -1,15 +1,77 @@
 package postgres
 
 import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/reference"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
-// DescribeGroup tells topology which keys belong to the main table.
+var (
+	_ change.ReferenceReader = (*Source)(nil)
+	_ change.ReferenceSink   = (*Shard)(nil)
+	_ change.ReferenceSink   = (*Copy)(nil)
+)
+
+// DescribeGroup tells topology which keys belong to the main table, and to the reference tables.
 func (s *Source) DescribeGroup(topology *change.Topology) {
-	topology.RestrictIndex(meta.GetKeyRange(s.base.Group, 0))
+	group := s.base.Group
+	topology.RestrictIndex(meta.GetKeyRange(group, 0))
+	if len(group.ListReferences()) > 0 {
+		topology.ReferenceKey = meta.GetKeyRange(group, len(group.ListColocated())).Start
+	}
 }
 
 // FindSchema returns the schema of the table that key belongs to, or nil if this process has yet to read it.
 func (s *Source) FindSchema(key []byte) *schema.Schema { return s.base.FindSchema(key) }
+
+// ReadReferences implements change.ReferenceReader.
+func (s *Source) ReadReferences(ctx context.Context, keys [][]byte, position uint64) (change.ReferenceRows, error) {
+	return s.references.ReadReferences(ctx, keys, position)
+}
+
+// referenceCopy embeds the reference tables of a Shard or a Copy. It is nil unless the group has some.
+type referenceCopy = reference.Copy
+
+func (t *table) openReferenceCopy(source *Source) *referenceCopy {
+	if source == nil || !source.base.LogsReferences() {
+		return nil
+	}
+	references := reference.NewCopy(t.base, t.ViewReader, source.references)
+	t.PrepareTotalJoin = references.PrepareJoin
+	return references
+}
+
+// AwaitReferences returns once every write side has the changes of the reference tables that the source had committed
+// before the call (R24). A shard that the source owns without a fence gets them before its next fence.
+func (c *Cluster) AwaitReferences(ctx context.Context) error {
+	if !c.Total.base.LogsReferences() {
+		return nil
+	}
+	state, err := c.Total.PollState(ctx)
+	if err != nil {
+		return err
+	}
+	var awaited []*Shard
+	for i := range state.Shards {
+		if shard := &state.Shards[i]; !state.Owns(shard) || shard.Fence != 0 {
+			awaited = append(awaited, c.Shards[shard.Shard])
+		}
+	}
+	if len(awaited) == 0 {
+		return nil
+	}
+	position, err := c.Total.references.FindLogEnd(ctx)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, shard := range awaited {
+		group.Go(func() error { return shard.WaitUntilCurrent(ctx, position) })
+	}
+	return group.Wait()
+}

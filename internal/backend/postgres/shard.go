@@ -5,7 +5,10 @@ import (
 )
 
 // Shard is the table of one shard, which tablesplit creates from the source's definition.
-type Shard struct{ *logTable }
+type Shard struct {
+	*logTable
+	*referenceCopy
+}
 
 // OpenShard returns a Shard without connecting. If source is nil, the table is created from options.Schema.
 // It ignores the Log and the Source of options.
@@ -18,5 +21,5 @@ func OpenShard(shard int, options Options, source *Source) (*Shard, error) {
 	if source != nil {
 		source.shardWitnesses = append(source.shardWitnesses, store.confirmer.Witness)
 	}
-	return &Shard{store}, nil
+	return &Shard{store, store.openReferenceCopy(source)}, nil
 }

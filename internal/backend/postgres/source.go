@@ -8,6 +8,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/fence"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/recovery"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/reference"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/setup"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/split/handoff"
@@ -18,6 +19,7 @@ import (
 type Source struct {
 	*logTable
 	*fence.HandoffGuard
+	references     *reference.Source
 	shardWitnesses []*recovery.Witness
 }
 
@@ -30,7 +32,8 @@ func OpenSource(options Options) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Source{logTable: store, HandoffGuard: store.Guard}, nil
+	references := reference.NewSource(store.base, store.ViewReader)
+	return &Source{logTable: store, HandoffGuard: store.Guard, references: references}, nil
 }
 
 // getBase returns nil if s is nil.

@@ -62,7 +62,7 @@ func (r *Record) Encode(out *wire.Writer) {
 		out.Byte(byte(r.Kind))
 	}
 	encodeLogID(out, r.Origin)
-	encodeRecordShard(out, r.Shard)
+	out.Int(r.Shard)
 	r.Version.Encode(out)
 	out.Bytes(r.Key)
 	out.Bytes(r.Value)
@@ -83,7 +83,7 @@ func (r *Record) Decode(in *wire.Reader) {
 		in.Fail()
 	}
 	r.Origin = decodeLogID(in)
-	r.Shard = decodeRecordShard(in)
+	r.Shard = decodeShard(in)
 	r.Version.Decode(in)
 	r.Key = in.Bytes()
 	r.Value = in.Bytes()
@@ -182,19 +182,4 @@ func (h *Handoff) Decode(in *wire.Reader) {
 	h.Kind = RecordKind(in.Enum(byte(RecordAbort)))
 	h.Ownership.Decode(in)
 	h.Generation = decodeGeneration(in)
-}
-
-// encodeRecordShard writes ReferenceShard as MaxShardCount. Only a reader's own queues have such a record.
-func encodeRecordShard(out *wire.Writer, shard int) {
-	if shard == ReferenceShard {
-		shard = MaxShardCount
-	}
-	out.Int(shard)
-}
-
-func decodeRecordShard(in *wire.Reader) int {
-	if shard := int(in.Bounded(MaxShardCount)); shard < MaxShardCount {
-		return shard
-	}
-	return ReferenceShard
 }

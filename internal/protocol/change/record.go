@@ -59,7 +59,7 @@ type Record struct {
 const ReferenceShard = -1
 
 // IsReference reports whether the record changes a reference table.
-func (r *Record) IsReference() bool { return r.Shard == ReferenceShard }
+func (r *Record) IsReference() bool { return r.Shard == ReferenceShard && !r.IsHandoff() }
 
 // IsPartialUpdate reports whether the record has KeptColumns.
 func (r *Record) IsPartialUpdate() bool { return len(r.KeptColumns) > 0 }

@@ -35,7 +35,7 @@ func (s *State) ApplyBatch(batch *Batch, accept func(*Record)) (BatchResult, err
 			continue
 		}
 		shard := s.FindShard(record.Shard)
-		if record.Position <= cursor.Position || shard == nil {
+		if record.Position <= cursor.Position || shard == nil && !record.IsReference() {
 			continue
 		}
 		if record.Origin != batch.Log {
@@ -55,7 +55,7 @@ func (s *State) ApplyBatch(batch *Batch, accept func(*Record)) (BatchResult, err
 			}
 			continue
 		}
-		lacksEpoch := record.Version.Epoch > shard.Epoch
+		lacksEpoch := shard != nil && record.Version.Epoch > shard.Epoch
 		if !record.IsHandoff() && record.Transaction != 0 && record.Transaction != checkedTransaction {
 			lacksEpoch, checkedTransaction = s.lacksTransactionEpoch(batch.Records[i:]), record.Transaction
 		}
@@ -64,7 +64,9 @@ func (s *State) ApplyBatch(batch *Batch, accept func(*Record)) (BatchResult, err
 			through = record.Position - 1
 			break
 		}
-		if s.GetCheckpoint(shard).Less(record.Version) {
+		if shard == nil {
+			accept(record) // The cursor alone orders the changes of reference tables.
+		} else if s.GetCheckpoint(shard).Less(record.Version) {
 			shard.applyRecord(record, accept)
 		}
 	}

@@ -31,6 +31,8 @@ type Topology struct {
 	Generation uint64
 	// Migrations is the Reset.Migrations of that command.
 	Migrations []byte
+	// ReferenceKey is the first key of the reference tables, or nil if the group has none.
+	ReferenceKey []byte
 	// SaveWrites, unless nil, stores writes durably for the operator, and describes where.
 	SaveWrites func(writes *SavedWrites) (location string, err error)
 }

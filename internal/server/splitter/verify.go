@@ -72,8 +72,12 @@ func (s *Service) summarizeReport(report verify.Report) admin.VerifySummary {
 	index := slices.IndexFunc(report.Differences, func(difference verify.Difference) bool { return !difference.IsRepaired })
 	if index >= 0 && s.Controller.Version().IsActive(clusterversion.V4) {
 		first := &report.Differences[index]
-		summary.FirstDifference = fmt.Sprintf("key %q of shard %d in %s (%s)",
-			s.findSchema(first.Key).FormatKey(first.Key), first.Shard, first.Target, first.Kind)
+		owner := fmt.Sprint("shard ", first.Shard)
+		if first.Shard == change.ReferenceShard {
+			owner = "a reference table"
+		}
+		summary.FirstDifference = fmt.Sprintf("key %q of %s in %s (%s)",
+			s.findSchema(first.Key).FormatKey(first.Key), owner, first.Target, first.Kind)
 	}
 	return summary
 }

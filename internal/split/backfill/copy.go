@@ -68,6 +68,11 @@ func copyRange(ctx context.Context, topology *change.Topology, task Task, destin
 	forEachDestination(destinations, func(i int, d *destination) error {
 		// A slow target holds only its own chunk in memory.
 		defer func() { writers[i].Close(); writers[i] = nil }()
+		if task.IsRefill && topology.HasReferences(scanned.Range) {
+			if err := verify.RepairReferences(ctx, topology.WithGeneration(task.Generation), d.target); err != nil {
+				return err
+			}
+		}
 		return commitChunk(ctx, d.target.Sink, writers[i], task.CommitTimeout, &change.Chunk{
 			Range: scanned.Range, Snapshots: rangejob.FilterSnapshots(scanned.Snapshots, d.shards), Generation: task.Generation,
 		})

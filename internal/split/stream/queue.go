@@ -129,7 +129,14 @@ func (f *follower) fitsLastBlock(byteCount int, continuedTransaction uint64) boo
 }
 
 func encodeQueuedRecord(out *wire.Writer, record *change.Record, transaction uint64) {
-	record.Encode(out)
+	if record.IsReference() { // Encode has no form for its shard, because no other process may get such a record.
+		unsharded := *record
+		unsharded.Shard = 0
+		unsharded.Encode(out)
+	} else {
+		record.Encode(out)
+	}
+	out.Bool(record.IsReference())
 	out.Uvarint(transaction)
 	out.Int(len(record.KeptColumns))
 	for _, index := range record.KeptColumns {
@@ -138,7 +145,9 @@ func encodeQueuedRecord(out *wire.Writer, record *change.Record, transaction uin
 }
 
 func decodeQueuedRecord(in *wire.Reader, record *change.Record) {
-	record.Decode(in)
+	if record.Decode(in); in.Bool() {
+		record.Shard = change.ReferenceShard
+	}
 	record.Transaction = in.Uvarint()
 	for range in.Count(1) {
 		record.KeptColumns = append(record.KeptColumns, int(in.Uvarint()))

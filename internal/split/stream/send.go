@@ -165,7 +165,7 @@ func (f *follower) advanceCursor(position uint64, sent *delivery) {
 // findLastChange returns the version of the last row change in records through position, or zero.
 func findLastChange(records []change.Record, position uint64) change.Version {
 	for i := len(records) - 1; i >= 0; i-- {
-		if record := &records[i]; record.IsRow() && record.Position <= position {
+		if record := &records[i]; record.IsRow() && !record.IsReference() && record.Position <= position {
 			return record.Version
 		}
 	}

@@ -101,6 +101,13 @@ func compareRange(ctx context.Context, topology *change.Topology, task Task) (Re
 			return Result{}, err
 		}
 	}
+	if topology.HasReferences(task.Range) {
+		references, err := compareReferences(ctx, topology, task.Repair)
+		if err != nil {
+			return Result{}, err
+		}
+		findings.add(references)
+	}
 	findings.add(saved.getFindings())
 	findings.add(c.describeDifferences(confirmed, unrepaired))
 	isInTotal := func(s suspect) bool { return s.view.target.Log == change.TotalLog && !c.isWriteSide(&s) }

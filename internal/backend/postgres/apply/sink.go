@@ -24,6 +24,8 @@ type Sink struct {
 	replays    replayModes
 	// partPermits leaves half of the pool to the other logs and the handoffs, however many logs have large transactions.
 	partPermits *semaphore.Weighted
+	// PrepareTotalJoin, unless nil, precedes a Join of the total log. Its result runs if the cursor moves to position.
+	PrepareTotalJoin func(ctx context.Context, position uint64) (func(*meta.Transaction) error, error)
 }
 
 // NewSink returns the sink of store, and starts to retry its held rows. In a shard, ensureSlot ends the first load, and
@@ -50,6 +52,12 @@ func listLogShards(s *meta.Store, log change.LogID) []int {
 // Join implements change.Sink.
 func (k *Sink) Join(ctx context.Context, join *change.Join) (result change.BatchResult, err error) {
 	s := k.store
+	var completeJoin func(*meta.Transaction) error
+	if k.PrepareTotalJoin != nil && join.Log == change.TotalLog {
+		if completeJoin, err = k.PrepareTotalJoin(ctx, join.Position); err != nil {
+			return result, err
+		}
+	}
 	err = s.States.Update(ctx, s.Shards, func(t *meta.Transaction) (err error) {
 		// The join would adopt the peer's epoch, and so hide a lost handoff from the confirmation.
 		for _, shard := range listLogShards(s, join.Log) {
@@ -79,7 +87,11 @@ func (k *Sink) Join(ctx context.Context, join *change.Join) (result change.Batch
 		if voided := t.State.TakeVoidedReceipts(); len(voided) > 0 {
 			t.Batch.Queue(s.Expand("DELETE FROM {meta}.receipt WHERE shard = ANY($1)"), voided)
 		}
-		return err
+		previous := before.FindCursor(join.Log)
+		if err != nil || completeJoin == nil || previous != nil && previous.Position == result.Cursor {
+			return err
+		}
+		return completeJoin(t)
 	})
 	return result, err
 }

@@ -131,7 +131,7 @@ BEGIN
     RAISE object_not_in_prerequisite_state
       USING MESSAGE = 'this node runs an earlier release than the cluster: stop or upgrade it';
   END IF;
-  UPDATE {meta}.log_head SET position = head, is_owner = EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
+  UPDATE {meta}.log_head SET position = head, is_owner = {logs_references} OR EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
   PERFORM {meta}.emit_marker(base, head, payload);
   RETURN base;
 END

@@ -24,7 +24,7 @@ func (f *WriteFence) readMarkedState(ctx context.Context, timeout time.Duration)
 	s := f.Store
 	state, err := s.States.ReadState(ctx, s.Shards)
 	isOwned := func(shard change.ShardState) bool { return state.Owns(&shard) }
-	if err != nil || !slices.ContainsFunc(state.Shards, isOwned) {
+	if err != nil || !slices.ContainsFunc(state.Shards, isOwned) && !s.LogsReferences() {
 		return state, err
 	}
 	if err := s.Binder.ConnectMetadata(ctx, s.Pools.Sink, func(*pgx.Conn, *meta.Binding) error { return nil }); err != nil {

@@ -72,7 +72,7 @@ func (s *Store) Expand(statement string, pairs ...string) string {
 	// A slot's name is unique in its server. The database's OID is not stored, because a restored dump has another.
 	slotName := "('" + s.Metadata + "_' || (SELECT oid FROM pg_database WHERE datname = current_database()))"
 	return strings.NewReplacer(append(pairs, "{meta}", s.Metadata, "{slot_name}", slotName, "{lock_class}", fmt.Sprint(s.GetLockClass()),
-		"{format_key}", s.getKeyFormatFunction(),
+		"{format_key}", s.getKeyFormatFunction(), "{logs_references}", fmt.Sprint(s.LogsReferences()),
 		"{drain_lock}", fmt.Sprint(drainLock), "{commit_lock}", fmt.Sprint(CommitLock),
 		"{slot_lock}", fmt.Sprint(SlotLock), "{first_shard_lock}", fmt.Sprint(firstShardLock))...).Replace(statement)
 }

@@ -188,3 +188,8 @@ func (s *Store) FindSchema(key []byte) *schema.Schema {
 	}
 	return s.Options.Schema.GetLatest()
 }
+
+// LogsReferences reports whether the store's log can have changes even while the store owns no shard.
+func (s *Store) LogsReferences() bool {
+	return s.Options.Log == change.TotalLog && len(s.Group.ListReferences()) > 0
+}

@@ -42,7 +42,8 @@ type headStatus struct {
 	Marker, LastPosition uint64
 	Probe, ProbePosition uint64
 	Numbering            string
-	// IsExact means that no change after the last marker can reach a sink: the store has no log yet, or owns no shard.
+	// IsExact means that no change after the last marker can reach a sink: the store has no log yet, or owns no shard
+	// and no reference table.
 	IsExact   bool
 	HasReader bool
 	// NeedsJump means that the server has started since the last marker.
@@ -57,7 +58,8 @@ type Probe struct {
 }
 
 const headStatusQuery = `SELECT position, {meta}.get_last_position(), probe, probe_position,
-	coalesce(numbering::text, ''), NOT has_had_slot OR NOT EXISTS (SELECT FROM {meta}.ownership WHERE is_owner),
+	coalesce(numbering::text, ''),
+	NOT has_had_slot OR NOT ({logs_references} OR EXISTS (SELECT FROM {meta}.ownership WHERE is_owner)),
 	EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = {slot_name} AND active),
 	incarnation <> {meta}.get_incarnation() FROM {meta}.log_head, {meta}.log_progress, {meta}.store`
 
