@@ -1,14 +1,26 @@
 package route
 
+import (
+	"slices"
+	"strings"
+)
+
 // ValueType is a family of column types whose values have one canonical text.
 type ValueType uint8
 
-// The values of ValueType. A shard key is never of OtherType.
+// The values of ValueType. A value of OtherType is passed on as the client wrote it, so it can serve a lookup but not
+// as a key.
 const (
 	OtherType ValueType = iota
 	IntegerType
 	TextType
 	UUIDType
+	CharType
+	EnumType
+	// NumericType is numeric with a precision.
+	NumericType
+	BooleanType
+	DateType
 )
 
 // Column is a column of a co-located or reference table.
@@ -19,6 +31,9 @@ type Column struct {
 	// TypeOID is the source's OID of the type, or of a domain's base type. TypeName is its name without the schema.
 	TypeOID  uint32
 	TypeName string
+	// DomainOID is 0 unless the type is a domain. Scale is that of a NumericType.
+	DomainOID uint32
+	Scale     int
 	// IsNotNull and HasDefault are pg_attribute's. An identity column has a default.
 	IsNotNull, HasDefault bool
 }
@@ -41,11 +56,17 @@ type Table struct {
 	Name string
 	// ShardKey is the name of the column. It is "" for a reference table.
 	ShardKey string
+	// KeySourceColumns is set if `prepare` has added the shard key. A trigger then overrides any value of it with that
+	// of the parent which these columns reference.
+	KeySourceColumns []string
 	// Columns is in the order of SELECT *.
 	Columns []*Column
 	// UniqueKeys has the primary key first.
 	UniqueKeys  []UniqueKey
 	ForeignKeys []ForeignKey
+
+	// locators has the ways to find a row's shard, best first. NewCatalog sets it.
+	locators []locator
 }
 
 // GetColumn returns the named column, or nil.
@@ -56,4 +77,109 @@ func (t *Table) GetColumn(name string) *Column {
 		}
 	}
 	return nil
+}
+
+// Group names the tables of the split.
+type Group struct {
+	Schema string
+	// ShardKeys has the shard key column of each co-located table, including the main one.
+	ShardKeys       map[string]string
+	ReferenceTables []string
+}
+
+// ObjectKind is a namespace of the database.
+type ObjectKind uint8
+
+// The values of ObjectKind. A Relation is any row of pg_class.
+const (
+	Relation ObjectKind = iota
+	Function
+	Type
+)
+
+// Object is a relation, function or type of the source, including PostgreSQL's own.
+type Object struct {
+	Kind         ObjectKind
+	Schema, Name string
+	// IsInGroup means that a table of the group is, owns or depends on the object, so that every shard has it.
+	IsInGroup bool
+}
+
+type objectKey struct {
+	kind ObjectKind
+	name string
+}
+
+// Catalog is what the planner knows of the source database. It is immutable.
+type Catalog struct {
+	// Schema is the group's.
+	Schema string
+
+	tables map[string]*Table
+	// keyColumn is the shard key of a co-located table. They all have one canonical text.
+	keyColumn *Column
+	objects   map[objectKey][]Object
+	reach     map[codeKey]reach
+}
+
+// NewCatalog returns the Catalog of the tables of a group in schema, and takes ownership of them.
+func NewCatalog(schema string, tables []*Table, objects []Object, code []Code) *Catalog {
+	c := &Catalog{Schema: schema, tables: map[string]*Table{}, objects: map[objectKey][]Object{}}
+	for _, table := range tables {
+		c.tables[table.Name] = table
+		if c.keyColumn == nil {
+			c.keyColumn = table.GetColumn(table.ShardKey)
+		}
+	}
+	for _, table := range tables {
+		table.locators = c.listLocators(table)
+	}
+	for _, object := range objects {
+		key := objectKey{object.Kind, object.Name}
+		c.objects[key] = append(c.objects[key], object)
+	}
+	c.computeReach(code)
+	return c
+}
+
+// GetTable returns the named co-located or reference table, or nil.
+func (c *Catalog) GetTable(name string) *Table { return c.tables[name] }
+
+// findObject resolves a name in the first of schemas that has it. hidesGroup means that a later schema has an object
+// of the group, which the server takes instead if the role lacks USAGE on the first.
+func (c *Catalog) findObject(kind ObjectKind, schemas []string, name string) (found *Object, hidesGroup bool) {
+	candidates := c.objects[objectKey{kind, name}]
+	for _, schema := range schemas {
+		index := slices.IndexFunc(candidates, func(object Object) bool { return object.Schema == schema })
+		switch {
+		case index < 0:
+		case found == nil:
+			found = &candidates[index]
+		case candidates[index].IsInGroup && !found.IsInGroup:
+			return found, true
+		}
+	}
+	return found, false
+}
+
+const systemSchema = "pg_catalog"
+
+// listSchemas returns the schemas in which the server looks for an unqualified name, apart from the temporary one.
+func (e Environment) listSchemas() []string {
+	var schemas []string
+	start, isQuoted := 0, false
+	for index, c := range []byte(e.SearchPath + ",") {
+		if isQuoted = isQuoted != (c == '"'); c != ',' || isQuoted {
+			continue
+		}
+		name := decodeName(strings.Trim(e.SearchPath[start:index], spaces))
+		if name == "$user" {
+			name = e.User
+		}
+		schemas, start = append(schemas, name), index+1
+	}
+	if !slices.Contains(schemas, systemSchema) {
+		return append([]string{systemSchema}, schemas...)
+	}
+	return schemas
 }

@@ -150,6 +150,17 @@ type Plan struct {
 	// Shape is the text without values and comments, and with each list shortened to one element. Fingerprint is its hash.
 	Shape       string
 	Fingerprint uint64
+
+	start, end         position
+	rewrites           []rewrite
+	keys, assignedKeys []value
+	lookups            []lookupPlan
+	// arguments has those of an EXECUTE, or the literal of a SET. settingValue is a SET's value that is no literal.
+	arguments    []value
+	settingValue string
+	prepared     *Plan
+	// dependsOnHoles keeps the plan out of the cache.
+	dependsOnHoles bool
 }
 
 // Has reports whether the plan has any of flags.

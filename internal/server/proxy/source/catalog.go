@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 )
 
@@ -65,7 +66,7 @@ const dynamicCodeQuery = `SELECT EXISTS (SELECT FROM pg_proc p JOIN pg_language 
 	WHERE p.oid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace($1)
 		AND (lanname NOT IN ('internal', 'sql', 'plpgsql') OR prosrc ~* 'execute|prepare'))`
 
-// Catalog keeps the effects of the database's functions, views and triggers on a session.
+// Catalog keeps the effects of the database's functions, views and triggers on a session, and the planner's catalog.
 //
 // It checks for changes when a statement calls a name for the first time, after DDL through this proxy, and otherwise
 // every catalogMaxAge. State that it misses meanwhile is lost to its session, but reaches no other.
@@ -73,11 +74,12 @@ type Catalog struct {
 	source   *Source
 	reads    batcher[struct{}]
 	routines atomic.Pointer[sqltext.Routines]
+	routing  atomic.Pointer[route.Catalog]
 	// checkTime is the getUptime at the start of the last check, and changeTime that of the last known DDL.
 	checkTime, changeTime, renewalTime atomic.Int64
 	hasHadDynamicCode                  atomic.Bool
-	// fingerprint belongs to the running read.
-	fingerprint int64
+	// The fingerprints belong to the running read.
+	fingerprint, routingFingerprint int64
 
 	namesMutex sync.RWMutex
 	knownNames map[string]bool
@@ -87,6 +89,7 @@ func newCatalog(source *Source) *Catalog {
 	c := &Catalog{source: source, knownNames: map[string]bool{}}
 	c.reads.read = c.readRoutines
 	c.routines.Store(sqltext.NewRoutines(nil))
+	c.routing.Store(route.NewCatalog(source.options.Group.Schema, nil, nil, nil))
 	return c
 }
 
@@ -152,6 +155,9 @@ func (c *Catalog) readRoutines() (struct{}, error) {
 }
 
 func (c *Catalog) loadChanges(ctx context.Context, connection *pgx.Conn) error {
+	if err := c.loadRouting(ctx, connection); err != nil {
+		return err
+	}
 	var fingerprint int64
 	err := connection.QueryRow(ctx, fingerprintQuery).Scan(&fingerprint)
 	if err != nil || fingerprint == c.fingerprint {

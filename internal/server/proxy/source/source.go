@@ -10,6 +10,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 )
 
 const (
@@ -24,6 +26,7 @@ type Options struct {
 	Database *pgxpool.Config
 	// MetadataSchema is the split's schema, which exists from `start` until `abort`.
 	MetadataSchema string
+	Group          route.Group
 	// MayHaveHandedOff reports that a running split may have moved a shard. A source without a fence may then be a
 	// restored backup. Without needsCurrentAnswer it does not wait, and its answer can be old.
 	MayHaveHandedOff func(needsCurrentAnswer bool) bool

@@ -1,0 +1,130 @@
+package route
+
+import (
+	"slices"
+
+	"github.com/multigres/multigres/go/common/parser/ast"
+)
+
+// condition is implied by a predicate that is true. It is a conjunction of equalities and children, or a disjunction of
+// children. A nil *condition implies nothing.
+type condition struct {
+	isDisjunction bool
+	equalities    []equality
+	children      []*condition
+}
+
+// equality means that a column is not NULL, and equals something that other can evaluate to.
+type equality struct {
+	tableColumn
+	other *operand
+}
+
+func (c *condition) addEquality(left, right *operand) {
+	if left == nil || right == nil || left.hasDefault || right.hasDefault {
+		return
+	}
+	if column, isColumn := left.getOnlyColumn(); isColumn {
+		c.equalities = append(c.equalities, equality{column, right})
+	}
+	if column, isColumn := right.getOnlyColumn(); isColumn {
+		c.equalities = append(c.equalities, equality{column, left})
+	}
+}
+
+// getCondition ignores whatever it does not understand, such as NOT, which only weakens the result.
+func (a *analysis) getCondition(node ast.Node, visible *scope) *condition {
+	a.enter()
+	defer a.leave()
+	switch predicate := removeParentheses(node).(type) {
+	case *ast.A_Const:
+		if constant, isBoolean := predicate.Val.(*ast.Boolean); isBoolean && !constant.BoolVal {
+			return &condition{isDisjunction: true}
+		}
+	case *ast.BoolExpr:
+		if predicate.Boolop != ast.NOT_EXPR {
+			return a.combineConditions(predicate, visible)
+		}
+	case *ast.A_Expr:
+		if a.isOperator(predicate.Name, "=") {
+			return a.getComparison(predicate, visible)
+		}
+	case *ast.SubLink:
+		subquery := a.subqueries[predicate]
+		if predicate.SubLinkType == ast.EXISTS_SUBLINK {
+			return subquery.condition
+		}
+		if predicate.SubLinkType == ast.ANY_SUBLINK && (predicate.OperName == nil || a.isOperator(predicate.OperName, "=")) {
+			result := &condition{}
+			for i, field := range getRowFields(predicate.Testexpr) {
+				result.addEquality(a.getOperand(field, visible), subquery.getOperand(i))
+			}
+			return result
+		}
+	}
+	return nil
+}
+
+func (a *analysis) combineConditions(predicate *ast.BoolExpr, visible *scope) *condition {
+	result := &condition{isDisjunction: predicate.Boolop == ast.OR_EXPR}
+	for _, argument := range predicate.Args.Items {
+		switch child := a.getCondition(argument, visible); {
+		case child == nil && result.isDisjunction:
+			return nil
+		case child == nil:
+		case child.isDisjunction == result.isDisjunction:
+			a.spendSteps(len(child.equalities) + len(child.children))
+			result.equalities = append(result.equalities, child.equalities...)
+			result.children = append(result.children, child.children...)
+		default:
+			result.children = append(result.children, child)
+		}
+	}
+	return result
+}
+
+// getRowFields returns the fields of a row, or any other expression as the only field.
+func getRowFields(node ast.Node) []ast.Node {
+	row, isRow := removeParentheses(node).(*ast.RowExpr)
+	if !isRow {
+		return []ast.Node{node}
+	}
+	if slices.ContainsFunc(getItems(row.Args), isExpansion) {
+		return nil
+	}
+	return getItems(row.Args)
+}
+
+func (a *analysis) getComparison(comparison *ast.A_Expr, visible *scope) *condition {
+	_, isRow := removeParentheses(comparison.Lexpr).(*ast.RowExpr)
+	result := &condition{}
+	switch {
+	case comparison.Kind == ast.AEXPR_OP:
+		return a.compareRows(comparison.Lexpr, comparison.Rexpr, visible)
+	case comparison.Kind == ast.AEXPR_OP_ANY:
+		result.addEquality(a.getOperand(comparison.Lexpr, visible), a.getElements(comparison.Rexpr, visible))
+	case comparison.Kind == ast.AEXPR_IN && isRow:
+		result.isDisjunction = true
+		for _, row := range comparison.Rexpr.(*ast.NodeList).Items {
+			result.children = append(result.children, a.compareRows(comparison.Lexpr, row, visible))
+		}
+	case comparison.Kind == ast.AEXPR_IN:
+		list := a.getListOperand(comparison.Rexpr.(*ast.NodeList).Items, visible)
+		result.addEquality(a.getOperand(comparison.Lexpr, visible), list)
+	}
+	return result
+}
+
+func (a *analysis) compareRows(left, right ast.Node, visible *scope) *condition {
+	result := &condition{}
+	_, isLeftRow := removeParentheses(left).(*ast.RowExpr)
+	_, isRightRow := removeParentheses(right).(*ast.RowExpr)
+	leftFields, rightFields := getRowFields(left), getRowFields(right)
+	if isLeftRow != isRightRow || len(leftFields) != len(rightFields) {
+		return result
+	}
+	for i := range leftFields {
+		result.addEquality(a.getOperand(leftFields[i], visible), a.getOperand(rightFields[i], visible))
+	}
+	return result
+}

@@ -1,0 +1,162 @@
+package route
+
+import "slices"
+
+// occurrence is one use of a co-located table in a statement.
+//
+// It is confined when removing its rows outside the chosen shard cannot change the statement's effect. That holds if
+// one of its conditions equates a locator with constants, which then choose the shard, or with the same locator of an
+// occurrence that was confined before. Every equality is false for NULL, so the rows that an outer join adds in place
+// of removed ones are dropped too. Removing the rows of one occurrence after another therefore leaves the shard.
+type occurrence struct {
+	table                  *Table
+	conditions             []*condition
+	isInserted, isConfined bool
+}
+
+func (o *occurrence) getOperand(column *Column) *operand {
+	return &operand{columns: []tableColumn{{o, column}}}
+}
+
+// binding has the constants by which an occurrence is confined.
+type binding struct {
+	keys    []value
+	lookups []lookupPlan
+}
+
+func (b *binding) add(other *binding) {
+	b.keys = append(b.keys, other.keys...)
+	for _, lookup := range other.lookups {
+		index := -1
+		if len(lookup.columns) == 1 {
+			index = slices.IndexFunc(b.lookups[:min(len(b.lookups), 16)], func(known lookupPlan) bool {
+				return slices.Equal(known.columns, lookup.columns)
+			})
+		}
+		if index < 0 {
+			lookup.values = append([][]value{slices.Clone(lookup.values[0])}, lookup.values[1:]...)
+			b.lookups = append(b.lookups, lookup)
+			continue
+		}
+		b.lookups[index].values[0] = append(b.lookups[index].values[0], lookup.values[0]...)
+	}
+}
+
+// confineOccurrences sets the plan's keys and lookups. It takes a lookup only when keys and joins get no further.
+func (a *analysis) confineOccurrences() *Refusal {
+	total := &binding{}
+	total.add(&binding{lookups: a.plan.lookups})
+	isDirect := false
+	for a.confineNext(total, false, &isDirect) || a.confineNext(total, true, &isDirect) {
+	}
+	for _, current := range a.occurrences {
+		if !current.isConfined {
+			return newUnconfinedRefusal(current.table, current.isInserted)
+		}
+	}
+	a.plan.keys, a.plan.lookups = total.keys, total.lookups
+	if isDirect && len(total.keys) == 0 && len(total.lookups) == 1 && a.isPlainStatement() {
+		a.plan.lookups[0].isDirect = true
+	}
+	return nil
+}
+
+// isPlainStatement excludes those that have a result or an effect although no row satisfies their WHERE.
+func (a *analysis) isPlainStatement() bool {
+	return a.lexemes[0].matches("select", "update", "delete")
+}
+
+// confineNext confines one occurrence, and reports whether it could.
+func (a *analysis) confineNext(total *binding, allowsLookups bool, isDirect *bool) bool {
+	for _, current := range a.occurrences {
+		a.spendSteps(1)
+		if current.isConfined {
+			continue
+		}
+		found, used := a.bindAny(current, current.conditions, allowsLookups)
+		if found == nil {
+			continue
+		}
+		if len(found.lookups) > 0 {
+			*isDirect = used == a.directCondition && len(total.lookups) == 0
+		}
+		total.add(found)
+		current.isConfined = true
+		return true
+	}
+	return false
+}
+
+func (a *analysis) bindAny(target *occurrence, conditions []*condition, allowsLookups bool) (*binding, *condition) {
+	for _, candidate := range conditions {
+		if found := a.bind(target, candidate, allowsLookups); found != nil {
+			return found, candidate
+		}
+	}
+	return nil, nil
+}
+
+// bind returns nil if filter does not confine target.
+func (a *analysis) bind(target *occurrence, filter *condition, allowsLookups bool) *binding {
+	a.spendSteps(1)
+	if filter.isDisjunction {
+		result := &binding{}
+		for _, child := range filter.children {
+			found := a.bind(target, child, allowsLookups)
+			if found == nil {
+				return nil
+			}
+			result.add(found)
+		}
+		return result
+	}
+	for _, candidate := range target.table.locators {
+		if target.isInserted && candidate.isOwn {
+			continue
+		}
+		if found := a.bindLocator(target, candidate, filter.equalities); found != nil &&
+			(allowsLookups || len(found.lookups) == 0) {
+			return found
+		}
+	}
+	found, _ := a.bindAny(target, filter.children, allowsLookups)
+	return found
+}
+
+func (a *analysis) bindLocator(target *occurrence, candidate locator, equalities []equality) *binding {
+	values := make([][]value, len(candidate.columns))
+	for i, column := range candidate.columns {
+		var best *operand
+		for _, current := range equalities {
+			if current.tableColumn == (tableColumn{target, column}) && a.isConfining(current.other, candidate, column) &&
+				(best == nil || len(current.other.values) < len(best.values)) {
+				best = current.other
+			}
+		}
+		if best == nil {
+			return nil
+		}
+		values[i] = best.values
+	}
+	switch {
+	case len(values[0]) == 0:
+		return &binding{}
+	case candidate.target == nil:
+		return &binding{keys: values[0]}
+	}
+	return &binding{lookups: []lookupPlan{{table: candidate.target, columns: candidate.targetColumns, values: values}}}
+}
+
+// isConfining reports whether each alternative of other determines a shard when it equals column of candidate.
+func (a *analysis) isConfining(other *operand, candidate locator, column *Column) bool {
+	a.spendSteps(1 + (len(other.values)+len(other.columns))/8)
+	if len(other.values) > 0 && (candidate.target == nil && column.Type == OtherType || !other.hasValuesOf(column)) {
+		return false
+	}
+	return !slices.ContainsFunc(other.columns, func(source tableColumn) bool {
+		return len(candidate.columns) > 1 || !source.occurrence.isConfined || source.column.Type != column.Type ||
+			!slices.ContainsFunc(source.occurrence.table.locators, func(known locator) bool {
+				return len(known.columns) == 1 && known.columns[0] == source.column && known.hasSameTarget(candidate)
+			})
+	})
+}

@@ -1,0 +1,162 @@
+package route
+
+import (
+	"regexp"
+	"strings"
+)
+
+// Query is a planned text. It is immutable.
+type Query struct {
+	Text string
+	// Statements has at least one element.
+	Statements []Statement
+
+	catalog     *Catalog
+	environment Environment
+	holes       []token
+	// These let a short text take one allocation.
+	firstStatement [1]Statement
+	firstHoles     [4]token
+}
+
+// Statement is one command of a Query.
+type Statement struct {
+	*Plan
+	query *Query
+}
+
+// rewrite is a reference to a table or sequence of the group. Its span has the name and its qualifiers.
+type rewrite struct {
+	start, end position
+	// name is quoted. isString marks the argument of a sequence function.
+	name     string
+	isString bool
+}
+
+func (q *Query) newLexer() lexer {
+	return lexer{text: q.Text, hasBackslashEscapes: q.environment.HasBackslashEscapes}
+}
+
+// IsCurrent reports whether PlanText would give the same Query now.
+func (q *Query) IsCurrent(catalog *Catalog, environment Environment) bool {
+	return q.catalog == catalog && q.environment == environment
+}
+
+var keyComment = regexp.MustCompile(regexp.QuoteMeta(KeySetting) + `\s*[=:]\s*(?:'((?:[^']|'')*)'|([\w.-]+))`)
+
+// NamedKey returns the canonical text of the shard key that a comment names, as in /* tablesplit.shard_key='42' */.
+func (q *Query) NamedKey() (key string, isNamed bool) {
+	for _, hole := range q.holes {
+		comment := q.Text[hole.start:hole.end]
+		if hole.kind != commentToken || !strings.Contains(comment, KeySetting) {
+			continue
+		}
+		if match := keyComment.FindStringSubmatch(comment); match != nil {
+			return q.catalog.NormalizeKey(strings.ReplaceAll(match[1], "''", "'") + match[2])
+		}
+	}
+	return "", false
+}
+
+// AppendText appends the text with every table and sequence of the group qualified by schema.
+func (q *Query) AppendText(buffer []byte, schema string) []byte {
+	offset := 0
+	for _, statement := range q.Statements {
+		buffer, offset = statement.appendRewrites(buffer, offset, schema)
+	}
+	return append(buffer, q.Text[offset:]...)
+}
+
+// GetText returns the statement's part of the text, without a semicolon.
+func (s Statement) GetText() string {
+	return s.query.Text[s.start.getOffset(s.query.holes):s.end.getOffset(s.query.holes)]
+}
+
+// AppendText is Query.AppendText for the statement's part of the text.
+func (s Statement) AppendText(buffer []byte, schema string) []byte {
+	buffer, offset := s.appendRewrites(buffer, s.start.getOffset(s.query.holes), schema)
+	return append(buffer, s.query.Text[offset:s.end.getOffset(s.query.holes)]...)
+}
+
+func (s Statement) appendRewrites(buffer []byte, offset int, schema string) ([]byte, int) {
+	for _, reference := range s.rewrites {
+		buffer = append(buffer, s.query.Text[offset:reference.start.getOffset(s.query.holes)]...)
+		offset = reference.end.getOffset(s.query.holes)
+		if reference.isString {
+			name := strings.ReplaceAll(quoteName(schema)+"."+reference.name, "'", "''")
+			buffer = append(append(append(buffer, '\''), name...), '\'')
+			continue
+		}
+		buffer = append(append(buffer, '"'), strings.ReplaceAll(schema, `"`, `""`)...)
+		buffer = append(append(buffer, `".`...), reference.name...)
+	}
+	return buffer, offset
+}
+
+func quoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
+
+// GetSettingValue returns the value of a SET that has exactly one.
+func (s Statement) GetSettingValue() (text string, hasValue bool) {
+	if s.Kind != Setting || len(s.arguments) == 0 {
+		return s.settingValue, s.settingValue != ""
+	}
+	literal, err := s.readDatum(s.arguments[0], nil)
+	return literal.text, err == nil
+}
+
+// GetPrepared returns the statement that a PREPARE defines.
+func (s Statement) GetPrepared() Statement { return Statement{Plan: s.prepared, query: s.query} }
+
+// GetArguments returns the arguments of an EXECUTE, as parameters for the result of GetPrepared. An argument that is
+// not a constant fails only a Resolve that needs it.
+func (s Statement) GetArguments(parameters []Parameter) ([]Parameter, error) {
+	arguments := make([]Parameter, len(s.arguments))
+	for i, argument := range s.arguments {
+		switch read, err := s.readDatum(argument, parameters); {
+		case err != nil || argument.cast != nil:
+			arguments[i] = Parameter{Value: []byte{}, TypeOID: unsupportedOID}
+		case !read.isNull:
+			arguments[i] = Parameter{Value: append([]byte{}, read.text...), IsBinary: read.isBinary, TypeOID: read.typeOID}
+		}
+	}
+	return arguments, nil
+}
+
+// Resolve fills target, whose slices it reuses, for one execution. Its only error is ErrUnknownValue.
+func (s Statement) Resolve(parameters []Parameter, target *Target) error {
+	*target = Target{Keys: target.Keys[:0], Lookups: target.Lookups[:0], AssignedKeys: target.AssignedKeys[:0]}
+	if s.Kind != Keyed && s.Kind != Lookup {
+		return nil
+	}
+	reader := valueReader{statement: s, parameters: parameters}
+	keyColumn := s.query.catalog.keyColumn
+	target.Keys = reader.appendTexts(target.Keys, s.keys, keyColumn)
+	target.Lookups = reader.appendLookups(target.Lookups, s.lookups)
+	err := reader.err
+	target.AssignedKeys = reader.appendTexts(target.AssignedKeys, s.assignedKeys, keyColumn)
+	return err
+}
+
+// lookupPlan is a RowLookup whose values are not yet read.
+type lookupPlan struct {
+	table    *Table
+	columns  []*Column
+	values   [][]value
+	isDirect bool
+}
+
+func (r *valueReader) appendLookups(lookups []RowLookup, plans []lookupPlan) []RowLookup {
+	for _, plan := range plans {
+		lookup := RowLookup{plan.table, plan.columns, make([][]string, len(plan.columns)), plan.isDirect}
+		canMatch := true
+		for i, column := range plan.columns {
+			lookup.Values[i] = r.appendTexts(nil, plan.values[i], column)
+			canMatch = canMatch && len(lookup.Values[i]) > 0
+			lookup.IsDirect = lookup.IsDirect && len(lookup.Values[i]) == 1
+		}
+		if canMatch {
+			lookups = append(lookups, lookup)
+		}
+	}
+	return lookups
+}

@@ -1,0 +1,215 @@
+package route
+
+import (
+	"slices"
+	"strings"
+)
+
+// Event is a use of a name that runs code.
+type Event uint8
+
+// The values of Event. A write of a relation is an OnRead of it too.
+const (
+	OnCall Event = iota
+	OnRead
+	OnInsert
+	OnUpdate
+	OnDelete
+)
+
+// Code is a function, or a view, rule, policy, trigger, default or cascade of a relation outside the co-located tables.
+// Those have none, because their code runs on the shard, and a cutover is refused if it needs the source.
+type Code struct {
+	// Name has no schema, so objects of one name share their reach.
+	Name  string
+	Event Event
+	// Body is SQL or a procedural language. Only the names in it, and the words before them, are interpreted.
+	Body string
+	// IsReadOnly marks a function that is not VOLATILE.
+	IsReadOnly bool
+}
+
+type codeKey struct {
+	name  string
+	event Event
+}
+
+// reach is what code may do. Its ReadsShard is a read that the planner cannot confine to a shard.
+type reach = Flags
+
+const writeFlags = WritesShard | LocksShard | WritesReference | WritesSource
+
+// opaqueReach is that of code whose statements are unknown. The source's fence refuses its writes of co-located tables.
+const opaqueReach = ReadsShard | NeedsSource | WritesSource
+
+// summary has the names that a body uses, and the flags that follow from its words alone.
+type summary struct {
+	uses  []codeKey
+	flags Flags
+	// hasLockingClause and hasDDL apply to any table in uses.
+	hasLockingClause, hasDDL bool
+}
+
+// summarize may report more than a body does. It may miss a write, which the fence then refuses, but no read.
+func summarize(body lexemes) (result summary) {
+	for i, current := range body {
+		previous := body.get(i - 1)
+		switch {
+		case current.kind == stringToken:
+			// Another language has its SQL in strings.
+			for _, word := range strings.FieldsFunc(current.text, isNotInName) {
+				result.uses = append(result.uses, codeKey{word, OnRead}, codeKey{decodeName(word), OnRead})
+			}
+		case current.matches("execute") && !body.get(i+1).matches("function", "procedure", "on"),
+			current.kind == quotedToken && previous.matches("&"):
+			result.flags |= opaqueReach
+		case current.matches("update", "share") && previous.matches("for", "key"), current.matches("lock"):
+			result.hasLockingClause = true
+		case current.matches("alter", "create", "drop"):
+			result.hasDDL = true
+			result.flags |= NeedsSource | WritesSource
+		}
+		if !current.isName() || previous.matches(".") && body.get(i-2).matches("new", "old") {
+			continue
+		}
+		result.uses = append(result.uses, codeKey{current.text, OnRead})
+		if body.get(i + 1).matches("(") {
+			result.uses = append(result.uses, codeKey{current.text, OnCall})
+		}
+		if event := findWriteEvent(body, i); event != OnRead {
+			result.uses = append(result.uses, codeKey{current.text, event})
+		}
+	}
+	return result
+}
+
+func isNotInName(r rune) bool { return !isNotASCII(r) && !isLetter(byte(r)) && !isDigit(byte(r)) }
+
+// findWriteEvent returns the write whose target is the name at index, or OnRead.
+func findWriteEvent(body lexemes, index int) Event {
+	if body.get(index+1).matches(".") || body[index].matches("only", "table", "set", "of") {
+		return OnRead
+	}
+	if index--; body.get(index).matches(".") {
+		index -= 2
+	}
+	for body.get(index).matches("only", "table") {
+		index--
+	}
+	switch command, previous := body.get(index), body.get(index-1); {
+	case command.matches("into") && previous.matches("insert", "merge"), command.matches("copy"):
+		return OnInsert
+	case command.matches("update") && !previous.matches("for", "key", "on", "or"):
+		return OnUpdate
+	case command.matches("from") && previous.matches("delete"), command.matches("truncate"):
+		return OnDelete
+	}
+	return OnRead
+}
+
+func (c *Catalog) computeReach(code []Code) {
+	c.reach = map[codeKey]reach{}
+	summaries := make([]summary, len(code))
+	for i := range code {
+		summaries[i] = summarize(readLexemes(lexer{text: code[i].Body}, nil, len(code[i].Body)))
+	}
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for i, current := range code {
+			added := c.evaluateSummary(summaries[i])
+			if current.IsReadOnly {
+				added &^= writeFlags
+			}
+			if key := (codeKey{current.Name, current.Event}); added&^c.reach[key] != 0 {
+				c.reach[key], hasChanged = c.reach[key]|added, true
+			}
+		}
+	}
+}
+
+func (c *Catalog) evaluateSummary(body summary) reach {
+	result := body.flags
+	for _, use := range body.uses {
+		flags := c.getReach(use)
+		if body.hasLockingClause && use.event == OnRead {
+			flags |= getLockFlags(flags)
+		}
+		result |= flags
+	}
+	return result
+}
+
+// getReach returns what a use of any object with the name may do.
+func (c *Catalog) getReach(use codeKey) reach {
+	if use.event == OnCall {
+		return c.reach[use] | getBuiltinFlags(use.name, c.isBuiltin(use.name))
+	}
+	if table := c.tables[use.name]; table != nil {
+		return c.reach[use] | table.getFlags(use.event)
+	}
+	if use.event != OnRead {
+		return c.reach[use] | NeedsSource | WritesSource
+	}
+	if slices.ContainsFunc(c.objects[objectKey{Relation, use.name}], func(object Object) bool {
+		return !object.IsInGroup && object.Schema != "information_schema" // Its names are common words.
+	}) {
+		return c.reach[use] | NeedsSource
+	}
+	return c.reach[use]
+}
+
+func (t *Table) getFlags(event Event) Flags {
+	switch {
+	case t.ShardKey != "" && event == OnRead:
+		return ReadsShard
+	case t.ShardKey != "":
+		return ReadsShard | WritesShard
+	case event == OnRead:
+		return ReadsReference
+	}
+	return ReadsReference | WritesReference | WritesSource
+}
+
+// getLockFlags returns the flags of a locking clause on relations whose read has readFlags.
+func getLockFlags(readFlags Flags) (flags Flags) {
+	if readFlags&ReadsShard != 0 {
+		flags |= LocksShard
+	}
+	// A lock on a shard's copy of a reference table would exclude no writer.
+	if readFlags&(ReadsReference|NeedsSource) != 0 {
+		flags |= WritesSource
+	}
+	return flags
+}
+
+func (c *Catalog) isBuiltin(functionName string) bool {
+	found, _ := c.findObject(Function, []string{systemSchema}, functionName)
+	return found != nil
+}
+
+// getBuiltinFlags returns the flags of those of PostgreSQL's functions that depend on their server.
+func getBuiltinFlags(name string, isBuiltin bool) Flags {
+	hasPrefix := func(prefixes ...string) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	}
+	switch {
+	case !isBuiltin, hasPrefix("pg_sleep", "pg_typeof", "pg_column_size", "pg_size_", "pg_input_"):
+		return 0
+	case name == "nextval", name == "currval", name == "lastval", name == "setval":
+		return UsesSequence
+	case name == "set_config":
+		return CallsSetConfig
+	case name == "pg_notify":
+		return Notifies | NeedsSource
+	case hasPrefix("pg_advisory", "pg_try_advisory"):
+		return UsesAdvisoryLock | NeedsSource
+	case strings.Contains(name, "_to_xml"), name == "ts_stat", name == "ts_rewrite":
+		return ReadsShard | NeedsSource
+	case hasPrefix("lo_creat", "lo_from", "lo_put", "lo_unlink", "lo_import", "lo_truncate", "lowrite"):
+		return NeedsSource | WritesSource
+	case hasPrefix("pg_", "lo_", "loread", "has_", "to_reg", "current_database", "current_schema", "format_type",
+		"inet_server", "txid_"), strings.HasSuffix(name, "_description"):
+		return NeedsSource
+	}
+	return 0
+}

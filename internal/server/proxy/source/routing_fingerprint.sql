@@ -1,0 +1,24 @@
+-- Changes whenever a result of the other routing queries may. $1 is the group's schema, and $2 has its tables.
+WITH schemas AS (SELECT xmin, oid FROM pg_namespace WHERE nspname !~ '^pg_(toast|temp)'),
+relations AS (
+  SELECT oid, relname, relnamespace FROM pg_class WHERE oid >= 16384 AND relnamespace IN (SELECT oid FROM schemas)),
+tables AS (
+  SELECT oid FROM relations
+  WHERE relname = ANY ($2::text[]) AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = $1::text))
+SELECT sum(hashtext(version)) FROM (
+  SELECT concat_ws(' ', xmin, oid) FROM schemas
+  UNION ALL SELECT concat_ws(' ', oid, relname, relnamespace) FROM relations
+  UNION ALL SELECT concat_ws(' ', xmin, oid) FROM pg_proc
+    WHERE oid >= 16384 AND pronamespace IN (SELECT oid FROM schemas)
+  UNION ALL SELECT concat_ws(' ', xmin, oid) FROM pg_type
+    WHERE oid >= 16384 AND typnamespace IN (SELECT oid FROM schemas)
+  UNION ALL SELECT concat_ws(' ', xmin, attrelid, attnum) FROM pg_attribute WHERE attrelid IN (SELECT oid FROM tables)
+  UNION ALL SELECT concat_ws(' ', xmin, indexrelid) FROM pg_index WHERE indrelid IN (SELECT oid FROM tables)
+  UNION ALL SELECT concat_ws(' ', version, object) FROM (
+      SELECT xmin, oid, tgrelid FROM pg_trigger WHERE NOT tgisinternal
+      UNION ALL SELECT xmin, oid, ev_class FROM pg_rewrite WHERE oid >= 16384
+      UNION ALL SELECT xmin, oid, polrelid FROM pg_policy
+      UNION ALL SELECT xmin, oid, adrelid FROM pg_attrdef
+      UNION ALL SELECT xmin, oid, conrelid FROM pg_constraint WHERE contype = 'f'
+      UNION ALL SELECT xmin, inhparent, inhrelid FROM pg_inherits) parts(version, object, relation)
+    WHERE relation IN (SELECT oid FROM relations)) versions(version)

@@ -1,0 +1,55 @@
+-- The tables $2 of the schema $1, as JSON for a list of route.Table. The numbers are those of route.ValueType.
+WITH RECURSIVE tables AS (
+  SELECT oid, relname FROM pg_class
+  WHERE relname = ANY ($2::text[]) AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = $1::text)),
+columns(relation, number, type, modifier) AS (
+  SELECT attrelid, attnum, atttypid, atttypmod FROM pg_attribute
+  WHERE attrelid IN (SELECT oid FROM tables) AND attnum > 0 AND NOT attisdropped
+  UNION ALL SELECT relation, number, typbasetype, greatest(modifier, typtypmod)
+  FROM columns JOIN pg_type ON oid = type WHERE typtype = 'd'),
+foreign_keys AS (
+  SELECT conrelid, conname, convalidated, relname AS parent,
+    array_agg(child.attname ORDER BY position) AS columns, array_agg(parent.attname ORDER BY position) AS parent_columns
+  FROM pg_constraint JOIN tables ON tables.oid = confrelid
+    CROSS JOIN unnest(conkey, confkey) WITH ORDINALITY numbers(child_number, parent_number, position)
+    JOIN pg_attribute child ON (child.attrelid, child.attnum) = (conrelid, child_number)
+    JOIN pg_attribute parent ON (parent.attrelid, parent.attnum) = (confrelid, parent_number)
+  WHERE contype = 'f' GROUP BY conrelid, conname, convalidated, relname)
+SELECT json_agg(json_build_object(
+  'Name', relname,
+  'Columns', (
+    SELECT json_agg(json_build_object(
+      'Name', attname, 'TypeOID', type::int8, 'TypeName', typname, 'DomainOID', nullif(atttypid, type)::int8,
+      'IsNotNull', attnotnull, 'HasDefault', atthasdef OR attidentity <> '' OR EXISTS (
+        SELECT FROM pg_type declared WHERE declared.oid = atttypid AND declared.typdefaultbin IS NOT NULL),
+      'Scale', CASE WHEN type = 'numeric'::regtype AND modifier >= 4 THEN (modifier - 4) & 2047 END,
+      'Type', CASE
+        WHEN NOT collisdeterministic THEN 0
+        WHEN type IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) THEN 1
+        WHEN type IN ('text'::regtype, 'varchar'::regtype) THEN 2
+        WHEN type = 'uuid'::regtype THEN 3
+        WHEN type = 'bpchar'::regtype THEN 4
+        WHEN typtype = 'e' THEN 5
+        WHEN type = 'numeric'::regtype AND modifier >= 4 AND (modifier - 4) & 1024 = 0 THEN 6 -- No negative scale.
+        WHEN type = 'bool'::regtype THEN 7
+        WHEN type = 'date'::regtype THEN 8 END) ORDER BY number)
+    FROM columns JOIN pg_attribute ON (attrelid, attnum) = (relation, number)
+      JOIN pg_type ON pg_type.oid = type AND typtype <> 'd' LEFT JOIN pg_collation ON pg_collation.oid = attcollation
+    WHERE relation = tables.oid),
+  'UniqueKeys', (
+    SELECT json_agg(json_build_object('Name', relname, 'Columns', (
+      SELECT json_agg(attname ORDER BY position) FROM unnest(indkey::int2[]) WITH ORDINALITY numbers(number, position)
+        JOIN pg_attribute ON (attrelid, attnum) = (indrelid, number) WHERE position <= indnkeyatts))
+      ORDER BY NOT indisprimary, indexrelid)
+    FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid
+    WHERE indrelid = tables.oid AND indisunique AND indisvalid AND indpred IS NULL AND indexprs IS NULL),
+  'ForeignKeys', (
+    SELECT json_agg(json_build_object('Columns', columns, 'Parent', parent, 'ParentColumns', parent_columns)
+      ORDER BY conname)
+    FROM foreign_keys WHERE conrelid = tables.oid AND convalidated),
+  -- The one argument of the trigger that `prepare` adds is the name of a foreign key.
+  'KeySourceColumns', (
+    SELECT columns FROM pg_trigger JOIN foreign_keys ON conrelid = tgrelid
+    WHERE tgrelid = tables.oid AND tgname = '~fill_shard_key'
+      AND tgargs = convert_to(conname, getdatabaseencoding()) || decode('00', 'hex'))
+) ORDER BY relname) FROM tables
