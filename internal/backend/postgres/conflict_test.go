@@ -352,9 +352,9 @@ func TestDeferrableCheckOrdersConcurrentLogs(t *testing.T) {
 	// The trigger delays each commit until after the other log's write.
 	s.exec(s.source, fmt.Sprintf(`CREATE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql
 			AS 'BEGIN PERFORM pg_sleep(1); RETURN NULL; END';
-		CREATE CONSTRAINT TRIGGER delay_commit AFTER INSERT ON %[1]s.row_version INITIALLY DEFERRED
+		CREATE CONSTRAINT TRIGGER delay_commit AFTER INSERT ON %[1]s.streamed_batch INITIALLY DEFERRED
 			FOR EACH ROW EXECUTE FUNCTION delay_commit();
-		ALTER TABLE %[1]s.row_version ENABLE REPLICA TRIGGER delay_commit`, s.getMetadata()))
+		ALTER TABLE %[1]s.streamed_batch ENABLE REPLICA TRIGGER delay_commit`, s.getMetadata()))
 	s.insertSeat(s.shards[0], 100, 100)
 	s.insertSeat(s.shards[1], 101, 100)
 	s.startStreams()

@@ -10,9 +10,16 @@ import (
 )
 
 func TestVersionEntriesOfRowsDeletedWithPlainSQLAreCollected(t *testing.T) {
-	s := newShipmentsSplit(t).start()
+	s := newShipmentsSplit(t)
+	// A stream writes entries for plain SQL changes only until the copy is complete.
+	s.isCopyDisabled = true
+	s.startStreams()
+	s.waitUntilCaughtUp()
 	s.exec(s.source, "INSERT INTO shipments SELECT id, $1 FROM generate_series(1001, 6000) id", findShardKey(0, 0))
-	s.handOff(true)
+	s.waitForResult(s.shards[0], "SELECT count(*) FROM "+s.getMetadata()+".row_version", "5000")
+	s.stopStreams()
+	s.isCopyDisabled = false
+	s.start().handOff(true)
 	s.exec(s.shards[0], "DELETE FROM shipments WHERE shipment_id > 1000 AND shipment_id % 5 <> 0")
 	s.waitUntil(func() error {
 		requireNoError(t, s.stores[1].CollectGarbage(s.ctx, 0))

@@ -11,6 +11,9 @@ import (
 // applyBatch advances the state of w's transaction over batch, and stores the accepted records.
 func (k *Sink) applyBatch(ctx context.Context, w *rowWriter, batch *change.Batch) (change.BatchResult, error) {
 	w.isStream = true
+	if !w.resolvesConflicts {
+		w.UseBatchVersions()
+	}
 	changes, receipts := make([]*change.Record, 0, len(batch.Records)), meta.ReceiptMap{}
 	result, err := w.State.ApplyBatch(batch, func(record *change.Record) {
 		if receipt, hasReceipt := record.GetReceipt(); hasReceipt && k.store.HasLog() {

@@ -78,11 +78,11 @@ func (l *lostWriteTable) queueSave(ctx context.Context, t *meta.Transaction, row
 	if len(candidates) == 0 {
 		return nil
 	}
-	versions, _ := meta.QueueVersionRead(t.Batch, t.SelectVersions, meta.ListKeys(candidates))
 	values, err := t.QueueRowRead(t.Batch, t.SelectRows, meta.ListKeys(candidates))
-	if err == nil {
-		err = t.Flush(ctx)
+	if err != nil {
+		return err
 	}
+	versions, err := t.ReadStoredVersions(ctx, candidates)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,8 @@ const (
 	orphanPageLength = 2000
 	// orphanSweepDuration bounds a store's work in one garbage collection. The next one continues the sweep.
 	orphanSweepDuration = 200 * time.Millisecond
+	// maxExactBatchAge is how long streamed_batch lists every transaction, at most.
+	maxExactBatchAge = 5 * time.Minute
 )
 
 // orphanSweep finds the version entries whose rows plain SQL has deleted, truncated or detached, and makes them
@@ -84,6 +86,9 @@ func (k *Sink) CollectGarbage(ctx context.Context, tombstoneAge time.Duration) e
 		return meta.IgnoreNotInstalled(err)
 	}
 	if err := k.orphans.markOrphans(ctx, s); err != nil {
+		return err
+	}
+	if err := meta.ThinBatchVersions(ctx, s, min(tombstoneAge, maxExactBatchAge)); err != nil {
 		return err
 	}
 	for count := tombstonesPerTransaction; count == tombstonesPerTransaction; {

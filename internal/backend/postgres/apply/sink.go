@@ -117,15 +117,14 @@ func (k *Sink) Repair(ctx context.Context, patch *change.Patch) error {
 }
 
 func (k *Sink) applyPatch(ctx context.Context, w *rowWriter, patch *change.Patch) error {
-	keys := meta.ListKeys(patch.Rows)
-	versions, _ := meta.QueueVersionRead(w.Batch, w.SelectVersions, keys)
-	heldVersions := w.heldRows.queueVersionRead(w.Batch, keys)
-	if err := w.Flush(ctx); err != nil {
+	heldVersions := w.heldRows.queueVersionRead(w.Batch, meta.ListKeys(patch.Rows))
+	versions, err := w.ReadStoredVersions(ctx, patch.Rows)
+	if err != nil {
 		return err
 	}
 	var rows []change.Row
 	isFenced := false
-	err := w.State.ApplyPatch(patch, func(row *change.Row, replaces func(change.Version) bool) {
+	err = w.State.ApplyPatch(patch, func(row *change.Row, replaces func(change.Version) bool) {
 		if replaces(cmp.Or(heldVersions[string(row.Key)], versions.Get(row.Key, false))) {
 			rows = append(rows, *row)
 			// A row without an exact entry has its snapshot's Low as its version.
@@ -169,7 +168,8 @@ func (k *Sink) Reset(ctx context.Context, reset *change.Reset) error {
 		if err == nil && reset.Discard {
 			t.MarkReplicated()
 			t.Batch.Queue(s.Expand(meta.TerminateExportSessions), meta.ExportLock)
-			t.Batch.Queue(s.Expand("TRUNCATE {table}, {meta}.row_version", "{table}", t.Table.QuotedName()))
+			t.Batch.Queue(s.Expand("TRUNCATE {table}, {meta}.row_version, {meta}.streamed_batch",
+				"{table}", t.Table.QuotedName()))
 			t.Batch.Queue(s.Expand(acceptTruncation))
 			t.Batch.Queue(pgddl.BuildCutoverReversal(t.Table))
 			queueHeldShardRemoval(t.Batch, s, s.Shards)

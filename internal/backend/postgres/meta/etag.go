@@ -55,6 +55,8 @@ type LastWrite struct {
 	TupleID int64
 	// WriterID is the row's xmin. Only QueueLiveRowRead sets it.
 	WriterID uint32
+	// BatchVersion is that of a row without an entry which a stream has written. Only the statement ReadRow returns it.
+	BatchVersion change.Version
 }
 
 // ListFields returns the scan targets for lastWriteColumns.
@@ -76,6 +78,9 @@ func (w LastWrite) ComputeETag(key, value []byte, epoch uint32, isOwner bool) ch
 	if !isOwner && w.entry.Epoch == epoch {
 		// Only the stream has written in this epoch, so another xmin comes from a rewrite of the table.
 		entry = w.entry
+	}
+	if !isOwner && w.BatchVersion.Epoch == epoch {
+		entry.Version = w.BatchVersion
 	}
 	if entry.IsZero() || isOwner && entry.IsFromPlainSQL(epoch) {
 		return change.ETag{Version: ComputeContentVersion(key, value), Validator: uint64(w.TupleID)}

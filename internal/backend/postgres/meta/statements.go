@@ -24,6 +24,11 @@ type Statements struct {
 	SelectVersions, ScanVersions, WriteVersions string
 	SelectReceipts, WriteReceipts               string
 	LockWriter, selectFingerprint               string
+
+	// See batch_version.go. selectBatchVersions takes the key arguments, and then their shard.
+	selectBatchVersions, clearVersions, writeBatchVersion string
+	// rewritesMatchedRows is false if mergeRows can assign no column, and so leaves a row's xmin as it is.
+	rewritesMatchedRows bool
 }
 
 const (
@@ -99,10 +104,19 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 		CopyIn: mapping.BuildCopyStatement(),
 		ReadRow: expand(`SELECT encoded, shown_epoch <> 0 OR EXISTS (SELECT FROM {meta}.held_row WHERE key = $2),
 			` + isUnconfirmedColumn + `, ` + conn.StandbyRequirementColumn + `,
-			stored.record, ` + lastWriteColumns + `
+			stored.record, ` + lastWriteColumns + `,
+			coalesce(batch.epoch, 0), coalesce(batch.position, 0)
 			FROM {meta}.state LEFT JOIN {meta}.row_version v ON v.key = $2
 			LEFT JOIN (SELECT {record} AS record, stored.xmin, stored.tableoid FROM {table} stored WHERE {lookup} OFFSET 0) stored
-			ON true WHERE state.shard = $1`),
+			ON true` + buildBatchVersionJoin("$1") + `WHERE state.shard = $1`),
+
+		selectBatchVersions: expand(buildBatchVersionQuery(len(mapping.Schema.KeyColumns()))),
+		// The entry stays, as the proof that the row was written after any ETag of the row API. See LastWrite.Matches.
+		clearVersions: expand(`UPDATE {meta}.row_version SET epoch = 0, position = 0, is_exact = false, deleted_at = NULL
+			WHERE key = ANY($1) AND (epoch <> 0 OR deleted_at IS NOT NULL)`),
+		writeBatchVersion: expand(`INSERT INTO {meta}.streamed_batch (shard, epoch, position, transaction_id)
+			VALUES ($1, $2, $3, pg_current_xact_id()::text::int8)`),
+		rewritesMatchedRows: len(assignments) > 0,
 
 		SelectVersions: expand(`SELECT key, epoch, position, is_exact, remainder FROM {meta}.row_version WHERE key = ANY($1)`),
 		ScanVersions:   expand(`SELECT key, epoch, position, is_exact, remainder FROM {meta}.row_version WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3`),

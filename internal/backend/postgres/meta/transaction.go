@@ -32,6 +32,8 @@ type Transaction struct {
 	// PlainKeys has the replicated rows whose write side shows their content version. See etag.go.
 	// It is nil in a combined copy, which is never a write side.
 	PlainKeys map[string]bool
+	// batchVersions has the highest version, by shard, of the rows without an entry. It is nil until UseBatchVersions.
+	batchVersions map[int]change.Version
 }
 
 // SetPlain adds key to PlainKeys, or removes it.
@@ -72,6 +74,7 @@ func (st *stateTable) NewUpdate(
 		if err := modify(t); err != nil {
 			return err
 		}
+		t.queueBatchVersions()
 		// The tail learns the epoch of plain SQL changes from the last marker.
 		if hasGainedShard := bound.queueStateWrite(t.Batch, t.State); hasGainedShard || t.needsMarker {
 			t.Batch.Queue(bound.AppendMarker, len(t.MarkerRecords), EncodeMarkerRecords(t.MarkerRecords))
@@ -150,7 +153,7 @@ func (t *Transaction) QueueRows(rows []change.Row, deletesFirst bool) error {
 	if err := t.QueueKeys(t.Batch, t.DeleteReplicatedRows, deleted); err != nil {
 		return err
 	}
-	t.QueueVersions(t.Batch, AbsolutePositions, rows, remainders, t.PlainKeys)
+	t.queueVersionWrites(rows, remainders)
 	return QueueRowArray(t.Batch, t.mergeRows, t.NewCodec(), live)
 }
 

@@ -20,7 +20,7 @@ var (
 
 const ReceiptColumns = "shard, session, sequence, outcome, epoch, position, validator"
 
-// VersionEntry is a row of the row_version table.
+// VersionEntry is a row of the row_version table. Its Version is zero if the row has had a batch version since.
 type VersionEntry struct {
 	change.Version
 	// IsExact is false if the write side had no entry with this version: it wrote the row with plain SQL, or in format 1.
@@ -33,7 +33,7 @@ type VersionMap map[string]VersionEntry
 
 // Get returns the version of a row or tombstone, or zero if the key has neither.
 func (m VersionMap) Get(key []byte, isLive bool) change.Version {
-	if entry, found := m[string(key)]; found || !isLive {
+	if entry := m[string(key)]; !entry.IsZero() || !isLive {
 		return entry.Version
 	}
 	return initialVersion

@@ -215,7 +215,8 @@ func (r *RowService) readRow(
 	}
 	batch.Queue(bound.ReadRow, append([]any{number, read.Key}, arguments...)...).QueryRow(func(row pgx.Row) error {
 		fields := []any{&encodedState, &isBehind, &isUnconfirmed, &result.requirement, &record}
-		return row.Scan(append(fields, lastWrite.ListFields()...)...)
+		fields = append(fields, lastWrite.ListFields()...)
+		return row.Scan(append(fields, &lastWrite.BatchVersion.Epoch, &lastWrite.BatchVersion.Position)...)
 	})
 	s.Binder.QueueBindingCheck(batch, bound)
 	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
