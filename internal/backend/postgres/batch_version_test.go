@@ -101,7 +101,6 @@ func TestSinkFromADumpSavesTheWritesThatTheSourceHasLost(t *testing.T) {
 	s.startStreams()
 	s.exec(s.source, "INSERT INTO shipments VALUES (1001, $1, 'lost')", account)
 	s.assertConverged()
-	s.stopStreams()
 	// A restore of these two tables gives their rows a new xmin, and keeps the listed transaction ids.
 	dump, batches := filepath.Join(t.TempDir(), "dump"), s.getMetadata()+".streamed_batch"
 	s.runCommand("pg_dump", "--dbname", s.shardURLs[0], "--data-only", "--table", batches, "--file", dump)

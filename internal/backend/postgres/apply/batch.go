@@ -49,10 +49,32 @@ func (k *Sink) applyBatch(ctx context.Context, w *rowWriter, batch *change.Batch
 func (k *Sink) storeStreamedRows(ctx context.Context, w *rowWriter, rows []change.Row) error {
 	defer clear(w.PlainKeys)
 	w.stepCount++
+	if slices.ContainsFunc(rows, isReferenceRow) {
+		var references []change.Row
+		references, rows = meta.PartitionRows(rows, func(row *change.Row) bool { return isReferenceRow(*row) })
+		if err := w.storeReferenceRows(ctx, references); err != nil {
+			return err
+		}
+	}
 	if slices.ContainsFunc(rows, func(row change.Row) bool { return w.State.FindShard(row.Shard).Stale }) {
 		if err := k.LostWrites.queueSave(ctx, w.Transaction, rows, false); err != nil {
 			return err
 		}
 	}
 	return w.storeChanges(ctx, rows)
+}
+
+func isReferenceRow(row change.Row) bool { return row.Shard == change.ReferenceShard }
+
+// storeReferenceRows writes rows of reference tables. They come from one log, so only their order within the step can
+// make them conflict, and none is held.
+func (w *rowWriter) storeReferenceRows(ctx context.Context, rows []change.Row) error {
+	err := w.queueCheckedWrites(func() error {
+		return w.ForEachTable(rows, func(rows []change.Row) error { return w.QueueRows(rows, w.resolvesConflicts) })
+	})
+	if err != nil {
+		return err
+	}
+	w.queueDefinitionChecks(rows)
+	return w.Flush(ctx)
 }

@@ -33,7 +33,7 @@ func (k *Sink) NewChunkWriter() change.ChunkWriter { return &chunkWriter{store: 
 
 func (w *chunkWriter) Add(row *change.Row) error {
 	if count := len(w.rows); count > 0 && bytes.Compare(w.rows[count-1].Key, row.Key) >= 0 {
-		return failure.New(failure.Invalid, "chunk row %s is not in key order", w.store.Options.Schema.FormatKey(row.Key))
+		return failure.New(failure.Invalid, "chunk row %s is not in key order", w.store.FormatKey(row.Key))
 	}
 	data := w.allocate(len(row.Key) + len(row.Value))
 	middle := copy(data, row.Key)
@@ -67,7 +67,7 @@ func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
 		byteCount += len(row.Key) + len(row.Value)
 		hasSnapshot := slices.ContainsFunc(chunk.Snapshots, func(snapshot change.Snapshot) bool { return snapshot.Shard == row.Shard })
 		if !hasSnapshot || !chunk.Range.Contains(row.Key) {
-			return failure.New(failure.Invalid, "row %s of shard %d is outside the chunk", s.Options.Schema.FormatKey(row.Key), row.Shard)
+			return failure.New(failure.Invalid, "row %s of shard %d is outside the chunk", s.FormatKey(row.Key), row.Shard)
 		}
 	}
 	if err := s.States.WaitUntilPassed(ctx, change.ListTargets(chunk.Snapshots)); err != nil {
@@ -118,11 +118,15 @@ func (w *chunkWriter) write(ctx context.Context, writer *rowWriter, chunk *chang
 		}
 	}
 	return writer.storeChunk(ctx, slices.Concat(added, replacing), func() error {
-		return loadRows(ctx, t, added, replacing)
+		if err := t.ForEachTable(added, func(rows []change.Row) error { return loadRows(ctx, t, rows) }); err != nil {
+			return err
+		}
+		return t.ForEachTable(replacing, func(rows []change.Row) error { return t.QueueRows(rows, false) })
 	})
 }
 
-func loadRows(ctx context.Context, t *meta.Transaction, added, replacing []change.Row) error {
+// loadRows adds rows that t's table lacks.
+func loadRows(ctx context.Context, t *meta.Transaction, added []change.Row) error {
 	remainders := t.Round(added)
 	data := newCopyReader(t.NewCodec(), added)
 	if _, err := t.Connection.PgConn().CopyFrom(ctx, data, t.CopyIn); err != nil {
@@ -132,5 +136,5 @@ func loadRows(ctx context.Context, t *meta.Transaction, added, replacing []chang
 		added, remainders = slices.DeleteFunc(added, meta.HasImplicitVersion), nil
 	}
 	t.QueueVersions(t.Batch, meta.AbsolutePositions, added, remainders, nil)
-	return t.QueueRows(replacing, false)
+	return nil
 }

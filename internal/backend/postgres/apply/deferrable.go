@@ -117,8 +117,11 @@ func (w *rowWriter) waitForApplicationWriters(ctx context.Context) error {
 // blockNewValues blocks the rows that would get another value in a deferrable constraint that spans shards. Any other
 // row needs no wait: a writer that conflicts with it has found its index entry, and checks again before it commits.
 func (w *rowWriter) blockNewValues(ctx context.Context, plan *resolution, rows []change.Row) error {
-	constraints := slices.DeleteFunc(slices.Clone(plan.constraints), func(c catalog.Constraint) bool { return !c.IsDeferrable || !w.SpansShards(c) })
-	causes, err := QueryConflicts(ctx, w.Transaction, constraints, newValues, rows)
-	plan.block(causes)
-	return err
+	return w.ForEachTable(rows, func(rows []change.Row) error {
+		constraints := slices.DeleteFunc(slices.Clone(plan.constraints[w.TableNumber]),
+			func(c catalog.Constraint) bool { return !c.IsDeferrable || !w.SpansShards(c) })
+		causes, err := QueryConflicts(ctx, w.Transaction, constraints, newValues, rows)
+		plan.block(causes)
+		return err
+	})
 }

@@ -36,22 +36,27 @@ func suspendDomainConstraints(ctx context.Context, t *meta.Transaction, write fu
 	if err := t.Flush(ctx); err != nil {
 		return err
 	}
-	suspensions, err := pgtable.QueryStructs[struct{ Suspension, Restoration string }](ctx, t.Connection, domainSuspensionsQuery, t.Table.OID)
 	var suspension, restoration string
-	for _, statements := range suspensions {
-		suspension, restoration = suspension+statements.Suspension+";", restoration+statements.Restoration+";"
+	for _, table := range t.Tables {
+		suspensions, err := pgtable.QueryStructs[struct{ Suspension, Restoration string }](
+			ctx, t.Connection, domainSuspensionsQuery, table.Table.OID)
+		if err != nil {
+			return err
+		}
+		// The statements of a domain that several tables use can be repeated.
+		for _, statements := range suspensions {
+			suspension, restoration = suspension+statements.Suspension+";", restoration+statements.Restoration+";"
+		}
 	}
-	if err == nil {
-		_, err = t.Connection.Exec(ctx, suspension)
+	if _, err := t.Connection.Exec(ctx, suspension); err != nil {
+		return err
 	}
-	if err == nil {
-		err = write()
+	if err := write(); err != nil {
+		return err
 	}
-	if err == nil {
-		err = t.Flush(ctx)
+	if err := t.Flush(ctx); err != nil {
+		return err
 	}
-	if err == nil {
-		_, err = t.Connection.Exec(ctx, restoration)
-	}
+	_, err := t.Connection.Exec(ctx, restoration)
 	return err
 }

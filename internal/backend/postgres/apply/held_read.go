@@ -43,9 +43,9 @@ func (h *HeldRowTable) queryHeldRows(
 	return pgx.CollectRows(result, func(row pgx.CollectableRow) (held change.HeldRow, err error) {
 		var key, otherKey []byte
 		err = row.Scan(&held.Shard, &key, &otherKey, &held.Constraint, &held.Since.Epoch, &held.Since.Position, &held.Age)
-		held.Key = h.store.Options.Schema.FormatKey(key)
+		held.Key = h.store.FormatKey(key)
 		if otherKey != nil {
-			held.ConflictingKey = h.store.Options.Schema.FormatKey(otherKey)
+			held.ConflictingKey = h.store.FormatKey(otherKey)
 		}
 		return held, err
 	})

@@ -126,7 +126,7 @@ func (h *HeldRowTable) removeObsoleteRows(ctx context.Context, t *meta.Transacti
 			var key []byte
 			_, err := pgx.ForEachRow(rows, []any{&key}, func() error {
 				h.store.Options.Logger.Warn("the write side has lost a change that was held back; the previous version stays",
-					"store", h.store.Name, "key", t.Schema.FormatKey(key))
+					"store", h.store.Name, "key", h.store.FormatKey(key))
 				return nil
 			})
 			return err

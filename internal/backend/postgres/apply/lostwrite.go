@@ -16,8 +16,9 @@ import (
 )
 
 // saveLostWrites takes pgtable.Mapping.BuildKeyArguments.
-const saveLostWrites = `INSERT INTO {meta}.lost_write (operation, key, content)
-	SELECT '%s', to_json(given.*), (SELECT {meta}.format_value(stored.*) FROM {table} stored WHERE {match} LIMIT 1) FROM {keys}`
+const saveLostWrites = `INSERT INTO {meta}.lost_write (operation, table_name, key, content)
+	SELECT '%s', CASE WHEN %t THEN (SELECT relname::text FROM pg_class WHERE oid = %d) END, to_json(given.*),
+		(SELECT {meta}.format_value(stored.*) FROM {table} stored WHERE {match} LIMIT 1) FROM {keys}`
 
 // lostWriteTable saves the acknowledged writes that only a sink still has, before a repair or the stream replaces them.
 // A write side that has lost commits jumps over their positions (R13), so the version of such a row is within a jump.
@@ -78,7 +79,7 @@ func (l *lostWriteTable) queueSave(ctx context.Context, t *meta.Transaction, row
 	if len(candidates) == 0 {
 		return nil
 	}
-	values, err := t.QueueRowRead(t.Batch, t.SelectRows, meta.ListKeys(candidates))
+	values, err := queueStoredValueRead(t, meta.ListKeys(candidates))
 	if err != nil {
 		return err
 	}
@@ -103,7 +104,13 @@ func (l *lostWriteTable) queueSave(ctx context.Context, t *meta.Transaction, row
 		}
 	}
 	save := func(operation string, keys [][]byte) error {
-		return t.QueueKeys(t.Batch, t.ExpandFragments(fmt.Sprintf(saveLostWrites, operation)), keys)
+		for table, tableKeys := range t.PartitionKeysByTable(keys) {
+			statement := table.ExpandFragments(fmt.Sprintf(saveLostWrites, operation, table.TableNumber > 0, table.Table.OID))
+			if err := table.QueueKeys(t.Batch, statement, tableKeys); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
 	return errors.Join(save("put", puts), save("delete", deletes), save("possible delete", possibleDeletes))
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
 
@@ -36,7 +37,8 @@ func reduceChanges(
 			if !isLive {
 				continue
 			}
-			if row.Value, err = w.CopyColumns(row.Key, row.Value, previous, record.KeptColumns); err != nil {
+			row.Value, err = w.FindTable(row.Key).CopyColumns(row.Key, row.Value, previous, record.KeptColumns)
+			if err != nil {
 				return nil, 0, err
 			}
 		}
@@ -56,7 +58,7 @@ func listPartiallyUpdatedKeys(state *change.State, changes []*change.Record) (ke
 	isListed := map[string]bool{}
 	for i, record := range changes {
 		if !record.IsPartialUpdate() || isListed[string(record.Key)] ||
-			!state.FindShard(record.Shard).Copied.Contains(record.Key) {
+			!record.IsReference() && !state.FindShard(record.Shard).Copied.Contains(record.Key) {
 			continue
 		}
 		if len(keys) == maxPreviousRowCount {
@@ -72,8 +74,7 @@ func readCurrentValues(ctx context.Context, w *rowWriter, keys [][]byte) (map[st
 	if len(keys) == 0 {
 		return nil, nil
 	}
-	const lookup = "SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {seek} OFFSET 0) found"
-	values, err := w.QueueRowRead(w.Batch, w.ExpandFragments(lookup), keys)
+	values, err := queueStoredValueRead(w.Transaction, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -87,4 +88,15 @@ func readCurrentValues(ctx context.Context, w *rowWriter, keys [][]byte) (map[st
 		return err
 	})
 	return values, w.Flush(ctx)
+}
+
+// queueStoredValueRead returns a map that has the value of each of keys that has a row, once t's batch has run.
+func queueStoredValueRead(t *meta.Transaction, keys [][]byte) (map[string][]byte, error) {
+	values := make(map[string][]byte, len(keys))
+	for table, tableKeys := range t.PartitionKeysByTable(keys) {
+		if err := table.QueueRowReadInto(values, t.Batch, table.SeekRows, tableKeys); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
 }

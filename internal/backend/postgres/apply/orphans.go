@@ -54,18 +54,22 @@ func (o *orphanSweep) markPage(ctx context.Context, s *meta.Store, connection *p
 	}); err != nil {
 		return err
 	}
-	batch := &pgx.Batch{}
-	live, err := bound.QueueLiveRowRead(batch, keys)
-	if err == nil {
-		err = connection.SendBatch(ctx, batch).Close()
+	batch, liveByTable := &pgx.Batch{}, map[*meta.Binding]*meta.LiveRows{}
+	var err error
+	for table, tableKeys := range bound.PartitionKeysByTable(keys) {
+		if liveByTable[table], err = table.QueueLiveRowRead(batch, tableKeys); err != nil {
+			return err
+		}
 	}
-	if err != nil {
+	if err := connection.SendBatch(ctx, batch).Close(); err != nil {
 		return err
 	}
 	if o.lastKey = nil; len(keys) == orphanPageLength {
 		o.lastKey = key
 	}
-	keys = slices.DeleteFunc(keys, func(key []byte) bool { return live.Rows[string(key)].WriterID != 0 })
+	keys = slices.DeleteFunc(keys, func(key []byte) bool {
+		return liveByTable[bound.FindTable(key)].Rows[string(key)].WriterID != 0
+	})
 	orphanWriterIDs := make([]uint32, len(keys))
 	for i, key := range keys {
 		orphanWriterIDs[i] = writerIDs[string(key)]

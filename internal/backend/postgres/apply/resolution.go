@@ -21,28 +21,42 @@ type rowPages func(visit func([]change.Row) error) error
 // Its conflict queries only predict the outcome. The writes decide it, so the prediction may be out of date.
 type resolution struct {
 	*conflictGraph
-	constraints    []catalog.Constraint
+	// constraints has those of each table with a candidate, by table number.
+	constraints    map[int][]catalog.Constraint
 	candidateCount int
 }
 
 // planResolution finds the conflicts of candidates with the stored rows. It writes nothing.
 func planResolution(ctx context.Context, t *meta.Transaction, candidates rowPages) (*resolution, error) {
-	constraints, err := catalog.ListConstraints(ctx, t.Connection, t.Table)
-	if err != nil {
-		return nil, err
-	}
+	plan := &resolution{constraints: map[int][]catalog.Constraint{}}
 	var conflicts []conflict
 	isCandidate := map[string]bool{}
-	err = candidates(func(rows []change.Row) error {
+	err := candidates(func(rows []change.Row) error {
 		for _, row := range rows {
 			isCandidate[string(row.Key)] = true
 		}
 		inexact, rows := splitInexactKeys(t, rows)
-		found, err := QueryConflicts(ctx, t, constraints, ProposedRows, rows)
-		conflicts = append(append(conflicts, inexact...), found...)
-		return err
+		conflicts = append(conflicts, inexact...)
+		return t.ForEachTable(rows, func(rows []change.Row) error {
+			found, err := plan.queryConflicts(ctx, t, rows)
+			conflicts = append(conflicts, found...)
+			return err
+		})
 	})
-	return &resolution{newConflictGraph(conflicts, isCandidate), constraints, len(isCandidate)}, err
+	plan.conflictGraph, plan.candidateCount = newConflictGraph(conflicts, isCandidate), len(isCandidate)
+	return plan, err
+}
+
+// queryConflicts returns the conflicts of rows, which are of t's table, with the stored rows.
+func (r *resolution) queryConflicts(ctx context.Context, t *meta.Transaction, rows []change.Row) ([]conflict, error) {
+	if _, isListed := r.constraints[t.TableNumber]; !isListed {
+		constraints, err := catalog.ListConstraints(ctx, t.Connection, t.Table)
+		if err != nil {
+			return nil, err
+		}
+		r.constraints[t.TableNumber] = constraints
+	}
+	return QueryConflicts(ctx, t, r.constraints[t.TableNumber], ProposedRows, rows)
 }
 
 // errNewlyBlocked undoes a round of storeUnblocked.
@@ -64,8 +78,10 @@ func (r *resolution) storeUnblocked(ctx context.Context, w *rowWriter, candidate
 func (r *resolution) replaceUnblocked(ctx context.Context, w *rowWriter, candidates rowPages) error {
 	err := candidates(func(rows []change.Row) error {
 		rows, _ = r.splitRows(rows)
-		queueDelete := func() error { return w.QueueKeys(w.Batch, w.DeleteReplicatedRows, meta.ListKeys(rows)) }
-		if err := w.queueCheckedWrites(queueDelete); err != nil {
+		queueDelete := func(rows []change.Row) error {
+			return w.QueueKeys(w.Batch, w.DeleteReplicatedRows, meta.ListKeys(rows))
+		}
+		if err := w.queueCheckedWrites(func() error { return w.ForEachTable(rows, queueDelete) }); err != nil {
 			return err
 		}
 		return w.Flush(ctx)
@@ -77,9 +93,11 @@ func (r *resolution) replaceUnblocked(ctx context.Context, w *rowWriter, candida
 	err = candidates(func(rows []change.Row) error {
 		rows, _ = r.splitRows(rows)
 		w.heldRows.queueRemoval(w.Batch, rows)
-		found, err := r.insertFitting(ctx, w, rows)
-		conflicts = append(conflicts, found...)
-		return err
+		return w.ForEachTable(rows, func(rows []change.Row) error {
+			found, err := r.insertFitting(ctx, w, rows)
+			conflicts = append(conflicts, found...)
+			return err
+		})
 	})
 	if err != nil || len(conflicts) == 0 {
 		return err
@@ -98,7 +116,7 @@ func (r *resolution) insertFitting(ctx context.Context, w *rowWriter, rows []cha
 	if !isViolation(violation) {
 		return nil, violation
 	}
-	conflicts, err := QueryConflicts(ctx, w.Transaction, r.constraints, ProposedRows, rows)
+	conflicts, err := r.queryConflicts(ctx, w.Transaction, rows)
 	if err != nil {
 		return nil, err
 	}

@@ -162,24 +162,42 @@ func (w *rowWriter) writeRows(ctx context.Context, rows []change.Row) error {
 	if w.RoundsRows {
 		written = slices.Clone(rows) // A row that is held later needs its exact value.
 	}
-	if err := w.queueCheckedWrites(func() error { return w.QueueRows(written, false) }); err != nil {
+	err := w.queueCheckedWrites(func() error {
+		return w.ForEachTable(written, func(rows []change.Row) error { return w.QueueRows(rows, false) })
+	})
+	if err != nil {
 		return err
 	}
 	return w.flushAndCheck(ctx, rows)
 }
 
+// queueDefinitionChecks fails the transaction if a table of rows is not as its binding describes it. It follows the
+// writes, whose table locks keep a column or a constraint from being added before the commit.
+func (w *rowWriter) queueDefinitionChecks(rows []change.Row) {
+	_ = w.ForEachTable(rows, func([]change.Row) error {
+		meta.QueueColumnCheck(w.Transaction, w.store)
+		w.store.Binder.QueueBindingCheck(w.Batch, w.Binding)
+		return nil
+	})
+}
+
 // flushAndCheck runs the queued writes of rows, and then the checks that the server omits.
-// The writes' table lock keeps a column or a constraint from being added before the commit.
 func (w *rowWriter) flushAndCheck(ctx context.Context, rows []change.Row) error {
-	meta.QueueColumnCheck(w.Transaction, w.store)
-	w.store.Binder.QueueBindingCheck(w.Batch, w.Binding)
-	var isDeferrable bool
-	w.Batch.Queue(catalog.HasDeferrableConstraintQuery, w.Table.OID).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&isDeferrable) })
-	if err := w.Flush(ctx); err != nil || !isDeferrable {
+	w.queueDefinitionChecks(rows)
+	isDeferrable := make([]bool, len(w.Tables))
+	for table := range w.PartitionByTable(rows) {
+		w.Batch.Queue(catalog.HasDeferrableConstraintQuery, table.Table.OID).
+			QueryRow(func(row pgx.Row) error { return row.Scan(&isDeferrable[table.TableNumber]) })
+	}
+	if err := w.Flush(ctx); err != nil {
 		return err
 	}
-	return w.checkDeferrableConstraints(ctx, rows)
+	return w.ForEachTable(rows, func(rows []change.Row) error {
+		if !isDeferrable[w.TableNumber] {
+			return nil
+		}
+		return w.checkDeferrableConstraints(ctx, rows)
+	})
 }
 
 // storeOrHold stores those of the live rows in candidates that fit, and holds the others.

@@ -168,10 +168,11 @@ func (k *Sink) Reset(ctx context.Context, reset *change.Reset) error {
 		if err == nil && reset.Discard {
 			t.MarkReplicated()
 			t.Batch.Queue(s.Expand(meta.TerminateExportSessions), meta.ExportLock)
-			t.Batch.Queue(s.Expand("TRUNCATE {table}, {meta}.row_version, {meta}.streamed_batch",
-				"{table}", t.Table.QuotedName()))
+			t.Batch.Queue("TRUNCATE " + listColocatedNames(s) + s.Expand(", {meta}.row_version, {meta}.streamed_batch"))
 			t.Batch.Queue(s.Expand(acceptTruncation))
-			t.Batch.Queue(pgddl.BuildCutoverReversal(t.Table))
+			for _, table := range t.Tables[:len(s.Group.ListColocated())] {
+				t.Batch.Queue(pgddl.BuildCutoverReversal(table.Table))
+			}
 			queueHeldShardRemoval(t.Batch, s, s.Shards)
 		}
 		return err

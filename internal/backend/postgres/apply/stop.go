@@ -2,6 +2,7 @@ package apply
 
 import (
 	"context"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -10,6 +11,15 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
 )
+
+// listColocatedNames returns the comma-separated names of the tables whose rows belong to shards.
+func listColocatedNames(s *meta.Store) string {
+	var names []string
+	for _, member := range s.Group.ListColocated() {
+		names = append(names, pgtable.Quote(s.Options.SchemaName, member.Name))
+	}
+	return strings.Join(names, ", ")
+}
 
 // stopStore commits a change.ActionStop.
 func stopStore(ctx context.Context, s *meta.Store, reset *change.Reset) error {
@@ -41,9 +51,8 @@ func StopStoreIf(ctx context.Context, s *meta.Store, reset *change.Reset, condit
 			)
 		}
 		if reset.Discard {
-			table := pgtable.Quote(s.Options.SchemaName, s.Options.Schema.Definition().Table)
 			// A reader of the table must not keep the store answering. Uninstall drops the rows in that case.
-			for _, name := range []string{table, s.Metadata + ".row_version"} {
+			for _, name := range []string{listColocatedNames(s), s.Metadata + ".row_version"} {
 				batch.Queue("DO " + pgtable.QuoteLiteral("BEGIN SET LOCAL lock_timeout = '500ms'; TRUNCATE "+name+
 					"; EXCEPTION WHEN undefined_table OR lock_not_available OR deadlock_detected THEN END"))
 			}

@@ -53,17 +53,19 @@ func buildBatchVersionQuery(keyColumnCount int) string {
 }
 
 // UseBatchVersions lets t store the rows in PlainKeys without entries. t must write them outside any savepoint.
-//
-// The rows of a partitioned table keep their entries, which tell them from the rows of an attached partition.
 func (t *Transaction) UseBatchVersions() {
-	if t.batchVersions == nil && t.Table.PartitionKey == "" && t.rewritesMatchedRows {
+	if t.batchVersions == nil {
 		t.batchVersions = map[int]change.Version{}
 	}
 }
 
-// queueVersionWrites stores the versions of replicated rows and tombstones.
+// queueVersionWrites stores the versions of replicated rows and tombstones. No chunk or patch has a reference table's
+// rows, so they need none. Those of a partitioned table keep their entries, which tell them from attached rows.
 func (t *Transaction) queueVersionWrites(rows []change.Row, remainders [][]byte) {
-	if t.batchVersions == nil || t.PlainKeys == nil {
+	if t.IsReference() {
+		return
+	}
+	if t.batchVersions == nil || t.PlainKeys == nil || t.Table.PartitionKey != "" || !t.rewritesMatchedRows {
 		t.QueueVersions(t.Batch, AbsolutePositions, rows, remainders, t.PlainKeys)
 		return
 	}
@@ -96,26 +98,30 @@ func (t *Transaction) queueBatchVersions() {
 // ReadStoredVersions flushes t's batch, and returns the entry or else the batch version of each key of rows.
 func (t *Transaction) ReadStoredVersions(ctx context.Context, rows []change.Row) (VersionMap, error) {
 	versions, _ := QueueVersionRead(t.Batch, t.SelectVersions, ListKeys(rows))
+	if t.PlainKeys == nil { // A combined copy has no batch versions.
+		return versions, t.Flush(ctx)
+	}
 	keysByShard := map[int][][]byte{}
 	for _, row := range rows {
-		if t.PlainKeys != nil { // A combined copy has no batch versions.
-			keysByShard[row.Shard] = append(keysByShard[row.Shard], row.Key)
-		}
+		keysByShard[row.Shard] = append(keysByShard[row.Shard], row.Key)
 	}
-	for shard, keys := range keysByShard {
-		arguments, err := t.BuildKeyArguments(keys)
-		if err != nil {
-			return nil, err
-		}
-		t.Batch.Queue(t.selectBatchVersions, append(arguments, shard)...).Query(func(result pgx.Rows) error {
-			var key []byte
-			var entry VersionEntry
-			_, err := pgx.ForEachRow(result, []any{&key, &entry.Epoch, &entry.Position}, func() error {
-				versions[string(key)] = entry
-				return nil
-			})
-			return err
+	collect := func(result pgx.Rows) error {
+		var key []byte
+		var entry VersionEntry
+		_, err := pgx.ForEachRow(result, []any{&key, &entry.Epoch, &entry.Position}, func() error {
+			versions[string(key)] = entry
+			return nil
 		})
+		return err
+	}
+	for shard, shardKeys := range keysByShard {
+		for table, keys := range t.PartitionKeysByTable(shardKeys) {
+			arguments, err := table.BuildKeyArguments(keys)
+			if err != nil {
+				return nil, err
+			}
+			t.Batch.Queue(table.selectBatchVersions, append(arguments, shard)...).Query(collect)
+		}
 	}
 	return versions, t.Flush(ctx)
 }

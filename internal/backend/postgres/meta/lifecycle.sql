@@ -25,7 +25,8 @@ CREATE TABLE IF NOT EXISTS {meta}.lost_write (
   operation text NOT NULL,
   key json NOT NULL,
   -- The text of the table's row type, or NULL for a delete.
-  content text
+  content text,
+  table_name text
 );
 
 -- The sink's cursor and floor before each join of a shard's last repair.

@@ -17,7 +17,7 @@ type Statements struct {
 	// These take an array of the table's row type.
 	mergeRows, InsertRows, UpdateRows string
 	// These take pgtable.Mapping.BuildKeyArguments.
-	DeleteReplicatedRows                                                        string
+	DeleteReplicatedRows, SeekRows                                              string
 	DeleteRows, SelectRows, SelectLiveRows, LockRows, LockFreeRows, RequireRows string
 
 	CopyIn, ReadRow                             string
@@ -90,6 +90,7 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 			`WHEN MATCHED THEN DELETE WHEN NOT MATCHED AND false THEN INSERT DEFAULT VALUES`),
 		DeleteRows: expand(`MERGE INTO {table} stored USING {keys} ON {match} WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN DO NOTHING`),
 		SelectRows: expand(`SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {match} OFFSET 0) found`),
+		SeekRows:   expand(`SELECT found.* FROM {keys}, LATERAL (SELECT {record} FROM {table} stored WHERE {seek} OFFSET 0) found`),
 		// Only a type modifier or a BEFORE row trigger can change a key, so other tables skip the lookups.
 		RequireRows: expand(`SELECT {meta}.reject_changed_key() WHERE (` + fmt.Sprint(mapping.CanChangeKey()) + ` OR EXISTS
 			(SELECT FROM pg_trigger WHERE tgrelid = ANY(ARRAY(SELECT relid FROM ` + pgtable.BuildPartitionTree(fmt.Sprint(mapping.Table.OID, "::oid")) + `))

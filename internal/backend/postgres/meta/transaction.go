@@ -16,6 +16,7 @@ const EmitMessage = "SELECT FROM pg_logical_emit_message(true, $1, $2::bytea)"
 
 // Transaction changes the state of some shards together with their rows.
 type Transaction struct {
+	// Binding is that of the main table, except during ForEachTable and WithTable.
 	*Binding
 	Connection *pgx.Conn
 	State      *StoredState
@@ -43,6 +44,23 @@ func (t *Transaction) SetPlain(key []byte, isPlain bool) {
 	} else {
 		delete(t.PlainKeys, string(key))
 	}
+}
+
+// ForEachTable calls use for each table that has some of rows, with those rows, and with t bound to that table.
+func (t *Transaction) ForEachTable(rows []change.Row, use func([]change.Row) error) error {
+	for table, tableRows := range t.PartitionByTable(rows) {
+		if err := t.WithTable(table, func() error { return use(tableRows) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WithTable calls use with t bound to table.
+func (t *Transaction) WithTable(table *Binding, use func() error) error {
+	defer func(previous *Binding) { t.Binding = previous }(t.Binding)
+	t.Binding = table
+	return use()
 }
 
 // Update locks the state of shards, calls modify, and commits the state and what modify queued.
@@ -105,13 +123,17 @@ const unknownColumnQuery = `SELECT min(attname::text) FROM pg_attribute
 // writes would get that column's present default, which need not be their value on the write side.
 // t must hold a lock on the table.
 func QueueColumnCheck(t *Transaction, s *Store) {
+	description := "the table"
+	if t.TableNumber > 0 {
+		description = "table " + t.Table.QuotedName()
+	}
 	t.Batch.Queue(unknownColumnQuery, t.Table.OID, t.WrittenColumnNames).QueryRow(func(row pgx.Row) error {
 		var name *string
 		if err := row.Scan(&name); name == nil {
 			return err
 		}
-		return failure.New(failure.Halted, "the table of %s has the new column %q. To resume, run tablesplit migrate",
-			s.Name, *name)
+		return failure.New(failure.Halted, "%s of %s has the new column %q. To resume, run tablesplit migrate",
+			description, s.Name, *name)
 	})
 }
 
@@ -127,8 +149,8 @@ func (t *Transaction) Round(rows []change.Row) (remainders [][]byte) {
 	return remainders
 }
 
-// QueueRows stores rows and tombstones, which have distinct keys. With deletesFirst it deletes every key and then inserts,
-// so that rows can exchange the values of a unique index.
+// QueueRows stores rows and tombstones of t's table, which have distinct keys. With deletesFirst it deletes every key and
+// then inserts, so that rows can exchange the values of a unique index.
 func (t *Transaction) QueueRows(rows []change.Row, deletesFirst bool) error {
 	if len(rows) == 0 {
 		return nil
@@ -203,4 +225,7 @@ func RunInSavepoint(ctx context.Context, t *Transaction, write func() error) err
 	return err
 }
 
-func (t *Transaction) CanStoreKey(key []byte) bool { return !t.RoundsRows || t.ValidateKey(key) == nil }
+// CanStoreKey reports whether the table of key can store it exactly.
+func (t *Transaction) CanStoreKey(key []byte) bool {
+	return !t.RoundsRows || t.FindTable(key).ValidateKey(key) == nil
+}

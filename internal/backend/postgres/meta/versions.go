@@ -117,7 +117,13 @@ func ScanReceipts(rows pgx.Rows, receive func(change.Receipt) error) error {
 
 // QueueRowRead queues SelectRows or LockRows. When the batch has run, the result maps each live key to its value.
 func (b *Binding) QueueRowRead(batch *pgx.Batch, statement string, keys [][]byte) (map[string][]byte, error) {
-	values, codec := make(map[string][]byte, len(keys)), b.NewCodec()
+	values := make(map[string][]byte, len(keys))
+	return values, b.QueueRowReadInto(values, batch, statement, keys)
+}
+
+// QueueRowReadInto is QueueRowRead that adds to values.
+func (b *Binding) QueueRowReadInto(values map[string][]byte, batch *pgx.Batch, statement string, keys [][]byte) error {
+	codec := b.NewCodec()
 	arguments, err := b.BuildKeyArguments(keys)
 	batch.Queue(statement, arguments...).Query(func(rows pgx.Rows) error {
 		for rows.Next() {
@@ -130,7 +136,7 @@ func (b *Binding) QueueRowRead(batch *pgx.Batch, statement string, keys [][]byte
 		}
 		return rows.Err()
 	})
-	return values, err
+	return err
 }
 
 func DescribeRow(codec *pgtable.Codec, key []byte, err error) error {
