@@ -155,6 +155,7 @@ func BenchmarkApplyOverhead(b *testing.B) {
 	a.B = b
 	holder, err := pgx.ConnectConfig(b.Context(), a.connection.Config())
 	a.require(err)
+	defer holder.Close(b.Context())
 	_, err = holder.Exec(b.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
 	a.require(err)
 	for _, name := range []string{"snapshot of 0 to 10 minutes", "snapshot of 10 to 20 minutes"} {

@@ -84,7 +84,8 @@ func (w *chunkWriter) Commit(ctx context.Context, chunk *change.Chunk) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		err := updateRows(ctx, w.sink.HeldRows, s.Shards, func(writer *rowWriter) error { return w.write(ctx, writer, chunk) })
+		err := w.sink.updateRows(ctx, s.Shards, writeMode{},
+			func(writer *rowWriter) error { return w.write(ctx, writer, chunk) })
 		if errors.Is(err, errLoadNotEnded) {
 			w.sink.loader.endOtherLoads(chunk.Range)
 		}

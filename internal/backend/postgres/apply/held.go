@@ -20,18 +20,24 @@ var HeldRowScript string
 // Invariant: a held row is its key's version at the shard's checkpoint. The table and the key's version entry stay
 // as they were before the first held version. Whoever changes a held row has the lock on its shard's state.
 type HeldRowTable struct {
-	store          *meta.Store
-	retryRequested wait.Signal
+	store           *meta.Store
+	retryRequested  wait.Signal
+	selectIsAnyHeld string
 	// isRetrying is true while retryContinuously polls, because it has found rows that it cannot store yet.
 	isRetrying atomic.Bool
 }
 
 func newHeldRowTable(s *meta.Store) *HeldRowTable {
-	return &HeldRowTable{store: s, retryRequested: wait.NewSignal()}
+	return &HeldRowTable{store: s, retryRequested: wait.NewSignal(), selectIsAnyHeld: s.Expand("SELECT " + isAnyRowHeld)}
 }
 
 // isAnyRowHeld is evaluated once per statement, and spares the usual batch an index lookup per key.
 const isAnyRowHeld = "EXISTS (SELECT FROM {meta}.held_row)"
+
+// queueEmptinessCheck sets isAnyHeld to whether the store has a held row.
+func (h *HeldRowTable) queueEmptinessCheck(batch *pgx.Batch, isAnyHeld *bool) {
+	batch.Queue(h.selectIsAnyHeld).QueryRow(func(row pgx.Row) error { return row.Scan(isAnyHeld) })
+}
 
 // queueHold holds rows for the reasons in causes. checkpoints has their shards' checkpoints before they arrived.
 func (h *HeldRowTable) queueHold(

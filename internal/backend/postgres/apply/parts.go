@@ -53,11 +53,11 @@ func (k *Sink) ApplyParts(
 	}
 	defer k.partPermits.Release(1)
 	start, transaction := part.After, part.Records[0].Transaction
-	mode := k.replays.getMode(part.Log, transaction)
+	mode, shards := k.replays.getMode(part.Log, transaction), listLogShards(k.store, part.Log)
 	for {
 		var result change.BatchResult
 		hasFirstPart := true
-		err := attemptUpdate(ctx, k.HeldRows, listLogShards(k.store, part.Log), mode, func(w *rowWriter) (err error) {
+		err := k.attemptUpdate(ctx, k.store.States.Update, shards, mode, func(w *rowWriter) (err error) {
 			result, err = k.applyEachPart(ctx, w, part, func() error {
 				hasFirstPart = false
 				return readNextPart()

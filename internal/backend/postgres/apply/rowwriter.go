@@ -4,11 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
@@ -33,11 +32,13 @@ type rowWriter struct {
 	stepCount int
 	// hasHeldRow means that the transaction holds a row, and hasChangedBlocker that it may let one be stored.
 	hasHeldRow, hasChangedBlocker bool
+	// hasFiredTrigger means that a written table has a trigger or a rule that fires for a sink.
+	hasFiredTrigger bool
 }
 
 // writeMode is what an attempt does about the failures of its predecessors. The first attempt has the zero value:
 // it runs no conflict query, and fails at a violation.
-type writeMode struct{ resolvesConflicts, holdsNewValues, suspendsDomains bool }
+type writeMode struct{ resolvesConflicts, holdsNewValues, suspendsDomains, countsWrites bool }
 
 // adaptTo reports whether another attempt can avoid err, and changes the mode for it.
 func (m *writeMode) adaptTo(err error) bool {
@@ -48,6 +49,8 @@ func (m *writeMode) adaptTo(err error) bool {
 		m.resolvesConflicts, m.holdsNewValues = true, true
 	case isDomainViolation(err) && !m.suspendsDomains:
 		m.suspendsDomains = true
+	case errors.Is(err, errUncountedWrites) && !m.countsWrites:
+		m.countsWrites = true
 	default:
 		return false
 	}
@@ -63,37 +66,51 @@ func newRowWriter(heldRows *HeldRowTable, t *meta.Transaction, mode writeMode) *
 	if s.HasLog() {
 		t.PlainKeys = map[string]bool{}
 	}
-	t.Batch.Queue(pgtable.SeekSettings)
+	// The resolution's deletes have no definition check of their own.
+	w.countsWrites = mode.countsWrites || mode.resolvesConflicts
 	if w.hasConcurrentWriters() {
-		t.Batch.Queue("SELECT pg_advisory_xact_lock_shared($1::int8)", w.getLockKey(SinkWriterLock))
+		t.Batch.Queue(pgtable.SeekSettings+", pg_advisory_xact_lock_shared($1::int8)", w.getLockKey(SinkWriterLock))
+	} else {
+		t.Batch.Queue(pgtable.SeekSettings)
 	}
 	return w
 }
 
-// updateRows is meta.stateTable.update for a transaction that stores replicated rows. It can call modify repeatedly.
-func updateRows(ctx context.Context, heldRows *HeldRowTable, shards []int, modify func(*rowWriter) error) error {
-	for mode := (writeMode{}); ; {
-		if err := attemptUpdate(ctx, heldRows, shards, mode, modify); !mode.adaptTo(err) {
+// stateUpdate is meta.stateTable's Update or UpdateSpeculatively.
+type stateUpdate func(context.Context, []int, func(*meta.Transaction) error) error
+
+// updateRows is meta.stateTable.Update for a transaction that stores replicated rows, first in mode. It can call modify
+// repeatedly.
+func (k *Sink) updateRows(ctx context.Context, shards []int, mode writeMode, modify func(*rowWriter) error) error {
+	for {
+		if err := k.attemptUpdate(ctx, k.store.States.Update, shards, mode, modify); !mode.adaptTo(err) {
 			return err
 		}
 	}
 }
 
 // attemptUpdate is one attempt of updateRows.
-func attemptUpdate(
-	ctx context.Context, heldRows *HeldRowTable, shards []int, mode writeMode, modify func(*rowWriter) error,
+func (k *Sink) attemptUpdate(
+	ctx context.Context, update stateUpdate, shards []int, mode writeMode, modify func(*rowWriter) error,
 ) error {
 	var w *rowWriter
-	err := heldRows.store.States.Update(ctx, shards, func(t *meta.Transaction) error {
-		w = newRowWriter(heldRows, t, mode)
+	mode.countsWrites = mode.countsWrites || time.Since(time.Unix(0, k.triggerFiredAt.Load())) < triggerMemory
+	err := update(ctx, shards, func(t *meta.Transaction) error {
+		w = newRowWriter(k.HeldRows, t, mode)
 		if mode.suspendsDomains {
 			return suspendDomainConstraints(ctx, t, func() error { return modify(w) })
 		}
 		return modify(w)
 	})
+	if w == nil {
+		return err
+	}
+	if w.hasFiredTrigger {
+		k.triggerFiredAt.Store(time.Now().UnixNano())
+	}
 	// After an error the commit may still have happened.
-	if w != nil && (w.hasHeldRow || w.hasChangedBlocker) {
-		heldRows.requestRetry()
+	if w.hasHeldRow || w.hasChangedBlocker {
+		k.HeldRows.requestRetry()
 	}
 	return err
 }
@@ -120,14 +137,19 @@ func (w *rowWriter) storeChanges(ctx context.Context, rows []change.Row) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	w.heldRows.queueBlockerCheck(w.Batch, meta.ListKeys(rows), &w.hasChangedBlocker)
+	changed := rows
 	var candidates []change.Row
 	if w.resolvesConflicts {
 		rows, candidates = meta.PartitionRows(rows, func(row *change.Row) bool { return row.Deleted })
 	}
-	w.heldRows.queueRemoval(w.Batch, rows)
+	var isAnyHeld bool
+	w.heldRows.queueEmptinessCheck(w.Batch, &isAnyHeld)
 	if err := w.writeRows(ctx, rows); err != nil {
 		return err
+	}
+	if isAnyHeld {
+		w.heldRows.queueBlockerCheck(w.Batch, meta.ListKeys(changed), &w.hasChangedBlocker)
+		w.heldRows.queueRemoval(w.Batch, rows)
 	}
 	return w.storeOrHold(ctx, candidates)
 }
@@ -171,24 +193,9 @@ func (w *rowWriter) writeRows(ctx context.Context, rows []change.Row) error {
 	return w.flushAndCheck(ctx, rows)
 }
 
-// queueDefinitionChecks fails the transaction if a table of rows is not as its binding describes it. It follows the
-// writes, whose table locks keep a column or a constraint from being added before the commit.
-func (w *rowWriter) queueDefinitionChecks(rows []change.Row) {
-	_ = w.ForEachTable(rows, func([]change.Row) error {
-		meta.QueueColumnCheck(w.Transaction, w.store)
-		w.store.Binder.QueueBindingCheck(w.Batch, w.Binding)
-		return nil
-	})
-}
-
 // flushAndCheck runs the queued writes of rows, and then the checks that the server omits.
 func (w *rowWriter) flushAndCheck(ctx context.Context, rows []change.Row) error {
-	w.queueDefinitionChecks(rows)
-	isDeferrable := make([]bool, len(w.Tables))
-	for table := range w.PartitionByTable(rows) {
-		w.Batch.Queue(catalog.HasDeferrableConstraintQuery, table.Table.OID).
-			QueryRow(func(row pgx.Row) error { return row.Scan(&isDeferrable[table.TableNumber]) })
-	}
+	isDeferrable := w.queueDefinitionChecks(rows)
 	if err := w.Flush(ctx); err != nil {
 		return err
 	}

@@ -3,11 +3,14 @@ package apply
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
@@ -22,6 +25,8 @@ type Sink struct {
 	loader     *tableLoader
 	orphans    orphanSweep
 	replays    replayModes
+	// triggerFiredAt is when a user's trigger last fired for replicated rows, in Unix nanoseconds.
+	triggerFiredAt atomic.Int64
 	// partPermits leaves half of the pool to the other logs and the handoffs, however many logs have large transactions.
 	partPermits *semaphore.Weighted
 	// PrepareTotalJoin, unless nil, precedes a Join of the total log. Its result runs if the cursor moves to position.
@@ -98,10 +103,19 @@ func (k *Sink) Join(ctx context.Context, join *change.Join) (result change.Batch
 
 // Apply implements change.Sink.
 func (k *Sink) Apply(ctx context.Context, batch *change.Batch) (result change.BatchResult, err error) {
-	err = updateRows(ctx, k.HeldRows, listLogShards(k.store, batch.Log), func(w *rowWriter) (err error) {
+	shards, mode := listLogShards(k.store, batch.Log), writeMode{}
+	modify := func(w *rowWriter) (err error) {
 		result, err = k.applyBatch(ctx, w, batch)
 		return err
-	})
+	}
+	if !slices.ContainsFunc(batch.Records, func(record change.Record) bool { return record.IsHandoff() }) {
+		err = k.attemptUpdate(ctx, k.store.States.UpdateSpeculatively, shards, mode, modify)
+		// A binding that is out of date can also make the server reject a row.
+		if !mode.adaptTo(err) && !errors.Is(err, meta.ErrMisspeculated) && !conn.IsRejectedRow(err) {
+			return result, err
+		}
+	}
+	err = k.updateRows(ctx, shards, mode, modify)
 	return result, err
 }
 
@@ -112,7 +126,7 @@ func (k *Sink) Repair(ctx context.Context, patch *change.Patch) error {
 		return err
 	}
 	return k.loader.retryAfterLoadEnd(ctx, func() error {
-		return updateRows(ctx, k.HeldRows, s.Shards, func(w *rowWriter) error { return k.applyPatch(ctx, w, patch) })
+		return k.updateRows(ctx, s.Shards, writeMode{}, func(w *rowWriter) error { return k.applyPatch(ctx, w, patch) })
 	})
 }
 

@@ -20,8 +20,9 @@ const writeCountQuery = `SELECT CASE WHEN current_setting('track_counts')::bool
 //
 // An online rewrite such as pg_repack logs each change with an AFTER trigger that is enabled always, and needs the
 // replicated ones too. Such a trigger is accepted as long as the table gets no other writes than those statements'.
+// Without countsWrites it checks nothing, and queueDefinitionChecks fails the attempt if there is such a trigger.
 func (w *rowWriter) queueCheckedWrites(queueWrites func() error) error {
-	if !w.store.HasLog() {
+	if !w.store.HasLog() || !w.countsWrites {
 		return queueWrites()
 	}
 	var expectedCount int64

@@ -24,9 +24,6 @@ type Constraint struct {
 // TableRelations selects the table with OID $1 and its partitions.
 var TableRelations = "SELECT relid FROM " + pgtable.BuildPartitionTree("$1::oid")
 
-var HasDeferrableConstraintQuery = `SELECT EXISTS (SELECT FROM pg_index
-  WHERE indrelid = ANY(ARRAY(` + TableRelations + `)) AND NOT indimmediate)`
-
 // PartitionBounds is the name of the constraint that a row violates if the table has no partition for it.
 const PartitionBounds = "the bounds of the partitions"
 

@@ -39,9 +39,10 @@ func (b *binder) checkBinding(ctx context.Context, connection *pgx.Conn, bound *
 	return b.compareFingerprint(connection.QueryRow(ctx, bound.selectFingerprint), bound)
 }
 
-func (b *binder) compareFingerprint(row pgx.Row, bound *Binding) error {
+func (b *binder) compareFingerprint(row pgx.Row, bound *Binding, otherFields ...any) error {
 	var fingerprint string
-	if err := row.Scan(&fingerprint); !conn.IsDefinitionChange(err) && (err != nil || fingerprint == bound.fingerprint) {
+	err := row.Scan(append([]any{&fingerprint}, otherFields...)...)
+	if !conn.IsDefinitionChange(err) && (err != nil || fingerprint == bound.fingerprint) {
 		return err
 	}
 	// Concurrent requests find the same binding stale, and must not drop its successor.

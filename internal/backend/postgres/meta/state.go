@@ -25,24 +25,44 @@ const (
 		OR overrun_count <> (SELECT last_value FROM {meta}.overrun_count) OR fence <= (SELECT displaced_position FROM {meta}.log_progress))`
 	// isUnconfirmedColumn is for a row of the state table.
 	isUnconfirmedColumn = "(SELECT " + IsUnconfirmedCondition + " FROM {meta}.ownership WHERE shard = state.shard)"
+	// writePeriod is the value of the state table's column write_period.
+	writePeriod = "date_part('epoch', now())::int8 / 4"
 )
+
+// buildStateLookup returns a FROM item named state with the row of shard, which is an SQL expression. Its cost does not
+// depend on the number of old versions that an open snapshot keeps. lockClause may be empty.
+func buildStateLookup(shard, lockClause string) string {
+	return "LATERAL (SELECT ctid AS tuple, * FROM {meta}.state WHERE shard = " + shard +
+		" ORDER BY write_period DESC LIMIT 1 " + lockClause + ") state"
+}
+
+// CurrentStates is a FROM item with every row of the state table, for a query that runs often.
+var CurrentStates = "{meta}.ownership listed, " + buildStateLookup("listed.shard", "")
 
 // metadataStatements is the frequent SQL that does not depend on the table's columns.
 type metadataStatements struct {
 	ReadState, lockState, writeState string
-	ReadOwners, writeOwnership       string
-	AppendMarker, CloseShards        string
+	// lockEncodedState omits a row that has a shown version, and lockConfirmedState also one that is unconfirmed.
+	lockEncodedState, lockConfirmedState string
+	ReadOwners, writeOwnership           string
+	AppendMarker, CloseShards            string
 }
 
 func (b *binder) buildMetadataStatements() metadataStatements {
 	s := b.store
-	readState := s.Expand(`SELECT shard, encoded, (SELECT position FROM {meta}.log_head), shown_epoch, shown_position, ` +
-		isUnconfirmedColumn + `, (SELECT hashtextextended({meta}.get_incarnation(), 0)) FROM {meta}.state WHERE shard = ANY($1) ORDER BY shard`)
+	// The rows are read, and locked, in the order of the argument.
+	const shards, lock = " FROM unnest($1::int[]) listed(number), ", "FOR NO KEY UPDATE"
+	readState := `SELECT shard, encoded, (SELECT position FROM {meta}.log_head), shown_epoch, shown_position, ` +
+		isUnconfirmedColumn + `, (SELECT hashtextextended({meta}.get_incarnation(), 0))` + shards
+	lockEncodedState := "SELECT encoded" + shards + buildStateLookup("number", lock) + " WHERE shown_epoch = 0"
 	return metadataStatements{
-		ReadState: readState,
-		lockState: readState + " FOR NO KEY UPDATE",
+		ReadState:          s.Expand(readState + buildStateLookup("number", "")),
+		lockState:          s.Expand(readState + buildStateLookup("number", lock)),
+		lockEncodedState:   s.Expand(lockEncodedState),
+		lockConfirmedState: s.Expand(lockEncodedState + " AND NOT " + isUnconfirmedColumn),
 		writeState: s.Expand(`UPDATE {meta}.state SET encoded = $2, shown_epoch = $3, shown_position = $4,
-			replicated_row_count = replicated_row_count + $5 WHERE shard = $1`),
+			replicated_row_count = replicated_row_count + $5, write_period = greatest(write_period, ` + writePeriod + `)
+			WHERE ctid = (SELECT tuple FROM ` + buildStateLookup("$1", "") + ")"),
 		ReadOwners: s.Expand(`SELECT shard, epoch, fence, ` + isExpiredCondition + `, ` + IsUnconfirmedCondition + `,
 			` + FlagLacksMigration.BuildCondition() + ` FROM {meta}.ownership WHERE shard = ANY($1) ORDER BY shard`),
 		writeOwnership: s.Expand(`UPDATE {meta}.ownership SET epoch = $2, is_owner = $3, fence = $4,
@@ -87,8 +107,11 @@ func EncodeShardState(state *change.State, index int, echoedCount uint64) []byte
 	return wire.Marshal(&part)
 }
 
-// stateTable reads and updates a store's change.State. It caches nothing, because other processes write it too.
-type stateTable struct{ store *Store }
+// stateTable reads and updates a store's change.State. Other processes write it too.
+type stateTable struct {
+	store *Store
+	cache stateCache
+}
 
 // DecodeShardState returns the state in a shard's row of the state table. It has that one shard.
 func (st *stateTable) DecodeShardState(shard int, encoded []byte) (*change.State, error) {
@@ -103,7 +126,7 @@ func (st *stateTable) DecodeShardState(shard int, encoded []byte) (*change.State
 func (st *stateTable) QueueStateRead(batch *pgx.Batch, statement string, shards []int) *StoredState {
 	s := st.store
 	stored := &StoredState{State: &change.State{Self: s.Options.Log}}
-	batch.Queue(statement, shards).Query(func(rows pgx.Rows) error {
+	batch.Queue(statement, slices.Compact(slices.Sorted(slices.Values(shards)))).Query(func(rows pgx.Rows) error {
 		var shard int
 		var encoded []byte
 		var shown change.Version
@@ -122,15 +145,24 @@ func (st *stateTable) QueueStateRead(batch *pgx.Batch, statement string, shards 
 				}
 				stored.UnconfirmedShards = append(stored.UnconfirmedShards, shard)
 			}
-			stored.Shards, stored.Cursors = append(stored.Shards, part.Shards[0]), append(stored.Cursors, part.Cursors...)
-			stored.EchoedChangeCount += part.EchoedChangeCount
-			stored.Rows = append(stored.Rows, StateRow{encoded, part.Shards[0].Ownership, part.EchoedChangeCount, shown})
+			stored.addRow(part, encoded, shown)
 			return nil
 		})
-		slices.SortFunc(stored.Cursors, func(a, b change.Cursor) int { return cmp.Compare(a.Log, b.Log) })
+		stored.sortCursors()
 		return err
 	})
 	return stored
+}
+
+// addRow merges part, which is the decoded row of the next higher shard.
+func (s *StoredState) addRow(part *change.State, encoded []byte, shown change.Version) {
+	s.Shards, s.Cursors = append(s.Shards, part.Shards[0]), append(s.Cursors, part.Cursors...)
+	s.EchoedChangeCount += part.EchoedChangeCount
+	s.Rows = append(s.Rows, StateRow{encoded, part.Shards[0].Ownership, part.EchoedChangeCount, shown})
+}
+
+func (s *StoredState) sortCursors() {
+	slices.SortFunc(s.Cursors, func(a, b change.Cursor) int { return cmp.Compare(a.Log, b.Log) })
 }
 
 // queueStateWrite queues the changed rows, and reports whether the store has become a shard's owner.
@@ -156,7 +188,7 @@ func (b *Binding) queueStateWrite(batch *pgx.Batch, stored *StoredState) (hasGai
 		}
 		if encoded := EncodeShardState(stored.State, i, row.echoedCount+addedEchoes); !bytes.Equal(encoded, row.encoded) || row.Shown.Epoch != 0 {
 			batch.Queue(b.writeState, shard.Shard, encoded, shown.Epoch, shown.Position, stored.replicatedRowCount)
-			stored.replicatedRowCount = 0
+			stored.replicatedRowCount, stored.Rows[i].encoded, stored.Rows[i].Shown = 0, encoded, shown
 		}
 		if addedEchoes = 0; shard.Ownership != row.Ownership {
 			batch.Queue(b.writeOwnership, shard.Shard, shard.Epoch, stored.Owns(shard), shard.Fence, change.FenceTimeout)

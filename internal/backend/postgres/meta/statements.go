@@ -20,10 +20,10 @@ type Statements struct {
 	DeleteReplicatedRows, SeekRows                                              string
 	DeleteRows, SelectRows, SelectLiveRows, LockRows, LockFreeRows, RequireRows string
 
-	CopyIn, ReadRow                             string
-	SelectVersions, ScanVersions, WriteVersions string
-	SelectReceipts, WriteReceipts               string
-	LockWriter, selectFingerprint               string
+	CopyIn, ReadRow                                 string
+	SelectVersions, ScanVersions, WriteVersions     string
+	SelectReceipts, WriteReceipts                   string
+	LockWriter, selectFingerprint, selectWriteCheck string
 
 	// See batch_version.go. selectBatchVersions takes the key arguments, and then their shard.
 	selectBatchVersions, clearVersions, writeBatchVersion string
@@ -76,11 +76,13 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 	// joinFound follows the source of a MERGE in a transaction with pgtable.SeekSettings.
 	const joinFound = ` LEFT JOIN LATERAL (SELECT stored.tableoid, stored.ctid FROM {table} stored WHERE {seek} OFFSET 0)
 		found(relation, tuple) ON true ON {is_found} `
+	fingerprintQuery := b.buildFingerprintQuery(mapping.Table.Name)
 	// An INSERT action makes the join an outer one, which keeps the table on the inner side.
 	return Statements{
 		metadataStatements: b.buildMetadataStatements(),
 		ExpandFragments:    expand,
-		selectFingerprint:  b.buildFingerprintQuery(mapping.Table.Name),
+		selectFingerprint:  fingerprintQuery,
+		selectWriteCheck:   buildWriteCheckQuery(mapping.Table, fingerprintQuery),
 
 		mergeRows: expand(`MERGE INTO {table} stored USING {rows}` + joinFound + `WHEN MATCHED THEN {replicated_update}
 			WHEN NOT MATCHED THEN INSERT ({columns}) OVERRIDING SYSTEM VALUE VALUES ({given})`),
@@ -107,9 +109,9 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 			` + isUnconfirmedColumn + `, ` + conn.StandbyRequirementColumn + `,
 			stored.record, ` + lastWriteColumns + `,
 			coalesce(batch.epoch, 0), coalesce(batch.position, 0)
-			FROM {meta}.state LEFT JOIN {meta}.row_version v ON v.key = $2
+			FROM ` + buildStateLookup("$1", "") + ` LEFT JOIN {meta}.row_version v ON v.key = $2
 			LEFT JOIN (SELECT {record} AS record, stored.xmin, stored.tableoid FROM {table} stored WHERE {lookup} OFFSET 0) stored
-			ON true` + buildBatchVersionJoin("$1") + `WHERE state.shard = $1`),
+			ON true` + buildBatchVersionJoin("$1")),
 
 		selectBatchVersions: expand(buildBatchVersionQuery(len(mapping.Schema.KeyColumns()))),
 		// The entry stays, as the proof that the row was written after any ETag of the row API. See LastWrite.Matches.

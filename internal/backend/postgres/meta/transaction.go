@@ -9,7 +9,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
-	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
 const EmitMessage = "SELECT FROM pg_logical_emit_message(true, $1, $2::bytea)"
@@ -79,8 +78,7 @@ func (st *stateTable) NewUpdate(
 ) func(*pgx.Conn, *Binding) error {
 	s := st.store
 	return func(connection *pgx.Conn, bound *Binding) error {
-		t := &Transaction{Binding: bound, Connection: connection, Batch: &pgx.Batch{}, needsMessage: s.HasLog(), RoundsRows: !s.HasLog()}
-		t.Batch.Queue("BEGIN")
+		t := st.begin(connection, bound)
 		t.State = st.QueueStateRead(t.Batch, bound.lockState, shards)
 		t.State.allowsUnconfirmed = allowsUnconfirmed
 		if err := t.Flush(ctx); err != nil {
@@ -92,14 +90,29 @@ func (st *stateTable) NewUpdate(
 		if err := modify(t); err != nil {
 			return err
 		}
-		t.queueBatchVersions()
-		// The tail learns the epoch of plain SQL changes from the last marker.
-		if hasGainedShard := bound.queueStateWrite(t.Batch, t.State); hasGainedShard || t.needsMarker {
-			t.Batch.Queue(bound.AppendMarker, len(t.MarkerRecords), EncodeMarkerRecords(t.MarkerRecords))
-		}
-		t.Batch.Queue("COMMIT")
-		return t.Flush(ctx)
+		return st.commit(ctx, t)
 	}
+}
+
+func (st *stateTable) begin(connection *pgx.Conn, bound *Binding) *Transaction {
+	hasLog := st.store.HasLog()
+	t := &Transaction{Binding: bound, Connection: connection, Batch: &pgx.Batch{}, needsMessage: hasLog, RoundsRows: !hasLog}
+	t.Batch.Queue("BEGIN")
+	return t
+}
+
+func (st *stateTable) commit(ctx context.Context, t *Transaction) error {
+	t.queueBatchVersions()
+	// The tail learns the epoch of plain SQL changes from the last marker.
+	if hasGainedShard := t.queueStateWrite(t.Batch, t.State); hasGainedShard || t.needsMarker {
+		t.Batch.Queue(t.AppendMarker, len(t.MarkerRecords), EncodeMarkerRecords(t.MarkerRecords))
+	}
+	t.Batch.Queue("COMMIT")
+	if err := t.Flush(ctx); err != nil {
+		return err
+	}
+	st.cache.record(t.State)
+	return nil
 }
 
 func (t *Transaction) Flush(ctx context.Context) error {
@@ -116,25 +129,10 @@ func (t *Transaction) MarkReplicated() {
 	t.needsMessage = false
 }
 
-const unknownColumnQuery = `SELECT min(attname::text) FROM pg_attribute
-	WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND attname::text <> ALL($2::text[])`
-
-// QueueColumnCheck fails t if the table has a column that no migration has added to the schema yet. The rows that t
-// writes would get that column's present default, which need not be their value on the write side.
+// QueueColumnCheck fails t if its table has a column that no migration has added to the schema yet.
 // t must hold a lock on the table.
 func QueueColumnCheck(t *Transaction, s *Store) {
-	description := "the table"
-	if t.TableNumber > 0 {
-		description = "table " + t.Table.QuotedName()
-	}
-	t.Batch.Queue(unknownColumnQuery, t.Table.OID, t.WrittenColumnNames).QueryRow(func(row pgx.Row) error {
-		var name *string
-		if err := row.Scan(&name); name == nil {
-			return err
-		}
-		return failure.New(failure.Halted, "%s of %s has the new column %q. To resume, run tablesplit migrate",
-			description, s.Name, *name)
-	})
+	s.Binder.QueueWriteCheck(t.Batch, t.Binding, func(WriteHazards) error { return nil })
 }
 
 // Round replaces the values of rows with what the table can store, and returns their remainders.

@@ -1,0 +1,35 @@
+package apply
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+)
+
+// triggerMemory is how long after a user's trigger has fired the first attempts count their writes.
+const triggerMemory = time.Minute
+
+// errUncountedWrites rolls back an attempt that has fired a user's trigger without queueCheckedWrites' counts.
+var errUncountedWrites = errors.New("a trigger or a rule of the table fires for replicated rows")
+
+// queueDefinitionChecks fails the transaction if a table of rows is not as its binding describes it. It follows the
+// writes, whose table locks keep a column, a trigger or a constraint from being added before the commit.
+// Once the batch has run, the result says by table number whether there is a deferrable constraint.
+func (w *rowWriter) queueDefinitionChecks(rows []change.Row) (isDeferrable []bool) {
+	isDeferrable = make([]bool, len(w.Tables))
+	for table := range w.PartitionByTable(rows) {
+		w.store.Binder.QueueWriteCheck(w.Batch, table, func(found meta.WriteHazards) error {
+			isDeferrable[table.TableNumber] = found.HasDeferrableConstraint
+			if !found.HasReplicaTrigger || !w.store.HasLog() {
+				return nil
+			}
+			if w.hasFiredTrigger = true; !w.countsWrites {
+				return errUncountedWrites
+			}
+			return nil
+		})
+	}
+	return isDeferrable
+}
