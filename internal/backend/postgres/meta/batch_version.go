@@ -25,19 +25,22 @@ import (
 // every restored row for a patch and for the saving of lost writes, and a read shows no version for such a row.
 const isOwnBatch = "xmin::text::int8 = transaction_id & 4294967295"
 
+// lacksEntry is a condition on a row's entry v.
+const lacksEntry = "coalesce(v.epoch, 0) = 0"
+
 // buildBatchVersionJoin returns a join whose columns batch.epoch and batch.position are the batch version of the row
-// named stored, or NULL. It needs the row's entry v, and shard is an SQL expression.
-func buildBatchVersionJoin(shard string) string {
+// with the given shard and xmin. They are NULL if it has none, or unless condition holds. The arguments are SQL.
+func buildBatchVersionJoin(shard, xmin, condition string) string {
 	return fmt.Sprintf(` LEFT JOIN LATERAL (
 		SELECT coalesce(next.epoch, previous.epoch), coalesce(next.position, previous.position)
-		FROM (SELECT next_id - ((next_id - stored.xmin::text::int8) & 4294967295)
+		FROM (SELECT next_id - ((next_id - %[3]s::text::int8) & 4294967295)
 			FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS int8) next_id
-			WHERE stored.xmin IS NOT NULL AND coalesce(v.epoch, 0) = 0 OFFSET 0) writer(id)
+			WHERE %[3]s IS NOT NULL AND %[4]s OFFSET 0) writer(id)
 		CROSS JOIN LATERAL (SELECT epoch, position FROM {meta}.streamed_batch
 			WHERE shard = %[1]s AND transaction_id <= writer.id AND %[2]s ORDER BY transaction_id DESC LIMIT 1) previous
 		LEFT JOIN LATERAL (SELECT epoch, position FROM {meta}.streamed_batch
 			WHERE shard = %[1]s AND transaction_id >= writer.id AND %[2]s ORDER BY transaction_id LIMIT 1) next ON true
-		WHERE (next.epoch <> previous.epoch) IS NOT TRUE OFFSET 0) batch(epoch, position) ON true `, shard, isOwnBatch)
+		WHERE (next.epoch <> previous.epoch) IS NOT TRUE OFFSET 0) batch(epoch, position) ON true `, shard, isOwnBatch, xmin, condition)
 }
 
 // buildBatchVersionQuery returns the statement selectBatchVersions, with the placeholders of BuildStatements.
@@ -48,8 +51,21 @@ func buildBatchVersionQuery(keyColumnCount int) string {
 		SELECT stored.key, coalesce(batch.epoch, version[1], 0), coalesce(batch.position, version[2], 0)
 		FROM restored, (SELECT found.* FROM {keys},
 			LATERAL (SELECT {key} AS key, stored.xmin FROM {table} stored WHERE {seek} OFFSET 0) found) stored
-		LEFT JOIN {meta}.row_version v ON v.key = stored.key` + buildBatchVersionJoin(shard) + `
-		WHERE coalesce(v.epoch, 0) = 0`
+		LEFT JOIN {meta}.row_version v ON v.key = stored.key` + buildBatchVersionJoin(shard, "stored.xmin", "true") + `
+		WHERE ` + lacksEntry
+}
+
+// BuildBatchVersionField returns an expression for a query that reads b's table without an alias. Its 16 bytes are the
+// epoch and the position of the row's batch version, or zeros.
+func (b *Binding) BuildBatchVersionField() string {
+	table := b.Table.QuotedName()
+	shard := fmt.Sprint(b.store.Shards[0])
+	if len(b.store.Shards) > 1 {
+		shard = "{meta}.compute_shard({format_key}(" + table + ".{shard_key})::text)"
+	}
+	return b.ExpandFragments(`(SELECT int8send(coalesce(batch.epoch, 0)) || int8send(coalesce(batch.position, 0))
+		FROM (SELECT ` + shard + `, ` + table + `.xmin OFFSET 0) scanned(number, writer_id)` +
+		buildBatchVersionJoin("scanned.number", "scanned.writer_id", "true") + ")")
 }
 
 // UseBatchVersions lets t store the rows in PlainKeys without entries. t must write them outside any savepoint.

@@ -111,7 +111,7 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 			coalesce(batch.epoch, 0), coalesce(batch.position, 0)
 			FROM ` + buildStateLookup("$1", "") + ` LEFT JOIN {meta}.row_version v ON v.key = $2
 			LEFT JOIN (SELECT {record} AS record, stored.xmin, stored.tableoid FROM {table} stored WHERE {lookup} OFFSET 0) stored
-			ON true` + buildBatchVersionJoin("$1")),
+			ON true` + buildBatchVersionJoin("$1", "stored.xmin", lacksEntry)),
 
 		selectBatchVersions: expand(buildBatchVersionQuery(len(mapping.Schema.KeyColumns()))),
 		// The entry stays, as the proof that the row was written after any ETag of the row API. See LastWrite.Matches.

@@ -13,6 +13,9 @@ type copyWriter struct {
 	pending         []byte
 	row             []byte
 	headerByteCount int
+	// receivePrefix, unless nil, first gets the prefixBytes bytes that precede each row.
+	receivePrefix func([]byte)
+	prefixBytes   int
 }
 
 func (w *copyWriter) Write(data []byte) (int, error) {
@@ -23,10 +26,13 @@ func (w *copyWriter) Write(data []byte) (int, error) {
 		data = append(w.pending, data...)
 	}
 	for {
-		fields, rest, isComplete := w.codec.SplitCopyRow(data)
+		fields, rest, isComplete := w.codec.SplitCopyRow(data[min(w.prefixBytes, len(data)):])
 		if !isComplete {
 			w.pending = append(w.pending[:0], data...)
 			return byteCount, nil
+		}
+		if w.receivePrefix != nil {
+			w.receivePrefix(data[:w.prefixBytes])
 		}
 		row, key, value, err := w.codec.AppendRow(w.row[:0], fields)
 		if err == nil {

@@ -37,6 +37,8 @@ type view struct {
 	visiblePosition, displacedPosition uint64
 	// usesKeyDirectory means that ranges are read through the keyDirectory.
 	usesKeyDirectory bool
+	// batchVersion is that of the row which the export of a sink is visiting, or zero.
+	batchVersion change.Version
 }
 
 // readPurpose says what a read needs besides the rows.
@@ -307,6 +309,8 @@ func (v *view) completeRow(row *change.Row, versions meta.VersionMap, live *meta
 	switch entry, shard := live.Rows[string(row.Key)].GetCurrentEntry(), v.state.FindShard(row.Shard); {
 	case v.purpose == readForComparison:
 		row.Version = versions.Get(row.Key, true) // It is only displayed.
+	case entry.IsZero() && v.batchVersion.Epoch == shard.Epoch && !v.state.Owns(shard):
+		row.Version = v.batchVersion
 	case entry.IsExact || entry.IsZero():
 		row.Version = meta.ResolveVersion(entry.Version, row.Key, row.Value)
 	case v.state.Owns(shard) && entry.IsFromPlainSQL(shard.Epoch):
@@ -382,7 +386,7 @@ func (v *view) scanRows(ctx context.Context, keyRange change.KeyRange, receive f
 		return v.keys.visitRows(ctx, v, keyRange, receive)
 	}
 	writer := &copyWriter{codec: v.NewCodec(), receive: receive}
-	query := "COPY (" + v.BuildScanQuery(keyRange.Start, keyRange.End) + ") TO STDOUT (FORMAT binary)"
+	query := "COPY (" + v.buildScanQuery(keyRange, writer) + ") TO STDOUT (FORMAT binary)"
 	if _, err := v.connection.PgConn().CopyTo(ctx, writer, query); err != nil {
 		return err
 	}

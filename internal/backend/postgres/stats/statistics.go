@@ -74,7 +74,8 @@ func (r *StatisticsSampler) GetStatistics(ctx context.Context) (change.Statistic
 	})
 	if err == nil {
 		batch.Queue(s.Expand(`SELECT CASE WHEN written_at > now() - interval '2s' THEN write_latency_microseconds ELSE 0 END,
-			EXISTS (SELECT FROM {meta}.ownership WHERE is_owner), (SELECT sum(replicated_row_count)::int8 FROM {meta}.state)
+			EXISTS (SELECT FROM {meta}.ownership WHERE is_owner), (SELECT sum(replicated_row_count)::int8
+				FROM ` + meta.CurrentStates + `)
 			FROM {meta}.log_head`)).QueryRow(func(row pgx.Row) error { return row.Scan(&latency, &isOwner, &replicatedCount) })
 		r.Sink.HeldRows.QueueCount(batch, &sample.HeldRowCount)
 		tabledef.QueueBlockedBuildRead(batch, s, &sample.Problem)
