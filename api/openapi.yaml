@@ -364,6 +364,8 @@ components:
         time: {type: string, format: date-time}
         table: {type: string}
         phase: {type: string, enum: [idle, starting, aborting, copying, copied, ready, lagging, partly-cut-over, cut-over, finished, unknown]}
+        colocated_tables: {type: array, items: {type: string}}
+        reference_tables: {type: array, items: {type: string}}
         next_step: {type: string}
         copy:
           type: object

@@ -55,6 +55,12 @@ func formatStatus(status *admin.Status) string {
 	var lines []string
 	add := func(label, text string) { lines = append(lines, fmt.Sprintf("%-11s %s", label, text)) }
 	add("Table", sprintf("%s, %d shards, %.0f writes/s", status.Table, len(status.Shards), status.WritesPerSecond))
+	if len(status.ColocatedTables) > 0 {
+		add("Co-located", strings.Join(status.ColocatedTables, ", "))
+	}
+	if len(status.ReferenceTables) > 0 {
+		add("Reference", strings.Join(status.ReferenceTables, ", "))
+	}
 	add("Phase", string(status.Phase))
 	add("Write side", formatWriteSides(status.Shards))
 	if status.Phase != admin.PhaseIdle {

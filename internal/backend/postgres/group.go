@@ -20,7 +20,7 @@ var (
 // DescribeGroup tells topology which keys belong to the main table, and to the reference tables.
 func (s *Source) DescribeGroup(topology *change.Topology) {
 	group := s.base.Group
-	topology.RestrictIndex(meta.GetKeyRange(group, 0))
+	topology.SetMainKeys(meta.GetKeyRange(group, 0))
 	if len(group.ListReferences()) > 0 {
 		topology.ReferenceKey = meta.GetKeyRange(group, len(group.ListColocated())).Start
 	}

@@ -99,10 +99,10 @@ func (c *Cluster) KeepConnectionsWarm(ctx context.Context) {
 
 func prepareRowStatements(ctx context.Context, r *rowapi.RowService) error {
 	s := r.Store
-	if _, err := s.Binder.Bind(ctx, s.Pools.Application, false); err != nil {
+	if _, err := s.RowBinder.Bind(ctx, s.Pools.Application, false); err != nil {
 		return err
 	}
-	return s.Binder.ConnectBound(ctx, s.Pools.Application, func(connection *pgx.Conn, b *meta.Binding) error {
+	return s.RowBinder.ConnectBound(ctx, s.Pools.Application, func(connection *pgx.Conn, b *meta.Binding) error {
 		for _, statement := range []string{b.LockWriter, b.ReadOwners, b.LockFreeRows, b.SelectLiveRows, b.SelectReceipts, meta.EmitMessage,
 			b.DeleteRows, b.UpdateRows, b.InsertRows, b.RequireRows, b.SelectRows, b.AppendMarker, b.WriteVersions, b.WriteReceipts,
 			b.ReadRow, rowapi.TriggerStatusQuery} {

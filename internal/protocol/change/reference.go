@@ -26,8 +26,18 @@ type ReferenceRepair struct{ Key, Stored, Expected []byte }
 // ReferenceSink is a sink with a copy of the reference tables.
 type ReferenceSink interface {
 	ReferenceReader
+	// WaitUntilCurrent returns once the copy has the total log's changes through position.
+	WaitUntilCurrent(ctx context.Context, position uint64) error
 	// RepairReferences commits those of repairs whose row still has the value Stored.
 	RepairReferences(ctx context.Context, generation uint64, repairs []ReferenceRepair) error
+}
+
+// FindReferenceSink returns the copy of the reference tables that target has, or nil.
+func (t *Topology) FindReferenceSink(target *Target) ReferenceSink {
+	if sink, hasCopy := target.Sink.(ReferenceSink); hasCopy && t.ReferenceKey != nil {
+		return sink
+	}
+	return nil
 }
 
 // HasReferences reports whether the job for keyRange includes the reference tables. One of any set of ranges that

@@ -31,6 +31,8 @@ type Topology struct {
 	Generation uint64
 	// Migrations is the Reset.Migrations of that command.
 	Migrations []byte
+	// MainKeys has the keys of the group's main table.
+	MainKeys KeyRange
 	// ReferenceKey is the first key of the reference tables, or nil if the group has none.
 	ReferenceKey []byte
 	// SaveWrites, unless nil, stores writes durably for the operator, and describes where.
@@ -65,8 +67,9 @@ func (t *Topology) AddCombinedCopy(name string, sink Sink) {
 	t.Targets = append(t.Targets, Target{Name: "copy/" + name, Sink: sink, Log: NoLog, Shards: ListShards(len(t.Shards), 0, 1)})
 }
 
-// RestrictIndex gives the partitions of the search index only the rows in keyRange.
-func (t *Topology) RestrictIndex(keyRange KeyRange) {
+// SetMainKeys sets MainKeys, and gives the partitions of the search index only those rows.
+func (t *Topology) SetMainKeys(keyRange KeyRange) {
+	t.MainKeys = keyRange
 	for i := range t.Targets {
 		if t.Targets[i].IsProjected {
 			t.Targets[i].Keys = keyRange

@@ -46,7 +46,10 @@ const (
 type Status struct {
 	Time  time.Time `json:"time"`
 	Table string    `json:"table"`
-	Phase Phase     `json:"phase"`
+	// ColocatedTables and ReferenceTables are the other tables of Table's group.
+	ColocatedTables []string `json:"colocated_tables,omitempty"`
+	ReferenceTables []string `json:"reference_tables,omitempty"`
+	Phase           Phase    `json:"phase"`
 	// NextStep says what the operator can do now.
 	NextStep string     `json:"next_step"`
 	Copy     CopyStatus `json:"copy"`

@@ -46,6 +46,7 @@ func (s *Service) sampleRows(ctx context.Context, total *storeObservation) (rowS
 	ctx, cancel := context.WithTimeout(ctx, 6*storeTimeout)
 	defer cancel()
 	ranges, err := s.Topology.Total.SplitRanges(ctx, int(min(max(total.statistics.RowBytes/sampleRangeCount, sampleRangeBytes), 1<<30)))
+	ranges = intersectRanges(ranges, s.Topology.MainKeys)
 	var cells [][]byte
 	column := s.Schema.ShardKeyColumn()
 	for i := 0; i < len(ranges) && err == nil; i += max(1, len(ranges)/sampleRangeCount) {
@@ -62,6 +63,15 @@ func (s *Service) sampleRows(ctx context.Context, total *storeObservation) (rowS
 		})
 	}
 	return sample, err
+}
+
+func intersectRanges(ranges []change.KeyRange, limit change.KeyRange) (parts []change.KeyRange) {
+	for _, keyRange := range ranges {
+		if part, isOverlapping := keyRange.Intersect(limit); isOverlapping {
+			parts = append(parts, part)
+		}
+	}
+	return parts
 }
 
 // isSkewed takes the largest shard's share of the sampled rows.

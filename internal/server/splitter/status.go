@@ -75,6 +75,13 @@ func (s *Service) buildStatus(ctx context.Context) *admin.Status {
 	status := &admin.Status{
 		Time: time.Now().UTC(), Table: s.Cluster.Schema.Table, LastVerify: o.State.LastVerify, Events: o.Events, Problems: []string{},
 	}
+	for _, member := range s.Cluster.ListGroupMembers() {
+		if member.IsReference() {
+			status.ReferenceTables = append(status.ReferenceTables, member.Name)
+		} else {
+			status.ColocatedTables = append(status.ColocatedTables, member.Name)
+		}
+	}
 	s.addNodes(status, o)
 	status.ClusterVersion = s.Controller.Version().GetActive()
 	if status.ClusterVersion < clusterversion.Newest {

@@ -155,6 +155,7 @@ func (s *Service) waitUntilCaughtUp(ctx context.Context) error {
 // waitUntilHeadsPassed returns once every sink has passed what either side of each shard had at the call.
 func (s *Service) waitUntilHeadsPassed(ctx context.Context) error {
 	heads := make([]change.Version, s.Cluster.Shards)
+	var totalHead uint64
 	var mutex sync.Mutex
 	stores := slices.DeleteFunc(slices.Clone(s.Topology.Targets), func(target change.Target) bool { return target.Log == change.NoLog })
 	if err := forEachTarget(stores, func(target change.Target) error {
@@ -164,6 +165,9 @@ func (s *Service) waitUntilHeadsPassed(ctx context.Context) error {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		if target.Log == change.TotalLog {
+			totalHead = state.Head
+		}
 		for i := range state.Shards {
 			if checkpoint := state.GetCheckpoint(&state.Shards[i]); heads[state.Shards[i].Shard].Less(checkpoint) {
 				heads[state.Shards[i].Shard] = checkpoint
@@ -180,6 +184,11 @@ func (s *Service) waitUntilHeadsPassed(ctx context.Context) error {
 		}
 		if _, err := target.Sink.WaitState(ctx, versions); err != nil {
 			return err
+		}
+		if references := s.Topology.FindReferenceSink(&target); references != nil {
+			if err := references.WaitUntilCurrent(ctx, totalHead); err != nil {
+				return err
+			}
 		}
 		return change.WaitUntilStored(ctx, target.Sink, math.MaxInt64, versions...)
 	})

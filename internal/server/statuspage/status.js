@@ -39,7 +39,7 @@ let samples = [];
 /** @param {Status} status */
 function renderStatus(status) {
   document.title = `${status.phase} · ${status.table} · tablesplit`;
-  setText("table", status.table);
+  setText("table", [status.table, ...(status.colocated_tables ?? []), ...(status.reference_tables ?? [])].join(", "));
   setText("phase", status.phase);
   setText("updated", `Updated ${formatTime(status.time)}`);
   renderNextStep(status.next_step);

@@ -33,11 +33,11 @@ type referenceComparer struct {
 
 // newReferenceComparer returns nil for a target without a copy.
 func newReferenceComparer(topology *change.Topology, target *change.Target) *referenceComparer {
-	source, hasReferences := topology.Total.(change.ReferenceReader)
-	sink, hasCopy := target.Sink.(change.ReferenceSink)
-	if !hasReferences || !hasCopy || target.Log == change.TotalLog {
+	sink := topology.FindReferenceSink(target)
+	if sink == nil {
 		return nil
 	}
+	source := topology.Total.(change.ReferenceReader)
 	return &referenceComparer{topology: topology, target: target, source: source, sink: sink}
 }
 

@@ -90,6 +90,8 @@ func (s *Store) getKeyFormatFunction() string {
 type binder struct {
 	store                    *Store
 	Binding, MetadataBinding atomic.Pointer[Binding]
+	// omitsMembers leaves only the main table in Binding.Tables.
+	omitsMembers bool
 }
 
 // ConnectBound is connect for an installed store. It installs the store first if necessary.
@@ -183,9 +185,10 @@ func (b *binder) GetCachedBinding(ctx context.Context, pool *conn.Pool, installs
 // ExpireBinding makes the next call read the catalog again, without the old prepared statements. It reports whether there
 // was a binding. The sessions stay, because a migration would otherwise replace those of every shard at once.
 func (b *binder) ExpireBinding() bool {
-	hadBinding := cmp.Or(b.Binding.Swap(nil), b.MetadataBinding.Swap(nil)) != nil
+	s := b.store
+	hadBinding := cmp.Or(s.Binder.Binding.Swap(nil), s.Binder.MetadataBinding.Swap(nil), s.RowBinder.Binding.Swap(nil)) != nil
 	if hadBinding {
-		b.store.Pools.StatementGeneration.Add(1)
+		s.Pools.StatementGeneration.Add(1)
 	}
 	return hadBinding
 }
@@ -258,6 +261,9 @@ func (b *binder) loadBinding(ctx context.Context, connection *pgx.Conn) (*Bindin
 	bound.Statements = b.BuildStatements(bound.Mapping)
 	if bound.ScalarChecks, err = bound.ListScalarChecks(ctx, connection); err != nil {
 		return nil, err
+	}
+	if b.omitsMembers {
+		bound.Tables = bound.Tables[:1]
 	}
 	return bound, b.loadMembers(ctx, connection, bound)
 }

@@ -46,7 +46,7 @@ func (b *binder) compareFingerprint(row pgx.Row, bound *Binding, otherFields ...
 		return err
 	}
 	// Concurrent requests find the same binding stale, and must not drop its successor.
-	if b.Binding.Load() == bound.Tables[0] {
+	if main := bound.Tables[0]; b.store.Binder.Binding.Load() == main || b.store.RowBinder.Binding.Load() == main {
 		b.ExpireBinding()
 	}
 	return errStaleBinding
@@ -55,7 +55,7 @@ func (b *binder) compareFingerprint(row pgx.Row, bound *Binding, otherFields ...
 // ConnectRowAPI is ConnectBound without the round trip of the first check, for a use that calls QueueBindingCheck and
 // can be repeated. A stale binding can also make use fail before that check.
 func (b *binder) ConnectRowAPI(ctx context.Context, use func(*pgx.Conn, *Binding) error) error {
-	pool := b.store.Pools.Application
+	b, pool := b.store.RowBinder, b.store.Pools.Application
 	bound, err := b.GetCachedBinding(ctx, pool, true)
 	if err != nil {
 		return err

@@ -52,9 +52,11 @@ type Store struct {
 	// memberSchemas has, by table number, the schema in the last binding.
 	memberSchemas []atomic.Pointer[schema.Schema]
 
-	Pools        *conn.ConnectionPools
-	Barriers     *conn.BarrierQueue
-	Binder       binder
+	Pools    *conn.ConnectionPools
+	Barriers *conn.BarrierQueue
+	Binder   binder
+	// RowBinder serves the row API, whose many nodes need only the main table. It is Binder unless the group has members.
+	RowBinder    *binder
 	Catalog      catalogReader
 	States       stateTable
 	Confirmation confirmationStatus
@@ -95,6 +97,9 @@ func Open(name string, options Options) (*Store, error) {
 	s := &Store{Options: options, Name: name, Shards: change.ListShards(options.ShardCount, 0, 1), Group: group}
 	s.memberSchemas = make([]atomic.Pointer[schema.Schema], len(group.Tables))
 	s.Binder.store, s.Catalog.store, s.States.store, s.Confirmation.store, s.Peers.store = s, s, s, s, s
+	if s.RowBinder = &s.Binder; group.HasMembers() {
+		s.RowBinder = &binder{store: s, omitsMembers: true}
+	}
 	s.Blueprints.permit = semaphore.NewWeighted(1)
 	s.Metadata = pgroute.GetMetadataSchema(options.SchemaName, options.Schema.Definition().Table)
 	connectionLimit := totalConnectionLimit

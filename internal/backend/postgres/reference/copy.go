@@ -140,7 +140,7 @@ func (c *Copy) ReadReferences(ctx context.Context, keys [][]byte, position uint6
 	return c.views.ReadReferenceRows(ctx, keys)
 }
 
-// WaitUntilCurrent returns once the copy has the total log's changes through position.
+// WaitUntilCurrent implements change.ReferenceSink.
 func (c *Copy) WaitUntilCurrent(ctx context.Context, position uint64) error {
 	const maxPollInterval = 50 * time.Millisecond
 	for start := time.Now(); ; {
