@@ -1,6 +1,7 @@
 package compatibility
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,13 +27,26 @@ import (
 func TestSplitContinuesOnReleasedPostgreSQLAndOpenSearch(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, version clusterversion.Version) {
 		for name, movedShardCount := range map[string]int{"before cutover": 0, "after partial cutover": 2, "after cutover": 4} {
-			t.Run(name, func(t *testing.T) { testExternalSplitContinues(t, version, movedShardCount) })
+			t.Run(name, func(t *testing.T) {
+				testExternalSplitContinues(t, startRelease(t, version, true), version, movedShardCount)
+			})
 		}
 	})
 }
 
-func testExternalSplitContinues(t *testing.T, version clusterversion.Version, movedShardCount int) {
-	s := startRelease(t, version, true)
+// The earlier release has a slot for each shard of a database.
+func TestSlotsOfReleasedShardSchemasBecomeOne(t *testing.T) {
+	s := startReleaseWithLayout(t, clusterversion.V3, true, false)
+	testExternalSplitContinues(t, s, clusterversion.V3, 2)
+	const query = "SELECT count(*) FROM pg_replication_slots WHERE NOT temporary"
+	var slotCount int
+	requireNoError(s.connectSQL(s.cluster.Config.PostgreSQL.Shards[0]).QueryRow(s.ctx, query).Scan(&slotCount))
+	if slotCount != 1 {
+		t.Errorf("the shards' server has %d slots, expected 1", slotCount)
+	}
+}
+
+func testExternalSplitContinues(t *testing.T, s *releasedSession, version clusterversion.Version, movedShardCount int) {
 	s.splitTable()
 	if movedShardCount > 0 {
 		s.runReleased("cutover", "--shards", fmt.Sprint("0-", movedShardCount-1))
@@ -143,6 +157,7 @@ func (s *session) killNodesExcept(names ...string) {
 func (s *session) connectSQL(database config.Database) *pgx.Conn {
 	connection := must(pgx.Connect(s.ctx, must(s.cluster.Config.ResolveURL(database))))
 	s.Cleanup(func() { _ = connection.Close(context.Background()) })
+	must(connection.Exec(s.ctx, "SELECT set_config('search_path', $1, false)", cmp.Or(database.Schema, "public")))
 	return connection
 }
 
@@ -184,7 +199,8 @@ func (a *application) changeRow(statement string, id int64) error {
 	// Every release documents this repeat.
 	if refusal, isRefused := errors.AsType[*pgconn.PgError](err); isRefused && refusal.Code == pgroute.CodeUnrouted {
 		batch := &pgx.Batch{}
-		batch.Queue("SELECT "+pgroute.GetMetadataSchema("public", "samples")+".check_key($1)", fmt.Sprint(account))
+		metadata := pgroute.GetMetadataSchema(cmp.Or(a.databases[account].Schema, "public"), "samples")
+		batch.Queue("SELECT "+metadata+".check_key($1)", fmt.Sprint(account))
 		batch.Queue(statement, account, id).Exec(func(tag pgconn.CommandTag) error {
 			result = tag
 			return nil

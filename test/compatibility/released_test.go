@@ -60,6 +60,13 @@ func makeSharedDirectory(t *testing.T) string {
 
 // startRelease starts a cluster on the built-in stores or, with isExternal, on PostgreSQL and OpenSearch.
 func startRelease(t *testing.T, version clusterversion.Version, isExternal bool) *releasedSession {
+	return startReleaseWithLayout(t, version, isExternal, true)
+}
+
+// startReleaseWithLayout is startRelease with a database for each shard, or a schema.
+func startReleaseWithLayout(
+	t *testing.T, version clusterversion.Version, isExternal, hasShardDatabases bool,
+) *releasedSession {
 	s := &releasedSession{released: must(releaseBuilders[version]()), installed: filepath.Join(t.TempDir(), "tablesplit")}
 	s.installBinary(s.released)
 	options := localcluster.Options{
@@ -67,7 +74,7 @@ func startRelease(t *testing.T, version clusterversion.Version, isExternal bool)
 			Directory: makeSharedDirectory(t), Shards: 4, SearchPartitions: 2, Limits: config.Limits{Memory: 256 << 20},
 		},
 		NodeCounts: map[config.Role]int{config.RoleShard: 3, config.RoleSplitter: 2, config.RoleGateway: 2},
-		Executable: s.installed, StartsPostgreSQL: isExternal, HasShardDatabases: true,
+		Executable: s.installed, StartsPostgreSQL: isExternal, HasShardDatabases: hasShardDatabases,
 	}
 	requireNoError(json.Unmarshal([]byte(schemaText), &options.Schema))
 	if isExternal {

@@ -70,6 +70,9 @@ func (c *Cluster) openStores(settings *config.Config, options Options) (err erro
 		if err != nil {
 			return err
 		}
+		if first := settings.FindFirstShardInDatabase(number); first != number {
+			shard.ShareSlot(c.Shards[first].ReplicationSlot)
+		}
 		c.Shards, c.base.Shards = append(c.Shards, shard), append(c.base.Shards, c.addTable(shard.table))
 	}
 	for _, configured := range settings.CombinedCopies {

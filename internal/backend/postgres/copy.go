@@ -30,7 +30,7 @@ func OpenCopy(name string, options Options, source *Source) (*Copy, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened, err := openTable(base, &recovery.Witness{}, &capture.ReplicationSlot{Store: base}, nil)
+	opened, err := openTable(base, &recovery.Witness{}, capture.NewReplicationSlot(base), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ func openLogTable(options Options, source *Source) (*logTable, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &logTable{ReplicationSlot: &capture.ReplicationSlot{Store: base}}
+	s := &logTable{ReplicationSlot: capture.NewReplicationSlot(base)}
 	s.confirmer = &recovery.OwnershipConfirmer{Store: base, Witness: &recovery.Witness{}}
 	var shardLoads *apply.LoaderSet
 	if source != nil {

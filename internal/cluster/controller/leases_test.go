@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/cluster/placement"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 )
@@ -14,7 +16,8 @@ const testShardCount = 64
 
 // leaseModel runs both lease planners once per simulated second.
 type leaseModel struct {
-	leases map[string]Lease
+	cluster config.Config
+	leases  map[string]Lease
 	// rates are records per second, and loads the readers' reports, by lease.
 	rates  map[string]uint64
 	loads  map[string]ReaderLoad
@@ -23,7 +26,8 @@ type leaseModel struct {
 }
 
 func newLeaseModel() *leaseModel {
-	return &leaseModel{leases: map[string]Lease{}, rates: map[string]uint64{}, loads: map[string]ReaderLoad{}}
+	return &leaseModel{cluster: config.Config{Shards: testShardCount},
+		leases: map[string]Lease{}, rates: map[string]uint64{}, loads: map[string]ReaderLoad{}}
 }
 
 func (m *leaseModel) assignLeases(moves map[string]string) int {
@@ -38,7 +42,7 @@ func (m *leaseModel) assignLeases(moves map[string]string) int {
 func (m *leaseModel) advance(seconds int, splitters ...string) (moveCount int) {
 	for range seconds {
 		m.now = m.now.Add(time.Second)
-		moveCount += m.assignLeases(planLeases(m.leases, splitters, testShardCount, m.meters.GetWeights()))
+		moveCount += m.assignLeases(planLeases(m.leases, splitters, groupShardLeases(&m.cluster), m.meters.GetWeights()))
 		reports := map[string]map[string]ReaderLoad{}
 		for _, node := range splitters {
 			reports[node] = map[string]ReaderLoad{}
@@ -47,14 +51,14 @@ func (m *leaseModel) advance(seconds int, splitters ...string) (moveCount int) {
 			load.Count += m.rates[name]
 			m.loads[name], reports[m.leases[name].Node][name] = load, load
 		}
-		moveCount += m.assignLeases(planReaderMoves(m.leases, listShardLeases(testShardCount), reports, &m.meters, m.now))
+		moveCount += m.assignLeases(planReaderMoves(m.leases, groupShardLeases(&m.cluster), reports, &m.meters, m.now))
 	}
 	return moveCount
 }
 
 func (m *leaseModel) countShardReaders() map[string]int {
 	counts := map[string]int{}
-	for _, name := range listShardLeases(testShardCount) {
+	for _, name := range slices.Concat(groupShardLeases(&m.cluster)...) {
 		counts[m.leases[name].Node]++
 	}
 	return counts
@@ -94,7 +98,7 @@ func TestHotReaderSharesItsSplitterOnlyWithASpoolingReader(t *testing.T) {
 
 func TestBatchesOfSlowReadersCountAsLoad(t *testing.T) {
 	m := newLeaseModel()
-	for _, name := range listShardLeases(testShardCount) {
+	for _, name := range slices.Concat(groupShardLeases(&m.cluster)...) {
 		m.rates[name] = 40
 	}
 	// Half of all records, but the measured CPU time of only about ten other readers.
@@ -102,5 +106,27 @@ func TestBatchesOfSlowReadersCountAsLoad(t *testing.T) {
 	m.advance(60, "a", "b")
 	if counts := m.countShardReaders(); counts["a"] < 25 || counts["a"] > 29 {
 		t.Fatalf("the counts are %v, expected about 27 with the hot reader and 37 without", counts)
+	}
+}
+
+func TestReadersOfOneDatabaseStayOnOneSplitter(t *testing.T) {
+	const databaseCount = 4
+	m := newLeaseModel()
+	m.advance(20, "a", "b", "c") // As an earlier release leaves them.
+	m.cluster.PostgreSQL = &config.PostgreSQL{}
+	for shard := range testShardCount {
+		m.cluster.PostgreSQL.Shards = append(m.cluster.PostgreSQL.Shards, config.Database{URL: fmt.Sprint(shard % databaseCount)})
+	}
+	for _, splitters := range [][]string{{"a", "b", "c"}, {"c"}, {"a", "b", "c", "d"}} {
+		m.advance(60, splitters...)
+		for shard := range change.LogID(testShardCount) {
+			actual, expected := m.leases[GetReaderLease(shard)].Node, m.leases[GetReaderLease(shard%databaseCount)].Node
+			if actual != expected {
+				t.Fatalf("with %v the reader of shard %d is on %q, expected %q", splitters, shard, actual, expected)
+			}
+		}
+		if counts := m.countShardReaders(); len(counts) != len(splitters) {
+			t.Fatalf("with %v the counts are %v, expected readers on each splitter", splitters, counts)
+		}
 	}
 }

@@ -44,7 +44,7 @@ func (s *Service) balanceReaders(ctx context.Context, state *State, reports map[
 	if !state.IsStarted {
 		return nil
 	}
-	moves := planReaderMoves(state.Leases, listShardLeases(s.cluster.Shards), reports, &s.readerMeters, time.Now())
+	moves := planReaderMoves(state.Leases, groupShardLeases(s.cluster), reports, &s.readerMeters, time.Now())
 	if len(moves) > 0 {
 		s.reconciler.Gate.RunMoves(func() {
 			err = s.Submit(ctx, Command{AssignLeases: moves, Event: NewEvent("controller", "balance readers", fmt.Sprintf("%d leases moved", len(moves)))})
@@ -79,27 +79,39 @@ func (s *Service) fetchReaderLoads(ctx context.Context, description Description)
 	return reports
 }
 
-// planReaderMoves adds the reports to meters, and returns the new node of each of leases that should move.
+// planReaderMoves adds the reports to meters, and returns the new node of each lease of groups that should move.
 // Nothing moves unless each lease's holder reports its reader.
-func planReaderMoves(current map[string]Lease, leases []string, reports map[string]map[string]ReaderLoad, meters *placement.Meters[string], now time.Time) map[string]string {
+func planReaderMoves(current map[string]Lease, groups [][]string, reports map[string]map[string]ReaderLoad, meters *placement.Meters[string], now time.Time) map[string]string {
 	splitters, fixedLoads := slices.Sorted(maps.Keys(reports)), map[string]int{}
 	for _, name := range splitters {
 		fixedLoads[name] = 0
 	}
-	items := make([]placement.Item, len(leases))
-	for i, name := range leases {
-		lease := current[name]
-		if load, isRunning := reports[lease.Node][name]; isRunning && load.Term == lease.Term {
-			items[i] = placement.Item{Node: lease.Node, Weight: addBatchCost(meters.Observe(name, now, load.Counter))}
-			// A move discards the spool, and a sink that needs it might then need a repair.
-			if !load.HasSpool {
-				items[i].Candidates = splitters
+	items := make([]placement.Item, len(groups))
+	for i, leases := range groups {
+		item := placement.Item{Node: current[leases[0]].Node, Candidates: splitters}
+		isReported := true
+		for _, name := range leases {
+			load, isRunning := reports[item.Node][name]
+			if !isRunning || load.Term != current[name].Term {
+				isReported = false
+				continue
 			}
+			weight := addBatchCost(meters.Observe(name, now, load.Counter))
+			item.Weight, isReported = item.Weight+weight, isReported && weight > 0
+			// A move discards the spool, and a sink that needs it might then need a repair.
+			if load.HasSpool {
+				item.Candidates = nil
+			}
+		}
+		if isReported {
+			items[i] = item
 		}
 	}
 	moves := map[string]string{}
 	for i, node := range placement.Balance(items, fixedLoads) {
-		moves[leases[i]] = node
+		for _, name := range groups[i] {
+			moves[name] = node
+		}
 	}
 	return moves
 }

@@ -230,7 +230,7 @@ func (s *Service) reconcileLeases(ctx context.Context) error {
 	}
 	current, _ := machine.getImage()
 	splitters := s.advanceHealth(current.State)
-	moves := planLeases(current.State.Leases, splitters, s.cluster.Shards, s.readerMeters.GetWeights())
+	moves := planLeases(current.State.Leases, splitters, groupShardLeases(s.cluster), s.readerMeters.GetWeights())
 	if len(moves) == 0 || !current.State.IsStarted && current.State.GetOperation() == nil {
 		return nil
 	}

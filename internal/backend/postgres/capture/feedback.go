@@ -10,6 +10,8 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 )
 
 const maxAnchorCount = 4096
@@ -20,17 +22,11 @@ type anchor struct {
 	position uint64
 }
 
-// slotFeedback tells the server how far the slot may advance.
-//
-// The server counts a replication connection as a standby if synchronous_standby_names matches its name, as * does, and
-// its last status has a flush position. So the status has none, except for the instant in which it moves the slot. The
-// real standbys have the WAL up to there by then, and the other two positions release no commit.
+// slotFeedback moves a log's start_lsn, past which the slot does not advance.
 type slotFeedback struct {
 	progress *progressReporter
-	// anchors are not confirmed yet, and in log order.
+	// anchors are above start_lsn, and in log order.
 	anchors []anchor
-	// received is the end of the WAL that the server has sent.
-	received pglogrepl.LSN
 }
 
 // awaitStandbys commits, and waits for the standbys, if the server can take the reader for one.
@@ -56,42 +52,54 @@ func (f *slotFeedback) addAnchor(added anchor) {
 	f.anchors = append(f.anchors, added)
 }
 
-// takeAnchor removes the anchors through the retained position or retentionStartQuery, and returns the last LSN, or 0.
+// storeAnchor makes start_lsn the last anchor through the retained position or retentionStartQuery.
 // It stays before any commit that is not visible, so that the next reader finds that one too.
-func (f *slotFeedback) takeAnchor(ctx context.Context, retained uint64) (lsn pglogrepl.LSN, err error) {
+func (f *slotFeedback) storeAnchor(ctx context.Context, retained uint64) (hasMoved bool, err error) {
+	head := f.progress.head
 	visible, err := f.progress.findVisibleLimit(ctx)
-	var retentionStart int64
+	var retentionStart pglogrepl.LSN
 	if last := len(f.anchors) - 1; err == nil && last >= 0 && f.anchors[last].position > retained {
-		err = f.progress.head.Connect(ctx, func(connection *pgx.Conn) error {
-			return connection.QueryRow(ctx, f.progress.head.Store.Expand(retentionStartQuery), int64(f.anchors[last].lsn)).Scan(&retentionStart)
-		})
+		retentionStart, err = findRetentionStart(ctx, head, f.anchors[last].lsn)
 	}
 	count := slices.IndexFunc(f.anchors, func(candidate anchor) bool {
-		return candidate.position > visible || candidate.position > retained && int64(candidate.lsn) >= retentionStart
+		return candidate.position > visible || candidate.position > retained && candidate.lsn >= retentionStart
 	})
 	if count < 0 {
 		count = len(f.anchors)
 	}
 	if err != nil || count == 0 {
-		return 0, err
+		return false, err
 	}
-	lsn = f.anchors[count-1].lsn
+	batch := &pgx.Batch{}
+	batch.Queue(head.Store.Expand(advanceStart+" AND numbering::text = $2"),
+		f.anchors[count-1].lsn.String(), f.progress.numberingID)
+	batch.Queue(awaitStandbys)
 	f.anchors = slices.Delete(f.anchors, 0, count)
-	return lsn, f.progress.head.Connect(ctx, func(connection *pgx.Conn) error {
-		_, err := connection.Exec(ctx, awaitStandbys)
-		return err
+	return true, head.Connect(ctx, func(connection *pgx.Conn) error { return connection.SendBatch(ctx, batch).Close() })
+}
+
+// findRetentionStart returns the result of retentionStartQuery.
+func findRetentionStart(ctx context.Context, head meta.LogHead, anchorLSN pglogrepl.LSN) (pglogrepl.LSN, error) {
+	var start int64
+	err := head.Connect(ctx, func(connection *pgx.Conn) error {
+		return connection.QueryRow(ctx, head.Store.Expand(retentionStartQuery), int64(anchorLSN)).Scan(&start)
 	})
+	return pglogrepl.LSN(max(start, 0)), err
 }
 
 // sendStatus confirms the slot at confirmed, unless that is 0. The server replays from the commit there.
-func (f *slotFeedback) sendStatus(connection io.Writer, confirmed pglogrepl.LSN, requestsReply bool) (err error) {
+//
+// The server counts a replication connection as a standby if synchronous_standby_names matches its name, as * does, and
+// its last status has a flush position. So the status has none, except for the instant in which it moves the slot. The
+// real standbys have the WAL up to there by then, and the other two positions release no commit.
+func sendStatus(connection io.Writer, received, confirmed pglogrepl.LSN, requestsReply bool) (err error) {
 	const lowestLSN = 1
 	var messages []byte
 	if confirmed != 0 {
 		messages, err = encodeStatus(lowestLSN, confirmed, lowestLSN, false).Encode(messages)
 	}
 	if err == nil {
-		messages, err = encodeStatus(f.received, 0, 0, requestsReply).Encode(messages)
+		messages, err = encodeStatus(received, 0, 0, requestsReply).Encode(messages)
 	}
 	if err == nil {
 		_, err = connection.Write(messages)

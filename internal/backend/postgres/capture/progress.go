@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
@@ -19,10 +20,14 @@ type numbering struct {
 	jumps []meta.Jump
 	// answeredProbe is the highest probe that an earlier reader has answered.
 	answeredProbe uint64
+	// startLSN is the commit from which the log is replayed, and flushLSN the end of the WAL.
+	startLSN, flushLSN pglogrepl.LSN
+	// serverStart is the result of serverStartColumn.
+	serverStart string
 }
 
 // isCurrentNumbering is a condition on log_progress. A server start ends a numbering before its jump is recorded.
-const isCurrentNumbering = `numbering IS NOT NULL
+const isCurrentNumbering = `numbering IS NOT NULL AND start_lsn IS NOT NULL
 	AND (SELECT incarnation FROM {meta}.log_head) = {meta}.get_incarnation()`
 
 // decodedCommit is a transaction that the reader has seen in the WAL, and the position before its records.
@@ -114,7 +119,7 @@ func (r *progressReporter) findVisibleLimit(ctx context.Context) (uint64, error)
 	return r.unseenCommits[0].position, nil
 }
 
-// writeProgress returns Unavailable if the reader's numbering is no longer the log's, or as requirePublication does.
+// writeProgress returns Unavailable if the reader's numbering is no longer the log's, or its publication was altered.
 func (r *progressReporter) writeProgress(ctx context.Context, progress readerProgress) error {
 	return r.head.Connect(ctx, func(connection *pgx.Conn) error {
 		tag, err := connection.Exec(
@@ -151,13 +156,15 @@ func readNumbering(ctx context.Context, h meta.LogHead) (current numbering, err 
 	err = h.Connect(ctx, func(connection *pgx.Conn) error {
 		rows, _ := connection.Query(
 			ctx,
-			h.Store.Expand(`SELECT numbering::text, probe, coalesce(lower(jump), 0), coalesce(upper(jump), 0)
+			h.Store.Expand(`SELECT numbering::text, probe, coalesce(lower(jump), 0), coalesce(upper(jump), 0),
+			start_lsn::text, pg_current_wal_flush_lsn()::text, `+serverStartColumn+`
 			FROM {meta}.log_progress LEFT JOIN unnest(jumps) jump ON true WHERE `+isCurrentNumbering+" ORDER BY jump"),
 		)
 		var next meta.Jump
 		_, err := pgx.ForEachRow(
 			rows,
-			[]any{&current.id, &current.answeredProbe, &next.Start, &next.End},
+			[]any{&current.id, &current.answeredProbe, &next.Start, &next.End,
+				&current.startLSN, &current.flushLSN, &current.serverStart},
 			func() error {
 				if next.End != 0 {
 					current.jumps = append(current.jumps, next)
@@ -177,15 +184,23 @@ func newRenumberedError(h meta.LogHead) error {
 	return failure.New(failure.Unavailable, "the server or the slot of %s was restarted", h.Store.Name)
 }
 
-// requirePublication returns Unavailable if the server may have skipped a change, so that no sink passes a later marker.
-// The next session reports the cause.
-func requirePublication(ctx context.Context, h meta.LogHead) error {
-	return h.Connect(ctx, func(connection *pgx.Conn) error {
-		var isExpected bool
-		err := connection.QueryRow(ctx, h.Store.Expand("SELECT "+hasExpectedPublication)).Scan(&isExpected)
-		if err == nil && !isExpected {
-			return failure.New(failure.Unavailable, "the publication of %s was altered", h.Store.Name)
+// requireCurrent returns Unavailable if the log has lost its slot, or if the server may have skipped a change, so that
+// no sink passes a later marker. The next session reports the cause.
+func (r *progressReporter) requireCurrent(ctx context.Context) error {
+	const query = "SELECT numbering::text = $1 AND " + isCurrentNumbering + ", " + hasExpectedPublication +
+		" FROM {meta}.log_progress"
+	return r.head.Connect(ctx, func(connection *pgx.Conn) error {
+		var isCurrent, isExpected bool
+		err := connection.QueryRow(ctx, r.head.Store.Expand(query), r.numberingID).Scan(&isCurrent, &isExpected)
+		switch {
+		case err != nil:
+			return err
+		case !isExpected:
+			return failure.New(failure.Unavailable, "the publication of %s was altered", r.head.Store.Name)
+		case !isCurrent:
+			return newRenumberedError(r.head)
+		default:
+			return nil
 		}
-		return err
 	})
 }

@@ -1,10 +1,9 @@
 package capture
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,13 +17,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
-const (
-	// An ordinary session holds a slot too while it creates or drops it, and is left alone.
-	TerminateSlotUser = `SELECT pg_terminate_backend(pid, 2000) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
-		WHERE slot_name = $1 AND backend_type = 'walsender'`
-	DropSlot = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1"
-)
-
 // disableEarlyAbortCheck precedes the creation of a slot, in its transaction. If that creation reaches
 // logical_decoding_work_mem in an aborted transaction that has a subtransaction, PostgreSQL 18 discards the transaction,
 // sends a Stream Abort message through a null pointer, and the whole server restarts. With this setting it never checks
@@ -32,9 +24,10 @@ const (
 const disableEarlyAbortCheck = `SELECT set_config('debug_logical_replication_streaming', 'immediate', true)
 	WHERE current_setting('server_version_num')::int >= 180000`
 
-// ReplicationSlot creates, renews and drops the slot that retains a store's log.
+// ReplicationSlot retains a store's log in the slot of its slotGroup.
 type ReplicationSlot struct {
 	Store *meta.Store
+	group *slotGroup
 	// retained is the position of the last Retain.
 	retained atomic.Uint64
 	cursors  cursorSet
@@ -63,173 +56,156 @@ func needsSlot(state *change.State) bool {
 	return state.Shards[0].Epoch > change.InitialEpoch || state.Shards[0].Copied.Covers(change.KeyRange{}) || state.Self == change.TotalLog
 }
 
-// connectForSlot is ConnectBound within withSlotLock.
-func (r *ReplicationSlot) connectForSlot(ctx context.Context, use func(*pgx.Conn, *meta.Binding) error) error {
+// checkMayHaveSlot returns an error unless the store is in a running split, and in its own database.
+func (r *ReplicationSlot) checkMayHaveSlot(ctx context.Context, connection *pgx.Conn) error {
 	s := r.Store
+	if err := meta.CheckStoredState(ctx, s, connection, (*change.State).CheckRetain); err != nil {
+		return err
+	}
+	if err := refuseRetired(ctx, s, connection); err != nil {
+		return err
+	}
+	return RefuseOtherDatabase(ctx, s, connection)
+}
+
+// hasGroupSlot reports whether the log can be read from the group's slot.
+func (r *ReplicationSlot) hasGroupSlot(ctx context.Context, connection *pgx.Conn) (isUsable bool, err error) {
+	query := r.Store.Expand(r.group.expandName("SELECT {slot_name} = {group_slot} AND " + meta.HasUsableSlot))
+	err = connection.QueryRow(ctx, query).Scan(&isUsable)
+	return isUsable, err
+}
+
+// EnsureSlot gives the log a position in the group's slot, unless it has one. It creates the slot, or replaces one
+// that the server has invalidated. A failure takes no position.
+func (r *ReplicationSlot) EnsureSlot(ctx context.Context) error {
+	s, g, isUsable := r.Store, r.group, false
+	err := s.Binder.ConnectBound(ctx, s.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) (err error) {
+		if err := r.checkMayHaveSlot(ctx, connection); err != nil {
+			return err
+		}
+		isUsable, err = r.hasGroupSlot(ctx, connection)
+		return err
+	})
+	if err != nil || isUsable {
+		return err
+	}
+	g.interruptRenewal()
+	if err := g.permit.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer g.permit.Release(1)
+	if err := g.convertMembers(ctx); err != nil {
+		return err
+	}
 	return s.Binder.ConnectBound(ctx, s.Pools.Sink, func(connection *pgx.Conn, bound *meta.Binding) error {
-		return r.withSlotLock(ctx, connection, func() error {
-			if err := meta.CheckStoredState(ctx, s, connection, (*change.State).CheckRetain); err != nil {
-				return err
-			}
-			if err := refuseRetired(ctx, s, connection); err != nil {
-				return err
-			}
-			if err := RefuseOtherDatabase(ctx, s, connection); err != nil {
-				return err
-			}
-			return use(connection, bound)
-		})
+		return g.withLock(ctx, s, connection, func() error { return r.joinSlot(ctx, connection, bound) })
 	})
 }
 
-// withSlotLock calls use with a lock that keeps other sessions from creating, replacing or dropping the slot.
-func (r *ReplicationSlot) withSlotLock(ctx context.Context, connection *pgx.Conn, use func() error) error {
-	// The timeout frees the lock of a paused process.
-	lock := fmt.Sprintf("SET idle_session_timeout = '%s'; SELECT pg_advisory_lock(%d, %d)",
-		conn.StalledClientTimeout, r.Store.GetLockClass(), meta.SlotLock)
-	if _, err := connection.Exec(ctx, lock); err != nil {
+// joinSlot is EnsureSlot under the group's lock.
+func (r *ReplicationSlot) joinSlot(ctx context.Context, connection *pgx.Conn, bound *meta.Binding) error {
+	s, g := r.Store, r.group
+	if err := r.checkMayHaveSlot(ctx, connection); err != nil {
 		return err
 	}
-	err := use()
-	if _, unlockErr := connection.Exec(ctx, "RESET idle_session_timeout; SELECT pg_advisory_unlock_all()"); err != nil || unlockErr != nil {
-		_ = connection.Close(ctx) // That also drops a temporary slot.
+	slotName, err := g.readName(ctx, connection)
+	if err != nil {
+		return err
 	}
+	isShared, err := g.adoptMembers(ctx, connection, slotName)
+	if err != nil {
+		return err
+	}
+	if isUsable, err := r.hasGroupSlot(ctx, connection); err != nil || isUsable {
+		return err
+	}
+	if err := r.checkServer(ctx, connection); err != nil {
+		return err
+	}
+	// From here on the previous reader can reserve no position, and log no marker that takes none.
+	_, err = connection.Exec(ctx, s.Expand("SELECT pg_advisory_xact_lock({lock_class}, {commit_lock}); "+
+		"UPDATE {meta}.log_progress SET numbering = NULL, start_lsn = NULL; "+meta.EnableImportVersions))
+	if err != nil {
+		return err
+	}
+	if isShared {
+		err = waitForOldCatalogs(ctx, connection)
+	} else {
+		err = createSlot(ctx, connection, slotName)
+	}
+	if err != nil {
+		return err
+	}
+	// If another log's reader confirms the slot past it before this commit, the next call starts again.
+	if _, err = connection.Exec(ctx, s.Expand(setStart)); err != nil {
+		return err
+	}
+	if err := waitForWriters(ctx, connection, bound.Table.OID); err != nil {
+		return err
+	}
+	// The log starts at this marker. In an owner it is above every cursor, so each sink finds the gap.
+	_, err = connection.Exec(ctx, s.Expand("SELECT {meta}.append_marker(0, ''); "+
+		"UPDATE {meta}.store SET has_had_slot = true; UPDATE {meta}.log_progress SET numbering = gen_random_uuid()"))
 	return err
 }
 
-// renewalPermit lets a process have one temporary slot at a time.
-var renewalPermit = make(chan struct{}, 1)
+const setStart = "UPDATE {meta}.log_progress SET start_lsn = pg_current_wal_insert_lsn()"
 
-// renewSlot moves a dormant log's slot to the end of the WAL. pg_replication_slot_advance would read all that WAL,
-// so it copies a new temporary slot instead. The log is never without a slot, whenever the shard becomes an owner.
-func (r *ReplicationSlot) renewSlot(ctx context.Context) error {
-	select {
-	case renewalPermit <- struct{}{}:
-	case <-time.After(dormantPollInterval):
-		return nil // The caller has to keep polling, and renews again later.
-	}
-	defer func() { <-renewalPermit }()
-	err := r.connectForSlot(ctx, func(connection *pgx.Conn, bound *meta.Binding) error {
-		temporary := bound.SlotName + "_new"
-		if err := r.createWhileDormant(ctx, connection, temporary); err != nil {
-			return err
-		}
-		// A Release can precede the new slot in the WAL and not be visible yet. It holds the commit lock until it is.
-		batch := &pgx.Batch{}
-		batch.Queue(r.Store.Expand("SELECT pg_advisory_xact_lock({lock_class}, {commit_lock})"))
-		state := r.Store.States.QueueStateRead(batch, bound.ReadState, r.Store.Shards)
-		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
-			return err
-		}
-		batch = &pgx.Batch{}
-		if isDormant(state.State, r.retained.Load()) {
-			batch.Queue(TerminateSlotUser, bound.SlotName)
-			batch.Queue(DropSlot, bound.SlotName)
-			batch.Queue("SELECT pg_copy_logical_replication_slot($1, $2, false)", temporary, bound.SlotName)
-		}
-		batch.Queue(DropSlot, temporary)
-		return connection.SendBatch(ctx, batch).Close()
-	})
-	if errors.Is(err, errNotDormant) {
+// checkServer returns an error if the log must get no slot. A promoted standby need not have the settings that Check
+// accepted.
+func (r *ReplicationSlot) checkServer(ctx context.Context, connection *pgx.Conn) error {
+	const query = `SELECT current_setting('max_slot_wal_keep_size') = '-1', current_setting('wal_level') = 'logical',
+		has_had_slot FROM {meta}.store`
+	s := r.Store
+	var isUnlimited, isLogical, hasHadSlot bool
+	switch err := connection.QueryRow(ctx, s.Expand(query)).Scan(&isUnlimited, &isLogical, &hasHadSlot); {
+	case err != nil:
+		return err
+	case !isLogical:
+		return failure.New(failure.Halted,
+			"%s: wal_level is not logical; fix: ALTER SYSTEM SET wal_level = logical; then restart the server", s.Name)
+	case isUnlimited:
+		return failure.New(failure.Halted, "%s: %s", s.Name, UnlimitedWAL)
+	case !hasHadSlot && s.Options.CheckSplit != nil:
+		return s.Options.CheckSplit(ctx)
+	default:
 		return nil
 	}
-	return err
 }
 
-var (
-	errNotDormant = errors.New("the log is no longer dormant")
-	errSlotLost   = errors.New("the log has lost its replication slot")
-)
-
-// createWhileDormant creates a temporary slot, or returns errNotDormant as soon as the shard is an owner, and
-// errSlotLost as soon as the slot that it renews is lost.
-// The creation waits for the open transactions of the whole server, which must not delay the stream after a cutover.
-func (r *ReplicationSlot) createWhileDormant(ctx context.Context, connection *pgx.Conn, slotName string) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	// The poll has the store's context, because cancelling a statement closes its connection.
-	r.Store.Workers.Go(func() {
-		for wait.Sleep(ctx, dormantPollInterval) {
-			state, err := r.Store.States.ReadState(r.Store.Lifetime, r.Store.Shards)
-			if err == nil && state.Owns(&state.Shards[0]) {
-				cancel(errNotDormant)
-			} else if r.isSlotLost(r.Store.Lifetime) {
-				cancel(errSlotLost)
-			}
-		}
-	})
+// createSlot waits for the transactions that are running.
+func createSlot(ctx context.Context, connection *pgx.Conn, slotName string) error {
 	batch := &pgx.Batch{}
+	batch.Queue(terminateSlotUser, slotName)
+	batch.Queue(dropSlot, slotName)
+	batch.Queue(conn.SetLockTimeout, "0")
 	batch.Queue(disableEarlyAbortCheck)
-	batch.Queue("SELECT pg_create_logical_replication_slot($1, 'pgoutput', temporary => true)", slotName)
-	err := connection.SendBatch(ctx, batch).Close()
-	return cmp.Or(context.Cause(ctx), err)
+	batch.Queue("SELECT pg_create_logical_replication_slot($1, 'pgoutput')", slotName)
+	return connection.SendBatch(ctx, batch).Close()
 }
 
-// isSlotLost returns false if the server does not answer.
-func (r *ReplicationSlot) isSlotLost(ctx context.Context) bool {
-	s, isUsable := r.Store, false
-	err := s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) error {
-		return connection.QueryRow(ctx, s.Expand("SELECT "+meta.HasUsableSlot)).Scan(&isUsable)
-	})
-	return err == nil && !isUsable
-}
-
-// EnsureSlot creates the slot, or replaces one that the server has invalidated. A failure takes no position.
-func (r *ReplicationSlot) EnsureSlot(ctx context.Context) error {
-	s := r.Store
-	return r.connectForSlot(ctx, func(connection *pgx.Conn, bound *meta.Binding) error {
-		var isUsable, isNumbered, isUnlimited, isLogical, hasHadSlot bool
-		err := connection.QueryRow(ctx, s.Expand(`SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost'),
-			numbering IS NOT NULL, current_setting('max_slot_wal_keep_size') = '-1', current_setting('wal_level') = 'logical', has_had_slot
-			FROM {meta}.log_progress, {meta}.store`), bound.SlotName).Scan(&isUsable, &isNumbered, &isUnlimited, &isLogical, &hasHadSlot)
-		// A promoted standby need not have the settings that Check accepted.
-		switch {
-		case err != nil || isUsable && isNumbered:
-			return err
-		case !isLogical:
-			return failure.New(failure.Halted, "%s: wal_level is not logical; fix: ALTER SYSTEM SET wal_level = logical; then restart the server", s.Name)
-		case isUnlimited:
-			return failure.New(failure.Halted, "%s: %s", s.Name, UnlimitedWAL)
-		case !hasHadSlot && s.Options.CheckSplit != nil:
-			if err := s.Options.CheckSplit(ctx); err != nil {
-				return err
-			}
-		}
-		// From here on the old slot's reader can reserve no position, and log no marker that takes none.
-		_, err = connection.Exec(ctx, s.Expand("SELECT pg_advisory_xact_lock({lock_class}, {commit_lock}); "+
-			"UPDATE {meta}.log_progress SET numbering = NULL; "+meta.EnableImportVersions))
-		if err != nil {
-			return err
-		}
-		// Creation waits for the transactions that are running.
-		batch := &pgx.Batch{}
-		batch.Queue(DropSlot, bound.SlotName)
-		batch.Queue(conn.SetLockTimeout, "0")
-		batch.Queue(disableEarlyAbortCheck)
-		batch.Queue("SELECT pg_create_logical_replication_slot($1, 'pgoutput')", bound.SlotName)
-		if err := connection.SendBatch(ctx, batch).Close(); err != nil {
-			return err
-		}
-		if err := waitForWriters(ctx, connection, bound.Table.OID); err != nil {
-			return err
-		}
-		// The log starts at this marker. In an owner it is above every cursor, so each sink finds the gap.
-		_, err = connection.Exec(ctx, s.Expand("SELECT {meta}.append_marker(0, ''); UPDATE {meta}.store SET has_had_slot = true; "+
-			"UPDATE {meta}.log_progress SET numbering = gen_random_uuid()"))
-		return err
-	})
+// waitForOldCatalogs returns once the transactions that are writing in the database have ended, as a new slot does.
+// Before version 18, a change that precedes the creation of the log's publication would stop the log.
+func waitForOldCatalogs(ctx context.Context, connection *pgx.Conn) error {
+	return waitForLocks(ctx, connection, `current_setting('server_version_num')::int < $2
+		AND relation >= 16384 AND pid IN (SELECT pid FROM pg_stat_activity WHERE backend_xid IS NOT NULL)`, 180000)
 }
 
 // waitForWriters returns once the transactions that are writing to a table have ended. One of them may have committed
 // before the start of a new slot, and not be visible yet. Neither the stream nor the copy would then have its rows.
 func waitForWriters(ctx context.Context, connection *pgx.Conn, tableOID uint32) error {
+	relations := strings.ReplaceAll(catalog.TableRelations, "$1", "$2")
+	return waitForLocks(ctx, connection, "relation = ANY(ARRAY("+relations+"))", tableOID)
+}
+
+// waitForLocks waits for the transactions that now have a writer's lock that meets condition, in which $2 is argument.
+func waitForLocks(ctx context.Context, connection *pgx.Conn, condition string, argument any) error {
 	const pollInterval = 20 * time.Millisecond
 	var writers []string
 	for {
 		err := connection.QueryRow(ctx, `SELECT array_agg(virtualtransaction) FROM pg_locks
 			WHERE mode = 'RowExclusiveLock' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-			AND relation = ANY(ARRAY(`+catalog.TableRelations+`))
-			AND ($2::text[] IS NULL OR virtualtransaction = ANY($2))`, tableOID, writers).Scan(&writers)
+			AND ($1::text[] IS NULL OR virtualtransaction = ANY($1)) AND `+condition, writers, argument).Scan(&writers)
 		if err != nil || len(writers) == 0 {
 			return err
 		}
@@ -239,28 +215,49 @@ func waitForWriters(ctx context.Context, connection *pgx.Conn, tableOID uint32) 
 	}
 }
 
-// ReleaseLog implements change.Log by dropping the slot. The server may still be running the statements of a stopped
-// reader: it waits for one that creates the slot, and terminates a WAL sender.
+// ReleaseLog implements change.Log. The last log of the group drops the slot. The server may still be running the
+// statements of a stopped reader: it waits for one that creates the slot, and terminates a WAL sender.
 func (r *ReplicationSlot) ReleaseLog(ctx context.Context) error {
 	s := r.Store
 	r.retained.Store(0)
 	return conn.RetryWhileLocked(ctx, func() error {
 		return s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) error {
-			var slotName string
-			if err := connection.QueryRow(ctx, s.Expand("SELECT {slot_name}")).Scan(&slotName); err != nil {
-				return err
-			}
-			batch := &pgx.Batch{}
-			batch.Queue(TerminateSlotUser, slotName)
-			batch.Queue(DropSlot, slotName)
-			return r.withSlotLock(ctx, connection, func() error {
+			return r.group.withLock(ctx, s, connection, func() error {
 				if err := meta.CheckStoredState(ctx, s, connection, (*change.State).CheckReleaseLog); err != nil {
 					return err
 				}
-				return connection.SendBatch(ctx, batch).Close()
+				return r.leaveSlot(ctx, connection)
 			})
 		})
 	})
+}
+
+// leaveSlot also works on a store that is not installed, or not converted.
+func (r *ReplicationSlot) leaveSlot(ctx context.Context, connection *pgx.Conn) error {
+	s, g := r.Store, r.group
+	var hasFunction bool
+	var names [2]string
+	query := g.expandName(s.Expand("SELECT to_regproc('{meta}.drop_slot') IS NOT NULL, {group_slot}, " +
+		meta.BuildSlotName("'{meta}'")))
+	if err := connection.QueryRow(ctx, query).Scan(&hasFunction, &names[0], &names[1]); err != nil {
+		return err
+	}
+	if hasFunction {
+		_, err := connection.Exec(ctx, s.Expand("SELECT {meta}.drop_slot()"))
+		return err
+	}
+	users, err := g.listUsers(ctx, connection)
+	if err != nil {
+		return err
+	}
+	batch := &pgx.Batch{}
+	for _, name := range names {
+		if !slices.ContainsFunc(users, func(user slotUser) bool { return user.isUsable && user.slotName == name }) {
+			batch.Queue(terminateSlotUser, name)
+			batch.Queue(dropSlot, name)
+		}
+	}
+	return connection.SendBatch(ctx, batch).Close()
 }
 
 // UnlimitedWAL is blocking, because only the server can limit the slot of a splitter that has stopped.

@@ -21,7 +21,6 @@ import (
 
 const (
 	dormantPollInterval = 200 * time.Millisecond
-	slotRenewalInterval = 5 * time.Second
 	heartbeatInterval   = time.Second
 )
 
@@ -89,6 +88,7 @@ func (l *LogTailer) Tail(ctx context.Context, after uint64, receive func(change.
 func (l *LogTailer) waitWhileDormant(ctx context.Context, position uint64, receive func(change.Page) error) error {
 	s := l.Store
 	hasSlot := false
+	var endDormancy func()
 	// The random start spreads the shards' renewals over the interval.
 	for lastRenewal := time.Now().Add(-rand.N(slotRenewalInterval)); ; {
 		l.backlog.beginPoll()
@@ -107,6 +107,10 @@ func (l *LogTailer) waitWhileDormant(ctx context.Context, position uint64, recei
 			}
 			hasSlot = true
 		}
+		if endDormancy == nil {
+			endDormancy = l.Slot.beginDormancy()
+			defer endDormancy()
+		}
 		l.backlog.clearSamples()
 		if isRenewing && needsSlot(state) {
 			if err := l.Alterations.CheckDescription(ctx); err != nil {
@@ -117,9 +121,7 @@ func (l *LogTailer) waitWhileDormant(ctx context.Context, position uint64, recei
 				!conn.HasSQLState(err, conn.LockNotAvailable) {
 				return err
 			}
-			err := l.Slot.renewSlot(ctx)
-			hasSlot = !errors.Is(err, errSlotLost)
-			if err != nil && hasSlot && !conn.HasSQLState(err, conn.LockNotAvailable) {
+			if err := l.Slot.group.takeRenewalError(); err != nil {
 				return err
 			}
 			lastRenewal = time.Now()

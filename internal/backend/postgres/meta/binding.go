@@ -53,7 +53,7 @@ func IgnoreNotInstalled(err error) error {
 type Binding struct {
 	*pgtable.Mapping
 	Statements
-	MessagePrefix, SlotName string
+	MessagePrefix string
 	// fingerprint is the result of selectFingerprint from before the catalog was read.
 	fingerprint  string
 	ScalarChecks []pgtable.ScalarCheck
@@ -69,8 +69,7 @@ func (s *Store) GetLockClass() int32 { return int32(crc32.ChecksumIEEE([]byte(s.
 
 // Expand replaces {meta}, {slot_name}, {lock_class} and the lock names in a statement, and each further pair of strings.
 func (s *Store) Expand(statement string, pairs ...string) string {
-	// A slot's name is unique in its server. The database's OID is not stored, because a restored dump has another.
-	slotName := "('" + s.Metadata + "_' || (SELECT oid FROM pg_database WHERE datname = current_database()))"
+	slotName := BuildSlotName("(SELECT slot_prefix FROM " + s.Metadata + ".log_progress)")
 	return strings.NewReplacer(append(pairs, "{meta}", s.Metadata, "{slot_name}", slotName, "{lock_class}", fmt.Sprint(s.GetLockClass()),
 		"{format_key}", s.getKeyFormatFunction(), "{logs_references}", fmt.Sprint(s.LogsReferences()),
 		"{drain_lock}", fmt.Sprint(drainLock), "{commit_lock}", fmt.Sprint(CommitLock),
@@ -225,8 +224,8 @@ func (b *binder) loadMetadataBinding(ctx context.Context, connection *pgx.Conn) 
 	}
 	bound := s.NewGroupBinding(&Binding{Statements: Statements{metadataStatements: b.buildMetadataStatements()}})
 	var version, log, shardCount int
-	err := connection.QueryRow(ctx, s.Expand("SELECT format_version, log, shard_count, message_prefix, {slot_name} FROM {meta}.store")).
-		Scan(&version, &log, &shardCount, &bound.MessagePrefix, &bound.SlotName)
+	err := connection.QueryRow(ctx, s.Expand("SELECT format_version, log, shard_count, message_prefix FROM {meta}.store")).
+		Scan(&version, &log, &shardCount, &bound.MessagePrefix)
 	switch {
 	case err != nil:
 		return nil, err

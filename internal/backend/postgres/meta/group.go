@@ -52,7 +52,7 @@ func (s *Store) NewGroupBinding(main *Binding) *Binding {
 // AddMember sets the element of Tables with the given number, before b is shared.
 func (b *Binding) AddMember(number int, mapping *pgtable.Mapping, statements Statements) *Binding {
 	b.Tables[number] = &Binding{
-		Mapping: mapping, Statements: statements, MessagePrefix: b.MessagePrefix, SlotName: b.SlotName,
+		Mapping: mapping, Statements: statements, MessagePrefix: b.MessagePrefix,
 		Tables: b.Tables, TableNumber: number, store: b.store,
 	}
 	b.store.memberSchemas[number].Store(mapping.Schema)

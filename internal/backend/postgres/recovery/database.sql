@@ -31,6 +31,8 @@ $body$;
 -- Makes this database the table's own, unless check_database() fails.
 CREATE OR REPLACE FUNCTION {meta}.accept_database() RETURNS void LANGUAGE sql AS $body$
   SELECT {meta}.check_database() FROM (SELECT FROM {meta}.database_identity FOR UPDATE) locked;
+  -- A position in the WAL of another server could look like one in a slot of this server.
+  SELECT {meta}.drop_slot() FROM {meta}.database_identity WHERE database_id <> {meta}.get_database_id();
   UPDATE {meta}.database_identity SET database_id = {meta}.get_database_id(), generation = generation + 1, address = '',
     released_id = NULL WHERE database_id <> {meta}.get_database_id();
 $body$;

@@ -165,11 +165,15 @@ func checkCapacities(c *meta.Cluster, capacities []serverCapacity) [][]catalog.P
 			byAddress[getServerAddress(c.Stores[index])] = capacity
 		}
 	}
-	slotCounts, connectionCounts := map[string]int{}, map[string]int{}
+	slotCounts, connectionCounts, shardCounts := map[string]int{}, map[string]int{}, map[string]int{}
 	for _, store := range c.Stores {
 		identity := byAddress[getServerAddress(store)].identity
 		connectionCounts[identity] += c.ProcessCount * int(store.Pools.Sink.Config().MaxConns+1)
-		if store.HasLog() {
+		// The shards of a database share a slot, and need a second one for a replay.
+		if store.Options.Log >= 0 {
+			shardCounts[store.Options.URL]++
+		}
+		if store.HasLog() && (store.Options.Log < 0 || shardCounts[store.Options.URL] <= 2) {
 			slotCounts[identity]++
 		}
 	}

@@ -37,11 +37,12 @@ func Retire(ctx context.Context, c *meta.Cluster) error {
 	})
 	retire := func(_ int, store *meta.Store) error {
 		return conn.RetryWhileLocked(ctx, func() error {
-			return store.Binder.ConnectMetadata(ctx, store.Pools.Application, func(connection *pgx.Conn, bound *meta.Binding) error {
+			return store.Binder.ConnectMetadata(ctx, store.Pools.Application, func(connection *pgx.Conn, _ *meta.Binding) error {
 				batch := &pgx.Batch{}
 				batch.Queue(store.Expand(meta.FlagRetired.BuildInsert()))
-				batch.Queue(capture.TerminateSlotUser, bound.SlotName)
-				batch.Queue(capture.DropSlot, bound.SlotName)
+				// Of the stores that share a slot, the last one must see that the others have left it.
+				batch.Queue("SELECT pg_advisory_xact_lock(hashtext('tablesplit'), $1)", meta.SlotLock)
+				batch.Queue(store.Expand("SELECT {meta}.drop_slot()"))
 				batch.Queue(store.Expand("DROP PUBLICATION IF EXISTS " + capture.AllPublications))
 				// A late conversion to format 2 by the previous release may have reverted this step of the finish.
 				batch.Queue(store.Expand("UPDATE {meta}.store SET has_fence = false WHERE log >= 0"))
