@@ -58,6 +58,9 @@ func (q *Query) NamedKey() (key string, isNamed bool) {
 	return "", false
 }
 
+// NamedKey is that of the statement's Query.
+func (s Statement) NamedKey() (key string, isNamed bool) { return s.query.NamedKey() }
+
 // AppendText appends the text with every table and sequence of the group qualified by schema.
 func (q *Query) AppendText(buffer []byte, schema string) []byte {
 	offset := 0
