@@ -351,6 +351,27 @@ components:
       type: object
       required: [time, principal, action]
       properties: {time: {type: string, format: date-time}, principal: {type: string}, action: {type: string}, detail: {type: string}}
+    QueryList:
+      type: object
+      required: [count, shapes]
+      properties:
+        count: {type: integer, format: int64, description: "All executions, including those of unlisted shapes."}
+        shapes:
+          type: array
+          nullable: true
+          items:
+            type: object
+            required: [id, statements, route, count, share, last_seen, refused]
+            properties:
+              id: {type: string}
+              statements: {type: array, items: {type: string}, description: SQL without its values.}
+              route: {type: string}
+              count: {type: integer, format: int64}
+              share: {type: number}
+              last_seen: {type: string, format: date-time}
+              refused: {type: boolean}
+              reason: {type: string}
+              fix: {type: string}
     Safety:
       type: object
       required: [safe]
@@ -443,5 +464,13 @@ components:
             first_difference: {type: string, description: "A row that still differs, with its shard and copy."}
         cutover: {$ref: "#/components/schemas/Safety"}
         rollback: {$ref: "#/components/schemas/Safety"}
+        queries:
+          type: object
+          description: The most frequent shapes that the proxies would refuse after a cutover. Absent without a proxy.
+          required: [statements, transactions]
+          properties:
+            statements: {$ref: "#/components/schemas/QueryList"}
+            transactions: {$ref: "#/components/schemas/QueryList"}
+            unreachable_proxies: {type: array, items: {type: string}}
         problems: {type: array, nullable: true, items: {type: string}}
         events: {type: array, nullable: true, items: {$ref: "#/components/schemas/Event"}}

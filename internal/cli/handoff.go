@@ -46,6 +46,8 @@ func (a *application) newHandoffCommand(isCutover bool) *cobra.Command {
 	if isCutover {
 		command.Flags().BoolVar(&request.RelaxConstraints, "relax-constraints", false,
 			"drop the foreign keys that cannot hold across shards, keeping their definitions, and accept uniqueness per shard")
+		command.Flags().BoolVar(&request.AcceptUnsupportedQueries, "accept-unsupported-queries", false,
+			"cut over although the proxies have seen SQL that they will then refuse")
 	}
 	return command
 }

@@ -103,7 +103,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	addGroup(groupSplit, "Split the table:",
 		a.newCheckCommand(), a.newStartCommand(), a.newStatusCommand(), a.newWaitCommand(), a.newPauseCommand(true), a.newPauseCommand(false),
 		a.newThrottleCommand(), a.newVerifyCommand(), a.newHandoffCommand(true), a.newHandoffCommand(false), a.newRebuildCommand(),
-		a.newAbortCommand(),
+		a.newAbortCommand(), a.newQueriesCommand(),
 		a.newMigrateCommand(), a.newFinishCommand(), a.newRetireCommand(), a.newAuditCommand(),
 	)
 	addGroup(groupData, "Move rows:", a.newImportCommand(), a.newExportCommand())

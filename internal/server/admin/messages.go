@@ -101,6 +101,8 @@ type HandoffRequest struct {
 	ToShards bool `json:"to_shards"`
 	// RelaxConstraints lets a cutover give up the constraints that cannot hold across shards.
 	RelaxConstraints bool `json:"relax_constraints,omitempty"`
+	// AcceptUnsupportedQueries allows a cutover although the QueryReport has a refusal.
+	AcceptUnsupportedQueries bool `json:"accept_unsupported_queries,omitempty"`
 }
 
 // HandoffResult is the outcome of a cutover or rollback in which every requested shard reached the requested side.

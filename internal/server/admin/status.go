@@ -76,6 +76,8 @@ type Status struct {
 	OutdatedNodes []string `json:"outdated_nodes"`
 	// SavedWrites names each node and directory with files of writes that a repair has discarded.
 	SavedWrites []string `json:"saved_writes,omitempty"`
+	// Queries has only the most frequent refused shapes. It is nil if the cluster has no proxy.
+	Queries *QueryReport `json:"queries,omitempty"`
 	// Problems lists what is wrong now: dead nodes, unreachable stores, halted streams.
 	Problems []string `json:"problems"`
 	// Events is the end of the audit log, oldest first.

@@ -104,6 +104,8 @@ func suggestNextStep(status *admin.Status, state *controller.State) string {
 		return "The shards take the writes. `tablesplit rollback` moves them back."
 	case strings.Contains(status.Cutover.Reason, "--relax-constraints"), strings.Contains(status.Cutover.Reason, "; fix: "):
 		return "Resolve what `tablesplit cutover --dry-run` lists."
+	case strings.Contains(status.Cutover.Reason, acceptQueriesFlag):
+		return "Resolve what `tablesplit queries` lists as refused."
 	case !status.Cutover.IsSafe:
 		return "Wait until a cutover is safe: " + status.Cutover.Reason
 	case status.Phase == admin.PhasePartlyCutOver:

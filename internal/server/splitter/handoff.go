@@ -34,6 +34,9 @@ func (s *Service) serveHandoff(ctx context.Context, principal string, request ad
 	if err != nil {
 		return result, err
 	}
+	if err := s.checkHandoffQueries(ctx, request); err != nil {
+		return result, err
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), handoffTimeout)
 	defer cancel()
 	if notifiesController {
@@ -130,6 +133,9 @@ func (s *Service) assessHandoff(ctx context.Context, o *observation, status *adm
 			return findReaders(o.State, o.reports).checkReverseStreams(shards, toShards)
 		}
 		err = handoff.Check(ctx, s.Topology.WithGeneration(o.State.SplitGeneration), request)
+	}
+	if err == nil && toShards {
+		err = checkQueries(status.Queries)
 	}
 	if err != nil {
 		return admin.Safety{Reason: err.Error()}

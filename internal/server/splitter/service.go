@@ -86,6 +86,8 @@ func New(options Options, server *rpc.Server) *Service {
 	server.Handle(admin.MethodStatus, rpc.RightRead, rpc.ServeJSON(s.serveStatus))
 	server.Handle(admin.MethodWait, rpc.RightRead, rpc.ServeJSON(s.serveWait))
 	server.Handle(admin.MethodAudit, rpc.RightRead, rpc.ServeJSON(s.serveAudit))
+	server.Handle(admin.MethodQueries, rpc.RightRead, rpc.ServeJSON(s.serveQueries))
+	server.Handle(admin.MethodClearQueries, rpc.RightAdmin, rpc.ServeJSON(s.serveClearQueries))
 	server.Handle(admin.MethodCheck, rpc.RightAdmin, rpc.ServeJSON(s.serveCheck))
 	server.Handle(admin.MethodStart, rpc.RightAdmin, rpc.ServeJSON(s.serveStart))
 	server.Handle(admin.MethodPause, rpc.RightAdmin, rpc.ServeJSON(s.servePause))

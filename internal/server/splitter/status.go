@@ -30,6 +30,7 @@ type observation struct {
 	controller.Description
 	controllerErr error
 	reports       []*report
+	queries       *admin.QueryReport
 	// stores is in the order of Topology.Targets.
 	stores []storeObservation
 	// storeProblems collects the problems of single stores and streams.
@@ -55,6 +56,7 @@ func (s *Service) observe(ctx context.Context) *observation {
 		}
 	})
 	group.Go(func() { o.reports = s.collectReports(ctx) })
+	group.Go(func() { o.queries = s.collectQueries(ctx, admin.QueriesRequest{MaxRefusedCount: statusQueryCount}) })
 	o.stores = mapParallel(s.Topology.Targets, func(target change.Target) storeObservation {
 		store := storeObservation{target: target}
 		if store.statistics, store.err = target.Sink.GetStatistics(ctx); store.err == nil {
@@ -82,6 +84,7 @@ func (s *Service) buildStatus(ctx context.Context) *admin.Status {
 			status.ColocatedTables = append(status.ColocatedTables, member.Name)
 		}
 	}
+	status.Queries = o.queries
 	s.addNodes(status, o)
 	status.ClusterVersion = s.Controller.Version().GetActive()
 	if status.ClusterVersion < clusterversion.Newest {

@@ -5,6 +5,7 @@
  * @typedef {{shard: number, write_side: string, epoch: number, fenced: boolean, lag_seconds: number}} Shard
  * @typedef {{name: string, complete: boolean, paused: boolean, lag_seconds: number}} Sink
  * @typedef {{safe: boolean, reason?: string}} Safety
+ * @typedef {{count: number, shapes: ?{statements: string[], share: number, reason: string, fix: string}[]}} QueryList
  * @typedef {object} Status
  * @property {string} time
  * @property {string} table
@@ -22,6 +23,7 @@
  * @property {?{row_count: number}} verification
  * @property {Safety} cutover
  * @property {Safety} rollback
+ * @property {{statements: QueryList, transactions: QueryList, unreachable_proxies?: string[]}} [queries]
  * @property {?string[]} problems
  * @property {?{time: string, principal: string, action: string, detail?: string}[]} events
  */
@@ -52,6 +54,7 @@ function renderStatus(status) {
   renderShards(status.shards ?? []);
   renderHotKeys(status.hot_shard_keys ?? [], status.writes_per_second);
   renderSinks(status);
+  renderQueries(status);
   const events = (status.events ?? []).map((event) => createRow([formatTime(event.time), event.principal, event.action, event.detail ?? ""]));
   const noEventsText = status.nodes?.length ? "No events yet." : "The events are unknown while the controller does not answer.";
   getElement("events").replaceChildren(...(events.length ? events.reverse() : [createRow([noEventsText])]));
@@ -137,6 +140,18 @@ function renderHotKeys(hotKeys, writesPerSecond) {
     createRow([key.value, createElement("progress", { max, value: key.share }), `${(key.share * 100).toFixed(1)}%`]));
   const emptyText = writesPerSecond > 0 ? "The write side does not count its writes by key." : "No recent writes.";
   getElement("hot-keys").replaceChildren(...(rows.length ? rows : [createRow([emptyText])]));
+}
+
+/** @param {Status} status */
+function renderQueries({ queries }) {
+  getElement("queries-card").hidden = !queries;
+  if (!queries) return;
+  const createRows = (/** @type {QueryList} */ list, /** @type {string} */ unit) => (list.shapes ?? []).map((shape) =>
+    createRow([`${(shape.share * 100).toFixed(2)}% of ${unit}`, shape.statements.join("; "), shape.reason, shape.fix]));
+  const rows = [...createRows(queries.statements, "statements"), ...createRows(queries.transactions, "transactions")];
+  getElement("queries").replaceChildren(...(rows.length ? rows : [createRow(["None."])]));
+  const missing = queries.unreachable_proxies ? ` No answer from ${queries.unreachable_proxies.join(", ")}.` : "";
+  setText("queries-detail", `The proxies have seen ${formatCount(queries.statements.count)} statements.${missing}`);
 }
 
 /** Shows one row for all shards, one for all search partitions, and one for each other sink. @param {Status} status */
