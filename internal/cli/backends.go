@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -71,9 +72,10 @@ func (f *backendFlags) start(ctx context.Context, options *localcluster.Options)
 
 // postgreSQLFlags describe an existing PostgreSQL table and the servers for its shards.
 type postgreSQLFlags struct {
-	source          config.Database
-	shardURLs       []string
-	table, shardKey string
+	source                           config.Database
+	shardURLs                        []string
+	table, shardKey                  string
+	colocatedTables, referenceTables []string
 }
 
 func (f *postgreSQLFlags) register(command *cobra.Command) {
@@ -83,6 +85,9 @@ func (f *postgreSQLFlags) register(command *cobra.Command) {
 	flags.StringArrayVar(&f.shardURLs, "postgresql-shards", nil, "a `URL` for shards, once per server: a database per shard if it has "+config.ShardPlaceholder+", otherwise a schema per shard")
 	flags.StringVar(&f.table, "table", "", "read the schema from the PostgreSQL table with this `name`")
 	flags.StringVar(&f.shardKey, "shard-key", "", "the `column` that decides the shard of that table's rows")
+	flags.StringArrayVar(&f.colocatedTables, "colocate", nil,
+		"split this `TABLE[:COLUMN]` too; COLUMN holds its shard key, and by default has the name of --shard-key; repeatable")
+	flags.StringArrayVar(&f.referenceTables, "reference", nil, "keep a read-only copy of this `TABLE` beside every shard; repeatable")
 	command.MarkFlagsRequiredTogether("postgresql-source", "postgresql-shards")
 	command.MarkFlagsRequiredTogether("table", "shard-key")
 	command.MarkFlagsMutuallyExclusive("table", "schema")
@@ -92,10 +97,20 @@ func (f *postgreSQLFlags) apply(ctx context.Context, options *config.GenerateOpt
 	if f.source.URL == "" {
 		if f.table != "" {
 			return newUsageError("--table needs --postgresql-source")
+		} else if len(f.colocatedTables)+len(f.referenceTables) > 0 {
+			return newUsageError("--colocate and --reference need --postgresql-source")
 		}
 		return nil
 	}
 	options.PostgreSQL = config.NewPostgreSQL(f.source, f.shardURLs, options.Shards)
+	options.PostgreSQL.ReferenceTables = f.referenceTables
+	for _, value := range f.colocatedTables {
+		table, shardKey, hasShardKey := strings.Cut(value, ":")
+		if table == "" || hasShardKey && shardKey == "" {
+			return newUsageError("--colocate is %q, and must be TABLE or TABLE:COLUMN", value)
+		}
+		options.PostgreSQL.ColocatedTables = append(options.PostgreSQL.ColocatedTables, config.ColocatedTable{Table: table, ShardKey: shardKey})
+	}
 	if f.table != "" {
 		options.Schema, err = postgres.DeriveDefinition(ctx, f.source.URL, f.source.Schema, f.table, f.shardKey)
 	}

@@ -32,14 +32,23 @@ func TestTriggerOfARowAPIWriteReadsTheShardInItsOwnSchema(t *testing.T) {
 	s.assertQuery(s.shards[0], fmt.Sprint("SELECT note FROM shipments WHERE shipment_id = ", id), expected)
 }
 
-func TestFunctionThatIsBoundToTheSourceSchemaRefusesTheCutover(t *testing.T) {
+func TestFunctionThatIsBoundToTheSourceSchemaReadsTheShard(t *testing.T) {
 	for name, body := range map[string]string{
 		"search_path": "SET search_path = public AS 'SELECT count(*) FROM shipments'",
 		"parsed body": "BEGIN ATOMIC SELECT count(*) FROM shipments; END",
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, _ := newMigratableSplit(t, shipmentsSetup+fmt.Sprintf(countingTriggerSetup, body))
-			s.waitForCutoverRefusal("in another schema here")
+			s.handOff(true)
+			shards := s.connect(s.shards[0].Config().ConnString() + "&search_path=pg_catalog")
+			s.assertQuery(shards, "SELECT current_setting('search_path')", "pg_catalog")
+			expected, id := s.queryText(s.shards[0], "SELECT count(*) FROM shipments"), findShardKey(0, 1000)
+			s.exec(shards, "INSERT INTO shard_0.shipments VALUES ($1, 1)", id)
+			s.assertQuery(s.shards[0], fmt.Sprint("SELECT note FROM shipments WHERE shipment_id = ", id), expected)
+			s.handOff(false)
+			s.stopStreams()
+			s.abortStores(s.stores[1:]...)
+			s.assertQuery(shards, "SELECT count(*) FROM pg_proc WHERE proname IN ('count_rows', 'set_note')", "0")
 		})
 	}
 }

@@ -102,7 +102,6 @@ func TestCheckListsEveryProblemAtOnce(t *testing.T) {
 		"GRANT SET ON PARAMETER",
 		`" REPLICATION`,
 		"CREATE EXTENSION moddatetime",
-		"in another schema",
 		`cannot create trigger "touch"`,
 		`public.audit, which trigger "audit" uses`,
 		`shard/0 and 1 more: lacks role "`+application,

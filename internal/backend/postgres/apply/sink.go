@@ -163,10 +163,6 @@ func (k *Sink) applyPatch(ctx context.Context, w *rowWriter, patch *change.Patch
 	return err
 }
 
-// acceptTruncation records the table's new files. With a column grant, the change would otherwise look like a rewrite.
-const acceptTruncation = "DO $$ BEGIN UPDATE {meta}.accepted_storage SET file_nodes = NULL FROM (SELECT FROM {meta}.store " +
-	"FOR NO KEY UPDATE) locked; PERFORM {meta}.find_alteration(); END $$"
-
 // Reset implements change.Sink.
 func (k *Sink) Reset(ctx context.Context, reset *change.Reset) error {
 	s := k.store
@@ -183,7 +179,7 @@ func (k *Sink) Reset(ctx context.Context, reset *change.Reset) error {
 			t.MarkReplicated()
 			t.Batch.Queue(s.Expand(meta.TerminateExportSessions), meta.ExportLock)
 			t.Batch.Queue("TRUNCATE " + listColocatedNames(s) + s.Expand(", {meta}.row_version, {meta}.streamed_batch"))
-			t.Batch.Queue(s.Expand(acceptTruncation))
+			t.Batch.Queue(s.Expand("SELECT {meta}.accept_truncation()"))
 			for _, table := range t.Tables[:len(s.Group.ListColocated())] {
 				t.Batch.Queue(pgddl.BuildCutoverReversal(table.Table))
 			}

@@ -14,19 +14,16 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 )
 
-// CheckSequenceRanges returns the reasons why the shards cannot use their ranges of the table's sequences.
-func CheckSequenceRanges(ctx context.Context, connection *pgx.Conn, table *pgtable.Table, shardCount int) (problems []Problem, err error) {
-	// A binding does not notice that a column has ceased to own a sequence.
-	if table, err = pgtable.Describe(ctx, connection, table.Schema, table.Name); err != nil {
-		return nil, err
-	}
-	sequences, err := pgddl.ReadSequences(ctx, connection, table)
+// CheckSequenceRanges returns the reasons why the shards cannot use their ranges of the group's sequences. group must not
+// come from a binding, which does not notice that a column has ceased to own a sequence.
+func CheckSequenceRanges(ctx context.Context, connection *pgx.Conn, group pgddl.Group, shardCount int) (problems []Problem, err error) {
+	sequences, err := group.ReadSequences(ctx, connection)
 	for _, sequence := range sequences {
 		if !sequence.IsDivided() {
 			problems = append(problems, checkUndividedSequence(sequence)...)
 			continue
 		}
-		found, err := checkShardValues(ctx, connection, table, sequence, shardCount)
+		found, err := checkShardValues(ctx, connection, sequence.Table, sequence, shardCount)
 		if err != nil {
 			return nil, err
 		}
@@ -115,7 +112,8 @@ func checkSharedSequence(ctx context.Context, connection *pgx.Conn, table *pgtab
 	others, err := pgtable.QueryValues[string](ctx, connection, `SELECT adrelid::regclass::text
 		FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
 		JOIN pg_publication_rel ON prrelid = adrelid JOIN pg_publication p ON p.oid = prpubid JOIN pg_namespace ON nspname = pubname
-		WHERE refobjid = $1::text::regclass AND adrelid <> $2 AND pubname LIKE 'tablesplit\_%'`, name, table.OID)
+		WHERE refobjid = $1::text::regclass AND adrelid <> $2 AND pubname LIKE 'tablesplit\_%'
+			AND NOT EXISTS (SELECT FROM pg_publication_rel own WHERE own.prpubid = p.oid AND own.prrelid = $2)`, name, table.OID)
 	if len(others) == 0 {
 		return nil, err
 	}

@@ -7,13 +7,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
-	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
@@ -29,8 +27,7 @@ import (
 type HandoffGuard struct {
 	Store *meta.Store
 	// digests has, by shard, the result of pgddl.DigestQuery from before the last comparison that passed.
-	digests  sync.Map
-	tableOID atomic.Uint32
+	digests sync.Map
 	// droppedKeys has the foreign keys that the cutover in progress has dropped, as its keys.
 	droppedKeys sync.Map
 }
@@ -134,7 +131,7 @@ func (g *HandoffGuard) checkCutover(ctx context.Context, request handoff.Request
 	err := meta.ForEachStore(peers, func(_ int, peer *meta.Store) error {
 		return conn.RetryWhileLocked(ctx, func() error {
 			return peer.Pools.Connect(ctx, peer.Pools.Sink, func(connection *pgx.Conn) error {
-				return tabledef.TableDefinition{Store: peer}.NewInstaller(plan.blueprint, connection).PrepareCutover(ctx)
+				return tabledef.TableDefinition{Store: peer}.PrepareCutover(ctx, connection, plan.blueprint)
 			})
 		})
 	})
@@ -159,7 +156,7 @@ func (g *HandoffGuard) checkCutover(ctx context.Context, request handoff.Request
 
 // buildMigrationWait returns SQL that waits for the transactions that have altered the table. It delays no write.
 func buildMigrationWait(s *meta.Store) string {
-	return "LOCK " + pgtable.Quote(s.Options.SchemaName, s.Options.Schema.Definition().Table) + " IN ROW EXCLUSIVE MODE"
+	return "LOCK " + strings.Join(s.ListTableNames(), ", ") + " IN ROW EXCLUSIVE MODE"
 }
 
 func (g *HandoffGuard) inspectTotal(ctx context.Context, plan *cutoverPlan, relaxes bool) error {
@@ -172,20 +169,23 @@ func (g *HandoffGuard) inspectTotal(ctx context.Context, plan *cutoverPlan, rela
 		} else if err != nil {
 			return err
 		}
-		g.tableOID.Store(bound.Table.OID)
-		if err := connection.QueryRow(ctx, pgddl.DigestQuery, bound.Table.OID).Scan(&plan.digest); err != nil {
+		if err := connection.QueryRow(ctx, s.Expand(pgddl.DigestQuery)).Scan(&plan.digest); err != nil {
 			return err
 		}
 		if err := (tabledef.TableCheck{Store: s, Connection: connection}).RequireNoProblem(ctx); err != nil {
 			return err
 		}
 		plan.problems.Add(s.Name, catalog.CheckBinaryColumns(bound.Mapping))
-		sequenceProblems, err := catalog.CheckSequenceRanges(ctx, connection, bound.Table, s.Options.ShardCount)
+		group, err := s.Catalog.DescribeGroup(ctx, connection)
+		if err != nil {
+			return err
+		}
+		sequenceProblems, err := catalog.CheckSequenceRanges(ctx, connection, group, s.Options.ShardCount)
 		if err != nil {
 			return err
 		}
 		plan.problems.Add(s.Name, sequenceProblems)
-		plan.unrelaxed, err = tabledef.RelaxedConstraints{Store: s}.ListUnrelaxed(ctx, connection, bound.Table)
+		plan.unrelaxed, err = tabledef.RelaxedConstraints{Store: s}.ListUnrelaxed(ctx, connection, group)
 		if relaxes {
 			plan.problems.Add(s.Name, tabledef.CheckConstraintOwners(plan.unrelaxed, connection.Config().User))
 		}
@@ -248,7 +248,7 @@ func (g *HandoffGuard) queueFenceCheck(batch *pgx.Batch, steps []change.Handoff)
 		return
 	}
 	batch.Queue(buildMigrationWait(g.Store))
-	batch.Queue(pgddl.DigestQuery, g.tableOID.Load()).QueryRow(func(row pgx.Row) error {
+	batch.Queue(g.Store.Expand(pgddl.DigestQuery)).QueryRow(func(row pgx.Row) error {
 		var actual string
 		err := row.Scan(&actual)
 		if err == nil && slices.ContainsFunc(expected, func(digest any) bool { return digest != actual }) {

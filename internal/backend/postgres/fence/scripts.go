@@ -2,6 +2,9 @@ package fence
 
 import (
 	_ "embed"
+	"strings"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 )
 
 var (
@@ -9,7 +12,20 @@ var (
 	ownershipCheckScript string
 	//go:embed triggers.sql
 	triggerScript string
+	//go:embed row_triggers.sql
+	rowTriggerScript string
+	//go:embed rules.sql
+	ruleScript string
 )
 
-// FenceScript creates or replaces the fence's functions.
-var FenceScript = ownershipCheckScript + triggerScript
+// BuildFenceScript returns the script that creates or replaces the fence's functions in s.
+func BuildFenceScript(s *meta.Store) string {
+	script, isAdded := ownershipCheckScript+triggerScript+ruleScript, map[string]bool{}
+	for number := range s.Group.ListColocated() {
+		if suffix := s.GetTriggerSuffix(number); !isAdded[suffix] {
+			script += strings.NewReplacer("{trigger_suffix}", suffix, "{shard_key}", "{shard_key"+suffix+"}").Replace(rowTriggerScript)
+			isAdded[suffix] = true
+		}
+	}
+	return script
+}

@@ -27,101 +27,80 @@ BEGIN
 END
 $body$;
 
-CREATE OR REPLACE FUNCTION {meta}.reject_shard_key_change() RETURNS void LANGUAGE plpgsql AS $body$
+-- A row that was inserted before its parent has a provisional shard key, which the triggers of `prepare` correct. The
+-- caller still checks that the new key belongs to this shard, so a client gains nothing by the setting.
+DROP FUNCTION IF EXISTS {meta}.reject_shard_key_change();
+CREATE OR REPLACE FUNCTION {meta}.reject_shard_key_change(relation regclass) RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
-  RAISE 'the shard key of table % cannot change after cutover', {table_literal} USING ERRCODE = 'TS003';
+  IF current_setting('tablesplit.corrects_shard_keys', true) IS DISTINCT FROM 'on' THEN
+    RAISE 'the shard key of table % cannot change after cutover', coalesce(pg_partition_root(relation), relation)
+      USING ERRCODE = 'TS003';
+  END IF;
 END
 $body$;
 
--- Checks a row that no statement trigger has covered: one that a routed transaction writes, one that may belong to
--- another shard's table, or one without a statement trigger, as in a new partition or from a subscription.
--- tablesplit's own statements check the ownership themselves. Those of the user's triggers that they fire do not.
-CREATE OR REPLACE FUNCTION {meta}.check_row() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
-DECLARE
-  key_text text COLLATE "C";
-  shard int;
-BEGIN
-  IF {meta}.is_own_session() AND pg_trigger_depth() = 1 THEN
-    RETURN NULL;
-  ELSIF OLD.{shard_key} <> NEW.{shard_key} THEN
-    IF {is_shard} THEN
-      PERFORM {meta}.reject_shard_key_change();
-    END IF;
-    PERFORM {meta}.check_snapshot({meta}.compute_shard({format_key}(OLD.{shard_key})::text));
-  END IF;
-  key_text := {format_key}(coalesce(NEW.{shard_key}, OLD.{shard_key}))::text;
-  IF current_setting('{meta}.routed_key', true) = '=' || key_text THEN
-    RETURN NULL;
-  END IF;
-  shard := CASE WHEN {is_shard} OR current_setting('{meta}.routed_key', true) <> '' OR {meta}.is_own_session()
-    THEN {meta}.compute_shard(key_text) ELSE {meta}.all_shards() END;
-  IF {meta}.is_known_open(shard) IS NOT TRUE THEN
-    PERFORM {meta}.check_snapshot(coalesce(shard, -1));
-  END IF;
-  RETURN NULL;
-END
-$body$;
-
--- A row that moves to another partition of a shard fires no AFTER UPDATE trigger.
-CREATE OR REPLACE FUNCTION {meta}.check_moving_row() RETURNS trigger LANGUAGE plpgsql STABLE AS $body$
-BEGIN
-  IF OLD.{shard_key} <> NEW.{shard_key} THEN
-    PERFORM {meta}.reject_shard_key_change();
-  END IF;
-  RETURN NEW;
-END
+CREATE OR REPLACE FUNCTION {meta}.is_table_fenced(target regclass, is_reference boolean) RETURNS boolean
+LANGUAGE sql STABLE AS $body$
+  SELECT count(*) FILTER (WHERE link = 'root') = CASE WHEN is_reference THEN 1 WHEN {is_shard} THEN 4 ELSE 3 END
+    AND bool_and(tgenabled = 'A')
+  FROM {meta}.list_partition_tree(target) JOIN pg_trigger ON tgrelid = relation
+  WHERE tgname IN ('tablesplit_statement', 'tablesplit_truncate', 'tablesplit_row',
+    'tablesplit_insert', 'tablesplit_update', '~tablesplit_reference')
 $body$;
 
 CREATE OR REPLACE FUNCTION {meta}.is_fence_enabled() RETURNS boolean LANGUAGE sql STABLE AS $body$
-  SELECT count(*) FILTER (WHERE link = 'root') = CASE WHEN {is_shard} THEN 4 ELSE 3 END AND bool_and(tgenabled = 'A')
-  FROM {meta}.list_relations() JOIN pg_trigger ON tgrelid = relation
-  WHERE tgname IN ('tablesplit_statement', 'tablesplit_truncate', 'tablesplit_row',
-    'tablesplit_insert', 'tablesplit_update')
+  SELECT bool_and({meta}.is_table_fenced(root, shard_key IS NULL)) FROM {meta}.list_tables()
 $body$;
 
--- A WHEN clause is prepared for each statement. These spare the copy, and each update, a call per row.
-CREATE OR REPLACE FUNCTION {meta}.create_shard_row_triggers() RETURNS void LANGUAGE plpgsql AS $body$
-BEGIN
-  CREATE OR REPLACE TRIGGER tablesplit_insert AFTER INSERT ON {table} FOR EACH ROW
-    WHEN (current_setting('tablesplit.writer', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0)
-    EXECUTE FUNCTION {meta}.check_row();
-  IF EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = {table_literal}::regclass) THEN
+-- Returns the statements that create a table's triggers, as a format for the table, its trigger_suffix and its shard key.
+-- A WHEN clause is prepared for each statement. Those of a shard spare the copy, and each update, a call per row.
+DROP FUNCTION IF EXISTS {meta}.create_shard_row_triggers();
+CREATE OR REPLACE FUNCTION {meta}.build_fence_triggers(is_reference boolean, is_partitioned boolean) RETURNS text
+LANGUAGE sql IMMUTABLE AS $body$
+  SELECT string_agg(concat('CREATE OR REPLACE TRIGGER ', quote_ident(name), ' ', definition,
+    CASE WHEN name <> '~tablesplit_new_row' THEN '; ALTER TABLE %1$s ENABLE ALWAYS TRIGGER ' || quote_ident(name) END), '; ')
+  FROM concat('FOR EACH ROW WHEN (current_setting(''tablesplit.writer'', true) IS DISTINCT FROM ''on'' ',
+    'OR pg_trigger_depth() > 0) EXECUTE FUNCTION {meta}.check_row%2$s()') application_row_check, LATERAL (VALUES
+    (true, 'tablesplit_statement', 'BEFORE INSERT OR UPDATE OR DELETE ON %1$s EXECUTE FUNCTION {meta}.check_statement()'),
+    (true, 'tablesplit_truncate', 'BEFORE TRUNCATE ON %1$s EXECUTE FUNCTION {meta}.check_truncate()'),
+    (NOT {is_shard}, 'tablesplit_row', 'AFTER INSERT OR UPDATE OR DELETE ON %1$s FOR EACH ROW WHEN ('
+      'current_setting(''{meta}.is_admitted'', true) IS DISTINCT FROM ''on'') EXECUTE FUNCTION {meta}.check_row%2$s()'),
+    ({is_shard}, 'tablesplit_insert', 'AFTER INSERT ON %1$s ' || application_row_check),
+    ({is_shard} AND NOT is_partitioned, 'tablesplit_update',
+      'AFTER UPDATE ON %1$s FOR EACH ROW WHEN (OLD.%3$I <> NEW.%3$I) EXECUTE FUNCTION {meta}.check_row%2$s()'),
     -- A new partition has only the row triggers until fence_partitions() has run.
-    CREATE OR REPLACE TRIGGER tablesplit_update AFTER UPDATE OR DELETE ON {table} FOR EACH ROW
-      WHEN (current_setting('tablesplit.writer', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0)
-      EXECUTE FUNCTION {meta}.check_row();
+    ({is_shard} AND is_partitioned, 'tablesplit_update', 'AFTER UPDATE OR DELETE ON %1$s ' || application_row_check),
     -- Triggers fire in the order of their names, and the user's may set the shard key.
-    CREATE OR REPLACE TRIGGER "~tablesplit_new_row" BEFORE UPDATE ON {table} FOR EACH ROW
-      EXECUTE FUNCTION {meta}.check_moving_row();
-  ELSE
-    CREATE OR REPLACE TRIGGER tablesplit_update AFTER UPDATE ON {table} FOR EACH ROW
-      WHEN (OLD.{shard_key} <> NEW.{shard_key}) EXECUTE FUNCTION {meta}.check_row();
+    ({is_shard} AND is_partitioned, '~tablesplit_new_row',
+      'BEFORE UPDATE ON %1$s FOR EACH ROW EXECUTE FUNCTION {meta}.check_moving_row%2$s()'),
+    ({is_shard}, '~tablesplit_reference',
+      'BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s EXECUTE FUNCTION {meta}.guard_reference()'),
+    (NOT {is_shard}, '~tablesplit_reference',
+      'BEFORE UPDATE OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION {meta}.guard_reference()')
+  ) triggers(is_needed, name, definition) WHERE is_needed AND is_reference = (name = '~tablesplit_reference')
+$body$;
+
+-- The table lock waits for every transaction that has written without the triggers. The application locks a group's
+-- tables in any order, so under load each table of the source needs a transaction of its own.
+CREATE OR REPLACE FUNCTION {meta}.install_table_fence(target regclass) RETURNS void LANGUAGE plpgsql AS $body$
+DECLARE
+  member record;
+BEGIN
+  SELECT * INTO STRICT member FROM {meta}.list_tables() JOIN pg_class ON oid = root WHERE root = target;
+  IF {meta}.is_table_fenced(target, member.shard_key IS NULL) IS NOT TRUE THEN
+    PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE', target);
+    EXECUTE format({meta}.build_fence_triggers(member.shard_key IS NULL, member.relkind = 'p'),
+      target, member.trigger_suffix, member.shard_key);
+    PERFORM {meta}.fence_partitions();
   END IF;
-  ALTER TABLE {table} ENABLE ALWAYS TRIGGER tablesplit_insert, ENABLE ALWAYS TRIGGER tablesplit_update;
 END
 $body$;
 
--- The table lock waits for every transaction that has written without the triggers.
 CREATE OR REPLACE FUNCTION {meta}.install_fence() RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
-  IF {meta}.is_fence_enabled() THEN
-    RETURN;
-  END IF;
-  PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE');
-  IF {is_shard} THEN
-    PERFORM {meta}.create_shard_row_triggers();
-  ELSE
-    CREATE OR REPLACE TRIGGER tablesplit_row AFTER INSERT OR UPDATE OR DELETE ON {table} FOR EACH ROW
-      WHEN (current_setting('{meta}.is_admitted', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION {meta}.check_row();
-    ALTER TABLE {table} ENABLE ALWAYS TRIGGER tablesplit_row;
-  END IF;
-  CREATE OR REPLACE TRIGGER tablesplit_statement BEFORE INSERT OR UPDATE OR DELETE ON {table}
-    EXECUTE FUNCTION {meta}.check_statement();
-  CREATE OR REPLACE TRIGGER tablesplit_truncate BEFORE TRUNCATE ON {table} EXECUTE FUNCTION {meta}.check_truncate();
-  ALTER TABLE {table} ENABLE ALWAYS TRIGGER tablesplit_statement, ENABLE ALWAYS TRIGGER tablesplit_truncate;
-  PERFORM {meta}.fence_partitions();
+  PERFORM {meta}.install_table_fence(root) FROM {meta}.list_tables();
   -- In a shard, false means that the split is finished.
-  UPDATE {meta}.store SET has_fence = true WHERE NOT {is_shard};
+  UPDATE {meta}.store SET has_fence = true WHERE NOT {is_shard} AND NOT has_fence;
 END
 $body$;
 
@@ -156,7 +135,6 @@ BEGIN
 END
 $body$;
 
-REVOKE ALL ON FUNCTION {meta}.check_statement, {meta}.check_truncate, {meta}.create_shard_row_triggers,
+REVOKE ALL ON FUNCTION {meta}.check_statement, {meta}.check_truncate, {meta}.install_table_fence,
   {meta}.install_fence, {meta}.upgrade_fence FROM PUBLIC;
--- A new partition gets clones of the row triggers, for which its creator needs this privilege.
-GRANT EXECUTE ON FUNCTION {meta}.check_row, {meta}.check_moving_row, {meta}.reject_shard_key_change TO PUBLIC;
+GRANT EXECUTE ON FUNCTION {meta}.reject_shard_key_change TO PUBLIC;

@@ -10,8 +10,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 )
 
 // ExpandScript replaces the placeholders of the SQL files, and each further pair of strings.
@@ -28,19 +30,46 @@ func (s *Store) ExpandScript(
 		keyNames = append(keyNames, pgtable.QuoteLiteral(name))
 	}
 	table := pgtable.Quote(s.Options.SchemaName, definition.Table)
+	pairs = append(pairs, s.listGroupPlaceholders()...)
 	pairs = append(pairs, "{table}", table, "{table_literal}", pgtable.QuoteLiteral(table),
 		"{meta_literal}", pgtable.QuoteLiteral(s.Metadata), "{publication_options}", publicationOptions,
 		"{shard_count}", fmt.Sprint(s.Options.ShardCount), "{is_shard}", fmt.Sprint(s.Options.Log >= 0),
 		"{has_log}", fmt.Sprint(s.HasLog()), "{shard_key}", pgtable.Quote(definition.ShardKey),
 		"{shard_key_literal}", pgtable.QuoteLiteral(definition.ShardKey), "{log}", fmt.Sprint(int(s.Options.Log)),
-		"{used_types}", pgtable.BuildUsedTypes("to_regclass("+pgtable.QuoteLiteral(table)+")"),
-		"{full_identity_obstacles}", catalog.BuildFullIdentityObstacles("to_regclass("+pgtable.QuoteLiteral(table)+")"),
+		"{used_types}", pgtable.BuildUsedTypes("target"), "{full_identity_obstacles}", catalog.BuildFullIdentityObstacles("target"),
 		"{identity_pattern}", pgtable.QuoteLiteral(catalog.IdentityPattern),
-		"{identity_indexes}", catalog.BuildIdentityIndexes("leaf.oid", "ARRAY["+strings.Join(keyNames, ", ")+"]"),
+		"{identity_indexes}", catalog.BuildIdentityIndexes("leaf.oid", "key_names"),
+		"{key_names}", "ARRAY["+strings.Join(keyNames, ", ")+"]", "{foreign_keys}", pgddl.ForeignKeysQuery,
 		"{text_settings}", pgtable.FormatTextSettings(" SET %s = '%s'"),
 		"{script_revision}", fmt.Sprint(ScriptRevision),
 		"{first_position}", fmt.Sprint(s.States.NewState().Head), "{min_jump}", fmt.Sprint(change.MinJump))
 	return s.Expand(script, append(pairs, bodyTag, chooseBodyTag(pairs))...), err
+}
+
+// GetTriggerSuffix returns the end of the names of the trigger functions that read the shard key of the table with the
+// given number. Tables whose shard keys have one name share them.
+func (s *Store) GetTriggerSuffix(number int) string {
+	tables := s.Group.Tables
+	first := slices.IndexFunc(tables, func(other schema.Member) bool { return other.ShardKey == tables[number].ShardKey })
+	if first == 0 {
+		return ""
+	}
+	return fmt.Sprint("_", first)
+}
+
+// listGroupPlaceholders returns {is_group}, {group_tables}, and each {shard_key} with a trigger suffix, with their values.
+func (s *Store) listGroupPlaceholders() (pairs []string) {
+	var rows []string
+	for number, table := range s.Group.Tables {
+		shardKey, suffix := "NULL", s.GetTriggerSuffix(number)
+		if !table.IsReference() {
+			shardKey = pgtable.QuoteLiteral(table.ShardKey)
+			pairs = append(pairs, "{shard_key"+suffix+"}", pgtable.Quote(table.ShardKey))
+		}
+		rows = append(rows, fmt.Sprintf("(%d, %s, %s, %s, '%s')", number,
+			pgtable.QuoteLiteral(pgtable.Quote(s.Options.SchemaName, table.Name)), pgtable.QuoteLiteral(table.Name), shardKey, suffix))
+	}
+	return append(pairs, "{group_tables}", strings.Join(rows, ", "), "{is_group}", fmt.Sprint(s.Group.HasMembers()))
 }
 
 //go:embed metadata.sql

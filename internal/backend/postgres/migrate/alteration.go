@@ -67,7 +67,8 @@ func (a *alteration) findRowAlteration(ctx context.Context, known *schema.Schema
 		names = append(names, column.Name)
 	}
 	if a.isInstalled {
-		query := a.store.Expand("SELECT coalesce({meta}.find_row_alteration($1), '')")
+		query := a.store.Expand("SELECT coalesce({meta}.find_row_alteration(root, $1), '') FROM {meta}.list_tables() " +
+			"WHERE table_number = 0")
 		err = a.connection.QueryRow(ctx, query, names).Scan(&description)
 	}
 	return description, err

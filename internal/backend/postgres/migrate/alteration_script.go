@@ -88,7 +88,7 @@ type tableSummary struct {
 	HasRetypedColumn bool
 }
 
-var tableSummaryQuery = pgtable.BuildUsedTypes("(SELECT relation FROM {meta}.list_relations() WHERE link = 'root')") + `
+var tableSummaryQuery = pgtable.BuildUsedTypes("ANY(ARRAY(SELECT root FROM {meta}.list_tables()))") + `
 SELECT ARRAY(SELECT link FROM {meta}.list_relations()), {meta}.list_properties(),
   (SELECT count(*) FROM {meta}.list_relations() JOIN pg_index ON indrelid = relation WHERE indisunique AND indisvalid),
   coalesce({meta}.find_capture_fault(), ''),

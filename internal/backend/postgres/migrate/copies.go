@@ -212,7 +212,7 @@ func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error 
 	// A restored table can have lost several migrations.
 	for index, column := range a.next.Columns() {
 		isPresent := before.FindColumn(column.Name) != nil
-		isObsolete := a.next.IsDropped(index) && isPresent && a.installer.Blueprint.Table.FindColumn(column.Name) == nil
+		isObsolete := a.next.IsDropped(index) && isPresent && a.installer.Blueprint.Group[0].FindColumn(column.Name) == nil
 		if isObsolete && !slices.Contains(droppedNames, column.Name) {
 			droppedNames = append(slices.Clip(droppedNames), column.Name)
 		}

@@ -66,11 +66,11 @@ func (a *alteration) checkWriteSides(ctx context.Context, sides []writeSide, cou
 	if len(sides) == 0 {
 		return false, nil
 	}
-	table, _, err := a.describeTable(ctx)
+	group, err := a.store.Catalog.DescribeGroup(ctx, a.connection)
 	if err != nil {
 		return false, err
 	}
-	blueprint, err := pgddl.ReadObjectBlueprint(ctx, a.connection, table)
+	blueprint, err := pgddl.ReadObjectBlueprint(ctx, a.connection, group)
 	isAhead := func(side writeSide) bool { return side.migrationCount > count }
 	if err != nil || !blueprint.UsesRelations() && !slices.ContainsFunc(sides, isAhead) {
 		return false, err

@@ -14,9 +14,15 @@ CREATE OR REPLACE FUNCTION {meta}.remove_modifiers(description text) RETURNS tex
     ' character varying', ' text')
 $body$;
 
--- Returns the columns whose types have changed since the definition was accepted.
+-- Returns a name that is unique in the group: that of a column of the main table, or else TABLE.COLUMN.
+CREATE OR REPLACE FUNCTION {meta}.qualify_column(target regclass, column_name name) RETURNS text LANGUAGE sql STABLE AS $body$
+  SELECT concat(CASE WHEN table_number > 0 THEN table_name || '.' END, column_name) FROM {meta}.list_tables() WHERE root = target
+$body$;
+
+-- Returns the columns whose types have changed since the definitions were accepted.
 CREATE OR REPLACE FUNCTION {meta}.list_retyped_columns() RETURNS text[] LANGUAGE sql STABLE AS $body$
-  SELECT array_agg(attname::text) FROM pg_attribute, {meta}.store WHERE attrelid = to_regclass({table_literal})
+  SELECT array_agg({meta}.qualify_column(root, attname))
+  FROM pg_attribute, {meta}.list_tables() JOIN {meta}.accepted_definition USING (table_number) WHERE attrelid = root
     AND strpos(concat(', ', identities, ', '), format(', %I %s, ', attname, attnum)) > 0
     AND strpos(', ' || regexp_replace(substr(description, 2), '[)], (PRIMARY KEY .*)?$', ', '),
       {meta}.describe_column(attname, atttypid, atttypmod, attcollation)) = 0
@@ -24,11 +30,11 @@ $body$;
 
 -- Returns how the table was altered since its definition was accepted, apart from added, dropped and widened columns,
 -- or NULL.
-CREATE OR REPLACE FUNCTION {meta}.find_row_alteration(known_columns text[]) RETURNS text
+DROP FUNCTION IF EXISTS {meta}.find_row_alteration(text[]);
+CREATE OR REPLACE FUNCTION {meta}.find_row_alteration(table_oid oid, known_columns text[]) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog AS $body$
 DECLARE
-  expected {meta}.store := (SELECT store FROM {meta}.store);
-  table_oid oid := to_regclass({table_literal});
+  expected {meta}.accepted_definition := (SELECT accepted FROM {meta}.get_accepted(table_oid) accepted);
   primary_key text := concat((SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = table_oid
     AND contype = 'p'));
   types text := ', ' || left(substr(expected.description, 2), -length(primary_key) - 3) || ', ';
@@ -46,14 +52,15 @@ BEGIN
           {meta}.remove_modifiers({meta}.describe_column(attname, atttypid, atttypmod, attcollation))) > 0 END)
     THEN
       RETURN format('has column %I renamed, replaced or with another type', name);
-    ELSIF strpos(numbers, format(', %I ', name)) = 0 AND name <> ALL(expected.dropped_columns) AND NOT {is_shard}
+    ELSIF strpos(numbers, format(', %I ', name)) = 0 AND NOT {is_shard}
+      AND name NOT IN (SELECT unnest(dropped_columns) FROM {meta}.store)
       AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attname = name)
     THEN
       -- resume_stream() has accepted the loss, and with it the column's number.
       RETURN format('has lost column %I, which may have been renamed', name);
     END IF;
   END LOOP;
-  IF {meta}.has_replaced_file((SELECT file_nodes FROM {meta}.accepted_storage), {meta}.list_file_nodes()) THEN
+  IF {meta}.has_replaced_file(expected.file_nodes, {meta}.list_file_nodes(table_oid)) THEN
     RETURN 'is rewritten, as by a volatile default or a type that is not just wider';
   ELSIF EXISTS (SELECT FROM unnest(expected.enum_labels) label JOIN pg_enum ON oid = split_part(label, ' ', 1)::oid
     WHERE label <> oid || ' ' || enumlabel) THEN
@@ -69,7 +76,8 @@ CREATE TABLE IF NOT EXISTS {meta}.missing_value (attnum int2 PRIMARY KEY, value 
 CREATE OR REPLACE FUNCTION {meta}.record_missing_values() RETURNS void LANGUAGE sql
 SET search_path = pg_catalog {text_settings} AS $body$
   INSERT INTO {meta}.missing_value SELECT root.attnum, array_to_string(leaf.attmissingval, '')
-  FROM {meta}.list_relations() JOIN pg_attribute leaf ON leaf.attrelid = relation AND leaf.atthasmissing
+  FROM {meta}.list_partition_tree(to_regclass({table_literal}))
+  JOIN pg_attribute leaf ON leaf.attrelid = relation AND leaf.atthasmissing
   JOIN pg_attribute root ON root.attrelid = to_regclass({table_literal}) AND root.attname = leaf.attname
   ON CONFLICT DO NOTHING
 $body$;
@@ -78,7 +86,7 @@ $body$;
 -- It leaves out the indexes, because a later step can build again one that the SQL has dropped.
 CREATE OR REPLACE FUNCTION {meta}.list_properties() RETURNS text[] LANGUAGE sql STABLE
 SET search_path = pg_catalog {text_settings} AS $body$
-  SELECT array_agg(property) FROM pg_class c, LATERAL (
+  SELECT array_agg(concat(nullif(table_number, 0) || ' ', property)) FROM {meta}.list_tables(), pg_class c, LATERAL (
     SELECT format('column %I', attname) FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped
     UNION ALL SELECT format('column %I NOT NULL', attname) FROM pg_attribute WHERE attrelid = c.oid AND attnotnull
     UNION ALL SELECT format('column %s DEFAULT %s', adnum, pg_get_expr(adbin, adrelid)) FROM pg_attrdef WHERE adrelid = c.oid
@@ -88,7 +96,7 @@ SET search_path = pg_catalog {text_settings} AS $body$
       FROM pg_policy WHERE polrelid = c.oid
     UNION ALL SELECT (relrowsecurity, relforcerowsecurity)::text
     UNION ALL SELECT privilege::text FROM aclexplode(relacl) privilege WHERE grantee <> relowner
-  ) found(property) WHERE c.oid = to_regclass({table_literal})
+  ) found(property) WHERE c.oid = root
 $body$;
 
 -- A shard's count is above the source's only if the source has lost a migration.
@@ -118,8 +126,9 @@ $body$;
 -- Under a deferrable primary key, the positions of a transaction's records depend on the values of a dropped column.
 CREATE OR REPLACE FUNCTION {meta}.accept_migration(dropped text[]) RETURNS void LANGUAGE sql AS $body$
   SELECT {meta}.drop_slot() WHERE EXISTS (SELECT FROM {meta}.ownership WHERE is_owner)
-    AND ({meta}.has_dropped_expression() OR EXISTS (SELECT FROM pg_attribute, {meta}.accepted_storage
-      WHERE attrelid = to_regclass({table_literal}) AND attisdropped AND attnum > column_count)
+    AND (EXISTS (SELECT FROM {meta}.list_tables() JOIN {meta}.accepted_definition USING (table_number)
+      WHERE {meta}.has_dropped_expression(root)
+        OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attisdropped AND attnum > column_count))
       OR NOT dropped <@ (SELECT dropped_columns FROM {meta}.store)
         AND EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass({table_literal}) AND indisprimary AND NOT indimmediate));
   SELECT {meta}.record_missing_values();

@@ -18,15 +18,14 @@ import (
 
 // listGlobalConstraints returns the constraints that cannot hold across shards, and those that indexes would add.
 func (a *alteration) listGlobalConstraints(ctx context.Context, indexes []pgddl.IndexStatement) ([]pgddl.GlobalConstraint, error) {
-	table, _, err := a.describeTable(ctx)
+	group, err := a.store.Catalog.DescribeGroup(ctx, a.connection)
 	if err != nil {
 		return nil, err
 	}
-	shardKey := a.store.Options.Schema.Definition().ShardKey
-	constraints, err := pgddl.ListGlobalConstraints(ctx, a.connection, table, shardKey)
+	constraints, err := group.ListGlobalConstraints(ctx, a.connection)
 	for i := 0; i < len(indexes) && err == nil; i++ {
 		var predicted []pgddl.GlobalConstraint
-		predicted, err = indexes[i].PredictGlobalConstraints(ctx, a.connection, table, shardKey)
+		predicted, err = indexes[i].PredictGlobalConstraints(ctx, a.connection, group)
 		constraints = append(constraints, predicted...)
 	}
 	return slices.DeleteFunc(constraints, func(c pgddl.GlobalConstraint) bool { return c.IsGenerated }), err
@@ -57,11 +56,11 @@ func (m Migrator) requireRelaxedConstraints(ctx context.Context) error {
 		if isCutOver, err := relaxed.IsCutOver(ctx, connection); !isCutOver {
 			return err
 		}
-		table, err := source.Catalog.DescribeTable(ctx, connection)
+		group, err := source.Catalog.DescribeGroup(ctx, connection)
 		if err != nil {
 			return err
 		}
-		unrelaxed, err := relaxed.ListUnrelaxed(ctx, connection, table)
+		unrelaxed, err := relaxed.ListUnrelaxed(ctx, connection, group)
 		if len(unrelaxed) > 0 {
 			return failure.New(failure.Refused, "the migration is complete, but %s, cannot hold across shards; %s", unrelaxed[0], tabledef.RelaxAdvice)
 		}

@@ -31,9 +31,9 @@ func (m Migrator) listShardGrants(ctx context.Context) ([]string, error) {
 	grants := make([][]string, len(m.cluster.Shards))
 	err := meta.ForEachStore(m.cluster.Shards, func(i int, store *meta.Store) error {
 		return meta.IgnoreNotInstalled(store.Binder.ConnectMetadata(ctx, store.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) error {
-			table, err := store.Catalog.DescribeTable(ctx, connection)
+			group, err := store.Catalog.DescribeGroup(ctx, connection)
 			if err == nil {
-				grants[i], err = pgddl.ListGrants(ctx, connection, table, pgddl.RevocableGrants)
+				grants[i], err = pgddl.ListGrants(ctx, connection, group, pgddl.RevocableGrants)
 			}
 			return err
 		}))

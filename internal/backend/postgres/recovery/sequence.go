@@ -105,7 +105,7 @@ func (p *sequencePlanner) takeBlock(ctx context.Context, sequence pgddl.Sequence
 	first, isTaken := blocks.firstValues[sequence.Column.Sequence]
 	if !isTaken {
 		hasBothRecords := p.hasRecord && len(peers) > 0
-		found, err := seqrange.FindUnusedBlock(ctx, sequence, p.record.Sequences[sequence.Column.Name], hasBothRecords, peers)
+		found, err := seqrange.FindUnusedBlock(ctx, sequence, p.record.Sequences[sequence.Label], hasBothRecords, peers)
 		if err != nil {
 			return 0, err
 		}
@@ -115,7 +115,7 @@ func (p *sequencePlanner) takeBlock(ctx context.Context, sequence pgddl.Sequence
 	if err := seqrange.SaveCheckpoints(ctx, s, []pgddl.Sequence{sequence}, peers); err != nil || !p.hasRecord {
 		return first, err
 	}
-	record := lifecycle.StoreRecord{Sequences: map[string]int64{sequence.Column.Name: first}}
+	record := lifecycle.StoreRecord{Sequences: map[string]int64{sequence.Label: first}}
 	return first, p.confirmer.Witness.raiseStore(ctx, s, record)
 }
 
@@ -145,8 +145,8 @@ func (o *OwnershipConfirmer) recordSequenceValues(ctx context.Context, sequences
 	}
 	values := map[string]int64{}
 	for _, sequence := range sequences {
-		if seqrange.IsRecordOutdated(sequence, records[o.Store.Name].Sequences[sequence.Column.Name]) {
-			values[sequence.Column.Name] = sequence.LastValue
+		if seqrange.IsRecordOutdated(sequence, records[o.Store.Name].Sequences[sequence.Label]) {
+			values[sequence.Label] = sequence.LastValue
 		}
 	}
 	if len(values) == 0 {

@@ -3,11 +3,9 @@ package seqrange
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
@@ -54,23 +52,20 @@ func limitAddedSequences(ctx context.Context, source *meta.Store, connection *pg
 	if err := connection.QueryRow(ctx, source.Expand("SELECT undo FROM {meta}.store")).Scan(&undo); err != nil {
 		return nil, err
 	}
-	table, err := source.Catalog.DescribeTable(ctx, connection)
+	group, err := source.Catalog.DescribeGroup(ctx, connection)
 	if err != nil {
 		return nil, err
 	}
-	sequences, err := pgddl.ReadDividedSequences(ctx, connection, table)
+	sequences, err := group.ReadDividedSequences(ctx, connection)
 	added := slices.DeleteFunc(slices.Clone(sequences), func(sequence pgddl.Sequence) bool {
-		liftsLimit := func(statement string) bool {
-			return strings.HasPrefix(statement, catalog.AlterSequence+sequence.Column.Sequence+" ")
-		}
-		return sequence.IsCalledByTable || sequence.Maximum <= sequence.ChooseLimit() || slices.ContainsFunc(undo, liftsLimit)
+		return sequence.IsCalledByTable || !needsLimit(sequence, undo)
 	})
 	if err == nil && len(added) > 0 {
 		if _, err = connection.Exec(ctx, limitSequenceWait); err == nil {
 			err = limitSequences(ctx, source, connection, added)
 		}
 		if err == nil {
-			sequences, err = pgddl.ReadDividedSequences(ctx, connection, table)
+			sequences, err = group.ReadDividedSequences(ctx, connection)
 		}
 	}
 	if err == nil {

@@ -39,7 +39,7 @@ func HasBlocks(ctx context.Context, s *meta.Store, sequence pgddl.Sequence) (has
 	query := `SELECT NOT EXISTS (SELECT FROM pg_partition_tree($1::text::regclass)
 		JOIN pg_attribute ON attrelid = relid AND attname = $2
 		JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = relid AND objsubid = attnum AND deptype = 'i')`
-	table := pgtable.Quote(s.Options.SchemaName, s.Options.Schema.Definition().Table)
+	table := pgtable.Quote(s.Options.SchemaName, sequence.Table.Name)
 	err = s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) error {
 		return connection.QueryRow(ctx, query, table, sequence.Column.Name).Scan(&hasBlocks)
 	})

@@ -15,7 +15,7 @@ func SaveCheckpoints(ctx context.Context, s *meta.Store, sequences []pgddl.Seque
 	var columnNames []string
 	var lastValues []int64
 	for _, sequence := range sequences {
-		columnNames, lastValues = append(columnNames, sequence.Column.Name), append(lastValues, sequence.LastValue)
+		columnNames, lastValues = append(columnNames, sequence.Label), append(lastValues, sequence.LastValue)
 	}
 	return meta.ForEachStore(peers, func(_ int, peer *meta.Store) error {
 		return useCheckpoints(ctx, peer, func(connection *pgx.Conn) error {
@@ -33,7 +33,7 @@ func skipCheckpointedValues(ctx context.Context, peer *meta.Store, sequence pgdd
 	return useCheckpoints(ctx, peer, func(connection *pgx.Conn) error {
 		return connection.QueryRow(ctx, peer.Expand(`SELECT coalesce(max(last_value) + $3::int8, $1) FROM {meta}.sequence_checkpoint
 			WHERE last_value BETWEEN $1::int8 AND $2::int8 AND column_name = $4`),
-			values.First, values.Last, sequence.Increment, sequence.Column.Name).Scan(&values.First)
+			values.First, values.Last, sequence.Increment, sequence.Label).Scan(&values.First)
 	})
 }
 

@@ -60,16 +60,16 @@ func RecordIssuedValues(ctx context.Context, s *meta.Store) error {
 			})
 		}
 		if issued != nil {
-			err = addIssuedValues(ctx, s.Options.Source, sequence.Column.Name, *issued)
+			err = addIssuedValues(ctx, s.Options.Source, sequence.Label, *issued)
 		}
 	}
 	return err
 }
 
-// addIssuedValues adds an int8range to the comment of the sequence that fills a column of total.
-func addIssuedValues(ctx context.Context, total *meta.Store, columnName, added string) error {
+// addIssuedValues adds an int8range to the comment of the sequence of total with the given pgddl.Sequence.Label.
+func addIssuedValues(ctx context.Context, total *meta.Store, label, added string) error {
 	sequences, err := ReadSequences(ctx, total)
-	index := slices.IndexFunc(sequences, func(sequence pgddl.Sequence) bool { return sequence.Column.Name == columnName })
+	index := slices.IndexFunc(sequences, func(sequence pgddl.Sequence) bool { return sequence.Label == label })
 	if index < 0 || !sequences[index].IsOwned {
 		return err
 	}

@@ -48,7 +48,7 @@ func findUnusedRange(
 		return values, nil // It repeats its values by design.
 	}
 	var hadCutover bool
-	err := total.Binder.ConnectBound(ctx, total.Pools.Application, func(connection *pgx.Conn, bound *meta.Binding) error {
+	err := total.Binder.ConnectBound(ctx, total.Pools.Application, func(connection *pgx.Conn, _ *meta.Binding) error {
 		// The search may scan the table. It is needed only if this split has kept the limit of an earlier one.
 		var isLimitReused bool
 		query := total.Expand(`SELECT NOT EXISTS (SELECT FROM {meta}.store, unnest(undo) item WHERE starts_with(item, $1)),
@@ -57,7 +57,7 @@ func findUnusedRange(
 		if err == nil {
 			err = skipIssuedValues(ctx, connection, sequence, &values)
 		}
-		if err != nil || !isLimitReused && (sequence.IsEncoded || column.Name != bound.Table.PrimaryKey[0]) {
+		if err != nil || !isLimitReused && (sequence.IsEncoded || column.Name != sequence.Table.PrimaryKey[0]) {
 			return err
 		}
 		if sequence.IsEncoded {
@@ -67,9 +67,9 @@ func findUnusedRange(
 			return failure.New(failure.Halted, format, column.Sequence, sequence.Maximum, column.Name)
 		}
 		if !isLimitReused && !hadCutover {
-			return avoidExplicitValues(ctx, connection, bound.Table, sequence, &values)
+			return avoidExplicitValues(ctx, connection, sequence.Table, sequence, &values)
 		}
-		return skipStoredValues(ctx, connection, bound.Table, sequence, &values)
+		return skipStoredValues(ctx, connection, sequence.Table, sequence, &values)
 	})
 	if err == nil && hadCutover {
 		return SkipLostValues(ctx, sequence, values, total) // The shard's earlier table was lost.

@@ -42,7 +42,7 @@ func SkipLostValues(
 		partCount = 4
 	default:
 		for _, peer := range peers {
-			table := &pgtable.Table{Schema: peer.Options.SchemaName, Name: peer.Options.Schema.Definition().Table}
+			table := &pgtable.Table{Schema: peer.Options.SchemaName, Name: sequence.Table.Name}
 			err := peer.Pools.Connect(ctx, peer.Pools.Application, func(connection *pgx.Conn) error {
 				return skipStoredValues(ctx, connection, table, sequence, &remaining)
 			})
@@ -72,14 +72,14 @@ func SkipFailoverValues(
 	return skipMargin(sequence, remaining, marginPartCount), err
 }
 
-// ReadSequences returns the sequences of the store's table, whatever has become of its columns.
+// ReadSequences returns the sequences of the store's tables, whatever has become of their columns.
 func ReadSequences(ctx context.Context, s *meta.Store) (sequences []pgddl.Sequence, err error) {
 	err = s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) error {
-		table, err := pgtable.Describe(ctx, connection, s.Options.SchemaName, s.Options.Schema.Definition().Table)
+		group, err := s.Catalog.DescribeGroup(ctx, connection)
 		if errors.Is(err, pgtable.ErrNotFound) {
 			return nil
 		} else if err == nil {
-			sequences, err = pgddl.ReadSequences(ctx, connection, table)
+			sequences, err = group.ReadSequences(ctx, connection)
 		}
 		return err
 	})

@@ -95,34 +95,39 @@ func (c *storeCheck) checkReplicationPrivilege(ctx context.Context, connection *
 }
 
 func (c *storeCheck) checkSource(ctx context.Context, connection *pgx.Conn) error {
-	s, definition := c.store, c.store.Options.Schema.Definition()
-	table, err := pgtable.Describe(ctx, connection, s.Options.SchemaName, definition.Table)
+	s := c.store
+	group, err := s.Catalog.DescribeGroup(ctx, connection)
 	if errors.Is(err, pgtable.ErrNotFound) {
-		c.addBlocking(err.Error(), "correct schema.table, or the source's url or schema")
+		c.addBlocking(strings.TrimPrefix(err.Error(), s.Name+": "),
+			"correct the table's name in cluster.yaml, or the source's url or schema")
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if err := c.addAll(tabledef.TableCheck{Store: s, Connection: connection}.ListProblems(ctx, table)); err != nil {
+	if err := c.addAll(tabledef.TableCheck{Store: s, Connection: connection}.ListProblems(ctx, group)); err != nil {
 		return err
 	}
+	table := group[0].Table
 	c.checkMapping(table)
-	sequences, err := pgddl.ReadDividedSequences(ctx, connection, table)
+	if err := c.checkGroup(ctx, connection, group); err != nil {
+		return err
+	}
+	sequences, err := group.ReadDividedSequences(ctx, connection)
 	if err != nil {
 		return err
 	}
 	for _, sequence := range sequences {
 		c.problems = append(
 			c.problems,
-			catalog.CheckSequence(sequence, table, connection.Config().User, s.Options.ShardCount)...)
+			catalog.CheckSequence(sequence, sequence.Table, connection.Config().User, s.Options.ShardCount)...)
 	}
 	if err := c.addAll(catalog.CheckUnattachedSequences(ctx, connection, table)); err != nil {
 		return err
 	}
-	if err := c.addAll(catalog.CheckSequenceRanges(ctx, connection, table, s.Options.ShardCount)); err != nil {
+	if err := c.addAll(catalog.CheckSequenceRanges(ctx, connection, group, s.Options.ShardCount)); err != nil {
 		return err
 	}
-	return c.addAll(tabledef.RelaxedConstraints{Store: s}.Check(ctx, connection, table))
+	return c.addAll(tabledef.RelaxedConstraints{Store: s}.Check(ctx, connection, group))
 }
 
 func (c *storeCheck) checkMapping(table *pgtable.Table) {
@@ -158,18 +163,21 @@ func (c *storeCheck) checkMapping(table *pgtable.Table) {
 
 func (c *storeCheck) checkTarget(ctx context.Context, connection *pgx.Conn) error {
 	s := c.store
-	name := pgtable.Quote(s.Options.SchemaName, s.Options.Schema.Definition().Table)
-	var exists bool
-	err := connection.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
-		WHERE nspname = $1 AND relname = $2)`, s.Options.SchemaName, s.Options.Schema.Definition().Table).Scan(&exists)
+	var tableNames []string
+	for _, member := range s.Group.Tables {
+		tableNames = append(tableNames, member.Name)
+	}
+	existingNames, err := pgtable.QueryValues[string](ctx, connection, `SELECT relname::text
+		FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = $1 AND relname = ANY($2::name[]) ORDER BY 1`,
+		s.Options.SchemaName, tableNames)
 	if err != nil {
 		return err
 	}
 	switch isInstalled, err := s.Catalog.IsInstalled(ctx, connection); {
 	case err != nil:
 		return err
-	case exists && !isInstalled:
-		c.addBlocking("table "+name+" exists already, and tablesplit creates it",
+	case len(existingNames) > 0 && !isInstalled:
+		c.addBlocking("table "+pgtable.Quote(s.Options.SchemaName, existingNames[0])+" exists already, and tablesplit creates it",
 			"configure another schema or database, or drop the table if its rows are not needed")
 		return nil
 	case c.blueprint == nil:
@@ -177,7 +185,7 @@ func (c *storeCheck) checkTarget(ctx context.Context, connection *pgx.Conn) erro
 	case isInstalled:
 		return c.addAll(tabledef.TableDefinition{Store: s}.Compare(ctx, connection, c.blueprint))
 	default:
-		return c.rehearse(ctx, connection, name)
+		return c.rehearse(ctx, connection, s.ListTableNames()[0])
 	}
 }
 

@@ -3,6 +3,7 @@ package setup
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -116,6 +117,9 @@ func (in *StoreInstaller) install(ctx context.Context, needsSplit bool) error {
 		return err
 	}
 	s.Confirmation.Requested.Notify()
+	if err := widenMemberIdentities(ctx, s); err != nil {
+		return err
+	}
 	return seqrange.CompleteInstallation(ctx, s)
 }
 
@@ -166,9 +170,8 @@ func (in *StoreInstaller) isOwnerForTotal(ctx context.Context) (bool, error) {
 
 // buildTableLock returns SQL that takes the strongest lock first, because raising a lock could deadlock with the application.
 // The application's statements queue behind the request, so it waits only briefly.
-func (in *StoreInstaller) buildTableLock() string {
-	table := pgtable.Quote(in.store.Options.SchemaName, in.store.Options.Schema.Definition().Table)
-	return "SET LOCAL lock_timeout = '200ms'; DO " + pgtable.QuoteLiteral("BEGIN LOCK "+table+"; EXCEPTION WHEN undefined_table THEN END")
+func buildTableLock(tables string) string {
+	return "SET LOCAL lock_timeout = '200ms'; DO " + pgtable.QuoteLiteral("BEGIN LOCK "+tables+"; EXCEPTION WHEN undefined_table THEN END") + "; "
 }
 
 func (in *StoreInstaller) installMetadata(ctx context.Context, connection *pgx.Conn) error {
@@ -195,20 +198,24 @@ func (in *StoreInstaller) installMetadata(ctx context.Context, connection *pgx.C
 	}
 	if s.Options.Log == change.TotalLog {
 		// The first lock delays no statement of the application.
-		if _, err := connection.Exec(ctx, "LOCK "+table+" IN SHARE UPDATE EXCLUSIVE MODE; SET LOCAL lock_timeout = '200ms'; "+
-			s.Expand(meta.FlagNeedsSequenceLimits.BuildInsert())); err != nil {
+		if _, err := connection.Exec(ctx, "LOCK "+strings.Join(s.ListTableNames(), ", ")+" IN SHARE UPDATE EXCLUSIVE MODE; "+
+			"SET LOCAL lock_timeout = '200ms'; "+s.Expand(meta.FlagNeedsSequenceLimits.BuildInsert())); err != nil {
 			return err
 		}
 		undo = []string{} // widen_replica_identity() records the identity if it changes it.
 	}
 	batch := &pgx.Batch{}
 	batch.Queue(s.Expand("INSERT INTO {meta}.store (format_version, log, shard_count, description, is_loaded, undo, has_fence) "+
-		"VALUES ($1, $2, $3, {meta}.describe_table(), $4, $5, $6)"),
+		"VALUES ($1, $2, $3, '', $4, $5, $6)"),
 		meta.FormatVersion, int(s.Options.Log), s.Options.ShardCount, s.Options.Log == change.TotalLog, undo, s.Options.Log >= 0)
-	if s.HasLog() {
+	switch {
+	case s.Options.Log == change.TotalLog:
+		batch.Queue(s.Expand(widenRequiredIdentities))
+		batch.Queue(s.Expand("SELECT {meta}.restore_publication()"))
+	case s.HasLog():
 		batch.Queue(s.Expand("SELECT {meta}.restore_capture(), {meta}.restore_publication()"))
 	}
-	batch.Queue(s.Expand("SELECT {meta}.accept_partitions(), {meta}.find_alteration()"))
+	batch.Queue(s.Expand("SELECT {meta}.accept_partitions(), {meta}.record_definition()"))
 	state := change.NewState(s.Options.Log, s.Shards)
 	for i := range state.Shards {
 		shard := &state.Shards[i]
@@ -227,6 +234,13 @@ func (in *StoreInstaller) installMetadata(ctx context.Context, connection *pgx.C
 // Prepare installs the store, and continues the history that other sinks remember from before an Uninstall:
 // the log resumes above their cursors, and the total table's shards in their epochs.
 func (in *StoreInstaller) Prepare(ctx context.Context, others []*change.State) error {
+	if err := in.continueHistory(ctx, others); err != nil {
+		return err
+	}
+	return widenMemberIdentities(ctx, in.store) // An earlier call may have ended before this step of the installation.
+}
+
+func (in *StoreInstaller) continueHistory(ctx context.Context, others []*change.State) error {
 	s := in.store
 	return s.States.Update(ctx, s.Shards, func(t *meta.Transaction) error {
 		t.Batch.Queue("SELECT pg_advisory_xact_lock($1, $2)", s.GetLockClass(), meta.CommitLock)

@@ -61,9 +61,9 @@ func buildMigrationScript(appliedNames []string) string {
 }
 
 func buildFunctionScript(s *meta.Store) string {
-	script := meta.LifecycleScript + strings.Join(sharedScripts, "")
+	script := meta.LifecycleScript + tabledef.TablesScript + strings.Join(sharedScripts, "")
 	if s.HasLog() {
-		script += recovery.DatabaseScript + capture.LogScript + fence.FenceScript
+		script += recovery.DatabaseScript + capture.LogScript + fence.BuildFenceScript(s)
 	}
 	return buildRevisionUpdate(functionScriptName) + script + meta.PrivilegesScript
 }

@@ -10,10 +10,9 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 )
 
-// undoPlan has the SQL that reverses the changes to the user's table and its sequences.
-type undoPlan struct{ sequences, identities string }
-
-func readUndoPlan(ctx context.Context, total *meta.Store, connection *pgx.Conn) (plan undoPlan, err error) {
+// listUndoSteps returns the SQL that reverses the changes to the user's tables and their sequences, in steps that each
+// lock one of them.
+func listUndoSteps(ctx context.Context, total *meta.Store, connection *pgx.Conn) (sequences, identities []string, err error) {
 	var statements []string
 	var hadCutover bool
 	err = connection.QueryRow(ctx, total.Expand(
@@ -23,16 +22,16 @@ func readUndoPlan(ctx context.Context, total *meta.Store, connection *pgx.Conn) 
 		switch {
 		case catalog.IdentityUndoForm.MatchString(statement):
 			// The index that the statement names may have been dropped or changed.
-			plan.identities += "DO " + pgtable.QuoteLiteral("BEGIN "+statement+
-				"; EXCEPTION WHEN undefined_object OR wrong_object_type THEN END") + "; "
+			identities = append(identities, "DO "+pgtable.QuoteLiteral("BEGIN "+statement+
+				"; EXCEPTION WHEN undefined_object OR wrong_object_type THEN END")+"; ")
 		case !catalog.SequenceUndoForm.MatchString(statement):
 			total.Options.Logger.Warn("skipping an undo statement that tablesplit did not store", "statement", statement)
 		case !hadCutover: // Otherwise the table may hold values from the shards' ranges, so the sequences keep their limits.
 			parts := catalog.SequenceUndoForm.FindStringSubmatch(statement)
 			// The user may have raised the maximum since.
-			plan.sequences += "DO " + pgtable.QuoteLiteral("BEGIN IF seqmax < "+parts[2]+" FROM pg_sequence WHERE seqrelid = to_regclass("+
-				pgtable.QuoteLiteral(parts[1])+") THEN "+statement+"; END IF; END") + "; "
+			sequences = append(sequences, "DO "+pgtable.QuoteLiteral("BEGIN IF seqmax < "+parts[2]+" FROM pg_sequence WHERE seqrelid = to_regclass("+
+				pgtable.QuoteLiteral(parts[1])+") THEN "+statement+"; END IF; END")+"; ")
 		}
 	}
-	return plan, err
+	return sequences, identities, err
 }

@@ -2,6 +2,8 @@ package setup
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -47,6 +49,15 @@ func requireStopped(state *change.State) error {
 	return nil
 }
 
+// buildTriggerRemoval returns SQL that drops the triggers of table and its partitions that call the metadata's functions.
+func buildTriggerRemoval(table string) string {
+	return "DO " + pgtable.QuoteLiteral(`DECLARE statement text; BEGIN
+		FOR statement IN SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass)
+			FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgparentid = 0 AND pronamespace = '{meta}'::regnamespace
+				AND coalesce(pg_partition_root(tgrelid), tgrelid) = to_regclass(`+pgtable.QuoteLiteral(table)+`)
+		LOOP EXECUTE statement; END LOOP; END`) + "; "
+}
+
 // dropFenceTriggers drops the functions of the triggers, and so also those on a partition that was detached.
 const dropFenceTriggers = `DO $$ DECLARE name regproc; BEGIN
 	FOR name IN SELECT oid FROM pg_proc
@@ -60,24 +71,39 @@ func (in *StoreInstaller) dropMetadata(ctx context.Context) error {
 	dropPublications := s.Expand("DROP PUBLICATION IF EXISTS " + capture.AllPublications + "; ")
 	dropSchema := s.Expand("DROP SCHEMA {meta} CASCADE; ")
 	if s.Options.Log != change.TotalLog {
-		return in.commitIfStopped(ctx, in.buildTableLock()+"; "+dropPublications+dropSchema+"DROP TABLE IF EXISTS "+
-			pgtable.Quote(s.Options.SchemaName, s.Options.Schema.Definition().Table)+"; "+pgddl.SharedObjectRemoval, nil)
+		tables := strings.Join(s.ListTableNames(), ", ")
+		return in.commitIfStopped(ctx, buildTableLock(tables)+dropPublications+dropSchema+
+			pgddl.BuildTableRemoval(s.ListTableNames())+pgddl.SharedObjectRemoval)
 	}
-	err := in.commitIfStopped(ctx, "", func(plan undoPlan) string { return plan.sequences })
-	if err == nil {
-		err = in.commitIfStopped(ctx, in.buildTableLock()+"; "+dropPublications+s.Expand(dropFenceTriggers),
-			func(plan undoPlan) string { return plan.identities })
-	}
+	var sequences, identities []string
+	err := s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) error {
+		isInstalled, err := s.Catalog.IsInstalled(ctx, connection)
+		if isInstalled {
+			sequences, identities, err = listUndoSteps(ctx, s, connection)
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
+	// A published table needs its replica identity.
+	steps := append(sequences, dropPublications)
+	for _, table := range s.ListTableNames() {
+		steps = append(steps, buildTableLock(table)+s.Expand(buildTriggerRemoval(table)))
+	}
 	// A routed transaction takes the drain lock before any lock on the metadata.
-	return in.commitIfStopped(ctx, s.Expand("SELECT pg_advisory_xact_lock({lock_class}, {drain_lock}); ")+rowapi.BuildReceiptMove(s)+dropSchema, nil)
+	lastStep := s.Expand("SELECT pg_advisory_xact_lock({lock_class}, {drain_lock}); ") + rowapi.BuildReceiptMove(s) + dropSchema
+	for _, step := range slices.Concat(steps, identities, []string{s.Expand(dropFenceTriggers), lastStep}) {
+		if err := in.commitIfStopped(ctx, step); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// commitIfStopped commits statements, and then the result of selectUndo unless that is nil.
+// commitIfStopped commits statements.
 // If the store is not installed, it drops only the publications, because an earlier release's abort does not know them all.
-func (in *StoreInstaller) commitIfStopped(ctx context.Context, statements string, selectUndo func(undoPlan) string) error {
+func (in *StoreInstaller) commitIfStopped(ctx context.Context, statements string) error {
 	s := in.store
 	const dependentObjectsStillExist = "2BP01"
 	commit := func(connection *pgx.Conn) error {
@@ -94,15 +120,7 @@ func (in *StoreInstaller) commitIfStopped(ctx context.Context, statements string
 		if err := requireStopped(parts[0]); err != nil {
 			return err
 		}
-		undo := ""
-		if selectUndo != nil {
-			plan, err := readUndoPlan(ctx, s, connection)
-			if err != nil {
-				return err
-			}
-			undo = selectUndo(plan)
-		}
-		_, err = connection.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; "+statements+undo+"COMMIT")
+		_, err = connection.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; "+statements+"COMMIT")
 		if conn.HasSQLState(err, dependentObjectsStillExist) {
 			return failure.New(failure.Halted, "%s: %s. Drop those objects, and the abort completes by itself", s.Name, conn.DescribeError(err))
 		}

@@ -31,6 +31,9 @@ type formatUpgrade struct {
 
 // begin converts the store if necessary, and starts deferred.sql.
 func (u *formatUpgrade) begin(ctx context.Context, connection *pgx.Conn) error {
+	if err := requireInstalledGroup(ctx, u.store, connection); err != nil {
+		return err
+	}
 	installed, err := u.runScript(ctx, connection, u.buildConversion)
 	if err != nil {
 		return fmt.Errorf("convert the metadata of an earlier release: %w", err)
@@ -55,7 +58,7 @@ func (u *formatUpgrade) buildConversion(installed installedScripts) string {
 	hasFormat1Triggers := installed.format == 1 && u.store.HasLog()
 	if hasFormat1Triggers {
 		// The application locks the table before the metadata, so the other order could deadlock.
-		script += tabledef.PublicationScript + "SELECT {meta}.lock_table('ACCESS EXCLUSIVE');\n"
+		script += tabledef.TablesScript + "SELECT {meta}.lock_table('ACCESS EXCLUSIVE');\n"
 	}
 	if !installed.hasTables {
 		script += meta.TablesScript + apply.HeldRowScript

@@ -16,7 +16,7 @@ import (
 func (w *AlterationWatch) NoticeSinkPartitions(ctx context.Context) {
 	s := w.Store
 	bound, err := s.Binder.GetCachedBinding(ctx, s.Pools.Sink, false)
-	if err != nil || bound.Table.PartitionKey == "" || FollowPartitions(ctx, s, bound) != nil {
+	if err != nil || !hasPartitionedTable(bound) || FollowPartitions(ctx, s, bound) != nil {
 		return
 	}
 	if needsRepair, _ := meta.QueryCondition(ctx, s, s.Expand("SELECT needs_repair FROM {meta}.store")); needsRepair {

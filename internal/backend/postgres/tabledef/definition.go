@@ -28,19 +28,19 @@ func (d TableDefinition) ReadBlueprint(ctx context.Context) (*pgddl.Blueprint, e
 }
 
 func (d TableDefinition) queryBlueprint(ctx context.Context) (blueprint *pgddl.Blueprint, err error) {
-	source, definition := d.Store.Options.Source, d.Store.Options.Schema.GetLatest().Definition()
+	source := d.Store.Options.Source
 	if source == nil {
-		return pgddl.NewBlueprint(pgtable.FromDefinition(definition)), nil
+		return pgddl.NewBlueprint(pgtable.FromDefinition(d.Store.Options.Schema.GetLatest().Definition())), nil
 	}
 	err = source.Pools.Connect(ctx, source.Pools.Application, func(connection *pgx.Conn) error {
-		table, err := source.Catalog.DescribeTable(ctx, connection)
+		group, err := source.Catalog.DescribeGroup(ctx, connection)
 		if err != nil {
 			return err
 		}
 		if d.Store.HasLog() {
-			blueprint, err = pgddl.ReadBlueprint(ctx, connection, table, definition.ShardKey)
+			blueprint, err = pgddl.ReadBlueprint(ctx, connection, group)
 		} else {
-			blueprint, err = pgddl.ReadCombinedBlueprint(ctx, connection, table, definition.PrimaryKey)
+			blueprint, err = pgddl.ReadCombinedBlueprint(ctx, connection, group)
 		}
 		if err == nil && d.Store.HasLog() {
 			err = readRevokedGrants(ctx, source, connection, blueprint)
@@ -51,8 +51,20 @@ func (d TableDefinition) queryBlueprint(ctx context.Context) (blueprint *pgddl.B
 }
 
 func (d TableDefinition) NewInstaller(blueprint *pgddl.Blueprint, connection *pgx.Conn) *pgddl.Installer {
-	return &pgddl.Installer{Blueprint: blueprint, Connection: connection, SchemaName: d.Store.Options.SchemaName,
+	schemaName := d.Store.Options.SchemaName
+	return &pgddl.Installer{Blueprint: blueprint.ForSchema(schemaName), Connection: connection, SchemaName: schemaName,
 		SequenceRanges: map[string]pgddl.SequenceRange{}}
+}
+
+const installRules = "SELECT {meta}.install_rules()"
+
+// PrepareCutover gives a shard the constraints and the rules that only a write side needs.
+func (d TableDefinition) PrepareCutover(ctx context.Context, connection *pgx.Conn, blueprint *pgddl.Blueprint) error {
+	if err := d.NewInstaller(blueprint, connection).PrepareCutover(ctx); err != nil {
+		return err
+	}
+	_, err := connection.Exec(ctx, d.Store.Expand(installRules))
+	return err
 }
 
 // PlanCreation reads from the source what the table needs. The result creates it within pgddl.BeginInstallation.
@@ -157,7 +169,9 @@ func (d TableDefinition) applyBlueprint(ctx context.Context) (hasViolatingRows b
 			err = installer.Synchronize(ctx)
 		}
 		if isOwner := installer.KeepsPartitions; err == nil && isOwner {
-			err = installer.CompleteWriteSide(ctx)
+			if err = installer.CompleteWriteSide(ctx); err == nil {
+				_, err = connection.Exec(ctx, s.Expand(installRules))
+			}
 		}
 		if err == nil {
 			_, err = connection.Exec(ctx, "SELECT pg_advisory_unlock($1, $2)", s.GetLockClass(), meta.LoadLock)
@@ -217,8 +231,16 @@ func (d TableDefinition) InvalidateIfAltered(ctx context.Context, t *meta.Transa
 	return t.State.ApplyReset(&change.Reset{})
 }
 
-//go:embed definition.sql
-var DefinitionScript string
+var (
+	//go:embed definition.sql
+	descriptionScript string
+	//go:embed alteration.sql
+	alterationScript string
 
-//go:embed publication.sql
-var PublicationScript string
+	// TablesScript has to precede every other function script.
+	//go:embed tables.sql
+	TablesScript string
+	//go:embed publication.sql
+	PublicationScript string
+	DefinitionScript  = descriptionScript + alterationScript
+)

@@ -24,15 +24,15 @@ const (
 	listMigratedRevocations = "SELECT description FROM {meta}.known_grant WHERE is_revoked_by_migration EXCEPT SELECT unnest($1::text[])"
 )
 
-// ListSourceGrants returns no grant if a migration's SQL has dropped or renamed the table, for which it is refused later.
+// ListSourceGrants returns no grant if a migration's SQL has dropped or renamed a table, for which it is refused later.
 func ListSourceGrants(ctx context.Context, source *meta.Store, connection *pgx.Conn, selection pgddl.GrantSelection) ([]string, error) {
-	table, err := pgtable.Describe(ctx, connection, source.Options.SchemaName, source.Options.Schema.Definition().Table)
+	group, err := source.Catalog.DescribeGroup(ctx, connection)
 	if errors.Is(err, pgtable.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return pgddl.ListGrants(ctx, connection, table, selection)
+	return pgddl.ListGrants(ctx, connection, group, selection)
 }
 
 // RecordSourceGrants returns the grants that it has recorded.

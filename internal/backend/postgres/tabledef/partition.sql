@@ -1,19 +1,7 @@
--- Follows the partitions of the table. The script is idempotent, and does nothing for a plain table.
+-- Follows the partitions of the tables. The script is idempotent, and does nothing for a plain table.
 --
 -- The log has the changes of every partition, from the moment that it becomes one. It has no record of the rows that a
 -- partition brings when it is attached, or takes away when it is detached or dropped. Those need a repair (R8).
-
--- Returns the table and its partitions. Unlike pg_partition_tree, it takes no lock. A partition gets a new link each
--- time that it is attached, and path has the partition and its ancestors.
-CREATE OR REPLACE FUNCTION {meta}.list_relations() RETURNS TABLE (relation regclass, link text, path oid[])
-LANGUAGE sql STABLE AS $body$
-  WITH RECURSIVE tree(relation, link, path) AS (
-    SELECT to_regclass({table_literal}), 'root', '{}'::oid[]
-    UNION ALL SELECT inhrelid::regclass, format('%s %s', inhrelid, i.xmin), path || inhrelid
-    FROM tree JOIN pg_class c ON c.oid = relation AND relkind = 'p'
-    JOIN pg_inherits i ON inhparent = relation AND NOT inhdetachpending)
-  SELECT * FROM tree
-$body$;
 
 -- Returns the partitions that may have had rows when they got one of links. CREATE TABLE ... PARTITION OF writes the
 -- catalog rows of the system columns and of the others in one command, and ATTACH PARTITION updates only the others.
@@ -27,18 +15,21 @@ CREATE OR REPLACE FUNCTION {meta}.list_attached_leaves(links text[]) RETURNS SET
 $body$;
 
 -- Reports whether a partition has a row of a shard that this table does not own, and that no stream has written.
--- key_expression is SQL for the encoded key of the row named stored.
-CREATE OR REPLACE FUNCTION {meta}.has_foreign_rows(leaf regclass, key_expression text) RETURNS boolean
+-- key_expressions has, in the order of list_tables(), SQL for the encoded key of the row named stored.
+DROP FUNCTION IF EXISTS {meta}.has_foreign_rows(regclass, text), {meta}.follow_partitions(text);
+CREATE OR REPLACE FUNCTION {meta}.has_foreign_rows(leaf regclass, key_expressions text[]) RETURNS boolean
 LANGUAGE plpgsql AS $body$
 DECLARE
   other_shards int[] := ARRAY(SELECT generate_series(0, {shard_count} - 1) EXCEPT SELECT shard FROM {meta}.ownership WHERE is_owner);
   has_rows boolean := false;
+  member record;
 BEGIN
+  SELECT * INTO STRICT member FROM {meta}.list_tables() WHERE root = pg_partition_root(leaf);
   IF other_shards <> '{}' THEN
     EXECUTE format('SELECT EXISTS (SELECT FROM %s stored WHERE {meta}.compute_shard({format_key}(%I)::text) = ANY($1)
         AND NOT EXISTS (SELECT FROM {meta}.row_version v WHERE v.key = %s AND v.xmin = stored.xmin
           AND v.xmin <> ALL(ARRAY(SELECT xmin FROM {meta}.restore_marker))))',
-      leaf, {shard_key_literal}, key_expression) INTO has_rows USING other_shards;
+      leaf, member.shard_key, key_expressions[member.table_number + 1]) INTO has_rows USING other_shards;
   END IF;
   RETURN has_rows;
 END
@@ -103,7 +94,8 @@ BEGIN
     AND (SELECT has_partition_guard FROM {meta}.accepted_storage) THEN
     RETURN;
   END IF;
-  LOCK ONLY {table} IN ACCESS SHARE MODE;
+  EXECUTE (SELECT format('LOCK %s IN ACCESS SHARE MODE', string_agg('ONLY ' || root, ', '))
+    FROM {meta}.list_tables() JOIN pg_class ON oid = root WHERE relkind = 'p' OR table_number = 0);
   PERFORM pg_advisory_xact_lock(hashtextextended('{meta}_logged', 0));
   SELECT has_partition_guard INTO had_guard FROM {meta}.accepted_storage;
   IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '{meta}_logged') THEN
@@ -155,7 +147,7 @@ $body$;
 
 -- Starts the repairs that the partitions' changes need. Returns why the stream cannot continue, or NULL.
 -- A change takes effect for the shards that this table owns, and is undone for the others.
-CREATE OR REPLACE FUNCTION {meta}.follow_partitions(key_expression text) RETURNS text LANGUAGE plpgsql AS $body$
+CREATE OR REPLACE FUNCTION {meta}.follow_partitions(key_expressions text[]) RETURNS text LANGUAGE plpgsql AS $body$
 DECLARE
   links text[] := ARRAY(SELECT link FROM {meta}.list_relations() ORDER BY relation);
   known_links text[];
@@ -177,12 +169,12 @@ BEGIN
   -- A repair would delete those rows, and the partition may be their only copy.
   fault := coalesce(fault, (SELECT min(format('has partition %s, which was attached with rows of a shard that has '
     'another write side. Detach it, and insert its rows there', leaf))
-    FROM unnest(attached) leaf WHERE {meta}.has_foreign_rows(leaf, key_expression)));
+    FROM unnest(attached) leaf WHERE {meta}.has_foreign_rows(leaf, key_expressions)));
   -- The lock holds off handoff steps, and other calls.
   PERFORM pg_advisory_xact_lock({lock_class}, {commit_lock});
   IF known_links <> (SELECT partition_links FROM {meta}.store)
     OR links <> ARRAY(SELECT link FROM {meta}.list_relations() ORDER BY relation) THEN
-    RETURN {meta}.follow_partitions(key_expression);
+    RETURN {meta}.follow_partitions(key_expressions);
   END IF;
   UPDATE {meta}.store SET has_unlogged_rows = true
     WHERE attached <> '{}' OR NOT links @> known_links OR fault IS NOT NULL;
@@ -207,24 +199,25 @@ $body$;
 CREATE OR REPLACE FUNCTION {meta}.fence_partitions() RETURNS void LANGUAGE plpgsql SET lock_timeout = '200ms' AS $body$
 DECLARE
   target record;
+  partitioned_tables oid[] := ARRAY(SELECT partrelid FROM {meta}.list_tables() JOIN pg_partitioned_table ON partrelid = root);
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = to_regclass({table_literal})) THEN
+  IF partitioned_tables = '{}' THEN
     RETURN;
   END IF;
   -- Bit 0 of tgtype marks a row trigger.
-  FOR target IN SELECT relation, tgname,
+  FOR target IN SELECT tgrelid, relation, tgname,
       replace(pg_get_triggerdef(t.oid), format(' ON %s ', root.identity), format(' ON %s ', relation)) AS definition
-    FROM {meta}.list_relations(), pg_trigger t, pg_identify_object('pg_class'::regclass, tgrelid, 0) root
-    WHERE tgrelid = to_regclass({table_literal}) AND tgname LIKE 'tablesplit\_%' AND tgtype & 1 = 0
+    FROM pg_trigger t, {meta}.list_partition_tree(tgrelid), pg_identify_object('pg_class'::regclass, tgrelid, 0) root
+    WHERE tgrelid = ANY(partitioned_tables) AND tgname LIKE 'tablesplit\_%' AND tgtype & 1 = 0
       AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname = t.tgname)
   LOOP
-    PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE');
+    PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE', target.tgrelid);
     EXECUTE format('%s; ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', target.definition, target.relation, target.tgname);
   END LOOP;
-  FOR target IN SELECT t.tgrelid::regclass AS relation, t.tgname FROM pg_trigger root
+  FOR target IN SELECT DISTINCT t.tgrelid::regclass AS relation, t.tgname FROM pg_trigger root
     JOIN pg_depend ON refclassid = 'pg_proc'::regclass AND refobjid = root.tgfoid AND classid = 'pg_trigger'::regclass
     JOIN pg_trigger t ON t.oid = objid AND t.tgparentid = 0
-    WHERE root.tgrelid = to_regclass({table_literal}) AND root.tgname LIKE 'tablesplit\_%'
+    WHERE root.tgrelid = ANY(partitioned_tables) AND root.tgname LIKE 'tablesplit\_%'
       AND t.tgrelid <> ALL(ARRAY(SELECT relation::oid FROM {meta}.list_relations()))
   LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', target.tgname, target.relation);

@@ -70,24 +70,28 @@ func planPartitions(
 	return plan, nil
 }
 
-// changePartitions gives the table of s the expected partitions, which peer has.
+// changePartitions gives the table of s with the given number the expected partitions, which peer has.
 // It locks the table only if they differ.
-func changePartitions(ctx context.Context, s, peer *meta.Store, expected []pgddl.Partition) error {
+func changePartitions(ctx context.Context, s, peer *meta.Store, number int, expected []pgddl.Partition) error {
 	state, err := s.States.ReadState(ctx, s.Shards[:1])
 	if err != nil {
 		return err
 	}
 	var plan partitionPlan
 	err = s.Binder.ConnectBound(ctx, s.Pools.Sink, func(connection *pgx.Conn, bound *meta.Binding) (err error) {
-		plan, err = planPartitions(ctx, connection, bound, state, expected)
+		plan, err = planPartitions(ctx, connection, bound.Tables[number], state, expected)
 		return err
 	})
 	if err != nil || plan.isEmpty() {
 		return err
 	}
 	var blueprint *pgddl.Blueprint
-	err = peer.Binder.ConnectBound(ctx, peer.Pools.Sink, func(connection *pgx.Conn, bound *meta.Binding) (err error) {
-		blueprint, err = pgddl.ReadBlueprint(ctx, connection, bound.Table, bound.Schema.Definition().ShardKey)
+	err = peer.Binder.ConnectBound(ctx, peer.Pools.Sink, func(connection *pgx.Conn, _ *meta.Binding) error {
+		group, err := peer.Catalog.DescribeGroup(ctx, connection)
+		if err != nil {
+			return err
+		}
+		blueprint, err = pgddl.ReadBlueprint(ctx, connection, group)
 		return err
 	})
 	if err != nil {
@@ -96,7 +100,8 @@ func changePartitions(ctx context.Context, s, peer *meta.Store, expected []pgddl
 	attempt := func(onlyAttaches bool) error {
 		return s.States.Update(ctx, s.Shards, func(t *meta.Transaction) error {
 			installer := TableDefinition{s}.NewInstaller(blueprint, t.Connection)
-			return (&partitionChange{Transaction: t, store: s, installer: installer, onlyAttaches: onlyAttaches}).apply(ctx, expected)
+			c := &partitionChange{Transaction: t, store: s, installer: installer, onlyAttaches: onlyAttaches}
+			return t.WithTable(t.Tables[number], func() error { return c.apply(ctx, expected) })
 		})
 	}
 	err = attempt(false)
@@ -127,10 +132,11 @@ func (c *partitionChange) apply(ctx context.Context, expected []pgddl.Partition)
 	// An earlier change by the user must get its repair before accept_partitions takes this one as harmless.
 	var fault *string
 	c.MarkReplicated()
-	c.Batch.Queue(c.store.Expand("SELECT {meta}.lock_table(CASE WHEN $1 THEN 'SHARE ROW EXCLUSIVE' ELSE 'ACCESS EXCLUSIVE' END)"), c.onlyAttaches)
+	c.Batch.Queue(c.store.Expand("SELECT {meta}.lock_table(CASE WHEN $1 THEN 'SHARE ROW EXCLUSIVE' ELSE 'ACCESS EXCLUSIVE' END, $2::oid)"),
+		c.onlyAttaches, c.Table.OID)
 	meta.QueueColumnCheck(c.Transaction, c.store)
 	QueueTriggerCheck(c.Transaction, c.store)
-	c.Batch.Queue(c.store.Expand(followPartitionsQuery), c.BuildKeyExpression("stored")).
+	c.Batch.Queue(c.store.Expand(followPartitionsQuery), listKeyExpressions(c.Binding)).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&fault) })
 	if err := c.Flush(ctx); err != nil {
 		return err

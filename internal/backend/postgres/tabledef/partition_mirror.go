@@ -20,7 +20,10 @@ import (
 // The source defines the partitions, so a shard gets each new one, whichever side is the write side. A shard that is a
 // sink also loses those that the source has lost, once the repair has removed their rows. The total table gets only
 // those that it needs for the shard's rows. A row that arrives before its partition is held until then.
-type partitionMirror struct{ shard, total *meta.Store }
+type partitionMirror struct {
+	shard, total *meta.Store
+	tableNumber  int
+}
 
 // MirrorPartitionsContinuously runs the partitionMirror of a shard until ctx ends.
 // For another store it returns at once.
@@ -37,27 +40,35 @@ func MirrorPartitionsContinuously(ctx context.Context, s *meta.Store) {
 	}
 }
 
-// postgres.MirrorPartitions runs the partitionMirror of shard once.
+// MirrorPartitions runs the partitionMirror of each partitioned table of shard once.
 func MirrorPartitions(ctx context.Context, shard *meta.Store) error {
-	m := partitionMirror{shard, shard.Options.Source}
 	bound, err := shard.Binder.Bind(ctx, shard.Pools.Sink, false)
-	if err != nil || m.total == nil || bound.Table.PartitionKey == "" {
+	if err != nil || shard.Options.Source == nil {
 		return meta.IgnoreNotInstalled(err)
 	}
-	totalPartitions, err := listPartitions(ctx, m.total)
+	for number, table := range bound.Tables {
+		if table.Table.PartitionKey != "" {
+			err = errors.Join(err, partitionMirror{shard, shard.Options.Source, number}.run(ctx))
+		}
+	}
+	return err
+}
+
+func (m partitionMirror) run(ctx context.Context) error {
+	totalPartitions, err := m.listPartitions(ctx, m.total)
 	if err != nil {
 		return meta.IgnoreNotInstalled(err)
 	}
-	return errors.Join(changePartitions(ctx, m.shard, m.total, totalPartitions), m.extendTotal(ctx, totalPartitions))
+	return errors.Join(changePartitions(ctx, m.shard, m.total, m.tableNumber, totalPartitions), m.extendTotal(ctx, totalPartitions))
 }
 
-func listPartitions(ctx context.Context, s *meta.Store) (partitions []pgddl.Partition, err error) {
+func (m partitionMirror) listPartitions(ctx context.Context, s *meta.Store) (partitions []pgddl.Partition, err error) {
 	bound, err := s.Binder.Bind(ctx, s.Pools.Sink, false)
 	if err != nil {
 		return nil, err
 	}
 	err = s.Pools.Connect(ctx, s.Pools.Sink, func(connection *pgx.Conn) (err error) {
-		partitions, err = pgddl.ListPartitions(ctx, connection, bound.Table.OID)
+		partitions, err = pgddl.ListPartitions(ctx, connection, bound.Tables[m.tableNumber].Table.OID)
 		return err
 	})
 	return partitions, err
@@ -68,7 +79,7 @@ func listPartitions(ctx context.Context, s *meta.Store) (partitions []pgddl.Part
 // table alone. The rows in the default partition would keep the user from creating it there, and only the stream can
 // move them.
 func (m partitionMirror) extendTotal(ctx context.Context, totalPartitions []pgddl.Partition) error {
-	needed, err := listPartitions(ctx, m.shard)
+	needed, err := m.listPartitions(ctx, m.shard)
 	isShared := func(p pgddl.Partition) bool { return pgddl.FindPartition(totalPartitions, p.Path) != nil }
 	if needed = slices.DeleteFunc(needed, isShared); err != nil || len(needed) == 0 {
 		return err
@@ -96,7 +107,7 @@ func (m partitionMirror) extendTotal(ctx context.Context, totalPartitions []pgdd
 	if len(used) == 0 {
 		return nil
 	}
-	return changePartitions(ctx, m.total, m.shard, used)
+	return changePartitions(ctx, m.total, m.shard, m.tableNumber, used)
 }
 
 // selectDefaulted returns those of a write side's partitions whose rows the total table puts in a default partition.

@@ -1,33 +1,5 @@
 -- The publication and the replica identities of the tables. The script is idempotent.
 
--- Takes lock_mode, which is SHARE ROW EXCLUSIVE or ACCESS EXCLUSIVE, or raises lock_not_available. The application's
--- statements queue behind that request, so it is brief, and made only once the present holders have ended. The first
--- lock delays no statement, and its wait is long enough to cancel an autovacuum.
-CREATE OR REPLACE FUNCTION {meta}.lock_table(lock_mode text) RETURNS void
-  LANGUAGE plpgsql SET lock_timeout = '2s' AS $body$
-DECLARE
-  holders text[];
-BEGIN
-  LOCK {table} IN SHARE UPDATE EXCLUSIVE MODE;
-  FOR attempt IN 1..25 LOOP
-    SELECT array_agg(virtualtransaction) INTO holders FROM pg_locks
-      WHERE relation = {table_literal}::regclass
-        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-        AND locktype = 'relation' AND granted AND pid IS DISTINCT FROM pg_backend_pid()
-        AND (mode = 'RowExclusiveLock'
-          OR mode IN ('AccessShareLock', 'RowShareLock') AND lock_mode = 'ACCESS EXCLUSIVE')
-        AND (holders IS NULL OR virtualtransaction = ANY(holders));
-    IF holders IS NULL THEN
-      SET LOCAL lock_timeout = '200ms';
-      EXECUTE format('LOCK %s IN %s MODE', {table_literal}, lock_mode);
-      RETURN;
-    END IF;
-    PERFORM pg_sleep(0.02);
-  END LOOP;
-  RAISE lock_not_available USING MESSAGE = format('an open transaction holds a lock on table %s', {table_literal});
-END
-$body$;
-
 -- A deferrable primary key is no replica identity, so a new partition has none, and the server would refuse every update
 -- and delete that could reach it. Those are therefore published by a second publication, which lists the partitions
 -- that have an identity. See publish_partitions().
@@ -39,10 +11,10 @@ $body$;
 -- The server skips without an error the changes that the publication lacks. The ids reveal a change that was reverted.
 CREATE OR REPLACE FUNCTION {meta}.describe_publication() RETURNS text
   LANGUAGE sql STABLE SET search_path = pg_catalog AS $body$
-  SELECT format('%s.%s', r.oid, p.xmin) || CASE WHEN {meta}.needs_leaf_publication()
+  SELECT string_agg(format('%s.%s', r.oid, p.xmin), ' ' ORDER BY r.oid) || CASE WHEN {meta}.needs_leaf_publication()
       THEN (SELECT '.' || xmin FROM pg_publication WHERE pubname = '{meta}_leaves') ELSE '' END
   FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
-  WHERE pubname = {meta_literal} AND prrelid = to_regclass({table_literal})
+  WHERE pubname = {meta_literal} AND prrelid IN (SELECT {meta}.list_published_tables())
 $body$;
 
 CREATE OR REPLACE FUNCTION {meta}.restore_publication() RETURNS void LANGUAGE plpgsql AS $body$
@@ -51,7 +23,8 @@ DECLARE
 BEGIN
   IF NOT EXISTS (SELECT FROM {meta}.store WHERE publication = {meta}.describe_publication()) THEN
     DROP PUBLICATION IF EXISTS {meta}, {meta}_leaves;
-    CREATE PUBLICATION {meta} FOR TABLE {table} {publication_options};
+    EXECUTE format('CREATE PUBLICATION {meta} FOR TABLE %s {publication_options}',
+      (SELECT string_agg(root::text, ', ') FROM {meta}.list_published_tables() root));
     EXECUTE format('ALTER PUBLICATION {meta} OWNER TO %s', owner);
     IF {meta}.needs_leaf_publication() THEN
       CREATE PUBLICATION {meta}_leaves {publication_options};
@@ -73,19 +46,28 @@ $body$;
 -- Another index than the primary key is the last resort: if the user drops it, the server refuses every update and delete.
 -- It stays if the user has chosen it.
 -- The table's lock does not cover a partition that was detached meanwhile, hence the lock_timeout.
-CREATE OR REPLACE FUNCTION {meta}.widen_replica_identity() RETURNS void
+CREATE OR REPLACE FUNCTION {meta}.widen_table_identity(target regclass) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '200ms' AS $body$
 DECLARE
+  -- A usable index that lacks a part of the primary key identifies a row for the server, but not for the reader.
+  key_names text[] := CASE WHEN target = to_regclass({table_literal}) THEN {key_names}
+    ELSE ARRAY(SELECT shard_key FROM {meta}.list_tables() WHERE root = target AND shard_key IS NOT NULL
+      UNION SELECT attname::text FROM {meta}.list_partition_tree(target)
+      JOIN pg_constraint ON conrelid = relation AND contype = 'p'
+      JOIN pg_attribute ON attrelid = relation AND attnum = ANY(conkey)
+      UNION SELECT attname::text FROM {meta}.list_partition_tree(target) JOIN pg_partitioned_table ON partrelid = relation
+      JOIN pg_attribute ON attrelid = relation AND attnum = ANY(partattrs)) END;
   leaf record;
   key_index record;
   allows_full boolean := NOT EXISTS ({full_identity_obstacles});
   needs_full boolean := allows_full AND (current_setting('tablesplit.needs_full', true) IS NOT DISTINCT FROM 'true'
-      OR EXISTS (SELECT FROM {meta}.list_relations() WHERE (SELECT
+      OR EXISTS (SELECT FROM {meta}.list_partition_tree(target) WHERE (SELECT
         50 * pg_relation_size(nullif(reltoastrelid, 0)) > relpages * 8192::int8 FROM pg_class WHERE oid = relation)))
-    OR EXISTS (SELECT FROM pg_index WHERE indrelid = {table_literal}::regclass AND indisprimary AND NOT indimmediate);
+    OR EXISTS (SELECT FROM pg_index WHERE indrelid = target AND indisprimary AND NOT indimmediate);
 BEGIN
   FOR leaf IN SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) AS name, relreplident AS identity
-    FROM {meta}.list_relations() JOIN pg_class ON oid = relation WHERE relkind = 'r' AND NOT (relreplident = 'f' AND allows_full)
+    FROM {meta}.list_partition_tree(target) JOIN pg_class ON oid = relation
+    WHERE relkind = 'r' AND NOT (relreplident = 'f' AND allows_full)
   LOOP
     SELECT relname, leaf.identity = 'i' AND indisreplident OR leaf.identity = 'd' AND indisprimary AS is_identity INTO key_index
       FROM ({identity_indexes}) usable JOIN pg_class c ON c.oid = indexrelid
@@ -101,7 +83,7 @@ BEGIN
     END IF;
     CONTINUE WHEN key_index.is_identity;
     -- This transaction has the lock of a partition that it has created.
-    PERFORM {meta}.lock_table('ACCESS EXCLUSIVE') WHERE NOT EXISTS (SELECT FROM pg_locks
+    PERFORM {meta}.lock_table('ACCESS EXCLUSIVE', target) WHERE NOT EXISTS (SELECT FROM pg_locks
       WHERE pid = pg_backend_pid() AND relation = leaf.oid AND mode = 'AccessExclusiveLock');
     UPDATE {meta}.store SET undo = format('ALTER TABLE IF EXISTS %s REPLICA IDENTITY %s', leaf.name, coalesce(
         (SELECT 'USING INDEX ' || quote_ident(relname) FROM pg_index JOIN pg_class c ON c.oid = indexrelid
@@ -109,6 +91,12 @@ BEGIN
       WHERE NOT {is_shard};
     EXECUTE format('ALTER TABLE %s REPLICA IDENTITY %s', leaf.name, coalesce('USING INDEX ' || quote_ident(key_index.relname), 'FULL'));
   END LOOP;
+END
+$body$;
+
+CREATE OR REPLACE FUNCTION {meta}.widen_replica_identity() RETURNS void LANGUAGE plpgsql AS $body$
+BEGIN
+  PERFORM {meta}.widen_table_identity(root) FROM {meta}.list_published_tables() root;
   IF {meta}.publish_partitions() THEN
     UPDATE {meta}.store SET has_unlogged_rows = true WHERE EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
   END IF;
@@ -119,17 +107,23 @@ $body$;
 -- that the log can use, the application comes first: the stream stops at its next update or delete, and skips nothing.
 CREATE OR REPLACE FUNCTION {meta}.narrow_replica_identity() RETURNS void LANGUAGE plpgsql AS $body$
 DECLARE
+  target regclass;
   leaf regclass;
 BEGIN
-  PERFORM {meta}.widen_replica_identity() WHERE EXISTS ({full_identity_obstacles});
-EXCEPTION WHEN invalid_table_definition THEN
-  FOR leaf IN SELECT relation FROM {meta}.list_relations() JOIN pg_class ON oid = relation
-    WHERE relkind = 'r' AND relreplident <> 'd' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND indisreplident)
-  LOOP
-    PERFORM {meta}.lock_table('ACCESS EXCLUSIVE');
-    EXECUTE format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', leaf);
+  FOR target IN SELECT {meta}.list_published_tables() LOOP
+    CONTINUE WHEN NOT EXISTS ({full_identity_obstacles});
+    BEGIN
+      PERFORM {meta}.widen_table_identity(target);
+    EXCEPTION WHEN invalid_table_definition THEN
+      FOR leaf IN SELECT relation FROM {meta}.list_partition_tree(target) JOIN pg_class ON oid = relation
+        WHERE relkind = 'r' AND relreplident <> 'd' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND indisreplident)
+      LOOP
+        PERFORM {meta}.lock_table('ACCESS EXCLUSIVE', target);
+        EXECUTE format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', leaf);
+      END LOOP;
+    END;
   END LOOP;
 END
 $body$;
-REVOKE ALL ON FUNCTION {meta}.lock_table, {meta}.restore_publication, {meta}.widen_replica_identity,
+REVOKE ALL ON FUNCTION {meta}.restore_publication, {meta}.widen_table_identity, {meta}.widen_replica_identity,
   {meta}.narrow_replica_identity FROM PUBLIC;

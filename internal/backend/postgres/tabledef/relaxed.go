@@ -40,18 +40,13 @@ func (r RelaxedConstraints) list(ctx context.Context, connection *pgx.Conn) ([]p
 
 // ListUnrelaxed returns the constraints for which a cutover needs the operator's consent.
 func (r RelaxedConstraints) ListUnrelaxed(
-	ctx context.Context, connection *pgx.Conn, table *pgtable.Table,
+	ctx context.Context, connection *pgx.Conn, group pgddl.Group,
 ) ([]pgddl.GlobalConstraint, error) {
 	relaxed, err := r.list(ctx, connection)
 	if err != nil {
 		return nil, err
 	}
-	constraints, err := pgddl.ListGlobalConstraints(
-		ctx,
-		connection,
-		table,
-		r.Store.Options.Schema.Definition().ShardKey,
-	)
+	constraints, err := group.ListGlobalConstraints(ctx, connection)
 	return slices.DeleteFunc(constraints, func(constraint pgddl.GlobalConstraint) bool {
 		return constraint.IsGenerated || !constraint.IsForeignKey && slices.ContainsFunc(relaxed, func(other pgddl.GlobalConstraint) bool {
 			return other.Table == constraint.Table && other.Definition == constraint.Definition // It may have been renamed.
@@ -113,8 +108,7 @@ func (r RelaxedConstraints) buildRecord(constraint pgddl.GlobalConstraint) strin
 // migration added them later. They still check the source's own writes, but the shards' rows may violate them.
 func (r RelaxedConstraints) invalidateForeignKeys(ctx context.Context) error {
 	s := r.Store
-	bound, err := s.Binder.Bind(ctx, s.Pools.Sink, false)
-	if err != nil {
+	if _, err := s.Binder.Bind(ctx, s.Pools.Sink, false); err != nil {
 		return meta.IgnoreNotInstalled(err)
 	}
 	return conn.RetryWhileLocked(ctx, func() error {
@@ -122,7 +116,11 @@ func (r RelaxedConstraints) invalidateForeignKeys(ctx context.Context) error {
 			if isCutOver, err := r.IsCutOver(ctx, connection); !isCutOver {
 				return err
 			}
-			constraints, err := r.ListUnrelaxed(ctx, connection, bound.Table)
+			group, err := s.Catalog.DescribeGroup(ctx, connection)
+			if err != nil {
+				return err
+			}
+			constraints, err := r.ListUnrelaxed(ctx, connection, group)
 			for _, constraint := range constraints {
 				if err == nil && constraint.IsValidForeignKey() && constraint.MissingOwner == "" {
 					s.Options.Logger.Warn(
@@ -156,8 +154,8 @@ func (r RelaxedConstraints) IsCutOver(ctx context.Context, connection *pgx.Conn)
 }
 
 // Check returns a problem for each constraint that cannot hold across shards, and for each dropped foreign key.
-func (r RelaxedConstraints) Check(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) ([]catalog.Problem, error) {
-	unrelaxed, err := r.ListUnrelaxed(ctx, connection, table)
+func (r RelaxedConstraints) Check(ctx context.Context, connection *pgx.Conn, group pgddl.Group) ([]catalog.Problem, error) {
+	unrelaxed, err := r.ListUnrelaxed(ctx, connection, group)
 	if err != nil {
 		return nil, err
 	}

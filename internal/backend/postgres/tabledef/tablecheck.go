@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
@@ -27,17 +28,36 @@ type TableCheck struct {
 	AcceptsUnvalidated bool
 }
 
-func (c TableCheck) ListProblems(ctx context.Context, table *pgtable.Table) ([]catalog.Problem, error) {
-	definition := c.Store.Options.Schema.Definition()
+// ListProblems returns those of every table of group.
+func (c TableCheck) ListProblems(ctx context.Context, group pgddl.Group) (problems []catalog.Problem, err error) {
+	for number, table := range group {
+		found, err := c.listTableProblems(ctx, table)
+		if err != nil {
+			return nil, err
+		}
+		if len(group) > 1 {
+			found = append(found, checkGroupTable(group, number)...)
+		}
+		for _, problem := range found {
+			if number > 0 && !strings.HasPrefix(problem.Message, "table ") {
+				problem.Message = "in table " + table.QuotedName() + ", " + problem.Message
+			}
+			problems = append(problems, problem)
+		}
+	}
+	return problems, nil
+}
+
+func (c TableCheck) listTableProblems(ctx context.Context, table pgddl.GroupTable) ([]catalog.Problem, error) {
 	query := pgtable.BuildUsedTypes("$1") + strings.ReplaceAll(tableProblemsQuery, "{partition_tree}", pgtable.BuildPartitionTree("$1"))
 	problems, err := pgtable.QueryStructs[catalog.Problem](ctx, c.Connection, query,
-		table.OID, definition.ShardKey, table.PrimaryKey, table.HasLeafKeys && len(table.PrimaryKey) > 0)
+		table.OID, table.ShardKey, table.PrimaryKey, table.HasLeafKeys && len(table.PrimaryKey) > 0)
 	if err != nil {
 		return nil, err
 	}
-	identityProblems, err := catalog.CheckReplicaIdentity(ctx, c.Connection, table, definition.PrimaryKey)
+	identityProblems, err := catalog.CheckReplicaIdentity(ctx, c.Connection, table.Table, table.Key)
 	problems = append(problems, identityProblems...)
-	checks := table.ListRoundTripChecks(definition.PrimaryKey)
+	checks := table.ListRoundTripChecks(table.Key)
 	if err != nil || len(checks) == 0 {
 		return problems, err
 	}
@@ -59,11 +79,11 @@ func (c TableCheck) ListProblems(ctx context.Context, table *pgtable.Table) ([]c
 
 // RequireNoProblem returns Refused with every blocking problem of the table's present definition.
 func (c TableCheck) RequireNoProblem(ctx context.Context) error {
-	table, err := c.Store.Catalog.DescribeTable(ctx, c.Connection)
+	group, err := c.Store.Catalog.DescribeGroup(ctx, c.Connection)
 	if err != nil {
 		return err
 	}
-	problems, err := c.ListProblems(ctx, table)
+	problems, err := c.ListProblems(ctx, group)
 	var reasons []string
 	for _, problem := range problems {
 		if problem.IsBlocking {

@@ -1,4 +1,4 @@
-// Package pgddl makes a table in another database behave like the source table. It reads the source's objects from the
+// Package pgddl makes the tables in another database behave like the source's. It reads the source's objects from the
 // catalog, creates them in phases, and reports what differs. The same queries describe both sides, so whatever is
 // created is also compared.
 package pgddl
@@ -8,6 +8,7 @@ import (
 	_ "embed"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 
@@ -29,7 +30,7 @@ const (
 )
 
 // schemaPlaceholder stands for the quoted schema of the table, its partitions, its indexes and its sequences.
-// Shards can be schemas of one database. Every other object keeps the source's schema, and such shards share it.
+// Shards can be schemas of one database, and share every object that relocation does not move.
 const schemaPlaceholder = `"{table schema}"`
 
 // managedComment marks the objects that an Installer has created. It replaces and drops no others.
@@ -51,7 +52,7 @@ var (
 
 // object is one thing that is created and compared. The queries return it as JSON.
 type object struct {
-	// Name is unique in a table, and the same in every database.
+	// Name is unique in a group, and the same in every database.
 	Name  string
 	Phase Phase
 	// Definition is equal if the objects behave alike, once Installer.alignExpressions has run.
@@ -75,9 +76,9 @@ type object struct {
 	IsDisabled bool
 }
 
-// Blueprint is a table with everything that it needs. It is immutable.
+// Blueprint is a group of tables with everything that they need. It is immutable.
 type Blueprint struct {
-	Table     *pgtable.Table
+	Group     Group
 	Sequences []Sequence
 	// RevokedGrants has the results of ListGrants that the source once had and now lacks.
 	// MigratedRevocations has those of them that a write side loses too. The reader of the blueprint sets both.
@@ -85,29 +86,27 @@ type Blueprint struct {
 
 	database     database
 	dependencies dependencies
-	// sharedObjects exist without the table. Both lists are in the order of creation.
+	// sharedObjects exist without the tables. Both lists are in the order of creation.
 	sharedObjects, tableObjects []object
 	privileges                  []privilege
 	settings                    []roleSetting
 	isCombined                  bool
+	// relocated returns the blueprint for other schemas, which instead has the relocation that made it.
+	relocated  func() *Blueprint
+	relocation *relocation
 }
 
 // NewBlueprint returns the blueprint of a table that has only columns and a primary key.
-func NewBlueprint(table *pgtable.Table) *Blueprint { return &Blueprint{Table: table} }
+func NewBlueprint(table *pgtable.Table) *Blueprint { return &Blueprint{Group: Group{{Table: table}}} }
 
-// ReadBlueprint returns the blueprint for the shards of table.
-func ReadBlueprint(
-	ctx context.Context,
-	connection *pgx.Conn,
-	table *pgtable.Table,
-	shardKey string,
-) (*Blueprint, error) {
-	b := &Blueprint{Table: table}
+// ReadBlueprint returns the blueprint for the shards of group.
+func ReadBlueprint(ctx context.Context, connection *pgx.Conn, group Group) (*Blueprint, error) {
+	b := &Blueprint{Group: group}
 	if err := b.readDefinitions(ctx, connection); err != nil {
 		return nil, err
 	}
 	return b, pgtable.WithPortableOutput(ctx, connection, func() error {
-		constraints, err := queryGlobalConstraints(ctx, connection, table, shardKey)
+		constraints, err := group.queryGlobalConstraints(ctx, connection)
 		if err != nil {
 			return err
 		}
@@ -116,7 +115,7 @@ func ReadBlueprint(
 				return global.IsForeignKey && global.ObjectName == candidate.Name
 			})
 		})
-		if b.Sequences, err = ReadDividedSequences(ctx, connection, table); err != nil {
+		if b.Sequences, err = group.ReadDividedSequences(ctx, connection); err != nil {
 			return err
 		}
 		if b.privileges, err = b.readPrivileges(ctx, connection); err != nil {
@@ -127,23 +126,22 @@ func ReadBlueprint(
 	})
 }
 
-// ReadCombinedBlueprint returns the blueprint for a combined copy of table. A combined copy follows many logs
+// ReadCombinedBlueprint returns the blueprint for a combined copy of group. A combined copy follows many logs
 // at different speeds, so only the whole key is unique in it. No application writes to it.
-func ReadCombinedBlueprint(
-	ctx context.Context,
-	connection *pgx.Conn,
-	table *pgtable.Table,
-	key []string,
-) (*Blueprint, error) {
-	combined := *table
-	combined.PrimaryKey, combined.PrimaryKeyConstraint, combined.PartitionKey, combined.HasLeafKeys = key, "", "", false
-	b := &Blueprint{Table: &combined, isCombined: true}
+func ReadCombinedBlueprint(ctx context.Context, connection *pgx.Conn, group Group) (*Blueprint, error) {
+	b := &Blueprint{Group: slices.Clone(group), isCombined: true}
+	for index, table := range group {
+		combined := *table.Table
+		combined.PrimaryKey, combined.PrimaryKeyConstraint = table.Key, ""
+		combined.PartitionKey, combined.HasLeafKeys = "", false
+		b.Group[index].Table = &combined
+	}
 	return b, b.readDefinitions(ctx, connection)
 }
 
 // ReadObjectBlueprint is ReadBlueprint without the sequences, privileges and settings. It is only for comparisons.
-func ReadObjectBlueprint(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) (*Blueprint, error) {
-	b := &Blueprint{Table: table}
+func ReadObjectBlueprint(ctx context.Context, connection *pgx.Conn, group Group) (*Blueprint, error) {
+	b := &Blueprint{Group: group}
 	return b, b.readDefinitions(ctx, connection)
 }
 
@@ -155,24 +153,28 @@ func (b *Blueprint) readDefinitions(ctx context.Context, connection *pgx.Conn) (
 }
 
 func (b *Blueprint) readObjects(ctx context.Context, connection *pgx.Conn) (err error) {
-	if b.dependencies, err = findDependencies(ctx, connection, b.Table, !b.isCombined); err != nil {
+	if b.dependencies, err = findDependencies(ctx, connection, b.Group, !b.isCombined); err != nil {
 		return err
 	}
-	if b.sharedObjects, err = b.querySharedObjects(ctx, connection); err != nil {
+	if b.sharedObjects, err = b.querySharedObjects(ctx, connection, b.dependencies.references); err != nil {
 		return err
 	}
-	b.tableObjects, err = b.queryTableObjects(ctx, connection, b.Table.OID)
+	if b.tableObjects, err = b.queryTableObjects(ctx, connection, b.Group.ListOIDs(), true); err != nil {
+		return err
+	}
 	b.tableObjects = slices.DeleteFunc(b.tableObjects, func(candidate object) bool {
 		return candidate.IsDisabled || len(candidate.Create)+len(candidate.IndexBuilds) == 0
 	})
+	r, err := readRelocation(ctx, connection, b.dependencies.movedNames)
+	b.relocated = sync.OnceValue(func() *Blueprint { return r.rewriteBlueprint(b) })
 	return err
 }
 
-func (b *Blueprint) querySharedObjects(ctx context.Context, connection *pgx.Conn) ([]object, error) {
-	if len(b.dependencies.references) == 0 {
+func (b *Blueprint) querySharedObjects(ctx context.Context, connection *pgx.Conn, references []reference) ([]object, error) {
+	if len(references) == 0 {
 		return nil, nil
 	}
-	return pgtable.QueryValues[object](ctx, connection, sharedObjectsQuery, b.dependencies.references, b.isCombined)
+	return pgtable.QueryValues[object](ctx, connection, sharedObjectsQuery, references, b.isCombined)
 }
 
 // indexExpressions is SQL for the Expressions of the index with OID index_oid.
@@ -182,9 +184,43 @@ const indexExpressions = `ARRAY(SELECT text FROM pg_index x, LATERAL (
     UNION ALL SELECT NULL, pg_get_expr(indpred, indrelid) WHERE indpred IS NOT NULL) part(position, text)
   WHERE x.indexrelid = index_oid ORDER BY position)`
 
-func (b *Blueprint) queryTableObjects(ctx context.Context, connection *pgx.Conn, tableOID uint32) ([]object, error) {
-	query := strings.NewReplacer("{index_expressions}", indexExpressions, "{trigger_clones}", triggerClones,
-		"{is_trigger_enabled}", isTriggerEnabled,
+// queryTableObjects returns the objects of the tables with the given OIDs, which are in the order of the group.
+// With isSource, it leaves out what the copy of a reference table does not get. The foreign keys come last, after the
+// indexes that they need.
+func (b *Blueprint) queryTableObjects(
+	ctx context.Context, connection *pgx.Conn, tableOIDs []uint32, isSource bool,
+) ([]object, error) {
+	query := relationsClause + strings.NewReplacer("{index_expressions}", indexExpressions,
+		"{trigger_clones}", triggerClones, "{is_trigger_enabled}", isTriggerEnabled,
 		"{index_tree}", pgtable.BuildPartitionTree("i.indexrelid")).Replace(tableObjectsQuery)
-	return pgtable.QueryValues[object](ctx, connection, relationsClause+query, tableOID, b.isCombined)
+	var objects, foreignKeys []object
+	for index, table := range b.Group {
+		isReadOnly := isSource && table.IsReference()
+		found, err := pgtable.QueryValues[object](ctx, connection, query, tableOIDs[index], b.isCombined, tableOIDs, isReadOnly)
+		if err != nil {
+			return nil, err
+		}
+		for _, candidate := range found {
+			candidate.Name = b.Group.qualifyName(table, candidate.Name)
+			switch {
+			case isReadOnly && candidate.isOnlyForWrites():
+			case isForeignKey(&candidate):
+				foreignKeys = append(foreignKeys, candidate)
+			default:
+				objects = append(objects, candidate)
+			}
+		}
+	}
+	return append(objects, foreignKeys...), nil
+}
+
+func isForeignKey(o *object) bool { return strings.HasPrefix(o.Definition, "FOREIGN KEY (") }
+
+// isOnlyForWrites reports whether o has no effect on a table that only a stream writes, or could only stop that stream.
+func (o *object) isOnlyForWrites() bool {
+	prefixes := []string{
+		"trigger ", "DISABLE TRIGGER ", "DEFAULT ", "a sequence", "the increment ", "constraint ", "the validation ",
+	}
+	return !strings.HasPrefix(o.Definition, "PRIMARY KEY (") &&
+		slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(o.Name, prefix) })
 }

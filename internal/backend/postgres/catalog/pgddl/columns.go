@@ -17,8 +17,8 @@ func (i *Installer) CreateTypes(ctx context.Context) error {
 	return i.joinRefusals(PhaseTable)
 }
 
-// AlterColumns adds the blueprint's columns that actual lacks, with missingValues in the existing rows. Of the columns
-// that the blueprint lacks, it drops the generated ones and those in droppedNames. No statement rewrites the table.
+// AlterColumns adds the columns that actual lacks of its table in the blueprint, with missingValues in the existing rows.
+// Of the others, it drops the generated ones and those in droppedNames. No statement rewrites the table.
 func (i *Installer) AlterColumns(
 	ctx context.Context, actual *pgtable.Table, missingValues map[string]string, droppedNames []string,
 ) error {
@@ -31,19 +31,20 @@ func (i *Installer) AlterColumns(
 		return err
 	}
 	collation, statements := i.Blueprint.database.planCollation(database)
-	preparationCount := len(statements)
-	alter := func(clause string) { statements = append(statements, "ALTER TABLE "+i.getTableName()+" "+clause) }
+	table, preparationCount := i.Blueprint.Group.FindTable(actual.Name), len(statements)
+	alter := func(clause string) { statements = append(statements, "ALTER TABLE "+i.getTableName(actual)+" "+clause) }
 	// A generated column follows the columns that it reads.
 	for _, column := range slices.Backward(actual.Columns) {
 		isObsolete := column.Generated != "" || slices.Contains(droppedNames, column.Name)
-		expected := i.Blueprint.Table.FindColumn(column.Name)
+		expected := table.FindColumn(column.Name)
 		if isObsolete && expected == nil || slices.Contains(replacedNames, column.Name) {
 			alter("DROP COLUMN " + pgtable.Quote(column.Name))
 		} else if column.Generated == "s" && expected.Generated == "" {
 			alter("ALTER COLUMN " + pgtable.Quote(column.Name) + " DROP EXPRESSION")
 		}
 	}
-	for _, column := range i.Blueprint.Table.Columns {
+	for _, column := range table.Columns {
+		column = i.adaptColumn(*table, column)
 		switch name, clause := pgtable.Quote(column.Name), buildColumnClause(column, collation); {
 		case actual.FindColumn(column.Name) != nil && !slices.Contains(replacedNames, column.Name):
 		case column.Generated != "":
@@ -71,11 +72,11 @@ func (i *Installer) AlterColumns(
 // listReplacedVirtualColumns returns the generated columns of actual that the source has dropped and added as virtual.
 func (i *Installer) listReplacedVirtualColumns(ctx context.Context, actual *pgtable.Table) (names []string, err error) {
 	describe := func(column *pgtable.Column) expressionList {
-		return expressionList{Expressions: []string{column.Expression}, Scope: i.getTableName()}
+		return expressionList{Expressions: []string{column.Expression}, Scope: i.getTableName(actual)}
 	}
 	err = pgtable.WithPortableOutput(ctx, i.Connection, func() error {
 		for _, column := range actual.Columns {
-			expected := i.Blueprint.Table.FindColumn(column.Name)
+			expected := i.Blueprint.Group.FindTable(actual.Name).FindColumn(column.Name)
 			if expected == nil || expected.Generated != "v" || column.Generated == "" {
 				continue
 			}

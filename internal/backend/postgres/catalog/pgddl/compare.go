@@ -108,7 +108,7 @@ func (i *Installer) ListRefusals() (differences []Difference) {
 		if schemaName, isSchema := strings.CutPrefix(refused.cause.Message, "permission denied for schema "); isSchema {
 			difference.Fix = fmt.Sprintf("GRANT USAGE, CREATE ON SCHEMA %s TO %s", pgtable.Quote(schemaName), role)
 			if refused.NeedsOwner || refused.IsOptional {
-				difference.Fix += ", " + pgtable.Quote(cmp.Or(refused.Owner, i.Blueprint.Table.Owner))
+				difference.Fix += ", " + pgtable.Quote(cmp.Or(refused.Owner, i.Blueprint.Group[0].Owner))
 			}
 		} else if refused.cause.Code == insufficientPrivilege && len(refused.Create) > 0 {
 			difference.Fix = "run as a role that may: " + strings.ReplaceAll(
@@ -211,17 +211,9 @@ func (i *Installer) compareRelations(ctx context.Context, own []object) (differe
 }
 
 func (i *Installer) compareRelation(ctx context.Context, use relationUse) ([]Difference, error) {
-	if source := i.Blueprint.Table; use.isSelf && source.Schema != i.SchemaName {
-		return []Difference{
-			{BlocksCutover, use.user + " names " + source.QuotedName() + ", which is in another schema here",
-				"name the table without its schema, in a function that has a quoted body and sets no search_path, " +
-					"or give each shard a database"},
-		}, nil
-	} else if use.isSelf {
-		return nil, nil
-	} else if name := pgtable.Quote(use.schema, use.name); use.isMoved {
+	if name := pgtable.Quote(use.schema, use.name); use.isMoved {
 		return []Difference{{BlocksCutover, use.user + " names sequence " + name + ", which is in the table's schema here",
-			"ALTER SEQUENCE " + name + " SET SCHEMA " + pgtable.Quote(source.Schema) + ", and change the function"}}, nil
+			"ALTER SEQUENCE " + name + " SET SCHEMA " + pgtable.Quote(i.Blueprint.Group[0].Schema) + ", and change the function"}}, nil
 	}
 	var exists bool
 	err := i.Connection.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_class
@@ -232,8 +224,8 @@ func (i *Installer) compareRelation(ctx context.Context, use relationUse) ([]Dif
 	}
 	return []Difference{
 		{BlocksCutover, fmt.Sprintf("lacks relation %s.%s, which %s uses", use.schema, use.name, use.user),
-			"remove that use from the source, or let each shard reach the source's relation through a foreign table " +
-				"(postgres_fdw); only the split table's rows are copied and rolled back"},
+			"add it to the group with --colocate or --reference, remove that use from the source, or let each shard reach " +
+				"the source's relation through a foreign table (postgres_fdw); only the group's rows are copied and rolled back"},
 	}, nil
 }
 
@@ -254,7 +246,7 @@ func (i *Installer) Rehearse(ctx context.Context, loadSample func() error) (rehe
 		_, rollbackErr := i.Connection.Exec(ctx, "ROLLBACK")
 		err = cmp.Or(err, rollbackErr)
 	}()
-	isCreated, err := i.createTable(ctx)
+	isCreated, err := i.createTables(ctx)
 	if err != nil {
 		return rehearsal, err
 	}
@@ -263,8 +255,8 @@ func (i *Installer) Rehearse(ctx context.Context, loadSample func() error) (rehe
 		return Rehearsal{Differences: append(i.ListRefusals(), environment...)}, err
 	}
 	var hidesRows bool
-	if err := i.Connection.QueryRow(ctx, "SELECT row_security_active($1::text)", i.getTableName()).
-		Scan(&hidesRows); err != nil {
+	const hidesRowsQuery = "SELECT bool_or(row_security_active(name)) FROM unnest($1::text[]) name"
+	if err := i.Connection.QueryRow(ctx, hidesRowsQuery, i.listTableNames()).Scan(&hidesRows); err != nil {
 		return rehearsal, err
 	}
 	start, loads := time.Now(), loadSample != nil && !hidesRows && i.joinRefusals(PhaseTable) == nil

@@ -3,6 +3,7 @@ package pgddl
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -25,11 +26,19 @@ type GlobalConstraint struct {
 	MissingGrant string
 }
 
-// globalConstraintsQuery takes the name of the shard key as $2. A unique or exclusion index holds across shards if it
-// compares the shard key for equality, and a foreign key if it leads to a row of the table with the same shard key.
-var globalConstraintsQuery = relationsClause + `, foreign_key AS (
-  SELECT c.* FROM pg_constraint c WHERE contype = 'f' AND conparentid = 0
-    AND ARRAY[conrelid, confrelid] && ARRAY(SELECT oid FROM relation)
+// globalConstraintsQuery takes the name of the shard key as $2, and the OIDs of the group's co-located and reference
+// tables as $3 and $4. Table $5 has the foreign keys, and is $1 unless that is a copy of it.
+// A foreign key holds across shards if it leads from a co-located table to any of those. Without a
+// group, nothing checks that it joins rows of one shard key, so it has to say so itself. A unique or exclusion index
+// holds if it compares for equality the shard key, or the columns of a foreign key that determines the shard key.
+var globalConstraintsQuery = relationsClause + `, related_key AS (
+  SELECT c.*, child = ANY($3::oid[]) AND parent = ANY($3::oid[] || $4::oid[]) AND cardinality($3 || $4) > 1 AS is_in_group,
+    parent = ANY($3) AS has_colocated_parent
+  FROM pg_constraint c, coalesce(pg_partition_root(conrelid), conrelid) child,
+    coalesce(pg_partition_root(confrelid), confrelid) parent
+  WHERE contype = 'f' AND conparentid = 0 AND ARRAY[conrelid, confrelid] && (ARRAY(SELECT oid FROM relation) || $5::oid)
+), foreign_key AS (
+  SELECT * FROM related_key WHERE NOT is_in_group
     AND NOT (conrelid = $1 AND confrelid = $1 AND EXISTS (SELECT FROM unnest(conkey, confkey) pair(own, referenced)
       JOIN pg_attribute ON attrelid = $1 AND attnum = own WHERE own = referenced AND attname = $2::text)))
 SELECT conrelid::regclass::text, conname::text, pg_get_constraintdef(f.oid), true, false,
@@ -46,31 +55,51 @@ UNION ALL SELECT indrelid::regclass::text, i.relname::text,
 FROM relation r JOIN pg_index ON indrelid = r.oid AND (indisunique OR indisexclusion) AND indisready
 JOIN pg_class i ON i.oid = indexrelid AND NOT i.relispartition
 LEFT JOIN pg_constraint c ON conrelid = r.oid AND conindid = indexrelid AND contype <> 'f', LATERAL (
-  SELECT bool_or(attname = $2::text), bool_or(attidentity <> '' OR pg_get_expr(adbin, adrelid) ~
+  SELECT array_agg(attname), bool_or(attidentity <> '' OR pg_get_expr(adbin, adrelid) ~
     '^\(?(\S+\.)?(nextval\([^()]*|(gen_random_uuid|uuidv[47]|uuid_generate_v(1|1mc|4))\()\)(\)::[a-z ]+)?$')
   FROM generate_series(1, indnkeyatts) position
   JOIN pg_attribute ON attrelid = r.oid AND attnum = indkey[position - 1]
   LEFT JOIN pg_attrdef ON adrelid = r.oid AND adnum = attnum
   WHERE NOT EXISTS (SELECT FROM pg_operator WHERE oid = conexclop[position] AND oprname <> '=')
     AND NOT EXISTS (SELECT FROM pg_collation WHERE oid = indcollation[position - 1] AND NOT collisdeterministic)
-) compared(has_shard_key, is_generated) WHERE has_shard_key IS NOT TRUE
+) compared(names, is_generated) WHERE ($2::name = ANY(names)) IS NOT TRUE AND NOT EXISTS (
+  SELECT FROM related_key k WHERE is_in_group AND has_colocated_parent AND k.conrelid IN ($5, r.oid) AND (
+    SELECT bool_and(attname = ANY(names) AND (attnotnull OR NOT indnullsnotdistinct))
+    FROM pg_attribute WHERE attrelid = k.conrelid AND attnum = ANY(k.conkey)))
 ORDER BY 4 DESC, 1, 2`
 
-// ListGlobalConstraints returns the constraints on table, or that refer to it, that cannot hold across shards.
-func ListGlobalConstraints(
-	ctx context.Context, connection *pgx.Conn, table *pgtable.Table, shardKey string,
-) (constraints []GlobalConstraint, err error) {
+// ListGlobalConstraints returns the constraints on the co-located tables, or that refer to one, that cannot hold across
+// shards.
+func (g Group) ListGlobalConstraints(ctx context.Context, connection *pgx.Conn) (constraints []GlobalConstraint, err error) {
 	err = pgtable.WithPortableOutput(ctx, connection, func() error {
-		constraints, err = queryGlobalConstraints(ctx, connection, table, shardKey)
+		constraints, err = g.queryGlobalConstraints(ctx, connection)
 		return err
 	})
 	return constraints, err
 }
 
-func queryGlobalConstraints(
-	ctx context.Context, connection *pgx.Conn, table *pgtable.Table, shardKey string,
+func (g Group) queryGlobalConstraints(ctx context.Context, connection *pgx.Conn) (constraints []GlobalConstraint, err error) {
+	for _, table := range g.ListColocated() {
+		found, err := g.queryTableConstraints(ctx, connection, table, table.OID)
+		if err != nil {
+			return nil, err
+		}
+		for _, constraint := range found {
+			if constraint.ObjectName != "" {
+				constraint.ObjectName = g.qualifyName(table, constraint.ObjectName)
+			}
+			constraints = append(constraints, constraint)
+		}
+	}
+	return constraints, nil
+}
+
+func (g Group) queryTableConstraints(
+	ctx context.Context, connection *pgx.Conn, table GroupTable, indexedOID uint32,
 ) ([]GlobalConstraint, error) {
-	return pgtable.QueryStructs[GlobalConstraint](ctx, connection, globalConstraintsQuery, table.OID, shardKey)
+	references := slices.DeleteFunc(slices.Clone(g), func(table GroupTable) bool { return !table.IsReference() })
+	return pgtable.QueryStructs[GlobalConstraint](ctx, connection, globalConstraintsQuery,
+		indexedOID, table.ShardKey, g.ListColocated().ListOIDs(), references.ListOIDs(), table.OID)
 }
 
 func (c GlobalConstraint) String() string {
@@ -106,8 +135,9 @@ func BuildCutoverReversal(table *pgtable.Table) string {
 }
 
 // DigestQuery selects a value that changes with the triggers, constraints, policies, defaults, indexes, partitions and
-// grants of the table with OID $1. It is much cheaper than a Blueprint.
-var DigestQuery = relationsClause + `SELECT sum(hashtextextended(part, 0))::text FROM relation r, LATERAL (
+// grants of the tables of the metadata schema {meta}. It is much cheaper than a Blueprint.
+const DigestQuery = `SELECT sum(hashtextextended(part, 0))::text
+FROM {meta}.list_relations() JOIN pg_class r ON r.oid = relation, LATERAL (
   SELECT concat_ws(' ', r.oid, relacl, relowner, relrowsecurity, relforcerowsecurity)
   UNION ALL SELECT concat_ws(' ', attnum, attnotnull, attacl) FROM pg_attribute WHERE attrelid = r.oid AND attnum > 0
   UNION ALL SELECT concat_ws(' ', t.oid, t.xmin, p.xmin) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid

@@ -11,27 +11,37 @@ import (
 
 // buildTableStatements returns the statements that create the table with its sequences, columns and primary key.
 // collation, unless it is empty, replaces the database's in the columns.
-func (i *Installer) buildTableStatements(collation string) []string {
+func (i *Installer) buildTableStatements(table GroupTable, collation string) []string {
 	var statements, clauses, ownerships []string
-	table := i.Blueprint.Table
 	for _, sequence := range i.Blueprint.Sequences {
-		if sequence.Column.Identity == "" {
+		if sequence.Table.Name == table.Name && sequence.Column.Identity == "" {
 			creation, ownership := i.buildSequenceStatements(sequence)
 			statements, ownerships = append(statements, creation), append(ownerships, ownership)
 		}
 	}
 	for _, column := range table.Columns {
-		clauses = append(clauses, buildColumnClause(column, collation)+i.buildValueClause(column))
+		clauses = append(clauses, buildColumnClause(column, collation)+i.buildValueClause(i.adaptColumn(table, column)))
 	}
 	if !table.HasLeafKeys {
 		clauses = append(clauses,
 			cmp.Or(table.PrimaryKeyConstraint, "PRIMARY KEY ("+pgtable.QuoteColumns("", table.PrimaryKey)+")"))
 	}
-	creation := "CREATE TABLE " + i.getTableName() + " (" + strings.Join(clauses, ", ") + ")"
+	creation := "CREATE TABLE " + i.getTableName(table.Table) + " (" + strings.Join(clauses, ", ") + ")"
 	if table.PartitionKey != "" {
 		creation += " PARTITION BY " + table.PartitionKey
 	}
 	return slices.Concat(statements, []string{creation}, ownerships)
+}
+
+// adaptColumn returns column with the expression that it gets here. The copy of a reference table has no defaults.
+func (i *Installer) adaptColumn(table GroupTable, column pgtable.Column) pgtable.Column {
+	switch {
+	case table.IsReference() && column.Generated == "":
+		column.Expression, column.Identity, column.Sequence = "", "", ""
+	case column.Sequence == "":
+		column.Expression = i.rewriteExpression(column.Expression)
+	}
+	return column
 }
 
 func buildColumnClause(column pgtable.Column, collation string) string {
@@ -50,7 +60,7 @@ func buildColumnClause(column pgtable.Column, collation string) string {
 
 // buildSequenceStatements returns the statements that create sequence, and that make its column own it.
 func (i *Installer) buildSequenceStatements(sequence Sequence) (creation, ownership string) {
-	name, column := pgtable.Quote(i.SchemaName, sequence.Name), pgtable.Quote(i.SchemaName, i.Blueprint.Table.Name, sequence.Column.Name)
+	name, column := pgtable.Quote(i.SchemaName, sequence.Name), pgtable.Quote(i.SchemaName, sequence.Table.Name, sequence.Column.Name)
 	return "CREATE SEQUENCE " + name + " AS " + sequence.Type + " " + i.buildSequenceOptions(sequence),
 		"ALTER SEQUENCE " + name + " OWNED BY " + column
 }
@@ -97,7 +107,7 @@ func (i *Installer) buildValueClause(column pgtable.Column) string {
 func (i *Installer) buildSchemaStatement() string {
 	name := pgtable.Quote(i.SchemaName)
 	grant := ""
-	if owner := i.Blueprint.Table.Owner; owner != "" {
+	if owner := i.Blueprint.Group[0].Owner; owner != "" {
 		grant = fmt.Sprintf("IF to_regrole(%s) IS NOT NULL THEN GRANT ALL ON SCHEMA %s TO %s; END IF;",
 			pgtable.QuoteLiteral(pgtable.Quote(owner)), name, pgtable.Quote(owner))
 	}

@@ -137,7 +137,7 @@ func (i *Installer) compareDatabase(ctx context.Context, hasTable bool) (differe
 				describeSettingDifference(name, actual.Settings[name], expected),
 				fmt.Sprintf("ALTER DATABASE ... SET %s = '%s'", name, expected),
 			}
-			if name == "lc_monetary" && i.Blueprint.Table.HasMoney {
+			if name == "lc_monetary" && slices.ContainsFunc(i.Blueprint.Group, func(t GroupTable) bool { return t.HasMoney }) {
 				difference.Severity = BlocksStart // The setting decides what the text of an amount means.
 			}
 			if !hasMessage(differences, difference.Message) {
@@ -172,21 +172,36 @@ func (i *Installer) compareLocale(ctx context.Context, actual database) ([]Diffe
 			},
 		}, nil
 	}
-	table, err := pgtable.Describe(ctx, i.Connection, i.SchemaName, i.Blueprint.Table.Name)
-	if err != nil {
-		return nil, err
-	}
-	uses, err := pgtable.QueryValues[string](ctx, i.Connection, localeUsesQuery,
-		table.OID, hasOtherCollation, hasOtherCtype, i.Blueprint.dependencies.references)
-	for _, column := range table.Columns {
-		if column.HasDefaultCollation && hasOtherCollation {
-			uses = append(uses, fmt.Sprintf("the collation of column %q", column.Name))
-		}
-	}
+	uses, err := i.listLocaleUses(ctx, hasOtherCollation, hasOtherCtype)
 	if len(uses) > 0 {
 		return []Difference{{BlocksStart, "has another locale than the source, which changes the behaviour of " +
 			strings.Join(uses, ", "), source.buildAdvice()}}, err
 	}
 	return []Difference{{Warning, "has another locale than the source; the columns get the source's collation, " +
 		"but an expression without a column, such as lower($1), does not", source.buildAdvice()}}, err
+}
+
+func (i *Installer) listLocaleUses(ctx context.Context, hasOtherCollation, hasOtherCtype bool) (uses []string, err error) {
+	group, references := i.Blueprint.Group, i.Blueprint.listReferences(i.SchemaName)
+	for _, expected := range group {
+		table, err := pgtable.Describe(ctx, i.Connection, i.SchemaName, expected.Name)
+		if err != nil {
+			return nil, err
+		}
+		found, err := pgtable.QueryValues[string](ctx, i.Connection, localeUsesQuery,
+			table.OID, hasOtherCollation, hasOtherCtype, references)
+		if err != nil {
+			return nil, err
+		}
+		for _, column := range table.Columns {
+			if column.HasDefaultCollation && hasOtherCollation {
+				found = append(found, fmt.Sprintf("the collation of column %q", column.Name))
+			}
+		}
+		for _, use := range found {
+			uses = append(uses, group.qualifyName(expected, use))
+		}
+		references = []reference{} // They are the same for every table.
+	}
+	return uses, nil
 }

@@ -19,8 +19,8 @@ type reference struct {
 // relationUse is a table, view or sequence that an object of the table needs. It has contents, and so is not created.
 type relationUse struct {
 	user, schema, name string
-	// isSelf marks a function that finds the split table in the source's schema, which a shard may not have.
-	isSelf bool
+	// isInGroup stands for any relation of the group. It only tells the walker which routines use one.
+	isInGroup bool
 	// isMoved marks a function body that names a column's sequence with a schema other than the table's.
 	isMoved bool
 }
@@ -29,6 +29,8 @@ type dependencies struct {
 	// references has each object after those that it depends on.
 	references []reference
 	relations  []relationUse
+	// movedNames is for relocation.
+	movedNames []qualifiedName
 }
 
 type catalogEntry struct {
@@ -94,75 +96,119 @@ const edgesQuery = `WITH edge AS (
 SELECT DISTINCT refclassid::regclass::text, refobjid FROM edge WHERE refobjid >= 16384
   AND (deptype IN ('e', 'i') OR NOT EXISTS (SELECT FROM edge WHERE deptype IN ('e', 'i'))) ORDER BY 2`
 
-// entryQuery selects an entry's identity, whether another object creates it, its schema and name, a function's
-// body, and whether that function sets its search_path.
+// entryQuery selects an entry's identity, whether another object creates it, its schema and name, and a
+// function's body. Only a function's name is unquoted.
 const entryQuery = `SELECT identity,
   EXISTS (SELECT FROM pg_depend WHERE classid = $1::text::regclass AND objid = $2 AND deptype IN ('e', 'i')),
-  coalesce(schema, ''), coalesce(name, ''),
+  coalesce(schema, ''), coalesce((SELECT proname::text FROM pg_proc WHERE $1 = 'pg_proc' AND oid = $2), name, ''),
   coalesce((SELECT coalesce(pg_get_function_sqlbody(p.oid), prosrc) FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-    WHERE $1 = 'pg_proc' AND p.oid = $2 AND lanname IN ('sql', 'plpgsql')), ''),
-  EXISTS (SELECT FROM pg_proc, unnest(proconfig) setting WHERE $1 = 'pg_proc' AND oid = $2 AND setting ^@ 'search_path=')
+    WHERE $1 = 'pg_proc' AND p.oid = $2 AND lanname IN ('sql', 'plpgsql')), '')
 FROM pg_identify_object($1::text::regclass, $2, 0)`
+
+// groupRelationsQuery selects table $1, its partitions and the sequences $2.
+var groupRelationsQuery = relationsClause + `SELECT c.oid, nspname::text, relname::text, relkind = 'S'
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+WHERE c.oid = ANY(ARRAY(SELECT oid FROM relation) || $2::text[]::regclass[]::oid[]) ORDER BY c.oid <> $1, 2, 3`
 
 // dependencyWalker searches pg_depend depth first.
 type dependencyWalker struct {
+	dependencies
 	connection *pgx.Conn
-	table      *pgtable.Table
-	phase      Phase
-	references []reference
+	// table is the one whose objects are being visited.
+	table *pgtable.Table
+	phase Phase
 	// domainConstraints are visited after the rest of their root, because they can lead back to an entry in progress.
 	domainConstraints []catalogEntry
 	// visited has the relations that each entry needs, directly or not.
 	visited map[catalogEntry][]relationUse
 }
 
-func findDependencies(
-	ctx context.Context,
-	connection *pgx.Conn,
-	table *pgtable.Table,
-	hasAccess bool,
-) (dependencies, error) {
-	type root struct {
-		catalogEntry
-		Name  string
-		Phase Phase
-	}
-	var found dependencies
-	roots, err := pgtable.QueryStructs[root](ctx, connection, rootsQuery, table.OID, hasAccess)
-	if err != nil {
-		return found, err
-	}
-	ownOIDs, err := pgtable.QueryValues[uint32](ctx, connection, relationsClause+"SELECT oid FROM relation", table.OID)
-	if err != nil {
-		return found, err
-	}
-	walker := &dependencyWalker{connection: connection, table: table, visited: map[catalogEntry][]relationUse{}}
-	for _, oid := range ownOIDs {
-		walker.visited[catalogEntry{"pg_class", oid}] = nil
-	}
-	for _, root := range roots {
-		relations, err := walker.visitRoot(ctx, root.catalogEntry, root.Phase)
+// dependencyRoot is a row of rootsQuery.
+type dependencyRoot struct {
+	catalogEntry
+	Name  string
+	Phase Phase
+}
+
+func findDependencies(ctx context.Context, connection *pgx.Conn, group Group, hasAccess bool) (dependencies, error) {
+	w := &dependencyWalker{connection: connection, visited: map[catalogEntry][]relationUse{}}
+	roots := make([][]dependencyRoot, len(group))
+	for index, table := range group {
+		err := w.addGroupRelations(ctx, table)
 		if err != nil {
-			return found, err
+			return dependencies{}, err
 		}
-		for _, relation := range relations {
-			if relation.user = root.Name; !slices.Contains(found.relations, relation) {
-				found.relations = append(found.relations, relation)
+		if roots[index], err = pgtable.QueryStructs[dependencyRoot](ctx, connection, rootsQuery, table.OID, hasAccess); err != nil {
+			return dependencies{}, err
+		}
+	}
+	// An object gets the phase of its first user.
+	for _, phase := range []Phase{PhaseTable, PhaseAccess} {
+		for index, table := range group {
+			if err := w.visitRoots(ctx, group, table, roots[index], phase); err != nil {
+				return dependencies{}, err
 			}
 		}
 	}
-	if hasAccess {
-		sequences, err := walker.listLateBoundSequences(ctx)
-		if err == nil {
-			err = walker.visitExtras(ctx)
-		}
-		if err != nil {
-			return found, err
-		}
-		found.relations = append(found.relations, sequences...)
+	if !hasAccess {
+		return w.dependencies, nil
 	}
-	found.references = walker.references
-	return found, nil
+	for _, table := range group {
+		w.table = table.Table
+		sequences, err := w.listLateBoundSequences(ctx)
+		if err != nil {
+			return dependencies{}, err
+		}
+		if !table.IsReference() {
+			w.addRelations(group.qualifyName(table, "a default"), sequences)
+		}
+		if err := w.visitExtras(ctx); err != nil {
+			return dependencies{}, err
+		}
+	}
+	return w.dependencies, nil
+}
+
+// addGroupRelations marks the relations that exist wherever table does as visited.
+func (w *dependencyWalker) addGroupRelations(ctx context.Context, table GroupTable) error {
+	type relation struct {
+		OID uint32
+		qualifiedName
+		IsSequence bool
+	}
+	relations, err := pgtable.QueryStructs[relation](ctx, w.connection, groupRelationsQuery, table.OID, listSequenceNames(table.Table))
+	for _, found := range relations {
+		if !found.IsSequence || !table.IsReference() {
+			w.visited[catalogEntry{"pg_class", found.OID}] = []relationUse{{isInGroup: true}}
+			w.movedNames = append(w.movedNames, found.qualifiedName)
+		}
+	}
+	return err
+}
+
+func (w *dependencyWalker) visitRoots(ctx context.Context, group Group, table GroupTable, roots []dependencyRoot, phase Phase) error {
+	w.table = table.Table
+	for _, root := range roots {
+		if root.Phase != phase || table.IsReference() && (root.Catalog == "pg_trigger" || root.Catalog == "pg_constraint") {
+			continue
+		}
+		relations, err := w.visitRoot(ctx, root.catalogEntry, root.Phase)
+		if err != nil {
+			return err
+		}
+		if !table.IsReference() || root.Catalog != "pg_attrdef" {
+			w.addRelations(group.qualifyName(table, root.Name), relations)
+		}
+	}
+	return nil
+}
+
+func (w *dependencyWalker) addRelations(user string, relations []relationUse) {
+	for _, relation := range relations {
+		if relation.user = user; !relation.isInGroup && !slices.Contains(w.relations, relation) {
+			w.relations = append(w.relations, relation)
+		}
+	}
 }
 
 // listLateBoundSequences returns the sequences that a default names as text, for which pg_depend has no entry.
@@ -177,11 +223,7 @@ func (w *dependencyWalker) listLateBoundSequences(ctx context.Context) ([]relati
 	if err != nil {
 		return nil, err
 	}
-	sequences, err := w.visitAll(ctx, entries)
-	for i := range sequences {
-		sequences[i].user = "a default"
-	}
-	return sequences, err
+	return w.visitAll(ctx, entries)
 }
 
 // visitExtras visits what the application's statements can use, although no object of the table depends on it.
@@ -242,12 +284,11 @@ func (w *dependencyWalker) visitAll(ctx context.Context, entries []catalogEntry)
 
 func (w *dependencyWalker) visitEntry(ctx context.Context, entry catalogEntry) ([]relationUse, error) {
 	var identity, schemaName, name, body string
-	var isImplicit, hasSearchPath bool
+	var isImplicit bool
 	err := w.connection.QueryRow(ctx, entryQuery, entry.Catalog, entry.OID).
-		Scan(&identity, &isImplicit, &schemaName, &name, &body, &hasSearchPath)
-	isOwnSequence := func(column pgtable.Column) bool { return column.Sequence == identity }
+		Scan(&identity, &isImplicit, &schemaName, &name, &body)
 	switch {
-	case err != nil || entry.Catalog == "pg_class" && slices.ContainsFunc(w.table.Columns, isOwnSequence):
+	case err != nil:
 		return nil, err
 	case isImplicit:
 		return w.visitEdges(ctx, entry, nil)
@@ -262,15 +303,11 @@ func (w *dependencyWalker) visitEntry(ctx context.Context, entry catalogEntry) (
 		w.domainConstraints = append(w.domainConstraints, constraints...)
 	}
 	relations, err := w.visitEdges(ctx, entry, &reference{entry.Catalog, identity, w.phase})
-	if err != nil || body == "" {
+	if err != nil || entry.Catalog != "pg_proc" {
 		return relations, err
 	}
 	// A body is not checked when its function is created, so what it names can follow the function.
 	names := listBodyNames(body)
-	if slices.Contains(names, bodyName{"pg_class", w.table.Schema, w.table.Name}) ||
-		hasSearchPath && slices.Contains(names, bodyName{"pg_class", "", w.table.Name}) {
-		relations = append(relations, relationUse{isSelf: true})
-	}
 	named, err := findNamedEntries(ctx, w.connection, entry.OID, w.table.OID, names)
 	if err != nil {
 		return nil, err
@@ -280,5 +317,9 @@ func (w *dependencyWalker) visitEntry(ctx context.Context, entry catalogEntry) (
 		return nil, err
 	}
 	namedRelations, err := w.visitAll(ctx, named)
-	return slices.Concat(relations, sequences, namedRelations), err
+	relations = slices.Concat(relations, sequences, namedRelations)
+	if slices.Contains(relations, relationUse{isInGroup: true}) {
+		w.movedNames = append(w.movedNames, qualifiedName{unquoteIdentifier(schemaName), name})
+	}
+	return relations, err
 }

@@ -115,7 +115,7 @@ func (i *Installer) printFunction(
 	ctx context.Context, schemaName string, list expressionList,
 ) (texts []string, err error) {
 	signature, body := list.buildFunction()
-	signature = strings.Replace(signature, scratchPlaceholder, schemaName, 1)
+	signature = strings.Replace(i.resolveSchema(signature), scratchPlaceholder, schemaName, 1)
 	for range maxPrintCount {
 		results, err := i.Connection.PgConn().Exec(ctx, fmt.Sprintf(`SAVEPOINT printed; CREATE %[2]s %[3]s;
 			SELECT pg_get_function_sqlbody(objid) FROM pg_depend WHERE classid = 'pg_proc'::regclass

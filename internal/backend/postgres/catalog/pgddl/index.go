@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -133,22 +134,26 @@ func dropIfInvalid(ctx context.Context, connection *pgx.Conn, name string) error
 	return err
 }
 
-// PredictGlobalConstraints returns the index, if it would be a GlobalConstraint of table. It changes nothing.
+// PredictGlobalConstraints returns the index, if it would be a GlobalConstraint of group. It changes nothing.
 func (s IndexStatement) PredictGlobalConstraints(
-	ctx context.Context, connection *pgx.Conn, table *pgtable.Table, shardKey string,
+	ctx context.Context, connection *pgx.Conn, group Group,
 ) (constraints []GlobalConstraint, err error) {
 	if !s.IsUnique() {
 		return nil, nil
 	}
 	err = s.withSettings(ctx, connection, func() error {
-		constraints, err = s.rehearseConstraints(ctx, connection, table, shardKey)
-		return err
+		for _, table := range group.ListColocated() {
+			if constraints, err = s.rehearseConstraints(ctx, connection, group, table); err != nil || len(constraints) > 0 {
+				return err
+			}
+		}
+		return nil
 	})
 	return constraints, err
 }
 
 func (s IndexStatement) rehearseConstraints(
-	ctx context.Context, connection *pgx.Conn, table *pgtable.Table, shardKey string,
+	ctx context.Context, connection *pgx.Conn, group Group, table GroupTable,
 ) (constraints []GlobalConstraint, err error) {
 	var indexed indexedTable
 	var qualifiedName string
@@ -170,19 +175,30 @@ func (s IndexStatement) rehearseConstraints(
 		if err != nil {
 			return err
 		}
-		constraints, err = ListGlobalConstraints(ctx, connection, emptyCopy, shardKey)
+		constraints, err = group.listGlobalIndexes(ctx, connection, table, emptyCopy)
 		return err
 	})
 	// The predicate may name the table's schema, or an enum value that is not committed yet. It does not affect the
 	// result. An index that fails without it too is left to Build, and to the check that follows that.
 	withoutPredicate := s.removePredicate()
 	if err == nil && buildErr != nil && withoutPredicate.Definition != s.Definition {
-		return withoutPredicate.rehearseConstraints(ctx, connection, table, shardKey)
+		return withoutPredicate.rehearseConstraints(ctx, connection, group, table)
 	}
 	for i := range constraints {
 		constraints[i].Table = qualifiedName
 	}
 	return constraints, err
+}
+
+// listGlobalIndexes returns the indexes of emptyCopy that would be GlobalConstraints of table, which has foreign keys.
+func (g Group) listGlobalIndexes(
+	ctx context.Context, connection *pgx.Conn, table GroupTable, emptyCopy *pgtable.Table,
+) (constraints []GlobalConstraint, err error) {
+	err = pgtable.WithPortableOutput(ctx, connection, func() error {
+		constraints, err = g.queryTableConstraints(ctx, connection, table, emptyCopy.OID)
+		return err
+	})
+	return slices.DeleteFunc(constraints, func(c GlobalConstraint) bool { return c.IsForeignKey }), err
 }
 
 func (s IndexStatement) removePredicate() IndexStatement {

@@ -19,8 +19,8 @@ const BeginInstallation = `BEGIN; SET LOCAL idle_in_transaction_session_timeout 
 	SET LOCAL check_function_bodies = off; SET LOCAL lock_timeout = '1min';
 	SELECT pg_advisory_xact_lock(hashtext('tablesplit'), 0); SET LOCAL lock_timeout TO DEFAULT`
 
-// Installer brings one table in line with a Blueprint. If the server refuses an object, the Installer records that
-// and continues, so that one run finds every problem.
+// Installer brings the tables of one schema in line with a Blueprint. If the server refuses an object, the Installer
+// records that and continues, so that one run finds every problem.
 type Installer struct {
 	Blueprint  *Blueprint
 	Connection *pgx.Conn
@@ -42,7 +42,16 @@ type refusal struct {
 // indexBuild is a CREATE INDEX statement, divided where CONCURRENTLY belongs.
 type indexBuild struct{ Name, Command, Arguments string }
 
-func (i *Installer) getTableName() string { return pgtable.Quote(i.SchemaName, i.Blueprint.Table.Name) }
+func (i *Installer) getTableName(table *pgtable.Table) string {
+	return pgtable.Quote(i.SchemaName, table.Name)
+}
+
+func (i *Installer) listTableNames() (names []string) {
+	for _, table := range i.Blueprint.Group {
+		names = append(names, i.getTableName(table.Table))
+	}
+	return names
+}
 
 func (i *Installer) resolveSchema(text string) string {
 	return strings.ReplaceAll(text, schemaPlaceholder, pgtable.Quote(i.SchemaName))
@@ -50,15 +59,15 @@ func (i *Installer) resolveSchema(text string) string {
 
 func (i *Installer) isInTransaction() bool { return i.Connection.PgConn().TxStatus() != 'I' }
 
-// CreateTable creates the table with the objects of PhaseTable. The caller has run BeginInstallation.
+// CreateTable creates every table with the objects of PhaseTable. The caller has run BeginInstallation.
 func (i *Installer) CreateTable(ctx context.Context) error {
-	if _, err := i.createTable(ctx); err != nil {
+	if _, err := i.createTables(ctx); err != nil {
 		return err
 	}
 	return i.joinRefusals(PhaseTable)
 }
 
-func (i *Installer) createTable(ctx context.Context) (isCreated bool, err error) {
+func (i *Installer) createTables(ctx context.Context) (isCreated bool, err error) {
 	actual, err := readDatabase(ctx, i.Connection)
 	if err != nil {
 		return false, err
@@ -71,10 +80,16 @@ func (i *Installer) createTable(ctx context.Context) (isCreated bool, err error)
 		return false, err
 	}
 	collation, statements := i.Blueprint.database.planCollation(actual)
-	tableObject, refusalCount := &object{Name: "the table", Phase: PhaseTable}, len(i.refusals)
-	err = i.attempt(ctx, tableObject, append(statements, i.buildTableStatements(collation)...)...)
-	if err != nil || len(i.refusals) > refusalCount {
-		return false, err
+	refusalCount := len(i.refusals)
+	for _, table := range i.Blueprint.Group {
+		tableObject := &object{Name: "the table", Phase: PhaseTable}
+		if len(i.Blueprint.Group) > 1 {
+			tableObject.Name += " " + pgtable.Quote(table.Name)
+		}
+		err = i.attempt(ctx, tableObject, slices.Concat(statements, i.buildTableStatements(table, collation))...)
+		if err != nil || len(i.refusals) > refusalCount {
+			return false, err
+		}
 	}
 	return true, i.applyObjects(ctx, PhaseTable, i.Blueprint.tableObjects, i.readTableObjects)
 }
@@ -171,8 +186,8 @@ func (i *Installer) planIndexBuilds(ctx context.Context, builds []indexBuild, is
 			continue
 		}
 		states, err := pgtable.QueryValues[bool](ctx, i.Connection, `SELECT indisvalid FROM pg_index
-			WHERE indexrelid = to_regclass($1) AND coalesce(pg_partition_root(indrelid), indrelid) = to_regclass($2)`,
-			i.resolveSchema(build.Name), i.getTableName())
+			WHERE indexrelid = to_regclass($1) AND coalesce(pg_partition_root(indrelid), indrelid) = ANY($2::text[]::regclass[])`,
+			i.resolveSchema(build.Name), i.listTableNames())
 		if err != nil {
 			return nil, err
 		}
@@ -262,28 +277,30 @@ func (i *Installer) readSharedObjects(ctx context.Context) (objects []object, er
 		return nil, nil
 	}
 	err = pgtable.WithPortableOutput(ctx, i.Connection, func() error {
-		if objects, err = i.Blueprint.querySharedObjects(ctx, i.Connection); err != nil {
+		if objects, err = i.Blueprint.querySharedObjects(ctx, i.Connection, i.Blueprint.listReferences(i.SchemaName)); err != nil {
 			return err
 		}
+		i.rewriteOwnObjects(objects)
 		return i.alignExpressions(ctx, i.Blueprint.sharedObjects, objects)
 	})
 	return objects, err
 }
 
-func (i *Installer) readTableOID(ctx context.Context) (oid uint32, err error) {
-	err = i.Connection.QueryRow(ctx, "SELECT $1::text::regclass::oid", i.getTableName()).Scan(&oid)
-	return oid, err
+func (i *Installer) readTableOIDs(ctx context.Context) (oids []uint32, err error) {
+	err = i.Connection.QueryRow(ctx, "SELECT $1::text[]::regclass[]::oid[]", i.listTableNames()).Scan(&oids)
+	return oids, err
 }
 
 func (i *Installer) readTableObjects(ctx context.Context) (objects []object, err error) {
-	oid, err := i.readTableOID(ctx)
+	oids, err := i.readTableOIDs(ctx)
 	if err != nil {
 		return nil, err
 	}
 	err = pgtable.WithPortableOutput(ctx, i.Connection, func() error {
-		if objects, err = i.Blueprint.queryTableObjects(ctx, i.Connection, oid); err != nil {
+		if objects, err = i.Blueprint.queryTableObjects(ctx, i.Connection, oids, false); err != nil {
 			return err
 		}
+		i.rewriteOwnObjects(objects)
 		return i.alignExpressions(ctx, i.Blueprint.tableObjects, objects)
 	})
 	return objects, err

@@ -53,13 +53,27 @@ LEFT JOIN pg_roles ON rolname = "Role", LATERAL (SELECT "Role" = 'public' OR rol
   concat("Type", CASE WHEN "IsGrantable" THEN ' WITH GRANT OPTION' END)) derived(has_role, checked)
 ORDER BY ordinality`
 
-func (b *Blueprint) readPrivileges(ctx context.Context, connection *pgx.Conn) ([]privilege, error) {
-	var sequenceNames []string
-	for _, sequence := range b.Sequences {
-		sequenceNames = append(sequenceNames, sequence.Column.Sequence)
+func (b *Blueprint) readPrivileges(ctx context.Context, connection *pgx.Conn) (privileges []privilege, err error) {
+	isListed := map[privilege]bool{}
+	for _, table := range b.Group {
+		var sequenceNames []string
+		for _, sequence := range b.Sequences {
+			if sequence.Table.Name == table.Name {
+				sequenceNames = append(sequenceNames, sequence.Column.Sequence)
+			}
+		}
+		found, err := pgtable.QueryValues[privilege](ctx, connection, relationsClause+privilegesQuery,
+			table.OID, sequenceNames, b.dependencies.references)
+		if err != nil {
+			return nil, err
+		}
+		for _, granted := range found {
+			if !isListed[granted] {
+				privileges, isListed[granted] = append(privileges, granted), true
+			}
+		}
 	}
-	return pgtable.QueryValues[privilege](ctx, connection, relationsClause+privilegesQuery,
-		b.Table.OID, sequenceNames, b.dependencies.references)
+	return privileges, nil
 }
 
 // readPrivilegeStates returns the blueprint's privileges with the names that their objects have here, and their states.
@@ -173,7 +187,7 @@ func (i *Installer) comparePrivileges(ctx context.Context, expectsGrants bool) (
 
 // describeMissingOwnership is for a role that row security exempts on the source, as the table's owner or its member.
 func (i *Installer) describeMissingOwnership(role string) Difference {
-	owner := i.Blueprint.Table.Owner
+	owner := i.Blueprint.Group[0].Owner
 	fix := fmt.Sprintf("GRANT USAGE, CREATE ON SCHEMA %s TO %s", pgtable.Quote(i.SchemaName), pgtable.Quote(owner))
 	for _, member := range []string{i.Connection.Config().User, role} {
 		if member != owner {

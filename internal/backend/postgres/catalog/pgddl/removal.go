@@ -1,5 +1,27 @@
 package pgddl
 
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
+)
+
+// BuildTableRemoval returns SQL that drops tables, a list of quoted names. It first drops the routines that an Installer
+// has created and that depend on one of them, as by a parsed body or a parameter of its row type.
+func BuildTableRemoval(tables []string) string {
+	var literals []string
+	for _, table := range tables {
+		literals = append(literals, "to_regclass("+pgtable.QuoteLiteral(table)+")")
+	}
+	return "DO " + pgtable.QuoteLiteral(fmt.Sprintf(`DECLARE routine text; BEGIN
+		FOREACH routine IN ARRAY ARRAY(SELECT DISTINCT objid::regprocedure::text FROM pg_class c JOIN pg_depend
+			ON (refclassid, refobjid) IN (('pg_class'::regclass, c.oid), ('pg_type'::regclass, reltype))
+			WHERE c.oid IN (%s) AND classid = 'pg_proc'::regclass AND obj_description(objid, 'pg_proc') = '%s')
+		LOOP EXECUTE format('DROP ROUTINE IF EXISTS %%s CASCADE', routine); END LOOP; END`,
+		strings.Join(literals, ", "), managedComment)) + "; DROP TABLE IF EXISTS " + strings.Join(tables, ", ") + "; "
+}
+
 // SharedObjectRemoval drops the types, functions and other objects that Installers have created in the database for
 // tables that are gone. If anything still depends on one of them it drops none, because another table may also use
 // them in a function's body, of which the catalog has no record.

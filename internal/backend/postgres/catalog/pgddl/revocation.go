@@ -28,12 +28,12 @@ const (
 	HeldGrants GrantSelection = "held"
 )
 
-// ListGrants returns a text for each grant on table and on the sequences, functions, types and schemas that it uses.
-// The text is the same in every database.
-func ListGrants(ctx context.Context, connection *pgx.Conn, table *pgtable.Table, selection GrantSelection) ([]string, error) {
-	b := &Blueprint{Table: table}
+// ListGrants returns a text for each grant on the tables of group and on the sequences, functions, types and schemas
+// that they use. The text is the same in every database.
+func ListGrants(ctx context.Context, connection *pgx.Conn, group Group, selection GrantSelection) ([]string, error) {
+	b := &Blueprint{Group: group}
 	err := pgtable.WithPortableOutput(ctx, connection, func() (err error) {
-		b.dependencies, err = findDependencies(ctx, connection, table, true)
+		b.dependencies, err = findDependencies(ctx, connection, group, true)
 		return err
 	})
 	if err != nil {
@@ -42,22 +42,29 @@ func ListGrants(ctx context.Context, connection *pgx.Conn, table *pgtable.Table,
 	return b.ListGrants(ctx, connection, selection)
 }
 
-// ListGrants is the function ListGrants for the blueprint's table, on a connection to the source.
+// ListGrants is the function ListGrants for the blueprint's tables, on a connection to the source.
 func (b *Blueprint) ListGrants(ctx context.Context, connection *pgx.Conn, selection GrantSelection) ([]string, error) {
 	var sequenceNames []string
-	for _, column := range b.Table.Columns {
-		if column.Sequence != "" {
-			sequenceNames = append(sequenceNames, column.Sequence)
-		}
+	for _, table := range b.Group {
+		sequenceNames = append(sequenceNames, listSequenceNames(table.Table)...)
 	}
-	return b.queryGrants(ctx, connection, b.Table.OID, sequenceNames, selection)
+	return queryGrants(ctx, connection, b.Group.ListOIDs(), sequenceNames, b.dependencies.references, selection)
 }
 
-func (b *Blueprint) queryGrants(
-	ctx context.Context, connection *pgx.Conn, tableOID uint32, sequenceNames []string, selection GrantSelection,
-) ([]string, error) {
-	return pgtable.QueryValues[string](ctx, connection, relationsClause+grantsQuery,
-		tableOID, sequenceNames, b.dependencies.references, selection)
+func queryGrants(
+	ctx context.Context, connection *pgx.Conn, tableOIDs []uint32, sequenceNames []string, references []reference,
+	selection GrantSelection,
+) (grants []string, err error) {
+	for _, oid := range tableOIDs {
+		found, err := pgtable.QueryValues[string](ctx, connection, relationsClause+grantsQuery,
+			oid, sequenceNames, references, selection)
+		if err != nil {
+			return nil, err
+		}
+		grants = append(grants, found...)
+	}
+	slices.Sort(grants)
+	return slices.Compact(grants), nil
 }
 
 // SelectDirectSchemaGrants returns those of grants, from ListGrants, that give the USAGE of the table's schema to a
@@ -96,7 +103,7 @@ func (i *Installer) listRevokedGrants(ctx context.Context) ([]string, error) {
 	if len(i.Blueprint.RevokedGrants) == 0 {
 		return nil, nil
 	}
-	oid, err := i.readTableOID(ctx)
+	oids, err := i.readTableOIDs(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +111,7 @@ func (i *Installer) listRevokedGrants(ctx context.Context) ([]string, error) {
 	for _, sequence := range i.Blueprint.Sequences {
 		sequenceNames = append(sequenceNames, pgtable.Quote(i.SchemaName, sequence.Name))
 	}
-	grants, err := i.Blueprint.queryGrants(ctx, i.Connection, oid, sequenceNames, RevocableGrants)
+	grants, err := queryGrants(ctx, i.Connection, oids, sequenceNames, i.Blueprint.listReferences(i.SchemaName), RevocableGrants)
 	return slices.DeleteFunc(grants, func(grant string) bool { return !slices.Contains(i.Blueprint.RevokedGrants, grant) }), err
 }
 

@@ -16,7 +16,10 @@ import (
 // The limit is stored only as the source's MAXVALUE, so that it outlasts the split.
 type Sequence struct {
 	// Column is the first column that the sequence fills. Column.Sequence is the sequence's qualified name.
-	Column                    *pgtable.Column
+	Column *pgtable.Column
+	Table  *pgtable.Table
+	// Label identifies the sequence in every database: by its column, and in a group's other tables by the table too.
+	Label                     string
 	Name, Type, Owner         string
 	Increment, Maximum, Cache int64
 	IsCyclic                  bool
@@ -39,14 +42,10 @@ const limitModulus, limitRemainder = 1024, 613
 // ReadSequences returns the sequences that fill the table's columns.
 func ReadSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) (sequences []Sequence, err error) {
 	for i, column := range table.Columns {
-		isListed := slices.ContainsFunc(
-			sequences,
-			func(other Sequence) bool { return other.Column.Sequence == column.Sequence },
-		)
-		if column.Sequence == "" || isListed {
+		if column.Sequence == "" || FindSequence(sequences, column.Sequence) != nil {
 			continue
 		}
-		s := Sequence{Column: &table.Columns[i]}
+		s := Sequence{Column: &table.Columns[i], Table: table, Label: column.Name}
 		s.IsCalledByTable = slices.ContainsFunc(table.Columns, func(other pgtable.Column) bool {
 			return other.Sequence == column.Sequence && (other.Expression != "" || other.Identity != "")
 		})
@@ -71,10 +70,21 @@ func ReadSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Tab
 	return sequences, nil
 }
 
-// ReadDividedSequences is ReadSequences for the source, without those that the shards do not get.
-func ReadDividedSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table) ([]Sequence, error) {
-	sequences, err := ReadSequences(ctx, connection, table)
-	return slices.DeleteFunc(sequences, func(s Sequence) bool { return !s.IsDivided() }), err
+// FindSequence returns the sequence with the given pgtable.Column.Sequence, or nil.
+func FindSequence(sequences []Sequence, name string) *Sequence {
+	if index := slices.IndexFunc(sequences, func(s Sequence) bool { return s.Column.Sequence == name }); index >= 0 {
+		return &sequences[index]
+	}
+	return nil
+}
+
+func listSequenceNames(table *pgtable.Table) (names []string) {
+	for _, column := range table.Columns {
+		if column.Sequence != "" {
+			names = append(names, column.Sequence)
+		}
+	}
+	return names
 }
 
 // IsDivided reports whether the shards get the source's sequence: the table calls it, or it has values for them.
@@ -145,12 +155,7 @@ func (s *Sequence) GetRange(shard, shardCount int) SequenceRange {
 // findMovedSequences returns the sequences of the table's columns that names has with another schema than the table's.
 // A shard has its copies in the table's schema, where such a name does not find them.
 func findMovedSequences(ctx context.Context, connection *pgx.Conn, table *pgtable.Table, names []bodyName) (uses []relationUse, err error) {
-	var sequenceNames []string
-	for _, column := range table.Columns {
-		if column.Sequence != "" {
-			sequenceNames = append(sequenceNames, column.Sequence)
-		}
-	}
+	sequenceNames := listSequenceNames(table)
 	for _, name := range names {
 		var isMoved bool
 		if err == nil && name.Catalog == "pg_class" && name.Schema != "" && name.Schema != table.Schema {

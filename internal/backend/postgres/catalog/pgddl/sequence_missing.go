@@ -32,7 +32,7 @@ func (i *Installer) createMissingSequences(ctx context.Context) error {
 			creation, ownership := i.buildSequenceStatements(sequence)
 			transfer := "ALTER SEQUENCE " + pgtable.Quote(i.SchemaName, sequence.Name) + " OWNER TO "
 			transfer = "DO " + pgtable.QuoteLiteral("BEGIN EXECUTE (SELECT "+pgtable.QuoteLiteral(transfer)+
-				" || relowner::regrole FROM pg_class WHERE oid = "+pgtable.QuoteLiteral(i.getTableName())+"::regclass); END")
+				" || relowner::regrole FROM pg_class WHERE oid = "+pgtable.QuoteLiteral(i.getTableName(sequence.Table))+"::regclass); END")
 			// A refusal need not stop a load or a migration, because compareSequences blocks the cutover.
 			subject := &object{Name: "sequence " + pgtable.Quote(sequence.Name), Phase: PhaseTable, IsOptional: true}
 			err = i.attempt(ctx, subject, creation, transfer, ownership)

@@ -136,7 +136,7 @@ func (i *Installer) normalizeSetting(setting roleSetting) string {
 	case "search_path":
 		var schemaNames []string
 		for item := range strings.SplitSeq(setting.Value, ",") {
-			if name := strings.Trim(item, ` "`); name != i.SchemaName || name == i.Blueprint.Table.Schema {
+			if name := strings.Trim(item, ` "`); name != i.SchemaName || name == i.Blueprint.Group[0].Schema {
 				schemaNames = append(schemaNames, name)
 			}
 		}

@@ -1,5 +1,6 @@
 -- Follows relationsClause, and selects the objects that belong to the table, in the order of creation.
--- $2 selects the objects of a combined copy instead of a shard's.
+-- $2 selects the objects of a combined copy instead of a shard's. $3 has the OIDs of the group's tables.
+-- $4 is true for the source of a read-only copy, in which only the indexes that a foreign key needs are unique.
 , table_column AS (
   SELECT a.*, format('ALTER TABLE %s ALTER %I ', name, attname) AS alteration, format(' on column "%s"', attname) AS suffix,
     pg_get_expr(adbin, adrelid) AS expression
@@ -103,13 +104,16 @@
   ) override(kind, clause, reversal)
 ), secondary_index AS (
   SELECT r.name AS table_name, r.relkind = 'p' AS is_partitioned, r.level, r.suffix, indexrelid, i.relname,
-    indisunique AND NOT $2 AS is_unique, c.oid AS constraint_oid, format('"{table schema}".%I', i.relname) AS name,
-    concat('CREATE ', CASE WHEN indisunique AND NOT $2 THEN 'UNIQUE ' END, 'INDEX') AS command,
+    is_unique, is_referenced, c.oid AS constraint_oid, format('"{table schema}".%I', i.relname) AS name,
+    concat('CREATE ', CASE WHEN is_unique THEN 'UNIQUE ' END, 'INDEX') AS command,
     substring(pg_get_indexdef(indexrelid) FROM ' (USING .*)$') AS method,
     CASE WHEN condeferred THEN 'INITIALLY DEFERRED' WHEN condeferrable THEN 'DEFERRABLE' END AS deferrability
   FROM relation r JOIN pg_index ON indrelid = r.oid AND indisvalid AND NOT indisexclusion AND NOT indisprimary
   JOIN pg_class i ON i.oid = indexrelid AND NOT i.relispartition
-  LEFT JOIN pg_constraint c ON conrelid = r.oid AND conindid = indexrelid AND contype = 'u' AND NOT $2
+  CROSS JOIN LATERAL (SELECT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND conindid = indexrelid
+    AND coalesce(pg_partition_root(conrelid), conrelid) = ANY($3::oid[]))) keys(is_referenced)
+  CROSS JOIN LATERAL (SELECT indisunique AND NOT $2 AND (is_referenced OR NOT $4)) uniqueness(is_unique)
+  LEFT JOIN pg_constraint c ON conrelid = r.oid AND conindid = indexrelid AND contype = 'u' AND is_unique
 )
 SELECT object FROM (
   -- An Installer never drops a partition, which may have rows.
@@ -136,8 +140,7 @@ SELECT object FROM (
   -- An index on a partitioned table cannot be built concurrently, but it attaches the equal indexes of its partitions.
   UNION ALL SELECT 3, level, level = 0, jsonb_build_object(
     'Name', format('%sindex "%s"%s', CASE WHEN is_unique THEN 'unique ' END, relname, suffix), 'IsOptional', NOT is_unique,
-    'Phase', CASE WHEN EXISTS (SELECT FROM relation r JOIN pg_constraint ON conrelid = r.oid
-      WHERE contype = 'f' AND conindid = indexrelid)
+    'Phase', CASE WHEN is_referenced
       -- With a virtual column, only an index can be the replica identity.
       OR is_unique AND EXISTS (SELECT FROM table_column WHERE attgenerated = 'v') THEN 'table' ELSE 'indexes' END,
     'Definition', concat_ws(' ', method, constraint_oid IS NOT NULL, deferrability), 'IndexBuilds', builds,

@@ -30,7 +30,7 @@ UNION ALL SELECT format('DROP POLICY %I ON %s', polname, polrelid::regclass), ''
 func (i *Installer) WidenColumns(ctx context.Context, actual *pgtable.Table) error {
 	var names, clauses []string
 	for _, column := range actual.Columns {
-		expected := i.Blueprint.Table.FindColumn(column.Name)
+		expected := i.Blueprint.Group.FindTable(actual.Name).FindColumn(column.Name)
 		if expected == nil || !column.IsWidenedBy(expected) {
 			continue
 		}
@@ -49,7 +49,7 @@ func (i *Installer) WidenColumns(ctx context.Context, actual *pgtable.Table) err
 		if err != nil {
 			return err
 		}
-		statements := []string{"ALTER TABLE " + i.getTableName() + " " + strings.Join(clauses, ", ")}
+		statements := []string{"ALTER TABLE " + i.getTableName(actual) + " " + strings.Join(clauses, ", ")}
 		for _, user := range users {
 			statements = slices.Concat([]string{user.Drop}, statements, []string{user.Restoration})
 		}

@@ -1,0 +1,132 @@
+-- The rules that a write side needs besides the fence (R24). The script is idempotent.
+
+-- Returns the foreign keys within the group. See pgddl.ForeignKey.
+CREATE OR REPLACE FUNCTION {meta}.list_foreign_keys() RETURNS TABLE (
+  name text, child_relation text, parent_relation text, child_root oid, parent_root oid, child_shard_key text,
+  parent_shard_key text, child_columns text[], parent_columns text[], join_condition text, joins_shard_keys boolean,
+  is_nullable boolean, is_valid boolean, fills_shard_key boolean
+) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $body$
+  WITH group_table AS (SELECT root, shard_key FROM {meta}.list_tables() WHERE {is_group}) {foreign_keys}
+$body$;
+
+-- On a shard, refuses a write to a reference table. On the source, refuses to take away a referenced key unless this
+-- side has every row that could refer to it, which it then keeps until the transaction ends.
+CREATE OR REPLACE FUNCTION {meta}.guard_reference() RETURNS trigger LANGUAGE plpgsql AS $body$
+BEGIN
+  IF {is_shard} AND current_setting('session_replication_role') <> 'replica' THEN
+    RAISE 'table % is a reference table, and is read-only on a shard', TG_RELID::regclass
+      USING ERRCODE = 'read_only_sql_transaction', HINT = 'Send the write to the source.';
+  ELSIF NOT {is_shard} AND EXISTS (SELECT FROM {meta}.list_foreign_keys(), unnest(parent_columns) column_name
+    WHERE parent_root = TG_RELID AND to_jsonb(OLD) -> column_name IS DISTINCT FROM to_jsonb(NEW) -> column_name) THEN
+    BEGIN
+      PERFORM {meta}.check_shard({meta}.all_shards());
+    EXCEPTION WHEN SQLSTATE 'TS001' OR SQLSTATE 'TS004' THEN
+      RAISE 'a row of reference table % cannot be deleted or get another key while a shard is cut over', TG_RELID::regclass
+        USING ERRCODE = 'restrict_violation', DETAIL = 'Rows on the shards may refer to it.',
+          HINT = 'Mark the row as unused instead, or roll the split back first.';
+    END;
+  END IF;
+  RETURN coalesce(NEW, OLD);
+END
+$body$;
+
+-- Returns the body of a trigger function that refuses a row of table checked if a foreign key joins it to a row with
+-- another shard key, or NULL. It runs at the commit, when NEW may be outdated, so only the stored rows prove that.
+-- A parent's new shard key first waits for the transactions that are adding children, which hold FOR KEY SHARE.
+CREATE OR REPLACE FUNCTION {meta}.build_key_checks(checked regclass) RETURNS text LANGUAGE sql STABLE AS $body$
+  SELECT string_agg(format(template, child_relation, parent_relation, join_condition, child_shard_key, parent_shard_key,
+      (SELECT string_agg(format('OLD.%I', column_name), ', ') FROM unnest(child_columns || child_shard_key) column_name),
+      (SELECT string_agg(format('NEW.%I', column_name), ', ') FROM unnest(child_columns || child_shard_key) column_name),
+      (SELECT string_agg(format('parent.%I', column_name), ', ') FROM unnest(parent_columns) column_name),
+      (SELECT string_agg(format('NEW.%I', column_name), ', ') FROM unnest(parent_columns) column_name),
+      format('RAISE foreign_key_violation USING MESSAGE = %L, CONSTRAINT = %L, TABLE = TG_TABLE_NAME, SCHEMA = TG_TABLE_SCHEMA;',
+        format('foreign key "%s" of table %s joins rows with different shard keys', name, child_relation), name)),
+    E'\n' ORDER BY child_relation, name, template)
+  FROM {meta}.list_foreign_keys(), LATERAL (
+    SELECT 'IF TG_OP = ''INSERT'' OR NOT record_image_eq(ROW(%6$s), ROW(%7$s)) THEN
+      IF EXISTS (SELECT FROM (SELECT NEW.*) child JOIN %2$s parent ON %3$s WHERE parent.%5$I <> NEW.%4$I) THEN
+        IF EXISTS (SELECT FROM (SELECT NEW.*) child JOIN %2$s parent ON %3$s
+          WHERE EXISTS (SELECT FROM %1$s child WHERE %3$s AND child.%4$I <> parent.%5$I)) THEN %10$s END IF;
+      END IF;
+    END IF;' WHERE child_root = checked
+    UNION ALL SELECT 'IF OLD.%5$I <> NEW.%5$I THEN
+      PERFORM FROM %2$s parent WHERE (%8$s) = (%9$s) FOR UPDATE;
+      IF EXISTS (SELECT FROM %2$s parent JOIN %1$s child ON %3$s WHERE (%8$s) = (%9$s) AND child.%4$I <> parent.%5$I) THEN
+        %10$s
+      END IF;
+    END IF;' WHERE parent_root = checked AND NOT {is_shard}) templates(template)
+  WHERE parent_shard_key <> '' AND NOT joins_shard_keys AND NOT fills_shard_key
+$body$;
+
+-- Returns the co-located tables whose shard key is a sequence's value or a random UUID.
+CREATE OR REPLACE FUNCTION {meta}.list_key_generators() RETURNS TABLE (root regclass, sequence regclass, expression text)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $body$
+  SELECT root, CASE WHEN attidentity <> '' THEN pg_get_serial_sequence(root::text, attname)::regclass
+    ELSE replace(substring(expression FROM '^[(]?nextval[(]''(.*)''::regclass[)]'), '''''', '''')::regclass END, expression
+  FROM {meta}.list_tables() JOIN pg_attribute ON attrelid = root AND attname = shard_key::name AND attgenerated = ''
+  LEFT JOIN pg_attrdef ON adrelid = root AND adnum = attnum, pg_get_expr(adbin, adrelid) expression
+  WHERE attidentity <> '' OR expression ~
+    '^[(]?(nextval[(]''[^()]*''::regclass|(\S+[.])?(gen_random_uuid|uuidv[47]|uuid_generate_v(1|1mc|4))[(])[)]([)]::[a-z ]+)?$'
+$body$;
+
+-- Returns the session's last value of a sequence as text, or '' if it has none.
+CREATE OR REPLACE FUNCTION {meta}.get_current_value(sequence regclass) RETURNS text LANGUAGE plpgsql AS $body$
+BEGIN
+  RETURN currval(sequence)::text;
+EXCEPTION WHEN object_not_in_prerequisite_state THEN
+  RETURN '';
+END
+$body$;
+
+-- Records the value that the client may have read from the shard key's sequence before the statement.
+CREATE OR REPLACE FUNCTION {meta}.record_earlier_key() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+BEGIN
+  PERFORM set_config('{meta}.earlier_key', {meta}.get_current_value(sequence), true)
+    FROM {meta}.list_key_generators() WHERE root = TG_RELID;
+  RETURN NULL;
+END
+$body$;
+
+-- Brings the triggers of those rules up to date with a table's definition. It locks the table only to add one.
+-- A shard gets them at its cutover, because any trigger before an insert makes COPY write one row at a time.
+CREATE OR REPLACE FUNCTION {meta}.install_table_rules(target regclass) RETURNS void LANGUAGE plpgsql AS $body$
+DECLARE
+  member record;
+  checks text := {meta}.build_key_checks(target);
+  function_name text;
+  body text;
+  trigger_names name[] := ARRAY(SELECT tgname FROM pg_trigger WHERE tgrelid = target);
+  is_routed text := CASE WHEN {is_shard} THEN 'true' ELSE 'current_setting(''{meta}.routed_key'', true) <> ''''' END;
+BEGIN
+  SELECT * INTO STRICT member FROM {meta}.list_tables() WHERE root = target;
+  function_name := '{meta}.check_foreign_keys_' || member.table_number;
+  body := format(E'#variable_conflict use_column\nBEGIN %s RETURN NULL; END', checks);
+  IF (SELECT prosrc FROM pg_proc WHERE oid = to_regproc(function_name)) <> body OR to_regproc(function_name) IS NULL
+    AND checks IS NOT NULL THEN
+    EXECUTE format('CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+      SET search_path = pg_catalog, pg_temp AS %L; GRANT EXECUTE ON FUNCTION %1$s TO PUBLIC', function_name, body);
+  END IF;
+  IF checks IS NOT NULL AND 'tablesplit_same_shard_key' <> ALL(trigger_names) THEN
+    PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE', target);
+    EXECUTE format('CREATE CONSTRAINT TRIGGER tablesplit_same_shard_key AFTER INSERT OR UPDATE ON %s
+      INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION %s()', target, function_name);
+  END IF;
+  IF target IN (SELECT root FROM {meta}.list_key_generators()) AND '!tablesplit_draw_key' <> ALL(trigger_names) THEN
+    PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE', target);
+    EXECUTE format('CREATE TRIGGER "!tablesplit_draw_key" BEFORE INSERT ON %s FOR EACH ROW WHEN (%s)
+        EXECUTE FUNCTION {meta}.draw_shard_key%s();
+      CREATE OR REPLACE TRIGGER "!tablesplit_earlier_key" BEFORE INSERT ON %1$s
+        WHEN (%2$s AND (current_setting(''{meta}.routed_key'', true) ^@ ''#'') IS NOT TRUE)
+        EXECUTE FUNCTION {meta}.record_earlier_key()', target, is_routed, member.trigger_suffix);
+  END IF;
+END
+$body$;
+
+CREATE OR REPLACE FUNCTION {meta}.install_rules() RETURNS void LANGUAGE sql AS $body$
+  SELECT count({meta}.install_table_rules(root)) FROM {meta}.list_tables() WHERE root IS NOT NULL
+$body$;
+
+REVOKE ALL ON FUNCTION {meta}.install_table_rules, {meta}.install_rules, {meta}.record_earlier_key FROM PUBLIC;
+-- guard_reference() runs as the application.
+GRANT EXECUTE ON FUNCTION {meta}.list_foreign_keys, {meta}.list_tables TO PUBLIC;
