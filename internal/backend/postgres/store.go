@@ -22,6 +22,7 @@ type Store interface {
 	change.ExclusiveLog
 	change.JumpLister
 	handoff.Preparer
+	handoff.Follower
 	WriteAsync(write *change.Write, done func(change.WriteResult, error))
 	Write(ctx context.Context, write *change.Write) (change.WriteResult, error)
 	WriteBatch(ctx context.Context, batch *change.WriteBatch) error

@@ -47,7 +47,7 @@ func (s *Service) serveHandoff(ctx context.Context, principal string, request ad
 	}
 	outcome, err := handoff.Run(ctx, s.Topology.WithGeneration(state.SplitGeneration), handoff.Request{
 		Shards: request.Shards, ToShards: request.ToShards, DryRun: request.DryRun, CommandGeneration: state.LastGeneration,
-		RelaxConstraints: request.RelaxConstraints,
+		RelaxConstraints: request.RelaxConstraints, MayHoldWrites: s.Cluster.PostgreSQL != nil,
 		CheckReverseStreams: func(ctx context.Context, shards []int) error {
 			return s.waitForReverseStreams(ctx, shards, request.ToShards)
 		},
@@ -57,6 +57,9 @@ func (s *Service) serveHandoff(ctx context.Context, principal string, request ad
 		if shard.IsMoved {
 			result.Moved = append(result.Moved, shard.Shard)
 		}
+	}
+	if ends := outcome.StepEnds; outcome.MaxStall > 0 {
+		s.Logger.Info("the handoff's steps", "fenced", ends[0], "confirmed", ends[1], "released", ends[2], "opened", ends[3])
 	}
 	if notifiesController {
 		s.auditHandoff(ctx, principal, request, result, err)

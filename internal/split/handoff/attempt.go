@@ -30,6 +30,19 @@ type callKey struct {
 	confirmedShard int
 }
 
+// Follower is a store with a cheaper wait than WaitState, for a shard that it does not own.
+type Follower interface {
+	// WaitUntilApplied returns a State that has passed target. Its Head may be old, and other callers may share it.
+	WaitUntilApplied(ctx context.Context, target change.ShardVersion) (*change.State, error)
+}
+
+func waitUntilApplied(ctx context.Context, store change.Store, target change.ShardVersion) (*change.State, error) {
+	if follower, isFollower := store.(Follower); isFollower {
+		return follower.WaitUntilApplied(ctx, target)
+	}
+	return store.WaitState(ctx, []change.ShardVersion{target})
+}
+
 // runAttempt drives the machine of each transfer without an err to its end, and sets err on those that fail.
 func runAttempt(ctx context.Context, topology *change.Topology, transfers []*transfer) {
 	var ready []*transfer
@@ -53,6 +66,7 @@ func runAttempt(ctx context.Context, topology *change.Topology, transfers []*tra
 		call := <-finished
 		delete(inFlight, call.callKey)
 		for _, transfer := range call.transfers {
+			transfer.stepEnds[call.phase] = time.Since(start)
 			if !transfer.isFinished() {
 				ready = append(ready, transfer)
 				continue
@@ -131,7 +145,7 @@ func (c *call) confirmFence(ctx context.Context, store change.Store, deadline ti
 	defer cancel()
 	fenced := c.transfers[0].owner
 	fence := change.ShardVersion{Shard: fenced.Shard, Version: change.Version{Epoch: fenced.Epoch, Position: fenced.Fence}}
-	state, err := store.WaitState(ctx, []change.ShardVersion{fence})
+	state, err := waitUntilApplied(ctx, store, fence)
 	if err != nil {
 		return fmt.Errorf("%s did not apply the fence within %s: %w", c.store, confirmTimeout, err)
 	}

@@ -138,8 +138,12 @@ func precheckShard(ctx context.Context, topology *change.Topology, totalState *c
 	if !newOwner.HasPassed(head) {
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
-		if _, err := store.WaitState(ctx, []change.ShardVersion{head}); err != nil {
-			return machine{}, fmt.Errorf("%s is more than %s behind %s", newOwner.Self, catchUpTimeout, oldOwner.Self)
+		if _, err := waitUntilApplied(ctx, store, head); err != nil {
+			lag := lagError{oldOwner: oldOwner.Self, newOwner: newOwner.Self, head: head.Version.Position}
+			if passed := newOwner.GetCheckpoint(newOwner.FindShard(shard)); passed.Epoch == head.Version.Epoch {
+				lag.passed = passed.Position
+			}
+			return planned, lag
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

@@ -33,6 +33,8 @@ type Request struct {
 	DryRun bool
 	// RelaxConstraints lets a cutover give up the constraints that cannot hold across shards.
 	RelaxConstraints bool
+	// MayHoldWrites lets a rollback slow the writes of shards that the total table cannot keep up with.
+	MayHoldWrites bool
 	// CommandGeneration is at least the generation of each command before the verify on which a cutover relies.
 	CommandGeneration uint64
 	// CheckReverseStreams returns nil if a running reader feeds the old write side of each of shards from the new one's
@@ -46,6 +48,8 @@ type Result struct {
 	Shards []ShardResult `json:"shards"`
 	// MaxStall is the longest Stall.
 	MaxStall time.Duration `json:"max_stall"`
+	// StepEnds has the times within the stall at which the last shard was fenced, confirmed, released and opened.
+	StepEnds [4]time.Duration `json:"-"`
 }
 
 // ShardResult describes one shard's handoff.
@@ -93,9 +97,12 @@ type transfer struct {
 	err    error
 	// commandGeneration is that of the Request.
 	commandGeneration uint64
+	// stepEnds has, by phase, the time from the start of an attempt to the end of that phase's call.
+	stepEnds [phaseDone]time.Duration
 }
 
-// Run moves the write side of the requested shards. If one of them fails the precheck, it returns Refused and has touched none.
+// Run moves the write side of the requested shards. If one of them fails the precheck, it returns Refused and has touched
+// none, except as request.MayHoldWrites allows.
 // If some shards are still not moved after several attempts, it returns Unavailable, and the Result says which.
 // Repeating a request is harmless.
 func Run(ctx context.Context, topology *change.Topology, request Request) (Result, error) {
@@ -118,26 +125,36 @@ func moveShards(ctx context.Context, topology *change.Topology, request Request)
 		transfers[i] = &transfer{result: &result.Shards[i], commandGeneration: request.CommandGeneration}
 	}
 
+	err = moveTransfers(ctx, topology, transfers, request)
+	for _, transfer := range transfers {
+		result.MaxStall = max(result.MaxStall, transfer.result.Stall)
+		for index, step := range []phase{phaseFence, phaseConfirm, phaseRelease, phaseDeliver} {
+			result.StepEnds[index] = max(result.StepEnds[index], transfer.stepEnds[step])
+		}
+	}
+	return result, err
+}
+
+func moveTransfers(ctx context.Context, topology *change.Topology, transfers []*transfer, request Request) error {
 	precheck(ctx, topology, transfers, request.ToShards)
+	if request.MayHoldWrites && !request.ToShards && !request.DryRun {
+		catchUpTotal(ctx, topology, transfers, request)
+	}
 	recordEpochs(transfers)
 	if err := summarizeErrors(transfers, failure.Refused, "cannot be moved now"); err != nil {
-		return result, err
+		return err
 	}
 	if err := checkConditions(ctx, topology, transfers, request); err != nil {
-		return result, err
+		return err
 	}
 	pending := slices.DeleteFunc(slices.Clone(transfers), func(t *transfer) bool { return t.phase == phaseDone })
 	if request.DryRun {
 		for _, transfer := range pending {
 			transfer.result.IsMoved = true
 		}
-		return result, nil
+		return nil
 	}
-	code := moveInBatches(ctx, topology, pending, request)
-	for _, shard := range result.Shards {
-		result.MaxStall = max(result.MaxStall, shard.Stall)
-	}
-	return result, summarizeErrors(transfers, code, "did not complete the handoff")
+	return summarizeErrors(transfers, moveInBatches(ctx, topology, pending, request), "did not complete the handoff")
 }
 
 // moveInBatches stops at a batch that moves no shard, because its cause would stall the writes of the others too.
@@ -162,12 +179,7 @@ func moveInBatches(ctx context.Context, topology *change.Topology, transfers []*
 // moveBatch returns false if the Checker refuses another attempt.
 func moveBatch(ctx context.Context, topology *change.Topology, pending []*transfer, request Request) (isAllowed bool) {
 	for attemptCount := 1; prepareTransfers(ctx, topology, pending) == nil; attemptCount++ {
-		runAttempt(ctx, topology, pending)
-		recordEpochs(pending)
-		pending = slices.DeleteFunc(pending, func(t *transfer) bool {
-			t.result.IsMoved = t.err == nil
-			return t.result.IsMoved
-		})
+		pending = moveOnce(ctx, topology, pending)
 		if len(pending) == 0 || attemptCount == maxAttemptCount || !wait.Sleep(ctx, retryDelay) {
 			return true
 		}
@@ -180,6 +192,16 @@ func moveBatch(ctx context.Context, topology *change.Topology, pending []*transf
 		}
 	}
 	return true
+}
+
+// moveOnce makes one attempt, and returns pending without the transfers that it has moved.
+func moveOnce(ctx context.Context, topology *change.Topology, pending []*transfer) []*transfer {
+	runAttempt(ctx, topology, pending)
+	recordEpochs(pending)
+	return slices.DeleteFunc(pending, func(t *transfer) bool {
+		t.result.IsMoved = t.err == nil
+		return t.result.IsMoved
+	})
 }
 
 func recordEpochs(transfers []*transfer) {

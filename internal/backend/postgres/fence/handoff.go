@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
@@ -94,6 +95,7 @@ type WriteFence struct {
 	Guard       *HandoffGuard
 	Alterations *tabledef.AlterationWatch
 	leases      leaseWait
+	polls       singleflight.Group
 }
 
 func (f *WriteFence) installFence(ctx context.Context) error {
