@@ -101,7 +101,8 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newClusterCommand(), a.newNodeCommand(), a.newTokenCommand(),
 	)
 	addGroup(groupSplit, "Split the table:",
-		a.newCheckCommand(), a.newStartCommand(), a.newStatusCommand(), a.newWaitCommand(), a.newPauseCommand(true), a.newPauseCommand(false),
+		a.newCheckCommand(), a.newPrepareCommand(),
+		a.newStartCommand(), a.newStatusCommand(), a.newWaitCommand(), a.newPauseCommand(true), a.newPauseCommand(false),
 		a.newThrottleCommand(), a.newVerifyCommand(), a.newHandoffCommand(true), a.newHandoffCommand(false), a.newRebuildCommand(),
 		a.newAbortCommand(), a.newQueriesCommand(),
 		a.newMigrateCommand(), a.newFinishCommand(), a.newRetireCommand(), a.newAuditCommand(),

@@ -125,6 +125,7 @@ func TestGroupIsInstalledAndRemoved(t *testing.T) {
 			AND first.min_value > 2 ^ 52`, "3")
 	s.assertQuery(s.source, "SELECT count(*) FROM pg_sequences WHERE schemaname = 'public' AND max_value = 2 ^ 52", "3")
 	requireNoError(t, s.total.PrepareHandoff(s.ctx))
+	s.exec(s.source, "SELECT "+s.getMetadata()+".install_rules()")
 
 	s.openGroup("accounts:id products")
 	s.assertErrorContains(s.cluster.Prepare(s.ctx, s.topology), "is installed for --table orders --shard-key account_id "+

@@ -61,18 +61,13 @@ func (f *WriteFence) PrepareHandoff(ctx context.Context, owners ...change.Owners
 	if err := conn.RetryWhileLocked(ctx, func() error { return seqrange.CompleteInstallation(ctx, s) }); err != nil {
 		return err
 	}
-	isRollback := len(owners) > 0 && change.OwnerLog(owners[0].Shard, owners[0].Epoch) != change.TotalLog
-	if s.Options.Log == change.TotalLog && !isRollback {
-		if err := prepareSourceTables(ctx, s); err != nil {
-			return explainLockedFence(s, err)
-		}
-	}
 	err := conn.RetryWhileLocked(ctx, func() error {
 		if err := f.installFence(ctx); err != nil {
 			return err
 		}
 		// After an upgrade the trigger can be missing. A rollback must not wait for its lock, as during a VACUUM,
 		// and AnswerCatchUpTicketsContinuously adds it later if the table needs it.
+		isRollback := len(owners) > 0 && change.OwnerLog(owners[0].Shard, owners[0].Epoch) != change.TotalLog
 		if err := installConflictWait(ctx, s); !isRollback || !conn.HasSQLState(err, conn.LockNotAvailable) {
 			return err
 		}

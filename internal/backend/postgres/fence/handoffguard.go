@@ -126,7 +126,10 @@ func (g *HandoffGuard) checkCutover(ctx context.Context, request handoff.Request
 		return failure.New(failure.Refused, "%s", strings.Join(reasons, "\n"))
 	}
 	if request.DryRun {
-		return nil
+		return tabledef.ValidateForeignKeys(ctx, g.Store, false)
+	}
+	if err := prepareSourceTables(ctx, g.Store); err != nil {
+		return explainLockedFence(g.Store, err)
 	}
 	err := meta.ForEachStore(peers, func(_ int, peer *meta.Store) error {
 		return conn.RetryWhileLocked(ctx, func() error {

@@ -4,7 +4,7 @@
 CREATE OR REPLACE FUNCTION {meta}.list_foreign_keys() RETURNS TABLE (
   name text, child_relation text, parent_relation text, child_root oid, parent_root oid, child_shard_key text,
   parent_shard_key text, child_columns text[], parent_columns text[], join_condition text, joins_shard_keys boolean,
-  is_nullable boolean, is_valid boolean, fills_shard_key boolean
+  is_nullable boolean, is_valid boolean, is_on_root boolean, fills_shard_key boolean
 ) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $body$
   WITH group_table AS (SELECT root, shard_key FROM {meta}.list_tables() WHERE {is_group}) {foreign_keys}
 $body$;
@@ -88,6 +88,27 @@ BEGIN
 END
 $body$;
 
+-- Returns a shard key that the transaction may write, for a row that precedes its parent, or NULL if it may write any.
+-- See prepare/triggers.go.
+CREATE OR REPLACE FUNCTION {meta}.get_provisional_key() RETURNS text LANGUAGE plpgsql STABLE AS $body$
+#variable_conflict use_variable
+DECLARE
+  route text := current_setting('{meta}.routed_key', true);
+  target_shard int := CASE WHEN {is_shard} THEN {log} WHEN route ^@ '#' THEN substr(route, 2)::int END;
+BEGIN
+  IF route ^@ '=' THEN
+    RETURN substr(route, 2);
+  ELSIF (target_shard < {shard_count}) IS NOT TRUE THEN
+    RETURN NULL;
+  END IF;
+  RETURN (SELECT key_text FROM (SELECT {format_key}(stored.{shard_key})::text FROM {table} stored
+      UNION ALL SELECT {meta}.normalize_key(CASE WHEN pg_typeof((NULL::{table}).{shard_key}) = 'uuid'::regtype
+        THEN md5(number::text) ELSE number::text END)
+      FROM generate_series(0, 64 * {shard_count}) number) candidate(key_text)
+    WHERE {meta}.compute_shard(key_text) = target_shard LIMIT 1);
+END
+$body$;
+
 -- Brings the triggers of those rules up to date with a table's definition. It locks the table only to add one.
 -- A shard gets them at its cutover, because any trigger before an insert makes COPY write one row at a time.
 CREATE OR REPLACE FUNCTION {meta}.install_table_rules(target regclass) RETURNS void LANGUAGE plpgsql AS $body$
@@ -127,6 +148,7 @@ CREATE OR REPLACE FUNCTION {meta}.install_rules() RETURNS void LANGUAGE sql AS $
   SELECT count({meta}.install_table_rules(root)) FROM {meta}.list_tables() WHERE root IS NOT NULL
 $body$;
 
-REVOKE ALL ON FUNCTION {meta}.install_table_rules, {meta}.install_rules, {meta}.record_earlier_key FROM PUBLIC;
+REVOKE ALL ON FUNCTION {meta}.install_table_rules, {meta}.install_rules, {meta}.record_earlier_key,
+  {meta}.get_provisional_key FROM PUBLIC;
 -- guard_reference() runs as the application.
 GRANT EXECUTE ON FUNCTION {meta}.list_foreign_keys, {meta}.list_tables TO PUBLIC;

@@ -34,5 +34,5 @@ func prepareSourceTables(ctx context.Context, s *meta.Store) error {
 			return err
 		}
 	}
-	return tabledef.ValidateForeignKeys(ctx, s)
+	return tabledef.ValidateForeignKeys(ctx, s, true)
 }

@@ -26,7 +26,7 @@ func buildWriteCheckQuery(table *pgtable.Table, fingerprintQuery string) string 
 	}
 	return fmt.Sprintf(`SELECT (%s), EXISTS (SELECT FROM pg_index WHERE indrelid = %[2]s AND NOT indimmediate),
 		EXISTS (SELECT FROM pg_trigger WHERE tgrelid = %[2]s AND tgenabled IN ('A', 'R')
-			AND NOT tgisinternal AND tgname NOT LIKE 'tablesplit\_%%')
+			AND NOT tgisinternal AND tgname !~ '^[!~]?tablesplit_')
 		OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = %[2]s AND ev_enabled IN ('A', 'R'))`, fingerprintQuery, relations)
 }
 

@@ -42,7 +42,9 @@ type storeCheck struct {
 	blueprint *pgddl.Blueprint
 	// estimate, unless it is nil, is measured in the rehearsal.
 	estimate *durationEstimate
-	problems []catalog.Problem
+	// isPreflight allows the steps that scan tables or only advise, which an installation leaves out.
+	isPreflight bool
+	problems    []catalog.Problem
 }
 
 func (c *storeCheck) addBlocking(message, fix string) {

@@ -70,7 +70,7 @@ func runPreflight(ctx context.Context, c *meta.Cluster, estimate *durationEstima
 	problems, capacities := make([][]catalog.Problem, len(c.Stores)), make([]serverCapacity, len(c.Stores))
 	blueprintErrs := make([]error, len(c.Stores))
 	_ = meta.ForEachStore(c.Stores, func(index int, store *meta.Store) error {
-		check := storeCheck{store: store}
+		check := storeCheck{store: store, isPreflight: true}
 		if store.Options.Log != change.TotalLog {
 			check.blueprint, blueprintErrs[index] = blueprintReaders[store.HasLog()]()
 		}

@@ -39,5 +39,5 @@ FROM pg_class c WHERE c.oid = ANY(ARRAY(SELECT relid FROM {partition_tree})) AND
 UNION ALL SELECT true, format('trigger %I would fire a second time for the replicated rows', tgname),
   format('ALTER TABLE %s ENABLE TRIGGER %I', tgrelid::regclass, tgname)
 FROM pg_trigger t WHERE tgrelid = ANY(ARRAY(SELECT relid FROM {partition_tree}))
-  AND NOT tgisinternal AND tgenabled IN ('A', 'R') AND tgname NOT LIKE 'tablesplit\_%'
+  AND NOT tgisinternal AND tgenabled IN ('A', 'R') AND tgname !~ '^[!~]?tablesplit_'
   AND NOT EXISTS (SELECT FROM pg_trigger parent WHERE parent.oid = t.tgparentid AND parent.tgenabled IN ('A', 'R'))

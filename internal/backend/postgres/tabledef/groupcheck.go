@@ -76,22 +76,23 @@ func FindExampleRow(ctx context.Context, connection *pgx.Conn, query string, tim
 }
 
 // CheckForeignKeyRows returns the problem of a foreign key that joins rows of different shard keys, or nil.
+// query is a result of its BuildViolationQuery.
 func CheckForeignKeyRows(
-	ctx context.Context, connection *pgx.Conn, key pgddl.ForeignKey, timeout time.Duration,
+	ctx context.Context, connection *pgx.Conn, key pgddl.ForeignKey, query string, timeout time.Duration,
 ) (*catalog.Problem, error) {
-	example, err := FindExampleRow(ctx, connection, key.BuildViolationQuery(), timeout)
+	example, err := FindExampleRow(ctx, connection, query, timeout)
 	if example == "" {
 		return nil, err
 	}
 	return &catalog.Problem{IsBlocking: true,
 		Message: fmt.Sprintf("%s joins rows with different shard keys, as for the value %.200s", key, example),
 		Fix: "correct the rows, drop the foreign key, or make " + key.ParentRelation + " a reference table. " +
-			"This query finds them: " + key.BuildViolationQuery()}, nil
+			"This query finds them: " + query}, nil
 }
 
-// ValidateForeignKeys returns Refused if a foreign key of the source's group joins rows of different shard keys. It
-// follows install_rules(), from which on no write can add such rows, and so scans the tables once for each key.
-func ValidateForeignKeys(ctx context.Context, s *meta.Store) error {
+// ValidateForeignKeys returns Refused if a foreign key of the source's group joins rows of different shard keys.
+// isEnforced means that install_rules() has run, after which no write can add such rows, and a key is not scanned again.
+func ValidateForeignKeys(ctx context.Context, s *meta.Store, isEnforced bool) error {
 	if !s.Group.HasMembers() {
 		return nil
 	}
@@ -99,7 +100,7 @@ func ValidateForeignKeys(ctx context.Context, s *meta.Store) error {
 		keys, err := pgtable.QueryStructs[pgddl.ForeignKey](ctx, connection, s.Expand("SELECT * FROM {meta}.list_foreign_keys()"))
 		for _, key := range keys {
 			if key.MayJoinShards() {
-				err = errors.Join(err, validateForeignKey(ctx, s, connection, key))
+				err = errors.Join(err, validateForeignKey(ctx, s, connection, key, isEnforced))
 			}
 		}
 		return err
@@ -112,18 +113,18 @@ func IsForeignKeyValidated(ctx context.Context, s *meta.Store, connection *pgx.C
 }
 
 func getValidationFlag(key pgddl.ForeignKey) meta.StoreFlag {
-	return meta.StoreFlag("validated " + key.BuildViolationQuery())
+	return meta.StoreFlag("validated " + key.BuildViolationQuery(key.ChildRelation, key.ParentRelation))
 }
 
-func validateForeignKey(ctx context.Context, s *meta.Store, connection *pgx.Conn, key pgddl.ForeignKey) error {
+func validateForeignKey(ctx context.Context, s *meta.Store, connection *pgx.Conn, key pgddl.ForeignKey, isEnforced bool) error {
 	if isValidated, err := IsForeignKeyValidated(ctx, s, connection, key); isValidated || err != nil {
 		return err
 	}
-	problem, err := CheckForeignKeyRows(ctx, connection, key, 0)
-	if err != nil {
-		return err
-	} else if problem != nil {
+	problem, err := CheckForeignKeyRows(ctx, connection, key, key.BuildViolationQuery(key.ChildRelation, key.ParentRelation), 0)
+	if problem != nil {
 		return failure.New(failure.Refused, "%s", problem)
+	} else if err != nil || !isEnforced {
+		return err
 	}
 	_, err = connection.Exec(ctx, s.Expand("INSERT INTO {meta}.flag VALUES ($1) ON CONFLICT DO NOTHING"), string(getValidationFlag(key)))
 	return err

@@ -103,7 +103,7 @@ SELECT min(description), min(description) FILTER (WHERE NOT is_after)
 FROM tree, LATERAL (
   SELECT 'trigger', tgname, tgtype & 2 = 0 AND NOT tgdeferrable FROM pg_trigger
     WHERE tgrelid = relation AND tgenabled IN ('A', 'R')
-    AND NOT tgisinternal AND tgname NOT LIKE 'tablesplit\_%'
+    AND NOT tgisinternal AND tgname !~ '^[!~]?tablesplit_'
   UNION ALL SELECT 'rule', rulename, false FROM pg_rewrite
     WHERE ev_class = relation AND ev_enabled IN ('A', 'R')) enabled(kind, name, is_after),
   format('%s %I, which would change the replicated rows. To resume, run ALTER TABLE %s ENABLE %s %I',

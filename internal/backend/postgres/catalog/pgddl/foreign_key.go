@@ -33,6 +33,8 @@ type ForeignKey struct {
 	JoinCondition string
 	// JoinsShardKeys means that the key itself makes the shard keys equal.
 	JoinsShardKeys, IsNullable, IsValid bool
+	// IsOnRoot is false for a key of only one partition.
+	IsOnRoot bool
 	// FillsShardKey means that FillTriggerName follows the key.
 	FillsShardKey bool
 }
@@ -62,9 +64,10 @@ func (k ForeignKey) MayJoinShards() bool {
 }
 
 // BuildViolationQuery returns a query for the values of the key in the rows whose parent has another shard key.
-func (k ForeignKey) BuildViolationQuery() string {
+// child and parent are FROM items for the two relations.
+func (k ForeignKey) BuildViolationQuery(child, parent string) string {
 	return fmt.Sprintf("SELECT %s FROM %s child JOIN %s parent ON %s WHERE child.%s <> parent.%s",
-		pgtable.QuoteColumns("child.", k.ChildColumns), k.ChildRelation, k.ParentRelation, k.JoinCondition,
+		pgtable.QuoteColumns("child.", k.ChildColumns), child, parent, k.JoinCondition,
 		pgtable.Quote(k.ChildShardKey), pgtable.Quote(k.ParentShardKey))
 }
 

@@ -3,7 +3,7 @@
 SELECT conname::text AS name, conrelid::regclass::text AS child_relation, confrelid::regclass::text AS parent_relation,
   child.root::oid AS child_root, parent.root::oid AS parent_root,
   child.shard_key AS child_shard_key, coalesce(parent.shard_key, '') AS parent_shard_key, columns.*,
-  convalidated AS is_valid,
+  convalidated AS is_valid, conrelid = child.root AS is_on_root,
   EXISTS (SELECT FROM pg_trigger WHERE tgrelid = conrelid AND tgname = '~fill_shard_key'
     AND tgargs = convert_to(conname::text, getdatabaseencoding()) || '\x00'::bytea) AS fills_shard_key
 FROM group_table child, group_table parent, pg_constraint k, LATERAL (
