@@ -131,7 +131,7 @@ func (s *Service) assessHandoff(ctx context.Context, o *observation, status *adm
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
-		request := handoff.Request{ToShards: toShards, CommandGeneration: o.State.LastGeneration}
+		request := handoff.Request{ToShards: toShards, IsPoll: true, CommandGeneration: o.State.LastGeneration}
 		request.CheckReverseStreams = func(_ context.Context, shards []int) error {
 			return findReaders(o.State, o.reports).checkReverseStreams(shards, toShards)
 		}

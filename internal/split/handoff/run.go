@@ -31,6 +31,8 @@ type Request struct {
 	ToShards bool
 	// DryRun stops after the precheck.
 	DryRun bool
+	// IsPoll marks a dry run that is repeated often, for which a Checker may reuse recent results.
+	IsPoll bool
 	// RelaxConstraints lets a cutover give up the constraints that cannot hold across shards.
 	RelaxConstraints bool
 	// MayHoldWrites lets a rollback slow the writes of shards that the total table cannot keep up with.

@@ -30,6 +30,8 @@ type HandoffGuard struct {
 	digests sync.Map
 	// droppedKeys has the foreign keys that the cutover in progress has dropped, as its keys.
 	droppedKeys sync.Map
+
+	cutoverInspections, rollbackInspections inspectionLog
 }
 
 // CheckHandoff implements handoff.Checker for the total table.
@@ -52,10 +54,16 @@ func (g *HandoffGuard) CheckHandoff(ctx context.Context, request handoff.Request
 	if err != nil {
 		return err
 	}
-	return meta.ForEachStore(g.listPeers(request), func(_ int, peer *meta.Store) error {
-		return peer.Pools.Connect(ctx, peer.Pools.Sink, func(connection *pgx.Conn) error {
+	peers := g.listPeers(request)
+	if request.IsPoll {
+		peers = g.rollbackInspections.selectDue(peers, "")
+	}
+	return meta.ForEachStore(peers, func(_ int, peer *meta.Store) error {
+		err := peer.Pools.Connect(ctx, peer.Pools.Sink, func(connection *pgx.Conn) error {
 			return tabledef.TableCheck{Store: peer, Connection: connection}.RequireNoProblem(ctx)
 		})
+		g.rollbackInspections.record(peer, "", err == nil)
+		return err
 	})
 }
 
@@ -119,7 +127,10 @@ func (g *HandoffGuard) checkCutover(ctx context.Context, request handoff.Request
 	if err := g.inspectTotal(ctx, plan, request.RelaxConstraints); err != nil {
 		return err
 	}
-	if err := inspectShards(ctx, plan, peers, request.DryRun); err != nil {
+	if request.IsPoll {
+		peers = g.cutoverInspections.selectDue(peers, plan.digest)
+	}
+	if err := g.inspectShards(ctx, plan, peers, request.DryRun); err != nil {
 		return err
 	}
 	if reasons := plan.listReasons(request.RelaxConstraints); len(reasons) > 0 {
@@ -196,7 +207,9 @@ func (g *HandoffGuard) inspectTotal(ctx context.Context, plan *cutoverPlan, rela
 	})
 }
 
-func inspectShards(ctx context.Context, plan *cutoverPlan, peers []*meta.Store, isDryRun bool) (err error) {
+func (g *HandoffGuard) inspectShards(
+	ctx context.Context, plan *cutoverPlan, peers []*meta.Store, isDryRun bool,
+) (err error) {
 	if len(peers) == 0 {
 		return nil
 	}
@@ -210,15 +223,18 @@ func inspectShards(ctx context.Context, plan *cutoverPlan, peers []*meta.Store, 
 				return err
 			}
 		}
-		return peer.Binder.ConnectBound(ctx, peer.Pools.Sink, func(connection *pgx.Conn, bound *meta.Binding) (err error) {
+		err := peer.Binder.ConnectBound(ctx, peer.Pools.Sink, func(connection *pgx.Conn, bound *meta.Binding) (err error) {
 			if err = requireUnaltered(ctx, peer, connection, bound); err == nil {
 				problems[index], err = tabledef.TableDefinition{Store: peer}.Compare(ctx, connection, plan.blueprint)
 			}
 			return err
 		})
+		problems[index] = slices.DeleteFunc(problems[index], func(p catalog.Problem) bool { return !p.BlocksCutover })
+		g.cutoverInspections.record(peer, plan.digest, err == nil && len(problems[index]) == 0)
+		return err
 	})
 	for index, peer := range peers {
-		plan.problems.Add(peer.Name, slices.DeleteFunc(problems[index], func(p catalog.Problem) bool { return !p.BlocksCutover }))
+		plan.problems.Add(peer.Name, problems[index])
 	}
 	return err
 }
