@@ -26,7 +26,7 @@ type analysis struct {
 	occurrences []*occurrence
 	subqueries  map[*ast.SubLink]*relation
 	rewrites    map[int]rewrite
-	// hiddenFlags is the reach of the views, functions and triggers, and sourceName the first name that has NeedsSource.
+	// hiddenFlags is the reach of the views, functions and triggers. sourceName is the first to need the source.
 	hiddenFlags reach
 	sourceName  string
 	// directCondition is the WHERE that every row of the result satisfies, if there is one.
@@ -34,18 +34,20 @@ type analysis struct {
 	// isExplainOnly marks EXPLAIN without ANALYZE.
 	isExplainOnly bool
 
-	selectCount, lockingClauseCount, depth, remainingSteps int
+	selectCount, lockingClauseCount, depth int
+	// remainingSteps is shared by the statements of a text.
+	remainingSteps *int
 }
 
 func buildPlans(query *Query) []*Plan {
 	all := readLexemes(query.newLexer(), query.holes, maxLexemeCount+1)
-	if len(all) > maxLexemeCount {
+	if len(all) > maxLexemeCount || len(query.holes) > maxLexemeCount {
 		return []*Plan{planOversizedText(query)}
 	}
 	var plans []*Plan
-	schemas := query.environment.listSchemas()
+	schemas, remainingSteps := query.environment.listSchemas(), minStepCount+maxStepsPerLexeme*len(all)
 	for _, statement := range splitStatements(all) {
-		plans = append(plans, buildPlan(query, schemas, statement))
+		plans = append(plans, buildPlan(query, schemas, statement, &remainingSteps))
 	}
 	return plans
 }
@@ -67,11 +69,10 @@ func planOversizedText(query *Query) *Plan {
 	return plan
 }
 
-func buildPlan(query *Query, schemas []string, statement lexemes) *Plan {
+func buildPlan(query *Query, schemas []string, statement lexemes, remainingSteps *int) *Plan {
 	a := &analysis{
 		query: query, catalog: query.catalog, schemas: schemas, lexemes: statement, plan: &Plan{},
-		subqueries: map[*ast.SubLink]*relation{}, rewrites: map[int]rewrite{},
-		remainingSteps: minStepCount + maxStepsPerLexeme*len(statement),
+		subqueries: map[*ast.SubLink]*relation{}, rewrites: map[int]rewrite{}, remainingSteps: remainingSteps,
 	}
 	if len(statement) == 0 {
 		return a.plan
@@ -126,7 +127,7 @@ func (a *analysis) planByWords(body summary, refusal *Refusal) {
 func (a *analysis) refuse(refusal *Refusal) { a.plan.Kind, a.plan.Refusal = Refused, refusal }
 
 func (a *analysis) spendSteps(count int) {
-	if a.remainingSteps -= count; a.remainingSteps < 0 {
+	if *a.remainingSteps -= count; *a.remainingSteps < 0 {
 		panic(errTooLarge)
 	}
 }

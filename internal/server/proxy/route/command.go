@@ -52,7 +52,7 @@ func (a *analysis) planStatement(node ast.Node) {
 	case *ast.PrepareStmt:
 		plan.Kind, plan.Name = Prepare, a.getName(statement.Name)
 		start := slices.IndexFunc(a.lexemes, func(l lexeme) bool { return l.matches("as") }) + 1
-		plan.prepared = buildPlan(a.query, a.schemas, a.lexemes[start:])
+		plan.prepared = buildPlan(a.query, a.schemas, a.lexemes[start:], a.remainingSteps)
 		plan.rewrites = plan.prepared.rewrites
 	case *ast.ExecuteStmt:
 		a.planExecute(statement)
@@ -64,6 +64,14 @@ func (a *analysis) planStatement(node ast.Node) {
 		a.chooseRoute()
 	case *ast.DoStmt:
 		a.planBlock()
+	case *ast.CreateFunctionStmt:
+		// The catalog will not have a temporary function, so its body is judged here. Sequelize's findOrCreate has one.
+		if schema, _ := splitName(a.getNames(statement.FuncName)); schema == "pg_temp" {
+			a.planBlock()
+			plan.Flags |= WritesSource
+			return
+		}
+		a.planDDL(statement)
 	case *ast.CreateTableAsStmt:
 		a.addNewRelation(statement.Into.Rel)
 		if _, isExecute := statement.Query.(*ast.ExecuteStmt); isExecute {
@@ -173,7 +181,7 @@ func (a *analysis) planCopy(statement *ast.CopyStmt) {
 	}
 }
 
-// planBlock plans a DO block, whose body is a hole.
+// planBlock plans code whose body is a hole.
 func (a *analysis) planBlock() {
 	var body lexemes
 	for _, current := range a.lexemes {

@@ -54,7 +54,8 @@ func (a *analysis) getCondition(node ast.Node, visible *scope) *condition {
 		if predicate.SubLinkType == ast.EXISTS_SUBLINK {
 			return subquery.condition
 		}
-		if predicate.SubLinkType == ast.ANY_SUBLINK && (predicate.OperName == nil || a.isOperator(predicate.OperName, "=")) {
+		isEquality := predicate.OperName == nil || a.isOperator(predicate.OperName, "=")
+		if predicate.SubLinkType == ast.ANY_SUBLINK && isEquality {
 			result := &condition{}
 			for i, field := range getRowFields(predicate.Testexpr) {
 				result.addEquality(a.getOperand(field, visible), subquery.getOperand(i))

@@ -27,9 +27,10 @@ type binding struct {
 func (b *binding) add(other *binding) {
 	b.keys = append(b.keys, other.keys...)
 	for _, lookup := range other.lookups {
+		const maxSearchedCount = 16
 		index := -1
 		if len(lookup.columns) == 1 {
-			index = slices.IndexFunc(b.lookups[:min(len(b.lookups), 16)], func(known lookupPlan) bool {
+			index = slices.IndexFunc(b.lookups[:min(len(b.lookups), maxSearchedCount)], func(known lookupPlan) bool {
 				return slices.Equal(known.columns, lookup.columns)
 			})
 		}
@@ -55,15 +56,12 @@ func (a *analysis) confineOccurrences() *Refusal {
 		}
 	}
 	a.plan.keys, a.plan.lookups = total.keys, total.lookups
-	if isDirect && len(total.keys) == 0 && len(total.lookups) == 1 && a.isPlainStatement() {
+	// Another command can have a result or an effect although no row satisfies its WHERE.
+	isDirect = isDirect && a.lexemes[0].matches("select", "update", "delete")
+	if isDirect && len(total.keys) == 0 && len(total.lookups) == 1 {
 		a.plan.lookups[0].isDirect = true
 	}
 	return nil
-}
-
-// isPlainStatement excludes those that have a result or an effect although no row satisfies their WHERE.
-func (a *analysis) isPlainStatement() bool {
-	return a.lexemes[0].matches("select", "update", "delete")
 }
 
 // confineNext confines one occurrence, and reports whether it could.
@@ -126,10 +124,12 @@ func (a *analysis) bind(target *occurrence, filter *condition, allowsLookups boo
 func (a *analysis) bindLocator(target *occurrence, candidate locator, equalities []equality) *binding {
 	values := make([][]value, len(candidate.columns))
 	for i, column := range candidate.columns {
+		a.spendSteps(len(equalities) / 8)
 		var best *operand
 		for _, current := range equalities {
-			if current.tableColumn == (tableColumn{target, column}) && a.isConfining(current.other, candidate, column) &&
-				(best == nil || len(current.other.values) < len(best.values)) {
+			isBetter := best == nil || len(current.other.values) < len(best.values)
+			if isBetter && current.tableColumn == (tableColumn{target, column}) &&
+				a.isConfining(current.other, candidate, column) {
 				best = current.other
 			}
 		}
@@ -144,7 +144,8 @@ func (a *analysis) bindLocator(target *occurrence, candidate locator, equalities
 	case candidate.target == nil:
 		return &binding{keys: values[0]}
 	}
-	return &binding{lookups: []lookupPlan{{table: candidate.target, columns: candidate.targetColumns, values: values}}}
+	lookup := lookupPlan{table: candidate.target, columns: candidate.targetColumns, values: values}
+	return &binding{lookups: []lookupPlan{lookup}}
 }
 
 // isConfining reports whether each alternative of other determines a shard when it equals column of candidate.

@@ -142,7 +142,8 @@ func (l *lexer) findNumberEnd(start int) int {
 	isHexadecimal := l.getByte(start+1)|0x20 == 'x'
 	for end := start + 1; ; end++ {
 		c := l.getByte(end)
-		isExponentSign := (c == '+' || c == '-') && l.text[end-1]|0x20 == 'e' && !isHexadecimal && isDigit(l.getByte(end+1))
+		isExponentSign := (c == '+' || c == '-') && l.text[end-1]|0x20 == 'e' && !isHexadecimal &&
+			isDigit(l.getByte(end+1))
 		if !isDigit(c) && !isLetter(c) && c != '.' && !isExponentSign {
 			return end
 		}

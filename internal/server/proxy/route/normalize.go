@@ -182,7 +182,7 @@ func normalizeBoolean(text string) (string, validity) {
 }
 
 // JDBC appends the time zone to a date, and node-postgres a time too. A date's input ignores both.
-var datePattern = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)([ T][01]\d:[\d:.]+)? ?(Z|[+-][\d:]+)?$`)
+var datePattern = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)([ T]\d\d:[\d:.]+)? ?(Z|[+-][\d:]+)?$`)
 
 // normalizeDate accepts only ISO 8601, whose meaning does not depend on DateStyle.
 func normalizeDate(text string) (string, validity) {

@@ -92,9 +92,8 @@ func (a *analysis) getOperand(node ast.Node, visible *scope) *operand {
 			return a.getElements(expression.Args.Items[0], visible)
 		}
 	case *ast.MultiAssignRef:
-		if row, isRow := expression.Source.(*ast.RowExpr); isRow && !slices.ContainsFunc(getItems(row.Args), isExpansion) &&
-			expression.Colno <= len(getItems(row.Args)) {
-			return a.getOperand(row.Args.Items[expression.Colno-1], visible)
+		if fields := getRowFields(expression.Source); len(fields) == expression.Ncolumns {
+			return a.getOperand(fields[expression.Colno-1], visible)
 		}
 	}
 	return nil
@@ -113,7 +112,8 @@ func (a *analysis) getConstant(constant *ast.A_Const) *operand {
 	case *ast.Integer:
 		if index := max(content.IVal, -content.IVal) - numberMarker; index >= 0 && index < len(a.query.holes) &&
 			a.query.holes[index].kind == numberToken {
-			return newConstant(value{kind: holeValue, index: int32(index), isNumber: true, isNegative: content.IVal < 0})
+			isNegative := content.IVal < 0
+			return newConstant(value{kind: holeValue, index: int32(index), isNumber: true, isNegative: isNegative})
 		}
 	case *ast.String:
 		if index := findMarker(content.SVal, stringMarker); a.lexemes.get(index).isHole {
@@ -163,7 +163,8 @@ func (a *analysis) applyCast(argument *operand, typeName *ast.TypeName) *operand
 	var conversion cast
 	_, conversion.typeName = splitName(a.getNames(typeName.Names))
 	if modifiers := getItems(typeName.Typmods); len(modifiers) > 0 {
-		if conversion.maxLength = getTypeLength(modifiers[0]); conversion.typeName != "varchar" || conversion.maxLength == 0 {
+		conversion.maxLength = getTypeLength(modifiers[0])
+		if conversion.typeName != "varchar" || conversion.maxLength == 0 {
 			return nil
 		}
 	}

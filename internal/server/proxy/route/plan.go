@@ -1,8 +1,8 @@
 // Package route decides where a statement runs once a shard has been cut over (R25). It does no I/O.
 //
 // A Planner turns a text into a Query, which has one Statement per command. The Plan of a Statement depends on the
-// text's shape alone, so texts that differ in their literals share it. Statement.Resolve then gives the keys and lookups
-// of one execution.
+// text's shape alone, so texts that differ in their literals share it. Statement.Resolve then gives the keys and
+// lookups of one execution.
 //
 // For the kinds Keyed and Lookup the planner has proved this: if all of Target.Keys, and all rows that match one of
 // Target.Lookups, are in one shard, then that shard gives the answer of the unsplit database. If there are none, any
@@ -125,7 +125,7 @@ var (
 	ErrSeveralShards = &Refusal{"the statement writes or locks rows of several shards",
 		"Send one statement and transaction for each shard key."}
 	ErrTwoSides = &Refusal{"the transaction writes or locks rows of several shards, or of a shard and the source",
-		"Use one transaction for each shard key and one for unsplit or reference tables, or co-locate the unsplit table."}
+		"Use one transaction for each shard key and one for the other tables, or co-locate the unsplit table."}
 	ErrReadAfterWrite = &Refusal{"the transaction reads across shards after it has written or locked rows of a shard",
 		"Add the shard key to the read, or move the read before the first write or out of the transaction."}
 	ErrKeyChange = &Refusal{"the statement changes a shard key",
@@ -147,7 +147,7 @@ type Plan struct {
 	Tables []*Table
 	// Refusal is set for the kind Refused.
 	Refusal *Refusal
-	// Shape is the text without values and comments, and with each list shortened to one element. Fingerprint is its hash.
+	// Shape is the text without values and comments, and without repetitions in lists. Fingerprint is its hash.
 	Shape       string
 	Fingerprint uint64
 
@@ -202,6 +202,6 @@ type RowLookup struct {
 	Columns []*Column
 	Values  [][]string
 	// IsDirect means that the statement is a plain SELECT, UPDATE or DELETE whose only condition on the shard is this
-	// lookup of one value on one of its own tables. If a shard returns or changes a row, it is therefore the right shard.
+	// lookup of one value on one of its own tables. A shard that returns or changes a row is therefore the right one.
 	IsDirect bool
 }

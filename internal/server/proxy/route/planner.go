@@ -14,6 +14,8 @@ const (
 	maxTextBytes = 1 << 30
 	// maxPooledBytes is the largest shape whose buffers are kept.
 	maxPooledBytes = 1 << 16
+	// largeTextBytes is the length from which texts are parsed one at a time. A tree takes up to 100 times its text.
+	largeTextBytes = 1 << 18
 )
 
 // Planner plans texts, and caches the plans of the latest Catalog by shape. It is safe for concurrent use.
@@ -22,6 +24,7 @@ type Planner struct {
 	maxGenerationBytes int
 	cache              atomic.Pointer[planCache]
 	buffers            sync.Pool
+	largeTextMutex     sync.Mutex
 }
 
 type planCache struct {
@@ -89,6 +92,10 @@ func (p *Planner) findPlans(query *Query) []*Plan {
 	}
 	partition.mutex.Unlock()
 	if entry == nil || entry.key != string(key) {
+		if len(query.Text) >= largeTextBytes {
+			p.largeTextMutex.Lock()
+			defer p.largeTextMutex.Unlock()
+		}
 		entry, isCurrent = &cacheEntry{key: string(key), plans: buildPlans(query)}, false
 	}
 	if !isCurrent && !slices.ContainsFunc(entry.plans, func(plan *Plan) bool { return plan.dependsOnHoles }) {

@@ -298,6 +298,8 @@ func TestLargeStatementsArePlannedOrRefused(t *testing.T) {
 		{prefix + "= " + strings.Repeat("(", 100_000) + "1" + strings.Repeat(")", 100_000), Refused},
 		{prefix + "IN (1" + strings.Repeat(",1", maxLexemeCount/2) + ")", Refused},
 		{doubling + prefix + "IN (TABLE c60)", Refused},
+		{prefix + "IN (SELECT a" + strings.Repeat(",a", 50_000) + " FROM (SELECT b" + strings.Repeat(",b", 50_000) + "))",
+			Refused},
 		{"SELECT 1" + strings.Repeat("+1", 100_000), Source},
 	} {
 		if plan := planText(test.text).Statements[0]; plan.Kind != test.expected || len(plan.Shape) > maxShapeBytes+3 {

@@ -119,7 +119,7 @@ func (s Statement) GetArguments(parameters []Parameter) ([]Parameter, error) {
 		case err != nil || argument.cast != nil:
 			arguments[i] = Parameter{Value: []byte{}, TypeOID: unsupportedOID}
 		case !read.isNull:
-			arguments[i] = Parameter{Value: append([]byte{}, read.text...), IsBinary: read.isBinary, TypeOID: read.typeOID}
+			arguments[i] = Parameter{append([]byte{}, read.text...), read.isBinary, read.typeOID}
 		}
 	}
 	return arguments, nil

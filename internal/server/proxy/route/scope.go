@@ -63,7 +63,8 @@ func (r *relation) rename(name string, columnNames []string) *relation {
 	renamed := *r
 	renamed.name, renamed.columns = name, slices.Clone(r.columns)
 	if len(columnNames) > r.positionCount {
-		renamed.columns = append(renamed.columns[:r.positionCount], make([]outputColumn, len(columnNames)-r.positionCount)...)
+		unknownColumns := make([]outputColumn, len(columnNames)-r.positionCount)
+		renamed.columns = append(renamed.columns[:r.positionCount], unknownColumns...)
 		renamed.isOpen = true
 	}
 	for i, columnName := range columnNames {
@@ -150,6 +151,18 @@ func (s *scope) resolveColumn(names []string) *operand {
 		}
 	}
 	return nil
+}
+
+// countSearchSteps estimates the cost of resolving a name.
+func (s *scope) countSearchSteps() (count int) {
+	const namesPerStep = 32
+	for ; s != nil; s = s.parent {
+		count += 1 + len(s.named)
+		for _, item := range s.items {
+			count += len(item.columns)
+		}
+	}
+	return count / namesPerStep
 }
 
 // countRelations exceeds 1 if a schema is needed to tell the relations apart.

@@ -21,7 +21,9 @@ func scanShape(l lexer, shape []byte, holes []token) ([]byte, []token) {
 			shape = append(append(shape, l.text[copiedLength:current.start]...), 0, byte(current.kind))
 			holes, copiedLength = append(holes, current), current.end
 		}
-		beforePrevious, previous = previous, current
+		if beforePrevious, previous = previous, current; len(holes) > maxLexemeCount {
+			break // The text is too large to plan.
+		}
 	}
 	return append(shape, l.text[copiedLength:]...), holes
 }

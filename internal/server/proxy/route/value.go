@@ -64,7 +64,8 @@ func (v value) isValueOf(column *Column) bool {
 		// A cast from text calls the type's input function, and citext compares with text by a stricter equality.
 		isText := slices.Contains(castTypes[TextType], current.typeName) &&
 			(current != v.cast || column.TypeName == "citext")
-		if !isText && current.typeName != column.TypeName && !slices.Contains(castTypes[column.Type], current.typeName) {
+		isSameFamily := current.typeName == column.TypeName || slices.Contains(castTypes[column.Type], current.typeName)
+		if !isText && !isSameFamily {
 			return false
 		}
 	}
@@ -113,12 +114,20 @@ func (s Statement) readDatum(v value, parameters []Parameter) (datum, error) {
 type valueReader struct {
 	statement  Statement
 	parameters []Parameter
+	readBytes  int
 	err        error
 }
+
+// maxReadBytes limits a statement that uses a long array many times.
+const maxReadBytes = 64 << 20
 
 func (r *valueReader) appendTexts(texts []string, values []value, column *Column) []string {
 	for _, v := range values {
 		read, err := r.statement.readDatum(v, r.parameters)
+		if r.readBytes += len(read.text); r.readBytes > maxReadBytes {
+			r.err = ErrUnknownValue
+			break
+		}
 		elements := []datum{read}
 		if err == nil && v.isArray && !read.isNull {
 			elements, err = splitArray(read)

@@ -90,6 +90,7 @@ func flattenChain(chain *ast.BoolExpr) {
 
 // checkColumnName records the schema in schema.table.column, and a function that is called as table.function.
 func (a *analysis) checkColumnName(reference *ast.ColumnRef, visible *scope) {
+	a.spendSteps(visible.countSearchSteps()) // For getOperand too.
 	names := a.getNames(reference.Fields)
 	count := len(names)
 	if count >= 3 && names[count-3] == a.catalog.Schema && a.catalog.tables[names[count-2]] != nil {
