@@ -19,7 +19,8 @@ func (k *Sink) applyBatch(ctx context.Context, w *rowWriter, batch *change.Batch
 		if receipt, hasReceipt := record.GetReceipt(); hasReceipt && k.store.HasLog() {
 			receipts.Add(receipt)
 		}
-		if record.IsRow() || record.IsPartialUpdate() {
+		isCopied := record.IsReference() && record.Position <= w.copiedReferencePosition
+		if !isCopied && (record.IsRow() || record.IsPartialUpdate()) {
 			changes = append(changes, record)
 		}
 	})
@@ -62,19 +63,4 @@ func (k *Sink) storeStreamedRows(ctx context.Context, w *rowWriter, rows []chang
 		}
 	}
 	return w.storeChanges(ctx, rows)
-}
-
-func isReferenceRow(row change.Row) bool { return row.Shard == change.ReferenceShard }
-
-// storeReferenceRows writes rows of reference tables. They come from one log, so only their order within the step can
-// make them conflict, and none is held.
-func (w *rowWriter) storeReferenceRows(ctx context.Context, rows []change.Row) error {
-	err := w.queueCheckedWrites(func() error {
-		return w.ForEachTable(rows, func(rows []change.Row) error { return w.QueueRows(rows, w.resolvesConflicts) })
-	})
-	if err != nil {
-		return err
-	}
-	w.queueDefinitionChecks(rows)
-	return w.Flush(ctx)
 }

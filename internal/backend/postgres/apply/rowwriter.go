@@ -38,11 +38,17 @@ type rowWriter struct {
 
 // writeMode is what an attempt does about the failures of its predecessors. The first attempt has the zero value:
 // it runs no conflict query, and fails at a violation.
-type writeMode struct{ resolvesConflicts, holdsNewValues, suspendsDomains, countsWrites bool }
+type writeMode struct {
+	resolvesConflicts, holdsNewValues, suspendsDomains, countsWrites bool
+	// copiedReferencePosition, unless 0, is that of the last referenceConflictError.
+	copiedReferencePosition uint64
+}
 
 // adaptTo reports whether another attempt can avoid err, and changes the mode for it.
 func (m *writeMode) adaptTo(err error) bool {
-	switch {
+	switch conflict, _ := errors.AsType[referenceConflictError](err); {
+	case conflict.position > m.copiedReferencePosition:
+		m.copiedReferencePosition = conflict.position
 	case isViolation(err) && !m.resolvesConflicts:
 		m.resolvesConflicts = true
 	case errors.Is(err, errTicketHolder) && !m.holdsNewValues:
@@ -93,9 +99,16 @@ func (k *Sink) updateRows(ctx context.Context, shards []int, mode writeMode, mod
 func (k *Sink) attemptUpdate(
 	ctx context.Context, update stateUpdate, shards []int, mode writeMode, modify func(*rowWriter) error,
 ) error {
+	copyReferences, err := k.prepareReferenceCopy(ctx, mode)
+	if err != nil {
+		return err
+	}
 	var w *rowWriter
 	mode.countsWrites = mode.countsWrites || time.Since(time.Unix(0, k.triggerFiredAt.Load())) < triggerMemory
-	err := update(ctx, shards, func(t *meta.Transaction) error {
+	err = update(ctx, shards, func(t *meta.Transaction) error {
+		if err := copyReferences(t); err != nil {
+			return err
+		}
 		w = newRowWriter(k.HeldRows, t, mode)
 		if mode.suspendsDomains {
 			return suspendDomainConstraints(ctx, t, func() error { return modify(w) })
