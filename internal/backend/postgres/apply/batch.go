@@ -39,8 +39,17 @@ func (k *Sink) applyBatch(ctx context.Context, w *rowWriter, batch *change.Batch
 		}
 		changes = changes[count:]
 	}
+	// The checks fail in this process, so they must not share a pipeline with the commit.
+	if !batch.IsPartial && w.hasUncheckedRows {
+		if err := w.Flush(ctx); err != nil {
+			return result, err
+		}
+	}
 	// A row that conflicted only with the previous version of a row in a later step fits now.
 	if !batch.IsPartial && result.Cursor >= batch.Through && w.stepCount > 1 && w.hasHeldRow && !w.holdsNewValues {
+		if err := w.ReceiveResults(); err != nil {
+			return result, err
+		}
 		return result, w.storeHeldRows(ctx, listLogShards(k.store, batch.Log))
 	}
 	return result, nil
@@ -50,15 +59,24 @@ func (k *Sink) applyBatch(ctx context.Context, w *rowWriter, batch *change.Batch
 func (k *Sink) storeStreamedRows(ctx context.Context, w *rowWriter, rows []change.Row) error {
 	defer clear(w.PlainKeys)
 	w.stepCount++
-	if slices.ContainsFunc(rows, isReferenceRow) {
+	hasReferenceRow := slices.ContainsFunc(rows, isReferenceRow)
+	isStale := slices.ContainsFunc(w.State.Shards, func(shard change.ShardState) bool { return shard.Stale })
+	if !hasReferenceRow && !isStale && w.canDeferChecks(rows) {
+		return w.queueUnobstructedRows(rows)
+	}
+	if err := w.ReceiveResults(); err != nil {
+		return err
+	}
+	if hasReferenceRow {
 		var references []change.Row
 		references, rows = meta.PartitionRows(rows, func(row *change.Row) bool { return isReferenceRow(*row) })
 		if err := w.storeReferenceRows(ctx, references); err != nil {
 			return err
 		}
 	}
-	if slices.ContainsFunc(rows, func(row change.Row) bool { return w.State.FindShard(row.Shard).Stale }) {
-		if err := k.LostWrites.queueSave(ctx, w.Transaction, rows, false); err != nil {
+	if isStale {
+		stale, _ := meta.PartitionRows(rows, func(row *change.Row) bool { return w.State.FindShard(row.Shard).Stale })
+		if err := k.LostWrites.queueSave(ctx, w.Transaction, stale, false); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
 // triggerMemory is how long after a user's trigger has fired the first attempts count their writes.
@@ -22,6 +23,10 @@ func (w *rowWriter) queueDefinitionChecks(rows []change.Row) (isDeferrable []boo
 	for table := range w.PartitionByTable(rows) {
 		w.store.Binder.QueueWriteCheck(w.Batch, table, func(found meta.WriteHazards) error {
 			isDeferrable[table.TableNumber] = found.HasDeferrableConstraint
+			if found.HasDeferrableConstraint && w.isUnobstructed[table.TableNumber] {
+				return failure.New(failure.Unavailable, "table %s of %s got a partition with a deferrable constraint",
+					table.Table.QuotedName(), w.store.Name)
+			}
 			if !found.HasReplicaTrigger || !w.store.HasLog() {
 				return nil
 			}
@@ -32,4 +37,29 @@ func (w *rowWriter) queueDefinitionChecks(rows []change.Row) (isDeferrable []boo
 		})
 	}
 	return isDeferrable
+}
+
+// canDeferChecks reports whether the earlier steps have shown that nothing depends on the checks of rows, unless they
+// fail. The state's lock keeps others from holding a row of these shards.
+func (w *rowWriter) canDeferChecks(rows []change.Row) bool {
+	if w.resolvesConflicts || !w.hasNoHeldRow {
+		return false
+	}
+	for table := range w.PartitionByTable(rows) {
+		if !w.isUnobstructed[table.TableNumber] {
+			return false
+		}
+	}
+	return true
+}
+
+// queueUnobstructedRows is storeChanges without a flush, for rows that satisfy canDeferChecks.
+// The caller must flush before it queues the commit.
+func (w *rowWriter) queueUnobstructedRows(rows []change.Row) error {
+	if err := w.queueRows(rows); err != nil {
+		return err
+	}
+	w.queueDefinitionChecks(rows)
+	w.hasUncheckedRows = true
+	return nil
 }

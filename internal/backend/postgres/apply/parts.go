@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +80,8 @@ func (k *Sink) ApplyParts(
 
 func (k *Sink) applyEachPart(
 	ctx context.Context, w *rowWriter, part *change.Batch, readNextPart func() error,
-) (change.BatchResult, error) {
+) (result change.BatchResult, err error) {
+	defer func() { err = cmp.Or(w.ReceiveResults(), err) }()
 	for {
 		result, err := k.applyBatch(ctx, w, part)
 		switch {
@@ -91,8 +93,9 @@ func (k *Sink) applyEachPart(
 			return result, nil
 		}
 		// The queued statements refer to the part's memory. The server also ends a transaction that sends none.
+		// It runs them while the next part is read and encoded.
 		w.Batch.Queue("SELECT")
-		if err := w.Flush(ctx); err != nil {
+		if err := w.SendBatch(ctx); err != nil {
 			return result, err
 		}
 		if err := readNextPart(); err != nil {

@@ -34,6 +34,12 @@ type rowWriter struct {
 	hasHeldRow, hasChangedBlocker bool
 	// hasFiredTrigger means that a written table has a trigger or a rule that fires for a sink.
 	hasFiredTrigger bool
+	// isUnobstructed says, by table number, that a step has written the table and found no deferrable constraint.
+	isUnobstructed []bool
+	// hasNoHeldRow means that the store had no held row at the last step that looked.
+	hasNoHeldRow bool
+	// hasUncheckedRows means that a step has not waited for its checks.
+	hasUncheckedRows bool
 }
 
 // writeMode is what an attempt does about the failures of its predecessors. The first attempt has the zero value:
@@ -69,13 +75,16 @@ func newRowWriter(heldRows *HeldRowTable, t *meta.Transaction, mode writeMode) *
 	for i := range t.State.Shards {
 		w.checkpoints[t.State.Shards[i].Shard] = t.State.GetCheckpoint(&t.State.Shards[i])
 	}
+	w.isUnobstructed = make([]bool, len(t.Tables))
 	if s.HasLog() {
 		t.PlainKeys = map[string]bool{}
 	}
 	// The resolution's deletes have no definition check of their own.
 	w.countsWrites = mode.countsWrites || mode.resolvesConflicts
 	if w.hasConcurrentWriters() {
-		t.Batch.Queue(pgtable.SeekSettings+", pg_advisory_xact_lock_shared($1::int8)", w.getLockKey(SinkWriterLock))
+		// is_admitted spares each row a call of the total table's fence trigger, which would let it pass.
+		const lockAndAdmit = ", pg_advisory_xact_lock_shared($1::int8), set_config($2, 'on', true)"
+		t.Batch.Queue(pgtable.SeekSettings+lockAndAdmit, w.getLockKey(SinkWriterLock), s.Metadata+".is_admitted")
 	} else {
 		t.Batch.Queue(pgtable.SeekSettings)
 	}
@@ -160,7 +169,7 @@ func (w *rowWriter) storeChanges(ctx context.Context, rows []change.Row) error {
 	if err := w.writeRows(ctx, rows); err != nil {
 		return err
 	}
-	if isAnyHeld {
+	if w.hasNoHeldRow = !isAnyHeld; isAnyHeld {
 		w.heldRows.queueBlockerCheck(w.Batch, meta.ListKeys(changed), &w.hasChangedBlocker)
 		w.heldRows.queueRemoval(w.Batch, rows)
 	}
@@ -190,6 +199,14 @@ func (w *rowWriter) storeChunk(ctx context.Context, rows []change.Row, load func
 
 // writeRows writes rows and tombstones, and returns an error for which isViolation holds if they do not all fit.
 func (w *rowWriter) writeRows(ctx context.Context, rows []change.Row) error {
+	if err := w.queueRows(rows); err != nil {
+		return err
+	}
+	return w.flushAndCheck(ctx, rows)
+}
+
+// queueRows is writeRows without the flush and the checks that follow it.
+func (w *rowWriter) queueRows(rows []change.Row) error {
 	if conflicts, _ := splitInexactKeys(w.Transaction, rows); len(conflicts) > 0 {
 		return errInexactKey
 	}
@@ -197,13 +214,9 @@ func (w *rowWriter) writeRows(ctx context.Context, rows []change.Row) error {
 	if w.RoundsRows {
 		written = slices.Clone(rows) // A row that is held later needs its exact value.
 	}
-	err := w.queueCheckedWrites(func() error {
+	return w.queueCheckedWrites(func() error {
 		return w.ForEachTable(written, func(rows []change.Row) error { return w.QueueRows(rows, false) })
 	})
-	if err != nil {
-		return err
-	}
-	return w.flushAndCheck(ctx, rows)
 }
 
 // flushAndCheck runs the queued writes of rows, and then the checks that the server omits.
@@ -213,7 +226,7 @@ func (w *rowWriter) flushAndCheck(ctx context.Context, rows []change.Row) error 
 		return err
 	}
 	return w.ForEachTable(rows, func(rows []change.Row) error {
-		if !isDeferrable[w.TableNumber] {
+		if w.isUnobstructed[w.TableNumber] = !isDeferrable[w.TableNumber]; w.isUnobstructed[w.TableNumber] {
 			return nil
 		}
 		return w.checkDeferrableConstraints(ctx, rows)

@@ -21,6 +21,8 @@ type Transaction struct {
 	State      *StoredState
 	// Batch has the statements that are sent with the next flush or with COMMIT.
 	Batch *pgx.Batch
+	// pendingResults is nil except between SendBatch and ReceiveResults.
+	pendingResults pgx.BatchResults
 	// MarkerRecords are handoff records to add to the log.
 	MarkerRecords []change.Record
 	// needsMarker is true once the transaction has moved the log's head.
@@ -115,10 +117,31 @@ func (st *stateTable) commit(ctx context.Context, t *Transaction) error {
 	return nil
 }
 
+// Flush runs the queued statements.
 func (t *Transaction) Flush(ctx context.Context) error {
-	batch := t.Batch
-	t.Batch = &pgx.Batch{}
-	return t.Connection.SendBatch(ctx, batch).Close()
+	if err := t.SendBatch(ctx); err != nil {
+		return err
+	}
+	return t.ReceiveResults()
+}
+
+// SendBatch is Flush that does not wait for the statements, whose arguments it no longer needs on return.
+// Nothing may use Connection until the next ReceiveResults or Flush, which returns their error.
+func (t *Transaction) SendBatch(ctx context.Context) error {
+	if err := t.ReceiveResults(); err != nil {
+		return err
+	}
+	t.pendingResults, t.Batch = t.Connection.SendBatch(ctx, t.Batch), &pgx.Batch{}
+	return nil
+}
+
+// ReceiveResults waits for the statements of the last SendBatch.
+func (t *Transaction) ReceiveResults() error {
+	results := t.pendingResults
+	if t.pendingResults = nil; results == nil {
+		return nil
+	}
+	return results.Close()
 }
 
 // MarkReplicated must precede the transaction's first change to the table.
