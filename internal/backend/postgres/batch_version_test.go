@@ -112,3 +112,19 @@ func TestSinkFromADumpSavesTheWritesThatTheSourceHasLost(t *testing.T) {
 	s.assertConverged()
 	s.assertQuery(s.shards[0], fmt.Sprintf(listLostWrites, s.getMetadata()), "1001 lost")
 }
+
+// The total table lists the keys that do not sort by bytes, and learns those of other write sides from their entries.
+func TestTotalTableScansALinguisticKeyThatAShardHasInserted(t *testing.T) {
+	skipWithoutICU(t, "en-x-icu")
+	s := newSplit(t, "parcels", "account_id", `CREATE TABLE parcels (code text COLLATE "en-x-icu", account_id int,
+		PRIMARY KEY (code, account_id)); INSERT INTO parcels VALUES ('a', 1), ('B', 2)`).start()
+	middle, _ := s.encodeRow(map[string]any{"code": "M", "account_id": 0})
+	upperRange := change.KeyRange{Start: middle}
+	s.countScannedRows(upperRange) // It builds the list.
+	s.handOff(true)
+	s.exec(s.shards[0], "INSERT INTO parcels VALUES ('z', $1)", findShardKey(0, 0))
+	s.handOff(false)
+	if count := s.countScannedRows(upperRange); count != 2 {
+		t.Fatalf("the scan found %d rows, expected 2", count)
+	}
+}

@@ -75,13 +75,20 @@ func (t *Transaction) UseBatchVersions() {
 	}
 }
 
+// needsEntries reports whether every replicated row of b's table needs an entry. The entries tell the rows of a
+// partitioned table from attached ones, and are part of the total table's key directory (package snapshot).
+func (b *Binding) needsEntries() bool {
+	return !b.store.HasLog() || !b.rewritesMatchedRows || b.Table.PartitionKey != "" ||
+		b.store.Options.Log == change.TotalLog && !b.HasOrderedPrimaryKey()
+}
+
 // queueVersionWrites stores the versions of replicated rows and tombstones. No chunk or patch has a reference table's
-// rows, so they need none. Those of a partitioned table keep their entries, which tell them from attached rows.
+// rows, so they need none.
 func (t *Transaction) queueVersionWrites(rows []change.Row, remainders [][]byte) {
 	if t.IsReference() {
 		return
 	}
-	if t.batchVersions == nil || t.PlainKeys == nil || t.Table.PartitionKey != "" || !t.rewritesMatchedRows {
+	if t.batchVersions == nil || t.needsEntries() {
 		t.QueueVersions(t.Batch, AbsolutePositions, rows, remainders, t.PlainKeys)
 		return
 	}
