@@ -8,7 +8,7 @@ import (
 
 const ticketsSetup = `
 CREATE TABLE orders (id int PRIMARY KEY, account_id int NOT NULL);
-CREATE TABLE tickets (id int PRIMARY KEY, account_id int NOT NULL, seat int UNIQUE);
+CREATE TABLE tickets (id int PRIMARY KEY, account_id int NOT NULL, seat int);
 CREATE TABLE venues (id int PRIMARY KEY, code text UNIQUE);
 INSERT INTO venues VALUES (1, 'a'), (2, 'b')`
 
@@ -23,6 +23,7 @@ func newTicketSplit(t *testing.T) *split {
 func TestSinkHoldsAConflictingRowOfAChildTable(t *testing.T) {
 	s := newTicketSplit(t)
 	s.handOff(true)
+	s.exec(s.source, "CREATE UNIQUE INDEX ON tickets (seat)")
 	const listTickets = "SELECT string_agg(id || ':' || seat, ' ' ORDER BY id) FROM tickets"
 	s.exec(s.shards[0], "INSERT INTO tickets VALUES (1, $1, 7)", findShardKey(0, 0))
 	s.waitForResult(s.source, listTickets, "1:7")

@@ -82,9 +82,11 @@ func newRowWriter(heldRows *HeldRowTable, t *meta.Transaction, mode writeMode) *
 	// The resolution's deletes have no definition check of their own.
 	w.countsWrites = mode.countsWrites || mode.resolvesConflicts
 	if w.hasConcurrentWriters() {
-		// is_admitted spares each row a call of the total table's fence trigger, which would let it pass.
-		const lockAndAdmit = ", pg_advisory_xact_lock_shared($1::int8), set_config($2, 'on', true)"
-		t.Batch.Queue(pgtable.SeekSettings+lockAndAdmit, w.getLockKey(SinkWriterLock), s.Metadata+".is_admitted")
+		// is_admitted spares each row a call of the total table's fence trigger, which stops only the nested writes of a
+		// user's trigger. An attempt without countsWrites fails if there is such a trigger.
+		const lockAndAdmit = ", pg_advisory_xact_lock_shared($1::int8), CASE WHEN $2 THEN set_config($3, 'on', true) END"
+		t.Batch.Queue(pgtable.SeekSettings+lockAndAdmit,
+			w.getLockKey(SinkWriterLock), !w.countsWrites, s.Metadata+".is_admitted")
 	} else {
 		t.Batch.Queue(pgtable.SeekSettings)
 	}
