@@ -31,8 +31,10 @@ const (
 
 // No client's statements depend on another's, so each gets the same replies in any schedule.
 func TestConcurrentRandomSessionsGetTheServersReplies(t *testing.T) {
-	t.Parallel()
-	urls := startSmallPool(t)
+	runInEachMode(t, compareRandomSessions)
+}
+
+func compareRandomSessions(t *testing.T, urls sourceURLs) {
 	runSQL(t, urls.direct, sharedObjects)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		sessions := make([][]exchange, clientCount)

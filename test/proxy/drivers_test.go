@@ -22,9 +22,9 @@ psql --no-psqlrc "$DATABASE_URL" --command '\d pgbench_accounts' --command 'SELE
 	FROM pgbench_history'`
 
 // Between its steps, each program in testdata gives all poolSize server connections to other clients of its own.
-func TestDriversGetTheSameResultsThroughTheProxy(t *testing.T) {
-	t.Parallel()
-	urls := startSmallPool(t)
+func TestDriversGetTheSameResultsThroughTheProxy(t *testing.T) { runInEachMode(t, compareDrivers) }
+
+func compareDrivers(t *testing.T, urls sourceURLs) {
 	for _, driver := range []struct{ name, requirement, script string }{
 		{"pgbench", "command -v pgbench && command -v psql", pgbenchScript},
 		{"psycopg", "/usr/bin/python3 -c 'import psycopg, psycopg2'", "exec /usr/bin/python3 testdata/psycopg_client.py"},

@@ -19,16 +19,26 @@ const poolSize = 2
 // sourceURLs reach one database with one role.
 type sourceURLs struct{ direct, proxy string }
 
+// runInEachMode runs a test of unsplit tables while the proxy only pools, and while it routes.
+func runInEachMode(t *testing.T, run func(*testing.T, sourceURLs)) {
+	t.Parallel()
+	for mode, isCutOver := range map[string]bool{"before the split": false, "cut over": true} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			run(t, startSmallPool(t, isCutOver))
+		})
+	}
+}
+
 // startSmallPool starts a cluster whose proxy has poolSize server connections.
-func startSmallPool(t *testing.T) sourceURLs {
+func startSmallPool(t *testing.T, isCutOver bool) sourceURLs {
 	skipUnlessSuccessful(t, "command -v initdb")
 	options := localcluster.Options{
-		Executable: filepath.Join(t.TempDir(), "tablesplit"), StartsPostgreSQL: true, IsTemporary: true,
+		Executable: getExecutable(), StartsPostgreSQL: true, IsTemporary: true,
 		NodeCounts: map[config.Role]int{config.RoleProxy: 1, config.RoleShard: 1},
 	}
 	options.Directory, options.Shards = t.TempDir(), 2
 	must(exec.Command("chmod", "711", filepath.Dir(options.Directory)).Output())
-	must(exec.Command("go", "build", "-o", options.Executable, "../../cmd/tablesplit").Output())
 	path := must(localcluster.Prepare(options)).Config.Path
 	settings := fmt.Appendf(must(os.ReadFile(path)), "proxy:\n  pool_size: %d\n  wait_timeout: 5m\n", poolSize)
 	if err := os.WriteFile(path, settings, 0o600); err != nil {
@@ -36,6 +46,12 @@ func startSmallPool(t *testing.T) sourceURLs {
 	}
 	started := must(localcluster.Up(t.Context(), options))
 	t.Cleanup(func() { _ = started.Stop(context.Background()) })
+	if isCutOver {
+		c := &cluster{T: t, executable: options.Executable, settings: started.Config}
+		c.runCommand("start")
+		c.runCommand("wait", "--until", "ready")
+		c.runHandoff("cutover")
+	}
 	directURL := must(started.Config.ResolveURL(started.Config.PostgreSQL.Source))
 	proxyURL := must(url.Parse(directURL))
 	proxyURL.Host = started.FindNode(started.Config.ListNodes(config.RoleProxy)[0].Name).SQLAddress

@@ -42,9 +42,8 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T) *cluster {
-	c, directory := &cluster{T: t, executable: filepath.Join(t.TempDir(), "tablesplit")}, t.TempDir()
+	c, directory := &cluster{T: t, executable: getExecutable()}, t.TempDir()
 	must(exec.Command("chmod", "711", filepath.Dir(directory)).Output())
-	must(exec.Command("go", "build", "-o", c.executable, "../../cmd/tablesplit").Output())
 	t.Cleanup(func() { _ = localcluster.Down(context.Background(), directory) })
 	output := c.runCommand("cluster", "up", "--dir", directory, "--store", "postgresql", "--shards", "2", "--shard-nodes", "1", "--json")
 	var result struct {
@@ -141,33 +140,34 @@ func (c *cluster) startWriter(ctx context.Context, group *errgroup.Group, acknow
 }
 
 func TestProxyNeverReturnsStaleRowDuringSplit(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	client, early := c.connect(c.proxyURL), c.connect(c.proxyURL)
 	must(client.Exec(t.Context(), `INSERT INTO shipments (shipment_id, account_id, weight_grams) VALUES (1, 1, 0);
 		CREATE VIEW weights AS SELECT weight_grams FROM shipments WHERE account_id = 1;
 		CREATE FUNCTION get_weight() RETURNS int8 LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE weights); END'`))
 	reads := []string{"SELECT weight_grams FROM shipments WHERE account_id = 1", "TABLE weights", "SELECT get_weight()"}
-	requireReads := func(isRefused bool) {
+	var acknowledged atomic.Int64
+	requireReads := func() {
 		t.Helper()
 		for _, read := range reads {
 			for _, mode := range []pgx.QueryExecMode{pgx.QueryExecModeSimpleProtocol, pgx.QueryExecModeCacheStatement} {
-				err := client.QueryRow(t.Context(), read, mode).Scan(new(int64))
-				if isRefusal(err) != isRefused || !isRefused && err != nil {
-					t.Fatalf("%s returned the error %v, and a refusal is expected: %t", read, err, isRefused)
+				weight, minimum := int64(0), acknowledged.Load()
+				if err := client.QueryRow(t.Context(), read, mode).Scan(&weight); err != nil || weight < minimum {
+					t.Fatalf("%s returned %d after %d was acknowledged: %v", read, weight, minimum, err)
 				}
 			}
 		}
 		must(client.Exec(t.Context(), "SET work_mem = '5MB'; SELECT 1"))
 	}
-	requireReads(false)
+	requireReads()
 	c.runCommand("start")
 	c.runCommand("wait", "--until", "ready")
-	requireReads(false)
+	requireReads()
 
 	ctx, stopClients := context.WithCancel(t.Context())
 	defer stopClients()
 	var clients errgroup.Group
-	var acknowledged atomic.Int64
 	c.startWriter(ctx, &clients, &acknowledged)
 	for _, read := range reads {
 		reader := c.connect(c.proxyURL)
@@ -176,7 +176,7 @@ func TestProxyNeverReturnsStaleRowDuringSplit(t *testing.T) {
 				var weight int64
 				minimum := acknowledged.Load()
 				err := reader.QueryRow(t.Context(), read).Scan(&weight)
-				if !isRefusal(err) && (err != nil || weight < minimum) {
+				if err != nil || weight < minimum {
 					return fmt.Errorf("%s returned %d after %d was acknowledged: %w", read, weight, minimum, err)
 				}
 			}
@@ -184,25 +184,28 @@ func TestProxyNeverReturnsStaleRowDuringSplit(t *testing.T) {
 		})
 	}
 	c.runHandoff("cutover")
-	requireReads(true)
+	requireReads()
 	if _, err := client.Exec(t.Context(), "UPDATE shipments SET status = 'lost' WHERE shipment_id = 2"); !isRefusal(err) {
-		t.Fatalf("an update of no row returned %v", err)
+		t.Fatalf("an update that names no shard returned %v", err)
 	}
-	must(early.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"))
+	minimum := acknowledged.Load()
+	must(early.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM pg_am"))
 	c.runHandoff("rollback", "--shards", "0")
-	requireReads(true)
+	requireReads()
 	c.runHandoff("rollback")
-	requireReads(false)
-	if _, err := early.Exec(t.Context(), reads[0]); !isRefusal(err) {
-		t.Fatalf("a read in a snapshot from before the rollback returned %v", err)
+	requireReads()
+	var weight int64
+	if err := early.QueryRow(t.Context(), reads[0]).Scan(&weight); err != nil || weight < minimum {
+		t.Fatalf("a snapshot from after the write of %d has %d: %v", minimum, weight, err)
 	}
+	must(early.Exec(t.Context(), "COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"))
 	stopClients()
 	if err := clients.Wait(); err != nil {
 		t.Fatal(err)
 	}
 	// Neither the pooled connections nor an open transaction that has not used the table may block this.
 	c.runCommand("abort")
-	requireReads(false)
+	requireReads()
 
 	node := c.settings.ListNodes(config.RoleProxy)[0]
 	request := must(http.NewRequest(http.MethodGet, c.settings.GetHTTPURL(&node)+"/metrics", nil))

@@ -14,11 +14,12 @@ import (
 
 const defaultPostgreSQLTombstoneAge = 5 * time.Minute
 
-// startPostgreSQL opens the PostgreSQL stores on a splitter, and on a gateway that serves the row API from them.
+// startPostgreSQL opens the PostgreSQL stores on a splitter, on a gateway that serves the row API from them, and on a
+// proxy, which waits for their streams.
 func (n *node) startPostgreSQL() (err error) {
 	servesRows := n.cluster.PostgreSQL != nil && n.self.HasRole(config.RoleGateway)
 	splits := n.self.HasRole(config.RoleSplitter) && (n.cluster.PostgreSQL != nil || len(n.cluster.CombinedCopies) > 0)
-	if !servesRows && !splits {
+	if !servesRows && !splits && !n.self.HasRole(config.RoleProxy) {
 		return nil
 	}
 	readSplit := func(ctx context.Context) (*lifecycle.Split, error) {

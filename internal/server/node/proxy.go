@@ -6,9 +6,12 @@ import (
 	"net"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgxpool"
+
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/server/proxy"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
@@ -44,6 +47,9 @@ func (n *node) startProxy() error {
 	if options.Source, err = conn.ParseURL(url); err != nil {
 		return err
 	}
+	if err := n.addProxyShards(&options); err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", n.self.GetSQLListenAddress())
 	if err != nil {
 		return err
@@ -53,6 +59,34 @@ func (n *node) startProxy() error {
 	}
 	n.proxy.RegisterMetrics(n.metrics)
 	go n.proxy.Serve(listener)
+	return nil
+}
+
+// addProxyShards describes the table group, and where its shards are.
+func (n *node) addProxyShards(options *proxy.Options) error {
+	settings := n.cluster.PostgreSQL
+	options.Table, options.Streams = n.cluster.Schema.Table, n.postgres
+	options.Group = route.Group{
+		Schema: cmp.Or(settings.Source.Schema, "public"), ReferenceTables: settings.ReferenceTables,
+		ShardKeys: map[string]string{options.Table: n.cluster.Schema.ShardKey},
+	}
+	for _, table := range n.cluster.ListColocatedTables() {
+		options.Group.ShardKeys[table.Table] = table.ShardKey
+	}
+	databases := map[string]*pgxpool.Config{}
+	for _, shard := range settings.Shards {
+		url, err := n.cluster.ResolveURL(shard)
+		if err != nil {
+			return err
+		}
+		if databases[url] == nil {
+			if databases[url], err = conn.ParseURL(url); err != nil {
+				return err
+			}
+		}
+		location := proxy.ShardLocation{Database: databases[url], Schema: cmp.Or(shard.Schema, "public")}
+		options.Shards = append(options.Shards, location)
+	}
 	return nil
 }
 

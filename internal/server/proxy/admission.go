@@ -6,17 +6,20 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/source"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 )
 
 var errSourceIsStale = &pgconn.PgError{
 	Code:    pgwire.StatementRefused,
-	Message: "the proxy runs statements only on the source, which is not the confirmed write side of every shard",
-	Hint:    "`tablesplit status` shows the write sides, and `tablesplit rollback` moves them to the source.",
+	Message: "the batch began before the split, and the source is no longer the confirmed write side of every shard",
+	Hint:    "Retry the transaction.",
 }
 
 // fenceCodes are the errors of a write that meets a handoff.
 var fenceCodes = []string{"TS001", "TS002", "TS004"}
+
+const shardKeyChangeCode = "TS003"
 
 // admitStatement decides whether a statement runs, and where. If it does, the session then has a server connection
 // that is ready for it. If it does not, it has been answered. arguments is the end of its Bind, if it has one.
@@ -36,6 +39,8 @@ func (s *session) admitStatement(messageType byte, statement *sqltext.Statement,
 	if statement.MayHideCommands || statement.Flags&sqltext.MayChangeSession != 0 {
 		s.server.mayHaveRunPrepare = true
 	}
+	s.server.mayHaveSessionState = s.server.mayHaveSessionState || s.server.mayHaveRunPrepare ||
+		s.state.needsProbe || s.state.isPinnedForLife
 	if err := s.prepareAliases(messageType, statement); err != nil {
 		return false, err
 	}
@@ -57,25 +62,30 @@ func (s *session) requireCurrentSource(messageType byte, statement *sqltext.Stat
 // checkOwnership must precede each message that can take a snapshot. Above read committed that snapshot serves the
 // whole transaction, so isSourceStale holds until the transaction ends.
 func (s *session) checkOwnership() error {
-	if s.hasCheckedOwnership {
+	if s.routing.isActive {
 		return nil
 	}
-	s.hasCheckedOwnership = true
+	ownership, err := s.readOwnership()
+	if err != nil {
+		return err
+	}
+	s.isSourceStale = s.isSourceStale || !ownership.OwnsEveryShard()
+	return nil
+}
+
+// readOwnership returns the ownership at some instant after the current message has arrived.
+func (s *session) readOwnership() (*source.Ownership, error) {
 	guard := s.proxy.source.Ownership
-	if guard.HasLease() {
-		return nil
+	last, hasLease := guard.GetLast()
+	if hasLease || s.hasCheckedOwnership {
+		return last, nil
 	}
-	var ownsEveryShard bool
 	err := s.querySource(func() (err error) {
-		ownsEveryShard, err = guard.Check()
+		last, err = guard.Check()
 		return err
 	})
-	if err != nil {
-		s.hasCheckedOwnership = false
-		return err
-	}
-	s.isSourceStale = s.isSourceStale || !ownsEveryShard
-	return nil
+	s.hasCheckedOwnership = err == nil
+	return last, err
 }
 
 // querySource runs one of the proxy's own queries for a statement. It waits for a source that restarts or fails over.
@@ -93,14 +103,20 @@ func (s *session) querySource(query func() error) error {
 	return pgwire.NewError(pgwire.ConnectionFailure, "the proxy cannot query the source; its log has the cause")
 }
 
+func (s *session) refreshCatalog(statement *sqltext.Statement) error {
+	catalog := s.proxy.source.Catalog
+	if statement.Flags&sqltext.MayUseTables == 0 || catalog.IsCurrent(statement) {
+		return nil
+	}
+	return s.querySource(func() error { return catalog.Refresh(statement) })
+}
+
 // recordEffects notes what a statement may do to the session.
 func (s *session) recordEffects(statement *sqltext.Statement, arguments []byte) error {
-	catalog := s.proxy.source.Catalog
-	if statement.Flags&sqltext.MayUseTables != 0 && !catalog.IsCurrent(statement) {
-		if err := s.querySource(func() error { return catalog.Refresh(statement) }); err != nil {
-			return err
-		}
+	if err := s.refreshCatalog(statement); err != nil {
+		return err
 	}
+	catalog := s.proxy.source.Catalog
 	effects := catalog.GetEffects(statement)
 	s.addEffects(effects)
 	for _, index := range statement.SettingParameters {
@@ -118,7 +134,7 @@ func (s *session) recordEffects(statement *sqltext.Statement, arguments []byte) 
 func (s *session) translateError(body []byte) {
 	const undefinedSequenceValue = "55000"
 	code, sequences := pgwire.FindErrorField(body, 'C'), &s.state.sequences
-	if slices.Contains(fenceCodes, string(code)) ||
+	if slices.Contains(fenceCodes, string(code)) || s.routing.isActive && string(code) == shardKeyChangeCode ||
 		string(code) == undefinedSequenceValue && sequences.isRead && sequences.mayBeLost {
 		copy(code, pgwire.StatementRefused)
 	}

@@ -14,7 +14,7 @@ func (f *fixture) installMetadata() {
 	f.exec(f.admin, `CREATE SCHEMA metadata;
 		CREATE FUNCTION metadata.get_incarnation() RETURNS text RETURN 'current';
 		CREATE TABLE metadata.store AS SELECT true AS has_fence;
-		CREATE TABLE metadata.ownership AS SELECT true AS is_owner, 'current' AS confirmed_incarnation;
+		CREATE TABLE metadata.ownership AS SELECT 0 AS shard, 1 AS epoch, true AS is_owner, 'current' AS confirmed_incarnation;
 		CREATE TABLE items (id int); GRANT ALL ON items TO PUBLIC`)
 }
 
@@ -22,12 +22,12 @@ func TestRefusalAppliesNothingOfItsTransaction(t *testing.T) {
 	f := newFixture(t)
 	f.installMetadata()
 	client := f.connect()
-	for _, change := range []string{"is_owner = false", "confirmed_incarnation = 'before a restart'"} {
+	for _, change := range []string{"is_owner = false, epoch = 2", "confirmed_incarnation = 'before a restart'"} {
 		f.exec(client, "BEGIN", "INSERT INTO items VALUES (1)")
 		f.exec(f.admin, "UPDATE metadata.ownership SET "+change)
 		f.requireCode(f.tryExec(client, "TABLE items"), pgwire.StatementRefused)
 		f.exec(client, "COMMIT")
-		f.exec(f.admin, "UPDATE metadata.ownership SET is_owner = true, confirmed_incarnation = 'current'")
+		f.exec(f.admin, "UPDATE metadata.ownership SET is_owner = true, epoch = 3, confirmed_incarnation = 'current'")
 		f.requireValue(client, "SELECT count(*) FROM items", "0")
 	}
 }
@@ -37,7 +37,7 @@ func TestPortalThatWasBoundBeforeAHandoffIsRefused(t *testing.T) {
 	f.installMetadata()
 	c := &comparison{fixture: f, proxied: f.hijack(f.connect())}
 	c.exchange(c.proxied, append(newParse("", "COPY items TO STDOUT"), &pgproto3.Bind{}, &pgproto3.Flush{}), "BindComplete", 1)
-	f.exec(f.admin, "UPDATE metadata.ownership SET is_owner = false")
+	f.exec(f.admin, "UPDATE metadata.ownership SET is_owner = false, epoch = 2")
 	c.requireReply(c.exchange(c.proxied, messages{&pgproto3.Execute{}, &pgproto3.Sync{}}, "ReadyForQuery", 1), "ErrorResponse TS005")
 }
 

@@ -10,12 +10,16 @@ import (
 
 // acquireServer returns the session's server connection. A new one gets the session's state first.
 func (s *session) acquireServer() (*serverConnection, error) {
+	return s.acquireServerOn(s.proxy.database)
+}
+
+func (s *session) acquireServerOn(d *database) (*serverConnection, error) {
 	var firstRefusal time.Time
 	for s.server == nil {
 		if s.isCancelPending {
 			return nil, errCanceled
 		}
-		acquired, err := s.acquireSlot(s.proxy.database)
+		acquired, err := s.acquireSlot(d)
 		if errors.Is(err, errServerIsFull) {
 			firstRefusal = cmp.Or(firstRefusal, time.Now())
 			if time.Since(firstRefusal) < s.proxy.options.Limits.WaitTimeout {
@@ -33,16 +37,18 @@ func (s *session) acquireServer() (*serverConnection, error) {
 			continue
 		}
 		s.server = server
-		if server.lastOwner != s || s.lastSlotID != acquired.ID {
+		if server.lastOwner != s || s.lastSlotIDs[d.index] != acquired.ID || server.stateVersion != s.state.version {
 			s.sendReset()
 		}
-		server.lastOwner, s.lastSlotID = s, acquired.ID
+		server.lastOwner, s.lastSlotIDs[d.index] = s, acquired.ID
+		server.part.transactionID = 0
 	}
 	return s.server, nil
 }
 
 func (s *session) acquireSlot(d *database) (acquired *slot, err error) {
-	acquired, err = d.pool.Acquire(s.identity.key, s.lastSlotID, &s.waiter)
+	s.waitedPool = d.pool
+	acquired, err = d.pool.Acquire(s.identity.key, s.lastSlotIDs[d.index], &s.waiter)
 	if err != nil || acquired != nil && !acquired.IsNew && !s.needsNewBackend(acquired) {
 		return acquired, d.explainPoolError(err)
 	}
@@ -55,7 +61,10 @@ func (s *session) acquireSlot(d *database) (acquired *slot, err error) {
 		acquired.Connection.vacateSlot()
 	}
 	if err == nil && acquired.IsNew {
-		err = d.fillSlot(acquired, s.identity, s.isAbandoningWait)
+		err = d.fillSlot(acquired, s.identity, func() bool {
+			// A shard that is down may have been rolled back.
+			return s.isAbandoningWait() || !d.isSource() && s.hasOwnershipChanged()
+		})
 	}
 	s.mutex.Lock()
 	if s.failure == nil && !s.isCancelPending {
@@ -86,7 +95,7 @@ func (s *session) isAbandoningWait() bool {
 func (s *session) releaseIfIdle() {
 	server := s.server
 	isBusy := s.isProcessing || s.isReplying || s.isInRequest || s.isInReply || s.cancelCount > 0
-	if isBusy || s.failure != nil || server != nil && !server.isIdle() {
+	if isBusy || s.failure != nil || server != nil && !server.isIdle() || s.routing.transaction.isOpen() {
 		return
 	}
 	s.isSourceStale = false
@@ -95,14 +104,40 @@ func (s *session) releaseIfIdle() {
 	switch {
 	case s.proxy.isDraining.Load():
 		s.fail(errDraining)
-	case server == nil || s.state.isPinnedForLife:
-	case s.state.needsProbe:
+	case server != nil && s.needsProbe():
 		s.sendProbe()
-	case !s.state.isPinned && !s.keepsSequenceState():
-		s.server = nil
-		server.owner.Store(nil)
-		server.database.pool.Release(server.slot, s.state.sequences.mayExist)
+	case server == nil || !s.keepsServer():
+		s.releaseServer()
+		if len(s.routing.parked) > 0 {
+			// It is pinned, and may have notifications.
+			s.activate(s.routing.parked[0])
+		}
 	}
+}
+
+// needsProbe is false for a session that never leaves its connection.
+func (s *session) needsProbe() bool {
+	return s.state.needsProbe && (!s.state.isPinnedForLife || s.routing.isActive)
+}
+
+// keepsServer reports whether the session's idle connection has state that cannot be replayed.
+func (s *session) keepsServer() bool {
+	server := s.server
+	if server.isPinned || server.mayGetCancel {
+		return true
+	}
+	return server.database.isSource() && (s.state.isPinnedForLife || s.keepsSequenceState())
+}
+
+func (s *session) releaseServer() {
+	server := s.server
+	if server == nil {
+		return
+	}
+	s.server = nil
+	server.owner.Store(nil)
+	// A session uses a shard's database only now and then, so without a reservation it would rarely get its last slot.
+	server.database.pool.Release(server.slot, s.state.sequences.mayExist || !server.database.isSource())
 }
 
 // abandonServer gives up a connection with an open transaction or with the session's state. The slot stays taken until

@@ -37,6 +37,8 @@ type identity struct {
 	parameters []pgwire.Parameter
 	// These are as in upstream.Connection.
 	hasCheckedPassword, isTrusted bool
+	// routingSettings has the values of a new connection.
+	routingSettings routingSettings
 }
 
 func (i *identity) listParameters(applicationName string) []pgwire.Parameter {
@@ -107,7 +109,7 @@ func (a *authenticator) authenticate(client net.Conn, request startupRequest) (*
 	}
 	failure := pgwire.NewError(pgwire.InvalidPassword, "password authentication failed for user %q", request.user)
 	needsPlaintext := !role.CanReadVerifier || strings.HasPrefix(role.Verifier, "md5") ||
-		errors.Is(err, upstream.ErrPlaintextRequired)
+		errors.Is(err, upstream.ErrPlaintextRequired) || a.proxy.hasOtherVerifier(request.user, role.Verifier)
 	if needsPlaintext {
 		login.Password, err = askForPassword(client)
 	} else {
@@ -183,13 +185,16 @@ func (a *authenticator) openFirstConnection(login upstream.Login, key string) (*
 	a.loginPermits <- struct{}{}
 	defer func() { <-a.loginPermits }()
 	database := a.proxy.database
+	login.ShownSettings = listShownSettings(login)
 	connection, err := database.connect(login)
+	login.ShownSettings = nil
 	if err != nil {
 		return nil, err
 	}
 	opened := &identity{
 		login: login, key: unique.Make(key), parameters: slices.Clone(connection.Parameters),
 		hasCheckedPassword: connection.HasCheckedPassword, isTrusted: connection.IsTrusted,
+		routingSettings: routingSettings{}.override(connection.Settings),
 	}
 	spare := database.pool.AcquireSpare(opened.key)
 	if spare == nil {

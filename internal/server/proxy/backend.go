@@ -17,7 +17,9 @@ func (s *session) forwardReplies(server *serverConnection) (isServerWaiting bool
 			break
 		}
 		if !frame.IsContinuation {
+			server.translateReply(frame)
 			server.forwardsMessage, err = s.handleReply(server, frame)
+			server.forwardsMessage = server.forwardsMessage && s.inspectReply(server, frame)
 		}
 		if server.forwardsMessage {
 			server.replies = append(server.replies, frame.Bytes...)
@@ -25,9 +27,13 @@ func (s *session) forwardReplies(server *serverConnection) (isServerWaiting bool
 		s.isInReply = frame.IsPartial && server.forwardsMessage
 		isServerWaiting = frame.Type == pgwire.ReadyForQuery && server.requests.getLength() == 0
 	}
-	if len(server.replies) > 0 {
-		s.isReplying = true
+	if len(server.replies) > 0 && s.routing.attempt.state == attemptPassed {
+		awaitsReferences := s.routing.hasChangedReferences && server.status == pgwire.StatusIdle && isServerWaiting
+		s.isReplying, s.routing.hasChangedReferences = true, s.routing.hasChangedReferences && !awaitsReferences
 		s.mutex.Unlock()
+		if awaitsReferences {
+			s.proxy.awaitReferences()
+		}
 		writeErr := s.socket.Write(server.replies)
 		s.mutex.Lock()
 		s.isReplying, server.replies = false, resetBuffer(server.replies)
@@ -69,6 +75,9 @@ func (s *session) handleReply(server *serverConnection, frame pgwire.Frame) (isF
 		if head.origin == forProbe {
 			s.state.recordProbeRow(frame)
 		}
+		if head.collectsRows {
+			s.routing.attempt.recordRow(frame)
+		}
 		if head.prepared != nil && !frame.IsPartial {
 			head.prepared.shape.literalSettings = string(frame.GetBody())
 		}
@@ -79,11 +88,18 @@ func (s *session) handleReply(server *serverConnection, frame pgwire.Frame) (isF
 		}
 		if frame.Type == pgwire.CommandComplete && head.messageType == pgwire.Query {
 			isForwarded = head.countCommand()
+			s.routing.completedCount = head.commandCount
 		}
 		if head.messageType == pgwire.Execute {
 			server.requests.pop()
 		}
-	case pgwire.ParseComplete, pgwire.BindComplete, pgwire.CloseComplete:
+	case pgwire.BindComplete:
+		server.arrayColumns = nil
+		if head.bound != nil {
+			server.arrayColumns = head.bound.arrayColumns
+		}
+		server.requests.pop()
+	case pgwire.ParseComplete, pgwire.CloseComplete:
 		server.requests.pop()
 	case pgwire.ParameterDescription, pgwire.RowDescription, pgwire.NoData:
 		s.handleDescription(server, head, frame)
@@ -106,6 +122,7 @@ func (s *session) handleDescription(server *serverConnection, head *request, fra
 		return
 	}
 	if head.prepared != nil {
+		head.prepared.arrayColumns = server.arrayColumns
 		head.prepared.shape.columnsHash, head.prepared.shape.isKnown = hashColumns(frame.GetBody()), true
 	}
 	if head.statement != nil {
@@ -125,10 +142,10 @@ func (s *session) handleReady(server *serverConnection, head *request, frame pgw
 	server.status = frame.GetBody()[0]
 	from := head.origin
 	server.requests.pop()
-	switch from {
-	case forProbe:
+	switch {
+	case from == forProbe:
 		s.finishProbe()
-	case fromClient:
+	case from == fromClient && s.routing.attempt.state != attemptFailed:
 		if server.hasNewParameters {
 			server.hasNewParameters = false
 			server.replies = s.state.appendParameterChanges(server.replies, server.upstream.Parameters)
@@ -144,7 +161,7 @@ func (s *session) handleError(server *serverConnection, head *request, frame pgw
 	body := frame.GetBody()
 	if head == nil || string(pgwire.FindErrorField(body, 'V')) != pgwire.SeverityError {
 		// The server closes the connection.
-		s.hasForwardedFatal = true
+		s.hasForwardedFatal, s.routing.attempt.state = true, attemptPassed
 		return true, nil
 	}
 	from, refusal := head.origin, head.refusal
@@ -167,13 +184,29 @@ func (s *session) handleError(server *serverConnection, head *request, frame pgw
 		if string(pgwire.FindErrorField(body, 'C')) == insufficientPrivilege {
 			s.state.pinForLife()
 		}
-	case refusal != nil:
-		server.replies = pgwire.AppendError(server.replies, pgwire.SeverityError, refusal)
-	case from != forQuery:
-		s.translateError(body)
-		return true, nil
+	case from == forQuery || s.routing.attempt.catchError(from, frame):
+	default:
+		return s.reportError(server, refusal, frame), nil
 	}
 	return false, nil
+}
+
+// reportError takes an error that fails the client's transaction, and reports whether the client gets it unchanged.
+func (s *session) reportError(server *serverConnection, refusal error, frame pgwire.Frame) (isForwarded bool) {
+	s.routing.attempt.state = attemptPassed
+	if transaction := &s.routing.transaction; server.part.transactionID == transaction.id {
+		transaction.isFailed = true
+	}
+	if refusal != nil {
+		server.replies = pgwire.AppendError(server.replies, pgwire.SeverityError, refusal)
+		return false
+	}
+	s.translateError(frame.GetBody())
+	if server.getRenamedSchema() == "" || frame.IsPartial {
+		return true
+	}
+	server.replies = appendSourceError(server.replies, frame, server.side.schema, s.proxy.sourceSide.schema)
+	return false
 }
 
 // skipUntilSync removes the failed request and those that the server skips, and reverses what sending them changed.

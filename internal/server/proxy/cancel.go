@@ -88,7 +88,7 @@ func (s *session) cancelStatement() {
 	server := s.server
 	if s.isProcessing && (server == nil || !server.requests.hasClientRequest()) {
 		s.isCancelPending = true
-		s.proxy.database.pool.Cancel(&s.waiter)
+		s.interruptWait()
 		return
 	}
 	if server == nil || !server.requests.hasClientRequest() {
@@ -99,9 +99,9 @@ func (s *session) cancelStatement() {
 	err := server.upstream.Host.SendCancel(context.Background(), server.upstream.CancelKey)
 	s.mutex.Lock()
 	s.cancelCount--
-	if err != nil && s.server == server {
-		// The request may still arrive.
-		s.state.pinForLife()
+	if err != nil && server.owner.Load() == s {
+		server.mayGetCancel = true
 	}
+	s.changed.Broadcast()
 	s.releaseIfIdle()
 }

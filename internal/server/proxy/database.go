@@ -12,6 +12,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pool"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/source"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/upstream"
 )
 
@@ -34,6 +35,13 @@ type database struct {
 	limits  config.Proxy
 	pool    *pool.Pool[*serverConnection]
 	metrics *counters
+	// index is in Proxy.databases, and 0 for the source. The other fields of this block are for a shards' database.
+	index   int
+	catalog *source.ShardDatabase
+	// siblingCount is the number of the shards' databases at address, which share that server's connections.
+	address      string
+	siblingCount int
+	hasPoolSize  atomic.Bool
 	// lastSequenceRead is when a session was last pinned for currval or lastval.
 	lastSequenceRead atomic.Pointer[time.Time]
 
@@ -51,6 +59,8 @@ func newDatabase(name string, hosts *pgconn.Config, limits config.Proxy, metrics
 		}),
 	}
 }
+
+func (d *database) isSource() bool { return d.index == 0 }
 
 // computeDefaultPoolSize leaves half of the server's connections to the split and to other clients.
 func computeDefaultPoolSize(connectionLimit, proxyCount int) int {

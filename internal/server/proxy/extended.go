@@ -52,7 +52,11 @@ func (s *session) handleParse(frame pgwire.Frame) error {
 	}
 	if len(name) == 0 {
 		server.hasUnnamedStatement = true
-		return s.forward(frame, s.statements.replaceUnnamed(statement, parameterTypes))
+		parse := s.statements.replaceUnnamed(statement, parameterTypes)
+		parse.messageType, s.statements.unnamed.query = pgwire.Parse, server.query
+		server.appendParse("", statement.Text, s.statements.unnamed.parameterTypes.Value())
+		server.expect(parse)
+		return nil
 	}
 	if err := s.awaitStatementChanges(name); err != nil || s.isSkipping() {
 		return err
@@ -65,7 +69,7 @@ func (s *session) handleParse(frame pgwire.Frame) error {
 	}
 	created := &clientStatement{
 		name: string(name), key: statementKey{text: statement.Text, parameterTypes: string(parameterTypes)},
-		text: statement, literalSettingsVersion: s.state.literalSettingsVersion,
+		text: statement, query: server.query, literalSettingsVersion: s.state.literalSettingsVersion,
 	}
 	if err := s.statements.checkRoom(created); err != nil {
 		return s.refuse(frame.Type, err)
@@ -90,16 +94,21 @@ func (s *session) handleBind(frame pgwire.Frame) error {
 	if !isAdmitted {
 		return err
 	}
+	if !s.routing.isActive {
+		bound := subject{arguments: fields.Rest}
+		s.findPreparedStatement(&bound, name)
+		s.recordPooledTraffic(&bound)
+	}
 	s.statements.recordPortal(portal, statement)
-	serverName, isUsable, err := s.resolveStatement(name)
+	prepared, isUsable, err := s.resolveStatement(name)
 	if !isUsable {
 		return err
 	}
-	if serverName == "" {
+	if prepared == nil {
 		return s.forward(frame, request{})
 	}
-	s.server.output = pgwire.AppendRenamedBind(s.server.output, frame, serverName)
-	s.server.expect(request{messageType: pgwire.Bind})
+	s.server.output = pgwire.AppendRenamedBind(s.server.output, frame, prepared.name)
+	s.server.expect(request{messageType: pgwire.Bind, bound: prepared})
 	s.forwardsMessage = true
 	return nil
 }
@@ -147,14 +156,14 @@ func (s *session) handleDescribeOrClose(frame pgwire.Frame) error {
 	if _, err := s.acquireServer(); err != nil || s.isSkipping() {
 		return err
 	}
-	serverName, isUsable, err := s.resolveStatement(name)
+	prepared, isUsable, err := s.resolveStatement(name)
 	if !isUsable {
 		return err
 	}
-	if serverName == "" {
+	if prepared == nil {
 		return s.forward(frame, request{})
 	}
-	s.server.output = pgwire.AppendStatementMessage(s.server.output, pgwire.Describe, serverName)
+	s.server.output = pgwire.AppendStatementMessage(s.server.output, pgwire.Describe, prepared.name)
 	s.server.expect(request{messageType: pgwire.Describe})
 	return nil
 }
@@ -171,7 +180,7 @@ func (s *session) closeStatement(frame pgwire.Frame, name []byte) error {
 		s.statements.namedChange.isInOpenBatch = true
 	case len(name) == 0:
 		return s.forward(frame, s.statements.replaceUnnamed(nil, nil))
-	case s.state.isPinned:
+	case s.server.isPinned:
 		s.state.needsProbe = true
 	}
 	if isReservedName(string(name)) {
@@ -180,39 +189,39 @@ func (s *session) closeStatement(frame pgwire.Frame, name []byte) error {
 	return s.forward(frame, request{statement: closed})
 }
 
-// resolveStatement makes a statement usable on the session's server connection, and returns its name there. That is ""
+// resolveStatement makes a statement usable on the session's server connection, and returns its entry there. That is nil
 // if the client's name applies. If the statement is not usable, the batch has failed.
-func (s *session) resolveStatement(name []byte) (serverName string, isUsable bool, err error) {
+func (s *session) resolveStatement(name []byte) (_ *serverStatement, isUsable bool, err error) {
 	server := s.server
 	if unnamed := &s.statements.unnamed; len(name) == 0 && unnamed.text != nil && !server.hasUnnamedStatement {
-		server.output = pgwire.AppendParse(server.output, "", unnamed.text.Text, unnamed.parameterTypes.Value())
+		server.appendParse("", unnamed.text.Text, unnamed.parameterTypes.Value())
 		server.expect(request{messageType: pgwire.Parse, origin: forClient})
 		server.hasUnnamedStatement, s.statements.unnamedChange.isInOpenBatch = true, true
 	}
 	statement := s.statements.named[string(name)]
 	if statement == nil {
-		return "", true, nil
+		return nil, true, nil
 	}
 	s.state.unshareIfSettingsChanged(statement)
-	if prepared := server.statements.find(statement); prepared != nil {
-		return prepared.name, true, nil
+	if prepared := server.statements.find(statement, server.getRenamedSchema()); prepared != nil {
+		return prepared, true, nil
 	}
 	if !statement.shape.isKnown {
 		// Its Parse is in the open batch.
 		if err := s.awaitReplies(); err != nil || s.isSkipping() {
-			return "", false, err
+			return nil, false, err
 		}
 	}
 	// DDL may have changed the result since the client's Parse. The statement must then not run, so this waits.
 	prepared, err := s.prepareAgain(statement)
 	if err != nil || s.isSkipping() {
-		return "", false, err
+		return nil, false, err
 	}
 	if prepared.shape != statement.shape {
-		return "", false, s.refuse(pgwire.Bind, errResultTypeChanged)
+		return nil, false, s.refuse(pgwire.Bind, errResultTypeChanged)
 	}
 	prepared.verifiedFor = statement
-	return prepared.name, true, nil
+	return prepared, true, nil
 }
 
 // prepareAliases prepares the statements that SQL's EXECUTE or DEALLOCATE names, under the client's own names.

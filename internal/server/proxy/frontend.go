@@ -25,7 +25,10 @@ func (s *session) processMessages() (isClientWaiting bool, err error) {
 			break
 		}
 		isClientWaiting = frame.Type == pgwire.Query || frame.Type == pgwire.Sync && !s.isCopyingIn()
-		err = s.handleFrame(frame)
+		err = s.dispatchFrame(frame)
+	}
+	if err == nil && !s.reader.IsInMessage() {
+		err = s.runUnit()
 	}
 	// The messages before a Terminate or an invalid one still run.
 	if flushErr := s.flushRequests(); err == nil {
@@ -139,12 +142,18 @@ func (s *session) handleSync(frame pgwire.Frame) error {
 		return nil
 	case s.server == nil:
 		s.discardsUntilSync = false
-		return s.writeToClient(pgwire.AppendEncoded(nil, &pgproto3.ReadyForQuery{TxStatus: pgwire.StatusIdle}))
+		return s.writeToClient(s.appendReadyForQuery(nil))
 	default:
 		s.statements.closeBatch()
 		return s.forward(frame, request{})
 	}
 }
+
+// After an Execute without a Sync, PostgreSQL 18 runs a Query in an implicit transaction block, which only a Query with
+// several commands ends. So one that follows the router's own requests gets a second, hidden command.
+const implicitBlockEnd = "\n;SET CONSTRAINTS ALL IMMEDIATE"
+
+var afterFirstCommand = []sqltext.CommandEnd{{}}
 
 func (s *session) handleQuery(frame pgwire.Frame) error {
 	fields := pgwire.Fields{Rest: frame.GetBody()}
@@ -157,6 +166,7 @@ func (s *session) handleQuery(frame pgwire.Frame) error {
 	if !isAdmitted {
 		return err
 	}
+	s.recordPooledTraffic(&subject{text: statement})
 	if err := s.closeBatch(); err != nil || s.isSkipping() {
 		return err
 	}
@@ -164,6 +174,10 @@ func (s *session) handleQuery(frame pgwire.Frame) error {
 	query.text = statement
 	if s.state.needsApplicationName(statement) {
 		frame, query.insertedAfter = s.state.insertApplicationName(statement), statement.ApplicationNameResets
+	}
+	if s.routing.endsImplicitBlock {
+		frame.Bytes = pgwire.AppendEncoded(nil, &pgproto3.Query{String: statement.Text + implicitBlockEnd})
+		query.insertedAfter = afterFirstCommand
 	}
 	s.statements.closeBatch()
 	if err := s.forward(frame, query); err != nil {
@@ -215,12 +229,28 @@ func (s *session) reportCancel(messageType byte) error {
 	if s.server != nil {
 		return s.refuse(messageType, errCanceled)
 	}
-	reply := pgwire.AppendError(nil, pgwire.SeverityError, errCanceled)
+	return s.reportLocally(messageType, errCanceled)
+}
+
+// reportLocally answers a message with an error, for a session without a server connection or a transaction.
+func (s *session) reportLocally(messageType byte, failure error) error {
+	reply := pgwire.AppendError(nil, pgwire.SeverityError, failure)
 	if messageType == pgwire.Query || messageType == pgwire.FunctionCall {
-		return s.writeToClient(pgwire.AppendEncoded(reply, &pgproto3.ReadyForQuery{TxStatus: pgwire.StatusIdle}))
+		return s.writeToClient(s.appendReadyForQuery(reply))
 	}
 	s.discardsUntilSync = true
 	return s.writeToClient(reply)
+}
+
+// appendReadyForQuery is for a session without a server connection, whose BEGIN may not have been sent yet.
+func (s *session) appendReadyForQuery(reply []byte) []byte {
+	status := byte(pgwire.StatusIdle)
+	if s.routing.transaction.isExplicit {
+		status = pgwire.StatusInTransaction
+	} else {
+		s.routing.endTrackedTransaction()
+	}
+	return append(pgwire.AppendHeader(reply, pgwire.ReadyForQuery, 1), status)
 }
 
 // writeToClient is for a session without a server connection, which has no other writer.

@@ -94,9 +94,11 @@ func (s *sessionState) recordProbeRow(frame pgwire.Frame) {
 func (s *session) finishProbe() {
 	state := &s.state
 	state.setSettings(state.probe.settings, state.probe.placeholders)
-	state.isPinned = state.probe.needsPin
+	s.server.isPinned, s.server.stateVersion = state.probe.needsPin, state.version
 	if state.probe.hasFailed {
-		state.isPinned, state.retriesProbe, s.server.hasProbeStatement = true, true, false
+		s.server.isPinned, state.retriesProbe, s.server.hasProbeStatement = true, true, false
+	} else {
+		state.routingSettings = s.identity.routingSettings.override(state.probe.settings)
 	}
 	state.probe = probeResult{}
 }

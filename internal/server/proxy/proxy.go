@@ -24,8 +24,10 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/source"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/traffic"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -35,6 +37,7 @@ const (
 	// statementBudgetBytes limits the long statements that are being received at one time.
 	statementBudgetBytes = 256 << 20
 	statementCacheBytes  = 32 << 20
+	planCacheBytes       = 32 << 20
 	// Beyond MaxClientCount, up to maxRefusalCount connections at a time get an error. Others are closed.
 	maxRefusalCount  = 256
 	acceptRetryDelay = 50 * time.Millisecond
@@ -51,6 +54,11 @@ type Options struct {
 	Name string
 	// Source has the hosts of the source, its database, and tablesplit's own credentials.
 	Source *pgxpool.Config
+	// Table is the main table, whose name the metadata schemas have. Without Shards the proxy only pools.
+	Table   string
+	Group   route.Group
+	Shards  []ShardLocation
+	Streams Streams
 	// MetadataSchema and MayHaveHandedOff are as in source.Options.
 	MetadataSchema   string
 	MayHaveHandedOff func(needsCurrentAnswer bool) bool
@@ -65,10 +73,23 @@ type Options struct {
 
 // Proxy is the role's server.
 type Proxy struct {
+	// Traffic has the statements and transactions that the clients have sent.
+	Traffic *traffic.Recorder
+
 	options Options
 	source  *source.Source
-	// database is where every statement runs.
-	database        *database
+	// database is the source's, and databases has it before those of the shards.
+	database   *database
+	databases  []*database
+	sourceSide *side
+	shardSides []*side
+	planner    *route.Planner
+	hints      *hintCache
+	waits      streamWaits
+	// heldCount is the number of sessions that wait for a handoff.
+	heldCount atomic.Int64
+	verifiers verifierComparison
+
 	authenticator   *authenticator
 	statements      *sqltext.Cache
 	statementBudget *semaphore.Weighted
@@ -97,28 +118,55 @@ func New(options Options) (*Proxy, error) {
 	p.database = newDatabase(cmp.Or(database.Database, database.User), &database.Config, options.Limits, &p.metrics)
 	var err error
 	p.source, err = source.Open(source.Options{
-		Database: options.Source, MetadataSchema: options.MetadataSchema,
+		Database: options.Source, MetadataSchema: options.MetadataSchema, Group: options.Group,
 		MayHaveHandedOff: options.MayHaveHandedOff, OnPrimaryChange: p.database.closeOtherHosts,
 	})
 	if err != nil {
 		return nil, err
 	}
+	p.planner, p.hints = route.NewPlanner(planCacheBytes), newHintCache()
+	p.Traffic = traffic.NewRecorder(traffic.Options{ShardCount: len(options.Shards), FindKeys: p.source.FindKeys})
+	p.initializeWaits()
+	if err := p.openSides(); err != nil {
+		p.closeDatabases()
+		return nil, err
+	}
 	if p.authenticator, err = newAuthenticator(p, []byte(rand.Text())); err != nil {
-		p.source.Close()
+		p.closeDatabases()
 		return nil, err
 	}
 	var ctx context.Context
 	ctx, p.stopSweeper = context.WithCancel(context.Background())
 	p.goroutines.Go(func() {
 		for wait.Sleep(ctx, sweepInterval) {
-			p.database.pool.Sweep()
-			if p.database.pool.GetStatistics().BusyCount > 0 {
-				// This finds a new primary while every session waits for one that does not answer.
-				p.source.Ownership.StartCheck()
+			for _, swept := range p.databases {
+				p.sweepDatabase(swept)
 			}
 		}
 	})
 	return p, nil
+}
+
+func (p *Proxy) sweepDatabase(d *database) {
+	d.pool.Sweep()
+	if d.pool.GetStatistics().BusyCount == 0 {
+		return
+	}
+	// These reads find a new primary while every session waits for one that does not answer.
+	p.source.Ownership.StartCheck()
+	if !d.isSource() {
+		d.catalog.GetDescription()
+	}
+}
+
+func (p *Proxy) closeDatabases() {
+	for _, closed := range p.databases {
+		closed.closeOtherHosts("")
+		if !closed.isSource() {
+			closed.catalog.Close()
+		}
+	}
+	p.source.Close()
 }
 
 // Serve accepts clients until Drain.
@@ -183,8 +231,7 @@ func (p *Proxy) Drain(ctx context.Context) {
 	stopTimer := context.AfterFunc(ctx, p.disconnectClients)
 	p.goroutines.Wait()
 	stopTimer()
-	p.database.closeOtherHosts("")
-	p.source.Close()
+	p.closeDatabases()
 }
 
 func (p *Proxy) disconnectClients() {
@@ -196,7 +243,9 @@ func (p *Proxy) disconnectClients() {
 		session.fail(errDraining)
 		session.mutex.Unlock()
 	}
-	p.database.closeOtherHosts("")
+	for _, closed := range p.databases {
+		closed.closeOtherHosts("")
+	}
 	p.source.Interrupt()
 	// The sessions get this long to send their error.
 	deadline := time.Now().Add(100 * time.Millisecond)

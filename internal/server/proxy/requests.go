@@ -16,6 +16,9 @@ const (
 	forClient
 	// forQuery is forClient before a simple Query, which then reports the error itself.
 	forQuery
+	// forRouting is the router's own request, and forSideCheck one whose error can mean a handoff. See attempt.
+	forRouting
+	forSideCheck
 	// forReset is the whole reset of a connection. An error ends the session.
 	forReset
 	// forProbe is part of the read of the session's state. An error pins the session.
@@ -42,6 +45,10 @@ type request struct {
 	// statement and prepared are what a Parse creates, a Close removes or a Describe measures.
 	statement *clientStatement
 	prepared  *serverStatement
+	// collectsRows means that its rows go to attempt.values.
+	collectsRows bool
+	// bound is the statement of a Bind.
+	bound *serverStatement
 	// previousUnnamed is what a request with replacesUnnamed has replaced or closed.
 	replacesUnnamed bool
 	previousUnnamed unnamedStatement
@@ -69,6 +76,8 @@ func (q *requestQueue) getHead() *request {
 	}
 	return &q.entries[q.headIndex]
 }
+
+func (q *requestQueue) getTail() *request { return &q.entries[len(q.entries)-1] }
 
 func (q *requestQueue) pop() {
 	q.entries[q.headIndex] = request{}

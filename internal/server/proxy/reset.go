@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -104,6 +105,15 @@ func (s *session) sendReset() {
 	server := s.server
 	server.hasUnnamedStatement = false
 	s.state.sequences.recordReset()
+	hasSameSettings := !server.mayHaveSessionState && bytes.Equal(server.replay, s.state.replay)
+	server.stateVersion, server.replay, server.mayHaveSessionState = s.state.version, s.state.replay, false
+	server.hasForeignSequenceValues = false
+	if !server.database.isSource() && server.lastOwner != nil && hasSameSettings &&
+		!s.proxy.source.Catalog.HasHadDynamicCode() {
+		// A shard runs only statements whose code the planner has seen, so it can rely on the analysis.
+		server.hasForeignSequenceValues = true
+		return
+	}
 	reset := request{messageType: pgwire.Execute, origin: forReset, commandCount: 2 + s.state.replayCount}
 	if server.lastOwner == nil && s.state.replayCount == 0 {
 		return

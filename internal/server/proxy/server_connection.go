@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/source"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/upstream"
 )
 
@@ -47,6 +49,8 @@ type serverConnection struct {
 	isBatchOpen bool
 	// hasExecuteInBatch means that one of those is the client's Execute.
 	hasExecuteInBatch bool
+	// hasOwnCallInBatch means that one is the router's.
+	hasOwnCallInBatch bool
 	// isSkipping means that the open batch has failed, and that the server discards messages until Sync.
 	isSkipping bool
 	// isCopyingIn means that the server reads COPY data, and ignores Sync and Flush.
@@ -54,6 +58,15 @@ type serverConnection struct {
 
 	// lastOwner is the session whose state the backend has, or nil for a new one.
 	lastOwner *session
+	// stateVersion is the sessionState.version of lastOwner that the backend has, and replay that state's settings.
+	stateVersion uint64
+	replay       []byte
+	// mayHaveSessionState means that a statement since the last reset may have changed the session.
+	mayHaveSessionState bool
+	// hasForeignSequenceValues means that currval may return a value of an earlier owner.
+	hasForeignSequenceValues bool
+	// isPinned is the last probe's result. mayGetCancel means that a cancel request may still arrive.
+	isPinned, mayGetCancel bool
 	// mayHaveRunPrepare means that lastOwner has sent a text that could run SQL's PREPARE without a stored routine.
 	mayHaveRunPrepare bool
 	// hasTemporaryBuffers means that temp_buffers can no longer be set, which no reset reverses.
@@ -64,6 +77,16 @@ type serverConnection struct {
 	statements          serverStatements
 	// aliases are the clients' own statement names that are prepared here, for SQL's EXECUTE and DEALLOCATE.
 	aliases map[string]bool
+
+	// These apply while the owner routes. query is the text of the unit that is being sent.
+	part  part
+	side  *side
+	query *route.Query
+	// description translates the OIDs of a shard's database. arrayColumns applies to the current rows.
+	description  *source.Description
+	arrayColumns []int
+	// confirmedEpochs has, by shard, an epoch that the backend has shown its side to have reached.
+	confirmedEpochs map[int]uint32
 }
 
 func newServerConnection(d *database, acquired *slot, connection *upstream.Connection) (*serverConnection, error) {
@@ -73,7 +96,7 @@ func newServerConnection(d *database, acquired *slot, connection *upstream.Conne
 	}
 	return &serverConnection{
 		database: d, slot: acquired, upstream: connection, socket: socket, status: pgwire.StatusIdle,
-		aliases: map[string]bool{},
+		aliases: map[string]bool{}, confirmedEpochs: map[int]uint32{},
 		reader: pgwire.NewReader(pgwire.ReaderOptions{
 			BufferLength: serverBufferLength, MaxWholeLength: maxDescriptionLength,
 			WholeTypes: string([]byte{pgwire.ParameterDescription, pgwire.RowDescription, pgwire.ParameterStatus}),
@@ -112,7 +135,7 @@ func (c *serverConnection) run() {
 	c.socket.Close()
 }
 
-// lockOwner returns the session that holds the connection, locked, or nil.
+// lockOwner returns the session that holds the connection, locked, or nil. It waits while the connection is parked.
 func (c *serverConnection) lockOwner() *session {
 	for {
 		owner := c.owner.Load()
@@ -120,6 +143,9 @@ func (c *serverConnection) lockOwner() *session {
 			return nil
 		}
 		owner.mutex.Lock()
+		for owner.server != c && c.owner.Load() == owner {
+			owner.changed.Wait()
+		}
 		if owner.server == c {
 			return owner
 		}
@@ -138,7 +164,6 @@ func (c *serverConnection) processReplies() (isServerWaiting bool, err error) {
 
 // discardReplies reads what a server sends unasked. Any other message means that the connection is of no further use.
 func (c *serverConnection) discardReplies() error {
-	const noticeResponse = 'N'
 	for {
 		frame, isComplete, err := c.reader.Next()
 		if !isComplete {
@@ -149,7 +174,7 @@ func (c *serverConnection) discardReplies() error {
 		case pgwire.ParameterStatus:
 			c.upstream.RecordParameter(frame.GetBody())
 			c.hasNewParameters = true
-		case noticeResponse, pgwire.NotificationResponse:
+		case pgwire.NoticeResponse, pgwire.NotificationResponse:
 		default:
 			return errUnexpectedReply
 		}
@@ -161,9 +186,9 @@ func (c *serverConnection) expect(added request) {
 	c.requests.push(added)
 	switch added.messageType {
 	case pgwire.Sync:
-		c.isBatchOpen, c.isSkipping, c.hasExecuteInBatch = false, false, false
+		c.isBatchOpen, c.isSkipping, c.hasExecuteInBatch, c.hasOwnCallInBatch = false, false, false, false
 	case pgwire.Query, pgwire.FunctionCall:
-		c.hasExecuteInBatch = false
+		c.hasExecuteInBatch, c.hasOwnCallInBatch = false, false
 	default:
 		c.isBatchOpen = true
 		c.hasExecuteInBatch = c.hasExecuteInBatch || added.messageType == pgwire.Execute && added.origin == fromClient

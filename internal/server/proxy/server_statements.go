@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"encoding/binary"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -15,6 +16,8 @@ type serverStatement struct {
 	// verifiedFor may use it in any case: it was prepared for that one.
 	verifiedFor *clientStatement
 	lastUse     uint64
+	// arrayColumns has the result columns whose type is in Description.ArrayTypes.
+	arrayColumns []int
 }
 
 // serverStatements is a server connection's LRU cache.
@@ -25,10 +28,14 @@ type serverStatements struct {
 	clock uint64
 	// obsoleteNames are closed before the next Parse.
 	obsoleteNames []string
+	// hasSchemas means that a text can have an entry for each shard of the database.
+	hasSchemas bool
 }
 
-func (s *serverStatements) find(statement *clientStatement) *serverStatement {
-	entry := s.entries[statement.key]
+func (s *serverStatements) find(statement *clientStatement, schema string) *serverStatement {
+	key := statement.key
+	key.schema = schema
+	entry := s.entries[key]
 	if entry == nil || entry.verifiedFor != statement && (!entry.shape.isKnown || entry.shape != statement.shape) {
 		return nil
 	}
@@ -47,7 +54,11 @@ func (s *serverStatements) evict(key statementKey) {
 
 func (s *serverStatements) add(key statementKey) *serverStatement {
 	s.evict(key)
-	for len(s.entries) >= maxServerStatementCount || s.textBytes > maxServerStatementBytes {
+	maxCount := maxServerStatementCount
+	if key.schema != "" || s.hasSchemas {
+		maxCount, s.hasSchemas = maxSchemaStatementCount, true
+	}
+	for len(s.entries) >= maxCount || s.textBytes > maxServerStatementBytes {
 		oldestKey, oldestUse := statementKey{}, s.clock+1
 		for key, entry := range s.entries {
 			if entry.lastUse < oldestUse {
@@ -73,15 +84,61 @@ func (c *serverConnection) forgetStatements() {
 	clear(c.aliases)
 }
 
+// addStatement returns the entry for a Parse that the caller sends next.
+func (c *serverConnection) addStatement(key statementKey, from origin) *serverStatement {
+	entry := c.statements.add(key)
+	for _, name := range c.statements.obsoleteNames {
+		c.output = pgwire.AppendStatementMessage(c.output, pgwire.Close, name)
+		c.expect(request{messageType: pgwire.Close, origin: from, prepared: &serverStatement{name: name}})
+	}
+	c.statements.obsoleteNames = nil
+	return entry
+}
+
+// ownStatement is the verifiedFor of each statement of the router.
+var ownStatement = &clientStatement{}
+
+// noArguments is the end of a Bind without parameters.
+const noArguments = "\x00\x00\x00\x00\x00\x00"
+
+// sendCall runs a command of the router as the unnamed portal, and keeps it prepared. arguments is the end of its Bind.
+func (c *serverConnection) sendCall(from origin, sql, parameterTypes, arguments string) {
+	key := statementKey{text: sql, parameterTypes: parameterTypes, privateID: 1}
+	entry := c.statements.entries[key]
+	if entry == nil || entry.verifiedFor != ownStatement {
+		entry = c.addStatement(key, from)
+		entry.verifiedFor = ownStatement
+		c.output = pgwire.AppendParse(c.output, entry.name, sql, parameterTypes)
+		c.expect(request{messageType: pgwire.Parse, origin: from, prepared: entry})
+	}
+	c.statements.clock++
+	entry.lastUse, c.hasOwnCallInBatch = c.statements.clock, true
+	c.output = append(pgwire.AppendHeader(c.output, pgwire.Bind, len(entry.name)+len(arguments)+2), 0)
+	c.output = append(append(append(c.output, entry.name...), 0), arguments...)
+	c.output = append(pgwire.AppendHeader(c.output, pgwire.Execute, 5), 0, 0, 0, 0, 0)
+	c.expect(request{messageType: pgwire.Bind, origin: from})
+	c.expect(request{messageType: pgwire.Execute, origin: from})
+}
+
+// sendQuery is sendCall with parameters and results in text format.
+func (c *serverConnection) sendQuery(from origin, sql string, values ...string) {
+	if len(values) == 0 {
+		c.sendCall(from, sql, emptyStatementKey.parameterTypes, noArguments)
+		return
+	}
+	arguments := binary.BigEndian.AppendUint16([]byte{0, 0}, uint16(len(values)))
+	for _, value := range values {
+		arguments = append(binary.BigEndian.AppendUint32(arguments, uint32(len(value))), value...)
+	}
+	c.sendCall(from, sql, emptyStatementKey.parameterTypes, string(append(arguments, 0, 0)))
+}
+
 // prepare sends a statement under a new name, and asks for its shape.
 func (c *serverConnection) prepare(statement *clientStatement, from origin, settingsHash uint64) *serverStatement {
 	statement.key.settingsHash = settingsHash
-	entry := c.statements.add(statement.key)
-	for _, name := range c.statements.obsoleteNames {
-		c.output = pgwire.AppendStatementMessage(c.output, pgwire.Close, name)
-		c.expect(request{messageType: pgwire.Close, origin: forClient, prepared: &serverStatement{name: name}})
-	}
-	c.statements.obsoleteNames = nil
+	key := statement.key
+	key.schema = c.getRenamedSchema()
+	entry := c.addStatement(key, forClient)
 	var created *clientStatement
 	if from == fromClient {
 		created, entry.verifiedFor = statement, statement
@@ -93,8 +150,8 @@ func (c *serverConnection) prepare(statement *clientStatement, from origin, sett
 		// That Execute may have changed a setting, which the server reports only at the end of the batch.
 		c.readLiteralSettings(entry)
 	}
-	key := statement.getResolvedKey()
-	c.output = pgwire.AppendParse(c.output, entry.name, key.text, key.parameterTypes)
+	key = statement.getResolvedKey()
+	c.appendParse(entry.name, key.text, key.parameterTypes)
 	c.expect(request{messageType: pgwire.Parse, origin: from, statement: created, prepared: entry})
 	c.output = pgwire.AppendStatementMessage(c.output, pgwire.Describe, entry.name)
 	c.expect(request{messageType: pgwire.Describe, origin: forClient, statement: created, prepared: entry})

@@ -2,11 +2,13 @@ package proxy
 
 import (
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pool"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 const (
@@ -44,9 +46,13 @@ type session struct {
 	// failure ends the session.
 	failure error
 	server  *serverConnection
-	// lastSlotID is where the session last ran.
-	lastSlotID uint64
+	// lastSlotIDs has where the session last ran, by database.index.
+	lastSlotIDs []uint64
+	// waiter is queued in waitedPool, if anywhere.
 	waiter     pool.Waiter[*serverConnection]
+	waitedPool *pool.Pool[*serverConnection]
+	// interrupts ends any other wait, when failure or isCancelPending is set.
+	interrupts wait.Signal
 
 	// The server connection is not released while one of the two goroutines is at work without the mutex, while a
 	// message is forwarded in part, or while a cancel request is under way.
@@ -60,10 +66,14 @@ type session struct {
 	isSourceStale bool
 	statements    clientStatements
 	state         sessionState
+	routing       routingState
 }
 
 func newSession(p *Proxy, socket *pgwire.Socket, identity *identity, applicationName string) *session {
 	s := &session{proxy: p, socket: socket, identity: identity}
+	s.lastSlotIDs, s.waitedPool, s.interrupts = make([]uint64, len(p.databases)), p.database.pool, wait.NewSignal()
+	s.routing.transaction.id, s.routing.lastShard = 1, rand.IntN(max(len(p.shardSides), 1))
+	s.state.routingSettings = identity.routingSettings
 	s.changed.L = &s.mutex
 	s.state.initialize(applicationName)
 	s.reader = pgwire.NewReader(pgwire.ReaderOptions{
@@ -89,7 +99,16 @@ func (s *session) run() {
 		s.changed.Wait()
 	}
 	s.abandonServer()
-	s.proxy.database.pool.EndReservation(s.lastSlotID)
+	for len(s.routing.parked) > 0 {
+		s.activate(s.routing.parked[0])
+		s.abandonServer()
+	}
+	s.clearUnit()
+	for index, slotID := range s.lastSlotIDs {
+		if slotID != 0 {
+			s.proxy.databases[index].pool.EndReservation(slotID)
+		}
+	}
 	canReport := pgwire.GetCode(s.failure) != "" && !s.isInReply && !s.hasForwardedFatal
 	s.mutex.Unlock()
 	if canReport {
@@ -119,8 +138,13 @@ func (s *session) fail(err error) {
 	}
 	s.failure = err
 	s.socket.StopReading()
-	s.proxy.database.pool.Cancel(&s.waiter)
+	s.interruptWait()
 	s.changed.Broadcast()
+}
+
+func (s *session) interruptWait() {
+	s.waitedPool.Cancel(&s.waiter)
+	s.interrupts.Notify()
 }
 
 // recheckIdle is releaseIfIdle for a caller without the mutex.

@@ -33,8 +33,13 @@ type sessionState struct {
 	needsProbe, retriesProbe bool
 	// probe collects the rows of the running probe.
 	probe probeResult
-	// isPinned is the last probe's result. isPinnedForLife needs no further probes.
-	isPinned, isPinnedForLife bool
+	// isPinnedForLife applies to the connection to the source.
+	isPinnedForLife bool
+	// version counts the probes.
+	version         uint64
+	routingSettings routingSettings
+	// hasBackslashEscapes and hasOtherEncoding are as in route.Environment.
+	hasBackslashEscapes, hasOtherEncoding bool
 
 	// literalSettingsVersion counts the statements that may have changed one of sqltext.LiteralSettings.
 	literalSettingsVersion uint64
@@ -53,6 +58,7 @@ func (s *sessionState) initialize(applicationName string) {
 func (s *sessionState) pinForLife() { s.isPinnedForLife = true }
 
 func (s *sessionState) setSettings(settings []pgwire.Parameter, placeholders []string) {
+	s.version++
 	s.replay, s.replayCount, s.settingsHash = nil, len(settings), 0
 	if len(placeholders) > 0 {
 		s.replay = appendCall(s.replay, placeholderStatementName, strings.Join(placeholders, ","))
@@ -87,6 +93,8 @@ func (s *sessionState) appendParameterChanges(output []byte, parameters []pgwire
 		}
 	}
 	s.reportedParameters = append(s.reportedParameters[:0], parameters...)
+	s.hasBackslashEscapes = slices.Contains(parameters, pgwire.Parameter{Name: "standard_conforming_strings", Value: "off"})
+	s.hasOtherEncoding = !slices.Contains(parameters, pgwire.Parameter{Name: "client_encoding", Value: "UTF8"})
 	return output
 }
 
@@ -113,6 +121,7 @@ func (s *session) addEffects(effects sqltext.Effects) {
 // finishTransaction runs before the client learns that a transaction has ended.
 func (s *session) finishTransaction() {
 	s.proxy.metrics.transactionCount.Add(1)
+	s.routing.endTrackedTransaction()
 	s.state.hasChangedLiteralSettings = s.state.hasChangedLiteralSettings && s.server.requests.getLength() > 0
 	if s.state.hasChangedCatalog {
 		s.proxy.source.Catalog.RecordChange()

@@ -6,6 +6,7 @@ import (
 	"unique"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 )
 
@@ -16,6 +17,7 @@ const (
 	// The limits of a session's named statements, and of those that a server connection keeps prepared.
 	maxClientStatementBytes                          = 64 << 20
 	maxServerStatementCount, maxServerStatementBytes = 500, 4 << 20
+	maxSchemaStatementCount                          = 2000
 	maxPortalCount                                   = 1000
 	clientStatementOverheadBytes                     = 512
 )
@@ -32,6 +34,8 @@ type statementKey struct {
 	settingsHash   uint64
 	// privateID is 0 unless only one client statement may use the result.
 	privateID uint64
+	// schema is that of the shard for which a server connection has rewritten the text.
+	schema string
 }
 
 // emptyStatementKey only occupies a name. Its Parse cannot fail, not even in a failed transaction.
@@ -67,6 +71,8 @@ type clientStatement struct {
 	name string
 	key  statementKey
 	text *sqltext.Statement
+	// query is nil until the router has needed it.
+	query *route.Query
 	// shape and literalSettingsVersion are as of the client's Parse.
 	shape                  statementShape
 	literalSettingsVersion uint64
@@ -88,6 +94,7 @@ func (s *clientStatement) getSize() int {
 type unnamedStatement struct {
 	text           *sqltext.Statement
 	parameterTypes unique.Handle[string]
+	query          *route.Query
 }
 
 // clientStatements is what a session has prepared. It changes when a message is sent, and back if the message fails.
@@ -144,7 +151,7 @@ func (s *clientStatements) replaceUnnamed(text *sqltext.Statement, parameterType
 	if text != nil && (s.unnamed.text == nil || s.unnamed.parameterTypes.Value() != string(parameterTypes)) {
 		s.unnamed.parameterTypes = unique.Make(string(parameterTypes))
 	}
-	s.unnamed.text, s.unnamedChange = text, pendingChange{isInOpenBatch: true}
+	s.unnamed.text, s.unnamed.query, s.unnamedChange = text, nil, pendingChange{isInOpenBatch: true}
 	return change
 }
 

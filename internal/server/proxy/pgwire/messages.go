@@ -33,10 +33,12 @@ const (
 	CloseComplete        = '3'
 	CommandComplete      = 'C'
 	CopyInResponse       = 'G'
+	CopyOutResponse      = 'H'
 	DataRow              = 'D'
 	EmptyQueryResponse   = 'I'
 	ErrorResponse        = 'E'
 	NoData               = 'n'
+	NoticeResponse       = 'N'
 	NotificationResponse = 'A'
 	ParameterDescription = 't'
 	ParameterStatus      = 'S'
@@ -51,6 +53,8 @@ const (
 	StatementTarget = 'S'
 	// StatusIdle is the status in ReadyForQuery outside a transaction block.
 	StatusIdle = 'I'
+	// StatusInTransaction is the status in a transaction block that has not failed.
+	StatusInTransaction = 'T'
 )
 
 // Fields decodes a message's body in place. After a read past its end, IsInvalid is true and all results are empty.

@@ -30,6 +30,8 @@ type Login struct {
 	Parameters string
 	Keys       scram.Keys
 	Password   string
+	// ShownSettings has the names for Connection.Settings.
+	ShownSettings []string
 }
 
 // Connection is ready for a query.
@@ -41,6 +43,8 @@ type Connection struct {
 	CancelKey []byte
 	// Parameters has what the server has reported by ParameterStatus.
 	Parameters []pgwire.Parameter
+	// Settings has the value of each of Login.ShownSettings.
+	Settings []pgwire.Parameter
 	// HasCheckedPassword is false if the server has asked for none.
 	HasCheckedPassword bool
 	// IsTrusted means that the server has checked nothing, not even the user of the operating system.
@@ -83,7 +87,7 @@ func (c *Connection) logIn(login Login, needsBinding bool) error {
 			if slices.Contains(c.Parameters, pgwire.Parameter{Name: "in_hot_standby", Value: "on"}) {
 				return errors.New("the server is a standby")
 			}
-			return c.readPrivileges()
+			return c.readPrivileges(login.ShownSettings)
 		}
 	}
 }
@@ -97,8 +101,8 @@ const privilegesQuery = `SELECT system_user IS NULL,
 	pg_catalog.has_function_privilege('public', 'pg_catalog.current_setting(text)', 'EXECUTE')`
 
 // readPrivileges sets IsTrusted and the role's privileges. Like trust, peer and ident ask for no password.
-func (c *Connection) readPrivileges() error {
-	query := &pgproto3.Query{String: privilegesQuery}
+func (c *Connection) readPrivileges(settingNames []string) error {
+	query := &pgproto3.Query{String: strings.Join(append([]string{privilegesQuery}, settingNames...), "; SHOW ")}
 	if _, err := c.Write(pgwire.AppendEncoded(nil, query)); err != nil {
 		return err
 	}
@@ -112,7 +116,11 @@ func (c *Connection) readPrivileges() error {
 			return pgwire.DecodeError(body)
 		case pgwire.DataRow:
 			fields := pgwire.Fields{Rest: body}
-			fields.ReadCount()
+			if fields.ReadCount() == 1 && len(c.Settings) < len(settingNames) {
+				name := settingNames[len(c.Settings)]
+				c.Settings = append(c.Settings, pgwire.Parameter{Name: name, Value: string(fields.ReadValue())})
+				continue
+			}
 			c.IsTrusted, c.CanUnlock = string(fields.ReadValue()) == "t", string(fields.ReadValue()) == "t"
 			c.CanCleanSelectively, c.CanReadSettings = string(fields.ReadValue()) == "t", string(fields.ReadValue()) == "t"
 		case pgwire.ReadyForQuery:

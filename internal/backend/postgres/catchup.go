@@ -1,0 +1,82 @@
+package postgres
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
+	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+)
+
+// listCutOverShards returns the shards that the total table does not own.
+func (c *Cluster) listCutOverShards(ctx context.Context) (shards []*meta.Store, err error) {
+	total := c.base.Total
+	state, err := total.States.ReadState(ctx, total.Shards)
+	if err != nil {
+		return nil, err
+	}
+	for i := range state.Shards {
+		if shard := &state.Shards[i]; !state.Owns(shard) {
+			shards = append(shards, c.base.Shards[shard.Shard])
+		}
+	}
+	return shards, nil
+}
+
+// AwaitTotal returns once the total table has every transaction that a shard had committed before the call (R26), except
+// for held rows. heldTables has the tables with such rows. It fails while the total table is under repair.
+func (c *Cluster) AwaitTotal(ctx context.Context) (heldTables []string, err error) {
+	shards, err := c.listCutOverShards(ctx)
+	if err != nil || len(shards) == 0 {
+		return nil, err
+	}
+	heads := make([]change.ShardVersion, len(shards))
+	err = meta.ForEachStore(shards, func(i int, shard *meta.Store) error {
+		state, err := shard.Hooks.GetState(ctx)
+		if err != nil {
+			return err
+		}
+		heads[i] = change.ShardVersion{Shard: state.Shards[0].Shard, Version: state.GetCheckpoint(&state.Shards[0])}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	total := c.base.Total
+	if err := total.States.WaitUntilPassed(ctx, heads); err != nil {
+		return nil, err
+	}
+	state, err := total.States.ReadState(ctx, total.Shards)
+	if err != nil {
+		return nil, err
+	}
+	if !state.IsComplete() || !state.HasPassed(heads...) {
+		return nil, failure.New(failure.NotReady, "the total table is under repair")
+	}
+	return c.ListHeldTables(ctx)
+}
+
+// ListHeldTables returns the tables of which the total table holds back a row.
+func (c *Cluster) ListHeldTables(ctx context.Context) (tables []string, err error) {
+	total := c.base.Total
+	err = total.Pools.Connect(ctx, total.Pools.Sink, func(connection *pgx.Conn) error {
+		var starts, ends [][]byte
+		for number := range total.Group.ListColocated() {
+			start, end := total.Group.GetKeyRange(number)
+			starts, ends = append(starts, start), append(ends, end)
+		}
+		rows, _ := connection.Query(ctx, total.Expand(heldTablesQuery), starts, ends) // CollectRows returns the error.
+		tables, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (string, error) {
+			var number int
+			err := row.Scan(&number)
+			return total.Group.Tables[number].Name, err
+		})
+		return err
+	})
+	return tables, err
+}
+
+const heldTablesQuery = `SELECT number - 1 FROM unnest($1::bytea[], $2::bytea[]) WITH ORDINALITY ranges(first, next, number)
+	WHERE EXISTS (SELECT FROM {meta}.held_row WHERE key >= coalesce(first, '') AND (next IS NULL OR key < next))`

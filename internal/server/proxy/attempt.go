@@ -1,0 +1,385 @@
+package proxy
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
+)
+
+const (
+	serializationFailure = "40001"
+	// maxHeldReplyLength limits the replies of an open attempt. Only notices can reach it.
+	maxHeldReplyLength = 1 << 20
+	checkSavepoint     = reservedPrefix + "check"
+)
+
+var (
+	// errRetry means that a side has not taken a statement, of which the client has seen nothing.
+	errRetry = errors.New("the write side is changing")
+	// errMiss means that a hint was wrong, or that the statement matches no row.
+	errMiss = errors.New("the shard has no such row")
+)
+
+// sideCheckCodes are the errors of a side check after which the statement is held: those of the fence, of an epoch that
+// is too low, of a lock_timeout, and of metadata that an abort has dropped.
+var sideCheckCodes = append([]string{"22012", "55P03", "3F000", "42P01", "42883", serializationFailure}, fenceCodes...)
+
+type attemptState uint8
+
+const (
+	// attemptPassed is also the state without an attempt: the client gets each reply at once.
+	attemptPassed attemptState = iota
+	// attemptOpen holds the replies back.
+	attemptOpen
+	// attemptFailed discards them.
+	attemptFailed
+)
+
+// attempt is one sending of a unit, behind the router's own requests and in the same round trip. It passes at the
+// statement's first result or error. Until then the client has seen nothing, so the unit can be sent again elsewhere.
+type attempt struct {
+	state attemptState
+	// needsRow and mayMeetFence are as in destination.
+	needsRow, mayMeetFence bool
+	// hasSavepoint means that a failed side check leaves the rest of the transaction intact.
+	hasSavepoint bool
+	// failure is nil for a miss.
+	failure *pgconn.PgError
+	// isTransient means that failure comes from a handoff.
+	isTransient bool
+	// values has the columns of the router's own query, row after row.
+	values   []string
+	rowCount int
+	// checkedEpochs is what the attempt confirms unless it fails.
+	checkedEpochs []int
+}
+
+func (a *attempt) recordRow(frame pgwire.Frame) {
+	fields := pgwire.Fields{Rest: frame.GetBody()}
+	a.rowCount++
+	for range fields.ReadCount() {
+		a.values = append(a.values, string(fields.ReadValue()))
+	}
+}
+
+// catchError reports whether an error is hidden from the client.
+func (a *attempt) catchError(from origin, frame pgwire.Frame) bool {
+	isOwn := from == forRouting || from == forSideCheck
+	if a.state != attemptOpen {
+		return isOwn || a.state == attemptFailed
+	}
+	code := string(pgwire.FindErrorField(frame.GetBody(), 'C'))
+	a.isTransient = from == forSideCheck && slices.Contains(sideCheckCodes, code) ||
+		!isOwn && a.mayMeetFence && slices.Contains(fenceCodes, code)
+	if !isOwn && !a.isTransient {
+		return false
+	}
+	a.state, a.failure = attemptFailed, pgwire.DecodeError(frame.GetBody())
+	a.hasSavepoint = a.hasSavepoint && from == forSideCheck
+	return true
+}
+
+// inspectReply takes the first frame of a reply for the client, and reports whether the client may get it.
+func (s *session) inspectReply(server *serverConnection, frame pgwire.Frame) bool {
+	a := &s.routing.attempt
+	if a.state == attemptOpen {
+		switch frame.Type {
+		case pgwire.CommandComplete:
+			a.state = attemptPassed
+			if a.needsRow && bytes.HasSuffix(frame.GetBody(), []byte(" 0\x00")) {
+				a.state = attemptFailed
+			}
+		case pgwire.DataRow, pgwire.PortalSuspended, pgwire.EmptyQueryResponse, pgwire.CopyInResponse,
+			pgwire.CopyOutResponse:
+			a.state = attemptPassed
+		default:
+			if len(server.replies) > maxHeldReplyLength {
+				a.state = attemptPassed
+			}
+		}
+	}
+	if s.routing.isSplittingQuery && isHiddenInQuery(frame) {
+		return false
+	}
+	return a.state != attemptFailed
+}
+
+func isHiddenInQuery(frame pgwire.Frame) bool {
+	const noActiveTransaction = "25P01"
+	switch frame.Type {
+	case pgwire.ParseComplete, pgwire.BindComplete, pgwire.NoData:
+		return true
+	case pgwire.NoticeResponse:
+		// The statements of a Query are a transaction block for SET LOCAL.
+		return string(pgwire.FindErrorField(frame.GetBody(), 'C')) == noActiveTransaction &&
+			bytes.HasPrefix(pgwire.FindErrorField(frame.GetBody(), 'M'), []byte("SET "))
+	default:
+		return false
+	}
+}
+
+// beginAttempt enters a destination, and queues the transaction's log and the side checks. It reports whether it has
+// queued anything, which can then fail.
+func (s *session) beginAttempt(chosen destination) (hasRequests bool, err error) {
+	if err := s.enterSide(chosen.side); err != nil {
+		return false, err
+	}
+	server, a := s.server, &s.routing.attempt
+	for s.failure == nil && s.isReplying {
+		s.changed.Wait()
+	}
+	*a = attempt{
+		needsRow: chosen.needsRow, mayMeetFence: chosen.mayMeetFence, values: a.values[:0],
+		checkedEpochs: a.checkedEpochs[:0],
+	}
+	requestCount := server.requests.getLength()
+	s.sendLog()
+	for _, shard := range chosen.shards {
+		if !slices.Contains(server.part.checked, sideCheck{chosen.side, shard}) {
+			s.sendSideCheck(shard)
+		}
+	}
+	if a.hasSavepoint {
+		server.sendQuery(forRouting, "RELEASE "+checkSavepoint)
+	}
+	return server.requests.getLength() > requestCount, s.failure
+}
+
+// sendSideCheck makes the server skip what follows unless its side is the shard's write side.
+func (s *session) sendSideCheck(shard int) {
+	server, a := s.server, &s.routing.attempt
+	if !a.hasSavepoint && s.routing.transaction.isExplicit && s.hasState(server) {
+		a.hasSavepoint = true
+		server.sendQuery(forRouting, "SAVEPOINT "+checkSavepoint)
+	}
+	server.sendQuery(forSideCheck, server.side.checkQueries[shard])
+	server.part.checked, server.part.hasRun = append(server.part.checked, sideCheck{server.side, shard}), true
+	// A restored side can pass for the write side of an older epoch. A restore ends every connection.
+	if epochs := s.routing.ownership.Epochs; shard != allShards && server.confirmedEpochs[shard] != epochs[shard] {
+		query := "SELECT 1 / pg_catalog.count(*) FROM " + server.side.metadata + ".route WHERE shard = $1 AND epoch >= $2"
+		server.sendQuery(forSideCheck, query, strconv.Itoa(shard), fmt.Sprint(epochs[shard]))
+		a.checkedEpochs = append(a.checkedEpochs, shard)
+	}
+}
+
+// finishAttempt waits for the replies of an open attempt. After a failure it restores the transaction.
+func (s *session) finishAttempt() error {
+	server, a := s.server, &s.routing.attempt
+	if err := s.awaitReplies(); err != nil {
+		return err
+	}
+	if a.failure == nil {
+		for _, shard := range a.checkedEpochs {
+			server.confirmedEpochs[shard] = s.routing.ownership.Epochs[shard]
+		}
+	}
+	state := a.state
+	if a.state = attemptPassed; state == attemptPassed {
+		return nil
+	}
+	held := server.replies
+	server.replies = nil
+	switch {
+	case state == attemptOpen && len(held) > 0:
+		return s.writeHeldReplies(held)
+	case state == attemptOpen:
+		server.replies = held
+		return nil
+	case a.failure != nil:
+		return s.recoverFromFailure(a.failure, a.isTransient, a.hasSavepoint)
+	}
+	if server.replies = held[:0]; server.isIdle() {
+		server.part = part{}
+	}
+	return errMiss
+}
+
+// writeHeldReplies keeps the connection's goroutine from writing a notice before them.
+func (s *session) writeHeldReplies(held []byte) error {
+	s.routing.attempt.state = attemptOpen
+	err := s.writeToClient(held)
+	s.routing.attempt.state = attemptPassed
+	return err
+}
+
+func (s *session) recoverFromFailure(failure *pgconn.PgError, isTransient, hasSavepoint bool) error {
+	server := s.server
+	if server.isSkipping {
+		server.sendSync(forRouting)
+	}
+	server.part.checked = nil
+	// The transaction's own snapshot is too old.
+	isTransient = isTransient && (failure.Code != serializationFailure || !s.hasState(server))
+	switch {
+	case !s.hasState(server):
+		if err := s.leaveServer(); err != nil {
+			return err
+		}
+	case isTransient && hasSavepoint:
+		server.sendQuery(forRouting, "ROLLBACK TO "+checkSavepoint)
+		server.sendQuery(forRouting, "RELEASE "+checkSavepoint)
+		server.sendSync(forRouting)
+		if err := s.awaitReplies(); err != nil {
+			return err
+		}
+	case isTransient:
+		return errBoundBeforeCutover
+	}
+	if isTransient {
+		return errors.Join(errRetry, failure)
+	}
+	return statementError{failure}
+}
+
+// runQuery runs a query of the router in the client's transaction, and returns attempt.values. An empty sql only brings
+// the connection up to date.
+func (s *session) runQuery(chosen destination, sql string, arguments ...string) ([]string, error) {
+	if _, err := s.beginAttempt(chosen); err != nil {
+		return nil, err
+	}
+	a := &s.routing.attempt
+	a.state = attemptOpen
+	if sql != "" {
+		s.server.sendQuery(forRouting, sql, arguments...)
+		s.server.part.hasRun = true
+		s.server.requests.getTail().collectsRows = true
+	}
+	err := s.finishAttempt()
+	return a.values, err
+}
+
+// sendUnit sends a unit to its destination, and records the statement's effects on the transaction.
+func (s *session) sendUnit(found *subject, chosen destination) error {
+	u := found.unit
+	if u.isPartial && len(chosen.shards) > 0 {
+		// The unit cannot be sent again.
+		if _, err := s.runQuery(chosen, ""); err != nil {
+			return err
+		}
+	}
+	if chosen.awaitsTotal {
+		if err := s.awaitTotal(found.plan); err != nil {
+			return err
+		}
+	}
+	if !s.routing.ownership.IsConfirmed && chosen.side.isSource() && len(chosen.shards) > 0 {
+		return errRetry
+	}
+	isAttempt, err := s.beginAttempt(chosen)
+	if err != nil {
+		return err
+	}
+	server, transaction := s.server, &s.routing.transaction
+	isAttempt = s.discardForeignSequenceValues(found) || isAttempt || chosen.needsRow || chosen.mayMeetFence
+	isAttempt = isAttempt && !u.isPartial
+	if isAttempt {
+		s.routing.attempt.state = attemptOpen
+	}
+	// A Sync commits an implicit transaction, so it has to wait if that has anything else to commit.
+	sendsSync := u.needsSync && (transaction.isExplicit || !s.hasOtherParts() && (!isAttempt || !s.hasState(server)))
+	if found.plan.Control == route.RollbackTo {
+		transaction.isFailed = false
+	}
+	s.routing.hasChangedReferences = s.routing.hasChangedReferences || found.plan.Has(route.WritesReference)
+	server.query, server.part.hasRun = found.query, server.part.hasRun || found.plan.Kind > route.Setting ||
+		found.plan.Kind == route.Tableless
+	s.routing.endsImplicitBlock = !transaction.isExplicit && server.isBatchOpen && server.hasOwnCallInBatch &&
+		found.query != nil && len(found.query.Statements) == 1 && found.plan.Kind != route.Transaction
+	err = s.forwardUnit(u, sendsSync)
+	server.query, s.routing.endsImplicitBlock = nil, false
+	if err == nil && isAttempt {
+		err = s.finishAttempt()
+	}
+	if err != nil {
+		s.undoParse(found)
+		return err
+	}
+	u.needsSync = u.needsSync && !sendsSync
+	s.recordStatement(found, chosen)
+	return nil
+}
+
+// discardForeignSequenceValues completes a reset that a shard's connection has omitted, once that matters.
+func (s *session) discardForeignSequenceValues(found *subject) (hasRequest bool) {
+	server := s.server
+	if !server.hasForeignSequenceValues || found.text == nil ||
+		s.proxy.source.Catalog.GetEffects(found.text).Flags&(sqltext.MayWrite|sqltext.ReadsSequenceState) == 0 {
+		return false
+	}
+	server.sendQuery(forRouting, "DISCARD SEQUENCES")
+	server.hasForeignSequenceValues = false
+	return true
+}
+
+// forwardUnit passes a unit's messages to the pooler.
+func (s *session) forwardUnit(u *unit, sendsSync bool) error {
+	for index := range u.messages {
+		frame := u.getFrame(index)
+		if server := s.server; server.query != nil && frame.Type == pgwire.Query && server.getRenamedSchema() != "" {
+			text := server.query.AppendText(nil, server.side.schema)
+			frame.Bytes = pgwire.AppendEncoded(nil, &pgproto3.Query{String: string(text)})
+		} else if frame.Type == pgwire.Bind {
+			frame = server.localizeBind(frame, s.routing.subject.parameterTypes)
+		}
+		if err := s.handleFrame(frame); err != nil {
+			return err
+		}
+		if frame.Type == pgwire.Bind && !frame.IsPartial && !u.has(describePortalStep) {
+			s.server.describeUnknownColumns(frame)
+		}
+	}
+	if sendsSync {
+		return s.handleFrame(syncFrame)
+	}
+	return nil
+}
+
+// undoParse lets a unit with a named Parse be sent again.
+func (s *session) undoParse(found *subject) {
+	if parse, hasParse := found.unit.findFrame(parseStep); hasParse && found.side == nil {
+		_, names := decodeStep(parse)
+		s.statements.remove(s.statements.named[string(names.statement)])
+	}
+}
+
+// recordStatement follows a unit that a side has taken.
+func (s *session) recordStatement(found *subject, chosen destination) {
+	routing, transaction, plan, u := &s.routing, &s.routing.transaction, found.plan, found.unit
+	switch {
+	case chosen.binds && transaction.bound == nil && transaction.undetermined == chosen.side:
+		transaction.bindUndetermined()
+	case chosen.binds && transaction.bound == nil:
+		transaction.bound, transaction.wasBoundUndivided = chosen.side, !routing.ownership.IsDivided
+	case chosen.mayWrite && transaction.bound != chosen.side && found.mayHideWrite():
+		transaction.undetermined = chosen.side
+	}
+	transaction.hasWrittenReference = transaction.hasWrittenReference || plan.Has(route.WritesReference)
+	if len(chosen.shards) == 1 && chosen.shards[0] != allShards {
+		routing.lastShard = chosen.shards[0]
+	}
+	if found.text != nil && found.text.Flags&sqltext.MayWrite != 0 {
+		routing.lastWriteSide = chosen.side
+	}
+	if u.has(bindStep) || found.predatesCutover {
+		predatesCutover := !routing.ownership.IsDivided && !u.has(executeStep)
+		transaction.setPortal(found.portal, portal{chosen.side, found.statement, predatesCutover})
+	}
+	if plan.Has(route.DeclaresCursor) {
+		if transaction.cursors == nil {
+			transaction.cursors = map[string]*side{}
+		}
+		transaction.cursors[plan.Name] = chosen.side
+	}
+	if found.hasNamedPortal || u.has(bindStep) && !u.has(executeStep) || found.keepsState() {
+		s.server.part.hasState = true
+	}
+}

@@ -1,0 +1,298 @@
+package proxy
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/upstream"
+)
+
+// isLogged reports whether a statement only changes settings, and so belongs in the transaction's log.
+func isLogged(plan *route.Plan) bool {
+	return plan.Kind == route.Setting || plan.Kind == route.Tableless && plan.Has(route.CallsSetConfig)
+}
+
+func isTransactionEnd(plan *route.Plan) bool {
+	return plan.Control == route.Commit || plan.Control == route.Rollback || plan.Control == route.TwoPhase
+}
+
+// runControl runs a command of transaction control, or a change of settings.
+func (s *session) runControl(found *subject) error {
+	transaction, plan := &s.routing.transaction, found.plan
+	if !found.unit.runsStatement() {
+		return s.sendUnit(found, destination{side: s.getCurrentSide()})
+	}
+	entry := logEntry{plan: plan, text: found.statement.GetText()}
+	if plan.Kind == route.Tableless && len(found.arguments) > 0 {
+		entry.parameterTypes, entry.arguments = found.parameterTypes, string(found.arguments)
+	}
+	if s.canDelay(found) {
+		transaction.record(entry, 0)
+		return s.answerDelayed(found, entry)
+	}
+	if isTransactionEnd(plan) {
+		return s.runEnd(found)
+	}
+	hadFailed := transaction.isFailed
+	if err := s.sendUnit(found, destination{side: cmp.Or(found.side, s.getCurrentSide())}); err != nil {
+		return err
+	}
+	// A ROLLBACK TO that fails sets isFailed again.
+	if err := s.awaitReplies(); err != nil || transaction.isFailed || hadFailed && plan.Control != route.RollbackTo {
+		return err
+	}
+	s.recordControl(entry)
+	if plan.Name == "transaction_isolation" {
+		level, _ := found.statement.GetSettingValue()
+		transaction.isolation = route.ParseIsolation(level)
+	}
+	return nil
+}
+
+// recordControl follows a command that has succeeded on the session's server connection.
+func (s *session) recordControl(entry logEntry) {
+	transaction, appliedCount := &s.routing.transaction, 0
+	for _, parked := range s.routing.parked {
+		if s.isPart(parked) {
+			appliedCount = max(appliedCount, parked.part.logCount)
+		}
+	}
+	if entry.plan.Control == route.RollbackTo {
+		if transaction.isUnboundBy(entry.plan.Name) && !s.hasSnapshotIsolation() && !transaction.hasLostLog {
+			transaction.bound, transaction.hasWrittenReference = nil, false
+		}
+		// The locks of the side checks may be gone.
+		for _, server := range append([]*serverConnection{s.server}, s.routing.parked...) {
+			server.part.checked = nil
+		}
+	}
+	transaction.record(entry, appliedCount)
+	s.server.part.logCount = len(transaction.log)
+	transaction.hasStaleSettings = transaction.hasStaleSettings || changesRoutingSettings(entry)
+}
+
+// runEnd runs a COMMIT, a ROLLBACK or a command of two-phase commit.
+func (s *session) runEnd(found *subject) error {
+	transaction, plan := &s.routing.transaction, found.plan
+	isCommit := plan.Control != route.Rollback && !transaction.isFailed
+	target := s.getCurrentSide()
+	if isCommit {
+		if err := s.requireOneWriteSide(); err != nil {
+			return s.refuseCommit(found.unit, err)
+		}
+		target = s.getCurrentSide()
+	}
+	if plan.Control == route.TwoPhase && !transaction.isFailed {
+		if transaction.bound != nil && !transaction.bound.isSource() || s.hasOtherParts() {
+			return s.refuseCommit(found.unit, errTwoPhase)
+		}
+		target = s.proxy.sourceSide
+	}
+	if err := s.sendUnit(found, destination{side: cmp.Or(found.side, target)}); err != nil {
+		return err
+	}
+	if !plan.Has(route.Chains) {
+		return s.endTransaction(isCommit)
+	}
+	if err := s.awaitReplies(); err != nil {
+		return err
+	}
+	next, isChained := *transaction, transaction.isExplicit && !s.server.isSkipping &&
+		(s.server.isBatchOpen || s.server.status == pgwire.StatusInTransaction)
+	next.chain()
+	if err := s.endTransaction(isCommit); err != nil || !isChained {
+		return err
+	}
+	*transaction = next
+	if s.server != nil {
+		s.server.part = part{transactionID: next.id, logCount: len(next.log)}
+	}
+	return nil
+}
+
+var errTwoPhase = &route.Refusal{
+	Reason: "a transaction that uses a shard cannot be prepared for two-phase commit", Fix: "Use COMMIT.",
+}
+
+// refuseCommit ends the transaction with an error, as a COMMIT that fails does.
+func (s *session) refuseCommit(u *unit, refusal error) error {
+	if s.failure != nil {
+		return s.failure
+	}
+	if err := s.endTransaction(false); err != nil {
+		return err
+	}
+	if err := s.leaveServer(); err != nil {
+		return err
+	}
+	return s.reportFailure(u, refusal)
+}
+
+// requireOneWriteSide precedes a commit. Code that the planner cannot see into may have written on a second side.
+func (s *session) requireOneWriteSide() error {
+	if transaction := &s.routing.transaction; transaction.bound == nil || transaction.undetermined == nil {
+		return nil
+	}
+	return s.determineBinding()
+}
+
+// enterCommittingSide precedes a Sync, which commits an implicit transaction on the session's server connection.
+func (s *session) enterCommittingSide() error {
+	transaction := &s.routing.transaction
+	if transaction.isExplicit || !s.hasOtherParts() {
+		return nil
+	}
+	if err := s.awaitReplies(); err != nil || transaction.isFailed {
+		return err
+	}
+	if err := s.requireOneWriteSide(); err != nil {
+		return err
+	}
+	_, err := s.runQuery(destination{side: s.getCurrentSide()}, "")
+	return err
+}
+
+// canDelay reports whether the proxy answers a command itself, so that the transaction needs no connection yet.
+func (s *session) canDelay(found *subject) bool {
+	transaction, u := &s.routing.transaction, found.unit
+	if s.server != nil || found.text == nil || found.side != nil || found.hasNamedPortal || s.proxy.isDraining.Load() {
+		return false
+	}
+	if !u.isQuery() && (len(found.parameterTypes) != 2 || !bytes.HasPrefix(found.arguments, []byte{0, 0, 0, 0})) {
+		return false
+	}
+	control := found.plan.Control
+	return control == route.Begin && !transaction.isOpen() ||
+		control == route.Savepoint && transaction.isExplicit && len(transaction.log) < maxLogLength
+}
+
+// answerDelayed sends the replies of a command that cannot fail.
+func (s *session) answerDelayed(found *subject, entry logEntry) error {
+	tag := "BEGIN"
+	if entry.plan.Control == route.Savepoint {
+		tag = "SAVEPOINT"
+	} else if slices.Contains(found.text.Names, "start") {
+		tag = "START TRANSACTION"
+	}
+	var replies []byte
+	u := found.unit
+	for index, message := range u.messages {
+		switch {
+		case u.isQuery():
+			s.statements.unnamed = unnamedStatement{}
+		case message.step == parseStep:
+			s.recordDelayedParse(found, u.getFrame(index))
+			replies = pgwire.AppendHeader(replies, pgwire.ParseComplete, 0)
+		case message.step == describeStatementStep:
+			replies = pgwire.AppendEncoded(replies, &pgproto3.ParameterDescription{}, &pgproto3.NoData{})
+		case message.step == bindStep:
+			replies = pgwire.AppendHeader(replies, pgwire.BindComplete, 0)
+		case message.step == describePortalStep:
+			replies = pgwire.AppendHeader(replies, pgwire.NoData, 0)
+		}
+	}
+	if s.routing.isSplittingQuery {
+		replies = nil
+	}
+	replies = append(append(pgwire.AppendHeader(replies, pgwire.CommandComplete, len(tag)+1), tag...), 0)
+	if u.isQuery() || u.needsSync {
+		replies, u.needsSync = s.appendReadyForQuery(replies), false
+	}
+	return s.writeToClient(replies)
+}
+
+func (s *session) recordDelayedParse(found *subject, frame pgwire.Frame) {
+	_, names := decodeStep(frame)
+	if len(names.statement) == 0 {
+		s.statements.replaceUnnamed(found.text, []byte(found.parameterTypes))
+		return
+	}
+	s.statements.add(&clientStatement{
+		name: string(names.statement), key: statementKey{text: found.text.Text, parameterTypes: found.parameterTypes},
+		text: found.text, query: found.query,
+		shape: statementShape{isKnown: true, parameterTypes: found.parameterTypes, columnsHash: hashColumns(nil)},
+	})
+}
+
+// routingSettings has the settings that a statement's route depends on.
+type routingSettings struct{ searchPath, defaultIsolation, shardKey string }
+
+const (
+	searchPathSetting, isolationSetting = "search_path", "default_transaction_isolation"
+	settingsQuery                       = "SELECT pg_catalog.current_setting('" + searchPathSetting +
+		"'), pg_catalog.current_setting('" + route.KeySetting + "', true)"
+)
+
+// listShownSettings returns the routingSettings that a new connection has.
+func listShownSettings(login upstream.Login) []string {
+	if strings.Contains(login.Parameters, route.KeySetting) {
+		return []string{searchPathSetting, isolationSetting, route.KeySetting}
+	}
+	return []string{searchPathSetting, isolationSetting}
+}
+
+func (r routingSettings) override(settings []pgwire.Parameter) routingSettings {
+	for _, setting := range settings {
+		switch setting.Name {
+		case searchPathSetting:
+			r.searchPath = setting.Value
+		case isolationSetting:
+			r.defaultIsolation = setting.Value
+		case route.KeySetting:
+			r.shardKey = setting.Value
+		}
+	}
+	return r
+}
+
+func (r *routingSettings) hasSnapshotIsolation() bool {
+	return !strings.HasPrefix(r.defaultIsolation, "read ")
+}
+
+func changesRoutingSettings(entry logEntry) bool {
+	if entry.plan.Kind == route.Setting {
+		return slices.Contains([]string{"", "schema", searchPathSetting, route.KeySetting}, entry.plan.Name)
+	}
+	text := strings.ToLower(entry.text + entry.arguments)
+	return entry.plan.Kind == route.Tableless &&
+		(strings.Contains(text, searchPathSetting) || strings.Contains(text, route.KeySetting))
+}
+
+func (s *session) getSettings() *routingSettings {
+	return cmp.Or(s.routing.transaction.settings, &s.state.routingSettings)
+}
+
+func (s *session) getEnvironment() route.Environment {
+	return route.Environment{
+		SearchPath: s.getSettings().searchPath, User: s.identity.login.User,
+		HasBackslashEscapes: s.state.hasBackslashEscapes, HasOtherEncoding: s.state.hasOtherEncoding,
+	}
+}
+
+// hasSnapshotIsolation reports whether the transaction is above read committed.
+func (s *session) hasSnapshotIsolation() bool {
+	if isolation := s.routing.transaction.isolation; isolation != route.UnspecifiedIsolation {
+		return isolation != route.ReadCommitted
+	}
+	return s.state.routingSettings.hasSnapshotIsolation()
+}
+
+// refreshSettings reads the settings that the transaction has changed.
+func (s *session) refreshSettings() error {
+	transaction := &s.routing.transaction
+	if !transaction.hasStaleSettings || transaction.isFailed {
+		return nil
+	}
+	values, err := s.runQuery(destination{side: s.getCurrentSide()}, settingsQuery)
+	if err != nil {
+		return err
+	}
+	transaction.settings, transaction.hasStaleSettings = &routingSettings{searchPath: values[0], shardKey: values[1]}, false
+	return nil
+}

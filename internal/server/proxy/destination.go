@@ -1,0 +1,164 @@
+package proxy
+
+import (
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/source"
+)
+
+const changesShard = route.WritesShard | route.LocksShard
+
+var (
+	errSnapshotOnOtherSide = &route.Refusal{
+		Reason: "above READ COMMITTED the transaction stays on the side of its first statement, which lacks these rows",
+		Fix:    "Use READ COMMITTED, or one transaction for each shard key.",
+	}
+	errGroupDDL = &route.Refusal{
+		Reason: "the statement changes the definition of a table that is being split",
+		Fix:    "Run it with `tablesplit migrate`.",
+	}
+)
+
+// destination is where and how a statement runs.
+type destination struct {
+	side *side
+	// shards has those whose write side it has to be.
+	shards []int
+	// awaitsTotal means that R26's wait precedes the statement.
+	awaitsTotal bool
+	// binds means that the transaction then belongs to side. With mayWrite, only the server can tell.
+	binds, mayWrite bool
+	// needsRow means that side is only a hint, which a row or a row count confirms.
+	needsRow bool
+	// mayMeetFence means that no side check protects the statement from a handoff.
+	mayMeetFence bool
+}
+
+// decider chooses destinations by R25's table. It does no I/O.
+type decider struct {
+	ownership *source.Ownership
+	source    *side
+	shards    []*side
+	// bound is transaction.bound, and hasSnapshot means that the isolation level is above read committed.
+	bound               *side
+	hasSnapshot         bool
+	hasWrittenReference bool
+	// staysOnSource means that no other connection can join the transaction.
+	staysOnSource bool
+}
+
+func (d decider) getWriteSide(shard int) *side {
+	if d.ownership.IsCutOver(shard) {
+		return d.shards[shard]
+	}
+	return d.source
+}
+
+func (d decider) isBoundToShard() bool { return d.bound != nil && !d.bound.isSource() }
+
+// isOpaque reports whether a statement may write without a flag that says so.
+func isOpaque(plan *route.Plan) bool {
+	return plan.Kind != route.Keyed && plan.Kind != route.Lookup && !plan.Has(changesShard|route.WritesSource)
+}
+
+// chooseUndivided applies while the source owns every shard.
+func (d decider) chooseUndivided(plan *route.Plan) destination {
+	chosen := destination{
+		side: d.source, binds: d.hasSnapshot || plan.Has(changesShard|route.WritesSource), mayWrite: isOpaque(plan),
+		mayMeetFence: plan.Kind != route.Source && (plan.Has(changesShard) || isOpaque(plan)),
+	}
+	if plan.Has(changesShard) && d.ownership.HasFence {
+		chosen.shards, chosen.mayMeetFence = everyShard, false
+	}
+	return chosen
+}
+
+var everyShard = []int{allShards}
+
+// chooseSource is for a statement that uses no co-located table.
+func (d decider) chooseSource(plan *route.Plan) (destination, error) {
+	writes := plan.Has(route.WritesSource)
+	switch {
+	case !d.isBoundToShard():
+		// A later statement may read the total tables in this snapshot.
+		awaitsTotal := d.hasSnapshot && d.bound == nil
+		return destination{side: d.source, binds: writes || d.hasSnapshot, mayWrite: true, awaitsTotal: awaitsTotal}, nil
+	case writes:
+		return destination{}, route.ErrTwoSides
+	case plan.Has(route.ReadsReference) && !plan.Has(route.NeedsSource):
+		return destination{side: d.bound, shards: []int{d.bound.shard}}, nil
+	case d.hasSnapshot && !plan.Has(route.UsesAdvisoryLock|route.Notifies|route.UsesSequence):
+		return destination{}, errSnapshotOnOtherSide
+	default:
+		return destination{side: d.source, mayWrite: true}, nil
+	}
+}
+
+// chooseTotal is for a read across shards.
+func (d decider) chooseTotal(plan *route.Plan) (destination, error) {
+	switch {
+	case d.isBoundToShard() && plan.Has(route.WritesSource):
+		return destination{}, route.ErrTwoSides
+	case d.isBoundToShard() && d.hasSnapshot:
+		return destination{}, errSnapshotOnOtherSide
+	case d.isBoundToShard():
+		return destination{}, route.ErrReadAfterWrite
+	}
+	return destination{
+		side: d.source, awaitsTotal: !d.hasSnapshot || d.bound == nil,
+		binds: d.hasSnapshot || plan.Has(route.WritesSource), mayWrite: isOpaque(plan),
+	}, nil
+}
+
+// chooseShards is for a statement whose rows are all in shards, which must not be empty.
+func (d decider) chooseShards(plan *route.Plan, shards []int) (destination, error) {
+	writeSide, changes := d.getWriteSide(shards[0]), plan.Has(changesShard)
+	isOneSide := !slices.ContainsFunc(shards[1:], func(shard int) bool { return d.getWriteSide(shard) != writeSide })
+	// Only the source has the transaction's own changes of a reference table.
+	needsTotal := !isOneSide || d.staysOnSource || d.hasWrittenReference && plan.Has(route.ReadsReference) ||
+		d.hasSnapshot && (d.bound == d.source || d.bound == nil && writeSide.isSource())
+	switch {
+	case changes && !isOneSide:
+		return destination{}, route.ErrSeveralShards
+	case changes && d.bound != nil && d.bound != writeSide:
+		return destination{}, route.ErrTwoSides
+	case !changes && needsTotal:
+		return d.chooseTotal(plan)
+	case d.hasSnapshot && d.bound != nil && d.bound != writeSide:
+		return destination{}, errSnapshotOnOtherSide
+	}
+	return destination{
+		side: writeSide, shards: shards, binds: changes || d.hasSnapshot,
+		awaitsTotal: d.hasSnapshot && d.bound == nil && writeSide.isSource(),
+	}, nil
+}
+
+// findAnyShard returns a shard for a statement that any shard can run: one of the transaction's side if it has one, and
+// otherwise the first one from preferred on whose write side accepts. It returns false if there is none.
+func (d decider) findAnyShard(preferred int, accepts func(*side) bool) (shard int, isFound bool) {
+	for offset := range d.shards {
+		shard = (preferred + offset) % len(d.shards)
+		if writeSide := d.getWriteSide(shard); writeSide == d.bound || d.bound == nil && accepts(writeSide) {
+			return shard, true
+		}
+	}
+	return 0, false
+}
+
+// chooseAny is for a statement that matches no row of any shard.
+func (d decider) chooseAny(plan *route.Plan, preferred int) (destination, error) {
+	shard, isFound := d.findAnyShard(preferred, func(candidate *side) bool { return !candidate.isSource() })
+	switch {
+	case !isFound && plan.Has(changesShard):
+		return destination{}, route.ErrTwoSides
+	case !isFound, d.hasSnapshot && d.bound == nil && !plan.Has(changesShard):
+		return d.chooseTotal(plan)
+	}
+	chosen, err := d.chooseShards(plan, []int{shard})
+	if chosen.binds && !d.hasSnapshot {
+		// A row may appear meanwhile.
+		chosen.binds, chosen.mayWrite = false, true
+	}
+	return chosen, err
+}

@@ -1,0 +1,342 @@
+package proxy
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+)
+
+// A transaction has a part on each connection that it has used. One of them is the session's server, and gets the
+// messages. The others are parked if they have state, and otherwise rolled back and released.
+
+var errLostLog = &route.Refusal{
+	Reason: "the transaction cannot move to another side, because it began before the split or has too many commands",
+	Fix:    "Retry the transaction.",
+}
+
+func (s *session) isPart(server *serverConnection) bool {
+	return server != nil && server.part.transactionID == s.routing.transaction.id
+}
+
+// hasState reports whether the transaction would lose anything without its part on server.
+func (s *session) hasState(server *serverConnection) bool {
+	transaction := &s.routing.transaction
+	isOn := func(candidate *side) bool { return candidate != nil && candidate.database == server.database }
+	return s.isPart(server) && (server.part.hasState || isOn(transaction.bound) || isOn(transaction.undetermined))
+}
+
+func (s *session) hasOtherParts() bool { return slices.ContainsFunc(s.routing.parked, s.isPart) }
+
+func (s *session) hasAnyState() bool { return s.hasState(s.server) || s.hasOtherParts() }
+
+// getCurrentSide returns the side for a statement that can run on any.
+func (s *session) getCurrentSide() *side {
+	transaction := &s.routing.transaction
+	var current *side
+	if s.isPart(s.server) {
+		current = s.server.side
+	}
+	if transaction.isFailed && current != nil {
+		return current
+	}
+	return cmp.Or(transaction.bound, transaction.undetermined, current, s.proxy.sourceSide)
+}
+
+// catchUpWithServer waits for the replies, and follows what the statements have done to the session and the transaction.
+func (s *session) catchUpWithServer() error {
+	if err := s.awaitReplies(); err != nil {
+		return err
+	}
+	server, transaction := s.server, &s.routing.transaction
+	switch {
+	case server == nil || server.isBatchOpen || server.isSkipping || server.isCopyingIn:
+		return nil
+	case server.status != pgwire.StatusIdle && !transaction.isExplicit:
+		// The router has not seen its BEGIN.
+		server.side = cmp.Or(server.side, s.proxy.sourceSide)
+		transaction.isExplicit, transaction.hasLostLog, transaction.bound = true, true, server.side
+		transaction.isFailed = server.status != pgwire.StatusInTransaction
+		server.part = part{transactionID: transaction.id, logCount: len(transaction.log)}
+		return nil
+	case server.status != pgwire.StatusIdle:
+		return nil
+	case transaction.isExplicit && s.isPart(server):
+		// The router has not seen its end.
+		return s.endTransaction(false)
+	default:
+		return s.probeIfNeeded()
+	}
+}
+
+func (s *session) probeIfNeeded() error {
+	if !s.needsProbe() {
+		return nil
+	}
+	s.sendProbe()
+	return s.awaitReplies()
+}
+
+// enterSide makes a connection to target the session's server. The caller then sends the log.
+func (s *session) enterSide(target *side) error {
+	transaction := &s.routing.transaction
+	// Above read committed, the snapshot of a lookup or a Parse must not become the transaction's.
+	if server := s.server; server != nil && (server.database != target.database ||
+		s.isPart(server) && server.part.hasRun && !s.hasState(server) && !transaction.isFailed && s.hasSnapshotIsolation()) {
+		if transaction.hasLostLog {
+			return errLostLog
+		}
+		if err := s.leaveServer(); err != nil {
+			return err
+		}
+	}
+	if s.server == nil {
+		if err := s.takeServer(target.database); err != nil {
+			return err
+		}
+	}
+	server := s.server
+	if server.stateVersion != s.state.version && server.isIdle() {
+		// It is pinned, and another connection has changed the settings.
+		server.lastOwner = nil
+		s.sendReset()
+		server.lastOwner, server.mayHaveSessionState = s, true
+	}
+	if server.side != target {
+		server.side, server.hasUnnamedStatement = target, server.hasUnnamedStatement && server.side == nil
+	}
+	if !s.isPart(server) {
+		server.part = part{transactionID: transaction.id, checked: server.part.checked[:0]}
+	}
+	return s.describeDatabase(server)
+}
+
+// takeServer is for a session without a server connection.
+func (s *session) takeServer(d *database) error {
+	parked := s.routing.parked
+	if index := slices.IndexFunc(parked, func(server *serverConnection) bool { return server.database == d }); index >= 0 {
+		s.activate(parked[index])
+		return nil
+	}
+	if !d.isSource() && !d.hasPoolSize.Load() {
+		if err := s.runUnlocked(func() error { return s.proxy.sizeShardPool(d) }); err != nil {
+			return cmp.Or(s.failure, errors.Join(errRetry, err))
+		}
+	}
+	// Sessions that hold one connection each and wait for another could otherwise exhaust two pools.
+	s.waiter.MayOverflow = s.hasOtherParts() || s.routing.unit.isDescription()
+	server, err := s.acquireServerOn(d)
+	s.waiter.MayOverflow = false
+	failure, hasCode := errors.AsType[*pgconn.PgError](err)
+	switch {
+	case err == nil:
+		// Another connection may have the client's latest unnamed statement.
+		server.hasUnnamedStatement = server.hasUnnamedStatement && s.routing.lastServer == server
+		s.routing.lastServer = server
+		return nil
+	case d.isSource() || s.failure != nil || !hasCode:
+		return err
+	case !s.isCancelPending && s.hasOwnershipChanged():
+		return errRetry
+	default:
+		return statementError{failure}
+	}
+}
+
+func (p *Proxy) sizeShardPool(d *database) error {
+	if p.options.Limits.PoolSize == 0 {
+		connectionLimit, err := d.catalog.ReadConnectionLimit()
+		if err != nil {
+			return err
+		}
+		d.pool.SetSize(computeDefaultPoolSize(connectionLimit, d.siblingCount*(len(p.options.ListPeers())+1)))
+	}
+	d.hasPoolSize.Store(true)
+	return nil
+}
+
+// describeDatabase gives a connection to a shards' database the OIDs that it has to translate.
+func (s *session) describeDatabase(server *serverConnection) error {
+	catalog := server.database.catalog
+	if catalog == nil {
+		return nil
+	}
+	description := catalog.GetDescription()
+	if !catalog.IsCurrent(description) {
+		err := s.runUnlocked(func() (err error) {
+			description, err = catalog.ReadDescription()
+			return err
+		})
+		if err != nil {
+			return cmp.Or(s.failure, errors.Join(errRetry, err))
+		}
+	}
+	server.description = description
+	return nil
+}
+
+// activate makes a parked connection the server of a session that has none.
+func (s *session) activate(server *serverConnection) {
+	s.routing.parked = slices.DeleteFunc(s.routing.parked, func(parked *serverConnection) bool { return parked == server })
+	server.hasUnnamedStatement = server.hasUnnamedStatement && s.routing.lastServer == server
+	s.server, s.routing.lastServer = server, server
+	s.changed.Broadcast()
+}
+
+// leaveServer leaves the session without a server connection.
+func (s *session) leaveServer() error {
+	server := s.server
+	if server == nil {
+		return nil
+	}
+	if err := s.awaitReplies(); err != nil {
+		return err
+	}
+	isKept := s.hasState(server)
+	if !isKept {
+		if err := s.rollBackPart(); err != nil {
+			return err
+		}
+	}
+	for s.failure == nil && (s.isReplying || s.cancelCount > 0) {
+		s.changed.Wait()
+	}
+	switch {
+	case s.failure != nil:
+		return s.failure
+	case isKept || s.keepsServer():
+		s.server, s.routing.parked = nil, append(s.routing.parked, server)
+	default:
+		s.releaseServer()
+	}
+	return nil
+}
+
+// rollBackPart makes the session's server connection idle, and reads what it has changed in the session.
+func (s *session) rollBackPart() error {
+	server, transaction := s.server, &s.routing.transaction
+	if !server.isIdle() || server.isSkipping {
+		if server.isSkipping {
+			server.sendSync(forRouting)
+		}
+		// A Sync commits an implicit transaction. One that has only read needs no ROLLBACK, which would log a warning.
+		if server.status != pgwire.StatusIdle || server.part.logCount > 0 || server.part.mustRollBack {
+			server.sendQuery(forRouting, "ROLLBACK")
+		}
+		server.sendSync(forRouting)
+		if err := s.awaitReplies(); err != nil {
+			return err
+		}
+		if !server.isIdle() {
+			return pgwire.NewError(pgwire.ConnectionFailure, "the proxy cannot roll back its part of a transaction")
+		}
+	}
+	server.part = part{}
+	needsProbe := s.state.needsProbe
+	if err := s.probeIfNeeded(); err != nil {
+		return err
+	}
+	// The rest of the transaction can still commit a change.
+	s.state.needsProbe = needsProbe && (transaction.isOpen() || s.hasOtherParts())
+	return nil
+}
+
+// sendLog brings the session's server connection up to date with the transaction.
+func (s *session) sendLog() {
+	server, log := s.server, s.routing.transaction.log
+	for _, entry := range log[min(server.part.logCount, len(log)):] {
+		switch {
+		case entry.arguments != "":
+			server.sendCall(forRouting, entry.text, server.localizeTypes(entry.parameterTypes), entry.arguments)
+		case entry.plan.Control == route.Begin:
+			server.sendQuery(forRouting, entry.text)
+		default:
+			server.sendHiddenCommand(entry.text, request{origin: forRouting})
+		}
+		if entry.plan.Kind != route.Transaction && !entry.plan.Has(route.IsLocal) {
+			server.mayHaveSessionState = true
+		}
+	}
+	server.part.logCount = len(log)
+}
+
+// endTransaction follows the message that ends the transaction on the session's server connection. The other parts have
+// no writes, but their notifications and cursors take effect only by a commit.
+func (s *session) endTransaction(isCommit bool) error {
+	transaction := &s.routing.transaction
+	defer transaction.end()
+	if !s.hasOtherParts() {
+		return nil
+	}
+	if err := s.awaitReplies(); err != nil {
+		return err
+	}
+	isCommit, transaction.bound, transaction.undetermined = isCommit && !transaction.isFailed, nil, nil
+	wasSkipping := s.isSkipping()
+	for {
+		if s.server != nil {
+			s.server.part.hasState, s.server.part.mustRollBack = false, !isCommit
+		}
+		if err := s.leaveServer(); err != nil {
+			return err
+		}
+		index := slices.IndexFunc(s.routing.parked, s.isPart)
+		if index < 0 {
+			s.state.needsProbe, s.discardsUntilSync = false, wasSkipping
+			return nil
+		}
+		s.activate(s.routing.parked[index])
+		if isCommit {
+			s.sendLog()
+			if transaction.isExplicit {
+				s.server.sendQuery(forRouting, "COMMIT")
+			}
+			s.server.sendSync(forRouting)
+		}
+	}
+}
+
+const hasWrittenQuery = "SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
+
+// determineBinding asks the undetermined side whether the transaction has written or locked rows there.
+func (s *session) determineBinding() error {
+	transaction := &s.routing.transaction
+	if _, err := s.runQuery(destination{side: transaction.undetermined}, hasWrittenQuery); err != nil {
+		return err
+	}
+	switch {
+	case s.routing.attempt.rowCount == 0:
+		transaction.undetermined = nil
+	case transaction.bound != nil:
+		return route.ErrTwoSides
+	default:
+		transaction.bindUndetermined()
+	}
+	return nil
+}
+
+// refuseInTransaction answers a message with refusal, on a connection that is in the client's transaction.
+func (s *session) refuseInTransaction(messageType byte, refusal error) error {
+	transaction := &s.routing.transaction
+	if s.server == nil && !transaction.isOpen() && !s.hasOtherParts() {
+		return s.reportLocally(messageType, refusal)
+	}
+	if !s.isPart(s.server) || s.server.part.logCount < len(transaction.log) {
+		if err := s.enterSide(s.getCurrentSide()); err != nil {
+			return err
+		}
+		// If the log fails here, so has the transaction.
+		s.sendLog()
+		if err := s.awaitReplies(); err != nil {
+			return err
+		}
+		if s.server.isSkipping {
+			s.server.sendSync(forRouting)
+		}
+	}
+	return s.refuse(messageType, refusal)
+}

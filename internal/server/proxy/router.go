@@ -1,0 +1,374 @@
+package proxy
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/source"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/traffic"
+)
+
+// routingState is the part of a session that runs its statements on several sides.
+//
+// The router is a layer before the pooler. It collects a statement's messages in a unit, chooses a destination, makes a
+// connection to that side the session's server, and passes the messages to the pooler. It is active from `start` on.
+type routingState struct {
+	isActive    bool
+	unit        unit
+	transaction transaction
+	attempt     attempt
+	// parked has the connections that the session holds beside its server: pinned ones, and parts of the transaction.
+	parked []*serverConnection
+	// lastServer is only compared.
+	lastServer *serverConnection
+	// ownership is what the current statement is routed by.
+	ownership *source.Ownership
+	// lastShard is where the last statement with a key has run, and lastWriteSide where the last write has.
+	lastShard     int
+	lastWriteSide *side
+	// lastShardScore is negative if lastShard has been a poor hint.
+	lastShardScore int
+	// hasChangedReferences delays the reply to the commit until the shards have the change.
+	hasChangedReferences bool
+	// isSplittingQuery hides the replies that only the extended protocol has.
+	isSplittingQuery bool
+	// endsImplicitBlock applies to the Query that is being sent. See implicitBlockEnd.
+	endsImplicitBlock bool
+	// completedCount counts the statements of a Query that have succeeded.
+	completedCount int
+
+	// tracker is nil until the first statement.
+	tracker *traffic.Tracker
+
+	// These are reused between statements.
+	subject    subject
+	parameters []route.Parameter
+	target     route.Target
+	shards     []int
+}
+
+func (r *routingState) endTrackedTransaction() {
+	if r.tracker != nil {
+		r.tracker.EndTransaction()
+	}
+}
+
+// statementError fails a statement and its transaction, but not the session.
+type statementError struct{ *pgconn.PgError }
+
+var errBoundBeforeCutover = statementError{&pgconn.PgError{
+	Code: serializationFailure, Message: "could not serialize access: the shard was cut over during the transaction",
+	Hint: "Retry the transaction.",
+}}
+
+// dispatchFrame passes a client's frame to the router or to the pooler.
+func (s *session) dispatchFrame(frame pgwire.Frame) error {
+	if len(s.proxy.shardSides) > 0 && !frame.IsContinuation {
+		err := s.chooseMode(frame.Type)
+		if errors.Is(err, errCanceled) {
+			s.forwardsMessage = false
+			return s.reportCancel(frame.Type)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if s.routing.isActive {
+		return s.collectFrame(frame)
+	}
+	return s.handleFrame(frame)
+}
+
+func isSplit(ownership *source.Ownership) bool {
+	return ownership.Installation != 0 || !ownership.IsConfirmed
+}
+
+// chooseMode starts to route at the first batch after `start`, and stops at an idle moment after `abort`.
+func (s *session) chooseMode(messageType byte) error {
+	routing := &s.routing
+	if routing.isActive {
+		isIdle := s.server == nil && routing.unit.isEmpty() && !routing.transaction.isOpen() && len(routing.parked) == 0
+		if isIdle {
+			last, _ := s.proxy.source.Ownership.GetLast()
+			routing.isActive = isSplit(last)
+		}
+		return nil
+	}
+	switch messageType {
+	case pgwire.Query, pgwire.Parse, pgwire.Bind, pgwire.Describe, pgwire.Execute, pgwire.Close,
+		pgwire.FunctionCall:
+	default:
+		return nil
+	}
+	if s.isSkipping() || s.server != nil && (s.server.isBatchOpen || s.server.isCopyingIn) {
+		return nil
+	}
+	ownership, err := s.readOwnership()
+	routing.isActive, routing.ownership = err == nil && isSplit(ownership), ownership
+	return err
+}
+
+// runUnit sends the messages that the session has collected.
+func (s *session) runUnit() error {
+	pending := &s.routing.unit
+	if pending.isEmpty() && !pending.needsSync {
+		return nil
+	}
+	defer s.clearUnit()
+	return s.completeUnit(pending)
+}
+
+// completeUnit answers each message of u, and ends the implicit transaction if u does.
+func (s *session) completeUnit(u *unit) error {
+	endsBatch := u.needsSync || u.isQuery()
+	if s.isCopyingIn() {
+		return s.forwardUnit(u, u.needsSync)
+	}
+	if !u.isEmpty() {
+		if err := s.reportFailure(u, s.routeUnit(u)); err != nil {
+			return err
+		}
+	}
+	if u.needsSync && !s.isCopyingIn() {
+		if err := s.reportFailure(u, s.enterCommittingSide()); err != nil {
+			return err
+		}
+		if err := s.handleFrame(syncFrame); err != nil {
+			return err
+		}
+	}
+	if !endsBatch || s.routing.transaction.isExplicit || s.isSkipping() || s.isCopyingIn() && !u.isQuery() {
+		return nil
+	}
+	return s.endTransaction(true)
+}
+
+var syncFrame = pgwire.Frame{Type: pgwire.Sync, Bytes: pgwire.AppendHeader(nil, pgwire.Sync, 0)}
+
+// reportFailure gives the client an error that fails only the statement. It returns any other.
+func (s *session) reportFailure(u *unit, err error) error {
+	if err == nil || s.failure != nil {
+		return cmp.Or(s.failure, err)
+	}
+	refusal, isRefusal := errors.AsType[*route.Refusal](err)
+	failure, isFailure := errors.AsType[statementError](err)
+	switch {
+	case isRefusal:
+		s.proxy.metrics.refusedStatementCount.Add(1)
+		err = &pgconn.PgError{Code: pgwire.StatementRefused, Message: refusal.Reason, Hint: refusal.Fix}
+	case isFailure:
+		err = failure.PgError
+	case !errors.Is(err, errCanceled):
+		return err
+	}
+	s.isCancelPending, s.forwardsMessage = false, false
+	messageType := byte(pgwire.Parse)
+	if u.isQuery() {
+		messageType = pgwire.Query
+	}
+	return s.refuseInTransaction(messageType, err)
+}
+
+// routeUnit sends a unit that has messages to its side.
+func (s *session) routeUnit(u *unit) error {
+	if s.isSkipping() {
+		return nil
+	}
+	subject, err := s.identifySubject(u)
+	if err != nil {
+		return err
+	}
+	if s.continuesOnServer(subject) {
+		return s.sendUnit(subject, destination{side: s.server.side})
+	}
+	if err := s.catchUpWithServer(); err != nil || s.isSkipping() {
+		return err
+	}
+	if err := s.planSubject(subject); err != nil {
+		return err
+	}
+	switch plan := subject.plan; {
+	case subject.isSplit:
+		return s.splitQuery(subject)
+	case subject.hasControl:
+		return s.runWholeQuery(subject)
+	case isLogged(plan) && u.runsStatement() || plan.Kind == route.Transaction:
+		return s.runControl(subject)
+	case s.routing.transaction.isFailed:
+		return s.sendUnit(subject, destination{side: s.server.side})
+	}
+	return s.runStatement(subject)
+}
+
+// continuesOnServer reports whether a statement of a pipeline needs nothing that the replies before it could change.
+func (s *session) continuesOnServer(subject *subject) bool {
+	server, transaction := s.server, &s.routing.transaction
+	if server == nil || server.requests.getLength() == 0 || transaction.bound == nil || transaction.bound != server.side ||
+		subject.side != nil || subject.text == nil || !subject.unit.has(bindStep) || !subject.unit.has(executeStep) ||
+		subject.hasNamedPortal || transaction.hasStaleSettings || s.planSubject(subject) != nil {
+		return false
+	}
+	plan := subject.plan
+	if plan.Kind != route.Keyed || plan.Has(route.GeneratesKey|route.DeclaresCursor) || s.resolveKeys(subject) != nil {
+		return false
+	}
+	if _, hasLease := s.proxy.source.Ownership.GetLast(); hasLease {
+		return true
+	}
+	isChecked := func(shard int) bool { return slices.Contains(server.part.checked, sideCheck{server.side, shard}) }
+	shards := s.routing.shards
+	return isChecked(allShards) || len(shards) > 0 && !slices.ContainsFunc(shards, func(shard int) bool {
+		return !isChecked(shard)
+	})
+}
+
+// runStatement sends a statement until a side takes it. A handoff makes it wait and begin again.
+func (s *session) runStatement(subject *subject) error {
+	var held hold
+	defer s.endHold(&held)
+	for {
+		err := s.tryStatement(subject)
+		if _, isRefusal := errors.AsType[*route.Refusal](err); isRefusal {
+			err = s.confirmRefusal(err)
+		}
+		if !errors.Is(err, errRetry) {
+			return err
+		}
+		if err := s.awaitRetry(&held, err); err != nil {
+			return err
+		}
+	}
+}
+
+// confirmRefusal returns errRetry if a refusal may come from an outdated ownership.
+func (s *session) confirmRefusal(refusal error) error {
+	current, err := s.readOwnership()
+	switch {
+	case err != nil:
+		return err
+	case current != s.routing.ownership:
+		return errRetry
+	case errors.Is(refusal, route.ErrTwoSides) && s.routing.transaction.wasBoundUndivided &&
+		s.hasSnapshotIsolation():
+		return errBoundBeforeCutover
+	default:
+		return refusal
+	}
+}
+
+func (s *session) hasOwnershipChanged() bool {
+	last, _ := s.proxy.source.Ownership.GetLast()
+	return last != s.routing.ownership
+}
+
+func (s *session) newDecider() decider {
+	transaction := &s.routing.transaction
+	return decider{
+		ownership: s.routing.ownership, source: s.proxy.sourceSide, shards: s.proxy.shardSides, bound: transaction.bound,
+		hasSnapshot: s.hasSnapshotIsolation(), hasWrittenReference: transaction.hasWrittenReference,
+		staysOnSource: transaction.hasLostLog && transaction.bound == s.proxy.sourceSide,
+	}
+}
+
+func (s *session) tryStatement(subject *subject) (err error) {
+	routing, plan := &s.routing, subject.plan
+	routing.ownership, _ = s.proxy.source.Ownership.GetLast()
+	// A side check shows that a divided ownership is outdated. Nothing would show it for a read of the source.
+	usesGroup := plan.Kind != route.Source && plan.Kind != route.Tableless && subject.side == nil
+	if !routing.ownership.IsDivided && (usesGroup || s.hasSnapshotIsolation()) {
+		if routing.ownership, err = s.readOwnership(); err != nil {
+			return err
+		}
+	}
+	if plan.Kind == route.GroupDDL && subject.side == nil && isSplit(routing.ownership) {
+		return errGroupDDL
+	}
+	if routing.ownership.IsDivided {
+		return s.tryDivided(subject)
+	}
+	if subject.side != nil && !subject.side.isSource() {
+		return s.sendUnit(subject, destination{side: subject.side})
+	}
+	if usesGroup && !routing.ownership.IsConfirmed {
+		return errRetry
+	}
+	if subject.side != nil {
+		return s.sendUnit(subject, destination{side: subject.side, binds: s.hasSnapshotIsolation()})
+	}
+	return s.sendUnit(subject, s.newDecider().chooseUndivided(plan))
+}
+
+// tryDivided applies while some shard is cut over.
+func (s *session) tryDivided(subject *subject) error {
+	transaction, plan := &s.routing.transaction, subject.plan
+	if subject.side != nil {
+		// COPY and CALL take their snapshot only when they are executed.
+		return s.sendUnit(subject, destination{side: subject.side, awaitsTotal: subject.predatesCutover})
+	}
+	switch {
+	case plan.Kind == route.Cursor:
+		return s.sendUnit(subject, destination{
+			side: cmp.Or(transaction.cursors[plan.Name], s.proxy.sourceSide), binds: plan.Has(changesShard),
+		})
+	case subject.readsSequenceValue() && s.routing.lastWriteSide != nil:
+		return s.sendUnit(subject, destination{side: s.routing.lastWriteSide})
+	case plan.Kind == route.Tableless || plan.Kind == route.Setting:
+		return s.sendUnit(subject, destination{side: s.getCurrentSide()})
+	}
+	if transaction.undetermined != nil && (!transaction.undetermined.isSource() || plan.Kind != route.Source) {
+		if err := s.determineBinding(); err != nil {
+			return err
+		}
+	}
+	chosen, err := s.chooseDestination(subject)
+	if err != nil || chosen.side == nil {
+		return err
+	}
+	return s.sendUnit(subject, chosen)
+}
+
+// chooseDestination returns no side if a hint was right, and the statement has therefore run.
+func (s *session) chooseDestination(subject *subject) (destination, error) {
+	plan, d := subject.plan, s.newDecider()
+	if plan.Has(route.AcceptsNamedKey) {
+		if shard, isNamed, err := s.findNamedShard(subject); err != nil || isNamed {
+			return chooseUnlessFailed(d, plan, shard, err)
+		}
+	}
+	switch {
+	case plan.Kind == route.Source || plan.Kind == route.Prepare:
+		return d.chooseSource(plan)
+	case plan.Kind == route.Refused:
+		return destination{}, plan.Refusal
+	case plan.Kind != route.Keyed && plan.Kind != route.Lookup, subject.outlastsTransaction():
+		return d.chooseTotal(plan)
+	}
+	if err := s.resolveKeys(subject); err != nil {
+		if plan.Has(changesShard) {
+			return destination{}, err
+		}
+		return d.chooseTotal(plan)
+	}
+	switch {
+	case len(s.routing.target.Lookups) > 0:
+		return s.chooseByLookup(subject, d)
+	case len(s.routing.shards) > 0:
+		return d.chooseShards(plan, s.routing.shards)
+	case plan.Has(route.GeneratesKey):
+		return s.chooseForNewKey(subject, d)
+	default:
+		return d.chooseAny(plan, s.routing.lastShard)
+	}
+}
+
+func chooseUnlessFailed(d decider, plan *route.Plan, shard int, err error) (destination, error) {
+	if err != nil {
+		return destination{}, err
+	}
+	return d.chooseShards(plan, []int{shard})
+}

@@ -1,0 +1,193 @@
+package proxy
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+)
+
+// maxLogLength limits a transaction's log. A transaction with a longer one cannot use another connection.
+const maxLogLength = 10_000
+
+// logEntry is a command that a connection has to run before it takes part in the transaction.
+type logEntry struct {
+	plan *route.Plan
+	text string
+	// parameterTypes and arguments are the ends of the command's Parse and Bind, if it has parameters.
+	parameterTypes, arguments string
+}
+
+var plainBegin = logEntry{plan: &route.Plan{Kind: route.Transaction, Control: route.Begin}, text: "BEGIN"}
+
+type savepoint struct {
+	name string
+	// logIndex is the index of its command in transaction.log.
+	logIndex int
+	// wasBound means that the transaction had its side before the savepoint.
+	wasBound bool
+}
+
+// portal is where a Bind has run.
+type portal struct {
+	side      *side
+	statement route.Statement
+	// predatesCutover means that it was bound while the source owned every shard, and has not been executed.
+	predatesCutover bool
+}
+
+// transaction is the client's transaction, which can span several server connections. It does no I/O.
+//
+// Invariant: only the connection of bound or of undetermined has writes or row locks. So any other connection can be
+// rolled back at any time, and another one takes its place by running the log.
+type transaction struct {
+	// id tells a connection's part in this transaction from one in an earlier transaction of the session.
+	id uint64
+	// isExplicit holds from BEGIN on. Otherwise the transaction ends with its batch or Query.
+	isExplicit, isFailed bool
+	isolation            route.Isolation
+	log                  []logEntry
+	hasLostLog           bool
+	savepoints           []savepoint
+
+	// bound is the side of the first write or lock. Above read committed it is that of the first statement.
+	bound *side
+	// undetermined has run a statement that may have written. Only its server can tell.
+	undetermined        *side
+	hasWrittenReference bool
+	// wasBoundUndivided means that the source owned every shard when it became bound.
+	wasBoundUndivided bool
+	// heldTables had held rows when the source's snapshot was taken.
+	heldTables []string
+
+	portals map[string]portal
+	unnamed portal
+	cursors map[string]*side
+
+	// settings replaces the session's. It has to be read again if hasStaleSettings.
+	settings         *routingSettings
+	hasStaleSettings bool
+}
+
+// isOpen reports whether the transaction has anything that a server connection may not have run yet.
+func (t *transaction) isOpen() bool { return t.isExplicit || len(t.log) > 0 }
+
+// end begins the next transaction.
+func (t *transaction) end() {
+	clear(t.log)
+	*t = transaction{id: t.id + 1, log: t.log[:0], savepoints: t.savepoints[:0]}
+}
+
+// chain begins the next transaction with the characteristics of this one.
+func (t *transaction) chain() {
+	if t.isFailed && len(t.savepoints) == 0 {
+		// The server has reset them at the error.
+		t.log, t.isolation = []logEntry{plainBegin}, route.UnspecifiedIsolation
+	}
+	log := slices.DeleteFunc(slices.Clone(t.log), func(entry logEntry) bool {
+		return entry.plan.Control != route.Begin && entry.plan.Name != "transaction"
+	})
+	*t = transaction{id: t.id + 1, isExplicit: true, isolation: t.isolation, log: log}
+}
+
+// record applies a command of transaction control, or a change of a setting, that has succeeded. appliedCount is the
+// length of the log's prefix that other connections have run, which must stay.
+func (t *transaction) record(entry logEntry, appliedCount int) {
+	plan := entry.plan
+	t.isolation = cmp.Or(plan.Isolation, t.isolation)
+	index := t.findSavepoint(plan.Name)
+	switch {
+	case plan.Control == route.Begin:
+		t.isExplicit = true
+	case plan.Control == route.Savepoint:
+		t.savepoints = append(t.savepoints, savepoint{plan.Name, len(t.log), t.bound != nil})
+	case plan.Control == route.Release && index >= 0:
+		released := t.savepoints[index]
+		t.savepoints = t.savepoints[:index]
+		if released.logIndex == len(t.log)-1 && released.logIndex >= appliedCount {
+			t.log = t.log[:released.logIndex]
+			return
+		}
+	case plan.Control == route.RollbackTo:
+		t.isFailed, t.hasStaleSettings = false, t.hasStaleSettings || t.settings != nil
+		if index < 0 {
+			break
+		}
+		t.savepoints = t.savepoints[:index+1]
+		if end := t.savepoints[index].logIndex + 1; end > appliedCount && !t.hasLostLog {
+			t.log = t.log[:end]
+			return
+		}
+	}
+	if len(t.log) >= maxLogLength {
+		t.hasLostLog = true
+		return
+	}
+	t.log = append(t.log, entry)
+}
+
+// findSavepoint returns the index of the last savepoint with name, or -1.
+func (t *transaction) findSavepoint(name string) int {
+	for index, candidate := range slices.Backward(t.savepoints) {
+		if candidate.name == name {
+			return index
+		}
+	}
+	return -1
+}
+
+// isUnboundBy reports whether a ROLLBACK TO of name has undone every write and lock.
+func (t *transaction) isUnboundBy(name string) bool {
+	index := t.findSavepoint(name)
+	return index >= 0 && !t.savepoints[index].wasBound
+}
+
+// bindUndetermined records that the server of undetermined has a write. Any savepoint may be younger than that.
+func (t *transaction) bindUndetermined() {
+	t.bound, t.undetermined = t.undetermined, nil
+	for index := range t.savepoints {
+		t.savepoints[index].wasBound = true
+	}
+}
+
+func (t *transaction) setPortal(name []byte, bound portal) {
+	if len(name) == 0 {
+		t.unnamed = bound
+		return
+	}
+	if t.portals == nil {
+		t.portals = map[string]portal{}
+	}
+	t.portals[string(name)] = bound
+}
+
+// getPortal returns a portal without a side if no Bind of this transaction has named it.
+func (t *transaction) getPortal(name []byte) portal {
+	if len(name) == 0 {
+		return t.unnamed
+	}
+	if found, isKnown := t.portals[string(name)]; isKnown {
+		return found
+	}
+	return portal{side: t.cursors[string(name)]}
+}
+
+// part is the state of one server connection in a transaction.
+type part struct {
+	transactionID uint64
+	// logCount is the length of the log's prefix that the connection has run.
+	logCount int
+	// hasRun means that it may have a snapshot.
+	hasRun bool
+	// hasState means that it has a portal, a cursor, an advisory lock or a notification, and stays until the end.
+	hasState bool
+	// mustRollBack applies to an implicit transaction.
+	mustRollBack bool
+	// checked has the side checks that hold.
+	checked []sideCheck
+}
+
+type sideCheck struct {
+	side  *side
+	shard int
+}

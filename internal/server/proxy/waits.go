@@ -1,0 +1,230 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/source"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
+)
+
+const (
+	minRetryDelay, maxRetryDelay = 2 * time.Millisecond, 50 * time.Millisecond
+	// catchUpTimeout limits one wait for a stream.
+	catchUpTimeout = 10 * time.Second
+	// heldRowTimeout is how long a read waits for the release of a held row, most of which are held only briefly.
+	heldRowTimeout = 2 * time.Second
+	// heldTablesMaxAge is how long a conflict that the total table has seen can go unnoticed by a lookup.
+	heldTablesMaxAge = 100 * time.Millisecond
+	// unavailableCode is the fence's own code for a side that cannot serve yet.
+	unavailableCode = "TS002"
+)
+
+// hold is the state of a statement that waits for a write side. Each session has at most one, and MaxWaitingClients
+// limits their number.
+type hold struct {
+	deadline time.Time
+	backoff  wait.Backoff
+}
+
+// awaitRetry returns when a statement that has failed with cause should be routed again.
+func (s *session) awaitRetry(held *hold, cause error) error {
+	limits := s.proxy.options.Limits
+	if held.deadline.IsZero() {
+		*held = hold{time.Now().Add(limits.WaitTimeout), wait.Backoff{MinDelay: minRetryDelay, MaxDelay: maxRetryDelay}}
+		s.proxy.metrics.heldStatementCount.Add(1)
+		if s.proxy.heldCount.Add(1) > int64(limits.MaxWaitingClients) {
+			return statementError{pgwire.NewError(pgwire.TooManyConnections,
+				"%d clients of the proxy wait for a write side, which is its max_waiting_clients", limits.MaxWaitingClients)}
+		}
+	}
+	if time.Now().After(held.deadline) {
+		return statementError{pgwire.NewError(unavailableCode,
+			"no write side took the statement within the proxy's wait_timeout of %s: %v", limits.WaitTimeout, cause)}
+	}
+	if err := s.leaveUnneededServer(); err != nil {
+		return err
+	}
+	if !s.hasOwnershipChanged() {
+		if err := s.sleep(held.backoff.NextDelay()); err != nil {
+			return err
+		}
+	}
+	return s.runUnlocked(func() error {
+		// A shard can open again while the source is down.
+		_, _ = s.proxy.source.Ownership.Check()
+		return nil
+	})
+}
+
+func (s *session) endHold(held *hold) {
+	if !held.deadline.IsZero() {
+		s.proxy.heldCount.Add(-1)
+	}
+}
+
+// leaveUnneededServer precedes a wait, during which a side check's lock would delay a handoff.
+func (s *session) leaveUnneededServer() error {
+	if s.server == nil || s.hasState(s.server) {
+		return nil
+	}
+	return s.leaveServer()
+}
+
+func (s *session) sleep(delay time.Duration) error {
+	err := s.runUnlocked(func() error {
+		select {
+		case <-time.After(delay):
+		case <-s.interrupts:
+		}
+		return nil
+	})
+	if err == nil && s.isCancelPending {
+		return errCanceled
+	}
+	return err
+}
+
+// streamWaits shares each wait for the streams between all sessions that need it.
+type streamWaits struct {
+	total, heldTables *source.SharedWait[*heldTables]
+	references        *source.SharedWait[struct{}]
+	lastHeldTables    atomic.Pointer[heldTables]
+}
+
+type heldTables struct {
+	names    []string
+	readTime time.Time
+}
+
+func (p *Proxy) initializeWaits() {
+	share := func(read func(Streams, context.Context) ([]string, error)) *source.SharedWait[*heldTables] {
+		return source.NewSharedWait(func() (*heldTables, error) {
+			held := &heldTables{readTime: time.Now()}
+			err := p.retryCatchUp(func(ctx context.Context) (err error) {
+				held.names, err = read(p.options.Streams, ctx)
+				return err
+			})
+			if err == nil {
+				p.waits.lastHeldTables.Store(held)
+			}
+			return held, err
+		})
+	}
+	p.waits.total, p.waits.heldTables = share(Streams.AwaitTotal), share(Streams.ListHeldTables)
+	p.waits.references = source.NewSharedWait(func() (struct{}, error) {
+		return struct{}{}, p.retryCatchUp(p.options.Streams.AwaitReferences)
+	})
+}
+
+// retryCatchUp outlasts a handoff, a restart or a short repair.
+func (p *Proxy) retryCatchUp(catchUp func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), min(catchUpTimeout, p.options.Limits.WaitTimeout))
+	defer cancel()
+	var firstErr error
+	for backoff := (wait.Backoff{MinDelay: minRetryDelay, MaxDelay: maxRetryDelay}); ; {
+		err := catchUp(ctx)
+		if firstErr == nil {
+			firstErr = err
+		}
+		if err == nil {
+			return nil
+		}
+		if p.isDraining.Load() || !backoff.Sleep(ctx) {
+			return firstErr
+		}
+	}
+}
+
+// awaitStreams returns the result of a shared wait, or the statement's error.
+func (s *session) awaitStreams(shared *source.SharedWait[*heldTables]) (held *heldTables, err error) {
+	for isDone := false; !isDone; {
+		if s.isCancelPending {
+			return nil, errCanceled
+		}
+		if failure := s.runUnlocked(func() error {
+			held, isDone, err = shared.Await(s.interrupts)
+			return nil
+		}); failure != nil {
+			return nil, failure
+		}
+	}
+	if err == nil {
+		return held, nil
+	}
+	s.proxy.options.Logger.Warn("the total table has not caught up for a read across shards", "error", err)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, statementError{pgwire.NewError(unavailableCode,
+			"the total table has not caught up with the shards in time; `tablesplit status` shows its lag")}
+	}
+	return nil, statementError{pgwire.NewError(unavailableCode,
+		"the total table is not current; `tablesplit status` and the proxy's log have the cause")}
+}
+
+// findHeldTable returns one of names that plan may read, or "".
+func findHeldTable(names []string, plan *route.Plan) string {
+	for _, name := range names {
+		// Views and functions can read tables that the text does not name.
+		if plan.Kind != route.Source && (len(plan.Tables) == 0 || plan.Kind == route.CrossShardRead ||
+			slices.ContainsFunc(plan.Tables, func(table *route.Table) bool { return table.Name == name })) {
+			return name
+		}
+	}
+	return ""
+}
+
+func newHeldRowError(table string) error {
+	return statementError{pgwire.NewError(unavailableCode,
+		"the total table holds back a row of table %q, which `tablesplit status` shows, so it cannot answer", table)}
+}
+
+// awaitTotal returns once the source has every transaction that had committed before the call (R26).
+func (s *session) awaitTotal(plan *route.Plan) error {
+	if err := s.leaveUnneededServer(); err != nil {
+		return err
+	}
+	s.proxy.metrics.totalReadCount.Add(1)
+	for deadline := time.Now().Add(heldRowTimeout); ; {
+		held, err := s.awaitStreams(s.proxy.waits.total)
+		if err != nil {
+			return err
+		}
+		table := findHeldTable(held.names, plan)
+		if s.routing.transaction.heldTables = held.names; table == "" {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return newHeldRowError(table)
+		}
+		if err := s.sleep(maxRetryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+// isHeld reports whether the total table has recently held back a row of table.
+func (s *session) isHeld(table string) (bool, error) {
+	held := s.proxy.waits.lastHeldTables.Load()
+	if held == nil || time.Since(held.readTime) > heldTablesMaxAge {
+		var err error
+		if held, err = s.awaitStreams(s.proxy.waits.heldTables); err != nil {
+			return false, err
+		}
+	}
+	return slices.Contains(held.names, table), nil
+}
+
+// awaitReferences precedes the reply to a commit that has changed a reference table.
+func (p *Proxy) awaitReferences() {
+	if _, hasLease := p.source.Ownership.GetLast(); hasLease {
+		return
+	}
+	if _, _, err := p.waits.references.Await(nil); err != nil {
+		p.options.Logger.Warn("a change of a reference table has not reached every shard", "error", err)
+	}
+}
