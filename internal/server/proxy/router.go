@@ -129,10 +129,18 @@ func (s *session) completeUnit(u *unit) error {
 	if s.isCopyingIn() {
 		return s.forwardUnit(u, u.needsSync)
 	}
+	borrowsServer := s.server == nil && s.routing.transaction.isExplicit && u.isDescription()
 	if !u.isEmpty() {
 		if err := s.reportFailure(u, s.routeUnit(u)); err != nil {
 			return err
 		}
+	}
+	if borrowsServer && !u.needsSync {
+		// The transaction is still delayed, and the connection may be the pool's overflow.
+		if err := s.awaitReplies(); err != nil || s.routing.transaction.isFailed {
+			return err
+		}
+		return s.leaveUnneededServer()
 	}
 	if u.needsSync && !s.isCopyingIn() {
 		if err := s.reportFailure(u, s.enterCommittingSide()); err != nil {

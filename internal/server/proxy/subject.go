@@ -17,7 +17,6 @@ var (
 	tablelessPlan = &route.Plan{Kind: route.Tableless}
 	// opaquePlan is for a FunctionCall, and for a statement that only the server knows.
 	opaquePlan = &route.Plan{Kind: route.CrossShardRead}
-	sourcePlan = &route.Plan{Kind: route.Source, Flags: route.NeedsSource}
 )
 
 // subject is the statement that a unit is about.
