@@ -56,6 +56,22 @@ func (c *Copy) GetState(ctx context.Context) (*change.State, error) {
 	return c.PollState(ctx)
 }
 
+// Apply implements change.Sink.
+func (c *Copy) Apply(ctx context.Context, batch *change.Batch) (change.BatchResult, error) {
+	if c.referenceCopy != nil {
+		c.WaitForWriteSide(ctx, batch)
+	}
+	return c.table.Apply(ctx, batch)
+}
+
+// ApplyParts implements change.AtomicSink.
+func (c *Copy) ApplyParts(ctx context.Context, part *change.Batch, readNextPart func() error) (change.BatchResult, error) {
+	if c.referenceCopy != nil {
+		c.WaitForWriteSide(ctx, part)
+	}
+	return c.table.ApplyParts(ctx, part, readNextPart)
+}
+
 // WaitState implements change.Sink.
 func (c *Copy) WaitState(ctx context.Context, targets []change.ShardVersion) (*change.State, error) {
 	if err := c.base.States.WaitUntilPassed(ctx, targets); err != nil {

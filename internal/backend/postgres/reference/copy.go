@@ -144,15 +144,45 @@ func (c *Copy) ReadReferences(ctx context.Context, keys [][]byte, position uint6
 func (c *Copy) WaitUntilCurrent(ctx context.Context, position uint64) error {
 	const maxPollInterval = 50 * time.Millisecond
 	for start := time.Now(); ; {
-		state, err := c.store.States.ReadState(ctx, c.store.Shards[:1]) // Its row has the cursor in the total log.
-		if err != nil {
+		if cursor, err := readTotalCursor(ctx, c.store); err != nil || cursor >= position {
 			return err
-		}
-		if cursor := state.FindCursor(change.TotalLog); cursor != nil && cursor.Position >= position {
-			return nil
 		}
 		if err := wait.SleepOrFail(ctx, min(max(time.Since(start)/3, pollInterval), maxPollInterval)); err != nil {
 			return fmt.Errorf("wait for the reference tables of %s: %w", c.store.Name, err)
 		}
 	}
+}
+
+// WaitForWriteSide precedes a combined copy's batch from a shard's log. Its rows can refer to reference rows that the
+// total log has yet to deliver, so it waits until the copy is as current as that shard's.
+//
+// It gives up after a timeout. The shard's rows must not depend on the source, and after a rollback the total log waits
+// for this batch's Release.
+func (c *Copy) WaitForWriteSide(ctx context.Context, batch *change.Batch) {
+	const timeout = 2 * time.Second
+	isPut := func(record change.Record) bool { return record.Kind == change.RecordPut || record.IsPartialUpdate() }
+	if batch.Log == change.TotalLog || !batch.IsPartial && !slices.ContainsFunc(batch.Records, isPut) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	shard := c.source.store.Peers.GetPeer(int(batch.Log))
+	if shard == nil {
+		return
+	}
+	if position, err := readTotalCursor(ctx, shard); err == nil {
+		_ = c.WaitUntilCurrent(ctx, position) // The batch reports an error of the copy's own server.
+	}
+}
+
+// readTotalCursor returns 0 for a store that has not joined the total log.
+func readTotalCursor(ctx context.Context, store *meta.Store) (uint64, error) {
+	state, err := store.States.ReadState(ctx, store.Shards[:1]) // The first shard's row has that cursor.
+	if err != nil {
+		return 0, err
+	}
+	if cursor := state.FindCursor(change.TotalLog); cursor != nil {
+		return cursor.Position, nil
+	}
+	return 0, nil
 }

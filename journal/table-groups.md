@@ -1,0 +1,66 @@
+# Table groups: the data path (R24)
+
+## The problem
+In a Django and a Rails freight application about 85% of the write transactions wrote a shipment together with its
+children. The data path knew one table: one schema, one binding, and a decoder that dropped its slot at another relation.
+The catalog side (`check`, `prepare`, constraints and fences) is not the subject here.
+
+## How a key names its table
+`split/*` and `change.State` compare keys as bytes, and never look into one. One key space for all tables therefore leaves
+ranges, floors, digests and repairs as they are.
+
+| Option | Why not |
+|---|---|
+| A split for each table | A slot, a cursor and a handoff for each, and no transaction stays whole |
+| A table field in records, rows, chunks and ranges | Changes the stored formats of the built-in store, which has one table |
+| A table number in front of every key | The row API, the clients and both search indexes would have to add and strip it, also in range bounds |
+| **A prefix that no key of the main table has** | Chosen. The main table's keys, values and index are the same as without a group |
+
+An integer or a UUID can be any bytes, so there is no free first byte. The prefix is the main table's highest key, all
+`0xff`, which no other of its keys continues. A text or boolean column ends it after one byte. `bytea` has no highest
+value, so the prefix is then all zeros and the members sort first. For a key of two integers, a member's key is 18 bytes
+longer.
+
+The index keeps a state for the whole key space, and simply gets no row outside `Target.Keys`. Wrapping its sink would
+have filled its queue with rows to discard, and hidden its optional interfaces.
+
+## The columns of a member
+They come from each store's catalog, sorted by name, so `cluster.yaml` and the controller know nothing of them. The main
+table's encoding survives a migration because the controller numbers its columns. A member has no such numbers.
+
+| Option | Outcome |
+|---|---|
+| A migration history for each member in the controller | Every node would carry the schema of every table, and each DDL would need its consensus |
+| The source's `attnum` | A shard needs the source to learn it, and a restored dump renumbers |
+| A name in front of each field | Pays in every row for a rare event |
+| Repair every sink after a migration | The heartbeat halts the stream before it has decoded the last old rows, so a migration under load would often cost a pass over all tables |
+| **A hash of the columns in front of the value** | Chosen. Four bytes. A sink refuses a row with other columns as a gap, and the stream reads it from the log again |
+
+The decoder fills a column that an old change lacks from `attmissingval`, as the table does for its old rows. A rewrite of
+the table clears that value. A sink that is paused across both the migration and a `VACUUM FULL` therefore gets NULL for it,
+which only `verify` finds.
+
+## Cost by the tables touched
+A batch, a chunk or a read locks and checks only its own tables. Consecutive small tables share a range, because a range
+costs a transaction in every shard. The API nodes bind only the main table: 300 of them would otherwise read 20 tables from
+each of 64 catalogs. The log has one format for all tables, so one column that needs text makes all of them use it.
+
+## Reference tables
+| Option | Outcome |
+|---|---|
+| A pseudo-shard in `change.State` | Every `Shards[0]`, and every slice that is indexed by shard, in four packages |
+| A copy of each change for each shard | A shard that is the write side takes no record of the total log, and verify would repair the source from it |
+| A change table with triggers, polled outside the stream | No order with the children: a sink shows a shipment before its carrier, or after the carrier's delete |
+| **Records for every sink of the total log, ordered by its cursor alone** | Chosen. They commit with the rest of their transaction, in any epoch |
+
+Such a table has no versions, chunks or floor. A `Join` of the total log replaces the whole copy in the transaction that
+moves the cursor, from a snapshot that shows at least that position. "The cursor has passed X" thus always means "the copy
+is current through X", which is all that the proxy and `wait` have to ask. The price is a size limit, as the rows pass through
+memory, and a replay: the snapshot may be newer than the cursor.
+
+The total log used to be idle once the source owned no shard, and its head was then taken for exact. With a reference
+table it never is.
+
+`verify` compares these tables in the task whose range has their first key. Without versions, a difference counts once the
+source has kept one value through eight reads, between which the sink had another. A repair writes a row only if the sink
+still has the wrong value, and compares it afresh.

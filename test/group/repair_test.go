@@ -1,0 +1,88 @@
+package group
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestEveryTableIsVerifiedAndRepaired(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, false)
+	c.runCommands("start", "wait --until ready")
+	// Each step leaves the stores equal, so they share the cluster.
+	for _, step := range []struct {
+		name string
+		run  func(*cluster)
+	}{
+		{"verify names the table and the key", checkDifferences},
+		{"rebuild refills every table", checkRebuild},
+		{"a gap replaces the reference tables", checkGap},
+	} {
+		t.Log(step.name)
+		step.run(c)
+		c.requireEqualStores()
+		c.runCommands("verify")
+	}
+}
+
+func checkDifferences(c *cluster) {
+	account := findAccount(0)
+	item := c.shards[0].queryTexts(fmt.Sprint("SELECT min(id)::text FROM items WHERE account_id = ", account))[0]
+	c.shards[0].corrupt(fmt.Sprintf(`UPDATE items SET sizes = NULL WHERE id = %s; DELETE FROM accounts WHERE id = %d;
+		INSERT INTO labels VALUES ('stray', 1, %[2]d); UPDATE carriers SET revision = 7 WHERE code = 'c1'`, item, account))
+	c.combined.corrupt("DELETE FROM carriers WHERE code = 'c2'; INSERT INTO carriers VALUES ('stray', 'Carrier 2', 0)")
+	expected := []string{
+		"corrupt carriers c1 in shard/0", fmt.Sprintf("corrupt items %s/%d in shard/0", item, account),
+		"extra carriers stray in copy/bi", fmt.Sprintf("extra labels stray/%d in shard/0", account),
+		fmt.Sprintf("missing accounts %d in shard/0", account), "missing carriers c2 in copy/bi",
+	}
+	if actual := c.listDifferences(1, "verify"); !slices.Equal(actual, expected) {
+		c.Fatalf("verify found %q, expected %q", actual, expected)
+	}
+	if actual := c.listDifferences(0, "verify --repair"); !slices.Equal(actual, expected) {
+		c.Fatalf("verify --repair found %q, expected %q", actual, expected)
+	}
+	expectedWrite := fmt.Sprintf(`"table":"labels","row":{"account_id":%d,"code":"stray","item_id":1}`, account)
+	if saved := c.readSavedWrites(); !strings.Contains(saved, expectedWrite) {
+		c.Errorf("the saved writes lack %s:\n%s", expectedWrite, saved)
+	}
+}
+
+// readSavedWrites removes the files of saved writes, and returns their contents.
+func (c *cluster) readSavedWrites() (lines string) {
+	for _, node := range c.nodes.ListNodes() {
+		for _, path := range must(filepath.Glob(filepath.Join(node.DataDirectory, "lost-writes", "*.jsonl"))) {
+			lines += string(must(os.ReadFile(path)))
+			c.require(os.Remove(path))
+		}
+	}
+	return lines
+}
+
+func checkRebuild(c *cluster) {
+	c.shards[2].corrupt("DELETE FROM events; UPDATE items SET quantity = 0; DELETE FROM carriers WHERE code < 'c5'")
+	c.runCommands("rebuild shard/2", "rebuild search", "wait --until ready")
+}
+
+// checkGap changes a reference table while the source has no slot, and a shard is the write side.
+func checkGap(c *cluster) {
+	c.runCommands("cutover --shards 0 --relax-constraints")
+	for _, node := range c.nodes.ListNodes() {
+		if slices.Contains(node.Roles, "splitter") {
+			c.require(c.nodes.StopNode(c.Context(), node.Name))
+		}
+	}
+	const dropSlot = "SELECT pg_drop_replication_slot(slot_name)::text FROM pg_replication_slots WHERE NOT active"
+	for len(c.source.queryTexts(dropSlot)) == 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	c.source.execute(`INSERT INTO carriers VALUES ('late', 'Late'); UPDATE carriers SET name = 'Spare' WHERE code = 'c3';
+		UPDATE carriers SET name = 'Carrier 3' WHERE code = 'c4'; UPDATE carriers SET name = 'Carrier 4' WHERE code = 'c3'`)
+	c.require(c.nodes.Start(c.Context()))
+	c.runCommands("wait --until caught-up", "wait --until copied")
+}
