@@ -162,3 +162,21 @@ func TestPartitionOfAChildReachesTheShards(t *testing.T) {
 	s.exec(s.shards[0], "DELETE FROM payments_2")
 	s.assertEqualTables("payments")
 }
+
+func TestChildRowThatItsShardHasDeletedBlocksNoWrite(t *testing.T) {
+	s := newOrderSplit(t, storeSetup+`CREATE TABLE users (id serial PRIMARY KEY, account_id bigint NOT NULL, email text UNIQUE);
+		INSERT INTO users (account_id, email) SELECT id, id FROM accounts`, storeGroup+" users:account_id").run()
+	s.waitForRefusal(handoff.Request{ToShards: true}, `constraint "users_email_key"`)
+	s.startDivided()
+	s.stopStreams()
+	cutOver, _ := findAccounts(0)
+	open, _ := findAccounts(1)
+	s.exec(s.shards[0], "DELETE FROM users")
+	insert := buildRouting(open) + fmt.Sprintf("INSERT INTO users (account_id, email) VALUES (%d, '%d') ON CONFLICT DO NOTHING", open, cutOver)
+	s.assertSQLState(s.source, insert, pgroute.CodeFenced)
+	s.startStreams()
+	if code := s.execUntilDefinite(s.source, insert); code != "" {
+		t.Fatalf("the insert failed with SQLSTATE %s, expected no error", code)
+	}
+	s.assertQuery(s.source, fmt.Sprintf("SELECT account_id FROM users WHERE email = '%d'", cutOver), fmt.Sprint(open))
+}

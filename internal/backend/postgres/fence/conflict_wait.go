@@ -31,9 +31,9 @@ import (
 //go:embed conflict_wait.sql
 var conflictWaitScript string
 
-const createConflictWaitTrigger = `SELECT {meta}.lock_table('SHARE ROW EXCLUSIVE');
+const createConflictWaitTrigger = `SELECT {meta}.lock_table('SHARE ROW EXCLUSIVE', {table_literal}::regclass);
 	CREATE OR REPLACE TRIGGER "~tablesplit_wait" BEFORE INSERT OR UPDATE ON {table}
-	FOR EACH ROW EXECUTE FUNCTION {meta}.await_replicated_rows();`
+	FOR EACH ROW EXECUTE FUNCTION {meta}.await_replicated_rows{table_suffix}();`
 
 const (
 	catchUpPollInterval = 100 * time.Millisecond
@@ -73,53 +73,73 @@ func buildConflictWaitFragments(b *meta.Binding, constraints []catalog.Constrain
 	}
 }
 
-// installConflictWait brings the trigger of the total table up to date with its constraints. It needs the table's lock
-// only to create the trigger.
+// relaxedTablesQuery selects the main table, and the other tables of the group that can have equal values in two shards.
+// Their generated ids alone are not worth a lookup for each row.
+const relaxedTablesQuery = `SELECT table_number FROM {meta}.list_tables() WHERE table_number = 0 OR root IN (
+	SELECT coalesce(pg_partition_root(relation), relation) FROM {meta}.relaxed_constraint relaxed, to_regclass(relaxed.table_name) relation
+	WHERE NOT is_foreign_key)`
+
+// installConflictWait brings the triggers of the total tables up to date with their constraints. It needs a table's lock
+// only to create its trigger.
 func installConflictWait(ctx context.Context, s *meta.Store) error {
 	if s.Options.Log != change.TotalLog {
 		return nil
 	}
 	return s.Binder.ConnectChecked(ctx, s.Pools.Sink, false, func(connection *pgx.Conn, bound *meta.Binding) error {
-		var constraints []catalog.Constraint
-		err := pgtable.WithPortableOutput(ctx, connection, func() (err error) {
-			constraints, err = catalog.ListConstraints(ctx, connection, bound.Table)
-			return err
-		})
-		if err != nil {
-			return err
+		numbers, err := pgtable.QueryValues[int](ctx, connection, s.Expand(relaxedTablesQuery))
+		for i := 0; i < len(numbers) && err == nil; i++ {
+			err = installTableConflictWait(ctx, s, connection, bound.Tables[numbers[i]])
 		}
-		constraints = slices.DeleteFunc(constraints, func(c catalog.Constraint) bool { return len(c.Expressions) == 0 || !bound.SpansShards(c) })
-		replacements := []string{
-			"{sink_writer_lock}", fmt.Sprint(apply.ComputeLockKey(s, apply.SinkWriterLock)),
-			"{ticket_holder_lock}", fmt.Sprint(apply.ComputeLockKey(s, apply.TicketHolderLock)),
-		}
-		for placeholder, fragment := range buildConflictWaitFragments(bound, constraints) {
-			replacements = append(replacements, placeholder, fragment)
-		}
-		script, err := s.ExpandScript(ctx, connection, conflictWaitScript, replacements...)
-		if err != nil {
-			return err
-		}
-		var hasTrigger, isCurrent bool
-		err = connection.QueryRow(ctx, `SELECT count(*) > 0, bool_and(strpos($2, prosrc) > 0) IS TRUE
-			FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = $1 AND tgname = '~tablesplit_wait'`,
-			bound.Table.OID, script).Scan(&hasTrigger, &isCurrent)
-		if err != nil || isCurrent || len(constraints) == 0 && !hasTrigger {
-			return err
-		}
-		if !hasTrigger {
-			creation, err := s.ExpandScript(ctx, connection, createConflictWaitTrigger)
-			if err != nil {
-				return err
-			}
-			script += creation
-		}
-		if err := meta.BeginUnderInstallLock(ctx, connection); err != nil {
-			return err
-		}
-		_, err = connection.Exec(ctx, script+"COMMIT")
 		return err
 	})
+}
+
+func installTableConflictWait(ctx context.Context, s *meta.Store, connection *pgx.Conn, bound *meta.Binding) error {
+	var constraints []catalog.Constraint
+	err := pgtable.WithPortableOutput(ctx, connection, func() (err error) {
+		constraints, err = catalog.ListConstraints(ctx, connection, bound.Table)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	constraints = slices.DeleteFunc(constraints, func(c catalog.Constraint) bool { return len(c.Expressions) == 0 || !bound.SpansShards(c) })
+	table, suffix := bound.Table.QuotedName(), ""
+	if bound.TableNumber > 0 {
+		suffix = fmt.Sprint("_", bound.TableNumber)
+	}
+	replacements := []string{
+		"{table_suffix}", suffix, "{table}", table, "{table_literal}", pgtable.QuoteLiteral(table),
+		"{shard_key}", pgtable.Quote(s.Group.Tables[bound.TableNumber].ShardKey),
+		"{sink_writer_lock}", fmt.Sprint(apply.ComputeLockKey(s, apply.SinkWriterLock)),
+		"{ticket_holder_lock}", fmt.Sprint(apply.ComputeLockKey(s, apply.TicketHolderLock)),
+	}
+	for placeholder, fragment := range buildConflictWaitFragments(bound, constraints) {
+		replacements = append(replacements, placeholder, fragment)
+	}
+	script, err := s.ExpandScript(ctx, connection, conflictWaitScript, replacements...)
+	if err != nil {
+		return err
+	}
+	var hasTrigger, isCurrent bool
+	err = connection.QueryRow(ctx, `SELECT count(*) > 0, bool_and(strpos($2, prosrc) > 0) IS TRUE
+		FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = $1 AND tgname = '~tablesplit_wait'`,
+		bound.Table.OID, script).Scan(&hasTrigger, &isCurrent)
+	if err != nil || isCurrent || len(constraints) == 0 && !hasTrigger {
+		return err
+	}
+	if !hasTrigger {
+		creation, err := s.ExpandScript(ctx, connection, createConflictWaitTrigger, replacements...)
+		if err != nil {
+			return err
+		}
+		script += creation
+	}
+	if err := meta.BeginUnderInstallLock(ctx, connection); err != nil {
+		return err
+	}
+	_, err = connection.Exec(ctx, script+"COMMIT")
+	return err
 }
 
 // AnswerCatchUpTicketsContinuously serves the writers that wait in the trigger of s, the total table, until ctx ends.

@@ -11,8 +11,9 @@ END
 $body$;
 REVOKE ALL ON FUNCTION {meta}.is_any_key_held FROM PUBLIC;
 
--- The function of the trigger "~tablesplit_wait", whose name makes it fire after the user's. See conflict_wait.go.
-CREATE OR REPLACE FUNCTION {meta}.await_replicated_rows() RETURNS trigger
+-- The function of the trigger "~tablesplit_wait", whose name makes it fire after the user's. There is one for each
+-- table that needs it. See conflict_wait.go.
+CREATE OR REPLACE FUNCTION {meta}.await_replicated_rows{table_suffix}() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 #variable_conflict use_column
 DECLARE
@@ -125,4 +126,4 @@ BEGIN
 END
 $body$;
 -- A new partition gets a clone of the trigger, for which its creator needs this privilege.
-GRANT EXECUTE ON FUNCTION {meta}.await_replicated_rows TO PUBLIC;
+GRANT EXECUTE ON FUNCTION {meta}.await_replicated_rows{table_suffix} TO PUBLIC;

@@ -2,7 +2,7 @@
 
 -- Returns the foreign keys within the group. See pgddl.ForeignKey.
 CREATE OR REPLACE FUNCTION {meta}.list_foreign_keys() RETURNS TABLE (
-  name text, child_relation text, parent_relation text, child_root oid, parent_root oid, child_shard_key text,
+  oid oid, name text, child_relation text, parent_relation text, child_root oid, parent_root oid, child_shard_key text,
   parent_shard_key text, child_columns text[], parent_columns text[], join_condition text, joins_shard_keys boolean,
   is_nullable boolean, is_valid boolean, is_on_root boolean, fills_shard_key boolean
 ) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $body$
@@ -148,7 +148,13 @@ CREATE OR REPLACE FUNCTION {meta}.install_rules() RETURNS void LANGUAGE sql AS $
   SELECT count({meta}.install_table_rules(root)) FROM {meta}.list_tables() WHERE root IS NOT NULL
 $body$;
 
-REVOKE ALL ON FUNCTION {meta}.install_table_rules, {meta}.install_rules, {meta}.record_earlier_key,
-  {meta}.get_provisional_key FROM PUBLIC;
+-- Is install_rules() in a store that has had a cutover, or has been prepared for one.
+CREATE OR REPLACE FUNCTION {meta}.refresh_rules() RETURNS void LANGUAGE sql AS $body$
+  SELECT {meta}.install_rules() WHERE EXISTS (SELECT FROM {meta}.ownership WHERE epoch > 1)
+    OR EXISTS (SELECT FROM {meta}.list_tables() JOIN pg_trigger ON tgrelid = root AND tgname = 'tablesplit_same_shard_key')
+$body$;
+
+REVOKE ALL ON FUNCTION {meta}.refresh_rules, {meta}.install_table_rules, {meta}.install_rules,
+  {meta}.record_earlier_key, {meta}.get_provisional_key FROM PUBLIC;
 -- guard_reference() runs as the application.
 GRANT EXECUTE ON FUNCTION {meta}.list_foreign_keys, {meta}.list_tables TO PUBLIC;

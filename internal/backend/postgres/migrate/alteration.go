@@ -47,17 +47,25 @@ func (a *alteration) describeTable(ctx context.Context) (*pgtable.Table, map[str
 	if err != nil {
 		return nil, nil, err
 	}
+	missingValues, err := a.readMissingValues(ctx, 0, table)
+	return table, missingValues, err
+}
+
+// readMissingValues is pgtable.Table.ReadMissingValues for the table with the given number, including those that a
+// rewrite has cleared since their migration.
+func (a *alteration) readMissingValues(ctx context.Context, number int, table *pgtable.Table) (map[string]string, error) {
 	missingValues, err := table.ReadMissingValues(ctx, a.connection)
 	if err != nil || !a.isInstalled {
-		return table, missingValues, err
+		return missingValues, err
 	}
 	type namedValue struct{ Name, Value string }
 	recorded, err := pgtable.QueryStructs[namedValue](ctx, a.connection, a.store.Expand(
-		"SELECT attname::text, value FROM {meta}.missing_value JOIN pg_attribute USING (attnum) WHERE attrelid = $1"), table.OID)
+		`SELECT attname::text, value FROM {meta}.missing_value JOIN pg_attribute USING (attnum)
+		WHERE attrelid = $1 AND table_number = $2`), table.OID, number)
 	for _, missing := range recorded {
 		missingValues[missing.Name] = missing.Value
 	}
-	return table, missingValues, err
+	return missingValues, err
 }
 
 // findRowAlteration returns how the values in the columns of known and in names may have changed without a log record,
@@ -105,7 +113,9 @@ func (a *alteration) planMigration(
 	if migration, err = table.PlanMigration(current, missingValues); err != nil {
 		return migration, err
 	}
+	var addedNames []string
 	for _, added := range migration.Added {
+		addedNames = append(addedNames, added.Name)
 		// The log identifies a column by its name, and may still have values of the dropped one.
 		if slices.ContainsFunc(current.Columns(), func(column schema.Column) bool { return column.Name == added.Name }) {
 			return migration, fmt.Errorf("a migration has dropped a column %q: give the new one another name", added.Name)
@@ -115,7 +125,7 @@ func (a *alteration) planMigration(
 			return migration, errors.New("the SQL both adds and drops columns: run it as two migrations")
 		}
 	}
-	if err := a.requireKnownSequences(ctx, table, migration.Added); err != nil {
+	if err := a.requireKnownSequences(ctx, pgddl.NewGroupTable(table, current.Definition().ShardKey), addedNames); err != nil {
 		return migration, err
 	}
 	next, err := current.ApplyMigration(migration)
@@ -130,13 +140,13 @@ func (a *alteration) planMigration(
 }
 
 // requireKnownSequences refuses a new use of a sequence, because the shards get their ranges only with their tables.
-func (a *alteration) requireKnownSequences(ctx context.Context, table *pgtable.Table, added []schema.Column) error {
-	if !a.isInstalled {
+func (a *alteration) requireKnownSequences(ctx context.Context, table pgddl.GroupTable, addedNames []string) error {
+	if !a.isInstalled || table.IsReference() {
 		return nil
 	}
-	sequences, err := pgddl.ReadSequences(ctx, a.connection, table)
+	sequences, err := pgddl.ReadSequences(ctx, a.connection, table.Table)
 	for _, column := range table.Columns {
-		isAdded := slices.ContainsFunc(added, func(other schema.Column) bool { return other.Name == column.Name })
+		isAdded := slices.Contains(addedNames, column.Name)
 		// A split of an earlier release has not divided a sequence that no default calls.
 		hasDefault := column.Expression != "" || column.Identity != ""
 		if slices.ContainsFunc(sequences, func(sequence pgddl.Sequence) bool {
@@ -153,7 +163,7 @@ func (a *alteration) commit(ctx context.Context, droppedNames []string) error {
 	batch := &pgx.Batch{}
 	if a.isInstalled && a.store.HasLog() {
 		// With an identity that no longer fits the table, the server would refuse every update and delete.
-		batch.Queue(a.store.Expand("SELECT {meta}.widen_replica_identity()"))
+		batch.Queue(a.store.Expand("SELECT {meta}.widen_replica_identity(), {meta}.refresh_rules()"))
 	}
 	if a.isInstalled {
 		batch.Queue(a.store.Expand("SELECT {meta}.accept_migration($1)"), droppedNames)

@@ -86,6 +86,7 @@ type tableSummary struct {
 	SequenceNames map[string]string
 	// HasRetypedColumn means that ALTER TABLE may have created the indexes of a column again, with other OIDs.
 	HasRetypedColumn bool
+	TableCount       int
 }
 
 var tableSummaryQuery = pgtable.BuildUsedTypes("ANY(ARRAY(SELECT root FROM {meta}.list_tables()))") + `
@@ -103,7 +104,7 @@ SELECT ARRAY(SELECT link FROM {meta}.list_relations()), {meta}.list_properties()
     SELECT objid FROM {meta}.list_relations() JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = relation
     UNION SELECT refobjid FROM {meta}.list_relations() JOIN pg_attrdef d ON adrelid = relation
       JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid))),
-  {meta}.list_retyped_columns() IS NOT NULL`
+  {meta}.list_retyped_columns() IS NOT NULL, (SELECT count(root) FROM {meta}.list_tables())`
 
 func (a *alteration) summarizeTable(ctx context.Context) (tableSummary, error) {
 	rows, _ := a.connection.Query(ctx, a.store.Expand(tableSummaryQuery))
@@ -117,6 +118,8 @@ func checkScriptEffect(script pgddl.Script, before, after tableSummary) error {
 		}
 	}
 	switch {
+	case after.TableCount < before.TableCount:
+		return errors.New("a migration cannot remove or rename a table of the split")
 	case slices.ContainsFunc(before.Partitions, func(link string) bool { return !slices.Contains(after.Partitions, link) }):
 		return errors.New("a migration cannot remove a partition: drop or detach it on each write side")
 	case before.CaptureFault == "" && after.CaptureFault != "":

@@ -97,6 +97,10 @@ func (m Migrator) alterSkippedSinks(ctx context.Context, checkCurrent checkFunc)
 func (m Migrator) alterStores(
 	ctx context.Context, stores []*meta.Store, next *schema.Schema, missingValues map[string]string, checkCurrent checkFunc,
 ) error {
+	sourceMembers, err := m.readSourceMembers(ctx)
+	if err != nil {
+		return err
+	}
 	return meta.ForEachStore(stores, func(_ int, store *meta.Store) (err error) {
 		blueprint := pgddl.NewBlueprint(pgtable.FromDefinition(next.Definition()))
 		if m.cluster.Total != nil {
@@ -109,7 +113,7 @@ func (m Migrator) alterStores(
 			return store.Pools.Connect(ctx, store.Pools.Sink, func(connection *pgx.Conn) error {
 				a = copyAlteration{
 					alteration: alteration{store: store, connection: connection}, next: next, missingValues: missingValues,
-					installer: tabledef.TableDefinition{Store: store}.NewInstaller(blueprint, connection),
+					installer: tabledef.TableDefinition{Store: store}.NewInstaller(blueprint, connection), sourceMembers: sourceMembers,
 				}
 				return a.run(ctx, checkCurrent)
 			})
@@ -169,125 +173,6 @@ func (m Migrator) readMissingValues(ctx context.Context, next *schema.Schema) (v
 		}
 	}
 	return values, nil
-}
-
-// copyAlteration is the alteration of a table that follows the source.
-type copyAlteration struct {
-	alteration
-	installer     *pgddl.Installer
-	next          *schema.Schema
-	missingValues map[string]string
-	// changesColumns is set by run if the table does not have exactly the columns of next.
-	changesColumns bool
-}
-
-func (a *copyAlteration) run(ctx context.Context, checkCurrent checkFunc) error {
-	if err := a.begin(ctx, checkCurrent); err != nil || !a.isInstalled {
-		return err
-	}
-	if err := a.installer.CreateTypes(ctx); err != nil {
-		return err
-	}
-	if _, err := a.connection.Exec(ctx, "COMMIT"); err != nil {
-		return err
-	}
-	if err := a.installer.BuildIdentityIndexes(ctx); err != nil {
-		return err
-	}
-	if err := a.begin(ctx, checkCurrent); err != nil {
-		return err
-	}
-	before, ownValues, err := a.describeTable(ctx)
-	if err == nil {
-		err = a.repairIfRowsDiffer(ctx, before, ownValues)
-	}
-	if err == nil {
-		_, err = a.connection.Exec(ctx, a.buildLimits())
-	}
-	if err != nil {
-		return err
-	}
-	const dependentObjectsStillExist = "2BP01"
-	droppedNames := getLastMigration(a.next).Dropped
-	// A restored table can have lost several migrations.
-	for index, column := range a.next.Columns() {
-		isPresent := before.FindColumn(column.Name) != nil
-		isObsolete := a.next.IsDropped(index) && isPresent && a.installer.Blueprint.Group[0].FindColumn(column.Name) == nil
-		if isObsolete && !slices.Contains(droppedNames, column.Name) {
-			droppedNames = append(slices.Clip(droppedNames), column.Name)
-		}
-		a.changesColumns = a.changesColumns || isObsolete || !isPresent && !a.next.IsDropped(index)
-	}
-	if err := a.alterTable(ctx, before, droppedNames); conn.HasSQLState(err, dependentObjectsStillExist) {
-		return failure.New(failure.Halted, "%s: %s; drop or replace that object, and the migration continues", a.store.Name, conn.DescribeError(err))
-	} else if err != nil {
-		return err
-	}
-	after, _, err := a.describeTable(ctx)
-	if err != nil {
-		return err
-	}
-	if _, err := pgtable.NewMapping(after, a.next); err != nil {
-		return failure.New(
-			failure.Halted,
-			"%s: %v; revert that, or migrate with a file that makes the same change on the source",
-			a.store.Name,
-			err,
-		)
-	}
-	return a.commit(ctx, droppedNames)
-}
-
-// buildLimits lets a combined copy, to which no application writes, take longer than the source to check a wider
-// column.
-func (a *copyAlteration) buildLimits() string {
-	if a.store.HasLog() {
-		return limitAlteration
-	}
-	return limitAlteration + "; SET LOCAL statement_timeout = 0"
-}
-
-func (a *copyAlteration) alterTable(ctx context.Context, before *pgtable.Table, droppedNames []string) error {
-	isLoaded, isOwner, err := tabledef.TableDefinition{Store: a.store}.ReadProgress(ctx, a.connection)
-	a.installer.KeepsPartitions = isOwner
-	if err == nil {
-		err = a.installer.RenameUniqueIndexes(ctx)
-	}
-	if err == nil {
-		err = a.installer.DropObsoleteObjects(ctx)
-	}
-	if err == nil {
-		err = a.installer.WidenColumns(ctx, before)
-	}
-	if err == nil {
-		err = a.installer.AlterColumns(ctx, before, a.missingValues, droppedNames)
-	}
-	if err != nil {
-		return err
-	}
-	return a.installer.ApplyWithoutScan(ctx, isLoaded, isOwner)
-}
-
-// repairIfRowsDiffer starts a repair if the user's own alteration has left other values than the source's,
-// as a default of now() does.
-func (a *copyAlteration) repairIfRowsDiffer(
-	ctx context.Context,
-	table *pgtable.Table,
-	ownValues map[string]string,
-) error {
-	if !a.wasAltered {
-		return nil
-	}
-	description, err := a.findRowAlteration(ctx, a.next)
-	differs := func(column schema.Column) bool {
-		own, hasOwn := ownValues[column.Name]
-		expected, hasExpected := a.missingValues[column.Name]
-		return table.FindColumn(column.Name) != nil && (own != expected || hasOwn != hasExpected)
-	}
-	if description != "" || slices.ContainsFunc(getLastMigration(a.next).Added, differs) {
-		_, err = a.connection.Exec(ctx, a.store.Expand("SELECT {meta}.resume_stream()"))
-	}
-	return err
 }
 
 // synchronizeCopies includes the write sides, unlike a repeated start. A table that is still loading follows by itself.

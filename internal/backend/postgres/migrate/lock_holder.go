@@ -8,7 +8,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
@@ -31,10 +30,11 @@ func (h *lockHolder) Error() string {
 		"run the migration again once it has ended", h.processID, h.store.Name)
 }
 
-// lockHoldersQuery selects the holders of table $1, among the virtual transactions $2 unless that is NULL.
+// lockHoldersQuery selects the holders of the tables $1, among the virtual transactions $2 unless that is NULL.
 // It leaves out the lock of a vacuum, which ALTER TABLE cancels if it is automatic.
 const lockHoldersQuery = `SELECT array_agg(virtualtransaction), coalesce(min(pid), 0) FROM pg_locks
-	WHERE relation = to_regclass($1) AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+	WHERE relation IN (SELECT to_regclass(name) FROM unnest($1::text[]) name)
+		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
 		AND granted AND mode <> 'ShareUpdateExclusiveLock' AND (virtualtransaction = ANY($2)) IS NOT FALSE`
 
 // waitForLockHolders waits until the transactions that now hold the tables of stores have ended.
@@ -43,11 +43,10 @@ func waitForLockHolders(ctx context.Context, stores []*meta.Store, timeout time.
 	const pollInterval = 50 * time.Millisecond
 	holders, deadline := make([]*lockHolder, len(stores)), time.Now().Add(timeout)
 	err := meta.ForEachStore(stores, func(i int, s *meta.Store) error {
-		tableName := pgtable.Quote(s.Options.SchemaName, s.Options.Schema.Definition().Table)
 		var transactions []string
 		for holder := (&lockHolder{store: s}); ; {
 			err := s.Pools.Connect(ctx, s.Pools.Sink, func(connection *pgx.Conn) error {
-				return connection.QueryRow(ctx, lockHoldersQuery, tableName, transactions).
+				return connection.QueryRow(ctx, lockHoldersQuery, s.ListTableNames(), transactions).
 					Scan(&transactions, &holder.processID)
 			})
 			if err != nil || len(transactions) == 0 {

@@ -71,14 +71,18 @@ END
 $body$;
 
 -- The text of pg_attribute.attmissingval at a migration. A rewrite clears that, perhaps before every copy has the column.
-CREATE TABLE IF NOT EXISTS {meta}.missing_value (attnum int2 PRIMARY KEY, value text NOT NULL);
+CREATE TABLE IF NOT EXISTS {meta}.missing_value (
+  attnum int2, value text NOT NULL, table_number int, PRIMARY KEY (table_number, attnum));
+
+-- The columns that migrations have dropped from the group's other tables. The schema has those of the main table.
+CREATE TABLE IF NOT EXISTS {meta}.dropped_column (table_number int, name text, PRIMARY KEY (table_number, name));
 
 CREATE OR REPLACE FUNCTION {meta}.record_missing_values() RETURNS void LANGUAGE sql
 SET search_path = pg_catalog {text_settings} AS $body$
-  INSERT INTO {meta}.missing_value SELECT root.attnum, array_to_string(leaf.attmissingval, '')
-  FROM {meta}.list_partition_tree(to_regclass({table_literal}))
+  INSERT INTO {meta}.missing_value SELECT own.attnum, array_to_string(leaf.attmissingval, ''), table_number
+  FROM {meta}.list_tables(), pg_attribute own, {meta}.list_partition_tree(root)
   JOIN pg_attribute leaf ON leaf.attrelid = relation AND leaf.atthasmissing
-  JOIN pg_attribute root ON root.attrelid = to_regclass({table_literal}) AND root.attname = leaf.attname
+  WHERE own.attrelid = root AND own.attname = leaf.attname
   ON CONFLICT DO NOTHING
 $body$;
 
@@ -132,6 +136,10 @@ CREATE OR REPLACE FUNCTION {meta}.accept_migration(dropped text[]) RETURNS void 
       OR NOT dropped <@ (SELECT dropped_columns FROM {meta}.store)
         AND EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass({table_literal}) AND indisprimary AND NOT indimmediate));
   SELECT {meta}.record_missing_values();
+  INSERT INTO {meta}.dropped_column SELECT table_number, name
+    FROM {meta}.list_tables() JOIN {meta}.accepted_definition USING (table_number), unnest(column_names) name
+    WHERE table_number > 0 AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attname::text = name)
+    ON CONFLICT DO NOTHING;
   UPDATE {meta}.store SET dropped_columns = coalesce(dropped, '{}');
   SELECT {meta}.record_definition();
 $body$;

@@ -2,13 +2,16 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgddl"
+	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
@@ -47,13 +50,50 @@ func (a *alteration) requireNoNewGlobalConstraint(ctx context.Context, script pg
 	return err
 }
 
+// listForeignKeys returns the foreign keys within the source's group.
+func (a *alteration) listForeignKeys(ctx context.Context) ([]pgddl.ForeignKey, error) {
+	if !a.isInstalled {
+		return nil, nil
+	}
+	return tabledef.ListForeignKeys(ctx, a.store, a.connection)
+}
+
+// sampleNewForeignKeys returns an error if a key that is not among oldKeys joins rows of different shard keys. The
+// application waits meanwhile, so it gives up soon, and leaves the rest to requireRelaxedConstraints.
+func (a *alteration) sampleNewForeignKeys(ctx context.Context, oldKeys []pgddl.ForeignKey) error {
+	const queryCanceled, timeout = "57014", 300 * time.Millisecond
+	keys, err := a.listForeignKeys(ctx)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if !key.MayJoinShards() || slices.ContainsFunc(oldKeys, func(old pgddl.ForeignKey) bool { return old.OID == key.OID }) {
+			continue
+		}
+		if _, err := a.connection.Exec(ctx, "SAVEPOINT tablesplit_sample"); err != nil {
+			return err
+		}
+		query := key.BuildViolationQuery(key.ChildRelation, key.ParentRelation)
+		if problem, err := tabledef.CheckForeignKeyRows(ctx, a.connection, key, query, timeout); problem != nil {
+			return errors.New(problem.String())
+		} else if err != nil && !conn.HasSQLState(err, queryCanceled) {
+			return err
+		}
+		if _, err := a.connection.Exec(ctx, "ROLLBACK TO tablesplit_sample; RELEASE tablesplit_sample"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // requireRelaxedConstraints ends a migration with Refused if the user's own SQL has added such a constraint after a
 // cutover. An earlier refusal would leave the streams waiting for the columns of that SQL.
 func (m Migrator) requireRelaxedConstraints(ctx context.Context) error {
 	source := m.cluster.Total
-	return source.Pools.Connect(ctx, source.Pools.Sink, func(connection *pgx.Conn) error {
+	var isCutOver bool
+	err := source.Pools.Connect(ctx, source.Pools.Sink, func(connection *pgx.Conn) (err error) {
 		relaxed := tabledef.RelaxedConstraints{Store: source}
-		if isCutOver, err := relaxed.IsCutOver(ctx, connection); !isCutOver {
+		if isCutOver, err = relaxed.IsCutOver(ctx, connection); !isCutOver {
 			return err
 		}
 		group, err := source.Catalog.DescribeGroup(ctx, connection)
@@ -66,4 +106,11 @@ func (m Migrator) requireRelaxedConstraints(ctx context.Context) error {
 		}
 		return err
 	})
+	if err != nil || !isCutOver {
+		return err
+	}
+	if err = tabledef.ValidateForeignKeys(ctx, source, true); failure.Is(err, failure.Refused) {
+		return failure.New(failure.Refused, "the migration is complete, but %v", err)
+	}
+	return err
 }

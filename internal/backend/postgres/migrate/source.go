@@ -46,6 +46,7 @@ type sourceStep struct {
 
 	// These fields are the results of the last attempt.
 	migration schema.Migration
+	members   memberChanges
 	// awaitedStores have to be altered before the streams continue.
 	awaitedStores []*meta.Store
 	isCommitted   bool
@@ -119,14 +120,24 @@ func (s *sourceStep) attempt(ctx context.Context, a *alteration) (err error) {
 			return err
 		}
 	}
+	oldKeys, err := a.listForeignKeys(ctx)
+	if err != nil {
+		return err
+	}
 	if err := a.runOnce(ctx, s.script, s.shardGrants, isCutOver); err != nil {
 		return err
 	}
 	if s.migration, err = a.planMigration(ctx, s.current); err != nil {
 		return err
 	}
+	if s.members, err = a.planMembers(ctx, oldKeys); err != nil {
+		return err
+	}
 	if isCutOver {
 		if err := a.requireNoNewGlobalConstraint(ctx, s.script, oldConstraints); err != nil {
+			return err
+		}
+		if err := a.sampleNewForeignKeys(ctx, oldKeys); err != nil {
 			return err
 		}
 	}
@@ -147,11 +158,11 @@ func (s *sourceStep) checkFollowers(widenedNames []string) error {
 	switch {
 	case len(widenedNames) > 0:
 		s.awaitedStores = s.listFollowers()
-	case !s.migration.IsEmpty():
+	case !s.migration.IsEmpty(), s.members.hasAddedColumn, len(s.members.droppedNames) > 0:
 		s.awaitedStores = listStores(s.writeSides)
 	}
 	for _, column := range s.viewColumns {
-		isDropped := column.IsOnShard && slices.Contains(s.migration.Dropped, column.ColumnName)
+		isDropped := column.IsOnShard && slices.Contains(slices.Concat(s.migration.Dropped, s.members.droppedNames), column.ColumnName)
 		if isDropped || slices.Contains(widenedNames, column.ColumnName) {
 			return failure.New(failure.Refused, "view %s of %s uses column %q: drop or replace the view there first",
 				column.ViewName, column.StoreName, column.ColumnName)

@@ -16,16 +16,19 @@ type viewColumn struct {
 	IsOnShard                       bool
 }
 
-const viewColumnsQuery = `SELECT $1::text, ev_class::regclass::text, attname::text, $3::bool FROM pg_depend
-	JOIN pg_rewrite r ON r.oid = objid JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
-	WHERE classid = 'pg_rewrite'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = to_regclass($2)`
+// viewColumnsQuery names the columns of the tables $2 as qualify_column() does, which a store need not have yet.
+const viewColumnsQuery = `SELECT $1::text, ev_class::regclass::text,
+		concat(CASE WHEN position > 1 THEN relname || '.' END, attname), $3::bool
+	FROM unnest($2::text[]) WITH ORDINALITY given(name, position) JOIN pg_class c ON c.oid = to_regclass(name)
+	JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = c.oid
+	JOIN pg_rewrite r ON r.oid = objid JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid`
 
 func listViewColumns(ctx context.Context, stores []*meta.Store) ([]viewColumn, error) {
 	columns := make([][]viewColumn, len(stores))
 	err := meta.ForEachStore(stores, func(i int, s *meta.Store) error {
 		return s.Pools.Connect(ctx, s.Pools.Sink, func(connection *pgx.Conn) (err error) {
 			columns[i], err = pgtable.QueryStructs[viewColumn](ctx, connection, viewColumnsQuery,
-				s.Name, pgtable.Quote(s.Options.SchemaName, s.Options.Schema.Definition().Table), s.HasLog())
+				s.Name, s.ListTableNames(), s.HasLog())
 			return err
 		})
 	})

@@ -157,7 +157,7 @@ func (p *Plan) ListRowChecks() (checks []RowCheck) {
 	}
 	for _, key := range p.Keys {
 		d := p.findDerivation(key.ChildRoot)
-		if !key.MayJoinShards() || len(p.Unreachable) > 0 || d != nil && d.Key.String() == key.String() {
+		if !key.MayJoinShards() || len(p.Unreachable) > 0 || d != nil && d.Key.OID == key.OID {
 			continue
 		}
 		query := key.BuildViolationQuery(p.buildKeyedRelation(key.ChildRoot, key.ChildRelation),

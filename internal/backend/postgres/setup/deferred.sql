@@ -4,6 +4,6 @@
 DO $body$ BEGIN
   IF to_regproc('{meta}.upgrade_fence') IS NOT NULL THEN
     PERFORM {meta}.upgrade_fence();
-    PERFORM {meta}.install_rules() WHERE EXISTS (SELECT FROM {meta}.ownership WHERE epoch > 1);
+    PERFORM {meta}.refresh_rules();
   END IF;
 END $body$;

@@ -91,9 +91,12 @@ $body$;
 
 -- Makes find_alteration() expect the tables as they are now.
 CREATE OR REPLACE FUNCTION {meta}.record_definition() RETURNS void LANGUAGE sql AS $body$
-  INSERT INTO {meta}.accepted_definition SELECT table_number, {meta}.describe_table(root) FROM {meta}.list_tables()
-  ON CONFLICT (table_number) DO UPDATE SET description = excluded.description, enum_labels = NULL, identities = NULL,
-    file_nodes = NULL, column_count = NULL, generated_columns = NULL;
+  INSERT INTO {meta}.accepted_definition (table_number, description, column_names)
+  SELECT table_number, {meta}.describe_table(root),
+    ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped)
+  FROM {meta}.list_tables()
+  ON CONFLICT (table_number) DO UPDATE SET description = excluded.description, column_names = excluded.column_names,
+    enum_labels = NULL, identities = NULL, file_nodes = NULL, column_count = NULL, generated_columns = NULL;
   SELECT count({meta}.find_table_alteration(table_number, root)) FROM {meta}.list_tables();
 $body$;
 

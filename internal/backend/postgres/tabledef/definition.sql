@@ -66,7 +66,9 @@ CREATE TABLE IF NOT EXISTS {meta}.accepted_definition (
   enum_labels text[],
   -- The highest attnum, and that of each generated column, when the definition was accepted.
   column_count int,
-  generated_columns int2[]
+  generated_columns int2[],
+  -- The names of the columns at that time.
+  column_names text[]
 );
 INSERT INTO {meta}.accepted_definition SELECT 0, description, identities, column_versions, file_nodes, column_dependents,
   enum_labels, column_count, generated_columns FROM {meta}.store, {meta}.accepted_storage ON CONFLICT DO NOTHING;

@@ -63,7 +63,7 @@ func getKeyTextClass(column *pgtable.Column) string {
 }
 
 // FindExampleRow returns the text of a row of query, or "" if it has none. A timeout of 0 means none.
-// connection must not be in a transaction.
+// In a transaction, the caller has to roll the settings back.
 func FindExampleRow(ctx context.Context, connection *pgx.Conn, query string, timeout time.Duration) (example string, err error) {
 	// With a LIMIT, the planner would expect an early row and choose a nested loop.
 	const statements = `SET LOCAL enable_seqscan = on; SET LOCAL statement_timeout = %d;
@@ -90,6 +90,11 @@ func CheckForeignKeyRows(
 			"This query finds them: " + query}, nil
 }
 
+// ListForeignKeys returns the foreign keys within the group of s, which is installed and has a log.
+func ListForeignKeys(ctx context.Context, s *meta.Store, connection *pgx.Conn) ([]pgddl.ForeignKey, error) {
+	return pgtable.QueryStructs[pgddl.ForeignKey](ctx, connection, s.Expand("SELECT * FROM {meta}.list_foreign_keys()"))
+}
+
 // ValidateForeignKeys returns Refused if a foreign key of the source's group joins rows of different shard keys.
 // isEnforced means that install_rules() has run, after which no write can add such rows, and a key is not scanned again.
 func ValidateForeignKeys(ctx context.Context, s *meta.Store, isEnforced bool) error {
@@ -97,7 +102,7 @@ func ValidateForeignKeys(ctx context.Context, s *meta.Store, isEnforced bool) er
 		return nil
 	}
 	return s.Pools.Connect(ctx, s.Pools.Sink, func(connection *pgx.Conn) error {
-		keys, err := pgtable.QueryStructs[pgddl.ForeignKey](ctx, connection, s.Expand("SELECT * FROM {meta}.list_foreign_keys()"))
+		keys, err := ListForeignKeys(ctx, s, connection)
 		for _, key := range keys {
 			if key.MayJoinShards() {
 				err = errors.Join(err, validateForeignKey(ctx, s, connection, key, isEnforced))
@@ -113,7 +118,7 @@ func IsForeignKeyValidated(ctx context.Context, s *meta.Store, connection *pgx.C
 }
 
 func getValidationFlag(key pgddl.ForeignKey) meta.StoreFlag {
-	return meta.StoreFlag("validated " + key.BuildViolationQuery(key.ChildRelation, key.ParentRelation))
+	return meta.StoreFlag(fmt.Sprint("validated foreign key ", key.OID, " ", key.Name))
 }
 
 func validateForeignKey(ctx context.Context, s *meta.Store, connection *pgx.Conn, key pgddl.ForeignKey, isEnforced bool) error {

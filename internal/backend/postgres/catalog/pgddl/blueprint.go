@@ -112,7 +112,7 @@ func ReadBlueprint(ctx context.Context, connection *pgx.Conn, group Group) (*Blu
 		}
 		b.tableObjects = slices.DeleteFunc(b.tableObjects, func(candidate object) bool {
 			return slices.ContainsFunc(constraints, func(global GlobalConstraint) bool {
-				return global.IsForeignKey && global.ObjectName == candidate.Name
+				return global.IsForeignKey && global.ObjectName == strings.TrimPrefix(candidate.Name, "the validation of ")
 			})
 		})
 		if b.Sequences, err = group.ReadDividedSequences(ctx, connection); err != nil {

@@ -23,6 +23,7 @@ const FillTriggerName = "~fill_shard_key"
 
 // ForeignKey leads from a co-located table, or one of its partitions, to a table of the same group.
 type ForeignKey struct {
+	OID uint32
 	// The relations are SQL, and the roots the OIDs of their tables in the group.
 	Name, ChildRelation, ParentRelation string
 	ChildRoot, ParentRoot               uint32

@@ -1,6 +1,6 @@
 -- Selects the foreign keys from a co-located table to any table of the group. It needs group_table(root, shard_key).
 -- join_condition is SQL for the aliases child and parent.
-SELECT conname::text AS name, conrelid::regclass::text AS child_relation, confrelid::regclass::text AS parent_relation,
+SELECT k.oid, conname::text AS name, conrelid::regclass::text AS child_relation, confrelid::regclass::text AS parent_relation,
   child.root::oid AS child_root, parent.root::oid AS parent_root,
   child.shard_key AS child_shard_key, coalesce(parent.shard_key, '') AS parent_shard_key, columns.*,
   convalidated AS is_valid, conrelid = child.root AS is_on_root,
@@ -20,4 +20,4 @@ FROM group_table child, group_table parent, pg_constraint k, LATERAL (
 WHERE conrelid = ANY(ARRAY(SELECT child.root::oid UNION SELECT relid FROM {child_tree}))
   AND contype = 'f' AND conparentid = 0 AND child.shard_key IS NOT NULL
   AND parent.root = coalesce(pg_partition_root(confrelid), confrelid)
-ORDER BY 2, 1
+ORDER BY 3, 2

@@ -36,14 +36,14 @@ func (i *Installer) DropObsoleteObjects(ctx context.Context) error {
 
 func isCheckConstraint(o *object) bool { return strings.HasPrefix(o.Definition, "CHECK (") }
 
-// ApplyWithoutScan follows AlterColumns. It sets the defaults and row security, drops NOT NULL, and adds the check
-// constraints as NOT VALID. A table that isLoaded also gets PhaseAccess, and one that isOwner the checks of PhaseCutover.
+// ApplyWithoutScan follows AlterColumns. It sets the defaults and row security, drops NOT NULL, and adds the checks and
+// foreign keys as NOT VALID. A table that isLoaded also gets PhaseAccess, and one that isOwner those of PhaseCutover.
 func (i *Installer) ApplyWithoutScan(ctx context.Context, isLoaded, isOwner bool) error {
 	err := i.applyMismatches(ctx, func(m mismatch) *mismatch {
 		switch expected := m.expected; {
 		case expected == nil:
 			return nil
-		case isCheckConstraint(expected) && (expected.Phase == PhaseTable || isOwner):
+		case (isCheckConstraint(expected) || isForeignKey(expected)) && (expected.Phase == PhaseTable || isOwner):
 			unvalidated := *expected
 			unvalidated.Create = []string{strings.TrimSuffix(expected.Create[0], " NOT VALID") + " NOT VALID"}
 			return &mismatch{&unvalidated, m.actual}

@@ -178,11 +178,12 @@ SELECT object FROM (
   WHERE contype IN ('c', 'x', 'f') OR contype = 'p' AND level > 0 OR contype = 'n' AND NOT convalidated
     OR contype = 'u' AND (SELECT indisexclusion FROM pg_index WHERE indexrelid = conindid)
 
-  -- A migration adds a check as NOT VALID, because the table's rows may have yet to get the source's changes.
-  UNION ALL SELECT 4, level, level = 0, jsonb_build_object('Phase', 'indexes', 'IsOptional', true,
+  -- A migration adds a constraint as NOT VALID, because the table's rows may have yet to get the source's changes.
+  UNION ALL SELECT 4, level, level = 0 AND contype = 'c', jsonb_build_object('Phase', 'indexes', 'IsOptional', true,
     'Name', format('the validation of constraint "%s"%s', conname, suffix),
     'Create', ARRAY[format('ALTER TABLE %s VALIDATE CONSTRAINT %I', name, conname)])
-  FROM relation r JOIN pg_constraint ON conrelid = r.oid AND coninhcount = 0 AND contype = 'c' AND convalidated
+  FROM relation r JOIN pg_constraint ON conrelid = r.oid AND coninhcount = 0 AND conparentid = 0
+  WHERE contype IN ('c', 'f') AND convalidated
 
   UNION ALL SELECT 4, level, level = 0, jsonb_build_object('Name', format('statistics "%s"%s', stxname, suffix),
     'Phase', 'table', 'IsOptional', true, 'Definition', definition,
