@@ -165,8 +165,7 @@ func TestPartitionOfAChildReachesTheShards(t *testing.T) {
 
 func TestChildRowThatItsShardHasDeletedBlocksNoWrite(t *testing.T) {
 	s := newOrderSplit(t, storeSetup+`CREATE TABLE users (id serial PRIMARY KEY, account_id bigint NOT NULL, email text UNIQUE);
-		INSERT INTO users (account_id, email) SELECT id, id FROM accounts`, storeGroup+" users:account_id").run()
-	s.waitForRefusal(handoff.Request{ToShards: true}, `constraint "users_email_key"`)
+		INSERT INTO users (account_id, email) SELECT id, id FROM accounts`, storeGroup+" users:account_id").install()
 	s.startDivided()
 	s.stopStreams()
 	cutOver, _ := findAccounts(0)

@@ -171,8 +171,8 @@ func TestCheckProposesTheGroup(t *testing.T) {
 		CREATE TABLE prices (product_id int PRIMARY KEY REFERENCES products)`, "")
 	findings := s.cluster.Check(s.ctx)
 	index := slices.IndexFunc(findings, func(finding admin.Finding) bool { return strings.Contains(finding.Fix, "--table") })
-	const expectedFix = "create the cluster with --table orders --shard-key account_id --colocate accounts:id --colocate users:tenant " +
-		"--colocate items --colocate parts --colocate labels --colocate payments --reference products"
+	const expectedFix = "create the cluster with --table orders --shard-key account_id --colocate accounts:id --colocate items " +
+		"--colocate labels --colocate parts --colocate payments --reference products --colocate users:tenant"
 	const expectedLoss = `give up only constraint "notes_order_id_fkey" on public.notes, FOREIGN KEY (order_id) REFERENCES public.orders(id); ` +
 		`and constraint "orders_number_key" on public.orders, UNIQUE (number)`
 	if index < 0 || findings[index].Fix != expectedFix || !strings.HasSuffix(findings[index].Message, expectedLoss) {

@@ -44,7 +44,10 @@ type storeCheck struct {
 	estimate *durationEstimate
 	// isPreflight allows the steps that scan tables or only advise, which an installation leaves out.
 	isPreflight bool
-	problems    []catalog.Problem
+	// followsSibling means that an earlier shard of the database stands for this one in the rehearsal, unless this one's
+	// schema exists. The rehearsals of a database run one at a time, and that of a group is long.
+	followsSibling bool
+	problems       []catalog.Problem
 }
 
 func (c *storeCheck) addBlocking(message, fix string) {
@@ -193,6 +196,13 @@ func (c *storeCheck) checkTarget(ctx context.Context, connection *pgx.Conn) erro
 
 func (c *storeCheck) rehearse(ctx context.Context, connection *pgx.Conn, tableName string) error {
 	s := c.store
+	if c.followsSibling {
+		var hasSchema bool
+		const query = "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1)"
+		if err := connection.QueryRow(ctx, query, s.Options.SchemaName).Scan(&hasSchema); !hasSchema {
+			return err
+		}
+	}
 	installer := tabledef.TableDefinition{Store: s}.NewInstaller(c.blueprint, connection)
 	for _, sequence := range c.blueprint.Sequences {
 		installer.SequenceRanges[sequence.Column.Sequence] = pgddl.SequenceRange{First: 1, Last: 2}

@@ -125,6 +125,7 @@ func (c *storeCheck) proposeGroup(ctx context.Context, connection *pgx.Conn, gro
 	}
 	var members []schema.Member
 	var addedNames, lostConstraints []string
+	slices.SortFunc(proposed[len(group):], func(a, b pgddl.GroupTable) int { return strings.Compare(a.Name, b.Name) })
 	for _, table := range proposed {
 		members = append(members, schema.Member{Name: table.Name, ShardKey: table.ShardKey})
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -51,8 +52,10 @@ func (e *durationEstimate) readSample(ctx context.Context, source *meta.Store) e
 				RowCount float64 `json:"Plan Rows"`
 			}
 		}
+		// The rows of a group's other tables are taken to cost as much as those of the main table.
 		table := mapping.Table.QuotedName()
-		if err := connection.QueryRow(ctx, "EXPLAIN (FORMAT JSON) SELECT FROM "+table).Scan(&plans); err != nil {
+		allRows := strings.Join(source.ListTableNames()[:len(source.Group.ListColocated())], " UNION ALL SELECT FROM ")
+		if err := connection.QueryRow(ctx, "EXPLAIN (FORMAT JSON) SELECT FROM "+allRows).Scan(&plans); err != nil {
 			return err
 		}
 		e.columns = pgtable.QuoteColumns("", mapping.WrittenColumnNames)

@@ -71,6 +71,8 @@ func runPreflight(ctx context.Context, c *meta.Cluster, estimate *durationEstima
 	blueprintErrs := make([]error, len(c.Stores))
 	_ = meta.ForEachStore(c.Stores, func(index int, store *meta.Store) error {
 		check := storeCheck{store: store, isPreflight: true}
+		check.followsSibling = store.Group.HasMembers() && store.Options.Log > 0 &&
+			slices.ContainsFunc(c.Shards[:store.Options.Log], func(other *meta.Store) bool { return other.Options.URL == store.Options.URL })
 		if store.Options.Log != change.TotalLog {
 			check.blueprint, blueprintErrs[index] = blueprintReaders[store.HasLog()]()
 		}
