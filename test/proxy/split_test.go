@@ -143,8 +143,8 @@ func TestProxyNeverReturnsStaleRowDuringSplit(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	client, early := c.connect(c.proxyURL), c.connect(c.proxyURL)
-	must(client.Exec(t.Context(), `INSERT INTO shipments (shipment_id, account_id, weight_grams) VALUES (1, 1, 0);
-		CREATE VIEW weights AS SELECT weight_grams FROM shipments WHERE account_id = 1;
+	must(client.Exec(t.Context(), "INSERT INTO shipments (shipment_id, account_id, weight_grams) VALUES (1, 1, 0)"))
+	must(client.Exec(t.Context(), `CREATE VIEW weights AS SELECT weight_grams FROM shipments WHERE account_id = 1;
 		CREATE FUNCTION get_weight() RETURNS int8 LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE weights); END'`))
 	reads := []string{"SELECT weight_grams FROM shipments WHERE account_id = 1", "TABLE weights", "SELECT get_weight()"}
 	var acknowledged atomic.Int64

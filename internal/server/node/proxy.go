@@ -58,6 +58,7 @@ func (n *node) startProxy() error {
 		return err
 	}
 	n.proxy.RegisterMetrics(n.metrics)
+	registerQueryMethods(n.server, n.proxy.Traffic)
 	go n.proxy.Serve(listener)
 	return nil
 }
