@@ -16,7 +16,8 @@ func (a *application) newQueriesCommand() *cobra.Command {
 	var clears bool
 	var idleTime time.Duration
 	command := &cobra.Command{
-		Use: "queries", Short: "List the SQL that the proxies have seen, and how it runs after a cutover", Args: cobra.NoArgs,
+		Use: "queries", Short: "List the SQL that the proxies have seen, and how it runs after a cutover",
+		Args: cobra.NoArgs,
 		PreRunE: func(command *cobra.Command, _ []string) error {
 			if command.Flags().Changed("idle-for") && !clears || idleTime < 0 {
 				return newUsageError("--idle-for needs --clear, and a duration that is not negative")
@@ -25,7 +26,7 @@ func (a *application) newQueriesCommand() *cobra.Command {
 		},
 		RunE: a.withAdmin(func(ctx context.Context, client *admin.Client, _ []string) error {
 			if clears {
-				return a.printDone(client.ClearQueries(ctx, idleTime), "Cleared. What clients send again is listed again.")
+				return a.printDone(client.ClearQueries(ctx, idleTime), "The record of queries is cleared.")
 			}
 			report, err := client.ListQueries(ctx)
 			if err != nil {
@@ -39,7 +40,7 @@ func (a *application) newQueriesCommand() *cobra.Command {
 		}),
 	}
 	command.Flags().BoolVar(&clears, "clear", false, "forget what has been seen, as after a fix of the application")
-	command.Flags().DurationVar(&idleTime, "idle-for", 0, "with --clear, forget only what has not been sent for this long")
+	command.Flags().DurationVar(&idleTime, "idle-for", 0, "with --clear, forget only what is this long unused")
 	return command
 }
 

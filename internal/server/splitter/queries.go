@@ -57,13 +57,16 @@ func (s *Service) collectQueries(ctx context.Context, request admin.QueriesReque
 	return total
 }
 
-func (s *Service) serveQueries(ctx context.Context, _ string, request admin.QueriesRequest) (*admin.QueryReport, error) {
+func (s *Service) serveQueries(
+	ctx context.Context, _ string, request admin.QueriesRequest,
+) (*admin.QueryReport, error) {
 	report := s.collectQueries(ctx, request)
 	switch {
 	case report == nil:
 		return nil, failure.New(failure.Refused, "the cluster has no node with the role proxy")
 	case report.Statements.Shapes == nil:
-		return nil, failure.New(failure.Refused, "no proxy answers: start %s", strings.Join(report.UnreachableProxies, ", "))
+		return nil, failure.New(failure.Refused, "no proxy answers: start %s",
+			strings.Join(report.UnreachableProxies, ", "))
 	}
 	return report, nil
 }
@@ -92,8 +95,9 @@ func checkQueries(report *admin.QueryReport) error {
 	if report == nil || len(report.ListRefused()) == 0 {
 		return nil
 	}
-	return failure.New(failure.Refused, "the proxies have seen queries that they would refuse after a cutover, such as "+
-		"this: %s. `tablesplit queries` lists them; fix them and run `tablesplit queries --clear`, or add %s",
+	return failure.New(failure.Refused, "the proxies have seen queries that they would refuse after a cutover, "+
+		"such as this: %s. `tablesplit queries` lists them; "+
+		"fix them and run `tablesplit queries --clear`, or add %s",
 		report.ListRefused()[0].Reason, acceptQueriesFlag)
 }
 

@@ -72,7 +72,7 @@ func (a *analysis) getOperand(node ast.Node, visible *scope) *operand {
 		return visible.resolveColumn(a.getNames(expression.Fields))
 	case *ast.TypeCast:
 		if expression.TypeName.ArrayBounds == nil {
-			return a.applyCast(a.getOperand(expression.Arg, visible), expression.TypeName)
+			return a.applyCast(a.getOperand(expression.Arg, visible), expression)
 		}
 	case *ast.A_Expr:
 		constant, isConstant := expression.Rexpr.(*ast.A_Const)
@@ -136,7 +136,7 @@ func (a *analysis) getElements(node ast.Node, visible *scope) *operand {
 		return result
 	case *ast.TypeCast:
 		if array.TypeName.ArrayBounds != nil {
-			return a.applyCast(a.getElements(array.Arg, visible), array.TypeName)
+			return a.applyCast(a.getElements(array.Arg, visible), array)
 		}
 	case *ast.ArrayExpr:
 		return a.getListOperand(getItems(array.Elements), visible)
@@ -156,13 +156,17 @@ func (a *analysis) getListOperand(items []ast.Node, visible *scope) *operand {
 	return a.uniteOperands(operands...)
 }
 
-func (a *analysis) applyCast(argument *operand, typeName *ast.TypeName) *operand {
+func (a *analysis) applyCast(argument *operand, node *ast.TypeCast) *operand {
 	if argument == nil {
 		return nil
 	}
 	var conversion cast
-	_, conversion.typeName = splitName(a.getNames(typeName.Names))
-	if modifiers := getItems(typeName.Typmods); len(modifiers) > 0 {
+	switch removeParentheses(node.Arg).(type) {
+	case *ast.ColumnRef, *ast.SubLink:
+		conversion.isIndirect = true
+	}
+	_, conversion.typeName = splitName(a.getNames(node.TypeName.Names))
+	if modifiers := getItems(node.TypeName.Typmods); len(modifiers) > 0 {
 		conversion.maxLength = getTypeLength(modifiers[0])
 		if conversion.typeName != "varchar" || conversion.maxLength == 0 {
 			return nil

@@ -128,6 +128,10 @@ var (
 		"Use one transaction for each shard key and one for the other tables, or co-locate the unsplit table."}
 	ErrReadAfterWrite = &Refusal{"the transaction reads across shards after it has written or locked rows of a shard",
 		"Add the shard key to the read, or move the read before the first write or out of the transaction."}
+	ErrSnapshotOnOtherSide = &Refusal{
+		"above READ COMMITTED the transaction stays on the side of its first statement, which lacks these rows",
+		"Use READ COMMITTED, or one transaction for each shard key."}
+	ErrTwoPhase  = &Refusal{"a transaction that uses a shard cannot be prepared for two-phase commit", "Use COMMIT."}
 	ErrKeyChange = &Refusal{"the statement changes a shard key",
 		"Insert the row with the new shard key, and delete the old row in another transaction."}
 	ErrUnknownValue = &Refusal{"the type or encoding of a value that selects the shard is not supported",

@@ -28,7 +28,8 @@ func newTestTable(name, shardKey, columns string, uniqueKeys ...string) *Table {
 		words := strings.Fields(definition)
 		column := testTypes[words[1]]
 		column.Name, column.TypeName = words[0], words[1]
-		column.IsNotNull, column.HasDefault = !strings.Contains(definition, "null"), strings.Contains(definition, "default")
+		column.IsNotNull = !strings.Contains(definition, "null")
+		column.HasDefault = strings.Contains(definition, "default")
 		table.Columns = append(table.Columns, &column)
 	}
 	for _, key := range uniqueKeys {
@@ -43,7 +44,8 @@ func newTestCatalog() *Catalog {
 		"id int8 default, account_id int8, code text, token uuid, carrier_id int8, weight int8, day timestamptz",
 		"id", "code", "token", "carrier_id day")
 	shipments.ForeignKeys = []ForeignKey{{[]string{"account_id"}, "accounts", []string{"id"}}}
-	events := newTestTable("events", "account_id", "id int8 default, shipment_id int8, kind text, account_id int8", "id")
+	events := newTestTable("events", "account_id",
+		"id int8 default, shipment_id int8, kind text, account_id int8", "id")
 	events.KeySourceColumns = []string{"shipment_id"}
 	comments := newTestTable("comments", "account_id", "id int8 default, shipment_id int8 null, account_id int8", "id")
 	for _, child := range []*Table{events, comments} {
@@ -51,14 +53,16 @@ func newTestCatalog() *Catalog {
 	}
 	tables := []*Table{accounts, shipments, events, comments, newTestTable("carriers", "", "id int8, name text", "id")}
 	objects := []Object{
-		{Relation, "public", "users", false}, {Relation, "public", "heavy", false}, {Relation, "old", "shipments", false},
+		{Relation, "public", "users", false}, {Relation, "public", "heavy", false},
+		{Relation, "old", "shipments", false},
 		{Relation, "public", "shipments_id_seq", true}, {Relation, "public", "users_id_seq", false},
 		{Relation, "public", "by_weight", true}, {Relation, systemSchema, "pg_class", false},
 		{Function, "public", "count_all", false}, {Function, "public", "archive", false},
 		{Type, systemSchema, "regclass", false},
 	}
 	for _, table := range tables {
-		objects = append(objects, Object{Relation, "public", table.Name, true}, Object{Type, "public", table.Name, true})
+		objects = append(objects, Object{Relation, "public", table.Name, true},
+			Object{Type, "public", table.Name, true})
 	}
 	for name := range strings.FieldsSeq(`count max now lower unnest nextval pg_advisory_xact_lock pg_notify set_config
 		json_agg jsonb_build_object query_to_xml json_populate_record row_number`) {
@@ -82,7 +86,8 @@ var flagNames = []struct {
 	flag Flags
 	name string
 }{
-	{WritesShard, "writes"}, {LocksShard, "locks"}, {WritesSource, "writes-source"}, {WritesReference, "writes-reference"},
+	{WritesShard, "writes"}, {LocksShard, "locks"}, {WritesSource, "writes-source"},
+	{WritesReference, "writes-reference"},
 	{GeneratesKey, "generates-key"}, {AssignsKey, "assigns-key"}, {UsesSequence, "sequence"}, {Notifies, "notifies"},
 	{UsesAdvisoryLock, "advisory-lock"}, {CallsSetConfig, "set-config"}, {DeclaresCursor, "cursor"}, {IsLocal, "local"},
 	{Chains, "chains"}, {AcceptsNamedKey, "accepts-named-key"},
@@ -178,15 +183,16 @@ func TestTextIsQualifiedWithTheShardSchema(t *testing.T) {
 	// The second text of each shape comes from the cache, and has holes of other lengths.
 	for _, hole := range []string{"'a'", "$x$ shipments ' $x$"} {
 		for text, expected := range map[string]string{
-			`SELECT HOLE, shipments.id FROM shipments JOIN "public" . "events" ON HOLE FOR UPDATE OF shipments`: `SELECT ` +
-				`HOLE, shipments.id FROM "s"."shipments" JOIN "s"."events" ON HOLE FOR UPDATE OF shipments`,
+			`SELECT HOLE, shipments.id FROM shipments JOIN "public" . "events" ON HOLE FOR UPDATE OF shipments`: `` +
+				`SELECT HOLE, shipments.id FROM "s"."shipments" JOIN "s"."events" ON HOLE FOR UPDATE OF shipments`,
 			`SELECT public.shipments.id, HOLE FROM public/**/.Shipments,comments; TABLE carriers;`: `SELECT ` +
 				`"s"."shipments".id, HOLE FROM "s"."shipments","s"."comments"; TABLE "s"."carriers";`,
 			`WITH events AS (TABLE events) SELECT HOLE events FROM events, old.shipments`: `WITH events AS ` +
 				`(TABLE "s"."events") SELECT HOLE events FROM events, old.shipments`,
 			`INSERT INTO shipments(code,id) VALUES (HOLE,nextval('public.shipments_id_seq'))`: `INSERT INTO ` +
 				`"s"."shipments"(code,id) VALUES (HOLE,nextval('"s"."shipments_id_seq"'))`,
-			`PREPARE p AS SELECT HOLE::events FROM ONLY events`: `PREPARE p AS SELECT HOLE::"s"."events" FROM ONLY "s"."events"`,
+			`PREPARE p AS SELECT HOLE::events FROM ONLY events`: `PREPARE p AS ` +
+				`SELECT HOLE::"s"."events" FROM ONLY "s"."events"`,
 		} {
 			query := planner.PlanText(catalog, testEnvironment, strings.ReplaceAll(text, "HOLE", hole))
 			if actual := string(query.AppendText(nil, "s")); actual != strings.ReplaceAll(expected, "HOLE", hole) {
@@ -240,7 +246,8 @@ func TestEnvironmentChangesThePlan(t *testing.T) {
 		code, expected string
 	}{
 		{Environment{SearchPath: "PUBLIC , old"}, `'a\\b'`, `shard by lookup, shipments.code [a\\b], direct`},
-		{Environment{SearchPath: "public", HasBackslashEscapes: true}, `'a\'b'`, `shard by lookup, shipments.code [a'b], direct`},
+		{Environment{SearchPath: "public", HasBackslashEscapes: true}, `'a\'b'`,
+			`shard by lookup, shipments.code [a'b], direct`},
 		{Environment{SearchPath: "public", HasOtherEncoding: true}, "'\xe9'", "shard by lookup, unknown value"},
 		{Environment{SearchPath: "public"}, "'a' -- ' \n 'b'", "shard by lookup, shipments.code [ab], direct"},
 		{Environment{SearchPath: `"$user"`, User: "public"}, "", "shard by lookup, shipments.code [a], direct"},
@@ -248,7 +255,8 @@ func TestEnvironmentChangesThePlan(t *testing.T) {
 		{Environment{SearchPath: "old, public"}, "", "read across shards"},
 		{Environment{SearchPath: ""}, "", "read across shards"},
 	} {
-		query := planner.PlanText(catalog, test.environment, "SELECT FROM shipments WHERE code = "+cmp.Or(test.code, "'a'"))
+		text := "SELECT FROM shipments WHERE code = " + cmp.Or(test.code, "'a'")
+		query := planner.PlanText(catalog, test.environment, text)
 		if actual := describeStatement(query.Statements[0], nil); actual != test.expected {
 			t.Errorf("%+v: got %s, expected %s", test.environment, actual, test.expected)
 		}
@@ -265,6 +273,21 @@ func TestExecuteGivesParametersToPrepare(t *testing.T) {
 		arguments, _ := planText(text).Statements[0].GetArguments(testParameters)
 		if actual := describeStatement(prepared.Statements[0].GetPrepared(), arguments); actual != expected {
 			t.Errorf("%s: got %s, expected %s", text, actual, expected)
+		}
+	}
+}
+
+func TestBinaryParameterWithoutTypeNeedsOneFromItsUse(t *testing.T) {
+	// As an int4 this is 825373492. In a VALUES list it is text.
+	parameters := []Parameter{{Value: []byte("1234"), IsBinary: true}}
+	for comparison, expected := range map[string]string{
+		"$1":             "shard by key, keys [825373492]",
+		"$1::text::int8": "shard by key, keys [1234]",
+		"(SELECT k::int8 FROM (VALUES ($1)) v (k))": "shard by key, unknown value",
+	} {
+		statement := planText("SELECT FROM shipments WHERE account_id = " + comparison).Statements[0]
+		if actual := describeStatement(statement, parameters); actual != expected {
+			t.Errorf("%s: got %s, expected %s", comparison, actual, expected)
 		}
 	}
 }
@@ -298,12 +321,13 @@ func TestLargeStatementsArePlannedOrRefused(t *testing.T) {
 		{prefix + "= " + strings.Repeat("(", 100_000) + "1" + strings.Repeat(")", 100_000), Refused},
 		{prefix + "IN (1" + strings.Repeat(",1", maxLexemeCount/2) + ")", Refused},
 		{doubling + prefix + "IN (TABLE c60)", Refused},
-		{prefix + "IN (SELECT a" + strings.Repeat(",a", 50_000) + " FROM (SELECT b" + strings.Repeat(",b", 50_000) + "))",
-			Refused},
+		{prefix + "IN (SELECT a" + strings.Repeat(",a", 50_000) + " FROM (SELECT b" +
+			strings.Repeat(",b", 50_000) + "))", Refused},
 		{"SELECT 1" + strings.Repeat("+1", 100_000), Source},
 	} {
 		if plan := planText(test.text).Statements[0]; plan.Kind != test.expected || len(plan.Shape) > maxShapeBytes+3 {
-			t.Errorf("%.80s: got %s with a shape of %d bytes, expected %s", test.text, plan.Kind, len(plan.Shape), test.expected)
+			t.Errorf("%.80s: got %s with a shape of %d bytes, expected %s",
+				test.text, plan.Kind, len(plan.Shape), test.expected)
 		}
 	}
 }
@@ -364,7 +388,8 @@ func BenchmarkPlanText(b *testing.B) {
 			planner, target := NewPlanner(maxBytes), &Target{}
 			b.ReportAllocs()
 			for b.Loop() {
-				if err := planner.PlanText(catalog, testEnvironment, text).Statements[0].Resolve(nil, target); err != nil {
+				query := planner.PlanText(catalog, testEnvironment, text)
+				if err := query.Statements[0].Resolve(nil, target); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -40,6 +40,8 @@ type cast struct {
 	// maxLength is the n of varchar(n), which truncates, or 0. Any other type modifier makes a value unknown.
 	maxLength int
 	inner     *cast
+	// isIndirect means that the argument is a subquery's column, so the cast does not give a parameter its type.
+	isIndirect bool
 }
 
 // castTypes has the casts that keep a value of each family, or else are detected when the value is read.
@@ -151,8 +153,11 @@ func (r *valueReader) appendText(texts []string, element datum, outermost *cast,
 		if current.maxLength > 0 && utf8.RuneCountInString(element.text) > current.maxLength {
 			r.err = ErrUnknownValue
 		}
-		if current.inner == nil && element.typeOID == 0 {
-			element.typeOID = oidsByName[current.typeName]
+		if current.inner != nil || element.typeOID != 0 {
+			continue
+		}
+		if element.typeOID = oidsByName[current.typeName]; current.isIndirect && element.isBinary {
+			element.typeOID = unsupportedOID
 		}
 	}
 	text, result := normalizeDatum(element, column)

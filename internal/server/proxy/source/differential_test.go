@@ -256,7 +256,8 @@ func (f *fixture) selectParameter(expression string, isBinary bool) route.Parame
 	}
 	result := f.connection.PgConn().ExecParams(f.Context(), "SELECT "+expression, nil, nil, nil, formats).Read()
 	check(result.Err)
-	return route.Parameter{Value: result.Rows[0][0], IsBinary: isBinary, TypeOID: result.FieldDescriptions[0].DataTypeOID}
+	typeOID := result.FieldDescriptions[0].DataTypeOID
+	return route.Parameter{Value: result.Rows[0][0], IsBinary: isBinary, TypeOID: typeOID}
 }
 
 func (f *fixture) expectKey(comparison string, parameter route.Parameter, expected string) {

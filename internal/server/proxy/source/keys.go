@@ -28,7 +28,8 @@ func (s *Source) FindKeys(lookup route.RowLookup) (keys []string, err error) {
 			arguments = append(arguments, []byte(value))
 			placeholders = append(placeholders, fmt.Sprint("$", len(arguments)))
 		}
-		conditions = append(conditions, pgx.Identifier{column.Name}.Sanitize()+" IN ("+strings.Join(placeholders, ", ")+")")
+		list := strings.Join(placeholders, ", ")
+		conditions = append(conditions, pgx.Identifier{column.Name}.Sanitize()+" IN ("+list+")")
 	}
 	catalog := s.Catalog.GetRouting()
 	query := fmt.Sprintf("SELECT DISTINCT %s FROM %s WHERE %s", pgx.Identifier{lookup.Table.ShardKey}.Sanitize(),

@@ -1,4 +1,4 @@
--- The code that a use of a name runs, as route.Code. $2 has the co-located tables of the schema $1, and $3 is the split's
+-- The code that a use of a name runs, as route.Code. $2 has the co-located tables of the schema $1, and $3 is the
 -- metadata schema. The events are 0 for a call, 1 for a read, and 2, 3 and 4 for an insert, an update and a delete.
 -- The body of an object that is stored parsed is only the relations and functions in its tree.
 WITH RECURSIVE colocated(oid, root) AS (

@@ -141,8 +141,8 @@ func (l *shapeList) export(onlyRefused bool) admin.QueryList {
 			continue
 		}
 		list.Shapes = append(list.Shapes, admin.QueryShape{
-			ID: fmt.Sprintf("%016x", key.fingerprint), Statements: current.statements, Route: current.route, Count: count,
-			LastSeen: time.Unix(0, current.lastSeen.Load()).UTC(), IsRefused: current.isRefused(),
+			ID: fmt.Sprintf("%016x", key.fingerprint), Statements: current.statements, Route: current.route,
+			Count: count, LastSeen: time.Unix(0, current.lastSeen.Load()).UTC(), IsRefused: current.isRefused(),
 			Reason: current.refusal.Reason, Fix: current.refusal.Fix,
 		})
 	}

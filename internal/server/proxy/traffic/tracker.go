@@ -67,6 +67,10 @@ func (t *Tracker) RecordStatement(statement route.Statement, parameters []route.
 	switch statement.Kind { //nolint:exhaustive // The other kinds may use tables.
 	case route.Transaction:
 		t.transaction.isolation = cmp.Or(statement.Isolation, t.transaction.isolation)
+		if statement.Control == route.TwoPhase && t.transaction.bound == shardSide {
+			t.transaction.addPlan(statement.Plan)
+			t.transaction.refusal = cmp.Or(t.transaction.refusal, route.ErrTwoPhase)
+		}
 		if statement.Control == route.Commit || statement.Control == route.Rollback {
 			t.EndTransaction()
 		}
@@ -192,6 +196,7 @@ func (t *Tracker) spansShards(keys, others []string) bool {
 
 // bind applies a statement to the transaction, and returns the refusal that it gets there.
 func (t *Tracker) bind(kind route.Kind, plan *route.Plan) *route.Refusal {
+	const needsNoSnapshot = route.UsesAdvisoryLock | route.Notifies | route.UsesSequence
 	current := &t.transaction
 	isOnShard := kind == route.Keyed || kind == route.Lookup
 	current.readsShard = current.readsShard || isOnShard
@@ -207,12 +212,12 @@ func (t *Tracker) bind(kind route.Kind, plan *route.Plan) *route.Refusal {
 		needed, refusal = sourceSide, route.ErrTwoSides
 	case kind == route.CrossShardRead && current.bound == shardSide:
 		return route.ErrReadAfterWrite
-	case !hasSnapshot:
+	case !hasSnapshot, current.bound == shardSide && !isOnShard && plan.Has(needsNoSnapshot):
 		return nil
 	case isOnShard && current.bound != sourceSide:
-		needed, refusal = shardSide, errSnapshot
+		needed, refusal = shardSide, route.ErrSnapshotOnOtherSide
 	case plan.Has(route.NeedsSource|route.ReadsShard) || plan.Has(route.ReadsReference) && current.bound == noSide:
-		needed, refusal = sourceSide, errSnapshot
+		needed, refusal = sourceSide, route.ErrSnapshotOnOtherSide
 	default:
 		return nil
 	}
@@ -230,11 +235,6 @@ func (t *Tracker) bind(kind route.Kind, plan *route.Plan) *route.Refusal {
 		}
 	}
 	return nil
-}
-
-var errSnapshot = &route.Refusal{
-	Reason: "above READ COMMITTED the transaction uses another side than that of its first statement",
-	Fix:    "Use READ COMMITTED, or one transaction for each shard key and one for unsplit tables.",
 }
 
 // EndTransaction is called when the session is outside a transaction.

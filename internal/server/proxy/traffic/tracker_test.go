@@ -32,14 +32,15 @@ func newFixture() *fixture {
 	}}
 	objects := []route.Object{{Schema: "public", Name: "shipments", IsInGroup: true}, {Schema: "public", Name: "users"}}
 	f := &fixture{catalog: route.NewCatalog("public", tables, objects, nil), planner: route.NewPlanner(1 << 20)}
-	f.recorder = NewRecorder(Options{ShardCount: testShardCount, FindKeys: func(lookup route.RowLookup) ([]string, error) {
+	findKeys := func(lookup route.RowLookup) ([]string, error) {
 		f.lookupCount++
 		var keys []string
 		for _, id := range lookup.Values[0] {
 			keys = append(keys, id[:1])
 		}
 		return keys, nil
-	}})
+	}
+	f.recorder = NewRecorder(Options{ShardCount: testShardCount, FindKeys: findKeys})
 	f.recorder.sampler.maxDelay = time.Minute
 	return f
 }
@@ -71,6 +72,7 @@ func TestRefusalsFollowFromValuesAndTransactions(t *testing.T) {
 		"WRITE", "DELETE FROM shipments WHERE", "READ_BY", "SELECT FROM shipments WHERE")
 	for text, expected := range map[string]*route.Refusal{
 		"WRITE account_id IN ($A, $B); WRITE id = $A1; TABLE users; READ_BY id = $C1": nil,
+		"BEGIN ISOLATION LEVEL SERIALIZABLE; WRITE id = $A1; NOTIFY a":                nil,
 		"TABLE shipments; WRITE account_id = $A":                                      nil,
 		"WRITE id = $A1; COMMIT; WRITE id = $C1; COMMIT; DELETE FROM users":           nil,
 		"UPDATE shipments SET account_id = $A WHERE id = $A1":                         nil,
@@ -90,10 +92,11 @@ func TestRefusalsFollowFromValuesAndTransactions(t *testing.T) {
 		"WRITE account_id = $A; READ_BY id = $C1 FOR UPDATE":         route.ErrTwoSides,
 		"WRITE id = $A1; DELETE FROM users":                          route.ErrTwoSides,
 		"DELETE FROM users; WRITE id = $A1":                          route.ErrTwoSides,
+		"WRITE id = $A1; PREPARE TRANSACTION 'a'":                    route.ErrTwoPhase,
 		"WRITE id = $A1; TABLE shipments":                            route.ErrReadAfterWrite,
 		"WRITE id = $A1; READ_BY account_id IN ($A, $C)":             route.ErrReadAfterWrite,
 
-		"BEGIN ISOLATION LEVEL REPEATABLE READ; READ_BY id = $A1; TABLE users": errSnapshot,
+		"BEGIN ISOLATION LEVEL REPEATABLE READ; READ_BY id = $A1; TABLE users": route.ErrSnapshotOnOtherSide,
 	} {
 		f := newFixture()
 		f.send(replacer.Replace(text))
@@ -139,7 +142,8 @@ func TestFullRecorderStillListsRefusals(t *testing.T) {
 	f.send("DELETE FROM shipments")
 	statements := f.recorder.BuildReport(admin.QueriesRequest{}).Statements
 	if statements.Count != shapeCount+1 || len(statements.Shapes) >= shapeCount || !statements.Shapes[0].IsRefused {
-		t.Errorf("got %d statements in %d shapes, first %+v", statements.Count, len(statements.Shapes), statements.Shapes[0])
+		t.Errorf("got %d statements in %d shapes, first %+v",
+			statements.Count, len(statements.Shapes), statements.Shapes[0])
 	}
 	if f.recorder.Clear(time.Hour); len(f.listReasons()) != 1 {
 		t.Error("Clear removed a shape that was not idle")
@@ -170,7 +174,8 @@ func TestSamplerLimitsEachShapeAndTheTotal(t *testing.T) {
 func BenchmarkRecordStatement(b *testing.B) {
 	f := newFixture()
 	tracker := f.recorder.NewTracker()
-	query := f.planner.PlanText(f.catalog, route.Environment{SearchPath: "public"}, "DELETE FROM shipments WHERE id = $1")
+	query := f.planner.PlanText(f.catalog, route.Environment{SearchPath: "public"},
+		"DELETE FROM shipments WHERE id = $1")
 	parameters := []route.Parameter{{Value: []byte("12345")}}
 	b.ReportAllocs()
 	for b.Loop() {
