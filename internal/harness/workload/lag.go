@@ -90,14 +90,16 @@ func (p *lagProber) offer(shard int, write *history.Operation) {
 	if int64(write.Called) < due || !p.generator.areSinksOpen.Load() || !probes.nextSampleTime.CompareAndSwap(due, int64(write.Called+p.interval)) {
 		return
 	}
-	probe, follower := lagProbe{write: write}, history.Total
+	probe, sinks := lagProbe{write: write}, []history.Copy{history.SearchIndex, history.Total}
 	if p.generator.sql != nil {
 		probe.lastConcurrentID = uint32(p.generator.Log.Len())
 	}
-	if write.GetWriteSide() == history.Total {
-		follower = history.Shards
+	if p.generator.sql != nil && write.Copy == history.Owner {
+		sinks = append(sinks, history.Shards) // A proxy does not say which of the two tables is the follower.
+	} else if write.GetWriteSide() == history.Total {
+		sinks[1] = history.Shards
 	}
-	for _, sink := range [...]history.Copy{follower, history.SearchIndex} {
+	for _, sink := range sinks {
 		select {
 		case probes.queues[sink] <- probe:
 		default: // the older writes in the queue show the larger lag

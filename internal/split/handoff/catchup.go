@@ -13,6 +13,8 @@ import (
 const (
 	// observationPeriod is how long a backlog is watched to see whether it clears by itself.
 	observationPeriod = 2 * time.Second
+	// progressTimeout is how long the total table may apply nothing. The batches of a backlog can take seconds.
+	progressTimeout = 6 * time.Second
 	// maxCatchUpDuration leaves a command of one minute the time for its handoff.
 	maxCatchUpDuration = 45 * time.Second
 	// minOpenDuration is the least time for which writes pass between two fences.
@@ -70,7 +72,11 @@ func (b backlog) hasAdvancedSince(earlier backlog) bool {
 // A total table that applies nothing costs no write any delay.
 func catchUpTotal(ctx context.Context, topology *change.Topology, transfers []*transfer, request Request) {
 	current, isOverloaded, openDuration := findBacklog(transfers), false, retryDelay
-	for start := time.Now(); len(current) > 0 && time.Since(start) < maxCatchUpDuration; {
+	start, progressTime := time.Now(), time.Now()
+	for len(current) > 0 && ctx.Err() == nil {
+		if time.Since(start) > maxCatchUpDuration || time.Since(progressTime) > progressTimeout {
+			return
+		}
 		earlier := current
 		if isOverloaded && !fenceRepeatedly(ctx, topology, current, request, &openDuration) {
 			return
@@ -82,10 +88,10 @@ func catchUpTotal(ctx context.Context, topology *change.Topology, transfers []*t
 				break
 			}
 		}
-		if !current.hasAdvancedSince(earlier) {
-			return
+		if current.hasAdvancedSince(earlier) {
+			progressTime = time.Now()
+			isOverloaded = isOverloaded || current.countPositions() > earlier.countPositions()/10*9
 		}
-		isOverloaded = isOverloaded || current.countPositions() > earlier.countPositions()/10*9
 	}
 }
 
