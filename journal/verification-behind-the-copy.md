@@ -42,6 +42,21 @@ These came from reading the code for 5,600 copy ranges and 9,000 verify ranges. 
 - PostgreSQL samples 32 blocks per range for the split points, and the copy gave that 20 s at every attempt. The timeout now grows by a second per GiB.
 - Left open: a sink that fails again and again gets one gap in its copied set each time, until the next pass. That is about 35 B per gap and shard in its state.
 
+## An unreachable replica
+A task once needed all 219 replicas. One destroyed host therefore stopped the verification until it was drained, and the
+copy, no longer held back, [overran the sinks](full-size.md#the-failed-attempt). A task now ends without an unreachable
+replica if the others have no difference, and the range is *pending*. A later task reads one follower of the source and
+only the replicas that were not read, so the source's leader reads each range once.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What a pending range records | The replicas that were read | The missing one: its replacement has another name |
+| Where | In the coordinator's memory, so a checkpoint has only complete ranges | In the checkpoint, which every node receives, and which the previous release would take for verified |
+| A difference, in either task | Every replica is read in one task | Judging it from a part: only a majority of the owner's replicas shows that the reference is the wrong one |
+| The reference of the later task | A replica that was read | Any follower: the replacement would be compared with nothing |
+
+The replacement is not read for the ranges that were verified before the loss. This ran only in simulated tests.
+
 ## 458,021 copied rows of 300,000
 The estimate of an earlier coordinator's rows was taken again at each new split of the table, as the sinks' fraction less the rows of finished tasks. Chunks of running tasks then counted twice.
 On PostgreSQL with 64 shards it gave 488,535 with no recopied row. It now uses only what the sinks held before the first task.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tablesplit/tablesplit/internal/cluster/controller"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/protocol/clusterversion"
 	"github.com/tablesplit/tablesplit/internal/split/backfill"
 	"github.com/tablesplit/tablesplit/internal/split/verify"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
@@ -39,7 +40,8 @@ func (r *verificationRunner) run(ctx context.Context, topology *change.Topology,
 		incremental := verify.NewIncremental(verify.IncrementalOptions{
 			Options:    verify.Options{Topology: topology, Execute: s.tasks.executeVerify, Pacer: copier.GetPacer()},
 			Checkpoint: *state.Verification, IsCopyIdle: copier.IsIdle,
-			IsPaused: func() bool { return len(s.getState().Paused) > 0 || r.commandCount.Load() > 0 },
+			IsPaused:        func() bool { return len(s.getState().Paused) > 0 || r.commandCount.Load() > 0 },
+			MaySkipReplicas: func() bool { return s.Controller.Version().IsActive(clusterversion.V4) },
 			SaveCheckpoint: func(ctx context.Context, checkpoint verify.Checkpoint) error {
 				record := &controller.VerificationRecord{Run: run, Checkpoint: checkpoint}
 				return s.Controller.Submit(ctx, controller.Command{RecordVerification: record})

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -42,14 +43,19 @@ type IncrementalOptions struct {
 	IsCopyIdle func() bool
 	// IsPaused prevents new tasks.
 	IsPaused func() bool
+	// MaySkipReplicas reports whether every node knows Task.SkipsUnreachable and Task.Pending.
+	MaySkipReplicas func() bool
 }
 
 // Incremental is the verification that runs behind the copy, while the owner still has each range in memory.
-// It runs the tasks of Run, and takes nothing from the copy but key ranges. While a replica is unreachable, the copy
-// continues and its ranges are deferred. The ranges that it is not told about wait for the end of the copy.
+// It runs the tasks of Run, and takes nothing from the copy but key ranges. While a replica is unreachable, the others
+// are read, and later that replica or its replacement. While tasks fail, the copy continues and its ranges are
+// deferred. The ranges that it is not told about wait for the end of the copy.
 type Incremental struct {
 	options     IncrementalOptions
 	coordinator *coordinator
+	// execute is Options.Execute. The coordinator has a wrapper, which records each task.
+	execute executeFunc
 	// stopped is closed when nothing receives from copiedRanges any more.
 	copiedRanges chan change.KeyRange
 	stopped      chan struct{}
@@ -60,8 +66,8 @@ type Incremental struct {
 	// deferred is the copied ranges that failed or were not tried, oldest first.
 	deferred                   []change.KeyRange
 	runningCount, successCount int
-	// lastErr is the error of the last task that ended.
-	lastErr error
+	// lastErr is the error of the last task that ended, and pendingErr that of the last one for a pendingRange.
+	lastErr, pendingErr error
 }
 
 // NewIncremental returns an Incremental that does nothing until Run.
@@ -71,14 +77,16 @@ func NewIncremental(options IncrementalOptions) *Incremental {
 	}
 	c := newCoordinator(options.Options)
 	c.verified, c.findings = options.Checkpoint.Verified, options.Checkpoint.Findings
+	c.compared = c.verified
 	v := &Incremental{
 		options: options, coordinator: c, attempted: c.verified,
 		copiedRanges: make(chan change.KeyRange, maxQueuedRangeCount), stopped: make(chan struct{}),
 	}
-	execute := c.Execute
+	v.execute = c.Execute
 	c.Execute = func(ctx context.Context, task Task) (Result, error) {
 		v.recordTaskStart(task.Range)
-		result, err := execute(ctx, task)
+		task.SkipsUnreachable = options.MaySkipReplicas()
+		result, err := v.execute(ctx, task)
 		v.recordTaskEnd(err)
 		return result, err
 	}
@@ -111,7 +119,13 @@ func (v *Incremental) HasAttempted(keyRange change.KeyRange) bool {
 func (v *Incremental) GetLastError() error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.lastErr
+	return cmp.Or(v.lastErr, v.pendingErr)
+}
+
+func (v *Incremental) isFailing() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.lastErr != nil
 }
 
 // AddCopiedRange verifies a range that every sink holds durably. It waits while the queue is full, so that the copy
@@ -168,7 +182,7 @@ func (v *Incremental) resubmitDeferredRanges() {
 			case v.copiedRanges <- keyRange:
 			case <-v.stopped:
 			}
-			if delay = 0; v.GetLastError() != nil {
+			if delay = 0; v.isFailing() {
 				delay = probeInterval
 			}
 		}
@@ -182,16 +196,21 @@ func (v *Incremental) resubmitDeferredRanges() {
 
 // Run returns the final Checkpoint once every key is verified, or the error of ctx. It retries every failure.
 func (v *Incremental) Run(ctx context.Context) (Checkpoint, error) {
-	var saver sync.WaitGroup
-	defer saver.Wait()
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	saver.Go(func() { v.saveCheckpoints(ctx) })
+	goroutines.Go(func() { v.saveCheckpoints(ctx) })
+	goroutines.Go(func() { v.completePendingRanges(ctx) })
 	v.followCopy(ctx)
 	for ctx.Err() == nil {
 		err := v.coordinator.verifyRemainder(ctx, func(ctx context.Context) error {
 			return waitUntil(ctx, func() bool { return !v.options.IsPaused() })
 		})
+		if c := v.coordinator; err == nil && c.hasPendingRanges() {
+			// A sink that lost its rows meanwhile must not pass.
+			err = cmp.Or(waitUntil(ctx, func() bool { return !c.hasPendingRanges() }), c.checkCompleteOnce(ctx))
+		}
 		if err == nil {
 			return v.getCheckpoint(), nil
 		}

@@ -27,11 +27,11 @@ type pipeline struct {
 	afterCopy              func(change.KeyRange)
 	copyDelay, verifyDelay time.Duration
 
-	copier           *backfill.Coordinator
-	incremental      *verify.Incremental
-	saved, final     atomic.Pointer[verify.Checkpoint]
-	verifiedRowCount atomic.Int64
-	isPaused         atomic.Bool
+	copier                    *backfill.Coordinator
+	incremental               *verify.Incremental
+	saved, final              atomic.Pointer[verify.Checkpoint]
+	verifiedRowCount          atomic.Int64
+	isPaused, maySkipReplicas atomic.Bool
 }
 
 func newPipeline(t *testing.T) *pipeline {
@@ -62,6 +62,7 @@ func (p *pipeline) startCoordinator() (stop func()) {
 	}
 	p.incremental = verify.NewIncremental(verify.IncrementalOptions{
 		Options: options, Checkpoint: *p.saved.Load(), IsCopyIdle: p.copier.IsIdle, IsPaused: p.isPaused.Load,
+		MaySkipReplicas: p.maySkipReplicas.Load,
 		SaveCheckpoint: func(_ context.Context, checkpoint verify.Checkpoint) error {
 			p.saved.Store(new(jobtest.Transcode(checkpoint)))
 			return nil

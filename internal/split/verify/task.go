@@ -32,6 +32,10 @@ type Task struct {
 	Repair     bool            `json:"repair"`
 	// Timeout, unless 0, bounds each step of the task: a read of the reference, or of all other replicas.
 	Timeout time.Duration `json:"timeout"`
+	// SkipsUnreachable lets the task end without some replicas, if the others have no difference.
+	SkipsUnreachable bool `json:"skips_unreachable,omitempty"`
+	// Pending, unless nil, limits the task to the replicas that an earlier one left out.
+	Pending PendingTargets `json:"pending,omitempty"`
 }
 
 // Result is the outcome of a Task.
@@ -41,6 +45,8 @@ type Result struct {
 	HasTotalDifference bool `json:"has_total_difference,omitempty"`
 	// Remaining, if not empty, is the task's range in parts, because it did not fit in memory.
 	Remaining []change.KeyRange `json:"remaining,omitempty"`
+	// Pending, if not empty, means that the task left out some replicas. The range is then not verified yet.
+	Pending PendingTargets `json:"pending,omitempty"`
 }
 
 // RunTask runs a Task. It is idempotent.
@@ -61,7 +67,7 @@ func RunTask(ctx context.Context, topology *change.Topology, task Task) (Result,
 }
 
 func compareRange(ctx context.Context, topology *change.Topology, task Task) (Result, error) {
-	c, expected, err := readCurrentOwners(ctx, topology, task.Range)
+	c, expected, err := readCurrentOwners(ctx, topology, task)
 	if err != nil {
 		return Result{}, err
 	}
@@ -72,7 +78,10 @@ func compareRange(ctx context.Context, topology *change.Topology, task Task) (Re
 	budget := newFingerprintBudget(maxReplicaFingerprints)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
-	for _, replica := range c.listReplicas() {
+	views := slices.DeleteFunc(c.listReplicas(), func(view *replicaView) bool { return !task.Pending.includes(view) })
+	unread := map[*replicaView]error{}
+	var unreadErr error
+	for _, replica := range views {
 		group.Go(func() error {
 			found, rowCount, err := c.compareReplica(groupContext, replica, expected, budget)
 			for i := 0; i < maxReplicaRetryCount && failure.IsTransient(err) && wait.Sleep(groupContext, retryDelay); i++ {
@@ -80,6 +89,10 @@ func compareRange(ctx context.Context, topology *change.Topology, task Task) (Re
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			if task.maySkipReplica(groupContext, err) {
+				unread[replica], unreadErr = err, err
+				return nil
+			}
 			suspects = append(suspects, found...)
 			findings.ReplicaRowCount += int64(rowCount)
 			return err
@@ -91,6 +104,13 @@ func compareRange(ctx context.Context, topology *change.Topology, task Task) (Re
 	confirmed, err := c.confirm(ctx, suspects)
 	if err != nil {
 		return Result{}, err
+	}
+	if len(unread) > 0 {
+		if len(confirmed) > 0 {
+			return Result{}, unreadErr
+		}
+		pending, err := c.listPendingTargets(views, unread)
+		return Result{Findings: findings, Pending: pending}, err
 	}
 	if confirmed, err = c.blameReference(ctx, confirmed); err != nil {
 		return Result{}, err
@@ -115,15 +135,20 @@ func compareRange(ctx context.Context, topology *change.Topology, task Task) (Re
 }
 
 // readCurrentOwners finds the owners and reads their fingerprints, again if a handoff intervenes.
-func readCurrentOwners(ctx context.Context, topology *change.Topology, keyRange change.KeyRange) (*comparer, reading, error) {
-	for {
+func readCurrentOwners(ctx context.Context, topology *change.Topology, task Task) (*comparer, reading, error) {
+	for referenceIndex := 0; ; {
 		owners, err := rangejob.FindOwners(ctx, topology)
 		if err != nil {
 			return nil, nil, err
 		}
-		c := newComparer(topology, keyRange, owners)
-		expected, err := c.readOwnerRange(ctx, change.ListShards(len(owners), 0, 1), newFingerprintBudget(maxOwnerFingerprints))
-		if !failure.Is(err, failure.WrongOwner) || wait.SleepOrFail(ctx, recheckDelay) != nil {
+		c := newComparer(topology, task.Range, owners)
+		c.referenceIndex = referenceIndex
+		c.preferReadReplicas(task.Pending)
+		shards := change.ListShards(len(owners), 0, 1)
+		expected, err := c.readOwnerRange(ctx, shards, newFingerprintBudget(maxOwnerFingerprints))
+		if referenceIndex == 0 && task.maySkipReplica(ctx, err) {
+			referenceIndex++
+		} else if !failure.Is(err, failure.WrongOwner) || wait.SleepOrFail(ctx, recheckDelay) != nil {
 			return c, expected, err
 		}
 	}

@@ -40,13 +40,15 @@ const (
 	retryDelay    = 250 * time.Millisecond
 )
 
+type executeFunc = func(ctx context.Context, task Task) (Result, error)
+
 // Options configures Run. Only Topology is required.
 type Options struct {
 	Topology *change.Topology
 	// Repair patches the rows that differ, and reads them back again.
 	Repair bool
 	// Execute runs RunTask on some node, and may fail at any point. Nil runs it in this process.
-	Execute func(ctx context.Context, task Task) (Result, error)
+	Execute executeFunc
 	// GetParallelism bounds the concurrent tasks. GetLag returns the largest lag of the sinks that are not paused.
 	GetParallelism func() int
 	GetLag         func() time.Duration
@@ -151,6 +153,9 @@ type coordinator struct {
 	verified           change.RangeSet
 	findings           Findings
 	hasTotalDifference bool
+	// compared is verified, and the ranges that lack only some replicas. Those wait in pendingRanges.
+	compared      change.RangeSet
+	pendingRanges []pendingRange
 	// pendingCount of rangeCount ranges are not compared yet.
 	rangeCount, pendingCount int
 }
@@ -227,8 +232,10 @@ func (c *coordinator) verifyRemainder(ctx context.Context, beforeRange func(cont
 
 // splitRemainder returns the keys that are not verified, in ranges of a task's size.
 func (c *coordinator) splitRemainder(ctx context.Context, owners []change.LogID) (ranges []change.KeyRange, err error) {
-	verified, _ := c.getProgress()
-	if verified.Covers(change.KeyRange{}) {
+	c.mutex.Lock()
+	compared := c.compared
+	c.mutex.Unlock()
+	if compared.Covers(change.KeyRange{}) {
 		return nil, nil
 	}
 	layout, err := rangejob.SplitTable(ctx, c.Topology, owners, rangejob.RangeLimits{
@@ -238,7 +245,7 @@ func (c *coordinator) splitRemainder(ctx context.Context, owners []change.LogID)
 		return nil, err
 	}
 	for _, keyRange := range layout.Ranges {
-		ranges = append(ranges, verified.FindMissing(keyRange)...)
+		ranges = append(ranges, compared.FindMissing(keyRange)...)
 	}
 	return ranges, nil
 }
@@ -298,8 +305,13 @@ func (c *coordinator) verifyRange(
 func (c *coordinator) recordResult(keyRange change.KeyRange, result Result) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if len(result.Pending) > 0 {
+		pending := pendingRange{keyRange, result.Pending, result.ReplicaRowCount - result.RowCount}
+		c.compared, c.pendingRanges = c.compared.Add(keyRange), append(c.pendingRanges, pending)
+		return
+	}
 	if c.findings.add(result.Findings); len(result.Remaining) == 0 {
-		c.verified = c.verified.Add(keyRange)
+		c.verified, c.compared = c.verified.Add(keyRange), c.compared.Add(keyRange)
 	}
 	c.hasTotalDifference = c.hasTotalDifference || result.HasTotalDifference
 	c.rangeCount += len(result.Remaining)
