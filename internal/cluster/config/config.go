@@ -56,7 +56,7 @@ type Limits struct {
 	SpoolLimit ByteSize `yaml:"spool_limit"`
 	// TombstoneAge is how long a sink keeps a tombstone that no stream needs. A chunk that takes longer to arrive is read again. The default is a minute.
 	TombstoneAge time.Duration `yaml:"tombstone_age,omitempty"`
-	// ReplaceAfter is how long a node is dead before its replicas are rebuilt elsewhere.
+	// ReplaceAfter is how long a node is dead, or a replica slower than the writes, before it is replaced.
 	ReplaceAfter time.Duration `yaml:"replace_after"`
 	// LogReplicatedChanges makes a store log the changes that it gets from a stream as well as its own.
 	// That gives an outside consumer one complete log. It is off because readers discard those records (R6) and they

@@ -22,7 +22,7 @@ const (
 )
 
 func newReconciler(cluster *config.Config, pool *rpc.Pool, logger *slog.Logger) *placement.Reconciler {
-	reconciler := &placement.Reconciler{Pool: pool, Logger: logger}
+	reconciler := &placement.Reconciler{Pool: pool, Logger: logger, ReplaceAfter: cluster.ReplaceAfter}
 	for group, members := range cluster.GetInitialGroups() {
 		reconciler.Groups = append(reconciler.Groups, placement.Group{ID: group, Role: string(config.GetGroupRole(group)), ReplicaCount: len(members)})
 	}

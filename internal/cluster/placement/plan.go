@@ -28,6 +28,8 @@ type Node struct {
 	IsAlive    bool
 	// IsLeaving is true for a node that is draining, removed, or dead for too long. A member that is not listed counts as leaving.
 	IsLeaving bool
+	// isSlow is true for a node that recently had a slow replica.
+	isSlow bool
 }
 
 // Group is what a group needs.
@@ -51,6 +53,8 @@ type groupState struct {
 	status replication.GroupStatus
 	// weight is the group's measured load, or 0.
 	weight int
+	// slowNode, unless empty, has a voter that is replaced because it stays slower than the writes.
+	slowNode string
 }
 
 // planner plans the groups of one role. It keeps no state between rounds: a
@@ -58,6 +62,8 @@ type groupState struct {
 type planner struct {
 	nodes      map[string]Node
 	candidates []string
+	// slowNodes get a replica only in place of one that is leaving.
+	slowNodes []string
 	// costs has the sum of each node's replica costs, and anticipates the end of the moves in progress.
 	costs          map[string]int64
 	incomingCounts map[string]int
@@ -77,6 +83,9 @@ func planRole(nodes []Node, role string, groups []groupState, isComplete bool) (
 			p.nodes[node.Name] = node
 			if node.IsAlive {
 				p.candidates = append(p.candidates, node.Name)
+			}
+			if node.isSlow {
+				p.slowNodes = append(p.slowNodes, node.Name)
 			}
 		}
 	}
@@ -177,11 +186,14 @@ func (p *planner) repairGroup(group groupState) bool {
 		}
 		return false
 	}
-	staying := slices.DeleteFunc(slices.Clone(names), p.isLeaving)
+	staying, excluded := slices.DeleteFunc(slices.Clone(names), p.isLeaving), names
+	if index := slices.Index(staying, group.slowNode); index >= 0 && len(staying) == group.ReplicaCount {
+		staying, excluded = slices.Delete(staying, index, index+1), slices.Concat(names, p.slowNodes)
+	}
 	if hasLearner || len(staying) == group.ReplicaCount {
 		return !hasLearner
 	}
-	target := p.findTarget(names, staying)
+	target := p.findTarget(excluded, staying)
 	switch {
 	case target == "" || p.scoreSharing(target, staying).hosts > 0 && p.countHosts() >= group.ReplicaCount:
 		p.problems = append(p.problems, fmt.Sprintf("group %d has no live %s node on a separate host for a new replica", group.ID, group.Role))
@@ -245,7 +257,7 @@ func (p *planner) findSurplus(group groupState) string {
 		if p.isLeaving(name) {
 			rank += 2
 		}
-		if !p.nodes[name].IsAlive && slices.Contains(group.status.Lagging, name) {
+		if name == group.slowNode || !p.nodes[name].IsAlive && slices.Contains(group.status.Lagging, name) {
 			rank++
 		}
 		return rank
@@ -262,7 +274,7 @@ func (p *planner) moveReplica(group groupState) {
 	slices.SortStableFunc(sources, func(a, b string) int { return p.compareFit(b, a, names) })
 	for _, source := range sources {
 		remaining := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == source })
-		target := p.findTarget(names, remaining)
+		target := p.findTarget(slices.Concat(names, p.slowNodes), remaining)
 		if target == "" || p.incomingCounts[target] >= maxIncomingReplicas {
 			continue
 		}

@@ -29,7 +29,10 @@ type Reconciler struct {
 	Gate Gate
 	// Meters has the groups' loads. No leader moves until all groups of its role are measured.
 	Meters Meters[uint32]
+	// ReplaceAfter, unless 0, is how long a voter may stay slower than the writes before it is replaced.
+	ReplaceAfter time.Duration
 
+	slowReplicas         slowReplicaDetector
 	reportedProblemCount int
 }
 
@@ -47,11 +50,13 @@ func (r *Reconciler) Reconcile(ctx context.Context, nodes []Node) map[uint32][]s
 	for _, group := range r.Groups {
 		if status, hasLeader := leaders[group.ID]; hasLeader {
 			state := groupState{Group: group, status: status, weight: r.Meters.Observe(group.ID, now, Counter{Term: status.Term, Count: status.RequestCount})}
+			state.slowNode = r.slowReplicas.observe(now, r.ReplaceAfter, status, statuses)
 			members[group.ID], byRole[group.Role] = state.listNodes(), append(byRole[group.Role], state)
 		} else {
 			missingCounts[group.Role]++
 		}
 	}
+	nodes = r.slowReplicas.markSlowNodes(now, r.ReplaceAfter, nodes)
 	var steps, leaderSteps []Step
 	var problems []string
 	for _, role := range slices.Sorted(maps.Keys(byRole)) {
