@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/tablesplit/tablesplit/internal/system/admission"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -84,6 +85,29 @@ func (r *replica) assessLag() {
 		hasLaggingFollower = hasLaggingFollower || !member.Learner && isProgressing && member.caughtUpTicks == 0
 	}
 	r.group.hasLaggingFollower.Store(hasLaggingFollower)
+}
+
+// admitCatchUp reports whether the leader may now send a message with the entries from low on. A follower's backlog is
+// background work: sent at full speed, it fills the network queue that the entries of new writes must pass.
+// It is not delayed while commits may be waiting for it, nor are the entries that this replica has yet to apply.
+func (r *replica) admitCatchUp(low, high uint64) bool {
+	if r.state != raft.StateLeader || low > min(r.dispatchedIndex, slices.Min(r.leadership.recentCommits[:])) {
+		return true
+	}
+	currentCount := 1
+	for _, member := range r.others {
+		if !member.Learner && member.caughtUpTicks > 0 {
+			currentCount++
+		}
+	}
+	if currentCount <= r.membership.countVoters()/2 {
+		return true
+	}
+	byteCount := 0
+	for index := low; index < high && byteCount < maxMessageBytes; index++ {
+		byteCount += int(r.log.getLocation(index).size) + entryOverheadBytes
+	}
+	return admission.TryAdmitTransfer(admission.Urgent, byteCount)
 }
 
 // WaitForFollowers delays a bulk write of byteCount bytes while a follower that is making progress has

@@ -14,6 +14,9 @@ import (
 // maxReadBytesPerIteration bounds how long reads of uncached entries delay the loop.
 const maxReadBytesPerIteration = 8 << 20
 
+// entryOverheadBytes is not less than what Raft adds to the size of an entry's data.
+const entryOverheadBytes = 32
+
 // storageError is a panic value that carries an error through Raft, which has no other way to return one.
 type storageError struct{ error }
 
@@ -35,8 +38,9 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*pb.Entry, error) {
 		return nil, raft.ErrCompacted
 	}
 	isCached := len(s.log.cache) > 0 && low >= s.log.cache[0].GetIndex()
-	if !isCached && s.isSending && s.loop.readBytes > maxReadBytesPerIteration {
-		// Raft now asks for a snapshot, gets none, and retries after the next response.
+	exceedsIteration := !isCached && s.isSending && s.loop.readBytes > maxReadBytesPerIteration
+	if exceedsIteration || maxBytes == maxMessageBytes && !s.admitCatchUp(low, high) {
+		// Raft now asks for a snapshot, gets none, and retries after the next response or proposal.
 		s.isReadDeferred = true
 		return nil, raft.ErrCompacted
 	}
@@ -62,7 +66,6 @@ func buildRaftSnapshot(id entryID, members membership) *pb.Snapshot {
 
 // readEntries returns a prefix of the entries in [low, high) of at most maxBytes, but at least one entry.
 func (r *replica) readEntries(low, high, maxBytes uint64) []*pb.Entry {
-	const entryOverheadBytes = 32 // not less than what Raft adds to the data size
 	var entries []*pb.Entry
 	var byteCount uint64
 	firstCachedIndex := r.log.getLastIndex() + 1 - uint64(len(r.log.cache))

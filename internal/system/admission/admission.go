@@ -36,6 +36,12 @@ func AdmitTransfer(ctx context.Context, class Class, byteCount int) error {
 	return admitBytes(ctx, resourceNetwork, class, byteCount)
 }
 
+// TryAdmitTransfer is AdmitTransfer for a caller that must not block. After false the caller asks again later.
+func TryAdmitTransfer(class Class, byteCount int) bool {
+	controller := installed.Load()
+	return controller == nil || controller.limiters[resourceNetwork].tryCharge(class, float64(byteCount))
+}
+
 func admitBytes(ctx context.Context, used resource, class Class, byteCount int) error {
 	if controller := installed.Load(); controller != nil {
 		return controller.limiters[used].charge(ctx, class, float64(byteCount))

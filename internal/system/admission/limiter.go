@@ -68,6 +68,8 @@ type limiter struct {
 	// debt is what was admitted beyond rate, as of debtTime. It is negative after a pause.
 	debt     float64
 	debtTime time.Time
+	// paidTimes has when the last tryCharge of each class is paid at its least rate.
+	paidTimes [classCount]time.Time
 	// intervalUse is since the last call of adjust, and totalUse since the start.
 	intervalUse                      [classCount]float64
 	totalUse, recentUse              float64
@@ -105,6 +107,19 @@ func (l *limiter) charge(ctx context.Context, class Class, cost float64) error {
 	l.mutex.Unlock()
 	l.addDebt(class, cost)
 	return ctx.Err()
+}
+
+// tryCharge is charge that reports false instead of waiting.
+func (l *limiter) tryCharge(class Class, cost float64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.payDebtLocked(); l.debt > 0 && l.debtTime.Before(l.paidTimes[class]) {
+		return false
+	}
+	l.paidTimes[class] = l.debtTime.Add(convertSeconds(cost / l.minRates[class]))
+	l.debt = min(l.debt, 0) + cost
+	l.intervalUse[class] += cost
+	return true
 }
 
 func convertSeconds(seconds float64) time.Duration {
