@@ -18,7 +18,7 @@ import (
 
 const methodPollAdmission = "node.poll_admission"
 
-// journal/priority.md and journal/admission.md have the measurements behind these values.
+// journal/priority.md, journal/admission.md and journal/core-budget.md have the measurements behind these values.
 const (
 	// The nice values of nodes that share a machine with the total table, which takes every write while the copy runs.
 	sinkNiceValue, splitterNiceValue = 5, 8
@@ -30,6 +30,8 @@ const (
 	diskWaitProcessorCount = 4
 	// A node may use bulkShareCount times its even share of a machine's cores for background work.
 	bulkShareCount = 3
+	// While a machine serves the application, the bulk work of all its nodes gets 1/bulkCoreDivisor of its cores.
+	bulkCoreDivisor, minBulkCoreCount = 3, 2
 	// The round trips to remotePeerCount machines tell this machine's network queue from another's.
 	remotePeerCount = 2
 	// A disk writes diskQueueBytes in about 2 ms.
@@ -64,9 +66,7 @@ func (n *node) configureScheduling() {
 	}
 	// A goroutine that reads from the disk holds its processor without using a core. So a node that has its machine
 	// to itself gets more processors than cores, unless those would exhaust a CPU quota.
-	if !slices.ContainsFunc(neighbors, func(node config.Node) bool {
-		return node.Name != n.self.Name && node.CountMemoryShares() > 0
-	}) {
+	if n.hasMachineToItself() {
 		if coreCount := admission.GetCoreCount(); coreCount == runtime.NumCPU() && os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(coreCount + diskWaitProcessorCount)
 		}
@@ -84,7 +84,7 @@ func (n *node) startAdmission() error {
 		slotCount /= 2
 	}
 	controller := admission.NewController(admission.Options{
-		SlotCount: slotCount, RunQueue: admission.OpenRunQueue(), OnSlotUse: priority.AddBulkWork,
+		SlotCount: slotCount, CoreBudget: n.openCoreBudget(), OnSlotUse: priority.AddBulkWork,
 		Peers: listAdmissionPeers(n.cluster.Nodes, *n.self, n.pollAdmission), StealMeter: admission.OpenStealMeter(),
 	})
 	n.server.HandleAsync(methodPollAdmission, rpc.RightNode, func(request rpc.Request, reply func([]byte, error)) {
@@ -94,6 +94,15 @@ func (n *node) startAdmission() error {
 	admission.Install(controller)
 	n.addCloser(func() { admission.Install(nil) })
 	return n.metrics.Register(controller)
+}
+
+// openCoreBudget returns nil for a node that has its machine to itself, where its slots are the bound.
+func (n *node) openCoreBudget() *admission.CoreBudget {
+	if n.hasMachineToItself() {
+		return nil
+	}
+	coreCount := max(admission.GetCoreCount()/bulkCoreDivisor, minBulkCoreCount)
+	return admission.OpenCoreBudget(filepath.Join(filepath.Dir(n.directory), "cores.lock"), coreCount)
 }
 
 func (n *node) pollAdmission(ctx context.Context, name string, request []byte) ([]byte, error) {
@@ -163,6 +172,13 @@ func (n *node) newChunkFS() vfs.FS {
 func (n *node) listNeighbors() []config.Node {
 	return slices.DeleteFunc(slices.Clone(n.cluster.Nodes), func(node config.Node) bool {
 		return !sharesMachine(*n.self, node)
+	})
+}
+
+// hasMachineToItself ignores the neighbors that handle no rows, such as a controller.
+func (n *node) hasMachineToItself() bool {
+	return !slices.ContainsFunc(n.listNeighbors(), func(node config.Node) bool {
+		return node.Name != n.self.Name && node.CountMemoryShares() > 0
 	})
 }
 

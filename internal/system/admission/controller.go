@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,7 +36,7 @@ func GetCoreCount() int { return coreCount }
 type Options struct {
 	// SlotCount is the number of calls of Work.Run that may execute at a time.
 	SlotCount  int
-	RunQueue   *RunQueue
+	CoreBudget *CoreBudget
 	StealMeter *StealMeter
 	Peers      []Peer
 	// OnSlotUse is called with 1 when a slot is taken, and with -1 when it is released.
@@ -107,6 +108,8 @@ func (c *Controller) adjustRates(elapsed time.Duration) {
 	if pressure = max(pressure, c.measurePressureLocked()); pressure > 1 {
 		c.congestedTime += elapsed
 	}
+	isServing := time.Since(c.requestTime) < pollTimeout
+	c.options.CoreBudget.setServing(isServing || slices.ContainsFunc(c.peers, (*peerMonitor).isServingNeighbor))
 	c.ownActivity = Idle
 	for _, limiter := range c.limiters {
 		c.ownActivity = max(c.ownActivity, limiter.adjust(pressure, elapsed))

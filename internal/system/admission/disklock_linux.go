@@ -69,5 +69,5 @@ func (l *DiskLock) isStuck() bool {
 }
 
 func (l *DiskLock) callFcntl(command int, kind int16) error {
-	return unix.FcntlFlock(l.file.Fd(), command, &unix.Flock_t{Type: kind, Start: int64(l.slot), Len: 1})
+	return lockByte(l.file, l.slot, command, kind)
 }

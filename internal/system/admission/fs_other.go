@@ -15,3 +15,6 @@ func OpenDiskLock(string, int) *DiskLock { return nil }
 
 // NewReadaheadFS has an effect only on Linux.
 func NewReadaheadFS(fs vfs.FS, _ int) vfs.FS { return fs }
+
+// OpenCoreBudget returns nil, which has no bound.
+func OpenCoreBudget(string, int) *CoreBudget { return nil }

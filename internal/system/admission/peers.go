@@ -37,6 +37,7 @@ type peerMonitor struct {
 	callStart, answerTime time.Time
 	roundTrip             time.Duration
 	pressure              float64
+	isServing             bool
 }
 
 func (m *peerMonitor) pollUntilCanceled(ctx context.Context, getActivity func() (Activity, bool)) {
@@ -74,6 +75,7 @@ func (m *peerMonitor) poll(ctx context.Context, activity Activity) (isServing bo
 		return false, err
 	}
 	m.answerTime, m.roundTrip, m.pressure = time.Now(), time.Since(start), pressure
+	m.isServing = isServing
 	return isServing, nil
 }
 
@@ -93,6 +95,13 @@ func (m *peerMonitor) getReport() (pressure float64, roundTrip time.Duration) {
 		roundTrip = max(m.roundTrip, time.Since(m.callStart))
 	}
 	return pressure, roundTrip
+}
+
+// isServingNeighbor reports whether the peer is on this machine, and served requests when it last answered.
+func (m *peerMonitor) isServingNeighbor() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !m.IsRemote && (m.isServing || m.answerTime.IsZero())
 }
 
 // ServePoll records the caller's activity, and returns the pressure on this node's requests.

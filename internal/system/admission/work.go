@@ -24,8 +24,9 @@ type Work struct {
 	controller *Controller
 	ticket     ticket
 
-	hasSlot                bool
-	rowCount               int
+	hasSlot bool
+	// core is the share of the CoreBudget that is held with the slot.
+	core, rowCount         int
 	quantumStart, pinStart time.Time
 	// unchargedTime is the part of the current quantum before quantumStart.
 	unchargedTime time.Duration
@@ -138,11 +139,19 @@ func (w *Work) getRateClass() Class {
 	return w.ticket.class
 }
 
-// startQuantum pays for the previous quantum. It keeps the slot while it waits, so that no newer Work starts.
+// startQuantum pays for the previous quantum. While it waits it keeps the slot, so that no newer Work starts,
+// but leaves the core to the other nodes.
 func (w *Work) startQuantum() error {
 	w.unchargedTime += time.Since(w.quantumStart)
-	err := w.controller.limiters[resourceTime].charge(w.ctx, w.getRateClass(), w.takeCost())
-	w.controller.options.RunQueue.waitForIdleCore()
+	limiter := w.controller.limiters[resourceTime]
+	debt, _ := limiter.getDebt()
+	if debt > 0 {
+		w.controller.options.CoreBudget.release(w.core)
+	}
+	err := limiter.charge(w.ctx, w.getRateClass(), w.takeCost())
+	if debt > 0 {
+		w.acquireCore()
+	}
 	w.quantumStart = time.Now()
 	return err
 }
@@ -157,15 +166,24 @@ func (w *Work) acquireSlot() error {
 	if err := w.controller.slots.acquire(w.ctx, w.ticket); err != nil {
 		return err
 	}
+	w.acquireCore()
 	w.hasSlot, w.quantumStart = true, time.Now()
 	w.controller.options.OnSlotUse(1)
 	return nil
+}
+
+// acquireCore exempts the other classes than Bulk, which would wait behind whole ranges of other nodes.
+func (w *Work) acquireCore() {
+	if w.core = noCore; w.getRateClass() == Bulk {
+		w.core = w.controller.options.CoreBudget.acquire(w.ctx)
+	}
 }
 
 func (w *Work) releaseSlot() {
 	if w.hasSlot {
 		w.hasSlot, w.unchargedTime = false, w.unchargedTime+time.Since(w.quantumStart)
 		w.controller.options.OnSlotUse(-1)
+		w.controller.options.CoreBudget.release(w.core)
 		w.controller.slots.release()
 	}
 }

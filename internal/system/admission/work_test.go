@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 )
@@ -44,21 +43,4 @@ func TestSlotGoesToUrgentAndThenOlderWork(t *testing.T) {
 			t.Fatalf("the work finished in the order %v, expected %v", actual, expected)
 		}
 	})
-}
-
-func TestWorkPausesOnlyWhileTheRunQueueIsFull(t *testing.T) {
-	for text, expected := range map[string]time.Duration{
-		"90.01 80.02 70.03 10/4000 123456\n": 0,
-		"0.01 0.02 0.03 11/4000 123456\n":    4 * maxWait,
-		"":                                   0,
-	} {
-		runWithNode(t, func(t *testing.T, node *testNode) {
-			Install(NewController(Options{RunQueue: &RunQueue{file: strings.NewReader(text), maxRunnableCount: 10}}))
-			start := time.Now()
-			err := Run(node.ctx, Bulk, func(work *Work) error { return runFor(work, 3*quantum) })
-			if paused := time.Since(start) - 3*quantum; err != nil || paused != expected {
-				t.Errorf("with the load %q the pauses took %v, expected %v: %v", text, paused, expected, err)
-			}
-		})
-	}
 }
