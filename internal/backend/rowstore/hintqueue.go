@@ -21,6 +21,8 @@ const (
 	queuedWriteBytes = 1024
 	// The queue collects writes for hintInterval from minCollectedRate per second on, measured over hintRateWindow.
 	hintInterval = time.Millisecond
+	// While the rounds of replication are aligned, the rows are read once per round, hintLeadTime before it.
+	hintLeadTime = 1500 * time.Microsecond
 	// A backlog is divided among all workers, in batches of up to backlogBatchLength.
 	backlogBatchLength = 64
 	minCollectedRate   = 1500
@@ -84,13 +86,19 @@ func (q *hintQueue) dispatchWrites(ctx context.Context) {
 		writes := q.writes
 		q.writes = make([]*pendingWrite, 0, len(writes))
 		q.mutex.Unlock()
+		if len(writes) == 0 {
+			continue
+		}
+		group := writes[0].table.group
 		q.sendBatches(batches, writes)
 		writeCount += len(writes)
 		if elapsed := time.Since(windowStart); elapsed >= hintRateWindow {
 			isBusy = float64(writeCount) >= minCollectedRate*elapsed.Seconds()
 			windowStart, writeCount = windowStart.Add(elapsed), 0
 		}
-		if isBusy {
+		if delay, isAligned := group.GetDelayBeforeRound(hintLeadTime); isAligned {
+			time.Sleep(delay)
+		} else if isBusy {
 			time.Sleep(hintInterval)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -181,3 +182,5 @@ func newPatch(column, text string) []byte {
 	cells, isSet := newCells(column, text)
 	return testSchema.AppendPatch(nil, cells, isSet)
 }
+
+func (followerGroup) GetDelayBeforeRound(time.Duration) (time.Duration, bool) { return 0, false }

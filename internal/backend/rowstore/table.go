@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -28,6 +29,7 @@ type consensus interface {
 	ProposeRemoteAttachment(ctx context.Context, command []byte, remote replication.RemoteAttachment) ([]byte, error)
 	ConfirmRead(ctx context.Context) error
 	WaitForFollowers(ctx context.Context, byteCount int)
+	GetDelayBeforeRound(leadTime time.Duration) (delay time.Duration, isAligned bool)
 }
 
 // table is one replica of the total table or of a shard. It implements replication.StateMachine.

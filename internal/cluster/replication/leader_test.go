@@ -41,8 +41,8 @@ func TestLeadershipReturnsUnderLoadOnlyToAWarmNode(t *testing.T) {
 		}
 		// The load precedes a tick without requests, as in a short stall.
 		r.loop.pacer.requestCount = test.requestsPerSecond / int(time.Second/tickInterval)
-		r.loop.pacer.updateInterval()
-		r.loop.pacer.updateInterval()
+		r.loop.pacer.updateInterval(test.groupCount)
+		r.loop.pacer.updateInterval(test.groupCount)
 		preferred := &remoteMember{
 			appliedIndex: 2 * firstIndex, caughtUpTicks: preferenceTicks, followingTicks: test.followingTicks, lag: memberLag{slowSyncTicks: test.slowSyncTicks},
 		}

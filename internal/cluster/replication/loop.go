@@ -156,7 +156,7 @@ func (l *loop) run() {
 		select {
 		case <-l.wake:
 		case <-l.pacer.timer.C:
-			l.setRoundScheduled(false)
+			l.handleRoundTimer()
 		case <-ticker.C:
 			isTick = true
 		}
@@ -238,7 +238,7 @@ func (l *loop) processDirty() {
 
 func (l *loop) handleTick() {
 	l.tick++
-	l.pacer.updateInterval()
+	l.pacer.updateInterval(len(l.replicas))
 	for _, p := range l.peerList {
 		p.silentTicks.Add(1)
 	}

@@ -1,16 +1,25 @@
 package replication
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // A round of replication costs each replica a sync, several system calls and
 // several thread wake-ups, however few commands it carries. A busy node
 // therefore starts rounds at an interval that grows with its request rate. An
 // idle node starts one at once. See journal/replication-cpu.md.
+//
+// From alignedRate on, rounds start at multiples of a period on the wall clock. A follower then gets the entries of all
+// its leaders together, and they share its wake-ups and its sync. See journal/aligned-rounds.md.
 const (
-	maxRoundInterval = 3 * time.Millisecond
-	// Rounds are not paced up to unpacedRate requests per second, and fully from pacedRate on.
-	unpacedRate = 2_000
-	pacedRate   = 10_000
+	// Several groups divide a round's commands among as many entries, so only they gain from the longer period.
+	singleGroupPeriod, multiGroupPeriod = 3 * time.Millisecond, 5 * time.Millisecond
+	// Rounds are not paced up to unpacedRate requests per second. Up to alignedRate, which a few clients that wait for
+	// each answer can reach, the interval grows by intervalPerRequest for each request per second.
+	unpacedRate        = 2_000
+	alignedRate        = 4_000
+	intervalPerRequest = 375 * time.Nanosecond
 	// busyTicks is how long a node counts as busy after a tick above unpacedRate.
 	busyTicks = 4 * electionTicks
 )
@@ -19,6 +28,10 @@ const (
 type pacer struct {
 	timer    *time.Timer
 	interval time.Duration
+	// alignedPeriod is a time.Duration, or 0 below alignedRate. It is also read outside the loop.
+	alignedPeriod atomic.Int64
+	// hasTimerFired is true for one iteration of the loop.
+	hasTimerFired bool
 	// requestCount counts the commands and reads submitted in this tick.
 	requestCount int
 	// remainingBusyTicks counts down from busyTicks.
@@ -28,9 +41,17 @@ type pacer struct {
 }
 
 // updateInterval is called once per tick.
-func (p *pacer) updateInterval() {
+func (p *pacer) updateInterval(groupCount int) {
 	rate := p.requestCount * int(time.Second/tickInterval)
-	p.interval = maxRoundInterval * time.Duration(min(max(rate, unpacedRate), pacedRate)-unpacedRate) / (pacedRate - unpacedRate)
+	p.interval = intervalPerRequest * time.Duration(max(rate-unpacedRate, 0))
+	switch {
+	case rate < alignedRate:
+		p.alignedPeriod.Store(0)
+	case groupCount == 1:
+		p.alignedPeriod.Store(int64(singleGroupPeriod))
+	default:
+		p.alignedPeriod.Store(int64(multiGroupPeriod))
+	}
 	p.requestCount, p.remainingBusyTicks = 0, max(p.remainingBusyTicks-1, 0)
 	if rate > unpacedRate {
 		p.remainingBusyTicks = busyTicks
@@ -57,17 +78,45 @@ func (l *loop) scheduleRound(r *replica, isUrgent bool) {
 // startRound lets the waiting replicas submit their requests, unless the previous round is too recent.
 func (l *loop) startRound() {
 	p := &l.pacer
+	hasTimerFired := p.hasTimerFired
+	p.hasTimerFired = false
 	if l.isRoundScheduled || len(p.waiting) == 0 {
 		return
 	}
-	for _, r := range p.waiting {
-		r.admitRequests()
+	delay, isAligned := p.getDelayBeforeRound(0)
+	if !isAligned {
+		delay = p.interval
 	}
-	p.waiting = clearSlice(p.waiting)
-	if p.interval > 0 {
-		p.timer.Reset(p.interval)
+	if hasTimerFired || !isAligned {
+		for _, r := range p.waiting {
+			r.admitRequests()
+		}
+		p.waiting = clearSlice(p.waiting)
+	}
+	if delay > 0 {
+		p.timer.Reset(delay)
 		l.setRoundScheduled(true)
 	}
+}
+
+// GetDelayBeforeRound returns the time until it is next leadTime before a round, if the node's rounds are aligned.
+// Work that precedes a proposal need not run more often.
+func (g *Group) GetDelayBeforeRound(leadTime time.Duration) (delay time.Duration, isAligned bool) {
+	return g.host.loop.pacer.getDelayBeforeRound(leadTime)
+}
+
+func (p *pacer) getDelayBeforeRound(leadTime time.Duration) (delay time.Duration, isAligned bool) {
+	period := time.Duration(p.alignedPeriod.Load())
+	if period == 0 {
+		return 0, false
+	}
+	// Only the phase depends on the wall clock, so that may jump.
+	return period - time.Duration(time.Now().Add(leadTime).UnixNano())%period, true
+}
+
+func (l *loop) handleRoundTimer() {
+	l.setRoundScheduled(false)
+	l.pacer.hasTimerFired = true
 }
 
 func (l *loop) setRoundScheduled(isScheduled bool) {
