@@ -48,12 +48,22 @@ func (a *application) newRetireCommand() *cobra.Command {
 	return command
 }
 
+// requireStoppedNodes names a running proxy before any other node, since its clients need the streams for good.
 func requireStoppedNodes(settings *config.Config) error {
+	const proxyMessage = "the proxy %s is running, and an application that uses it needs the total table to stay current: " +
+		"retire only after the application connects to the shards itself, and stop every node first"
+	if err := requireStopped(settings.ListNodes(config.RoleProxy), proxyMessage); err != nil {
+		return err
+	}
+	return requireStopped(settings.Nodes, "node %s is running: stop every node first")
+}
+
+func requireStopped(nodes []config.Node, messageFormat string) error {
 	var probes errgroup.Group
-	for _, node := range settings.Nodes {
+	for _, node := range nodes {
 		probes.Go(func() error {
 			if connection, err := net.DialTimeout("tcp", node.Address, 2*time.Second); err == nil {
-				return errors.Join(fmt.Errorf("node %s is running: stop every node first", node.Name), connection.Close())
+				return errors.Join(fmt.Errorf(messageFormat, node.Name), connection.Close())
 			}
 			return nil
 		})

@@ -18,12 +18,21 @@ const (
 	accountCount, shipmentCount = 12, 96
 	freightSchema               = `CREATE TYPE stage AS ENUM ('new', 'moving', 'delivered');
 		CREATE TABLE notes (id int8 PRIMARY KEY, amount int8 NOT NULL);
-		CREATE TABLE shipments (id bigserial PRIMARY KEY, account_id int8 NOT NULL, tracking text UNIQUE,
-			weight int8 NOT NULL DEFAULT 0 CHECK (weight >= 0), stage stage NOT NULL DEFAULT 'new', history stage[]);
+		CREATE TABLE carriers (id int8 PRIMARY KEY, rate int8 NOT NULL);
+		CREATE TABLE accounts (id bigserial PRIMARY KEY, balance int8 NOT NULL DEFAULT 0);
+		CREATE TABLE shipments (id bigserial PRIMARY KEY, account_id int8 NOT NULL REFERENCES accounts, tracking text UNIQUE,
+			weight int8 NOT NULL DEFAULT 0 CHECK (weight >= 0), stage stage NOT NULL DEFAULT 'new', history stage[],
+			carrier_id int8 NOT NULL DEFAULT 1 REFERENCES carriers);
+		CREATE TABLE events (id bigserial PRIMARY KEY, shipment_id int8 NOT NULL REFERENCES shipments ON DELETE CASCADE,
+			account_id int8 NOT NULL, amount int8 NOT NULL DEFAULT 0);
 		CREATE INDEX ON shipments (account_id);
+		CREATE INDEX ON events (shipment_id);
 		INSERT INTO notes VALUES (0, 0);
+		INSERT INTO carriers VALUES (1, 0);
+		INSERT INTO accounts SELECT generate_series(0, 11);
 		INSERT INTO shipments (id, account_id, tracking, history) SELECT id, id % 12, 'T' || id, '{new}'
-			FROM generate_series(0, 47) id`
+			FROM generate_series(0, 47) id;
+		INSERT INTO events SELECT id, id, account_id FROM shipments WHERE id < 24`
 )
 
 // reach says which sides a statement needs.
@@ -63,6 +72,14 @@ var dataTemplates = []template{
 	{"UPDATE shipments SET history = history || stage WHERE id = {id} AND weight > {value}", reachesAccounts, true},
 	{"UPDATE shipments SET weight = 1 WHERE id IN ({id}, {other_id})", reachesAccounts, true},
 	{"DELETE FROM shipments WHERE tracking = {tracking}", reachesAccounts, true},
+	{"INSERT INTO events VALUES ({id}, {id}, {account}, {value})", reachesAccounts, true},
+	{"SELECT id, amount FROM events WHERE shipment_id = {id} ORDER BY id", reachesAccounts, false},
+	{"UPDATE events SET amount = amount + 1 WHERE shipment_id = {id}", reachesAccounts, true},
+	{"UPDATE accounts SET balance = balance + {value} WHERE id = {account} RETURNING *", reachesAccounts, true},
+	{"SELECT s.id, rate, balance, amount FROM shipments s JOIN carriers c ON c.id = carrier_id JOIN accounts a " +
+		"ON a.id = s.account_id LEFT JOIN events ON shipment_id = s.id WHERE a.id = {account} ORDER BY 1", reachesAccounts, false},
+	{"UPDATE carriers SET rate = rate + 1", reachesSource, true},
+	{"SELECT * FROM carriers", reachesSource, false},
 	{"SELECT count(*), sum(weight), max(stage) FROM shipments", reachesEverything, false},
 	{"SELECT s.id, amount FROM shipments s JOIN notes USING (id) ORDER BY 1", reachesEverything, false},
 	{"SELECT * FROM notes ORDER BY id", reachesSource, false},

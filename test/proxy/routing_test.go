@@ -16,7 +16,11 @@ import (
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
-const transactionsPerSeed = 12
+const (
+	transactionsPerSeed = 12
+	readAllTables       = `TABLE shipments ORDER BY id; TABLE events ORDER BY id; TABLE accounts ORDER BY id;
+		TABLE notes ORDER BY id; TABLE carriers`
+)
 
 // sideModel tells from the generator's templates alone whether R25 allows a refusal.
 type sideModel struct {
@@ -190,7 +194,7 @@ func TestRandomTransactionsGetTheRepliesOfAnUnsplitDatabase(t *testing.T) {
 			c := createFreightServers(t)
 			runSQL(t, c.sourceURL, freightSchema)
 			runSQL(t, c.unsplitURL, freightSchema)
-			c.startNodes(hasShardDatabases)
+			c.startNodes(hasShardDatabases, freightGroupFlags...)
 			sessions, phaseCount := []*comparedSession{c.openComparedSession(), c.openComparedSession()}, uint64(0)
 			comparePhase := func(phase string, cutOverShards ...int) {
 				phaseCount++
@@ -202,21 +206,24 @@ func TestRandomTransactionsGetTheRepliesOfAnUnsplitDatabase(t *testing.T) {
 						session.compareTransaction(label, generator.generateTransaction(session.prepared), cutOverShards)
 					}
 				}
-				all := messages{&pgproto3.Query{String: "SELECT * FROM shipments ORDER BY id; SELECT * FROM notes ORDER BY id"}}
+				all := messages{&pgproto3.Query{String: readAllTables}}
 				sessions[0].compareTransaction(phase, []routedExchange{{exchange: exchange{sent: all}}}, nil)
 				t.Logf("%s: %d replies equal so far, and %d refusals", phase, sessions[0].comparedCount, sessions[0].refusedCount)
+			}
+			cutOver := func(arguments ...string) {
+				c.runHandoff(append([]string{"cutover", "--relax-constraints", "--accept-unsupported-queries"}, arguments...)...)
 			}
 			comparePhase("before the split")
 			c.runCommand("start")
 			comparePhase("during the copy")
 			c.runCommand("wait", "--until", "ready")
-			c.runHandoff("cutover", "--shards", "1,2", "--relax-constraints", "--accept-unsupported-queries")
+			cutOver("--shards", "1,2")
 			comparePhase("canary", 1, 2)
-			c.runHandoff("cutover", "--relax-constraints", "--accept-unsupported-queries")
+			cutOver()
 			comparePhase("cut over", 0, 1, 2, 3)
 			c.runHandoff("rollback")
 			comparePhase("rolled back")
-			c.runHandoff("cutover", "--relax-constraints", "--accept-unsupported-queries")
+			cutOver()
 			c.runCommand("finish", "--yes")
 			comparePhase("finished", 0, 1, 2, 3)
 		})

@@ -4,15 +4,18 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/server/proxy"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
+	"github.com/tablesplit/tablesplit/internal/table/schema"
 	"github.com/tablesplit/tablesplit/pgroute"
 )
 
@@ -66,7 +69,7 @@ func (n *node) startProxy() error {
 // addProxyShards describes the table group, and where its shards are.
 func (n *node) addProxyShards(options *proxy.Options) error {
 	settings := n.cluster.PostgreSQL
-	options.Table, options.Streams = n.cluster.Schema.Table, n.postgres
+	options.Table, options.Streams, options.Migrator = n.cluster.Schema.Table, n.postgres, proxyMigrator{n}
 	options.Group = route.Group{
 		Schema: cmp.Or(settings.Source.Schema, "public"), ReferenceTables: settings.ReferenceTables,
 		ShardKeys: map[string]string{options.Table: n.cluster.Schema.ShardKey},
@@ -89,6 +92,19 @@ func (n *node) addProxyShards(options *proxy.Options) error {
 		options.Shards = append(options.Shards, location)
 	}
 	return nil
+}
+
+// proxyMigrator implements proxy.Migrator.
+type proxyMigrator struct{ node *node }
+
+func (m proxyMigrator) Migrate(ctx context.Context) error {
+	_, err := admin.NewClient(m.node.controller.Router()).Migrate(ctx, admin.MigrateRequest{})
+	return err
+}
+
+func (m proxyMigrator) WasDropped(name string) bool {
+	migrations := m.node.schema.GetLatest().ListMigrations()
+	return slices.ContainsFunc(migrations, func(past schema.Migration) bool { return slices.Contains(past.Dropped, name) })
 }
 
 // drainProxy precedes the stop of the HTTP server, whose readiness probe fails meanwhile.

@@ -19,8 +19,6 @@ var errSourceIsStale = &pgconn.PgError{
 // fenceCodes are the errors of a write that meets a handoff.
 var fenceCodes = []string{"TS001", "TS002", "TS004"}
 
-const shardKeyChangeCode = "TS003"
-
 // admitStatement decides whether a statement runs, and where. If it does, the session then has a server connection
 // that is ready for it. If it does not, it has been answered. arguments is the end of its Bind, if it has one.
 func (s *session) admitStatement(messageType byte, statement *sqltext.Statement, arguments []byte) (bool, error) {
@@ -134,7 +132,7 @@ func (s *session) recordEffects(statement *sqltext.Statement, arguments []byte) 
 func (s *session) translateError(body []byte) {
 	const undefinedSequenceValue = "55000"
 	code, sequences := pgwire.FindErrorField(body, 'C'), &s.state.sequences
-	if slices.Contains(fenceCodes, string(code)) || s.routing.isActive && string(code) == shardKeyChangeCode ||
+	if slices.Contains(fenceCodes, string(code)) ||
 		string(code) == undefinedSequenceValue && sequences.isRead && sequences.mayBeLost {
 		copy(code, pgwire.StatementRefused)
 	}

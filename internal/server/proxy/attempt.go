@@ -271,6 +271,10 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 			return err
 		}
 	}
+	if table := findHeldTable(s.routing.transaction.heldTables, found.plan); table != "" && chosen.side.isSource() &&
+		found.plan.Has(route.ReadsShard) && len(chosen.shards) == 0 {
+		return newHeldRowError(table)
+	}
 	if !s.routing.ownership.IsConfirmed && chosen.side.isSource() && len(chosen.shards) > 0 {
 		return errRetry
 	}
@@ -279,6 +283,7 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 		return err
 	}
 	server, transaction := s.server, &s.routing.transaction
+	isAttempt = s.prepareExecuted(found) || isAttempt
 	isAttempt = s.discardForeignSequenceValues(found) || isAttempt || chosen.needsRow || chosen.mayMeetFence
 	isAttempt = isAttempt && !u.isPartial
 	if isAttempt {
@@ -292,6 +297,7 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 	s.routing.hasChangedReferences = s.routing.hasChangedReferences || found.plan.Has(route.WritesReference)
 	server.query, server.part.hasRun = found.query, server.part.hasRun || found.plan.Kind > route.Setting ||
 		found.plan.Kind == route.Tableless
+	server.mayMoveRow = found.plan.Has(route.AssignsKey) && !chosen.side.isSource() && s.mayAssignOtherShard(chosen.side)
 	s.routing.endsImplicitBlock = !transaction.isExplicit && server.isBatchOpen && server.hasOwnCallInBatch &&
 		found.query != nil && len(found.query.Statements) == 1 && found.plan.Kind != route.Transaction
 	err = s.forwardUnit(u, sendsSync)
@@ -311,13 +317,19 @@ func (s *session) sendUnit(found *subject, chosen destination) error {
 // discardForeignSequenceValues completes a reset that a shard's connection has omitted, once that matters.
 func (s *session) discardForeignSequenceValues(found *subject) (hasRequest bool) {
 	server := s.server
-	if !server.hasForeignSequenceValues || found.text == nil ||
+	if !server.hasForeignSequenceValues || found.text == nil || !found.plan.Has(route.WritesShard) &&
 		s.proxy.source.Catalog.GetEffects(found.text).Flags&(sqltext.MayWrite|sqltext.ReadsSequenceState) == 0 {
 		return false
 	}
 	server.sendQuery(forRouting, "DISCARD SEQUENCES")
 	server.hasForeignSequenceValues = false
 	return true
+}
+
+// mayAssignOtherShard is false if the statement's known values of the shard key all belong to target.
+func (s *session) mayAssignOtherShard(target *side) bool {
+	keys := s.routing.target.AssignedKeys
+	return len(keys) == 0 || slices.ContainsFunc(keys, func(key string) bool { return s.proxy.computeShard(key) != target.shard })
 }
 
 // forwardUnit passes a unit's messages to the pooler.
@@ -366,7 +378,7 @@ func (s *session) recordStatement(found *subject, chosen destination) {
 	if len(chosen.shards) == 1 && chosen.shards[0] != allShards {
 		routing.lastShard = chosen.shards[0]
 	}
-	if found.text != nil && found.text.Flags&sqltext.MayWrite != 0 {
+	if plan.Has(route.WritesShard) || found.text != nil && found.text.Flags&sqltext.MayWrite != 0 {
 		routing.lastWriteSide = chosen.side
 	}
 	if u.has(bindStep) || found.predatesCutover {

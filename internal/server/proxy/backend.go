@@ -5,7 +5,10 @@ import (
 	"slices"
 
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 )
+
+const readyForQueryLength = pgwire.HeaderLength + 1
 
 // forwardReplies forwards what the server has sent, with one write. It runs on the server connection's goroutine,
 // which holds the mutex.
@@ -28,11 +31,16 @@ func (s *session) forwardReplies(server *serverConnection) (isServerWaiting bool
 		isServerWaiting = frame.Type == pgwire.ReadyForQuery && server.requests.getLength() == 0
 	}
 	if len(server.replies) > 0 && s.routing.attempt.state == attemptPassed {
-		awaitsReferences := s.routing.hasChangedReferences && server.status == pgwire.StatusIdle && isServerWaiting
-		s.isReplying, s.routing.hasChangedReferences = true, s.routing.hasChangedReferences && !awaitsReferences
+		var hasChangedDefinition, hasChangedReferences bool
+		if routing := &s.routing; isServerWaiting && server.forwardsMessage && server.status == pgwire.StatusIdle {
+			hasChangedDefinition, hasChangedReferences = routing.hasChangedDefinition, routing.hasChangedReferences
+			routing.hasChangedDefinition, routing.hasChangedReferences = false, false
+		}
+		s.isReplying = true
 		s.mutex.Unlock()
-		if awaitsReferences {
-			s.proxy.awaitReferences()
+		if hasChangedDefinition || hasChangedReferences {
+			notice := s.proxy.followCommit(hasChangedDefinition, hasChangedReferences)
+			server.replies = slices.Insert(server.replies, max(len(server.replies)-readyForQueryLength, 0), notice...)
 		}
 		writeErr := s.socket.Write(server.replies)
 		s.mutex.Lock()
@@ -196,6 +204,12 @@ func (s *session) reportError(server *serverConnection, refusal error, frame pgw
 	s.routing.attempt.state = attemptPassed
 	if transaction := &s.routing.transaction; server.part.transactionID == transaction.id {
 		transaction.isFailed = true
+	}
+	// The check of a foreign key, whose parent is in the other shard, precedes the fence's trigger.
+	const foreignKeyViolation, shardKeyChange = "23503", "TS003"
+	code := string(pgwire.FindErrorField(frame.GetBody(), 'C'))
+	if s.routing.isActive && (code == shardKeyChange || code == foreignKeyViolation && server.mayMoveRow) {
+		refusal = s.proxy.countRefusal(route.ErrKeyChange)
 	}
 	if refusal != nil {
 		server.replies = pgwire.AppendError(server.replies, pgwire.SeverityError, refusal)

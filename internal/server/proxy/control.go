@@ -125,6 +125,9 @@ func (s *session) refuseCommit(u *unit, refusal error) error {
 	if s.failure != nil {
 		return s.failure
 	}
+	if s.server != nil {
+		s.server.part.mustRollBack = true
+	}
 	if err := s.endTransaction(false); err != nil {
 		return err
 	}

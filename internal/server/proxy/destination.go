@@ -9,16 +9,10 @@ import (
 
 const changesShard = route.WritesShard | route.LocksShard
 
-var (
-	errSnapshotOnOtherSide = &route.Refusal{
-		Reason: "above READ COMMITTED the transaction stays on the side of its first statement, which lacks these rows",
-		Fix:    "Use READ COMMITTED, or one transaction for each shard key.",
-	}
-	errGroupDDL = &route.Refusal{
-		Reason: "the statement changes the definition of a table that is being split",
-		Fix:    "Run it with `tablesplit migrate`.",
-	}
-)
+var errSnapshotOnOtherSide = &route.Refusal{
+	Reason: "above READ COMMITTED the transaction stays on the side of its first statement, which lacks these rows",
+	Fix:    "Use READ COMMITTED, or one transaction for each shard key.",
+}
 
 // destination is where and how a statement runs.
 type destination struct {

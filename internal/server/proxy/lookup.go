@@ -230,6 +230,15 @@ func (s *session) locateRows(
 
 var arrayElementEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
+// formatArray returns the text of an array with at least one element.
+func formatArray(values []string) string {
+	elements := make([]string, len(values))
+	for index, value := range values {
+		elements[index] = arrayElementEscaper.Replace(value)
+	}
+	return `{"` + strings.Join(elements, `","`) + `"}`
+}
+
 // queryShards returns the shards of the rows that a side has for a lookup, and their number. It runs as the client.
 func (s *session) queryShards(chosen destination, lookup *route.RowLookup) (shards []int, rowCount int, err error) {
 	if !s.routing.ownership.IsConfirmed && chosen.side.isSource() && len(chosen.shards) > 0 {
@@ -240,11 +249,7 @@ func (s *session) queryShards(chosen destination, lookup *route.RowLookup) (shar
 		values, format := lookup.Values[index], "%s = $%d"
 		argument := values[0]
 		if len(values) > 1 {
-			elements := make([]string, len(values))
-			for i, value := range values {
-				elements[i] = arrayElementEscaper.Replace(value)
-			}
-			argument, format = `{"`+strings.Join(elements, `","`)+`"}`, "%s = ANY($%d)"
+			argument, format = formatArray(values), "%s = ANY($%d)"
 		}
 		conditions = append(conditions, fmt.Sprintf(format, pgx.Identifier{column.Name}.Sanitize(), index+1))
 		arguments = append(arguments, argument)

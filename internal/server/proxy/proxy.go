@@ -55,10 +55,11 @@ type Options struct {
 	// Source has the hosts of the source, its database, and tablesplit's own credentials.
 	Source *pgxpool.Config
 	// Table is the main table, whose name the metadata schemas have. Without Shards the proxy only pools.
-	Table   string
-	Group   route.Group
-	Shards  []ShardLocation
-	Streams Streams
+	Table    string
+	Group    route.Group
+	Shards   []ShardLocation
+	Streams  Streams
+	Migrator Migrator
 	// MetadataSchema and MayHaveHandedOff are as in source.Options.
 	MetadataSchema   string
 	MayHaveHandedOff func(needsCurrentAnswer bool) bool
@@ -96,6 +97,9 @@ type Proxy struct {
 	metrics         counters
 
 	isDraining atomic.Bool
+	// lifetime ends when the remaining clients are disconnected.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 	// goroutines has those of the clients and the sweeper.
 	goroutines  sync.WaitGroup
 	stopSweeper context.CancelFunc
@@ -114,6 +118,7 @@ func New(options Options) (*Proxy, error) {
 		statementBudget: semaphore.NewWeighted(statementBudgetBytes),
 		connections:     map[net.Conn]bool{}, sessions: map[uint32]*session{},
 	}
+	p.lifetime, p.endLifetime = context.WithCancel(context.Background())
 	database := options.Source.ConnConfig
 	p.database = newDatabase(cmp.Or(database.Database, database.User), &database.Config, options.Limits, &p.metrics)
 	var err error
@@ -160,6 +165,7 @@ func (p *Proxy) sweepDatabase(d *database) {
 }
 
 func (p *Proxy) closeDatabases() {
+	p.endLifetime()
 	for _, closed := range p.databases {
 		closed.closeOtherHosts("")
 		if !closed.isSource() {
@@ -246,6 +252,7 @@ func (p *Proxy) disconnectClients() {
 	for _, closed := range p.databases {
 		closed.closeOtherHosts("")
 	}
+	p.endLifetime()
 	p.source.Interrupt()
 	// The sessions get this long to send their error.
 	deadline := time.Now().Add(100 * time.Millisecond)

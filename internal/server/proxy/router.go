@@ -10,6 +10,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/server/proxy/pgwire"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/route"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/source"
+	"github.com/tablesplit/tablesplit/internal/server/proxy/sqltext"
 	"github.com/tablesplit/tablesplit/internal/server/proxy/traffic"
 )
 
@@ -33,8 +34,8 @@ type routingState struct {
 	lastWriteSide *side
 	// lastShardScore is negative if lastShard has been a poor hint.
 	lastShardScore int
-	// hasChangedReferences delays the reply to the commit until the shards have the change.
-	hasChangedReferences bool
+	// These delay the reply to the commit until the shards have the change.
+	hasChangedReferences, hasChangedDefinition bool
 	// isSplittingQuery hides the replies that only the extended protocol has.
 	isSplittingQuery bool
 	// endsImplicitBlock applies to the Query that is being sent. See implicitBlockEnd.
@@ -167,8 +168,7 @@ func (s *session) reportFailure(u *unit, err error) error {
 	failure, isFailure := errors.AsType[statementError](err)
 	switch {
 	case isRefusal:
-		s.proxy.metrics.refusedStatementCount.Add(1)
-		err = &pgconn.PgError{Code: pgwire.StatementRefused, Message: refusal.Reason, Hint: refusal.Fix}
+		err = s.proxy.countRefusal(refusal)
 	case isFailure:
 		err = failure.PgError
 	case !errors.Is(err, errCanceled):
@@ -180,6 +180,12 @@ func (s *session) reportFailure(u *unit, err error) error {
 		messageType = pgwire.Query
 	}
 	return s.refuseInTransaction(messageType, err)
+}
+
+// countRefusal returns the client's error.
+func (p *Proxy) countRefusal(refusal *route.Refusal) error {
+	p.metrics.refusedStatementCount.Add(1)
+	return &pgconn.PgError{Code: pgwire.StatementRefused, Message: refusal.Reason, Hint: refusal.Fix}
 }
 
 // routeUnit sends a unit that has messages to its side.
@@ -288,13 +294,15 @@ func (s *session) tryStatement(subject *subject) (err error) {
 	routing.ownership, _ = s.proxy.source.Ownership.GetLast()
 	// A side check shows that a divided ownership is outdated. Nothing would show it for a read of the source.
 	usesGroup := plan.Kind != route.Source && plan.Kind != route.Tableless && subject.side == nil
-	if !routing.ownership.IsDivided && (usesGroup || s.hasSnapshotIsolation()) {
+	// An implicit transaction has no savepoint that would let it outlast a failed check.
+	isFragile := usesGroup && !routing.transaction.isExplicit && routing.transaction.bound == s.proxy.sourceSide
+	if isFragile || !routing.ownership.IsDivided && (usesGroup || s.hasSnapshotIsolation()) {
 		if routing.ownership, err = s.readOwnership(); err != nil {
 			return err
 		}
 	}
 	if plan.Kind == route.GroupDDL && subject.side == nil && isSplit(routing.ownership) {
-		return errGroupDDL
+		return s.runDDL(subject)
 	}
 	if routing.ownership.IsDivided {
 		return s.tryDivided(subject)
@@ -317,6 +325,15 @@ func (s *session) tryDivided(subject *subject) error {
 	if subject.side != nil {
 		// COPY and CALL take their snapshot only when they are executed.
 		return s.sendUnit(subject, destination{side: subject.side, awaitsTotal: subject.predatesCutover})
+	}
+	switch {
+	case plan.Kind == route.Execute && subject.unit.runsStatement():
+		if err := s.followExecute(subject); err != nil {
+			return err
+		}
+		plan = subject.plan
+	case subject.text != nil && subject.text.Flags&sqltext.Deallocates != 0:
+		return s.sendUnit(subject, destination{side: s.proxy.sourceSide})
 	}
 	switch {
 	case plan.Kind == route.Cursor:

@@ -82,6 +82,8 @@ type serverConnection struct {
 	part  part
 	side  *side
 	query *route.Query
+	// mayMoveRow means that the last statement may give a row a shard key of another shard.
+	mayMoveRow bool
 	// description translates the OIDs of a shard's database. arrayColumns applies to the current rows.
 	description  *source.Description
 	arrayColumns []int

@@ -32,6 +32,8 @@ type subject struct {
 	query       *route.Query
 	statement   route.Statement
 	plan        *route.Plan
+	// execution is set if statement is what SQL's EXECUTE runs.
+	execution *execution
 	// isSplit means that the text has several statements, which have to be routed one by one.
 	isSplit bool
 	// hasControl means that the text has several statements, runs whole, and changes the transaction's log.
@@ -157,6 +159,8 @@ func (s *session) planSubject(found *subject) error {
 		found.plan = tablelessPlan
 	case len(found.query.Statements) > 1:
 		s.planSeveralStatements(found)
+	case u.isQuery() && found.plan.Kind == route.GroupDDL:
+		found.isSplit = !slices.Contains(found.text.Names, "concurrently")
 	case u.isQuery() && !s.routing.transaction.isExplicit && s.hasAnyState():
 		// The Query would commit the open batch on one connection, before the router has seen its result.
 		found.isSplit = found.text.Flags&sqltext.MayCopy == 0
@@ -211,6 +215,9 @@ func (s *session) resolveKeys(found *subject) error {
 		return errBindTooLong
 	}
 	routing.parameters = appendParameters(routing.parameters[:0], found.parameterTypes, found.arguments)
+	if found.execution != nil {
+		routing.parameters = append(routing.parameters[:0], found.execution.arguments...)
+	}
 	err := found.statement.Resolve(routing.parameters, &routing.target)
 	clear(routing.parameters)
 	if err != nil {

@@ -57,6 +57,8 @@ type transaction struct {
 	hasWrittenReference bool
 	// wasBoundUndivided means that the source owned every shard when it became bound.
 	wasBoundUndivided bool
+	// definition is that of the group before the transaction's first DDL.
+	definition []property
 	// heldTables had held rows when the source's snapshot was taken.
 	heldTables []string
 
@@ -181,7 +183,7 @@ type part struct {
 	hasRun bool
 	// hasState means that it has a portal, a cursor, an advisory lock or a notification, and stays until the end.
 	hasState bool
-	// mustRollBack applies to an implicit transaction.
+	// mustRollBack means that a Sync would commit writes of an implicit transaction that has failed elsewhere.
 	mustRollBack bool
 	// checked has the side checks that hold.
 	checked []sideCheck

@@ -15,8 +15,8 @@ import (
 
 const (
 	minRetryDelay, maxRetryDelay = 2 * time.Millisecond, 50 * time.Millisecond
-	// catchUpTimeout limits one wait for a stream.
-	catchUpTimeout = 10 * time.Second
+	// catchUpTimeout limits one wait for a stream, which a migration stops for some seconds.
+	catchUpTimeout = 30 * time.Second
 	// heldRowTimeout is how long a read waits for the release of a held row, most of which are held only briefly.
 	heldRowTimeout = 2 * time.Second
 	// heldTablesMaxAge is how long a conflict that the total table has seen can go unnoticed by a lookup.
@@ -124,7 +124,7 @@ func (p *Proxy) initializeWaits() {
 
 // retryCatchUp outlasts a handoff, a restart or a short repair.
 func (p *Proxy) retryCatchUp(catchUp func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), min(catchUpTimeout, p.options.Limits.WaitTimeout))
+	ctx, cancel := context.WithTimeout(p.lifetime, min(catchUpTimeout, p.options.Limits.WaitTimeout))
 	defer cancel()
 	var firstErr error
 	for backoff := (wait.Backoff{MinDelay: minRetryDelay, MaxDelay: maxRetryDelay}); ; {
@@ -135,7 +135,7 @@ func (p *Proxy) retryCatchUp(catchUp func(context.Context) error) error {
 		if err == nil {
 			return nil
 		}
-		if p.isDraining.Load() || !backoff.Sleep(ctx) {
+		if !backoff.Sleep(ctx) {
 			return firstErr
 		}
 	}
@@ -217,14 +217,4 @@ func (s *session) isHeld(table string) (bool, error) {
 		}
 	}
 	return slices.Contains(held.names, table), nil
-}
-
-// awaitReferences precedes the reply to a commit that has changed a reference table.
-func (p *Proxy) awaitReferences() {
-	if _, hasLease := p.source.Ownership.GetLast(); hasLease {
-		return
-	}
-	if _, _, err := p.waits.references.Await(nil); err != nil {
-		p.options.Logger.Warn("a change of a reference table has not reached every shard", "error", err)
-	}
 }
