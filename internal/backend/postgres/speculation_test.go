@@ -43,7 +43,8 @@ func (f *directFeed) assertApply(store postgres.Store, batch *change.Batch, expe
 // Each process's cached state is out of date after the other's commit.
 func TestSinkFollowsTheCommitsOfAnotherProcess(t *testing.T) {
 	f := newDirectFeed(t)
-	first, second := f.stores[1], f.replaceStores().stores[1]
+	first := f.stores[1]
+	second := f.replaceStores().stores[1]
 	f.assertApply(first, f.buildPut("1"), 0, "1")
 	repeated := f.buildPut("2")
 	f.assertApply(second, repeated, 0, "2")
