@@ -21,6 +21,7 @@ func TestEveryTableIsVerifiedAndRepaired(t *testing.T) {
 	}{
 		{"verify names the table and the key", checkDifferences},
 		{"rebuild refills every table", checkRebuild},
+		{"a migration of a child reaches a paused sink", checkMigration},
 		{"a gap replaces the reference tables", checkGap},
 	} {
 		t.Log(step.name)
@@ -67,6 +68,15 @@ func (c *cluster) readSavedWrites() (lines string) {
 func checkRebuild(c *cluster) {
 	c.shards[2].corrupt("DELETE FROM events; UPDATE items SET quantity = 0; DELETE FROM carriers WHERE code < 'c5'")
 	c.runCommands("rebuild shard/2", "rebuild search", "wait --until ready")
+}
+
+// checkMigration leaves changes with the old columns in a sink's queue, and in the log, while the table is altered.
+func checkMigration(c *cluster) {
+	c.runCommands("pause shard/3")
+	c.source.execute("UPDATE items SET sizes = '{7}' WHERE quantity = 1")
+	c.source.execute("ALTER TABLE items ADD grade text NOT NULL DEFAULT 'plain', DROP sizes; ALTER TABLE carriers ADD rank int DEFAULT 3")
+	c.source.execute("UPDATE items SET grade = 'fine' WHERE quantity = 2; UPDATE carriers SET rank = 1 WHERE code = 'c1'")
+	c.runCommands("migrate", "resume shard/3")
 }
 
 // checkGap changes a reference table while the source has no slot, and a shard is the write side.

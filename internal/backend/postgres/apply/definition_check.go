@@ -20,22 +20,24 @@ var errUncountedWrites = errors.New("a trigger or a rule of the table fires for 
 // Once the batch has run, the result says by table number whether there is a deferrable constraint.
 func (w *rowWriter) queueDefinitionChecks(rows []change.Row) (isDeferrable []bool) {
 	isDeferrable = make([]bool, len(w.Tables))
+	var tables []*meta.Binding
 	for table := range w.PartitionByTable(rows) {
-		w.store.Binder.QueueWriteCheck(w.Batch, table, func(found meta.WriteHazards) error {
-			isDeferrable[table.TableNumber] = found.HasDeferrableConstraint
-			if found.HasDeferrableConstraint && w.isUnobstructed[table.TableNumber] {
-				return failure.New(failure.Unavailable, "table %s of %s got a partition with a deferrable constraint",
-					table.Table.QuotedName(), w.store.Name)
-			}
-			if !found.HasReplicaTrigger || !w.store.HasLog() {
-				return nil
-			}
-			if w.hasFiredTrigger = true; !w.countsWrites {
-				return errUncountedWrites
-			}
-			return nil
-		})
+		tables = append(tables, table)
 	}
+	w.store.Binder.QueueWriteChecks(w.Batch, tables, func(table *meta.Binding, found meta.WriteHazards) error {
+		isDeferrable[table.TableNumber] = found.HasDeferrableConstraint
+		if found.HasDeferrableConstraint && w.isUnobstructed[table.TableNumber] {
+			return failure.New(failure.Unavailable, "table %s of %s got a partition with a deferrable constraint",
+				table.Table.QuotedName(), w.store.Name)
+		}
+		if !found.HasReplicaTrigger || !w.store.HasLog() {
+			return nil
+		}
+		if w.hasFiredTrigger = true; !w.countsWrites {
+			return errUncountedWrites
+		}
+		return nil
+	})
 	return isDeferrable
 }
 

@@ -105,9 +105,14 @@ func (d *decoder) checkLoggedColumns(ctx context.Context, table *tableDecoder, m
 	if maps.Equal(columns, table.loggedColumns) {
 		return nil
 	}
-	table.loggedColumns = columns
+	isFirst, isAsBound := table.loggedColumns == nil, hasLoggedColumns(table.Table, columns)
+	// One check after the session has got its binding covers that of every table.
+	if table.loggedColumns = columns; isFirst && isAsBound && d.tables.isBindingChecked {
+		return nil
+	}
+	d.tables.isBindingChecked = true
 	// The transaction itself may have altered the table. Any other must pass while it waits for a synchronous standby.
-	if !hasLoggedColumns(table.Table, columns) {
+	if !isAsBound {
 		if err := meta.WaitUntilVisible(ctx, d.store, d.TransactionID); err != nil {
 			return err
 		}

@@ -26,6 +26,8 @@ type tableSet struct {
 	tables []*tableDecoder
 	// byRelation has nil for a relation that has left the group since its change.
 	byRelation map[uint32]*tableDecoder
+	// isBindingChecked means that the session has called CheckDescription, and ends if that has failed.
+	isBindingChecked bool
 }
 
 // newTableSet returns Unavailable if a member of bound is stale. A session keeps its binding, and would otherwise

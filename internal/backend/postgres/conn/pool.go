@@ -43,8 +43,9 @@ func (p *ConnectionPools) newPool(set *PoolSet, isSink bool) (*Pool, error) {
 	maps.Copy(parameters, p.options.Settings)
 	maps.Copy(parameters, sessionSettings)
 	parameters["application_name"] = p.options.ApplicationName
+	maxStoreCount := 0
 	if isSink {
-		parameters["session_replication_role"] = "replica"
+		parameters["session_replication_role"], maxStoreCount = "replica", p.options.MaxSinkSharerCount
 	}
 	config.ConnConfig.OnNotice, config.ConnConfig.Tracer = recordInterruptedWait, p.options.Tracer
 	p.Outages = getOutageTracker(&config.ConnConfig.Config)
@@ -56,7 +57,7 @@ func (p *ConnectionPools) newPool(set *PoolSet, isSink bool) (*Pool, error) {
 	sharedConfig.AfterConnect, sharedConfig.PrepareConn = p.Outages.initializeSession, prepareSharedConnection
 	config.PrepareConn = p.prepareConnection
 	return &Pool{
-		store: p, config: config, shared: set.join(poolKey{p.options.Url, isSink}, sharedConfig),
+		store: p, config: config, shared: set.join(poolKey{url: p.options.Url, isSink: isSink}, sharedConfig, maxStoreCount),
 		permits: semaphore.NewWeighted(int64(p.options.ConnectionLimit)),
 	}, nil
 }

@@ -32,6 +32,8 @@ type PoolOptions struct {
 	ConnectionLimit int
 	// Set, unless nil, shares the connections with its other stores that have the same Url.
 	Set *PoolSet
+	// MaxSinkSharerCount, unless 0, limits the stores that share the sessions of Sink.
+	MaxSinkSharerCount int
 	// Settings are startup parameters besides sessionSettings. They and Tracer are the same for all stores of a Set.
 	Settings map[string]string
 	Tracer   pgx.QueryTracer

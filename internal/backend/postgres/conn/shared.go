@@ -24,6 +24,8 @@ type PoolSet struct {
 type poolKey struct {
 	url    string
 	isSink bool
+	// partition tells apart the pools of a database whose stores exceed PoolOptions.MaxSinkSharerCount.
+	partition int
 }
 
 // sharedPool has the connections of one poolKey. It can grow to the sum of its stores' limits, so a store whose
@@ -40,12 +42,15 @@ type sharedPool struct {
 	pool       *pgxpool.Pool
 }
 
-// join adds a store to the pool of key. config applies if it is the first.
-func (s *PoolSet) join(key poolKey, config *pgxpool.Config) *sharedPool {
+// join adds a store to the pool of key. config applies if it is the first. maxStoreCount is 0 for no limit.
+func (s *PoolSet) join(key poolKey, config *pgxpool.Config, maxStoreCount int) *sharedPool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.pools == nil {
 		s.pools = map[poolKey]*sharedPool{}
+	}
+	for maxStoreCount > 0 && s.pools[key] != nil && s.pools[key].storeCount >= maxStoreCount {
+		key.partition++
 	}
 	if s.pools[key] == nil {
 		s.pools[key] = &sharedPool{set: s, key: key, config: config, released: make(chan struct{})}

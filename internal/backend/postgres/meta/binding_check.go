@@ -23,12 +23,14 @@ var errStaleBinding = failure.New(failure.Unavailable, "the table was altered, o
 func (b *binder) buildFingerprintQuery(tableName string) string {
 	s := b.store
 	table := pgtable.Quote(s.Options.SchemaName, tableName)
-	return s.Expand(`SELECT concat_ws(' ', format_version, message_prefix, table_oid,
-		(SELECT oid FROM pg_database WHERE datname = current_database()),
-		ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 ORDER BY attnum),
-		ARRAY(SELECT contypid FROM pg_constraint WHERE contypid >= 16384 AND NOT convalidated ORDER BY contypid))
-		FROM {meta}.store, CAST(to_regclass({table_literal}) AS oid) AS table_oid`, "{table_literal}", pgtable.QuoteLiteral(table))
+	const query = "SELECT " + fingerprintColumn + " FROM {meta}.store, CAST(to_regclass({table_literal}) AS oid) AS table_oid"
+	return s.Expand(query, "{table_literal}", pgtable.QuoteLiteral(table))
 }
+
+const fingerprintColumn = `concat_ws(' ', format_version, message_prefix, table_oid,
+	(SELECT oid FROM pg_database WHERE datname = current_database()),
+	ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 ORDER BY attnum),
+	ARRAY(SELECT contypid FROM pg_constraint WHERE contypid >= 16384 AND NOT convalidated ORDER BY contypid))`
 
 // QueueBindingCheck makes batch fail with errStaleBinding unless bound describes its table in the database.
 func (b *binder) QueueBindingCheck(batch *pgx.Batch, bound *Binding) {

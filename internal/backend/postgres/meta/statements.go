@@ -24,6 +24,7 @@ type Statements struct {
 	SelectVersions, ScanVersions, WriteVersions     string
 	SelectReceipts, WriteReceipts                   string
 	LockWriter, selectFingerprint, selectWriteCheck string
+	selectPlainWriteChecks                          string
 
 	// See batch_version.go. selectBatchVersions takes the key arguments, and then their shard.
 	selectBatchVersions, clearVersions, writeBatchVersion string
@@ -83,6 +84,8 @@ func (b *binder) BuildStatements(mapping *pgtable.Mapping) Statements {
 		ExpandFragments:    expand,
 		selectFingerprint:  fingerprintQuery,
 		selectWriteCheck:   buildWriteCheckQuery(mapping.Table, fingerprintQuery),
+
+		selectPlainWriteChecks: b.store.Expand(plainWriteChecksQuery),
 
 		mergeRows: expand(`MERGE INTO {table} stored USING {rows}` + joinFound + `WHEN MATCHED THEN {replicated_update}
 			WHEN NOT MATCHED THEN INSERT ({columns}) OVERRIDING SYSTEM VALUE VALUES ({given})`),
