@@ -2,16 +2,16 @@ package postgres
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 )
 
 // listCutOverShards returns the shards that the total table does not own.
-func (c *Cluster) listCutOverShards(ctx context.Context) (shards []*meta.Store, err error) {
+func (c *Cluster) listCutOverShards(ctx context.Context) (shards []int, err error) {
 	total := c.base.Total
 	state, err := total.States.ReadState(ctx, total.Shards)
 	if err != nil {
@@ -19,7 +19,7 @@ func (c *Cluster) listCutOverShards(ctx context.Context) (shards []*meta.Store, 
 	}
 	for i := range state.Shards {
 		if shard := &state.Shards[i]; !state.Owns(shard) {
-			shards = append(shards, c.base.Shards[shard.Shard])
+			shards = append(shards, shard.Shard)
 		}
 	}
 	return shards, nil
@@ -32,27 +32,21 @@ func (c *Cluster) AwaitTotal(ctx context.Context) (heldTables []string, err erro
 	if err != nil || len(shards) == 0 {
 		return nil, err
 	}
-	heads := make([]change.ShardVersion, len(shards))
-	err = meta.ForEachStore(shards, func(i int, shard *meta.Store) error {
-		state, err := shard.Hooks.GetState(ctx)
-		if err != nil {
-			return err
-		}
-		heads[i] = change.ShardVersion{Shard: state.Shards[0].Shard, Version: state.GetCheckpoint(&state.Shards[0])}
-		return nil
-	})
+	cursors, err := c.FlushStreams(ctx, shards)
 	if err != nil {
 		return nil, err
 	}
 	total := c.base.Total
-	if err := total.States.WaitUntilPassed(ctx, heads); err != nil {
-		return nil, err
-	}
 	state, err := total.States.ReadState(ctx, total.Shards)
 	if err != nil {
 		return nil, err
 	}
-	if !state.IsComplete() || !state.HasPassed(heads...) {
+	// A splitter learns only later that the total table has lost commits.
+	isLost := func(flushed change.Cursor) bool {
+		stored := state.FindCursor(flushed.Log)
+		return stored == nil || stored.Position < flushed.Position
+	}
+	if !state.IsComplete() || slices.ContainsFunc(cursors, isLost) {
 		return nil, failure.New(failure.NotReady, "the total table is under repair")
 	}
 	return c.ListHeldTables(ctx)

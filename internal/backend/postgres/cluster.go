@@ -23,6 +23,8 @@ type Cluster struct {
 	Shards []*Shard
 	// Copies is in the order of the configuration's combined_copies.
 	Copies []*Copy
+	// FlushStreams is catchup.FlushStreams. AwaitTotal needs it.
+	FlushStreams func(ctx context.Context, shards []int) ([]change.Cursor, error)
 
 	// tables and base both have every store, in the order of the fields above.
 	tables []*table

@@ -71,34 +71,42 @@ func (t *table) collectDueGarbage(ctx context.Context, schedule *change.FloorSch
 	return t.CollectGarbage(ctx, age)
 }
 
-// FindHeldRowsContinuously makes this process retry the held rows of every store, until ctx ends.
-func (c *Cluster) FindHeldRowsContinuously(ctx context.Context) {
-	const interval = 2 * time.Second
-	for wait.Sleep(ctx, interval) {
-		// The store's streams get the same error, and report it.
-		_ = meta.ForEachStore(c.tables, func(_ int, listed *table) error {
+// pollContinuously calls poll on each store until ctx ends: at interval, or at a multiple of it on many shards.
+func (c *Cluster) pollContinuously(
+	ctx context.Context, interval time.Duration, poll func(context.Context, *table) error,
+) {
+	for round := 0; round == 0 || wait.Sleep(ctx, interval); round++ {
+		meta.PollEachStore(c.base.Stores, func(index int) error {
+			// The stores take turns, so that each round has about the same cost.
+			period := max(int(c.tables[index].base.ScalePollInterval(interval/4)/interval), 1)
+			if (round+index)%period != 0 {
+				return nil
+			}
 			ctx, cancel := context.WithTimeout(ctx, conn.ConnectTimeout)
 			defer cancel()
-			_, err := listed.ListHeldRows(ctx)
-			return err
+			return poll(ctx, c.tables[index])
 		})
 	}
 }
 
+// FindHeldRowsContinuously makes this process retry the held rows of every store, until ctx ends.
+// The store's streams get the same errors, and report them.
+func (c *Cluster) FindHeldRowsContinuously(ctx context.Context) {
+	c.pollContinuously(ctx, 2*time.Second, func(ctx context.Context, listed *table) error {
+		_, err := listed.ListHeldRows(ctx)
+		return err
+	})
+}
+
 // SampleRatesContinuously reads the stores' counters until ctx ends, so that GetStatistics has a recent sample from
-// which to compute its rates. It leaves out a shard that is not installed, whose database need not exist.
+// which to compute its rates. status reports a store's error.
 func (c *Cluster) SampleRatesContinuously(ctx context.Context) {
-	const sampleInterval = 3 * stats.RateInterval
-	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, sampleInterval) {
-		_ = meta.ForEachStore(c.tables, func(_ int, sampled *table) (err error) { // status reports a store's error.
-			ctx, cancel := context.WithTimeout(ctx, sampleInterval)
-			defer cancel()
-			if store := sampled.base; store == c.base.Total || store.HasLog() && store.Binder.MetadataBinding.Load() != nil {
-				_, err = sampled.GetStatistics(ctx)
-			}
-			return err
-		})
-	}
+	c.pollContinuously(ctx, 3*stats.RateInterval, func(ctx context.Context, sampled *table) (err error) {
+		if store := sampled.base; store == c.base.Total || store.HasLog() && store.Binder.MetadataBinding.Load() != nil {
+			_, err = sampled.GetStatistics(ctx)
+		}
+		return err
+	})
 }
 
 // TerminateStalledSessionsContinuously ends the sessions that were cut off in the middle of a pipeline, until ctx ends.

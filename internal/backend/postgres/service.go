@@ -15,7 +15,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/protocol/wire"
-	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 // Register serves the row API of the total table and the shards.
@@ -86,15 +85,17 @@ func (c *Cluster) Register(server *rpc.Server) {
 // KeepConnectionsWarm keeps a connection with the row API's statements open to each installed store, until ctx ends.
 // Otherwise a cutover's first writes would wait for every shard to connect and read its catalog at once.
 func (c *Cluster) KeepConnectionsWarm(ctx context.Context) {
-	const interval = 2 * time.Second
-	stores := c.listLogTables()
-	for wait.Sleep(ctx, interval) {
-		for _, store := range stores {
-			storeContext, cancel := context.WithTimeout(ctx, interval)
-			_ = prepareRowStatements(storeContext, store.RowService) // A request would get the same error, and report it.
-			cancel()
-		}
+	services := map[*table]*rowapi.RowService{}
+	for _, store := range c.listLogTables() {
+		services[store.table] = store.RowService
 	}
+	// A request would get the same error, and report it.
+	c.pollContinuously(ctx, 2*time.Second, func(ctx context.Context, warmed *table) error {
+		if services[warmed] == nil {
+			return nil
+		}
+		return prepareRowStatements(ctx, services[warmed])
+	})
 }
 
 func prepareRowStatements(ctx context.Context, r *rowapi.RowService) error {

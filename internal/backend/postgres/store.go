@@ -12,6 +12,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/split/handoff"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 // Store is a Source or a Shard: a table that has a log, and can be a write side.
@@ -20,6 +21,7 @@ type Store interface {
 	change.Store
 	change.DecodedLog
 	change.ExclusiveLog
+	change.FlushableLog
 	change.JumpLister
 	handoff.Preparer
 	handoff.Follower
@@ -46,10 +48,11 @@ func openLogTable(options Options, source *Source) (*logTable, error) {
 		return nil, err
 	}
 	s := &logTable{ReplicationSlot: capture.NewReplicationSlot(base)}
-	s.confirmer = &recovery.OwnershipConfirmer{Store: base, Witness: &recovery.Witness{}}
+	s.confirmer = &recovery.OwnershipConfirmer{Store: base, Witness: &recovery.Witness{}, Reconnected: wait.NewSignal()}
 	var shardLoads *apply.LoaderSet
 	if source != nil {
 		s.confirmer.SourceWitness, shardLoads = source.confirmer.Witness, source.Loads
+		s.confirmer.Reconnected = source.confirmer.Reconnected
 	}
 	if s.table, err = openTable(base, s.confirmer.Witness, s.ReplicationSlot, shardLoads); err != nil {
 		return nil, err

@@ -78,6 +78,11 @@ func (t *table) Check(ctx context.Context) ([]catalog.Problem, error) {
 
 // PollState implements change.PolledSink.
 func (t *table) PollState(ctx context.Context) (*change.State, error) {
+	permits := t.base.FirstInDatabase.PollPermits
+	if err := permits.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer permits.Release(1)
 	return t.base.States.ReadState(ctx, t.base.Shards)
 }
 

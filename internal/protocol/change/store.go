@@ -124,6 +124,13 @@ type DecodedLog interface {
 	ReserveCursor(ctx context.Context, next Cursor, issued []Cursor) error
 }
 
+// FlushableLog is a Log whose Tail collects records for some time, and can be made to deliver them at once.
+type FlushableLog interface {
+	// FlushTail returns once the running Tail has delivered every change that was committed before commitTime.
+	// A sink whose cursor is at least position has them all.
+	FlushTail(ctx context.Context, commitTime time.Time) (position uint64, err error)
+}
+
 // Source reads the rows of shards that the store owns, and returns WrongOwner for others.
 // Each read is from one snapshot that is at least as new as the call. Callbacks must not retain their arguments.
 // Once the log is retained, a read may wait for its Tail to run (R3).

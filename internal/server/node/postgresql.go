@@ -8,6 +8,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres"
 	"github.com/tablesplit/tablesplit/internal/cluster/config"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
+	"github.com/tablesplit/tablesplit/internal/server/catchup"
 	"github.com/tablesplit/tablesplit/internal/server/splitter"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 )
@@ -40,6 +41,9 @@ func (n *node) startPostgreSQL() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.postgres.Close)
+	n.postgres.FlushStreams = func(ctx context.Context, shards []int) ([]change.Cursor, error) {
+		return catchup.FlushStreams(ctx, n.controller, shards)
+	}
 	if n.postgres.Total != nil {
 		n.postgres.Total.SetEpochRecord(n.controller)
 		n.postgres.Total.SetStoreRecords(n.controller)

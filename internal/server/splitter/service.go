@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,6 +17,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/cluster/rpc"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
+	"github.com/tablesplit/tablesplit/internal/server/catchup"
 	"github.com/tablesplit/tablesplit/internal/split/backfill"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 	"github.com/tablesplit/tablesplit/internal/split/recovery"
@@ -67,6 +69,8 @@ type Service struct {
 	verification *verificationRunner
 	supervisor   *recovery.Supervisor
 	stateCache   stream.StateCache
+	// nextCatchUpTime, unless nil, is the earliest start of serveCatchUp.
+	nextCatchUpTime atomic.Pointer[time.Time]
 	// shardMigration is the last result of findLostShardMigration. Only reissueLostCommands uses it.
 	shardMigration *lifecycle.Operation
 
@@ -83,6 +87,7 @@ func New(options Options, server *rpc.Server) *Service {
 	s.supervisor = s.newSupervisor()
 	server.Handle(methodReport, rpc.RightNode, rpc.ServeJSON(s.serveReport))
 	server.Handle(controller.MethodReaderLoads, rpc.RightNode, rpc.ServeJSON(s.serveReaderLoads))
+	server.Handle(catchup.Method, rpc.RightNode, rpc.ServeJSON(s.serveCatchUp))
 	server.Handle(admin.MethodStatus, rpc.RightRead, rpc.ServeJSON(s.serveStatus))
 	server.Handle(admin.MethodWait, rpc.RightRead, rpc.ServeJSON(s.serveWait))
 	server.Handle(admin.MethodAudit, rpc.RightRead, rpc.ServeJSON(s.serveAudit))

@@ -120,9 +120,14 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	var firstReady time.Time
 	lastProgress := time.Now()
 	for {
-		c.poll(ctx)
+		// While every sink is complete, no head is needed, and finding one costs a PostgreSQL table a commit.
+		wasIdle := c.isIdle.Load()
+		c.sinks.pollWith(ctx, !wasIdle)
+		c.progress.observeStates(c.sinks)
 		readyCount, waitingCount := c.sinks.countIncomplete()
-		c.isIdle.Store(readyCount+waitingCount == 0)
+		if c.isIdle.Store(readyCount+waitingCount == 0); wasIdle && !c.isIdle.Load() {
+			continue
+		}
 		delay := idleInterval
 		if readyCount == 0 {
 			firstReady = time.Time{}

@@ -58,14 +58,22 @@ func newSinkTable(topology *change.Topology, isPaused func(string) bool) *sinkTa
 }
 
 // poll reads the state of every sink.
-func (t *sinkTable) poll(ctx context.Context) {
+func (t *sinkTable) poll(ctx context.Context) { t.pollWith(ctx, true) }
+
+// pollWith is poll. Without needsHeads, the Head of a table's state may be old.
+func (t *sinkTable) pollWith(ctx context.Context, needsHeads bool) {
 	start := time.Now()
 	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var polls sync.WaitGroup
 	for _, sink := range t.sinks {
 		polls.Go(func() {
-			state, err := sink.target.Sink.GetState(pollContext)
+			readState := sink.target.Sink.GetState
+			polled, isPolled := sink.target.Sink.(change.PolledSink)
+			if isPolled && !needsHeads && sink.target.Log != change.NoLog {
+				readState = polled.PollState
+			}
+			state, err := readState(pollContext)
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
 			if start.Before(sink.polledAt) || err != nil && ctx.Err() != nil {

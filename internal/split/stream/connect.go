@@ -93,9 +93,9 @@ func (f *follower) startQueue(position uint64, hasRejoined bool) {
 	if position < f.cursor {
 		f.regression = arrival{through: f.cursor, time: cmp.Or(f.sentAt, time.Now())}
 	}
-	f.cursor, f.queuedThrough, f.isConnected, f.hasGap = position, position, true, false
+	f.queuedThrough, f.isConnected, f.hasGap = position, true, false
+	f.setCursor(position)
 	r.reportDetachment()
-	r.cursorAdvanced.Notify()
 }
 
 func (f *follower) joinAtHead(

@@ -26,6 +26,8 @@ type follower struct {
 	urgency urgency
 	// cursor is the sink's durable position, or 0 while unknown.
 	cursor uint64
+	// cursorMoved, unless nil, is closed by the next setCursor.
+	cursorMoved chan struct{}
 	// lastChange is the version of the last row change in a batch that the sink has applied.
 	lastChange change.Version
 	// interrupt ends the batch in flight, whose records the log may have lost.

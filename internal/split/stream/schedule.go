@@ -49,9 +49,17 @@ func (f *follower) computeDelay(period time.Duration) time.Duration {
 	return period - time.Duration(f.sentAt.UnixNano())%period - time.Since(f.sentAt)
 }
 
+// computeFirstCheckTime returns when to read the cursor of a sink that is now idle. The shards' checks are spread,
+// because at one instant each would need a connection of its own.
+func (f *follower) computeFirstCheckTime() time.Time {
+	const phaseCount = 64
+	phase := time.Duration(max(f.target.Log, 0) % phaseCount)
+	return time.Now().Add(cursorCheckInterval - phase*cursorCheckInterval/2/phaseCount)
+}
+
 // waitForBatch returns true when a batch is due, and false if ctx has ended or the follower must connect again.
 func (f *follower) waitForBatch(ctx context.Context) bool {
-	for checkTime := time.Now().Add(cursorCheckInterval); ctx.Err() == nil; {
+	for checkTime := f.computeFirstCheckTime(); ctx.Err() == nil; {
 		f.reader.mutex.Lock()
 		level, isConnected := f.urgency, f.isConnected
 		f.reader.mutex.Unlock()

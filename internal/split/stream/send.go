@@ -157,9 +157,9 @@ func (f *follower) canExtendBatch() bool {
 func (f *follower) advanceCursor(position uint64, sent *delivery) {
 	f.reader.mutex.Lock()
 	f.lastChange = cmp.Or(findLastChange(sent.batch.Records, position), sent.lastChange, f.lastChange)
-	f.cursor, f.lastError = position, ""
+	f.lastError = ""
+	f.setCursor(position)
 	f.reader.mutex.Unlock()
-	f.reader.cursorAdvanced.Notify()
 }
 
 // findLastChange returns the version of the last row change in records through position, or zero.

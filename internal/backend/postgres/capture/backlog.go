@@ -8,10 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
-	"github.com/jackc/pgx/v5"
 
-	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
-	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
@@ -107,30 +104,14 @@ func (b *walBacklog) endSession() {
 	b.samples, b.passed = nil, 0
 }
 
-// pollServer samples the end of the WAL until ctx ends, or until the server has another numbering than numberingID.
-// Each poll has a timeout, so it reaches a promoted standby while the session's other statements wait for a lost primary.
-func (l *LogTailer) pollServer(ctx context.Context, numberingID string) error {
-	const query = "SELECT pg_current_wal_flush_lsn()::text, numbering::text = $1 AND " + isCurrentNumbering +
-		" FROM {meta}.log_progress"
-	head := meta.LogHead{Store: l.Store, Pool: l.Store.Pools.Application}
+// pollServer samples the end of the WAL until ctx ends, or until the server has another numbering than session.
+func (l *LogTailer) pollServer(ctx context.Context, session *tailSession) error {
 	for {
-		var lsn pglogrepl.LSN
-		var isCurrent bool
 		l.backlog.beginPoll()
-		pollContext, cancel := context.WithTimeout(ctx, conn.LostHostTimeout)
-		err := head.Connect(pollContext, func(connection *pgx.Conn) error {
-			return connection.QueryRow(pollContext, l.Store.Expand(query), numberingID).Scan(&lsn, &isCurrent)
-		})
-		if err != nil && pollContext.Err() != nil && ctx.Err() == nil {
-			// Each idle connection to the lost server would cost another timeout.
-			l.Store.Pools.Application.Reset()
-			l.Store.Pools.Sink.Reset()
-		}
-		cancel()
-		if err == nil && !isCurrent {
-			return newRenumberedError(head)
+		if user, err := session.observeLog(ctx); err == nil && user.numberingID != session.progress.numberingID {
+			return newRenumberedError(session.progress.head)
 		} else if err == nil {
-			l.backlog.addSample(lsn)
+			l.backlog.addSample(user.flushLSN)
 		}
 		if err := wait.SleepOrFail(ctx, heartbeatInterval); err != nil {
 			return err

@@ -44,15 +44,21 @@ func (b *senderBatcher) addKeepalive(serverTime time.Time) (startsPause bool) {
 type pausingWriter struct{ connection net.Conn }
 
 func (w pausingWriter) Write(message []byte) (int, error) {
-	socket := w.connection
-	if encrypted, isEncrypted := socket.(*tls.Conn); isEncrypted {
-		socket = encrypted.NetConn()
-	}
 	if _, err := w.connection.Write(message[:1]); err != nil {
 		return 0, err
 	}
-	setCork(socket, 1)
-	time.AfterFunc(senderPause, func() { setCork(socket, 0) })
+	setCork(w.getSocket(), 1)
+	time.AfterFunc(senderPause, w.release)
 	count, err := w.connection.Write(message[1:])
 	return 1 + count, err
+}
+
+// release sends the rest of the message.
+func (w pausingWriter) release() { setCork(w.getSocket(), 0) }
+
+func (w pausingWriter) getSocket() net.Conn {
+	if encrypted, isEncrypted := w.connection.(*tls.Conn); isEncrypted {
+		return encrypted.NetConn()
+	}
+	return w.connection
 }

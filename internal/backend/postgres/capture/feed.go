@@ -69,6 +69,9 @@ type logFeed struct {
 	hasOwnRows bool
 	// isUrgent makes the next Commit wake the session.
 	isUrgent bool
+	// lastEntryLSN is the commit of the last entry that was appended.
+	lastEntryLSN pglogrepl.LSN
+	flush        flushProgress
 }
 
 func newLogFeed(store *meta.Store, messagePrefix string, startLSN pglogrepl.LSN) *logFeed {
@@ -88,7 +91,7 @@ func (f *logFeed) appendEntry(entry feedEntry) {
 	start := len(f.slab)
 	f.slab = append(f.slab, entry.data...)
 	entry.data = slices.Clip(f.slab[start:])
-	f.entries = append(f.entries, entry)
+	f.entries, f.lastEntryLSN = append(f.entries, entry), entry.commitLSN
 	f.byteCount, f.unreadBytes = f.byteCount+entry.countBytes(), f.unreadBytes+entry.countBytes()
 	for f.byteCount > maxFeedBytes && f.readCount > 0 {
 		f.dropEntries(1)

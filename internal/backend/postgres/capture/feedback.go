@@ -55,6 +55,9 @@ func (f *slotFeedback) addAnchor(added anchor) {
 // storeAnchor makes start_lsn the last anchor through the retained position or retentionStartQuery.
 // It stays before any commit that is not visible, so that the next reader finds that one too.
 func (f *slotFeedback) storeAnchor(ctx context.Context, retained uint64) (hasMoved bool, err error) {
+	if len(f.anchors) == 0 && !f.progress.hasUnseenCommits() {
+		return false, nil
+	}
 	head := f.progress.head
 	visible, err := f.progress.findVisibleLimit(ctx)
 	var retentionStart pglogrepl.LSN

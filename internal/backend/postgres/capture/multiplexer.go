@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -55,6 +56,9 @@ type multiplexer struct {
 	replayNeeded wait.Signal
 	// needsConfirmation is set when a log's start_lsn has moved.
 	needsConfirmation atomic.Bool
+	barriers          wait.SharedCall[pglogrepl.LSN]
+	// hasBarrier keeps the main sender from pausing.
+	hasBarrier atomic.Bool
 
 	// mutex guards the fields below, and each feed. It is never held during I/O.
 	mutex sync.Mutex
@@ -123,6 +127,8 @@ func (m *multiplexer) unsubscribe(feed *logFeed) {
 	m.group.mutex.Lock()
 	m.mutex.Lock()
 	feed.isSubscribed, feed.readCount, feed.unreadBytes = false, 0, feed.byteCount
+	feed.flush.notifyWaiters()
+	feed.flush = flushProgress{}
 	if sender := feed.sender; sender != nil && sender.isReplay {
 		feed.detach()
 		m.mergeReplay(sender)
@@ -151,22 +157,32 @@ func (m *multiplexer) removeFeed(feed *logFeed, err error) {
 	delete(m.feeds, feed.store)
 }
 
-// readFeed returns the unread entries, and the LSN before which the session then has every commit. With isLast, the
-// next entry wakes the session.
-func (m *multiplexer) readFeed(feed *logFeed, isLast bool) (entries []feedEntry, completeLSN pglogrepl.LSN, err error) {
+// feedRead is the result of readFeed.
+type feedRead struct {
+	entries []feedEntry
+	// completeLSN follows every commit that the session has had.
+	completeLSN pglogrepl.LSN
+	// endsPage means that the session must now deliver its page. The next entry wakes it.
+	endsPage bool
+}
+
+// readFeed returns the unread entries. isDue means that the session's page interval has ended.
+func (m *multiplexer) readFeed(feed *logFeed, isDue bool) (feedRead, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	entries = feed.takeUnread()
-	feed.isIdle = isLast || feed.isIdle && len(entries) == 0
+	read := feedRead{entries: feed.takeUnread(), completeLSN: feed.getCompleteLSN(), endsPage: isDue}
+	if requested := feed.flush.requestedLSN; requested != 0 && requested <= read.completeLSN {
+		feed.flush.requestedLSN, read.endsPage = 0, true
+	}
+	isEmpty := len(read.entries) == 0
+	feed.isIdle = read.endsPage || feed.isIdle && isEmpty
 	if len(m.group.members) == 1 {
 		feed.dropEntries(feed.readCount) // No later session can read them, because the multiplexer ends with this one.
 	}
-	if len(entries) == 0 && feed.err != nil {
-		return nil, 0, feed.err
-	} else if len(entries) == 0 && m.lifetime.Err() != nil {
-		return nil, 0, context.Cause(m.lifetime)
+	if !isEmpty {
+		return read, nil
 	}
-	return entries, feed.getCompleteLSN(), nil
+	return read, cmp.Or(feed.err, context.Cause(m.lifetime))
 }
 
 // listFeeds returns the feeds in the order of their logs. The caller holds the mutex.

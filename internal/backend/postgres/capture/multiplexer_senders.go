@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pglogrepl"
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
@@ -198,12 +198,11 @@ func (m *multiplexer) mergeReplay(replay *walSender) {
 	}
 }
 
-func (m *multiplexer) readSlotUsers(ctx context.Context) (users []slotUser, err error) {
-	err = m.connect(ctx, func(connection *pgx.Conn) error {
-		users, err = m.group.listUsers(ctx, connection)
-		return err
-	})
-	return slices.DeleteFunc(users, func(user slotUser) bool { return !user.retainsWAL() || !user.isAdopted }), err
+// readSlotUsers returns the logs that have a position in the group's slot.
+func (m *multiplexer) readSlotUsers(ctx context.Context) ([]slotUser, error) {
+	users, err := m.group.observeUsers(ctx, time.Now())
+	isOutside := func(user slotUser) bool { return !user.retainsWAL() || !user.isAdopted }
+	return slices.DeleteFunc(slices.Clone(users), isOutside), err
 }
 
 // findConfirmableLSN returns the lowest start_lsn of the group's logs, and trims their feeds. If the slot retains half

@@ -71,6 +71,12 @@ func (r *progressReporter) addCommit(commit decodedCommit) {
 	r.unseenCommits = append(r.unseenCommits, commit)
 }
 
+func (r *progressReporter) hasUnseenCommits() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.unseenCommits) > 0
+}
+
 // addProbe takes a probe that the reader has decoded at position.
 func (r *progressReporter) addProbe(number, position, displaced uint64) {
 	r.mutex.Lock()

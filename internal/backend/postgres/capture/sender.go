@@ -46,6 +46,9 @@ type walSender struct {
 	// begin is the current transaction's Begin message, and is empty between transactions.
 	begin        []byte
 	touchedFeeds []*logFeed
+	// barrierPassed, unless nil, is notified when completeLSN reaches barrierLSN.
+	barrierLSN    pglogrepl.LSN
+	barrierPassed wait.Signal
 
 	// Only receiveMessages uses this group.
 	relations map[uint32]*relationMessage
@@ -54,10 +57,12 @@ type walSender struct {
 	connection *pgconn.PgConn
 	// isSilent means that the server has sent nothing for a quarter of silenceTimeout.
 	isSilent atomic.Bool
-	// statusMutex guards the writes to connection, and receivedLSN.
+	// statusMutex guards the writes to connection, and the fields below.
 	statusMutex sync.Mutex
 	// receivedLSN is the end of the WAL that the server has sent.
 	receivedLSN pglogrepl.LSN
+	// pause is the last one, or nil.
+	pause *pausingWriter
 }
 
 func (s *walSender) publishes(feed *logFeed) bool { return s.feedsByPrefix[feed.messagePrefix] == feed }
@@ -76,6 +81,10 @@ func (s *walSender) advanceTo(lsn pglogrepl.LSN) {
 		return
 	}
 	s.completeLSN = max(s.completeLSN, lsn)
+	if s.barrierPassed != nil && s.completeLSN >= s.barrierLSN {
+		s.barrierPassed.Notify()
+		s.barrierPassed = nil
+	}
 	if s.isReplay {
 		s.multiplexer.mergeReplay(s)
 	}
@@ -229,12 +238,22 @@ func (s *walSender) handleKeepalive(data []byte) error {
 	var socket io.Writer = s.connection.Conn()
 	if !keepalive.ReplyRequested {
 		// A replay has to overtake the main sender, so it never pauses.
-		if s.isReplay || !s.batcher.addKeepalive(keepalive.ServerTime) {
+		if s.isReplay || s.multiplexer.hasBarrier.Load() || !s.batcher.addKeepalive(keepalive.ServerTime) {
 			return nil
 		}
-		socket = pausingWriter{s.connection.Conn()}
+		s.pause = &pausingWriter{s.connection.Conn()}
+		socket = s.pause
 	}
 	return sendStatus(socket, s.receivedLSN, 0, false)
+}
+
+// endPause lets the server continue at once if it is paused.
+func (s *walSender) endPause() {
+	s.statusMutex.Lock()
+	defer s.statusMutex.Unlock()
+	if s.pause != nil {
+		s.pause.release()
+	}
 }
 
 // reportStatus keeps the connection alive. The main sender also confirms the slot.

@@ -26,13 +26,16 @@ const (
 type tailSession struct {
 	decoder
 	start       numbering
+	startTime   time.Time
 	multiplexer *multiplexer
 	feed        *logFeed
 	// relations has the last definition of each relation that the decoder has had.
 	relations map[uint32]*relationMessage
 	// completeLSN follows every commit that the decoder has had.
 	completeLSN pglogrepl.LSN
-	lastAnchor  time.Time
+	// lastRecord is at least the position of the last record that a sink can lack.
+	lastRecord *recordPosition
+	lastAnchor time.Time
 	// initialLSN is the end of the WAL when the session began, and 0 once it has decoded a later commit.
 	initialLSN pglogrepl.LSN
 }
@@ -55,6 +58,7 @@ func NewTailSession(ctx context.Context, tailer *LogTailer, bound *meta.Binding,
 	if err != nil {
 		return nil, err
 	}
+	lastRecord := &recordPosition{position: after}
 	provisional.emit = func(page change.Page) error {
 		if err := keys.FlushKeys(ctx); err != nil {
 			return err
@@ -66,13 +70,15 @@ func NewTailSession(ctx context.Context, tailer *LogTailer, bound *meta.Binding,
 		} else if err := progress.requireCurrent(ctx); err != nil {
 			return err
 		}
+		lastRecord.addPage(&page)
 		return receive(page)
 	}
 	return &tailSession{decoder: decoder{store: store, tailer: tailer, bound: bound, tables: tables, pages: pages,
 		partitions: partitionChecker{store, map[uint32]bool{}}, provisional: provisional,
 		keys: keys, lookups: &lookupBudget{}, startPosition: after,
 		progress: progress, feedback: &slotFeedback{progress: progress}, Epochs: make([]uint32, store.Options.ShardCount)},
-		start: current, relations: map[uint32]*relationMessage{}, initialLSN: current.flushLSN}, nil
+		start: current, startTime: time.Now(), lastRecord: lastRecord,
+		relations: map[uint32]*relationMessage{}, initialLSN: current.flushLSN}, nil
 }
 
 func (t *tailSession) run(ctx context.Context) error {
@@ -84,6 +90,8 @@ func (t *tailSession) run(ctx context.Context) error {
 	t.multiplexer, t.feed = t.tailer.Slot.group.subscribe(t.store, t.bound.MessagePrefix, t.start.startLSN, format)
 	defer t.multiplexer.unsubscribe(t.feed)
 	defer context.AfterFunc(t.multiplexer.lifetime, t.feed.wakeup.Notify)()
+	t.tailer.session.Store(t)
+	defer t.tailer.session.Store(nil)
 	err := t.pages.checkStart()
 	for err == nil {
 		err = t.deliverBatch(ctx)
@@ -100,6 +108,10 @@ func (t *tailSession) deliverBatch(ctx context.Context) error {
 	}
 	if len(t.provisional.pages) == 0 {
 		t.tailer.backlog.advanceTo(t.completeLSN)
+	}
+	// Before the first marker there may be a gap, and merged transactions are delivered only with the last of them.
+	if len(t.provisional.pages) == 0 && t.hasMarker.Load() && len(t.merger.writerIDs) == 0 {
+		t.multiplexer.reportDelivery(t.feed, t.completeLSN, t.lastRecord.position)
 	}
 	if err := t.provisional.requestCommit(ctx); err != nil || time.Since(t.lastAnchor) < heartbeatInterval {
 		return err
@@ -126,15 +138,14 @@ func (t *tailSession) decodeBatch(ctx context.Context) error {
 	t.feed.wakeup.WaitAtMost(ctx, idleReadInterval)
 	deadline := time.Now().Add(t.tailer.getPageInterval())
 	for isFirst := true; ctx.Err() == nil; isFirst = false {
-		isLast := !time.Now().Before(deadline)
-		entries, completeLSN, err := t.multiplexer.readFeed(t.feed, isLast)
+		read, err := t.multiplexer.readFeed(t.feed, !time.Now().Before(deadline))
 		if err != nil {
 			return err
 		}
-		if err := t.decodeEntries(ctx, entries); err != nil {
+		if err := t.decodeEntries(ctx, read.entries); err != nil {
 			return err
 		}
-		if t.completeLSN = completeLSN; isLast || isFirst && len(entries) == 0 {
+		if t.completeLSN = read.completeLSN; read.endsPage || isFirst && len(read.entries) == 0 {
 			return nil
 		}
 		t.feed.wakeup.WaitAtMost(ctx, time.Until(deadline))

@@ -8,13 +8,13 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"github.com/tablesplit/tablesplit/internal/system/wait"
 )
 
 const (
@@ -35,7 +35,8 @@ type slotGroup struct {
 	// members does not change once a store is in use.
 	members []*ReplicationSlot
 	// permit keeps all but one call of a process from waiting for the slot's lock on a connection.
-	permit *semaphore.Weighted
+	permit       *semaphore.Weighted
+	observations wait.SharedCall[[]slotUser]
 
 	mutex sync.Mutex
 	// multiplexer is the last one that was started, or nil.
@@ -52,7 +53,7 @@ func NewReplicationSlot(store *meta.Store) *ReplicationSlot {
 
 // ShareSlot makes the log use the slot of first, which is in the same database. Call it before any other method.
 func (r *ReplicationSlot) ShareSlot(first *ReplicationSlot) {
-	r.group = first.group
+	r.group, r.Store.FirstInDatabase = first.group, first.Store
 	r.group.members = append(r.group.members, r)
 }
 
@@ -83,54 +84,6 @@ func (g *slotGroup) withLock(ctx context.Context, store *meta.Store, connection 
 		_ = connection.Close(ctx) // That also drops a temporary slot.
 	}
 	return err
-}
-
-// slotUser is a member's row of log_progress.
-type slotUser struct {
-	store                   *meta.Store
-	slotName, messagePrefix string
-	// startLSN is 0 if the log has no slot. confirmedLSN is the position of that slot.
-	startLSN, confirmedLSN pglogrepl.LSN
-	// isAdopted means that slotName is the group's.
-	isUsable, isAdopted, hasPublication bool
-}
-
-// retainsWAL is isUsable, but also holds while the log is joining the slot.
-func (u *slotUser) retainsWAL() bool { return u.confirmedLSN != 0 && u.confirmedLSN <= u.startLSN }
-
-// listUsers returns the members that are installed, and that have the present format.
-func (g *slotGroup) listUsers(ctx context.Context, connection *pgx.Conn) ([]slotUser, error) {
-	const installedQuery = `SELECT array_agg(ordinal::int - 1) FROM unnest($1::text[]) WITH ORDINALITY names(name, ordinal)
-		WHERE EXISTS (SELECT FROM pg_attribute
-			WHERE attrelid = to_regclass(name || '.log_progress') AND attname = 'start_lsn')`
-	const memberQuery = `SELECT %d, slot_prefix, start_lsn, numbering, message_prefix, '%s'
-		FROM %[2]s.log_progress, %[2]s.store`
-	const query = `WITH slots AS MATERIALIZED (SELECT * FROM pg_replication_slots WHERE wal_status <> 'lost')
-		SELECT member, name, message_prefix, coalesce(start_lsn, '0/0')::text, coalesce(confirmed_flush_lsn, '0/0')::text,
-			numbering IS NOT NULL AND (confirmed_flush_lsn <= start_lsn) IS TRUE, name = {group_slot},
-			EXISTS (SELECT FROM pg_publication WHERE pubname = metadata::name)
-		FROM (%s) members(member, slot_prefix, start_lsn, numbering, message_prefix, metadata)
-		CROSS JOIN LATERAL (SELECT %s) named(name) LEFT JOIN slots ON slot_name = name`
-	var names, queries []string
-	for _, member := range g.members {
-		names = append(names, member.Store.Metadata)
-	}
-	var indexes []int
-	if err := connection.QueryRow(ctx, installedQuery, names).Scan(&indexes); len(indexes) == 0 {
-		return nil, err
-	}
-	for _, index := range indexes {
-		queries = append(queries, fmt.Sprintf(memberQuery, index, names[index]))
-	}
-	rows, _ := connection.Query(ctx,
-		g.expandName(fmt.Sprintf(query, strings.Join(queries, " UNION ALL "), meta.BuildSlotName("slot_prefix"))))
-	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (user slotUser, err error) {
-		var index int
-		err = row.Scan(&index, &user.slotName, &user.messagePrefix, &user.startLSN, &user.confirmedLSN, &user.isUsable,
-			&user.isAdopted, &user.hasPublication)
-		user.store = g.members[index].Store
-		return user, err
-	})
 }
 
 // convertMembers gives each member of an earlier release its start_lsn, so that listUsers has it.

@@ -48,7 +48,11 @@ type Store struct {
 	// Metadata is the name of the metadata schema and of the publication.
 	Metadata string
 	Shards   []int
-	Group    *schema.Group
+	// FirstInDatabase is the first of the stores that share its replication slot, and may be the store itself.
+	FirstInDatabase *Store
+	// The PollPermits of FirstInDatabase keep the polls of all its shards from opening a connection each.
+	PollPermits *semaphore.Weighted
+	Group       *schema.Group
 	// memberSchemas has, by table number, the schema in the last binding.
 	memberSchemas []atomic.Pointer[schema.Schema]
 
@@ -85,6 +89,7 @@ type storeHooks struct {
 const (
 	// The size of each of a store's two pools. A splitter uses mainly one, and a gateway the other.
 	totalConnectionLimit, shardConnectionLimit = 24, 3
+	maxConcurrentPollCount                     = 2
 )
 
 // Open returns a Store without connecting. name is for messages.
@@ -100,6 +105,7 @@ func Open(name string, options Options) (*Store, error) {
 	if s.RowBinder = &s.Binder; group.HasMembers() {
 		s.RowBinder = &binder{store: s, omitsMembers: true}
 	}
+	s.FirstInDatabase, s.PollPermits = s, semaphore.NewWeighted(maxConcurrentPollCount)
 	s.Blueprints.permit = semaphore.NewWeighted(1)
 	s.Metadata = pgroute.GetMetadataSchema(options.SchemaName, options.Schema.Definition().Table)
 	connectionLimit := totalConnectionLimit

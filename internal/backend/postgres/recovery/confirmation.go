@@ -42,11 +42,14 @@ type OwnershipConfirmer struct {
 	blocks takenBlocks
 	// addressedStores has, as its keys, the stores whose address this process has recorded.
 	addressedStores sync.Map
+	// Reconnected is notified at each new connection of the store, which may follow a restart. A split has one.
+	Reconnected wait.Signal
 }
 
 func (o *OwnershipConfirmer) ConfirmContinuously() {
 	s := o.Store
 	for s.Confirmation.Requested.Wait(s.Lifetime) {
+		o.Reconnected.Notify()
 		for isLogged := false; ; {
 			isConfirmed, err := o.confirmOwnership(s.Lifetime)
 			s.Confirmation.RecordObstacle(err)

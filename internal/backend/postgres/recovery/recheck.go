@@ -19,11 +19,11 @@ import (
 func (o *OwnershipConfirmer) recheckShards(ctx context.Context) {
 	var shards []*meta.Store
 	for _, shard := range o.Store.Shards {
-		shards = append(shards, o.Store.Peers.GetPeer(shard))
+		if peer := o.Store.Peers.GetPeer(shard); peer != nil {
+			shards = append(shards, peer)
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, meta.PeerTimeout)
-	defer cancel()
-	_ = meta.ForEachStore(shards, func(_ int, shard *meta.Store) error { return o.RecheckShard(ctx, shard) })
+	meta.PollEachStore(shards, func(index int) error { return o.RecheckShard(ctx, shards[index]) })
 }
 
 // RecheckShard compares the total table with shard, which may be nil, if that has meta.FlagUncompared. If they may be from

@@ -26,9 +26,22 @@ func (o *OwnershipConfirmer) ReconcileWithSinksContinuously(ctx context.Context,
 			o.reconcileWithin(ctx, topology, slowSinkTimeout)
 		}
 	})
+	// A table loses commits with its connections, so many shards are compared less often while those last.
+	quietInterval := reconcileInterval
+	if shard := o.Store.Peers.GetPeer(0); shard != nil {
+		quietInterval = max(quietInterval, shard.ScalePollInterval(reconcileInterval/4))
+	}
+	var start, reconnectTime time.Time
 	for wait.Sleep(ctx, reconcileInterval) {
-		o.recheckShards(ctx)
-		start := time.Now()
+		select {
+		case <-o.Reconnected:
+			reconnectTime = time.Now()
+		default:
+		}
+		if time.Since(reconnectTime) > quietInterval && time.Since(start) < quietInterval {
+			continue
+		}
+		start = time.Now()
 		if o.ReconcileWithSinks(ctx, topology); time.Since(start) >= meta.PeerTimeout {
 			lacksSink.Notify()
 		}
@@ -47,9 +60,9 @@ func (o *OwnershipConfirmer) ReconcileWithSinks(ctx context.Context, topology *c
 // reconcileWithin is ReconcileWithSinks for the sinks that answer within sinkTimeout.
 func (o *OwnershipConfirmer) reconcileWithin(ctx context.Context, topology *change.Topology, sinkTimeout time.Duration) {
 	s := o.Store
-	const isConfirmedCondition = "NOT " + meta.IsUnconfirmedCondition
 	// Until the streams start, the sinks may have the history from before an abort, which Prepare continues.
 	if started, _ := ReadHistories(ctx, s, "(SELECT has_had_slot FROM {meta}.store)"); len(started) == 0 {
+		o.recheckShards(ctx)
 		return
 	}
 	// The sinks are read first, so they are ahead of the tables only after a loss.
@@ -60,11 +73,10 @@ func (o *OwnershipConfirmer) reconcileWithin(ctx context.Context, topology *chan
 	for _, shard := range s.Shards {
 		stores = append(stores, s.Peers.GetPeer(shard))
 	}
-	var reads sync.WaitGroup
-	for i, store := range stores {
-		reads.Go(func() { histories[i], _ = ReadHistories(ctx, store, isConfirmedCondition) })
-	}
-	reads.Wait()
+	meta.PollEachStore(stores, func(i int) (err error) {
+		histories[i], err = o.readConfirmedHistories(ctx, stores[i])
+		return err
+	})
 	o.Witness.recordOwners(ctx, stores, histories)
 	// This comes last, because it waits for the controller.
 	defer o.recordDatabases(ctx, stores, histories)
@@ -85,6 +97,18 @@ func (o *OwnershipConfirmer) reconcileWithin(ctx context.Context, topology *chan
 			}
 		}
 	}
+}
+
+// readConfirmedHistories first runs RecheckShard if store needs it. The next call repeats one that fails.
+func (o *OwnershipConfirmer) readConfirmedHistories(ctx context.Context, store *meta.Store) ([]shardHistory, error) {
+	histories, err := ReadHistories(ctx, store, "true")
+	if store != o.Store && len(histories) > 0 && histories[0].hasFlag(meta.FlagUncompared) {
+		recheckContext, cancel := context.WithTimeout(ctx, meta.PeerTimeout)
+		defer cancel()
+		_ = o.RecheckShard(recheckContext, store)
+		histories, err = ReadHistories(ctx, store, "true")
+	}
+	return slices.DeleteFunc(histories, func(history shardHistory) bool { return history.isUnconfirmed }), err
 }
 
 // closeIfHandoffIsLost makes the total table confirm again each shard that it owns, and whose peer has a later epoch.

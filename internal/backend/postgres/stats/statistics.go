@@ -68,7 +68,7 @@ func (r *StatisticsSampler) GetStatistics(ctx context.Context) (change.Statistic
 	for _, member := range s.Group.ListColocated() {
 		tableNames = append(tableNames, pgtable.Quote(s.Options.SchemaName, member.Name))
 	}
-	batch.Queue(statisticsQuery, tableNames, s.Metadata).Query(func(rows pgx.Rows) error {
+	batch.Queue(statisticsQuery, tableNames, s.FirstInDatabase.Metadata).Query(func(rows pgx.Rows) error {
 		_, err := pgx.ForEachRow(rows, []any{&sample.RowCount, &sample.RowBytes, &sample.DiskBytes, &writeCount, &walBytes, &sample.LogBytes, &sample.LogByteLimit}, func() error { return nil })
 		return err
 	})

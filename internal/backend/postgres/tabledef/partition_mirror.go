@@ -42,7 +42,7 @@ func MirrorPartitionsContinuously(ctx context.Context, s *meta.Store) {
 
 // MirrorPartitions runs the partitionMirror of each partitioned table of shard once.
 func MirrorPartitions(ctx context.Context, shard *meta.Store) error {
-	bound, err := shard.Binder.Bind(ctx, shard.Pools.Sink, false)
+	bound, err := shard.Binder.GetCachedBinding(ctx, shard.Pools.Sink, false)
 	if err != nil || shard.Options.Source == nil {
 		return meta.IgnoreNotInstalled(err)
 	}
