@@ -38,7 +38,7 @@ func TestSinkHoldsAConflictingRowOfAChildTable(t *testing.T) {
 func TestReferenceRowsExchangeTheirUniqueValues(t *testing.T) {
 	s := newTicketSplit(t)
 	for _, shard := range s.shards {
-		s.exec(shard, "CREATE UNIQUE INDEX IF NOT EXISTS venues_code_key ON venues (code)")
+		s.exec(shard, "CREATE UNIQUE INDEX unique_code ON venues (code)") // The installed index is not unique.
 	}
 	s.exec(s.source, `UPDATE venues SET code = NULL WHERE id = 1; UPDATE venues SET code = 'a' WHERE id = 2;
 		UPDATE venues SET code = 'b' WHERE id = 1; INSERT INTO orders SELECT n, n FROM generate_series(1, 10) n`)
