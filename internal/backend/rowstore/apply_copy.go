@@ -21,7 +21,10 @@ func (a *applier) applyChunk(chunk *chunkCommand, path string) error {
 	if !isNew || chunk.rowCount == 0 {
 		return err
 	}
-	a.checkStorage(a.engine.ingestChunk(path))
+	isIngested, err := a.engine.isChunkIngested(path, newIteratorOptions(getBaseSpan(a.id, a.generation), chunk.Range))
+	if a.checkStorage(err); !isIngested {
+		a.checkStorage(a.engine.ingestChunk(path))
+	}
 	for _, key := range chunk.samples {
 		a.buffers.setKey(sampleSpace, key, nil)
 	}

@@ -1,9 +1,14 @@
 package rowstore
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
 // A copy is running from minCopyChunkCount chunks on, until none has arrived for copyIdleTimeout.
@@ -60,4 +65,37 @@ func (e *Engine) ingestChunk(path string) error {
 	}
 	<-shared.done
 	return shared.err
+}
+
+// isChunkIngested reports whether the base layer has exactly the rows of the sstable at path within bounds.
+// An ingest is durable long before the applied index is, so a restart replays every chunk since the last flush of the
+// live layer. Each would otherwise add a file above its own copy, and Pebble would rewrite them all.
+func (e *Engine) isChunkIngested(path string, bounds *pebble.IterOptions) (bool, error) {
+	stored, err := e.base.NewIter(bounds)
+	if err != nil {
+		return false, err
+	}
+	defer closeQuietly(stored)
+	if !stored.First() {
+		return false, stored.Error()
+	}
+	file, err := e.options.FS.Open(path)
+	if err != nil {
+		return false, err
+	}
+	options := &pebble.Options{Logger: pebbleLogger{e}}
+	options.EnsureDefaults()
+	chunk, err := pebble.NewExternalIter(options, &pebble.IterOptions{}, [][]sstable.ReadableFile{{file}})
+	if err != nil {
+		return false, err
+	}
+	defer closeQuietly(chunk)
+	for chunk.First(); chunk.Valid() && stored.Valid(); chunk.Next() {
+		if !bytes.Equal(chunk.Key(), stored.Key()) || !bytes.Equal(chunk.Value(), stored.Value()) {
+			break
+		}
+		stored.Next()
+	}
+	err = errors.Join(chunk.Error(), stored.Error())
+	return err == nil && !chunk.Valid() && !stored.Valid(), err
 }
