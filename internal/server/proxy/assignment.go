@@ -136,8 +136,7 @@ func (s *session) releaseServer() {
 	}
 	s.server = nil
 	server.owner.Store(nil)
-	// A session uses a shard's database only now and then, so without a reservation it would rarely get its last slot.
-	server.database.pool.Release(server.slot, s.state.sequences.mayExist || !server.database.isSource())
+	server.database.pool.Release(server.slot, s.state.sequences.mayExist)
 }
 
 // abandonServer gives up a connection with an open transaction or with the session's state. The slot stays taken until

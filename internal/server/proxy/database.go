@@ -19,7 +19,7 @@ import (
 const (
 	// A connection is closed after it has been idle for idleSweepCount times sweepInterval.
 	sweepInterval, idleSweepCount = 10 * time.Second, 30
-	maxDefaultPoolSize            = 100
+	maxDefaultPoolSize            = 300
 	// connectRetryDelay separates the attempts to reach a primary during a restart or failover.
 	connectRetryDelay = 100 * time.Millisecond
 )
@@ -42,6 +42,8 @@ type database struct {
 	address      string
 	siblingCount int
 	hasPoolSize  atomic.Bool
+	// shardShare is the fraction of the shards that the database holds.
+	shardShare float64
 	// lastSequenceRead is when a session was last pinned for currval or lastval.
 	lastSequenceRead atomic.Pointer[time.Time]
 

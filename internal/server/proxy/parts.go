@@ -95,7 +95,7 @@ func (s *session) enterSide(target *side) error {
 		}
 	}
 	if s.server == nil {
-		if err := s.takeServer(target.database); err != nil {
+		if err := s.takeServer(target); err != nil {
 			return err
 		}
 	}
@@ -116,8 +116,8 @@ func (s *session) enterSide(target *side) error {
 }
 
 // takeServer is for a session without a server connection.
-func (s *session) takeServer(d *database) error {
-	parked := s.routing.parked
+func (s *session) takeServer(target *side) error {
+	d, parked := target.database, s.routing.parked
 	if index := slices.IndexFunc(parked, func(server *serverConnection) bool { return server.database == d }); index >= 0 {
 		s.activate(parked[index])
 		return nil
@@ -129,8 +129,10 @@ func (s *session) takeServer(d *database) error {
 	}
 	// Sessions that hold one connection each and wait for another could otherwise exhaust two pools.
 	s.waiter.MayOverflow = s.hasOtherParts() || s.routing.unit.isDescription()
+	// A connection keeps to one shard where it can, because it has that schema's plans. The source's Affinity is 0.
+	s.waiter.Affinity = target.shard - allShards
 	server, err := s.acquireServerOn(d)
-	s.waiter.MayOverflow = false
+	s.waiter.MayOverflow, s.waiter.Affinity = false, 0
 	failure, hasCode := errors.AsType[*pgconn.PgError](err)
 	switch {
 	case err == nil:
@@ -153,7 +155,8 @@ func (p *Proxy) sizeShardPool(d *database) error {
 		if err != nil {
 			return err
 		}
-		d.pool.SetSize(computeDefaultPoolSize(connectionLimit, d.siblingCount*(len(p.options.ListPeers())+1)))
+		size := computeDefaultPoolSize(connectionLimit, d.siblingCount*(len(p.options.ListPeers())+1))
+		d.pool.SetSize(min(size, d.scaleConnectionCount(maxDefaultPoolSize)))
 	}
 	d.hasPoolSize.Store(true)
 	return nil

@@ -149,6 +149,13 @@ func New(options Options) (*Proxy, error) {
 			}
 		}
 	})
+	p.goroutines.Go(func() {
+		for wait.Sleep(ctx, spareInterval) {
+			for _, shards := range p.databases[1:] {
+				p.openSpareConnections(ctx, shards)
+			}
+		}
+	})
 	return p, nil
 }
 

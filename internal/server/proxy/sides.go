@@ -92,6 +92,7 @@ func (p *Proxy) openSides() error {
 			d = newDatabase(cmp.Or(settings.Database, settings.User), &settings.Config, options.Limits, &p.metrics)
 			d.index, d.address = len(p.databases), getServerAddress(location.Database)
 			d.siblingCount = serverCounts[d.address]
+			d.shardShare = float64(len(schemas[location.Database])) / float64(len(options.Shards))
 			var err error
 			d.catalog, err = p.source.OpenShardDatabase(
 				location.Database, options.Group.Schema, schemas[location.Database], d.closeOtherHosts)

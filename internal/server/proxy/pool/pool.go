@@ -15,6 +15,9 @@ const minAgeForReplacement = 250 * time.Millisecond
 // reservationSweepCount is the number of calls of Sweep that end a reservation.
 const reservationSweepCount = 2
 
+// maxCandidateCount bounds the waiters that a release searches for one with the slot's affinity.
+const maxCandidateCount = 64
+
 // Key identifies the connections that are interchangeable: those of one role with the same startup parameters.
 type Key = unique.Handle[string]
 
@@ -33,6 +36,7 @@ type Slot[C Connection] struct {
 	IsNew bool
 
 	key               Key
+	affinity          int
 	createdAt         time.Time
 	isIdle, isRemoved bool
 	// isReserved means that the last session would lose state if another one took the slot.
@@ -75,11 +79,15 @@ func New[C Connection](options Options) *Pool[C] {
 func (p *Pool[C]) Acquire(key Key, preferredID uint64, waiter *Waiter[C]) (*Slot[C], error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if index := p.chooseIdle(key, preferredID); index >= 0 {
-		return p.takeIdle(index), nil
+	var slot *Slot[C]
+	if index := p.chooseIdle(key, preferredID, waiter.Affinity); index >= 0 {
+		slot = p.takeIdle(index)
+	} else if p.canGrow(key) && p.makeRoom() {
+		slot = p.createSlot(key)
 	}
-	if p.canGrow(key) && p.makeRoom() {
-		return p.createSlot(key), nil
+	if slot != nil {
+		slot.affinity = waiter.Affinity
+		return slot, nil
 	}
 	if waiter.MayOverflow && p.overflow.take(key) != nil {
 		return p.overflow.slot, nil
@@ -90,25 +98,30 @@ func (p *Pool[C]) Acquire(key Key, preferredID uint64, waiter *Waiter[C]) (*Slot
 	if waiter.granted == nil {
 		waiter.granted, waiter.timer = make(chan *Slot[C], 1), time.NewTimer(p.options.WaitTimeout)
 	}
-	waiter.key = key
+	waiter.key, waiter.overtakenCount = key, 0
 	p.waiters = append(p.waiters, waiter)
 	return nil, nil
 }
 
 // chooseIdle returns an index in idle, or -1. The slot that has been idle longest is the least likely to be preferred
 // by another session. A reserved one is taken only if no connection can be added.
-func (p *Pool[C]) chooseIdle(key Key, preferredID uint64) int {
-	freeIndex, reservedIndex := -1, -1
+func (p *Pool[C]) chooseIdle(key Key, preferredID uint64, affinity int) int {
+	affineIndex, freeIndex, reservedIndex := -1, -1, -1
 	for index, slot := range slices.Backward(p.idle) {
 		switch {
 		case slot.key != key:
-		case slot.ID == preferredID:
+		case slot.ID == preferredID && (slot.isReserved || slot.affinity == affinity):
 			return index
 		case slot.isReserved:
 			reservedIndex = index
+		case affinity != 0 && slot.affinity == affinity:
+			affineIndex = max(affineIndex, index)
 		default:
 			freeIndex = index
 		}
+	}
+	if affineIndex >= 0 {
+		return affineIndex
 	}
 	if freeIndex < 0 && (p.slotCount >= p.options.Size || !p.canGrow(key)) {
 		return reservedIndex
@@ -139,7 +152,7 @@ func (p *Pool[C]) Release(slot *Slot[C], isReserved bool) {
 	}
 	sameKeyIndex := slices.IndexFunc(p.waiters, func(waiter *Waiter[C]) bool { return waiter.key == slot.key })
 	if sameKeyIndex == index || sameKeyIndex > 0 && time.Since(slot.createdAt) < minAgeForReplacement {
-		p.grant(sameKeyIndex, slot)
+		p.grant(p.chooseWaiter(slot, sameKeyIndex), slot)
 		return
 	}
 	p.retire(slot)
@@ -190,6 +203,23 @@ func (p *Pool[C]) AcquireSpare(key Key) *Slot[C] {
 		return nil
 	}
 	return p.createSlot(key)
+}
+
+// AcquireNew returns a new slot, or nil if the pool has no room for it.
+func (p *Pool[C]) AcquireNew(key Key) *Slot[C] {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.slotCount >= p.options.Size || !p.canGrow(key) {
+		return nil
+	}
+	return p.createSlot(key)
+}
+
+// CountSlots returns the number of a key's slots, whether idle or not.
+func (p *Pool[C]) CountSlots(key Key) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.keyCounts[key]
 }
 
 // Sweep closes the connections that have been idle for IdleSweepCount calls.

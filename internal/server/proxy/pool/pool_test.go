@@ -39,6 +39,31 @@ func enqueue(t *testing.T, p *Pool[*connection], key Key) *Waiter[*connection] {
 	return waiter
 }
 
+func TestSlotKeepsToItsAffinityAndOvertakesOnlyBriefly(t *testing.T) {
+	p := newPool(2)
+	request := func(affinity int) (*Slot[*connection], *Waiter[*connection]) {
+		waiter := &Waiter[*connection]{Affinity: affinity}
+		slot, _ := p.Acquire(firstKey, 0, waiter)
+		return slot, waiter
+	}
+	first, _ := request(1)
+	second, _ := request(2)
+	p.Release(first, false)
+	p.Release(second, false)
+	if slot, _ := request(2); slot != second {
+		t.Fatal("the request did not get the idle slot with its affinity")
+	}
+	request(1)
+	_, head := request(3)
+	for round := range 3 {
+		_, later := request(2)
+		p.Release(second, false)
+		if isOvertaken := round < 2; len(later.granted) == 1 != isOvertaken || len(head.granted) == 1 == isOvertaken {
+			t.Fatalf("release %d went to the wrong waiter", round)
+		}
+	}
+}
+
 func TestWaitersAreServedInOrder(t *testing.T) {
 	p := newPool(1)
 	slot := acquire(t, p, firstKey, 0)

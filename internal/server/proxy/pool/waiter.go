@@ -18,7 +18,12 @@ type Waiter[C Connection] struct {
 	// MayOverflow marks a request that cannot begin a transaction. See overflowSlot.
 	MayOverflow bool
 
+	// Affinity, unless 0, prefers a slot whose last request had the same one, and whose caches therefore fit.
+	Affinity int
+
 	key Key
+	// overtakenCount is how often another waiter's Affinity has passed this one at the head of the queue.
+	overtakenCount int
 	// granted receives nil for a cancel.
 	granted chan *Slot[C]
 	timer   *time.Timer

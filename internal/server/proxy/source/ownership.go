@@ -109,6 +109,9 @@ func (g *OwnershipGuard) GetLast() (last *Ownership, hasLease bool) {
 	return last, hasLease && last.OwnsEveryShard()
 }
 
+// PeekLast is GetLast without a lease, and starts no read.
+func (g *OwnershipGuard) PeekLast() *Ownership { return g.last.Load() }
+
 // StartCheck is Check without waiting for the result.
 func (g *OwnershipGuard) StartCheck() { g.reads.requestRead() }
 
