@@ -1,12 +1,9 @@
-# The main job for --store postgresql with an application that keeps its own SQL, with every server on one 32-core machine.
-# Keys left out take the values in reference.yaml.
+# The main job for --store postgresql with an unchanged application behind the proxy, with every server on one 32-core
+# machine. Keys left out take the values in reference.yaml.
 rows: 2000000
 writes_per_second: 40000
 sql_clients:
-  pooler: true
-  connections: 64
+  proxy: true
   batches: true
-  direct_share: 0.9
-  stale_share: 0.001
   indexes: [[account_id, created_at], [tracking_number], [status, updated_at]]
 steps: [copy, verify, {wait: 5s}, cutover, {wait: 5s}, rollback, verify, cutover]

@@ -231,6 +231,8 @@ func (g *HandoffGuard) inspectShards(
 		})
 		problems[index] = slices.DeleteFunc(problems[index], func(p catalog.Problem) bool { return !p.BlocksCutover })
 		g.cutoverInspections.record(peer, plan.digest, err == nil && len(problems[index]) == 0)
+		// This includes a rollback's check, which would otherwise be due for every shard just after the cutover.
+		g.rollbackInspections.record(peer, "", err == nil)
 		return err
 	})
 	for index, peer := range peers {

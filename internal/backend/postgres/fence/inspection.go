@@ -28,7 +28,7 @@ type inspectionLog struct {
 func (l *inspectionLog) selectDue(peers []*meta.Store, digest string) []*meta.Store {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.passedAt == nil || digest != l.digest {
+	if digest != l.digest {
 		l.digest, l.passedAt = digest, map[change.LogID]time.Time{}
 	}
 	if len(peers) <= maxUnsampledCount {
@@ -46,7 +46,10 @@ func (l *inspectionLog) record(peer *meta.Store, digest string, hasPassed bool) 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	delete(l.passedAt, peer.Options.Log)
-	if hasPassed && l.passedAt != nil && digest == l.digest {
+	if l.passedAt == nil {
+		l.passedAt = map[change.LogID]time.Time{}
+	}
+	if hasPassed && digest == l.digest {
 		l.passedAt[peer.Options.Log] = time.Now()
 	}
 }
