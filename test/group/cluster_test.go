@@ -147,6 +147,15 @@ func (c *cluster) require(err error) {
 	}
 }
 
+func (c *cluster) waitUntil(description string, isDone func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(commandTimeout); !isDone(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
 func (c *cluster) openStore(name string, database config.Database) store {
 	settings := must(pgxpool.ParseConfig(must(c.nodes.Config.ResolveURL(database))))
 	if settings.MaxConns = 8; database.Schema != "" {

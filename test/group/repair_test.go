@@ -7,7 +7,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
+
+	"github.com/tablesplit/tablesplit/client"
+	"github.com/tablesplit/tablesplit/internal/cluster/config"
+	"github.com/tablesplit/tablesplit/pgroute"
 )
 
 func TestEveryTableIsVerifiedAndRepaired(t *testing.T) {
@@ -22,7 +25,10 @@ func TestEveryTableIsVerifiedAndRepaired(t *testing.T) {
 		{"verify names the table and the key", checkDifferences},
 		{"rebuild refills every table", checkRebuild},
 		{"a migration of a child reaches a paused sink", checkMigration},
+		{"a truncation halts until it is resumed", checkTruncation},
 		{"a gap replaces the reference tables", checkGap},
+		{"the row API's delete cascades", checkRowAPI},
+		{"a large transaction survives a crash of every server", checkLargeTransaction},
 	} {
 		t.Log(step.name)
 		step.run(c)
@@ -79,20 +85,54 @@ func checkMigration(c *cluster) {
 	c.runCommands("migrate", "resume shard/3")
 }
 
+func checkTruncation(c *cluster) {
+	c.source.execute("TRUNCATE labels; INSERT INTO labels SELECT 'kept', id, account_id FROM items WHERE id = 1")
+	c.waitUntil("the stream halts", func() bool {
+		status, _ := c.runCommand(0, "status")
+		return strings.Contains(status, "resume_stream()")
+	})
+	c.source.execute("SELECT " + pgroute.GetMetadataSchema("public", "shipments") + ".resume_stream()")
+}
+
 // checkGap changes a reference table while the source has no slot, and a shard is the write side.
 func checkGap(c *cluster) {
 	c.runCommands("cutover --shards 0 --relax-constraints")
-	for _, node := range c.nodes.ListNodes() {
-		if slices.Contains(node.Roles, "splitter") {
-			c.require(c.nodes.StopNode(c.Context(), node.Name))
-		}
+	for _, node := range c.nodes.Config.ListNodes(config.RoleSplitter) {
+		c.require(c.nodes.StopNode(c.Context(), node.Name))
 	}
 	const dropSlot = "SELECT pg_drop_replication_slot(slot_name)::text FROM pg_replication_slots WHERE NOT active"
-	for len(c.source.queryTexts(dropSlot)) == 0 {
-		time.Sleep(10 * time.Millisecond)
-	}
+	c.waitUntil("the slot is dropped", func() bool { return len(c.source.queryTexts(dropSlot)) > 0 })
 	c.source.execute(`INSERT INTO carriers VALUES ('late', 'Late'); UPDATE carriers SET name = 'Spare' WHERE code = 'c3';
 		UPDATE carriers SET name = 'Carrier 3' WHERE code = 'c4'; UPDATE carriers SET name = 'Carrier 4' WHERE code = 'c3'`)
 	c.require(c.nodes.Start(c.Context()))
 	c.runCommands("wait --until caught-up", "wait --until copied")
+}
+
+// checkRowAPI deletes a shipment with its children on each side. Only shard 0 is cut over.
+func checkRowAPI(c *cluster) {
+	settings := c.nodes.Config
+	rows := must(client.Connect(c.Context(), client.Options{
+		Addresses: settings.ListAddresses(), Token: must(settings.ReadAdminToken()), Timeout: commandTimeout,
+	}))
+	defer rows.Close()
+	itemCount := len(listRows("items", c.source))
+	for _, account := range []int{findAccount(0), findAccount(1)} {
+		must(rows.Delete(c.Context(), client.Row{"shipment_id": accountCount + account - 1, "account_id": account}))
+	}
+	c.runCommands("wait --until caught-up")
+	if deletedCount := itemCount - len(listRows("items", c.source)); deletedCount != 60 {
+		c.Errorf("the source has lost %d items, expected 60", deletedCount)
+	}
+}
+
+// checkLargeTransaction writes more than a batch to a child, between two changes of a reference table.
+func checkLargeTransaction(c *cluster) {
+	c.runCommands("rollback")
+	c.source.execute(`INSERT INTO carriers VALUES ('bulk', 'Bulk'); UPDATE items SET grade = repeat('g', 300);
+		UPDATE shipments SET carrier = 'bulk' WHERE carrier = 'c5'; DELETE FROM carriers WHERE code = 'c5'`)
+	c.require(c.nodes.KillNodes(slices.Concat(c.nodes.ListServers(config.RoleSource), c.nodes.ListServers(config.RoleShard))...))
+	c.require(c.nodes.Start(c.Context()))
+	for _, restarted := range c.listStores() {
+		restarted.Reset()
+	}
 }
