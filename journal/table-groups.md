@@ -45,6 +45,28 @@ A batch, a chunk or a read locks and checks only its own tables. Consecutive sma
 costs a transaction in every shard. The API nodes bind only the main table: 300 of them would otherwise read 20 tables from
 each of 64 catalogs. The log has one format for all tables, so one column that needs text makes all of them use it.
 
+These are CPU µs per row, of the splitters and both servers, with 8 shards as schemas on 3 cores of a busy shared machine.
+The 20 tables have the columns of the one. Each row of the table is one pair of consecutive runs, and the same run varied
+by more than half between pairs, so only the ratios mean something.
+
+| | 1 table | 20 tables | |
+|---|---|---|---|
+| Copy and verify 3 million rows | 30.2 | 35.0 | +16% |
+| The same, again | 41.5 | 50.3 | +21% |
+| The same with 1 million rows, before the changes below | 34.9 | 51.9 | +49% |
+| Stream 9,500 inserts a second into 4 of the tables | 141.8 | 162.5 | +15% |
+| The same into all 20 tables | 87.8 | 126.4 | +44% |
+
+The copy's excess is fixed: creating, describing and indexing each table on each shard. A copy of 20,000 rows cost 21 CPU
+seconds more, which is most of the second pair's 26. The stream pays about 0.2 ms for each table that a batch touches, mostly to
+start a `MERGE`. The aim of 20% is therefore missed when a batch has only a few rows for each of many tables.
+
+The profile led to three changes, whose gains were not timed apart, and together were within the noise:
+
+- A batch checks the definitions of its tables in one statement, at 27 µs a table.
+- Only the first `Relation` message of a session checks for alterations. Each table had repeated the check of all tables.
+- Fewer shards share a sink pool, so that a session keeps plans for about 128 tables, and not for 64 times 20.
+
 ## Reference tables
 | Option | Outcome |
 |---|---|
@@ -56,7 +78,8 @@ each of 64 catalogs. The log has one format for all tables, so one column that n
 Such a table has no versions, chunks or floor. A `Join` of the total log replaces the whole copy in the transaction that
 moves the cursor, from a snapshot that shows at least that position. "The cursor has passed X" thus always means "the copy
 is current through X", which is all that the proxy and `wait` have to ask. The price is a size limit, as the rows pass through
-memory, and a replay: the snapshot may be newer than the cursor.
+memory, and a replay: the snapshot may be newer than the cursor. If a replayed row then violates a unique constraint, the sink
+copies the tables again.
 
 The total log used to be idle once the source owned no shard, and its head was then taken for exact. With a reference
 table it never is.
