@@ -20,7 +20,8 @@ import (
 // getExpectedRight states the policy independently of the servers. A method that it does not list is for nodes only.
 func getExpectedRight(method string) rpc.Right {
 	switch method {
-	case "routing.routes", "routing.lags", "row.read", "row.export", "row.describe_table", "search.query", "admin.status", "admin.wait", "admin.audit":
+	case "routing.routes", "routing.lags", "row.read", "row.export", "row.describe_table", "search.query",
+		"admin.status", "admin.wait", "admin.audit", "admin.queries":
 		return rpc.RightRead
 	case "row.write", "row.write_batch":
 		return rpc.RightWrite
