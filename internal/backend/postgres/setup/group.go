@@ -24,7 +24,19 @@ const widenRequiredIdentities = `SELECT {meta}.widen_table_identity(root) FROM {
 
 func widenMemberIdentities(ctx context.Context, s *meta.Store) error {
 	const widen = "SELECT {meta}.widen_table_identity(root) FROM {meta}.list_tables() WHERE table_number = $1"
-	for number := 1; number < len(s.Group.Tables) && s.Options.Log == change.TotalLog; number++ {
+	if !s.Group.HasMembers() || s.Options.Log != change.TotalLog {
+		return nil
+	}
+	var numbers []int
+	err := s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) (err error) {
+		numbers, err = pgtable.QueryValues[int](ctx, connection, s.Expand(`SELECT table_number
+			FROM {meta}.list_tables(), {meta}.list_identified_tables() identified WHERE table_number > 0 AND root <> ALL(identified)`))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, number := range numbers {
 		err := conn.RetryWhileLocked(ctx, func() error {
 			return s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) error {
 				if err := meta.BeginUnderInstallLock(ctx, connection); err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
 	"github.com/tablesplit/tablesplit/internal/protocol/change"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
+	"golang.org/x/sync/semaphore"
 )
 
 // StoreInstaller creates and drops a store's objects in its database.
@@ -30,11 +31,13 @@ type StoreInstaller struct {
 	witness *recovery.Witness
 	slot    *capture.ReplicationSlot
 	Upgrade formatUpgrade
+	// permit admits one installation of this process at a time.
+	permit *semaphore.Weighted
 }
 
 // NewInstaller returns the installer of store, which the store then calls when it is first needed.
 func NewInstaller(store *meta.Store, witness *recovery.Witness, slot *capture.ReplicationSlot) *StoreInstaller {
-	in := &StoreInstaller{store: store, witness: witness, slot: slot}
+	in := &StoreInstaller{store: store, witness: witness, slot: slot, permit: semaphore.NewWeighted(1)}
 	in.Upgrade.store = store
 	store.Hooks.Install, store.Hooks.Upgrade = in.install, in.Upgrade.begin
 	return in
@@ -43,6 +46,19 @@ func NewInstaller(store *meta.Store, witness *recovery.Witness, slot *capture.Re
 // install adds the metadata schema and the publication, and creates the table of a shard or a combined copy.
 func (in *StoreInstaller) install(ctx context.Context, needsSplit bool) error {
 	s := in.store
+	// Every shard that is created needs the source's installation, whose check reads each table of a group.
+	if err := in.permit.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer in.permit.Release(1)
+	var isInstalled bool
+	err := s.Pools.Connect(ctx, s.Pools.Application, func(connection *pgx.Conn) (err error) {
+		isInstalled, err = s.Catalog.IsInstalled(ctx, connection)
+		return err
+	})
+	if isInstalled || err != nil {
+		return err
+	}
 	problems, err := CheckStore(ctx, s)
 	if err != nil {
 		return err

@@ -42,7 +42,8 @@ BEGIN
     -- A migration may have accepted a newer definition since this function read the catalog.
     UPDATE {meta}.accepted_definition SET column_versions = column_versions_now, enum_labels = enum_labels_now,
       identities = identities_now, file_nodes = file_nodes_now, column_count = coalesce(column_count, column_count_now),
-      generated_columns = coalesce(generated_columns, generated_columns_now), column_dependents = dependents_now
+      generated_columns = coalesce(generated_columns, generated_columns_now), column_dependents = dependents_now,
+      used_types = ARRAY({used_types} SELECT DISTINCT type FROM used WHERE type >= 16384)
     WHERE (table_number, description, column_versions, enum_labels, identities) IS NOT DISTINCT FROM
       (number, expected.description, expected.column_versions, expected.enum_labels, expected.identities);
   END IF;
@@ -54,36 +55,37 @@ $body$;
 CREATE OR REPLACE FUNCTION {meta}.compute_member_digest() RETURNS text LANGUAGE plpgsql STABLE AS $body$
 DECLARE
   roots oid[] := ARRAY(SELECT root FROM {meta}.list_tables() WHERE table_number > 0);
-  relations oid[] := ARRAY(SELECT relation FROM {meta}.list_relations());
-  composites oid[] := ARRAY(SELECT oid FROM pg_class WHERE relkind = 'c');
+  types oid[] := ARRAY(SELECT unnest(used_types) FROM {meta}.accepted_definition WHERE table_number > 0);
 BEGIN
   RETURN (SELECT roots::text || sum(hashtextextended(part, 0)) FROM (
-    SELECT concat_ws(' ', oid, xmin) FROM pg_class WHERE oid = ANY(relations)
-    UNION ALL SELECT concat_ws(' ', attrelid, attnum, xmin, atttypid::regtype) FROM pg_attribute
-      WHERE attrelid = ANY(roots || composites) AND attnum > 0
+    SELECT concat_ws(' ', oid, xmin) FROM pg_class WHERE oid = ANY(ARRAY(SELECT relation FROM {meta}.list_relations()))
+    UNION ALL SELECT concat_ws(' ', attrelid, attnum, xmin) FROM pg_attribute
+      WHERE attrelid = ANY(roots || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY(types))) AND attnum > 0
     UNION ALL SELECT oid::text FROM pg_constraint WHERE conrelid = ANY(roots)
     UNION ALL SELECT oid::text FROM pg_attrdef WHERE adrelid = ANY(roots)
     UNION ALL SELECT inhrelid::text FROM pg_inherits WHERE inhparent = ANY(roots)
-    UNION ALL SELECT concat_ws(' ', oid, xmin) FROM pg_enum
+    UNION ALL SELECT concat_ws(' ', oid, xmin) FROM pg_type WHERE oid = ANY(types)
+    UNION ALL SELECT concat_ws(' ', oid, xmin) FROM pg_enum WHERE enumtypid = ANY(types)
     UNION ALL SELECT concat_ws(' ', table_number, xmin) FROM {meta}.accepted_definition) parts(part));
 END
 $body$;
 
 -- Returns how the main table was altered, or else another one of its group, or NULL. The readers call it all the time,
--- so a session remembers the digest under which it last found the other tables unaltered.
+-- so it compares the other tables only after their digest has changed.
 CREATE OR REPLACE FUNCTION {meta}.find_alteration() RETURNS text LANGUAGE plpgsql AS $body$
 DECLARE
   alteration text := {meta}.find_table_alteration(0, to_regclass({table_literal}));
-  digest text;
+  digest_now text;
 BEGIN
   IF alteration IS NOT NULL OR NOT {is_group} THEN
     RETURN alteration;
   END IF;
-  digest := {meta}.compute_member_digest();
-  IF digest IS DISTINCT FROM current_setting('{meta}.unaltered_digest', true) THEN
+  digest_now := {meta}.compute_member_digest();
+  IF digest_now IS DISTINCT FROM (SELECT digest FROM {meta}.unaltered_digest) THEN
     SELECT min('is in a group whose table ' || quote_ident(table_name) || ' ' || {meta}.find_table_alteration(table_number, root))
       INTO alteration FROM {meta}.list_tables() WHERE table_number > 0;
-    PERFORM set_config('{meta}.unaltered_digest', digest, false) WHERE alteration IS NULL;
+    UPDATE {meta}.unaltered_digest SET digest = digest_now
+      WHERE alteration IS NULL AND EXISTS (SELECT FROM {meta}.unaltered_digest FOR UPDATE SKIP LOCKED);
   END IF;
   RETURN alteration;
 END

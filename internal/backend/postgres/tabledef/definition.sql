@@ -68,8 +68,15 @@ CREATE TABLE IF NOT EXISTS {meta}.accepted_definition (
   column_count int,
   generated_columns int2[],
   -- The names of the columns at that time.
-  column_names text[]
+  column_names text[],
+  -- The types that the values contain.
+  used_types oid[]
 );
+
+-- The one row has the result of compute_member_digest() under which no table was altered.
+CREATE TABLE IF NOT EXISTS {meta}.unaltered_digest (is_singleton boolean PRIMARY KEY DEFAULT true, digest text);
+INSERT INTO {meta}.unaltered_digest DEFAULT VALUES ON CONFLICT DO NOTHING;
+
 INSERT INTO {meta}.accepted_definition SELECT 0, description, identities, column_versions, file_nodes, column_dependents,
   enum_labels, column_count, generated_columns FROM {meta}.store, {meta}.accepted_storage ON CONFLICT DO NOTHING;
 

@@ -94,9 +94,26 @@ BEGIN
 END
 $body$;
 
+-- Returns the plain tables, other than the main one, that certainly have their identity. It spares the heartbeat of each
+-- reader a call per table.
+CREATE OR REPLACE FUNCTION {meta}.list_identified_tables() RETURNS regclass[] LANGUAGE plpgsql AS $body$
+BEGIN
+  RETURN ARRAY(SELECT root FROM {meta}.list_tables() JOIN pg_class ON oid = root
+    WHERE table_number > 0 AND relkind = 'r' AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname !~ '^tablesplit_')
+      AND CASE relreplident
+        WHEN 'f' THEN NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attgenerated = 'v')
+        WHEN 'd' THEN current_setting('tablesplit.needs_full', true) IS DISTINCT FROM 'true'
+          AND coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0) = 0
+          AND (SELECT bool_and(attgenerated = '') AND bool_or(attname = shard_key::name) IS NOT FALSE
+            FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY(indkey[:indnkeyatts - 1])
+            WHERE indrelid = root AND indisprimary) END);
+END
+$body$;
+
 CREATE OR REPLACE FUNCTION {meta}.widen_replica_identity() RETURNS void LANGUAGE plpgsql AS $body$
 BEGIN
-  PERFORM {meta}.widen_table_identity(root) FROM {meta}.list_published_tables() root;
+  PERFORM {meta}.widen_table_identity(root) FROM {meta}.list_published_tables() root
+    WHERE root <> ALL(CASE WHEN {is_group} THEN (SELECT {meta}.list_identified_tables()) ELSE '{}' END);
   IF {meta}.publish_partitions() THEN
     UPDATE {meta}.store SET has_unlogged_rows = true WHERE EXISTS (SELECT FROM {meta}.ownership WHERE is_owner);
   END IF;

@@ -13,12 +13,6 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/catalog/pgtable"
 )
 
-// BeginInstallation starts a transaction in which an Installer may create objects.
-// The tables of one database share types and functions, so all of them take the same lock.
-const BeginInstallation = `BEGIN; SET LOCAL idle_in_transaction_session_timeout = '5s';
-	SET LOCAL check_function_bodies = off; SET LOCAL lock_timeout = '1min';
-	SELECT pg_advisory_xact_lock(hashtext('tablesplit'), 0); SET LOCAL lock_timeout TO DEFAULT`
-
 // Installer brings the tables of one schema in line with a Blueprint. If the server refuses an object, the Installer
 // records that and continues, so that one run finds every problem.
 type Installer struct {
@@ -40,7 +34,16 @@ type refusal struct {
 }
 
 // indexBuild is a CREATE INDEX statement, divided where CONCURRENTLY belongs.
-type indexBuild struct{ Name, Command, Arguments string }
+type indexBuild struct{ Name, Table, Command, Arguments string }
+
+// maxBlockingBuildBytes is the size up to which a sink's table of a group is indexed under a lock, which delays only
+// its stream. A concurrent build waits for every older snapshot in its database, and a group has hundreds of builds.
+const maxBlockingBuildBytes = 16 << 20
+
+// indexStateQuery selects whether index $1 of one of the tables $2 is valid, and whether table $3 has at most $4 bytes.
+const indexStateQuery = `SELECT (SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass($1)
+	AND coalesce(pg_partition_root(indrelid), indrelid) = ANY($2::text[]::regclass[])),
+	(pg_table_size(to_regclass($3)) <= $4::int8) IS TRUE`
 
 func (i *Installer) getTableName(table *pgtable.Table) string {
 	return pgtable.Quote(i.SchemaName, table.Name)
@@ -99,7 +102,7 @@ func (i *Installer) createTables(ctx context.Context) (isCreated bool, err error
 // A refused object is no error; ListRefusals returns it.
 func (i *Installer) Apply(ctx context.Context, phase Phase) error {
 	if phase != PhaseIndexes && !i.isInTransaction() {
-		if _, err := i.Connection.Exec(ctx, BeginInstallation); err != nil {
+		if err := i.beginPhase(ctx, phase); err != nil {
 			return err
 		}
 		if err := i.Apply(ctx, phase); err != nil {
@@ -185,17 +188,22 @@ func (i *Installer) planIndexBuilds(ctx context.Context, builds []indexBuild, is
 			statements = append(statements, build.Command+" "+build.Arguments)
 			continue
 		}
-		states, err := pgtable.QueryValues[bool](ctx, i.Connection, `SELECT indisvalid FROM pg_index
-			WHERE indexrelid = to_regclass($1) AND coalesce(pg_partition_root(indrelid), indrelid) = ANY($2::text[]::regclass[])`,
-			i.resolveSchema(build.Name), i.listTableNames())
+		var isValid *bool
+		var isSmall bool
+		err := i.Connection.QueryRow(ctx, indexStateQuery, i.resolveSchema(build.Name), i.listTableNames(),
+			i.resolveSchema(build.Table), maxBlockingBuildBytes).Scan(&isValid, &isSmall)
 		if err != nil {
 			return nil, err
 		}
-		if slices.Contains(states, false) {
+		if isValid != nil && !*isValid {
 			statements = append(statements, "DROP INDEX CONCURRENTLY IF EXISTS "+build.Name)
 		}
-		if isReplaced || !slices.Contains(states, true) {
-			statements = append(statements, build.Command+" CONCURRENTLY "+build.Arguments)
+		mode := " CONCURRENTLY "
+		if isSmall && len(i.Blueprint.Group) > 1 && !i.KeepsPartitions {
+			mode = " "
+		}
+		if isReplaced || isValid == nil || !*isValid {
+			statements = append(statements, build.Command+mode+build.Arguments)
 		}
 	}
 	return statements, nil

@@ -153,7 +153,7 @@ SELECT object FROM (
     'Expressions', {index_expressions}, 'Scope', table_name)
   FROM secondary_index i, CAST(indexrelid AS oid) index_oid, LATERAL (
     SELECT jsonb_agg(jsonb_build_object('Name', format('"{table schema}".%I', leaf.relname), 'Command', command,
-        'Arguments', format('%I ON %s %s', leaf.relname, r.name, method))),
+        'Table', r.name, 'Arguments', format('%I ON %s %s', leaf.relname, r.name, method))),
       array_agg(format('ALTER TABLE %s ADD UNIQUE USING INDEX %I %s', r.name, leaf.relname, deferrability))
         FILTER (WHERE constraint_oid IS NOT NULL)
     FROM (SELECT i.indexrelid WHERE NOT is_partitioned OR $2
