@@ -1,0 +1,56 @@
+# The catalog side of table groups, and `prepare`
+
+**Problem.** Most write transactions touch a row together with its children, and many children have only their parent's
+id. A shard has to know a child's shard key from the child alone: a lookup of the parent while decoding fails after a
+cascade has deleted it.
+
+## Keeping a derived shard key
+
+| Option | Verdict |
+|---|---|
+| A composite foreign key with `ON UPDATE CASCADE` | Needs a second unique index on each parent, and fills nothing on an insert |
+| A generated column | Cannot read another table |
+| **A `BEFORE` trigger that reads the parent** | One index lookup per insert. It overrides any given value, because Rails writes NULL to every column that it knows |
+
+The triggers are ordinary objects of the user's schema. So the shards get them as they get any trigger, they exist before
+the metadata schema does, and an abort does not leave a `NOT NULL` column that nothing fills.
+
+**A child can precede its parent**, since Django defers every foreign key. NULL until the commit would give the log a row
+without a shard. The row instead gets a provisional key that the fence admits, and is corrected when the parent arrives,
+or at the commit if another transaction brought it. The correction runs as a replica, so that no user's trigger sees it.
+That also skips the triggers of the next level, so each function updates all the tables below its own.
+
+**The backfill** goes through block ranges with `SKIP LOCKED`: it needs no index, and never waits for the application.
+It stores no progress. A repeated run reads the filled part again, which is cheap beside writing it.
+
+## One shard key per foreign key
+
+A deferred trigger checks it from the first cutover on. It is always deferred, because an application may change a
+parent's key before its children's. The scan of the old rows follows the triggers' creation, so no row escapes both.
+
+## Triggers where shards are schemas
+
+The proxy qualifies table names and sets no `search_path`, so a shared trigger function would write the total table.
+
+| Option | Verdict |
+|---|---|
+| A `search_path` per shard in each session | Plans every prepared statement again at each switch, and misses qualified names |
+| Rewrite every name in the body | Cannot tell a table from an alias, a CTE or a column |
+| **A copy per shard, with its own `search_path` and with the qualified names rewritten** | Also replaces the refusal of such functions for one table |
+
+## Locks
+
+The application locks a group's tables in any order, so a transaction that needs two exclusive locks rarely gets them
+under load. On the source, each table's replica identity, triggers and sequence limit has a transaction of its own.
+
+## Wrong guesses
+
+With 20 tables and 64 schemas in one database, on 3 cores of a busy machine:
+
+- A digest of the other tables' catalog rows spares the watch for DDL a comparison per table. It was first kept per
+  session. Pooled sessions serve many shards, and rarely had it: 128 ms for a call without it, and 14 ms with it. It is now stored.
+- 1,216 concurrent index builds waited for each other's snapshots and for the waiters of the installation's lock, about
+  1 s each for tables of a few pages. A plain build took 4 ms, so a sink's small table gets one.
+- Every shard ended its load under that lock, and the waiters timed out. A phase that changes only its own schema now
+  shares it. The gain of this change was not measured.
+- Rehearsing all 64 shards in `check` repeats one result, so a database rehearses one.
