@@ -20,6 +20,11 @@ without a shard. The row instead gets a provisional key that the fence admits, a
 or at the commit if another transaction brought it. The correction runs as a replica, so that no user's trigger sees it.
 That also skips the triggers of the next level, so each function updates all the tables below its own.
 
+**A race, found by an independent test.** A child's `FOR KEY SHARE` waited for a parent's new shard key, and then returned
+the old version, because the server did not count that column as a key. A second lookup would cost every insert, and not
+help above read committed. Instead the rare change writes the parent again under `FOR UPDATE`. A parent whose snapshot
+lacks a child cannot be helped: the first cutover corrects such rows, and refuses such changes from then on.
+
 **The backfill** goes through block ranges with `SKIP LOCKED`: it needs no index, and never waits for the application.
 It stores no progress. A repeated run reads the filled part again, which is cheap beside writing it.
 

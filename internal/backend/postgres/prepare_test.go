@@ -13,6 +13,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/prepare"
 	"github.com/tablesplit/tablesplit/internal/protocol/failure"
 	"github.com/tablesplit/tablesplit/internal/server/admin"
+	"golang.org/x/sync/errgroup"
 )
 
 // itemsSetup adds a child, a partitioned grandchild and a great-grandchild without the shard key.
@@ -134,6 +135,36 @@ func TestDerivedShardKeyIsKeptOnEveryWriteSide(t *testing.T) {
 		s.assertDerivedKeys(target)
 	}
 	s.assertQuery(s.source, "SELECT count(*) FROM labels WHERE item_id < 0", "6")
+}
+
+func TestChildThatRacesWithItsParentsNewShardKeyGetsThatKey(t *testing.T) {
+	s := newOrderSplit(t, itemsSetup, itemsGroup)
+	s.addShardKeys()
+	s.exec(s.source, "DELETE FROM payments")
+	const moveOrder = "UPDATE orders SET account_id = account_id + 1 WHERE id = "
+	mover := s.begin(s.source, moveOrder+"1")
+	snapshot := s.begin(s.source, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT")
+	var inserter errgroup.Group
+	inserter.Go(func() error {
+		_, err := s.source.Exec(s.ctx, "INSERT INTO items (order_id) VALUES (1)")
+		return err
+	})
+	s.waitForQuery(s.source, "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'", "1")
+	requireNoError(t, errors.Join(mover.Commit(s.ctx), inserter.Wait()))
+	s.assertDerivedKeys(s.source)
+	s.assertSQLState(snapshot, "INSERT INTO items (order_id) VALUES (1)", "40001")
+
+	// This parent's snapshot lacks the new rows, which the first cutover corrects.
+	mover = s.begin(s.source, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT")
+	s.exec(s.source, "INSERT INTO items VALUES (-1, 2); INSERT INTO parts VALUES (-1, 1); INSERT INTO labels VALUES (-1, -1, 1)")
+	s.exec(mover, moveOrder+"2")
+	requireNoError(t, errors.Join(mover.Commit(s.ctx), snapshot.Rollback(s.ctx)))
+	s.run().moveShards(true, 0)
+	s.assertEqualTables("orders", "items", "parts", "labels")
+	s.assertDerivedKeys(s.source)
+	open, neighbor := findAccounts(1)
+	s.assertSQLState(s.source, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; "+buildRouting(open)+
+		fmt.Sprintf("UPDATE orders SET account_id = %d WHERE account_id = %d", open, neighbor), "TS003")
 }
 
 func TestBadGroupIsRefusedAndNothingChanges(t *testing.T) {

@@ -33,6 +33,8 @@ $body$;
 -- Returns the body of a trigger function that refuses a row of table checked if a foreign key joins it to a row with
 -- another shard key, or NULL. It runs at the commit, when NEW may be outdated, so only the stored rows prove that.
 -- A parent's new shard key first waits for the transactions that are adding children, which hold FOR KEY SHARE.
+-- Above read committed it would not see their rows, and so is refused. The triggers of `prepare` do the rest for a key
+-- that fills the shard key.
 CREATE OR REPLACE FUNCTION {meta}.build_key_checks(checked regclass) RETURNS text LANGUAGE sql STABLE AS $body$
   SELECT string_agg(format(template, child_relation, parent_relation, join_condition, child_shard_key, parent_shard_key,
       (SELECT string_agg(format('OLD.%I', column_name), ', ') FROM unnest(child_columns || child_shard_key) column_name),
@@ -48,14 +50,17 @@ CREATE OR REPLACE FUNCTION {meta}.build_key_checks(checked regclass) RETURNS tex
         IF EXISTS (SELECT FROM (SELECT NEW.*) child JOIN %2$s parent ON %3$s
           WHERE EXISTS (SELECT FROM %1$s child WHERE %3$s AND child.%4$I <> parent.%5$I)) THEN %10$s END IF;
       END IF;
-    END IF;' WHERE child_root = checked
+    END IF;' WHERE child_root = checked AND NOT fills_shard_key
+    UNION ALL SELECT 'IF OLD.%5$I <> NEW.%5$I AND current_setting(''transaction_isolation'') <> ''read committed'' THEN
+      RAISE ''after a cutover, the shard key of a parent can change only under READ COMMITTED'' USING ERRCODE = ''TS003'';
+    END IF;' WHERE parent_root = checked AND NOT {is_shard}
     UNION ALL SELECT 'IF OLD.%5$I <> NEW.%5$I THEN
       PERFORM FROM %2$s parent WHERE (%8$s) = (%9$s) FOR UPDATE;
       IF EXISTS (SELECT FROM %2$s parent JOIN %1$s child ON %3$s WHERE (%8$s) = (%9$s) AND child.%4$I <> parent.%5$I) THEN
         %10$s
       END IF;
-    END IF;' WHERE parent_root = checked AND NOT {is_shard}) templates(template)
-  WHERE parent_shard_key <> '' AND NOT joins_shard_keys AND NOT fills_shard_key
+    END IF;' WHERE parent_root = checked AND NOT {is_shard} AND NOT fills_shard_key) templates(template)
+  WHERE parent_shard_key <> '' AND NOT joins_shard_keys
 $body$;
 
 -- Returns the co-located tables whose shard key is a sequence's value or a random UUID.

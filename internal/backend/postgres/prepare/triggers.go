@@ -58,6 +58,8 @@ const correctionStep = `
     PERFORM set_config('session_replication_role', replication_role, true), set_config('tablesplit.corrects_shard_keys', '', true);
   END IF;`
 
+// correctBody writes a row with a new shard key again under FOR UPDATE. Only then does the server take the change for
+// that of a key, so that the fill function's FOR KEY SHARE returns the new version, or fails above read committed.
 const correctBody = `#variable_conflict use_column
 DECLARE
   replication_role text := current_setting('session_replication_role');
@@ -67,6 +69,11 @@ BEGIN
     RETURN NEW;
   ELSIF TG_OP = 'INSERT' OR OLD.%[1]s <> NEW.%[1]s THEN
     PERFORM FROM %[2]s parent WHERE %[3]s FOR UPDATE;
+  END IF;
+  IF OLD.%[1]s <> NEW.%[1]s THEN
+    PERFORM set_config('session_replication_role', 'replica', true);
+    %[5]s
+    PERFORM set_config('session_replication_role', replication_role, true);
   END IF;%[4]s
   RETURN NULL;
 END`
@@ -162,8 +169,13 @@ func buildCorrectFunction(table pgddl.GroupTable, active []Derivation) string {
 		}
 	}
 	steps += buildDescendantSteps(table, matchNewRow("parent."), active)
+	var rewrite string
+	if column := table.FindColumn(table.ShardKey); column == nil || column.Generated+column.Identity == "" {
+		rewrite = fmt.Sprintf("UPDATE %s parent SET %[2]s = parent.%[2]s WHERE %s;",
+			table.QuotedName(), pgtable.Quote(table.ShardKey), matchNewRow("parent."))
+	}
 	return buildFunction("correct", table,
-		fmt.Sprintf(correctBody, pgtable.Quote(table.ShardKey), table.QuotedName(), matchNewRow("parent."), steps))
+		fmt.Sprintf(correctBody, pgtable.Quote(table.ShardKey), table.QuotedName(), matchNewRow("parent."), steps, rewrite))
 }
 
 func (d Derivation) buildCorrectionStep(restriction string) string {

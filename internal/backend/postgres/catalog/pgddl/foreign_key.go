@@ -72,6 +72,12 @@ func (k ForeignKey) BuildViolationQuery(child, parent string) string {
 		pgtable.Quote(k.ChildShardKey), pgtable.Quote(k.ParentShardKey))
 }
 
+// BuildCorrection returns the statement that gives each row its parent's shard key.
+func (k ForeignKey) BuildCorrection() string {
+	return fmt.Sprintf("UPDATE %s child SET %[2]s = parent.%[3]s FROM %s parent WHERE %s AND child.%[2]s <> parent.%[3]s",
+		k.ChildRelation, pgtable.Quote(k.ChildShardKey), pgtable.Quote(k.ParentShardKey), k.ParentRelation, k.JoinCondition)
+}
+
 // BuildOrphanQuery returns a query for the values of the key in the rows that have no parent. condition restricts them.
 func (k ForeignKey) BuildOrphanQuery(condition string) string {
 	return fmt.Sprintf("SELECT %s FROM %s child WHERE %s AND NOT EXISTS (SELECT FROM %s parent WHERE %s)",
