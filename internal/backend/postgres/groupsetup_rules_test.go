@@ -111,7 +111,7 @@ func TestFirstCutoverIsRefusedForAKeyAcrossShardKeys(t *testing.T) {
 	s := newOrderSplit(t, storeSetup, storeGroup).run()
 	s.exec(s.source, buildPayment(1, 2))
 	s.assertFailures(s.cluster, `foreign key "payments_order_id_fkey" of public.payments joins rows with different shard keys`)
-	s.waitForRefusal(handoff.Request{ToShards: true}, "joins rows with different shard keys")
+	s.assertErrorContains(s.total.PrepareCutover(s.ctx, handoff.Request{DryRun: true}), "joins rows with different shard keys")
 	_, err := handoff.Run(s.ctx, s.topology, handoff.Request{ToShards: true})
 	s.assertErrorContains(err, "joins rows with different shard keys")
 	s.exec(s.source, "DELETE FROM payments WHERE id = (SELECT max(id) FROM payments)")
@@ -178,4 +178,19 @@ func TestChildRowThatItsShardHasDeletedBlocksNoWrite(t *testing.T) {
 		t.Fatalf("the insert failed with SQLSTATE %s, expected no error", code)
 	}
 	s.assertQuery(s.source, fmt.Sprintf("SELECT account_id FROM users WHERE email = '%d'", cutOver), fmt.Sprint(open))
+}
+
+func TestCorrectedShardKeyIsCheckedAgainstTheOtherParent(t *testing.T) {
+	s := newOrderSplit(t, itemsSetup+`CREATE TABLE tags (id serial PRIMARY KEY, account_id bigint NOT NULL);
+		CREATE TABLE tagged (order_id bigint CONSTRAINT first REFERENCES orders, tag_id int REFERENCES tags, PRIMARY KEY (order_id, tag_id));
+		INSERT INTO tags (account_id) SELECT account_id FROM orders WHERE id = 1; INSERT INTO tagged VALUES (1, 1); DELETE FROM payments`,
+		itemsGroup+" tags:account_id tagged:account_id")
+	s.addShardKeys()
+	s.install()
+	requireNoError(t, s.total.PrepareCutover(s.ctx, handoff.Request{}))
+	const moveOrder = "UPDATE orders SET account_id = 2 WHERE id = 1; "
+	s.assertSQLState(s.source, moveOrder, "23503")
+	s.exec(s.source, moveOrder+"UPDATE tags SET account_id = 2")
+	s.exec(s.source, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; "+buildEarlyChildren(-1, 7))
+	s.assertDerivedKeys(s.source)
 }

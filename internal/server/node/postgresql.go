@@ -88,6 +88,7 @@ func (n *node) attachPostgreSQL(topology *change.Topology) splitter.Hooks {
 		n.startLoop(n.postgres.SaveSequenceValuesContinuously)
 		n.startLoop(total.AnswerCatchUpTicketsContinuously)
 		hooks.BeforeHandoff = func(ctx context.Context) { total.ReconcileWithSinks(ctx, topology) }
+		hooks.PrepareCutover = total.PrepareCutover
 		hooks.RenewClaim = func(ctx context.Context) error { return total.RenewClaim(ctx, n.listAddresses()) }
 		hooks.CheckClaim = func(ctx context.Context, maxAge time.Duration) error {
 			return total.CheckClaim(ctx, n.listAddresses(), maxAge)

@@ -17,6 +17,8 @@ const (
 	reasonNotStarted = "the split is not started"
 	// handoffTimeout limits a handoff, which continues if the operator disconnects.
 	handoffTimeout = time.Minute
+	// tableCheckTimeout is added for each further table of a group, in each shard and for each check of the source.
+	tableCheckTimeout, sourceCheckCount = 200 * time.Millisecond, 4
 )
 
 func (s *Service) serveHandoff(ctx context.Context, principal string, request admin.HandoffRequest) (admin.HandoffResult, error) {
@@ -37,7 +39,14 @@ func (s *Service) serveHandoff(ctx context.Context, principal string, request ad
 	if err := s.checkHandoffQueries(ctx, request); err != nil {
 		return result, err
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), handoffTimeout)
+	memberCount := len(s.Cluster.ListGroupMembers())
+	if request.ToShards && memberCount > 0 {
+		if state, err = s.prepareCutover(ctx, request); err != nil {
+			return result, err
+		}
+	}
+	timeout := handoffTimeout + time.Duration(memberCount*(s.Cluster.Shards+sourceCheckCount))*tableCheckTimeout
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	if notifiesController {
 		defer s.Controller.HoldBalancing(ctx)()
@@ -69,6 +78,19 @@ func (s *Service) serveHandoff(ctx context.Context, principal string, request ad
 		err = failure.New(failure.Refused, "%v; this command moved %s: see `tablesplit status`, and repeat it", err, admin.DescribeShards(result.Moved))
 	}
 	return result, err
+}
+
+// prepareCutover runs Hooks.PrepareCutover for as long as the operator waits, and returns the State from after that.
+func (s *Service) prepareCutover(ctx context.Context, request admin.HandoffRequest) (*controller.State, error) {
+	err := s.Hooks.PrepareCutover(ctx, handoff.Request{DryRun: request.DryRun, RelaxConstraints: request.RelaxConstraints})
+	if err != nil {
+		return nil, failure.New(failure.Refused, "%v", err)
+	}
+	state, err := s.requireStarted(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return state, s.checkIntent(state, request)
 }
 
 // auditHandoff only logs a failure to record the event, because the handoff stands either way.

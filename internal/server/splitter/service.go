@@ -19,6 +19,7 @@ import (
 	"github.com/tablesplit/tablesplit/internal/server/admin"
 	"github.com/tablesplit/tablesplit/internal/server/catchup"
 	"github.com/tablesplit/tablesplit/internal/split/backfill"
+	"github.com/tablesplit/tablesplit/internal/split/handoff"
 	"github.com/tablesplit/tablesplit/internal/split/lifecycle"
 	"github.com/tablesplit/tablesplit/internal/split/recovery"
 	"github.com/tablesplit/tablesplit/internal/split/stream"
@@ -60,6 +61,8 @@ type Hooks struct {
 	Migrator Migrator
 	// BeforeHandoff runs before a cutover or a rollback is checked.
 	BeforeHandoff func(ctx context.Context)
+	// PrepareCutover scans what a cutover needs scanned. It precedes BeforeHandoff, and has no time limit.
+	PrepareCutover func(ctx context.Context, request handoff.Request) error
 }
 
 // Service is the splitter role of one node.

@@ -137,7 +137,7 @@ func (g *HandoffGuard) checkCutover(ctx context.Context, request handoff.Request
 		return failure.New(failure.Refused, "%s", strings.Join(reasons, "\n"))
 	}
 	if request.DryRun {
-		return tabledef.ValidateForeignKeys(ctx, g.Store, false)
+		return nil
 	}
 	if err := prepareSourceTables(ctx, g.Store); err != nil {
 		return explainLockedFence(g.Store, err)

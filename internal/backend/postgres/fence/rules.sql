@@ -33,8 +33,8 @@ $body$;
 -- Returns the body of a trigger function that refuses a row of table checked if a foreign key joins it to a row with
 -- another shard key, or NULL. It runs at the commit, when NEW may be outdated, so only the stored rows prove that.
 -- A parent's new shard key first waits for the transactions that are adding children, which hold FOR KEY SHARE.
--- Above read committed it would not see their rows, and so is refused. The triggers of `prepare` do the rest for a key
--- that fills the shard key.
+-- Above read committed it would not see their rows, and so is refused, unless it replaces a provisional key.
+-- The triggers of `prepare` do the rest for a key that fills the shard key.
 CREATE OR REPLACE FUNCTION {meta}.build_key_checks(checked regclass) RETURNS text LANGUAGE sql STABLE AS $body$
   SELECT string_agg(format(template, child_relation, parent_relation, join_condition, child_shard_key, parent_shard_key,
       (SELECT string_agg(format('OLD.%I', column_name), ', ') FROM unnest(child_columns || child_shard_key) column_name),
@@ -42,7 +42,8 @@ CREATE OR REPLACE FUNCTION {meta}.build_key_checks(checked regclass) RETURNS tex
       (SELECT string_agg(format('parent.%I', column_name), ', ') FROM unnest(parent_columns) column_name),
       (SELECT string_agg(format('NEW.%I', column_name), ', ') FROM unnest(parent_columns) column_name),
       format('RAISE foreign_key_violation USING MESSAGE = %L, CONSTRAINT = %L, TABLE = TG_TABLE_NAME, SCHEMA = TG_TABLE_SCHEMA;',
-        format('foreign key "%s" of table %s joins rows with different shard keys', name, child_relation), name)),
+        format('foreign key "%s" of table %s joins rows with different shard keys', name, child_relation), name),
+      (EXISTS (SELECT FROM pg_trigger WHERE tgrelid = checked AND tgname = '~fill_shard_key'))::text),
     E'\n' ORDER BY child_relation, name, template)
   FROM {meta}.list_foreign_keys(), LATERAL (
     SELECT 'IF TG_OP = ''INSERT'' OR NOT record_image_eq(ROW(%6$s), ROW(%7$s)) THEN
@@ -51,7 +52,8 @@ CREATE OR REPLACE FUNCTION {meta}.build_key_checks(checked regclass) RETURNS tex
           WHERE EXISTS (SELECT FROM %1$s child WHERE %3$s AND child.%4$I <> parent.%5$I)) THEN %10$s END IF;
       END IF;
     END IF;' WHERE child_root = checked AND NOT fills_shard_key
-    UNION ALL SELECT 'IF OLD.%5$I <> NEW.%5$I AND current_setting(''transaction_isolation'') <> ''read committed'' THEN
+    UNION ALL SELECT 'IF OLD.%5$I <> NEW.%5$I AND current_setting(''transaction_isolation'') <> ''read committed''
+      AND (%11$s AND current_setting(''tablesplit.has_stale_shard_keys'', true) = ''on'') IS NOT TRUE THEN
       RAISE ''after a cutover, the shard key of a parent can change only under READ COMMITTED'' USING ERRCODE = ''TS003'';
     END IF;' WHERE parent_root = checked AND NOT {is_shard}
     UNION ALL SELECT 'IF OLD.%5$I <> NEW.%5$I THEN
@@ -135,8 +137,11 @@ BEGIN
   END IF;
   IF checks IS NOT NULL AND 'tablesplit_same_shard_key' <> ALL(trigger_names) THEN
     PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE', target);
+    -- A correction by the triggers of `prepare` runs as a replica, and can break the row's other foreign keys.
     EXECUTE format('CREATE CONSTRAINT TRIGGER tablesplit_same_shard_key AFTER INSERT OR UPDATE ON %s
-      INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION %s()', target, function_name);
+      INITIALLY DEFERRED FOR EACH ROW WHEN (current_setting(''session_replication_role'') <> ''replica''
+        OR current_setting(''tablesplit.corrects_shard_keys'', true) = ''on'') EXECUTE FUNCTION %s();
+      ALTER TABLE %1$s ENABLE ALWAYS TRIGGER tablesplit_same_shard_key', target, function_name);
   END IF;
   IF target IN (SELECT root FROM {meta}.list_key_generators()) AND '!tablesplit_draw_key' <> ALL(trigger_names) THEN
     PERFORM {meta}.lock_table('SHARE ROW EXCLUSIVE', target);

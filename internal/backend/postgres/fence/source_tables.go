@@ -8,7 +8,25 @@ import (
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/conn"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/meta"
 	"github.com/tablesplit/tablesplit/internal/backend/postgres/tabledef"
+	"github.com/tablesplit/tablesplit/internal/split/handoff"
 )
+
+// PrepareCutover does that part of CheckHandoff for a group whose duration depends on the number of rows: it scans the
+// foreign keys. So the handoff itself can have a time limit. If the source's definition refuses the cutover anyway, it
+// changes nothing, and leaves the reasons to CheckHandoff.
+func (g *HandoffGuard) PrepareCutover(ctx context.Context, request handoff.Request) error {
+	if !g.Store.Group.HasMembers() {
+		return nil
+	}
+	plan := &cutoverPlan{}
+	if err := g.inspectTotal(ctx, plan, request.RelaxConstraints); err != nil || len(plan.listReasons(request.RelaxConstraints)) > 0 {
+		return err
+	}
+	if request.DryRun {
+		return tabledef.ValidateForeignKeys(ctx, g.Store, false)
+	}
+	return explainLockedFence(g.Store, prepareSourceTables(ctx, g.Store))
+}
 
 // prepareSourceTables gives each table of the source its rules, and the other tables of a group their fence triggers.
 // The application locks the tables in any order, so under load no transaction would get the locks of two. Until
