@@ -165,17 +165,31 @@ func (s *walSender) acquireSlot(ctx context.Context) (slotName string, err error
 		return "", m.newRestartError()
 	}
 	if !s.isReplay {
-		// A deposed reader may be paused, and would then never give up the slot.
-		return slotName, m.connect(ctx, func(connection *pgx.Conn) error {
-			_, err := connection.Exec(ctx, terminateSlotUser, slotName)
-			return err
-		})
+		return slotName, s.takeOverSlot(ctx, slotName)
 	}
 	// The server may not have dropped the previous copy yet.
 	copyName := "tablesplit_replay_" + strings.ToLower(rand.Text())
 	query = fmt.Sprintf("SELECT pg_copy_logical_replication_slot('%s', '%s', true)", slotName, copyName)
 	_, err = s.connection.Exec(ctx, query).ReadAll()
 	return copyName, err
+}
+
+// takeOverSlot also lets the standbys synchronize the slot, so that a failover costs no repair. A copy of a slot lacks
+// that property, as does the slot of an earlier release, and only a replication connection can add it.
+func (s *walSender) takeOverSlot(ctx context.Context, slotName string) error {
+	// The column exists from version 17.
+	const query = `SELECT EXISTS (SELECT FROM pg_replication_slots slot
+		WHERE slot_name = $1 AND to_jsonb(slot) ->> 'failover' = 'false')`
+	var lacksFailover bool
+	batch := &pgx.Batch{}
+	// A deposed reader may be paused, and would then never give up the slot.
+	batch.Queue(terminateSlotUser, slotName)
+	batch.Queue(query, slotName).QueryRow(func(row pgx.Row) error { return row.Scan(&lacksFailover) })
+	err := s.multiplexer.connect(ctx, func(connection *pgx.Conn) error { return connection.SendBatch(ctx, batch).Close() })
+	if err != nil || !lacksFailover {
+		return err
+	}
+	return s.connection.Exec(ctx, "ALTER_REPLICATION_SLOT "+slotName+" (FAILOVER true)").Close()
 }
 
 func (s *walSender) receiveMessages(ctx context.Context) error {
